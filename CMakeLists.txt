@@ -1,0 +1,17 @@
+cmake_minimum_required(VERSION 3.25)
+project(simclock VERSION 0.1.0 LANGUAGES C CXX ASM)
+
+include(cmake/Toolchain.cmake)
+include(cmake/Targets.cmake)
+
+simclock_add_subfolders(src)
+simclock_add_subfolders(examples)
+
+option(SIMCLOCK_TESTS "Build the tests and benchmarks" OFF)
+if(SIMCLOCK_TESTS)
+  enable_testing()
+  find_package(GTest REQUIRED)
+  include(GoogleTest)
+  simclock_add_subfolders(tests)
+  simclock_add_subfolders(benchmarks)
+endif()

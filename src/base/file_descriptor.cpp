@@ -1,0 +1,81 @@
+#include "base/file_descriptor.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+#include "base/error.h"
+
+namespace simclock {
+
+FileDescriptor::~FileDescriptor() {
+  if (number_ >= 0) {
+    close(number_);
+  }
+}
+
+FileDescriptor FileDescriptor::open(const std::filesystem::path& path, int flags, unsigned mode) {
+  FileDescriptor file(::open(path.c_str(), flags | O_CLOEXEC, mode));
+  if (!file) {
+    throw_errno("cannot open " + path.string());
+  }
+  return file;
+}
+
+void FileDescriptor::write_all(ByteView bytes) const {
+  while (!bytes.empty()) {
+    const ssize_t written = TEMP_FAILURE_RETRY(write(number_, bytes.data(), bytes.size()));
+    if (written < 0) {
+      throw_errno("cannot write");
+    }
+    bytes = bytes.subspan(written);
+  }
+}
+
+size_t FileDescriptor::read_fully(MutableByteView bytes) const {
+  size_t done = 0;
+  while (done < bytes.size()) {
+    const ssize_t got = TEMP_FAILURE_RETRY(read(number_, bytes.data() + done, bytes.size() - done));
+    if (got < 0) {
+      throw_errno("cannot read");
+    }
+    if (got == 0) {
+      break;
+    }
+    done += got;
+  }
+  return done;
+}
+
+std::string read_file(const std::filesystem::path& path) {
+  const auto file = FileDescriptor::open(path, O_RDONLY);
+  std::string contents;
+  // Files in /proc and pipes have no size, so the buffer grows until a read comes up short.
+  size_t size = 0;
+  while (size == contents.size()) {
+    contents.resize(size * 2 + 4096);
+    size += file.read_fully({reinterpret_cast<uint8_t*>(contents.data()) + size, contents.size() - size});
+  }
+  contents.resize(size);
+  return contents;
+}
+
+void write_file_durably(const std::filesystem::path& path, ByteView contents) {
+  const auto partial = path.string() + ".partial";
+  const auto file = FileDescriptor::open(partial, O_WRONLY | O_CREAT | O_TRUNC);
+  file.write_all(contents);
+  if (fsync(file.get()) != 0) {
+    throw_errno("cannot sync " + path.string());
+  }
+  std::filesystem::rename(partial, path);
+  sync_path(std::filesystem::absolute(path).parent_path());
+}
+
+void sync_path(const std::filesystem::path& path) {
+  if (fsync(FileDescriptor::open(path, O_RDONLY).get()) != 0) {
+    throw_errno("cannot sync " + path.string());
+  }
+}
+
+}  // namespace simclock

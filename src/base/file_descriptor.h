@@ -1,0 +1,45 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <utility>
+
+#include "base/bytes.h"
+
+namespace simclock {
+
+// Owns one of the host's descriptors. Failures throw std::system_error.
+class FileDescriptor {
+ public:
+  FileDescriptor() = default;
+  explicit FileDescriptor(int number) : number_(number) {}
+  FileDescriptor(FileDescriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  FileDescriptor& operator=(FileDescriptor other) noexcept {
+    std::swap(number_, other.number_);
+    return *this;
+  }
+  ~FileDescriptor();
+
+  // Adds O_CLOEXEC.
+  static FileDescriptor open(const std::filesystem::path& path, int flags, unsigned mode = 0644);
+
+  [[nodiscard]] int get() const { return number_; }
+  explicit operator bool() const { return number_ >= 0; }
+
+  void write_all(ByteView bytes) const;
+  // Fills `bytes`, stopping short only at the end of the input.
+  [[nodiscard]] size_t read_fully(MutableByteView bytes) const;
+
+ private:
+  int number_ = -1;
+};
+
+std::string read_file(const std::filesystem::path& path);
+
+// After a crash the file holds its old contents or all of the new ones.
+void write_file_durably(const std::filesystem::path& path, ByteView contents);
+
+// Flushes a file's contents, or a folder's entries, to disk.
+void sync_path(const std::filesystem::path& path);
+
+}  // namespace simclock

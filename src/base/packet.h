@@ -1,0 +1,47 @@
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/bandwidth.h"
+#include "base/bytes.h"
+
+namespace simclock {
+
+// A guest's position in the scenario.
+using GuestId = uint32_t;
+
+inline constexpr size_t kMtu = 1500;
+inline constexpr size_t kIpHeaderBytes = 20;
+// Ethernet's preamble, header, checksum and gap.
+inline constexpr size_t kLinkOverheadBytes = 38;
+
+constexpr Duration link_time(Bandwidth bandwidth, size_t ip_bytes) {
+  return bandwidth.time_for(ip_bytes + kLinkOverheadBytes);
+}
+
+struct Ipv4Address {
+  uint32_t value = 0;  // In host byte order.
+
+  [[nodiscard]] std::string text() const;
+  auto operator<=>(const Ipv4Address&) const = default;
+};
+
+// What became of a packet. The numbers are part of the record format.
+enum class Fate : uint8_t { kDelivered, kInFlight, kQueueFull, kLoss, kLinkDown, kNoRoute, kPartition };
+std::string_view name_of(Fate fate);
+
+// The Internet checksum (RFC 1071). Chain parts through `sum`; all but the last must have an even length.
+uint32_t checksum_add(ByteView bytes, uint32_t sum = 0);
+// The value to store in a header as it is, with no byte swap.
+constexpr uint16_t checksum_finish(uint32_t sum) {
+  sum = (sum & 0xffff) + (sum >> 16);
+  return static_cast<uint16_t>(~(sum + (sum >> 16)));
+}
+// The sum of the pseudo-header that TCP and UDP checksums start from.
+uint32_t pseudo_header_sum(Ipv4Address source, Ipv4Address destination, uint8_t protocol, size_t length);
+
+}  // namespace simclock

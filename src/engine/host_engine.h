@@ -1,0 +1,145 @@
+#pragma once
+
+// One host's share of one epoch of a run: its workers, and the relay between them and the other hosts.
+// It knows nothing of faults. When a peer goes silent, virtual time just stops.
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "engine/planner.h"
+#include "guest/guest.h"
+#include "records/segment.h"
+
+namespace simclock::engine {
+
+// An ordered, reliable, message-framed connection to one other host. Only the relay's thread calls it, and no call
+// blocks. Once it has broken, receive throws.
+class PeerLink {
+ public:
+  virtual ~PeerLink() = default;
+  [[nodiscard]] virtual int descriptor() const = 0;
+  // Sends what it can at once, and keeps the rest for flush.
+  virtual void send(ByteView message) = 0;
+  // Returns whether nothing is left unsent.
+  virtual bool flush() = 0;
+  // Hands over every whole message that has arrived.
+  virtual void receive(const std::function<void(ByteView)>& on_message) = 0;
+};
+
+// A checkpoint is a set of files: one for each guest, and one for each worker's part of the network.
+// To restore, a host needs the pieces of its own guests and all the network pieces.
+std::string guest_piece_name(GuestId guest);
+std::string network_piece_name(uint32_t shard);
+
+struct RestorePoint {
+  Instant at;
+  std::string folder;
+  uint32_t network_pieces = 0;
+  SIMCLOCK_FIELDS(at, folder, network_pieces)
+};
+
+struct HostJob {
+  scenario::Scenario scenario;
+  Plan plan;
+  uint32_t host = 0;
+  std::string worker_program;
+  std::string bundle_folder;
+  std::string scratch_folder;  // Empty, and the caller's to remove.
+  std::vector<int> cpus;       // The cores that this host's workers may use.
+  std::vector<GuestId> traced_guests;
+  std::optional<RestorePoint> restore;
+  SIMCLOCK_FIELDS(scenario, plan, host, worker_program, bundle_folder, scratch_folder, cpus, traced_guests, restore)
+};
+
+struct Recorded {
+  uint32_t shard = 0;
+  records::Segment segment;
+  SIMCLOCK_FIELDS(shard, segment)
+};
+
+// The answer to request_hold: the worker will not pass `at`, a multiple of records::kInterval.
+struct Holding {
+  uint32_t shard = 0;
+  Instant at;
+  SIMCLOCK_FIELDS(shard, at)
+};
+
+// The pieces are written but not synced, and the worker's segments up to `at` came before this.
+struct CheckpointWritten {
+  uint32_t shard = 0;
+  Instant at;
+  std::vector<std::string> pieces;
+  SIMCLOCK_FIELDS(shard, at, pieces)
+};
+
+// Follows the worker's last segment. A hold or checkpoint that is still open will never be answered.
+struct Finished {
+  uint32_t shard = 0;
+  Instant end;                        // The same on every worker.
+  std::vector<std::string> failures;  // Why its guests fail the run, if they do.
+  std::map<GuestId, guest::Report> reports;
+  SIMCLOCK_FIELDS(shard, end, failures, reports)
+};
+
+struct Broken {
+  enum class Cause : uint8_t {
+    kWorkerDied,  // Killed, crashed, or stopped by its host (a full disk): worth repeating.
+    kHostUnfit,   // The host lacks a kernel feature or a resource.
+    kGuest,       // A guest makes no progress: repeating would not help.
+    kPeerLink,
+  };
+  Cause cause = Cause::kWorkerDied;
+  std::string reason;
+  uint32_t peer = 0;  // For kPeerLink.
+  SIMCLOCK_FIELDS(cause, reason, peer)
+};
+
+using EngineEvent = std::variant<Recorded, Holding, CheckpointWritten, Finished, Broken>;
+
+struct ShardProgress {
+  uint32_t shard = 0;
+  Instant clock;
+  uint64_t packets_sent = 0;            // By its guests, since the start of the run.
+  Duration waited{};                    // Wall time spent waiting for other shards, in this epoch.
+  std::optional<uint32_t> waiting_for;  // The shard that holds it back now.
+  std::optional<GuestId> running;       // The guest that is inside a grant now.
+  uint64_t grants = 0;                  // While this and `running` stand still, that guest is computing or stuck.
+  SIMCLOCK_FIELDS(shard, clock, packets_sent, waited, waiting_for, running, grants)
+};
+
+struct HostProgress {
+  std::vector<ShardProgress> shards;
+  uint64_t messages_sent = 0;  // To other hosts, in this epoch.
+  SIMCLOCK_FIELDS(shards, messages_sent)
+};
+
+class HostEngine {
+ public:
+  // Starts the workers, which die with this process. `peers` has a link to every other host that has shards.
+  // `on_event` is called from several threads, in order for each shard. While it blocks, that worker's clock soon
+  // stops.
+  HostEngine(const HostJob& job, std::map<uint32_t, std::unique_ptr<PeerLink>> peers,
+             std::function<void(EngineEvent)> on_event);
+  // Kills the workers and their guests. Keep the engine until every host has finished: its relay may still be needed.
+  ~HostEngine();
+
+  // Every worker answers with Holding, then waits there for checkpoint or release.
+  void request_hold();
+  // `at` is the largest time that any worker of the run holds at. Workers run to it, write their pieces and go on.
+  void checkpoint(Instant at, const std::filesystem::path& folder);
+  void release();
+
+  [[nodiscard]] HostProgress progress() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace simclock::engine

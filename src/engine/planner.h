@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/fields.h"
+#include "scenario/scenario.h"
+
+namespace simclock::engine {
+
+enum class Placement : uint8_t { kSpread, kAuto };
+
+struct HostOffer {
+  uint32_t cores = 1;  // 0: the host may not be given guests.
+  uint64_t memory_bytes = 0;
+  // Hosts with the same number are on one machine: `cores` and `memory_bytes` are the machine's, shared among those
+  // that get guests.
+  uint32_t machine = 0;
+  uint32_t core_limit = 0;  // --cores; 0 if not given.
+  double speed = 1;         // Relative to the others, where that has been measured.
+};
+
+struct PlanRequest {
+  std::vector<HostOffer> hosts;
+  Placement placement = Placement::kSpread;
+  Duration host_round_trip = 40us;  // Measured, typical of two hosts.
+  std::vector<double> guest_load;   // Measured core-seconds for each simulated second; empty before the first start.
+};
+
+struct ShardSummary {
+  uint32_t host = 0;  // A position in PlanRequest::hosts.
+  std::vector<GuestId> guests;
+  uint32_t ports = 0;
+  SIMCLOCK_FIELDS(host, guests, ports)
+};
+
+// Who runs what. Any plan gives the same result, and a checkpoint can be restored under any plan.
+struct Plan {
+  std::vector<ShardSummary> shards;
+  Duration lookahead_between_workers = kForever;  // The least; kForever if there is no such pair.
+  Duration lookahead_between_hosts = kForever;
+  double predicted_slowdown = 0;
+  std::string details;  // Routes, offsets and lookaheads, encoded for the workers.
+  SIMCLOCK_FIELDS(shards, lookahead_between_workers, lookahead_between_hosts, predicted_slowdown, details)
+};
+
+// Works out routes once; plans are then cheap enough to make again after a fault. `scenario` must outlive it.
+class Planner {
+ public:
+  explicit Planner(const scenario::Scenario& scenario);
+  ~Planner();
+
+  // A guest whose `host` has no cores is placed like any other. Throws InputError if the guests cannot fit.
+  [[nodiscard]] Plan plan(const PlanRequest& request) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace simclock::engine

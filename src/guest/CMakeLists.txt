@@ -1,0 +1,2 @@
+simclock_library(guest LINKS simclock_base)
+simclock_add_subfolders(.)

@@ -1,0 +1,81 @@
+#pragma once
+
+// All that a worker sees of a guest, whether it is a set of processes or a virtual machine.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/fields.h"
+#include "base/time.h"
+
+namespace simclock::guest {
+
+// A worker's address space has this many slots; guests that share a slot never share a worker.
+inline constexpr uint32_t kSlotCount = 1920;
+
+enum class OutputStream : uint8_t { kStdout, kStderr, kStrace };
+
+// Takes what a guest produces, in the worker's own process and on the worker's own heap.
+// Each kind of item comes in time order, and the items do not depend on where grants were cut.
+class Sink {
+ public:
+  virtual ~Sink() = default;
+
+  // An IPv4 packet for another guest joined the uplink's queue at `sent`; its last bit leaves at `departed`.
+  virtual void transmit(Instant sent, Instant departed, ByteView packet) = 0;
+  virtual void output(Instant at, OutputStream stream, ByteView text) = 0;
+  // From `at` on, no awaited process runs and nothing waits to start. Called once at most.
+  virtual void settled(Instant at) = 0;
+  // A process ended against its `expect`, or the guest cannot go on.
+  virtual void failed(Instant at, std::string_view reason) = 0;
+};
+
+// Takes what a guest left in its working folder. A folder comes before what it holds.
+class FileSink {
+ public:
+  virtual ~FileSink() = default;
+  // `mode` is as in stat. What follows is a regular file's contents, or a link's target.
+  virtual void begin(std::string_view relative_path, uint32_t mode) = 0;
+  virtual void contents(uint64_t offset, ByteView bytes) = 0;
+  virtual void end(uint64_t size) = 0;
+};
+
+struct Report {
+  uint64_t system_calls = 0;
+  uint64_t tcp_retransmits = 0;
+  uint64_t tcp_timeouts = 0;
+  uint64_t kernel_bytes = 0;  // Our own memory for this guest.
+  Duration real_cpu{};
+  std::vector<std::string> warnings;
+  std::vector<std::string> unmet_expectations;  // At the end of the run.
+  SIMCLOCK_FIELDS(system_calls, tcp_retransmits, tcp_timeouts, kernel_bytes, real_cpu, warnings, unmet_expectations)
+};
+
+struct GrantResult {
+  Instant next_wakeup;  // The first instant, at or past the horizon, with anything to do; or kNever.
+  Instant latest_read;  // The latest instant that the guest has observed.
+};
+
+class Guest {
+ public:
+  virtual ~Guest() = default;
+
+  // Queues a copy of a packet that the NIC is to get at `due`. `due` never decreases from call to call.
+  // Returns when the NIC will really get it: later than `due` only if the guest's clock has passed that.
+  virtual Instant deliver(Instant due, ByteView packet) = 0;
+
+  // A grant: does everything that happens strictly before `horizon`. A new or restored guest may be given any horizon,
+  // even one in its past, just to learn its next wake-up.
+  virtual GrantResult run(Instant horizon, Sink& sink) = 0;
+
+  // Between grants: writes all that is needed to go on in another worker of the same build, on any machine.
+  virtual void save(ByteSink& image) = 0;
+
+  virtual void export_files(FileSink& sink) = 0;
+  virtual Report report() = 0;
+};
+
+}  // namespace simclock::guest

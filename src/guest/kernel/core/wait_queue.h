@@ -1,0 +1,39 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <cstdint>
+
+namespace simclock::kernel {
+
+// A mask of EPOLLIN, EPOLLOUT and the rest.
+using Events = uint32_t;
+inline constexpr Events kAnyEvent = ~Events{0};
+
+// Something that wants to hear of events: a blocked thread, or an entry of an epoll set. Destroying it leaves the
+// queue.
+class Waiter : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  // It may take itself off the queue, but no other waiter.
+  virtual void on_events(Events events) = 0;
+
+ protected:
+  ~Waiter() = default;
+};
+
+class WaitQueue {
+ public:
+  void add(Waiter& waiter) { waiters_.push_back(waiter); }
+  [[nodiscard]] bool empty() const { return waiters_.empty(); }
+
+  // Call it wherever Linux would wake its queue, even if the state was ready before: edge triggering depends on it.
+  void notify(Events events = kAnyEvent) {
+    for (auto next = waiters_.begin(); next != waiters_.end();) {
+      (next++)->on_events(events);
+    }
+  }
+
+ private:
+  boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters_;
+};
+
+}  // namespace simclock::kernel

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <fcntl.h>
+#include <sys/epoll.h>
+#include <sys/stat.h>
+
+#include <boost/intrusive/list.hpp>
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+#include "guest/kernel/core/syscall.h"
+#include "guest/kernel/core/wait_queue.h"
+#include "guest/kernel/files/user_buffer.h"
+#include "guest/machine/mappable.h"
+
+namespace simclock::kernel {
+
+// Sent to a file's waiters as it is destroyed, so that epoll sets forget it. (Linux's POLLFREE.)
+inline constexpr Events kFileGone = 0x4000;
+
+// An open file description. Its destructor is the last close.
+class File {
+ public:
+  explicit File(int flags) : status_flags(flags) {}
+  virtual ~File() { waiters.notify(kFileGone); }
+
+  // Neither waits. They move what they can and fail with EAGAIN if that is nothing; the caller then waits on `waiters`
+  // and goes on as Linux would, so a blocking write ends only when all is written. EPIPE also raises SIGPIPE.
+  virtual Result<size_t> read(Thread&, UserBuffer&) { return Errno{EINVAL}; }
+  virtual Result<size_t> write(Thread&, UserBuffer&) { return Errno{EINVAL}; }
+  // SO_RCVTIMEO and SO_SNDTIMEO; `direction` is EPOLLIN or EPOLLOUT.
+  [[nodiscard]] virtual Duration timeout(Events /*direction*/) const { return kForever; }
+
+  virtual Events poll() { return EPOLLIN | EPOLLOUT | EPOLLRDNORM | EPOLLWRNORM; }
+  // Regular files and folders may not join an epoll set.
+  [[nodiscard]] virtual bool pollable() const { return true; }
+
+  // FIONBIO, FIOASYNC, FIOCLEX and FIONCLEX never get here.
+  virtual SyscallResult ioctl(Thread&, uint32_t /*request*/, uint64_t /*argument*/) { return Errno{ENOTTY}; }
+  // For mmap. Checks the access mode. A null value means anonymous memory (/dev/zero).
+  virtual Result<std::shared_ptr<machine::Mappable>> mappable(int /*protection*/, bool /*shared*/) {
+    return Errno{ENODEV};
+  }
+  // `status` comes zeroed.
+  virtual void describe(struct stat& status) { status.st_mode = 0600; }
+  // Where /proc/self/fd/N points: "socket:[12]", "anon_inode:[eventfd]" or a path.
+  [[nodiscard]] virtual std::string link_text() const = 0;
+
+  [[nodiscard]] bool nonblocking() const { return (status_flags & O_NONBLOCK) != 0; }
+
+  int status_flags;  // The access mode, O_NONBLOCK, O_APPEND...
+  WaitQueue waiters;
+};
+
+}  // namespace simclock::kernel

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "guest/guest.h"
+#include "guest/machine/mappable.h"
+
+namespace simclock::kernel {
+
+class Kernel;
+class Process;
+class Thread;
+
+// A guest's whole file tree: the host's, read-only, under its own writes.
+class FileSystem {
+ public:
+  explicit FileSystem(Kernel& kernel);
+  ~FileSystem();
+
+  // Gives one of the scenario's processes its working folder, its umask and descriptors 0 to 2.
+  void set_up_process(Process& process);
+  // Gives a forked child a copy of its parent's working folder and umask.
+  static void copy_paths(const Process& parent, Process& child);
+  // Drops the process's record locks. Called as it exits, before its descriptors go.
+  void release_process(Process& process);
+
+  struct Executable {
+    std::shared_ptr<machine::Mappable> contents;
+    std::string path;  // Absolute, with links resolved.
+    std::string head;  // Its first 256 bytes, for a #! line.
+  };
+  // `folder` and `flags` are as for execveat.
+  Result<Executable> open_executable(Process& process, int folder, std::string_view path, int flags);
+
+  // An empty file with no name that can be mapped, for shared memory.
+  Result<std::shared_ptr<machine::Mappable>> create_shared_memory(uint64_t size, std::string name);
+  // For things with no path, such as pipes and sockets.
+  uint64_t next_inode_number();
+
+  // Unix sockets. Each gives the inode number of the socket's node.
+  Result<uint64_t> create_socket_node(Process& process, std::string_view path);
+  Result<uint64_t> find_socket_node(Process& process, std::string_view path);
+
+  // Power loss, once every process is gone: what was not synced is lost.
+  void lose_power();
+
+  // The part of a checkpoint that is not in the arena: the contents of written files. Both run in the worker's process,
+  // and call their argument inside a Machine::WorkerScope, as export_files does.
+  void save(ByteSink& image);
+  void restore(ByteSource& image);
+  void export_files(guest::FileSink& sink);
+};
+
+}  // namespace simclock::kernel

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <boost/container/small_vector.hpp>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "guest/machine/user_memory.h"
+
+namespace simclock::kernel {
+
+// A cursor over the bytes that a read fills or a write takes: one stretch of guest memory, an iovec, or our own memory.
+class UserBuffer {
+ public:
+  UserBuffer(machine::UserBytes start, size_t size);
+  static Result<UserBuffer> from_iovec(machine::UserPtr<iovec> parts, size_t count);
+  static UserBuffer from_kernel(MutableByteView bytes);
+
+  [[nodiscard]] size_t remaining() const { return remaining_; }
+  void skip(size_t count);
+  // Each moves all of its argument, which may not exceed remaining(), and advances. They fail with EFAULT.
+  Status copy_in(MutableByteView to);
+  Status copy_out(ByteView from);
+
+ private:
+  UserBuffer() = default;
+
+  struct Part {
+    uint64_t address;
+    size_t size;
+  };
+  boost::container::small_vector<Part, 4> parts_;
+  size_t current_ = 0;
+  size_t remaining_ = 0;
+  bool in_kernel_ = false;
+};
+
+}  // namespace simclock::kernel

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <signal.h>
+
+#include <cstdint>
+#include <memory>
+
+#include "base/bytes.h"
+#include "guest/machine/address_space.h"
+#include "guest/machine/context.h"
+#include "guest/machine/loader.h"
+
+namespace simclock::machine {
+
+// What guest code reads the time from without entering the kernel: the vDSO, and `rdtsc` (1 GHz, from `monotonic`).
+// A read does `now += read_cost` and answers from the new value, unless that would reach `limit`. Then the thread
+// stops as kClockRead, with `now` untouched.
+// Either way the guest must end up with the same registers and memory, dead stack included.
+struct ClockPage {
+  int64_t now = 0;  // True virtual time.
+  int64_t limit = 0;
+  int64_t read_cost = 25;
+  int64_t monotonic_offset = 0;  // A clock reads now + now * drift_ppb / 1e9 + its offset.
+  int64_t realtime_offset = 0;
+  int64_t drift_ppb = 0;
+};
+
+struct Stop {
+  enum class Kind : uint8_t {
+    kSyscall,    // The number is in rax.
+    kClockRead,  // The read has not happened. Resuming the thread repeats it.
+    kFault,      // The thread's own SIGSEGV, SIGBUS, SIGFPE, SIGILL or SIGTRAP.
+    kSpin,       // It is in a loop that was shown to change nothing, stopped at a point that is the same on every run.
+    kBusy,       // It has computed for a stretch of real time. Only in a guest that asked for such stops.
+  };
+  Kind kind = Kind::kSyscall;
+  int signal = 0;  // The rest describe a kFault.
+  int code = 0;
+  uint64_t address = 0;
+  uint64_t error = 0;
+  uint64_t trap = 0;
+};
+
+// Installs the traps. Once for each worker; throws InputError if the host lacks a feature.
+void prepare_host();
+
+// One guest's slot: its arena, address spaces and host processes. The Machine itself lives in the arena.
+class Machine {
+ public:
+  struct Options {
+    bool isolate = false;
+    bool rewrite_calls = true;
+    bool stop_when_busy = false;
+  };
+
+  static Machine& create(uint32_t slot, const Options& options);
+  // Maps the arena, calls `reopen_files` inside it, then rebuilds every address space.
+  static Machine& restore(uint32_t slot, ByteSource& image, void (*reopen_files)(Machine&, ByteSource&));
+  // Writes the arena, then whatever `save_files` writes, then every address space.
+  void save(ByteSink& image, void (*save_files)(Machine&, ByteSink&));
+
+  // While one exists, `new` allocates from this guest's arena. `delete` always returns memory to where it came from.
+  class Scope {
+   public:
+    explicit Scope(Machine& machine);
+    ~Scope();
+  };
+  // Undoes a Scope for a while, to call the worker's own code. Only in the worker's process.
+  class WorkerScope {
+   public:
+    WorkerScope();
+    ~WorkerScope();
+  };
+
+  // The kernel's root object.
+  void* root = nullptr;
+
+  // Calls `loop` in the worker's process. When it returns a space, the turn passes to that space's host process, which
+  // calls `loop` again. When it returns null, the turn comes home and this returns.
+  void take_turns(AddressSpace* (*loop)(Machine&));
+
+  // An empty space for a program. Release the old one first, so that its place can be used again.
+  Result<std::shared_ptr<AddressSpace>> new_address_space(const ElfInfo& program);
+
+  // Runs guest code until it stops. `space` has the turn.
+  Stop run(AddressSpace& space, Context& context);
+
+  ClockPage& clock();
+  [[nodiscard]] uint64_t arena_bytes() const;
+  // Sampled, and never shown to the guest.
+  [[nodiscard]] int64_t real_cpu_ns() const;
+};
+
+}  // namespace simclock::machine

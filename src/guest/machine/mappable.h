@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/result.h"
+
+namespace simclock::machine {
+
+// A file that can be mapped into a guest. Its mappings keep it alive, and a restore maps it again through this.
+class Mappable {
+ public:
+  virtual ~Mappable() = default;
+
+  // A host descriptor for the contents, good in all the guest's host processes until the next file operation.
+  virtual Result<int> host_descriptor(bool for_writing) = 0;
+
+  // What /proc/self/maps shows. The inode number also tells futexes in shared mappings apart.
+  [[nodiscard]] virtual std::string guest_path() const = 0;
+  [[nodiscard]] virtual uint64_t inode_number() const = 0;
+};
+
+}  // namespace simclock::machine

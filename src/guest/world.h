@@ -1,0 +1,44 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+#include "base/packet.h"
+#include "scenario/scenario.h"
+
+namespace simclock::guest {
+
+// What is the same for every guest of a worker. It lives on the worker's heap and never changes, so a guest's kernel
+// may read it at any time but may keep no pointer into it: a restored guest meets a new one.
+class World {
+ public:
+  struct Folders {
+    std::filesystem::path bundle;   // The scenario's own files.
+    std::filesystem::path scratch;  // Each guest keeps its writes in a subfolder. Nothing in it outlives the worker.
+  };
+
+  World(scenario::Scenario scenario, Folders folders, std::vector<GuestId> traced_guests);
+
+  [[nodiscard]] const scenario::Scenario& scenario() const { return scenario_; }
+  [[nodiscard]] const Folders& folders() const { return folders_; }
+  [[nodiscard]] std::optional<GuestId> find(std::string_view name) const;
+  [[nodiscard]] std::optional<GuestId> find(Ipv4Address address) const;
+  // Whether `--strace` names this guest.
+  [[nodiscard]] bool traces_calls_of(GuestId guest) const;
+
+ private:
+  scenario::Scenario scenario_;
+  Folders folders_;
+  std::vector<GuestId> traced_guests_;
+  std::unordered_map<std::string_view, GuestId> by_name_;
+  std::unordered_map<uint32_t, GuestId> by_address_;
+};
+
+// Set once, before the first guest is made.
+void set_world(const World& world);
+const World& world();
+
+}  // namespace simclock::guest

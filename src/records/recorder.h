@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "base/packet.h"
+#include "guest/guest.h"
+#include "records/segment.h"
+#include "scenario/scenario.h"
+
+namespace simclock::records {
+
+// A packet is recorded in its destination's stream. A dropped one travels on without using any queue, so that it too
+// joins that stream in an order that no placement can change.
+struct PacketRecord {
+  GuestId source = 0;
+  Fate fate = Fate::kDelivered;
+  Instant sent;
+  Instant arrival;          // If not dropped.
+  Instant delivered;        // If not dropped. The packet was in flight at the end if this is not before the end.
+  uint32_t dropped_at = 0;  // If dropped by a port: its number (network/port_id.h).
+  ByteView bytes;
+};
+
+// What one port did in one interval. Ports move between workers, so these are not in the digest.
+struct PortSample {
+  uint32_t port = 0;
+  uint32_t packets = 0;
+  uint32_t drops = 0;
+  uint32_t peak_queue_bytes = 0;
+  uint64_t bytes = 0;
+};
+
+// Turns what happens on one worker into segments. No I/O, and no state that a checkpoint needs.
+class Recorder {
+ public:
+  Recorder(const scenario::Scenario& scenario, const std::vector<GuestId>& guests, Instant from);
+  ~Recorder();
+
+  // `local` is a position in the constructor's `guests`.
+  void sent(uint32_t local, Instant sent, GuestId destination);
+  void packet(uint32_t local, const PacketRecord& record);
+  void output(uint32_t local, Instant at, guest::OutputStream stream, ByteView text);
+  void grant(uint32_t local, Instant horizon, Instant latest_read);
+  void port(const PortSample& sample);
+  // After the end: the sink for one guest's files, good until the next call.
+  guest::FileSink& files(uint32_t local);
+
+  // All that was recorded since the last call belongs to the interval that starts at `start`.
+  void close_interval(Instant start);
+
+  // How much waits for the next segment.
+  [[nodiscard]] size_t pending_bytes() const;
+  // Every interval before `until` has been closed, or had nothing in it.
+  Segment take_segment(Instant until);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace simclock::records

@@ -1,0 +1,180 @@
+#pragma once
+
+// An experiment with every default, template, group and name resolved. Plain data: it is sent to every host and saved
+// with the records. Nothing here depends on the machine that read it, except BundledFile::source.
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bandwidth.h"
+#include "base/fields.h"
+#include "base/packet.h"
+#include "base/time.h"
+
+namespace simclock::scenario {
+
+using RouterId = uint32_t;
+using LinkId = uint32_t;
+
+// Where a guest sees the bundle, and its own working folder.
+inline constexpr const char* kBundleMount = "/scenario";
+inline constexpr const char* kWorkingFolder = "/home/guest";
+
+// A run ends this long after the exit that decides it.
+inline constexpr Duration kEndDelay = 100ms;
+// News of an exit must cross every shard within kEndDelay, and a window uses up part of that.
+inline constexpr Duration kMaxWindow = 50ms;
+
+struct QueueSize {
+  uint64_t amount = 512'000;
+  bool in_packets = false;  // Otherwise in bytes of IP length.
+
+  auto operator<=>(const QueueSize&) const = default;
+  SIMCLOCK_FIELDS(amount, in_packets)
+};
+
+struct LinkSpec {
+  Bandwidth bandwidth{10'000'000'000};
+  Duration latency = 1us;
+  Duration jitter{};
+  double loss = 0;
+  QueueSize queue;
+  std::optional<QueueSize> ecn;
+  bool down = false;
+
+  bool operator==(const LinkSpec&) const = default;
+  SIMCLOCK_FIELDS(bandwidth, latency, jitter, loss, queue, ecn, down)
+};
+
+struct Link {
+  RouterId a = 0;
+  RouterId b = 0;
+  uint32_t spec = 0;  // In Network::specs.
+  SIMCLOCK_FIELDS(a, b, spec)
+};
+
+struct LinkChange {
+  Instant at;
+  LinkId link = 0;
+  uint32_t spec = 0;  // The link's whole state from then on.
+  SIMCLOCK_FIELDS(at, link, spec)
+};
+
+// Packets sent in [from, until) between guests on different sides are dropped.
+struct Partition {
+  Instant from;
+  Instant until = kNever;
+  std::vector<std::vector<GuestId>> sides;
+  bool one_way = false;  // Only what a side sends to the sides after it is lost.
+  SIMCLOCK_FIELDS(from, until, sides, one_way)
+};
+
+struct Network {
+  std::vector<std::string> routers;
+  std::vector<LinkSpec> specs;
+  std::vector<Link> links;
+  std::vector<LinkChange> changes;  // In time order.
+  std::vector<Partition> partitions;
+  Duration reconverge = 50ms;
+  SIMCLOCK_FIELDS(routers, specs, links, changes, partitions, reconverge)
+};
+
+struct Expectation {
+  enum class Kind : uint8_t { kExitStatus, kSignal, kRunning, kAny };
+  Kind kind = Kind::kExitStatus;
+  int value = 0;  // The exit status or signal.
+
+  // The run waits for such a process to end.
+  [[nodiscard]] bool awaited() const { return kind == Kind::kExitStatus || kind == Kind::kSignal; }
+  SIMCLOCK_FIELDS(kind, value)
+};
+
+struct Process {
+  std::string program;                   // An absolute path as the guest sees it.
+  std::vector<std::string> arguments;    // From argv[0].
+  std::vector<std::string> environment;  // All of it, as NAME=value.
+  Instant start;
+  std::optional<Instant> stop;
+  int stop_signal = 15;
+  Expectation expect;
+  SIMCLOCK_FIELDS(program, arguments, environment, start, stop, stop_signal, expect)
+};
+
+struct GuestFile {
+  std::string name;     // Relative to the working folder.
+  std::string bundled;  // A file or folder, relative to the bundle.
+  SIMCLOCK_FIELDS(name, bundled)
+};
+
+struct GuestEvent {
+  enum class Kind : uint8_t { kKill, kStart, kPause, kResume };
+  Instant at;
+  Kind kind = Kind::kKill;
+  SIMCLOCK_FIELDS(at, kind)
+};
+
+enum class GuestKind : uint8_t { kProcess, kVm };
+enum class CpuMode : uint8_t { kModelled, kMeasured };
+enum class Congestion : uint8_t { kCubic, kReno, kDctcp };
+
+struct Disk {
+  Duration fsync = 200us;
+  Bandwidth bandwidth{8'000'000'000};
+  SIMCLOCK_FIELDS(fsync, bandwidth)
+};
+
+struct ClockError {
+  Duration offset{};
+  int64_t drift_ppb = 0;
+  SIMCLOCK_FIELDS(offset, drift_ppb)
+};
+
+struct Guest {
+  std::string name;
+  Ipv4Address address;  // Every guest is on one subnet, as far as it can tell.
+  RouterId router = 0;
+  LinkSpec access{.latency = 10us};
+  std::vector<Process> processes;
+  std::vector<GuestFile> files;
+  std::vector<GuestEvent> events;  // In time order.
+  GuestKind kind = GuestKind::kProcess;
+  CpuMode cpu = CpuMode::kModelled;
+  Congestion congestion = Congestion::kCubic;
+  Disk disk;
+  ClockError clock;
+  std::optional<uint32_t> host;
+  bool root = false;
+  bool isolate = false;
+  uint64_t vm_memory_bytes = 0;
+  std::map<std::string, std::string> sysctl;
+  SIMCLOCK_FIELDS(name, address, router, access, processes, files, events, kind, cpu, congestion, disk, clock, host,
+                  root, isolate, vm_memory_bytes, sysctl)
+};
+
+// One file that is sent to the hosts. A folder is listed too, before what it holds.
+struct BundledFile {
+  std::string source;  // On the coordinator's machine.
+  std::string name;    // Relative to the bundle.
+  SIMCLOCK_FIELDS(source, name)
+};
+
+enum class TraceLevel : uint8_t { kOff, kHeaders, kFull };
+
+struct Scenario {
+  Duration duration{};
+  uint64_t seed = 1;
+  Duration window{};
+  TraceLevel trace = TraceLevel::kHeaders;
+  int64_t epoch_seconds = 1'893'456'000;  // CLOCK_REALTIME at the start: 2030-01-01T00:00:00Z.
+  bool rewrite_calls = true;              // Off, every system call traps. The result is the same.
+  Network network;
+  std::vector<Guest> guests;
+  std::vector<BundledFile> bundle;
+  std::vector<std::string> warnings;
+  SIMCLOCK_FIELDS(duration, seed, window, trace, epoch_seconds, rewrite_calls, network, guests, bundle, warnings)
+};
+
+}  // namespace simclock::scenario

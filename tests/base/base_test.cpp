@@ -1,0 +1,46 @@
+#include <gtest/gtest.h>
+
+#include "base/packet.h"
+#include "base/random.h"
+#include "base/result.h"
+#include "base/serialize.h"
+#include "scenario/scenario.h"
+
+namespace simclock {
+namespace {
+
+TEST(Bandwidth, RoundsUpSoThatNoHopIsFree) {
+  EXPECT_EQ(link_time(Bandwidth{10'000'000'000}, 1500), 1231ns);
+  EXPECT_EQ(Bandwidth{1'000'000'000'000'000}.time_for(1), 1ns);
+}
+
+TEST(Checksum, MatchesAKnownIpHeader) {
+  const Bytes header = {0x45, 0, 0, 0x73, 0, 0, 0x40, 0, 0x40, 0x11, 0, 0, 192, 168, 0, 1, 192, 168, 0, 199};
+  const uint16_t sum = checksum_finish(checksum_add(header));
+  EXPECT_EQ(bytes_of(sum)[0], 0xb8);
+  EXPECT_EQ(bytes_of(sum)[1], 0x61);
+}
+
+TEST(Random, DependsOnSeedAndNameAlone) {
+  EXPECT_EQ(Random(1, "a").next(), Random(1, "a").next());
+  EXPECT_NE(Random(1, "a").next(), Random(2, "a").next());
+  EXPECT_NE(Random(1, "a").next(), Random(1, "b").next());
+}
+
+Result<int> doubled(Result<int> input) { return 2 * TRY(input); }
+
+TEST(Result, TryPassesErrorsUp) {
+  EXPECT_EQ(*doubled(4), 8);
+  EXPECT_TRUE(doubled(Errno{EPIPE}).is(EPIPE));
+}
+
+TEST(Serialize, AScenarioSurvivesTheTrip) {
+  scenario::Scenario original{.duration = 3s};
+  original.guests.push_back({.name = "db", .processes = {{.program = "/bin/true", .stop = at_ns(5)}}});
+  const auto copy = decode<scenario::Scenario>(encode(original));
+  EXPECT_EQ(copy.duration, 3s);
+  EXPECT_EQ(copy.guests.at(0).processes.at(0).stop, at_ns(5));
+}
+
+}  // namespace
+}  // namespace simclock
