@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "base/time.h"
 #include "guest/kernel/core/syscall.h"
 #include "guest/kernel/core/wait_queue.h"
 #include "guest/kernel/files/user_buffer.h"
