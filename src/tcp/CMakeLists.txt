@@ -1,0 +1,1 @@
+simclock_library(tcp LINKS simclock_base)

@@ -1,0 +1,169 @@
+#include "tcp/segment.h"
+
+#include <netinet/in.h>
+
+#include <algorithm>
+
+namespace simclock::tcp {
+namespace {
+
+enum OptionKind : uint8_t {
+  kEndOfOptions = 0,
+  kPadding = 1,
+  kMssOption = 2,
+  kWindowScaleOption = 3,
+  kSackPermittedOption = 4,
+  kSackOption = 5,
+  kTimestampOption = 8,
+};
+
+constexpr size_t kChecksumOffset = 16;
+constexpr uint8_t kMaxWindowScale = 14;
+
+uint16_t read16(const uint8_t* from) { return ntohs(load<uint16_t>(from)); }
+uint32_t read32(const uint8_t* from) { return ntohl(load<uint32_t>(from)); }
+
+void read_option(uint8_t kind, ByteView value, Segment& segment) {
+  if (kind == kTimestampOption && value.size() == 8) {
+    segment.has_timestamps = true;
+    segment.timestamp = read32(value.data());
+    segment.timestamp_echo = read32(&value[4]);
+  } else if (kind == kSackOption && value.size() % 8 == 0) {
+    segment.sack_count = std::min(value.size() / 8, kMaxSackBlocks);
+    for (size_t i = 0; i < segment.sack_count; ++i) {
+      segment.sacks[i] = {{read32(&value[i * 8])}, {read32(&value[i * 8 + 4])}};
+    }
+  } else if (kind == kMssOption && value.size() == 2) {
+    segment.mss = read16(value.data());
+  } else if (kind == kWindowScaleOption && value.size() == 1) {
+    segment.window_scale = std::min(value[0], kMaxWindowScale);
+  } else if (kind == kSackPermittedOption && value.empty()) {
+    segment.sack_permitted = true;
+  }
+}
+
+// As on Linux, a malformed option ends the list but does not spoil the segment.
+void read_options(ByteView options, Segment& segment) {
+  while (!options.empty() && options[0] != kEndOfOptions) {
+    if (options[0] == kPadding) {
+      options = options.subspan(1);
+      continue;
+    }
+    if (options.size() < 2 || options[1] < 2 || options[1] > options.size()) {
+      return;
+    }
+    read_option(options[0], options.subspan(2, options[1] - 2), segment);
+    options = options.subspan(options[1]);
+  }
+}
+
+class Writer {
+ public:
+  explicit Writer(uint8_t* to) : to_(to) {}
+
+  template <class... Byte>
+  void bytes(Byte... values) {
+    ((*to_++ = static_cast<uint8_t>(values)), ...);
+  }
+  void word16(uint16_t value) { copy(bytes_of(htons(value))); }
+  void word32(uint32_t value) { copy(bytes_of(htonl(value))); }
+  void copy(ByteView from) { to_ = std::ranges::copy(from, to_).out; }
+
+ private:
+  uint8_t* to_;
+};
+
+// In Linux's order and with its padding.
+void write_options(const Segment& segment, Writer& writer) {
+  if (segment.mss != 0) {
+    writer.bytes(kMssOption, 4);
+    writer.word16(segment.mss);
+  }
+  if (segment.has_timestamps) {
+    segment.sack_permitted ? writer.bytes(kSackPermittedOption, 2) : writer.bytes(kPadding, kPadding);
+    writer.bytes(kTimestampOption, 10);
+    writer.word32(segment.timestamp);
+    writer.word32(segment.timestamp_echo);
+  } else if (segment.sack_permitted) {
+    writer.bytes(kPadding, kPadding, kSackPermittedOption, 2);
+  }
+  if (segment.window_scale != kNoWindowScale) {
+    writer.bytes(kPadding, kWindowScaleOption, 3, segment.window_scale);
+  }
+  if (segment.sack_count != 0) {
+    writer.bytes(kPadding, kPadding, kSackOption, 2 + 8 * segment.sack_count);
+    for (const Range& block : std::span(segment.sacks).first(segment.sack_count)) {
+      writer.word32(block.begin.value);
+      writer.word32(block.end.value);
+    }
+  }
+}
+
+uint16_t checksum_of(ByteView bytes, Ipv4Address source, Ipv4Address destination) {
+  return checksum_finish(checksum_add(bytes, pseudo_header_sum(source, destination, IPPROTO_TCP, bytes.size())));
+}
+
+}  // namespace
+
+size_t Segment::wire_size() const {
+  size_t size = kHeaderBytes + payload_size();
+  size += mss != 0 ? 4 : 0;
+  size += has_timestamps ? kTimestampOptionBytes : (sack_permitted ? 4 : 0);
+  size += window_scale != kNoWindowScale ? 4 : 0;
+  return size + (sack_count != 0 ? 4 + 8 * sack_count : 0);
+}
+
+std::optional<Segment> parse_segment(ByteView bytes, Ecn ecn) {
+  std::optional<Segment> segment;
+  const size_t header_size = bytes.size() < kHeaderBytes ? 0 : (bytes[12] >> 4) * 4;
+  if (header_size < kHeaderBytes || header_size > bytes.size()) {
+    return segment;
+  }
+  segment.emplace();
+  segment->source_port = read16(bytes.data());
+  segment->destination_port = read16(&bytes[2]);
+  segment->sequence = {read32(&bytes[4])};
+  segment->acknowledgement = {read32(&bytes[8])};
+  segment->flags = bytes[13];
+  segment->window = read16(&bytes[14]);
+  segment->ecn = ecn;
+  segment->payload = bytes.subspan(header_size);
+  read_options(bytes.subspan(kHeaderBytes, header_size - kHeaderBytes), *segment);
+  return segment;
+}
+
+bool has_valid_checksum(ByteView bytes, Ipv4Address source, Ipv4Address destination) {
+  return checksum_of(bytes, source, destination) == 0;
+}
+
+void write_segment(const Segment& segment, Ipv4Address source, Ipv4Address destination, MutableByteView to) {
+  Writer writer(to.data());
+  writer.word16(segment.source_port);
+  writer.word16(segment.destination_port);
+  writer.word32(segment.sequence.value);
+  writer.word32(segment.acknowledgement.value);
+  writer.bytes((to.size() - segment.payload_size()) / 4 << 4, segment.flags);
+  writer.word16(segment.window);
+  writer.word32(0);  // The checksum, and the urgent pointer.
+  write_options(segment, writer);
+  writer.copy(segment.payload);
+  writer.copy(segment.payload_rest);
+  const uint16_t checksum = checksum_of(to, source, destination);
+  std::memcpy(&to[kChecksumOffset], &checksum, sizeof checksum);
+}
+
+std::optional<Segment> reset_for(const Segment& unwanted) {
+  if (unwanted.has(kRst)) {
+    return std::nullopt;
+  }
+  Segment reset{.source_port = unwanted.destination_port, .destination_port = unwanted.source_port, .flags = kRst};
+  if (unwanted.has(kAck)) {
+    reset.sequence = unwanted.acknowledgement;
+  } else {
+    reset.acknowledgement = unwanted.end();
+    reset.flags |= kAck;
+  }
+  return reset;
+}
+
+}  // namespace simclock::tcp
