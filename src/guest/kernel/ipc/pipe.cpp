@@ -1,0 +1,201 @@
+#include "guest/kernel/ipc/pipe.h"
+
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/poll/events.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr size_t kMaxCapacity = size_t{1} << 20;  // fs.pipe-max-size
+
+}  // namespace
+
+Result<size_t> Pipe::read(UserBuffer& to) {
+  if (empty() && has_writers() && to.remaining() > 0) {
+    return Errno{EAGAIN};
+  }
+  size_t total = 0;
+  while (!empty() && to.remaining() > 0) {
+    const ByteView unread = front();
+    const bool is_packet = pages_.front().is_packet;
+    const size_t count = std::min(unread.size(), to.remaining());
+    if (const Status copied = to.copy_out(unread.first(count)); !copied) {
+      return total > 0 ? Result<size_t>(total) : copied.error();
+    }
+    total += count;
+    consume(is_packet ? unread.size() : count);
+    if (is_packet) {
+      break;
+    }
+  }
+  return total;
+}
+
+ByteView Pipe::front() const { return ByteView(pages_.front().bytes).subspan(pages_.front().consumed); }
+
+void Pipe::consume(size_t count) {
+  Page& page = pages_.front();
+  page.consumed += count;
+  if (page.consumed < page.bytes.size()) {
+    return;
+  }
+  const bool was_full = full();
+  pages_.pop_front();
+  if (was_full) {
+    notify(kWritable);
+  }
+}
+
+Result<size_t> Pipe::write(UserBuffer& from, bool as_packets) {
+  if (from.remaining() == 0) {
+    return size_t{0};
+  }
+  if (!has_readers()) {
+    return Errno{EPIPE};
+  }
+  size_t total = TRY(top_up_last_page(from));
+  Errno failure{EAGAIN};
+  while (from.remaining() > 0 && !full()) {
+    Page page{.bytes = Bytes(std::min(from.remaining(), kPageBytes)), .is_packet = as_packets};
+    if (const Status copied = from.copy_in(page.bytes); !copied) {
+      failure = copied.error();
+      break;
+    }
+    total += page.bytes.size();
+    pages_.push_back(std::move(page));
+  }
+  if (total == 0) {
+    return failure;
+  }
+  notify(kReadable);
+  return total;
+}
+
+// The part of a write beyond whole pages joins the last page if all of it fits, so small writes stay atomic.
+Result<size_t> Pipe::top_up_last_page(UserBuffer& from) {
+  const size_t count = from.remaining() % kPageBytes;
+  if (empty() || pages_.back().is_packet || pages_.back().bytes.size() + count > kPageBytes) {
+    return size_t{0};
+  }
+  Bytes& bytes = pages_.back().bytes;
+  bytes.resize(bytes.size() + count);
+  if (const Status copied = from.copy_in(MutableByteView(bytes).last(count)); !copied) {
+    bytes.resize(bytes.size() - count);
+    return copied.error();
+  }
+  return count;
+}
+
+size_t Pipe::unread_bytes() const {
+  size_t total = 0;
+  for (const Page& page : pages_) {
+    total += page.bytes.size() - page.consumed;
+  }
+  return total;
+}
+
+Result<size_t> Pipe::set_capacity(size_t bytes) {
+  if (bytes > kMaxCapacity) {
+    return Errno{EPERM};
+  }
+  const size_t pages = std::bit_ceil(std::max(bytes, kPageBytes)) / kPageBytes;
+  if (pages < pages_.size()) {
+    return Errno{EBUSY};
+  }
+  page_limit_ = pages;
+  notify(kWritable);
+  return capacity();
+}
+
+void Pipe::notify(Events events) {
+  for (PipeEnd* end : ends_) {
+    end->waiters.notify(events);
+  }
+}
+
+PipeEnd::PipeEnd(std::shared_ptr<Pipe> pipe, int flags, const struct stat& node, std::string name)
+    : File(flags), pipe_(std::move(pipe)), node_(node), name_(std::move(name)) {
+  if (reads()) {
+    ++pipe_->readers_;
+    ++pipe_->reader_opens_;
+  }
+  if (writes()) {
+    ++pipe_->writers_;
+    ++pipe_->writer_opens_;
+  }
+  if (!pipe_->has_writers()) {
+    partner_opens_before_ = pipe_->writer_opens_;
+  } else if (!pipe_->has_readers()) {
+    partner_opens_before_ = pipe_->reader_opens_;
+  }
+  pipe_->notify(kAnyEvent);
+  pipe_->ends_.push_back(this);
+}
+
+PipeEnd::~PipeEnd() {
+  std::erase(pipe_->ends_, this);
+  pipe_->readers_ -= reads() ? 1 : 0;
+  pipe_->writers_ -= writes() ? 1 : 0;
+  if (pipe_->has_readers() != pipe_->has_writers()) {
+    pipe_->notify(kAnyEvent);
+  }
+  if (pipe_->ends_.empty()) {
+    *pipe_ = Pipe();
+  }
+}
+
+bool PipeEnd::has_met_partner() const {
+  return (reads() ? pipe_->writer_opens_ : pipe_->reader_opens_) != partner_opens_before_;
+}
+
+Result<size_t> PipeEnd::read(Thread&, UserBuffer& buffer) { return reads() ? pipe_->read(buffer) : Errno{EBADF}; }
+
+Result<size_t> PipeEnd::write(Thread&, UserBuffer& buffer) {
+  return writes() ? pipe_->write(buffer, (status_flags & O_DIRECT) != 0) : Errno{EBADF};
+}
+
+Events PipeEnd::poll() {
+  Events events = 0;
+  if (reads()) {
+    events |= events_if(!pipe_->empty(), kReadable);
+    events |= events_if(!pipe_->has_writers() && has_met_partner(), EPOLLHUP);
+  }
+  if (writes()) {
+    events |= events_if(!pipe_->full(), kWritable);
+    events |= events_if(!pipe_->has_readers(), EPOLLERR);
+  }
+  return events;
+}
+
+SyscallResult PipeEnd::ioctl(Thread&, uint32_t request, uint64_t argument) {
+  if (request != FIONREAD) {
+    return Errno{ENOTTY};
+  }
+  return UserPtr<int>{argument}.write(static_cast<int>(pipe_->unread_bytes()));
+}
+
+SyscallResult open_fifo(Thread& thread, const std::shared_ptr<Pipe>& pipe, int flags, const struct stat& node,
+                        std::string name) {
+  const bool nonblocking = (flags & O_NONBLOCK) != 0;
+  if (!thread.call.file) {
+    if (nonblocking && (flags & O_ACCMODE) == O_WRONLY && !pipe->has_readers()) {
+      return Errno{ENXIO};
+    }
+    const int status_flags = flags & (O_ACCMODE | O_NONBLOCK | O_APPEND);
+    thread.call.file = std::make_shared<PipeEnd>(pipe, status_flags, node, std::move(name));
+  }
+  auto& end = static_cast<PipeEnd&>(*thread.call.file);
+  if (!nonblocking && !end.has_met_partner()) {
+    thread.wait_on(end.waiters);
+    return thread.block();
+  }
+  return thread.descriptors().add(thread.process(), thread.call.file, (flags & O_CLOEXEC) != 0);
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "guest/kernel/files/file.h"
+
+namespace simclock::kernel {
+
+class PipeEnd;
+
+// What the ends of a pipe or FIFO share. Like Linux's it holds a number of pages, so it fills up at the same points.
+class Pipe {
+ public:
+  static constexpr size_t kPageBytes = 4096;
+
+  Result<size_t> read(UserBuffer& to);
+  Result<size_t> write(UserBuffer& from, bool as_packets);
+  // The unread part of the oldest page, and dropping some of it.
+  [[nodiscard]] ByteView front() const;
+  void consume(size_t count);
+
+  [[nodiscard]] bool empty() const { return pages_.empty(); }
+  [[nodiscard]] bool full() const { return pages_.size() >= page_limit_; }
+  [[nodiscard]] size_t unread_bytes() const;
+  // What one write is sure to be able to add.
+  [[nodiscard]] size_t room() const { return (page_limit_ - pages_.size()) * kPageBytes; }
+  [[nodiscard]] bool has_readers() const { return readers_ > 0; }
+  [[nodiscard]] bool has_writers() const { return writers_ > 0; }
+
+  // F_GETPIPE_SZ and F_SETPIPE_SZ.
+  [[nodiscard]] size_t capacity() const { return page_limit_ * kPageBytes; }
+  Result<size_t> set_capacity(size_t bytes);
+
+ private:
+  friend class PipeEnd;
+
+  struct Page {
+    Bytes bytes;
+    size_t consumed = 0;
+    bool is_packet = false;  // Written under O_DIRECT: one read takes it, and no more.
+  };
+
+  Result<size_t> top_up_last_page(UserBuffer& from);
+  void notify(Events events);
+
+  std::list<Page> pages_;
+  size_t page_limit_ = 16;
+  std::vector<PipeEnd*> ends_;
+  uint32_t readers_ = 0;
+  uint32_t writers_ = 0;
+  // Counting opens lets a waiting end notice a partner that came and went.
+  uint32_t reader_opens_ = 0;
+  uint32_t writer_opens_ = 0;
+};
+
+class PipeEnd final : public File {
+ public:
+  // `node` is what fstat gives, and `name` what /proc/self/fd shows.
+  PipeEnd(std::shared_ptr<Pipe> pipe, int flags, const struct stat& node, std::string name);
+  ~PipeEnd() override;
+
+  Result<size_t> read(Thread& thread, UserBuffer& buffer) override;
+  Result<size_t> write(Thread& thread, UserBuffer& buffer) override;
+  Events poll() override;
+  SyscallResult ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
+  void describe(struct stat& status) override { status = node_; }
+  [[nodiscard]] std::string link_text() const override { return name_; }
+
+  [[nodiscard]] const std::shared_ptr<Pipe>& pipe() const { return pipe_; }
+  [[nodiscard]] bool reads() const { return (status_flags & O_ACCMODE) != O_WRONLY; }
+  [[nodiscard]] bool writes() const { return (status_flags & O_ACCMODE) != O_RDONLY; }
+  // Whether the other side has been open at any time since this end was.
+  [[nodiscard]] bool has_met_partner() const;
+
+ private:
+  std::shared_ptr<Pipe> pipe_;
+  uint32_t partner_opens_before_ = 0;  // Zero if a partner was there at the start.
+  struct stat node_;
+  std::string name_;
+};
+
+// All of open(2) for a FIFO, whose node keeps `pipe`. Yields the new descriptor, or blocks until the other side opens;
+// call it again when the call is retried. `flags` are open's own.
+SyscallResult open_fifo(Thread& thread, const std::shared_ptr<Pipe>& pipe, int flags, const struct stat& node,
+                        std::string name);
+
+}  // namespace simclock::kernel
