@@ -1,0 +1,77 @@
+#include "cli/options.h"
+
+#include <CLI/CLI.hpp>
+#include <functional>
+
+#include "base/error.h"
+#include "scenario/limits.h"
+#include "scenario/units.h"
+
+namespace simclock::cli {
+namespace {
+
+// Names the flag in whatever `store` complains of.
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name,
+                               std::function<void(const std::string&)> store, const std::string& help) {
+  const auto store_or_blame = [name, store = std::move(store)](const std::string& text) {
+    try {
+      store(text);
+    } catch (const InputError& error) {
+      throw InputError(name + ": " + error.what());
+    }
+  };
+  return command.add_option_function<std::string>(name, store_or_blame, help);
+}
+
+template <class Target>
+CLI::Option* add_time_option(CLI::App& command, const std::string& name, Target& value, const std::string& help) {
+  const auto store = [&value](const std::string& text) { value = scenario::parse_duration(text); };
+  return add_parsed_option(command, name, store, help)->type_name("TIME");
+}
+
+CLI::Option* add_count_option(CLI::App& command, const std::string& name, uint32_t& value, uint32_t most,
+                              const std::string& help) {
+  const auto store = [&value, most](const std::string& text) { value = scenario::parse_integer(text, 1, most); };
+  return add_parsed_option(command, name, store, help)->type_name("N");
+}
+
+}  // namespace
+
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value, const std::string& help) {
+  CLI::Option* option = add_time_option(command, name, value, help);
+  return value == Duration{} ? option : option->default_str(scenario::format_duration(value));
+}
+
+void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
+  scenario::Overrides& overrides = options.overrides;
+  command.add_option("SCENARIO", options.file, "The scenario file")->required()->type_name("FILE");
+  const auto store_seed = [&overrides](const std::string& text) { overrides.seed = scenario::parse_seed(text); };
+  add_parsed_option(command, "--seed", store_seed, "Replaces the scenario's seed")->type_name("N");
+  add_time_option(command, "--duration", overrides.duration, "Replaces the scenario's virtual duration, such as 30s");
+  add_time_option(command, "--window", overrides.window, "The most that a packet may be late, such as 100us");
+  command.add_option("--set", overrides.assignments, "Replaces a scenario key, such as guests.db.count=30; repeatable")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+}
+
+void add_host_options(CLI::App& command, HostOptions& options) {
+  CLI::Option* hosts = add_count_option(command, "--hosts", options.hosts, scenario::kMaxHosts,
+                                        "Host agents on this machine (default 1)");
+  command.add_option("--cluster", options.cluster_file, "A cluster file that lists agents which are already running")
+      ->type_name("FILE")
+      ->excludes(hosts);
+  add_count_option(command, "--cores", options.cores, scenario::kMaxCores,
+                   "Cores that each host may use (default all)");
+  const auto store_placement = [&options](const std::string& text) {
+    if (text != "spread" && text != "auto") {
+      throw InputError("'" + text + "' is neither spread nor auto");
+    }
+    options.chosen_placement = text == "auto" ? engine::Placement::kAuto : engine::Placement::kSpread;
+  };
+  add_parsed_option(command, "--placement", store_placement,
+                    "spread: every host gets guests (default with --hosts); auto: only as many as make the run "
+                    "faster (default with --cluster)")
+      ->type_name("spread|auto");
+}
+
+}  // namespace simclock::cli

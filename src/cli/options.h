@@ -1,0 +1,48 @@
+#pragma once
+
+// Flags that several commands share. What they fill in must outlive the parsing.
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+#include "engine/planner.h"
+#include "scenario/load.h"
+
+namespace CLI {
+class App;
+class Option;
+}  // namespace CLI
+
+namespace simclock::cli {
+
+struct ScenarioOptions {
+  std::filesystem::path file;
+  scenario::Overrides overrides;
+
+  [[nodiscard]] scenario::Scenario load() const { return scenario::load_scenario(file, overrides); }
+};
+
+// SCENARIO, --seed, --duration, --window and --set.
+void add_scenario_options(CLI::App& command, ScenarioOptions& options);
+
+struct HostOptions {
+  uint32_t hosts = 1;
+  uint32_t cores = 0;                  // 0 if not given.
+  std::filesystem::path cluster_file;  // Empty if not given.
+  std::optional<engine::Placement> chosen_placement;
+
+  [[nodiscard]] engine::Placement placement() const {
+    return chosen_placement.value_or(cluster_file.empty() ? engine::Placement::kSpread : engine::Placement::kAuto);
+  }
+};
+
+// --hosts, --cluster, --cores and --placement.
+void add_host_options(CLI::App& command, HostOptions& options);
+
+// A flag that takes a span of time, such as 5s. --help shows the present `value` as the default, unless it is zero.
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value, const std::string& help);
+
+}  // namespace simclock::cli

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace simclock::scenario {
+
+struct HostAddress {
+  std::string host;  // A name or a numeric address, without brackets.
+  uint16_t port = 0;
+
+  [[nodiscard]] std::string text() const;
+  bool operator==(const HostAddress&) const = default;
+};
+
+// HOST:PORT or [IPV6]:PORT. Port 0 is allowed, for listening. Throws InputError.
+HostAddress parse_host_address(std::string_view text);
+
+struct ClusterFile {
+  std::filesystem::path key_file;  // Absolute, and known to exist.
+  std::vector<HostAddress> hosts;  // At least one, and none twice.
+};
+
+// Throws InputError, naming the file, line and cause.
+ClusterFile load_cluster_file(const std::filesystem::path& file);
+
+}  // namespace simclock::scenario

@@ -1,0 +1,26 @@
+#pragma once
+
+// Sizes past which a scenario is refused before any work is spent on it. docs/scenario.md lists them.
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace simclock::scenario {
+
+inline constexpr int64_t kMaxGuests = 100'000;
+inline constexpr int64_t kMaxProcesses = 1'000'000;
+inline constexpr int64_t kMaxRouters = 1'000'000;
+inline constexpr int64_t kMaxLinks = 10'000'000;
+inline constexpr int64_t kMaxEvents = 10'000'000;
+inline constexpr int64_t kMaxHosts = 1000;
+inline constexpr int64_t kMaxCores = 4096;
+inline constexpr int64_t kMaxBundledFiles = 100'000;
+inline constexpr uint64_t kMaxInputFileBytes = 256'000'000;
+inline constexpr uint64_t kMaxCommandBytes = 1'000'000'000;  // All guests' commands and environments together.
+inline constexpr uint64_t kMaxBitsPerSecond = 100'000'000'000'000;
+inline constexpr uint64_t kMaxQueueBytes = 4'000'000'000;
+inline constexpr Duration kMaxDuration = std::chrono::days{3650};
+inline constexpr Duration kMaxLatency = 1h;
+
+}  // namespace simclock::scenario

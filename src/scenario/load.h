@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "scenario/scenario.h"
+
+namespace simclock::scenario {
+
+// What the command line changes in a scenario file.
+struct Overrides {
+  std::optional<uint64_t> seed;
+  std::optional<Duration> duration;
+  std::optional<Duration> window;
+  std::vector<std::string> assignments;  // Each is KEY=VALUE, such as guests.db.count=30.
+};
+
+// Throws InputError, naming the file, line and cause.
+Scenario load_scenario(const std::filesystem::path& file, const Overrides& overrides = {});
+
+// The same, for `text` as if it had been read from `file`, which need not exist.
+Scenario parse_scenario(const std::string& text, const std::filesystem::path& file = "scenario.yaml",
+                        const Overrides& overrides = {});
+
+}  // namespace simclock::scenario
