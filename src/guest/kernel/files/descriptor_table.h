@@ -13,14 +13,44 @@ class Process;
 // A copy of one is a forked child's table.
 class DescriptorTable {
  public:
-  // EBADF.
-  [[nodiscard]] Result<File*> get(int descriptor) const;
+  // EBADF, also for a descriptor opened with O_PATH.
+  [[nodiscard]] Result<File*> get(int descriptor) const {
+    File* file = find(descriptor);
+    if (file == nullptr || file->path_only()) [[unlikely]] {
+      return Errno{EBADF};
+    }
+    return file;
+  }
   [[nodiscard]] Result<std::shared_ptr<File>> share(int descriptor) const;
+
+  // These take O_PATH descriptors too. `find` gives null for a number that is not open.
+  [[nodiscard]] File* find(int descriptor) const {
+    return static_cast<size_t>(descriptor) < files_.size() ? files_[descriptor].get() : nullptr;
+  }
+  [[nodiscard]] Result<std::shared_ptr<File>> share_any(int descriptor) const;
 
   // The lowest free number, within the owner's RLIMIT_NOFILE.
   Result<int> add(const Process& owner, std::shared_ptr<File> file, bool close_on_exec, int at_least = 0);
+  // The number that `add` would give, or EMFILE.
+  [[nodiscard]] Result<int> next_free(const Process& owner, int at_least = 0) const;
+  // Closes whatever had that number.
+  void replace(Process& owner, int descriptor, std::shared_ptr<File> file, bool close_on_exec);
   Status close(Process& owner, int descriptor);
   void close_for_exec(Process& owner);
+
+  // Both need an open descriptor.
+  [[nodiscard]] bool closes_on_exec(int descriptor) const { return close_on_exec_[descriptor]; }
+  void set_close_on_exec(int descriptor, bool close) { close_on_exec_[descriptor] = close; }
+
+  // No open descriptor is this large.
+  [[nodiscard]] int end() const { return static_cast<int>(files_.size()); }
+
+ private:
+  void put(int descriptor, std::shared_ptr<File> file, bool close_on_exec);
+
+  std::vector<std::shared_ptr<File>> files_;
+  std::vector<bool> close_on_exec_;
+  int search_from_ = 0;  // Every number below it is taken.
 };
 
 }  // namespace simclock::kernel

@@ -17,14 +17,18 @@
 
 namespace simclock::kernel {
 
+class Node;
+class Process;
+class SignalOwner;
+
 // Sent to a file's waiters as it is destroyed, so that epoll sets forget it. (Linux's POLLFREE.)
 inline constexpr Events kFileGone = 0x4000;
 
 // An open file description. Its destructor is the last close.
 class File {
  public:
-  explicit File(int flags) : status_flags(flags) {}
-  virtual ~File() { waiters.notify(kFileGone); }
+  explicit File(int flags);
+  virtual ~File();
 
   // Neither waits. They move what they can and fail with EAGAIN if that is nothing; the caller then waits on `waiters`
   // and goes on as Linux would, so a blocking write ends only when all is written. EPIPE also raises SIGPIPE.
@@ -48,10 +52,29 @@ class File {
   // Where /proc/self/fd/N points: "socket:[12]", "anon_inode:[eventfd]" or a path.
   [[nodiscard]] virtual std::string link_text() const = 0;
 
+  // Opening /proc/self/fd/N (and so /dev/stdout) when the file has no node: a pipe gives a new end.
+  virtual Result<std::shared_ptr<File>> reopen(int /*flags*/) { return Errno{ENXIO}; }
+  // The fcntl commands that only some files know, such as F_GETPIPE_SZ.
+  virtual SyscallResult fcntl(Thread&, int /*command*/, uint64_t /*argument*/) { return Errno{EINVAL}; }
+
+  // For files that have a position.
+  virtual Result<int64_t> seek(int64_t /*offset*/, int /*whence*/) { return Errno{ESPIPE}; }
+  virtual Result<size_t> read_at(Thread&, UserBuffer&, uint64_t /*offset*/) { return Errno{ESPIPE}; }
+  virtual Result<size_t> write_at(Thread&, UserBuffer&, uint64_t /*offset*/) { return Errno{ESPIPE}; }
+
+  // What it was opened from, if that has a place in the file tree.
+  virtual Node* node() { return nullptr; }
+  // One of the process's descriptors for it is being closed.
+  virtual void on_close(Process&) {}
+
   [[nodiscard]] bool nonblocking() const { return (status_flags & O_NONBLOCK) != 0; }
+  [[nodiscard]] bool path_only() const { return (status_flags & O_PATH) != 0; }
+  [[nodiscard]] bool open_for_reading() const { return (((status_flags & O_ACCMODE) + 1) & 1) != 0; }
+  [[nodiscard]] bool open_for_writing() const { return (((status_flags & O_ACCMODE) + 1) & 2) != 0; }
 
   int status_flags;  // The access mode, O_NONBLOCK, O_APPEND...
   WaitQueue waiters;
+  std::unique_ptr<SignalOwner> signal_owner;  // Null until F_SETOWN or its like.
 };
 
 }  // namespace simclock::kernel

@@ -14,6 +14,7 @@ namespace simclock::kernel {
 class Kernel;
 class Process;
 class Thread;
+class Volume;
 
 // A guest's whole file tree: the host's, read-only, under its own writes.
 class FileSystem {
@@ -53,6 +54,11 @@ class FileSystem {
   void save(ByteSink& image);
   void restore(ByteSource& image);
   void export_files(guest::FileSink& sink);
+
+  Volume& volume() { return *volume_; }
+
+ private:
+  std::unique_ptr<Volume> volume_;
 };
 
 }  // namespace simclock::kernel

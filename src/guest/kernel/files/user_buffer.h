@@ -2,6 +2,7 @@
 
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 
@@ -20,12 +21,20 @@ class UserBuffer {
 
   [[nodiscard]] size_t remaining() const { return remaining_; }
   void skip(size_t count);
+  // Leaves at most `count` bytes to go.
+  void limit(size_t count) { remaining_ = std::min(remaining_, count); }
+  // Whether every address and length is a multiple of `block`, as O_DIRECT demands.
+  [[nodiscard]] bool aligned_to(size_t block) const;
   // Each moves all of its argument, which may not exceed remaining(), and advances. They fail with EFAULT.
   Status copy_in(MutableByteView to);
   Status copy_out(ByteView from);
 
  private:
   UserBuffer() = default;
+
+  // Hands `move` each stretch of the next `count` bytes, with how many came before it.
+  template <class Move>
+  Status advance(size_t count, Move move);
 
   struct Part {
     uint64_t address;
