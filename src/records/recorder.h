@@ -47,6 +47,9 @@ class Recorder {
   // After the end: the sink for one guest's files, good until the next call.
   guest::FileSink& files(uint32_t local);
 
+  // The run ends at `end`, before its duration. Say so before closing the interval that `end` falls in.
+  void ends_at(Instant end);
+
   // All that was recorded since the last call belongs to the interval that starts at `start`.
   void close_interval(Instant start);
 

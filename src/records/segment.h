@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <map>
+#include <stdexcept>
 
 #include "base/bytes.h"
 #include "base/fields.h"
@@ -24,7 +25,8 @@ struct SegmentSummary {
   // For each interval by number: packets sent in it that this segment records the sending of, less those that it
   // records the fate of. Once every worker has passed an interval and these sum to zero, all its fates are known.
   std::map<int64_t, int64_t> unresolved;
-  SIMCLOCK_FIELDS(from, until, unresolved)
+  uint64_t sequence = 0;  // Its place among its worker's segments, from 0.
+  SIMCLOCK_FIELDS(from, until, unresolved, sequence)
 };
 
 struct Segment {
@@ -32,5 +34,14 @@ struct Segment {
   Bytes file;
   SIMCLOCK_FIELDS(summary, file)
 };
+
+// Records are cut short, corrupt, missing, or of a later format than this release knows.
+class DamagedRecords : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Checks a segment file's version, length and checksum. Throws DamagedRecords.
+SegmentSummary check_segment(ByteView file);
 
 }  // namespace simclock::records

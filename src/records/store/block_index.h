@@ -1,0 +1,51 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/packet.h"
+#include "base/time.h"
+
+namespace simclock::records {
+
+// Where a repeated stretch of a run did not come out as it did before.
+struct Divergence {
+  GuestId guest = 0;
+  Instant from;      // The start of the interval.
+  std::string what;  // Such as "stdout" or "received packets".
+};
+
+// Remembers the hashes of blocks, so that what a later epoch repeats can be compared with them. No I/O.
+class BlockIndex {
+ public:
+  // Takes segments in any order, from any epoch and placement, and more than once. Where the segment covers a guest's
+  // interval that an earlier one covered, both must have the same blocks. If not, it returns the earliest difference
+  // and remembers nothing of this segment. Throws DamagedRecords.
+  [[nodiscard]] std::optional<Divergence> add(ByteView segment_file);
+
+  // Nothing before `checkpoint` will be repeated again. Calling this keeps memory flat.
+  void forget_before(Instant checkpoint);
+
+ private:
+  using Hashes = std::array<uint64_t, 4>;  // By Stream; 0 where there is no block.
+  using Blocks = std::map<int64_t, Hashes>;
+
+  struct History {
+    std::map<int64_t, int64_t> covered;  // Disjoint ranges of intervals: first, and one past the last.
+    Blocks blocks;
+
+    void cover(int64_t first, int64_t end);
+    [[nodiscard]] std::optional<Divergence> compare(GuestId guest, const Blocks& repeated, int64_t first,
+                                                    int64_t end) const;
+  };
+
+  std::map<GuestId, History> guests_;
+  int64_t first_kept_ = 0;
+};
+
+}  // namespace simclock::records

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+
+#include "records/store/totals.h"
+#include "scenario/scenario.h"
+
+namespace simclock::records {
+
+// A tape is the segments of one worker in one epoch. Later epochs have larger numbers.
+struct TapeId {
+  uint64_t epoch = 0;
+  uint32_t shard = 0;
+
+  auto operator<=>(const TapeId&) const = default;
+};
+
+// Writes records/ and guests/ in a results folder. Its memory does not grow with the length of the run.
+// One thread at a time may use it. Disk errors throw std::system_error.
+class ResultsWriter {
+ public:
+  // If `folder` already has records (of this run: the caller checks), it keeps those that are whole and shows again
+  // what they showed.
+  ResultsWriter(const std::filesystem::path& folder, const scenario::Scenario& scenario);
+  ~ResultsWriter();
+
+  // Takes segments in any order, and ignores one that it has. Shows nothing of it yet. Where epochs overlap, readers
+  // take each block once, from the earliest; so in a run that does not repeat, add nothing past the last checkpoint.
+  // Throws DamagedRecords, and then keeps nothing of the segment.
+  void add(TapeId tape, ByteView segment_file);
+
+  // How many of a tape's segments it has, counting from the first and without a gap.
+  [[nodiscard]] uint64_t segments_held(TapeId tape) const;
+
+  // Shows everything before `saved_until`. Add first every segment that this watermark rests on, those with the fates
+  // of its packets included. Returns how much is now shown: less only if segments are missing. It never goes back.
+  Instant publish(Instant saved_until);
+
+  // The run reached its end, and every worker's last segment has been added. Shows the rest, with the guests' files.
+  // Throws DamagedRecords if segments are missing.
+  void finish(Instant end);
+
+  // Flushes records/ to disk. Call it last, whether or not the run reached its end.
+  void sync();
+
+  // Of what is shown.
+  [[nodiscard]] Totals totals() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace simclock::records
