@@ -5,7 +5,10 @@
 namespace simclock::kernel {
 
 // One for each folder beside this file.
-void add_core_syscalls(SyscallTable& table);
+void add_process_syscalls(SyscallTable& table);
+void add_signal_syscalls(SyscallTable& table);
+void add_time_syscalls(SyscallTable& table);
+void add_futex_syscalls(SyscallTable& table);
 void add_memory_syscalls(SyscallTable& table);
 void add_file_syscalls(SyscallTable& table);
 void add_ipc_syscalls(SyscallTable& table);

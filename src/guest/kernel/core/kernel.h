@@ -1,12 +1,17 @@
 #pragma once
 
 #include <memory>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/packet.h"
 #include "base/random.h"
 #include "base/time.h"
 #include "guest/guest.h"
+#include "guest/kernel/core/clocks.h"
+#include "guest/kernel/core/mailbox.h"
+#include "guest/kernel/core/scheduler.h"
 #include "guest/kernel/core/timer.h"
 #include "scenario/scenario.h"
 
@@ -17,8 +22,15 @@ class Machine;
 namespace simclock::kernel {
 
 class FileSystem;
+class FutexTable;
 class NetworkStack;
 class ProcessTable;
+
+// What uname, sysinfo and /proc say of every guest, whatever the host has.
+inline constexpr const char* kKernelRelease = "6.1.0-simclock";
+inline constexpr const char* kKernelVersion = "#1 SMP PREEMPT_DYNAMIC";
+inline constexpr uint64_t kGuestMemoryBytes = uint64_t{8} << 30;
+inline constexpr Duration kClockTick = 10ms;  // The unit of clock_t.
 
 // One guest's kernel. It, and all that it owns, lives in the guest's arena.
 class Kernel {
@@ -33,33 +45,52 @@ class Kernel {
   // True virtual time. Timers are set in this.
   [[nodiscard]] Instant now() const { return now_; }
   // The guest's own clocks, with their offset and drift.
-  [[nodiscard]] Duration realtime() const;
-  [[nodiscard]] Duration monotonic() const;
+  [[nodiscard]] Duration realtime() const { return clocks_.elapsed(now_) + clocks_.realtime_offset; }
+  [[nodiscard]] Duration monotonic() const { return clocks_.elapsed(now_) + clocks_.monotonic_offset; }
   // When a span of the guest's own time will have passed.
-  [[nodiscard]] Instant after(Duration span) const;
-  // When the clock (CLOCK_REALTIME, CLOCK_MONOTONIC...) will first read `reading`.
+  [[nodiscard]] Instant after(Duration span) const {
+    return span <= 0ns ? now_ : clocks_.when_elapsed(clocks_.elapsed(now_) + std::min(span, kForever));
+  }
+  // When the clock (CLOCK_REALTIME, CLOCK_MONOTONIC...) will first read `reading`; now, if that is past.
   [[nodiscard]] Instant when_clock_reads(int clock, Duration reading) const;
+  // How much of the guest's own time is left before `deadline`; zero, if that is past.
+  [[nodiscard]] Duration until(Instant deadline) const;
+  [[nodiscard]] const Clocks& clocks() const { return clocks_; }
 
   TimerQueue& timers() { return timers_; }
   Random& random() { return random_; }
+  Scheduler& scheduler() { return scheduler_; }
   machine::Machine& machine() { return machine_; }
   ProcessTable& processes() { return *processes_; }
+  FutexTable& futexes() { return *futexes_; }
   FileSystem& files() { return *files_; }
   NetworkStack& network() { return *network_; }
 
   // These wait in the arena until the grant ends.
-  void write_output(guest::OutputStream stream, ByteView text);
+  void write_output(guest::OutputStream stream, ByteView text) { outbox_.add_output(now_, stream, text); }
   // Returns room for a packet of `size` bytes that joins the uplink's queue now. Fill it before the next call.
-  MutableByteView transmit(Instant departed, size_t size);
+  MutableByteView transmit(Instant departed, size_t size) { return outbox_.add_packet(now_, departed, size); }
+  Outbox& outbox() { return outbox_; }
   // Goes into the run's `warnings`, once for each text.
   void warn(std::string_view text);
+  [[nodiscard]] const std::vector<std::string>& warnings() const { return warnings_; }
+
+  // Only the guest's loop moves the clock.
+  void advance_to(Instant instant) { now_ = instant; }
+
+  std::string hostname;
 
  private:
   GuestId id_;
   machine::Machine& machine_;
   Instant now_;
+  Clocks clocks_;
   TimerQueue timers_;
+  Scheduler scheduler_;
+  Outbox outbox_;
   Random random_;
+  std::vector<std::string> warnings_;
+  std::unique_ptr<FutexTable> futexes_;
   std::unique_ptr<FileSystem> files_;
   std::unique_ptr<NetworkStack> network_;
   std::unique_ptr<ProcessTable> processes_;

@@ -4,12 +4,16 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
 #include "base/time.h"
+#include "guest/kernel/core/signal_state.h"
+#include "guest/kernel/core/wait_queue.h"
 
 namespace simclock::machine {
 class AddressSpace;
@@ -18,17 +22,48 @@ class AddressSpace;
 namespace simclock::kernel {
 
 class DescriptorTable;
+class Kernel;
+class ProcessTimers;
 class Thread;
 struct PathContext;
+
+// The parent of the scenario's processes and of orphans. It has no Process.
+inline constexpr int kInitPid = 1;
 
 struct Credentials {
   uint32_t uid = 1000, effective_uid = 1000, saved_uid = 1000;
   uint32_t gid = 1000, effective_gid = 1000, saved_gid = 1000;
   std::vector<uint32_t> groups;
+
+  [[nodiscard]] bool privileged() const { return effective_uid == 0; }
+};
+
+// Settings that a child inherits, and that change nothing but what the process reads back.
+struct ProcessSettings {
+  int nice = 0;
+  int scheduling_policy = 0;
+  int scheduling_priority = 0;
+  int io_priority = 0;
+  uint32_t personality = 0;
+  uint64_t timer_slack_ns = 50'000;
+  bool dumpable = true;
+  bool keeps_capabilities = false;
+  bool no_new_privileges = false;
+  bool huge_pages_disabled = false;
 };
 
 class Process {
  public:
+  Process(Kernel& kernel, int id);
+  ~Process();
+
+  // All null once it has exited.
+  std::shared_ptr<machine::AddressSpace> memory;
+  std::shared_ptr<DescriptorTable> descriptors;
+  Duration cpu_time{};
+  bool stopped = false;  // By SIGSTOP or its like.
+  std::shared_ptr<PathContext> paths;
+
   int pid = 0;
   int parent_pid = 0;
   int group = 0;
@@ -38,27 +73,82 @@ class Process {
   std::vector<std::string> arguments;
   std::vector<std::string> environment;
   Credentials credentials;
+  ProcessSettings settings;
   std::array<rlimit, RLIM_NLIMITS> limits{};
   Instant started;
-  Duration cpu_time{};
+  Duration children_cpu_time{};  // Of those that it has waited for.
+  ProcessSignals signals;
+  std::unique_ptr<ProcessTimers> timers;  // Null until it sets one.
 
-  // All null once it has exited.
-  std::shared_ptr<machine::AddressSpace> memory;
-  std::shared_ptr<DescriptorTable> descriptors;
-  std::shared_ptr<PathContext> paths;
+  // Statuses are as wait gives them.
+  std::optional<int> exit_status;        // Set once it is bound to exit.
+  std::optional<int> unreported_change;  // A stop or continuation that its parent has not waited for.
+  int exit_signal = SIGCHLD;
+  int parent_death_signal = 0;
+  bool subreaper = false;
+  bool has_execed = false;
+  bool holds_parent = false;  // From vfork until exec or exit.
+  WaitQueue child_changes;
+  WaitQueue exit_waiters;
 
+  Kernel& kernel() const { return kernel_; }
   // In order of creation.
   [[nodiscard]] std::vector<Thread*> threads() const;
+  [[nodiscard]] bool zombie() const { return threads_.empty(); }
+  // The state's letter in /proc: R, S, T or Z.
+  [[nodiscard]] char state_letter() const;
+
+ private:
+  friend class ProcessTable;
+
+  Kernel& kernel_;
+  std::vector<std::unique_ptr<Thread>> threads_;
+};
+
+// Hears of the exits of init's children.
+class InitProcess {
+ public:
+  virtual void on_child_exit(int pid, int status) = 0;
+
+ protected:
+  ~InitProcess() = default;
 };
 
 class ProcessTable {
  public:
+  explicit ProcessTable(Kernel& kernel) : kernel_(kernel) {}
+
   // Null if there is none.
   Process* find(int pid);
+  Thread* find_thread(int tid);
   // In order of pid.
   std::vector<Process*> all();
+  std::vector<Process*> members_of_group(int group);
+  std::vector<Process*> children_of(int pid);
+  [[nodiscard]] size_t thread_count() const { return threads_.size(); }
+  [[nodiscard]] int last_pid() const { return last_pid_; }
+
   // A signal from the kernel, such as SIGIO. As for kill(2), a negative target is a process group.
   void send_signal(int target, int signal);
+
+  // Makes a process and returns its one thread. New threads are asleep.
+  Thread& add_process();
+  Thread& add_thread(Process& process);
+  // The thread takes its process's id, as the one survivor of an exec.
+  void make_leader(Thread& thread);
+  void remove(Thread& thread);
+  void remove(Process& process);
+
+  InitProcess* init = nullptr;
+
+ private:
+  int next_pid();
+  Thread& add_thread(Process& process, int tid);
+
+  Kernel& kernel_;
+  std::map<int, Thread*> threads_;
+  std::map<int, std::unique_ptr<Process>> processes_;
+  int last_pid_ = 99;
 };
 
 }  // namespace simclock::kernel

@@ -49,6 +49,10 @@ class [[nodiscard]] SyscallResult {
 using SyscallArguments = std::array<uint64_t, 6>;
 using SyscallHandler = SyscallResult (*)(Thread&, const SyscallArguments&);
 
+// How a trace shows an argument. It follows from the handler's parameter type.
+enum class ArgumentKind : uint8_t { kNone, kInt, kUnsigned, kLong, kWord, kPointer, kString, kBytes };
+using SyscallSignature = std::array<ArgumentKind, 6>;
+
 // One for the whole worker, filled before any guest exists.
 class SyscallTable {
  public:
@@ -57,13 +61,37 @@ class SyscallTable {
     handlers_.at(number) = [](Thread& thread, const SyscallArguments& arguments) {
       return invoke(Handler, thread, arguments);
     };
+    signatures_.at(number) = signature_of(Handler);
   }
 
   [[nodiscard]] SyscallHandler find(uint64_t number) const {
     return number < handlers_.size() ? handlers_[number] : nullptr;
   }
+  [[nodiscard]] SyscallSignature signature(uint64_t number) const {
+    return number < signatures_.size() ? signatures_[number] : SyscallSignature{};
+  }
 
  private:
+  template <class T>
+  static constexpr ArgumentKind kind_of() {
+    if constexpr (std::is_same_v<T, UserString>) {
+      return ArgumentKind::kString;
+    } else if constexpr (std::is_same_v<T, UserBytes>) {
+      return ArgumentKind::kBytes;
+    } else if constexpr (std::is_class_v<T>) {
+      return ArgumentKind::kPointer;
+    } else if constexpr (sizeof(T) <= sizeof(int)) {
+      return std::is_signed_v<T> ? ArgumentKind::kInt : ArgumentKind::kUnsigned;
+    } else {
+      return std::is_signed_v<T> ? ArgumentKind::kLong : ArgumentKind::kWord;
+    }
+  }
+
+  template <class... Arguments>
+  static constexpr SyscallSignature signature_of(SyscallResult (*)(Thread&, Arguments...)) {
+    return {kind_of<Arguments>()...};
+  }
+
   template <class T>
   static T convert(uint64_t word) {
     if constexpr (std::is_class_v<T>) {
@@ -83,6 +111,7 @@ class SyscallTable {
   }
 
   std::array<SyscallHandler, 512> handlers_{};
+  std::array<SyscallSignature, 512> signatures_{};
 };
 
 }  // namespace simclock::kernel

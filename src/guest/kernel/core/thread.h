@@ -1,24 +1,34 @@
 #pragma once
 
 #include <cstdint>
+#include <forward_list>
 #include <memory>
+#include <string>
 
 #include "base/time.h"
+#include "guest/kernel/core/futex_table.h"
+#include "guest/kernel/core/kernel.h"
+#include "guest/kernel/core/process.h"
+#include "guest/kernel/core/signal_state.h"
 #include "guest/kernel/core/syscall.h"
 #include "guest/kernel/core/wait_queue.h"
+#include "guest/machine/context.h"
+
+namespace simclock::machine {
+struct Program;
+}
 
 namespace simclock::kernel {
 
 class DescriptorTable;
 class File;
-class Kernel;
-class Process;
 
 // What a signal with a handler does to a blocked call.
 enum class OnSignal : uint8_t {
-  kRestart,    // EINTR, or begin again under SA_RESTART.
-  kInterrupt,  // Always EINTR.
-  kIgnore,     // It waits, as for the disk. Only death ends it.
+  kRestart,        // EINTR, or begin again under SA_RESTART.
+  kInterrupt,      // Always EINTR.
+  kIgnore,         // It waits, as for the disk. Only death ends it.
+  kAlwaysRestart,  // It begins again after the handler.
 };
 
 // What a call keeps between attempts. It starts cleared.
@@ -30,26 +40,110 @@ struct CallState {
   std::shared_ptr<File> file;  // Holds the file open while the call waits, as Linux does.
 };
 
+// What a thread does when it next has the core.
+enum class Step : uint8_t {
+  kRun,    // Guest code.
+  kCall,   // An attempt at the system call in its registers.
+  kBegin,  // Its first moment, after clone.
+  kLoad,   // The rest of an exec, in the new address space.
+  kExit,
+};
+
+// The last time that the thread was found in a loop that changes nothing.
+struct SpinRecord {
+  uint64_t fingerprint = 0;
+  Duration patience{};
+};
+
 class Thread {
  public:
-  Kernel& kernel();
-  Process& process();
-  DescriptorTable& descriptors();
-  [[nodiscard]] int tid() const;
+  Thread(Process& process, int tid);
+  ~Thread();
 
-  CallState call;
+  Kernel& kernel() { return kernel_; }
+  Process& process() { return process_; }
+  DescriptorTable& descriptors() { return *process_.descriptors; }
+  [[nodiscard]] int tid() const { return tid_; }
 
   // Adds a reason to wake. All are dropped when the attempt ends without blocking, or the thread wakes.
   void wait_on(WaitQueue& queue, Events events = kAnyEvent);
   // Waking may be spurious. A signal wakes the thread for one more attempt, and ends the call if that blocks again.
-  Blocked block(OnSignal on_signal = OnSignal::kRestart);
-  [[nodiscard]] bool deadline_passed() const;
-  [[nodiscard]] bool signal_pending() const;
+  Blocked block(OnSignal on_signal = OnSignal::kRestart) {
+    on_signal_ = on_signal;
+    return {};
+  }
+  [[nodiscard]] bool deadline_passed() const { return call.deadline <= kernel_.now(); }
+  [[nodiscard]] bool signal_pending() const { return signal_pending_; }
 
   // For ppoll and its like: blocks these signals instead until the call, and any handler that it lets in, is over.
   void use_signal_mask_for_call(uint64_t mask);
   // Sends a signal to this thread, from the kernel: SIGPIPE, for one.
   void raise(int signal);
+
+  // The rest is for the scheduler, signals and the calls that make and end threads.
+
+  [[nodiscard]] bool runnable() const { return run_entry_.is_linked(); }
+  void wake() {
+    if (!runnable()) {
+      kernel_.scheduler().add(run_entry_);
+    }
+  }
+  // Leaves the core until one of its reasons to wake comes about.
+  void sleep();
+  void drop_waits() {
+    first_wait_.unlink();
+    more_waits_.clear();
+  }
+  // Forgets the call and all that it waited for.
+  void end_call();
+  // Ends a call that never returns.
+  Blocked divert(Step next) {
+    step = next;
+    return {};
+  }
+  [[nodiscard]] OnSignal on_signal() const { return on_signal_; }
+  void set_signal_pending(bool pending) { signal_pending_ = pending; }
+
+ private:
+  friend class ProcessTable;
+
+  struct Wait final : Waiter {
+    explicit Wait(Thread& owner) : thread(owner) {}
+    void on_events(Events happened) override;
+    Thread& thread;
+    Events events = 0;
+  };
+  struct Alarm final : Timer {
+    explicit Alarm(Thread& owner) : Timer(owner.kernel().timers()), thread(owner) {}
+    void on_expiry() override { thread.wake(); }
+    Thread& thread;
+  };
+
+  // What every call touches comes first, to share cache lines.
+  Kernel& kernel_;
+  Process& process_;
+  RunQueueEntry run_entry_{*this};
+  Wait first_wait_{*this};
+  std::forward_list<Wait> more_waits_;
+  Alarm alarm_{*this};
+  int tid_;
+  OnSignal on_signal_ = OnSignal::kRestart;
+  bool signal_pending_ = false;
+
+ public:
+  Step step = Step::kRun;
+  CallState call;
+  Duration cpu_time{};
+  machine::Context context;
+
+  ThreadSignals signals;
+  FutexWaiter futex{*this};
+  SpinRecord spin;
+  std::string name;  // As in /proc/self/task/N/comm.
+  UserPtr<int32_t> set_tid_at;
+  UserPtr<int32_t> clear_tid_at;
+  uint64_t robust_list = 0;
+  std::unique_ptr<machine::Program> program;  // For Step::kLoad.
 };
 
 }  // namespace simclock::kernel

@@ -20,12 +20,17 @@ class Timer {
 
   // Replaces any earlier setting. kNever cancels, and a past instant means now.
   void set(Instant deadline);
-  void cancel();
+  void cancel() {
+    if (deadline_ != kNever) {
+      remove();
+    }
+  }
   [[nodiscard]] Instant deadline() const { return deadline_; }
 
  private:
   friend class TimerQueue;
   virtual void on_expiry() = 0;
+  void remove();
 
   TimerQueue& queue_;
   Instant deadline_ = kNever;
@@ -34,7 +39,7 @@ class Timer {
 
 class TimerQueue {
  public:
-  [[nodiscard]] Instant next_deadline() const { return heap_.empty() ? kNever : heap_.front().deadline; }
+  [[nodiscard]] Instant next_deadline() const { return next_deadline_; }
   void fire_next();
 
  private:
@@ -43,8 +48,18 @@ class TimerQueue {
     Instant deadline;
     uint64_t order;
     Timer* timer;
+
+    bool operator<(const Entry& other) const {
+      return deadline != other.deadline ? deadline < other.deadline : order < other.order;
+    }
   };
 
+  void remove(size_t position);
+  // Puts the entry in the hole at `position`, or wherever above or below it the heap's order needs.
+  void settle(size_t position, const Entry& entry);
+  void place(size_t position, const Entry& entry);
+
+  Instant next_deadline_ = kNever;
   std::vector<Entry> heap_;
   uint64_t next_order_ = 0;
 };

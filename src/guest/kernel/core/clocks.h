@@ -1,0 +1,43 @@
+#pragma once
+
+#include <sys/time.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <ctime>
+
+#include "base/result.h"
+#include "base/time.h"
+
+namespace simclock::kernel {
+
+// How a guest's clocks follow true virtual time. The vDSO does the same arithmetic.
+struct Clocks {
+  Duration monotonic_offset{};
+  Duration realtime_offset{};
+  int64_t drift_ppb = 0;
+
+  // How far the guest's clocks have moved since the start of the run.
+  [[nodiscard]] Duration elapsed(Instant now) const {
+    return drift_ppb == 0 ? now.time_since_epoch() : elapsed_with_drift(now);
+  }
+  // The first instant at which they have moved that far, or kNever.
+  [[nodiscard]] Instant when_elapsed(Duration span) const {
+    return drift_ppb == 0 ? Instant{std::min(span, kForever)} : when_elapsed_with_drift(span);
+  }
+
+ private:
+  [[nodiscard]] Duration elapsed_with_drift(Instant now) const;
+  [[nodiscard]] Instant when_elapsed_with_drift(Duration span) const;
+};
+
+// Whether the clock counts from 1970.
+bool is_realtime_clock(int clock);
+
+// Both fail with EINVAL. A value beyond any run is capped, at more than kForever past any clock's start.
+Result<Duration> to_duration(const timespec& value);
+Result<Duration> to_duration(const timeval& value);
+timespec to_timespec(Duration span);
+timeval to_timeval(Duration span);
+
+}  // namespace simclock::kernel

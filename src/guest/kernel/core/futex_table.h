@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+#include <boost/intrusive/list.hpp>
+#include <cstdint>
+
+#include "base/hash.h"
+
+namespace simclock::kernel {
+
+class Thread;
+
+// Names a futex word: in one address space, or in a shared object.
+struct FutexKey {
+  const void* space = nullptr;  // Only ever compared for equality.
+  uint64_t object = 0;
+  uint64_t offset = 0;
+
+  bool operator==(const FutexKey&) const = default;
+};
+
+struct FutexWaiter : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  explicit FutexWaiter(Thread& owner) : thread(owner) {}
+
+  Thread& thread;
+  FutexKey key;
+  uint32_t bitset = 0;
+  bool wants_lock = false;  // It waits to be handed a priority-inheritance lock.
+};
+
+// Threads that wait on futexes, oldest first.
+class FutexTable {
+ public:
+  using Bucket = boost::intrusive::list<FutexWaiter, boost::intrusive::constant_time_size<false>>;
+
+  Bucket& bucket(const FutexKey& key) { return buckets_[mix64(key.offset) % buckets_.size()]; }
+
+ private:
+  std::array<Bucket, 64> buckets_;
+};
+
+}  // namespace simclock::kernel

@@ -1,0 +1,101 @@
+#include "guest/kernel/core/mailbox.h"
+
+#include <algorithm>
+
+namespace simclock::kernel {
+namespace {
+
+constexpr size_t kLeastCapacity = 2 << 10;
+// A block that a burst made larger than this is given back.
+constexpr size_t kKeptCapacity = 256 << 10;
+
+}  // namespace
+
+void ByteQueue::pop(size_t count) {
+  head_ += count;
+  if (head_ == tail_) {
+    head_ = tail_ = 0;
+    if (capacity_ > kKeptCapacity) {
+      bytes_.reset();
+      capacity_ = 0;
+    }
+  }
+}
+
+void ByteQueue::make_room(size_t count) {
+  const size_t used = size();
+  if (2 * (used + count) <= capacity_) {
+    std::memmove(bytes_.get(), front(), used);
+  } else {
+    capacity_ = std::max(kLeastCapacity, 2 * (used + count));
+    auto larger = std::make_unique_for_overwrite<uint8_t[]>(capacity_);
+    std::copy_n(front(), used, larger.get());
+    bytes_ = std::move(larger);
+  }
+  head_ = 0;
+  tail_ = used;
+}
+
+void Inbox::push(Instant due, ByteView packet) {
+  const Header header{due, packet.size()};
+  uint8_t* room = queue_.push(sizeof header + packet.size());
+  std::memcpy(room, &header, sizeof header);
+  std::memcpy(room + sizeof header, packet.data(), packet.size());
+  next_due_ = std::min(next_due_, due);
+}
+
+ByteView Inbox::front() const { return {queue_.front() + sizeof(Header), load<Header>(queue_.front()).size}; }
+
+void Inbox::pop() {
+  queue_.pop(sizeof(Header) + front().size());
+  next_due_ = queue_.empty() ? kNever : load<Header>(queue_.front()).due;
+}
+
+MutableByteView Outbox::add(const Header& header) {
+  uint8_t* room = queue_.push(sizeof header + header.size);
+  std::memcpy(room, &header, sizeof header);
+  return {room + sizeof header, header.size};
+}
+
+void Outbox::add(Header header, ByteView contents) {
+  header.size = contents.size();
+  std::ranges::copy(contents, add(header).begin());
+}
+
+MutableByteView Outbox::add_packet(Instant sent, Instant departed, size_t size) {
+  return add({.at = sent, .departed = departed, .size = static_cast<uint32_t>(size), .kind = Kind::kPacket});
+}
+
+void Outbox::add_output(Instant at, guest::OutputStream stream, ByteView text) {
+  add({.at = at, .kind = Kind::kOutput, .stream = stream}, text);
+}
+
+void Outbox::add_settled(Instant at) { add({.at = at, .kind = Kind::kSettled}); }
+
+void Outbox::add_failure(Instant at, std::string_view reason) {
+  add({.at = at, .kind = Kind::kFailure}, as_view(reason));
+}
+
+void Outbox::drain(guest::Sink& sink) {
+  while (!queue_.empty()) {
+    const auto header = load<Header>(queue_.front());
+    const ByteView contents{queue_.front() + sizeof header, header.size};
+    switch (header.kind) {
+      case Kind::kPacket:
+        sink.transmit(header.at, header.departed, contents);
+        break;
+      case Kind::kOutput:
+        sink.output(header.at, header.stream, contents);
+        break;
+      case Kind::kSettled:
+        sink.settled(header.at);
+        break;
+      case Kind::kFailure:
+        sink.failed(header.at, as_text(contents));
+        break;
+    }
+    queue_.pop(sizeof header + header.size);
+  }
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,88 @@
+#pragma once
+
+// What passes between a guest and its worker. It waits in the arena, because the kernel may be running in another host
+// process than the worker's.
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "guest/guest.h"
+
+namespace simclock::kernel {
+
+// A queue of bytes in one block, which starts again from the front whenever it empties and so stays in the cache.
+class ByteQueue {
+ public:
+  [[nodiscard]] bool empty() const { return head_ == tail_; }
+  [[nodiscard]] size_t size() const { return tail_ - head_; }
+  [[nodiscard]] const uint8_t* front() const { return bytes_.get() + head_; }
+
+  uint8_t* push(size_t count) {
+    if (count > capacity_ - tail_) [[unlikely]] {
+      make_room(count);
+    }
+    tail_ += count;
+    return bytes_.get() + tail_ - count;
+  }
+  void pop(size_t count);
+
+ private:
+  void make_room(size_t count);
+
+  std::unique_ptr<uint8_t[]> bytes_;
+  size_t head_ = 0;
+  size_t tail_ = 0;
+  size_t capacity_ = 0;
+};
+
+// Packets that the NIC is yet to get, in time order.
+class Inbox {
+ public:
+  void push(Instant due, ByteView packet);
+  [[nodiscard]] Instant next_due() const { return next_due_; }
+  [[nodiscard]] ByteView front() const;
+  void pop();
+
+ private:
+  struct Header {
+    Instant due;
+    size_t size;
+  };
+
+  Instant next_due_ = kNever;
+  ByteQueue queue_;
+};
+
+// What the guest has produced in this grant, for its Sink.
+class Outbox {
+ public:
+  MutableByteView add_packet(Instant sent, Instant departed, size_t size);
+  void add_output(Instant at, guest::OutputStream stream, ByteView text);
+  void add_settled(Instant at);
+  void add_failure(Instant at, std::string_view reason);
+
+  // A long grant stops for a drain when this is so, to keep the arena small.
+  [[nodiscard]] bool full() const { return queue_.size() >= kFullBytes; }
+  void drain(guest::Sink& sink);
+
+ private:
+  static constexpr size_t kFullBytes = 64 << 10;
+
+  enum class Kind : uint8_t { kPacket, kOutput, kSettled, kFailure };
+  struct Header {
+    Instant at;
+    Instant departed;
+    uint32_t size;
+    Kind kind;
+    guest::OutputStream stream;
+  };
+  MutableByteView add(const Header& header);
+  void add(Header header, ByteView contents);
+
+  ByteQueue queue_;
+};
+
+}  // namespace simclock::kernel

@@ -1,0 +1,70 @@
+#include "guest/kernel/core/timer.h"
+
+#include <algorithm>
+
+namespace simclock::kernel {
+namespace {
+
+// A wide heap is shallow, and each level that an entry moves writes to one more timer's cache line.
+constexpr size_t kArity = 4;
+
+}  // namespace
+
+void Timer::set(Instant deadline) {
+  if (deadline >= kNever) {
+    cancel();
+    return;
+  }
+  if (deadline_ == kNever) {
+    position_ = queue_.heap_.size();
+    queue_.heap_.emplace_back();
+  }
+  deadline_ = deadline;
+  queue_.settle(position_, {deadline, queue_.next_order_++, this});
+}
+
+void Timer::remove() {
+  deadline_ = kNever;
+  queue_.remove(position_);
+}
+
+void TimerQueue::fire_next() {
+  Timer& timer = *heap_.front().timer;
+  timer.remove();
+  timer.on_expiry();
+}
+
+void TimerQueue::remove(size_t position) {
+  const Entry last = heap_.back();
+  heap_.pop_back();
+  if (position < heap_.size()) {
+    settle(position, last);
+  } else if (heap_.empty()) {
+    next_deadline_ = kNever;
+  }
+}
+
+void TimerQueue::settle(size_t position, const Entry& entry) {
+  while (position > 0 && entry < heap_[(position - 1) / kArity]) {
+    const size_t parent = (position - 1) / kArity;
+    place(position, heap_[parent]);
+    position = parent;
+  }
+  for (size_t first = position * kArity + 1; first < heap_.size(); first = position * kArity + 1) {
+    const auto least = std::min_element(heap_.begin() + first, heap_.begin() + std::min(first + kArity, heap_.size()));
+    if (entry < *least) {
+      break;
+    }
+    place(position, *least);
+    position = least - heap_.begin();
+  }
+  place(position, entry);
+  next_deadline_ = heap_.front().deadline;
+}
+
+void TimerQueue::place(size_t position, const Entry& entry) {
+  heap_[position] = entry;
+  entry.timer->position_ = position;
+}
+
+}  // namespace simclock::kernel
