@@ -1,0 +1,110 @@
+#include "engine/plan/guest_row.h"
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+namespace simclock::engine {
+namespace {
+
+Row joined(Row left, Row right) { return {left.data(), left.size() + right.size()}; }
+
+std::vector<Row> cut_at_gaps(Row row, Duration least_gap) {
+  std::vector<Row> groups;
+  size_t first = 0;
+  for (size_t next = 1; next <= row.size(); ++next) {
+    if (next == row.size() || row[next].gap_before >= least_gap) {
+      groups.push_back(row.subspan(first, next - first));
+      first = next;
+    }
+  }
+  return groups;
+}
+
+std::vector<Row> fill_parts(const std::vector<Row>& groups, const std::vector<double>& loads, double most_load,
+                            size_t most_guests) {
+  std::vector<Row> parts;
+  double load = 0;
+  for (size_t group = 0; group < groups.size(); ++group) {
+    if (!parts.empty() && load + loads[group] <= most_load &&
+        parts.back().size() + groups[group].size() <= most_guests) {
+      parts.back() = joined(parts.back(), groups[group]);
+      load += loads[group];
+    } else {
+      parts.push_back(groups[group]);
+      load = loads[group];
+    }
+  }
+  return parts;
+}
+
+}  // namespace
+
+double load_of(Row row) {
+  return std::accumulate(row.begin(), row.end(), 0.0, [](double sum, const Seat& seat) { return sum + seat.load; });
+}
+
+Duration narrowest_cut(const std::vector<Row>& parts) {
+  Duration narrowest = kForever;
+  for (size_t part = 1; part < parts.size(); ++part) {
+    narrowest = std::min(narrowest, parts[part].front().gap_before);
+  }
+  return narrowest;
+}
+
+std::vector<std::vector<Row>> groupings(Row row) {
+  std::set<Duration, std::greater<>> gaps;
+  for (const Seat& seat : row.subspan(1)) {
+    gaps.insert(seat.gap_before);
+  }
+  // An irregular graph has a width for each gap, so widths that give nearly the same groups are skipped.
+  std::vector<std::vector<Row>> found = {{row}};
+  for (auto gap = gaps.begin(); gap != gaps.end(); ++gap) {
+    auto groups = cut_at_gaps(row, *gap);
+    const auto next = std::next(gap);
+    if (next == gaps.end() || *next < *gap / 2 || groups.size() * 4 >= found.back().size() * 5) {
+      found.push_back(std::move(groups));
+    }
+  }
+  return found;
+}
+
+std::vector<Row> share_out(const std::vector<Row>& groups, const std::vector<double>& capacities) {
+  double load_left = 0;
+  for (const Row group : groups) {
+    load_left += load_of(group);
+  }
+  double capacity_left = std::accumulate(capacities.begin(), capacities.end(), 0.0);
+  std::vector<Row> parts;
+  size_t next = 0;
+  for (const double capacity : capacities) {
+    const double share = load_left * capacity / capacity_left;
+    const size_t later_parts = capacities.size() - parts.size() - 1;
+    Row part = groups[next++];
+    double load = load_of(part);
+    while (groups.size() - next > later_parts && (later_parts == 0 || load + load_of(groups[next]) / 2 <= share)) {
+      load += load_of(groups[next]);
+      part = joined(part, groups[next++]);
+    }
+    parts.push_back(part);
+    load_left -= load;
+    capacity_left -= capacity;
+  }
+  return parts;
+}
+
+std::vector<Row> pack(const std::vector<Row>& groups, size_t most_parts, size_t most_guests) {
+  std::vector<double> loads(groups.size());
+  std::ranges::transform(groups, loads.begin(), load_of);
+  double too_low = 0;
+  double enough = std::accumulate(loads.begin(), loads.end(), 0.0) * 2;
+  most_parts = std::max(most_parts, fill_parts(groups, loads, enough, most_guests).size());
+  for (int halving = 0; halving < 24; ++halving) {
+    const double middle = (too_low + enough) / 2;
+    (fill_parts(groups, loads, middle, most_guests).size() <= most_parts ? enough : too_low) = middle;
+  }
+  // No part can be idler than the busiest group, so the others may as well be filled to that.
+  return fill_parts(groups, loads, std::max(enough, std::ranges::max(loads)), most_guests);
+}
+
+}  // namespace simclock::engine

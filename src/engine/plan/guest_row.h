@@ -1,0 +1,33 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "network/guest_order.h"
+
+namespace simclock::engine {
+
+// Some of the guests, in rank order. A row is only ever cut where its gaps are wide.
+struct Seat {
+  network::Rank rank = 0;
+  Duration gap_before{};  // To the seat before it in this row.
+  double load = 0;
+};
+using Row = std::span<const Seat>;
+
+double load_of(Row row);
+
+// The narrowest gap between neighbouring parts; kForever for one part.
+Duration narrowest_cut(const std::vector<Row>& parts);
+
+// Each way of breaking the row at every gap above some width, from the coarsest (the whole row) to single guests.
+std::vector<std::vector<Row>> groupings(Row row);
+
+// Joins neighbouring groups into one part for each capacity, with loads in proportion. There must be enough groups.
+std::vector<Row> share_out(const std::vector<Row>& groups, const std::vector<double>& capacities);
+
+// Joins neighbouring groups into at most `most_parts`, so that the busiest is as idle as can be and, given that, the
+// parts are few. There are more if no part is to have over `most_guests`. No group may be that large.
+std::vector<Row> pack(const std::vector<Row>& groups, size_t most_parts, size_t most_guests);
+
+}  // namespace simclock::engine

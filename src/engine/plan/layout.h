@@ -1,0 +1,51 @@
+#pragma once
+
+// The part of a plan that only workers and relays read.
+//
+// Shards keep step in *shifted* time: an event at a port at true time t has shifted time t - offset. Guests have offset
+// 0. Offsets move each path's latency out of the hops inside a shard and into the hops between shards, where it is
+// lookahead. A port still sees its own events in true order, so results do not depend on the offsets.
+
+#include <vector>
+
+#include "base/fields.h"
+#include "network/guest_order.h"
+#include "network/routes.h"
+
+namespace simclock::engine {
+
+using ShardId = uint32_t;
+inline constexpr ShardId kNoShard = ~ShardId{0};
+
+// A round runs the inbound ports, the guests, the outbound ports and the shared ports, in that order.
+enum class Stage : uint8_t {
+  kInbound,   // Everything after it leads to this shard's guests alone.
+  kOutbound,  // Everything before it comes from this shard's guests alone.
+  kShared,
+};
+
+struct PortPlace {
+  Duration offset{};
+  ShardId shard = kNoShard;
+  Stage stage = Stage::kShared;
+  SIMCLOCK_FIELDS(offset, shard, stage)
+};
+
+// The least shifted time that a packet takes from one shard to another; or, within a shard, back to its inbound ports.
+struct Lookahead {
+  Duration from_guests = kForever;  // From guests and outbound ports, which run ahead to the window's next grid point.
+  Duration from_shared = kForever;
+
+  [[nodiscard]] Duration least() const { return std::min(from_guests, from_shared); }
+  SIMCLOCK_FIELDS(from_guests, from_shared)
+};
+
+struct Layout {
+  network::GuestOrder order;
+  network::Routes routes;
+  std::vector<PortPlace> ports;
+  std::vector<std::vector<Lookahead>> lookahead;  // [from][to]
+  SIMCLOCK_FIELDS(order, routes, ports, lookahead)
+};
+
+}  // namespace simclock::engine

@@ -1,0 +1,1 @@
+simclock_library(network LINKS simclock_base)

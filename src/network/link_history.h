@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+#include <unordered_map>
+#include <vector>
+
+#include "network/port_id.h"
+
+namespace simclock::network {
+
+// Every state that the scenario's events will ever give each link.
+class LinkHistory {
+ public:
+  explicit LinkHistory(const scenario::Scenario& scenario);
+
+  // In time order.
+  [[nodiscard]] std::span<const scenario::LinkChange> changes(PortId port) const;
+
+  // No packet ever gets from this port's queue to the far end sooner. At least 1 ns.
+  [[nodiscard]] Duration least_delay(PortId port) const;
+
+ private:
+  const scenario::Scenario& scenario_;
+  PortNumbering numbering_;
+  std::unordered_map<scenario::LinkId, std::vector<scenario::LinkChange>> changes_;
+};
+
+}  // namespace simclock::network

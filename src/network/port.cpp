@@ -1,0 +1,122 @@
+#include "network/port.h"
+
+#include <netinet/ip.h>
+
+#include <bit>
+
+namespace simclock::network {
+namespace {
+
+void mark_congestion(MutableByteView packet) {
+  auto header = load<iphdr>(packet.data());
+  if (IPTOS_ECN(header.tos) == IPTOS_ECN_NOT_ECT) {
+    return;
+  }
+  header.tos |= IPTOS_ECN_CE;
+  header.check = 0;
+  std::memcpy(packet.data(), &header, sizeof header);
+  header.check = checksum_finish(checksum_add(packet.first(header.ihl * 4U)));
+  std::memcpy(packet.data(), &header, sizeof header);
+}
+
+}  // namespace
+
+Port::Port(const scenario::Scenario& scenario, const LinkHistory& history, PortId id) {
+  const PortNumbering numbering(scenario);
+  const auto changes = history.changes(id);
+  spec_ = &numbering.spec(id);
+  plain_ = changes.empty() && spec_->loss == 0 && spec_->jitter == 0ns && !spec_->down &&
+           !(spec_->ecn && spec_->ecn->amount == 0);
+  if (!plain_) {
+    // Parallel links share their names, so those between routers add their number.
+    const std::string name = numbering.far_name(id ^ 1) + ">" + numbering.far_name(id) +
+                             (numbering.is_access(id) ? "" : "#" + std::to_string(id / 2));
+    extras().random = Random(scenario.seed, name);
+    extras_->changes = changes;
+    extras_->specs = &scenario.network.specs;
+  }
+}
+
+Port::Outcome Port::send_slowly(Instant now, MutableByteView packet) {
+  Extras& queue = extras();
+  const Instant start = std::max(now, busy_until_);
+  follow_changes(start);
+  if (spec_->down) {
+    return {.fate = Fate::kLinkDown};
+  }
+  while (!queue.waiting.empty() && queue.waiting.front().first <= now) {
+    queue.waiting_bytes -= queue.waiting.front().second;
+    queue.waiting.pop_front();
+  }
+  const bool waits = start > now;
+  if (waits && backlog_in(spec_->queue) + (spec_->queue.in_packets ? 1 : packet.size()) > spec_->queue.amount) {
+    return {.fate = Fate::kQueueFull, .queued_bytes = static_cast<uint32_t>(queue.waiting_bytes)};
+  }
+  if (spec_->ecn && backlog_in(*spec_->ecn) >= spec_->ecn->amount) {
+    mark_congestion(packet);
+  }
+  if (waits) {
+    queue.waiting.emplace_back(start, packet.size());
+    queue.waiting_bytes += packet.size();
+  }
+  busy_until_ = start + link_time(spec_->bandwidth, packet.size());
+  Outcome outcome = propagate(busy_until_);
+  outcome.queued_bytes = static_cast<uint32_t>(queue.waiting_bytes);
+  return outcome;
+}
+
+Port::Outcome Port::propagate(Instant departed) {
+  Instant arrival = departed + spec_->latency;
+  if (plain_) {
+    return {arrival};
+  }
+  if (spec_->loss > 0 && extras_->random.chance(spec_->loss)) {
+    return {.fate = Fate::kLoss};
+  }
+  if (spec_->jitter > 0ns) {
+    arrival += Duration{extras_->random.below(spec_->jitter.count() + 1)};
+  }
+  // A link never reorders, whatever its jitter or a drop in its latency.
+  extras_->last_arrival = std::max(arrival, extras_->last_arrival + 1ns);
+  return {extras_->last_arrival};
+}
+
+void Port::follow_changes(Instant until) {
+  auto& changes = extras_->changes;
+  for (; !changes.empty() && changes.front().at <= until; changes = changes.subspan(1)) {
+    spec_ = &(*extras_->specs)[changes.front().spec];
+  }
+}
+
+uint64_t Port::backlog_in(const scenario::QueueSize& unit) const {
+  return unit.in_packets ? extras_->waiting.size() : extras_->waiting_bytes;
+}
+
+Port::Extras& Port::extras() {
+  if (!extras_) {
+    extras_ = std::make_unique<Extras>();
+  }
+  return *extras_;
+}
+
+PortState Port::save(PortId id) const {
+  PortState state{.id = id, .busy_until = busy_until_};
+  if (extras_) {
+    state.last_arrival = extras_->last_arrival;
+    state.waiting.assign(extras_->waiting.begin(), extras_->waiting.end());
+    state.random = std::bit_cast<decltype(state.random)>(extras_->random);
+  }
+  return state;
+}
+
+void Port::restore(const PortState& state) {
+  busy_until_ = state.busy_until;
+  extras().last_arrival = state.last_arrival;
+  extras_->random = std::bit_cast<Random>(state.random);
+  for (const auto& entry : state.waiting) {
+    extras_->waiting.push_back(entry);
+    extras_->waiting_bytes += entry.second;
+  }
+}
+
+}  // namespace simclock::network

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdlib>
+#include <memory>
+#include <new>
+#include <tuple>
+
+#include "network/guest_order.h"
+#include "network/port_id.h"
+
+namespace simclock::network {
+
+// A packet on its way. Its bytes follow it in memory, and the two are copied as one between shards and into
+// checkpoints.
+struct Transit {
+  Instant at;  // When it reaches `port`.
+  Instant sent;
+  Instant departed;  // From its guest, which sends one packet at a time: with `source`, this names it.
+  PortId port = 0;
+  PortId came_from = 0;
+  GuestId source = 0;
+  Rank destination = 0;
+  uint32_t flow = 0;
+  uint32_t table = 0;
+  PortId dropped_at = 0;
+  uint16_t size = 0;
+  Fate fate = Fate::kDelivered;
+  uint8_t generation = 0;  // Of checkpoints that the last shard to pass it on had taken.
+
+  [[nodiscard]] bool dropped() const { return fate != Fate::kDelivered; }
+  MutableByteView bytes() { return {reinterpret_cast<uint8_t*>(this + 1), size}; }
+  [[nodiscard]] ByteView with_bytes() const { return {reinterpret_cast<const uint8_t*>(this), sizeof *this + size}; }
+
+  // Orders packets that reach a port together: by input link. Only dropped packets can share that too.
+  [[nodiscard]] auto tie_order() const { return std::tie(came_from, source, departed); }
+};
+static_assert(std::has_unique_object_representations_v<Transit>);
+
+struct FreeTransit {
+  void operator()(Transit* transit) const { std::free(transit); }
+};
+using OwnedTransit = std::unique_ptr<Transit, FreeTransit>;
+
+inline OwnedTransit make_transit(const Transit& header, ByteView bytes) {
+  void* memory = std::malloc(sizeof header + bytes.size());
+  if (memory == nullptr) {
+    throw std::bad_alloc();
+  }
+  OwnedTransit transit(new (memory) Transit(header));
+  transit->size = static_cast<uint16_t>(bytes.size());
+  std::memcpy(transit->bytes().data(), bytes.data(), bytes.size());
+  return transit;
+}
+
+// The first of a row of packets that were copied with_bytes(): its size, and a copy of it.
+inline size_t first_transit_size(ByteView row) { return sizeof(Transit) + load<Transit>(row.data()).size; }
+inline OwnedTransit copy_first_transit(ByteView row) {
+  const auto header = load<Transit>(row.data());
+  return make_transit(header, row.subspan(sizeof header, header.size));
+}
+
+}  // namespace simclock::network
