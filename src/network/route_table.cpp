@@ -3,6 +3,7 @@
 #include <future>
 #include <map>
 #include <thread>
+#include <utility>
 
 #include "network/router_graph.h"
 
