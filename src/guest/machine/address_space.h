@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -7,7 +8,10 @@
 #include <vector>
 
 #include "base/result.h"
+#include "guest/machine/host_processes.h"
+#include "guest/machine/layout.h"
 #include "guest/machine/mappable.h"
+#include "guest/machine/region_table.h"
 
 namespace simclock::machine {
 
@@ -16,8 +20,17 @@ struct MapRequest {
   uint64_t length = 0;
   int protection = 0;  // As for mmap, like `flags`.
   int flags = 0;
-  std::shared_ptr<Mappable> file;
+  std::shared_ptr<Mappable> file;  // A shared mapping must have one.
   uint64_t offset = 0;
+  bool may_write = true;  // False if a shared mapping's file is open for reading only.
+};
+
+struct RemapRequest {
+  uint64_t address = 0;
+  uint64_t old_length = 0;
+  uint64_t new_length = 0;
+  int flags = 0;  // As for mremap.
+  uint64_t new_address = 0;
 };
 
 struct MappingInfo {
@@ -36,23 +49,72 @@ struct SharedWord {
   uint64_t offset = 0;
 };
 
+// Where the loader put things, for /proc/self/stat and its neighbours.
+struct ProgramLayout {
+  Range code;
+  Range interpreter;
+  Range arguments;
+  Range environment;
+  Range heap;  // Ends at the break.
+  uint64_t stack_start = 0;
+  uint64_t mapping_ceiling = 0;
+  std::vector<uint64_t> auxiliary_vector;
+};
+
 // One process's memory. It lives in the worker's own address space if it can, and otherwise in a host process of its
 // own; a guest cannot tell which. Except where noted, it may be used only while it has the turn (see Machine).
 class AddressSpace {
  public:
+  // Only for Machine::new_address_space and fork.
+  AddressSpace(HostProcesses& hosts, bool fixed_address);
+  AddressSpace(const AddressSpace&) = delete;
+  AddressSpace& operator=(const AddressSpace&) = delete;
   ~AddressSpace();  // From any host process.
 
+  // These check their arguments, and fail, as the system calls do.
   Result<uint64_t> map(const MapRequest& request);
   Status unmap(uint64_t address, uint64_t length);
   Status protect(uint64_t address, uint64_t length, int protection);
+  Result<uint64_t> remap(const RemapRequest& request);
+  uint64_t set_break(uint64_t address);
+  // MADV_DONTNEED, and MADV_REMOVE.
+  Status discard(Range range);
+  Status punch_hole(Range range);
+  Status set_on_fork(Range range, OnFork behaviour);
 
+  // The child does not have the turn.
   Result<std::shared_ptr<AddressSpace>> fork();
 
-  // From any host process.
-  [[nodiscard]] bool has_turn() const;
+  // The rest work from any host process.
+  [[nodiscard]] bool has_turn() const { return hosts_.has_turn(*host_); }
   [[nodiscard]] std::vector<MappingInfo> mappings() const;
   // Nothing if the address is in private memory.
   [[nodiscard]] std::optional<SharedWord> shared_word(uint64_t address) const;
+  [[nodiscard]] const RegionTable& regions() const { return regions_; }
+  [[nodiscard]] bool is_mapped(Range range) const { return regions_.mapped_prefix(range).end == range.end; }
+  [[nodiscard]] Slot slot() const { return hosts_.slot(); }
+  [[nodiscard]] bool fixed_address() const { return fixed_address_; }
+
+  ProgramLayout layout;
+
+  // For this folder alone. Maps a region with no check of whose addresses they are.
+  Status install(Region region);
+  // Counts a trap at a call site, roughly, and says when it has earned a rewrite.
+  bool count_trap(uint64_t address);
+
+ private:
+  friend class HostProcesses;
+
+  [[nodiscard]] bool owns(uint64_t address, uint64_t length) const;
+  [[nodiscard]] Result<uint64_t> place(uint64_t hint, uint64_t length, int flags) const;
+  void remove(Range range);
+  Result<uint64_t> move_mapping(const Region& source, const RemapRequest& request);
+
+  HostProcesses& hosts_;
+  HostProcess* host_ = nullptr;
+  bool fixed_address_;
+  RegionTable regions_;
+  std::array<uint8_t, 256> trap_counts_{};
 };
 
 }  // namespace simclock::machine

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "base/bytes.h"
@@ -12,6 +13,26 @@ struct Registers {
   uint64_t fs_base, gs_base;
 };
 
+// The x87, SSE and AVX registers in the layout of `xsave`, which up to here is the same on every CPU.
+struct alignas(64) VectorState {
+  static constexpr uint64_t kX87 = 1, kSse = 2, kAvx = 4;
+
+  uint16_t x87_control = 0x37f;
+  uint16_t x87_status = 0;
+  uint16_t x87_tags = 0;
+  uint16_t x87_opcode = 0;
+  uint64_t x87_instruction = 0;
+  uint64_t x87_operand = 0;
+  uint32_t mxcsr = 0x1f80;
+  uint32_t mxcsr_mask = 0xffff;
+  std::array<uint8_t, 128> x87_stack{};
+  std::array<uint8_t, 256> xmm{};
+  std::array<uint32_t, 24> reserved{};
+  uint64_t components = kSse;
+  std::array<uint64_t, 7> header{};
+  std::array<uint8_t, 256> ymm_high{};
+};
+
 // A stopped thread's whole CPU state. It lives in the arena, and a copy of it starts a clone.
 // After a system call `rip` is just past the guest's own `syscall` instruction, rewritten or not.
 class Context {
@@ -21,10 +42,29 @@ class Context {
   Registers registers{};
 
   // The vector and x87 state as a signal frame holds it: the same bytes on every host, however the thread stopped.
+  // It is an xsave area, so the frame aligns it to 64 bytes and sets UC_FP_XSTATE.
   static size_t frame_state_size();
   void write_frame_state(MutableByteView to) const;
   void read_frame_state(ByteView from);
   void reset_vector_state();
+
+ private:
+  friend class Cpu;
+  friend class SpinWatch;
+
+  // Gives unused components their initial values, and decides `extended_`.
+  void settle_vector_state();
+  [[nodiscard]] VectorState portable_vector_state() const;
+
+  // switch.S knows the offsets of these.
+  uint64_t stopped_at_ = 0;  // While `rip` is still this, the thread goes on at `resume_at_`, in a stub.
+  uint64_t resume_at_ = 0;
+  bool extended_ = false;  // Otherwise only `xmm` and `mxcsr` count, and the rest is in its initial state.
+  bool has_wide_state_ = false;
+  bool was_spinning_ = false;
+  uint32_t busy_ticks_ = 0;
+  VectorState vector_;
+  Bytes wide_state_;  // AVX-512 registers, for a program that uses them without asking.
 };
 
 }  // namespace simclock::machine

@@ -4,13 +4,17 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "guest/machine/address_space.h"
 #include "guest/machine/context.h"
 #include "guest/machine/loader.h"
 
 namespace simclock::machine {
+
+class Arena;
 
 // What guest code reads the time from without entering the kernel: the vDSO, and `rdtsc` (1 GHz, from `monotonic`).
 // A read does `now += read_cost` and answers from the new value, unless that would reach `limit`. Then the thread
@@ -23,6 +27,11 @@ struct ClockPage {
   int64_t monotonic_offset = 0;  // A clock reads now + now * drift_ppb / 1e9 + its offset.
   int64_t realtime_offset = 0;
   int64_t drift_ppb = 0;
+
+  // What the vDSO adds an offset to.
+  [[nodiscard]] int64_t drifted(int64_t time) const {
+    return drift_ppb == 0 ? time : time + static_cast<int64_t>(__int128{time} * drift_ppb / 1'000'000'000);
+  }
 };
 
 struct Stop {
@@ -41,8 +50,17 @@ struct Stop {
   uint64_t trap = 0;
 };
 
-// Installs the traps. Once for each worker; throws InputError if the host lacks a feature.
-void prepare_host();
+// Call it first in main. If address randomisation or a huge stack limit could put the worker's own mappings among the
+// slots, it turns them off and executes the program again.
+void ensure_fixed_layout(char** argv);
+
+struct HostOptions {
+  bool use_cpuid_faulting = true;  // False acts as a host that lacks it.
+};
+
+// Installs the traps. Once for each worker; throws InputError if the host lacks a feature. Afterwards the worker may
+// install no signal handler, since one would run with a guest's stack and thread pointer.
+void prepare_host(const HostOptions& options = {});
 
 // One guest's slot: its arena, address spaces and host processes. The Machine itself lives in the arena.
 class Machine {
@@ -50,8 +68,11 @@ class Machine {
   struct Options {
     bool isolate = false;
     bool rewrite_calls = true;
-    bool stop_when_busy = false;
+    bool stop_when_busy = false;  // A kBusy stop for every kTick of computing. Resuming at once leaves no trace.
   };
+
+  // The real CPU time from one sample, and one look by the watchdog, to the next.
+  static constexpr Duration kTick = 4ms;
 
   static Machine& create(uint32_t slot, const Options& options);
   // Maps the arena, calls `reopen_files` inside it, then rebuilds every address space.
@@ -59,24 +80,35 @@ class Machine {
   // Writes the arena, then whatever `save_files` writes, then every address space.
   void save(ByteSink& image, void (*save_files)(Machine&, ByteSink&));
 
+  // Ends the host processes and empties the slot, running no destructor. Outside any Scope.
+  static void destroy(Machine& machine);
+
   // While one exists, `new` allocates from this guest's arena. `delete` always returns memory to where it came from.
   class Scope {
    public:
     explicit Scope(Machine& machine);
+    Scope(const Scope&) = delete;
     ~Scope();
+
+   private:
+    Arena* outer_;
   };
   // Undoes a Scope for a while, to call the worker's own code. Only in the worker's process.
   class WorkerScope {
    public:
     WorkerScope();
+    WorkerScope(const WorkerScope&) = delete;
     ~WorkerScope();
+
+   private:
+    Arena* outer_;
   };
 
   // The kernel's root object.
   void* root = nullptr;
 
-  // Calls `loop` in the worker's process. When it returns a space, the turn passes to that space's host process, which
-  // calls `loop` again. When it returns null, the turn comes home and this returns.
+  // Inside a Scope. Calls `loop` in the worker's process. When it returns a space, the turn passes to that space's host
+  // process, which calls `loop` again. When it returns null, the turn comes home and this returns.
   void take_turns(AddressSpace* (*loop)(Machine&));
 
   // An empty space for a program. Release the old one first, so that its place can be used again.
@@ -85,10 +117,24 @@ class Machine {
   // Runs guest code until it stops. `space` has the turn.
   Stop run(AddressSpace& space, Context& context);
 
-  ClockPage& clock();
+  ClockPage& clock() { return clock_; }
   [[nodiscard]] uint64_t arena_bytes() const;
   // Sampled, and never shown to the guest.
-  [[nodiscard]] int64_t real_cpu_ns() const;
+  [[nodiscard]] int64_t real_cpu_ns() const { return ticks_ * kTick.count(); }
+  [[nodiscard]] size_t host_process_count() const { return hosts_.child_count(); }
+
+ private:
+  Machine(Slot slot, const Options& options, ClockPage& clock);
+
+  // Deals with what the kernel need not see. Nothing means that the thread goes on.
+  std::optional<Stop> handle_signal(AddressSpace& space, Context& context);
+  std::optional<Stop> handle_tick(AddressSpace& space, Context& context);
+  std::optional<Stop> read_time_stamp(Registers& registers, size_t instruction_size);
+
+  ClockPage& clock_;
+  Options options_;
+  int64_t ticks_ = 0;
+  HostProcesses hosts_;
 };
 
 }  // namespace simclock::machine

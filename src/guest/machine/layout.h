@@ -1,0 +1,76 @@
+#pragma once
+
+// Where everything lies in a host process. From the bottom up:
+//
+//   low memory   a fixed-address executable, and its stubs
+//   0x70000000   the worker's code, data and heap
+//   4 TiB        the slots. In each: the break, mappings, the stack, stubs, the vDSO, the arena
+//   124 TiB      the worker's own mappings and stack
+
+#include <cstdint>
+
+#include "guest/guest.h"
+
+namespace simclock::machine {
+
+inline constexpr uint64_t kPageSize = 4096;
+inline constexpr uint64_t kKiB = uint64_t{1} << 10;
+inline constexpr uint64_t kMiB = uint64_t{1} << 20;
+inline constexpr uint64_t kGiB = uint64_t{1} << 30;
+
+// The memory that a guest is told it has.
+inline constexpr uint64_t kGuestRamBytes = 16 * kGiB;
+
+constexpr uint64_t page_floor(uint64_t address) { return address & ~(kPageSize - 1); }
+constexpr uint64_t page_ceil(uint64_t address) { return page_floor(address + kPageSize - 1); }
+constexpr bool is_page_aligned(uint64_t address) { return address % kPageSize == 0; }
+
+struct Range {
+  uint64_t start = 0;
+  uint64_t end = 0;
+
+  [[nodiscard]] constexpr uint64_t size() const { return end - start; }
+  [[nodiscard]] constexpr bool empty() const { return start >= end; }
+  [[nodiscard]] constexpr bool contains(uint64_t address) const { return address - start < size(); }
+  [[nodiscard]] constexpr bool contains(uint64_t address, uint64_t length) const {
+    return address - start <= size() && length <= end - address;
+  }
+  [[nodiscard]] constexpr Range within(Range other) const {
+    return {start > other.start ? start : other.start, end < other.end ? end : other.end};
+  }
+  [[nodiscard]] uint8_t* data() const { return reinterpret_cast<uint8_t*>(start); }
+};
+
+inline constexpr uint64_t kSlotBytes = 64 * kGiB;
+inline constexpr Range kAllSlots{64 * kSlotBytes, (64 + guest::kSlotCount) * kSlotBytes};
+inline constexpr uint64_t kArenaBytes = 8 * kGiB;
+inline constexpr uint64_t kVdsoBytes = 2 * kPageSize;
+inline constexpr uint64_t kStubBytes = 128 * kKiB;
+
+inline constexpr Range kLowMemory{0x10000, 0x60000000};
+inline constexpr Range kLowStubs{kLowMemory.end, kLowMemory.end + kStubBytes};
+inline constexpr Range kLowMemoryAndStubs{kLowMemory.start, kLowStubs.end};
+
+class Slot {
+ public:
+  explicit constexpr Slot(uint32_t number) : base_(kAllSlots.start + number * kSlotBytes) {}
+  static constexpr Slot holding(uint64_t address) { return Slot((address - kAllSlots.start) / kSlotBytes); }
+
+  [[nodiscard]] constexpr uint32_t number() const { return (base_ - kAllSlots.start) / kSlotBytes; }
+  [[nodiscard]] constexpr Range whole() const { return {base_, base_ + kSlotBytes}; }
+  [[nodiscard]] constexpr Range arena() const { return {base_ + kArenaOffset, base_ + kArenaOffset + kArenaBytes}; }
+  [[nodiscard]] constexpr Range vdso() const { return {arena().start - kVdsoBytes, arena().start}; }
+  [[nodiscard]] constexpr Range stubs() const { return {vdso().start - kStubBytes, vdso().start}; }
+  // What the guest may map and unmap.
+  [[nodiscard]] constexpr Range user() const { return {base_, stubs().start - kPageSize}; }
+  // All that belongs to one process.
+  [[nodiscard]] constexpr Range process() const { return {base_, arena().start}; }
+
+ private:
+  // Off the round number, so that the top of the stack and the start of the arena share their page tables.
+  static constexpr uint64_t kArenaOffset = 55 * kGiB + 960 * kMiB + 512 * kKiB;
+
+  uint64_t base_;
+};
+
+}  // namespace simclock::machine

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <ranges>
+
+#include "guest/machine/layout.h"
+#include "guest/machine/mappable.h"
+
+namespace simclock::machine {
+
+enum class RegionKind : uint8_t { kPlain, kHeap, kStack, kVdso, kStubs };
+enum class OnFork : uint8_t { kCopy, kOmit, kWipe };
+
+struct Region {
+  Range range;
+  std::shared_ptr<Mappable> file;
+  uint64_t offset = 0;
+  uint8_t protection = 0;
+  RegionKind kind = RegionKind::kPlain;
+  OnFork on_fork = OnFork::kCopy;
+  bool shared = false;
+  bool may_write = true;
+  bool ever_writable = false;  // If not, and it is not code, it has no pages of its own to save.
+
+  // The same mapping over another range, which may reach past its end.
+  [[nodiscard]] Region over(Range other) const;
+};
+
+// What is mapped where. It is only a record: it makes no system call.
+class RegionTable {
+ public:
+  // New mappings are placed inside `placeable`.
+  explicit RegionTable(Range placeable);
+
+  [[nodiscard]] const Region* find(uint64_t address) const;
+  [[nodiscard]] auto all() const { return std::views::values(regions_); }
+  // Whole regions, so the first and last may reach outside the range.
+  [[nodiscard]] auto overlapping(Range range) const {
+    return std::views::values(std::ranges::subrange(regions_.upper_bound(range.start), first_past(range)));
+  }
+  [[nodiscard]] bool is_free(Range range) const;
+  // The part from the range's start up to its first hole.
+  [[nodiscard]] Range mapped_prefix(Range range) const;
+  // The highest free place that ends at or below `ceiling`.
+  [[nodiscard]] std::optional<uint64_t> find_room(uint64_t length, uint64_t ceiling) const;
+  [[nodiscard]] size_t size() const { return regions_.size(); }
+
+  // Replaces whatever was there.
+  void insert(Region region);
+  void erase(Range range);
+  // Calls `change` on the part of each region that is inside the range.
+  template <class Change>
+  void update(Range range, Change change) {
+    split_at(range.start);
+    split_at(range.end);
+    for (auto next = regions_.upper_bound(range.start); next != regions_.end() && next->first <= range.end; ++next) {
+      change(next->second);
+    }
+    merge_around(range);
+  }
+
+ private:
+  using Regions = std::map<uint64_t, Region>;
+
+  [[nodiscard]] Regions::const_iterator first_past(Range range) const;
+  void split_at(uint64_t address);
+  void merge_around(Range range);
+  void remove_regions(Range range);
+  void remove_gaps(Range range);
+
+  Range placeable_;
+  // Both are keyed by their end. Gaps are far fewer than regions, which keeps the search for room short.
+  Regions regions_;
+  std::map<uint64_t, uint64_t> gap_starts_;
+};
+
+}  // namespace simclock::machine
