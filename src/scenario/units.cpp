@@ -157,6 +157,22 @@ Duration parse_signed_duration(std::string_view text) {
   return text.starts_with('-') ? -parse_duration(text.substr(1)) : parse_duration(text);
 }
 
+Duration parse_run_length(std::string_view text) {
+  const Duration length = parse_duration(text);
+  if (length == Duration{}) {
+    throw InputError("a run must be longer than 0");
+  }
+  return length;
+}
+
+Duration parse_window(std::string_view text) {
+  const Duration window = parse_duration(text);
+  if (window > kMaxWindow) {
+    throw InputError(fmt::format("{} is longer than a window's limit of {}", text, format_duration(kMaxWindow)));
+  }
+  return window;
+}
+
 uint64_t parse_bytes(std::string_view text) {
   const std::string tidied = tidy(text);
   auto quantity = split_quantity(tidied);

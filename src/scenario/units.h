@@ -16,6 +16,9 @@ namespace simclock::scenario {
 Duration parse_duration(std::string_view text);
 // The same, with a sign allowed.
 Duration parse_signed_duration(std::string_view text);
+// A run's duration, which is more than 0, and its window, which is at most kMaxWindow.
+Duration parse_run_length(std::string_view text);
+Duration parse_window(std::string_view text);
 // 512KB, 1 MiB, 1500.
 uint64_t parse_bytes(std::string_view text);
 // 10Gbps, 10 Gbit/s, 1GBps.

@@ -1,0 +1,40 @@
+#include "scenario/document/input_file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <cstdlib>
+#include <system_error>
+
+#include "base/error.h"
+#include "base/file_descriptor.h"
+#include "scenario/limits.h"
+#include "scenario/units.h"
+
+namespace simclock::scenario {
+
+std::string read_input_file(const std::filesystem::path& file) try {
+  const auto descriptor = FileDescriptor::open(file, O_RDONLY);
+  std::string contents;
+  Bytes block(1 << 16);
+  // Read in blocks, since a pipe or device does not say how long it is.
+  while (const size_t got = descriptor.read_fully(block)) {
+    contents += as_text({block.data(), got});
+    if (contents.size() > kMaxInputFileBytes) {
+      throw InputError(fmt::format("{} is larger than the limit of {}", file.string(), format_bytes(kMaxInputFileBytes)));
+    }
+  }
+  return contents;
+} catch (const std::system_error& error) {
+  throw InputError(fmt::format("cannot read {}: {}", file.string(), error.code().message()));
+}
+
+std::filesystem::path path_beside(const std::filesystem::path& file, const std::string& written) {
+  const char* home = std::getenv("HOME");
+  if (written.starts_with("~/") && home != nullptr) {
+    return std::filesystem::absolute(home + written.substr(1));
+  }
+  return std::filesystem::absolute(file).parent_path() / written;
+}
+
+}  // namespace simclock::scenario

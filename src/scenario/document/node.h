@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace simclock::scenario {
+
+// Where a value was written: a file and line, or a command-line flag and line 0.
+struct Origin {
+  std::shared_ptr<const std::string> source;
+  uint32_t line = 0;
+
+  // Throws InputError.
+  [[noreturn]] void fail(std::string_view cause) const;
+  [[nodiscard]] std::string text() const;
+};
+
+// A YAML value with its aliases and merge keys resolved.
+struct Node {
+  enum class Kind : uint8_t { kNull, kScalar, kList, kMap };
+
+  Kind kind = Kind::kNull;
+  bool anchored = false;
+  std::string key;  // If the parent is a map.
+  std::string text;
+  std::vector<Node> children;
+  Origin origin;
+  const Node* parent = nullptr;  // Set by Document.
+
+  [[nodiscard]] const Node* find(std::string_view child_key) const;
+};
+
+}  // namespace simclock::scenario

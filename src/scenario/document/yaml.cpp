@@ -1,0 +1,231 @@
+#include "scenario/document/yaml.h"
+
+#include <fmt/format.h>
+#include <yaml.h>
+
+#include <algorithm>
+#include <map>
+#include <new>
+#include <span>
+#include <unordered_map>
+#include <utility>
+
+#include "scenario/limits.h"
+
+namespace simclock::scenario {
+namespace {
+
+using Kind = Node::Kind;
+
+std::string_view view_of(const yaml_char_t* text) { return text == nullptr ? "" : reinterpret_cast<const char*>(text); }
+
+bool spells_null(std::string_view text) {
+  return text.empty() || text == "~" || text == "null" || text == "Null" || text == "NULL";
+}
+
+// To YAML, an unquoted {{x}} is a map whose one key is the map {x}.
+bool is_bare_template(const Node& key, const Node& value) {
+  return key.kind == Kind::kMap && key.children.size() == 1 && key.children[0].kind == Kind::kNull &&
+         value.kind == Kind::kNull;
+}
+
+class YamlReader {
+ public:
+  YamlReader(const std::string& text, Origin start) : text_(text), start_(std::move(start)) {
+    if (yaml_parser_initialize(&parser_) == 0) {
+      throw std::bad_alloc();
+    }
+    yaml_parser_set_input_string(&parser_, reinterpret_cast<const unsigned char*>(text.data()), text.size());
+  }
+  YamlReader(const YamlReader&) = delete;
+  ~YamlReader() {
+    yaml_event_delete(&event_);
+    yaml_parser_delete(&parser_);
+  }
+
+  Node read_stream() {
+    Node root{.origin = start_};
+    advance();
+    while (advance() != YAML_STREAM_END_EVENT) {
+      advance();
+      Node document = read_value(0);
+      advance();
+      if (document.kind == Kind::kNull) {
+        continue;
+      }
+      if (root.kind != Kind::kNull) {
+        document.origin.fail("a second YAML document starts here, and a file may hold only one");
+      }
+      root = std::move(document);
+    }
+    return root;
+  }
+
+ private:
+  [[nodiscard]] Origin origin_at(size_t line) const {
+    return {start_.source, start_.line == 0 ? 0 : static_cast<uint32_t>(start_.line + line)};
+  }
+
+  yaml_event_type_t advance() {
+    yaml_event_delete(&event_);
+    if (yaml_parser_parse(&parser_, &event_) == 0) {
+      fail_on_syntax();
+    }
+    return event_.type;
+  }
+
+  [[noreturn]] void fail_on_syntax() const {
+    const std::string_view problem = parser_.problem == nullptr ? "out of memory" : parser_.problem;
+    if (parser_.error == YAML_READER_ERROR) {
+      const std::string_view before = std::string_view(text_).substr(0, parser_.problem_offset);
+      origin_at(std::ranges::count(before, '\n')).fail(fmt::format("this is not UTF-8 text: {}", problem));
+    }
+    std::string cause = fmt::format("bad YAML at column {}: {}", parser_.problem_mark.column + 1, problem);
+    if (parser_.context != nullptr) {
+      cause += fmt::format(" {} that starts on line {}", parser_.context, parser_.context_mark.line + 1);
+    }
+    origin_at(parser_.problem_mark.line).fail(cause + advice_on_line(parser_.problem_mark.line));
+  }
+
+  [[nodiscard]] const char* advice_on_line(size_t number) const {
+    std::string_view line = text_;
+    for (; number > 0; --number) {
+      line.remove_prefix(line.find('\n') + 1);
+    }
+    line = line.substr(0, line.find('\n'));
+    if (line.substr(0, line.find_first_not_of(" \t")).find('\t') != std::string_view::npos) {
+      return "; indent with spaces, not tabs";
+    }
+    return line.find("{{") == std::string_view::npos ? "" : "; try quotes around the value that holds {{...}}";
+  }
+
+  Node read_value(int depth) {
+    Node node{.origin = origin_at(event_.start_mark.line)};
+    count(node, depth);
+    std::string anchor;
+    switch (event_.type) {
+      case YAML_ALIAS_EVENT:
+        return copy_of_anchor(node.origin, depth);
+      case YAML_SEQUENCE_START_EVENT:
+        anchor = view_of(event_.data.sequence_start.anchor);
+        read_list(node, depth);
+        break;
+      case YAML_MAPPING_START_EVENT:
+        anchor = view_of(event_.data.mapping_start.anchor);
+        read_map(node, depth);
+        break;
+      default:
+        anchor = view_of(event_.data.scalar.anchor);
+        read_scalar(node);
+    }
+    if (!anchor.empty()) {
+      count_all(node, depth);
+      anchors_[anchor] = node;
+      node.anchored = true;
+    }
+    return node;
+  }
+
+  void read_scalar(Node& node) const {
+    const auto& scalar = event_.data.scalar;
+    node.text.assign(reinterpret_cast<const char*>(scalar.value), scalar.length);
+    node.kind = scalar.plain_implicit != 0 && spells_null(node.text) ? Kind::kNull : Kind::kScalar;
+    if (node.text.find('\0') != std::string::npos) {
+      node.origin.fail("a value may not hold a NUL character");
+    }
+  }
+
+  void read_list(Node& list, int depth) {
+    list.kind = Kind::kList;
+    while (advance() != YAML_SEQUENCE_END_EVENT) {
+      list.children.push_back(read_value(depth + 1));
+    }
+  }
+
+  void read_map(Node& map, int depth) {
+    map.kind = Kind::kMap;
+    while (advance() != YAML_MAPPING_END_EVENT) {
+      Node key = read_value(depth + 1);
+      advance();
+      Node value = read_value(depth + 1);
+      if (is_bare_template(key, value) && map.children.empty() && advance() == YAML_MAPPING_END_EVENT) {
+        map.kind = Kind::kScalar;
+        map.text = "{{" + key.children[0].key + "}}";
+        return;
+      }
+      if (key.kind == Kind::kList || key.kind == Kind::kMap) {
+        key.origin.fail("a key must be plain text");
+      }
+      value.key = std::move(key.text);
+      value.origin = key.origin;
+      map.children.push_back(std::move(value));
+    }
+    resolve_keys(map);
+  }
+
+  // Refuses repeated keys, and replaces each `<<` by those entries of its maps that nothing overrides.
+  static void resolve_keys(Node& map) {
+    std::unordered_map<std::string, uint32_t> lines;
+    for (const Node& entry : map.children) {
+      const auto [first, fresh] = lines.emplace(entry.key, entry.origin.line);
+      if (!fresh && entry.key != "<<") {
+        entry.origin.fail(fmt::format("duplicate key '{}'; it is also on line {}", entry.key, first->second));
+      }
+    }
+    if (!lines.contains("<<")) {
+      return;
+    }
+    for (Node& entry : std::exchange(map.children, {})) {
+      if (entry.key != "<<") {
+        map.children.push_back(std::move(entry));
+        continue;
+      }
+      for (Node& merged : entry.kind == Kind::kList ? std::span(entry.children) : std::span(&entry, 1)) {
+        if (merged.kind != Kind::kMap) {
+          entry.origin.fail("<< takes a map, or a list of maps");
+        }
+        std::ranges::copy_if(merged.children, std::back_inserter(map.children),
+                             [&](const Node& offered) { return lines.emplace(offered.key, 0).second; });
+      }
+    }
+  }
+
+  Node copy_of_anchor(const Origin& use, int depth) {
+    const std::string name(view_of(event_.data.alias.anchor));
+    const auto found = anchors_.find(name);
+    if (found == anchors_.end()) {
+      use.fail(fmt::format("*{0} has no &{0} before it", name));
+    }
+    count_all(found->second, depth);
+    return found->second;
+  }
+
+  // Aliases let a small file describe a huge tree, so copies are counted before they are made.
+  void count(const Node& node, int depth) {
+    constexpr int kMaxDepth = 64;
+    bytes_ += sizeof node + node.key.size() + node.text.size();
+    if (depth > kMaxDepth || bytes_ > kMaxDocumentBytes) {
+      origin_at(event_.start_mark.line).fail("the file is too large or too deeply nested, with its aliases expanded");
+    }
+  }
+
+  void count_all(const Node& node, int depth) {
+    count(node, depth);
+    for (const Node& child : node.children) {
+      count_all(child, depth + 1);
+    }
+  }
+
+  const std::string& text_;
+  Origin start_;
+  yaml_parser_t parser_{};
+  yaml_event_t event_{};
+  std::map<std::string, Node> anchors_;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace
+
+Node parse_yaml(const std::string& text, const Origin& start) { return YamlReader(text, start).read_stream(); }
+
+}  // namespace simclock::scenario

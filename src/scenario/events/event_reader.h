@@ -1,0 +1,14 @@
+#pragma once
+
+#include <vector>
+
+#include "scenario/document/field.h"
+#include "scenario/guests/roster.h"
+#include "scenario/network/topology.h"
+
+namespace simclock::scenario {
+
+// Reads a scenario's `events` into its guests and network. `seed` decides whatever they leave to chance.
+void read_events(const std::vector<Field>& events, uint64_t seed, Roster& roster, Topology& topology);
+
+}  // namespace simclock::scenario

@@ -1,0 +1,80 @@
+#include "scenario/guests/bundle.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/error.h"
+#include "scenario/document/input_file.h"
+#include "scenario/limits.h"
+
+namespace simclock::scenario {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kOutside = ".outside";
+
+fs::path Bundle::source_of(const std::string& written) const { return path_beside(scenario_file_, written); }
+
+const std::string& Bundle::add(const std::string& written) try {
+  if (const auto known = names_.find(written); known != names_.end()) {
+    return known->second;
+  }
+  if (written.empty()) {
+    throw InputError("the path is empty");
+  }
+  const fs::path name = name_for(written);
+  fs::path folder;
+  for (const fs::path& step : name.parent_path()) {
+    folder /= step;
+    add_entry(source_of(folder.string().starts_with(kOutside) ? "." : folder.string()), folder);
+  }
+  add_tree(source_of(written), name);
+  return names_[written] = name.string();
+} catch (const fs::filesystem_error& error) {
+  throw InputError(fmt::format("cannot read {}: {}", error.path1().string(), error.code().message()));
+}
+
+// What lies below the scenario's folder keeps its path. Anything else is numbered, and keeps only its last part.
+fs::path Bundle::name_for(const std::string& written) {
+  const fs::path path(written);
+  fs::path name = (path / "").lexically_normal().parent_path();
+  const bool climbs = std::find(path.begin(), path.end(), "..") != path.end();
+  if (path.is_relative() && !climbs && !written.starts_with("~/") && !name.empty() && name != ".") {
+    return name;
+  }
+  const bool nameless = !name.has_filename() || name.filename() == ".." || name.filename() == ".";
+  return fs::path(kOutside) / std::to_string(outsiders_++) / (nameless ? "folder" : name.filename());
+}
+
+// Follows symbolic links, since what they point at may not exist on another host.
+void Bundle::add_tree(const fs::path& source, const fs::path& name) {
+  if (access(source.c_str(), R_OK) != 0) {
+    throw fs::filesystem_error("", source.lexically_normal(), {errno, std::generic_category()});
+  }
+  const fs::file_status status = fs::status(source);
+  if (!fs::is_regular_file(status) && !fs::is_directory(status)) {
+    throw InputError(source.string() + " is neither a file nor a folder");
+  }
+  add_entry(source, name);
+  if (fs::is_directory(status)) {
+    const std::set<fs::path> in_order(fs::directory_iterator(source), {});
+    for (const fs::path& entry : in_order) {
+      add_tree(entry, name / entry.filename());
+    }
+  }
+}
+
+void Bundle::add_entry(const fs::path& source, const fs::path& name) {
+  if (!sources_.emplace(name.string(), source).second) {
+    return;
+  }
+  if (files_.size() >= kMaxBundledFiles) {
+    throw InputError(fmt::format("this makes more files to send than the limit of {}", kMaxBundledFiles));
+  }
+  files_.push_back({fs::canonical(source).string(), name.string()});
+}
+
+}  // namespace simclock::scenario

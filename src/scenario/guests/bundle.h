@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "scenario/scenario.h"
+
+namespace simclock::scenario {
+
+// Collects the files that are sent to the hosts. Their names in the bundle do not depend on where the scenario lies,
+// since guests can see them.
+class Bundle {
+ public:
+  Bundle(std::filesystem::path scenario_file, std::vector<BundledFile>& files)
+      : scenario_file_(std::move(scenario_file)), files_(files) {}
+
+  // Where a path that the scenario gives is, on this machine.
+  [[nodiscard]] std::filesystem::path source_of(const std::string& written) const;
+  [[nodiscard]] const std::filesystem::path& source_of_bundled(const std::string& name) const { return sources_.at(name); }
+
+  // Adds a file, or a folder with all that it holds, and returns its name in the bundle. Throws InputError.
+  const std::string& add(const std::string& written);
+
+ private:
+  std::filesystem::path name_for(const std::string& written);
+  void add_tree(const std::filesystem::path& source, const std::filesystem::path& name);
+  void add_entry(const std::filesystem::path& source, const std::filesystem::path& name);
+
+  std::filesystem::path scenario_file_;
+  std::vector<BundledFile>& files_;
+  std::map<std::string, std::string> names_;  // By what was written.
+  std::map<std::string, std::filesystem::path> sources_;  // By name in the bundle.
+  uint32_t outsiders_ = 0;
+};
+
+}  // namespace simclock::scenario

@@ -1,0 +1,133 @@
+#include "scenario/guests/guest_reader.h"
+
+#include <fmt/format.h>
+
+#include "scenario/guests/placer.h"
+#include "scenario/guests/process_reader.h"
+#include "scenario/limits.h"
+#include "scenario/units.h"
+
+namespace simclock::scenario {
+namespace {
+
+namespace fs = std::filesystem;
+
+int64_t count_of(const Field& group) { return group.integer_or("count", 1, 0, kMaxGuests); }
+
+// A map from names to sources, or a list of sources that keep their own names.
+std::vector<GuestFile> read_files(const Field& guest, Bundle& bundle) {
+  const auto field = guest.find("files");
+  if (!field) {
+    return {};
+  }
+  std::vector<GuestFile> files;
+  for (const Field& entry : field->is_map() ? field->entries() : field->items()) {
+    const std::string source = entry.text();
+    const fs::path given = (fs::path(field->is_map() ? entry.expanded_key() : source) / "").lexically_normal().parent_path();
+    const fs::path name = field->is_map() ? given : given.filename();
+    if (name.empty() || name.is_absolute() || *name.begin() == ".." || name == ".") {
+      entry.fail("a file needs a name inside the guest's working folder, such as conf/app.conf");
+    }
+    if (std::ranges::find(files, name.string(), &GuestFile::name) != files.end()) {
+      entry.fail(fmt::format("duplicate name: two files would be called '{}'", name.string()));
+    }
+    files.push_back({name.string(), entry.blame([&] { return bundle.add(source); })});
+  }
+  return files;
+}
+
+void read_models(const Field& field, Guest& guest) {
+  if (const auto tcp = field.find("tcp")) {
+    tcp->allow_keys({"congestion"});
+    if (const auto congestion = tcp->find("congestion")) {
+      guest.congestion = congestion->choice<Congestion>(
+          {{"cubic", Congestion::kCubic}, {"reno", Congestion::kReno}, {"dctcp", Congestion::kDctcp}});
+    }
+  }
+  if (const auto disk = field.find("disk")) {
+    disk->allow_keys({"fsync", "bandwidth"});
+    disk->read("fsync", guest.disk.fsync, parse_duration);
+    disk->read("bandwidth", guest.disk.bandwidth, parse_bandwidth);
+  }
+  if (const auto clock = field.find("clock")) {
+    clock->allow_keys({"offset", "drift"});
+    clock->read("offset", guest.clock.offset, parse_signed_duration);
+    clock->read("drift", guest.clock.drift_ppb, parse_drift);
+  }
+  if (const auto cpu = field.find("cpu")) {
+    guest.cpu = cpu->choice<CpuMode>({{"modelled", CpuMode::kModelled}, {"measured", CpuMode::kMeasured}});
+  }
+}
+
+void read_hosting(const Field& field, Guest& guest) {
+  if (const auto host = field.find("host")) {
+    guest.host = host->integer(0, kMaxHosts - 1);
+  }
+  if (const auto user = field.find("user")) {
+    guest.root = user->choice<bool>({{"root", true}, {"guest", false}});
+  }
+  guest.isolate = field.boolean_or("isolate", false);
+  if (const auto kind = field.find("kind")) {
+    guest.kind = kind->choice<GuestKind>({{"process", GuestKind::kProcess}, {"vm", GuestKind::kVm}});
+  }
+  field.read("memory", guest.vm_memory_bytes, parse_bytes);
+  for (const Field& setting : field.entries_of("sysctl")) {
+    guest.sysctl[setting.key()] = setting.text();
+  }
+  for (const std::string_view key : {"memory", "sysctl"}) {
+    if (const auto misplaced = field.find(key); misplaced && guest.kind != GuestKind::kVm) {
+      misplaced->fail("this key is only for guests of kind: vm");
+    }
+  }
+}
+
+// The router's port towards a guest is a port like any other, but the wire has its own speed and is clean.
+LinkSpec read_access(const Field& field, const LinkPatch& link_defaults) {
+  const LinkPatch inherited{.queue = link_defaults.queue, .ecn = link_defaults.ecn};
+  return inherited.overridden_by(read_link_patch_of(field, "access")).applied_to(Guest{}.access);
+}
+
+}  // namespace
+
+void define_group_counts(const Field& guests, Scope& scope) {
+  int64_t total = 0;
+  for (const Field& group : guests.entries()) {
+    group.allow_keys({"count", "at", "access", "run", "expect", "start", "stop", "stop_signal", "env", "files", "tcp",
+                      "disk", "cpu", "clock", "host", "user", "isolate", "kind", "memory", "sysctl"});
+    const int64_t count = count_of(group);
+    total += count;
+    if (total > kMaxGuests) {
+      group.fail(fmt::format("this makes more guests than the limit of {}", kMaxGuests));
+    }
+    scope.define(group.key() + ".count", std::to_string(count));
+  }
+  if (total == 0) {
+    guests.fail("there are no guests");
+  }
+}
+
+void read_guests(const Field& guests, const Topology& topology, const LinkPatch& link_defaults, Bundle& bundle,
+                 Roster& roster) {
+  Placer placer(topology);
+  Programs programs(bundle);
+  for (const Field& group : guests.entries()) {
+    const int64_t count = count_of(group);
+    const std::vector<RouterId> routers = placer.place(group, count);
+    roster.add_group(group.key());
+    for (int64_t index = 0; index < count; ++index) {
+      Guest guest{.name = name_of_copy(group, index), .address = roster.next_address(), .router = routers[index]};
+      Scope scope(group.scope(), index, count);
+      scope.define("name", guest.name);
+      scope.define("ip", guest.address.text());
+      const Field field = group.within(scope);
+      guest.access = read_access(field, link_defaults);
+      guest.files = read_files(field, bundle);
+      guest.processes = read_processes(field, guest.files, programs);
+      read_models(field, guest);
+      read_hosting(field, guest);
+      roster.add(std::move(guest), group);
+    }
+  }
+}
+
+}  // namespace simclock::scenario

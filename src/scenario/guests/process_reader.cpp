@@ -1,0 +1,120 @@
+#include "scenario/guests/process_reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+
+#include "scenario/guests/words.h"
+#include "scenario/units.h"
+
+namespace simclock::scenario {
+namespace {
+
+bool starts_with_digit(std::string_view text) { return text.find_first_of("0123456789") == 0; }
+
+Expectation parse_expectation(std::string_view text) {
+  using Kind = Expectation::Kind;
+  if (text == "running" || text == "any") {
+    return {text == "any" ? Kind::kAny : Kind::kRunning};
+  }
+  if (text.starts_with("SIG")) {
+    return {Kind::kSignal, parse_signal(text)};
+  }
+  if (!starts_with_digit(text)) {
+    throw InputError(fmt::format("'{}' is none of: running, any, an exit status, a signal such as SIGTERM", text));
+  }
+  return {Kind::kExitStatus, static_cast<int>(parse_integer(text, 0, 255))};
+}
+
+struct Settings {
+  Process process;
+  Environment environment;
+
+  void read(const Field& field) {
+    field.read("start", process.start, parse_duration);
+    field.read("stop", process.stop, parse_duration);
+    field.read("stop_signal", process.stop_signal, parse_signal);
+    field.read("expect", process.expect, parse_expectation);
+    read_environment(field.entries_of("env"), environment);
+  }
+};
+
+// [sh, -c, "..."] is one command, while [sleep 1, sleep 2] and any list that holds a list or map are several.
+bool is_one_command(const Field& run) {
+  const std::vector<Field> items = run.items();
+  const bool all_text = std::ranges::none_of(items, [](const Field& item) { return item.is_map() || item.is_list(); });
+  return !items.empty() && all_text && items.front().text().find(' ') == std::string::npos;
+}
+
+}  // namespace
+
+int parse_signal(std::string_view text) {
+  if (starts_with_digit(text)) {
+    return static_cast<int>(parse_integer(text, 1, NSIG - 1));
+  }
+  const std::string_view bare = text.substr(text.starts_with("SIG") ? 3 : 0);
+  for (int signal = 1; signal < NSIG; ++signal) {
+    if (const char* name = sigabbrev_np(signal); name != nullptr && bare == name) {
+      return signal;
+    }
+  }
+  throw InputError(fmt::format("unknown signal '{}'; write a name such as SIGTERM, or a number", text));
+}
+
+std::vector<std::string> read_words(const Field& command) {
+  if (!command.is_list()) {
+    return command.as(split_words);
+  }
+  std::vector<std::string> words;
+  std::ranges::transform(command.items(), std::back_inserter(words), &Field::text);
+  return words;
+}
+
+void read_environment(const std::vector<Field>& entries, Environment& environment) {
+  for (const Field& entry : entries) {
+    const std::string name = entry.expanded_key();
+    if (name.empty() || name.find('=') != std::string::npos) {
+      entry.fail("a variable's name may not be empty or hold '='");
+    }
+    environment[name] = entry.text();
+  }
+}
+
+void complete_process(Process& process, Environment given, const Field& command, std::span<const GuestFile> files,
+                      Programs& programs) {
+  if (process.arguments.empty() || process.arguments.front().empty()) {
+    command.fail("the command is empty");
+  }
+  if (process.stop && *process.stop <= process.start) {
+    command.fail("the process would be stopped before it starts");
+  }
+  given.emplace("HOME", kWorkingFolder);
+  given.emplace("PATH", kDefaultPath);
+  for (const auto& [name, value] : given) {
+    process.environment.push_back(fmt::format("{}={}", name, value));
+  }
+  process.program = command.blame([&] { return programs.find(process.arguments.front(), given["PATH"], files); });
+}
+
+std::vector<Process> read_processes(const Field& guest, std::span<const GuestFile> files, Programs& programs) {
+  Settings defaults;
+  defaults.read(guest);
+  const Field run = guest.require("run");
+  std::vector<Process> processes;
+  for (const Field& item : is_one_command(run) ? std::vector{run} : run.items()) {
+    Settings settings = defaults;
+    if (item.is_map()) {
+      item.allow_keys({"command", "start", "stop", "stop_signal", "expect", "env"});
+      settings.read(item);
+    }
+    const Field command = item.is_map() ? item.require("command") : item;
+    settings.process.arguments = read_words(command);
+    complete_process(settings.process, std::move(settings.environment), command, files, programs);
+    processes.push_back(std::move(settings.process));
+  }
+  return processes;
+}
+
+}  // namespace simclock::scenario

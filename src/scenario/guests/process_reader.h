@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "scenario/document/field.h"
+#include "scenario/guests/programs.h"
+#include "scenario/scenario.h"
+
+namespace simclock::scenario {
+
+using Environment = std::map<std::string, std::string>;
+
+// The processes in a guest's `run`. The guest's own env, start, stop, stop_signal and expect are their defaults.
+std::vector<Process> read_processes(const Field& guest, std::span<const GuestFile> files, Programs& programs);
+
+// Adds the names and values of a map.
+void read_environment(const std::vector<Field>& entries, Environment& environment);
+
+// Sets `process.program` from its first argument, and its environment to `given` with PATH and HOME. Blames `command`.
+void complete_process(Process& process, Environment given, const Field& command, std::span<const GuestFile> files,
+                      Programs& programs);
+
+// A string to split, or a list of words.
+std::vector<std::string> read_words(const Field& command);
+
+// SIGTERM, TERM or 15. Throws InputError.
+int parse_signal(std::string_view text);
+
+}  // namespace simclock::scenario

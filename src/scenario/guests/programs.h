@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <utility>
+
+#include "scenario/guests/bundle.h"
+#include "scenario/scenario.h"
+
+namespace simclock::scenario {
+
+inline constexpr const char* kDefaultPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
+
+// Finds the program that a command's first word names, and bundles it unless guests can run it where it is.
+class Programs {
+ public:
+  explicit Programs(Bundle& bundle) : bundle_(bundle) {}
+
+  // Returns the path that the guest sees, given its PATH and its `files`. Throws InputError.
+  std::string find(const std::string& word, const std::string& search_path, std::span<const GuestFile> files);
+
+ private:
+  std::string search(const std::string& word, const std::string& search_path);
+  std::string adopt(const std::string& written);
+
+  Bundle& bundle_;
+  std::map<std::pair<std::string, std::string>, std::string> found_;
+};
+
+}  // namespace simclock::scenario

@@ -1,0 +1,102 @@
+#include "scenario/native_reader.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <ctime>
+
+#include "scenario/events/event_reader.h"
+#include "scenario/guests/guest_reader.h"
+#include "scenario/network/network_reader.h"
+#include "scenario/units.h"
+
+namespace simclock::scenario {
+namespace {
+
+// An extra key is allowed if it is plainly there to hold what aliases refer to.
+void check_top_level_keys(const Field& root) {
+  constexpr auto kKeys = std::to_array<std::string_view>(
+      {"duration", "seed", "window", "trace", "epoch", "rewrite_calls", "vars", "network", "guests", "events"});
+  for (const Field& entry : root.entries()) {
+    const bool holds_anchors = entry.key().starts_with("x-") || entry.is_anchored();
+    if (std::ranges::find(kKeys, entry.key()) == kKeys.end() && !holds_anchors && entry.key() != "$schema") {
+      entry.fail(unknown_name("key", entry.key(), kKeys));
+    }
+  }
+}
+
+void define_variables(const Field& root, Scope& scope) {
+  constexpr auto kBuiltIn = std::to_array<std::string_view>({"index", "count", "name", "ip", "seed"});
+  for (const Field& variable : root.entries_of("vars")) {
+    if (std::ranges::find(kBuiltIn, variable.key()) != kBuiltIn.end()) {
+      variable.fail("this name already has a meaning in {{...}}");
+    }
+    if (!(variable.is_map() || variable.is_list()) || !variable.is_anchored()) {
+      scope.define(variable.key(), variable.text());
+    }
+  }
+}
+
+int64_t parse_epoch(const std::string& text) {
+  constexpr int kFirstYear = 1970;
+  constexpr int kLastYear = 2200;
+  for (const char* format : {"%Y-%m-%dT%H:%M:%S%z", "%Y-%m-%d %H:%M:%S%z", "%Y-%m-%dT%H:%M:%S", "%Y-%m-%d %H:%M:%S", "%Y-%m-%d"}) {
+    std::tm fields{};
+    const char* end = strptime(text.c_str(), format, &fields);
+    const std::tm written = fields;
+    const int64_t seconds = timegm(&fields) - written.tm_gmtoff;
+    const int year = written.tm_year + 1900;
+    if (end != nullptr && *end == '\0' && fields.tm_mday == written.tm_mday && year >= kFirstYear && year <= kLastYear) {
+      return seconds;
+    }
+  }
+  throw InputError(fmt::format("'{}' is not a date from {} to {}, such as 2030-01-01T00:00:00Z", text, kFirstYear, kLastYear));
+}
+
+void read_settings(const Field& root, const Overrides& overrides, Scenario& scenario) {
+  if (!overrides.duration || root.find("duration")) {
+    scenario.duration = root.require("duration").as(parse_run_length);
+  }
+  root.read("window", scenario.window, parse_window);
+  root.read("epoch", scenario.epoch_seconds, parse_epoch);
+  scenario.rewrite_calls = root.boolean_or("rewrite_calls", true);
+  // Tools that know only YAML 1.1 rewrite `off` as `false`.
+  if (const auto trace = root.find("trace")) {
+    scenario.trace = trace->text() == "false" ? TraceLevel::kOff
+                                              : trace->choice<TraceLevel>({{"headers", TraceLevel::kHeaders},
+                                                                           {"full", TraceLevel::kFull},
+                                                                           {"off", TraceLevel::kOff}});
+  }
+}
+
+}  // namespace
+
+Scenario read_native_scenario(const Document& document, const std::filesystem::path& file, const Overrides& overrides) {
+  Scenario scenario;
+  Scope scope;
+  const Field root = document.root(&scope);
+  check_top_level_keys(root);
+  define_variables(root, scope);
+  root.read("seed", scenario.seed, parse_seed);
+  scenario.seed = overrides.seed.value_or(scenario.seed);
+  scope.define("seed", std::to_string(scenario.seed));
+  const Field guests = root.require("guests");
+  define_group_counts(guests, scope);
+  read_settings(root, overrides, scenario);
+
+  Topology topology(scenario.network);
+  const auto network = root.find("network");
+  const LinkPatch link_defaults = network ? read_network(*network, file, topology, scenario.warnings) : LinkPatch{};
+  if (scenario.network.routers.empty()) {
+    topology.add_router("switch");
+  }
+
+  Bundle bundle(file, scenario.bundle);
+  Roster roster(scenario.guests);
+  read_guests(guests, topology, link_defaults, bundle, roster);
+  roster.check_connected(topology);
+  read_events(root.items_of("events"), scenario.seed, roster, topology);
+  return scenario;
+}
+
+}  // namespace simclock::scenario

@@ -1,0 +1,129 @@
+#include "scenario/network/graph_file.h"
+
+#include <fmt/format.h>
+#include <igraph/igraph.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <cmath>
+#include <cstdio>
+#include <memory>
+
+#include "base/error.h"
+
+namespace simclock::scenario {
+namespace {
+
+// igraph reports through callbacks that take no context.
+thread_local std::string first_complaint;
+
+void keep_complaint(const char* reason, const char* /*file*/, int /*line*/, igraph_error_t /*error*/) {
+  if (first_complaint.empty()) {
+    first_complaint = reason;
+  }
+  IGRAPH_FINALLY_FREE();
+}
+
+std::string number_text(double number) { return std::isnan(number) ? "" : fmt::format("{}", number); }
+
+// The calls that fetch an attribute of a node, or of an edge.
+struct Accessors {
+  decltype(&igraph_cattribute_VAN) number;
+  decltype(&igraph_cattribute_VAS) text;
+};
+
+struct AttributeList {
+  igraph_strvector_t names{};
+  igraph_vector_int_t types{};
+
+  AttributeList() {
+    igraph_strvector_init(&names, 0);
+    igraph_vector_int_init(&types, 0);
+  }
+  AttributeList(const AttributeList&) = delete;
+  ~AttributeList() {
+    igraph_strvector_destroy(&names);
+    igraph_vector_int_destroy(&types);
+  }
+
+  [[nodiscard]] GraphAttributes read(const igraph_t& graph, igraph_integer_t rows, Accessors fetch) const {
+    GraphAttributes attributes;
+    for (igraph_integer_t i = 0; i < igraph_strvector_size(&names); ++i) {
+      const char* name = igraph_strvector_get(&names, i);
+      const igraph_integer_t type = VECTOR(types)[i];
+      if (type != IGRAPH_ATTRIBUTE_NUMERIC && type != IGRAPH_ATTRIBUTE_STRING) {
+        continue;
+      }
+      std::vector<std::string>& column = attributes.columns[boost::to_lower_copy(std::string(name))];
+      column.resize(rows);
+      for (igraph_integer_t row = 0; row < rows; ++row) {
+        if (column[row].empty()) {
+          column[row] = type == IGRAPH_ATTRIBUTE_NUMERIC ? number_text(fetch.number(&graph, name, row))
+                                                         : fetch.text(&graph, name, row);
+        }
+      }
+    }
+    return attributes;
+  }
+};
+
+Graph convert(const igraph_t& parsed) {
+  AttributeList of_nodes;
+  AttributeList of_edges;
+  igraph_cattribute_list(&parsed, nullptr, nullptr, &of_nodes.names, &of_nodes.types, &of_edges.names, &of_edges.types);
+  Graph graph{
+      .directed = igraph_is_directed(&parsed),
+      .node_attributes = of_nodes.read(parsed, igraph_vcount(&parsed), {igraph_cattribute_VAN, igraph_cattribute_VAS}),
+      .edge_attributes = of_edges.read(parsed, igraph_ecount(&parsed), {igraph_cattribute_EAN, igraph_cattribute_EAS})};
+  for (igraph_integer_t node = 0; node < igraph_vcount(&parsed); ++node) {
+    const std::string_view id = graph.node_attributes.get(node, {"id"});
+    graph.node_ids.push_back(id.empty() ? std::to_string(node) : std::string(id));
+  }
+  for (igraph_integer_t edge = 0; edge < igraph_ecount(&parsed); ++edge) {
+    graph.edges.push_back({static_cast<uint32_t>(IGRAPH_FROM(&parsed, edge)), static_cast<uint32_t>(IGRAPH_TO(&parsed, edge))});
+  }
+  return graph;
+}
+
+}  // namespace
+
+std::string_view GraphAttributes::get(size_t row, std::initializer_list<std::string_view> names) const {
+  for (const std::string_view name : names) {
+    const auto column = columns.find(name);
+    if (column != columns.end() && !column->second[row].empty()) {
+      return column->second[row];
+    }
+  }
+  return {};
+}
+
+Graph parse_graph(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  text.remove_prefix(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+  const size_t start = text.find_first_not_of(" \t\r\n");
+  if (start == std::string_view::npos) {
+    throw InputError("the graph is empty");
+  }
+  const bool is_xml = text[start] == '<';
+  text.remove_prefix(is_xml ? start : 0);
+
+  igraph_set_attribute_table(&igraph_cattribute_table);
+  igraph_set_error_handler(keep_complaint);
+  igraph_set_warning_handler(igraph_warning_handler_ignore);
+  first_complaint.clear();
+  const std::unique_ptr<FILE, int (*)(FILE*)> stream(fmemopen(const_cast<char*>(text.data()), text.size(), "r"), fclose);
+  if (!stream) {
+    throw_errno("reading a graph");
+  }
+  igraph_t parsed;
+  if ((is_xml ? igraph_read_graph_graphml(&parsed, stream.get(), 0) : igraph_read_graph_gml(&parsed, stream.get())) !=
+      IGRAPH_SUCCESS) {
+    throw InputError(fmt::format("bad {}: {}", is_xml ? "GraphML" : "GML", first_complaint));
+  }
+  const std::unique_ptr<igraph_t, void (*)(igraph_t*)> owner(&parsed, igraph_destroy);
+  if (igraph_vcount(&parsed) == 0) {
+    throw InputError("the graph has no nodes");
+  }
+  return convert(parsed);
+}
+
+}  // namespace simclock::scenario

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "scenario/network/graph_file.h"
+#include "scenario/network/topology.h"
+
+namespace simclock::scenario {
+
+struct ImportSettings {
+  LinkPatch defaults;          // The network's.
+  LinkPatch link;              // The fabric's own.
+  std::string latency_unit;    // For latencies and jitters that are bare numbers.
+  std::string bandwidth_unit;  // Likewise.
+};
+
+// Adds a router for each node and a link for each edge. Returns what the user should know about guesses that it made.
+std::vector<std::string> add_imported_fabric(Topology& topology, const std::string& name, const Graph& graph,
+                                             const ImportSettings& settings);
+
+// What one edge says of itself. Throws InputError.
+LinkPatch read_edge(const Graph& graph, size_t edge, const ImportSettings& settings);
+
+}  // namespace simclock::scenario

@@ -1,0 +1,134 @@
+#include "scenario/network/network_reader.h"
+
+#include <fmt/format.h>
+
+#include "scenario/document/input_file.h"
+#include "scenario/limits.h"
+#include "scenario/network/generated_fabrics.h"
+#include "scenario/network/imported_fabric.h"
+#include "scenario/units.h"
+
+namespace simclock::scenario {
+namespace {
+
+class NetworkReader {
+ public:
+  NetworkReader(const std::filesystem::path& scenario_file, const LinkPatch& defaults, Topology& topology,
+                std::vector<std::string>& warnings)
+      : scenario_file_(scenario_file), defaults_(defaults), topology_(topology), warnings_(warnings) {}
+
+  // A name, or a map such as {hub: {count: 8}}.
+  void read_routers(const Field& item) {
+    if (!item.is_map()) {
+      item.as([&](const std::string& name) { topology_.add_router(name); });
+      return;
+    }
+    for (const Field& entry : item.entries()) {
+      entry.allow_keys({"count"});
+      const int64_t count = entry.integer_or("count", 1, 0, kMaxRouters);
+      for (int64_t index = 0; index < count; ++index) {
+        entry.blame([&] { topology_.add_router(name_of_copy(entry, index)); });
+      }
+    }
+  }
+
+  void read_fabrics(const Field& entry) {
+    entry.allow_keys({"count", "fat_tree", "leaf_spine", "file", "units", "link"});
+    for_each_copy(entry, entry.integer_or("count", 1, 0, kMaxRouters),
+                  [&](const Field& fabric, int64_t index) { read_fabric(fabric, name_of_copy(entry, index)); });
+  }
+
+  void read_links(const Field& item) {
+    for_each_copy(item, item.integer_or("count", 1, 0, kMaxRouters),
+                  [&](const Field& link, int64_t /*index*/) { read_link(link); });
+  }
+
+ private:
+  void read_fabric(const Field& fabric, const std::string& name) {
+    const Field shape = fabric.require_one_of({"fat_tree", "leaf_spine", "file"});
+    const LinkPatch own = read_link_patch_of(fabric, "link");
+    const LinkSpec link = defaults_.overridden_by(own).applied_to({});
+    if (shape.key() == "file") {
+      import_fabric(fabric, shape, name, {.defaults = defaults_, .link = own});
+    } else if (const auto units = fabric.find("units")) {
+      units->fail("only a fabric that comes from a file has units");
+    } else if (shape.key() == "fat_tree") {
+      const int64_t k = shape.integer(2, kMaxRouters);
+      shape.blame([&] { add_fat_tree(topology_, name, k, link); });
+    } else {
+      shape.allow_keys({"leaves", "spines"});
+      const int64_t leaves = shape.require("leaves").integer(1, kMaxRouters);
+      const int64_t spines = shape.require("spines").integer(1, kMaxRouters);
+      shape.blame([&] { add_leaf_spine(topology_, name, leaves, spines, link); });
+    }
+  }
+
+  void import_fabric(const Field& fabric, const Field& file, const std::string& name, ImportSettings settings) {
+    if (const auto units = fabric.find("units")) {
+      units->allow_keys({"latency", "bandwidth"});
+      units->read("latency", settings.latency_unit, std::identity{});
+      units->read("bandwidth", settings.bandwidth_unit, std::identity{});
+    }
+    const std::string written = file.text();
+    const std::string text = file.blame([&] { return read_input_file(path_beside(scenario_file_, written)); });
+    try {
+      for (const std::string& warning : add_imported_fabric(topology_, name, parse_graph(text), settings)) {
+        warnings_.push_back(file.located(warning));
+      }
+    } catch (const InputError& error) {
+      file.fail(fmt::format("{}: {}", written, error.what()));
+    }
+  }
+
+  void read_link(const Field& link) {
+    constexpr int64_t kMostParallelPaths = 1000;
+    const LinkPatch settings = defaults_.overridden_by(read_link_patch(link, {"between", "count", "paths", "via", "down"}));
+    const Field between = link.require("between");
+    const auto ends = read_link_ends(between);
+    const int64_t paths = link.integer_or("paths", 1, 1, kMostParallelPaths);
+    const int64_t via = link.integer_or("via", 0, 0, kMaxRouters);
+    between.blame([&] {
+      const RouterId a = topology_.link_end(ends.first);
+      const RouterId b = topology_.link_end(ends.second);
+      topology_.expect_growth(paths * via, paths * (via + 1));
+      for (int64_t path = 0; path < paths; ++path) {
+        topology_.add_path(a, b, via, LinkPatch{.latency = LinkSpec{}.latency}.overridden_by(settings));
+      }
+    });
+  }
+
+  const std::filesystem::path& scenario_file_;
+  const LinkPatch& defaults_;
+  Topology& topology_;
+  std::vector<std::string>& warnings_;
+};
+
+}  // namespace
+
+std::pair<std::string, std::string> read_link_ends(const Field& ends) {
+  const std::vector<Field> names = ends.items();
+  if (names.size() != 2) {
+    ends.fail("a link has two ends, such as [a, b]");
+  }
+  return {names[0].text(), names[1].text()};
+}
+
+LinkPatch read_network(const Field& network, const std::filesystem::path& scenario_file, Topology& topology,
+                       std::vector<std::string>& warnings) {
+  network.allow_keys({"link", "routers", "fabrics", "links", "reconverge"});
+  network.read("reconverge", topology.network().reconverge, parse_duration);
+  const LinkPatch defaults = read_link_patch_of(network, "link");
+  NetworkReader reader(scenario_file, defaults, topology, warnings);
+  for (const Field& item : network.items_of("routers")) {
+    reader.read_routers(item);
+  }
+  for (const Field& entry : network.entries_of("fabrics")) {
+    reader.read_fabrics(entry);
+  }
+  for (const Field& item : network.items_of("links")) {
+    reader.read_links(item);
+  }
+  return defaults;
+}
+
+}  // namespace simclock::scenario

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <unordered_map>
+#include <utility>
+#include <vector>
+
+#include "scenario/network/link_patch.h"
+#include "scenario/scenario.h"
+
+namespace simclock::scenario {
+
+struct Fabric {
+  std::vector<RouterId> edge;  // Where guests attach.
+  std::vector<RouterId> top;   // What a border router is joined to. Empty for an imported graph.
+  uint32_t spec = 0;           // Of the links to the border router.
+};
+
+// Links with consecutive numbers that lead from one router to another.
+struct Path {
+  LinkId first = 0;
+  uint32_t hops = 1;
+};
+
+// Builds a Network, and knows its parts by name. Every failure is an InputError that gives only the cause.
+class Topology {
+ public:
+  explicit Topology(Network& network) : network_(network) {}
+
+  // Refuses early what would pass the limits.
+  void expect_growth(int64_t routers, int64_t links) const;
+
+  RouterId add_router(std::string name);
+  // A second name for a router, unless the name is taken. Returns whether it was free.
+  bool add_alias(const std::string& name, RouterId router);
+  // A name that stands for several routers, so that using it is an error which lists `choices`.
+  void add_ambiguous_name(const std::string& name, std::string choices);
+  void add_fabric(const std::string& name, Fabric fabric);
+  uint32_t add_spec(const LinkSpec& spec);
+  void add_link(RouterId a, RouterId b, uint32_t spec);
+  // Joins two routers through `via` new ones. `settings` describe the whole path.
+  void add_path(RouterId a, RouterId b, uint32_t via, const LinkPatch& settings);
+
+  // A link's end: a router, or a generated fabric's border router, which is added when it is first named.
+  RouterId link_end(const std::string& name);
+
+  [[nodiscard]] bool has_name(const std::string& name) const;
+  [[nodiscard]] RouterId router(const std::string& name) const;
+  [[nodiscard]] const Fabric* find_fabric(const std::string& name) const;
+  // Where a guest goes if it does not say: the only router or fabric, or else an empty name.
+  [[nodiscard]] std::string only_place() const;
+  // At least one. A fabric's name means its border router.
+  std::vector<Path> paths_between(const std::string& a, const std::string& b);
+  // For each router, a number that it shares with those that it can reach.
+  [[nodiscard]] std::vector<RouterId> components() const;
+
+  [[nodiscard]] Network& network() const { return network_; }
+
+ private:
+  using Ends = std::pair<RouterId, RouterId>;
+
+  void claim(const std::string& name) const;
+
+  Network& network_;
+  std::unordered_map<std::string, RouterId> routers_;
+  std::map<std::string, Fabric> fabrics_;
+  std::map<std::string, std::string> ambiguous_;
+  std::multimap<Ends, Path> long_paths_;
+  std::vector<std::pair<Ends, LinkId>> links_by_ends_;  // Sorted; made when an event first names a link.
+};
+
+}  // namespace simclock::scenario
