@@ -24,7 +24,8 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name,
 }
 
 template <class Target>
-CLI::Option* add_time_option(CLI::App& command, const std::string& name, Target& value, Duration (*parse)(std::string_view), const std::string& help) {
+CLI::Option* add_time_option(CLI::App& command, const std::string& name, Target& value,
+                             Duration (*parse)(std::string_view), const std::string& help) {
   const auto store = [&value, parse](const std::string& text) { value = parse(text); };
   return add_parsed_option(command, name, store, help)->type_name("TIME");
 }
@@ -47,8 +48,10 @@ void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
   command.add_option("SCENARIO", options.file, "The scenario file")->required()->type_name("FILE");
   const auto store_seed = [&overrides](const std::string& text) { overrides.seed = scenario::parse_seed(text); };
   add_parsed_option(command, "--seed", store_seed, "Replaces the scenario's seed")->type_name("N");
-  add_time_option(command, "--duration", overrides.duration, scenario::parse_run_length, "Replaces the scenario's virtual duration, such as 30s");
-  add_time_option(command, "--window", overrides.window, scenario::parse_window, "The most that a packet may be late, such as 100us");
+  add_time_option(command, "--duration", overrides.duration, scenario::parse_run_length,
+                  "Replaces the scenario's virtual duration, such as 30s");
+  add_time_option(command, "--window", overrides.window, scenario::parse_window,
+                  "The most that a packet may be late, such as 100us");
   command.add_option("--set", overrides.assignments, "Replaces a scenario key, such as guests.db.count=30; repeatable")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);

@@ -20,7 +20,8 @@ HostAddress parse_host_address(std::string_view text) {
   std::string_view host = text.substr(0, colon);
   const bool bracketed = host.starts_with('[') && host.ends_with(']');
   host = bracketed ? host.substr(1, host.size() - 2) : host;
-  if (colon == std::string_view::npos || host.empty() || host.find_first_of(bracketed ? " " : " :") != std::string_view::npos) {
+  if (colon == std::string_view::npos || host.empty() ||
+      host.find_first_of(bracketed ? " " : " :") != std::string_view::npos) {
     throw InputError(fmt::format("'{}' is not an address: write HOST:PORT, such as rack1-a:7400", text));
   }
   return {std::string(host), static_cast<uint16_t>(parse_integer(text.substr(colon + 1), 0, UINT16_MAX))};

@@ -40,17 +40,20 @@ void define_variables(const Field& root, Scope& scope) {
 int64_t parse_epoch(const std::string& text) {
   constexpr int kFirstYear = 1970;
   constexpr int kLastYear = 2200;
-  for (const char* format : {"%Y-%m-%dT%H:%M:%S%z", "%Y-%m-%d %H:%M:%S%z", "%Y-%m-%dT%H:%M:%S", "%Y-%m-%d %H:%M:%S", "%Y-%m-%d"}) {
+  for (const char* format :
+       {"%Y-%m-%dT%H:%M:%S%z", "%Y-%m-%d %H:%M:%S%z", "%Y-%m-%dT%H:%M:%S", "%Y-%m-%d %H:%M:%S", "%Y-%m-%d"}) {
     std::tm fields{};
     const char* end = strptime(text.c_str(), format, &fields);
     const std::tm written = fields;
     const int64_t seconds = timegm(&fields) - written.tm_gmtoff;
     const int year = written.tm_year + 1900;
-    if (end != nullptr && *end == '\0' && fields.tm_mday == written.tm_mday && year >= kFirstYear && year <= kLastYear) {
+    if (end != nullptr && *end == '\0' && fields.tm_mday == written.tm_mday && year >= kFirstYear &&
+        year <= kLastYear) {
       return seconds;
     }
   }
-  throw InputError(fmt::format("'{}' is not a date from {} to {}, such as 2030-01-01T00:00:00Z", text, kFirstYear, kLastYear));
+  throw InputError(
+      fmt::format("'{}' is not a date from {} to {}, such as 2030-01-01T00:00:00Z", text, kFirstYear, kLastYear));
 }
 
 void read_settings(const Field& root, const Overrides& overrides, Scenario& scenario) {
@@ -62,10 +65,11 @@ void read_settings(const Field& root, const Overrides& overrides, Scenario& scen
   scenario.rewrite_calls = root.boolean_or("rewrite_calls", true);
   // Tools that know only YAML 1.1 rewrite `off` as `false`.
   if (const auto trace = root.find("trace")) {
-    scenario.trace = trace->text() == "false" ? TraceLevel::kOff
-                                              : trace->choice<TraceLevel>({{"headers", TraceLevel::kHeaders},
-                                                                           {"full", TraceLevel::kFull},
-                                                                           {"off", TraceLevel::kOff}});
+    scenario.trace =
+        trace->text() == "false"
+            ? TraceLevel::kOff
+            : trace->choice<TraceLevel>(
+                  {{"headers", TraceLevel::kHeaders}, {"full", TraceLevel::kFull}, {"off", TraceLevel::kOff}});
   }
 }
 

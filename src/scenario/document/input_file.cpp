@@ -21,7 +21,8 @@ std::string read_input_file(const std::filesystem::path& file) try {
   while (const size_t got = descriptor.read_fully(block)) {
     contents += as_text({block.data(), got});
     if (contents.size() > kMaxInputFileBytes) {
-      throw InputError(fmt::format("{} is larger than the limit of {}", file.string(), format_bytes(kMaxInputFileBytes)));
+      throw InputError(
+          fmt::format("{} is larger than the limit of {}", file.string(), format_bytes(kMaxInputFileBytes)));
     }
   }
   return contents;

@@ -115,7 +115,9 @@ class Arithmetic {
 
   // A hyphen is a minus sign, unless it makes a known name such as cache-node.count.
   std::string_view take_word() {
-    const auto leading = [&](auto belongs) { return std::string_view(rest_.begin(), std::ranges::find_if_not(rest_, belongs)); };
+    const auto leading = [&](auto belongs) {
+      return std::string_view(rest_.begin(), std::ranges::find_if_not(rest_, belongs));
+    };
     const std::string_view hyphenated = leading([](char next) { return is_name_character(next) || next == '-'; });
     std::string_view word = leading(is_name_character);
     const size_t suffix = hyphenated.find(".count");

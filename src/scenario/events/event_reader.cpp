@@ -32,8 +32,8 @@ class EventReader {
   EventReader(Roster& roster, Topology& topology) : roster_(roster), topology_(topology) {}
 
   void read(const Field& event, Random random) {
-    event.allow_keys({"at", "for", "count", "every", "kill", "start", "pause", "resume", "partition", "one_way", "link",
-                      "set"});
+    event.allow_keys(
+        {"at", "for", "count", "every", "kill", "start", "pause", "resume", "partition", "one_way", "link", "set"});
     random_ = random;
     if (const auto every = event.find("every"); every && !event.find("count")) {
       every->fail("'every' needs a 'count' of occurrences");
@@ -139,7 +139,8 @@ class EventReader {
   std::vector<GuestId> read_targets(const Field& field) {
     std::vector<GuestId> guests;
     for (const Field& item : field.items()) {
-      const auto more = item.is_map() ? draw_guests(item) : item.as([&](const std::string& name) { return roster_.named(name); });
+      const auto more =
+          item.is_map() ? draw_guests(item) : item.as([&](const std::string& name) { return roster_.named(name); });
       count_touched(item, std::ssize(more));
       guests.insert(guests.end(), more.begin(), more.end());
     }

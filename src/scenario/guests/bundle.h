@@ -18,7 +18,9 @@ class Bundle {
 
   // Where a path that the scenario gives is, on this machine.
   [[nodiscard]] std::filesystem::path source_of(const std::string& written) const;
-  [[nodiscard]] const std::filesystem::path& source_of_bundled(const std::string& name) const { return sources_.at(name); }
+  [[nodiscard]] const std::filesystem::path& source_of_bundled(const std::string& name) const {
+    return sources_.at(name);
+  }
 
   // Adds a file, or a folder with all that it holds, and returns its name in the bundle. Throws InputError.
   const std::string& add(const std::string& written);
@@ -30,7 +32,7 @@ class Bundle {
 
   std::filesystem::path scenario_file_;
   std::vector<BundledFile>& files_;
-  std::map<std::string, std::string> names_;  // By what was written.
+  std::map<std::string, std::string> names_;              // By what was written.
   std::map<std::string, std::filesystem::path> sources_;  // By name in the bundle.
   uint32_t outsiders_ = 0;
 };

@@ -23,7 +23,8 @@ std::vector<GuestFile> read_files(const Field& guest, Bundle& bundle) {
   std::vector<GuestFile> files;
   for (const Field& entry : field->is_map() ? field->entries() : field->items()) {
     const std::string source = entry.text();
-    const fs::path given = (fs::path(field->is_map() ? entry.expanded_key() : source) / "").lexically_normal().parent_path();
+    const fs::path given =
+        (fs::path(field->is_map() ? entry.expanded_key() : source) / "").lexically_normal().parent_path();
     const fs::path name = field->is_map() ? given : given.filename();
     if (name.empty() || name.is_absolute() || *name.begin() == ".." || name == ".") {
       entry.fail("a file needs a name inside the guest's working folder, such as conf/app.conf");
@@ -92,8 +93,9 @@ LinkSpec read_access(const Field& field, const LinkPatch& link_defaults) {
 void define_group_counts(const Field& guests, Scope& scope) {
   int64_t total = 0;
   for (const Field& group : guests.entries()) {
-    group.allow_keys({"count", "at", "access", "run", "expect", "start", "stop", "stop_signal", "env", "files", "tcp",
-                      "disk", "cpu", "clock", "host", "user", "isolate", "kind", "memory", "sysctl"});
+    group.allow_keys({"count",       "at",   "access",  "run",  "expect", "start", "stop",
+                      "stop_signal", "env",  "files",   "tcp",  "disk",   "cpu",   "clock",
+                      "host",        "user", "isolate", "kind", "memory", "sysctl"});
     const int64_t count = count_of(group);
     total += count;
     if (total > kMaxGuests) {

@@ -33,7 +33,8 @@ bool is_within(const fs::path& path, const fs::path& folder) {
 bool hidden_from_guests(const fs::path& path) {
   constexpr std::array kOwnFolders{"/tmp", "/var/tmp", "/run", "/dev", "/proc", kWorkingFolder, kBundleMount};
   const fs::path real = fs::canonical(path);
-  return std::ranges::any_of(kOwnFolders, [&](const char* own) { return is_within(path, own) || is_within(real, own); });
+  return std::ranges::any_of(kOwnFolders,
+                             [&](const char* own) { return is_within(path, own) || is_within(real, own); });
 }
 
 std::optional<fs::path> find_on_path(const std::string& word, const std::string& search_path) {
@@ -53,7 +54,8 @@ void check_script(const fs::path& script, std::string_view first_line) {
     throw InputError(script.string() + " has Windows line endings, so Linux cannot read its #! line");
   }
   if (!is_executable(interpreter)) {
-    throw InputError(fmt::format("{} needs the interpreter '{}', which is not installed", script.string(), interpreter));
+    throw InputError(
+        fmt::format("{} needs the interpreter '{}', which is not installed", script.string(), interpreter));
   }
 }
 

@@ -17,7 +17,9 @@ void check_host_name(const std::string& lower_case, const Field& written) {
   constexpr size_t kLongestName = 63;
   if (lower_case.empty() || lower_case.size() > kLongestName || lower_case.find_first_of("-.") == 0 ||
       lower_case.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-_.") != std::string::npos) {
-    written.fail("a guest's name is its host name: up to 63 letters, digits, '-', '_' and '.', starting with neither '-' nor '.'");
+    written.fail(
+        "a guest's name is its host name: up to 63 letters, digits, '-', '_' and '.', starting with neither '-' nor "
+        "'.'");
   }
   if (lower_case == "localhost" || lower_case.find_first_not_of("0123456789.") == std::string::npos) {
     written.fail(fmt::format("'{}' would not resolve to this guest, since it already means an address", lower_case));

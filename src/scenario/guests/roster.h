@@ -33,7 +33,7 @@ class Roster {
   void count_size(const Guest& guest, const Field& written);
 
   std::vector<Guest>& guests_;
-  std::vector<Field> written_;           // For messages only: their scopes are gone.
+  std::vector<Field> written_;          // For messages only: their scopes are gone.
   std::map<std::string, GuestId> ids_;  // By lower-case name, since name look-up ignores case.
   std::map<std::string, std::vector<GuestId>> groups_;
   int64_t processes_ = 0;

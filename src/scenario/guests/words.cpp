@@ -19,7 +19,9 @@ bool escapes(char quote, char next) { return quote == 0 || (quote == '"' && is_o
 std::vector<std::string> split_words(std::string_view command) {
   std::vector<std::string> words;
   bool in_word = false;
-  const auto word = [&]() -> std::string& { return std::exchange(in_word, true) ? words.back() : words.emplace_back(); };
+  const auto word = [&]() -> std::string& {
+    return std::exchange(in_word, true) ? words.back() : words.emplace_back();
+  };
   char quote = 0;
   for (size_t i = 0; i < command.size(); ++i) {
     const char character = command[i];

@@ -79,7 +79,8 @@ Graph convert(const igraph_t& parsed) {
     graph.node_ids.push_back(id.empty() ? std::to_string(node) : std::string(id));
   }
   for (igraph_integer_t edge = 0; edge < igraph_ecount(&parsed); ++edge) {
-    graph.edges.push_back({static_cast<uint32_t>(IGRAPH_FROM(&parsed, edge)), static_cast<uint32_t>(IGRAPH_TO(&parsed, edge))});
+    graph.edges.push_back(
+        {static_cast<uint32_t>(IGRAPH_FROM(&parsed, edge)), static_cast<uint32_t>(IGRAPH_TO(&parsed, edge))});
   }
   return graph;
 }
@@ -110,7 +111,8 @@ Graph parse_graph(std::string_view text) {
   igraph_set_error_handler(keep_complaint);
   igraph_set_warning_handler(igraph_warning_handler_ignore);
   first_complaint.clear();
-  const std::unique_ptr<FILE, int (*)(FILE*)> stream(fmemopen(const_cast<char*>(text.data()), text.size(), "r"), fclose);
+  const std::unique_ptr<FILE, int (*)(FILE*)> stream(fmemopen(const_cast<char*>(text.data()), text.size(), "r"),
+                                                     fclose);
   if (!stream) {
     throw_errno("reading a graph");
   }

@@ -154,9 +154,10 @@ std::vector<std::string> add_imported_fabric(Topology& topology, const std::stri
   if (without_latency == 0 || settings.defaults.latency) {
     return {};
   }
-  return {fmt::format("{} of {} edges have neither a latency nor coordinates at both ends, and take {}; "
-                      "network.link.latency sets that",
-                      without_latency, edges.size(), format_duration(LinkSpec{}.latency))};
+  return {
+      fmt::format("{} of {} edges have neither a latency nor coordinates at both ends, and take {}; "
+                  "network.link.latency sets that",
+                  without_latency, edges.size(), format_duration(LinkSpec{}.latency))};
 }
 
 }  // namespace simclock::scenario

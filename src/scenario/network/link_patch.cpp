@@ -20,8 +20,12 @@ QueueSize parse_queue(std::string_view text) {
 }  // namespace
 
 LinkSpec LinkPatch::applied_to(LinkSpec spec) const {
-  return {bandwidth.value_or(spec.bandwidth), latency.value_or(spec.latency), jitter.value_or(spec.jitter),
-          loss.value_or(spec.loss),           queue.value_or(spec.queue),     ecn.value_or(spec.ecn),
+  return {bandwidth.value_or(spec.bandwidth),
+          latency.value_or(spec.latency),
+          jitter.value_or(spec.jitter),
+          loss.value_or(spec.loss),
+          queue.value_or(spec.queue),
+          ecn.value_or(spec.ecn),
           down.value_or(spec.down)};
 }
 

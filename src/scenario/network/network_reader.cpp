@@ -82,7 +82,8 @@ class NetworkReader {
 
   void read_link(const Field& link) {
     constexpr int64_t kMostParallelPaths = 1000;
-    const LinkPatch settings = defaults_.overridden_by(read_link_patch(link, {"between", "count", "paths", "via", "down"}));
+    const LinkPatch settings =
+        defaults_.overridden_by(read_link_patch(link, {"between", "count", "paths", "via", "down"}));
     const Field between = link.require("between");
     const auto ends = read_link_ends(between);
     const int64_t paths = link.integer_or("paths", 1, 1, kMostParallelPaths);

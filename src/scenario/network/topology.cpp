@@ -46,7 +46,9 @@ RouterId Topology::add_router(std::string name) {
 
 bool Topology::add_alias(const std::string& name, RouterId router) { return routers_.emplace(name, router).second; }
 
-void Topology::add_ambiguous_name(const std::string& name, std::string choices) { ambiguous_[name] = std::move(choices); }
+void Topology::add_ambiguous_name(const std::string& name, std::string choices) {
+  ambiguous_[name] = std::move(choices);
+}
 
 void Topology::add_fabric(const std::string& name, Fabric fabric) {
   claim(name);
