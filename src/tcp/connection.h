@@ -1,12 +1,16 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 
 #include "base/result.h"
 #include "base/time.h"
 #include "tcp/environment.h"
 #include "tcp/options.h"
+#include "tcp/receiver.h"
 #include "tcp/segment.h"
+#include "tcp/sender.h"
+#include "tcp/terms.h"
 
 namespace simclock::tcp {
 
@@ -28,7 +32,9 @@ class Connection {
   void on_segment(Instant now, const Segment& segment);
   // Does what is due. Calling it early is harmless, so the owner need not move its timer when the deadline gets later.
   void on_timer(Instant now);
-  [[nodiscard]] Instant next_deadline() const;
+  [[nodiscard]] Instant next_deadline() const {
+    return std::min({sender_.deadline(), receiver_.acks().deadline(), state_deadline_});
+  }
   // The output has room again.
   void resume(Instant now);
   // An ICMP error about the segment with this number. It ends a handshake, and otherwise only explains a later timeout.
@@ -52,27 +58,112 @@ class Connection {
   // Whether a lingering close() still has to wait.
   [[nodiscard]] bool is_flushing() const;
 
-  [[nodiscard]] State state() const;
+  [[nodiscard]] State state() const { return state_; }
   // POLLIN, POLLOUT, POLLRDHUP, POLLHUP, POLLERR and their NORM twins. Finding no room asks for a kWritable event.
   uint32_t poll();
   // The Event bits raised since the last call.
-  uint8_t take_events();
+  uint8_t take_events() { return std::exchange(events_, 0); }
   // SO_ERROR: the pending errno or 0, which it clears.
   int take_error();
 
-  [[nodiscard]] const Options& options() const;
+  [[nodiscard]] const Options& options() const { return options_; }
   void set_options(Instant now, const Options& options);
-  [[nodiscard]] bool quick_ack() const;
+  [[nodiscard]] bool quick_ack() const { return !receiver_.acks().is_dialogue(); }
   void set_quick_ack(Instant now, bool quick);
 
-  [[nodiscard]] size_t unread_bytes() const;          // FIONREAD
-  [[nodiscard]] size_t unacknowledged_bytes() const;  // SIOCOUTQ
-  [[nodiscard]] size_t unsent_bytes() const;          // SIOCOUTQNSD
-  [[nodiscard]] uint32_t send_buffer_size() const;
+  [[nodiscard]] size_t unread_bytes() const { return receiver_.unread(); }          // FIONREAD
+  [[nodiscard]] size_t unacknowledged_bytes() const { return sender_.buffered(); }  // SIOCOUTQ
+  [[nodiscard]] size_t unsent_bytes() const { return sender_.unsent(); }            // SIOCOUTQNSD
+  [[nodiscard]] uint32_t send_buffer_size() const { return sender_.capacity(options_); }
   [[nodiscard]] uint32_t receive_buffer_size() const;
-  [[nodiscard]] uint32_t segment_size() const;
+  [[nodiscard]] uint32_t segment_size() const { return sender_.segment_size(); }
   // Linux's struct tcp_info, as bytes, since <linux/tcp.h> and <netinet/tcp.h> cannot meet in one file.
   [[nodiscard]] Bytes info(Instant now) const;
+
+ private:
+  [[nodiscard]] bool is_opening() const { return state_ == State::kSynSent || state_ == State::kSynReceived; }
+  [[nodiscard]] bool is_over() const { return state_ == State::kClosed || state_ == State::kTimeWait; }
+  [[nodiscard]] bool marks_every_segment() const { return terms_.ecn && options_.congestion == Congestion::kDctcp; }
+  Result<size_t> nothing_to_read();
+
+  // connection_opening.cpp
+  void begin_handshake(Instant now, State state);
+  void agree_terms(Instant now, const Segment& syn);
+  void send_syn(Instant now);
+  void on_segment_in_syn_sent(Instant now, const Segment& segment);
+  bool on_segment_in_syn_received(Instant now, const Segment& segment);
+  void establish(Instant now, const Segment& segment);
+  void choose_congestion_control();
+  void on_handshake_timer(Instant now);
+
+  // connection_input.cpp
+  bool screen(Instant now, const Segment& segment);
+  void on_reset(Instant now, const Segment& segment);
+  void challenge(Instant now);
+  bool on_ack(Instant now, const Segment& segment);
+  void on_data(Instant now, const Segment& segment);
+  void note_congestion_marks(Instant now, const Segment& segment);
+  [[nodiscard]] Instant echoed_at(Instant now, const Segment& segment) const;
+
+  // connection_output.cpp
+  [[nodiscard]] uint32_t timestamp(Instant now) const;
+  [[nodiscard]] Segment make_segment(Instant now, uint8_t flags) const;
+  bool transmit(Segment& segment);
+  void flush(Instant now);
+  void send_data(Instant now);
+  void send_ack(Instant now);
+  void send_probe(Instant now);
+  void send_reset(Instant now);
+
+  // connection_closing.cpp
+  void on_fin(Instant now);
+  void on_fin_acknowledged(Instant now);
+  void await_fin_as_orphan(Instant now);
+  void on_segment_in_time_wait(Instant now, const Segment& segment);
+  void end(State state, Instant deadline = kNever);
+  void fail(int error);
+  void time_out();
+
+  // connection_timers.cpp
+  void on_sender_timer(Instant now);
+  void on_state_timer(Instant now);
+  void restart_keepalive(Instant now);
+  void on_keepalive_timer(Instant now);
+
+  Output& output_;
+  Instant state_deadline_ = kNever;  // For the handshake, keepalive, or the end of kFinWait2 or kTimeWait.
+  Instant last_heard_at_;
+  uint32_t timestamp_offset_;
+  uint32_t peer_timestamp_ = 0;
+  uint16_t local_port_;
+  uint16_t remote_port_;
+  Terms terms_;
+  State state_ = State::kClosed;
+  uint8_t events_ = 0;
+  uint8_t error_ = 0;
+  uint8_t soft_error_ = 0;
+  uint8_t retries_ = 0;  // Of the SYN, and later of keepalive probes.
+  bool is_passive_ : 1 = false;
+  bool owes_syn_ : 1 = false;
+  bool is_send_shut_ : 1 = false;
+  bool is_receive_shut_ : 1 = false;
+  bool is_orphan_ : 1 = false;
+  bool echoes_mark_ : 1 = false;
+  Options options_;
+  Receiver receiver_;
+  Sender sender_;
+  struct Totals {
+    uint64_t bytes_sent = 0;  // Leaving out copies.
+    uint64_t bytes_received = 0;
+    uint32_t segments_out = 0;
+    uint32_t segments_in = 0;
+    uint32_t data_segments_out = 0;
+    uint32_t data_segments_in = 0;
+    uint64_t bytes_resent = 0;
+    uint32_t segments_resent = 0;
+  } totals_;
+  Instant opened_at_;
+  Instant next_challenge_at_;
 };
 
 // TCP_INFO for a socket with no connection. `state` is Linux's number, such as 7 (closed) or 10 (listening).

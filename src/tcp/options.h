@@ -15,6 +15,7 @@ struct Options {
   bool no_delay = false;
   bool cork = false;
   bool keepalive = false;
+  bool request_ecn = false;  // A peer's request is always granted, and DCTCP always asks.
   Congestion congestion = Congestion::kCubic;
   // SO_SNDBUF and SO_RCVBUF, already doubled and limited. 0: tuned automatically.
   uint32_t send_buffer = 0;

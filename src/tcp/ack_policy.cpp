@@ -1,0 +1,73 @@
+#include "tcp/ack_policy.h"
+
+#include <utility>
+
+namespace simclock::tcp {
+namespace {
+
+constexpr Duration kMinDelay = 40ms;
+constexpr Duration kMaxDelay = 200ms;
+
+}  // namespace
+
+void AckPolicy::on_data(Instant now, uint32_t size, bool is_pushed, uint32_t largest_size, Duration timeout) {
+  is_owed_ = true;
+  measure_size(size, is_pushed, largest_size);
+  const Duration gap = now - std::exchange(last_data_at_, now);
+  if (delay_ == Duration::zero()) {
+    quick_acks_ = kMostQuickAcks;
+    delay_ = to_microseconds(kMinDelay);
+  } else if (gap < delay_) {
+    delay_ = to_microseconds(std::min(delay_ / 2 + std::max(gap, kMinDelay / 2), timeout));
+  } else if (gap > timeout) {
+    quick_acks_ = kMostQuickAcks;  // The peer is likely to be in slow start again.
+  }
+}
+
+void AckPolicy::measure_size(uint32_t size, bool is_pushed, uint32_t largest_size) {
+  const uint32_t previous = std::exchange(previous_size_, size);
+  if (size >= full_size_) {
+    full_size_ = std::min(size, largest_size);
+    pushes_ = std::max<uint8_t>(pushes_, is_pushed ? 1 : 0);
+  } else if (size >= kLeastFullSize && size == previous) {
+    full_size_ = size;
+  } else {
+    pushes_ = std::min(pushes_ + 1, 2);
+  }
+}
+
+void AckPolicy::on_data_sent(Instant now) { is_dialogue_ |= now - last_data_at_ < delay_; }
+
+void AckPolicy::on_ack_sent() {
+  quick_acks_ -= is_owed_ && quick_acks_ != 0 ? 1 : 0;
+  is_owed_ = is_due_ = false;
+  pushes_ = 0;
+  deadline_ = kNever;
+}
+
+// A peer that uses Nagle's rule may be waiting for this acknowledgement.
+void AckPolicy::on_drained() { is_due_ |= is_owed_ && pushes_ > (is_dialogue_ ? 1 : 0); }
+
+void AckPolicy::on_timer(Duration timeout) {
+  delay_ = to_microseconds(is_dialogue_ ? kMinDelay : std::min<Duration>(2 * delay_, timeout));
+  is_dialogue_ = false;
+  is_due_ = true;
+  deadline_ = kNever;
+}
+
+void AckPolicy::hurry(uint8_t segments) {
+  quick_acks_ = std::max(quick_acks_, segments);
+  is_dialogue_ = false;
+  delay_ = to_microseconds(kMinDelay);
+}
+
+void AckPolicy::decide(Instant now, Duration round_trip) {
+  if (!is_owed_ || is_due_) {
+    return;
+  }
+  const Duration delay = std::clamp(std::min<Duration>(delay_, round_trip), kMinDelay, kMaxDelay);
+  is_due_ = (quick_acks_ != 0 && !is_dialogue_) || deadline_ <= now + delay / 4;
+  deadline_ = is_due_ ? kNever : std::min(deadline_, now + delay);
+}
+
+}  // namespace simclock::tcp

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+
+#include "tcp/round_trip.h"
+
+namespace simclock::tcp {
+
+// When to acknowledge. As on Linux: at once at the start and after trouble, otherwise every second full segment or
+// after a delay; and in a dialogue, always after a delay, since the answer is likely to carry the acknowledgement.
+class AckPolicy {
+ public:
+  static constexpr uint8_t kMostQuickAcks = 16;
+
+  void on_data(Instant now, uint32_t size, bool is_pushed, uint32_t largest_size, Duration timeout);
+  void on_data_sent(Instant now);
+  void on_ack_sent();
+  // The program has read everything that has come.
+  void on_drained();
+  void on_timer(Duration timeout);
+
+  // Owes an acknowledgement, which decide() will schedule.
+  void owe() { is_owed_ = true; }
+  void demand() { is_owed_ = is_due_ = true; }
+  // Acknowledges the next few segments at once.
+  void hurry(uint8_t segments);
+  void stop_hurrying() { quick_acks_ = 0; }
+  void set_dialogue(bool is_dialogue) { is_dialogue_ = is_dialogue; }
+  // After a segment: makes what is owed due, or sets the timer.
+  void decide(Instant now, Duration round_trip);
+
+  [[nodiscard]] bool is_owed() const { return is_owed_; }
+  [[nodiscard]] bool is_due() const { return is_due_; }
+  [[nodiscard]] bool is_dialogue() const { return is_dialogue_; }
+  [[nodiscard]] Instant deadline() const { return deadline_; }
+  [[nodiscard]] Instant last_data_at() const { return last_data_at_; }
+  [[nodiscard]] Duration delay() const { return delay_; }
+  // A guess at the size of the peer's full segments.
+  [[nodiscard]] uint32_t full_size() const { return full_size_; }
+
+ private:
+  static constexpr uint16_t kLeastFullSize = 536;
+
+  void measure_size(uint32_t size, bool is_pushed, uint32_t largest_size);
+
+  Instant deadline_ = kNever;
+  Instant last_data_at_;
+  Microseconds delay_{};  // Zero until data has come.
+  uint16_t full_size_ = kLeastFullSize;
+  uint16_t previous_size_ = 0;
+  uint8_t quick_acks_ = 0;
+  uint8_t pushes_ = 0;  // Since the last acknowledgement, counting up to two.
+  bool is_owed_ = false;
+  bool is_due_ = false;
+  bool is_dialogue_ = false;
+};
+
+}  // namespace simclock::tcp

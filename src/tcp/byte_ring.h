@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+
+#include "base/bytes.h"
+
+namespace simclock::tcp {
+
+// A queue of bytes that grows as needed. Bytes may be placed beyond its end, and committed once the gap has filled.
+class ByteRing {
+ public:
+  [[nodiscard]] uint32_t size() const { return size_; }
+  [[nodiscard]] bool empty() const { return size_ == 0; }
+
+  // The stretch at `offset` from the front, in two parts, of which the second is empty unless it wraps.
+  [[nodiscard]] std::array<MutableByteView, 2> parts(uint32_t offset, uint32_t count) const {
+    const uint32_t start = (front_ + offset) & (capacity_ - 1);
+    const uint32_t first = std::min(count, capacity_ - start);
+    return {MutableByteView(bytes_.get() + start, first), MutableByteView(bytes_.get(), count - first)};
+  }
+
+  void reserve(uint32_t total) {
+    if (total > capacity_) {
+      grow(total);
+    }
+  }
+  void place(uint32_t offset, ByteView bytes);
+  void commit(uint32_t count) { size_ += count; }
+  void drop_front(uint32_t count) {
+    front_ += count;
+    size_ -= count;
+  }
+  // Also gives the memory back.
+  void clear() { *this = {}; }
+
+ private:
+  void grow(uint32_t total);
+
+  std::unique_ptr<uint8_t[]> bytes_;
+  uint32_t capacity_ = 0;  // A power of two.
+  uint32_t front_ = 0;
+  uint32_t size_ = 0;
+};
+
+}  // namespace simclock::tcp

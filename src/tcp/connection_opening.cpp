@@ -1,0 +1,163 @@
+// The handshake.
+#include "tcp/connection.h"
+
+namespace simclock::tcp {
+namespace {
+
+constexpr uint16_t kAssumedSize = 536;
+constexpr uint16_t kLeastSize = 88;
+constexpr uint8_t kSynAckRetries = 5;
+// Linux repeats a SYN this many more times at one second before it starts to back off.
+constexpr uint8_t kSteadySynRetries = 4;
+
+}  // namespace
+
+void Connection::connect(Instant now) {
+  terms_.ecn = options_.request_ecn || options_.congestion == Congestion::kDctcp;
+  begin_handshake(now, State::kSynSent);
+}
+
+void Connection::accept(Instant now, const Segment& syn) {
+  is_passive_ = true;
+  ++totals_.segments_in;
+  terms_.ecn = syn.has(kEce) && syn.has(kCwr);
+  agree_terms(now, syn);
+  begin_handshake(now, State::kSynReceived);
+}
+
+void Connection::begin_handshake(Instant now, State state) {
+  state_ = state;
+  opened_at_ = now;
+  state_deadline_ = now + kInitialTimeout;
+  send_syn(now);
+}
+
+void Connection::agree_terms(Instant now, const Segment& syn) {
+  terms_.sack = syn.sack_permitted;
+  terms_.timestamps = syn.has_timestamps;
+  terms_.scaling = syn.window_scale != kNoWindowScale;
+  terms_.send_scale = terms_.scaling ? syn.window_scale : 0;
+  terms_.receive_scale = terms_.scaling ? terms_.receive_scale : 0;
+  const uint16_t option_bytes = terms_.timestamps ? kTimestampOptionBytes : 0;
+  const uint16_t peer_size = syn.mss != 0 ? std::max(syn.mss, kLeastSize) : kAssumedSize;
+  terms_.send_size = std::min(peer_size, terms_.receive_size) - option_bytes;
+  terms_.receive_size -= option_bytes;
+  peer_timestamp_ = syn.timestamp;
+  receiver_.start(now, syn.sequence + 1, options_, terms_);
+}
+
+void Connection::send_syn(Instant now) {
+  const bool is_answer = state_ == State::kSynReceived;
+  Segment syn = make_segment(now, is_answer ? kSyn | kAck : kSyn);
+  syn.sequence = sender_.outstanding().begin - 1;
+  syn.acknowledgement = is_answer ? receiver_.next() : Sequence{};
+  syn.mss = terms_.receive_size + (is_answer && terms_.timestamps ? kTimestampOptionBytes : 0);
+  syn.window = ReceiveWindow::initial_size(options_, syn.mss);
+  syn.window_scale = terms_.scaling ? terms_.receive_scale : kNoWindowScale;
+  syn.sack_permitted = terms_.sack;
+  if (terms_.ecn) {
+    syn.flags |= is_answer ? kEce : kEce | kCwr;
+  }
+  owes_syn_ = !output_.transmit(syn);
+  totals_.segments_out += owes_syn_ ? 0 : 1;
+}
+
+void Connection::on_segment_in_syn_sent(Instant now, const Segment& segment) {
+  if (segment.has(kAck) && segment.acknowledgement != sender_.outstanding().end) {
+    // Left from an earlier connection between these ports. The reset clears it, so try again soon.
+    if (const auto reset = reset_for(segment)) {
+      output_.transmit(*reset);
+      state_deadline_ = retries_ == 0 ? std::min(state_deadline_, now + 10ms) : state_deadline_;
+    }
+  } else if (segment.has(kRst)) {
+    if (segment.has(kAck)) {
+      fail(ECONNREFUSED);
+    }
+  } else if (segment.has(kSyn)) {
+    terms_.ecn &= segment.has(kEce);
+    agree_terms(now, segment);
+    if (segment.has(kAck)) {
+      establish(now, segment);
+      receiver_.acks().demand();
+      flush(now);
+    } else {
+      state_ = State::kSynReceived;  // Both ends are connecting at once.
+      send_syn(now);
+    }
+  }
+}
+
+// True if the connection is now open and the segment has more to give.
+bool Connection::on_segment_in_syn_received(Instant now, const Segment& segment) {
+  const bool repeats_syn = segment.has(kSyn) && segment.sequence + 1 == receiver_.next();
+  if (segment.has(kRst)) {
+    if (segment.sequence == receiver_.next()) {
+      fail(ECONNRESET);
+    }
+  } else if (!segment.has(kAck)) {
+    if (repeats_syn) {
+      peer_timestamp_ = segment.timestamp;
+      opened_at_ = kNever;  // An answer could now be to either copy.
+      send_syn(now);
+    } else if (segment.has(kSyn)) {
+      challenge(now);
+    }
+  } else if (segment.acknowledgement != sender_.outstanding().end) {
+    if (const auto reset = reset_for(segment)) {
+      output_.transmit(*reset);
+    }
+  } else if (repeats_syn || receiver_.is_acceptable(segment)) {
+    establish(now, segment);
+    return true;
+  }
+  return false;
+}
+
+void Connection::establish(Instant now, const Segment& segment) {
+  const Instant sent_at = retries_ == 0 && opened_at_ != kNever ? opened_at_ : echoed_at(now, segment);
+  const Duration sample = sent_at == kNever ? Duration::zero() : std::max<Duration>(now - sent_at, 1us);
+  // On a very long path the first SYN gets through after all, and nothing was lost.
+  const bool had_losses = retries_ > 1 && sent_at >= std::chrono::floor<std::chrono::milliseconds>(opened_at_) + 1ms;
+  sender_.start(now, terms_, segment, sample, had_losses);
+  choose_congestion_control();
+  receiver_.window().apply(options_);
+  state_ = State::kEstablished;
+  events_ |= kStateChanged;
+  owes_syn_ = false;
+  retries_ = soft_error_ = 0;
+  last_heard_at_ = now;
+  restart_keepalive(now);
+}
+
+void Connection::choose_congestion_control() {
+  const bool lacks_marks = options_.congestion == Congestion::kDctcp && !terms_.ecn;
+  sender_.use(lacks_marks ? Congestion::kReno : options_.congestion);
+}
+
+void Connection::on_handshake_timer(Instant now) {
+  const uint8_t steady = is_passive_ ? 0 : kSteadySynRetries;
+  const bool has_user_timeout = !is_passive_ && options_.user_timeout_ms != 0 && opened_at_ != kNever;
+  const Instant limit = has_user_timeout ? opened_at_ + std::chrono::milliseconds(options_.user_timeout_ms) : kNever;
+  if (retries_ >= (is_passive_ ? kSynAckRetries : options_.syn_retries + steady) || now >= limit) {
+    time_out();
+    return;
+  }
+  ++retries_;
+  ++totals_.segments_resent;
+  output_.count(Incident::kTimeout);
+  output_.count(Incident::kRetransmit);
+  const Duration wait = kInitialTimeout * (1 << std::clamp(retries_ - steady, 0, 7));
+  state_deadline_ = std::min(now + std::min(wait, kMaxTimeout), limit);
+  send_syn(now);
+}
+
+void Connection::on_unreachable(Sequence sequence, Errno error) {
+  const Range outstanding = sender_.outstanding();
+  if (is_opening() && sequence + 1 == outstanding.begin) {
+    fail(error.code);
+  } else if (!is_over() && outstanding.contains({sequence, sequence})) {
+    soft_error_ = error.code;
+  }
+}
+
+}  // namespace simclock::tcp

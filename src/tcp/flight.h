@@ -1,0 +1,33 @@
+#pragma once
+
+#include "tcp/congestion_window.h"
+#include "tcp/round_trip.h"
+#include "tcp/scoreboard.h"
+
+namespace simclock::tcp {
+
+// What a sender has on the path, and what it knows of the path.
+struct Flight {
+  Range outstanding;  // SND.UNA to SND.NXT.
+  Scoreboard board;
+  RoundTrip round_trip;
+  CongestionWindow window;
+};
+
+// What one acknowledgement changed.
+struct AckReport {
+  uint32_t delivered = 0;  // Segments, by either kind of acknowledgement.
+  bool advanced = false;
+  bool sacked = false;
+  bool is_duplicate = false;  // It brought no data, no progress and no new window.
+  bool marked = false;        // ECN-Echo.
+  bool can_send_new = false;
+  bool covers_copy = false;
+  Range duplicate_block;  // DSACK.
+  // When the segments that it covers were sent, leaving out any that was sent twice.
+  Instant oldest_sent_at = kNever;
+  Instant newest_sent_at = kNever;
+  Instant echoed_at = kNever;  // By its timestamp, so rounded down to a millisecond.
+};
+
+}  // namespace simclock::tcp

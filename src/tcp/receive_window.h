@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+
+#include "tcp/options.h"
+#include "tcp/round_trip.h"
+#include "tcp/terms.h"
+
+namespace simclock::tcp {
+
+// How much the peer may send: a share of the buffer, which grows to suit what the program reads in a round trip.
+class ReceiveWindow {
+ public:
+  // The scale to offer, and the window to put in a SYN.
+  static uint8_t scale_for(const Options& options);
+  static uint16_t initial_size(const Options& options, uint32_t segment_size);
+
+  void start(Instant now, const Options& options, const Terms& terms);
+  void apply(const Options& options);
+  void on_data(uint32_t size);
+  void add_round_trip(Duration sample);
+  void on_read(Instant now, uint32_t count, const Options& options);
+
+  // What there is room for, in whole units of the scale. It stays zero until it is worth a segment.
+  [[nodiscard]] uint32_t available(uint32_t unread, uint32_t full_size) const;
+  [[nodiscard]] uint32_t buffer_size() const { return buffer_size_; }
+  [[nodiscard]] uint32_t limit() const { return limit_; }
+  [[nodiscard]] uint32_t ramp() const { return ramp_; }
+  [[nodiscard]] uint32_t most_read() const { return most_read_; }
+  [[nodiscard]] Duration round_trip() const { return round_trip_; }
+
+ private:
+  [[nodiscard]] uint32_t payload_in(uint64_t buffer_bytes) const;
+  void make_room_for(uint64_t payload, const Options& options);
+
+  uint32_t buffer_size_ = kDefaultReceiveBuffer;
+  uint32_t capacity_ = 0;  // The payload that the buffer holds.
+  uint32_t limit_ = 0;
+  uint32_t ramp_ = 0;  // Opens gradually, so that a connection gets only what it shows a need for.
+  Microseconds round_trip_{};
+  uint32_t read_this_round_ = 0;
+  Instant round_start_;
+  uint32_t most_read_ = 0;
+  uint16_t segment_size_ = 536;
+  uint8_t scale_ = 0;
+};
+
+}  // namespace simclock::tcp

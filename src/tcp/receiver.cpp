@@ -1,0 +1,174 @@
+#include "tcp/receiver.h"
+
+namespace simclock::tcp {
+namespace {
+
+constexpr uint32_t kSackHeaderBytes = 4;
+constexpr uint32_t kSackBlockBytes = 8;
+
+uint32_t most_sack_blocks(const Terms& terms) { return terms.sack ? kMaxSackBlocks - (terms.timestamps ? 1 : 0) : 0; }
+
+}  // namespace
+
+void Receiver::start(Instant now, Sequence first, const Options& options, const Terms& terms) {
+  next_ = acknowledged_ = first;
+  const uint32_t offered_size = terms.receive_size + (terms.timestamps ? kTimestampOptionBytes : 0);
+  window_end_ = first + ReceiveWindow::initial_size(options, offered_size);
+  window_.start(now, options, terms);
+}
+
+void Receiver::discard() {
+  buffer_.clear();
+  reassembly_.reset();
+}
+
+Reassembly& Receiver::reassembly() {
+  if (!reassembly_) {
+    reassembly_ = std::make_unique<Reassembly>();
+  }
+  return *reassembly_;
+}
+
+bool Receiver::on_data(Instant now, const Segment& segment, const Terms& terms, Duration timeout) {
+  // Rounding up to the scale can keep a window open for ever, so the buffer's size is the last line.
+  const bool is_full = segment.sequence >= window_end_ || unread() > window_.buffer_size() + UINT16_MAX;
+  if (has_fin_ || segment.end() <= next_ || (is_full && !segment.payload.empty())) {
+    on_unusable(segment);
+    return false;
+  }
+  window_.on_data(segment.payload.size());
+  if (segment.sequence > next_) {
+    take_early(segment);
+    return false;
+  }
+  const uint32_t before = unread();
+  take_in_order(segment);
+  if (!segment.payload.empty()) {
+    acks_.on_data(now, segment.payload.size(), segment.has(kPsh), terms.receive_size, timeout);
+  }
+  return unread() != before;
+}
+
+void Receiver::take_in_order(const Segment& segment) {
+  const Sequence before = next_;
+  if (segment.sequence < before) {
+    reassembly().note_duplicate({segment.sequence, before});
+  }
+  const ByteView fresh = segment.payload.subspan(before - segment.sequence);
+  if (!fresh.empty()) {
+    buffer_.place(unread(), fresh);
+  }
+  next_ = segment.end();
+  has_fin_ = segment.has(kFin);
+  if (has_holes() && !has_fin_) {
+    next_ = reassembly_->advance(next_);
+    has_fin_ = reassembly_->fin && next_ == *reassembly_->fin + 1;
+    acks_.demand();
+  }
+  buffer_.commit(next_ - before - (has_fin_ ? 1 : 0));
+  if (has_fin_) {
+    reassembly_.reset();
+    acks_.owe();
+  }
+}
+
+void Receiver::take_early(const Segment& segment) {
+  if (!segment.payload.empty()) {
+    buffer_.place(unread() + (segment.sequence - next_), segment.payload);
+  }
+  Reassembly& early = reassembly();
+  // Nothing follows a FIN, and a number in the middle of the stream must stand for a byte.
+  if (early.fin && segment.end() > *early.fin + 1) {
+    return;
+  }
+  early.add({segment.sequence, segment.end()});
+  if (segment.has(kFin)) {
+    early.fin = segment.end() - 1;
+  }
+  acks_.demand();
+}
+
+void Receiver::on_unusable(const Segment& segment) {
+  if (segment.end() != segment.sequence) {
+    acks_.hurry(AckPolicy::kMostQuickAcks);
+    if (segment.sequence < next_) {
+      reassembly().note_duplicate({segment.sequence, std::min(segment.end(), next_)});
+    }
+  }
+  acks_.demand();
+}
+
+void Receiver::schedule_ack(Instant now, const Options& options, Duration round_trip) {
+  if (!acks_.is_owed()) {
+    return;
+  }
+  // While the window is closing, waiting for the program to read saves an update.
+  const bool is_window_steady = available() >= window_end_ - acknowledged_ || unread() < options.receive_low_water;
+  if ((next_ - acknowledged_ > acks_.full_size() && is_window_steady) || has_holes()) {
+    acks_.demand();
+  }
+  acks_.decide(now, round_trip);
+}
+
+bool Receiver::has_enough(const Options& options) const {
+  return unread() != 0 && (unread() >= options.receive_low_water || window_left() <= acks_.full_size());
+}
+
+Result<size_t> Receiver::peek(Sink& sink, size_t size, size_t offset) const {
+  const uint32_t count = std::min(size, unread() - offset);
+  for (const ByteView part : buffer_.parts(offset, count)) {
+    if (!part.empty()) {
+      TRY(sink.copy_out(part));
+    }
+  }
+  return count;
+}
+
+void Receiver::consume(Instant now, uint32_t count, const Options& options) {
+  buffer_.drop_front(count);
+  window_.on_read(now, count, options);
+  if (buffer_.empty()) {
+    acks_.on_drained();
+    if (!has_holes()) {
+      buffer_.clear();
+    }
+  }
+  const bool has_doubled =
+      !has_fin_ && 2 * window_left() <= window_.limit() && available() >= std::max(2 * window_left(), 1U);
+  if (has_doubled || (acks_.is_owed() && next_ - acknowledged_ > acks_.full_size())) {
+    acks_.demand();
+  }
+}
+
+uint32_t Receiver::sack_bytes(const Terms& terms) const {
+  const uint32_t blocks = reassembly_ ? std::min(reassembly_->block_count(), most_sack_blocks(terms)) : 0;
+  return blocks == 0 ? 0 : kSackHeaderBytes + blocks * kSackBlockBytes;
+}
+
+void Receiver::fill(Segment& segment, const Terms& terms, uint32_t option_room) const {
+  const uint32_t unit = 1U << terms.receive_scale;
+  // What was once offered is never taken back.
+  const uint32_t window = std::max(available(), window_left());
+  segment.acknowledgement = next_;
+  segment.window = std::min<uint32_t>((window + unit - 1) >> terms.receive_scale, UINT16_MAX);
+  if (reassembly_ && option_room > kSackHeaderBytes) {
+    reassembly_->report(segment, std::min((option_room - kSackHeaderBytes) / kSackBlockBytes, most_sack_blocks(terms)));
+  }
+}
+
+void Receiver::on_sent(const Segment& segment, const Terms& terms) {
+  acknowledged_ = next_;
+  window_end_ = next_ + (segment.window << terms.receive_scale);
+  if (reassembly_) {
+    if (segment.sack_count == 0 && sack_bytes(terms) != 0) {
+      return;  // A full segment had no room for the blocks, so they are still owed.
+    }
+    reassembly_->on_reported();
+    if (!has_holes()) {
+      reassembly_.reset();
+    }
+  }
+  acks_.on_ack_sent();
+}
+
+}  // namespace simclock::tcp

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <memory>
+
+#include "tcp/ack_policy.h"
+#include "tcp/byte_ring.h"
+#include "tcp/environment.h"
+#include "tcp/reassembly.h"
+#include "tcp/receive_window.h"
+
+namespace simclock::tcp {
+
+// The receiving half: it puts the peer's bytes in order, holds them for the program, and says what to acknowledge.
+class Receiver {
+ public:
+  // The peer's SYN has come.
+  void start(Instant now, Sequence first, const Options& options, const Terms& terms);
+  void discard();
+
+  [[nodiscard]] bool is_acceptable(const Segment& segment) const {
+    return segment.end() >= acknowledged_ && segment.sequence <= next_ + window_left();
+  }
+  // Takes an acceptable segment's payload and FIN. True if there are new bytes to read.
+  bool on_data(Instant now, const Segment& segment, const Terms& terms, Duration timeout);
+  // Answers a segment that brought nothing usable.
+  void on_unusable(const Segment& segment);
+  // After a segment, and after whatever was sent in answer: decides when the acknowledgement goes.
+  void schedule_ack(Instant now, const Options& options, Duration round_trip);
+
+  Result<size_t> peek(Sink& sink, size_t size, size_t offset) const;
+  void consume(Instant now, uint32_t count, const Options& options);
+
+  // Sets the acknowledgement, the window, and as many SACK blocks as `option_room` bytes hold.
+  void fill(Segment& segment, const Terms& terms, uint32_t option_room) const;
+  void on_sent(const Segment& segment, const Terms& terms);
+  [[nodiscard]] uint32_t sack_bytes(const Terms& terms) const;
+
+  [[nodiscard]] Sequence next() const { return next_; }
+  [[nodiscard]] Sequence acknowledged() const { return acknowledged_; }
+  [[nodiscard]] uint32_t unread() const { return buffer_.size(); }
+  [[nodiscard]] bool has_fin() const { return has_fin_; }
+  [[nodiscard]] bool has_enough(const Options& options) const;
+  [[nodiscard]] uint32_t window_left() const { return window_end_ > next_ ? window_end_ - next_ : 0; }
+  AckPolicy& acks() { return acks_; }
+  [[nodiscard]] const AckPolicy& acks() const { return acks_; }
+  ReceiveWindow& window() { return window_; }
+  [[nodiscard]] const ReceiveWindow& window() const { return window_; }
+
+ private:
+  [[nodiscard]] uint32_t available() const { return window_.available(unread(), acks_.full_size()); }
+  [[nodiscard]] bool has_holes() const { return reassembly_ && reassembly_->has_holes(); }
+  Reassembly& reassembly();
+  void take_in_order(const Segment& segment);
+  void take_early(const Segment& segment);
+
+  ByteRing buffer_;  // Unread bytes, and beyond them those that came early.
+  std::unique_ptr<Reassembly> reassembly_;
+  Sequence next_;
+  Sequence acknowledged_;
+  Sequence window_end_;
+  bool has_fin_ = false;
+  AckPolicy acks_;
+  ReceiveWindow window_;
+};
+
+}  // namespace simclock::tcp

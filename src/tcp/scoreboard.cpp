@@ -1,0 +1,113 @@
+#include "tcp/scoreboard.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace simclock::tcp {
+
+void Scoreboard::add(Instant now, Range range) {
+  if (size_ > mask_) {
+    grow();
+  }
+  at(end()) = {.sent_at = now, .range = range};
+  ++size_;
+}
+
+void Scoreboard::grow() {
+  const uint32_t capacity = std::max(2 * size_, 8U);
+  auto slots = std::make_unique<SentSegment[]>(capacity);
+  for (Number number = first_; number < end(); ++number) {
+    slots[number & (capacity - 1)] = at(number);
+  }
+  slots_ = std::move(slots);
+  mask_ = capacity - 1;
+}
+
+void Scoreboard::drop_first() {
+  tally(at(first_), -1);
+  ++first_;
+  if (--size_ == 0) {
+    slots_.reset();
+    mask_ = 0;
+  }
+}
+
+void Scoreboard::tally(const SentSegment& segment, int change) {
+  sacked_ += segment.is_sacked() ? change : 0;
+  lost_ += segment.lost ? change : 0;
+  resent_ += segment.resent ? change : 0;
+  awaiting_ += segment.awaits_resending() ? change : 0;
+}
+
+Scoreboard::Number Scoreboard::first_from(Sequence sequence) const {
+  return first_ + *std::ranges::partition_point(std::views::iota(0U, size_), [&](uint32_t index) {
+           return (*this)[first_ + index].range.begin < sequence;
+         });
+}
+
+// Every acknowledgement repeats its blocks, so runs are joined as they are crossed and then cost one step.
+Scoreboard::Number Scoreboard::skip_sacked(Number from) {
+  Number number = from;
+  while (number < end() && at(number).is_sacked()) {
+    number += at(number).sacked_run;
+  }
+  if (number != from) {
+    at(from).sacked_run = number - from;
+  }
+  return number;
+}
+
+void Scoreboard::mark_sacked(SentSegment& segment) {
+  tally(segment, -1);
+  segment.lost = segment.resent = false;
+  segment.sacked_run = 1;
+  tally(segment, 1);
+}
+
+void Scoreboard::mark_lost(Number number) {
+  SentSegment& segment = at(number);
+  if (segment.is_sacked()) {
+    return;
+  }
+  awaiting_from_ = awaiting_ == 0 ? number : std::min(awaiting_from_, number);
+  tally(segment, -1);
+  segment.lost = true;
+  segment.resent = false;
+  tally(segment, 1);
+}
+
+void Scoreboard::mark_resent(Number number, Instant now) {
+  SentSegment& segment = at(number);
+  tally(segment, -1);
+  segment.resent = !segment.is_sacked();
+  segment.ever_resent = true;
+  segment.sent_at = now;
+  tally(segment, 1);
+}
+
+void Scoreboard::forget_losses() {
+  for (Number number = first_; number < end(); ++number) {
+    at(number).lost = false;
+  }
+  lost_ = awaiting_ = 0;
+}
+
+void Scoreboard::forget_sacks() {
+  for (Number number = first_; number < end(); ++number) {
+    at(number).sacked_run = 0;
+  }
+  sacked_ = 0;
+}
+
+std::optional<Scoreboard::Number> Scoreboard::next_to_resend() {
+  if (awaiting_ == 0) {
+    return std::nullopt;
+  }
+  awaiting_from_ = std::max(awaiting_from_, first_);
+  while (!at(awaiting_from_).awaits_resending()) {
+    awaiting_from_ = skip_sacked(awaiting_from_ + 1);
+  }
+  return awaiting_from_;
+}
+
+}  // namespace simclock::tcp

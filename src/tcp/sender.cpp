@@ -1,0 +1,202 @@
+// The sender's buffer, and its choice of the next segment.
+#include "tcp/sender.h"
+
+#include <bit>
+
+namespace simclock::tcp {
+
+void Sender::start(Instant now, const Terms& terms, const Segment& from_peer, Duration sample, bool had_losses) {
+  agreed_size_ = terms.send_size;
+  has_sack_ = terms.sack;
+  peer_window_ = largest_peer_window_ = from_peer.window << (from_peer.has(kSyn) ? 0 : terms.send_scale);
+  peer_window_from_ = from_peer.sequence;
+  last_sent_at_ = now;
+  flight_.window.note_use(outstanding(), 1, false);
+  if (sample != Duration::zero()) {
+    flight_.round_trip.add_sample(sample, outstanding());
+    flight_.round_trip.add_to_minimum(sample);
+  }
+  if (had_losses) {
+    flight_.window.set_size(1);
+  }
+  tune_capacity();
+}
+
+void Sender::discard() {
+  buffer_.clear();
+  recovery_.reset();
+  flight_.board = {};
+  flight_.outstanding.begin = flight_.outstanding.end;
+  is_finished_ = false;
+  set_alarm(Alarm::kNone, kNever);
+}
+
+Recovery& Sender::recovery() {
+  if (!recovery_) {
+    recovery_ = std::make_unique<Recovery>(flight_, static_cast<bool>(has_sack_));
+  }
+  return *recovery_;
+}
+
+Result<size_t> Sender::write(Instant now, Source& source, size_t size, const Options& options) {
+  constexpr uint32_t kBatchBytes = 65536;
+  uint32_t room = capacity(options) - std::min(buffered(), capacity(options));
+  if (options.unsent_low_water != 0) {
+    const bool is_below = unsent() < options.unsent_low_water;
+    room = is_below ? std::min(room, std::max(options.unsent_low_water - unsent(), kBatchBytes)) : 0;
+  }
+  const uint32_t count = std::min<size_t>(size, room);
+  wants_room_ |= count < size;
+  if (count == 0) {
+    return size == 0 ? Result<size_t>(0U) : Errno{EAGAIN};
+  }
+  buffer_.reserve(buffered() + count);
+  for (const MutableByteView part : buffer_.parts(buffered(), count)) {
+    if (!part.empty()) {
+      TRY(source.copy_in(part));
+    }
+  }
+  if (is_idle()) {
+    flight_.window.restart_after_idle(now, now - last_sent_at_, flight_.round_trip.timeout());
+  }
+  buffer_.commit(count);
+  return count;
+}
+
+bool Sender::is_writable(const Options& options) const {
+  return buffered() + buffered() / 2 <= capacity(options) &&
+         (options.unsent_low_water == 0 || 2 * unsent() < options.unsent_low_water);
+}
+
+bool Sender::take_room_event(const Options& options) {
+  if (!wants_room_) {
+    return false;
+  }
+  if (in_flight() < flight_.window.size()) {
+    tune_capacity();
+  }
+  wants_room_ = !is_writable(options);
+  return !wants_room_;
+}
+
+// Two windows of segments, each counted at the memory that Linux would spend on it.
+void Sender::tune_capacity() {
+  constexpr uint64_t kMaxCapacity = 4 << 20;
+  const uint64_t per_segment = std::bit_ceil(agreed_size_ + 652U) + 256;
+  const uint64_t wanted = 2 * per_segment * std::max(flight_.window.size(), CongestionWindow::kInitialSize);
+  tuned_capacity_ = std::clamp<uint64_t>(wanted, tuned_capacity_, kMaxCapacity);
+}
+
+uint32_t Sender::segment_size() const {
+  constexpr uint32_t kSmallWindow = 536;
+  const uint32_t fits = largest_peer_window_ > kSmallWindow ? largest_peer_window_ / 2 : largest_peer_window_;
+  return fits == 0 ? agreed_size_ : std::min<uint32_t>(fits, agreed_size_);
+}
+
+uint32_t Sender::window_left() const { return peer_window_ - std::min(outstanding().size(), peer_window_); }
+
+std::optional<Sender::Transmission> Sender::next(const Options& options, uint32_t option_bytes) {
+  Scoreboard& board = flight_.board;
+  if (exemption_ == Exemption::kTailProbe && !board.empty()) {
+    const auto fresh = next_new(options, option_bytes);
+    return fresh ? fresh : Transmission{board[board.end() - 1].range, board.end() - 1};
+  }
+  if (in_flight() >= flight_.window.size()) {
+    return std::nullopt;
+  }
+  const auto fresh = next_new(options, option_bytes);
+  if (recovery_ && !(fresh && recovery_->prefers_new_data())) {
+    if (const auto lost = board.next_to_resend()) {
+      return Transmission{board[*lost].range, lost};
+    }
+  }
+  return fresh;
+}
+
+std::optional<Sender::Transmission> Sender::next_new(const Options& options, uint32_t option_bytes) const {
+  if (!has_pending()) {
+    return std::nullopt;
+  }
+  const uint32_t full_size = std::min(segment_size(), agreed_size_ - option_bytes);
+  uint32_t size = std::min(unsent(), full_size);
+  if (exemption_ == Exemption::kPersist && window_left() != 0) {
+    size = std::min(size, window_left());
+  }
+  const bool with_fin = is_finished_ && size == unsent();
+  if (std::max(size, 1U) > window_left() || (size < full_size && !with_fin && holds_short_segment(options))) {
+    return std::nullopt;
+  }
+  return Transmission{{outstanding().end, outstanding().end + size + with_fin}};
+}
+
+// Nagle's rule in Minshall's form: only an unacknowledged short segment holds back the next.
+bool Sender::holds_short_segment(const Options& options) const {
+  if (is_pushed_ || exemption_ != Exemption::kNone) {
+    return false;
+  }
+  const bool has_short_out = outstanding().begin < last_small_end_ && last_small_end_ <= outstanding().end;
+  return options.cork || expects_more_ || (!options.no_delay && has_short_out);
+}
+
+void Sender::fill(const Transmission& transmission, Segment& segment) const {
+  const uint32_t offset = transmission.range.begin - outstanding().begin;
+  const uint32_t size = std::min(transmission.range.size(), buffered() - offset);
+  segment.sequence = transmission.range.begin;
+  if (size != 0) {
+    const auto [first, second] = buffer_.parts(offset, size);
+    segment.payload = first;
+    segment.payload_rest = second;
+  }
+  segment.flags |= size != 0 && offset + size == buffered() ? kPsh : 0;
+  segment.flags |= size < transmission.range.size() ? kFin : 0;
+  segment.flags |= recovery_ && recovery_->owes_reduction_notice() && !transmission.copy_of ? kCwr : 0;
+}
+
+void Sender::on_sent(Instant now, const Transmission& transmission) {
+  last_sent_at_ = now;
+  if (!transmission.copy_of) {
+    on_sent_new(now, transmission.range);
+  } else {
+    flight_.board.mark_resent(*transmission.copy_of, now);
+    recovery().on_resent(now, *transmission.copy_of);
+    if (*transmission.copy_of == flight_.board.first() && alarm_ != Alarm::kSuspects && timeouts_ == 0) {
+      set_alarm(Alarm::kRetransmit, timeout_of_first());
+    }
+  }
+  if (exemption_ == Exemption::kTailProbe) {
+    recovery().on_probe(transmission.copy_of.has_value());
+  }
+  exemption_ = Exemption::kNone;
+}
+
+void Sender::on_sent_new(Instant now, Range range) {
+  has_sent_fin_ = range.size() > unsent();
+  flight_.outstanding.end = range.end;
+  flight_.board.add(now, range);
+  if (range.size() < segment_size()) {
+    last_small_end_ = range.end;
+  }
+  is_pushed_ &= unsent() != 0;
+  persist_backoff_ = 0;
+  if (recovery_) {
+    recovery_->on_sent_new();
+  }
+  if (flight_.board.size() == 1 || alarm_ == Alarm::kTailProbe) {
+    await_ack(now, timeout_of_first());
+  }
+}
+
+void Sender::end_burst(Instant now, bool sent_new) {
+  CongestionWindow& window = flight_.window;
+  const bool is_limit = in_flight() >= window.size() && (sent_new || has_pending());
+  if (sent_new || is_limit) {
+    window.note_use(outstanding(), flight_.board.size(), is_limit);
+    const bool may_decay = phase() == Phase::kOpen && !wants_room_;
+    window.decay_if_unused(now, flight_.board.size(), may_decay ? flight_.round_trip.timeout() : kForever);
+  }
+  if (alarm_ == Alarm::kNone && has_pending()) {
+    set_alarm(Alarm::kPersist, now + flight_.round_trip.timeout());
+  }
+}
+
+}  // namespace simclock::tcp
