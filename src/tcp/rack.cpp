@@ -59,7 +59,6 @@ std::optional<Scoreboard::Number> Rack::oldest_copy(const Scoreboard& board) {
       return number;
     }
   }
-  copies_.shrink_to_fit();
   return std::nullopt;
 }
 

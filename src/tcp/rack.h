@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/container/devector.hpp>
+#include <deque>
 #include <optional>
 
 #include "tcp/round_trip.h"
@@ -40,7 +40,7 @@ class Rack {
 
   // First transmissions leave in the scoreboard's order and copies in this queue's, so each is passed only once.
   Scoreboard::Number next_original_ = 0;
-  boost::container::devector<Copy> copies_;
+  std::deque<Copy> copies_;
 
   Instant newest_sent_at_ = Instant::min();
   Sequence newest_end_;

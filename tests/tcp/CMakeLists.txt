@@ -1,0 +1,1 @@
+simclock_unit_tests(tcp LINKS simclock_tcp)
