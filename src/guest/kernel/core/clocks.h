@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "guest/machine/user_memory.h"
 
 namespace simclock::kernel {
 
@@ -37,6 +38,12 @@ bool is_realtime_clock(int clock);
 // Both fail with EINVAL. A value beyond any run is capped, at more than kForever past any clock's start.
 Result<Duration> to_duration(const timespec& value);
 Result<Duration> to_duration(const timeval& value);
+// A timespec or timeval in the guest's memory.
+template <class T>
+Result<Duration> read_duration(machine::UserPtr<T> pointer) {
+  return to_duration(TRY(pointer.read()));
+}
+
 timespec to_timespec(Duration span);
 timeval to_timeval(Duration span);
 

@@ -91,7 +91,7 @@ class Process {
   WaitQueue child_changes;
   WaitQueue exit_waiters;
 
-  Kernel& kernel() const { return kernel_; }
+  [[nodiscard]] Kernel& kernel() const { return kernel_; }
   // In order of creation.
   [[nodiscard]] std::vector<Thread*> threads() const;
   [[nodiscard]] bool zombie() const { return threads_.empty(); }
@@ -121,6 +121,8 @@ class ProcessTable {
   // Null if there is none.
   Process* find(int pid);
   Thread* find_thread(int tid);
+  // By its own id, or that of one of its threads.
+  Process* find_by_any_id(int id);
   // In order of pid.
   std::vector<Process*> all();
   std::vector<Process*> members_of_group(int group);
@@ -140,6 +142,7 @@ class ProcessTable {
   void remove(Process& process);
 
   InitProcess* init = nullptr;
+  WaitQueue signal_arrivals;  // Told of every signal that is queued, for any process.
 
  private:
   int next_pid();

@@ -9,8 +9,6 @@
 #include <optional>
 #include <vector>
 
-#include "guest/kernel/core/wait_queue.h"
-
 namespace simclock::kernel {
 
 // Bit n - 1 stands for signal n.
@@ -60,7 +58,6 @@ class PendingSignals {
 
 struct ThreadSignals {
   SignalSet blocked = 0;
-  std::optional<SignalSet> mask_after_call;
   SignalSet awaited = 0;  // By sigtimedwait.
   PendingSignals pending;
   AlternateStack alternate_stack;
@@ -69,11 +66,10 @@ struct ThreadSignals {
 };
 
 struct ProcessSignals {
-  SignalAction& action(int signal) const { return (*actions)[signal - 1]; }
+  [[nodiscard]] SignalAction& action(int signal) const { return (*actions)[signal - 1]; }
 
   std::shared_ptr<SignalActions> actions = std::make_shared<SignalActions>();
   PendingSignals pending;
-  WaitQueue arrivals;  // Told of every signal for the process or one of its threads.
 };
 
 }  // namespace simclock::kernel

@@ -36,4 +36,14 @@ class WaitQueue {
   boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters_;
 };
 
+// Passes on to another queue whatever it hears.
+class Relay final : public Waiter {
+ public:
+  explicit Relay(WaitQueue& onward) : onward_(onward) {}
+  void on_events(Events events) override { onward_.notify(events); }
+
+ private:
+  WaitQueue& onward_;
+};
+
 }  // namespace simclock::kernel

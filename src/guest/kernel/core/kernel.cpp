@@ -1,0 +1,52 @@
+#include "guest/kernel/core/kernel.h"
+
+#include <algorithm>
+
+#include "guest/kernel/core/futex_table.h"
+#include "guest/kernel/core/process.h"
+#include "guest/kernel/files/file_system.h"
+#include "guest/kernel/net/network_stack.h"
+#include "guest/world.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr Duration kUptimeAtStart = 100s;
+// A program that makes up a new text for each call may not fill the arena.
+constexpr size_t kMaxWarnings = 100;
+
+}  // namespace
+
+Kernel::Kernel(GuestId id, machine::Machine& machine) : id_(id), machine_(machine) {
+  const scenario::Scenario& scenario = guest::world().scenario();
+  hostname = spec().name;
+  clocks_ = {.monotonic_offset = kUptimeAtStart,
+             .realtime_offset = std::chrono::seconds{scenario.epoch_seconds} + spec().clock.offset,
+             .drift_ppb = spec().clock.drift_ppb};
+  random_ = Random(scenario.seed, "guest " + spec().name);
+  futexes_ = std::make_unique<FutexTable>();
+  processes_ = std::make_unique<ProcessTable>(*this);
+  files_ = std::make_unique<FileSystem>(*this);
+  network_ = std::make_unique<NetworkStack>(*this);
+}
+
+Kernel::~Kernel() = default;
+
+const scenario::Guest& Kernel::spec() const { return guest::world().scenario().guests[id_]; }
+
+Instant Kernel::when_clock_reads(int clock, Duration reading) const {
+  const Duration offset = is_realtime_clock(clock) ? clocks_.realtime_offset : clocks_.monotonic_offset;
+  return after(reading - offset - clocks_.elapsed(now_));
+}
+
+Duration Kernel::until(Instant deadline) const {
+  return deadline <= now_ ? 0ns : clocks_.elapsed(deadline) - clocks_.elapsed(now_);
+}
+
+void Kernel::warn(std::string_view text) {
+  if (warnings_.size() < kMaxWarnings && std::ranges::find(warnings_, text) == warnings_.end()) {
+    warnings_.emplace_back(text);
+  }
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,138 @@
+#include "guest/kernel/futex/futex.h"
+
+#include <linux/futex.h>
+
+#include <algorithm>
+
+#include "guest/machine/address_space.h"
+
+namespace simclock::kernel {
+namespace {
+
+// The low bit of a pointer in a robust list marks a priority-inheritance lock.
+constexpr uint64_t kInheritsPriority = 1;
+
+struct RobustHead {
+  uint64_t first;
+  int64_t word_offset;
+  uint64_t being_changed;
+};
+
+Status release_robust_lock(Thread& owner, uint64_t entry, int64_t word_offset) {
+  const Futex futex = TRY(Futex::at(owner, {(entry & ~kInheritsPriority) + word_offset}, false));
+  const uint32_t value = TRY(futex.word().read());
+  const uint32_t holder = value & FUTEX_TID_MASK;
+  if (holder == static_cast<uint32_t>(owner.tid())) {
+    if ((entry & kInheritsPriority) != 0) {
+      return futex.hand_over(FUTEX_OWNER_DIED);
+    }
+    TRY(futex.word().write((value & FUTEX_WAITERS) | FUTEX_OWNER_DIED));
+    futex.wake(1);
+  } else if (holder == 0 && (entry & kInheritsPriority) == 0) {
+    // It died between unlocking and waking.
+    futex.wake(1);
+  }
+  return {};
+}
+
+Status release_robust_locks(Thread& thread) {
+  const RobustHead head = TRY(UserPtr<RobustHead>{thread.robust_list}.read());
+  uint64_t entry = head.first;
+  for (int count = 0; (entry & ~kInheritsPriority) != thread.robust_list && count < ROBUST_LIST_LIMIT; ++count) {
+    const uint64_t next = TRY(UserPtr<uint64_t>{entry & ~kInheritsPriority}.read());
+    if (entry != head.being_changed) {
+      TRY(release_robust_lock(thread, entry, head.word_offset));
+    }
+    entry = next;
+  }
+  return head.being_changed != 0 ? release_robust_lock(thread, head.being_changed, head.word_offset) : Status{};
+}
+
+Status wake_joiner(Thread& thread) {
+  const Futex futex = TRY(Futex::at(thread, thread.clear_tid_at.as<uint32_t>(), false));
+  TRY(futex.word().write(0));
+  futex.wake(1);
+  return {};
+}
+
+}  // namespace
+
+Result<Futex> Futex::at(Thread& thread, UserPtr<uint32_t> word, bool is_private) {
+  if (word.address % sizeof(uint32_t) != 0) {
+    return Errno{EINVAL};
+  }
+  const machine::AddressSpace& space = *thread.process().memory;
+  if (!is_private) {
+    if (const std::optional<machine::SharedWord> shared = space.shared_word(word.address)) {
+      return Futex(thread, word, {.object = shared->object, .offset = shared->offset});
+    }
+  }
+  return Futex(thread, word, {.space = &space, .offset = word.address});
+}
+
+void Futex::enqueue(uint32_t bitset, bool wants_lock) const {
+  FutexWaiter& waiter = thread_->futex;
+  waiter.key = key_;
+  waiter.bitset = bitset;
+  waiter.wants_lock = wants_lock;
+  bucket().push_back(waiter);
+}
+
+int Futex::wake(int limit, uint32_t bitset) const {
+  FutexTable::Bucket& waiters = bucket();
+  int woken = 0;
+  for (auto next = waiters.begin(); next != waiters.end() && woken < limit;) {
+    FutexWaiter& waiter = *next++;
+    if (waiter.key == key_ && (waiter.bitset & bitset) != 0 && !waiter.wants_lock) {
+      waiter.unlink();
+      waiter.thread.wake();
+      ++woken;
+    }
+  }
+  return woken;
+}
+
+int Futex::requeue(const Futex& target, int limit) const {
+  FutexTable::Bucket& waiters = bucket();
+  FutexTable::Bucket moving;
+  int moved = 0;
+  for (auto next = waiters.begin(); next != waiters.end() && moved < limit;) {
+    FutexWaiter& waiter = *next++;
+    if (waiter.key == key_ && !waiter.wants_lock) {
+      waiter.unlink();
+      waiter.key = target.key_;
+      moving.push_back(waiter);
+      ++moved;
+    }
+  }
+  target.bucket().splice(target.bucket().end(), moving);
+  return moved;
+}
+
+Status Futex::hand_over(uint32_t flags) const {
+  FutexTable::Bucket& waiters = bucket();
+  const auto wants_it = [&](const FutexWaiter& waiter) { return waiter.key == key_ && waiter.wants_lock; };
+  const auto heir = std::ranges::find_if(waiters, wants_it);
+  if (heir == waiters.end()) {
+    return word_.write(flags);
+  }
+  TRY(word_.write(heir->thread.tid() | FUTEX_WAITERS | flags));
+  heir->thread.wake();
+  heir->unlink();
+  return {};
+}
+
+void release_futexes(Thread& thread) {
+  thread.futex.unlink();
+  // As on Linux, a bad pointer just ends the work.
+  if (thread.robust_list != 0) {
+    std::ignore = release_robust_locks(thread);
+  }
+  if (thread.clear_tid_at) {
+    std::ignore = wake_joiner(thread);
+  }
+  thread.robust_list = 0;
+  thread.clear_tid_at = {};
+}
+
+}  // namespace simclock::kernel

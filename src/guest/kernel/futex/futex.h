@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+
+#include "guest/kernel/core/thread.h"
+
+namespace simclock::kernel {
+
+// A futex word, as one thread sees it. Only that thread's address space need have the turn: one thread runs at a time,
+// so a plain read and write are atomic.
+class Futex {
+ public:
+  static Result<Futex> at(Thread& thread, UserPtr<uint32_t> word, bool is_private);
+
+  [[nodiscard]] UserPtr<uint32_t> word() const { return word_; }
+
+  // Puts the thread on the queue. Whoever wakes it takes it off.
+  void enqueue(uint32_t bitset, bool wants_lock) const;
+  // Each returns how many waiters it woke or moved.
+  int wake(int limit, uint32_t bitset = ~uint32_t{0}) const;  // NOLINT(modernize-use-nodiscard)
+  [[nodiscard]] int requeue(const Futex& target, int limit) const;
+
+  // Makes the first thread that waits for this priority-inheritance lock its owner, or else leaves the lock free.
+  // `flags` stay set in the word.
+  Status hand_over(uint32_t flags) const;
+
+ private:
+  Futex(Thread& thread, UserPtr<uint32_t> word, const FutexKey& key) : thread_(&thread), word_(word), key_(key) {}
+  [[nodiscard]] FutexTable::Bucket& bucket() const { return thread_->kernel().futexes().bucket(key_); }
+
+  Thread* thread_;
+  UserPtr<uint32_t> word_;
+  FutexKey key_;
+};
+
+// As a thread leaves its address space: releases the robust locks that it holds, and wakes whoever joins it.
+void release_futexes(Thread& thread);
+
+}  // namespace simclock::kernel

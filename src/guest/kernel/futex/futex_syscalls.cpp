@@ -1,0 +1,224 @@
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
+#include <climits>
+
+#include "guest/kernel/futex/futex.h"
+#include "guest/kernel/syscall_groups.h"
+
+namespace simclock::kernel {
+namespace {
+
+// The call's stages. The low bit says that it has queued the thread.
+constexpr uint32_t kQueued = 1;
+constexpr uint32_t kLockingAfterRequeue = 2;
+
+bool is_queued(const Thread& thread) { return (thread.call.stage & kQueued) != 0; }
+
+// Waits for the thread to be taken off its futex's queue.
+SyscallResult await_wake(Thread& thread, OnSignal on_signal) {
+  if (!thread.futex.is_linked()) {
+    return 0;
+  }
+  if (thread.deadline_passed()) {
+    thread.futex.unlink();
+    return Errno{ETIMEDOUT};
+  }
+  if (thread.signal_pending()) {
+    // If no handler runs after all, the next attempt looks at the word afresh.
+    thread.futex.unlink();
+    thread.call.stage &= ~kQueued;
+  }
+  return thread.block(on_signal);
+}
+
+SyscallResult wait(Thread& thread, const Futex& futex, uint32_t expected, uint32_t bitset) {
+  if (bitset == 0) {
+    return Errno{EINVAL};
+  }
+  if (!is_queued(thread)) {
+    if (TRY(futex.word().read()) != expected) {
+      return Errno{EAGAIN};
+    }
+    futex.enqueue(bitset, false);
+    thread.call.stage |= kQueued;
+  }
+  return await_wake(thread, thread.call.deadline == kNever ? OnSignal::kRestart : OnSignal::kInterrupt);
+}
+
+SyscallResult lock(Thread& thread, const Futex& futex, bool may_wait) {
+  if (!is_queued(thread)) {
+    const uint32_t value = TRY(futex.word().read());
+    const int holder = static_cast<int>(value & FUTEX_TID_MASK);
+    if (holder == 0) {
+      return futex.word().write(thread.tid() | (value & FUTEX_OWNER_DIED));
+    }
+    if (holder == thread.tid()) {
+      return Errno{EDEADLK};
+    }
+    if (thread.kernel().processes().find_thread(holder) == nullptr) {
+      return Errno{ESRCH};
+    }
+    if (!may_wait) {
+      return Errno{EAGAIN};
+    }
+    TRY(futex.word().write(value | FUTEX_WAITERS));
+    futex.enqueue(FUTEX_BITSET_MATCH_ANY, true);
+    thread.call.stage |= kQueued;
+  }
+  return await_wake(thread, OnSignal::kAlwaysRestart);
+}
+
+SyscallResult unlock(Thread& thread, const Futex& futex) {
+  const uint32_t holder = TRY(futex.word().read()) & FUTEX_TID_MASK;
+  return holder == static_cast<uint32_t>(thread.tid()) ? futex.hand_over(0) : Errno{EPERM};
+}
+
+// The waiter moves itself to the lock once it is woken, which no program can tell from being moved by its waker.
+SyscallResult wait_then_lock(Thread& thread, const Futex& futex, uint32_t expected, const Futex& target) {
+  if ((thread.call.stage & kLockingAfterRequeue) == 0) {
+    const SyscallResult waited = wait(thread, futex, expected, FUTEX_BITSET_MATCH_ANY);
+    if (waited.blocked() || waited.value() != 0) {
+      return waited;
+    }
+    thread.call.stage = kLockingAfterRequeue;
+  }
+  return lock(thread, target, true);
+}
+
+SyscallResult requeue(const Futex& futex, const Futex& target, int wakes, int moves) {
+  if (wakes < 0 || moves < 0) {
+    return Errno{EINVAL};
+  }
+  const int woken = futex.wake(wakes);
+  return woken + futex.requeue(target, moves);
+}
+
+Result<uint32_t> apply_operation(uint32_t encoded, uint32_t value) {
+  auto operand = static_cast<uint32_t>(static_cast<int32_t>(encoded << 8) >> 20);
+  if (((encoded >> 28) & FUTEX_OP_OPARG_SHIFT) != 0) {
+    operand = 1U << (operand & 31);
+  }
+  const std::array results{operand, value + operand, value | operand, value & ~operand, value ^ operand};
+  const uint32_t operation = (encoded >> 28) & 7;
+  return operation < results.size() ? Result<uint32_t>{results[operation]} : Errno{ENOSYS};
+}
+
+Result<bool> apply_comparison(uint32_t encoded, int32_t value) {
+  const int32_t other = static_cast<int32_t>(encoded << 20) >> 20;
+  const std::array results{value == other, value != other, (value < other), value <= other, (value > other), value >= other};
+  const uint32_t comparison = (encoded >> 24) & 15;
+  return comparison < results.size() ? Result<bool>{results[comparison]} : Errno{ENOSYS};
+}
+
+// Linux wakes one waiter even when it is asked for none.
+int at_least_one(uint64_t count) { return std::max(static_cast<int>(count), 1); }
+
+SyscallResult wake_and_operate(const Futex& first, int first_wakes, const Futex& second, int second_wakes,
+                               uint32_t encoded) {
+  const uint32_t old = TRY(second.word().read());
+  const uint32_t changed = TRY(apply_operation(encoded, old));
+  TRY(second.word().write(changed));
+  const bool wakes_second = TRY(apply_comparison(encoded, static_cast<int32_t>(old)));
+  const int woken = first.wake(first_wakes);
+  return woken + (wakes_second ? second.wake(second_wakes) : 0);
+}
+
+SyscallResult use_two_futexes(Thread& thread, int command, const Futex& first, uint32_t value, uint64_t value2,
+                              const Futex& second, uint32_t value3) {
+  if ((command == FUTEX_CMP_REQUEUE || command == FUTEX_CMP_REQUEUE_PI) && TRY(first.word().read()) != value3) {
+    return Errno{EAGAIN};
+  }
+  switch (command) {
+    case FUTEX_WAKE_OP:
+      return wake_and_operate(first, at_least_one(value), second, at_least_one(value2), value3);
+    case FUTEX_WAIT_REQUEUE_PI:
+      return wait_then_lock(thread, first, value, second);
+    case FUTEX_CMP_REQUEUE_PI:
+      return first.wake(static_cast<int>(std::min<uint64_t>(static_cast<uint32_t>(value2) + uint64_t{1}, INT_MAX)));
+    default:
+      return requeue(first, second, static_cast<int>(value), static_cast<int>(value2));
+  }
+}
+
+Status set_deadline(Thread& thread, int operation, UserPtr<timespec> timeout) {
+  const int command = operation & FUTEX_CMD_MASK;
+  const bool waits = command == FUTEX_WAIT || command == FUTEX_WAIT_BITSET || command == FUTEX_LOCK_PI ||
+                     command == FUTEX_LOCK_PI2 || command == FUTEX_WAIT_REQUEUE_PI;
+  if (waits && timeout && !thread.call.retried) {
+    const Duration time = TRY(read_duration(timeout));
+    const bool realtime = (operation & FUTEX_CLOCK_REALTIME) != 0 || command == FUTEX_LOCK_PI;
+    Kernel& kernel = thread.kernel();
+    thread.call.deadline = command == FUTEX_WAIT
+                               ? kernel.after(time)
+                               : kernel.when_clock_reads(realtime ? CLOCK_REALTIME : CLOCK_MONOTONIC, time);
+  }
+  return {};
+}
+
+// `value2` is a timeout's address for the commands that wait, and a count for the others.
+SyscallResult sys_futex(Thread& thread, UserPtr<uint32_t> word, int operation, uint32_t value, uint64_t value2,
+                        UserPtr<uint32_t> second_word, uint32_t value3) {
+  const int command = operation & FUTEX_CMD_MASK;
+  const bool is_private = (operation & FUTEX_PRIVATE_FLAG) != 0;
+  TRY(set_deadline(thread, operation, {value2}));
+  const Futex futex = TRY(Futex::at(thread, word, is_private));
+  switch (command) {
+    case FUTEX_WAIT:
+      return wait(thread, futex, value, FUTEX_BITSET_MATCH_ANY);
+    case FUTEX_WAIT_BITSET:
+      return wait(thread, futex, value, value3);
+    case FUTEX_WAKE:
+      return futex.wake(at_least_one(value));
+    case FUTEX_WAKE_BITSET:
+      return value3 == 0 ? SyscallResult{Errno{EINVAL}} : futex.wake(at_least_one(value), value3);
+    case FUTEX_LOCK_PI:
+    case FUTEX_LOCK_PI2:
+    case FUTEX_TRYLOCK_PI:
+      return lock(thread, futex, command != FUTEX_TRYLOCK_PI);
+    case FUTEX_UNLOCK_PI:
+      return unlock(thread, futex);
+    case FUTEX_REQUEUE:
+    case FUTEX_CMP_REQUEUE:
+    case FUTEX_WAKE_OP:
+    case FUTEX_WAIT_REQUEUE_PI:
+    case FUTEX_CMP_REQUEUE_PI:
+      return use_two_futexes(thread, command, futex, value, value2, TRY(Futex::at(thread, second_word, is_private)),
+                             value3);
+    default:
+      return Errno{ENOSYS};
+  }
+}
+
+SyscallResult sys_set_robust_list(Thread& thread, UserPtr<robust_list_head> head, size_t size) {
+  if (size != sizeof(robust_list_head)) {
+    return Errno{EINVAL};
+  }
+  thread.robust_list = head.address;
+  return 0;
+}
+
+SyscallResult sys_get_robust_list(Thread& thread, int tid, UserPtr<uint64_t> head, UserPtr<size_t> size) {
+  const Thread* target = tid == 0 ? &thread : thread.kernel().processes().find_thread(tid);
+  if (target == nullptr) {
+    return Errno{ESRCH};
+  }
+  TRY(size.write(sizeof(robust_list_head)));
+  return head.write(target->robust_list);
+}
+
+SyscallResult sys_set_tid_address(Thread& thread, UserPtr<int32_t> address) {
+  thread.clear_tid_at = address;
+  return thread.tid();
+}
+
+}  // namespace
+
+void add_futex_syscalls(SyscallTable& table) {
+  table.add<sys_futex>(SYS_futex);
+  table.add<sys_set_robust_list>(SYS_set_robust_list);
+  table.add<sys_get_robust_list>(SYS_get_robust_list);
+  table.add<sys_set_tid_address>(SYS_set_tid_address);
+}
+
+}  // namespace simclock::kernel

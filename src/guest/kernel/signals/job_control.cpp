@@ -1,0 +1,50 @@
+#include <sys/wait.h>
+
+#include <algorithm>
+
+#include "guest/kernel/signals/signals.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr int kContinuedStatus = 0xffff;
+
+void report_change(Process& process, int status) {
+  process.unreported_change = status;
+  Process* parent = process.kernel().processes().find(process.parent_pid);
+  if (parent == nullptr) {
+    return;
+  }
+  const SignalAction& action = parent->signals.action(SIGCHLD);
+  if (action.handler != SignalAction::kIgnore && (action.flags & SA_NOCLDSTOP) == 0) {
+    send_signal(*parent, make_child_info(process, status));
+  }
+  parent->child_changes.notify();
+}
+
+}  // namespace
+
+void stop_process(Process& process, int signal) {
+  if (signal == SIGSTOP || !is_orphaned_group(process.kernel().processes(), process.group)) {
+    // Each thread leaves the core when it next gets it.
+    process.stopped = true;
+    report_change(process, W_STOPCODE(signal));
+  }
+}
+
+void continue_process(Process& process) {
+  if (process.stopped) {
+    process.stopped = false;
+    std::ranges::for_each(process.threads(), &Thread::wake);
+    report_change(process, kContinuedStatus);
+  }
+}
+
+bool is_orphaned_group(ProcessTable& processes, int group) {
+  return std::ranges::none_of(processes.members_of_group(group), [&](const Process* member) {
+    const Process* parent = processes.find(member->parent_pid);
+    return !member->zombie() && parent != nullptr && parent->group != group && parent->session == member->session;
+  });
+}
+
+}  // namespace simclock::kernel

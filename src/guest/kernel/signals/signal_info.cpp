@@ -1,0 +1,47 @@
+#include <sys/wait.h>
+
+#include <cstring>
+
+#include "guest/kernel/signals/signals.h"
+
+namespace simclock::kernel {
+
+std::string signal_name(int signal) {
+  const char* abbreviation = sigabbrev_np(signal);
+  return abbreviation != nullptr ? std::string("SIG") + abbreviation : "signal " + std::to_string(signal);
+}
+
+siginfo_t make_signal_info(int signal, int code) {
+  siginfo_t info;
+  std::memset(&info, 0, sizeof info);
+  info.si_signo = signal;
+  info.si_code = code;
+  return info;
+}
+
+siginfo_t make_signal_info(int signal, int code, const Process& sender) {
+  siginfo_t info = make_signal_info(signal, code);
+  info.si_pid = sender.pid;
+  info.si_uid = sender.credentials.uid;
+  return info;
+}
+
+siginfo_t make_child_info(const Process& child, int status) {
+  siginfo_t info = make_signal_info(SIGCHLD, CLD_EXITED, child);
+  info.si_utime = child.cpu_time / kClockTick;
+  if (WIFEXITED(status)) {
+    info.si_status = WEXITSTATUS(status);
+  } else if (WIFCONTINUED(status)) {
+    info.si_code = CLD_CONTINUED;
+    info.si_status = SIGCONT;
+  } else if (WIFSTOPPED(status)) {
+    info.si_code = CLD_STOPPED;
+    info.si_status = WSTOPSIG(status);
+  } else {
+    info.si_code = CLD_KILLED;
+    info.si_status = WTERMSIG(status);
+  }
+  return info;
+}
+
+}  // namespace simclock::kernel

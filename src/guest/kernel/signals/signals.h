@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "guest/kernel/core/signal_state.h"
+#include "guest/kernel/core/thread.h"
+
+namespace simclock::kernel {
+
+inline constexpr SignalSet kStopSignals =
+    signal_bit(SIGSTOP) | signal_bit(SIGTSTP) | signal_bit(SIGTTIN) | signal_bit(SIGTTOU);
+
+enum class Disposition : uint8_t { kHandle, kIgnore, kStop, kTerminate };
+Disposition disposition_of(const Process& process, int signal);
+
+// "SIGTERM", or "signal 40".
+std::string signal_name(int signal);
+
+// Every other byte is zero.
+siginfo_t make_signal_info(int signal, int code);
+siginfo_t make_signal_info(int signal, int code, const Process& sender);
+// What SIGCHLD and waitid say of a child with this wait status.
+siginfo_t make_child_info(const Process& child, int status);
+
+void send_signal(Process& process, const siginfo_t& info);
+void send_signal(Thread& thread, const siginfo_t& info);
+// For a fault: if the thread blocks or ignores the signal, the process dies of it.
+void force_signal(Thread& thread, const siginfo_t& info);
+// The process exits with this wait status as soon as it has the core.
+void doom(Process& process, int status);
+
+// The thread's own, and its process's.
+SignalSet pending_signals(Thread& thread);
+void discard_signals(Process& process, SignalSet signals);
+void set_blocked_signals(Thread& thread, SignalSet blocked);
+void refresh_signal_pending(Thread& thread);
+// Wakes other threads for the process's pending signals that this one will no longer take.
+void pass_on_signals(Thread& thread, SignalSet signals);
+
+// Takes one of the thread's own pending signals, or else one of its process's.
+std::optional<siginfo_t> take_signal(Thread& thread, SignalSet wanted);
+// Acts on pending signals until one needs its handler, or the process stops or is doomed.
+std::optional<siginfo_t> take_handled_signal(Thread& thread);
+// Builds Linux's signal frame and points the thread at the handler. `mask_to_restore` returns with sigreturn.
+void enter_handler(Thread& thread, const siginfo_t& info, SignalSet mask_to_restore);
+
+// Job control.
+void stop_process(Process& process, int signal);
+void continue_process(Process& process);
+// Whether no member has a parent elsewhere in its session, which could continue it.
+bool is_orphaned_group(ProcessTable& processes, int group);
+
+}  // namespace simclock::kernel

@@ -1,0 +1,65 @@
+#include "guest/kernel/time/clock_ids.h"
+
+#include "guest/kernel/core/thread.h"
+
+namespace simclock::kernel {
+namespace {
+
+// Linux too looks at CPU timers only on its tick.
+constexpr Duration kCpuTimerTick = 1ms;
+
+// A negative clock id packs an owner's id with three bits of kind.
+constexpr int kPerThread = 4;
+constexpr int kKindMask = 3;
+constexpr int kSchedulerTime = 2;
+
+constexpr bool is_cpu_clock(int clock) { return clock < 0; }
+constexpr int owner_of(int clock) { return ~(clock >> 3); }
+constexpr int cpu_clock(int owner, bool per_thread) {
+  return static_cast<int>(~static_cast<unsigned>(owner) << 3) | (per_thread ? kPerThread : 0) | kSchedulerTime;
+}
+
+int own_cpu_clock(Thread& caller, bool per_thread) {
+  return cpu_clock(per_thread ? caller.tid() : caller.process().pid, per_thread);
+}
+
+}  // namespace
+
+Result<int> resolve_clock(Thread& caller, int clock) {
+  if (clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID) {
+    return own_cpu_clock(caller, clock == CLOCK_THREAD_CPUTIME_ID);
+  }
+  if (!is_cpu_clock(clock)) {
+    return clock <= CLOCK_BOOTTIME_ALARM || clock == CLOCK_TAI ? Result<int>{clock} : Errno{EINVAL};
+  }
+  if ((clock & kKindMask) > kSchedulerTime) {
+    return Errno{EINVAL};
+  }
+  if (owner_of(clock) == 0) {
+    return own_cpu_clock(caller, (clock & kPerThread) != 0);
+  }
+  TRY(read_clock(caller.kernel(), clock));
+  return clock;
+}
+
+Result<Duration> read_clock(Kernel& kernel, int clock) {
+  if (!is_cpu_clock(clock)) {
+    return is_realtime_clock(clock) ? kernel.realtime() : kernel.monotonic();
+  }
+  if ((clock & kPerThread) != 0) {
+    const Thread* thread = kernel.processes().find_thread(owner_of(clock));
+    return thread != nullptr ? Result<Duration>{thread->cpu_time} : Errno{EINVAL};
+  }
+  const Process* process = kernel.processes().find(owner_of(clock));
+  return process != nullptr ? Result<Duration>{process->cpu_time} : Errno{EINVAL};
+}
+
+Instant next_look_at_clock(Kernel& kernel, int clock, Duration reading) {
+  if (!is_cpu_clock(clock)) {
+    return kernel.when_clock_reads(clock, reading);
+  }
+  const Result<Duration> used = read_clock(kernel, clock);
+  return used ? kernel.after(std::max(reading - *used, kCpuTimerTick)) : kNever;
+}
+
+}  // namespace simclock::kernel
