@@ -30,6 +30,7 @@ class ProcessTable;
 inline constexpr const char* kKernelRelease = "6.1.0-simclock";
 inline constexpr const char* kKernelVersion = "#1 SMP PREEMPT_DYNAMIC";
 inline constexpr uint64_t kGuestMemoryBytes = uint64_t{8} << 30;
+inline constexpr uint64_t kGuestFreeMemoryBytes = uint64_t{7} << 30;
 inline constexpr Duration kClockTick = 10ms;  // The unit of clock_t.
 
 // One guest's kernel. It, and all that it owns, lives in the guest's arena.

@@ -39,4 +39,10 @@ void PendingSignals::discard(SignalSet signals) {
   set_ &= ~signals;
 }
 
+void ProcessSignals::forget_handlers() const {
+  for (SignalAction& action : *actions) {
+    action = {.handler = action.handler == SignalAction::kIgnore ? SignalAction::kIgnore : SignalAction::kDefault};
+  }
+}
+
 }  // namespace simclock::kernel

@@ -67,6 +67,8 @@ struct ThreadSignals {
 
 struct ProcessSignals {
   [[nodiscard]] SignalAction& action(int signal) const { return (*actions)[signal - 1]; }
+  // As for exec: what is ignored stays so, and the rest gets its default.
+  void forget_handlers() const;
 
   std::shared_ptr<SignalActions> actions = std::make_shared<SignalActions>();
   PendingSignals pending;

@@ -11,7 +11,7 @@ Thread::~Thread() {
   // Closing the call's file may notify a queue that this thread waits on.
   end_call();
   if (runnable()) {
-    kernel_.scheduler().remove(run_entry_);
+    park();
   }
 }
 
@@ -31,7 +31,7 @@ void Thread::sleep() {
   if (alarm_.deadline() != call.deadline) {
     alarm_.set(call.deadline);
   }
-  kernel_.scheduler().remove(run_entry_);
+  park();
 }
 
 void Thread::end_call() {

@@ -56,7 +56,7 @@ enum class Step : uint8_t {
 // The last time that the thread was found in a loop that changes nothing.
 struct SpinRecord {
   uint64_t fingerprint = 0;
-  Duration patience{};
+  Duration rest{};
 };
 
 class Thread {
@@ -94,6 +94,8 @@ class Thread {
   }
   // Leaves the core until one of its reasons to wake comes about.
   void sleep();
+  // Leaves the core until it is woken by name.
+  void park() { kernel_.scheduler().remove(run_entry_); }
   void drop_waits() {
     first_wait_.unlink();
     more_waits_.clear();

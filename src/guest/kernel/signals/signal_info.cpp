@@ -11,6 +11,11 @@ std::string signal_name(int signal) {
   return abbreviation != nullptr ? std::string("SIG") + abbreviation : "signal " + std::to_string(signal);
 }
 
+std::string describe_exit(int status) {
+  return WIFSIGNALED(status) ? "was killed by " + signal_name(WTERMSIG(status))
+                             : "exited with status " + std::to_string(WEXITSTATUS(status));
+}
+
 siginfo_t make_signal_info(int signal, int code) {
   siginfo_t info;
   std::memset(&info, 0, sizeof info);

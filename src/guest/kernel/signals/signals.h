@@ -16,6 +16,8 @@ Disposition disposition_of(const Process& process, int signal);
 
 // "SIGTERM", or "signal 40".
 std::string signal_name(int signal);
+// From a wait status: "exited with status 1", or "was killed by SIGTERM".
+std::string describe_exit(int status);
 
 // Every other byte is zero.
 siginfo_t make_signal_info(int signal, int code);

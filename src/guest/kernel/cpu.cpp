@@ -1,0 +1,258 @@
+#include "guest/kernel/cpu.h"
+
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "base/hash.h"
+#include "guest/kernel/process/lifecycle.h"
+#include "guest/kernel/signals/signals.h"
+#include "guest/kernel/syscall_groups.h"
+#include "guest/kernel/trace/call_trace.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr uint64_t kSyscallInstructionBytes = 2;
+// How long a spinning thread rests if no other makes a call. It doubles while the thread stays in the same loop, since
+// finding it there again takes milliseconds of real time.
+constexpr Duration kFirstSpinRest = 1us;
+constexpr Duration kLongestSpinRest = 1h;
+
+// The same in every worker of a build, and constant once guests exist.
+constinit SyscallTable syscalls;
+
+SyscallResult unknown_call(Thread& thread, const SyscallArguments&) {
+  thread.kernel().warn("unsupported system call: " + syscall_name(thread.context.registers.rax));
+  return Errno{ENOSYS};
+}
+
+void finish_call(Thread& thread, int64_t result) {
+  thread.context.registers.rax = result;
+  thread.step = Step::kRun;
+  if (thread.call.saved_mask) [[unlikely]] {
+    set_blocked_signals(thread, *thread.call.saved_mask);
+  }
+  thread.end_call();
+}
+
+void begin_thread(Thread& thread) {
+  std::ignore = thread.set_tid_at.write_if_set(thread.tid());
+  thread.step = Step::kRun;
+}
+
+// The vDSO would read the time stamp counter, which traps.
+Duration host_cpu_time() {
+  timespec reading{};
+  syscall(SYS_clock_gettime, CLOCK_THREAD_CPUTIME_ID, &reading);
+  return *to_duration(reading);
+}
+
+}  // namespace
+
+void register_syscalls() {
+  add_process_syscalls(syscalls);
+  add_signal_syscalls(syscalls);
+  add_time_syscalls(syscalls);
+  add_futex_syscalls(syscalls);
+  add_memory_syscalls(syscalls);
+  add_file_syscalls(syscalls);
+  add_ipc_syscalls(syscalls);
+  add_poll_syscalls(syscalls);
+  add_net_syscalls(syscalls);
+}
+
+Cpu::Cpu(Kernel& kernel)
+    : kernel_(kernel), clock_(kernel.machine().clock()), measured_(kernel.spec().cpu == scenario::CpuMode::kMeasured) {
+  clock_.read_cost = kClockReadCost.count();
+  clock_.monotonic_offset = kernel.clocks().monotonic_offset.count();
+  clock_.realtime_offset = kernel.clocks().realtime_offset.count();
+  clock_.drift_ppb = kernel.clocks().drift_ppb;
+}
+
+machine::AddressSpace* Cpu::step(Instant limit) {
+  Thread& thread = kernel_.scheduler().current();
+  const Process& process = thread.process();
+  if (process.stopped) [[unlikely]] {
+    thread.park();
+    return nullptr;
+  }
+  if (process.memory && !process.memory->has_turn()) [[unlikely]] {
+    return process.memory.get();
+  }
+  switch (thread.step) {
+    case Step::kRun:
+    case Step::kClockRead:
+      resume(thread, limit);
+      break;
+    case Step::kCall:
+      attempt_call(thread);
+      break;
+    case Step::kSpun:
+      finish_call(thread, static_cast<int64_t>(thread.context.registers.rax));
+      break;
+    case Step::kBegin:
+      begin_thread(thread);
+      break;
+    case Step::kLoad:
+      finish_exec(thread);
+      break;
+    case Step::kExit:
+      exit(thread);
+      break;
+  }
+  return nullptr;
+}
+
+void Cpu::resume(Thread& thread, Instant limit) {
+  Scheduler& scheduler = kernel_.scheduler();
+  const Instant slice_end = scheduler.slice_end(kernel_.now());
+  if (scheduler.contended()) {
+    if (kernel_.now() >= slice_end) {
+      scheduler.rotate();
+      return;
+    }
+    limit = std::min(limit, slice_end);
+  }
+  if (!thread.signal_pending()) [[likely]] {
+    run_guest_code(thread, limit);
+  } else if (const std::optional<siginfo_t> info = take_handled_signal(thread)) {
+    run_handler(thread, *info, thread.signals.blocked);
+  }
+}
+
+void Cpu::run_guest_code(Thread& thread, Instant limit) {
+  const Instant began = kernel_.now();
+  // A read that was stopped is repeated, and must answer with the present instant.
+  clock_.now = to_ns(thread.step == Step::kClockRead ? began - kClockReadCost : began);
+  // When real time is charged, every read stops so that it can include the computing before it.
+  clock_.limit = to_ns(measured_ ? began + 1ns : limit);
+  const Duration host_began = measured_ ? host_cpu_time() : 0ns;
+  const machine::Stop stop = kernel_.machine().run(*thread.process().memory, thread.context);
+  const Duration computed = measured_ ? host_cpu_time() - host_began : 0ns;
+
+  busy_until_ = began;
+  occupy(thread, std::max(at_ns(clock_.now) - began, 0ns));
+  ensure(busy_until_ < limit, "a guest's clock passed its horizon");
+  kernel_.advance_to(busy_until_);
+  occupy(thread, computed);
+
+  thread.step = Step::kRun;
+  switch (stop.kind) {
+    case machine::Stop::Kind::kSyscall:
+      ++system_calls_;
+      thread.step = Step::kCall;
+      occupy(thread, kCallCost);
+      kernel_.scheduler().spinners.notify();
+      break;
+    case machine::Stop::Kind::kClockRead:
+      thread.step = Step::kClockRead;
+      occupy(thread, kClockReadCost);
+      break;
+    case machine::Stop::Kind::kFault:
+      on_fault(thread, stop);
+      break;
+    case machine::Stop::Kind::kSpin:
+      rest_from_spin(thread);
+      break;
+    case machine::Stop::Kind::kBusy:
+      break;
+  }
+}
+
+void Cpu::occupy(Thread& thread, Duration span) {
+  busy_until_ += span;
+  thread.cpu_time += span;
+  thread.process().cpu_time += span;
+}
+
+void Cpu::on_fault(Thread& thread, const machine::Stop& fault) {
+  // A handler that returns to the fault without curing it is a loop, and a loop must let time pass.
+  occupy(thread, kCallCost);
+  siginfo_t info = make_signal_info(fault.signal, fault.code);
+  info.si_addr = reinterpret_cast<void*>(fault.address);
+  thread.signals.fault_trap = fault.trap;
+  thread.signals.fault_error = fault.error;
+  thread.signals.fault_address = fault.signal == SIGSEGV || fault.signal == SIGBUS ? fault.address : 0;
+  if (traced_) {
+    trace_fault(thread, fault.signal, fault.address);
+  }
+  force_signal(thread, info);
+}
+
+void Cpu::rest_from_spin(Thread& thread) {
+  SpinRecord& spin = thread.spin;
+  const uint64_t fingerprint = hash64(bytes_of(thread.context.registers), thread.cpu_time.count());
+  spin.rest = fingerprint == spin.fingerprint ? std::min(2 * spin.rest, kLongestSpinRest) : kFirstSpinRest;
+  spin.fingerprint = fingerprint;
+  thread.step = Step::kSpun;
+  thread.call.deadline = kernel_.now() + spin.rest;
+  thread.wait_on(kernel_.scheduler().spinners);
+  thread.sleep();
+}
+
+void Cpu::attempt_call(Thread& thread) {
+  const machine::Registers& registers = thread.context.registers;
+  const SyscallArguments arguments{registers.rdi, registers.rsi, registers.rdx,
+                                   registers.r10, registers.r8,  registers.r9};
+  SyscallHandler handler = syscalls.find(registers.rax);
+  handler = handler != nullptr ? handler : unknown_call;
+  thread.drop_waits();
+  const SyscallResult result =
+      traced_ ? attempt_traced(thread, syscalls, handler, registers.rax, arguments) : handler(thread, arguments);
+  if (thread.step != Step::kCall) [[unlikely]] {
+    thread.end_call();
+  } else if (!result.blocked()) {
+    finish_call(thread, result.value());
+  } else {
+    thread.call.retried = true;
+    if (thread.signal_pending() && thread.on_signal() != OnSignal::kIgnore) [[unlikely]] {
+      interrupt_call(thread);
+    } else {
+      thread.sleep();
+    }
+  }
+}
+
+// If no handler runs, because the signal stops the process or is ignored by now, the call just goes on.
+void Cpu::interrupt_call(Thread& thread) {
+  if (thread.call.progress > 0) {
+    finish_call(thread, thread.call.progress);
+    return;
+  }
+  const std::optional<siginfo_t> info = take_handled_signal(thread);
+  if (!info) {
+    return;
+  }
+  const bool restarts = (thread.process().signals.action(info->si_signo).flags & SA_RESTART) != 0;
+  if (thread.on_signal() == OnSignal::kAlwaysRestart || (thread.on_signal() == OnSignal::kRestart && restarts)) {
+    thread.context.registers.rip -= kSyscallInstructionBytes;
+  } else {
+    thread.context.registers.rax = -EINTR;
+  }
+  const SignalSet mask = thread.call.saved_mask.value_or(thread.signals.blocked);
+  thread.end_call();
+  run_handler(thread, *info, mask);
+}
+
+void Cpu::run_handler(Thread& thread, const siginfo_t& info, SignalSet mask_to_restore) {
+  if (traced_) {
+    trace_line(thread, "--- " + signal_name(info.si_signo) + " ---");
+  }
+  thread.step = Step::kRun;
+  enter_handler(thread, info, mask_to_restore);
+}
+
+void Cpu::exit(Thread& thread) {
+  Process& process = thread.process();
+  if (!process.exit_status) {
+    exit_thread(thread, W_EXITCODE(thread.context.registers.rdi & 0xff, 0));
+    return;
+  }
+  if (traced_) {
+    trace_line(thread, "+++ " + describe_exit(*process.exit_status) + " +++");
+  }
+  exit_process(process, *process.exit_status);
+}
+
+}  // namespace simclock::kernel

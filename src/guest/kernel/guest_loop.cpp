@@ -1,0 +1,46 @@
+#include "guest/kernel/guest_loop.h"
+
+#include "guest/kernel/net/network_stack.h"
+
+namespace simclock::kernel {
+
+Instant GuestLoop::deliver(Instant due, ByteView packet) {
+  due = std::max(due, kernel_.now() + 1ns);
+  inbox_.push(due, packet);
+  return due;
+}
+
+machine::AddressSpace* GuestLoop::advance() {
+  for (;;) {
+    Instant event = std::min(supervisor_.next_action(), inbox_.next_due());
+    Instant step = kNever;
+    if (!supervisor_.paused()) [[likely]] {
+      event = std::min(event, kernel_.timers().next_deadline());
+      step = cpu_.next_step();
+    }
+    const Instant next = std::max(std::min(event, step), kernel_.now());
+    if (next >= horizon_ || kernel_.outbox().full()) {
+      next_wakeup_ = next;
+      return nullptr;
+    }
+    kernel_.advance_to(next);
+    if (event <= next) {
+      handle_event();
+    } else if (machine::AddressSpace* space = cpu_.step(std::min(event, horizon_))) {
+      return space;
+    }
+  }
+}
+
+void GuestLoop::handle_event() {
+  if (supervisor_.next_action() <= kernel_.now()) [[unlikely]] {
+    supervisor_.act();
+  } else if (inbox_.next_due() <= kernel_.now()) {
+    kernel_.network().receive(inbox_.front());
+    inbox_.pop();
+  } else {
+    kernel_.timers().fire_next();
+  }
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "guest/guest.h"
+#include "guest/kernel/core/kernel.h"
+#include "guest/kernel/core/mailbox.h"
+#include "guest/kernel/cpu.h"
+#include "guest/kernel/supervisor.h"
+
+namespace simclock::kernel {
+
+// The root of a guest's arena. It does whatever comes next in virtual time, up to the horizon.
+//
+// Things due at one instant happen in a fixed order: the scenario's actions, packets, timers, and then the core's
+// step. All state is data, so the loop can stop between any two of them, in any of the guest's host processes, and the
+// guest cannot tell.
+class GuestLoop {
+ public:
+  GuestLoop(GuestId id, machine::Machine& machine) : kernel_(id, machine), cpu_(kernel_), supervisor_(kernel_) {}
+
+  // As Guest::deliver.
+  Instant deliver(Instant due, ByteView packet);
+
+  void set_horizon(Instant horizon) { horizon_ = horizon; }
+  // Returns an address space that needs the turn, or null at the horizon or when the outbox is full.
+  machine::AddressSpace* advance();
+  // Once advance has returned null: when the next thing is due.
+  [[nodiscard]] Instant next_wakeup() const { return next_wakeup_; }
+
+  Kernel& kernel() { return kernel_; }
+  Cpu& cpu() { return cpu_; }
+  [[nodiscard]] const Supervisor& supervisor() const { return supervisor_; }
+
+ private:
+  void handle_event();
+
+  Instant horizon_;
+  Instant next_wakeup_;
+  Inbox inbox_;
+  Kernel kernel_;
+  Cpu cpu_;
+  Supervisor supervisor_;
+};
+
+}  // namespace simclock::kernel

@@ -1,0 +1,181 @@
+#include <linux/sched.h>
+#include <sys/syscall.h>
+
+#include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/files/file_system.h"
+#include "guest/kernel/process/process_syscalls.h"
+#include "guest/machine/address_space.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr uint64_t kNamespaceFlags = CLONE_NEWNS | CLONE_NEWCGROUP | CLONE_NEWUTS | CLONE_NEWIPC | CLONE_NEWUSER |
+                                     CLONE_NEWPID | CLONE_NEWNET | CLONE_NEWTIME;
+
+struct CloneRequest {
+  uint64_t flags = 0;
+  int exit_signal = 0;
+  uint64_t stack_pointer = 0;
+  uint64_t tls = 0;
+  UserPtr<int32_t> parent_tid;
+  UserPtr<int32_t> child_tid;
+  UserPtr<int32_t> pidfd;
+
+  [[nodiscard]] bool has(uint64_t flag) const { return (flags & flag) != 0; }
+};
+
+Status check(Thread& parent, const CloneRequest& request) {
+  if ((request.has(CLONE_THREAD) && (!request.has(CLONE_SIGHAND) || request.has(CLONE_PIDFD))) ||
+      (request.has(CLONE_SIGHAND) && (!request.has(CLONE_VM) || request.has(CLONE_CLEAR_SIGHAND))) ||
+      request.exit_signal > kSignalCount) {
+    return Errno{EINVAL};
+  }
+  if (request.has(kNamespaceFlags)) {
+    parent.kernel().warn("namespaces are not supported");
+    return Errno{EPERM};
+  }
+  if (parent.kernel().processes().thread_count() >= parent.process().limits[RLIMIT_NPROC].rlim_cur) {
+    return Errno{EAGAIN};
+  }
+  return request.has(CLONE_PIDFD) && !parent.descriptors().next_free(parent.process()) ? Errno{EMFILE} : Status{};
+}
+
+void inherit_identity(const Process& parent, Process& child) {
+  child.group = parent.group;
+  child.session = parent.session;
+  child.executable_path = parent.executable_path;
+  child.arguments = parent.arguments;
+  child.environment = parent.environment;
+  child.credentials = parent.credentials;
+  child.settings = parent.settings;
+  child.limits = parent.limits;
+}
+
+void share_or_copy_resources(const Process& parent, Process& child, const CloneRequest& request) {
+  child.descriptors =
+      request.has(CLONE_FILES) ? parent.descriptors : std::make_shared<DescriptorTable>(*parent.descriptors);
+  if (request.has(CLONE_FS)) {
+    child.paths = parent.paths;
+  } else {
+    FileSystem::copy_paths(parent, child);
+  }
+  if (request.has(CLONE_SIGHAND)) {
+    child.signals.actions = parent.signals.actions;
+  } else {
+    *child.signals.actions = *parent.signals.actions;
+  }
+  if (request.has(CLONE_CLEAR_SIGHAND)) {
+    child.signals.forget_handlers();
+  }
+}
+
+Result<Thread*> fork_process(Thread& caller, const CloneRequest& request) {
+  const Process& parent = caller.process();
+  std::shared_ptr<machine::AddressSpace> memory = request.has(CLONE_VM) ? parent.memory : TRY(parent.memory->fork());
+  Thread& thread = caller.kernel().processes().add_process();
+  Process& child = thread.process();
+  child.memory = std::move(memory);
+  child.name = caller.name;
+  child.parent_pid = request.has(CLONE_PARENT) ? parent.parent_pid : parent.pid;
+  child.exit_signal = request.has(CLONE_PARENT) ? parent.exit_signal : request.exit_signal;
+  child.holds_parent = request.has(CLONE_VFORK);
+  inherit_identity(parent, child);
+  share_or_copy_resources(parent, child, request);
+  return &thread;
+}
+
+void start_child(const Thread& parent, Thread& child, const CloneRequest& request) {
+  child.name = parent.name;
+  child.context = parent.context;
+  machine::Registers& registers = child.context.registers;
+  registers.rax = 0;
+  registers.rsp = request.stack_pointer != 0 ? request.stack_pointer : registers.rsp;
+  registers.fs_base = request.has(CLONE_SETTLS) ? request.tls : registers.fs_base;
+  child.signals.blocked = parent.signals.blocked;
+  if (!request.has(CLONE_VM) || request.has(CLONE_VFORK)) {
+    child.signals.alternate_stack = parent.signals.alternate_stack;
+  }
+  child.set_tid_at = request.has(CLONE_CHILD_SETTID) ? request.child_tid : UserPtr<int32_t>{};
+  child.clear_tid_at = request.has(CLONE_CHILD_CLEARTID) ? request.child_tid : UserPtr<int32_t>{};
+  child.step = Step::kBegin;
+  child.wake();
+}
+
+// After vfork the parent waits, with the child's pid as the call's progress.
+SyscallResult await_release(Thread& parent) {
+  Process* child = parent.kernel().processes().find(static_cast<int>(parent.call.progress));
+  if (child == nullptr || !child->holds_parent) {
+    return parent.call.progress;
+  }
+  parent.wait_on(child->exit_waiters);
+  return parent.block(OnSignal::kIgnore);
+}
+
+SyscallResult clone_thread(Thread& parent, const CloneRequest& request) {
+  if (parent.call.retried) {
+    return await_release(parent);
+  }
+  TRY(check(parent, request));
+  Thread& child = request.has(CLONE_THREAD) ? parent.kernel().processes().add_thread(parent.process())
+                                            : *TRY(fork_process(parent, request));
+  start_child(parent, child, request);
+  // The child exists by now, so a bad pointer cannot fail the call.
+  if (request.has(CLONE_PARENT_SETTID)) {
+    std::ignore = request.parent_tid.write(child.tid());
+  }
+  if (request.has(CLONE_PIDFD)) {
+    std::ignore = request.pidfd.write(*open_pidfd(parent, child.process(), 0));
+  }
+  parent.call.progress = child.tid();
+  return await_release(parent);
+}
+
+SyscallResult sys_clone(Thread& thread, uint64_t flags, uint64_t stack, UserPtr<int32_t> parent_tid,
+                        UserPtr<int32_t> child_tid, uint64_t tls) {
+  return clone_thread(thread, {.flags = flags & UINT32_MAX & ~uint64_t{CSIGNAL},
+                               .exit_signal = static_cast<int>(flags & CSIGNAL),
+                               .stack_pointer = stack,
+                               .tls = tls,
+                               .parent_tid = parent_tid,
+                               .child_tid = child_tid,
+                               .pidfd = parent_tid});
+}
+
+SyscallResult sys_clone3(Thread& thread, UserPtr<clone_args> pointer, size_t size) {
+  if (thread.call.retried) {
+    return await_release(thread);
+  }
+  if (size < CLONE_ARGS_SIZE_VER0) {
+    return Errno{EINVAL};
+  }
+  clone_args given{};
+  TRY(machine::copy_from_user(mutable_bytes_of(given).first(std::min(size, sizeof given)), pointer.address));
+  if (given.set_tid_size != 0 || given.exit_signal > kSignalCount || (given.stack == 0) != (given.stack_size == 0)) {
+    return Errno{EINVAL};
+  }
+  return clone_thread(thread, {.flags = given.flags,
+                               .exit_signal = static_cast<int>(given.exit_signal),
+                               .stack_pointer = given.stack + given.stack_size,
+                               .tls = given.tls,
+                               .parent_tid = {given.parent_tid},
+                               .child_tid = {given.child_tid},
+                               .pidfd = {given.pidfd}});
+}
+
+SyscallResult sys_fork(Thread& thread) { return clone_thread(thread, {.exit_signal = SIGCHLD}); }
+
+SyscallResult sys_vfork(Thread& thread) {
+  return clone_thread(thread, {.flags = CLONE_VM | CLONE_VFORK, .exit_signal = SIGCHLD});
+}
+
+}  // namespace
+
+void add_clone_syscalls(SyscallTable& table) {
+  table.add<sys_clone>(SYS_clone);
+  table.add<sys_clone3>(SYS_clone3);
+  table.add<sys_fork>(SYS_fork);
+  table.add<sys_vfork>(SYS_vfork);
+}
+
+}  // namespace simclock::kernel

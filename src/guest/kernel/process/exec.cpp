@@ -1,0 +1,247 @@
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+#include <climits>
+
+#include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/files/file_system.h"
+#include "guest/kernel/futex/futex.h"
+#include "guest/kernel/process/lifecycle.h"
+#include "guest/kernel/process/process_syscalls.h"
+#include "guest/kernel/signals/signals.h"
+#include "guest/kernel/time/process_timers.h"
+#include "guest/machine/machine.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr int kMaxScriptDepth = 5;
+constexpr size_t kMaxStringBytes = 128 << 10;
+constexpr uint64_t kLeastStackBytes = 512 << 10;
+constexpr uint64_t kMaxStackBytes = 1 << 30;
+constexpr size_t kNameLength = 15;
+constexpr std::string_view kBlanks = " \t";
+
+// All that the new program needs, found while failing is still possible.
+struct Image {
+  machine::Program program;
+  machine::ElfInfo elf;
+  std::string resolved_path;
+};
+
+std::string_view trim(std::string_view text) {
+  text.remove_prefix(std::min(text.find_first_not_of(kBlanks), text.size()));
+  return text.substr(0, text.find_last_not_of(kBlanks) + 1);
+}
+
+// The name under which the program, or a script's interpreter, can find the file again.
+std::string visible_path(const ExecRequest& request) {
+  if (request.folder == AT_FDCWD || request.path.starts_with('/')) {
+    return request.path;
+  }
+  return "/dev/fd/" + std::to_string(request.folder) + (request.path.empty() ? "" : "/" + request.path);
+}
+
+// Turns a request to run a script into one to run its interpreter.
+Status follow_script(ExecRequest& request, std::string_view head) {
+  const std::string_view line = trim(head.substr(2, head.find_first_of(std::string_view{"\n\0", 2}) - 2));
+  const std::string_view interpreter = line.substr(0, line.find_first_of(kBlanks));
+  const std::string_view option = trim(line.substr(interpreter.size()));
+  if (interpreter.empty()) {
+    return Errno{ENOEXEC};
+  }
+  std::vector<std::string>& arguments = request.arguments;
+  arguments.front() = visible_path(request);
+  if (!option.empty()) {
+    arguments.emplace(arguments.begin(), option);
+  }
+  arguments.emplace(arguments.begin(), interpreter);
+  request.folder = AT_FDCWD;
+  request.path = interpreter;
+  request.flags = 0;
+  return {};
+}
+
+Result<FileSystem::Executable> open_binary(Process& process, ExecRequest& request) {
+  for (int depth = 0; depth <= kMaxScriptDepth; ++depth) {
+    auto file = TRY(process.kernel().files().open_executable(process, request.folder, request.path, request.flags));
+    if (!file.head.starts_with("#!")) {
+      return file;
+    }
+    TRY(follow_script(request, file.head));
+  }
+  return Errno{ELOOP};
+}
+
+uint64_t stack_bytes(const Process& process) {
+  return std::clamp<uint64_t>(process.limits[RLIMIT_STACK].rlim_cur, kLeastStackBytes, kMaxStackBytes);
+}
+
+Result<Image> find_image(Process& process, ExecRequest request) {
+  Image image;
+  machine::Program& program = image.program;
+  program.path = visible_path(request);
+  if (request.arguments.empty()) {
+    request.arguments.emplace_back();
+  }
+  FileSystem::Executable file = TRY(open_binary(process, request));
+  image.elf = TRY(machine::inspect_elf(*file.contents));
+  if (!image.elf.interpreter.empty()) {
+    FileSystem& files = process.kernel().files();
+    program.interpreter = TRY(files.open_executable(process, AT_FDCWD, image.elf.interpreter, 0)).contents;
+    if (!machine::inspect_elf(*program.interpreter)) {
+      return Errno{ELIBBAD};
+    }
+  }
+  image.resolved_path = std::move(file.path);
+  program.executable = std::move(file.contents);
+  program.arguments = std::move(request.arguments);
+  program.environment = std::move(request.environment);
+  program.uid = process.credentials.effective_uid;
+  program.gid = process.credentials.effective_gid;
+  program.stack_bytes = stack_bytes(process);
+  process.kernel().random().fill(program.random_bytes);
+  return image;
+}
+
+// Drops all that does not outlive an exec.
+void shed_old_program(Thread& thread) {
+  Process& process = thread.process();
+  exit_other_threads(thread);
+  release_futexes(thread);
+  thread.kernel().processes().make_leader(thread);
+  if (process.descriptors.use_count() > 1) {
+    process.descriptors = std::make_shared<DescriptorTable>(*process.descriptors);
+  }
+  process.descriptors->close_for_exec(process);
+  process.signals.actions = std::make_shared<SignalActions>(*process.signals.actions);
+  process.signals.forget_handlers();
+  thread.signals.alternate_stack = {};
+  if (process.timers) {
+    process.timers->created.clear();
+  }
+  release_parent(process);
+}
+
+void take_identity(Thread& thread, const Image& image) {
+  Process& process = thread.process();
+  const std::string& path = image.program.path;
+  process.name = thread.name = path.substr(path.rfind('/') + 1, kNameLength);
+  process.executable_path = image.resolved_path;
+  process.arguments = image.program.arguments;
+  process.environment = image.program.environment;
+  process.credentials.saved_uid = process.credentials.effective_uid;
+  process.credentials.saved_gid = process.credentials.effective_gid;
+  process.settings.keeps_capabilities = false;
+  process.settings.dumpable = true;
+  process.exit_signal = SIGCHLD;
+  process.has_execed = true;
+}
+
+// `room` is what is left of the limit on arguments and environment together.
+Result<std::vector<std::string>> read_strings(UserPtr<UserString> list, int64_t& room) {
+  std::vector<std::string> strings;
+  for (; list; list = list + 1) {
+    const UserString pointer = TRY(list.read());
+    if (!pointer) {
+      break;
+    }
+    Result<std::string> text = machine::read_user_string(pointer.address, kMaxStringBytes);
+    if (!text) {
+      return text.is(ENAMETOOLONG) ? Errno{E2BIG} : text.error();
+    }
+    room -= static_cast<int64_t>(text->size() + 1 + sizeof pointer);
+    if (room < 0) {
+      return Errno{E2BIG};
+    }
+    strings.push_back(std::move(*text));
+  }
+  return strings;
+}
+
+SyscallResult sys_execveat(Thread& thread, int folder, UserString path, UserPtr<UserString> arguments,
+                           UserPtr<UserString> environment, int flags) {
+  if ((flags & ~(AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW)) != 0) {
+    return Errno{EINVAL};
+  }
+  auto room = static_cast<int64_t>(stack_bytes(thread.process()) / 4);
+  ExecRequest request{.folder = folder, .flags = flags};
+  request.path = TRY(machine::read_user_string(path.address, PATH_MAX));
+  request.arguments = TRY(read_strings(arguments, room));
+  request.environment = TRY(read_strings(environment, room));
+  return begin_exec(thread, std::move(request));
+}
+
+SyscallResult sys_execve(Thread& thread, UserString path, UserPtr<UserString> arguments,
+                         UserPtr<UserString> environment) {
+  return sys_execveat(thread, AT_FDCWD, path, arguments, environment, 0);
+}
+
+void drop_process(Thread& thread) {
+  ProcessTable& processes = thread.kernel().processes();
+  Process& process = thread.process();
+  processes.remove(thread);
+  processes.remove(process);
+}
+
+}  // namespace
+
+Status begin_exec(Thread& thread, ExecRequest request) {
+  Process& process = thread.process();
+  Image image = TRY(find_image(process, std::move(request)));
+  shed_old_program(thread);
+  take_identity(thread, image);
+  process.memory.reset();
+  Result<std::shared_ptr<machine::AddressSpace>> memory = thread.kernel().machine().new_address_space(image.elf);
+  if (!memory) {
+    // Past this point Linux too has no program to return to.
+    thread.kernel().warn("the host had no room for another process");
+    doom(process, SIGSEGV);
+    return memory.error();
+  }
+  process.memory = std::move(*memory);
+  thread.program = std::make_unique<machine::Program>(std::move(image.program));
+  if (!process.exit_status) {
+    thread.step = Step::kLoad;
+  }
+  return {};
+}
+
+void finish_exec(Thread& thread) {
+  const std::unique_ptr<machine::Program> program = std::move(thread.program);
+  const Result<machine::Context> context = machine::load_program(*thread.process().memory, *program);
+  if (!context) {
+    thread.kernel().warn("could not load " + program->path + ": " + strerrordesc_np(context.error().code));
+    doom(thread.process(), SIGSEGV);
+    return;
+  }
+  thread.context = *context;
+  thread.step = Step::kRun;
+}
+
+Result<int> spawn_process(Kernel& kernel, ExecRequest request) {
+  Thread& thread = kernel.processes().add_process();
+  Process& process = thread.process();
+  // As though a shell with job control had started it.
+  process.parent_pid = process.session = kInitPid;
+  process.group = process.pid;
+  if (kernel.spec().root) {
+    process.credentials = {0, 0, 0, 0, 0, 0};
+  }
+  process.limits = default_limits();
+  process.descriptors = std::make_shared<DescriptorTable>();
+  kernel.files().set_up_process(process);
+  if (const Status begun = begin_exec(thread, std::move(request)); !begun) {
+    drop_process(thread);
+    return begun.error();
+  }
+  thread.wake();
+  return process.pid;
+}
+
+void add_exec_syscalls(SyscallTable& table) {
+  table.add<sys_execve>(SYS_execve);
+  table.add<sys_execveat>(SYS_execveat);
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,155 @@
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+
+#include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/files/file_system.h"
+#include "guest/kernel/futex/futex.h"
+#include "guest/kernel/process/lifecycle.h"
+#include "guest/kernel/process/process_syscalls.h"
+#include "guest/kernel/signals/signals.h"
+#include "guest/kernel/time/process_timers.h"
+
+namespace simclock::kernel {
+namespace {
+
+void release_resources(Process& process) {
+  process.timers.reset();
+  process.kernel().files().release_process(process);
+  process.descriptors.reset();
+  process.paths.reset();
+  process.memory.reset();
+}
+
+// The zombie is destroyed if nobody is going to wait for it.
+void tell_parent(Process& zombie) {
+  ProcessTable& processes = zombie.kernel().processes();
+  Process* parent = processes.find(zombie.parent_pid);
+  if (parent == nullptr) {
+    processes.init->on_child_exit(zombie.pid, *zombie.exit_status);
+    processes.remove(zombie);
+    return;
+  }
+  const SignalAction action = parent->signals.action(SIGCHLD);
+  const bool ignored = zombie.exit_signal == SIGCHLD && action.handler == SignalAction::kIgnore;
+  if (zombie.exit_signal != 0 && !ignored) {
+    siginfo_t info = make_child_info(zombie, *zombie.exit_status);
+    info.si_signo = zombie.exit_signal;
+    send_signal(*parent, info);
+  }
+  parent->child_changes.notify();
+  if (ignored || (zombie.exit_signal == SIGCHLD && (action.flags & SA_NOCLDWAIT) != 0)) {
+    processes.remove(zombie);
+  }
+}
+
+int find_reaper(Process& dying) {
+  ProcessTable& processes = dying.kernel().processes();
+  Process* ancestor = processes.find(dying.parent_pid);
+  while (ancestor != nullptr && !ancestor->subreaper) {
+    ancestor = processes.find(ancestor->parent_pid);
+  }
+  return ancestor != nullptr ? ancestor->pid : kInitPid;
+}
+
+// POSIX: stopped jobs that nobody could continue any more are hung up.
+void hang_up_if_orphaned(ProcessTable& processes, int group) {
+  if (std::ranges::any_of(processes.members_of_group(group), &Process::stopped) &&
+      is_orphaned_group(processes, group)) {
+    processes.send_signal(-group, SIGHUP);
+    processes.send_signal(-group, SIGCONT);
+  }
+}
+
+void give_up_children(Process& dying) {
+  ProcessTable& processes = dying.kernel().processes();
+  for (Process* child : processes.children_of(dying.pid)) {
+    child->parent_pid = find_reaper(dying);
+    child->exit_signal = SIGCHLD;
+    if (child->zombie()) {
+      tell_parent(*child);
+      continue;
+    }
+    if (child->parent_death_signal != 0) {
+      send_signal(*child, make_signal_info(child->parent_death_signal, SI_USER, dying));
+    }
+    if (child->group != dying.group && child->session == dying.session) {
+      hang_up_if_orphaned(processes, child->group);
+    }
+  }
+}
+
+void become_zombie(Process& process, int status) {
+  process.exit_status = status;
+  process.unreported_change.reset();
+  release_resources(process);
+  release_parent(process);
+  give_up_children(process);
+  process.exit_waiters.notify(EPOLLIN);
+  tell_parent(process);
+}
+
+void remove_thread(Thread& thread) {
+  release_futexes(thread);
+  pass_on_signals(thread, ~SignalSet{0});
+  thread.kernel().processes().remove(thread);
+}
+
+SyscallResult sys_exit(Thread& thread, int /*code*/) { return thread.divert(Step::kExit); }
+
+SyscallResult sys_exit_group(Thread& thread, int code) {
+  doom(thread.process(), W_EXITCODE(code & 0xff, 0));
+  return thread.divert(Step::kExit);
+}
+
+}  // namespace
+
+void exit_thread(Thread& thread, int status) {
+  Process& process = thread.process();
+  remove_thread(thread);
+  if (process.zombie()) {
+    become_zombie(process, status);
+  }
+}
+
+void exit_process(Process& process, int status) {
+  for (Thread* thread : process.threads()) {
+    remove_thread(*thread);
+  }
+  become_zombie(process, status);
+}
+
+void exit_other_threads(Thread& survivor) {
+  for (Thread* thread : survivor.process().threads()) {
+    if (thread != &survivor) {
+      remove_thread(*thread);
+    }
+  }
+}
+
+void release_parent(Process& process) {
+  if (std::exchange(process.holds_parent, false)) {
+    process.exit_waiters.notify(EPOLLPRI);
+  }
+}
+
+void destroy_all_processes(Kernel& kernel) {
+  ProcessTable& processes = kernel.processes();
+  for (Process* process : processes.all()) {
+    if (!process->zombie()) {
+      for (Thread* thread : process->threads()) {
+        processes.remove(*thread);
+      }
+      release_resources(*process);
+    }
+    processes.remove(*process);
+  }
+}
+
+void add_exit_syscalls(SyscallTable& table) {
+  table.add<sys_exit>(SYS_exit);
+  table.add<sys_exit_group>(SYS_exit_group);
+}
+
+}  // namespace simclock::kernel

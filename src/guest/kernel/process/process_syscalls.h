@@ -1,0 +1,28 @@
+#pragma once
+
+#include "guest/kernel/core/syscall.h"
+
+namespace simclock::kernel {
+
+class Process;
+
+// A pid of 0 means the caller. Fails with ESRCH.
+Result<Process*> find_process(Thread& caller, int pid);
+
+// Gives the caller a pidfd for the process.
+Result<int> open_pidfd(Thread& caller, Process& target, int flags);
+Result<int> pid_of_pidfd(Thread& caller, int fd);
+
+// One for each file beside this one.
+void add_clone_syscalls(SyscallTable& table);
+void add_exec_syscalls(SyscallTable& table);
+void add_exit_syscalls(SyscallTable& table);
+void add_wait_syscalls(SyscallTable& table);
+void add_pidfd_syscalls(SyscallTable& table);
+void add_credential_syscalls(SyscallTable& table);
+void add_resource_syscalls(SyscallTable& table);
+void add_scheduling_syscalls(SyscallTable& table);
+void add_control_syscalls(SyscallTable& table);
+void add_system_syscalls(SyscallTable& table);
+
+}  // namespace simclock::kernel

@@ -1,0 +1,89 @@
+// What a process can learn of the whole guest.
+
+#include <sys/random.h>
+#include <sys/syscall.h>
+#include <sys/sysinfo.h>
+#include <sys/utsname.h>
+
+#include <climits>
+
+#include "guest/kernel/core/thread.h"
+#include "guest/kernel/process/process_syscalls.h"
+
+namespace simclock::kernel {
+namespace {
+
+template <size_t Size>
+void fill(char (&field)[Size], std::string_view text) {
+  text.copy(field, Size - 1);
+}
+
+SyscallResult sys_uname(Thread& thread, UserPtr<utsname> result) {
+  utsname names{};
+  fill(names.sysname, "Linux");
+  fill(names.nodename, thread.kernel().hostname);
+  fill(names.release, kKernelRelease);
+  fill(names.version, kKernelVersion);
+  fill(names.machine, "x86_64");
+  fill(names.domainname, "(none)");
+  return result.write(names);
+}
+
+SyscallResult sys_sethostname(Thread& thread, UserBytes text, uint32_t length) {
+  if (!thread.process().credentials.privileged()) {
+    return Errno{EPERM};
+  }
+  if (length > HOST_NAME_MAX) {
+    return Errno{EINVAL};
+  }
+  Bytes name(length);
+  TRY(machine::copy_from_user(name, text.address));
+  thread.kernel().hostname = as_text(name);
+  return 0;
+}
+
+SyscallResult sys_sysinfo(Thread& thread, UserPtr<struct sysinfo> result) {
+  struct sysinfo info;
+  std::memset(&info, 0, sizeof info);
+  info.uptime = std::chrono::ceil<std::chrono::seconds>(thread.kernel().monotonic()).count();
+  info.totalram = kGuestMemoryBytes;
+  info.freeram = kGuestFreeMemoryBytes;
+  info.procs = static_cast<uint16_t>(thread.kernel().processes().thread_count());
+  info.mem_unit = 1;
+  return result.write(info);
+}
+
+SyscallResult sys_getrandom(Thread& thread, UserPtr<void*> buffer, size_t size, uint32_t flags) {
+  if ((flags & ~(GRND_NONBLOCK | GRND_RANDOM | GRND_INSECURE)) != 0) {
+    return Errno{EINVAL};
+  }
+  size = std::min<size_t>(size, INT_MAX);
+  std::array<uint8_t, 256> chunk;
+  for (size_t done = 0; done < size; done += chunk.size()) {
+    const MutableByteView part = std::span{chunk}.first(std::min(chunk.size(), size - done));
+    thread.kernel().random().fill(part);
+    if (!machine::copy_to_user(buffer.address + done, part)) {
+      return done > 0 ? SyscallResult{static_cast<int64_t>(done)} : Errno{EFAULT};
+    }
+  }
+  return static_cast<int64_t>(size);
+}
+
+SyscallResult sys_absent(Thread&) { return Errno{ENOSYS}; }
+
+}  // namespace
+
+void add_system_syscalls(SyscallTable& table) {
+  table.add<sys_uname>(SYS_uname);
+  table.add<sys_sethostname>(SYS_sethostname);
+  table.add<sys_sysinfo>(SYS_sysinfo);
+  table.add<sys_getrandom>(SYS_getrandom);
+  // Many kernels are built without these, so programs try them and do without. They deserve no warning.
+  for (const int number : {SYS_rseq, SYS_io_uring_setup, SYS_io_uring_enter, SYS_io_uring_register, SYS_futex_waitv,
+                           SYS_landlock_create_ruleset, SYS_perf_event_open, SYS_userfaultfd, SYS_kcmp, SYS_keyctl,
+                           SYS_sched_getattr, SYS_sched_setattr}) {
+    table.add<sys_absent>(number);
+  }
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,96 @@
+#include "guest/kernel/process_guest.h"
+
+#include "guest/kernel/files/file_system.h"
+#include "guest/kernel/guest_loop.h"
+#include "guest/kernel/net/network_stack.h"
+#include "guest/machine/machine.h"
+#include "guest/world.h"
+
+namespace simclock::guest {
+namespace {
+
+using kernel::GuestLoop;
+using machine::Machine;
+
+GuestLoop& loop_of(Machine& machine) { return *static_cast<GuestLoop*>(machine.root); }
+
+// The worker's handle on a guest. It lives on the worker's heap, and holds nothing that a checkpoint needs.
+class ProcessGuest final : public Guest {
+ public:
+  ProcessGuest(GuestId id, Machine& machine) : machine_(machine), loop_(loop_of(machine)) {
+    loop_.cpu().set_traced(world().traces_calls_of(id));
+  }
+
+  Instant deliver(Instant due, ByteView packet) override {
+    const Machine::Scope scope(machine_);
+    return loop_.deliver(due, packet);
+  }
+
+  GrantResult run(Instant horizon, Sink& sink) override {
+    loop_.set_horizon(horizon);
+    do {
+      {
+        const Machine::Scope scope(machine_);
+        machine_.take_turns([](Machine& machine) { return loop_of(machine).advance(); });
+      }
+      loop_.kernel().outbox().drain(sink);
+    } while (loop_.next_wakeup() < horizon);
+    return {.next_wakeup = loop_.next_wakeup(), .latest_read = loop_.kernel().now()};
+  }
+
+  void save(ByteSink& image) override {
+    machine_.save(image, [](Machine& machine, ByteSink& rest) {
+      const Machine::Scope scope(machine);
+      loop_of(machine).kernel().files().save(rest);
+    });
+  }
+
+  void export_files(FileSink& sink) override {
+    const Machine::Scope scope(machine_);
+    loop_.kernel().files().export_files(sink);
+  }
+
+  Report report() override {
+    kernel::Kernel& kernel = loop_.kernel();
+    return {.system_calls = loop_.cpu().system_calls(),
+            .tcp_retransmits = kernel.network().tcp_retransmits(),
+            .tcp_timeouts = kernel.network().tcp_timeouts(),
+            .kernel_bytes = machine_.arena_bytes(),
+            .real_cpu = Duration{machine_.real_cpu_ns()},
+            .warnings = kernel.warnings(),
+            .unmet_expectations = loop_.supervisor().unmet_expectations()};
+  }
+
+ private:
+  Machine& machine_;
+  GuestLoop& loop_;
+};
+
+}  // namespace
+
+void prepare_process_guests() {
+  machine::prepare_host();
+  kernel::register_syscalls();
+}
+
+std::unique_ptr<Guest> start_process_guest(GuestId id, uint32_t slot) {
+  const scenario::Scenario& scenario = world().scenario();
+  Machine& machine = Machine::create(slot, {.isolate = scenario.guests[id].isolate,
+                                            .rewrite_calls = scenario.rewrite_calls,
+                                            .stop_when_busy = scenario.guests[id].cpu == scenario::CpuMode::kMeasured});
+  {
+    const Machine::Scope scope(machine);
+    machine.root = new GuestLoop(id, machine);
+  }
+  return std::make_unique<ProcessGuest>(id, machine);
+}
+
+std::unique_ptr<Guest> restore_process_guest(GuestId id, uint32_t slot, ByteSource& image) {
+  Machine& machine = Machine::restore(slot, image, [](Machine& restored, ByteSource& rest) {
+    const Machine::Scope scope(restored);
+    loop_of(restored).kernel().files().restore(rest);
+  });
+  return std::make_unique<ProcessGuest>(id, machine);
+}
+
+}  // namespace simclock::guest
