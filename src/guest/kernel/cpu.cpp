@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include "base/error.h"
 #include "base/hash.h"
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/signals/signals.h"

@@ -143,8 +143,8 @@ void Supervisor::on_child_exit(int pid, int status) {
 void Supervisor::judge(size_t index, int status) {
   const scenario::Process& spec = kernel_.spec().processes[index];
   if (!meets(spec, status, services_[index].told_to_stop)) {
-    kernel_.outbox().add_failure(
-        kernel_.now(), name_of(spec) + " " + describe_exit(status) + ", but the scenario expects " + describe(spec.expect));
+    kernel_.outbox().add_failure(kernel_.now(), name_of(spec) + " " + describe_exit(status) +
+                                                    ", but the scenario expects " + describe(spec.expect));
   }
 }
 

@@ -36,6 +36,8 @@ struct UserPtr {
   }
   // Padding goes along, so zero the value first: a stale byte of ours would make the run unrepeatable.
   Status write(const T& value) const { return copy_to_user(address, bytes_of(value)); }
+  // For results that a caller may decline with a null pointer.
+  Status write_if_set(const T& value) const { return address != 0 ? write(value) : Status{}; }
 };
 
 using UserBytes = UserPtr<uint8_t>;

@@ -35,21 +35,21 @@ enum class OnSignal : uint8_t {
 // What a call keeps between attempts. It starts cleared.
 struct CallState {
   bool retried = false;
-  Instant deadline = kNever;   // Set it on the first attempt: the thread is woken then.
-  int64_t progress = 0;        // If a signal ends the call and this is positive, it is the result.
-  uint32_t stage = 0;          // The handler's own.
-  std::shared_ptr<File> file;  // Holds the file open while the call waits, as Linux does.
+  Instant deadline = kNever;            // Set it on the first attempt: the thread is woken then.
+  int64_t progress = 0;                 // If a signal ends the call and this is positive, it is the result.
+  uint32_t stage = 0;                   // The handler's own.
+  std::shared_ptr<File> file;           // Holds the file open while the call waits, as Linux does.
   std::optional<SignalSet> saved_mask;  // See use_signal_mask_for_call.
 };
 
 // What a thread does when it next has the core.
 enum class Step : uint8_t {
-  kRun,    // Guest code.
-  kCall,   // An attempt at the system call in its registers.
+  kRun,        // Guest code.
+  kCall,       // An attempt at the system call in its registers.
   kClockRead,  // Guest code, starting with a clock read whose time has passed already.
-  kSpun,  // Guest code, after a rest from a loop that changes nothing.
-  kBegin,  // Its first moment, after clone.
-  kLoad,   // The rest of an exec, in the new address space.
+  kSpun,       // Guest code, after a rest from a loop that changes nothing.
+  kBegin,      // Its first moment, after clone.
+  kLoad,       // The rest of an exec, in the new address space.
   kExit,
 };
 
@@ -146,7 +146,7 @@ class Thread {
   FutexWaiter futex{*this};
   SpinRecord spin;
   Duration sleep_target{};  // The clock reading that ends a nanosleep.
-  std::string name;  // As in /proc/self/task/N/comm.
+  std::string name;         // As in /proc/self/task/N/comm.
   UserPtr<int32_t> set_tid_at;
   UserPtr<int32_t> clear_tid_at;
   uint64_t robust_list = 0;

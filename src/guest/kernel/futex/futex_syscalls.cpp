@@ -106,7 +106,8 @@ Result<uint32_t> apply_operation(uint32_t encoded, uint32_t value) {
 
 Result<bool> apply_comparison(uint32_t encoded, int32_t value) {
   const int32_t other = static_cast<int32_t>(encoded << 20) >> 20;
-  const std::array results{value == other, value != other, (value < other), value <= other, (value > other), value >= other};
+  const std::array results{value == other, value != other,  (value < other),
+                           value <= other, (value > other), value >= other};
   const uint32_t comparison = (encoded >> 24) & 15;
   return comparison < results.size() ? Result<bool>{results[comparison]} : Errno{ENOSYS};
 }

@@ -64,11 +64,11 @@ Status follow_script(ExecRequest& request, std::string_view head) {
 
 Result<FileSystem::Executable> open_binary(Process& process, ExecRequest& request) {
   for (int depth = 0; depth <= kMaxScriptDepth; ++depth) {
-    auto file = TRY(process.kernel().files().open_executable(process, request.folder, request.path, request.flags));
-    if (!file.head.starts_with("#!")) {
+    auto file = process.kernel().files().open_executable(process, request.folder, request.path, request.flags);
+    if (!file || !file->head.starts_with("#!")) {
       return file;
     }
-    TRY(follow_script(request, file.head));
+    TRY(follow_script(request, file->head));
   }
   return Errno{ELOOP};
 }

@@ -115,7 +115,9 @@ void discard_signals(Process& process, SignalSet signals) {
   }
 }
 
-SignalSet pending_signals(Thread& thread) { return thread.signals.pending.set() | thread.process().signals.pending.set(); }
+SignalSet pending_signals(Thread& thread) {
+  return thread.signals.pending.set() | thread.process().signals.pending.set();
+}
 
 void refresh_signal_pending(Thread& thread) {
   thread.set_signal_pending((pending_signals(thread) & ~thread.signals.blocked) != 0);
