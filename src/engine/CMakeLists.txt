@@ -1,4 +1,8 @@
 # plan/ decides who runs what; sync/ keeps shards in step; shard/ simulates one; host/ is the agent's side of the workers.
 file(GLOB sources CONFIGURE_DEPENDS plan/*.cpp sync/*.cpp shard/*.cpp host/*.cpp)
 add_library(simclock_engine STATIC ${sources})
-target_link_libraries(simclock_engine PUBLIC simclock_network)
+target_link_libraries(simclock_engine PUBLIC simclock_network simclock_guest simclock_records)
+
+add_executable(simclock-worker worker/main.cpp)
+target_link_libraries(simclock-worker PRIVATE simclock_engine simclock_kernel)
+simclock_program(simclock-worker bin)

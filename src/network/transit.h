@@ -25,7 +25,9 @@ struct Transit {
   PortId dropped_at = 0;
   uint16_t size = 0;
   Fate fate = Fate::kDelivered;
-  uint8_t generation = 0;  // Of checkpoints that the last shard to pass it on had taken.
+  // Between shards: whether the sender has taken an odd number of checkpoints. Once received: whether it had taken one
+  // that the receiver has yet to, so that the packet is no part of it.
+  bool overtook_checkpoint = false;
 
   [[nodiscard]] bool dropped() const { return fate != Fate::kDelivered; }
   MutableByteView bytes() { return {reinterpret_cast<uint8_t*>(this + 1), size}; }

@@ -1,6 +1,7 @@
 #include "engine/plan/turn_graph.h"
 
 #include <utility>
+
 #include "network/link_history.h"
 
 namespace simclock::engine {

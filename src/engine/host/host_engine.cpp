@@ -1,0 +1,92 @@
+#include "engine/host_engine.h"
+
+#include <sys/mman.h>
+
+#include <list>
+#include <mutex>
+
+#include "base/error.h"
+#include "base/serialize.h"
+#include "engine/host/relay_thread.h"
+#include "engine/host/worker_process.h"
+
+namespace simclock::engine {
+
+struct HostEngine::State {
+  State(const HostJob& job, std::function<void(EngineEvent)> on_event)
+      : on_event(std::move(on_event)),
+        began_at(job.restore ? job.restore->at : kStart),
+        descriptors(Exchange::create(job.plan, job.host)),
+        exchange(job.plan, job.host, descriptors) {}
+
+  void order(const Order& order) {
+    const std::lock_guard lock(ordering);
+    Party party = 0;
+    for (WorkerProcess& worker : workers) {
+      worker.send(order);
+      ++exchange.desk(party).orders;
+      exchange.call(party++);
+    }
+  }
+
+  std::function<void(EngineEvent)> on_event;
+  Instant began_at;
+  Exchange::Descriptors descriptors;
+  Exchange exchange;
+  std::mutex ordering;
+  std::list<WorkerProcess> workers;
+  std::optional<RelayThread> relay;
+};
+
+HostEngine::HostEngine(const HostJob& job, std::map<uint32_t, std::unique_ptr<PeerLink>> peers,
+                       std::function<void(EngineEvent)> on_event)
+    : state_(std::make_unique<State>(job, std::move(on_event))) {
+  const FileDescriptor job_file(memfd_create("simclock-job", MFD_CLOEXEC));
+  if (!job_file) {
+    throw_errno("cannot hand the job to the workers");
+  }
+  job_file.write_all(as_view(encode(job)));
+  for (const ShardId shard : state_->exchange.local_shards()) {
+    state_->workers.emplace_back(job.worker_program, shard, job_file, state_->descriptors, state_->on_event);
+  }
+  if (!peers.empty() && !state_->workers.empty()) {
+    state_->relay.emplace(job, state_->exchange, state_->descriptors.relay_bell, std::move(peers), state_->on_event);
+  }
+}
+
+HostEngine::~HostEngine() {
+  for (WorkerProcess& worker : state_->workers) {
+    worker.kill();
+  }
+}
+
+void HostEngine::request_hold() { state_->order({Order::Kind::kHold}); }
+
+void HostEngine::checkpoint(Instant at, const std::filesystem::path& folder) {
+  state_->order({Order::Kind::kCheckpoint, at, folder.string()});
+}
+
+void HostEngine::release() { state_->order({Order::Kind::kRelease}); }
+
+HostProgress HostEngine::progress() const {
+  Exchange& exchange = state_->exchange;
+  HostProgress progress{.messages_sent = state_->relay ? state_->relay->messages_sent() : 0};
+  for (const ShardId shard : exchange.local_shards()) {
+    const Desk& desk = exchange.desk(exchange.party_of(shard));
+    const Instant clock = std::max(exchange.board(shard).clock.load(), state_->began_at);
+    const ShardId waiting_for = desk.waiting_for.load();
+    const GuestId running = desk.running.load();
+    progress.shards.push_back({
+        .shard = shard,
+        .clock = std::min(clock, desk.end.load()),
+        .packets_sent = desk.packets_sent.load(),
+        .waited = desk.waited.load(),
+        .waiting_for = waiting_for == kNoShard || waiting_for == shard ? std::nullopt : std::optional(waiting_for),
+        .running = running == Desk::kNoGuest ? std::nullopt : std::optional(running),
+        .grants = desk.grants.load(),
+    });
+  }
+  return progress;
+}
+
+}  // namespace simclock::engine

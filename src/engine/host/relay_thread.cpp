@@ -1,0 +1,124 @@
+#include "engine/host/relay_thread.h"
+
+#include <sys/epoll.h>
+
+#include "base/error.h"
+#include "base/serialize.h"
+
+namespace simclock::engine {
+namespace {
+
+constexpr uint32_t kBell = ~uint32_t{0};
+// Being woken takes tens of microseconds, which matters only where hosts must talk about that often.
+constexpr Duration kLookaheadWorthSpinning = 200us;
+constexpr auto kSpinTime = 200us;
+
+}  // namespace
+
+RelayThread::RelayThread(const HostJob& job, Exchange& exchange, const FileDescriptor& bell, Links links,
+                         const std::function<void(EngineEvent)>& on_event)
+    : exchange_(exchange),
+      bell_(bell),
+      links_(std::move(links)),
+      on_event_(on_event),
+      layout_(decode<Layout>(job.plan.details)),
+      relay_(exchange, job.plan, layout_, Grid(job.scenario.window),
+             [this] {
+               if (stopping_) {
+                 throw Stopping{};
+               }
+             }),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      may_spin_(job.cpus.size() >= exchange.local_shards().size() &&
+                job.plan.lookahead_between_hosts + job.scenario.window < kLookaheadWorthSpinning) {
+  watch(EPOLL_CTL_ADD, kBell, EPOLLIN | EPOLLET);
+  for (const auto& [host, link] : links_) {
+    watch(EPOLL_CTL_ADD, host, EPOLLIN);
+  }
+  thread_ = std::thread([this] {
+    try {
+      run();
+    } catch (const Stopping&) {
+    }
+  });
+}
+
+RelayThread::~RelayThread() {
+  stopping_ = true;
+  exchange_.call(exchange_.relay());
+  thread_.join();
+}
+
+void RelayThread::watch(int operation, uint32_t host, uint32_t events) {
+  epoll_event event{.events = events, .data = {.u32 = host}};
+  if (epoll_ctl(epoll_.get(), operation, host == kBell ? bell_.get() : links_.at(host)->descriptor(), &event) != 0) {
+    throw_errno("cannot watch the link to another host");
+  }
+}
+
+void RelayThread::run() {
+  pthread_setname_np(pthread_self(), "relay");
+  // A link may have read ahead while it was being set up.
+  for (const auto& [host, link] : links_) {
+    serve(host, EPOLLIN);
+  }
+  Desk& desk = exchange_.desk(exchange_.relay());
+  const Relay::Send send = [this](uint32_t host, ByteView message) { this->send(host, message); };
+  for (uint32_t seen = desk.calls.load(); !stopping_; seen = desk.calls.load()) {
+    relay_.tell_peers(send);
+    const auto called = [&] { return desk.calls.load() != seen; };
+    bool heard = false;
+    for (const WallTime until = WallClock::now() + kSpinTime; may_spin_ && !heard && WallClock::now() < until;) {
+      heard = serve_links(0) || called();
+    }
+    if (!heard) {
+      desk.asleep.store(true);
+      serve_links(called() ? 0 : -1);
+    }
+  }
+}
+
+void RelayThread::send(uint32_t host, ByteView message) {
+  if (broken_.contains(host)) {
+    return;
+  }
+  PeerLink& link = *links_.at(host);
+  link.send(message);
+  ++messages_sent_;
+  if (!link.flush()) {
+    watch(EPOLL_CTL_MOD, host, EPOLLIN | EPOLLOUT);
+  }
+}
+
+bool RelayThread::serve_links(int timeout_ms) {
+  std::array<epoll_event, 64> events{};
+  const int count = std::max(epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms), 0);
+  exchange_.desk(exchange_.relay()).asleep.store(false);
+  bool heard = false;
+  for (const epoll_event& event : std::span(events).first(count)) {
+    if (event.data.u32 != kBell) {
+      serve(event.data.u32, event.events);
+      heard = true;
+    }
+  }
+  if (heard) {
+    relay_.consider_skipping();
+  }
+  return heard;
+}
+
+void RelayThread::serve(uint32_t host, uint32_t events) {
+  PeerLink& link = *links_.at(host);
+  try {
+    if ((events & EPOLLOUT) != 0 && link.flush()) {
+      watch(EPOLL_CTL_MOD, host, EPOLLIN);
+    }
+    link.receive([&](ByteView message) { relay_.hear(host, message); });
+  } catch (const std::exception& error) {
+    watch(EPOLL_CTL_DEL, host, 0);
+    broken_.insert(host);
+    on_event_(Broken{Broken::Cause::kPeerLink, error.what(), host});
+  }
+}
+
+}  // namespace simclock::engine

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <set>
+#include <thread>
+
+#include "engine/host_engine.h"
+#include "engine/sync/relay.h"
+
+namespace simclock::engine {
+
+// Runs a Relay over real connections.
+class RelayThread {
+ public:
+  using Links = std::map<uint32_t, std::unique_ptr<PeerLink>>;
+
+  RelayThread(const HostJob& job, Exchange& exchange, const FileDescriptor& bell, Links links,
+              const std::function<void(EngineEvent)>& on_event);
+  ~RelayThread();
+
+  [[nodiscard]] uint64_t messages_sent() const { return messages_sent_.load(std::memory_order_relaxed); }
+
+ private:
+  struct Stopping {};
+
+  void run();
+  void watch(int operation, uint32_t host, uint32_t events);
+  void send(uint32_t host, ByteView message);
+  void serve(uint32_t host, uint32_t events);
+  // Returns whether anything came.
+  bool serve_links(int timeout_ms);
+
+  Exchange& exchange_;
+  const FileDescriptor& bell_;
+  Links links_;
+  const std::function<void(EngineEvent)>& on_event_;
+  Layout layout_;
+  Relay relay_;
+  FileDescriptor epoll_;
+  bool may_spin_;
+  std::set<uint32_t> broken_;
+  std::atomic<bool> stopping_{false};
+  std::atomic<uint64_t> messages_sent_{0};
+  std::thread thread_;
+};
+
+}  // namespace simclock::engine

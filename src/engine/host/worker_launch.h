@@ -1,0 +1,23 @@
+#pragma once
+
+// How an agent starts a worker: `simclock-worker SHARD`, with these descriptors open.
+
+#include <string>
+
+#include "base/file_descriptor.h"
+
+namespace simclock::engine {
+
+enum WorkerDescriptor : int {
+  kAgentSocket = 3,  // Orders one way and events the other, each a frame.
+  kJobFile,          // An encoded HostJob.
+  kExchangeMemory,
+  kRelayBell,
+  kFirstFreeDescriptor,
+};
+
+void write_frame(const FileDescriptor& socket, const std::string& frame);
+// Throws at the end of the stream.
+std::string read_frame(const FileDescriptor& socket);
+
+}  // namespace simclock::engine

@@ -1,0 +1,126 @@
+#include "engine/host/worker_process.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/mman.h>
+#include <sys/personality.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/error.h"
+#include "base/serialize.h"
+#include "engine/host/worker_launch.h"
+
+namespace simclock::engine {
+namespace {
+
+// The agent has threads, so only plain system calls are safe between vfork and exec.
+[[noreturn]] void become_worker(pid_t agent, std::array<int, kFirstFreeDescriptor> descriptors,
+                                char* const* arguments) {
+  // A group of its own keeps the terminal's Ctrl-C from it, and lets its guests' processes be killed with it.
+  setpgid(0, 0);
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != agent) {
+    _exit(1);
+  }
+  for (int& descriptor : descriptors) {
+    descriptor = fcntl(descriptor, F_DUPFD_CLOEXEC, kFirstFreeDescriptor);
+  }
+  for (int number = 0; number < kFirstFreeDescriptor; ++number) {
+    dup2(descriptors[number], number);
+  }
+  close_range(kFirstFreeDescriptor, ~0U, 0);
+  const sigset_t none{};
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+  personality(ADDR_NO_RANDOMIZE);
+  execv(arguments[0], arguments);
+  const std::string_view complaint = "cannot start the worker program";
+  _exit(write(STDERR_FILENO, complaint.data(), complaint.size()) > 0 ? 127 : 126);
+}
+
+pid_t start_worker(const std::array<int, kFirstFreeDescriptor>& descriptors, char* const* arguments) {
+  const pid_t agent = getpid();
+  const pid_t pid = vfork();
+  if (pid == 0) {
+    become_worker(agent, descriptors, arguments);
+  }
+  return pid;
+}
+
+}  // namespace
+
+WorkerProcess::WorkerProcess(const std::string& program, ShardId shard, const FileDescriptor& job,
+                             const Exchange::Descriptors& exchange, const std::function<void(EngineEvent)>& on_event)
+    : shard_(shard), last_words_(memfd_create("simclock-worker-errors", MFD_CLOEXEC)) {
+  std::array<int, 2> pair{};
+  if (!last_words_ || socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair.data()) != 0) {
+    throw_errno("cannot make a line to a worker");
+  }
+  socket_ = FileDescriptor(pair[0]);
+  const FileDescriptor far_end(pair[1]);
+  const auto nothing = FileDescriptor::open("/dev/null", O_RDONLY);
+  std::string name = program;
+  std::string number = std::to_string(shard);
+  const std::array<char*, 3> arguments = {name.data(), number.data(), nullptr};
+  pid_ = start_worker({nothing.get(), last_words_.get(), last_words_.get(), far_end.get(), job.get(),
+                       exchange.memory.get(), exchange.relay_bell.get()},
+                      arguments.data());
+  if (pid_ < 0) {
+    throw_errno("cannot start a worker");
+  }
+  listener_ = std::thread([this, &on_event] { listen(on_event); });
+}
+
+WorkerProcess::~WorkerProcess() {
+  kill();
+  listener_.join();
+  waitpid(pid_, nullptr, 0);
+}
+
+void WorkerProcess::kill() {
+  killed_ = true;
+  ::kill(-pid_, SIGKILL);
+  shutdown(socket_.get(), SHUT_RDWR);
+}
+
+void WorkerProcess::send(const Order& order) {
+  try {
+    write_frame(socket_, encode(order));
+  } catch (const std::system_error&) {
+    // It has finished or died, and the listener says which.
+  }
+}
+
+void WorkerProcess::listen(const std::function<void(EngineEvent)>& on_event) {
+  for (bool over = false; !over;) {
+    EngineEvent event;
+    try {
+      event = decode<EngineEvent>(read_frame(socket_));
+    } catch (const std::exception&) {
+      if (killed_) {
+        return;
+      }
+      event = Broken{Broken::Cause::kWorkerDied, cause_of_death()};
+    }
+    over = std::holds_alternative<Finished>(event) || std::holds_alternative<Broken>(event);
+    on_event(std::move(event));
+  }
+}
+
+std::string WorkerProcess::cause_of_death() const {
+  siginfo_t death{};
+  // It is left unreaped, so that its number stays ours to kill.
+  waitid(P_PID, pid_, &death, WEXITED | WNOWAIT);
+  std::string said = read_file(fmt::format("/proc/self/fd/{}", last_words_.get()));
+  said.erase(said.find_last_not_of('\n') + 1);
+  return fmt::format("worker {} {}{}{}", shard_,
+                     death.si_code == CLD_EXITED ? fmt::format("exited with status {}", death.si_status)
+                                                 : fmt::format("was killed by SIG{}", sigabbrev_np(death.si_status)),
+                     said.empty() ? "" : ": ", said);
+}
+
+}  // namespace simclock::engine

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+
+#include "engine/host_engine.h"
+
+namespace simclock::engine {
+
+struct Order {
+  enum class Kind : uint8_t { kHold, kCheckpoint, kRelease };
+  Kind kind = Kind::kHold;
+  Instant at;
+  std::string folder;
+  SIMCLOCK_FIELDS(kind, at, folder)
+};
+
+// A worker's line to its agent. Both calls may block.
+class AgentLine {
+ public:
+  virtual ~AgentLine() = default;
+  virtual void report(const EngineEvent& event) = 0;
+  virtual Order next_order() = 0;
+};
+
+}  // namespace simclock::engine

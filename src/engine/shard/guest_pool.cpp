@@ -1,0 +1,108 @@
+#include "engine/shard/guest_pool.h"
+
+#include <netinet/ip.h>
+
+#include "base/error.h"
+
+namespace simclock::engine {
+namespace {
+
+// Only this worker writes its desk's counters, so they need no locked instruction.
+void add_to(std::atomic<uint64_t>& counter, uint64_t amount) {
+  counter.store(counter.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
+}
+
+}  // namespace
+
+News news_from(std::span<const Ledger> ledgers) {
+  News news{.settled = kStart};
+  for (const Ledger& ledger : ledgers) {
+    news = {std::max(news.settled, ledger.settled), std::min(news.failed, ledger.failed)};
+  }
+  return news;
+}
+
+GuestPool::GuestPool(const guest::World& world, const Layout& layout, ShardId shard, size_t guest_count,
+                     Exchange& exchange, Forwarder& forwarder, records::Recorder& recorder)
+    : world_(world),
+      layout_(layout),
+      shard_(shard),
+      exchange_(exchange),
+      desk_(exchange.desk(exchange.party_of(shard))),
+      forwarder_(forwarder),
+      recorder_(recorder),
+      grid_(world.scenario().window),
+      records_grants_(world.scenario().trace == scenario::TraceLevel::kFull),
+      local_by_rank_(layout.order.guests.size()),
+      wakeups_(guest_count) {}
+
+void GuestPool::add(Ledger ledger, std::unique_ptr<guest::Guest> guest) {
+  running_ = guests_.size();
+  local_by_rank_[layout_.order.ranks[ledger.guest]] = running_;
+  add_to(desk_.packets_sent, ledger.packets_sent);
+  ledgers_.push_back(std::move(ledger));
+  guests_.push_back(std::move(guest));
+  wakeups_.set(running_, guests_.back()->run(kStart, *this).next_wakeup);
+}
+
+void GuestPool::grant(uint32_t local, Instant horizon) {
+  running_ = local;
+  desk_.running.store(ledgers_[local].guest, std::memory_order_relaxed);
+  const guest::GrantResult result = guests_[local]->run(horizon, *this);
+  desk_.running.store(Desk::kNoGuest, std::memory_order_relaxed);
+  add_to(desk_.grants, 1);
+  ensure(result.latest_read <= horizon && result.next_wakeup >= horizon, "a guest did not stop at its horizon");
+  wakeups_.set(local, std::min(result.next_wakeup, kNever));
+  if (records_grants_) {
+    recorder_.grant(local, horizon, result.latest_read);
+  }
+}
+
+void GuestPool::receive(network::Transit& packet) {
+  const uint32_t local = local_by_rank_[packet.destination];
+  records::PacketRecord record{.source = packet.source,
+                               .fate = packet.fate,
+                               .sent = packet.sent,
+                               .dropped_at = packet.dropped_at,
+                               .bytes = packet.bytes()};
+  if (!packet.dropped()) {
+    const Instant due = grid_.point_from(packet.at);
+    record.arrival = packet.at;
+    record.delivered = guests_[local]->deliver(due, packet.bytes());
+    ensure(record.delivered == due, "a guest's clock had passed a packet's arrival");
+    if (due < wakeups_.at(local)) {
+      wakeups_.set(local, due);
+    }
+  }
+  recorder_.packet(local, record);
+}
+
+void GuestPool::transmit(Instant sent, Instant departed, ByteView packet) {
+  ensure(packet.size() >= kIpHeaderBytes && packet.size() <= kMtu, "a guest sent a packet of an impossible size");
+  Ledger& ledger = ledgers_[running_];
+  const auto destination = world_.find(Ipv4Address{ntohl(load<iphdr>(packet.data()).daddr)});
+  ensure(destination && *destination != ledger.guest, "a guest sent a packet that is for no other guest");
+  ++ledger.packets_sent;
+  add_to(desk_.packets_sent, 1);
+  recorder_.sent(running_, sent, *destination);
+  forwarder_.launch(ledger.guest, *destination, sent, departed, packet);
+}
+
+void GuestPool::output(Instant at, guest::OutputStream stream, ByteView text) {
+  recorder_.output(running_, at, stream, text);
+}
+
+void GuestPool::settled(Instant at) {
+  ledgers_[running_].settled = at;
+  exchange_.publish_news(shard_, news_from(ledgers_));
+}
+
+void GuestPool::failed(Instant at, std::string_view reason) {
+  if (Ledger& ledger = ledgers_[running_]; at < ledger.failed) {
+    ledger.failed = at;
+    ledger.failure = reason;
+    exchange_.publish_news(shard_, news_from(ledgers_));
+  }
+}
+
+}  // namespace simclock::engine

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "engine/host_engine.h"
+#include "engine/shard/forwarder.h"
+#include "engine/shard/wake_queue.h"
+#include "engine/sync/exchange.h"
+#include "engine/sync/grid.h"
+#include "guest/world.h"
+
+namespace simclock::engine {
+
+// What a shard itself knows of a guest. It moves with the guest, in a checkpoint.
+struct Ledger {
+  GuestId guest = 0;
+  uint64_t packets_sent = 0;
+  Instant settled = kNever;
+  Instant failed = kNever;
+  std::string failure;
+  SIMCLOCK_FIELDS(guest, packets_sent, settled, failed, failure)
+};
+
+News news_from(std::span<const Ledger> ledgers);
+
+// Starts a guest, or restores it if there is an image.
+using GuestFactory = std::function<std::unique_ptr<guest::Guest>(GuestId id, uint32_t slot, ByteSource* image)>;
+
+// One shard's guests: grants them time, and carries what they send and print to the network and the records.
+class GuestPool final : private guest::Sink {
+ public:
+  GuestPool(const guest::World& world, const Layout& layout, ShardId shard, size_t guest_count, Exchange& exchange,
+            Forwarder& forwarder, records::Recorder& recorder);
+
+  void add(Ledger ledger, std::unique_ptr<guest::Guest> guest);
+
+  [[nodiscard]] Instant next_wakeup() const { return wakeups_.first().at; }
+  // Grants every guest that has anything to do the time up to `horizon`.
+  void run(Instant horizon) {
+    while (next_wakeup() < horizon) {
+      grant(wakeups_.first().guest, horizon);
+    }
+  }
+  void receive(network::Transit& packet);
+
+  [[nodiscard]] const std::vector<Ledger>& ledgers() const { return ledgers_; }
+  guest::Guest& guest(uint32_t local) { return *guests_[local]; }
+
+ private:
+  void grant(uint32_t local, Instant horizon);
+
+  void transmit(Instant sent, Instant departed, ByteView packet) override;
+  void output(Instant at, guest::OutputStream stream, ByteView text) override;
+  void settled(Instant at) override;
+  void failed(Instant at, std::string_view reason) override;
+
+  const guest::World& world_;
+  const Layout& layout_;
+  ShardId shard_;
+  Exchange& exchange_;
+  Desk& desk_;
+  Forwarder& forwarder_;
+  records::Recorder& recorder_;
+  Grid grid_;
+  bool records_grants_;
+
+  std::vector<std::unique_ptr<guest::Guest>> guests_;
+  std::vector<Ledger> ledgers_;
+  std::vector<uint32_t> local_by_rank_;
+  WakeQueue wakeups_;
+  uint32_t running_ = 0;
+};
+
+}  // namespace simclock::engine

@@ -1,0 +1,233 @@
+#include "engine/shard/shard.h"
+
+#include "base/error.h"
+#include "engine/shard/pieces.h"
+
+namespace simclock::engine {
+namespace {
+
+constexpr uint32_t kRoundsBetweenChores = 256;
+
+bool awaits_a_process(const scenario::Scenario& scenario) {
+  return std::ranges::any_of(scenario.guests, [](const scenario::Guest& guest) {
+    return std::ranges::any_of(guest.processes, [](const auto& process) { return process.expect.awaited(); });
+  });
+}
+
+}  // namespace
+
+Shard::Shard(const Setup& setup, Exchange& exchange, AgentLine& agent, const GuestFactory& make_guest)
+    : setup_(setup),
+      exchange_(exchange),
+      agent_(agent),
+      party_(exchange.party_of(setup.id)),
+      desk_(exchange.desk(party_)),
+      grid_(setup.world.scenario().window),
+      own_lookahead_(setup.layout.lookahead[setup.id][setup.id]),
+      began_at_(setup.restore ? setup.restore->at : kStart),
+      recorder_(setup.world.scenario(), setup.plan.shards[setup.id].guests, began_at_),
+      forwarder_(setup.world.scenario(), setup.layout, setup.id, *this),
+      guests_(setup.world, setup.layout, setup.id, setup.plan.shards[setup.id].guests.size(), exchange, forwarder_,
+              recorder_),
+      segments_(setup.id, began_at_, recorder_, forwarder_, agent),
+      pacer_(exchange, setup.layout, setup.id, grid_, setup.may_spin),
+      clock_(began_at_),
+      end_(kStart + setup.world.scenario().duration),
+      ends_when_settled_(awaits_a_process(setup.world.scenario())) {
+  desk_.end.store(end_);
+  if (setup.restore) {
+    restore(*setup.restore, make_guest);
+  } else {
+    start_guests(make_guest);
+  }
+}
+
+uint32_t Shard::slot_of(GuestId guest) const { return setup_.layout.order.ranks[guest] % guest::kSlotCount; }
+
+void Shard::start_guests(const GuestFactory& make_guest) {
+  for (const GuestId guest : setup_.plan.shards[setup_.id].guests) {
+    guests_.add({.guest = guest}, make_guest(guest, slot_of(guest), nullptr));
+  }
+}
+
+// A checkpoint is a cut in the old plan's shifted time. Under this plan's offsets some of its packets are due earlier,
+// so every shard starts from the first of them. None can reach a guest before the cut.
+void Shard::restore(const RestorePoint& point, const GuestFactory& make_guest) {
+  const std::filesystem::path folder = point.folder;
+  std::vector<Ledger> ledgers(setup_.layout.order.guests.size());
+  for (uint32_t number = 0; number < point.network_pieces; ++number) {
+    NetworkPiece piece = read_network_piece(folder / network_piece_name(number));
+    clock_ = std::min(clock_, interval_start(forwarder_.restore(piece.forwarder)));
+    for (Ledger& ledger : piece.ledgers) {
+      ledgers[ledger.guest] = std::move(ledger);
+    }
+  }
+  // The end may be closer than news could now travel, so each shard works out everyone's.
+  for (ShardId shard = 0; shard < setup_.plan.shards.size(); ++shard) {
+    std::vector<Ledger> its_own;
+    for (const GuestId guest : setup_.plan.shards[shard].guests) {
+      its_own.push_back(ledgers[guest]);
+    }
+    exchange_.publish_news(shard, news_from(its_own));
+  }
+  for (const GuestId guest : setup_.plan.shards[setup_.id].guests) {
+    read_piece(folder / guest_piece_name(guest),
+               [&](ByteSource& image) { guests_.add(ledgers[guest], make_guest(guest, slot_of(guest), &image)); });
+  }
+}
+
+void Shard::run() {
+  for (uint32_t round = 1;; ++round) {
+    if (exchange_.news_version() != news_seen_) {
+      read_news();
+    }
+    if (desk_.orders.load(std::memory_order_relaxed) != orders_seen_) {
+      obey_orders();
+    }
+    const Instant limit = std::min(horizon_, hold_);
+    if (clock_ < limit && std::min(limit, next_event()) < kNever) {
+      run_round(limit);
+    } else if (!get_more_time()) {
+      break;
+    }
+    if (round % kRoundsBetweenChores == 0) {
+      segments_.cut_if_due();
+    }
+  }
+  finish();
+}
+
+Instant Shard::next_event() const {
+  return std::min(forwarder_.next_event(), guests_.next_wakeup() < end_ ? guests_.next_wakeup() : kNever);
+}
+
+void Shard::run_round(Instant limit) {
+  const Instant start = std::clamp(next_event(), clock_, limit);
+  segments_.reach(start);
+  // What this round's guests and later stages send to this shard's inbound ports must not be due within the round.
+  const Instant until =
+      std::min({limit, segments_.interval_end(), std::max(start, grid_.point_from(clock_)) + own_lookahead_.from_guests,
+                start + own_lookahead_.from_shared});
+  const Instant guests_until = grid_.point_from(until);
+  forwarder_.run(Stage::kInbound, until);
+  guests_.run(std::min(guests_until, end_));
+  forwarder_.run(Stage::kOutbound, guests_until);
+  forwarder_.run(Stage::kShared, until);
+  clock_ = until;
+  pacer_.passed(clock_);
+  segments_.reach(clock_);
+}
+
+bool Shard::get_more_time() {
+  pacer_.stopped({clock_, sent_until_, next_event()});
+  look_around();
+  if (horizon_ >= kNever && next_event() >= kNever) {
+    return false;
+  }
+  if (desk_.orders.load() != orders_seen_ && !checkpoint_) {
+    return true;
+  }
+  if (clock_ < hold_) {
+    if (clock_ >= horizon_) {
+      pacer_.stopped({clock_, sent_until_, next_event()});
+      pacer_.wait_for_horizon();
+    }
+  } else if (!checkpoint_) {
+    pacer_.wait_for_call();
+  } else if (pacer_.wait_for_all(hold_)) {
+    look_around();
+    take_checkpoint(*checkpoint_);
+  }
+  segments_.cut_if_due();
+  return true;
+}
+
+void Shard::look_around() {
+  horizon_ = std::max(horizon_, pacer_.horizon());
+  receive_packets();
+  if (exchange_.news_version() != news_seen_) {
+    read_news();
+  }
+}
+
+void Shard::receive_packets() {
+  exchange_.receive(party_, [&](ByteView bytes) {
+    network::OwnedTransit packet = network::copy_first_transit(bytes);
+    packet->overtook_checkpoint = packet->overtook_checkpoint != odd_checkpoints_;
+    ensure(forwarder_.accept(std::move(packet)) >= clock_, "a packet came from another shard too late");
+  });
+}
+
+void Shard::read_news() {
+  news_seen_ = exchange_.news_version();
+  News all{.settled = ends_when_settled_ ? kStart : kNever};
+  for (ShardId shard = 0; shard < exchange_.shard_count(); ++shard) {
+    const News news = exchange_.board(shard).news();
+    all = {std::max(all.settled, news.settled), std::min(all.failed, news.failed)};
+  }
+  if (const Instant end = std::min(all.settled, all.failed) + scenario::kEndDelay; end < end_) {
+    end_ = end;
+    desk_.end.store(end);
+    recorder_.ends_at(end);
+  }
+}
+
+void Shard::obey_orders() {
+  while (!checkpoint_ && orders_seen_ != desk_.orders.load()) {
+    ++orders_seen_;
+    Order order = agent_.next_order();
+    switch (order.kind) {
+      case Order::Kind::kHold:
+        hold_ = interval_boundary_from(std::max(clock_, began_at_));
+        agent_.report(Holding{setup_.id, hold_});
+        break;
+      case Order::Kind::kCheckpoint:
+        hold_ = order.at;
+        checkpoint_ = std::move(order);
+        break;
+      case Order::Kind::kRelease:
+        hold_ = kNever;
+        break;
+    }
+  }
+}
+
+void Shard::take_checkpoint(const Order& order) {
+  const std::filesystem::path folder = order.folder;
+  std::filesystem::create_directories(folder);
+  segments_.cut();
+  CheckpointWritten written{setup_.id, clock_, {network_piece_name(setup_.id)}};
+  write_network_piece(folder / written.pieces.back(), {forwarder_.save(clock_), guests_.ledgers()});
+  for (uint32_t local = 0; local < guests_.ledgers().size(); ++local) {
+    written.pieces.push_back(guest_piece_name(guests_.ledgers()[local].guest));
+    write_piece(folder / written.pieces.back(), [&](ByteSink& image) { guests_.guest(local).save(image); });
+  }
+  agent_.report(written);
+  odd_checkpoints_ = !odd_checkpoints_;
+  hold_ = kNever;
+  checkpoint_.reset();
+}
+
+void Shard::finish() {
+  pacer_.stopped({kNever, sent_until_, kNever});
+  segments_.finish(guests_);
+  Finished finished{.shard = setup_.id, .end = end_};
+  for (uint32_t local = 0; local < guests_.ledgers().size(); ++local) {
+    const Ledger& ledger = guests_.ledgers()[local];
+    const guest::Report& report = finished.reports[ledger.guest] = guests_.guest(local).report();
+    if (ledger.failed != kNever) {
+      finished.failures.push_back(ledger.failure);
+    }
+  }
+  agent_.report(finished);
+}
+
+void Shard::to_shard(ShardId shard, Instant due, network::Transit& packet) {
+  sent_until_ = std::max(sent_until_, due + 1ns);
+  packet.overtook_checkpoint = odd_checkpoints_;
+  exchange_.send(party_, exchange_.party_of(shard), packet.with_bytes(), [&] { receive_packets(); });
+}
+
+void Shard::to_guest(network::Transit& packet) { guests_.receive(packet); }
+
+}  // namespace simclock::engine

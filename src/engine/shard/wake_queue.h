@@ -1,0 +1,37 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <vector>
+
+#include "base/time.h"
+
+namespace simclock::engine {
+
+// When each of a fixed set of guests next wakes, and which is first: a tournament tree.
+class WakeQueue {
+ public:
+  struct Entry {
+    Instant at = kNever;
+    uint32_t guest = 0;
+  };
+
+  explicit WakeQueue(size_t guests) : leaves_(std::bit_ceil(guests)), nodes_(2 * leaves_) {}
+
+  [[nodiscard]] const Entry& first() const { return nodes_[1]; }
+  [[nodiscard]] Instant at(uint32_t guest) const { return nodes_[leaves_ + guest].at; }
+
+  void set(uint32_t guest, Instant at) {
+    size_t node = leaves_ + guest;
+    nodes_[node] = {at, guest};
+    for (; node > 1; node /= 2) {
+      nodes_[node / 2] = nodes_[nodes_[node ^ 1].at < nodes_[node].at ? node ^ 1 : node];
+    }
+  }
+
+ private:
+  size_t leaves_;
+  std::vector<Entry> nodes_;
+};
+
+}  // namespace simclock::engine

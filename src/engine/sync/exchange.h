@@ -1,0 +1,111 @@
+#pragma once
+
+#include <atomic>
+#include <span>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "engine/plan/layout.h"
+#include "engine/planner.h"
+#include "engine/sync/board.h"
+#include "engine/sync/ring.h"
+
+namespace simclock::engine {
+
+// A position among one host's workers. The relay comes after the last.
+using Party = uint32_t;
+
+// How to reach one worker, and what it shows its agent.
+struct Desk {
+  alignas(64) std::atomic<uint32_t> calls{0};  // A futex. It changes whenever there is a reason to look around.
+  std::atomic<uint32_t> orders{0};             // How many the agent has sent.
+  std::atomic<bool> asleep{false};
+  std::atomic<ShardId> asleep_on{kNoShard};
+  std::atomic<Instant> wake_at{kNever};  // The clock of that shard.
+
+  static constexpr GuestId kNoGuest = ~GuestId{0};
+  alignas(64) std::atomic<uint64_t> packets_sent{0};
+  std::atomic<uint64_t> grants{0};
+  std::atomic<GuestId> running{kNoGuest};
+  std::atomic<ShardId> waiting_for{kNoShard};
+  std::atomic<Duration> waited{0ns};
+  std::atomic<Instant> end{kNever};
+};
+
+// The memory that one host's workers and relay share. Each process has its own view of it.
+class Exchange {
+ public:
+  struct Descriptors {
+    FileDescriptor memory;
+    FileDescriptor relay_bell;
+  };
+
+  static Descriptors create(const Plan& plan, uint32_t host);
+  Exchange(const Plan& plan, uint32_t host, const Descriptors& descriptors);
+  Exchange(const Exchange&) = delete;
+  Exchange& operator=(const Exchange&) = delete;
+  ~Exchange();
+
+  [[nodiscard]] size_t shard_count() const { return party_by_shard_.size(); }
+  // By party.
+  [[nodiscard]] const std::vector<ShardId>& local_shards() const { return local_shards_; }
+  [[nodiscard]] Party relay() const { return local_shards_.size(); }
+  // The relay, for a shard on another host.
+  [[nodiscard]] Party party_of(ShardId shard) const { return party_by_shard_[shard]; }
+
+  Board& board(ShardId shard) { return boards_[shard]; }
+  Desk& desk(Party party) { return desks_[party]; }
+  Ring& ring(Party from, Party to) { return rings_[to * (relay() + 1) + from]; }
+
+  // Moves a board's clock on, and wakes the workers that were waiting for that.
+  void publish_clock(ShardId shard, Instant clock);
+  void publish_news(ShardId shard, const News& news);
+  [[nodiscard]] uint32_t news_version() const { return header_->news_version.load(); }
+
+  // Nothing happens anywhere before this shifted time that has not happened yet.
+  [[nodiscard]] Instant idle_until() const { return header_->idle_until.load(); }
+  void raise_idle_until(Instant until);
+  // Raises idle_until() if the outlooks allow it to pass `worthwhile`.
+  void skip_idle_time(Instant worthwhile);
+
+  void call(Party party);
+  // Returns once the desk's `calls` is not `seen`, after a while, or once `shard`'s clock reaches `wake_at`.
+  void sleep(Party worker, uint32_t seen, ShardId shard, Instant wake_at);
+
+  // Sends a packet, calling `while_full` for as long as there is no room. That must empty the sender's own rings, or
+  // two senders could wait for each other.
+  template <class WhileFull>
+  void send(Party from, Party to, ByteView packet, WhileFull while_full) {
+    for (uint32_t attempt = 0; !ring(from, to).try_push(packet); ++attempt) {
+      call(to);
+      while_full();
+      back_off(attempt);
+    }
+  }
+
+  template <class Take>
+  void receive(Party to, Take take) {
+    for (Party from = 0; from <= relay(); ++from) {
+      ring(from, to).drain(take);
+    }
+  }
+
+ private:
+  struct alignas(64) Header {
+    std::atomic<Instant> idle_until{kNotStarted};
+    std::atomic<uint32_t> news_version{0};
+  };
+
+  static size_t memory_size(size_t shards, size_t parties);
+  static void back_off(uint32_t attempt);
+
+  std::vector<ShardId> local_shards_;
+  std::vector<Party> party_by_shard_;
+  int relay_bell_;
+  Header* header_;
+  Board* boards_;
+  Desk* desks_;
+  Ring* rings_;
+};
+
+}  // namespace simclock::engine

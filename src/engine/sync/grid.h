@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+
+#include "engine/plan/layout.h"
+#include "records/segment.h"
+
+namespace simclock::engine {
+
+constexpr Instant interval_start(Instant instant) {
+  const Duration into = instant.time_since_epoch() % records::kInterval;
+  return instant - (into < 0ns ? into + records::kInterval : into);
+}
+
+constexpr Instant interval_boundary_from(Instant instant) { return interval_start(instant - 1ns) + records::kInterval; }
+
+// The instants at which packets are delivered: all of them with no window, otherwise one every window. The grid starts
+// afresh in each interval, so that guests never have to stop between two of its points.
+class Grid {
+ public:
+  explicit Grid(Duration window) : window_(window) {}
+
+  // The first point at or after `instant`.
+  [[nodiscard]] Instant point_from(Instant instant) const {
+    if (window_ == 0ns || instant >= kNever) {
+      return instant;
+    }
+    const Instant start = interval_start(instant);
+    return start + std::min<Duration>((instant - start + window_ - 1ns) / window_ * window_, records::kInterval);
+  }
+
+  // A shard whose clock reads `clock` sends nothing, over hops with this lookahead, that is due before the result.
+  [[nodiscard]] Instant promise(Instant clock, const Lookahead& lookahead) const {
+    return std::min({point_from(clock) + lookahead.from_guests, clock + lookahead.from_shared, kNever});
+  }
+
+ private:
+  Duration window_;
+};
+
+}  // namespace simclock::engine

@@ -1,0 +1,140 @@
+#include "engine/sync/pacer.h"
+
+#include <immintrin.h>
+
+#include <ctime>
+
+namespace simclock::engine {
+namespace {
+
+// About 200 µs, several times what it costs to sleep and be woken.
+constexpr int kSpins = 8000;
+// The clock is shown this often in each lookahead. Every showing takes a cache line from whoever is watching.
+constexpr int kShowingsInALookahead = 4;
+
+}  // namespace
+
+WallTime coarse_wall_time() {
+  timespec now{};
+  clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
+  return WallTime{std::chrono::seconds{now.tv_sec} + Duration{now.tv_nsec}};
+}
+
+Pacer::Pacer(Exchange& exchange, const Layout& layout, ShardId shard, Grid grid, bool may_spin)
+    : exchange_(exchange),
+      shard_(shard),
+      party_(exchange.party_of(shard)),
+      desk_(exchange.desk(party_)),
+      grid_(grid),
+      may_spin_(may_spin) {
+  for (ShardId other = 0; other < exchange.shard_count(); ++other) {
+    if (other == shard) {
+      continue;
+    }
+    peers_.push_back({other, layout.lookahead[other][shard]});
+    least_inbound_ = std::min(least_inbound_, peers_.back().lookahead.least());
+    const Duration outbound = layout.lookahead[shard][other].least();
+    least_outbound_ = std::min(least_outbound_, outbound);
+    if (exchange.party_of(other) == exchange.relay()) {
+      least_to_other_hosts_ = std::min(least_to_other_hosts_, outbound);
+    }
+  }
+  // Progress is read from the clock too, even with nobody else to tell.
+  least_outbound_ = std::min<Duration>(least_outbound_, 10ms);
+}
+
+Instant Pacer::horizon() {
+  calls_seen_ = desk_.calls.load();
+  const Instant idle_until = exchange_.idle_until();
+  Instant horizon = kNever;
+  for (const Peer& peer : peers_) {
+    const Instant clock = exchange_.board(peer.shard).clock.load(std::memory_order_acquire);
+    const Instant promise = std::max(grid_.promise(clock, peer.lookahead), idle_until + peer.lookahead.least());
+    if (promise < horizon) {
+      horizon = promise;
+      slowest_ = &peer;
+      slowest_clock_ = clock;
+    }
+  }
+  return horizon;
+}
+
+void Pacer::publish(Instant clock) {
+  published_ = clock;
+  next_publication_ = clock + least_outbound_ / kShowingsInALookahead;
+  exchange_.publish_clock(shard_, clock);
+  if (clock >= next_relay_call_) {
+    call_relay();
+  }
+}
+
+void Pacer::call_relay() {
+  if (least_to_other_hosts_ != kForever) {
+    next_relay_call_ = published_ + least_to_other_hosts_ / 2;
+    exchange_.call(exchange_.relay());
+  }
+}
+
+void Pacer::stopped(const Outlook& outlook) {
+  if (outlook == shown_) {
+    return;
+  }
+  shown_ = outlook;
+  exchange_.board(shard_).set_outlook(outlook);
+  if (outlook.clock != published_) {
+    publish(outlook.clock);
+  }
+  // Skipping is of no use to a shard that its next round will find work for.
+  if (outlook.next_event > outlook.clock + least_inbound_) {
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    exchange_.skip_idle_time(std::max(outlook.clock, exchange_.idle_until()));
+  }
+  if (outlook.clock >= kNever) {
+    call_relay();
+  }
+}
+
+void Pacer::wait_for_horizon() {
+  // Waking costs, so it waits for a fair stride. A relay already holds small steps back, and may keep the rest.
+  const bool is_local = exchange_.party_of(slowest_->shard) != exchange_.relay();
+  const Duration stride = is_local ? std::max(slowest_->lookahead.least() / 2, 1ns) : 1ns;
+  const Instant fair = std::min(slowest_clock_ + stride, interval_boundary_from(slowest_clock_ + 1ns));
+  wait(slowest_->shard, slowest_clock_ + 1ns, fair);
+}
+
+bool Pacer::wait_for_all(Instant instant) {
+  if (exchange_.idle_until() >= instant) {
+    return true;
+  }
+  for (const Peer& peer : peers_) {
+    if (exchange_.board(peer.shard).clock.load() < instant) {
+      wait(peer.shard, instant, instant);
+      return false;
+    }
+  }
+  return true;
+}
+
+void Pacer::wait_for_call() { wait(shard_, kNever, kNever); }
+
+void Pacer::wait(ShardId shard, Instant spin_until, Instant sleep_until) {
+  if (relayed_ != shown_) {
+    relayed_ = shown_;
+    call_relay();
+  }
+  // Most waits are far shorter than the coarse clock's tick, but the ticks that fall in them add up to the right total.
+  const WallTime began = coarse_wall_time();
+  desk_.waiting_for.store(shard, std::memory_order_relaxed);
+  const auto& clock = exchange_.board(shard).clock;
+  const auto over = [&] { return clock.load() >= spin_until || desk_.calls.load() != calls_seen_; };
+  for (int spin = may_spin_ ? kSpins : 0; spin > 0 && !over(); --spin) {
+    _mm_pause();
+  }
+  if (!may_spin_ || !over()) {
+    exchange_.sleep(party_, calls_seen_, shard, sleep_until);
+  }
+  desk_.waiting_for.store(kNoShard, std::memory_order_relaxed);
+  desk_.waited.store(desk_.waited.load() + (coarse_wall_time() - began), std::memory_order_relaxed);
+}
+
+}  // namespace simclock::engine

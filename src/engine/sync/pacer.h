@@ -1,0 +1,70 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "engine/sync/exchange.h"
+#include "engine/sync/grid.h"
+
+namespace simclock::engine {
+
+// One shard's dealings with the others' clocks: how far it may go, telling them how far it has gone, and waiting.
+class Pacer {
+ public:
+  Pacer(Exchange& exchange, const Layout& layout, ShardId shard, Grid grid, bool may_spin);
+
+  // No packet that is not yet in this shard's rings is due before the result. Read the rings after this.
+  Instant horizon();
+
+  // Cheap enough for every round: it tells the others only when that could be of use to them.
+  void passed(Instant clock) {
+    if (clock >= next_publication_) {
+      publish(clock);
+    }
+  }
+
+  // The shard has reached the horizon that it knew, or a hold.
+  void stopped(const Outlook& outlook);
+
+  // Waits until horizon() may have grown, or somebody calls. It may return early.
+  void wait_for_horizon();
+  // Waits until every shard has reached `instant`, or somebody calls, and tells whether they have.
+  bool wait_for_all(Instant instant);
+  void wait_for_call();
+
+ private:
+  struct Peer {
+    ShardId shard;
+    Lookahead lookahead;
+  };
+
+  void publish(Instant clock);
+  void call_relay();
+  void wait(ShardId shard, Instant spin_until, Instant sleep_until);
+
+  Exchange& exchange_;
+  ShardId shard_;
+  Party party_;
+  Desk& desk_;
+  Grid grid_;
+  bool may_spin_;
+  std::vector<Peer> peers_;
+  Duration least_inbound_ = kForever;
+  Duration least_outbound_ = kForever;
+  Duration least_to_other_hosts_ = kForever;
+
+  Instant published_ = kNotStarted;
+  Instant next_publication_ = kNotStarted;
+  Instant next_relay_call_ = kNotStarted;
+  Outlook shown_;
+  Outlook relayed_;
+  // As of the last horizon().
+  uint32_t calls_seen_ = 0;
+  const Peer* slowest_ = nullptr;
+  Instant slowest_clock_;
+};
+
+// Good to a few milliseconds. It needs no `rdtsc`, which traps in a worker.
+WallTime coarse_wall_time();
+
+}  // namespace simclock::engine

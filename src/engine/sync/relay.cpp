@@ -1,0 +1,192 @@
+// A message is a Header, a ShardState for each of the sender's shards, packets, and NewsItems.
+
+#include "engine/sync/relay.h"
+
+#include <map>
+#include <stdexcept>
+
+namespace simclock::engine {
+namespace {
+
+struct Header {
+  Instant idle_until;
+  uint64_t packet_bytes;
+};
+
+// News is passed on for third parties too, so that it is never overtaken by an idle_until that came by another way.
+struct NewsItem {
+  uint64_t shard;
+  News news;
+};
+
+constexpr size_t kMostBytesHeldBack = 128 << 10;
+// Skipping costs a message to every host, so it must save several rounds.
+constexpr int kRoundsWorthSkipping = 4;
+
+ByteView take(ByteView& message, size_t size) {
+  if (size > message.size()) {
+    throw std::runtime_error("a message from another host is cut short");
+  }
+  const ByteView taken = message.first(size);
+  message = message.subspan(size);
+  return taken;
+}
+
+}  // namespace
+
+Relay::Relay(Exchange& exchange, const Plan& plan, const Layout& layout, Grid grid, std::function<void()> while_stuck)
+    : exchange_(exchange),
+      layout_(layout),
+      grid_(grid),
+      while_stuck_(std::move(while_stuck)),
+      peer_by_shard_(plan.shards.size()),
+      local_(exchange.local_shards().size()) {
+  std::map<uint32_t, std::vector<ShardId>> shards_by_host;
+  for (ShardId shard = 0; shard < plan.shards.size(); ++shard) {
+    if (exchange.party_of(shard) == exchange.relay()) {
+      shards_by_host[plan.shards[shard].host].push_back(shard);
+    }
+  }
+  for (const auto& [host, shards] : shards_by_host) {
+    Peer peer{.host = host,
+              .shards = shards,
+              .message = Bytes(preamble_size()),
+              .news = std::vector<News>(plan.shards.size())};
+    for (const ShardId from : exchange.local_shards()) {
+      Lookahead& nearest = peer.lookaheads.emplace_back();
+      for (const ShardId to : shards) {
+        nearest.from_guests = std::min(nearest.from_guests, layout.lookahead[from][to].from_guests);
+        nearest.from_shared = std::min(nearest.from_shared, layout.lookahead[from][to].from_shared);
+        peer_by_shard_[to] = peers_.size();
+      }
+      peer.least_lookahead = std::min(peer.least_lookahead, nearest.least());
+    }
+    least_lookahead_ = std::min(least_lookahead_, peer.least_lookahead);
+    peers_.push_back(std::move(peer));
+  }
+}
+
+size_t Relay::preamble_size() const { return sizeof(Header) + local_.size() * sizeof(ShardState); }
+
+void Relay::tell_peers(const Send& send) {
+  // The clocks are read first, so that the packets that they vouch for go with them.
+  const Snapshot now = take_snapshot();
+  collect_packets();
+  for (Peer& peer : peers_) {
+    if (is_due(peer, now)) {
+      tell(peer, now, send);
+    }
+  }
+}
+
+Relay::Snapshot Relay::take_snapshot() {
+  Snapshot now{exchange_.idle_until(), kNever, {kNever, kNotStarted, kNever}, true};
+  for (Party worker = 0; worker < local_.size(); ++worker) {
+    const Board& board = exchange_.board(exchange_.local_shards()[worker]);
+    local_[worker] = {board.clock.load(), board.outlook()};
+    now.clock = std::min(now.clock, local_[worker].clock);
+    now.outlook.include(local_[worker].outlook);
+    now.all_waiting &= local_[worker].outlook.clock == local_[worker].clock;
+  }
+  now.looks_idle = now.outlook.next_event - now.clock > least_lookahead_ * kRoundsWorthSkipping;
+  return now;
+}
+
+void Relay::collect_packets() {
+  exchange_.receive(exchange_.relay(), [&](ByteView packet) {
+    const ShardId shard = layout_.ports[load<network::Transit>(packet.data()).port].shard;
+    append(peers_[peer_by_shard_[shard]].message, packet);
+  });
+}
+
+Instant Relay::promise_to(const Peer& peer, Instant idle_until) const {
+  Instant promise = kNever;
+  for (Party worker = 0; worker < local_.size(); ++worker) {
+    promise = std::min(promise, grid_.promise(local_[worker].clock, peer.lookaheads[worker]));
+  }
+  return std::max(promise, idle_until + peer.least_lookahead);
+}
+
+bool Relay::is_due(const Peer& peer, const Snapshot& now) const {
+  // Any stride up to the lookahead keeps the run moving. Near peers set the pace, so they hear more often.
+  const bool is_near = peer.least_lookahead <= 2 * least_lookahead_;
+  const Duration stride = !is_near          ? peer.least_lookahead * 2 / 3
+                          : now.all_waiting ? peer.least_lookahead / 3
+                                            : peer.least_lookahead / 2;
+  if (promise_to(peer, now.idle_until) - peer.promise >= std::max(stride, 1ns)) {
+    return true;
+  }
+  // A checkpoint waits to hear that every shard has reached the start of an interval.
+  if (interval_start(std::max(now.clock, now.idle_until)) > peer.interval || peer.message.size() > kMostBytesHeldBack) {
+    return true;
+  }
+  const Instant sent_until = std::max(now.outlook.sent_until, remote_sent_until_);
+  return now.looks_idle && now.outlook.clock >= sent_until &&
+         (peer.outlook.clock < sent_until || peer.outlook.next_event != now.outlook.next_event);
+}
+
+void Relay::tell(Peer& peer, const Snapshot& now, const Send& send) {
+  const Header header{now.idle_until, peer.message.size() - preamble_size()};
+  std::memcpy(peer.message.data(), &header, sizeof header);
+  std::memcpy(peer.message.data() + sizeof header, local_.data(), local_.size() * sizeof(ShardState));
+  if (const uint32_t version = exchange_.news_version(); version != peer.news_version) {
+    peer.news_version = version;
+    for (ShardId shard = 0; shard < peer.news.size(); ++shard) {
+      if (const NewsItem item{shard, exchange_.board(shard).news()}; item.news != peer.news[shard]) {
+        peer.news[shard] = item.news;
+        append(peer.message, bytes_of(item));
+      }
+    }
+  }
+  send(peer.host, peer.message);
+  peer.message.resize(preamble_size());
+  peer.promise = promise_to(peer, now.idle_until);
+  peer.interval = interval_start(std::max(now.clock, now.idle_until));
+  peer.outlook = now.outlook;
+}
+
+void Relay::hear(uint32_t host, ByteView message) {
+  const Peer& peer = *std::ranges::find(peers_, host, &Peer::host);
+  const auto header = load<Header>(take(message, sizeof(Header)).data());
+  ByteView states = take(message, peer.shards.size() * sizeof(ShardState));
+  pass_on(take(message, header.packet_bytes));
+  while (!message.empty()) {
+    const auto item = load<NewsItem>(take(message, sizeof(NewsItem)).data());
+    if (item.shard < exchange_.shard_count() && exchange_.party_of(item.shard) == exchange_.relay()) {
+      exchange_.publish_news(item.shard, item.news);
+    }
+  }
+  for (const ShardId shard : peer.shards) {
+    const auto state = load<ShardState>(take(states, sizeof(ShardState)).data());
+    exchange_.board(shard).set_outlook(state.outlook);
+    exchange_.publish_clock(shard, state.clock);
+    if (state.outlook.sent_until != kNever) {
+      remote_sent_until_ = std::max(remote_sent_until_, state.outlook.sent_until);
+    }
+  }
+  exchange_.raise_idle_until(header.idle_until);
+}
+
+void Relay::pass_on(ByteView packets) {
+  while (!packets.empty()) {
+    ByteView rest = packets;
+    const auto header = load<network::Transit>(take(rest, sizeof(network::Transit)).data());
+    const ShardId shard = header.port < layout_.ports.size() ? layout_.ports[header.port].shard : kNoShard;
+    if (shard == kNoShard || exchange_.party_of(shard) == exchange_.relay() || header.size > kMtu) {
+      throw std::runtime_error("another host sent a packet that does not belong here");
+    }
+    exchange_.send(exchange_.relay(), exchange_.party_of(shard), take(packets, sizeof header + header.size), [&] {
+      while_stuck_();
+      collect_packets();
+    });
+  }
+}
+
+void Relay::consider_skipping() {
+  const Snapshot now = take_snapshot();
+  if (now.outlook.next_event > now.clock) {
+    exchange_.skip_idle_time(std::max(now.clock, now.idle_until));
+  }
+}
+
+}  // namespace simclock::engine

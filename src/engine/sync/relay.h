@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "engine/sync/exchange.h"
+#include "engine/sync/grid.h"
+
+namespace simclock::engine {
+
+// Stands in for the other hosts' shards on this host. It gathers this host's packets and clocks into messages, and
+// decides when each peer is worth one. No I/O.
+class Relay {
+ public:
+  using Send = std::function<void(uint32_t host, ByteView message)>;
+
+  // `while_stuck` is called while a worker's ring is full. It may throw to give up.
+  Relay(Exchange& exchange, const Plan& plan, const Layout& layout, Grid grid, std::function<void()> while_stuck);
+
+  // Sends whatever is due.
+  void tell_peers(const Send& send);
+  // Throws if the message is malformed.
+  void hear(uint32_t host, ByteView message);
+  // After a batch of hear().
+  void consider_skipping();
+
+ private:
+  struct ShardState {
+    Instant clock;
+    Outlook outlook;
+  };
+  struct Peer {
+    uint32_t host = 0;
+    std::vector<ShardId> shards;
+    std::vector<Lookahead> lookaheads;  // From each local shard to the nearest of `shards`.
+    Duration least_lookahead = kForever;
+    Bytes message;  // Room for the header and shard states, then the packets so far.
+
+    // As last told.
+    Instant promise = kNotStarted;
+    Instant interval = kNotStarted;
+    Outlook outlook;
+    std::vector<News> news;
+    uint32_t news_version = 0;
+  };
+  struct Snapshot {
+    Instant idle_until;
+    Instant clock;  // The least.
+    Outlook outlook;
+    bool all_waiting = false;
+    bool looks_idle = false;
+  };
+
+  [[nodiscard]] size_t preamble_size() const;
+  Snapshot take_snapshot();
+  void collect_packets();
+  [[nodiscard]] Instant promise_to(const Peer& peer, Instant idle_until) const;
+  [[nodiscard]] bool is_due(const Peer& peer, const Snapshot& now) const;
+  void tell(Peer& peer, const Snapshot& now, const Send& send);
+  void pass_on(ByteView packets);
+
+  Exchange& exchange_;
+  const Layout& layout_;
+  Grid grid_;
+  std::function<void()> while_stuck_;
+  std::vector<Peer> peers_;
+  std::vector<uint32_t> peer_by_shard_;
+  Duration least_lookahead_ = kForever;
+  std::vector<ShardState> local_;
+  Instant remote_sent_until_ = kNotStarted;
+};
+
+}  // namespace simclock::engine

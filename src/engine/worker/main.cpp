@@ -1,0 +1,19 @@
+#include "engine/host/worker_main.h"
+#include "guest/kernel/process_guest.h"
+
+namespace simclock {
+namespace {
+
+std::unique_ptr<guest::Guest> make_guest(GuestId id, uint32_t slot, ByteSource* image) {
+  return image != nullptr ? guest::restore_process_guest(id, slot, *image) : guest::start_process_guest(id, slot);
+}
+
+}  // namespace
+}  // namespace simclock
+
+int main(int argument_count, char** arguments) {
+  simclock::engine::run_worker(argument_count, arguments, [] {
+    simclock::guest::prepare_process_guests();
+    return simclock::make_guest;
+  });
+}
