@@ -165,6 +165,7 @@ void Shard::read_news() {
     const News news = exchange_.board(shard).news();
     all = {std::max(all.settled, news.settled), std::min(all.failed, news.failed)};
   }
+  cut_short_by_failure_ = all.failed != kNever;
   if (const Instant end = std::min(all.settled, all.failed) + scenario::kEndDelay; end < end_) {
     end_ = end;
     desk_.end.store(end);
@@ -217,6 +218,10 @@ void Shard::finish() {
     const guest::Report& report = finished.reports[ledger.guest] = guests_.guest(local).report();
     if (ledger.failed != kNever) {
       finished.failures.push_back(ledger.failure);
+    }
+    // Processes that another's failure cut short are not to blame.
+    if (!cut_short_by_failure_) {
+      std::ranges::copy(report.unmet_expectations, std::back_inserter(finished.failures));
     }
   }
   agent_.report(finished);

@@ -65,6 +65,7 @@ class Shard final : private Forwarder::Exits {
   Instant sent_until_ = kNotStarted;
   Instant end_;  // For guests. The network goes on until it is empty.
   bool ends_when_settled_;
+  bool cut_short_by_failure_ = false;
   uint32_t news_seen_ = 0;
 
   Instant hold_ = kNever;

@@ -1,0 +1,121 @@
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include "base/random.h"
+#include "engine/test_cluster.h"
+#include "network/sketch.h"
+
+namespace simclock::engine {
+namespace {
+
+using testing::Sketch;
+
+void chatter(scenario::Guest& guest, Duration mean_gap, Duration until) {
+  guest.processes = {{.arguments = {std::to_string(mean_gap.count()), std::to_string(until.count())}}};
+}
+
+// A heavy load makes the planner use every core that it is offered.
+Plan plan_for(const scenario::Scenario& scenario, uint32_t hosts, uint32_t cores) {
+  PlanRequest request{.guest_load = std::vector<double>(scenario.guests.size(), 10)};
+  for (uint32_t host = 0; host < hosts; ++host) {
+    request.hosts.push_back({.cores = cores, .machine = host});
+  }
+  return Planner(scenario).plan(request);
+}
+
+scenario::LinkSpec random_link(Random& random) {
+  return {.bandwidth = {random.chance(0.3) ? 20'000'000U : 1'000'000'000U},
+          .latency = Duration{random.chance(0.1) ? 0 : int64_t{100'000} << random.below(8)},
+          .jitter = random.chance(0.2) ? 300us : 0us,
+          .loss = random.chance(0.2) ? 0.05 : 0,
+          .queue = {random.below(6), true},
+          .ecn = scenario::QueueSize{1, true},
+          .down = random.chance(0.05)};
+}
+
+// An irregular network with loss, jitter, full queues, failing links and a partition.
+scenario::Scenario random_scenario(uint64_t seed) {
+  Random random(seed, "scenario");
+  Sketch sketch{{.duration = 600ms, .seed = seed, .window = std::array{0us, 0us, 70us, 10'000us}[random.below(4)]}};
+  const uint32_t routers = 2 + random.below(14);
+  sketch.router();
+  for (uint32_t router = 1; router < routers; ++router) {
+    sketch.link(sketch.router(), random.below(router), random_link(random));
+  }
+  for (uint32_t extra = random.below(routers); extra > 0; --extra) {
+    const uint32_t router = 1 + random.below(routers - 1);
+    sketch.link(router, random.below(router), random_link(random));
+  }
+  for (Instant at = kStart + 50ms; at < kStart + 400ms; at += 110ms) {
+    sketch.change(at, random.below(sketch.scenario.network.links.size()), random_link(random));
+  }
+  for (uint32_t guests = 5 + random.below(12); guests > 0; --guests) {
+    scenario::Guest& guest = sketch.guest(random.below(routers));
+    guest.access = {.bandwidth = {100'000'000}, .latency = 100us, .loss = random.chance(0.2) ? 0.02 : 0};
+    chatter(guest, Duration{int64_t{200'000} << random.below(9)}, 100ms + Duration{random.below(430'000'000)});
+  }
+  if (random.chance(0.3)) {
+    sketch.scenario.guests[0].processes[0].arguments.emplace_back("fail");
+  }
+  sketch.scenario.network.partitions = {{kStart + 100ms, kStart + 200ms, {{0, 1}, {2, 3}}}};
+  return sketch.scenario;
+}
+
+class AnyPlan : public ::testing::TestWithParam<uint64_t> {
+ protected:
+  void TearDown() override { std::filesystem::remove_all(folder_); }
+
+  const scenario::Scenario scenario_ = random_scenario(GetParam());
+  const Outcome alone_ = TestCluster(scenario_, plan_for(scenario_, 1, 1)).finish();
+  const std::filesystem::path folder_ = ::testing::TempDir() + "simclock-any-plan-" + std::to_string(getpid());
+};
+
+TEST_P(AnyPlan, GivesTheSameResult) {
+  ASSERT_GT(alone_.packets(), 0);
+  for (const auto& [hosts, cores] : {std::pair{1, 4}, {2, 2}, {5, 1}}) {
+    EXPECT_EQ(TestCluster(scenario_, plan_for(scenario_, hosts, cores)).finish(), alone_) << hosts << " hosts";
+  }
+}
+
+TEST_P(AnyPlan, RestoresAnotherPlansCheckpoint) {
+  TestCluster first(scenario_, plan_for(scenario_, 2, 2));
+  const auto point = first.checkpoint(kStart + 100ms * (1 + GetParam() % 5), folder_ / "first");
+  EXPECT_EQ(first.finish(), alone_);
+  if (!point) {
+    return;
+  }
+  EXPECT_EQ(TestCluster(scenario_, plan_for(scenario_, 1, 1), point).finish(), alone_);
+  TestCluster second(scenario_, plan_for(scenario_, 3, 2), point);
+  const auto later_point = second.checkpoint(point->at + 100ms * (GetParam() % 2), folder_ / "second");
+  EXPECT_EQ(second.finish(), alone_);
+  if (later_point) {
+    EXPECT_EQ(TestCluster(scenario_, plan_for(scenario_, 1, 3), later_point).finish(), alone_);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, AnyPlan, ::testing::Range<uint64_t>(0, 40));
+
+TEST(Idleness, IsSkippedAcrossHosts) {
+  Sketch sketch{{.duration = 1h}};
+  for (const auto edge : sketch.fat_tree(4)) {
+    chatter(sketch.guest(edge), 5min, 1h);
+  }
+  TestCluster cluster(sketch.scenario, plan_for(sketch.scenario, 2, 2));
+  const Outcome outcome = cluster.finish();
+  EXPECT_EQ(outcome.end, kStart + 1h);
+  EXPECT_GT(outcome.packets(), 100);
+  // Creeping through the hour at 24 µs a step would take 300 million.
+  EXPECT_LT(cluster.messages(), 100 * outcome.packets());
+}
+
+TEST(Ending, ComesAFixedTimeAfterTheLastGuestSettles) {
+  Sketch sketch{{.duration = 1h}};
+  sketch.router();
+  sketch.link(0, sketch.router(), {.latency = 2s});
+  chatter(sketch.guest(0), 1ms, 150ms);
+  chatter(sketch.guest(1), 1ms, 777ms);
+  EXPECT_EQ(TestCluster(sketch.scenario, plan_for(sketch.scenario, 2, 1)).finish().end, kStart + 877ms);
+}
+
+}  // namespace
+}  // namespace simclock::engine

@@ -1,0 +1,104 @@
+#include "engine/planner.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "guest/guest.h"
+#include "network/guest_order.h"
+#include "network/sketch.h"
+
+namespace simclock::engine {
+namespace {
+
+using testing::Sketch;
+
+PlanRequest hosts(uint32_t count, uint32_t cores) {
+  PlanRequest request;
+  for (uint32_t host = 0; host < count; ++host) {
+    request.hosts.push_back({.cores = cores, .machine = host});
+  }
+  return request;
+}
+
+std::set<uint32_t> hosts_used(const Plan& plan) {
+  std::set<uint32_t> used;
+  for (const auto& shard : plan.shards) {
+    used.insert(shard.host);
+  }
+  return used;
+}
+
+// Fat trees, each 500 µs from one hub.
+Sketch metro(int sites, int guests_an_edge) {
+  Sketch sketch;
+  const auto hub = sketch.router();
+  for (int site = 0; site < sites; ++site) {
+    const auto border = sketch.router();
+    sketch.link(border, hub, {.latency = 500us});
+    for (const auto edge : sketch.fat_tree(4, border)) {
+      for (int guest = 0; guest < guests_an_edge; ++guest) {
+        sketch.guest(edge);
+      }
+    }
+  }
+  return sketch;
+}
+
+TEST(Planner, GivesAFatTreesWholePathToTheCut) {
+  Sketch sketch;
+  for (const auto edge : sketch.fat_tree(8)) {
+    sketch.guest(edge);
+  }
+  const Plan plan = Planner(sketch.scenario).plan(hosts(4, 1));
+  EXPECT_EQ(plan.shards.size(), 4);
+  EXPECT_GE(plan.lookahead_between_hosts, 24us);
+}
+
+TEST(Planner, CutsAtTheLongLinks) {
+  const Sketch sketch = metro(4, 3);
+  const Plan plan = Planner(sketch.scenario).plan(hosts(4, 4));
+  EXPECT_EQ(hosts_used(plan).size(), 4);
+  EXPECT_GE(plan.lookahead_between_hosts, 1ms);
+}
+
+TEST(Planner, AutoLeavesOutHostsThatWouldSlowTheRun) {
+  const Sketch sketch = metro(4, 3);
+  PlanRequest request = hosts(4, 4);
+  request.placement = Placement::kAuto;
+  request.host_round_trip = 3ms;
+  EXPECT_EQ(hosts_used(Planner(sketch.scenario).plan(request)).size(), 1);
+  request.guest_load.assign(sketch.scenario.guests.size(), 1);
+  EXPECT_EQ(hosts_used(Planner(sketch.scenario).plan(request)).size(), 4);
+}
+
+TEST(Planner, GivesASlowHostFewerGuests) {
+  const Sketch sketch = metro(12, 1);
+  PlanRequest request = hosts(2, 1);
+  request.hosts[0].speed = 0.2;
+  const Plan plan = Planner(sketch.scenario).plan(request);
+  EXPECT_EQ(plan.shards.at(0).guests.size(), 16);
+  EXPECT_EQ(plan.shards.at(1).guests.size(), 80);
+}
+
+TEST(Planner, HonoursPinsAndNeverPutsOneSlotTwiceInAWorker) {
+  Sketch sketch = metro(2, 130);
+  const auto order = network::order_guests(sketch.scenario);
+  for (const network::Rank rank : {0U, guest::kSlotCount}) {
+    sketch.scenario.guests[order.guests[rank]].host = 1;
+  }
+  for (auto& guest : sketch.scenario.guests) {
+    guest.host = guest.host.value_or(0);
+  }
+  for (const auto& shard : Planner(sketch.scenario).plan(hosts(2, 1)).shards) {
+    std::set<uint32_t> slots;
+    for (const GuestId guest : shard.guests) {
+      EXPECT_EQ(sketch.scenario.guests[guest].host, shard.host);
+      EXPECT_TRUE(slots.insert(order.ranks[guest] % guest::kSlotCount).second);
+    }
+    EXPECT_LE(shard.guests.size(), 450);
+  }
+}
+
+}  // namespace
+}  // namespace simclock::engine

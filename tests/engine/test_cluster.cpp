@@ -1,0 +1,161 @@
+#include "engine/test_cluster.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <csignal>
+#include <set>
+
+#include "base/file_descriptor.h"
+
+namespace simclock::engine {
+namespace {
+
+class SocketLink final : public PeerLink {
+ public:
+  explicit SocketLink(int socket) : socket_(socket) {}
+
+  [[nodiscard]] int descriptor() const override { return socket_.get(); }
+
+  void send(ByteView message) override {
+    append(unsent_, bytes_of(message.size()));
+    append(unsent_, message);
+  }
+
+  bool flush() override {
+    const ssize_t sent = ::send(socket_.get(), unsent_.data(), unsent_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    unsent_.erase(unsent_.begin(), unsent_.begin() + std::max<ssize_t>(sent, 0));
+    return unsent_.empty();
+  }
+
+  void receive(const std::function<void(ByteView)>& on_message) override {
+    std::array<uint8_t, 65536> chunk;
+    const ssize_t size = recv(socket_.get(), chunk.data(), chunk.size(), MSG_DONTWAIT);
+    if (size == 0) {
+      throw std::runtime_error("closed");
+    }
+    append(unread_, ByteView(chunk).first(std::max<ssize_t>(size, 0)));
+    ByteView rest = unread_;
+    while (rest.size() >= sizeof(size_t) && rest.size() - sizeof(size_t) >= load<size_t>(rest.data())) {
+      const ByteView message = rest.subspan(sizeof(size_t), load<size_t>(rest.data()));
+      on_message(message);
+      rest = rest.subspan(sizeof(size_t) + message.size());
+    }
+    unread_.erase(unread_.begin(), unread_.end() - rest.size());
+  }
+
+ private:
+  FileDescriptor socket_;
+  Bytes unsent_;
+  Bytes unread_;
+};
+
+}  // namespace
+
+uint64_t Outcome::packets() const {
+  uint64_t total = 0;
+  for (const auto& [guest, seen] : received) {
+    total += seen.first;
+  }
+  return total;
+}
+
+TestCluster::TestCluster(const scenario::Scenario& scenario, const Plan& plan,
+                         const std::optional<RestorePoint>& restore)
+    : shard_count_(plan.shards.size()) {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::map<uint32_t, std::map<uint32_t, std::unique_ptr<PeerLink>>> links;
+  for (const auto& shard : plan.shards) {
+    links[shard.host];
+  }
+  for (auto a = links.begin(); a != links.end(); ++a) {
+    for (auto b = std::next(a); b != links.end(); ++b) {
+      std::array<int, 2> pair{};
+      socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair.data());
+      a->second[b->first] = std::make_unique<SocketLink>(pair[0]);
+      b->second[a->first] = std::make_unique<SocketLink>(pair[1]);
+    }
+  }
+  for (auto& [host, peers] : links) {
+    const HostJob job{
+        .scenario = scenario, .plan = plan, .host = host, .worker_program = CHATTER_WORKER, .restore = restore};
+    hosts_.push_back(
+        std::make_unique<HostEngine>(job, std::move(peers), [this](EngineEvent event) { on_event(std::move(event)); }));
+  }
+}
+
+void TestCluster::on_event(EngineEvent event) {
+  if (!std::holds_alternative<Recorded>(event)) {
+    const std::lock_guard lock(mutex_);
+    events_.push_back(std::move(event));
+    changed_.notify_all();
+  }
+}
+
+template <class Event>
+std::vector<Event> TestCluster::await() {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    std::vector<Event> found;
+    for (const EngineEvent& event : events_) {
+      if (const auto* broken = std::get_if<Broken>(&event)) {
+        throw std::runtime_error(broken->reason);
+      }
+      if (const auto* wanted = std::get_if<Event>(&event)) {
+        found.push_back(*wanted);
+      } else if (std::holds_alternative<Finished>(event)) {
+        return {};
+      }
+    }
+    if (found.size() == shard_count_) {
+      std::erase_if(events_, [](const EngineEvent& event) { return std::holds_alternative<Event>(event); });
+      return found;
+    }
+    changed_.wait(lock);
+  }
+}
+
+std::optional<RestorePoint> TestCluster::checkpoint(Instant earliest, const std::filesystem::path& folder) {
+  for (const auto& host : hosts_) {
+    host->request_hold();
+  }
+  Instant at = earliest;
+  for (const Holding& holding : await<Holding>()) {
+    at = std::max(at, holding.at);
+  }
+  for (const auto& host : hosts_) {
+    host->checkpoint(at, folder);
+  }
+  if (await<CheckpointWritten>().empty()) {
+    return std::nullopt;
+  }
+  return RestorePoint{at, folder, static_cast<uint32_t>(shard_count_)};
+}
+
+Outcome TestCluster::finish() {
+  Outcome outcome;
+  std::set<Instant> ends;
+  for (const Finished& finished : await<Finished>()) {
+    ends.insert(finished.end);
+    std::ranges::copy(finished.failures, std::back_inserter(outcome.failures));
+    for (const auto& [guest, report] : finished.reports) {
+      outcome.received[guest] = {report.system_calls, report.kernel_bytes};
+    }
+  }
+  if (ends.size() != 1) {
+    throw std::runtime_error("the shards ended at different instants");
+  }
+  outcome.end = *ends.begin();
+  std::ranges::sort(outcome.failures);
+  return outcome;
+}
+
+uint64_t TestCluster::messages() const {
+  uint64_t total = 0;
+  for (const auto& host : hosts_) {
+    total += host->progress().messages_sent;
+  }
+  return total;
+}
+
+}  // namespace simclock::engine

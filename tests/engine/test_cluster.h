@@ -1,0 +1,44 @@
+#pragma once
+
+#include <condition_variable>
+#include <filesystem>
+#include <mutex>
+
+#include "engine/host_engine.h"
+
+namespace simclock::engine {
+
+// What two runs of one scenario must agree on.
+struct Outcome {
+  Instant end;
+  std::map<GuestId, std::pair<uint64_t, uint64_t>> received;  // How many packets, and their hash.
+  std::vector<std::string> failures;
+
+  bool operator==(const Outcome&) const = default;
+  [[nodiscard]] uint64_t packets() const;
+};
+
+// Several hosts' engines in this process, joined by socket pairs, with chatter workers.
+class TestCluster {
+ public:
+  TestCluster(const scenario::Scenario& scenario, const Plan& plan, const std::optional<RestorePoint>& restore = {});
+
+  // At `earliest`, or the first boundary that it can after that. Nothing if the run ended first.
+  std::optional<RestorePoint> checkpoint(Instant earliest, const std::filesystem::path& folder);
+  Outcome finish();
+  [[nodiscard]] uint64_t messages() const;
+
+ private:
+  void on_event(EngineEvent event);
+  // Waits until every shard has given an event of this kind, or any has finished.
+  template <class Event>
+  std::vector<Event> await();
+
+  size_t shard_count_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::vector<EngineEvent> events_;
+  std::vector<std::unique_ptr<HostEngine>> hosts_;
+};
+
+}  // namespace simclock::engine

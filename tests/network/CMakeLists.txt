@@ -1,0 +1,1 @@
+simclock_unit_tests(network LINKS simclock_network)
