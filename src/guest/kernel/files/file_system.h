@@ -12,6 +12,7 @@
 namespace simclock::kernel {
 
 class Kernel;
+class Layout;
 class Process;
 class Thread;
 class Volume;
@@ -59,6 +60,7 @@ class FileSystem {
 
  private:
   std::unique_ptr<Volume> volume_;
+  std::unique_ptr<Layout> layout_;
 };
 
 }  // namespace simclock::kernel

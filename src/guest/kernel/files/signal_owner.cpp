@@ -24,7 +24,7 @@ void SignalOwner::on_events(Events events) {
   if ((events & ~Events{EPOLLOUT | EPOLLWRNORM | EPOLLWRBAND}) == 0) {
     return;
   }
-  kernel_.processes().send_signal(owner.type == F_OWNER_PGRP ? -owner.pid : owner.pid, signal != 0 ? signal : SIGIO);
+  kernel_.processes().send_signal(target(), signal != 0 ? signal : SIGIO);
 }
 
 }  // namespace simclock::kernel

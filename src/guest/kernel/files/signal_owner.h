@@ -18,6 +18,8 @@ class SignalOwner final : public Waiter {
 
   SignalOwner(File& file, Kernel& kernel);
   void on_events(Events events) override;
+  // As for kill(2), a process group is negative.
+  [[nodiscard]] int target() const { return owner.type == F_OWNER_PGRP ? -owner.pid : owner.pid; }
 
   f_owner_ex owner{F_OWNER_PID, 0};
   int signal = 0;  // Zero stands for SIGIO.

@@ -1,0 +1,63 @@
+#pragma once
+
+// What the handlers in this folder share.
+
+#include <climits>
+#include <memory>
+#include <string>
+
+#include "guest/kernel/core/syscall.h"
+#include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/files/file_system.h"
+#include "guest/kernel/files/tree/path_walk.h"
+#include "guest/kernel/files/tree/special_nodes.h"
+
+namespace simclock::kernel {
+
+void add_attribute_calls(SyscallTable& table);
+void add_copy_calls(SyscallTable& table);
+void add_descriptor_calls(SyscallTable& table);
+void add_extended_attribute_calls(SyscallTable& table);
+void add_inotify_calls(SyscallTable& table);
+void add_lock_calls(SyscallTable& table);
+void add_name_calls(SyscallTable& table);
+void add_open_calls(SyscallTable& table);
+void add_status_calls(SyscallTable& table);
+void add_storage_calls(SyscallTable& table);
+void add_transfer_calls(SyscallTable& table);
+
+// F_GETLK and its like.
+SyscallResult control_record_lock(Thread& thread, int fd, int command, UserPtr<struct flock> argument);
+
+inline Result<std::string> read_path(UserString path) { return machine::read_user_string(path.address, PATH_MAX); }
+
+inline Result<Place> locate(Thread& thread, int folder, UserString path, LastLink last_link) {
+  return locate(thread.process(), folder, TRY(read_path(path)), last_link);
+}
+
+inline Result<std::shared_ptr<Node>> find_node(Thread& thread, int folder, UserString path, int flags = 0) {
+  return find_node(thread.process(), folder, TRY(read_path(path)), flags);
+}
+
+// For the calls that refuse an O_PATH descriptor.
+inline Result<std::shared_ptr<Node>> node_of_open_file(Thread& thread, int fd) {
+  return node_of(thread.kernel().files().volume(), TRY(thread.descriptors().share(fd)));
+}
+
+// The file that a waiting call holds, even if another thread has closed the descriptor; otherwise the descriptor's.
+inline Result<File*> file_of_call(Thread& thread, int fd) {
+  return thread.call.file ? thread.call.file.get() : thread.descriptors().get(fd);
+}
+
+inline void hold_file(Thread& thread, int fd) {
+  if (!thread.call.file) {
+    thread.call.file = *thread.descriptors().share(fd);
+  }
+}
+
+inline Status check_flags(uint64_t flags, uint64_t allowed) {
+  return (flags & ~allowed) == 0 ? Status{} : Errno{EINVAL};
+}
+
+}  // namespace simclock::kernel

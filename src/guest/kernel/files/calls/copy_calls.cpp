@@ -1,0 +1,127 @@
+// sendfile and copy_file_range.
+
+#include <sys/syscall.h>
+
+#include <array>
+
+#include "guest/kernel/files/calls/waiting.h"
+#include "guest/kernel/files/storage/host_io.h"
+#include "guest/kernel/files/tree/regular_file.h"
+
+namespace simclock::kernel {
+namespace {
+
+// A place in a file: where the guest's variable says, or else the file's own position.
+class Cursor {
+ public:
+  Cursor(File& file, UserPtr<int64_t> variable) : file_(file), variable_(variable) {}
+
+  Result<int64_t> get() const {
+    const int64_t offset = TRY(variable_ ? variable_.read() : file_.seek(0, SEEK_CUR));
+    return offset >= 0 ? Result<int64_t>(offset) : Errno{EINVAL};
+  }
+
+  Status set(int64_t offset) const {
+    if (variable_) {
+      return variable_.write(offset);
+    }
+    TRY(file_.seek(offset, SEEK_SET));
+    return {};
+  }
+
+ private:
+  File& file_;
+  UserPtr<int64_t> variable_;
+};
+
+// Reads `source` from `offset` on and hands it to `write`, until that fails. Adds what it took to `copied`.
+template <class Write>
+Status pump(Thread& thread, File& source, int64_t offset, size_t count, int64_t& copied, Write write) {
+  std::array<uint8_t, kChunkBytes> chunk;
+  for (count = UserBuffer({}, count).remaining(); count > 0;) {
+    UserBuffer into = UserBuffer::from_kernel(std::span(chunk).first(std::min(chunk.size(), count)));
+    const size_t got = TRY(source.read_at(thread, into, offset));
+    if (got == 0) {
+      break;
+    }
+    for (UserBuffer from = UserBuffer::from_kernel(std::span(chunk).first(got)); from.remaining() > 0;) {
+      const size_t left = from.remaining();
+      const size_t taken = TRY(write(from));
+      from.skip(taken - (left - from.remaining()));
+      copied += static_cast<int64_t>(taken);
+    }
+    offset += static_cast<int64_t>(got);
+    count -= got;
+  }
+  return {};
+}
+
+SyscallResult sys_sendfile(Thread& thread, int out_fd, int in_fd, UserPtr<int64_t> offset_variable, size_t count) {
+  File& source = *TRY(thread.descriptors().get(in_fd));
+  File& target = *TRY(file_of_call(thread, out_fd));
+  if (!source.open_for_reading() || !target.open_for_writing()) {
+    return Errno{EBADF};
+  }
+  if (source.node() == nullptr || source.node()->is_folder() || (target.status_flags & O_APPEND) != 0) {
+    return Errno{EINVAL};
+  }
+  const Cursor cursor(source, offset_variable);
+  const int64_t offset = TRY(cursor.get());
+  int64_t copied = 0;
+  const Status ended = pump(thread, source, offset, count - thread.call.progress, copied,
+                            [&](UserBuffer& bytes) { return target.write(thread, bytes); });
+  TRY(cursor.set(offset + copied));
+  thread.call.progress += copied;
+  if (ended.is(EAGAIN)) {
+    // Into a pipe, Linux moves only what fits.
+    struct stat status {};
+    target.describe(status);
+    return wait_until_ready(thread, out_fd, target, EPOLLOUT, copied == 0 || !S_ISFIFO(status.st_mode));
+  }
+  return ended ? thread.call.progress : end_failed_write(thread, ended.error());
+}
+
+Result<RegularFile*> regular_file_of(File& file) {
+  if (auto* regular = dynamic_cast<RegularFile*>(file.node())) {
+    return regular;
+  }
+  return Errno{file.node() != nullptr && file.node()->is_folder() ? EISDIR : EINVAL};
+}
+
+SyscallResult sys_copy_file_range(Thread& thread, int in_fd, UserPtr<int64_t> in_variable, int out_fd,
+                                  UserPtr<int64_t> out_variable, size_t count, uint32_t flags) {
+  File& source = *TRY(thread.descriptors().get(in_fd));
+  File& target = *TRY(thread.descriptors().get(out_fd));
+  TRY(check_flags(flags, 0));
+  const RegularFile& from = *TRY(regular_file_of(source));
+  const RegularFile& to = *TRY(regular_file_of(target));
+  if (!source.open_for_reading() || !target.open_for_writing() || (target.status_flags & O_APPEND) != 0) {
+    return Errno{EBADF};
+  }
+  const Cursor in_cursor(source, in_variable);
+  const Cursor out_cursor(target, out_variable);
+  const int64_t in_offset = TRY(in_cursor.get());
+  const int64_t out_offset = TRY(out_cursor.get());
+  count = std::min(count, from.size() - std::min<uint64_t>(from.size(), in_offset));
+  if (&from == &to && static_cast<size_t>(std::abs(in_offset - out_offset)) < count) {
+    return Errno{EINVAL};
+  }
+  int64_t copied = 0;
+  const Status ended = pump(thread, source, in_offset, count, copied,
+                            [&](UserBuffer& bytes) { return target.write_at(thread, bytes, out_offset + copied); });
+  if (!ended && copied == 0) {
+    return ended;
+  }
+  TRY(in_cursor.set(in_offset + copied));
+  TRY(out_cursor.set(out_offset + copied));
+  return copied;
+}
+
+}  // namespace
+
+void add_copy_calls(SyscallTable& table) {
+  table.add<sys_sendfile>(SYS_sendfile);
+  table.add<sys_copy_file_range>(SYS_copy_file_range);
+}
+
+}  // namespace simclock::kernel

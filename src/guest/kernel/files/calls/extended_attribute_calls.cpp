@@ -1,0 +1,120 @@
+// Extended attributes in the `user` namespace. The host's are not shown, and there are no ACLs or security labels.
+
+#include <sys/syscall.h>
+#include <sys/xattr.h>
+
+#include "guest/kernel/files/calls/calls.h"
+#include "guest/kernel/files/tree/node_extras.h"
+
+namespace simclock::kernel {
+namespace {
+
+// Each call comes in three forms, which differ in what their first argument is.
+using FindNode = Result<std::shared_ptr<Node>> (*)(Thread&, uint64_t);
+
+Result<std::shared_ptr<Node>> by_path(Thread& thread, uint64_t path) { return find_node(thread, AT_FDCWD, {path}); }
+
+Result<std::shared_ptr<Node>> by_link(Thread& thread, uint64_t path) {
+  return find_node(thread, AT_FDCWD, {path}, AT_SYMLINK_NOFOLLOW);
+}
+
+Result<std::shared_ptr<Node>> by_descriptor(Thread& thread, uint64_t fd) {
+  return node_of_open_file(thread, static_cast<int>(fd));
+}
+
+Result<std::string> read_name(UserString pointer) {
+  Result<std::string> name = machine::read_user_string(pointer.address, XATTR_NAME_MAX + 1);
+  return name.is(ENAMETOOLONG) || (name && name->empty()) ? Errno{ERANGE} : std::move(name);
+}
+
+Status check_can_change(Thread& thread, const Node& node, const std::string& name) {
+  if (!name.starts_with("user.")) {
+    return Errno{EOPNOTSUPP};
+  }
+  if (node.type() != S_IFREG && !node.is_folder()) {
+    return Errno{EPERM};
+  }
+  return node.check_access(thread.process().credentials, W_OK);
+}
+
+bool has_attribute(const Node& node, const std::string& name) {
+  return node.extras_if_any() != nullptr && node.extras_if_any()->extended_attributes.contains(name);
+}
+
+// A size of zero asks only for the length.
+SyscallResult answer(const std::string& text, UserBytes buffer, size_t size) {
+  if (size != 0 && !text.empty()) {
+    TRY(text.size() <= size ? machine::copy_to_user(buffer.address, as_view(text)) : Errno{ERANGE});
+  }
+  return std::ssize(text);
+}
+
+template <FindNode kFind>
+SyscallResult sys_setxattr(Thread& thread, uint64_t subject, UserString name_pointer, UserBytes bytes, size_t size,
+                           int flags) {
+  TRY(check_flags(flags, XATTR_CREATE | XATTR_REPLACE));
+  const std::shared_ptr<Node> node = TRY(kFind(thread, subject));
+  const std::string name = TRY(read_name(name_pointer));
+  if (size > XATTR_SIZE_MAX) {
+    return Errno{E2BIG};
+  }
+  Bytes value(size);
+  TRY(UserBuffer(bytes, size).copy_in(value));
+  TRY(check_can_change(thread, *node, name));
+  if (const bool exists = has_attribute(*node, name); (flags & (exists ? XATTR_CREATE : XATTR_REPLACE)) != 0) {
+    return Errno{exists ? EEXIST : ENODATA};
+  }
+  node->extras().extended_attributes[name] = as_text(value);
+  node->set_attributes(node->attributes());
+  return 0;
+}
+
+template <FindNode kFind>
+SyscallResult sys_getxattr(Thread& thread, uint64_t subject, UserString name_pointer, UserBytes buffer, size_t size) {
+  const std::shared_ptr<Node> node = TRY(kFind(thread, subject));
+  const std::string name = TRY(read_name(name_pointer));
+  return has_attribute(*node, name) ? answer(node->extras().extended_attributes[name], buffer, size) : Errno{ENODATA};
+}
+
+template <FindNode kFind>
+SyscallResult sys_listxattr(Thread& thread, uint64_t subject, UserBytes buffer, size_t size) {
+  const std::shared_ptr<Node> node = TRY(kFind(thread, subject));
+  std::string names;
+  if (const NodeExtras* extras = node->extras_if_any()) {
+    for (const auto& [name, value] : extras->extended_attributes) {
+      names.append(name).push_back('\0');
+    }
+  }
+  return answer(names, buffer, size);
+}
+
+template <FindNode kFind>
+SyscallResult sys_removexattr(Thread& thread, uint64_t subject, UserString name_pointer) {
+  const std::shared_ptr<Node> node = TRY(kFind(thread, subject));
+  const std::string name = TRY(read_name(name_pointer));
+  TRY(check_can_change(thread, *node, name));
+  if (!has_attribute(*node, name)) {
+    return Errno{ENODATA};
+  }
+  node->extras().extended_attributes.erase(name);
+  node->set_attributes(node->attributes());
+  return 0;
+}
+
+template <FindNode kFind>
+void add_form(SyscallTable& table, int set, int get, int list, int remove) {
+  table.add<sys_setxattr<kFind>>(set);
+  table.add<sys_getxattr<kFind>>(get);
+  table.add<sys_listxattr<kFind>>(list);
+  table.add<sys_removexattr<kFind>>(remove);
+}
+
+}  // namespace
+
+void add_extended_attribute_calls(SyscallTable& table) {
+  add_form<by_path>(table, SYS_setxattr, SYS_getxattr, SYS_listxattr, SYS_removexattr);
+  add_form<by_link>(table, SYS_lsetxattr, SYS_lgetxattr, SYS_llistxattr, SYS_lremovexattr);
+  add_form<by_descriptor>(table, SYS_fsetxattr, SYS_fgetxattr, SYS_flistxattr, SYS_fremovexattr);
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,207 @@
+// Opening files, and choosing where paths start.
+
+#include <linux/openat2.h>
+#include <sys/inotify.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include "guest/kernel/files/calls/calls.h"
+#include "guest/kernel/files/tree/names.h"
+#include "guest/kernel/files/tree/volume.h"
+#include "guest/kernel/ipc/pipe.h"
+
+namespace simclock::kernel {
+namespace {
+
+// The C library defines O_LARGEFILE as zero on x86-64, but F_GETFL shows it.
+constexpr int kLargeFile = 0100000;
+constexpr int kKeptFlags =
+    O_ACCMODE | O_APPEND | O_NONBLOCK | O_SYNC | O_ASYNC | O_DIRECT | O_NOATIME | O_NOFOLLOW | O_TMPFILE;
+
+struct Opened {
+  std::shared_ptr<Node> node;
+  bool is_new = false;
+};
+
+Result<Opened> make_unnamed_file(Process& process, int folder, const std::string& path, int flags, uint32_t mode) {
+  if ((flags & O_ACCMODE) == O_RDONLY) {
+    return Errno{EINVAL};
+  }
+  const std::shared_ptr<Node> node = TRY(find_node(process, folder, path));
+  const auto parent = std::dynamic_pointer_cast<StoredDirectory>(node);
+  if (!parent) {
+    return Errno{node->is_folder() ? EOPNOTSUPP : ENOTDIR};
+  }
+  TRY(parent->check_access(process.credentials, W_OK | X_OK));
+  auto file = std::make_shared<RegularFile>(new_node_in(*parent, process, S_IFREG | mode));
+  file->place(parent, "#" + std::to_string(file->inode()));
+  file->awaits_name = (flags & O_EXCL) == 0;
+  return Opened{std::move(file), true};
+}
+
+Result<Opened> find_or_create(Process& process, int folder, const std::string& path, int flags, uint32_t mode) {
+  if ((flags & O_CREAT) != 0 && (flags & O_DIRECTORY) != 0) {
+    return Errno{EINVAL};
+  }
+  if ((flags & O_TMPFILE) == O_TMPFILE) {
+    return make_unnamed_file(process, folder, path, flags, mode);
+  }
+  if ((flags & O_CREAT) == 0) {
+    return Opened{TRY(find_node(process, folder, path, (flags & O_NOFOLLOW) != 0 ? AT_SYMLINK_NOFOLLOW : 0))};
+  }
+  const LastLink last_link = (flags & (O_EXCL | O_NOFOLLOW)) != 0 ? LastLink::kKeep : LastLink::kFollow;
+  const Place place = TRY(locate(process, folder, path, last_link));
+  if (place.ends_in_slash) {
+    return Errno{EISDIR};
+  }
+  if (!place.node || (flags & O_EXCL) != 0) {
+    return Opened{TRY(create_node<RegularFile>(process, place, S_IFREG | mode)), true};
+  }
+  return Opened{place.node};
+}
+
+Status check_can_open(const Process& process, const Node& node, int flags) {
+  if ((flags & O_DIRECTORY) != 0 && !node.is_folder()) {
+    return Errno{ENOTDIR};
+  }
+  if ((flags & O_PATH) != 0) {
+    return {};
+  }
+  const bool reads = (flags & O_ACCMODE) != O_WRONLY;
+  const bool writes = (flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC) != 0;
+  if (node.is_folder() && (writes || (flags & O_CREAT) != 0)) {
+    return Errno{EISDIR};
+  }
+  return node.check_access(process.credentials, (reads ? R_OK : 0) | (writes ? W_OK : 0));
+}
+
+SyscallResult sys_openat(Thread& thread, int folder, UserString path, int flags, uint32_t mode) {
+  if (thread.call.file) {
+    return open_fifo(thread, nullptr, flags, {}, {});  // It goes on waiting with the end that it has.
+  }
+  Process& process = thread.process();
+  if ((flags & O_PATH) != 0) {
+    flags &= O_PATH | O_CLOEXEC | O_DIRECTORY | O_NOFOLLOW;
+  }
+  TRY(thread.descriptors().next_free(process));
+  const auto [node, is_new] = TRY(find_or_create(process, folder, TRY(read_path(path)), flags, mode & ALLPERMS));
+  if (!is_new) {
+    TRY(check_can_open(process, *node, flags));
+  }
+  const bool close_on_exec = (flags & O_CLOEXEC) != 0;
+  if ((flags & O_PATH) != 0) {
+    return thread.descriptors().add(process, std::make_shared<NodeFile>(node, flags & ~O_CLOEXEC), close_on_exec);
+  }
+  if (auto* fifo = dynamic_cast<Fifo*>(node.get())) {
+    struct stat status {};
+    fifo->describe(status);
+    return open_fifo(thread, fifo->pipe(), flags, status, fifo->path());
+  }
+  std::shared_ptr<File> file = TRY(node->open(process, (flags & kKeptFlags) | kLargeFile));
+  node->announce(IN_OPEN);
+  if (auto* regular = dynamic_cast<RegularFile*>(node.get()); regular != nullptr && (flags & O_TRUNC) != 0 && !is_new) {
+    TRY(regular->resize(0));
+  }
+  return thread.descriptors().add(process, std::move(file), close_on_exec);
+}
+
+SyscallResult sys_open(Thread& thread, UserString path, int flags, uint32_t mode) {
+  return sys_openat(thread, AT_FDCWD, path, flags, mode);
+}
+
+SyscallResult sys_creat(Thread& thread, UserString path, uint32_t mode) {
+  return sys_openat(thread, AT_FDCWD, path, O_CREAT | O_WRONLY | O_TRUNC, mode);
+}
+
+SyscallResult sys_openat2(Thread& thread, int folder, UserString path, UserPtr<open_how> pointer, size_t size) {
+  if (size < sizeof(open_how)) {
+    return Errno{EINVAL};
+  }
+  const open_how how = TRY(pointer.read());
+  if (how.resolve != 0) {
+    return Errno{ENOSYS};  // As on kernels before 5.6, for which every caller has a way of its own.
+  }
+  return sys_openat(thread, folder, path, static_cast<int>(how.flags), how.mode);
+}
+
+SyscallResult sys_memfd_create(Thread& thread, UserString name_pointer, uint32_t flags) {
+  constexpr size_t kLongestName = 249;
+  TRY(check_flags(flags, MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  const Result<std::string> name = machine::read_user_string(name_pointer.address, kLongestName + 1);
+  if (!name) {
+    return name.is(ENAMETOOLONG) ? Errno{EINVAL} : name.error();
+  }
+  Process& process = thread.process();
+  const Credentials& who = process.credentials;
+  const auto node = thread.kernel().files().volume().new_memory_file("memfd:" + *name, who.effective_uid, who.effective_gid);
+  if ((flags & MFD_ALLOW_SEALING) != 0) {
+    node->seals = 0;
+  }
+  return thread.descriptors().add(process, TRY(node->open(process, O_RDWR | kLargeFile)), (flags & MFD_CLOEXEC) != 0);
+}
+
+Result<std::shared_ptr<Directory>> enter(Thread& thread, const std::shared_ptr<Node>& node) {
+  if (!node->is_folder()) {
+    return Errno{ENOTDIR};
+  }
+  TRY(node->check_access(thread.process().credentials, X_OK));
+  return node->shared_as<Directory>();
+}
+
+SyscallResult sys_chdir(Thread& thread, UserString path) {
+  thread.process().paths->working = TRY(enter(thread, TRY(find_node(thread, AT_FDCWD, path))));
+  return 0;
+}
+
+SyscallResult sys_fchdir(Thread& thread, int fd) {
+  TRY(thread.descriptors().share_any(fd));
+  thread.process().paths->working = TRY(enter(thread, TRY(find_node(thread.process(), fd, "", AT_EMPTY_PATH))));
+  return 0;
+}
+
+SyscallResult sys_chroot(Thread& thread, UserString path) {
+  std::shared_ptr<Directory> folder = TRY(enter(thread, TRY(find_node(thread, AT_FDCWD, path))));
+  if (!thread.process().credentials.privileged()) {
+    return Errno{EPERM};
+  }
+  thread.process().paths->root = std::move(folder);
+  return 0;
+}
+
+SyscallResult sys_getcwd(Thread& thread, UserBytes buffer, size_t size) {
+  const PathContext& paths = *thread.process().paths;
+  if (paths.working->deleted()) {
+    return Errno{ENOENT};
+  }
+  std::string path = paths.working->path();
+  if (const std::string root = paths.root->path(); (path + "/").starts_with(root + "/")) {
+    path = path == root ? "/" : path.substr(root.size());
+  }
+  path.push_back('\0');
+  if (path.size() > size) {
+    return Errno{ERANGE};
+  }
+  TRY(machine::copy_to_user(buffer.address, as_view(path)));
+  return std::ssize(path);
+}
+
+SyscallResult sys_umask(Thread& thread, uint32_t mask) {
+  return std::exchange(thread.process().paths->umask, mask & ACCESSPERMS);
+}
+
+}  // namespace
+
+void add_open_calls(SyscallTable& table) {
+  table.add<sys_open>(SYS_open);
+  table.add<sys_openat>(SYS_openat);
+  table.add<sys_openat2>(SYS_openat2);
+  table.add<sys_creat>(SYS_creat);
+  table.add<sys_memfd_create>(SYS_memfd_create);
+  table.add<sys_chdir>(SYS_chdir);
+  table.add<sys_fchdir>(SYS_fchdir);
+  table.add<sys_chroot>(SYS_chroot);
+  table.add<sys_getcwd>(SYS_getcwd);
+  table.add<sys_umask>(SYS_umask);
+}
+
+}  // namespace simclock::kernel

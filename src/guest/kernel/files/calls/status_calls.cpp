@@ -1,0 +1,164 @@
+// Calls that look at the tree and change nothing.
+
+#include <sys/statfs.h>
+#include <sys/statvfs.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+
+#include "guest/kernel/files/calls/calls.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr int kLookupFlags = AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH | AT_NO_AUTOMOUNT | AT_STATX_SYNC_TYPE;
+
+Result<struct stat> status_of_descriptor(Thread& thread, int fd) {
+  File* file = thread.descriptors().find(fd);
+  if (file == nullptr) {
+    return Errno{EBADF};
+  }
+  struct stat status {};
+  file->describe(status);
+  return status;
+}
+
+Result<struct stat> status_at(Thread& thread, int folder, UserString path, int flags) {
+  TRY(check_flags(flags, kLookupFlags));
+  struct stat status {};
+  TRY(find_node(thread, folder, path, flags))->describe(status);
+  return status;
+}
+
+SyscallResult sys_newfstatat(Thread& thread, int folder, UserString path, UserPtr<struct stat> answer, int flags) {
+  return answer.write(TRY(status_at(thread, folder, path, flags)));
+}
+
+SyscallResult sys_stat(Thread& thread, UserString path, UserPtr<struct stat> answer) {
+  return sys_newfstatat(thread, AT_FDCWD, path, answer, 0);
+}
+
+SyscallResult sys_lstat(Thread& thread, UserString path, UserPtr<struct stat> answer) {
+  return sys_newfstatat(thread, AT_FDCWD, path, answer, AT_SYMLINK_NOFOLLOW);
+}
+
+SyscallResult sys_fstat(Thread& thread, int fd, UserPtr<struct stat> answer) {
+  return answer.write(TRY(status_of_descriptor(thread, fd)));
+}
+
+SyscallResult sys_statx(Thread& thread, int folder, UserString path, int flags, uint32_t /*mask*/,
+                        UserPtr<struct statx> answer) {
+  const struct stat status = TRY(status_at(thread, folder, path, flags));
+  const auto stamp = [](timespec time) { return statx_timestamp{time.tv_sec, static_cast<uint32_t>(time.tv_nsec)}; };
+  struct statx extended {};
+  extended.stx_mask = STATX_BASIC_STATS;
+  extended.stx_blksize = status.st_blksize;
+  extended.stx_nlink = status.st_nlink;
+  extended.stx_uid = status.st_uid;
+  extended.stx_gid = status.st_gid;
+  extended.stx_mode = status.st_mode;
+  extended.stx_ino = status.st_ino;
+  extended.stx_size = status.st_size;
+  extended.stx_blocks = status.st_blocks;
+  extended.stx_atime = stamp(status.st_atim);
+  extended.stx_ctime = stamp(status.st_ctim);
+  extended.stx_mtime = stamp(status.st_mtim);
+  extended.stx_rdev_major = major(status.st_rdev);
+  extended.stx_rdev_minor = minor(status.st_rdev);
+  extended.stx_dev_major = major(status.st_dev);
+  extended.stx_dev_minor = minor(status.st_dev);
+  return answer.write(extended);
+}
+
+SyscallResult sys_faccessat2(Thread& thread, int folder, UserString path, int wanted, int flags) {
+  TRY(check_flags(wanted, R_OK | W_OK | X_OK));
+  TRY(check_flags(flags, AT_EACCESS | AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH));
+  Credentials who = thread.process().credentials;
+  if ((flags & AT_EACCESS) == 0) {
+    who.effective_uid = who.uid;
+    who.effective_gid = who.gid;
+  }
+  return TRY(find_node(thread, folder, path, flags))->check_access(who, wanted);
+}
+
+SyscallResult sys_faccessat(Thread& thread, int folder, UserString path, int wanted) {
+  return sys_faccessat2(thread, folder, path, wanted, 0);
+}
+
+SyscallResult sys_access(Thread& thread, UserString path, int wanted) {
+  return sys_faccessat2(thread, AT_FDCWD, path, wanted, 0);
+}
+
+SyscallResult sys_readlinkat(Thread& thread, int folder, UserString path_pointer, UserBytes buffer, int size) {
+  if (size <= 0) {
+    return Errno{EINVAL};
+  }
+  const std::string path = TRY(read_path(path_pointer));
+  const auto node = TRY(find_node(thread.process(), folder, path, AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH));
+  if (node->type() != S_IFLNK) {
+    return Errno{path.empty() ? ENOENT : EINVAL};
+  }
+  const std::string_view target = std::string_view(static_cast<Symlink&>(*node).target()).substr(0, size);
+  TRY(machine::copy_to_user(buffer.address, as_view(target)));
+  return std::ssize(target);
+}
+
+SyscallResult sys_readlink(Thread& thread, UserString path, UserBytes buffer, int size) {
+  return sys_readlinkat(thread, AT_FDCWD, path, buffer, size);
+}
+
+template <OpenDirectory::Layout kLayout>
+SyscallResult sys_getdents(Thread& thread, int fd, UserBytes bytes, uint32_t size) {
+  auto* folder = dynamic_cast<OpenDirectory*>(TRY(thread.descriptors().get(fd)));
+  if (folder == nullptr) {
+    return Errno{ENOTDIR};
+  }
+  UserBuffer buffer(bytes, size);
+  return folder->read_entries(thread.process(), buffer, kLayout);
+}
+
+// A guest's disk never fills, so it always shows the same room.
+struct statfs describe_mount(Mount mount) {
+  constexpr int kFlagsAreValid = 0x20;
+  const MountFacts& facts = facts_of(mount);
+  struct statfs status {};
+  status.f_type = facts.magic;
+  status.f_bsize = status.f_frsize = kBlockBytes;
+  status.f_blocks = facts.bytes / kBlockBytes;
+  status.f_bfree = status.f_bavail = status.f_blocks - status.f_blocks / 16;
+  status.f_files = status.f_blocks / 4;
+  status.f_ffree = status.f_bfree / 4;
+  status.f_fsid = {{static_cast<int>(facts.major), static_cast<int>(facts.minor)}};
+  status.f_namelen = NAME_MAX;
+  status.f_flags = kFlagsAreValid | ST_NOATIME;
+  return status;
+}
+
+SyscallResult sys_statfs(Thread& thread, UserString path, UserPtr<struct statfs> answer) {
+  return answer.write(describe_mount(TRY(find_node(thread, AT_FDCWD, path))->mount()));
+}
+
+SyscallResult sys_fstatfs(Thread& thread, int fd, UserPtr<struct statfs> answer) {
+  TRY(thread.descriptors().share_any(fd));
+  return answer.write(describe_mount(TRY(find_node(thread.process(), fd, "", AT_EMPTY_PATH))->mount()));
+}
+
+}  // namespace
+
+void add_status_calls(SyscallTable& table) {
+  table.add<sys_stat>(SYS_stat);
+  table.add<sys_lstat>(SYS_lstat);
+  table.add<sys_fstat>(SYS_fstat);
+  table.add<sys_newfstatat>(SYS_newfstatat);
+  table.add<sys_statx>(SYS_statx);
+  table.add<sys_access>(SYS_access);
+  table.add<sys_faccessat>(SYS_faccessat);
+  table.add<sys_faccessat2>(SYS_faccessat2);
+  table.add<sys_readlink>(SYS_readlink);
+  table.add<sys_readlinkat>(SYS_readlinkat);
+  table.add<sys_getdents<OpenDirectory::Layout::kTypeLast>>(SYS_getdents);
+  table.add<sys_getdents<OpenDirectory::Layout::kTypeFirst>>(SYS_getdents64);
+  table.add<sys_statfs>(SYS_statfs);
+  table.add<sys_fstatfs>(SYS_fstatfs);
+}
+
+}  // namespace simclock::kernel

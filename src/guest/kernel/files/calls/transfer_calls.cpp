@@ -1,0 +1,170 @@
+// read, write and their kin, for every kind of file.
+
+#include <sys/syscall.h>
+
+#include "guest/kernel/files/calls/waiting.h"
+#include "guest/kernel/files/tree/volume.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr int64_t kAtPosition = -1;
+
+struct Transfer {
+  int fd;
+  int64_t offset = kAtPosition;
+  int flags = 0;  // Those of preadv2.
+};
+
+// In CallState::stage, once the bytes have moved and only the disk's time is left.
+enum DiskStage : uint32_t { kNotAtDisk, kTransferring, kSyncing };
+
+SyscallResult wait_for_disk(Thread& thread) {
+  if (!thread.deadline_passed()) {
+    return thread.block(OnSignal::kIgnore);
+  }
+  if (thread.call.stage == kSyncing) {
+    thread.call.file->node()->finish_sync();
+  }
+  return thread.call.progress;
+}
+
+// O_DIRECT waits for the transfer, and O_DSYNC for a sync as well.
+SyscallResult finish_on_disk(Thread& thread, int fd, File& file, size_t count, bool syncs) {
+  auto* regular = dynamic_cast<RegularFile*>(file.node());
+  if (regular == nullptr || regular->mount() != Mount::kDisk || count == 0) {
+    return static_cast<int64_t>(count);
+  }
+  hold_file(thread, fd);
+  thread.call.progress = static_cast<int64_t>(count);
+  thread.call.stage = syncs ? kSyncing : kTransferring;
+  thread.call.deadline = syncs ? regular->begin_sync() : regular->volume().begin_transfer(count);
+  return wait_for_disk(thread);
+}
+
+SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& buffer) {
+  if (thread.call.stage != kNotAtDisk) [[unlikely]] {
+    return wait_for_disk(thread);
+  }
+  File& file = *TRY(file_of_call(thread, transfer.fd));
+  if (!file.open_for_reading()) [[unlikely]] {
+    return Errno{EBADF};
+  }
+  const Result<size_t> count =
+      transfer.offset == kAtPosition ? file.read(thread, buffer) : file.read_at(thread, buffer, transfer.offset);
+  if (count.is(EAGAIN)) {
+    return wait_until_ready(thread, transfer.fd, file, EPOLLIN, (transfer.flags & RWF_NOWAIT) == 0);
+  }
+  if (count && (file.status_flags & O_DIRECT) != 0) [[unlikely]] {
+    return finish_on_disk(thread, transfer.fd, file, *count, false);
+  }
+  return count;
+}
+
+Result<size_t> write_once(Thread& thread, File& file, const Transfer& transfer, UserBuffer& buffer) {
+  const int own_flags = file.status_flags;
+  file.status_flags |= (transfer.flags & RWF_APPEND) != 0 ? O_APPEND : 0;
+  const Result<size_t> count =
+      transfer.offset == kAtPosition ? file.write(thread, buffer) : file.write_at(thread, buffer, transfer.offset);
+  file.status_flags = own_flags;
+  return count;
+}
+
+SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& buffer) {
+  CallState& call = thread.call;
+  if (call.stage != kNotAtDisk) [[unlikely]] {
+    return wait_for_disk(thread);
+  }
+  File& file = *TRY(file_of_call(thread, transfer.fd));
+  if (!file.open_for_writing()) [[unlikely]] {
+    return Errno{EBADF};
+  }
+  if (call.progress > 0) {
+    buffer.skip(call.progress);
+  }
+  const size_t wanted = buffer.remaining();
+  const Result<size_t> count = write_once(thread, file, transfer, buffer);
+  if (count) {
+    call.progress += static_cast<int64_t>(*count);
+  } else if (!count.is(EAGAIN)) {
+    return end_failed_write(thread, count.error());
+  }
+  // A file that stops short while it still has room, as an eventfd does, wants no more.
+  if (!count || (*count < wanted && (file.poll() & EPOLLOUT) == 0)) {
+    return wait_until_ready(thread, transfer.fd, file, EPOLLOUT, (transfer.flags & RWF_NOWAIT) == 0);
+  }
+  const bool syncs = (file.status_flags & O_DSYNC) != 0 || (transfer.flags & (RWF_DSYNC | RWF_SYNC)) != 0;
+  if (syncs || (file.status_flags & O_DIRECT) != 0) [[unlikely]] {
+    if (auto* regular = dynamic_cast<RegularFile*>(file.node()); regular != nullptr && !syncs) {
+      regular->take_dirty_bytes(call.progress);
+    }
+    return finish_on_disk(thread, transfer.fd, file, call.progress, syncs);
+  }
+  return call.progress;
+}
+
+using Move = SyscallResult (*)(Thread&, const Transfer&, UserBuffer&);
+
+template <Move kMove>
+SyscallResult sys_plain(Thread& thread, int fd, UserBytes bytes, size_t size) {
+  UserBuffer buffer(bytes, size);
+  return kMove(thread, {fd}, buffer);
+}
+
+template <Move kMove>
+SyscallResult sys_at_offset(Thread& thread, int fd, UserBytes bytes, size_t size, int64_t offset) {
+  if (offset < 0) {
+    return Errno{EINVAL};
+  }
+  UserBuffer buffer(bytes, size);
+  return kMove(thread, {fd, offset}, buffer);
+}
+
+template <Move kMove>
+SyscallResult sys_vector_with_flags(Thread& thread, int fd, UserPtr<iovec> parts, size_t count, int64_t offset,
+                                    uint64_t /*offset_high*/, int flags) {
+  if (offset < kAtPosition) {
+    return Errno{EINVAL};
+  }
+  if (!check_flags(flags, RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_NOWAIT | RWF_APPEND)) {
+    return Errno{EOPNOTSUPP};
+  }
+  UserBuffer buffer = TRY(UserBuffer::from_iovec(parts, count));
+  if (buffer.remaining() == 0) {
+    TRY(file_of_call(thread, fd));
+    return 0;
+  }
+  return kMove(thread, {fd, offset, flags}, buffer);
+}
+
+template <Move kMove>
+SyscallResult sys_vector(Thread& thread, int fd, UserPtr<iovec> parts, size_t count) {
+  return sys_vector_with_flags<kMove>(thread, fd, parts, count, kAtPosition, 0, 0);
+}
+
+template <Move kMove>
+SyscallResult sys_vector_at_offset(Thread& thread, int fd, UserPtr<iovec> parts, size_t count, int64_t offset) {
+  return offset < 0 ? Errno{EINVAL} : sys_vector_with_flags<kMove>(thread, fd, parts, count, offset, 0, 0);
+}
+
+SyscallResult sys_lseek(Thread& thread, int fd, int64_t offset, int whence) {
+  return TRY(thread.descriptors().get(fd))->seek(offset, whence);
+}
+
+}  // namespace
+
+void add_transfer_calls(SyscallTable& table) {
+  table.add<sys_plain<read_into>>(SYS_read);
+  table.add<sys_plain<write_from>>(SYS_write);
+  table.add<sys_at_offset<read_into>>(SYS_pread64);
+  table.add<sys_at_offset<write_from>>(SYS_pwrite64);
+  table.add<sys_vector<read_into>>(SYS_readv);
+  table.add<sys_vector<write_from>>(SYS_writev);
+  table.add<sys_vector_at_offset<read_into>>(SYS_preadv);
+  table.add<sys_vector_at_offset<write_from>>(SYS_pwritev);
+  table.add<sys_vector_with_flags<read_into>>(SYS_preadv2);
+  table.add<sys_vector_with_flags<write_from>>(SYS_pwritev2);
+  table.add<sys_lseek>(SYS_lseek);
+}
+
+}  // namespace simclock::kernel

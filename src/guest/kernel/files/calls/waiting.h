@@ -1,0 +1,36 @@
+#pragma once
+
+#include <signal.h>
+
+#include "guest/kernel/files/calls/calls.h"
+
+namespace simclock::kernel {
+
+// After a read (EPOLLIN) or write (EPOLLOUT) that could not finish: waits, or ends the call with its progress so far.
+inline SyscallResult wait_until_ready(Thread& thread, int fd, File& file, Events direction, bool may_wait = true) {
+  CallState& call = thread.call;
+  if (!may_wait || file.nonblocking() || thread.deadline_passed()) {
+    return call.progress > 0 ? SyscallResult(call.progress) : Errno{EAGAIN};
+  }
+  if (!call.file) {
+    hold_file(thread, fd);
+    if (const Duration timeout = file.timeout(direction); timeout != kForever) {
+      call.deadline = thread.kernel().after(timeout);
+    }
+  }
+  thread.wait_on(file.waiters, direction | EPOLLERR | EPOLLHUP | EPOLLRDHUP);
+  return thread.block(call.deadline == kNever ? OnSignal::kRestart : OnSignal::kInterrupt);
+}
+
+// Ends a write that met an error. One that has made progress leaves the error for the next.
+inline SyscallResult end_failed_write(Thread& thread, Errno error) {
+  if (thread.call.progress > 0) {
+    return thread.call.progress;
+  }
+  if (error.code == EPIPE) {
+    thread.raise(SIGPIPE);
+  }
+  return error;
+}
+
+}  // namespace simclock::kernel

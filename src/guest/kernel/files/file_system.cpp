@@ -1,0 +1,95 @@
+#include "guest/kernel/files/file_system.h"
+
+#include "guest/kernel/core/kernel.h"
+#include "guest/kernel/core/process.h"
+#include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/files/export.h"
+#include "guest/kernel/files/output_file.h"
+#include "guest/kernel/files/system/layout.h"
+#include "guest/kernel/files/tree/names.h"
+#include "guest/kernel/files/tree/volume.h"
+
+namespace simclock::kernel {
+
+FileSystem::FileSystem(Kernel& kernel)
+    : volume_(std::make_unique<Volume>(kernel)), layout_(std::make_unique<Layout>(*volume_)) {}
+
+FileSystem::~FileSystem() = default;
+
+void FileSystem::set_up_process(Process& process) {
+  process.paths = std::make_shared<PathContext>(PathContext{volume_->root(), layout_->working_folder()});
+  process.descriptors = std::make_shared<DescriptorTable>();
+  DescriptorTable& table = *process.descriptors;
+  table.replace(process, STDIN_FILENO, layout_->open_null_device(process), false);
+  const auto output = [&](guest::OutputStream stream) {
+    return std::make_shared<OutputFile>(stream, next_inode_number(), volume_->user());
+  };
+  table.replace(process, STDOUT_FILENO, output(guest::OutputStream::kStdout), false);
+  table.replace(process, STDERR_FILENO, output(guest::OutputStream::kStderr), false);
+}
+
+void FileSystem::copy_paths(const Process& parent, Process& child) {
+  child.paths = std::make_shared<PathContext>(*parent.paths);
+}
+
+void FileSystem::release_process(Process& process) {
+  for (int fd = 0; process.descriptors && fd < process.descriptors->end(); ++fd) {
+    if (File* file = process.descriptors->find(fd)) {
+      file->on_close(process);
+    }
+  }
+}
+
+Result<FileSystem::Executable> FileSystem::open_executable(Process& process, int folder, std::string_view path,
+                                                           int flags) {
+  constexpr uint64_t kHeadBytes = 256;
+  const std::shared_ptr<Node> node = TRY(find_node(process, folder, path, flags));
+  auto* file = dynamic_cast<RegularFile*>(node.get());
+  if (file == nullptr) {
+    return Errno{node->type() == S_IFLNK ? ELOOP : EACCES};
+  }
+  TRY(file->check_access(process.credentials, X_OK));
+  Bytes head(std::min(kHeadBytes, file->size()));
+  file->contents().read(0, head);
+  return Executable{file->map(false), file->shown_path(), std::string(as_text(head))};
+}
+
+Result<std::shared_ptr<machine::Mappable>> FileSystem::create_shared_memory(uint64_t size, std::string name) {
+  const auto file = volume_->new_memory_file(name.starts_with('/') ? name.erase(0, 1) : name, 0, 0);
+  if (!file->resize(size)) {
+    return Errno{ENOMEM};
+  }
+  return file->map(true);
+}
+
+uint64_t FileSystem::next_inode_number() { return volume_->next_inode_number(); }
+
+Result<uint64_t> FileSystem::create_socket_node(Process& process, std::string_view path) {
+  const Place place = TRY(locate(process, AT_FDCWD, path, LastLink::kKeep));
+  if (place.node) {
+    return Errno{EADDRINUSE};
+  }
+  return TRY(create_node<Node>(process, place, S_IFSOCK | ACCESSPERMS))->inode();
+}
+
+Result<uint64_t> FileSystem::find_socket_node(Process& process, std::string_view path) {
+  const std::shared_ptr<Node> node = TRY(find_node(process, AT_FDCWD, path));
+  TRY(node->check_access(process.credentials, W_OK));
+  if (node->type() != S_IFSOCK) {
+    return Errno{ECONNREFUSED};
+  }
+  return node->inode();
+}
+
+void FileSystem::lose_power() {
+  volume_->lose_unsynced_changes();
+  layout_->empty_memory_mounts();
+}
+
+void FileSystem::save(ByteSink& image) { volume_->scratch().save(image); }
+
+void FileSystem::restore(ByteSource& image) { volume_->scratch().restore(image); }
+
+void FileSystem::export_files(guest::FileSink& sink) { export_folder(*layout_->working_folder(), sink); }
+
+}  // namespace simclock::kernel

@@ -1,0 +1,160 @@
+#include "guest/kernel/files/storage/host_path.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+
+#include "base/file_descriptor.h"
+#include "base/hash.h"
+#include "guest/kernel/files/storage/descriptor_cache.h"
+#include "guest/kernel/files/storage/host_io.h"
+#include "guest/world.h"
+
+namespace simclock::kernel {
+namespace {
+
+// No guest has this number.
+constexpr uint64_t kHostOwner = ~uint64_t{0};
+
+bool is_shown(uint32_t mode) { return S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode); }
+
+// The start of a .pyc file (PEP 552). With no flags, it is valid while its source has this modification time.
+struct BytecodeHeader {
+  uint32_t magic;
+  uint32_t flags;
+  uint32_t source_time;
+};
+
+}  // namespace
+
+Duration host_file_time() {
+  return std::max<Duration>(std::chrono::seconds(guest::world().scenario().epoch_seconds) - 24h, 0s);
+}
+
+HostPath HostPath::operator/(std::string_view name) const {
+  std::string path;
+  path.reserve(path_.size() + 1 + name.size());
+  path.append(path_).append("/").append(name);
+  return {bundled_, std::move(path)};
+}
+
+std::string HostPath::on_this_host() const {
+  if (bundled_) {
+    return guest::world().folders().bundle.native() + path_;
+  }
+  return path_.empty() ? "/" : path_;
+}
+
+Errno HostPath::refusal(std::string_view doing) const {
+  const int code = errno;
+  if (code != ENOENT && code != EACCES && code != EPERM && code != ENOTDIR && code != ENAMETOOLONG) {
+    host_failed(doing, on_this_host());
+  }
+  return Errno{code};
+}
+
+Result<HostPath::Facts> HostPath::facts() const {
+  struct stat status {};
+  if (lstat(on_this_host().c_str(), &status) != 0) {
+    return refusal("look at");
+  }
+  if (!is_shown(status.st_mode)) {
+    return Errno{ENOENT};
+  }
+  return Facts{status.st_mode, static_cast<uint64_t>(status.st_size)};
+}
+
+Result<std::string> HostPath::link_target() const {
+  std::array<char, PATH_MAX> target;
+  const ssize_t size = readlink(on_this_host().c_str(), target.data(), target.size());
+  if (size < 0) {
+    return refusal("read the link");
+  }
+  return std::string(target.data(), size);
+}
+
+Result<std::vector<NameAndType>> HostPath::list() const {
+  const FileDescriptor folder(open(on_this_host().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder) {
+    return refusal("list");
+  }
+  std::vector<NameAndType> names;
+  alignas(dirent64) std::array<char, kChunkBytes> batch;
+  while (const ssize_t size = getdents64(folder.get(), batch.data(), batch.size())) {
+    if (size < 0) {
+      return refusal("list");
+    }
+    for (ssize_t at = 0; at < size;) {
+      const auto& entry = *reinterpret_cast<const dirent64*>(batch.data() + at);
+      at += entry.d_reclen;
+      const std::string_view name = entry.d_name;
+      uint32_t type = DTTOIF(entry.d_type);
+      if (entry.d_type == DT_UNKNOWN) {
+        const auto known = (*this / name).facts();
+        type = known ? known->mode & S_IFMT : 0;
+      }
+      if (name != "." && name != ".." && is_shown(type)) {
+        names.push_back({std::string(name), type});
+      }
+    }
+  }
+  return names;
+}
+
+Result<int> HostPath::descriptor() const {
+  const descriptor_cache::Key key{kHostOwner - (bundled_ ? 1 : 0), hash64(as_view(path_))};
+  int descriptor = descriptor_cache::find(key);
+  if (descriptor < 0) {
+    descriptor = open(on_this_host().c_str(), O_RDONLY | O_CLOEXEC);
+    if (descriptor < 0) {
+      return refusal("open");
+    }
+    descriptor_cache::insert(key, descriptor);
+  }
+  return descriptor;
+}
+
+int HostPath::reopen() const {
+  const Result<int> opened = descriptor();
+  if (!opened) {
+    errno = opened.error().code;
+    host_failed("reopen", on_this_host());
+  }
+  return *opened;
+}
+
+void HostPath::read(uint64_t offset, MutableByteView bytes) const {
+  if (!read_exactly(reopen(), offset, bytes)) {
+    host_failed("read", on_this_host());
+  }
+  if (offset < sizeof(BytecodeHeader) && !bundled_ && path_.ends_with(".pyc")) {
+    restamp_bytecode(offset, bytes);
+  }
+}
+
+// Python's compiled files hold their source's modification time, and guests see another. Where the two agree on the
+// host, they are made to agree in the guest, or Python would compile its whole library again in every guest.
+void HostPath::restamp_bytecode(uint64_t offset, MutableByteView bytes) const {
+  constexpr std::string_view kCacheFolder = "/__pycache__/";
+  const size_t folder = path_.rfind(kCacheFolder);
+  BytecodeHeader header{};
+  if (folder == std::string::npos || !read_exactly(reopen(), 0, mutable_bytes_of(header)) || header.flags != 0) {
+    return;
+  }
+  const size_t name = folder + kCacheFolder.size();
+  const std::string source = path_.substr(0, folder + 1) + path_.substr(name, path_.find('.', name) - name) + ".py";
+  struct stat status {};
+  if (stat(source.c_str(), &status) != 0 || static_cast<uint32_t>(status.st_mtime) != header.source_time) {
+    return;
+  }
+  header.source_time = host_file_time() / 1s;
+  const ByteView restamped = bytes_of(header).subspan(offset);
+  std::copy_n(restamped.begin(), std::min(restamped.size(), bytes.size()), bytes.begin());
+}
+
+}  // namespace simclock::kernel

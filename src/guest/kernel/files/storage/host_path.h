@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "base/time.h"
+
+namespace simclock::kernel {
+
+// A name in a folder, with the S_IFMT bits of what it names.
+struct NameAndType {
+  std::string name;
+  uint32_t type = 0;
+};
+
+// The modification time that every file of the host shows, since real ones tell when a package was installed.
+Duration host_file_time();
+
+// Something in the host's tree or the scenario's bundle. It stays valid when the guest moves to another host.
+// Only folders, regular files and links are seen, and only what is the same on every host is told about them.
+class HostPath {
+ public:
+  static HostPath root() { return {false, ""}; }
+  static HostPath bundle() { return {true, ""}; }
+  [[nodiscard]] HostPath operator/(std::string_view name) const;
+  [[nodiscard]] bool bundled() const { return bundled_; }
+
+  struct Facts {
+    uint32_t mode = 0;
+    uint64_t size = 0;
+  };
+  // These fail if it is not there, or is closed to the user who runs the worker.
+  [[nodiscard]] Result<Facts> facts() const;
+  [[nodiscard]] Result<std::string> link_target() const;
+  [[nodiscard]] Result<std::vector<NameAndType>> list() const;
+  // Good until a few more files have been used.
+  [[nodiscard]] Result<int> descriptor() const;
+
+  // For a file that has been opened before.
+  [[nodiscard]] int reopen() const;
+  void read(uint64_t offset, MutableByteView bytes) const;
+
+ private:
+  HostPath(bool bundled, std::string path) : bundled_(bundled), path_(std::move(path)) {}
+  [[nodiscard]] std::string on_this_host() const;
+  [[nodiscard]] Errno refusal(std::string_view doing) const;
+  void restamp_bytecode(uint64_t offset, MutableByteView bytes) const;
+
+  bool bundled_;
+  std::string path_;  // Empty, or starts with a slash.
+};
+
+}  // namespace simclock::kernel

@@ -1,0 +1,164 @@
+#include "guest/kernel/files/storage/scratch_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/error.h"
+#include "guest/kernel/files/storage/descriptor_cache.h"
+#include "guest/kernel/files/storage/host_io.h"
+#include "guest/machine/machine.h"
+#include "guest/world.h"
+
+namespace simclock::kernel {
+namespace {
+
+// In a checkpoint, this comes before each chunk of a file. An empty one ends the file.
+struct ChunkHeader {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+void write_to_worker(ByteSink& image, ByteView bytes) {
+  const machine::Machine::WorkerScope scope;
+  image.write(bytes);
+}
+
+void read_from_worker(ByteSource& image, MutableByteView bytes) {
+  const machine::Machine::WorkerScope scope;
+  image.read(bytes);
+}
+
+}  // namespace
+
+ScratchFile::ScratchFile(ScratchFolder& folder) : folder_(folder), number_(folder.next_number_++) {
+  folder.files_.push_back(*this);
+  create();
+}
+
+ScratchFile::~ScratchFile() {
+  descriptor_cache::forget({folder_.guest_, number_});
+  ::unlink(path().c_str());
+}
+
+std::string ScratchFile::path() const { return folder_.path() + "/" + std::to_string(number_); }
+
+void ScratchFile::create() const {
+  const auto try_to_create = [&] { return open(path().c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600); };
+  int created = try_to_create();
+  if (created < 0 && errno == ENOENT) {
+    mkdir(guest::world().folders().scratch.c_str(), 0700);
+    mkdir(folder_.path().c_str(), 0700);
+    created = try_to_create();
+  }
+  if (created < 0) {
+    host_failed("create", path());
+  }
+  descriptor_cache::insert({folder_.guest_, number_}, created);
+}
+
+int ScratchFile::descriptor() const {
+  const descriptor_cache::Key key{folder_.guest_, number_};
+  int descriptor = descriptor_cache::find(key);
+  if (descriptor < 0) {
+    descriptor = open(path().c_str(), O_RDWR | O_CLOEXEC);
+    if (descriptor < 0) {
+      host_failed("reopen", path());
+    }
+    descriptor_cache::insert(key, descriptor);
+  }
+  return descriptor;
+}
+
+void ScratchFile::read(uint64_t offset, MutableByteView bytes) const {
+  if (!read_exactly(descriptor(), offset, bytes)) {
+    host_failed("read", path());
+  }
+}
+
+void ScratchFile::write(uint64_t offset, ByteView bytes) {
+  if (!write_exactly(descriptor(), offset, bytes)) {
+    host_failed("write", path());
+  }
+  size_ = std::max(size_, offset + bytes.size());
+}
+
+void ScratchFile::resize(uint64_t size) {
+  if (ftruncate(descriptor(), static_cast<off_t>(size)) != 0) {
+    host_failed("resize", path());
+  }
+  size_ = size;
+}
+
+void ScratchFile::fill_with_zeros(uint64_t offset, uint64_t length) {
+  if (fallocate(descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length) == 0) {
+    return;
+  }
+  // Not every file system makes holes.
+  static constexpr std::array<uint8_t, 4096> kZeros{};
+  for (uint64_t done = 0; done < length; done += kZeros.size()) {
+    write(offset + done, ByteView(kZeros).first(std::min(kZeros.size(), length - done)));
+  }
+}
+
+void ScratchFile::for_each_chunk(const ChunkVisitor& visit) const {
+  std::array<uint8_t, kChunkBytes> chunk;
+  for (off_t at = 0; (at = lseek(descriptor(), at, SEEK_DATA)) >= 0;) {
+    const off_t end = lseek(descriptor(), at, SEEK_HOLE);
+    if (end < 0) {
+      break;
+    }
+    while (at < end) {
+      // Chunks end on round offsets, so that what did not change is cut the same way in the next checkpoint.
+      const auto bytes = std::span(chunk).first(std::min<size_t>(kChunkBytes - at % kChunkBytes, end - at));
+      read(at, bytes);
+      visit(at, bytes);
+      at += std::ssize(bytes);
+    }
+  }
+  if (errno != ENXIO) {
+    host_failed("find the data in", path());
+  }
+}
+
+ScratchFolder::ScratchFolder(GuestId guest) : guest_(guest) { start_afresh(); }
+
+std::string ScratchFolder::path() const {
+  return guest::world().folders().scratch.native() + "/guest" + std::to_string(guest_);
+}
+
+// This worker may have held the guest before.
+void ScratchFolder::start_afresh() const {
+  descriptor_cache::prepare();
+  descriptor_cache::forget_all_of(guest_);
+}
+
+void ScratchFolder::save(ByteSink& image) const {
+  for (const ScratchFile& file : files_) {
+    file.for_each_chunk([&](uint64_t offset, ByteView bytes) {
+      write_to_worker(image, bytes_of(ChunkHeader{offset, bytes.size()}));
+      write_to_worker(image, bytes);
+    });
+    write_to_worker(image, bytes_of(ChunkHeader{}));
+  }
+}
+
+void ScratchFolder::restore(ByteSource& image) {
+  start_afresh();
+  std::array<uint8_t, kChunkBytes> chunk;
+  for (ScratchFile& file : files_) {
+    file.create();
+    file.resize(file.size());
+    for (ChunkHeader header; read_from_worker(image, mutable_bytes_of(header)), header.size != 0;) {
+      ensure(header.size <= chunk.size(), "a checkpoint holds a chunk of a file that is too long");
+      const auto bytes = std::span(chunk).first(header.size);
+      read_from_worker(image, bytes);
+      file.write(header.offset, bytes);
+    }
+  }
+}
+
+}  // namespace simclock::kernel

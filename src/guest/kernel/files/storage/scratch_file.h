@@ -1,0 +1,66 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/packet.h"
+
+namespace simclock::kernel {
+
+class ScratchFolder;
+
+// A host file that holds what a guest wrote. It goes by a number, so the guest's renames and deletions never touch it.
+class ScratchFile : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  explicit ScratchFile(ScratchFolder& folder);
+  ScratchFile(const ScratchFile&) = delete;
+  ScratchFile& operator=(const ScratchFile&) = delete;
+  ~ScratchFile();
+
+  // Good until a few more files have been used.
+  [[nodiscard]] int descriptor() const;
+  [[nodiscard]] uint64_t size() const { return size_; }
+
+  void read(uint64_t offset, MutableByteView bytes) const;
+  void write(uint64_t offset, ByteView bytes);
+  void resize(uint64_t size);
+  // Within the file's size.
+  void fill_with_zeros(uint64_t offset, uint64_t length);
+
+  // Visits the contents in order, leaving out holes. Where the holes are depends on the host.
+  using ChunkVisitor = std::function<void(uint64_t offset, ByteView bytes)>;
+  void for_each_chunk(const ChunkVisitor& visit) const;
+
+ private:
+  friend class ScratchFolder;
+  [[nodiscard]] std::string path() const;
+  void create() const;
+
+  ScratchFolder& folder_;
+  uint64_t number_;
+  uint64_t size_ = 0;
+};
+
+// A guest's subfolder of the worker's scratch folder. It is made when first needed.
+class ScratchFolder {
+ public:
+  explicit ScratchFolder(GuestId guest);
+
+  // The contents of every file, for a checkpoint. They call their argument inside a Machine::WorkerScope.
+  void save(ByteSink& image) const;
+  void restore(ByteSource& image);
+
+ private:
+  friend class ScratchFile;
+  [[nodiscard]] std::string path() const;
+  void start_afresh() const;
+
+  GuestId guest_;
+  uint64_t next_number_ = 0;
+  boost::intrusive::list<ScratchFile, boost::intrusive::constant_time_size<false>> files_;
+};
+
+}  // namespace simclock::kernel

@@ -1,0 +1,148 @@
+#include "guest/kernel/files/system/table_directory.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/tree/special_nodes.h"
+#include "guest/kernel/files/tree/volume.h"
+
+namespace simclock::kernel {
+namespace {
+
+using Kind = TableEntry::Kind;
+
+Result<Subject> find_subject(Kernel& kernel, SubjectId id, const Process& asker) {
+  Process* process = kernel.processes().find(id.pid != 0 ? id.pid : asker.pid);
+  Thread* thread = id.tid != 0 ? kernel.processes().find_thread(id.tid) : nullptr;
+  if (process == nullptr || (id.tid != 0 && thread == nullptr)) {
+    return Errno{ESRCH};
+  }
+  return Subject{kernel, *process, thread};
+}
+
+std::string text_of(const TableEntry& entry, const Subject& subject) {
+  return entry.generate != nullptr ? entry.generate(subject) : entry.text;
+}
+
+uint32_t mode_of(Kind kind) {
+  switch (kind) {
+    case Kind::kFile:
+      return S_IFREG | 0444;
+    case Kind::kSetting:
+      return S_IFREG | 0644;
+    case Kind::kLink:
+      return S_IFLNK | 0777;
+    default:
+      return S_IFDIR | 0555;
+  }
+}
+
+// The text is made afresh by a read from the start.
+class OpenTableFile final : public SeekableFile {
+ public:
+  OpenTableFile(std::shared_ptr<Node> node, int flags, const TableEntry& entry, SubjectId subject)
+      : SeekableFile(std::move(node), flags), entry_(entry), subject_(subject) {}
+
+  Result<size_t> read_at(Thread& thread, UserBuffer& buffer, uint64_t offset) override {
+    if (offset == 0 || !text_) {
+      text_ = text_of(entry_, TRY(find_subject(thread.kernel(), subject_, thread.process())));
+    }
+    const std::string_view part = std::string_view(*text_).substr(std::min(offset, text_->size()), buffer.remaining());
+    TRY(buffer.copy_out(as_view(part)));
+    return part.size();
+  }
+
+  Result<size_t> write_at(Thread& /*thread*/, UserBuffer& buffer, uint64_t /*offset*/) override {
+    return buffer.remaining();
+  }
+
+ private:
+  const TableEntry& entry_;
+  SubjectId subject_;
+  std::optional<std::string> text_;
+};
+
+class TableFile final : public Node {
+ public:
+  TableFile(const NodeInfo& info, const TableEntry& entry, SubjectId subject)
+      : Node(info), entry_(entry), subject_(subject) {}
+
+  Result<std::shared_ptr<File>> open(Process& /*process*/, int flags) override {
+    if ((flags & O_ACCMODE) != O_RDONLY && entry_.kind != Kind::kSetting) {
+      return Errno{EROFS};  // As in a container.
+    }
+    return std::make_shared<OpenTableFile>(shared_from_this(), flags, entry_, subject_);
+  }
+
+ private:
+  const TableEntry& entry_;
+  SubjectId subject_;
+};
+
+struct Child {
+  std::string_view name;
+  Kind kind;
+};
+
+// What the entry puts directly in the folder `prefix`, if it is below that.
+std::optional<Child> child_from(const TableEntry& entry, std::string_view prefix) {
+  if (!entry.path.starts_with(prefix)) {
+    return std::nullopt;
+  }
+  const std::string_view rest = entry.path.substr(prefix.size());
+  const size_t slash = rest.find('/');
+  return Child{rest.substr(0, slash), slash == std::string_view::npos ? entry.kind : Kind::kFolder};
+}
+
+}  // namespace
+
+Result<Subject> TableDirectory::subject(const Process& asker) const {
+  const Result<Subject> found = find_subject(volume().kernel(), subject_, asker);
+  return found ? found : Errno{ENOENT};
+}
+
+NodeInfo TableDirectory::child_info(std::string_view name, uint32_t mode) const {
+  NodeInfo info = info_for(name, mode);
+  info.attributes.uid = attributes().uid;
+  info.attributes.gid = attributes().gid;
+  return info;
+}
+
+std::shared_ptr<Node> TableDirectory::adopt(std::shared_ptr<Node> child, std::string_view name) {
+  child->place(shared_as<Directory>(), name);
+  child->count_link(1);
+  return child;
+}
+
+Result<std::shared_ptr<Node>> TableDirectory::find(const Process& asker, std::string_view name) {
+  const Subject about = TRY(subject(asker));
+  for (const TableEntry& entry : table_) {
+    const std::optional<Child> child = child_from(entry, prefix_);
+    if (!child || child->name != name) {
+      continue;
+    }
+    const uint32_t mode = mode_of(child->kind);
+    if (child->kind == Kind::kFolder) {
+      return make_child<TableDirectory>(name, mode, table_, subject_, prefix_ + std::string(name) + "/");
+    }
+    if (child->kind == Kind::kLink) {
+      return make_child<Symlink>(name, mode, text_of(entry, about));
+    }
+    return make_child<TableFile>(name, mode, entry, subject_);
+  }
+  return Errno{ENOENT};
+}
+
+Result<std::vector<DirectoryEntry>> TableDirectory::list(const Process& /*asker*/) {
+  std::vector<DirectoryEntry> listing;
+  for (const TableEntry& entry : table_) {
+    const std::optional<Child> child = child_from(entry, prefix_);
+    if (child && std::ranges::count(listing, child->name, &DirectoryEntry::name) == 0) {
+      listing.push_back({std::string(child->name), mode_of(child->kind) & S_IFMT, inode_for(child->name)});
+    }
+  }
+  return listing;
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,79 @@
+#pragma once
+
+// The folders of /proc and /sys. A constant table describes each, and nodes are made as they are looked up, so they
+// cost a guest no memory.
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "guest/kernel/files/tree/directory.h"
+
+namespace simclock::kernel {
+
+class Kernel;
+class Thread;
+
+// What a file tells of. Outside /proc/PID it is whoever reads.
+struct Subject {
+  Kernel& kernel;
+  Process& process;
+  Thread* thread;  // Set under /proc/PID/task.
+};
+
+struct TableEntry {
+  enum class Kind : uint8_t {
+    kFile,
+    kSetting,  // A file that takes writes and ignores them.
+    kLink,
+    kFolder,  // Needed only for an empty one.
+  };
+  using Generate = std::string (*)(const Subject&);
+
+  constexpr TableEntry(std::string_view entry_path, const char* entry_text, Kind entry_kind = Kind::kFile)
+      : path(entry_path), text(entry_text), kind(entry_kind) {}
+  constexpr TableEntry(std::string_view entry_path, Generate generator, Kind entry_kind = Kind::kFile)
+      : path(entry_path), generate(generator), kind(entry_kind) {}
+
+  std::string_view path;  // With the folders that lead to it.
+  const char* text = nullptr;
+  Generate generate = nullptr;
+  Kind kind;
+};
+
+using Table = std::span<const TableEntry>;
+
+// Which process or thread a folder tells of. Zero is none.
+struct SubjectId {
+  int pid = 0;
+  int tid = 0;
+};
+
+class TableDirectory : public Directory {
+ public:
+  TableDirectory(const NodeInfo& info, Table table, SubjectId subject = {}, std::string prefix = {})
+      : Directory(info), table_(table), subject_(subject), prefix_(std::move(prefix)) {}
+
+  Result<std::shared_ptr<Node>> find(const Process& asker, std::string_view name) override;
+  Result<std::vector<DirectoryEntry>> list(const Process& asker) override;
+
+ protected:
+  [[nodiscard]] SubjectId subject_id() const { return subject_; }
+  // Fails once the process or thread is gone.
+  [[nodiscard]] Result<Subject> subject(const Process& asker) const;
+
+  // A node in this folder, with this folder's owner.
+  template <class T, class... Arguments>
+  std::shared_ptr<Node> make_child(std::string_view name, uint32_t mode, Arguments&&... arguments) {
+    return adopt(std::make_shared<T>(child_info(name, mode), std::forward<Arguments>(arguments)...), name);
+  }
+  [[nodiscard]] NodeInfo child_info(std::string_view name, uint32_t mode) const;
+  std::shared_ptr<Node> adopt(std::shared_ptr<Node> child, std::string_view name);
+
+ private:
+  Table table_;
+  SubjectId subject_;
+  std::string prefix_;  // Where in the table this folder is: empty, or ending in a slash.
+};
+
+}  // namespace simclock::kernel

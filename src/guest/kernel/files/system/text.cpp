@@ -1,0 +1,26 @@
+#include "guest/kernel/files/system/text.h"
+
+#include <cstdarg>
+#include <cstdio>
+
+#include "guest/kernel/core/kernel.h"
+#include "guest/world.h"
+
+namespace simclock::kernel {
+
+std::string format(const char* pattern, ...) {
+  va_list arguments;
+  va_start(arguments, pattern);
+  std::string text(std::vsnprintf(nullptr, 0, pattern, arguments), '\0');
+  va_end(arguments);
+  va_start(arguments, pattern);
+  std::vsnprintf(text.data(), text.size() + 1, pattern, arguments);
+  va_end(arguments);
+  return text;
+}
+
+Random identity_stream(const Kernel& kernel, std::string_view purpose) {
+  return {guest::world().scenario().seed, kernel.spec().name + "/" + std::string(purpose)};
+}
+
+}  // namespace simclock::kernel

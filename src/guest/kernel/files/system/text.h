@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/random.h"
+
+namespace simclock::kernel {
+
+class Kernel;
+
+// printf, in which Linux's formats are written.
+[[gnu::format(printf, 1, 2)]] std::string format(const char* pattern, ...);
+
+// For an identifier that is this guest's own and the same whenever it is read.
+Random identity_stream(const Kernel& kernel, std::string_view purpose);
+
+}  // namespace simclock::kernel

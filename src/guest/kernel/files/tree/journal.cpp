@@ -1,0 +1,34 @@
+#include "guest/kernel/files/tree/journal.h"
+
+#include "base/overloaded.h"
+#include "guest/kernel/files/tree/stored_directory.h"
+#include "guest/kernel/files/tree/volume.h"
+
+namespace simclock::kernel {
+namespace {
+
+bool is_at_risk(const Node& node) { return node.mount() == Mount::kDisk && node.volume().will_lose_power(); }
+
+}  // namespace
+
+void Journal::note_entry(StoredDirectory& folder, std::string_view name, std::shared_ptr<Node> before) {
+  if (is_at_risk(folder)) {
+    changes_.emplace_back(EntryChange{folder.shared_as<StoredDirectory>(), std::string(name), std::move(before)});
+  }
+}
+
+void Journal::note_attributes(Node& node) {
+  if (is_at_risk(node)) {
+    changes_.emplace_back(AttributeChange{node.shared_from_this(), node.attributes()});
+  }
+}
+
+void Journal::roll_back() {
+  for (; !changes_.empty(); changes_.pop_back()) {
+    std::visit(Overloaded{[](EntryChange& change) { change.folder->set_entry(change.name, change.before); },
+                          [](AttributeChange& change) { change.node->restore_attributes(change.before); }},
+               changes_.back());
+  }
+}
+
+}  // namespace simclock::kernel

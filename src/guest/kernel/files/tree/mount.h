@@ -1,0 +1,33 @@
+#pragma once
+
+#include <linux/magic.h>
+
+#include <array>
+#include <cstdint>
+
+namespace simclock::kernel {
+
+// Which file system a node is on. Only kDisk outlasts a power loss or takes time.
+enum class Mount : uint8_t { kDisk, kProc, kSys, kDevices, kSharedMemory, kRun };
+
+struct MountFacts {
+  const char* source;
+  const char* path;
+  const char* type;
+  int64_t magic;
+  uint32_t major, minor;
+  uint64_t bytes;
+};
+
+inline constexpr std::array<MountFacts, 6> kMounts{{
+    {"/dev/vda", "/", "ext4", EXT4_SUPER_MAGIC, 254, 0, uint64_t{1} << 40},
+    {"proc", "/proc", "proc", PROC_SUPER_MAGIC, 0, 20, 0},
+    {"sysfs", "/sys", "sysfs", SYSFS_MAGIC, 0, 21, 0},
+    {"udev", "/dev", "devtmpfs", TMPFS_MAGIC, 0, 5, uint64_t{8} << 30},
+    {"tmpfs", "/dev/shm", "tmpfs", TMPFS_MAGIC, 0, 22, uint64_t{8} << 30},
+    {"tmpfs", "/run", "tmpfs", TMPFS_MAGIC, 0, 23, uint64_t{8} << 30},
+}};
+
+constexpr const MountFacts& facts_of(Mount mount) { return kMounts[static_cast<size_t>(mount)]; }
+
+}  // namespace simclock::kernel

@@ -1,0 +1,134 @@
+#include "guest/kernel/files/tree/node.h"
+
+#include <sys/inotify.h>
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+
+#include "guest/kernel/core/kernel.h"
+#include "guest/kernel/core/process.h"
+#include "guest/kernel/files/tree/directory.h"
+#include "guest/kernel/files/tree/node_extras.h"
+#include "guest/kernel/files/tree/volume.h"
+
+namespace simclock::kernel {
+namespace {
+
+timespec file_timespec(Duration time) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+  return {seconds.count(), (time - seconds).count()};
+}
+
+}  // namespace
+
+bool is_in_group(const Credentials& who, uint32_t gid) {
+  return who.effective_gid == gid || std::ranges::count(who.groups, gid) > 0;
+}
+
+Node::Node(const NodeInfo& info)
+    : volume_(info.volume),
+      inode_(info.inode),
+      attributes_(info.attributes),
+      mount_(info.mount),
+      open_to_all_(info.open_to_all) {}
+
+Node::~Node() = default;
+
+std::string Node::path() const {
+  std::string path;
+  for (const Node* node = this; node->parent_; node = node->parent_.get()) {
+    path.insert(0, "/" + node->name_);
+  }
+  return path.empty() ? "/" : path;
+}
+
+std::string Node::shown_path() const { return deleted() ? path() + " (deleted)" : path(); }
+
+void Node::place(std::shared_ptr<Directory> parent, std::string_view name) {
+  parent_ = std::move(parent);
+  name_ = name;
+}
+
+void Node::describe(struct stat& status) const {
+  status.st_dev = makedev(facts_of(mount_).major, facts_of(mount_).minor);
+  status.st_ino = inode_;
+  status.st_mode = attributes_.mode;
+  status.st_nlink = links_;
+  status.st_uid = attributes_.uid;
+  status.st_gid = attributes_.gid;
+  status.st_blksize = kBlockBytes;
+  status.st_atim = file_timespec(attributes_.accessed);
+  status.st_mtim = file_timespec(attributes_.modified);
+  status.st_ctim = file_timespec(attributes_.changed);
+}
+
+Result<std::shared_ptr<File>> Node::open(Process& /*process*/, int /*flags*/) { return Errno{ENXIO}; }
+
+Status Node::check_access(const Credentials& who, int wanted) const {
+  uint32_t granted = attributes_.mode;
+  if (who.effective_uid == 0 || open_to_all_) {
+    granted = R_OK | W_OK | (is_folder() || (attributes_.mode & 0111) != 0 ? X_OK : 0);
+  } else if (who.effective_uid == attributes_.uid) {
+    granted >>= 6;
+  } else if (is_in_group(who, attributes_.gid)) {
+    granted >>= 3;
+  }
+  if ((wanted & ~granted) != 0) {
+    return Errno{EACCES};
+  }
+  return {};
+}
+
+bool Node::owned_by(const Credentials& who) const {
+  return open_to_all_ || who.effective_uid == 0 || who.effective_uid == attributes_.uid;
+}
+
+void Node::set_attributes(const Attributes& attributes) {
+  volume_.journal().note_attributes(*this);
+  attributes_ = attributes;
+  mark_changed();
+  announce(IN_ATTRIB);
+}
+
+void Node::mark_modified() {
+  mark_changed();
+  attributes_.modified = attributes_.changed;
+}
+
+void Node::mark_changed() {
+  attributes_.changed = volume_.kernel().realtime();
+  pristine_ = false;
+}
+
+Instant Node::begin_sync() { return mount_ == Mount::kDisk ? volume_.begin_flush(0) : kStart; }
+
+void Node::finish_sync() {
+  if (mount_ == Mount::kDisk) {
+    volume_.journal().commit();
+  }
+}
+
+NodeExtras& Node::extras() {
+  if (!extras_) {
+    extras_ = std::make_unique<NodeExtras>();
+  }
+  return *extras_;
+}
+
+void Node::tell_watchers(uint32_t event, std::string_view name, uint32_t cookie) const {
+  if (extras_) {
+    for (auto next = extras_->watchers.begin(); next != extras_->watchers.end();) {
+      (next++)->on_event(event, name, cookie);
+    }
+  }
+}
+
+void Node::announce(uint32_t event) const {
+  event |= is_folder() ? IN_ISDIR : 0;
+  if (parent_) {
+    parent_->tell_watchers(event, name_);
+  }
+  tell_watchers(event);
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/time.h"
+#include "guest/kernel/files/tree/mount.h"
+
+namespace simclock::kernel {
+
+class Directory;
+class File;
+class Process;
+class Volume;
+struct Credentials;
+struct NodeExtras;
+
+inline constexpr uint64_t kBlockBytes = 4096;
+
+struct Attributes {
+  uint32_t mode = 0;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  Duration accessed{};  // On the guest's CLOCK_REALTIME. Reading does not move it, as under `noatime`.
+  Duration modified{};
+  Duration changed{};
+};
+
+struct NodeInfo {
+  Volume& volume;
+  Mount mount;
+  uint64_t inode;
+  Attributes attributes;
+  // It stands for something of the host's. A guest's writes stay its own, so any of its users may change such a node.
+  bool open_to_all = false;
+};
+
+// An inode.
+class Node : public std::enable_shared_from_this<Node> {
+ public:
+  explicit Node(const NodeInfo& info);
+  virtual ~Node();
+
+  [[nodiscard]] Volume& volume() const { return volume_; }
+  [[nodiscard]] Mount mount() const { return mount_; }
+  [[nodiscard]] uint64_t inode() const { return inode_; }
+  [[nodiscard]] const Attributes& attributes() const { return attributes_; }
+  [[nodiscard]] uint32_t type() const { return attributes_.mode & S_IFMT; }
+  [[nodiscard]] bool is_folder() const { return type() == S_IFDIR; }
+  [[nodiscard]] bool deleted() const { return links_ == 0; }
+
+  // Where it was last seen. The root has no parent.
+  [[nodiscard]] const std::shared_ptr<Directory>& parent() const { return parent_; }
+  [[nodiscard]] std::string path() const;
+  // With " (deleted)" after it where that is so, as /proc shows paths.
+  [[nodiscard]] std::string shown_path() const;
+  void place(std::shared_ptr<Directory> parent, std::string_view name);
+  void count_link(int change) { links_ += change; }
+
+  // `status` comes zeroed.
+  virtual void describe(struct stat& status) const;
+  // Access has been checked.
+  virtual Result<std::shared_ptr<File>> open(Process& process, int flags);
+
+  // `wanted` is a mask of R_OK, W_OK and X_OK.
+  [[nodiscard]] virtual Status check_access(const Credentials& who, int wanted) const;
+  [[nodiscard]] bool owned_by(const Credentials& who) const;
+
+  // A power loss undoes this unless something is synced first.
+  void set_attributes(const Attributes& attributes);
+  void restore_attributes(const Attributes& attributes) { attributes_ = attributes; }
+  void mark_modified();
+  void mark_changed();
+  // Whether it could be dropped and loaded again with no guest the wiser.
+  [[nodiscard]] bool pristine() const { return pristine_ && !extras_; }
+  void mark_pristine() { pristine_ = true; }
+
+  // The two halves of fsync. The first gives the instant at which the disk is done.
+  virtual Instant begin_sync();
+  virtual void finish_sync();
+
+  // Locks, watches and extended attributes, which few nodes have.
+  NodeExtras& extras();
+  [[nodiscard]] NodeExtras* extras_if_any() const { return extras_.get(); }
+  // Tells inotify's watchers of this node; `name` is for an event about something in a folder.
+  void tell_watchers(uint32_t event, std::string_view name = {}, uint32_t cookie = 0) const;
+  // Tells those of its folder too.
+  void announce(uint32_t event) const;
+
+  template <class T>
+  std::shared_ptr<T> shared_as() {
+    return std::static_pointer_cast<T>(shared_from_this());
+  }
+
+ private:
+  Volume& volume_;
+  uint64_t inode_;
+  Attributes attributes_;
+  std::shared_ptr<Directory> parent_;
+  std::string name_;
+  std::unique_ptr<NodeExtras> extras_;
+  uint32_t links_ = 0;
+  Mount mount_;
+  bool open_to_all_;
+  bool pristine_ = false;
+};
+
+bool is_in_group(const Credentials& who, uint32_t gid);
+
+}  // namespace simclock::kernel

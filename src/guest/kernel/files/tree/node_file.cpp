@@ -1,0 +1,71 @@
+#include "guest/kernel/files/tree/node_file.h"
+
+#include <sys/inotify.h>
+
+#include "guest/kernel/core/process.h"
+#include "guest/kernel/files/tree/node_extras.h"
+
+namespace simclock::kernel {
+
+NodeFile::~NodeFile() {
+  if (path_only()) {
+    return;
+  }
+  if (NodeExtras* extras = node_->extras_if_any()) {
+    extras->record_locks.release({.file = this});
+    extras->whole_file_locks.release({.file = this});
+  }
+  node_->announce(open_for_writing() ? IN_CLOSE_WRITE : IN_CLOSE_NOWRITE);
+}
+
+void NodeFile::on_close(Process& process) {
+  if (NodeExtras* extras = node_->extras_if_any(); extras != nullptr && !path_only()) {
+    extras->record_locks.release({.pid = process.pid});
+  }
+}
+
+Result<size_t> SeekableFile::read(Thread& thread, UserBuffer& buffer) {
+  const size_t count = TRY(read_at(thread, buffer, position_));
+  position_ += count;
+  return count;
+}
+
+Result<size_t> SeekableFile::write(Thread& thread, UserBuffer& buffer) {
+  const size_t count = TRY(write_at(thread, buffer, position_));
+  position_ += count;
+  return count;
+}
+
+Result<int64_t> SeekableFile::seek(int64_t offset, int whence) {
+  struct stat status {};
+  describe(status);
+  int64_t base = 0;
+  switch (whence) {
+    case SEEK_SET:
+      break;
+    case SEEK_CUR:
+      base = static_cast<int64_t>(position_);
+      break;
+    case SEEK_END:
+      base = status.st_size;
+      break;
+    case SEEK_DATA:
+    case SEEK_HOLE:
+      // Holes depend on the host's file system, so a guest sees none.
+      if (offset < 0 || offset >= status.st_size) {
+        return Errno{ENXIO};
+      }
+      offset = whence == SEEK_DATA ? offset : status.st_size;
+      break;
+    default:
+      return Errno{EINVAL};
+  }
+  int64_t position = 0;
+  if (__builtin_add_overflow(base, offset, &position) || position < 0) {
+    return Errno{EINVAL};
+  }
+  position_ = position;
+  return position;
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "guest/kernel/files/file.h"
+#include "guest/kernel/files/tree/node.h"
+
+namespace simclock::kernel {
+
+// An open node. By itself it is what O_PATH gives.
+class NodeFile : public File {
+ public:
+  NodeFile(std::shared_ptr<Node> node, int flags) : File(flags), node_(std::move(node)) {}
+  ~NodeFile() override;
+
+  [[nodiscard]] bool pollable() const override { return false; }
+  void describe(struct stat& status) override { node_->describe(status); }
+  [[nodiscard]] std::string link_text() const override { return node_->shown_path(); }
+  Node* node() override { return node_.get(); }
+  void on_close(Process& process) override;
+
+ private:
+  std::shared_ptr<Node> node_;
+};
+
+// An open node that has a position.
+class SeekableFile : public NodeFile {
+ public:
+  using NodeFile::NodeFile;
+
+  Result<size_t> read(Thread& thread, UserBuffer& buffer) override;
+  Result<size_t> write(Thread& thread, UserBuffer& buffer) override;
+  Result<int64_t> seek(int64_t offset, int whence) override;
+
+ protected:
+  uint64_t position_ = 0;
+};
+
+}  // namespace simclock::kernel

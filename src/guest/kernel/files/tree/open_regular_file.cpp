@@ -1,0 +1,93 @@
+#include "guest/kernel/files/tree/open_regular_file.h"
+
+#include <linux/fs.h>
+#include <signal.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+
+#include "guest/kernel/core/process.h"
+#include "guest/kernel/core/thread.h"
+
+namespace simclock::kernel {
+
+Status check_size_limit(Thread& thread, uint64_t size) {
+  if (size > thread.process().limits[RLIMIT_FSIZE].rlim_cur) {
+    thread.raise(SIGXFSZ);
+    return Errno{EFBIG};
+  }
+  return {};
+}
+
+Status OpenRegularFile::check_alignment(const UserBuffer& buffer, uint64_t offset) {
+  const bool direct = (status_flags & O_DIRECT) != 0 && file().mount() == Mount::kDisk;
+  if (direct && (offset % kSectorBytes != 0 || !buffer.aligned_to(kSectorBytes))) {
+    return Errno{EINVAL};
+  }
+  return {};
+}
+
+Result<size_t> OpenRegularFile::write(Thread& thread, UserBuffer& buffer) {
+  if ((status_flags & O_APPEND) != 0 && buffer.remaining() > 0) {
+    position_ = file().size();
+  }
+  return SeekableFile::write(thread, buffer);
+}
+
+Result<size_t> OpenRegularFile::read_at(Thread& /*thread*/, UserBuffer& buffer, uint64_t offset) {
+  if (offset < file().size()) {
+    TRY(check_alignment(buffer, offset));
+  }
+  return file().read(offset, buffer);
+}
+
+Result<size_t> OpenRegularFile::write_at(Thread& thread, UserBuffer& buffer, uint64_t offset) {
+  if (buffer.remaining() == 0) {
+    return 0;
+  }
+  if ((status_flags & O_APPEND) != 0) {
+    offset = file().size();  // Linux does so for pwrite too.
+  }
+  TRY(check_alignment(buffer, offset));
+  TRY(check_size_limit(thread, offset + 1));
+  buffer.limit(thread.process().limits[RLIMIT_FSIZE].rlim_cur - offset);
+  return file().write(offset, buffer);
+}
+
+SyscallResult OpenRegularFile::ioctl(Thread& /*thread*/, uint32_t request, uint64_t argument) {
+  switch (request) {
+    case FIONREAD:
+      return UserPtr<int>{argument}.write(static_cast<int>(file().size() - position_));
+    case FICLONE:
+    case FICLONERANGE:
+      return Errno{EOPNOTSUPP};
+    default:
+      return Errno{ENOTTY};
+  }
+}
+
+SyscallResult OpenRegularFile::fcntl(Thread& /*thread*/, int command, uint64_t argument) {
+  if (file().mount() == Mount::kDisk || (command != F_GET_SEALS && command != F_ADD_SEALS)) {
+    return Errno{EINVAL};
+  }
+  if (command == F_GET_SEALS) {
+    return file().seals;
+  }
+  return open_for_writing() ? file().add_seals(static_cast<int>(argument)) : Errno{EPERM};
+}
+
+Result<std::shared_ptr<machine::Mappable>> OpenRegularFile::mappable(int protection, bool shared) {
+  const bool writes = shared && (protection & PROT_WRITE) != 0;
+  if (!open_for_reading() || (writes && !open_for_writing())) {
+    return Errno{EACCES};
+  }
+  if (writes && (file().seals & (F_SEAL_WRITE | F_SEAL_FUTURE_WRITE)) != 0) {
+    return Errno{EPERM};
+  }
+  std::shared_ptr<machine::Mappable> mapping = file().map(shared && open_for_writing());
+  if (writes) {
+    mapping->on_writable();
+  }
+  return mapping;
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,121 @@
+#include "guest/kernel/files/tree/path_walk.h"
+
+#include <climits>
+
+#include "guest/kernel/core/process.h"
+#include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/files/tree/special_nodes.h"
+#include "guest/kernel/files/tree/volume.h"
+
+namespace simclock::kernel {
+namespace {
+
+Result<std::shared_ptr<Directory>> as_folder(const std::shared_ptr<Node>& node) {
+  if (!node) {
+    return Errno{ENOENT};
+  }
+  if (!node->is_folder()) {
+    return Errno{ENOTDIR};
+  }
+  return std::static_pointer_cast<Directory>(node);
+}
+
+// Takes the first name, and the slashes around it, off `path`.
+std::string_view take_name(std::string_view& path) {
+  path.remove_prefix(std::min(path.find_first_not_of('/'), path.size()));
+  const std::string_view name = path.substr(0, path.find('/'));
+  path.remove_prefix(std::min(path.find_first_not_of('/', name.size()), path.size()));
+  return name.empty() ? "." : name;
+}
+
+class Walk {
+ public:
+  explicit Walk(const Process& process) : process_(process) {}
+
+  Result<Place> from(std::shared_ptr<Directory> folder, std::string_view path, LastLink last_link) {
+    if (path.starts_with('/')) {
+      folder = process_.paths->root;
+    }
+    const bool ends_in_slash = path.ends_with('/');
+    std::string_view name = take_name(path);
+    for (; !path.empty(); name = take_name(path)) {
+      folder = TRY(as_folder(TRY(step(std::move(folder), name, LastLink::kFollow)).node));
+    }
+    Place place = TRY(step(std::move(folder), name, last_link));
+    place.ends_in_slash |= ends_in_slash;
+    return place;
+  }
+
+ private:
+  Result<Place> step(std::shared_ptr<Directory> folder, std::string_view name, LastLink last_link) {
+    std::shared_ptr<Node> node = TRY(look_up(folder, name));
+    if (node && node->type() == S_IFLNK && last_link == LastLink::kFollow) {
+      if (--links_left_ < 0) {
+        return Errno{ELOOP};
+      }
+      const auto& link = static_cast<const Symlink&>(*node);
+      if (!link.destination()) {
+        return from(std::move(folder), link.target(), LastLink::kFollow);
+      }
+      node = link.destination();
+    }
+    return Place{std::move(folder), std::string(name), std::move(node)};
+  }
+
+  // Null if there is no such name.
+  Result<std::shared_ptr<Node>> look_up(const std::shared_ptr<Directory>& folder, std::string_view name) {
+    TRY(folder->check_access(process_.credentials, X_OK));
+    if (name == "." || (name == ".." && (folder == process_.paths->root || !folder->parent()))) {
+      return folder;
+    }
+    if (name == "..") {
+      return folder->parent();
+    }
+    if (name.size() > NAME_MAX) {
+      return Errno{ENAMETOOLONG};
+    }
+    Result<std::shared_ptr<Node>> found = folder->find(process_, name);
+    return found.is(ENOENT) ? Result<std::shared_ptr<Node>>(nullptr) : std::move(found);
+  }
+
+  const Process& process_;
+  int links_left_ = 40;
+};
+
+Result<std::shared_ptr<Node>> node_of_descriptor(Process& process, int descriptor) {
+  if (descriptor == AT_FDCWD) {
+    return process.paths->working;
+  }
+  return node_of(process.paths->root->volume(), TRY(process.descriptors->share_any(descriptor)));
+}
+
+}  // namespace
+
+Result<Place> locate(Process& process, int folder, std::string_view path, LastLink last_link) {
+  if (path.empty()) {
+    return Errno{ENOENT};
+  }
+  process.paths->root->volume().drop_unused_nodes_if_many();
+  std::shared_ptr<Directory> start;
+  if (!path.starts_with('/')) {
+    start = TRY(as_folder(TRY(node_of_descriptor(process, folder))));
+  }
+  return Walk(process).from(std::move(start), path, last_link);
+}
+
+Result<std::shared_ptr<Node>> find_node(Process& process, int folder, std::string_view path, int flags) {
+  if (path.empty() && (flags & AT_EMPTY_PATH) != 0) {
+    return node_of_descriptor(process, folder);
+  }
+  const bool keep_link = (flags & AT_SYMLINK_NOFOLLOW) != 0 && !path.ends_with('/');
+  Place place = TRY(locate(process, folder, path, keep_link ? LastLink::kKeep : LastLink::kFollow));
+  if (!place.node) {
+    return Errno{ENOENT};
+  }
+  if (place.ends_in_slash && !place.node->is_folder()) {
+    return Errno{ENOTDIR};
+  }
+  return std::move(place.node);
+}
+
+}  // namespace simclock::kernel

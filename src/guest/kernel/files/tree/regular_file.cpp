@@ -1,0 +1,224 @@
+#include "guest/kernel/files/tree/regular_file.h"
+
+#include <sys/inotify.h>
+
+#include <array>
+#include <optional>
+#include <utility>
+
+#include "guest/kernel/files/storage/host_io.h"
+#include "guest/kernel/files/tree/open_regular_file.h"
+#include "guest/kernel/files/tree/volume.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr int kWriteSeals = F_SEAL_WRITE | F_SEAL_FUTURE_WRITE;
+
+Result<size_t> count_or(size_t count, Errno error) { return count > 0 ? Result<size_t>(count) : error; }
+
+}  // namespace
+
+// A mapping of the host's file stays one if the guest later changes the file, and so does its restored copy.
+class RegularFile::Mapping final : public machine::Mappable {
+ public:
+  Mapping(std::shared_ptr<RegularFile> file, bool may_write) : file_(std::move(file)) {
+    if (const HostPath* original = file_->contents_.original(); original != nullptr && !may_write) {
+      original_ = *original;
+    } else {
+      file_->contents_.scratch_file();
+    }
+  }
+  ~Mapping() override { file_->writable_mappings_ -= writable_ ? 1 : 0; }
+
+  Result<int> host_descriptor(bool /*for_writing*/) override {
+    return original_ ? original_->reopen() : file_->contents_.scratch_file().descriptor();
+  }
+  [[nodiscard]] std::string guest_path() const override { return file_->shown_path(); }
+  [[nodiscard]] uint64_t inode_number() const override { return file_->inode(); }
+
+  Instant begin_sync() override { return file_->begin_sync(); }
+  void finish_sync() override { file_->finish_sync(); }
+
+  // Stores to memory are not seen, so from now on any byte may change at any time.
+  void on_writable() override {
+    if (!std::exchange(writable_, true)) {
+      ++file_->writable_mappings_;
+      file_->before_change(0, file_->size());
+      file_->mark_modified();
+    }
+  }
+
+ private:
+  std::shared_ptr<RegularFile> file_;
+  std::optional<HostPath> original_;
+  bool writable_ = false;
+};
+
+RegularFile::RegularFile(const NodeInfo& info, ByteView bytes)
+    : Node(info), seals(F_SEAL_SEAL), contents_(info.volume.scratch(), bytes) {}
+
+RegularFile::RegularFile(const NodeInfo& info, HostPath original, uint64_t size)
+    : Node(info), seals(F_SEAL_SEAL), contents_(info.volume.scratch(), std::move(original), size) {}
+
+void RegularFile::describe(struct stat& status) const {
+  Node::describe(status);
+  status.st_size = static_cast<off_t>(size());
+  status.st_blocks = static_cast<blkcnt_t>((size() + kBlockBytes - 1) / kBlockBytes * (kBlockBytes / S_BLKSIZE));
+}
+
+Result<std::shared_ptr<File>> RegularFile::open(Process& /*process*/, int flags) {
+  return std::make_shared<OpenRegularFile>(shared_from_this(), flags);
+}
+
+Status RegularFile::check_access(const Credentials& who, int wanted) const {
+  if (const HostPath* original = contents_.original(); original != nullptr && wanted != 0) {
+    TRY(original->descriptor());
+  }
+  return Node::check_access(who, wanted);
+}
+
+Result<size_t> RegularFile::read(uint64_t offset, UserBuffer& buffer) const {
+  const size_t wanted = std::min(buffer.remaining(), size() - std::min(offset, size()));
+  std::array<uint8_t, kChunkBytes> chunk;
+  for (size_t done = 0; done < wanted; done += chunk.size()) {
+    const auto bytes = std::span(chunk).first(std::min(chunk.size(), wanted - done));
+    contents_.read(offset + done, bytes);
+    if (const Status copied = buffer.copy_out(bytes); !copied) {
+      return count_or(done, copied.error());
+    }
+  }
+  if (wanted > 0) {
+    announce(IN_ACCESS);
+  }
+  return wanted;
+}
+
+Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
+  if (offset >= kLargestSize) {
+    return Errno{EFBIG};
+  }
+  const size_t wanted = std::min(buffer.remaining(), kLargestSize - offset);
+  if ((seals & kWriteSeals) != 0 || ((seals & F_SEAL_GROW) != 0 && offset + wanted > size())) {
+    return Errno{EPERM};
+  }
+  std::array<uint8_t, kChunkBytes> chunk;
+  size_t done = 0;
+  while (done < wanted) {
+    const auto bytes = std::span(chunk).first(std::min(chunk.size(), wanted - done));
+    if (!buffer.copy_in(bytes)) {
+      break;
+    }
+    before_change(offset + done, offset + done + bytes.size());
+    contents_.write(offset + done, bytes);
+    done += bytes.size();
+  }
+  if (done > 0) {
+    dirty_bytes_ += done;
+    after_change();
+  }
+  return count_or(done, Errno{EFAULT});
+}
+
+Status RegularFile::resize(uint64_t size) {
+  if (size > kLargestSize) {
+    return Errno{EFBIG};
+  }
+  if (size != this->size()) {
+    if ((seals & (size > this->size() ? F_SEAL_GROW : F_SEAL_SHRINK)) != 0) {
+      return Errno{EPERM};
+    }
+    before_change(size, this->size());
+    contents_.resize(size);
+  }
+  after_change();
+  return {};
+}
+
+Status RegularFile::fill_with_zeros(uint64_t offset, uint64_t length) {
+  if ((seals & kWriteSeals) != 0) {
+    return Errno{EPERM};
+  }
+  if (offset < size()) {
+    length = std::min(length, size() - offset);
+    before_change(offset, offset + length);
+    contents_.fill_with_zeros(offset, length);
+  }
+  after_change();
+  return {};
+}
+
+std::shared_ptr<machine::Mappable> RegularFile::map(bool may_write) {
+  if (may_write && contents_.original() != nullptr) {
+    mark_changed();
+  }
+  return std::make_shared<Mapping>(shared_as<RegularFile>(), may_write);
+}
+
+Status RegularFile::add_seals(int more) {
+  if ((more & ~(F_SEAL_SEAL | F_SEAL_SHRINK | F_SEAL_GROW | kWriteSeals)) != 0) {
+    return Errno{EINVAL};
+  }
+  if ((seals & F_SEAL_SEAL) != 0) {
+    return Errno{EPERM};
+  }
+  if ((more & F_SEAL_WRITE) != 0 && writable_mappings_ > 0) {
+    return Errno{EBUSY};
+  }
+  seals |= more;
+  return {};
+}
+
+void RegularFile::before_change(uint64_t start, uint64_t end) {
+  if (mount() != Mount::kDisk) {
+    return;
+  }
+  if (!is_linked()) {
+    volume().note_unsynced(*this);
+  }
+  if (!volume().will_lose_power()) {
+    undo_.reset();
+    return;
+  }
+  if (!undo_) {
+    undo_ = std::make_unique<UndoLog>(volume().scratch(), size());
+  }
+  undo_->preserve(contents_, start, end);
+}
+
+void RegularFile::after_change() {
+  mark_modified();
+  announce(IN_MODIFY);
+}
+
+uint64_t RegularFile::take_dirty_bytes(uint64_t most) {
+  dirty_bytes_ = std::min(dirty_bytes_, size());
+  const uint64_t taken = std::min(dirty_bytes_, most);
+  dirty_bytes_ -= taken;
+  return taken;
+}
+
+Instant RegularFile::begin_sync() {
+  return mount() == Mount::kDisk ? volume().begin_flush(take_dirty_bytes()) : kStart;
+}
+
+void RegularFile::finish_sync() {
+  Node::finish_sync();
+  unlink();
+  if (undo_) {
+    undo_->reset(contents_);
+  }
+  if (writable_mappings_ > 0) {
+    before_change(0, size());
+  }
+}
+
+void RegularFile::lose_unsynced_changes() {
+  unlink();
+  dirty_bytes_ = 0;
+  if (undo_) {
+    undo_->roll_back(contents_);
+  }
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <cstdint>
+#include <memory>
+
+#include "guest/kernel/files/storage/contents.h"
+#include "guest/kernel/files/storage/undo_log.h"
+#include "guest/kernel/files/tree/node.h"
+#include "guest/kernel/files/user_buffer.h"
+#include "guest/machine/mappable.h"
+
+namespace simclock::kernel {
+
+// It is on its volume's list while it has changes that are not synced.
+class RegularFile final
+    : public Node,
+      public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+ public:
+  // Within what any host's file system allows, so that no guest meets the host's limit.
+  static constexpr uint64_t kLargestSize = uint64_t{1} << 42;
+
+  explicit RegularFile(const NodeInfo& info, ByteView bytes = {});
+  RegularFile(const NodeInfo& info, HostPath original, uint64_t size);
+
+  [[nodiscard]] const Contents& contents() const { return contents_; }
+  [[nodiscard]] uint64_t size() const { return contents_.size(); }
+
+  void describe(struct stat& status) const override;
+  Result<std::shared_ptr<File>> open(Process& process, int flags) override;
+  [[nodiscard]] Status check_access(const Credentials& who, int wanted) const override;
+
+  Result<size_t> read(uint64_t offset, UserBuffer& buffer) const;
+  Result<size_t> write(uint64_t offset, UserBuffer& buffer);
+  Status resize(uint64_t size);
+  Status fill_with_zeros(uint64_t offset, uint64_t length);
+
+  // `may_write` is for a shared mapping of a file that is open for writing.
+  std::shared_ptr<machine::Mappable> map(bool may_write);
+
+  Instant begin_sync() override;
+  void finish_sync() override;
+  // Up to `most` of the bytes that the next sync would have to write. The caller pays for their transfer instead.
+  uint64_t take_dirty_bytes(uint64_t most = kLargestSize);
+  void lose_unsynced_changes();
+
+  // F_SEAL_SEAL and the rest. Only memfd_create starts a file without that one.
+  int seals;
+  Status add_seals(int more);
+  // Made by O_TMPFILE, so it may be linked though it has no name.
+  bool awaits_name = false;
+
+ private:
+  class Mapping;
+
+  void before_change(uint64_t start, uint64_t end);
+  void after_change();
+
+  Contents contents_;
+  std::unique_ptr<UndoLog> undo_;  // Only in a guest that is yet to lose power.
+  uint64_t dirty_bytes_ = 0;
+  uint32_t writable_mappings_ = 0;
+};
+
+}  // namespace simclock::kernel

@@ -1,0 +1,134 @@
+#include "guest/kernel/files/tree/stored_directory.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "guest/kernel/files/tree/regular_file.h"
+#include "guest/kernel/files/tree/special_nodes.h"
+#include "guest/kernel/files/tree/volume.h"
+
+namespace simclock::kernel {
+namespace {
+
+StoredDirectory* as_stored_folder(const std::shared_ptr<Node>& node) {
+  return node && node->is_folder() ? dynamic_cast<StoredDirectory*>(node.get()) : nullptr;
+}
+
+}  // namespace
+
+void StoredDirectory::describe(struct stat& status) const {
+  Directory::describe(status);
+  // One link is how a file system says that it does not count subfolders.
+  if (!deleted() && !has_lower_layer()) {
+    status.st_nlink = 2 + subfolders_;
+  }
+}
+
+Result<std::shared_ptr<Node>> StoredDirectory::entry(std::string_view name) {
+  if (const auto found = entries_.find(name); found != entries_.end()) {
+    if (!found->second) {
+      return Errno{ENOENT};
+    }
+    if (!found->second->is_folder()) {
+      found->second->place(shared_as<Directory>(), name);  // It may have other links.
+    }
+    return found->second;
+  }
+  std::shared_ptr<Node> node = TRY(load(name));
+  node->mark_pristine();
+  attach(name, *node);
+  entries_.emplace(name, node);
+  volume().count_loaded_node();
+  return node;
+}
+
+Result<std::vector<DirectoryEntry>> StoredDirectory::entries() {
+  std::vector<DirectoryEntry> listing;
+  for (NameAndType& lower : TRY(lower_names())) {
+    if (!entries_.contains(lower.name)) {
+      const uint64_t inode = inode_for(lower.name);
+      listing.push_back({std::move(lower.name), lower.type, inode});
+    }
+  }
+  for (const auto& [name, node] : entries_) {
+    if (node) {
+      listing.push_back({name, node->type(), node->inode()});
+    }
+  }
+  std::ranges::sort(listing, {}, &DirectoryEntry::name);
+  return listing;
+}
+
+std::shared_ptr<Node> StoredDirectory::set_entry(std::string_view name, const std::shared_ptr<Node>& node) {
+  const auto slot = entries_.try_emplace(std::string(name)).first;
+  std::shared_ptr<Node> old = std::exchange(slot->second, node);
+  if (old) {
+    detach(*old);
+  }
+  if (node) {
+    attach(name, *node);
+  } else if (!load(name)) {
+    entries_.erase(slot);
+  }
+  return old;
+}
+
+void StoredDirectory::attach(std::string_view name, Node& node) {
+  node.place(shared_as<Directory>(), name);
+  node.count_link(1);
+  subfolders_ += node.is_folder() ? 1 : 0;
+}
+
+void StoredDirectory::detach(Node& node) {
+  node.count_link(-1);
+  subfolders_ -= node.is_folder() ? 1 : 0;
+}
+
+void StoredDirectory::clear() {
+  for (const auto& [name, node] : std::exchange(entries_, {})) {
+    if (StoredDirectory* folder = as_stored_folder(node)) {
+      folder->clear();
+    }
+    if (node) {
+      detach(*node);
+    }
+  }
+}
+
+size_t StoredDirectory::drop_unused() {
+  size_t kept_below = 0;
+  std::erase_if(entries_, [&](const auto& entry) {
+    const std::shared_ptr<Node>& node = entry.second;
+    if (StoredDirectory* folder = as_stored_folder(node)) {
+      kept_below += folder->drop_unused();
+    }
+    if (!node || node.use_count() > 1 || !node->pristine()) {
+      return false;
+    }
+    detach(*node);
+    return true;
+  });
+  return entries_.size() + kept_below;
+}
+
+Result<std::shared_ptr<Node>> HostDirectory::load(std::string_view name) {
+  return load_host_node(*this, name, path_ / name);
+}
+
+Result<std::shared_ptr<Node>> load_host_node(const Directory& folder, std::string_view name, HostPath path) {
+  const HostPath::Facts facts = TRY(path.facts());
+  NodeInfo info = folder.info_for(name, facts.mode);
+  info.open_to_all = true;
+  if (path.bundled()) {
+    info.attributes.uid = info.attributes.gid = folder.volume().user();
+  }
+  if (S_ISDIR(facts.mode)) {
+    return std::make_shared<HostDirectory>(info, std::move(path));
+  }
+  if (S_ISLNK(facts.mode)) {
+    return std::make_shared<Symlink>(info, TRY(path.link_target()));
+  }
+  return std::make_shared<RegularFile>(info, std::move(path), facts.size);
+}
+
+}  // namespace simclock::kernel

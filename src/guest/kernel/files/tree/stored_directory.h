@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "guest/kernel/files/storage/host_path.h"
+#include "guest/kernel/files/tree/directory.h"
+
+namespace simclock::kernel {
+
+// A folder that a guest can change. A subclass may put a lower layer under its entries, which is loaded name by name.
+class StoredDirectory : public Directory {
+ public:
+  using Directory::Directory;
+
+  Result<std::shared_ptr<Node>> find(const Process& /*asker*/, std::string_view name) final { return entry(name); }
+  Result<std::vector<DirectoryEntry>> list(const Process& /*asker*/) final { return entries(); }
+  void describe(struct stat& status) const override;
+
+  Result<std::shared_ptr<Node>> entry(std::string_view name);
+  // In order of name.
+  Result<std::vector<DirectoryEntry>> entries();
+
+  // Null removes the name, which must have been looked up. Gives what it replaced. Only link counts follow: names.h has
+  // the operations with their checks, times, events and journal.
+  std::shared_ptr<Node> set_entry(std::string_view name, const std::shared_ptr<Node>& node);
+  // Removes everything below, leaving the lower layer bare. Children hold their parents, so a tree needs this to go.
+  void clear();
+  // Drops whatever is unused and can be loaded again. Gives the number of entries that stay.
+  size_t drop_unused();
+
+ protected:
+  [[nodiscard]] virtual bool has_lower_layer() const { return false; }
+  virtual Result<std::shared_ptr<Node>> load(std::string_view /*name*/) { return Errno{ENOENT}; }
+  virtual Result<std::vector<NameAndType>> lower_names() { return std::vector<NameAndType>{}; }
+
+ private:
+  void attach(std::string_view name, Node& node);
+  void detach(Node& node);
+
+  std::map<std::string, std::shared_ptr<Node>, std::less<>> entries_;  // Null hides a name of the lower layer.
+  uint32_t subfolders_ = 0;
+};
+
+// A folder whose lower layer is one of the host's.
+class HostDirectory : public StoredDirectory {
+ public:
+  HostDirectory(const NodeInfo& info, HostPath path) : StoredDirectory(info), path_(std::move(path)) {}
+
+ protected:
+  [[nodiscard]] bool has_lower_layer() const override { return true; }
+  Result<std::shared_ptr<Node>> load(std::string_view name) override;
+  Result<std::vector<NameAndType>> lower_names() override { return path_.list(); }
+
+ private:
+  HostPath path_;
+};
+
+// A node for what the host has at `path`, to go into `folder` as `name`.
+Result<std::shared_ptr<Node>> load_host_node(const Directory& folder, std::string_view name, HostPath path);
+
+}  // namespace simclock::kernel

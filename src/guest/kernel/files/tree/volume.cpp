@@ -1,0 +1,72 @@
+#include "guest/kernel/files/tree/volume.h"
+
+#include "guest/kernel/core/kernel.h"
+
+namespace simclock::kernel {
+
+Volume::Volume(Kernel& kernel) : kernel_(kernel), scratch_(kernel.id()), disk_(kernel.spec().disk) {
+  for (const scenario::GuestEvent& event : kernel.spec().events) {
+    if (event.kind == scenario::GuestEvent::Kind::kKill) {
+      last_power_loss_ = event.at;
+    }
+  }
+  const Duration time = host_file_time();
+  const NodeInfo info{*this, Mount::kDisk, next_inode_number(), {S_IFDIR | 0755, 0, 0, time, time, time}, true};
+  root_ = std::make_shared<HostDirectory>(info, HostPath::root());
+  root_->count_link(1);
+}
+
+Volume::~Volume() { root_->clear(); }
+
+uint32_t Volume::user() const { return kernel_.spec().root ? 0 : 1000; }
+
+NodeInfo Volume::new_node(Mount mount, uint32_t mode, uint32_t uid, uint32_t gid) {
+  const Duration now = kernel_.realtime();
+  return {*this, mount, next_inode_number(), {mode, uid, gid, now, now, now}};
+}
+
+std::shared_ptr<RegularFile> Volume::new_memory_file(std::string_view name, uint32_t uid, uint32_t gid) {
+  auto file = std::make_shared<RegularFile>(new_node(Mount::kSharedMemory, S_IFREG | 0777, uid, gid));
+  file->place(root_, name);
+  return file;
+}
+
+void Volume::drop_unused_nodes_if_many() {
+  if (loaded_nodes_ >= drop_after_) {
+    loaded_nodes_ = 0;
+    drop_after_ = kLoadsBetweenDrops + root_->drop_unused();  // So that the walk costs each load a constant.
+  }
+}
+
+Instant Volume::begin_transfer(uint64_t bytes) { return disk_.transfer(kernel_.now(), bytes); }
+
+Instant Volume::begin_flush(uint64_t bytes) { return disk_.transfer_and_flush(kernel_.now(), bytes); }
+
+Instant Volume::begin_sync_of_all() {
+  uint64_t bytes = 0;
+  for (RegularFile& file : unsynced_) {
+    bytes += file.take_dirty_bytes();
+  }
+  return begin_flush(bytes);
+}
+
+void Volume::finish_sync_of_all() {
+  journal_.commit();
+  // A file that is mapped for writing puts itself back on the list.
+  FileList synced = std::move(unsynced_);
+  while (!synced.empty()) {
+    synced.front().finish_sync();
+  }
+}
+
+bool Volume::will_lose_power() const { return kernel_.now() <= last_power_loss_; }
+
+void Volume::lose_unsynced_changes() {
+  journal_.roll_back();
+  while (!unsynced_.empty()) {
+    unsynced_.front().lose_unsynced_changes();
+  }
+  disk_.lose_power();
+}
+
+}  // namespace simclock::kernel

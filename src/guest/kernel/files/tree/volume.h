@@ -1,0 +1,68 @@
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <cstdint>
+#include <memory>
+#include <string_view>
+
+#include "guest/kernel/files/storage/disk.h"
+#include "guest/kernel/files/storage/scratch_file.h"
+#include "guest/kernel/files/tree/journal.h"
+#include "guest/kernel/files/tree/regular_file.h"
+#include "guest/kernel/files/tree/stored_directory.h"
+
+namespace simclock::kernel {
+
+class Kernel;
+
+// What all the nodes of one guest share: its root, its disk and what has yet to reach that.
+class Volume {
+ public:
+  explicit Volume(Kernel& kernel);
+  ~Volume();
+
+  [[nodiscard]] Kernel& kernel() const { return kernel_; }
+  [[nodiscard]] const std::shared_ptr<StoredDirectory>& root() const { return root_; }
+  ScratchFolder& scratch() { return scratch_; }
+  Journal& journal() { return journal_; }
+  // The uid and gid with which the guest's programs start.
+  [[nodiscard]] uint32_t user() const;
+
+  uint64_t next_inode_number() { return next_inode_++; }
+  // For a node that is made now.
+  NodeInfo new_node(Mount mount, uint32_t mode, uint32_t uid, uint32_t gid);
+  // A file in memory that is in no folder.
+  std::shared_ptr<RegularFile> new_memory_file(std::string_view name, uint32_t uid, uint32_t gid);
+
+  // Nodes that were only looked at are dropped now and then, so that walking the host's tree costs no lasting memory.
+  void count_loaded_node() { ++loaded_nodes_; }
+  void drop_unused_nodes_if_many();
+
+  // Each gives the instant at which the disk is done.
+  Instant begin_transfer(uint64_t bytes);
+  Instant begin_flush(uint64_t bytes);
+  Instant begin_sync_of_all();
+  void finish_sync_of_all();
+
+  // The scenario says so in advance. A guest that will not keeps nothing for undoing.
+  [[nodiscard]] bool will_lose_power() const;
+  void note_unsynced(RegularFile& file) { unsynced_.push_back(file); }
+  void lose_unsynced_changes();
+
+ private:
+  using FileList = boost::intrusive::list<RegularFile, boost::intrusive::constant_time_size<false>>;
+  static constexpr size_t kLoadsBetweenDrops = 256;
+
+  Kernel& kernel_;
+  ScratchFolder scratch_;
+  Disk disk_;
+  Instant last_power_loss_ = Instant::min();
+  uint64_t next_inode_ = 2;
+  size_t loaded_nodes_ = 0;
+  size_t drop_after_ = kLoadsBetweenDrops;
+  FileList unsynced_;
+  Journal journal_;
+  std::shared_ptr<StoredDirectory> root_;
+};
+
+}  // namespace simclock::kernel
