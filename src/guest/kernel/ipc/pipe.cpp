@@ -13,6 +13,7 @@ namespace simclock::kernel {
 namespace {
 
 constexpr size_t kMaxCapacity = size_t{1} << 20;  // fs.pipe-max-size
+constexpr int kKeptFlags = O_ACCMODE | O_NONBLOCK | O_APPEND;
 
 }  // namespace
 
@@ -121,11 +122,11 @@ void Pipe::notify(Events events) {
 
 PipeEnd::PipeEnd(std::shared_ptr<Pipe> pipe, int flags, const struct stat& node, std::string name)
     : File(flags), pipe_(std::move(pipe)), node_(node), name_(std::move(name)) {
-  if (reads()) {
+  if (open_for_reading()) {
     ++pipe_->readers_;
     ++pipe_->reader_opens_;
   }
-  if (writes()) {
+  if (open_for_writing()) {
     ++pipe_->writers_;
     ++pipe_->writer_opens_;
   }
@@ -140,8 +141,8 @@ PipeEnd::PipeEnd(std::shared_ptr<Pipe> pipe, int flags, const struct stat& node,
 
 PipeEnd::~PipeEnd() {
   std::erase(pipe_->ends_, this);
-  pipe_->readers_ -= reads() ? 1 : 0;
-  pipe_->writers_ -= writes() ? 1 : 0;
+  pipe_->readers_ -= open_for_reading() ? 1 : 0;
+  pipe_->writers_ -= open_for_writing() ? 1 : 0;
   if (pipe_->has_readers() != pipe_->has_writers()) {
     pipe_->notify(kAnyEvent);
   }
@@ -151,22 +152,22 @@ PipeEnd::~PipeEnd() {
 }
 
 bool PipeEnd::has_met_partner() const {
-  return (reads() ? pipe_->writer_opens_ : pipe_->reader_opens_) != partner_opens_before_;
+  return (open_for_reading() ? pipe_->writer_opens_ : pipe_->reader_opens_) != partner_opens_before_;
 }
 
-Result<size_t> PipeEnd::read(Thread&, UserBuffer& buffer) { return reads() ? pipe_->read(buffer) : Errno{EBADF}; }
+Result<size_t> PipeEnd::read(Thread&, UserBuffer& buffer) { return pipe_->read(buffer); }
 
 Result<size_t> PipeEnd::write(Thread&, UserBuffer& buffer) {
-  return writes() ? pipe_->write(buffer, (status_flags & O_DIRECT) != 0) : Errno{EBADF};
+  return pipe_->write(buffer, (status_flags & O_DIRECT) != 0);
 }
 
 Events PipeEnd::poll() {
   Events events = 0;
-  if (reads()) {
+  if (open_for_reading()) {
     events |= events_if(!pipe_->empty(), kReadable);
     events |= events_if(!pipe_->has_writers() && has_met_partner(), EPOLLHUP);
   }
-  if (writes()) {
+  if (open_for_writing()) {
     events |= events_if(!pipe_->full(), kWritable);
     events |= events_if(!pipe_->has_readers(), EPOLLERR);
   }
@@ -180,6 +181,21 @@ SyscallResult PipeEnd::ioctl(Thread&, uint32_t request, uint64_t argument) {
   return UserPtr<int>{argument}.write(static_cast<int>(pipe_->unread_bytes()));
 }
 
+SyscallResult PipeEnd::fcntl(Thread&, int command, uint64_t argument) {
+  switch (command) {
+    case F_GETPIPE_SZ:
+      return static_cast<int64_t>(pipe_->capacity());
+    case F_SETPIPE_SZ:
+      return pipe_->set_capacity(static_cast<uint32_t>(argument));
+    default:
+      return Errno{EINVAL};
+  }
+}
+
+Result<std::shared_ptr<File>> PipeEnd::reopen(int flags) {
+  return std::make_shared<PipeEnd>(pipe_, flags & kKeptFlags, node_, name_);
+}
+
 SyscallResult open_fifo(Thread& thread, const std::shared_ptr<Pipe>& pipe, int flags, const struct stat& node,
                         std::string name) {
   const bool nonblocking = (flags & O_NONBLOCK) != 0;
@@ -187,8 +203,7 @@ SyscallResult open_fifo(Thread& thread, const std::shared_ptr<Pipe>& pipe, int f
     if (nonblocking && (flags & O_ACCMODE) == O_WRONLY && !pipe->has_readers()) {
       return Errno{ENXIO};
     }
-    const int status_flags = flags & (O_ACCMODE | O_NONBLOCK | O_APPEND);
-    thread.call.file = std::make_shared<PipeEnd>(pipe, status_flags, node, std::move(name));
+    thread.call.file = std::make_shared<PipeEnd>(pipe, flags & kKeptFlags, node, std::move(name));
   }
   auto& end = static_cast<PipeEnd&>(*thread.call.file);
   if (!nonblocking && !end.has_met_partner()) {

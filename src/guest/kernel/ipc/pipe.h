@@ -70,12 +70,12 @@ class PipeEnd final : public File {
   Result<size_t> write(Thread& thread, UserBuffer& buffer) override;
   Events poll() override;
   SyscallResult ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
+  SyscallResult fcntl(Thread& thread, int command, uint64_t argument) override;
+  Result<std::shared_ptr<File>> reopen(int flags) override;
   void describe(struct stat& status) override { status = node_; }
   [[nodiscard]] std::string link_text() const override { return name_; }
 
   [[nodiscard]] const std::shared_ptr<Pipe>& pipe() const { return pipe_; }
-  [[nodiscard]] bool reads() const { return (status_flags & O_ACCMODE) != O_WRONLY; }
-  [[nodiscard]] bool writes() const { return (status_flags & O_ACCMODE) != O_RDONLY; }
   // Whether the other side has been open at any time since this end was.
   [[nodiscard]] bool has_met_partner() const;
 

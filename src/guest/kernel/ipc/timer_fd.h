@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <ctime>
+
+#include "guest/kernel/core/timer.h"
+#include "guest/kernel/files/file.h"
+
+namespace simclock::kernel {
+
+class Kernel;
+
+// A repeating timer is set again only when it is read, so one that nobody reads costs nothing.
+class TimerFd final : public File, private Timer {
+ public:
+  TimerFd(Kernel& kernel, int clock, int flags);
+
+  // A zero `value` disarms it.
+  void arm(Duration value, Duration interval, bool absolute);
+  itimerspec setting();
+
+  Result<size_t> read(Thread& thread, UserBuffer& buffer) override;
+  Events poll() override;
+  [[nodiscard]] std::string link_text() const override { return "anon_inode:[timerfd]"; }
+
+ private:
+  void on_expiry() override;
+  // Counts the periods that have passed since it expired, and sets it for the next.
+  void catch_up();
+  [[nodiscard]] Duration reading() const;
+
+  Kernel& kernel_;
+  int clock_;
+  Duration expiry_{};  // On its own clock.
+  Duration interval_{};
+  uint64_t ticks_ = 0;
+};
+
+}  // namespace simclock::kernel
