@@ -20,6 +20,7 @@ namespace simclock::kernel {
 class Node;
 class Process;
 class SignalOwner;
+class Socket;
 
 // Sent to a file's waiters as it is destroyed, so that epoll sets forget it. (Linux's POLLFREE.)
 inline constexpr Events kFileGone = 0x4000;
@@ -62,6 +63,8 @@ class File {
   virtual Result<size_t> read_at(Thread&, UserBuffer&, uint64_t /*offset*/) { return Errno{ESPIPE}; }
   virtual Result<size_t> write_at(Thread&, UserBuffer&, uint64_t /*offset*/) { return Errno{ESPIPE}; }
 
+  // Quicker than a dynamic_cast, which every send and receive would otherwise need.
+  virtual Socket* as_socket() { return nullptr; }
   // What it was opened from, if that has a place in the file tree.
   virtual Node* node() { return nullptr; }
   // One of the process's descriptors for it is being closed.

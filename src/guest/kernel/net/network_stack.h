@@ -1,12 +1,19 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "base/bytes.h"
 
 namespace simclock::kernel {
 
+class IcmpProtocol;
+class IpLayer;
 class Kernel;
+class TcpProtocol;
+class UdpProtocol;
+class UnixNames;
+struct IpPacket;
 
 // A guest's interfaces, IPv4, and the protocols and sockets above it.
 class NetworkStack {
@@ -25,6 +32,20 @@ class NetworkStack {
 
   [[nodiscard]] uint64_t tcp_retransmits() const;
   [[nodiscard]] uint64_t tcp_timeouts() const;
+
+  IpLayer& ip();
+  TcpProtocol& tcp();
+  UdpProtocol& udp();
+  IcmpProtocol& icmp();
+  UnixNames& unix_names();
+
+ private:
+  struct Parts;
+
+  void receive_fragment(const IpPacket& fragment);
+  void dispatch(const IpPacket& packet);
+
+  std::unique_ptr<Parts> parts_;
 };
 
 }  // namespace simclock::kernel

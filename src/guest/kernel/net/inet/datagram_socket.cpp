@@ -1,0 +1,249 @@
+#include "guest/kernel/net/inet/datagram_socket.h"
+
+#include <netinet/ip_icmp.h>
+
+#include "guest/kernel/net/ip/ip_layer.h"
+
+namespace simclock::kernel {
+
+Errno IcmpError::meaning() const {
+  if (type != ICMP_DEST_UNREACH) {
+    return {type == ICMP_PARAMETERPROB ? EPROTO : EHOSTUNREACH};
+  }
+  switch (code) {
+    case ICMP_NET_UNREACH:
+      return {ENETUNREACH};
+    case ICMP_PROT_UNREACH:
+      return {ENOPROTOOPT};
+    case ICMP_PORT_UNREACH:
+      return {ECONNREFUSED};
+    case ICMP_FRAG_NEEDED:
+      return {EMSGSIZE};
+    default:
+      return {EHOSTUNREACH};
+  }
+}
+
+bool IcmpError::is_hard() const { return type == ICMP_DEST_UNREACH && code > ICMP_HOST_UNREACH; }
+
+bool DatagramSocket::enqueue(std::list<Received>& queue, Received received) {
+  const size_t cost = buffer_cost(received.payload.size());
+  if (buffered_cost_ > 0 && buffered_cost_ + cost > buffer_size(option::kReceiveBuffer)) {
+    ++drops_;
+    return false;
+  }
+  buffered_cost_ += cost;
+  queue.push_back(std::move(received));
+  return true;
+}
+
+void DatagramSocket::deliver(const IpHeader& header, uint16_t source_port, ByteView payload) {
+  Bytes bytes(payload.begin(), payload.end());
+  if (enqueue(datagrams_, {header, {header.source, source_port}, kernel_.realtime(), drops_, std::move(bytes)})) {
+    waiters.notify(kReadable);
+  }
+}
+
+void DatagramSocket::report(const IcmpError& error, uint16_t destination_port, ByteView payload) {
+  if (options_.has(option::kReceiveErrors)) {
+    const sock_extended_err details{.ee_errno = static_cast<uint32_t>(error.meaning().code),
+                                    .ee_origin = SO_EE_ORIGIN_ICMP,
+                                    .ee_type = error.type,
+                                    .ee_code = error.code};
+    const InetAddress destination{error.quoted.header.destination, destination_port};
+    enqueue(errors_, {error.header, destination, kernel_.realtime(), 0, {payload.begin(), payload.end()}, details});
+  } else if (flow_.remote.host == kAnyAddress || !error.is_hard()) {
+    return;
+  }
+  error_ = error.meaning().code;
+  waiters.notify(EPOLLERR);
+}
+
+Result<size_t> DatagramSocket::receive(UserBuffer& buffer, Incoming& message) {
+  const bool wants_error = message.has(MSG_ERRQUEUE);
+  if (!wants_error && error_ != 0) {
+    return Errno{take_error()};
+  }
+  std::list<Received>& queue = wants_error ? errors_ : datagrams_;
+  if (queue.empty()) {
+    const bool ends_wait = receive_shut_ && !wants_error && !nonblocking() && !message.has(MSG_DONTWAIT);
+    return ends_wait ? Result<size_t>(0) : Errno{EAGAIN};
+  }
+  const Received& received = queue.front();
+  const Result<size_t> result = copy_message(received.payload, buffer, message);
+  if (message.source != nullptr) {
+    *message.source = received.peer.to_socket_address();
+  }
+  if (message.controls != nullptr) {
+    add_controls(received, *message.controls);
+  }
+  if (wants_error || !message.has(MSG_PEEK)) {
+    buffered_cost_ -= buffer_cost(received.payload.size());
+    queue.pop_front();
+  }
+  if (wants_error) {
+    message.result_flags |= MSG_ERRQUEUE;
+    error_ = errors_.empty() ? 0 : errors_.front().error->ee_errno;
+  }
+  return result;
+}
+
+void DatagramSocket::add_controls(const Received& received, ControlWriter& controls) const {
+  const IpHeader& header = received.header;
+  add_timestamp(received.realtime, controls);
+  if (options_.has(option::kCountDrops) && received.drops_before > 0) {
+    controls.add(SOL_SOCKET, SO_RXQ_OVFL, bytes_of(received.drops_before));
+  }
+  if (options_.has(option::kPacketInfo)) {
+    const in_addr own{htonl(header.destination.value)};
+    const int index = is_loopback(header.destination) ? kLoopbackIndex : kEthernetIndex;
+    controls.add(SOL_IP, IP_PKTINFO, bytes_of(in_pktinfo{index, own, own}));
+  }
+  if (options_.has(option::kReceiveTtl)) {
+    controls.add(SOL_IP, IP_TTL, bytes_of(int{header.ttl}));
+  }
+  if (options_.has(option::kReceiveTos)) {
+    controls.add(SOL_IP, IP_TOS, bytes_of(header.tos));
+  }
+  if (options_.has(option::kReceiveDestination)) {
+    controls.add(SOL_IP, IP_ORIGDSTADDR, InetAddress{header.destination, flow_.local.port}.to_socket_address().bytes());
+  }
+  if (received.error) {
+    Bytes details = option_bytes(*received.error);
+    append(details, InetAddress{header.source}.to_socket_address().bytes());
+    controls.add(SOL_IP, IP_RECVERR, details);
+  }
+}
+
+Result<Flow> DatagramSocket::flow_to(InetAddress destination, Ipv4Address source) const {
+  destination = resolve(destination);
+  if (ip().is_broadcast(destination.host) && !options_.has(option::kBroadcast)) {
+    return Errno{EACCES};
+  }
+  return Flow{{TRY(ip().source_for(destination.host, source)), flow_.local.port}, destination};
+}
+
+// Any address will do, as with a default route: programs connect to a public one just to learn their own.
+Status DatagramSocket::connect(Thread&, const SocketAddress& address) {
+  if (address.has_family(AF_UNSPEC)) {
+    if (kind().type == SOCK_RAW) {
+      flow_.remote = {};
+    } else {
+      dissolve();
+    }
+    return {};
+  }
+  const InetAddress destination = TRY(InetAddress::from(address));
+  if (!holds_port()) {
+    TRY(take_port(flow_.local));
+  }
+  flow_ = TRY(flow_to(destination, flow_.local.host));
+  return {};
+}
+
+Result<DatagramSocket::Draft> DatagramSocket::begin_draft(const Outgoing& message) const {
+  if (message.destination == nullptr && flow_.remote.host == kAnyAddress) {
+    return Errno{EDESTADDRREQ};
+  }
+  const InetAddress destination = message.destination ? TRY(InetAddress::from(*message.destination)) : flow_.remote;
+  const SendControls none;
+  const SendControls& controls = message.controls != nullptr ? *message.controls : none;
+  if (controls.source && !ip().is_local(*controls.source)) {
+    return Errno{ENETUNREACH};
+  }
+  const Flow flow = TRY(flow_to(destination, controls.source.value_or(flow_.local.host)));
+  TRY(ip().check_reachable(flow.remote.host));
+  return Draft{.flow = flow,
+               .header = {.source = flow.local.host,
+                          .destination = flow.remote.host,
+                          .protocol = kind().protocol,
+                          .tos = controls.tos.value_or(options_[option::kTos]),
+                          .ttl = controls.ttl.value_or(options_[option::kTtl])}};
+}
+
+Result<size_t> DatagramSocket::send(Thread&, UserBuffer& buffer, const Outgoing& message) {
+  const size_t size = buffer.remaining();
+  if ((message.flags & MSG_OOB) != 0) {
+    return Errno{EOPNOTSUPP};
+  }
+  if (!holds_port()) {
+    TRY(take_port(flow_.local));
+  }
+  std::optional<Draft> fresh;
+  Draft& draft = corked_ ? *corked_ : fresh.emplace(TRY(begin_draft(message)));
+  const size_t total = std::max(draft.bytes.size(), header_bytes_) + size;
+  if (kIpHeaderBytes + total > kMaxIpPacketBytes) {
+    corked_.reset();
+    return Errno{EMSGSIZE};
+  }
+  if (error_ != 0 || send_shut_) {
+    return Errno{error_ != 0 ? take_error() : EPIPE};
+  }
+  if (!ip().has_room(draft.header.destination, total)) {
+    ip().wait_for_room(room_);
+    return Errno{EAGAIN};
+  }
+  Draft extended = std::move(draft);
+  corked_.reset();
+  extended.bytes.resize(total);
+  TRY(buffer.copy_in(MutableByteView(extended.bytes).last(size)));
+  if ((message.flags & MSG_MORE) != 0 || options_.has(option::kUdpCork)) {
+    corked_ = std::move(extended);
+  } else {
+    TRY(transmit(std::move(extended)));
+  }
+  return size;
+}
+
+Status DatagramSocket::transmit(Draft draft) {
+  const int64_t discovery = options_[option::kMtuDiscovery];
+  const bool fits = kIpHeaderBytes + draft.bytes.size() <= ip().mtu_to(draft.header.destination);
+  if (!fits && (discovery == IP_PMTUDISC_DO || discovery == IP_PMTUDISC_PROBE)) {
+    return Errno{EMSGSIZE};
+  }
+  draft.header.dont_fragment = fits && discovery != IP_PMTUDISC_DONT;
+  TRY(finish_datagram(draft.flow, draft.bytes));
+  ip().send(draft.header, draft.bytes);
+  return {};
+}
+
+Status DatagramSocket::set_option(int level, int name, ByteView value) {
+  TRY(InetSocket::set_option(level, name, value));
+  if (level == SOL_UDP && corked_ && !options_.has(option::kUdpCork)) {
+    return transmit(*std::exchange(corked_, std::nullopt));
+  }
+  return {};
+}
+
+// Linux shuts an unconnected socket too, and programs rely on that to wake a reader.
+Status DatagramSocket::shutdown(bool receiving, bool sending) {
+  receive_shut_ = receive_shut_ || receiving;
+  send_shut_ = send_shut_ || sending;
+  waiters.notify();
+  return flow_.remote.host != kAnyAddress ? Status{} : Errno{ENOTCONN};
+}
+
+Result<SocketAddress> DatagramSocket::peer_address() const {
+  return flow_.remote.port != 0 ? Result<SocketAddress>(flow_.remote.to_socket_address()) : Errno{ENOTCONN};
+}
+
+Events DatagramSocket::poll() {
+  const bool has_room = ip().has_room(flow_.remote.host, kMtu);
+  if (!has_room) {
+    ip().wait_for_room(room_);
+  }
+  return events_if(!datagrams_.empty(), kReadable) | events_if(has_room, kWritable) |
+         events_if(error_ != 0 || !errors_.empty(), EPOLLERR) | events_if(receive_shut_, kReadable | EPOLLRDHUP) |
+         events_if(receive_shut_ && send_shut_, EPOLLHUP);
+}
+
+Result<size_t> DatagramSocket::unread_bytes() const {
+  return datagrams_.empty() ? 0 : datagrams_.front().payload.size();
+}
+
+bool DatagramSocket::has_option_level(int level) const {
+  return level == SOL_IP || (level == SOL_UDP && kind().protocol == IPPROTO_UDP) ||
+         (level == SOL_RAW && kind().type == SOCK_RAW);
+}
+
+}  // namespace simclock::kernel

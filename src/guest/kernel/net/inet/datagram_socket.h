@@ -1,0 +1,89 @@
+#pragma once
+
+#include <sys/time.h>
+// This one needs struct timespec first.
+#include <linux/errqueue.h>
+
+#include <list>
+#include <optional>
+
+#include "guest/kernel/net/inet/inet_socket.h"
+#include "guest/kernel/net/ip/ip_header.h"
+
+namespace simclock::kernel {
+
+// An ICMP error about a packet that this guest sent.
+struct IcmpError {
+  IpHeader header;  // Of the ICMP packet itself.
+  uint8_t type = 0;
+  uint8_t code = 0;
+  IpPacket quoted;
+
+  [[nodiscard]] Errno meaning() const;
+  // A soft error may pass, so only a program that asks for errors hears of it.
+  [[nodiscard]] bool is_hard() const;
+};
+
+// What UDP, ping and raw sockets share: all but their headers.
+class DatagramSocket : public InetSocket {
+ public:
+  // Drops it if the buffer is full.
+  void deliver(const IpHeader& header, uint16_t source_port, ByteView payload);
+  // `payload` is as much of what the program sent as came back.
+  void report(const IcmpError& error, uint16_t destination_port, ByteView payload);
+
+  Status connect(Thread& thread, const SocketAddress& address) override;
+  Status shutdown(bool receiving, bool sending) override;
+  [[nodiscard]] Result<SocketAddress> peer_address() const override;
+  Result<size_t> send(Thread& thread, UserBuffer& buffer, const Outgoing& message) override;
+  Result<size_t> receive(UserBuffer& buffer, Incoming& message) override;
+  Status set_option(int level, int name, ByteView value) override;
+  Events poll() override;
+
+ protected:
+  DatagramSocket(Kernel& kernel, PortTable& ports, uint8_t type, uint8_t protocol, size_t header_bytes)
+      : InetSocket(kernel, ports, type, protocol), header_bytes_(header_bytes) {}
+
+  // `datagram` is room for the protocol's header, and then what the program sent.
+  virtual Status finish_datagram(const Flow& flow, MutableByteView datagram) = 0;
+
+ private:
+  struct Received {
+    IpHeader header;
+    InetAddress peer;
+    Duration realtime;
+    uint32_t drops_before = 0;
+    Bytes payload;
+    std::optional<sock_extended_err> error;
+  };
+
+  // A datagram that is being put together, perhaps over several calls.
+  struct Draft {
+    Flow flow;
+    IpHeader header;
+    Bytes bytes;
+  };
+
+  [[nodiscard]] Result<size_t> unread_bytes() const override;
+  int take_error() override { return std::exchange(error_, 0); }
+  [[nodiscard]] bool has_option_level(int level) const override;
+
+  bool enqueue(std::list<Received>& queue, Received received);
+  void add_controls(const Received& received, ControlWriter& controls) const;
+  [[nodiscard]] Result<Flow> flow_to(InetAddress destination, Ipv4Address source) const;
+  [[nodiscard]] Result<Draft> begin_draft(const Outgoing& message) const;
+  Status transmit(Draft draft);
+
+  size_t header_bytes_;
+  std::list<Received> datagrams_;
+  std::list<Received> errors_;
+  size_t buffered_cost_ = 0;
+  uint32_t drops_ = 0;
+  int error_ = 0;
+  bool receive_shut_ = false;
+  bool send_shut_ = false;
+  std::optional<Draft> corked_;
+  RoomRelay room_{*this};
+};
+
+}  // namespace simclock::kernel

@@ -1,0 +1,78 @@
+#include "guest/kernel/net/inet/udp.h"
+
+#include <netinet/udp.h>
+
+#include "guest/kernel/net/inet/icmp.h"
+#include "guest/kernel/net/inet/name_server.h"
+#include "guest/kernel/net/ip/ip_layer.h"
+#include "guest/kernel/net/network_stack.h"
+#include "guest/world.h"
+
+namespace simclock::kernel {
+namespace {
+
+void write_udp_header(const Flow& flow, MutableByteView datagram) {
+  udphdr header{};
+  header.source = htons(flow.local.port);
+  header.dest = htons(flow.remote.port);
+  header.len = htons(datagram.size());
+  const uint32_t start = pseudo_header_sum(flow.local.host, flow.remote.host, IPPROTO_UDP, datagram.size());
+  header.check = checksum_finish(checksum_add(datagram.subspan(sizeof header), checksum_add(bytes_of(header), start)));
+  if (header.check == 0) {
+    header.check = 0xffff;  // Zero would mean that there is none.
+  }
+  std::memcpy(datagram.data(), &header, sizeof header);
+}
+
+}  // namespace
+
+void UdpProtocol::receive(const IpPacket& packet) {
+  if (packet.payload.size() < sizeof(udphdr)) {
+    return;
+  }
+  const auto header = load<udphdr>(packet.payload.data());
+  const size_t size = ntohs(header.len);
+  if (size < sizeof header || size > packet.payload.size()) {
+    return;
+  }
+  const ByteView payload = packet.payload.first(size).subspan(sizeof header);
+  const Flow flow{{packet.header.destination, ntohs(header.dest)}, {packet.header.source, ntohs(header.source)}};
+  if (flow.local == kNameServer) {
+    answer_name_query(flow, payload);
+  } else if (InetSocket* socket = ports_.find_receiver(flow)) {
+    static_cast<UdpSocket*>(socket)->deliver(packet.header, flow.remote.port, payload);
+  } else {
+    kernel_.network().icmp().send_unreachable(packet, Unreachable::kPort);
+  }
+}
+
+void UdpProtocol::answer_name_query(const Flow& flow, ByteView query) {
+  if (const std::optional<Bytes> answer = answer_query(guest::world(), query)) {
+    Bytes datagram(sizeof(udphdr));
+    append(datagram, *answer);
+    write_udp_header(flow, datagram);
+    kernel_.network().ip().send({flow.local.host, flow.remote.host, IPPROTO_UDP}, datagram);
+  }
+}
+
+void UdpProtocol::report(const IcmpError& error) {
+  const IpPacket& sent = error.quoted;
+  const auto header = load<udphdr>(sent.payload.data());
+  const Flow flow{{sent.header.source, ntohs(header.source)}, {sent.header.destination, ntohs(header.dest)}};
+  if (InetSocket* socket = ports_.find_receiver(flow)) {
+    static_cast<UdpSocket*>(socket)->report(error, flow.remote.port, sent.payload.subspan(sizeof header));
+  }
+}
+
+UdpSocket::UdpSocket(Kernel& kernel)
+    : DatagramSocket(kernel, kernel.network().udp().ports(), SOCK_DGRAM, IPPROTO_UDP, sizeof(udphdr)) {}
+
+Status UdpSocket::finish_datagram(const Flow& flow, MutableByteView datagram) {
+  if (flow.remote.port == 0) {
+    return Errno{EINVAL};
+  }
+  write_udp_header(flow, datagram);
+  return {};
+}
+
+}  // namespace simclock::kernel

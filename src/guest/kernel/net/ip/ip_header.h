@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/packet.h"
+
+namespace simclock::kernel {
+
+inline constexpr uint8_t kDefaultTtl = 64;
+inline constexpr size_t kMaxIpPacketBytes = 65535;
+inline constexpr uint8_t kEcnBits = 3;
+
+struct IpHeader {
+  Ipv4Address source;
+  Ipv4Address destination;
+  uint8_t protocol = 0;
+  uint8_t tos = 0;
+  uint8_t ttl = kDefaultTtl;
+  bool dont_fragment = false;
+  bool more_fragments = false;
+  uint16_t id = 0;
+  uint16_t fragment_offset = 0;  // In bytes.
+
+  [[nodiscard]] bool is_fragment() const { return more_fragments || fragment_offset != 0; }
+};
+
+struct IpPacket {
+  IpHeader header;
+  ByteView payload;
+};
+
+// Gives nothing if the lengths make no sense. Simulated links never damage a packet, so checksums are not looked at.
+std::optional<IpPacket> parse_ip_packet(ByteView bytes);
+// For the quotation in an ICMP error, whose payload is cut short.
+std::optional<IpPacket> parse_quoted_ip_packet(ByteView bytes);
+// Fills the first kIpHeaderBytes of a whole packet.
+void write_ip_header(const IpHeader& header, MutableByteView packet);
+Bytes to_bytes(const IpPacket& packet);
+
+}  // namespace simclock::kernel

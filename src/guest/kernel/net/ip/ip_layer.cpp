@@ -1,0 +1,99 @@
+#include "guest/kernel/net/ip/ip_layer.h"
+
+#include <netinet/in.h>
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "guest/kernel/net/network_stack.h"
+#include "guest/world.h"
+
+namespace simclock::kernel {
+
+IpLayer::IpLayer(Kernel& kernel) : kernel_(kernel), address_(kernel.spec().address), uplink_(kernel.spec().access) {}
+
+bool IpLayer::is_broadcast(Ipv4Address address) const {
+  return address.value == INADDR_BROADCAST || address == broadcast_of(address_);
+}
+
+Result<Ipv4Address> IpLayer::source_for(Ipv4Address destination, Ipv4Address bound) const {
+  if (!is_local(bound)) {
+    return is_loopback(destination) ? kLoopbackAddress : address_;
+  }
+  if (is_loopback(bound) && !is_local(destination)) {
+    return Errno{EINVAL};
+  }
+  return bound;
+}
+
+Status IpLayer::check_reachable(Ipv4Address destination) const {
+  if (is_local(destination) || guest::world().find(destination)) {
+    return {};
+  }
+  if (is_multicast(destination) || is_broadcast(destination)) {
+    kernel_.warn("the network carries no multicast or broadcast packets");
+  }
+  return Errno{network_of(destination) == network_of(address_) ? EHOSTUNREACH : ENETUNREACH};
+}
+
+void IpLayer::wait_for_room(Waiter& waiter) {
+  if (!waiter.is_linked()) {
+    line_.push_back(waiter);
+  }
+  if (room_alarm_.deadline() == kNever) {
+    room_alarm_.set(uplink_.room_at(kernel_.now(), kMtu));
+  }
+}
+
+// One that fills the queue again goes to the back, so senders take turns.
+void IpLayer::serve_line() {
+  while (!line_.empty() && uplink_.has_room(kernel_.now(), kMtu)) {
+    Waiter& first = line_.front();
+    line_.pop_front();
+    first.on_events(EPOLLOUT);
+  }
+  room_alarm_.set(line_.empty() ? kNever : uplink_.room_at(kernel_.now(), kMtu));
+}
+
+void IpLayer::send(IpHeader header, ByteView payload) {
+  header.id = next_id_++;
+  const size_t limit = mtu_to(header.destination) - kIpHeaderBytes;
+  do {
+    const ByteView piece = payload.first(std::min(payload.size(), limit));
+    payload = payload.subspan(piece.size());
+    header.more_fragments = !payload.empty();
+    std::ranges::copy(piece, emit_with_id(header, piece.size()).begin());
+    header.fragment_offset += piece.size();
+  } while (!payload.empty());
+}
+
+MutableByteView IpLayer::emit_with_id(IpHeader header, size_t payload_size) {
+  const size_t size = kIpHeaderBytes + payload_size;
+  MutableByteView packet;
+  if (is_local(header.destination)) {
+    packet = loop_back(size);
+  } else {
+    if ((header.tos & kEcnBits) != 0 && uplink_.is_congested(kernel_.now())) {
+      header.tos |= kEcnBits;
+    }
+    packet = kernel_.transmit(uplink_.add(kernel_.now(), size), size);
+  }
+  write_ip_header(header, packet);
+  return packet.subspan(kIpHeaderBytes);
+}
+
+MutableByteView IpLayer::loop_back(size_t size) {
+  if (looped_.empty()) {
+    loop_alarm_.set(kernel_.now());
+  }
+  return looped_.emplace_back(size);
+}
+
+void IpLayer::deliver_looped() {
+  for (const Bytes& packet : std::exchange(looped_, {})) {
+    kernel_.network().receive(packet);
+  }
+}
+
+}  // namespace simclock::kernel

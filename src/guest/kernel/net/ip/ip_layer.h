@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/result.h"
+#include "guest/kernel/core/kernel.h"
+#include "guest/kernel/core/timer.h"
+#include "guest/kernel/core/wait_queue.h"
+#include "guest/kernel/net/ip/interfaces.h"
+#include "guest/kernel/net/ip/ip_header.h"
+#include "guest/kernel/net/ip/uplink.h"
+
+namespace simclock::kernel {
+
+// The sending half of IPv4, with the two interfaces under it.
+class IpLayer {
+ public:
+  explicit IpLayer(Kernel& kernel);
+
+  [[nodiscard]] Ipv4Address address() const { return address_; }
+  [[nodiscard]] bool is_local(Ipv4Address address) const { return address == address_ || is_loopback(address); }
+  [[nodiscard]] bool is_broadcast(Ipv4Address address) const;
+  [[nodiscard]] size_t mtu_to(Ipv4Address destination) const {
+    return is_local(destination) ? kMaxIpPacketBytes : kMtu;
+  }
+  // The source address to use for a socket that is bound to `bound`.
+  [[nodiscard]] Result<Ipv4Address> source_for(Ipv4Address destination, Ipv4Address bound) const;
+  // Only guests can be reached.
+  [[nodiscard]] Status check_reachable(Ipv4Address destination) const;
+
+  // A sender that can wait asks first, and joins the line if there is no room. Sending itself never fails.
+  bool has_room(Ipv4Address destination, size_t payload_size) {
+    return is_local(destination) || uplink_.has_room(kernel_.now(), std::min(kIpHeaderBytes + payload_size, kMtu));
+  }
+  // The waiter is taken out of the line and told, once.
+  void wait_for_room(Waiter& waiter);
+
+  // Makes one packet, within the MTU, and gives its payload to be filled before the next call.
+  MutableByteView emit(IpHeader header, size_t payload_size) {
+    header.id = next_id_++;
+    return emit_with_id(header, payload_size);
+  }
+  // Fragments if need be.
+  void send(IpHeader header, ByteView payload);
+
+  [[nodiscard]] bool powered() const { return powered_; }
+  void set_powered(bool powered) { powered_ = powered; }
+
+ private:
+  using Line = boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>>;
+
+  template <void (IpLayer::*Action)()>
+  struct Alarm final : Timer {
+    explicit Alarm(IpLayer& owner) : Timer(owner.kernel_.timers()), layer(owner) {}
+    void on_expiry() override { (layer.*Action)(); }
+    IpLayer& layer;
+  };
+
+  MutableByteView emit_with_id(IpHeader header, size_t payload_size);
+  MutableByteView loop_back(size_t size);
+  void serve_line();
+  void deliver_looped();
+
+  Kernel& kernel_;
+  Ipv4Address address_;
+  uint16_t next_id_ = 0;
+  bool powered_ = true;
+  Uplink uplink_;
+  Line line_;
+  Alarm<&IpLayer::serve_line> room_alarm_{*this};
+  // Delivered from a timer, so that no protocol is entered while it is sending.
+  std::vector<Bytes> looped_;
+  Alarm<&IpLayer::deliver_looped> loop_alarm_{*this};
+};
+
+}  // namespace simclock::kernel

@@ -1,0 +1,62 @@
+#include "guest/kernel/net/ip/reassembler.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr Duration kLifetime = 30s;        // ipfrag_time
+constexpr size_t kMaxHeldBytes = 4 << 20;  // ipfrag_high_thresh
+// ipfrag_max_dist. Ids soon wrap on a fast link; without this, the remains of a lost datagram would join a later one.
+constexpr uint64_t kMaxDistance = 64;
+
+}  // namespace
+
+std::optional<Bytes> Reassembler::add(Instant now, const IpPacket& fragment) {
+  while (!partials_.empty() && (partials_.front().expires <= now || held_bytes_ > kMaxHeldBytes)) {
+    forget(partials_.begin());
+  }
+  const auto partial = partial_for(now, fragment.header);
+  const uint16_t offset = fragment.header.fragment_offset;
+  if (partial->pieces.try_emplace(offset, fragment.payload.begin(), fragment.payload.end()).second) {
+    partial->held_bytes += fragment.payload.size();
+    held_bytes_ += fragment.payload.size();
+  }
+  if (!fragment.header.more_fragments) {
+    partial->total_bytes = offset + fragment.payload.size();
+  }
+  if (partial->total_bytes == 0 || partial->held_bytes < partial->total_bytes) {
+    return std::nullopt;
+  }
+  Bytes whole;
+  bool contiguous = true;
+  for (const auto& [start, piece] : partial->pieces) {
+    contiguous = contiguous && start == whole.size();
+    append(whole, piece);
+  }
+  forget(partial);
+  if (!contiguous || whole.size() + kIpHeaderBytes > kMaxIpPacketBytes) {
+    return std::nullopt;
+  }
+  return whole;
+}
+
+Reassembler::Partials::iterator Reassembler::partial_for(Instant now, const IpHeader& header) {
+  const Key key{header.source, header.protocol, header.id};
+  const uint64_t serial = ++fragments_from_[header.source];
+  if (const auto found = by_key_.find(key); found != by_key_.end()) {
+    const auto partial = found->second;
+    if (serial - partial->last_serial <= kMaxDistance) {
+      partial->last_serial = serial;
+      return partial;
+    }
+    forget(partial);
+  }
+  return by_key_[key] = partials_.insert(partials_.end(), {key, now + kLifetime, serial});
+}
+
+void Reassembler::forget(Partials::iterator partial) {
+  held_bytes_ -= partial->held_bytes;
+  by_key_.erase(partial->key);
+  partials_.erase(partial);
+}
+
+}  // namespace simclock::kernel

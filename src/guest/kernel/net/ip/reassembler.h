@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <map>
+#include <optional>
+#include <tuple>
+
+#include "base/time.h"
+#include "guest/kernel/net/ip/ip_header.h"
+
+namespace simclock::kernel {
+
+// Puts fragments together, within Linux's limits on time, memory and distance.
+class Reassembler {
+ public:
+  // Gives the whole payload once its last missing fragment has come.
+  std::optional<Bytes> add(Instant now, const IpPacket& fragment);
+
+ private:
+  using Key = std::tuple<Ipv4Address, uint8_t, uint16_t>;  // Source, protocol, id.
+
+  struct Partial {
+    Key key;
+    Instant expires;
+    uint64_t last_serial = 0;
+    std::map<uint16_t, Bytes> pieces;  // By offset.
+    size_t held_bytes = 0;
+    size_t total_bytes = 0;  // Zero until the final piece has come.
+  };
+  using Partials = std::list<Partial>;
+
+  Partials::iterator partial_for(Instant now, const IpHeader& header);
+  void forget(Partials::iterator partial);
+
+  Partials partials_;  // Oldest first.
+  std::map<Key, Partials::iterator> by_key_;
+  std::map<Ipv4Address, uint64_t> fragments_from_;
+  size_t held_bytes_ = 0;
+};
+
+}  // namespace simclock::kernel

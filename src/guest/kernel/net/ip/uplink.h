@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+
+#include "base/packet.h"
+#include "base/time.h"
+#include "scenario/scenario.h"
+
+namespace simclock::kernel {
+
+// The arithmetic of the queue in front of a guest's access link. It holds no packets. Times may never go backward.
+class Uplink {
+ public:
+  explicit Uplink(const scenario::LinkSpec& link) : bandwidth_(link.bandwidth), limit_(link.queue), ecn_(link.ecn) {}
+
+  bool has_room(Instant now, size_t size);
+  // The first instant with room for a packet of that size, if nothing is added before.
+  Instant room_at(Instant now, size_t size);
+  // Whether a packet that joins now is to be marked with ECN.
+  bool is_congested(Instant now);
+  // Adds a packet, room or not, and gives the instant at which its last bit leaves.
+  Instant add(Instant now, size_t size);
+
+ private:
+  struct Waiting {
+    Instant starts;
+    size_t size;
+  };
+
+  void forget_started(Instant now);
+  [[nodiscard]] bool fits(uint64_t packets, uint64_t bytes) const {
+    return (limit_.in_packets ? packets : bytes) <= limit_.amount;
+  }
+
+  Instant idle_at_;
+  Bandwidth bandwidth_;
+  uint64_t waiting_bytes_ = 0;
+  scenario::QueueSize limit_;
+  std::optional<scenario::QueueSize> ecn_;
+  std::deque<Waiting> waiting_;  // Not the packet that is being sent.
+};
+
+}  // namespace simclock::kernel

@@ -1,0 +1,199 @@
+#include "guest/kernel/net/netlink/route_requests.h"
+
+#include <linux/if_link.h>
+#include <linux/rtnetlink.h>
+#include <netinet/in.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "base/result.h"
+#include "guest/kernel/net/ip/interfaces.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr uint8_t kOperationalStateUnknown = 0, kOperationalStateUp = 6;
+constexpr uint32_t kTransmitQueueLength = 1000;
+
+// Builds one datagram of messages.
+class Reply {
+ public:
+  Reply(const nlmsghdr& request, uint32_t port, uint16_t flags) : header_{0, 0, flags, request.nlmsg_seq, port} {}
+
+  void begin(uint16_t type, ByteView body) {
+    message_start_ = bytes_.size();
+    header_.nlmsg_type = type;
+    append(bytes_, bytes_of(header_));
+    extend(body);
+  }
+
+  void attribute(uint16_t type, ByteView value) {
+    append(bytes_, bytes_of(rtattr{static_cast<uint16_t>(RTA_LENGTH(value.size())), type}));
+    extend(value);
+  }
+  void attribute(uint16_t type, Ipv4Address address) { attribute(type, bytes_of(htonl(address.value))); }
+  // The text is a literal, so it has its terminator.
+  void attribute(uint16_t type, std::string_view text) { attribute(type, as_view({text.data(), text.size() + 1})); }
+
+  Bytes take() { return std::exchange(bytes_, {}); }
+
+ private:
+  void extend(ByteView more) {
+    append(bytes_, more);
+    bytes_.resize(NLMSG_ALIGN(bytes_.size()));
+    const uint32_t size = bytes_.size() - message_start_;
+    std::memcpy(&bytes_[message_start_], &size, sizeof size);
+  }
+
+  nlmsghdr header_;
+  Bytes bytes_;
+  size_t message_start_ = 0;
+};
+
+// What follows a request's header: a fixed part, which a short request leaves zero, and attributes.
+template <class Fixed>
+struct Request {
+  explicit Request(ByteView body) : attributes(body.subspan(std::min(body.size(), sizeof fixed))) {
+    std::ranges::copy(body.first(body.size() - attributes.size()), mutable_bytes_of(fixed).begin());
+  }
+
+  [[nodiscard]] ByteView attribute(uint16_t type) const {
+    for (ByteView rest = attributes; rest.size() >= sizeof(rtattr);) {
+      const auto header = load<rtattr>(rest.data());
+      if (header.rta_len < sizeof header || header.rta_len > rest.size()) {
+        break;
+      }
+      if (header.rta_type == type) {
+        return rest.first(header.rta_len).subspan(sizeof header);
+      }
+      rest = rest.subspan(std::min<size_t>(RTA_ALIGN(header.rta_len), rest.size()));
+    }
+    return {};
+  }
+
+  Fixed fixed{};
+  ByteView attributes;
+};
+
+void add_link(Reply& reply, const Interface& interface) {
+  reply.begin(RTM_NEWLINK,
+              bytes_of(ifinfomsg{
+                  .ifi_type = interface.hardware_type, .ifi_index = interface.index, .ifi_flags = interface.flags}));
+  auto broadcast = interface.hardware_address;
+  broadcast.fill(interface.is_loopback() ? 0 : 0xff);
+  reply.attribute(IFLA_IFNAME, interface.name);
+  reply.attribute(IFLA_TXQLEN, bytes_of(kTransmitQueueLength));
+  reply.attribute(IFLA_OPERSTATE, bytes_of(interface.is_loopback() ? kOperationalStateUnknown : kOperationalStateUp));
+  reply.attribute(IFLA_MTU, bytes_of(interface.mtu));
+  reply.attribute(IFLA_ADDRESS, interface.hardware_address);
+  reply.attribute(IFLA_BROADCAST, broadcast);
+}
+
+void add_address(Reply& reply, const Interface& interface) {
+  reply.begin(RTM_NEWADDR, bytes_of(ifaddrmsg{.ifa_family = AF_INET,
+                                              .ifa_prefixlen = kPrefixBits,
+                                              .ifa_flags = IFA_F_PERMANENT,
+                                              .ifa_scope = interface.is_loopback() ? RT_SCOPE_HOST : RT_SCOPE_UNIVERSE,
+                                              .ifa_index = static_cast<uint32_t>(interface.index)}));
+  reply.attribute(IFA_ADDRESS, interface.address);
+  reply.attribute(IFA_LOCAL, interface.address);
+  if (!interface.is_loopback()) {
+    reply.attribute(IFA_BROADCAST, broadcast_of(interface.address));
+  }
+  reply.attribute(IFA_LABEL, interface.name);
+}
+
+void add_route(Reply& reply, const Interface& interface, Ipv4Address destination, uint8_t prefix_bits) {
+  reply.begin(RTM_NEWROUTE, bytes_of(rtmsg{.rtm_family = AF_INET,
+                                           .rtm_dst_len = prefix_bits,
+                                           .rtm_table = RT_TABLE_MAIN,
+                                           .rtm_protocol = RTPROT_KERNEL,
+                                           .rtm_scope = RT_SCOPE_LINK,
+                                           .rtm_type = interface.is_loopback() ? RTN_LOCAL : RTN_UNICAST}));
+  reply.attribute(RTA_TABLE, bytes_of(uint32_t{RT_TABLE_MAIN}));
+  if (prefix_bits > 0) {
+    reply.attribute(RTA_DST, destination);
+  }
+  reply.attribute(RTA_PREFSRC, interface.address);
+  reply.attribute(RTA_OIF, bytes_of(interface.index));
+}
+
+// Of anything else, such as neighbours or rules, there is none.
+void dump(Reply& reply, Ipv4Address own_address, uint16_t type, ByteView body) {
+  const uint8_t family = Request<rtgenmsg>(body).fixed.rtgen_family;
+  const bool wants_ipv4 = family == AF_UNSPEC || family == AF_INET;
+  for (const Interface& interface : interfaces_of(own_address)) {
+    if (type == RTM_GETLINK) {
+      add_link(reply, interface);
+    } else if (type == RTM_GETADDR && wants_ipv4) {
+      add_address(reply, interface);
+    } else if (type == RTM_GETROUTE && wants_ipv4 && !interface.is_loopback()) {
+      add_route(reply, interface, kAnyAddress, 0);
+      add_route(reply, interface, network_of(own_address), kPrefixBits);
+    }
+  }
+}
+
+Status get_link(Reply& reply, Ipv4Address own_address, const Request<ifinfomsg>& request) {
+  const std::string_view name = as_text(request.attribute(IFLA_IFNAME));
+  for (const Interface& interface : interfaces_of(own_address)) {
+    if (interface.index == request.fixed.ifi_index || interface.name == name.substr(0, name.find('\0'))) {
+      add_link(reply, interface);
+      return {};
+    }
+  }
+  return Errno{ENODEV};
+}
+
+Status get_route(Reply& reply, Ipv4Address own_address, const Request<rtmsg>& request) {
+  const ByteView wanted = request.attribute(RTA_DST);
+  if (wanted.size() != sizeof(in_addr)) {
+    return Errno{ENETUNREACH};
+  }
+  const Ipv4Address destination{ntohl(load<uint32_t>(wanted.data()))};
+  const auto [loopback, ethernet] = interfaces_of(own_address);
+  add_route(reply, is_loopback(destination) ? loopback : ethernet, destination, 32);
+  return {};
+}
+
+Status get_one(Reply& reply, Ipv4Address own_address, uint16_t type, ByteView body) {
+  switch (type) {
+    case RTM_GETLINK:
+      return get_link(reply, own_address, Request<ifinfomsg>(body));
+    case RTM_GETROUTE:
+      return get_route(reply, own_address, Request<rtmsg>(body));
+    default:
+      return type < RTM_BASE ? Status{} : Errno{EOPNOTSUPP};
+  }
+}
+
+// Types come in fours: new, delete, get and set.
+bool only_reads(uint16_t type) { return type < RTM_BASE || type % 4 == RTM_GETLINK % 4; }
+
+}  // namespace
+
+std::list<Bytes> answer_route_request(Ipv4Address own_address, uint32_t port, ByteView request) {
+  const auto header = load<nlmsghdr>(request.data());
+  const ByteView body = request.subspan(sizeof header);
+  const bool is_dump = only_reads(header.nlmsg_type) && (header.nlmsg_flags & NLM_F_DUMP) != 0;
+  Reply reply(header, port, is_dump ? NLM_F_MULTI : 0);
+  std::list<Bytes> datagrams;
+  if (is_dump) {
+    dump(reply, own_address, header.nlmsg_type, body);
+    datagrams.push_back(reply.take());
+    reply.begin(NLMSG_DONE, bytes_of(int{0}));
+  } else {
+    const Status result =
+        only_reads(header.nlmsg_type) ? get_one(reply, own_address, header.nlmsg_type, body) : Errno{EPERM};
+    datagrams.push_back(reply.take());
+    if (!result || (header.nlmsg_flags & NLM_F_ACK) != 0) {
+      reply.begin(NLMSG_ERROR, bytes_of(nlmsgerr{-result.error().code, header}));
+    }
+  }
+  datagrams.push_back(reply.take());
+  datagrams.remove(Bytes{});
+  return datagrams;
+}
+
+}  // namespace simclock::kernel

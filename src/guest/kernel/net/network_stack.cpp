@@ -1,0 +1,108 @@
+#include "guest/kernel/net/network_stack.h"
+
+#include <netinet/in.h>
+
+#include <utility>
+#include <vector>
+
+#include "guest/kernel/net/inet/icmp.h"
+#include "guest/kernel/net/inet/udp.h"
+#include "guest/kernel/net/ip/ip_layer.h"
+#include "guest/kernel/net/ip/reassembler.h"
+#include "guest/kernel/net/tcp/tcp_protocol.h"
+#include "guest/kernel/net/unix/unix_names.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr size_t kReceiveRingPackets = 1024;
+
+}  // namespace
+
+struct NetworkStack::Parts {
+  explicit Parts(Kernel& owner) : kernel(owner), ip(owner), tcp(owner, ip), udp(owner), icmp(owner) {}
+
+  Kernel& kernel;
+  bool paused = false;
+  IpLayer ip;
+  TcpProtocol tcp;
+  UdpProtocol udp;
+  IcmpProtocol icmp;
+  UnixNames unix_names;
+  Reassembler reassembler;
+  std::vector<Bytes> receive_ring;  // Fills only during a pause.
+};
+
+NetworkStack::NetworkStack(Kernel& kernel) : parts_(std::make_unique<Parts>(kernel)) {}
+NetworkStack::~NetworkStack() = default;
+
+void NetworkStack::receive(ByteView packet) {
+  if (!parts_->ip.powered()) {
+    return;
+  }
+  if (parts_->paused) {
+    if (parts_->receive_ring.size() < kReceiveRingPackets) {
+      parts_->receive_ring.emplace_back(packet.begin(), packet.end());
+    }
+    return;
+  }
+  const std::optional<IpPacket> parsed = parse_ip_packet(packet);
+  if (!parsed || !parts_->ip.is_local(parsed->header.destination)) {
+    return;
+  }
+  if (parsed->header.is_fragment()) {
+    receive_fragment(*parsed);
+  } else {
+    dispatch(*parsed);
+  }
+}
+
+void NetworkStack::receive_fragment(const IpPacket& fragment) {
+  if (const std::optional<Bytes> whole = parts_->reassembler.add(parts_->kernel.now(), fragment)) {
+    IpHeader header = fragment.header;
+    header.more_fragments = false;
+    header.fragment_offset = 0;
+    dispatch({header, *whole});
+  }
+}
+
+void NetworkStack::dispatch(const IpPacket& packet) {
+  switch (packet.header.protocol) {
+    case IPPROTO_TCP:
+      return tcp().receive(packet);
+    case IPPROTO_UDP:
+      return udp().receive(packet);
+    case IPPROTO_ICMP:
+      return icmp().receive(packet);
+    default:
+      return icmp().send_unreachable(packet, Unreachable::kProtocol);
+  }
+}
+
+void NetworkStack::set_powered(bool powered) {
+  parts_->ip.set_powered(powered);
+  if (!powered) {
+    tcp().drop_connections();
+    parts_->unix_names.clear();
+    parts_->reassembler = {};
+    parts_->receive_ring = {};
+  }
+}
+
+void NetworkStack::set_paused(bool paused) {
+  parts_->paused = paused;
+  for (const Bytes& packet : std::exchange(parts_->receive_ring, {})) {
+    receive(packet);
+  }
+}
+
+uint64_t NetworkStack::tcp_retransmits() const { return parts_->tcp.retransmits(); }
+uint64_t NetworkStack::tcp_timeouts() const { return parts_->tcp.timeouts(); }
+
+IpLayer& NetworkStack::ip() { return parts_->ip; }
+TcpProtocol& NetworkStack::tcp() { return parts_->tcp; }
+UdpProtocol& NetworkStack::udp() { return parts_->udp; }
+IcmpProtocol& NetworkStack::icmp() { return parts_->icmp; }
+UnixNames& NetworkStack::unix_names() { return parts_->unix_names; }
+
+}  // namespace simclock::kernel

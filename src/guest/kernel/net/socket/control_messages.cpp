@@ -1,0 +1,122 @@
+#include "guest/kernel/net/socket/control_messages.h"
+
+#include <netinet/in.h>
+
+#include <algorithm>
+
+#include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/descriptor_table.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr size_t kMaxControlBytes = 20480;  // net.core.optmem_max
+constexpr size_t kMaxFiles = 253;           // SCM_MAX_FD
+
+template <class T>
+Result<T> exactly(ByteView data) {
+  return data.size() == sizeof(T) ? Result<T>(load<T>(data.data())) : Errno{EINVAL};
+}
+
+Status take_files(Thread& thread, ByteView data, FileList& files) {
+  if (files.size() + data.size() / sizeof(int) > kMaxFiles) {
+    return Errno{EINVAL};
+  }
+  for (; data.size() >= sizeof(int); data = data.subspan(sizeof(int))) {
+    files.push_back(TRY(thread.descriptors().share_any(load<int>(data.data()))));
+  }
+  return {};
+}
+
+Status check_claim(const Process& sender, const ucred& claim) {
+  const Credentials& own = sender.credentials;
+  const bool honest = claim.pid == sender.pid &&
+                      (claim.uid == own.uid || claim.uid == own.effective_uid || claim.uid == own.saved_uid) &&
+                      (claim.gid == own.gid || claim.gid == own.effective_gid || claim.gid == own.saved_gid);
+  return honest || own.effective_uid == 0 ? Status{} : Errno{EPERM};
+}
+
+Status take_socket_control(Thread& thread, int type, ByteView data, SendControls& controls) {
+  switch (type) {
+    case SCM_RIGHTS:
+      return take_files(thread, data, controls.files);
+    case SCM_CREDENTIALS:
+      return check_claim(thread.process(), controls.credentials.emplace(TRY(exactly<ucred>(data))));
+    default:
+      return Errno{EINVAL};
+  }
+}
+
+Status take_ip_control(int type, ByteView data, SendControls& controls) {
+  switch (type) {
+    case IP_PKTINFO:
+      if (const in_addr_t source = TRY(exactly<in_pktinfo>(data)).ipi_spec_dst.s_addr; source != INADDR_ANY) {
+        controls.source = Ipv4Address{ntohl(source)};
+      }
+      return {};
+    case IP_TTL:
+      controls.ttl = TRY(exactly<int>(data));
+      return {};
+    case IP_TOS:
+      controls.tos = data.size() == 1 ? data[0] : TRY(exactly<int>(data));
+      return {};
+    default:
+      return Errno{EINVAL};
+  }
+}
+
+}  // namespace
+
+Result<SendControls> SendControls::read(Thread& thread, UserBytes from, size_t size) {
+  if (size > kMaxControlBytes) {
+    return Errno{ENOBUFS};
+  }
+  Bytes bytes(size);
+  TRY(machine::copy_from_user(bytes, from.address));
+  SendControls controls;
+  for (ByteView rest = bytes; rest.size() >= sizeof(cmsghdr);) {
+    const auto header = load<cmsghdr>(rest.data());
+    if (header.cmsg_len < sizeof header || header.cmsg_len > rest.size()) {
+      return Errno{EINVAL};
+    }
+    const ByteView data = rest.first(header.cmsg_len).subspan(sizeof header);
+    if (header.cmsg_level == SOL_SOCKET) {
+      TRY(take_socket_control(thread, header.cmsg_type, data, controls));
+    } else if (header.cmsg_level == SOL_IP) {
+      TRY(take_ip_control(header.cmsg_type, data, controls));
+    }
+    rest = rest.subspan(std::min(CMSG_ALIGN(header.cmsg_len), rest.size()));
+  }
+  return controls;
+}
+
+void ControlWriter::add(int level, int type, ByteView data) {
+  const size_t left = room_ - bytes_.size();
+  truncated_ = truncated_ || left < CMSG_LEN(data.size());
+  if (left < sizeof(cmsghdr)) {
+    return;
+  }
+  const cmsghdr header{.cmsg_len = std::min(CMSG_LEN(data.size()), left), .cmsg_level = level, .cmsg_type = type};
+  append(bytes_, bytes_of(header));
+  append(bytes_, data);
+  bytes_.resize(std::min(CMSG_ALIGN(bytes_.size()), room_));
+}
+
+void ControlWriter::add_files(const FileList& files) {
+  Bytes descriptors;
+  for (const std::shared_ptr<File>& file : files) {
+    const bool fits = bytes_.size() + CMSG_LEN(descriptors.size() + sizeof(int)) <= room_;
+    const Result<int> descriptor =
+        fits ? thread_.descriptors().add(thread_.process(), file, close_on_exec_) : Errno{ENOBUFS};
+    if (!descriptor) {
+      truncated_ = true;
+      break;
+    }
+    append(descriptors, bytes_of(*descriptor));
+  }
+  if (!descriptors.empty()) {
+    add(SOL_SOCKET, SCM_RIGHTS, descriptors);
+  }
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,219 @@
+// Sending and receiving. An attempt fails with EAGAIN when the call has to wait; `done` counts the bytes of the present
+// message that earlier attempts have moved.
+
+#include <sys/syscall.h>
+
+#include <csignal>
+#include <cstddef>
+
+#include "guest/kernel/core/clocks.h"
+#include "guest/kernel/net/socket/socket_call.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr uint32_t kMaxBatch = 1024;  // UIO_MAXIOV
+
+// struct msghdr and struct mmsghdr, with the guest's pointers marked as such.
+struct MessageHeader {
+  UserBytes name;
+  uint32_t name_size = 0;
+  UserPtr<iovec> parts;
+  size_t part_count = 0;
+  UserBytes controls;
+  size_t controls_size = 0;
+  int flags = 0;
+};
+struct BatchEntry {
+  MessageHeader header;
+  uint32_t size = 0;
+};
+static_assert(sizeof(MessageHeader) == sizeof(msghdr) && sizeof(BatchEntry) == sizeof(mmsghdr));
+
+bool may_wait(const Socket& socket, int flags) { return (flags & MSG_DONTWAIT) == 0 && !socket.nonblocking(); }
+
+Result<size_t> try_send(Thread& thread, Socket& socket, UserBuffer& buffer, Outgoing message, int64_t& done) {
+  buffer.skip(done);
+  while (true) {
+    if (done > 0) {
+      message.controls = nullptr;
+    }
+    const Result<size_t> sent = socket.send(thread, buffer, message);
+    if (!sent) {
+      if (sent.is(EPIPE) && done == 0 && socket.is_stream() && (message.flags & MSG_NOSIGNAL) == 0) {
+        thread.raise(SIGPIPE);
+      }
+      return done == 0 || sent.is(EAGAIN) ? sent : Result<size_t>(done);
+    }
+    done += *sent;
+    if (buffer.remaining() == 0 || !socket.is_stream() || !may_wait(socket, message.flags)) {
+      return done;
+    }
+  }
+}
+
+Result<size_t> try_receive(Socket& socket, UserBuffer& buffer, Incoming& message, int64_t& done) {
+  if (!message.has(MSG_WAITALL) || !socket.is_stream() || !may_wait(socket, message.flags)) {
+    return socket.receive(buffer, message);
+  }
+  if (message.has(MSG_PEEK)) {
+    const size_t seen = TRY(socket.receive(buffer, message));
+    const bool more_may_come = (socket.poll() & (EPOLLRDHUP | kAlwaysPolled)) == 0;
+    return buffer.remaining() > 0 && more_may_come ? Errno{EAGAIN} : Result<size_t>(seen);
+  }
+  buffer.skip(done);
+  // Bytes that came before an error are returned first, and the error is kept for the next call.
+  while (done == 0 || (socket.poll() & EPOLLERR) == 0) {
+    const size_t received = TRY(socket.receive(buffer, message));
+    done += received;
+    if (received == 0 || buffer.remaining() == 0) {
+      break;
+    }
+  }
+  return done;
+}
+
+Result<size_t> try_send_message(Thread& thread, Socket& socket, UserPtr<MessageHeader> place, int flags,
+                                int64_t& done) {
+  const MessageHeader header = TRY(place.read());
+  Outgoing message{.flags = flags};
+  SocketAddress destination;
+  if (header.name && header.name_size > 0) {
+    destination = TRY(SocketAddress::read(header.name, std::min<size_t>(header.name_size, sizeof(sockaddr_storage))));
+    message.destination = &destination;
+  }
+  SendControls controls;
+  if (header.controls_size > 0 && done == 0) {
+    controls = TRY(SendControls::read(thread, header.controls, header.controls_size));
+    message.controls = &controls;
+  }
+  if (header.part_count > kMaxBatch) {
+    return Errno{EMSGSIZE};
+  }
+  UserBuffer buffer = TRY(UserBuffer::from_iovec(header.parts, header.part_count));
+  return try_send(thread, socket, buffer, message, done);
+}
+
+Result<size_t> try_receive_message(Thread& thread, Socket& socket, UserPtr<MessageHeader> place, int flags,
+                                   int64_t& done) {
+  const MessageHeader header = TRY(place.read());
+  if (header.part_count > kMaxBatch) {
+    return Errno{EMSGSIZE};
+  }
+  UserBuffer buffer = TRY(UserBuffer::from_iovec(header.parts, header.part_count));
+  SocketAddress source;
+  ControlWriter controls(thread, header.controls ? header.controls_size : 0, (flags & MSG_CMSG_CLOEXEC) != 0);
+  Incoming message{.flags = flags, .source = header.name ? &source : nullptr, .controls = &controls};
+  const size_t size = TRY(try_receive(socket, buffer, message, done));
+
+  const auto field = [place](size_t offset) { return place.address + offset; };
+  if (header.name) {
+    TRY(source.write(header.name, UserPtr<int>{field(offsetof(MessageHeader, name_size))}));
+  }
+  TRY(machine::copy_to_user(header.controls.address, controls.bytes()));
+  TRY(UserPtr<size_t>{field(offsetof(MessageHeader, controls_size))}.write(controls.bytes().size()));
+  const int result_flags = message.result_flags | (controls.truncated() ? MSG_CTRUNC : 0) | (flags & MSG_CMSG_CLOEXEC);
+  TRY(UserPtr<int>{field(offsetof(MessageHeader, flags))}.write(result_flags));
+  return size;
+}
+
+// The error queue is never waited for.
+SyscallResult finish(Thread& thread, int fd, Socket& socket, Events direction, int flags, Result<size_t> result) {
+  return result.is(EAGAIN) && (flags & MSG_ERRQUEUE) == 0 ? wait_for_socket(thread, fd, socket, direction, flags)
+                                                          : result;
+}
+
+SyscallResult sys_sendto(Thread& thread, int fd, UserBytes data, size_t size, int flags, UserBytes address,
+                         uint32_t address_size) {
+  Socket& socket = *TRY(find_socket(thread, fd));
+  Outgoing message{.flags = flags};
+  SocketAddress destination;
+  if (address) {
+    destination = TRY(SocketAddress::read(address, address_size));
+    message.destination = &destination;
+  }
+  UserBuffer buffer(data, size);
+  return finish(thread, fd, socket, EPOLLOUT, flags, try_send(thread, socket, buffer, message, thread.call.progress));
+}
+
+SyscallResult sys_recvfrom(Thread& thread, int fd, UserBytes data, size_t size, int flags, UserBytes address,
+                           UserPtr<int> address_size) {
+  Socket& socket = *TRY(find_socket(thread, fd));
+  SocketAddress source;
+  Incoming message{.flags = flags, .source = address ? &source : nullptr};
+  UserBuffer buffer(data, size);
+  const Result<size_t> received = try_receive(socket, buffer, message, thread.call.progress);
+  if (received && address) {
+    TRY(source.write(address, address_size));
+  }
+  return finish(thread, fd, socket, EPOLLIN, flags, received);
+}
+
+SyscallResult sys_sendmsg(Thread& thread, int fd, UserPtr<MessageHeader> header, int flags) {
+  Socket& socket = *TRY(find_socket(thread, fd));
+  const Result<size_t> sent = try_send_message(thread, socket, header, flags, thread.call.progress);
+  return finish(thread, fd, socket, EPOLLOUT, flags, sent);
+}
+
+SyscallResult sys_recvmsg(Thread& thread, int fd, UserPtr<MessageHeader> header, int flags) {
+  Socket& socket = *TRY(find_socket(thread, fd));
+  const Result<size_t> received = try_receive_message(thread, socket, header, flags, thread.call.progress);
+  return finish(thread, fd, socket, EPOLLIN, flags, received);
+}
+
+// In a batch, the call's progress counts whole messages, and its stage holds `done`.
+template <class Attempt>
+Result<size_t> try_batch(CallState& call, UserPtr<BatchEntry> entries, uint32_t count, Attempt attempt) {
+  while (call.progress < std::min(count, kMaxBatch)) {
+    const UserPtr<BatchEntry> entry = entries + call.progress;
+    int64_t done = call.stage;
+    const Result<size_t> size = attempt(entry.as<MessageHeader>(), done);
+    call.stage = size ? 0 : done;
+    if (!size) {
+      return call.progress == 0 || size.is(EAGAIN) ? size : Result<size_t>(call.progress);
+    }
+    TRY(UserPtr<uint32_t>{entry.address + offsetof(BatchEntry, size)}.write(*size));
+    ++call.progress;
+  }
+  return call.progress;
+}
+
+SyscallResult sys_sendmmsg(Thread& thread, int fd, UserPtr<BatchEntry> entries, uint32_t count, int flags) {
+  Socket& socket = *TRY(find_socket(thread, fd));
+  const Result<size_t> sent = try_batch(thread.call, entries, count, [&](UserPtr<MessageHeader> header, int64_t& done) {
+    return try_send_message(thread, socket, header, flags, done);
+  });
+  return finish(thread, fd, socket, EPOLLOUT, flags, sent);
+}
+
+// Linux looks at the timeout only between messages. A zero one is honoured so here; a longer one also ends the wait.
+SyscallResult sys_recvmmsg(Thread& thread, int fd, UserPtr<BatchEntry> entries, uint32_t count, int flags,
+                           UserPtr<timespec> timeout) {
+  Socket& socket = *TRY(find_socket(thread, fd));
+  const Duration span = timeout ? TRY(read_duration(timeout)) : kForever;
+  const Result<size_t> received = try_batch(thread.call, entries, span == 0ns ? std::min(count, 1U) : count,
+                                            [&](UserPtr<MessageHeader> header, int64_t& done) {
+                                              return try_receive_message(thread, socket, header, flags, done);
+                                            });
+  if (thread.call.progress > 0 && (flags & (MSG_WAITFORONE | MSG_ERRQUEUE)) != 0) {
+    return thread.call.progress;
+  }
+  const SyscallResult result = finish(thread, fd, socket, EPOLLIN, flags, received);
+  if (!thread.call.retried && span > 0ns && span < kForever) {
+    thread.call.deadline = std::min(thread.call.deadline, thread.kernel().after(span));
+  }
+  return result;
+}
+
+}  // namespace
+
+void add_message_syscalls(SyscallTable& table) {
+  table.add<sys_sendto>(SYS_sendto);
+  table.add<sys_recvfrom>(SYS_recvfrom);
+  table.add<sys_sendmsg>(SYS_sendmsg);
+  table.add<sys_recvmsg>(SYS_recvmsg);
+  table.add<sys_sendmmsg>(SYS_sendmmsg);
+  table.add<sys_recvmmsg>(SYS_recvmmsg);
+}
+
+}  // namespace simclock::kernel

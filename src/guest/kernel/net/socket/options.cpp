@@ -1,0 +1,58 @@
+#include "guest/kernel/net/socket/options.h"
+
+#include <linux/netlink.h>
+
+#include <algorithm>
+#include <array>
+
+namespace simclock::kernel {
+namespace {
+
+using namespace option;
+
+constexpr Option number(uint16_t level, uint8_t name, int initial = 0) {
+  return {level, name, initial, INT_MIN, INT_MAX};
+}
+
+constexpr std::array kPlainOptions = {
+    kReuseAddress, kReusePort, kBroadcast, kKeepAlive, kPassCredentials, kTimestamp, kTimestampNs, kCountDrops,
+    kReceiveLowWater, kTos, kTtl, kMtuDiscovery, kPacketInfo, kReceiveTtl, kReceiveTos, kReceiveErrors,
+    kReceiveDestination, kFreeBind, kBindNoPort, kUdpCork, kIcmpFilter, kNoDelay, kTcpCork, kMaxSegment, kKeepAliveIdle,
+    kKeepAliveInterval, kKeepAliveProbes, kSynRetries, kFinTimeout, kWindowClamp, kUserTimeout, kUnsentLowWater,
+    // Only remembered.
+    Option{SOL_SOCKET, SO_DEBUG}, Option{SOL_SOCKET, SO_DONTROUTE}, Option{SOL_SOCKET, SO_OOBINLINE},
+    Option{SOL_SOCKET, SO_NO_CHECK}, Option{SOL_SOCKET, SO_PASSSEC}, number(SOL_SOCKET, SO_PRIORITY),
+    number(SOL_SOCKET, SO_MARK), number(SOL_SOCKET, SO_BUSY_POLL), number(SOL_SOCKET, SO_INCOMING_CPU),
+    number(SOL_SOCKET, SO_MAX_PACING_RATE, -1), Option{SOL_IP, IP_RECVOPTS}, Option{SOL_IP, IP_RETOPTS},
+    Option{SOL_IP, IP_TRANSPARENT}, Option{SOL_IP, IP_MULTICAST_LOOP, 1}, Option{SOL_IP, IP_MULTICAST_ALL, 1},
+    number(SOL_IP, IP_MULTICAST_TTL, 1), number(SOL_IP, IP_MULTICAST_IF), number(SOL_IP, IP_MINTTL),
+    number(SOL_TCP, TCP_DEFER_ACCEPT), number(SOL_TCP, TCP_FASTOPEN), Option{SOL_TCP, TCP_FASTOPEN_CONNECT},
+    Option{SOL_TCP, TCP_THIN_LINEAR_TIMEOUTS}, Option{SOL_NETLINK, NETLINK_EXT_ACK},
+    Option{SOL_NETLINK, NETLINK_CAP_ACK}, Option{SOL_NETLINK, NETLINK_NO_ENOBUFS},
+    Option{SOL_NETLINK, NETLINK_GET_STRICT_CHK}, Option{SOL_NETLINK, NETLINK_PKTINFO},
+    number(SOL_NETLINK, NETLINK_ADD_MEMBERSHIP), number(SOL_NETLINK, NETLINK_DROP_MEMBERSHIP)};
+
+}  // namespace
+
+const Option* find_option(int level, int name) {
+  const auto* found = std::ranges::find_if(
+      kPlainOptions, [&](const Option& option) { return option.level == level && option.name == name; });
+  return found == kPlainOptions.end() ? nullptr : found;
+}
+
+void OptionStore::put(const Option& option, int64_t value) {
+  std::erase_if(settings_, [&](const Setting& setting) { return setting.is(option); });
+  if (value != option.initial) {
+    settings_.push_back({option.level, option.name, value});
+  }
+}
+
+Status OptionStore::put_checked(const Option& option, int value) {
+  if (!option.is_flag() && (value < option.least || value > option.most)) {
+    return Errno{EINVAL};
+  }
+  put(option, option.is_flag() ? int{value != 0} : value);
+  return {};
+}
+
+}  // namespace simclock::kernel

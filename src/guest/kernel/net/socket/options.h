@@ -1,0 +1,113 @@
+#pragma once
+
+// The socket options that are just a number to remember. Most change nothing on a simulated network; the named ones
+// are those that the stack acts on.
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <netinet/udp.h>
+#include <sys/socket.h>
+
+#include <climits>
+#include <cstdint>
+#include <vector>
+
+#include "base/result.h"
+
+namespace simclock::kernel {
+
+struct Option {
+  uint16_t level;
+  uint8_t name;
+  int initial = 0;
+  // A value outside these is refused, except that a flag takes any.
+  int least = 0;
+  int most = 1;
+
+  [[nodiscard]] constexpr bool is_flag() const { return least == 0 && most == 1; }
+};
+
+namespace option {
+
+inline constexpr Option kReuseAddress{SOL_SOCKET, SO_REUSEADDR};
+inline constexpr Option kReusePort{SOL_SOCKET, SO_REUSEPORT};
+inline constexpr Option kBroadcast{SOL_SOCKET, SO_BROADCAST};
+inline constexpr Option kKeepAlive{SOL_SOCKET, SO_KEEPALIVE};
+inline constexpr Option kPassCredentials{SOL_SOCKET, SO_PASSCRED};
+inline constexpr Option kTimestamp{SOL_SOCKET, SO_TIMESTAMP};
+inline constexpr Option kTimestampNs{SOL_SOCKET, SO_TIMESTAMPNS};
+inline constexpr Option kCountDrops{SOL_SOCKET, SO_RXQ_OVFL};
+inline constexpr Option kReceiveLowWater{SOL_SOCKET, SO_RCVLOWAT, 1, INT_MIN, INT_MAX};
+
+inline constexpr Option kTos{SOL_IP, IP_TOS, 0, INT_MIN, INT_MAX};
+inline constexpr Option kTtl{SOL_IP, IP_TTL, 64, 1, 255};
+inline constexpr Option kMtuDiscovery{SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT, 0, IP_PMTUDISC_OMIT};
+inline constexpr Option kPacketInfo{SOL_IP, IP_PKTINFO};
+inline constexpr Option kReceiveTtl{SOL_IP, IP_RECVTTL};
+inline constexpr Option kReceiveTos{SOL_IP, IP_RECVTOS};
+inline constexpr Option kReceiveErrors{SOL_IP, IP_RECVERR};
+inline constexpr Option kReceiveDestination{SOL_IP, IP_RECVORIGDSTADDR};
+inline constexpr Option kFreeBind{SOL_IP, IP_FREEBIND};
+inline constexpr Option kBindNoPort{SOL_IP, IP_BIND_ADDRESS_NO_PORT};
+
+inline constexpr Option kUdpCork{SOL_UDP, UDP_CORK};
+inline constexpr Option kIcmpFilter{SOL_RAW, 1, 0, INT_MIN, INT_MAX};
+
+inline constexpr Option kNoDelay{SOL_TCP, TCP_NODELAY};
+inline constexpr Option kTcpCork{SOL_TCP, TCP_CORK};
+inline constexpr Option kMaxSegment{SOL_TCP, TCP_MAXSEG, 0, 0, 32767};
+inline constexpr Option kKeepAliveIdle{SOL_TCP, TCP_KEEPIDLE, 7200, 1, 32767};
+inline constexpr Option kKeepAliveInterval{SOL_TCP, TCP_KEEPINTVL, 75, 1, 32767};
+inline constexpr Option kKeepAliveProbes{SOL_TCP, TCP_KEEPCNT, 9, 1, 127};
+inline constexpr Option kSynRetries{SOL_TCP, TCP_SYNCNT, 6, 1, 127};
+inline constexpr Option kFinTimeout{SOL_TCP, TCP_LINGER2, 60, INT_MIN, INT_MAX};
+inline constexpr Option kWindowClamp{SOL_TCP, TCP_WINDOW_CLAMP, 0, 0, INT_MAX};
+inline constexpr Option kUserTimeout{SOL_TCP, TCP_USER_TIMEOUT, 0, 0, INT_MAX};
+inline constexpr Option kUnsentLowWater{SOL_TCP, TCP_NOTSENT_LOWAT, 0, INT_MIN, INT_MAX};
+
+// These are kept in the same store, but converted on their way in and out, so `find_option` does not know them.
+inline constexpr Option kSendBuffer{SOL_SOCKET, SO_SNDBUF};
+inline constexpr Option kReceiveBuffer{SOL_SOCKET, SO_RCVBUF};
+inline constexpr Option kSendTimeoutUs{SOL_SOCKET, SO_SNDTIMEO};
+inline constexpr Option kReceiveTimeoutUs{SOL_SOCKET, SO_RCVTIMEO};
+inline constexpr Option kLingerSeconds{SOL_SOCKET, SO_LINGER, -1};
+inline constexpr Option kDeviceIndex{SOL_SOCKET, SO_BINDTODEVICE};
+inline constexpr Option kCongestion{SOL_TCP, TCP_CONGESTION, -1};
+
+}  // namespace option
+
+// Null if there is no such plain option.
+const Option* find_option(int level, int name);
+
+// Holds only what a program has changed, which keeps a socket small.
+class OptionStore {
+ public:
+  static constexpr int64_t kLargest = (int64_t{1} << 46) - 1;
+
+  int64_t operator[](const Option& option) const {
+    for (const Setting& setting : settings_) {
+      if (setting.is(option)) {
+        return setting.value;
+      }
+    }
+    return option.initial;
+  }
+  [[nodiscard]] bool has(const Option& option) const { return (*this)[option] != 0; }
+
+  void put(const Option& option, int64_t value);
+  // As setsockopt would.
+  Status put_checked(const Option& option, int value);
+
+ private:
+  struct Setting {
+    uint64_t level : 9;
+    uint64_t name : 8;
+    int64_t value : 47;
+
+    [[nodiscard]] bool is(const Option& option) const { return level == option.level && name == option.name; }
+  };
+
+  std::vector<Setting> settings_;
+};
+
+}  // namespace simclock::kernel

@@ -1,0 +1,69 @@
+#include "guest/kernel/net/socket/socket.h"
+
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+
+#include "guest/kernel/core/clocks.h"
+#include "guest/kernel/core/kernel.h"
+#include "guest/kernel/files/file_system.h"
+#include "guest/kernel/net/socket/interface_ioctls.h"
+
+namespace simclock::kernel {
+
+Socket::Socket(Kernel& kernel, SocketKind kind)
+    : File(O_RDWR), kernel_(kernel), inode_(kernel.files().next_inode_number()), kind_(kind) {}
+
+Result<size_t> Socket::read(Thread&, UserBuffer& buffer) {
+  Incoming message;
+  return buffer.remaining() == 0 ? size_t{0} : receive(buffer, message);
+}
+
+Duration Socket::timeout(Events direction) const {
+  const int64_t microseconds = options_[direction == EPOLLIN ? option::kReceiveTimeoutUs : option::kSendTimeoutUs];
+  return microseconds == 0 ? kForever : std::chrono::microseconds(std::max<int64_t>(microseconds, 0));
+}
+
+SyscallResult Socket::ioctl(Thread&, uint32_t request, uint64_t argument) {
+  switch (request) {
+    case FIONREAD:
+      return UserPtr<int>{argument}.write(static_cast<int>(TRY(unread_bytes())));
+    case SIOCOUTQ:
+      return UserPtr<int>{argument}.write(static_cast<int>(unsent_bytes()));
+    case SIOCATMARK:
+      return UserPtr<int>{argument}.write(0);
+    default:
+      return interface_ioctl(kernel_.spec().address, request, argument);
+  }
+}
+
+void Socket::describe(struct stat& status) {
+  status.st_ino = inode_;
+  status.st_mode = S_IFSOCK | 0777;
+  status.st_nlink = 1;
+  status.st_blksize = 4096;
+}
+
+uint32_t Socket::buffer_size(const Option& which) const {
+  return options_.has(which) ? options_[which] : kDefaultBufferBytes;
+}
+
+Result<size_t> Socket::copy_message(ByteView contents, UserBuffer& buffer, Incoming& message) {
+  const size_t count = std::min(contents.size(), buffer.remaining());
+  TRY(buffer.copy_out(contents.first(count)));
+  if (count < contents.size()) {
+    message.result_flags |= MSG_TRUNC;
+  }
+  return message.has(MSG_TRUNC) ? contents.size() : count;
+}
+
+void Socket::add_timestamp(Duration realtime, ControlWriter& controls) const {
+  if (options_.has(option::kTimestampNs)) {
+    controls.add(SOL_SOCKET, SCM_TIMESTAMPNS, bytes_of(to_timespec(realtime)));
+  } else if (options_.has(option::kTimestamp)) {
+    controls.add(SOL_SOCKET, SCM_TIMESTAMP, bytes_of(to_timeval(realtime)));
+  }
+}
+
+}  // namespace simclock::kernel

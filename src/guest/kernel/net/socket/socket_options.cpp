@@ -1,0 +1,147 @@
+// The options that every socket has.
+
+#include <algorithm>
+
+#include "guest/kernel/core/clocks.h"
+#include "guest/kernel/core/kernel.h"
+#include "guest/kernel/net/ip/interfaces.h"
+#include "guest/kernel/net/socket/socket.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr uint32_t kMaxBufferBytes = 4 << 20;  // net.core.rmem_max and wmem_max
+constexpr uint32_t kLeastSendBuffer = 4608;
+constexpr uint32_t kLeastReceiveBuffer = 2304;
+
+// Linux doubles what is asked for, to cover its own overhead.
+Status put_buffer_size(OptionStore& options, const Option& which, uint32_t least, ByteView value) {
+  options.put(which, std::max(2 * std::min(TRY(option_value<uint32_t>(value)), kMaxBufferBytes), least));
+  return {};
+}
+
+// A negative time means no waiting at all.
+Status put_timeout(OptionStore& options, const Option& which, ByteView value) {
+  const timeval time = TRY(option_value<timeval>(value));
+  if (time.tv_usec < 0 || time.tv_usec >= 1'000'000) {
+    return Errno{EDOM};
+  }
+  const int64_t microseconds = time.tv_sec < 0 ? -1 : TRY(to_duration(time)) / 1us;
+  options.put(which, microseconds <= OptionStore::kLargest ? microseconds : 0);
+  return {};
+}
+
+Bytes timeout_bytes(int64_t microseconds) {
+  return option_bytes(to_timeval(std::chrono::microseconds(std::max<int64_t>(microseconds, 0))));
+}
+
+}  // namespace
+
+Status Socket::set_option(int level, int name, ByteView value) {
+  if (level == SOL_SOCKET) {
+    return set_socket_option(name, value);
+  }
+  if (!has_option_level(level)) {
+    return Errno{kind_.family == AF_UNIX ? EOPNOTSUPP : ENOPROTOOPT};
+  }
+  return set_plain_option(level, name, value);
+}
+
+Result<Bytes> Socket::get_option(int level, int name) {
+  if (level == SOL_SOCKET) {
+    return get_socket_option(name);
+  }
+  return has_option_level(level) ? get_plain_option(level, name) : Errno{EOPNOTSUPP};
+}
+
+Status Socket::set_socket_option(int name, ByteView value) {
+  switch (name) {
+    case SO_SNDBUF:
+    case SO_SNDBUFFORCE:
+      return put_buffer_size(options_, option::kSendBuffer, kLeastSendBuffer, value);
+    case SO_RCVBUF:
+    case SO_RCVBUFFORCE:
+      return put_buffer_size(options_, option::kReceiveBuffer, kLeastReceiveBuffer, value);
+    case SO_SNDTIMEO:
+      return put_timeout(options_, option::kSendTimeoutUs, value);
+    case SO_RCVTIMEO:
+      return put_timeout(options_, option::kReceiveTimeoutUs, value);
+    case SO_LINGER: {
+      const auto wanted = TRY(option_value<linger>(value));
+      options_.put(option::kLingerSeconds, wanted.l_onoff != 0 ? int64_t{static_cast<uint32_t>(wanted.l_linger)} : -1);
+      return {};
+    }
+    case SO_BINDTODEVICE:
+      return bind_to_device(as_text(value).substr(0, as_text(value).find('\0')));
+    default:
+      return set_plain_option(SOL_SOCKET, name, value);
+  }
+}
+
+Result<Bytes> Socket::get_socket_option(int name) {
+  switch (name) {
+    case SO_TYPE:
+      return option_bytes<int>(kind_.type);
+    case SO_DOMAIN:
+      return option_bytes<int>(kind_.family);
+    case SO_PROTOCOL:
+      return option_bytes<int>(kind_.protocol);
+    case SO_ERROR:
+      return option_bytes<int>(take_error());
+    case SO_ACCEPTCONN:
+      return option_bytes<int>(is_listening());
+    case SO_COOKIE:
+      return option_bytes<uint64_t>(inode_);
+    case SO_SNDLOWAT:
+      return option_bytes<int>(1);
+    case SO_SNDBUF:
+      return option_bytes<int>(buffer_size(option::kSendBuffer));
+    case SO_RCVBUF:
+      return option_bytes<int>(buffer_size(option::kReceiveBuffer));
+    case SO_SNDTIMEO:
+      return timeout_bytes(options_[option::kSendTimeoutUs]);
+    case SO_RCVTIMEO:
+      return timeout_bytes(options_[option::kReceiveTimeoutUs]);
+    case SO_LINGER: {
+      const int64_t seconds = options_[option::kLingerSeconds];
+      return option_bytes(linger{seconds >= 0, static_cast<int>(std::max<int64_t>(seconds, 0))});
+    }
+    case SO_PEERCRED:
+      return option_bytes(ucred{0, ~uid_t{0}, ~gid_t{0}});
+    case SO_BINDTODEVICE: {
+      const int64_t index = options_[option::kDeviceIndex];
+      const std::string_view device = index == 0 ? "" : interfaces_of(kernel_.spec().address).at(index - 1).name;
+      return Bytes(device.begin(), device.end() + (device.empty() ? 0 : 1));
+    }
+    default:
+      return get_plain_option(SOL_SOCKET, name);
+  }
+}
+
+Status Socket::set_plain_option(int level, int name, ByteView value) {
+  const Option* option = find_option(level, name);
+  if (option == nullptr) {
+    kernel_.warn("unsupported socket option " + std::to_string(name) + " at level " + std::to_string(level));
+    return Errno{ENOPROTOOPT};
+  }
+  const bool is_one_byte = level == SOL_IP && !value.empty() && value.size() < sizeof(int);
+  return options_.put_checked(*option, is_one_byte ? value[0] : TRY(option_value<int>(value)));
+}
+
+Result<Bytes> Socket::get_plain_option(int level, int name) const {
+  const Option* option = find_option(level, name);
+  return option != nullptr ? Result<Bytes>(option_bytes<int>(options_[*option])) : Errno{ENOPROTOOPT};
+}
+
+// The destination alone decides the interface, so this is only remembered.
+Status Socket::bind_to_device(std::string_view name) {
+  const auto interfaces = interfaces_of(kernel_.spec().address);
+  const auto* found = std::ranges::find(interfaces, name, &Interface::name);
+  if (found == interfaces.end() && !name.empty()) {
+    return Errno{ENODEV};
+  }
+  options_.put(option::kDeviceIndex, name.empty() ? 0 : found->index);
+  return {};
+}
+
+}  // namespace simclock::kernel

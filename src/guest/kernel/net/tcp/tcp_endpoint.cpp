@@ -1,0 +1,113 @@
+#include "guest/kernel/net/tcp/tcp_endpoint.h"
+
+#include <algorithm>
+
+#include "guest/kernel/net/socket/options.h"
+#include "guest/kernel/net/tcp/tcp_protocol.h"
+#include "guest/kernel/poll/events.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr int64_t kMaxFinTimeoutSeconds = 120;
+
+tcp::Options to_connection_options(const OptionStore& options, const TcpProtocol& protocol) {
+  const int64_t fin_timeout = std::clamp<int64_t>(options[option::kFinTimeout], -1, kMaxFinTimeoutSeconds);
+  tcp::Options result;
+  result.no_delay = options.has(option::kNoDelay);
+  result.cork = options.has(option::kTcpCork);
+  result.keepalive = options.has(option::kKeepAlive);
+  result.congestion = protocol.congestion_for(options);
+  result.send_buffer = options[option::kSendBuffer];
+  result.receive_buffer = options[option::kReceiveBuffer];
+  result.receive_low_water = std::max<uint32_t>(options[option::kReceiveLowWater], 1);
+  result.unsent_low_water = options[option::kUnsentLowWater];
+  result.user_timeout_ms = options[option::kUserTimeout];
+  result.window_clamp = options[option::kWindowClamp];
+  result.max_segment = options[option::kMaxSegment];
+  result.keepalive_idle_s = options[option::kKeepAliveIdle];
+  result.keepalive_interval_s = options[option::kKeepAliveInterval];
+  result.keepalive_probes = options[option::kKeepAliveProbes];
+  result.syn_retries = options[option::kSynRetries];
+  result.fin_timeout_s = fin_timeout != 0 ? fin_timeout : option::kFinTimeout.initial;
+  return result;
+}
+
+Events to_poll_events(uint8_t events) {
+  return events_if((events & tcp::kStateChanged) != 0, kAnyEvent) |
+         events_if((events & tcp::kReadable) != 0, kReadable) | events_if((events & tcp::kWritable) != 0, kWritable);
+}
+
+}  // namespace
+
+TcpEndpoint::TcpEndpoint(TcpProtocol& protocol, const Flow& flow, const tcp::Identity& identity,
+                         const OptionStore& options)
+    : Timer(protocol.kernel().timers()),
+      protocol_(protocol),
+      flow_(flow),
+      connection_(*this, identity, to_connection_options(options, protocol)) {
+  take_ip_options(options);
+}
+
+void TcpEndpoint::take_ip_options(const OptionStore& options) {
+  tos_ = options[option::kTos] & ~kEcnBits;
+  ttl_ = options[option::kTtl];
+  reuses_address_ = options.has(option::kReuseAddress);
+  reuses_port_ = options.has(option::kReusePort);
+}
+
+void TcpEndpoint::set_options(const OptionStore& options) {
+  take_ip_options(options);
+  connection_.set_options(protocol_.now(), to_connection_options(options, protocol_));
+  settle();
+}
+
+void TcpEndpoint::settle() {
+  if (const uint8_t events = connection_.take_events(); events != 0 && waiters != nullptr) {
+    waiters->notify(to_poll_events(events));
+  }
+  if (!in_table_) {
+    return;
+  }
+  if (connection_.state() == tcp::State::kClosed) {
+    cut_off();
+    protocol_.forget(flow_);
+    return;
+  }
+  // Nearly every packet moves the deadline later. The timer stays where it is then, and is set again when it fires.
+  if (const Instant due = connection_.next_deadline(); due < deadline()) {
+    set(due);
+  }
+}
+
+void TcpEndpoint::cut_off() {
+  in_table_ = false;
+  cancel();
+  unlink();
+}
+
+bool TcpEndpoint::transmit(const tcp::Segment& segment) {
+  if (!in_table_) {
+    return true;
+  }
+  if (!segment.has(tcp::kRst) && !protocol_.ip().has_room(flow_.remote.host, segment.wire_size())) {
+    protocol_.ip().wait_for_room(*this);
+    return false;
+  }
+  protocol_.emit(flow_, segment, tos_, ttl_);
+  return true;
+}
+
+void TcpEndpoint::count(tcp::Incident incident) { protocol_.count(incident); }
+
+void TcpEndpoint::on_expiry() {
+  connection_.on_timer(protocol_.now());
+  settle();
+}
+
+void TcpEndpoint::on_events(Events) {
+  connection_.resume(protocol_.now());
+  settle();
+}
+
+}  // namespace simclock::kernel

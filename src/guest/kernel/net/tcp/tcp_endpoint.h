@@ -1,0 +1,61 @@
+#pragma once
+
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
+#include <cstdint>
+
+#include "guest/kernel/core/timer.h"
+#include "guest/kernel/core/wait_queue.h"
+#include "guest/kernel/net/inet/inet_address.h"
+#include "guest/kernel/net/ip/ip_header.h"
+#include "tcp/connection.h"
+
+namespace simclock::kernel {
+
+class OptionStore;
+class TcpProtocol;
+
+// Joins a connection to the guest's clock and interfaces. It may exist before its socket does, and outlive it. The
+// protocol's table keeps it until it is closed; a socket or an accept queue may keep it longer.
+class TcpEndpoint final : private tcp::Output,
+                          private Timer,
+                          private Waiter,
+                          public boost::intrusive_ref_counter<TcpEndpoint, boost::thread_unsafe_counter> {
+ public:
+  TcpEndpoint(TcpProtocol& protocol, const Flow& flow, const tcp::Identity& identity, const OptionStore& options);
+
+  // Call this after anything that may have changed the connection. It may destroy an endpoint that only the table
+  // keeps.
+  void settle();
+  void set_options(const OptionStore& options);
+  // Stops it without a word to the peer.
+  void cut_off();
+
+  tcp::Connection& connection() { return connection_; }
+  [[nodiscard]] const Flow& flow() const { return flow_; }
+  [[nodiscard]] bool reuses_address() const { return reuses_address_; }
+  [[nodiscard]] bool reuses_port() const { return reuses_port_; }
+
+  WaitQueue* waiters = nullptr;   // Its socket's, while it has one.
+  bool awaits_handshake = false;  // A listener made it, and it is not in the accept queue yet.
+
+ private:
+  bool transmit(const tcp::Segment& segment) override;
+  void count(tcp::Incident incident) override;
+  void on_expiry() override;
+  void on_events(Events) override;
+  void take_ip_options(const OptionStore& options);
+
+  bool in_table_ = true;
+  uint8_t tos_ = 0;
+  uint8_t ttl_ = kDefaultTtl;
+  bool reuses_address_ = false;
+  bool reuses_port_ = false;
+  TcpProtocol& protocol_;
+  Flow flow_;
+  tcp::Connection connection_;
+};
+
+using EndpointPtr = boost::intrusive_ptr<TcpEndpoint>;
+
+}  // namespace simclock::kernel

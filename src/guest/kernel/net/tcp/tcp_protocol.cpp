@@ -1,0 +1,206 @@
+#include "guest/kernel/net/tcp/tcp_protocol.h"
+
+#include <algorithm>
+
+#include "guest/kernel/net/tcp/tcp_socket.h"
+
+namespace simclock::kernel {
+namespace {
+
+// An empty robin_map would point at a static of its own, outside the arena.
+constexpr size_t kInitialBuckets = 16;
+constexpr Duration kSequenceTick = 64ns;
+
+bool opens_connection(const tcp::Segment& segment) {
+  return segment.has(tcp::kSyn) && !segment.has(tcp::kAck | tcp::kRst | tcp::kFin);
+}
+
+}  // namespace
+
+TcpProtocol::TcpProtocol(Kernel& kernel, IpLayer& ip)
+    : kernel_(kernel),
+      ip_(ip),
+      endpoints_(kInitialBuckets),
+      endpoints_on_port_(kInitialBuckets),
+      secret_(kernel.random().next()) {}
+
+TcpProtocol::~TcpProtocol() = default;
+
+TcpEndpoint* TcpProtocol::find(const Flow& flow) const {
+  const auto found = endpoints_.find(flow);
+  return found == endpoints_.end() ? nullptr : found->second.get();
+}
+
+TcpSocket* TcpProtocol::find_listener(const Flow& flow) const { return static_cast<TcpSocket*>(find_receiver(flow)); }
+
+void TcpProtocol::receive(const IpPacket& packet) {
+  const auto segment = tcp::parse_segment(packet.payload, static_cast<tcp::Ecn>(packet.header.tos & kEcnBits));
+  if (!segment) {
+    return;
+  }
+  const Flow flow{{packet.header.destination, segment->destination_port}, {packet.header.source, segment->source_port}};
+  TcpEndpoint* endpoint = find(flow);
+  if (endpoint == nullptr) {
+    receive_unmatched(flow, *segment);
+  } else if (endpoint->awaits_handshake) {
+    continue_handshake(endpoint, *segment);
+  } else if (opens_connection(*segment) && endpoint->connection().state() == tcp::State::kTimeWait &&
+             endpoint->connection().yields_to(*segment) && find_listener(flow) != nullptr) {
+    endpoint->cut_off();
+    forget(flow);
+    receive_unmatched(flow, *segment);
+  } else {
+    endpoint->connection().on_segment(now(), *segment);
+    endpoint->settle();
+  }
+}
+
+// Half-open connections have no limit, as with Linux's SYN cookies. A full accept queue makes the peer try again.
+void TcpProtocol::receive_unmatched(const Flow& flow, const tcp::Segment& segment) {
+  const TcpSocket* listener = find_listener(flow);
+  if (listener == nullptr || segment.has(tcp::kAck)) {
+    refuse(flow, segment);
+  } else if (opens_connection(segment) && listener->can_queue()) {
+    const EndpointPtr endpoint = add_endpoint(flow, listener->options());
+    endpoint->awaits_handshake = true;
+    endpoint->connection().accept(now(), segment);
+    endpoint->settle();
+  }
+}
+
+// The listener is looked up afresh, so a half-open connection needs no tie to it.
+void TcpProtocol::continue_handshake(const EndpointPtr& endpoint, const tcp::Segment& segment) {
+  TcpSocket* listener = find_listener(endpoint->flow());
+  if (listener == nullptr) {
+    endpoint->cut_off();
+    forget(endpoint->flow());
+    refuse(endpoint->flow(), segment);
+    return;
+  }
+  if (!listener->can_queue() && !segment.has(tcp::kSyn | tcp::kRst)) {
+    return;
+  }
+  endpoint->connection().on_segment(now(), segment);
+  const tcp::State state = endpoint->connection().state();
+  if (state != tcp::State::kSynReceived && state != tcp::State::kClosed) {
+    endpoint->awaits_handshake = false;
+    listener->queue(endpoint);
+  }
+  endpoint->settle();
+}
+
+void TcpProtocol::refuse(const Flow& flow, const tcp::Segment& segment) {
+  if (const std::optional<tcp::Segment> reset = tcp::reset_for(segment)) {
+    emit(flow, *reset);
+  }
+}
+
+void TcpProtocol::report(const IpPacket& quoted, Errno error) {
+  const uint8_t* header = quoted.payload.data();
+  const Flow flow{{quoted.header.source, ntohs(load<uint16_t>(header))},
+                  {quoted.header.destination, ntohs(load<uint16_t>(header + 2))}};
+  if (TcpEndpoint* endpoint = find(flow)) {
+    endpoint->connection().on_unreachable({ntohl(load<uint32_t>(header + 4))}, error);
+    endpoint->settle();
+  }
+}
+
+void TcpProtocol::emit(const Flow& flow, const tcp::Segment& segment, uint8_t tos, uint8_t ttl) {
+  const IpHeader header{.source = flow.local.host,
+                        .destination = flow.remote.host,
+                        .protocol = IPPROTO_TCP,
+                        .tos = static_cast<uint8_t>(tos | static_cast<uint8_t>(segment.ecn)),
+                        .ttl = ttl,
+                        .dont_fragment = true};
+  tcp::write_segment(segment, header.source, header.destination, ip_.emit(header, segment.wire_size()));
+}
+
+Result<EndpointPtr> TcpProtocol::connect(Flow flow, const OptionStore& options) {
+  const bool port_was_chosen = flow.local.port != 0;
+  if (!port_was_chosen) {
+    // Connections to different places may share a port. One to itself would connect with nobody listening.
+    const auto is_usable = [&](uint16_t port) {
+      const Flow candidate{{flow.local.host, port}, flow.remote};
+      return !PortTable::is_used(port) && candidate.local != candidate.remote && claim(candidate, false);
+    };
+    flow.local.port = pick_ephemeral_port(kernel_.random(), is_usable).value_or(0);
+  }
+  if (flow.local.port == 0 || !claim(flow, port_was_chosen)) {
+    return Errno{EADDRNOTAVAIL};
+  }
+  EndpointPtr endpoint = add_endpoint(flow, options);
+  endpoint->connection().connect(now());
+  endpoint->settle();
+  return endpoint;
+}
+
+// TIME_WAIT gives way to a program that bound the port itself, and on the loopback (tcp_tw_reuse = 2).
+bool TcpProtocol::claim(const Flow& flow, bool port_was_chosen) {
+  TcpEndpoint* old = find(flow);
+  if (old == nullptr) {
+    return true;
+  }
+  if (old->connection().state() != tcp::State::kTimeWait || !(port_was_chosen || ip_.is_local(flow.remote.host))) {
+    return false;
+  }
+  old->cut_off();
+  forget(flow);
+  return true;
+}
+
+// The first sequence number follows a clock (RFC 6528), so that a new connection starts beyond an old one.
+EndpointPtr TcpProtocol::add_endpoint(const Flow& flow, const OptionStore& options) {
+  const uint64_t sequence = mix64(FlowHash{}(flow) ^ secret_) + now().time_since_epoch() / kSequenceTick;
+  const tcp::Identity identity{.local_port = flow.local.port,
+                               .remote_port = flow.remote.port,
+                               .initial_sequence = {static_cast<uint32_t>(sequence)},
+                               .timestamp_offset = static_cast<uint32_t>(mix64(secret_ + flow.remote.host.value)),
+                               .mtu = static_cast<uint32_t>(ip_.mtu_to(flow.remote.host))};
+  ++endpoints_on_port_[flow.local.port];
+  return endpoints_[flow] = new TcpEndpoint(*this, flow, identity, options);
+}
+
+void TcpProtocol::forget(Flow flow) {
+  if (--endpoints_on_port_[flow.local.port] == 0) {
+    endpoints_on_port_.erase(flow.local.port);
+  }
+  endpoints_.erase(flow);
+}
+
+void TcpProtocol::drop_connections() {
+  for (const auto& [flow, endpoint] : endpoints_) {
+    endpoint->cut_off();
+  }
+  endpoints_.clear();
+  endpoints_on_port_.clear();
+}
+
+bool TcpProtocol::is_used(uint16_t port) const { return PortTable::is_used(port) || endpoints_on_port_.contains(port); }
+
+bool TcpProtocol::conflicts(const InetSocket& socket, InetAddress address) const {
+  const bool reuses_address = socket.options().has(option::kReuseAddress);
+  const bool reuses_port = socket.options().has(option::kReusePort);
+  const auto is_in_the_way = [&](const auto& entry) {
+    const auto& [flow, endpoint] = entry;
+    return flow.local.port == address.port && overlap(flow.local.host, address.host) &&
+           !(reuses_address && endpoint->reuses_address()) && !(reuses_port && endpoint->reuses_port());
+  };
+  return PortTable::conflicts(socket, address) || (endpoints_on_port_.contains(address.port) &&
+                                                   std::any_of(endpoints_.begin(), endpoints_.end(), is_in_the_way));
+}
+
+tcp::Congestion TcpProtocol::congestion_for(const OptionStore& options) const {
+  if (const int64_t chosen = options[option::kCongestion]; chosen != option::kCongestion.initial) {
+    return static_cast<tcp::Congestion>(chosen);
+  }
+  switch (kernel_.spec().congestion) {
+    case scenario::Congestion::kReno:
+      return tcp::Congestion::kReno;
+    case scenario::Congestion::kDctcp:
+      return tcp::Congestion::kDctcp;
+    default:
+      return tcp::Congestion::kCubic;
+  }
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <tsl/robin_map.h>
+
+#include <cstdint>
+
+#include "base/hash.h"
+#include "guest/kernel/net/inet/port_table.h"
+#include "guest/kernel/net/ip/ip_layer.h"
+#include "guest/kernel/net/tcp/tcp_endpoint.h"
+
+namespace simclock::kernel {
+
+class TcpSocket;
+
+// A guest's TCP connections, and the way of each segment to the right one. As a port table it holds the sockets that
+// were bound or listen, and also knows the ports that connections are on.
+class TcpProtocol final : public PortTable {
+ public:
+  TcpProtocol(Kernel& kernel, IpLayer& ip);
+  ~TcpProtocol() override;
+
+  void receive(const IpPacket& packet);
+  // An ICMP error has come about this packet of ours.
+  void report(const IpPacket& quoted, Errno error);
+  // Sends the SYN. A local port of 0 is chosen here.
+  Result<EndpointPtr> connect(Flow flow, const OptionStore& options);
+  void drop_connections();
+
+  [[nodiscard]] bool is_used(uint16_t port) const override;
+  [[nodiscard]] bool conflicts(const InetSocket& socket, InetAddress address) const override;
+
+  [[nodiscard]] uint64_t retransmits() const { return retransmits_; }
+  [[nodiscard]] uint64_t timeouts() const { return timeouts_; }
+
+  // For endpoints and sockets.
+  Kernel& kernel() { return kernel_; }
+  IpLayer& ip() { return ip_; }
+  [[nodiscard]] Instant now() const { return kernel_.now(); }
+  [[nodiscard]] tcp::Congestion congestion_for(const OptionStore& options) const;
+  void emit(const Flow& flow, const tcp::Segment& segment, uint8_t tos = 0, uint8_t ttl = kDefaultTtl);
+  void count(tcp::Incident incident) { ++(incident == tcp::Incident::kTimeout ? timeouts_ : retransmits_); }
+  void forget(Flow flow);
+
+ private:
+  struct FlowHash {
+    size_t operator()(const Flow& flow) const {
+      return mix64((flow.remote.packed() << 16 | flow.local.port) + flow.local.host.value);
+    }
+  };
+
+  [[nodiscard]] TcpEndpoint* find(const Flow& flow) const;
+  [[nodiscard]] TcpSocket* find_listener(const Flow& flow) const;
+  EndpointPtr add_endpoint(const Flow& flow, const OptionStore& options);
+  void receive_unmatched(const Flow& flow, const tcp::Segment& segment);
+  void continue_handshake(const EndpointPtr& endpoint, const tcp::Segment& segment);
+  void refuse(const Flow& flow, const tcp::Segment& segment);
+  // Makes a flow free for a new connection, if it can be.
+  bool claim(const Flow& flow, bool port_was_chosen);
+
+  Kernel& kernel_;
+  IpLayer& ip_;
+  tsl::robin_map<Flow, EndpointPtr, FlowHash> endpoints_;
+  tsl::robin_map<uint16_t, uint32_t> endpoints_on_port_;
+  uint64_t secret_;
+  uint64_t retransmits_ = 0;
+  uint64_t timeouts_ = 0;
+};
+
+}  // namespace simclock::kernel

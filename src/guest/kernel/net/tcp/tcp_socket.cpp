@@ -1,0 +1,214 @@
+#include "guest/kernel/net/tcp/tcp_socket.h"
+
+#include "guest/kernel/net/network_stack.h"
+#include "guest/kernel/net/tcp/tcp_protocol.h"
+
+namespace simclock::kernel {
+namespace {
+
+struct BufferSource final : tcp::Source {
+  explicit BufferSource(UserBuffer& from) : buffer(from) {}
+  Status copy_in(MutableByteView to) override { return buffer.copy_in(to); }
+  UserBuffer& buffer;
+};
+
+struct BufferSink final : tcp::Sink {
+  BufferSink(UserBuffer& to, bool discard) : buffer(to), discards(discard) {}
+  Status copy_out(ByteView from) override {
+    if (discards) {
+      buffer.skip(from.size());
+      return {};
+    }
+    return buffer.copy_out(from);
+  }
+  UserBuffer& buffer;
+  bool discards;
+};
+
+bool is_handshaking(tcp::State state) { return state == tcp::State::kSynSent || state == tcp::State::kSynReceived; }
+// A Linux socket is closed once its connection is in TIME_WAIT.
+bool is_over(tcp::State state) { return state == tcp::State::kClosed || state == tcp::State::kTimeWait; }
+
+}  // namespace
+
+TcpSocket::TcpSocket(Kernel& kernel) : InetSocket(kernel, kernel.network().tcp(), SOCK_STREAM, IPPROTO_TCP) {}
+
+TcpSocket::~TcpSocket() {
+  stop_listening();
+  detach(options_[option::kLingerSeconds] == 0);
+}
+
+TcpProtocol& TcpSocket::protocol() const { return static_cast<TcpProtocol&>(ports_); }
+
+void TcpSocket::attach(EndpointPtr endpoint) {
+  endpoint_ = std::move(endpoint);
+  endpoint_->waiters = &waiters;
+  flow_ = endpoint_->flow();
+}
+
+void TcpSocket::detach(bool reset) {
+  if (const EndpointPtr endpoint = std::move(endpoint_)) {
+    endpoint->waiters = nullptr;
+    if (reset) {
+      endpoint->connection().abort(kernel_.now());
+    } else {
+      endpoint->connection().close(kernel_.now());
+    }
+    endpoint->settle();
+  }
+}
+
+void TcpSocket::stop_listening() {
+  if (const std::unique_ptr<Listener> listener = std::move(listener_)) {
+    for (const EndpointPtr& endpoint : listener->queue) {
+      endpoint->connection().abort(kernel_.now());
+      endpoint->settle();
+    }
+  }
+}
+
+void TcpSocket::disconnect() {
+  stop_listening();
+  detach(true);
+  dissolve();
+  connecting_ = false;
+  waiters.notify();
+}
+
+Status TcpSocket::connect(Thread&, const SocketAddress& address) {
+  if (address.has_family(AF_UNSPEC)) {
+    disconnect();
+    return {};
+  }
+  if (connecting_) {
+    return connect_outcome();
+  }
+  if (endpoint_ || listener_) {
+    return Errno{EISCONN};
+  }
+  const InetAddress remote = resolve(TRY(InetAddress::from(address)));
+  const InetAddress local{TRY(ip().source_for(remote.host, flow_.local.host)), flow_.local.port};
+  TRY(ip().check_reachable(remote.host));
+  attach(TRY(protocol().connect({local, remote}, options_)));
+  connecting_ = true;
+  return Errno{EINPROGRESS};
+}
+
+Status TcpSocket::connect_outcome() {
+  if (is_handshaking(connection().state())) {
+    return Errno{EALREADY};
+  }
+  if (connection().state() != tcp::State::kClosed) {
+    connecting_ = false;
+    return {};
+  }
+  const int error = take_error();
+  disconnect();
+  return Errno{error != 0 ? error : ECONNABORTED};
+}
+
+Status TcpSocket::listen(Thread&, uint32_t backlog) {
+  if (endpoint_) {
+    return Errno{EINVAL};
+  }
+  if (!holds_port()) {
+    TRY(take_port(flow_.local));
+  }
+  if (!listener_) {
+    if (protocol().conflicts(*this, flow_.local)) {
+      return Errno{EADDRINUSE};
+    }
+    listener_ = std::make_unique<Listener>();
+  }
+  listener_->backlog = backlog;
+  return {};
+}
+
+void TcpSocket::queue(EndpointPtr endpoint) {
+  listener_->queue.push_back(std::move(endpoint));
+  waiters.notify(kReadable);
+}
+
+Result<std::shared_ptr<Socket>> TcpSocket::accept(SocketAddress& peer) {
+  if (!listener_) {
+    return Errno{EINVAL};
+  }
+  if (listener_->queue.empty()) {
+    return Errno{EAGAIN};
+  }
+  auto accepted = std::make_shared<TcpSocket>(kernel_);
+  accepted->options_ = options_;
+  accepted->attach(std::move(listener_->queue.front()));
+  listener_->queue.pop_front();
+  peer = accepted->flow_.remote.to_socket_address();
+  return accepted;
+}
+
+Status TcpSocket::shutdown(bool receiving, bool sending) {
+  if (listener_ || (endpoint_ && connection().state() == tcp::State::kSynSent)) {
+    if (receiving || !listener_) {
+      disconnect();
+    }
+    return {};
+  }
+  if (!endpoint_) {
+    return Errno{ENOTCONN};
+  }
+  const bool was_over = is_over(connection().state());
+  if (receiving) {
+    connection().shutdown_receive();
+  }
+  if (sending) {
+    connection().shutdown_send(kernel_.now());
+  }
+  endpoint_->settle();
+  waiters.notify();
+  return was_over ? Errno{ENOTCONN} : Status{};
+}
+
+Result<SocketAddress> TcpSocket::peer_address() const {
+  if (!endpoint_ || connection().state() == tcp::State::kSynSent || is_over(connection().state())) {
+    return Errno{ENOTCONN};
+  }
+  return flow_.remote.to_socket_address();
+}
+
+Result<size_t> TcpSocket::send(Thread&, UserBuffer& buffer, const Outgoing& message) {
+  if ((message.flags & (MSG_OOB | MSG_FASTOPEN)) != 0) [[unlikely]] {
+    kernel_.warn("TCP urgent data and Fast Open are not supported");
+    return Errno{EOPNOTSUPP};
+  }
+  if (!endpoint_) {
+    return Errno{EPIPE};
+  }
+  BufferSource source(buffer);
+  const bool more = (message.flags & MSG_MORE) != 0;
+  const Result<size_t> sent = connection().send(kernel_.now(), source, buffer.remaining(), more);
+  endpoint_->settle();
+  return sent;
+}
+
+Result<size_t> TcpSocket::receive(UserBuffer& buffer, Incoming& message) {
+  if (message.has(MSG_ERRQUEUE)) {
+    return Errno{EAGAIN};
+  }
+  if (!endpoint_ || message.has(MSG_OOB)) {
+    return Errno{endpoint_ ? EINVAL : ENOTCONN};
+  }
+  BufferSink sink(buffer, message.has(MSG_TRUNC));
+  if (message.has(MSG_PEEK)) {
+    return connection().peek(sink, buffer.remaining());
+  }
+  const Result<size_t> received = connection().receive(kernel_.now(), sink, buffer.remaining());
+  endpoint_->settle();
+  return received;
+}
+
+Events TcpSocket::poll() {
+  if (endpoint_) {
+    return connection().poll();
+  }
+  return listener_ ? events_if(!listener_->queue.empty(), kReadable) : kWritable | EPOLLHUP;
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "guest/kernel/net/inet/inet_socket.h"
+#include "guest/kernel/net/tcp/tcp_endpoint.h"
+
+namespace simclock::kernel {
+
+// New, listening, or with a connection.
+class TcpSocket final : public InetSocket {
+ public:
+  explicit TcpSocket(Kernel& kernel);
+  ~TcpSocket() override;
+
+  Status connect(Thread& thread, const SocketAddress& address) override;
+  Status listen(Thread& thread, uint32_t backlog) override;
+  Result<std::shared_ptr<Socket>> accept(SocketAddress& peer) override;
+  Status shutdown(bool receiving, bool sending) override;
+  [[nodiscard]] Result<SocketAddress> peer_address() const override;
+  Result<size_t> send(Thread& thread, UserBuffer& buffer, const Outgoing& message) override;
+  Result<size_t> receive(UserBuffer& buffer, Incoming& message) override;
+  Status set_option(int level, int name, ByteView value) override;
+  Result<Bytes> get_option(int level, int name) override;
+  Events poll() override;
+  SyscallResult ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
+
+  [[nodiscard]] bool is_listening() const override { return listener_ != nullptr; }
+  [[nodiscard]] int match(const Flow& packet) const override { return listener_ ? InetSocket::match(packet) : 0; }
+  // For a listener. Like Linux's, the queue holds one more than the backlog.
+  [[nodiscard]] bool can_queue() const { return listener_->queue.size() <= listener_->backlog; }
+  void queue(EndpointPtr endpoint);
+
+ private:
+  struct Listener {
+    uint32_t backlog = 0;
+    std::deque<EndpointPtr> queue;
+  };
+
+  [[nodiscard]] Result<size_t> unread_bytes() const override;
+  [[nodiscard]] size_t unsent_bytes() const override;
+  int take_error() override { return endpoint_ ? connection().take_error() : 0; }
+  [[nodiscard]] uint32_t buffer_size(const Option& which) const override;
+  [[nodiscard]] bool has_option_level(int level) const override { return level == SOL_IP || level == SOL_TCP; }
+
+  [[nodiscard]] TcpProtocol& protocol() const;
+  [[nodiscard]] tcp::Connection& connection() const { return endpoint_->connection(); }
+  void attach(EndpointPtr endpoint);
+  // Lets go of the connection, with a reset or in good order.
+  void detach(bool reset);
+  void stop_listening();
+  // Makes it a new socket again.
+  void disconnect();
+  Status connect_outcome();
+  [[nodiscard]] Bytes info() const;
+
+  bool connecting_ = false;  // No connect() has reported the outcome yet.
+  EndpointPtr endpoint_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace simclock::kernel

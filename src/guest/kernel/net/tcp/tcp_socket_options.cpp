@@ -1,0 +1,97 @@
+// What a program can set on a TCP socket, and ask of it.
+
+#include <linux/sockios.h>
+
+#include "guest/kernel/net/tcp/tcp_protocol.h"
+#include "guest/kernel/net/tcp/tcp_socket.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr size_t kCongestionNameBytes = 16;
+constexpr int kDefaultSegmentSize = 536;
+constexpr int kLeastSegmentSize = 88;
+
+}  // namespace
+
+Status TcpSocket::set_option(int level, int name, ByteView value) {
+  if (level == SOL_TCP && name == TCP_QUICKACK) {
+    const bool quick = TRY(option_value<int>(value)) != 0;
+    if (endpoint_) {
+      connection().set_quick_ack(kernel_.now(), quick);
+    }
+  } else if (level == SOL_TCP && name == TCP_CONGESTION) {
+    const std::string_view wanted = as_text(value).substr(0, as_text(value).find('\0'));
+    const std::optional<tcp::Congestion> congestion = tcp::congestion_named(wanted);
+    if (!congestion) {
+      return Errno{ENOENT};
+    }
+    options_.put(option::kCongestion, static_cast<int>(*congestion));
+  } else {
+    if (level == SOL_TCP && name == TCP_MAXSEG) {
+      if (const int size = TRY(option_value<int>(value)); size != 0 && size < kLeastSegmentSize) {
+        return Errno{EINVAL};
+      }
+    }
+    TRY(InetSocket::set_option(level, name, value));
+  }
+  if (endpoint_) {
+    endpoint_->set_options(options_);
+  }
+  return {};
+}
+
+Result<Bytes> TcpSocket::get_option(int level, int name) {
+  switch (level == SOL_TCP ? name : 0) {
+    case TCP_INFO:
+      return info();
+    case TCP_QUICKACK:
+      return option_bytes<int>(!endpoint_ || connection().quick_ack());
+    case TCP_MAXSEG: {
+      const int chosen = options_.has(option::kMaxSegment) ? options_[option::kMaxSegment] : kDefaultSegmentSize;
+      return option_bytes<int>(endpoint_ ? connection().segment_size() : chosen);
+    }
+    case TCP_CONGESTION: {
+      const std::string_view text = tcp::name_of(protocol().congestion_for(options_));
+      Bytes padded(text.begin(), text.end());
+      padded.resize(kCongestionNameBytes);
+      return padded;
+    }
+    default:
+      return InetSocket::get_option(level, name);
+  }
+}
+
+Bytes TcpSocket::info() const {
+  if (endpoint_) {
+    return connection().info(kernel_.now());
+  }
+  return listener_ ? tcp::idle_info(TCP_LISTEN, listener_->queue.size(), listener_->backlog)
+                   : tcp::idle_info(TCP_CLOSE);
+}
+
+SyscallResult TcpSocket::ioctl(Thread& thread, uint32_t request, uint64_t argument) {
+  if (request == SIOCOUTQNSD) {
+    return UserPtr<int>{argument}.write(endpoint_ ? connection().unsent_bytes() : 0);
+  }
+  return InetSocket::ioctl(thread, request, argument);
+}
+
+Result<size_t> TcpSocket::unread_bytes() const {
+  return listener_ ? Errno{EINVAL} : Result<size_t>(endpoint_ ? connection().unread_bytes() : 0);
+}
+
+size_t TcpSocket::unsent_bytes() const { return endpoint_ ? connection().unacknowledged_bytes() : 0; }
+
+uint32_t TcpSocket::buffer_size(const Option& which) const {
+  const bool sending = which.name == SO_SNDBUF;
+  if (options_.has(which)) {
+    return options_[which];
+  }
+  if (endpoint_) {
+    return sending ? connection().send_buffer_size() : connection().receive_buffer_size();
+  }
+  return sending ? tcp::kDefaultSendBuffer : tcp::kDefaultReceiveBuffer;
+}
+
+}  // namespace simclock::kernel

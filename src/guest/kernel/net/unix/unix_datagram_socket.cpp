@@ -1,0 +1,84 @@
+#include "guest/kernel/net/unix/unix_datagram_socket.h"
+
+namespace simclock::kernel {
+
+void UnixDatagramSocket::set_peer(UnixDatagramSocket& peer) {
+  connected_ = true;
+  peer_ = peer.weak_from_this();
+  peer_name_ = peer.name_;
+}
+
+void UnixDatagramSocket::pair_with(const Process& creator, UnixSocket& other) {
+  auto& peer = static_cast<UnixDatagramSocket&>(other);
+  set_peer(peer);
+  peer.set_peer(*this);
+  peer_credentials_ = peer.peer_credentials_ = credentials_of(creator);
+}
+
+Status UnixDatagramSocket::connect(Thread& thread, const SocketAddress& address) {
+  if (address.has_family(AF_UNSPEC)) {
+    connected_ = false;
+    peer_.reset();
+  } else {
+    set_peer(*TRY(find_receiver(thread, &address)));
+  }
+  return {};
+}
+
+Result<UnixDatagramSocket*> UnixDatagramSocket::find_receiver(Thread& thread, const SocketAddress* address) {
+  auto* receiver =
+      address != nullptr ? static_cast<UnixDatagramSocket*>(TRY(look_up(thread, *address))) : peer_.lock().get();
+  if (receiver == nullptr) {
+    return Errno{std::exchange(connected_, false) ? ECONNREFUSED : ENOTCONN};
+  }
+  if (receiver->connected_ && receiver->peer_.lock().get() != this) {
+    return Errno{EPERM};
+  }
+  return receiver;
+}
+
+Status UnixDatagramSocket::shutdown(bool receiving, bool sending) {
+  receive_shut_ = receive_shut_ || receiving;
+  send_shut_ = send_shut_ || sending;
+  waiters.notify();
+  senders_.notify();
+  return {};
+}
+
+Result<SocketAddress> UnixDatagramSocket::peer_address() const {
+  return connected_ ? Result<SocketAddress>(address_of(peer_name_)) : Errno{ENOTCONN};
+}
+
+bool UnixDatagramSocket::finds_room_in(UnixDatagramSocket& receiver) {
+  if (receiver.queued_cost_ < buffer_size(option::kSendBuffer)) {
+    return true;
+  }
+  room_.wait_on(receiver.senders_);
+  return false;
+}
+
+Result<size_t> UnixDatagramSocket::send(Thread& thread, UserBuffer& buffer, const Outgoing& message) {
+  const size_t size = buffer.remaining();
+  if ((message.flags & MSG_OOB) != 0) {
+    return Errno{EOPNOTSUPP};
+  }
+  if (size > largest_record()) {
+    return Errno{EMSGSIZE};
+  }
+  UnixDatagramSocket& receiver = *TRY(find_receiver(thread, message.destination));
+  if (send_shut_ || receiver.receive_shut_) {
+    return Errno{EPIPE};
+  }
+  if (!finds_room_in(receiver)) {
+    return Errno{EAGAIN};
+  }
+  receiver.enqueue(TRY(compose(thread, buffer, size, message.controls)));
+  return size;
+}
+
+Events UnixDatagramSocket::poll() {
+  const std::shared_ptr<UnixDatagramSocket> peer = peer_.lock();
+  return common_events() | events_if(!peer || finds_room_in(*peer), kWritable);
+}
+
+}  // namespace simclock::kernel

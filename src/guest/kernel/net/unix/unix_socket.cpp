@@ -1,0 +1,189 @@
+#include "guest/kernel/net/unix/unix_socket.h"
+
+#include <sys/un.h>
+
+#include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/file_system.h"
+#include "guest/kernel/net/network_stack.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr sa_family_t kFamily = AF_UNIX;
+
+bool is_abstract(const std::string& name) { return name.starts_with('\0'); }
+
+Result<std::string> name_in(const SocketAddress& address) {
+  if (!address.has_family(kFamily) || address.size() > sizeof(sockaddr_un)) {
+    return Errno{EINVAL};
+  }
+  const std::string name(as_text(address.bytes().subspan(sizeof kFamily)));
+  return is_abstract(name) ? name : name.substr(0, name.find('\0'));
+}
+
+}  // namespace
+
+UnixSocket::~UnixSocket() {
+  UnixNames& names = kernel_.network().unix_names();
+  if (key_ && names.find(*key_) == this) {
+    names.remove(*key_);
+  }
+}
+
+SocketAddress UnixSocket::address_of(const std::string& name) {
+  Bytes bytes = option_bytes(kFamily);
+  append(bytes, as_view(name));
+  if (!name.empty() && !is_abstract(name)) {
+    bytes.push_back(0);
+  }
+  return SocketAddress(bytes);
+}
+
+ucred UnixSocket::credentials_of(const Process& process) {
+  return {process.pid, process.credentials.effective_uid, process.credentials.effective_gid};
+}
+
+Status UnixSocket::bind(Thread& thread, const SocketAddress& address) {
+  std::string name = TRY(name_in(address));
+  if (!name_.empty()) {
+    return name.empty() ? Status{} : Errno{EINVAL};
+  }
+  if (name.empty()) {
+    name = free_abstract_name();
+  }
+  const UnixNames::Key key = TRY(key_for_new(thread, name));
+  if (!kernel_.network().unix_names().add(key, *this)) {
+    return Errno{EADDRINUSE};
+  }
+  key_ = key;
+  name_ = std::move(name);
+  return {};
+}
+
+Result<UnixNames::Key> UnixSocket::key_for_new(Thread& thread, const std::string& name) const {
+  if (is_abstract(name)) {
+    return std::pair<int, std::string>(kind().type, name);
+  }
+  const Result<uint64_t> node = kernel_.files().create_socket_node(thread.process(), name);
+  if (!node) {
+    return node.is(EEXIST) ? Errno{EADDRINUSE} : node.error();
+  }
+  return *node;
+}
+
+// Five hexadecimal digits, as Linux gives.
+std::string UnixSocket::free_abstract_name() const {
+  while (true) {
+    std::string name(6, '\0');
+    for (char& digit : std::span(name).subspan(1)) {
+      digit = "0123456789abcdef"[kernel_.random().below(16)];
+    }
+    if (kernel_.network().unix_names().find(std::pair<int, std::string>(kind().type, name)) == nullptr) {
+      return name;
+    }
+  }
+}
+
+Result<UnixSocket*> UnixSocket::look_up(Thread& thread, const SocketAddress& address) const {
+  const std::string name = TRY(name_in(address));
+  if (name.empty()) {
+    return Errno{EINVAL};
+  }
+  UnixNames::Key key = std::pair<int, std::string>(kind().type, name);
+  if (!is_abstract(name)) {
+    key = TRY(kernel_.files().find_socket_node(thread.process(), name));
+  }
+  UnixSocket* found = kernel_.network().unix_names().find(key);
+  if (found == nullptr) {
+    return Errno{ECONNREFUSED};
+  }
+  return found->kind().type == kind().type ? Result<UnixSocket*>(found) : Errno{EPROTOTYPE};
+}
+
+Result<Bytes> UnixSocket::get_option(int level, int name) {
+  if (level == SOL_SOCKET && name == SO_PEERCRED && peer_credentials_) {
+    return option_bytes(*peer_credentials_);
+  }
+  return Socket::get_option(level, name);
+}
+
+Result<UnixSocket::Message> UnixSocket::compose(Thread& thread, UserBuffer& buffer, size_t size,
+                                                const SendControls* controls) const {
+  const Process& process = thread.process();
+  Message message{.bytes = Bytes(size),
+                  .sender = {process.pid, process.credentials.uid, process.credentials.gid},
+                  .sender_name = name_,
+                  .realtime = kernel_.realtime()};
+  TRY(buffer.copy_in(message.bytes));
+  if (controls != nullptr) {
+    message.files = controls->files;
+    message.sender = controls->credentials.value_or(message.sender);
+  }
+  return message;
+}
+
+void UnixSocket::enqueue(Message message) {
+  queued_cost_ += buffer_cost(message.bytes.size());
+  queue_.push_back(std::move(message));
+  waiters.notify(kReadable);
+}
+
+void UnixSocket::drop_first() {
+  // Closing the files in it may come back to this socket, so that happens last.
+  const Message dropped = std::move(queue_.front());
+  queue_.pop_front();
+  queued_cost_ -= buffer_cost(dropped.bytes.size());
+  on_room();
+}
+
+void UnixSocket::describe_message(const Message& message, Incoming& incoming) const {
+  if (incoming.source != nullptr && !message.sender_name.empty()) {
+    *incoming.source = address_of(message.sender_name);
+  }
+  if (incoming.controls == nullptr) {
+    return;
+  }
+  if (!is_stream()) {
+    add_timestamp(message.realtime, *incoming.controls);
+  }
+  if (options_.has(option::kPassCredentials)) {
+    incoming.controls->add(SOL_SOCKET, SCM_CREDENTIALS, bytes_of(message.sender));
+  }
+  incoming.controls->add_files(message.files);
+}
+
+Result<size_t> UnixSocket::receive_record(UserBuffer& buffer, Incoming& incoming) {
+  if (error_ != 0) {
+    return Errno{take_error()};
+  }
+  if (queue_.empty()) {
+    return receive_shut_ ? Result<size_t>(0) : Errno{EAGAIN};
+  }
+  const Result<size_t> result = copy_message(queue_.front().bytes, buffer, incoming);
+  describe_message(queue_.front(), incoming);
+  if (!incoming.has(MSG_PEEK)) {
+    drop_first();
+  }
+  return result;
+}
+
+Result<size_t> UnixSocket::unread_bytes() const {
+  if (is_listening()) {
+    return Errno{EINVAL};
+  }
+  size_t total = 0;
+  for (const Message& message : queue_) {
+    total += message.unread().size();
+    if (kind().type == SOCK_DGRAM) {
+      break;
+    }
+  }
+  return total;
+}
+
+Events UnixSocket::common_events() const {
+  return events_if(!queue_.empty(), kReadable) | events_if(error_ != 0, EPOLLERR) |
+         events_if(receive_shut_, kReadable | EPOLLRDHUP) | events_if(receive_shut_ && send_shut_, EPOLLHUP);
+}
+
+}  // namespace simclock::kernel
