@@ -20,6 +20,8 @@ class ProcessGuest final : public Guest {
   ProcessGuest(GuestId id, Machine& machine) : machine_(machine), loop_(loop_of(machine)) {
     loop_.cpu().set_traced(world().traces_calls_of(id));
   }
+  ProcessGuest(const ProcessGuest&) = delete;
+  ~ProcessGuest() override { Machine::destroy(machine_); }
 
   Instant deliver(Instant due, ByteView packet) override {
     const Machine::Scope scope(machine_);

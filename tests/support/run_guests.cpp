@@ -1,0 +1,234 @@
+// Runs programs as guests on a testbed, and can check that how they are run changes nothing. See docs/guest-kernel.md.
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <cinttypes>
+#include <cstdio>
+#include <ranges>
+
+#include "base/error.h"
+#include "base/file_descriptor.h"
+#include "base/serialize.h"
+#include "guest/kernel/process_guest.h"
+#include "guest/machine/machine.h"
+#include "testbed.h"
+
+namespace simclock::testing {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kGuestPath = "/usr/local/bin:/usr/bin:/bin:/usr/sbin";
+constexpr uint32_t kFirstAddress = 0x0a000001;
+constexpr Duration kServerHeadStart = 100ms;
+
+// How a run is carried out. None of it may change the result.
+struct Variation {
+  std::string name = "as asked";
+  uint64_t cut_seed = 0;
+  bool isolate = false;
+  bool rewrite_calls = true;
+  std::vector<int64_t> restores_ns;
+  bool print = false;
+};
+
+struct Request {
+  std::vector<std::vector<std::string>> commands;
+  size_t copies = 1;
+  size_t servers = 0;
+  uint64_t seed = 1;
+  double seconds = 86400;
+  int64_t latency_us = 50;
+  int64_t drift_ppb = 0;
+  bool root = false;
+  bool measured = false;
+  bool strace = false;
+  bool check_variations = false;
+  Variation variation{.print = true};
+};
+
+fs::path find_program(const std::string& name) {
+  if (name.find('/') != std::string::npos) {
+    return fs::absolute(name).lexically_normal();
+  }
+  for (const auto folder : std::string_view{kGuestPath} | std::views::split(':')) {
+    if (fs::path path = fs::path(folder.begin(), folder.end()) / name; fs::exists(path)) {
+      return path;
+    }
+  }
+  throw InputError("no such program: " + name);
+}
+
+// A guest has a /tmp of its own, so a program from the host's goes into the bundle.
+std::string make_visible(const fs::path& program, const fs::path& bundle) {
+  if (!program.string().starts_with("/tmp/")) {
+    return program;
+  }
+  if (!fs::exists(bundle / program.filename())) {
+    fs::copy_file(program, bundle / program.filename());
+  }
+  return scenario::kBundleMount / program.filename();
+}
+
+scenario::Scenario make_scenario(const Request& request, const Variation& variation, const fs::path& bundle) {
+  scenario::Scenario result{.duration = Duration{static_cast<int64_t>(request.seconds * 1e9)},
+                            .seed = request.seed,
+                            .rewrite_calls = variation.rewrite_calls};
+  for (uint32_t index = 0; index < request.commands.size() * request.copies; ++index) {
+    const std::vector<std::string>& command = request.commands[index / request.copies];
+    const bool server = index < request.servers;
+    scenario::Process process{
+        .program = make_visible(find_program(command.front()), bundle),
+        .arguments = command,
+        .environment = {std::string("PATH=") + kGuestPath, std::string("HOME=") + scenario::kWorkingFolder},
+        .start = server || request.servers == 0 ? kStart : kStart + kServerHeadStart};
+    process.expect.kind = server ? scenario::Expectation::Kind::kRunning : scenario::Expectation::Kind::kExitStatus;
+    result.guests.push_back({.name = "guest" + std::to_string(index),
+                             .address = {kFirstAddress + index},
+                             .processes = {process},
+                             .cpu = request.measured ? scenario::CpuMode::kMeasured : scenario::CpuMode::kModelled,
+                             .clock = {.drift_ppb = request.drift_ppb},
+                             .root = request.root,
+                             .isolate = variation.isolate});
+  }
+  return result;
+}
+
+class Runner {
+ public:
+  explicit Runner(const Request& request) : request_(request) {
+    std::string name = fs::temp_directory_path() / "run-guests-XXXXXX";
+    ensure(mkdtemp(name.data()) != nullptr, "cannot make a scratch folder");
+    folder_ = name;
+    fs::create_directory(folder_ / "bundle");
+  }
+  Runner(const Runner&) = delete;
+  ~Runner() { fs::remove_all(folder_); }
+
+  RunState run(const Variation& variation) {
+    RunState state;
+    for (const int64_t restore : variation.restores_ns) {
+      state = run_in_new_process(variation, std::move(state), at_ns(restore));
+    }
+    return run_in_new_process(variation, std::move(state), kNever);
+  }
+
+ private:
+  RunState run_in_new_process(const Variation& variation, RunState state, Instant until) {
+    const fs::path scratch = folder_ / std::to_string(++legs_);
+    fs::create_directory(scratch);
+    const pid_t child = fork();
+    if (child == 0) {
+      prctl(PR_SET_PDEATHSIG, SIGKILL);
+      run_leg(variation, state, until, scratch);
+      FileDescriptor::open(folder_ / "state", O_WRONLY | O_CREAT | O_TRUNC).write_all(as_view(encode(state)));
+      std::exit(0);
+    }
+    int status = 0;
+    if (waitpid(child, &status, 0) != child || status != 0) {
+      throw std::runtime_error(variation.name + ": the worker died, with wait status " + std::to_string(status));
+    }
+    fs::remove_all(scratch);
+    return decode<RunState>(read_file(folder_ / "state"));
+  }
+
+  void run_leg(const Variation& variation, RunState& state, Instant until, const fs::path& scratch) const {
+    // Each leg has another heap, so that a pointer from an arena into it does not work by luck.
+    const std::vector<std::string> padding(legs_ * 7, std::string(legs_ * 24, 'x'));
+    scenario::Scenario scenario = make_scenario(request_, variation, folder_ / "bundle");
+    std::vector<GuestId> traced(request_.strace ? scenario.guests.size() : 0);
+    std::iota(traced.begin(), traced.end(), 0);
+    const guest::World world(std::move(scenario), {folder_ / "bundle", scratch}, traced);
+    guest::set_world(world);
+    guest::prepare_process_guests();
+    Testbed testbed(state, {std::chrono::microseconds{request_.latency_us}, variation.cut_seed, variation.print});
+    testbed.run_until(until);
+    until == kNever ? testbed.finish() : testbed.save();
+  }
+
+  const Request& request_;
+  fs::path folder_;
+  size_t legs_ = 0;
+};
+
+std::vector<Variation> variations_of(const RunState& plain) {
+  const int64_t length = to_ns(plain.last_settled);
+  return {{.name = "random cuts", .cut_seed = 1},
+          {.name = "isolate", .cut_seed = 2, .isolate = true},
+          {.name = "no rewriting", .rewrite_calls = false},
+          {.name = "restored", .restores_ns = {length / 4, length / 2, length * 7 / 8}}};
+}
+
+int run(const Request& request) {
+  Runner runner(request);
+  const RunState plain = runner.run(request.variation);
+  for (const std::string& problem : plain.problems) {
+    std::fprintf(stderr, "FAILED: %s\n", problem.c_str());
+  }
+  std::fprintf(stderr, "hash %016" PRIx64 ", settled at %" PRId64 " ns\n", plain.hash(), to_ns(plain.last_settled));
+  bool passed = plain.problems.empty();
+  if (passed && request.check_variations) {
+    for (const Variation& variation : variations_of(plain)) {
+      const bool same = runner.run(variation).hash() == plain.hash();
+      std::fprintf(stderr, "%s: %s\n", variation.name.c_str(), same ? "the same" : "DIFFERENT");
+      passed = passed && same;
+    }
+  }
+  return passed ? 0 : 1;
+}
+
+void add_options(CLI::App& app, Request& request) {
+  app.add_option("--copies", request.copies, "Guests for each command");
+  app.add_option("--servers", request.servers, "The first N guests must keep running; the others start 100 ms later");
+  app.add_option("--seed", request.seed);
+  app.add_option("--seconds", request.seconds, "The most virtual time");
+  app.add_option("--latency-us", request.latency_us, "One way, between any two guests");
+  app.add_option("--drift-ppb", request.drift_ppb);
+  app.add_flag("--root", request.root);
+  app.add_flag("--measured", request.measured, "cpu: measured");
+  app.add_flag("--strace", request.strace);
+  app.add_flag("--variations", request.check_variations, "Run again in each of the ways below, and compare hashes");
+  app.add_option("--cuts", request.variation.cut_seed, "End grants at random instants, from this seed");
+  app.add_flag("--isolate", request.variation.isolate);
+  app.add_flag("!--no-rewrite", request.variation.rewrite_calls);
+  app.add_option("--restore-at-ns", request.variation.restores_ns, "Save there, and go on in a new process");
+}
+
+std::vector<std::vector<std::string>> split_commands(std::span<char*> words) {
+  std::vector<std::vector<std::string>> commands;
+  for (const std::string_view word : words) {
+    if (commands.empty() || word == "---") {
+      commands.emplace_back();
+    } else {
+      commands.back().emplace_back(word);
+    }
+  }
+  if (commands.empty() || std::ranges::any_of(commands, &std::vector<std::string>::empty)) {
+    throw InputError("a command is missing; see --help");
+  }
+  return commands;
+}
+
+}  // namespace
+}  // namespace simclock::testing
+
+int main(int argc, char** argv) {
+  using namespace simclock::testing;
+  simclock::machine::ensure_fixed_layout(argv);
+  Request request;
+  CLI::App app("run-guests [OPTIONS] -- COMMAND [--- COMMAND]...\nRuns guest0 (10.0.0.1), guest1 (10.0.0.2)...");
+  add_options(app, request);
+  char** commands = std::find(argv, argv + argc, std::string_view{"--"});
+  CLI11_PARSE(app, static_cast<int>(commands - argv), argv);
+  try {
+    request.commands = split_commands({commands, argv + argc});
+    return run(request);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "run-guests: %s\n", error.what());
+    return 2;
+  }
+}
