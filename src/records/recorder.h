@@ -6,6 +6,7 @@
 
 #include "base/packet.h"
 #include "guest/guest.h"
+#include "records/format/items.h"
 #include "records/segment.h"
 #include "scenario/scenario.h"
 
@@ -21,15 +22,6 @@ struct PacketRecord {
   Instant delivered;        // If not dropped. The packet was in flight at the end if this is not before the end.
   uint32_t dropped_at = 0;  // If dropped by a port: its number (network/port_id.h).
   ByteView bytes;
-};
-
-// What one port did in one interval. Ports move between workers, so these are not in the digest.
-struct PortSample {
-  uint32_t port = 0;
-  uint32_t packets = 0;
-  uint32_t drops = 0;
-  uint32_t peak_queue_bytes = 0;
-  uint64_t bytes = 0;
 };
 
 // Turns what happens on one worker into segments. No I/O, and no state that a checkpoint needs.

@@ -6,16 +6,14 @@
 
 #include <cstdint>
 #include <map>
-#include <stdexcept>
 
 #include "base/bytes.h"
 #include "base/fields.h"
 #include "base/time.h"
+#include "records/format/damaged_records.h"
+#include "records/format/interval.h"
 
 namespace simclock::records {
-
-// Blocks, segments and checkpoints all begin on a multiple of this.
-inline constexpr Duration kInterval = 100ms;
 
 struct SegmentSummary {
   // It holds everything that its guests recorded in [from, until). A worker's segments follow on without a gap, and its
@@ -33,12 +31,6 @@ struct Segment {
   SegmentSummary summary;  // Also inside `file`.
   Bytes file;
   SIMCLOCK_FIELDS(summary, file)
-};
-
-// Records are cut short, corrupt, missing, or of a later format than this release knows.
-class DamagedRecords : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
 };
 
 // Checks a segment file's version, length and checksum. Throws DamagedRecords.

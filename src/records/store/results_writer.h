@@ -1,22 +1,15 @@
 #pragma once
 
-#include <compare>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
 
+#include "records/format/damaged_records.h"
+#include "records/store/manifest.h"
 #include "records/store/totals.h"
 #include "scenario/scenario.h"
 
 namespace simclock::records {
-
-// A tape is the segments of one worker in one epoch. Later epochs have larger numbers.
-struct TapeId {
-  uint64_t epoch = 0;
-  uint32_t shard = 0;
-
-  auto operator<=>(const TapeId&) const = default;
-};
 
 // Writes records/ and guests/ in a results folder. Its memory does not grow with the length of the run.
 // One thread at a time may use it. Disk errors throw std::system_error.

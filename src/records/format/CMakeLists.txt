@@ -1,0 +1,1 @@
+simclock_library(record_format LINKS simclock_base)

@@ -1,0 +1,76 @@
+#include "records/format/items.h"
+
+#include <utility>
+
+namespace simclock::records {
+
+void ItemCoder::write(const Output& output, ColumnWriters& columns) {
+  ColumnWriter& out = columns[kOutputs];
+  out.number(output.local);
+  out.number(static_cast<uint8_t>(output.stream));
+  out.signed_number((output.at - std::exchange(last_output_, output.at)).count());
+  out.number(output.text.size());
+  columns[kOutputText].raw(output.text);
+}
+
+Output ItemCoder::read_output(size_t guests, ColumnReaders& columns) {
+  constexpr uint64_t kStreams = static_cast<uint64_t>(guest::OutputStream::kStrace) + 1;
+  ColumnReader& in = columns[kOutputs];
+  const Output output{.local = static_cast<uint32_t>(in.number_below(guests)),
+                      .stream = static_cast<guest::OutputStream>(in.number_below(kStreams)),
+                      .at = checked_instant(last_output_, in.signed_number()),
+                      .text = columns[kOutputText].raw(in.number())};
+  last_output_ = output.at;
+  return output;
+}
+
+void ItemCoder::write(const Grant& grant, ColumnWriters& columns) {
+  ColumnWriter& out = columns[kGrants];
+  out.number(grant.local);
+  out.signed_number((grant.horizon - std::exchange(last_horizon_, grant.horizon)).count());
+  out.signed_number((grant.latest_read - grant.horizon).count());
+}
+
+Grant ItemCoder::read_grant(size_t guests, ColumnReaders& columns) {
+  ColumnReader& in = columns[kGrants];
+  Grant grant{.local = static_cast<uint32_t>(in.number_below(guests))};
+  grant.horizon = last_horizon_ = checked_instant(last_horizon_, in.signed_number());
+  grant.latest_read = checked_instant(grant.horizon, in.signed_number());
+  return grant;
+}
+
+void ItemCoder::write(const PortSample& sample, ColumnWriters& columns) {
+  columns[kPortNumbers].signed_number(static_cast<int32_t>(sample.port - std::exchange(last_port_, sample.port)));
+  columns[kPortPackets].number(sample.packets);
+  columns[kPortBytes].number(sample.bytes);
+  columns[kPortQueues].number(sample.peak_queue_bytes);
+  columns[kPortDrops].number(sample.drops);
+}
+
+PortSample ItemCoder::read_port_sample(ColumnReaders& columns) {
+  last_port_ += static_cast<uint32_t>(columns[kPortNumbers].signed_number());
+  return {.port = last_port_,
+          .packets = static_cast<uint32_t>(columns[kPortPackets].number()),
+          .drops = static_cast<uint32_t>(columns[kPortDrops].number()),
+          .peak_queue_bytes = static_cast<uint32_t>(columns[kPortQueues].number()),
+          .bytes = columns[kPortBytes].number()};
+}
+
+void ItemCoder::write(const FileStep& step, ColumnWriters& columns) {
+  ColumnWriter& out = columns[kFiles];
+  out.number(step.local);
+  out.number(static_cast<uint8_t>(step.kind));
+  out.number(step.number);
+  out.counted(step.bytes);
+}
+
+FileStep ItemCoder::read_file_step(size_t guests, ColumnReaders& columns) {
+  constexpr uint64_t kKinds = static_cast<uint64_t>(FileStep::Kind::kEnd) + 1;
+  ColumnReader& in = columns[kFiles];
+  return {.local = static_cast<uint32_t>(in.number_below(guests)),
+          .kind = static_cast<FileStep::Kind>(in.number_below(kKinds)),
+          .number = in.number(),
+          .bytes = in.counted()};
+}
+
+}  // namespace simclock::records

@@ -1,0 +1,64 @@
+#pragma once
+
+// The records other than packets. Each is coded against the one before it in the same segment, and against no more.
+
+#include <cstdint>
+#include <string_view>
+
+#include "guest/guest.h"
+#include "records/format/columns.h"
+
+namespace simclock::records {
+
+// `local` is a position in the segment's list of guests.
+struct Output {
+  uint32_t local = 0;
+  guest::OutputStream stream = guest::OutputStream::kStdout;
+  Instant at;
+  ByteView text;
+};
+
+struct Grant {
+  uint32_t local = 0;
+  Instant horizon;
+  Instant latest_read;
+};
+
+// What one port did in one interval. Ports move between workers, so these are not in the digest.
+struct PortSample {
+  uint32_t port = 0;
+  uint32_t packets = 0;
+  uint32_t drops = 0;
+  uint32_t peak_queue_bytes = 0;
+  uint64_t bytes = 0;
+};
+
+// One call of a guest::FileSink.
+struct FileStep {
+  enum class Kind : uint8_t { kBegin, kContents, kEnd };
+  uint32_t local = 0;
+  Kind kind = Kind::kBegin;
+  uint64_t number = 0;  // The mode, the offset or the size.
+  ByteView bytes;       // The path or the contents.
+};
+
+// Use a new one for each segment.
+class ItemCoder {
+ public:
+  void write(const Output& output, ColumnWriters& columns);
+  void write(const Grant& grant, ColumnWriters& columns);
+  void write(const PortSample& sample, ColumnWriters& columns);
+  static void write(const FileStep& step, ColumnWriters& columns);
+
+  Output read_output(size_t guests, ColumnReaders& columns);
+  Grant read_grant(size_t guests, ColumnReaders& columns);
+  PortSample read_port_sample(ColumnReaders& columns);
+  static FileStep read_file_step(size_t guests, ColumnReaders& columns);
+
+ private:
+  Instant last_output_;
+  Instant last_horizon_;
+  uint32_t last_port_ = 0;
+};
+
+}  // namespace simclock::records

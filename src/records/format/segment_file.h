@@ -1,0 +1,72 @@
+#pragma once
+
+// The container: a header, then compressed columns. docs/records.md has the layout.
+
+#include <array>
+#include <cstdint>
+#include <memory>
+
+#include "records/format/columns.h"
+#include "records/format/interval.h"
+
+struct ZSTD_CCtx_s;
+
+namespace simclock::records {
+
+inline constexpr uint32_t kFormatVersion = 1;
+
+struct SegmentHeader {
+  static constexpr std::array<char, 8> kMagic = {'S', 'I', 'M', 'C', 'L', 'O', 'C', 'K'};
+
+  std::array<char, 8> magic = kMagic;
+  uint64_t checksum = 0;  // Of all that follows it.
+  uint32_t version = kFormatVersion;
+  uint32_t fresh = 0;  // 1 if its packets can be decoded without earlier segments.
+  uint64_t size = 0;   // Of the whole file.
+  uint64_t sequence = 0;
+  uint64_t previous_checksum = 0;
+  Instant from;
+  Instant until;
+  int64_t first_interval = kNoInterval;  // The first that it closes.
+  int64_t lag = 0;                       // The most intervals from the sending of a packet to its record here.
+};
+static_assert(sizeof(SegmentHeader) == 80);
+
+// Checks only what the header alone can show.
+SegmentHeader read_header(ByteView start_of_file);
+
+class SegmentPacker {
+ public:
+  SegmentPacker();
+
+  // Fills in the header's size and checksum.
+  Bytes pack(SegmentHeader& header, const ColumnWriters& columns);
+
+ private:
+  void append_compressed(Bytes& file, ByteView column);
+
+  std::shared_ptr<ZSTD_CCtx_s> compressor_;
+};
+
+// A view of a segment file whose checksum is right.
+class SegmentFile {
+ public:
+  explicit SegmentFile(ByteView file);
+
+  [[nodiscard]] const SegmentHeader& header() const { return header_; }
+  [[nodiscard]] size_t stored_size(Column column) const { return columns_[column].stored.size(); }
+  // The reader is good for as long as this object and the file are.
+  ColumnReader unpack(Column column);
+
+ private:
+  struct StoredColumn {
+    ByteView stored;
+    size_t size = 0;
+    Bytes unpacked;
+  };
+
+  SegmentHeader header_;
+  std::array<StoredColumn, kColumnCount> columns_;
+};
+
+}  // namespace simclock::records

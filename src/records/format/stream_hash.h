@@ -1,0 +1,40 @@
+#pragma once
+
+// How blocks are hashed. The recorder and the audit share this, and the digest is made of it.
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+
+#include "base/hash.h"
+#include "records/format/directory.h"
+#include "records/format/packet_event.h"
+
+namespace simclock::records {
+
+inline void add_packet(Block& block, const PacketEvent& packet) {
+  const std::array<int64_t, 4> words = {
+      to_ns(packet.sent), packet.dropped() ? packet.dropped_at : to_ns(packet.arrival),
+      packet.dropped() ? 0 : to_ns(packet.delivered),
+      int64_t{packet.source} | int64_t{packet.size} << 32 | static_cast<int64_t>(packet.fate) << 48};
+  block.hash = hash64(bytes_of(words), block.hash);
+  ++block.count;
+  if (packet.dropped()) {
+    ++block.dropped;
+    return;
+  }
+  block.least_lateness = std::min(block.least_lateness, packet.delivered - packet.arrival);
+  block.most_lateness = std::max(block.most_lateness, packet.delivered - packet.arrival);
+}
+
+inline uint64_t chain_bytes(uint64_t hash, ByteView bytes) { return mix64(hash + hash64(bytes)); }
+
+// These are summed, so that the audit can rebuild a sender's hash from its receivers' records, in any order.
+inline uint64_t send_hash(Instant sent, GuestId destination) { return mix64(mix64(to_ns(sent)) + destination + 1); }
+
+inline void add_output(Block& block, Instant at, ByteView text) {
+  block.hash = chain_bytes(mix64(block.hash + to_ns(at)), text);
+  block.count += text.size();
+}
+
+}  // namespace simclock::records

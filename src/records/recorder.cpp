@@ -1,0 +1,237 @@
+#include "records/recorder.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.h"
+#include "records/format/packet_encoder.h"
+#include "records/format/stream_hash.h"
+
+namespace simclock::records {
+namespace {
+
+using scenario::TraceLevel;
+
+constexpr size_t kPacketsInBatch = 256;
+
+// One guest's share of the interval that is still open. What each packet touches comes first.
+struct alignas(64) OpenGuest {
+  uint64_t sends = 0;
+  uint64_t sends_hash = 0;
+  uint64_t bytes_hash = 0;
+  PacketBatch batch;
+  Block packets;
+  Block standard_output{.stream = Stream::kStdout};
+  Block standard_error{.stream = Stream::kStderr};
+};
+
+}  // namespace
+
+struct Recorder::State final : guest::FileSink {
+  State(const scenario::Scenario& scenario, const std::vector<GuestId>& ids, Instant from)
+      : level(scenario.trace),
+        guests(ids.size()),
+        packets(ids.size(), scenario.window),
+        header{.fresh = 1, .from = from},
+        directory{.guests = ids,
+                  .run_end = kStart + scenario.duration,
+                  .window = scenario.window,
+                  .payloads = level == TraceLevel::kFull} {}
+
+  void flush_batch(uint32_t local) {
+    OpenGuest& guest = guests[local];
+    if (guest.batch.entries().empty()) {
+      return;
+    }
+    for (const auto& entry : guest.batch.entries()) {
+      add_packet(guest.packets, entry.event);
+      count_fate(interval_of(entry.event.sent));
+      if (!entry.event.dropped()) {
+        guest.packets.overhang.push_back(entry.event.delivered);
+      }
+    }
+    if (level != TraceLevel::kOff) {
+      packets.write(local, guest.batch, columns);
+      ++stretch.packet_runs;
+    }
+    guest.batch.clear();
+  }
+
+  void count_fate(int64_t sent_in) {
+    const auto found =
+        std::find_if(fates.begin(), fates.end(), [&](const auto& each) { return each.first == sent_in; });
+    ++(found != fates.end() ? *found : fates.emplace_back(sent_in, 0)).second;
+  }
+
+  void close_guest(uint32_t local) {
+    flush_batch(local);
+    OpenGuest& guest = guests[local];
+    const Instant limit = std::min(directory.run_end, start_of(stretch.interval + 1));
+    std::erase_if(guest.packets.overhang, [&](Instant delivered) { return delivered < limit; });
+    guest.packets.bytes_hash = std::exchange(guest.bytes_hash, 0);
+    Block sends{
+        .stream = Stream::kSends, .count = std::exchange(guest.sends, 0), .hash = std::exchange(guest.sends_hash, 0)};
+    if (sends.count > 0) {
+      directory.unresolved[stretch.interval] += static_cast<int64_t>(sends.count);
+    }
+    for (Block* block : {&guest.packets, &sends, &guest.standard_output, &guest.standard_error}) {
+      if (block->count > 0) {
+        block->local = local;
+        stretch.blocks.push_back(*block);
+        *block = Block{.stream = block->stream};
+      }
+    }
+  }
+
+  void close_stretch() {
+    if (!stretch.blocks.empty() ||
+        stretch.packet_runs + stretch.outputs + stretch.grants + stretch.port_samples + stretch.file_steps > 0 ||
+        // Records that an earlier segment carried are waiting to learn their interval.
+        (stretch.interval != kNoInterval && carried_early)) {
+      carried_early = stretch.interval == kNoInterval;
+      directory.stretches.push_back(std::move(stretch));
+    }
+    stretch = {};
+  }
+
+  void file_step(FileStep::Kind kind, uint64_t number, ByteView bytes) {
+    ItemCoder::write(FileStep{file_owner, kind, number, bytes}, columns);
+    ++stretch.file_steps;
+  }
+  void begin(std::string_view path, uint32_t mode) override { file_step(FileStep::Kind::kBegin, mode, as_view(path)); }
+  void contents(uint64_t offset, ByteView bytes) override { file_step(FileStep::Kind::kContents, offset, bytes); }
+  void end(uint64_t size) override { file_step(FileStep::Kind::kEnd, size, {}); }
+
+  TraceLevel level;
+  std::vector<OpenGuest> guests;
+  PacketEncoder packets;
+  SegmentPacker packer;
+  uint32_t file_owner = 0;
+  bool carried_early = false;
+
+  // The open interval.
+  Stretch stretch;
+  std::vector<std::pair<int64_t, int64_t>> fates;  // How many, by the interval in which the packets were sent.
+
+  // The next segment.
+  SegmentHeader header;
+  Directory directory;
+  ItemCoder items;
+  ColumnWriters columns;
+};
+
+Recorder::Recorder(const scenario::Scenario& scenario, const std::vector<GuestId>& guests, Instant from)
+    : state_(std::make_unique<State>(scenario, guests, from)) {}
+
+Recorder::~Recorder() = default;
+
+void Recorder::sent(uint32_t local, Instant sent, GuestId destination) {
+  OpenGuest& guest = state_->guests[local];
+  ++guest.sends;
+  guest.sends_hash += send_hash(sent, destination);
+}
+
+void Recorder::packet(uint32_t local, const PacketRecord& record) {
+  OpenGuest& guest = state_->guests[local];
+  guest.bytes_hash = chain_bytes(guest.bytes_hash, record.bytes);
+  const PacketEvent event{.sent = record.sent,
+                          .arrival = record.arrival,
+                          .delivered = record.delivered,
+                          .source = record.source,
+                          .dropped_at = record.dropped_at,
+                          .size = static_cast<uint16_t>(record.bytes.size()),
+                          // Readers work out what was in flight, since that depends on where the records end.
+                          .fate = record.fate == Fate::kInFlight ? Fate::kDelivered : record.fate};
+  guest.batch.add(event, record.bytes, state_->level == TraceLevel::kFull);
+  if (guest.batch.entries().size() == kPacketsInBatch) {
+    state_->flush_batch(local);
+  }
+}
+
+void Recorder::output(uint32_t local, Instant at, guest::OutputStream stream, ByteView text) {
+  if (text.empty()) {
+    return;
+  }
+  OpenGuest& guest = state_->guests[local];
+  if (stream != guest::OutputStream::kStrace) {
+    add_output(stream == guest::OutputStream::kStdout ? guest.standard_output : guest.standard_error, at, text);
+  }
+  state_->items.write(Output{local, stream, at, text}, state_->columns);
+  ++state_->stretch.outputs;
+}
+
+void Recorder::grant(uint32_t local, Instant horizon, Instant latest_read) {
+  if (state_->level == TraceLevel::kFull) {
+    state_->items.write(Grant{local, horizon, latest_read}, state_->columns);
+    ++state_->stretch.grants;
+  }
+}
+
+void Recorder::port(const PortSample& sample) {
+  if (state_->level != TraceLevel::kOff) {
+    state_->items.write(sample, state_->columns);
+    ++state_->stretch.port_samples;
+  }
+}
+
+guest::FileSink& Recorder::files(uint32_t local) {
+  state_->file_owner = local;
+  return *state_;
+}
+
+void Recorder::ends_at(Instant end) { state_->directory.run_end = std::min(state_->directory.run_end, end); }
+
+void Recorder::close_interval(Instant start) {
+  State& state = *state_;
+  const int64_t interval = interval_of(start);
+  ensure(start >= state.header.from &&
+             (state.directory.stretches.empty() || interval > state.directory.stretches.back().interval),
+         "intervals were closed out of order");
+  state.stretch.interval = interval;
+  for (uint32_t local = 0; local < state.guests.size(); ++local) {
+    state.close_guest(local);
+  }
+  for (const auto& [sent_in, count] : std::exchange(state.fates, {})) {
+    state.directory.unresolved[sent_in] -= count;
+    state.header.lag = std::max(state.header.lag, interval - sent_in);
+  }
+  state.close_stretch();
+}
+
+size_t Recorder::pending_bytes() const {
+  size_t bytes = 0;
+  for (const ColumnWriter& column : state_->columns) {
+    bytes += column.view().size();
+  }
+  for (const Stretch& stretch : state_->directory.stretches) {
+    bytes += stretch.blocks.size() * sizeof(Block);
+  }
+  return bytes;
+}
+
+Segment Recorder::take_segment(Instant until) {
+  State& state = *state_;
+  auto& stretches = state.directory.stretches;
+  ensure(until >= state.header.from && (stretches.empty() || stretches.back().interval < interval_of(until)),
+         "a segment ends before its last interval");
+  state.close_stretch();
+  state.header.until = until;
+  state.header.first_interval = stretches.empty() ? kNoInterval : stretches.front().interval;
+  write_directory(state.directory, state.columns);
+  Segment segment{
+      .summary = {state.header.from, until, std::exchange(state.directory.unresolved, {}), state.header.sequence},
+      .file = state.packer.pack(state.header, state.columns)};
+
+  state.header = {.fresh = state.packets.refresh_if_due() ? 1U : 0U,
+                  .sequence = state.header.sequence + 1,
+                  .previous_checksum = state.header.checksum,
+                  .from = until};
+  stretches.clear();
+  state.items = {};
+  for (ColumnWriter& column : state.columns) {
+    column.clear();
+  }
+  return segment;
+}
+
+}  // namespace simclock::records

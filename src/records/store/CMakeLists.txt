@@ -1,0 +1,1 @@
+simclock_library(record_store LINKS simclock_records)

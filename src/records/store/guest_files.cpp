@@ -1,0 +1,116 @@
+#include "records/store/guest_files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <set>
+
+#include "base/error.h"
+#include "records/format/directory.h"
+#include "records/format/items.h"
+#include "records/store/shares.h"
+#include "records/store/tape_file.h"
+
+namespace simclock::records {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Keeps damaged records from naming anything outside a guest's folder, directly or through a link.
+class FilePlayer {
+ public:
+  explicit FilePlayer(const std::function<guest::FileSink&(GuestId)>& sink_for) : sink_for_(sink_for) {}
+
+  void play(GuestId guest, const FileStep& step) {
+    if (step.kind == FileStep::Kind::kBegin) {
+      check_path(guest, as_text(step.bytes), S_ISDIR(step.number));
+      sink_ = &sink_for_(guest);
+      sink_->begin(as_text(step.bytes), step.number);
+      return;
+    }
+    require(sink_ != nullptr, "a file's contents come before its name");
+    if (step.kind == FileStep::Kind::kContents) {
+      sink_->contents(step.number, step.bytes);
+    } else {
+      std::exchange(sink_, nullptr)->end(step.number);
+    }
+  }
+
+ private:
+  void check_path(GuestId guest, const fs::path& path, bool is_folder) {
+    const fs::path name = path.filename();
+    require(!name.empty() && name != "." && name != ".." && name.native().find('\0') == std::string::npos &&
+                (path == name || folders_.contains({guest, path.parent_path()})),
+            "a file lies outside its guest's folder");
+    if (is_folder) {
+      folders_.emplace(guest, path);
+    }
+  }
+
+  const std::function<guest::FileSink&(GuestId)>& sink_for_;
+  guest::FileSink* sink_ = nullptr;
+  std::set<std::pair<GuestId, fs::path>> folders_;
+};
+
+}  // namespace
+
+void replay_files(const fs::path& results, const Manifest& manifest, size_t guests,
+                  const std::function<guest::FileSink&(GuestId)>& sink_for) {
+  const Shares shares = share_out(manifest, guests);
+  Bytes bytes;
+  for (const auto& [id, tape] : manifest.tapes) {
+    if (tape.until != kNever || !tape.files_at) {
+      continue;
+    }
+    FilePlayer player(sink_for);
+    const TapeFile file(records_folder(results) / id.file_name());
+    for (uint64_t offset = *tape.files_at; offset < tape.bytes; offset += bytes.size()) {
+      file.read_segment(offset, bytes);
+      SegmentFile segment(bytes);
+      ColumnReaders columns;
+      columns[kFiles] = segment.unpack(kFiles);
+      while (!columns[kFiles].at_end()) {
+        const FileStep step = ItemCoder::read_file_step(tape.guests.size(), columns);
+        if (shares.tapes.at(id).first_intervals[step.local] != kNoInterval) {
+          player.play(tape.guests[step.local], step);
+        }
+      }
+    }
+  }
+}
+
+void FileUnpacker::begin(std::string_view relative_path, uint32_t mode) {
+  path_ = root_ / relative_path;
+  mode_ = mode;
+  link_target_.clear();
+  // The owner must be able to read and remove the results, whatever the guest allowed.
+  if (S_ISDIR(mode) && mkdir(path_.c_str(), (mode & ACCESSPERMS) | S_IRWXU) != 0) {
+    throw_errno("cannot make " + path_.string());
+  }
+  if (S_ISREG(mode)) {
+    file_ = FileDescriptor::open(path_, O_WRONLY | O_CREAT | O_EXCL, (mode & ACCESSPERMS) | S_IRUSR);
+  }
+}
+
+void FileUnpacker::contents(uint64_t offset, ByteView bytes) {
+  if (S_ISLNK(mode_)) {
+    link_target_ += as_text(bytes);
+  } else if (S_ISREG(mode_)) {
+    if (lseek(file_.get(), static_cast<off_t>(offset), SEEK_SET) < 0) {
+      throw_errno("cannot seek in " + path_.string());
+    }
+    file_.write_all(bytes);
+  }
+}
+
+void FileUnpacker::end(uint64_t size) {
+  if (S_ISLNK(mode_)) {
+    fs::create_symlink(link_target_, path_);
+  } else if (S_ISREG(mode_) && ftruncate(file_.get(), static_cast<off_t>(size)) != 0) {
+    throw_errno("cannot set the size of " + path_.string());
+  }
+  file_ = {};
+}
+
+}  // namespace simclock::records

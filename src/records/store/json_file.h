@@ -1,0 +1,47 @@
+#pragma once
+
+// The versioned JSON files of records/. Include it from .cpp files only: it is slow to compile.
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "base/file_descriptor.h"
+#include "base/hash.h"
+#include "records/format/segment_file.h"
+
+namespace simclock::records {
+
+using Json = nlohmann::json;
+
+// Readers see the old file or the new one. Returns the checksum of the text.
+inline uint64_t write_json_file(const std::filesystem::path& path, Json json) {
+  json["format"] = kFormatVersion;
+  const std::string text = json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+  const auto partial = path.string() + ".partial";
+  FileDescriptor::open(partial, O_WRONLY | O_CREAT | O_TRUNC).write_all(as_view(text));
+  std::filesystem::rename(partial, path);
+  return hash64(as_view(text));
+}
+
+// Returns what `interpret` makes of the file. Whatever goes wrong is DamagedRecords, with the file's name.
+template <class Interpret>
+auto read_json_file(const std::filesystem::path& path, std::optional<uint64_t> checksum, Interpret interpret) {
+  try {
+    const std::string text = read_file(path);
+    require(!checksum || *checksum == hash64(as_view(text)), "its checksum is wrong");
+    const Json json = Json::parse(text);
+    require(json.at("format") == kFormatVersion, "its format is later than this release reads");
+    return interpret(json);
+  } catch (const std::exception& error) {
+    throw DamagedRecords(fmt::format("{}: {}", path.string(), error.what()));
+  }
+}
+
+inline Instant instant_from(const Json& nanoseconds) { return checked_instant(kStart, nanoseconds.get<uint64_t>()); }
+inline Duration duration_from(const Json& nanoseconds) { return instant_from(nanoseconds) - kStart; }
+
+}  // namespace simclock::records

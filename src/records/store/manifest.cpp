@@ -1,0 +1,75 @@
+#include "records/store/manifest.h"
+
+#include <regex>
+
+#include "base/error.h"
+#include "records/store/json_file.h"
+
+namespace simclock::records {
+namespace {
+
+// As text, since many JSON readers keep only 53 bits of a number.
+std::string hex(uint64_t value) { return fmt::format("{:016x}", value); }
+uint64_t from_hex(const Json& text) { return std::stoull(text.get<std::string>(), nullptr, 16); }
+
+Manifest interpret(const Json& json) {
+  Manifest manifest{.saved_until = instant_from(json.at("saved_until_ns")),
+                    .run_end = instant_from(json.at("end_ns")),
+                    .complete = json.at("complete"),
+                    .lag = json.at("lag"),
+                    .run_checksum = from_hex(json.at("run_checksum")),
+                    .network_checksum = from_hex(json.at("network_checksum"))};
+  require(manifest.lag >= 0 && manifest.lag < kNoInterval, "its lag is out of range");
+  for (const Json& tape : json.at("tapes")) {
+    TapeInfo& info = manifest.tapes[{tape.at("epoch"), tape.at("shard")}];
+    info = {tape.at("guests"), instant_from(tape.at("from_ns")), instant_from(tape.at("until_ns")), tape.at("bytes")};
+    if (tape.contains("files_at")) {
+      info.files_at = tape.at("files_at");
+    }
+  }
+  return manifest;
+}
+
+}  // namespace
+
+std::string TapeId::file_name() const { return fmt::format("e{}-w{}.tape", epoch, shard); }
+
+std::optional<TapeId> TapeId::from_file_name(const std::string& name) {
+  std::smatch parts;
+  if (!std::regex_match(name, parts, std::regex(R"(e(\d{1,19})-w(\d{1,9})\.tape)"))) {
+    return std::nullopt;
+  }
+  return TapeId{std::stoull(parts[1]), static_cast<uint32_t>(std::stoul(parts[2]))};
+}
+
+void write_manifest(const std::filesystem::path& results, const Manifest& manifest) {
+  Json tapes = Json::array();
+  for (const auto& [id, tape] : manifest.tapes) {
+    tapes.push_back({{"epoch", id.epoch},
+                     {"shard", id.shard},
+                     {"guests", tape.guests},
+                     {"from_ns", to_ns(tape.from)},
+                     {"until_ns", to_ns(tape.until)},
+                     {"bytes", tape.bytes}});
+    if (tape.files_at) {
+      tapes.back()["files_at"] = *tape.files_at;
+    }
+  }
+  write_json_file(manifest_path(results), {{"saved_until_ns", to_ns(manifest.saved_until)},
+                                           {"end_ns", to_ns(manifest.run_end)},
+                                           {"complete", manifest.complete},
+                                           {"lag", manifest.lag},
+                                           {"run_checksum", hex(manifest.run_checksum)},
+                                           {"network_checksum", hex(manifest.network_checksum)},
+                                           {"tapes", std::move(tapes)}});
+}
+
+Manifest read_manifest(const std::filesystem::path& results) {
+  if (!std::filesystem::exists(records_folder(results)) && !std::filesystem::exists(results / "summary.json")) {
+    throw InputError(
+        fmt::format("{} is not a results folder: it has no records/ and no summary.json", results.string()));
+  }
+  return read_json_file(manifest_path(results), std::nullopt, interpret);
+}
+
+}  // namespace simclock::records

@@ -1,0 +1,62 @@
+#pragma once
+
+// records/manifest.json: which tapes there are, and how much of them may be shown.
+
+#include <algorithm>
+#include <compare>
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/packet.h"
+#include "records/format/interval.h"
+
+namespace simclock::records {
+
+// A tape is the segments of one worker in one epoch, end to end in one file. Later epochs have larger numbers.
+struct TapeId {
+  uint64_t epoch = 0;
+  uint32_t shard = 0;
+
+  [[nodiscard]] std::string file_name() const;
+  static std::optional<TapeId> from_file_name(const std::string& name);
+  auto operator<=>(const TapeId&) const = default;
+};
+
+struct TapeInfo {
+  std::vector<GuestId> guests;
+  Instant from;
+  Instant until;
+  uint64_t bytes = 0;
+  std::optional<uint64_t> files_at;  // The offset of the first segment that has guests' files.
+};
+
+struct Manifest {
+  Instant saved_until;  // A multiple of kInterval, or kNever.
+  Instant run_end = kNever;
+  bool complete = false;
+  int64_t lag = 0;  // The most intervals from the sending of a packet to its record.
+  uint64_t run_checksum = 0;
+  uint64_t network_checksum = 0;
+  std::map<TapeId, TapeInfo> tapes;
+
+  // The first interval that is not shown.
+  [[nodiscard]] int64_t end_interval() const { return interval_of(saved_until); }
+  // A packet that was not delivered before this was in flight.
+  [[nodiscard]] Instant limit() const { return std::min(saved_until, run_end); }
+};
+
+inline std::filesystem::path records_folder(const std::filesystem::path& results) { return results / "records"; }
+inline std::filesystem::path manifest_path(const std::filesystem::path& results) {
+  return records_folder(results) / "manifest.json";
+}
+
+// Atomic, but not durable.
+void write_manifest(const std::filesystem::path& results, const Manifest& manifest);
+// Throws InputError if `results` has no records, and DamagedRecords.
+Manifest read_manifest(const std::filesystem::path& results);
+
+}  // namespace simclock::records

@@ -1,0 +1,167 @@
+#include "records/store/run_description.h"
+
+#include <arpa/inet.h>
+
+#include <algorithm>
+#include <array>
+
+#include "records/store/json_file.h"
+
+namespace simclock::records {
+namespace {
+
+using scenario::LinkSpec;
+using scenario::Network;
+using scenario::Scenario;
+
+// In the order of scenario::TraceLevel and scenario::GuestEvent::Kind.
+constexpr std::array kTraceLevels = {"off", "headers", "full"};
+constexpr std::array kGuestEvents = {"kill", "start", "pause", "resume"};
+
+template <class Enum, class Names>
+Enum from_name(const Json& name, const Names& names) {
+  const auto found = std::find(names.begin(), names.end(), name.get<std::string>());
+  require(found != names.end(), "it has an unknown name");
+  return static_cast<Enum>(found - names.begin());
+}
+
+uint32_t index_from(const Json& number, size_t count) {
+  require(number.get<uint64_t>() < count, "it refers to something that is not there");
+  return number;
+}
+
+Json to_json(const LinkSpec& spec) {
+  return {{"bits_per_second", spec.bandwidth.bits_per_second},
+          {"latency_ns", spec.latency.count()},
+          {"jitter_ns", spec.jitter.count()},
+          {"loss", spec.loss},
+          {spec.queue.in_packets ? "queue_packets" : "queue_bytes", spec.queue.amount},
+          {"down", spec.down}};
+}
+
+LinkSpec spec_from(const Json& json) {
+  const bool in_packets = json.contains("queue_packets");
+  require(json.at("bits_per_second") > 0, "a link has no bandwidth");
+  return {.bandwidth = {json.at("bits_per_second")},
+          .latency = duration_from(json.at("latency_ns")),
+          .jitter = duration_from(json.at("jitter_ns")),
+          .loss = json.at("loss"),
+          .queue = {json.at(in_packets ? "queue_packets" : "queue_bytes"), in_packets},
+          .down = json.at("down")};
+}
+
+Json to_json(const scenario::Guest& guest) {
+  Json events = Json::array();
+  for (const auto& event : guest.events) {
+    events.push_back({{"at_ns", to_ns(event.at)}, {"kind", kGuestEvents.at(static_cast<size_t>(event.kind))}});
+  }
+  return {{"name", guest.name},
+          {"address", guest.address.text()},
+          {"router", guest.router},
+          {"access", to_json(guest.access)},
+          {"measured_cpu", guest.cpu == scenario::CpuMode::kMeasured},
+          {"events", std::move(events)}};
+}
+
+scenario::Guest guest_from(const Json& json) {
+  scenario::Guest guest{.name = json.at("name"),
+                        .address = {inet_network(json.at("address").get<std::string>().c_str())},
+                        .router = json.at("router"),
+                        .access = spec_from(json.at("access")),
+                        .cpu = json.at("measured_cpu") ? scenario::CpuMode::kMeasured : scenario::CpuMode::kModelled};
+  for (const Json& event : json.at("events")) {
+    guest.events.push_back(
+        {instant_from(event.at("at_ns")), from_name<scenario::GuestEvent::Kind>(event.at("kind"), kGuestEvents)});
+  }
+  return guest;
+}
+
+template <class T>
+Json array_of(const std::vector<T>& items) {
+  Json array = Json::array();
+  for (const T& item : items) {
+    array.push_back(to_json(item));
+  }
+  return array;
+}
+
+Json network_json(const Network& network) {
+  std::vector<uint32_t> links;
+  for (const auto& link : network.links) {
+    links.insert(links.end(), {link.a, link.b, link.spec});
+  }
+  Json changes = Json::array();
+  for (const auto& change : network.changes) {
+    changes.push_back({{"at_ns", to_ns(change.at)}, {"link", change.link}, {"spec", change.spec}});
+  }
+  Json partitions = Json::array();
+  for (const auto& partition : network.partitions) {
+    partitions.push_back({{"from_ns", to_ns(partition.from)},
+                          {"until_ns", to_ns(partition.until)},
+                          {"sides", partition.sides},
+                          {"one_way", partition.one_way}});
+  }
+  Json json{{"routers", network.routers}, {"specs", array_of(network.specs)}};
+  json["links"] = links;
+  json["changes"] = std::move(changes);
+  json["partitions"] = std::move(partitions);
+  return json;
+}
+
+Network network_from(const Json& json, const Scenario& run) {
+  Network network{.routers = json.at("routers")};
+  const size_t routers = network.routers.size();
+  require(std::ranges::all_of(run.guests, [&](const auto& guest) { return guest.router < routers; }),
+          "a guest's router is not there");
+  for (const Json& spec : json.at("specs")) {
+    network.specs.push_back(spec_from(spec));
+  }
+  const Json& links = json.at("links");
+  for (size_t at = 0; at < links.size(); at += 3) {
+    network.links.push_back({index_from(links.at(at), routers), index_from(links.at(at + 1), routers),
+                             index_from(links.at(at + 2), network.specs.size())});
+  }
+  for (const Json& change : json.at("changes")) {
+    network.changes.push_back({instant_from(change.at("at_ns")), index_from(change.at("link"), network.links.size()),
+                               index_from(change.at("spec"), network.specs.size())});
+  }
+  for (const Json& partition : json.at("partitions")) {
+    network.partitions.push_back({instant_from(partition.at("from_ns")), instant_from(partition.at("until_ns")),
+                                  partition.at("sides"), partition.at("one_way")});
+  }
+  return network;
+}
+
+}  // namespace
+
+void describe_run(const std::filesystem::path& results, const Scenario& scenario, Manifest& manifest) {
+  manifest.run_checksum = write_json_file(records_folder(results) / "run.json",
+                                          {{"duration_ns", scenario.duration.count()},
+                                           {"seed", scenario.seed},
+                                           {"window_ns", scenario.window.count()},
+                                           {"trace", kTraceLevels.at(static_cast<size_t>(scenario.trace))},
+                                           {"epoch_seconds", scenario.epoch_seconds},
+                                           {"guests", array_of(scenario.guests)}});
+  manifest.network_checksum = write_json_file(records_folder(results) / "network.json", network_json(scenario.network));
+}
+
+Scenario read_run(const std::filesystem::path& results, const Manifest& manifest) {
+  return read_json_file(records_folder(results) / "run.json", manifest.run_checksum, [](const Json& json) {
+    Scenario run{.duration = duration_from(json.at("duration_ns")),
+                 .seed = json.at("seed"),
+                 .window = duration_from(json.at("window_ns")),
+                 .trace = from_name<scenario::TraceLevel>(json.at("trace"), kTraceLevels),
+                 .epoch_seconds = json.at("epoch_seconds")};
+    for (const Json& guest : json.at("guests")) {
+      run.guests.push_back(guest_from(guest));
+    }
+    return run;
+  });
+}
+
+void read_network(const std::filesystem::path& results, const Manifest& manifest, Scenario& run) {
+  run.network = read_json_file(records_folder(results) / "network.json", manifest.network_checksum,
+                               [&](const Json& json) { return network_from(json, run); });
+}
+
+}  // namespace simclock::records

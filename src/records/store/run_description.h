@@ -1,0 +1,22 @@
+#pragma once
+
+// records/run.json and records/network.json: the parts of the scenario that readers need, in a form that does not
+// change when our structs do. They are apart because the network can be large, and most readers do without it.
+
+#include <filesystem>
+
+#include "records/store/manifest.h"
+#include "scenario/scenario.h"
+
+namespace simclock::records {
+
+// Writes both files, and puts their checksums in `manifest`.
+void describe_run(const std::filesystem::path& results, const scenario::Scenario& scenario, Manifest& manifest);
+
+// The run's settings, and each guest's name, address, access link and events. The network is left empty.
+scenario::Scenario read_run(const std::filesystem::path& results, const Manifest& manifest);
+
+// Adds the network to what read_run returned.
+void read_network(const std::filesystem::path& results, const Manifest& manifest, scenario::Scenario& run);
+
+}  // namespace simclock::records

@@ -1,0 +1,29 @@
+#pragma once
+
+// After a recovery, tapes of several epochs cover the same time. Each gets a share, so that every record is read once.
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "records/store/manifest.h"
+
+namespace simclock::records {
+
+struct Share {
+  // For each of the tape's guests: the first interval that no earlier tape covers. kNoInterval if there is none, or if
+  // a gap comes before this tape.
+  std::vector<int64_t> first_intervals;
+  // Ports have no fixed owner, so an interval's samples come from the first epoch whose tapes all cover it.
+  int64_t first_port_interval = 0;
+  int64_t end_port_interval = 0;
+};
+
+struct Shares {
+  std::map<TapeId, Share> tapes;
+  std::vector<Instant> covered_until;  // For each guest, from the start and without a gap.
+};
+
+Shares share_out(const Manifest& manifest, size_t guests);
+
+}  // namespace simclock::records

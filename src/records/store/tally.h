@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "records/format/directory.h"
+#include "records/store/totals.h"
+
+namespace simclock::records {
+
+// Adds blocks up, in any order, into a run's digest and totals.
+class Tally {
+ public:
+  explicit Tally(size_t guests) : guest_digests_(guests) {}
+
+  // `limit` is Manifest::limit(), which may only grow from call to call.
+  void add(GuestId guest, int64_t interval, const Block& block, Instant limit);
+  void merge(const Tally& other);
+  void land_before(Instant limit);
+
+  [[nodiscard]] Totals totals() const;
+
+ private:
+  std::vector<uint64_t> guest_digests_;
+  uint64_t sent_ = 0;
+  uint64_t not_dropped_ = 0;
+  uint64_t dropped_ = 0;
+  Duration least_lateness_ = kForever;
+  Duration most_lateness_ = -kForever;
+  std::vector<Instant> in_flight_;  // When each is due.
+};
+
+}  // namespace simclock::records

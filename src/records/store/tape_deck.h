@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <vector>
+
+#include "records/store/tape_reader.h"
+
+namespace simclock::records {
+
+// A reader for each tape of a run.
+class TapeDeck {
+ public:
+  TapeDeck(std::filesystem::path results, size_t guests, Wanted wanted)
+      : results_(std::move(results)), guests_(guests), wanted_(wanted) {}
+
+  // Call it before reading, and again when the run has recorded more.
+  void follow(const Manifest& manifest);
+
+  // Earlier epochs first: read in this order, each guest's records come in theirs.
+  [[nodiscard]] const std::vector<TapeReader*>& tapes() const { return in_order_; }
+  // For each guest, how far its records go without a gap.
+  [[nodiscard]] const std::vector<Instant>& covered_until() const { return covered_until_; }
+
+ private:
+  std::filesystem::path results_;
+  size_t guests_;
+  Wanted wanted_;
+  std::map<TapeId, TapeReader> readers_;
+  std::vector<TapeReader*> in_order_;
+  std::vector<Instant> covered_until_;
+};
+
+}  // namespace simclock::records

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "records/format/items.h"
+#include "records/format/packet_decoder.h"
+#include "records/store/shares.h"
+
+namespace simclock::records {
+
+// What to decode, beyond the blocks' counts and hashes.
+struct Wanted {
+  bool packets = false;
+  bool packet_bytes = false;
+  bool outputs = false;
+  bool grants = false;
+  bool ports = false;
+};
+
+// Takes a tape's records. An interval's blocks come after its other records. Views are good only during the call.
+class RecordVisitor {
+ public:
+  virtual ~RecordVisitor() = default;
+  virtual void packets(GuestId /*destination*/, int64_t /*interval*/, std::span<const TracedPacket> /*packets*/) {}
+  virtual void output(GuestId /*guest*/, int64_t /*interval*/, const Output& /*output*/) {}
+  virtual void grant(GuestId /*guest*/, const Grant& /*grant*/) {}
+  virtual void port(int64_t /*interval*/, const PortSample& /*sample*/) {}
+  virtual void block(GuestId /*guest*/, int64_t /*interval*/, const Block& /*block*/) {}
+};
+
+// Streams one tape's share of the records, holding one segment at a time. Throws DamagedRecords, naming the tape.
+class TapeReader {
+ public:
+  TapeReader(std::filesystem::path path, size_t guests_in_run, Wanted wanted);
+
+  // Call it before reading, and again when the tape has grown.
+  void extend(const TapeInfo& info, const Share& share);
+  [[nodiscard]] const TapeInfo& info() const { return info_; }
+  [[nodiscard]] const Share& share() const { return share_; }
+
+  // Before the first read: skips what can be skipped of the time before `interval`.
+  void seek(int64_t interval);
+
+  // The next interval that has records; kNoInterval if there is none.
+  int64_t next_interval();
+  // Reads up to interval `end`, and shows the records from interval `first` on.
+  void read(int64_t first, int64_t end, RecordVisitor& visitor);
+
+ private:
+  struct OpenSegment {
+    Bytes bytes;
+    std::optional<SegmentFile> file;
+    Directory directory;
+    ColumnReaders columns;
+    ItemCoder items;
+    size_t next_stretch = 0;
+  };
+
+  template <class Action>
+  auto naming_the_tape(Action action);
+  int64_t find_next_interval();
+  void open_next_segment();
+  [[nodiscard]] int64_t interval_of_open_stretch() const;
+  void read_stretch(int64_t interval, bool shown, RecordVisitor& visitor);
+
+  std::filesystem::path path_;
+  size_t guests_in_run_;
+  Wanted wanted_;
+  TapeInfo info_;
+  Share share_;
+
+  uint64_t next_offset_ = 0;
+  std::optional<SegmentHeader> last_header_;
+  std::unique_ptr<OpenSegment> segment_;
+  std::unique_ptr<PacketDecoder> packets_;
+};
+
+}  // namespace simclock::records
