@@ -1,0 +1,54 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <cstdio>
+
+#include "clock.h"
+
+namespace corvid {
+
+// Latencies to within 1.6%, in a few kilobytes however long the run is.
+class Histogram {
+ public:
+  void add(Duration latency) {
+    const auto nanoseconds = std::min(static_cast<uint64_t>(latency.count()), kLongest);
+    const int shift = std::max<int>(std::bit_width(nanoseconds), kPrecisionBits + 1) - (kPrecisionBits + 1);
+    ++counts_[(static_cast<uint64_t>(shift) << kPrecisionBits) + (nanoseconds >> shift)];
+    ++total_;
+    most_ = std::max(most_, nanoseconds);
+  }
+
+  [[nodiscard]] uint64_t total() const { return total_; }
+
+  void print(const char* name) const {
+    if (total_ > 0) {
+      std::printf("%s count=%lu p50_us=%.1f p90_us=%.1f p99_us=%.1f p99.9_us=%.1f max_us=%.1f\n", name, total_,
+                  microseconds_at(0.5), microseconds_at(0.9), microseconds_at(0.99), microseconds_at(0.999),
+                  most_ / 1e3);
+    }
+  }
+
+ private:
+  static constexpr int kPrecisionBits = 5;
+  static constexpr int kRangeBits = 40;
+  static constexpr uint64_t kLongest = (uint64_t{1} << kRangeBits) - 1;
+
+  [[nodiscard]] double microseconds_at(double fraction) const {
+    size_t bucket = 0;
+    for (uint64_t seen = counts_[0]; seen < fraction * total_; seen += counts_[bucket]) {
+      ++bucket;
+    }
+    const size_t shift = std::max<size_t>(bucket >> kPrecisionBits, 1) - 1;
+    const double middle = (bucket - (shift << kPrecisionBits) + 0.5) * (uint64_t{1} << shift);
+    return std::min<double>(middle, most_) / 1e3;
+  }
+
+  uint64_t total_ = 0;
+  uint64_t most_ = 0;
+  std::array<uint32_t, (kRangeBits - kPrecisionBits + 1) << kPrecisionBits> counts_{};
+};
+
+}  // namespace corvid
