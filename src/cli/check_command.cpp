@@ -89,8 +89,9 @@ void print_costs(const engine::Plan& plan, size_t guests) {
                                     engine::cost::kAssumedGuestLoad * 100));
 }
 
-void print_alternatives(scenario::Scenario scenario, const engine::Planner& planner, const engine::PlanRequest& request,
-                        double slowdown) {
+// Changes the window of `scenario`, which `planner` refers to: routes do not depend on it, and are slow to work out.
+void print_alternatives(scenario::Scenario& scenario, const engine::Planner& planner,
+                        const engine::PlanRequest& request, double slowdown) {
   engine::PlanRequest fewer = request;
   fewer.placement = engine::Placement::kAuto;
   if (const engine::Plan plan = planner.plan(fewer); plan.predicted_slowdown < slowdown * kWorthMentioning) {
@@ -100,7 +101,7 @@ void print_alternatives(scenario::Scenario scenario, const engine::Planner& plan
   const Duration chosen = scenario.window;
   for (const Duration window : {Duration{100us}, Duration{1ms}, Duration{10ms}}) {
     scenario.window = window;
-    const double predicted = window > chosen ? engine::Planner(scenario).plan(request).predicted_slowdown : slowdown;
+    const double predicted = window > chosen ? planner.plan(request).predicted_slowdown : slowdown;
     if (predicted < slowdown * kWorthMentioning) {
       print_row("", fmt::format("about {:.2g} with a window of {}", predicted, format_duration(window)));
       slowdown = predicted;
@@ -109,7 +110,7 @@ void print_alternatives(scenario::Scenario scenario, const engine::Planner& plan
 }
 
 void check(const ScenarioOptions& scenario_options, const HostOptions& host_options) {
-  const scenario::Scenario scenario = scenario_options.load();
+  scenario::Scenario scenario = scenario_options.load();
   const engine::PlanRequest request = request_for(host_options);
   const engine::Planner planner(scenario);
   const engine::Plan plan = planner.plan(request);

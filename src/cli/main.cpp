@@ -7,7 +7,6 @@
 
 namespace simclock::cli {
 
-[[gnu::weak]] void add_scenario_commands(CLI::App& app);
 [[gnu::weak]] void add_cluster_commands(CLI::App& app);
 [[gnu::weak]] void add_record_commands(CLI::App& app);
 
@@ -20,7 +19,7 @@ int run_command(int argc, char** argv) {
   CLI::App app("Runs real Linux programs on a simulated network, in the simulator's time.", "simclock");
   app.set_version_flag("--version", "simclock " SIMCLOCK_VERSION);
   app.require_subcommand(1);
-  for (const auto add_commands : {add_cluster_commands, add_scenario_commands, add_record_commands}) {
+  for (void (*const add_commands)(CLI::App&) : {add_cluster_commands, add_scenario_commands, add_record_commands}) {
     if (add_commands != nullptr) {
       add_commands(app);
     }
