@@ -83,7 +83,8 @@ Status Inotify::unwatch(int number) {
 }
 
 void Inotify::push(int number, uint32_t event, std::string_view name, uint32_t cookie) {
-  Bytes record = queue_.size() < kMostQueuedEvents ? encode(number, event, name, cookie) : encode(-1, IN_Q_OVERFLOW, {}, 0);
+  Bytes record =
+      queue_.size() < kMostQueuedEvents ? encode(number, event, name, cookie) : encode(-1, IN_Q_OVERFLOW, {}, 0);
   if (queue_.empty() || queue_.back() != record) {
     queue_.push_back(std::move(record));
     waiters.notify(EPOLLIN | EPOLLRDNORM);

@@ -80,7 +80,8 @@ Status set_owner(Thread& thread, File& file, f_owner_ex owner) {
 }
 
 Status set_signal_target(Thread& thread, File& file, int target) {
-  return target == INT_MIN ? Errno{EINVAL} : set_owner(thread, file, {target < 0 ? F_OWNER_PGRP : F_OWNER_PID, abs(target)});
+  return target == INT_MIN ? Errno{EINVAL}
+                           : set_owner(thread, file, {target < 0 ? F_OWNER_PGRP : F_OWNER_PID, abs(target)});
 }
 
 SyscallResult control_open_file(Thread& thread, File& file, int command, uint64_t argument) {

@@ -32,8 +32,7 @@ bool waits_for(ProcessTable& processes, int holder, int asker, std::set<int>& se
   return std::ranges::any_of(process->threads(), [&](const Thread* thread) {
     const auto* request = dynamic_cast<const LockRequest*>(thread->call.file.get());
     const Lock* blocker = request != nullptr ? request->locks.conflict(request->lock) : nullptr;
-    return blocker != nullptr &&
-           (blocker->owner.pid == asker || waits_for(processes, blocker->owner.pid, asker, seen));
+    return blocker != nullptr && (blocker->owner.pid == asker || waits_for(processes, blocker->owner.pid, asker, seen));
   });
 }
 
@@ -62,7 +61,8 @@ Result<Lock> parse_lock(File& file, const LockOwner& owner, const struct flock& 
   if (from < 0 || to < 0 || !known_type || (owner.file != nullptr && asked.l_pid != 0)) {
     return Errno{EINVAL};
   }
-  return Lock{owner, asked.l_type, static_cast<uint64_t>(std::min(from, to)), static_cast<uint64_t>(std::max(from, to))};
+  return Lock{owner, asked.l_type, static_cast<uint64_t>(std::min(from, to)),
+              static_cast<uint64_t>(std::max(from, to))};
 }
 
 void describe_blocker(const Lock* blocker, struct flock& answer) {

@@ -133,7 +133,8 @@ SyscallResult sys_memfd_create(Thread& thread, UserString name_pointer, uint32_t
   }
   Process& process = thread.process();
   const Credentials& who = process.credentials;
-  const auto node = thread.kernel().files().volume().new_memory_file("memfd:" + *name, who.effective_uid, who.effective_gid);
+  const auto node =
+      thread.kernel().files().volume().new_memory_file("memfd:" + *name, who.effective_uid, who.effective_gid);
   if ((flags & MFD_ALLOW_SEALING) != 0) {
     node->seals = 0;
   }

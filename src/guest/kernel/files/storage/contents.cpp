@@ -14,7 +14,8 @@ constexpr uint64_t kTinyBytes = 2048;
 
 using Scratch = std::unique_ptr<ScratchFile>;
 
-void read_in_chunks(const Contents& contents, uint64_t offset, uint64_t length, const ScratchFile::ChunkVisitor& visit) {
+void read_in_chunks(const Contents& contents, uint64_t offset, uint64_t length,
+                    const ScratchFile::ChunkVisitor& visit) {
   std::array<uint8_t, kChunkBytes> chunk;
   for (uint64_t done = 0; done < length; done += chunk.size()) {
     const auto bytes = std::span(chunk).first(std::min(chunk.size(), length - done));
@@ -31,10 +32,10 @@ Contents::Contents(ScratchFolder& folder, HostPath original, uint64_t size)
     : folder_(folder), held_(Original{std::move(original), size}) {}
 
 uint64_t Contents::size() const {
-  return std::visit(Overloaded{[](const Bytes& tiny) { return tiny.size(); },
-                               [](const Original& original) { return original.size; },
-                               [](const Scratch& scratch) { return scratch->size(); }},
-                    held_);
+  return std::visit(
+      Overloaded{[](const Bytes& tiny) { return tiny.size(); }, [](const Original& original) { return original.size; },
+                 [](const Scratch& scratch) { return scratch->size(); }},
+      held_);
 }
 
 const HostPath* Contents::original() const {

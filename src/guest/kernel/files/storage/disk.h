@@ -16,8 +16,8 @@ class Disk {
   // Each gives the instant at which it is done.
   Instant transfer(Instant now, uint64_t bytes) {
     constexpr uint64_t kStep = 1 << 30;  // Bandwidth::time_for is exact only so far.
-    const Duration span = spec_.bandwidth.time_for(kStep) * static_cast<int64_t>(bytes / kStep) +
-                          spec_.bandwidth.time_for(bytes % kStep);
+    const Duration span =
+        spec_.bandwidth.time_for(kStep) * static_cast<int64_t>(bytes / kStep) + spec_.bandwidth.time_for(bytes % kStep);
     busy_until_ = std::max(busy_until_, now) + span;
     return busy_until_;
   }

@@ -13,7 +13,8 @@ namespace simclock::kernel {
 class ScratchFolder;
 
 // A host file that holds what a guest wrote. It goes by a number, so the guest's renames and deletions never touch it.
-class ScratchFile : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+class ScratchFile
+    : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
   explicit ScratchFile(ScratchFolder& folder);
   ScratchFile(const ScratchFile&) = delete;

@@ -55,7 +55,7 @@ std::string group(Kernel& /*kernel*/) {
 std::string hostname(Kernel& kernel) { return kernel.spec().name + "\n"; }
 
 std::string hosts(Kernel& kernel) {
-  return "127.0.0.1\tlocalhost\n" + kernel.spec().address.to_string() + "\t" + hostname(kernel);
+  return "127.0.0.1\tlocalhost\n" + kernel.spec().address.text() + "\t" + hostname(kernel);
 }
 
 std::string machine_id(Kernel& kernel) {

@@ -19,6 +19,10 @@ std::string format(const char* pattern, ...) {
   return text;
 }
 
+std::string size_line(const char* name, uint64_t bytes) {
+  return format("%-15s %8lu kB\n", (std::string(name) + ":").c_str(), bytes / 1024);
+}
+
 Random identity_stream(const Kernel& kernel, std::string_view purpose) {
   return {guest::world().scenario().seed, kernel.spec().name + "/" + std::string(purpose)};
 }

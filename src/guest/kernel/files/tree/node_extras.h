@@ -11,7 +11,8 @@
 namespace simclock::kernel {
 
 // One of inotify's watches. Destroying it takes it off its node.
-class NodeWatcher : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+class NodeWatcher
+    : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
   // It may destroy itself.
   virtual void on_event(uint32_t event, std::string_view name, uint32_t cookie) = 0;

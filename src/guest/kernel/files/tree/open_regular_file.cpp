@@ -83,11 +83,7 @@ Result<std::shared_ptr<machine::Mappable>> OpenRegularFile::mappable(int protect
   if (writes && (file().seals & (F_SEAL_WRITE | F_SEAL_FUTURE_WRITE)) != 0) {
     return Errno{EPERM};
   }
-  std::shared_ptr<machine::Mappable> mapping = file().map(shared && open_for_writing());
-  if (writes) {
-    mapping->on_writable();
-  }
-  return mapping;
+  return file().map(shared && open_for_writing(), writes);
 }
 
 }  // namespace simclock::kernel

@@ -37,11 +37,11 @@ class RegularFile::Mapping final : public machine::Mappable {
   [[nodiscard]] std::string guest_path() const override { return file_->shown_path(); }
   [[nodiscard]] uint64_t inode_number() const override { return file_->inode(); }
 
-  Instant begin_sync() override { return file_->begin_sync(); }
-  void finish_sync() override { file_->finish_sync(); }
+  Instant begin_sync() { return file_->begin_sync(); }
+  void finish_sync() { file_->finish_sync(); }
 
   // Stores to memory are not seen, so from now on any byte may change at any time.
-  void on_writable() override {
+  void on_writable() {
     if (!std::exchange(writable_, true)) {
       ++file_->writable_mappings_;
       file_->before_change(0, file_->size());
@@ -148,11 +148,15 @@ Status RegularFile::fill_with_zeros(uint64_t offset, uint64_t length) {
   return {};
 }
 
-std::shared_ptr<machine::Mappable> RegularFile::map(bool may_write) {
+std::shared_ptr<machine::Mappable> RegularFile::map(bool may_write, bool writes) {
   if (may_write && contents_.original() != nullptr) {
     mark_changed();
   }
-  return std::make_shared<Mapping>(shared_as<RegularFile>(), may_write);
+  auto mapping = std::make_shared<Mapping>(shared_as<RegularFile>(), may_write);
+  if (writes) {
+    mapping->on_writable();
+  }
+  return mapping;
 }
 
 Status RegularFile::add_seals(int more) {

@@ -35,8 +35,8 @@ class RegularFile final
   Status resize(uint64_t size);
   Status fill_with_zeros(uint64_t offset, uint64_t length);
 
-  // `may_write` is for a shared mapping of a file that is open for writing.
-  std::shared_ptr<machine::Mappable> map(bool may_write);
+  // `may_write` is for a shared mapping of a file that is open for writing; `writes` if it starts with PROT_WRITE.
+  std::shared_ptr<machine::Mappable> map(bool may_write, bool writes = false);
 
   Instant begin_sync() override;
   void finish_sync() override;

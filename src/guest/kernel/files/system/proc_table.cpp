@@ -1,0 +1,163 @@
+// The files of /proc that tell of the whole guest.
+
+#include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/system/tables.h"
+#include "guest/kernel/files/system/text.h"
+
+namespace simclock::kernel {
+namespace {
+
+using Kind = TableEntry::Kind;
+
+Duration busy_time(Kernel& kernel) {
+  Duration busy{};
+  for (const Process* process : kernel.processes().all()) {
+    busy += process->cpu_time + process->children_cpu_time;
+  }
+  return busy;
+}
+
+std::string hundredths(Duration span) { return format("%ld.%02ld", span / 1s, span % 1s / 10ms); }
+
+std::string uptime(const Subject& about) {
+  const Duration up = about.kernel.monotonic();
+  return hundredths(up) + " " + hundredths(up - busy_time(about.kernel)) + "\n";
+}
+
+std::string statistics(const Subject& about) {
+  Kernel& kernel = about.kernel;
+  const Duration busy = busy_time(kernel);
+  const std::string ticks =
+      format(" %ld 0 0 %ld 0 0 0 0 0 0\n", busy / kClockTick, (kernel.monotonic() - busy) / kClockTick);
+  return "cpu " + ticks + "cpu0" + ticks +
+         format("intr 0\nctxt 0\nbtime %ld\nprocesses %d\nprocs_running 1\nprocs_blocked 0\n",
+                (kernel.realtime() - kernel.monotonic()) / 1s, kernel.processes().last_pid());
+}
+
+std::string load_average(const Subject& about) {
+  const ProcessTable& processes = about.kernel.processes();
+  return format("0.00 0.00 0.00 1/%zu %d\n", processes.thread_count(), processes.last_pid());
+}
+
+std::string memory_info(const Subject& /*about*/) {
+  std::string text = size_line("MemTotal", kGuestMemoryBytes) + size_line("MemFree", kGuestFreeMemoryBytes) +
+                     size_line("MemAvailable", kGuestFreeMemoryBytes);
+  for (const char* name : {"Buffers", "Cached", "SwapCached", "Active", "Inactive", "SwapTotal", "SwapFree", "Dirty",
+                           "Writeback", "AnonPages", "Mapped", "Shmem", "Slab", "SReclaimable", "Committed_AS"}) {
+    text += size_line(name, 0);
+  }
+  return text + size_line("CommitLimit", kGuestMemoryBytes / 2) +
+         "HugePages_Total:       0\nHugePages_Free:        0\n" + size_line("Hugepagesize", 2 << 20);
+}
+
+constexpr const char* kCpuInfo =
+    "processor\t: 0\nvendor_id\t: GenuineIntel\ncpu family\t: 6\nmodel\t\t: 60\nmodel name\t: simclock virtual CPU\n"
+    "stepping\t: 1\ncpu MHz\t\t: 1000.000\ncache size\t: 16384 KB\nphysical id\t: 0\nsiblings\t: 1\ncore id\t\t: 0\n"
+    "cpu cores\t: 1\napicid\t\t: 0\nfpu\t\t: yes\nfpu_exception\t: yes\ncpuid level\t: 13\nwp\t\t: yes\n"
+    "flags\t\t: fpu tsc cx8 cmov clflush mmx fxsr sse sse2 syscall nx rdtscp lm constant_tsc nonstop_tsc pni pclmulqdq "
+    "ssse3 fma cx16 sse4_1 sse4_2 movbe popcnt aes xsave avx f16c lahf_lm abm bmi1 avx2 bmi2\n"
+    "bogomips\t: 2000.00\nclflush size\t: 64\ncache_alignment\t: 64\n"
+    "address sizes\t: 46 bits physical, 48 bits virtual\n\n";
+
+std::string uuid_from(Random& random) {
+  const uint64_t high = random.next();
+  const uint64_t low = random.next();
+  return format("%08lx-%04lx-4%03lx-%04lx-%012lx\n", high >> 32, high >> 16 & 0xffff, high & 0xfff, low >> 50 | 0x8000,
+                low & 0xffffffffffff);
+}
+
+std::string fresh_uuid(const Subject& about) { return uuid_from(about.kernel.random()); }
+
+std::string boot_id(const Subject& about) {
+  const auto boots = std::ranges::count_if(about.kernel.spec().events, [&](const scenario::GuestEvent& event) {
+    return event.kind == scenario::GuestEvent::Kind::kKill && event.at <= about.kernel.now();
+  });
+  Random random = identity_stream(about.kernel, "boot" + std::to_string(boots));
+  return uuid_from(random);
+}
+
+std::string congestion_control(const Subject& about) {
+  constexpr std::array kNames{"cubic\n", "reno\n", "dctcp\n"};
+  return kNames.at(static_cast<size_t>(about.kernel.spec().congestion));
+}
+
+std::string version(const Subject&) { return format("Linux version %s %s\n", kKernelRelease, kKernelVersion); }
+std::string release_line(const Subject&) { return format("%s\n", kKernelRelease); }
+std::string version_line(const Subject&) { return format("%s\n", kKernelVersion); }
+std::string hostname(const Subject& about) { return about.kernel.hostname + "\n"; }
+std::string self(const Subject& about) { return std::to_string(about.process.pid); }
+std::string thread_self(const Subject& about) {
+  return format("%d/task/%d", about.process.pid, about.kernel.scheduler().current().tid());
+}
+
+constexpr TableEntry kTable[] = {
+    {"cmdline", "root=/dev/vda\n"},
+    {"cpuinfo", kCpuInfo},
+    {"diskstats", " 254       0 vda 0 0 0 0 0 0 0 0 0 0 0\n"},
+    {"filesystems", "nodev\tsysfs\nnodev\ttmpfs\nnodev\tproc\nnodev\tdevtmpfs\n\text4\n"},
+    {"loadavg", load_average},
+    {"meminfo", memory_info},
+    {"mounts", "self/mounts", Kind::kLink},
+    {"net/dev",
+     "Inter-|   Receive                                                |  Transmit\n"
+     " face |bytes    packets errs drop fifo frame compressed multicast|"
+     "bytes    packets errs drop fifo colls carrier compressed\n"
+     "    lo: 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0\n  eth0: 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0\n"},
+    {"net/route",
+     "Iface\tDestination\tGateway \tFlags\tRefCnt\tUse\tMetric\tMask\t\tMTU\tWindow\tIRTT\n"
+     "eth0\t0000000A\t00000000\t0001\t0\t0\t0\t000000FF\t0\t0\t0\n"},
+    {"self", self, Kind::kLink},
+    {"stat", statistics},
+    {"swaps", "Filename\t\t\t\tType\t\tSize\t\tUsed\t\tPriority\n"},
+    {"sys/fs/file-max", "9223372036854775807\n"},
+    {"sys/fs/inotify/max_queued_events", "16384\n"},
+    {"sys/fs/inotify/max_user_instances", "128\n"},
+    {"sys/fs/inotify/max_user_watches", "65536\n"},
+    {"sys/fs/nr_open", "1048576\n"},
+    {"sys/fs/pipe-max-size", "1048576\n"},
+    {"sys/kernel/cap_last_cap", "40\n"},
+    {"sys/kernel/core_pattern", "core\n"},
+    {"sys/kernel/domainname", "(none)\n"},
+    {"sys/kernel/hostname", hostname},
+    {"sys/kernel/ngroups_max", "65536\n"},
+    {"sys/kernel/osrelease", release_line},
+    {"sys/kernel/ostype", "Linux\n"},
+    {"sys/kernel/pid_max", "4194304\n"},
+    {"sys/kernel/random/boot_id", boot_id},
+    {"sys/kernel/random/entropy_avail", "256\n"},
+    {"sys/kernel/random/poolsize", "256\n"},
+    {"sys/kernel/random/uuid", fresh_uuid},
+    {"sys/kernel/threads-max", "65536\n"},
+    {"sys/kernel/version", version_line},
+    {"sys/net/core/rmem_default", "212992\n"},
+    {"sys/net/core/rmem_max", "212992\n"},
+    {"sys/net/core/somaxconn", "4096\n"},
+    {"sys/net/core/wmem_default", "212992\n"},
+    {"sys/net/core/wmem_max", "212992\n"},
+    {"sys/net/ipv4/ip_local_port_range", "32768\t60999\n"},
+    {"sys/net/ipv4/ip_unprivileged_port_start", "0\n"},
+    {"sys/net/ipv4/ping_group_range", "0\t2147483647\n"},
+    {"sys/net/ipv4/tcp_available_congestion_control", "reno cubic dctcp\n"},
+    {"sys/net/ipv4/tcp_congestion_control", congestion_control},
+    {"sys/net/ipv4/tcp_fastopen", "0\n"},
+    {"sys/net/ipv4/tcp_fin_timeout", "60\n"},
+    {"sys/net/ipv4/tcp_keepalive_intvl", "75\n"},
+    {"sys/net/ipv4/tcp_keepalive_probes", "9\n"},
+    {"sys/net/ipv4/tcp_keepalive_time", "7200\n"},
+    {"sys/net/ipv4/tcp_rmem", "4096\t131072\t6291456\n"},
+    {"sys/net/ipv4/tcp_wmem", "4096\t16384\t4194304\n"},
+    {"sys/vm/max_map_count", "65530\n"},
+    {"sys/vm/mmap_min_addr", "65536\n"},
+    {"sys/vm/overcommit_memory", "1\n"},
+    {"sys/vm/swappiness", "0\n"},
+    {"thread-self", thread_self, Kind::kLink},
+    {"uptime", uptime},
+    {"version", version},
+    {"vmstat", "pgpgin 0\npgpgout 0\npswpin 0\npswpout 0\npgfault 0\npgmajfault 0\n"},
+};
+
+}  // namespace
+
+Table proc_table() { return kTable; }
+
+}  // namespace simclock::kernel

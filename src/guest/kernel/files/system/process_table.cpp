@@ -1,0 +1,280 @@
+// The files of /proc/PID.
+
+#include <sys/mman.h>
+
+#include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/files/system/tables.h"
+#include "guest/kernel/files/system/text.h"
+#include "guest/kernel/files/tree/path_walk.h"
+#include "guest/machine/address_space.h"
+
+namespace simclock::kernel {
+namespace {
+
+using Kind = TableEntry::Kind;
+using machine::MappingInfo;
+
+std::vector<MappingInfo> mappings_of(const Process& process) {
+  return process.memory ? process.memory->mappings() : std::vector<MappingInfo>{};
+}
+
+struct MemoryUse {
+  uint64_t mapped = 0;
+  uint64_t resident = 0;
+};
+
+// What is really resident depends on the host, so a guest is told an eighth of what it can reach, up to a limit.
+MemoryUse memory_use(const Process& process) {
+  MemoryUse use;
+  for (const MappingInfo& mapping : mappings_of(process)) {
+    use.mapped += mapping.end - mapping.start;
+    use.resident += mapping.protection != PROT_NONE ? mapping.end - mapping.start : 0;
+  }
+  use.resident = std::min(use.resident / 8, kGuestMemoryBytes / 4) / kBlockBytes * kBlockBytes;
+  return use;
+}
+
+int id_of(const Subject& about) { return about.thread != nullptr ? about.thread->tid() : about.process.pid; }
+
+const std::string& name_of(const Subject& about) {
+  return about.thread != nullptr ? about.thread->name : about.process.name;
+}
+
+Duration cpu_time_of(const Subject& about) {
+  return about.thread != nullptr ? about.thread->cpu_time : about.process.cpu_time;
+}
+
+char state_of(const Subject& about) {
+  if (about.thread == nullptr || about.process.stopped) {
+    return about.process.state_letter();
+  }
+  return about.thread->runnable() ? 'R' : 'S';
+}
+
+struct SignalSets {
+  SignalSet pending = 0, blocked = 0, ignored = 0, caught = 0;
+};
+
+SignalSets signal_sets(const Subject& about) {
+  SignalSets sets;
+  if (about.process.zombie()) {
+    return sets;
+  }
+  const Thread& thread = about.thread != nullptr ? *about.thread : *about.process.threads().front();
+  sets.pending = thread.signals.pending.set();
+  sets.blocked = thread.signals.blocked;
+  for (int signal = 1; signal <= kSignalCount; ++signal) {
+    if (const uint64_t handler = about.process.signals.action(signal).handler; handler != SignalAction::kDefault) {
+      (handler == SignalAction::kIgnore ? sets.ignored : sets.caught) |= signal_bit(signal);
+    }
+  }
+  return sets;
+}
+
+std::string stat_line(const Subject& about) {
+  const Process& process = about.process;
+  const MemoryUse use = memory_use(process);
+  const SignalSets signals = signal_sets(about);
+  const machine::ProgramLayout layout = process.memory ? process.memory->layout : machine::ProgramLayout{};
+  const Clocks& clocks = about.kernel.clocks();
+  const Duration started = clocks.elapsed(process.started) + clocks.monotonic_offset;
+  constexpr SignalSet kOldSignals = 0x7fffffff;
+  return format("%d (%s) %c %d %d %d 0 -1 4194304 0 0 0 0 ", id_of(about), name_of(about).c_str(), state_of(about),
+                process.parent_pid, process.group, process.session) +
+         format("%ld 0 %ld 0 %d %d %zu 0 %ld ", cpu_time_of(about) / kClockTick, process.children_cpu_time / kClockTick,
+                20 + process.settings.nice, process.settings.nice, process.threads().size(), started / kClockTick) +
+         format("%lu %lu %lu %lu %lu %lu 0 0 ", use.mapped, use.resident / kBlockBytes,
+                process.limits[RLIMIT_RSS].rlim_cur, layout.code.start, layout.code.end, layout.stack_start) +
+         format("%lu %lu %lu %lu 0 0 0 %d 0 0 0 0 0 0 ", signals.pending & kOldSignals, signals.blocked & kOldSignals,
+                signals.ignored & kOldSignals, signals.caught & kOldSignals, process.exit_signal) +
+         format("0 0 %lu %lu %lu %lu %lu %d\n", layout.heap.start, layout.arguments.start, layout.arguments.end,
+                layout.environment.start, layout.environment.end, process.exit_status.value_or(0));
+}
+
+std::string statm(const Subject& about) {
+  const MemoryUse use = memory_use(about.process);
+  return format("%lu %lu 0 0 0 %lu 0\n", use.mapped / kBlockBytes, use.resident / kBlockBytes,
+                use.resident / kBlockBytes);
+}
+
+const char* state_name(char letter) {
+  return letter == 'R' ? "running" : letter == 'S' ? "sleeping" : letter == 'T' ? "stopped" : "zombie";
+}
+
+std::string identity_lines(const Subject& about) {
+  const Process& process = about.process;
+  const Credentials& who = process.credentials;
+  std::string groups;
+  for (const uint32_t group : who.groups) {
+    groups += std::to_string(group) + " ";
+  }
+  return format("Name:\t%s\nUmask:\t%04o\nState:\t%c (%s)\n", name_of(about).c_str(),
+                process.paths ? process.paths->umask : 0, state_of(about), state_name(state_of(about))) +
+         format("Tgid:\t%d\nNgid:\t0\nPid:\t%d\nPPid:\t%d\nTracerPid:\t0\n", process.pid, id_of(about),
+                process.parent_pid) +
+         format("Uid:\t%u\t%u\t%u\t%u\n", who.uid, who.effective_uid, who.saved_uid, who.effective_uid) +
+         format("Gid:\t%u\t%u\t%u\t%u\n", who.gid, who.effective_gid, who.saved_gid, who.effective_gid) +
+         format("FDSize:\t%d\nGroups:\t%s\nNSpid:\t%d\n",
+                process.descriptors ? (process.descriptors->end() | 63) + 1 : 0, groups.c_str(), id_of(about));
+}
+
+std::string status(const Subject& about) {
+  const MemoryUse use = memory_use(about.process);
+  const SignalSets signals = signal_sets(about);
+  const uint64_t capabilities = about.process.credentials.privileged() ? 0x1ffffffffff : 0;
+  return identity_lines(about) + size_line("VmPeak", use.mapped) + size_line("VmSize", use.mapped) +
+         size_line("VmLck", 0) + size_line("VmHWM", use.resident) + size_line("VmRSS", use.resident) +
+         size_line("RssAnon", use.resident) + size_line("RssFile", 0) + size_line("RssShmem", 0) +
+         size_line("VmData", use.resident) + size_line("VmSwap", 0) +
+         format("Threads:\t%zu\nSigPnd:\t%016lx\nShdPnd:\t%016lx\n", about.process.threads().size(), signals.pending,
+                about.process.signals.pending.set()) +
+         format("SigBlk:\t%016lx\nSigIgn:\t%016lx\nSigCgt:\t%016lx\n", signals.blocked, signals.ignored,
+                signals.caught) +
+         format("CapInh:\t%016x\nCapPrm:\t%016lx\nCapEff:\t%016lx\nNoNewPrivs:\t%d\n", 0, capabilities, capabilities,
+                about.process.settings.no_new_privileges ? 1 : 0) +
+         "Seccomp:\t0\nCpus_allowed:\t1\nCpus_allowed_list:\t0\nMems_allowed:\t1\nMems_allowed_list:\t0\n"
+         "voluntary_ctxt_switches:\t0\nnonvoluntary_ctxt_switches:\t0\n";
+}
+
+std::string mapping_line(const MappingInfo& mapping) {
+  const auto letter = [&](int bit, char shown) { return (mapping.protection & bit) != 0 ? shown : '-'; };
+  const std::string head =
+      format("%08lx-%08lx %c%c%c%c %08lx %02x:00 %lu ", mapping.start, mapping.end, letter(PROT_READ, 'r'),
+             letter(PROT_WRITE, 'w'), letter(PROT_EXEC, 'x'), mapping.shared ? 's' : 'p', mapping.offset,
+             mapping.inode != 0 ? facts_of(Mount::kDisk).major : 0, mapping.inode);
+  return mapping.name.empty() ? head + "\n" : format("%-72s %s\n", head.c_str(), mapping.name.c_str());
+}
+
+std::string maps(const Subject& about) {
+  std::string text;
+  for (const MappingInfo& mapping : mappings_of(about.process)) {
+    text += mapping_line(mapping);
+  }
+  return text;
+}
+
+std::string smaps(const Subject& about) {
+  std::string text;
+  for (const MappingInfo& mapping : mappings_of(about.process)) {
+    text += mapping_line(mapping) + size_line("Size", mapping.end - mapping.start);
+    for (const char* name : {"Rss", "Pss", "Shared_Dirty", "Private_Clean", "Private_Dirty", "AnonHugePages", "Swap"}) {
+      text += size_line(name, 0);
+    }
+  }
+  return text;
+}
+
+std::string joined_with_nuls(const std::vector<std::string>& words) {
+  std::string text;
+  for (const std::string& word : words) {
+    text.append(word).push_back('\0');
+  }
+  return text;
+}
+
+std::string auxiliary_vector(const Subject& about) {
+  if (!about.process.memory) {
+    return {};
+  }
+  const std::vector<uint64_t>& words = about.process.memory->layout.auxiliary_vector;
+  return {reinterpret_cast<const char*>(words.data()), words.size() * sizeof(uint64_t)};
+}
+
+std::string limits(const Subject& about) {
+  static constexpr std::array<std::array<const char*, 2>, RLIM_NLIMITS> kNamesAndUnits{{
+      {"cpu time", "seconds"},
+      {"file size", "bytes"},
+      {"data size", "bytes"},
+      {"stack size", "bytes"},
+      {"core file size", "bytes"},
+      {"resident set", "bytes"},
+      {"processes", "processes"},
+      {"open files", "files"},
+      {"locked memory", "bytes"},
+      {"address space", "bytes"},
+      {"file locks", "locks"},
+      {"pending signals", "signals"},
+      {"msgqueue size", "bytes"},
+      {"nice priority", ""},
+      {"realtime priority", ""},
+      {"realtime timeout", "us"},
+  }};
+  const auto shown = [](rlim_t limit) { return limit == RLIM_INFINITY ? "unlimited" : std::to_string(limit); };
+  std::string text = format("%-25s %-20s %-20s %-10s\n", "Limit", "Soft Limit", "Hard Limit", "Units");
+  for (size_t index = 0; index < kNamesAndUnits.size(); ++index) {
+    const rlimit& limit = about.process.limits[index];
+    text += format("Max %-21s %-20s %-20s %-10s\n", kNamesAndUnits[index][0], shown(limit.rlim_cur).c_str(),
+                   shown(limit.rlim_max).c_str(), kNamesAndUnits[index][1]);
+  }
+  return text;
+}
+
+std::string mounts(const Subject& /*about*/) {
+  std::string text;
+  for (const MountFacts& mount : kMounts) {
+    text += format("%s %s %s rw,noatime 0 0\n", mount.source, mount.path, mount.type);
+  }
+  return text;
+}
+
+std::string mount_info(const Subject& /*about*/) {
+  std::string text;
+  for (int id = 1; const MountFacts& mount : kMounts) {
+    text += format("%d 1 %u:%u / %s rw,noatime - %s %s rw\n", id++, mount.major, mount.minor, mount.path, mount.type,
+                   mount.source);
+  }
+  return text;
+}
+
+std::string children(const Subject& about) {
+  std::string text;
+  for (const Process* child : about.kernel.processes().children_of(id_of(about))) {
+    text += std::to_string(child->pid) + " ";
+  }
+  return text;
+}
+
+std::string command_line(const Subject& about) { return joined_with_nuls(about.process.arguments); }
+std::string environment(const Subject& about) { return joined_with_nuls(about.process.environment); }
+std::string command_name(const Subject& about) { return name_of(about) + "\n"; }
+std::string schedule_statistics(const Subject& about) { return format("%ld 0 0\n", cpu_time_of(about).count()); }
+std::string executable(const Subject& about) { return about.process.executable_path; }
+std::string working_folder(const Subject& about) {
+  return about.process.paths ? about.process.paths->working->shown_path() : "";
+}
+
+constexpr TableEntry kTable[] = {
+    {"auxv", auxiliary_vector},
+    {"cgroup", "0::/\n"},
+    {"children", children},
+    {"cmdline", command_line},
+    {"comm", command_name, Kind::kSetting},
+    {"coredump_filter", "00000033\n", Kind::kSetting},
+    {"cwd", working_folder, Kind::kLink},
+    {"environ", environment},
+    {"exe", executable, Kind::kLink},
+    {"io", "rchar: 0\nwchar: 0\nsyscr: 0\nsyscw: 0\nread_bytes: 0\nwrite_bytes: 0\ncancelled_write_bytes: 0\n"},
+    {"limits", limits},
+    {"loginuid", "4294967295"},
+    {"maps", maps},
+    {"mountinfo", mount_info},
+    {"mounts", mounts},
+    {"net", "../net", Kind::kLink},
+    {"oom_adj", "0\n", Kind::kSetting},
+    {"oom_score", "0\n"},
+    {"oom_score_adj", "0\n", Kind::kSetting},
+    {"root", "/", Kind::kLink},
+    {"schedstat", schedule_statistics},
+    {"smaps", smaps},
+    {"stat", stat_line},
+    {"statm", statm},
+    {"status", status},
+    {"wchan", "0"},
+};
+
+}  // namespace
+
+Table process_table() { return kTable; }
+
+}  // namespace simclock::kernel

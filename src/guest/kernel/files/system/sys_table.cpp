@@ -1,0 +1,50 @@
+// The files of /sys.
+
+#include "guest/kernel/core/kernel.h"
+#include "guest/kernel/files/system/tables.h"
+#include "guest/kernel/files/system/text.h"
+
+namespace simclock::kernel {
+namespace {
+
+std::string link_speed(const Subject& about) {
+  return format("%lu\n", about.kernel.spec().access.bandwidth.bits_per_second / 1'000'000);
+}
+
+std::string hardware_address(const Subject& about) {
+  const uint32_t ip = about.kernel.spec().address.value;
+  return format("02:00:%02x:%02x:%02x:%02x\n", ip >> 24, ip >> 16 & 0xff, ip >> 8 & 0xff, ip & 0xff);
+}
+
+constexpr TableEntry kTable[] = {
+    {"class/net/eth0/address", hardware_address},
+    {"class/net/eth0/ifindex", "2\n"},
+    {"class/net/eth0/mtu", "1500\n"},
+    {"class/net/eth0/operstate", "up\n"},
+    {"class/net/eth0/speed", link_speed},
+    {"class/net/lo/address", "00:00:00:00:00:00\n"},
+    {"class/net/lo/ifindex", "1\n"},
+    {"class/net/lo/mtu", "65536\n"},
+    {"class/net/lo/operstate", "unknown\n"},
+    {"devices/system/clocksource/clocksource0/available_clocksource", "tsc\n"},
+    {"devices/system/clocksource/clocksource0/current_clocksource", "tsc\n"},
+    {"devices/system/cpu/cpu0/topology/core_id", "0\n"},
+    {"devices/system/cpu/cpu0/topology/core_siblings", "1\n"},
+    {"devices/system/cpu/cpu0/topology/core_siblings_list", "0\n"},
+    {"devices/system/cpu/cpu0/topology/physical_package_id", "0\n"},
+    {"devices/system/cpu/cpu0/topology/thread_siblings", "1\n"},
+    {"devices/system/cpu/cpu0/topology/thread_siblings_list", "0\n"},
+    {"devices/system/cpu/kernel_max", "0\n"},
+    {"devices/system/cpu/online", "0\n"},
+    {"devices/system/cpu/possible", "0\n"},
+    {"devices/system/cpu/present", "0\n"},
+    {"fs/cgroup", "", TableEntry::Kind::kFolder},
+    {"kernel/mm/transparent_hugepage/enabled", "always madvise [never]\n"},
+    {"kernel/mm/transparent_hugepage/hpage_pmd_size", "2097152\n"},
+};
+
+}  // namespace
+
+Table sys_table() { return kTable; }
+
+}  // namespace simclock::kernel
