@@ -36,7 +36,10 @@ bool Receiver::on_data(Instant now, const Segment& segment, const Terms& terms, 
     on_unusable(segment);
     return false;
   }
-  window_.on_data(segment.payload.size());
+  // Without SACK, a changed window would keep the peer from seeing a duplicate.
+  if (terms.sack || segment.sequence <= next_) {
+    window_.on_data(segment.payload.size());
+  }
   if (segment.sequence > next_) {
     take_early(segment);
     return false;

@@ -1,0 +1,164 @@
+// Loss, reordering and marks. The path takes 5 ms each way, and each test starts at 100 ms with a window of 10.
+#include <gmock/gmock.h>
+#include <linux/tcp.h>
+
+#include "tcp/pair.h"
+
+namespace simclock::tcp {
+namespace {
+
+using testing::ElementsAre;
+
+class Losses : public testing::Test, protected Pair {
+ protected:
+  explicit Losses(const Options& options = {}) : Pair(options) {
+    server.program = [this] {
+      const auto text = server.receive();
+      received += text ? text->size() : 0;
+    };
+  }
+
+  void transfer(size_t count, std::function<Duration(Segment&)> meddle) {
+    open();
+    client.meddle = std::move(meddle);
+    ASSERT_TRUE(client.send(segments(count)));
+    run_for(5s);
+    ASSERT_EQ(received, count * kFull);
+  }
+  [[nodiscard]] std::vector<int64_t> times_of_segment(uint32_t position) const {
+    const Sequence start = client.sent[0].fields.sequence + (position - 1) * kFull;
+    return client.times([&](const Sent& sent) { return has_data(sent) && sent.fields.sequence == start; });
+  }
+  [[nodiscard]] uint32_t threshold() const { return client.info<tcp_info>().tcpi_snd_ssthresh; }
+  [[nodiscard]] uint32_t window() const { return client.info<tcp_info>().tcpi_snd_cwnd; }
+
+  size_t received = 0;
+};
+
+std::function<Duration(Segment&)> delay_first(Duration delay) {
+  return [delay](Segment& /*segment*/) mutable { return std::exchange(delay, {}); };
+}
+
+TEST_F(Losses, SlowStartDoublesEachRoundTripAndStartsAgainAfterIdleness) {
+  transfer(60, nullptr);
+  const auto times = client.times(has_data);
+  EXPECT_EQ(std::ranges::count(times, 100), 10);
+  EXPECT_EQ(std::ranges::count(times, 110), 20);
+  EXPECT_GT(window(), 40);
+  ASSERT_TRUE(client.send(segments(60)));
+  EXPECT_EQ(std::ranges::count(client.times(has_data), 5100), 10);
+}
+
+TEST_F(Losses, OneLossIsRepairedInOneRoundTripAndCubicKeepsSevenTenths) {
+  transfer(10, lose_data({1}));
+  EXPECT_THAT(times_of_segment(1), ElementsAre(100, 110));
+  EXPECT_EQ(client.retransmits, 1);
+  EXPECT_EQ(threshold(), 7);
+}
+
+TEST_F(Losses, SeveralHolesAreRepairedTogether) {
+  transfer(10, lose_data({1, 3, 5}));
+  EXPECT_THAT(times_of_segment(5), ElementsAre(100, 110));
+  EXPECT_EQ(client.retransmits, 3);
+  EXPECT_EQ(threshold(), 7);
+}
+
+TEST_F(Losses, ALostCopyNeedsNoTimeout) {
+  transfer(40, lose_data({1, 13}));
+  EXPECT_THAT(times_of_segment(1), ElementsAre(100, 110, 120));
+  EXPECT_EQ(client.timeouts, 0);
+}
+
+TEST_F(Losses, AHoleWithOneSegmentBehindItWaitsAQuarterOfARoundTrip) {
+  transfer(2, lose_data({1}));
+  EXPECT_THAT(times_of_segment(1), ElementsAre(100, 114));
+}
+
+TEST_F(Losses, ALostTailIsProbedAfterTwoRoundTrips) {
+  transfer(10, lose_data({8, 9, 10}));
+  EXPECT_THAT(times_of_segment(10), ElementsAre(100, 132));
+  EXPECT_THAT(times_of_segment(8), ElementsAre(100, 142));
+  EXPECT_EQ(client.timeouts, 0);
+}
+
+TEST_F(Losses, ATimeoutRestartsFromOneSegment) {
+  transfer(10, lose_data({1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}));
+  EXPECT_THAT(times_of_segment(1), ElementsAre(100, 332));
+  EXPECT_THAT(times_of_segment(3), ElementsAre(100, 342));
+  EXPECT_THAT(times_of_segment(4), ElementsAre(100, 352));
+  EXPECT_EQ(client.timeouts, 1);
+}
+
+TEST_F(Losses, ReorderingIsUndoneAndThenTolerated) {
+  transfer(20, delay_first(1ms));
+  EXPECT_EQ(client.retransmits, 1);
+  EXPECT_EQ(threshold(), CongestionWindow::kNoThreshold);
+  client.meddle = delay_first(1ms);
+  ASSERT_TRUE(client.send(segments(10)));
+  run_for(1s);
+  EXPECT_EQ(client.retransmits, 1);
+}
+
+TEST_F(Losses, ADelaySpikeIsUndone) {
+  transfer(10, [&](Segment& /*segment*/) { return std::max<Duration>(kStart + 330ms - now, 0ms); });
+  EXPECT_EQ(client.timeouts, 1);
+  EXPECT_EQ(client.retransmits, 2) << "a probe and one copy, not the whole window";
+  EXPECT_EQ(threshold(), CongestionWindow::kNoThreshold);
+}
+
+TEST_F(Losses, WithoutTimestampsFrtoFindsTheFalseTimeout) {
+  client.meddle = [](Segment& syn) {
+    syn.has_timestamps = false;
+    return Duration::zero();
+  };
+  transfer(30, [&](Segment& /*segment*/) { return std::max<Duration>(kStart + 400ms - now, 0ms); });
+  EXPECT_EQ(client.timeouts, 1);
+  EXPECT_EQ(client.retransmits, 1);
+  EXPECT_EQ(threshold(), CongestionWindow::kNoThreshold);
+}
+
+TEST_F(Losses, WithoutSackHolesAreRepairedOneARoundTrip) {
+  client.meddle = [](Segment& syn) {
+    syn.sack_permitted = false;
+    return Duration::zero();
+  };
+  transfer(10, lose_data({1, 3}));
+  EXPECT_THAT(times_of_segment(1), ElementsAre(100, 110));
+  EXPECT_THAT(times_of_segment(3), ElementsAre(100, 120));
+}
+
+TEST_F(Losses, TheReceiverReportsTheNewestBlockFirstAndDuplicatesOnce) {
+  transfer(4, lose_data({1, 3}));
+  const Sequence start = client.sent[0].fields.sequence;
+  const Segment& second = server.sent[1].fields;
+  ASSERT_EQ(second.sack_count, 2);
+  EXPECT_EQ(second.sacks[0], (Range{start + 3 * kFull, start + 4 * kFull}));
+  EXPECT_EQ(second.sacks[1], (Range{start + kFull, start + 2 * kFull}));
+
+  Segment again = client.sent[0].fields;
+  again.payload = as_view("x");
+  inject(server, again);
+  EXPECT_EQ(server.sent.back().fields.sacks[0], (Range{start, start + 1}));
+  ASSERT_TRUE(server.send("y"));
+  EXPECT_EQ(server.sent.back().fields.sack_count, 0);
+}
+
+class RenoWithEcn : public Losses {
+ protected:
+  RenoWithEcn() : Losses({.request_ecn = true, .congestion = Congestion::kReno}) {}
+};
+
+TEST_F(RenoWithEcn, AMarkHalvesTheWindowOnceWithoutACopy) {
+  transfer(40, [is_first = true](Segment& segment) mutable {
+    EXPECT_EQ(segment.ecn, Ecn::kCapable);
+    segment.ecn = std::exchange(is_first, false) ? Ecn::kCongested : segment.ecn;
+    return Duration::zero();
+  });
+  EXPECT_EQ(threshold(), 5);
+  EXPECT_EQ(client.retransmits, 0);
+  EXPECT_EQ(client.times([](const Sent& sent) { return sent.fields.has(kCwr); }).size(), 1);
+  EXPECT_FALSE(server.sent.back().fields.has(kEce));
+}
+
+}  // namespace
+}  // namespace simclock::tcp
