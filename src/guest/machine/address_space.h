@@ -107,7 +107,11 @@ class AddressSpace {
 
   [[nodiscard]] bool owns(uint64_t address, uint64_t length) const;
   [[nodiscard]] Result<uint64_t> place(uint64_t hint, uint64_t length, int flags) const;
+  [[nodiscard]] Result<uint64_t> place_low(uint64_t length) const;
+  Status change_protection(Range range, int protection);
   void remove(Range range);
+  // In a child's own process, before anything else.
+  void finish_fork();
   Result<uint64_t> move_mapping(const Region& source, const RemapRequest& request);
 
   HostProcesses& hosts_;

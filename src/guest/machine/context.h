@@ -61,7 +61,7 @@ class Context {
   uint64_t resume_at_ = 0;
   bool extended_ = false;  // Otherwise only `xmm` and `mxcsr` count, and the rest is in its initial state.
   bool has_wide_state_ = false;
-  bool was_spinning_ = false;
+  bool spin_check_due_ = false;
   uint32_t busy_ticks_ = 0;
   VectorState vector_;
   Bytes wide_state_;  // AVX-512 registers, for a program that uses them without asking.

@@ -26,12 +26,20 @@ struct HostProcess {
 class HostProcesses {
  public:
   using Loop = AddressSpace* (*)(Machine&);
+  using SaveSpace = void (*)(const AddressSpace&, ByteSink&);
+  using RestoreSpace = void (*)(const AddressSpace&, ByteSource&);
+
+  // Once for each worker.
+  static void prepare();
+  // Whether low memory, in the calling process, is this slot's.
+  static bool has_low_memory(Slot slot) { return low_memory_owner_ == slot.number(); }
 
   HostProcesses(Slot slot, bool isolate);
 
   [[nodiscard]] Slot slot() const { return slot_; }
   [[nodiscard]] bool has_turn(const HostProcess& host) const { return holder_ == &host; }
   [[nodiscard]] size_t child_count() const;
+  [[nodiscard]] std::vector<AddressSpace*> spaces() const;
 
   // Finds a home for a space that has no mappings yet.
   void house(AddressSpace& space);
@@ -41,30 +49,35 @@ class HostProcesses {
 
   // The rest are for the worker's process.
   void take_turns(Machine& machine, Loop loop);
-  // Each calls its function in every space's own process, and carries the bytes from or to the worker.
-  void save_spaces(ByteSink& image, void (*save)(const AddressSpace&, ByteSink&));
-  void restore_spaces(ByteSource& image, void (*restore)(const AddressSpace&, ByteSource&));
-  // For a restored arena, whose processes belong to some other worker.
+  // Each calls its function in the space's own process, and carries the bytes to or from the worker.
+  void save_space(const AddressSpace& space, ByteSink& image, SaveSpace save);
+  void restore_space(const AddressSpace& space, ByteSource& image, RestoreSpace restore);
+  // For a restored arena, whose processes belonged to some other worker: gives every space a new, empty home.
   void forget_processes();
   void end_all();
 
  private:
   class Courier;
+  static constexpr uint32_t kNoOwner = guest::kSlotCount;
+  static inline uint32_t low_memory_owner_ = kNoOwner;
 
+  static void prepare_courier();
+  static void bind(AddressSpace& space, HostProcess& host);
   [[nodiscard]] bool worker_can_house(const AddressSpace& space) const;
-  [[nodiscard]] std::vector<AddressSpace*> spaces() const;
-  void bind(AddressSpace& space, HostProcess& host);
   HostProcess& start_process(bool copy_space);
   void end_process(HostProcess& host);
   void end_spares();
   void reap();
+  void keep_house();
   void move_out_of_worker();
 
-  [[noreturn]] void serve(HostProcess& self);
+  [[noreturn]] void serve(HostProcess& self) noexcept;
   void pass_turn(HostProcess& to);
-  void await_turn(HostProcess& self);
-  void tidy(HostProcess& self);
-  void check_children_alive() const;
+  void await_turn(HostProcess& self, int own_pid);
+  void check_holder_alive() const;
+  // Does what was left for the holder while it lacked the turn.
+  void tidy();
+  void note_low_memory() const;
 
   Slot slot_;
   HostProcess* holder_ = &worker_;
@@ -74,10 +87,12 @@ class HostProcesses {
   uint32_t grants_since_fork_ = 0;
   HostProcess worker_;
 
+  // What a child does with the turn: the errand if there is one, or else the loop.
   Machine* machine_ = nullptr;
   Loop loop_ = nullptr;
-  void (*save_)(const AddressSpace&, ByteSink&) = nullptr;
-  void (*restore_)(const AddressSpace&, ByteSource&) = nullptr;
+  void (*errand_)(HostProcesses&) = nullptr;
+  SaveSpace save_ = nullptr;
+  RestoreSpace restore_ = nullptr;
 
   // Entries are reused and never freed, since a process that was just killed may still be reading its own.
   std::list<HostProcess> children_;

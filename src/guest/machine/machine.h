@@ -128,8 +128,8 @@ class Machine {
 
   // Deals with what the kernel need not see. Nothing means that the thread goes on.
   std::optional<Stop> handle_signal(AddressSpace& space, Context& context);
-  std::optional<Stop> handle_tick(AddressSpace& space, Context& context);
-  std::optional<Stop> read_time_stamp(Registers& registers, size_t instruction_size);
+  Stop handle_trapped_call(AddressSpace& space, Context& context) const;
+  std::optional<Stop> handle_fault(AddressSpace& space, Registers& registers);
 
   ClockPage& clock_;
   Options options_;

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "base/time.h"
 
 namespace simclock::machine {
 
@@ -18,6 +19,12 @@ class Mappable {
   // What /proc/self/maps shows. The inode number also tells futexes in shared mappings apart.
   [[nodiscard]] virtual std::string guest_path() const = 0;
   [[nodiscard]] virtual uint64_t inode_number() const = 0;
+
+  // For msync: the first says when the disk will be done, and the second is called then.
+  virtual Instant begin_sync() { return kStart; }
+  virtual void finish_sync() {}
+  // mprotect is about to make a shared mapping of it writable.
+  virtual void on_writable() {}
 };
 
 }  // namespace simclock::machine

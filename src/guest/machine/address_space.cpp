@@ -1,0 +1,292 @@
+#include "guest/machine/address_space.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "guest/machine/cpuid_sites.h"
+#include "guest/machine/host_memory.h"
+
+namespace simclock::machine {
+namespace {
+
+constexpr int kAccessBits = PROT_READ | PROT_WRITE | PROT_EXEC;
+constexpr int kProtSem = 8;
+constexpr uint64_t kUserAddressLimit = (uint64_t{1} << 47) - kPageSize;
+constexpr size_t kMaxRegions = 65530;
+constexpr uint8_t kTrapsBeforeRewrite = 6;
+
+bool fits_address_space(uint64_t address, uint64_t length) {
+  return Range{0, kUserAddressLimit}.contains(address, length);
+}
+
+// Linux's heuristic: only a single request beyond all of memory is refused.
+bool overcommits(const MapRequest& request) {
+  return (request.protection & PROT_WRITE) != 0 && (request.flags & MAP_TYPE) == MAP_PRIVATE &&
+         (request.flags & MAP_NORESERVE) == 0 && request.length > kGuestRamBytes;
+}
+
+std::string name_of(const Region& region) {
+  switch (region.kind) {
+    case RegionKind::kHeap:
+      return "[heap]";
+    case RegionKind::kStack:
+      return "[stack]";
+    case RegionKind::kVdso:
+      return "[vdso]";
+    default:
+      return region.file ? region.file->guest_path() : "";
+  }
+}
+
+}  // namespace
+
+AddressSpace::AddressSpace(HostProcesses& hosts, bool fixed_address)
+    : hosts_(hosts), fixed_address_(fixed_address), regions_(hosts.slot().user()) {
+  layout.mapping_ceiling = slot().user().end;
+}
+
+AddressSpace::~AddressSpace() { hosts_.vacate(*this); }
+
+Result<uint64_t> AddressSpace::map(const MapRequest& request) {
+  const bool shared = (request.flags & MAP_TYPE) != MAP_PRIVATE;
+  const bool writable = (request.protection & PROT_WRITE) != 0;
+  if (request.length == 0 || !is_page_aligned(request.offset) || (shared && !request.file)) {
+    return Errno{EINVAL};
+  }
+  if (request.length > kSlotBytes || overcommits(request) || regions_.size() >= kMaxRegions) {
+    return Errno{ENOMEM};
+  }
+  const uint64_t length = page_ceil(request.length);
+  if (request.file && request.offset > std::numeric_limits<int64_t>::max() - length) {
+    return Errno{EOVERFLOW};
+  }
+  if (shared && writable && !request.may_write) {
+    return Errno{EACCES};
+  }
+  const uint64_t start = TRY(place(request.address, length, request.flags));
+  TRY(install({.range = {start, start + length},
+               .file = request.file,
+               .offset = request.file ? request.offset : 0,
+               .protection = static_cast<uint8_t>(request.protection & kAccessBits),
+               .shared = shared,
+               .may_write = !shared || request.may_write}));
+  return start;
+}
+
+Status AddressSpace::install(Region region) {
+  TRY(host_memory::map(region));
+  region.ever_writable |= (region.protection & PROT_WRITE) != 0;
+  rewrite_cpuid_sites(region);
+  regions_.insert(std::move(region));
+  return {};
+}
+
+Status AddressSpace::unmap(uint64_t address, uint64_t length) {
+  if (!is_page_aligned(address) || length == 0 || !fits_address_space(address, length)) {
+    return Errno{EINVAL};
+  }
+  const Range range{address, page_ceil(address + length)};
+  remove(range.within(slot().user()));
+  remove(range.within(kLowMemory));
+  return {};
+}
+
+Status AddressSpace::protect(uint64_t address, uint64_t length, int protection) {
+  if (!is_page_aligned(address) || (protection & ~(kAccessBits | kProtSem | PROT_GROWSDOWN)) != 0) {
+    return Errno{EINVAL};
+  }
+  if (length == 0) {
+    return {};
+  }
+  if (!owns(address, length)) {
+    return Errno{ENOMEM};
+  }
+  Range wanted{address, page_ceil(address + length)};
+  if ((protection & PROT_GROWSDOWN) != 0) {
+    const Region* stack = regions_.find(address);
+    if (stack == nullptr || stack->kind != RegionKind::kStack) {
+      return Errno{stack == nullptr ? ENOMEM : EINVAL};
+    }
+    wanted.start = stack->range.start;
+  }
+  // As on Linux, what comes before a hole is changed even though the call fails.
+  const Range mapped = regions_.mapped_prefix(wanted);
+  if (!mapped.empty()) {
+    TRY(change_protection(mapped, protection & kAccessBits));
+  }
+  return mapped.end == wanted.end ? Status{} : Errno{ENOMEM};
+}
+
+Status AddressSpace::change_protection(Range range, int protection) {
+  const bool writable = (protection & PROT_WRITE) != 0;
+  for (const Region& region : regions_.overlapping(range)) {
+    if (writable && region.shared) {
+      if (!region.may_write) {
+        return Errno{EACCES};
+      }
+      region.file->on_writable();
+    }
+  }
+  host_memory::protect(range, protection);
+  regions_.update(range, [&](Region& region) {
+    // Code may have been rewritten.
+    region.ever_writable |= writable || (region.protection & PROT_EXEC) != 0;
+    region.protection = protection;
+    rewrite_cpuid_sites(region);
+  });
+  return {};
+}
+
+uint64_t AddressSpace::set_break(uint64_t address) {
+  Range& heap = layout.heap;
+  if (address < heap.start || address - heap.start > kGuestRamBytes) {
+    return heap.end;
+  }
+  const Range added{page_ceil(heap.end), page_ceil(address)};
+  if (added.empty()) {
+    remove({added.end, added.start});
+  } else if (!regions_.is_free({added.start, added.end + kPageSize}) ||
+             !install({.range = added, .protection = PROT_READ | PROT_WRITE, .kind = RegionKind::kHeap})) {
+    return heap.end;
+  }
+  return heap.end = address;
+}
+
+Status AddressSpace::discard(Range range) {
+  if (!owns(range.start, range.size())) {
+    return Errno{ENOMEM};
+  }
+  madvise(range.data(), range.size(), MADV_DONTNEED);
+  for (const Region& region : regions_.overlapping(range)) {
+    if (region.file) {
+      rewrite_cpuid_sites(region.over(region.range.within(range)));
+    }
+  }
+  return is_mapped(range) ? Status{} : Errno{ENOMEM};
+}
+
+Status AddressSpace::punch_hole(Range range) {
+  if (!owns(range.start, range.size()) || !is_mapped(range)) {
+    return Errno{ENOMEM};
+  }
+  for (const Region& region : regions_.overlapping(range)) {
+    if (!region.shared || !region.may_write) {
+      return Errno{region.file ? EACCES : EINVAL};
+    }
+    region.file->on_writable();
+  }
+  if (madvise(range.data(), range.size(), MADV_REMOVE) != 0) {
+    fail_on_host("punch a hole in a guest's file");
+  }
+  return {};
+}
+
+Status AddressSpace::set_on_fork(Range range, OnFork behaviour) {
+  if (!owns(range.start, range.size())) {
+    return Errno{ENOMEM};
+  }
+  const auto has_file = [](const Region& region) { return region.file != nullptr; };
+  if (behaviour == OnFork::kWipe && std::ranges::any_of(regions_.overlapping(range), has_file)) {
+    return Errno{EINVAL};
+  }
+  regions_.update(range, [&](Region& region) { region.on_fork = behaviour; });
+  return is_mapped(range) ? Status{} : Errno{ENOMEM};
+}
+
+Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
+  auto child = std::make_shared<AddressSpace>(hosts_, fixed_address_);
+  child->layout = layout;
+  child->regions_ = regions_;
+  hosts_.house_fork(*child);
+  return child;
+}
+
+void AddressSpace::finish_fork() {
+  std::vector<Range> omitted;
+  for (const Region& region : regions_.all()) {
+    if (region.on_fork == OnFork::kOmit) {
+      omitted.push_back(region.range);
+    } else if (region.on_fork == OnFork::kWipe) {
+      madvise(region.range.data(), region.range.size(), MADV_DONTNEED);
+    }
+  }
+  for (const Range range : omitted) {
+    remove(range);
+  }
+}
+
+std::vector<MappingInfo> AddressSpace::mappings() const {
+  std::vector<MappingInfo> list;
+  for (const Region& region : regions_.all()) {
+    if (region.kind != RegionKind::kStubs) {
+      list.push_back({region.range.start, region.range.end, region.protection, region.shared, region.offset,
+                      region.file ? region.file->inode_number() : 0, name_of(region)});
+    }
+  }
+  return list;
+}
+
+std::optional<SharedWord> AddressSpace::shared_word(uint64_t address) const {
+  const Region* region = regions_.find(address);
+  if (region == nullptr || !region->shared) {
+    return std::nullopt;
+  }
+  return SharedWord{region->file->inode_number(), region->offset + address - region->range.start};
+}
+
+bool AddressSpace::count_trap(uint64_t address) {
+  uint8_t& count = trap_counts_[(address * 0x9e3779b97f4a7c15) >> 56];
+  count = (count + 1) % kTrapsBeforeRewrite;
+  return count == 0;
+}
+
+bool AddressSpace::owns(uint64_t address, uint64_t length) const {
+  return slot().user().contains(address, length) || (fixed_address_ && kLowMemory.contains(address, length));
+}
+
+Result<uint64_t> AddressSpace::place(uint64_t hint, uint64_t length, int flags) const {
+  if ((flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0) {
+    if (!is_page_aligned(hint)) {
+      return Errno{EINVAL};
+    }
+    if (!owns(hint, length)) {
+      return Errno{hint < kLowMemory.start ? EPERM : ENOMEM};
+    }
+    if ((flags & MAP_FIXED_NOREPLACE) != 0 && !regions_.is_free({hint, hint + length})) {
+      return Errno{EEXIST};
+    }
+    return hint;
+  }
+  if ((flags & MAP_32BIT) != 0) {
+    return place_low(length);
+  }
+  hint = page_floor(hint);
+  if (owns(hint, length) && regions_.is_free({hint, hint + length})) {
+    return hint;
+  }
+  const std::optional<uint64_t> room = regions_.find_room(length, layout.mapping_ceiling);
+  return room ? Result<uint64_t>{*room} : Errno{ENOMEM};
+}
+
+Result<uint64_t> AddressSpace::place_low(uint64_t length) const {
+  uint64_t start = kGiB;
+  for (const Region& region : regions_.overlapping({start, kLowMemory.end})) {
+    if (region.range.start >= start + length) {
+      break;
+    }
+    start = region.range.end;
+  }
+  return owns(start, length) ? Result<uint64_t>{start} : Errno{ENOMEM};
+}
+
+void AddressSpace::remove(Range range) {
+  // Low memory may be another guest's, so the table is asked first.
+  if (!regions_.is_free(range)) {
+    host_memory::unmap(range);
+    regions_.erase(range);
+  }
+}
+
+}  // namespace simclock::machine

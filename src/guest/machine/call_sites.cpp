@@ -1,0 +1,174 @@
+#include "guest/machine/call_sites.h"
+
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <array>
+
+#include "guest/machine/host_memory.h"
+#include "guest/machine/switch.h"
+
+namespace simclock::machine {
+namespace {
+
+constexpr size_t kSyscallSize = 2;
+constexpr size_t kJumpSize = 5;
+constexpr size_t kLongestDisplaced = 7;
+constexpr size_t kStubSize = 64;
+constexpr size_t kEntrySize = 21;
+constexpr uint8_t kJump = 0xe9;
+constexpr int kCode = PROT_READ | PROT_EXEC;
+
+// Opcodes that raise SIGILL or SIGSEGV at their own address, whatever follows them.
+constexpr auto kFaultingOpcodes =
+    std::to_array<uint8_t>({0x06, 0x07, 0x0e, 0x16, 0x17, 0x1e, 0x1f, 0x27, 0x2f, 0x37, 0x3f, 0x60, 0x61, 0x6c,
+                            0x6d, 0x6e, 0x6f, 0x9a, 0xce, 0xea, 0xec, 0xed, 0xee, 0xef, 0xf4, 0xfa, 0xfb});
+// Before `b8`, these could make it a move to r8d, or an operand of a longer instruction.
+constexpr auto kAmbiguousBeforeMove = std::to_array<uint8_t>({0x41, 0x43, 0x45, 0x47, 0x49, 0x89, 0x8b, 0x8d});
+
+const uint8_t* code_at(uint64_t address) { return reinterpret_cast<const uint8_t*>(address); }
+
+bool is_among(uint8_t byte, ByteView set) { return std::ranges::find(set, byte) != set.end(); }
+
+class Assembler {
+ public:
+  explicit Assembler(uint64_t start) : start_(start) {}
+
+  void copy(uint64_t from, size_t size) { append(code_, {code_at(from), size}); }
+  void jump(uint64_t target) { relative({kJump}, target); }
+  // See simclock_call_entry.
+  void enter_worker(uint64_t guest_rip, uint64_t resume_at) {
+    relative({0x48, 0x8d, 0x0d}, guest_rip);  // lea to rcx
+    relative({0x4c, 0x8d, 0x1d}, resume_at);  // lea to r11
+    code_.insert(code_.end(), {0xff, 0x24, 0x25});
+    append(code_, bytes_of(static_cast<uint32_t>(reinterpret_cast<uint64_t>(&simclock_switch.call_entry))));
+  }
+  void commit(int protection) const { host_memory::overwrite(start_, code_, protection); }
+
+ private:
+  void relative(std::initializer_list<uint8_t> opcode, uint64_t target) {
+    code_.insert(code_.end(), opcode);
+    append(code_, bytes_of(static_cast<uint32_t>(target - (start_ + code_.size() + sizeof(uint32_t)))));
+  }
+
+  uint64_t start_;
+  Bytes code_;
+};
+
+Range stubs_for(const AddressSpace& space, uint64_t site) {
+  return kLowMemory.contains(site) ? kLowStubs : space.slot().stubs();
+}
+
+// Where a jump at `address` leads, if it is one of ours.
+std::optional<uint64_t> stub_behind(const AddressSpace& space, uint64_t address) {
+  const uint64_t target = address + kJumpSize + load<int32_t>(code_at(address + 1));
+  if (*code_at(address) == kJump && stubs_for(space, address).contains(target)) {
+    return target;
+  }
+  return std::nullopt;
+}
+
+// With `must_fault`, the third byte of a jump from `from` to the stub is an instruction that faults.
+std::optional<uint64_t> find_free_stub(Range stubs, uint64_t from, bool must_fault) {
+  for (uint64_t stub = stubs.start; stub < stubs.end && stub - from < 2 * kGiB; stub += kStubSize) {
+    const auto third_byte = static_cast<uint8_t>((stub - from - kJumpSize) >> 8);
+    if ((!must_fault || is_among(third_byte, kFaultingOpcodes)) && *code_at(stub) == 0) {
+      return stub;
+    }
+  }
+  return std::nullopt;
+}
+
+// The size of a `mov $number, %eax` or `%rax` that ends at `site`, or 0.
+size_t size_of_number_move(uint64_t site, uint64_t number) {
+  const uint8_t* end = code_at(site);
+  if (load<uint32_t>(end - 4) != number) {
+    return 0;
+  }
+  if (end[-7] == 0x48 && end[-6] == 0xc7 && end[-5] == 0xc0) {
+    return 7;
+  }
+  return end[-5] == 0xb8 && !is_among(end[-6], kAmbiguousBeforeMove) ? 5 : 0;
+}
+
+// The size of an instruction that leaves room for a jump, works at any address and cannot fault; or 0.
+size_t size_of_movable(const uint8_t* code) {
+  if (code[0] == 0x3d) {  // cmp $n, %eax
+    return 5;
+  }
+  if (code[0] == 0x48 && code[1] == 0x3d) {  // cmp $n, %rax
+    return 6;
+  }
+  if ((code[0] & 0xf0) != 0x40 || code[2] < 0xc0) {
+    return 0;
+  }
+  // What is left has a REX prefix and only registers for operands.
+  switch (code[1]) {
+    case 0x63:  // movslq
+    case 0x85:  // test
+    case 0x89:  // mov
+      return 3;
+    case 0x83:  // cmp, add and their like, with one byte
+      return 4;
+    default:
+      return 0;
+  }
+}
+
+// The `syscall` stays, so jumps to it and restarts of it simply trap.
+void replace_move(Range stubs, uint64_t site, size_t move_size) {
+  const uint64_t move = site - move_size;
+  if (const std::optional<uint64_t> stub = find_free_stub(stubs, move, false)) {
+    Assembler body(*stub);
+    body.copy(move, move_size);
+    body.enter_worker(site + kSyscallSize, site + kSyscallSize);
+    body.commit(kCode);
+    Assembler patch(move);
+    patch.jump(*stub);
+    patch.commit(kCode);
+  }
+}
+
+void replace_call_and_follower(Range stubs, uint64_t site, size_t follower_size) {
+  const uint64_t follower = site + kSyscallSize;
+  if (const std::optional<uint64_t> stub = find_free_stub(stubs, site, true)) {
+    Assembler body(*stub);
+    body.enter_worker(follower, *stub + kEntrySize);
+    body.copy(follower, follower_size);
+    body.jump(follower + follower_size);
+    body.commit(kCode);
+    Assembler patch(site);
+    patch.jump(*stub);
+    patch.commit(kCode);
+  }
+}
+
+}  // namespace
+
+void rewrite_call_site(AddressSpace& space, uint64_t site, uint64_t number) {
+  const Region* region = space.regions().find(site);
+  // Code that a program makes for itself may change again. Unwinders know the return from a signal by its bytes.
+  if (region == nullptr || !region->file || region->shared || region->protection != kCode ||
+      !region->range.contains(site - kLongestDisplaced, 2 * kLongestDisplaced + kSyscallSize) ||
+      number == SYS_rt_sigreturn || stub_behind(space, site - 5) || stub_behind(space, site - 7)) {
+    return;
+  }
+  if (const size_t move_size = size_of_number_move(site, number)) {
+    replace_move(stubs_for(space, site), site, move_size);
+  } else if (const size_t follower_size = size_of_movable(code_at(site + kSyscallSize))) {
+    replace_call_and_follower(stubs_for(space, site), site, follower_size);
+  }
+}
+
+std::optional<uint64_t> find_displaced_instruction(const AddressSpace& space, uint64_t address) {
+  const uint64_t site = address - kSyscallSize;
+  const Region* region = space.regions().find(address);
+  if (region == nullptr || (region->protection & PROT_EXEC) == 0 || !region->range.contains(site, kJumpSize)) {
+    return std::nullopt;
+  }
+  const std::optional<uint64_t> stub = stub_behind(space, site);
+  return stub ? std::optional{*stub + kEntrySize} : std::nullopt;
+}
+
+}  // namespace simclock::machine

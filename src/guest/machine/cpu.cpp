@@ -1,0 +1,130 @@
+#include "guest/machine/cpu.h"
+
+#include <asm/hwcap2.h>
+
+#include <sys/auxv.h>
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+#include <cstring>
+#include <utility>
+
+#include "base/error.h"
+#include "guest/machine/cpu_model.h"
+#include "guest/machine/layout.h"
+
+simclock::machine::SwitchState simclock_switch;
+
+namespace simclock::machine {
+namespace {
+
+constexpr uint32_t kModelComponents = 0x07;
+constexpr uint32_t kWideComponents = 0xe0;
+constexpr uint64_t kGuestFlags = 0x240dd5;
+constexpr uint64_t kConstantFlags = 0x202;
+
+// Where this host's xsave puts the three AVX-512 components. All empty if it has none.
+std::array<Range, 3> wide_parts;
+using WideState = std::array<uint8_t, 64 + 512 + 1024>;
+
+CaughtSignal caught_signal;
+WideState caught_wide_state;
+bool caught_has_wide_state = false;
+
+void find_wide_parts() {
+  uint32_t enabled = 0;
+  asm("xgetbv" : "=a"(enabled) : "c"(0) : "rdx");
+  if ((enabled & kWideComponents) != kWideComponents) {
+    return;
+  }
+  for (uint32_t part = 0; part < wide_parts.size(); ++part) {
+    const CpuidAnswer answer = host_cpuid(0xd, 5 + part);
+    wide_parts[part] = {answer.ebx, answer.ebx + answer.eax};
+  }
+}
+
+bool host_has_wide_state() { return !wide_parts[0].empty(); }
+
+void catch_wide_state(const uint8_t* image) {
+  uint8_t* to = caught_wide_state.data();
+  for (const Range part : wide_parts) {
+    to = std::copy_n(image + part.start, part.size(), to);
+  }
+}
+
+}  // namespace
+
+void Cpu::prepare() {
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Winvalid-offsetof"
+  static_assert(offsetof(Context, stopped_at_) == 160 && offsetof(Context, extended_) == 176 &&
+                offsetof(Context, vector_) == 192 && offsetof(SwitchState, in_guest) == 56);
+#pragma GCC diagnostic pop
+  if (!host_covers_cpu_model()) {
+    throw InputError("this host's CPU is too old: guests need x86-64-v3 (AVX2, BMI2, FMA) with AES and PCLMULQDQ");
+  }
+  if ((getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0) {
+    throw InputError("this host does not allow the FSGSBASE instructions, which need Linux 5.9 or later");
+  }
+  asm("rdfsbase %0" : "=r"(simclock_switch.worker_fs_base));
+  simclock_switch.call_entry = simclock_call_entry;
+  simclock_switch.can_ask_state_in_use = (host_cpuid(0xd, 1).eax & 4) != 0;
+  find_wide_parts();
+}
+
+const CaughtSignal& Cpu::caught() { return caught_signal; }
+
+void Cpu::leave_by_signal(const siginfo_t& info, const ucontext_t& frame) {
+  Context& context = *simclock_switch.context;
+  const greg_t* saved = frame.uc_mcontext.gregs;
+  std::memcpy(&context.registers, saved, offsetof(Registers, fs_base));
+  context.registers.rflags = (context.registers.rflags & kGuestFlags) | kConstantFlags;
+  context.stopped_at_ = 0;
+  context.resume_at_ = 0;
+
+  const auto* image = reinterpret_cast<const uint8_t*>(frame.uc_mcontext.fpregs);
+  std::memcpy(static_cast<void*>(&context.vector_), image, sizeof context.vector_);
+  caught_has_wide_state = info.si_signo != SIGSYS && (context.vector_.components & kWideComponents) != 0;
+  if (caught_has_wide_state) {
+    catch_wide_state(image);
+  }
+  caught_signal = {info.si_signo, info.si_code, reinterpret_cast<uint64_t>(info.si_addr),
+                   static_cast<uint64_t>(saved[REG_ERR]), static_cast<uint64_t>(saved[REG_TRAPNO])};
+  simclock_leave(Exit::kSignal);
+}
+
+Exit Cpu::resume_unusual(Context& context) {
+  if (context.registers.gs_base != simclock_switch.gs_base) {
+    simclock_switch.gs_base = context.registers.gs_base;
+    asm volatile("wrgsbase %0" : : "r"(simclock_switch.gs_base));
+  }
+  if (!context.extended_) {
+    context.vector_.components = VectorState::kSse;
+  }
+  if (!std::exchange(context.has_wide_state_, false) || !host_has_wide_state()) {
+    return simclock_enter(&context, resume_address(context), &context.vector_, kModelComponents);
+  }
+  alignas(64) std::array<uint8_t, kPageSize> image;
+  std::memcpy(image.data(), &context.vector_, sizeof context.vector_);
+  image[offsetof(VectorState, components)] |= kWideComponents;
+  const uint8_t* from = context.wide_state_.data();
+  for (const Range part : wide_parts) {
+    std::memcpy(&image[part.start], from, part.size());
+    from += part.size();
+  }
+  return simclock_enter(&context, resume_address(context), image.data(), kModelComponents | kWideComponents);
+}
+
+void Cpu::finish_unusual(Context& context, Exit exit) {
+  if (exit == Exit::kUnresumable) {
+    return;
+  }
+  context.settle_vector_state();
+  if (exit == Exit::kSignal && caught_has_wide_state) {
+    context.wide_state_.assign(caught_wide_state.begin(), caught_wide_state.end());
+    context.has_wide_state_ = true;
+  }
+}
+
+}  // namespace simclock::machine

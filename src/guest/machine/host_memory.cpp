@@ -1,0 +1,157 @@
+#include "guest/machine/host_memory.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstring>
+#include <string>
+
+#include "base/error.h"
+#include "guest/machine/arena.h"
+#include "guest/machine/switch.h"
+
+extern "C" const uint8_t simclock_vdso_start[], simclock_vdso_end[];
+
+namespace simclock::machine {
+
+void fail_on_host(const char* doing) {
+  const int error = errno;
+  Arena::current = nullptr;
+  std::string message = std::string("the host refused to ") + doing + ": " + std::strerror(error);
+  if (error == ENOMEM) {
+    message += " (it is short of memory, or this worker has reached vm.max_map_count; use more cores or hosts)";
+  }
+  fatal(message);
+}
+
+namespace host_memory {
+namespace {
+
+// One sparse file for the whole worker: the vDSO, then each slot's arena.
+int shared_file = -1;
+
+off_t file_offset(uint64_t arena_address) {
+  const Slot slot = Slot::holding(arena_address);
+  return static_cast<off_t>((slot.number() + 1) * kArenaBytes + arena_address - slot.arena().start);
+}
+
+void require_free(Range range) {
+  const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE;
+  if (mmap(range.data(), range.size(), PROT_NONE, flags, -1, 0) != range.data()) {
+    throw InputError(errno == ENOMEM ? "guests need unlimited virtual memory (ulimit -v)"
+                                     : "the addresses that guests need are taken or forbidden (vm.mmap_min_addr)");
+  }
+  munmap(range.data(), range.size());
+}
+
+void write_vdso() {
+  Bytes image(simclock_vdso_start, simclock_vdso_end);
+  const std::array entries{&simclock_call_entry, &simclock_clock_entry};
+  image.resize(kVdsoBytes - sizeof entries);
+  append(image, bytes_of(entries));
+  if (pwrite(shared_file, image.data(), image.size(), 0) != static_cast<ssize_t>(image.size())) {
+    throw_errno("writing the guests' vDSO");
+  }
+}
+
+void map_or_fail(Range range, int protection, int flags, int descriptor, uint64_t offset) {
+  if (mmap(range.data(), range.size(), protection, flags | MAP_FIXED | MAP_NORESERVE, descriptor,
+           static_cast<off_t>(offset)) == MAP_FAILED) {
+    fail_on_host(errno == EPERM ? "map a guest's file (is its folder mounted noexec?)" : "map a guest's memory");
+  }
+}
+
+// Execute-only pages would be unreadable on some hosts and not on others.
+int host_protection(int protection) { return (protection & PROT_EXEC) != 0 ? protection | PROT_READ : protection; }
+
+}  // namespace
+
+void prepare() {
+  require_free(kLowMemoryAndStubs);
+  require_free(kAllSlots);
+  shared_file = memfd_create("simclock-arenas", MFD_CLOEXEC);
+  if (shared_file < 0 || ftruncate(shared_file, (guest::kSlotCount + 1) * kArenaBytes) != 0) {
+    throw_errno("making the guests' shared memory");
+  }
+  write_vdso();
+}
+
+void map_arena(Slot slot) {
+  const Range arena = slot.arena();
+  ensure(first_used_arena_pages(arena).empty(), "two guests of one worker have the same slot");
+  map_or_fail(arena, PROT_READ | PROT_WRITE, MAP_SHARED, shared_file, file_offset(arena.start));
+  madvise(arena.data(), arena.size(), MADV_DONTDUMP);
+}
+
+void drop_arena(Slot slot) {
+  unmap(slot.arena());
+  fallocate(shared_file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, file_offset(slot.arena().start), kArenaBytes);
+}
+
+Range first_used_arena_pages(Range range) {
+  const off_t from = file_offset(range.start);
+  const off_t data = lseek(shared_file, from, SEEK_DATA);
+  if (data < 0) {
+    return {};
+  }
+  const off_t hole = lseek(shared_file, data, SEEK_HOLE);
+  return range.within({range.start + (data - from), range.start + (hole - from)});
+}
+
+Status map(const Region& region) {
+  const int protection = host_protection(region.protection);
+  if (region.kind == RegionKind::kVdso) {
+    map_or_fail(region.range, protection, MAP_PRIVATE, shared_file, 0);
+  } else if (region.file) {
+    const int descriptor = TRY(region.file->host_descriptor(region.shared && region.may_write));
+    map_or_fail(region.range, protection, region.shared ? MAP_SHARED : MAP_PRIVATE, descriptor, region.offset);
+  } else {
+    map_or_fail(region.range, protection, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  }
+  return {};
+}
+
+void unmap(Range range) {
+  if (munmap(range.data(), range.size()) != 0) {
+    fail_on_host("unmap a guest's memory");
+  }
+}
+
+void protect(Range range, int protection) {
+  if (mprotect(range.data(), range.size(), host_protection(protection)) != 0) {
+    fail_on_host("protect a guest's memory");
+  }
+}
+
+void move(Range from, uint64_t to) {
+  if (mremap(from.data(), from.size(), from.size(), MREMAP_MAYMOVE | MREMAP_FIXED, to) != MAP_FAILED) {
+    return;
+  }
+  if (errno != EFAULT || from.size() == kPageSize) {
+    fail_on_host("move a guest's memory");
+  }
+  // One of our regions can be several of the host's, and those move only one at a time.
+  const uint64_t half = page_floor(from.size() / 2);
+  move({from.start, from.start + half}, to);
+  move({from.start + half, from.end}, to + half);
+}
+
+void overwrite(uint64_t address, ByteView bytes, int protection) {
+  const Range pages{page_floor(address), page_ceil(address + bytes.size())};
+  protect(pages, PROT_READ | PROT_WRITE);
+  std::memcpy(reinterpret_cast<void*>(address), bytes.data(), bytes.size());
+  protect(pages, protection);
+}
+
+// madvise reports the holes in these ranges as an error, but still does the rest.
+void exclude_guests_from_fork() {
+  madvise(kLowMemoryAndStubs.data(), kLowMemoryAndStubs.size(), MADV_DONTFORK);
+  madvise(kAllSlots.data(), kAllSlots.size(), MADV_DONTFORK);
+}
+
+void include_in_fork(Range range) { madvise(range.data(), range.size(), MADV_DOFORK); }
+
+}  // namespace host_memory
+}  // namespace simclock::machine

@@ -1,0 +1,42 @@
+#pragma once
+
+// The host's side of guest memory, in the calling process. The host's own limits must never reach a guest as an
+// error, so where one is hit these end the worker with a message.
+
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "guest/machine/layout.h"
+#include "guest/machine/region_table.h"
+
+namespace simclock::machine {
+
+// Ends this process, naming what it was doing and errno.
+[[noreturn]] void fail_on_host(const char* doing);
+
+namespace host_memory {
+
+// Checks that the slots are free, and makes the file that holds the arenas and the vDSO.
+void prepare();
+
+void map_arena(Slot slot);
+// Unmaps it and frees its pages.
+void drop_arena(Slot slot);
+// The first run of pages that hold anything in this part of an arena. Empty if there is none.
+Range first_used_arena_pages(Range range);
+
+// Fails only if the region's file does.
+Status map(const Region& region);
+void unmap(Range range);
+void protect(Range range, int protection);
+void move(Range from, uint64_t to);
+// Writes into private pages that have this protection, which need not allow it.
+void overwrite(uint64_t address, ByteView bytes, int protection);
+
+// Leaves everything of every guest out of the next fork, but for what `include_in_fork` then names.
+void exclude_guests_from_fork();
+void include_in_fork(Range range);
+
+}  // namespace host_memory
+}  // namespace simclock::machine

@@ -1,0 +1,137 @@
+#include "guest/machine/loader.h"
+
+#include <elf.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "guest/machine/cpu_model.h"
+#include "guest/machine/elf_file.h"
+#include "guest/machine/user_memory.h"
+
+namespace simclock::machine {
+namespace {
+
+constexpr uint64_t kSmallestStack = 128 * kKiB;
+constexpr uint64_t kLargestStack = kGiB;
+constexpr uint64_t kStackGap = kMiB;
+constexpr uint64_t kSmallestSignalStack = 2048;
+constexpr uint64_t kClockTicksPerSecond = 100;
+
+// Fills a new stack from the top down.
+class StackWriter {
+ public:
+  explicit StackWriter(uint64_t top) : position_(top) {}
+
+  [[nodiscard]] uint64_t position() const { return position_; }
+  Result<uint64_t> push(ByteView bytes) {
+    position_ -= bytes.size();
+    return copy_to_user(position_, bytes) ? Result<uint64_t>{position_} : Errno{E2BIG};
+  }
+  Result<uint64_t> push(const std::string& text) { return push(as_view({text.c_str(), text.size() + 1})); }
+  // Returns their addresses, and a null.
+  Result<std::vector<uint64_t>> push_all(const std::vector<std::string>& texts) {
+    std::vector<uint64_t> addresses(texts.size() + 1);
+    for (size_t index = texts.size(); index-- > 0;) {
+      addresses[index] = TRY(push(texts[index]));
+    }
+    return addresses;
+  }
+  Result<uint64_t> push_aligned(const std::vector<uint64_t>& words) {
+    const size_t size = words.size() * sizeof(uint64_t);
+    position_ -= (position_ - size) % 16;
+    return push(ByteView{reinterpret_cast<const uint8_t*>(words.data()), size});
+  }
+
+ private:
+  uint64_t position_;
+};
+
+Status map_runtime(AddressSpace& space) {
+  constexpr uint8_t kCode = PROT_READ | PROT_EXEC;
+  if (space.fixed_address()) {
+    TRY(space.install({.range = kLowStubs, .protection = kCode, .kind = RegionKind::kStubs}));
+  }
+  TRY(space.install({.range = space.slot().stubs(), .protection = kCode, .kind = RegionKind::kStubs}));
+  return space.install({.range = space.slot().vdso(), .protection = kCode, .kind = RegionKind::kVdso});
+}
+
+Status map_stack(AddressSpace& space, uint64_t wanted_bytes, bool executable) {
+  const uint64_t top = space.slot().user().end;
+  const Range stack{top - page_ceil(std::clamp(wanted_bytes, kSmallestStack, kLargestStack)), top};
+  space.layout.mapping_ceiling = stack.start - kStackGap;
+  const uint8_t protection = PROT_READ | PROT_WRITE | (executable ? PROT_EXEC : 0);
+  return space.install({.range = stack, .protection = protection, .kind = RegionKind::kStack});
+}
+
+std::vector<uint64_t> describe_world(const AddressSpace& space, const Program& program) {
+  return {AT_SYSINFO_EHDR, space.slot().vdso().start,
+          AT_MINSIGSTKSZ,  kSmallestSignalStack,
+          AT_HWCAP,        model_cpuid(1, 0, false).edx,
+          AT_HWCAP2,       0,
+          AT_PAGESZ,       kPageSize,
+          AT_CLKTCK,       kClockTicksPerSecond,
+          AT_FLAGS,        0,
+          AT_UID,          program.uid,
+          AT_EUID,         program.uid,
+          AT_GID,          program.gid,
+          AT_EGID,         program.gid,
+          AT_SECURE,       0};
+}
+
+Status fill_stack(AddressSpace& space, const Program& program, const LoadedElf& executable) {
+  ProgramLayout& layout = space.layout;
+  StackWriter stack(space.slot().user().end - sizeof(uint64_t));
+  const uint64_t path = TRY(stack.push(program.path));
+  const std::vector<uint64_t> environment = TRY(stack.push_all(program.environment));
+  layout.environment = {stack.position(), path};
+  const std::vector<uint64_t> arguments = TRY(stack.push_all(program.arguments));
+  layout.arguments = {stack.position(), layout.environment.start};
+  const uint64_t platform = TRY(stack.push(std::string("x86_64")));
+  const uint64_t random = TRY(stack.push(program.random_bytes));
+
+  layout.auxiliary_vector = describe_world(space, program);
+  layout.auxiliary_vector.insert(
+      layout.auxiliary_vector.end(),
+      {AT_PHDR, executable.headers, AT_PHENT, sizeof(Elf64_Phdr), AT_PHNUM, executable.header_count, AT_BASE,
+       layout.interpreter.start, AT_ENTRY, executable.entry, AT_RANDOM, random, AT_EXECFN, path, AT_PLATFORM, platform,
+       AT_NULL, 0});
+  std::vector<uint64_t> words{program.arguments.size()};
+  for (const std::vector<uint64_t>* part : {&arguments, &environment, &std::as_const(layout.auxiliary_vector)}) {
+    words.insert(words.end(), part->begin(), part->end());
+  }
+  layout.stack_start = TRY(stack.push_aligned(words));
+  return {};
+}
+
+}  // namespace
+
+Result<ElfInfo> inspect_elf(Mappable& file) {
+  const ElfFile elf = TRY(ElfFile::read(file));
+  return ElfInfo{elf.interpreter(), elf.fixed_address()};
+}
+
+Result<Context> load_program(AddressSpace& space, const Program& program) {
+  const ElfFile elf = TRY(ElfFile::read(*program.executable));
+  TRY(map_runtime(space));
+  TRY(map_stack(space, program.stack_bytes, elf.wants_executable_stack()));
+  const LoadedElf executable = TRY(elf.load(space, program.executable));
+  space.layout.code = executable.range;
+  // The break starts at the far end of the slot, where it has the most room to grow.
+  space.layout.heap = {space.slot().user().start + kMiB, space.slot().user().start + kMiB};
+
+  Context context;
+  context.registers.rip = executable.entry;
+  if (program.interpreter) {
+    const ElfFile interpreter_elf = TRY(ElfFile::read(*program.interpreter));
+    const LoadedElf interpreter = TRY(interpreter_elf.load(space, program.interpreter));
+    space.layout.interpreter = interpreter.range;
+    context.registers.rip = interpreter.entry;
+  }
+  TRY(fill_stack(space, program, executable));
+  context.registers.rsp = space.layout.stack_start;
+  return context;
+}
+
+}  // namespace simclock::machine

@@ -1,0 +1,116 @@
+#include "guest/machine/machine.h"
+
+#include <new>
+#include <utility>
+
+#include "base/error.h"
+#include "guest/machine/arena.h"
+#include "guest/machine/host_memory.h"
+#include "guest/machine/snapshot.h"
+
+namespace simclock::machine {
+namespace {
+
+// Its place is fixed so that a restore can find it.
+constexpr uint64_t kMachineOffset = (kAllocatorOffset + sizeof(Arena) + 63) / 64 * 64;
+
+Machine* machine_in(Slot slot) { return reinterpret_cast<Machine*>(slot.arena().start + kMachineOffset); }
+
+Slot checked_slot(uint32_t number) {
+  ensure(number < guest::kSlotCount, "there is no such slot");
+  return Slot(number);
+}
+
+// These two keep what the worker's code allocates out of the guest's arena.
+class WorkerSink : public ByteSink {
+ public:
+  explicit WorkerSink(ByteSink& sink) : sink_(sink) {}
+  void write(ByteView bytes) override {
+    const Machine::WorkerScope scope;
+    sink_.write(bytes);
+  }
+
+ private:
+  ByteSink& sink_;
+};
+
+class WorkerSource : public ByteSource {
+ public:
+  explicit WorkerSource(ByteSource& source) : source_(source) {}
+  void read(MutableByteView bytes) override {
+    const Machine::WorkerScope scope;
+    source_.read(bytes);
+  }
+
+ private:
+  ByteSource& source_;
+};
+
+}  // namespace
+
+Machine::Machine(Slot slot, const Options& options, ClockPage& clock)
+    : clock_(clock), options_(options), hosts_(slot, options.isolate) {}
+
+Machine& Machine::create(uint32_t slot_number, const Options& options) {
+  static_assert(sizeof(ClockPage) <= kAllocatorOffset);
+  const Slot slot = checked_slot(slot_number);
+  host_memory::map_arena(slot);
+  const Range memory = slot.arena();
+  auto* clock = new (memory.data()) ClockPage;
+  new (&arena_of(slot)) Arena({memory.start + kMachineOffset + sizeof(Machine), memory.end});
+  return *new (machine_in(slot)) Machine(slot, options, *clock);
+}
+
+void Machine::destroy(Machine& machine) {
+  const Slot slot = machine.hosts_.slot();
+  {
+    const Scope scope(machine);
+    machine.hosts_.end_all();
+  }
+  host_memory::drop_arena(slot);
+}
+
+void Machine::save(ByteSink& image, void (*save_files)(Machine&, ByteSink&)) {
+  const Scope scope(*this);
+  WorkerSink sink(image);
+  save_arena(hosts_.slot(), sink);
+  save_files(*this, image);
+  for (const AddressSpace* space : hosts_.spaces()) {
+    hosts_.save_space(*space, sink, save_private_pages);
+  }
+}
+
+Machine& Machine::restore(uint32_t slot_number, ByteSource& image, void (*reopen_files)(Machine&, ByteSource&)) {
+  const Slot slot = checked_slot(slot_number);
+  WorkerSource source(image);
+  host_memory::map_arena(slot);
+  restore_arena(slot, source);
+  Machine& machine = *machine_in(slot);
+  const Scope scope(machine);
+  reopen_files(machine, image);
+  const std::vector<AddressSpace*> saved_order = machine.hosts_.spaces();
+  machine.hosts_.forget_processes();
+  for (const AddressSpace* space : saved_order) {
+    machine.hosts_.restore_space(*space, source, restore_mappings);
+  }
+  return machine;
+}
+
+Machine::Scope::Scope(Machine& machine)
+    : outer_(std::exchange(Arena::current, &arena_of(Slot::holding(reinterpret_cast<uint64_t>(&machine))))) {}
+Machine::Scope::~Scope() { Arena::current = outer_; }
+
+Machine::WorkerScope::WorkerScope() : outer_(std::exchange(Arena::current, nullptr)) {}
+Machine::WorkerScope::~WorkerScope() { Arena::current = outer_; }
+
+void Machine::take_turns(AddressSpace* (*loop)(Machine&)) { hosts_.take_turns(*this, loop); }
+
+Result<std::shared_ptr<AddressSpace>> Machine::new_address_space(const ElfInfo& program) {
+  auto space = std::make_shared<AddressSpace>(hosts_, program.fixed_address);
+  hosts_.house(*space);
+  return space;
+}
+
+uint64_t Machine::arena_bytes() const { return kMachineOffset + arena_of(hosts_.slot()).bytes_in_use(); }
+
+}  // namespace simclock::machine

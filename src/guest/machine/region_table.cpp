@@ -1,0 +1,127 @@
+#include "guest/machine/region_table.h"
+
+#include <algorithm>
+
+namespace simclock::machine {
+namespace {
+
+bool continues(const Region& first, const Region& second) {
+  return first.range.end == second.range.start && first.file == second.file &&
+         (!first.file || first.offset + first.range.size() == second.offset) && first.protection == second.protection &&
+         first.kind == second.kind && first.on_fork == second.on_fork && first.shared == second.shared &&
+         first.may_write == second.may_write;
+}
+
+}  // namespace
+
+Region Region::over(Range other) const {
+  Region part = *this;
+  part.range = other;
+  if (file) {
+    part.offset += other.start - range.start;
+  }
+  return part;
+}
+
+RegionTable::RegionTable(Range placeable) : placeable_(placeable), gap_starts_{{placeable.end, placeable.start}} {}
+
+const Region* RegionTable::find(uint64_t address) const {
+  const auto found = regions_.upper_bound(address);
+  return found != regions_.end() && found->second.range.contains(address) ? &found->second : nullptr;
+}
+
+bool RegionTable::is_free(Range range) const { return regions_.upper_bound(range.start) == first_past(range); }
+
+Range RegionTable::mapped_prefix(Range range) const {
+  uint64_t reached = range.start;
+  for (const Region& region : overlapping(range)) {
+    if (region.range.start > reached) {
+      break;
+    }
+    reached = region.range.end;
+  }
+  return {range.start, std::min(reached, range.end)};
+}
+
+std::optional<uint64_t> RegionTable::find_room(uint64_t length, uint64_t ceiling) const {
+  for (const auto& [end, start] : std::views::reverse(gap_starts_)) {
+    const Range gap{start, std::min(end, ceiling)};
+    if (!gap.empty() && gap.size() >= length) {
+      return gap.end - length;
+    }
+  }
+  return std::nullopt;
+}
+
+void RegionTable::insert(Region region) {
+  const Range range = region.range;
+  remove_regions(range);
+  remove_gaps(range);
+  regions_.emplace(range.end, std::move(region));
+  merge_around(range);
+}
+
+void RegionTable::erase(Range range) {
+  remove_regions(range);
+  Range gap = range.within(placeable_);
+  if (gap.empty()) {
+    return;
+  }
+  for (auto next = gap_starts_.lower_bound(gap.start); next != gap_starts_.end() && next->second <= gap.end;) {
+    gap = {std::min(gap.start, next->second), std::max(gap.end, next->first)};
+    next = gap_starts_.erase(next);
+  }
+  gap_starts_.emplace(gap.end, gap.start);
+}
+
+RegionTable::Regions::const_iterator RegionTable::first_past(Range range) const {
+  if (range.empty()) {
+    return regions_.upper_bound(range.start);
+  }
+  auto last = regions_.lower_bound(range.end);
+  return last != regions_.end() && last->second.range.start < range.end ? std::next(last) : last;
+}
+
+void RegionTable::split_at(uint64_t address) {
+  const auto found = regions_.upper_bound(address);
+  if (found == regions_.end() || found->second.range.start >= address) {
+    return;
+  }
+  Region& whole = found->second;
+  regions_.emplace_hint(found, address, whole.over({whole.range.start, address}));
+  whole = whole.over({address, whole.range.end});
+}
+
+void RegionTable::merge_around(Range range) {
+  for (auto first = regions_.lower_bound(range.start); first != regions_.end() && first->first <= range.end;) {
+    const auto second = std::next(first);
+    if (second != regions_.end() && continues(first->second, second->second)) {
+      second->second.range.start = first->second.range.start;
+      second->second.offset = first->second.offset;
+      second->second.ever_writable |= first->second.ever_writable;
+      regions_.erase(first);
+    }
+    first = second;
+  }
+}
+
+void RegionTable::remove_regions(Range range) {
+  split_at(range.start);
+  split_at(range.end);
+  regions_.erase(regions_.upper_bound(range.start), regions_.upper_bound(range.end));
+}
+
+void RegionTable::remove_gaps(Range range) {
+  for (auto next = gap_starts_.upper_bound(range.start); next != gap_starts_.end() && next->second < range.end;) {
+    if (next->second < range.start) {
+      gap_starts_.emplace_hint(next, range.start, next->second);
+    }
+    if (next->first > range.end) {
+      next->second = range.end;
+      break;
+    }
+    next = gap_starts_.erase(next);
+  }
+}
+
+}  // namespace simclock::machine

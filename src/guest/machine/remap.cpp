@@ -1,0 +1,77 @@
+// AddressSpace's part that does mremap.
+
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "guest/machine/address_space.h"
+#include "guest/machine/host_memory.h"
+
+namespace simclock::machine {
+namespace {
+
+constexpr int kChoosesPlace = MREMAP_FIXED | MREMAP_DONTUNMAP;
+
+bool is_well_formed(const RemapRequest& request) {
+  const bool may_move = (request.flags & MREMAP_MAYMOVE) != 0;
+  return (request.flags & ~(MREMAP_MAYMOVE | kChoosesPlace)) == 0 && is_page_aligned(request.address) &&
+         request.new_length != 0 && (may_move || (request.flags & kChoosesPlace) == 0) &&
+         ((request.flags & MREMAP_DONTUNMAP) == 0 || request.old_length == request.new_length);
+}
+
+}  // namespace
+
+Result<uint64_t> AddressSpace::remap(const RemapRequest& unrounded) {
+  RemapRequest request = unrounded;
+  request.old_length = page_ceil(request.old_length);
+  request.new_length = page_ceil(request.new_length);
+  if (!is_well_formed(request)) {
+    return Errno{EINVAL};
+  }
+  const Region* found = regions_.find(request.address);
+  if (found == nullptr || !owns(request.address, request.old_length)) {
+    return Errno{EFAULT};
+  }
+  const Range old{request.address, request.address + request.old_length};
+  const bool must_move = (request.flags & kChoosesPlace) != 0;
+  if (!must_move && request.new_length <= old.size()) {
+    remove({old.start + request.new_length, old.end});
+    return old.start;
+  }
+  if (!found->range.contains(old.start, std::min(old.size(), request.new_length))) {
+    return Errno{EFAULT};
+  }
+  if (old.empty() && !found->shared) {
+    return Errno{EINVAL};
+  }
+  const Region source = found->over(old);
+  const Range added{old.end, old.start + request.new_length};
+  if (!must_move && owns(old.start, request.new_length) && regions_.is_free(added)) {
+    TRY(install(source.over(added)));
+    return old.start;
+  }
+  return (request.flags & MREMAP_MAYMOVE) != 0 ? move_mapping(source, request) : Errno{ENOMEM};
+}
+
+Result<uint64_t> AddressSpace::move_mapping(const Region& source, const RemapRequest& request) {
+  const bool fixed = (request.flags & MREMAP_FIXED) != 0;
+  const uint64_t start = TRY(place(fixed ? request.new_address : 0, request.new_length, fixed ? MAP_FIXED : 0));
+  Region target = source;
+  target.range = {start, start + request.new_length};
+  if (!target.range.within(source.range).empty()) {
+    return Errno{EINVAL};
+  }
+  TRY(install(target));
+  if (!source.range.empty()) {
+    host_memory::move({source.range.start, source.range.start + std::min(source.range.size(), request.new_length)},
+                      start);
+  }
+  if ((request.flags & MREMAP_DONTUNMAP) != 0) {
+    TRY(install(source));
+  } else {
+    remove(source.range);
+  }
+  return start;
+}
+
+}  // namespace simclock::machine

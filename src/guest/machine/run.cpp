@@ -1,0 +1,138 @@
+// Machine's part that runs a thread, and answers the traps that the kernel need not see.
+
+#include <signal.h>
+
+#include "guest/machine/call_sites.h"
+#include "guest/machine/cpu.h"
+#include "guest/machine/cpu_model.h"
+#include "guest/machine/machine.h"
+#include "guest/machine/spin_watch.h"
+#include "guest/machine/traps.h"
+
+namespace simclock::machine {
+namespace {
+
+constexpr uint64_t kProtectionTrap = 13;
+constexpr uint64_t kPageTrap = 14;
+constexpr uint16_t kSyscallInstruction = 0x050f;
+// Linux leaves the flags in r11, but CPUs disagree on some of those after a shift or a multiplication.
+constexpr uint64_t kR11AfterCall = 0x246;
+
+constexpr Stop kProtectionFault{Stop::Kind::kFault, SIGSEGV, SI_KERNEL, 0, 0, kProtectionTrap};
+
+Stop call_stop(Context& context, Stop::Kind kind) {
+  context.registers.r11 = kR11AfterCall;
+  SpinWatch::note_progress(context);
+  return {kind};
+}
+
+void answer_cpuid(const AddressSpace& space, Registers& registers) {
+  const CpuidAnswer answer =
+      model_cpuid(registers.rax, registers.rcx, space.layout.interpreter.contains(registers.rip));
+  registers.rax = answer.eax;
+  registers.rbx = answer.ebx;
+  registers.rcx = answer.ecx;
+  registers.rdx = answer.edx;
+}
+
+// Returns false if the read would reach the limit.
+bool answer_rdtsc(ClockPage& clock, Registers& registers, bool with_cpu_number) {
+  if (clock.now + clock.read_cost >= clock.limit) {
+    return false;
+  }
+  clock.now += clock.read_cost;
+  const auto count = static_cast<uint64_t>(clock.drifted(clock.now) + clock.monotonic_offset);
+  registers.rax = static_cast<uint32_t>(count);
+  registers.rdx = count >> 32;
+  if (with_cpu_number) {
+    registers.rcx = 0;
+  }
+  return true;
+}
+
+// The host's details depend on its other mappings and on which pages are resident, so ours come from the table.
+Stop describe_fault(const AddressSpace& space, const CaughtSignal& caught) {
+  constexpr uint64_t kPresent = 0x01, kWriteUserOrFetch = 0x16;
+  Stop stop{Stop::Kind::kFault, caught.signal, caught.code, caught.address, caught.error, caught.trap};
+  if (caught.trap == kPageTrap) {
+    const Region* region = space.regions().find(caught.address);
+    stop.error &= kWriteUserOrFetch;
+    if (caught.signal == SIGSEGV) {
+      stop.code = region != nullptr ? SEGV_ACCERR : SEGV_MAPERR;
+      stop.error |= region != nullptr && region->protection != 0 ? kPresent : 0;
+    }
+  }
+  return stop;
+}
+
+}  // namespace
+
+Stop Machine::run(AddressSpace& space, Context& context) {
+  for (;;) {
+    const std::optional<Exit> watched =
+        SpinWatch::is_due(context) ? SpinWatch::look(space, context) : Cpu::resume(context);
+    if (!watched) [[unlikely]] {
+      return {Stop::Kind::kSpin};
+    }
+    switch (*watched) {
+      case Exit::kCall:
+        return call_stop(context, Stop::Kind::kSyscall);
+      case Exit::kClockRead:
+        return call_stop(context, Stop::Kind::kClockRead);
+      case Exit::kUnresumable:
+        return kProtectionFault;
+      case Exit::kSignal:
+        if (const std::optional<Stop> stop = handle_signal(space, context)) {
+          return *stop;
+        }
+    }
+  }
+}
+
+std::optional<Stop> Machine::handle_signal(AddressSpace& space, Context& context) {
+  const int signal = Cpu::caught().signal;
+  if (signal == kTickSignal) {
+    ++ticks_;
+    SpinWatch::note_tick(context);
+    return options_.stop_when_busy ? std::optional{Stop{Stop::Kind::kBusy}} : std::nullopt;
+  }
+  SpinWatch::note_progress(context);
+  return signal == SIGSYS ? handle_trapped_call(space, context) : handle_fault(space, context.registers);
+}
+
+Stop Machine::handle_trapped_call(AddressSpace& space, Context& context) const {
+  const uint64_t site = context.registers.rip - sizeof kSyscallInstruction;
+  if (load<uint16_t>(reinterpret_cast<const uint8_t*>(site)) != kSyscallInstruction) {
+    context.registers.rip = site;  // `int $0x80`: as on a Linux without 32-bit calls.
+    return kProtectionFault;
+  }
+  if (options_.rewrite_calls && space.count_trap(site)) {
+    rewrite_call_site(space, site, context.registers.rax);
+  }
+  return call_stop(context, Stop::Kind::kSyscall);
+}
+
+std::optional<Stop> Machine::handle_fault(AddressSpace& space, Registers& registers) {
+  const CaughtSignal& caught = Cpu::caught();
+  const bool bad_instruction = caught.signal == SIGILL || caught.trap == kProtectionTrap;
+  if (!bad_instruction || space.regions().find(registers.rip) == nullptr) {
+    return describe_fault(space, caught);
+  }
+  if (const std::optional<uint64_t> displaced = find_displaced_instruction(space, registers.rip)) {
+    registers.rip = *displaced;
+    return std::nullopt;
+  }
+  const Emulated instruction = recognise_emulated(reinterpret_cast<const uint8_t*>(registers.rip));
+  if (instruction.kind == Emulated::Kind::kNone) {
+    return describe_fault(space, caught);
+  }
+  if (instruction.kind == Emulated::Kind::kCpuid) {
+    answer_cpuid(space, registers);
+  } else if (!answer_rdtsc(clock_, registers, instruction.kind == Emulated::Kind::kRdtscp)) {
+    return Stop{Stop::Kind::kClockRead};
+  }
+  registers.rip += instruction.size;
+  return std::nullopt;
+}
+
+}  // namespace simclock::machine

@@ -1,0 +1,53 @@
+#pragma once
+
+// What switch.S and user_copy.S share with the C++ around them.
+
+#include <signal.h>
+
+#include <cstddef>
+#include <cstdint>
+
+#include "guest/machine/context.h"
+
+namespace simclock::machine {
+
+enum class Exit : uint32_t { kCall, kClockRead, kSignal, kUnresumable };
+
+// One for each host process.
+struct alignas(64) SwitchState {
+  Context* context;
+  uint64_t worker_stack;
+  uint64_t worker_fs_base;
+  uint64_t resume_address;
+  uint64_t guest_stack;
+  void (*call_entry)();  // Stubs jump through this.
+  uint64_t gs_base;
+  uint8_t in_guest;  // Also the selector of Syscall User Dispatch.
+  bool can_ask_state_in_use;
+};
+
+}  // namespace simclock::machine
+
+extern "C" {
+
+extern simclock::machine::SwitchState simclock_switch;
+
+// Runs guest code from `address`. With an `image`, those components are loaded from it and not from the context.
+simclock::machine::Exit simclock_enter(simclock::machine::Context* context, uint64_t address, const void* image,
+                                       uint32_t components);
+extern const char simclock_enter_end[];
+// Makes simclock_enter return, from a signal handler.
+[[noreturn]] void simclock_leave(simclock::machine::Exit exit);
+// Guest code jumps to these with its `rip` in rcx, and where to go on in r11.
+void simclock_call_entry();
+void simclock_clock_entry();
+// Puts the x87 unit in its initial state if the worker has used it.
+void simclock_clean_x87();
+
+// The handler of every signal. It calls simclock_handle_signal with the worker's thread pointer.
+void simclock_signal_entry(int, siginfo_t*, void*);
+
+// Returns false if it faults: the handler moves on from any instruction up to simclock_copy_failed to there.
+bool simclock_copy(void* to, const void* from, size_t size);
+extern const char simclock_copy_failed[];
+}

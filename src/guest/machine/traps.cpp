@@ -1,0 +1,189 @@
+#include "guest/machine/traps.h"
+
+#include <asm/prctl.h>
+#include <sys/mman.h>
+#include <sys/personality.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/time.h>
+#include <unistd.h>
+#include <x86intrin.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/error.h"
+#include "guest/machine/cpu.h"
+#include "guest/machine/cpu_model.h"
+#include "guest/machine/cpuid_sites.h"
+#include "guest/machine/host_memory.h"
+#include "guest/machine/machine.h"
+
+// From the linker.
+extern "C" const char __executable_start[], etext[];  // NOLINT(bugprone-reserved-identifier)
+
+namespace simclock::machine {
+namespace {
+
+constexpr std::array kHandledSignals{SIGSYS, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, kTickSignal};
+constexpr size_t kSignalStackBytes = 256 * kKiB;
+
+Range between(const void* start, const void* end) {
+  return {reinterpret_cast<uint64_t>(start), reinterpret_cast<uint64_t>(end)};
+}
+
+Range worker_code() { return between(__executable_start, etext); }
+
+bool is_in_stubs_or_vdso(uint64_t address) {
+  const Slot slot = Slot::holding(reinterpret_cast<uint64_t>(simclock_switch.context));
+  return kLowStubs.contains(address) || Range{slot.stubs().start, slot.vdso().end}.contains(address);
+}
+
+bool set_cpuid_allowed(bool allowed) { return syscall(SYS_arch_prctl, ARCH_SET_CPUID, allowed ? 1 : 0) == 0; }
+
+// The traps catch the worker's own libraries too. They get true answers, slowly.
+bool emulate_for_worker(greg_t* registers) {
+  const Emulated instruction = recognise_emulated(reinterpret_cast<const uint8_t*>(registers[REG_RIP]));
+  if (instruction.kind == Emulated::Kind::kNone) {
+    return false;
+  }
+  if (instruction.kind == Emulated::Kind::kCpuid) {
+    set_cpuid_allowed(true);
+    const CpuidAnswer answer = host_cpuid(registers[REG_RAX], registers[REG_RCX]);
+    set_cpuid_allowed(false);
+    registers[REG_RAX] = answer.eax;
+    registers[REG_RBX] = answer.ebx;
+    registers[REG_RCX] = answer.ecx;
+    registers[REG_RDX] = answer.edx;
+  } else {
+    prctl(PR_SET_TSC, PR_TSC_ENABLE);
+    unsigned cpu = 0;
+    const uint64_t count = __rdtscp(&cpu);
+    prctl(PR_SET_TSC, PR_TSC_SIGSEGV);
+    registers[REG_RAX] = static_cast<uint32_t>(count);
+    registers[REG_RDX] = static_cast<uint32_t>(count >> 32);
+    if (instruction.kind == Emulated::Kind::kRdtscp) {
+      registers[REG_RCX] = cpu;
+    }
+  }
+  registers[REG_RIP] += static_cast<greg_t>(instruction.size);
+  return true;
+}
+
+bool recover_in_worker(const siginfo_t& info, greg_t* registers) {
+  const auto address = static_cast<uint64_t>(registers[REG_RIP]);
+  if (between(reinterpret_cast<const void*>(simclock_copy), simclock_copy_failed).contains(address)) {
+    registers[REG_RIP] = reinterpret_cast<greg_t>(simclock_copy_failed);
+    return true;
+  }
+  if (between(reinterpret_cast<const void*>(simclock_enter), simclock_enter_end).contains(address)) {
+    simclock_leave(Exit::kUnresumable);
+  }
+  if (info.si_signo == SIGTRAP && simclock_switch.in_guest != 0) {  // A guest stepped itself through a stub.
+    registers[REG_EFL] &= ~static_cast<greg_t>(Cpu::kTrapFlag);
+    return true;
+  }
+  return info.si_signo == SIGSEGV && info.si_code == SI_KERNEL && emulate_for_worker(registers);
+}
+
+void install_handlers() {
+  void* memory = mmap(nullptr, kSignalStackBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  const stack_t stack{.ss_sp = memory, .ss_size = kSignalStackBytes};
+  if (memory == MAP_FAILED || sigaltstack(&stack, nullptr) != 0) {
+    throw_errno("making a signal stack");
+  }
+  struct sigaction action {};
+  action.sa_sigaction = simclock_signal_entry;
+  // Nothing is blocked in a handler, so that leaving one needs no sigreturn.
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER | SA_RESTART;
+  sigset_t handled;
+  sigemptyset(&handled);
+  for (const int signal : kHandledSignals) {
+    sigaction(signal, &action, nullptr);
+    sigaddset(&handled, signal);
+  }
+  sigprocmask(SIG_UNBLOCK, &handled, nullptr);
+}
+
+}  // namespace
+
+extern "C" void simclock_handle_signal(int signal, const siginfo_t* info, ucontext_t* frame) {
+  greg_t* registers = frame->uc_mcontext.gregs;
+  const auto address = static_cast<uint64_t>(registers[REG_RIP]);
+  const bool in_guest = simclock_switch.in_guest != 0 && !worker_code().contains(address);
+  const bool sent_from_outside = info->si_code <= 0;
+  if (signal == kTickSignal && (!in_guest || is_in_stubs_or_vdso(address))) {
+    return;
+  }
+  if (in_guest && (signal == kTickSignal || !sent_from_outside)) {
+    Cpu::leave_by_signal(*info, *frame);
+  }
+  const int saved_errno = errno;
+  if (sent_from_outside || !recover_in_worker(*info, registers)) {
+    ::signal(signal, SIG_DFL);
+    // A fault comes again on return, and then the core dump shows where.
+    if (sent_from_outside || signal == SIGTRAP || signal == SIGSYS) {
+      kill(getpid(), signal);
+    }
+  }
+  errno = saved_errno;
+}
+
+Emulated recognise_emulated(const uint8_t* code) {
+  if ((code[0] == 0x0f || code[0] == kCpuidStandIn[0]) && code[1] == 0xa2) {
+    return {Emulated::Kind::kCpuid, 2};
+  }
+  if (code[0] == 0x0f && code[1] == 0x31) {
+    return {Emulated::Kind::kRdtsc, 2};
+  }
+  if (code[0] == 0x0f && code[1] == 0x01 && code[2] == 0xf9) {
+    return {Emulated::Kind::kRdtscp, 3};
+  }
+  return {};
+}
+
+void arm_this_process() {
+  const Range allowed = worker_code();
+  if (prctl(PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, allowed.start, allowed.size(),
+            &simclock_switch.in_guest) != 0) {
+    throw InputError("this host lacks Syscall User Dispatch, which needs Linux 5.11 or later");
+  }
+  // It counts user time only, so it does not interrupt the worker's own system calls.
+  const timeval tick{0, std::chrono::duration_cast<std::chrono::microseconds>(Machine::kTick).count()};
+  const itimerval timer{tick, tick};
+  setitimer(ITIMER_VIRTUAL, &timer, nullptr);
+}
+
+void ensure_fixed_layout(char** argv) {
+  // The host puts mappings below the room that it keeps for the stack.
+  constexpr rlim_t kLargestStack = kGiB;
+  rlimit stack{};
+  getrlimit(RLIMIT_STACK, &stack);
+  const int persona = personality(0xffffffff);
+  const bool randomisation_stopped =
+      (persona & ADDR_NO_RANDOMIZE) == 0 && personality(persona | ADDR_NO_RANDOMIZE) >= 0;
+  if (stack.rlim_cur <= kLargestStack && !randomisation_stopped) {
+    return;
+  }
+  stack.rlim_cur = std::min(stack.rlim_cur, kLargestStack);
+  setrlimit(RLIMIT_STACK, &stack);
+  execv(std::filesystem::read_symlink("/proc/self/exe").c_str(), argv);
+  throw_errno("starting again without address randomisation");
+}
+
+void prepare_host(const HostOptions& options) {
+  Cpu::prepare();
+  host_memory::prepare();
+  HostProcesses::prepare();
+  install_handlers();
+  arm_this_process();
+  if (!options.use_cpuid_faulting || !set_cpuid_allowed(false)) {
+    enable_cpuid_rewriting();
+  }
+  if (prctl(PR_SET_TSC, PR_TSC_SIGSEGV) != 0) {
+    throw InputError("this host does not let rdtsc be trapped");
+  }
+}
+
+}  // namespace simclock::machine

@@ -1,0 +1,53 @@
+#include "guest/machine/user_memory.h"
+
+#include <algorithm>
+#include <array>
+
+#include "guest/machine/arena.h"
+#include "guest/machine/host_processes.h"
+#include "guest/machine/switch.h"
+
+namespace simclock::machine {
+namespace {
+
+bool is_reachable(uint64_t address, size_t size) {
+  const Slot slot = Slot::holding(reinterpret_cast<uint64_t>(Arena::current));
+  return slot.user().contains(address, size) || slot.vdso().contains(address, size) ||
+         (kLowMemory.contains(address, size) && HostProcesses::has_low_memory(slot)) || size == 0;
+}
+
+}  // namespace
+
+Status copy_from_user(MutableByteView to, uint64_t from) {
+  if (is_reachable(from, to.size()) && simclock_copy(to.data(), reinterpret_cast<const void*>(from), to.size())) {
+    return {};
+  }
+  return Errno{EFAULT};
+}
+
+Status copy_to_user(uint64_t to, ByteView from) {
+  if (is_reachable(to, from.size()) && simclock_copy(reinterpret_cast<void*>(to), from.data(), from.size())) {
+    return {};
+  }
+  return Errno{EFAULT};
+}
+
+Result<std::string> read_user_string(uint64_t from, size_t limit) {
+  std::string text;
+  std::array<uint8_t, 256> buffer;
+  while (text.size() < limit) {
+    // A piece stays inside one page, since the string may end just before a hole.
+    const uint64_t address = from + text.size();
+    const size_t size = std::min({buffer.size(), limit - text.size(), kPageSize - address % kPageSize});
+    TRY(copy_from_user({buffer.data(), size}, address));
+    const std::string_view piece = as_text({buffer.data(), size});
+    const size_t terminator = piece.find('\0');
+    text += piece.substr(0, terminator);
+    if (terminator != std::string_view::npos) {
+      return text;
+    }
+  }
+  return Errno{ENAMETOOLONG};
+}
+
+}  // namespace simclock::machine
