@@ -3,10 +3,12 @@
 // What conformance programs share. A failed check says where, and exits with 1.
 
 #include <errno.h>
+#include <signal.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/utsname.h>
 #include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
@@ -41,6 +43,21 @@ static inline int64_t clock_ns(clockid_t clock) {
 static inline int64_t now_ns(void) { return clock_ns(CLOCK_MONOTONIC); }
 
 static inline struct timespec timespec_of(int64_t ns) { return (struct timespec){ns / (1000 * MS), ns % (1000 * MS)}; }
+
+static inline int in_guest(void) {
+  struct utsname names;
+  return uname(&names) == 0 && strstr(names.release, "simclock") != NULL;
+}
+
+// How late something may happen. A real machine may be busy.
+static inline int64_t slack_ns(void) { return in_guest() ? MS / 5 : 10000 * MS; }
+
+static inline sigset_t only(int signal) {
+  sigset_t set;
+  sigemptyset(&set);
+  sigaddset(&set, signal);
+  return set;
+}
 
 // Sleeps through signals.
 static inline void sleep_ms(int64_t milliseconds) {

@@ -1,0 +1,39 @@
+// A loop on an atomic ends when a sleeping thread, a signal handler or another spinning thread sets it.
+#include <pthread.h>
+#include <signal.h>
+#include <stdatomic.h>
+
+#include "check.h"
+
+static atomic_int turn;
+
+static void await_turn(int wanted) {
+  while (turn != wanted) {
+  }
+}
+
+static void* take_turns(void* unused) {
+  sleep_ms(20);
+  turn = 1;
+  await_turn(3);
+  turn = 4;
+  return unused;
+}
+
+static void on_alarm(int signal) { turn = signal == SIGALRM ? 2 : 0; }
+
+int main(void) {
+  signal(SIGALRM, on_alarm);
+  int64_t start = now_ns();
+  pthread_t thread;
+  CHECK_EQ(pthread_create(&thread, NULL, take_turns, NULL), 0);
+  await_turn(1);
+  CHECK(now_ns() - start >= 20 * MS && now_ns() - start < 20 * MS + slack_ns());
+  start = now_ns();
+  ualarm(10000, 0);
+  await_turn(2);
+  CHECK(now_ns() - start >= 10 * MS && now_ns() - start < 10 * MS + slack_ns());
+  turn = 3;
+  await_turn(4);
+  CHECK_EQ(pthread_join(thread, NULL), 0);
+}
