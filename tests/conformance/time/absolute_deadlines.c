@@ -31,7 +31,8 @@ static void sleep_until(clockid_t clock, const struct timespec* deadline) {
 }
 
 int main(void) {
-  void (*waits[])(clockid_t, const struct timespec*) = {wait_on_condition, wait_on_semaphore, wait_on_futex, sleep_until};
+  void (*waits[])(clockid_t, const struct timespec*) = {wait_on_condition, wait_on_semaphore, wait_on_futex,
+                                                        sleep_until};
   clockid_t clocks[] = {CLOCK_REALTIME, CLOCK_MONOTONIC};
   for (int test = 0; test < 8; ++test) {
     clockid_t clock = clocks[test % 2];
