@@ -5,6 +5,7 @@
 #include "guest/kernel/core/futex_table.h"
 #include "guest/kernel/core/process.h"
 #include "guest/kernel/files/file_system.h"
+#include "guest/kernel/memory/shared_segments.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/world.h"
 
@@ -25,6 +26,7 @@ Kernel::Kernel(GuestId id, machine::Machine& machine) : id_(id), machine_(machin
              .drift_ppb = spec().clock.drift_ppb};
   random_ = Random(scenario.seed, "guest " + spec().name);
   futexes_ = std::make_unique<FutexTable>();
+  shared_segments_ = std::make_unique<SharedSegments>();
   processes_ = std::make_unique<ProcessTable>(*this);
   files_ = std::make_unique<FileSystem>(*this);
   network_ = std::make_unique<NetworkStack>(*this);

@@ -25,6 +25,7 @@ class FileSystem;
 class FutexTable;
 class NetworkStack;
 class ProcessTable;
+struct SharedSegments;
 
 // What uname, sysinfo and /proc say of every guest, whatever the host has.
 inline constexpr const char* kKernelRelease = "6.1.0-simclock";
@@ -66,6 +67,7 @@ class Kernel {
   FutexTable& futexes() { return *futexes_; }
   FileSystem& files() { return *files_; }
   NetworkStack& network() { return *network_; }
+  SharedSegments& shared_segments() { return *shared_segments_; }
 
   // These wait in the arena until the grant ends.
   void write_output(guest::OutputStream stream, ByteView text) { outbox_.add_output(now_, stream, text); }
@@ -93,6 +95,7 @@ class Kernel {
   std::vector<std::string> warnings_;
   std::unique_ptr<FutexTable> futexes_;
   std::unique_ptr<FileSystem> files_;
+  std::unique_ptr<SharedSegments> shared_segments_;
   std::unique_ptr<NetworkStack> network_;
   std::unique_ptr<ProcessTable> processes_;
 };

@@ -1,0 +1,214 @@
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+#include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/files/file_system.h"
+#include "guest/kernel/memory/shared_segments.h"
+#include "guest/kernel/syscall_groups.h"
+#include "guest/machine/address_space.h"
+
+namespace simclock::kernel {
+namespace {
+
+using machine::AddressSpace;
+using machine::kPageSize;
+using machine::OnFork;
+using machine::Range;
+
+constexpr int kMadviseDontNeedLocked = 24;
+constexpr int kMadviseCollapse = 25;
+
+AddressSpace& memory_of(Thread& thread) { return *thread.process().memory; }
+
+Result<Range> pages_from(uint64_t address, uint64_t length) {
+  const Range range{address, machine::page_ceil(address + length)};
+  if (!machine::is_page_aligned(address) || range.end < range.start || range.size() < length) {
+    return Errno{EINVAL};
+  }
+  return range;
+}
+
+Status require_mapped(Thread& thread, Range range) {
+  return memory_of(thread).is_mapped(range) ? Status{} : Errno{ENOMEM};
+}
+
+Status choose_backing(Thread& thread, int descriptor, machine::MapRequest& request) {
+  const bool shared = (request.flags & MAP_TYPE) != MAP_PRIVATE;
+  if ((request.flags & MAP_ANONYMOUS) == 0) {
+    File* file = TRY(thread.descriptors().get(descriptor));
+    request.file = TRY(file->mappable(request.protection, shared));
+    request.may_write = (file->status_flags & O_ACCMODE) == O_RDWR;
+  }
+  if (shared && !request.file && request.length > 0) {
+    if (request.length > machine::kSlotBytes) {
+      return Errno{ENOMEM};
+    }
+    request.file = TRY(thread.kernel().files().create_shared_memory(machine::page_ceil(request.length), "/dev/zero"));
+    request.offset = 0;
+  }
+  return {};
+}
+
+SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int protection, int flags, int descriptor,
+                       uint64_t offset) {
+  const int type = flags & MAP_TYPE;
+  if (type != MAP_PRIVATE && type != MAP_SHARED && type != MAP_SHARED_VALIDATE) {
+    return Errno{EINVAL};
+  }
+  if (type == MAP_SHARED_VALIDATE && (flags & MAP_SYNC) != 0) {
+    return Errno{EOPNOTSUPP};
+  }
+  if ((flags & MAP_HUGETLB) != 0) {
+    return Errno{(flags & MAP_ANONYMOUS) != 0 ? ENOMEM : EINVAL};  // No huge pages are set aside.
+  }
+  machine::MapRequest request{address, length, protection, flags, nullptr, offset};
+  TRY(choose_backing(thread, descriptor, request));
+  return memory_of(thread).map(request);
+}
+
+SyscallResult sys_munmap(Thread& thread, uint64_t address, uint64_t length) {
+  return memory_of(thread).unmap(address, length);
+}
+
+SyscallResult sys_mprotect(Thread& thread, uint64_t address, uint64_t length, int protection) {
+  return memory_of(thread).protect(address, length, protection);
+}
+
+SyscallResult sys_pkey_mprotect(Thread& thread, uint64_t address, uint64_t length, int protection, int key) {
+  return key == -1 ? sys_mprotect(thread, address, length, protection) : Errno{EINVAL};
+}
+
+SyscallResult sys_mremap(Thread& thread, uint64_t address, uint64_t old_length, uint64_t new_length, int flags,
+                         uint64_t new_address) {
+  return memory_of(thread).remap({address, old_length, new_length, flags, new_address});
+}
+
+SyscallResult sys_brk(Thread& thread, uint64_t address) {
+  return static_cast<int64_t>(memory_of(thread).set_break(address));
+}
+
+bool is_only_a_hint(int advice) {
+  static constexpr std::array kHints{MADV_NORMAL,        MADV_RANDOM,         MADV_SEQUENTIAL, MADV_WILLNEED,
+                                     MADV_MERGEABLE,     MADV_UNMERGEABLE,    MADV_HUGEPAGE,   MADV_NOHUGEPAGE,
+                                     MADV_DONTDUMP,      MADV_DODUMP,         MADV_COLD,       MADV_PAGEOUT,
+                                     MADV_POPULATE_READ, MADV_POPULATE_WRITE, kMadviseCollapse};
+  return std::ranges::find(kHints, advice) != kHints.end();
+}
+
+SyscallResult sys_madvise(Thread& thread, uint64_t address, uint64_t length, int advice) {
+  const Range range = TRY(pages_from(address, length));
+  AddressSpace& memory = memory_of(thread);
+  const auto has_file = [](const machine::Region& region) { return region.file != nullptr; };
+  switch (advice) {
+    case MADV_FREE:  // Linux may drop the pages at any later time. At once is the repeatable choice.
+      return std::ranges::any_of(memory.regions().overlapping(range), has_file) ? Errno{EINVAL} : memory.discard(range);
+    case MADV_DONTNEED:
+    case kMadviseDontNeedLocked:
+      return memory.discard(range);
+    case MADV_REMOVE:
+      return memory.punch_hole(range);
+    case MADV_DONTFORK:
+      return memory.set_on_fork(range, OnFork::kOmit);
+    case MADV_WIPEONFORK:
+      return memory.set_on_fork(range, OnFork::kWipe);
+    case MADV_DOFORK:
+    case MADV_KEEPONFORK:
+      return memory.set_on_fork(range, OnFork::kCopy);
+    default:
+      return is_only_a_hint(advice) ? require_mapped(thread, range) : Errno{EINVAL};
+  }
+}
+
+std::vector<machine::Mappable*> shared_files_in(const AddressSpace& memory, Range range) {
+  std::vector<machine::Mappable*> files;
+  for (const machine::Region& region : memory.regions().overlapping(range)) {
+    if (region.shared && std::ranges::find(files, region.file.get()) == files.end()) {
+      files.push_back(region.file.get());
+    }
+  }
+  return files;
+}
+
+SyscallResult sys_msync(Thread& thread, uint64_t address, uint64_t length, int flags) {
+  const Range range = TRY(pages_from(address, length));
+  if ((flags & ~(MS_ASYNC | MS_SYNC | MS_INVALIDATE)) != 0 || (flags & (MS_ASYNC | MS_SYNC)) == (MS_ASYNC | MS_SYNC)) {
+    return Errno{EINVAL};
+  }
+  const auto files =
+      (flags & MS_SYNC) != 0 ? shared_files_in(memory_of(thread), range) : std::vector<machine::Mappable*>{};
+  if (!thread.call.retried) {
+    thread.call.deadline = thread.kernel().now();
+    for (machine::Mappable* file : files) {
+      thread.call.deadline = std::max(thread.call.deadline, file->begin_sync());
+    }
+  }
+  if (!thread.deadline_passed()) {
+    return thread.block(OnSignal::kIgnore);
+  }
+  for (machine::Mappable* file : files) {
+    file->finish_sync();
+  }
+  return require_mapped(thread, range);
+}
+
+// Which pages the host has in memory is not for a guest to know, so all of them are.
+SyscallResult sys_mincore(Thread& thread, uint64_t address, uint64_t length, UserBytes residency) {
+  const Range range = TRY(pages_from(address, length));
+  TRY(require_mapped(thread, range));
+  const Bytes resident(range.size() / kPageSize, 1);
+  return machine::copy_to_user(residency.address, resident);
+}
+
+// A guest never waits for swap, so locking memory has nothing to do.
+SyscallResult sys_mlock(Thread& thread, uint64_t address, uint64_t length) {
+  return require_mapped(thread, TRY(pages_from(machine::page_floor(address), length + address % kPageSize)));
+}
+
+SyscallResult sys_mlock2(Thread& thread, uint64_t address, uint64_t length, int flags) {
+  return (flags & ~MLOCK_ONFAULT) == 0 ? sys_mlock(thread, address, length) : Errno{EINVAL};
+}
+
+SyscallResult sys_mlockall(Thread&, int flags) {
+  const bool valid = (flags & ~(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT)) == 0 && (flags & ~MCL_ONFAULT) != 0;
+  return valid ? Status{} : Errno{EINVAL};
+}
+
+SyscallResult sys_munlockall(Thread&) { return 0; }
+
+// As on a Linux built without NUMA or protection keys, which programs expect to meet.
+template <int kError>
+SyscallResult sys_absent(Thread&) {
+  return Errno{kError};
+}
+
+}  // namespace
+
+void add_memory_syscalls(SyscallTable& table) {
+  table.add<sys_mmap>(SYS_mmap);
+  table.add<sys_munmap>(SYS_munmap);
+  table.add<sys_mprotect>(SYS_mprotect);
+  table.add<sys_pkey_mprotect>(SYS_pkey_mprotect);
+  table.add<sys_mremap>(SYS_mremap);
+  table.add<sys_brk>(SYS_brk);
+  table.add<sys_madvise>(SYS_madvise);
+  table.add<sys_msync>(SYS_msync);
+  table.add<sys_mincore>(SYS_mincore);
+  table.add<sys_mlock>(SYS_mlock);
+  table.add<sys_mlock>(SYS_munlock);
+  table.add<sys_mlock2>(SYS_mlock2);
+  table.add<sys_mlockall>(SYS_mlockall);
+  table.add<sys_munlockall>(SYS_munlockall);
+  table.add<sys_absent<ENOSPC>>(SYS_pkey_alloc);
+  table.add<sys_absent<EINVAL>>(SYS_pkey_free);
+  for (const int number : {SYS_get_mempolicy, SYS_set_mempolicy, SYS_mbind, SYS_migrate_pages, SYS_move_pages}) {
+    table.add<sys_absent<ENOSYS>>(number);
+  }
+  add_shared_segment_syscalls(table);
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,197 @@
+#include "guest/kernel/memory/shared_segments.h"
+
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/file_system.h"
+#include "guest/machine/address_space.h"
+
+namespace simclock::kernel {
+namespace {
+
+using machine::Region;
+using Segment = SharedSegments::Segment;
+
+constexpr size_t kMostSegments = 4096;
+constexpr int kPermissionBits = 0777;
+constexpr int kRead = 4, kWrite = 2;
+
+time_t seconds_now(Thread& thread) { return thread.kernel().realtime() / 1s; }
+
+bool maps(const Region& region, const Segment& segment) {
+  return region.shared && region.file->inode_number() == segment.inode;
+}
+
+// Counted from the mappings, so that fork, exec and exit need know nothing of segments.
+size_t count_attachments(Kernel& kernel, const Segment& segment) {
+  size_t count = 0;
+  for (const Process* process : kernel.processes().all()) {
+    if (process->memory) {
+      count += std::ranges::count_if(process->memory->regions().all(),
+                                     [&](const Region& region) { return maps(region, segment) && region.offset == 0; });
+    }
+  }
+  return count;
+}
+
+SharedSegments& live_segments(Kernel& kernel) {
+  SharedSegments& segments = kernel.shared_segments();
+  std::erase_if(segments.by_id, [&](const auto& entry) {
+    return !entry.second.contents && count_attachments(kernel, entry.second) == 0;
+  });
+  return segments;
+}
+
+Result<Segment*> find_segment(Thread& thread, int id) {
+  auto& by_id = live_segments(thread.kernel()).by_id;
+  const auto found = by_id.find(id);
+  return found != by_id.end() ? Result<Segment*>{&found->second} : Errno{EINVAL};
+}
+
+bool is_owner(const Credentials& who, const ipc_perm& permissions) {
+  return who.effective_uid == permissions.uid || who.effective_uid == permissions.cuid;
+}
+
+Status check_access(Thread& thread, const Segment& segment, int wanted) {
+  const Credentials& who = thread.process().credentials;
+  const ipc_perm& permissions = segment.status.shm_perm;
+  const int shift = is_owner(who, permissions) ? 6 : who.effective_gid == permissions.gid ? 3 : 0;
+  return who.privileged() || (wanted & ~(permissions.mode >> shift)) == 0 ? Status{} : Errno{EACCES};
+}
+
+SyscallResult create_segment(Thread& thread, key_t key, uint64_t size, int flags) {
+  SharedSegments& segments = thread.kernel().shared_segments();
+  if (size == 0) {
+    return Errno{EINVAL};
+  }
+  if (size > machine::kGuestRamBytes || (flags & SHM_HUGETLB) != 0) {
+    return Errno{ENOMEM};
+  }
+  if (segments.by_id.size() >= kMostSegments) {
+    return Errno{ENOSPC};
+  }
+  auto contents = TRY(thread.kernel().files().create_shared_memory(machine::page_ceil(size),
+                                                                   fmt::format("/SYSV{:08x}", uint32_t(key))));
+  Segment& segment = segments.by_id[segments.next_id];
+  segment.inode = contents->inode_number();
+  segment.attached_contents = segment.contents = std::move(contents);
+  ipc_perm& permissions = segment.status.shm_perm;
+  permissions.__key = key;
+  permissions.uid = permissions.cuid = thread.process().credentials.effective_uid;
+  permissions.gid = permissions.cgid = thread.process().credentials.effective_gid;
+  permissions.mode = flags & kPermissionBits;
+  segment.status.shm_segsz = size;
+  segment.status.shm_cpid = thread.process().pid;
+  segment.status.shm_ctime = seconds_now(thread);
+  return segments.next_id++;
+}
+
+SyscallResult sys_shmget(Thread& thread, key_t key, uint64_t size, int flags) {
+  const auto& by_id = live_segments(thread.kernel()).by_id;
+  const auto found =
+      std::ranges::find(by_id, key, [](const auto& entry) { return entry.second.status.shm_perm.__key; });
+  if (key == IPC_PRIVATE || found == by_id.end()) {
+    return key == IPC_PRIVATE || (flags & IPC_CREAT) != 0 ? create_segment(thread, key, size, flags) : Errno{ENOENT};
+  }
+  if ((flags & IPC_CREAT) != 0 && (flags & IPC_EXCL) != 0) {
+    return Errno{EEXIST};
+  }
+  if (size > found->second.status.shm_segsz) {
+    return Errno{EINVAL};
+  }
+  TRY(check_access(thread, found->second, (flags >> 6 | flags >> 3 | flags) & (kRead | kWrite)));
+  return found->first;
+}
+
+SyscallResult sys_shmat(Thread& thread, int id, uint64_t address, int flags) {
+  Segment& segment = *TRY(find_segment(thread, id));
+  const bool writable = (flags & SHM_RDONLY) == 0;
+  TRY(check_access(thread, segment, kRead | (writable ? kWrite : 0)));
+  const int placement = address == 0 ? 0 : (flags & SHM_REMAP) != 0 ? MAP_FIXED : MAP_FIXED_NOREPLACE;
+  const Result<uint64_t> mapped = thread.process().memory->map(
+      {.address = (flags & SHM_RND) != 0 ? machine::page_floor(address) : address,
+       .length = segment.status.shm_segsz,
+       .protection = PROT_READ | (writable ? PROT_WRITE : 0) | ((flags & SHM_EXEC) != 0 ? PROT_EXEC : 0),
+       .flags = MAP_SHARED | placement,
+       .file = segment.attached_contents.lock(),
+       .may_write = writable});
+  if (!mapped) {
+    return mapped.is(EEXIST) ? Errno{EINVAL} : mapped.error();
+  }
+  segment.status.shm_atime = seconds_now(thread);
+  segment.status.shm_lpid = thread.process().pid;
+  return mapped;
+}
+
+SyscallResult sys_shmdt(Thread& thread, uint64_t address) {
+  machine::AddressSpace& memory = *thread.process().memory;
+  for (auto& [id, segment] : thread.kernel().shared_segments().by_id) {
+    std::vector<machine::Range> pieces;
+    for (const Region& region : memory.regions().overlapping({address, address + segment.status.shm_segsz})) {
+      if (maps(region, segment) && region.range.start - region.offset == address) {
+        pieces.push_back(region.range);
+      }
+    }
+    for (const machine::Range piece : pieces) {
+      TRY(memory.unmap(piece.start, piece.size()));
+    }
+    if (!pieces.empty()) {
+      segment.status.shm_dtime = seconds_now(thread);
+      segment.status.shm_lpid = thread.process().pid;
+      return 0;
+    }
+  }
+  return Errno{EINVAL};
+}
+
+SyscallResult change_segment(Thread& thread, Segment& segment, int command, UserPtr<shmid_ds> status) {
+  ipc_perm& permissions = segment.status.shm_perm;
+  if (!thread.process().credentials.privileged() && !is_owner(thread.process().credentials, permissions)) {
+    return Errno{EPERM};
+  }
+  if (command == IPC_SET) {
+    const ipc_perm wanted = TRY(status.read()).shm_perm;
+    permissions.uid = wanted.uid;
+    permissions.gid = wanted.gid;
+    permissions.mode = (permissions.mode & ~kPermissionBits) | (wanted.mode & kPermissionBits);
+    segment.status.shm_ctime = seconds_now(thread);
+  } else if (command == IPC_RMID) {
+    permissions.__key = IPC_PRIVATE;
+    permissions.mode |= SHM_DEST;
+    segment.contents.reset();
+  }
+  return 0;
+}
+
+SyscallResult sys_shmctl(Thread& thread, int id, int command, UserPtr<shmid_ds> status) {
+  Segment& segment = *TRY(find_segment(thread, id));
+  switch (command) {
+    case IPC_STAT:
+      TRY(check_access(thread, segment, kRead));
+      segment.status.shm_nattch = count_attachments(thread.kernel(), segment);
+      return status.write(segment.status);
+    case IPC_SET:
+    case IPC_RMID:
+    case SHM_LOCK:
+    case SHM_UNLOCK:
+      return change_segment(thread, segment, command, status);
+    default:
+      return Errno{EINVAL};
+  }
+}
+
+}  // namespace
+
+void add_shared_segment_syscalls(SyscallTable& table) {
+  table.add<sys_shmget>(SYS_shmget);
+  table.add<sys_shmat>(SYS_shmat);
+  table.add<sys_shmdt>(SYS_shmdt);
+  table.add<sys_shmctl>(SYS_shmctl);
+}
+
+}  // namespace simclock::kernel
