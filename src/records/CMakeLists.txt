@@ -2,3 +2,4 @@
 add_subdirectory(format)
 simclock_library(records LINKS simclock_record_format)
 add_subdirectory(store)
+add_subdirectory(analysis)

@@ -24,7 +24,8 @@ struct Grant {
   Instant latest_read;
 };
 
-// What one port did in one interval. Ports move between workers, so these are not in the digest.
+// What one port did since its last sample. Only ports that were busy, queued or dropped are sampled in every interval,
+// and the others at the end. Ports move between workers, so these are not in the digest.
 struct PortSample {
   uint32_t port = 0;
   uint32_t packets = 0;

@@ -1,6 +1,7 @@
 #include "records/store/shares.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "records/format/damaged_records.h"
 
@@ -33,10 +34,12 @@ void share_out_ports(const Manifest& manifest, size_t guests, Shares& shares) {
 
 Shares share_out(const Manifest& manifest, size_t guests) {
   Shares shares{.covered_until = std::vector<Instant>(guests)};
+  std::vector<std::optional<uint64_t>> last_epoch(guests);
   for (const auto& [id, tape] : manifest.tapes) {
     Share& share = shares.tapes[id];
     for (const GuestId guest : tape.guests) {
       require(guest < guests, "a tape has a guest that the run does not");
+      require(std::exchange(last_epoch[guest], id.epoch) != id.epoch, "two tapes of one epoch have the same guest");
       Instant& covered = shares.covered_until[guest];
       const bool extends = tape.from <= covered && covered < tape.until;
       share.first_intervals.push_back(extends ? interval_of(covered) : kNoInterval);

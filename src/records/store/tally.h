@@ -19,6 +19,7 @@ class Tally {
   void land_before(Instant limit);
 
   [[nodiscard]] Totals totals() const;
+  [[nodiscard]] uint64_t fates() const { return not_dropped_ + dropped_; }
 
  private:
   std::vector<uint64_t> guest_digests_;

@@ -19,6 +19,8 @@ class TapeDeck {
 
   // Earlier epochs first: read in this order, each guest's records come in theirs.
   [[nodiscard]] const std::vector<TapeReader*>& tapes() const { return in_order_; }
+  // The same, by epoch. No two tapes of one epoch share a guest, so they can be read at once.
+  [[nodiscard]] const std::map<uint64_t, std::vector<TapeReader*>>& epochs() const { return epochs_; }
   // For each guest, how far its records go without a gap.
   [[nodiscard]] const std::vector<Instant>& covered_until() const { return covered_until_; }
 
@@ -28,6 +30,7 @@ class TapeDeck {
   Wanted wanted_;
   std::map<TapeId, TapeReader> readers_;
   std::vector<TapeReader*> in_order_;
+  std::map<uint64_t, std::vector<TapeReader*>> epochs_;
   std::vector<Instant> covered_until_;
 };
 

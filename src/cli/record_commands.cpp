@@ -1,0 +1,145 @@
+// The commands that read a results folder.
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <map>
+#include <memory>
+
+#include "base/error.h"
+#include "base/file_descriptor.h"
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "records/analysis/audit/audit.h"
+#include "records/analysis/diff.h"
+#include "records/analysis/exports.h"
+#include "records/analysis/log_lines.h"
+
+namespace simclock::cli {
+namespace {
+
+using records::SavedRun;
+
+class StandardOutput final : public ByteSink {
+ public:
+  // Ending quietly when the reader has had enough (`| head`) is what filters do.
+  StandardOutput() : file_(dup(STDOUT_FILENO)) { std::signal(SIGPIPE, SIG_DFL); }
+  void write(ByteView bytes) override { file_.write_all(bytes); }
+
+ private:
+  FileDescriptor file_;
+};
+
+struct Selection {
+  std::filesystem::path folder;
+  std::vector<std::string> guests;
+  Duration from{};
+  Duration until{};
+  const CLI::Option* until_option = nullptr;
+
+  [[nodiscard]] records::Filter filter(const SavedRun& run) const {
+    if (*until_option && until <= from) {
+      throw InputError("--until must be later than --from");
+    }
+    return {run.select_guests(guests), kStart + from, *until_option ? kStart + until : kNever};
+  }
+};
+
+void add_folder(CLI::App& command, std::filesystem::path& folder, const std::string& name = "DIR") {
+  command.add_option(name, folder, "A results folder")->required();
+}
+
+void add_selection(CLI::App& command, Selection& selection) {
+  add_folder(command, selection.folder);
+  add_duration_option(command, "--from", selection.from, "Only from this virtual time on");
+  selection.until_option = add_duration_option(command, "--until", selection.until, "Only before this virtual time");
+}
+
+void add_verify(CLI::App& app) {
+  const auto folder = std::make_shared<std::filesystem::path>();
+  CLI::App* command = app.add_subcommand("verify", "Audit a run's records against every promise");
+  add_folder(*command, *folder);
+  command->callback([folder] {
+    SavedRun run(*folder);
+    const records::Audit audit = records::audit(run);
+    fmt::print("{}", audit.text());
+    if (!audit.passed()) {
+      throw CommandFailed{};
+    }
+  });
+}
+
+void add_trace(CLI::App& app) {
+  struct Options : Selection {
+    std::string format = "csv";
+  };
+  static const std::map<std::string, decltype(&records::write_pcap)> kWriters = {{"csv", records::write_packets_csv},
+                                                                                 {"pcap", records::write_pcap},
+                                                                                 {"grants", records::write_grants_csv},
+                                                                                 {"links", records::write_links_csv}};
+  const auto options = std::make_shared<Options>();
+  CLI::App* command = app.add_subcommand("trace", "Write a run's trace to standard output");
+  add_selection(*command, *options);
+  command->add_option("--guest", options->guests, "Only this guest's traffic. Wildcards work, and it may be repeated")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
+  command->add_option("--format", options->format, "Packets as csv or pcap; grants; or link and queue figures")
+      ->check(CLI::IsMember(kWriters))
+      ->capture_default_str();
+  command->callback([options] {
+    SavedRun run(options->folder);
+    if (options->format == "pcap" && isatty(STDOUT_FILENO) != 0) {
+      throw InputError("pcap is binary: send it to a file, or pipe it to `wireshark -k -i -`");
+    }
+    if (options->format == "links") {
+      run.load_network();
+    }
+    StandardOutput out;
+    kWriters.at(options->format)(run, options->filter(run), out);
+  });
+}
+
+void add_logs(CLI::App& app) {
+  struct Options : Selection {
+    bool follow = false;
+    bool strace = false;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App* command = app.add_subcommand("logs", "Print guests' output, merged, with virtual times");
+  add_selection(*command, *options);
+  command->add_option("GUEST", options->guests, "Only these guests. Wildcards work");
+  command->add_flag("-f,--follow", options->follow, "Keep printing until the run ends");
+  command->add_flag("--strace", options->strace, "Include the system calls that `run --strace` recorded");
+  command->callback([options] {
+    const SavedRun run(options->folder);
+    StandardOutput out;
+    records::write_logs(run, options->filter(run), options->strace, options->follow, out);
+  });
+}
+
+void add_diff(CLI::App& app) {
+  const auto folders = std::make_shared<std::array<std::filesystem::path, 2>>();
+  CLI::App* command = app.add_subcommand("diff", "Find the first packet or output line at which two runs part");
+  add_folder(*command, folders->front(), "A");
+  add_folder(*command, folders->back(), "B");
+  command->callback([folders] {
+    const records::Comparison comparison = records::compare_runs(SavedRun(folders->front()), SavedRun(folders->back()));
+    fmt::print("{}", comparison.text);
+    if (!comparison.same) {
+      throw CommandFailed{};
+    }
+  });
+}
+
+}  // namespace
+
+void add_record_commands(CLI::App& app) {
+  add_verify(app);
+  add_trace(app);
+  add_logs(app);
+  add_diff(app);
+}
+
+}  // namespace simclock::cli

@@ -1,0 +1,2 @@
+find_package(TBB REQUIRED)
+simclock_library(record_analysis RECURSE LINKS simclock_record_store TBB::tbb)

@@ -1,0 +1,131 @@
+#include "records/analysis/audit/folder_audit.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <tbb/parallel_for.h>
+#include <unistd.h>
+
+#include "records/analysis/summary.h"
+#include "records/store/guest_files.h"
+#include "records/store/guest_output.h"
+
+namespace simclock::records {
+namespace {
+
+namespace fs = std::filesystem;
+using guest::OutputStream;
+
+// While a run goes on, or if its coordinator was killed, a file may be ahead of the manifest.
+bool holds(const fs::path& path, const OutputDigest& recorded, bool may_be_longer) {
+  if (!fs::is_regular_file(path) ||
+      (may_be_longer ? fs::file_size(path) < recorded.size() : fs::file_size(path) != recorded.size())) {
+    return false;
+  }
+  const auto file = FileDescriptor::open(path, O_RDONLY);
+  OutputDigest found;
+  for (Bytes buffer; found.size() < recorded.size(); found.add(buffer)) {
+    buffer.resize(std::min<uint64_t>(recorded.size() - found.size(), 1 << 20));
+    if (file.read_fully(buffer) != buffer.size()) {
+      return false;
+    }
+  }
+  return found.hash() == recorded.hash();
+}
+
+class FileChecker final : public guest::FileSink {
+ public:
+  explicit FileChecker(Findings& findings) : findings_(findings) {}
+
+  void use_root(fs::path root) { root_ = std::move(root); }
+
+  void begin(std::string_view relative_path, uint32_t mode) override {
+    path_ = root_ / relative_path;
+    mode_ = mode;
+    link_target_.clear();
+    const bool is_unpacked = S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode);
+    good_ = !is_unpacked || (lstat(path_.c_str(), &status_) == 0 && (status_.st_mode & S_IFMT) == (mode & S_IFMT));
+    file_ = good_ && S_ISREG(mode) ? FileDescriptor::open(path_, O_RDONLY) : FileDescriptor();
+  }
+
+  void contents(uint64_t offset, ByteView bytes) override {
+    if (S_ISLNK(mode_)) {
+      link_target_ += as_text(bytes);
+    } else if (good_ && S_ISREG(mode_)) {
+      Bytes found(bytes.size());
+      good_ = lseek(file_.get(), static_cast<off_t>(offset), SEEK_SET) >= 0 &&
+              file_.read_fully(found) == found.size() && std::ranges::equal(found, bytes);
+    }
+  }
+
+  void end(uint64_t size) override {
+    if (!good_ || (S_ISREG(mode_) && static_cast<uint64_t>(status_.st_size) != size) ||
+        (S_ISLNK(mode_) && fs::read_symlink(path_).native() != link_target_)) {
+      findings_.fail(Check::kGuestFolders, path_.string() + " is missing or changed");
+    }
+  }
+
+ private:
+  Findings& findings_;
+  fs::path root_;
+  fs::path path_;
+  uint32_t mode_ = 0;
+  struct stat status_ {};
+  FileDescriptor file_;
+  std::string link_target_;
+  bool good_ = true;
+};
+
+void compare_totals(const Totals& claimed, const Totals& recorded, Findings& findings) {
+  const auto compare = [&](std::string_view key, const auto& in_summary, const auto& in_records) {
+    if (in_summary != in_records) {
+      findings.fail(Check::kSummary, fmt::format("{} is {}, but the records give {}", key, in_summary, in_records));
+    }
+  };
+  compare("digest", claimed.digest, recorded.digest);
+  compare("packets.sent", claimed.sent, recorded.sent);
+  compare("packets.delivered", claimed.delivered, recorded.delivered);
+  compare("packets.dropped", claimed.dropped, recorded.dropped);
+  compare("lateness_ns.min", claimed.least_lateness.count(), recorded.least_lateness.count());
+  compare("lateness_ns.max", claimed.most_lateness.count(), recorded.most_lateness.count());
+}
+
+}  // namespace
+
+void check_summary(const SavedRun& run, const Totals& recorded, Findings& findings) {
+  const Summary summary = read_summary(run.folder);
+  if (summary.status == "running") {
+    findings.skip(Check::kSummary, "the run is still going on, or its coordinator died");
+    return;
+  }
+  if (summary.status == "completed" && !run.manifest.complete) {
+    findings.fail(Check::kSummary, "status is completed, but the records stop before the end");
+  }
+  if (summary.saved_until > run.manifest.limit()) {
+    findings.fail(Check::kSummary, fmt::format("saved_until_ns is {}, but the records go up to {}",
+                                               to_ns(summary.saved_until), to_ns(run.manifest.limit())));
+  }
+  compare_totals(summary.totals, recorded, findings);
+}
+
+void check_guest_folders(const SavedRun& run, const std::vector<GuestAudit>& guests, Findings& findings) {
+  const bool may_be_longer = !run.manifest.complete;
+  tbb::parallel_for(size_t{0}, guests.size(), [&](GuestId guest) {
+    for (const OutputStream stream : {OutputStream::kStdout, OutputStream::kStderr, OutputStream::kStrace}) {
+      const OutputDigest& recorded = guests[guest].outputs[static_cast<size_t>(stream)];
+      const fs::path path = guest_folder(run.folder, run.name_of(guest)) / name_of(stream);
+      if ((stream != OutputStream::kStrace || recorded.size() > 0) && !holds(path, recorded, may_be_longer)) {
+        findings.fail(Check::kGuestFolders, path.string() + " is missing or changed");
+      }
+    }
+  });
+  if (run.manifest.complete) {
+    FileChecker checker(findings);
+    replay_files(run.folder, run.manifest, guests.size(), [&](GuestId guest) -> guest::FileSink& {
+      checker.use_root(guest_folder(run.folder, run.name_of(guest)) / "files");
+      return checker;
+    });
+  }
+}
+
+}  // namespace simclock::records

@@ -1,0 +1,205 @@
+#include "records/analysis/diff.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <optional>
+
+#include "records/analysis/log_lines.h"
+#include "records/analysis/packet_order.h"
+#include "records/analysis/text.h"
+#include "records/store/guest_output.h"
+
+namespace simclock::records {
+namespace {
+
+using scenario::TraceLevel;
+
+struct Difference {
+  Instant at;
+  std::string heading;
+  std::string in_a;
+  std::string in_b;
+};
+
+// The first place where two sorted lists part: the item of each, or null for a list that has ended.
+template <class T, class Equal>
+std::optional<std::pair<const T*, const T*>> first_mismatch(const std::vector<T>& a, const std::vector<T>& b,
+                                                            Equal equal) {
+  const auto [in_a, in_b] = std::ranges::mismatch(a, b, equal);
+  if (in_a == a.end() && in_b == b.end()) {
+    return std::nullopt;
+  }
+  return std::pair(in_a == a.end() ? nullptr : &*in_a, in_b == b.end() ? nullptr : &*in_b);
+}
+
+template <class T>
+Instant earlier_time(const T* a, const T* b) {
+  return std::min(a != nullptr ? a->at : kNever, b != nullptr ? b->at : kNever);
+}
+
+struct BlockDifference {
+  int64_t interval = 0;
+  GuestId guest = 0;
+  Stream stream = Stream::kPackets;
+};
+
+std::optional<BlockDifference> first_different_block(const SavedRun& a, const SavedRun& b, int64_t end) {
+  // Each block is entered by both runs, so equal ones cancel.
+  struct Balance final : RecordVisitor {
+    void block(GuestId guest, int64_t interval, const Block& block) override {
+      blocks[{guest, block.stream}] ^= block.fingerprint(interval);
+    }
+    std::map<std::pair<GuestId, Stream>, uint64_t> blocks;
+  } balance;
+  const std::array decks = {a.open_tapes({}), b.open_tapes({})};
+  const auto next = [&] { return std::min(next_interval(decks[0]), next_interval(decks[1])); };
+  for (int64_t interval = next(); interval < end; interval = next()) {
+    for (const TapeDeck& deck : decks) {
+      for (TapeReader* tape : deck.tapes()) {
+        tape->read(0, interval + 1, balance);
+      }
+    }
+    for (const auto& [owner, difference] : balance.blocks) {
+      if (difference != 0) {
+        return BlockDifference{interval, owner.first, owner.second};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+struct KeptPacket : ShownPacket {
+  Bytes kept;
+};
+
+std::vector<KeptPacket> packets_in(const SavedRun& run, const Filter& filter) {
+  std::vector<KeptPacket> packets;
+  for_each_packet_batch(run, {.filter = filter, .with_bytes = true}, [&](std::span<const ShownPacket> batch) {
+    for (const ShownPacket& packet : batch) {
+      packets.push_back({packet, Bytes(packet.bytes.begin(), packet.bytes.end())});
+    }
+  });
+  return packets;
+}
+
+bool same_journey(const KeptPacket& a, const KeptPacket& b) {
+  const bool known = a.fate != Fate::kInFlight && b.fate != Fate::kInFlight;
+  return std::tie(a.sent, a.source, a.destination, a.size) == std::tie(b.sent, b.source, b.destination, b.size) &&
+         (!known || std::tie(a.fate, a.arrival, a.delivered, a.dropped_at) ==
+                        std::tie(b.fate, b.arrival, b.delivered, b.dropped_at));
+}
+
+// One run may have kept payloads and the other not.
+std::optional<size_t> first_different_byte(const KeptPacket& a, const KeptPacket& b) {
+  const auto [in_a, in_b] = std::ranges::mismatch(a.kept, b.kept);
+  return in_a == a.kept.end() || in_b == b.kept.end() ? std::nullopt : std::optional<size_t>(in_a - a.kept.begin());
+}
+
+std::string describe(const SavedRun& run, const KeptPacket* packet) {
+  if (packet == nullptr) {
+    return "no more packets in this interval";
+  }
+  return fmt::format("sent {} s, {}:{} > {}:{}, {}, {} bytes, {}{}", seconds_text(packet->sent),
+                     run.name_of(packet->source), packet->source_port, run.name_of(packet->destination),
+                     packet->destination_port, protocol_name(packet->protocol), packet->size, name_of(packet->fate),
+                     packet->fate == Fate::kDelivered ? " " + seconds_text(packet->delivered) + " s" : "");
+}
+
+std::optional<Difference> first_different_packet(const SavedRun& a, const SavedRun& b, int64_t interval) {
+  if (a.scenario.trace == TraceLevel::kOff || b.scenario.trace == TraceLevel::kOff) {
+    return std::nullopt;
+  }
+  const int64_t lag = std::max(a.manifest.lag, b.manifest.lag);
+  const Filter filter{.from = start_of(std::max<int64_t>(interval - lag, 0)), .until = start_of(interval + 1)};
+  const auto packets_a = packets_in(a, filter);
+  const auto packets_b = packets_in(b, filter);
+  const auto found = first_mismatch(packets_a, packets_b, [](const KeptPacket& one, const KeptPacket& other) {
+    return same_journey(one, other) && !first_different_byte(one, other);
+  });
+  if (!found) {
+    return std::nullopt;
+  }
+  const auto [in_a, in_b] = *found;
+  const bool bytes_only = in_a != nullptr && in_b != nullptr && same_journey(*in_a, *in_b);
+  return Difference{earlier_time(in_a, in_b),
+                    bytes_only
+                        ? fmt::format("in a packet, from byte {}", first_different_byte(*in_a, *in_b).value_or(0))
+                        : "in a packet",
+                    describe(a, in_a), describe(b, in_b)};
+}
+
+std::vector<LogLine> lines_in(const SavedRun& run, int64_t interval) {
+  std::vector<LogLine> lines;
+  LogMerger merger(run, {.from = start_of(interval), .until = start_of(interval + 1)}, false,
+                   [&](const LogLine& line) { lines.push_back(line); });
+  merger.advance(run.manifest);
+  merger.finish();
+  std::ranges::sort(lines);
+  return lines;
+}
+
+std::string describe(const SavedRun& run, const LogLine* line) {
+  return line == nullptr ? "no more output in this interval"
+                         : fmt::format("{} s, {} {} line {}: {}", seconds_text(line->at), run.name_of(line->guest),
+                                       name_of(line->stream), line->number, line->text);
+}
+
+std::optional<Difference> first_different_line(const SavedRun& a, const SavedRun& b, int64_t interval) {
+  const auto lines_a = lines_in(a, interval);
+  const auto lines_b = lines_in(b, interval);
+  const auto found = first_mismatch(lines_a, lines_b, std::equal_to());
+  if (!found) {
+    return std::nullopt;
+  }
+  return Difference{earlier_time(found->first, found->second), "in a line of output", describe(a, found->first),
+                    describe(b, found->second)};
+}
+
+std::string report(const SavedRun& a, const SavedRun& b, const std::string& heading, const std::string& in_a,
+                   const std::string& in_b) {
+  const size_t width = std::max(a.folder.native().size(), b.folder.native().size());
+  return fmt::format("{}\n  {:<{}}  {}\n  {:<{}}  {}\n", heading, a.folder.string(), width, in_a, b.folder.string(),
+                     width, in_b);
+}
+
+std::string explain(const SavedRun& a, const SavedRun& b, const BlockDifference& block) {
+  const auto packet = first_different_packet(a, b, block.interval);
+  const auto line = first_different_line(a, b, block.interval);
+  if (const auto& first = packet && (!line || packet->at <= line->at) ? packet : line) {
+    return report(a, b, fmt::format("The runs part at {} s, {}:", seconds_text(first->at), first->heading), first->in_a,
+                  first->in_b);
+  }
+  const bool packets = block.stream == Stream::kPackets || block.stream == Stream::kSends;
+  return fmt::format("The runs part between {} and {} s, in the {} of {}. {}\n", seconds_text(start_of(block.interval)),
+                     seconds_text(start_of(block.interval + 1)), name_of(block.stream), a.name_of(block.guest),
+                     packets ? "With `trace: full`, diff can name the packet."
+                             : "The lines are the same, but were written in other pieces.");
+}
+
+}  // namespace
+
+Comparison compare_runs(const SavedRun& a, const SavedRun& b) {
+  const auto same_name = [](const scenario::Guest& one, const scenario::Guest& other) {
+    return one.name == other.name;
+  };
+  if (const auto found = first_mismatch(a.scenario.guests, b.scenario.guests, same_name)) {
+    const auto name = [](const scenario::Guest* guest) { return guest != nullptr ? guest->name : "no more guests"; };
+    return {false, report(a, b, "The runs have different guests:", name(found->first), name(found->second))};
+  }
+  const int64_t end = std::min(a.manifest.end_interval(), b.manifest.end_interval());
+  if (const auto block = first_different_block(a, b, end)) {
+    return {false, explain(a, b, *block)};
+  }
+  if (a.manifest.end_interval() == b.manifest.end_interval()) {
+    return {true, "The runs have the same packets and output.\n"};
+  }
+  const auto extent = [](const SavedRun& run) {
+    return fmt::format("{} {} s", run.manifest.complete ? "ends at" : "is saved until",
+                       seconds_text(run.manifest.limit()));
+  };
+  return {false, report(a, b, "The runs are the same as far as both go:", extent(a), extent(b))};
+}
+
+}  // namespace simclock::records

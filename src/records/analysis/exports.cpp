@@ -1,0 +1,170 @@
+#include "records/analysis/exports.h"
+
+#include <fmt/compile.h>
+#include <tbb/parallel_for.h>
+#include <tbb/parallel_pipeline.h>
+
+#include <limits>
+
+#include "network/port_id.h"
+#include "records/analysis/packet_order.h"
+#include "records/analysis/text.h"
+
+namespace simclock::records {
+namespace {
+
+using scenario::TraceLevel;
+using Text = fmt::memory_buffer;
+
+// Formats rows on all cores, and writes them in order.
+template <class Row, class Format>
+void write_rows(std::span<const Row> rows, ByteSink& out, Format format) {
+  constexpr size_t kRowsInPiece = 2048;
+  constexpr size_t kPiecesAtOnce = 64;
+  const auto cut = [&](tbb::flow_control& flow) {
+    if (rows.empty()) {
+      flow.stop();
+    }
+    const auto piece = rows.first(std::min(rows.size(), kRowsInPiece));
+    rows = rows.subspan(piece.size());
+    return piece;
+  };
+  const auto format_piece = [&](std::span<const Row> piece) {
+    Text text;
+    for (const Row& row : piece) {
+      format(row, text);
+    }
+    return text;
+  };
+  const auto write = [&](const Text& text) { out.write(as_view({text.data(), text.size()})); };
+  tbb::parallel_pipeline(kPiecesAtOnce,
+                         tbb::make_filter<void, std::span<const Row>>(tbb::filter_mode::serial_in_order, cut) &
+                             tbb::make_filter<std::span<const Row>, Text>(tbb::filter_mode::parallel, format_piece) &
+                             tbb::make_filter<Text, void>(tbb::filter_mode::serial_in_order, write));
+}
+
+// Reads the tapes an interval at a time, and hands over the rows that their collectors found, in the order of `less`.
+template <class Collector, class Less, class Take>
+void for_each_row_batch(const SavedRun& run, const Filter& filter, Wanted wanted, Less less, Take take) {
+  const TapeDeck deck = run.open_tapes(wanted, filter.from);
+  std::vector<Collector> collectors(deck.tapes().size());
+  const int64_t end = std::min(run.manifest.end_interval(), filter.end_interval());
+  for (int64_t interval = next_interval(deck); interval < end; interval = next_interval(deck)) {
+    tbb::parallel_for(size_t{0}, collectors.size(), [&](size_t tape) {
+      deck.tapes()[tape]->read(interval_of(filter.from), interval + 1, collectors[tape]);
+    });
+    decltype(Collector::rows) rows;
+    for (Collector& collector : collectors) {
+      rows.insert(rows.end(), collector.rows.begin(), collector.rows.end());
+      collector.rows.clear();
+    }
+    std::stable_sort(rows.begin(), rows.end(), less);
+    take(interval, std::span(std::as_const(rows)));
+  }
+}
+
+std::vector<std::string> guest_fields(const SavedRun& run) {
+  std::vector<std::string> fields;
+  for (const auto& guest : run.scenario.guests) {
+    fields.push_back(csv_field(guest.name));
+  }
+  return fields;
+}
+
+// The classic pcap format, with nanoseconds.
+struct PcapHeader {
+  uint32_t magic = 0xa1b23c4d;
+  uint16_t major_version = 2;
+  uint16_t minor_version = 4;
+  uint64_t unused = 0;
+  uint32_t most_bytes = std::numeric_limits<uint16_t>::max();
+  uint32_t link_type = 101;  // LINKTYPE_RAW: packets start with their IP header.
+};
+
+struct PcapRecord {
+  uint32_t seconds;
+  uint32_t nanoseconds;
+  uint32_t captured_bytes;
+  uint32_t original_bytes;
+};
+
+}  // namespace
+
+void write_packets_csv(const SavedRun& run, const Filter& filter, ByteSink& out) {
+  run.require_trace(TraceLevel::kHeaders, "packets");
+  const std::vector<std::string> names = guest_fields(run);
+  const auto format = [&](const ShownPacket& packet, Text& text) {
+    if (packet.fate == Fate::kDelivered) {
+      fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},"), to_ns(packet.sent), to_ns(packet.arrival),
+                     to_ns(packet.delivered));
+    } else {
+      fmt::format_to(fmt::appender(text), FMT_COMPILE("{},,,"), to_ns(packet.sent));
+    }
+    fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},{},{},{},{}\n"), names[packet.source],
+                   names[packet.destination], protocol_name(packet.protocol), packet.source_port,
+                   packet.destination_port, packet.size, name_of(packet.fate));
+  };
+  out.write(as_view("sent_ns,arrival_ns,delivered_ns,src,dst,protocol,src_port,dst_port,bytes,fate\n"));
+  for_each_packet_batch(run, {filter}, [&](auto packets) { write_rows(packets, out, format); });
+}
+
+void write_pcap(const SavedRun& run, const Filter& filter, ByteSink& out) {
+  run.require_trace(TraceLevel::kHeaders, "packets");
+  const auto format = [&](const ShownPacket& packet, Text& text) {
+    const Duration time = packet.at - kStart;
+    const PcapRecord record{static_cast<uint32_t>(run.scenario.epoch_seconds + time / 1s),
+                            static_cast<uint32_t>((time % 1s).count()), static_cast<uint32_t>(packet.bytes.size()),
+                            packet.size};
+    text.append(as_text(bytes_of(record)));
+    text.append(as_text(packet.bytes));
+  };
+  out.write(bytes_of(PcapHeader{}));
+  for_each_packet_batch(run, {.filter = filter, .with_bytes = true, .as_captured = true},
+                        [&](auto packets) { write_rows(packets, out, format); });
+}
+
+void write_grants_csv(const SavedRun& run, const Filter& filter, ByteSink& out) {
+  run.require_trace(TraceLevel::kFull, "grants");
+  using Row = std::pair<GuestId, Grant>;
+  struct Collector final : RecordVisitor {
+    void grant(GuestId guest, const Grant& grant) override { rows.emplace_back(guest, grant); }
+    std::vector<Row> rows;
+  };
+  const std::vector<std::string> names = guest_fields(run);
+  const auto format = [&](const Row& row, Text& text) {
+    const auto& [guest, grant] = row;
+    if (filter.has(guest) && filter.has(grant.latest_read)) {
+      fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{}\n"), names[guest], to_ns(grant.horizon),
+                     to_ns(grant.latest_read));
+    }
+  };
+  out.write(as_view("guest,horizon_ns,latest_read_ns\n"));
+  for_each_row_batch<Collector>(
+      run, filter, {.grants = true}, [](const Row& a, const Row& b) { return a.first < b.first; },
+      [&](int64_t /*interval*/, auto rows) { write_rows(rows, out, format); });
+}
+
+void write_links_csv(const SavedRun& run, const Filter& filter, ByteSink& out) {
+  run.require_trace(TraceLevel::kHeaders, "link figures");
+  struct Collector final : RecordVisitor {
+    void port(int64_t /*interval*/, const PortSample& sample) override { rows.push_back(sample); }
+    std::vector<PortSample> rows;
+  };
+  const network::PortNumbering ports(run.scenario);
+  const auto write_interval = [&](int64_t interval, std::span<const PortSample> samples) {
+    write_rows(samples, out, [&](const PortSample& sample, Text& text) {
+      require(sample.port < ports.count(), "a sample is of a port that the network does not have");
+      if (filter.guests.empty() || (ports.is_access(sample.port) && filter.has(ports.guest_of(sample.port)))) {
+        fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},{},{},{},{},{}\n"), to_ns(start_of(interval)),
+                       sample.port, csv_field(ports.far_name(sample.port ^ 1)), csv_field(ports.far_name(sample.port)),
+                       sample.packets, sample.bytes, sample.drops, sample.peak_queue_bytes);
+      }
+    });
+  };
+  out.write(as_view("start_ns,port,from,to,packets,bytes,drops,peak_queue_bytes\n"));
+  for_each_row_batch<Collector>(
+      run, filter, {.ports = true}, [](const PortSample& a, const PortSample& b) { return a.port < b.port; },
+      write_interval);
+}
+
+}  // namespace simclock::records

@@ -1,0 +1,15 @@
+#pragma once
+
+// The formats of `simclock trace`. docs/analysis.md describes them.
+
+#include "records/analysis/saved_run.h"
+
+namespace simclock::records {
+
+void write_packets_csv(const SavedRun& run, const Filter& filter, ByteSink& out);
+void write_pcap(const SavedRun& run, const Filter& filter, ByteSink& out);
+void write_grants_csv(const SavedRun& run, const Filter& filter, ByteSink& out);
+// Needs the run's network.
+void write_links_csv(const SavedRun& run, const Filter& filter, ByteSink& out);
+
+}  // namespace simclock::records

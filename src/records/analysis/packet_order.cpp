@@ -1,0 +1,123 @@
+#include "records/analysis/packet_order.h"
+
+#include <tbb/parallel_for.h>
+#include <tbb/parallel_sort.h>
+
+#include <map>
+#include <memory_resource>
+#include <tuple>
+
+namespace simclock::records {
+namespace {
+
+// Sorts one tape's packets into the intervals in which they are to be shown.
+class Collector final : public RecordVisitor {
+ public:
+  struct Bucket {
+    std::vector<ShownPacket> packets;
+    std::pmr::monotonic_buffer_resource bytes;
+  };
+
+  Collector(const Manifest& manifest, const PacketQuery& query) : manifest_(manifest), query_(query) {}
+
+  void packets(GuestId destination, int64_t interval, std::span<const TracedPacket> packets) override {
+    const Filter& filter = query_.filter;
+    for (const TracedPacket& packet : packets) {
+      if ((filter.has(destination) || filter.has(packet.source)) && filter.has(packet.sent) &&
+          packet.sent < manifest_.saved_until) {
+        collect({packet, destination, packet.sent, interval, ++ordinal_});
+      }
+    }
+  }
+
+  std::map<int64_t, Bucket> buckets;
+
+ private:
+  void collect(ShownPacket packet) {
+    if (packet.dropped() ? packet.recorded_in >= manifest_.end_interval() : packet.delivered >= manifest_.limit()) {
+      packet.fate = Fate::kInFlight;
+    }
+    if (query_.as_captured && !query_.filter.has(packet.source)) {
+      if (packet.fate != Fate::kDelivered) {
+        return;
+      }
+      packet.at = packet.delivered;
+    }
+    Bucket& bucket = buckets[interval_of(packet.at)];
+    if (!packet.bytes.empty()) {
+      auto* const copy = static_cast<uint8_t*>(bucket.bytes.allocate(packet.bytes.size(), 1));
+      std::ranges::copy(packet.bytes, copy);
+      packet.bytes = {copy, packet.bytes.size()};
+    }
+    bucket.packets.push_back(packet);
+  }
+
+  const Manifest& manifest_;
+  const PacketQuery& query_;
+  uint64_t ordinal_ = 0;
+};
+
+class Merger {
+ public:
+  Merger(const SavedRun& run, const PacketQuery& query, size_t tapes) {
+    while (collectors_.size() < tapes) {
+      collectors_.push_back(std::make_unique<Collector>(run.manifest, query));
+    }
+  }
+
+  RecordVisitor& collector(size_t tape) { return *collectors_[tape]; }
+
+  void release_before(int64_t end, const std::function<void(std::span<const ShownPacket>)>& take) {
+    for (int64_t interval = earliest(); interval < end; interval = earliest()) {
+      gather(interval);
+      tbb::parallel_sort(batch_, [](const ShownPacket& a, const ShownPacket& b) {
+        return std::tie(a.at, a.source, a.destination, a.recorded_in, a.ordinal) <
+               std::tie(b.at, b.source, b.destination, b.recorded_in, b.ordinal);
+      });
+      take(batch_);
+      for (const auto& collector : collectors_) {
+        collector->buckets.erase(interval);
+      }
+    }
+  }
+
+ private:
+  [[nodiscard]] int64_t earliest() const {
+    int64_t interval = kNoInterval;
+    for (const auto& collector : collectors_) {
+      interval = std::min(interval, collector->buckets.empty() ? kNoInterval : collector->buckets.begin()->first);
+    }
+    return interval;
+  }
+
+  void gather(int64_t interval) {
+    batch_.clear();
+    for (const auto& collector : collectors_) {
+      if (const auto bucket = collector->buckets.find(interval); bucket != collector->buckets.end()) {
+        batch_.insert(batch_.end(), bucket->second.packets.begin(), bucket->second.packets.end());
+      }
+    }
+  }
+
+  std::vector<std::unique_ptr<Collector>> collectors_;
+  std::vector<ShownPacket> batch_;
+};
+
+}  // namespace
+
+void for_each_packet_batch(const SavedRun& run, const PacketQuery& query,
+                           const std::function<void(std::span<const ShownPacket>)>& take) {
+  const TapeDeck deck = run.open_tapes({.packets = true, .packet_bytes = query.with_bytes}, query.filter.from);
+  const int64_t lag = run.manifest.lag;
+  const int64_t end = std::min(std::min(run.manifest.end_interval(), query.filter.end_interval()) + lag, kNoInterval);
+  Merger merger(run, query, deck.tapes().size());
+  for (int64_t interval = next_interval(deck); interval < end; interval = next_interval(deck)) {
+    merger.release_before(interval - lag, take);
+    tbb::parallel_for(size_t{0}, deck.tapes().size(), [&](size_t tape) {
+      deck.tapes()[tape]->read(interval_of(query.filter.from), interval + 1, merger.collector(tape));
+    });
+  }
+  merger.release_before(kNoInterval, take);
+}
+
+}  // namespace simclock::records

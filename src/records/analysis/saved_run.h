@@ -1,0 +1,50 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "records/store/tape_deck.h"
+#include "scenario/scenario.h"
+
+namespace simclock::records {
+
+// Which records a command is about.
+struct Filter {
+  std::vector<bool> guests;  // Empty: all.
+  Instant from;
+  Instant until = kNever;
+
+  [[nodiscard]] bool has(GuestId guest) const { return guests.empty() || guests[guest]; }
+  [[nodiscard]] bool has(Instant at) const { return from <= at && at < until; }
+  // The first interval that lies wholly past it.
+  [[nodiscard]] int64_t end_interval() const { return interval_of(std::min(until + kInterval - 1ns, kNever)); }
+};
+
+// A results folder, opened for reading. The run may still be going on.
+struct SavedRun {
+  // Throws InputError if `results` is no results folder, and DamagedRecords.
+  explicit SavedRun(std::filesystem::path results);
+
+  // Fills in scenario.network.
+  void load_network();
+
+  [[nodiscard]] size_t guest_count() const { return scenario.guests.size(); }
+  [[nodiscard]] const std::string& name_of(GuestId guest) const { return scenario.guests[guest].name; }
+  // For Filter::guests. Each pattern is a name or a shell wildcard. Throws InputError if one matches no guest.
+  [[nodiscard]] std::vector<bool> select_guests(const std::vector<std::string>& patterns) const;
+  // Throws InputError, saying that `what` needs it, unless the run was traced at `level` or above.
+  void require_trace(scenario::TraceLevel level, std::string_view what) const;
+
+  // Readers that stand at or before `from`.
+  [[nodiscard]] TapeDeck open_tapes(Wanted wanted, Instant from = kStart) const;
+
+  std::filesystem::path folder;
+  Manifest manifest;
+  scenario::Scenario scenario;  // Only what records/ keeps of it.
+};
+
+// The earliest interval that any tape has yet to read; kNoInterval if there is none.
+int64_t next_interval(const TapeDeck& deck);
+
+}  // namespace simclock::records

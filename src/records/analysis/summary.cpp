@@ -1,0 +1,32 @@
+#include "records/analysis/summary.h"
+
+#include "records/store/json_file.h"
+
+namespace simclock::records {
+
+Summary read_summary(const std::filesystem::path& results) {
+  const auto path = results / "summary.json";
+  try {
+    const Json json = Json::parse(read_file(path));
+    Summary summary{json.at("status"), at_ns(json.value("saved_until_ns", int64_t{0}))};
+    if (summary.status != "running") {
+      const Json& packets = json.at("packets");
+      const Json& lateness = json.at("lateness_ns");
+      summary.totals = {json.at("digest"),
+                        packets.at("sent"),
+                        packets.at("delivered"),
+                        packets.at("dropped"),
+                        Duration{lateness.at("min").get<int64_t>()},
+                        Duration{lateness.at("max").get<int64_t>()}};
+    }
+    return summary;
+  } catch (const std::exception& error) {
+    throw DamagedRecords(fmt::format("{}: {}", path.string(), error.what()));
+  }
+}
+
+bool is_running(const std::filesystem::path& results) {
+  return !std::filesystem::exists(results / "summary.json") || read_summary(results).status == "running";
+}
+
+}  // namespace simclock::records

@@ -1,0 +1,24 @@
+#pragma once
+
+// What readers need of summary.json, which the coordinator writes.
+
+#include <filesystem>
+#include <string>
+
+#include "records/store/totals.h"
+
+namespace simclock::records {
+
+struct Summary {
+  std::string status;
+  Instant saved_until;
+  Totals totals;  // Not read while the run is going on.
+};
+
+// Throws DamagedRecords.
+Summary read_summary(const std::filesystem::path& results);
+
+// As far as the folder shows. A run that is just starting has no summary yet.
+bool is_running(const std::filesystem::path& results);
+
+}  // namespace simclock::records

@@ -1,0 +1,35 @@
+#include "records/analysis/text.h"
+
+#include <fmt/format.h>
+#include <netinet/in.h>
+
+#include <boost/algorithm/string/replace.hpp>
+
+namespace simclock::records {
+
+std::string seconds_text(Instant at) {
+  return fmt::format("{}.{:09}", to_ns(at) / 1'000'000'000, to_ns(at) % 1'000'000'000);
+}
+
+std::string protocol_name(uint8_t protocol) {
+  switch (protocol) {
+    case IPPROTO_TCP:
+      return "tcp";
+    case IPPROTO_UDP:
+      return "udp";
+    case IPPROTO_ICMP:
+      return "icmp";
+    default:
+      return std::to_string(protocol);
+  }
+}
+
+std::string csv_field(std::string_view text) {
+  std::string field = text.find_first_of("=+-@\t\r") == 0 ? fmt::format("'{}", text) : std::string(text);
+  if (field.find_first_of(",\"\r\n") == std::string::npos) {
+    return field;
+  }
+  return '"' + boost::replace_all_copy(field, "\"", "\"\"") + '"';
+}
+
+}  // namespace simclock::records

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/time.h"
+
+namespace simclock::records {
+
+// Seconds with all nine decimals.
+std::string seconds_text(Instant at);
+
+// tcp, udp, icmp, or the number.
+std::string protocol_name(uint8_t protocol);
+
+// Quoted where needed, and with an apostrophe before what a spreadsheet would take for a formula.
+std::string csv_field(std::string_view text);
+
+}  // namespace simclock::records
