@@ -1,0 +1,1 @@
+simclock_unit_tests(records LINKS simclock_record_analysis simclock_scenario)
