@@ -1,3 +1,4 @@
 # The worker is linked statically, so everything that it uses is header-only or an archive.
-simclock_library(base LINKS libzstd.a)
+find_library(ZSTD_ARCHIVE libzstd.a REQUIRED)
+simclock_library(base LINKS ${ZSTD_ARCHIVE})
 target_compile_definitions(simclock_base PUBLIC FMT_HEADER_ONLY XXH_INLINE_ALL)
