@@ -1,0 +1,127 @@
+"""Times whole experiments, with the defaults that users get and every answer checked."""
+
+import argparse
+import json
+import os
+import signal
+import statistics
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from pathlib import Path
+
+from experiment import Results, experiment, read_progress
+
+Figures = dict[str, float]
+Options = list[str]
+
+# The Corvid scenarios' loaded phase, in virtual seconds.
+LOADED_FROM = 2
+LOADED_UNTIL = 12
+ONE_MACHINE = ["--hosts", "2", "--placement", "auto"]
+
+
+def hosts(options: Options, default: Options) -> Options:
+    return options if {"--hosts", "--cluster"} & set(options) else [*default, *options]
+
+
+def loaded_figures(results: Results, until: float = LOADED_UNTIL) -> Figures:
+    packets = results.summary["packets"]["sent"]
+    return {
+        "loaded slowdown": results.rate("wall_seconds", LOADED_FROM, until),
+        "whole-command slowdown": results.wall_seconds / results.summary["virtual_seconds"],
+        "start-up, s": results.at(LOADED_FROM, "wall_seconds"),
+        "million packets a simulated second": results.rate("packets", LOADED_FROM, until) / 1e6,
+        "CPU a packet, us": results.cpu_seconds / packets * 1e6,
+        "TCP timeouts": results.summary["tcp"]["timeouts"],
+    }
+
+
+def corvid(scenario: str, options: Options) -> Figures:
+    with experiment(scenario, hosts(options, ONE_MACHINE)) as results:
+        packets = results.summary["packets"]["sent"]
+        return loaded_figures(results) | {
+            "trace bytes a packet": results.record_bytes() / packets,
+            "verify, million packets a second": packets / results.time_command("verify") / 1e6,
+        }
+
+
+def wan(options: Options) -> Figures:
+    return corvid("corvid/wan.yaml", options)
+
+
+def dc(options: Options) -> Figures:
+    return corvid("corvid/dc.yaml", options)
+
+
+def incast(options: Options) -> Figures:
+    with experiment("corvid/incast.yaml", hosts(options, ONE_MACHINE)) as results:
+        starts = [LOADED_FROM + step / 100 for step in range((LOADED_UNTIL - LOADED_FROM) * 100 - 9)]
+        worst = max(results.rate("wall_seconds", start, start + 0.1) for start in starts)
+        return loaded_figures(results) | {"worst slowdown over 100 ms": worst}
+
+
+def hello(options: Options) -> Figures:
+    with experiment("hello/hello.yaml", options) as results:
+        return {"whole command, s": results.wall_seconds}
+
+
+def long_slowdown(options: Options, seconds: int, meanwhile: Callable[[Path], None] | None = None) -> float:
+    longer = ["--set", f"vars.seconds={seconds}", "--duration", f"{seconds + 15}s"]
+    with experiment("corvid/wan.yaml", [*options, *longer], meanwhile) as results:
+        return results.rate("wall_seconds", LOADED_FROM, LOADED_FROM + seconds)
+
+
+def trace_cost(options: Options) -> Figures:
+    options = hosts(options, ONE_MACHINE)
+    return {"cost of traces, %": (long_slowdown(options, 20) / long_slowdown([*options, "--set", "trace=off"], 20) - 1) * 100}
+
+
+def checkpoint_cost(options: Options) -> Figures:
+    """Long enough for five checkpoints at the default interval."""
+    options = hosts(options, ONE_MACHINE)
+    seconds = int(165 / long_slowdown(options, 10))
+    without = long_slowdown([*options, "--checkpoint-every", "24h"], seconds)
+    return {"cost of checkpoints, %": (long_slowdown(options, seconds) / without - 1) * 100}
+
+
+def crash(options: Options, after_seconds: float = 55) -> Figures:
+    """Kills a host just before the second checkpoint, when there is most to repeat."""
+
+    def kill_a_host(folder: Path) -> None:
+        time.sleep(after_seconds)
+        if not read_progress(folder):
+            raise SystemExit("the run has not started")
+        os.kill(json.loads((folder / "hosts.json").read_text())[1]["pid"], signal.SIGKILL)
+
+    longer = ["--set", "vars.seconds=120", "--duration", "135s"]
+    with experiment("corvid/wan.yaml", [*hosts(options, ["--hosts", "4"]), *longer], kill_a_host) as results:
+        # Virtual time in progress.jsonl is a high-water mark, so it stands still for all of the time that is lost.
+        reached: dict[float, list[float]] = defaultdict(list)
+        for line in results.progress:
+            if line["wall_seconds"] > after_seconds - 5 and line["virtual_ns"] < 120e9:
+                reached[line["virtual_ns"]].append(line["wall_seconds"])
+        return {"wall time lost, s": max(walls[-1] - walls[0] for walls in reached.values())}
+
+
+BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
+    benchmark.__name__: benchmark for benchmark in (hello, wan, dc, incast, trace_cost, checkpoint_cost, crash)
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Any other option is passed to `simclock run`.", allow_abbrev=False)
+    parser.add_argument("--only", nargs="+", choices=BENCHMARKS, default=list(BENCHMARKS))
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--first-seed", type=int, default=1, help="each repeat takes the next seed")
+    arguments, options = parser.parse_known_args()
+    for name in arguments.only:
+        seeds = range(arguments.first_seed, arguments.first_seed + arguments.repeats)
+        runs = [BENCHMARKS[name]([*options, "--seed", str(seed)]) for seed in seeds]
+        for figure in runs[0]:
+            values = [run[figure] for run in runs]
+            print(f"{name}: {figure}: {statistics.median(values):.3f} ({min(values):.3f} to {max(values):.3f})", flush=True)
+
+
+if __name__ == "__main__":
+    main()
