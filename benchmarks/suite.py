@@ -85,8 +85,9 @@ def checkpoint_cost(options: Options) -> Figures:
     return {"cost of checkpoints, %": (long_slowdown(options, seconds) / without - 1) * 100}
 
 
-def crash(options: Options, after_seconds: float = 55) -> Figures:
+def crash(options: Options) -> Figures:
     """Kills a host just before the second checkpoint, when there is most to repeat."""
+    after_seconds = 55
 
     def kill_a_host(folder: Path) -> None:
         time.sleep(after_seconds)
