@@ -184,8 +184,13 @@ void Cpu::on_fault(Thread& thread, const machine::Stop& fault) {
 void Cpu::rest_from_spin(Thread& thread) {
   SpinRecord& spin = thread.spin;
   const uint64_t fingerprint = hash64(bytes_of(thread.context.registers), thread.cpu_time.count());
-  spin.rest = fingerprint == spin.fingerprint ? std::min(2 * spin.rest, kLongestSpinRest) : kFirstSpinRest;
-  spin.fingerprint = fingerprint;
+  if (fingerprint == spin.fingerprint) {
+    spin.rest = std::min(2 * spin.rest, kLongestSpinRest);
+  } else {
+    // It has moved on since last time, and may have written what another spins on.
+    spin = {.fingerprint = fingerprint, .rest = kFirstSpinRest};
+    kernel_.scheduler().spinners.notify();
+  }
   thread.step = Step::kSpun;
   thread.call.deadline = kernel_.now() + spin.rest;
   thread.wait_on(kernel_.scheduler().spinners);
