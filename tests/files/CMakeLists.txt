@@ -1,0 +1,1 @@
+simclock_unit_tests(files LINKS simclock_kernel)

@@ -1,0 +1,69 @@
+#include <gtest/gtest.h>
+#include <signal.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "base/random.h"
+#include "guest/kernel/files/storage/undo_log.h"
+#include "guest/world.h"
+
+namespace simclock::kernel {
+namespace {
+
+class Storage : public ::testing::Test {
+ protected:
+  Storage() { guest::set_world(world_); }
+  ~Storage() override { std::filesystem::remove_all(world_.folders().scratch); }
+
+  static Bytes bytes_in(const Contents& contents) {
+    Bytes bytes(contents.size());
+    contents.read(0, bytes);
+    return bytes;
+  }
+
+  guest::World world_{{}, {.scratch = ::testing::TempDir() + "storage" + std::to_string(getpid())}, {}};
+  ScratchFolder folder_{0};
+};
+
+TEST_F(Storage, RollingBackGivesWhatWasLastSynced) {
+  Random random(1, "undo");
+  for (const uint64_t span : {100, 3'000, 200'000}) {
+    Contents file(folder_);
+    UndoLog undo(folder_, 0);
+    Bytes synced;
+    for (int step = 0; step < 1000; ++step) {
+      const uint64_t offset = random.below(span);
+      const uint64_t action = random.below(12);
+      if (action == 0) {
+        undo.reset(file);
+        synced = bytes_in(file);
+      } else if (action == 1) {
+        undo.roll_back(file);
+        ASSERT_EQ(bytes_in(file), synced) << "span " << span << ", step " << step;
+      } else if (action <= 3) {
+        undo.preserve(file, offset, file.size());
+        file.resize(offset);
+      } else {
+        Bytes bytes(1 + random.below(span / 2));
+        random.fill(bytes);
+        undo.preserve(file, offset, offset + bytes.size());
+        file.write(offset, bytes);
+      }
+    }
+  }
+}
+
+TEST_F(Storage, AHostThatCannotWriteEndsTheWorker) {
+  const auto write_past_the_hosts_limit = [&] {
+    signal(SIGXFSZ, SIG_IGN);
+    const rlimit limit{4096, 4096};
+    setrlimit(RLIMIT_FSIZE, &limit);
+    Contents(folder_).write(0, Bytes(8192));
+  };
+  EXPECT_DEATH(write_past_the_hosts_limit(), "this host cannot write .* for a guest: File too large");
+}
+
+}  // namespace
+}  // namespace simclock::kernel
