@@ -3,6 +3,7 @@
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/system/tables.h"
 #include "guest/kernel/files/system/text.h"
+#include "guest/machine/cpu_model.h"
 
 namespace simclock::kernel {
 namespace {
@@ -50,14 +51,14 @@ std::string memory_info(const Subject& /*about*/) {
          "HugePages_Total:       0\nHugePages_Free:        0\n" + size_line("Hugepagesize", 2 << 20);
 }
 
-constexpr const char* kCpuInfo =
-    "processor\t: 0\nvendor_id\t: GenuineIntel\ncpu family\t: 6\nmodel\t\t: 60\nmodel name\t: simclock virtual CPU\n"
-    "stepping\t: 1\ncpu MHz\t\t: 1000.000\ncache size\t: 16384 KB\nphysical id\t: 0\nsiblings\t: 1\ncore id\t\t: 0\n"
-    "cpu cores\t: 1\napicid\t\t: 0\nfpu\t\t: yes\nfpu_exception\t: yes\ncpuid level\t: 13\nwp\t\t: yes\n"
-    "flags\t\t: fpu tsc cx8 cmov clflush mmx fxsr sse sse2 syscall nx rdtscp lm constant_tsc nonstop_tsc pni pclmulqdq "
-    "ssse3 fma cx16 sse4_1 sse4_2 movbe popcnt aes xsave avx f16c lahf_lm abm bmi1 avx2 bmi2\n"
-    "bogomips\t: 2000.00\nclflush size\t: 64\ncache_alignment\t: 64\n"
-    "address sizes\t: 46 bits physical, 48 bits virtual\n\n";
+std::string cpu_info(const Subject& /*about*/) {
+  return format(
+      "processor\t: 0\nvendor_id\t: %s\ncpu family\t: %d\nmodel\t\t: %d\nmodel name\t: %s\nstepping\t: 0\n"
+      "cpu MHz\t\t: 1000.000\ncache size\t: 512 KB\nphysical id\t: 0\nsiblings\t: 1\ncore id\t\t: 0\n"
+      "cpu cores\t: 1\napicid\t\t: 0\nfpu\t\t: yes\ncpuid level\t: 13\nflags\t\t: %s\nbogomips\t: 2000.00\n"
+      "clflush size\t: 64\ncache_alignment\t: 64\naddress sizes\t: 48 bits physical, 48 bits virtual\n\n",
+      machine::kCpuVendor, machine::kCpuFamily, machine::kCpuModel, machine::kCpuName, machine::kCpuFlags);
+}
 
 std::string uuid_from(Random& random) {
   const uint64_t high = random.next();
@@ -92,7 +93,7 @@ std::string thread_self(const Subject& about) {
 
 constexpr TableEntry kTable[] = {
     {"cmdline", "root=/dev/vda\n"},
-    {"cpuinfo", kCpuInfo},
+    {"cpuinfo", cpu_info},
     {"diskstats", " 254       0 vda 0 0 0 0 0 0 0 0 0 0 0\n"},
     {"filesystems", "nodev\tsysfs\nnodev\ttmpfs\nnodev\tproc\nnodev\tdevtmpfs\n\text4\n"},
     {"loadavg", load_average},

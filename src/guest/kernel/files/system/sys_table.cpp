@@ -3,6 +3,7 @@
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/files/system/tables.h"
 #include "guest/kernel/files/system/text.h"
+#include "guest/kernel/net/ip/interfaces.h"
 
 namespace simclock::kernel {
 namespace {
@@ -12,8 +13,8 @@ std::string link_speed(const Subject& about) {
 }
 
 std::string hardware_address(const Subject& about) {
-  const uint32_t ip = about.kernel.spec().address.value;
-  return format("02:00:%02x:%02x:%02x:%02x\n", ip >> 24, ip >> 16 & 0xff, ip >> 8 & 0xff, ip & 0xff);
+  const auto bytes = interfaces_of(about.kernel.spec().address).back().hardware_address;
+  return format("%02x:%02x:%02x:%02x:%02x:%02x\n", bytes[0], bytes[1], bytes[2], bytes[3], bytes[4], bytes[5]);
 }
 
 constexpr TableEntry kTable[] = {

@@ -37,11 +37,11 @@ class RegularFile::Mapping final : public machine::Mappable {
   [[nodiscard]] std::string guest_path() const override { return file_->shown_path(); }
   [[nodiscard]] uint64_t inode_number() const override { return file_->inode(); }
 
-  Instant begin_sync() { return file_->begin_sync(); }
-  void finish_sync() { file_->finish_sync(); }
+  Instant begin_sync() override { return file_->begin_sync(); }
+  void finish_sync() override { file_->finish_sync(); }
 
   // Stores to memory are not seen, so from now on any byte may change at any time.
-  void on_writable() {
+  void on_writable() override {
     if (!std::exchange(writable_, true)) {
       ++file_->writable_mappings_;
       file_->before_change(0, file_->size());
