@@ -20,7 +20,7 @@ std::string format(const char* pattern, ...) {
 }
 
 std::string size_line(const char* name, uint64_t bytes) {
-  return format("%-15s %8lu kB\n", (std::string(name) + ":").c_str(), bytes / 1024);
+  return format("%s:\t%8lu kB\n", name, bytes / 1024);
 }
 
 Random identity_stream(const Kernel& kernel, std::string_view purpose) {
