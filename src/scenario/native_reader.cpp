@@ -15,8 +15,9 @@ namespace {
 
 // An extra key is allowed if it is plainly there to hold what aliases refer to.
 void check_top_level_keys(const Field& root) {
-  constexpr auto kKeys = std::to_array<std::string_view>(
-      {"duration", "seed", "window", "trace", "epoch", "rewrite_calls", "vars", "network", "guests", "events"});
+  constexpr auto kKeys =
+      std::to_array<std::string_view>({"duration", "seed", "window", "trace", "epoch", "rewrite_calls", "end_early",
+                                       "vars", "network", "guests", "events"});
   for (const Field& entry : root.entries()) {
     const bool holds_anchors = entry.key().starts_with("x-") || entry.is_anchored();
     if (std::ranges::find(kKeys, entry.key()) == kKeys.end() && !holds_anchors && entry.key() != "$schema") {
@@ -63,6 +64,7 @@ void read_settings(const Field& root, const Overrides& overrides, Scenario& scen
   root.read("window", scenario.window, parse_window);
   root.read("epoch", scenario.epoch_seconds, parse_epoch);
   scenario.rewrite_calls = root.boolean_or("rewrite_calls", true);
+  scenario.ends_early = root.boolean_or("end_early", true);
   // Tools that know only YAML 1.1 rewrite `off` as `false`.
   if (const auto trace = root.find("trace")) {
     scenario.trace =

@@ -137,6 +137,7 @@ struct Guest {
   Ipv4Address address;  // Every guest is on one subnet, as far as it can tell.
   RouterId router = 0;
   LinkSpec access{.latency = 10us};
+  std::optional<LinkSpec> unequal_uplink;  // Where the direction from the guest differs from `access`.
   std::vector<Process> processes;
   std::vector<GuestFile> files;
   std::vector<GuestEvent> events;  // In time order.
@@ -150,8 +151,14 @@ struct Guest {
   bool isolate = false;
   uint64_t vm_memory_bytes = 0;
   std::map<std::string, std::string> sysctl;
-  SIMCLOCK_FIELDS(name, address, router, access, processes, files, events, kind, cpu, congestion, disk, clock, host,
-                  root, isolate, vm_memory_bytes, sysctl)
+
+  [[nodiscard]] const LinkSpec& uplink() const { return unequal_uplink ? *unequal_uplink : access; }
+  void set_upload_bandwidth(Bandwidth upload) {
+    unequal_uplink = access;
+    unequal_uplink->bandwidth = upload;
+  }
+  SIMCLOCK_FIELDS(name, address, router, access, unequal_uplink, processes, files, events, kind, cpu, congestion, disk,
+                  clock, host, root, isolate, vm_memory_bytes, sysctl)
 };
 
 // One file that is sent to the hosts. A folder is listed too, before what it holds.
@@ -170,11 +177,14 @@ struct Scenario {
   TraceLevel trace = TraceLevel::kHeaders;
   int64_t epoch_seconds = 1'893'456'000;  // CLOCK_REALTIME at the start: 2030-01-01T00:00:00Z.
   bool rewrite_calls = true;              // Off, every system call traps. The result is the same.
+  bool ends_early = true;                 // Off, the run goes on to `duration` after the awaited processes have ended.
+  std::string shadow_folder;              // For a Shadow file, its data directory; otherwise empty.
   Network network;
   std::vector<Guest> guests;
   std::vector<BundledFile> bundle;
   std::vector<std::string> warnings;
-  SIMCLOCK_FIELDS(duration, seed, window, trace, epoch_seconds, rewrite_calls, network, guests, bundle, warnings)
+  SIMCLOCK_FIELDS(duration, seed, window, trace, epoch_seconds, rewrite_calls, ends_early, shadow_folder, network,
+                  guests, bundle, warnings)
 };
 
 }  // namespace simclock::scenario

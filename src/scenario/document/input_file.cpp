@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <lzma.h>
 
 #include <cstdlib>
+#include <memory>
 #include <system_error>
 
 #include "base/error.h"
@@ -28,6 +30,20 @@ std::string read_input_file(const std::filesystem::path& file) try {
   return contents;
 } catch (const std::system_error& error) {
   throw InputError(fmt::format("cannot read {}: {}", file.string(), error.code().message()));
+}
+
+std::string decompress_xz(const std::string& packed) {
+  // Left untouched, so only the pages that the text needs are ever used.
+  const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(kMaxInputFileBytes);
+  uint64_t memory_limit = kMaxDocumentBytes;
+  size_t read = 0;
+  size_t written = 0;
+  if (lzma_stream_buffer_decode(&memory_limit, LZMA_CONCATENATED, nullptr, as_view(packed).data(), &read, packed.size(),
+                                buffer.get(), &written, kMaxInputFileBytes) != LZMA_OK) {
+    throw InputError("this is not a whole xz file, or it holds more than the limit of " +
+                     format_bytes(kMaxInputFileBytes));
+  }
+  return std::string(as_text({buffer.get(), written}));
 }
 
 std::filesystem::path path_beside(const std::filesystem::path& file, const std::string& written) {

@@ -83,9 +83,14 @@ void read_hosting(const Field& field, Guest& guest) {
 }
 
 // The router's port towards a guest is a port like any other, but the wire has its own speed and is clean.
-LinkSpec read_access(const Field& field, const LinkPatch& link_defaults) {
-  const LinkPatch inherited{.queue = link_defaults.queue, .ecn = link_defaults.ecn};
-  return inherited.overridden_by(read_link_patch_of(field, "access")).applied_to(Guest{}.access);
+void read_access(const Field& field, const LinkPatch& link_defaults, Guest& guest) {
+  guest.access = LinkPatch{.queue = link_defaults.queue, .ecn = link_defaults.ecn}.applied_to(guest.access);
+  if (const auto access = field.find("access")) {
+    guest.access = read_link_patch(*access, {"upload"}).applied_to(guest.access);
+    if (const auto upload = access->find("upload")) {
+      guest.set_upload_bandwidth(upload->as(parse_bandwidth));
+    }
+  }
 }
 
 }  // namespace
@@ -122,7 +127,7 @@ void read_guests(const Field& guests, const Topology& topology, const LinkPatch&
       scope.define("name", guest.name);
       scope.define("ip", guest.address.text());
       const Field field = group.within(scope);
-      guest.access = read_access(field, link_defaults);
+      read_access(field, link_defaults, guest);
       guest.files = read_files(field, bundle);
       guest.processes = read_processes(field, guest.files, programs);
       read_models(field, guest);

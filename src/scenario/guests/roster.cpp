@@ -39,6 +39,10 @@ void Roster::add(Guest guest, const Field& written) {
     written.fail(fmt::format("duplicate name: '{}' already makes a guest called '{}'", written_[other->second].key(),
                              guests_[other->second].name));
   }
+  if (const auto [other, fresh] = by_address_.emplace(guest.address, id); !fresh) {
+    written.fail(
+        fmt::format("duplicate address: '{}' already has {}", guests_[other->second].name, guest.address.text()));
+  }
   groups_[written.key()].push_back(id);
   guests_.push_back(std::move(guest));
   written_.push_back(written);

@@ -17,7 +17,7 @@ class Roster {
 
   // The address of the next guest to be added.
   [[nodiscard]] Ipv4Address next_address() const;
-  // `written` is the entry that describes it, whose key is its group.
+  // `written` is the entry that describes it, whose key is its group. Refuses a name or address that is taken.
   void add(Guest guest, const Field& written);
   // A group may be empty, and still be named by events.
   void add_group(const std::string& name) { groups_[name]; }
@@ -36,6 +36,7 @@ class Roster {
   std::vector<Field> written_;          // For messages only: their scopes are gone.
   std::map<std::string, GuestId> ids_;  // By lower-case name, since name look-up ignores case.
   std::map<std::string, std::vector<GuestId>> groups_;
+  std::map<Ipv4Address, GuestId> by_address_;
   int64_t processes_ = 0;
   uint64_t command_bytes_ = 0;
 };

@@ -96,24 +96,6 @@ std::vector<RouterId> add_nodes(Topology& topology, const std::string& prefix, c
   return routers;
 }
 
-// The edges that become links. A loop carries nothing, and a directed graph's edge and its reverse are one link.
-std::vector<size_t> link_edges(const Graph& graph) {
-  std::vector<size_t> kept;
-  std::map<std::pair<uint32_t, uint32_t>, int> awaiting_reverse;
-  for (size_t edge = 0; edge < graph.edges.size(); ++edge) {
-    const auto [source, target] = graph.edges[edge];
-    if (graph.directed && awaiting_reverse[{target, source}] > 0) {
-      --awaiting_reverse[{target, source}];
-    } else if (source != target) {
-      kept.push_back(edge);
-      if (graph.directed) {
-        ++awaiting_reverse[{source, target}];
-      }
-    }
-  }
-  return kept;
-}
-
 }  // namespace
 
 LinkPatch read_edge(const Graph& graph, size_t edge, const ImportSettings& settings) try {
@@ -137,11 +119,37 @@ LinkPatch read_edge(const Graph& graph, size_t edge, const ImportSettings& setti
                                graph.node_ids[graph.edges[edge].target], error.what()));
 }
 
+std::vector<size_t> link_edges(const Graph& graph, const ImportSettings& settings, std::vector<std::string>& warnings) {
+  std::vector<size_t> kept;
+  std::multimap<std::pair<uint32_t, uint32_t>, size_t> awaiting_reverse;
+  size_t unequal = 0;
+  for (size_t edge = 0; edge < graph.edges.size(); ++edge) {
+    const auto [source, target] = graph.edges[edge];
+    if (const auto forward = awaiting_reverse.find({target, source}); forward != awaiting_reverse.end()) {
+      unequal += read_edge(graph, forward->second, settings) == read_edge(graph, edge, settings) ? 0 : 1;
+      awaiting_reverse.erase(forward);
+    } else if (source != target) {
+      kept.push_back(edge);
+      if (graph.directed) {
+        awaiting_reverse.emplace(std::pair(source, target), edge);
+      }
+    }
+  }
+  if (unequal > 0) {
+    warnings.push_back(
+        fmt::format("links are the same in both directions, so where an edge and its reverse differ "
+                    "({} pairs) the first one is used",
+                    unequal));
+  }
+  return kept;
+}
+
 std::vector<std::string> add_imported_fabric(Topology& topology, const std::string& name, const Graph& graph,
                                              const ImportSettings& settings) {
   topology.expect_growth(std::ssize(graph.node_ids), std::ssize(graph.edges));
   const std::vector<RouterId> routers = add_nodes(topology, name + ".", graph);
-  const std::vector<size_t> edges = link_edges(graph);
+  std::vector<std::string> warnings;
+  const std::vector<size_t> edges = link_edges(graph, settings, warnings);
   size_t without_latency = 0;
   for (const size_t edge : edges) {
     const LinkPatch known =
@@ -151,13 +159,13 @@ std::vector<std::string> add_imported_fabric(Topology& topology, const std::stri
     topology.add_link(routers[graph.edges[edge].source], routers[graph.edges[edge].target], spec);
   }
   topology.add_fabric(name, {.edge = routers});
-  if (without_latency == 0 || settings.defaults.latency) {
-    return {};
+  if (without_latency > 0 && !settings.defaults.latency) {
+    warnings.push_back(
+        fmt::format("{} of {} edges have neither a latency nor coordinates at both ends, and take {}; "
+                    "network.link.latency sets that",
+                    without_latency, edges.size(), format_duration(LinkSpec{}.latency)));
   }
-  return {
-      fmt::format("{} of {} edges have neither a latency nor coordinates at both ends, and take {}; "
-                  "network.link.latency sets that",
-                  without_latency, edges.size(), format_duration(LinkSpec{}.latency))};
+  return warnings;
 }
 
 }  // namespace simclock::scenario

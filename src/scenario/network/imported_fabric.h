@@ -19,6 +19,9 @@ struct ImportSettings {
 std::vector<std::string> add_imported_fabric(Topology& topology, const std::string& name, const Graph& graph,
                                              const ImportSettings& settings);
 
+// The edges that become links. A loop carries nothing, and a directed graph's edge and its reverse are one link.
+std::vector<size_t> link_edges(const Graph& graph, const ImportSettings& settings, std::vector<std::string>& warnings);
+
 // What one edge says of itself. Throws InputError.
 LinkPatch read_edge(const Graph& graph, size_t edge, const ImportSettings& settings);
 

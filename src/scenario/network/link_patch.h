@@ -19,6 +19,7 @@ struct LinkPatch {
   std::optional<std::optional<QueueSize>> ecn;  // The inner one is empty for `ecn: off`.
   std::optional<bool> down;
 
+  bool operator==(const LinkPatch&) const = default;
   [[nodiscard]] LinkSpec applied_to(LinkSpec spec) const;
   [[nodiscard]] LinkPatch overridden_by(const LinkPatch& later) const;
   // One hop's share, where the settings describe a whole path.
