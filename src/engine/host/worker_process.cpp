@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/mman.h>
-#include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -36,7 +35,6 @@ namespace {
   close_range(kFirstFreeDescriptor, ~0U, 0);
   const sigset_t none{};
   sigprocmask(SIG_SETMASK, &none, nullptr);
-  personality(ADDR_NO_RANDOMIZE);
   execv(arguments[0], arguments);
   const std::string_view complaint = "cannot start the worker program";
   _exit(write(STDERR_FILENO, complaint.data(), complaint.size()) > 0 ? 127 : 126);

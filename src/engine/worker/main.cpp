@@ -1,5 +1,6 @@
 #include "engine/host/worker_main.h"
 #include "guest/kernel/process_guest.h"
+#include "guest/machine/machine.h"
 
 namespace simclock {
 namespace {
@@ -12,6 +13,7 @@ std::unique_ptr<guest::Guest> make_guest(GuestId id, uint32_t slot, ByteSource* 
 }  // namespace simclock
 
 int main(int argument_count, char** arguments) {
+  simclock::machine::ensure_fixed_layout(arguments);
   simclock::engine::run_worker(argument_count, arguments, [] {
     simclock::guest::prepare_process_guests();
     return simclock::make_guest;
