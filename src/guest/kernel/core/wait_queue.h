@@ -27,10 +27,14 @@ class WaitQueue {
 
   // Call it wherever Linux would wake its queue, even if the state was ready before: edge triggering depends on it.
   void notify(Events events = kAnyEvent) {
+    claimed = false;
     for (auto next = waiters_.begin(); next != waiters_.end();) {
       (next++)->on_events(events);
     }
   }
+
+  // Whether a waiter has taken the present notification for itself. Only those with EPOLLEXCLUSIVE care.
+  bool claimed = false;
 
  private:
   boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>> waiters_;

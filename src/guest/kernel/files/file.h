@@ -69,6 +69,8 @@ class File {
   virtual Node* node() { return nullptr; }
   // One of the process's descriptors for it is being closed.
   virtual void on_close(Process&) {}
+  // close(2) has taken its last descriptor. Gives the longest that the call is to wait; asked again at each wake-up.
+  virtual Duration linger() { return {}; }
 
   [[nodiscard]] bool nonblocking() const { return (status_flags & O_NONBLOCK) != 0; }
   [[nodiscard]] bool path_only() const { return (status_flags & O_PATH) != 0; }

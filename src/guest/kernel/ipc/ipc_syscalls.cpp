@@ -11,6 +11,7 @@
 #include "guest/kernel/ipc/descriptor_pair.h"
 #include "guest/kernel/ipc/event_fd.h"
 #include "guest/kernel/ipc/pipe.h"
+#include "guest/kernel/ipc/splice.h"
 #include "guest/kernel/ipc/timer_fd.h"
 #include "guest/kernel/syscall_groups.h"
 
@@ -89,6 +90,7 @@ SyscallResult sys_timerfd_gettime(Thread& thread, int fd, UserPtr<itimerspec> re
 }  // namespace
 
 void add_ipc_syscalls(SyscallTable& table) {
+  add_splice_syscalls(table);
   table.add<sys_pipe>(SYS_pipe);
   table.add<sys_pipe2>(SYS_pipe2);
   table.add<sys_eventfd>(SYS_eventfd);

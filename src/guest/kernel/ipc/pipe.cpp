@@ -23,14 +23,14 @@ Result<size_t> Pipe::read(UserBuffer& to) {
   }
   size_t total = 0;
   while (!empty() && to.remaining() > 0) {
-    const ByteView unread = front();
+    const ByteView unread = pages_.front().unread();
     const bool is_packet = pages_.front().is_packet;
     const size_t count = std::min(unread.size(), to.remaining());
     if (const Status copied = to.copy_out(unread.first(count)); !copied) {
       return total > 0 ? Result<size_t>(total) : copied.error();
     }
     total += count;
-    consume(is_packet ? unread.size() : count);
+    discard(is_packet ? unread.size() : count);
     if (is_packet) {
       break;
     }
@@ -38,17 +38,24 @@ Result<size_t> Pipe::read(UserBuffer& to) {
   return total;
 }
 
-ByteView Pipe::front() const { return ByteView(pages_.front().bytes).subspan(pages_.front().consumed); }
-
-void Pipe::consume(size_t count) {
-  Page& page = pages_.front();
-  page.consumed += count;
-  if (page.consumed < page.bytes.size()) {
-    return;
+Bytes Pipe::peek(size_t limit) const {
+  Bytes bytes;
+  for (auto page = pages_.begin(); page != pages_.end() && bytes.size() < limit; ++page) {
+    append(bytes, page->unread().first(std::min(page->unread().size(), limit - bytes.size())));
   }
+  return bytes;
+}
+
+void Pipe::discard(size_t count) {
   const bool was_full = full();
-  pages_.pop_front();
-  if (was_full) {
+  while (count > 0 && count >= pages_.front().unread().size()) {
+    count -= pages_.front().unread().size();
+    pages_.pop_front();
+  }
+  if (count > 0) {
+    pages_.front().consumed += count;
+  }
+  if (was_full && !full()) {
     notify(kWritable);
   }
 }
@@ -96,7 +103,7 @@ Result<size_t> Pipe::top_up_last_page(UserBuffer& from) {
 size_t Pipe::unread_bytes() const {
   size_t total = 0;
   for (const Page& page : pages_) {
-    total += page.bytes.size() - page.consumed;
+    total += page.unread().size();
   }
   return total;
 }

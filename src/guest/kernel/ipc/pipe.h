@@ -22,9 +22,8 @@ class Pipe {
 
   Result<size_t> read(UserBuffer& to);
   Result<size_t> write(UserBuffer& from, bool as_packets);
-  // The unread part of the oldest page, and dropping some of it.
-  [[nodiscard]] ByteView front() const;
-  void consume(size_t count);
+  [[nodiscard]] Bytes peek(size_t limit) const;
+  void discard(size_t count);
 
   [[nodiscard]] bool empty() const { return pages_.empty(); }
   [[nodiscard]] bool full() const { return pages_.size() >= page_limit_; }
@@ -45,6 +44,8 @@ class Pipe {
     Bytes bytes;
     size_t consumed = 0;
     bool is_packet = false;  // Written under O_DIRECT: one read takes it, and no more.
+
+    [[nodiscard]] ByteView unread() const { return ByteView(bytes).subspan(consumed); }
   };
 
   Result<size_t> top_up_last_page(UserBuffer& from);

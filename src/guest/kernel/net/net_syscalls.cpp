@@ -113,8 +113,10 @@ SyscallResult sys_connect(Thread& thread, int fd, UserBytes address, uint32_t si
   if (!result.is(EINPROGRESS) && !result.is(EALREADY) && !result.is(EAGAIN)) {
     return result;
   }
-  const bool began_here = thread.call.retried && result.is(EALREADY);
-  return wait_for_socket(thread, fd, socket, EPOLLOUT, 0, began_here ? Errno{EINPROGRESS} : result.error());
+  if (const SyscallResult waiting = wait_until_ready(thread, fd, socket, EPOLLOUT); waiting.blocked()) {
+    return waiting;
+  }
+  return thread.call.retried && result.is(EALREADY) ? Errno{EINPROGRESS} : result.error();
 }
 
 SyscallResult sys_accept4(Thread& thread, int fd, UserBytes address, UserPtr<int> size, int flags) {
@@ -127,7 +129,7 @@ SyscallResult sys_accept4(Thread& thread, int fd, UserBytes address, UserPtr<int
   SocketAddress peer;
   NewSocket accepted = listener.accept(peer);
   if (!accepted) {
-    return accepted.is(EAGAIN) ? wait_for_socket(thread, fd, listener, EPOLLIN) : accepted.error();
+    return accepted.is(EAGAIN) ? wait_until_ready(thread, fd, listener, EPOLLIN) : accepted.error();
   }
   if (address) {
     TRY(peer.write(address, size));

@@ -1,5 +1,6 @@
 #include "guest/kernel/poll/epoll.h"
 
+#include "guest/kernel/core/thread.h"
 #include "guest/kernel/poll/events.h"
 
 namespace simclock::kernel {
@@ -14,9 +15,19 @@ constexpr int kMaxNesting = 4;
 void Epoll::Entry::on_events(Events events) {
   if (events == kFileGone) {
     std::ignore = set.remove(descriptor, file);
-  } else if ((events & wanted & ~kModeFlags) != 0) {
-    set.mark_ready(*this);
+    return;
   }
+  if ((events & wanted & ~kModeFlags) == 0) {
+    return;
+  }
+  // An exclusive event goes no further than the first set that has a thread to wake. A change of state reaches all.
+  if ((wanted & EPOLLEXCLUSIVE) != 0 && events != kAnyEvent) {
+    if (file.waiters.claimed) {
+      return;
+    }
+    file.waiters.claimed = set.has_sleeper_ && !set.waiters.empty();
+  }
+  set.mark_ready(*this);
 }
 
 void Epoll::Entry::set_interest(const epoll_event& interest) {
@@ -100,6 +111,7 @@ void Epoll::mark_ready(Entry& entry) {
   if (!entry.ready_hook.is_linked()) {
     ready_.push_back(entry);
   }
+  has_sleeper_ = false;
   waiters.notify(EPOLLIN);
 }
 
@@ -126,6 +138,11 @@ Result<int> Epoll::collect(UserPtr<epoll_event> events, int limit) {
   }
   ready_.splice(ready_.end(), still_level);
   return count > 0 || written ? Result<int>(count) : written.error();
+}
+
+void Epoll::add_sleeper(Thread& thread) {
+  thread.wait_on(waiters);
+  has_sleeper_ = true;
 }
 
 Events Epoll::poll() {

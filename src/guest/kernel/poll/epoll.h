@@ -20,6 +20,7 @@ class Epoll final : public File {
   Status remove(int descriptor, File& file);
 
   Result<int> collect(UserPtr<epoll_event> events, int limit);
+  void add_sleeper(Thread& thread);
 
   Events poll() override;
   [[nodiscard]] std::string link_text() const override { return "anon_inode:[eventpoll]"; }
@@ -50,6 +51,7 @@ class Epoll final : public File {
   // Whether watching this set from `outer` would make a loop, or nest too deeply.
   [[nodiscard]] bool cannot_nest_in(const Epoll& outer, int depth) const;
 
+  bool has_sleeper_ = false;  // One that no event has woken yet.
   ReadyList ready_;
   std::vector<std::unique_ptr<Entry>> by_descriptor_;
 };

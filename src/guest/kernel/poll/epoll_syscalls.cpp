@@ -5,7 +5,7 @@
 #include <climits>
 #include <typeinfo>
 
-#include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/files/calls/calls.h"
 #include "guest/kernel/poll/epoll.h"
 #include "guest/kernel/poll/wait_setup.h"
 
@@ -59,16 +59,16 @@ SyscallResult wait_for_events(Thread& thread, int fd, UserPtr<epoll_event> event
   if (limit <= 0 || limit > kMaxEvents) {
     return Errno{EINVAL};
   }
-  Epoll* set = TRY(as_epoll(thread.call.file ? thread.call.file.get() : TRY(thread.descriptors().get(fd))));
+  Epoll* set = TRY(as_epoll(TRY(file_of_call(thread, fd))));
   const int count = TRY(set->collect(events, limit));
   if (count > 0 || timeout == 0ns || thread.deadline_passed()) {
     return count;
   }
   if (!thread.call.retried) {
     start_timeout(thread, timeout);
-    thread.call.file = TRY(thread.descriptors().share(fd));
+    hold_file(thread, fd);
   }
-  thread.wait_on(set->waiters);
+  set->add_sleeper(thread);
   return thread.block(OnSignal::kInterrupt);
 }
 

@@ -50,7 +50,7 @@ Blocked wait_for_any(Thread& thread, const Watches& watches) {
 template <class TimeValue>
 void report_time_left(Thread& thread, UserPtr<TimeValue> timeout, TimeValue (*convert)(Duration)) {
   if (timeout && thread.call.deadline != kNever) {
-    std::ignore = timeout.write(convert(std::max(thread.call.deadline - thread.kernel().now(), 0ns)));
+    std::ignore = timeout.write(convert(thread.kernel().until(thread.call.deadline)));
   }
 }
 

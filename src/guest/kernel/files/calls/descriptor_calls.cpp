@@ -13,7 +13,21 @@
 namespace simclock::kernel {
 namespace {
 
-SyscallResult sys_close(Thread& thread, int fd) { return thread.descriptors().close(thread.process(), fd); }
+SyscallResult sys_close(Thread& thread, int fd) {
+  CallState& call = thread.call;
+  if (!call.retried) {
+    call.file = TRY(thread.descriptors().share_any(fd));
+    TRY(thread.descriptors().close(thread.process(), fd));
+  }
+  const Duration patience = call.file.use_count() == 1 ? call.file->linger() : 0ns;
+  if (patience == 0ns || thread.deadline_passed() || thread.signal_pending()) {
+    call.file.reset();
+    return 0;
+  }
+  call.deadline = std::min(call.deadline, thread.kernel().after(patience));
+  thread.wait_on(call.file->waiters);
+  return thread.block();
+}
 
 SyscallResult sys_close_range(Thread& thread, uint32_t first, uint32_t last, uint32_t flags) {
   TRY(check_flags(flags, CLOSE_RANGE_UNSHARE | CLOSE_RANGE_CLOEXEC));

@@ -119,8 +119,8 @@ Result<size_t> try_receive_message(Thread& thread, Socket& socket, UserPtr<Messa
 
 // The error queue is never waited for.
 SyscallResult finish(Thread& thread, int fd, Socket& socket, Events direction, int flags, Result<size_t> result) {
-  return result.is(EAGAIN) && (flags & MSG_ERRQUEUE) == 0 ? wait_for_socket(thread, fd, socket, direction, flags)
-                                                          : result;
+  const bool waits = (flags & (MSG_DONTWAIT | MSG_ERRQUEUE)) == 0;
+  return result.is(EAGAIN) ? wait_until_ready(thread, fd, socket, direction, waits) : result;
 }
 
 SyscallResult sys_sendto(Thread& thread, int fd, UserBytes data, size_t size, int flags, UserBytes address,

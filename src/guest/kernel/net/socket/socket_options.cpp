@@ -67,7 +67,7 @@ Status Socket::set_socket_option(int name, ByteView value) {
     case SO_RCVTIMEO:
       return put_timeout(options_, option::kReceiveTimeoutUs, value);
     case SO_LINGER: {
-      const auto wanted = TRY(option_value<linger>(value));
+      const auto wanted = TRY(option_value<::linger>(value));
       options_.put(option::kLingerSeconds, wanted.l_onoff != 0 ? int64_t{static_cast<uint32_t>(wanted.l_linger)} : -1);
       return {};
     }
@@ -104,7 +104,7 @@ Result<Bytes> Socket::get_socket_option(int name) {
       return timeout_bytes(options_[option::kReceiveTimeoutUs]);
     case SO_LINGER: {
       const int64_t seconds = options_[option::kLingerSeconds];
-      return option_bytes(linger{seconds >= 0, static_cast<int>(std::max<int64_t>(seconds, 0))});
+      return option_bytes(::linger{seconds >= 0, static_cast<int>(std::max<int64_t>(seconds, 0))});
     }
     case SO_PEERCRED:
       return option_bytes(ucred{0, ~uid_t{0}, ~gid_t{0}});

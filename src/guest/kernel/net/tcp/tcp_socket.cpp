@@ -204,6 +204,18 @@ Result<size_t> TcpSocket::receive(UserBuffer& buffer, Incoming& message) {
   return received;
 }
 
+// SO_LINGER: the FIN goes now, and the rest of closing when the wait is over.
+Duration TcpSocket::linger() {
+  const std::chrono::seconds patience{options_[option::kLingerSeconds]};
+  if (patience <= 0s || !endpoint_ || is_handshaking(connection().state()) || connection().unread_bytes() > 0) {
+    return {};
+  }
+  waiters.notify(kFileGone);
+  connection().shutdown_send(kernel_.now());
+  endpoint_->settle();
+  return connection().is_flushing() ? patience : 0s;
+}
+
 Events TcpSocket::poll() {
   if (endpoint_) {
     return connection().poll();

@@ -24,6 +24,7 @@ class TcpSocket final : public InetSocket {
   Status set_option(int level, int name, ByteView value) override;
   Result<Bytes> get_option(int level, int name) override;
   Events poll() override;
+  Duration linger() override;
   SyscallResult ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
 
   [[nodiscard]] bool is_listening() const override { return listener_ != nullptr; }

@@ -1,0 +1,132 @@
+#include "guest/kernel/ipc/splice.h"
+
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+#include "guest/kernel/files/calls/waiting.h"
+#include "guest/kernel/ipc/pipe.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr uint32_t kSpliceFlags = SPLICE_F_MOVE | SPLICE_F_NONBLOCK | SPLICE_F_MORE | SPLICE_F_GIFT;
+
+// One side of a call.
+struct Side {
+  int fd;
+  File* file;
+  Pipe* pipe;  // Null for any other kind of file.
+  Events direction;
+  UserPtr<int64_t> offset;
+
+  static Result<Side> find(Thread& thread, int fd, Events direction, UserPtr<int64_t> offset = {}) {
+    File* file = TRY(thread.descriptors().get(fd));
+    if (direction == EPOLLIN ? !file->open_for_reading() : !file->open_for_writing()) {
+      return Errno{EBADF};
+    }
+    const auto* end = dynamic_cast<PipeEnd*>(file);
+    if (end != nullptr && offset) {
+      return Errno{ESPIPE};
+    }
+    return Side{fd, file, end != nullptr ? end->pipe().get() : nullptr, direction, offset};
+  }
+
+  Result<size_t> transfer(Thread& thread, MutableByteView bytes) const {
+    UserBuffer buffer = UserBuffer::from_kernel(bytes);
+    if (!offset) {
+      return direction == EPOLLIN ? file->read(thread, buffer) : file->write(thread, buffer);
+    }
+    const int64_t at = TRY(offset.read());
+    if (at < 0) {
+      return Errno{EINVAL};
+    }
+    const size_t count =
+        TRY(direction == EPOLLIN ? file->read_at(thread, buffer, at) : file->write_at(thread, buffer, at));
+    TRY(offset.write(at + count));
+    return count;
+  }
+
+  // SPLICE_F_NONBLOCK is only about pipes.
+  SyscallResult fail(Thread& thread, Errno error, uint32_t flags) const {
+    if (error.code != EAGAIN) {
+      return end_failed_write(thread, error);
+    }
+    return wait_until_ready(thread, fd, *file, direction, pipe == nullptr || (flags & SPLICE_F_NONBLOCK) == 0);
+  }
+};
+
+// Only what the other side takes leaves the pipe.
+SyscallResult from_pipe(Thread& thread, const Side& in, const Side& out, size_t size, uint32_t flags, bool consume) {
+  if (in.pipe == out.pipe || (out.file->status_flags & O_APPEND) != 0) {
+    return Errno{EINVAL};
+  }
+  if (in.pipe->empty()) {
+    return in.pipe->has_writers() ? in.fail(thread, {EAGAIN}, flags) : 0;
+  }
+  Bytes bytes = in.pipe->peek(size);
+  const Result<size_t> written = out.transfer(thread, bytes);
+  if (!written) {
+    return out.fail(thread, written.error(), flags);
+  }
+  if (consume) {
+    in.pipe->discard(*written);
+  }
+  return written;
+}
+
+// Only what the pipe has room for is read.
+SyscallResult into_pipe(Thread& thread, const Side& in, const Side& out, size_t size, uint32_t flags) {
+  if (!out.pipe->has_readers() || out.pipe->full()) {
+    return out.fail(thread, {out.pipe->has_readers() ? EAGAIN : EPIPE}, flags);
+  }
+  Bytes bytes(std::min(size, out.pipe->room()));
+  const Result<size_t> got = in.transfer(thread, bytes);
+  return got ? out.transfer(thread, MutableByteView(bytes).first(*got)) : in.fail(thread, got.error(), flags);
+}
+
+SyscallResult sys_splice(Thread& thread, int in_fd, UserPtr<int64_t> in_offset, int out_fd, UserPtr<int64_t> out_offset,
+                         size_t size, uint32_t flags) {
+  if (size == 0) {
+    return 0;
+  }
+  TRY(check_flags(flags, kSpliceFlags));
+  const Side in = TRY(Side::find(thread, in_fd, EPOLLIN, in_offset));
+  const Side out = TRY(Side::find(thread, out_fd, EPOLLOUT, out_offset));
+  if (in.pipe != nullptr) {
+    return from_pipe(thread, in, out, size, flags, /*consume=*/true);
+  }
+  return out.pipe != nullptr ? into_pipe(thread, in, out, size, flags) : Errno{EINVAL};
+}
+
+SyscallResult sys_tee(Thread& thread, int in_fd, int out_fd, size_t size, uint32_t flags) {
+  TRY(check_flags(flags, kSpliceFlags));
+  const Side in = TRY(Side::find(thread, in_fd, EPOLLIN));
+  const Side out = TRY(Side::find(thread, out_fd, EPOLLOUT));
+  if (in.pipe == nullptr || out.pipe == nullptr) {
+    return Errno{EINVAL};
+  }
+  return size == 0 ? 0 : from_pipe(thread, in, out, size, flags, /*consume=*/false);
+}
+
+SyscallResult sys_vmsplice(Thread& thread, int fd, UserPtr<iovec> parts, size_t count, uint32_t flags) {
+  TRY(check_flags(flags, kSpliceFlags));
+  const bool writes = TRY(thread.descriptors().get(fd))->open_for_writing();
+  const Side side = TRY(Side::find(thread, fd, writes ? EPOLLOUT : EPOLLIN));
+  if (side.pipe == nullptr) {
+    return Errno{EBADF};
+  }
+  UserBuffer buffer = TRY(UserBuffer::from_iovec(parts, count));
+  const Result<size_t> moved = writes ? side.file->write(thread, buffer) : side.file->read(thread, buffer);
+  return moved ? SyscallResult(moved) : side.fail(thread, moved.error(), flags);
+}
+
+}  // namespace
+
+void add_splice_syscalls(SyscallTable& table) {
+  table.add<sys_splice>(SYS_splice);
+  table.add<sys_tee>(SYS_tee);
+  table.add<sys_vmsplice>(SYS_vmsplice);
+}
+
+}  // namespace simclock::kernel
