@@ -94,14 +94,14 @@ void print_alternatives(scenario::Scenario& scenario, const engine::Planner& pla
                         const engine::PlanRequest& request, double slowdown) {
   engine::PlanRequest fewer = request;
   fewer.placement = engine::Placement::kAuto;
-  if (const engine::Plan plan = planner.plan(fewer); plan.predicted_slowdown < slowdown * kWorthMentioning) {
+  if (const engine::Plan plan = planner.sketch(fewer); plan.predicted_slowdown < slowdown * kWorthMentioning) {
     print_row("", fmt::format("about {:.2g} on {}, with --placement auto", plan.predicted_slowdown,
                               counted(hosts_used(plan), "host")));
   }
   const Duration chosen = scenario.window;
   for (const Duration window : {Duration{100us}, Duration{1ms}, Duration{10ms}}) {
     scenario.window = window;
-    const double predicted = window > chosen ? planner.plan(request).predicted_slowdown : slowdown;
+    const double predicted = window > chosen ? planner.sketch(request).predicted_slowdown : slowdown;
     if (predicted < slowdown * kWorthMentioning) {
       print_row("", fmt::format("about {:.2g} with a window of {}", predicted, format_duration(window)));
       slowdown = predicted;

@@ -53,6 +53,8 @@ class Planner {
 
   // A guest whose `host` has no cores is placed like any other. Throws InputError if the guests cannot fit.
   [[nodiscard]] Plan plan(const PlanRequest& request) const;
+  // Just the guests and the slowdown of that plan, which is much quicker. It reads the window afresh.
+  [[nodiscard]] Plan sketch(const PlanRequest& request) const;
 
  private:
   struct State;

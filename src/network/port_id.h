@@ -35,6 +35,9 @@ class PortNumbering {
   // As it is at the start.
   [[nodiscard]] const scenario::LinkSpec& spec(PortId port) const {
     const auto& network = scenario_.network;
+    if (is_uplink(port)) {
+      return scenario_.guests[guest_of(port)].uplink();
+    }
     return is_access(port) ? scenario_.guests[guest_of(port)].access : network.specs[network.links[port / 2].spec];
   }
 

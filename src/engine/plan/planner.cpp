@@ -22,6 +22,11 @@ Planner::Planner(const scenario::Scenario& scenario) : state_(std::make_unique<S
 
 Planner::~Planner() = default;
 
+Plan Planner::sketch(const PlanRequest& request) const {
+  GuestPlacement guests = place_guests(state_->scenario, state_->order, request);
+  return {.shards = std::move(guests.shards), .predicted_slowdown = guests.slowdown};
+}
+
 Plan Planner::plan(const PlanRequest& request) const {
   const auto& [scenario, order, routes, turns] = *state_;
   const GuestPlacement guests = place_guests(scenario, order, request);

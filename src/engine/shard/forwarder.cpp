@@ -46,7 +46,7 @@ Forwarder::~Forwarder() {
 
 void Forwarder::launch(GuestId source, GuestId destination, Instant sent, Instant departed, ByteView bytes) {
   OwnedTransit packet =
-      network::make_transit({.at = departed - link_time(scenario_.guests[source].access.bandwidth, bytes.size()),
+      network::make_transit({.at = departed - link_time(scenario_.guests[source].uplink().bandwidth, bytes.size()),
                              .sent = sent,
                              .departed = departed,
                              .port = numbering_.uplink(source),

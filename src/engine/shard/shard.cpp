@@ -33,7 +33,7 @@ Shard::Shard(const Setup& setup, Exchange& exchange, AgentLine& agent, const Gue
       pacer_(exchange, setup.layout, setup.id, grid_, setup.may_spin),
       clock_(began_at_),
       end_(kStart + setup.world.scenario().duration),
-      ends_when_settled_(awaits_a_process(setup.world.scenario())) {
+      ends_when_settled_(setup.world.scenario().ends_early && awaits_a_process(setup.world.scenario())) {
   desk_.end.store(end_);
   if (setup.restore) {
     restore(*setup.restore, make_guest);

@@ -11,7 +11,7 @@
 
 namespace simclock::kernel {
 
-IpLayer::IpLayer(Kernel& kernel) : kernel_(kernel), address_(kernel.spec().address), uplink_(kernel.spec().access) {}
+IpLayer::IpLayer(Kernel& kernel) : kernel_(kernel), address_(kernel.spec().address), uplink_(kernel.spec().uplink()) {}
 
 bool IpLayer::is_broadcast(Ipv4Address address) const {
   return address.value == INADDR_BROADCAST || address == broadcast_of(address_);
