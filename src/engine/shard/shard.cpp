@@ -216,12 +216,15 @@ void Shard::finish() {
   for (uint32_t local = 0; local < guests_.ledgers().size(); ++local) {
     const Ledger& ledger = guests_.ledgers()[local];
     const guest::Report& report = finished.reports[ledger.guest] = guests_.guest(local).report();
+    const auto blame = [&](const std::string& reason) {
+      finished.failures.push_back(setup_.world.scenario().guests[ledger.guest].name + ": " + reason);
+    };
     if (ledger.failed != kNever) {
-      finished.failures.push_back(ledger.failure);
+      blame(ledger.failure);
     }
     // Processes that another's failure cut short are not to blame.
     if (!cut_short_by_failure_) {
-      std::ranges::copy(report.unmet_expectations, std::back_inserter(finished.failures));
+      std::ranges::for_each(report.unmet_expectations, blame);
     }
   }
   agent_.report(finished);
