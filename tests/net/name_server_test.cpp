@@ -1,0 +1,72 @@
+#include "guest/kernel/net/inet/name_server.h"
+
+#include <arpa/nameser.h>
+#include <gtest/gtest.h>
+#include <resolv.h>
+
+#include <array>
+#include <string>
+
+namespace simclock::kernel {
+namespace {
+
+// The C library writes the questions and reads the answers.
+class NameServerTest : public ::testing::Test {
+ protected:
+  static Bytes query(const char* name, int type) {
+    Bytes message(NS_PACKETSZ);
+    message.resize(res_mkquery(ns_o_query, name, ns_c_in, type, nullptr, 0, nullptr, message.data(), NS_PACKETSZ));
+    return message;
+  }
+
+  std::string ask(const char* name, int type) {
+    const Bytes reply = answer_query(world_, query(name, type)).value_or(Bytes{});
+    ns_msg message;
+    ns_rr record;
+    if (ns_initparse(reply.data(), static_cast<int>(reply.size()), &message) != 0) {
+      return "malformed";
+    }
+    if (ns_parserr(&message, ns_s_an, 0, &record) != 0) {
+      return ns_msg_getflag(message, ns_f_rcode) == ns_r_nxdomain ? "no such name" : "no such record";
+    }
+    if (record.type == ns_t_a) {
+      return Ipv4Address{ntohl(load<uint32_t>(record.rdata))}.text();
+    }
+    std::array<char, NS_MAXDNAME> text{};
+    dn_expand(ns_msg_base(message), ns_msg_end(message), record.rdata, text.data(), text.size());
+    return text.data();
+  }
+
+  guest::World world_{
+      {.guests = {{.name = "db0", .address = {0x0a000001}}, {.name = "Web", .address = {0x0a000102}}}}, {}, {}};
+};
+
+TEST_F(NameServerTest, KnowsEachGuestInAnyCase) {
+  EXPECT_EQ(ask("db0", ns_t_a), "10.0.0.1");
+  EXPECT_EQ(ask("DB0.", ns_t_a), "10.0.0.1");
+  EXPECT_EQ(ask("Web", ns_t_a), "10.0.1.2");
+  EXPECT_EQ(ask("localhost", ns_t_a), "127.0.0.1");
+}
+
+TEST_F(NameServerTest, KnowsAddressesBackwards) {
+  EXPECT_EQ(ask("2.1.0.10.in-addr.arpa", ns_t_ptr), "Web");
+  EXPECT_EQ(ask("9.1.0.10.in-addr.arpa", ns_t_ptr), "no such name");
+}
+
+TEST_F(NameServerTest, TellsAMissingRecordFromAMissingName) {
+  EXPECT_EQ(ask("db0", ns_t_aaaa), "no such record");
+  EXPECT_EQ(ask("db1", ns_t_aaaa), "no such name");
+  EXPECT_EQ(ask("db0.example.org", ns_t_a), "no such name");
+}
+
+TEST_F(NameServerTest, ACutQuestionGetsAFormatError) {
+  const Bytes whole = query("db0", ns_t_a);
+  for (size_t size = 0; size < whole.size(); ++size) {
+    const std::optional<Bytes> reply = answer_query(world_, ByteView(whole).first(size));
+    ASSERT_EQ(reply.has_value(), size >= sizeof(HEADER));
+    EXPECT_TRUE(!reply || load<HEADER>(reply->data()).rcode == ns_r_formerr);
+  }
+}
+
+}  // namespace
+}  // namespace simclock::kernel
