@@ -20,6 +20,10 @@ constexpr uint64_t kSyscallInstructionBytes = 2;
 constexpr Duration kFirstSpinRest = 1us;
 constexpr Duration kLongestSpinRest = 1h;
 
+constexpr std::string_view kOverloadWarning =
+    "its real CPU time would have overloaded its one core, so its timings are too good; `cpu: measured` charges that "
+    "time";
+
 // The same in every worker of a build, and constant once guests exist.
 constinit SyscallTable syscalls;
 
@@ -129,7 +133,8 @@ void Cpu::run_guest_code(Thread& thread, Instant limit) {
   // When real time is charged, every read stops so that it can include the computing before it.
   clock_.limit = to_ns(measured_ ? began + 1ns : limit);
   const Duration host_began = measured_ ? host_cpu_time() : 0ns;
-  const machine::Stop stop = kernel_.machine().run(*thread.process().memory, thread.context);
+  const machine::Stop stop =
+      measured_ ? kernel_.machine().run(*thread.process().memory, thread.context) : run_modelled(thread);
   const Duration computed = measured_ ? host_cpu_time() - host_began : 0ns;
 
   busy_until_ = began;
@@ -137,8 +142,36 @@ void Cpu::run_guest_code(Thread& thread, Instant limit) {
   ensure(busy_until_ < limit, "a guest's clock passed its horizon");
   kernel_.advance_to(busy_until_);
   occupy(thread, computed);
-
   thread.step = Step::kRun;
+  on_stop(thread, stop);
+}
+
+// Where a kBusy stop falls depends on the host, so the thread goes straight on, unless it is stuck.
+machine::Stop Cpu::run_modelled(Thread& thread) {
+  for (;;) {
+    const machine::Stop stop = kernel_.machine().run(*thread.process().memory, thread.context);
+    if (stop.kind != machine::Stop::Kind::kBusy) [[likely]] {
+      return stop;
+    }
+    real_cpu_.add_sample(at_ns(clock_.now), machine::Machine::kTick);
+    if (real_cpu_.overloaded()) {
+      kernel_.warn(kOverloadWarning);
+    }
+    if (real_cpu_.stuck()) {
+      return stop;
+    }
+  }
+}
+
+void Cpu::give_up_on(Process& process) {
+  kernel_.outbox().add_failure(kernel_.now(), process.name + " computed for " +
+                                                  std::to_string(RealCpuWatch::kLongestComputation / 1s) +
+                                                  " s of real time with no system call or clock read, so virtual time "
+                                                  "stood still; set `cpu: measured` to let computing take time");
+  doom(process, SIGKILL);
+}
+
+void Cpu::on_stop(Thread& thread, const machine::Stop& stop) {
   switch (stop.kind) {
     case machine::Stop::Kind::kSyscall:
       ++system_calls_;
@@ -157,6 +190,9 @@ void Cpu::run_guest_code(Thread& thread, Instant limit) {
       rest_from_spin(thread);
       break;
     case machine::Stop::Kind::kBusy:
+      if (!measured_) {
+        give_up_on(thread.process());
+      }
       break;
   }
 }

@@ -2,6 +2,7 @@
 
 #include "base/time.h"
 #include "guest/kernel/core/thread.h"
+#include "guest/kernel/real_cpu_watch.h"
 #include "guest/machine/machine.h"
 
 namespace simclock::kernel {
@@ -31,6 +32,9 @@ class Cpu {
  private:
   void resume(Thread& thread, Instant limit);
   void run_guest_code(Thread& thread, Instant limit);
+  machine::Stop run_modelled(Thread& thread);
+  void give_up_on(Process& process);
+  void on_stop(Thread& thread, const machine::Stop& stop);
   void occupy(Thread& thread, Duration span);
   void on_fault(Thread& thread, const machine::Stop& fault);
   void rest_from_spin(Thread& thread);
@@ -46,6 +50,7 @@ class Cpu {
   uint64_t system_calls_ = 0;
   bool traced_ = false;
   bool measured_;
+  RealCpuWatch real_cpu_;
 };
 
 }  // namespace simclock::kernel

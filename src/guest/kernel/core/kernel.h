@@ -13,6 +13,7 @@
 #include "guest/kernel/core/mailbox.h"
 #include "guest/kernel/core/scheduler.h"
 #include "guest/kernel/core/timer.h"
+#include "guest/machine/layout.h"
 #include "scenario/scenario.h"
 
 namespace simclock::machine {
@@ -30,8 +31,8 @@ struct SharedSegments;
 // What uname, sysinfo and /proc say of every guest, whatever the host has.
 inline constexpr const char* kKernelRelease = "6.1.0-simclock";
 inline constexpr const char* kKernelVersion = "#1 SMP PREEMPT_DYNAMIC";
-inline constexpr uint64_t kGuestMemoryBytes = uint64_t{8} << 30;
-inline constexpr uint64_t kGuestFreeMemoryBytes = uint64_t{7} << 30;
+inline constexpr uint64_t kGuestMemoryBytes = machine::kGuestRamBytes;
+inline constexpr uint64_t kGuestFreeMemoryBytes = kGuestMemoryBytes / 8 * 7;
 inline constexpr Duration kClockTick = 10ms;  // The unit of clock_t.
 
 // One guest's kernel. It, and all that it owns, lives in the guest's arena.

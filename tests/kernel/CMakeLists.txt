@@ -1,0 +1,1 @@
+simclock_unit_tests(kernel LINKS simclock_kernel)
