@@ -16,6 +16,9 @@
 namespace simclock::kernel {
 namespace {
 
+constexpr size_t kMostGatheredBytes = 16 << 10;
+constexpr size_t kLargestGatheredWrite = 2 << 10;
+
 // In a checkpoint, this comes before each chunk of a file. An empty one ends the file.
 struct ChunkHeader {
   uint64_t offset = 0;
@@ -40,6 +43,9 @@ ScratchFile::ScratchFile(ScratchFolder& folder) : folder_(folder), number_(folde
 }
 
 ScratchFile::~ScratchFile() {
+  if (folder_.gathered_.file == this) {
+    folder_.gathered_.file = nullptr;
+  }
   descriptor_cache::forget({folder_.guest_, number_});
   ::unlink(path().c_str());
 }
@@ -73,20 +79,54 @@ int ScratchFile::descriptor() const {
   return descriptor;
 }
 
+int ScratchFile::descriptor_for_mapping() {
+  catch_up();
+  mapped_ = true;
+  return descriptor();
+}
+
 void ScratchFile::read(uint64_t offset, MutableByteView bytes) const {
+  catch_up();
   if (!read_exactly(descriptor(), offset, bytes)) {
     host_failed("read", path());
   }
 }
 
 void ScratchFile::write(uint64_t offset, ByteView bytes) {
+  size_ = std::max(size_, offset + bytes.size());
+  if (mapped_ || bytes.size() > kLargestGatheredWrite) {
+    catch_up();
+    write_through(offset, bytes);
+    return;
+  }
+  ScratchFolder::Gathered& run = folder_.gathered_;
+  if (run.file != this || offset != run.offset + run.bytes.size() ||
+      run.bytes.size() + bytes.size() > kMostGatheredBytes) {
+    if (run.file != nullptr) {
+      run.file->catch_up();
+    }
+    run.file = this;
+    run.offset = offset;
+    run.bytes.clear();
+  }
+  append(run.bytes, bytes);
+}
+
+void ScratchFile::write_through(uint64_t offset, ByteView bytes) const {
   if (!write_exactly(descriptor(), offset, bytes)) {
     host_failed("write", path());
   }
-  size_ = std::max(size_, offset + bytes.size());
+}
+
+void ScratchFile::catch_up() const {
+  if (ScratchFolder::Gathered& run = folder_.gathered_; run.file == this) {
+    run.file = nullptr;
+    write_through(run.offset, run.bytes);
+  }
 }
 
 void ScratchFile::resize(uint64_t size) {
+  catch_up();
   if (ftruncate(descriptor(), static_cast<off_t>(size)) != 0) {
     host_failed("resize", path());
   }
@@ -94,6 +134,7 @@ void ScratchFile::resize(uint64_t size) {
 }
 
 void ScratchFile::fill_with_zeros(uint64_t offset, uint64_t length) {
+  catch_up();
   if (fallocate(descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length) == 0) {
     return;
   }
@@ -105,6 +146,7 @@ void ScratchFile::fill_with_zeros(uint64_t offset, uint64_t length) {
 }
 
 void ScratchFile::for_each_chunk(const ChunkVisitor& visit) const {
+  catch_up();
   std::array<uint8_t, kChunkBytes> chunk;
   for (off_t at = 0; (at = lseek(descriptor(), at, SEEK_DATA)) >= 0;) {
     const off_t end = lseek(descriptor(), at, SEEK_HOLE);
@@ -156,7 +198,7 @@ void ScratchFolder::restore(ByteSource& image) {
       ensure(header.size <= chunk.size(), "a checkpoint holds a chunk of a file that is too long");
       const auto bytes = std::span(chunk).first(header.size);
       read_from_worker(image, bytes);
-      file.write(header.offset, bytes);
+      file.write_through(header.offset, bytes);
     }
   }
 }

@@ -21,8 +21,8 @@ class ScratchFile
   ScratchFile& operator=(const ScratchFile&) = delete;
   ~ScratchFile();
 
-  // Good until a few more files have been used.
-  [[nodiscard]] int descriptor() const;
+  // Good until a few more files have been used. From now on every write goes straight to the host.
+  int descriptor_for_mapping();
   [[nodiscard]] uint64_t size() const { return size_; }
 
   void read(uint64_t offset, MutableByteView bytes) const;
@@ -39,10 +39,15 @@ class ScratchFile
   friend class ScratchFolder;
   [[nodiscard]] std::string path() const;
   void create() const;
+  [[nodiscard]] int descriptor() const;
+  void write_through(uint64_t offset, ByteView bytes) const;
+  // Writes out what the folder has gathered for this file, if anything.
+  void catch_up() const;
 
   ScratchFolder& folder_;
   uint64_t number_;
   uint64_t size_ = 0;
+  bool mapped_ = false;
 };
 
 // A guest's subfolder of the worker's scratch folder. It is made when first needed.
@@ -59,6 +64,14 @@ class ScratchFolder {
   [[nodiscard]] std::string path() const;
   void start_afresh() const;
 
+  // Small writes that follow one another, as to a log, are gathered into one. A guest has one such run at a time.
+  struct Gathered {
+    const ScratchFile* file = nullptr;
+    uint64_t offset = 0;
+    Bytes bytes;
+  };
+
+  Gathered gathered_;
   GuestId guest_;
   uint64_t next_number_ = 0;
   boost::intrusive::list<ScratchFile, boost::intrusive::constant_time_size<false>> files_;

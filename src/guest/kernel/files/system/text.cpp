@@ -19,9 +19,7 @@ std::string format(const char* pattern, ...) {
   return text;
 }
 
-std::string size_line(const char* name, uint64_t bytes) {
-  return format("%s:\t%8lu kB\n", name, bytes / 1024);
-}
+std::string size_line(const char* name, uint64_t bytes) { return format("%s:\t%8lu kB\n", name, bytes / 1024); }
 
 Random identity_stream(const Kernel& kernel, std::string_view purpose) {
   return {guest::world().scenario().seed, kernel.spec().name + "/" + std::string(purpose)};

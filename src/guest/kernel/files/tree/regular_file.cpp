@@ -25,14 +25,12 @@ class RegularFile::Mapping final : public machine::Mappable {
   Mapping(std::shared_ptr<RegularFile> file, bool may_write) : file_(std::move(file)) {
     if (const HostPath* original = file_->contents_.original(); original != nullptr && !may_write) {
       original_ = *original;
-    } else {
-      file_->contents_.scratch_file();
     }
   }
   ~Mapping() override { file_->writable_mappings_ -= writable_ ? 1 : 0; }
 
   Result<int> host_descriptor(bool /*for_writing*/) override {
-    return original_ ? original_->reopen() : file_->contents_.scratch_file().descriptor();
+    return original_ ? original_->reopen() : file_->contents_.scratch_file().descriptor_for_mapping();
   }
   [[nodiscard]] std::string guest_path() const override { return file_->shown_path(); }
   [[nodiscard]] uint64_t inode_number() const override { return file_->inode(); }
