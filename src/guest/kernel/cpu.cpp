@@ -61,6 +61,7 @@ void register_syscalls() {
   add_time_syscalls(syscalls);
   add_futex_syscalls(syscalls);
   add_memory_syscalls(syscalls);
+  add_sysv_syscalls(syscalls);
   add_file_syscalls(syscalls);
   add_ipc_syscalls(syscalls);
   add_poll_syscalls(syscalls);

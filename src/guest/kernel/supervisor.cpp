@@ -7,7 +7,6 @@
 #include <cstring>
 
 #include "guest/kernel/files/file_system.h"
-#include "guest/kernel/memory/shared_segments.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/signals/signals.h"
@@ -101,7 +100,6 @@ void Supervisor::power_off() {
   kernel_.network().set_powered(false);
   set_paused(false);
   destroy_all_processes(kernel_);
-  kernel_.shared_segments() = {};
   kernel_.files().lose_power();
   std::ranges::fill(services_, Service{});
 }

@@ -10,6 +10,7 @@ void add_signal_syscalls(SyscallTable& table);
 void add_time_syscalls(SyscallTable& table);
 void add_futex_syscalls(SyscallTable& table);
 void add_memory_syscalls(SyscallTable& table);
+void add_sysv_syscalls(SyscallTable& table);
 void add_file_syscalls(SyscallTable& table);
 void add_ipc_syscalls(SyscallTable& table);
 void add_poll_syscalls(SyscallTable& table);

@@ -5,8 +5,9 @@
 #include "guest/kernel/core/futex_table.h"
 #include "guest/kernel/core/process.h"
 #include "guest/kernel/files/file_system.h"
-#include "guest/kernel/memory/shared_segments.h"
 #include "guest/kernel/net/network_stack.h"
+#include "guest/kernel/sysv/semaphores.h"
+#include "guest/kernel/sysv/shared_segments.h"
 #include "guest/world.h"
 
 namespace simclock::kernel {
@@ -26,6 +27,7 @@ Kernel::Kernel(GuestId id, machine::Machine& machine) : id_(id), machine_(machin
              .drift_ppb = spec().clock.drift_ppb};
   random_ = Random(scenario.seed, "guest " + spec().name);
   futexes_ = std::make_unique<FutexTable>();
+  semaphore_sets_ = std::make_unique<SemaphoreSets>();
   shared_segments_ = std::make_unique<SharedSegments>();
   processes_ = std::make_unique<ProcessTable>(*this);
   files_ = std::make_unique<FileSystem>(*this);

@@ -26,6 +26,7 @@ class FileSystem;
 class FutexTable;
 class NetworkStack;
 class ProcessTable;
+struct SemaphoreSets;
 struct SharedSegments;
 
 // What uname, sysinfo and /proc say of every guest, whatever the host has.
@@ -68,6 +69,7 @@ class Kernel {
   FutexTable& futexes() { return *futexes_; }
   FileSystem& files() { return *files_; }
   NetworkStack& network() { return *network_; }
+  SemaphoreSets& semaphore_sets() { return *semaphore_sets_; }
   SharedSegments& shared_segments() { return *shared_segments_; }
 
   // These wait in the arena until the grant ends.
@@ -96,6 +98,7 @@ class Kernel {
   std::vector<std::string> warnings_;
   std::unique_ptr<FutexTable> futexes_;
   std::unique_ptr<FileSystem> files_;
+  std::unique_ptr<SemaphoreSets> semaphore_sets_;
   std::unique_ptr<SharedSegments> shared_segments_;
   std::unique_ptr<NetworkStack> network_;
   std::unique_ptr<ProcessTable> processes_;

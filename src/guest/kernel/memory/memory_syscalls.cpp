@@ -8,7 +8,6 @@
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/file_system.h"
-#include "guest/kernel/memory/shared_segments.h"
 #include "guest/kernel/syscall_groups.h"
 #include "guest/machine/address_space.h"
 
@@ -208,7 +207,6 @@ void add_memory_syscalls(SyscallTable& table) {
   for (const int number : {SYS_get_mempolicy, SYS_set_mempolicy, SYS_mbind, SYS_migrate_pages, SYS_move_pages}) {
     table.add<sys_absent<ENOSYS>>(number);
   }
-  add_shared_segment_syscalls(table);
 }
 
 }  // namespace simclock::kernel

@@ -9,6 +9,8 @@
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/process/process_syscalls.h"
 #include "guest/kernel/signals/signals.h"
+#include "guest/kernel/sysv/semaphores.h"
+#include "guest/kernel/sysv/shared_segments.h"
 #include "guest/kernel/time/process_timers.h"
 
 namespace simclock::kernel {
@@ -16,6 +18,9 @@ namespace {
 
 void release_resources(Process& process) {
   process.timers.reset();
+  for (auto& [id, set] : process.kernel().semaphore_sets().by_id) {
+    set.undo(process.pid);
+  }
   process.kernel().files().release_process(process);
   process.descriptors.reset();
   process.paths.reset();
@@ -92,6 +97,9 @@ void become_zombie(Process& process, int status) {
 
 void remove_thread(Thread& thread) {
   release_futexes(thread);
+  for (auto& [id, set] : thread.kernel().semaphore_sets().by_id) {
+    set.remove_sleeper(thread);
+  }
   pass_on_signals(thread, ~SignalSet{0});
   thread.kernel().processes().remove(thread);
 }
@@ -135,6 +143,8 @@ void release_parent(Process& process) {
 }
 
 void destroy_all_processes(Kernel& kernel) {
+  kernel.semaphore_sets() = {};
+  kernel.shared_segments() = {};
   ProcessTable& processes = kernel.processes();
   for (Process* process : processes.all()) {
     if (!process->zombie()) {

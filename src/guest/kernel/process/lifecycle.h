@@ -36,7 +36,7 @@ void exit_other_threads(Thread& survivor);
 // Lets a parent that waits in vfork go on.
 void release_parent(Process& process);
 
-// Power loss: every process vanishes, and nobody is told.
+// Power loss: every process and System V object vanishes, and nobody is told.
 void destroy_all_processes(Kernel& kernel);
 
 // What a process starts with.

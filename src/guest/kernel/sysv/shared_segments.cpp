@@ -1,4 +1,4 @@
-#include "guest/kernel/memory/shared_segments.h"
+#include "guest/kernel/sysv/shared_segments.h"
 
 #include <fmt/format.h>
 #include <sys/mman.h>
@@ -9,6 +9,7 @@
 
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/file_system.h"
+#include "guest/kernel/sysv/permissions.h"
 #include "guest/machine/address_space.h"
 
 namespace simclock::kernel {
@@ -18,8 +19,6 @@ using machine::Region;
 using Segment = SharedSegments::Segment;
 
 constexpr size_t kMostSegments = 4096;
-constexpr int kPermissionBits = 0777;
-constexpr int kRead = 4, kWrite = 2;
 
 time_t seconds_now(Thread& thread) { return thread.kernel().realtime() / 1s; }
 
@@ -53,17 +52,6 @@ Result<Segment*> find_segment(Thread& thread, int id) {
   return found != by_id.end() ? Result<Segment*>{&found->second} : Errno{EINVAL};
 }
 
-bool is_owner(const Credentials& who, const ipc_perm& permissions) {
-  return who.effective_uid == permissions.uid || who.effective_uid == permissions.cuid;
-}
-
-Status check_access(Thread& thread, const Segment& segment, int wanted) {
-  const Credentials& who = thread.process().credentials;
-  const ipc_perm& permissions = segment.status.shm_perm;
-  const int shift = is_owner(who, permissions) ? 6 : who.effective_gid == permissions.gid ? 3 : 0;
-  return who.privileged() || (wanted & ~(permissions.mode >> shift)) == 0 ? Status{} : Errno{EACCES};
-}
-
 SyscallResult create_segment(Thread& thread, key_t key, uint64_t size, int flags) {
   SharedSegments& segments = thread.kernel().shared_segments();
   if (size == 0) {
@@ -80,11 +68,7 @@ SyscallResult create_segment(Thread& thread, key_t key, uint64_t size, int flags
   Segment& segment = segments.by_id[segments.next_id];
   segment.inode = contents->inode_number();
   segment.attached_contents = segment.contents = std::move(contents);
-  ipc_perm& permissions = segment.status.shm_perm;
-  permissions.__key = key;
-  permissions.uid = permissions.cuid = thread.process().credentials.effective_uid;
-  permissions.gid = permissions.cgid = thread.process().credentials.effective_gid;
-  permissions.mode = flags & kPermissionBits;
+  set_up_permissions(segment.status.shm_perm, thread.process().credentials, key, flags);
   segment.status.shm_segsz = size;
   segment.status.shm_cpid = thread.process().pid;
   segment.status.shm_ctime = seconds_now(thread);
@@ -98,20 +82,14 @@ SyscallResult sys_shmget(Thread& thread, key_t key, uint64_t size, int flags) {
   if (key == IPC_PRIVATE || found == by_id.end()) {
     return key == IPC_PRIVATE || (flags & IPC_CREAT) != 0 ? create_segment(thread, key, size, flags) : Errno{ENOENT};
   }
-  if ((flags & IPC_CREAT) != 0 && (flags & IPC_EXCL) != 0) {
-    return Errno{EEXIST};
-  }
-  if (size > found->second.status.shm_segsz) {
-    return Errno{EINVAL};
-  }
-  TRY(check_access(thread, found->second, (flags >> 6 | flags >> 3 | flags) & (kRead | kWrite)));
-  return found->first;
+  TRY(check_reopening(found->second.status.shm_perm, thread.process().credentials, flags));
+  return size <= found->second.status.shm_segsz ? SyscallResult{found->first} : Errno{EINVAL};
 }
 
 SyscallResult sys_shmat(Thread& thread, int id, uint64_t address, int flags) {
   Segment& segment = *TRY(find_segment(thread, id));
   const bool writable = (flags & SHM_RDONLY) == 0;
-  TRY(check_access(thread, segment, kRead | (writable ? kWrite : 0)));
+  TRY(check_access(segment.status.shm_perm, thread.process().credentials, kIpcRead | (writable ? kIpcWrite : 0)));
   const int placement = address == 0 ? 0 : (flags & SHM_REMAP) != 0 ? MAP_FIXED : MAP_FIXED_NOREPLACE;
   const Result<uint64_t> mapped = thread.process().memory->map(
       {.address = (flags & SHM_RND) != 0 ? machine::page_floor(address) : address,
@@ -151,14 +129,9 @@ SyscallResult sys_shmdt(Thread& thread, uint64_t address) {
 
 SyscallResult change_segment(Thread& thread, Segment& segment, int command, UserPtr<shmid_ds> status) {
   ipc_perm& permissions = segment.status.shm_perm;
-  if (!thread.process().credentials.privileged() && !is_owner(thread.process().credentials, permissions)) {
-    return Errno{EPERM};
-  }
+  TRY(check_ownership(permissions, thread.process().credentials));
   if (command == IPC_SET) {
-    const ipc_perm wanted = TRY(status.read()).shm_perm;
-    permissions.uid = wanted.uid;
-    permissions.gid = wanted.gid;
-    permissions.mode = (permissions.mode & ~kPermissionBits) | (wanted.mode & kPermissionBits);
+    change_permissions(permissions, TRY(status.read()).shm_perm);
     segment.status.shm_ctime = seconds_now(thread);
   } else if (command == IPC_RMID) {
     permissions.__key = IPC_PRIVATE;
@@ -172,7 +145,7 @@ SyscallResult sys_shmctl(Thread& thread, int id, int command, UserPtr<shmid_ds> 
   Segment& segment = *TRY(find_segment(thread, id));
   switch (command) {
     case IPC_STAT:
-      TRY(check_access(thread, segment, kRead));
+      TRY(check_access(segment.status.shm_perm, thread.process().credentials, kIpcRead));
       segment.status.shm_nattch = count_attachments(thread.kernel(), segment);
       return status.write(segment.status);
     case IPC_SET:
