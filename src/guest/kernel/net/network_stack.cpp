@@ -50,6 +50,9 @@ void NetworkStack::receive(ByteView packet) {
   if (!parsed || !parts_->ip.is_local(parsed->header.destination)) {
     return;
   }
+  if (!parts_->ip.is_local(parsed->header.source)) {
+    parts_->ip.received.count(packet.size());
+  }
   if (parsed->header.is_fragment()) {
     receive_fragment(*parsed);
   } else {

@@ -3,6 +3,7 @@
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/system/tables.h"
 #include "guest/kernel/files/system/text.h"
+#include "guest/kernel/net/proc_net.h"
 #include "guest/machine/cpu_model.h"
 
 namespace simclock::kernel {
@@ -99,14 +100,10 @@ constexpr TableEntry kTable[] = {
     {"loadavg", load_average},
     {"meminfo", memory_info},
     {"mounts", "self/mounts", Kind::kLink},
-    {"net/dev",
-     "Inter-|   Receive                                                |  Transmit\n"
-     " face |bytes    packets errs drop fifo frame compressed multicast|"
-     "bytes    packets errs drop fifo colls carrier compressed\n"
-     "    lo: 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0\n  eth0: 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0\n"},
-    {"net/route",
-     "Iface\tDestination\tGateway \tFlags\tRefCnt\tUse\tMetric\tMask\t\tMTU\tWindow\tIRTT\n"
-     "eth0\t0000000A\t00000000\t0001\t0\t0\t0\t000000FF\t0\t0\t0\n"},
+    {"net/dev", proc_net_dev},
+    {"net/route", proc_net_route},
+    {"net/tcp", proc_net_tcp},
+    {"net/udp", proc_net_udp},
     {"self", self, Kind::kLink},
     {"stat", statistics},
     {"swaps", "Filename\t\t\t\tType\t\tSize\t\tUsed\t\tPriority\n"},
@@ -131,10 +128,10 @@ constexpr TableEntry kTable[] = {
     {"sys/kernel/threads-max", "65536\n"},
     {"sys/kernel/version", version_line},
     {"sys/net/core/rmem_default", "212992\n"},
-    {"sys/net/core/rmem_max", "212992\n"},
+    {"sys/net/core/rmem_max", "4194304\n"},
     {"sys/net/core/somaxconn", "4096\n"},
     {"sys/net/core/wmem_default", "212992\n"},
-    {"sys/net/core/wmem_max", "212992\n"},
+    {"sys/net/core/wmem_max", "4194304\n"},
     {"sys/net/ipv4/ip_local_port_range", "32768\t60999\n"},
     {"sys/net/ipv4/ip_unprivileged_port_start", "0\n"},
     {"sys/net/ipv4/ping_group_range", "0\t2147483647\n"},

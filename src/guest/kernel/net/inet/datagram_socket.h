@@ -32,6 +32,8 @@ class DatagramSocket : public InetSocket {
   // `payload` is as much of what the program sent as came back.
   void report(const IcmpError& error, uint16_t destination_port, ByteView payload);
 
+  [[nodiscard]] size_t buffered_cost() const { return buffered_cost_; }
+
   Status connect(Thread& thread, const SocketAddress& address) override;
   Status shutdown(bool receiving, bool sending) override;
   [[nodiscard]] Result<SocketAddress> peer_address() const override;

@@ -77,6 +77,7 @@ MutableByteView IpLayer::emit_with_id(IpHeader header, size_t payload_size) {
     if ((header.tos & kEcnBits) != 0 && uplink_.is_congested(kernel_.now())) {
       header.tos |= kEcnBits;
     }
+    sent.count(size);
     packet = kernel_.transmit(uplink_.add(kernel_.now(), size), size);
   }
   write_ip_header(header, packet);
@@ -87,6 +88,7 @@ MutableByteView IpLayer::loop_back(size_t size) {
   if (looped_.empty()) {
     loop_alarm_.set(kernel_.now());
   }
+  looped.count(size);
   return looped_.emplace_back(size);
 }
 

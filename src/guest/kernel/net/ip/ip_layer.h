@@ -13,6 +13,17 @@
 
 namespace simclock::kernel {
 
+struct Traffic {
+  uint64_t packets = 0;
+  uint64_t bytes = 0;
+
+  void count(size_t ip_bytes) {
+    constexpr size_t kEthernetHeaderBytes = 14;
+    ++packets;
+    bytes += kEthernetHeaderBytes + ip_bytes;
+  }
+};
+
 // The sending half of IPv4, with the two interfaces under it.
 class IpLayer {
  public:
@@ -46,6 +57,10 @@ class IpLayer {
 
   [[nodiscard]] bool powered() const { return powered_; }
   void set_powered(bool powered) { powered_ = powered; }
+
+  Traffic looped;
+  Traffic received;
+  Traffic sent;
 
  private:
   using Line = boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>>;

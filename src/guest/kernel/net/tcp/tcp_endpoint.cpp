@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "guest/kernel/net/socket/options.h"
+#include "guest/kernel/net/socket/socket.h"
 #include "guest/kernel/net/tcp/tcp_protocol.h"
 #include "guest/kernel/poll/events.h"
 
@@ -63,8 +63,8 @@ void TcpEndpoint::set_options(const OptionStore& options) {
 }
 
 void TcpEndpoint::settle() {
-  if (const uint8_t events = connection_.take_events(); events != 0 && waiters != nullptr) {
-    waiters->notify(to_poll_events(events));
+  if (const uint8_t events = connection_.take_events(); events != 0 && socket != nullptr) {
+    socket->waiters.notify(to_poll_events(events));
   }
   if (!in_table_) {
     return;

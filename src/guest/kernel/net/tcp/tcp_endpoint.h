@@ -13,6 +13,7 @@
 namespace simclock::kernel {
 
 class OptionStore;
+class Socket;
 class TcpProtocol;
 
 // Joins a connection to the guest's clock and interfaces. It may exist before its socket does, and outlive it. The
@@ -36,7 +37,7 @@ class TcpEndpoint final : private tcp::Output,
   [[nodiscard]] bool reuses_address() const { return reuses_address_; }
   [[nodiscard]] bool reuses_port() const { return reuses_port_; }
 
-  WaitQueue* waiters = nullptr;   // Its socket's, while it has one.
+  Socket* socket = nullptr;       // While it has one.
   bool awaits_handshake = false;  // A listener made it, and it is not in the accept queue yet.
 
  private:

@@ -30,6 +30,7 @@ class TcpProtocol final : public PortTable {
   [[nodiscard]] bool is_used(uint16_t port) const override;
   [[nodiscard]] bool conflicts(const InetSocket& socket, InetAddress address) const override;
 
+  [[nodiscard]] const auto& endpoints() const { return endpoints_; }
   [[nodiscard]] uint64_t retransmits() const { return retransmits_; }
   [[nodiscard]] uint64_t timeouts() const { return timeouts_; }
 

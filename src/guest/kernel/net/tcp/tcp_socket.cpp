@@ -42,13 +42,13 @@ TcpProtocol& TcpSocket::protocol() const { return static_cast<TcpProtocol&>(port
 
 void TcpSocket::attach(EndpointPtr endpoint) {
   endpoint_ = std::move(endpoint);
-  endpoint_->waiters = &waiters;
+  endpoint_->socket = this;
   flow_ = endpoint_->flow();
 }
 
 void TcpSocket::detach(bool reset) {
   if (const EndpointPtr endpoint = std::move(endpoint_)) {
-    endpoint->waiters = nullptr;
+    endpoint->socket = nullptr;
     if (reset) {
       endpoint->connection().abort(kernel_.now());
     } else {

@@ -1,0 +1,16 @@
+#pragma once
+
+// The files of /proc/net, in Linux's formats.
+
+#include <string>
+
+namespace simclock::kernel {
+
+struct Subject;
+
+std::string proc_net_dev(const Subject& about);
+std::string proc_net_route(const Subject& about);
+std::string proc_net_tcp(const Subject& about);
+std::string proc_net_udp(const Subject& about);
+
+}  // namespace simclock::kernel

@@ -1,0 +1,31 @@
+// /proc/net has a line for each socket, with its state and inode.
+// guest-only: a busy host skips lines when its table changes between reads
+
+#include <sys/stat.h>
+
+#include "sockets.h"
+
+static void check_listed(const char* path, int fd, unsigned state) {
+  struct stat status;
+  CHECK_EQ(fstat(fd, &status), 0);
+  FILE* file = fopen(path, "r");
+  CHECK(file != NULL);
+  char line[512];
+  unsigned port = 0;
+  unsigned found_state = 0;
+  unsigned long inode = 0;
+  while (inode != status.st_ino) {
+    CHECK(fgets(line, sizeof line, file) != NULL);
+    sscanf(line, "%*d: %*x:%x %*s %x %*s %*s %*s %*d %*d %lu", &port, &found_state, &inode);
+  }
+  CHECK_EQ(port, port_of(fd));
+  CHECK_EQ(found_state, state);
+  fclose(file);
+}
+
+int main(void) {
+  const int listener = new_listener(INADDR_LOOPBACK, 1);
+  check_listed("/proc/net/tcp", listener, TCP_LISTEN);
+  check_listed("/proc/net/tcp", new_connected(SOCK_STREAM, INADDR_LOOPBACK, port_of(listener)), TCP_ESTABLISHED);
+  check_listed("/proc/net/udp", new_bound(SOCK_DGRAM, INADDR_LOOPBACK), TCP_CLOSE);
+}
