@@ -1,0 +1,26 @@
+# Three ZooKeeper servers. The leader loses power, the others elect a new one and take more writes, and the old leader
+# returns and catches up.
+#
+#   ./simclock run examples/zookeeper/ensemble.yaml --out out
+#   cat out/guests/client/stdout
+duration: 120s
+
+guests:
+  server:
+    count: 3
+    access: {latency: 500us}
+    files: {zoo.cfg: zoo.cfg}
+    run: ./server.sh {{index}}
+    expect: running
+  client:
+    run:
+      - {command: ./client.sh server0 create /before one, start: 5s}
+      - {command: ./modes.sh server0 server1 server2, start: 9s}
+      - {command: ./client.sh server1 create /after two, start: 30s}
+      - {command: ./client.sh server2 get /before, start: 45s}
+      - {command: ./client.sh server2 get /after, start: 50s}
+      - {command: ./modes.sh server0 server1 server2, start: 55s}
+
+events:
+  - {at: 10s, kill: server2}
+  - {at: 35s, start: server2}
