@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <cstdio>
 
-#include "clock.h"
+#include "common/clock.h"
 
 namespace corvid {
 

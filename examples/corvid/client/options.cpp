@@ -1,36 +1,12 @@
 #include "options.h"
 
-#include <getopt.h>
-
 #include <algorithm>
-#include <charconv>
-#include <cstdio>
-#include <cstdlib>
-#include <functional>
-#include <string_view>
 
+#include "common/flags.h"
 #include "values.h"
 
 namespace corvid {
 namespace {
-
-struct Flag {
-  const char* name;
-  const char* help;
-  std::function<bool(std::string_view)> store;  // Returns whether the value is acceptable.
-};
-
-template <class T>
-auto number(T& target, double least, double most = 4e9) {
-  return [&target, least, most](std::string_view text) {
-    const auto [end, error] = std::from_chars(text.begin(), text.end(), target);
-    return error == std::errc{} && end == text.end() && target >= least && target <= most;
-  };
-}
-
-auto address(std::string& target) {
-  return [&target](std::string_view text) { return (target = text).find(':') != std::string::npos; };
-}
 
 std::vector<Flag> flags_for(Options& options) {
   const auto burst = [&](std::string_view text) { return number(options.bursts.emplace_back(), 0)(text); };
@@ -57,32 +33,13 @@ std::vector<Flag> flags_for(Options& options) {
   };
 }
 
-[[noreturn]] void show_usage(const std::vector<Flag>& flags) {
-  std::fputs("usage: corvid-client [--FLAG VALUE]...\n", stderr);
-  for (const Flag& flag : flags) {
-    std::fprintf(stderr, "  --%-13s %s\n", flag.name, flag.help);
-  }
-  std::exit(2);
-}
-
 }  // namespace
 
 Options parse_options(int argc, char** argv) {
   Options options;
   const std::vector<Flag> flags = flags_for(options);
-  std::vector<option> table(flags.size() + 1);
-  std::ranges::transform(flags, table.begin(), [](const Flag& flag) { return option{flag.name, required_argument}; });
-  int which = 0;
-  for (int result = 0; (result = getopt_long(argc, argv, "", table.data(), &which)) != -1;) {
-    if (result != 0) {
-      show_usage(flags);
-    }
-    if (!flags[which].store(optarg)) {
-      std::fprintf(stderr, "corvid-client: --%s cannot be '%s'\n", flags[which].name, optarg);
-      show_usage(flags);
-    }
-  }
-  if (optind != argc || options.client >= options.clients) {
+  parse_flags(argc, argv, flags);
+  if (options.client >= options.clients) {
     show_usage(flags);
   }
   std::ranges::sort(options.bursts);

@@ -12,7 +12,8 @@
 #include <system_error>
 #include <utility>
 
-#include "dial.h"
+#include "common/dial.h"
+#include "common/flags.h"
 
 namespace corvid {
 namespace {
@@ -44,11 +45,7 @@ Servers::Servers(const Options& options, const Values& values)
       by_server_(size_t{options.groups} * kMembers) {}
 
 std::string Servers::address_of(ServerId server) const {
-  std::string address = options_.members[server % kMembers];
-  if (const size_t mark = address.find('%'); mark != std::string::npos) {
-    address.replace(mark, 1, std::to_string(options_.first_group + server / kMembers));
-  }
-  return address;
+  return numbered(options_.members[server % kMembers], options_.first_group + server / kMembers);
 }
 
 void Servers::fail(ServerId server, const std::string& cause) const {

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "clock.h"
+#include "common/clock.h"
 #include "histogram.h"
 #include "options.h"
 #include "values.h"

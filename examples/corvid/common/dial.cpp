@@ -1,4 +1,4 @@
-#include "dial.h"
+#include "common/dial.h"
 
 #include <netdb.h>
 #include <netinet/in.h>
@@ -42,17 +42,21 @@ int begin_connecting(const std::string& address) {
 
 // Returns 0, or the reason for failing.
 int finish_connecting(int descriptor, Time deadline) {
-  pollfd watched{descriptor, POLLOUT};
-  const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
   int error = ETIMEDOUT;
   socklen_t size = sizeof error;
-  if (poll(&watched, 1, static_cast<int>(std::clamp<int64_t>(left.count(), 0, INT32_MAX))) == 1) {
+  if (wait_for(descriptor, POLLOUT, deadline)) {
     getsockopt(descriptor, SOL_SOCKET, SO_ERROR, &error, &size);
   }
   return error;
 }
 
 }  // namespace
+
+bool wait_for(int descriptor, short events, Time deadline) {
+  pollfd watched{descriptor, events};
+  const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+  return poll(&watched, 1, static_cast<int>(std::clamp<int64_t>(left.count(), 0, INT32_MAX))) == 1;
+}
 
 std::vector<int> dial(const std::vector<std::string>& addresses, Time deadline) {
   std::vector<int> sockets(addresses.size());
@@ -61,10 +65,10 @@ std::vector<int> dial(const std::vector<std::string>& addresses, Time deadline) 
     std::transform(&addresses[first], addresses.data() + end, &sockets[first], begin_connecting);
     for (size_t i = first; i < end; ++i) {
       while (const int error = finish_connecting(sockets[i], deadline)) {
+        close(sockets[i]);
         if (error != ECONNREFUSED || Clock::now() + kRetryPause > deadline) {
           fail(error, addresses[i]);
         }
-        close(sockets[i]);
         std::this_thread::sleep_for(kRetryPause);
         sockets[i] = begin_connecting(addresses[i]);
       }
