@@ -4,4 +4,5 @@ target_compile_definitions(simclock PRIVATE SIMCLOCK_VERSION="${PROJECT_VERSION}
 target_link_libraries(
   simclock PRIVATE $<TARGET_NAME_IF_EXISTS:simclock_cluster> $<TARGET_NAME_IF_EXISTS:simclock_report>
                    $<TARGET_NAME_IF_EXISTS:simclock_engine> $<TARGET_NAME_IF_EXISTS:simclock_record_analysis> simclock_scenario)
+target_link_libraries(simclock PRIVATE simclock_vm_recipe)
 simclock_program(simclock bin)

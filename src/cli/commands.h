@@ -13,5 +13,6 @@ struct CommandFailed {};
 void add_scenario_commands(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
 void add_record_commands(CLI::App& app);
+void add_vm_commands(CLI::App& app);
 
 }  // namespace simclock::cli

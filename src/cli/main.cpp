@@ -19,7 +19,8 @@ int run_command(int argc, char** argv) {
   CLI::App app("Runs real Linux programs on a simulated network, in the simulator's time.", "simclock");
   app.set_version_flag("--version", "simclock " SIMCLOCK_VERSION);
   app.require_subcommand(1);
-  for (void (*const add_commands)(CLI::App&) : {add_cluster_commands, add_scenario_commands, add_record_commands}) {
+  for (void (*const add_commands)(CLI::App&) :
+       {add_cluster_commands, add_scenario_commands, add_record_commands, add_vm_commands}) {
     if (add_commands != nullptr) {
       add_commands(app);
     }

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/error.h"
+#include "cli/vm_kernel.h"
 #include "scenario/limits.h"
 #include "scenario/units.h"
 
@@ -41,6 +42,12 @@ CLI::Option* add_count_option(CLI::App& command, const std::string& name, uint32
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value, const std::string& help) {
   CLI::Option* option = add_time_option(command, name, value, scenario::parse_duration, help);
   return value == Duration{} ? option : option->default_str(scenario::format_duration(value));
+}
+
+scenario::Scenario ScenarioOptions::load() const {
+  scenario::Scenario loaded = scenario::load_scenario(file, overrides);
+  bundle_vm_kernel(loaded);
+  return loaded;
 }
 
 void add_scenario_options(CLI::App& command, ScenarioOptions& options) {

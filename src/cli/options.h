@@ -22,7 +22,7 @@ struct ScenarioOptions {
   std::filesystem::path file;
   scenario::Overrides overrides;
 
-  [[nodiscard]] scenario::Scenario load() const { return scenario::load_scenario(file, overrides); }
+  [[nodiscard]] scenario::Scenario load() const;
 };
 
 // SCENARIO, --seed, --duration, --window and --set.

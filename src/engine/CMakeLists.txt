@@ -4,5 +4,5 @@ add_library(simclock_engine STATIC ${sources})
 target_link_libraries(simclock_engine PUBLIC simclock_network simclock_guest simclock_records)
 
 add_executable(simclock-worker worker/main.cpp)
-target_link_libraries(simclock-worker PRIVATE simclock_engine simclock_kernel)
+target_link_libraries(simclock-worker PRIVATE simclock_engine simclock_kernel simclock_vm)
 simclock_program(simclock-worker bin)

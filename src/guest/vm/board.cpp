@@ -1,0 +1,84 @@
+#include "guest/vm/board.h"
+
+#include "guest/kernel/net/ip/ip_header.h"
+#include "guest/machine/cpu_model.h"
+#include "guest/world.h"
+
+namespace simclock::vm {
+namespace {
+
+// A busy VM has to report this often, which is how it differs from a spinning one.
+constexpr Duration kLongestSilence = 1ms;
+
+uint64_t to_uptime(Instant instant) { return to_ns(instant + kUptimeAtStart); }
+Instant from_uptime(uint64_t uptime) { return std::min(at_ns(static_cast<int64_t>(uptime)) - kUptimeAtStart, kNever); }
+
+}  // namespace
+
+Instant Board::now() const { return from_uptime(latest_.now); }
+Instant Board::wanted() const { return from_uptime(latest_.time); }
+
+void Board::add_counts_to(guest::Report& report) const {
+  report.system_calls += latest_.system_calls;
+  report.tcp_retransmits += latest_.tcp_retransmits;
+  report.tcp_timeouts += latest_.tcp_timeouts;
+}
+
+void Board::boot_until(Instant instant) {
+  serve();
+  while (wanted() < instant) {
+    advance(wanted(), instant);
+  }
+}
+
+void Board::resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView payload) {
+  kernel_->reply({kind, to_uptime(at), to_uptime(std::min(limit, at + kLongestSilence))}, payload);
+  serve();
+}
+
+void Board::serve() {
+  while (true) {
+    const auto [request, payload] = kernel_->receive();
+    latest_ = request;
+    switch (request.kind) {
+      case SIMCLOCK_ADVANCE:
+        return;
+      case SIMCLOCK_SEND:
+        send(payload);
+        break;
+      case SIMCLOCK_CPUID:
+        answer_cpuid(payload);
+        break;
+      case SIMCLOCK_CONTROL:
+        if (payload.size() >= sizeof(Notice)) {
+          listener_.on_notice(now(), load<Notice>(payload.data()), payload.subspan(sizeof(Notice)));
+        }
+        break;
+      default:
+        using guest::OutputStream;
+        listener_.on_output(now(), request.kind == SIMCLOCK_STDOUT ? OutputStream::kStdout : OutputStream::kStderr,
+                            payload);
+    }
+  }
+}
+
+void Board::send(ByteView packet) {
+  auto parsed = kernel::parse_ip_packet(packet);
+  const auto destination = parsed ? guest::world().find(parsed->header.destination) : std::nullopt;
+  if (parsed && destination && *destination != id_) {
+    Bytes marked;
+    if ((parsed->header.tos & kernel::kEcnBits) != 0 && uplink_.is_congested(now())) {
+      parsed->header.tos |= kernel::kEcnBits;
+      packet = marked = kernel::to_bytes(*parsed);
+    }
+    listener_.on_packet(now(), uplink_.add(now(), packet.size()), packet);
+  }
+  kernel_->reply({.time = to_uptime(uplink_.room_at(now(), kMtu))});
+}
+
+void Board::answer_cpuid(ByteView registers) {
+  const auto question = load<machine::CpuidAnswer>(registers.data());
+  kernel_->reply({}, bytes_of(machine::model_cpuid(question.eax, question.ecx, false)));
+}
+
+}  // namespace simclock::vm

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+
+#include "base/packet.h"
+#include "guest/guest.h"
+#include "guest/kernel/net/ip/uplink.h"
+#include "guest/vm/init/protocol.h"
+#include "guest/vm/kernel_process.h"
+
+namespace simclock::vm {
+
+// The worker's side of a running kernel's devices. Between calls the kernel stands still, asking to move its clock.
+class Board {
+ public:
+  class Listener {
+   public:
+    virtual void on_packet(Instant sent, Instant departed, ByteView packet) = 0;
+    virtual void on_output(Instant at, guest::OutputStream stream, ByteView text) = 0;
+    virtual void on_notice(Instant at, const Notice& notice, ByteView bytes) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  Board(std::unique_ptr<KernelProcess> kernel, GuestId id, kernel::Uplink& uplink, Listener& listener)
+      : kernel_(std::move(kernel)), id_(id), uplink_(uplink), listener_(listener) {}
+
+  // Lets the kernel do all that it does before this instant, with no input.
+  void boot_until(Instant instant);
+  // Each puts the clock at `at`, and lets the kernel run on until it wants to reach `limit` or beyond.
+  void advance(Instant at, Instant limit) { resume(SIMCLOCK_GO, at, limit); }
+  void deliver(Instant at, Instant limit, ByteView packet) { resume(SIMCLOCK_PACKET, at, limit, packet); }
+  void finish(Instant at) { resume(SIMCLOCK_FINISH, at, kNever); }
+
+  // Where the kernel's clock stands, and where it wants to move it.
+  [[nodiscard]] Instant now() const;
+  [[nodiscard]] Instant wanted() const;
+  void add_counts_to(guest::Report& report) const;
+
+ private:
+  void resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView payload = {});
+  void serve();
+  void send(ByteView packet);
+  void answer_cpuid(ByteView registers);
+
+  std::unique_ptr<KernelProcess> kernel_;
+  GuestId id_;
+  kernel::Uplink& uplink_;
+  Listener& listener_;
+  simclock_request latest_{};
+};
+
+}  // namespace simclock::vm

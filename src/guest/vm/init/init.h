@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "guest/vm/init/protocol.h"
+
+namespace simclock::vm {
+
+inline constexpr unsigned kGuestUser = 1000;
+
+void notify(const Notice& notice, ByteView bytes = {});
+// Throws if `result` is a system call's failure.
+int check(int result, const std::string& doing);
+
+// Leaves this process in the root that programs see.
+void set_up_files(const BootPlan& plan);
+void set_up_network(const scenario::Guest& guest);
+// Returns when the run is over, with every program gone.
+void supervise(const scenario::Guest& guest);
+void export_working_folder();
+
+}  // namespace simclock::vm

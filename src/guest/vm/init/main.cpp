@@ -1,0 +1,62 @@
+// Process 1 of a VM.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/error.h"
+#include "base/file_descriptor.h"
+#include "base/serialize.h"
+#include "guest/vm/init/init.h"
+
+namespace simclock::vm {
+namespace {
+
+constexpr int kControl = 3;
+
+// The kernel starts init with nothing open, so these take the numbers 0 to 3. Programs inherit the first three.
+void open_streams() {
+  open("/dev/null", O_RDONLY);
+  open("/dev/simclock/stdout", O_WRONLY);
+  open("/dev/simclock/stderr", O_WRONLY);
+  open("/dev/simclock/control", O_WRONLY | O_CLOEXEC);
+}
+
+void run() {
+  const auto plan = decode<BootPlan>(read_file(kPlanFile));
+  set_up_files(plan);
+  set_up_network(plan.guest);
+  supervise(plan.guest);
+  export_working_folder();
+}
+
+}  // namespace
+
+void notify(const Notice& notice, ByteView bytes) {
+  Bytes message;
+  append(message, bytes_of(notice));
+  append(message, bytes);
+  check(write(kControl, message.data(), message.size()), "write to the worker");
+}
+
+int check(int result, const std::string& doing) {
+  if (result < 0) {
+    throw_errno(doing);
+  }
+  return result;
+}
+
+}  // namespace simclock::vm
+
+int main() {
+  using namespace simclock::vm;
+  open_streams();
+  try {
+    run();
+  } catch (const std::exception& error) {
+    notify({Notice::Kind::kTrouble}, simclock::as_view(error.what()));
+  }
+  while (true) {
+    pause();
+  }
+}

@@ -1,0 +1,63 @@
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/file_descriptor.h"
+#include "guest/vm/init/init.h"
+
+namespace simclock::vm {
+namespace {
+
+void set_sysctl(const std::string& name, const std::string& value) {
+  std::string path = name;
+  std::ranges::replace(path, '.', '/');
+  const std::string doing = "set sysctl " + name + " to '" + value + "'";
+  const FileDescriptor file(check(open(("/proc/sys/" + path).c_str(), O_WRONLY | O_CLOEXEC), doing));
+  check(write(file.get(), value.data(), value.size()), doing);
+}
+
+// What process guests have, where Linux's own value differs or depends on the size of its memory.
+std::map<std::string, std::string> default_sysctls(const scenario::Guest& guest) {
+  constexpr std::array kCongestionNames = {"cubic", "reno", "dctcp"};
+  return {{"kernel.hostname", guest.name},
+          {"fs.file-max", "2097152"},
+          {"net.ipv4.ip_unprivileged_port_start", "0"},
+          {"net.ipv4.ping_group_range", "0 65535"},
+          {"net.ipv4.tcp_allowed_congestion_control", "cubic reno dctcp bbr"},
+          {"net.ipv4.tcp_congestion_control", kCongestionNames.at(static_cast<size_t>(guest.congestion))},
+          {"net.ipv4.tcp_max_syn_backlog", "4096"},
+          {"net.ipv4.tcp_rmem", "4096 131072 6291456"},
+          {"net.ipv4.tcp_wmem", "4096 16384 4194304"}};
+}
+
+void bring_up(std::string_view name, Ipv4Address address) {
+  const FileDescriptor socket(check(::socket(AF_INET, SOCK_DGRAM, 0), "open a socket"));
+  ifreq request{};
+  name.copy(request.ifr_name, IFNAMSIZ - 1);
+  // The mask follows from the address's class: /8, which holds every guest.
+  const sockaddr_in own{.sin_family = AF_INET, .sin_addr = {htonl(address.value)}};
+  std::memcpy(&request.ifr_addr, &own, sizeof own);
+  check(ioctl(socket.get(), SIOCSIFADDR, &request), "set an address");
+  check(ioctl(socket.get(), SIOCGIFFLAGS, &request), "read an interface's flags");
+  request.ifr_flags |= IFF_UP;
+  check(ioctl(socket.get(), SIOCSIFFLAGS, &request), "bring an interface up");
+}
+
+}  // namespace
+
+void set_up_network(const scenario::Guest& guest) {
+  for (const auto& settings : {default_sysctls(guest), guest.sysctl}) {
+    for (const auto& [name, value] : settings) {
+      set_sysctl(name, value);
+    }
+  }
+  bring_up("lo", {INADDR_LOOPBACK});
+  bring_up("eth0", guest.address);
+}
+
+}  // namespace simclock::vm

@@ -1,0 +1,50 @@
+#pragma once
+
+// What the worker and a VM's init program tell each other.
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/fields.h"
+#include "scenario/scenario.h"
+
+namespace simclock::vm {
+
+// A VM's CLOCK_MONOTONIC at the start of the run. It boots before that, on time that nobody else sees.
+inline constexpr Duration kUptimeAtStart = 100s;
+
+// The kernel's first root is a folder on the host with these in it.
+inline constexpr const char* kInitFile = "init";
+inline constexpr const char* kPlanFile = "plan";
+inline constexpr const char* kStagingFolder = "mnt";
+// On the host, for the kernel's process, whose working folder is the VM's own.
+inline constexpr const char* kHostBootFolder = "/proc/self/cwd/boot";
+inline constexpr const char* kHostBundleFolder = "/proc/self/cwd/bundle";
+
+struct BootPlan {
+  scenario::Guest guest;  // Its processes have the times of this boot, and kNever if they are not to start.
+  std::map<std::string, std::string> etc_files;
+  bool is_disk_blank = false;
+  SIMCLOCK_FIELDS(guest, etc_files, is_disk_blank)
+};
+
+// One write to the control device: this, then any bytes.
+struct Notice {
+  enum class Kind : uint32_t {
+    kStarted,       // `value` is the pid.
+    kCannotStart,   // `value` is the errno.
+    kToldToStop,    //
+    kExited,        // `index` is the pid, and `value` the status.
+    kTrouble,       // The bytes say why init cannot go on.
+    kFileBegin,     // `value` is the mode, and the bytes are the path.
+    kFileContents,  // `value` is the offset.
+    kFileEnd,       // `value` is the size.
+    kFilesDone,
+  };
+  Kind kind = Kind::kTrouble;
+  uint32_t index = 0;
+  uint64_t value = 0;
+};
+
+}  // namespace simclock::vm

@@ -1,0 +1,120 @@
+// Starts and stops the scenario's processes on time. The worker judges how they end.
+#include <sched.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "guest/vm/init/init.h"
+
+namespace simclock::vm {
+namespace {
+
+constexpr rlim_t kOpenFiles = 1 << 20;
+
+Instant now() { return kStart + WallClock::now().time_since_epoch() - kUptimeAtStart; }
+
+std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
+  std::vector<char*> pointers(strings.size() + 1);
+  std::ranges::transform(strings, pointers.begin(),
+                         [](const std::string& text) { return const_cast<char*>(text.c_str()); });
+  return pointers;
+}
+
+[[noreturn]] void become(const scenario::Process& process, uint32_t index, bool is_root) {
+  sigset_t none;
+  sigemptyset(&none);
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+  setsid();
+  if (is_root || (setgid(kGuestUser) == 0 && setuid(kGuestUser) == 0)) {
+    execve(process.program.c_str(), pointers_to(process.arguments).data(), pointers_to(process.environment).data());
+  }
+  notify({Notice::Kind::kCannotStart, index, static_cast<uint64_t>(errno)});
+  _exit(1);
+}
+
+class Supervisor {
+ public:
+  explicit Supervisor(const scenario::Guest& guest)
+      : is_root_(guest.root), processes_(guest.processes), pids_(processes_.size()) {}
+
+  // Returns when there is next something to do.
+  Instant act() {
+    Instant next = kNever;
+    const Instant present = now();
+    for (uint32_t index = 0; index < processes_.size(); ++index) {
+      scenario::Process& process = processes_[index];
+      if (process.start <= present) {
+        start(index);
+      }
+      if (process.stop.value_or(kNever) <= present) {
+        stop(index);
+      }
+      next = std::min({next, process.start, process.stop.value_or(kNever)});
+    }
+    return next;
+  }
+
+  void reap() {
+    int status = 0;
+    for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
+      if (const auto service = std::ranges::find(pids_, pid); service != pids_.end()) {
+        *service = 0;
+        notify({Notice::Kind::kExited, static_cast<uint32_t>(pid), static_cast<uint64_t>(status)});
+      }
+    }
+  }
+
+ private:
+  void start(uint32_t index) {
+    processes_[index].start = kNever;
+    pids_[index] = check(fork(), "fork");
+    if (pids_[index] == 0) {
+      become(processes_[index], index, is_root_);
+    }
+    notify({Notice::Kind::kStarted, index, static_cast<uint64_t>(pids_[index])});
+  }
+
+  void stop(uint32_t index) {
+    processes_[index].stop.reset();
+    if (pids_[index] != 0) {
+      notify({Notice::Kind::kToldToStop, index});
+      kill(pids_[index], processes_[index].stop_signal);
+    }
+  }
+
+  bool is_root_;
+  std::vector<scenario::Process> processes_;
+  std::vector<pid_t> pids_;
+};
+
+}  // namespace
+
+void supervise(const scenario::Guest& guest) {
+  const rlimit open_files{kOpenFiles, kOpenFiles};
+  check(setrlimit(RLIMIT_NOFILE, &open_files), "raise the limit on open files");
+  // A real-time task's timers have no slack, and no busy program can delay it.
+  const sched_param priority{.sched_priority = 1};
+  check(sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &priority), "raise init's priority");
+  sigset_t awaited;
+  sigemptyset(&awaited);
+  sigaddset(&awaited, SIGCHLD);
+  sigaddset(&awaited, SIGPWR);
+  sigprocmask(SIG_BLOCK, &awaited, nullptr);
+
+  Supervisor supervisor(guest);
+  for (int signal = 0; signal != SIGPWR;) {
+    supervisor.reap();
+    const Instant next = supervisor.act();
+    const Duration wait = std::max(next - now(), Duration::zero());
+    const timespec timeout{wait / 1s, (wait % 1s).count()};
+    signal = sigtimedwait(&awaited, nullptr, &timeout);
+  }
+  kill(-1, SIGKILL);
+  while (wait(nullptr) > 0) {
+  }
+}
+
+}  // namespace simclock::vm

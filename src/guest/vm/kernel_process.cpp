@@ -1,0 +1,154 @@
+#include "guest/vm/kernel_process.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/personality.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/uio.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <optional>
+
+#include "base/error.h"
+
+namespace simclock::vm {
+namespace {
+
+// Computing takes no simulated time in a VM, so nothing can end a loop that makes no system call.
+constexpr std::chrono::seconds kLongestComputation = 20s;
+
+struct Launch {
+  const char* folder;
+  const char* kernel;
+  char* const* arguments;
+  std::array<int, SIMCLOCK_DISK_FD + 1> descriptors;  // By the number that each is to have.
+  pid_t worker;
+};
+
+// Shares the worker's memory until it executes, so it makes only system calls.
+int become_kernel(void* argument) {
+  Launch& launch = *static_cast<Launch*>(argument);
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  prctl(PR_SET_TSC, PR_TSC_ENABLE);
+  // User-mode Linux adds the random gap below its heap to the guest's memory.
+  personality(ADDR_NO_RANDOMIZE);
+  setsid();
+  const rlimit no_core{};
+  setrlimit(RLIMIT_CORE, &no_core);
+  signal(SIGCHLD, SIG_DFL);
+  sigset_t none;
+  sigemptyset(&none);
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+
+  const int count = launch.descriptors.size();
+  for (int& descriptor : launch.descriptors) {
+    descriptor = fcntl(descriptor, F_DUPFD, count);
+  }
+  for (int number = 0; number < count; ++number) {
+    dup2(launch.descriptors[number], number);
+  }
+  close_range(count, ~0U, 0);
+  if (getppid() == launch.worker && chdir(launch.folder) == 0) {
+    // Programs run in copies of the kernel's process that unmap its heap, where the host would write to an rseq area.
+    const std::array<const char*, 2> environment{"GLIBC_TUNABLES=glibc.pthread.rseq=0", nullptr};
+    execve(launch.kernel, launch.arguments, const_cast<char* const*>(environment.data()));
+  }
+  _exit(1);
+}
+
+}  // namespace
+
+KernelProcess::KernelProcess(const std::filesystem::path& kernel, const std::vector<std::string>& arguments,
+                             const std::filesystem::path& folder, const FileDescriptor& disk)
+    : console_(folder / "console") {
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    throw_errno("make a VM's link");
+  }
+  link_ = FileDescriptor(ends[0]);
+  const FileDescriptor far_end(ends[1]);
+  const timeval watch_every{.tv_sec = 1};
+  setsockopt(link_.get(), SOL_SOCKET, SO_RCVTIMEO, &watch_every, sizeof watch_every);
+
+  std::vector<char*> pointers(arguments.size() + 1);
+  std::ranges::transform(arguments, pointers.begin(),
+                         [](const std::string& text) { return const_cast<char*>(text.c_str()); });
+  const FileDescriptor nothing = FileDescriptor::open("/dev/null", O_RDWR);
+  const FileDescriptor console = FileDescriptor::open(console_, O_WRONLY | O_CREAT | O_TRUNC);
+  Launch launch{folder.c_str(),
+                kernel.c_str(),
+                pointers.data(),
+                {nothing.get(), nothing.get(), console.get(), far_end.get(), disk.get()},
+                getpid()};
+  // Forking would copy the mappings of every process guest. The message buffer is idle, and serves as the stack.
+  pid_ = clone(become_kernel, buffer_.data() + buffer_.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &launch);
+  if (pid_ < 0) {
+    throw_errno("start a VM");
+  }
+}
+
+KernelProcess::~KernelProcess() {
+  kill(-pid_, SIGKILL);
+  while (waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) {
+  }
+}
+
+KernelProcess::Message KernelProcess::receive() {
+  std::optional<Duration> cpu_when_silent;
+  while (true) {
+    const ssize_t size = recv(link_.get(), buffer_.data(), buffer_.size(), 0);
+    if (size >= static_cast<ssize_t>(sizeof(simclock_request))) {
+      return {load<simclock_request>(buffer_.data()), ByteView(buffer_).first(size).subspan(sizeof(simclock_request))};
+    }
+    if (size >= 0 || (errno != EAGAIN && errno != EINTR)) {
+      throw VmFailure("its kernel stopped: " + last_words());
+    }
+    // By CPU time, since a slow or stopped host is no fault of the guest's.
+    const Duration cpu = cpu_time();
+    cpu_when_silent = cpu_when_silent.value_or(cpu);
+    if (cpu - *cpu_when_silent > kLongestComputation) {
+      throw VmFailure(fmt::format("it is spinning: it computed for {} s of real time, and its clock stood still",
+                                  kLongestComputation.count()));
+    }
+  }
+}
+
+void KernelProcess::reply(const simclock_reply& reply, ByteView payload) {
+  std::array<iovec, 2> parts{
+      {{const_cast<simclock_reply*>(&reply), sizeof reply}, {const_cast<uint8_t*>(payload.data()), payload.size()}}};
+  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  // If the kernel has gone, the next receive() says why.
+  while (sendmsg(link_.get(), &message, MSG_NOSIGNAL) < 0 && errno == EINTR) {
+  }
+}
+
+// Each of the VM's programs is a host process in the kernel's group.
+Duration KernelProcess::cpu_time() const {
+  Duration total{};
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    const auto pid = static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10));
+    clockid_t clock{};
+    timespec used{};
+    if (pid > 0 && getpgid(pid) == pid_ && clock_getcpuclockid(pid, &clock) == 0 && clock_gettime(clock, &used) == 0) {
+      total += std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
+    }
+  }
+  return total;
+}
+
+std::string KernelProcess::last_words() const {
+  constexpr size_t kMostBytes = 300;
+  const std::string log = read_file(console_);
+  if (const size_t panic = log.find("Kernel panic"); panic != std::string::npos) {
+    return log.substr(panic, log.find('\n', panic) - panic);
+  }
+  return log.empty() ? "it said nothing (does this host allow ptrace?)"
+                     : log.substr(log.size() - std::min(log.size(), kMostBytes));
+}
+
+}  // namespace simclock::vm

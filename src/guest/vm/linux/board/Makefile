@@ -1,0 +1,2 @@
+# SPDX-License-Identifier: GPL-2.0
+obj-y := clock.o cpu.o disk.o host_files.o link.o nic.o streams.o

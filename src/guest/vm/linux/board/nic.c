@@ -1,0 +1,82 @@
+// SPDX-License-Identifier: GPL-2.0
+// eth0: it carries bare IPv4 packets, and stops its queue while the simulated uplink is full.
+#include <linux/if_arp.h>
+#include <linux/netdevice.h>
+#include <linux/time-internal.h>
+
+#include "board.h"
+
+static struct net_device* device;
+static struct napi_struct poller;
+static struct sk_buff_head arrivals;  // It has no limit, so nothing is lost between the wire and the stack.
+
+static void on_arrival(struct time_travel_event* event) { napi_schedule(&poller); }
+static void on_room(struct time_travel_event* event) { netif_wake_queue(device); }
+
+static struct time_travel_event arrival = {.fn = on_arrival};
+static struct time_travel_event room = {.fn = on_room};
+
+void simclock_nic_receive(u64 time, const void* packet, size_t size) {
+  struct sk_buff* buffer = netdev_alloc_skb(device, size);
+
+  if (!buffer) {
+    panic("out of memory for an arriving packet");
+  }
+  skb_put_data(buffer, packet, size);
+  skb_reset_mac_header(buffer);
+  buffer->protocol = htons(ETH_P_IP);
+  skb_queue_tail(&arrivals, buffer);
+  time_travel_add_event_rel(&arrival, time - time_travel_now());
+}
+
+static int poll_arrivals(struct napi_struct* napi, int budget) {
+  struct sk_buff* buffer;
+  int done = 0;
+
+  for (; done < budget && (buffer = skb_dequeue(&arrivals)); ++done) {
+    device->stats.rx_packets++;
+    device->stats.rx_bytes += buffer->len;
+    netif_receive_skb(buffer);
+  }
+  if (done < budget) {
+    napi_complete_done(napi, done);
+  }
+  return done;
+}
+
+static netdev_tx_t transmit(struct sk_buff* buffer, struct net_device* unused) {
+  const u64 now = time_travel_now();
+  const u64 room_at = simclock_ask(SIMCLOCK_SEND, now, buffer->data, buffer->len)->reply.time;
+
+  if (room_at > now) {
+    netif_stop_queue(device);
+    time_travel_add_event_rel(&room, room_at - now);
+  }
+  device->stats.tx_packets++;
+  device->stats.tx_bytes += buffer->len;
+  dev_consume_skb_any(buffer);
+  return NETDEV_TX_OK;
+}
+
+static const struct net_device_ops operations = {.ndo_start_xmit = transmit};
+
+static void describe(struct net_device* blank) {
+  blank->netdev_ops = &operations;
+  blank->type = ARPHRD_NONE;
+  blank->flags = IFF_NOARP | IFF_BROADCAST;
+  blank->mtu = blank->max_mtu = ETH_DATA_LEN;
+  blank->min_mtu = ETH_MIN_MTU;
+  blank->tx_queue_len = 1000;
+}
+
+static int __init add_nic(void) {
+  device = alloc_netdev(0, "eth0", NET_NAME_PREDICTABLE, describe);
+  if (!device) {
+    return -ENOMEM;
+  }
+  skb_queue_head_init(&arrivals);
+  netif_napi_add(device, &poller, poll_arrivals);
+  napi_enable(&poller);
+  return register_netdev(device);
+}
+device_initcall(add_nic);

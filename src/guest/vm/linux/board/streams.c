@@ -1,0 +1,60 @@
+// SPDX-License-Identifier: GPL-2.0
+// /dev/simclock/{stdout,stderr,control}: a write reaches the worker at once, with its exact time.
+#include <linux/fs.h>
+#include <linux/miscdevice.h>
+#include <linux/slab.h>
+#include <linux/time-internal.h>
+#include <linux/uio.h>
+
+#include "board.h"
+
+struct stream {
+  struct miscdevice device;
+  enum simclock_request_kind kind;
+};
+
+static ssize_t write_stream(struct kiocb* call, struct iov_iter* from) {
+  const struct stream* stream = container_of(call->ki_filp->private_data, struct stream, device);
+  const size_t room = min_t(size_t, iov_iter_count(from), SIMCLOCK_MAX_PAYLOAD);
+  void* bytes __free(kvfree) = kvmalloc(room, GFP_KERNEL);
+  ssize_t total = 0;
+
+  if (!bytes) {
+    return -ENOMEM;
+  }
+  while (iov_iter_count(from)) {
+    const size_t size = copy_from_iter(bytes, room, from);
+    if (!size) {
+      return total ?: -EFAULT;
+    }
+    simclock_tell(stream->kind, time_travel_now(), bytes, size);
+    total += size;
+  }
+  return total;
+}
+
+static const struct file_operations operations = {
+    .open = stream_open, .write_iter = write_stream, .splice_write = iter_file_splice_write};
+
+#define STREAM(label, permissions, request) \
+  {                                         \
+    {.minor = MISC_DYNAMIC_MINOR,           \
+     .name = label,                         \
+     .nodename = "simclock/" label,         \
+     .fops = &operations,                   \
+     .mode = permissions},                  \
+        request                             \
+  }
+
+static struct stream streams[] = {STREAM("stdout", 0222, SIMCLOCK_STDOUT), STREAM("stderr", 0222, SIMCLOCK_STDERR),
+                                  STREAM("control", 0200, SIMCLOCK_CONTROL)};
+
+static int __init add_streams(void) {
+  int error = 0;
+
+  for (size_t i = 0; i < ARRAY_SIZE(streams) && !error; ++i) {
+    error = misc_register(&streams[i].device);
+  }
+  return error;
+}
+device_initcall(add_streams);

@@ -1,0 +1,42 @@
+// SPDX-License-Identifier: GPL-2.0 OR MIT
+// What a VM's kernel and its worker say to each other. The kernel asks, and stands still until it has the reply.
+// Times are the VM's own CLOCK_MONOTONIC, in nanoseconds.
+#pragma once
+
+#include <linux/types.h>
+
+enum {
+  SIMCLOCK_LINK_FD = 3,  // A SOCK_SEQPACKET socket.
+  SIMCLOCK_DISK_FD = 4,
+  SIMCLOCK_MAX_PAYLOAD = 32768,
+};
+
+enum simclock_request_kind {
+  SIMCLOCK_ADVANCE,  // May the clock move to `time`? The reply is GO, PACKET or FINISH.
+  SIMCLOCK_SEND,     // The payload leaves at `time`. The reply's `time` is when the NIC has room for another.
+  SIMCLOCK_CPUID,    // The payload is eax, ebx, ecx and edx, and so is the reply's.
+  SIMCLOCK_STDOUT,   // These three get no reply.
+  SIMCLOCK_STDERR,
+  SIMCLOCK_CONTROL,  // From init.
+};
+
+struct simclock_request {
+  __u64 kind;
+  __u64 time;
+  __u64 now;
+  __u64 system_calls;
+  __u64 tcp_retransmits;
+  __u64 tcp_timeouts;
+};
+
+enum simclock_reply_kind {
+  SIMCLOCK_GO,
+  SIMCLOCK_PACKET,  // The payload has arrived.
+  SIMCLOCK_FINISH,  // The run is over: init gets SIGPWR.
+};
+
+struct simclock_reply {
+  __u64 kind;
+  __u64 time;        // Where the clock now stands. It is later than was asked only after a pause.
+  __u64 free_until;  // The clock may move to any earlier instant without asking.
+};

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <memory>
+
+#include "base/packet.h"
+#include "guest/guest.h"
+
+namespace simclock::guest {
+
+// Where in the bundle the hosts find the guest kernel.
+inline constexpr const char* kBundledVmKernel = ".vm-kernel";
+
+std::unique_ptr<Guest> start_vm_guest(GuestId id);
+// Repeats the VM from its first boot. Throws if it then does something else than it did before.
+std::unique_ptr<Guest> restore_vm_guest(GuestId id, ByteSource& image);
+
+}  // namespace simclock::guest
