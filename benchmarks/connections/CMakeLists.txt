@@ -1,0 +1,2 @@
+add_executable(connections connections.c)
+target_compile_definitions(connections PRIVATE _GNU_SOURCE)
