@@ -95,7 +95,7 @@ machine::AddressSpace* Cpu::step(Instant limit) {
       attempt_call(thread);
       break;
     case Step::kSpun:
-      finish_call(thread, static_cast<int64_t>(thread.context.registers.rax));
+      end_rest(thread);
       break;
     case Step::kBegin:
       begin_thread(thread);
@@ -220,18 +220,28 @@ void Cpu::on_fault(Thread& thread, const machine::Stop& fault) {
 
 void Cpu::rest_from_spin(Thread& thread) {
   SpinRecord& spin = thread.spin;
-  const uint64_t fingerprint = hash64(bytes_of(thread.context.registers), thread.cpu_time.count());
+  const uint64_t fingerprint = hash64(bytes_of(thread.context.registers), (thread.cpu_time - spin.total_rest).count());
   if (fingerprint == spin.fingerprint) {
     spin.rest = std::min(2 * spin.rest, kLongestSpinRest);
   } else {
     // It has moved on since last time, and may have written what another spins on.
-    spin = {.fingerprint = fingerprint, .rest = kFirstSpinRest};
+    spin.fingerprint = fingerprint;
+    spin.rest = kFirstSpinRest;
     kernel_.scheduler().spinners.notify();
   }
   thread.step = Step::kSpun;
   thread.call.deadline = kernel_.now() + spin.rest;
   thread.wait_on(kernel_.scheduler().spinners);
   thread.sleep();
+}
+
+// The loop would have had whatever time the core was idle, and a timer on CPU time may be what ends it.
+void Cpu::end_rest(Thread& thread) {
+  const Duration idle = kernel_.now() - busy_until_;
+  occupy(thread, idle);
+  thread.spin.total_rest += idle;
+  thread.end_call();
+  thread.step = Step::kRun;
 }
 
 void Cpu::attempt_call(Thread& thread) {

@@ -38,6 +38,7 @@ class Cpu {
   void occupy(Thread& thread, Duration span);
   void on_fault(Thread& thread, const machine::Stop& fault);
   void rest_from_spin(Thread& thread);
+  void end_rest(Thread& thread);
 
   void attempt_call(Thread& thread);
   void interrupt_call(Thread& thread);

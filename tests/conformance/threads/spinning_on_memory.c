@@ -1,7 +1,8 @@
-// A loop on an atomic ends when a sleeping thread, a signal handler or another spinning thread sets it.
+// A loop on an atomic ends when a sleeping thread, another spinning thread or a handler, even of CPU time, sets it.
 #include <pthread.h>
 #include <signal.h>
 #include <stdatomic.h>
+#include <sys/time.h>
 
 #include "check.h"
 
@@ -36,4 +37,7 @@ int main(void) {
   turn = 3;
   await_turn(4);
   CHECK_EQ(pthread_join(thread, NULL), 0);
+  signal(SIGPROF, on_alarm);
+  CHECK_EQ(setitimer(ITIMER_PROF, &(struct itimerval){.it_value = {0, 5000}}, NULL), 0);
+  await_turn(0);
 }

@@ -10,6 +10,7 @@
 
 #include <array>
 #include <cstdint>
+#include <ctime>
 #include <type_traits>
 #include <utility>
 
@@ -50,7 +51,7 @@ using SyscallArguments = std::array<uint64_t, 6>;
 using SyscallHandler = SyscallResult (*)(Thread&, const SyscallArguments&);
 
 // How a trace shows an argument. It follows from the handler's parameter type.
-enum class ArgumentKind : uint8_t { kNone, kInt, kUnsigned, kLong, kWord, kPointer, kString, kBytes };
+enum class ArgumentKind : uint8_t { kNone, kInt, kUnsigned, kLong, kWord, kPointer, kString, kStrings, kBytes, kTime };
 using SyscallSignature = std::array<ArgumentKind, 6>;
 
 // One for the whole worker, filled before any guest exists.
@@ -76,6 +77,10 @@ class SyscallTable {
   static constexpr ArgumentKind kind_of() {
     if constexpr (std::is_same_v<T, UserString>) {
       return ArgumentKind::kString;
+    } else if constexpr (std::is_same_v<T, UserPtr<UserString>>) {
+      return ArgumentKind::kStrings;
+    } else if constexpr (std::is_same_v<T, UserPtr<timespec>>) {
+      return ArgumentKind::kTime;
     } else if constexpr (std::is_same_v<T, UserBytes>) {
       return ArgumentKind::kBytes;
     } else if constexpr (std::is_class_v<T>) {

@@ -57,6 +57,7 @@ enum class Step : uint8_t {
 struct SpinRecord {
   uint64_t fingerprint = 0;
   Duration rest{};
+  Duration total_rest{};  // What rests have added to its CPU time.
 };
 
 class Thread {

@@ -1,7 +1,8 @@
 #include "guest/kernel/trace/call_trace.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <charconv>
 #include <cstring>
 
 #include "guest/kernel/core/thread.h"
@@ -20,15 +21,13 @@ constexpr NamedCall kNamedCalls[] = {
 };
 
 constexpr size_t kShownBytes = 48;
+constexpr size_t kShownStrings = 8;
 constexpr size_t kShownStringBytes = 4096;
 // A word above this is more likely an address or a set of flags than a count.
 constexpr uint64_t kLargestDecimal = 1 << 20;
 constexpr int64_t kLargestErrno = 4095;
 
-std::string hexadecimal(uint64_t word) {
-  std::array<char, 16> digits{};
-  return "0x" + std::string(digits.data(), std::to_chars(digits.begin(), digits.end(), word, 16).ptr);
-}
+std::string hexadecimal(uint64_t word) { return fmt::format("{:#x}", word); }
 
 std::string show_word(uint64_t word) { return word <= kLargestDecimal ? std::to_string(word) : hexadecimal(word); }
 std::string show_pointer(uint64_t word) { return word == 0 ? "NULL" : hexadecimal(word); }
@@ -36,14 +35,13 @@ std::string show_pointer(uint64_t word) { return word == 0 ? "NULL" : hexadecima
 std::string quote(std::string_view text) {
   constexpr std::string_view kEscaped = "\n\r\t\"\\";
   constexpr std::string_view kEscapes = "nrt\"\\";
-  constexpr std::string_view kDigits = "0123456789abcdef";
   std::string quoted = "\"";
   for (const char letter : text) {
     const auto byte = static_cast<uint8_t>(letter);
     if (const size_t index = kEscaped.find(letter); index != std::string_view::npos) {
       quoted += {'\\', kEscapes[index]};
     } else if (byte < ' ' || byte > '~') {
-      quoted += {'\\', 'x', kDigits[byte >> 4], kDigits[byte & 15]};
+      quoted += fmt::format("\\x{:02x}", byte);
     } else {
       quoted += letter;
     }
@@ -54,6 +52,22 @@ std::string quote(std::string_view text) {
 std::string show_string(uint64_t address) {
   const Result<std::string> text = machine::read_user_string(address, kShownStringBytes);
   return text ? quote(*text) : show_pointer(address);
+}
+
+std::string show_strings(UserPtr<UserString> list) {
+  std::string text = "[";
+  for (size_t index = 0;; ++index) {
+    const Result<UserString> item = (list + index).read();
+    if (!item || !*item || index == kShownStrings) {
+      return text + (item && *item ? ", ...]" : "]");
+    }
+    text += (index > 0 ? ", " : "") + show_string(item->address);
+  }
+}
+
+std::string show_time(UserPtr<timespec> pointer) {
+  const Result<timespec> time = pointer.read();
+  return time ? fmt::format("{}.{:09}s", time->tv_sec, time->tv_nsec) : show_pointer(pointer.address);
 }
 
 std::string show_bytes(uint64_t address, size_t count) {
@@ -76,6 +90,10 @@ std::string show_argument(ArgumentKind kind, uint64_t word, size_t bytes_moved) 
       return show_pointer(word);
     case ArgumentKind::kString:
       return show_string(word);
+    case ArgumentKind::kStrings:
+      return show_strings({word});
+    case ArgumentKind::kTime:
+      return show_time({word});
     case ArgumentKind::kBytes:
       return show_bytes(word, bytes_moved);
     default:
@@ -126,9 +144,8 @@ SyscallResult attempt_traced(Thread& thread, const SyscallTable& table, SyscallH
   if (thread.step != Step::kCall) {
     trace_line(thread, call + (thread.step == Step::kLoad ? " = 0" : " = ?"));
   } else if (!result.blocked()) {
-    const bool moved_bytes = result.value() > 0 && std::ranges::count(signature, ArgumentKind::kBytes) > 0;
-    trace_line(thread, (moved_bytes ? show_call(number, signature, arguments, result.value()) : call) + " = " +
-                           show_result(result.value()));
+    const size_t moved = std::max<int64_t>(result.value(), 0);
+    trace_line(thread, show_call(number, signature, arguments, moved) + " = " + show_result(result.value()));
   } else if (!thread.call.retried) {
     trace_line(thread, call + " waits");
   }
