@@ -31,11 +31,6 @@ class Histogram {
     }
   }
 
- private:
-  static constexpr int kPrecisionBits = 5;
-  static constexpr int kRangeBits = 40;
-  static constexpr uint64_t kLongest = (uint64_t{1} << kRangeBits) - 1;
-
   [[nodiscard]] double microseconds_at(double fraction) const {
     size_t bucket = 0;
     for (uint64_t seen = counts_[0]; seen < fraction * total_; seen += counts_[bucket]) {
@@ -45,6 +40,11 @@ class Histogram {
     const double middle = (bucket - (shift << kPrecisionBits) + 0.5) * (uint64_t{1} << shift);
     return std::min<double>(middle, most_) / 1e3;
   }
+
+ private:
+  static constexpr int kPrecisionBits = 5;
+  static constexpr int kRangeBits = 40;
+  static constexpr uint64_t kLongest = (uint64_t{1} << kRangeBits) - 1;
 
   uint64_t total_ = 0;
   uint64_t most_ = 0;

@@ -71,12 +71,32 @@ void read_hosting(const Field& field, Guest& guest) {
   if (const auto kind = field.find("kind")) {
     guest.kind = kind->choice<GuestKind>({{"process", GuestKind::kProcess}, {"vm", GuestKind::kVm}});
   }
+}
+
+void read_vm_settings(const Field& field, Guest& guest) {
+  constexpr uint64_t kLeastMemory = uint64_t{64} << 20;
+  guest.vm_memory_bytes = uint64_t{512} << 20;
   field.read("memory", guest.vm_memory_bytes, parse_bytes);
+  if (guest.vm_memory_bytes < kLeastMemory) {
+    field.require("memory").fail("a virtual machine needs at least 64MiB");
+  }
   for (const Field& setting : field.entries_of("sysctl")) {
+    if (setting.key().find('/') != std::string::npos || setting.key().find("..") != std::string::npos) {
+      setting.fail("write a setting's name with single dots, such as net.ipv4.tcp_sack");
+    }
     guest.sysctl[setting.key()] = setting.text();
   }
+  if (guest.clock.drift_ppb != 0) {
+    field.require("clock").require("drift").fail("a guest of kind: vm cannot have a drifting clock");
+  }
+  if (guest.cpu == CpuMode::kMeasured) {
+    field.require("cpu").fail("a guest of kind: vm cannot have cpu: measured");
+  }
+}
+
+void refuse_vm_settings(const Field& field) {
   for (const std::string_view key : {"memory", "sysctl"}) {
-    if (const auto misplaced = field.find(key); misplaced && guest.kind != GuestKind::kVm) {
+    if (const auto misplaced = field.find(key)) {
       misplaced->fail("this key is only for guests of kind: vm");
     }
   }
@@ -132,6 +152,11 @@ void read_guests(const Field& guests, const Topology& topology, const LinkPatch&
       guest.processes = read_processes(field, guest.files, programs);
       read_models(field, guest);
       read_hosting(field, guest);
+      if (guest.kind == GuestKind::kVm) {
+        read_vm_settings(field, guest);
+      } else {
+        refuse_vm_settings(field);
+      }
       roster.add(std::move(guest), group);
     }
   }

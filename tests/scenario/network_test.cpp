@@ -1,0 +1,111 @@
+#include "scenario/folder.h"
+
+namespace simclock::scenario {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+// In the style of the Internet Topology Zoo: a repeated label, parallel edges, and a node without coordinates.
+constexpr const char* kZooGml = R"(graph [
+  Network "Example" multigraph 1
+  node [ id 0 label "New York" Longitude 0.0 Latitude 0 ]
+  node [ id 1 label "AT&T" Longitude 9.0 Latitude 0 ]
+  node [ id 2 label "None" ]
+  node [ id 7 label "None" ]
+  edge [ source 0 target 1 LinkSpeed "1" LinkSpeedRaw 1000000000.0 ]
+  edge [ source 0 target 1 latency "3 ms" bandwidth "5 Mbit" packet_loss 0.25 jitter "1 us" ]
+  edge [ source 1 target 2 id "e2" ]
+  edge [ source 2 target 7 ]
+  edge [ source 7 target 7 ]
+])";
+
+std::string importing(const std::string& fabric, const std::string& at = "isp") {
+  return kHeader + "network: {fabrics: {isp: " + fabric + "}}\nguests: {g: {run: sleep 1, at: " + at + "}}";
+}
+
+TEST(Network, GeneratesFabricsAndTheirBorders) {
+  const Scenario scenario = Folder().load(kHeader + R"(
+network:
+  link: {latency: 2us}
+  fabrics:
+    eu: {fat_tree: 4}
+    us: {leaf_spine: {leaves: 3, spines: 2}, link: {bandwidth: 100Gbps}}
+  links: [{between: [eu, us], latency: 40ms}]
+guests:
+  edge: {count: 8, at: eu, run: sleep 1}
+  far: {at: us.leaf2, run: sleep 1}
+)");
+  EXPECT_THAT(scenario.network.routers, SizeIs(20 + 5 + 2));
+  EXPECT_THAT(scenario.network.links, SizeIs(32 + 6 + 4 + 2 + 1));
+  EXPECT_THAT(std::span(scenario.network.routers).first(5),
+              ElementsAre("eu.edge0", "eu.edge1", "eu.agg0", "eu.agg1", "eu.edge2"));
+  EXPECT_EQ(least_latency(scenario, "edge0", "edge1"), 24us);
+  EXPECT_EQ(least_latency(scenario, "edge0", "edge7"), 28us);
+  EXPECT_EQ(least_latency(scenario, "edge0", "far"), 40ms + 30us);
+  EXPECT_THAT(links_between(scenario, "us.spine1", "us.border"), ElementsAre(LinkSpec{{100'000'000'000}, 2us}));
+}
+
+TEST(Network, APathOfRoutersSharesItsLatencyAndLosesOnce) {
+  const Scenario scenario = Folder().load(kHeader + R"(
+network:
+  routers: {r: {count: 2}}
+  links: [{between: [r0, r1], paths: 2, via: 2, latency: 500us, loss: 1%}]
+guests: {g: {count: 2, at: "r{{index}}", run: sleep 1}}
+)");
+  EXPECT_THAT(scenario.network.routers, SizeIs(6));
+  EXPECT_EQ(least_latency(scenario, "g0", "g1"), 520us);
+  EXPECT_EQ(links_between(scenario, "r0", "r0-r1.path1.via0").at(0).loss, 0.01);
+  EXPECT_EQ(links_between(scenario, "r0-r1.path1.via1", "r1").at(0).loss, 0);
+}
+
+TEST(ImportedGraph, EdgesWinThenTheFabricThenCoordinatesThenDefaults) {
+  const Folder folder;
+  folder.write("zoo.gml", std::string("\xef\xbb\xbf") + kZooGml);
+  const LinkSpec explicit_edge{{5'000'000}, 3ms, 1us, 0.25};
+  // Nine degrees of the equator are 1,000.754 km.
+  const Scenario plain = folder.load(importing("{file: zoo.gml}"));
+  EXPECT_THAT(plain.network.routers, ElementsAre("isp.New York", "isp.AT&T", "isp.2", "isp.7"));
+  EXPECT_THAT(links_between(plain, "isp.New York", "isp.AT&T"),
+              ElementsAre(LinkSpec{{1'000'000'000}, 5'003'772ns}, explicit_edge));
+  EXPECT_THAT(links_between(plain, "isp.2", "isp.7"), ElementsAre(LinkSpec{}));
+  EXPECT_THAT(plain.warnings, ElementsAre(HasSubstr("2 of 4 edges have neither")));
+
+  const Scenario set = folder.load(importing("{file: zoo.gml, link: {latency: 1ms}}", "isp.1"));
+  EXPECT_THAT(links_between(set, "isp.New York", "isp.AT&T"),
+              ElementsAre(LinkSpec{{1'000'000'000}, 1ms}, explicit_edge));
+  EXPECT_EQ(router_of(set, "g"), "isp.AT&T");
+  EXPECT_THAT(set.warnings, IsEmpty());
+  EXPECT_THAT(folder.error(importing("{file: zoo.gml}", "isp.None")), HasSubstr("write one of: isp.2, isp.7"));
+}
+
+TEST(ImportedGraph, GraphMlNumbersNeedAUnit) {
+  const Folder folder;
+  folder.write("g.graphml", R"(<?xml version="1.0" encoding="utf-8"?>
+<graphml xmlns="http://graphml.graphdrawing.org/xmlns">
+  <key attr.name="label" attr.type="string" for="node" id="d0"/>
+  <key attr.name="latency" attr.type="double" for="edge" id="d1"/>
+  <graph edgedefault="directed">
+    <node id="n0"><data key="d0">Zürich</data></node> <node id="n1"/>
+    <edge source="n0" target="n1"><data key="d1">2.5</data></edge>
+    <edge source="n1" target="n0"><data key="d1">2.5</data></edge>
+  </graph>
+</graphml>)");
+  EXPECT_THAT(folder.error(importing("{file: g.graphml}")), HasSubstr(": 2.5 has no unit"));
+  const Scenario scenario = folder.load(importing("{file: g.graphml, units: {latency: ms}}"));
+  EXPECT_THAT(links_between(scenario, "isp.Zürich", "isp.n1"), ElementsAre(LinkSpec{.latency = 2500us}));
+}
+
+TEST(ImportedGraph, DamageIsNamed) {
+  const Folder folder;
+  folder.write("bad.gml", "graph [\n node [ id 0 ]\n edge [ source 0 target 5 ]\n]");
+  EXPECT_THAT(folder.error(importing("{file: bad.gml}")),
+              testing::AllOf(HasSubstr("bad.gml: bad GML"), HasSubstr("line 3")));
+  folder.write("bad.graphml", "<graphml><graph>");
+  EXPECT_THAT(folder.error(importing("{file: bad.graphml}")), HasSubstr("bad GraphML"));
+}
+
+}  // namespace
+}  // namespace simclock::scenario
