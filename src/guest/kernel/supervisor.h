@@ -5,6 +5,7 @@
 
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/process.h"
+#include "guest/kernel/services.h"
 
 namespace simclock::kernel {
 
@@ -22,17 +23,11 @@ class Supervisor final : private InitProcess {
   [[nodiscard]] bool paused() const { return paused_; }
 
   // If the run were to end now.
-  [[nodiscard]] std::vector<std::string> unmet_expectations() const;
+  [[nodiscard]] std::vector<std::string> unmet_expectations() const {
+    return services_.unmet_expectations(kernel_.spec());
+  }
 
  private:
-  // One of the scenario's processes.
-  struct Service {
-    Instant start = kNever;  // While it waits to start.
-    Instant stop = kNever;   // While it waits to be stopped.
-    int pid = 0;             // While it runs.
-    bool told_to_stop = false;
-  };
-
   void on_child_exit(int pid, int status) override;
 
   void apply(scenario::GuestEvent::Kind event);
@@ -41,8 +36,6 @@ class Supervisor final : private InitProcess {
   void set_paused(bool paused);
   void start(size_t index);
   void stop(size_t index);
-  void judge(size_t index, int status);
-  [[nodiscard]] bool is_settled() const;
   // Reports settling, and finds the next action.
   void review();
 
@@ -52,7 +45,7 @@ class Supervisor final : private InitProcess {
   bool settled_ = false;
   size_t next_event_ = 0;
   Kernel& kernel_;
-  std::vector<Service> services_;
+  Services services_;
 };
 
 }  // namespace simclock::kernel
