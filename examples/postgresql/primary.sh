@@ -3,7 +3,6 @@
 set -eu
 PATH=$PATH:$(echo /usr/lib/postgresql/*/bin)
 
-mkdir -p /run/postgresql
 if [ ! -d data ]; then
   initdb --pgdata data --auth trust
   echo "host all,replication all samenet trust" >>data/pg_hba.conf

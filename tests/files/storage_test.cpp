@@ -55,6 +55,24 @@ TEST_F(Storage, RollingBackGivesWhatWasLastSynced) {
   }
 }
 
+TEST_F(Storage, WrittenZerosAndHolesGiveTheSameChunks) {
+  const auto chunks_of = [](const Contents& contents) {
+    std::map<uint64_t, Bytes> chunks;
+    contents.for_each_chunk([&](uint64_t offset, ByteView bytes) { append(chunks[offset], bytes); });
+    return chunks;
+  };
+  Contents dense(folder_);
+  Contents sparse(folder_);
+  dense.write(0, Bytes(1'000'000));
+  sparse.resize(1'000'000);
+  for (Contents* contents : {&dense, &sparse}) {
+    contents->write(300'000, as_view("middle"));
+    contents->write(999'997, as_view("end"));
+  }
+  EXPECT_EQ(chunks_of(dense).size(), 2);
+  EXPECT_EQ(chunks_of(dense), chunks_of(sparse));
+}
+
 TEST_F(Storage, AHostThatCannotWriteEndsTheWorker) {
   const auto write_past_the_hosts_limit = [&] {
     signal(SIGXFSZ, SIG_IGN);

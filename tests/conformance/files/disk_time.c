@@ -20,6 +20,11 @@ int main(void) {
   CHECK_TAKES(fsync(fd), 200 * US + kSize);
   CHECK_TAKES(fdatasync(fd), 200 * US);
 
+  // What has been dirty for half a minute has been written in the background.
+  CHECK_EQ(pwrite(fd, bytes, kSize, 0), kSize);
+  sleep_ms(31000);
+  CHECK_TAKES(fsync(fd), 200 * US);
+
   const int synced = open_or_fail("file", O_RDWR | O_DSYNC);
   CHECK_TAKES(write(synced, bytes, 100000), 300 * US);
   const int direct = open_or_fail("file", O_RDWR | O_DIRECT);

@@ -142,6 +142,9 @@ SyscallResult sys_fstatfs(Thread& thread, int fd, UserPtr<struct statfs> answer)
   return answer.write(describe_mount(TRY(find_node(thread.process(), fd, "", AT_EMPTY_PATH))->mount()));
 }
 
+// As on file systems that cannot be exported.
+SyscallResult sys_name_to_handle_at(Thread& /*thread*/) { return Errno{EOPNOTSUPP}; }
+
 }  // namespace
 
 void add_status_calls(SyscallTable& table) {
@@ -159,6 +162,7 @@ void add_status_calls(SyscallTable& table) {
   table.add<sys_getdents<OpenDirectory::Layout::kTypeFirst>>(SYS_getdents64);
   table.add<sys_statfs>(SYS_statfs);
   table.add<sys_fstatfs>(SYS_fstatfs);
+  table.add<sys_name_to_handle_at>(SYS_name_to_handle_at);
 }
 
 }  // namespace simclock::kernel

@@ -148,17 +148,12 @@ void ScratchFile::fill_with_zeros(uint64_t offset, uint64_t length) {
 void ScratchFile::for_each_chunk(const ChunkVisitor& visit) const {
   catch_up();
   std::array<uint8_t, kChunkBytes> chunk;
-  for (off_t at = 0; (at = lseek(descriptor(), at, SEEK_DATA)) >= 0;) {
-    const off_t end = lseek(descriptor(), at, SEEK_HOLE);
-    if (end < 0) {
-      break;
-    }
-    while (at < end) {
-      // Chunks end on round offsets, so that what did not change is cut the same way in the next checkpoint.
-      const auto bytes = std::span(chunk).first(std::min<size_t>(kChunkBytes - at % kChunkBytes, end - at));
-      read(at, bytes);
+  for (off_t at = 0; (at = lseek(descriptor(), at, SEEK_DATA)) >= 0; at += kChunkBytes) {
+    at -= at % off_t{kChunkBytes};
+    const auto bytes = std::span(chunk).first(std::min(kChunkBytes, size_ - at));
+    read(at, bytes);
+    if (bytes.front() != 0 || !std::equal(bytes.begin() + 1, bytes.end(), bytes.begin())) {
       visit(at, bytes);
-      at += std::ssize(bytes);
     }
   }
   if (errno != ENXIO) {

@@ -31,7 +31,7 @@ class ScratchFile
   // Within the file's size.
   void fill_with_zeros(uint64_t offset, uint64_t length);
 
-  // Visits the contents in order, leaving out holes. Where the holes are depends on the host.
+  // Visits the contents in order, leaving out chunks of zeros. Where the host keeps holes does not show.
   using ChunkVisitor = std::function<void(uint64_t offset, ByteView bytes)>;
   void for_each_chunk(const ChunkVisitor& visit) const;
 

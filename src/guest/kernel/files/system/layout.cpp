@@ -13,6 +13,36 @@ namespace {
 
 constexpr uint32_t kSharedFolder = 01777;
 
+// /run, with the folders that Debian makes there at boot for common servers.
+class RunDirectory final : public StoredDirectory {
+ public:
+  using StoredDirectory::StoredDirectory;
+
+ private:
+  static constexpr std::array<std::string_view, 8> kFolders{"apache2", "haproxy",    "lock",  "memcached",
+                                                            "mysqld",  "postgresql", "redis", "sshd"};
+
+  [[nodiscard]] bool has_lower_layer() const override { return true; }
+
+  Result<std::shared_ptr<Node>> load(std::string_view name) override {
+    if (std::ranges::count(kFolders, name) == 0) {
+      return Errno{ENOENT};
+    }
+    NodeInfo info = info_for(name, S_IFDIR | 0755);
+    info.open_to_all = true;
+    return std::make_shared<StoredDirectory>(info);
+  }
+
+  Result<std::vector<NameAndType>> lower_names() override {
+    std::vector<NameAndType> names;
+    names.reserve(kFolders.size());
+    for (const std::string_view name : kFolders) {
+      names.push_back({std::string(name), S_IFDIR});
+    }
+    return names;
+  }
+};
+
 struct FolderSpec {
   Mount mount = Mount::kDisk;
   uint32_t permissions = 0755;
@@ -70,7 +100,7 @@ Layout::Layout(Volume& volume) {
   put_folder_at<TableDirectory>(volume, "/sys", {Mount::kSys, 0555}, sys_table());
   null_device_ = *put_folder_at<DeviceDirectory>(volume, "/dev", {Mount::kDevices})->entry("null");
   memory_mounts_ = {put_folder_at(volume, "/dev/shm", {Mount::kSharedMemory, kSharedFolder}),
-                    put_folder_at(volume, "/run", {Mount::kRun})};
+                    put_folder_at<RunDirectory>(volume, "/run", {Mount::kRun})};
   put_folder_at(volume, "/tmp", {.permissions = kSharedFolder});
   put_folder_at(volume, "/var/tmp", {.permissions = kSharedFolder});
   put_folder_at<HostDirectory>(volume, scenario::kBundleMount, {}, HostPath::bundle());

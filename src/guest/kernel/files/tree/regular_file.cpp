@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "guest/kernel/core/kernel.h"
 #include "guest/kernel/files/storage/host_io.h"
 #include "guest/kernel/files/tree/open_regular_file.h"
 #include "guest/kernel/files/tree/volume.h"
@@ -13,6 +14,9 @@
 namespace simclock::kernel {
 namespace {
 
+// By then Linux has sent a file's changes to the disk by itself, so a sync has less to wait for. Nothing promises that
+// they have arrived, and a power loss still takes them.
+constexpr Duration kWriteBackAge = 30s;
 constexpr int kWriteSeals = F_SEAL_WRITE | F_SEAL_FUTURE_WRITE;
 
 Result<size_t> count_or(size_t count, Errno error) { return count > 0 ? Result<size_t>(count) : error; }
@@ -112,7 +116,7 @@ Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
     done += bytes.size();
   }
   if (done > 0) {
-    dirty_bytes_ += done;
+    add_dirty_bytes(done);
     after_change();
   }
   return count_or(done, Errno{EFAULT});
@@ -193,8 +197,17 @@ void RegularFile::after_change() {
   announce(IN_MODIFY);
 }
 
+void RegularFile::add_dirty_bytes(uint64_t bytes) {
+  const Instant now = volume().kernel().now();
+  if (dirty_bytes_ == 0 || now - dirty_since_ >= kWriteBackAge) {
+    dirty_bytes_ = 0;
+    dirty_since_ = now;
+  }
+  dirty_bytes_ = std::min(dirty_bytes_ + bytes, size());
+}
+
 uint64_t RegularFile::take_dirty_bytes(uint64_t most) {
-  dirty_bytes_ = std::min(dirty_bytes_, size());
+  add_dirty_bytes(0);
   const uint64_t taken = std::min(dirty_bytes_, most);
   dirty_bytes_ -= taken;
   return taken;

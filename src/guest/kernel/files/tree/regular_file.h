@@ -55,10 +55,12 @@ class RegularFile final
 
   void before_change(uint64_t start, uint64_t end);
   void after_change();
+  void add_dirty_bytes(uint64_t bytes);
 
   Contents contents_;
   std::unique_ptr<UndoLog> undo_;  // Only in a guest that is yet to lose power.
   uint64_t dirty_bytes_ = 0;
+  Instant dirty_since_;
   uint32_t writable_mappings_ = 0;
 };
 
