@@ -32,6 +32,7 @@ struct Variation {
   uint64_t cut_seed = 0;
   bool isolate = false;
   bool rewrite_calls = true;
+  bool cpuid_faulting = true;
   std::vector<int64_t> restores_ns;
   bool print = false;
 };
@@ -144,7 +145,7 @@ class Runner {
     std::iota(traced.begin(), traced.end(), 0);
     const guest::World world(std::move(scenario), {folder_ / "bundle", scratch}, traced);
     guest::set_world(world);
-    guest::prepare_process_guests();
+    guest::prepare_process_guests(variation.cpuid_faulting);
     Testbed testbed(state, {std::chrono::microseconds{request_.latency_us}, variation.cut_seed, variation.print});
     testbed.run_until(until);
     until == kNever ? testbed.finish() : testbed.save();
@@ -195,6 +196,7 @@ void add_options(CLI::App& app, Request& request) {
   app.add_option("--cuts", request.variation.cut_seed, "End grants at random instants, from this seed");
   app.add_flag("--isolate", request.variation.isolate);
   app.add_flag("!--no-rewrite", request.variation.rewrite_calls);
+  app.add_flag("!--no-cpuid-faulting", request.variation.cpuid_faulting, "Act as a host that lacks it");
   app.add_option("--restore-at-ns", request.variation.restores_ns, "Save there, and go on in a new process");
 }
 

@@ -70,8 +70,8 @@ class ProcessGuest final : public Guest {
 
 }  // namespace
 
-void prepare_process_guests() {
-  machine::prepare_host();
+void prepare_process_guests(bool use_cpuid_faulting) {
+  machine::prepare_host({.use_cpuid_faulting = use_cpuid_faulting});
   kernel::register_syscalls();
 }
 

@@ -11,7 +11,8 @@ namespace simclock::guest {
 // set_world. The process must have one thread and no address randomisation, and be linked against simclock_kernel.
 // From then on `rdtsc` traps, so the caller tells wall time by a coarse clock or a real system call.
 // Throws InputError if the host lacks a feature.
-void prepare_process_guests();
+// Tests turn `use_cpuid_faulting` off to act as a host that lacks it.
+void prepare_process_guests(bool use_cpuid_faulting = true);
 
 std::unique_ptr<Guest> start_process_guest(GuestId id, uint32_t slot);
 std::unique_ptr<Guest> restore_process_guest(GuestId id, uint32_t slot, ByteSource& image);

@@ -12,12 +12,13 @@
 namespace simclock::machine {
 namespace {
 
-constexpr size_t kSyscallSize = 2;
+constexpr size_t kSiteSize = 2;  // Of both instructions.
 constexpr size_t kJumpSize = 5;
 constexpr size_t kLongestDisplaced = 7;
 constexpr size_t kStubSize = 64;
-constexpr size_t kEntrySize = 21;
+constexpr size_t kFollowerOffset = 40;
 constexpr uint8_t kJump = 0xe9;
+constexpr uint8_t kBreakpoint = 0xcc;
 constexpr int kCode = PROT_READ | PROT_EXEC;
 
 // Opcodes that raise SIGILL or SIGSEGV at their own address, whatever follows them.
@@ -37,19 +38,27 @@ class Assembler {
 
   void copy(uint64_t from, size_t size) { append(code_, {code_at(from), size}); }
   void jump(uint64_t target) { relative({kJump}, target); }
+  void keep_rcx_and_r11() {
+    absolute({0x48, 0x89, 0x0c, 0x25}, &simclock_switch.guest_rcx);
+    absolute({0x4c, 0x89, 0x1c, 0x25}, &simclock_switch.guest_r11);
+  }
   // See simclock_call_entry.
-  void enter_worker(uint64_t guest_rip, uint64_t resume_at) {
+  void enter_worker(const void* entry_pointer, uint64_t guest_rip, uint64_t resume_at) {
     relative({0x48, 0x8d, 0x0d}, guest_rip);  // lea to rcx
     relative({0x4c, 0x8d, 0x1d}, resume_at);  // lea to r11
-    code_.insert(code_.end(), {0xff, 0x24, 0x25});
-    append(code_, bytes_of(static_cast<uint32_t>(reinterpret_cast<uint64_t>(&simclock_switch.call_entry))));
+    absolute({0xff, 0x24, 0x25}, entry_pointer);
   }
+  void pad_to(size_t size) { code_.resize(size, kBreakpoint); }
   void commit(int protection) const { host_memory::overwrite(start_, code_, protection); }
 
  private:
   void relative(std::initializer_list<uint8_t> opcode, uint64_t target) {
     code_.insert(code_.end(), opcode);
     append(code_, bytes_of(static_cast<uint32_t>(target - (start_ + code_.size() + sizeof(uint32_t)))));
+  }
+  void absolute(std::initializer_list<uint8_t> opcode, const void* target) {
+    code_.insert(code_.end(), opcode);
+    append(code_, bytes_of(static_cast<uint32_t>(reinterpret_cast<uint64_t>(target))));
   }
 
   uint64_t start_;
@@ -110,6 +119,7 @@ size_t size_of_movable(const uint8_t* code) {
     case 0x89:  // mov
       return 3;
     case 0x83:  // cmp, add and their like, with one byte
+    case 0xc1:  // shifts
       return 4;
     default:
       return 0;
@@ -122,7 +132,7 @@ void replace_move(Range stubs, uint64_t site, size_t move_size) {
   if (const std::optional<uint64_t> stub = find_free_stub(stubs, move, false)) {
     Assembler body(*stub);
     body.copy(move, move_size);
-    body.enter_worker(site + kSyscallSize, site + kSyscallSize);
+    body.enter_worker(&simclock_switch.call_entry, site + kSiteSize, site + kSiteSize);
     body.commit(kCode);
     Assembler patch(move);
     patch.jump(*stub);
@@ -130,11 +140,16 @@ void replace_move(Range stubs, uint64_t site, size_t move_size) {
   }
 }
 
-void replace_call_and_follower(Range stubs, uint64_t site, size_t follower_size) {
-  const uint64_t follower = site + kSyscallSize;
-  if (const std::optional<uint64_t> stub = find_free_stub(stubs, site, true)) {
+void replace_site_and_follower(Range stubs, uint64_t site, const void* entry_pointer) {
+  const uint64_t follower = site + kSiteSize;
+  const size_t follower_size = size_of_movable(code_at(follower));
+  if (const std::optional<uint64_t> stub = follower_size > 0 ? find_free_stub(stubs, site, true) : std::nullopt) {
     Assembler body(*stub);
-    body.enter_worker(follower, *stub + kEntrySize);
+    if (entry_pointer == &simclock_switch.counter_entry) {
+      body.keep_rcx_and_r11();
+    }
+    body.enter_worker(entry_pointer, follower, *stub + kFollowerOffset);
+    body.pad_to(kFollowerOffset);
     body.copy(follower, follower_size);
     body.jump(follower + follower_size);
     body.commit(kCode);
@@ -144,31 +159,42 @@ void replace_call_and_follower(Range stubs, uint64_t site, size_t follower_size)
   }
 }
 
+// Code that a program makes for itself may change again, so only a file's is rewritten.
+bool is_in_fixed_code(const AddressSpace& space, uint64_t site) {
+  const Region* region = space.regions().find(site);
+  return region != nullptr && region->file && !region->shared && region->protection == kCode &&
+         region->range.contains(site - kLongestDisplaced, 2 * kLongestDisplaced + kSiteSize);
+}
+
 }  // namespace
 
 void rewrite_call_site(AddressSpace& space, uint64_t site, uint64_t number) {
-  const Region* region = space.regions().find(site);
-  // Code that a program makes for itself may change again. Unwinders know the return from a signal by its bytes.
-  if (region == nullptr || !region->file || region->shared || region->protection != kCode ||
-      !region->range.contains(site - kLongestDisplaced, 2 * kLongestDisplaced + kSyscallSize) ||
-      number == SYS_rt_sigreturn || stub_behind(space, site - 5) || stub_behind(space, site - 7)) {
+  // Unwinders know the return from a signal handler by its bytes.
+  if (!is_in_fixed_code(space, site) || number == SYS_rt_sigreturn || stub_behind(space, site - 5) ||
+      stub_behind(space, site - 7)) {
     return;
   }
   if (const size_t move_size = size_of_number_move(site, number)) {
     replace_move(stubs_for(space, site), site, move_size);
-  } else if (const size_t follower_size = size_of_movable(code_at(site + kSyscallSize))) {
-    replace_call_and_follower(stubs_for(space, site), site, follower_size);
+  } else {
+    replace_site_and_follower(stubs_for(space, site), site, &simclock_switch.call_entry);
+  }
+}
+
+void rewrite_rdtsc_site(AddressSpace& space, uint64_t site) {
+  if (is_in_fixed_code(space, site)) {
+    replace_site_and_follower(stubs_for(space, site), site, &simclock_switch.counter_entry);
   }
 }
 
 std::optional<uint64_t> find_displaced_instruction(const AddressSpace& space, uint64_t address) {
-  const uint64_t site = address - kSyscallSize;
+  const uint64_t site = address - kSiteSize;
   const Region* region = space.regions().find(address);
   if (region == nullptr || (region->protection & PROT_EXEC) == 0 || !region->range.contains(site, kJumpSize)) {
     return std::nullopt;
   }
   const std::optional<uint64_t> stub = stub_behind(space, site);
-  return stub ? std::optional{*stub + kEntrySize} : std::nullopt;
+  return stub ? std::optional{*stub + kFollowerOffset} : std::nullopt;
 }
 
 }  // namespace simclock::machine

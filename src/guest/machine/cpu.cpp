@@ -69,6 +69,7 @@ void Cpu::prepare() {
   }
   asm("rdfsbase %0" : "=r"(simclock_switch.worker_fs_base));
   simclock_switch.call_entry = simclock_call_entry;
+  simclock_switch.counter_entry = simclock_counter_entry;
   simclock_switch.can_ask_state_in_use = (host_cpuid(0xd, 1).eax & 4) != 0;
   find_wide_parts();
 }

@@ -14,6 +14,7 @@ namespace {
 
 constexpr uint64_t kProtectionTrap = 13;
 constexpr uint64_t kPageTrap = 14;
+constexpr uint64_t kRdtscSize = 2;
 constexpr uint16_t kSyscallInstruction = 0x050f;
 // Linux leaves the flags in r11, but CPUs disagree on some of those after a shift or a multiplication.
 constexpr uint64_t kR11AfterCall = 0x246;
@@ -50,6 +51,16 @@ bool answer_rdtsc(ClockPage& clock, Registers& registers, bool with_cpu_number) 
   return true;
 }
 
+bool answer_rewritten_rdtsc(ClockPage& clock, Context& context) {
+  Registers& registers = context.registers;
+  registers.rcx = simclock_switch.guest_rcx;
+  registers.r11 = simclock_switch.guest_r11;
+  SpinWatch::note_progress(context);
+  const bool answered = answer_rdtsc(clock, registers, false);
+  registers.rip -= answered ? 0 : kRdtscSize;
+  return answered;
+}
+
 // The host's details depend on its other mappings and on which pages are resident, so ours come from the table.
 Stop describe_fault(const AddressSpace& space, const CaughtSignal& caught) {
   constexpr uint64_t kPresent = 0x01, kWriteUserOrFetch = 0x16;
@@ -79,6 +90,11 @@ Stop Machine::run(AddressSpace& space, Context& context) {
         return call_stop(context, Stop::Kind::kSyscall);
       case Exit::kClockRead:
         return call_stop(context, Stop::Kind::kClockRead);
+      case Exit::kCounterRead:
+        if (!answer_rewritten_rdtsc(clock_, context)) {
+          return {Stop::Kind::kClockRead};
+        }
+        break;
       case Exit::kUnresumable:
         return kProtectionFault;
       case Exit::kSignal:
@@ -125,6 +141,10 @@ std::optional<Stop> Machine::handle_fault(AddressSpace& space, Registers& regist
   const Emulated instruction = recognise_emulated(reinterpret_cast<const uint8_t*>(registers.rip));
   if (instruction.kind == Emulated::Kind::kNone) {
     return describe_fault(space, caught);
+  }
+  if (instruction.kind == Emulated::Kind::kRdtsc && options_.rewrite_calls && space.count_trap(registers.rip)) {
+    rewrite_rdtsc_site(space, registers.rip);
+    return std::nullopt;
   }
   if (instruction.kind == Emulated::Kind::kCpuid) {
     answer_cpuid(space, registers);

@@ -58,10 +58,10 @@ bool defeats_stepping(const cs_insn& instruction) {
   return std::ranges::find(kInstructions, instruction.id) != kInstructions.end();
 }
 
-// The shortest p for which the last p items repeat the p before them, or 0.
+// The shortest p for which the last p + 1 items repeat those p before them, or 0.
 size_t repeating_tail(const std::vector<uint64_t>& items) {
-  for (size_t period = 1; 2 * period <= items.size(); ++period) {
-    if (std::equal(items.rbegin(), items.rbegin() + period, items.rbegin() + period)) {
+  for (size_t period = 1; 2 * period < items.size(); ++period) {
+    if (std::equal(items.rbegin(), items.rbegin() + period + 1, items.rbegin() + period)) {
       return period;
     }
   }

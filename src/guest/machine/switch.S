@@ -113,6 +113,7 @@ function simclock_enter
   .globl simclock_enter_end
 simclock_enter_end:
 
+// `exit` is a value of Exit.
 .macro entry name, exit
 function \name
   mov %rsp, GUEST_STACK
@@ -125,6 +126,9 @@ function \name
 .endm
 
 entry simclock_clock_entry, 1
+  jmp .Lsave_rest
+
+entry simclock_counter_entry, 2
   jmp .Lsave_rest
 
 entry simclock_call_entry, 0

@@ -11,7 +11,7 @@
 
 namespace simclock::machine {
 
-enum class Exit : uint32_t { kCall, kClockRead, kSignal, kUnresumable };
+enum class Exit : uint32_t { kCall, kClockRead, kCounterRead, kSignal, kUnresumable };
 
 // One for each host process.
 struct alignas(64) SwitchState {
@@ -20,10 +20,13 @@ struct alignas(64) SwitchState {
   uint64_t worker_fs_base;
   uint64_t resume_address;
   uint64_t guest_stack;
-  void (*call_entry)();  // Stubs jump through this.
+  void (*call_entry)();  // Stubs jump through this, or `counter_entry`.
   uint64_t gs_base;
   uint8_t in_guest;  // Also the selector of Syscall User Dispatch.
   bool can_ask_state_in_use;
+  void (*counter_entry)();
+  uint64_t guest_rcx;  // Unlike `syscall`, `rdtsc` keeps these two, so its stub leaves them here.
+  uint64_t guest_r11;
 };
 
 }  // namespace simclock::machine
@@ -41,6 +44,7 @@ extern const char simclock_enter_end[];
 // Guest code jumps to these with its `rip` in rcx, and where to go on in r11.
 void simclock_call_entry();
 void simclock_clock_entry();
+void simclock_counter_entry();
 // Puts the x87 unit in its initial state if the worker has used it.
 void simclock_clean_x87();
 

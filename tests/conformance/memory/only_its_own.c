@@ -1,0 +1,34 @@
+// Calls on addresses that are the worker's, the arena's or the next guest's fail or do nothing.
+// guest-only: it knows where the emulator keeps things
+// guest-options: --copies 3
+#include <sys/auxv.h>
+
+#include "pages.h"
+
+#define SLOT_BYTES (64L << 30)
+
+static void check_out_of_reach(char* address) {
+  CHECK(!is_readable(address));
+  CHECK_ERRNO(getcwd(address, PAGE) == NULL ? -1 : 0, EFAULT);
+  CHECK_ERRNO(mmap(address, PAGE, READ_WRITE, ANONYMOUS | MAP_FIXED, -1, 0), ENOMEM);
+  CHECK(mmap(address, PAGE, READ_WRITE, ANONYMOUS, -1, 0) != address);
+  CHECK_ERRNO(mprotect(address, PAGE, PROT_NONE), ENOMEM);
+  CHECK_ERRNO(madvise(address, PAGE, MADV_DONTNEED), ENOMEM);
+  CHECK_ERRNO(mremap(address, PAGE, 2 * PAGE, MREMAP_MAYMOVE), EFAULT);
+  CHECK_ERRNO(mremap(map_pages(1), PAGE, PAGE, MREMAP_MAYMOVE | MREMAP_FIXED, address), ENOMEM);
+  CHECK_EQ(munmap(address, PAGE), 0);
+}
+
+int main(void) {
+  volatile char* mine = map_pages(1);
+  mine[0] = 1;
+  sleep_ms(1);
+  check_out_of_reach((char*)mine + SLOT_BYTES);
+  check_out_of_reach((char*)mine - SLOT_BYTES);
+  check_out_of_reach((char*)getauxval(AT_SYSINFO_EHDR) + 2 * PAGE);
+  check_out_of_reach((char*)0x70000000);
+  check_out_of_reach((char*)0x400000);
+  sleep_ms(1);
+  CHECK_EQ(mine[0], 1);
+  return 0;
+}
