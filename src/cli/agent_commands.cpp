@@ -1,0 +1,62 @@
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "base/error.h"
+#include "cli/run_commands.h"
+#include "cluster/agent/agent.h"
+
+namespace simclock::cli {
+namespace {
+
+struct AgentOptions {
+  std::string listen;
+  int listen_fd = -1;
+  std::filesystem::path data;
+  std::filesystem::path key_file;
+};
+
+FileDescriptor open_listener(const AgentOptions& options) {
+  if (options.listen_fd >= 0) {
+    if (fcntl(options.listen_fd, F_SETFD, FD_CLOEXEC) != 0) {
+      throw InputError(fmt::format("--listen-fd: descriptor {} is not open", options.listen_fd));
+    }
+    return FileDescriptor(options.listen_fd);
+  }
+  if (options.listen.empty()) {
+    throw InputError("--listen is required");
+  }
+  scenario::HostAddress address = scenario::parse_host_address(options.listen);
+  FileDescriptor listener = cluster::listen_on(address);
+  address.port = cluster::local_port(listener);
+  fmt::print("Listening on {}\n", address.text());
+  std::fflush(stdout);
+  return listener;
+}
+
+}  // namespace
+
+void add_agent_commands(CLI::App& app) {
+  const auto options = std::make_shared<AgentOptions>();
+  CLI::App& agent = *app.add_subcommand("agent", "Be one host of a cluster");
+  CLI::Option* listen = agent.add_option("--listen", options->listen, "Where to listen")->type_name("ADDR:PORT");
+  agent.add_option("--listen-fd", options->listen_fd, "Use this inherited listening socket instead")->excludes(listen);
+  agent.add_option("--data", options->data, "Where to keep records and checkpoints")->type_name("DIR")->required();
+  agent.add_option("--key-file", options->key_file, "The cluster's shared key")->type_name("FILE")->required();
+  agent.callback([options] {
+    cluster::Agent host(options->data, cluster::Key::load(options->key_file));
+    host.serve(open_listener(*options));
+  });
+
+  const auto key_file = std::make_shared<std::filesystem::path>();
+  CLI::App& keygen = *app.add_subcommand("keygen", "Make a key for a cluster");
+  keygen.add_option("FILE", *key_file, "The new key file")->required();
+  keygen.callback([key_file] {
+    cluster::create_key_file(*key_file);
+    fmt::print("Wrote {}. Copy it to every host, and keep it secret: it lets anyone run programs there.\n",
+               key_file->string());
+  });
+}
+
+}  // namespace simclock::cli

@@ -1,0 +1,187 @@
+#include "cli/run_commands.h"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <csignal>
+
+#include "base/error.h"
+#include "cli/commands.h"
+#include "cli/options.h"
+#include "cli/run_display.h"
+#include "cluster/coordinator/commands.h"
+#include "scenario/units.h"
+
+namespace simclock::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Hosts are heard from twenty times in this, and the coordinator looks every 10 ms.
+constexpr Duration kShortestHostTimeout = 100ms;
+
+const WallTime kCommandBegan = WallClock::now();
+std::atomic<int> interrupts = 0;
+
+void catch_interrupts() {
+  struct sigaction action {};
+  action.sa_handler = [](int) { ++interrupts; };
+  action.sa_flags = SA_RESTART;
+  sigaction(SIGINT, &action, nullptr);
+  sigaction(SIGTERM, &action, nullptr);
+}
+
+// Zero where a flag was not given.
+struct Timings {
+  Duration checkpoint_every{};
+  Duration host_timeout{};
+  Duration stuck_timeout{};
+
+  void add_to(CLI::App& command) {
+    const auto add = [&](const char* name, Duration& value, const char* help) {
+      add_duration_option(command, name, value, help)->each([name](const std::string& text) {
+        if (scenario::parse_duration(text) == 0s) {
+          throw InputError(fmt::format("{} must be more than 0", name));
+        }
+      });
+    };
+    add("--checkpoint-every", checkpoint_every, "Wall time between checkpoints");
+    add("--host-timeout", host_timeout, "Wall time before a silent host is given up");
+    add("--stuck-timeout", stuck_timeout, "Wall time before a guest whose clock stands still fails the run");
+  }
+
+  void apply(cluster::RunSettings& settings) const {
+    settings.checkpoint_every = checkpoint_every > 0s ? checkpoint_every : settings.checkpoint_every;
+    settings.host_timeout = host_timeout > 0s ? host_timeout : settings.host_timeout;
+    settings.stuck_timeout = stuck_timeout > 0s ? stuck_timeout : settings.stuck_timeout;
+    if (settings.host_timeout < kShortestHostTimeout) {
+      throw InputError("--host-timeout must be at least " + scenario::format_duration(kShortestHostTimeout));
+    }
+  }
+};
+
+std::vector<GuestId> find_guests(const scenario::Scenario& scenario, const std::vector<std::string>& names) {
+  std::vector<GuestId> found;
+  for (const std::string& name : names) {
+    const auto guest = std::ranges::find(scenario.guests, name, &scenario::Guest::name);
+    if (guest == scenario.guests.end()) {
+      throw InputError(fmt::format("--strace: the scenario has no guest named '{}'", name));
+    }
+    found.push_back(guest - scenario.guests.begin());
+  }
+  return found;
+}
+
+// Calls `work`, shows its progress and its summary, and fails unless the run completed.
+void follow(const fs::path& results, const fs::path& cluster_file,
+            const std::function<cluster::Summary(const cluster::Invocation&)>& work) {
+  RunDisplay display;
+  catch_interrupts();
+  const cluster::Summary summary =
+      work({results, cluster_file, display.observer(), [] { return interrupts.load(); }, kCommandBegan});
+  display.clear();
+  print_summary(summary, results);
+  if (summary.status != "completed") {
+    throw CommandFailed{};
+  }
+}
+
+struct RunOptions {
+  ScenarioOptions scenario;
+  HostOptions hosts;
+  fs::path out;
+  Timings timings{cluster::RunSettings{}.checkpoint_every, cluster::RunSettings{}.host_timeout,
+                  cluster::RunSettings{}.stuck_timeout};
+  std::vector<std::string> traced;
+};
+
+void run(const RunOptions& options) {
+  const scenario::Scenario scenario = options.scenario.load();
+  cluster::RunSettings settings{.placement = options.hosts.placement(),
+                                .core_limit = options.hosts.cores,
+                                .traced_guests = find_guests(scenario, options.traced)};
+  options.timings.apply(settings);
+  const std::string id = cluster::new_run_id();
+  const fs::path usual_out = scenario.shadow_folder.empty() ? fs::path("results") / id : fs::path(scenario.shadow_folder);
+  for (const std::string& warning : scenario.warnings) {
+    print_warning(warning);
+  }
+  follow(options.out.empty() ? usual_out : options.out, options.hosts.cluster_file,
+         [&](const auto& invocation) { return start_run(invocation, id, scenario, settings, options.hosts.hosts); });
+}
+
+void add_run(CLI::App& app) {
+  const auto options = std::make_shared<RunOptions>();
+  CLI::App& command = *app.add_subcommand("run", "Run an experiment");
+  add_scenario_options(command, options->scenario);
+  command.add_option("-o,--out", options->out, "Where the results go. Default: results/ID")->type_name("DIR");
+  add_host_options(command, options->hosts);
+  options->timings.add_to(command);
+  command.add_option("--strace", options->traced, "Log this guest's system calls to guests/GUEST/strace")
+      ->type_name("GUEST")
+      ->allow_extra_args(false);
+  command.callback([options] { run(*options); });
+}
+
+struct ExistingRun {
+  fs::path results;
+  fs::path cluster_file;
+  std::string run;
+
+  void add_to(CLI::App& command) {
+    command.add_option("DIR", results, "The run's results folder")->required();
+    CLI::Option* cluster =
+        command.add_option("--cluster", cluster_file, "The run's hosts, if not those that DIR names")
+            ->type_name("FILE");
+    command.add_option("--run", run, "The run's id. With --cluster, DIR may then be new")
+        ->type_name("ID")
+        ->needs(cluster);
+  }
+};
+
+void add_resume(CLI::App& app) {
+  struct Options {
+    ExistingRun existing;
+    Timings timings;
+    bool as_new_run = false;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("resume", "Go on with a run from its last checkpoint");
+  options->existing.add_to(command);
+  options->timings.add_to(command);
+  command.add_flag("--as-new-run", options->as_new_run, "Go on without a majority of the hosts, under a new run id");
+  command.callback([options] {
+    const cluster::Resumption resumption{options->existing.run, options->as_new_run,
+                                         [&](cluster::RunSettings& settings) { options->timings.apply(settings); }};
+    follow(options->existing.results, options->existing.cluster_file,
+           [&](const auto& invocation) { return resume_run(invocation, resumption); });
+  });
+}
+
+void add_collect(CLI::App& app) {
+  const auto options = std::make_shared<ExistingRun>();
+  CLI::App& command = *app.add_subcommand("collect", "Gather a run's saved records from its hosts");
+  options->add_to(command);
+  command.callback([options] {
+    const cluster::Summary summary = cluster::collect_run({options->results, options->cluster_file}, options->run);
+    fmt::print("Collected {:.6g} s of run {} ({}) into {}\n", summary.virtual_seconds, summary.run, summary.status,
+               options->results.string());
+  });
+}
+
+}  // namespace
+
+void add_run_commands(CLI::App& app) {
+  add_run(app);
+  add_resume(app);
+  add_collect(app);
+}
+
+void add_cluster_commands(CLI::App& app) {
+  add_run_commands(app);
+  add_status_command(app);
+  add_agent_commands(app);
+}
+
+}  // namespace simclock::cli

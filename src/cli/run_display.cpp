@@ -1,0 +1,107 @@
+#include "cli/run_display.h"
+
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <set>
+
+#include "scenario/units.h"
+
+namespace simclock::cli {
+namespace {
+
+constexpr double kSecondsBetweenRedraws = 0.25;
+constexpr double kSecondsBetweenLogLines = 2;
+
+std::string format_ns(int64_t nanoseconds) { return scenario::format_duration(Duration(nanoseconds)); }
+
+// Whoever reads it may have gone, and the run must go on.
+void tell(const std::string& text) { std::fputs(text.c_str(), stderr); }
+
+size_t terminal_width() {
+  winsize size{};
+  return ioctl(STDERR_FILENO, TIOCGWINSZ, &size) == 0 && size.ws_col > 0 ? size.ws_col : 80;
+}
+
+}  // namespace
+
+std::string describe_progress(const cluster::ProgressLine& line, const cluster::ProgressLine& earlier,
+                              const cluster::Summary& summary) {
+  std::string text =
+      fmt::format("{} {} of {}", line.activity, format_ns(line.virtual_ns), format_ns(summary.duration_ns));
+  if (!line.note.empty()) {
+    return text + ": " + line.note;
+  }
+  if (line.virtual_ns > earlier.virtual_ns) {
+    text += fmt::format(", slowdown {:.3g}", (line.wall_seconds - earlier.wall_seconds) * 1e9 /
+                                                 static_cast<double>(line.virtual_ns - earlier.virtual_ns));
+  }
+  text += fmt::format(", {} packets", line.packets);
+  if (summary.hosts > 1) {
+    text += ", saved " + format_ns(line.saved_until_ns);
+    text += line.held_by_host.empty() ? "" : ", held back by " + line.held_by_host;
+  }
+  return text;
+}
+
+void print_warning(const std::string& warning) {
+  static std::set<std::string> printed;
+  if (printed.insert(warning).second) {
+    tell(fmt::format("simclock: warning: {}\n", warning));
+  }
+}
+
+void print_summary(const cluster::Summary& summary, const std::filesystem::path& results) {
+  for (const std::string& warning : summary.warnings) {
+    print_warning(warning);
+  }
+  fmt::print("{}: {:.6g} s of virtual time in {:.2f} s (slowdown {:.3g}), {} packets, digest {}\n", summary.status,
+             summary.virtual_seconds, summary.wall_seconds, summary.slowdown, summary.packets.sent, summary.digest);
+  if (summary.hosts > 1) {
+    fmt::print("Saved on two hosts until {}. Recoveries: {}.\n", format_ns(summary.saved_until_ns),
+               summary.recoveries.size());
+  } else {
+    fmt::print("With one host there is one copy, so nothing counts as saved; --hosts 2 keeps two.\n");
+  }
+  fmt::print("Results of run {} are in {}\n", summary.run, results.string());
+  std::fflush(stdout);
+  if (!summary.reason.empty()) {
+    tell(fmt::format("simclock: {}\n", summary.reason));
+  }
+  if (summary.status == "interrupted") {
+    tell(fmt::format("simclock: `simclock resume {}` goes on from {}\n", results.string(),
+                     format_ns(summary.checkpoint_ns)));
+  }
+}
+
+RunDisplay::RunDisplay() : is_terminal_(isatty(STDERR_FILENO) != 0) {}
+
+cluster::Observer RunDisplay::observer() {
+  return {[this](const auto& line, const auto& summary) { show(line, summary); },
+          [this](const std::string& news) {
+            clear();
+            tell(fmt::format("simclock: {}\n", news));
+          }};
+}
+
+void RunDisplay::clear() {
+  if (std::exchange(line_is_open_, false)) {
+    tell("\r\033[K");
+  }
+}
+
+void RunDisplay::show(const cluster::ProgressLine& line, const cluster::Summary& summary) {
+  if (!shown_) {
+    shown_ = line;
+  }
+  if (line.wall_seconds < shown_->wall_seconds + (is_terminal_ ? kSecondsBetweenRedraws : kSecondsBetweenLogLines)) {
+    return;
+  }
+  const std::string text = describe_progress(line, *shown_, summary);
+  tell(is_terminal_ ? fmt::format("\r{}\033[K", text.substr(0, terminal_width() - 1)) : text + '\n');
+  line_is_open_ = is_terminal_;
+  shown_ = line;
+}
+
+}  // namespace simclock::cli

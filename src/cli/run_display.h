@@ -1,0 +1,38 @@
+#pragma once
+
+// What a person sees of a run: the live line, news, and the closing lines. All of it goes to standard error, except
+// the closing lines.
+
+#include <filesystem>
+#include <string>
+
+#include "cluster/coordinator/reporter.h"
+
+namespace simclock::cli {
+
+// `earlier` is a line from a little before, for the present slowdown.
+std::string describe_progress(const cluster::ProgressLine& line, const cluster::ProgressLine& earlier,
+                              const cluster::Summary& summary);
+
+// Prints each warning only once.
+void print_warning(const std::string& warning);
+void print_summary(const cluster::Summary& summary, const std::filesystem::path& results);
+
+class RunDisplay {
+ public:
+  RunDisplay();
+  RunDisplay(const RunDisplay&) = delete;
+  ~RunDisplay() { clear(); }
+
+  cluster::Observer observer();
+  void clear();
+
+ private:
+  void show(const cluster::ProgressLine& line, const cluster::Summary& summary);
+
+  bool is_terminal_;
+  bool line_is_open_ = false;
+  std::optional<cluster::ProgressLine> shown_;
+};
+
+}  // namespace simclock::cli

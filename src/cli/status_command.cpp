@@ -1,0 +1,72 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "base/error.h"
+#include "cli/run_commands.h"
+#include "cli/run_display.h"
+#include "cluster/results/results_folder.h"
+#include "scenario/units.h"
+
+namespace simclock::cli {
+namespace {
+
+// A few seconds of lines.
+constexpr uint64_t kRecentBytes = 8 << 10;
+
+void print_holdups(const std::vector<cluster::ProgressLine>& recent) {
+  std::map<std::string, size_t> lines_by_holder;
+  for (const cluster::ProgressLine& line : recent) {
+    if (!line.held_by_host.empty()) {
+      ++lines_by_holder[line.held_by_guest.empty() ? line.held_by_host
+                                                   : line.held_by_guest + " on " + line.held_by_host];
+    }
+  }
+  if (!lines_by_holder.empty()) {
+    const auto& [holder, lines] =
+        *std::ranges::max_element(lines_by_holder, {}, [](const auto& each) { return each.second; });
+    fmt::print("The clock has been held back most by {}: {}% of the last {:.1f} s.\n", holder,
+               100 * lines / recent.size(), recent.back().wall_seconds - recent.front().wall_seconds);
+  }
+}
+
+void print_status(const std::filesystem::path& results) {
+  const cluster::ResultsFolder folder(results);
+  const auto summary = folder.summary();
+  if (!summary) {
+    throw InputError(fmt::format("{} holds no run: it has no summary.json", results.string()));
+  }
+  const bool abandoned = summary->status == "running" && !folder.is_locked_by_another();
+  fmt::print(
+      "Run {}: {}{}\n", summary->run,
+      abandoned ? "interrupted: its coordinator has gone, and `simclock resume` goes on with it" : summary->status,
+      summary->reason.empty() ? "" : ": " + summary->reason);
+  if (auto recent = folder.recent_progress(kRecentBytes); !recent.empty()) {
+    const bool live = summary->status == "running" && !abandoned;
+    if (!live) {
+      recent.back().activity = "reached";
+      recent.back().held_by_host = recent.back().note = "";
+    }
+    fmt::print("{}\n", describe_progress(recent.back(), recent.front(), *summary));
+    if (live) {
+      print_holdups(recent);
+    }
+  }
+  fmt::print("Last checkpoint at {}. Recoveries: {}.\n", scenario::format_duration(Duration(summary->checkpoint_ns)),
+             summary->recoveries.size());
+  for (const cluster::HostEntry& host : folder.hosts()) {
+    fmt::print("  {:<8} {:<22} {:<8} {} guests on {} workers\n", host.name, host.address, host.state, host.guests,
+               host.workers);
+  }
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& app) {
+  const auto results = std::make_shared<std::filesystem::path>();
+  CLI::App& command = *app.add_subcommand("status", "Show a run's progress, and what holds its clock back");
+  command.add_option("DIR", *results, "The run's results folder")->required();
+  command.callback([results] { print_status(*results); });
+}
+
+}  // namespace simclock::cli

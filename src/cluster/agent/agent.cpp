@@ -1,0 +1,180 @@
+#include "cluster/agent/agent.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/on_exit.h"
+#include "cluster/agent/hosted_run.h"
+#include "cluster/agent/machine.h"
+
+namespace simclock::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kMostStrangers = 1024;
+constexpr Duration kTimeToGreet = 30s;
+// Between its inquiry and its join, a coordinator waits for the other hosts.
+constexpr Duration kTimeToJoin = 10min;
+// By then a coordinator that cannot be reached has long given this host up. One that is only paused still
+// acknowledges, until its socket's buffer is full.
+constexpr int kTimeoutsToKeepWorking = 6;
+
+std::string receive_setup(Channel& channel, uint64_t length) {
+  std::string file;
+  while (file.size() < length) {
+    file += as_text(channel.await_message({kTimeToJoin}));
+  }
+  return file;
+}
+
+// Only the kernels take part in opening a connection, so a busy agent does not add to the time.
+std::optional<Duration> time_round_trip(const HostAddress& address) {
+  constexpr int kTries = 5;
+  Duration least = kForever;
+  try {
+    for (int attempt = 0; attempt < kTries; ++attempt) {
+      least = std::min(least, handshake_time(connect_to(address, {1s})));
+    }
+  } catch (const NetworkError&) {
+    return std::nullopt;
+  }
+  return least;
+}
+
+void follow_orders(HostedRun& run, const std::shared_ptr<const Session>& session) {
+  // Orders wait for the disk, and the coordinator must hear from a host whose disk is only slow.
+  const std::jthread pulse([&](const std::stop_token& stop) {
+    while (sleep_for(session->directory.host_timeout / 20, stop)) {
+      session->tell({}, Heartbeat{});
+    }
+  });
+  Lane orders;
+  try {
+    session->link->listen([&](const std::string& message) {
+      orders.post([&, order = from_wire<Order>(as_view(message))](const auto&) { run.handle(session, order); });
+    });
+  } catch (const std::exception&) {
+    session->link->close();
+  }
+  orders.drain();
+  run.leave(*session);
+}
+
+}  // namespace
+
+fs::path run_folder(const fs::path& data_folder, const std::string& run) {
+  return path_inside(data_folder / "runs", run);
+}
+
+Agent::Agent(const fs::path& data_folder, const Key& key) : data_folder_(fs::absolute(data_folder)), key_(key) {
+  raise_descriptor_limit();
+  try {
+    fs::create_directories(data_folder_ / "runs");
+    folder_lock_ = FileDescriptor::open(data_folder_, O_RDONLY | O_DIRECTORY);
+  } catch (const std::system_error& error) {
+    throw InputError(fmt::format("cannot use {} as a data folder: {}", data_folder.string(), error.code().message()));
+  }
+  if (flock(folder_lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+    throw InputError(fmt::format("another agent is using {}", data_folder.string()));
+  }
+}
+
+void Agent::serve(const FileDescriptor& listener) {
+  while (true) {
+    try {
+      FileDescriptor socket = accept_from(listener);
+      if (strangers_ < kMostStrangers) {
+        std::thread(&Agent::serve_connection, this, std::move(socket)).detach();
+      }
+    } catch (const std::exception&) {
+      // Out of descriptors or threads, until some connection ends.
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+}
+
+std::unique_ptr<Channel> Agent::authenticate(FileDescriptor socket) {
+  ++strangers_;
+  const OnExit known([this] { --strangers_; });
+  return Channel::answer(std::move(socket), key_, {kTimeToGreet});
+}
+
+void Agent::serve_connection(FileDescriptor socket) {
+  try {
+    std::unique_ptr<Channel> channel = authenticate(std::move(socket));
+    const ByteView greeting_bytes = channel->await_message({kTimeToGreet});
+    if (greeting_bytes.size() >= sizeof kWireVersion && load<uint32_t>(greeting_bytes.data()) != kWireVersion) {
+      return say(*channel, Facts{}, {kTimeToGreet});
+    }
+    const auto greeting = from_wire<Greeting>(greeting_bytes);
+    if (const auto* inquiry = std::get_if<Inquiry>(&greeting.purpose)) {
+      serve_coordinator(std::move(channel), greeting.run, *inquiry);
+    } else if (const auto* call = std::get_if<PeerCall>(&greeting.purpose)) {
+      find_run(greeting.run)->add_peer(*call, std::move(channel));
+    } else {
+      serve_files(*channel, greeting.run);
+    }
+  } catch (const std::exception&) {
+    // The caller sees the connection close, and it is the one with a user to tell.
+  }
+}
+
+void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::string& id, const Inquiry& inquiry) {
+  const std::shared_ptr<HostedRun> run = find_run(id);
+  std::error_code ignored;
+  fs::create_directories(data_folder_, ignored);
+  Facts facts{.build = build_id(),
+              .data_folder = data_folder_,
+              .capacity = measure_capacity(data_folder_),
+              .defect = find_defect()};
+  for (const std::string& file : inquiry.files) {
+    facts.fingerprints[file] = fingerprint_of(file);
+  }
+  run->describe(facts);
+  say(*channel, facts, {kTimeToJoin});
+
+  const auto join = hear<Join>(*channel, {kTimeToJoin});
+  const std::string setup_file = receive_setup(*channel, join.setup_bytes);
+  Session session{.host = join.host,
+                  .directory = {key_, id, join.addresses, std::clamp<Duration>(join.host_timeout, 20ms, 24h)}};
+  try {
+    session.setup = run->join(join, setup_file);
+  } catch (const std::exception& error) {
+    return say(*channel, Joined{.refusal = error.what()}, {kTimeToJoin});
+  }
+  const auto round_trip = join.time_against ? time_round_trip(join.addresses.at(*join.time_against)) : std::nullopt;
+  say(*channel, Joined{.vote = run->vote(), .round_trip = round_trip}, {kTimeToJoin});
+  break_when_cut_off(channel->descriptor(), kTimeoutsToKeepWorking * session.directory.host_timeout);
+  session.link = std::make_shared<Duplex>(std::move(channel));
+  follow_orders(*run, std::make_shared<const Session>(std::move(session)));
+}
+
+void Agent::serve_files(Channel& channel, const std::string& id) const {
+  const fs::path folder = run_folder(data_folder_, id);
+  break_when_cut_off(channel.descriptor(), kTimeToJoin);
+  while (true) {
+    const auto request = hear<ReadRequest>(channel, {});
+    if (!read_range(path_inside(folder, request.name), request.offset, request.length,
+                    [&](ByteView chunk) { channel.send_and_wait(chunk, {}); }) &&
+        request.length > 0) {
+      channel.send_and_wait({}, {});
+    }
+  }
+}
+
+std::shared_ptr<HostedRun> Agent::find_run(const std::string& id) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(runs_, [](const auto& run) { return run.second.expired(); });
+  std::shared_ptr<HostedRun> run = runs_[id].lock();
+  if (!run) {
+    runs_[id] = run = std::make_shared<HostedRun>(run_folder(data_folder_, id));
+  }
+  return run;
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "cluster/transport/channel.h"
+#include "cluster/transport/greeting.h"
+
+namespace simclock::cluster {
+
+class HostedRun;
+
+// Where an agent with this data folder keeps a run.
+std::filesystem::path run_folder(const std::filesystem::path& data_folder, const std::string& run);
+
+// One host of a cluster. It serves any number of runs, each connection on a thread of its own.
+class Agent {
+ public:
+  // Throws InputError if the folder cannot be written, or another agent is using it.
+  Agent(const std::filesystem::path& data_folder, const Key& key);
+
+  [[noreturn]] void serve(const FileDescriptor& listener);
+
+ private:
+  std::unique_ptr<Channel> authenticate(FileDescriptor socket);
+  void serve_connection(FileDescriptor socket);
+  void serve_coordinator(std::unique_ptr<Channel> channel, const std::string& id, const Inquiry& inquiry);
+  void serve_files(Channel& channel, const std::string& id) const;
+  std::shared_ptr<HostedRun> find_run(const std::string& id);
+
+  std::filesystem::path data_folder_;
+  Key key_;
+  FileDescriptor folder_lock_;
+  std::atomic<int> strangers_ = 0;  // Connections that have yet to show the key.
+  std::mutex mutex_;
+  std::map<std::string, std::weak_ptr<HostedRun>> runs_;
+};
+
+}  // namespace simclock::cluster

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/protocol/messages.h"
+#include "cluster/store/setup.h"
+#include "cluster/transport/directory.h"
+#include "cluster/transport/duplex.h"
+#include "cluster/transport/wire.h"
+
+namespace simclock::cluster {
+
+// One coordinator's connection to this agent, and what it said when it joined the agent to its run.
+struct Session {
+  std::shared_ptr<Duplex> link;
+  HostId host = 0;
+  Directory directory;
+  std::shared_ptr<const Setup> setup;
+
+  void tell(Epoch epoch, decltype(Notice::body) body) const {
+    link->send(as_view(to_wire(Notice{epoch, std::move(body)})));
+  }
+};
+
+// What this agent has promised to work for.
+struct Assignment {
+  std::shared_ptr<const Session> session;
+  Epoch epoch;
+
+  void tell(decltype(Notice::body) body) const { session->tell(epoch, std::move(body)); }
+};
+
+}  // namespace simclock::cluster

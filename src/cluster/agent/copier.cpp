@@ -1,0 +1,95 @@
+#include "cluster/agent/copier.h"
+
+#include <fmt/format.h>
+
+namespace simclock::cluster {
+namespace {
+
+struct Missing : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+struct Unreachable : std::runtime_error {
+  Unreachable(HostId host, const NetworkError& error)
+      : std::runtime_error(fmt::format("cannot reach {}: {}", host_name(host), error.what())), host(host) {}
+  HostId host;
+};
+
+}  // namespace
+
+Copier::Copier(Assignment assignment, FileStore& store, size_t threads)
+    : assignment_(std::move(assignment)), store_(store) {
+  for (size_t thread = 0; thread < threads; ++thread) {
+    remotes_.emplace_back(assignment_.session->directory);
+  }
+}
+
+void Copier::post(std::function<decltype(Notice::body)(const std::stop_token&)> job) {
+  lane_.post([this, job = std::move(job)](const std::stop_token& stop) {
+    decltype(Notice::body) answer;
+    try {
+      answer = job(stop);
+    } catch (const Unreachable& error) {
+      answer = Trouble{Trouble::Kind::kPeer, error.what(), error.host};
+    } catch (const std::exception& error) {
+      answer = Trouble{Trouble::Kind::kDisk, error.what()};
+    }
+    if (!stop.stop_requested()) {
+      assignment_.tell(std::move(answer));
+    }
+  });
+}
+
+void Copier::obtain(Obtain request) {
+  post([this, request = std::move(request)](const std::stop_token& stop) {
+    try {
+      in_parallel(request.files.size(), remotes_.size(),
+                  [&](size_t item, size_t thread) { obtain_one(request.files[item], remotes_[thread], stop); });
+    } catch (const Missing& missing) {
+      return Obtained{request.id, missing.what()};
+    }
+    if (request.purpose != Obtain::Purpose::kRestore) {
+      std::vector<std::string> names;
+      for (const Wanted& wanted : request.files) {
+        names.push_back(wanted.file.name);
+      }
+      store_.sync(names);
+    }
+    return Obtained{request.id};
+  });
+}
+
+void Copier::obtain_one(const Wanted& wanted, RemoteFiles& remote, const std::stop_token& stop) {
+  const StoredFile& file = wanted.file;
+  if (!stop.stop_requested() && store_.holds(file)) {
+    return;
+  }
+  std::optional<Unreachable> unreachable;
+  for (const HostId source : wanted.sources) {
+    try {
+      if (!stop.stop_requested() && store_.fetch(file, [&](uint64_t offset, const auto& on_chunk) {
+            return remote.read(source, {file.name, offset, file.length - offset}, on_chunk, stop);
+          })) {
+        return;
+      }
+    } catch (const NetworkError& error) {
+      unreachable.emplace(source, error);
+    }
+  }
+  if (unreachable) {
+    throw Unreachable(*unreachable);
+  }
+  throw Missing(file.name);
+}
+
+void Copier::seal_checkpoint(Instant at, std::vector<std::string> names) {
+  post([this, at, names = std::move(names)](const std::stop_token&) {
+    Checkpointed answer{at, std::vector<StoredFile>(names.size())};
+    in_parallel(names.size(), remotes_.size(),
+                [&](size_t item, size_t) { answer.pieces[item] = store_.admit(names[item]); });
+    store_.sync(names);
+    return answer;
+  });
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/agent/assignment.h"
+#include "cluster/store/file_store.h"
+#include "cluster/transport/mailbox.h"
+
+namespace simclock::cluster {
+
+// Checks, fetches and syncs files in the background, one request after another, and tells the coordinator.
+class Copier {
+ public:
+  Copier(Assignment assignment, FileStore& store, size_t threads);
+
+  void obtain(Obtain request);
+  // Takes the checksums of pieces that this host's workers wrote, and syncs them.
+  void seal_checkpoint(Instant at, std::vector<std::string> names);
+
+ private:
+  void post(std::function<decltype(Notice::body)(const std::stop_token&)> job);
+  void obtain_one(const Wanted& wanted, RemoteFiles& remote, const std::stop_token& stop);
+
+  Assignment assignment_;
+  FileStore& store_;
+  std::vector<RemoteFiles> remotes_;  // One for each thread.
+  Lane lane_;
+};
+
+}  // namespace simclock::cluster

@@ -1,0 +1,156 @@
+#include "cluster/agent/hosted_run.h"
+
+#include "base/overloaded.h"
+
+namespace simclock::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kBulkThreads = 4;
+
+}  // namespace
+
+HostedRun::Work::Work(const Assignment& assignment, FileStore& store)
+    : assignment(assignment),
+      peers(assignment),
+      log_copier(assignment, store, 1),
+      bulk_copier(assignment, store, kBulkThreads) {}
+
+HostedRun::HostedRun(const fs::path& folder) : store_(folder), vote_file_(folder) {}
+
+void HostedRun::describe(Facts& facts) {
+  facts.setup_checksum = setup_checksum(read_if_there(store_.folder() / kSetupFile)).value_or(0);
+  facts.vote = vote();
+  facts.inventory = store_.inventory();
+  const std::scoped_lock lock(mutex_);
+  facts.host = vote_file_.host();
+}
+
+Vote HostedRun::vote() {
+  const std::scoped_lock lock(mutex_);
+  if (!work_) {
+    vote_file_.void_if_tampered();
+  }
+  return vote_file_.vote();
+}
+
+std::shared_ptr<const Setup> HostedRun::join(const Join& join, const std::string& setup_file) {
+  const fs::path& folder = store_.folder();
+  const std::scoped_lock lock(mutex_);
+  if (!setup_file.empty()) {
+    fs::create_directories(folder / kLogsFolder);
+    write_file_durably(folder / kSetupFile, as_view(setup_file));
+    sync_path(folder.parent_path());
+  }
+  if (!join.adopts.empty()) {
+    store_.adopt(path_inside(folder.parent_path(), join.adopts));
+  }
+  auto setup = decode_setup(setup_file.empty() ? read_file(folder / kSetupFile) : setup_file);
+  if (!setup) {
+    throw std::runtime_error("its copy of the run's setup is damaged");
+  }
+  return std::make_shared<const Setup>(std::move(*setup));
+}
+
+void HostedRun::handle(const std::shared_ptr<const Session>& session, Order order) {
+  const std::scoped_lock lock(mutex_);
+  const Assignment assignment{session, order.epoch};
+  try {
+    if (order.epoch < vote_file_.vote().promised) {
+      session->tell(vote_file_.vote().promised, Outbid{});
+    } else if (std::holds_alternative<Prepare>(order.body)) {
+      prepare(assignment);
+    } else if (work_ && work_->assignment.epoch == order.epoch) {
+      carry_out(*work_, order);
+    }
+  } catch (const std::exception& error) {
+    assignment.tell(Trouble{Trouble::Kind::kDisk, error.what()});
+  }
+}
+
+void HostedRun::prepare(const Assignment& assignment) {
+  if (work_ && work_->assignment.session != assignment.session) {
+    work_->assignment.session->tell(assignment.epoch, Outbid{});
+  }
+  stop_work();
+  Vote vote = vote_file_.vote();
+  vote.promise(assignment.epoch);
+  save(assignment, vote);
+  work_.emplace(assignment, store_);
+  assignment.tell(Promised{std::move(vote), store_.inventory()});
+}
+
+void HostedRun::save(const Assignment& assignment, Vote vote) {
+  if (vote_file_.void_if_tampered()) {
+    throw std::runtime_error("its data folder was removed, damaged or rolled back");
+  }
+  vote_file_.save(assignment.session->host, std::move(vote));
+}
+
+void HostedRun::commit(Work& work, const Commit& order) {
+  Vote vote = vote_file_.vote();
+  if (!vote.accept(order.ledger, order.manifest)) {
+    return;
+  }
+  save(work.assignment, std::move(vote));
+  work.assignment.tell(Accepted{order.ledger.version.sequence});
+  if (work.runner) {
+    work.runner->acknowledge(order.ledger);
+  }
+}
+
+void HostedRun::carry_out(Work& work, Order& order) {
+  const auto with_runner = [&](auto act) {
+    if (work.runner) {
+      act(*work.runner);
+    }
+  };
+  std::visit(
+      Overloaded{[](const Prepare&) {}, [&](const Commit& proposal) { commit(work, proposal); },
+                 [&](Obtain& request) {
+                   (request.purpose == Obtain::Purpose::kLiveLog ? work.log_copier : work.bulk_copier)
+                       .obtain(std::move(request));
+                 },
+                 [&](Start& start) {
+                   if (!work.runner) {
+                     work.runner.emplace(work.assignment, store_, work.bulk_copier, work.peers, std::move(start),
+                                         store_.folder() / kScratchFolder / order.epoch.name());
+                   }
+                 },
+                 [&](const Hold& hold) { with_runner([&](Runner& runner) { runner.hold(hold); }); },
+                 [&](const EndHold& end) { with_runner([&](Runner& runner) { runner.end_hold(end); }); },
+                 [&](const Prune& prune) { janitor_.post([this, prune](const auto&) { store_.prune(prune.keep); }); }},
+      order.body);
+}
+
+void HostedRun::stop_work() {
+  work_.reset();
+  // Also what a crash of this agent left behind.
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(store_.folder() / kScratchFolder, ignored)) {
+    janitor_.post([folder = entry.path()](const auto&) {
+      std::error_code also_ignored;
+      fs::remove_all(folder, also_ignored);
+    });
+  }
+}
+
+void HostedRun::leave(const Session& session) {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (work_ && work_->assignment.session.get() == &session) {
+      stop_work();
+    }
+  }
+  janitor_.drain();
+}
+
+void HostedRun::add_peer(const PeerCall& call, std::unique_ptr<Channel> channel) {
+  const std::scoped_lock lock(mutex_);
+  if (work_ && work_->assignment.epoch == call.epoch) {
+    work_->peers.add(call.from, std::move(channel));
+  }
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "cluster/agent/runner.h"
+#include "cluster/store/vote_file.h"
+
+namespace simclock::cluster {
+
+inline constexpr const char* kScratchFolder = "scratch";
+
+// An agent's part in one run. Several coordinators may be connected at once; it works for the one that it last
+// promised. Any thread may call it.
+class HostedRun {
+ public:
+  explicit HostedRun(const std::filesystem::path& folder);
+
+  // Fills in what this host has of the run.
+  void describe(Facts& facts);
+  // Stores `setup_file`, unless it is empty because the host has it. Throws if the host cannot take part.
+  std::shared_ptr<const Setup> join(const Join& join, const std::string& setup_file);
+  [[nodiscard]] Vote vote();
+
+  void handle(const std::shared_ptr<const Session>& session, Order order);
+  // The session's connection has closed, so its workers stop.
+  void leave(const Session& session);
+  void add_peer(const PeerCall& call, std::unique_ptr<Channel> channel);
+
+ private:
+  // Everything that stops when its epoch ends.
+  struct Work {
+    Work(const Assignment& assignment, FileStore& store);
+
+    Assignment assignment;
+    PeerLinks peers;
+    Copier log_copier;
+    Copier bulk_copier;
+    std::optional<Runner> runner;
+  };
+
+  void prepare(const Assignment& assignment);
+  void commit(Work& work, const Commit& order);
+  void carry_out(Work& work, Order& order);
+  void save(const Assignment& assignment, Vote vote);
+  void stop_work();
+
+  std::mutex mutex_;
+  FileStore store_;
+  VoteFile vote_file_;
+  Lane janitor_;  // Removing gigabytes must not hold up a vote.
+  std::optional<Work> work_;
+};
+
+}  // namespace simclock::cluster

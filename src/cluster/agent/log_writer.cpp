@@ -1,0 +1,76 @@
+#include "cluster/agent/log_writer.h"
+
+#include <fcntl.h>
+
+#include "cluster/store/log_format.h"
+
+namespace simclock::cluster {
+namespace {
+
+// Several seconds of a large run, so that a checkpoint's writes do not stall the clock.
+constexpr uint64_t kMostUncommitted = 256 << 20;
+
+}  // namespace
+
+LogWriter::LogWriter(Assignment assignment, FileStore& store)
+    : assignment_(std::move(assignment)),
+      store_(store),
+      name_(log_name(assignment_.epoch, assignment_.session->host)),
+      thread_([this](const std::stop_token& stop) {
+        try {
+          write_until(stop);
+        } catch (const std::exception& error) {
+          assignment_.tell(Trouble{Trouble::Kind::kDisk, error.what()});
+        }
+      }) {}
+
+void LogWriter::append(engine::Recorded segment, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, stop, [this] { return appended_ - acknowledged_ < kMostUncommitted; });
+  appended_ += sizeof(LogFrame) + segment.segment.file.size();
+  waiting_.push_back(std::move(segment));
+  changed_.notify_all();
+}
+
+void LogWriter::acknowledge(const Ledger& ledger) {
+  const std::scoped_lock lock(mutex_);
+  for (const Stretch& stretch : ledger.stretches) {
+    for (const StoredFile& log : stretch.logs) {
+      acknowledged_ = log.name == name_ ? log.length : acknowledged_;
+    }
+  }
+  changed_.notify_all();
+}
+
+std::vector<engine::Recorded> LogWriter::await_batch(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, stop, [this] { return !waiting_.empty(); });
+  return stop.stop_requested() ? std::vector<engine::Recorded>{} : std::exchange(waiting_, {});
+}
+
+void LogWriter::write_until(const std::stop_token& stop) {
+  const std::filesystem::path path = store_.folder() / name_;
+  std::filesystem::create_directory(path.parent_path());
+  const auto log = FileDescriptor::open(path, O_WRONLY | O_CREAT | O_EXCL);
+  store_.sync({name_});
+  std::optional<FileStamp> as_left = stamp_of(path);
+  Checksum checksum;
+  for (auto batch = await_batch(stop); !batch.empty(); batch = await_batch(stop)) {
+    // Writing to a file that has been removed would succeed.
+    if (!as_left || stamp_of(path) != as_left) {
+      throw std::runtime_error(path.string() + " was removed or changed");
+    }
+    for (const auto& [shard, segment] : batch) {
+      const LogFrame frame = LogFrame::of(shard, segment.file.size());
+      for (const ByteView part : {bytes_of(frame), ByteView(segment.file)}) {
+        log.write_all(part);
+        checksum.add(part);
+      }
+    }
+    as_left = stamp_of(path);
+    sync_or_forget(path);
+    assignment_.tell(Logged{{name_, checksum.length(), checksum.value()}});
+  }
+}
+
+}  // namespace simclock::cluster

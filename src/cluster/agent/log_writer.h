@@ -1,0 +1,38 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "cluster/agent/assignment.h"
+#include "cluster/store/file_store.h"
+
+namespace simclock::cluster {
+
+// Appends the workers' segments to this host's log. All that arrives during one sync shares the next.
+class LogWriter {
+ public:
+  LogWriter(Assignment assignment, FileStore& store);
+
+  // Blocks while too much is not yet committed, which is how a slow disk anywhere slows the clock.
+  void append(engine::Recorded segment, const std::stop_token& stop);
+  // Notes how much of the log the ledger has.
+  void acknowledge(const Ledger& ledger);
+
+ private:
+  void write_until(const std::stop_token& stop);
+  std::vector<engine::Recorded> await_batch(const std::stop_token& stop);
+
+  Assignment assignment_;
+  FileStore& store_;
+  std::string name_;
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::vector<engine::Recorded> waiting_;
+  uint64_t appended_ = 0;
+  uint64_t acknowledged_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace simclock::cluster

@@ -1,0 +1,106 @@
+#include "cluster/agent/machine.h"
+
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "base/hash.h"
+#include "cluster/store/disk.h"
+
+namespace simclock::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kThisProgram = "/proc/self/exe";
+
+// The number after `label` in a file such as /proc/meminfo.
+std::optional<uint64_t> number_in(const fs::path& file, const std::string& label = "") {
+  const std::string text = read_if_there(file);
+  const size_t found = text.find(label);
+  uint64_t number = 0;
+  if (found == std::string::npos || !(std::istringstream(text.substr(found + label.size())) >> number)) {
+    return std::nullopt;
+  }
+  return number;
+}
+
+void apply_control_groups(Capacity& capacity) {
+  const std::string groups = read_if_there("/proc/self/cgroup");
+  const size_t unified = groups.find("0::/");
+  if (unified == std::string::npos) {
+    return;
+  }
+  const fs::path root = "/sys/fs/cgroup";
+  const size_t start = unified + 4;
+  fs::path group = root / groups.substr(start, groups.find('\n', start) - start);
+  for (; group != root.parent_path(); group = group.parent_path()) {
+    if (const auto limit = number_in(group / "memory.max")) {
+      const uint64_t used = number_in(group / "memory.stat", "anon ").value_or(0);
+      capacity.memory_bytes = std::min(capacity.memory_bytes, *limit - std::min(*limit, used));
+    }
+    uint64_t quota = 0;
+    uint64_t period = 0;
+    if (std::istringstream(read_if_there(group / "cpu.max")) >> quota >> period && period > 0) {
+      capacity.cores = std::clamp<uint64_t>(quota / period, 1, capacity.cores);
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<int> allowed_cpus() {
+  cpu_set_t allowed{};
+  sched_getaffinity(getpid(), sizeof allowed, &allowed);
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &allowed)) {
+      cpus.push_back(cpu);
+    }
+  }
+  return cpus;
+}
+
+Capacity measure_capacity(const fs::path& data_folder) {
+  // Machines that were cloned while running share a boot id.
+  const std::string identity =
+      read_if_there("/proc/sys/kernel/random/boot_id") + read_if_there("/proc/sys/kernel/hostname");
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  std::error_code error;
+  const fs::space_info space = fs::space(data_folder, error);
+  Capacity capacity{.machine = hash64(as_view(identity)),
+                    .cores = std::max<uint32_t>(allowed_cpus().size(), 1),
+                    .memory_bytes = number_in("/proc/meminfo", "MemAvailable:").value_or(0) * 1024,
+                    .disk_bytes = error ? 0 : space.available,
+                    .descriptors = descriptors.rlim_cur};
+  apply_control_groups(capacity);
+  return capacity;
+}
+
+std::optional<std::string> find_defect() {
+  if (prctl(PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_OFF, 0, 0, 0) != 0) {
+    return "its kernel lacks Syscall User Dispatch, which came with Linux 5.11";
+  }
+  if (access(worker_program().c_str(), X_OK) != 0) {
+    return "it cannot run " + worker_program().string();
+  }
+  return std::nullopt;
+}
+
+fs::path worker_program() { return fs::read_symlink(kThisProgram).parent_path() / "simclock-worker"; }
+
+uint64_t build_id() { return mix64(fingerprint_of(kThisProgram)) ^ fingerprint_of(worker_program()); }
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace simclock::cluster

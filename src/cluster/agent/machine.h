@@ -1,0 +1,31 @@
+#pragma once
+
+// What an agent finds out about the machine that it runs on.
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/transport/greeting.h"
+
+namespace simclock::cluster {
+
+// The cores that this process may run on.
+std::vector<int> allowed_cpus();
+
+// Control groups' limits included.
+Capacity measure_capacity(const std::filesystem::path& data_folder);
+
+// Why no guest could run here, if so.
+std::optional<std::string> find_defect();
+
+// simclock-worker, beside this program.
+std::filesystem::path worker_program();
+
+// Equal only where this program and its worker are the same, byte for byte.
+uint64_t build_id();
+
+void raise_descriptor_limit();
+
+}  // namespace simclock::cluster

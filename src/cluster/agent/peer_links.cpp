@@ -1,0 +1,52 @@
+#include "cluster/agent/peer_links.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/transport/mailbox.h"
+
+namespace simclock::cluster {
+namespace {
+
+constexpr size_t kCallsAtOnce = 16;
+
+}  // namespace
+
+void PeerLinks::add(HostId peer, std::unique_ptr<Channel> channel) {
+  // A stalled run sends nothing, so only the kernel's probes can tell a cut from a wait.
+  break_when_cut_off(channel->descriptor(), assignment_.session->directory.host_timeout);
+  const std::scoped_lock lock(mutex_);
+  links_.emplace(peer, std::move(channel));
+  added_.notify_all();
+}
+
+void PeerLinks::call(HostId peer, const std::stop_token& stop) {
+  const Session& session = *assignment_.session;
+  try {
+    add(peer, session.directory.call(peer, PeerCall{assignment_.epoch, session.host}, stop));
+  } catch (const NetworkError& error) {
+    if (!stop.stop_requested()) {
+      assignment_.tell(
+          Trouble{Trouble::Kind::kPeer, fmt::format("cannot reach {}: {}", host_name(peer), error.what()), peer});
+    }
+    throw;
+  }
+}
+
+std::optional<PeerLinks::Links> PeerLinks::connect(const Hosts& peers, const std::stop_token& stop) {
+  const std::vector<HostId> lower(peers.begin(), peers.lower_bound(assignment_.session->host));
+  try {
+    in_parallel(lower.size(), kCallsAtOnce, [&](size_t item, size_t) { call(lower[item], stop); });
+  } catch (const NetworkError&) {
+    return std::nullopt;
+  }
+  std::unique_lock lock(mutex_);
+  if (!added_.wait(lock, stop,
+                   [&] { return std::ranges::all_of(peers, [&](HostId peer) { return links_.contains(peer); }); })) {
+    return std::nullopt;
+  }
+  return std::exchange(links_, {});
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "cluster/agent/assignment.h"
+
+namespace simclock::cluster {
+
+// Brings together one epoch's links to the other hosts that have guests. The higher-numbered of two hosts calls.
+class PeerLinks {
+ public:
+  using Links = std::map<HostId, std::unique_ptr<engine::PeerLink>>;
+
+  explicit PeerLinks(Assignment assignment) : assignment_(std::move(assignment)) {}
+
+  // From any thread, and possibly before this host has been told to start.
+  void add(HostId peer, std::unique_ptr<Channel> channel);
+
+  // Returns nothing if stopped, or if a peer cannot be reached, which it tells the coordinator.
+  std::optional<Links> connect(const Hosts& peers, const std::stop_token& stop);
+
+ private:
+  void call(HostId peer, const std::stop_token& stop);
+
+  Assignment assignment_;
+  std::mutex mutex_;
+  std::condition_variable_any added_;
+  Links links_;
+};
+
+}  // namespace simclock::cluster

@@ -1,0 +1,190 @@
+#include "cluster/agent/runner.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/on_exit.h"
+#include "base/overloaded.h"
+#include "cluster/agent/core_claim.h"
+#include "cluster/agent/machine.h"
+
+namespace simclock::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Progress is told whenever the clock enters a new interval, which a fast run does every few milliseconds.
+constexpr Duration kLookEvery = 4ms;
+constexpr Duration kTellEvery = 100ms;
+
+int64_t slowest_interval(const engine::HostProgress& progress) {
+  Instant slowest = kNever;
+  for (const engine::ShardProgress& shard : progress.shards) {
+    slowest = std::min(slowest, shard.clock);
+  }
+  return slowest.time_since_epoch() / records::kInterval;
+}
+
+// A package may have been upgraded, or simclock built again, since the host joined.
+void check_unchanged(const Setup& setup) {
+  if (build_id() != setup.build) {
+    throw std::runtime_error("its build of simclock has changed since the run began");
+  }
+  for (const auto& [file, fingerprint] : setup.fingerprints) {
+    if (fingerprint_of(file) != fingerprint) {
+      throw std::runtime_error(fmt::format("its {} has changed since the run began", file));
+    }
+  }
+}
+
+}  // namespace
+
+Runner::Runner(Assignment assignment, FileStore& store, Copier& copier, PeerLinks& peers, Start start, fs::path scratch)
+    : assignment_(std::move(assignment)),
+      store_(store),
+      copier_(copier),
+      peers_(peers),
+      start_(std::move(start)),
+      scratch_(std::move(scratch)),
+      shards_(std::ranges::count(start_.plan.shards, assignment_.session->host, &engine::ShardSummary::host)),
+      log_(assignment_, store),
+      thread_([this](const std::stop_token& stop) {
+        try {
+          run(stop);
+        } catch (const std::exception& error) {
+          assignment_.tell(Trouble{Trouble::Kind::kHost, error.what()});
+        }
+      }) {}
+
+engine::HostJob Runner::prepare_job() {
+  const Setup& setup = *assignment_.session->setup;
+  check_unchanged(setup);
+  engine::HostJob job{.scenario = setup.scenario,
+                      .plan = start_.plan,
+                      .host = assignment_.session->host,
+                      .worker_program = worker_program(),
+                      .bundle_folder = scratch_ / "bundle",
+                      .scratch_folder = scratch_ / "work",
+                      .traced_guests = setup.settings.traced_guests};
+  fs::create_directories(job.scratch_folder);
+  unpack_bundle(setup.bundle, job.bundle_folder);
+  if (start_.from.at > kStart) {
+    job.restore = {start_.from.at, store_.folder() / start_.from.folder(), start_.network_pieces};
+  }
+  return job;
+}
+
+void Runner::run(const std::stop_token& stop) {
+  engine::HostJob job = prepare_job();
+  Hosts others;
+  for (const engine::ShardSummary& shard : job.plan.shards) {
+    others.insert(shard.host);
+  }
+  others.erase(job.host);
+  auto links = peers_.connect(others, stop);
+  if (!links) {
+    return;
+  }
+  const uint32_t core_limit = assignment_.session->setup->settings.core_limit;
+  const CoreClaim cores(std::min({shards_, allowed_cpus().size(), core_limit == 0 ? shards_ : core_limit}));
+  job.cpus = cores.cpus();
+  // The engine's threads may be blocked in the log, and must be let go however this function ends.
+  std::stop_source leaving;
+  engine::HostEngine engine(job, std::move(*links), [&](engine::EngineEvent event) {
+    std::visit(Overloaded{[&](engine::Recorded& segment) { log_.append(std::move(segment), leaving.get_token()); },
+                          [&](auto& other) { mailbox_.post([this, other = std::move(other)] { on_event(other); }); }},
+               event);
+  });
+  const OnExit let_go([&] { leaving.request_stop(); });
+  engine_ = &engine;
+  report_until(stop);
+}
+
+void Runner::report_until(const std::stop_token& stop) {
+  WallTime told_at;
+  int64_t told_interval = -1;
+  while (!stop.stop_requested()) {
+    mailbox_.run_next(kLookEvery, stop);
+    engine::HostProgress progress = engine_->progress();
+    const int64_t interval = slowest_interval(progress);
+    if (interval != told_interval || WallClock::now() >= told_at + kTellEvery) {
+      told_at = WallClock::now();
+      told_interval = interval;
+      assignment_.tell(Heartbeat{std::move(progress)});
+    }
+  }
+}
+
+void Runner::hold(Hold order) {
+  mailbox_.post([this, order] {
+    if (finished_ > 0) {
+      return assignment_.tell(Held{order.round, kNever});
+    }
+    round_ = order.round;
+    holding_.clear();
+    engine_->request_hold();
+  });
+}
+
+void Runner::end_hold(EndHold order) {
+  mailbox_.post([this, order] {
+    if (std::exchange(round_, std::nullopt) != order.round) {
+      return;
+    }
+    if (!order.at) {
+      return engine_->release();
+    }
+    const fs::path folder = store_.folder() / CheckpointId{assignment_.epoch, *order.at}.folder();
+    fs::create_directory(folder.parent_path());
+    fs::create_directory(folder);
+    engine_->checkpoint(*order.at, folder);
+  });
+}
+
+void Runner::on_event(engine::Holding event) {
+  holding_.push_back(event.at);
+  if (round_ && holding_.size() == shards_) {
+    assignment_.tell(Held{*round_, std::ranges::max(holding_)});
+  }
+}
+
+void Runner::on_event(const engine::CheckpointWritten& event) {
+  for (const std::string& piece : event.pieces) {
+    pieces_.push_back(fs::path(CheckpointId{assignment_.epoch, event.at}.folder()) / fs::path(piece).filename());
+  }
+  if (++checkpointed_ % shards_ == 0) {
+    copier_.seal_checkpoint(event.at, std::exchange(pieces_, {}));
+  }
+}
+
+void Runner::on_event(engine::Finished event) {
+  if (round_) {
+    assignment_.tell(Held{*round_, kNever});
+  }
+  outcome_.end = event.end;
+  outcome_.failures.insert(outcome_.failures.end(), event.failures.begin(), event.failures.end());
+  outcome_.reports.merge(event.reports);
+  if (++finished_ == shards_) {
+    assignment_.tell(Heartbeat{engine_->progress()});
+    assignment_.tell(Done{std::move(outcome_)});
+  }
+}
+
+void Runner::on_event(const engine::Broken& event) {
+  using Cause = engine::Broken::Cause;
+  switch (event.cause) {
+    case Cause::kWorkerDied:
+      return assignment_.tell(Trouble{Trouble::Kind::kWorker, event.reason});
+    case Cause::kHostUnfit:
+      return assignment_.tell(Trouble{Trouble::Kind::kHost, event.reason});
+    case Cause::kGuest:
+      return assignment_.tell(Trouble{Trouble::Kind::kGuest, event.reason});
+    case Cause::kPeerLink:
+      return assignment_.tell(Trouble{Trouble::Kind::kPeer,
+                                      fmt::format("lost its link to {}: {}", host_name(event.peer), event.reason),
+                                      event.peer});
+  }
+}
+
+}  // namespace simclock::cluster

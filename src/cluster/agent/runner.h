@@ -1,0 +1,54 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <thread>
+
+#include "cluster/agent/copier.h"
+#include "cluster/agent/log_writer.h"
+#include "cluster/agent/peer_links.h"
+
+namespace simclock::cluster {
+
+// Runs this host's workers for one epoch, on a thread of its own, and turns their events into the host's notices.
+class Runner {
+ public:
+  Runner(Assignment assignment, FileStore& store, Copier& copier, PeerLinks& peers, Start start,
+         std::filesystem::path scratch);
+
+  void hold(Hold order);
+  void end_hold(EndHold order);
+  void acknowledge(const Ledger& ledger) { log_.acknowledge(ledger); }
+
+ private:
+  void run(const std::stop_token& stop);
+  engine::HostJob prepare_job();
+  void report_until(const std::stop_token& stop);
+  void on_event(engine::Holding event);
+  void on_event(const engine::CheckpointWritten& event);
+  void on_event(engine::Finished event);
+  void on_event(const engine::Broken& event);
+
+  Assignment assignment_;
+  FileStore& store_;
+  Copier& copier_;
+  PeerLinks& peers_;
+  Start start_;
+  std::filesystem::path scratch_;
+  size_t shards_;
+  LogWriter log_;
+
+  // Only the mailbox's tasks touch these.
+  engine::HostEngine* engine_ = nullptr;
+  std::optional<uint64_t> round_;  // While the workers hold.
+  std::vector<Instant> holding_;
+  std::vector<std::string> pieces_;
+  size_t checkpointed_ = 0;
+  size_t finished_ = 0;
+  Outcome outcome_;
+
+  Mailbox mailbox_;
+  std::jthread thread_;
+};
+
+}  // namespace simclock::cluster

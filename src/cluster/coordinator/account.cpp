@@ -1,0 +1,105 @@
+#include "cluster/coordinator/account.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace simclock::cluster {
+namespace {
+
+constexpr size_t kMostListed = 5;
+// Below this, starting the programs is most of it.
+constexpr Duration kLeastCpuWorthWarning = 1s;
+
+std::string list_some(std::vector<std::string> items, const char* separator) {
+  if (items.size() > kMostListed) {
+    const size_t more = items.size() - (kMostListed - 1);
+    items.resize(kMostListed - 1);
+    items.push_back(fmt::format("and {} more", more));
+  }
+  return fmt::format("{}", fmt::join(items, separator));
+}
+
+// Six hundred guests of one program all have the same to say.
+void add_guest_warnings(Summary& summary, const Outcome& outcome, const scenario::Scenario& scenario) {
+  std::map<std::string, std::vector<std::string>> guests_by_warning;
+  for (const auto& [id, report] : outcome.reports) {
+    const scenario::Guest& guest = scenario.guests.at(id);
+    for (const std::string& warning : report.warnings) {
+      guests_by_warning[warning].push_back(guest.name);
+    }
+    if (guest.cpu == scenario::CpuMode::kModelled &&
+        report.real_cpu > std::max(outcome.end.time_since_epoch(), kLeastCpuWorthWarning)) {
+      guests_by_warning
+          ["used more real CPU time than the run's virtual length, which one core could not have given; "
+           "`cpu: measured` charges for it"]
+              .push_back(guest.name);
+    }
+  }
+  for (const auto& [warning, guests] : guests_by_warning) {
+    add_warning(summary, fmt::format("{}: {}", list_some(guests, ", "), warning));
+  }
+}
+
+}  // namespace
+
+void add_warning(Summary& summary, const std::string& warning) {
+  if (std::ranges::find(summary.warnings, warning) == summary.warnings.end()) {
+    summary.warnings.push_back(warning);
+  }
+}
+
+void describe_scenario(Summary& summary, const scenario::Scenario& scenario) {
+  summary.guests = scenario.guests.size();
+  summary.routers = scenario.network.routers.size();
+  summary.duration_ns = scenario.duration.count();
+  for (const std::string& warning : scenario.warnings) {
+    add_warning(summary, warning);
+  }
+}
+
+void describe_shown(Summary& summary, const Shown& shown) {
+  const records::Totals& totals = shown.totals;
+  summary.digest = totals.digest;
+  summary.packets = {totals.sent, totals.delivered, totals.dropped};
+  summary.lateness_ns = {totals.least_lateness.count(), totals.most_lateness.count()};
+  summary.virtual_seconds = seconds(shown.until.time_since_epoch());
+  summary.saved_until_ns = std::min(std::max(summary.saved_until_ns, to_ns(shown.saved_until)), to_ns(shown.until));
+}
+
+void describe_recoveries(Summary& summary, const std::vector<Recovery>& recoveries) {
+  summary.recoveries.clear();
+  for (const Recovery& each : recoveries) {
+    summary.recoveries.push_back({each.lost, each.cause, to_ns(each.at), to_ns(each.resumed_from), seconds(each.wall)});
+  }
+}
+
+void describe_wall_time(Summary& summary, double wall_seconds) {
+  summary.wall_seconds = wall_seconds;
+  summary.slowdown = summary.virtual_seconds > 0 ? wall_seconds / summary.virtual_seconds : 0;
+}
+
+void describe_outcome(Summary& summary, const Outcome& outcome, const scenario::Scenario& scenario) {
+  std::vector<std::string> failures = outcome.failures;
+  std::ranges::sort(failures);
+  summary.status = failures.empty() ? "completed" : "failed";
+  summary.reason = list_some(failures, "; ");
+  summary.ended = true;
+  summary.tcp = {};
+  for (const auto& [guest, report] : outcome.reports) {
+    summary.tcp.retransmits += report.tcp_retransmits;
+    summary.tcp.timeouts += report.tcp_timeouts;
+  }
+  add_guest_warnings(summary, outcome, scenario);
+}
+
+std::vector<Usage::Guest> guest_usage(const Outcome& outcome, const scenario::Scenario& scenario) {
+  std::vector<Usage::Guest> guests;
+  for (const auto& [guest, report] : outcome.reports) {
+    guests.push_back({scenario.guests.at(guest).name, report.system_calls, report.tcp_retransmits, report.tcp_timeouts,
+                      report.kernel_bytes, seconds(report.real_cpu)});
+  }
+  return guests;
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,22 @@
+#pragma once
+
+// How what a run has agreed on and shown goes into summary.json and usage.json.
+
+#include "cluster/coordinator/archive.h"
+#include "cluster/results/documents.h"
+
+namespace simclock::cluster {
+
+inline double seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
+
+void add_warning(Summary& summary, const std::string& warning);
+void describe_scenario(Summary& summary, const scenario::Scenario& scenario);
+void describe_shown(Summary& summary, const Shown& shown);
+void describe_recoveries(Summary& summary, const std::vector<Recovery>& recoveries);
+void describe_wall_time(Summary& summary, double wall_seconds);
+// Sets the status too. For when the outcome is committed and all its records are shown.
+void describe_outcome(Summary& summary, const Outcome& outcome, const scenario::Scenario& scenario);
+
+std::vector<Usage::Guest> guest_usage(const Outcome& outcome, const scenario::Scenario& scenario);
+
+}  // namespace simclock::cluster

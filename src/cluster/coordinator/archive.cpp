@@ -1,0 +1,147 @@
+#include "cluster/coordinator/archive.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/protocol/election.h"
+#include "cluster/store/log_format.h"
+#include "cluster/transport/mailbox.h"
+#include "scenario/units.h"
+
+namespace simclock::cluster {
+namespace {
+
+constexpr size_t kLogsAtOnce = 8;
+
+// Reads on from where the parser stands.
+void read_log(RemoteFiles& remote, HostId host, const StoredFile& log, LogParser& parser,
+              const LogParser::OnSegment& on_segment, const std::stop_token& stop) {
+  try {
+    const uint64_t from = parser.rewind();
+    remote.read(
+        host, {log.name, from, log.length - from}, [&](ByteView chunk) { parser.feed(chunk, on_segment); }, stop);
+  } catch (const NetworkError& error) {
+    throw LogUnavailable(error.what());
+  } catch (const records::DamagedRecords&) {
+    // Reported below, like a copy that is cut short.
+  }
+  if (parser.rewind() != log.length) {
+    throw LogUnavailable(fmt::format("its copy of {} is gone or damaged", log.name));
+  }
+}
+
+}  // namespace
+
+bool is_repeatable(const scenario::Scenario& scenario) {
+  return std::ranges::none_of(scenario.guests,
+                              [](const auto& guest) { return guest.cpu == scenario::CpuMode::kMeasured; });
+}
+
+Archive::Archive(const std::filesystem::path& folder, const scenario::Scenario& scenario)
+    : scenario_(scenario), repeatable_(is_repeatable(scenario)), writer_(folder, scenario) {
+  shown_ = {.until = writer_.publish(kStart), .totals = writer_.totals()};
+}
+
+records::SegmentSummary Archive::take(records::TapeId tape, ByteView segment, Instant final_before) {
+  records::SegmentSummary summary = records::check_segment(segment);
+  const std::scoped_lock lock(mutex_);
+  if (const auto difference = repeatable_ ? blocks_.add(segment) : std::nullopt) {
+    throw std::runtime_error(fmt::format(
+        "guest {} repeated differently after a recovery: its {} in the {} from {} are not as recorded before; "
+        "something "
+        "that it reads from its host has changed",
+        scenario_.guests.at(difference->guest).name, difference->what, scenario::format_duration(records::kInterval),
+        scenario::format_duration(difference->from.time_since_epoch())));
+  }
+  if (repeatable_ || summary.from < final_before) {
+    writer_.add(tape, segment);
+  } else {
+    withheld_.push_back({tape, summary.from, Bytes(segment.begin(), segment.end())});
+  }
+  return summary;
+}
+
+Gathered Archive::gather(const Gather& request, RemoteFiles& remote, const std::stop_token& stop) {
+  Gathered gathered{request.epoch, request.owner, request.log};
+  LogParser parser(request.from);
+  const auto on_segment = [&](uint32_t shard, ByteView segment) {
+    gathered.segments.push_back({shard, take({request.epoch.number, shard}, segment, kStart)});
+  };
+  read_log(remote, request.owner, request.log, parser, on_segment, stop);
+  return gathered;
+}
+
+void Archive::read_old_log(const StoredFile& log, uint32_t epoch, Instant final_before, RemoteFiles& remote,
+                           std::vector<HostId> sources, const std::stop_token& stop) {
+  LogParser parser(0);
+  const auto on_segment = [&](uint32_t shard, ByteView segment) { take({epoch, shard}, segment, final_before); };
+  // Each copy may be damaged in a different place, so go round for as long as any of them gets further.
+  for (uint64_t before = -1; std::exchange(before, parser.rewind()) != parser.rewind();) {
+    for (const HostId source : sources) {
+      try {
+        return read_log(remote, source, log, parser, on_segment, stop);
+      } catch (const LogUnavailable&) {
+        continue;
+      }
+    }
+  }
+  throw LogUnavailable(describe_lost_file(log.name));
+}
+
+void Archive::catch_up(const Ledger& ledger, const Directory& directory, const std::vector<HostId>& sources,
+                       const std::stop_token& stop) {
+  blocks_.forget_before(ledger.checkpoint.at);
+  std::vector<RemoteFiles> remotes;
+  std::generate_n(std::back_inserter(remotes), kLogsAtOnce, [&] { return RemoteFiles(directory); });
+  std::optional<LogUnavailable> lost;
+  for (auto stretch = ledger.stretches.begin(); stretch != ledger.stretches.end(); ++stretch) {
+    const Instant final_before = stretch + 1 == ledger.stretches.end() ? ledger.checkpoint.at : (stretch + 1)->from;
+    in_parallel(stretch->logs.size(), remotes.size(), [&](size_t item, size_t thread) {
+      try {
+        read_old_log(stretch->logs[item], stretch->epoch, final_before, remotes[thread], sources, stop);
+      } catch (const LogUnavailable& error) {
+        const std::scoped_lock lock(mutex_);
+        lost = error;
+      }
+    });
+  }
+  withheld_.clear();
+  if (lost) {
+    throw LogUnavailable(*lost);
+  }
+}
+
+Shown Archive::publish(const Ledger& ledger) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(withheld_, [&](const Withheld& each) {
+    const bool is_final = each.tape.epoch == ledger.checkpoint.epoch.number && each.from < ledger.checkpoint.at;
+    if (is_final) {
+      writer_.add(each.tape, each.segment);
+    }
+    return is_final || each.tape.epoch < ledger.version.epoch.number;
+  });
+  blocks_.forget_before(ledger.checkpoint.at);
+  if (!ledger.outcome) {
+    shown_.until = writer_.publish(ledger.shown_until);
+  } else if (!finished_) {
+    writer_.finish(ledger.outcome->end);
+    finished_ = true;
+    shown_.until = ledger.outcome->end;
+  }
+  shown_.saved_until = std::min(ledger.saved_until, shown_.until);
+  shown_.totals = writer_.totals();
+  return shown_;
+}
+
+void Archive::sync() {
+  const std::scoped_lock lock(mutex_);
+  writer_.sync();
+}
+
+Shown Archive::shown() {
+  const std::scoped_lock lock(mutex_);
+  return shown_;
+}
+
+}  // namespace simclock::cluster

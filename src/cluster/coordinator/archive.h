@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <filesystem>
+#include <mutex>
+#include <stdexcept>
+
+#include "cluster/protocol/world.h"
+#include "cluster/transport/directory.h"
+#include "records/store/block_index.h"
+#include "records/store/results_writer.h"
+
+namespace simclock::cluster {
+
+// Whether a repeat of any stretch of the scenario must come out the same.
+bool is_repeatable(const scenario::Scenario& scenario);
+
+// A host cannot give a sound copy of a log.
+class LogUnavailable : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct Shown {
+  Instant until;
+  Instant saved_until;
+  records::Totals totals;
+};
+
+// Brings records from the hosts' logs into the results folder, and checks that what is repeated comes out as before.
+// Any thread may call it. A difference, like a failure of the folder's disk, throws std::runtime_error.
+class Archive {
+ public:
+  Archive(const std::filesystem::path& folder, const scenario::Scenario& scenario);
+
+  // Both throw LogUnavailable; catch_up only after it has read all else.
+  Gathered gather(const Gather& request, RemoteFiles& remote, const std::stop_token& stop);
+  void catch_up(const Ledger& ledger, const Directory& directory, const std::vector<HostId>& sources,
+                const std::stop_token& stop);
+
+  // The ledger's logs must all have been read.
+  Shown publish(const Ledger& ledger);
+  void sync();
+  [[nodiscard]] Shown shown();
+
+ private:
+  struct Withheld {
+    records::TapeId tape;
+    Instant from;
+    Bytes segment;
+  };
+
+  records::SegmentSummary take(records::TapeId tape, ByteView segment, Instant final_before);
+  void read_old_log(const StoredFile& log, uint32_t epoch, Instant final_before, RemoteFiles& remote,
+                    std::vector<HostId> sources, const std::stop_token& stop);
+
+  const scenario::Scenario& scenario_;
+  bool repeatable_;
+  std::mutex mutex_;
+  records::ResultsWriter writer_;
+  records::BlockIndex blocks_;
+  // In a run that does not repeat, what follows the last checkpoint may yet be replaced.
+  std::deque<Withheld> withheld_;
+  Shown shown_;
+  bool finished_ = false;
+};
+
+}  // namespace simclock::cluster

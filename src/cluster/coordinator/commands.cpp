@@ -1,0 +1,214 @@
+#include "cluster/coordinator/commands.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "cluster/agent/agent.h"
+#include "cluster/agent/hosted_run.h"
+#include "cluster/agent/machine.h"
+#include "cluster/coordinator/coordinator.h"
+#include "cluster/coordinator/host_files.h"
+#include "cluster/coordinator/site.h"
+#include "scenario/shadow/output_layout.h"
+#include "scenario/units.h"
+
+namespace simclock::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Local agents are killed rather than waited for, so what they would have removed is removed here.
+void tidy_local_hosts(const ResultsFolder& folder, const Summary& summary) {
+  std::error_code ignored;
+  for (HostId host = 0; summary.cluster_file.empty() && host < summary.hosts; ++host) {
+    const fs::path run = run_folder(LocalAgents::data_folder(folder.path(), host), summary.run);
+    fs::remove_all(run / kScratchFolder, ignored);
+    if (summary.ended) {
+      fs::remove_all(run / kCheckpointsFolder, ignored);
+    }
+  }
+}
+
+Summary coordinate(const Invocation& invocation, ResultsFolder& folder, Site& site, const SetupFile& setup,
+                   Placer& placer, Summary summary, Coordinator::Beginning beginning) {
+  site.directory().host_timeout = setup.setup.settings.host_timeout;
+  Reporter reporter(folder, setup.setup.scenario, std::move(summary), site.host_entries(), invocation.observer,
+                    invocation.began);
+  Archive archive(folder.path(), setup.setup.scenario);
+  Coordinator coordinator(site.directory(), setup, placer, archive, reporter);
+  summary = coordinator.run(std::move(beginning), [&] {
+    site.reap();
+    return invocation.interrupts();
+  });
+  scenario::add_shadow_layout(setup.setup.scenario, folder.path());
+  return summary;
+}
+
+Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std::string& id,
+                 const scenario::Scenario& scenario, const RunSettings& settings, uint32_t local_hosts) {
+  Site site(invocation.cluster_file, folder.path(), local_hosts, id);
+  Placer placer(scenario, settings);
+  auto own_part = std::async(std::launch::async, [&] {
+    return Setup{.scenario = scenario, .settings = settings, .build = build_id(), .bundle = pack_bundle(scenario)};
+  });
+  std::vector<Contact> contacts = survey(site.directory(), files_taken_from_hosts(scenario));
+  Setup setup = own_part.get();
+  setup.hosts = contacts.size();
+  setup.fingerprints = usual_fingerprints(contacts);
+  for (const scenario::Guest& guest : scenario.guests) {
+    if (guest.host.value_or(0) >= setup.hosts) {
+      throw InputError(fmt::format("guest {} asks for host {}, but the run has only {} (numbered from 0)", guest.name,
+                                   guest.host.value_or(0), setup.hosts));
+    }
+  }
+  const fs::path& cluster_file = invocation.cluster_file;
+  return coordinate(invocation, folder, site, SetupFile(std::move(setup)), placer,
+                    {.run = id, .cluster_file = cluster_file.empty() ? "" : fs::absolute(cluster_file)},
+                    {.contacts = std::move(contacts), .seed = History{}, .needs_every_host = true});
+}
+
+// The summary of the run that a command is about, as far as the folder and the flags give it.
+Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const std::string& run) {
+  const bool named = !run.empty() && !invocation.cluster_file.empty();
+  if (!named && !folder.summary()) {
+    throw InputError(fmt::format("{} holds no run: it has no summary.json. With --cluster and --run, none is needed",
+                                 invocation.results.string()));
+  }
+  folder.lock();
+  Summary summary = folder.summary().value_or(Summary{.run = run});
+  if (!run.empty() && summary.run != run) {
+    throw InputError(fmt::format("{} holds another run, {}", invocation.results.string(), summary.run));
+  }
+  if (!invocation.cluster_file.empty()) {
+    summary.cluster_file = fs::absolute(invocation.cluster_file);
+  }
+  return summary;
+}
+
+Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Resumption& resumption, Summary summary) {
+  Site site(summary.cluster_file, folder.path(), summary.hosts, summary.run);
+  const std::vector<Contact> surveyed = site.survey_run();
+  Setup stored = site.fetch_setup(surveyed);
+  if (stored.build != build_id()) {
+    throw InputError("this is a different build of simclock from the one that began the run, and could not repeat it");
+  }
+  resumption.adjust(stored.settings);
+  const SetupFile setup(std::move(stored));
+  Coordinator::Beginning beginning;
+  const std::map<HostId, Vote> votes = votes_of(surveyed);
+  std::optional<History> newest = newest_history(votes);
+  if (resumption.as_new_run) {
+    beginning.seed = newest.value_or(History{});
+    Ledger& ledger = beginning.seed->ledger;
+    ledger.electorates.clear();
+    ledger.version = {{std::max(ledger.version.epoch.number, summary.epoch)}};
+    beginning.adopts = std::exchange(summary.run, new_run_id());
+    site.directory().run = summary.run;
+    add_warning(summary, "this run goes on from run " + beginning.adopts);
+  } else if (!newest && votes.size() >= setup.setup.hosts && summary.virtual_seconds == 0) {
+    // The first coordinator was stopped before its first commit.
+    beginning.seed = History{};
+  }
+  Placer placer(setup.setup.scenario, setup.setup.settings);
+  beginning.contacts.resize(surveyed.size());
+  in_parallel(surveyed.size(), surveyed.size(), [&](size_t host, size_t) {
+    beginning.contacts[host] = surveyed[host].channel ? inquire(site.directory(), host, setup.fingerprinted_files())
+                                                      : Contact{.problem = surveyed[host].problem};
+  });
+  return coordinate(invocation, folder, site, setup, placer, std::move(summary), std::move(beginning));
+}
+
+void describe_collected(Summary& summary, const Ledger& ledger, const scenario::Scenario& scenario, bool whole) {
+  describe_scenario(summary, scenario);
+  if (summary.recoveries.empty()) {
+    describe_recoveries(summary, ledger.recoveries);
+  }
+  summary.copies = std::min<size_t>(ledger.electorates.back().size(), 2);
+  if (ledger.outcome && whole) {
+    describe_outcome(summary, *ledger.outcome, scenario);
+  } else if (summary.status == "running") {
+    summary.status = "interrupted";
+    summary.reason = "the run had not ended when its records were collected";
+  }
+  describe_wall_time(summary, summary.wall_seconds);
+}
+
+}  // namespace
+
+std::string new_run_id() {
+  return fmt::format("{:%Y%m%d-%H%M%S}-{:08x}", fmt::gmtime(std::time(nullptr)), static_cast<uint32_t>(random_id()));
+}
+
+Summary start_run(const Invocation& invocation, const std::string& id, const scenario::Scenario& scenario,
+                  const RunSettings& settings, uint32_t local_hosts) {
+  ResultsFolder folder(invocation.results);
+  folder.lock();
+  if (const auto name = folder.occupied_name()) {
+    throw InputError(fmt::format("{} already holds a run (it has {}); choose another --out, or use `simclock resume`",
+                                 invocation.results.string(), *name));
+  }
+  try {
+    Summary summary = start_in(folder, invocation, id, scenario, settings, local_hosts);
+    tidy_local_hosts(folder, summary);
+    return summary;
+  } catch (const InputError&) {
+    folder.remove_run();
+    throw;
+  }
+}
+
+Summary resume_run(const Invocation& invocation, const Resumption& resumption) {
+  ResultsFolder folder(invocation.results);
+  Summary summary = identify_run(folder, invocation, resumption.run);
+  if (!summary.ended) {
+    summary = resume_in(folder, invocation, resumption, std::move(summary));
+    tidy_local_hosts(folder, summary);
+  }
+  return summary;
+}
+
+Summary collect_run(const Invocation& invocation, const std::string& run) {
+  ResultsFolder folder(invocation.results);
+  Summary summary = identify_run(folder, invocation, run);
+  Site site(summary.cluster_file, folder.path(), summary.hosts, summary.run);
+  const std::vector<Contact> contacts = site.survey_run();
+  const Setup setup = site.fetch_setup(contacts);
+  const std::map<HostId, Vote> votes = votes_of(contacts);
+  std::optional<History> newest = newest_history(votes);
+  if (!newest) {
+    throw std::runtime_error("no host that answers has saved anything of run " + summary.run);
+  }
+  std::vector<HostId> sources;
+  for (const auto& [host, vote] : votes) {
+    sources.push_back(host);
+  }
+  Archive archive(folder.path(), setup.scenario);
+  Ledger& ledger = newest->ledger;
+  std::string loss;
+  try {
+    archive.catch_up(ledger, site.directory(), sources, {});
+  } catch (const LogUnavailable& error) {
+    loss = fmt::format(": {}", error.what());
+    ledger.outcome.reset();
+  }
+  const Instant promised = std::max(at_ns(summary.saved_until_ns), ledger.shown_until);
+  const Shown shown = archive.publish(ledger);
+  archive.sync();
+  summary.hosts = std::max<uint64_t>(summary.hosts, setup.hosts);
+  describe_shown(summary, shown);
+  describe_collected(summary, ledger, setup.scenario, loss.empty());
+  if (shown.until < promised) {
+    summary.status = "failed";
+    summary.reason = fmt::format("records were saved until {}, but reach only {} now{}",
+                                 scenario::format_duration(promised.time_since_epoch()),
+                                 scenario::format_duration(shown.until.time_since_epoch()), loss);
+  }
+  folder.write(summary);
+  if (shown.until < promised) {
+    throw std::runtime_error(summary.reason);
+  }
+  return summary;
+}
+
+}  // namespace simclock::cluster

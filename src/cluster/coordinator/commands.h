@@ -1,0 +1,39 @@
+#pragma once
+
+// What `run`, `resume` and `collect` do. Each returns the summary that it wrote, and throws InputError if it started
+// nothing.
+
+#include <filesystem>
+#include <string>
+
+#include "cluster/coordinator/reporter.h"
+#include "cluster/store/setup.h"
+
+namespace simclock::cluster {
+
+struct Invocation {
+  std::filesystem::path results;
+  std::filesystem::path cluster_file;  // Empty for local agents; for a run that exists, for those that it had.
+  Observer observer;
+  std::function<int()> interrupts;  // How often the user has asked to stop.
+  WallTime began;
+};
+
+// When it began, and a random part.
+std::string new_run_id();
+
+Summary start_run(const Invocation& invocation, const std::string& id, const scenario::Scenario& scenario,
+                  const RunSettings& settings, uint32_t local_hosts);
+
+struct Resumption {
+  std::string run;  // Empty for the one in the results folder.
+  bool as_new_run = false;
+  std::function<void(RunSettings&)> adjust = [](RunSettings&) {};
+};
+
+Summary resume_run(const Invocation& invocation, const Resumption& resumption);
+
+// Throws std::runtime_error, once it has gathered all that it can, if records that were saved are lost.
+Summary collect_run(const Invocation& invocation, const std::string& run);
+
+}  // namespace simclock::cluster

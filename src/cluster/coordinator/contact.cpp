@@ -1,0 +1,145 @@
+#include "cluster/coordinator/contact.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/transport/mailbox.h"
+#include "cluster/transport/wire.h"
+#include "scenario/units.h"
+
+namespace simclock::cluster {
+namespace {
+
+// A host that has shown that it is alive may still need to read or sync large files.
+constexpr Duration kTimeToAnswer = 60s;
+constexpr uint64_t kLeastFreeDisk = 16 << 20;
+// For the agent itself; and for each other host, its link and the copying of files both ways.
+constexpr uint64_t kOwnDescriptors = 192;
+constexpr uint64_t kDescriptorsPerHost = 4;
+
+std::optional<std::string> differing_file(const Facts& facts, const Setup& setup) {
+  for (const auto& [file, expected] : setup.fingerprints) {
+    const auto found = facts.fingerprints.find(file);
+    if (found == facts.fingerprints.end() || found->second == expected) {
+      continue;
+    }
+    return found->second == 0 ? fmt::format("it has no {}", file)
+                              : fmt::format("its {} differs from the one that the run uses", file);
+  }
+  for (const scenario::Guest& guest : setup.scenario.guests) {
+    for (const scenario::Process& process : guest.processes) {
+      if (const auto found = facts.fingerprints.find(process.program);
+          found != facts.fingerprints.end() && found->second == 0) {
+        return fmt::format("it has no {}, which {} runs", process.program, guest.name);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+SetupFile::SetupFile(Setup contents)
+    : setup(std::move(contents)), bytes(encode_setup(setup)), checksum(setup_checksum(bytes).value_or(0)) {}
+
+std::vector<std::string> SetupFile::fingerprinted_files() const {
+  std::vector<std::string> files;
+  for (const auto& [file, fingerprint] : setup.fingerprints) {
+    files.push_back(file);
+  }
+  return files;
+}
+
+Contact inquire(const Directory& directory, HostId host, const std::vector<std::string>& files,
+                const std::stop_token& stop) {
+  Contact contact;
+  try {
+    contact.channel = directory.call(host, Inquiry{files}, stop);
+    contact.facts = hear<Facts>(*contact.channel, {kTimeToAnswer, stop});
+  } catch (const NetworkError& error) {
+    contact.reject(error.what());
+  }
+  return contact;
+}
+
+std::vector<Contact> survey(const Directory& directory, const std::vector<std::string>& files) {
+  std::vector<Contact> contacts(directory.addresses.size());
+  in_parallel(contacts.size(), contacts.size(),
+              [&](size_t host, size_t) { contacts[host] = inquire(directory, host, files); });
+  return contacts;
+}
+
+Fingerprints usual_fingerprints(const std::vector<Contact>& contacts) {
+  std::map<std::pair<std::string, uint64_t>, size_t> hosts_with;
+  Fingerprints usual;
+  for (const Contact& contact : contacts) {
+    for (const auto& [file, fingerprint] : contact.facts.fingerprints) {
+      const size_t count = ++hosts_with[{file, fingerprint}];
+      if (uint64_t& leader = usual[file]; leader == 0 || (fingerprint != 0 && count > hosts_with[{file, leader}])) {
+        leader = fingerprint;
+      }
+    }
+  }
+  return usual;
+}
+
+std::optional<std::string> objection(const Facts& facts, const Setup& setup) {
+  if (facts.defect) {
+    return facts.defect;
+  }
+  if (facts.build != setup.build) {
+    return "it runs a different build of simclock";
+  }
+  if (const uint64_t needed = kOwnDescriptors + kDescriptorsPerHost * setup.hosts;
+      facts.capacity.descriptors < needed) {
+    return fmt::format("it may open only {} file descriptors, and needs {}; raise `ulimit -Hn`",
+                       facts.capacity.descriptors, needed);
+  }
+  uint64_t needed = kLeastFreeDisk;
+  for (const BundleEntry& entry : setup.bundle) {
+    needed += 2 * entry.contents.size();  // Once in the setup, and once unpacked.
+  }
+  if (facts.capacity.disk_bytes < needed) {
+    return fmt::format("its disk has {} of free space in {}, and it needs at least {}",
+                       scenario::format_bytes(facts.capacity.disk_bytes), facts.data_folder,
+                       scenario::format_bytes(needed));
+  }
+  return differing_file(facts, setup);
+}
+
+void enlist(Contact& contact, Join join, const SetupFile& setup, const std::stop_token& stop) {
+  if (!contact.channel) {
+    return;
+  }
+  if (const auto why = objection(contact.facts, setup.setup)) {
+    return contact.reject(*why);
+  }
+  const Patience patience{kTimeToAnswer, stop};
+  join.setup_bytes = contact.facts.setup_checksum == setup.checksum ? 0 : setup.bytes.size();
+  try {
+    say(*contact.channel, join, patience);
+    for (size_t sent = 0; sent < join.setup_bytes; sent += kChunkBytes) {
+      contact.channel->send_and_wait(as_view(std::string_view(setup.bytes).substr(sent, kChunkBytes)), patience);
+    }
+    contact.joined = hear<Joined>(*contact.channel, patience);
+  } catch (const NetworkError& error) {
+    return contact.reject(error.what());
+  }
+  if (contact.joined.refusal) {
+    contact.reject(*contact.joined.refusal);
+  }
+}
+
+std::string list_problems(const Directory& directory, const std::vector<Contact>& contacts) {
+  std::vector<std::string> lines;
+  for (HostId host = 0; host < contacts.size(); ++host) {
+    if (!contacts[host].channel) {
+      lines.push_back(
+          fmt::format("{} ({}): {}", host_name(host), directory.addresses[host].text(), contacts[host].problem));
+    }
+  }
+  return fmt::format("{}", fmt::join(lines, "\n"));
+}
+
+}  // namespace simclock::cluster

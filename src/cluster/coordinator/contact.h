@@ -1,0 +1,55 @@
+#pragma once
+
+// The first words with an agent: what it is like, whether it will do, and making it a host of the run.
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/store/setup.h"
+#include "cluster/transport/directory.h"
+
+namespace simclock::cluster {
+
+struct Contact {
+  std::unique_ptr<Channel> channel;  // Null if the host could not be reached, or will not do.
+  std::string problem;
+  Facts facts;
+  Joined joined;
+
+  void reject(std::string why) {
+    channel.reset();
+    problem = std::move(why);
+  }
+};
+
+// A run's setup, and the same as hosts store it.
+struct SetupFile {
+  explicit SetupFile(Setup contents);
+
+  Setup setup;
+  std::string bytes;
+  uint64_t checksum = 0;
+
+  [[nodiscard]] std::vector<std::string> fingerprinted_files() const;
+};
+
+Contact inquire(const Directory& directory, HostId host, const std::vector<std::string>& files,
+                const std::stop_token& stop = {});
+// Of all hosts at once.
+std::vector<Contact> survey(const Directory& directory, const std::vector<std::string>& files);
+
+// What most of the hosts have, so that it is the odd one out that gets named.
+Fingerprints usual_fingerprints(const std::vector<Contact>& contacts);
+
+// Why a host with these facts must not run this setup, if so.
+std::optional<std::string> objection(const Facts& facts, const Setup& setup);
+
+// Checks a host that has answered an inquiry, and sends it the setup if it lacks it. Rejects the contact on failure.
+void enlist(Contact& contact, Join join, const SetupFile& setup, const std::stop_token& stop = {});
+
+// "host1 (rack1-b:7400): ..." for each host with a problem, one a line.
+std::string list_problems(const Directory& directory, const std::vector<Contact>& contacts);
+
+}  // namespace simclock::cluster

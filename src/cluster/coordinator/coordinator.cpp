@@ -1,0 +1,201 @@
+#include "cluster/coordinator/coordinator.h"
+
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "scenario/units.h"
+
+namespace simclock::cluster {
+namespace {
+
+constexpr Duration kTickEvery = 10ms;
+constexpr size_t kReaders = 16;
+
+Policy policy_for(const Setup& setup) {
+  return {.coordinator = static_cast<uint32_t>(random_id()),
+          .repeatable = is_repeatable(setup.scenario),
+          .checkpoint_every = setup.settings.checkpoint_every,
+          .host_timeout = setup.settings.host_timeout};
+}
+
+}  // namespace
+
+Coordinator::Coordinator(const Directory& directory, const SetupFile& setup, Placer& placer, Archive& archive,
+                         Reporter& reporter)
+    : directory_(directory),
+      setup_(setup),
+      placer_(placer),
+      archive_(archive),
+      reporter_(reporter),
+      leader_(policy_for(setup.setup), *this, WallClock::now()) {}
+
+Summary Coordinator::run(Beginning beginning, const std::function<int()>& interrupts) {
+  connect(beginning);
+  leader_.tick(WallClock::now());
+  if (beginning.seed) {
+    leader_.found(std::move(*beginning.seed));
+  } else {
+    leader_.resume(reporter_.board().high_water());
+  }
+  loop(interrupts);
+  Verdict verdict = leader_.verdict().value_or(Verdict{});
+  links_.clear();
+  readers_.clear();
+  publisher_.reset();
+  if (verdict.kind == Verdict::Kind::kUnfit) {
+    throw InputError(verdict.reason);
+  }
+  try {
+    if (committed_ && caught_up_) {
+      reporter_.on_shown(*committed_, archive_.publish(*committed_));
+    }
+    archive_.sync();
+  } catch (const std::runtime_error& error) {
+    verdict = verdict.kind == Verdict::Kind::kFailed ? verdict : Verdict{Verdict::Kind::kFailed, error.what()};
+  }
+  return reporter_.conclude(leader_, verdict, archive_.shown());
+}
+
+void Coordinator::connect(Beginning& beginning) {
+  std::vector<Contact>& contacts = beginning.contacts;
+  const auto join_of = [&](HostId host) {
+    Join join{host, directory_.addresses, directory_.host_timeout, 0, beginning.adopts};
+    if (const HostId next = (host + 1) % contacts.size(); next != host && !directory_.addresses[next].host.empty()) {
+      join.time_against = next;
+    }
+    return join;
+  };
+  in_parallel(contacts.size(), contacts.size(),
+              [&](size_t host, size_t) { enlist(contacts[host], join_of(host), setup_); });
+  if (const std::string problems = list_problems(directory_, contacts);
+      beginning.needs_every_host && !problems.empty()) {
+    throw InputError(problems);
+  }
+  leader_.tick(WallClock::now());
+  for (HostId host = 0; host < contacts.size(); ++host) {
+    if (!contacts[host].channel) {
+      on_rejected(host, contacts[host].problem);
+    }
+    links_.emplace_back(directory_, setup_, join_of(host), std::move(contacts[host]), mailbox_,
+                        static_cast<Listener&>(*this));
+  }
+}
+
+void Coordinator::loop(const std::function<int()>& interrupts) {
+  int interrupts_seen = 0;
+  WallTime ticked_at;
+  while (!leader_.verdict()) {
+    try {
+      mailbox_.run_next(kTickEvery);
+      if (const WallTime now = WallClock::now(); now >= ticked_at + kTickEvery) {
+        leader_.tick(ticked_at = now);
+        watch_guests();
+        for (const int asked = interrupts(); interrupts_seen < asked; ++interrupts_seen) {
+          leader_.interrupt();
+        }
+      }
+      reporter_.tick(leader_);
+    } catch (const std::exception& error) {
+      leader_.end({Verdict::Kind::kFailed, error.what()});
+    }
+  }
+}
+
+void Coordinator::watch_guests() {
+  const auto holdup = leader_.term() != nullptr ? reporter_.board().holdup() : std::nullopt;
+  if (holdup && holdup->guest && holdup->computing_for > setup_.setup.settings.stuck_timeout) {
+    leader_.end({Verdict::Kind::kFailed,
+                 fmt::format("guest {} on {} computed for {} without its clock moving. If it is spinning on the time, "
+                             "give it `cpu: measured`; if it is just slow, raise --stuck-timeout",
+                             setup_.setup.scenario.guests.at(*holdup->guest).name, host_name(holdup->host),
+                             scenario::format_duration(holdup->computing_for))});
+  }
+}
+
+void Coordinator::fail_later(const std::string& reason) {
+  mailbox_.post([this, reason] { leader_.end({Verdict::Kind::kFailed, reason}); });
+}
+
+void Coordinator::drop(HostId host, const std::string& cause, Duration rest) {
+  links_[host].drop(rest);
+  reporter_.on_lost(host, cause);
+}
+
+engine::Plan Coordinator::plan(const Hosts& members) {
+  readers_.clear();
+  engine::Plan plan = placer_.plan(members);
+  reporter_.on_plan(members, plan);
+  return plan;
+}
+
+void Coordinator::gather(const Gather& request) {
+  Reader& reader = readers_.try_emplace(request.owner % kReaders, directory_).first->second;
+  reader.lane.post([this, &reader, request](const std::stop_token& stop) {
+    try {
+      mailbox_.post(
+          [this, gathered = archive_.gather(request, reader.remote, stop)] { leader_.on_gathered(gathered); });
+    } catch (const LogUnavailable& error) {
+      mailbox_.post([this, request, cause = std::string(error.what())] {
+        if (request.epoch == leader_.epoch()) {
+          leader_.lose(request.owner, cause);
+        }
+      });
+    } catch (const std::exception& error) {
+      fail_later(error.what());
+    }
+  });
+}
+
+void Coordinator::catch_up(const Ledger& ledger) {
+  std::vector<HostId> sources;
+  for (const auto& [host, disk] : leader_.term()->team().voters) {
+    sources.push_back(host);
+  }
+  publisher_->post([this, ledger, sources](const std::stop_token& stop) {
+    try {
+      archive_.catch_up(ledger, directory_, sources, stop);
+      mailbox_.post([this] {
+        caught_up_ = true;
+        publish(Ledger(*committed_));
+        leader_.on_caught_up();
+      });
+    } catch (const std::exception& error) {
+      fail_later(error.what());
+    }
+  });
+}
+
+void Coordinator::publish(const Ledger& ledger) {
+  committed_ = ledger;
+  if (!caught_up_) {
+    return;
+  }
+  publisher_->post([this, ledger](const std::stop_token&) {
+    try {
+      mailbox_.post([this, ledger, shown = archive_.publish(ledger)] { reporter_.on_shown(ledger, shown); });
+    } catch (const std::exception& error) {
+      fail_later(error.what());
+    }
+  });
+}
+
+void Coordinator::on_joined(HostId host, const Contact& contact) {
+  placer_.note_host(host, contact);
+  reporter_.on_joined(host, contact.facts);
+  leader_.on_connected(host, placer_.machine_of(host), contact.joined.vote);
+}
+
+void Coordinator::on_rejected(HostId host, const std::string& problem) { reporter_.on_rejected(host, problem); }
+
+void Coordinator::on_notice(HostId host, const Notice& notice) {
+  const auto* heartbeat = std::get_if<Heartbeat>(&notice.body);
+  if (heartbeat != nullptr && notice.epoch == leader_.epoch() && leader_.term() != nullptr) {
+    reporter_.on_heartbeat(host, *heartbeat);
+    if (const auto clock = reporter_.board().clock()) {
+      leader_.on_progress(*clock);
+    }
+  }
+  leader_.on_notice(host, notice);
+}
+
+}  // namespace simclock::cluster

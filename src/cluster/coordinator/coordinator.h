@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "cluster/coordinator/host_link.h"
+#include "cluster/coordinator/placer.h"
+#include "cluster/coordinator/reporter.h"
+
+namespace simclock::cluster {
+
+// Gives the protocol its sockets, disk and clock. All decisions are made on the thread that calls run.
+class Coordinator final : private World, private HostLink::Listener {
+ public:
+  struct Beginning {
+    std::vector<Contact> contacts;  // That have answered an inquiry, or say why not.
+    std::optional<History> seed;    // As for Leader::found. Without one, the run is resumed.
+    std::string adopts;             // The run that the seed is from, if any.
+    bool needs_every_host = false;
+  };
+
+  Coordinator(const Directory& directory, const SetupFile& setup, Placer& placer, Archive& archive, Reporter& reporter);
+
+  // `interrupts` counts the times that the user has asked to stop, and is called often.
+  // Throws InputError if nothing could be started.
+  Summary run(Beginning beginning, const std::function<int()>& interrupts);
+
+ private:
+  // Reads the live logs of some of the hosts.
+  struct Reader {
+    explicit Reader(const Directory& directory) : remote(directory) {}
+    RemoteFiles remote;
+    Lane lane;
+  };
+
+  void connect(Beginning& beginning);
+  void loop(const std::function<int()>& interrupts);
+  void watch_guests();
+  void fail_later(const std::string& reason);
+
+  void send(HostId host, const Order& order) override { links_[host].send(order); }
+  void drop(HostId host, const std::string& cause, Duration rest) override;
+  engine::Plan plan(const Hosts& members) override;
+  void gather(const Gather& request) override;
+  void catch_up(const Ledger& ledger) override;
+  void publish(const Ledger& ledger) override;
+
+  void on_joined(HostId host, const Contact& contact) override;
+  void on_rejected(HostId host, const std::string& problem) override;
+  void on_notice(HostId host, const Notice& notice) override;
+  void on_broken(HostId host, const std::string& cause) override { leader_.lose(host, cause); }
+
+  const Directory& directory_;
+  const SetupFile& setup_;
+  Placer& placer_;
+  Archive& archive_;
+  Reporter& reporter_;
+  Mailbox mailbox_;
+  Leader leader_;
+  std::optional<Ledger> committed_;
+  bool caught_up_ = false;
+  std::deque<HostLink> links_;
+  std::map<size_t, Reader> readers_;
+  std::optional<Lane> publisher_{std::in_place};
+};
+
+}  // namespace simclock::cluster

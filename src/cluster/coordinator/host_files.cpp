@@ -1,0 +1,103 @@
+#include "cluster/coordinator/host_files.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <set>
+#include <sstream>
+
+#include "base/error.h"
+#include "base/file_descriptor.h"
+#include "cluster/store/disk.h"
+#include "cluster/transport/mailbox.h"
+
+namespace simclock::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kLoader = "/lib64/ld-linux-x86-64.so.2";
+constexpr size_t kLoadersAtOnce = 8;
+
+// What ldd prints. It runs none of the program's own code.
+std::string list_libraries(const std::string& program) {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) {
+    throw_errno("cannot make a pipe");
+  }
+  const FileDescriptor input(ends[0]);
+  FileDescriptor output(ends[1]);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, output.get(), STDERR_FILENO);
+  const std::array<const char*, 4> arguments{kLoader, "--list", program.c_str(), nullptr};
+  pid_t pid = 0;
+  const int error = posix_spawn(&pid, kLoader, &actions, nullptr, const_cast<char* const*>(arguments.data()), nullptr);
+  posix_spawn_file_actions_destroy(&actions);
+  output = {};
+  if (error != 0) {
+    return {};
+  }
+  std::string text(1 << 16, '\0');
+  text.resize(input.read_fully({reinterpret_cast<uint8_t*>(text.data()), text.size()}));
+  waitpid(pid, nullptr, 0);
+  return text;
+}
+
+std::vector<std::string> loaded_with(const std::string& program) {
+  std::string start;
+  read_range(program, 0, 256, [&](ByteView chunk) { start += as_text(chunk); });
+  std::vector<std::string> files;
+  std::string binary = program;
+  if (start.starts_with("#!") && std::istringstream(start.substr(2)) >> binary) {
+    files.push_back(binary);
+  }
+  std::istringstream listing(list_libraries(binary));
+  for (std::string line; std::getline(listing, line);) {
+    // "\tlibc.so.6 => /lib/libc.so.6 (0x...)", or the loader alone without the arrow.
+    const size_t from = line.find('/');
+    const size_t until = line.rfind(" (0x");
+    if (line.starts_with('\t') && from < until && until != std::string::npos) {
+      files.push_back(line.substr(from, until - from));
+    }
+  }
+  return files;
+}
+
+}  // namespace
+
+std::vector<std::string> files_taken_from_hosts(const scenario::Scenario& scenario) {
+  std::set<std::string> as_guests_see;
+  for (const scenario::Guest& guest : scenario.guests) {
+    for (const scenario::Process& process : guest.processes) {
+      as_guests_see.insert(process.program);
+    }
+  }
+  std::vector<std::string> programs;
+  std::set<fs::path> bundled;
+  for (const scenario::BundledFile& file : scenario.bundle) {
+    bundled.insert(fs::path(file.source).lexically_normal());
+    if (as_guests_see.erase(fs::path(scenario::kBundleMount) / file.name) > 0) {
+      programs.push_back(file.source);
+    }
+  }
+  programs.insert(programs.end(), as_guests_see.begin(), as_guests_see.end());
+  std::vector<std::vector<std::string>> loaded(programs.size());
+  in_parallel(programs.size(), kLoadersAtOnce,
+              [&](size_t item, size_t) { loaded[item] = loaded_with(programs[item]); });
+
+  std::set<std::string> files = as_guests_see;
+  for (const auto& each : loaded) {
+    std::ranges::copy_if(each, std::inserter(files, files.end()),
+                         [&](const fs::path& file) { return !bundled.contains(file.lexically_normal()); });
+  }
+  return {files.begin(), files.end()};
+}
+
+}  // namespace simclock::cluster

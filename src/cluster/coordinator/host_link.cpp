@@ -1,0 +1,74 @@
+#include "cluster/coordinator/host_link.h"
+
+#include "cluster/transport/wire.h"
+
+namespace simclock::cluster {
+namespace {
+
+constexpr Duration kRedialEvery = 250ms;
+
+}  // namespace
+
+HostLink::HostLink(const Directory& directory, const SetupFile& setup, Join join, Contact contact, Mailbox& mailbox,
+                   Listener& listener)
+    : directory_(directory), setup_(setup), join_(std::move(join)), mailbox_(mailbox), listener_(listener) {
+  if (contact.channel) {
+    take_up(std::move(contact));
+  } else {
+    drop(kRedialEvery);
+  }
+}
+
+void HostLink::take_up(Contact contact) {
+  connection_ = std::make_shared<Duplex>(std::move(contact.channel));
+  lane_.post([this, connection = connection_](const std::stop_token& stop) { listen(connection, stop); });
+  listener_.on_joined(join_.host, contact);
+}
+
+void HostLink::send(const Order& order) {
+  if (connection_) {
+    connection_->send(as_view(to_wire(order)));
+  }
+}
+
+void HostLink::drop(Duration rest) {
+  if (connection_) {
+    std::exchange(connection_, nullptr)->close();
+  }
+  lane_.post([this, rest](const std::stop_token& stop) { redial(rest, stop); });
+}
+
+void HostLink::redial(Duration rest, const std::stop_token& stop) {
+  for (; sleep_for(rest, stop); rest = kRedialEvery) {
+    const auto contact = std::make_shared<Contact>(inquire(directory_, join_.host, setup_.fingerprinted_files(), stop));
+    if (!contact->channel) {
+      continue;
+    }
+    enlist(*contact, join_, setup_, stop);
+    if (contact->channel) {
+      return mailbox_.post([this, contact] { take_up(std::move(*contact)); });
+    }
+    mailbox_.post([this, contact] { listener_.on_rejected(join_.host, contact->problem); });
+  }
+}
+
+void HostLink::listen(const std::shared_ptr<Duplex>& connection, const std::stop_token& stop) {
+  const std::stop_callback hang_up(stop, [&] { connection->close(); });
+  const auto post_while_current = [&](Mailbox::Task task) {
+    mailbox_.post([this, connection, task = std::move(task)] {
+      if (connection == connection_) {
+        task();
+      }
+    });
+  };
+  try {
+    connection->listen([&](const std::string& message) {
+      post_while_current(
+          [this, notice = from_wire<Notice>(as_view(message))] { listener_.on_notice(join_.host, notice); });
+    });
+  } catch (const NetworkError& error) {
+    post_while_current([this, cause = std::string(error.what())] { listener_.on_broken(join_.host, cause); });
+  }
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <thread>
+
+#include "cluster/coordinator/contact.h"
+#include "cluster/protocol/messages.h"
+#include "cluster/transport/duplex.h"
+#include "cluster/transport/mailbox.h"
+
+namespace simclock::cluster {
+
+// The coordinator's connection to one host, made again whenever it is lost. It belongs to the mailbox's thread, and so
+// do the calls to its listener.
+class HostLink {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_joined(HostId host, const Contact& contact) = 0;
+    // It answers, but will not do.
+    virtual void on_rejected(HostId host, const std::string& problem) = 0;
+    virtual void on_notice(HostId host, const Notice& notice) = 0;
+    // The listener must then call drop.
+    virtual void on_broken(HostId host, const std::string& cause) = 0;
+  };
+
+  // `contact` is how the first try to enlist the host went.
+  HostLink(const Directory& directory, const SetupFile& setup, Join join, Contact contact, Mailbox& mailbox,
+           Listener& listener);
+
+  // Does nothing while the host is not connected.
+  void send(const Order& order);
+  // Nothing more is heard from the present connection.
+  void drop(Duration rest);
+
+ private:
+  void take_up(Contact contact);
+  void redial(Duration rest, const std::stop_token& stop);
+  void listen(const std::shared_ptr<Duplex>& connection, const std::stop_token& stop);
+
+  const Directory& directory_;
+  const SetupFile& setup_;
+  Join join_;
+  Mailbox& mailbox_;
+  Listener& listener_;
+  std::shared_ptr<Duplex> connection_;
+  Lane lane_;
+};
+
+}  // namespace simclock::cluster

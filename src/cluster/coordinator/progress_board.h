@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/protocol/messages.h"
+
+namespace simclock::cluster {
+
+// The worker that the others are waiting for.
+struct Holdup {
+  HostId host = 0;
+  uint32_t shard = 0;
+  std::optional<GuestId> guest;  // If that guest has been computing for long, without giving its worker back.
+  Duration computing_for{};
+};
+
+// What the workers' heartbeats add up to.
+class ProgressBoard {
+ public:
+  // `reached` and `packets` are what earlier coordinators reported.
+  ProgressBoard(Instant reached, uint64_t packets) : high_water_(reached), packets_(packets) {}
+
+  void begin_epoch(const engine::Plan& plan);
+  void update(HostId host, const engine::HostProgress& progress, WallTime now);
+
+  // Of the slowest worker; nothing until each has been heard from in this epoch.
+  [[nodiscard]] std::optional<Instant> clock() const;
+  // Neither goes back when a recovery repeats something.
+  [[nodiscard]] Instant high_water() const { return high_water_; }
+  [[nodiscard]] uint64_t packets() const { return packets_; }
+
+  [[nodiscard]] uint64_t messages_between_hosts() const;
+  [[nodiscard]] std::optional<Holdup> holdup() const;
+  // How long each host's workers have waited for other workers, summed over workers and epochs.
+  [[nodiscard]] std::map<HostId, Duration> waited() const;
+
+ private:
+  struct Shard {
+    HostId host = 0;
+    std::optional<engine::ShardProgress> last;
+    WallTime heard;
+    Duration computing_for{};
+  };
+
+  std::vector<Shard> shards_;
+  std::map<HostId, uint64_t> messages_;
+  Instant high_water_;
+  uint64_t packets_;
+  uint64_t earlier_messages_ = 0;
+  std::map<HostId, Duration> earlier_waits_;
+};
+
+}  // namespace simclock::cluster

@@ -1,0 +1,188 @@
+#include "cluster/coordinator/reporter.h"
+
+#include <fmt/format.h>
+
+#include "scenario/units.h"
+
+namespace simclock::cluster {
+namespace {
+
+constexpr double kSecondsBetweenLines = 0.1;
+// Running hosts are heard from every 100 ms.
+constexpr Duration kSilenceWorthNaming = 700ms;
+
+ProgressLine last_progress(const ResultsFolder& folder) {
+  const std::vector<ProgressLine> lines = folder.recent_progress(1 << 16);
+  return lines.empty() ? ProgressLine{} : lines.back();
+}
+
+int64_t interval_of(int64_t nanoseconds) { return nanoseconds / records::kInterval.count(); }
+
+}  // namespace
+
+Reporter::Reporter(ResultsFolder& folder, const scenario::Scenario& scenario, Summary summary,
+                   std::vector<HostEntry> hosts, Observer observer, WallTime began)
+    : folder_(folder),
+      scenario_(scenario),
+      summary_(std::move(summary)),
+      hosts_(std::move(hosts)),
+      observer_(std::move(observer)),
+      began_(began),
+      earlier_(last_progress(folder)),
+      earlier_messages_(summary_.messages_between_hosts),
+      board_(at_ns(earlier_.virtual_ns), earlier_.packets),
+      last_line_(earlier_) {
+  summary_.status = "running";
+  summary_.reason.clear();
+  summary_.hosts = hosts_.size();
+  summary_.copies = std::min<size_t>(hosts_.size(), 2);
+  describe_scenario(summary_, scenario_);
+  folder_.write(summary_);
+}
+
+void Reporter::on_joined(HostId host, const Facts& facts) {
+  hosts_[host].data_dir = facts.data_folder;
+  hosts_[host].state = "waiting";
+  rejected_.erase(host);
+  if (summary_.epoch > 0 && last_line_.wall_seconds > earlier_.wall_seconds) {
+    observer_.on_news(host_name(host) + " is back, and will be used from the next checkpoint on");
+    folder_.write(hosts_);
+  }
+}
+
+void Reporter::on_lost(HostId host, const std::string& cause) {
+  hosts_[host].state = "lost";
+  observer_.on_news(fmt::format("lost {}: {}", host_name(host), cause));
+  folder_.write(hosts_);
+}
+
+void Reporter::on_rejected(HostId host, const std::string& problem) {
+  if (!hosts_[host].address.empty() && rejected_.insert(host).second) {
+    const std::string warning = fmt::format("{} ({}) is left out: {}", host_name(host), hosts_[host].address, problem);
+    add_warning(summary_, warning);
+    observer_.on_news(warning);
+  }
+}
+
+void Reporter::on_plan(const Hosts& members, const engine::Plan& plan) {
+  board_.begin_epoch(plan);
+  for (HostId host = 0; host < hosts_.size(); ++host) {
+    HostEntry& entry = hosts_[host];
+    entry.guests = entry.workers = 0;
+    entry.state = members.contains(host) ? "member" : entry.state == "member" ? "waiting" : entry.state;
+  }
+  for (const engine::ShardSummary& shard : plan.shards) {
+    hosts_[shard.host].guests += shard.guests.size();
+    ++hosts_[shard.host].workers;
+  }
+  folder_.write(hosts_);
+}
+
+void Reporter::on_heartbeat(HostId host, const Heartbeat& heartbeat) {
+  board_.update(host, heartbeat.progress, WallClock::now());
+  uint64_t& peak = usage_[host_name(host)].peak_memory_bytes;
+  peak = std::max(peak, heartbeat.memory_bytes);
+}
+
+void Reporter::on_shown(const Ledger& ledger, const Shown& shown) {
+  describe_shown(summary_, shown);
+  summary_.copies = std::min<size_t>(ledger.electorates.back().size(), 2);
+  summary_.checkpoint_ns = ledger.outcome ? summary_.checkpoint_ns : to_ns(ledger.checkpoint.at);
+  outcome_ = ledger.outcome;
+  summary_is_stale_ = !outcome_;
+}
+
+void Reporter::blame(ProgressLine& line, const Leader& leader) const {
+  if (const auto silent = leader.longest_silent(); silent && silent->second >= kSilenceWorthNaming) {
+    line.held_by_host = host_name(silent->first);
+    line.note = fmt::format("{} has been silent for {}", line.held_by_host, scenario::format_duration(silent->second));
+  } else if (const auto holdup = line.activity == "running" ? board_.holdup() : std::nullopt) {
+    line.held_by_host = host_name(holdup->host);
+    if (holdup->guest) {
+      line.held_by_guest = scenario_.guests.at(*holdup->guest).name;
+      line.note = fmt::format("guest {} on {} has been computing for {}", line.held_by_guest, line.held_by_host,
+                              scenario::format_duration(holdup->computing_for));
+    }
+  }
+}
+
+ProgressLine Reporter::describe_now(const Leader& leader) const {
+  const Instant end = outcome_ ? outcome_->end : kStart + scenario_.duration;
+  const int64_t reached = outcome_ ? to_ns(end) : to_ns(std::min(board_.high_water(), end));
+  ProgressLine line{.wall_seconds = wall_seconds(),
+                    .virtual_ns = std::max({reached, summary_.saved_until_ns, last_line_.virtual_ns}),
+                    .saved_until_ns = std::max(summary_.saved_until_ns, last_line_.saved_until_ns),
+                    .packets = std::max({board_.packets(), summary_.packets.sent, last_line_.packets}),
+                    .checkpoint_ns = summary_.checkpoint_ns,
+                    .epoch = leader.epoch().number};
+  if (outcome_) {
+    line.activity = "finishing";
+  } else if (leader.term() == nullptr || !board_.clock() || *board_.clock() < board_.high_water()) {
+    line.activity = line.epoch <= 1 ? "starting" : "recovering";
+  } else {
+    line.activity = "running";
+  }
+  blame(line, leader);
+  return line;
+}
+
+void Reporter::tick(const Leader& leader) {
+  const bool new_interval = interval_of(to_ns(board_.high_water())) > interval_of(last_line_.virtual_ns) &&
+                            board_.packets() > last_line_.packets;
+  const bool overdue = wall_seconds() >= last_line_.wall_seconds + kSecondsBetweenLines;
+  if (!new_interval && !overdue) {
+    return;
+  }
+  const ProgressLine line = describe_now(leader);
+  if (!line.held_by_host.empty()) {
+    usage_[line.held_by_host].held_back_seconds += line.wall_seconds - last_line_.wall_seconds;
+  }
+  // The summary goes first, so that it never says less than progress.jsonl has.
+  if (summary_is_stale_ || line.epoch != summary_.epoch) {
+    write_summary(leader);
+  }
+  folder_.append(last_line_ = line);
+  observer_.on_progress(line, summary_);
+}
+
+void Reporter::write_summary(const Leader& leader) {
+  summary_.epoch = leader.epoch().number;
+  summary_.messages_between_hosts = earlier_messages_ + board_.messages_between_hosts();
+  if (leader.has_led()) {
+    describe_recoveries(summary_, leader.recoveries());
+  }
+  describe_wall_time(summary_, wall_seconds());
+  folder_.write(summary_);
+  summary_is_stale_ = false;
+}
+
+void Reporter::write_usage() const {
+  Usage usage{.guests = outcome_ ? guest_usage(*outcome_, scenario_) : std::vector<Usage::Guest>{}};
+  std::map<HostId, Duration> waited = board_.waited();
+  for (HostId host = 0; host < hosts_.size(); ++host) {
+    const auto found = usage_.find(host_name(host));
+    Usage::Host& entry = usage.hosts.emplace_back(found == usage_.end() ? Usage::Host{} : found->second);
+    entry.name = host_name(host);
+    entry.waited_seconds = seconds(waited[host]);
+  }
+  folder_.write(usage);
+}
+
+Summary Reporter::conclude(const Leader& leader, const Verdict& verdict, const Shown& shown) {
+  describe_shown(summary_, shown);
+  if (verdict.kind == Verdict::Kind::kEnded && outcome_) {
+    describe_outcome(summary_, *outcome_, scenario_);
+  } else {
+    summary_.status = verdict.kind == Verdict::Kind::kInterrupted ? "interrupted" : "failed";
+    summary_.reason = verdict.reason;
+  }
+  if (summary_.hosts > 1 && summary_.copies < 2) {
+    add_warning(summary_, "only one host was left, so results past saved_until_ns have a single copy");
+  }
+  folder_.append(last_line_ = describe_now(leader));
+  write_usage();
+  write_summary(leader);
+  return summary_;
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "cluster/coordinator/account.h"
+#include "cluster/coordinator/progress_board.h"
+#include "cluster/protocol/leader.h"
+#include "cluster/results/results_folder.h"
+
+namespace simclock::cluster {
+
+// How a command follows a run. Both are called on the command's own thread.
+struct Observer {
+  std::function<void(const ProgressLine&, const Summary&)> on_progress;
+  std::function<void(const std::string&)> on_news;  // A host lost or back, say.
+};
+
+// Keeps the JSON files of the results folder, and the user, up to date.
+class Reporter {
+ public:
+  // `summary` is the last one of an earlier coordinator, or a new one. `began` is when this command did.
+  Reporter(ResultsFolder& folder, const scenario::Scenario& scenario, Summary summary, std::vector<HostEntry> hosts,
+           Observer observer, WallTime began);
+
+  [[nodiscard]] const ProgressBoard& board() const { return board_; }
+
+  void on_joined(HostId host, const Facts& facts);
+  void on_lost(HostId host, const std::string& cause);
+  void on_rejected(HostId host, const std::string& problem);
+  void on_plan(const Hosts& members, const engine::Plan& plan);
+  void on_heartbeat(HostId host, const Heartbeat& heartbeat);
+  void on_shown(const Ledger& ledger, const Shown& shown);
+
+  // Adds a line to progress.jsonl if one is due.
+  void tick(const Leader& leader);
+  // Writes the last summary, and returns it.
+  Summary conclude(const Leader& leader, const Verdict& verdict, const Shown& shown);
+
+ private:
+  [[nodiscard]] ProgressLine describe_now(const Leader& leader) const;
+  void blame(ProgressLine& line, const Leader& leader) const;
+  [[nodiscard]] double wall_seconds() const { return earlier_.wall_seconds + seconds(WallClock::now() - began_); }
+  void write_summary(const Leader& leader);
+  void write_usage() const;
+
+  ResultsFolder& folder_;
+  const scenario::Scenario& scenario_;
+  Summary summary_;
+  std::vector<HostEntry> hosts_;
+  Observer observer_;
+  WallTime began_;
+  ProgressLine earlier_;  // The last of earlier coordinators.
+  uint64_t earlier_messages_;
+  ProgressBoard board_;
+  ProgressLine last_line_;
+  bool summary_is_stale_ = true;
+  std::optional<Outcome> outcome_;
+  std::map<std::string, Usage::Host> usage_;
+  Hosts rejected_;
+};
+
+}  // namespace simclock::cluster

@@ -1,0 +1,128 @@
+#include "cluster/coordinator/site.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "cluster/agent/agent.h"
+#include "cluster/agent/machine.h"
+#include "scenario/limits.h"
+
+namespace simclock::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A local agent is sure to answer, however busy the machine.
+constexpr Duration kTimeToReachLocal = 60s;
+constexpr Duration kTimeToReachRemote = 5s;
+
+Directory directory_of(const fs::path& cluster_file, std::string run) {
+  scenario::ClusterFile cluster = scenario::load_cluster_file(cluster_file);
+  return {Key::load(cluster.key_file), std::move(run), std::move(cluster.hosts), kTimeToReachRemote};
+}
+
+// The number of each host: the one that it had in the run, else its position if that is free, else the first free one.
+std::vector<HostId> assign_numbers(const std::vector<Contact>& contacts) {
+  constexpr HostId kNone = -1;
+  std::vector<HostId> numbers(contacts.size(), kNone);
+  Hosts taken;
+  const auto offer = [&](size_t position, HostId number) {
+    if (numbers[position] == kNone && number < scenario::kMaxHosts && taken.insert(number).second) {
+      numbers[position] = number;
+    }
+  };
+  for (size_t position = 0; position < contacts.size(); ++position) {
+    offer(position, contacts[position].facts.host.value_or(kNone));
+  }
+  for (size_t position = 0; position < contacts.size(); ++position) {
+    offer(position, position);
+  }
+  for (size_t position = 0; position < contacts.size(); ++position) {
+    for (HostId number = 0; numbers[position] == kNone; ++number) {
+      offer(position, number);
+    }
+  }
+  return numbers;
+}
+
+}  // namespace
+
+Site::Site(const fs::path& cluster_file, const fs::path& results, uint32_t local_hosts, std::string run)
+    : results_(results),
+      local_(cluster_file.empty() ? std::make_optional<LocalAgents>(results, local_hosts) : std::nullopt),
+      directory_(local_ ? Directory{local_->key(), std::move(run), local_->addresses(), kTimeToReachLocal}
+                        : directory_of(cluster_file, std::move(run))) {
+  raise_descriptor_limit();
+}
+
+std::vector<HostEntry> Site::host_entries() const {
+  std::vector<HostEntry> entries;
+  for (HostId host = 0; host < directory_.addresses.size(); ++host) {
+    const HostAddress& address = directory_.addresses[host];
+    entries.push_back({.name = host_name(host),
+                       .address = address.host.empty() ? "" : address.text(),
+                       .data_dir = local_ ? LocalAgents::data_folder(results_, host).string() : "",
+                       .state = "lost",
+                       .pid = local_ ? local_->pid(host) : 0});
+  }
+  return entries;
+}
+
+void Site::reap() {
+  if (local_) {
+    local_->reap();
+  }
+}
+
+std::vector<Contact> Site::survey_run() {
+  std::vector<Contact> contacts = survey(directory_, {});
+  if (local_) {
+    return contacts;
+  }
+  const std::vector<HostId> numbers = assign_numbers(contacts);
+  std::vector<Contact> by_number(std::ranges::max(numbers) + 1);
+  std::vector<HostAddress> addresses(by_number.size());
+  for (size_t position = 0; position < contacts.size(); ++position) {
+    by_number[numbers[position]] = std::move(contacts[position]);
+    addresses[numbers[position]] = directory_.addresses[position];
+  }
+  directory_.addresses = std::move(addresses);
+  return by_number;
+}
+
+Setup Site::fetch_setup(const std::vector<Contact>& contacts) const {
+  RemoteFiles remote(directory_);
+  for (HostId host = 0; host < contacts.size(); ++host) {
+    const Facts& facts = contacts[host].facts;
+    if (facts.setup_checksum == 0 || !facts.inventory.contains(kSetupFile)) {
+      continue;
+    }
+    std::string file;
+    try {
+      remote.read(host, {kSetupFile, 0, facts.inventory.at(kSetupFile)},
+                  [&](ByteView chunk) { file += as_text(chunk); }, {});
+    } catch (const NetworkError&) {
+      continue;
+    }
+    if (auto setup = decode_setup(file)) {
+      return std::move(*setup);
+    }
+  }
+  const std::string problems = list_problems(directory_, contacts);
+  throw std::runtime_error(fmt::format("no host that answers has the data of run {}{}{}", directory_.run,
+                                       problems.empty() ? "" : "\n", problems));
+}
+
+std::map<HostId, Vote> votes_of(const std::vector<Contact>& contacts) {
+  std::map<HostId, Vote> votes;
+  for (HostId host = 0; host < contacts.size(); ++host) {
+    if (contacts[host].channel) {
+      votes[host] = contacts[host].facts.vote;
+    }
+  }
+  return votes;
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/coordinator/contact.h"
+#include "cluster/coordinator/local_agents.h"
+#include "cluster/results/documents.h"
+
+namespace simclock::cluster {
+
+// The agents that a command works with: those of a cluster file, or local ones that live as long as this object.
+class Site {
+ public:
+  // With an empty `cluster_file`, starts `local_hosts` agents whose data folders are in `results`.
+  Site(const std::filesystem::path& cluster_file, const std::filesystem::path& results, uint32_t local_hosts,
+       std::string run);
+
+  Directory& directory() { return directory_; }
+  [[nodiscard]] std::vector<HostEntry> host_entries() const;
+  void reap();
+
+  // For a run that exists. Hosts keep their numbers whatever their order in the cluster file now, so this may reorder
+  // the directory, and leave gaps in it.
+  std::vector<Contact> survey_run();
+  // From any host that has a sound copy. Throws std::runtime_error if none has.
+  [[nodiscard]] Setup fetch_setup(const std::vector<Contact>& contacts) const;
+
+ private:
+  std::filesystem::path results_;
+  std::optional<LocalAgents> local_;
+  Directory directory_;
+};
+
+std::map<HostId, Vote> votes_of(const std::vector<Contact>& contacts);
+
+}  // namespace simclock::cluster

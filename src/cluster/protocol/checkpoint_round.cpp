@@ -1,0 +1,71 @@
+#include "cluster/protocol/checkpoint_round.h"
+
+#include <algorithm>
+
+namespace simclock::cluster {
+
+CheckpointRound::CheckpointRound(Team& team, Watermark& watermark, uint64_t number, Instant previous)
+    : team_(team), watermark_(watermark), number_(number), previous_(previous) {
+  team_.send(team_.runners, Hold{number_});
+}
+
+void CheckpointRound::on_held(HostId host, const Held& answer) {
+  if (answer.round != number_ || !holding()) {
+    return;
+  }
+  held_.emplace(host, answer.at);
+  if (answer.at == kNever) {
+    // Workers that have finished never answer, and those that hold may be waiting for the others to answer.
+    for (const HostId runner : team_.runners) {
+      held_[runner] = kNever;
+    }
+  }
+  if (holding()) {
+    return;
+  }
+  const Instant latest = std::ranges::max_element(held_, {}, [](auto each) { return each.second; })->second;
+  if (previous_ < latest && latest < kNever) {
+    at_ = latest;
+    watermark_.mark(latest);
+  }
+  team_.send(team_.runners, EndHold{number_, at_});
+}
+
+void CheckpointRound::on_checkpointed(HostId host, const Checkpointed& answer) {
+  if (answer.at != at_ || shares_.contains(host)) {
+    return;
+  }
+  Shipment shipment;
+  if (team_.keeps_two_copies()) {
+    std::vector<Wanted>& files = shipment[team_.partner_of(host)];
+    for (const StoredFile& piece : answer.pieces) {
+      files.push_back({piece, {host}});
+    }
+  }
+  Share& share = shares_[host];
+  share.pieces = answer.pieces;
+  share.delivery.send(team_, Obtain::Purpose::kKeep, shipment);
+}
+
+std::optional<HostId> CheckpointRound::on_obtained(HostId host, const Obtained& answer) {
+  for (auto& [owner, share] : shares_) {
+    if (share.delivery.take(host, answer)) {
+      return owner;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Manifest> CheckpointRound::manifest(uint32_t network_pieces) const {
+  if (!at_ || watermark_.frontier() < *at_ || shares_.size() < team_.runners.size() ||
+      !std::ranges::all_of(shares_, [](const auto& share) { return share.second.delivery.done(); })) {
+    return std::nullopt;
+  }
+  Manifest manifest{{team_.epoch, *at_}, watermark_.unresolved_at_cut(), {}, network_pieces};
+  for (const auto& [owner, share] : shares_) {
+    manifest.pieces.insert(manifest.pieces.end(), share.pieces.begin(), share.pieces.end());
+  }
+  return manifest;
+}
+
+}  // namespace simclock::cluster

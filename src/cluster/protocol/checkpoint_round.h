@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "cluster/protocol/team.h"
+#include "cluster/protocol/watermark.h"
+
+namespace simclock::cluster {
+
+// One try at a checkpoint: hold every worker, name the instant, and wait until each piece is on two hosts.
+class CheckpointRound {
+ public:
+  // `previous` is the time of the last checkpoint: there is no use in another at the same instant.
+  CheckpointRound(Team& team, Watermark& watermark, uint64_t number, Instant previous);
+
+  void on_held(HostId host, const Held& answer);
+  void on_checkpointed(HostId host, const Checkpointed& answer);
+  // Returns the pieces' owner, if the answer is about this checkpoint.
+  std::optional<HostId> on_obtained(HostId host, const Obtained& answer);
+
+  [[nodiscard]] bool holding() const { return held_.size() < team_.runners.size(); }
+  [[nodiscard]] bool called_off() const { return !holding() && !at_; }
+  // Once the pieces, and the records that lead up to them, are on two hosts.
+  [[nodiscard]] std::optional<Manifest> manifest(uint32_t network_pieces) const;
+
+ private:
+  struct Share {
+    std::vector<StoredFile> pieces;
+    Delivery delivery;
+  };
+
+  Team& team_;
+  Watermark& watermark_;
+  uint64_t number_;
+  Instant previous_;
+  std::map<HostId, Instant> held_;
+  std::optional<Instant> at_;
+  std::map<HostId, Share> shares_;
+};
+
+}  // namespace simclock::cluster

@@ -1,0 +1,35 @@
+#include "cluster/protocol/committer.h"
+
+#include <algorithm>
+
+namespace simclock::cluster {
+
+void Committer::propose(History history, WallTime now) {
+  const bool manifest_is_news = sequence_ == 0 || history.manifest.id != proposal_.manifest.id;
+  proposal_ = std::move(history);
+  proposal_.ledger.version = {team_.epoch, ++sequence_};
+  proposed_at_ = now;
+  busy_ = true;
+  accepted_by_.clear();
+  audience_.clear();
+  for (const Electorate& electorate : proposal_.ledger.electorates) {
+    for (const auto& [host, disk] : electorate) {
+      if (team_.voters.contains(host)) {
+        audience_.insert(host);
+      }
+    }
+  }
+  team_.send(audience_, Commit{proposal_.ledger, manifest_is_news ? std::optional(proposal_.manifest) : std::nullopt});
+}
+
+bool Committer::on_accepted(HostId host, const Accepted& answer) {
+  if (!busy_ || answer.sequence != sequence_ || !involves(host)) {
+    return false;
+  }
+  accepted_by_.emplace(host, team_.voters.at(host));
+  busy_ = !std::ranges::all_of(team_.members, [&](HostId member) { return accepted_by_.contains(member); }) ||
+          !has_quorum(proposal_.ledger.electorates, accepted_by_);
+  return !busy_;
+}
+
+}  // namespace simclock::cluster

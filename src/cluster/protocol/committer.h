@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/protocol/team.h"
+
+namespace simclock::cluster {
+
+// Commits one ledger at a time. That takes a quorum of every electorate that it names, and all the members too: a
+// silent member stops the run anyway, and this way one rolled-back disk cannot hide a commit from a later quorum.
+class Committer {
+ public:
+  explicit Committer(Team& team) : team_(team) {}
+
+  // Fills in the version.
+  void propose(History history, WallTime now);
+  // Returns whether this answer committed the proposal.
+  bool on_accepted(HostId host, const Accepted& answer);
+
+  [[nodiscard]] bool busy() const { return busy_; }
+  [[nodiscard]] const History& proposal() const { return proposal_; }
+  [[nodiscard]] WallTime proposed_at() const { return proposed_at_; }
+  [[nodiscard]] bool involves(HostId host) const { return audience_.contains(host); }
+
+ private:
+  Team& team_;
+  History proposal_;
+  WallTime proposed_at_;
+  uint64_t sequence_ = 0;
+  bool busy_ = false;
+  Hosts audience_;
+  Electorate accepted_by_;
+};
+
+}  // namespace simclock::cluster

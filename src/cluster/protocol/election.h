@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "cluster/protocol/holdings.h"
+
+namespace simclock::cluster {
+
+// The promises given for one new epoch, and what they allow.
+class Election {
+ public:
+  Election(Epoch epoch, WallTime deadline) : epoch_(epoch), deadline_(deadline) {}
+
+  void on_promised(HostId host, const Promised& promise);
+  void forget(HostId host);
+  void postpone(Duration by) { deadline_ += by; }
+
+  [[nodiscard]] Epoch epoch() const { return epoch_; }
+  // Until then, hosts that are missing may still come back.
+  [[nodiscard]] WallTime deadline() const { return deadline_; }
+  [[nodiscard]] const std::map<HostId, Vote>& votes() const { return votes_; }
+  [[nodiscard]] const Holdings& holdings() const { return holdings_; }
+
+  // Why the run cannot go on from `history` with those who have promised, if it cannot.
+  [[nodiscard]] std::optional<std::string> obstacle(const History& history) const;
+
+ private:
+  Epoch epoch_;
+  WallTime deadline_;
+  std::map<HostId, Vote> votes_;
+  Holdings holdings_;
+};
+
+// Why `votes` may not decide anything after `ledger`, if they may not.
+std::optional<std::string> lacking_quorum(const Ledger& ledger, const std::map<HostId, Vote>& votes);
+
+std::string describe_lost_file(const std::string& name);
+
+}  // namespace simclock::cluster

@@ -1,0 +1,72 @@
+#include "cluster/protocol/holdings.h"
+
+#include <algorithm>
+#include <filesystem>
+
+namespace simclock::cluster {
+namespace {
+
+void add_to(Shipment& shipment, const Team& team, HostId target, Wanted wanted, WallTime now) {
+  std::erase(wanted.sources, target);
+  std::ranges::stable_partition(wanted.sources,
+                                [&](HostId source) { return !team.roster.is_cut(target, source, now); });
+  shipment[target].push_back(std::move(wanted));
+}
+
+}  // namespace
+
+std::vector<HostId> Holdings::holders(const StoredFile& file) const {
+  std::vector<HostId> found;
+  for (const auto& [host, inventory] : inventories_) {
+    if (const auto held = inventory.find(file.name); held != inventory.end() && held->second >= file.length) {
+      found.push_back(host);
+    }
+  }
+  return found;
+}
+
+std::optional<std::string> Holdings::first_unclaimed(const History& history) const {
+  for (const StoredFile& file : history.files()) {
+    if (holders(file).empty()) {
+      return file.name;
+    }
+  }
+  return std::nullopt;
+}
+
+Shipment Holdings::to_restore(const Team& team, const Manifest& manifest, const engine::Plan& plan,
+                              WallTime now) const {
+  std::map<std::string, HostId> guest_pieces;
+  for (const engine::ShardSummary& shard : plan.shards) {
+    for (const GuestId guest : shard.guests) {
+      guest_pieces[engine::guest_piece_name(guest)] = shard.host;
+    }
+  }
+  Shipment shipment;
+  for (const StoredFile& piece : manifest.pieces) {
+    const Wanted wanted{piece, holders(piece)};
+    const auto guest = guest_pieces.find(std::filesystem::path(piece.name).filename());
+    for (const HostId target : guest == guest_pieces.end() ? team.runners : Hosts{guest->second}) {
+      add_to(shipment, team, target, wanted, now);
+    }
+  }
+  return shipment;
+}
+
+Shipment Holdings::to_keep(const Team& team, const History& history, WallTime now) const {
+  Shipment shipment;
+  for (const StoredFile& file : history.files()) {
+    const Wanted wanted{file, holders(file)};
+    std::vector<HostId> keepers = wanted.sources;
+    std::erase_if(keepers, [&](HostId host) { return !team.members.contains(host); });
+    const HostId first = keepers.empty() ? *team.members.begin() : keepers.front();
+    const HostId second =
+        team.roster.partner_of(first, keepers.size() > 1 ? Hosts(keepers.begin(), keepers.end()) : team.members);
+    for (const HostId keeper : Hosts{first, second}) {
+      add_to(shipment, team, keeper, wanted, now);
+    }
+  }
+  return shipment;
+}
+
+}  // namespace simclock::cluster

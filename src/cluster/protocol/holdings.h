@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "cluster/protocol/team.h"
+
+namespace simclock::cluster {
+
+// Who says that they have which file, at the start of an epoch. A claim only tells others where to look: a copy counts
+// once its host has checked it against the checksum.
+class Holdings {
+ public:
+  void claim(HostId host, Inventory inventory) { inventories_[host] = std::move(inventory); }
+  void forget(HostId host) { inventories_.erase(host); }
+
+  [[nodiscard]] std::vector<HostId> holders(const StoredFile& file) const;
+  [[nodiscard]] std::optional<std::string> first_unclaimed(const History& history) const;
+
+  // What each host must have before its workers can restore `manifest` under `plan`.
+  [[nodiscard]] Shipment to_restore(const Team& team, const Manifest& manifest, const engine::Plan& plan,
+                                    WallTime now) const;
+  // What each member must check or fetch for every file of `history` to be on two of them.
+  [[nodiscard]] Shipment to_keep(const Team& team, const History& history, WallTime now) const;
+
+ private:
+  std::map<HostId, Inventory> inventories_;
+};
+
+}  // namespace simclock::cluster

@@ -1,0 +1,338 @@
+#include "cluster/protocol/leader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.h"
+#include "base/overloaded.h"
+
+namespace simclock::cluster {
+namespace {
+
+// Faults of one kind, with no progress between them, after which the run is given up.
+constexpr uint32_t kMostWorkerDeaths = 4;
+constexpr uint32_t kMostCuts = 16;
+// A host that has just failed in a way that it reports itself is likely to do so again.
+constexpr Duration kRestAfterTrouble = 2s;
+// Long enough, in host timeouts, for the next cuts of the same partition to show.
+constexpr int kTimeoutsToBelieveCut = 12;
+// A guest that never makes a call keeps its worker from holding for a checkpoint.
+constexpr Duration kPatienceAfterInterrupt = 5s;
+
+const Verdict kSuperseded{Verdict::Kind::kSuperseded, "another coordinator has taken over the run"};
+
+}  // namespace
+
+void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
+  roster_.connect(host, machine, now_);
+  highest_epoch_ = std::max(highest_epoch_, vote.promised.number);
+  if (!election_ && !term_) {
+    votes_at_start_[host] = vote;
+  } else if (belongs_to_rival(vote)) {
+    end(kSuperseded);
+  } else if (election_ && vote.promised > epoch_) {
+    call_election();
+  } else if (election_) {
+    world_.send(host, {epoch_, Prepare{}});
+  }
+}
+
+// A mere promise to a rival proves nothing: it may have found no quorum.
+bool Leader::belongs_to_rival(const Vote& vote) const {
+  return latest_ && vote.accepted && vote.accepted->ledger.version > latest_->ledger.version &&
+         latest_->ledger.version.epoch.coordinator == policy_.coordinator;
+}
+
+void Leader::found(History seed) {
+  is_new_run_ = seed.ledger.stretches.empty();
+  recoveries_.inherit(seed.ledger.recoveries);
+  latest_ = std::move(seed);
+  call_election();
+  advance();
+}
+
+void Leader::resume(Instant reached) {
+  const auto newest = newest_history(votes_at_start_);
+  if (!newest) {
+    return end({Verdict::Kind::kFailed, "no majority: none of the hosts that answer has this run's data"});
+  }
+  // Asking for promises would stop a coordinator that is doing well on the other side of a partition.
+  if (const auto reason = lacking_quorum(newest->ledger, votes_at_start_)) {
+    return end({Verdict::Kind::kFailed, *reason});
+  }
+  if (!newest->ledger.outcome) {
+    recoveries_.reached(std::max(reached, newest->ledger.shown_until), now_);
+    recoveries_.fault("coordinator", "the run was resumed", now_);
+  }
+  call_election();
+}
+
+void Leader::call_election() {
+  if (term_) {
+    latest_ = term_->proposal();
+    term_.reset();
+  }
+  votes_at_start_.clear();
+  epoch_ = {++highest_epoch_, policy_.coordinator};
+  election_.emplace(epoch_, now_ + policy_.host_timeout);
+  for (const HostId host : roster_.connected()) {
+    world_.send(host, {epoch_, Prepare{}});
+  }
+}
+
+void Leader::on_notice(HostId host, const Notice& notice) {
+  if (verdict_ || !roster_.is_connected(host)) {
+    return;
+  }
+  roster_.heard(host, now_);
+  if (std::holds_alternative<Heartbeat>(notice.body)) {
+    return;
+  }
+  if (std::holds_alternative<Outbid>(notice.body)) {
+    if (notice.epoch > epoch_ && (election_ || (term_ && term_->depends_on(host)))) {
+      end(kSuperseded);
+    }
+  } else if (notice.epoch == epoch_) {
+    dispatch(host, notice);
+  }
+  advance();
+}
+
+void Leader::dispatch(HostId host, const Notice& notice) {
+  if (const auto* trouble = std::get_if<Trouble>(&notice.body)) {
+    return on_trouble(host, *trouble);
+  }
+  if (const auto* promise = std::get_if<Promised>(&notice.body); promise != nullptr && election_) {
+    return election_->on_promised(host, *promise);
+  }
+  if (!term_) {
+    return;
+  }
+  Term& term = *term_;
+  std::visit(Overloaded{[&](const Accepted& answer) { term.on_accepted(host, answer); },
+                        [&](const Obtained& answer) {
+                          if (const auto loss = term.on_obtained(host, answer)) {
+                            on_loss(*loss);
+                          }
+                        },
+                        [&](const Logged& logged) { term.on_logged(host, logged); },
+                        [&](const Held& answer) { term.on_held(host, answer); },
+                        [&](const Checkpointed& answer) { term.on_checkpointed(host, answer); },
+                        [&](const Done& done) { term.on_done(host, done); }, [](const auto&) {}},
+             notice.body);
+}
+
+void Leader::on_loss(const Term::Loss& loss) {
+  if (loss.owner) {
+    remove_host(*loss.owner, fmt::format("its copy of {} is gone or damaged", loss.file), kRestAfterTrouble);
+  } else {
+    end({Verdict::Kind::kFailed, describe_lost_file(loss.file)});
+  }
+}
+
+void Leader::on_trouble(HostId host, const Trouble& trouble) {
+  const std::string cause = fmt::format("{}: {}", host_name(host), trouble.reason);
+  switch (trouble.kind) {
+    case Trouble::Kind::kGuest:
+      return end({Verdict::Kind::kFailed, trouble.reason});
+    case Trouble::Kind::kHost:
+      if (is_new_run_ && epoch_.number == 1) {
+        return end({Verdict::Kind::kUnfit, cause});
+      }
+      [[fallthrough]];
+    case Trouble::Kind::kDisk:
+      return remove_host(host, trouble.reason, kRestAfterTrouble);
+    case Trouble::Kind::kWorker:
+      if (keeps_failing(worker_deaths_, kMostWorkerDeaths)) {
+        return end({Verdict::Kind::kFailed, "workers keep dying, last on " + cause});
+      }
+      // The last try is without the host, in case the fault is its own.
+      if (worker_deaths_ + 1 == kMostWorkerDeaths && roster_.connected().size() > 2) {
+        return remove_host(host, trouble.reason, kRestAfterTrouble);
+      }
+      return recover(host_name(host), cause, now_);
+    case Trouble::Kind::kPeer:
+      if (keeps_failing(cuts_, kMostCuts)) {
+        return end({Verdict::Kind::kFailed, "hosts keep losing each other, last " + cause});
+      }
+      roster_.report_cut(host, trouble.peer, now_, kTimeoutsToBelieveCut * policy_.host_timeout);
+      return recover(host_name(trouble.peer), cause, now_);
+  }
+}
+
+bool Leader::keeps_failing(uint32_t& count, uint32_t limit) {
+  if (term_ && term_->proposal().ledger.shown_until > counted_since_) {
+    counted_since_ = term_->proposal().ledger.shown_until;
+    worker_deaths_ = cuts_ = 0;
+  }
+  return ++count >= limit;
+}
+
+void Leader::lose(HostId host, const std::string& cause) {
+  if (!verdict_) {
+    remove_host(host, cause, {});
+    advance();
+  }
+}
+
+void Leader::remove_host(HostId host, const std::string& cause, Duration least_rest) {
+  if (!roster_.is_connected(host)) {
+    return;
+  }
+  world_.drop(host, cause, std::max(least_rest, roster_.disconnect(host)));
+  votes_at_start_.erase(host);
+  const std::string full_cause = fmt::format("{}: {}", host_name(host), cause);
+  if (election_) {
+    election_->forget(host);
+    last_cause_ = full_cause;
+    recoveries_.fault(host_name(host), full_cause, roster_.last_heard(host));
+  } else if (term_ && term_->depends_on(host)) {
+    recover(host_name(host), full_cause, roster_.last_heard(host));
+  }
+}
+
+void Leader::recover(const std::string& lost, const std::string& cause, WallTime since) {
+  last_cause_ = cause;
+  recoveries_.fault(lost, cause, since);
+  call_election();
+}
+
+void Leader::on_gathered(const Gathered& gathered) {
+  if (term_ && gathered.epoch == epoch_) {
+    term_->on_gathered(gathered);
+    advance();
+  }
+}
+
+void Leader::on_caught_up() {
+  reading_ = Reading::kCaughtUp;
+  advance();
+}
+
+void Leader::tick(WallTime now) {
+  // While this coordinator was stopped or busy, it could hear nobody.
+  const Duration gap = now - std::exchange(now_, now);
+  const bool was_away = gap > policy_.host_timeout / 2;
+  if (was_away && election_) {
+    election_->postpone(gap);
+  }
+  for (const HostId host : Hosts(roster_.connected())) {
+    if (was_away) {
+      roster_.heard(host, now_);
+    } else if (now_ - roster_.last_heard(host) > policy_.host_timeout) {
+      lose(host, fmt::format("silent for {:.3g} s", std::chrono::duration<double>(policy_.host_timeout).count()));
+    }
+  }
+  advance();
+}
+
+std::optional<std::pair<HostId, Duration>> Leader::longest_silent() const {
+  const Hosts& hosts = roster_.connected();
+  const auto silent = std::ranges::min_element(hosts, {}, [this](HostId host) { return roster_.last_heard(host); });
+  return silent == hosts.end() ? std::nullopt : std::optional(std::pair(*silent, now_ - roster_.last_heard(*silent)));
+}
+
+void Leader::interrupt() {
+  if (interrupted_at_) {
+    return end({Verdict::Kind::kInterrupted, "interrupted twice, so without a last checkpoint"});
+  }
+  interrupted_at_ = now_;
+  replan();
+}
+
+void Leader::replan() {
+  wants_new_plan_ = true;
+  if (term_) {
+    term_->checkpoint_soon();
+  }
+  advance();
+}
+
+void Leader::end(Verdict verdict) {
+  if (!verdict_) {
+    verdict_ = std::move(verdict);
+  }
+}
+
+void Leader::advance() {
+  if (!verdict_ && interrupted_at_ &&
+      (!term_ || !term_->running() || (term_->holding() && now_ > *interrupted_at_ + kPatienceAfterInterrupt))) {
+    end({Verdict::Kind::kInterrupted, "interrupted, and no last checkpoint could be taken"});
+  }
+  if (!verdict_ && election_) {
+    advance_election(*election_);
+  }
+  if (!verdict_ && term_) {
+    advance_term(*term_);
+  }
+}
+
+void Leader::advance_election(const Election& election) {
+  if (election.votes().size() < roster_.connected().size()) {
+    return;
+  }
+  if (std::ranges::any_of(election.votes(), [this](const auto& each) { return belongs_to_rival(each.second); })) {
+    return end(kSuperseded);
+  }
+  std::optional<History> history = newest_history(election.votes(), latest_);
+  const auto obstacle = history ? election.obstacle(*history) : "no majority: no host has this run's data";
+  if (history && history->ledger.version.epoch.number >= epoch_.number) {
+    // Records are known by their epoch's number alone.
+    highest_epoch_ = history->ledger.version.epoch.number;
+    call_election();
+  } else if (history && !obstacle) {
+    begin_term(election, std::move(*history));
+  } else if (obstacle && now_ >= election.deadline()) {
+    end({Verdict::Kind::kFailed, last_cause_.empty() ? *obstacle : fmt::format("{} ({})", *obstacle, last_cause_)});
+  }
+}
+
+void Leader::begin_term(const Election& election, History history) {
+  Team team{world_, roster_, epoch_, voters_of(election.votes()), roster_.reachable_group(roster_.connected(), now_)};
+  engine::Plan plan;
+  try {
+    plan = history.ledger.outcome ? engine::Plan{} : world_.plan(team.members);
+  } catch (const InputError& error) {
+    return end({is_new_run_ && epoch_.number == 1 ? Verdict::Kind::kUnfit : Verdict::Kind::kFailed, error.what()});
+  }
+  if (!latest_) {
+    recoveries_.inherit(history.ledger.recoveries);
+  }
+  recoveries_.resumed_from(
+      std::min(history.ledger.checkpoint.at, history.ledger.outcome ? history.ledger.outcome->end : kNever));
+  history.ledger.recoveries = recoveries_.entries();
+  latest_ = term_.emplace(std::move(team), policy_, std::move(history), std::move(plan), election.holdings(), now_)
+                .proposal();
+  election_.reset();
+  rounds_seen_ = 0;
+  wants_new_plan_ = false;
+}
+
+void Leader::advance_term(Term& term) {
+  // Only a commit settles which of the earlier ledgers this coordinator goes on from.
+  if (reading_ == Reading::kNotAsked && term.has_committed()) {
+    reading_ = Reading::kAsked;
+    world_.catch_up(term.proposal().ledger);
+  }
+  term.advance(now_, reading_ == Reading::kCaughtUp, recoveries_.entries());
+  if (term.complete() && reading_ == Reading::kCaughtUp) {
+    end({Verdict::Kind::kEnded, ""});
+  } else if (std::exchange(rounds_seen_, term.rounds_over()) != term.rounds_over() && !term.proposal().ledger.outcome) {
+    after_checkpoint(term);
+  }
+}
+
+// This is the moment when a new epoch costs least.
+void Leader::after_checkpoint(const Term& term) {
+  if (interrupted_at_) {
+    end({Verdict::Kind::kInterrupted, "interrupted"});
+  } else if (term.proposal().ledger.checkpoint.epoch == epoch_ &&
+             (wants_new_plan_ ||
+              roster_.reachable_group(roster_.connected(), now_).size() > term.team().members.size())) {
+    call_election();
+  }
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cluster/protocol/election.h"
+#include "cluster/protocol/recovery_log.h"
+#include "cluster/protocol/term.h"
+
+namespace simclock::cluster {
+
+// A coordinator's side of the protocol, without I/O: it answers every fault with an election and a new term.
+// After any call, look at verdict().
+class Leader {
+ public:
+  Leader(const Policy& policy, World& world, WallTime now) : policy_(policy), world_(world), now_(now) {}
+
+  // `vote` is what the host had on its disk when it was reached.
+  void on_connected(HostId host, uint32_t machine, const Vote& vote);
+
+  // Call one of these once every host has been tried. `seed` has no electorates: it is empty for a new run, or taken
+  // from another run to go on under a new id.
+  void found(History seed);
+  // `reached`: how far the last coordinator is known to have come.
+  void resume(Instant reached);
+
+  void on_notice(HostId host, const Notice& notice);
+  void on_gathered(const Gathered& gathered);
+  void on_caught_up();
+  // The clock of the slowest worker of the present epoch.
+  void on_progress(Instant clock) { recoveries_.reached(clock, now_); }
+  // Call it many times in each host timeout.
+  void tick(WallTime now);
+
+  // The connection broke, or the host is of no use.
+  void lose(HostId host, const std::string& cause);
+  // Both take a checkpoint first, so that no work is lost.
+  void interrupt();
+  void replan();
+  void end(Verdict verdict);
+
+  [[nodiscard]] const std::optional<Verdict>& verdict() const { return verdict_; }
+  [[nodiscard]] const std::vector<Recovery>& recoveries() const { return recoveries_.entries(); }
+  [[nodiscard]] Epoch epoch() const { return epoch_; }
+  // Whether it has ever won an election, and so knows the run's history.
+  [[nodiscard]] bool has_led() const { return latest_.has_value(); }
+  // Of the connected hosts, and for how long.
+  [[nodiscard]] std::optional<std::pair<HostId, Duration>> longest_silent() const;
+  // Null during an election.
+  [[nodiscard]] const Term* term() const { return term_ ? &*term_ : nullptr; }
+
+ private:
+  void dispatch(HostId host, const Notice& notice);
+  void on_trouble(HostId host, const Trouble& trouble);
+  void on_loss(const Term::Loss& loss);
+  void remove_host(HostId host, const std::string& cause, Duration least_rest);
+  void recover(const std::string& lost, const std::string& cause, WallTime since);
+  [[nodiscard]] bool keeps_failing(uint32_t& count, uint32_t limit);
+  void call_election();
+  void advance();
+  void advance_election(const Election& election);
+  void begin_term(const Election& election, History history);
+  void advance_term(Term& term);
+  void after_checkpoint(const Term& term);
+  [[nodiscard]] bool belongs_to_rival(const Vote& vote) const;
+
+  Policy policy_;
+  World& world_;
+  WallTime now_;
+  Roster roster_;
+  RecoveryLog recoveries_;
+  std::optional<Verdict> verdict_;
+
+  std::map<HostId, Vote> votes_at_start_;
+  uint32_t highest_epoch_ = 0;
+  Epoch epoch_;
+  std::optional<History> latest_;  // The last that this coordinator proposed, or its seed.
+  std::optional<Election> election_;
+  std::optional<Term> term_;
+  uint64_t rounds_seen_ = 0;
+  enum class Reading : uint8_t { kNotAsked, kAsked, kCaughtUp } reading_ = Reading::kNotAsked;
+  bool is_new_run_ = false;
+
+  std::optional<WallTime> interrupted_at_;
+  bool wants_new_plan_ = false;
+
+  std::string last_cause_;
+  // Faults since shown_until last moved.
+  Instant counted_since_;
+  uint32_t worker_deaths_ = 0;
+  uint32_t cuts_ = 0;
+};
+
+}  // namespace simclock::cluster

@@ -1,0 +1,27 @@
+#include "cluster/protocol/ledger.h"
+
+#include <fmt/format.h>
+
+namespace simclock::cluster {
+
+std::string host_name(HostId host) { return fmt::format("host{}", host); }
+
+std::string Epoch::name() const { return fmt::format("{:06}-{:08x}", number, coordinator); }
+
+std::string CheckpointId::folder() const {
+  return fmt::format("{}/{}-{:019}", kCheckpointsFolder, epoch.name(), to_ns(at));
+}
+
+std::string log_name(Epoch epoch, HostId host) {
+  return fmt::format("{}/{}-{}.log", kLogsFolder, epoch.name(), host_name(host));
+}
+
+std::vector<StoredFile> History::files() const {
+  std::vector<StoredFile> all = manifest.pieces;
+  for (const Stretch& stretch : ledger.stretches) {
+    all.insert(all.end(), stretch.logs.begin(), stretch.logs.end());
+  }
+  return all;
+}
+
+}  // namespace simclock::cluster

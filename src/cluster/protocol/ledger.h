@@ -1,0 +1,137 @@
+#pragma once
+
+// What a run's hosts agree on. Everything else that a coordinator knows can be worked out again from these.
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/fields.h"
+#include "base/packet.h"
+#include "base/time.h"
+#include "guest/guest.h"
+
+namespace simclock::cluster {
+
+// A position in the run's list of hosts.
+using HostId = uint32_t;
+using Hosts = std::set<HostId>;
+
+std::string host_name(HostId host);
+
+// One coordinator's attempt to go on with the run, on a fixed set of hosts and under one plan.
+struct Epoch {
+  uint32_t number = 0;
+  uint32_t coordinator = 0;  // Random, so that two coordinators never use the same epoch.
+
+  [[nodiscard]] std::string name() const;
+  auto operator<=>(const Epoch&) const = default;
+  SIMCLOCK_FIELDS(number, coordinator)
+};
+
+struct Version {
+  Epoch epoch;
+  uint64_t sequence = 0;
+
+  auto operator<=>(const Version&) const = default;
+  SIMCLOCK_FIELDS(epoch, sequence)
+};
+
+// Those whose votes count: each host with the id of its disk, so that a host that lost its disk is someone else.
+using Electorate = std::map<HostId, uint64_t>;
+
+// The first `length` bytes of a file in a host's folder for the run.
+struct StoredFile {
+  std::string name;
+  uint64_t length = 0;
+  uint64_t checksum = 0;
+
+  bool operator==(const StoredFile&) const = default;
+  SIMCLOCK_FIELDS(name, length, checksum)
+};
+
+// What a host's folder appears to hold: names and lengths, not yet checked.
+using Inventory = std::map<std::string, uint64_t>;
+
+// Packets whose fate is not yet recorded, by the interval that they were sent in; see records::SegmentSummary.
+using Unresolved = std::map<int64_t, int64_t>;
+
+// At time 0 there is nothing to store: the scenario is that checkpoint.
+struct CheckpointId {
+  Epoch epoch;
+  Instant at;
+
+  // Names sort as the ids do.
+  [[nodiscard]] std::string folder() const;
+  auto operator<=>(const CheckpointId&) const = default;
+  SIMCLOCK_FIELDS(epoch, at)
+};
+
+inline constexpr const char* kCheckpointsFolder = "checkpoints";
+inline constexpr const char* kLogsFolder = "records";
+
+// The file that `host` appends its workers' segments to during `epoch`.
+std::string log_name(Epoch epoch, HostId host);
+
+struct Manifest {
+  CheckpointId id;
+  Unresolved unresolved;
+  std::vector<StoredFile> pieces;
+  uint32_t network_pieces = 0;
+  SIMCLOCK_FIELDS(id, unresolved, pieces, network_pieces)
+};
+
+// The records of one epoch. Unless it is the first, it repeats what earlier ones recorded after `from`.
+struct Stretch {
+  uint32_t epoch = 0;  // Its number.
+  Instant from;
+  std::vector<StoredFile> logs;
+
+  bool operator==(const Stretch&) const = default;
+  SIMCLOCK_FIELDS(epoch, from, logs)
+};
+
+struct Recovery {
+  std::string lost;
+  std::string cause;
+  Instant at;
+  Instant resumed_from;
+  Duration wall{};  // From the last sign of life until the clock was back at `at`.
+  SIMCLOCK_FIELDS(lost, cause, at, resumed_from, wall)
+};
+
+// How the experiment itself ended.
+struct Outcome {
+  Instant end;
+  std::vector<std::string> failures;
+  std::map<GuestId, guest::Report> reports;
+  SIMCLOCK_FIELDS(end, failures, reports)
+};
+
+struct Ledger {
+  Version version;
+  // The last is this epoch's members. While a change of members is not known to be committed, those before it count
+  // too.
+  std::vector<Electorate> electorates;
+  Instant shown_until;  // Results before this are final. It passes saved_until only while the run has a single host.
+  Instant saved_until;
+  CheckpointId checkpoint;
+  std::vector<Stretch> stretches;
+  std::vector<Recovery> recoveries;
+  std::optional<Outcome> outcome;
+  SIMCLOCK_FIELDS(version, electorates, shown_until, saved_until, checkpoint, stretches, recoveries, outcome)
+};
+
+struct History {
+  Ledger ledger;
+  Manifest manifest;  // Of the ledger's checkpoint.
+
+  // All that must be kept: the checkpoint's pieces and the logs.
+  [[nodiscard]] std::vector<StoredFile> files() const;
+  SIMCLOCK_FIELDS(ledger, manifest)
+};
+
+}  // namespace simclock::cluster

@@ -1,0 +1,61 @@
+#include "cluster/protocol/live_logs.h"
+
+namespace simclock::cluster {
+
+void LiveLogs::on_logged(HostId owner, const StoredFile& log) {
+  if (StoredFile& written = logs_[owner].written; log.length > written.length) {
+    written = log;
+  }
+}
+
+std::optional<HostId> LiveLogs::on_obtained(HostId host, const Obtained& answer) {
+  for (auto& [owner, log] : logs_) {
+    if (log.delivery.take(host, answer)) {
+      return owner;
+    }
+  }
+  return std::nullopt;
+}
+
+void LiveLogs::on_gathered(const Gathered& gathered) {
+  Log& log = logs_.at(gathered.owner);
+  log.gathered = gathered.log;
+  log.gathering = false;
+}
+
+void LiveLogs::advance(bool may_gather) {
+  for (auto& [owner, log] : logs_) {
+    copy(owner, log);
+    if (may_gather && !log.gathering && log.copied.length > log.gathered.length) {
+      log.gathering = true;
+      team_.world.gather({team_.epoch, owner, log.gathered.length, log.copied});
+    }
+  }
+}
+
+void LiveLogs::copy(HostId owner, Log& log) {
+  if (!team_.keeps_two_copies()) {
+    log.copied = log.written;
+    return;
+  }
+  if (log.delivery.done()) {
+    log.copied = log.copying;
+    log.delivery = {};
+  }
+  if (!log.delivery.sent() && log.written.length > log.copied.length) {
+    log.copying = log.written;
+    log.delivery.send(team_, Obtain::Purpose::kLiveLog, {{team_.partner_of(owner), {{log.copying, {owner}}}}});
+  }
+}
+
+std::vector<StoredFile> LiveLogs::secured() const {
+  std::vector<StoredFile> files;
+  for (const auto& [owner, log] : logs_) {
+    if (log.gathered.length > 0) {
+      files.push_back(log.gathered);
+    }
+  }
+  return files;
+}
+
+}  // namespace simclock::cluster

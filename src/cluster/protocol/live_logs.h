@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "cluster/protocol/team.h"
+
+namespace simclock::cluster {
+
+// Follows each growing log of an epoch through three steps: written by its owner, copied by the owner's partner, and
+// read by the coordinator. Only what has passed all three may go into a ledger.
+class LiveLogs {
+ public:
+  explicit LiveLogs(Team& team) : team_(team) {}
+
+  void on_logged(HostId owner, const StoredFile& log);
+  // Returns the log's owner, if the answer is about one.
+  std::optional<HostId> on_obtained(HostId host, const Obtained& answer);
+  void on_gathered(const Gathered& gathered);
+
+  // Asks for whatever step is due. Reading must wait until what came before this epoch has been read.
+  void advance(bool may_gather);
+
+  [[nodiscard]] std::vector<StoredFile> secured() const;
+
+ private:
+  struct Log {
+    StoredFile written;
+    StoredFile copying;
+    Delivery delivery;
+    StoredFile copied;
+    bool gathering = false;
+    StoredFile gathered;
+  };
+
+  void copy(HostId owner, Log& log);
+
+  Team& team_;
+  std::map<HostId, Log> logs_;
+};
+
+}  // namespace simclock::cluster

@@ -1,0 +1,146 @@
+#pragma once
+
+// A coordinator sends orders, and agents send notices. Each names its epoch, and is ignored in any other.
+// No promise rests on their order or on their arriving.
+
+#include <variant>
+
+#include "cluster/protocol/vote.h"
+#include "engine/host_engine.h"
+
+namespace simclock::cluster {
+
+// Stop whatever belongs to an older epoch, and promise never to help one again.
+struct Prepare {
+  SIMCLOCK_NO_FIELDS
+};
+
+struct Commit {
+  Ledger ledger;
+  std::optional<Manifest> manifest;
+  SIMCLOCK_FIELDS(ledger, manifest)
+};
+
+struct Wanted {
+  StoredFile file;
+  std::vector<HostId> sources;  // Where to look, in order, unless the agent has a sound copy itself.
+  SIMCLOCK_FIELDS(file, sources)
+};
+
+struct Obtain {
+  enum class Purpose : uint8_t {
+    kLiveLog,  // A second copy of a growing log. It overtakes the others.
+    kKeep,     // A copy that counts, so it must be synced.
+    kRestore,  // For the workers to read.
+  };
+  uint64_t id = 0;
+  Purpose purpose = Purpose::kKeep;
+  std::vector<Wanted> files;
+  SIMCLOCK_FIELDS(id, purpose, files)
+};
+
+struct Start {
+  engine::Plan plan;
+  CheckpointId from;
+  uint32_t network_pieces = 0;
+  SIMCLOCK_FIELDS(plan, from, network_pieces)
+};
+
+struct Hold {
+  uint64_t round = 0;
+  SIMCLOCK_FIELDS(round)
+};
+
+// Ends a hold: with a checkpoint if `at` is given.
+struct EndHold {
+  uint64_t round = 0;
+  std::optional<Instant> at;
+  SIMCLOCK_FIELDS(round, at)
+};
+
+// Remove the checkpoints older than this one, which has been committed.
+struct Prune {
+  CheckpointId keep;
+  SIMCLOCK_FIELDS(keep)
+};
+
+struct Order {
+  Epoch epoch;
+  std::variant<Prepare, Commit, Obtain, Start, Hold, EndHold, Prune> body;
+  SIMCLOCK_FIELDS(epoch, body)
+};
+
+struct Promised {
+  Vote vote;
+  Inventory inventory;
+  SIMCLOCK_FIELDS(vote, inventory)
+};
+
+// The agent has promised the later epoch that the notice names.
+struct Outbid {
+  SIMCLOCK_NO_FIELDS
+};
+
+struct Accepted {
+  uint64_t sequence = 0;
+  SIMCLOCK_FIELDS(sequence)
+};
+
+struct Obtained {
+  uint64_t id = 0;
+  std::optional<std::string> missing;  // A file that no source has a sound copy of.
+  SIMCLOCK_FIELDS(id, missing)
+};
+
+// This much of the agent's own log is on its disk.
+struct Logged {
+  StoredFile log;
+  SIMCLOCK_FIELDS(log)
+};
+
+struct Held {
+  uint64_t round = 0;
+  Instant at;  // kNever if a worker has finished.
+  SIMCLOCK_FIELDS(round, at)
+};
+
+// The host's pieces are on its disk.
+struct Checkpointed {
+  Instant at;
+  std::vector<StoredFile> pieces;
+  SIMCLOCK_FIELDS(at, pieces)
+};
+
+// All the host's workers have reached the end.
+struct Done {
+  Outcome outcome;
+  SIMCLOCK_FIELDS(outcome)
+};
+
+struct Trouble {
+  enum class Kind : uint8_t {
+    kWorker,  // A worker died.
+    kHost,    // The host lacks a kernel feature or a resource.
+    kDisk,    // Its disk is full or failing, or its data folder changed under it.
+    kPeer,    // It cannot reach `peer`.
+    kGuest,   // Repeating would not help.
+  };
+  Kind kind = Kind::kWorker;
+  std::string reason;
+  HostId peer = 0;
+  SIMCLOCK_FIELDS(kind, reason, peer)
+};
+
+struct Heartbeat {
+  engine::HostProgress progress;
+  uint64_t memory_bytes = 0;  // Of its workers.
+  SIMCLOCK_FIELDS(progress, memory_bytes)
+};
+
+struct Notice {
+  Epoch epoch;
+  std::variant<Promised, Outbid, Accepted, Obtained, Logged, Held, Checkpointed, Done, Trouble, Heartbeat> body;
+  SIMCLOCK_FIELDS(epoch, body)
+};
+
+}  // namespace simclock::cluster

@@ -1,0 +1,70 @@
+#include "cluster/protocol/roster.h"
+
+#include <algorithm>
+
+namespace simclock::cluster {
+namespace {
+
+constexpr Duration kFirstRest = 250ms;
+
+Duration doubled(Duration span, uint32_t times) { return span * (1 << std::min(times, 8U)); }
+
+}  // namespace
+
+void Roster::connect(HostId host, uint32_t machine, WallTime now) {
+  connected_.insert(host);
+  entries_[host].machine = machine;
+  heard(host, now);
+}
+
+Duration Roster::disconnect(HostId host) {
+  connected_.erase(host);
+  forget_cuts(host);
+  return doubled(kFirstRest, entries_[host].times_lost++);
+}
+
+void Roster::report_cut(HostId one, HostId other, WallTime now, Duration believed_for) {
+  Cut& cut = cuts_[std::minmax(one, other)];
+  cut.believed_until = now + doubled(believed_for, cut.times++);
+}
+
+void Roster::forget_cuts(HostId host) {
+  std::erase_if(cuts_, [&](const auto& cut) { return cut.first.first == host || cut.first.second == host; });
+}
+
+bool Roster::is_cut(HostId one, HostId other, WallTime now) const {
+  const auto cut = cuts_.find(std::minmax(one, other));
+  return cut != cuts_.end() && now < cut->second.believed_until;
+}
+
+Hosts Roster::reachable_group(Hosts candidates, WallTime now) const {
+  while (true) {
+    std::map<HostId, size_t> blame;
+    for (const auto& [ends, cut] : cuts_) {
+      if (now < cut.believed_until && candidates.contains(ends.first) && candidates.contains(ends.second)) {
+        ++blame[ends.first];
+        ++blame[ends.second];
+      }
+    }
+    if (blame.empty()) {
+      return candidates;
+    }
+    // Of equals the highest-numbered goes, since the lowest breaks a tied vote.
+    const auto worst =
+        std::ranges::max_element(blame, {}, [](auto each) { return std::pair(each.second, each.first); });
+    candidates.erase(worst->first);
+  }
+}
+
+HostId Roster::partner_of(HostId owner, const Hosts& members) const {
+  std::vector<HostId> ring(members.upper_bound(owner), members.end());
+  ring.insert(ring.end(), members.begin(), members.lower_bound(owner));
+  const auto elsewhere =
+      std::ranges::find_if(ring, [&](HostId host) { return entries_.at(host).machine != entries_.at(owner).machine; });
+  if (elsewhere != ring.end()) {
+    return *elsewhere;
+  }
+  return ring.empty() ? owner : ring.front();
+}
+
+}  // namespace simclock::cluster

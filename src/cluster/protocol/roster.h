@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "cluster/protocol/ledger.h"
+
+namespace simclock::cluster {
+
+// The coordinator's view of the hosts: which answer it, and which cannot reach each other.
+class Roster {
+ public:
+  void connect(HostId host, uint32_t machine, WallTime now);
+  // Returns how long to leave the host alone, which grows with each time that it is lost.
+  Duration disconnect(HostId host);
+  void heard(HostId host, WallTime now) { entries_[host].last_heard = now; }
+
+  [[nodiscard]] bool is_connected(HostId host) const { return connected_.contains(host); }
+  [[nodiscard]] const Hosts& connected() const { return connected_; }
+  [[nodiscard]] WallTime last_heard(HostId host) const { return entries_.at(host).last_heard; }
+
+  // Nothing but trying shows that a cut has healed, so it is believed for a time, and for longer when it comes again.
+  void report_cut(HostId one, HostId other, WallTime now, Duration believed_for);
+  // The host's own failure explains why others could not reach it.
+  void forget_cuts(HostId host);
+  [[nodiscard]] bool is_cut(HostId one, HostId other, WallTime now) const;
+
+  // `candidates`, less as few as it takes for all the rest to reach each other.
+  [[nodiscard]] Hosts reachable_group(Hosts candidates, WallTime now) const;
+
+  // Who keeps the second copy of what `owner` holds: the next member, on another machine if there is one.
+  // `owner` itself if there is no other member.
+  [[nodiscard]] HostId partner_of(HostId owner, const Hosts& members) const;
+
+ private:
+  struct Entry {
+    uint32_t machine = 0;
+    WallTime last_heard;
+    uint32_t times_lost = 0;
+  };
+  struct Cut {
+    WallTime believed_until;
+    uint32_t times = 0;
+  };
+
+  Hosts connected_;
+  std::map<HostId, Entry> entries_;
+  std::map<std::pair<HostId, HostId>, Cut> cuts_;
+};
+
+}  // namespace simclock::cluster

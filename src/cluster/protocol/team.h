@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/protocol/roster.h"
+#include "cluster/protocol/world.h"
+
+namespace simclock::cluster {
+
+using Shipment = std::map<HostId, std::vector<Wanted>>;
+
+// The hosts of one epoch, and the way to them.
+struct Team {
+  World& world;
+  const Roster& roster;
+  Epoch epoch;
+  Electorate voters;  // All who promised, members or not.
+  Hosts members;
+  Hosts runners;  // The members that have guests.
+
+  void send(HostId host, decltype(Order::body) body) const { world.send(host, {epoch, std::move(body)}); }
+
+  void send(const Hosts& hosts, decltype(Order::body) body) const {
+    const Order order{epoch, std::move(body)};
+    for (const HostId host : hosts) {
+      world.send(host, order);
+    }
+  }
+
+  [[nodiscard]] HostId partner_of(HostId owner) const { return roster.partner_of(owner, members); }
+  [[nodiscard]] bool keeps_two_copies() const { return members.size() > 1; }
+
+  // Returns the id that the hosts will answer with.
+  uint64_t ship(Obtain::Purpose purpose, const Shipment& shipment) {
+    ++last_shipment;
+    for (const auto& [host, files] : shipment) {
+      send(host, Obtain{last_shipment, purpose, files});
+    }
+    return last_shipment;
+  }
+
+  uint64_t last_shipment = 0;
+};
+
+// Files that hosts have been told to obtain, and who has yet to answer.
+class Delivery {
+ public:
+  void send(Team& team, Obtain::Purpose purpose, const Shipment& shipment) {
+    id_ = team.ship(purpose, shipment);
+    for (const auto& [host, files] : shipment) {
+      awaited_.insert(host);
+    }
+  }
+
+  // Returns whether the answer is to this delivery.
+  bool take(HostId host, const Obtained& answer) {
+    if (answer.id == id_ && !answer.missing) {
+      awaited_.erase(host);
+    }
+    return answer.id == id_;
+  }
+
+  [[nodiscard]] bool sent() const { return id_.has_value(); }
+  [[nodiscard]] bool done() const { return sent() && awaited_.empty(); }
+
+ private:
+  std::optional<uint64_t> id_;
+  Hosts awaited_;
+};
+
+}  // namespace simclock::cluster

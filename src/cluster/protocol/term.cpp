@@ -1,0 +1,181 @@
+#include "cluster/protocol/term.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace simclock::cluster {
+
+Term::Term(Team team, const Policy& policy, History inherited, engine::Plan plan, Holdings holdings, WallTime now)
+    : team_(std::move(team)),
+      policy_(policy),
+      plan_(std::move(plan)),
+      holdings_(std::move(holdings)),
+      watermark_(inherited.manifest, plan_.shards.size()) {
+  for (const engine::ShardSummary& shard : plan_.shards) {
+    team_.runners.insert(shard.host);
+  }
+  propose_members(std::move(inherited), now);
+  // Nothing is shown before a commit, so the workers need not wait for this first one.
+  restore_.send(team_, Obtain::Purpose::kRestore, holdings_.to_restore(team_, proposal().manifest, plan_, now));
+}
+
+void Term::propose_members(History inherited, WallTime now) {
+  Ledger& ledger = inherited.ledger;
+  Electorate members = team_.voters;
+  std::erase_if(members, [&](const auto& seat) { return !team_.members.contains(seat.first); });
+  std::erase(ledger.electorates, members);
+  ledger.electorates.push_back(members);
+  if (!ledger.outcome) {
+    std::erase_if(ledger.stretches, [](const Stretch& stretch) { return stretch.logs.empty(); });
+    ledger.stretches.push_back({team_.epoch.number, ledger.checkpoint.at, {}});
+  }
+  committer_.propose(std::move(inherited), now);
+}
+
+void Term::on_accepted(HostId host, const Accepted& answer) {
+  if (!committer_.on_accepted(host, answer)) {
+    return;
+  }
+  has_committed_ = true;
+  const Ledger& ledger = proposal().ledger;
+  team_.world.publish(ledger);
+  if (std::exchange(pruned_to_, ledger.checkpoint) != ledger.checkpoint) {
+    team_.send(team_.members, Prune{ledger.checkpoint});
+    if (round_ && ledger.checkpoint.epoch == team_.epoch) {
+      round_.reset();
+      ++rounds_over_;
+      next_checkpoint_ = committer_.proposed_at() + policy_.checkpoint_every;
+    }
+  }
+}
+
+std::optional<Term::Loss> Term::on_obtained(HostId host, const Obtained& answer) {
+  std::optional<HostId> owner = logs_.on_obtained(host, answer);
+  if (!owner && round_) {
+    owner = round_->on_obtained(host, answer);
+  }
+  if ((owner || restore_.take(host, answer) || repair_.take(host, answer)) && answer.missing) {
+    return Loss{*answer.missing, owner};
+  }
+  return std::nullopt;
+}
+
+void Term::on_held(HostId host, const Held& answer) {
+  if (round_) {
+    round_->on_held(host, answer);
+  }
+}
+
+void Term::on_checkpointed(HostId host, const Checkpointed& answer) {
+  if (round_) {
+    round_->on_checkpointed(host, answer);
+  }
+}
+
+void Term::on_gathered(const Gathered& gathered) {
+  logs_.on_gathered(gathered);
+  for (const ShardSegment& segment : gathered.segments) {
+    watermark_.add(segment.shard, segment.summary);
+  }
+}
+
+void Term::advance(WallTime now, bool caught_up, const std::vector<Recovery>& recoveries) {
+  if (!started_ && restore_.done()) {
+    start_workers();
+    next_checkpoint_ = std::min(next_checkpoint_, now + policy_.checkpoint_every);
+    repair_.send(team_, Obtain::Purpose::kKeep, holdings_.to_keep(team_, proposal(), now));
+  }
+  logs_.advance(caught_up);
+  advance_checkpoint(now);
+  if (!committer_.busy()) {
+    commit_news(now, recoveries);
+  }
+}
+
+void Term::start_workers() {
+  started_ = true;
+  const Manifest& manifest = proposal().manifest;
+  team_.send(team_.runners, Start{plan_, manifest.id, manifest.network_pieces});
+}
+
+void Term::advance_checkpoint(WallTime now) {
+  if (round_ && round_->called_off()) {
+    round_.reset();
+    ++rounds_over_;
+    next_checkpoint_ = now + policy_.checkpoint_every;
+  }
+  if (!round_ && started_ && has_committed_ && now >= next_checkpoint_ && outcomes_.empty() &&
+      !proposal().ledger.outcome) {
+    round_.emplace(team_, watermark_, rounds_over_ + 1, proposal().ledger.checkpoint.at);
+  }
+}
+
+std::optional<Outcome> Term::joint_outcome() const {
+  if (outcomes_.size() < team_.runners.size() || watermark_.frontier() != kNever) {
+    return std::nullopt;
+  }
+  Outcome joint;
+  for (const auto& [host, outcome] : outcomes_) {
+    joint.end = outcome.end;
+    joint.failures.insert(joint.failures.end(), outcome.failures.begin(), outcome.failures.end());
+    joint.reports.insert(outcome.reports.begin(), outcome.reports.end());
+  }
+  return joint;
+}
+
+Instant Term::final_until(const Ledger& ledger, const Manifest& manifest) const {
+  if (ledger.outcome) {
+    return ledger.outcome->end;
+  }
+  if (!policy_.repeatable) {
+    // Whatever follows the checkpoint may yet come out differently.
+    return settled_until(manifest.id.at, manifest.unresolved);
+  }
+  return watermark_.frontier() == kNever ? ledger.shown_until : std::max(ledger.shown_until, watermark_.settled());
+}
+
+void Term::commit_news(WallTime now, const std::vector<Recovery>& recoveries) {
+  const Ledger& last = proposal().ledger;
+  // Until the old files have two copies again, nothing new may rest on them, and none may be pruned.
+  const bool repaired = repair_.done();
+  std::optional<Outcome> outcome;
+  std::optional<Manifest> manifest;
+  if (repaired && !last.outcome) {
+    outcome = joint_outcome();
+    if (outcome) {
+      manifest = Manifest{.id = {team_.epoch, kNever}};
+    } else if (round_) {
+      manifest = round_->manifest(plan_.shards.size());
+    }
+  }
+  const bool urgent = last.electorates.size() > 1 || manifest;
+  if (!urgent && now < committer_.proposed_at() + policy_.commit_gap) {
+    return;
+  }
+
+  Ledger next = last;
+  next.electorates = {last.electorates.back()};
+  next.recoveries = recoveries;
+  if (!last.outcome) {
+    next.stretches.back().logs = logs_.secured();
+    next.outcome = std::move(outcome);
+  }
+  const Manifest& next_manifest = manifest ? *manifest : proposal().manifest;
+  next.checkpoint = next_manifest.id;
+  if (repaired) {
+    next.shown_until = final_until(next, next_manifest);
+    next.saved_until = team_.keeps_two_copies() ? next.shown_until : next.saved_until;
+  }
+  if (urgent || next.stretches != last.stretches || next.shown_until != last.shown_until ||
+      next.saved_until != last.saved_until) {
+    committer_.propose({std::move(next), next_manifest}, now);
+  }
+}
+
+bool Term::complete() const {
+  const Ledger& ledger = proposal().ledger;
+  return ledger.outcome && !committer_.busy() && repair_.done() && ledger.electorates.size() == 1 &&
+         (!team_.keeps_two_copies() || ledger.saved_until == ledger.outcome->end);
+}
+
+}  // namespace simclock::cluster

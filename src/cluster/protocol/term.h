@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/protocol/checkpoint_round.h"
+#include "cluster/protocol/committer.h"
+#include "cluster/protocol/holdings.h"
+#include "cluster/protocol/live_logs.h"
+
+namespace simclock::cluster {
+
+// The coordinator's work in one epoch, from the election on: restore, run, make copies, take checkpoints, commit.
+// It only goes forward. Any fault ends it, and the leader starts another.
+class Term {
+ public:
+  // A file that a host could not find a sound copy of.
+  struct Loss {
+    std::string file;
+    // If the file is not in a ledger yet, the host whose disk failed it. Otherwise it is gone for good.
+    std::optional<HostId> owner;
+  };
+
+  // `plan` is empty if the history already has an outcome.
+  Term(Team team, const Policy& policy, History inherited, engine::Plan plan, Holdings holdings, WallTime now);
+  Term(const Term&) = delete;
+
+  void on_accepted(HostId host, const Accepted& answer);
+  std::optional<Loss> on_obtained(HostId host, const Obtained& answer);
+  void on_logged(HostId host, const Logged& notice) { logs_.on_logged(host, notice.log); }
+  void on_held(HostId host, const Held& answer);
+  void on_checkpointed(HostId host, const Checkpointed& answer);
+  void on_done(HostId host, const Done& notice) { outcomes_.emplace(host, notice.outcome); }
+  void on_gathered(const Gathered& gathered);
+
+  // Takes whatever steps are due. `caught_up`: the records of earlier coordinators have been read.
+  void advance(WallTime now, bool caught_up, const std::vector<Recovery>& recoveries);
+  // Does nothing more if one is on its way.
+  void checkpoint_soon() { next_checkpoint_ = {}; }
+
+  [[nodiscard]] const Team& team() const { return team_; }
+  [[nodiscard]] bool depends_on(HostId host) const { return committer_.involves(host); }
+  [[nodiscard]] const History& proposal() const { return committer_.proposal(); }
+  [[nodiscard]] bool has_committed() const { return has_committed_; }
+  [[nodiscard]] bool running() const { return started_; }
+  [[nodiscard]] bool holding() const { return round_ && round_->holding(); }
+  // Checkpoints that were committed or called off.
+  [[nodiscard]] uint64_t rounds_over() const { return rounds_over_; }
+  // The outcome is committed, and every record is on as many hosts as it can be.
+  [[nodiscard]] bool complete() const;
+
+ private:
+  void propose_members(History inherited, WallTime now);
+  void start_workers();
+  void advance_checkpoint(WallTime now);
+  void commit_news(WallTime now, const std::vector<Recovery>& recoveries);
+  [[nodiscard]] std::optional<Outcome> joint_outcome() const;
+  [[nodiscard]] Instant final_until(const Ledger& ledger, const Manifest& manifest) const;
+
+  Team team_;
+  Policy policy_;
+  engine::Plan plan_;
+  Holdings holdings_;
+  Committer committer_{team_};
+  LiveLogs logs_{team_};
+  Watermark watermark_;
+  Delivery restore_;
+  Delivery repair_;
+  bool started_ = false;
+  bool has_committed_ = false;
+  std::optional<CheckpointId> pruned_to_;
+  WallTime next_checkpoint_ = WallTime::max();
+  std::optional<CheckpointRound> round_;
+  uint64_t rounds_over_ = 0;
+  std::map<HostId, Outcome> outcomes_;
+};
+
+}  // namespace simclock::cluster

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "cluster/protocol/ledger.h"
+
+namespace simclock::cluster {
+
+// An agent's part in the agreement. After a change it must be on disk before the agent answers.
+struct Vote {
+  uint64_t disk = 0;  // Drawn afresh whenever the agent finds no sound vote on its disk.
+  Epoch promised;
+  std::optional<History> accepted;
+
+  // Both return whether the agent agrees.
+  bool promise(Epoch epoch);
+  // `manifest` may be left out if the ledger's checkpoint is that of the last one accepted.
+  bool accept(const Ledger& ledger, const std::optional<Manifest>& manifest);
+
+  SIMCLOCK_FIELDS(disk, promised, accepted)
+};
+
+// Whether, in each electorate, `voters` are a majority, or exactly half with its lowest-numbered host.
+bool has_quorum(const std::vector<Electorate>& electorates, const Electorate& voters);
+
+// The newest of what `votes` have accepted and `known`.
+std::optional<History> newest_history(const std::map<HostId, Vote>& votes, std::optional<History> known = {});
+
+Electorate voters_of(const std::map<HostId, Vote>& votes);
+
+}  // namespace simclock::cluster

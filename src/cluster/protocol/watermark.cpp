@@ -1,0 +1,40 @@
+#include "cluster/protocol/watermark.h"
+
+#include <algorithm>
+
+namespace simclock::cluster {
+namespace {
+
+void add_to(Unresolved& sum, const Unresolved& more) {
+  for (const auto& [interval, packets] : more) {
+    if ((sum[interval] += packets) == 0) {
+      sum.erase(interval);
+    }
+  }
+}
+
+}  // namespace
+
+Instant settled_until(Instant frontier, const Unresolved& unresolved) {
+  return unresolved.empty() ? frontier : std::min(frontier, kStart + unresolved.begin()->first * records::kInterval);
+}
+
+Watermark::Watermark(const Manifest& restored, size_t shards)
+    : reached_(shards, restored.id.at), unresolved_(restored.unresolved) {}
+
+void Watermark::add(uint32_t shard, const records::SegmentSummary& segment) {
+  reached_.at(shard) = segment.until;
+  add_to(unresolved_, segment.unresolved);
+  if (segment.from < cut_) {
+    add_to(unresolved_at_cut_, segment.unresolved);
+  }
+}
+
+Instant Watermark::frontier() const { return reached_.empty() ? kNever : std::ranges::min(reached_); }
+
+void Watermark::mark(Instant cut) {
+  cut_ = cut;
+  unresolved_at_cut_ = unresolved_;
+}
+
+}  // namespace simclock::cluster

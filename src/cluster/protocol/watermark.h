@@ -1,0 +1,37 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/protocol/ledger.h"
+#include "records/segment.h"
+
+namespace simclock::cluster {
+
+// The latest instant, up to `frontier`, such that every packet sent before it has its fate recorded.
+Instant settled_until(Instant frontier, const Unresolved& unresolved);
+
+// Works out how far one epoch's segments reach.
+class Watermark {
+ public:
+  Watermark(const Manifest& restored, size_t shards);
+
+  // Each shard's segments come in order.
+  void add(uint32_t shard, const records::SegmentSummary& segment);
+
+  // Every shard's records before this have been added. kNever once all have finished.
+  [[nodiscard]] Instant frontier() const;
+  [[nodiscard]] Instant settled() const { return settled_until(frontier(), unresolved_); }
+
+  // Starts to work out what is unresolved at `cut`, which no shard has passed yet.
+  void mark(Instant cut);
+  // Complete once the frontier has reached the cut.
+  [[nodiscard]] const Unresolved& unresolved_at_cut() const { return unresolved_at_cut_; }
+
+ private:
+  std::vector<Instant> reached_;
+  Unresolved unresolved_;
+  Instant cut_;
+  Unresolved unresolved_at_cut_;
+};
+
+}  // namespace simclock::cluster

@@ -1,0 +1,57 @@
+#include "cluster/results/documents.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+
+namespace simclock::cluster {
+
+#define SIMCLOCK_JSON_KEYS NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT
+
+SIMCLOCK_JSON_KEYS(Summary::Packets, sent, delivered, dropped)
+SIMCLOCK_JSON_KEYS(Summary::Range, min, max)
+SIMCLOCK_JSON_KEYS(Summary::Tcp, retransmits, timeouts)
+SIMCLOCK_JSON_KEYS(Summary::Recovery, lost, cause, at_ns, resumed_from_ns, wall_seconds)
+SIMCLOCK_JSON_KEYS(Summary, run, status, reason, digest, virtual_seconds, wall_seconds, slowdown, guests, routers,
+                   hosts, packets, lateness_ns, tcp, messages_between_hosts, saved_until_ns, copies, recoveries,
+                   warnings, ended, duration_ns, checkpoint_ns, epoch, cluster_file)
+SIMCLOCK_JSON_KEYS(HostEntry, name, address, data_dir, guests, workers, state, pid)
+SIMCLOCK_JSON_KEYS(ProgressLine, wall_seconds, virtual_ns, saved_until_ns, packets, checkpoint_ns, epoch, activity,
+                   held_by_host, held_by_guest, note)
+SIMCLOCK_JSON_KEYS(Usage::Guest, name, system_calls, tcp_retransmits, tcp_timeouts, kernel_bytes, real_cpu_seconds)
+SIMCLOCK_JSON_KEYS(Usage::Host, name, waited_seconds, held_back_seconds, peak_memory_bytes)
+SIMCLOCK_JSON_KEYS(Usage, guests, hosts)
+
+template <class Document>
+std::string to_json_text(const Document& document, int indent) {
+  nlohmann::json json = document;
+  if constexpr (std::is_same_v<Document, std::vector<HostEntry>>) {
+    for (nlohmann::json& host : json) {
+      if (host["pid"] == 0) {
+        host.erase("pid");
+      }
+    }
+  }
+  // Warnings may quote a guest, whose bytes need not be text.
+  return json.dump(indent, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
+}
+
+template <class Document>
+Document from_json_text(const std::string& text, const std::string& file) {
+  try {
+    return nlohmann::json::parse(text).get<Document>();
+  } catch (const nlohmann::json::exception& error) {
+    throw InputError(file + " is damaged: " + error.what());
+  }
+}
+
+#define SIMCLOCK_DOCUMENT(Document)                        \
+  template std::string to_json_text(const Document&, int); \
+  template Document from_json_text(const std::string&, const std::string&)
+
+SIMCLOCK_DOCUMENT(Summary);
+SIMCLOCK_DOCUMENT(std::vector<HostEntry>);
+SIMCLOCK_DOCUMENT(ProgressLine);
+SIMCLOCK_DOCUMENT(Usage);
+
+}  // namespace simclock::cluster

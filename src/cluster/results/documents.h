@@ -1,0 +1,114 @@
+#pragma once
+
+// The JSON files of a results folder. Members are named as their keys are.
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+namespace simclock::cluster {
+
+// summary.json
+struct Summary {
+  struct Packets {
+    uint64_t sent = 0;
+    uint64_t delivered = 0;
+    uint64_t dropped = 0;
+  };
+  struct Range {
+    int64_t min = 0;
+    int64_t max = 0;
+  };
+  struct Tcp {
+    uint64_t retransmits = 0;
+    uint64_t timeouts = 0;
+  };
+  struct Recovery {
+    std::string lost;
+    std::string cause;
+    int64_t at_ns = 0;
+    int64_t resumed_from_ns = 0;
+    double wall_seconds = 0;
+  };
+
+  std::string run;
+  std::string status = "running";
+  std::string reason;
+  std::string digest;
+  double virtual_seconds = 0;
+  double wall_seconds = 0;
+  double slowdown = 0;
+  uint64_t guests = 0;
+  uint64_t routers = 0;
+  uint64_t hosts = 0;
+  Packets packets;
+  Range lateness_ns;
+  Tcp tcp;
+  uint64_t messages_between_hosts = 0;
+  int64_t saved_until_ns = 0;
+  uint32_t copies = 0;
+  std::vector<Recovery> recoveries;
+  std::vector<std::string> warnings;
+  bool ended = false;  // The experiment reached its end, so there is nothing to resume.
+  int64_t duration_ns = 0;
+  int64_t checkpoint_ns = 0;
+  uint32_t epoch = 0;
+  std::string cluster_file;  // Empty if the agents are local.
+};
+
+// An entry of hosts.json.
+struct HostEntry {
+  std::string name;
+  std::string address;
+  std::string data_dir;
+  uint64_t guests = 0;
+  uint64_t workers = 0;
+  std::string state;  // "member", "lost", or "waiting" to be taken back.
+  int pid = 0;        // Left out unless the agent is local.
+};
+
+// A line of progress.jsonl.
+struct ProgressLine {
+  double wall_seconds = 0;
+  int64_t virtual_ns = 0;
+  int64_t saved_until_ns = 0;
+  uint64_t packets = 0;
+  int64_t checkpoint_ns = 0;
+  uint32_t epoch = 0;
+  std::string activity;  // "starting", "running", "recovering" or "finishing".
+  std::string held_by_host;
+  std::string held_by_guest;
+  std::string note;  // For people: what is amiss, if anything.
+};
+
+// usage.json
+struct Usage {
+  struct Guest {
+    std::string name;
+    uint64_t system_calls = 0;
+    uint64_t tcp_retransmits = 0;
+    uint64_t tcp_timeouts = 0;
+    uint64_t kernel_bytes = 0;
+    double real_cpu_seconds = 0;
+  };
+  struct Host {
+    std::string name;
+    double waited_seconds = 0;     // Summed over its workers.
+    double held_back_seconds = 0;  // How long the others were waiting for it.
+    uint64_t peak_memory_bytes = 0;
+  };
+
+  std::vector<Guest> guests;
+  std::vector<Host> hosts;
+};
+
+// For the four documents above; hosts.json is a vector. `indent` -1 gives one line.
+template <class Document>
+std::string to_json_text(const Document& document, int indent = 2);
+
+// Missing keys keep their defaults. Throws InputError, naming `file`.
+template <class Document>
+Document from_json_text(const std::string& text, const std::string& file);
+
+}  // namespace simclock::cluster

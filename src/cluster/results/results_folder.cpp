@@ -1,0 +1,131 @@
+#include "cluster/results/results_folder.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <array>
+#include <sstream>
+#include <thread>
+
+#include "base/error.h"
+#include "base/time.h"
+#include "cluster/store/disk.h"
+
+namespace simclock::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kSummary = "summary.json";
+constexpr const char* kHosts = "hosts.json";
+constexpr const char* kProgress = "progress.jsonl";
+constexpr const char* kUsage = "usage.json";
+constexpr std::array kNamesOfRun{kSummary, kHosts, kProgress, kUsage, "records", "guests", "agents"};
+
+std::string tail_of(const fs::path& file, uint64_t bytes) {
+  const uint64_t size = stamp_of(file).value_or(FileStamp{}).size;
+  std::string tail;
+  read_range(file, size - std::min(size, bytes), std::min(size, bytes),
+             [&](ByteView chunk) { tail += as_text(chunk); });
+  return tail;
+}
+
+}  // namespace
+
+void ResultsFolder::lock() {
+  try {
+    made_ = fs::create_directories(path_);
+    lock_ = FileDescriptor::open(path_, O_RDONLY | O_DIRECTORY);
+    if (access(path_.c_str(), W_OK) != 0) {
+      throw_errno("cannot write");
+    }
+  } catch (const std::system_error& error) {
+    throw InputError(fmt::format("cannot write results to {}: {}", path_.string(), error.code().message()));
+  }
+  // `status` holds the lock for an instant, and so does a coordinator that has been killed but has not quite gone.
+  const WallTime deadline = WallClock::now() + 300ms;
+  while (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    if (WallClock::now() > deadline) {
+      throw InputError(fmt::format("another simclock command is working on the run in {}", path_.string()));
+    }
+    std::this_thread::sleep_for(5ms);
+  }
+}
+
+bool ResultsFolder::is_locked_by_another() const {
+  return flock(FileDescriptor::open(path_, O_RDONLY | O_DIRECTORY).get(), LOCK_SH | LOCK_NB) != 0;
+}
+
+std::optional<std::string> ResultsFolder::occupied_name() const {
+  for (const char* name : kNamesOfRun) {
+    if (fs::exists(fs::symlink_status(path_ / name))) {
+      return name;
+    }
+  }
+  return std::nullopt;
+}
+
+void ResultsFolder::remove_run() {
+  std::error_code ignored;
+  for (const char* name : kNamesOfRun) {
+    fs::remove_all(path_ / name, ignored);
+  }
+  if (made_) {
+    fs::remove(path_, ignored);
+  }
+}
+
+std::optional<Summary> ResultsFolder::summary() const {
+  if (!stamp_of(path_ / kSummary)) {
+    return std::nullopt;
+  }
+  return from_json_text<Summary>(read_file(path_ / kSummary), path_ / kSummary);
+}
+
+std::vector<HostEntry> ResultsFolder::hosts() const {
+  const std::string text = read_if_there(path_ / kHosts);
+  return text.empty() ? std::vector<HostEntry>{} : from_json_text<std::vector<HostEntry>>(text, path_ / kHosts);
+}
+
+std::vector<ProgressLine> ResultsFolder::recent_progress(uint64_t bytes) const {
+  std::vector<ProgressLine> lines;
+  std::istringstream tail(tail_of(path_ / kProgress, bytes));
+  for (std::string line; std::getline(tail, line);) {
+    if (line.starts_with("{\"") && line.ends_with('}')) {
+      lines.push_back(from_json_text<ProgressLine>(line, path_ / kProgress));
+    }
+  }
+  return lines;
+}
+
+void ResultsFolder::replace(const char* name, const std::string& text) const {
+  const fs::path partial = path_ / fmt::format("{}.partial", name);
+  FileDescriptor::open(partial, O_WRONLY | O_CREAT | O_TRUNC).write_all(as_view(text));
+  fs::rename(partial, path_ / name);
+}
+
+void ResultsFolder::write(const Summary& summary) const {
+  if (summary.status == "running") {
+    replace(kSummary, to_json_text(summary));
+  } else {
+    write_file_durably(path_ / kSummary, as_view(to_json_text(summary)));
+  }
+}
+
+void ResultsFolder::write(const std::vector<HostEntry>& hosts) const { replace(kHosts, to_json_text(hosts)); }
+
+void ResultsFolder::write(const Usage& usage) const { replace(kUsage, to_json_text(usage)); }
+
+void ResultsFolder::append(const ProgressLine& line) {
+  if (!progress_) {
+    // A crash may have left half a line.
+    const std::string tail = tail_of(path_ / kProgress, 1 << 16);
+    progress_ = FileDescriptor::open(path_ / kProgress, O_WRONLY | O_CREAT | O_APPEND);
+    fs::resize_file(path_ / kProgress, fs::file_size(path_ / kProgress) - (tail.size() - (tail.rfind('\n') + 1)));
+  }
+  progress_.write_all(as_view(to_json_text(line, -1)));
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "base/file_descriptor.h"
+#include "cluster/results/documents.h"
+
+namespace simclock::cluster {
+
+// The coordinator's own files in a results folder. Records and guests' output are the archive's.
+class ResultsFolder {
+ public:
+  explicit ResultsFolder(const std::filesystem::path& path)
+      : path_(std::filesystem::absolute(path).lexically_normal()) {}
+
+  // Makes the folder if need be, and keeps other commands from writing to it while this object lives.
+  // Throws InputError if that cannot be done.
+  void lock();
+  [[nodiscard]] bool is_locked_by_another() const;
+
+  // The first name in the folder that a run would write, if any is there.
+  [[nodiscard]] std::optional<std::string> occupied_name() const;
+  // Takes back what a run that never started has written.
+  void remove_run();
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] std::optional<Summary> summary() const;
+  [[nodiscard]] std::vector<HostEntry> hosts() const;
+  // Up to `bytes` from the end of progress.jsonl, in whole lines.
+  [[nodiscard]] std::vector<ProgressLine> recent_progress(uint64_t bytes) const;
+
+  // Readers see the old file or the new one. A summary that is not `running` is also synced.
+  void write(const Summary& summary) const;
+  void write(const std::vector<HostEntry>& hosts) const;
+  void write(const Usage& usage) const;
+  void append(const ProgressLine& line);
+
+ private:
+  void replace(const char* name, const std::string& text) const;
+
+  std::filesystem::path path_;
+  bool made_ = false;
+  FileDescriptor lock_;
+  FileDescriptor progress_;
+};
+
+}  // namespace simclock::cluster

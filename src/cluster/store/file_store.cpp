@@ -1,0 +1,147 @@
+#include "cluster/store/file_store.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <set>
+
+#include "base/error.h"
+#include "base/file_descriptor.h"
+#include "cluster/store/setup.h"
+#include "cluster/transport/mailbox.h"
+
+namespace simclock::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Syncs that wait together share one flush of the disk.
+constexpr size_t kSyncThreads = 8;
+
+Inventory list_files(const fs::path& folder) {
+  Inventory files;
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(folder, error); !error && entry != end(entry); entry.increment(error)) {
+    if (entry.depth() == 0 && entry->path().filename() != kLogsFolder &&
+        entry->path().filename() != kCheckpointsFolder) {
+      entry.disable_recursion_pending();
+    }
+    if (const auto stamp = stamp_of(entry->path())) {
+      files.emplace(entry->path().lexically_relative(folder), stamp->size);
+    }
+  }
+  return files;
+}
+
+}  // namespace
+
+Inventory FileStore::inventory() const { return list_files(folder_); }
+
+Checksum FileStore::recall(const std::string& name, uint64_t length) {
+  const auto stamp = stamp_of(path_inside(folder_, name));
+  const std::scoped_lock lock(mutex_);
+  const auto checked = checked_.find(name);
+  const bool usable = checked != checked_.end() && checked->second.stamp == stamp;
+  return usable && checked->second.prefix.length() <= length ? checked->second.prefix : Checksum{};
+}
+
+bool FileStore::remember_if_sound(const StoredFile& file, const Checksum& checksum) {
+  const auto stamp = stamp_of(folder_ / file.name);
+  if (!stamp || checksum.length() != file.length || checksum.value() != file.checksum) {
+    return false;
+  }
+  const std::scoped_lock lock(mutex_);
+  checked_.insert_or_assign(file.name, Checked{*stamp, checksum});
+  return true;
+}
+
+StoredFile FileStore::admit(const std::string& name) {
+  const fs::path path = path_inside(folder_, name);
+  Checksum checksum;
+  if (!read_range(path, 0, fs::file_size(path), [&](ByteView chunk) { checksum.add(chunk); })) {
+    throw_errno("cannot read " + path.string());
+  }
+  StoredFile file{name, checksum.length(), checksum.value()};
+  remember_if_sound(file, checksum);
+  return file;
+}
+
+bool FileStore::holds(const StoredFile& file) {
+  const fs::path path = path_inside(folder_, file.name);
+  if (stamp_of(path).value_or(FileStamp{}).size < file.length) {
+    return false;
+  }
+  Checksum checksum = recall(file.name, file.length);
+  read_range(path, checksum.length(), file.length - checksum.length(), [&](ByteView chunk) { checksum.add(chunk); });
+  return remember_if_sound(file, checksum);
+}
+
+// The run's own folder is never made again here: if it has gone, that must be noticed.
+void FileStore::make_folders_for(const std::string& name) const {
+  fs::path folder = folder_;
+  for (const fs::path& part : fs::path(name).parent_path()) {
+    fs::create_directory(folder /= part);
+  }
+}
+
+bool FileStore::fetch(const StoredFile& file, const Source& source) {
+  const fs::path path = path_inside(folder_, file.name);
+  Checksum checksum = recall(file.name, file.length);
+  const bool extends = checksum.length() > 0;
+  const fs::path target = extends ? path : fs::path(path.string() + ".partial");
+  make_folders_for(file.name);
+  const auto output = FileDescriptor::open(target, O_WRONLY | (extends ? 0 : O_CREAT | O_TRUNC));
+  lseek(output.get(), checksum.length(), SEEK_SET);
+  source(checksum.length(), [&](ByteView chunk) {
+    output.write_all(chunk);
+    checksum.add(chunk);
+  });
+  if (!extends && checksum.value() == file.checksum) {
+    fs::rename(target, path);
+  } else if (!extends) {
+    fs::remove(target);
+  }
+  return remember_if_sound(file, checksum);
+}
+
+void FileStore::sync(const std::vector<std::string>& names) {
+  std::set<std::string> folders;
+  for (const std::string& name : names) {
+    for (fs::path folder = name; !folder.empty();) {
+      folders.insert(folder = folder.parent_path());
+    }
+  }
+  try {
+    in_parallel(names.size(), kSyncThreads, [&](size_t item, size_t) { sync_or_forget(folder_ / names[item]); });
+  } catch (const std::system_error&) {
+    const std::scoped_lock lock(mutex_);
+    checked_.clear();
+    throw;
+  }
+  for (const std::string& folder : folders) {
+    sync_path(folder_ / folder);
+  }
+}
+
+void FileStore::prune(const CheckpointId& keep) {
+  const std::string kept = keep.folder();
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(folder_ / kCheckpointsFolder, ignored)) {
+    if (entry.path().lexically_relative(folder_).string() < kept) {
+      fs::remove_all(entry.path(), ignored);
+    }
+  }
+  const std::scoped_lock lock(mutex_);
+  checked_.erase(checked_.lower_bound(kCheckpointsFolder), checked_.lower_bound(kept));
+}
+
+void FileStore::adopt(const fs::path& other) {
+  for (const auto& [name, length] : list_files(other)) {
+    if (fs::path(name).has_parent_path() && !fs::exists(folder_ / name)) {
+      make_folders_for(name);
+      fs::create_hard_link(other / name, folder_ / name);
+    }
+  }
+}
+
+}  // namespace simclock::cluster

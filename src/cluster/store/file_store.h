@@ -1,0 +1,55 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "cluster/protocol/ledger.h"
+#include "cluster/store/checksum.h"
+#include "cluster/store/disk.h"
+
+namespace simclock::cluster {
+
+// The logs and checkpoints in a host's folder for one run. It trusts no file that it has not checked since the file
+// last changed. Threads may work on different files at once. Disk errors throw std::system_error.
+class FileStore {
+ public:
+  // Hands over the file's bytes from `offset` on, and returns whether it had them all.
+  using Source = std::function<bool(uint64_t offset, const std::function<void(ByteView)>& on_chunk)>;
+
+  explicit FileStore(std::filesystem::path folder) : folder_(std::move(folder)) {}
+
+  [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
+  [[nodiscard]] Inventory inventory() const;
+
+  // Takes the checksum of a file that was written here.
+  StoredFile admit(const std::string& name);
+  bool holds(const StoredFile& file);
+  // Extends a sound beginning of the file if there is one, and otherwise replaces it. Returns whether it now holds it.
+  bool fetch(const StoredFile& file, const Source& source);
+  // Puts the files, and the folders that lead to them, on disk.
+  void sync(const std::vector<std::string>& names);
+
+  void prune(const CheckpointId& keep);
+  // Gives this run its own names for the logs and checkpoints in another run's folder.
+  void adopt(const std::filesystem::path& other);
+
+ private:
+  struct Checked {
+    FileStamp stamp;
+    Checksum prefix;
+  };
+
+  // The longest checked beginning of the file that is no longer than `length`.
+  Checksum recall(const std::string& name, uint64_t length);
+  bool remember_if_sound(const StoredFile& file, const Checksum& checksum);
+  void make_folders_for(const std::string& name) const;
+
+  std::filesystem::path folder_;
+  std::mutex mutex_;
+  std::map<std::string, Checked> checked_;
+};
+
+}  // namespace simclock::cluster

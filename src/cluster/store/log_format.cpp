@@ -1,0 +1,39 @@
+#include "cluster/store/log_format.h"
+
+#include <cstddef>
+
+#include "base/hash.h"
+#include "records/segment.h"
+
+namespace simclock::cluster {
+
+LogFrame LogFrame::of(uint32_t shard, uint64_t length) {
+  LogFrame frame{length, shard};
+  frame.check = static_cast<uint32_t>(hash64(bytes_of(frame).first(offsetof(LogFrame, check))));
+  return frame;
+}
+
+void LogParser::feed(ByteView bytes, const OnSegment& on_segment) {
+  append(pending_, bytes);
+  ByteView rest = pending_;
+  while (rest.size() >= sizeof(LogFrame)) {
+    const auto frame = load<LogFrame>(rest.data());
+    if (frame.check != LogFrame::of(frame.shard, frame.length).check) {
+      throw records::DamagedRecords("a log's frame is damaged");
+    }
+    if (rest.size() - sizeof frame < frame.length) {
+      break;
+    }
+    on_segment(frame.shard, rest.subspan(sizeof frame, frame.length));
+    rest = rest.subspan(sizeof frame + frame.length);
+    offset_ += sizeof frame + frame.length;
+  }
+  pending_.erase(pending_.begin(), pending_.end() - rest.size());
+}
+
+uint64_t LogParser::rewind() {
+  pending_.clear();
+  return offset_;
+}
+
+}  // namespace simclock::cluster

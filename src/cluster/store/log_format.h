@@ -1,0 +1,38 @@
+#pragma once
+
+// A log is a sequence of frames, each a LogFrame and then one worker's segment file.
+
+#include <functional>
+
+#include "base/bytes.h"
+
+namespace simclock::cluster {
+
+struct LogFrame {
+  uint64_t length = 0;  // Of the segment.
+  uint32_t shard = 0;
+  uint32_t check = 0;  // The low half of hash64 of the 12 bytes above. The segment has its own checksum and version.
+
+  static LogFrame of(uint32_t shard, uint64_t length);
+};
+
+// Cuts a log into its segments, as its bytes arrive.
+class LogParser {
+ public:
+  using OnSegment = std::function<void(uint32_t shard, ByteView segment)>;
+
+  // `offset` is where a frame begins.
+  explicit LogParser(uint64_t offset) : offset_(offset) {}
+
+  // Throws records::DamagedRecords.
+  void feed(ByteView bytes, const OnSegment& on_segment);
+
+  // Forgets any part of a frame, and returns the offset of the first frame that has not been taken.
+  uint64_t rewind();
+
+ private:
+  uint64_t offset_;
+  Bytes pending_;
+};
+
+}  // namespace simclock::cluster

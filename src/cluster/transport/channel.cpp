@@ -1,0 +1,207 @@
+#include "cluster/transport/channel.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <poll.h>
+
+#include <csignal>
+
+#include "base/error.h"
+
+namespace simclock::cluster {
+namespace {
+
+using Length = uint32_t;
+constexpr Length kLongestMessage = 1U << 30;
+constexpr size_t kLongestRecord = SSL3_RT_MAX_PLAIN_LENGTH;
+// Lets one system call fetch several records.
+constexpr size_t kReadAhead = 4 * kLongestRecord;
+constexpr std::string_view kIdentity = "simclock";
+
+unsigned copy_key(SSL* tls, unsigned char* to) {
+  const ByteView key = static_cast<const Key*>(SSL_get_app_data(tls))->bytes();
+  std::memcpy(to, key.data(), key.size());
+  return key.size();
+}
+
+SSL_CTX* make_context() {
+  // OpenSSL writes to sockets without MSG_NOSIGNAL.
+  std::signal(SIGPIPE, SIG_IGN);
+  // The machine's configuration could weaken or break the link, and exit handlers would race with our threads.
+  OPENSSL_init_ssl(OPENSSL_INIT_NO_LOAD_CONFIG | OPENSSL_INIT_NO_ATEXIT, nullptr);
+  SSL_CTX* context = SSL_CTX_new(TLS_method());
+  ensure(context != nullptr, "OpenSSL cannot start");
+  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
+  SSL_CTX_set_num_tickets(context, 0);
+  // No certificate is trusted, so the key is the only way through a handshake.
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
+  SSL_CTX_set_default_read_buffer_len(context, kReadAhead);
+  SSL_CTX_set_psk_client_callback(context,
+                                  [](SSL* tls, const char*, char* identity, unsigned, unsigned char* key, unsigned) {
+                                    std::memcpy(identity, kIdentity.data(), kIdentity.size() + 1);
+                                    return copy_key(tls, key);
+                                  });
+  SSL_CTX_set_psk_server_callback(
+      context, [](SSL* tls, const char*, unsigned char* key, unsigned) { return copy_key(tls, key); });
+  return context;
+}
+
+SSL_CTX* shared_context() {
+  static SSL_CTX* const context = make_context();
+  return context;
+}
+
+std::string describe_failure(int kind) {
+  const int error = errno;
+  const int reason = ERR_GET_REASON(ERR_peek_error());
+  ERR_clear_error();
+  if (kind == SSL_ERROR_SYSCALL && error != 0) {
+    return std::generic_category().message(error);
+  }
+  if (kind != SSL_ERROR_SSL || reason == SSL_R_UNEXPECTED_EOF_WHILE_READING) {
+    return "the connection was closed";
+  }
+  if (reason == SSL_R_BINDER_DOES_NOT_VERIFY || reason == SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER ||
+      reason == SSL_R_TLSV1_ALERT_DECRYPT_ERROR) {
+    return "it has a different key";
+  }
+  return "it does not speak simclock's protocol";
+}
+
+}  // namespace
+
+std::unique_ptr<Channel> Channel::dial(const HostAddress& address, const Key& key, const Patience& patience) {
+  auto channel = std::make_unique<Channel>(connect_to(address, patience), key);
+  SSL_set_connect_state(channel->tls_.get());
+  channel->shake_hands(patience);
+  return channel;
+}
+
+std::unique_ptr<Channel> Channel::answer(FileDescriptor socket, const Key& key, const Patience& patience) {
+  auto channel = std::make_unique<Channel>(std::move(socket), key);
+  SSL_set_accept_state(channel->tls_.get());
+  channel->shake_hands(patience);
+  return channel;
+}
+
+Channel::Channel(FileDescriptor socket, const Key& key)
+    : socket_(std::move(socket)), key_(key), tls_(SSL_new(shared_context()), SSL_free) {
+  ensure(tls_ != nullptr, "OpenSSL is out of memory");
+  SSL_set_app_data(tls_.get(), &key_);
+  SSL_set_fd(tls_.get(), socket_.get());
+}
+
+Channel::~Channel() = default;
+
+void Channel::shake_hands(const Patience& patience) {
+  for (int result = 0; (result = SSL_do_handshake(tls_.get())) != 1;) {
+    const short event = blocked_on(result);
+    if (event == 0) {
+      throw NetworkError(broken_);
+    }
+    await_socket(socket_.get(), event, patience);
+  }
+}
+
+short Channel::blocked_on(int result) {
+  const int kind = SSL_get_error(tls_.get(), result);
+  if (kind == SSL_ERROR_WANT_READ || kind == SSL_ERROR_WANT_WRITE) {
+    return kind == SSL_ERROR_WANT_READ ? POLLIN : POLLOUT;
+  }
+  broken_ = describe_failure(kind);
+  return 0;
+}
+
+void Channel::send(ByteView message) {
+  ensure(message.size() <= kLongestMessage, "a message is too long for a channel");
+  const bool socket_is_full = !unsent_.empty();
+  append(unsent_, bytes_of(static_cast<Length>(message.size())));
+  append(unsent_, message);
+  if (!socket_is_full) {
+    flush();
+  }
+}
+
+bool Channel::flush() {
+  while (unsent_from_ < unsent_.size() && broken_.empty()) {
+    size_t written = 0;
+    const int result = SSL_write_ex(tls_.get(), &unsent_[unsent_from_], unsent_.size() - unsent_from_, &written);
+    if (result != 1 && blocked_on(result) != 0) {
+      if (unsent_from_ > unsent_.size() / 2) {
+        unsent_.erase(unsent_.begin(), unsent_.begin() + std::exchange(unsent_from_, 0));
+      }
+      return false;
+    }
+    unsent_from_ += written;
+  }
+  unsent_.clear();
+  unsent_from_ = 0;
+  return true;
+}
+
+bool Channel::read_more() {
+  if (received_from_ > 0) {
+    std::memmove(received_.data(), received_.data() + received_from_, received_until_ - received_from_);
+    received_until_ -= std::exchange(received_from_, 0);
+  }
+  if (received_.size() < received_until_ + kLongestRecord) {
+    received_.resize(2 * received_until_ + kLongestRecord);
+  }
+  size_t got = 0;
+  const int result = SSL_read_ex(tls_.get(), &received_[received_until_], kLongestRecord, &got);
+  if (result != 1 && (!broken_.empty() || blocked_on(result) == 0)) {
+    throw NetworkError(broken_);
+  }
+  received_until_ += got;
+  return result == 1;
+}
+
+std::optional<ByteView> Channel::next_message() {
+  const ByteView unread = ByteView(received_).subspan(received_from_, received_until_ - received_from_);
+  if (unread.size() < sizeof(Length)) {
+    return std::nullopt;
+  }
+  const auto length = load<Length>(unread.data());
+  if (length > kLongestMessage) {
+    throw NetworkError("it sent a message that is too long");
+  }
+  if (unread.size() < sizeof(Length) + length) {
+    return std::nullopt;
+  }
+  received_from_ += sizeof(Length) + length;
+  return unread.subspan(sizeof(Length), length);
+}
+
+void Channel::receive(const std::function<void(ByteView)>& on_message) {
+  SSL_set_read_ahead(tls_.get(), 1);
+  do {
+    while (const auto message = next_message()) {
+      on_message(*message);
+    }
+  } while (read_more());
+}
+
+void Channel::send_and_wait(ByteView message, const Patience& patience) {
+  send(message);
+  while (!flush()) {
+    await_socket(socket_.get(), POLLOUT, patience);
+  }
+  if (!broken_.empty()) {
+    throw NetworkError(broken_);
+  }
+}
+
+ByteView Channel::await_message(const Patience& patience) {
+  while (true) {
+    if (const auto message = next_message()) {
+      return *message;
+    }
+    if (!read_more()) {
+      await_socket(socket_.get(), POLLIN, patience);
+    }
+  }
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cluster/transport/key.h"
+#include "cluster/transport/socket.h"
+#include "engine/host_engine.h"
+
+struct ssl_st;
+
+namespace simclock::cluster {
+
+// Messages over TLS 1.3, with the cluster's key as the pre-shared key, so that each end has proved that it has the key
+// before a message is read. For one thread at a time. Failures throw NetworkError.
+class Channel final : public engine::PeerLink {
+ public:
+  static std::unique_ptr<Channel> dial(const HostAddress& address, const Key& key, const Patience& patience);
+  static std::unique_ptr<Channel> answer(FileDescriptor socket, const Key& key, const Patience& patience);
+
+  Channel(FileDescriptor socket, const Key& key);
+  ~Channel() override;
+
+  [[nodiscard]] int descriptor() const override { return socket_.get(); }
+  void send(ByteView message) override;
+  bool flush() override;
+  void receive(const std::function<void(ByteView)>& on_message) override;
+
+  void send_and_wait(ByteView message, const Patience& patience);
+  // Takes no more from the socket than this message, so that a later reader may wait on the descriptor.
+  // The view is good until the next call.
+  ByteView await_message(const Patience& patience);
+
+ private:
+  void shake_hands(const Patience& patience);
+  // Returns the poll event that a TLS call is waiting for; 0 if it failed for good, with the cause in broken_.
+  short blocked_on(int result);
+  bool read_more();
+  std::optional<ByteView> next_message();
+
+  FileDescriptor socket_;
+  Key key_;
+  std::unique_ptr<ssl_st, void (*)(ssl_st*)> tls_;
+  std::string broken_;
+  Bytes unsent_;
+  size_t unsent_from_ = 0;
+  Bytes received_;
+  size_t received_from_ = 0;
+  size_t received_until_ = 0;
+};
+
+}  // namespace simclock::cluster

@@ -1,0 +1,51 @@
+#include "cluster/transport/directory.h"
+
+#include "cluster/transport/wire.h"
+
+namespace simclock::cluster {
+namespace {
+
+// An agent's disk may be slow without the agent being lost. A cut is left to the kernel to find, and a paused host to
+// the coordinator, which then stops the reader.
+constexpr int kTimeoutsToWaitForDisk = 12;
+
+}  // namespace
+
+std::unique_ptr<Channel> Directory::call(HostId host, decltype(Greeting::purpose) purpose,
+                                         const std::stop_token& stop) const {
+  if (host >= addresses.size() || addresses[host].host.empty()) {
+    throw NetworkError("it is not in the cluster file");
+  }
+  const Patience patience{host_timeout, stop};
+  auto channel = Channel::dial(addresses[host], key, patience);
+  say(*channel, Greeting{.run = run, .purpose = std::move(purpose)}, patience);
+  return channel;
+}
+
+bool RemoteFiles::read(HostId host, const ReadRequest& request, const std::function<void(ByteView)>& on_chunk,
+                       const std::stop_token& stop) {
+  // A connection that is left in the middle of an answer is of no more use, so it is put back only at the end.
+  std::unique_ptr<Channel> channel = std::move(idle_[host]);
+  if (!channel) {
+    channel = directory_.call(host, FileCall{}, stop);
+  }
+  break_when_cut_off(channel->descriptor(), directory_.host_timeout);
+  const Patience patience{kTimeoutsToWaitForDisk * directory_.host_timeout, stop};
+  say(*channel, request, patience);
+  uint64_t left = request.length;
+  while (left > 0) {
+    const ByteView chunk = channel->await_message(patience);
+    if (chunk.size() > left || stop.stop_requested()) {
+      throw NetworkError("the transfer was abandoned");
+    }
+    if (chunk.empty()) {
+      break;
+    }
+    on_chunk(chunk);
+    left -= chunk.size();
+  }
+  idle_[host] = std::move(channel);
+  return left == 0;
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,100 @@
+#pragma once
+
+// How a connection to an agent begins, and the conversations that are not part of the protocol proper.
+
+#include <map>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "cluster/protocol/vote.h"
+#include "cluster/transport/socket.h"
+
+namespace simclock::cluster {
+
+// Comes first in a greeting, and changes whenever any message does.
+inline constexpr uint32_t kWireVersion = 1;
+
+// Checksums of files by path; 0 for one that is not there.
+using Fingerprints = std::map<std::string, uint64_t>;
+
+// Answered with Facts. The caller may then hang up, or send Join.
+struct Inquiry {
+  std::vector<std::string> files;  // To take fingerprints of.
+  SIMCLOCK_FIELDS(files)
+};
+
+// The connection is then one of the epoch's links between hosts.
+struct PeerCall {
+  Epoch epoch;
+  HostId from = 0;
+  SIMCLOCK_FIELDS(epoch, from)
+};
+
+// Any number of ReadRequests follow.
+struct FileCall {
+  SIMCLOCK_NO_FIELDS
+};
+
+struct Greeting {
+  uint32_t wire_version = kWireVersion;
+  std::string run;
+  std::variant<Inquiry, PeerCall, FileCall> purpose;
+  SIMCLOCK_FIELDS(wire_version, run, purpose)
+};
+
+struct Capacity {
+  uint64_t machine = 0;  // The same for agents that share cores and memory.
+  uint32_t cores = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t disk_bytes = 0;
+  uint64_t descriptors = 0;
+  SIMCLOCK_FIELDS(machine, cores, memory_bytes, disk_bytes, descriptors)
+};
+
+struct Facts {
+  uint32_t wire_version = kWireVersion;
+  uint64_t build = 0;
+  std::string data_folder;
+  Capacity capacity;
+  std::optional<std::string> defect;  // Why it cannot run guests at all.
+  Fingerprints fingerprints;
+  // What it has of the run.
+  std::optional<HostId> host;
+  Vote vote;
+  Inventory inventory;
+  uint64_t setup_checksum = 0;  // 0 if it has no sound setup.
+  SIMCLOCK_FIELDS(wire_version, build, data_folder, capacity, defect, fingerprints, host, vote, inventory,
+                  setup_checksum)
+};
+
+// The run's setup follows in chunks, if `setup_bytes` is not 0. Answered with Joined; then orders and notices flow.
+struct Join {
+  HostId host = 0;
+  std::vector<HostAddress> addresses;  // Of every host.
+  Duration host_timeout{};
+  uint64_t setup_bytes = 0;
+  std::string adopts;                  // Another run, whose records and checkpoints this one starts with.
+  std::optional<HostId> time_against;  // A host to measure the round trip to.
+  SIMCLOCK_FIELDS(host, addresses, host_timeout, setup_bytes, adopts, time_against)
+};
+
+struct Joined {
+  std::optional<std::string> refusal;
+  Vote vote;
+  std::optional<Duration> round_trip;
+  SIMCLOCK_FIELDS(refusal, vote, round_trip)
+};
+
+// Answered with the bytes, in chunks. An empty chunk ends the answer early: the agent does not have them all.
+struct ReadRequest {
+  std::string name;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  SIMCLOCK_FIELDS(name, offset, length)
+};
+
+inline constexpr size_t kChunkBytes = 256 << 10;
+
+}  // namespace simclock::cluster

@@ -1,0 +1,61 @@
+#include "cluster/transport/key.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <openssl/sha.h>
+#include <sys/random.h>
+
+#include <boost/algorithm/string/trim.hpp>
+
+#include "base/error.h"
+#include "base/file_descriptor.h"
+
+namespace simclock::cluster {
+namespace {
+
+constexpr size_t kShortestKey = 16;
+
+}  // namespace
+
+Key::Key(std::string_view text) {
+  // An editor or a copy may change the line ending.
+  const ByteView secret = as_view(text.substr(0, text.find_last_not_of(" \t\r\n") + 1));
+  SHA256(secret.data(), secret.size(), bytes_.data());
+}
+
+Key Key::load(const std::filesystem::path& file) {
+  std::string text;
+  try {
+    text = read_file(file);
+  } catch (const std::system_error& error) {
+    throw InputError(fmt::format("cannot read the key file {}: {}", file.string(), error.code().message()));
+  }
+  if (boost::trim_copy(text).size() < kShortestKey) {
+    throw InputError(fmt::format("{}: a key needs at least {} characters; `simclock keygen FILE` makes one",
+                                 file.string(), kShortestKey));
+  }
+  return Key(text);
+}
+
+std::string generate_key_text() {
+  return fmt::format("{:016x}{:016x}{:016x}{:016x}\n", random_id(), random_id(), random_id(), random_id());
+}
+
+void create_key_file(const std::filesystem::path& file) {
+  try {
+    FileDescriptor::open(file, O_WRONLY | O_CREAT | O_EXCL, 0600).write_all(as_view(generate_key_text()));
+    sync_path(file);
+  } catch (const std::system_error& error) {
+    throw InputError(fmt::format("cannot make the key file {}: {}", file.string(), error.code().message()));
+  }
+}
+
+uint64_t random_id() {
+  uint64_t id = 0;
+  if (getentropy(&id, sizeof id) != 0) {
+    throw_errno("cannot get random bytes");
+  }
+  return id;
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <stdexcept>
+#include <stop_token>
+
+#include "base/file_descriptor.h"
+#include "base/time.h"
+#include "scenario/cluster_file.h"
+
+namespace simclock::cluster {
+
+using scenario::HostAddress;
+
+// The other end cannot be reached, has gone, or does not speak our protocol.
+class NetworkError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// When a blocking call gives up: after this much silence, or when asked to stop.
+struct Patience {
+  Duration silence = kForever;
+  std::stop_token stop;
+};
+
+// Throws InputError if the address cannot be used.
+FileDescriptor listen_on(const HostAddress& address);
+uint16_t local_port(const FileDescriptor& socket);
+
+// Both give sockets that do not block, and that send small messages at once.
+FileDescriptor accept_from(const FileDescriptor& listener);
+FileDescriptor connect_to(const HostAddress& address, const Patience& patience);
+
+// How long the round trip that opened the connection took.
+Duration handshake_time(const FileDescriptor& socket);
+
+// Has the kernel break the connection once the other machine has been unreachable for `limit`, even if nothing is sent.
+void break_when_cut_off(int socket, Duration limit);
+
+// Waits for poll `events`. Throws NetworkError when patience runs out.
+void await_socket(int socket, short events, const Patience& patience);
+
+}  // namespace simclock::cluster

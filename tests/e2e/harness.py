@@ -1,0 +1,160 @@
+"""Runs build/bin/simclock in a scratch folder, and reads what it leaves there."""
+
+import csv
+import io
+import json
+import os
+import subprocess
+import textwrap
+import time
+from pathlib import Path
+
+import yaml
+
+ROOT = Path(__file__).resolve().parents[2]
+BUILD = Path(os.environ.get("SIMCLOCK_BUILD", ROOT / "build"))
+SIMCLOCK = BUILD / "bin" / "simclock"
+# Only to end a test that hangs: no test is about speed.
+PATIENCE = 300
+
+
+def wait_for(condition, what, patience=PATIENCE):
+    """Returns the first true value of condition()."""
+    deadline = time.monotonic() + patience
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        time.sleep(0.01)
+    return value
+
+
+def flags(options):
+    """hosts=2, set=["a=1", "b=2"] and as_new_run=True become --hosts 2 --set a=1 --set b=2 --as-new-run."""
+    words = []
+    for name, values in options.items():
+        flag = "--" + name.replace("_", "-")
+        for value in values if isinstance(values, list) else [values]:
+            if value is True:
+                words.append(flag)
+            elif value is not None:
+                words += [flag, str(value)]
+    return words
+
+
+class Run:
+    """A results folder, and the command that is or was writing to it."""
+
+    def __init__(self, tool, folder, words):
+        self.tool = tool
+        self.dir = folder
+        self._log = tool.fresh_path("log")
+        with self._log.open("wb") as log:
+            self.process = tool.spawn(words, stdout=log, stderr=subprocess.STDOUT)
+
+    def wait(self, status=0, timeout=PATIENCE):
+        """Checks the exit status, unless `status` is None."""
+        self.process.wait(timeout)
+        assert status in (None, self.status), f"exit status {self.status}:\n{self.said}{self._guest_errors()}"
+        return self
+
+    def _guest_errors(self):
+        files = [file for file in sorted(self.dir.glob("guests/*/std*")) if file.stat().st_size][:6]
+        return "".join(f"\n--- {file}\n{file.read_text(errors='replace')[-1500:]}" for file in files)
+
+    @property
+    def status(self):
+        return self.process.poll()
+
+    @property
+    def said(self):
+        """What the command printed, on both streams."""
+        return self._log.read_text(errors="replace")
+
+    @property
+    def summary(self):
+        return json.loads((self.dir / "summary.json").read_text())
+
+    @property
+    def digest(self):
+        return self.summary["digest"]
+
+    @property
+    def hosts(self):
+        return json.loads((self.dir / "hosts.json").read_text())
+
+    @property
+    def progress(self):
+        file = self.dir / "progress.jsonl"
+        return [json.loads(line) for line in file.read_text().split("\n")[:-1]] if file.exists() else []
+
+    def stdout(self, guest):
+        return (self.dir / "guests" / guest / "stdout").read_text()
+
+    def stderr(self, guest):
+        return (self.dir / "guests" / guest / "stderr").read_text()
+
+    def files(self, guest):
+        return self.dir / "guests" / guest / "files"
+
+    def everything_guests_left(self):
+        top = self.dir / "guests"
+        return {str(file.relative_to(top)): file.read_bytes() for file in top.rglob("*") if file.is_file()}
+
+    def trace(self, guest=None, format="csv"):
+        """A dict for each row, with numbers as numbers."""
+        text = self.tool("trace", self.dir, guest=guest, format=format).stdout
+        rows = csv.DictReader(io.StringIO(text))
+        return [{key: int(cell) if cell.isdigit() else cell for key, cell in row.items()} for row in rows]
+
+    def verify(self):
+        return self.tool("verify", self.dir)
+
+
+class Simclock:
+    def __init__(self, folder):
+        self.folder = folder
+        self._paths = 0
+        self._processes = []
+
+    def __call__(self, *words, status=0, **options):
+        """Runs any command to its end, and checks its exit status unless `status` is None."""
+        command = [SIMCLOCK, *map(str, words), *flags(options)]
+        done = subprocess.run(command, cwd=self.folder, capture_output=True, text=True, timeout=PATIENCE)
+        assert status in (None, done.returncode), f"exit status {done.returncode}:\n{done.stdout}{done.stderr}"
+        return done
+
+    def run(self, scenario, status=0, timeout=PATIENCE, **options):
+        """`scenario` is YAML text, a dict or a Path. Options become flags; `cores` is 2 unless given."""
+        return self.start(scenario, **options).wait(status, timeout)
+
+    def start(self, scenario, out=None, cores=2, **options):
+        """Like run, but returns at once."""
+        out = out or self.fresh_path("results")
+        return Run(self, out, ["run", self.scenario_file(scenario), *flags(dict(options, out=out, cores=cores))])
+
+    def start_resume(self, folder, **options):
+        return Run(self, folder, ["resume", folder, *flags(options)])
+
+    def scenario_file(self, scenario):
+        """Relative paths in a scenario that is not a Path are relative to `folder`."""
+        if isinstance(scenario, Path):
+            return scenario
+        file = self.fresh_path("scenario").with_suffix(".yaml")
+        is_text = isinstance(scenario, str)
+        file.write_text(textwrap.dedent(scenario) if is_text else yaml.safe_dump(scenario, sort_keys=False))
+        return file
+
+    def fresh_path(self, stem):
+        self._paths += 1
+        return self.folder / f"{stem}{self._paths}"
+
+    def spawn(self, words, wrapper=(), program=SIMCLOCK, **keywords):
+        """Starts a command that is killed when the test ends."""
+        command = [*wrapper, program, *map(str, words)]
+        process = subprocess.Popen(command, cwd=self.folder, stdin=subprocess.DEVNULL, **keywords)
+        self._processes.append(process)
+        return process
+
+    def end_all(self):
+        for process in self._processes:
+            process.kill()
+            process.wait()
