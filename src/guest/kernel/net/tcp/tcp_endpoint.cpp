@@ -74,8 +74,7 @@ void TcpEndpoint::settle() {
     protocol_.forget(flow_);
     return;
   }
-  // Nearly every packet moves the deadline later. The timer stays where it is then, and is set again when it fires.
-  if (const Instant due = connection_.next_deadline(); due < deadline()) {
+  if (const Instant due = connection_.next_deadline(); due != deadline()) {
     set(due);
   }
 }
