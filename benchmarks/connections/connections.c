@@ -42,6 +42,7 @@ static int open_socket(const char* host, int (*attach)(int, const struct sockadd
   must(getaddrinfo(host, "7000", &hints, &found));
   const int fd = must(socket(AF_INET, SOCK_STREAM, 0));
   must(setsockopt(fd, IPPROTO_TCP, TCP_NODELAY, &(int){1}, sizeof(int)));
+  must(setsockopt(fd, SOL_SOCKET, SO_KEEPALIVE, &(int){1}, sizeof(int)));
   must(attach(fd, found->ai_addr, found->ai_addrlen));
   freeaddrinfo(found);
   return fd;

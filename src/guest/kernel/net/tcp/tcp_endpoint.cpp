@@ -10,6 +10,7 @@ namespace simclock::kernel {
 namespace {
 
 constexpr int64_t kMaxFinTimeoutSeconds = 120;
+constexpr Duration kNearFuture = 2s;
 
 tcp::Options to_connection_options(const OptionStore& options, const TcpProtocol& protocol) {
   const int64_t fin_timeout = std::clamp<int64_t>(options[option::kFinTimeout], -1, kMaxFinTimeoutSeconds);
@@ -42,9 +43,10 @@ Events to_poll_events(uint8_t events) {
 
 TcpEndpoint::TcpEndpoint(TcpProtocol& protocol, const Flow& flow, const tcp::Identity& identity,
                          const OptionStore& options)
-    : Timer(protocol.kernel().timers()),
-      protocol_(protocol),
+    : protocol_(protocol),
       flow_(flow),
+      near_alarm_(protocol.kernel().timers(), *this),
+      distant_alarm_(protocol.distant_timers().queue(), *this),
       connection_(*this, identity, to_connection_options(options, protocol)) {
   take_ip_options(options);
 }
@@ -74,14 +76,25 @@ void TcpEndpoint::settle() {
     protocol_.forget(flow_);
     return;
   }
-  if (const Instant due = connection_.next_deadline(); due != deadline()) {
-    set(due);
+  set_alarms();
+}
+
+// A near deadline is followed exactly: it is nearly always withdrawn, and a stale one would wake the guest for nothing.
+// A distant one moves later with every packet, so its alarm stays put, and is set again if it goes off early.
+void TcpEndpoint::set_alarms() {
+  const Instant due = connection_.next_deadline();
+  if (due > protocol_.now() + kNearFuture) {
+    near_alarm_.cancel();
+    protocol_.distant_timers().set_no_later_than(distant_alarm_, due);
+  } else if (due != near_alarm_.deadline()) {
+    near_alarm_.set(due);
   }
 }
 
 void TcpEndpoint::cut_off() {
   in_table_ = false;
-  cancel();
+  near_alarm_.cancel();
+  distant_alarm_.cancel();
   unlink();
 }
 
@@ -99,9 +112,9 @@ bool TcpEndpoint::transmit(const tcp::Segment& segment) {
 
 void TcpEndpoint::count(tcp::Incident incident) { protocol_.count(incident); }
 
-void TcpEndpoint::on_expiry() {
-  connection_.on_timer(protocol_.now());
-  settle();
+void TcpEndpoint::Alarm::on_expiry() {
+  endpoint.connection_.on_timer(endpoint.protocol_.now());
+  endpoint.settle();
 }
 
 void TcpEndpoint::on_events(Events) {

@@ -19,7 +19,6 @@ class TcpProtocol;
 // Joins a connection to the guest's clock and interfaces. It may exist before its socket does, and outlive it. The
 // protocol's table keeps it until it is closed; a socket or an accept queue may keep it longer.
 class TcpEndpoint final : private tcp::Output,
-                          private Timer,
                           private Waiter,
                           public boost::intrusive_ref_counter<TcpEndpoint, boost::thread_unsafe_counter> {
  public:
@@ -41,10 +40,16 @@ class TcpEndpoint final : private tcp::Output,
   bool awaits_handshake = false;  // A listener made it, and it is not in the accept queue yet.
 
  private:
+  struct Alarm final : Timer {
+    Alarm(TimerQueue& queue, TcpEndpoint& owner) : Timer(queue), endpoint(owner) {}
+    void on_expiry() override;
+    TcpEndpoint& endpoint;
+  };
+
   bool transmit(const tcp::Segment& segment) override;
   void count(tcp::Incident incident) override;
-  void on_expiry() override;
   void on_events(Events) override;
+  void set_alarms();
   void take_ip_options(const OptionStore& options);
 
   bool in_table_ = true;
@@ -54,6 +59,8 @@ class TcpEndpoint final : private tcp::Output,
   bool reuses_port_ = false;
   TcpProtocol& protocol_;
   Flow flow_;
+  Alarm near_alarm_;
+  Alarm distant_alarm_;
   tcp::Connection connection_;
 };
 

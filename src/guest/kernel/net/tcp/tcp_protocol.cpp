@@ -20,6 +20,7 @@ bool opens_connection(const tcp::Segment& segment) {
 TcpProtocol::TcpProtocol(Kernel& kernel, IpLayer& ip)
     : kernel_(kernel),
       ip_(ip),
+      distant_timers_(kernel.timers()),
       endpoints_(kInitialBuckets),
       endpoints_on_port_(kInitialBuckets),
       secret_(kernel.random().next()) {}

@@ -7,6 +7,7 @@
 #include "base/hash.h"
 #include "guest/kernel/net/inet/port_table.h"
 #include "guest/kernel/net/ip/ip_layer.h"
+#include "guest/kernel/net/tcp/distant_timers.h"
 #include "guest/kernel/net/tcp/tcp_endpoint.h"
 
 namespace simclock::kernel {
@@ -36,6 +37,7 @@ class TcpProtocol final : public PortTable {
 
   // For endpoints and sockets.
   Kernel& kernel() { return kernel_; }
+  DistantTimers& distant_timers() { return distant_timers_; }
   IpLayer& ip() { return ip_; }
   [[nodiscard]] Instant now() const { return kernel_.now(); }
   [[nodiscard]] tcp::Congestion congestion_for(const OptionStore& options) const;
@@ -61,6 +63,7 @@ class TcpProtocol final : public PortTable {
 
   Kernel& kernel_;
   IpLayer& ip_;
+  DistantTimers distant_timers_;
   tsl::robin_map<Flow, EndpointPtr, FlowHash> endpoints_;
   tsl::robin_map<uint16_t, uint32_t> endpoints_on_port_;
   uint64_t secret_;
