@@ -31,6 +31,15 @@ class TcpEndpoint final : private tcp::Output,
   // Stops it without a word to the peer.
   void cut_off();
 
+  // A connection is seldom in the cache. Asking for all its lines at once lets the misses overlap.
+  void prefetch() const {
+    constexpr size_t kLineBytes = 64;
+#pragma GCC unroll 16
+    for (size_t offset = 0; offset < sizeof *this + kLineBytes - 1; offset += kLineBytes) {
+      __builtin_prefetch(reinterpret_cast<const char*>(this) + offset, /*for writing*/ 1);
+    }
+  }
+
   tcp::Connection& connection() { return connection_; }
   [[nodiscard]] const Flow& flow() const { return flow_; }
   [[nodiscard]] bool reuses_address() const { return reuses_address_; }

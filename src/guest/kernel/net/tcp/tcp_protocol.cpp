@@ -29,7 +29,11 @@ TcpProtocol::~TcpProtocol() = default;
 
 TcpEndpoint* TcpProtocol::find(const Flow& flow) const {
   const auto found = endpoints_.find(flow);
-  return found == endpoints_.end() ? nullptr : found->second.get();
+  if (found == endpoints_.end()) {
+    return nullptr;
+  }
+  found->second->prefetch();
+  return found->second.get();
 }
 
 TcpSocket* TcpProtocol::find_listener(const Flow& flow) const { return static_cast<TcpSocket*>(find_receiver(flow)); }
@@ -51,6 +55,7 @@ void TcpProtocol::receive(const IpPacket& packet) {
     forget(flow);
     receive_unmatched(flow, *segment);
   } else {
+    __builtin_prefetch(endpoint->socket);
     endpoint->connection().on_segment(now(), *segment);
     endpoint->settle();
   }

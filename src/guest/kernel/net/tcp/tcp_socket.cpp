@@ -181,6 +181,7 @@ Result<size_t> TcpSocket::send(Thread&, UserBuffer& buffer, const Outgoing& mess
   if (!endpoint_) {
     return Errno{EPIPE};
   }
+  endpoint_->prefetch();
   BufferSource source(buffer);
   const bool more = (message.flags & MSG_MORE) != 0;
   const Result<size_t> sent = connection().send(kernel_.now(), source, buffer.remaining(), more);
