@@ -66,7 +66,7 @@ SyscallResult sys_linkat(Thread& thread, int old_folder, UserString old_path, in
   const Place place = TRY(locate(thread, folder, path, LastLink::kKeep));
   auto* regular = dynamic_cast<RegularFile*>(node.get());
   if (!place.node && node->is_folder()) {
-    return Errno{EPERM};
+    return Errno{place.ends_in_slash ? ENOENT : EPERM};
   }
   if (!place.node && node->deleted() && (regular == nullptr || !regular->awaits_name)) {
     return Errno{ENOENT};

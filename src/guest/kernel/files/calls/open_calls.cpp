@@ -49,9 +49,9 @@ Result<Opened> find_or_create(Process& process, int folder, const std::string& p
   if ((flags & O_CREAT) == 0) {
     return Opened{TRY(find_node(process, folder, path, (flags & O_NOFOLLOW) != 0 ? AT_SYMLINK_NOFOLLOW : 0))};
   }
-  const LastLink last_link = (flags & (O_EXCL | O_NOFOLLOW)) != 0 ? LastLink::kKeep : LastLink::kFollow;
+  const LastLink last_link = (flags & (O_EXCL | O_NOFOLLOW)) != 0 ? LastLink::kKeep : LastLink::kFollowToFile;
   const Place place = TRY(locate(process, folder, path, last_link));
-  if (place.ends_in_slash) {
+  if (place.ends_in_slash && place.is_entry()) {
     return Errno{EISDIR};
   }
   if (!place.node || (flags & O_EXCL) != 0) {

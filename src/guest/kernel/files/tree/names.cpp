@@ -90,7 +90,7 @@ Status check_places_for_move(const Place& from, const Place& to, uint32_t flags)
     return Errno{EXDEV};
   }
   if (!from.is_entry() || !to.is_entry()) {
-    return Errno{EBUSY};
+    return Errno{from.is_entry() && (flags & RENAME_NOREPLACE) != 0 ? EEXIST : EBUSY};
   }
   if (!from.node || (exchange && !to.node)) {
     return Errno{ENOENT};

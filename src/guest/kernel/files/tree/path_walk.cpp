@@ -41,7 +41,8 @@ class Walk {
     for (; !path.empty(); name = take_name(path)) {
       folder = TRY(as_folder(TRY(step(std::move(folder), name, LastLink::kFollow)).node));
     }
-    Place place = TRY(step(std::move(folder), name, last_link));
+    const bool stops = ends_in_slash && last_link == LastLink::kFollowToFile;
+    Place place = TRY(step(std::move(folder), name, stops ? LastLink::kKeep : last_link));
     place.ends_in_slash |= ends_in_slash;
     return place;
   }
@@ -49,13 +50,13 @@ class Walk {
  private:
   Result<Place> step(std::shared_ptr<Directory> folder, std::string_view name, LastLink last_link) {
     std::shared_ptr<Node> node = TRY(look_up(folder, name));
-    if (node && node->type() == S_IFLNK && last_link == LastLink::kFollow) {
+    if (node && node->type() == S_IFLNK && last_link != LastLink::kKeep) {
       if (--links_left_ < 0) {
         return Errno{ELOOP};
       }
       const auto& link = static_cast<const Symlink&>(*node);
       if (!link.destination()) {
-        return from(std::move(folder), link.target(), LastLink::kFollow);
+        return from(std::move(folder), link.target(), last_link);
       }
       node = link.destination();
     }

@@ -28,7 +28,11 @@ struct Place {
   [[nodiscard]] bool is_entry() const { return name != "." && name != ".."; }
 };
 
-enum class LastLink : uint8_t { kFollow, kKeep };
+enum class LastLink : uint8_t {
+  kFollow,
+  kKeep,
+  kFollowToFile,  // A name that ends in a slash stops the walk, since no file can be made there.
+};
 
 // A relative path starts from the descriptor `folder`, or from the working folder for AT_FDCWD.
 Result<Place> locate(Process& process, int folder, std::string_view path, LastLink last_link);
