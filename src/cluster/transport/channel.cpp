@@ -34,8 +34,7 @@ SSL_CTX* make_context() {
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set_num_tickets(context, 0);
-  // No certificate is trusted, so the key is the only way through a handshake.
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+
   SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
   SSL_CTX_set_default_read_buffer_len(context, kReadAhead);
   SSL_CTX_set_psk_client_callback(context,
@@ -75,6 +74,8 @@ std::string describe_failure(int kind) {
 std::unique_ptr<Channel> Channel::dial(const HostAddress& address, const Key& key, const Patience& patience) {
   auto channel = std::make_unique<Channel>(connect_to(address, patience), key);
   SSL_set_connect_state(channel->tls_.get());
+  // No certificate is trusted, and an agent has none, so the key is the only way through a handshake.
+  SSL_set_verify(channel->tls_.get(), SSL_VERIFY_PEER, nullptr);
   channel->shake_hands(patience);
   return channel;
 }
