@@ -25,7 +25,7 @@ struct Place {
   bool ends_in_slash = false;
 
   // Whether this is a name that can be added to `folder` or taken from it.
-  [[nodiscard]] bool is_entry() const { return name != "." && name != ".."; }
+  [[nodiscard]] bool is_entry() const { return std::string_view(name) != "." && std::string_view(name) != ".."; }
 };
 
 enum class LastLink : uint8_t {
