@@ -2,10 +2,11 @@
 
 // What the packet encoder and decoder agree on.
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
-#include "base/time.h"
+#include "records/format/interval.h"
 
 namespace simclock::records {
 
@@ -15,11 +16,13 @@ inline constexpr uint8_t kNewSkeleton = 255;
 
 // In kOutcomes. A dropped packet has its Fate instead, which is 2 or more.
 inline constexpr uint8_t kOnTime = 0;
-inline constexpr uint8_t kOnTheGrid = 64;  // At the first multiple of the window from its arrival on.
+inline constexpr uint8_t kOnTheGrid = 64;
 inline constexpr uint8_t kOffTheGrid = 65;
 
+// The grid has a point every window, and starts afresh in each interval.
 inline Instant next_on_grid(Instant arrival, Duration window) {
-  return window == 0ns ? arrival : Instant{(arrival.time_since_epoch() + window - 1ns) / window * window};
+  const Instant start = start_of(interval_of(arrival));
+  return window == 0ns ? arrival : start + std::min((arrival - start + window - 1ns) / window * window, kInterval);
 }
 
 }  // namespace simclock::records

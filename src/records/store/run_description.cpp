@@ -58,7 +58,8 @@ Json to_json(const scenario::Guest& guest) {
   return {{"name", guest.name},
           {"address", guest.address.text()},
           {"router", guest.router},
-          {"access", to_json(guest.access)},
+          {"downlink", to_json(guest.access)},
+          {"uplink", to_json(guest.uplink())},
           {"measured_cpu", guest.cpu == scenario::CpuMode::kMeasured},
           {"events", std::move(events)}};
 }
@@ -67,7 +68,8 @@ scenario::Guest guest_from(const Json& json) {
   scenario::Guest guest{.name = json.at("name"),
                         .address = {inet_network(json.at("address").get<std::string>().c_str())},
                         .router = json.at("router"),
-                        .access = spec_from(json.at("access")),
+                        .access = spec_from(json.at("downlink")),
+                        .unequal_uplink = spec_from(json.at("uplink")),
                         .cpu = json.at("measured_cpu") ? scenario::CpuMode::kMeasured : scenario::CpuMode::kModelled};
   for (const Json& event : json.at("events")) {
     guest.events.push_back(

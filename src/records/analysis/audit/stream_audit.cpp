@@ -25,7 +25,8 @@ void OutputDigest::add(ByteView text) {
 StreamAudit::StreamAudit(const SavedRun& run, std::vector<GuestAudit>& guests, Findings& findings)
     : tally(guests.size()), balances(guests.size()), run_(run), guests_(guests), findings_(findings) {
   for (const auto& guest : run.scenario.guests) {
-    access_.push_back({guest.access.bandwidth, guest.access.latency});
+    uplinks_.push_back({guest.uplink().bandwidth, guest.uplink().latency});
+    downlinks_.push_back({guest.access.bandwidth, guest.access.latency});
   }
 }
 
@@ -68,7 +69,7 @@ void StreamAudit::check_delivery(GuestId destination, const TracedPacket& packet
   guest.last_arrival = packet.arrival;
   guest.last_delivery = packet.delivered;
   const Duration on_access_links =
-      access_[packet.source].crossing(packet.size) + access_[destination].crossing(packet.size);
+      uplinks_[packet.source].crossing(packet.size) + downlinks_[destination].crossing(packet.size);
   guest.quickest.note(packet.flow, {packet.source, packet.arrival - packet.sent - on_access_links, packet.sent});
 }
 

@@ -71,7 +71,8 @@ class StreamAudit final : public RecordVisitor {
   const SavedRun& run_;
   std::vector<GuestAudit>& guests_;
   Findings& findings_;
-  std::vector<Access> access_;
+  std::vector<Access> uplinks_;
+  std::vector<Access> downlinks_;
 };
 
 }  // namespace simclock::records
