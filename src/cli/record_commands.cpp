@@ -16,6 +16,7 @@
 #include "records/analysis/diff.h"
 #include "records/analysis/exports.h"
 #include "records/analysis/log_lines.h"
+#include "report/report.h"
 
 namespace simclock::cli {
 namespace {
@@ -119,6 +120,13 @@ void add_logs(CLI::App& app) {
   });
 }
 
+void add_report(CLI::App& app) {
+  const auto folder = std::make_shared<std::filesystem::path>();
+  CLI::App* command = app.add_subcommand("report", "Write DIR/report.html, one page that works offline");
+  add_folder(*command, *folder);
+  command->callback([folder] { fmt::print("{}\n", report::write_report(*folder).string()); });
+}
+
 void add_diff(CLI::App& app) {
   const auto folders = std::make_shared<std::array<std::filesystem::path, 2>>();
   CLI::App* command = app.add_subcommand("diff", "Find the first packet or output line at which two runs part");
@@ -139,6 +147,7 @@ void add_record_commands(CLI::App& app) {
   add_verify(app);
   add_trace(app);
   add_logs(app);
+  add_report(app);
   add_diff(app);
 }
 

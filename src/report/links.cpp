@@ -1,0 +1,157 @@
+#include "report/links.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+#include <nlohmann/json.hpp>
+
+#include "network/port_id.h"
+#include "records/analysis/text.h"
+#include "report/time_axis.h"
+
+namespace simclock::report {
+namespace {
+
+using Json = nlohmann::json;
+using network::PortId;
+using network::PortNumbering;
+using records::SavedRun;
+
+constexpr size_t kPortsInTable = 12;
+constexpr size_t kPortsInChart = 5;
+
+double use_of(Bandwidth bandwidth, uint64_t packets, uint64_t bytes, Duration over) {
+  const auto bits = static_cast<double>(8 * (bytes + packets * kLinkOverheadBytes));
+  // A packet counts in the interval in which it joins the queue, so the sum can pass what the link could send.
+  return std::min(bits / (static_cast<double>(bandwidth.bits_per_second) * in_seconds(over)), 1.0);
+}
+
+// Shows each sample as totals of its own, with its port and the start of its interval.
+class Samples final : public records::RecordVisitor {
+ public:
+  using Take = std::function<void(PortId, Instant, const PortTotals&)>;
+
+  static void for_each(const SavedRun& run, Take take) {
+    Samples samples(run, std::move(take));
+    const records::TapeDeck deck = run.open_tapes({.ports = true});
+    for (records::TapeReader* tape : deck.tapes()) {
+      tape->read(0, run.manifest.end_interval(), samples);
+    }
+  }
+
+ private:
+  Samples(const SavedRun& run, Take take) : run_(run), ports_(run.scenario), take_(std::move(take)) {}
+
+  void port(int64_t interval, const records::PortSample& sample) override {
+    records::require(sample.port < ports_.count(), "a sample is of a port that the network does not have");
+    const Instant start = records::start_of(interval);
+    const double use = use_of(bandwidth_at(sample.port, start), sample.packets, sample.bytes, records::kInterval);
+    take_(sample.port, start, {sample.packets, sample.bytes, sample.drops, sample.peak_queue_bytes, use});
+  }
+
+  [[nodiscard]] Bandwidth bandwidth_at(PortId port, Instant at) const {
+    const scenario::Network& network = run_.scenario.network;
+    Bandwidth bandwidth = ports_.spec(port).bandwidth;
+    for (const auto& change : network.changes) {
+      if (change.link == port / 2 && change.at <= at) {
+        bandwidth = network.specs[change.spec].bandwidth;
+      }
+    }
+    return bandwidth;
+  }
+
+  const SavedRun& run_;
+  PortNumbering ports_;
+  Take take_;
+};
+
+// Ports whose `worth` is zero are left out.
+template <class Worth>
+std::vector<PortId> top_ports(const std::vector<PortTotals>& ports, Worth worth) {
+  std::vector<PortId> ids;
+  for (PortId port = 0; port < ports.size(); ++port) {
+    if (std::invoke(worth, ports[port]) > 0) {
+      ids.push_back(port);
+    }
+  }
+  std::vector<PortId> top(std::min(ids.size(), kPortsInTable));
+  const auto rank = [&](PortId port) { return std::tuple(std::invoke(worth, ports[port]), ports[port].bytes, ~port); };
+  std::ranges::partial_sort_copy(ids, top, std::greater(), rank, rank);
+  return top;
+}
+
+Json to_json(const SavedRun& run, PortId port, const PortTotals& totals) {
+  const PortNumbering numbering(run.scenario);
+  return {{"port", port},
+          {"from", numbering.far_name(port ^ 1)},
+          {"to", numbering.far_name(port)},
+          {"bandwidth", numbering.spec(port).bandwidth.bits_per_second},
+          {"packets", totals.packets},
+          {"bytes", totals.bytes},
+          {"drops", totals.drops},
+          {"peak_queue", totals.peak_queue_bytes},
+          {"peak_use", totals.peak_use}};
+}
+
+}  // namespace
+
+void PortTotals::add(const PortTotals& other) {
+  packets += other.packets;
+  bytes += other.bytes;
+  drops += other.drops;
+  peak_queue_bytes = std::max(peak_queue_bytes, other.peak_queue_bytes);
+  peak_use = std::max(peak_use, other.peak_use);
+}
+
+std::vector<PortTotals> port_totals(const SavedRun& run) {
+  std::vector<PortTotals> ports(PortNumbering(run.scenario).count());
+  Samples::for_each(run, [&](PortId port, Instant, const PortTotals& sample) { ports[port].add(sample); });
+  return ports;
+}
+
+std::string ports_csv(const SavedRun& run, const std::vector<PortTotals>& ports) {
+  const PortNumbering numbering(run.scenario);
+  std::string text = "port,from,to,bits_per_second,packets,bytes,drops,peak_queue_bytes,peak_use\n";
+  for (PortId port = 0; port < ports.size(); ++port) {
+    if (const PortTotals& totals = ports[port]; totals.packets + totals.drops > 0) {
+      fmt::format_to(std::back_inserter(text), "{},{},{},{},{},{},{},{},{:.6f}\n", port,
+                     records::csv_field(numbering.far_name(port ^ 1)), records::csv_field(numbering.far_name(port)),
+                     numbering.spec(port).bandwidth.bits_per_second, totals.packets, totals.bytes, totals.drops,
+                     totals.peak_queue_bytes, totals.peak_use);
+    }
+  }
+  return text;
+}
+
+Json link_figures(const SavedRun& run, const std::vector<PortTotals>& ports) {
+  const TimeAxis axis(run.manifest.limit(), records::kInterval);
+  Json json{{"bin", in_seconds(axis.width())}, {"series", Json::object()}};
+  std::map<PortId, std::vector<PortTotals>> series;
+  for (const auto& [name, top] : {std::pair{"busiest", top_ports(ports, &PortTotals::peak_use)},
+                                  {"deepest", top_ports(ports, &PortTotals::peak_queue_bytes)},
+                                  {"lossiest", top_ports(ports, &PortTotals::drops)}}) {
+    json[name] = Json::array();
+    for (const PortId port : top) {
+      json[name].push_back(to_json(run, port, ports[port]));
+      if (json[name].size() <= kPortsInChart) {
+        series.try_emplace(port, axis.size());
+      }
+    }
+  }
+  Samples::for_each(run, [&](PortId port, Instant at, const PortTotals& sample) {
+    if (const auto found = series.find(port); found != series.end()) {
+      found->second[axis.bin_of(at)].add(sample);
+    }
+  });
+  for (const auto& [port, bins] : series) {
+    Json& out = json["series"][std::to_string(port)];
+    for (const PortTotals& bin : bins) {
+      out["use"].push_back(bin.peak_use);
+      out["queue"].push_back(bin.peak_queue_bytes);
+    }
+  }
+  return json;
+}
+
+}  // namespace simclock::report

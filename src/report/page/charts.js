@@ -1,0 +1,96 @@
+
+// Charts, each with its figures as CSV and its picture as PNG.
+
+const palette = ["#1f62b7", "#e07b12", "#2a9459", "#c2372d", "#7a55b5", "#7c8797"];
+Chart.defaults.font.family = getComputedStyle(document.body).fontFamily;
+Chart.defaults.color = "#5d6879";
+Chart.defaults.borderColor = "#e8ecf2";
+Chart.defaults.animation = false;
+
+// Numbers the scenario's events, as in their table, above a dashed line at each.
+const eventMarks = {
+  id: "eventMarks",
+  afterDatasetsDraw({ ctx, chartArea, scales }) {
+    ctx.save();
+    ctx.strokeStyle = ctx.fillStyle = "#7c8797";
+    ctx.setLineDash([4, 4]);
+    ctx.textAlign = "center";
+    let lastX = -Infinity;
+    (data.events ?? []).forEach((event, index) => {
+      const x = scales.x.getPixelForValue(event.at);
+      if (x - lastX < 14) return;
+      lastX = x;
+      ctx.beginPath();
+      ctx.moveTo(x, chartArea.top);
+      ctx.lineTo(x, chartArea.bottom);
+      ctx.stroke();
+      ctx.fillText(String(index + 1), x, chartArea.top - 4);
+    });
+    ctx.restore();
+  },
+};
+
+function save(name, href) {
+  element("a", { download: name.toLowerCase().replace(/\W+/g, "-").replace(/-(\w+)$/, ".$1"), href }).click();
+}
+
+function csvOf(xName, series) {
+  const field = (text) => `"${text.replace(/^[=+\-@\t\r]/, "'$&").replaceAll('"', '""')}"`;
+  const heading = [xName, ...series.map(({ label }) => label)].map(field);
+  const rows = series[0].points.map(({ x }, row) => [x, ...series.map(({ points }) => points[row].y ?? "")]);
+  return [heading, ...rows].map((row) => `${row.join(",")}\n`).join("");
+}
+
+const overBins = (width, values, scale = 1) =>
+  values.map((value, bin) => ({ x: Number((bin * width).toPrecision(12)), y: value === null ? null : value * scale }));
+
+// A span of more than two decades is unreadable on a linear axis.
+function needsLogAxis(series) {
+  const values = series.flatMap(({ points }) => points.map(({ y }) => y)).filter((y) => y > 0);
+  return Math.max(...values) > 100 * Math.min(...values);
+}
+
+function datasetOf({ label, points }, index, { filled, stepped }) {
+  const alone = ({ dataIndex }) => (points[dataIndex - 1]?.y ?? points[dataIndex + 1]?.y ?? null) === null;
+  return {
+    label, stepped, data: points, fill: filled, borderWidth: 1.6,
+    borderColor: palette[index], backgroundColor: palette[index] + (filled ? "22" : ""),
+    pointRadius: (context) => (alone(context) ? 2 : 0),
+  };
+}
+
+function chartCard({ title, about, series, format, overWallTime, mayBeLog, filled = false, stepped = false }) {
+  const xName = overWallTime ? "wall time (s)" : "virtual time (s)";
+  const log = mayBeLog && needsLogAxis(series);
+  const roundOnly = (value) => (/^[13]/.test(value.toExponential(3)) ? format(value) : null);
+  const canvas = element("canvas", { role: "img", "aria-label": title });
+  const settings = {
+    type: "line",
+    data: { datasets: series.map((each, index) => datasetOf(each, index, { filled, stepped })) },
+    plugins: overWallTime ? [] : [eventMarks],
+    options: {
+      maintainAspectRatio: false,
+      layout: { padding: { top: 16 } },
+      interaction: { mode: "index", intersect: false },
+      scales: {
+        x: { type: "linear", min: 0, max: overWallTime ? series[0].points.at(-1).x : data.run.shown || undefined,
+             title: { display: true, text: xName }, ticks: { includeBounds: false, maxRotation: 0 } },
+        y: { type: log ? "logarithmic" : "linear", beginAtZero: !log, ticks: { callback: log ? roundOnly : format } },
+      },
+      plugins: {
+        legend: { display: series.length > 1 || series[0].named, position: "bottom", labels: { boxWidth: 14, boxHeight: 2 } },
+        tooltip: { callbacks: {
+          title: ([item]) => asInstant(item.parsed.x),
+          label: (item) => `${item.dataset.label}: ${item.raw.y === null ? "none" : format(item.raw.y)}`,
+        } },
+      },
+    },
+  };
+  // A chart takes its size from the page, so it is drawn once its card is there.
+  queueMicrotask(() => new Chart(canvas, settings));
+  const tools = [
+    button("CSV", () => save(`${title}.csv`, `data:text/csv;charset=utf-8,${encodeURIComponent(csvOf(xName, series))}`)),
+    button("PNG", () => save(`${title}.png`, canvas.toDataURL())),
+  ];
+  return card({ title, tools }, note(about), element("div", { class: "plot" }, canvas));
+}

@@ -1,0 +1,136 @@
+#include "report/report.h"
+
+#include <tbb/parallel_invoke.h>
+
+#include <boost/algorithm/string/replace.hpp>
+#include <deque>
+#include <nlohmann/json.hpp>
+
+#include "base/file_descriptor.h"
+#include "records/analysis/audit/audit.h"
+#include "records/analysis/log_lines.h"
+#include "records/store/guest_output.h"
+#include "report/events.h"
+#include "report/links.h"
+#include "report/pace.h"
+#include "report/time_axis.h"
+#include "report/topology_map.h"
+#include "report/traffic.h"
+
+namespace simclock::report {
+namespace {
+
+using Json = nlohmann::json;
+using records::SavedRun;
+
+constexpr const char* kPage =
+#include "report/page.inc"
+    ;
+constexpr std::string_view kDataMark = "\"THE DATA\"";
+
+Json to_json(const records::Audit& audit) {
+  // In the order of records::Check.
+  static constexpr std::array<const char*, records::kCheckCount> kKeys = {"whole",    "fates",  "order",   "not_early",
+                                                                          "not_late", "clocks", "summary", "folders"};
+  Json json = Json::array();
+  for (const records::Finding& finding : audit.findings) {
+    json.push_back({{"key", kKeys.at(json.size())},
+                    {"claim", finding.claim},
+                    {"not_checked", finding.not_checked},
+                    {"problems", finding.problems},
+                    {"examples", finding.examples}});
+  }
+  return json;
+}
+
+Json run_facts(const SavedRun& run, const records::Totals& totals) {
+  const auto& guests = run.scenario.guests;
+  Json json{{"name", std::filesystem::canonical(run.folder).filename().string()},
+            {"seed", std::to_string(run.scenario.seed)},
+            {"window", in_seconds(run.scenario.window)},
+            {"shown", in_seconds(run.manifest.limit())},
+            {"measured_cpu", std::ranges::count(guests, scenario::CpuMode::kMeasured, &scenario::Guest::cpu)},
+            {"digest", totals.digest},
+            {"sent", totals.sent},
+            {"delivered", totals.delivered},
+            {"dropped", totals.dropped},
+            {"lateness", {in_seconds(totals.least_lateness), in_seconds(totals.most_lateness)}}};
+  for (const auto& guest : guests) {
+    json["guests"].push_back({guest.name, guest.address.text()});
+  }
+  return json;
+}
+
+// Each guest's last lines: fewer of them in a large run, to keep the page small.
+Json output_tails(const SavedRun& run) {
+  constexpr size_t kLinesInAll = 12'000;
+  constexpr size_t kLongestLine = 300;
+  const size_t most = std::clamp<size_t>(kLinesInAll / std::max<size_t>(run.guest_count(), 1), 2, 40);
+  std::vector<std::deque<records::LogLine>> tails(run.guest_count());
+  records::LogMerger merger(run, {}, false, [&](const records::LogLine& line) {
+    auto& tail = tails[line.guest];
+    tail.push_back({line.at, line.guest, line.stream, line.number, line.text.substr(0, kLongestLine)});
+    if (tail.size() > most) {
+      tail.pop_front();
+    }
+  });
+  merger.advance(run.manifest);
+  merger.finish();
+  Json json = Json::array();
+  for (const auto& tail : tails) {
+    Json& lines = json.emplace_back(Json::array());
+    for (const records::LogLine& line : tail) {
+      lines.push_back({in_seconds(line.at), records::name_of(line.stream), line.text});
+    }
+  }
+  return json;
+}
+
+void add_figures(const SavedRun& run, Json& data) {
+  const bool traced = run.scenario.trace != scenario::TraceLevel::kOff;
+  Json traffic;
+  Json links;
+  Json map;
+  Json output;
+  tbb::parallel_invoke([&] { traffic = traced ? traffic_figures(run) : Json(); }, [&] { output = output_tails(run); },
+                       [&] {
+                         const std::vector<PortTotals> ports = port_totals(run);
+                         map = topology_map(run.scenario, ports);
+                         if (traced) {
+                           links = link_figures(run, ports);
+                           write_file_durably(run.folder / "links.csv", as_view(ports_csv(run, ports)));
+                         }
+                       });
+  data.update({{"traffic", traffic}, {"links", links}, {"map", map}, {"output", output}, {"events", event_list(run)}});
+}
+
+// The audit has already said so if it is missing or broken.
+Json summary_of(const std::filesystem::path& results) {
+  const auto path = results / "summary.json";
+  const Json summary = std::filesystem::exists(path) ? Json::parse(read_file(path), nullptr, false) : Json();
+  return summary.is_object() ? summary : Json::object();
+}
+
+}  // namespace
+
+std::filesystem::path write_report(const std::filesystem::path& results) {
+  SavedRun run(results);
+  const records::Audit audit = records::audit(run);
+  Json data{{"run", run_facts(run, audit.totals)},
+            {"summary", summary_of(results)},
+            {"audit", to_json(audit)},
+            {"pace", pace_figures(results)}};
+  if (audit[records::Check::kWhole].problems == 0) {
+    add_figures(run, data);
+  }
+  // With no `<` in it, nothing that a guest printed can end the script element.
+  const std::string text =
+      boost::replace_all_copy(data.dump(-1, ' ', false, Json::error_handler_t::replace), "<", "\\u003c");
+  std::string page(kPage);
+  page.replace(page.find(kDataMark), kDataMark.size(), text);
+  auto path = results / "report.html";
+  write_file_durably(path, as_view(page));
+  return path;
+}
+
+}  // namespace simclock::report
