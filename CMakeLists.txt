@@ -6,6 +6,7 @@ include(cmake/Targets.cmake)
 
 simclock_add_subfolders(src)
 simclock_add_subfolders(examples)
+add_subdirectory(packaging)
 
 option(SIMCLOCK_TESTS "Build the tests and benchmarks" OFF)
 if(SIMCLOCK_TESTS)
