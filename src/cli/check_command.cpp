@@ -127,7 +127,7 @@ void check(const ScenarioOptions& scenario_options, const HostOptions& host_opti
 
 void add_scenario_commands(CLI::App& app) {
   const auto options = std::make_shared<std::pair<ScenarioOptions, HostOptions>>();
-  CLI::App* command = app.add_subcommand("check", "Validates a scenario and prints its plan, without running it");
+  CLI::App* command = app.add_subcommand("check", "Validate a scenario and print its plan, without running it");
   add_scenario_options(*command, options->first);
   add_host_options(*command, options->second);
   command->callback([options] { check(options->first, options->second); });

@@ -4,31 +4,51 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "scenario/document/spelling.h"
 
 namespace simclock::cli {
-
-[[gnu::weak]] void add_cluster_commands(CLI::App& app);
-[[gnu::weak]] void add_record_commands(CLI::App& app);
-
 namespace {
 
-constexpr int kFailed = 1;
-constexpr int kBadInput = 2;
+constexpr const char* kFooter = R"(Examples:
+  simclock check experiment.yaml
+  simclock run experiment.yaml --hosts 2 --out results/first
+  simclock report results/first
+
+`simclock COMMAND --help` lists a command's flags.
+Exit status: 0 completed, 1 the run or audit failed or was interrupted, 2 bad input.)";
+
+void check_command_name(const CLI::App& app, std::string_view name) {
+  std::vector<std::string_view> known;
+  for (const CLI::App* command : app.get_subcommands({})) {
+    known.emplace_back(command->get_name());
+  }
+  if (!name.starts_with('-') && std::ranges::count(known, name) == 0) {
+    throw InputError(scenario::unknown_name("command", name, known));
+  }
+}
 
 int run_command(int argc, char** argv) {
   CLI::App app("Runs real Linux programs on a simulated network, in the simulator's time.", "simclock");
-  app.set_version_flag("--version", "simclock " SIMCLOCK_VERSION);
+  app.set_version_flag("--version", "simclock " SIMCLOCK_VERSION, "Print the version and exit");
   app.require_subcommand(1);
-  for (void (*const add_commands)(CLI::App&) :
-       {add_cluster_commands, add_scenario_commands, add_record_commands, add_vm_commands}) {
-    if (add_commands != nullptr) {
-      add_commands(app);
-    }
+  app.get_formatter()->label("SUBCOMMAND", "COMMAND");
+  app.group("Commands");
+  add_scenario_commands(app);
+  add_cluster_commands(app);
+  add_record_commands(app);
+  add_vm_commands(app);
+  add_completion_command(app);
+  // Set last, or every command would inherit it.
+  app.footer(kFooter);
+  if (argc < 2) {
+    fmt::print(stderr, "{}", app.help());
+    return kExitBadInput;
   }
+  check_command_name(app, argv[1]);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : kBadInput;
+    return app.exit(error) == 0 ? 0 : kExitBadInput;
   }
   return 0;
 }
@@ -46,10 +66,10 @@ int main(int argc, char** argv) {
   try {
     return run_command(argc, argv);
   } catch (const CommandFailed&) {
-    return kFailed;
+    return kExitFailed;
   } catch (const simclock::InputError& error) {
-    return complain(error, kBadInput);
+    return complain(error, kExitBadInput);
   } catch (const std::exception& error) {
-    return complain(error, kFailed);
+    return complain(error, kExitFailed);
   }
 }

@@ -1,7 +1,6 @@
 #include "cli/options.h"
 
 #include <CLI/CLI.hpp>
-#include <functional>
 
 #include "base/error.h"
 #include "cli/vm_kernel.h"
@@ -10,19 +9,6 @@
 
 namespace simclock::cli {
 namespace {
-
-// Names the flag in whatever `store` complains of.
-CLI::Option* add_parsed_option(CLI::App& command, const std::string& name,
-                               std::function<void(const std::string&)> store, const std::string& help) {
-  const auto store_or_blame = [name, store = std::move(store)](const std::string& text) {
-    try {
-      store(text);
-    } catch (const InputError& error) {
-      throw InputError(name + ": " + error.what());
-    }
-  };
-  return command.add_option_function<std::string>(name, store_or_blame, help);
-}
 
 template <class Target>
 CLI::Option* add_time_option(CLI::App& command, const std::string& name, Target& value,
@@ -38,6 +24,18 @@ CLI::Option* add_count_option(CLI::App& command, const std::string& name, uint32
 }
 
 }  // namespace
+
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name,
+                               std::function<void(const std::string&)> store, const std::string& help) {
+  const auto store_or_blame = [name, store = std::move(store)](const std::string& text) {
+    try {
+      store(text);
+    } catch (const InputError& error) {
+      throw InputError(name + ": " + error.what());
+    }
+  };
+  return command.add_option_function<std::string>(name, store_or_blame, help);
+}
 
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value, const std::string& help) {
   CLI::Option* option = add_time_option(command, name, value, scenario::parse_duration, help);

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -41,6 +42,10 @@ struct HostOptions {
 
 // --hosts, --cluster, --cores and --placement.
 void add_host_options(CLI::App& command, HostOptions& options);
+
+// A flag whose value `store` parses. The flag is named in any InputError.
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name,
+                               std::function<void(const std::string&)> store, const std::string& help);
 
 // A flag that takes a span of time, such as 5s. --help shows the present `value` as the default, unless it is zero.
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value, const std::string& help);

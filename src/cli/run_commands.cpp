@@ -10,6 +10,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/run_display.h"
+#include "cli/study.h"
 #include "cluster/coordinator/commands.h"
 #include "scenario/units.h"
 
@@ -94,20 +95,28 @@ struct RunOptions {
   Timings timings{cluster::RunSettings{}.checkpoint_every, cluster::RunSettings{}.host_timeout,
                   cluster::RunSettings{}.stuck_timeout};
   std::vector<std::string> traced;
+  std::vector<uint64_t> seeds;
 };
 
-void run(const RunOptions& options) {
+void run(const RunOptions& options, const CLI::App& command) {
   const scenario::Scenario scenario = options.scenario.load();
   cluster::RunSettings settings{.placement = options.hosts.placement(),
                                 .core_limit = options.hosts.cores,
                                 .traced_guests = find_guests(scenario, options.traced)};
   options.timings.apply(settings);
   const std::string id = cluster::new_run_id();
-  const fs::path usual_out = scenario.shadow_folder.empty() ? fs::path("results") / id : fs::path(scenario.shadow_folder);
+  const fs::path usual_out =
+      scenario.shadow_folder.empty() ? fs::path("results") / id : fs::path(scenario.shadow_folder);
   for (const std::string& warning : scenario.warnings) {
     print_warning(warning);
   }
-  follow(options.out.empty() ? usual_out : options.out, options.hosts.cluster_file,
+  const fs::path out = options.out.empty() ? usual_out : options.out;
+  if (!options.seeds.empty()) {
+    catch_interrupts();
+    return run_study(
+        {command, options.seeds, options.hosts, scenario.guests.size(), out, [] { return interrupts.load(); }});
+  }
+  follow(out, options.hosts.cluster_file,
          [&](const auto& invocation) { return start_run(invocation, id, scenario, settings, options.hosts.hosts); });
 }
 
@@ -121,7 +130,8 @@ void add_run(CLI::App& app) {
   command.add_option("--strace", options->traced, "Log this guest's system calls to guests/GUEST/strace")
       ->type_name("GUEST")
       ->allow_extra_args(false);
-  command.callback([options] { run(*options); });
+  add_seeds_option(command, options->seeds);
+  command.callback([options, &command] { run(*options, command); });
 }
 
 struct ExistingRun {

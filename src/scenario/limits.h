@@ -15,6 +15,7 @@ inline constexpr int64_t kMaxLinks = 10'000'000;
 inline constexpr int64_t kMaxEvents = 10'000;           // Occurrences of one.
 inline constexpr int64_t kMaxEventTargets = 5'000'000;  // Guests and links, counted each time that they are named.
 inline constexpr int64_t kMaxHosts = 1000;
+inline constexpr uint64_t kMaxSeeds = 100'000;
 inline constexpr int64_t kMaxCores = 4096;
 inline constexpr int64_t kMaxBundledFiles = 100'000;
 inline constexpr uint64_t kMaxInputFileBytes = 256'000'000;

@@ -6,11 +6,13 @@
 #include <array>
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
+#include <boost/algorithm/string/split.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <charconv>
 #include <cmath>
 #include <limits>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "base/error.h"
@@ -246,6 +248,23 @@ int64_t parse_integer(std::string_view text, int64_t least, int64_t most) { retu
 
 uint64_t parse_seed(std::string_view text) {
   return whole_number(text, uint64_t{0}, std::numeric_limits<uint64_t>::max());
+}
+
+std::vector<uint64_t> parse_seeds(std::string_view text) {
+  std::set<uint64_t> seeds;
+  std::vector<std::string> parts;
+  for (const std::string& part : boost::split(parts, text, boost::is_any_of(","))) {
+    const size_t dots = part.find("..");
+    const uint64_t first = parse_seed(part.substr(0, dots));
+    const uint64_t last = dots == std::string::npos ? first : parse_seed(part.substr(dots + 2));
+    if (last < first || last - first >= kMaxSeeds - seeds.size()) {
+      throw InputError(fmt::format("'{}' must go upwards, and make at most {} seeds in all", part, kMaxSeeds));
+    }
+    for (uint64_t step = 0; step <= last - first; ++step) {
+      seeds.insert(first + step);
+    }
+  }
+  return {seeds.begin(), seeds.end()};
 }
 
 std::string format_duration(Duration duration) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/bandwidth.h"
 #include "base/time.h"
@@ -32,6 +33,8 @@ int64_t parse_drift(std::string_view text);
 // 600, 1_000_000 or 1e6.
 int64_t parse_integer(std::string_view text, int64_t least, int64_t most);
 uint64_t parse_seed(std::string_view text);
+// 1..20, or 1,5,7..9. The result is in order, with none twice.
+std::vector<uint64_t> parse_seeds(std::string_view text);
 
 // For people: three significant digits, in the largest unit that fits.
 std::string format_duration(Duration duration);

@@ -60,6 +60,13 @@ TEST(Units, ReadsFractionsDriftsAndIntegers) {
   EXPECT_THROW(parse_seed("18446744073709551616"), InputError);
 }
 
+TEST(Units, ReadsListsOfSeeds) {
+  EXPECT_EQ(parse_seeds("9,1..3,2"), (std::vector<uint64_t>{1, 2, 3, 9}));
+  for (const char* text : {"", "3..1", "1..", "1,,2", "0..18446744073709551615"}) {
+    EXPECT_THROW(parse_seeds(text), InputError) << text;
+  }
+}
+
 TEST(Units, FormatsForPeople) {
   EXPECT_EQ(format_duration(24'123ns), "24.1 us");
   EXPECT_EQ(format_duration(600s), "600 s");
