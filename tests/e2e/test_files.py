@@ -1,0 +1,93 @@
+"""A guest's files: its overlay, what it leaves, and what a power loss takes."""
+
+import json
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from harness import ROOT
+
+PROGRAMS = ROOT / "tests/e2e/programs"
+
+
+def one_guest(simclock, program, *arguments, **settings):
+    shutil.copy(PROGRAMS / program, simclock.folder)
+    return {"duration": "60s", "guests": {"a": {"run": [f"./{program}", *arguments], **settings}}}
+
+
+@pytest.mark.parametrize("seed", ["1", "2", "3"])
+def test_random_file_calls_give_what_linux_gives(simclock, tmp_path_factory, seed):
+    words = [PROGRAMS / "file_operations.py", seed, "10000"]
+    native = subprocess.run(words, cwd=tmp_path_factory.mktemp("native"), capture_output=True, text=True, check=True)
+    run = simclock.run(one_guest(simclock, "file_operations.py", seed, "10000"))
+    assert run.stdout("a").splitlines() == native.stdout.splitlines()
+
+
+def test_the_example_loses_the_unsynced_write_and_keeps_the_synced_one(simclock):
+    run = simclock.run(ROOT / "examples/power-loss/power-loss.yaml")
+    assert run.stdout("store").splitlines() == [
+        "before the power loss:",
+        "  synced.txt holds 'written and synced'",
+        "  unsynced.txt holds 'written but not synced'",
+        "after the power loss:",
+        "  synced.txt holds 'written and synced'",
+        "  unsynced.txt holds ''",
+    ]
+
+
+def test_a_power_loss_takes_exactly_what_was_not_synced(simclock):
+    (simclock.folder / "given.txt").write_text("old")
+    scenario = one_guest(simclock, "power_loss.py", files={"given": "given.txt"}, disk={"bandwidth": "10MBps"})
+    scenario["events"] = [{"at": "1s", "kill": "a"}, {"at": "2s", "start": "a"}]
+    left = json.loads(simclock.run(scenario).stdout("a"))
+    untouched = ["overwritten", "given", "truncated", "deleted", "renamed", "chmodded"]
+    assert left["mode"] == 0o644
+    assert left["files"] == {
+        **dict.fromkeys(untouched, "old"),
+        "appended": "old+synced",
+        "big": "x" * 100_000,
+        "mapped": "Sld",
+        "never_synced": "",
+        "o_sync": "new",
+        "replaced": "new",
+    }
+
+
+def test_writes_stay_with_the_guest_and_its_working_folder_is_kept(simclock):
+    given = simclock.folder / "conf"
+    (given / "deep").mkdir(parents=True)
+    (given / "deep/settings").write_text("shared\n")
+    script = """
+        echo {{name}} >> etc/conf/deep/settings; echo {{name}} > /usr/left-by-a-guest; sleep 1
+        cat /usr/left-by-a-guest; ln -s etc/conf link; truncate -s 1G sparse; echo end >> sparse; mkfifo fifo
+    """
+    guests = {"g": {"count": 2, "files": {"etc/conf": "conf"}, "run": ["sh", "-ec", script]}}
+    run = simclock.run({"duration": "5s", "guests": guests}, cores=1)
+    for name in ["g0", "g1"]:
+        files = run.files(name)
+        assert run.stdout(name) == f"{name}\n"
+        assert sorted(os.listdir(files)) == ["etc", "link", "sparse"]
+        assert (files / "link/deep/settings").read_text() == f"shared\n{name}\n"
+        with (files / "sparse").open("rb") as sparse:
+            sparse.seek(2**30 - 1)
+            assert sparse.read() == b"\0end\n"
+    assert (given / "deep/settings").read_text() == "shared\n"
+    assert not os.path.exists("/usr/left-by-a-guest")
+
+
+def test_when_and_in_what_order_files_were_made_does_not_show(simclock):
+    listing = ["find", ".", "-printf", "%p %i %n %s %b %U %T@ %C@ %A@\n"]
+    scenario = {"duration": "5s", "guests": {"a": {"files": {"data": "data"}, "run": listing}}}
+    runs = []
+    for age, names in enumerate(["abcdef", "fbdcea"]):
+        data = simclock.folder / "data"
+        shutil.rmtree(data, ignore_errors=True)
+        data.mkdir()
+        for name in names:
+            (data / name).write_text(name)
+            os.utime(data / name, (age, age))
+        runs.append(simclock.run(scenario))
+    assert len(runs[0].stdout("a").splitlines()) == 8
+    assert runs[0].digest == runs[1].digest
