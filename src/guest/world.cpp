@@ -17,15 +17,22 @@ std::optional<GuestId> look_up(const Map& map, const Key& key) {
 
 World::World(scenario::Scenario scenario, Folders folders, std::vector<GuestId> traced_guests)
     : scenario_(std::move(scenario)), folders_(std::move(folders)), traced_guests_(std::move(traced_guests)) {
+  first_address_ = scenario_.guests.empty() ? 0 : scenario_.guests[0].address.value;
   for (GuestId id = 0; id < scenario_.guests.size(); ++id) {
     by_name_.emplace(scenario_.guests[id].name, id);
     by_address_.emplace(scenario_.guests[id].address.value, id);
+    if (id == consecutive_ && scenario_.guests[id].address.value == first_address_ + id) {
+      ++consecutive_;
+    }
   }
 }
 
 std::optional<GuestId> World::find(std::string_view name) const { return look_up(by_name_, name); }
 
-std::optional<GuestId> World::find(Ipv4Address address) const { return look_up(by_address_, address.value); }
+std::optional<GuestId> World::find(Ipv4Address address) const {
+  const GuestId offset = address.value - first_address_;
+  return offset < consecutive_ ? offset : look_up(by_address_, address.value);
+}
 
 bool World::traces_calls_of(GuestId guest) const { return std::ranges::count(traced_guests_, guest) > 0; }
 

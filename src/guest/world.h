@@ -35,6 +35,9 @@ class World {
   std::vector<GuestId> traced_guests_;
   std::unordered_map<std::string_view, GuestId> by_name_;
   std::unordered_map<uint32_t, GuestId> by_address_;
+  // Every packet is looked up, and unless the user chose the addresses they just count up.
+  uint32_t first_address_ = 0;
+  GuestId consecutive_ = 0;
 };
 
 // Set once, before the first guest is made.

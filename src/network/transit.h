@@ -1,8 +1,6 @@
 #pragma once
 
-#include <cstdlib>
 #include <memory>
-#include <new>
 #include <tuple>
 
 #include "network/guest_order.h"
@@ -38,21 +36,13 @@ struct Transit {
 };
 static_assert(std::has_unique_object_representations_v<Transit>);
 
+// Packets come from a pool that belongs to the thread.
 struct FreeTransit {
-  void operator()(Transit* transit) const { std::free(transit); }
+  void operator()(Transit* transit) const;
 };
 using OwnedTransit = std::unique_ptr<Transit, FreeTransit>;
 
-inline OwnedTransit make_transit(const Transit& header, ByteView bytes) {
-  void* memory = std::malloc(sizeof header + bytes.size());
-  if (memory == nullptr) {
-    throw std::bad_alloc();
-  }
-  OwnedTransit transit(new (memory) Transit(header));
-  transit->size = static_cast<uint16_t>(bytes.size());
-  std::memcpy(transit->bytes().data(), bytes.data(), bytes.size());
-  return transit;
-}
+OwnedTransit make_transit(const Transit& header, ByteView bytes);
 
 // The first of a row of packets that were copied with_bytes(): its size, and a copy of it.
 inline size_t first_transit_size(ByteView row) { return sizeof(Transit) + load<Transit>(row.data()).size; }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 #include "records/format/packet_encoder.h"
 #include "records/format/stream_hash.h"
 
@@ -124,6 +125,8 @@ Recorder::Recorder(const scenario::Scenario& scenario, const std::vector<GuestId
     : state_(std::make_unique<State>(scenario, guests, from)) {}
 
 Recorder::~Recorder() = default;
+
+void Recorder::prefetch_guest(uint32_t local) const { prefetch(&state_->guests[local], 2 * kCacheLine); }
 
 void Recorder::sent(uint32_t local, Instant sent, GuestId destination) {
   OpenGuest& guest = state_->guests[local];

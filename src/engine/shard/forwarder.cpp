@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
+
+#include "base/prefetch.h"
 
 namespace simclock::engine {
 namespace {
@@ -9,6 +12,8 @@ namespace {
 using network::OwnedTransit;
 using network::Transit;
 
+constexpr size_t kHopsLookedAhead = 16;
+constexpr size_t kTypicalPacketBytes = 3 * kCacheLine;
 constexpr uint32_t kQueueWorthASample = 16'000;
 constexpr int kShareOfAnIntervalWorthASample = 100;
 
@@ -21,16 +26,13 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const Layout& layout, S
       numbering_(scenario),
       history_(scenario),
       partitions_(scenario),
-      local_by_port_(layout.ports.size(), kElsewhere) {
+      signposts_(layout.ports.size()) {
   for (network::PortId id = 0; id < layout.ports.size(); ++id) {
     if (const PortPlace& place = layout.ports[id]; place.shard == shard) {
-      local_by_port_[id] = ports_.size();
+      signposts_[id] = {static_cast<uint32_t>(ports_.size()), numbering_.far_router(id),
+                        static_cast<uint32_t>(place.stage), numbering_.is_downlink(id)};
       port_ids_.push_back(id);
-      ports_.push_back({.port = {scenario, history_, id},
-                        .offset = place.offset,
-                        .far_router = numbering_.far_router(id),
-                        .stage = place.stage,
-                        .is_downlink = numbering_.is_downlink(id)});
+      ports_.push_back({{scenario, history_, id}, place.offset});
     }
   }
   troubles_.resize(ports_.size());
@@ -45,50 +47,46 @@ Forwarder::~Forwarder() {
 }
 
 void Forwarder::launch(GuestId source, GuestId destination, Instant sent, Instant departed, ByteView bytes) {
-  OwnedTransit packet =
-      network::make_transit({.at = departed - link_time(scenario_.guests[source].uplink().bandwidth, bytes.size()),
-                             .sent = sent,
-                             .departed = departed,
-                             .port = numbering_.uplink(source),
-                             .source = source,
-                             .destination = layout_.order.ranks[destination],
-                             .flow = network::flow_hash(bytes, scenario_.seed),
-                             .table = layout_.routes.table_at(sent)},
-                            bytes);
-  const uint32_t local = local_by_port_[packet->port];
-  apply(ports_[local].port.propagate(departed), local, *packet);
+  const network::PortId uplink = numbering_.uplink(source);
+  const Signpost signpost = signposts_[uplink];
+  prefetch(ports_[signpost.local]);
+  OwnedTransit packet = network::make_transit({.at = sent,
+                                               .sent = sent,
+                                               .departed = departed,
+                                               .port = uplink,
+                                               .source = source,
+                                               .destination = layout_.order.ranks[destination],
+                                               .flow = network::flow_hash(bytes, scenario_.seed),
+                                               .table = layout_.routes.table_at(sent)},
+                                              bytes);
+  apply(ports_[signpost.local].port.propagate(departed), signpost.local, *packet);
   if (packet->table != network::Routes::kAllLinksUp &&
-      layout_.routes.tables()[packet->table].choices(ports_[local].far_router, packet->destination).empty()) {
+      layout_.routes.tables()[packet->table].choices(signpost.far_router, packet->destination).empty()) {
     packet->table = network::Routes::kAllLinksUp;
     packet->fate = Fate::kNoRoute;
   } else if (partitions_.separate(source, destination, sent)) {
     packet->fate = Fate::kPartition;
   }
-  choose_next_port(ports_[local], *packet);
+  packet->came_from = std::exchange(packet->port, port_after(uplink, *packet));
   enqueue(std::move(packet));
-}
-
-Instant Forwarder::accept(OwnedTransit packet) {
-  const Instant due = packet->at - ports_[local_by_port_[packet->port]].offset;
-  enqueue(std::move(packet));
-  return due;
 }
 
 bool Forwarder::later(const Event& a, const Event& b) {
   return a.due != b.due ? a.due > b.due : a.packet->tie_order() > b.packet->tie_order();
 }
 
-void Forwarder::enqueue(OwnedTransit packet) {
-  const uint32_t local = local_by_port_[packet->port];
-  if (local == kElsewhere) {
-    const PortPlace& place = layout_.ports[packet->port];
-    exits_.to_shard(place.shard, packet->at - place.offset, *packet);
-    return;
+Instant Forwarder::enqueue(OwnedTransit packet) {
+  const Signpost signpost = signposts_[packet->port];
+  const PortPlace& place = layout_.ports[packet->port];
+  const Instant due = packet->at - place.offset;
+  if (!signpost.is_here()) {
+    exits_.to_shard(place.shard, due, *packet);
+    return due;
   }
-  auto& queue = queues_[static_cast<size_t>(ports_[local].stage)];
-  const Instant due = packet->at - ports_[local].offset;
+  auto& queue = queues_[signpost.stage];
   queue.push_back({due, packet.release()});
   std::push_heap(queue.begin(), queue.end(), [](const Event& a, const Event& b) { return later(a, b); });
+  return due;
 }
 
 void Forwarder::run_due(Stage stage, Instant until) {
@@ -97,23 +95,49 @@ void Forwarder::run_due(Stage stage, Instant until) {
     std::pop_heap(queue.begin(), queue.end(), [](const Event& a, const Event& b) { return later(a, b); });
     OwnedTransit packet(queue.back().packet);
     queue.pop_back();
-    travel(std::move(packet), stage, std::min(until, next_in(stage)));
+    if (!queue.empty()) {
+      prefetch(queue.front().packet, kTypicalPacketBytes);
+    }
+    travel(std::move(packet), std::min(until, next_in(stage)));
   }
+}
+
+size_t Forwarder::look_ahead(const Transit& packet, std::span<network::PortId> way) const {
+  const uint32_t stage = signposts_[packet.port].stage;
+  size_t hops = 0;
+  for (way[0] = packet.port; hops + 1 < way.size(); ++hops) {
+    const Signpost signpost = signposts_[way[hops]];
+    if (!signpost.is_here() || signpost.stage != stage) {
+      break;
+    }
+    __builtin_prefetch(&ports_[signpost.local]);
+    if (signpost.is_downlink) {
+      exits_.expect(packet.destination);
+      return hops + 1;
+    }
+    way[hops + 1] = port_after(way[hops], packet);
+  }
+  __builtin_prefetch(&layout_.ports[way[hops]]);
+  return hops;
 }
 
 // Retiming leaves the hops of one stage only their serialisation apart, so a packet usually crosses them all before any
 // other is due, and never meets the heap.
-void Forwarder::travel(OwnedTransit packet, Stage stage, Instant until) {
-  uint32_t local = local_by_port_[packet->port];
-  do {
-    cross(local, *packet);
-    if (ports_[local].is_downlink) {
+void Forwarder::travel(OwnedTransit packet, Instant until) {
+  std::array<network::PortId, kHopsLookedAhead> way;
+  const size_t hops = look_ahead(*packet, way);
+  for (size_t hop = 0; hop < hops; ++hop) {
+    const Signpost signpost = signposts_[way[hop]];
+    if (hop > 0 && packet->at - ports_[signpost.local].offset >= until) {
+      break;
+    }
+    cross(signpost.local, *packet);
+    if (signpost.is_downlink) {
       exits_.to_guest(*packet);
       return;
     }
-    choose_next_port(ports_[local], *packet);
-    local = local_by_port_[packet->port];
-  } while (local != kElsewhere && ports_[local].stage == stage && packet->at - ports_[local].offset < until);
+    packet->came_from = std::exchange(packet->port, way[hop + 1]);
+  }
   enqueue(std::move(packet));
 }
 
@@ -141,9 +165,8 @@ void Forwarder::apply(const network::Port::Outcome& outcome, uint32_t local, Tra
   packet.at += history_.least_delay(packet.port);
 }
 
-void Forwarder::choose_next_port(const LocalPort& from, Transit& packet) const {
-  packet.came_from = packet.port;
-  packet.port = layout_.routes.tables()[packet.table].next_port(from.far_router, packet.destination, packet.flow);
+network::PortId Forwarder::port_after(network::PortId port, const Transit& packet) const {
+  return layout_.routes.tables()[packet.table].next_port(signposts_[port].far_router, packet.destination, packet.flow);
 }
 
 records::PortSample Forwarder::sample_of(uint32_t local) const {
@@ -191,13 +214,13 @@ ForwarderState Forwarder::save(Instant at) {
 
 Instant Forwarder::restore(const ForwarderState& state) {
   for (const network::PortState& port : state.ports) {
-    if (const uint32_t local = local_by_port_[port.id]; local != kElsewhere) {
+    if (const uint32_t local = signposts_[port.id].local; local != kElsewhere) {
       ports_[local].port.restore(port);
     }
   }
   for (const auto& bytes : state.unsampled) {
     const auto sample = std::bit_cast<records::PortSample>(bytes);
-    if (const uint32_t local = local_by_port_[sample.port]; local != kElsewhere) {
+    if (const uint32_t local = signposts_[sample.port].local; local != kElsewhere) {
       ports_[local].packets = sample.packets;
       ports_[local].bytes = sample.bytes;
       troubles_[local] = {sample.drops, sample.peak_queue_bytes};
@@ -207,7 +230,7 @@ Instant Forwarder::restore(const ForwarderState& state) {
   for (ByteView rest = as_view(state.packets); !rest.empty(); rest = rest.subspan(network::first_transit_size(rest))) {
     const auto header = load<Transit>(rest.data());
     first_due = std::min(first_due, header.at - layout_.ports[header.port].offset);
-    if (local_by_port_[header.port] != kElsewhere) {
+    if (signposts_[header.port].local != kElsewhere) {
       enqueue(network::copy_first_transit(rest));
     }
   }

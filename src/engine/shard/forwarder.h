@@ -25,6 +25,8 @@ class Forwarder {
   class Exits {
    public:
     virtual void to_shard(ShardId shard, Instant due, network::Transit& packet) = 0;
+    // A hint: to_guest is about to be called.
+    virtual void expect(network::Rank destination) = 0;
     // The packet has passed its destination's downlink, or was dropped. `packet.at` is its arrival.
     virtual void to_guest(network::Transit& packet) = 0;
 
@@ -39,8 +41,8 @@ class Forwarder {
 
   // A packet leaves one of this shard's guests.
   void launch(GuestId source, GuestId destination, Instant sent, Instant departed, ByteView bytes);
-  // A packet comes from another shard. Returns when it is due.
-  Instant accept(network::OwnedTransit packet);
+  // Queues a packet for its next port, on whichever shard that is. Returns when it is due there.
+  Instant enqueue(network::OwnedTransit packet);
 
   [[nodiscard]] Instant next_event() const {
     return std::min({next_in(Stage::kInbound), next_in(Stage::kOutbound), next_in(Stage::kShared)});
@@ -60,14 +62,21 @@ class Forwarder {
   Instant restore(const ForwarderState& state);
 
  private:
+  static constexpr uint32_t kElsewhere = ~uint32_t{0};
   struct alignas(64) LocalPort {
     network::Port port;
     Duration offset;
     uint64_t bytes = 0;  // Since its last sample, like `packets`.
     uint32_t packets = 0;
-    scenario::RouterId far_router;
-    Stage stage;
-    bool is_downlink;
+  };
+  // Apart from LocalPort and small, so that a packet's way can be found without waiting for memory.
+  struct Signpost {
+    uint32_t local = kElsewhere;
+    scenario::RouterId far_router : 29 = 0;
+    uint32_t stage : 2 = 0;
+    uint32_t is_downlink : 1 = 0;
+
+    [[nodiscard]] bool is_here() const { return local != kElsewhere; }
   };
   struct Trouble {
     uint32_t drops = 0;
@@ -77,7 +86,6 @@ class Forwarder {
     Instant due;
     network::Transit* packet;
   };
-  static constexpr uint32_t kElsewhere = ~uint32_t{0};
 
   [[nodiscard]] Instant next_in(Stage stage) const {
     const auto& queue = queues_[static_cast<size_t>(stage)];
@@ -85,11 +93,13 @@ class Forwarder {
   }
   static bool later(const Event& a, const Event& b);
   void run_due(Stage stage, Instant until);
-  void travel(network::OwnedTransit packet, Stage stage, Instant until);
+  // Lists the ports that a packet will cross in this stage, then the one after, and starts to fetch them all.
+  // Returns how many it will cross.
+  size_t look_ahead(const network::Transit& packet, std::span<network::PortId> way) const;
+  void travel(network::OwnedTransit packet, Instant until);
   void cross(uint32_t local, network::Transit& packet);
   void apply(const network::Port::Outcome& outcome, uint32_t local, network::Transit& packet);
-  void choose_next_port(const LocalPort& from, network::Transit& packet) const;
-  void enqueue(network::OwnedTransit packet);
+  [[nodiscard]] network::PortId port_after(network::PortId port, const network::Transit& packet) const;
   [[nodiscard]] records::PortSample sample_of(uint32_t local) const;
 
   const scenario::Scenario& scenario_;
@@ -98,7 +108,7 @@ class Forwarder {
   network::PortNumbering numbering_;
   network::LinkHistory history_;
   network::Partitions partitions_;
-  std::vector<uint32_t> local_by_port_;
+  std::vector<Signpost> signposts_;  // By port.
   std::vector<LocalPort> ports_;
   std::vector<network::PortId> port_ids_;
   std::vector<Trouble> troubles_;

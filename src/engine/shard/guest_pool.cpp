@@ -37,18 +37,33 @@ GuestPool::GuestPool(const guest::World& world, const Layout& layout, ShardId sh
       wakeups_(guest_count) {}
 
 void GuestPool::add(Ledger ledger, std::unique_ptr<guest::Guest> guest) {
-  running_ = guests_.size();
+  running_ = members_.size();
   local_by_rank_[layout_.order.ranks[ledger.guest]] = running_;
   add_to(desk_.packets_sent, ledger.packets_sent);
+  members_.push_back({std::move(guest), ledger.packets_sent, ledger.guest});
   ledgers_.push_back(std::move(ledger));
-  guests_.push_back(std::move(guest));
-  wakeups_.set(running_, guests_.back()->run(kStart, *this).next_wakeup);
+  wakeups_.set(running_, members_.back().guest->run(kStart, *this).next_wakeup);
+}
+
+std::vector<Ledger> GuestPool::ledgers() const {
+  std::vector<Ledger> ledgers = ledgers_;
+  for (size_t local = 0; local < ledgers.size(); ++local) {
+    ledgers[local].packets_sent = members_[local].packets_sent;
+  }
+  return ledgers;
+}
+
+void GuestPool::expect(network::Rank destination) const {
+  const uint32_t local = local_by_rank_[destination];
+  __builtin_prefetch(members_[local].guest.get());
+  recorder_.prefetch_guest(local);
 }
 
 void GuestPool::grant(uint32_t local, Instant horizon) {
   running_ = local;
-  desk_.running.store(ledgers_[local].guest, std::memory_order_relaxed);
-  const guest::GrantResult result = guests_[local]->run(horizon, *this);
+  recorder_.prefetch_guest(local);
+  desk_.running.store(members_[local].id, std::memory_order_relaxed);
+  const guest::GrantResult result = members_[local].guest->run(horizon, *this);
   desk_.running.store(Desk::kNoGuest, std::memory_order_relaxed);
   add_to(desk_.grants, 1);
   ensure(result.latest_read <= horizon && result.next_wakeup >= horizon, "a guest did not stop at its horizon");
@@ -68,7 +83,7 @@ void GuestPool::receive(network::Transit& packet) {
   if (!packet.dropped()) {
     const Instant due = grid_.point_from(packet.at);
     record.arrival = packet.at;
-    record.delivered = guests_[local]->deliver(due, packet.bytes());
+    record.delivered = members_[local].guest->deliver(due, packet.bytes());
     ensure(record.delivered == due, "a guest's clock had passed a packet's arrival");
     if (due < wakeups_.at(local)) {
       wakeups_.set(local, due);
@@ -79,13 +94,13 @@ void GuestPool::receive(network::Transit& packet) {
 
 void GuestPool::transmit(Instant sent, Instant departed, ByteView packet) {
   ensure(packet.size() >= kIpHeaderBytes && packet.size() <= kMtu, "a guest sent a packet of an impossible size");
-  Ledger& ledger = ledgers_[running_];
+  Member& sender = members_[running_];
   const auto destination = world_.find(Ipv4Address{ntohl(load<iphdr>(packet.data()).daddr)});
-  ensure(destination && *destination != ledger.guest, "a guest sent a packet that is for no other guest");
-  ++ledger.packets_sent;
+  ensure(destination && *destination != sender.id, "a guest sent a packet that is for no other guest");
+  ++sender.packets_sent;
   add_to(desk_.packets_sent, 1);
   recorder_.sent(running_, sent, *destination);
-  forwarder_.launch(ledger.guest, *destination, sent, departed, packet);
+  forwarder_.launch(sender.id, *destination, sent, departed, packet);
 }
 
 void GuestPool::output(Instant at, guest::OutputStream stream, ByteView text) {

@@ -43,12 +43,22 @@ class GuestPool final : private guest::Sink {
       grant(wakeups_.first().guest, horizon);
     }
   }
+  // Starts to fetch what receive will need.
+  void expect(network::Rank destination) const;
   void receive(network::Transit& packet);
 
-  [[nodiscard]] const std::vector<Ledger>& ledgers() const { return ledgers_; }
-  guest::Guest& guest(uint32_t local) { return *guests_[local]; }
+  [[nodiscard]] size_t size() const { return members_.size(); }
+  [[nodiscard]] std::vector<Ledger> ledgers() const;
+  guest::Guest& guest(uint32_t local) { return *members_[local].guest; }
 
  private:
+  // What every wake-up touches.
+  struct Member {
+    std::unique_ptr<guest::Guest> guest;
+    uint64_t packets_sent;
+    GuestId id;
+  };
+
   void grant(uint32_t local, Instant horizon);
 
   void transmit(Instant sent, Instant departed, ByteView packet) override;
@@ -66,8 +76,8 @@ class GuestPool final : private guest::Sink {
   Grid grid_;
   bool records_grants_;
 
-  std::vector<std::unique_ptr<guest::Guest>> guests_;
-  std::vector<Ledger> ledgers_;
+  std::vector<Member> members_;
+  std::vector<Ledger> ledgers_;  // But for packets_sent.
   std::vector<uint32_t> local_by_rank_;
   WakeQueue wakeups_;
   uint32_t running_ = 0;

@@ -62,7 +62,7 @@ void SegmentCutter::finish(GuestPool& guests) {
   forwarder_.sample_ports(recorder_, true);
   recorder_.close_interval(interval_);
   interval_ += records::kInterval;
-  for (uint32_t local = 0; local < guests.ledgers().size(); ++local) {
+  for (uint32_t local = 0; local < guests.size(); ++local) {
     FileFeeder feeder(*this, recorder_.files(local));
     guests.guest(local).export_files(feeder);
   }

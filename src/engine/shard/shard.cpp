@@ -154,7 +154,7 @@ void Shard::receive_packets() {
   exchange_.receive(party_, [&](ByteView bytes) {
     network::OwnedTransit packet = network::copy_first_transit(bytes);
     packet->overtook_checkpoint = packet->overtook_checkpoint != odd_checkpoints_;
-    ensure(forwarder_.accept(std::move(packet)) >= clock_, "a packet came from another shard too late");
+    ensure(forwarder_.enqueue(std::move(packet)) >= clock_, "a packet came from another shard too late");
   });
 }
 
@@ -197,10 +197,11 @@ void Shard::take_checkpoint(const Order& order) {
   const std::filesystem::path folder = order.folder;
   std::filesystem::create_directories(folder);
   segments_.cut();
+  const std::vector<Ledger> ledgers = guests_.ledgers();
   CheckpointWritten written{setup_.id, clock_, {network_piece_name(setup_.id)}};
-  write_network_piece(folder / written.pieces.back(), {forwarder_.save(clock_), guests_.ledgers()});
-  for (uint32_t local = 0; local < guests_.ledgers().size(); ++local) {
-    written.pieces.push_back(guest_piece_name(guests_.ledgers()[local].guest));
+  write_network_piece(folder / written.pieces.back(), {forwarder_.save(clock_), ledgers});
+  for (uint32_t local = 0; local < ledgers.size(); ++local) {
+    written.pieces.push_back(guest_piece_name(ledgers[local].guest));
     write_piece(folder / written.pieces.back(), [&](ByteSink& image) { guests_.guest(local).save(image); });
   }
   agent_.report(written);
@@ -212,9 +213,10 @@ void Shard::take_checkpoint(const Order& order) {
 void Shard::finish() {
   pacer_.stopped({kNever, sent_until_, kNever});
   segments_.finish(guests_);
+  const std::vector<Ledger> ledgers = guests_.ledgers();
   Finished finished{.shard = setup_.id, .end = end_};
-  for (uint32_t local = 0; local < guests_.ledgers().size(); ++local) {
-    const Ledger& ledger = guests_.ledgers()[local];
+  for (uint32_t local = 0; local < ledgers.size(); ++local) {
+    const Ledger& ledger = ledgers[local];
     const guest::Report& report = finished.reports[ledger.guest] = guests_.guest(local).report();
     const auto blame = [&](const std::string& reason) {
       finished.failures.push_back(setup_.world.scenario().guests[ledger.guest].name + ": " + reason);

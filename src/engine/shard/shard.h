@@ -44,6 +44,7 @@ class Shard final : private Forwarder::Exits {
   void finish();
 
   void to_shard(ShardId shard, Instant due, network::Transit& packet) override;
+  void expect(network::Rank destination) override { guests_.expect(destination); }
   void to_guest(network::Transit& packet) override;
 
   Setup setup_;

@@ -86,6 +86,9 @@ class Exchange {
   template <class Take>
   void receive(Party to, Take take) {
     for (Party from = 0; from <= relay(); ++from) {
+      ring(from, to).prefetch_state();
+    }
+    for (Party from = 0; from <= relay(); ++from) {
       ring(from, to).drain(take);
     }
   }

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstring>
 
+#include "base/prefetch.h"
 #include "network/transit.h"
 
 namespace simclock::engine {
@@ -26,6 +28,11 @@ class Ring {
     return true;
   }
 
+  void prefetch_state() const {
+    __builtin_prefetch(&tail_);
+    __builtin_prefetch(&head_);
+  }
+
   // Gives `take` each packet, with its bytes.
   template <class Take>
   void drain(Take take) {
@@ -34,6 +41,7 @@ class Ring {
     if (head == tail) {
       return;
     }
+    prefetch(&bytes_[head % kCapacity], std::min({tail - head, kCapacity - head % kCapacity, kReadAhead}));
     while (head != tail) {
       const ByteView rest = ByteView(bytes_).subspan(head % kCapacity);
       const size_t size = network::first_transit_size(rest);
@@ -45,7 +53,7 @@ class Ring {
 
  private:
   static constexpr size_t kCapacity = 64 << 10;
-  static constexpr size_t kCacheLine = 64;
+  static constexpr uint64_t kReadAhead = 4096;
 
   // Whole cache lines, so that the writer never takes a line that the reader is using.
   static constexpr size_t footprint(size_t size) { return (size + kCacheLine - 1) / kCacheLine * kCacheLine; }
