@@ -15,6 +15,7 @@
 #include "base/serialize.h"
 #include "guest/kernel/process_guest.h"
 #include "guest/machine/machine.h"
+#include "pointer_scan.h"
 #include "testbed.h"
 
 namespace simclock::testing {
@@ -148,6 +149,11 @@ class Runner {
     guest::prepare_process_guests(variation.cpuid_faulting);
     Testbed testbed(state, {std::chrono::microseconds{request_.latency_us}, variation.cut_seed, variation.print});
     testbed.run_until(until);
+    if (request_.check_variations) {
+      for (const std::string& pointer : find_stray_pointers(state.members.size())) {
+        throw std::runtime_error("a pointer crosses an arena's edge: " + pointer);
+      }
+    }
     until == kNever ? testbed.finish() : testbed.save();
   }
 

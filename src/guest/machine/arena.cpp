@@ -95,6 +95,7 @@ void Arena::release(void* memory) {
   ensure(header.state == kInUse, "a guest's kernel freed a block twice, or wrote outside one");
   header.state = kFree;
   auto* block = reinterpret_cast<FreeBlock*>(static_cast<uint8_t*>(memory) - header.padding);
+  header_of(block).state = kFree;
   const uint32_t size_class = header.size_class;
   bytes_in_use_ -= block_bytes(size_class);
   block->next = std::exchange(free_[size_class], block);
@@ -118,6 +119,18 @@ void Arena::trim() {
     }
   }
   untrimmed_bytes_ = 0;
+}
+
+std::vector<Range> Arena::blocks_in_use() const {
+  std::vector<Range> blocks;
+  for (uint64_t start = first_block_, end = top_; start < end;) {
+    const Header header = header_of(reinterpret_cast<void*>(start));
+    if (header.state == kInUse) {
+      blocks.push_back({start, start + block_bytes(header.size_class) - sizeof(Header)});
+    }
+    start += block_bytes(header.size_class);
+  }
+  return blocks;
 }
 
 void* Arena::cut_block(uint32_t size_class) {

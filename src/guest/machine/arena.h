@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <vector>
 
 #include "guest/machine/layout.h"
 
@@ -26,6 +27,8 @@ class Arena {
   // Nothing at or past this address was ever used.
   [[nodiscard]] uint64_t top() const { return top_; }
 
+  [[nodiscard]] std::vector<Range> blocks_in_use() const;
+
   // Where `new` allocates. Null means the worker's heap.
   static inline Arena* current = nullptr;
 
@@ -44,6 +47,7 @@ class Arena {
   uint64_t untrimmed_bytes_ = 0;
   std::array<FreeBlock*, kClassCount> free_{};
   std::array<FreeBlock*, kClassCount> trimmed_{};
+  uint64_t first_block_ = top_;
 };
 
 // The first bytes of an arena's memory are the ClockPage. The allocator follows, and its first block is the Machine.

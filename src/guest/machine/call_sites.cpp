@@ -109,6 +109,9 @@ size_t size_of_movable(const uint8_t* code) {
   if (code[0] == 0x48 && code[1] == 0x3d) {  // cmp $n, %rax
     return 6;
   }
+  if (code[0] == 0x0f && code[1] == 0xae && code[2] >= 0xe8) {  // The fences.
+    return 3;
+  }
   if ((code[0] & 0xf0) != 0x40 || code[2] < 0xc0) {
     return 0;
   }

@@ -19,16 +19,18 @@ namespace {
 constexpr std::string_view kCpuid = "\x0f\xa2";
 constexpr size_t kLongestInstruction = 15;
 constexpr size_t kRunUp = 64;
-constexpr size_t kInstructionsAfter = 6;
+constexpr size_t kInstructionsAfter = 24;
 
 bool rewriting_enabled = false;
 
+// A compiler that has just tested eax for zero knows that it holds leaf 0.
 bool sets_leaf(const cs_insn& instruction) {
   const cs_x86& details = instruction.detail->x86;
   const auto is_accumulator = [](const cs_x86_op& operand) {
     return operand.type == X86_OP_REG && (operand.reg == X86_REG_EAX || operand.reg == X86_REG_RAX);
   };
-  static constexpr std::array kSetters{X86_INS_MOV, X86_INS_XOR, X86_INS_LEA, X86_INS_MOVABS, X86_INS_MOVZX};
+  static constexpr std::array kSetters{X86_INS_MOV,    X86_INS_XOR,   X86_INS_LEA,
+                                       X86_INS_MOVABS, X86_INS_MOVZX, X86_INS_TEST};
   return details.op_count == 2 && is_accumulator(details.operands[0]) &&
          std::ranges::find(kSetters, instruction.id) != kSetters.end();
 }
@@ -41,7 +43,9 @@ bool is_plausible(const cs_insn* instruction) {
                                         X86_INS_SCASB, X86_INS_SCASD,  X86_INS_CMPSB, X86_INS_CMPSD, X86_INS_XLATB,
                                         X86_INS_LOOPE, X86_INS_LOOPNE, X86_INS_LAHF,  X86_INS_SAHF,  X86_INS_STD,
                                         X86_INS_CMC,   X86_INS_WAIT,   X86_INS_RCL,   X86_INS_RCR};
-  return instruction != nullptr && std::ranges::find(kUnlikely, instruction->id) == kUnlikely.end();
+  // Two zero bytes are a valid `add`.
+  return instruction != nullptr && load<uint16_t>(instruction->bytes) != 0 &&
+         std::ranges::find(kUnlikely, instruction->id) == kUnlikely.end();
 }
 
 struct Approach {
@@ -69,6 +73,9 @@ bool code_follows(ByteView code, size_t start) {
     const cs_insn* instruction = decode(code.subspan(start), start);
     if (!is_plausible(instruction)) {
       return false;
+    }
+    if (instruction->id == X86_INS_RET) {  // Anything may follow a function.
+      break;
     }
     start += instruction->size;
   }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -143,6 +144,19 @@ void overwrite(uint64_t address, ByteView bytes, int protection) {
   protect(pages, PROT_READ | PROT_WRITE);
   std::memcpy(reinterpret_cast<void*>(address), bytes.data(), bytes.size());
   protect(pages, protection);
+}
+
+void check_bus_error(const Region* region, uint64_t address) {
+  if (region == nullptr || !region->file) {
+    return;
+  }
+  const Result<int> descriptor = region->file->host_descriptor(false);
+  struct stat status {};
+  if (descriptor && fstat(*descriptor, &status) == 0 &&
+      page_floor(region->offset + address - region->range.start) < static_cast<uint64_t>(status.st_size)) {
+    errno = EIO;
+    fail_on_host("read, or find room on its disk for, a guest's mapped file");
+  }
 }
 
 // madvise reports the holes in these ranges as an error, but still does the rest.

@@ -34,6 +34,9 @@ void move(Range from, uint64_t to);
 // Writes into private pages that have this protection, which need not allow it.
 void overwrite(uint64_t address, ByteView bytes, int protection);
 
+// For a SIGBUS. Past the end of a file it is the guest's own; anywhere else the host's disk has failed it.
+void check_bus_error(const Region* region, uint64_t address);
+
 // Leaves everything of every guest out of the next fork, but for what `include_in_fork` then names.
 void exclude_guests_from_fork();
 void include_in_fork(Range range);

@@ -96,6 +96,8 @@ Machine& Machine::restore(uint32_t slot_number, ByteSource& image, void (*reopen
   return machine;
 }
 
+Machine& Machine::current() { return *machine_in(Slot::holding(reinterpret_cast<uint64_t>(Arena::current))); }
+
 Machine::Scope::Scope(Machine& machine)
     : outer_(std::exchange(Arena::current, &arena_of(Slot::holding(reinterpret_cast<uint64_t>(&machine))))) {}
 Machine::Scope::~Scope() { Arena::current = outer_; }

@@ -104,6 +104,9 @@ class Machine {
     Arena* outer_;
   };
 
+  // The one whose Scope is in force.
+  static Machine& current();
+
   // The kernel's root object.
   void* root = nullptr;
 
@@ -117,6 +120,8 @@ class Machine {
   // Runs guest code until it stops. `space` has the turn.
   Stop run(AddressSpace& space, Context& context);
 
+  // Null if the host process that has the turn holds none.
+  [[nodiscard]] const AddressSpace* space_with_turn() const { return hosts_.space_with_turn(); }
   ClockPage& clock() { return clock_; }
   [[nodiscard]] uint64_t arena_bytes() const;
   // Sampled, and never shown to the guest.

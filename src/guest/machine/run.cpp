@@ -5,6 +5,7 @@
 #include "guest/machine/call_sites.h"
 #include "guest/machine/cpu.h"
 #include "guest/machine/cpu_model.h"
+#include "guest/machine/host_memory.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/spin_watch.h"
 #include "guest/machine/traps.h"
@@ -68,7 +69,9 @@ Stop describe_fault(const AddressSpace& space, const CaughtSignal& caught) {
   if (caught.trap == kPageTrap) {
     const Region* region = space.regions().find(caught.address);
     stop.error &= kWriteUserOrFetch;
-    if (caught.signal == SIGSEGV) {
+    if (caught.signal == SIGBUS) {
+      host_memory::check_bus_error(region, caught.address);
+    } else {
       stop.code = region != nullptr ? SEGV_ACCERR : SEGV_MAPERR;
       stop.error |= region != nullptr && region->protection != 0 ? kPresent : 0;
     }

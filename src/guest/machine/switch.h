@@ -27,6 +27,7 @@ struct alignas(64) SwitchState {
   void (*counter_entry)();
   uint64_t guest_rcx;  // Unlike `syscall`, `rdtsc` keeps these two, so its stub leaves them here.
   uint64_t guest_r11;
+  uint64_t bus_error_in_copy;  // The address, if simclock_copy last failed by SIGBUS.
 };
 
 }  // namespace simclock::machine

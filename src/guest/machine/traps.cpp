@@ -74,6 +74,7 @@ bool emulate_for_worker(greg_t* registers) {
 bool recover_in_worker(const siginfo_t& info, greg_t* registers) {
   const auto address = static_cast<uint64_t>(registers[REG_RIP]);
   if (between(reinterpret_cast<const void*>(simclock_copy), simclock_copy_failed).contains(address)) {
+    simclock_switch.bus_error_in_copy = info.si_signo == SIGBUS ? reinterpret_cast<uint64_t>(info.si_addr) : 0;
     registers[REG_RIP] = reinterpret_cast<greg_t>(simclock_copy_failed);
     return true;
   }

@@ -4,7 +4,8 @@
 #include <array>
 
 #include "guest/machine/arena.h"
-#include "guest/machine/host_processes.h"
+#include "guest/machine/host_memory.h"
+#include "guest/machine/machine.h"
 #include "guest/machine/switch.h"
 
 namespace simclock::machine {
@@ -16,20 +17,27 @@ bool is_reachable(uint64_t address, size_t size) {
          (kLowMemory.contains(address, size) && HostProcesses::has_low_memory(slot)) || size == 0;
 }
 
-}  // namespace
-
-Status copy_from_user(MutableByteView to, uint64_t from) {
-  if (is_reachable(from, to.size()) && simclock_copy(to.data(), reinterpret_cast<const void*>(from), to.size())) {
+Status copy(void* to, const void* from, size_t size, uint64_t user_address) {
+  if (!is_reachable(user_address, size)) [[unlikely]] {
+    return Errno{EFAULT};
+  }
+  if (simclock_copy(to, from, size)) [[likely]] {
     return {};
+  }
+  if (const uint64_t address = simclock_switch.bus_error_in_copy; address != 0) {
+    host_memory::check_bus_error(Machine::current().space_with_turn()->regions().find(address), address);
   }
   return Errno{EFAULT};
 }
 
+}  // namespace
+
+Status copy_from_user(MutableByteView to, uint64_t from) {
+  return copy(to.data(), reinterpret_cast<const void*>(from), to.size(), from);
+}
+
 Status copy_to_user(uint64_t to, ByteView from) {
-  if (is_reachable(to, from.size()) && simclock_copy(reinterpret_cast<void*>(to), from.data(), from.size())) {
-    return {};
-  }
-  return Errno{EFAULT};
+  return copy(reinterpret_cast<void*>(to), from.data(), from.size(), to);
 }
 
 Result<std::string> read_user_string(uint64_t from, size_t limit) {

@@ -1,0 +1,1 @@
+simclock_unit_tests(machine LINKS simclock_machine)

@@ -1,0 +1,58 @@
+#include "pointer_scan.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "guest/machine/arena.h"
+#include "guest/machine/switch.h"
+
+// From the linker.
+extern "C" char data_start[], end[];
+
+namespace simclock::testing {
+namespace {
+
+using machine::Range;
+using machine::Slot;
+
+uint64_t address_of(const void* pointer) { return reinterpret_cast<uint64_t>(pointer); }
+
+template <class IsStray>
+void scan(Range memory, const char* what, IsStray is_stray, std::vector<std::string>& found) {
+  for (uint64_t at = memory.start; at + sizeof(uint64_t) <= memory.end; at += sizeof(uint64_t)) {
+    if (const auto word = load<uint64_t>(reinterpret_cast<const uint8_t*>(at)); is_stray(at, word)) {
+      found.push_back(
+          fmt::format("{} of {} bytes at {:#x} holds {:#x} at {:#x}", what, memory.size(), memory.start, word, at));
+    }
+  }
+}
+
+bool is_in_arena(uint64_t address, uint32_t slots) {
+  const Slot slot = Slot::holding(address);
+  return machine::kAllSlots.contains(address) && slot.number() < slots &&
+         Range{slot.arena().start, machine::arena_of(slot).top()}.contains(address);
+}
+
+}  // namespace
+
+std::vector<std::string> find_stray_pointers(uint32_t slots) {
+  std::vector<std::string> found;
+  const Range heap{address_of(end), address_of(sbrk(0))};
+  for (uint32_t number = 0; number < slots; ++number) {
+    const Slot slot(number);
+    const auto leaves_slot = [&](uint64_t, uint64_t word) {
+      return (heap.contains(word) && word % 8 == 0) || (is_in_arena(word, slots) && !slot.whole().contains(word));
+    };
+    for (const Range block : machine::arena_of(slot).blocks_in_use()) {
+      scan(block, "an arena block", leaves_slot, found);
+    }
+  }
+  const Range switch_state{address_of(&simclock_switch), address_of(&simclock_switch + 1)};
+  const auto enters_arena = [&](uint64_t at, uint64_t word) {
+    return is_in_arena(word, slots) && !switch_state.contains(at);
+  };
+  scan({address_of(data_start), address_of(end)}, "the worker's data", enters_arena, found);
+  return found;
+}
+
+}  // namespace simclock::testing

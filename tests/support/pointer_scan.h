@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace simclock::testing {
+
+// Looks for the pointers that would break a fork or a restore: from the arenas of the first `slots` slots to the
+// worker's heap or to another slot, and from the worker's globals into an arena. Describes each one that it finds.
+std::vector<std::string> find_stray_pointers(uint32_t slots);
+
+}  // namespace simclock::testing
