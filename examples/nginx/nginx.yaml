@@ -20,5 +20,6 @@ guests:
   client:
     count: 4
     at: town
+    access: {latency: 2ms}
     run:
       - {command: ./fetch.sh web, start: 1s}

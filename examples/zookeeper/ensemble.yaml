@@ -16,11 +16,13 @@ guests:
     run:
       - {command: ./client.sh server0 create /before one, start: 5s}
       - {command: ./modes.sh server0 server1 server2, start: 9s}
-      - {command: ./client.sh server1 create /after two, start: 30s}
-      - {command: ./client.sh server2 get /before, start: 45s}
-      - {command: ./client.sh server2 get /after, start: 50s}
-      - {command: ./modes.sh server0 server1 server2, start: 55s}
+      - {command: ./client.sh server1 create /after two, start: 60s}
+      - {command: ./client.sh server2 get /before, start: 75s}
+      - {command: ./client.sh server2 get /after, start: 80s}
+      - {command: ./modes.sh server0 server1 server2, start: 85s}
 
 events:
-  - {at: 10s, kill: server2}
-  - {at: 35s, start: server2}
+  # ZooKeeper does not sync its first snapshot. Before Linux writes it back, at 30 s, a power cut leaves it empty, and
+  # the server refuses to start again.
+  - {at: 40s, kill: server2}
+  - {at: 65s, start: server2}

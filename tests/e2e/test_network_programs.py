@@ -30,9 +30,10 @@ def test_iperf3_fills_the_bottleneck(simclock):
     def received_mbps(title):
         return float(re.findall(rf"^{title}: .* ([\d.]+) Mbits/sec .*receiver$", said, re.M)[-1])
 
-    # Of each 1,538 bytes of link time, 1,448 are payload.
-    for title in ("up", "down", "udp"):
-        assert 90 <= received_mbps(title) <= 94.2
+    # 1,448 bytes of payload take 1,538 bytes of link time with TCP, and 1,514 with UDP.
+    assert 90 <= received_mbps("up") <= 94.2
+    assert 90 <= received_mbps("down") <= 94.2
+    assert 94 <= received_mbps("udp") <= 95.7
     assert 50 <= int(re.search(r"\((\d+)%\) +receiver", said)[1]) <= 54
 
 
