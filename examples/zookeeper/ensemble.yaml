@@ -10,8 +10,10 @@ guests:
     count: 3
     access: {latency: 500us}
     files: {zoo.cfg: zoo.cfg}
-    run: ./server.sh {{index}}
-    expect: running
+    run:
+      - {command: "./server.sh {{index}}", expect: running}
+      # ZooKeeper does not sync its first snapshot, and refuses to start again if power loss has emptied it.
+      - {command: sync, start: 3s}
   client:
     run:
       - {command: ./client.sh server0 create /before one, start: 5s}
@@ -22,7 +24,5 @@ guests:
       - {command: ./modes.sh server0 server1 server2, start: 85s}
 
 events:
-  # ZooKeeper does not sync its first snapshot. Before Linux writes it back, at 30 s, a power cut leaves it empty, and
-  # the server refuses to start again.
   - {at: 40s, kill: server2}
   - {at: 65s, start: server2}
