@@ -1,6 +1,7 @@
 #include "guest/machine/region_table.h"
 
 #include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
 
 namespace simclock::machine {
 namespace {
@@ -44,7 +45,7 @@ Range RegionTable::mapped_prefix(Range range) const {
 }
 
 std::optional<uint64_t> RegionTable::find_room(uint64_t length, uint64_t ceiling) const {
-  for (const auto& [end, start] : std::views::reverse(gap_starts_)) {
+  for (const auto& [end, start] : boost::adaptors::reverse(gap_starts_)) {
     const Range gap{start, std::min(end, ceiling)};
     if (!gap.empty() && gap.size() >= length) {
       return gap.end - length;

@@ -1,10 +1,10 @@
 #pragma once
 
+#include <boost/range/adaptor/map.hpp>
 #include <cstdint>
 #include <map>
 #include <memory>
 #include <optional>
-#include <ranges>
 
 #include "guest/machine/layout.h"
 #include "guest/machine/mappable.h"
@@ -36,10 +36,10 @@ class RegionTable {
   explicit RegionTable(Range placeable);
 
   [[nodiscard]] const Region* find(uint64_t address) const;
-  [[nodiscard]] auto all() const { return std::views::values(regions_); }
+  [[nodiscard]] auto all() const { return boost::adaptors::values(regions_); }
   // Whole regions, so the first and last may reach outside the range.
   [[nodiscard]] auto overlapping(Range range) const {
-    return std::views::values(std::ranges::subrange(regions_.upper_bound(range.start), first_past(range)));
+    return boost::adaptors::values(boost::make_iterator_range(regions_.upper_bound(range.start), first_past(range)));
   }
   [[nodiscard]] bool is_free(Range range) const;
   // The part from the range's start up to its first hole.
