@@ -24,7 +24,6 @@ struct Progress {
 
 Progress read_progress(std::istream& file) {
   Progress progress;
-  double earlier_commands = 0;
   // A last line without its newline is still being written.
   for (std::string text; std::getline(file, text) && !file.eof();) {
     const Json line = Json::parse(text, nullptr, false);
@@ -32,15 +31,12 @@ Progress read_progress(std::istream& file) {
       continue;  // Torn by a crash, and then appended to.
     }
     const Moment last = progress.moments.back();
-    const double wall_seconds = line.value("wall_seconds", 0.0);
-    // Each `resume` counts wall time from its own start.
-    earlier_commands = earlier_commands + wall_seconds < last.wall_seconds ? last.wall_seconds : earlier_commands;
-    const Moment& now = progress.moments.emplace_back(
-        Moment{earlier_commands + wall_seconds, std::max(last.reached, at_ns(line.value("virtual_ns", int64_t{0}))),
-               at_ns(line.value("saved_until_ns", int64_t{0}))});
-    const Json culprits = line.value("held_by", Json::object());
-    for (const auto& [kind, name] : culprits.items()) {
-      if (name.is_string()) {
+    const Moment& now =
+        progress.moments.emplace_back(Moment{std::max(last.wall_seconds, line.value("wall_seconds", 0.0)),
+                                             std::max(last.reached, at_ns(line.value("virtual_ns", int64_t{0}))),
+                                             at_ns(line.value("saved_until_ns", int64_t{0}))});
+    for (const std::string kind : {"host", "guest"}) {
+      if (const std::string name = line.value("held_by_" + kind, ""); !name.empty()) {
         progress.held_by[kind][name] += now.wall_seconds - last.wall_seconds;
       }
     }

@@ -104,11 +104,10 @@ void add_figures(const SavedRun& run, Json& data) {
   data.update({{"traffic", traffic}, {"links", links}, {"map", map}, {"output", output}, {"events", event_list(run)}});
 }
 
-// The audit has already said so if it is missing or broken.
-Json summary_of(const std::filesystem::path& results) {
-  const auto path = results / "summary.json";
-  const Json summary = std::filesystem::exists(path) ? Json::parse(read_file(path), nullptr, false) : Json();
-  return summary.is_object() ? summary : Json::object();
+// Empty if the file is missing or broken. Where that matters, the audit says so.
+Json optional_document(const std::filesystem::path& path) {
+  const Json document = std::filesystem::exists(path) ? Json::parse(read_file(path), nullptr, false) : Json();
+  return document.is_object() ? document : Json::object();
 }
 
 }  // namespace
@@ -117,7 +116,8 @@ std::filesystem::path write_report(const std::filesystem::path& results) {
   SavedRun run(results);
   const records::Audit audit = records::audit(run);
   Json data{{"run", run_facts(run, audit.totals)},
-            {"summary", summary_of(results)},
+            {"summary", optional_document(results / "summary.json")},
+            {"usage", optional_document(results / "usage.json")},
             {"audit", to_json(audit)},
             {"pace", pace_figures(results)}};
   if (audit[records::Check::kWhole].problems == 0) {

@@ -89,8 +89,13 @@ function paceSection({ bin, slowdown, moments, held_by: heldBy }) {
 
 function guestsSection() {
   const mostRows = 300;
-  const guests = data.run.guests.map(([name, address], id) => ({ id, name, address, figures: data.traffic?.guests[id] }));
-  const figures = !data.traffic ? [] : [["#packets out", asCount], ["#sent", asBytes], ["#packets in", asCount], ["#received", asBytes], ["#lost", asCount]];
+  const usage = new Map(data.usage.guests?.map((guest) => [guest.name, [guest.system_calls, guest.real_cpu_seconds]]));
+  const guests = data.run.guests.map(([name, address], id) =>
+    ({ id, name, address, figures: [...(data.traffic?.guests[id] ?? []), ...(usage.get(name) ?? [0, 0])] }));
+  const figures = [
+    ...(data.traffic ? [["#packets out", asCount], ["#sent", asBytes], ["#packets in", asCount], ["#received", asBytes], ["#lost", asCount]] : []),
+    ...(usage.size > 0 ? [["#system calls", asCount], ["#real CPU", asDuration]] : []),
+  ];
   const columns = [["guest", ({ name }) => name], ["address", ({ address }) => address],
     ...figures.map(([heading, format], index) => [heading, (guest) => format(guest.figures[index])])];
   const [list, output] = [element("div"), element("div", { id: "output" })];

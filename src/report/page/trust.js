@@ -87,7 +87,7 @@ function trustSection() {
     warnings.length > 0 && card({ title: "Warnings", wide: true },
       element("ul", { class: "scroll" }, warnings.map((warning) => element("li", {}, warning)))),
     recoveries.length > 0 && card({ title: "Recoveries", wide: true }, table([
-      ["lost", ({ lost }) => [lost].flat().join(", ")], ["#at", (row) => nanoseconds(row.at_ns)],
+      ["lost", (row) => row.lost], ["cause", (row) => row.cause], ["#at", (row) => nanoseconds(row.at_ns)],
       ["#resumed from", (row) => nanoseconds(row.resumed_from_ns)], ["#wall time lost", (row) => asDuration(row.wall_seconds)],
     ], recoveries)),
   ];
