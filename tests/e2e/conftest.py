@@ -3,6 +3,7 @@
 import pytest
 
 from harness import Simclock
+from rig import Rig
 
 
 @pytest.fixture
@@ -10,3 +11,17 @@ def simclock(tmp_path):
     tool = Simclock(tmp_path)
     yield tool
     tool.end_all()
+
+
+@pytest.fixture
+def make_rig(simclock):
+    """make_rig(3) gives three agents, as on machines of their own."""
+    rigs = []
+
+    def make(hosts):
+        rigs.append(Rig(simclock, hosts))
+        return rigs[-1]
+
+    yield make
+    for rig in rigs:
+        rig.close()

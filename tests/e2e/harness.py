@@ -43,12 +43,12 @@ def flags(options):
 class Run:
     """A results folder, and the command that is or was writing to it."""
 
-    def __init__(self, tool, folder, words):
+    def __init__(self, tool, folder, words, wrapper=()):
         self.tool = tool
         self.dir = folder
         self._log = tool.fresh_path("log")
         with self._log.open("wb") as log:
-            self.process = tool.spawn(words, stdout=log, stderr=subprocess.STDOUT)
+            self.process = tool.spawn(words, wrapper, stdout=log, stderr=subprocess.STDOUT)
 
     def wait(self, status=0, timeout=PATIENCE):
         """Checks the exit status, unless `status` is None."""

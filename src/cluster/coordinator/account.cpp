@@ -8,8 +8,6 @@ namespace simclock::cluster {
 namespace {
 
 constexpr size_t kMostListed = 5;
-// Below this, starting the programs is most of it.
-constexpr Duration kLeastCpuWorthWarning = 1s;
 
 std::string list_some(std::vector<std::string> items, const char* separator) {
   if (items.size() > kMostListed) {
@@ -27,13 +25,6 @@ void add_guest_warnings(Summary& summary, const Outcome& outcome, const scenario
     const scenario::Guest& guest = scenario.guests.at(id);
     for (const std::string& warning : report.warnings) {
       guests_by_warning[warning].push_back(guest.name);
-    }
-    if (guest.cpu == scenario::CpuMode::kModelled &&
-        report.real_cpu > std::max(outcome.end.time_since_epoch(), kLeastCpuWorthWarning)) {
-      guests_by_warning
-          ["used more real CPU time than the run's virtual length, which one core could not have given; "
-           "`cpu: measured` charges for it"]
-              .push_back(guest.name);
     }
   }
   for (const auto& [warning, guests] : guests_by_warning) {

@@ -1,0 +1,34 @@
+# A load for the fault tests, with some of everything that a checkpoint must hold: open connections, losses being
+# repaired, forked children, pipes, and files both open and deleted.
+duration: 20s
+network:
+  routers: [a, b, c]
+  links:
+    - {between: [a, b], latency: 2ms, loss: 0.2%}
+    - {between: [b, c], latency: 3ms, jitter: 100us}
+guests:
+  db:
+    count: 4
+    at: [a, b, c]
+    run: redis-server --save '1 1' --appendonly yes --appendfsync no --protected-mode no
+    expect: running
+  load:
+    count: 4
+    at: [c, a, b]
+    run:
+      - {command: "redis-benchmark -h db{{index}} -t set -r 300 -d 100 -c 20 -n 100000000 -q", start: 100ms}
+    expect: running
+  shell:
+    count: 2
+    at: [b, c]
+    run:
+      - command:
+          - bash
+          - -c
+          - |
+            exec 3>deleted 4<deleted; rm deleted
+            while sleep 0.5; do
+              redis-cli -h db{{index}} incr turns | tee -a turns >&3
+              read -r turn <&4; echo "$turn at $EPOCHREALTIME"
+            done
+    expect: running

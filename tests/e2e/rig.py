@@ -1,0 +1,153 @@
+"""A cluster on this machine that can be hurt: each agent has its own network namespace and its own small disk.
+
+Everything lies inside one user namespace, so it needs no root and touches nothing of the machine's own network. A hub
+routes between the nodes, and a cut is a rule there that drops packets without telling anyone.
+"""
+
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import Run, flags, wait_for
+
+PORT = 7400
+DISK_SIZE = "4g"
+# Coordinators run on these nodes, beside the hosts 0, 1, 2...
+DESKS = (200, 201)
+
+
+class Rig:
+    def __init__(self, tool, hosts):
+        self.tool = tool
+        self.hosts = list(range(hosts))
+        self.agents = {}
+        self._cuts = set()
+        self._hub = self._start_hub()
+        self._shell("mount -t tmpfs none /run && mkdir /run/netns && echo 1 >/proc/sys/net/ipv4/ip_forward")
+        self._shell(" && ".join([*map(self._wiring, [*self.hosts, *DESKS]), *map(self._disk, self.hosts)]))
+        self.key = tool.fresh_path("key")
+        tool("keygen", self.key)
+        self.file = self.cluster_file(self.hosts)
+        for host in self.hosts:
+            self.start_agent(host)
+
+    def _start_hub(self):
+        command = ["unshare", "--user", "--map-root-user", "--net", "--mount", "sh", "-c", "echo ready; exec cat"]
+        hub = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        if not hub.stdout.readline():
+            pytest.skip("this machine allows no user namespaces")
+        return hub
+
+    def _inside(self, node=None):
+        hub = ["nsenter", "-t", str(self._hub.pid), "--user", "--net", "--mount", "--preserve-credentials", "--wd"]
+        return hub if node is None else [*hub, "nsenter", f"--net=/run/netns/n{node}"]
+
+    def _shell(self, script, check=True):
+        environment = dict(os.environ, PATH=os.environ["PATH"] + ":/usr/sbin:/sbin")
+        return subprocess.run([*self._inside(), "sh", "-c", script], check=check, env=environment).returncode
+
+    @staticmethod
+    def address(node):
+        return f"10.7.{node}.2"
+
+    def _wiring(self, node):
+        return (
+            f"ip netns add n{node} && ip link add v{node} type veth peer name eth0 netns n{node}"
+            f" && ip address add 10.7.{node}.1/24 dev v{node} && ip link set v{node} up"
+            f" && printf '%s\\n' 'address add {self.address(node)}/24 dev eth0' 'link set eth0 up' 'link set lo up'"
+            f" 'route add default via 10.7.{node}.1' | nsenter --net=/run/netns/n{node} ip -batch -"
+        )
+
+    @staticmethod
+    def _disk(host):
+        return f"mkdir /run/disk{host} && mount -t tmpfs -o size={DISK_SIZE} none /run/disk{host}"
+
+    def cluster_file(self, hosts):
+        addresses = [f"{self.address(host)}:{PORT}" for host in hosts]
+        return self.tool.scenario_file({"key_file": str(self.key), "hosts": addresses})
+
+    def data(self, host):
+        return Path(f"/proc/{self._hub.pid}/root/run/disk{host}/data")
+
+    def start_agent(self, host, wrapper=(), **keywords):
+        options = dict(listen=f"{self.address(host)}:{PORT}", data=f"/run/disk{host}/data", key_file=self.key)
+        wrapper = [*self._inside(host), *wrapper]
+        agent = self.tool.spawn(["agent", *flags(options)], wrapper, stdout=subprocess.PIPE, process_group=0, **keywords)
+        assert agent.stdout.readline().startswith(b"Listening on")
+        self.agents[host] = agent
+
+    def kill_agent(self, host):
+        """Just the agent: its workers must die by themselves."""
+        agent = self.agents.pop(host)
+        agent.kill()
+        agent.communicate()
+
+    def workers(self, host):
+        found = []
+        for task in Path(f"/proc/{self.agents[host].pid}/task").iterdir():
+            try:
+                found += map(int, (task / "children").read_text().split())
+            except OSError:
+                continue  # The thread has ended.
+        return found
+
+    def pause(self, host):
+        os.killpg(self.agents[host].pid, signal.SIGSTOP)
+
+    def unpause(self, host):
+        os.killpg(self.agents[host].pid, signal.SIGCONT)
+
+    def cut(self, senders, receivers):
+        """One way only."""
+        new = {(one, other) for one in senders for other in receivers if one != other} - self._cuts
+        self._cuts |= new
+        self._change_rules("add", new)
+
+    def split(self, side, other_side):
+        self.cut(side, other_side)
+        self.cut(other_side, side)
+
+    def heal(self):
+        self._change_rules("del", self._cuts)
+        self._cuts = set()
+
+    def _change_rules(self, verb, pairs):
+        rules = [f"rule {verb} from {self.address(one)} to {self.address(other)} blackhole" for one, other in pairs]
+        self._shell("ip -batch - <<END\n" + "\n".join(rules) + "\nEND")
+
+    def everyone_but(self, host):
+        return [node for node in [*self.hosts, *DESKS] if node != host]
+
+    def fill_disk(self, host):
+        def shrink():
+            used = shutil.disk_usage(self.data(host).parent).used
+            return self._shell(f"mount -o remount,size={max(used, 4096)} /run/disk{host} 2>/dev/null", check=False) == 0
+
+        wait_for(shrink, "the disk to shrink to what is on it")
+
+    def free_disk(self, host):
+        self._shell(f"mount -o remount,size={DISK_SIZE} /run/disk{host}")
+
+    def command(self, verb, subject, folder, desk=DESKS[0], **options):
+        words = [verb, subject, *flags({"cluster": self.file, **options})]
+        return Run(self.tool, folder, words, self._inside(desk))
+
+    def start(self, scenario, **options):
+        out = self.tool.fresh_path("results")
+        options = {"out": out, "cores": 1, "placement": "spread", **options}
+        return self.command("run", self.tool.scenario_file(scenario), out, **options)
+
+    def resume(self, folder, **options):
+        return self.command("resume", folder, folder, **options)
+
+    def collect(self, folder, **options):
+        return self.command("collect", folder, folder, **options)
+
+    def close(self):
+        for host in list(self.agents):
+            self.kill_agent(host)
+        self._hub.communicate()

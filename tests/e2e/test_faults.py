@@ -1,0 +1,73 @@
+"""The seeded fault test: a loaded run on a real cluster is hurt at a random instant, and must give the same answer.
+
+FAULT_SEEDS=100..109 tries each kind of fault with those ten seeds.
+"""
+
+import os
+import random
+from pathlib import Path
+
+import pytest
+
+from faults import GRAVE, HOST_TIMEOUT, SURVIVABLE, Trial, two_resumes_across_even_split
+from harness import Simclock
+
+SCENARIO = Path(__file__).with_name("busy.yaml")
+FIRST_SEED, LAST_SEED = map(int, os.environ.get("FAULT_SEEDS", "1..1").split(".."))
+TAKEN_OVER = "another coordinator has taken over"
+HOPELESS = ("no majority", "both copies of")
+
+
+@pytest.fixture(scope="module")
+def reference(tmp_path_factory):
+    return Simclock(tmp_path_factory.mktemp("reference")).run(SCENARIO)
+
+
+def check_progress(run):
+    for key in ("wall_seconds", "virtual_ns", "saved_until_ns", "packets"):
+        values = [line[key] for line in run.progress]
+        assert values == sorted(values), key
+    assert all(line["saved_until_ns"] <= line["virtual_ns"] for line in run.progress)
+
+
+def check_completed(run, reference):
+    assert run.summary["status"] == "completed"
+    assert run.digest == reference.digest
+    assert run.everything_guests_left() == reference.everything_guests_left()
+    run.verify()
+
+
+def check_cut_short(run, reference, reasons):
+    """What it said was saved is there, and is how the fault-free run begins."""
+    summary = run.summary
+    assert (run.status, summary["status"]) == (1, "failed"), run.said
+    assert any(reason in summary["reason"] for reason in reasons), run.said
+    assert summary["saved_until_ns"] >= run.progress[-1]["saved_until_ns"]
+    whole = reference.everything_guests_left()
+    assert all(whole[name].startswith(part) for name, part in run.everything_guests_left().items())
+    run.verify()
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1))
+@pytest.mark.parametrize("fault", SURVIVABLE + GRAVE, ids=lambda fault: fault.__name__)
+def test_a_fault_changes_no_result(make_rig, reference, fault, seed):
+    chance = random.Random(f"{fault.__name__} {seed}")
+    hosts = 4 if fault is two_resumes_across_even_split else 5 if fault in GRAVE else chance.choice([3, 4])
+    rig = make_rig(hosts)
+    every = f"{chance.randrange(100, 1000)}ms"
+    trial = Trial(rig, rig.start(SCENARIO, checkpoint_every=every, host_timeout=f"{HOST_TIMEOUT}s"), chance)
+    trial.until_progress("virtual_ns", chance.uniform(0.01, 0.8) * reference.summary["duration_ns"])
+    fault(trial)
+
+    for run in trial.coordinators:
+        run.wait(status=None)
+    last_in_each_folder = {run.dir: run for run in trial.coordinators}.values()
+    completed = [run for run in last_in_each_folder if run.status == 0]
+    assert completed or fault in GRAVE, "\n".join(run.said for run in trial.coordinators)
+    assert len(completed) <= 1 or fault is not two_resumes_across_even_split
+    for run in last_in_each_folder:
+        check_progress(run)
+        if run in completed:
+            check_completed(run, reference)
+        elif run.status >= 0:
+            check_cut_short(run, reference, HOPELESS if fault in GRAVE else [TAKEN_OVER])
