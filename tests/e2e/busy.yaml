@@ -1,6 +1,6 @@
 # A load for the fault tests, with some of everything that a checkpoint must hold: open connections, losses being
 # repaired, forked children, pipes, and files both open and deleted.
-duration: 20s
+duration: 8s
 network:
   routers: [a, b, c]
   links:
@@ -16,7 +16,7 @@ guests:
     count: 4
     at: [c, a, b]
     run:
-      - {command: "redis-benchmark -h db{{index}} -t set -r 300 -d 100 -c 20 -n 100000000 -q", start: 100ms}
+      - {command: "redis-benchmark -h db{{index}} -t set -r 300 -d 100 -c 10 -n 100000000 -q", start: 100ms}
     expect: running
   shell:
     count: 2

@@ -44,7 +44,8 @@ class Rig:
 
     def _inside(self, node=None):
         hub = ["nsenter", "-t", str(self._hub.pid), "--user", "--net", "--mount", "--preserve-credentials", "--wd"]
-        return hub if node is None else [*hub, "nsenter", f"--net=/run/netns/n{node}"]
+        on_node = ["nsenter", f"--net=/run/netns/n{node}", "setpriv", "--pdeathsig", "KILL"]
+        return hub if node is None else hub + on_node
 
     def _shell(self, script, check=True):
         environment = dict(os.environ, PATH=os.environ["PATH"] + ":/usr/sbin:/sbin")
