@@ -10,13 +10,14 @@
 
 namespace corvid {
 
-// Latencies to within 1.6%, in a few kilobytes however long the run is.
+// Latencies to within 3%, in a few kilobytes however long the run is.
 class Histogram {
  public:
   void add(Duration latency) {
     const auto nanoseconds = std::min(static_cast<uint64_t>(latency.count()), kLongest);
     const int shift = std::max<int>(std::bit_width(nanoseconds), kPrecisionBits + 1) - (kPrecisionBits + 1);
-    ++counts_[(static_cast<uint64_t>(shift) << kPrecisionBits) + (nanoseconds >> shift)];
+    Bucket& bucket = buckets_[(static_cast<uint64_t>(shift) << kPrecisionBits) + (nanoseconds >> shift)];
+    bucket.mean += (nanoseconds - bucket.mean) / ++bucket.count;
     ++total_;
     most_ = std::max(most_, nanoseconds);
   }
@@ -32,23 +33,27 @@ class Histogram {
   }
 
   [[nodiscard]] double microseconds_at(double fraction) const {
-    size_t bucket = 0;
-    for (uint64_t seen = counts_[0]; seen < fraction * total_; seen += counts_[bucket]) {
+    const Bucket* bucket = buckets_.data();
+    for (uint64_t seen = bucket->count; seen < fraction * total_; seen += bucket->count) {
       ++bucket;
     }
-    const size_t shift = std::max<size_t>(bucket >> kPrecisionBits, 1) - 1;
-    const double middle = (bucket - (shift << kPrecisionBits) + 0.5) * (uint64_t{1} << shift);
-    return std::min<double>(middle, most_) / 1e3;
+    return bucket->mean / 1e3;
   }
 
  private:
+  // A bucket's mean stands for it, where its middle could be less than any latency that the network allows.
+  struct Bucket {
+    uint32_t count;
+    float mean;
+  };
+
   static constexpr int kPrecisionBits = 5;
   static constexpr int kRangeBits = 40;
   static constexpr uint64_t kLongest = (uint64_t{1} << kRangeBits) - 1;
 
   uint64_t total_ = 0;
   uint64_t most_ = 0;
-  std::array<uint32_t, (kRangeBits - kPrecisionBits + 1) << kPrecisionBits> counts_{};
+  std::array<Bucket, (kRangeBits - kPrecisionBits + 1) << kPrecisionBits> buckets_{};
 };
 
 }  // namespace corvid
