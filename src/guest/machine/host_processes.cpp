@@ -264,7 +264,8 @@ void HostProcesses::pass_turn(HostProcess& to) {
   self.turn.store(0, std::memory_order_relaxed);
   holder_ = &to;
   to.turn.store(to.pid, std::memory_order_release);
-  syscall(SYS_futex, &to.turn, FUTEX_WAKE, 1);
+  // A killed process that had this record may still be waiting on the word, and must not use up the wake.
+  syscall(SYS_futex, &to.turn, FUTEX_WAKE, INT32_MAX);
   await_turn(self, own_pid);
 }
 
