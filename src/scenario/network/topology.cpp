@@ -150,8 +150,9 @@ std::vector<Path> Topology::paths_between(const std::string& a, const std::strin
   };
   const Ends ends = std::minmax({end(a), end(b)});
   std::vector<Path> paths;
-  for (const auto& [_, link] : std::ranges::equal_range(links_by_ends_, ends, {}, &std::pair<Ends, LinkId>::first)) {
-    paths.push_back({link, 1});
+  for (auto next = std::ranges::lower_bound(links_by_ends_, std::pair(ends, LinkId{0}));
+       next != links_by_ends_.end() && next->first == ends; ++next) {
+    paths.push_back({next->second, 1});
   }
   for (auto [next, last] = long_paths_.equal_range(ends); next != last; ++next) {
     paths.push_back(next->second);

@@ -1,0 +1,51 @@
+"""The reference experiments, in small."""
+
+import re
+
+from harness import ROOT
+
+CORVID = ROOT / "examples/corvid"
+
+
+def figures(text):
+    return {name: float(value) for name, value in re.findall(r"([\w.]+)=([\d.]+)", text)}
+
+
+def test_every_key_is_loaded_and_every_reply_is_right(simclock):
+    run = simclock.run(CORVID / "small.yaml", hosts=2)
+    clients = [figures(run.stdout(f"client{number}").splitlines()[0]) for number in range(18)]
+    assert sum(client["loaded"] for client in clients) == 10_000
+    assert sum(client["connections"] for client in clients) == 18 * 15
+    assert 17_300 < sum(client["requests"] for client in clients) < 18_700
+    assert run.summary["tcp"]["timeouts"] == 0
+    run.verify()
+
+
+def test_a_client_fails_the_run_on_a_missing_or_wrong_value(simclock):
+    for command, complaint in [("del key:0000000000", "missing value"), ("setrange key:0000000000 200 ?", "wrong reply")]:
+        vandal = f"{{count: 9, at: site0, start: 1500ms, run: 'redis-cli -h primary{{{{index}}}} {command}'}}"
+        readers = "guests.client.run=bin/corvid-client --client {{index}} --clients 18 --groups 9 --keys 99 --writes 0"
+        run = simclock.run(CORVID / "small.yaml", set=[f"guests.vandal={vandal}", readers], status=1)
+        assert any(complaint in run.stderr(f"client{number}") for number in range(18))
+
+
+def test_etcd_has_no_election_or_expiry_of_its_own(simclock):
+    run = simclock.run(CORVID / "etcd.yaml", set=["vars.groups=2", "vars.seconds=20"], cores=1)
+    for holder in range(6):
+        assert run.stdout(f"holder{holder}").endswith("failed_renewals=0 elections=0 expiries=0\n")
+
+
+def test_a_cut_off_etcd_leader_is_replaced_and_its_lease_expires_on_time(simclock):
+    run = simclock.run(CORVID / "etcd-partition.yaml", set=["vars.groups=2", "vars.seconds=25"])
+
+    def times(pattern):
+        lines = simclock("logs", run.dir, "member1", "member2", "holder1", "--from", "20s").stdout.splitlines()
+        return [float(line.split()[0]) for line in lines if re.search(pattern, line)]
+
+    # A follower waits 10 to 19 ticks of 100 ms, counted from the last heartbeat, which was up to a tick before the cut.
+    (elected,) = times("became leader")
+    assert 20.8 <= elected <= 21.95
+    # The leader looks for expired leases every 500 ms, and the holder looks as often as its --every says.
+    (expired,) = times("expired, holder 0")
+    assert 6 <= expired - elected <= 6.5 + 1.05
+    assert run.stdout("holder3").endswith("elections=0 expiries=0\n")
