@@ -32,6 +32,18 @@ machine::AddressSpace* GuestLoop::advance() {
   }
 }
 
+void GuestLoop::trace_footprint(Footprint& footprint) {
+  footprint.clear();
+  footprint.add(*this);
+  kernel_.network().trace_footprint(footprint);
+  if (const Thread* thread = kernel_.scheduler().last_sleeper) {
+    thread->trace_footprint(footprint);
+  }
+  kernel_.timers().trace_footprint(footprint);
+  kernel_.outbox().trace_footprint(footprint);
+  kernel_.machine().trace_footprint(footprint);
+}
+
 void GuestLoop::handle_event() {
   if (supervisor_.next_action() <= kernel_.now()) [[unlikely]] {
     supervisor_.act();

@@ -26,6 +26,9 @@ class GuestLoop {
   // Once advance has returned null: when the next thing is due.
   [[nodiscard]] Instant next_wakeup() const { return next_wakeup_; }
 
+  // Lists the memory that the next grant is likely to touch.
+  void trace_footprint(Footprint& footprint);
+
   Kernel& kernel() { return kernel_; }
   Cpu& cpu() { return cpu_; }
   [[nodiscard]] const Supervisor& supervisor() const { return supervisor_; }

@@ -29,6 +29,7 @@ class ProcessGuest final : public Guest {
   }
 
   GrantResult run(Instant horizon, Sink& sink) override {
+    footprint_.prefetch();
     loop_.set_horizon(horizon);
     do {
       {
@@ -37,6 +38,7 @@ class ProcessGuest final : public Guest {
       }
       loop_.kernel().outbox().drain(sink);
     } while (loop_.next_wakeup() < horizon);
+    loop_.trace_footprint(footprint_);
     return {.next_wakeup = loop_.next_wakeup(), .latest_read = loop_.kernel().now()};
   }
 
@@ -66,6 +68,7 @@ class ProcessGuest final : public Guest {
  private:
   Machine& machine_;
   GuestLoop& loop_;
+  Footprint footprint_;
 };
 
 }  // namespace

@@ -113,6 +113,12 @@ Result<std::shared_ptr<AddressSpace>> Machine::new_address_space(const ElfInfo& 
   return space;
 }
 
+void Machine::trace_footprint(Footprint& footprint) {
+  footprint.add(this, 2 * kCacheLineBytes);
+  footprint.add(clock_);
+  arena_of(hosts_.slot()).trace_footprint(footprint);
+}
+
 uint64_t Machine::arena_bytes() const { return kMachineOffset + arena_of(hosts_.slot()).bytes_in_use(); }
 
 }  // namespace simclock::machine

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/footprint.h"
 #include "base/time.h"
 #include "guest/machine/address_space.h"
 #include "guest/machine/context.h"
@@ -123,6 +124,8 @@ class Machine {
   // Null if the host process that has the turn holds none.
   [[nodiscard]] const AddressSpace* space_with_turn() const { return hosts_.space_with_turn(); }
   ClockPage& clock() { return clock_; }
+  // Adds what any grant touches of the machine.
+  void trace_footprint(Footprint& footprint);
   [[nodiscard]] uint64_t arena_bytes() const;
   // Sampled, and never shown to the guest.
   [[nodiscard]] int64_t real_cpu_ns() const { return ticks_ * kTick.count(); }

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "base/footprint.h"
 #include "base/time.h"
 #include "guest/guest.h"
 
@@ -67,6 +68,7 @@ class Outbox {
   // A long grant stops for a drain when this is so, to keep the arena small.
   [[nodiscard]] bool full() const { return queue_.size() >= kFullBytes; }
   void drain(guest::Sink& sink);
+  void trace_footprint(Footprint& footprint) const { footprint.add(queue_.front(), 2 * kCacheLineBytes); }
 
  private:
   static constexpr size_t kFullBytes = 64 << 10;

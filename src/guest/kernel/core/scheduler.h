@@ -49,6 +49,8 @@ class Scheduler {
 
   // Threads in a loop that only another thread's writes can end.
   WaitQueue spinners;
+  // The best guess at who runs next, or null.
+  const Thread* last_sleeper = nullptr;
 
  private:
   void end_slice() { slice_end_ = kNever; }

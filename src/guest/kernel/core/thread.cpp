@@ -13,6 +13,9 @@ Thread::~Thread() {
   if (runnable()) {
     park();
   }
+  if (kernel_.scheduler().last_sleeper == this) {
+    kernel_.scheduler().last_sleeper = nullptr;
+  }
 }
 
 void Thread::Wait::on_events(Events happened) {
@@ -27,10 +30,28 @@ void Thread::wait_on(WaitQueue& queue, Events events) {
   queue.add(wait);
 }
 
+void Thread::trace_footprint(Footprint& footprint) const {
+  footprint.add(this, reinterpret_cast<const char*>(&context.registers + 1) - reinterpret_cast<const char*>(this));
+  footprint.add(&process_, kCacheLineBytes);
+  footprint.add(process_.memory.get(), 1);
+  footprint.add(process_.descriptors.get(), 1);
+  footprint.add(call.file.get(), 2 * kCacheLineBytes);
+}
+
+// It will run in a moment, and the first thing that it does is return through its stack.
+void Thread::prefetch_guest_state() const {
+  const machine::Registers& registers = context.registers;
+  prefetch(registers.rsp - 256, 512);
+  prefetch(registers.fs_base - 64, 128);
+  prefetch(registers.rip, 1);
+  prefetch(reinterpret_cast<uint64_t>(&context) + 192, 416);
+}
+
 void Thread::sleep() {
   if (alarm_.deadline() != call.deadline) {
     alarm_.set(call.deadline);
   }
+  kernel_.scheduler().last_sleeper = this;
   park();
 }
 

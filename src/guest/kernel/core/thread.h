@@ -91,6 +91,7 @@ class Thread {
   void wake() {
     if (!runnable()) {
       kernel_.scheduler().add(run_entry_);
+      prefetch_guest_state();
     }
   }
   // Leaves the core until one of its reasons to wake comes about.
@@ -110,6 +111,8 @@ class Thread {
   }
   [[nodiscard]] OnSignal on_signal() const { return on_signal_; }
   void set_signal_pending(bool pending) { signal_pending_ = pending; }
+  // Adds what waking it touches in the kernel.
+  void trace_footprint(Footprint& footprint) const;
 
  private:
   friend class ProcessTable;
@@ -125,6 +128,8 @@ class Thread {
     void on_expiry() override { thread.wake(); }
     Thread& thread;
   };
+
+  void prefetch_guest_state() const;
 
   // What every call touches comes first, to share cache lines.
   Kernel& kernel_;

@@ -34,6 +34,15 @@ void TimerQueue::fire_next() {
   timer.on_expiry();
 }
 
+void TimerQueue::trace_footprint(Footprint& footprint) const {
+  if (!heap_.empty()) {
+    // The top of the heap, its first timer, and the end where timers join.
+    footprint.add(heap_.data(), (1 + kArity) * sizeof(Entry));
+    footprint.add(*heap_.front().timer);
+    footprint.add(&heap_.back(), 2 * sizeof(Entry));
+  }
+}
+
 void TimerQueue::remove(size_t position) {
   const Entry last = heap_.back();
   heap_.pop_back();

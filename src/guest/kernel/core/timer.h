@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/footprint.h"
 #include "base/time.h"
 
 namespace simclock::kernel {
@@ -41,6 +42,7 @@ class TimerQueue {
  public:
   [[nodiscard]] Instant next_deadline() const { return next_deadline_; }
   void fire_next();
+  void trace_footprint(Footprint& footprint) const;
 
  private:
   friend class Timer;
