@@ -33,18 +33,9 @@ void Thread::wait_on(WaitQueue& queue, Events events) {
 void Thread::trace_footprint(Footprint& footprint) const {
   footprint.add(this, reinterpret_cast<const char*>(&context.registers + 1) - reinterpret_cast<const char*>(this));
   footprint.add(&process_, kCacheLineBytes);
-  footprint.add(process_.memory.get(), 1);
+  footprint.add(process_.memory.get(), 2 * kCacheLineBytes);
   footprint.add(process_.descriptors.get(), 1);
   footprint.add(call.file.get(), 2 * kCacheLineBytes);
-}
-
-// It will run in a moment, and the first thing that it does is return through its stack.
-void Thread::prefetch_guest_state() const {
-  const machine::Registers& registers = context.registers;
-  prefetch(registers.rsp - 256, 512);
-  prefetch(registers.fs_base - 64, 128);
-  prefetch(registers.rip, 1);
-  prefetch(reinterpret_cast<uint64_t>(&context) + 192, 416);
 }
 
 void Thread::sleep() {

@@ -91,7 +91,6 @@ class Thread {
   void wake() {
     if (!runnable()) {
       kernel_.scheduler().add(run_entry_);
-      prefetch_guest_state();
     }
   }
   // Leaves the core until one of its reasons to wake comes about.
@@ -128,8 +127,6 @@ class Thread {
     void on_expiry() override { thread.wake(); }
     Thread& thread;
   };
-
-  void prefetch_guest_state() const;
 
   // What every call touches comes first, to share cache lines.
   Kernel& kernel_;
