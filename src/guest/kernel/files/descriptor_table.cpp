@@ -20,8 +20,8 @@ Result<std::shared_ptr<File>> DescriptorTable::share_any(int descriptor) const {
 
 Result<int> DescriptorTable::next_free(const Process& owner, int at_least) const {
   int descriptor = std::max(at_least, search_from_);
-  while (find(descriptor) != nullptr) {
-    ++descriptor;
+  if (find(descriptor) != nullptr) {
+    descriptor = static_cast<int>(std::min(unused_.find_next(descriptor), files_.size()));
   }
   if (static_cast<rlim_t>(descriptor) >= owner.limits[RLIMIT_NOFILE].rlim_cur) {
     return Errno{EMFILE};
@@ -50,6 +50,7 @@ Status DescriptorTable::close(Process& owner, int descriptor) {
     return Errno{EBADF};
   }
   const std::shared_ptr<File> file = std::move(files_[descriptor]);
+  unused_.set(descriptor);
   search_from_ = std::min(search_from_, descriptor);
   file->on_close(owner);
   return {};
@@ -67,7 +68,9 @@ void DescriptorTable::put(int descriptor, std::shared_ptr<File> file, bool close
   if (descriptor >= end()) {
     files_.resize(descriptor + 1);
     close_on_exec_.resize(descriptor + 1);
+    unused_.resize(descriptor + 1, true);
   }
+  unused_.reset(descriptor);
   files_[descriptor].swap(file);
   close_on_exec_[descriptor] = close_on_exec;
 }

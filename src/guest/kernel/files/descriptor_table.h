@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/dynamic_bitset.hpp>
 #include <memory>
 #include <vector>
 
@@ -50,7 +51,8 @@ class DescriptorTable {
 
   std::vector<std::shared_ptr<File>> files_;
   std::vector<bool> close_on_exec_;
-  int search_from_ = 0;  // Every number below it is taken.
+  boost::dynamic_bitset<> unused_;  // The null entries of `files_`, for finding one quickly.
+  int search_from_ = 0;             // Every number below it is taken.
 };
 
 }  // namespace simclock::kernel
