@@ -14,7 +14,7 @@ We weighed two designs, and built the second.
 
 The scenario says in advance whether a guest will lose power again, and one that will not keeps no log at all.
 
-Stores to a shared mapping cannot be seen without faults. So a file that is mapped for writing is saved whole, at the
+Stores to a shared mapping cannot be seen without faults. So a file that is mapped for writing is saved whole (but for its holes), at the
 mapping and after each sync. That is slow for a large file that is written through a mapping and synced often, in a
 guest that is to be killed. etcd maps its database only for reading, and PostgreSQL maps no data file.
 

@@ -55,6 +55,21 @@ TEST_F(Storage, RollingBackGivesWhatWasLastSynced) {
   }
 }
 
+TEST_F(Storage, UndoingTheTruncationOfASparseTerabyteCopiesOnlyItsData) {
+  constexpr uint64_t kSize = uint64_t{1} << 40;
+  Contents file(folder_);
+  file.resize(kSize);
+  file.write(kSize / 2, as_view("kept"));
+  UndoLog undo(folder_, kSize);
+  undo.preserve(file, 1, kSize);
+  file.resize(1);
+  undo.roll_back(file);
+  Bytes middle(4);
+  file.read(kSize / 2, middle);
+  EXPECT_EQ(as_text(middle), "kept");
+  EXPECT_EQ(file.size(), kSize);
+}
+
 TEST_F(Storage, WrittenZerosAndHolesGiveTheSameChunks) {
   const auto chunks_of = [](const Contents& contents) {
     std::map<uint64_t, Bytes> chunks;

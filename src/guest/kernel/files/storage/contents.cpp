@@ -82,12 +82,21 @@ void Contents::resize(uint64_t size) {
 }
 
 void Contents::copy_from(const Contents& source, uint64_t source_offset, uint64_t offset, uint64_t length) {
-  read_in_chunks(source, source_offset, length, [&](uint64_t done, ByteView bytes) { write(offset + done, bytes); });
+  const auto* scratch = std::get_if<Scratch>(&source.held_);
+  if (scratch == nullptr || length <= kChunkBytes) {
+    read_in_chunks(source, source_offset, length, [&](uint64_t done, ByteView bytes) { write(offset + done, bytes); });
+    return;
+  }
+  // A long stretch may be mostly holes: a preallocated log, or a database's terabyte of address space.
+  resize(std::max(size(), offset + length));
+  fill_with_zeros(offset, length);
+  (*scratch)->for_each_chunk(source_offset, source_offset + length,
+                             [&](uint64_t at, ByteView bytes) { write(offset + (at - source_offset), bytes); });
 }
 
 void Contents::for_each_chunk(const ScratchFile::ChunkVisitor& visit) const {
   if (const auto* scratch = std::get_if<Scratch>(&held_)) {
-    (*scratch)->for_each_chunk(visit);
+    (*scratch)->for_each_chunk(0, size(), visit);
   } else {
     read_in_chunks(*this, 0, size(), visit);
   }

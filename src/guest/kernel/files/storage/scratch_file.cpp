@@ -145,20 +145,29 @@ void ScratchFile::fill_with_zeros(uint64_t offset, uint64_t length) {
   }
 }
 
-void ScratchFile::for_each_chunk(const ChunkVisitor& visit) const {
+void ScratchFile::for_each_chunk(uint64_t start, uint64_t end, const ChunkVisitor& visit) const {
   catch_up();
   std::array<uint8_t, kChunkBytes> chunk;
-  for (off_t at = 0; (at = lseek(descriptor(), at, SEEK_DATA)) >= 0; at += kChunkBytes) {
-    at -= at % off_t{kChunkBytes};
-    const auto bytes = std::span(chunk).first(std::min(kChunkBytes, size_ - at));
+  for (uint64_t at = start; at < end; at += kChunkBytes) {
+    const uint64_t data = next_data(at);
+    if (data >= end) {
+      return;
+    }
+    at = data - (data - start) % kChunkBytes;
+    const auto bytes = std::span(chunk).first(std::min(kChunkBytes, end - at));
     read(at, bytes);
     if (bytes.front() != 0 || !std::equal(bytes.begin() + 1, bytes.end(), bytes.begin())) {
       visit(at, bytes);
     }
   }
-  if (errno != ENXIO) {
+}
+
+uint64_t ScratchFile::next_data(uint64_t offset) const {
+  const off_t found = lseek(descriptor(), static_cast<off_t>(offset), SEEK_DATA);
+  if (found < 0 && errno != ENXIO) {
     host_failed("find the data in", path());
   }
+  return found < 0 ? size_ : found;
 }
 
 ScratchFolder::ScratchFolder(GuestId guest) : guest_(guest) { start_afresh(); }
@@ -175,7 +184,7 @@ void ScratchFolder::start_afresh() const {
 
 void ScratchFolder::save(ByteSink& image) const {
   for (const ScratchFile& file : files_) {
-    file.for_each_chunk([&](uint64_t offset, ByteView bytes) {
+    file.for_each_chunk(0, file.size(), [&](uint64_t offset, ByteView bytes) {
       write_to_worker(image, bytes_of(ChunkHeader{offset, bytes.size()}));
       write_to_worker(image, bytes);
     });

@@ -31,15 +31,17 @@ class ScratchFile
   // Within the file's size.
   void fill_with_zeros(uint64_t offset, uint64_t length);
 
-  // Visits the contents in order, leaving out chunks of zeros. Where the host keeps holes does not show.
+  // Visits [start, end) in order, leaving out chunks of zeros. Where the host keeps holes does not show.
   using ChunkVisitor = std::function<void(uint64_t offset, ByteView bytes)>;
-  void for_each_chunk(const ChunkVisitor& visit) const;
+  void for_each_chunk(uint64_t start, uint64_t end, const ChunkVisitor& visit) const;
 
  private:
   friend class ScratchFolder;
   [[nodiscard]] std::string path() const;
   void create() const;
   [[nodiscard]] int descriptor() const;
+  // Where the first byte at or past `offset` is that the host does not keep as a hole.
+  [[nodiscard]] uint64_t next_data(uint64_t offset) const;
   void write_through(uint64_t offset, ByteView bytes) const;
   // Writes out what the folder has gathered for this file, if anything.
   void catch_up() const;
