@@ -51,8 +51,9 @@ class Replay final : public RecordVisitor {
 
   void packets(GuestId destination, int64_t /*interval*/, std::span<const TracedPacket> packets) override {
     for (const TracedPacket& packet : packets) {
-      Pending& pending = pending_.emplace_back(Pending{locals_.at(destination), packet, Bytes(packet.size)});
-      std::ranges::copy(packet.bytes, pending.bytes.begin());
+      Pending& pending = pending_.emplace_back(Pending{locals_.at(destination), packet});
+      std::ranges::copy(packet.bytes.first(std::min(packet.bytes.size(), pending.headers.size())),
+                        pending.headers.begin());
     }
   }
 
@@ -60,14 +61,16 @@ class Replay final : public RecordVisitor {
   struct Pending {
     uint32_t local;
     PacketEvent event;
-    Bytes bytes;  // Zeros stand in for a payload that was not kept.
+    std::array<uint8_t, 80> headers{};
   };
 
   void record_interval(int64_t interval) {
     // A worker meets its guests' packets interleaved.
     std::ranges::stable_sort(pending_, {}, [](const Pending& each) { return each.event.arrival; });
     const WallTime start = WallClock::now();
-    for (const auto& [local, event, bytes] : pending_) {
+    for (const auto& [local, event, headers] : pending_) {
+      std::ranges::copy(headers, packet_.begin());
+      const ByteView bytes = ByteView(packet_).first(event.size);
       recorder_.sent(local, event.sent, event.source);
       recorder_.packet(local,
                        {event.source, event.fate, event.sent, event.arrival, event.delivered, event.dropped_at, bytes});
@@ -94,6 +97,7 @@ class Replay final : public RecordVisitor {
   Costs& costs_;
   std::map<GuestId, uint32_t> locals_;
   std::vector<Pending> pending_;
+  Bytes packet_ = Bytes(1 << 16);  // Zeros stand in for the payload.
 };
 
 void measure(const SavedRun& run) {

@@ -13,14 +13,12 @@ namespace {
 
 using scenario::TraceLevel;
 
-constexpr size_t kPacketsInBatch = 256;
-
-// One guest's share of the interval that is still open. What each packet touches comes first.
-struct alignas(64) OpenGuest {
-  uint64_t sends = 0;
-  uint64_t sends_hash = 0;
-  uint64_t bytes_hash = 0;
-  PacketBatch batch;
+// One guest's share of the interval that is still open. Its sends are apart, as they are on the hot path.
+struct OpenSends {
+  uint64_t count = 0;
+  uint64_t hash = 0;
+};
+struct OpenGuest {
   Block packets;
   Block standard_output{.stream = Stream::kStdout};
   Block standard_error{.stream = Stream::kStderr};
@@ -31,6 +29,8 @@ struct alignas(64) OpenGuest {
 struct Recorder::State final : guest::FileSink {
   State(const scenario::Scenario& scenario, const std::vector<GuestId>& ids, Instant from)
       : level(scenario.trace),
+        sends(ids.size()),
+        log(ids.size(), level == TraceLevel::kFull),
         guests(ids.size()),
         packets(ids.size(), scenario.window),
         header{.fresh = 1, .from = from},
@@ -39,23 +39,28 @@ struct Recorder::State final : guest::FileSink {
                   .window = scenario.window,
                   .payloads = level == TraceLevel::kFull} {}
 
-  void flush_batch(uint32_t local) {
-    OpenGuest& guest = guests[local];
-    if (guest.batch.entries().empty()) {
-      return;
-    }
-    for (const auto& entry : guest.batch.entries()) {
-      add_packet(guest.packets, entry.event);
-      count_fate(interval_of(entry.event.sent));
-      if (!entry.event.dropped()) {
-        guest.packets.overhang.push_back(entry.event.delivered);
+  void drain_log() {
+    log.drain([&](uint32_t local, PacketLog::Run run) {
+      for (const PacketLog::Entry* entry : run) {
+        count_packet(guests[local].packets, *entry);
+        if (level != TraceLevel::kOff && entry->tail_size > 0) {
+          columns[kTails].raw(log.tail_of(*entry));
+        }
       }
+      if (level != TraceLevel::kOff) {
+        packets.write(local, run, columns);
+        ++stretch.packet_runs;
+      }
+    });
+  }
+
+  void count_packet(Block& block, const PacketLog::Entry& entry) {
+    add_packet(block, entry.event);
+    block.bytes_hash = chain(block.bytes_hash, entry.bytes_hash);
+    count_fate(interval_of(entry.event.sent));
+    if (!entry.event.dropped()) {
+      block.overhang.push_back(entry.event.delivered);
     }
-    if (level != TraceLevel::kOff) {
-      packets.write(local, guest.batch, columns);
-      ++stretch.packet_runs;
-    }
-    guest.batch.clear();
   }
 
   void count_fate(int64_t sent_in) {
@@ -65,17 +70,15 @@ struct Recorder::State final : guest::FileSink {
   }
 
   void close_guest(uint32_t local) {
-    flush_batch(local);
     OpenGuest& guest = guests[local];
     const Instant limit = std::min(directory.run_end, start_of(stretch.interval + 1));
     std::erase_if(guest.packets.overhang, [&](Instant delivered) { return delivered < limit; });
-    guest.packets.bytes_hash = std::exchange(guest.bytes_hash, 0);
-    Block sends{
-        .stream = Stream::kSends, .count = std::exchange(guest.sends, 0), .hash = std::exchange(guest.sends_hash, 0)};
-    if (sends.count > 0) {
-      directory.unresolved[stretch.interval] += static_cast<int64_t>(sends.count);
+    const auto [count, hash] = std::exchange(sends[local], {});
+    Block sent{.stream = Stream::kSends, .count = count, .hash = hash};
+    if (count > 0) {
+      directory.unresolved[stretch.interval] += static_cast<int64_t>(count);
     }
-    for (Block* block : {&guest.packets, &sends, &guest.standard_output, &guest.standard_error}) {
+    for (Block* block : {&guest.packets, &sent, &guest.standard_output, &guest.standard_error}) {
       if (block->count > 0) {
         block->local = local;
         stretch.blocks.push_back(*block);
@@ -104,6 +107,8 @@ struct Recorder::State final : guest::FileSink {
   void end(uint64_t size) override { file_step(FileStep::Kind::kEnd, size, {}); }
 
   TraceLevel level;
+  std::vector<OpenSends> sends;
+  PacketLog log;
   std::vector<OpenGuest> guests;
   PacketEncoder packets;
   SegmentPacker packer;
@@ -129,14 +134,12 @@ Recorder::~Recorder() = default;
 void Recorder::prefetch_guest(uint32_t local) const { prefetch(&state_->guests[local], 2 * kCacheLine); }
 
 void Recorder::sent(uint32_t local, Instant sent, GuestId destination) {
-  OpenGuest& guest = state_->guests[local];
-  ++guest.sends;
-  guest.sends_hash += send_hash(sent, destination);
+  OpenSends& sends = state_->sends[local];
+  ++sends.count;
+  sends.hash += send_hash(sent, destination);
 }
 
 void Recorder::packet(uint32_t local, const PacketRecord& record) {
-  OpenGuest& guest = state_->guests[local];
-  guest.bytes_hash = chain_bytes(guest.bytes_hash, record.bytes);
   const PacketEvent event{.sent = record.sent,
                           .arrival = record.arrival,
                           .delivered = record.delivered,
@@ -145,9 +148,9 @@ void Recorder::packet(uint32_t local, const PacketRecord& record) {
                           .size = static_cast<uint16_t>(record.bytes.size()),
                           // Readers work out what was in flight, since that depends on where the records end.
                           .fate = record.fate == Fate::kInFlight ? Fate::kDelivered : record.fate};
-  guest.batch.add(event, record.bytes, state_->level == TraceLevel::kFull);
-  if (guest.batch.entries().size() == kPacketsInBatch) {
-    state_->flush_batch(local);
+  state_->log.add(local, event, record.bytes);
+  if (state_->log.full()) {
+    state_->drain_log();
   }
 }
 
@@ -190,6 +193,7 @@ void Recorder::close_interval(Instant start) {
   ensure(start >= state.header.from &&
              (state.directory.stretches.empty() || interval > state.directory.stretches.back().interval),
          "intervals were closed out of order");
+  state.drain_log();
   state.stretch.interval = interval;
   for (uint32_t local = 0; local < state.guests.size(); ++local) {
     state.close_guest(local);

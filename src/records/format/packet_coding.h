@@ -10,6 +10,7 @@
 
 namespace simclock::records {
 
+inline constexpr size_t kLongestRun = 256;
 inline constexpr size_t kSkeletonSlotCount = 255;
 // In kSkeletonSlots: a slot and its new contents follow in kNewSkeletons.
 inline constexpr uint8_t kNewSkeleton = 255;

@@ -5,12 +5,6 @@
 #include <algorithm>
 
 namespace simclock::records {
-namespace {
-
-constexpr uint64_t kLongestRun = 4096;
-
-}  // namespace
-
 PacketDecoder::PacketDecoder(const Directory& directory, size_t guests_in_run, bool with_bytes)
     : window_(directory.window),
       payloads_(directory.payloads),
@@ -24,6 +18,9 @@ PacketDecoder::Run PacketDecoder::read(ColumnReaders& columns) {
   packets_.resize(columns[kRuns].number_below(kLongestRun + 1));
   for (TracedPacket& packet : packets_) {
     packet.flow = read_flow(guest, columns);
+    __builtin_prefetch(&guest.flows[packet.flow]);
+  }
+  for (TracedPacket& packet : packets_) {
     Flow& flow = guest.flows[packet.flow];
     packet.source = flow.key.source;
     packet.protocol = flow.key.protocol;
@@ -90,6 +87,7 @@ void PacketDecoder::read_bytes(GuestHistory& guest, ColumnReaders& columns) {
   size_t most_bytes = 0;
   for (const TracedPacket& packet : packets_) {
     most_bytes += packet.size;
+    __builtin_prefetch(&guest.headers[packet.flow]);
   }
   // The packets point into the buffer, so it must not move while it fills.
   bytes_.clear();

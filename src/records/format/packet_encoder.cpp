@@ -17,36 +17,21 @@ constexpr uint64_t kMoreFlowsPerGuest = 1 << 11;
 
 }  // namespace
 
-void PacketBatch::add(const PacketEvent& event, ByteView packet, bool keep_payload) {
-  const size_t length = header_length(packet);
-  const size_t in_head = std::min(length, kHeadBytes);
-  Entry& entry = entries_.emplace_back();
-  entry.event = event;
-  entry.header_length = length;
-  std::copy_n(packet.begin(), in_head, entry.head.begin());
-  const size_t kept = keep_payload ? packet.size() : length;
-  if (kept > in_head) {
-    append(tails_, packet.subspan(in_head, kept - in_head));
-  }
-}
-
-void PacketBatch::clear() {
-  entries_.clear();
-  tails_.clear();
+size_t PacketEncoder::GuestHistory::home_of(const FlowKey& key) const {
+  return mix64(uint64_t{key.source} << 32 | load<uint32_t>(key.ports.data())) & (index.size() - 1);
 }
 
 uint32_t& PacketEncoder::GuestHistory::slot_for(const FlowKey& key) {
-  for (size_t at = mix64(uint64_t{key.source} << 32 | load<uint32_t>(key.ports.data()));; ++at) {
-    uint32_t& slot = index[at & (index.size() - 1)];
-    if (slot == 0 || flows[slot - 1].key == key) {
-      return slot;
-    }
+  size_t at = home_of(key);
+  while (index[at] != 0 && flows[index[at] - 1].key != key) {
+    at = (at + 1) & (index.size() - 1);
   }
+  return index[at];
 }
 
 uint32_t PacketEncoder::GuestHistory::position_of(const FlowKey& key) {
   if (flows.size() * 4 >= index.size()) {
-    index.assign(std::max<size_t>(index.size() * 2, 16), 0);
+    index.assign(index.size() * 2, 0);
     for (uint32_t position = 0; position < flows.size(); ++position) {
       slot_for(flows[position].key) = position + 1;
     }
@@ -59,42 +44,51 @@ uint32_t PacketEncoder::GuestHistory::position_of(const FlowKey& key) {
   return slot - 1;
 }
 
-void PacketEncoder::write(uint32_t local, const PacketBatch& batch, ColumnWriters& columns) {
+void PacketEncoder::write(uint32_t local, PacketLog::Run run, ColumnWriters& columns) {
   GuestHistory& guest = guests_[local];
   columns[kRuns].number(local);
-  columns[kRuns].number(batch.entries().size());
-  write_flows(guest, batch, columns);
+  columns[kRuns].number(run.size());
+  fetch_flows(guest, run);
   Skeleton skeleton;
-  const uint32_t* position = positions_.data();
-  for (const auto& [event, head, header_length] : batch.entries()) {
-    Flow& flow = guest.flows[*position++];
+  for (size_t at = 0; at < run.size(); ++at) {
+    const PacketEvent& event = run[at]->event;
+    Flow& flow = write_flow(guest, keys_[at], columns);
     write_times(event, guest, flow, columns);
-    const HeaderFields fields = take_apart(head, header_length, event.size, skeleton);
+    const HeaderFields fields = take_apart(run[at]->head, run[at]->header_length, event.size, skeleton);
     write_skeleton(skeleton, columns);
     flow.headers.write(skeleton, fields, event.sent, event.size, columns);
   }
-  columns[kTails].raw(batch.tails());
-  packets_ += batch.entries().size();
+  packets_ += run.size();
 }
 
-// A pass of its own, so that the cache misses of the look-ups overlap.
-void PacketEncoder::write_flows(GuestHistory& guest, const PacketBatch& batch, ColumnWriters& columns) {
-  positions_.clear();
-  for (const auto& entry : batch.entries()) {
-    const FlowKey key = flow_of(entry.event.source, entry.head, entry.header_length);
-    const size_t known = guest.flows.size();
-    const uint32_t position = positions_.emplace_back(guest.position_of(key));
-    const uint32_t code = position == known ? 0 : position + 1;
-    columns[kFlowLow].byte(code);
-    columns[kFlowHigh].number(code >> 8);
-    if (code == 0) {
-      columns[kNewFlows].number(key.source);
-      columns[kNewFlows].byte(key.protocol);
-      columns[kNewFlows].fixed(key.addresses);
-      columns[kNewFlows].fixed(key.ports);
-      ++flows_;
+// A look-up is two cache misses, one after the other. Done for a whole run at once, they overlap.
+void PacketEncoder::fetch_flows(const GuestHistory& guest, PacketLog::Run run) {
+  keys_.clear();
+  for (const PacketLog::Entry* entry : run) {
+    const FlowKey& key = keys_.emplace_back(flow_of(entry->event.source, entry->head, entry->header_length));
+    __builtin_prefetch(&guest.index[guest.home_of(key)]);
+  }
+  for (const FlowKey& key : keys_) {
+    if (const uint32_t slot = guest.index[guest.home_of(key)]; slot != 0) {
+      __builtin_prefetch(&guest.flows[slot - 1]);
     }
   }
+}
+
+PacketEncoder::Flow& PacketEncoder::write_flow(GuestHistory& guest, const FlowKey& key, ColumnWriters& columns) {
+  const size_t known = guest.flows.size();
+  const uint32_t position = guest.position_of(key);
+  const uint32_t code = position == known ? 0 : position + 1;
+  columns[kFlowLow].byte(code);
+  columns[kFlowHigh].number(code >> 8);
+  if (code == 0) {
+    columns[kNewFlows].number(key.source);
+    columns[kNewFlows].byte(key.protocol);
+    columns[kNewFlows].fixed(key.addresses);
+    columns[kNewFlows].fixed(key.ports);
+    ++flows_;
+  }
+  return guest.flows[position];
 }
 
 void PacketEncoder::write_times(const PacketEvent& event, GuestHistory& guest, Flow& flow,

@@ -27,13 +27,13 @@ inline void add_packet(Block& block, const PacketEvent& packet) {
   block.most_lateness = std::max(block.most_lateness, packet.delivered - packet.arrival);
 }
 
-inline uint64_t chain_bytes(uint64_t hash, ByteView bytes) { return mix64(hash + hash64(bytes)); }
+inline uint64_t chain(uint64_t hash, uint64_t next) { return mix64(hash + next); }
 
 // These are summed, so that the audit can rebuild a sender's hash from its receivers' records, in any order.
 inline uint64_t send_hash(Instant sent, GuestId destination) { return mix64(mix64(to_ns(sent)) + destination + 1); }
 
 inline void add_output(Block& block, Instant at, ByteView text) {
-  block.hash = chain_bytes(mix64(block.hash + to_ns(at)), text);
+  block.hash = chain(chain(block.hash, to_ns(at)), hash64(text));
   block.count += text.size();
 }
 

@@ -19,6 +19,12 @@ class QuickestPackets {
     Instant sent;
   };
 
+  void prefetch(uint32_t flow) const {
+    if (flow < by_flow_.size()) {
+      __builtin_prefetch(&by_flow_[flow]);
+    }
+  }
+
   void note(uint32_t flow, const Entry& packet) {
     if (flow >= by_flow_.size()) {
       by_flow_.resize(flow + 1, {.source = packet.source});

@@ -40,9 +40,12 @@ void StreamAudit::packets(GuestId destination, int64_t interval, std::span<const
   const Instant earliest = start_of(interval - run_.manifest.lag);
   const Instant latest = std::min(start_of(interval + 1), run_.manifest.run_end);
   for (const TracedPacket& packet : packets) {
+    guests_[destination].quickest.prefetch(packet.flow);
+  }
+  for (const TracedPacket& packet : packets) {
     add_packet(open, packet);
     if (run_.scenario.trace == TraceLevel::kFull) {
-      open.bytes_hash = chain_bytes(open.bytes_hash, packet.bytes);
+      open.bytes_hash = chain(open.bytes_hash, hash64(packet.bytes));
     }
     if (packet.sent < run_.manifest.saved_until) {
       ++balances[packet.source].accounted_for;

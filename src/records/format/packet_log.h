@@ -1,0 +1,75 @@
+#pragma once
+
+// Where a worker's packets wait to be encoded. Between two packets the guests push everything of ours out of the cache,
+// so the hot path only appends here, to lines that it fetched ahead. The rest is done in bulk, a guest at a time.
+
+#include <algorithm>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "records/format/header_model.h"
+#include "records/format/packet_coding.h"
+#include "records/format/packet_event.h"
+
+namespace simclock::records {
+
+class PacketLog {
+ public:
+  struct alignas(64) Entry {
+    PacketEvent event;
+    uint64_t bytes_hash;
+    uint32_t tail_at;
+    uint16_t tail_size;  // What is kept beyond the head.
+    uint8_t header_length;
+    Head head;
+
+    void prefetch() const {
+      __builtin_prefetch(this);
+      __builtin_prefetch(&head.back());
+    }
+  };
+  static_assert(sizeof(Entry) == 128);
+
+  // Some of one guest's packets, in order.
+  using Run = std::span<const Entry* const>;
+
+  PacketLog(size_t guests, bool keep_payloads);
+
+  [[nodiscard]] bool full() const { return entries_.size() == capacity_ || tails_.size() > kMostTailBytes; }
+  void add(uint32_t local, const PacketEvent& event, ByteView packet);
+  [[nodiscard]] ByteView tail_of(const Entry& entry) const {
+    return ByteView(tails_).subspan(entry.tail_at, entry.tail_size);
+  }
+
+  // Calls take(local, run) until the log is empty.
+  template <class Take>
+  void drain(Take take) {
+    sort_by_guest();
+    for (Run rest = sorted_; !rest.empty();) {
+      const uint32_t local = locals_[rest.front() - entries_.data()];
+      const Run run = rest.first(std::min(kLongestRun, ends_[local] - (sorted_.size() - rest.size())));
+      std::ranges::for_each(run, &Entry::prefetch);
+      take(local, run);
+      rest = rest.subspan(run.size());
+    }
+    entries_.clear();
+    locals_.clear();
+    tails_.clear();
+  }
+
+ private:
+  static constexpr size_t kMostTailBytes = 4 << 20;
+
+  void sort_by_guest();
+
+  bool keep_payloads_;
+  size_t capacity_;
+  std::vector<Entry> entries_;
+  std::vector<uint32_t> locals_;  // Apart, so that sorting does not fetch the entries.
+  Bytes tails_;
+  std::vector<const Entry*> sorted_;
+  std::vector<size_t> ends_;  // Of each guest's part of `sorted_`.
+};
+
+}  // namespace simclock::records
