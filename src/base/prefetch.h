@@ -13,6 +13,7 @@ inline void prefetch(const void* start, size_t size) {
   for (uintptr_t line = reinterpret_cast<uintptr_t>(start) & ~(kCacheLine - 1); line < end; line += kCacheLine) {
     __builtin_prefetch(reinterpret_cast<const void*>(line));
   }
+  asm volatile("");  // GCC takes a function that only prefetches for one with no effect, and drops calls to it.
 }
 
 template <class T>
