@@ -131,7 +131,7 @@ Recorder::Recorder(const scenario::Scenario& scenario, const std::vector<GuestId
 
 Recorder::~Recorder() = default;
 
-void Recorder::prefetch_guest(uint32_t local) const { prefetch(&state_->guests[local], 2 * kCacheLine); }
+void Recorder::prefetch_guest(uint32_t local) const { prefetch(state_->sends[local]); }
 
 void Recorder::sent(uint32_t local, Instant sent, GuestId destination) {
   OpenSends& sends = state_->sends[local];

@@ -31,7 +31,7 @@ class Recorder {
   ~Recorder();
 
   // `local` is a position in the constructor's `guests`.
-  void prefetch_guest(uint32_t local) const;
+  void prefetch_guest(uint32_t local) const;  // For `sent`.
   void sent(uint32_t local, Instant sent, GuestId destination);
   void packet(uint32_t local, const PacketRecord& record);
   void output(uint32_t local, Instant at, guest::OutputStream stream, ByteView text);

@@ -113,7 +113,7 @@ def read_headers(columns, skeletons, flow, packet, payloads):
         head[12:20] = flow.addresses
         struct.pack_into(">H", head, 4, ident)
         xor(2, packet.size)
-        xor(10, checksum(head[:10] + head[12:20]))
+        xor(10, checksum(head[:20]))
     if layout == ICMP:
         head[22:28] = kept_checksum + struct.pack(">I", sequence)
     elif layout == UDP:

@@ -67,6 +67,11 @@ TEST(Format, AnyBytesAtAllComeBack) {
       for (uint64_t changes = random.below(8); changes > 0; --changes) {
         packet.bytes[random.below(52)] = random.next();
       }
+      if (random.chance(0.8)) {
+        packet.bytes[10] = packet.bytes[11] = 0;
+        const uint16_t checksum = checksum_finish(checksum_add(ByteView(packet.bytes).first(kIpHeaderBytes)));
+        std::ranges::copy(bytes_of(checksum), &packet.bytes[10]);
+      }
       if (random.chance(0.2)) {
         packet.bytes.resize(random.below(130));
       }

@@ -53,8 +53,20 @@ void toggle(Head& head, size_t at, uint16_t expected) {
 size_t ip_header_length(const uint8_t* packet) { return std::max<size_t>((packet[0] & 0xf) * 4, kIpHeaderBytes); }
 bool is_later_fragment(const uint8_t* packet) { return (be16toh(load<uint16_t>(packet + kIpFragment)) & 0x1fff) != 0; }
 
+// Each gives the value for a checksum field that is zero, and zero if the field is right.
+uint16_t ip_checksum(const Head& head) { return checksum_finish(checksum_add({head.data(), kIpHeaderBytes})); }
+uint16_t bare_tcp_checksum(const Head& head, size_t packet_size) {
+  const uint32_t protocol_and_length = htobe16(IPPROTO_TCP) + htobe16(packet_size - kIpHeaderBytes);
+  return checksum_finish(checksum_add(ByteView(head).subspan(kAddresses), protocol_and_length));
+}
+
+// 0xffff can be right too, but would come back as 0.
+bool can_be_left_out(const Head& head, size_t checksum_at, uint16_t error) {
+  return error == 0 && load<uint16_t>(&head[checksum_at]) != 0xffff;
+}
+
 Layout layout_of(const Head& head, size_t length) {
-  if (length < kIpHeaderBytes || head[0] != 0x45) {
+  if (length < kIpHeaderBytes || head[0] != 0x45 || !can_be_left_out(head, kIpChecksum, ip_checksum(head))) {
     return Layout::kOpaque;
   }
   const uint8_t protocol = head[kIpProtocol];
@@ -77,17 +89,11 @@ uint8_t find_timestamps(const Head& head, size_t length) {
   return 0;
 }
 
-// Both take a head whose checksum field is zero. The TCP one is right only for a segment without data.
-uint16_t ip_checksum(const Head& head) { return checksum_finish(checksum_add({head.data(), kIpHeaderBytes})); }
-uint16_t bare_tcp_checksum(const Head& head, size_t packet_size) {
-  const uint32_t protocol_and_length = htobe16(IPPROTO_TCP) + htobe16(packet_size - kIpHeaderBytes);
-  return checksum_finish(checksum_add(ByteView(head).subspan(kAddresses), protocol_and_length));
-}
-
-void take_tcp_apart(size_t packet_size, Skeleton& skeleton, HeaderFields& fields) {
+void take_tcp_apart(const Head& original, size_t packet_size, Skeleton& skeleton, HeaderFields& fields) {
   Head& head = skeleton.bytes;
+  skeleton.checksum_stored = packet_size != skeleton.length ||
+                             !can_be_left_out(original, kTcpChecksum, bare_tcp_checksum(original, packet_size));
   fields.checksum = take<uint16_t>(head, kTcpChecksum);
-  skeleton.checksum_stored = packet_size != skeleton.length || fields.checksum != bare_tcp_checksum(head, packet_size);
   fields.sequence = be32toh(take<uint32_t>(head, kSequence));
   fields.ack = be32toh(take<uint32_t>(head, kAck));
   fields.window = be16toh(take<uint16_t>(head, kWindow));
@@ -158,14 +164,13 @@ HeaderFields take_apart(const Head& head, size_t header_length, size_t packet_si
       toggle(bytes, kUdpLength, htobe16(packet_size - kIpHeaderBytes));
       break;
     case Layout::kTcp:
-      take_tcp_apart(packet_size, skeleton, fields);
+      take_tcp_apart(head, packet_size, skeleton, fields);
       break;
   }
   if (skeleton.layout >= Layout::kUdp) {
     put(bytes, kPorts, uint32_t{0});
   }
-  const auto checksum = take<uint16_t>(bytes, kIpChecksum);
-  put<uint16_t>(bytes, kIpChecksum, checksum ^ ip_checksum(bytes));
+  put(bytes, kIpChecksum, uint16_t{0});
   toggle(bytes, kIpLength, htobe16(packet_size));
   fields.id = be16toh(take<uint16_t>(bytes, kIpId));
   put(bytes, kAddresses, uint64_t{0});
@@ -180,8 +185,7 @@ Head put_together(const Skeleton& skeleton, const FlowKey& flow, const HeaderFie
   put(head, kAddresses, flow.addresses);
   put(head, kIpId, htobe16(fields.id));
   toggle(head, kIpLength, htobe16(packet_size));
-  const auto checksum_error = take<uint16_t>(head, kIpChecksum);
-  put<uint16_t>(head, kIpChecksum, checksum_error ^ ip_checksum(head));
+  put(head, kIpChecksum, ip_checksum(head));
   if (skeleton.layout >= Layout::kUdp) {
     put(head, kPorts, flow.ports);
   }

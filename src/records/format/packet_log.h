@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "records/format/header_model.h"
 #include "records/format/packet_coding.h"
 #include "records/format/packet_event.h"
@@ -23,11 +24,6 @@ class PacketLog {
     uint16_t tail_size;  // What is kept beyond the head.
     uint8_t header_length;
     Head head;
-
-    void prefetch() const {
-      __builtin_prefetch(this);
-      __builtin_prefetch(&head.back());
-    }
   };
   static_assert(sizeof(Entry) == 128);
 
@@ -49,7 +45,9 @@ class PacketLog {
     for (Run rest = sorted_; !rest.empty();) {
       const uint32_t local = locals_[rest.front() - entries_.data()];
       const Run run = rest.first(std::min(kLongestRun, ends_[local] - (sorted_.size() - rest.size())));
-      std::ranges::for_each(run, &Entry::prefetch);
+      for (const Entry* entry : run) {
+        prefetch(*entry);
+      }
       take(local, run);
       rest = rest.subspan(run.size());
     }
