@@ -21,6 +21,13 @@ class ByteRing {
     return {MutableByteView(bytes_.get() + start, first), MutableByteView(bytes_.get(), count - first)};
   }
 
+  // Giving the memory back touches its start, and the allocator's record just before.
+  void prefetch_start() const {
+    if (bytes_) {
+      __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(bytes_.get()) - 1));
+    }
+  }
+
   void reserve(uint32_t total) {
     if (total > capacity_) {
       grow(total);

@@ -30,6 +30,8 @@ class Connection {
   void accept(Instant now, const Segment& syn);
 
   void on_segment(Instant now, const Segment& segment);
+  // Asks the cache for what an acknowledgement touches outside this object.
+  void prefetch_buffers() const { sender_.prefetch_buffer(); }
   // Does what is due. Calling it early is harmless, so the owner need not move its timer when the deadline gets later.
   void on_timer(Instant now);
   [[nodiscard]] Instant next_deadline() const {

@@ -48,11 +48,21 @@ void GuestLoop::handle_event() {
   if (supervisor_.next_action() <= kernel_.now()) [[unlikely]] {
     supervisor_.act();
   } else if (inbox_.next_due() <= kernel_.now()) {
-    kernel_.network().receive(inbox_.front());
-    inbox_.pop();
+    receive_packet();
   } else {
     kernel_.timers().fire_next();
   }
+}
+
+void GuestLoop::receive_packet() {
+  if (anticipated_ == 0) {
+    std::array<ByteView, NetworkStack::kMaxAnticipated> packets;
+    anticipated_ = inbox_.peek(horizon_, packets);
+    kernel_.network().anticipate({packets.data(), anticipated_});
+  }
+  --anticipated_;
+  kernel_.network().receive(inbox_.front());
+  inbox_.pop();
 }
 
 }  // namespace simclock::kernel

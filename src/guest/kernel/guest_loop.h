@@ -35,10 +35,12 @@ class GuestLoop {
 
  private:
   void handle_event();
+  void receive_packet();
 
   Instant horizon_;
   Instant next_wakeup_;
   Inbox inbox_;
+  size_t anticipated_ = 0;  // How many of its first packets the network stack has been told of.
   Kernel kernel_;
   Cpu cpu_;
   Supervisor supervisor_;

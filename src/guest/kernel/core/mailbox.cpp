@@ -51,6 +51,19 @@ void Inbox::pop() {
   next_due_ = queue_.empty() ? kNever : load<Header>(queue_.front()).due;
 }
 
+size_t Inbox::peek(Instant limit, std::span<ByteView> packets) const {
+  size_t count = 0;
+  for (size_t offset = 0; offset < queue_.size() && count < packets.size();) {
+    const auto header = load<Header>(queue_.front() + offset);
+    if (header.due >= limit) {
+      break;
+    }
+    packets[count++] = {queue_.front() + offset + sizeof header, header.size};
+    offset += sizeof header + header.size;
+  }
+  return count;
+}
+
 MutableByteView Outbox::add(const Header& header) {
   uint8_t* room = queue_.push(sizeof header + header.size);
   std::memcpy(room, &header, sizeof header);

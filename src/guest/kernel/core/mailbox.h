@@ -46,6 +46,8 @@ class Inbox {
   [[nodiscard]] Instant next_due() const { return next_due_; }
   [[nodiscard]] ByteView front() const;
   void pop();
+  // Fills `packets` with the first that are due before `limit`, and gives how many there were.
+  size_t peek(Instant limit, std::span<ByteView> packets) const;
 
  private:
   struct Header {

@@ -24,6 +24,7 @@ class WaitQueue {
  public:
   void add(Waiter& waiter) { waiters_.push_back(waiter); }
   [[nodiscard]] bool empty() const { return waiters_.empty(); }
+  [[nodiscard]] const Waiter* first() const { return empty() ? nullptr : &waiters_.front(); }
 
   // Call it wherever Linux would wake its queue, even if the state was ready before: edge triggering depends on it.
   void notify(Events events = kAnyEvent) {

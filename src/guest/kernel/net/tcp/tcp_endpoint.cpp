@@ -2,8 +2,9 @@
 
 #include <algorithm>
 
-#include "guest/kernel/net/socket/socket.h"
+#include "base/prefetch.h"
 #include "guest/kernel/net/tcp/tcp_protocol.h"
+#include "guest/kernel/net/tcp/tcp_socket.h"
 #include "guest/kernel/poll/events.h"
 
 namespace simclock::kernel {
@@ -66,6 +67,7 @@ void TcpEndpoint::set_options(const OptionStore& options) {
 
 void TcpEndpoint::settle() {
   if (const uint8_t events = connection_.take_events(); events != 0 && socket != nullptr) {
+    last_waiter_ = socket->waiters.first();
     socket->waiters.notify(to_poll_events(events));
   }
   if (!in_table_) {
@@ -91,6 +93,17 @@ void TcpEndpoint::set_alarms() {
   }
 }
 
+void TcpEndpoint::prefetch_neighbours() const {
+  constexpr size_t kEpollEntryBytes = 80;
+  if (socket != nullptr) {
+    prefetch(socket, sizeof(TcpSocket));
+  }
+  if (last_waiter_ != nullptr) {
+    prefetch(last_waiter_, kEpollEntryBytes);
+  }
+  connection_.prefetch_buffers();
+}
+
 void TcpEndpoint::cut_off() {
   in_table_ = false;
   near_alarm_.cancel();
@@ -113,6 +126,7 @@ bool TcpEndpoint::transmit(const tcp::Segment& segment) {
 void TcpEndpoint::count(tcp::Incident incident) { protocol_.count(incident); }
 
 void TcpEndpoint::Alarm::on_expiry() {
+  prefetch(endpoint);
   endpoint.connection_.on_timer(endpoint.protocol_.now());
   endpoint.settle();
 }

@@ -31,14 +31,8 @@ class TcpEndpoint final : private tcp::Output,
   // Stops it without a word to the peer.
   void cut_off();
 
-  // A connection is seldom in the cache. Asking for all its lines at once lets the misses overlap.
-  void prefetch() const {
-    constexpr size_t kLineBytes = 64;
-#pragma GCC unroll 16
-    for (size_t offset = 0; offset < sizeof *this + kLineBytes - 1; offset += kLineBytes) {
-      __builtin_prefetch(reinterpret_cast<const char*>(this) + offset, /*for writing*/ 1);
-    }
-  }
+  // Asks the cache for what a segment reaches through this endpoint.
+  void prefetch_neighbours() const;
 
   tcp::Connection& connection() { return connection_; }
   [[nodiscard]] const Flow& flow() const { return flow_; }
@@ -67,6 +61,7 @@ class TcpEndpoint final : private tcp::Output,
   bool reuses_address_ = false;
   bool reuses_port_ = false;
   TcpProtocol& protocol_;
+  const void* last_waiter_ = nullptr;  // Only to prefetch: it is usually an epoll entry, and may be gone.
   Flow flow_;
   Alarm near_alarm_;
   Alarm distant_alarm_;

@@ -1,7 +1,10 @@
 #include "guest/kernel/net/tcp/tcp_protocol.h"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 
+#include "base/prefetch.h"
+#include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/net/tcp/tcp_socket.h"
 
 namespace simclock::kernel {
@@ -14,6 +17,13 @@ constexpr Duration kSequenceTick = 64ns;
 bool opens_connection(const tcp::Segment& segment) {
   return segment.has(tcp::kSyn) && !segment.has(tcp::kAck | tcp::kRst | tcp::kFin);
 }
+
+Flow flow_of_sender(const IpPacket& packet) {
+  const auto ports = load<std::array<uint16_t, 2>>(packet.payload.data());
+  return {{packet.header.source, ntohs(ports[0])}, {packet.header.destination, ntohs(ports[1])}};
+}
+
+Flow reversed(const Flow& flow) { return {flow.remote, flow.local}; }
 
 }  // namespace
 
@@ -29,21 +39,35 @@ TcpProtocol::~TcpProtocol() = default;
 
 TcpEndpoint* TcpProtocol::find(const Flow& flow) const {
   const auto found = endpoints_.find(flow);
-  if (found == endpoints_.end()) {
-    return nullptr;
-  }
-  found->second->prefetch();
-  return found->second.get();
+  return found == endpoints_.end() ? nullptr : found->second.get();
 }
 
 TcpSocket* TcpProtocol::find_listener(const Flow& flow) const { return static_cast<TcpSocket*>(find_receiver(flow)); }
+
+// Each pass is a link in a chain of cache misses. Done for several packets at once, their misses overlap.
+void TcpProtocol::anticipate(std::span<const ByteView> packets) const {
+  boost::container::static_vector<const TcpEndpoint*, NetworkStack::kMaxAnticipated> found;
+  for (const ByteView packet : packets) {
+    const std::optional<IpPacket> parsed = parse_ip_packet(packet);
+    if (!parsed || parsed->header.protocol != IPPROTO_TCP || parsed->payload.size() < tcp::kHeaderBytes) {
+      continue;
+    }
+    if (const TcpEndpoint* endpoint = find(reversed(flow_of_sender(*parsed)))) {
+      prefetch(*endpoint);
+      found.push_back(endpoint);
+    }
+  }
+  for (const TcpEndpoint* endpoint : found) {
+    endpoint->prefetch_neighbours();
+  }
+}
 
 void TcpProtocol::receive(const IpPacket& packet) {
   const auto segment = tcp::parse_segment(packet.payload, static_cast<tcp::Ecn>(packet.header.tos & kEcnBits));
   if (!segment) {
     return;
   }
-  const Flow flow{{packet.header.destination, segment->destination_port}, {packet.header.source, segment->source_port}};
+  const Flow flow = reversed(flow_of_sender(packet));
   TcpEndpoint* endpoint = find(flow);
   if (endpoint == nullptr) {
     receive_unmatched(flow, *segment);
@@ -55,7 +79,6 @@ void TcpProtocol::receive(const IpPacket& packet) {
     forget(flow);
     receive_unmatched(flow, *segment);
   } else {
-    __builtin_prefetch(endpoint->socket);
     endpoint->connection().on_segment(now(), *segment);
     endpoint->settle();
   }
@@ -102,11 +125,8 @@ void TcpProtocol::refuse(const Flow& flow, const tcp::Segment& segment) {
 }
 
 void TcpProtocol::report(const IpPacket& quoted, Errno error) {
-  const uint8_t* header = quoted.payload.data();
-  const Flow flow{{quoted.header.source, ntohs(load<uint16_t>(header))},
-                  {quoted.header.destination, ntohs(load<uint16_t>(header + 2))}};
-  if (TcpEndpoint* endpoint = find(flow)) {
-    endpoint->connection().on_unreachable({ntohl(load<uint32_t>(header + 4))}, error);
+  if (TcpEndpoint* endpoint = find(flow_of_sender(quoted))) {
+    endpoint->connection().on_unreachable({ntohl(load<uint32_t>(&quoted.payload[offsetof(tcphdr, seq)]))}, error);
     endpoint->settle();
   }
 }

@@ -22,6 +22,7 @@ class TcpProtocol final : public PortTable {
   ~TcpProtocol() override;
 
   void receive(const IpPacket& packet);
+  void anticipate(std::span<const ByteView> packets) const;
   // An ICMP error has come about this packet of ours.
   void report(const IpPacket& quoted, Errno error);
   // Sends the SYN. A local port of 0 is chosen here.

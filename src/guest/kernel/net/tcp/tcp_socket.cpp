@@ -1,5 +1,6 @@
 #include "guest/kernel/net/tcp/tcp_socket.h"
 
+#include "base/prefetch.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/net/tcp/tcp_protocol.h"
 
@@ -181,7 +182,7 @@ Result<size_t> TcpSocket::send(Thread&, UserBuffer& buffer, const Outgoing& mess
   if (!endpoint_) {
     return Errno{EPIPE};
   }
-  endpoint_->prefetch();
+  prefetch(*endpoint_);
   BufferSource source(buffer);
   const bool more = (message.flags & MSG_MORE) != 0;
   const Result<size_t> sent = connection().send(kernel_.now(), source, buffer.remaining(), more);
