@@ -63,12 +63,12 @@ void IpLayer::send(IpHeader header, ByteView payload) {
     const ByteView piece = payload.first(std::min(payload.size(), limit));
     payload = payload.subspan(piece.size());
     header.more_fragments = !payload.empty();
-    std::ranges::copy(piece, emit_with_id(header, piece.size()).begin());
+    std::ranges::copy(piece, emit(header, piece.size()).begin());
     header.fragment_offset += piece.size();
   } while (!payload.empty());
 }
 
-MutableByteView IpLayer::emit_with_id(IpHeader header, size_t payload_size) {
+MutableByteView IpLayer::emit(IpHeader header, size_t payload_size) {
   const size_t size = kIpHeaderBytes + payload_size;
   MutableByteView packet;
   if (is_local(header.destination)) {

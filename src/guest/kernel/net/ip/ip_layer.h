@@ -48,11 +48,8 @@ class IpLayer {
   void wait_for_room(Waiter& waiter);
 
   // Makes one packet, within the MTU, and gives its payload to be filled before the next call.
-  MutableByteView emit(IpHeader header, size_t payload_size) {
-    header.id = next_id_++;
-    return emit_with_id(header, payload_size);
-  }
-  // Fragments if need be.
+  MutableByteView emit(IpHeader header, size_t payload_size);
+  // Gives the datagram an id, and fragments it if need be.
   void send(IpHeader header, ByteView payload);
 
   [[nodiscard]] bool powered() const { return powered_; }
@@ -72,7 +69,6 @@ class IpLayer {
     IpLayer& layer;
   };
 
-  MutableByteView emit_with_id(IpHeader header, size_t payload_size);
   MutableByteView loop_back(size_t size);
   void serve_line();
   void deliver_looped();

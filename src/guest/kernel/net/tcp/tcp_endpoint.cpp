@@ -53,8 +53,8 @@ TcpEndpoint::TcpEndpoint(TcpProtocol& protocol, const Flow& flow, const tcp::Ide
 }
 
 void TcpEndpoint::take_ip_options(const OptionStore& options) {
-  tos_ = options[option::kTos] & ~kEcnBits;
-  ttl_ = options[option::kTtl];
+  marks_.tos = options[option::kTos] & ~kEcnBits;
+  marks_.ttl = options[option::kTtl];
   reuses_address_ = options.has(option::kReuseAddress);
   reuses_port_ = options.has(option::kReusePort);
 }
@@ -119,7 +119,8 @@ bool TcpEndpoint::transmit(const tcp::Segment& segment) {
     protocol_.ip().wait_for_room(*this);
     return false;
   }
-  protocol_.emit(flow_, segment, tos_, ttl_);
+  protocol_.emit(flow_, segment, marks_);
+  ++marks_.id;
   return true;
 }
 

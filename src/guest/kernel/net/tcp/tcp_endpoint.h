@@ -16,6 +16,13 @@ class OptionStore;
 class Socket;
 class TcpProtocol;
 
+// What a connection chooses of its packets' IP headers.
+struct IpMarks {
+  uint8_t tos = 0;
+  uint8_t ttl = kDefaultTtl;
+  uint16_t id = 0;
+};
+
 // Joins a connection to the guest's clock and interfaces. It may exist before its socket does, and outlive it. The
 // protocol's table keeps it until it is closed; a socket or an accept queue may keep it longer.
 class TcpEndpoint final : private tcp::Output,
@@ -56,10 +63,9 @@ class TcpEndpoint final : private tcp::Output,
   void take_ip_options(const OptionStore& options);
 
   bool in_table_ = true;
-  uint8_t tos_ = 0;
-  uint8_t ttl_ = kDefaultTtl;
   bool reuses_address_ = false;
   bool reuses_port_ = false;
+  IpMarks marks_;
   TcpProtocol& protocol_;
   const void* last_waiter_ = nullptr;  // Only to prefetch: it is usually an epoll entry, and may be gone.
   Flow flow_;

@@ -131,13 +131,14 @@ void TcpProtocol::report(const IpPacket& quoted, Errno error) {
   }
 }
 
-void TcpProtocol::emit(const Flow& flow, const tcp::Segment& segment, uint8_t tos, uint8_t ttl) {
+void TcpProtocol::emit(const Flow& flow, const tcp::Segment& segment, IpMarks marks) {
   const IpHeader header{.source = flow.local.host,
                         .destination = flow.remote.host,
                         .protocol = IPPROTO_TCP,
-                        .tos = static_cast<uint8_t>(tos | static_cast<uint8_t>(segment.ecn)),
-                        .ttl = ttl,
-                        .dont_fragment = true};
+                        .tos = static_cast<uint8_t>(marks.tos | static_cast<uint8_t>(segment.ecn)),
+                        .ttl = marks.ttl,
+                        .dont_fragment = true,
+                        .id = marks.id};
   tcp::write_segment(segment, header.source, header.destination, ip_.emit(header, segment.wire_size()));
 }
 

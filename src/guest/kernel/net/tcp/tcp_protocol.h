@@ -42,7 +42,7 @@ class TcpProtocol final : public PortTable {
   IpLayer& ip() { return ip_; }
   [[nodiscard]] Instant now() const { return kernel_.now(); }
   [[nodiscard]] tcp::Congestion congestion_for(const OptionStore& options) const;
-  void emit(const Flow& flow, const tcp::Segment& segment, uint8_t tos = 0, uint8_t ttl = kDefaultTtl);
+  void emit(const Flow& flow, const tcp::Segment& segment, IpMarks marks = {});
   void count(tcp::Incident incident) { ++(incident == tcp::Incident::kTimeout ? timeouts_ : retransmits_); }
   void forget(Flow flow);
 
