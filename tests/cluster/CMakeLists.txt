@@ -1,0 +1,1 @@
+simclock_unit_tests(cluster LINKS simclock_cluster)

@@ -1,0 +1,217 @@
+#include "cluster/model_coordinator.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace simclock::cluster::model {
+
+size_t Audit::copies(const StoredFile& file) const {
+  const auto holders = hosts_.ever_synced.find(file.name);
+  return holders == hosts_.ever_synced.end()
+             ? 0
+             : std::ranges::count_if(holders->second, [&](auto holder) { return holder.second >= file.length; });
+}
+
+// Worked out from the segments themselves: each stretch must take up where those before it reach.
+Audit::Reach Audit::reach_of(const Ledger& ledger) const {
+  Reach reach;
+  for (const Stretch& stretch : ledger.stretches) {
+    std::map<uint32_t, Instant> shards;
+    for (const StoredFile& log : stretch.logs) {
+      for (const ShardSegment& segment : std::span(hosts_.log_contents.at(log.name)).first(log.length)) {
+        shards[segment.shard] = segment.summary.until;
+      }
+    }
+    EXPECT_LE(stretch.from, reach.records);
+    const size_t count = stretch.logs.empty() ? 1 : hosts_.shards_in_epoch_of.at(stretch.logs.front().name);
+    // The last shard records the fates, an interval late.
+    if (shards.contains(count - 1)) {
+      reach.fates = std::max(reach.fates, shards[count - 1] - records::kInterval);
+    }
+    if (shards.size() == count) {
+      reach.records =
+          std::max(reach.records, std::ranges::min_element(shards, {}, [](auto each) { return each.second; })->second);
+    }
+  }
+  return reach;
+}
+
+void Audit::on_published(const Ledger& ledger) {
+  const size_t wanted = std::min<size_t>(ledger.electorates.back().size(), 2);
+  const bool saves_more = ledger.saved_until > saved_until_;
+  for (const Stretch& stretch : ledger.stretches) {
+    for (const StoredFile& log : stretch.logs) {
+      EXPECT_GE(copies(log), saves_more && ledger.version.sequence > 1 ? 2 : 1) << log.name;
+    }
+  }
+  if (ledger.checkpoint.epoch == ledger.version.epoch && !ledger.outcome) {
+    for (GuestId guest = 0; guest < kGuests; ++guest) {
+      EXPECT_GE(copies({ledger.checkpoint.folder() + "/" + engine::guest_piece_name(guest), 1}), wanted);
+    }
+  }
+  const Reach reach = reach_of(ledger);
+  EXPECT_GE(reach.records, ledger.checkpoint.at);
+  EXPECT_LE(ledger.saved_until, ledger.shown_until);
+  if (ledger.shown_until > kStart) {
+    EXPECT_GE(std::min(reach.records, reach.fates), ledger.shown_until);
+    EXPECT_TRUE(repeatable_ || ledger.shown_until < ledger.checkpoint.at);
+  }
+  saved_until_ = std::max(saved_until_, ledger.saved_until);
+  EXPECT_TRUE(published_.emplace(ledger.version, ledger).second);
+}
+
+void Audit::check_history() const {
+  Ledger before;
+  std::set<CheckpointId> checkpoints;
+  for (const auto& [version, ledger] : published_) {
+    EXPECT_GE(ledger.saved_until, before.saved_until);
+    EXPECT_GE(ledger.shown_until, before.shown_until);
+    EXPECT_GE(ledger.checkpoint, before.checkpoint);
+    const std::vector<StoredFile> kept = History{ledger}.files();
+    for (const StoredFile& log : History{before}.files()) {
+      const auto later = std::ranges::find(kept, log.name, &StoredFile::name);
+      EXPECT_TRUE(later != kept.end() && later->length >= log.length) << log.name << " was committed and then lost";
+    }
+    checkpoints.insert(ledger.checkpoint);
+    before = ledger;
+  }
+  for (const CheckpointId& kept : hosts_.prunes) {
+    EXPECT_TRUE(checkpoints.contains(kept));
+  }
+}
+
+Coordinator::Coordinator(Timeline& timeline, Hosts& hosts, Network& network, Audit& audit, const Policy& policy,
+                         bool founds)
+    : leader(policy, *this, timeline.now),
+      timeline_(timeline),
+      hosts_(hosts),
+      network_(network),
+      audit_(audit),
+      connections_(hosts.all.size()) {
+  // Later, so that the test can first say what it cannot reach.
+  timeline_.after(0s, [this, founds] {
+    dial();
+    founds ? leader.found({}) : leader.resume(kStart);
+    tick();
+  });
+}
+
+void Coordinator::kill() {
+  alive_ = false;
+  for (HostId host = 0; host < connections_.size(); ++host) {
+    drop(host, "", 0s);
+  }
+}
+
+void Coordinator::disconnect(HostId host) {
+  if (connections_[host].id != 0 && alive()) {
+    leader.lose(host, "the connection was closed");
+  }
+}
+
+void Coordinator::dial() {
+  for (HostId host = 0; host < connections_.size() && alive(); ++host) {
+    Connection& connection = connections_[host];
+    if (connection.id == 0 && timeline_.now >= connection.rest_until && hosts_.awake(host) &&
+        !unreachable.contains(host) && !hosts_.all[host].disk_full) {
+      connection.id = ++network_.connections;
+      leader.on_connected(host, host / 2, hosts_.all[host].disk.vote);
+    }
+  }
+}
+
+void Coordinator::tick() {
+  if (!alive()) {
+    return kill();
+  }
+  leader.tick(timeline_.now);
+  dial();
+  for (HostId host = 0; host < connections_.size(); ++host) {
+    if (hosts_.awake(host) && !unreachable.contains(host)) {
+      tell(host, connections_[host].id, {{}, Heartbeat{}});
+    }
+  }
+  timeline_.after(50ms, [this] { tick(); });
+}
+
+void Coordinator::carry(HostId host, WallTime& last, const std::function<void()>& deliver) {
+  if (unreachable.contains(host)) {
+    // TCP would send it again or give up. This gives up, but only after the leader has had time to notice.
+    return timeline_.after(2s, [this, host, id = connections_[host].id] {
+      if (connections_[host].id == id) {
+        disconnect(host);
+      }
+    });
+  }
+  const WallTime arrival = std::max(timeline_.now, hosts_.all[host].paused_until) + timeline_.delay();
+  if (!network_.wild) {
+    return timeline_.at(last = std::max(last, arrival), deliver);
+  }
+  if (!timeline_.random.chance(0.003)) {
+    timeline_.at(arrival, deliver);
+  }
+  if (timeline_.random.chance(0.02)) {
+    timeline_.at(arrival + 20 * timeline_.delay(), deliver);
+  }
+}
+
+void Coordinator::tell(HostId host, uint64_t connection, const Notice& notice) {
+  carry(host, connections_[host].last_notice, [=, this] {
+    if (alive() && connection != 0 && (connection == connections_[host].id || network_.wild)) {
+      leader.on_notice(host, notice);
+    }
+  });
+}
+
+void Coordinator::send(HostId host, const Order& order) {
+  const uint64_t connection = connections_[host].id;
+  carry(host, connections_[host].last_order, [=, this] {
+    if (hosts_.all[host].up && (connection == connections_[host].id || network_.wild)) {
+      hosts_.handle(host, connection, order, [=, this](const Notice& notice) { tell(host, connection, notice); });
+    }
+  });
+}
+
+void Coordinator::drop(HostId host, const std::string&, Duration rest) {
+  connections_[host].rest_until = timeline_.now + rest;
+  timeline_.after(timeline_.delay(),
+                  [this, host, id = std::exchange(connections_[host].id, 0)] { hosts_.hang_up(host, id); });
+}
+
+engine::Plan Coordinator::plan(const cluster::Hosts& members) {
+  const std::vector<HostId> hosts(members.begin(), members.end());
+  engine::Plan plan;
+  plan.shards.resize(1 + timeline_.random.below(kGuests));
+  for (GuestId guest = 0; guest < kGuests; ++guest) {
+    plan.shards[guest % plan.shards.size()].guests.push_back(guest);
+  }
+  for (engine::ShardSummary& shard : plan.shards) {
+    shard.host = hosts[timeline_.random.below(hosts.size())];
+  }
+  return plan;
+}
+
+void Coordinator::gather(const Gather& request) {
+  timeline_.after(timeline_.delay(), [this, request] {
+    if (!alive() || request.epoch != leader.epoch()) {
+      return;
+    }
+    if (!hosts_.has(request.owner, request.log)) {
+      return leader.lose(request.owner, "its log is damaged");
+    }
+    const std::vector<ShardSegment>& log = hosts_.log_contents.at(request.log.name);
+    leader.on_gathered(
+        {request.epoch, request.owner, request.log, {log.begin() + request.from, log.begin() + request.log.length}});
+  });
+}
+
+void Coordinator::catch_up(const Ledger&) {
+  timeline_.after(timeline_.delay(), [this] {
+    if (alive()) {
+      leader.on_caught_up();
+    }
+  });
+}
+
+}  // namespace simclock::cluster::model

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/model_hosts.h"
+#include "cluster/protocol/leader.h"
+
+namespace simclock::cluster::model {
+
+// What every coordinator of one run has shown. It checks each ledger against what really is on the disks.
+class Audit {
+ public:
+  Audit(const Hosts& hosts, bool repeatable) : hosts_(hosts), repeatable_(repeatable) {}
+
+  void on_published(const Ledger& ledger);
+  // No two coordinators committed different histories, and nothing was pruned too soon.
+  void check_history() const;
+
+  [[nodiscard]] Instant saved_until() const { return saved_until_; }
+
+ private:
+  struct Reach {
+    Instant records;
+    Instant fates;
+  };
+
+  [[nodiscard]] size_t copies(const StoredFile& file) const;
+  [[nodiscard]] Reach reach_of(const Ledger& ledger) const;
+
+  const Hosts& hosts_;
+  bool repeatable_;
+  std::map<Version, Ledger> published_;
+  Instant saved_until_;
+};
+
+struct Network {
+  // Each message may be lost, doubled or overtaken. Otherwise a connection keeps its order, as TCP does.
+  bool wild = false;
+  uint64_t connections = 0;
+};
+
+// A real Leader, with modelled connections.
+class Coordinator final : private World {
+ public:
+  Coordinator(Timeline& timeline, Hosts& hosts, Network& network, Audit& audit, const Policy& policy, bool founds);
+
+  void kill();
+  // What was on its way is lost.
+  void disconnect(HostId host);
+  [[nodiscard]] bool alive() const { return alive_ && !leader.verdict(); }
+
+  Leader leader;
+  std::set<HostId> unreachable;
+
+ private:
+  struct Connection {
+    uint64_t id = 0;  // 0: there is none.
+    WallTime last_order;
+    WallTime last_notice;
+    WallTime rest_until;
+  };
+
+  void tick();
+  void dial();
+  void carry(HostId host, WallTime& last, const std::function<void()>& deliver);
+  void tell(HostId host, uint64_t connection, const Notice& notice);
+
+  void send(HostId host, const Order& order) override;
+  void drop(HostId host, const std::string& cause, Duration rest) override;
+  engine::Plan plan(const cluster::Hosts& members) override;
+  void gather(const Gather& request) override;
+  void catch_up(const Ledger& ledger) override;
+  void publish(const Ledger& ledger) override { audit_.on_published(ledger); }
+
+  Timeline& timeline_;
+  Hosts& hosts_;
+  Network& network_;
+  Audit& audit_;
+  std::vector<Connection> connections_;
+  bool alive_ = true;
+};
+
+}  // namespace simclock::cluster::model

@@ -1,0 +1,228 @@
+#include "cluster/model_hosts.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/overloaded.h"
+
+namespace simclock::cluster::model {
+
+Hosts::Hosts(Timeline& timeline, size_t count) : all(count), timeline_(timeline) {
+  for (HostId host = 0; host < count; ++host) {
+    wipe(host);
+  }
+}
+
+void Hosts::tell(HostId host, decltype(Notice::body) body) {
+  if (const auto& work = all[host].work) {
+    work->reply({work->epoch, std::move(body)});
+  }
+}
+
+void Hosts::report(HostId host, Trouble::Kind kind, HostId peer) { tell(host, Trouble{kind, "trouble", peer}); }
+
+bool Hosts::has(HostId host, const StoredFile& file) const {
+  const Disk& disk = all[host].disk;
+  return disk.files.contains(file.name) && disk.files.at(file.name) >= file.length && !disk.damaged.contains(file.name);
+}
+
+bool Hosts::store(HostId host, const StoredFile& file, bool synced) {
+  if (all[host].disk_full) {
+    report(host, Trouble::Kind::kDisk);
+    return false;
+  }
+  if (!has(host, file)) {
+    all[host].disk.files[file.name] = file.length;
+    all[host].disk.damaged.erase(file.name);
+  }
+  uint64_t& longest = ever_synced[file.name][host];
+  longest = synced ? std::max(longest, file.length) : longest;
+  return true;
+}
+
+void Hosts::later(HostId host, std::function<void()> action) {
+  const auto& work = all[host].work;
+  timeline_.after(timeline_.delay(), [this, host, epoch = work ? work->epoch : Epoch{}, action = std::move(action)] {
+    if (const auto& now = all[host].work; now && now->epoch == epoch) {
+      awake(host) ? action() : later(host, action);
+    }
+  });
+}
+
+void Hosts::handle(HostId host, uint64_t connection, const Order& order, const Reply& reply) {
+  Vote& vote = all[host].disk.vote;
+  std::optional<Work>& work = all[host].work;
+  if (order.epoch < vote.promised) {
+    return reply({vote.promised, Outbid{}});
+  }
+  if (all[host].disk_full) {
+    return reply({order.epoch, Trouble{Trouble::Kind::kDisk, "full"}});
+  }
+  if (std::holds_alternative<Prepare>(order.body)) {
+    if (work && work->connection != connection) {
+      work->reply({order.epoch, Outbid{}});
+    }
+    vote.promise(order.epoch);
+    work = Work{order.epoch, connection, reply};
+    return tell(host, Promised{vote, all[host].disk.files});
+  }
+  if (!work || work->epoch != order.epoch) {
+    return;
+  }
+  Work& mine = *work;
+  std::visit(Overloaded{[](const Prepare&) {},
+                        [&](const Commit& commit) {
+                          if (vote.accept(commit.ledger, commit.manifest)) {
+                            tell(host, Accepted{commit.ledger.version.sequence});
+                          }
+                        },
+                        [&](const Obtain& request) { later(host, [=, this] { obtain(host, request); }); },
+                        [&](const Start& begin) { start(host, begin); },
+                        [&](const Hold& hold) {
+                          mine.holding = hold.round;
+                          tell(host, Held{hold.round, mine.clock < kEnd ? mine.clock : kNever});
+                        },
+                        [&](const EndHold& end) {
+                          if (mine.holding == end.round) {
+                            mine.holding.reset();
+                            mine.checkpoint_at = end.at;
+                          }
+                        },
+                        [&](const Prune& prune) {
+                          prunes.push_back(prune.keep);
+                          std::erase_if(all[host].disk.files, [&](const auto& file) {
+                            return file.first.starts_with(kCheckpointsFolder) && file.first < prune.keep.folder();
+                          });
+                        }},
+             order.body);
+}
+
+void Hosts::hang_up(HostId host, uint64_t connection) {
+  if (auto& work = all[host].work; work && work->connection == connection) {
+    work.reset();
+  }
+}
+
+void Hosts::obtain(HostId host, const Obtain& request) {
+  for (const Wanted& wanted : request.files) {
+    const auto reachable = [&](HostId source) { return all[source].up && !cuts.contains(std::minmax(host, source)); };
+    if (!has(host, wanted.file) &&
+        std::ranges::none_of(wanted.sources, [&](HostId each) { return reachable(each) && has(each, wanted.file); })) {
+      const auto silent = std::ranges::find_if_not(wanted.sources, reachable);
+      return silent == wanted.sources.end() ? tell(host, Obtained{request.id, wanted.file.name})
+                                            : report(host, Trouble::Kind::kPeer, *silent);
+    }
+    if (!store(host, wanted.file, request.purpose != Obtain::Purpose::kRestore)) {
+      return;
+    }
+  }
+  tell(host, Obtained{request.id});
+}
+
+void Hosts::start(HostId host, const Start& order) {
+  auto& work = all[host].work;
+  if (!work || work->start) {
+    return;
+  }
+  std::vector<std::string> needed;
+  for (uint32_t shard = 0; shard < order.network_pieces; ++shard) {
+    needed.push_back(engine::network_piece_name(shard));
+  }
+  for (const engine::ShardSummary& shard : order.plan.shards) {
+    for (const GuestId guest : shard.host == host && order.from.at > kStart ? shard.guests : std::vector<GuestId>{}) {
+      needed.push_back(engine::guest_piece_name(guest));
+    }
+  }
+  for (const std::string& piece : needed) {
+    EXPECT_TRUE(ever_synced[order.from.folder() + "/" + piece].contains(host)) << "started without " << piece;
+  }
+  restores += needed.empty() ? 0 : 1;
+  work->start = order;
+  work->clock = order.from.at;
+  step(host);
+}
+
+void Hosts::step(HostId host) {
+  auto& work = all[host].work;
+  if (!work || work->clock >= kEnd) {
+    return;
+  }
+  if (work->checkpoint_at == work->clock) {
+    write_checkpoint(host);
+    work->checkpoint_at.reset();
+  } else if (!work->holding && may_advance(host)) {
+    record_interval(host);
+  }
+  timeline_.after(30ms, [this, host, epoch = work->epoch] {
+    if (const auto& now = all[host].work; now && now->epoch == epoch) {
+      later(host, [this, host] { step(host); });
+    }
+  });
+}
+
+// No worker leads another by more than an interval.
+bool Hosts::may_advance(HostId host) {
+  const Work mine = all[host].work.value_or(Work{});
+  for (const engine::ShardSummary& shard : mine.start.value_or(Start{}).plan.shards) {
+    const auto& other = all[shard.host].work;
+    if (cuts.contains(std::minmax(host, shard.host)) || !all[shard.host].up) {
+      report(host, Trouble::Kind::kPeer, shard.host);
+      return false;
+    }
+    if (!other || other->epoch != mine.epoch || !other->start || other->clock < mine.clock) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void Hosts::record_interval(HostId host) {
+  auto& work = all[host].work;
+  if (!work || !work->start) {
+    return;
+  }
+  const std::vector<engine::ShardSummary>& shards = work->start->plan.shards;
+  const std::string name = log_name(work->epoch, host);
+  shards_in_epoch_of[name] = shards.size();
+  const int64_t interval = work->clock.time_since_epoch() / records::kInterval;
+  const Instant from = std::exchange(work->clock, work->clock + records::kInterval);
+  const bool last = work->clock == kEnd;
+  for (uint32_t shard = 0; shard < shards.size(); ++shard) {
+    records::SegmentSummary summary{from, last ? kNever : work->clock};
+    summary.unresolved[interval] += shard == 0 && !last ? 1 : 0;
+    summary.unresolved[interval - 1] -= shard + 1 == shards.size() && interval > 0 ? 1 : 0;
+    if (shards[shard].host == host) {
+      log_contents[name].push_back({shard, summary});
+    }
+  }
+  if (const StoredFile log{name, log_contents[name].size()}; store(host, log, true)) {
+    tell(host, Logged{log});
+  }
+  if (last) {
+    tell(host, Done{{.end = kEnd}});
+  }
+}
+
+void Hosts::write_checkpoint(HostId host) {
+  const Work work = all[host].work.value_or(Work{});
+  const std::vector<engine::ShardSummary> shards = work.start.value_or(Start{}).plan.shards;
+  const std::string folder = CheckpointId{work.epoch, work.clock}.folder() + "/";
+  Checkpointed answer{work.clock};
+  for (uint32_t shard = 0; shard < shards.size(); ++shard) {
+    if (shards[shard].host == host) {
+      answer.pieces.push_back({folder + engine::network_piece_name(shard), 1});
+      for (const GuestId guest : shards[shard].guests) {
+        answer.pieces.push_back({folder + engine::guest_piece_name(guest), 1});
+      }
+    }
+  }
+  later(host, [this, host, answer] {
+    if (std::ranges::all_of(answer.pieces, [&](const StoredFile& piece) { return store(host, piece, true); })) {
+      tell(host, answer);
+    }
+  });
+}
+
+}  // namespace simclock::cluster::model

@@ -1,0 +1,104 @@
+#pragma once
+
+// Hosts for the protocol to run against: the real votes, with a model of disks and workers.
+// A log's length counts segments, and every packet's fate is recorded one interval after it is sent.
+
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "base/random.h"
+#include "cluster/protocol/world.h"
+
+namespace simclock::cluster::model {
+
+inline constexpr GuestId kGuests = 6;
+inline constexpr Instant kEnd = kStart + 30 * records::kInterval;
+
+class Timeline {
+ public:
+  explicit Timeline(uint64_t seed) : random(seed, "schedule") {}
+
+  // Usually a few milliseconds, and now and then a few hundred.
+  Duration delay() { return Duration(random.below(random.chance(0.02) ? 300'000'000 : 10'000'000)); }
+  void at(WallTime when, std::function<void()> action) { events_.emplace(when, std::move(action)); }
+  void after(Duration span, std::function<void()> action) { at(now + span, std::move(action)); }
+
+  void run_until(WallTime limit, const std::function<bool()>& done) {
+    while (!events_.empty() && events_.begin()->first <= limit && !done()) {
+      auto event = events_.extract(events_.begin());
+      now = event.key();
+      event.mapped()();
+    }
+  }
+
+  Random random;
+  WallTime now;
+
+ private:
+  std::multimap<WallTime, std::function<void()>> events_;
+};
+
+struct Disk {
+  Vote vote;
+  Inventory files;
+  std::set<std::string> damaged;
+};
+
+class Hosts {
+ public:
+  using Reply = std::function<void(const Notice&)>;
+
+  struct Work {
+    Epoch epoch;
+    uint64_t connection = 0;
+    Reply reply;
+    std::optional<Start> start;
+    Instant clock;
+    std::optional<uint64_t> holding;
+    std::optional<Instant> checkpoint_at;
+  };
+
+  struct Host {
+    Disk disk;
+    bool up = true;
+    bool disk_full = false;
+    WallTime paused_until;
+    std::optional<Work> work;
+  };
+
+  Hosts(Timeline& timeline, size_t count);
+
+  void handle(HostId host, uint64_t connection, const Order& order, const Reply& reply);
+  void hang_up(HostId host, uint64_t connection);
+  void wipe(HostId host) { all[host].disk = {.vote = {.disk = timeline_.random.next()}}; }
+  void report(HostId host, Trouble::Kind kind, HostId peer = 0);
+
+  [[nodiscard]] bool has(HostId host, const StoredFile& file) const;
+  [[nodiscard]] bool awake(HostId host) const { return all[host].up && timeline_.now >= all[host].paused_until; }
+
+  std::vector<Host> all;
+  std::set<std::pair<HostId, HostId>> cuts;
+  // What the test knows and the protocol does not.
+  std::map<std::string, std::vector<ShardSegment>> log_contents;
+  std::map<std::string, std::map<HostId, uint64_t>> ever_synced;
+  std::map<std::string, size_t> shards_in_epoch_of;  // By log.
+  std::vector<CheckpointId> prunes;
+  uint64_t restores = 0;
+
+ private:
+  void tell(HostId host, decltype(Notice::body) body);
+  bool store(HostId host, const StoredFile& file, bool synced);
+  void later(HostId host, std::function<void()> action);
+  void obtain(HostId host, const Obtain& request);
+  void start(HostId host, const Start& order);
+  void step(HostId host);
+  bool may_advance(HostId host);
+  void record_interval(HostId host);
+  void write_checkpoint(HostId host);
+
+  Timeline& timeline_;
+};
+
+}  // namespace simclock::cluster::model

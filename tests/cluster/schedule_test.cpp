@@ -1,0 +1,275 @@
+// The protocol over seeded schedules. The audit checks every commit; these tests add that runs end as they should.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "cluster/model_coordinator.h"
+
+namespace simclock::cluster::model {
+namespace {
+
+using testing::ContainsRegex;
+
+constexpr uint64_t kSchedules = 1500;
+constexpr Duration kLongEnough = 10min;
+
+enum class Fault : uint8_t {
+  kCrash,
+  kRestart,
+  kWorkerDies,
+  kPause,
+  kCutFromCoordinator,
+  kCutFromOnePeer,
+  kCutFromAllPeers,
+  kDiskFull,
+  kConnectionBreaks,
+  // These lose data.
+  kWipe,
+  kCorrupt,
+  kRollBack,
+  kCount,
+};
+
+class Schedule {
+ public:
+  Schedule(uint64_t seed, size_t least_hosts)
+      : timeline(seed),
+        hosts(timeline, least_hosts + random().below(4)),
+        policy_{.repeatable = random().chance(0.8), .checkpoint_every = up_to(600ms), .host_timeout = 1s},
+        audit(hosts, policy_.repeatable) {
+    add_coordinator(true);
+    run_until([this] { return hosts.prunes.size() >= hosts.all.size(); });
+  }
+  Schedule(const Schedule&) = delete;
+  ~Schedule() { audit.check_history(); }
+
+  Random& random() { return timeline.random; }
+  Duration up_to(Duration most) { return Duration(random().below(most.count())); }
+  HostId any_host() { return random().below(hosts.all.size()); }
+  Fault any_fault_before(Fault limit) { return static_cast<Fault>(random().below(static_cast<int>(limit))); }
+
+  Coordinator& add_coordinator(bool founds = false) {
+    policy_.coordinator = random().next();
+    return coordinators.emplace_back(timeline, hosts, network, audit, policy_, founds);
+  }
+
+  void run_for(Duration span) {
+    timeline.after(span, [] {});
+    timeline.run_until(timeline.now + span, [] { return false; });
+  }
+  void run_until(const std::function<bool()>& done) { timeline.run_until(timeline.now + kLongEnough, done); }
+
+  Verdict finish(Coordinator& coordinator) {
+    run_until([&] { return !coordinator.alive(); });
+    return coordinator.leader.verdict().value_or(Verdict{Verdict::Kind::kFailed, "it hangs"});
+  }
+
+  void crash(HostId host) {
+    hosts.all[host].up = false;
+    hosts.all[host].work.reset();
+    break_connections(host);
+  }
+
+  // Each fault may last for a moment, for longer than the timeout, or for good.
+  void inflict(Fault fault, HostId host) {
+    Hosts::Host& victim = hosts.all[host];
+    const Duration lasting = random().chance(0.3) ? 1h : up_to(3s);
+    const auto restart_after = [&](std::function<void()> change) {
+      crash(host);
+      timeline.after(up_to(2s), [&victim, change = std::move(change)] {
+        change();
+        victim.up = true;
+      });
+    };
+    switch (fault) {
+      case Fault::kCrash:
+        return crash(host);
+      case Fault::kRestart:
+        return restart_after([] {});
+      case Fault::kWorkerDies:
+        return hosts.report(host, Trouble::Kind::kWorker);
+      case Fault::kPause:
+        victim.paused_until = timeline.now + up_to(3s);
+        return;
+      case Fault::kCutFromCoordinator:
+        coordinators.back().unreachable.insert(host);
+        return timeline.after(lasting, [host, &cut = coordinators.back().unreachable] { cut.erase(host); });
+      case Fault::kCutFromOnePeer:
+      case Fault::kCutFromAllPeers:
+        for (size_t step = 1; step < (fault == Fault::kCutFromOnePeer ? 2 : hosts.all.size()); ++step) {
+          hosts.cuts.insert(std::minmax<HostId>(host, (host + step) % hosts.all.size()));
+        }
+        return timeline.after(lasting, [this] { hosts.cuts.clear(); });
+      case Fault::kDiskFull:
+        victim.disk_full = true;
+        return timeline.after(lasting, [&victim] { victim.disk_full = false; });
+      case Fault::kConnectionBreaks:
+        return break_connections(host);
+      case Fault::kWipe:
+        return restart_after([this, host] { hosts.wipe(host); });
+      case Fault::kCorrupt:
+        for (const auto& [name, length] : victim.disk.files) {
+          victim.disk.damaged.insert(name);
+        }
+        return hosts.report(host, Trouble::Kind::kWorker);
+      default:
+        const Disk backup = victim.disk;
+        run_for(up_to(1s));
+        return restart_after([&victim, backup] { victim.disk = backup; });
+    }
+  }
+
+  void heal() {
+    for (Coordinator& coordinator : coordinators) {
+      coordinator.kill();
+    }
+    network.wild = false;
+    run_for(10s);
+    hosts.cuts.clear();
+    for (Hosts::Host& host : hosts.all) {
+      host.up = true;
+      host.disk_full = false;
+    }
+  }
+
+  // Many faults at once, with coordinators coming and going.
+  void storm(Fault limit) {
+    for (uint64_t blows = 2 + random().below(8); blows > 0; --blows) {
+      run_for(up_to(500ms));
+      if (random().chance(0.6)) {
+        inflict(any_fault_before(limit), any_host());
+        continue;
+      }
+      if (random().chance(0.5)) {
+        coordinators.back().kill();
+      }
+      Coordinator& rival = add_coordinator();
+      while (random().chance(0.5)) {
+        rival.unreachable.insert(any_host());
+      }
+    }
+    run_for(up_to(3s));
+  }
+
+  Timeline timeline;
+  Hosts hosts;
+
+ private:
+  void break_connections(HostId host) {
+    for (Coordinator& coordinator : coordinators) {
+      timeline.after(timeline.delay(), [&coordinator, host] { coordinator.disconnect(host); });
+    }
+  }
+
+  Policy policy_;
+
+ public:
+  Audit audit;
+  Network network;
+  std::list<Coordinator> coordinators;
+};
+
+void for_each_seed(const std::function<void(uint64_t)>& test) {
+  for (uint64_t seed = 0; seed < kSchedules && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    test(seed);
+  }
+}
+
+void expect_saved_to_the_end(Schedule& schedule, Coordinator& coordinator) {
+  const Verdict verdict = schedule.finish(coordinator);
+  EXPECT_EQ(verdict.kind, Verdict::Kind::kEnded) << verdict.reason;
+  EXPECT_EQ(schedule.audit.saved_until(), kEnd);
+}
+
+TEST(Schedules, OneHostsFailureAmongThreeOrMoreAlwaysRecovers) {
+  uint64_t restores = 0;
+  for_each_seed([&](uint64_t seed) {
+    Schedule schedule(seed, 3);
+    schedule.run_for(schedule.up_to(1500ms));
+    const Fault fault = schedule.any_fault_before(Fault::kCount);
+    SCOPED_TRACE("fault " + std::to_string(static_cast<int>(fault)));
+    schedule.inflict(fault, schedule.any_host());
+    expect_saved_to_the_end(schedule, schedule.coordinators.back());
+    restores += schedule.hosts.restores;
+  });
+  EXPECT_GT(restores, kSchedules / 2);
+}
+
+TEST(Schedules, AnyStormThatLosesNoDiskCanBeResumed) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 2);
+    schedule.network.wild = seed % 2 == 0;
+    schedule.storm(Fault::kWipe);
+    schedule.heal();
+    expect_saved_to_the_end(schedule, schedule.add_coordinator());
+  });
+}
+
+TEST(Schedules, AStormThatLosesDisksEndsRightOrNamesWhatIsGone) {
+  uint64_t failures = 0;
+  for_each_seed([&](uint64_t seed) {
+    Schedule schedule(seed, 2);
+    schedule.network.wild = seed % 2 == 0;
+    schedule.storm(Fault::kRollBack);
+    schedule.heal();
+    if (const Verdict verdict = schedule.finish(schedule.add_coordinator()); verdict.kind != Verdict::Kind::kEnded) {
+      EXPECT_THAT(verdict.reason, ContainsRegex("no majority|both copies"));
+      ++failures;
+    }
+  });
+  EXPECT_GT(failures, 0U);
+  EXPECT_LT(failures, kSchedules / 2);
+}
+
+TEST(Schedules, OfTwoResumesAtOnceOneFinishes) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 2);
+    schedule.run_for(schedule.up_to(1s));
+    schedule.coordinators.back().kill();
+    Coordinator& first = schedule.add_coordinator();
+    schedule.run_for(schedule.up_to(30ms));
+    Coordinator& second = schedule.add_coordinator();
+    const std::vector kinds{schedule.finish(first).kind, schedule.finish(second).kind};
+    EXPECT_THAT(kinds, testing::Contains(Verdict::Kind::kEnded));
+    EXPECT_THAT(kinds, testing::Not(testing::Contains(Verdict::Kind::kFailed)));
+  });
+}
+
+TEST(Schedules, OfTheSidesOfAnEvenSplitOnlyThatWithTheLowestHostGoesOn) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 2);
+    const size_t count = schedule.hosts.all.size();
+    if (count % 2 != 0) {
+      return;
+    }
+    schedule.run_for(schedule.up_to(1s));
+    schedule.coordinators.back().kill();
+    Coordinator& even = schedule.add_coordinator();
+    Coordinator& odd = schedule.add_coordinator();
+    for (HostId host = 0; host < count; ++host) {
+      (host % 2 == 0 ? odd : even).unreachable.insert(host);
+    }
+    EXPECT_THAT(schedule.finish(odd).reason, testing::StartsWith("no majority"));
+    const Verdict verdict = schedule.finish(even);
+    EXPECT_TRUE(verdict.kind == Verdict::Kind::kEnded || verdict.reason.starts_with("both copies")) << verdict.reason;
+  });
+}
+
+TEST(Schedules, AnInterruptEndsWithACheckpointThatResumeStartsFrom) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 1);
+    schedule.run_for(400ms + schedule.up_to(1s));
+    Coordinator& first = schedule.coordinators.back();
+    first.leader.interrupt();
+    const Verdict verdict = schedule.finish(first);
+    EXPECT_TRUE(verdict.kind == Verdict::Kind::kEnded || verdict.reason == "interrupted") << verdict.reason;
+    schedule.heal();
+    EXPECT_EQ(schedule.finish(schedule.add_coordinator()).kind, Verdict::Kind::kEnded);
+  });
+}
+
+}  // namespace
+}  // namespace simclock::cluster::model
