@@ -123,7 +123,8 @@ enum class Congestion : uint8_t { kCubic, kReno, kDctcp };
 struct Disk {
   Duration fsync = 200us;
   Bandwidth bandwidth{8'000'000'000};
-  SIMCLOCK_FIELDS(fsync, bandwidth)
+  Duration writeback = kForever;  // Unsynced writes older than this survive a kill.
+  SIMCLOCK_FIELDS(fsync, bandwidth, writeback)
 };
 
 struct ClockError {

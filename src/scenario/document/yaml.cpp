@@ -96,6 +96,9 @@ class YamlReader {
     if (line.substr(0, line.find_first_not_of(" \t")).find('\t') != std::string_view::npos) {
       return "; indent with spaces, not tabs";
     }
+    if (line.find("\u00a0") != std::string_view::npos) {
+      return "; the line holds a no-break space, which YAML does not take for a space";
+    }
     return line.find("{{") == std::string_view::npos ? "" : "; try quotes around the value that holds {{...}}";
   }
 

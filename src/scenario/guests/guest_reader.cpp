@@ -46,7 +46,8 @@ void read_models(const Field& field, Guest& guest) {
     }
   }
   if (const auto disk = field.find("disk")) {
-    disk->allow_keys({"fsync", "bandwidth"});
+    disk->allow_keys({"fsync", "bandwidth", "writeback"});
+    disk->read("writeback", guest.disk.writeback, parse_duration);
     disk->read("fsync", guest.disk.fsync, parse_duration);
     disk->read("bandwidth", guest.disk.bandwidth, parse_bandwidth);
   }

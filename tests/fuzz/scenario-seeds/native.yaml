@@ -2,7 +2,7 @@ duration: 1h30m
 seed: 1
 window: 100us
 trace: full
-epoch: 2030-01-01T00:00:00Z
+epoch: "2030-01-01T00:00:00Z"
 vars: {n: 2, delay: "{{n * 3}}ms"}
 x-base: &base {run: sleep 1, expect: running}
 network:
