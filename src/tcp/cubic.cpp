@@ -1,6 +1,6 @@
 #include "tcp/cubic.h"
 
-#include <ranges>
+#include <boost/range/irange.hpp>
 
 namespace simclock::tcp {
 namespace {
@@ -15,8 +15,9 @@ constexpr uint32_t kKeptAfterLoss = 717;
 constexpr uint32_t kNoLimit = UINT32_MAX;
 
 int64_t cube_root(int64_t value) {
-  return *std::ranges::partition_point(std::views::iota(int64_t{0}, kMaxMilliseconds),
-                                       [value](int64_t root) { return root * root * root < value; });
+  const auto roots = boost::irange(kMaxMilliseconds);
+  return *std::partition_point(roots.begin(), roots.end(),
+                               [value](int64_t root) { return root * root * root < value; });
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "tcp/reassembly.h"
 
 #include <algorithm>
+#include <boost/range/algorithm_ext/erase.hpp>
 
 namespace simclock::tcp {
 
@@ -15,7 +16,7 @@ void Reassembly::add(Range range) {
   }
   ranges_.insert(ranges_.erase(first, last), range);
 
-  recent_.erase(std::ranges::remove_if(recent_, [&](Range old) { return range.contains(old); }).begin(), recent_.end());
+  boost::remove_erase_if(recent_, [&](Range old) { return range.contains(old); });
   if (recent_.size() == kMaxSackBlocks) {
     recent_.pop_back();
   }
@@ -27,7 +28,7 @@ Sequence Reassembly::advance(Sequence next) {
   if (beyond != ranges_.begin()) {
     next = std::max(next, std::prev(beyond)->end);
     ranges_.erase(ranges_.begin(), beyond);
-    recent_.erase(std::ranges::remove_if(recent_, [&](Range old) { return old.end <= next; }).begin(), recent_.end());
+    boost::remove_erase_if(recent_, [&](Range old) { return old.end <= next; });
   }
   return next;
 }

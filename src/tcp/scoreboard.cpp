@@ -1,7 +1,7 @@
 #include "tcp/scoreboard.h"
 
 #include <algorithm>
-#include <ranges>
+#include <boost/range/irange.hpp>
 
 namespace simclock::tcp {
 
@@ -40,9 +40,9 @@ void Scoreboard::tally(const SentSegment& segment, int change) {
 }
 
 Scoreboard::Number Scoreboard::first_from(Sequence sequence) const {
-  return first_ + *std::ranges::partition_point(std::views::iota(0U, size_), [&](uint32_t index) {
-           return (*this)[first_ + index].range.begin < sequence;
-         });
+  const auto numbers = boost::irange(first_, end());
+  return *std::partition_point(numbers.begin(), numbers.end(),
+                               [&](Number number) { return (*this)[number].range.begin < sequence; });
 }
 
 // Every acknowledgement repeats its blocks, so runs are joined as they are crossed and then cost one step.
