@@ -92,7 +92,7 @@ def sharing(megabytes: int) -> Case:
         return {f"{name} flow": megabytes * 8 / seconds_taken(results, f"{name}0")[0] for name in ("first", "second")}
 
     senders = {"first": Senders(megabytes * 10**6), "second": Senders(megabytes * 10**6, start="1s")}
-    return Case("sharing", "two flows", MIDDLE_PATH, senders, measure)
+    return Case("sharing", "two flows", {**MIDDLE_PATH, "jitter": "200us"}, senders, measure)
 
 
 def incast(kilobytes: int, congestion: str, rounds: int) -> Case:
@@ -106,7 +106,7 @@ def incast(kilobytes: int, congestion: str, rounds: int) -> Case:
             f"{name}, last": statistics.mean(map(max, by_round)) * 1e3,
         }
 
-    link = {"bandwidth": "10Gbps", "latency": "30us", "ecn": "100KB"}
+    link = {"bandwidth": "10Gbps", "latency": "30us", "jitter": "5us", "ecn": "100KB"}
     senders = {"sender": Senders(kilobytes * 1000, rounds, 2000, count)}
     return Case("incast", f"{kilobytes}KB {congestion}", link, senders, measure, congestion)
 
