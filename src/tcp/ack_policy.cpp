@@ -7,11 +7,14 @@ namespace {
 
 constexpr Duration kMinDelay = 40ms;
 constexpr Duration kMaxDelay = 200ms;
+constexpr uint8_t kPlainDuplicates = 3;
+constexpr uint8_t kMostMerged = 44;
 
 }  // namespace
 
 void AckPolicy::on_data(Instant now, uint32_t size, bool is_pushed, uint32_t largest_size, Duration timeout) {
   is_owed_ = true;
+  duplicates_ = 0;
   measure_size(size, is_pushed, largest_size);
   const Duration gap = now - std::exchange(last_data_at_, now);
   if (delay_ == Duration::zero()) {
@@ -36,12 +39,21 @@ void AckPolicy::measure_size(uint32_t size, bool is_pushed, uint32_t largest_siz
   }
 }
 
+void AckPolicy::on_early_data(bool may_merge) {
+  is_owed_ = true;
+  duplicates_ += duplicates_ <= kPlainDuplicates + kMostMerged ? 1 : 0;
+  is_due_ |= !may_merge || !is_merging() || duplicates_ > kPlainDuplicates + kMostMerged;
+}
+
+bool AckPolicy::is_merging() const { return duplicates_ > kPlainDuplicates; }
+
 void AckPolicy::on_data_sent(Instant now) { is_dialogue_ |= now - last_data_at_ < delay_; }
 
 void AckPolicy::on_ack_sent() {
   quick_acks_ -= is_owed_ && quick_acks_ != 0 ? 1 : 0;
   is_owed_ = is_due_ = false;
   pushes_ = 0;
+  duplicates_ = std::min(duplicates_, kPlainDuplicates);
   deadline_ = kNever;
 }
 
@@ -49,8 +61,10 @@ void AckPolicy::on_ack_sent() {
 void AckPolicy::on_drained() { is_due_ |= is_owed_ && pushes_ > (is_dialogue_ ? 1 : 0); }
 
 void AckPolicy::on_timer(Duration timeout) {
-  delay_ = to_microseconds(is_dialogue_ ? kMinDelay : std::min<Duration>(2 * delay_, timeout));
-  is_dialogue_ = false;
+  if (!is_merging()) {
+    delay_ = to_microseconds(is_dialogue_ ? kMinDelay : std::min<Duration>(2 * delay_, timeout));
+    is_dialogue_ = false;
+  }
   is_due_ = true;
   deadline_ = kNever;
 }
@@ -65,8 +79,9 @@ void AckPolicy::decide(Instant now, Duration round_trip) {
   if (!is_owed_ || is_due_) {
     return;
   }
-  const Duration delay = std::clamp(std::min<Duration>(delay_, round_trip), kMinDelay, kMaxDelay);
-  is_due_ = (quick_acks_ != 0 && !is_dialogue_) || deadline_ <= now + delay / 4;
+  const Duration delay = is_merging() ? std::min<Duration>(round_trip / 20, 1ms) + 100us
+                                      : std::clamp(std::min<Duration>(delay_, round_trip), kMinDelay, kMaxDelay);
+  is_due_ = (quick_acks_ != 0 && !is_dialogue_) || (!is_merging() && deadline_ <= now + delay / 4);
   deadline_ = is_due_ ? kNever : std::min(deadline_, now + delay);
 }
 

@@ -13,8 +13,11 @@ class AckPolicy {
   static constexpr uint8_t kMostQuickAcks = 16;
 
   void on_data(Instant now, uint32_t size, bool is_pushed, uint32_t largest_size, Duration timeout);
+  // Data beyond a hole. After the first few, one acknowledgement may stand for several that add nothing but length.
+  void on_early_data(bool may_merge);
   void on_data_sent(Instant now);
   void on_ack_sent();
+  void on_window_growth() { quick_acks_ = std::max<uint8_t>(quick_acks_, 1); }
   // The program has read everything that has come.
   void on_drained();
   void on_timer(Duration timeout);
@@ -24,7 +27,6 @@ class AckPolicy {
   void demand() { is_owed_ = is_due_ = true; }
   // Acknowledges the next few segments at once.
   void hurry(uint8_t segments);
-  void stop_hurrying() { quick_acks_ = 0; }
   void set_dialogue(bool is_dialogue) { is_dialogue_ = is_dialogue; }
   // After a segment: makes what is owed due, or sets the timer.
   void decide(Instant now, Duration round_trip);
@@ -41,6 +43,7 @@ class AckPolicy {
  private:
   static constexpr uint16_t kLeastFullSize = 536;
 
+  [[nodiscard]] bool is_merging() const;
   void measure_size(uint32_t size, bool is_pushed, uint32_t largest_size);
 
   Instant deadline_ = kNever;
@@ -49,6 +52,7 @@ class AckPolicy {
   uint16_t full_size_ = kLeastFullSize;
   uint16_t previous_size_ = 0;
   uint8_t quick_acks_ = 0;
+  uint8_t duplicates_ = 0;
   uint8_t pushes_ = 0;  // Since the last acknowledgement, counting up to two.
   bool is_owed_ = false;
   bool is_due_ = false;

@@ -101,10 +101,10 @@ void Connection::on_data(Instant now, const Segment& segment) {
   }
   totals_.bytes_received += receiver_.unread() - unread;
   totals_.data_segments_in += segment.payload.empty() ? 0 : 1;
-  if (segment.payload.size() >= receiver_.acks().full_size()) {
-    const Instant echoed = echoed_at(now, segment);
-    const Duration sample = echoed == kNever ? round_trip.smoothed() : now - echoed;
-    receiver_.window().add_round_trip(std::chrono::floor<std::chrono::milliseconds>(std::max<Duration>(sample, 1ms)));
+  if (const Instant echoed = echoed_at(now, segment);
+      echoed != kNever && segment.payload.size() >= receiver_.acks().full_size()) {
+    receiver_.window().add_round_trip(std::chrono::floor<std::chrono::milliseconds>(now - echoed),
+                                      segment.timestamp_echo);
   }
   if (receiver_.has_fin() && !had_fin) {
     on_fin(now);

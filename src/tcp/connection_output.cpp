@@ -54,7 +54,7 @@ void Connection::send_data(Instant now) {
     return;
   }
   bool sent_new = false;
-  while (const auto transmission = sender_.next(options_, receiver_.sack_bytes(terms_))) {
+  while (const auto transmission = sender_.next(now, options_, receiver_.sack_bytes(terms_))) {
     const bool is_copy = transmission->copy_of.has_value();
     Segment segment = make_segment(now, kAck);
     sender_.fill(*transmission, segment);

@@ -5,10 +5,11 @@
 
 namespace simclock::tcp {
 
-void Reassembly::add(Range range) {
+bool Reassembly::add(Range range) {
   const auto first = std::ranges::lower_bound(ranges_, range.begin, {}, &Range::end);
   const auto last = std::ranges::upper_bound(first, ranges_.end(), range.end, {}, &Range::begin);
-  if (first != last) {
+  const bool touches = first != last;
+  if (touches) {
     if (first->contains(range)) {
       note_duplicate(range);
     }
@@ -21,6 +22,7 @@ void Reassembly::add(Range range) {
     recent_.pop_back();
   }
   recent_.insert(recent_.begin(), range);
+  return touches && !duplicate_;
 }
 
 Sequence Reassembly::advance(Sequence next) {

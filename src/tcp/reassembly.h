@@ -11,7 +11,8 @@ namespace simclock::tcp {
 // Which stretches have arrived beyond a hole, and how to report them (RFC 2018, RFC 2883). The bytes lie elsewhere.
 class Reassembly {
  public:
-  void add(Range range);
+  // True if it only makes a known stretch longer.
+  bool add(Range range);
   // Moves `next` past whatever it has now reached.
   Sequence advance(Sequence next);
   void note_duplicate(Range range) { duplicate_ = range; }

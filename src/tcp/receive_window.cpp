@@ -1,6 +1,7 @@
 #include "tcp/receive_window.h"
 
 #include <bit>
+#include <utility>
 
 namespace simclock::tcp {
 namespace {
@@ -56,24 +57,31 @@ void ReceiveWindow::make_room_for(uint64_t payload, const Options& options) {
   ramp_ = std::min(ramp_, limit_);
 }
 
-void ReceiveWindow::on_data(uint32_t size) {
+bool ReceiveWindow::on_data(uint32_t size) {
   constexpr uint32_t kLeastToGrow = 128;
-  if (size >= kLeastToGrow) {
-    ramp_ = std::min(ramp_ + 2 * segment_size_, limit_);
+  if (size < kLeastToGrow || ramp_ == limit_) {
+    return false;
   }
+  ramp_ = std::min(ramp_ + 2 * segment_size_, limit_);
+  return true;
 }
 
-void ReceiveWindow::add_round_trip(Duration sample) {
-  round_trip_ = to_microseconds(round_trip_ == Duration::zero() ? sample : (7 * round_trip() + sample) / 8);
+void ReceiveWindow::add_round_trip(Duration sample, uint32_t echo) {
+  if (std::exchange(last_echo_, echo) != echo && sample != Duration::zero()) {
+    const bool is_new_low = round_trip_ == Duration::zero() || sample < round_trip_;
+    round_trip_ = to_microseconds(is_new_low ? sample : (7 * round_trip() + sample) / 8);
+  }
 }
 
 void ReceiveWindow::on_read(Instant now, uint32_t count, const Options& options) {
-  if (round_trip_ == Duration::zero()) {
-    return;
-  }
-  read_this_round_ += count;
-  if (now - round_start_ < round_trip_) {
-    return;
+  constexpr uint32_t kMostCounted = 1 << 30;
+  read_this_round_ = std::min(read_this_round_ + count, kMostCounted);
+  if (round_trip_ == Duration::zero() || now - round_start_ < round_trip_) {
+    if (read_this_round_ < ramp_) {
+      return;
+    }
+    // A whole window takes a round trip at least. This is all there is on a path too short for timestamps.
+    round_trip_ = to_microseconds(now - round_start_);
   }
   if (read_this_round_ > most_read_) {
     // Room for two rounds, and for the sender to go on speeding up as it just did.

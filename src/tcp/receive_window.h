@@ -17,8 +17,10 @@ class ReceiveWindow {
 
   void start(Instant now, const Options& options, const Terms& terms);
   void apply(const Options& options);
-  void on_data(uint32_t size);
-  void add_round_trip(Duration sample);
+  // True if the window has opened further.
+  bool on_data(uint32_t size);
+  // Only the first segment to echo a timestamp tells the round trip.
+  void add_round_trip(Duration sample, uint32_t echo);
   void on_read(Instant now, uint32_t count, const Options& options);
 
   // What there is room for, in whole units of the scale. It stays zero until it is worth a segment.
@@ -41,6 +43,7 @@ class ReceiveWindow {
   uint32_t read_this_round_ = 0;
   Instant round_start_;
   uint32_t most_read_ = 0;
+  uint32_t last_echo_ = 0;
   uint16_t segment_size_ = 536;
   uint8_t scale_ = 0;
 };

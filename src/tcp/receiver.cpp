@@ -37,11 +37,11 @@ bool Receiver::on_data(Instant now, const Segment& segment, const Terms& terms, 
     return false;
   }
   // Without SACK, a changed window would keep the peer from seeing a duplicate.
-  if (terms.sack || segment.sequence <= next_) {
-    window_.on_data(segment.payload.size());
+  if ((terms.sack || segment.sequence <= next_) && window_.on_data(segment.payload.size())) {
+    acks_.on_window_growth();
   }
   if (segment.sequence > next_) {
-    take_early(segment);
+    take_early(segment, terms.sack);
     return false;
   }
   const uint32_t before = unread();
@@ -75,7 +75,7 @@ void Receiver::take_in_order(const Segment& segment) {
   }
 }
 
-void Receiver::take_early(const Segment& segment) {
+void Receiver::take_early(const Segment& segment, bool has_sack) {
   if (!segment.payload.empty()) {
     buffer_.place(unread() + (segment.sequence - next_), segment.payload);
   }
@@ -84,11 +84,10 @@ void Receiver::take_early(const Segment& segment) {
   if (early.fin && segment.end() > *early.fin + 1) {
     return;
   }
-  early.add({segment.sequence, segment.end()});
+  acks_.on_early_data(early.add({segment.sequence, segment.end()}) && has_sack);
   if (segment.has(kFin)) {
     early.fin = segment.end() - 1;
   }
-  acks_.demand();
 }
 
 void Receiver::on_unusable(const Segment& segment) {
@@ -107,7 +106,7 @@ void Receiver::schedule_ack(Instant now, const Options& options, Duration round_
   }
   // While the window is closing, waiting for the program to read saves an update.
   const bool is_window_steady = available() >= window_end_ - acknowledged_ || unread() < options.receive_low_water;
-  if ((next_ - acknowledged_ > acks_.full_size() && is_window_steady) || has_holes()) {
+  if (next_ - acknowledged_ > acks_.full_size() && is_window_steady) {
     acks_.demand();
   }
   acks_.decide(now, round_trip);

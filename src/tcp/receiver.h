@@ -51,7 +51,7 @@ class Receiver {
   [[nodiscard]] bool has_holes() const { return reassembly_ && reassembly_->has_holes(); }
   Reassembly& reassembly();
   void take_in_order(const Segment& segment);
-  void take_early(const Segment& segment);
+  void take_early(const Segment& segment, bool has_sack);
 
   ByteRing buffer_;  // Unread bytes, and beyond them those that came early.
   std::unique_ptr<Reassembly> reassembly_;

@@ -64,7 +64,9 @@ TEST_F(Losses, SeveralHolesAreRepairedTogether) {
 }
 
 TEST_F(Losses, ALostCopyNeedsNoTimeout) {
-  transfer(40, lose_data({1, 13}));
+  transfer(40, [this, losses = 2](Segment& segment) mutable {
+    return segment.sequence == client.sent[0].fields.sequence && losses-- > 0 ? kForever : Duration::zero();
+  });
   EXPECT_THAT(times_of_segment(1), ElementsAre(100, 110, 120));
   EXPECT_EQ(client.timeouts, 0);
 }
@@ -141,6 +143,13 @@ TEST_F(Losses, TheReceiverReportsTheNewestBlockFirstAndDuplicatesOnce) {
   EXPECT_EQ(server.sent.back().fields.sacks[0], (Range{start, start + 1}));
   ASSERT_TRUE(server.send("y"));
   EXPECT_EQ(server.sent.back().fields.sack_count, 0);
+}
+
+TEST_F(Losses, ALongRunBehindAHoleIsAcknowledgedInBulk) {
+  server.tcp.set_options(now, {.window_clamp = 64240});
+  transfer(60, lose_data({31}));
+  const auto duplicates = server.times([](const Sent& sent) { return sent.fields.sack_count != 0; });
+  EXPECT_EQ(duplicates.size(), 4) << "three at once, and one for the other 26";
 }
 
 class RenoWithEcn : public Losses {

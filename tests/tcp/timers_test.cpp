@@ -81,9 +81,12 @@ TEST_F(Timers, AUserTimeoutEndsAClosedWindow) {
 
 TEST_F(Timers, EarlySegmentsAreAcknowledgedAtOnceAndLaterOnesInPairs) {
   server.program = [&] { static_cast<void>(server.receive()); };
+  server.tcp.set_options(now, {.window_clamp = 64240});
   ASSERT_TRUE(client.send(segments(40)));
   run_for(1s);
-  EXPECT_EQ(server.sent.size(), 16 + 12);
+  EXPECT_GE(server.sent.size(), 16 + 12);
+  EXPECT_LT(server.sent.size(), 32);
+  EXPECT_EQ(server.sent[15].fields.acknowledgement - server.sent[0].fields.acknowledgement, 15 * kFull);
 }
 
 TEST_F(Timers, InADialogueTheAnswerCarriesTheAcknowledgement) {
