@@ -28,6 +28,10 @@ For contents we are stricter than Linux, which writes dirty pages back after 30 
 old it is. A result should not hinge on whether the kill came at 29 s or 31 s. Only the cost of a later sync takes
 account of write-back.
 
+We had assumed that storage software syncs whatever it needs. ZooKeeper does not sync its first snapshot, and will not
+start without it, so under our rule it never survived a kill. `disk.writeback` gives Linux's behaviour to a scenario
+that asks for it.
+
 ## How we know
 A seeded property test compares the undo log with a plain copy, over random writes, truncations, syncs and roll-backs.
 End to end, PostgreSQL keeps every confirmed commit across a kill, and loses some with `synchronous_commit=off`.

@@ -55,6 +55,18 @@ def test_a_power_loss_takes_exactly_what_was_not_synced(simclock):
     }
 
 
+def test_writeback_saves_what_is_old_enough(simclock):
+    script = """
+        [ -e old ] && exec cat old
+        echo 1 > old; sleep 31; echo 2 >> old; sleep 31; echo 3 >> old; touch new; sleep 99
+    """
+    guests = {"a": {"run": ["sh", "-c", script], "disk": {"writeback": "30s"}}}
+    events = [{"at": "90s", "kill": "a"}, {"at": "91s", "start": "a"}]
+    run = simclock.run({"duration": "100s", "guests": guests, "events": events})
+    assert run.stdout("a") == "1\n2\n"
+    assert os.listdir(run.files("a")) == ["old"]
+
+
 def test_writes_stay_with_the_guest_and_its_working_folder_is_kept(simclock):
     given = simclock.folder / "conf"
     (given / "deep").mkdir(parents=True)

@@ -14,12 +14,14 @@ bool is_at_risk(const Node& node) { return node.mount() == Mount::kDisk && node.
 void Journal::note_entry(StoredDirectory& folder, std::string_view name, std::shared_ptr<Node> before) {
   if (is_at_risk(folder)) {
     changes_.emplace_back(EntryChange{folder.shared_as<StoredDirectory>(), std::string(name), std::move(before)});
+    folder.volume().schedule_write_back();
   }
 }
 
 void Journal::note_attributes(Node& node) {
   if (is_at_risk(node)) {
     changes_.emplace_back(AttributeChange{node.shared_from_this(), node.attributes()});
+    node.volume().schedule_write_back();
   }
 }
 

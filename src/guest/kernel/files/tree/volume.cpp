@@ -4,7 +4,8 @@
 
 namespace simclock::kernel {
 
-Volume::Volume(Kernel& kernel) : kernel_(kernel), scratch_(kernel.id()), disk_(kernel.spec().disk) {
+Volume::Volume(Kernel& kernel)
+    : kernel_(kernel), scratch_(kernel.id()), disk_(kernel.spec().disk), write_back_(kernel.timers(), *this) {
   for (const scenario::GuestEvent& event : kernel.spec().events) {
     if (event.kind == scenario::GuestEvent::Kind::kKill) {
       last_power_loss_ = event.at;
@@ -61,7 +62,19 @@ void Volume::finish_sync_of_all() {
 
 bool Volume::will_lose_power() const { return kernel_.now() <= last_power_loss_; }
 
+void Volume::note_unsynced(RegularFile& file) {
+  unsynced_.push_back(file);
+  schedule_write_back();
+}
+
+void Volume::schedule_write_back() {
+  if (will_lose_power() && write_back_.deadline() == kNever && kernel_.spec().disk.writeback != kForever) {
+    write_back_.set(kernel_.now() + kernel_.spec().disk.writeback);
+  }
+}
+
 void Volume::lose_unsynced_changes() {
+  write_back_.cancel();
   journal_.roll_back();
   while (!unsynced_.empty()) {
     unsynced_.front().lose_unsynced_changes();

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string_view>
 
+#include "guest/kernel/core/timer.h"
 #include "guest/kernel/files/storage/disk.h"
 #include "guest/kernel/files/storage/scratch_file.h"
 #include "guest/kernel/files/tree/journal.h"
@@ -46,16 +47,25 @@ class Volume {
 
   // The scenario says so in advance. A guest that will not keeps nothing for undoing.
   [[nodiscard]] bool will_lose_power() const;
-  void note_unsynced(RegularFile& file) { unsynced_.push_back(file); }
+  void note_unsynced(RegularFile& file);
+  // With the scenario's `writeback`, everything is saved that long after the oldest unsynced change.
+  void schedule_write_back();
   void lose_unsynced_changes();
 
  private:
   using FileList = boost::intrusive::list<RegularFile, boost::intrusive::constant_time_size<false>>;
   static constexpr size_t kLoadsBetweenDrops = 256;
 
+  struct WriteBack final : Timer {
+    WriteBack(TimerQueue& queue, Volume& owner) : Timer(queue), volume(owner) {}
+    void on_expiry() override { volume.finish_sync_of_all(); }
+    Volume& volume;
+  };
+
   Kernel& kernel_;
   ScratchFolder scratch_;
   Disk disk_;
+  WriteBack write_back_;
   Instant last_power_loss_ = Instant::min();
   uint64_t next_inode_ = 2;
   size_t loaded_nodes_ = 0;
