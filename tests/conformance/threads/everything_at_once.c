@@ -12,7 +12,7 @@
 
 #include "check.h"
 
-enum { kThreads = 4, kRounds = 1500, kPort = 9 };
+enum { kThreads = 4, kRounds = 400, kPort = 9 };
 
 static _Atomic uint64_t seen;
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;

@@ -33,6 +33,7 @@
   add READ_COST(%rip), %rax
   cmp LIMIT(%rip), %rax
   jl 2f
+  cmp %rax, %rax  // A signal frame shows the flags, so they may not tell where the grant ends.
   lea 1b(%rip), %rcx
   mov %rcx, %r11
   jmp *clock_entry(%rip)
