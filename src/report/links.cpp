@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "network/port_id.h"
 #include "records/analysis/text.h"
@@ -27,10 +28,20 @@ double use_of(Bandwidth bandwidth, uint64_t packets, uint64_t bytes, Duration ov
   return std::min(bits / (static_cast<double>(bandwidth.bits_per_second) * in_seconds(over)), 1.0);
 }
 
-// Shows each sample as totals of its own, with its port and the start of its interval.
+// A quiet port is sampled only when its bytes add up to 1% of what an interval can carry. A sample below this may
+// therefore have gathered ever since the port's last one, and is spread over that time.
+constexpr double kUseOfASampleThatGathered = 0.02;
+
+struct Sample {
+  PortId port = 0;
+  Instant from;
+  Instant last_interval;  // Its start.
+  PortTotals totals;
+};
+
 class Samples final : public records::RecordVisitor {
  public:
-  using Take = std::function<void(PortId, Instant, const PortTotals&)>;
+  using Take = std::function<void(const Sample&)>;
 
   static void for_each(const SavedRun& run, Take take) {
     Samples samples(run, std::move(take));
@@ -41,13 +52,18 @@ class Samples final : public records::RecordVisitor {
   }
 
  private:
-  Samples(const SavedRun& run, Take take) : run_(run), ports_(run.scenario), take_(std::move(take)) {}
+  Samples(const SavedRun& run, Take take)
+      : run_(run), ports_(run.scenario), take_(std::move(take)), sampled_until_(ports_.count()) {}
 
   void port(int64_t interval, const records::PortSample& sample) override {
     records::require(sample.port < ports_.count(), "a sample is of a port that the network does not have");
     const Instant start = records::start_of(interval);
-    const double use = use_of(bandwidth_at(sample.port, start), sample.packets, sample.bytes, records::kInterval);
-    take_(sample.port, start, {sample.packets, sample.bytes, sample.drops, sample.peak_queue_bytes, use});
+    const Instant end = start + records::kInterval;
+    const Instant previous = std::min(start, std::exchange(sampled_until_[sample.port], end));
+    const Bandwidth bandwidth = bandwidth_at(sample.port, start);
+    const auto use_since = [&](Instant from) { return use_of(bandwidth, sample.packets, sample.bytes, end - from); };
+    const Instant from = use_since(start) < kUseOfASampleThatGathered ? previous : start;
+    take_({sample.port, from, start, {sample.packets, sample.bytes, sample.drops, sample.peak_queue_bytes, use_since(from)}});
   }
 
   [[nodiscard]] Bandwidth bandwidth_at(PortId port, Instant at) const {
@@ -64,6 +80,7 @@ class Samples final : public records::RecordVisitor {
   const SavedRun& run_;
   PortNumbering ports_;
   Take take_;
+  std::vector<Instant> sampled_until_;
 };
 
 // Ports whose `worth` is zero are left out.
@@ -106,7 +123,7 @@ void PortTotals::add(const PortTotals& other) {
 
 std::vector<PortTotals> port_totals(const SavedRun& run) {
   std::vector<PortTotals> ports(PortNumbering(run.scenario).count());
-  Samples::for_each(run, [&](PortId port, Instant, const PortTotals& sample) { ports[port].add(sample); });
+  Samples::for_each(run, [&](const Sample& sample) { ports[sample.port].add(sample.totals); });
   return ports;
 }
 
@@ -139,9 +156,12 @@ Json link_figures(const SavedRun& run, const std::vector<PortTotals>& ports) {
       }
     }
   }
-  Samples::for_each(run, [&](PortId port, Instant at, const PortTotals& sample) {
-    if (const auto found = series.find(port); found != series.end()) {
-      found->second[axis.bin_of(at)].add(sample);
+  Samples::for_each(run, [&](const Sample& sample) {
+    if (const auto found = series.find(sample.port); found != series.end()) {
+      const size_t last = axis.bin_of(sample.last_interval);
+      for (size_t bin = axis.bin_of(sample.from); bin <= last; ++bin) {
+        found->second[bin].add(bin == last ? sample.totals : PortTotals{.peak_use = sample.totals.peak_use});
+      }
     }
   });
   for (const auto& [port, bins] : series) {

@@ -41,28 +41,36 @@ function csvOf(xName, series) {
   return [heading, ...rows].map((row) => `${row.join(",")}\n`).join("");
 }
 
-const overBins = (width, values, scale = 1) =>
-  values.map((value, bin) => ({ x: Number((bin * width).toPrecision(12)), y: value === null ? null : value * scale }));
+const overBins = (width, values) => values.map((y, bin) => ({ x: Number((bin * width).toPrecision(12)), y }));
+// The last bin may be cut short by the end of the run.
+const perSecond = (width, counts, scale = 1) =>
+  overBins(width, counts.map((count, bin) => count && (count * scale) / Math.min(width, data.run.shown - bin * width)));
+// A step needs a point at its end too.
+const closed = (points) => [...points, { x: Math.max(data.run.shown, points.at(-1).x), y: points.at(-1).y }];
 
-// A span of more than two decades is unreadable on a linear axis.
+// On a linear axis, a spike would flatten the rest.
 function needsLogAxis(series) {
-  const values = series.flatMap(({ points }) => points.map(({ y }) => y)).filter((y) => y > 0);
-  return Math.max(...values) > 100 * Math.min(...values);
+  const values = series.flatMap(({ points }) => points.map(({ y }) => y)).filter((y) => y > 0).sort((a, b) => a - b);
+  return values.at(-1) > 10 * values[Math.floor(values.length / 2)];
+}
+
+function valueAxis(log, format) {
+  const roundOnly = (value, index, ticks) => (ticks.length < 12 || /^[13]\.000/.test(value.toExponential(3)) ? format(value) : null);
+  return { type: log ? "logarithmic" : "linear", beginAtZero: !log, ticks: { callback: log ? roundOnly : format } };
 }
 
 function datasetOf({ label, points }, index, { filled, stepped }) {
   const alone = ({ dataIndex }) => (points[dataIndex - 1]?.y ?? points[dataIndex + 1]?.y ?? null) === null;
   return {
-    label, stepped, data: points, fill: filled, borderWidth: 1.6,
+    label, stepped, data: stepped ? closed(points) : points, fill: filled, borderWidth: 1.6,
     borderColor: palette[index], backgroundColor: palette[index] + (filled ? "22" : ""),
-    pointRadius: (context) => (alone(context) ? 2 : 0),
+    pointRadius: (context) => (!stepped && alone(context) ? 2 : 0),
   };
 }
 
 function chartCard({ title, about, series, format, overWallTime, mayBeLog, filled = false, stepped = false }) {
   const xName = overWallTime ? "wall time (s)" : "virtual time (s)";
-  const log = mayBeLog && needsLogAxis(series);
-  const roundOnly = (value) => (/^[13]/.test(value.toExponential(3)) ? format(value) : null);
+  let log = Boolean(mayBeLog) && needsLogAxis(series);
   const canvas = element("canvas", { role: "img", "aria-label": title });
   const settings = {
     type: "line",
@@ -75,7 +83,7 @@ function chartCard({ title, about, series, format, overWallTime, mayBeLog, fille
       scales: {
         x: { type: "linear", min: 0, max: overWallTime ? series[0].points.at(-1).x : data.run.shown || undefined,
              title: { display: true, text: xName }, ticks: { includeBounds: false, maxRotation: 0 } },
-        y: { type: log ? "logarithmic" : "linear", beginAtZero: !log, ticks: { callback: log ? roundOnly : format } },
+        y: valueAxis(log, format),
       },
       plugins: {
         legend: { display: series.length > 1 || series[0].named, position: "bottom", labels: { boxWidth: 14, boxHeight: 2 } },
@@ -88,7 +96,15 @@ function chartCard({ title, about, series, format, overWallTime, mayBeLog, fille
   };
   // A chart takes its size from the page, so it is drawn once its card is there.
   queueMicrotask(() => new Chart(canvas, settings));
+  const switchAxis = ({ target }) => {
+    log = !log;
+    target.textContent = log ? "Linear" : "Log";
+    const chart = Chart.getChart(canvas);
+    chart.options.scales.y = valueAxis(log, format);
+    chart.update();
+  };
   const tools = [
+    button(log ? "Linear" : "Log", switchAxis),
     button("CSV", () => save(`${title}.csv`, `data:text/csv;charset=utf-8,${encodeURIComponent(csvOf(xName, series))}`)),
     button("PNG", () => save(`${title}.png`, canvas.toDataURL())),
   ];

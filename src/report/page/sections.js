@@ -12,15 +12,15 @@ function trafficSection({ bin, packets, bytes, drops, round_trips: roundTrips })
         .map(([label, key]) => ({ label, points: overBins(bin, roundTrips[key]) })),
     }),
     chartCard({
-      title: "Throughput", about: `IP bytes delivered to all guests, ${perBin}.`, format: asBitRate, filled: true,
-      series: [{ label: "bit/s", points: overBins(bin, bytes, 8 / bin) }],
+      title: "Throughput", about: `IP bytes delivered to all guests, ${perBin}.`, format: asBitRate, filled: true, stepped: true, mayBeLog: true,
+      series: [{ label: "bit/s", points: perSecond(bin, bytes, 8) }],
     }),
     chartCard({
-      title: "Packets a second", about: `Delivered to all guests, ${perBin}.`, format: asRounded, filled: true,
-      series: [{ label: "packets/s", points: overBins(bin, packets, 1 / bin) }],
+      title: "Packets a second", about: `Delivered to all guests, ${perBin}.`, format: asRounded, filled: true, stepped: true, mayBeLog: true,
+      series: [{ label: "packets/s", points: perSecond(bin, packets) }],
     }),
     causes.length === 0 ? card({ title: "Drops" }, note("No packet was dropped.")) : chartCard({
-      title: "Drops", about: `Packets by cause and time of sending, ${perBin}.`, format: asRounded, filled: true,
+      title: "Drops", about: `Packets by cause and time of sending, ${perBin}.`, format: asRounded, filled: true, stepped: true,
       series: causes.map(([label, counts]) => ({ label, named: true, points: overBins(bin, counts) })),
     }),
   ];
@@ -43,7 +43,7 @@ function linksSection({ bin, series, busiest, deepest, lossiest }) {
     ports.length ? table(keys.map((key) => columns[key]), ports) : note("None."));
   return [
     busiest.length > 0 && chartCard({
-      title: "Use of the busiest links", about: "Share of the bandwidth, over 100 ms.", format: asPercent, stepped: true,
+      title: "Use of the busiest links", about: "Share of the bandwidth over 100 ms, or over longer where it is under 2%.", format: asPercent, stepped: true,
       series: overTime(busiest, "use"),
     }),
     deepest.length > 0 && chartCard({
@@ -53,7 +53,8 @@ function linksSection({ bin, series, busiest, deepest, lossiest }) {
     portCard("Busiest links", busiest, ["port", "bandwidth", "use", "bytes"]),
     portCard("Deepest queues", deepest, ["port", "queue", "wait", "drops"]),
     lossiest.length > 0 && portCard("Where packets were dropped", lossiest, ["port", "bandwidth", "use", "queue", "drops"], true),
-    note("links.csv, beside this page, has these totals for every link. simclock trace --format links has them over time."),
+    element("p", { class: "note wide" }, "links.csv, beside this page, has these totals for every link. ",
+      element("code", {}, "simclock trace --format links"), " has them over time."),
   ];
 }
 
@@ -68,7 +69,7 @@ function paceSection({ bin, slowdown, moments, held_by: heldBy }) {
   const overWall = (label, column) => ({ label, points: moments.map((moment) => ({ x: moment[0], y: moment[column] })) });
   const culprits = (kind) => {
     const rows = Object.entries(heldBy[kind] ?? {}).sort((a, b) => b[1] - a[1]).slice(0, 10);
-    return card({ title: `Which ${kind}s held the clock back` }, rows.length === 0 ? note("None was seen to.") : table([
+    return card({ title: `Which ${kind}s held the clock back` }, rows.length === 0 ? note(`No ${kind} stood out.`) : table([
       [kind, ([name]) => name], ["#wall time", ([, seconds]) => asDuration(seconds)], ["#share", ([, seconds]) => asPercent(seconds / wall)],
     ], rows));
   };

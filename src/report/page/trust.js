@@ -61,7 +61,7 @@ function tiles() {
     summary.wall_seconds > 0 && tile("Wall time", asDuration(summary.wall_seconds), `slowdown ${Number((summary.slowdown ?? 0).toPrecision(3))}`),
     tile("Guests", asCount(run.guests.length), summary.hosts > 0 && `on ${counted(summary.hosts, "host")}`),
     tile("Packets", asRounded(run.sent), `${asCount(run.dropped)} dropped`),
-    roundTrip?.p50 && tile("Median round trip", asDuration(roundTrip.p50), `99th percentile ${asDuration(roundTrip.p99)}`),
+    roundTrip?.p50 && tile("Median round trip", asDuration(roundTrip.p50), `p99 ${asDuration(roundTrip.p99)}`),
     tile("Most lateness", asDuration(run.lateness[1]), `window ${asDuration(run.window)}`),
     summary.tcp && tile("TCP retransmits", asCount(summary.tcp.retransmits), counted(summary.tcp.timeouts, "timeout")));
 }

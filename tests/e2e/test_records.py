@@ -1,0 +1,145 @@
+"""verify, trace, logs and diff on real runs. tshark and a second reader are the referees."""
+
+import shutil
+import subprocess
+from collections import Counter
+from decimal import Decimal
+from pathlib import Path
+
+import pytest
+
+from harness import wait_for
+from record_reader import read_records
+
+MIXED = Path(__file__).with_name("mixed_traffic.yaml")
+EPOCH = 1_893_456_000
+
+
+def pcap_of(simclock, run, *options):
+    file = simclock.fresh_path("capture")
+    with file.open("wb") as out:
+        assert simclock.spawn(["trace", run.dir, "--format", "pcap", *options], stdout=out).wait() == 0
+    return file
+
+
+def tshark(file, *fields):
+    checks = [word for protocol in ("ip", "tcp", "udp") for word in ("-o", f"{protocol}.check_checksum:TRUE")]
+    words = [word for field in fields for word in ("-e", field)]
+    command = ["tshark", "-n", "-r", file, *checks, "-T", "fields", "-E", "occurrence=f", *words]
+    lines = subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines()
+    return [dict(zip(fields, line.split("\t"))) for line in lines]
+
+
+def virtual_ns(frame):
+    return int((Decimal(frame["frame.time_epoch"]) - EPOCH) * 10**9)
+
+
+def packets_in(pcap):
+    data, at = pcap.read_bytes(), 24
+    while at < len(data):
+        size = int.from_bytes(data[at + 8 : at + 12], "little")
+        yield data[at + 16 : at + 16 + size]
+        at += 16 + size
+
+
+@pytest.mark.parametrize("level", ["headers", "full"])
+def test_tshark_finds_virtual_times_good_checksums_and_nothing_malformed(simclock, level):
+    run = simclock.run(MIXED, set=f"trace={level}")
+    checksums = ["ip.checksum.status", "tcp.checksum.status", "udp.checksum.status", "icmp.checksum.status"]
+    frames = tshark(pcap_of(simclock, run), "frame.time_epoch", "ip.len", "_ws.malformed", *checksums)
+
+    rows = run.trace()
+    assert [(virtual_ns(frame), int(frame["ip.len"])) for frame in frames] == [(r["sent_ns"], r["bytes"]) for r in rows]
+    assert {row["protocol"] for row in rows} == {"tcp", "udp", "icmp"}
+    assert not [frame for frame in frames if frame["_ws.malformed"]]
+    bad, good, unverified = "0", "1", "2"
+    for field in checksums:
+        seen = {frame[field] for frame in frames}
+        assert bad not in seen, field
+        if level == "full":
+            assert good in seen, field
+    assert all(frame["ip.checksum.status"] == good for frame in frames)
+    assert level == "headers" or all(frame["tcp.checksum.status"] != unverified for frame in frames)
+
+
+def test_every_trace_level_has_one_digest_and_headers_are_the_start_of_the_full_packets(simclock):
+    runs = {level: simclock.run(MIXED, set=f"trace={level}") for level in ["off", "headers", "full"]}
+    assert len({run.digest for run in runs.values()}) == 1
+    for run in runs.values():
+        run.verify()
+    headers, full = (list(packets_in(pcap_of(simclock, runs[level]))) for level in ["headers", "full"])
+    assert len(headers) == len(full) == runs["off"].summary["packets"]["sent"]
+    assert all(whole.startswith(start) for start, whole in zip(headers, full))
+    assert "trace: headers" in simclock("trace", runs["off"].dir, status=2).stderr
+
+
+def test_a_guests_capture_shows_the_round_trips_that_it_measured(simclock):
+    run = simclock.run(MIXED, set="trace=full")
+    frames = tshark(pcap_of(simclock, run, "--guest", "pinger"), "icmp.resptime")
+    captured = [float(frame["icmp.resptime"]) for frame in frames if frame["icmp.resptime"]]
+    printed = [float(line.split("time=")[1].split()[0]) for line in run.stdout("pinger").split("\n") if "time=" in line]
+    assert len(printed) > 20
+    assert captured == pytest.approx(printed, abs=0.1)
+
+
+@pytest.mark.parametrize("settings", [["trace=headers", "window=300us"], ["trace=full"]])
+def test_a_reader_written_to_the_docs_agrees(simclock, settings):
+    run = simclock.run(MIXED, hosts=2, set=settings)
+    packets, digest = read_records(run.dir)
+    assert digest == run.digest
+    assert Counter(packet.data for packet in packets) == Counter(packets_in(pcap_of(simclock, run)))
+    names = ["db", "load", "pinger", "talker"]
+    assert Counter(
+        (p.sent, p.delivered if p.fate == "delivered" else "", names[p.source], names[p.destination], p.size, p.fate)
+        for p in packets
+    ) == Counter((r["sent_ns"], r["delivered_ns"], r["src"], r["dst"], r["bytes"], r["fate"]) for r in run.trace())
+
+
+def test_link_figures_add_up_to_the_trace(simclock):
+    run = simclock.run(MIXED, hosts=2)
+    rows, samples = run.trace(), run.trace(format="links")
+    fates = Counter(row["fate"] for row in rows)
+    assert fates["queue_full"] and fates["loss"] and fates["partition"]
+    assert sum(sample["drops"] for sample in samples) == fates["queue_full"] + fates["loss"]
+    to_load = sum(row["bytes"] for row in rows if row["dst"] == "load" and row["fate"] == "delivered")
+    assert sum(sample["bytes"] for sample in samples if sample["to"] == "load") == to_load
+
+
+def test_verify_fails_on_damaged_and_missing_records(simclock):
+    run = simclock.run(MIXED, hosts=2)
+    assert run.digest in run.verify().stdout
+    tape = max((run.dir / "records").glob("*.tape"), key=lambda file: file.stat().st_size)
+    data = bytearray(tape.read_bytes())
+    data[len(data) // 2] ^= 1
+    tape.write_bytes(data)
+    assert tape.name in simclock("verify", run.dir, status=1).stdout
+    assert tape.name in simclock("trace", run.dir, status=1).stderr
+    shutil.rmtree(run.dir / "records")
+    simclock("verify", run.dir, status=1)
+    assert "not a results folder" in simclock("verify", simclock.folder, status=2).stderr
+
+
+def test_logs_merge_output_and_can_follow_a_run(simclock):
+    run = simclock.start(MIXED)
+    wait_for((run.dir / "records/manifest.json").exists, "the run to start")
+    followed = simclock("logs", run.dir, follow=True).stdout
+    run.wait()
+    assert followed == simclock("logs", run.dir).stdout
+
+    lines = [line.split(maxsplit=3) for line in followed.splitlines()]
+    times = [Decimal(line[0]) for line in lines]
+    assert times == sorted(times)
+    assert {line[1] for line in lines} == {"db", "load", "pinger", "talker"}
+    assert ["talker", "stderr", "trouble"] in [line[1:] for line in lines]
+    only_pinger = simclock("logs", run.dir, "ping*").stdout.splitlines()
+    assert [line.partition(" stdout ")[2] for line in only_pinger] == run.stdout("pinger").splitlines()
+
+
+def test_diff_finds_the_first_packet_that_a_change_touches(simclock):
+    plain, again = simclock.run(MIXED), simclock.run(MIXED, hosts=2)
+    assert "the same" in simclock("diff", plain.dir, again.dir).stdout
+    changed = simclock.run(MIXED.read_text().replace("at: 2s", "at: 1900ms"))
+    first = next(row for row in changed.trace() if row["fate"] == "partition")
+    said = simclock("diff", plain.dir, changed.dir, status=1).stdout
+    assert f"part at {first['sent_ns'] / 1e9:.9f} s, in a packet" in said
+    assert "pinger" in said and "partition" in said
