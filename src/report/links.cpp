@@ -63,7 +63,10 @@ class Samples final : public records::RecordVisitor {
     const Bandwidth bandwidth = bandwidth_at(sample.port, start);
     const auto use_since = [&](Instant from) { return use_of(bandwidth, sample.packets, sample.bytes, end - from); };
     const Instant from = use_since(start) < kUseOfASampleThatGathered ? previous : start;
-    take_({sample.port, from, start, {sample.packets, sample.bytes, sample.drops, sample.peak_queue_bytes, use_since(from)}});
+    take_({sample.port,
+           from,
+           start,
+           {sample.packets, sample.bytes, sample.drops, sample.peak_queue_bytes, use_since(from)}});
   }
 
   [[nodiscard]] Bandwidth bandwidth_at(PortId port, Instant at) const {
