@@ -1,11 +1,12 @@
 #include "guest/kernel/core/timer.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace simclock::kernel {
 namespace {
 
-// A wide heap is shallow, and each level that an entry moves writes to one more timer's cache line.
+// A wide heap is shallow, so an entry moves through few cache lines.
 constexpr size_t kArity = 4;
 
 }  // namespace
@@ -16,16 +17,15 @@ void Timer::set(Instant deadline) {
     return;
   }
   if (deadline_ == kNever) {
-    position_ = queue_.heap_.size();
-    queue_.heap_.emplace_back();
+    handle_ = queue_.add();
   }
   deadline_ = deadline;
-  queue_.settle(position_, {deadline, queue_.next_order_++, this});
+  queue_.settle(queue_.positions_[handle_], {deadline, queue_.next_order_++, this, handle_});
 }
 
 void Timer::remove() {
   deadline_ = kNever;
-  queue_.remove(position_);
+  queue_.remove(handle_);
 }
 
 void TimerQueue::fire_next() {
@@ -40,10 +40,24 @@ void TimerQueue::trace_footprint(Footprint& footprint) const {
     footprint.add(heap_.data(), (1 + kArity) * sizeof(Entry));
     footprint.add(*heap_.front().timer);
     footprint.add(&heap_.back(), 2 * sizeof(Entry));
+    footprint.add(&positions_[heap_.front().handle], sizeof(uint32_t));
   }
 }
 
-void TimerQueue::remove(size_t position) {
+uint32_t TimerQueue::add() {
+  if (free_handle_ == kNoHandle) {
+    free_handle_ = positions_.size();
+    positions_.push_back(kNoHandle);
+  }
+  const uint32_t handle = free_handle_;
+  free_handle_ = std::exchange(positions_[handle], heap_.size());
+  heap_.emplace_back();
+  return handle;
+}
+
+void TimerQueue::remove(uint32_t handle) {
+  const size_t position = std::exchange(positions_[handle], free_handle_);
+  free_handle_ = handle;
   const Entry last = heap_.back();
   heap_.pop_back();
   if (position < heap_.size()) {
@@ -73,7 +87,7 @@ void TimerQueue::settle(size_t position, const Entry& entry) {
 
 void TimerQueue::place(size_t position, const Entry& entry) {
   heap_[position] = entry;
-  entry.timer->position_ = position;
+  positions_[entry.handle] = position;
 }
 
 }  // namespace simclock::kernel

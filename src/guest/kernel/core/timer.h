@@ -35,7 +35,7 @@ class Timer {
 
   TimerQueue& queue_;
   Instant deadline_ = kNever;
-  uint32_t position_ = 0;
+  uint32_t handle_ = 0;  // While it is set.
 };
 
 class TimerQueue {
@@ -50,19 +50,28 @@ class TimerQueue {
     Instant deadline;
     uint64_t order;
     Timer* timer;
+    uint32_t handle;
 
     bool operator<(const Entry& other) const {
       return deadline != other.deadline ? deadline < other.deadline : order < other.order;
     }
   };
 
-  void remove(size_t position);
+  static constexpr uint32_t kNoHandle = ~uint32_t{0};
+
+  // Makes a hole at the end of the heap, and gives a handle for it.
+  uint32_t add();
+  void remove(uint32_t handle);
   // Puts the entry in the hole at `position`, or wherever above or below it the heap's order needs.
   void settle(size_t position, const Entry& entry);
   void place(size_t position, const Entry& entry);
 
   Instant next_deadline_ = kNever;
   std::vector<Entry> heap_;
+  // Each handle's place in the heap, or the next free handle. Kept in the timers, it would make every entry that moves
+  // write to a cold page.
+  std::vector<uint32_t> positions_;
+  uint32_t free_handle_ = kNoHandle;
   uint64_t next_order_ = 0;
 };
 
