@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/result.h"
 #include "guest/kernel/files/file.h"
 
@@ -29,6 +30,13 @@ class DescriptorTable {
     return static_cast<size_t>(descriptor) < files_.size() ? files_[descriptor].get() : nullptr;
   }
   [[nodiscard]] Result<std::shared_ptr<File>> share_any(int descriptor) const;
+
+  // The descriptor is about to be used.
+  void prefetch(int descriptor) const {
+    if (descriptor < end()) {
+      simclock::prefetch(files_[descriptor]);
+    }
+  }
 
   // The lowest free number, within the owner's RLIMIT_NOFILE.
   Result<int> add(const Process& owner, std::shared_ptr<File> file, bool close_on_exec, int at_least = 0);

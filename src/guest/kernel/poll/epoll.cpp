@@ -1,6 +1,7 @@
 #include "guest/kernel/poll/epoll.h"
 
 #include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/poll/events.h"
 
 namespace simclock::kernel {
@@ -115,7 +116,7 @@ void Epoll::mark_ready(Entry& entry) {
   waiters.notify(EPOLLIN);
 }
 
-Result<int> Epoll::collect(UserPtr<epoll_event> events, int limit) {
+Result<int> Epoll::collect(const DescriptorTable& descriptors, UserPtr<epoll_event> events, int limit) {
   ReadyList still_level;  // These go to the back, so that a short array starves nobody.
   int count = 0;
   Status written;
@@ -127,6 +128,7 @@ Result<int> Epoll::collect(UserPtr<epoll_event> events, int limit) {
       if (!written) {
         break;
       }
+      descriptors.prefetch(entry.descriptor);
       ++count;
     }
     ready_.pop_front();

@@ -8,6 +8,8 @@
 
 namespace simclock::kernel {
 
+class DescriptorTable;
+
 // An epoll set. As in Linux, a file's wake-up only puts its entry on the ready list; what is reported is what the file
 // says when the list is collected.
 class Epoll final : public File {
@@ -19,7 +21,7 @@ class Epoll final : public File {
   Status modify(int descriptor, File& file, const epoll_event& interest);
   Status remove(int descriptor, File& file);
 
-  Result<int> collect(UserPtr<epoll_event> events, int limit);
+  Result<int> collect(const DescriptorTable& descriptors, UserPtr<epoll_event> events, int limit);
   void add_sleeper(Thread& thread);
 
   Events poll() override;
