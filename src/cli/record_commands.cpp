@@ -16,6 +16,7 @@
 #include "records/analysis/diff.h"
 #include "records/analysis/exports.h"
 #include "records/analysis/log_lines.h"
+#include "records/analysis/summary.h"
 #include "report/report.h"
 
 namespace simclock::cli {
@@ -114,6 +115,9 @@ void add_logs(CLI::App& app) {
   command->add_flag("-f,--follow", options->follow, "Keep printing until the run ends");
   command->add_flag("--strace", options->strace, "Include the system calls that `run --strace` recorded");
   command->callback([options] {
+    if (options->follow) {
+      records::wait_for_records(options->folder);
+    }
     const SavedRun run(options->folder);
     StandardOutput out;
     records::write_logs(run, options->filter(run), options->strace, options->follow, out);

@@ -56,8 +56,8 @@ void add_link_changes(const scenario::Network& network, Events& events) {
     const scenario::Link& link = network.links[change.link];
     const scenario::LinkSpec& spec = network.specs[change.spec];
     const std::string state = spec.down ? "down"
-                                        : fmt::format("now {:g} Gbit/s, {}, {:g}% loss",
-                                                      static_cast<double>(spec.bandwidth.bits_per_second) / 1e9,
+                                        : fmt::format("now {:g} Mbit/s, {}, {:g}% loss",
+                                                      static_cast<double>(spec.bandwidth.bits_per_second) / 1e6,
                                                       scenario::format_duration(spec.latency), spec.loss * 100);
     events.emplace(change.at,
                    fmt::format("Link {} to {} is {}", network.routers[link.a], network.routers[link.b], state));

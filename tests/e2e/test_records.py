@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 
-from harness import wait_for
 from record_reader import read_records
 
 MIXED = Path(__file__).with_name("mixed_traffic.yaml")
@@ -121,7 +120,6 @@ def test_verify_fails_on_damaged_and_missing_records(simclock):
 
 def test_logs_merge_output_and_can_follow_a_run(simclock):
     run = simclock.start(MIXED)
-    wait_for((run.dir / "records/manifest.json").exists, "the run to start")
     followed = simclock("logs", run.dir, follow=True).stdout
     run.wait()
     assert followed == simclock("logs", run.dir).stdout

@@ -133,7 +133,7 @@ void write_grants_csv(const SavedRun& run, const Filter& filter, ByteSink& out) 
   const std::vector<std::string> names = guest_fields(run);
   const auto format = [&](const Row& row, Text& text) {
     const auto& [guest, grant] = row;
-    if (filter.has(guest) && filter.has(grant.latest_read)) {
+    if (filter.has(guest) && filter.has(std::max(grant.horizon - 1ns, kStart))) {
       fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{}\n"), names[guest], to_ns(grant.horizon),
                      to_ns(grant.latest_read));
     }

@@ -1,6 +1,9 @@
 #include "records/analysis/summary.h"
 
+#include <thread>
+
 #include "records/store/json_file.h"
+#include "records/store/manifest.h"
 
 namespace simclock::records {
 
@@ -27,6 +30,14 @@ Summary read_summary(const std::filesystem::path& results) {
 
 bool is_running(const std::filesystem::path& results) {
   return !std::filesystem::exists(results / "summary.json") || read_summary(results).status == "running";
+}
+
+void wait_for_records(const std::filesystem::path& results) {
+  constexpr auto kTimeToStart = 10s;
+  const WallTime deadline = WallClock::now() + kTimeToStart;
+  while (!std::filesystem::exists(manifest_path(results)) && is_running(results) && WallClock::now() < deadline) {
+    std::this_thread::sleep_for(20ms);
+  }
 }
 
 }  // namespace simclock::records

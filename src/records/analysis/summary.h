@@ -21,4 +21,7 @@ Summary read_summary(const std::filesystem::path& results);
 // As far as the folder shows. A run that is just starting has no summary yet.
 bool is_running(const std::filesystem::path& results);
 
+// Gives a run that has only just been started the time to begin its records.
+void wait_for_records(const std::filesystem::path& results);
+
 }  // namespace simclock::records

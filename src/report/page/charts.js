@@ -24,7 +24,7 @@ const eventMarks = {
       ctx.moveTo(x, chartArea.top);
       ctx.lineTo(x, chartArea.bottom);
       ctx.stroke();
-      ctx.fillText(String(index + 1), x, chartArea.top - 4);
+      ctx.fillText(String(index + 1), x, chartArea.top - 7);
     });
     ctx.restore();
   },
@@ -86,7 +86,7 @@ function chartCard({ title, about, series, format, overWallTime, mayBeLog, fille
         y: valueAxis(log, format),
       },
       plugins: {
-        legend: { display: series.length > 1 || series[0].named, position: "bottom", labels: { boxWidth: 14, boxHeight: 2 } },
+        legend: { display: series.length > 1 || Boolean(series[0].named), position: "bottom", labels: { boxWidth: 14, boxHeight: 2 } },
         tooltip: { callbacks: {
           title: ([item]) => asInstant(item.parsed.x),
           label: (item) => `${item.dataset.label}: ${item.raw.y === null ? "none" : format(item.raw.y)}`,

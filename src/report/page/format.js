@@ -12,7 +12,7 @@ const asBytes = metric("B");
 const asBitRate = metric("bit/s");
 const asRounded = metric("");
 const asCount = (value) => value.toLocaleString("en");
-const asPercent = (value) => `${Number((value * 100).toPrecision(3))}%`;
+const asPercent = (value) => (value > 0 && value < 1e-5 ? "under 0.001%" : `${Number((value * 100).toPrecision(3))}%`);
 const asDuration = (seconds) => (seconds === 0 ? "0" : scaled(seconds, [[1, " s"], [1e-3, " ms"], [1e-6, " µs"], [1e-9, " ns"]]));
 const asInstant = (seconds) => `${Number(seconds.toFixed(9))} s`;
 const counted = (count, noun, plural = `${noun}s`) => `${asCount(count)} ${count === 1 ? noun : plural}`;

@@ -39,7 +39,8 @@ function promises() {
       ? ["good", "enforced", "The workers check every grant, and stop the run on a breach. To audit grants too, use trace: full."]
       : held("Every grant was audited."))],
     ["No packet is early, or more than a window late", resting(["not_early", "not_late", "fates"],
-      held(`Lateness ran from ${asDuration(lateness[0])} to ${asDuration(lateness[1])}, and the window is ${asDuration(window)}.`))],
+      held(lateness[1] === 0 ? "Every packet arrived on its nanosecond."
+        : `Lateness ran from ${asDuration(lateness[0])} to ${asDuration(lateness[1])}, and the window is ${asDuration(window)}.`))],
     ["Saved records are on two hosts", resting(["whole"], data.summary.copies >= 2
       ? held(`Saved until ${asInstant((data.summary.saved_until_ns ?? 0) / 1e9)}.`)
       : ["neutral", "one copy", "With one host, results are written but do not count as saved."])],
@@ -47,7 +48,7 @@ function promises() {
       held(lost ? `${counted(lost, "recovery", "recoveries")} from a checkpoint.` : "No recovery was needed."))],
     ["Timing does not depend on wall-clock speed", resting(["not_early", "not_late", "clocks"], measured
       ? ["doubt", "measured", `Real CPU time is charged to ${counted(measured, "guest")}, so another run will differ.`]
-      : held("The same scenario and seed give the same digest."))],
+      : held("Guests saw only virtual time, and no real CPU time was charged."))],
   ];
 }
 

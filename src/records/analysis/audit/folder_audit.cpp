@@ -94,7 +94,9 @@ void compare_totals(const Totals& claimed, const Totals& recorded, Findings& fin
 
 void check_summary(const SavedRun& run, const Totals& recorded, Findings& findings) {
   const Summary summary = read_summary(run.folder);
-  if (summary.status == "running") {
+  const Manifest now = read_manifest(run.folder);
+  const bool went_on = now.saved_until != run.manifest.saved_until || now.complete != run.manifest.complete;
+  if (summary.status == "running" || went_on) {
     findings.skip(Check::kSummary, "the run is still going on, or its coordinator died");
     return;
   }
