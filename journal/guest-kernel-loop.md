@@ -36,7 +36,7 @@ closed. It was not. `threads/everything_at_once.c` has ten threads in two proces
 the clock, and folds every register of every signal frame into its output. With two of its first three seeds the
 hash differed. The vDSO compares the time with the grant's limit just before it stops, and the flags from that
 comparison were in the frame of a signal that came at that stop. So a guest could see whether a timer or the horizon
-had stopped it. The vDSO now resets the flags, and 24 seeds of 24 agree.
+had stopped it. The vDSO now resets the flags, and 24 seeds of 24 agree (at 400 rounds a thread; the first three had 1,500).
 
 ## The time slice
 

@@ -5,17 +5,9 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/prefetch.h"
+
 namespace simclock {
-
-inline constexpr size_t kCacheLineBytes = 64;
-
-// Asks for the cache lines of a stretch of memory, which need not be mapped.
-inline void prefetch(uint64_t address, size_t bytes) {
-  for (uint64_t line = address & -kCacheLineBytes; line < address + bytes; line += kCacheLineBytes) {
-    // GCC drops a loop of nothing but __builtin_prefetch.
-    asm volatile("prefetcht0 (%0)" : : "r"(line));
-  }
-}
 
 // A short list of the memory that some work is likely to touch. Following pointers through cold objects costs one
 // cache miss after another; asking for them all at once costs little more than one.
@@ -37,7 +29,8 @@ class Footprint {
 
   void prefetch() const {
     for (size_t index = 0; index < count_; ++index) {
-      simclock::prefetch(stretches_[index] >> kSizeBits, stretches_[index] & kLargestStretch);
+      simclock::prefetch(reinterpret_cast<const void*>(stretches_[index] >> kSizeBits),
+                         stretches_[index] & kLargestStretch);
     }
   }
 

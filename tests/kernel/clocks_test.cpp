@@ -50,8 +50,8 @@ TEST(RealCpuWatch, OverloadIsMoreRealTimeThanVirtualTimeForAWhile) {
 
 TEST(RealCpuWatch, OnlyAClockThatStandsStillIsStuck) {
   EXPECT_FALSE(watch_after(100'000, 25ns).stuck());
-  EXPECT_FALSE(watch_after(29'000, 0ns).stuck());
-  EXPECT_TRUE(watch_after(31'000, 0ns).stuck());
+  EXPECT_FALSE(watch_after(14'000, 0ns).stuck());
+  EXPECT_TRUE(watch_after(16'000, 0ns).stuck());
 }
 
 }  // namespace

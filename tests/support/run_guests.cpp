@@ -8,7 +8,7 @@
 #include <CLI/CLI.hpp>
 #include <cinttypes>
 #include <cstdio>
-#include <ranges>
+#include <numeric>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
@@ -57,8 +57,8 @@ fs::path find_program(const std::string& name) {
   if (name.find('/') != std::string::npos) {
     return fs::absolute(name).lexically_normal();
   }
-  for (const auto folder : std::string_view{kGuestPath} | std::views::split(':')) {
-    if (fs::path path = fs::path(folder.begin(), folder.end()) / name; fs::exists(path)) {
+  for (const std::string& folder : CLI::detail::split(kGuestPath, ':')) {
+    if (fs::path path = fs::path(folder) / name; fs::exists(path)) {
       return path;
     }
   }

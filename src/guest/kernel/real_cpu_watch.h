@@ -12,7 +12,7 @@ class RealCpuWatch {
  public:
   // Above what starting a JVM takes, and far above the noise of sampling.
   static constexpr Duration kToleratedBacklog = 1s;
-  static constexpr Duration kLongestComputation = 120s;
+  static constexpr Duration kLongestComputation = 60s;
 
   // The guest was found computing at virtual time `now`; the sample stands for `span` of real time.
   void add_sample(Instant now, Duration span) {

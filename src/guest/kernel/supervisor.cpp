@@ -46,6 +46,7 @@ void Supervisor::apply(EventKind event) {
 
 void Supervisor::power_on() {
   powered_ = true;
+  kernel_.hostname = kernel_.spec().name;
   services_.power_on(kernel_.spec(), kernel_.now(), kernel_.random());
 }
 

@@ -114,7 +114,7 @@ Result<std::shared_ptr<AddressSpace>> Machine::new_address_space(const ElfInfo& 
 }
 
 void Machine::trace_footprint(Footprint& footprint) {
-  footprint.add(this, 2 * kCacheLineBytes);
+  footprint.add(this, 2 * kCacheLine);
   footprint.add(clock_);
   arena_of(hosts_.slot()).trace_footprint(footprint);
 }

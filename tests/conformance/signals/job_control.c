@@ -8,9 +8,11 @@ int main(void) {
   volatile int* beats = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   signal(SIGTSTP, SIG_DFL);
   pid_t child = fork();
-  while (child == 0) {
-    CHECK_EQ(usleep(1000), 0);
-    ++*beats;
+  if (child == 0) {
+    while (usleep(1000) == 0) {
+      ++*beats;
+    }
+    return 1;
   }
   CHECK_EQ(setpgid(child, 0), 0);
   CHECK(getpgid(child) == child && getsid(child) == getsid(0));

@@ -70,7 +70,7 @@ class Outbox {
   // A long grant stops for a drain when this is so, to keep the arena small.
   [[nodiscard]] bool full() const { return queue_.size() >= kFullBytes; }
   void drain(guest::Sink& sink);
-  void trace_footprint(Footprint& footprint) const { footprint.add(queue_.front(), 2 * kCacheLineBytes); }
+  void trace_footprint(Footprint& footprint) const { footprint.add(queue_.front(), 2 * kCacheLine); }
 
  private:
   static constexpr size_t kFullBytes = 64 << 10;

@@ -32,10 +32,10 @@ void Thread::wait_on(WaitQueue& queue, Events events) {
 
 void Thread::trace_footprint(Footprint& footprint) const {
   footprint.add(this, reinterpret_cast<const char*>(&context.registers + 1) - reinterpret_cast<const char*>(this));
-  footprint.add(&process_, kCacheLineBytes);
-  footprint.add(process_.memory.get(), 2 * kCacheLineBytes);
+  footprint.add(&process_, kCacheLine);
+  footprint.add(process_.memory.get(), 2 * kCacheLine);
   footprint.add(process_.descriptors.get(), 1);
-  footprint.add(call.file.get(), 2 * kCacheLineBytes);
+  footprint.add(call.file.get(), 2 * kCacheLine);
 }
 
 void Thread::sleep() {

@@ -38,7 +38,7 @@ NetworkStack::~NetworkStack() = default;
 
 void NetworkStack::trace_footprint(Footprint& footprint) const {
   footprint.add(*this);
-  footprint.add(parts_.get(), sizeof parts_->ip + sizeof parts_->tcp + kCacheLineBytes);
+  footprint.add(parts_.get(), sizeof parts_->ip + sizeof parts_->tcp + kCacheLine);
 }
 
 void NetworkStack::receive(ByteView packet) {
