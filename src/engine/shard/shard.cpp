@@ -105,9 +105,9 @@ void Shard::run_round(Instant limit) {
   const Instant start = std::clamp(next_event(), clock_, limit);
   segments_.reach(start);
   // What this round's guests and later stages send to this shard's inbound ports must not be due within the round.
-  const Instant until =
-      std::min({limit, segments_.interval_end(), std::max(start, grid_.point_from(clock_)) + own_lookahead_.from_guests,
-                start + own_lookahead_.from_shared});
+  const Instant until = std::min({limit, segments_.interval_end(), pacer_.next_showing(start),
+                                  std::max(start, grid_.point_from(clock_)) + own_lookahead_.from_guests,
+                                  start + own_lookahead_.from_shared});
   const Instant guests_until = grid_.point_from(until);
   forwarder_.run(Stage::kInbound, until);
   guests_.run(std::min(guests_until, end_));

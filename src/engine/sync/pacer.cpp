@@ -27,6 +27,8 @@ Pacer::Pacer(Exchange& exchange, const Layout& layout, ShardId shard, Grid grid,
       desk_(exchange.desk(party_)),
       grid_(grid),
       may_spin_(may_spin) {
+  // Progress is read from the clock too, even with nobody else to tell.
+  Duration least_outbound = 10ms;
   for (ShardId other = 0; other < exchange.shard_count(); ++other) {
     if (other == shard) {
       continue;
@@ -34,13 +36,12 @@ Pacer::Pacer(Exchange& exchange, const Layout& layout, ShardId shard, Grid grid,
     peers_.push_back({other, layout.lookahead[other][shard]});
     least_inbound_ = std::min(least_inbound_, peers_.back().lookahead.least());
     const Duration outbound = layout.lookahead[shard][other].least();
-    least_outbound_ = std::min(least_outbound_, outbound);
+    least_outbound = std::min(least_outbound, outbound);
     if (exchange.party_of(other) == exchange.relay()) {
       least_to_other_hosts_ = std::min(least_to_other_hosts_, outbound);
     }
   }
-  // Progress is read from the clock too, even with nobody else to tell.
-  least_outbound_ = std::min<Duration>(least_outbound_, 10ms);
+  stride_ = std::max(least_outbound / kShowingsInALookahead, 1ns);
 }
 
 Instant Pacer::horizon() {
@@ -61,7 +62,7 @@ Instant Pacer::horizon() {
 
 void Pacer::publish(Instant clock) {
   published_ = clock;
-  next_publication_ = clock + least_outbound_ / kShowingsInALookahead;
+  next_publication_ = clock + stride_;
   exchange_.publish_clock(shard_, clock);
   if (clock >= next_relay_call_) {
     call_relay();

@@ -23,6 +23,12 @@ class Pacer {
     }
   }
 
+  // Where a round whose first event is at `start` should stop, so that the others hear of progress while they can use
+  // it. If they have yet to hear of the quiet stretch before `start`, that comes first.
+  [[nodiscard]] Instant next_showing(Instant start) const {
+    return start >= next_publication_ ? start : start + stride_;
+  }
+
   // The shard has reached the horizon that it knew, or a hold.
   void stopped(const Outlook& outlook);
 
@@ -50,7 +56,7 @@ class Pacer {
   bool may_spin_;
   std::vector<Peer> peers_;
   Duration least_inbound_ = kForever;
-  Duration least_outbound_ = kForever;
+  Duration stride_;
   Duration least_to_other_hosts_ = kForever;
 
   Instant published_ = kNotStarted;
