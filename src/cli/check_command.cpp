@@ -1,6 +1,4 @@
 #include <fmt/format.h>
-#include <sched.h>
-#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -9,6 +7,7 @@
 
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "cluster/coordinator/preflight.h"
 #include "engine/plan/cost_model.h"
 #include "engine/planner.h"
 #include "scenario/units.h"
@@ -20,15 +19,6 @@ using scenario::format_duration;
 
 // An alternative is mentioned only if it is predicted to take at most this share of the time.
 constexpr double kWorthMentioning = 0.8;
-
-engine::PlanRequest request_for(const HostOptions& options) {
-  cpu_set_t allowed;
-  sched_getaffinity(0, sizeof allowed, &allowed);
-  const engine::HostOffer offer{.cores = static_cast<uint32_t>(CPU_COUNT(&allowed)),
-                                .memory_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE)),
-                                .core_limit = options.cores};
-  return {.hosts = std::vector(options.hosts, offer), .placement = options.placement()};
-}
 
 void print_row(std::string_view name, const std::string& value) { fmt::print("{:<11} {}\n", name, value); }
 
@@ -111,7 +101,9 @@ void print_alternatives(scenario::Scenario& scenario, const engine::Planner& pla
 
 void check(const ScenarioOptions& scenario_options, const HostOptions& host_options) {
   scenario::Scenario scenario = scenario_options.load();
-  const engine::PlanRequest request = request_for(host_options);
+  const engine::PlanRequest request =
+      cluster::preflight(scenario, {.placement = host_options.placement(), .core_limit = host_options.cores},
+                         host_options.cluster_file, host_options.hosts);
   const engine::Planner planner(scenario);
   const engine::Plan plan = planner.plan(request);
   for (const std::string& warning : scenario.warnings) {

@@ -34,7 +34,7 @@ std::string receive_setup(Channel& channel, uint64_t length) {
 
 // Only the kernels take part in opening a connection, so a busy agent does not add to the time.
 std::optional<Duration> time_round_trip(const HostAddress& address) {
-  constexpr int kTries = 5;
+  constexpr int kTries = 3;
   Duration least = kForever;
   try {
     for (int attempt = 0; attempt < kTries; ++attempt) {
@@ -85,6 +85,7 @@ Agent::Agent(const fs::path& data_folder, const Key& key) : data_folder_(fs::abs
 }
 
 void Agent::serve(const FileDescriptor& listener) {
+  Channel::warm_up();
   while (true) {
     try {
       FileDescriptor socket = accept_from(listener);
@@ -135,6 +136,7 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   for (const std::string& file : inquiry.files) {
     facts.fingerprints[file] = fingerprint_of(file);
   }
+  facts.round_trip = inquiry.neighbour ? time_round_trip(*inquiry.neighbour) : std::nullopt;
   run->describe(facts);
   say(*channel, facts, {kTimeToJoin});
 
@@ -147,8 +149,8 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   } catch (const std::exception& error) {
     return say(*channel, Joined{.refusal = error.what()}, {kTimeToJoin});
   }
-  const auto round_trip = join.time_against ? time_round_trip(join.addresses.at(*join.time_against)) : std::nullopt;
-  say(*channel, Joined{.vote = run->vote(), .round_trip = round_trip}, {kTimeToJoin});
+
+  say(*channel, Joined{.vote = run->vote()}, {kTimeToJoin});
   break_when_cut_off(channel->descriptor(), kTimeoutsToKeepWorking * session.directory.host_timeout);
   session.link = std::make_shared<Duplex>(std::move(channel));
   follow_orders(*run, std::make_shared<const Session>(std::move(session)));

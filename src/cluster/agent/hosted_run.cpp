@@ -39,9 +39,13 @@ std::shared_ptr<const Setup> HostedRun::join(const Join& join, const std::string
   const fs::path& folder = store_.folder();
   const std::scoped_lock lock(mutex_);
   if (!setup_file.empty()) {
+    storing_setup_ = {};
     fs::create_directories(folder / kLogsFolder);
-    write_file_durably(folder / kSetupFile, as_view(setup_file));
-    sync_path(folder.parent_path());
+    // It need only be on disk by the first commit, and the workers can start meanwhile.
+    storing_setup_ = std::async(std::launch::async, [folder, setup_file] {
+      write_file_durably(folder / kSetupFile, as_view(setup_file));
+      sync_path(folder.parent_path());
+    });
   }
   if (!join.adopts.empty()) {
     store_.adopt(path_inside(folder.parent_path(), join.adopts));
@@ -92,6 +96,9 @@ void HostedRun::commit(Work& work, const Commit& order) {
   Vote vote = vote_file_.vote();
   if (!vote.accept(order.ledger, order.manifest)) {
     return;
+  }
+  if (storing_setup_.valid()) {
+    storing_setup_.get();
   }
   save(work.assignment, std::move(vote));
   work.assignment.tell(Accepted{order.ledger.version.sequence});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 #include <memory>
 #include <optional>
 
@@ -49,6 +50,7 @@ class HostedRun {
   std::mutex mutex_;
   FileStore store_;
   VoteFile vote_file_;
+  std::future<void> storing_setup_;
   Lane janitor_;  // Removing gigabytes must not hold up a vote.
   std::optional<Work> work_;
 };

@@ -18,17 +18,6 @@ namespace fs = std::filesystem;
 
 constexpr const char* kThisProgram = "/proc/self/exe";
 
-// The number after `label` in a file such as /proc/meminfo.
-std::optional<uint64_t> number_in(const fs::path& file, const std::string& label = "") {
-  const std::string text = read_if_there(file);
-  const size_t found = text.find(label);
-  uint64_t number = 0;
-  if (found == std::string::npos || !(std::istringstream(text.substr(found + label.size())) >> number)) {
-    return std::nullopt;
-  }
-  return number;
-}
-
 void apply_control_groups(Capacity& capacity) {
   const std::string groups = read_if_there("/proc/self/cgroup");
   const size_t unified = groups.find("0::/");
@@ -49,6 +38,13 @@ void apply_control_groups(Capacity& capacity) {
       capacity.cores = std::clamp<uint64_t>(quota / period, 1, capacity.cores);
     }
   }
+}
+
+// The first page holds the linker's hash of the whole program, and reading all 60 MB would double a small run's time.
+uint64_t build_of(const fs::path& program) {
+  uint64_t id = stamp_of(program).value_or(FileStamp{}).size;
+  read_range(program, 0, 4096, [&](ByteView page) { id = hash64(page, id); });
+  return id;
 }
 
 }  // namespace
@@ -94,7 +90,7 @@ std::optional<std::string> find_defect() {
 
 fs::path worker_program() { return fs::read_symlink(kThisProgram).parent_path() / "simclock-worker"; }
 
-uint64_t build_id() { return mix64(fingerprint_of(kThisProgram)) ^ fingerprint_of(worker_program()); }
+uint64_t build_id() { return mix64(build_of(kThisProgram)) ^ build_of(worker_program()); }
 
 void raise_descriptor_limit() {
   rlimit limit{};

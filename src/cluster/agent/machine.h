@@ -23,7 +23,7 @@ std::optional<std::string> find_defect();
 // simclock-worker, beside this program.
 std::filesystem::path worker_program();
 
-// Equal only where this program and its worker are the same, byte for byte.
+// Equal only where this program and its worker are both the same.
 uint64_t build_id();
 
 void raise_descriptor_limit();

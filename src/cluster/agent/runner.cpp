@@ -8,6 +8,7 @@
 #include "base/overloaded.h"
 #include "cluster/agent/core_claim.h"
 #include "cluster/agent/machine.h"
+#include "cluster/agent/worker_usage.h"
 
 namespace simclock::cluster {
 namespace {
@@ -102,16 +103,19 @@ void Runner::run(const std::stop_token& stop) {
 }
 
 void Runner::report_until(const std::stop_token& stop) {
-  WallTime told_at;
+  WallTime measured_at;
   int64_t told_interval = -1;
   while (!stop.stop_requested()) {
     mailbox_.run_next(kLookEvery, stop);
     engine::HostProgress progress = engine_->progress();
-    const int64_t interval = slowest_interval(progress);
-    if (interval != told_interval || WallClock::now() >= told_at + kTellEvery) {
-      told_at = WallClock::now();
-      told_interval = interval;
-      assignment_.tell(Heartbeat{std::move(progress)});
+    const bool due = WallClock::now() >= measured_at + kTellEvery;
+    if (due) {
+      measured_at = WallClock::now();
+      usage_ = measure_workers();
+    }
+    if (const int64_t interval = slowest_interval(progress);
+        std::exchange(told_interval, interval) != interval || due) {
+      assignment_.tell(Heartbeat{std::move(progress), usage_});
     }
   }
 }
@@ -166,7 +170,7 @@ void Runner::on_event(engine::Finished event) {
   outcome_.failures.insert(outcome_.failures.end(), event.failures.begin(), event.failures.end());
   outcome_.reports.merge(event.reports);
   if (++finished_ == shards_) {
-    assignment_.tell(Heartbeat{engine_->progress()});
+    assignment_.tell(Heartbeat{engine_->progress(), usage_});
     assignment_.tell(Done{std::move(outcome_)});
   }
 }

@@ -46,6 +46,7 @@ class Runner {
   size_t checkpointed_ = 0;
   size_t finished_ = 0;
   Outcome outcome_;
+  WorkerUsage usage_;
 
   Mailbox mailbox_;
   std::jthread thread_;

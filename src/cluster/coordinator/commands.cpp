@@ -8,7 +8,6 @@
 #include "cluster/agent/hosted_run.h"
 #include "cluster/agent/machine.h"
 #include "cluster/coordinator/coordinator.h"
-#include "cluster/coordinator/host_files.h"
 #include "cluster/coordinator/site.h"
 #include "scenario/shadow/output_layout.h"
 #include "scenario/units.h"
@@ -49,19 +48,8 @@ Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std:
                  const scenario::Scenario& scenario, const RunSettings& settings, uint32_t local_hosts) {
   Site site(invocation.cluster_file, folder.path(), local_hosts, id);
   Placer placer(scenario, settings);
-  auto own_part = std::async(std::launch::async, [&] {
-    return Setup{.scenario = scenario, .settings = settings, .build = build_id(), .bundle = pack_bundle(scenario)};
-  });
-  std::vector<Contact> contacts = survey(site.directory(), files_taken_from_hosts(scenario));
-  Setup setup = own_part.get();
-  setup.hosts = contacts.size();
-  setup.fingerprints = usual_fingerprints(contacts);
-  for (const scenario::Guest& guest : scenario.guests) {
-    if (guest.host.value_or(0) >= setup.hosts) {
-      throw InputError(fmt::format("guest {} asks for host {}, but the run has only {} (numbered from 0)", guest.name,
-                                   guest.host.value_or(0), setup.hosts));
-    }
-  }
+  placer.start_planner();
+  auto [setup, contacts] = site.survey_for_new_run(scenario, settings);
   const fs::path& cluster_file = invocation.cluster_file;
   return coordinate(invocation, folder, site, SetupFile(std::move(setup)), placer,
                     {.run = id, .cluster_file = cluster_file.empty() ? "" : fs::absolute(cluster_file)},
@@ -111,6 +99,7 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
     beginning.seed = History{};
   }
   Placer placer(setup.setup.scenario, setup.setup.settings);
+  placer.start_planner();
   beginning.contacts.resize(surveyed.size());
   in_parallel(surveyed.size(), surveyed.size(), [&](size_t host, size_t) {
     beginning.contacts[host] = surveyed[host].channel ? inquire(site.directory(), host, setup.fingerprinted_files())

@@ -53,9 +53,14 @@ std::vector<std::string> SetupFile::fingerprinted_files() const {
 
 Contact inquire(const Directory& directory, HostId host, const std::vector<std::string>& files,
                 const std::stop_token& stop) {
+  Inquiry inquiry{files};
+  if (const HostId next = (host + 1) % directory.addresses.size();
+      next != host && !directory.addresses[next].host.empty()) {
+    inquiry.neighbour = directory.addresses[next];
+  }
   Contact contact;
   try {
-    contact.channel = directory.call(host, Inquiry{files}, stop);
+    contact.channel = directory.call(host, inquiry, stop);
     contact.facts = hear<Facts>(*contact.channel, {kTimeToAnswer, stop});
   } catch (const NetworkError& error) {
     contact.reject(error.what());

@@ -59,11 +59,7 @@ Summary Coordinator::run(Beginning beginning, const std::function<int()>& interr
 void Coordinator::connect(Beginning& beginning) {
   std::vector<Contact>& contacts = beginning.contacts;
   const auto join_of = [&](HostId host) {
-    Join join{host, directory_.addresses, directory_.host_timeout, 0, beginning.adopts};
-    if (const HostId next = (host + 1) % contacts.size(); next != host && !directory_.addresses[next].host.empty()) {
-      join.time_against = next;
-    }
-    return join;
+    return Join{host, directory_.addresses, directory_.host_timeout, 0, beginning.adopts};
   };
   in_parallel(contacts.size(), contacts.size(),
               [&](size_t host, size_t) { enlist(contacts[host], join_of(host), setup_); });
@@ -90,6 +86,7 @@ void Coordinator::loop(const std::function<int()>& interrupts) {
       if (const WallTime now = WallClock::now(); now >= ticked_at + kTickEvery) {
         leader_.tick(ticked_at = now);
         watch_guests();
+        watch_balance(now);
         for (const int asked = interrupts(); interrupts_seen < asked; ++interrupts_seen) {
           leader_.interrupt();
         }
@@ -112,6 +109,19 @@ void Coordinator::watch_guests() {
   }
 }
 
+void Coordinator::watch_balance(WallTime now) {
+  const Term* term = leader_.term();
+  if (term == nullptr) {
+    return;
+  }
+  const auto sketch = [&](const Measurements& measured) { return placer_.sketch(term->team().members, measured); };
+  if (auto measured = balancer_.review(now, sketch)) {
+    placer_.note_measurements(std::move(*measured));
+    reporter_.on_move();
+    leader_.replan();
+  }
+}
+
 void Coordinator::fail_later(const std::string& reason) {
   mailbox_.post([this, reason] { leader_.end({Verdict::Kind::kFailed, reason}); });
 }
@@ -125,6 +135,7 @@ engine::Plan Coordinator::plan(const Hosts& members) {
   readers_.clear();
   engine::Plan plan = placer_.plan(members);
   reporter_.on_plan(members, plan);
+  balancer_.begin_epoch(plan);
   return plan;
 }
 
@@ -180,7 +191,7 @@ void Coordinator::publish(const Ledger& ledger) {
 }
 
 void Coordinator::on_joined(HostId host, const Contact& contact) {
-  placer_.note_host(host, contact);
+  placer_.note_host(host, contact.facts);
   reporter_.on_joined(host, contact.facts);
   leader_.on_connected(host, placer_.machine_of(host), contact.joined.vote);
 }
@@ -191,6 +202,7 @@ void Coordinator::on_notice(HostId host, const Notice& notice) {
   const auto* heartbeat = std::get_if<Heartbeat>(&notice.body);
   if (heartbeat != nullptr && notice.epoch == leader_.epoch() && leader_.term() != nullptr) {
     reporter_.on_heartbeat(host, *heartbeat);
+    balancer_.update(host, *heartbeat, WallClock::now());
     if (const auto clock = reporter_.board().clock()) {
       leader_.on_progress(*clock);
     }

@@ -37,6 +37,7 @@ class Coordinator final : private World, private HostLink::Listener {
   void connect(Beginning& beginning);
   void loop(const std::function<int()>& interrupts);
   void watch_guests();
+  void watch_balance(WallTime now);
   void fail_later(const std::string& reason);
 
   void send(HostId host, const Order& order) override { links_[host].send(order); }
@@ -58,6 +59,7 @@ class Coordinator final : private World, private HostLink::Listener {
   Reporter& reporter_;
   Mailbox mailbox_;
   Leader leader_;
+  Balancer balancer_;
   std::optional<Ledger> committed_;
   bool caught_up_ = false;
   std::deque<HostLink> links_;

@@ -1,35 +1,85 @@
 #include "cluster/coordinator/placer.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
+#include "base/error.h"
+#include "scenario/units.h"
+
 namespace simclock::cluster {
+namespace {
 
-Placer::Placer(const scenario::Scenario& scenario, RunSettings settings)
-    : settings_(std::move(settings)),
-      planner_(std::async(std::launch::async, [&] { return std::make_shared<const engine::Planner>(scenario); })) {}
+// No program runs in less, so a run that is refused for this could not have worked.
+constexpr uint64_t kLeastBytesPerGuest = 500'000;
 
-void Placer::note_host(HostId host, const Contact& contact) {
-  const Capacity& capacity = contact.facts.capacity;
+void apply(const Measurements& measured, engine::PlanRequest& request) {
+  request.guest_load = measured.guest_load;
+  for (const auto& [host, speed] : measured.speed) {
+    request.hosts[host].speed = speed;
+  }
+}
+
+void check_memory(const scenario::Scenario& scenario, const std::map<uint32_t, uint64_t>& free_by_machine) {
+  uint64_t free = 0;
+  for (const auto& [machine, bytes] : free_by_machine) {
+    free += bytes;
+  }
+  if (const uint64_t needed = scenario.guests.size() * kLeastBytesPerGuest; free < needed) {
+    throw InputError(fmt::format("the hosts have {} of memory free, and {} guests need at least {}",
+                                 scenario::format_bytes(free), scenario.guests.size(), scenario::format_bytes(needed)));
+  }
+}
+
+}  // namespace
+
+void check_pinned_hosts(const scenario::Scenario& scenario, size_t hosts) {
+  for (const scenario::Guest& guest : scenario.guests) {
+    if (const uint32_t host = guest.host.value_or(0); host >= hosts) {
+      throw InputError(fmt::format("guest {} has `host: {}`, but hosts are numbered from 0 and the run has only {}",
+                                   guest.name, host, hosts));
+    }
+  }
+}
+
+void Placer::start_planner() {
+  planner_ = std::async(std::launch::async, [this] { return std::make_shared<const engine::Planner>(scenario_); });
+}
+
+void Placer::note_host(HostId host, const Facts& facts) {
+  const Capacity& capacity = facts.capacity;
   const uint32_t machine = machines_.try_emplace(capacity.machine, machines_.size()).first->second;
   memory_[machine] = std::max(memory_[machine], capacity.memory_bytes);
   offers_.resize(std::max<size_t>(offers_.size(), host + 1));
   offers_[host] = {.cores = capacity.cores, .machine = machine, .core_limit = settings_.core_limit};
-  if (contact.joined.round_trip) {
-    round_trips_.insert(std::ranges::upper_bound(round_trips_, *contact.joined.round_trip), *contact.joined.round_trip);
+  if (facts.round_trip) {
+    round_trips_.insert(std::ranges::upper_bound(round_trips_, *facts.round_trip), *facts.round_trip);
   }
 }
 
-engine::Plan Placer::plan(const Hosts& members) {
+engine::PlanRequest Placer::request(const Hosts& members) const {
   engine::PlanRequest request{.hosts = offers_, .placement = settings_.placement};
+  std::map<uint32_t, uint64_t> usable_memory;
   for (HostId host = 0; host < request.hosts.size(); ++host) {
     engine::HostOffer& offer = request.hosts[host];
-    offer.cores = members.contains(host) ? offer.cores : 0;
-    offer.memory_bytes = memory_[offer.machine];
+    if (members.contains(host)) {
+      offer.memory_bytes = usable_memory[offer.machine] = memory_.at(offer.machine);
+    } else {
+      offer.cores = 0;
+    }
   }
+  check_memory(scenario_, usable_memory);
   if (!round_trips_.empty()) {
     request.host_round_trip = std::max(request.host_round_trip, round_trips_[round_trips_.size() / 2]);
   }
-  return planner_.get()->plan(request);
+  apply(measured_, request);
+  return request;
+}
+
+engine::Plan Placer::sketch(const Hosts& members, const Measurements& measured) const {
+  engine::PlanRequest what_if = request(members);
+  apply(measured, what_if);
+  return planner_.get()->sketch(what_if);
 }
 
 }  // namespace simclock::cluster

@@ -4,31 +4,44 @@
 #include <map>
 #include <memory>
 
-#include "cluster/coordinator/contact.h"
+#include "cluster/coordinator/balancer.h"
+#include "cluster/store/setup.h"
 #include "engine/planner.h"
 
 namespace simclock::cluster {
 
-// Tells the planner what is known of the hosts.
+// Throws InputError if a guest's `host` is not one of the run's.
+void check_pinned_hosts(const scenario::Scenario& scenario, size_t hosts);
+
+// Tells the planner what is known of the hosts and the guests.
 class Placer {
  public:
-  // Starts to work out routes in the background. `scenario` must outlive it.
-  Placer(const scenario::Scenario& scenario, RunSettings settings);
+  // `scenario` must outlive it.
+  Placer(const scenario::Scenario& scenario, RunSettings settings)
+      : scenario_(scenario), settings_(std::move(settings)) {}
 
-  void note_host(HostId host, const Contact& contact);
+  // Starts to work out routes in the background. It must be called before a plan is asked for.
+  void start_planner();
+
+  void note_host(HostId host, const Facts& facts);
+  void note_measurements(Measurements measured) { measured_ = std::move(measured); }
   // A small number that hosts on one machine share.
   [[nodiscard]] uint32_t machine_of(HostId host) const { return offers_.at(host).machine; }
 
-  // Throws InputError if the guests cannot fit.
-  engine::Plan plan(const Hosts& members);
+  // Both throw InputError if the guests cannot fit.
+  [[nodiscard]] engine::PlanRequest request(const Hosts& members) const;
+  [[nodiscard]] engine::Plan plan(const Hosts& members) const { return planner_.get()->plan(request(members)); }
+  [[nodiscard]] engine::Plan sketch(const Hosts& members, const Measurements& measured) const;
 
  private:
+  const scenario::Scenario& scenario_;
   RunSettings settings_;
   std::shared_future<std::shared_ptr<const engine::Planner>> planner_;
   std::vector<engine::HostOffer> offers_;
   std::map<uint64_t, uint32_t> machines_;
   std::map<uint32_t, uint64_t> memory_;  // The most that each machine has had free, since our own guests take some.
-  std::vector<Duration> round_trips_;
+  std::vector<Duration> round_trips_;    // In order.
+  Measurements measured_;
 };
 
 }  // namespace simclock::cluster

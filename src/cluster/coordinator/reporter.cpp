@@ -16,6 +16,14 @@ ProgressLine last_progress(const ResultsFolder& folder) {
   return lines.empty() ? ProgressLine{} : lines.back();
 }
 
+// Rethrows the task's failure.
+bool is_ready(std::future<void>& task) {
+  if (task.valid() && task.wait_for(0s) == std::future_status::ready) {
+    task.get();
+  }
+  return !task.valid();
+}
+
 int64_t interval_of(int64_t nanoseconds) { return nanoseconds / records::kInterval.count(); }
 
 }  // namespace
@@ -37,7 +45,7 @@ Reporter::Reporter(ResultsFolder& folder, const scenario::Scenario& scenario, Su
   summary_.hosts = hosts_.size();
   summary_.copies = std::min<size_t>(hosts_.size(), 2);
   describe_scenario(summary_, scenario_);
-  folder_.write(summary_);
+  folder_.write(summary_, /*synced=*/false);
 }
 
 void Reporter::on_joined(HostId host, const Facts& facts) {
@@ -64,6 +72,8 @@ void Reporter::on_rejected(HostId host, const std::string& problem) {
   }
 }
 
+void Reporter::on_move() { observer_.on_news("the load is uneven, so guests are being moved"); }
+
 void Reporter::on_plan(const Hosts& members, const engine::Plan& plan) {
   board_.begin_epoch(plan);
   for (HostId host = 0; host < hosts_.size(); ++host) {
@@ -81,7 +91,7 @@ void Reporter::on_plan(const Hosts& members, const engine::Plan& plan) {
 void Reporter::on_heartbeat(HostId host, const Heartbeat& heartbeat) {
   board_.update(host, heartbeat.progress, WallClock::now());
   uint64_t& peak = usage_[host_name(host)].peak_memory_bytes;
-  peak = std::max(peak, heartbeat.memory_bytes);
+  peak = std::max(peak, heartbeat.usage.memory_bytes);
 }
 
 void Reporter::on_shown(const Ledger& ledger, const Shown& shown) {
@@ -137,22 +147,22 @@ void Reporter::tick(const Leader& leader) {
   if (!line.held_by_host.empty()) {
     usage_[line.held_by_host].held_back_seconds += line.wall_seconds - last_line_.wall_seconds;
   }
-  // The summary goes first, so that it never says less than progress.jsonl has.
-  if (summary_is_stale_ || line.epoch != summary_.epoch) {
-    write_summary(leader);
+  // A slow disk must not keep this thread from the hosts.
+  if ((summary_is_stale_ || line.epoch != summary_.epoch) && is_ready(summary_written_)) {
+    refresh_summary(leader);
+    summary_written_ = std::async(std::launch::async, [this, summary = summary_] { folder_.write(summary); });
   }
   folder_.append(last_line_ = line);
   observer_.on_progress(line, summary_);
 }
 
-void Reporter::write_summary(const Leader& leader) {
+void Reporter::refresh_summary(const Leader& leader) {
   summary_.epoch = leader.epoch().number;
   summary_.messages_between_hosts = earlier_messages_ + board_.messages_between_hosts();
   if (leader.has_led()) {
     describe_recoveries(summary_, leader.recoveries());
   }
   describe_wall_time(summary_, wall_seconds());
-  folder_.write(summary_);
   summary_is_stale_ = false;
 }
 
@@ -181,7 +191,9 @@ Summary Reporter::conclude(const Leader& leader, const Verdict& verdict, const S
   }
   folder_.append(last_line_ = describe_now(leader));
   write_usage();
-  write_summary(leader);
+  refresh_summary(leader);
+  summary_written_ = {};
+  folder_.write(summary_);
   return summary_;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <map>
 
 #include "cluster/coordinator/account.h"
@@ -28,6 +29,7 @@ class Reporter {
   void on_joined(HostId host, const Facts& facts);
   void on_lost(HostId host, const std::string& cause);
   void on_rejected(HostId host, const std::string& problem);
+  void on_move();
   void on_plan(const Hosts& members, const engine::Plan& plan);
   void on_heartbeat(HostId host, const Heartbeat& heartbeat);
   void on_shown(const Ledger& ledger, const Shown& shown);
@@ -41,7 +43,7 @@ class Reporter {
   [[nodiscard]] ProgressLine describe_now(const Leader& leader) const;
   void blame(ProgressLine& line, const Leader& leader) const;
   [[nodiscard]] double wall_seconds() const { return earlier_.wall_seconds + seconds(WallClock::now() - began_); }
-  void write_summary(const Leader& leader);
+  void refresh_summary(const Leader& leader);
   void write_usage() const;
 
   ResultsFolder& folder_;
@@ -58,6 +60,7 @@ class Reporter {
   std::optional<Outcome> outcome_;
   std::map<std::string, Usage::Host> usage_;
   Hosts rejected_;
+  std::future<void> summary_written_;
 };
 
 }  // namespace simclock::cluster

@@ -5,8 +5,9 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "cluster/agent/agent.h"
 #include "cluster/agent/machine.h"
+#include "cluster/coordinator/host_files.h"
+#include "cluster/coordinator/placer.h"
 #include "scenario/limits.h"
 
 namespace simclock::cluster {
@@ -74,6 +75,17 @@ void Site::reap() {
   if (local_) {
     local_->reap();
   }
+}
+
+std::pair<Setup, std::vector<Contact>> Site::survey_for_new_run(const scenario::Scenario& scenario,
+                                                                const RunSettings& settings) const {
+  const uint32_t hosts = directory_.addresses.size();
+  check_pinned_hosts(scenario, hosts);
+  auto contacts = std::async(std::launch::async, [&] { return survey(directory_, files_taken_from_hosts(scenario)); });
+  Channel::warm_up();
+  std::pair result{Setup{scenario, settings, hosts, build_id(), {}, pack_bundle(scenario)}, contacts.get()};
+  result.first.fingerprints = usual_fingerprints(result.second);
+  return result;
 }
 
 std::vector<Contact> Site::survey_run() {

@@ -22,6 +22,9 @@ class Site {
   [[nodiscard]] std::vector<HostEntry> host_entries() const;
   void reap();
 
+  // Takes the hosts' programs and libraries as those that the run uses. Throws InputError.
+  [[nodiscard]] std::pair<Setup, std::vector<Contact>> survey_for_new_run(const scenario::Scenario& scenario,
+                                                                          const RunSettings& settings) const;
   // For a run that exists. Hosts keep their numbers whatever their order in the cluster file now, so this may reorder
   // the directory, and leave gaps in it.
   std::vector<Contact> survey_run();

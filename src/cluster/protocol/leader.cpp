@@ -23,6 +23,16 @@ constexpr Duration kPatienceAfterInterrupt = 5s;
 
 const Verdict kSuperseded{Verdict::Kind::kSuperseded, "another coordinator has taken over the run"};
 
+std::string left_out(const Ledger& ledger, const Hosts& members) {
+  std::vector<std::string> names;
+  for (const auto& [host, disk] : ledger.electorates.empty() ? Electorate{} : ledger.electorates.back()) {
+    if (!members.contains(host)) {
+      names.push_back(host_name(host));
+    }
+  }
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
 }  // namespace
 
 void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
@@ -300,8 +310,8 @@ void Leader::begin_term(const Election& election, History history) {
   if (!latest_) {
     recoveries_.inherit(history.ledger.recoveries);
   }
-  recoveries_.resumed_from(
-      std::min(history.ledger.checkpoint.at, history.ledger.outcome ? history.ledger.outcome->end : kNever));
+  const Ledger& ledger = history.ledger;
+  recoveries_.resumed_from(ledger.outcome ? ledger.outcome->end : ledger.checkpoint.at, left_out(ledger, team.members));
   history.ledger.recoveries = recoveries_.entries();
   latest_ = term_.emplace(std::move(team), policy_, std::move(history), std::move(plan), election.holdings(), now_)
                 .proposal();

@@ -131,10 +131,18 @@ struct Trouble {
   SIMCLOCK_FIELDS(kind, reason, peer)
 };
 
+// Summed over a host's workers.
+struct WorkerUsage {
+  uint64_t memory_bytes = 0;
+  Duration running{};
+  Duration queued{};  // Ready to run, while something else had the core.
+  SIMCLOCK_FIELDS(memory_bytes, running, queued)
+};
+
 struct Heartbeat {
   engine::HostProgress progress;
-  uint64_t memory_bytes = 0;  // Of its workers.
-  SIMCLOCK_FIELDS(progress, memory_bytes)
+  WorkerUsage usage;
+  SIMCLOCK_FIELDS(progress, usage)
 };
 
 struct Notice {

@@ -23,12 +23,14 @@ class RecoveryLog {
       resumed_ = false;
     }
     Recovery& entry = entries_.back();
-    entry.lost += (entry.lost.empty() ? "" : ", ") + lost;
+    entry.lost = entry.lost.empty() ? lost : entry.lost;
     entry.cause += (entry.cause.empty() ? "" : "; ") + cause;
   }
 
-  void resumed_from(Instant checkpoint) {
+  // `left_out`: the last epoch's members that are not in the new one. Only now is it known which end of a cut goes.
+  void resumed_from(Instant checkpoint, const std::string& left_out) {
     if (since_ && !resumed_) {
+      entries_.back().lost = left_out.empty() ? entries_.back().lost : left_out;
       entries_.back().resumed_from = checkpoint;
       entries_.back().at = std::max(entries_.back().at, checkpoint);
       resumed_ = true;

@@ -14,9 +14,10 @@ Term::Term(Team team, const Policy& policy, History inherited, engine::Plan plan
   for (const engine::ShardSummary& shard : plan_.shards) {
     team_.runners.insert(shard.host);
   }
+  // Nothing is shown before a commit, so the workers need not wait for this epoch's first.
+  restore_.send(team_, Obtain::Purpose::kRestore, holdings_.to_restore(team_, inherited.manifest, plan_, now));
+  start_when_restored(inherited, now);
   propose_members(std::move(inherited), now);
-  // Nothing is shown before a commit, so the workers need not wait for this first one.
-  restore_.send(team_, Obtain::Purpose::kRestore, holdings_.to_restore(team_, proposal().manifest, plan_, now));
 }
 
 void Term::propose_members(History inherited, WallTime now) {
@@ -80,11 +81,7 @@ void Term::on_gathered(const Gathered& gathered) {
 }
 
 void Term::advance(WallTime now, bool caught_up, const std::vector<Recovery>& recoveries) {
-  if (!started_ && restore_.done()) {
-    start_workers();
-    next_checkpoint_ = std::min(next_checkpoint_, now + policy_.checkpoint_every);
-    repair_.send(team_, Obtain::Purpose::kKeep, holdings_.to_keep(team_, proposal(), now));
-  }
+  start_when_restored(proposal(), now);
   logs_.advance(caught_up);
   advance_checkpoint(now);
   if (!committer_.busy()) {
@@ -92,10 +89,14 @@ void Term::advance(WallTime now, bool caught_up, const std::vector<Recovery>& re
   }
 }
 
-void Term::start_workers() {
+void Term::start_when_restored(const History& history, WallTime now) {
+  if (started_ || !restore_.done()) {
+    return;
+  }
   started_ = true;
-  const Manifest& manifest = proposal().manifest;
-  team_.send(team_.runners, Start{plan_, manifest.id, manifest.network_pieces});
+  team_.send(team_.runners, Start{plan_, history.manifest.id, history.manifest.network_pieces});
+  next_checkpoint_ = std::min(next_checkpoint_, now + policy_.checkpoint_every);
+  repair_.send(team_, Obtain::Purpose::kKeep, holdings_.to_keep(team_, history, now));
 }
 
 void Term::advance_checkpoint(WallTime now) {

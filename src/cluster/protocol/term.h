@@ -50,7 +50,7 @@ class Term {
 
  private:
   void propose_members(History inherited, WallTime now);
-  void start_workers();
+  void start_when_restored(const History& history, WallTime now);
   void advance_checkpoint(WallTime now);
   void commit_news(WallTime now, const std::vector<Recovery>& recoveries);
   [[nodiscard]] std::optional<Outcome> joint_outcome() const;

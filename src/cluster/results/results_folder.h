@@ -31,8 +31,8 @@ class ResultsFolder {
   // Up to `bytes` from the end of progress.jsonl, in whole lines.
   [[nodiscard]] std::vector<ProgressLine> recent_progress(uint64_t bytes) const;
 
-  // Readers see the old file or the new one. A summary that is not `running` is also synced.
-  void write(const Summary& summary) const;
+  // Readers see the old file or the new one. After a power loss, that holds only for a summary that was synced.
+  void write(const Summary& summary, bool synced = true) const;
   void write(const std::vector<HostEntry>& hosts) const;
   void write(const Usage& usage) const;
   void append(const ProgressLine& line);

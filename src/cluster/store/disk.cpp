@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <sstream>
 
 #include "base/file_descriptor.h"
 #include "cluster/store/checksum.h"
@@ -31,6 +32,16 @@ std::string read_if_there(const fs::path& file) {
   } catch (const std::system_error&) {
     return {};
   }
+}
+
+std::optional<uint64_t> number_in(const fs::path& file, const std::string& label) {
+  const std::string text = read_if_there(file);
+  const size_t found = text.find(label);
+  uint64_t number = 0;
+  if (found == std::string::npos || !(std::istringstream(text.substr(found + label.size())) >> number)) {
+    return std::nullopt;
+  }
+  return number;
 }
 
 bool read_range(const fs::path& file, uint64_t offset, uint64_t length, const std::function<void(ByteView)>& on_chunk) {

@@ -25,6 +25,9 @@ std::optional<FileStamp> stamp_of(const std::filesystem::path& file);
 // Empty if it cannot be read.
 std::string read_if_there(const std::filesystem::path& file);
 
+// The number after `label` in a file such as /proc/meminfo.
+std::optional<uint64_t> number_in(const std::filesystem::path& file, const std::string& label = "");
+
 // Hands over `length` bytes from `offset` in chunks. Returns false if the file cannot give them all.
 bool read_range(const std::filesystem::path& file, uint64_t offset, uint64_t length,
                 const std::function<void(ByteView)>& on_chunk);

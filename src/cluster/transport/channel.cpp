@@ -87,6 +87,8 @@ std::unique_ptr<Channel> Channel::answer(FileDescriptor socket, const Key& key, 
   return channel;
 }
 
+void Channel::warm_up() { shared_context(); }
+
 Channel::Channel(FileDescriptor socket, const Key& key)
     : socket_(std::move(socket)), key_(key), tls_(SSL_new(shared_context()), SSL_free) {
   ensure(tls_ != nullptr, "OpenSSL is out of memory");

@@ -19,6 +19,9 @@ class Channel final : public engine::PeerLink {
   static std::unique_ptr<Channel> dial(const HostAddress& address, const Key& key, const Patience& patience);
   static std::unique_ptr<Channel> answer(FileDescriptor socket, const Key& key, const Patience& patience);
 
+  // Starts OpenSSL, which takes milliseconds, so that the first channel need not.
+  static void warm_up();
+
   Channel(FileDescriptor socket, const Key& key);
   ~Channel() override;
 

@@ -21,8 +21,9 @@ using Fingerprints = std::map<std::string, uint64_t>;
 
 // Answered with Facts. The caller may then hang up, or send Join.
 struct Inquiry {
-  std::vector<std::string> files;  // To take fingerprints of.
-  SIMCLOCK_FIELDS(files)
+  std::vector<std::string> files;        // To take fingerprints of.
+  std::optional<HostAddress> neighbour;  // To measure the round trip to.
+  SIMCLOCK_FIELDS(files, neighbour)
 };
 
 // The connection is then one of the epoch's links between hosts.
@@ -60,12 +61,13 @@ struct Facts {
   Capacity capacity;
   std::optional<std::string> defect;  // Why it cannot run guests at all.
   Fingerprints fingerprints;
+  std::optional<Duration> round_trip;
   // What it has of the run.
   std::optional<HostId> host;
   Vote vote;
   Inventory inventory;
   uint64_t setup_checksum = 0;  // 0 if it has no sound setup.
-  SIMCLOCK_FIELDS(wire_version, build, data_folder, capacity, defect, fingerprints, host, vote, inventory,
+  SIMCLOCK_FIELDS(wire_version, build, data_folder, capacity, defect, fingerprints, round_trip, host, vote, inventory,
                   setup_checksum)
 };
 
@@ -75,16 +77,15 @@ struct Join {
   std::vector<HostAddress> addresses;  // Of every host.
   Duration host_timeout{};
   uint64_t setup_bytes = 0;
-  std::string adopts;                  // Another run, whose records and checkpoints this one starts with.
-  std::optional<HostId> time_against;  // A host to measure the round trip to.
-  SIMCLOCK_FIELDS(host, addresses, host_timeout, setup_bytes, adopts, time_against)
+  std::string adopts;  // Another run, whose records and checkpoints this one starts with.
+
+  SIMCLOCK_FIELDS(host, addresses, host_timeout, setup_bytes, adopts)
 };
 
 struct Joined {
   std::optional<std::string> refusal;
   Vote vote;
-  std::optional<Duration> round_trip;
-  SIMCLOCK_FIELDS(refusal, vote, round_trip)
+  SIMCLOCK_FIELDS(refusal, vote)
 };
 
 // Answered with the bytes, in chunks. An empty chunk ends the answer early: the agent does not have them all.

@@ -2,6 +2,7 @@
 
 #include "base/serialize.h"
 #include "cluster/protocol/messages.h"
+#include "cluster/transport/bounded_input.h"
 #include "cluster/transport/greeting.h"
 
 namespace simclock::scenario {
@@ -23,12 +24,14 @@ std::string to_wire(const Message& message) {
 template <class Message>
 Message from_wire(ByteView bytes) {
   if constexpr (requires { Message::wire_version; }) {
-    if (bytes.size() < sizeof kWireVersion || load<uint32_t>(bytes.data()) != kWireVersion) {
+    if (bytes.size() < sizeof kWireVersion || simclock::load<uint32_t>(bytes.data()) != kWireVersion) {
       throw NetworkError("it runs a different build of simclock");
     }
   }
   try {
-    return decode<Message>(std::string(as_text(bytes)));
+    Message message{};
+    BoundedInput{bytes}(message);
+    return message;
   } catch (const std::exception&) {
     throw NetworkError("it sent a message that makes no sense");
   }

@@ -1,0 +1,75 @@
+#include "cluster/coordinator/balancer.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/coordinator/account.h"
+
+namespace simclock::cluster {
+namespace {
+
+// Four hosts of one worker, with three guests each.
+class BalancerTest : public testing::Test {
+ protected:
+  BalancerTest() {
+    for (HostId host = 0; host < 4; ++host) {
+      plan.shards.push_back({host, {3 * host, 3 * host + 1, 3 * host + 2}});
+    }
+    balancer.begin_epoch(plan);
+  }
+
+  // Each guest needs a third of a core, and host 0 gets `share` of its own. Returns whether guests were moved.
+  bool run(Duration span, double share) {
+    for (const WallTime end = now + span; now < end && !measured;) {
+      now += kStep;
+      const auto simulated = std::chrono::duration_cast<Duration>(kStep * share);
+      for (HostId host = 0; host < 4; ++host) {
+        Heartbeat& heartbeat = heartbeats[host];
+        heartbeat.progress.shards.resize(1, {.shard = host});
+        heartbeat.progress.shards[0].clock += simulated;
+        heartbeat.usage.running += simulated;
+        (host == 0 ? heartbeat.usage.queued : heartbeat.progress.shards[0].waited) += kStep - simulated;
+        balancer.update(host, heartbeat, now);
+      }
+      measured = balancer.review(now, [this](const Measurements&) { return alternative; });
+    }
+    return measured.has_value();
+  }
+
+  static constexpr Duration kStep = 100ms;
+  engine::Plan plan;
+  engine::Plan alternative{.shards = {{1, {0, 1, 2, 3}}, {2, {4, 5, 6, 7}}, {3, {8, 9, 10, 11}}}, .predicted_slowdown = 1.4};
+  Balancer balancer;
+  WallTime now;
+  std::map<HostId, Heartbeat> heartbeats;
+  std::optional<Measurements> measured;
+};
+
+TEST_F(BalancerTest, BlamesASlowHostAndNotItsGuests) {
+  EXPECT_FALSE(run(60s, 1));
+  EXPECT_TRUE(run(10s, 0.2));
+  const Measurements found = measured.value_or(Measurements{});
+  EXPECT_NEAR(found.speed.at(0), 0.2, 0.01);
+  EXPECT_EQ(found.speed.at(1), 1);
+  EXPECT_NEAR(found.guest_load.at(0), found.guest_load.at(11), 0.01);
+}
+
+TEST_F(BalancerTest, SitsOutSlowSpellsThatCostLessThanAMove) {
+  for (int spell = 0; spell < 10; ++spell) {
+    EXPECT_FALSE(run(2s, 0.2));
+    EXPECT_FALSE(run(6s, 1));
+  }
+}
+
+TEST_F(BalancerTest, WaitsLongerWhenThereIsMoreToMove) {
+  heartbeats[1].usage.memory_bytes = 6'000'000'000;
+  EXPECT_FALSE(run(20s, 0.2));
+  EXPECT_TRUE(run(30s, 0.2));
+}
+
+TEST_F(BalancerTest, StaysIfNoPlanIsBetter) {
+  alternative = plan;
+  EXPECT_FALSE(run(60s, 0.2));
+}
+
+}  // namespace
+}  // namespace simclock::cluster

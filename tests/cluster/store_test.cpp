@@ -1,0 +1,146 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "cluster/scratch_folder.h"
+#include "cluster/store/file_store.h"
+#include "cluster/store/log_format.h"
+#include "cluster/store/setup.h"
+#include "cluster/store/vote_file.h"
+#include "records/segment.h"
+
+namespace simclock::cluster {
+namespace {
+
+using testing::ElementsAre;
+using testing::Key;
+
+StoredFile stored(const std::string& name, const std::string& contents) {
+  return {name, contents.size(), hash64(as_view(contents))};
+}
+
+class FileStoreTest : public testing::Test {
+ protected:
+  FileStore::Source source_of(std::string contents) {
+    return [this, contents = std::move(contents)](uint64_t offset, const auto& on_chunk) {
+      asked_from.push_back(offset);
+      on_chunk(as_view(contents).subspan(offset));
+      return true;
+    };
+  }
+
+  ScratchFolder folder;
+  FileStore store{folder.path};
+  std::vector<uint64_t> asked_from;
+};
+
+TEST_F(FileStoreTest, FetchesOnlyWhatALogHasGrownBy) {
+  EXPECT_TRUE(store.fetch(stored("records/a", "one"), source_of("one")));
+  EXPECT_TRUE(store.fetch(stored("records/a", "one two"), source_of("one two")));
+  EXPECT_THAT(asked_from, ElementsAre(0, 3));
+  EXPECT_TRUE(store.holds(stored("records/a", "one t")));
+  EXPECT_FALSE(store.holds(stored("records/a", "one two three")));
+}
+
+TEST_F(FileStoreTest, NoticesThatACheckedFileHasChangedAndFetchesItWhole) {
+  EXPECT_TRUE(store.fetch(stored("records/a", "one"), source_of("one")));
+  folder.write("records/a", "ONE");
+  EXPECT_FALSE(store.holds(stored("records/a", "one")));
+  EXPECT_TRUE(store.fetch(stored("records/a", "one two"), source_of("one two")));
+  EXPECT_EQ(folder.read("records/a"), "one two");
+}
+
+TEST_F(FileStoreTest, ADamagedSourceSpoilsNothing) {
+  folder.write("records/a", "one");
+  EXPECT_FALSE(store.fetch(stored("records/a", "one two"), source_of("onX two")));
+  EXPECT_EQ(folder.read("records/a"), "one");
+  EXPECT_THAT(store.inventory(), ElementsAre(Key("records/a")));
+}
+
+TEST_F(FileStoreTest, PrunesOnlyOlderCheckpoints) {
+  const std::vector<CheckpointId> ids{{{1, 0xf0}, at_ns(900)}, {{2, 1}, at_ns(80)}, {{2, 1}, at_ns(700)}, {{10, 0}, at_ns(1)}};
+  for (const CheckpointId& id : ids) {
+    folder.write(id.folder() + "/piece", "x");
+  }
+  store.prune(ids[2]);
+  EXPECT_THAT(store.inventory(), ElementsAre(Key(ids[2].folder() + "/piece"), Key(ids[3].folder() + "/piece")));
+}
+
+TEST_F(FileStoreTest, RefusesNamesOutsideItsFolder) {
+  for (const std::string name : {"../a", "/etc/passwd", "records/../../a", ""}) {
+    EXPECT_THROW(store.fetch(stored(name, "x"), source_of("x")), std::invalid_argument) << name;
+  }
+}
+
+class VoteFileTest : public testing::Test {
+ protected:
+  VoteFileTest() {
+    vote = file.vote();
+    vote.promise(checkpoint.epoch);
+    vote.accept({.version = {checkpoint.epoch, 1}, .checkpoint = checkpoint}, Manifest{checkpoint, {{3, 4}}});
+    file.save(7, vote);
+  }
+
+  ScratchFolder folder;
+  VoteFile file{folder.path};
+  CheckpointId checkpoint{{2, 9}, kStart + 1s};
+  Vote vote;
+};
+
+TEST_F(VoteFileTest, OutlivesItsAgent) {
+  const VoteFile again(folder.path);
+  EXPECT_EQ(again.host(), 7U);
+  EXPECT_EQ(again.vote().disk, vote.disk);
+  EXPECT_EQ(again.vote().promised, checkpoint.epoch);
+  EXPECT_THAT(again.vote().accepted.value_or(History{}).manifest.unresolved, ElementsAre(std::pair(3, 4)));
+}
+
+TEST_F(VoteFileTest, DamageToAnyByteCostsTheVote) {
+  for (const std::string& name : {std::string("vote"), checkpoint.folder() + "/manifest"}) {
+    const std::string sound = folder.read(name);
+    for (size_t at = 0; at < sound.size(); at += 3) {
+      std::string damaged = sound;
+      damaged[at] ^= 1;
+      FileDescriptor::open(folder.path / name, O_WRONLY).write_all(as_view(damaged));
+      const VoteFile again(folder.path);
+      EXPECT_NE(again.vote().disk, vote.disk);
+      EXPECT_FALSE(again.vote().accepted);
+    }
+    folder.write(name, sound);
+  }
+}
+
+TEST_F(VoteFileTest, ARollBackUnderTheAgentCostsTheVoteForGood) {
+  const std::string old = folder.read("vote");
+  vote.promise({3, 0});
+  file.save(7, vote);
+  EXPECT_FALSE(file.void_if_tampered());
+  folder.write("vote", old);
+  EXPECT_TRUE(file.void_if_tampered());
+  EXPECT_NE(file.vote().disk, vote.disk);
+  EXPECT_NE(VoteFile(folder.path).vote().disk, vote.disk);
+}
+
+TEST(LogParser, GivesTheSameSegmentsHoweverTheBytesAreCutAndStopsAtDamage) {
+  Bytes log;
+  for (const auto& [shard, text] : {std::pair{3U, "first"}, {0U, "the second"}}) {
+    append(log, bytes_of(LogFrame::of(shard, std::strlen(text))));
+    append(log, as_view(text));
+  }
+  std::vector<std::string> seen;
+  const auto on_segment = [&](uint32_t shard, ByteView bytes) { seen.push_back(std::to_string(shard).append(as_text(bytes))); };
+  LogParser parser(100);
+  for (const uint8_t byte : log) {
+    parser.feed(bytes_of(byte), on_segment);
+  }
+  EXPECT_THAT(seen, ElementsAre("3first", "0the second"));
+  EXPECT_EQ(parser.rewind(), 100 + log.size());
+
+  const size_t second = sizeof(LogFrame) + 5;
+  log[second + offsetof(LogFrame, shard)] = 1;
+  LogParser other(0);
+  EXPECT_THROW(other.feed(log, on_segment), records::DamagedRecords);
+  EXPECT_EQ(other.rewind(), second);
+}
+
+}  // namespace
+}  // namespace simclock::cluster

@@ -1,0 +1,72 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <future>
+
+#include "base/random.h"
+#include "cluster/transport/wire.h"
+
+namespace simclock::cluster {
+namespace {
+
+const Patience kPatience{60s};
+
+class ChannelTest : public testing::Test {
+ protected:
+  std::unique_ptr<Channel> dial(const char* key) { return Channel::dial(address, Key(key), kPatience); }
+
+  FileDescriptor listener = listen_on({"127.0.0.1", 0});
+  HostAddress address{"127.0.0.1", local_port(listener)};
+  std::future<std::unique_ptr<Channel>> answered = std::async(
+      std::launch::async, [this] { return Channel::answer(accept_from(listener), Key("the right key\n"), kPatience); });
+};
+
+TEST_F(ChannelTest, CarriesMessagesOfAnySizeWithoutBlocking) {
+  const auto caller = dial("the right key\r\n");
+  const auto callee = answered.get();
+  Random random(1, "messages");
+  std::vector<Bytes> sent;
+  for (int count = 0; count < 300; ++count) {
+    random.fill(sent.emplace_back(random.below(uint64_t{1} << random.below(22))));
+    caller->send(sent.back());
+  }
+  std::vector<Bytes> received;
+  while (received.size() < sent.size()) {
+    caller->flush();
+    callee->receive([&](ByteView message) { received.emplace_back(message.begin(), message.end()); });
+  }
+  EXPECT_TRUE(received == sent);
+}
+
+TEST_F(ChannelTest, AwaitingOneMessageLeavesTheNextInTheSocket) {
+  const auto caller = dial("the right key");
+  const auto callee = answered.get();
+  caller->send(as_view("greeting"));
+  caller->send(as_view("first packet"));
+  EXPECT_EQ(as_text(callee->await_message(kPatience)), "greeting");
+  EXPECT_NO_THROW(await_socket(callee->descriptor(), POLLIN, kPatience));
+}
+
+TEST_F(ChannelTest, NeitherEndAcceptsAnotherKey) {
+  EXPECT_THAT([&] { dial("another key"); }, testing::ThrowsMessage<NetworkError>(testing::HasSubstr("different key")));
+  EXPECT_THROW(answered.get(), NetworkError);
+}
+
+TEST_F(ChannelTest, RefusesPlainText) {
+  connect_to(address, kPatience).write_all(as_view("GET / HTTP/1.0\r\n\r\n"));
+  EXPECT_THROW(answered.get(), NetworkError);
+}
+
+TEST_F(ChannelTest, AWaitEndsWhenStoppedOrWhenTheOtherEndGoes) {
+  const auto caller = dial("the right key");
+  const auto callee = answered.get();
+  std::jthread waiter([&](const std::stop_token& stop) { EXPECT_THROW(caller->await_message({kForever, stop}), NetworkError); });
+  waiter.request_stop();
+  waiter.join();
+  EXPECT_THROW(callee->await_message({}), NetworkError);
+}
+
+}  // namespace
+}  // namespace simclock::cluster

@@ -1,0 +1,205 @@
+"""Running on several hosts: what is written where, what is refused, and that nothing is left behind."""
+
+import os
+import shutil
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import SIMCLOCK, wait_for
+
+GREETERS = {"duration": "5s", "guests": {"a": {"count": 5, "run": "echo hello {{name}}"}}}
+# It never ends by itself, and forks, so that there are guests' processes to leave behind.
+ENDLESS = {
+    "duration": "1000h",
+    "guests": {"a": {"count": 3, "run": ["sh", "-c", "while sleep 0.1; do date; done"], "expect": "running"}},
+}
+
+
+def processes_in_groups(groups):
+    found = []
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        try:
+            state, _, group = stat.read_text().rpartition(")")[2].split()[:3]
+        except OSError:
+            continue
+        if int(group) in groups and state != "Z":
+            found.append(int(stat.parent.name))
+    return found
+
+
+def until_saved(run, nanoseconds=1):
+    wait_for(lambda: run.status is not None or any(line["saved_until_ns"] >= nanoseconds for line in run.progress), "records")
+    assert run.status is None, run.said
+
+
+def test_one_host_saves_nothing_and_says_so(simclock):
+    run = simclock.run(GREETERS)
+    assert (run.summary["copies"], run.summary["saved_until_ns"]) == (1, 0)
+    assert "nothing counts as saved" in run.said
+    assert run.stdout("a3") == "hello a3\n"
+
+
+def test_every_log_is_on_two_hosts(simclock):
+    run = simclock.run(GREETERS, hosts=4)
+    assert run.summary["copies"] == 2
+    assert run.summary["saved_until_ns"] == round(run.summary["virtual_seconds"] * 1e9) > 0
+    assert sum(host["guests"] for host in run.hosts) == 5
+    assert all(host["guests"] > 0 and host["address"].startswith("127.0.0.1:") for host in run.hosts)
+    copies = {}
+    for host in run.hosts:
+        for log in Path(host["data_dir"]).glob("runs/*/records/*"):
+            copies.setdefault(log.name, []).append(log.read_bytes())
+    assert len(copies) == 4
+    assert all(len(each) == 2 and each[0] == each[1] for each in copies.values())
+
+
+def test_forty_hosts_give_the_digest_of_one(simclock):
+    many = {**GREETERS, "guests": {"a": {"count": 40, "run": "ping -c 2 a{{(index + 7) % count}}"}}}
+    assert simclock.run(many, hosts=40, cores=1, host_timeout="60s").digest == simclock.run(many).digest
+
+
+def test_a_folder_that_holds_a_run_is_refused_and_kept(simclock):
+    first = simclock.run(GREETERS)
+    before = first.summary
+    assert "already holds a run" in simclock.run(GREETERS, out=first.dir, status=2).said
+    assert first.summary == before
+
+
+@pytest.mark.parametrize(
+    "options, complaint",
+    [
+        (dict(strace="nobody"), "no guest named 'nobody'"),
+        (dict(set="guests.a.host=2", hosts=2), "has `host: 2`"),
+        (dict(checkpoint_every="0"), "--checkpoint-every must be more than 0"),
+        (dict(host_timeout="1ms"), "--host-timeout must be at least"),
+    ],
+)
+def test_bad_input_leaves_no_folder(simclock, options, complaint):
+    run = simclock.run(GREETERS, status=2, **options)
+    assert complaint in run.said
+    assert not run.dir.exists()
+
+
+def test_too_few_descriptors_are_named(simclock):
+    words = ["run", simclock.scenario_file(GREETERS), "--out", "out"]
+    process = simclock.spawn(words, ["prlimit", "--nofile=64"], stderr=subprocess.PIPE)
+    assert b"only 64 file descriptors" in process.communicate()[1]
+    assert process.returncode == 2
+
+
+@pytest.mark.parametrize("sent", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+def test_no_process_outlives_the_coordinator(simclock, sent):
+    run = simclock.start(ENDLESS, hosts=3)
+    until_saved(run)
+    groups = {host["pid"] for host in run.hosts}
+    assert len(processes_in_groups(groups)) >= 6
+    run.process.send_signal(sent)
+    if sent == signal.SIGKILL:
+        wait_for(lambda: not processes_in_groups(groups), "the agents and workers to die")
+        assert "its coordinator has gone" in simclock("status", run.dir).stdout
+    else:
+        run.wait(status=1)
+        assert not processes_in_groups(groups)
+        assert run.summary["status"] == "interrupted"
+        assert run.summary["checkpoint_ns"] > 0
+        run.verify()
+
+
+def test_a_silent_host_stops_the_clock_and_is_named(simclock):
+    run = simclock.start(ENDLESS, hosts=3, host_timeout="1h")
+    until_saved(run)
+    os.killpg(run.hosts[1]["pid"], signal.SIGSTOP)
+    wait_for(lambda: "host1 has been silent" in simclock("status", run.dir).stdout, "status to name the host")
+    lines = len(run.progress)
+    wait_for(lambda: len(run.progress) > lines + 5, "more progress lines")
+    stopped_at = {line["virtual_ns"] for line in run.progress[lines:]}
+    assert len(stopped_at) == 1
+    os.killpg(run.hosts[1]["pid"], signal.SIGCONT)
+    until_saved(run, stopped_at.pop() + 10**9)
+    assert run.summary["recoveries"] == []
+
+
+def test_a_guest_that_never_gives_its_worker_back_is_named_and_fails_the_run(simclock):
+    hog = {"duration": "5s", "guests": {"hog": {"run": ["bash", "-c", "while :; do :; done"]}}}
+    run = simclock.run(hog, stuck_timeout="1s", status=1)
+    assert "guest hog on host0" in run.summary["reason"] and "cpu: measured" in run.summary["reason"]
+    assert any(line["held_by_guest"] == "hog" for line in run.progress)
+
+
+def test_keygen_makes_a_private_key_and_overwrites_none(simclock):
+    key = simclock.fresh_path("key")
+    simclock("keygen", key)
+    text = key.read_text()
+    assert key.stat().st_mode & 0o077 == 0 and len(text.strip()) == 64
+    simclock("keygen", key, status=2)
+    assert key.read_text() == text
+
+
+def test_an_agent_refuses_a_weak_key_and_a_port_in_use(simclock):
+    key = simclock.fresh_path("key")
+    key.write_text("secret\n")
+    assert "at least 16" in simclock("agent", listen="127.0.0.1:0", data="data", key_file=key, status=2).stderr
+    key.write_text("a secret that is long enough\n")
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        address = f"127.0.0.1:{taken.getsockname()[1]}"
+        assert "cannot listen" in simclock("agent", listen=address, data="data", key_file=key, status=2).stderr
+
+
+def refusals(rig, scenario):
+    """What `check` and `run` say, which must be the same."""
+    checked = rig.command("check", rig.tool.scenario_file(scenario), rig.tool.folder).wait(status=2)
+    run = rig.start(scenario).wait(status=2)
+    assert run.said == checked.said and not run.dir.exists()
+    return run.said
+
+
+def test_a_cluster_runs_one_experiment_after_another(make_rig, simclock):
+    rig = make_rig(2)
+    assert "of 2 hosts" in rig.command("check", simclock.scenario_file(GREETERS), simclock.folder).wait().said
+    runs = [rig.start(GREETERS, placement=placement).wait() for placement in ("spread", "auto")]
+    assert runs[0].digest == runs[1].digest == simclock.run(GREETERS).digest
+    assert [host["guests"] for host in runs[1].hosts] == [5, 0]
+    assert runs[1].summary["copies"] == 2 and "pid" not in runs[1].hosts[0]
+
+
+def test_every_unfit_host_is_named(make_rig):
+    rig = make_rig(4)
+    rig.kill_agent(1)
+    rig.fill_disk(2)
+    rig.kill_agent(3)
+    rig.key, right_key = rig.tool.fresh_path("key"), rig.key
+    rig.tool("keygen", rig.key)
+    rig.start_agent(3)
+    rig.key = right_key
+    said = refusals(rig, GREETERS)
+    assert "host0" not in said
+    assert "host1 (10.7.1.2:7400): Connection refused" in said
+    assert "host2 (10.7.2.2:7400): its disk has 0 B" in said
+    assert "host3 (10.7.3.2:7400): it has a different key" in said
+
+
+@pytest.mark.parametrize("file", ["/usr/bin/redis-server", "/lib/x86_64-linux-gnu/liblzf.so.1"])
+def test_a_host_whose_program_or_library_differs_is_named(make_rig, file):
+    rig = make_rig(3)
+    altered = rig.tool.fresh_path("altered")
+    altered.write_bytes(Path(file).read_bytes() + b"patched")
+    rig.kill_agent(0)
+    rig.start_agent(0, ["unshare", "--mount", "sh", "-c", f'mount --bind {altered} {file} && exec "$@"', "sh"])
+    said = refusals(rig, {"duration": "1s", "guests": {"db": {"run": "redis-server"}}})
+    assert "host0 (10.7.0.2:7400): its /" in said and f"{Path(file).name} differs" in said
+    assert "host1" not in said
+
+
+def test_a_host_with_another_build_is_named(make_rig):
+    rig = make_rig(2)
+    other = rig.tool.fresh_path("bin")
+    other.mkdir()
+    shutil.copy(SIMCLOCK, other)
+    shutil.copy("/bin/true", other / "simclock-worker")
+    rig.kill_agent(1)
+    rig.start_agent(1, program=other / "simclock")
+    assert "host1 (10.7.1.2:7400): it runs a different build" in refusals(rig, GREETERS)

@@ -1,0 +1,175 @@
+"""Recovery, resume and collect, one case at a time. test_faults.py tries them at random."""
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+import yaml
+
+from harness import ROOT, Simclock, wait_for
+
+BUSY = Path(__file__).with_name("busy.yaml")
+OFTEN = dict(checkpoint_every="100ms")
+
+
+@pytest.fixture(scope="module")
+def reference(tmp_path_factory):
+    return Simclock(tmp_path_factory.mktemp("reference")).run(BUSY)
+
+
+def until(run, condition):
+    wait_for(lambda: run.status is not None or any(map(condition, run.progress[-1:])), "the run to get further")
+    assert run.status is None, run.said
+    return run
+
+
+def checkpointed(run):
+    return until(run, lambda line: line["checkpoint_ns"] > 0 and line["saved_until_ns"] > 0)
+
+
+def crashed(run):
+    checkpointed(run).process.kill()
+    run.wait(status=None)
+    return run
+
+
+def test_a_lost_host_costs_only_what_followed_the_checkpoint(simclock, reference):
+    run = checkpointed(simclock.start(BUSY, hosts=3, **OFTEN))
+    os.kill(run.hosts[1]["pid"], signal.SIGKILL)
+    shutil.rmtree(run.hosts[1]["data_dir"], ignore_errors=True)
+    run.wait()
+    assert run.digest == reference.digest
+    [recovery] = run.summary["recoveries"]
+    assert recovery["lost"] == "host1"
+    assert 0 < recovery["resumed_from_ns"] <= recovery["at_ns"] and recovery["wall_seconds"] > 0
+    assert [(host["state"], host["guests"] > 0) for host in run.hosts][1] == ("lost", False)
+    # The lost copies have been made again, so either survivor has everything.
+    for name in ("records", "guests", "agents/host0"):
+        shutil.rmtree(run.dir / name)
+    simclock("collect", run.dir)
+    assert run.everything_guests_left() == reference.everything_guests_left()
+    run.verify()
+
+
+def test_old_checkpoints_are_removed(simclock):
+    run = until(simclock.start(BUSY, hosts=2, duration="1h", **OFTEN), lambda line: line["checkpoint_ns"] > 0)
+    [first, *_] = sorted(run.dir.glob("agents/host0/runs/*/checkpoints/*"))
+    wait_for(lambda: not first.exists(), "the first checkpoint to go")
+    assert list(run.dir.glob("agents/host0/runs/*/checkpoints/*"))
+
+
+def test_the_first_of_two_hosts_goes_on_alone_and_saves_no_more(simclock, reference):
+    run = checkpointed(simclock.start(BUSY, hosts=2, **OFTEN))
+    os.kill(run.hosts[1]["pid"], signal.SIGKILL)
+    summary = run.wait().summary
+    assert (summary["digest"], summary["copies"]) == (reference.digest, 1)
+    assert 0 < summary["saved_until_ns"] < summary["duration_ns"]
+    assert any("single copy" in warning for warning in summary["warnings"])
+    run.verify()
+
+
+def test_the_second_of_two_hosts_goes_on_only_by_hand_under_a_new_id(simclock, reference):
+    run = checkpointed(simclock.start(BUSY, hosts=2, host_timeout="2s", **OFTEN))
+    os.kill(run.hosts[0]["pid"], signal.SIGKILL)
+    failed = run.wait(status=1).summary
+    assert failed["status"] == "failed" and "no majority" in failed["reason"] and "host0" in failed["reason"]
+    assert failed["saved_until_ns"] > 0
+    run.verify()
+    shutil.rmtree(run.dir / "agents/host0")
+    assert "host0 (which lost its data)" in simclock.start_resume(run.dir).wait(status=1).said
+    run.verify()
+    simclock.start_resume(run.dir, as_new_run=True).wait()
+    assert run.summary["run"] != failed["run"] and run.digest == reference.digest
+    run.verify()
+
+
+def test_losing_both_copies_fails_the_run_and_says_so(simclock):
+    run = crashed(simclock.start(BUSY, hosts=3, host_timeout="2s", **OFTEN))
+    for piece in run.dir.glob("agents/*/runs/*/checkpoints/*/guest*"):
+        piece.write_bytes(bytes(piece.stat().st_size))
+    assert "both copies of checkpoints/" in simclock.start_resume(run.dir).wait(status=1).said
+    assert run.summary["status"] == "failed" and run.summary["saved_until_ns"] > 0
+    run.verify()
+
+
+def test_collect_says_when_saved_records_are_gone(simclock):
+    run = simclock.run(BUSY, hosts=3, duration="2s")
+    shutil.rmtree(run.dir / "records")
+    for log in run.dir.glob("agents/*/runs/*/records/*host1.log"):
+        log.unlink()
+    assert "both copies of records/" in simclock("collect", run.dir, status=1).stderr
+
+
+@pytest.mark.parametrize("hosts", [1, 3])
+def test_resume_after_a_crash_of_everything(simclock, reference, hosts):
+    run = until(simclock.start(BUSY, hosts=hosts, **OFTEN), lambda line: line["checkpoint_ns"] > 0)
+    assert "another simclock command" in simclock.start_resume(run.dir).wait(status=2).said
+    run.process.kill()
+    simclock.start_resume(run.wait(status=None).dir).wait()
+    assert run.digest == reference.digest
+    assert run.summary["recoveries"][0]["resumed_from_ns"] > 0
+    run.verify()
+    assert not list(run.dir.glob("agents/*/runs/*/checkpoints/*"))
+    before = run.summary
+    simclock.start_resume(run.dir).wait()
+    assert run.summary == before
+
+
+def test_collect_needs_only_the_cluster_and_the_runs_id(make_rig, reference):
+    rig = make_rig(3)
+    run = crashed(rig.start(BUSY, **OFTEN))
+    rig.kill_agent(0)
+    collected = rig.collect(rig.tool.fresh_path("collected"), run=run.summary["run"]).wait()
+    assert collected.summary["status"] == "interrupted"
+    assert collected.summary["saved_until_ns"] >= run.progress[-1]["saved_until_ns"]
+    assert reference.stdout("db0").startswith(collected.stdout("db0")) and collected.stdout("db0")
+    collected.verify()
+
+
+def test_a_host_that_returns_with_an_empty_disk_gets_guests_again(make_rig):
+    rig = make_rig(3)
+    run = checkpointed(rig.start(BUSY, duration="1h", **OFTEN))
+    rig.kill_agent(2)
+    shutil.rmtree(rig.data(2))
+    wait_for(lambda: run.hosts[2]["guests"] == 0, "the guests to move")
+    rig.start_agent(2)
+    wait_for(lambda: run.hosts[2]["guests"] > 0, "the guests to move back")
+    saved = run.progress[-1]["saved_until_ns"]
+    until(run, lambda line: line["saved_until_ns"] > saved + 10**9)
+    assert [recovery["lost"] for recovery in run.summary["recoveries"]] == ["host2"]
+
+
+def test_a_guest_that_repeats_differently_fails_the_run_and_is_named(simclock):
+    # Guests see neither /tmp nor /run of their host.
+    changing = ROOT / "build" / f"changing-{os.getpid()}"
+    changing.write_text("before\n")
+    reader = ["sh", "-c", f"while sleep 1; do cat {changing}; done"]
+    scenario = {"duration": "1000h", "guests": {"reader": {"run": reader}, "idle": {"count": 2, "run": "sleep 1000h"}}}
+    try:
+        run = until(simclock.start(scenario, hosts=3, checkpoint_every="1h"), lambda line: line["saved_until_ns"] > 2e9)
+        os.killpg(run.hosts[2]["pid"], signal.SIGSTOP)
+        until(run, lambda line: "silent" in line["note"])
+        changing.write_text("behind\n")
+        os.kill(run.hosts[2]["pid"], signal.SIGKILL)
+        run.wait(status=1)
+    finally:
+        changing.unlink()
+    assert "guest reader repeated differently" in run.summary["reason"]
+    assert set(run.stdout("reader").split()) == {"before"}
+    run.verify()
+
+
+def test_a_run_that_does_not_repeat_saves_only_up_to_checkpoints(simclock):
+    scenario = yaml.safe_load(BUSY.read_text())
+    scenario["guests"]["shell"]["cpu"] = "measured"
+    run = checkpointed(simclock.start(scenario, hosts=3, checkpoint_every="500ms"))
+    shown = run.stdout("shell0"), run.stdout("db0")
+    os.kill(run.hosts[0]["pid"], signal.SIGKILL)
+    run.wait()
+    assert all(line["saved_until_ns"] <= line["checkpoint_ns"] for line in run.progress if line["activity"] != "finishing")
+    assert run.stdout("shell0").startswith(shown[0]) and run.stdout("db0").startswith(shown[1])
+    turns = [int(line.split()[0]) for line in run.stdout("shell0").splitlines()]
+    assert turns == list(range(1, len(turns) + 1)) and len(turns) > 10
+    run.verify()
