@@ -42,7 +42,8 @@ std::string mutate(std::string bytes, Random& random) {
 std::vector<std::string> orders_for(Epoch epoch) {
   const CheckpointId checkpoint{epoch, kStart + 1s};
   const StoredFile file{"records/a.log", 10, 20};
-  const Ledger ledger{{epoch, 1}, {{{0, 1}, {1, 2}}}, {}, {}, checkpoint, {{1, kStart, {file}}}, {{"a", "b"}}, Outcome{}};
+  const Ledger ledger{{epoch, 1}, {{{0, 1}, {1, 2}}},    {},           {},
+                      checkpoint, {{1, kStart, {file}}}, {{"a", "b"}}, Outcome{}};
   const std::vector<decltype(Order::body)> bodies{Prepare{},
                                                   Commit{ledger, Manifest{checkpoint, {{1, 2}}, {file}}},
                                                   Obtain{1, Obtain::Purpose::kKeep, {{file, {1, 2}}}},
@@ -136,7 +137,8 @@ TEST_F(AgentFuzzTest, SurvivesBadFileRequestsAndPeerCalls) {
     Random random(seed, "files");
     const auto channel = dial();
     const bool as_peer = random.chance(0.2);
-    const std::string greeting = to_wire(as_peer ? Greeting{.run = "run", .purpose = PeerCall{}} : Greeting{.run = "run", .purpose = FileCall{}});
+    const std::string greeting = to_wire(as_peer ? Greeting{.run = "run", .purpose = PeerCall{}}
+                                                 : Greeting{.run = "run", .purpose = FileCall{}});
     channel->send(as_view(greeting.substr(0, random.chance(0.2) ? random.below(greeting.size()) : greeting.size())));
     channel->send(as_view(mutate(to_wire(ReadRequest{kSetupFile, 1, 30}), random)));
     finish(*channel);
@@ -162,8 +164,12 @@ TEST(WireFuzz, DamagedMessagesDecodeOrAreRefused) {
   for (const std::string& order : orders_for({1, 1})) {
     EXPECT_GT(count_refused<Order>(order, random), 0U);
   }
-  EXPECT_GT(count_refused<Notice>(to_wire(Notice{{}, Promised{{.accepted = History{}}, {{"a", 1}}}}), random), 0U);
-  EXPECT_GT(count_refused<Greeting>(to_wire(Greeting{.run = "r", .purpose = Inquiry{{"a"}, HostAddress{"h", 1}}}), random), 0U);
+  Promised promised{.inventory = {{"a", 1}}};
+  promised.vote.accept({}, Manifest{});
+  EXPECT_GT(count_refused<Notice>(to_wire(Notice{{}, promised}), random), 0U);
+  EXPECT_GT(
+      count_refused<Greeting>(to_wire(Greeting{.run = "r", .purpose = Inquiry{{"a"}, HostAddress{"h", 1}}}), random),
+      0U);
   EXPECT_GT(count_refused<Facts>(to_wire(Facts{.defect = "d", .fingerprints = {{"a", 1}}}), random), 0U);
   EXPECT_GT(count_refused<Join>(to_wire(Join{.addresses = {{"h", 1}}}), random), 0U);
 }

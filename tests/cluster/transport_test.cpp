@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <future>
+#include <thread>
 
 #include "base/random.h"
 #include "cluster/transport/wire.h"
@@ -62,7 +63,9 @@ TEST_F(ChannelTest, RefusesPlainText) {
 TEST_F(ChannelTest, AWaitEndsWhenStoppedOrWhenTheOtherEndGoes) {
   const auto caller = dial("the right key");
   const auto callee = answered.get();
-  std::jthread waiter([&](const std::stop_token& stop) { EXPECT_THROW(caller->await_message({kForever, stop}), NetworkError); });
+  std::jthread waiter([&](const std::stop_token& stop) {
+    EXPECT_THROW(caller->await_message({kForever, stop}), NetworkError);
+  });
   waiter.request_stop();
   waiter.join();
   EXPECT_THROW(callee->await_message({}), NetworkError);

@@ -1,6 +1,8 @@
 """Runs build/bin/simclock in a scratch folder, and reads what it leaves there."""
 
+import contextlib
 import csv
+import glob
 import io
 import json
 import os
@@ -25,6 +27,25 @@ def wait_for(condition, what, patience=PATIENCE):
         assert time.monotonic() < deadline, f"gave up waiting for {what}"
         time.sleep(0.01)
     return value
+
+
+def children_of(pid):
+    found = []
+    for file in glob.glob(f"/proc/{pid}/task/*/children"):
+        with contextlib.suppress(OSError):
+            found += map(int, Path(file).read_text().split())
+    return found
+
+
+def family_of(pid):
+    """The process and all its descendants."""
+    return [pid, *(member for child in children_of(pid) for member in family_of(child))]
+
+
+def signal_family(pid, number):
+    for member in family_of(pid):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(member, number)
 
 
 def flags(options):

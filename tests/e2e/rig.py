@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Run, flags, wait_for
+from harness import Run, children_of, flags, signal_family, wait_for
 
 PORT = 7400
 DISK_SIZE = "4g"
@@ -77,7 +77,7 @@ class Rig:
     def start_agent(self, host, wrapper=(), **keywords):
         options = dict(listen=f"{self.address(host)}:{PORT}", data=f"/run/disk{host}/data", key_file=self.key)
         wrapper = [*self._inside(host), *wrapper]
-        agent = self.tool.spawn(["agent", *flags(options)], wrapper, stdout=subprocess.PIPE, process_group=0, **keywords)
+        agent = self.tool.spawn(["agent", *flags(options)], wrapper, stdout=subprocess.PIPE, **keywords)
         assert agent.stdout.readline().startswith(b"Listening on")
         self.agents[host] = agent
 
@@ -88,19 +88,13 @@ class Rig:
         agent.communicate()
 
     def workers(self, host):
-        found = []
-        for task in Path(f"/proc/{self.agents[host].pid}/task").iterdir():
-            try:
-                found += map(int, (task / "children").read_text().split())
-            except OSError:
-                continue  # The thread has ended.
-        return found
+        return children_of(self.agents[host].pid)
 
     def pause(self, host):
-        os.killpg(self.agents[host].pid, signal.SIGSTOP)
+        signal_family(self.agents[host].pid, signal.SIGSTOP)
 
     def unpause(self, host):
-        os.killpg(self.agents[host].pid, signal.SIGCONT)
+        signal_family(self.agents[host].pid, signal.SIGCONT)
 
     def cut(self, senders, receivers):
         """One way only."""

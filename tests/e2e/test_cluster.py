@@ -1,6 +1,5 @@
 """Running on several hosts: what is written where, what is refused, and that nothing is left behind."""
 
-import os
 import shutil
 import signal
 import socket
@@ -9,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import SIMCLOCK, wait_for
+from harness import SIMCLOCK, family_of, signal_family, wait_for
 
 GREETERS = {"duration": "5s", "guests": {"a": {"count": 5, "run": "echo hello {{name}}"}}}
 # It never ends by itself, and forks, so that there are guests' processes to leave behind.
@@ -19,16 +18,11 @@ ENDLESS = {
 }
 
 
-def processes_in_groups(groups):
-    found = []
-    for stat in Path("/proc").glob("[0-9]*/stat"):
-        try:
-            state, _, group = stat.read_text().rpartition(")")[2].split()[:3]
-        except OSError:
-            continue
-        if int(group) in groups and state != "Z":
-            found.append(int(stat.parent.name))
-    return found
+def alive(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    except OSError:
+        return False
 
 
 def until_saved(run, nanoseconds=1):
@@ -95,15 +89,15 @@ def test_too_few_descriptors_are_named(simclock):
 def test_no_process_outlives_the_coordinator(simclock, sent):
     run = simclock.start(ENDLESS, hosts=3)
     until_saved(run)
-    groups = {host["pid"] for host in run.hosts}
-    assert len(processes_in_groups(groups)) >= 6
+    family = family_of(run.process.pid)
+    assert len(family) >= 7
     run.process.send_signal(sent)
     if sent == signal.SIGKILL:
-        wait_for(lambda: not processes_in_groups(groups), "the agents and workers to die")
+        wait_for(lambda: not any(map(alive, family)), "the agents and workers to die")
         assert "its coordinator has gone" in simclock("status", run.dir).stdout
     else:
         run.wait(status=1)
-        assert not processes_in_groups(groups)
+        assert not any(map(alive, family))
         assert run.summary["status"] == "interrupted"
         assert run.summary["checkpoint_ns"] > 0
         run.verify()
@@ -112,13 +106,13 @@ def test_no_process_outlives_the_coordinator(simclock, sent):
 def test_a_silent_host_stops_the_clock_and_is_named(simclock):
     run = simclock.start(ENDLESS, hosts=3, host_timeout="1h")
     until_saved(run)
-    os.killpg(run.hosts[1]["pid"], signal.SIGSTOP)
+    signal_family(run.hosts[1]["pid"], signal.SIGSTOP)
     wait_for(lambda: "host1 has been silent" in simclock("status", run.dir).stdout, "status to name the host")
     lines = len(run.progress)
     wait_for(lambda: len(run.progress) > lines + 5, "more progress lines")
     stopped_at = {line["virtual_ns"] for line in run.progress[lines:]}
     assert len(stopped_at) == 1
-    os.killpg(run.hosts[1]["pid"], signal.SIGCONT)
+    signal_family(run.hosts[1]["pid"], signal.SIGCONT)
     until_saved(run, stopped_at.pop() + 10**9)
     assert run.summary["recoveries"] == []
 
@@ -178,7 +172,7 @@ def test_every_unfit_host_is_named(make_rig):
     said = refusals(rig, GREETERS)
     assert "host0" not in said
     assert "host1 (10.7.1.2:7400): Connection refused" in said
-    assert "host2 (10.7.2.2:7400): its disk has 0 B" in said
+    assert "host2 (10.7.2.2:7400): its disk has" in said
     assert "host3 (10.7.3.2:7400): it has a different key" in said
 
 

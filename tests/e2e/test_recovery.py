@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 import yaml
 
-from harness import ROOT, Simclock, wait_for
+from harness import ROOT, Simclock, signal_family, wait_for
 
 BUSY = Path(__file__).with_name("busy.yaml")
 OFTEN = dict(checkpoint_every="100ms")
@@ -149,7 +149,7 @@ def test_a_guest_that_repeats_differently_fails_the_run_and_is_named(simclock):
     scenario = {"duration": "1000h", "guests": {"reader": {"run": reader}, "idle": {"count": 2, "run": "sleep 1000h"}}}
     try:
         run = until(simclock.start(scenario, hosts=3, checkpoint_every="1h"), lambda line: line["saved_until_ns"] > 2e9)
-        os.killpg(run.hosts[2]["pid"], signal.SIGSTOP)
+        signal_family(run.hosts[2]["pid"], signal.SIGSTOP)
         until(run, lambda line: "silent" in line["note"])
         changing.write_text("behind\n")
         os.kill(run.hosts[2]["pid"], signal.SIGKILL)

@@ -8,12 +8,18 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <thread>
 
 #include "base/error.h"
 
 namespace simclock::cluster {
+namespace {
 
 namespace fs = std::filesystem;
+
+constexpr Duration kTimeToDie = 30s;
+
+}  // namespace
 
 LocalAgents::LocalAgents(const fs::path& results, uint32_t count) {
   // So that the workers of an agent that is killed can be waited for.
@@ -60,23 +66,25 @@ void LocalAgents::start(const fs::path& data_folder) {
   agents_.push_back({pid});
 }
 
-void LocalAgents::reap() {
-  for (pid_t dead = 0; (dead = waitpid(-1, nullptr, WNOHANG)) > 0;) {
+bool LocalAgents::reap() {
+  pid_t dead = 0;
+  while ((dead = waitpid(-1, nullptr, WNOHANG)) > 0) {
     if (const auto agent = std::ranges::find(agents_, dead, &Child::pid); agent != agents_.end()) {
       agent->reaped = true;
     }
   }
+  return dead == 0;
 }
 
 LocalAgents::~LocalAgents() {
   for (const Child& agent : agents_) {
     if (!agent.reaped) {
-      kill(-agent.pid, SIGKILL);
+      kill(agent.pid, SIGKILL);
     }
   }
-  for (const Child& agent : agents_) {
-    while (TEMP_FAILURE_RETRY(waitpid(-agent.pid, nullptr, 0)) > 0) {
-    }
+  // Each process that dies kills its children, which become ours. One that is stuck in a disk must not keep us here.
+  for (const WallTime deadline = WallClock::now() + kTimeToDie; reap() && WallClock::now() < deadline;) {
+    std::this_thread::sleep_for(200us);
   }
 }
 

@@ -27,8 +27,8 @@ class LocalAgents {
   [[nodiscard]] const std::vector<HostAddress>& addresses() const { return addresses_; }
   [[nodiscard]] pid_t pid(HostId host) const { return agents_.at(host).pid; }
 
-  // Lets no dead agent or orphaned worker linger as a zombie.
-  void reap();
+  // Lets no dead agent or orphaned worker linger as a zombie. Returns whether any process is left.
+  bool reap();
 
  private:
   struct Child {

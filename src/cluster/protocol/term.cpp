@@ -45,7 +45,8 @@ void Term::on_accepted(HostId host, const Accepted& answer) {
     if (round_ && ledger.checkpoint.epoch == team_.epoch) {
       round_.reset();
       ++rounds_over_;
-      next_checkpoint_ = committer_.proposed_at() + policy_.checkpoint_every;
+      // However long checkpoints take, the run gets some time to itself between them.
+      next_checkpoint_ = std::max(next_checkpoint_, committer_.proposed_at() + policy_.checkpoint_every / 2);
     }
   }
 }
@@ -103,10 +104,10 @@ void Term::advance_checkpoint(WallTime now) {
   if (round_ && round_->called_off()) {
     round_.reset();
     ++rounds_over_;
-    next_checkpoint_ = now + policy_.checkpoint_every;
   }
   if (!round_ && started_ && has_committed_ && now >= next_checkpoint_ && outcomes_.empty() &&
       !proposal().ledger.outcome) {
+    next_checkpoint_ = now + policy_.checkpoint_every;
     round_.emplace(team_, watermark_, rounds_over_ + 1, proposal().ledger.checkpoint.at);
   }
 }
