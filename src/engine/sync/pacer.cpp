@@ -10,7 +10,7 @@ namespace {
 // About 200 µs, several times what it costs to sleep and be woken.
 constexpr int kSpins = 8000;
 // The clock is shown this often in each lookahead. Every showing takes a cache line from whoever is watching.
-constexpr int kShowingsInALookahead = 4;
+constexpr int kShowingsInALookahead = 8;
 
 }  // namespace
 
