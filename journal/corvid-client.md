@@ -33,8 +33,8 @@ With 1.5 s of load, neither network dropped or resent a packet:
 | `dc.yaml` | 0.027 s | 2.14 million |
 
 So 1,000 requests a second from each client is enough for 2 million packets. The loaded phase starts at 2 s all the same,
-because a replica that calls before its primary listens tries again only after a second. Natively that happened at the
-first attempt, and clients were ready at 1.04 s.
+because a replica that calls before its primary listens tries again only after a second. In a native trial the clients were
+ready only at 1.04 s, which fits that.
 
 ## Percentiles
 

@@ -48,7 +48,7 @@ std::string_view closest(std::string_view name, std::span<const std::string_view
 
 std::string unknown_name(std::string_view what, std::string_view name, std::span<const std::string_view> known) {
   constexpr size_t kMostListed = 24;
-  const std::string complaint = fmt::format("unknown {} '{}'", what, name);
+  std::string complaint = fmt::format("unknown {} '{}'", what, name);
   if (const std::string_view meant = closest(name, known); !meant.empty()) {
     return fmt::format("{}; did you mean '{}'?", complaint, meant);
   }

@@ -39,7 +39,7 @@ void Roster::add(Guest guest, const Field& written) {
     written.fail(fmt::format("duplicate name: '{}' already makes a guest called '{}'", written_[other->second].key(),
                              guests_[other->second].name));
   }
-  if (const auto [other, fresh] = by_address_.emplace(guest.address, id); !fresh) {
+  if (const auto [other, fresh] = by_address_.emplace(guest.address.value, id); !fresh) {
     written.fail(
         fmt::format("duplicate address: '{}' already has {}", guests_[other->second].name, guest.address.text()));
   }

@@ -36,7 +36,7 @@ class Roster {
   std::vector<Field> written_;          // For messages only: their scopes are gone.
   std::map<std::string, GuestId> ids_;  // By lower-case name, since name look-up ignores case.
   std::map<std::string, std::vector<GuestId>> groups_;
-  std::map<Ipv4Address, GuestId> by_address_;
+  std::map<uint32_t, GuestId> by_address_;
   int64_t processes_ = 0;
   uint64_t command_bytes_ = 0;
 };

@@ -185,14 +185,15 @@ class ConfigReader {
   // Those that are not given count up from 11.0.0.1, leaving out any that end in .0 or .255.
   static std::vector<Ipv4Address> assign_addresses(const std::vector<Host>& hosts) {
     std::vector<Ipv4Address> addresses(hosts.size());
+    std::set<uint32_t> given;
     for (size_t i = 0; i < hosts.size(); ++i) {
       hosts[i].field.read("ip_addr", addresses[i], parse_address);
+      given.insert(addresses[i].value);
     }
-    const std::set<Ipv4Address> given(addresses.begin(), addresses.end());
     uint32_t next = kFirstShadowAddress;
     for (Ipv4Address& address : addresses) {
       for (; address.value == 0; ++next) {
-        const bool usable = next % 256 != 0 && next % 256 != 255 && !given.contains({next});
+        const bool usable = next % 256 != 0 && next % 256 != 255 && !given.contains(next);
         address.value = usable ? next : 0;
       }
     }
