@@ -98,6 +98,21 @@ TEST(ImportedGraph, GraphMlNumbersNeedAUnit) {
   EXPECT_THAT(links_between(scenario, "isp.Zürich", "isp.n1"), ElementsAre(LinkSpec{.latency = 2500us}));
 }
 
+TEST(ImportedGraph, GraphMlMayDeclareANameForEachOfItsTypes) {
+  const Folder folder;
+  folder.write("g.graphml", R"(<graphml xmlns="http://graphml.graphdrawing.org/xmlns">
+  <key attr.name="latency" attr.type="double" for="edge" id="d0"/>
+  <key attr.name="latency" attr.type="long" for="edge" id="d1"/>
+  <graph edgedefault="undirected">
+    <node id="a"/> <node id="b"/>
+    <edge source="a" target="b"><data key="d0">2.5</data></edge>
+    <edge source="a" target="b"><data key="d1">7</data></edge>
+  </graph>
+</graphml>)");
+  EXPECT_THAT(links_between(folder.load(importing("{file: g.graphml, units: {latency: ms}}")), "isp.a", "isp.b"),
+              ElementsAre(LinkSpec{.latency = 2500us}, LinkSpec{.latency = 7ms}));
+}
+
 TEST(ImportedGraph, DamageIsNamed) {
   const Folder folder;
   folder.write("bad.gml", "graph [\n node [ id 0 ]\n edge [ source 0 target 5 ]\n]");

@@ -25,10 +25,11 @@ void keep_complaint(const char* reason, const char* /*file*/, int /*line*/, igra
 
 std::string number_text(double number) { return std::isnan(number) ? "" : fmt::format("{}", number); }
 
-// The calls that fetch an attribute of a node, or of an edge.
+// The calls that reach an attribute of a node, or of an edge.
 struct Accessors {
   decltype(&igraph_cattribute_VAN) number;
   decltype(&igraph_cattribute_VAS) text;
+  decltype(&igraph_cattribute_remove_v) remove;
 };
 
 struct AttributeList {
@@ -45,35 +46,38 @@ struct AttributeList {
     igraph_vector_int_destroy(&types);
   }
 
-  [[nodiscard]] GraphAttributes read(const igraph_t& graph, igraph_integer_t rows, Accessors fetch) const {
+  // NetworkX declares a name twice if its values are of two types, such as 1 and 2.5. igraph finds only the first
+  // attribute of a name, so each is removed once it is read.
+  [[nodiscard]] GraphAttributes take(igraph_t& graph, igraph_integer_t rows, Accessors access) const {
     GraphAttributes attributes;
     for (igraph_integer_t i = 0; i < igraph_strvector_size(&names); ++i) {
       const char* name = igraph_strvector_get(&names, i);
       const igraph_integer_t type = VECTOR(types)[i];
-      if (type != IGRAPH_ATTRIBUTE_NUMERIC && type != IGRAPH_ATTRIBUTE_STRING) {
-        continue;
-      }
       std::vector<std::string>& column = attributes.columns[boost::to_lower_copy(std::string(name))];
       column.resize(rows);
       for (igraph_integer_t row = 0; row < rows; ++row) {
-        if (column[row].empty()) {
-          column[row] = type == IGRAPH_ATTRIBUTE_NUMERIC ? number_text(fetch.number(&graph, name, row))
-                                                         : fetch.text(&graph, name, row);
+        if (column[row].empty() && type == IGRAPH_ATTRIBUTE_NUMERIC) {
+          column[row] = number_text(access.number(&graph, name, row));
+        } else if (column[row].empty() && type == IGRAPH_ATTRIBUTE_STRING) {
+          column[row] = access.text(&graph, name, row);
         }
       }
+      access.remove(&graph, name);
     }
     return attributes;
   }
 };
 
-Graph convert(const igraph_t& parsed) {
+Graph convert(igraph_t& parsed) {
   AttributeList of_nodes;
   AttributeList of_edges;
   igraph_cattribute_list(&parsed, nullptr, nullptr, &of_nodes.names, &of_nodes.types, &of_edges.names, &of_edges.types);
   Graph graph{
       .directed = igraph_is_directed(&parsed),
-      .node_attributes = of_nodes.read(parsed, igraph_vcount(&parsed), {igraph_cattribute_VAN, igraph_cattribute_VAS}),
-      .edge_attributes = of_edges.read(parsed, igraph_ecount(&parsed), {igraph_cattribute_EAN, igraph_cattribute_EAS})};
+      .node_attributes = of_nodes.take(parsed, igraph_vcount(&parsed),
+                                       {igraph_cattribute_VAN, igraph_cattribute_VAS, igraph_cattribute_remove_v}),
+      .edge_attributes = of_edges.take(parsed, igraph_ecount(&parsed),
+                                       {igraph_cattribute_EAN, igraph_cattribute_EAS, igraph_cattribute_remove_e})};
   for (igraph_integer_t node = 0; node < igraph_vcount(&parsed); ++node) {
     const std::string_view id = graph.node_attributes.get(node, {"id"});
     graph.node_ids.push_back(id.empty() ? std::to_string(node) : std::string(id));
