@@ -25,11 +25,27 @@ void keep_complaint(const char* reason, const char* /*file*/, int /*line*/, igra
 
 std::string number_text(double number) { return std::isnan(number) ? "" : fmt::format("{}", number); }
 
-// The calls that reach an attribute of a node, or of an edge.
+// NetworkX declares an attribute once for each type of its values, such as 1 and 2.5, and igraph keeps only the first
+// of a name. So each declaration is given a number in front of its name, which column_name takes off again.
+std::string number_declarations(std::string_view graphml) {
+  constexpr std::string_view kName = " attr.name=\"";
+  std::string numbered;
+  for (size_t found = 0; (found = graphml.find(kName)) != std::string_view::npos;) {
+    numbered += graphml.substr(0, found + kName.size());
+    numbered += fmt::format("{}#", numbered.size());
+    graphml.remove_prefix(found + kName.size());
+  }
+  return numbered += graphml;
+}
+
+std::string column_name(std::string_view attribute) {
+  return boost::to_lower_copy(std::string(attribute.substr(attribute.find('#') + 1)));
+}
+
+// The calls that fetch an attribute of a node, or of an edge.
 struct Accessors {
   decltype(&igraph_cattribute_VAN) number;
   decltype(&igraph_cattribute_VAS) text;
-  decltype(&igraph_cattribute_remove_v) remove;
 };
 
 struct AttributeList {
@@ -46,38 +62,35 @@ struct AttributeList {
     igraph_vector_int_destroy(&types);
   }
 
-  // NetworkX declares a name twice if its values are of two types, such as 1 and 2.5. igraph finds only the first
-  // attribute of a name, so each is removed once it is read.
-  [[nodiscard]] GraphAttributes take(igraph_t& graph, igraph_integer_t rows, Accessors access) const {
+  [[nodiscard]] GraphAttributes read(const igraph_t& graph, igraph_integer_t rows, Accessors fetch) const {
     GraphAttributes attributes;
     for (igraph_integer_t i = 0; i < igraph_strvector_size(&names); ++i) {
       const char* name = igraph_strvector_get(&names, i);
       const igraph_integer_t type = VECTOR(types)[i];
-      std::vector<std::string>& column = attributes.columns[boost::to_lower_copy(std::string(name))];
+      if (type != IGRAPH_ATTRIBUTE_NUMERIC && type != IGRAPH_ATTRIBUTE_STRING) {
+        continue;
+      }
+      std::vector<std::string>& column = attributes.columns[column_name(name)];
       column.resize(rows);
       for (igraph_integer_t row = 0; row < rows; ++row) {
-        if (column[row].empty() && type == IGRAPH_ATTRIBUTE_NUMERIC) {
-          column[row] = number_text(access.number(&graph, name, row));
-        } else if (column[row].empty() && type == IGRAPH_ATTRIBUTE_STRING) {
-          column[row] = access.text(&graph, name, row);
+        if (column[row].empty()) {
+          column[row] = type == IGRAPH_ATTRIBUTE_NUMERIC ? number_text(fetch.number(&graph, name, row))
+                                                         : fetch.text(&graph, name, row);
         }
       }
-      access.remove(&graph, name);
     }
     return attributes;
   }
 };
 
-Graph convert(igraph_t& parsed) {
+Graph convert(const igraph_t& parsed) {
   AttributeList of_nodes;
   AttributeList of_edges;
   igraph_cattribute_list(&parsed, nullptr, nullptr, &of_nodes.names, &of_nodes.types, &of_edges.names, &of_edges.types);
   Graph graph{
       .directed = igraph_is_directed(&parsed),
-      .node_attributes = of_nodes.take(parsed, igraph_vcount(&parsed),
-                                       {igraph_cattribute_VAN, igraph_cattribute_VAS, igraph_cattribute_remove_v}),
-      .edge_attributes = of_edges.take(parsed, igraph_ecount(&parsed),
-                                       {igraph_cattribute_EAN, igraph_cattribute_EAS, igraph_cattribute_remove_e})};
+      .node_attributes = of_nodes.read(parsed, igraph_vcount(&parsed), {igraph_cattribute_VAN, igraph_cattribute_VAS}),
+      .edge_attributes = of_edges.read(parsed, igraph_ecount(&parsed), {igraph_cattribute_EAN, igraph_cattribute_EAS})};
   for (igraph_integer_t node = 0; node < igraph_vcount(&parsed); ++node) {
     const std::string_view id = graph.node_attributes.get(node, {"id"});
     graph.node_ids.push_back(id.empty() ? std::to_string(node) : std::string(id));
@@ -109,14 +122,13 @@ Graph parse_graph(std::string_view text) {
     throw InputError("the graph is empty");
   }
   const bool is_xml = text[start] == '<';
-  text.remove_prefix(is_xml ? start : 0);
+  std::string source = is_xml ? number_declarations(text.substr(start)) : std::string(text);
 
   igraph_set_attribute_table(&igraph_cattribute_table);
   igraph_set_error_handler(keep_complaint);
   igraph_set_warning_handler(igraph_warning_handler_ignore);
   first_complaint.clear();
-  const std::unique_ptr<FILE, int (*)(FILE*)> stream(fmemopen(const_cast<char*>(text.data()), text.size(), "r"),
-                                                     fclose);
+  const std::unique_ptr<FILE, int (*)(FILE*)> stream(fmemopen(source.data(), source.size(), "r"), fclose);
   if (!stream) {
     throw_errno("reading a graph");
   }
