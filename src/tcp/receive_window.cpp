@@ -8,7 +8,7 @@ namespace {
 
 constexpr uint32_t kMaxBuffer = 6 << 20;
 // Linux charges the buffer for a packet's whole allocation, which is about this much more than its payload.
-constexpr uint32_t kOverheadPerSegment = 856;
+constexpr uint32_t kOverheadPerSegment = 768;
 
 uint32_t clamped(uint32_t window, const Options& options) {
   return options.window_clamp != 0 ? std::min(window, options.window_clamp) : window;
