@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+import os
 import statistics
 import subprocess
 import tempfile
@@ -11,7 +12,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-BUILD = Path(__file__).resolve().parents[2] / "build"
+BUILD = Path(os.environ.get("SIMCLOCK_BUILD", Path(__file__).resolve().parents[2] / "build"))
 SIMCLOCK = BUILD / "bin/simclock"
 FLOW = BUILD / "benchmarks/flow"
 

@@ -26,7 +26,7 @@ void describe(const Terms& terms, tcp_info& info) {
   info.tcpi_snd_wscale = terms.send_scale;
   info.tcpi_rcv_wscale = terms.receive_scale;
   info.tcpi_advmss = terms.receive_size;
-  info.tcpi_pmtu = terms.receive_size + (terms.timestamps ? kTimestampOptionBytes : 0) + kHeaderBytes + kIpHeaderBytes;
+  info.tcpi_pmtu = terms.offered_size() + kHeaderBytes + kIpHeaderBytes;
 }
 
 void describe(Instant now, const Sender& sender, tcp_info& info) {

@@ -51,7 +51,7 @@ void Connection::send_syn(Instant now) {
   Segment syn = make_segment(now, is_answer ? kSyn | kAck : kSyn);
   syn.sequence = sender_.outstanding().begin - 1;
   syn.acknowledgement = is_answer ? receiver_.next() : Sequence{};
-  syn.mss = terms_.receive_size + (is_answer && terms_.timestamps ? kTimestampOptionBytes : 0);
+  syn.mss = is_answer ? terms_.offered_size() : terms_.receive_size;
   syn.window = ReceiveWindow::initial_size(options_, syn.mss);
   syn.window_scale = terms_.scaling ? terms_.receive_scale : kNoWindowScale;
   syn.sack_permitted = terms_.sack;

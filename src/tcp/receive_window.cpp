@@ -8,7 +8,7 @@ namespace {
 
 constexpr uint32_t kMaxBuffer = 6 << 20;
 // Linux charges the buffer for a packet's whole allocation, which is about this much more than its payload.
-constexpr uint32_t kOverheadPerSegment = 768;
+constexpr uint32_t kOverheadPerSegment = 732;
 
 uint32_t clamped(uint32_t window, const Options& options) {
   return options.window_clamp != 0 ? std::min(window, options.window_clamp) : window;
@@ -30,7 +30,7 @@ uint16_t ReceiveWindow::initial_size(const Options& options, uint32_t segment_si
 void ReceiveWindow::start(Instant now, const Options& options, const Terms& terms) {
   segment_size_ = terms.receive_size;
   scale_ = terms.receive_scale;
-  ramp_ = initial_size(options, segment_size_);
+  ramp_ = initial_size(options, terms.offered_size());
   most_read_ = std::clamp(10U * segment_size_, 1U, std::max(ramp_, 1U));
   round_start_ = now;
   apply(options);

@@ -12,9 +12,8 @@ uint32_t most_sack_blocks(const Terms& terms) { return terms.sack ? kMaxSackBloc
 
 void Receiver::start(Instant now, Sequence first, const Options& options, const Terms& terms) {
   next_ = acknowledged_ = first;
-  const uint32_t offered_size = terms.receive_size + (terms.timestamps ? kTimestampOptionBytes : 0);
-  window_end_ = first + ReceiveWindow::initial_size(options, offered_size);
   window_.start(now, options, terms);
+  window_end_ = first + window_.ramp();
 }
 
 void Receiver::discard() {

@@ -4,11 +4,6 @@
 #include <bit>
 
 namespace simclock::tcp {
-namespace {
-
-constexpr uint32_t kMostBatchBytes = 65200;
-
-}  // namespace
 
 void Sender::start(Instant now, const Terms& terms, const Segment& from_peer, Duration sample, bool had_losses) {
   agreed_size_ = terms.send_size;
@@ -64,6 +59,7 @@ Result<size_t> Sender::write(Instant now, Source& source, size_t size, const Opt
   if (is_idle()) {
     flight_.window.restart_after_idle(now, now - last_sent_at_, flight_.round_trip.timeout());
   }
+  batcher_.on_write(largest_peer_window_, agreed_size_, unsent() == 0);
   buffer_.commit(count);
   return count;
 }
@@ -115,47 +111,20 @@ std::optional<Sender::Transmission> Sender::next(Instant now, const Options& opt
       return Transmission{board[*lost].range, lost};
     }
   }
-  const bool needs_batch = fresh && batch_left_ == 0 && unsent() > segment_size() && exemption_ == Exemption::kNone;
+  const bool needs_batch =
+      fresh && batcher_.is_between_batches() && unsent() > segment_size() && exemption_ == Exemption::kNone;
   return needs_batch && !start_batch(now) ? std::nullopt : fresh;
 }
 
-// Linux hands its NIC several segments at once, and waits for room for a good batch when an acknowledgement is near.
-// That decides which packets meet a full queue: without it, an incast loses whole windows and times out.
 bool Sender::start_batch(Instant now) {
-  const uint32_t window = flight_.window.size();
-  const uint32_t free = window - in_flight();
-  const uint32_t room = std::min<uint64_t>(uint64_t{free} * segment_size(), window_left());
-  const uint32_t whole_window = std::min<uint64_t>(uint64_t{window} * segment_size(), peer_window_);
-  const uint32_t largest = largest_batch();
-  // It queues data in blocks, and does not wait if the rest of one fits.
-  const uint32_t block = std::max(kMostBatchBytes / segment_size(), 1U);
-  const uint32_t rest_of_block = block - flight_.board.end() % block;
-  const bool is_small = rest_of_block * segment_size() > room && room < largest * segment_size() &&
-                        room < whole_window / 3 && !(is_finished_ && room >= unsent());
-  if (is_small && phase() < Phase::kRecovering && expects_ack_soon(now)) {
-    awaits_wider_window_ = room < window_left() && room <= unsent();
-    return false;
-  }
-  batch_left_ = std::min({free, std::max(window / 2, 1U), largest});
-  return true;
-}
-
-// A millisecond's worth at a little over the present rate, and more on a path so short that a burst does no harm.
-uint32_t Sender::largest_batch() const {
-  const CongestionWindow& window = flight_.window;
-  const uint64_t percent = window.size() < window.threshold() / 2 ? 200 : 120;
-  const uint64_t round_trip_us = std::max<int64_t>(flight_.round_trip.smoothed() / 1us, 1);
-  const uint64_t by_rate = 10 * percent * window.size() * segment_size() / round_trip_us;
-  const uint64_t by_nearness = uint64_t{kMostBatchBytes} >> std::min<int64_t>(flight_.round_trip.minimum() / 512us, 63);
-  return std::clamp<uint64_t>(std::min<uint64_t>(by_rate + by_nearness, kMostBatchBytes) / segment_size(), 2,
-                              UINT8_MAX);
-}
-
-bool Sender::expects_ack_soon(Instant now) const {
-  const Scoreboard& board = flight_.board;
-  const Duration round_trip = flight_.round_trip.smoothed();
-  return !board.empty() && now - last_sent_at_ <= 1ms &&
-         board[board.first()].sent_at + round_trip - now <= std::min<Duration>(round_trip / 2, 1ms);
+  return batcher_.start_batch(now, {.flight = flight_,
+                                    .segment_size = segment_size(),
+                                    .free_segments = flight_.window.size() - in_flight(),
+                                    .peer_window = peer_window_,
+                                    .peer_window_left = window_left(),
+                                    .unsent = unsent(),
+                                    .is_finished = is_finished_,
+                                    .may_wait = phase() < Phase::kRecovering && now - last_sent_at_ <= 1ms});
 }
 
 std::optional<Sender::Transmission> Sender::next_new(const Options& options, uint32_t option_bytes) const {
@@ -192,7 +161,7 @@ void Sender::fill(const Transmission& transmission, Segment& segment) const {
     segment.payload = first;
     segment.payload_rest = second;
   }
-  segment.flags |= size != 0 && (offset + size == buffered() || (is_batch_begun_ && batch_left_ == 1)) ? kPsh : 0;
+  segment.flags |= size != 0 && (offset + size == buffered() || batcher_.next_ends_batch()) ? kPsh : 0;
   segment.flags |= size < transmission.range.size() ? kFin : 0;
   segment.flags |= recovery_ && recovery_->owes_reduction_notice() && !transmission.copy_of ? kCwr : 0;
 }
@@ -222,8 +191,7 @@ void Sender::on_sent_new(Instant now, Range range) {
     last_small_end_ = range.end;
   }
   is_pushed_ &= unsent() != 0;
-  batch_left_ -= batch_left_ != 0 ? 1 : 0;
-  is_batch_begun_ = batch_left_ != 0;
+  batcher_.on_sent();
   persist_backoff_ = 0;
   if (recovery_) {
     recovery_->on_sent_new();
@@ -235,9 +203,7 @@ void Sender::on_sent_new(Instant now, Range range) {
 
 void Sender::end_burst(Instant now, bool sent_new) {
   CongestionWindow& window = flight_.window;
-  const bool is_limit = awaits_wider_window_ || (in_flight() >= window.size() && (sent_new || has_pending()));
-  awaits_wider_window_ = is_batch_begun_ = false;
-  batch_left_ = 0;
+  const bool is_limit = batcher_.end_burst() || (in_flight() >= window.size() && (sent_new || has_pending()));
   if (sent_new || is_limit) {
     window.note_use(outstanding(), flight_.board.size(), is_limit);
     const bool may_decay = phase() == Phase::kOpen && !wants_room_;

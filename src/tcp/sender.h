@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "tcp/batcher.h"
 #include "tcp/byte_ring.h"
 #include "tcp/environment.h"
 #include "tcp/flight.h"
@@ -81,8 +82,6 @@ class Sender {
   [[nodiscard]] bool has_pending() const { return unsent() != 0 || (is_finished_ && !has_sent_fin_); }
   [[nodiscard]] std::optional<Transmission> next_new(const Options& options, uint32_t option_bytes) const;
   bool start_batch(Instant now);
-  [[nodiscard]] uint32_t largest_batch() const;
-  [[nodiscard]] bool expects_ack_soon(Instant now) const;
   [[nodiscard]] bool holds_short_segment(const Options& options) const;
   void on_sent_new(Instant now, Range range);
   void tune_capacity();
@@ -116,7 +115,7 @@ class Sender {
   uint16_t agreed_size_ = 536;
   Alarm alarm_ = Alarm::kNone;
   Exemption exemption_ = Exemption::kNone;
-  uint8_t batch_left_ = 0;
+  Batcher batcher_;
   uint8_t timeouts_ = 0;
   uint8_t persist_backoff_ = 0;
   uint8_t unanswered_probes_ = 0;
@@ -126,8 +125,6 @@ class Sender {
   bool expects_more_ : 1 = false;
   bool is_pushed_ : 1 = false;
   bool wants_room_ : 1 = false;
-  bool awaits_wider_window_ : 1 = false;
-  bool is_batch_begun_ : 1 = false;
   Flight flight_;
   Instant stalled_since_ = kNever;  // Read only while timeouts_ or persist_backoff_ is not zero.
 };

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "tcp/segment.h"
+
 namespace simclock::tcp {
 
 // What the two ends agreed in the handshake.
@@ -14,6 +16,9 @@ struct Terms {
   bool timestamps = true;
   bool sack = true;
   bool ecn = false;
+
+  // What our MSS option said.
+  [[nodiscard]] uint32_t offered_size() const { return receive_size + (timestamps ? kTimestampOptionBytes : 0); }
 };
 
 }  // namespace simclock::tcp

@@ -49,6 +49,19 @@ TEST_F(Losses, SlowStartDoublesEachRoundTripAndStartsAgainAfterIdleness) {
   EXPECT_EQ(std::ranges::count(client.times(has_data), 5100), 10);
 }
 
+TEST_F(Losses, OnAShortPathSegmentsLeaveInBatchesOfAThirdOfTheWindow) {
+  client.latency = server.latency = 100us;
+  client.time_per_byte = 8ns;
+  transfer(22, nullptr);
+  std::map<Instant, int> bursts;
+  for (const Sent& sent : client.sent) {
+    ++bursts[sent.at];
+  }
+  std::vector<int> sizes;
+  std::ranges::transform(bursts, std::back_inserter(sizes), [](const auto& burst) { return burst.second; });
+  EXPECT_THAT(sizes, ElementsAre(10, 4, 6, 2)) << "each acknowledgement frees two";
+}
+
 TEST_F(Losses, OneLossIsRepairedInOneRoundTripAndCubicKeepsSevenTenths) {
   transfer(10, lose_data({1}));
   EXPECT_THAT(times_of_segment(1), ElementsAre(100, 110));

@@ -55,7 +55,7 @@ TEST_F(Timers, AClosedWindowIsProbedForEverAndALostUpdateIsSurvived) {
   run_for(1h);
   const auto times = client.times([](const Sent& sent) { return sent.size == 0; });
   ASSERT_GT(times.size(), 30);
-  EXPECT_EQ(times[2] - times[1], 2 * (times[1] - times[0]));
+  EXPECT_NEAR(times[2] - times[1], 2 * (times[1] - times[0]), 2) << "times are cut to whole milliseconds";
   EXPECT_EQ(times[30] - times[29], 120'000);
   EXPECT_EQ(client.tcp.poll(), 0);
 
