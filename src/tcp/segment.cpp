@@ -67,7 +67,8 @@ class Writer {
   }
   void word16(uint16_t value) { copy(bytes_of(htons(value))); }
   void word32(uint32_t value) { copy(bytes_of(htonl(value))); }
-  void copy(ByteView from) { to_ = std::ranges::copy(from, to_).out; }
+  // GCC 12's std::ranges::copy moves a span one byte at a time.
+  void copy(ByteView from) { to_ = std::copy_n(from.data(), from.size(), to_); }
 
  private:
   uint8_t* to_;
