@@ -51,6 +51,7 @@ struct SharedWord {
 
 // Where the loader put things, for /proc/self/stat and its neighbours.
 struct ProgramLayout {
+  uint64_t program_key = 0;  // The same for processes that are likely to have laid their memory out alike.
   Range code;
   Range interpreter;
   Range arguments;

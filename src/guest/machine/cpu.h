@@ -26,6 +26,10 @@ class Cpu {
   // Throws InputError if the CPU cannot do all that guests are told it can.
   static void prepare();
 
+  static uint64_t resume_address(const Context& context) {
+    return context.registers.rip == context.stopped_at_ ? context.resume_at_ : context.registers.rip;
+  }
+
   // Runs the thread until it leaves by a stub, the vDSO or a signal.
   static Exit resume(Context& context) {
     if (context.extended_ || context.has_wide_state_ || context.registers.gs_base != simclock_switch.gs_base)
@@ -41,9 +45,6 @@ class Cpu {
   static const CaughtSignal& caught();
 
  private:
-  static uint64_t resume_address(const Context& context) {
-    return context.registers.rip == context.stopped_at_ ? context.resume_at_ : context.registers.rip;
-  }
   static Exit finish(Context& context, Exit exit) {
     if (exit == Exit::kSignal || context.extended_) [[unlikely]] {
       finish_unusual(context, exit);

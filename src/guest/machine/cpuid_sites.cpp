@@ -17,7 +17,6 @@ namespace simclock::machine {
 namespace {
 
 constexpr std::string_view kCpuid = "\x0f\xa2";
-constexpr size_t kLongestInstruction = 15;
 constexpr size_t kRunUp = 64;
 constexpr size_t kInstructionsAfter = 24;
 

@@ -105,7 +105,10 @@ Machine::Scope::~Scope() { Arena::current = outer_; }
 Machine::WorkerScope::WorkerScope() : outer_(std::exchange(Arena::current, nullptr)) {}
 Machine::WorkerScope::~WorkerScope() { Arena::current = outer_; }
 
-void Machine::take_turns(AddressSpace* (*loop)(Machine&)) { hosts_.take_turns(*this, loop); }
+void Machine::take_turns(AddressSpace* (*loop)(Machine&)) {
+  just_woken_ = true;
+  hosts_.take_turns(*this, loop);
+}
 
 Result<std::shared_ptr<AddressSpace>> Machine::new_address_space(const ElfInfo& program) {
   auto space = std::make_shared<AddressSpace>(hosts_, program.fixed_address);

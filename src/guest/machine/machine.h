@@ -141,6 +141,8 @@ class Machine {
 
   ClockPage& clock_;
   Options options_;
+  bool just_woken_ = false;
+  bool traced_ = false;
   int64_t ticks_ = 0;
   HostProcesses hosts_;
 };

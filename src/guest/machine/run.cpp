@@ -9,6 +9,7 @@
 #include "guest/machine/machine.h"
 #include "guest/machine/spin_watch.h"
 #include "guest/machine/traps.h"
+#include "guest/machine/working_set.h"
 
 namespace simclock::machine {
 namespace {
@@ -82,9 +83,12 @@ Stop describe_fault(const AddressSpace& space, const CaughtSignal& caught) {
 }  // namespace
 
 Stop Machine::run(AddressSpace& space, Context& context) {
+  if (std::exchange(just_woken_, false)) {
+    traced_ = working_set::on_wake(space, clock_.now);
+  }
   for (;;) {
     const std::optional<Exit> watched =
-        SpinWatch::is_due(context) ? SpinWatch::look(space, context) : Cpu::resume(context);
+        SpinWatch::is_due(context) ? SpinWatch::look(space, context) : traced_ ? working_set::trace(space, context) : Cpu::resume(context);
     if (!watched) [[unlikely]] {
       return {Stop::Kind::kSpin};
     }

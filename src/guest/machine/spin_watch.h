@@ -22,7 +22,7 @@ class SpinWatch {
  private:
   static constexpr uint32_t kTicksBeforeFirstLook = 2;
 
-  class Stepper;
+  class Search;
 };
 
 }  // namespace simclock::machine
