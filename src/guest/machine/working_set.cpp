@@ -1,5 +1,7 @@
 #include "guest/machine/working_set.h"
 
+#include <sys/syscall.h>
+#include <unistd.h>
 #include <algorithm>
 #include <array>
 #include <unordered_map>
@@ -20,7 +22,6 @@ const size_t kMostStepsInATrace = knob("WS_STEPS", 12000);
 const size_t kMostLines = knob("WS_LINES", 1024);
 const int64_t kEpochNs = 100'000'000;
 const uint64_t kMode = knob("WS_MODE", 3);
-const uint64_t kHint = knob("WS_HINT", 0);
 
 struct Sighting {
   uint32_t first_step = 0;
@@ -79,11 +80,18 @@ bool on_wake(const AddressSpace& space, int64_t virtual_ns) {
   program.key = space.layout.program_key;
   ++program.wakes;
   const uint8_t* base = space.slot().whole().data();
-  if (kHint == 0) for (const uint32_t line : program.lines) {
-    __builtin_prefetch(base + line * kLineBytes);
-  } else for (const uint32_t line : program.lines) {
-    __builtin_prefetch(base + line * kLineBytes, 0, 2);
+  static int64_t epoch, last, total[4], wakes[4];
+  const int64_t e = virtual_ns / 5000000;
+  if (e > epoch) {
+    timespec t; syscall(SYS_clock_gettime, CLOCK_THREAD_CPUTIME_ID, &t);
+    const int64_t n = t.tv_sec * 1000000000 + t.tv_nsec;
+    if (epoch > 600) total[epoch % 4] += n - last;
+    last = n; epoch = e;
+    if (e == 1580) { FILE* f = fopen("/tmp/machine/ws.log", "a"); fprintf(f, "mode %lu keep %zu sort %lu: ", kMode, kTracesToKeepALine, knob("WS_SORT",0)); for (int i = 0; i < 4; ++i) fprintf(f, "%ld ", total[i] / wakes[i]); fprintf(f, "wakes %ld\n", wakes[0]); fclose(f); }
   }
+  if (epoch > 600) ++wakes[epoch % 4];
+  if (epoch % 4 == 1) for (const uint32_t line : program.lines) asm volatile("prefetcht0 (%0)" :: "r"(base + line * kLineBytes));
+  if (epoch % 4 == 3) for (const uint32_t line : program.lines) asm volatile("prefetcht2 (%0)" :: "r"(base + line * kLineBytes));
   if (program.traces_left > 0) {
     if (--program.traces_left == 0) {
       choose_lines(program);
