@@ -33,7 +33,7 @@ struct Variation {
   uint64_t cut_seed = 0;
   bool isolate = false;
   bool rewrite_calls = true;
-  bool cpuid_faulting = true;
+  machine::HostOptions host;
   std::vector<int64_t> restores_ns;
   bool print = false;
 };
@@ -146,7 +146,7 @@ class Runner {
     std::iota(traced.begin(), traced.end(), 0);
     const guest::World world(std::move(scenario), {folder_ / "bundle", scratch}, traced);
     guest::set_world(world);
-    guest::prepare_process_guests(variation.cpuid_faulting);
+    guest::prepare_process_guests(variation.host);
     Testbed testbed(state, {std::chrono::microseconds{request_.latency_us}, variation.cut_seed, variation.print});
     testbed.run_until(until);
     if (request_.check_variations) {
@@ -167,6 +167,7 @@ std::vector<Variation> variations_of(const RunState& plain) {
   return {{.name = "random cuts", .cut_seed = 1},
           {.name = "isolate", .cut_seed = 2, .isolate = true},
           {.name = "no rewriting", .rewrite_calls = false},
+          {.name = "stepped", .host = {.step_first_grants = true}},
           {.name = "restored", .restores_ns = {length / 4, length / 2, length * 7 / 8}}};
 }
 
@@ -202,7 +203,8 @@ void add_options(CLI::App& app, Request& request) {
   app.add_option("--cuts", request.variation.cut_seed, "End grants at random instants, from this seed");
   app.add_flag("--isolate", request.variation.isolate);
   app.add_flag("!--no-rewrite", request.variation.rewrite_calls);
-  app.add_flag("!--no-cpuid-faulting", request.variation.cpuid_faulting, "Act as a host that lacks it");
+  app.add_flag("!--no-cpuid-faulting", request.variation.host.use_cpuid_faulting, "Act as a host that lacks it");
+  app.add_flag("--stepped", request.variation.host.step_first_grants, "Single-step the start of the first grants");
   app.add_option("--restore-at-ns", request.variation.restores_ns, "Save there, and go on in a new process");
 }
 

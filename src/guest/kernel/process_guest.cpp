@@ -73,15 +73,18 @@ class ProcessGuest final : public Guest {
 
 }  // namespace
 
-void prepare_process_guests(bool use_cpuid_faulting) {
-  machine::prepare_host({.use_cpuid_faulting = use_cpuid_faulting});
+void prepare_process_guests(const machine::HostOptions& options) {
+  machine::prepare_host(options);
   kernel::register_syscalls();
 }
 
 std::unique_ptr<Guest> start_process_guest(GuestId id, uint32_t slot) {
   const scenario::Scenario& scenario = world().scenario();
-  Machine& machine = Machine::create(
-      slot, {.isolate = scenario.guests[id].isolate, .rewrite_calls = scenario.rewrite_calls, .stop_when_busy = true});
+  Machine& machine =
+      Machine::create(slot, {.isolate = scenario.guests[id].isolate,
+                             .rewrite_calls = scenario.rewrite_calls,
+                             .stop_when_busy = true,
+                             .learn_working_set = scenario.guests[id].cpu != scenario::CpuMode::kMeasured});
   {
     const Machine::Scope scope(machine);
     machine.root = new GuestLoop(id, machine);

@@ -4,6 +4,7 @@
 
 #include "base/packet.h"
 #include "guest/guest.h"
+#include "guest/machine/machine.h"
 
 namespace simclock::guest {
 
@@ -11,8 +12,7 @@ namespace simclock::guest {
 // set_world. The process must have one thread and no address randomisation, and be linked against simclock_kernel.
 // From then on `rdtsc` traps, so the caller tells wall time by a coarse clock or a real system call.
 // Throws InputError if the host lacks a feature.
-// Tests turn `use_cpuid_faulting` off to act as a host that lacks it.
-void prepare_process_guests(bool use_cpuid_faulting = true);
+void prepare_process_guests(const machine::HostOptions& options = {});
 
 std::unique_ptr<Guest> start_process_guest(GuestId id, uint32_t slot);
 std::unique_ptr<Guest> restore_process_guest(GuestId id, uint32_t slot, ByteSource& image);

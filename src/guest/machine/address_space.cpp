@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "guest/machine/cpuid_sites.h"
 #include "guest/machine/host_memory.h"
 
 namespace simclock::machine {
@@ -78,7 +77,7 @@ Result<uint64_t> AddressSpace::map(const MapRequest& request) {
 Status AddressSpace::install(Region region) {
   TRY(host_memory::map(region));
   region.ever_writable |= (region.protection & PROT_WRITE) != 0;
-  rewrite_cpuid_sites(region);
+  cpuid_rewriter.on_mapped(region);
   regions_.insert(std::move(region));
   return {};
 }
@@ -134,7 +133,7 @@ Status AddressSpace::change_protection(Range range, int protection) {
     // Code may have been rewritten.
     region.ever_writable |= writable || (region.protection & PROT_EXEC) != 0;
     region.protection = protection;
-    rewrite_cpuid_sites(region);
+    cpuid_rewriter.on_mapped(region);
   });
   return {};
 }
@@ -161,7 +160,7 @@ Status AddressSpace::discard(Range range) {
   madvise(range.data(), range.size(), MADV_DONTNEED);
   for (const Region& region : regions_.overlapping(range)) {
     if (region.file) {
-      rewrite_cpuid_sites(region.over(region.range.within(range)));
+      cpuid_rewriter.on_mapped(region.over(region.range.within(range)));
     }
   }
   return is_mapped(range) ? Status{} : Errno{ENOMEM};

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "guest/machine/cpuid_sites.h"
 #include "guest/machine/host_processes.h"
 #include "guest/machine/layout.h"
 #include "guest/machine/mappable.h"
@@ -98,7 +99,9 @@ class AddressSpace {
 
   ProgramLayout layout;
 
-  // For this folder alone. Maps a region with no check of whose addresses they are.
+  // The rest are for this folder alone.
+  CpuidRewriter cpuid_rewriter;
+  // Maps a region with no check of whose addresses they are.
   Status install(Region region);
   // Counts a trap at a call site, roughly, and says when it has earned a rewrite.
   bool count_trap(uint64_t address);

@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <array>
 
+#include "guest/machine/assembler.h"
 #include "guest/machine/host_memory.h"
-#include "guest/machine/switch.h"
 
 namespace simclock::machine {
 namespace {
@@ -17,8 +17,6 @@ constexpr size_t kJumpSize = 5;
 constexpr size_t kLongestDisplaced = 7;
 constexpr size_t kStubSize = 64;
 constexpr size_t kFollowerOffset = 40;
-constexpr uint8_t kJump = 0xe9;
-constexpr uint8_t kBreakpoint = 0xcc;
 constexpr int kCode = PROT_READ | PROT_EXEC;
 
 // Opcodes that raise SIGILL or SIGSEGV at their own address, whatever follows them.
@@ -32,47 +30,12 @@ const uint8_t* code_at(uint64_t address) { return reinterpret_cast<const uint8_t
 
 bool is_among(uint8_t byte, ByteView set) { return std::ranges::find(set, byte) != set.end(); }
 
-class Assembler {
- public:
-  explicit Assembler(uint64_t start) : start_(start) {}
-
-  void copy(uint64_t from, size_t size) { append(code_, {code_at(from), size}); }
-  void jump(uint64_t target) { relative({kJump}, target); }
-  void keep_rcx_and_r11() {
-    absolute({0x48, 0x89, 0x0c, 0x25}, &simclock_switch.guest_rcx);
-    absolute({0x4c, 0x89, 0x1c, 0x25}, &simclock_switch.guest_r11);
-  }
-  // See simclock_call_entry.
-  void enter_worker(const void* entry_pointer, uint64_t guest_rip, uint64_t resume_at) {
-    relative({0x48, 0x8d, 0x0d}, guest_rip);  // lea to rcx
-    relative({0x4c, 0x8d, 0x1d}, resume_at);  // lea to r11
-    absolute({0xff, 0x24, 0x25}, entry_pointer);
-  }
-  void pad_to(size_t size) { code_.resize(size, kBreakpoint); }
-  void commit(int protection) const { host_memory::overwrite(start_, code_, protection); }
-
- private:
-  void relative(std::initializer_list<uint8_t> opcode, uint64_t target) {
-    code_.insert(code_.end(), opcode);
-    append(code_, bytes_of(static_cast<uint32_t>(target - (start_ + code_.size() + sizeof(uint32_t)))));
-  }
-  void absolute(std::initializer_list<uint8_t> opcode, const void* target) {
-    code_.insert(code_.end(), opcode);
-    append(code_, bytes_of(static_cast<uint32_t>(reinterpret_cast<uint64_t>(target))));
-  }
-
-  uint64_t start_;
-  Bytes code_;
-};
-
-Range stubs_for(const AddressSpace& space, uint64_t site) {
-  return kLowMemory.contains(site) ? kLowStubs : space.slot().stubs();
-}
+void commit(const Assembler& assembler) { host_memory::overwrite(assembler.start(), assembler.code(), kCode); }
 
 // Where a jump at `address` leads, if it is one of ours.
 std::optional<uint64_t> stub_behind(const AddressSpace& space, uint64_t address) {
   const uint64_t target = address + kJumpSize + load<int32_t>(code_at(address + 1));
-  if (*code_at(address) == kJump && stubs_for(space, address).contains(target)) {
+  if (*code_at(address) == Assembler::kJump && stubs_near(space.slot(), address).contains(target)) {
     return target;
   }
   return std::nullopt;
@@ -80,7 +43,7 @@ std::optional<uint64_t> stub_behind(const AddressSpace& space, uint64_t address)
 
 // With `must_fault`, the third byte of a jump from `from` to the stub is an instruction that faults.
 std::optional<uint64_t> find_free_stub(Range stubs, uint64_t from, bool must_fault) {
-  for (uint64_t stub = stubs.start; stub < stubs.end && stub - from < 2 * kGiB; stub += kStubSize) {
+  for (uint64_t stub = stubs.start; stub < scratch_page(stubs).start && stub - from < 2 * kGiB; stub += kStubSize) {
     const auto third_byte = static_cast<uint8_t>((stub - from - kJumpSize) >> 8);
     if ((!must_fault || is_among(third_byte, kFaultingOpcodes)) && *code_at(stub) == 0) {
       return stub;
@@ -134,31 +97,28 @@ void replace_move(Range stubs, uint64_t site, size_t move_size) {
   const uint64_t move = site - move_size;
   if (const std::optional<uint64_t> stub = find_free_stub(stubs, move, false)) {
     Assembler body(*stub);
-    body.copy(move, move_size);
-    body.enter_worker(&simclock_switch.call_entry, site + kSiteSize, site + kSiteSize);
-    body.commit(kCode);
+    body.add({code_at(move), move_size});
+    body.leave_for_call(site + kSiteSize, site + kSiteSize);
+    commit(body);
     Assembler patch(move);
     patch.jump(*stub);
-    patch.commit(kCode);
+    commit(patch);
   }
 }
 
-void replace_site_and_follower(Range stubs, uint64_t site, const void* entry_pointer) {
+void replace_site_and_follower(Range stubs, uint64_t site, void (Assembler::*leave)(uint64_t, uint64_t)) {
   const uint64_t follower = site + kSiteSize;
   const size_t follower_size = size_of_movable(code_at(follower));
   if (const std::optional<uint64_t> stub = follower_size > 0 ? find_free_stub(stubs, site, true) : std::nullopt) {
     Assembler body(*stub);
-    if (entry_pointer == &simclock_switch.counter_entry) {
-      body.keep_rcx_and_r11();
-    }
-    body.enter_worker(entry_pointer, follower, *stub + kFollowerOffset);
+    (body.*leave)(follower, *stub + kFollowerOffset);
     body.pad_to(kFollowerOffset);
-    body.copy(follower, follower_size);
+    body.add({code_at(follower), follower_size});
     body.jump(follower + follower_size);
-    body.commit(kCode);
+    commit(body);
     Assembler patch(site);
     patch.jump(*stub);
-    patch.commit(kCode);
+    commit(patch);
   }
 }
 
@@ -178,15 +138,15 @@ void rewrite_call_site(AddressSpace& space, uint64_t site, uint64_t number) {
     return;
   }
   if (const size_t move_size = size_of_number_move(site, number)) {
-    replace_move(stubs_for(space, site), site, move_size);
+    replace_move(stubs_near(space.slot(), site), site, move_size);
   } else {
-    replace_site_and_follower(stubs_for(space, site), site, &simclock_switch.call_entry);
+    replace_site_and_follower(stubs_near(space.slot(), site), site, &Assembler::leave_for_call);
   }
 }
 
 void rewrite_rdtsc_site(AddressSpace& space, uint64_t site) {
   if (is_in_fixed_code(space, site)) {
-    replace_site_and_follower(stubs_for(space, site), site, &simclock_switch.counter_entry);
+    replace_site_and_follower(stubs_near(space.slot(), site), site, &Assembler::leave_intact);
   }
 }
 

@@ -26,7 +26,8 @@ constexpr uint64_t kConstantFlags = 0x202;
 
 // Where this host's xsave puts the three AVX-512 components. All empty if it has none.
 std::array<Range, 3> wide_parts;
-using WideState = std::array<uint8_t, 64 + 512 + 1024>;
+constexpr size_t kMaskBytes = 64, kTopHalvesBytes = 512, kHighRegistersBytes = 1024;
+using WideState = std::array<uint8_t, kMaskBytes + kTopHalvesBytes + kHighRegistersBytes>;
 
 CaughtSignal caught_signal;
 WideState caught_wide_state;
@@ -69,7 +70,7 @@ void Cpu::prepare() {
   }
   asm("rdfsbase %0" : "=r"(simclock_switch.worker_fs_base));
   simclock_switch.call_entry = simclock_call_entry;
-  simclock_switch.counter_entry = simclock_counter_entry;
+  simclock_switch.intact_entry = simclock_intact_entry;
   simclock_switch.can_ask_state_in_use = (host_cpuid(0xd, 1).eax & 4) != 0;
   find_wide_parts();
 }
@@ -93,6 +94,18 @@ void Cpu::leave_by_signal(const siginfo_t& info, const ucontext_t& frame) {
   caught_signal = {info.si_signo, info.si_code, reinterpret_cast<uint64_t>(info.si_addr),
                    static_cast<uint64_t>(saved[REG_ERR]), static_cast<uint64_t>(saved[REG_TRAPNO])};
   simclock_leave(Exit::kSignal);
+}
+
+Exit Cpu::resume_keeping_wide_state(Context& context) {
+  const bool had_wide_state = context.has_wide_state_;
+  const Exit exit = resume(context);
+  context.has_wide_state_ |= had_wide_state;
+  return exit;
+}
+
+bool Cpu::has_zmm_top_halves(const Context& context) {
+  static constexpr std::array<uint8_t, kTopHalvesBytes> kZeros{};
+  return context.has_wide_state_ && std::memcmp(&context.wide_state_[kMaskBytes], kZeros.data(), kZeros.size()) != 0;
 }
 
 Exit Cpu::resume_unusual(Context& context) {

@@ -26,9 +26,16 @@ class Cpu {
   // Throws InputError if the CPU cannot do all that guests are told it can.
   static void prepare();
 
-  static uint64_t resume_address(const Context& context) {
-    return context.registers.rip == context.stopped_at_ ? context.resume_at_ : context.registers.rip;
+  // Makes `rip` the address at which the thread will really go on, which may be in a stub.
+  static void settle_rip(Context& context) {
+    context.registers.rip = resume_address(context);
+    context.stopped_at_ = context.resume_at_ = 0;
   }
+
+  // Only a signal saves AVX-512 registers. This carries them over other code that is known to leave them alone, which
+  // AVX code does if the top halves of zmm0 to zmm15 are zero.
+  static Exit resume_keeping_wide_state(Context& context);
+  static bool has_zmm_top_halves(const Context& context);
 
   // Runs the thread until it leaves by a stub, the vDSO or a signal.
   static Exit resume(Context& context) {
@@ -45,7 +52,14 @@ class Cpu {
   static const CaughtSignal& caught();
 
  private:
+  static uint64_t resume_address(const Context& context) {
+    return context.registers.rip == context.stopped_at_ ? context.resume_at_ : context.registers.rip;
+  }
   static Exit finish(Context& context, Exit exit) {
+    if (exit == Exit::kIntact) {
+      context.registers.rcx = simclock_switch.guest_rcx;
+      context.registers.r11 = simclock_switch.guest_r11;
+    }
     if (exit == Exit::kSignal || context.extended_) [[unlikely]] {
       finish_unusual(context, exit);
     }

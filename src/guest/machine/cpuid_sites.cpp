@@ -10,6 +10,7 @@
 
 #include "guest/machine/decoder.h"
 #include "guest/machine/host_memory.h"
+#include "guest/machine/instruction.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/traps.h"
 
@@ -17,6 +18,7 @@ namespace simclock::machine {
 namespace {
 
 constexpr std::string_view kCpuid = "\x0f\xa2";
+constexpr size_t kGeneratedCodeWindow = 2 * kPageSize;
 constexpr size_t kRunUp = 64;
 constexpr size_t kInstructionsAfter = 24;
 
@@ -117,6 +119,17 @@ const std::vector<size_t>& sites_in_file(const Region& region, int descriptor) {
   return entry->second;
 }
 
+bool is_generated_code(const Region& region) {
+  return rewriting_enabled && !region.file && region.kind == RegionKind::kPlain && (region.protection & PROT_EXEC) != 0;
+}
+
+void rewrite_near(const Region& region, uint64_t address) {
+  const Range code = region.range.within({address, address + kGeneratedCodeWindow});
+  for (const size_t site : find_cpuid_sites({code.data(), code.size()})) {
+    host_memory::overwrite(code.start + site, kCpuidStandIn, region.protection);
+  }
+}
+
 }  // namespace
 
 std::vector<size_t> find_cpuid_sites(ByteView code) {
@@ -132,7 +145,23 @@ std::vector<size_t> find_cpuid_sites(ByteView code) {
 
 void enable_cpuid_rewriting() { rewriting_enabled = true; }
 
-void rewrite_cpuid_sites(const Region& region) {
+bool CpuidRewriter::on_fault(const Region& region, uint64_t address, bool is_fetch) {
+  if (!is_generated_code(region) || (!is_fetch && (region.protection & PROT_WRITE) == 0)) {
+    return false;
+  }
+  if (is_fetch && changes_left_ > 0) {
+    rewrite_near(region, address);
+  }
+  changes_left_ -= changes_left_ > 0 ? 1 : 0;
+  const int withheld = changes_left_ == 0 ? 0 : is_fetch ? PROT_WRITE : PROT_EXEC;
+  host_memory::protect(region.range, (region.protection & ~withheld) | PROT_READ);
+  return true;
+}
+
+void CpuidRewriter::on_mapped(const Region& region) const {
+  if (is_generated_code(region) && changes_left_ > 0) {
+    host_memory::protect(region.range, (region.protection & ~PROT_EXEC) | PROT_READ);
+  }
   if (!rewriting_enabled || (region.protection & PROT_EXEC) == 0 || !region.file || region.shared) {
     return;
   }

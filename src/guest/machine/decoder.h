@@ -8,8 +8,6 @@
 
 namespace simclock::machine {
 
-inline constexpr size_t kLongestInstruction = 15;
-
 // Decodes the instruction that `code` starts with, as if at `address`. Null if it is not one that Capstone knows.
 // The result, details included, is good until the next call.
 const cs_insn* decode(ByteView code, uint64_t address);

@@ -110,7 +110,6 @@ Status map(const Region& region) {
     map_or_fail(region.range, protection, region.shared ? MAP_SHARED : MAP_PRIVATE, descriptor, region.offset);
   } else {
     map_or_fail(region.range, protection, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (getenv("WS_HUGE")) madvise(region.range.data(), region.range.size(), MADV_HUGEPAGE);
   }
   return {};
 }

@@ -38,7 +38,7 @@ class HostProcesses {
 
   [[nodiscard]] Slot slot() const { return slot_; }
   [[nodiscard]] bool has_turn(const HostProcess& host) const { return holder_ == &host; }
-  [[nodiscard]] const AddressSpace* space_with_turn() const { return holder_->space; }
+  [[nodiscard]] AddressSpace* space_with_turn() const { return holder_->space; }
   [[nodiscard]] size_t child_count() const;
   [[nodiscard]] std::vector<AddressSpace*> spaces() const;
 

@@ -73,4 +73,9 @@ class Slot {
   uint64_t base_;
 };
 
+// The stubs that a 32-bit jump from this code can hope to reach.
+constexpr Range stubs_near(Slot slot, uint64_t code) { return code < kLowStubs.end ? kLowStubs : slot.stubs(); }
+// Their last page is kept for the Stepper.
+constexpr Range scratch_page(Range stubs) { return {stubs.end - kPageSize, stubs.end}; }
+
 }  // namespace simclock::machine

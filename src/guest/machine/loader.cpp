@@ -118,7 +118,7 @@ Result<Context> load_program(AddressSpace& space, const Program& program) {
   TRY(map_runtime(space));
   TRY(map_stack(space, program.stack_bytes, elf.wants_executable_stack()));
   const LoadedElf executable = TRY(elf.load(space, program.executable));
-  space.layout.program_key = hash64(as_view(program.path), getenv("WS_ARGC") ? program.arguments.size() : 0);
+  space.layout.program_key = hash64(as_view(program.path));
   space.layout.code = executable.range;
   // The break starts at the far end of the slot, where it has the most room to grow.
   space.layout.heap = {space.slot().user().start + kMiB, space.slot().user().start + kMiB};

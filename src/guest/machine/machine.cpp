@@ -14,6 +14,10 @@ namespace {
 // Its place is fixed so that a restore can find it.
 constexpr uint64_t kMachineOffset = (kAllocatorOffset + sizeof(Arena) + 63) / 64 * 64;
 
+// After this many grants to others, little of a guest is left in the core's caches.
+constexpr uint32_t kGrantsUntilCold = 8;
+uint32_t grants_in_worker = 0;
+
 Machine* machine_in(Slot slot) { return reinterpret_cast<Machine*>(slot.arena().start + kMachineOffset); }
 
 Slot checked_slot(uint32_t number) {
@@ -106,7 +110,9 @@ Machine::WorkerScope::WorkerScope() : outer_(std::exchange(Arena::current, nullp
 Machine::WorkerScope::~WorkerScope() { Arena::current = outer_; }
 
 void Machine::take_turns(AddressSpace* (*loop)(Machine&)) {
-  just_woken_ = true;
+  just_woken_ = options_.learn_working_set;
+  cold_ = ++grants_in_worker - last_grant_ > kGrantsUntilCold;
+  last_grant_ = grants_in_worker;
   hosts_.take_turns(*this, loop);
 }
 

@@ -55,8 +55,10 @@ struct Stop {
 // slots, it turns them off and executes the program again.
 void ensure_fixed_layout(char** argv);
 
+// For tests.
 struct HostOptions {
   bool use_cpuid_faulting = true;  // False acts as a host that lacks it.
+  bool step_first_grants = false;  // Steps through the start of the first hundred, as if learning a working set.
 };
 
 // Installs the traps. Once for each worker; throws InputError if the host lacks a feature. Afterwards the worker may
@@ -69,7 +71,8 @@ class Machine {
   struct Options {
     bool isolate = false;
     bool rewrite_calls = true;
-    bool stop_when_busy = false;  // A kBusy stop for every kTick of computing. Resuming at once leaves no trace.
+    bool stop_when_busy = false;    // A kBusy stop for every kTick of computing. Resuming at once leaves no trace.
+    bool learn_working_set = true;  // It takes real time, so not for a guest that is charged that.
   };
 
   // The real CPU time from one sample, and one look by the watchdog, to the next.
@@ -122,7 +125,7 @@ class Machine {
   Stop run(AddressSpace& space, Context& context);
 
   // Null if the host process that has the turn holds none.
-  [[nodiscard]] const AddressSpace* space_with_turn() const { return hosts_.space_with_turn(); }
+  [[nodiscard]] AddressSpace* space_with_turn() const { return hosts_.space_with_turn(); }
   ClockPage& clock() { return clock_; }
   // Adds what any grant touches of the machine.
   void trace_footprint(Footprint& footprint);
@@ -142,7 +145,9 @@ class Machine {
   ClockPage& clock_;
   Options options_;
   bool just_woken_ = false;
+  bool cold_ = false;
   bool traced_ = false;
+  uint32_t last_grant_ = 0;
   int64_t ticks_ = 0;
   HostProcesses hosts_;
 };

@@ -2,6 +2,8 @@
 
 #include <signal.h>
 
+#include <utility>
+
 #include "guest/machine/call_sites.h"
 #include "guest/machine/cpu.h"
 #include "guest/machine/cpu_model.h"
@@ -16,6 +18,7 @@ namespace {
 
 constexpr uint64_t kProtectionTrap = 13;
 constexpr uint64_t kPageTrap = 14;
+constexpr uint64_t kFetchError = 0x10;
 constexpr uint64_t kRdtscSize = 2;
 constexpr uint16_t kSyscallInstruction = 0x050f;
 // Linux leaves the flags in r11, but CPUs disagree on some of those after a shift or a multiplication.
@@ -55,8 +58,6 @@ bool answer_rdtsc(ClockPage& clock, Registers& registers, bool with_cpu_number) 
 
 bool answer_rewritten_rdtsc(ClockPage& clock, Context& context) {
   Registers& registers = context.registers;
-  registers.rcx = simclock_switch.guest_rcx;
-  registers.r11 = simclock_switch.guest_r11;
   SpinWatch::note_progress(context);
   const bool answered = answer_rdtsc(clock, registers, false);
   registers.rip -= answered ? 0 : kRdtscSize;
@@ -80,24 +81,31 @@ Stop describe_fault(const AddressSpace& space, const CaughtSignal& caught) {
   return stop;
 }
 
+// Nothing means that the thread spins.
+std::optional<Exit> resume(const AddressSpace& space, Context& context, bool traced) {
+  if (SpinWatch::is_due(context)) [[unlikely]] {
+    return SpinWatch::look(space, context);
+  }
+  return traced ? working_set::trace(space, context) : Cpu::resume(context);
+}
+
 }  // namespace
 
 Stop Machine::run(AddressSpace& space, Context& context) {
   if (std::exchange(just_woken_, false)) {
-    traced_ = working_set::on_wake(space, clock_.now);
+    traced_ = working_set::on_wake(space, clock_.now, cold_);
   }
   for (;;) {
-    const std::optional<Exit> watched =
-        SpinWatch::is_due(context) ? SpinWatch::look(space, context) : traced_ ? working_set::trace(space, context) : Cpu::resume(context);
-    if (!watched) [[unlikely]] {
+    const std::optional<Exit> exit = resume(space, context, traced_);
+    if (!exit) [[unlikely]] {
       return {Stop::Kind::kSpin};
     }
-    switch (*watched) {
+    switch (*exit) {
       case Exit::kCall:
         return call_stop(context, Stop::Kind::kSyscall);
       case Exit::kClockRead:
         return call_stop(context, Stop::Kind::kClockRead);
-      case Exit::kCounterRead:
+      case Exit::kIntact:
         if (!answer_rewritten_rdtsc(clock_, context)) {
           return {Stop::Kind::kClockRead};
         }
@@ -137,6 +145,13 @@ Stop Machine::handle_trapped_call(AddressSpace& space, Context& context) const {
 
 std::optional<Stop> Machine::handle_fault(AddressSpace& space, Registers& registers) {
   const CaughtSignal& caught = Cpu::caught();
+  if (caught.signal == SIGSEGV && caught.trap == kPageTrap) {
+    const Region* region = space.regions().find(caught.address);
+    if (region != nullptr &&
+        space.cpuid_rewriter.on_fault(*region, caught.address, (caught.error & kFetchError) != 0)) {
+      return std::nullopt;
+    }
+  }
   const bool bad_instruction = caught.signal == SIGILL || caught.trap == kProtectionTrap;
   if (!bad_instruction || space.regions().find(registers.rip) == nullptr) {
     return describe_fault(space, caught);

@@ -10,7 +10,6 @@
 
 #include "base/error.h"
 #include "guest/machine/arena.h"
-#include "guest/machine/cpuid_sites.h"
 #include "guest/machine/host_memory.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/own_pages.h"
@@ -127,7 +126,7 @@ void restore_mappings(const AddressSpace& space, ByteSource& image) {
     if (may_have_own_pages(region)) {
       restore_region(region, image);
     }
-    rewrite_cpuid_sites(region);
+    space.cpuid_rewriter.on_mapped(region);
   }
 }
 

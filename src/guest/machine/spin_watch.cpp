@@ -13,8 +13,8 @@ namespace simclock::machine {
 namespace {
 
 constexpr size_t kWidestOperand = 32;
-constexpr size_t kShortestLook = 48;
-constexpr size_t kLongestLook = 48 << 12;
+constexpr size_t kShortestLook = 64;
+constexpr size_t kLongestLook = kShortestLook << 12;
 constexpr uint64_t kArithmeticFlags = 0x8d5;
 
 // Long looks, for loops with a delay inside, come seldom enough that real computation loses only a few percent.
@@ -31,15 +31,17 @@ struct Step {
   bool operator==(const Step&) const = default;
 };
 
-std::optional<uint64_t> hash_operands(const Stepper::Instruction& instruction, uint64_t hash) {
-  for (const Range operand : instruction.memory) {
+std::optional<uint64_t> hash_operands(const Instruction& instruction, const Registers& registers) {
+  uint64_t hash = hash64(bytes_of(registers));
+  for (const Instruction::Operand& named : instruction.memory) {
+    const Range operand = named.place(registers);
     std::array<uint8_t, kWidestOperand> value{};
     if (operand.size() > value.size() || !copy_from_user({value.data(), operand.size()}, operand.start)) {
       return std::nullopt;
     }
     hash = hash64(value, hash);
   }
-  return instruction.has_unknown_operand ? std::nullopt : std::optional{hash};
+  return instruction.reads_unknown_memory ? std::nullopt : std::optional{hash};
 }
 
 // The shortest p for which the last p + 1 steps repeat those p before them, or 0.
@@ -79,8 +81,8 @@ class SpinWatch::Search {
 
   // Returns the loop's length in instructions, or 0.
   size_t find_period(size_t most_steps) {
-    while (steps_.size() < most_steps && record_step()) {
-      const bool time_to_check = steps_.size() == most_steps || std::has_single_bit(steps_.size());
+    while (stepper_.cost() < most_steps && record_step()) {
+      const bool time_to_check = stepper_.cost() >= most_steps || std::has_single_bit(steps_.size());
       if (const size_t period = time_to_check ? repeating_tail(steps_) : 0) {
         return period;
       }
@@ -91,7 +93,7 @@ class SpinWatch::Search {
   // Where we came into the loop depends on real time, so we leave it at its least state, which does not.
   bool go_to_least_state(size_t period) {
     size_t left = least_rotation(std::span(steps_).last(period));
-    while (left > 0 && stepper_.step()) {
+    while (left > 0 && record_step()) {
       --left;
     }
     return left == 0;
@@ -99,16 +101,16 @@ class SpinWatch::Search {
 
  private:
   bool record_step() {
-    const std::optional<Stepper::Instruction> next = stepper_.peek();
+    const Instruction* next = stepper_.peek();
     Registers registers = context_.registers;
     registers.rflags &= ~kArithmeticFlags;  // CPUs differ in those that an instruction leaves undefined.
-    const std::optional<uint64_t> inputs = next ? hash_operands(*next, hash64(bytes_of(registers))) : std::nullopt;
+    const std::optional<uint64_t> inputs = next != nullptr ? hash_operands(*next, registers) : std::nullopt;
     if (!inputs) {
       return false;
     }
     const VectorState vectors = context_.portable_vector_state();
-    steps_.push_back({next->address, *inputs, hash64(bytes_of(vectors), context_.registers.rflags)});
-    return stepper_.step();
+    steps_.push_back({registers.rip, *inputs, hash64(bytes_of(vectors), context_.registers.rflags)});
+    return stepper_.step(*next);
   }
 
   Stepper& stepper_;

@@ -1,89 +1,139 @@
 #include "guest/machine/stepper.h"
 
-#include <algorithm>
-#include <array>
+#include <sys/mman.h>
 
+#include <algorithm>
+#include <cstring>
+
+#include "guest/machine/assembler.h"
 #include "guest/machine/cpu.h"
-#include "guest/machine/decoder.h"
+#include "guest/machine/host_memory.h"
 #include "guest/machine/traps.h"
+#include "guest/machine/user_memory.h"
 
 namespace simclock::machine {
 namespace {
 
-std::optional<uint64_t> value_of(x86_reg name, const Registers& registers) {
-  static constexpr std::array<x86_reg, 16> kInSigcontextOrder{
-      X86_REG_R8,  X86_REG_R9,  X86_REG_R10, X86_REG_R11, X86_REG_R12, X86_REG_R13, X86_REG_R14, X86_REG_R15,
-      X86_REG_RDI, X86_REG_RSI, X86_REG_RBP, X86_REG_RBX, X86_REG_RDX, X86_REG_RAX, X86_REG_RCX, X86_REG_RSP};
-  const auto* found = std::ranges::find(kInSigcontextOrder, name);
-  if (found != kInSigcontextOrder.end()) {
-    return load<uint64_t>(&bytes_of(registers)[(found - kInSigcontextOrder.begin()) * sizeof(uint64_t)]);
+using Kind = Instruction::Kind;
+
+constexpr uint64_t kAlignmentCheckFlag = 0x40000;
+constexpr size_t kCostOfATrap = 32;
+
+// Stubs do, and what they leave there a step would overwrite.
+bool touches_switch_state(const Instruction& instruction, const Registers& registers) {
+  const auto start = reinterpret_cast<uint64_t>(&simclock_switch);
+  return std::ranges::any_of(instruction.memory, [&](const Instruction::Operand& operand) {
+    return Range{start, start + sizeof simclock_switch}.contains(operand.place(registers).start);
+  });
+}
+
+Result<uint64_t> target_of(const Instruction& instruction, const Registers& registers) {
+  if (instruction.kind == Kind::kConditionalJump && !instruction.condition_holds(registers.rflags)) {
+    return registers.rip + instruction.size;
   }
-  return name == X86_REG_INVALID ? std::optional<uint64_t>{0} : std::nullopt;
-}
-
-std::optional<uint64_t> address_of(const cs_insn& instruction, const x86_op_mem& operand, const Registers& registers) {
-  const std::optional<uint64_t> base =
-      operand.base == X86_REG_RIP ? instruction.address + instruction.size : value_of(operand.base, registers);
-  const std::optional<uint64_t> index = value_of(operand.index, registers);
-  if (!base || !index) {
-    return std::nullopt;
+  if (instruction.kind == Kind::kReturn) {
+    return UserPtr<uint64_t>{registers.rsp}.read();
   }
-  const uint64_t segment = operand.segment == X86_REG_FS   ? registers.fs_base
-                           : operand.segment == X86_REG_GS ? registers.gs_base
-                                                           : 0;
-  return segment + *base + *index * operand.scale + operand.disp;
-}
-
-bool is_among(const cs_insn& instruction, std::initializer_list<x86_insn> set) {
-  return std::ranges::find(set, instruction.id) != set.end();
-}
-
-bool defeats_stepping(const cs_insn& instruction) {
-  return is_among(instruction, {X86_INS_PUSHF, X86_INS_PUSHFQ, X86_INS_POPF, X86_INS_POPFQ, X86_INS_IRET, X86_INS_IRETD,
-                                X86_INS_IRETQ, X86_INS_SYSCALL, X86_INS_INT, X86_INS_INT1, X86_INS_INT3});
-}
-
-bool reads_more_than_its_operands(const cs_insn& instruction) {
-  return is_among(instruction, {X86_INS_XLATB, X86_INS_FRSTOR, X86_INS_FLDENV, X86_INS_FXRSTOR, X86_INS_FXRSTOR64,
-                                X86_INS_XRSTOR, X86_INS_XRSTOR64, X86_INS_RDRAND, X86_INS_RDSEED});
-}
-
-Stepper::Instruction describe(const cs_insn& decoded, const Registers& registers) {
-  Stepper::Instruction instruction{.address = decoded.address,
-                                   .has_unknown_operand = reads_more_than_its_operands(decoded)};
-  const cs_x86& details = decoded.detail->x86;
-  for (const cs_x86_op& operand : std::span(details.operands, details.op_count)) {
-    if (operand.type != X86_OP_MEM || is_among(decoded, {X86_INS_LEA, X86_INS_NOP})) {
-      continue;
-    }
-    const std::optional<uint64_t> address = address_of(decoded, operand.mem, registers);
-    if (address && instruction.memory.size() < instruction.memory.capacity()) {
-      instruction.memory.push_back({*address, *address + operand.size});
-    } else {
-      instruction.has_unknown_operand = true;
-    }
+  if (!instruction.memory.empty()) {
+    return UserPtr<uint64_t>{instruction.memory[0].place(registers).start}.read();
   }
-  return instruction;
+  return registers.*instruction.target + instruction.distance;
 }
 
 }  // namespace
 
-std::optional<Stepper::Instruction> Stepper::peek() const {
-  const uint64_t address = Cpu::resume_address(context_);
-  std::array<uint8_t, kLongestInstruction> buffer{};
-  const MutableByteView code{buffer.data(), space_.regions().mapped_prefix({address, address + buffer.size()}).size()};
-  if ((context_.registers.rflags & Cpu::kTrapFlag) != 0 ||
-      !simclock_copy(code.data(), reinterpret_cast<const void*>(address), code.size())) {
-    return std::nullopt;
+Stepper::Stepper(const AddressSpace& space, Context& context) : space_(space), context_(context) {}
+
+Stepper::~Stepper() {
+  if (!scratch_.empty()) {
+    host_memory::protect(scratch_, PROT_READ | PROT_EXEC);
   }
-  const cs_insn* decoded = decode(code, address);
-  if (decoded == nullptr || defeats_stepping(*decoded)) {
-    return std::nullopt;
-  }
-  return describe(*decoded, context_.registers);
 }
 
-bool Stepper::step() {
+const Instruction* Stepper::peek() {
+  Cpu::settle_rip(context_);
+  const Registers& registers = context_.registers;
+  Instruction::Code code{};
+  const uint64_t last = registers.rip + code.size() - 1;
+  const size_t size = is_code(last) ? code.size() : page_floor(last) - registers.rip;
+  if (!is_code(registers.rip) || (registers.rflags & (Cpu::kTrapFlag | kAlignmentCheckFlag)) != 0 ||
+      Cpu::has_zmm_top_halves(context_) ||
+      !simclock_copy(code.data(), reinterpret_cast<const void*>(registers.rip), size)) {
+    return nullptr;
+  }
+  const Instruction& instruction = Instruction::from(code);
+  const bool steppable = instruction.kind != Kind::kUnsteppable && instruction.size <= size &&
+                         !touches_switch_state(instruction, registers);
+  return steppable ? &instruction : nullptr;
+}
+
+bool Stepper::step(const Instruction& instruction) {
+  ++cost_;
+  switch (instruction.kind) {
+    case Kind::kMovable:
+      return run_copy(instruction);
+    case Kind::kInPlace:
+      return run_in_place();
+    default:
+      return branch(instruction);
+  }
+}
+
+Exit Stepper::finish() { return stop_ ? *stop_ : Cpu::resume(context_); }
+
+bool Stepper::is_code(uint64_t address) const {
+  const Region* region = space_.regions().find(address);
+  return region != nullptr && (region->protection & PROT_EXEC) != 0;
+}
+
+// A branch that would fault is left for the CPU to meet.
+bool Stepper::branch(const Instruction& instruction) {
+  Registers& registers = context_.registers;
+  const Result<uint64_t> target = target_of(instruction, registers);
+  if (!target || !is_code(*target)) {
+    return false;
+  }
+  if (instruction.kind == Kind::kCall) {
+    if (!UserPtr<uint64_t>{registers.rsp - sizeof(uint64_t)}.write(registers.rip + instruction.size)) {
+      return false;
+    }
+    registers.rsp -= sizeof(uint64_t);
+  } else if (instruction.kind == Kind::kReturn) {
+    registers.rsp += sizeof(uint64_t);
+  }
+  registers.rip = *target;
+  return true;
+}
+
+bool Stepper::run_copy(const Instruction& instruction) {
+  Registers& registers = context_.registers;
+  const uint64_t address = registers.rip;
+  if (scratch_.empty()) {
+    scratch_ = scratch_page(stubs_near(space_.slot(), address));
+    host_memory::protect(scratch_, PROT_READ | PROT_WRITE | PROT_EXEC);
+  }
+  Instruction::Code code = instruction.code;
+  if (const size_t at = instruction.rip_relative_at; at != 0) {
+    const auto displacement = static_cast<int64_t>(load<int32_t>(&code[at]) + address - scratch_.start);
+    if (displacement != static_cast<int32_t>(displacement)) {
+      return run_in_place();
+    }
+    std::memcpy(&code[at], &displacement, sizeof(int32_t));
+  }
+  Assembler copy(scratch_.start);
+  copy.add({code.data(), instruction.size});
+  copy.leave_intact(scratch_.end, scratch_.end);
+  std::ranges::copy(copy.code(), scratch_.data());
+
+  registers.rip = scratch_.start;
+  const bool ran = Cpu::resume_keeping_wide_state(context_) == Exit::kIntact;
+  // If it faulted, it will again at its own address.
+  registers.rip = ran ? address + instruction.size : address;
+  return ran;
+}
+
+bool Stepper::run_in_place() {
+  cost_ += kCostOfATrap;
   Exit exit{};
   do {
     context_.registers.rflags |= Cpu::kTrapFlag;
@@ -95,7 +145,5 @@ bool Stepper::step() {
   }
   return !stop_;
 }
-
-Exit Stepper::finish() { return stop_ ? *stop_ : Cpu::resume(context_); }
 
 }  // namespace simclock::machine

@@ -1,36 +1,42 @@
 #pragma once
 
-#include <boost/container/static_vector.hpp>
 #include <optional>
 
 #include "guest/machine/address_space.h"
 #include "guest/machine/context.h"
+#include "guest/machine/instruction.h"
 #include "guest/machine/switch.h"
 
 namespace simclock::machine {
 
 // Runs a thread one instruction at a time, and leaves no trace of that in it.
+// The trap flag costs a signal and, in a virtual machine, an exit to its host. So most instructions are instead copied
+// to a scratch page and run there, and branches are carried out by hand.
 class Stepper {
  public:
-  struct Instruction {
-    uint64_t address = 0;
-    // What its explicit operands read or write.
-    boost::container::static_vector<Range, 2> memory;
-    bool has_unknown_operand = false;
-  };
+  Stepper(const AddressSpace& space, Context& context);
+  Stepper(const Stepper&) = delete;
+  ~Stepper();
 
-  Stepper(const AddressSpace& space, Context& context) : space_(space), context_(context) {}
-
-  // Nothing if the next instruction may not be stepped: it enters the kernel, or could show the trap flag.
-  [[nodiscard]] std::optional<Instruction> peek() const;
-  // Returns false if the thread stopped for a reason of its own.
-  bool step();
+  // The next instruction, good until the next call. Null if it cannot be stepped.
+  const Instruction* peek();
+  // Runs what `peek` gave. False means that stepping is over, whether or not the instruction ran.
+  bool step(const Instruction& instruction);
+  // The time taken so far, in quick steps.
+  [[nodiscard]] size_t cost() const { return cost_; }
   // Lets the thread run on, unless it has stopped already.
   Exit finish();
 
  private:
+  [[nodiscard]] bool is_code(uint64_t address) const;
+  bool branch(const Instruction& instruction);
+  bool run_copy(const Instruction& instruction);
+  bool run_in_place();
+
   const AddressSpace& space_;
   Context& context_;
+  Range scratch_;  // Empty until it is needed.
+  size_t cost_ = 0;
   std::optional<Exit> stop_;
 };
 

@@ -128,7 +128,7 @@ function \name
 entry simclock_clock_entry, 1
   jmp .Lsave_rest
 
-entry simclock_counter_entry, 2
+entry simclock_intact_entry, 2
   jmp .Lsave_rest
 
 entry simclock_call_entry, 0

@@ -11,7 +11,8 @@
 
 namespace simclock::machine {
 
-enum class Exit : uint32_t { kCall, kClockRead, kCounterRead, kSignal, kUnresumable };
+// How guest code left. kIntact is by a stub that keeps every register: one for `rdtsc`, or the Stepper's.
+enum class Exit : uint32_t { kCall, kClockRead, kIntact, kSignal, kUnresumable };
 
 // One for each host process.
 struct alignas(64) SwitchState {
@@ -20,14 +21,15 @@ struct alignas(64) SwitchState {
   uint64_t worker_fs_base;
   uint64_t resume_address;
   uint64_t guest_stack;
-  void (*call_entry)();  // Stubs jump through this, or `counter_entry`.
+  void (*call_entry)();  // Stubs jump through this, or `intact_entry`.
   uint64_t gs_base;
   uint8_t in_guest;  // Also the selector of Syscall User Dispatch.
   bool can_ask_state_in_use;
-  void (*counter_entry)();
-  uint64_t guest_rcx;  // Unlike `syscall`, `rdtsc` keeps these two, so its stub leaves them here.
+  void (*intact_entry)();
+  uint64_t guest_rcx;  // A stub that leaves by `intact_entry` puts these two here first.
   uint64_t guest_r11;
-  uint64_t bus_error_in_copy;  // The address, if simclock_copy last failed by SIGBUS.
+  uint64_t copy_fault_address;  // Where and how simclock_copy last failed.
+  int copy_fault_signal;
 };
 
 }  // namespace simclock::machine
@@ -45,7 +47,7 @@ extern const char simclock_enter_end[];
 // Guest code jumps to these with its `rip` in rcx, and where to go on in r11.
 void simclock_call_entry();
 void simclock_clock_entry();
-void simclock_counter_entry();
+void simclock_intact_entry();
 // Puts the x87 unit in its initial state if the worker has used it.
 void simclock_clean_x87();
 

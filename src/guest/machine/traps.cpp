@@ -19,6 +19,7 @@
 #include "guest/machine/cpuid_sites.h"
 #include "guest/machine/host_memory.h"
 #include "guest/machine/machine.h"
+#include "guest/machine/working_set.h"
 
 // From the linker.
 extern "C" const char __executable_start[], etext[];  // NOLINT(bugprone-reserved-identifier)
@@ -74,7 +75,8 @@ bool emulate_for_worker(greg_t* registers) {
 bool recover_in_worker(const siginfo_t& info, greg_t* registers) {
   const auto address = static_cast<uint64_t>(registers[REG_RIP]);
   if (between(reinterpret_cast<const void*>(simclock_copy), simclock_copy_failed).contains(address)) {
-    simclock_switch.bus_error_in_copy = info.si_signo == SIGBUS ? reinterpret_cast<uint64_t>(info.si_addr) : 0;
+    simclock_switch.copy_fault_address = reinterpret_cast<uint64_t>(info.si_addr);
+    simclock_switch.copy_fault_signal = info.si_signo;
     registers[REG_RIP] = reinterpret_cast<greg_t>(simclock_copy_failed);
     return true;
   }
@@ -181,6 +183,9 @@ void prepare_host(const HostOptions& options) {
   arm_this_process();
   if (!options.use_cpuid_faulting || !set_cpuid_allowed(false)) {
     enable_cpuid_rewriting();
+  }
+  if (options.step_first_grants) {
+    working_set::trace_first_wakes();
   }
   if (prctl(PR_SET_TSC, PR_TSC_SIGSEGV) != 0) {
     throw InputError("this host does not let rdtsc be trapped");

@@ -17,17 +17,27 @@ bool is_reachable(uint64_t address, size_t size) {
          (kLowMemory.contains(address, size) && HostProcesses::has_low_memory(slot)) || size == 0;
 }
 
+bool cure_fault() {
+  const uint64_t address = simclock_switch.copy_fault_address;
+  AddressSpace* space = Machine::current().space_with_turn();
+  const Region* region = space != nullptr ? space->regions().find(address) : nullptr;
+  if (simclock_switch.copy_fault_signal == SIGBUS) {
+    host_memory::check_bus_error(region, address);
+    return false;
+  }
+  return region != nullptr && space->cpuid_rewriter.on_fault(*region, address, false);
+}
+
 Status copy(void* to, const void* from, size_t size, uint64_t user_address) {
   if (!is_reachable(user_address, size)) [[unlikely]] {
     return Errno{EFAULT};
   }
-  if (simclock_copy(to, from, size)) [[likely]] {
-    return {};
-  }
-  if (const uint64_t address = simclock_switch.bus_error_in_copy; address != 0) {
-    host_memory::check_bus_error(Machine::current().space_with_turn()->regions().find(address), address);
-  }
-  return Errno{EFAULT};
+  while (!simclock_copy(to, from, size)) [[unlikely]] {
+      if (!cure_fault()) {
+        return Errno{EFAULT};
+      }
+    }
+  return {};
 }
 
 }  // namespace

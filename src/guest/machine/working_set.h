@@ -2,7 +2,7 @@
 
 // With dozens of guests on a core, each wakes to cold caches and waits for its globals, stack and page tables one miss
 // at a time. But they are mostly the same lines every time, and at the same offsets in every guest that runs the
-// program. So we step through a few wake-ups, note the lines that recur, and from then on fetch them all at once.
+// program. So we step through a few wake-ups, note the lines that recur, and from then on ask for them all at once.
 // None of this is in an arena or changes a result.
 
 #include <cstdint>
@@ -13,8 +13,12 @@
 
 namespace simclock::machine::working_set {
 
-// For the first guest code of a grant. Returns whether the rest of the grant should be run by `trace`.
-bool on_wake(const AddressSpace& space, int64_t virtual_ns);
+// For the first guest code of a grant; `cold` if many other guests have run since the last. Returns whether the rest of
+// the grant should be run by `trace`.
+bool on_wake(const AddressSpace& space, int64_t virtual_ns, bool cold);
+
+// For tests of the Stepper.
+void trace_first_wakes();
 
 // Stands in for Cpu::resume.
 Exit trace(const AddressSpace& space, Context& context);
