@@ -37,7 +37,8 @@ class BalancerTest : public testing::Test {
 
   static constexpr Duration kStep = 100ms;
   engine::Plan plan;
-  engine::Plan alternative{.shards = {{1, {0, 1, 2, 3}}, {2, {4, 5, 6, 7}}, {3, {8, 9, 10, 11}}}, .predicted_slowdown = 1.4};
+  engine::Plan alternative{.shards = {{1, {0, 1, 2, 3}}, {2, {4, 5, 6, 7}}, {3, {8, 9, 10, 11}}},
+                           .predicted_slowdown = 1.4};
   Balancer balancer;
   WallTime now;
   std::map<HostId, Heartbeat> heartbeats;
@@ -64,6 +65,14 @@ TEST_F(BalancerTest, WaitsLongerWhenThereIsMoreToMove) {
   heartbeats[1].usage.memory_bytes = 6'000'000'000;
   EXPECT_FALSE(run(20s, 0.2));
   EXPECT_TRUE(run(30s, 0.2));
+}
+
+TEST_F(BalancerTest, TakesBackAMoveThatDidHarm) {
+  EXPECT_TRUE(run(20s, 0.2));
+  measured.reset();
+  balancer.begin_epoch(plan);
+  EXPECT_TRUE(run(30s, 0.1));
+  EXPECT_TRUE(measured.value_or(Measurements{{1}}).guest_load.empty());
 }
 
 TEST_F(BalancerTest, StaysIfNoPlanIsBetter) {

@@ -1,6 +1,7 @@
 #include "cluster/coordinator/balancer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "cluster/coordinator/account.h"
 
@@ -12,7 +13,7 @@ constexpr Duration kWindow = 2s;
 constexpr double kLeastGain = 0.25;
 constexpr double kLeastSecondsToMove = 3;
 // Guests' memory is written, copied to a second host, and read again.
-constexpr double kMovedBytesPerSecond = 3e8;
+constexpr double kMovedBytesPerSecond = 5e8;
 // Time in the run queue is never quite zero.
 constexpr double kUndisturbed = 0.85;
 
@@ -78,6 +79,11 @@ std::optional<Balancer::Window> Balancer::measure() const {
   return shards_seen == shards_.size() && shards_seen > 0 ? std::optional(window) : std::nullopt;
 }
 
+// Both must agree: the first leaves out the cost of keeping in step, and the second is only a model of it.
+double Balancer::gain_from(const engine::Plan& plan, const Window& window) {
+  return std::min(window.busiest - busiest_in(plan, window.measured), window.slowdown - plan.predicted_slowdown);
+}
+
 double Balancer::seconds_to_move() const {
   uint64_t most_bytes = 0;
   for (const auto& [host, sample] : last_) {
@@ -98,17 +104,26 @@ std::optional<Measurements> Balancer::review(WallTime now, const Sketch& sketch)
     return std::nullopt;
   }
   speed_ = window->measured.speed;
-  const engine::Plan better = sketch(window->measured);
-  // Both must agree: the first leaves out the cost of keeping in step, and the second is only a model of it.
-  const double gain =
-      std::min(window->busiest - busiest_in(better, window->measured), window->slowdown - better.predicted_slowdown);
+  // The model may have been wrong about the last move, and then the way back is known to be better.
+  const double regret = before_move_ ? window->slowdown - before_move_->slowdown : 0;
+  const bool going_back = regret > kLeastGain * window->slowdown;
+  const double gain = going_back ? regret : gain_from(sketch(window->measured), *window);
+  if (!going_back) {
+    before_move_.reset();
+  }
   seconds_lost_ = gain > kLeastGain * window->slowdown ? seconds_lost_ + gain * window->simulated : 0;
   if (seconds_lost_ < seconds_to_move()) {
     return std::nullopt;
   }
   has_asked_ = true;
   ++moves_;
-  return window->measured;
+  if (before_move_) {
+    in_force_ = std::move(before_move_->planned_by);
+    before_move_.reset();
+  } else {
+    before_move_ = {std::exchange(in_force_, window->measured), window->slowdown};
+  }
+  return in_force_;
 }
 
 }  // namespace simclock::cluster

@@ -39,7 +39,13 @@ class Balancer {
     double busiest = 0;  // The slowdown that the busiest worker alone would give.
   };
 
+  struct BeforeMove {
+    Measurements planned_by;
+    double slowdown = 0;
+  };
+
   [[nodiscard]] std::optional<Window> measure() const;
+  static double gain_from(const engine::Plan& plan, const Window& window);
   [[nodiscard]] double seconds_to_move() const;
 
   std::vector<engine::ShardSummary> shards_;
@@ -47,6 +53,8 @@ class Balancer {
   std::map<HostId, Sample> first_;
   std::map<HostId, Sample> last_;
   std::map<HostId, double> speed_;  // A host that has no guests now keeps the speed that it last showed.
+  Measurements in_force_;
+  std::optional<BeforeMove> before_move_;  // Until the move has been seen to do no harm.
   WallTime reviewed_at_;
   double seconds_lost_ = 0;
   bool has_asked_ = false;
