@@ -73,3 +73,11 @@ with no self-loop in it. One router for each node cannot do both. Three ways wer
 We built the third, and a graph of one node needs only access links. Shadow's hosts also have different bandwidths up and
 down, and its runs go on to `stop_time`. Both became keys of our own, `access.upload` and `end_early`, so that no part of
 the simulator knows where a scenario came from.
+
+## What testing found
+
+libFuzzer ran the reader 1.4 million times in ten minutes under AddressSanitizer and UBSan, and found nothing
+(`tests/fuzz/fuzz-scenarios`). A file in the style of NetworkX did better: it declares a GraphML attribute twice when its values
+have two types, and igraph silently kept only the first, so some edges lost their latency. Removing each attribute after
+reading it did not help, because the second is dropped while the graph is built. Declarations are now numbered before
+igraph sees them.

@@ -22,7 +22,8 @@ def test_every_key_is_loaded_and_every_reply_is_right(simclock):
 
 
 def test_a_client_fails_the_run_on_a_missing_or_wrong_value(simclock):
-    for command, complaint in [("del key:0000000000", "missing value"), ("setrange key:0000000000 200 ?", "wrong reply")]:
+    key = "key:0000000000"
+    for command, complaint in [(f"del {key}", "missing value"), (f"setrange {key} 200 ?", "wrong reply")]:
         vandal = f"{{count: 9, at: site0, start: 1500ms, run: 'redis-cli -h primary{{{{index}}}} {command}'}}"
         readers = "guests.client.run=bin/corvid-client --client {{index}} --clients 18 --groups 9 --keys 99 --writes 0"
         run = simclock.run(CORVID / "small.yaml", set=[f"guests.vandal={vandal}", readers], status=1)

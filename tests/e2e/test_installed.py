@@ -18,7 +18,7 @@ def installed():
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         folder.chmod(0o755)
-        subprocess.run(["cpack", "--config", BUILD / "CPackConfig.cmake", "-B", folder / "made"], check=True, cwd=folder)
+        subprocess.run(["cpack", "--config", BUILD / "CPackConfig.cmake", "-B", "made"], check=True, cwd=folder)
         (package,) = (folder / "made").glob("simclock_*.deb")
         subprocess.run(["dpkg-deb", "--extract", package, folder / "root"], check=True)
         yield folder / "root/usr"

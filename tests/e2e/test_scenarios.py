@@ -14,6 +14,7 @@ from harness import ROOT, SIMCLOCK, wait_for
 
 HELLO = ROOT / "examples/hello/hello.yaml"
 EXAMPLES = sorted(file for file in (ROOT / "examples").rglob("*.yaml") if "guests" in yaml.safe_load(file.read_text()))
+EVERY_FEATURE = ROOT / "tests/fuzz/scenario-seeds/native.yaml"
 SCHEMA = json.loads((ROOT / "packaging/scenario.schema.json").read_text())
 LOSSY = """
     duration: 20s
@@ -137,7 +138,7 @@ hosts:
     simclock("verify", results)
 
 
-@pytest.mark.parametrize("file", [*EXAMPLES, ROOT / "tests/fuzz/scenario-seeds/native.yaml"], ids=lambda file: file.name)
+@pytest.mark.parametrize("file", [*EXAMPLES, EVERY_FEATURE], ids=lambda file: file.name)
 def test_examples_fit_the_schema(file):
     jsonschema.validate(yaml.safe_load(file.read_text().replace("count: {{n}}", "count: 2")), SCHEMA)
 
@@ -167,7 +168,8 @@ def test_the_schema_has_just_the_keys_that_the_reader_knows(simclock):
     for path, keys in objects:
         value = {"qqqqqqqq": 1}
         for depth, step in reversed(list(enumerate(path))):
-            value = [value, value] if step == 0 else {step: value, **(beside.get(step, {}) if depth > 1 or path[0] == "events" else {})}
+            neighbours = beside.get(step, {}) if depth > 1 or path[0] == "events" else {}
+            value = [value, value] if step == 0 else {step: value, **neighbours}
             if step != 0 and depth == (2 if path[1:2] == (0,) else 1) and path[0] == "events":
                 value["at"] = "1s"
             if depth == 2 and path[0] == "guests":
