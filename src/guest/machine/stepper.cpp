@@ -123,7 +123,7 @@ bool Stepper::run_copy(const Instruction& instruction) {
   Assembler copy(scratch_.start);
   copy.add({code.data(), instruction.size});
   copy.leave_intact(scratch_.end, scratch_.end);
-  std::ranges::copy(copy.code(), scratch_.data());
+  std::memcpy(scratch_.data(), copy.code().data(), copy.code().size());
 
   registers.rip = scratch_.start;
   const bool ran = Cpu::resume_keeping_wide_state(context_) == Exit::kIntact;

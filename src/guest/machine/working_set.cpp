@@ -5,7 +5,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "base/footprint.h"
+#include "base/prefetch.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/stepper.h"
 
@@ -40,7 +40,7 @@ class Lesson {
   void note(Slot slot, uint64_t address) {
     if (slot.whole().contains(address)) {
       const Machine::WorkerScope scope;
-      const auto line = static_cast<uint32_t>((address - slot.whole().start) / kCacheLineBytes);
+      const auto line = static_cast<uint32_t>((address - slot.whole().start) / kCacheLine);
       sightings_.try_emplace(line, Sighting{steps}).first->second.traces |= 1U << trace_;
     }
   }
@@ -116,9 +116,9 @@ bool on_wake(const AddressSpace& space, int64_t virtual_ns, bool cold) {
     return false;
   }
   Program& program = program_of(space);
-  const uint64_t base = space.slot().whole().start;
+  const uint8_t* base = space.slot().whole().data();
   for (const uint32_t line : program.lines) {
-    prefetch(base + line * kCacheLineBytes, 1);
+    prefetch(base + line * kCacheLine, 1);
   }
   ++program.wakes;
   if (program.lesson || virtual_ns >= program.next_lesson_ns || forced_traces > 0) [[unlikely]] {
