@@ -1,0 +1,1 @@
+"""Judges a run against docs/promises.md from outside. It shares no code with the product."""

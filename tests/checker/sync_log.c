@@ -1,0 +1,42 @@
+// Preloaded into an agent, to tell from outside which of its bytes would survive a power loss.
+//
+// Each sync that succeeds appends "INODE SIZE" to the file $SYNC_LOG. Syncs take $SYNC_MICROSECONDS longer, so that a
+// claim made before its sync is seen; and they fail for as long as the file $SYNC_BROKEN exists.
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+static void note(const struct stat* file) {
+  const int log = open(getenv("SYNC_LOG"), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0644);
+  if (log < 0 || dprintf(log, "%lu %ld\n", file->st_ino, file->st_size) < 0) {
+    abort();
+  }
+  close(log);
+}
+
+static int sync_with(const char* call, int descriptor) {
+  struct stat before;
+  if (fstat(descriptor, &before) != 0) {
+    return -1;
+  }
+  usleep(atoi(getenv("SYNC_MICROSECONDS")));
+  if (access(getenv("SYNC_BROKEN"), F_OK) == 0) {
+    errno = EIO;
+    return -1;
+  }
+  int (*real)(int) = NULL;
+  *(void**)&real = dlsym(RTLD_NEXT, call);
+  const int result = real(descriptor);
+  if (result == 0) {
+    note(&before);
+  }
+  return result;
+}
+
+int fsync(int descriptor) { return sync_with("fsync", descriptor); }
+
+int fdatasync(int descriptor) { return sync_with("fdatasync", descriptor); }

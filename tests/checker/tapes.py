@@ -1,0 +1,213 @@
+"""Finds segments in any file, and reads them as docs/records.md describes."""
+
+import struct
+from collections import defaultdict, namedtuple
+from dataclasses import dataclass, field
+
+import xxhash
+import zstandard
+
+INTERVAL = 100_000_000
+NEVER = 2**61
+NO_INTERVAL = 23_058_430_092
+HEAD = struct.Struct("<8sQIIQQQQQQQ")
+COLUMN_COUNT = 33
+DIRECTORY, OUTPUTS, OUTPUT_TEXT, GRANTS = 0, 24, 25, 26
+PACKET_COLUMNS = range(2, 13)
+DROPS = range(2, 7)
+
+# A dropped packet has no arrival and no delivery.
+Packet = namedtuple("Packet", "sent source destination protocol size arrival delivered")
+Output = namedtuple("Output", "time stream text")
+Grant = namedtuple("Grant", "horizon latest_read")
+
+
+@dataclass
+class Chapter:
+    """All records of one guest over one interval."""
+
+    packets: list = field(default_factory=list)
+    outputs: list = field(default_factory=list)
+    grants: list = field(default_factory=list)
+
+
+class Cursor:
+    def __init__(self, data, at=0):
+        self.data, self.at = data, at
+
+    def take(self, size):
+        self.at += size
+        return self.data[self.at - size : self.at]
+
+    def byte(self):
+        self.at += 1
+        return self.data[self.at - 1]
+
+    def number(self):
+        value = shift = 0
+        while (byte := self.byte()) >= 128:
+            value, shift = value | (byte - 128) << shift, shift + 7
+        return value | byte << shift
+
+    def signed(self):
+        half, negative = divmod(self.number(), 2)
+        return ~half if negative else half
+
+
+class Segment:
+    def __init__(self, data):
+        _, self.checksum, _, self.fresh, _, _, self.previous, self.start, self.until, _, _ = HEAD.unpack_from(data)
+        body = Cursor(data, HEAD.size)
+        sizes = [(body.number(), body.number()) for _ in range(COLUMN_COUNT)]
+        self._columns = [(plain, body.take(stored)) for plain, stored in sizes]
+        self.guests = self.directory()[0]
+
+    def column(self, index):
+        plain, data = self._columns[index]
+        return Cursor(data if plain == len(data) else zstandard.decompress(data, plain))
+
+    def directory(self):
+        """Its guests, its window, and (interval, runs, outputs, grants) for each stretch."""
+        cursor, guests, stretches = self.column(DIRECTORY), [], []
+        for _ in range(cursor.number()):
+            guests.append(cursor.signed() + (guests[-1] if guests else 0))
+        _, window, _ = cursor.number(), cursor.number(), cursor.number()
+        for _ in range(2 * cursor.number()):
+            cursor.number()
+        for _ in range(cursor.number()):
+            stretches.append([cursor.number() for _ in range(6)][:4])
+            for _ in range(cursor.number()):
+                skip_block(cursor)
+        return guests, window, stretches
+
+
+def skip_block(cursor):
+    stream, count = cursor.number() % 4, cursor.number()
+    if stream == 0 and cursor.number() < count:
+        cursor.signed(), cursor.signed()
+        for _ in range(cursor.number()):
+            cursor.signed()
+
+
+def whole_segments(data):
+    """The offset, checksum and bytes of each segment whose checksum is right, whatever lies between them."""
+    at = data.find(b"SIMCLOCK")
+    while 0 <= at <= len(data) - HEAD.size:
+        _, checksum, _, _, size, *_ = HEAD.unpack_from(data, at)
+        candidate = data[at : at + size]
+        whole = len(candidate) == size >= HEAD.size and xxhash.xxh3_64_intdigest(candidate[16:]) == checksum
+        if whole:
+            yield at, checksum, candidate
+        at = data.find(b"SIMCLOCK", at + (size if whole else 1))
+
+
+def read_packets(segment, window, histories):
+    """Yields the destination and packets of each run."""
+    runs, low, high, new, outcomes, sizes, gap0, gap1, gap2, latencies, mishaps = map(segment.column, PACKET_COLUMNS)
+    while True:
+        destination, packets = segment.guests[runs.number()], []
+        arrival, flows = histories.get(destination, (0, ()))
+        flows = list(flows)
+        for _ in range(runs.number()):
+            position = low.byte() + 256 * high.number() - 1
+            if position < 0:
+                flows.append((new.number(), new.take(13)[0], 0, 0))
+            source, protocol, small, large = flows[position]
+            size, outcome = sizes.number(), outcomes.byte()
+            if outcome in DROPS:
+                mishaps.number()
+                packets.append(Packet(arrival + mishaps.signed(), source, destination, protocol, size, None, None))
+                continue
+            arrival = (arrival + gap0.byte() + (gap1.byte() << 8) + (gap2.number() << 16)) % 2**64
+            latency = latencies.signed() + (large if size > 60 else small)
+            kept = (small, latency % 2**32) if size > 60 else (latency % 2**32, large)
+            flows[position] = (source, protocol, *kept)
+            late = on_grid(arrival, window) - arrival if outcome == 64 else mishaps.signed() if outcome == 65 else 0
+            packets.append(Packet(arrival - latency, source, destination, protocol, size, arrival, arrival + late))
+        histories[destination] = arrival, flows
+        yield destination, packets
+
+
+def on_grid(time, window):
+    inside = time % INTERVAL
+    return time - inside + min(inside + -inside % window, INTERVAL)
+
+
+def read_outputs(segment):
+    fields, text, time = segment.column(OUTPUTS), segment.column(OUTPUT_TEXT), 0
+    while True:
+        guest, stream = segment.guests[fields.number()], fields.number()
+        time += fields.signed()
+        yield guest, [Output(time, stream, text.take(fields.number()))]
+
+
+def read_grants(segment):
+    fields, horizon = segment.column(GRANTS), 0
+    while True:
+        guest = segment.guests[fields.number()]
+        horizon += fields.signed()
+        yield guest, [Grant(horizon, horizon + fields.signed())]
+
+
+class Library:
+    """Every segment that was ever seen, by checksum. A place that holds segments is then just a set of checksums."""
+
+    def __init__(self):
+        self.segments = {}
+
+    def add(self, data):
+        found = set()
+        for _, checksum, whole in whole_segments(data):
+            if checksum not in self.segments:
+                self.segments[checksum] = Segment(whole)
+            found.add(checksum)
+        return found
+
+    def readable(self, held):
+        """The segments whose tapes are unbroken up to them, each after the one before it."""
+        followers = defaultdict(list)
+        for checksum in sorted(held):
+            followers[self.segments[checksum].previous].append(self.segments[checksum])
+        found = list(followers[0])
+        for segment in found:
+            found += followers[segment.checksum]
+        return found
+
+    def reach(self, held):
+        """For each guest, the time up to which these segments have all its records."""
+        reach = defaultdict(int)
+        for segment in sorted(self.readable(held), key=lambda segment: segment.start):
+            for guest in segment.guests:
+                if segment.start <= reach[guest] < segment.until:
+                    reach[guest] = segment.until
+        return reach
+
+    def chapters(self, with_packets):
+        """Every version of each (guest, interval): after a recovery there are several."""
+        versions, after = defaultdict(list), {0: ({}, [])}
+        for segment in self.readable(self.segments):
+            histories, open_records = after[segment.previous]
+            histories, open_records = {} if segment.fresh else dict(histories), list(open_records)
+            _, window, stretches = segment.directory()
+            readers = {
+                "packets": read_packets(segment, window, histories),
+                "outputs": read_outputs(segment),
+                "grants": read_grants(segment),
+            }
+            for interval, *counts in stretches:
+                for (kind, reader), count in zip(readers.items(), counts):
+                    if with_packets or kind == "outputs":
+                        open_records += [(kind, *next(reader)) for _ in range(count)]
+                if interval != NO_INTERVAL:
+                    for guest, chapter in by_guest(open_records).items():
+                        versions[guest, interval].append(chapter)
+                    open_records = []
+            after[segment.checksum] = histories, open_records
+        return versions
+
+
+def by_guest(records):
+    chapters = defaultdict(Chapter)
+    for kind, guest, items in records:
+        getattr(chapters[guest], kind).extend(items)
+    return chapters
