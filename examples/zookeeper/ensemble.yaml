@@ -10,10 +10,10 @@ guests:
     count: 3
     access: {latency: 500us}
     files: {zoo.cfg: zoo.cfg}
-    run:
-      - {command: "./server.sh {{index}}", expect: running}
-      # ZooKeeper does not sync its first snapshot, and refuses to start again if power loss has emptied it.
-      - {command: sync, start: 3s}
+    # ZooKeeper never syncs its first snapshot, and relies on Linux to write it back in the end.
+    disk: {writeback: 30s}
+    run: ./server.sh {{index}}
+    expect: running
   client:
     run:
       - {command: ./client.sh server0 create /before one, start: 5s}
