@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <cstring>
 #include <span>
@@ -32,6 +33,9 @@ T load(const uint8_t* from) {
   std::memcpy(&value, from, sizeof value);
   return value;
 }
+
+// Gives the end of the copy. In GCC 12's library, std::ranges::copy from const bytes is a loop over single bytes.
+inline uint8_t* copy_bytes(ByteView from, uint8_t* to) { return std::copy_n(from.data(), from.size(), to); }
 
 inline void append(Bytes& to, ByteView more) { to.insert(to.end(), more.begin(), more.end()); }
 

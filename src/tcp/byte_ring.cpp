@@ -8,8 +8,8 @@ namespace simclock::tcp {
 void ByteRing::place(uint32_t offset, ByteView bytes) {
   reserve(offset + bytes.size());
   const auto [first, second] = parts(offset, bytes.size());
-  std::copy_n(bytes.data(), first.size(), first.data());
-  std::copy_n(bytes.data() + first.size(), second.size(), second.data());
+  copy_bytes(bytes.first(first.size()), first.data());
+  copy_bytes(bytes.last(second.size()), second.data());
 }
 
 void ByteRing::grow(uint32_t total) {
@@ -17,7 +17,7 @@ void ByteRing::grow(uint32_t total) {
   auto bytes = std::make_unique_for_overwrite<uint8_t[]>(capacity);
   if (capacity_ != 0) {
     const auto [first, second] = parts(0, capacity_);
-    std::copy_n(second.data(), second.size(), std::copy_n(first.data(), first.size(), bytes.get()));
+    copy_bytes(second, copy_bytes(first, bytes.get()));
   }
   bytes_ = std::move(bytes);
   capacity_ = capacity;

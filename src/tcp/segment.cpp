@@ -67,8 +67,7 @@ class Writer {
   }
   void word16(uint16_t value) { copy(bytes_of(htons(value))); }
   void word32(uint32_t value) { copy(bytes_of(htonl(value))); }
-  // GCC 12's std::ranges::copy moves a span one byte at a time.
-  void copy(ByteView from) { to_ = std::copy_n(from.data(), from.size(), to_); }
+  void copy(ByteView from) { to_ = copy_bytes(from, to_); }
 
  private:
   uint8_t* to_;

@@ -21,6 +21,16 @@ TEST(Checksum, MatchesAKnownIpHeader) {
   EXPECT_EQ(bytes_of(sum)[1], 0x61);
 }
 
+TEST(Checksum, MatchesAPlainSumAtEveryLength) {
+  Bytes bytes(300);
+  Random(1, "checksum").fill(bytes);
+  uint32_t plain = 0;
+  for (size_t size = 1; size <= bytes.size(); ++size) {
+    plain += bytes[size - 1] << (size % 2 == 0 ? 8 : 0);
+    ASSERT_EQ(checksum_finish(checksum_add(ByteView(bytes).first(size))), checksum_finish(plain)) << size;
+  }
+}
+
 TEST(Random, DependsOnSeedAndNameAlone) {
   EXPECT_EQ(Random(1, "a").next(), Random(1, "a").next());
   EXPECT_NE(Random(1, "a").next(), Random(2, "a").next());

@@ -46,7 +46,7 @@ class Collector final : public RecordVisitor {
     Bucket& bucket = buckets[interval_of(packet.at)];
     if (!packet.bytes.empty()) {
       auto* const copy = static_cast<uint8_t*>(bucket.bytes.allocate(packet.bytes.size(), 1));
-      std::ranges::copy(packet.bytes, copy);
+      copy_bytes(packet.bytes, copy);
       packet.bytes = {copy, packet.bytes.size()};
     }
     bucket.packets.push_back(packet);

@@ -72,7 +72,7 @@ MutableByteView Outbox::add(const Header& header) {
 
 void Outbox::add(Header header, ByteView contents) {
   header.size = contents.size();
-  std::ranges::copy(contents, add(header).begin());
+  copy_bytes(contents, add(header).data());
 }
 
 MutableByteView Outbox::add_packet(Instant sent, Instant departed, size_t size) {

@@ -1,6 +1,6 @@
 #include "guest/kernel/core/thread.h"
 
-#include "guest/kernel/files/file.h"
+#include "guest/kernel/files/descriptor_table.h"
 #include "guest/machine/loader.h"
 
 namespace simclock::kernel {
@@ -34,7 +34,9 @@ void Thread::trace_footprint(Footprint& footprint) const {
   footprint.add(this, reinterpret_cast<const char*>(&context.registers + 1) - reinterpret_cast<const char*>(this));
   footprint.add(&process_, kCacheLine);
   footprint.add(process_.memory.get(), 2 * kCacheLine);
-  footprint.add(process_.descriptors.get(), 1);
+  if (process_.descriptors) {
+    process_.descriptors->trace_footprint(footprint);
+  }
   footprint.add(call.file.get(), 2 * kCacheLine);
 }
 

@@ -61,7 +61,7 @@ Bytes* Contents::tiny_bytes_up_to(uint64_t end) { return end <= kTinyBytes ? std
 void Contents::write(uint64_t offset, ByteView bytes) {
   if (Bytes* tiny = tiny_bytes_up_to(offset + bytes.size())) {
     tiny->resize(std::max(tiny->size(), offset + bytes.size()));
-    std::ranges::copy(bytes, tiny->data() + offset);
+    copy_bytes(bytes, tiny->data() + offset);
   } else {
     scratch_file().write(offset, bytes);
   }

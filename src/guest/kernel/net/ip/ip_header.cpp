@@ -58,7 +58,7 @@ void write_ip_header(const IpHeader& header, MutableByteView packet) {
 
 Bytes to_bytes(const IpPacket& packet) {
   Bytes bytes(kIpHeaderBytes + packet.payload.size());
-  std::ranges::copy(packet.payload, bytes.begin() + kIpHeaderBytes);
+  copy_bytes(packet.payload, bytes.data() + kIpHeaderBytes);
   write_ip_header(packet.header, bytes);
   return bytes;
 }

@@ -63,7 +63,7 @@ void IpLayer::send(IpHeader header, ByteView payload) {
     const ByteView piece = payload.first(std::min(payload.size(), limit));
     payload = payload.subspan(piece.size());
     header.more_fragments = !payload.empty();
-    std::ranges::copy(piece, emit(header, piece.size()).begin());
+    copy_bytes(piece, emit(header, piece.size()).data());
     header.fragment_offset += piece.size();
   } while (!payload.empty());
 }

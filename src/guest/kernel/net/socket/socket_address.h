@@ -16,7 +16,7 @@ namespace simclock::kernel {
 class SocketAddress {
  public:
   SocketAddress() = default;
-  explicit SocketAddress(ByteView bytes) : size_(bytes.size()) { std::ranges::copy(bytes, bytes_.begin()); }
+  explicit SocketAddress(ByteView bytes) : size_(bytes.size()) { copy_bytes(bytes, bytes_.data()); }
 
   static Result<SocketAddress> read(machine::UserBytes from, uint32_t size);
   // Writes as much as there is room for.
