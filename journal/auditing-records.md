@@ -1,0 +1,40 @@
+# What `verify` trusts, and how the report reads a run
+
+## Problem
+An audit that only checks checksums shows that the disk works. It should also catch our own mistakes: a packet that the
+simulator lost, invented or hurried. And it should read 20 million packets a second in bounded memory.
+
+## Choices
+**Missing packets.** A packet is recorded by its receiver, so a lost one would leave no trace. The sender could record it
+too, which would nearly double the times and flows on disk. Instead each sender's block has a count, and a sum of hashes of
+(time, destination). A sum does not depend on order, so `verify` rebuilds it from the receivers' streams on all cores. It
+costs about 10 bytes a block. It names the sender but not the packet: a sum for each interval would do better, but its
+memory would grow with the run.
+
+**Early packets.** `verify` runs its own Dijkstra on the saved topology, rather than ask the simulator's routes. It keeps
+only the quickest packet between each pair of guests, and checks those at the end. The bound is exact on access links, and
+uses the smallest packet on the others, so a large packet could gain a few nanoseconds a hop unseen. The tests of round
+trips from inside guests cover that.
+
+**The format.** A second reader in Python follows `docs/records.md`, and must give the same packets and digest. The same
+author wrote both, so this shows that the page is complete, not that it is easy to read.
+
+**Damage.** A fuzzer spoils columns and then repairs the checksums, since random damage alone never gets past them. 5,000
+rounds under AddressSanitizer and UndefinedBehaviorSanitizer found nothing. Every read of a column is bounds-checked, and
+every decoded time is range-checked before anything is calculated with it.
+
+## Speed
+On corvid-wan from eight workers, a quarter of the time each went to two look-ups by flow: 150 guests' tables do not fit a
+core's cache. Decoding a run's flow numbers first and prefetching cut the CPU time from 3.5 s to 1.9 s. On corvid-dc, 45%
+of the time is the shortest paths over 256,000 links, which does not grow with the length of the run.
+
+## The report
+Round trips could have come from TCP's acknowledgements, but a delayed acknowledgement would then look like 40 ms of
+network. Pairing each packet with the last one going the other way works for any protocol, and shows queues alone.
+
+The first chart of link use was a row of false spikes. A quiet port is sampled only when its bytes reach 1% of an
+interval's capacity, so each sample looked like a burst. Small samples are now spread over the time since the last one.
+
+The map groups routers until a few hundred dots are left: chains of pass-through routers become lines, then pods or fabrics
+become dots, and a graph with neither is cut into 80 regions. Distances on the page follow hops, not latency, since 1 µs
+links beside 5 ms ones would put a whole site on one pixel.
