@@ -153,6 +153,7 @@ class Grouper {
       }
     }
     std::vector<std::string> names;
+    names.reserve(routers.size());
     for (const RouterId router : routers) {
       names.push_back(hops[router] == UINT32_MAX ? "elsewhere" : "near " + network_.routers[centres[router]]);
     }

@@ -136,7 +136,8 @@ std::vector<LogLine> lines_in(const SavedRun& run, int64_t interval) {
                    [&](const LogLine& line) { lines.push_back(line); });
   merger.advance(run.manifest);
   merger.finish();
-  std::ranges::sort(lines);
+  std::ranges::sort(lines, {},
+                    [](const LogLine& line) { return std::tie(line.at, line.guest, line.stream, line.number); });
   return lines;
 }
 

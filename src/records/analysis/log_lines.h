@@ -18,7 +18,7 @@ struct LogLine {
   uint64_t number = 0;  // From 1, in its guest's stream.
   std::string text;     // Without the newline.
 
-  auto operator<=>(const LogLine&) const = default;
+  bool operator==(const LogLine&) const = default;
 };
 
 class LogMerger : private RecordVisitor {

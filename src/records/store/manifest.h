@@ -23,7 +23,7 @@ struct TapeId {
 
   [[nodiscard]] std::string file_name() const;
   static std::optional<TapeId> from_file_name(const std::string& name);
-  auto operator<=>(const TapeId&) const = default;
+  auto operator<=>(const TapeId&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
 };
 
 struct TapeInfo {

@@ -59,7 +59,8 @@ void QuickestPackets::retire(const Entry& entry) {
 void QuickestPackets::compact() {
   std::erase_if(retired_, [](const Entry& entry) { return entry.between_routers == kForever; });
   std::ranges::sort(retired_, {}, [](const Entry& entry) { return std::pair(entry.source, entry.between_routers); });
-  retired_.erase(std::ranges::unique(retired_, {}, &Entry::source).begin(), retired_.end());
+  const auto same_source = [](const Entry& a, const Entry& b) { return a.source == b.source; };
+  retired_.erase(std::unique(retired_.begin(), retired_.end(), same_source), retired_.end());
   compacted_ = retired_.size();
 }
 
