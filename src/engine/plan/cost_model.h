@@ -23,6 +23,8 @@ inline constexpr double kRelaySeconds = 20e-6;
 
 inline double seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
 
+inline double between_hosts(Duration round_trip) { return seconds(round_trip) / 2 + kRelaySeconds; }
+
 // Parts that keep step every `stride` wait for whichever happened to get the most wake-ups in it. Wake-ups are taken as
 // Poisson, and the largest of n such counts exceeds their mean m by about sqrt(2 m ln n).
 inline double in_step(double busiest_load, size_t parts, Duration stride, double round_seconds) {

@@ -244,7 +244,7 @@ class Placer {
     }
     placement.worker_gap = std::min(placement.worker_gap, placement.host_gap);
     placement.slowdown = cost::in_step(busiest, busy_hosts, placement.host_gap + scenario_.window,
-                                       cost::seconds(request_.host_round_trip) / 2 + cost::kRelaySeconds);
+                                       cost::between_hosts(request_.host_round_trip));
     return placement;
   }
 

@@ -1,9 +1,46 @@
 #include "engine/planner.h"
 
 #include "base/serialize.h"
+#include "engine/plan/cost_model.h"
 #include "engine/plan/retiming.h"
 
 namespace simclock::engine {
+namespace {
+
+struct Cuts {
+  std::vector<PortPlace> ports;
+  std::vector<std::vector<Lookahead>> lookahead;
+  Duration between_workers = kForever;
+  Duration between_hosts = kForever;
+
+  [[nodiscard]] bool has_shared_ports() const {
+    return std::ranges::any_of(
+        ports, [](const PortPlace& port) { return port.shard != kNoShard && port.stage == Stage::kShared; });
+  }
+
+  [[nodiscard]] double cost(const PlanRequest& request) const {
+    return cost::kSleepingRoundSeconds / cost::seconds(between_workers) +
+           cost::between_hosts(request.host_round_trip) / cost::seconds(between_hosts);
+  }
+};
+
+Cuts cut_network(const scenario::Scenario& scenario, const TurnGraph& turns, const GuestPlacement& guests,
+                 Duration first_cut) {
+  const auto& shards = guests.shards;
+  Cuts cuts{.ports = place_ports(scenario, turns, guests, first_cut)};
+  cuts.lookahead = find_lookaheads(scenario, turns, cuts.ports, shards.size());
+  for (ShardId from = 0; from < shards.size(); ++from) {
+    for (ShardId to = 0; to < shards.size(); ++to) {
+      if (from != to) {
+        Duration& least = shards[from].host == shards[to].host ? cuts.between_workers : cuts.between_hosts;
+        least = std::min(least, cuts.lookahead[from][to].least());
+      }
+    }
+  }
+  return cuts;
+}
+
+}  // namespace
 
 struct Planner::State {
   explicit State(const scenario::Scenario& scenario)
@@ -30,22 +67,22 @@ Plan Planner::sketch(const PlanRequest& request) const {
 Plan Planner::plan(const PlanRequest& request) const {
   const auto& [scenario, order, routes, turns] = *state_;
   const GuestPlacement guests = place_guests(scenario, order, request);
-  Layout layout{.order = order, .routes = routes, .ports = place_ports(scenario, turns, guests)};
-  layout.lookahead = find_lookaheads(scenario, turns, layout.ports, guests.shards.size());
 
-  Plan plan{.shards = guests.shards, .predicted_slowdown = guests.slowdown, .details = encode(layout)};
-  for (const PortId port : turns.used_ports()) {
-    ++plan.shards[layout.ports[port].shard].ports;
-  }
-  for (ShardId from = 0; from < plan.shards.size(); ++from) {
-    for (ShardId to = 0; to < plan.shards.size(); ++to) {
-      if (from != to) {
-        Duration& least = plan.shards[from].host == plan.shards[to].host ? plan.lookahead_between_workers
-                                                                         : plan.lookahead_between_hosts;
-        least = std::min(least, layout.lookahead[from][to].least());
-      }
+  // The way to a shared port needs the lookahead of a cut between workers if its senders are on one host, and that of a
+  // cut between hosts if not. Which it is shows only once the ports are placed.
+  Cuts cuts = cut_network(scenario, turns, guests, guests.host_gap);
+  if (cuts.has_shared_ports() && guests.worker_gap < guests.host_gap) {
+    Cuts other = cut_network(scenario, turns, guests, guests.worker_gap);
+    if (other.cost(request) < cuts.cost(request)) {
+      cuts = std::move(other);
     }
   }
+
+  Plan plan{guests.shards, cuts.between_workers, cuts.between_hosts, guests.slowdown};
+  for (const PortId port : turns.used_ports()) {
+    ++plan.shards[cuts.ports[port].shard].ports;
+  }
+  plan.details = encode(Layout{order, routes, std::move(cuts.ports), std::move(cuts.lookahead)});
   return plan;
 }
 

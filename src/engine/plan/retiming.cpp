@@ -39,17 +39,11 @@ Duration slack(const TurnGraph& turns, const std::vector<PortPlace>& ports, Port
   return turns.least_delay(port) + ports[port].offset - ports[next].offset;
 }
 
-Duration offset_for(const TurnGraph& turns, PortId port, int weight) {
-  if (weight == kOneSender) {
-    return turns.from_guests(port);
-  }
-  return (turns.from_guests(port) + turns.to_guests(port)) * weight / kOneSender - turns.to_guests(port);
-}
-
 class PortPlacer {
  public:
-  PortPlacer(const scenario::Scenario& scenario, const TurnGraph& turns, const GuestPlacement& guests)
-      : numbering_(scenario), turns_(turns), guests_(guests), ports_(turns.port_count()) {}
+  PortPlacer(const scenario::Scenario& scenario, const TurnGraph& turns, const GuestPlacement& guests,
+             Duration first_cut)
+      : numbering_(scenario), turns_(turns), guests_(guests), first_cut_(first_cut), ports_(turns.port_count()) {}
 
   std::vector<PortPlace> place() && {
     classify();
@@ -66,6 +60,16 @@ class PortPlacer {
 
   [[nodiscard]] uint32_t host_of(ShardId shard) const { return guests_.shards[shard].host; }
 
+  // Weights from a half up give the first cuts no more than `first_cut_`, and leave the rest of a long path to the
+  // later ones. The larger of two offsets that obey the inequality obeys it too.
+  [[nodiscard]] Duration offset_for(PortId port, int weight) const {
+    Duration path = turns_.from_guests(port) + turns_.to_guests(port);
+    if (weight >= kSharedWidely) {
+      path = std::min(path, 2 * first_cut_);
+    }
+    return turns_.from_guests(port) - path * (kOneSender - weight) / kOneSender;
+  }
+
   void classify() {
     std::vector<ShardRange> senders(ports_.size());
     std::vector<ShardRange> receivers(ports_.size());
@@ -81,16 +85,16 @@ class PortPlacer {
       const ShardRange from = senders[port];
       const ShardRange to = receivers[port];
       if (to.first == to.last && !numbering_.is_uplink(port)) {
-        ports_[port] = {offset_for(turns_, port, kOneReceiver), to.first, Stage::kInbound};
+        ports_[port] = {offset_for(port, kOneReceiver), to.first, Stage::kInbound};
       } else if (from.first == from.last) {
-        ports_[port] = {offset_for(turns_, port, kOneSender), from.first, Stage::kOutbound};
+        ports_[port] = {offset_for(port, kOneSender), from.first, Stage::kOutbound};
       } else {
         const bool one_sending = host_of(from.first) == host_of(from.last);
         const bool one_receiving = host_of(to.first) == host_of(to.last);
         const int weight = one_sending == one_receiving ? kSharedWidely
                            : one_sending                ? kOneSendingHost
                                                         : kOneReceivingHost;
-        ports_[port].offset = offset_for(turns_, port, weight);
+        ports_[port].offset = offset_for(port, weight);
         shared_.push_back(port);
       }
     }
@@ -180,6 +184,7 @@ class PortPlacer {
   network::PortNumbering numbering_;
   const TurnGraph& turns_;
   const GuestPlacement& guests_;
+  Duration first_cut_;
   std::vector<PortPlace> ports_;
   std::vector<PortId> shared_;
 };
@@ -187,8 +192,8 @@ class PortPlacer {
 }  // namespace
 
 std::vector<PortPlace> place_ports(const scenario::Scenario& scenario, const TurnGraph& turns,
-                                   const GuestPlacement& guests) {
-  return PortPlacer(scenario, turns, guests).place();
+                                   const GuestPlacement& guests, Duration first_cut) {
+  return PortPlacer(scenario, turns, guests, first_cut).place();
 }
 
 std::vector<std::vector<Lookahead>> find_lookaheads(const scenario::Scenario& scenario, const TurnGraph& turns,

@@ -8,9 +8,10 @@
 
 namespace simclock::engine {
 
-// Gives each port on a route a shard, a stage and an offset.
+// Gives each port on a route a shard, a stage and an offset. A path that crosses several cuts spends at most
+// `first_cut` of its latency on reaching the first widely shared port.
 std::vector<PortPlace> place_ports(const scenario::Scenario& scenario, const TurnGraph& turns,
-                                   const GuestPlacement& guests);
+                                   const GuestPlacement& guests, Duration first_cut);
 
 std::vector<std::vector<Lookahead>> find_lookaheads(const scenario::Scenario& scenario, const TurnGraph& turns,
                                                     const std::vector<PortPlace>& ports, size_t shard_count);

@@ -71,7 +71,7 @@ void Pacer::publish(Instant clock) {
 
 void Pacer::call_relay() {
   if (least_to_other_hosts_ != kForever) {
-    next_relay_call_ = published_ + least_to_other_hosts_ / 2;
+    next_relay_call_ = published_ + least_to_other_hosts_ / kShowingsInALookahead;
     exchange_.call(exchange_.relay());
   }
 }
