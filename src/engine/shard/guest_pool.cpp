@@ -3,6 +3,7 @@
 #include <netinet/ip.h>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 
 namespace simclock::engine {
 namespace {
@@ -55,8 +56,7 @@ std::vector<Ledger> GuestPool::ledgers() const {
 
 void GuestPool::expect(network::Rank destination) const {
   const uint32_t local = local_by_rank_[destination];
-  __builtin_prefetch(members_[local].guest.get());
-  recorder_.prefetch_guest(local);
+  prefetch(members_[local].guest.get(), kCacheLine);
 }
 
 void GuestPool::grant(uint32_t local, Instant horizon) {

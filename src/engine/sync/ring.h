@@ -29,8 +29,8 @@ class Ring {
   }
 
   void prefetch_state() const {
-    __builtin_prefetch(&tail_);
-    __builtin_prefetch(&head_);
+    prefetch(tail_);
+    prefetch(head_);
   }
 
   // Gives `take` each packet, with its bytes.
