@@ -4,11 +4,18 @@
 #   cat out/guests/client/stdout
 duration: 120s
 
+network:
+  routers: [west, east]
+  links:
+    - {between: [west, east], latency: 1ms}
+
 guests:
   cache:
+    at: west
     run: memcached
     expect: running
   client:
+    at: east
     run:
       - {command: memccapable -h cache, start: 1s}
       - {command: ./expiry.sh cache, start: 20s}

@@ -6,6 +6,7 @@ import glob
 import io
 import json
 import os
+import signal
 import subprocess
 import textwrap
 import time
@@ -151,6 +152,16 @@ class Simclock:
         """Like run, but returns at once."""
         out = out or self.fresh_path("results")
         return Run(self, out, ["run", self.scenario_file(scenario), *flags(dict(options, out=out, cores=cores))])
+
+    def check_crash_changes_nothing(self, scenario, plain, **options):
+        """Runs it on four hosts, kills one after a checkpoint, and compares the result with `plain`."""
+        crashed = self.start(scenario, hosts=4, cores=1, checkpoint_every="50ms", host_timeout="2s", **options)
+        wait_for(lambda: any(line["checkpoint_ns"] > 0 for line in crashed.progress), "a checkpoint")
+        os.kill(next(host["pid"] for host in crashed.hosts if host["guests"]), signal.SIGKILL)
+        crashed.wait()
+        assert crashed.summary["recoveries"][0]["resumed_from_ns"] > 0
+        assert crashed.digest == plain.digest
+        assert crashed.everything_guests_left() == plain.everything_guests_left()
 
     def start_resume(self, folder, **options):
         return Run(self, folder, ["resume", folder, *flags(options)])

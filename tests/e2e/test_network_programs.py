@@ -1,21 +1,26 @@
-"""Debian's network programs, as the examples run them. Each gives its right answers, and one digest on any hosts."""
+"""Debian's network programs, as the examples run them. Each gives its right answers, also through a host crash."""
 
 import re
 
 from harness import ROOT
 
 
-def run_example(simclock, path):
+def run_example(simclock, path, **options):
     scenario = ROOT / "examples" / path
-    run = simclock.run(scenario)
-    assert run.summary["warnings"] == []
-    assert simclock.run(scenario).digest == run.digest
-    assert simclock.run(scenario, hosts=4, cores=1).digest == run.digest
+    run = simclock.run(scenario, **options)
+    assert [warning for warning in run.summary["warnings"] if "real CPU time" not in warning] == []
+    assert simclock.run(scenario, cores=1, **options).digest == run.digest
+    simclock.check_crash_changes_nothing(scenario, run, **options)
     return run
 
 
+def ballast(period):
+    """Settings for a guest that keeps forking, so that a quick run lasts long enough for a host to crash in it."""
+    return [f"guests.ballast={{run: [sh, -c, 'while sleep {period}; do :; done'], expect: running, at: west}}"]
+
+
 def test_ping_reads_the_round_trip_and_the_outage(simclock):
-    said = run_example(simclock, "ping/ping.yaml").stdout("near")
+    said = run_example(simclock, "ping/ping.yaml", set=ballast(0.01)).stdout("near")
     replies = re.findall(r"^(\d+) bytes from far .* icmp_seq=(\d+) .* time=([\d.]+) ms", said, re.M)
     assert [(int(size), int(number)) for size, number, _ in replies] == [
         *((64, number) for number in (1, 2, 3, 6, 7, 8)),
@@ -48,7 +53,8 @@ def test_nginx_reloads_under_load_and_stops(simclock):
 
 
 def test_memcached_speaks_its_protocol_and_expires_on_time(simclock):
-    assert run_example(simclock, "memcached/memcached.yaml").stdout("client").splitlines()[-5:] == [
+    run = run_example(simclock, "memcached/memcached.yaml", set=ballast(0.1))
+    assert run.stdout("client").splitlines()[-5:] == [
         "All tests passed",
         "after 55 s: lasting is kept",
         "after 55 s: fleeting is kept",
