@@ -1,8 +1,12 @@
 """What a guest's network stack does that one Linux host cannot show: its uplink, power and pauses, and names."""
 
+import os
+import subprocess
 import textwrap
 
 import pytest
+
+from harness import ROOT
 
 PRELUDE = "import errno, socket, time\nnow = lambda: time.monotonic() - 100\n"
 IDLE = {"run": "sleep infinity", "expect": "running"}
@@ -78,6 +82,26 @@ def test_connections_share_a_full_uplink(simclock):
     assert result.summary["tcp"] == {"retransmits": 0, "timeouts": 0}
 
 
+def test_datagrams_get_their_turn_on_an_uplink_that_tcp_fills(simclock):
+    script = """
+        out = socket.socket(type=socket.SOCK_DGRAM)
+        out.connect(("sink", 9000))
+        start = now()
+        for _ in range(100):
+            out.send(bytes(1472))
+        print("took", now() - start)
+        out.send(b"end")
+    """
+    source = python(script, "2s", access={"bandwidth": "10Mbps", "queue": "10 packets"})
+    source["run"].append({"command": "iperf3 --client sink --time 5 --logfile log", "start": "1s"})
+    sink = python(COUNT_DATAGRAMS)
+    sink["run"].append({"command": "iperf3 --server --one-off --logfile log"})
+    result = run(simclock, source=source, sink=sink)
+    assert result.stdout("sink") == "100\n"
+    # TCP takes its own turn, and also the room that opens while the datagram's thread is waking.
+    assert float(result.stdout("source").split()[1]) == pytest.approx(3 * 100 * 1538 * 8 / 10e6, rel=0.02)
+
+
 @pytest.mark.parametrize("kind", ["SOCK_STREAM", "SOCK_DGRAM"])
 def test_a_closed_port_refuses_after_one_round_trip(simclock, kind):
     script = f"""
@@ -149,3 +173,21 @@ def test_the_interface_counts_its_packets(simclock):
     near = {"run": [{"command": ["sh", "-c", "ping -q -c 3 far >/dev/null; grep eth0 /proc/net/dev"], "start": "1s"}]}
     fields = run(simclock, near=near, far=IDLE).stdout("near").split()
     assert fields[1:3] == fields[9:11] == [str(3 * 98), "3"]
+
+
+def test_runtimes_with_their_own_resolvers_find_names_and_interfaces(simclock, tmp_path):
+    sources = ROOT / "tests" / "e2e" / "programs" / "look_around"
+    go = dict(os.environ, CGO_ENABLED="0", GOCACHE=str(tmp_path / "cache"))
+    subprocess.run(["go", "build", "-o", tmp_path / "look_around", sources / "look_around.go"], env=go, check=True)
+    subprocess.run(["javac", "-d", tmp_path / "classes", sources / "LookAround.java"], check=True)
+    guests = {
+        "far": {"run": "echo {{ip}}"},
+        "go": {"run": f"{tmp_path}/look_around far"},
+        "java": {"run": "java -cp classes LookAround far", "files": {"classes": str(tmp_path / "classes")}},
+        "node": {"run": "node look_around.js far", "files": {"look_around.js": str(sources / "look_around.js")}},
+    }
+    for name in ("go", "java", "node"):
+        guests[name]["run"] += " {{ip}}"
+    result = run(simclock, **guests)
+    for name in ("go", "java", "node"):
+        assert result.stdout(name).split() == [result.stdout("far").strip(), "far", "unknown", "eth0"], name

@@ -4,12 +4,11 @@ Each program ends with a line of `chance`: values that would differ from run to 
 """
 
 import os
-import signal
 import subprocess
 
 import pytest
 
-from harness import BUILD, ROOT, wait_for
+from harness import BUILD, ROOT
 
 PROGRAMS = ROOT / "tests" / "e2e" / "programs"
 
@@ -81,10 +80,4 @@ def test_one_result_on_one_host_and_on_four_of_which_one_crashes(simclock, guest
         check_answers(plain, f"{language}0", language)
     assert plain.stdout("go0") != plain.stdout("go1")
 
-    crashed = simclock.start(scenario, hosts=4, cores=1, checkpoint_every="50ms", host_timeout="2s")
-    wait_for(lambda: any(line["checkpoint_ns"] > 0 for line in crashed.progress), "a checkpoint")
-    os.kill(next(host["pid"] for host in crashed.hosts if host["guests"]), signal.SIGKILL)
-    crashed.wait()
-    assert crashed.summary["recoveries"][0]["resumed_from_ns"] > 0
-    assert crashed.digest == plain.digest
-    assert crashed.everything_guests_left() == plain.everything_guests_left()
+    simclock.check_crash_changes_nothing(scenario, plain)

@@ -30,7 +30,7 @@ def test_ping_reads_the_round_trip_and_the_outage(simclock):
 
 
 def test_iperf3_fills_the_bottleneck(simclock):
-    said = run_example(simclock, "iperf3/bottleneck.yaml").stdout("client")
+    said = run_example(simclock, "iperf3/bottleneck.yaml", set=ballast(0.02)).stdout("client")
 
     def received_mbps(title):
         return float(re.findall(rf"^{title}: .* ([\d.]+) Mbits/sec .*receiver$", said, re.M)[-1])

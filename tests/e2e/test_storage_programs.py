@@ -1,12 +1,10 @@
 """PostgreSQL and etcd, from Debian's packages. The examples' clients check the answers and fail the run if need be."""
 
-import os
 import re
-import signal
 
 import pytest
 
-from harness import ROOT, wait_for
+from harness import ROOT
 
 EXAMPLES = ROOT / "examples"
 
@@ -32,13 +30,7 @@ def test_one_result_on_one_host_and_on_four_of_which_one_crashes(simclock, examp
     check(plain)
     assert plain.summary["warnings"] == []
 
-    crashed = simclock.start(EXAMPLES / example, hosts=4, cores=1, checkpoint_every="100ms", host_timeout="2s")
-    wait_for(lambda: any(line["checkpoint_ns"] > 0 for line in crashed.progress), "a checkpoint")
-    os.kill(next(host["pid"] for host in crashed.hosts if host["guests"]), signal.SIGKILL)
-    crashed.wait()
-    assert crashed.summary["recoveries"][0]["resumed_from_ns"] > 0
-    assert crashed.digest == plain.digest
-    assert crashed.everything_guests_left() == plain.everything_guests_left()
+    simclock.check_crash_changes_nothing(EXAMPLES / example, plain)
 
 
 def confirmed_and_kept(run):

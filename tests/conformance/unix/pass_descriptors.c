@@ -21,7 +21,7 @@ int main(void) {
   CHECK_EQ(events_now(ends[0]), 0);
 
   struct Message message;
-  CHECK_EQ(receive_message(pair[1], &message, MSG_CMSG_CLOEXEC), 1);
+  CHECK_EQ(receive_message(pair[1], &message, MSG_CMSG_CLOEXEC | MSG_WAITALL), 1);
   const int passed = *(int*)control_in(&message, SOL_SOCKET, SCM_RIGHTS);
   CHECK_EQ(fcntl(passed, F_GETFD), FD_CLOEXEC);
   put(passed, "through");

@@ -179,10 +179,10 @@ Result<size_t> DatagramSocket::send(Thread&, UserBuffer& buffer, const Outgoing&
   if (error_ != 0 || send_shut_) {
     return Errno{error_ != 0 ? take_error() : EPIPE};
   }
-  if (!ip().has_room(draft.header.destination, total)) {
-    ip().wait_for_room(room_);
+  if (!finds_room(draft.header.destination, total)) {
     return Errno{EAGAIN};
   }
+  room_.was_told = false;
   Draft extended = std::move(draft);
   corked_.reset();
   extended.bytes.resize(total);
@@ -193,6 +193,15 @@ Result<size_t> DatagramSocket::send(Thread&, UserBuffer& buffer, const Outgoing&
     TRY(transmit(std::move(extended)));
   }
   return size;
+}
+
+// A socket whose turn has come keeps it until its thread has run, or TCP would always take the room first.
+bool DatagramSocket::finds_room(Ipv4Address destination, size_t size) {
+  if (room_.was_told || ip().has_room(destination, size)) {
+    return true;
+  }
+  ip().wait_for_room(room_);
+  return false;
 }
 
 Status DatagramSocket::transmit(Draft draft) {
@@ -228,10 +237,7 @@ Result<SocketAddress> DatagramSocket::peer_address() const {
 }
 
 Events DatagramSocket::poll() {
-  const bool has_room = ip().has_room(flow_.remote.host, kMtu);
-  if (!has_room) {
-    ip().wait_for_room(room_);
-  }
+  const bool has_room = finds_room(flow_.remote.host, kMtu);
   return events_if(!datagrams_.empty(), kReadable) | events_if(has_room, kWritable) |
          events_if(error_ != 0 || !errors_.empty(), EPOLLERR) | events_if(receive_shut_, kReadable | EPOLLRDHUP) |
          events_if(receive_shut_ && send_shut_, EPOLLHUP);

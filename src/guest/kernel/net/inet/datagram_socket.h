@@ -74,6 +74,8 @@ class DatagramSocket : public InetSocket {
   void add_controls(const Received& received, ControlWriter& controls) const;
   [[nodiscard]] Result<Flow> flow_to(InetAddress destination, Ipv4Address source) const;
   [[nodiscard]] Result<Draft> begin_draft(const Outgoing& message) const;
+  // If there is none, the waiters are told when there is.
+  bool finds_room(Ipv4Address destination, size_t size);
   Status transmit(Draft draft);
 
   size_t header_bytes_;

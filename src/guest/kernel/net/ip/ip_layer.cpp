@@ -48,11 +48,13 @@ void IpLayer::wait_for_room(Waiter& waiter) {
 
 // One that fills the queue again goes to the back, so senders take turns.
 void IpLayer::serve_line() {
+  serving_line_ = true;
   while (!line_.empty() && uplink_.has_room(kernel_.now(), kMtu)) {
     Waiter& first = line_.front();
     line_.pop_front();
     first.on_events(EPOLLOUT);
   }
+  serving_line_ = false;
   room_alarm_.set(line_.empty() ? kNever : uplink_.room_at(kernel_.now(), kMtu));
 }
 

@@ -40,9 +40,10 @@ class IpLayer {
   // Only guests can be reached.
   [[nodiscard]] Status check_reachable(Ipv4Address destination) const;
 
-  // A sender that can wait asks first, and joins the line if there is no room. Sending itself never fails.
+  // A sender that can wait asks first, and joins the line if there is no room or others wait. Sending never fails.
   bool has_room(Ipv4Address destination, size_t payload_size) {
-    return is_local(destination) || uplink_.has_room(kernel_.now(), std::min(kIpHeaderBytes + payload_size, kMtu));
+    const size_t size = std::min(kIpHeaderBytes + payload_size, kMtu);
+    return is_local(destination) || ((line_.empty() || serving_line_) && uplink_.has_room(kernel_.now(), size));
   }
   // The waiter is taken out of the line and told, once.
   void wait_for_room(Waiter& waiter);
@@ -77,6 +78,7 @@ class IpLayer {
   Ipv4Address address_;
   uint16_t next_id_ = 0;
   bool powered_ = true;
+  bool serving_line_ = false;
   Uplink uplink_;
   Line line_;
   Alarm<&IpLayer::serve_line> room_alarm_{*this};

@@ -58,7 +58,7 @@ Result<size_t> try_receive(Socket& socket, UserBuffer& buffer, Incoming& message
   }
   if (message.has(MSG_PEEK)) {
     const size_t seen = TRY(socket.receive(buffer, message));
-    const bool more_may_come = (socket.poll() & (EPOLLRDHUP | kAlwaysPolled)) == 0;
+    const bool more_may_come = !message.carried_files && (socket.poll() & (EPOLLRDHUP | kAlwaysPolled)) == 0;
     return buffer.remaining() > 0 && more_may_come ? Errno{EAGAIN} : Result<size_t>(seen);
   }
   buffer.skip(done);
@@ -66,7 +66,7 @@ Result<size_t> try_receive(Socket& socket, UserBuffer& buffer, Incoming& message
   while (done == 0 || (socket.poll() & EPOLLERR) == 0) {
     const size_t received = TRY(socket.receive(buffer, message));
     done += received;
-    if (received == 0 || buffer.remaining() == 0) {
+    if (received == 0 || buffer.remaining() == 0 || message.carried_files) {
       break;
     }
   }

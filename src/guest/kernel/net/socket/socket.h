@@ -28,6 +28,7 @@ struct Incoming {
   SocketAddress* source = nullptr;
   ControlWriter* controls = nullptr;
   int result_flags = 0;
+  bool carried_files = false;  // That ends even a MSG_WAITALL receive.
 
   [[nodiscard]] bool has(int flag) const { return (flags & flag) != 0; }
 };
@@ -134,8 +135,11 @@ class RoomRelay final : public Waiter {
 
   void on_events(Events) override {
     unlink();
+    was_told = true;
     file_.waiters.notify(kWritable);
   }
+
+  bool was_told = false;
 
  private:
   File& file_;

@@ -137,6 +137,7 @@ void UnixSocket::drop_first() {
 }
 
 void UnixSocket::describe_message(const Message& message, Incoming& incoming) const {
+  incoming.carried_files = !message.files.empty();
   if (incoming.source != nullptr && !message.sender_name.empty()) {
     *incoming.source = address_of(message.sender_name);
   }
