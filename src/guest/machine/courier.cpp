@@ -1,4 +1,4 @@
-// HostProcesses' part that carries a checkpoint between the worker and the process that holds a space.
+// HostProcesses' part that carries a space's memory between the worker and another host process.
 
 #include <sys/mman.h>
 
@@ -6,9 +6,10 @@
 #include <array>
 #include <cstring>
 
-#include "base/error.h"
 #include "guest/machine/address_space.h"
+#include "guest/machine/host_memory.h"
 #include "guest/machine/host_processes.h"
+#include "guest/machine/snapshot.h"
 
 namespace simclock::machine {
 namespace {
@@ -16,6 +17,7 @@ namespace {
 // Shared by the worker and all its children.
 struct Parcel {
   size_t size;
+  size_t wanted;  // By a child that reads. A checkpoint must not be read past its end.
   bool last;
   std::array<uint8_t, 256 * kKiB> bytes;
 };
@@ -23,15 +25,15 @@ Parcel* parcel = nullptr;
 
 }  // namespace
 
-// A child's end: each full parcel, or each need of one, is a turn for the worker.
+// Either end of the parcel's way. When it is full, or used up, the other end gets the turn.
 class HostProcesses::Courier : public ByteSink, public ByteSource {
  public:
-  explicit Courier(HostProcesses& hosts) : hosts_(hosts) {}
+  Courier(HostProcesses& hosts, HostProcess& other_end) : hosts_(hosts), other_end_(other_end) {}
 
   void write(ByteView bytes) override {
     while (!bytes.empty()) {
       if (parcel->size == parcel->bytes.size()) {
-        hosts_.pass_turn(hosts_.worker_);
+        send();
       }
       const size_t size = std::min(bytes.size(), parcel->bytes.size() - parcel->size);
       std::memcpy(&parcel->bytes[parcel->size], bytes.data(), size);
@@ -40,62 +42,84 @@ class HostProcesses::Courier : public ByteSink, public ByteSource {
     }
   }
 
+  void send() {
+    hosts_.pass_turn(other_end_);
+    parcel->size = 0;
+  }
+
   void read(MutableByteView bytes) override {
     while (!bytes.empty()) {
-      parcel->size = std::min(bytes.size(), parcel->bytes.size());
-      hosts_.pass_turn(hosts_.worker_);
-      std::memcpy(bytes.data(), parcel->bytes.data(), parcel->size);
-      bytes = bytes.subspan(parcel->size);
+      if (position_ == parcel->size) {
+        parcel->wanted = std::min(bytes.size(), parcel->bytes.size());
+        hosts_.pass_turn(other_end_);
+        position_ = 0;
+      }
+      const size_t size = std::min(bytes.size(), parcel->size - position_);
+      std::memcpy(bytes.data(), &parcel->bytes[position_], size);
+      position_ += size;
+      bytes = bytes.subspan(size);
     }
   }
 
  private:
   HostProcesses& hosts_;
+  HostProcess& other_end_;
+  size_t position_ = 0;
 };
 
 void HostProcesses::prepare_courier() {
-  void* memory = mmap(nullptr, sizeof(Parcel), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) {
-    throw_errno("making shared memory for checkpoints");
-  }
-  parcel = static_cast<Parcel*>(memory);
+  parcel = static_cast<Parcel*>(host_memory::allocate(sizeof(Parcel), MAP_SHARED));
 }
 
-void HostProcesses::save_space(const AddressSpace& space, ByteSink& image, SaveSpace save) {
+void HostProcesses::save_space(const AddressSpace& space, ByteSink& image) {
   if (space.has_turn()) {
-    save(space, image);
+    save_private_pages(space, image);
     return;
   }
-  save_ = save;
-  errand_ = [](HostProcesses& hosts) {
-    Courier courier(hosts);
-    hosts.save_(*hosts.holder_->space, courier);
-    parcel->last = true;
-  };
-  for (parcel->last = false; !parcel->last;) {
-    parcel->size = 0;
+  begin_errand([](HostProcesses& hosts) {
+    Courier courier(hosts, hosts.worker_);
+    save_private_pages(*hosts.holder_->space, courier);
+  });
+  while (!parcel->last) {
     pass_turn(*space.host_);
     image.write({parcel->bytes.data(), parcel->size});
   }
-  errand_ = nullptr;
 }
 
-void HostProcesses::restore_space(const AddressSpace& space, ByteSource& image, RestoreSpace restore) {
+void HostProcesses::restore_space(const AddressSpace& space, ByteSource& image) {
   if (space.has_turn()) {
-    restore(space, image);
+    restore_mappings(space, image);
     return;
   }
-  restore_ = restore;
-  errand_ = [](HostProcesses& hosts) {
-    Courier courier(hosts);
-    hosts.restore_(*hosts.holder_->space, courier);
-    parcel->last = true;
-  };
-  parcel->last = false;
+  begin_errand(receive_space);
   for (pass_turn(*space.host_); !parcel->last; pass_turn(*space.host_)) {
+    parcel->size = parcel->wanted;
     image.read({parcel->bytes.data(), parcel->size});
   }
+}
+
+void HostProcesses::copy_space(const AddressSpace& from, HostProcess& to) {
+  begin_errand(receive_space);
+  Courier courier(*this, to);
+  save_private_pages(from, courier);
+  courier.send();
+}
+
+void HostProcesses::receive_space(HostProcesses& hosts) {
+  Courier courier(hosts, hosts.worker_);
+  restore_mappings(*hosts.holder_->space, courier);
+}
+
+void HostProcesses::begin_errand(void (*errand)(HostProcesses&)) {
+  errand_ = errand;
+  parcel->size = 0;
+  parcel->last = false;
+}
+
+void HostProcesses::run_errand() {
+  errand_(*this);
   errand_ = nullptr;
+  parcel->last = true;
 }
 
 }  // namespace simclock::machine

@@ -79,9 +79,16 @@ void prepare() {
   write_vdso();
 }
 
+void* allocate(size_t size, int flags) {
+  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_ANONYMOUS | flags, -1, 0);
+  if (memory == MAP_FAILED) {
+    fail_on_host("give the worker memory");
+  }
+  return memory;
+}
+
 void map_arena(Slot slot) {
   const Range arena = slot.arena();
-  ensure(first_used_arena_pages(arena).empty(), "two guests of one worker have the same slot");
   map_or_fail(arena, PROT_READ | PROT_WRITE, MAP_SHARED, shared_file, file_offset(arena.start));
   madvise(arena.data(), arena.size(), MADV_DONTDUMP);
 }

@@ -20,6 +20,9 @@ namespace host_memory {
 // Checks that the slots are free, and makes the file that holds the arenas and the vDSO.
 void prepare();
 
+// For the worker's own use, and for good.
+void* allocate(size_t size, int flags);
+
 void map_arena(Slot slot);
 // Unmaps it and frees its pages.
 void drop_arena(Slot slot);

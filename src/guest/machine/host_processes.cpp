@@ -1,37 +1,33 @@
 #include "guest/machine/host_processes.h"
 
-#include <linux/futex.h>
-#include <sched.h>
-#include <sys/mman.h>
-#include <sys/prctl.h>
-#include <sys/syscall.h>
+#include <signal.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <cstring>
-#include <string>
 #include <utility>
 
-#include "base/error.h"
 #include "guest/machine/address_space.h"
 #include "guest/machine/arena.h"
 #include "guest/machine/host_memory.h"
+#include "guest/machine/snapshot.h"
+#include "guest/machine/spawning.h"
 #include "guest/machine/switch.h"
 #include "guest/machine/traps.h"
 
 namespace simclock::machine {
 namespace {
 
-constexpr size_t kChildStackBytes = 8 * kMiB;
 constexpr size_t kMostUnreaped = 32;
-constexpr timespec kLivenessInterval{0, 100'000'000};
 // A guest that forks this often in a row, each within so many grants of the last, moves out of the worker.
 constexpr uint32_t kQuickForksBeforeMoving = 3;
 constexpr uint32_t kGrantsBetweenQuickForks = 200;
 
-int worker_pid = 0;
-uint8_t* child_stack = nullptr;
+// For each guest in the worker, a fork of it takes about as long as copying this much.
+constexpr uint64_t kCopyPerGuest = 256 * kKiB;
+
+size_t guests_in_worker = 0;
+size_t crowd_size = 0;
 
 void unmap_guest_memory(Slot slot) {
   host_memory::unmap(slot.process());
@@ -40,35 +36,30 @@ void unmap_guest_memory(Slot slot) {
   }
 }
 
-void ensure_alive(int pid) {
-  int status = 0;
-  if (waitpid(pid, &status, WNOHANG | __WALL) == 0) {
-    return;
-  }
-  Arena::current = nullptr;
-  fatal("host process " + std::to_string(pid) + ", which held one of a guest's processes, " +
-        (WIFSIGNALED(status) ? std::string("died: ") + strsignal(WTERMSIG(status)) : "exited"));
-}
-
 }  // namespace
 
-void HostProcesses::prepare() {
-  worker_pid = getpid();
-  void* stack = mmap(nullptr, kChildStackBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
-  if (stack == MAP_FAILED) {
-    throw_errno("making a stack for host processes");
-  }
-  child_stack = static_cast<uint8_t*>(stack);
+void HostProcesses::prepare(size_t guests_in_a_crowd) {
+  crowd_size = guests_in_a_crowd;
+  spawning::prepare();
   prepare_courier();
 }
 
-HostProcesses::HostProcesses(Slot slot, bool isolate) : slot_(slot), isolate_(isolate) { worker_.pid = worker_pid; }
+HostProcesses::HostProcesses(Slot slot, bool isolate) : slot_(slot), isolate_(isolate) { join_worker(); }
+
+void HostProcesses::join_worker() {
+  worker_.pid = spawning::worker_pid();
+  ++guests_in_worker;
+}
 
 size_t HostProcesses::child_count() const {
   return std::ranges::count_if(children_, [](const HostProcess& child) { return child.pid != 0; });
 }
 
 void HostProcesses::house(AddressSpace& space) {
+  // The first programs are loaded after the worker has set up all that its children share, and before it has grown.
+  if (holder_ == &worker_ && guests_in_worker >= crowd_size && !spawning::has_nursery()) {
+    spawning::open_nursery();
+  }
   const auto spare = std::ranges::find_if(
       children_, [](const HostProcess& child) { return child.pid != 0 && child.space == nullptr; });
   if (worker_can_house(space)) {
@@ -79,7 +70,7 @@ void HostProcesses::house(AddressSpace& space) {
     bind(space, *spare);
   } else {
     ++empty_starts_;
-    bind(space, start_process(false));
+    bind(space, start_empty_process());
   }
   space.host_->has_leftovers = !space.has_turn();
   note_low_memory();
@@ -90,7 +81,7 @@ void HostProcesses::house_fork(AddressSpace& child) {
     quick_forks_ = std::exchange(grants_since_fork_, 0) < kGrantsBetweenQuickForks ? quick_forks_ + 1 : 1;
     needs_housekeeping_ = true;
   }
-  bind(child, start_process(true));
+  house_copy(child);
   child.host_->newly_forked = true;
 }
 
@@ -125,7 +116,7 @@ void HostProcesses::forget_processes() {
   const std::vector<AddressSpace*> homeless = spaces();
   children_.clear();
   unreaped_.clear();
-  worker_.pid = worker_pid;
+  join_worker();
   worker_.space = nullptr;
   holder_ = &worker_;
   const uint32_t starts = empty_starts_;
@@ -136,6 +127,7 @@ void HostProcesses::forget_processes() {
 }
 
 void HostProcesses::end_all() {
+  --guests_in_worker;
   for (HostProcess& child : children_) {
     if (child.pid != 0) {
       end_process(child);
@@ -167,29 +159,50 @@ void HostProcesses::bind(AddressSpace& space, HostProcess& host) {
   space.host_ = &host;
 }
 
-HostProcess& HostProcesses::start_process(bool copy_space) {
+void HostProcesses::house_copy(AddressSpace& copy) {
+  const AddressSpace& original = *holder_->space;
+  if (can_use_nursery() && !has_more_own_bytes_than(original, guests_in_worker * kCopyPerGuest + kMiB)) {
+    bind(copy, start_empty_process());
+    copy_space(original, *copy.host_);
+  } else {
+    bind(copy, fork_holder(true));
+  }
+}
+
+bool HostProcesses::can_use_nursery() const { return holder_ == &worker_ && spawning::has_nursery(); }
+
+HostProcess& HostProcesses::start_empty_process() {
+  if (!can_use_nursery()) {
+    return fork_holder(false);
+  }
+  HostProcess& child = add_child();
+  const auto main = [](void* hosts, void* self) {
+    const Slot slot = Slot::holding(reinterpret_cast<uint64_t>(hosts));
+    host_memory::map_arena(slot);
+    Arena::current = &arena_of(slot);
+    serve(hosts, self);
+  };
+  child.pid = spawning::fork_nursery({main, this, &child});
+  return child;
+}
+
+HostProcess& HostProcesses::fork_holder(bool with_space) {
+  HostProcess& child = add_child();
+  host_memory::exclude_guests_from_fork();
+  host_memory::include_in_fork(with_space ? slot_.whole() : slot_.arena());
+  if (with_space && has_low_memory(slot_)) {
+    host_memory::include_in_fork(kLowMemoryAndStubs);
+  }
+  child.pid = spawning::fork_self({serve, this, &child});
+  return child;
+}
+
+HostProcess& HostProcesses::add_child() {
   end_spares();
   const auto unused = std::ranges::find(children_, 0, &HostProcess::pid);
   HostProcess& child = unused != children_.end() ? *unused : children_.emplace_back();
   child.turn = 0;
   child.has_leftovers = false;
-
-  host_memory::exclude_guests_from_fork();
-  host_memory::include_in_fork(copy_space ? slot_.whole() : slot_.arena());
-  if (copy_space && has_low_memory(slot_)) {
-    host_memory::include_in_fork(kLowMemoryAndStubs);
-  }
-  // All are the worker's own children, so that they die with it. They send it no signal.
-  const int flags = CLONE_FILES | (holder_ == &worker_ ? 0 : CLONE_PARENT);
-  std::pair start{this, &child};
-  const auto child_main = [](void* argument) -> int {
-    const auto [hosts, self] = *static_cast<decltype(start)*>(argument);
-    hosts->serve(*self);
-  };
-  child.pid = clone(child_main, child_stack + kChildStackBytes, flags, &start);
-  if (child.pid < 0) {
-    fail_on_host("start a process for a guest (see ulimit -u)");
-  }
   return child;
 }
 
@@ -231,23 +244,23 @@ void HostProcesses::keep_house() {
 
 // A fork of the worker costs time for every mapping of every guest in it. A fork of a host process does not.
 void HostProcesses::move_out_of_worker() {
-  bind(*worker_.space, start_process(true));
+  house_copy(*worker_.space);
   worker_.space = nullptr;
   worker_.has_leftovers = true;
   tidy();
   quick_forks_ = 0;
 }
 
-void HostProcesses::serve(HostProcess& self) noexcept {
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() != worker_pid) {
-    _exit(1);
-  }
+void HostProcesses::serve(void* hosts, void* self) noexcept {
   arm_this_process();
-  await_turn(self, getpid());
+  static_cast<HostProcesses*>(hosts)->await_turn(*static_cast<HostProcess*>(self), getpid());
+  static_cast<HostProcesses*>(hosts)->use_turns();
+}
+
+void HostProcesses::use_turns() {
   for (;;) {
     if (errand_ != nullptr) {
-      errand_(*this);
+      run_errand();
       pass_turn(worker_);
       continue;
     }
@@ -263,31 +276,22 @@ void HostProcesses::pass_turn(HostProcess& to) {
   const int own_pid = self.pid;
   self.turn.store(0, std::memory_order_relaxed);
   holder_ = &to;
-  to.turn.store(to.pid, std::memory_order_release);
-  // A killed process that had this record may still be waiting on the word, and must not use up the wake.
-  syscall(SYS_futex, &to.turn, FUTEX_WAKE, INT32_MAX);
+  spawning::post(to.turn, to.pid);
   await_turn(self, own_pid);
 }
 
 void HostProcesses::await_turn(HostProcess& self, int own_pid) {
-  const bool is_worker = &self == &worker_;
-  for (int seen = 0; (seen = self.turn.load(std::memory_order_acquire)) != own_pid;) {
-    if (syscall(SYS_futex, &self.turn, FUTEX_WAIT, seen, is_worker ? &kLivenessInterval : nullptr) != 0 &&
-        errno == ETIMEDOUT) {
-      check_holder_alive();
-    }
+  while (!spawning::await(self.turn, own_pid, &self != &worker_)) {
+    check_holder_alive();
   }
   tidy();
 }
 
-void HostProcesses::check_holder_alive() const {
-  // The others are running, so the list is not ours to walk; but only the holder's death can leave us waiting.
-  const HostProcess* holder = *static_cast<HostProcess* const volatile*>(&holder_);
-  const int pid = *static_cast<const volatile int*>(&holder->pid);
-  siginfo_t exit{};
-  if (holder != &worker_ && pid != 0 && waitid(P_PID, pid, &exit, WEXITED | WNOHANG | WNOWAIT | __WALL) == 0 &&
-      exit.si_pid != 0 && holder == holder_ && pid == holder->pid) {
-    ensure_alive(pid);
+void HostProcesses::check_holder_alive() {
+  // Only the holder's death can leave us waiting. Meanwhile it may pass the turn on, and then be ended on purpose.
+  const auto holder_pid = [this] { return std::atomic_ref(std::atomic_ref(holder_).load()->pid).load(); };
+  if (const int pid = holder_pid(); pid != 0 && spawning::has_died(pid) && holder_pid() == pid) {
+    spawning::fail_for_death_of(pid);
   }
 }
 

@@ -26,11 +26,9 @@ struct HostProcess {
 class HostProcesses {
  public:
   using Loop = AddressSpace* (*)(Machine&);
-  using SaveSpace = void (*)(const AddressSpace&, ByteSink&);
-  using RestoreSpace = void (*)(const AddressSpace&, ByteSource&);
 
   // Once for each worker.
-  static void prepare();
+  static void prepare(size_t guests_in_a_crowd);
   // Whether low memory, in the calling process, is this slot's.
   static bool has_low_memory(Slot slot) { return low_memory_owner_ == slot.number(); }
 
@@ -50,9 +48,9 @@ class HostProcesses {
 
   // The rest are for the worker's process.
   void take_turns(Machine& machine, Loop loop);
-  // Each calls its function in the space's own process, and carries the bytes to or from the worker.
-  void save_space(const AddressSpace& space, ByteSink& image, SaveSpace save);
-  void restore_space(const AddressSpace& space, ByteSource& image, RestoreSpace restore);
+  // Both work wherever the space lives.
+  void save_space(const AddressSpace& space, ByteSink& image);
+  void restore_space(const AddressSpace& space, ByteSource& image);
   // For a restored arena, whose processes belonged to some other worker: gives every space a new, empty home.
   void forget_processes();
   void end_all();
@@ -62,20 +60,33 @@ class HostProcesses {
   static constexpr uint32_t kNoOwner = guest::kSlotCount;
   static inline uint32_t low_memory_owner_ = kNoOwner;
 
-  static void prepare_courier();
   static void bind(AddressSpace& space, HostProcess& host);
+  void join_worker();
   [[nodiscard]] bool worker_can_house(const AddressSpace& space) const;
-  HostProcess& start_process(bool copy_space);
+  [[nodiscard]] bool can_use_nursery() const;
+  // Gives `copy` a new process, with the memory of the one that has the turn.
+  void house_copy(AddressSpace& copy);
+  HostProcess& start_empty_process();
+  HostProcess& fork_holder(bool with_space);
+  HostProcess& add_child();
   void end_process(HostProcess& host);
   void end_spares();
   void reap();
   void keep_house();
   void move_out_of_worker();
 
-  [[noreturn]] void serve(HostProcess& self) noexcept;
+  static void prepare_courier();
+  static void receive_space(HostProcesses& hosts);
+  void copy_space(const AddressSpace& from, HostProcess& to);
+  void begin_errand(void (*errand)(HostProcesses&));
+  void run_errand();
+
+  // A child's whole life.
+  [[noreturn]] static void serve(void* hosts, void* self) noexcept;
+  [[noreturn]] void use_turns();
   void pass_turn(HostProcess& to);
   void await_turn(HostProcess& self, int own_pid);
-  void check_holder_alive() const;
+  void check_holder_alive();
   // Does what was left for the holder while it lacked the turn.
   void tidy();
   void note_low_memory() const;
@@ -92,8 +103,6 @@ class HostProcesses {
   Machine* machine_ = nullptr;
   Loop loop_ = nullptr;
   void (*errand_)(HostProcesses&) = nullptr;
-  SaveSpace save_ = nullptr;
-  RestoreSpace restore_ = nullptr;
 
   // Entries are reused and never freed, since a process that was just killed may still be reading its own.
   std::list<HostProcess> children_;

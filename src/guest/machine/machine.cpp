@@ -20,9 +20,12 @@ uint32_t grants_in_worker = 0;
 
 Machine* machine_in(Slot slot) { return reinterpret_cast<Machine*>(slot.arena().start + kMachineOffset); }
 
-Slot checked_slot(uint32_t number) {
+Slot claim_slot(uint32_t number) {
   ensure(number < guest::kSlotCount, "there is no such slot");
-  return Slot(number);
+  const Slot slot(number);
+  ensure(host_memory::first_used_arena_pages(slot.arena()).empty(), "two guests of one worker have the same slot");
+  host_memory::map_arena(slot);
+  return slot;
 }
 
 // These two keep what the worker's code allocates out of the guest's arena.
@@ -57,8 +60,7 @@ Machine::Machine(Slot slot, const Options& options, ClockPage& clock)
 
 Machine& Machine::create(uint32_t slot_number, const Options& options) {
   static_assert(sizeof(ClockPage) <= kAllocatorOffset);
-  const Slot slot = checked_slot(slot_number);
-  host_memory::map_arena(slot);
+  const Slot slot = claim_slot(slot_number);
   const Range memory = slot.arena();
   auto* clock = new (memory.data()) ClockPage;
   new (&arena_of(slot)) Arena({memory.start + kMachineOffset + sizeof(Machine), memory.end});
@@ -80,14 +82,13 @@ void Machine::save(ByteSink& image, void (*save_files)(Machine&, ByteSink&)) {
   save_arena(hosts_.slot(), sink);
   save_files(*this, image);
   for (const AddressSpace* space : hosts_.spaces()) {
-    hosts_.save_space(*space, sink, save_private_pages);
+    hosts_.save_space(*space, sink);
   }
 }
 
 Machine& Machine::restore(uint32_t slot_number, ByteSource& image, void (*reopen_files)(Machine&, ByteSource&)) {
-  const Slot slot = checked_slot(slot_number);
+  const Slot slot = claim_slot(slot_number);
   WorkerSource source(image);
-  host_memory::map_arena(slot);
   restore_arena(slot, source);
   Machine& machine = *machine_in(slot);
   const Scope scope(machine);
@@ -95,7 +96,7 @@ Machine& Machine::restore(uint32_t slot_number, ByteSource& image, void (*reopen
   const std::vector<AddressSpace*> saved_order = machine.hosts_.spaces();
   machine.hosts_.forget_processes();
   for (const AddressSpace* space : saved_order) {
-    machine.hosts_.restore_space(*space, source, restore_mappings);
+    machine.hosts_.restore_space(*space, source);
   }
   return machine;
 }

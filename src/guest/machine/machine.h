@@ -57,6 +57,7 @@ void ensure_fixed_layout(char** argv);
 
 // For tests.
 struct HostOptions {
+  size_t guests_in_a_crowd = 8;    // With so many, the worker avoids forking itself.
   bool use_cpuid_faulting = true;  // False acts as a host that lacks it.
   bool step_first_grants = false;  // Steps through the start of the first hundred, as if learning a working set.
 };

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <stdexcept>
@@ -105,6 +106,17 @@ void save_arena(Slot slot, ByteSink& image) {
 
 void restore_arena(Slot slot, ByteSource& image) {
   read_runs(slot.arena(), image, [](Range) {});
+}
+
+bool has_more_own_bytes_than(const AddressSpace& space, uint64_t limit) {
+  OwnPages pages;
+  uint64_t bytes = 0;
+  return std::ranges::any_of(space.regions().all(), [&](const Region& region) {
+    if (may_have_own_pages(region)) {
+      pages.for_each(region.range, [&](Range run) { bytes += run.size(); });
+    }
+    return bytes > limit;
+  });
 }
 
 void save_private_pages(const AddressSpace& space, ByteSink& image) {

@@ -91,9 +91,8 @@ bool recover_in_worker(const siginfo_t& info, greg_t* registers) {
 }
 
 void install_handlers() {
-  void* memory = mmap(nullptr, kSignalStackBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  const stack_t stack{.ss_sp = memory, .ss_size = kSignalStackBytes};
-  if (memory == MAP_FAILED || sigaltstack(&stack, nullptr) != 0) {
+  const stack_t stack{.ss_sp = host_memory::allocate(kSignalStackBytes, MAP_PRIVATE), .ss_size = kSignalStackBytes};
+  if (sigaltstack(&stack, nullptr) != 0) {
     throw_errno("making a signal stack");
   }
   struct sigaction action {};
@@ -178,7 +177,7 @@ void ensure_fixed_layout(char** argv) {
 void prepare_host(const HostOptions& options) {
   Cpu::prepare();
   host_memory::prepare();
-  HostProcesses::prepare();
+  HostProcesses::prepare(options.guests_in_a_crowd);
   install_handlers();
   arm_this_process();
   if (!options.use_cpuid_faulting || !set_cpuid_allowed(false)) {
