@@ -23,10 +23,20 @@ bool expects_ack_soon(Instant now, const Flight& flight) {
 
 }  // namespace
 
-void Batcher::on_write(uint32_t largest_peer_window, uint32_t segment_size, bool starts_block) {
+uint32_t Batcher::room_in_block(uint32_t unsent, uint32_t segment_size, uint32_t largest_peer_window,
+                                bool may_add_block) {
   block_size_ =
       std::clamp<uint32_t>(std::min<uint32_t>(kMostBytes, largest_peer_window / 2) / segment_size, 1, UINT8_MAX);
-  block_left_ = starts_block ? block_size_ : block_left_;
+  const uint32_t block_bytes = block_size_ * segment_size;
+  if (unsent <= block_left_ * segment_size) {
+    block_left_ = std::max(block_left_, block_size_);
+  }
+  const uint32_t first_bytes = block_left_ * segment_size;
+  const uint32_t in_last = unsent < first_bytes ? unsent : (unsent - first_bytes) % block_bytes;
+  if (in_last == 0) {
+    return may_add_block ? block_bytes : 0;
+  }
+  return (unsent < first_bytes ? first_bytes : block_bytes) - in_last;
 }
 
 bool Batcher::start_batch(Instant now, const Situation& situation) {
@@ -34,13 +44,16 @@ bool Batcher::start_batch(Instant now, const Situation& situation) {
   const uint32_t window = situation.flight.window.size();
   const uint32_t largest = largest_batch(situation.flight, size);
   const uint64_t room = std::min<uint64_t>(situation.free_segments * size, situation.peer_window_left);
-  const bool ends_block = block_left_ * size <= room || (situation.is_finished && situation.unsent <= room);
+  const bool ends_block = (block_left_ * size <= room && block_left_ * size < situation.unsent) ||
+                          (situation.is_finished && situation.unsent < room);
   const bool is_small = room < largest * size && room < std::min<uint64_t>(window * size, situation.peer_window) / 3;
-  if (situation.may_wait && is_small && !ends_block && expects_ack_soon(now, situation.flight)) {
+  if (situation.may_wait && !is_urgent_ && is_small && !ends_block && expects_ack_soon(now, situation.flight)) {
     awaits_wider_window_ = room < situation.peer_window_left && room <= situation.unsent;
     return false;
   }
   batch_left_ = std::min({situation.free_segments, std::max(window / 2, 1U), largest});
+  batch_size_ = std::max<uint8_t>(batch_left_, 2);
+  is_urgent_ = false;
   return true;
 }
 
@@ -52,7 +65,7 @@ void Batcher::on_sent() {
 
 bool Batcher::end_burst() {
   const bool awaited = awaits_wider_window_;
-  awaits_wider_window_ = is_batch_begun_ = false;
+  awaits_wider_window_ = is_batch_begun_ = is_urgent_ = false;
   batch_left_ = 0;
   return awaited;
 }

@@ -21,21 +21,32 @@ class Batcher {
     bool may_wait;
   };
 
-  // Linux queues data in blocks, and a batch never waits for more than the rest of one.
-  void on_write(uint32_t largest_peer_window, uint32_t segment_size, bool starts_block);
+  // Linux queues data in blocks. A write fills the last block even if the buffer is full, and a batch never waits for
+  // more than the rest of an earlier one. Returns how many bytes to take now.
+  uint32_t room_in_block(uint32_t unsent, uint32_t segment_size, uint32_t largest_peer_window, bool may_add_block);
+  // A write has filled the first block, which then does not wait.
+  void on_write(uint32_t unsent, uint32_t segment_size) { is_urgent_ = unsent == block_left_ * segment_size; }
   // False if it is better to wait.
   bool start_batch(Instant now, const Situation& situation);
   void on_sent();
   // True if the burst ended to wait for a wider congestion window.
   bool end_burst();
 
+  // What Linux charges the send buffer for the batches in flight and the next, beside their payload.
+  [[nodiscard]] uint32_t overhead(uint32_t segments_in_flight) const {
+    return kBytesPerBatch * (1 + segments_in_flight / batch_size_);
+  }
   [[nodiscard]] bool is_between_batches() const { return batch_left_ == 0; }
   [[nodiscard]] bool next_ends_batch() const { return is_batch_begun_ && batch_left_ == 1; }
 
  private:
-  uint8_t batch_left_ = 0;  // These three count segments.
+  static constexpr uint32_t kBytesPerBatch = 896;
+
+  uint8_t batch_size_ = 2;  // These four count segments.
+  uint8_t batch_left_ = 0;
   uint8_t block_size_ = 1;
   uint8_t block_left_ = 1;
+  bool is_urgent_ : 1 = false;
   bool is_batch_begun_ : 1 = false;
   bool awaits_wider_window_ : 1 = false;
 };

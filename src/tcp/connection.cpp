@@ -28,10 +28,17 @@ Result<size_t> Connection::send(Instant now, Source& source, size_t size, bool m
   if (is_opening()) {
     return Errno{EAGAIN};
   }
-  auto written = sender_.write(now, source, size, options_);
   sender_.expect_more(more);
-  flush(now);
-  return written;
+  size_t total = 0;
+  do {
+    const auto written = total < size ? sender_.write(now, source, size - total, options_) : 0U;
+    if (!written) {
+      return total != 0 ? total : written;
+    }
+    total += *written;
+    flush(now);
+  } while (total < size);
+  return total;
 }
 
 Result<size_t> Connection::receive(Instant now, Sink& sink, size_t size) {

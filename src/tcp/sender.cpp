@@ -39,16 +39,13 @@ Recovery& Sender::recovery() {
 }
 
 Result<size_t> Sender::write(Instant now, Source& source, size_t size, const Options& options) {
-  constexpr uint32_t kBatchBytes = 65536;
-  uint32_t room = capacity(options) - std::min(buffered(), capacity(options));
-  if (options.unsent_low_water != 0) {
-    const bool is_below = unsent() < options.unsent_low_water;
-    room = is_below ? std::min(room, std::max(options.unsent_low_water - unsent(), kBatchBytes)) : 0;
-  }
-  const uint32_t count = std::min<size_t>(size, room);
-  wants_room_ |= count < size;
+  const bool has_room =
+      memory_used() < capacity(options) && (options.unsent_low_water == 0 || unsent() < options.unsent_low_water);
+  const uint32_t count =
+      std::min<size_t>(size, batcher_.room_in_block(unsent(), segment_size(), largest_peer_window_, has_room));
   if (count == 0) {
-    return size == 0 ? Result<size_t>(0U) : Errno{EAGAIN};
+    wants_room_ = true;
+    return Errno{EAGAIN};
   }
   buffer_.reserve(buffered() + count);
   for (const MutableByteView part : buffer_.parts(buffered(), count)) {
@@ -59,13 +56,13 @@ Result<size_t> Sender::write(Instant now, Source& source, size_t size, const Opt
   if (is_idle()) {
     flight_.window.restart_after_idle(now, now - last_sent_at_, flight_.round_trip.timeout());
   }
-  batcher_.on_write(largest_peer_window_, agreed_size_, unsent() == 0);
   buffer_.commit(count);
+  batcher_.on_write(unsent(), segment_size());
   return count;
 }
 
 bool Sender::is_writable(const Options& options) const {
-  return buffered() + buffered() / 2 <= capacity(options) &&
+  return memory_used() + memory_used() / 2 <= capacity(options) &&
          (options.unsent_low_water == 0 || 2 * unsent() < options.unsent_low_water);
 }
 
@@ -83,7 +80,7 @@ bool Sender::take_room_event(const Options& options) {
 // Two windows of segments, each counted at the memory that Linux would spend on it.
 void Sender::tune_capacity() {
   constexpr uint64_t kMaxCapacity = 4 << 20;
-  const uint64_t per_segment = std::bit_ceil(agreed_size_ + 652U) + 256;
+  const uint64_t per_segment = std::bit_ceil(agreed_size_ + 576U) + 256;
   const uint64_t wanted = 2 * per_segment * std::max(flight_.window.size(), CongestionWindow::kInitialSize);
   tuned_capacity_ = std::clamp<uint64_t>(wanted, tuned_capacity_, kMaxCapacity);
 }

@@ -32,6 +32,7 @@ class Sender {
   void use(Congestion congestion) { flight_.window.use(congestion); }
   void discard();
 
+  // Takes up to one block of `size`, which is not zero.
   Result<size_t> write(Instant now, Source& source, size_t size, const Options& options);
   // Holds back a short last segment, as MSG_MORE does.
   void expect_more(bool more) { expects_more_ = more; }
@@ -78,6 +79,9 @@ class Sender {
   enum class Exemption : uint8_t { kNone, kTailProbe, kPersist };
 
   [[nodiscard]] uint32_t in_flight() const { return recovery_ ? recovery_->in_flight() : flight_.board.in_flight(); }
+  [[nodiscard]] uint32_t memory_used() const {
+    return buffer_.empty() ? 0 : buffered() + batcher_.overhead(flight_.board.size());
+  }
   [[nodiscard]] uint32_t window_left() const;
   [[nodiscard]] bool has_pending() const { return unsent() != 0 || (is_finished_ && !has_sent_fin_); }
   [[nodiscard]] std::optional<Transmission> next_new(const Options& options, uint32_t option_bytes) const;

@@ -11,7 +11,9 @@ using testing::ElementsAre;
 
 class Losses : public testing::Test, protected Pair {
  protected:
-  explicit Losses(const Options& options = {}) : Pair(options) {
+  explicit Losses(Options options = {}) : Pair(options) {
+    options.send_buffer = 1 << 20;
+    client.tcp.set_options(now, options);
     server.program = [this] {
       const auto text = server.receive();
       received += text ? text->size() : 0;

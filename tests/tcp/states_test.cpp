@@ -27,7 +27,7 @@ TEST(Opening, TakesOneRoundTripAndOffersLinuxsDefaults) {
   EXPECT_EQ(std::tuple(syn.mss, syn.window, syn.window_scale), std::tuple(1460, 64240, 7));
   const auto info = pair.client.info<tcp_info>();
   EXPECT_EQ(std::tuple(info.tcpi_snd_mss, info.tcpi_rtt, info.tcpi_rto), std::tuple(1448, 10'000, 210'000));
-  EXPECT_EQ(pair.client.tcp.send_buffer_size(), 87040);
+  EXPECT_EQ(pair.client.tcp.send_buffer_size(), 46080);
   EXPECT_EQ(pair.client.tcp.next_deadline(), kNever);
 }
 

@@ -49,6 +49,7 @@ TEST_F(Timers, KeepaliveProbesAnIdlePeerAndGivesUpOnADeadOne) {
 }
 
 TEST_F(Timers, AClosedWindowIsProbedForEverAndALostUpdateIsSurvived) {
+  set({.send_buffer = 100'000});
   while (client.send(segments(50))) {
     run_for(100ms);
   }
@@ -81,6 +82,7 @@ TEST_F(Timers, AUserTimeoutEndsAClosedWindow) {
 
 TEST_F(Timers, EarlySegmentsAreAcknowledgedAtOnceAndLaterOnesInPairs) {
   server.program = [&] { static_cast<void>(server.receive()); };
+  set({.send_buffer = 1 << 20});
   server.tcp.set_options(now, {.window_clamp = 64240});
   ASSERT_TRUE(client.send(segments(40)));
   run_for(1s);
