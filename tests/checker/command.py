@@ -13,7 +13,12 @@ def parse_arguments():
     parser.add_argument("--disks", type=Path, nargs="+", default=[], metavar="DIR", help="a data folder for each host")
     parser.add_argument("--reference", type=Path, metavar="DIR", help="the results of the same scenario without faults")
     parser.add_argument(
-        "--silent", type=float, nargs=2, action="append", default=[], metavar=("FROM", "UNTIL"),
+        "--silent",
+        type=float,
+        nargs=2,
+        action="append",
+        default=[],
+        metavar=("FROM", "UNTIL"),
         help="wall_seconds between which a host with guests was silent; it may be repeated",
     )
     return parser.parse_args()
@@ -52,5 +57,7 @@ def main():
         for finding in found.get(name, []):
             print("         ", finding)
     lines = sum(map(len, evidence.lines.values()))
-    print(f"{evidence.summary['status']}: {len(evidence.library.segments)} segments, {len(evidence.packets)} packets, {lines} lines")
+    print(
+        f"{evidence.summary['status']}: {len(evidence.library.segments)} segments, {len(evidence.packets)} packets, {lines} lines"
+    )
     return 1 if found else 0

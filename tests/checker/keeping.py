@@ -90,10 +90,16 @@ def requests_are_served_once(evidence):
     yield from (f"{key} was served but not asked" for key in served.keys() - asked.keys())
     if evidence.completed:
         for name in {name for name, *_ in served}:
-            ledger = Counter(tuple(map(int, row.split())) for row in evidence.files.get(f"{name}/files/ledger", b"").splitlines())
+            ledger = Counter(
+                tuple(map(int, row.split())) for row in evidence.files.get(f"{name}/files/ledger", b"").splitlines()
+            )
             logged = {key[1:] for key in served if key[0] == name}
             # The run may end between a request's row and its line.
-            if set(ledger.values()) != {1} or logged - ledger.keys() or any((name, *row) not in asked for row in ledger):
+            if (
+                set(ledger.values()) != {1}
+                or logged - ledger.keys()
+                or any((name, *row) not in asked for row in ledger)
+            ):
                 yield f"the ledger of {name} does not list each request once"
 
 
@@ -102,7 +108,9 @@ def progress_is_honest(evidence):
         for one, later in pairwise(line[key] for line in evidence.progress):
             if later < one:
                 yield f"{key} went from {one} to {later}"
-    yield from (f"more is saved than has happened: {it}" for it in evidence.progress if it["saved_until_ns"] > it["virtual_ns"])
+    yield from (
+        f"more is saved than has happened: {it}" for it in evidence.progress if it["saved_until_ns"] > it["virtual_ns"]
+    )
     if evidence.is_witness and evidence.summary["status"] != "running":
         sent = sum(packet.sent < evidence.shown_until or evidence.completed for packet in evidence.packets)
         if evidence.summary["packets"]["sent"] != sent:
@@ -111,13 +119,21 @@ def progress_is_honest(evidence):
 
 def the_ending_is_explained(evidence):
     status, reason = evidence.summary["status"], evidence.summary["reason"]
-    if evidence.exit_status is not None and evidence.exit_status >= 0 and EXIT_STATUSES.get(status) != evidence.exit_status:
+    if (
+        evidence.exit_status is not None
+        and evidence.exit_status >= 0
+        and EXIT_STATUSES.get(status) != evidence.exit_status
+    ):
         yield f"the command ended with {evidence.exit_status}, and the summary says {status}"
     if status == "failed" and not reason.strip():
         yield "the run failed without a reason"
     if evidence.completed and evidence.is_witness and evidence.shown_until != evidence.run["duration_ns"]:
         yield f"the run completed at {evidence.shown_until}, before its duration"
-    yield from (f"it went forward by recovering: {it}" for it in evidence.summary["recoveries"] if it["resumed_from_ns"] > it["at_ns"])
+    yield from (
+        f"it went forward by recovering: {it}"
+        for it in evidence.summary["recoveries"]
+        if it["resumed_from_ns"] > it["at_ns"]
+    )
 
 
 def faults_change_no_result(evidence):

@@ -39,7 +39,11 @@ def clocks_stay_within_horizons(evidence):
         return
     for name, lines in evidence.lines.items():
         grants = sorted(evidence.grants[name])
-        yield from (f"{name} read {it.latest_read} in a grant up to {it.horizon}" for it in grants if it.latest_read > it.horizon)
+        yield from (
+            f"{name} read {it.latest_read} in a grant up to {it.horizon}"
+            for it in grants
+            if it.latest_read > it.horizon
+        )
         # Grants that end below a reading cannot hold it, so the next one must own up to it.
         horizons = [grant.horizon for grant in grants]
         latest_reads = list(accumulate((grant.latest_read for grant in grants), max))
@@ -110,7 +114,9 @@ def records_match_what_guests_saw(evidence):
             yield f"{which} is recorded as {packet}"
         elif not before - MONOTONIC_START <= packet.sent <= sent.clock:
             yield f"{which} was sent just before {sent.clock}, but is recorded as {packet}"
-        elif got and (packet.delivered is None or got.values[1] != size or not 0 <= got.clock - packet.delivered <= SLACK):
+        elif got and (
+            packet.delivered is None or got.values[1] != size or not 0 <= got.clock - packet.delivered <= SLACK
+        ):
             yield f"{which} is recorded as {packet}, but its receiver logged {got}"
         elif not got and packet.delivered is not None and packet.delivered < evidence.shown_until - SLACK:
             yield f"{which} is recorded as {packet}, but its receiver logged nothing"
@@ -127,7 +133,9 @@ def guests_perceive_no_gap(evidence):
             if evidence.shown_until - clock > period + slack:
                 yield f"{name} fell silent at {clock}, but the run is shown until {evidence.shown_until}"
     for who, lines in voices(evidence):
-        yield from (f"the clocks of {who} part in {it}" for it in lines if not 0 < it.realtime - it.clock <= SHARED_CORE_SLACK)
+        yield from (
+            f"the clocks of {who} part in {it}" for it in lines if not 0 < it.realtime - it.clock <= SHARED_CORE_SLACK
+        )
 
 
 def time_stops_while_a_host_is_silent(evidence):
@@ -135,7 +143,9 @@ def time_stops_while_a_host_is_silent(evidence):
     for silence in evidence.silences:
         if (moved := silence.last["virtual_ns"] - silence.first["virtual_ns"]) > INTERVAL:
             yield f"virtual time went on for {moved} ns while {silence.host} was silent"
-        first, last = (max((segments[one].until for one in held), default=0) for held in (silence.first_held, silence.last_held))
+        first, last = (
+            max((segments[one].until for one in held), default=0) for held in (silence.first_held, silence.last_held)
+        )
         # A shard may lead the silent one by an interval, and its last segment may have been on its way.
         if last > max(first, silence.last["virtual_ns"]) + 3 * INTERVAL:
             yield f"the other hosts recorded from {first} to {last} while {silence.host} was silent"

@@ -11,7 +11,9 @@ class Topology:
         self._neighbours = defaultdict(list)
         self._paths = {}
         links = network["links"]
-        assert len(links) == 3 * (len(network["routers"]) - 1) and not network["changes"], "the network must be a fixed tree"
+        assert (
+            len(links) == 3 * (len(network["routers"]) - 1) and not network["changes"]
+        ), "the network must be a fixed tree"
         for one, other, spec in zip(links[0::3], links[1::3], links[2::3]):
             self._neighbours[one].append((other, network["specs"][spec]))
             self._neighbours[other].append((one, network["specs"][spec]))

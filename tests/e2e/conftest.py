@@ -4,6 +4,7 @@ import pytest
 
 from harness import Simclock
 from rig import Rig
+from watched_rig import WatchedRig
 
 
 @pytest.fixture
@@ -20,6 +21,20 @@ def make_rig(simclock):
 
     def make(hosts):
         rigs.append(Rig(simclock, hosts))
+        return rigs[-1]
+
+    yield make
+    for rig in rigs:
+        rig.close()
+
+
+@pytest.fixture
+def watched_rig(simclock):
+    """Like make_rig, and gathers evidence for the checker."""
+    rigs = []
+
+    def make(hosts, sync_microseconds):
+        rigs.append(WatchedRig(simclock, hosts, sync_microseconds))
         return rigs[-1]
 
     yield make

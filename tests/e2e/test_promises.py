@@ -1,0 +1,134 @@
+"""The checker watches the witness workload while hosts fail, and must find every promise kept.
+
+PROMISE_SEEDS=100..109 tries every kind of fault with those ten seeds, in place of the quick set.
+"""
+
+import os
+import random
+import signal
+
+import pytest
+
+import faults
+import watched_faults
+from faults import HOST_TIMEOUT, Trial
+from harness import Simclock, wait_for
+from watched_faults import GRAVE, SURVIVABLE
+from watched_rig import WITNESS, WITNESS_PROGRAM
+
+from checker.evidence import Evidence
+from checker.verdict import violations
+
+WINDOWS = ["0", "0", "300us"]
+HOPELESS = ("no majority", "both copies of")
+TAKEN_OVER = "another coordinator has taken over"
+QUICK = [
+    faults.long_pause,
+    faults.host_cut_off_one_way,
+    watched_faults.syncs_fail,
+    watched_faults.power_lost_everywhere,
+    watched_faults.hosts_destroyed_in_turn,
+    watched_faults.most_hosts_killed,
+]
+
+
+def trials():
+    if "PROMISE_SEEDS" not in os.environ:
+        return [(fault, 0) for fault in QUICK]
+    first, last = map(int, os.environ["PROMISE_SEEDS"].split(".."))
+    return [(fault, seed) for seed in range(first, last + 1) for fault in SURVIVABLE + GRAVE]
+
+
+@pytest.fixture(scope="module")
+def references(tmp_path_factory):
+    tool, runs = Simclock(tmp_path_factory.mktemp("references")), {}
+
+    def reference(window):
+        if window not in runs:
+            runs[window] = Evidence(tool.run(WITNESS, set=WITNESS_PROGRAM, window=window).dir)
+        return runs[window]
+
+    return reference
+
+
+def wait_for_the_instant(trial, seed):
+    """Of each five seeds, one strikes at the very start and one at the very end."""
+    wait_for(lambda: trial.run.status is not None or (trial.run.dir / "summary.json").exists(), "the run to start")
+    duration = trial.run.summary["duration_ns"]
+    if seed % 5 == 3:
+        trial.wait(0.2)
+    elif seed % 5 == 4:
+        trial.until_progress("virtual_ns", trial.random.uniform(0.93, 1) * duration)
+    else:
+        trial.until_progress("virtual_ns", trial.random.uniform(0.02, 0.7) * duration)
+        trial.wait(0.1)
+
+
+def judge(trial, reference, reasons):
+    """Returns the coordinators that completed the run."""
+    for run in trial.coordinators:
+        run.wait(status=None)
+        assert run.status in (0, 1, -signal.SIGKILL, -signal.SIGINT), run.said
+    last_in_each_folder = {run.dir: run for run in trial.coordinators}.values()
+    for run in last_in_each_folder:
+        if run.status == 1:
+            assert any(reason in run.said for reason in reasons), run.said
+        if (run.dir / "records/run.json").exists():
+            evidence = trial.rig.evidence(run)
+            evidence.reference, evidence.leftovers = reference, trial.rig.leftovers()
+            assert violations(evidence) == {}, run.said
+            if run.status >= 0:
+                run.verify()
+    return [run for run in last_in_each_folder if run.status == 0]
+
+
+def mend_everything(rig):
+    rig.heal()
+    for host in rig.hosts:
+        rig.free_disk(host)
+        rig.sync_file(host, "broken").unlink(missing_ok=True)
+        if host not in rig.agents:
+            rig.start_agent(host)
+
+
+def collect_without_a_host(trial, done, reference):
+    """Whatever the remaining disks hold, `collect` must find."""
+    rig = trial.rig
+    rig.stop_watching()
+    mend_everything(rig)
+    rig.kill_agent(trial.random.choice(trial.unhurt))
+    reach = rig.library.reach(set().union(*map(rig.synced, rig.agents)))
+    if all(reach[guest] >= reference.run["duration_ns"] for guest in range(len(reference.names))):
+        collected = Evidence(
+            rig.collect(rig.tool.fresh_path("collected"), run=done.summary["run"]).wait().dir, rig.library
+        )
+        collected.reference = reference
+        assert collected.completed and violations(collected) == {}
+
+
+@pytest.mark.parametrize("fault, seed", trials(), ids=lambda value: getattr(value, "__name__", value))
+def test_promises_hold(watched_rig, references, record_property, fault, seed):
+    chance = random.Random(f"{fault.__name__} {seed}")
+    two_are_lost = fault in GRAVE or fault is watched_faults.hosts_destroyed_in_turn
+    hosts = 4 if fault is faults.two_resumes_across_even_split else 5 if two_are_lost else chance.choice([3, 4])
+    reference = references(window := chance.choice(WINDOWS))
+    rig = watched_rig(hosts, sync_microseconds=chance.choice([0, 2_000, 20_000]))
+    times = dict(window=window, checkpoint_every=f"{chance.randrange(100, 1000)}ms", host_timeout=f"{HOST_TIMEOUT}s")
+    trial = Trial(rig, rig.start(WITNESS, set=WITNESS_PROGRAM, **times), chance)
+    wait_for_the_instant(trial, seed)
+    record_property("struck", trial.run.status is None)
+    fault(trial)
+
+    reasons = (TAKEN_OVER, *HOPELESS) if fault in GRAVE else (TAKEN_OVER,)
+    if not (completed := judge(trial, reference, reasons)):
+        assert fault in GRAVE, "\n".join(run.said for run in trial.coordinators)
+        record_property("failed_first", True)
+        mend_everything(rig)
+        trial.resume()
+        completed = judge(trial, reference, reasons)
+    assert completed, trial.run.said
+    assert len(completed) == 1 or fault is not faults.two_resumes_across_even_split
+    record_property("recoveries", len(completed[0].summary["recoveries"]))
+    record_property("glimpses", len(rig.moments))
+    record_property("silences", len(list(rig.silences(trial.coordinators[0].dir))))
+    collect_without_a_host(trial, completed[0], reference)

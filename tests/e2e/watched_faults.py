@@ -1,0 +1,200 @@
+"""Faults for a WatchedRig, which must be told of damage to a disk, and which knows what has been synced."""
+
+import os
+import shutil
+import signal
+
+import faults
+from faults import copy_live_folder, flip_bytes
+
+
+def damage(trial, host, change, **when):
+    """Under the running agent, or across a restart of it."""
+    restart = trial.random.random() < 0.5
+    if restart:
+        trial.rig.kill_agent(host)
+    with trial.rig.damaging(host, **when):
+        change(trial.rig.data(host))
+    if restart:
+        trial.rig.start_agent(host)
+
+
+def stored_files(rig, host):
+    return [file for file in rig.data(host).rglob("*") if file.is_file() and "scratch" not in file.parts]
+
+
+def disk_emptied(trial):
+    damage(trial, trial.victim(), lambda data: shutil.rmtree(data, ignore_errors=True))
+
+
+def disk_rolled_back(trial):
+    rig, host = trial.rig, trial.victim()
+    backup = rig.data(host).with_name("backup")
+    copy_live_folder(rig.data(host), backup)
+    with rig.sync_file(host, "log").open("a") as log:
+        log.write("".join(f"{file.stat().st_ino} {file.stat().st_size}\n" for file in backup.rglob("*")))
+    trial.wait(1)
+
+    def restore(data):
+        if backup.exists():
+            data.rename(data.with_name("discarded"))
+            backup.rename(data)
+
+    damage(trial, host, restore)
+
+
+def disk_corrupted(trial):
+    damage(trial, trial.victim(), lambda data: flip_bytes(data, trial.random), noticed_in_next_epoch=True)
+    faults.worker_killed(trial)
+
+
+def host_destroyed(trial):
+    host = trial.victim()
+    trial.rig.kill_agent(host)
+    with trial.rig.damaging(host):
+        shutil.rmtree(trial.rig.data(host), ignore_errors=True)
+
+
+def drop_unsynced(rig, host):
+    sizes = rig.synced_sizes(host)
+    for file in stored_files(rig, host):
+        if (synced := sizes.get(file.stat().st_ino, 0)) < file.stat().st_size:
+            os.truncate(file, synced)
+
+
+def power_lost(trial):
+    host = trial.victim()
+    trial.rig.kill_agent(host)
+    drop_unsynced(trial.rig, host)
+    trial.rig.start_agent(host)
+
+
+def power_lost_everywhere(trial):
+    """And one host stays down."""
+    for agent in trial.rig.agents.values():
+        agent.kill()
+    trial.kill_coordinator()
+    for host in trial.rig.hosts:
+        trial.rig.kill_agent(host)
+        drop_unsynced(trial.rig, host)
+    trial.victim()
+    for host in trial.unhurt:
+        trial.rig.start_agent(host)
+    trial.resume(fresh_folder=trial.random.random() < 0.5)
+
+
+def syncs_fail(trial):
+    broken = trial.rig.sync_file(trial.victim(), "broken")
+    broken.touch()
+    if trial.random.random() < 0.5:
+        trial.wait(1)
+        broken.unlink()
+
+
+def worker_paused(trial):
+    """Its agent still answers."""
+    workers = trial.rig.workers(trial.victim())[:1]
+    for how in (signal.SIGSTOP, signal.SIGCONT):
+        for worker in workers:
+            try:
+                os.kill(worker, how)
+            except ProcessLookupError:
+                return
+        trial.wait(faults.LONG if how == signal.SIGSTOP else 0)
+
+
+def interrupted_twice(trial):
+    trial.run.process.send_signal(signal.SIGINT)
+    trial.wait(0.1)
+    faults.coordinator_interrupted(trial)
+
+
+HOST_FAULTS = [
+    faults.agent_killed,
+    faults.agent_restarted,
+    faults.worker_killed,
+    worker_paused,
+    faults.short_pause,
+    faults.long_pause,
+    faults.host_cut_off,
+    faults.host_cut_off_one_way,
+    faults.host_cut_from_its_peers,
+    faults.two_hosts_cut_one_way,
+    faults.disk_full,
+    syncs_fail,
+    power_lost,
+    host_destroyed,
+    disk_emptied,
+    disk_rolled_back,
+    disk_corrupted,
+]
+COORDINATOR_FAULTS = [
+    faults.coordinator_paused,
+    faults.coordinator_killed,
+    faults.coordinator_interrupted,
+    interrupted_twice,
+    faults.two_resumes,
+]
+
+
+def fault_during_checkpoint(trial):
+    faults.until_checkpoint_is_being_written(trial)
+    trial.random.choice(HOST_FAULTS + COORDINATOR_FAULTS)(trial)
+
+
+def coordinator_fault_during_recovery(trial):
+    trial.random.choice([faults.agent_killed, faults.worker_killed, host_destroyed])(trial)
+    trial.wait(0.4)
+    trial.random.choice(COORDINATOR_FAULTS)(trial)
+
+
+def host_lost_while_interrupting(trial):
+    trial.run.process.send_signal(signal.SIGINT)
+    trial.wait(0.2)
+    trial.random.choice([faults.agent_killed, host_destroyed, power_lost])(trial)
+    trial.run.wait(status=None)
+    trial.resume()
+
+
+def hosts_destroyed_in_turn(trial):
+    """The second goes once more has been saved, so the copies of the first must have been made again."""
+    host_destroyed(trial)
+    recorded = trial.rig.frontier()
+    trial.until_progress("saved_until_ns", recorded + 1)
+    host_destroyed(trial)
+
+
+def second_fault_during_checkpoint(trial):
+    faults.agent_killed(trial)
+    trial.until_progress("epoch", 2)
+    faults.until_checkpoint_is_being_written(trial)
+    trial.random.choice(HOST_FAULTS)(trial)
+
+
+def second_fault_during_recovery(trial):
+    trial.random.choice([faults.agent_killed, power_lost])(trial)
+    trial.wait(0.3)
+    trial.random.choice(HOST_FAULTS)(trial)
+
+
+def most_hosts_killed(trial):
+    while len(trial.unhurt) > len(trial.rig.hosts) // 2:
+        faults.agent_killed(trial)
+
+
+SURVIVABLE = [
+    *HOST_FAULTS,
+    *COORDINATOR_FAULTS,
+    power_lost_everywhere,
+    fault_during_checkpoint,
+    coordinator_fault_during_recovery,
+    host_lost_while_interrupting,
+    hosts_destroyed_in_turn,
+]
+# These may take both copies of something, or the majority, for a while.
+GRAVE = [
+    faults.two_resumes_across_even_split,
+    second_fault_during_checkpoint,
+    second_fault_during_recovery,
+    most_hosts_killed,
+]
