@@ -55,16 +55,14 @@ static void handle(int fd, enum Role role) {
     return;
   }
   const long size = must(read(fd, bytes, sizeof bytes));
-  if (size == 0) {
+  if (size == 0 || (role == kTimer && unasked-- == 0)) {
     close(fd);
   } else if (role == kAnswering) {
     must(write(fd, bytes, size / kQuestionBytes * kAnswerBytes));
   } else if (role == kAsking) {
     unanswered -= size / kAnswerBytes;
-  } else if (unasked-- > 0) {
-    must(write(connections[random() % connection_count], bytes, kQuestionBytes));
   } else {
-    close(fd);
+    must(write(connections[random() % connection_count], bytes, kQuestionBytes));
   }
 }
 

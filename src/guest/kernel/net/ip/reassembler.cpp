@@ -40,8 +40,8 @@ std::optional<Bytes> Reassembler::add(Instant now, const IpPacket& fragment) {
 }
 
 Reassembler::Partials::iterator Reassembler::partial_for(Instant now, const IpHeader& header) {
-  const Key key{header.source, header.protocol, header.id};
-  const uint64_t serial = ++fragments_from_[header.source];
+  const Key key{header.source.value, header.protocol, header.id};
+  const uint64_t serial = ++fragments_from_[header.source.value];
   if (const auto found = by_key_.find(key); found != by_key_.end()) {
     const auto partial = found->second;
     if (serial - partial->last_serial <= kMaxDistance) {

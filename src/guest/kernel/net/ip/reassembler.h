@@ -18,7 +18,7 @@ class Reassembler {
   std::optional<Bytes> add(Instant now, const IpPacket& fragment);
 
  private:
-  using Key = std::tuple<Ipv4Address, uint8_t, uint16_t>;  // Source, protocol, id.
+  using Key = std::tuple<uint32_t, uint8_t, uint16_t>;  // Source, protocol, id.
 
   struct Partial {
     Key key;
@@ -35,7 +35,7 @@ class Reassembler {
 
   Partials partials_;  // Oldest first.
   std::map<Key, Partials::iterator> by_key_;
-  std::map<Ipv4Address, uint64_t> fragments_from_;
+  std::map<uint32_t, uint64_t> fragments_from_;
   size_t held_bytes_ = 0;
 };
 

@@ -91,10 +91,11 @@ void add_link(Reply& reply, const Interface& interface) {
 }
 
 void add_address(Reply& reply, const Interface& interface) {
+  const uint8_t scope = interface.is_loopback() ? RT_SCOPE_HOST : RT_SCOPE_UNIVERSE;
   reply.begin(RTM_NEWADDR, bytes_of(ifaddrmsg{.ifa_family = AF_INET,
                                               .ifa_prefixlen = kPrefixBits,
                                               .ifa_flags = IFA_F_PERMANENT,
-                                              .ifa_scope = interface.is_loopback() ? RT_SCOPE_HOST : RT_SCOPE_UNIVERSE,
+                                              .ifa_scope = scope,
                                               .ifa_index = static_cast<uint32_t>(interface.index)}));
   reply.attribute(IFA_ADDRESS, interface.address);
   reply.attribute(IFA_LOCAL, interface.address);
@@ -105,12 +106,13 @@ void add_address(Reply& reply, const Interface& interface) {
 }
 
 void add_route(Reply& reply, const Interface& interface, Ipv4Address destination, uint8_t prefix_bits) {
+  const uint8_t type = interface.is_loopback() ? RTN_LOCAL : RTN_UNICAST;
   reply.begin(RTM_NEWROUTE, bytes_of(rtmsg{.rtm_family = AF_INET,
                                            .rtm_dst_len = prefix_bits,
                                            .rtm_table = RT_TABLE_MAIN,
                                            .rtm_protocol = RTPROT_KERNEL,
                                            .rtm_scope = RT_SCOPE_LINK,
-                                           .rtm_type = interface.is_loopback() ? RTN_LOCAL : RTN_UNICAST}));
+                                           .rtm_type = type}));
   reply.attribute(RTA_TABLE, bytes_of(uint32_t{RT_TABLE_MAIN}));
   if (prefix_bits > 0) {
     reply.attribute(RTA_DST, destination);
