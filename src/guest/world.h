@@ -11,6 +11,10 @@
 
 namespace simclock::guest {
 
+// In the scratch folder: the paths of the host's files that guests have opened, each ended by a zero byte, so that
+// hosts can be compared.
+inline constexpr const char* kOpenedHostFiles = "opened-host-files";
+
 // What is the same for every guest of a worker. It lives on the worker's heap and never changes, so a guest's kernel
 // may read it at any time but may keep no pointer into it: a restored guest meets a new one.
 class World {

@@ -22,6 +22,8 @@ using LinkId = uint32_t;
 // Where a guest sees the bundle, and its own working folder.
 inline constexpr const char* kBundleMount = "/scenario";
 inline constexpr const char* kWorkingFolder = "/home/guest";
+// In the bundle: what guests see as /etc/ld.so.cache, which differs wherever any other package does.
+inline constexpr const char* kBundledLoaderCache = ".ld.so.cache";
 
 // A run ends this long after the exit that decides it.
 inline constexpr Duration kEndDelay = 100ms;

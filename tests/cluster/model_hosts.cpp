@@ -57,6 +57,9 @@ void Hosts::handle(HostId host, uint64_t connection, const Order& order, const R
   if (order.epoch < vote.promised) {
     return reply({vote.promised, Outbid{}});
   }
+  if (all[host].disk_hangs) {
+    return;
+  }
   if (all[host].disk_full) {
     return reply({order.epoch, Trouble{Trouble::Kind::kDisk, "full"}});
   }

@@ -64,6 +64,7 @@ class Hosts {
     Disk disk;
     bool up = true;
     bool disk_full = false;
+    bool disk_hangs = false;
     WallTime paused_until;
     std::optional<Work> work;
   };

@@ -24,6 +24,7 @@ enum class Fault : uint8_t {
   kCutFromOnePeer,
   kCutFromAllPeers,
   kDiskFull,
+  kDiskHangs,
   kConnectionBreaks,
   // These lose data.
   kWipe,
@@ -105,6 +106,9 @@ class Schedule {
       case Fault::kDiskFull:
         victim.disk_full = true;
         return timeline.after(lasting, [&victim] { victim.disk_full = false; });
+      case Fault::kDiskHangs:
+        victim.disk_hangs = true;
+        return;
       case Fault::kConnectionBreaks:
         return break_connections(host);
       case Fault::kWipe:
@@ -130,7 +134,7 @@ class Schedule {
     hosts.cuts.clear();
     for (Hosts::Host& host : hosts.all) {
       host.up = true;
-      host.disk_full = false;
+      host.disk_full = host.disk_hangs = false;
     }
   }
 

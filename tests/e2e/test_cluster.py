@@ -103,17 +103,17 @@ def test_no_process_outlives_the_coordinator(simclock, sent):
         run.verify()
 
 
-def test_a_silent_host_stops_the_clock_and_is_named(simclock):
-    run = simclock.start(ENDLESS, hosts=3, host_timeout="1h")
+@pytest.mark.parametrize("pinned", [None, "guests.a.host=0"])
+def test_a_silent_host_stops_the_clock_and_is_named(simclock, pinned):
+    run = simclock.start(ENDLESS, hosts=3, host_timeout="15s", set=pinned)
     until_saved(run)
+    assert (run.hosts[1]["guests"] == 0) == bool(pinned)
     signal_family(run.hosts[1]["pid"], signal.SIGSTOP)
     wait_for(lambda: "host1 has been silent" in simclock("status", run.dir).stdout, "status to name the host")
-    lines = len(run.progress)
-    wait_for(lambda: len(run.progress) > lines + 5, "more progress lines")
-    stopped_at = {line["virtual_ns"] for line in run.progress[lines:]}
-    assert len(stopped_at) == 1
+    wait_for(lambda: len({line["virtual_ns"] for line in run.progress[-10:]}) == 1, "the clock to stop")
+    stopped_at = run.progress[-1]["virtual_ns"]
     signal_family(run.hosts[1]["pid"], signal.SIGCONT)
-    until_saved(run, stopped_at.pop() + 10**9)
+    until_saved(run, stopped_at + 10**9)
     assert run.summary["recoveries"] == []
 
 
@@ -151,6 +151,14 @@ def refusals(rig, scenario):
     return run.said
 
 
+def alter_file(rig, host, file, addition=b"patched"):
+    altered = rig.tool.fresh_path("altered")
+    altered.write_bytes(Path(file).read_bytes() + addition)
+    altered.chmod(0o755)
+    rig.kill_agent(host)
+    rig.start_agent(host, ["unshare", "--mount", "sh", "-c", f'mount --bind {altered} {file} && exec "$@"', "sh"])
+
+
 def test_a_cluster_runs_one_experiment_after_another(make_rig, simclock):
     rig = make_rig(2)
     assert "of 2 hosts" in rig.command("check", simclock.scenario_file(GREETERS), simclock.folder).wait().said
@@ -179,13 +187,37 @@ def test_every_unfit_host_is_named(make_rig):
 @pytest.mark.parametrize("file", ["/usr/bin/redis-server", "/lib/x86_64-linux-gnu/liblzf.so.1"])
 def test_a_host_whose_program_or_library_differs_is_named(make_rig, file):
     rig = make_rig(3)
-    altered = rig.tool.fresh_path("altered")
-    altered.write_bytes(Path(file).read_bytes() + b"patched")
-    rig.kill_agent(0)
-    rig.start_agent(0, ["unshare", "--mount", "sh", "-c", f'mount --bind {altered} {file} && exec "$@"', "sh"])
+    alter_file(rig, 0, file)
     said = refusals(rig, {"duration": "1s", "guests": {"db": {"run": "redis-server"}}})
     assert "host0 (10.7.0.2:7400): its /" in said and f"{Path(file).name} differs" in said
     assert "host1" not in said
+
+
+def test_hosts_may_differ_in_packages_that_no_guest_uses(make_rig, simclock):
+    rig = make_rig(2)
+    alter_file(rig, 1, "/etc/ld.so.cache", bytes(8192))
+    addresses = {"duration": "1s", "guests": {"a": {"count": 2, "run": "cat /proc/self/maps /etc/ld.so.cache"}}}
+    run = rig.start(addresses).wait()
+    assert run.digest == simclock.run(addresses).digest and not run.summary["warnings"]
+
+
+def test_a_program_that_only_a_script_runs_is_compared_too(make_rig):
+    rig = make_rig(2)
+    alter_file(rig, 1, "/usr/bin/uname")
+    run = rig.start({"duration": "1s", "guests": {"a": {"count": 2, "run": ["sh", "-c", "uname"]}}}).wait(status=1)
+    assert "/usr/bin/uname differs between host" in run.summary["reason"]
+    assert run.stdout("a0") == run.stdout("a1") == ""
+
+
+def test_a_full_results_disk_fails_the_run_and_says_so(simclock):
+    chatty = {"duration": "1000h", "guests": {"a": {"run": "sh -c 'while sleep 1; do head -c 1M /dev/urandom; done'"}}}
+    script = 'mkdir disk && mount -t tmpfs -o size=40m none disk && "$@"; echo $?; cat disk/out/summary.json'
+    wrapper = ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c", script, "sh"]
+    words = ["run", simclock.scenario_file(chatty), "--out", "disk/out", "--hosts", "2", "--host-timeout", "2s"]
+    printed = simclock.spawn(words, wrapper, stdout=subprocess.PIPE, text=True).communicate()[0]
+    status, summary = printed.rpartition("\n{\n")[::2]
+    assert status.splitlines()[-1] == "1"
+    assert '"status": "failed"' in summary and "No space left" in summary
 
 
 def test_a_host_with_another_build_is_named(make_rig):

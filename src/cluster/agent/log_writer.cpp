@@ -12,9 +12,10 @@ constexpr uint64_t kMostUncommitted = 256 << 20;
 
 }  // namespace
 
-LogWriter::LogWriter(Assignment assignment, FileStore& store)
+LogWriter::LogWriter(Assignment assignment, FileStore& store, OpenedFiles opened_files)
     : assignment_(std::move(assignment)),
       store_(store),
+      opened_files_(std::move(opened_files)),
       name_(log_name(assignment_.epoch, assignment_.session->host)),
       thread_([this](const std::stop_token& stop) {
         try {
@@ -69,6 +70,9 @@ void LogWriter::write_until(const std::stop_token& stop) {
     }
     as_left = stamp_of(path);
     sync_or_forget(path);
+    if (Opened opened = opened_files_.take_new(); !opened.programs.empty() || !opened.others.empty()) {
+      assignment_.tell(std::move(opened));
+    }
     assignment_.tell(Logged{{name_, checksum.length(), checksum.value()}});
   }
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/agent/assignment.h"
+#include "cluster/agent/opened_files.h"
 #include "cluster/store/file_store.h"
 
 namespace simclock::cluster {
@@ -13,7 +14,7 @@ namespace simclock::cluster {
 // Appends the workers' segments to this host's log. All that arrives during one sync shares the next.
 class LogWriter {
  public:
-  LogWriter(Assignment assignment, FileStore& store);
+  LogWriter(Assignment assignment, FileStore& store, OpenedFiles opened_files);
 
   // Blocks while too much is not yet committed, which is how a slow disk anywhere slows the clock.
   void append(engine::Recorded segment, const std::stop_token& stop);
@@ -26,6 +27,7 @@ class LogWriter {
 
   Assignment assignment_;
   FileStore& store_;
+  OpenedFiles opened_files_;
   std::string name_;
   std::mutex mutex_;
   std::condition_variable_any changed_;

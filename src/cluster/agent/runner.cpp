@@ -8,13 +8,15 @@
 #include "base/overloaded.h"
 #include "cluster/agent/core_claim.h"
 #include "cluster/agent/machine.h"
-#include "cluster/agent/worker_usage.h"
+#include "cluster/agent/worker_watch.h"
+#include "guest/world.h"
 
 namespace simclock::cluster {
 namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kWorkFolder = "work";
 // Progress is told whenever the clock enters a new interval, which a fast run does every few milliseconds.
 constexpr Duration kLookEvery = 4ms;
 constexpr Duration kTellEvery = 100ms;
@@ -28,13 +30,14 @@ int64_t slowest_interval(const engine::HostProgress& progress) {
 }
 
 // A package may have been upgraded, or simclock built again, since the host joined.
-void check_unchanged(const Setup& setup) {
+void check_unchanged(const Setup& setup, Fingerprints programs) {
   if (build_id() != setup.build) {
     throw std::runtime_error("its build of simclock has changed since the run began");
   }
-  for (const auto& [file, fingerprint] : setup.fingerprints) {
+  programs.insert(setup.fingerprints.begin(), setup.fingerprints.end());
+  for (const auto& [file, fingerprint] : programs) {
     if (fingerprint_of(file) != fingerprint) {
-      throw std::runtime_error(fmt::format("its {} has changed since the run began", file));
+      throw std::runtime_error(fmt::format("its {} differs from the one that the run uses", file));
     }
   }
 }
@@ -49,7 +52,7 @@ Runner::Runner(Assignment assignment, FileStore& store, Copier& copier, PeerLink
       start_(std::move(start)),
       scratch_(std::move(scratch)),
       shards_(std::ranges::count(start_.plan.shards, assignment_.session->host, &engine::ShardSummary::host)),
-      log_(assignment_, store),
+      log_(assignment_, store, OpenedFiles(scratch_ / kWorkFolder / guest::kOpenedHostFiles)),
       thread_([this](const std::stop_token& stop) {
         try {
           run(stop);
@@ -60,13 +63,13 @@ Runner::Runner(Assignment assignment, FileStore& store, Copier& copier, PeerLink
 
 engine::HostJob Runner::prepare_job() {
   const Setup& setup = *assignment_.session->setup;
-  check_unchanged(setup);
+  check_unchanged(setup, start_.programs);
   engine::HostJob job{.scenario = setup.scenario,
                       .plan = start_.plan,
                       .host = assignment_.session->host,
                       .worker_program = worker_program(),
                       .bundle_folder = scratch_ / "bundle",
-                      .scratch_folder = scratch_ / "work",
+                      .scratch_folder = scratch_ / kWorkFolder,
                       .traced_guests = setup.settings.traced_guests};
   fs::create_directories(job.scratch_folder);
   unpack_bundle(setup.bundle, job.bundle_folder);
@@ -93,9 +96,13 @@ void Runner::run(const std::stop_token& stop) {
   // The engine's threads may be blocked in the log, and must be let go however this function ends.
   std::stop_source leaving;
   engine::HostEngine engine(job, std::move(*links), [&](engine::EngineEvent event) {
-    std::visit(Overloaded{[&](engine::Recorded& segment) { log_.append(std::move(segment), leaving.get_token()); },
-                          [&](auto& other) { mailbox_.post([this, other = std::move(other)] { on_event(other); }); }},
-               event);
+    if (auto* segment = std::get_if<engine::Recorded>(&event)) {
+      log_.append(std::move(*segment), leaving.get_token());
+    } else {
+      mailbox_.post([this, other = std::make_shared<engine::EngineEvent>(std::move(event))] {
+        std::visit(Overloaded{[](engine::Recorded&) {}, [this](auto& each) { on_event(std::move(each)); }}, *other);
+      });
+    }
   });
   const OnExit let_go([&] { leaving.request_stop(); });
   engine_ = &engine;
@@ -103,6 +110,7 @@ void Runner::run(const std::stop_token& stop) {
 }
 
 void Runner::report_until(const std::stop_token& stop) {
+  WorkerWatch watch;
   WallTime measured_at;
   int64_t told_interval = -1;
   while (!stop.stop_requested()) {
@@ -111,7 +119,7 @@ void Runner::report_until(const std::stop_token& stop) {
     const bool due = WallClock::now() >= measured_at + kTellEvery;
     if (due) {
       measured_at = WallClock::now();
-      usage_ = measure_workers();
+      usage_ = watch.look(measured_at);
     }
     if (const int64_t interval = slowest_interval(progress);
         std::exchange(told_interval, interval) != interval || due) {

@@ -29,6 +29,15 @@ Coordinator::Coordinator(const Directory& directory, const SetupFile& setup, Pla
       reporter_(reporter),
       leader_(policy_for(setup.setup), *this, WallClock::now()) {}
 
+template <class Work>
+auto Coordinator::while_reporting(Work work) {
+  auto result = std::async(std::launch::async, work);
+  while (result.wait_for(kTickEvery) != std::future_status::ready) {
+    reporter_.tick(leader_);
+  }
+  return result.get();
+}
+
 Summary Coordinator::run(Beginning beginning, const std::function<int()>& interrupts) {
   connect(beginning);
   leader_.tick(WallClock::now());
@@ -41,15 +50,15 @@ Summary Coordinator::run(Beginning beginning, const std::function<int()>& interr
   Verdict verdict = leader_.verdict().value_or(Verdict{});
   links_.clear();
   readers_.clear();
-  publisher_.reset();
   if (verdict.kind == Verdict::Kind::kUnfit) {
     throw InputError(verdict.reason);
   }
   try {
+    while_reporting([this] { publisher_.reset(); });
     if (committed_ && caught_up_) {
-      reporter_.on_shown(*committed_, archive_.publish(*committed_));
+      reporter_.on_shown(*committed_, while_reporting([this] { return archive_.publish(*committed_); }));
     }
-    archive_.sync();
+    while_reporting([this] { archive_.sync(); });
   } catch (const std::runtime_error& error) {
     verdict = verdict.kind == Verdict::Kind::kFailed ? verdict : Verdict{Verdict::Kind::kFailed, error.what()};
   }
@@ -114,7 +123,9 @@ void Coordinator::watch_balance(WallTime now) {
   if (term == nullptr) {
     return;
   }
-  const auto sketch = [&](const Measurements& measured) { return placer_.sketch(term->team().members, measured); };
+  const auto sketch = [&](const Measurements& measured) {
+    return while_reporting([&] { return placer_.sketch(term->team().members, measured); });
+  };
   if (auto measured = balancer_.review(now, sketch)) {
     placer_.note_measurements(std::move(*measured));
     reporter_.on_move();
@@ -133,7 +144,7 @@ void Coordinator::drop(HostId host, const std::string& cause, Duration rest) {
 
 engine::Plan Coordinator::plan(const Hosts& members) {
   readers_.clear();
-  engine::Plan plan = placer_.plan(members);
+  engine::Plan plan = while_reporting([&] { return placer_.plan(members); });
   reporter_.on_plan(members, plan);
   balancer_.begin_epoch(plan);
   return plan;
@@ -198,6 +209,16 @@ void Coordinator::on_joined(HostId host, const Contact& contact) {
 
 void Coordinator::on_rejected(HostId host, const std::string& problem) { reporter_.on_rejected(host, problem); }
 
+// Data that installing a package generates, such as caches, often differs without harm.
+void Coordinator::compare_files(HostId host, const Opened& opened) {
+  if (const auto difference = programs_.add(host, opened.programs)) {
+    leader_.end({Verdict::Kind::kFailed, *difference});
+  }
+  if (const auto difference = other_files_.add(host, opened.others)) {
+    reporter_.warn(*difference + ", so results may depend on where guests run");
+  }
+}
+
 void Coordinator::on_notice(HostId host, const Notice& notice) {
   const auto* heartbeat = std::get_if<Heartbeat>(&notice.body);
   if (heartbeat != nullptr && notice.epoch == leader_.epoch() && leader_.term() != nullptr) {
@@ -206,6 +227,9 @@ void Coordinator::on_notice(HostId host, const Notice& notice) {
     if (const auto clock = reporter_.board().clock()) {
       leader_.on_progress(*clock);
     }
+  }
+  if (const auto* opened = std::get_if<Opened>(&notice.body)) {
+    compare_files(host, *opened);
   }
   leader_.on_notice(host, notice);
 }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "cluster/coordinator/file_comparison.h"
 #include "cluster/coordinator/host_link.h"
 #include "cluster/coordinator/placer.h"
 #include "cluster/coordinator/reporter.h"
@@ -34,6 +35,10 @@ class Coordinator final : private World, private HostLink::Listener {
     Lane lane;
   };
 
+  // Does slow work on another thread, so that progress.jsonl has no gap.
+  template <class Work>
+  auto while_reporting(Work work);
+  void compare_files(HostId host, const Opened& opened);
   void connect(Beginning& beginning);
   void loop(const std::function<int()>& interrupts);
   void watch_guests();
@@ -45,6 +50,7 @@ class Coordinator final : private World, private HostLink::Listener {
   engine::Plan plan(const Hosts& members) override;
   void gather(const Gather& request) override;
   void catch_up(const Ledger& ledger) override;
+  [[nodiscard]] Fingerprints programs_in_use() const override { return programs_.versions(); }
   void publish(const Ledger& ledger) override;
 
   void on_joined(HostId host, const Contact& contact) override;
@@ -60,6 +66,8 @@ class Coordinator final : private World, private HostLink::Listener {
   Mailbox mailbox_;
   Leader leader_;
   Balancer balancer_;
+  FileComparison programs_;
+  FileComparison other_files_;
   std::optional<Ledger> committed_;
   bool caught_up_ = false;
   std::deque<HostLink> links_;

@@ -46,6 +46,7 @@ Reporter::Reporter(ResultsFolder& folder, const scenario::Scenario& scenario, Su
   summary_.copies = std::min<size_t>(hosts_.size(), 2);
   describe_scenario(summary_, scenario_);
   folder_.write(summary_, /*synced=*/false);
+  folder_.reserve_space();
 }
 
 void Reporter::on_joined(HostId host, const Facts& facts) {
@@ -71,6 +72,8 @@ void Reporter::on_rejected(HostId host, const std::string& problem) {
     observer_.on_news(warning);
   }
 }
+
+void Reporter::warn(const std::string& warning) { add_warning(summary_, warning); }
 
 void Reporter::on_move() { observer_.on_news("the load is uneven, so guests are being moved"); }
 
@@ -106,6 +109,10 @@ void Reporter::blame(ProgressLine& line, const Leader& leader) const {
   if (const auto silent = leader.longest_silent(); silent && silent->second >= kSilenceWorthNaming) {
     line.held_by_host = host_name(silent->first);
     line.note = fmt::format("{} has been silent for {}", line.held_by_host, scenario::format_duration(silent->second));
+  } else if (const auto late = leader.last_to_vote(); late && late->second >= kSilenceWorthNaming) {
+    line.held_by_host = host_name(late->first);
+    line.note =
+        fmt::format("{}'s disk has been syncing for {}", line.held_by_host, scenario::format_duration(late->second));
   } else if (const auto holdup = line.activity == "running" ? board_.holdup() : std::nullopt) {
     line.held_by_host = host_name(holdup->host);
     if (holdup->guest) {
@@ -189,10 +196,15 @@ Summary Reporter::conclude(const Leader& leader, const Verdict& verdict, const S
   if (summary_.hosts > 1 && summary_.copies < 2) {
     add_warning(summary_, "only one host was left, so results past saved_until_ns have a single copy");
   }
-  folder_.append(last_line_ = describe_now(leader));
-  write_usage();
   refresh_summary(leader);
   summary_written_ = {};
+  try {
+    folder_.append(last_line_ = describe_now(leader));
+    write_usage();
+  } catch (const std::system_error& error) {
+    warn(error.what());
+  }
+  folder_.release_reserve();
   folder_.write(summary_);
   return summary_;
 }

@@ -1,34 +1,24 @@
 #include "cluster/protocol/checkpoint_round.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace simclock::cluster {
 
 CheckpointRound::CheckpointRound(Team& team, Watermark& watermark, uint64_t number, Instant previous)
-    : team_(team), watermark_(watermark), number_(number), previous_(previous) {
-  team_.send(team_.runners, Hold{number_});
-}
+    : team_(team), watermark_(watermark), standstill_(team, number), previous_(previous) {}
 
 void CheckpointRound::on_held(HostId host, const Held& answer) {
-  if (answer.round != number_ || !holding()) {
+  standstill_.on_held(host, answer);
+  const std::optional<Instant> latest = standstill_.latest();
+  if (!latest || !std::exchange(holding_, false)) {
     return;
   }
-  held_.emplace(host, answer.at);
-  if (answer.at == kNever) {
-    // Workers that have finished never answer, and those that hold may be waiting for the others to answer.
-    for (const HostId runner : team_.runners) {
-      held_[runner] = kNever;
-    }
-  }
-  if (holding()) {
-    return;
-  }
-  const Instant latest = std::ranges::max_element(held_, {}, [](auto each) { return each.second; })->second;
-  if (previous_ < latest && latest < kNever) {
+  if (previous_ < *latest && *latest < kNever) {
     at_ = latest;
-    watermark_.mark(latest);
+    watermark_.mark(*latest);
   }
-  team_.send(team_.runners, EndHold{number_, at_});
+  standstill_.end(at_);
 }
 
 void CheckpointRound::on_checkpointed(HostId host, const Checkpointed& answer) {
@@ -57,7 +47,7 @@ std::optional<HostId> CheckpointRound::on_obtained(HostId host, const Obtained& 
 }
 
 std::optional<Manifest> CheckpointRound::manifest(uint32_t network_pieces) const {
-  if (!at_ || watermark_.frontier() < *at_ || shares_.size() < team_.runners.size() ||
+  if (!at_ || watermark_.frontier() < *at_ || !written() ||
       !std::ranges::all_of(shares_, [](const auto& share) { return share.second.delivery.done(); })) {
     return std::nullopt;
   }

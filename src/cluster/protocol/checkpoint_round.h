@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "cluster/protocol/team.h"
+#include "cluster/protocol/standstill.h"
 #include "cluster/protocol/watermark.h"
 
 namespace simclock::cluster {
@@ -19,7 +19,8 @@ class CheckpointRound {
   // Returns the pieces' owner, if the answer is about this checkpoint.
   std::optional<HostId> on_obtained(HostId host, const Obtained& answer);
 
-  [[nodiscard]] bool holding() const { return held_.size() < team_.runners.size(); }
+  [[nodiscard]] bool holding() const { return holding_; }
+  [[nodiscard]] bool written() const { return shares_.size() == team_.runners.size(); }
   [[nodiscard]] bool called_off() const { return !holding() && !at_; }
   // Once the pieces, and the records that lead up to them, are on two hosts.
   [[nodiscard]] std::optional<Manifest> manifest(uint32_t network_pieces) const;
@@ -32,9 +33,9 @@ class CheckpointRound {
 
   Team& team_;
   Watermark& watermark_;
-  uint64_t number_;
+  Standstill standstill_;
+  bool holding_ = true;
   Instant previous_;
-  std::map<HostId, Instant> held_;
   std::optional<Instant> at_;
   std::map<HostId, Share> shares_;
 };

@@ -22,6 +22,12 @@ void Committer::propose(History history, WallTime now) {
   team_.send(audience_, Commit{proposal_.ledger, manifest_is_news ? std::optional(proposal_.manifest) : std::nullopt});
 }
 
+Hosts Committer::awaited() const {
+  Hosts hosts = busy_ ? audience_ : Hosts{};
+  std::erase_if(hosts, [this](HostId host) { return accepted_by_.contains(host); });
+  return hosts;
+}
+
 bool Committer::on_accepted(HostId host, const Accepted& answer) {
   if (!busy_ || answer.sequence != sequence_ || !involves(host)) {
     return false;

@@ -20,6 +20,8 @@ class Committer {
   [[nodiscard]] bool busy() const { return busy_; }
   [[nodiscard]] const History& proposal() const { return proposal_; }
   [[nodiscard]] WallTime proposed_at() const { return proposed_at_; }
+  // Those who have yet to accept the proposal, while it is not committed.
+  [[nodiscard]] Hosts awaited() const;
   [[nodiscard]] bool involves(HostId host) const { return audience_.contains(host); }
 
  private:

@@ -18,6 +18,8 @@ constexpr uint32_t kMostCuts = 16;
 constexpr Duration kRestAfterTrouble = 2s;
 // Long enough, in host timeouts, for the next cuts of the same partition to show.
 constexpr int kTimeoutsToBelieveCut = 12;
+// A slow disk only slows the run, but one that hangs would stop it for good.
+constexpr int kTimeoutsToSync = 24;
 // A guest that never makes a call keeps its worker from holding for a checkpoint.
 constexpr Duration kPatienceAfterInterrupt = 5s;
 
@@ -86,6 +88,7 @@ void Leader::call_election() {
   }
   votes_at_start_.clear();
   epoch_ = {++highest_epoch_, policy_.coordinator};
+  epoch_began_ = now_;
   election_.emplace(epoch_, now_ + policy_.host_timeout);
   for (const HostId host : roster_.connected()) {
     world_.send(host, {epoch_, Prepare{}});
@@ -225,6 +228,7 @@ void Leader::tick(WallTime now) {
   // While this coordinator was stopped or busy, it could hear nobody.
   const Duration gap = now - std::exchange(now_, now);
   const bool was_away = gap > policy_.host_timeout / 2;
+  back_at_ = was_away ? now_ : back_at_;
   if (was_away && election_) {
     election_->postpone(gap);
   }
@@ -235,7 +239,20 @@ void Leader::tick(WallTime now) {
       lose(host, fmt::format("silent for {:.3g} s", std::chrono::duration<double>(policy_.host_timeout).count()));
     }
   }
+  if (const auto late = last_to_vote();
+      late && roster_.connected().size() > 2 && late->second > kTimeoutsToSync * policy_.host_timeout) {
+    lose(late->first, "its disk does not answer");
+  }
   advance();
+}
+
+std::optional<std::pair<HostId, Duration>> Leader::last_to_vote() const {
+  Hosts awaited = term_ ? term_->committer().awaited() : roster_.connected();
+  if (election_) {
+    std::erase_if(awaited, [&, &votes = election_->votes()](HostId host) { return votes.contains(host); });
+  }
+  const WallTime asked = std::max(term_ ? term_->committer().proposed_at() : epoch_began_, back_at_);
+  return awaited.size() == 1 ? std::optional(std::pair(*awaited.begin(), now_ - asked)) : std::nullopt;
 }
 
 std::optional<std::pair<HostId, Duration>> Leader::longest_silent() const {

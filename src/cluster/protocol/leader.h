@@ -46,6 +46,8 @@ class Leader {
   [[nodiscard]] bool has_led() const { return latest_.has_value(); }
   // Of the connected hosts, and for how long.
   [[nodiscard]] std::optional<std::pair<HostId, Duration>> longest_silent() const;
+  // The only host whose vote is still awaited, and for how long it has been.
+  [[nodiscard]] std::optional<std::pair<HostId, Duration>> last_to_vote() const;
   // Null during an election.
   [[nodiscard]] const Term* term() const { return term_ ? &*term_ : nullptr; }
 
@@ -67,6 +69,7 @@ class Leader {
   Policy policy_;
   World& world_;
   WallTime now_;
+  WallTime back_at_;  // When this coordinator last woke from being stopped.
   Roster roster_;
   RecoveryLog recoveries_;
   std::optional<Verdict> verdict_;
@@ -74,6 +77,7 @@ class Leader {
   std::map<HostId, Vote> votes_at_start_;
   uint32_t highest_epoch_ = 0;
   Epoch epoch_;
+  WallTime epoch_began_;
   std::optional<History> latest_;  // The last that this coordinator proposed, or its seed.
   std::optional<Election> election_;
   std::optional<Term> term_;

@@ -56,6 +56,9 @@ struct StoredFile {
 // What a host's folder appears to hold: names and lengths, not yet checked.
 using Inventory = std::map<std::string, uint64_t>;
 
+// Checksums of a host's own files by path; 0 for one that is not there.
+using Fingerprints = std::map<std::string, uint64_t>;
+
 // Packets whose fate is not yet recorded, by the interval that they were sent in; see records::SegmentSummary.
 using Unresolved = std::map<int64_t, int64_t>;
 
@@ -81,7 +84,8 @@ struct Manifest {
   Unresolved unresolved;
   std::vector<StoredFile> pieces;
   uint32_t network_pieces = 0;
-  SIMCLOCK_FIELDS(id, unresolved, pieces, network_pieces)
+  Fingerprints programs;  // And libraries, that guests have taken from their hosts so far.
+  SIMCLOCK_FIELDS(id, unresolved, pieces, network_pieces, programs)
 };
 
 // The records of one epoch. Unless it is the first, it repeats what earlier ones recorded after `from`.

@@ -43,7 +43,8 @@ struct Start {
   engine::Plan plan;
   CheckpointId from;
   uint32_t network_pieces = 0;
-  SIMCLOCK_FIELDS(plan, from, network_pieces)
+  Fingerprints programs;  // The host must have these.
+  SIMCLOCK_FIELDS(plan, from, network_pieces, programs)
 };
 
 struct Hold {
@@ -98,6 +99,13 @@ struct Logged {
   SIMCLOCK_FIELDS(log)
 };
 
+// Files of the host that guests have opened since the last such notice. It comes before any record that they affect.
+struct Opened {
+  Fingerprints programs;  // And libraries.
+  Fingerprints others;
+  SIMCLOCK_FIELDS(programs, others)
+};
+
 struct Held {
   uint64_t round = 0;
   Instant at;  // kNever if a worker has finished.
@@ -147,7 +155,7 @@ struct Heartbeat {
 
 struct Notice {
   Epoch epoch;
-  std::variant<Promised, Outbid, Accepted, Obtained, Logged, Held, Checkpointed, Done, Trouble, Heartbeat> body;
+  std::variant<Promised, Outbid, Accepted, Obtained, Logged, Opened, Held, Checkpointed, Done, Trouble, Heartbeat> body;
   SIMCLOCK_FIELDS(epoch, body)
 };
 

@@ -63,6 +63,9 @@ std::optional<Term::Loss> Term::on_obtained(HostId host, const Obtained& answer)
 }
 
 void Term::on_held(HostId host, const Held& answer) {
+  if (pause_) {
+    pause_->on_held(host, answer);
+  }
   if (round_) {
     round_->on_held(host, answer);
   }
@@ -84,6 +87,7 @@ void Term::on_gathered(const Gathered& gathered) {
 void Term::advance(WallTime now, bool caught_up, const std::vector<Recovery>& recoveries) {
   start_when_restored(proposal(), now);
   logs_.advance(caught_up);
+  advance_pause(now);
   advance_checkpoint(now);
   if (!committer_.busy()) {
     commit_news(now, recoveries);
@@ -95,9 +99,30 @@ void Term::start_when_restored(const History& history, WallTime now) {
     return;
   }
   started_ = true;
-  team_.send(team_.runners, Start{plan_, history.manifest.id, history.manifest.network_pieces});
+  team_.send(team_.runners,
+             Start{plan_, history.manifest.id, history.manifest.network_pieces, programs_since(history.manifest)});
   next_checkpoint_ = std::min(next_checkpoint_, now + policy_.checkpoint_every);
   repair_.send(team_, Obtain::Purpose::kKeep, holdings_.to_keep(team_, history, now));
+}
+
+Fingerprints Term::programs_since(const Manifest& manifest) const {
+  Fingerprints programs = manifest.programs;
+  programs.merge(team_.world.programs_in_use());
+  return programs;
+}
+
+// Workers wait for a silent host by themselves only if it has guests.
+void Term::advance_pause(WallTime now) {
+  const bool silence = std::ranges::any_of(team_.members, [&](HostId member) {
+    return !team_.runners.contains(member) && now - team_.roster.last_heard(member) > policy_.host_timeout / 5;
+  });
+  if (!pause_ && silence && started_ && outcomes_.empty() && (!round_ || round_->written())) {
+    pause_.emplace(team_, ++holds_);
+  }
+  if (pause_ && (pause_->latest() == kNever || (pause_->latest() && !silence))) {
+    pause_->end(std::nullopt);
+    pause_.reset();
+  }
 }
 
 void Term::advance_checkpoint(WallTime now) {
@@ -105,10 +130,10 @@ void Term::advance_checkpoint(WallTime now) {
     round_.reset();
     ++rounds_over_;
   }
-  if (!round_ && started_ && has_committed_ && now >= next_checkpoint_ && outcomes_.empty() &&
+  if (!round_ && !pause_ && started_ && has_committed_ && now >= next_checkpoint_ && outcomes_.empty() &&
       !proposal().ledger.outcome) {
     next_checkpoint_ = now + policy_.checkpoint_every;
-    round_.emplace(team_, watermark_, rounds_over_ + 1, proposal().ledger.checkpoint.at);
+    round_.emplace(team_, watermark_, ++holds_, proposal().ledger.checkpoint.at);
   }
 }
 
@@ -148,6 +173,9 @@ void Term::commit_news(WallTime now, const std::vector<Recovery>& recoveries) {
       manifest = Manifest{.id = {team_.epoch, kNever}};
     } else if (round_) {
       manifest = round_->manifest(plan_.shards.size());
+    }
+    if (manifest) {
+      manifest->programs = programs_since(proposal().manifest);
     }
   }
   const bool urgent = last.electorates.size() > 1 || manifest;

@@ -40,6 +40,7 @@ class Term {
   [[nodiscard]] const Team& team() const { return team_; }
   [[nodiscard]] bool depends_on(HostId host) const { return committer_.involves(host); }
   [[nodiscard]] const History& proposal() const { return committer_.proposal(); }
+  [[nodiscard]] const Committer& committer() const { return committer_; }
   [[nodiscard]] bool has_committed() const { return has_committed_; }
   [[nodiscard]] bool running() const { return started_; }
   [[nodiscard]] bool holding() const { return round_ && round_->holding(); }
@@ -51,6 +52,8 @@ class Term {
  private:
   void propose_members(History inherited, WallTime now);
   void start_when_restored(const History& history, WallTime now);
+  [[nodiscard]] Fingerprints programs_since(const Manifest& manifest) const;
+  void advance_pause(WallTime now);
   void advance_checkpoint(WallTime now);
   void commit_news(WallTime now, const std::vector<Recovery>& recoveries);
   [[nodiscard]] std::optional<Outcome> joint_outcome() const;
@@ -69,6 +72,8 @@ class Term {
   bool has_committed_ = false;
   std::optional<CheckpointId> pruned_to_;
   WallTime next_checkpoint_ = WallTime::max();
+  uint64_t holds_ = 0;
+  std::optional<Standstill> pause_;
   std::optional<CheckpointRound> round_;
   uint64_t rounds_over_ = 0;
   std::map<HostId, Outcome> outcomes_;

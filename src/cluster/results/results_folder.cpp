@@ -22,7 +22,9 @@ constexpr const char* kSummary = "summary.json";
 constexpr const char* kHosts = "hosts.json";
 constexpr const char* kProgress = "progress.jsonl";
 constexpr const char* kUsage = "usage.json";
-constexpr std::array kNamesOfRun{kSummary, kHosts, kProgress, kUsage, "records", "guests", "agents"};
+constexpr const char* kReserve = ".reserve";
+constexpr size_t kReserveBytes = 64 << 10;
+constexpr std::array kNamesOfRun{kSummary, kHosts, kProgress, kUsage, kReserve, "records", "guests", "agents"};
 
 std::string tail_of(const fs::path& file, uint64_t bytes) {
   const uint64_t size = stamp_of(file).value_or(FileStamp{}).size;
@@ -99,6 +101,12 @@ std::vector<ProgressLine> ResultsFolder::recent_progress(uint64_t bytes) const {
   }
   return lines;
 }
+
+void ResultsFolder::reserve_space() const {
+  posix_fallocate(FileDescriptor::open(path_ / kReserve, O_WRONLY | O_CREAT).get(), 0, kReserveBytes);
+}
+
+void ResultsFolder::release_reserve() const { unlink((path_ / kReserve).c_str()); }
 
 void ResultsFolder::replace(const char* name, const std::string& text) const {
   const fs::path partial = path_ / fmt::format("{}.partial", name);

@@ -31,6 +31,10 @@ class ResultsFolder {
   // Up to `bytes` from the end of progress.jsonl, in whole lines.
   [[nodiscard]] std::vector<ProgressLine> recent_progress(uint64_t bytes) const;
 
+  // Keeps room for the last summary, so that a full disk can still be reported.
+  void reserve_space() const;
+  void release_reserve() const;
+
   // Readers see the old file or the new one. After a power loss, that holds only for a summary that was synced.
   void write(const Summary& summary, bool synced = true) const;
   void write(const std::vector<HostEntry>& hosts) const;

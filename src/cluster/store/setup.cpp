@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/serialize.h"
+#include "cluster/store/disk.h"
 #include "cluster/store/sealed.h"
 
 namespace simclock::cluster {
@@ -17,6 +18,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kKind = "SCSETUP\n";
+
+// The size of the loader's cache shifts the addresses of every library, and so a program's hashes of pointers. Padded,
+// it stays the same when unrelated packages are installed.
+constexpr size_t kLoaderCacheStep = 1 << 20;
 
 BundleEntry pack(const scenario::BundledFile& file) {
   const fs::file_status status = fs::status(file.source);
@@ -59,6 +64,9 @@ std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario) {
       throw InputError(fmt::format("cannot read {}: {}", file.source, error.code().message()));
     }
   }
+  if (std::string cache = read_if_there("/etc/ld.so.cache"); !cache.empty()) {
+    bundle.push_back({scenario::kBundledLoaderCache, BundleEntry::Kind::kFile, std::move(cache)});
+  }
   return bundle;
 }
 
@@ -73,6 +81,9 @@ void unpack_bundle(const std::vector<BundleEntry>& bundle, const fs::path& folde
     make_folder(path.parent_path());
     const auto file = FileDescriptor::open(path, O_WRONLY | O_CREAT | O_TRUNC);
     file.write_all(as_view(entry.contents));
+    if (entry.name == scenario::kBundledLoaderCache) {
+      fs::resize_file(path, (entry.contents.size() / kLoaderCacheStep + 1) * kLoaderCacheStep);
+    }
     fchmod(file.get(), entry.kind == BundleEntry::Kind::kProgram ? 0755 : 0644);
   }
 }

@@ -16,9 +16,6 @@ namespace simclock::cluster {
 // Comes first in a greeting, and changes whenever any message does.
 inline constexpr uint32_t kWireVersion = 1;
 
-// Checksums of files by path; 0 for one that is not there.
-using Fingerprints = std::map<std::string, uint64_t>;
-
 // Answered with Facts. The caller may then hang up, or send Join.
 struct Inquiry {
   std::vector<std::string> files;        // To take fingerprints of.

@@ -23,6 +23,14 @@ constexpr uint64_t kHostOwner = ~uint64_t{0};
 
 bool is_shown(uint32_t mode) { return S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode); }
 
+void note_opened(const std::string& path) {
+  const std::string list = guest::world().folders().scratch.native() + "/" + guest::kOpenedHostFiles;
+  const FileDescriptor file(open(list.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0644));
+  if (!file || write(file.get(), path.c_str(), path.size() + 1) < 0) {
+    host_failed("write", list);
+  }
+}
+
 // The start of a .pyc file (PEP 552). With no flags, it is valid while its source has this modification time.
 struct BytecodeHeader {
   uint32_t magic;
@@ -115,6 +123,9 @@ Result<int> HostPath::descriptor() const {
       return refusal("open");
     }
     descriptor_cache::insert(key, descriptor);
+    if (!bundled_) {
+      note_opened(path_);
+    }
   }
   return descriptor;
 }

@@ -109,6 +109,11 @@ const OwnFile* find_own_file(std::string_view name) {
 }  // namespace
 
 Result<std::shared_ptr<Node>> EtcDirectory::load(std::string_view name) {
+  if (name == "ld.so.cache") {
+    if (auto sent = load_host_node(*this, name, HostPath::bundle() / scenario::kBundledLoaderCache)) {
+      return sent;
+    }
+  }
   const OwnFile* file = find_own_file(name);
   if (file == nullptr) {
     return HostDirectory::load(name);
