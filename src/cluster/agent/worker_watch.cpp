@@ -6,6 +6,7 @@
 
 #include <iterator>
 #include <sstream>
+#include <utility>
 
 #include "cluster/store/disk.h"
 

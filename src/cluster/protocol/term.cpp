@@ -196,7 +196,9 @@ void Term::commit_news(WallTime now, const std::vector<Recovery>& recoveries) {
     next.shown_until = final_until(next, next_manifest);
     next.saved_until = team_.keeps_two_copies() ? next.shown_until : next.saved_until;
   }
-  if (urgent || next.stretches != last.stretches || next.shown_until != last.shown_until ||
+  // A commit with no news still shows whether every disk is there and answering.
+  const bool overdue = now >= committer_.proposed_at() + policy_.host_timeout;
+  if (urgent || overdue || next.stretches != last.stretches || next.shown_until != last.shown_until ||
       next.saved_until != last.saved_until) {
     committer_.propose({std::move(next), next_manifest}, now);
   }
