@@ -148,6 +148,11 @@ def test_power_loss_keeps_only_synced_writes_and_the_clock_runs_on(simclock):
     assert run.stdout("box") == "kept\n07\n"
 
 
+def test_a_program_with_many_threads_can_be_ended(simclock):
+    server = {"kind": "vm", "run": [{"command": "memcached", "stop": "1s"}, {"command": "memcached -p 1", "expect": "running"}]}
+    assert simclock.run({"duration": "9s", "guests": {"box": server}}).summary["virtual_seconds"] < 3
+
+
 def test_files_come_back_from_a_vm_that_is_off(simclock):
     run = simclock.run(one_vm("echo kept >file; sync; sleep 99", [{"at": "1s", "kill": "box"}]))
     assert (run.files("box") / "file").read_text() == "kept\n"

@@ -20,6 +20,7 @@ Instant Board::wanted() const { return from_uptime(latest_.time); }
 
 void Board::add_counts_to(guest::Report& report) const {
   report.system_calls += latest_.system_calls;
+  report.real_cpu += kernel_->cpu_time();
   report.tcp_retransmits += latest_.tcp_retransmits;
   report.tcp_timeouts += latest_.tcp_timeouts;
 }

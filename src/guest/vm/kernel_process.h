@@ -37,9 +37,10 @@ class KernelProcess {
   // Throws VmFailure if the kernel has ended, or spins.
   Message receive();
   void reply(const simclock_reply& reply, ByteView payload = {});
+  // Of the kernel, and of the programs that still run.
+  [[nodiscard]] Duration cpu_time() const;
 
  private:
-  [[nodiscard]] Duration cpu_time() const;
   [[nodiscard]] std::string last_words() const;
 
   std::filesystem::path console_;

@@ -69,7 +69,8 @@ std::vector<std::string> command_line(const scenario::Guest& guest, uint64_t see
           fmt::format("init=/{}", kInitFile),
           "uml_dir=.",
           "umid=running",
-          "stderr=1",
+          "con=none",
+"stderr=1",
           "console=stderr",
           "quiet"};
 }

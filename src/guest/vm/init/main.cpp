@@ -14,8 +14,9 @@ namespace {
 
 constexpr int kControl = 3;
 
-// The kernel starts init with nothing open, so these take the numbers 0 to 3. Programs inherit the first three.
+// These take the numbers 0 to 3. Programs inherit the first three.
 void open_streams() {
+  close_range(0, ~0U, 0);
   open("/dev/null", O_RDONLY);
   open("/dev/simclock/stdout", O_WRONLY);
   open("/dev/simclock/stderr", O_WRONLY);

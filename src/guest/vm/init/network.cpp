@@ -1,6 +1,7 @@
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <net/if.h>
+#include <net/route.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
@@ -48,6 +49,13 @@ void bring_up(std::string_view name, Ipv4Address address) {
   check(ioctl(socket.get(), SIOCSIFFLAGS, &request), "bring an interface up");
 }
 
+// Programs connect a UDP socket to any outside address to learn their own.
+void add_default_route(std::string device) {
+  const FileDescriptor socket(check(::socket(AF_INET, SOCK_DGRAM, 0), "open a socket"));
+  rtentry route{.rt_dst = {AF_INET}, .rt_genmask = {AF_INET}, .rt_flags = RTF_UP, .rt_dev = device.data()};
+  check(ioctl(socket.get(), SIOCADDRT, &route), "add the default route");
+}
+
 }  // namespace
 
 void set_up_network(const scenario::Guest& guest) {
@@ -58,6 +66,7 @@ void set_up_network(const scenario::Guest& guest) {
   }
   bring_up("lo", {INADDR_LOOPBACK});
   bring_up("eth0", guest.address);
+  add_default_route("eth0");
 }
 
 }  // namespace simclock::vm

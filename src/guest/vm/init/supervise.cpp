@@ -1,5 +1,5 @@
 // Starts and stops the scenario's processes on time. The worker judges how they end.
-#include <sched.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -13,6 +13,7 @@ namespace simclock::vm {
 namespace {
 
 constexpr rlim_t kOpenFiles = 1 << 20;
+constexpr unsigned long kUsualTimerSlackNs = 50'000;
 
 Instant now() { return kStart + WallClock::now().time_since_epoch() - kUptimeAtStart; }
 
@@ -28,6 +29,8 @@ std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
   setsid();
+  setpriority(PRIO_PROCESS, 0, 0);
+  prctl(PR_SET_TIMERSLACK, kUsualTimerSlackNs);
   if (is_root || (setgid(kGuestUser) == 0 && setuid(kGuestUser) == 0)) {
     execve(process.program.c_str(), pointers_to(process.arguments).data(), pointers_to(process.environment).data());
   }
@@ -95,9 +98,9 @@ class Supervisor {
 void supervise(const scenario::Guest& guest) {
   const rlimit open_files{kOpenFiles, kOpenFiles};
   check(setrlimit(RLIMIT_NOFILE, &open_files), "raise the limit on open files");
-  // A real-time task's timers have no slack, and no busy program can delay it.
-  const sched_param priority{.sched_priority = 1};
-  check(sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &priority), "raise init's priority");
+  // Not real-time: the kernel then has no way to let a dying thread finish what init's wait() spins on.
+  check(setpriority(PRIO_PROCESS, 0, PRIO_MIN), "raise init's priority");
+  prctl(PR_SET_TIMERSLACK, 1);
   sigset_t awaited;
   sigemptyset(&awaited);
   sigaddset(&awaited, SIGCHLD);
