@@ -70,7 +70,7 @@ std::vector<std::string> command_line(const scenario::Guest& guest, uint64_t see
           "uml_dir=.",
           "umid=running",
           "con=none",
-"stderr=1",
+          "stderr=1",
           "console=stderr",
           "quiet"};
 }
