@@ -79,6 +79,7 @@ Status AddressSpace::install(Region region) {
   region.ever_writable |= (region.protection & PROT_WRITE) != 0;
   cpuid_rewriter.on_mapped(region);
   regions_.insert(std::move(region));
+  hosts_.note_more_mappings();
   return {};
 }
 
@@ -129,6 +130,7 @@ Status AddressSpace::change_protection(Range range, int protection) {
     }
   }
   host_memory::protect(range, protection);
+  hosts_.note_more_mappings();
   regions_.update(range, [&](Region& region) {
     // Code may have been rewritten.
     region.ever_writable |= writable || (region.protection & PROT_EXEC) != 0;

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 #include <utility>
 
 #include "guest/machine/address_space.h"
@@ -19,7 +20,8 @@ namespace simclock::machine {
 namespace {
 
 constexpr size_t kMostUnreaped = 32;
-// A guest that forks this often in a row, each within so many grants of the last, moves out of the worker.
+// A guest that forks this often in a row, each within so many grants of the last, moves out of the worker:
+// from a process of its own a fork is cheap.
 constexpr uint32_t kQuickForksBeforeMoving = 3;
 constexpr uint32_t kGrantsBetweenQuickForks = 200;
 
@@ -28,6 +30,15 @@ constexpr uint64_t kCopyPerGuest = 256 * kKiB;
 
 size_t guests_in_worker = 0;
 size_t crowd_size = 0;
+// The host limits a process's mappings. Past this many, a guest that maps more moves out and leaves room for others.
+size_t most_mappings_in_worker = 0;
+size_t mappings_in_worker = 0;
+
+size_t host_mapping_limit() {
+  size_t limit = 65530;
+  std::ifstream("/proc/sys/vm/max_map_count") >> limit;
+  return limit;
+}
 
 void unmap_guest_memory(Slot slot) {
   host_memory::unmap(slot.process());
@@ -40,6 +51,7 @@ void unmap_guest_memory(Slot slot) {
 
 void HostProcesses::prepare(size_t guests_in_a_crowd) {
   crowd_size = guests_in_a_crowd;
+  most_mappings_in_worker = host_mapping_limit() / 8 * 7;
   spawning::prepare();
   prepare_courier();
 }
@@ -49,6 +61,8 @@ HostProcesses::HostProcesses(Slot slot, bool isolate) : slot_(slot), isolate_(is
 void HostProcesses::join_worker() {
   worker_.pid = spawning::worker_pid();
   ++guests_in_worker;
+  counted_mappings_ = 0;
+  needs_housekeeping_ = true;
 }
 
 size_t HostProcesses::child_count() const {
@@ -124,6 +138,7 @@ void HostProcesses::forget_processes() {
     house(*space);
   }
   empty_starts_ = starts;
+  count_mappings();
 }
 
 void HostProcesses::end_all() {
@@ -137,11 +152,13 @@ void HostProcesses::end_all() {
   worker_.space = nullptr;
   worker_.has_leftovers = true;
   tidy();
+  count_mappings();
 }
 
 bool HostProcesses::worker_can_house(const AddressSpace& space) const {
   // Only the worker's own process knows whether its low memory is free.
   return !isolate_ && worker_.space == nullptr &&
+         mappings_in_worker + space.regions().size() <= most_mappings_in_worker &&
          (!space.fixed_address() || (holder_ == &worker_ && low_memory_owner_ == kNoOwner));
 }
 
@@ -234,15 +251,22 @@ void HostProcesses::keep_house() {
   if (!needs_housekeeping_) [[likely]] {
     return;
   }
-  if (quick_forks_ >= kQuickForksBeforeMoving && worker_.space != nullptr) {
+  count_mappings();
+  if (worker_.space != nullptr &&
+      (quick_forks_ >= kQuickForksBeforeMoving || mappings_in_worker > most_mappings_in_worker)) {
     move_out_of_worker();
+    count_mappings();
   }
   end_spares();
   reap();
   needs_housekeeping_ = false;
 }
 
-// A fork of the worker costs time for every mapping of every guest in it. A fork of a host process does not.
+void HostProcesses::count_mappings() {
+  const size_t count = worker_.space != nullptr ? worker_.space->regions().size() : 0;
+  mappings_in_worker += count - std::exchange(counted_mappings_, count);
+}
+
 void HostProcesses::move_out_of_worker() {
   house_copy(*worker_.space);
   worker_.space = nullptr;

@@ -45,6 +45,7 @@ class HostProcesses {
   // Gives `child` a copy of the process that has the turn.
   void house_fork(AddressSpace& child);
   void vacate(AddressSpace& space);
+  void note_more_mappings() { needs_housekeeping_ = true; }
 
   // The rest are for the worker's process.
   void take_turns(Machine& machine, Loop loop);
@@ -73,6 +74,7 @@ class HostProcesses {
   void end_spares();
   void reap();
   void keep_house();
+  void count_mappings();
   void move_out_of_worker();
 
   static void prepare_courier();
@@ -109,6 +111,7 @@ class HostProcesses {
   std::vector<int> unreaped_;
   uint32_t empty_starts_ = 0;
   uint32_t quick_forks_ = 0;
+  size_t counted_mappings_ = 0;
 };
 
 }  // namespace simclock::machine

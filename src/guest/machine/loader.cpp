@@ -17,6 +17,7 @@ namespace {
 constexpr uint64_t kSmallestStack = 128 * kKiB;
 constexpr uint64_t kLargestStack = kGiB;
 constexpr uint64_t kStackGap = kMiB;
+constexpr uint64_t kLeastRoomForStack = 127 * kMiB;
 constexpr uint64_t kSmallestSignalStack = 2048;
 constexpr uint64_t kClockTicksPerSecond = 100;
 
@@ -61,7 +62,7 @@ Status map_runtime(AddressSpace& space) {
 Status map_stack(AddressSpace& space, uint64_t wanted_bytes, bool executable) {
   const uint64_t top = space.slot().user().end;
   const Range stack{top - page_ceil(std::clamp(wanted_bytes, kSmallestStack, kLargestStack)), top};
-  space.layout.mapping_ceiling = stack.start - kStackGap;
+  space.layout.mapping_ceiling = std::min(stack.start, top - kLeastRoomForStack) - kStackGap;
   const uint8_t protection = PROT_READ | PROT_WRITE | (executable ? PROT_EXEC : 0);
   return space.install({.range = stack, .protection = protection, .kind = RegionKind::kStack});
 }
@@ -111,6 +112,15 @@ Status fill_stack(AddressSpace& space, const Program& program, const LoadedElf& 
 Result<ElfInfo> inspect_elf(Mappable& file) {
   const ElfFile elf = TRY(ElfFile::read(file));
   return ElfInfo{elf.interpreter(), elf.fixed_address()};
+}
+
+void grow_stack(AddressSpace& space, uint64_t limit_bytes) {
+  const uint64_t top = space.slot().user().end;
+  const uint64_t size = page_floor(std::min(limit_bytes, top - space.layout.mapping_ceiling - kStackGap));
+  const auto in_reach = space.regions().overlapping({top - size, top});
+  if (!in_reach.empty() && in_reach.front().kind == RegionKind::kStack && in_reach.front().range.start > top - size) {
+    std::ignore = space.install(in_reach.front().over({top - size, in_reach.front().range.start}));
+  }
 }
 
 Result<Context> load_program(AddressSpace& space, const Program& program) {

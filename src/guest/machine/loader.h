@@ -34,4 +34,7 @@ struct Program {
 // Maps the program, its interpreter, the vDSO and a stack into an empty space that has the turn.
 Result<Context> load_program(AddressSpace& space, const Program& program);
 
+// For a raised limit. As on Linux, the stack has room for about 128 MiB, or for the limit at exec if that was more.
+void grow_stack(AddressSpace& space, uint64_t limit_bytes);
+
 }  // namespace simclock::machine

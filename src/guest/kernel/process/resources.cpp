@@ -5,6 +5,7 @@
 
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/process/process_syscalls.h"
+#include "guest/machine/loader.h"
 
 namespace simclock::kernel {
 namespace {
@@ -21,6 +22,9 @@ Status set_limit(const Process& caller, Process& target, uint32_t resource, cons
     return Errno{EPERM};
   }
   target.limits[resource] = wanted;
+  if (resource == RLIMIT_STACK && target.memory == caller.memory) {
+    machine::grow_stack(*target.memory, wanted.rlim_cur);
+  }
   return {};
 }
 
