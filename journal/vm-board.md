@@ -39,7 +39,7 @@ The VM runs the host's `mke2fs` in its first boot, so no disk image has to be bu
   priority, and that loop costs time, because without a tick the same could happen to any program.
 
 Only the last two would have reached users, and both came from running something new: every example scenario with
-`kind: vm`, and a hostile clock.
+`kind: vm`, and random pauses.
 
 ## Recovery
 
