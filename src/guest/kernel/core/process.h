@@ -24,7 +24,9 @@ namespace simclock::kernel {
 class DescriptorTable;
 class Kernel;
 class ProcessTimers;
+class Terminal;
 class Thread;
+struct AsyncIoContexts;
 struct PathContext;
 
 // The parent of the scenario's processes and of orphans. It has no Process.
@@ -63,6 +65,8 @@ class Process {
   Duration cpu_time{};
   bool stopped = false;  // By SIGSTOP or its like.
   std::shared_ptr<PathContext> paths;
+  std::shared_ptr<Terminal> terminal;         // See controlling_terminal.
+  std::shared_ptr<AsyncIoContexts> async_io;  // Null until io_setup.
 
   int pid = 0;
   int parent_pid = 0;

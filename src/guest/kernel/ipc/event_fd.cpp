@@ -40,6 +40,11 @@ Result<size_t> EventFd::write(Thread&, UserBuffer& buffer) {
   return sizeof added;
 }
 
+void EventFd::ring() {
+  count_ += count_ < kMaxCount ? 1 : 0;
+  waiters.notify(EPOLLIN);
+}
+
 Events EventFd::poll() { return events_if(count_ > 0, EPOLLIN) | events_if(count_ < kMaxCount, EPOLLOUT); }
 
 }  // namespace simclock::kernel

@@ -15,6 +15,9 @@ class EventFd final : public File {
   Events poll() override;
   [[nodiscard]] std::string link_text() const override { return "anon_inode:[eventfd]"; }
 
+  // Adds one, for the kernel itself.
+  void ring();
+
  private:
   uint64_t count_;
   bool semaphore_;

@@ -44,6 +44,7 @@ Status check(Thread& parent, const CloneRequest& request) {
 void inherit_identity(const Process& parent, Process& child) {
   child.group = parent.group;
   child.session = parent.session;
+  child.terminal = parent.terminal;
   child.executable_path = parent.executable_path;
   child.arguments = parent.arguments;
   child.environment = parent.environment;

@@ -191,6 +191,7 @@ Status begin_exec(Thread& thread, ExecRequest request) {
   Image image = TRY(find_image(process, std::move(request)));
   shed_old_program(thread);
   take_identity(thread, image);
+  process.async_io.reset();
   process.memory.reset();
   Result<std::shared_ptr<machine::AddressSpace>> memory = thread.kernel().machine().new_address_space(image.elf);
   if (!memory) {

@@ -5,6 +5,7 @@
 
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/file_system.h"
+#include "guest/kernel/files/terminal/terminal.h"
 #include "guest/kernel/futex/futex.h"
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/process/process_syscalls.h"
@@ -18,6 +19,10 @@ namespace {
 
 void release_resources(Process& process) {
   process.timers.reset();
+  process.async_io.reset();
+  if (process.terminal) {
+    process.terminal->release(process);
+  }
   for (auto& [id, set] : process.kernel().semaphore_sets().by_id) {
     set.undo(process.pid);
   }

@@ -5,6 +5,7 @@
 namespace simclock::kernel {
 
 void add_file_syscalls(SyscallTable& table) {
+  add_async_io_calls(table);
   add_attribute_calls(table);
   add_copy_calls(table);
   add_descriptor_calls(table);

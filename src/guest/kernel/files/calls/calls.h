@@ -15,6 +15,7 @@
 
 namespace simclock::kernel {
 
+void add_async_io_calls(SyscallTable& table);
 void add_attribute_calls(SyscallTable& table);
 void add_copy_calls(SyscallTable& table);
 void add_descriptor_calls(SyscallTable& table);

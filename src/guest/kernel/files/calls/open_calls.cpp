@@ -97,7 +97,8 @@ SyscallResult sys_openat(Thread& thread, int folder, UserString path, int flags,
     fifo->describe(status);
     return open_fifo(thread, fifo->pipe(), flags, status, fifo->path());
   }
-  std::shared_ptr<File> file = TRY(node->open(process, (flags & kKeptFlags) | kLargeFile));
+  std::shared_ptr<File> file = TRY(node->open(process, (flags & (kKeptFlags | O_NOCTTY)) | kLargeFile));
+  file->status_flags &= ~O_NOCTTY;
   node->announce(IN_OPEN);
   if (auto* regular = dynamic_cast<RegularFile*>(node.get()); regular != nullptr && (flags & O_TRUNC) != 0 && !is_new) {
     TRY(regular->resize(0));

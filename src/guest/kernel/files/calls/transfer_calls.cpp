@@ -2,8 +2,8 @@
 
 #include <sys/syscall.h>
 
+#include "guest/kernel/files/calls/disk_work.h"
 #include "guest/kernel/files/calls/waiting.h"
-#include "guest/kernel/files/tree/volume.h"
 
 namespace simclock::kernel {
 namespace {
@@ -29,16 +29,15 @@ SyscallResult wait_for_disk(Thread& thread) {
   return thread.call.progress;
 }
 
-// O_DIRECT waits for the transfer, and O_DSYNC for a sync as well.
-SyscallResult finish_on_disk(Thread& thread, int fd, File& file, size_t count, bool syncs) {
-  auto* regular = dynamic_cast<RegularFile*>(file.node());
-  if (regular == nullptr || regular->mount() != Mount::kDisk || count == 0) {
+SyscallResult finish_on_disk(Thread& thread, const Transfer& transfer, File& file, Events direction, size_t count) {
+  const std::optional<DiskWork> work = begin_disk_work(file, direction, count, transfer.flags);
+  if (!work) [[likely]] {
     return static_cast<int64_t>(count);
   }
-  hold_file(thread, fd);
+  hold_file(thread, transfer.fd);
   thread.call.progress = static_cast<int64_t>(count);
-  thread.call.stage = syncs ? kSyncing : kTransferring;
-  thread.call.deadline = syncs ? regular->begin_sync() : regular->volume().begin_transfer(count);
+  thread.call.stage = work->syncs ? kSyncing : kTransferring;
+  thread.call.deadline = work->done;
   return wait_for_disk(thread);
 }
 
@@ -55,10 +54,7 @@ SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& bu
   if (count.is(EAGAIN)) {
     return wait_until_ready(thread, transfer.fd, file, EPOLLIN, (transfer.flags & RWF_NOWAIT) == 0);
   }
-  if (count && (file.status_flags & O_DIRECT) != 0) [[unlikely]] {
-    return finish_on_disk(thread, transfer.fd, file, *count, false);
-  }
-  return count;
+  return finish_on_disk(thread, transfer, file, EPOLLIN, TRY(count));
 }
 
 Result<size_t> write_once(Thread& thread, File& file, const Transfer& transfer, UserBuffer& buffer) {
@@ -93,14 +89,7 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
   if (!count || (*count < wanted && (file.poll() & EPOLLOUT) == 0)) {
     return wait_until_ready(thread, transfer.fd, file, EPOLLOUT, (transfer.flags & RWF_NOWAIT) == 0);
   }
-  const bool syncs = (file.status_flags & O_DSYNC) != 0 || (transfer.flags & (RWF_DSYNC | RWF_SYNC)) != 0;
-  if (syncs || (file.status_flags & O_DIRECT) != 0) [[unlikely]] {
-    if (auto* regular = dynamic_cast<RegularFile*>(file.node()); regular != nullptr && !syncs) {
-      regular->take_dirty_bytes(call.progress);
-    }
-    return finish_on_disk(thread, transfer.fd, file, call.progress, syncs);
-  }
-  return call.progress;
+  return finish_on_disk(thread, transfer, file, EPOLLOUT, call.progress);
 }
 
 using Move = SyscallResult (*)(Thread&, const Transfer&, UserBuffer&);

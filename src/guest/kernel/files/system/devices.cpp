@@ -5,6 +5,7 @@
 #include <array>
 
 #include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/terminal/sides.h"
 #include "guest/kernel/files/tree/special_nodes.h"
 
 namespace simclock::kernel {
@@ -12,6 +13,8 @@ namespace {
 
 constexpr uint32_t kMemoryMajor = 1;
 enum MemoryMinor : uint32_t { kNull = 3, kZero = 5, kFull = 7, kRandom = 8, kUrandom = 9 };
+constexpr uint32_t kTerminalMajor = 5;
+enum TerminalMinor : uint32_t { kOwnTerminal = 0, kNewTerminal = 2 };
 
 struct DeviceEntry {
   std::string_view name;
@@ -27,7 +30,8 @@ constexpr DeviceEntry kEntries[] = {
     {"full", kMemoryMajor, kFull},
     {"random", kMemoryMajor, kRandom},
     {"urandom", kMemoryMajor, kUrandom},
-    {"tty", 5, 0},
+    {"tty", kTerminalMajor, kOwnTerminal},
+    {"ptmx", kTerminalMajor, kNewTerminal},
     {.name = "fd", .link = "/proc/self/fd"},
     {.name = "stdin", .link = "/proc/self/fd/0"},
     {.name = "stdout", .link = "/proc/self/fd/1"},
@@ -82,10 +86,16 @@ void Device::describe(struct stat& status) const {
   status.st_rdev = number_;
 }
 
-Result<std::shared_ptr<File>> Device::open(Process& /*process*/, int flags) {
-  const auto is_this = [&](const DeviceEntry& entry) { return makedev(entry.major, entry.minor) == number_; };
-  if (type() != S_IFCHR || major(number_) != kMemoryMajor || std::ranges::none_of(kEntries, is_this)) {
+Result<std::shared_ptr<File>> Device::open(Process& process, int flags) {
+  const auto is_this = [&](const DeviceEntry& entry) {
+    return entry.link == nullptr && makedev(entry.major, entry.minor) == number_;
+  };
+  if (type() != S_IFCHR || std::ranges::none_of(kEntries, is_this)) {
     return Errno{ENXIO};
+  }
+  if (major(number_) == kTerminalMajor) {
+    const auto open_terminal = minor(number_) == kNewTerminal ? open_new_terminal : open_controlling_terminal;
+    return open_terminal(process, shared_from_this(), flags);
   }
   return std::make_shared<OpenDevice>(shared_from_this(), flags, minor(number_));
 }

@@ -6,7 +6,7 @@
 
 namespace simclock::kernel {
 
-// Only the memory devices (null, zero, full, random, urandom) can be opened.
+// Only those that /dev starts with can be opened.
 class Device final : public Node {
  public:
   Device(const NodeInfo& info, dev_t number) : Node(info), number_(number) {}

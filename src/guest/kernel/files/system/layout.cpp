@@ -99,6 +99,7 @@ Layout::Layout(Volume& volume) {
   put_folder_at<ProcDirectory>(volume, "/proc", {Mount::kProc, 0555});
   put_folder_at<TableDirectory>(volume, "/sys", {Mount::kSys, 0555}, sys_table());
   null_device_ = *put_folder_at<DeviceDirectory>(volume, "/dev", {Mount::kDevices})->entry("null");
+  put_folder_at(volume, "/dev/pts", {Mount::kDevices});
   memory_mounts_ = {put_folder_at(volume, "/dev/shm", {Mount::kSharedMemory, kSharedFolder}),
                     put_folder_at<RunDirectory>(volume, "/run", {Mount::kRun})};
   put_folder_at(volume, "/tmp", {.permissions = kSharedFolder});

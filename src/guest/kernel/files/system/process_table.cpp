@@ -1,11 +1,14 @@
 // The files of /proc/PID.
 
 #include <sys/mman.h>
+#include <sys/sysmacros.h>
 
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/system/tables.h"
 #include "guest/kernel/files/system/text.h"
+#include "guest/kernel/files/terminal/sides.h"
+#include "guest/kernel/files/terminal/terminal.h"
 #include "guest/kernel/files/tree/path_walk.h"
 #include "guest/machine/address_space.h"
 
@@ -72,6 +75,14 @@ SignalSets signal_sets(const Subject& about) {
   return sets;
 }
 
+// The terminal's device number and its foreground group.
+std::string terminal_fields(const Process& process) {
+  const Terminal* terminal = controlling_terminal(process);
+  return terminal != nullptr
+             ? format("%lu %d", makedev(kTerminalSlaveMajor, terminal->number), terminal->foreground_group())
+             : "0 -1";
+}
+
 std::string stat_line(const Subject& about) {
   const Process& process = about.process;
   const MemoryUse use = memory_use(process);
@@ -80,8 +91,9 @@ std::string stat_line(const Subject& about) {
   const Clocks& clocks = about.kernel.clocks();
   const Duration started = clocks.elapsed(process.started) + clocks.monotonic_offset;
   constexpr SignalSet kOldSignals = 0x7fffffff;
-  return format("%d (%s) %c %d %d %d 0 -1 4194304 0 0 0 0 ", id_of(about), name_of(about).c_str(), state_of(about),
-                process.parent_pid, process.group, process.session) +
+  return format("%d (%s) %c %d %d %d ", id_of(about), name_of(about).c_str(), state_of(about), process.parent_pid,
+                process.group, process.session) +
+         terminal_fields(process) + " 4194304 0 0 0 0 " +
          format("%ld 0 %ld 0 %d %d %zu 0 %ld ", cpu_time_of(about) / kClockTick, process.children_cpu_time / kClockTick,
                 20 + process.settings.nice, process.settings.nice, process.threads().size(), started / kClockTick) +
          format("%lu %lu %lu %lu %lu %lu 0 0 ", use.mapped, use.resident / kBlockBytes,

@@ -1,0 +1,164 @@
+// Linux's own asynchronous I/O, as libaio uses it.
+
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include "guest/kernel/files/async_io.h"
+#include "guest/kernel/files/calls/calls.h"
+#include "guest/kernel/files/calls/disk_work.h"
+#include "guest/kernel/ipc/event_fd.h"
+#include "guest/machine/address_space.h"
+
+namespace simclock::kernel {
+namespace {
+
+using Request = AsyncIoContext::Request;
+
+constexpr uint32_t kMostEvents = 65536;
+// Linux gives a context more room than was asked for, and programs have come to count on it.
+constexpr uint32_t kLeastCapacity = 128;
+
+Result<AsyncIoContext*> find_context(Thread& thread, aio_context_t id) {
+  AsyncIoContexts* contexts = thread.process().async_io.get();
+  if (contexts == nullptr || !contexts->by_id.contains(id)) {
+    return Errno{EINVAL};
+  }
+  return &contexts->by_id.find(id)->second;
+}
+
+// The id is the address of a ring of events. Ours stays blank, which tells libaio to ask the kernel for them.
+SyscallResult sys_io_setup(Thread& thread, uint32_t events, UserPtr<aio_context_t> result) {
+  if (TRY(result.read()) != 0 || events == 0) {
+    return Errno{EINVAL};
+  }
+  if (events > kMostEvents) {
+    return Errno{EAGAIN};
+  }
+  Process& process = thread.process();
+  const uint64_t ring = TRY(process.memory->map(
+      {.length = machine::kPageSize, .protection = PROT_READ | PROT_WRITE, .flags = MAP_PRIVATE | MAP_ANONYMOUS}));
+  if (!process.async_io) {
+    process.async_io = std::make_shared<AsyncIoContexts>();
+  }
+  process.async_io->by_id.try_emplace(ring, thread.kernel().timers(), std::max(2 * events, kLeastCapacity));
+  return result.write(ring);
+}
+
+SyscallResult sys_io_destroy(Thread& thread, aio_context_t id) {
+  TRY(find_context(thread, id));
+  thread.process().async_io->by_id.erase(id);
+  return thread.process().memory->unmap(id, machine::kPageSize);
+}
+
+Result<std::optional<DiskWork>> start_transfer(Thread& thread, File& file, const iocb& block, io_event& event) {
+  const bool writes = block.aio_lio_opcode == IOCB_CMD_PWRITE || block.aio_lio_opcode == IOCB_CMD_PWRITEV;
+  const bool vectored = block.aio_lio_opcode == IOCB_CMD_PREADV || block.aio_lio_opcode == IOCB_CMD_PWRITEV;
+  if (!(writes ? file.open_for_writing() : file.open_for_reading())) {
+    return Errno{EBADF};
+  }
+  if (block.aio_offset < 0) {
+    return Errno{EINVAL};
+  }
+  UserBuffer buffer = vectored ? TRY(UserBuffer::from_iovec({block.aio_buf}, block.aio_nbytes))
+                               : UserBuffer({block.aio_buf}, block.aio_nbytes);
+  const Result<size_t> count =
+      writes ? file.write_at(thread, buffer, block.aio_offset) : file.read_at(thread, buffer, block.aio_offset);
+  event.res = SyscallResult(count).value();
+  return begin_disk_work(file, writes ? EPOLLOUT : EPOLLIN, count ? *count : 0, block.aio_rw_flags);
+}
+
+Result<std::optional<DiskWork>> start(Thread& thread, File& file, const iocb& block, io_event& event) {
+  switch (block.aio_lio_opcode) {
+    case IOCB_CMD_PREAD:
+    case IOCB_CMD_PWRITE:
+    case IOCB_CMD_PREADV:
+    case IOCB_CMD_PWRITEV:
+      return start_transfer(thread, file, block, event);
+    case IOCB_CMD_FSYNC:
+    case IOCB_CMD_FDSYNC:
+      if (Node* node = file.node(); node != nullptr && (node->type() == S_IFREG || node->is_folder())) {
+        return std::optional{DiskWork{node->begin_sync(), true}};
+      }
+      return Errno{EINVAL};
+    case IOCB_CMD_POLL:
+      thread.kernel().warn("io_submit: IOCB_CMD_POLL is not supported");
+      [[fallthrough]];
+    default:
+      return Errno{EINVAL};
+  }
+}
+
+Status submit(Thread& thread, AsyncIoContext& context, UserPtr<UserPtr<iocb>> entry) {
+  const UserPtr<iocb> pointer = TRY(entry.read());
+  const iocb block = TRY(pointer.read());
+  if (context.full()) {
+    return Errno{EAGAIN};
+  }
+  const std::shared_ptr<File> file = TRY(thread.descriptors().share(static_cast<int>(block.aio_fildes)));
+  Request request{.event = {.data = block.aio_data, .obj = pointer.address}};
+  if ((block.aio_flags & IOCB_FLAG_RESFD) != 0) {
+    request.doorbell =
+        std::dynamic_pointer_cast<EventFd>(TRY(thread.descriptors().share(static_cast<int>(block.aio_resfd))));
+    if (!request.doorbell) {
+      return Errno{EINVAL};
+    }
+  }
+  if (const std::optional<DiskWork> work = TRY(start(thread, *file, block, request.event))) {
+    request.synced = work->syncs ? file : nullptr;
+    context.complete_at(work->done, std::move(request));
+  } else {
+    context.complete(request);
+  }
+  return {};
+}
+
+SyscallResult sys_io_submit(Thread& thread, aio_context_t id, int64_t count, UserPtr<UserPtr<iocb>> list) {
+  AsyncIoContext& context = *TRY(find_context(thread, id));
+  if (count < 0) {
+    return Errno{EINVAL};
+  }
+  for (int64_t index = 0; index < count; ++index) {
+    if (const Status submitted = submit(thread, context, list + index); !submitted) {
+      return index > 0 ? SyscallResult(index) : submitted;
+    }
+  }
+  return count;
+}
+
+SyscallResult sys_io_getevents(Thread& thread, aio_context_t id, int64_t least, int64_t most, UserPtr<io_event> events,
+                               UserPtr<timespec> timeout) {
+  AsyncIoContext& context = *TRY(find_context(thread, id));
+  if (least < 0 || least > most) {
+    return Errno{EINVAL};
+  }
+  if (timeout && !thread.call.retried) {
+    thread.call.deadline = thread.kernel().after(TRY(read_duration(timeout)));
+  }
+  int64_t& taken = thread.call.progress;
+  for (; taken < most && !context.completed.empty(); ++taken) {
+    if (!(events + taken).write(context.completed.front())) {
+      return taken > 0 ? SyscallResult(taken) : Errno{EFAULT};
+    }
+    context.completed.pop_front();
+  }
+  if (taken >= least || thread.deadline_passed()) {
+    return taken;
+  }
+  thread.wait_on(context.waiters);
+  return thread.block(OnSignal::kInterrupt);
+}
+
+// As on Linux, a request to a file cannot be taken back.
+SyscallResult sys_io_cancel(Thread& /*thread*/) { return Errno{EINVAL}; }
+
+}  // namespace
+
+void add_async_io_calls(SyscallTable& table) {
+  table.add<sys_io_setup>(SYS_io_setup);
+  table.add<sys_io_destroy>(SYS_io_destroy);
+  table.add<sys_io_submit>(SYS_io_submit);
+  table.add<sys_io_getevents>(SYS_io_getevents);
+  table.add<sys_io_cancel>(SYS_io_cancel);
+}
+
+}  // namespace simclock::kernel
