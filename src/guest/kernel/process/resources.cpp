@@ -75,6 +75,8 @@ std::array<rlimit, RLIM_NLIMITS> default_limits() {
   std::array<rlimit, RLIM_NLIMITS> limits{};
   limits.fill({RLIM_INFINITY, RLIM_INFINITY});
   limits[RLIMIT_STACK].rlim_cur = 8 << 20;
+  // Programs that reserve addresses by the terabyte, as MariaDB does, ask for less when told how many there are.
+  limits[RLIMIT_AS].rlim_cur = machine::Slot(0).user().size();
   limits[RLIMIT_CORE].rlim_cur = 0;
   limits[RLIMIT_NOFILE] = {kMaxOpenFiles, kMaxOpenFiles};
   limits[RLIMIT_NPROC] = limits[RLIMIT_SIGPENDING] = {kMaxThreads, kMaxThreads};
