@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/serialize.h"
+#include "guest/kernel/files/system/standard_files.h"
 #include "guest/vm/init/protocol.h"
 #include "guest/vm/vm_guest.h"
 #include "guest/world.h"
@@ -39,14 +40,13 @@ std::map<std::string, std::string> etc_files(const scenario::Guest& own) {
   }
   return {{"hosts", hosts},
           {"hostname", own.name + "\n"},
-          {"passwd", fmt::format("root:x:0:0:root:/root:/bin/sh\nguest:x:1000:1000:guest:{}:/bin/sh\n"
-                                 "nobody:x:65534:65534:nobody:/nonexistent:/usr/sbin/nologin\n",
-                                 scenario::kWorkingFolder)},
-          {"group", "root:x:0:\nguest:x:1000:\nnogroup:x:65534:\n"},
+          {"passwd", kernel::passwd_text()},
+          {"group", kernel::group_text()},
           {"shadow", ""},
           {"gshadow", ""},
           {"machine-id", fmt::format("{:032x}\n", own.address.value)},
-          {"localtime", ""},
+          {"localtime", kernel::localtime_text()},
+          {"timezone", "Etc/UTC\n"},
           {"resolv.conf", ""},
           {"nsswitch.conf", "passwd: files\ngroup: files\nhosts: files\n"}};
 }

@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "base/file_descriptor.h"
+#include "guest/kernel/files/system/standard_files.h"
 #include "guest/vm/init/init.h"
 
 namespace simclock::vm {
@@ -58,6 +59,10 @@ void mount_kernel_folders() {
   mount_on("root/proc", "proc", "proc");
   mount_on("root/sys", "sysfs", "sys");
   mount_on("root/run", "tmpfs", "run");
+  for (const std::string_view name : kernel::kRunFolders) {
+    fs::create_directory("root/run" / fs::path(name));
+    fs::permissions("root/run" / fs::path(name), fs::perms::all);
+  }
   mount_on("root/dev", "devtmpfs", "dev");
   mount_on("root/dev/shm", "tmpfs", "shm");
   mount_on("root/dev/pts", "devpts", "pts");

@@ -5,6 +5,7 @@
 #include "guest/kernel/files/system/devices.h"
 #include "guest/kernel/files/system/etc.h"
 #include "guest/kernel/files/system/proc.h"
+#include "guest/kernel/files/system/standard_files.h"
 #include "guest/kernel/files/system/tables.h"
 #include "guest/kernel/files/tree/volume.h"
 
@@ -19,13 +20,10 @@ class RunDirectory final : public StoredDirectory {
   using StoredDirectory::StoredDirectory;
 
  private:
-  static constexpr std::array<std::string_view, 8> kFolders{"apache2", "haproxy",    "lock",  "memcached",
-                                                            "mysqld",  "postgresql", "redis", "sshd"};
-
   [[nodiscard]] bool has_lower_layer() const override { return true; }
 
   Result<std::shared_ptr<Node>> load(std::string_view name) override {
-    if (std::ranges::count(kFolders, name) == 0) {
+    if (std::ranges::count(kRunFolders, name) == 0) {
       return Errno{ENOENT};
     }
     NodeInfo info = info_for(name, S_IFDIR | 0755);
@@ -35,8 +33,8 @@ class RunDirectory final : public StoredDirectory {
 
   Result<std::vector<NameAndType>> lower_names() override {
     std::vector<NameAndType> names;
-    names.reserve(kFolders.size());
-    for (const std::string_view name : kFolders) {
+    names.reserve(kRunFolders.size());
+    for (const std::string_view name : kRunFolders) {
       names.push_back({std::string(name), S_IFDIR});
     }
     return names;
