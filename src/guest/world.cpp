@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/ascii.h"
+
 namespace simclock::guest {
 namespace {
 
@@ -19,7 +21,7 @@ World::World(scenario::Scenario scenario, Folders folders, std::vector<GuestId> 
     : scenario_(std::move(scenario)), folders_(std::move(folders)), traced_guests_(std::move(traced_guests)) {
   first_address_ = scenario_.guests.empty() ? 0 : scenario_.guests[0].address.value;
   for (GuestId id = 0; id < scenario_.guests.size(); ++id) {
-    by_name_.emplace(scenario_.guests[id].name, id);
+    by_name_.emplace(lower_case(scenario_.guests[id].name), id);
     by_address_.emplace(scenario_.guests[id].address.value, id);
     if (id == consecutive_ && scenario_.guests[id].address.value == first_address_ + id) {
       ++consecutive_;
@@ -27,7 +29,7 @@ World::World(scenario::Scenario scenario, Folders folders, std::vector<GuestId> 
   }
 }
 
-std::optional<GuestId> World::find(std::string_view name) const { return look_up(by_name_, name); }
+std::optional<GuestId> World::find(std::string_view name) const { return look_up(by_name_, lower_case(name)); }
 
 std::optional<GuestId> World::find(Ipv4Address address) const {
   const GuestId offset = address.value - first_address_;

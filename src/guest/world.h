@@ -28,6 +28,7 @@ class World {
 
   [[nodiscard]] const scenario::Scenario& scenario() const { return scenario_; }
   [[nodiscard]] const Folders& folders() const { return folders_; }
+  // In any case, as host names are.
   [[nodiscard]] std::optional<GuestId> find(std::string_view name) const;
   [[nodiscard]] std::optional<GuestId> find(Ipv4Address address) const;
   // Whether `--strace` names this guest.
@@ -37,7 +38,7 @@ class World {
   scenario::Scenario scenario_;
   Folders folders_;
   std::vector<GuestId> traced_guests_;
-  std::unordered_map<std::string_view, GuestId> by_name_;
+  std::unordered_map<std::string, GuestId> by_name_;  // In lower case.
   std::unordered_map<uint32_t, GuestId> by_address_;
   // Every packet is looked up, and unless the user chose the addresses they just count up.
   uint32_t first_address_ = 0;

@@ -191,3 +191,20 @@ def test_runtimes_with_their_own_resolvers_find_names_and_interfaces(simclock, t
     result = run(simclock, **guests)
     for name in ("go", "java", "node"):
         assert result.stdout(name).split() == [result.stdout("far").strip(), "far", "unknown", "eth0"], name
+
+
+def test_ss_shows_a_connection_from_inside(simclock):
+    script = """
+        import subprocess
+        listener = socket.create_server(("", 9001), backlog=7)
+        connection = socket.create_connection(("far", 9000))
+        subprocess.run("ss -HtMln; ss -Htin dport = 9000; ss -Htn dport = 1", shell=True)
+    """
+    far = python("listener = socket.create_server(('', 9000)); time.sleep(5)", access={"latency": "10ms"})
+    result = run(simclock, near=python(script, "1s", tcp={"congestion": "reno"}), far=far)
+    listening, established, details = (line.split() for line in result.stdout("near").splitlines())
+    assert listening[:5] == ["tcp", "LISTEN", "0", "7", "0.0.0.0:9001"]
+    assert established[0] == "ESTAB"
+    assert {"reno", "cwnd:10", "mss:1448"} <= set(details)
+    assert any(detail.startswith("rtt:20.02") for detail in details)
+    assert result.stderr("near") == ""

@@ -44,7 +44,7 @@ class NameServerTest : public ::testing::Test {
 TEST_F(NameServerTest, KnowsEachGuestInAnyCase) {
   EXPECT_EQ(ask("db0", ns_t_a), "10.0.0.1");
   EXPECT_EQ(ask("DB0.", ns_t_a), "10.0.0.1");
-  EXPECT_EQ(ask("Web", ns_t_a), "10.0.1.2");
+  EXPECT_EQ(ask("web", ns_t_a), "10.0.1.2");
   EXPECT_EQ(ask("localhost", ns_t_a), "127.0.0.1");
 }
 

@@ -56,7 +56,10 @@ NewSocket make_netlink_socket(Kernel& kernel, int type, int protocol) {
   if (type != SOCK_RAW && type != SOCK_DGRAM) {
     return Errno{ESOCKTNOSUPPORT};
   }
-  return protocol == NETLINK_ROUTE ? NewSocket(std::make_shared<NetlinkSocket>(kernel, type)) : Errno{EPROTONOSUPPORT};
+  if (protocol != NETLINK_ROUTE && protocol != NETLINK_SOCK_DIAG) {
+    return Errno{EPROTONOSUPPORT};
+  }
+  return std::make_shared<NetlinkSocket>(kernel, type, protocol);
 }
 
 // IPv6 is refused as on a Linux built without it, which programs know how to live with.

@@ -1,35 +1,32 @@
 #include "guest/kernel/net/proc_net.h"
 
+#include <netinet/tcp.h>
+
 #include <cinttypes>
 
 #include "guest/kernel/core/process.h"
 #include "guest/kernel/files/system/table_directory.h"
 #include "guest/kernel/files/system/text.h"
-#include "guest/kernel/net/inet/udp.h"
+#include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/network_stack.h"
-#include "guest/kernel/net/tcp/tcp_protocol.h"
+#include "guest/kernel/net/socket_list.h"
 
 namespace simclock::kernel {
 namespace {
 
-class SocketList {
- public:
-  explicit SocketList(const Subject& about) : uid_(about.process.credentials.uid) {}
-
-  void add(const Flow& flow, int state, size_t unsent, size_t unread, const Socket* socket) {
-    text_ += format("%4d: %08X:%04X %08X:%04X %02X %08zX:%08zX 00:00000000 00000000 %5u        0 %u 1 0 0\n", count_++,
-                    htonl(flow.local.host.value), flow.local.port, htonl(flow.remote.host.value), flow.remote.port,
-                    state, unsent, unread, uid_, socket != nullptr ? socket->inode() : 0);
-  }
-
-  std::string take() { return std::move(text_); }
-
- private:
-  uint32_t uid_;
-  int count_ = 0;
-  std::string text_ =
+std::string socket_table(const Subject& about, int protocol) {
+  std::string text =
       "  sl  local_address rem_address   st tx_queue rx_queue tr tm->when retrnsmt   uid  timeout inode\n";
-};
+  int line = 0;
+  for (const SocketSummary& socket : list_sockets(about.kernel.network(), protocol)) {
+    const auto [local, remote] = socket.flow;
+    text += format("%4d: %08X:%04X %08X:%04X %02X %08X:%08X 00:00000000 00000000 %5u        0 %u 1 0 0\n", line++,
+                   htonl(local.host.value), local.port, htonl(remote.host.value), remote.port, socket.state,
+                   socket.state == TCP_LISTEN ? 0 : socket.unsent, socket.unread, about.process.credentials.uid,
+                   socket.inode);
+  }
+  return text;
+}
 
 }  // namespace
 
@@ -56,29 +53,8 @@ std::string proc_net_route(const Subject& about) {
          route(kAnyAddress, 0) + route(network_of(about.kernel.spec().address), kNetmask);
 }
 
-std::string proc_net_tcp(const Subject& about) {
-  const TcpProtocol& tcp = about.kernel.network().tcp();
-  SocketList list(about);
-  for (const InetSocket* socket : tcp.sockets()) {
-    if (socket->is_listening()) {
-      list.add(socket->flow(), TCP_LISTEN, 0, 0, socket);
-    }
-  }
-  for (const auto& [flow, endpoint] : tcp.endpoints()) {
-    const tcp::Connection& connection = endpoint->connection();
-    list.add(flow, static_cast<int>(connection.state()), connection.unacknowledged_bytes(), connection.unread_bytes(),
-             endpoint->socket);
-  }
-  return list.take();
-}
+std::string proc_net_tcp(const Subject& about) { return socket_table(about, IPPROTO_TCP); }
 
-std::string proc_net_udp(const Subject& about) {
-  SocketList list(about);
-  for (const InetSocket* socket : about.kernel.network().udp().ports().sockets()) {
-    const int state = socket->flow().remote.port != 0 ? TCP_ESTABLISHED : TCP_CLOSE;
-    list.add(socket->flow(), state, 0, static_cast<const UdpSocket*>(socket)->buffered_cost(), socket);
-  }
-  return list.take();
-}
+std::string proc_net_udp(const Subject& about) { return socket_table(about, IPPROTO_UDP); }
 
 }  // namespace simclock::kernel

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <string>
 
+#include "base/ascii.h"
 #include "guest/kernel/net/ip/interfaces.h"
 
 namespace simclock::kernel {
@@ -46,11 +47,6 @@ std::optional<Question> parse_question(ByteView message) {
   return question;
 }
 
-std::string lower_case(std::string text) {
-  std::ranges::transform(text, text.begin(), [](char c) { return c >= 'A' && c <= 'Z' ? c - 'A' + 'a' : c; });
-  return text;
-}
-
 void append16(Bytes& to, uint16_t value) { append(to, bytes_of(htons(value))); }
 
 Record address_record(Ipv4Address address) {
@@ -88,10 +84,8 @@ std::optional<Record> look_up(const guest::World& world, const std::string& name
   if (folded.ends_with(kReverseZone)) {
     return look_up_reversed(world, folded.substr(0, folded.size() - kReverseZone.size()));
   }
-  for (const std::string_view spelling : {std::string_view(name), std::string_view(folded)}) {
-    if (const std::optional<GuestId> id = world.find(spelling)) {
-      return address_record(world.scenario().guests[*id].address);
-    }
+  if (const std::optional<GuestId> id = world.find(name)) {
+    return address_record(world.scenario().guests[*id].address);
   }
   return folded == kLocalName ? std::optional(address_record(kLoopbackAddress)) : std::nullopt;
 }

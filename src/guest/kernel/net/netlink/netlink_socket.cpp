@@ -6,6 +6,7 @@
 
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/net/netlink/route_requests.h"
+#include "guest/kernel/net/netlink/socket_requests.h"
 
 namespace simclock::kernel {
 namespace {
@@ -57,7 +58,9 @@ Result<size_t> NetlinkSocket::send(Thread& thread, UserBuffer& buffer, const Out
     if (size < sizeof(nlmsghdr) || size > rest.size()) {
       break;
     }
-    replies_.splice(replies_.end(), answer_route_request(kernel_.spec().address, port_, rest.first(size)));
+    replies_.splice(replies_.end(), kind().protocol == NETLINK_ROUTE
+                                        ? answer_route_request(kernel_.spec().address, port_, rest.first(size))
+                                        : answer_socket_request(thread.process(), port_, rest.first(size)));
     rest = rest.subspan(std::min<size_t>(NLMSG_ALIGN(size), rest.size()));
   }
   waiters.notify(kReadable);

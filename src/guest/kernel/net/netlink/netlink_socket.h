@@ -7,10 +7,10 @@
 
 namespace simclock::kernel {
 
-// NETLINK_ROUTE, to read only. Interfaces never change, so a subscriber hears nothing.
+// NETLINK_ROUTE and NETLINK_SOCK_DIAG, to read only. Interfaces never change, so a subscriber hears nothing.
 class NetlinkSocket final : public Socket {
  public:
-  NetlinkSocket(Kernel& kernel, uint8_t type) : Socket(kernel, {AF_NETLINK, type, 0}) {}
+  NetlinkSocket(Kernel& kernel, uint8_t type, uint8_t protocol) : Socket(kernel, {AF_NETLINK, type, protocol}) {}
 
   Status bind(Thread& thread, const SocketAddress& address) override;
   Status connect(Thread& thread, const SocketAddress& address) override;

@@ -4,77 +4,18 @@
 #include <linux/rtnetlink.h>
 #include <netinet/in.h>
 
-#include <algorithm>
-#include <optional>
-
 #include "base/result.h"
 #include "guest/kernel/net/ip/interfaces.h"
+#include "guest/kernel/net/netlink/messages.h"
 
 namespace simclock::kernel {
 namespace {
 
+using netlink::Reply;
+using netlink::Request;
+
 constexpr uint8_t kOperationalStateUnknown = 0, kOperationalStateUp = 6;
 constexpr uint32_t kTransmitQueueLength = 1000;
-
-// Builds one datagram of messages.
-class Reply {
- public:
-  Reply(const nlmsghdr& request, uint32_t port, uint16_t flags) : header_{0, 0, flags, request.nlmsg_seq, port} {}
-
-  void begin(uint16_t type, ByteView body) {
-    message_start_ = bytes_.size();
-    header_.nlmsg_type = type;
-    append(bytes_, bytes_of(header_));
-    extend(body);
-  }
-
-  void attribute(uint16_t type, ByteView value) {
-    append(bytes_, bytes_of(rtattr{static_cast<uint16_t>(RTA_LENGTH(value.size())), type}));
-    extend(value);
-  }
-  void attribute(uint16_t type, Ipv4Address address) { attribute(type, bytes_of(htonl(address.value))); }
-  // The text is a literal, so it has its terminator.
-  void attribute(uint16_t type, std::string_view text) { attribute(type, as_view({text.data(), text.size() + 1})); }
-
-  Bytes take() { return std::exchange(bytes_, {}); }
-
- private:
-  void extend(ByteView more) {
-    append(bytes_, more);
-    bytes_.resize(NLMSG_ALIGN(bytes_.size()));
-    const uint32_t size = bytes_.size() - message_start_;
-    std::memcpy(&bytes_[message_start_], &size, sizeof size);
-  }
-
-  nlmsghdr header_;
-  Bytes bytes_;
-  size_t message_start_ = 0;
-};
-
-// What follows a request's header: a fixed part, which a short request leaves zero, and attributes.
-template <class Fixed>
-struct Request {
-  explicit Request(ByteView body) : attributes(body.subspan(std::min(body.size(), sizeof fixed))) {
-    std::ranges::copy(body.first(body.size() - attributes.size()), mutable_bytes_of(fixed).begin());
-  }
-
-  [[nodiscard]] ByteView attribute(uint16_t type) const {
-    for (ByteView rest = attributes; rest.size() >= sizeof(rtattr);) {
-      const auto header = load<rtattr>(rest.data());
-      if (header.rta_len < sizeof header || header.rta_len > rest.size()) {
-        break;
-      }
-      if (header.rta_type == type) {
-        return rest.first(header.rta_len).subspan(sizeof header);
-      }
-      rest = rest.subspan(std::min<size_t>(RTA_ALIGN(header.rta_len), rest.size()));
-    }
-    return {};
-  }
-
-  Fixed fixed{};
-  ByteView attributes;
-};
 
 void add_link(Reply& reply, const Interface& interface) {
   reply.begin(RTM_NEWLINK,
@@ -179,23 +120,13 @@ std::list<Bytes> answer_route_request(Ipv4Address own_address, uint32_t port, By
   const auto header = load<nlmsghdr>(request.data());
   const ByteView body = request.subspan(sizeof header);
   const bool is_dump = only_reads(header.nlmsg_type) && (header.nlmsg_flags & NLM_F_DUMP) != 0;
-  Reply reply(header, port, is_dump ? NLM_F_MULTI : 0);
-  std::list<Bytes> datagrams;
+  Reply reply(header, port, is_dump);
   if (is_dump) {
     dump(reply, own_address, header.nlmsg_type, body);
-    datagrams.push_back(reply.take());
-    reply.begin(NLMSG_DONE, bytes_of(int{0}));
-  } else {
-    const Status result =
-        only_reads(header.nlmsg_type) ? get_one(reply, own_address, header.nlmsg_type, body) : Errno{EPERM};
-    datagrams.push_back(reply.take());
-    if (!result || (header.nlmsg_flags & NLM_F_ACK) != 0) {
-      reply.begin(NLMSG_ERROR, bytes_of(nlmsgerr{-result.error().code, header}));
-    }
+    return reply.finish({});
   }
-  datagrams.push_back(reply.take());
-  datagrams.remove(Bytes{});
-  return datagrams;
+  return reply.finish(only_reads(header.nlmsg_type) ? get_one(reply, own_address, header.nlmsg_type, body)
+                                                    : Errno{EPERM});
 }
 
 }  // namespace simclock::kernel

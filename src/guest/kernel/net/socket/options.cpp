@@ -40,6 +40,17 @@ const Option* find_option(int level, int name) {
   return found == kPlainOptions.end() ? nullptr : found;
 }
 
+bool is_only_probed(int level, int name) {
+  constexpr std::array<std::pair<int, int>, 7> kProbed = {{{SOL_SOCKET, SO_ZEROCOPY},
+                                                           {SOL_SOCKET, SO_SELECT_ERR_QUEUE},
+                                                           {SOL_IP, IP_MTU},
+                                                           {SOL_TCP, TCP_INQ},
+                                                           {SOL_TCP, TCP_ULP},
+                                                           {SOL_UDP, UDP_SEGMENT},
+                                                           {SOL_UDP, UDP_GRO}}};
+  return std::ranges::count(kProbed, std::pair(level, name)) > 0;
+}
+
 void OptionStore::put(const Option& option, int64_t value) {
   std::erase_if(settings_, [&](const Setting& setting) { return setting.is(option); });
   if (value != option.initial) {

@@ -79,6 +79,9 @@ inline constexpr Option kCongestion{SOL_TCP, TCP_CONGESTION, -1};
 // Null if there is no such plain option.
 const Option* find_option(int level, int name);
 
+// Whether programs only try this option, and work the same when it is refused.
+bool is_only_probed(int level, int name);
+
 // Holds only what a program has changed, which keeps a socket small.
 class OptionStore {
  public:

@@ -121,7 +121,9 @@ Result<Bytes> Socket::get_socket_option(int name) {
 Status Socket::set_plain_option(int level, int name, ByteView value) {
   const Option* option = find_option(level, name);
   if (option == nullptr) {
-    kernel_.warn("unsupported socket option " + std::to_string(name) + " at level " + std::to_string(level));
+    if (!is_only_probed(level, name)) {
+      kernel_.warn("unsupported socket option " + std::to_string(name) + " at level " + std::to_string(level));
+    }
     return Errno{ENOPROTOOPT};
   }
   const bool is_one_byte = level == SOL_IP && !value.empty() && value.size() < sizeof(int);

@@ -30,7 +30,9 @@ class TcpSocket final : public InetSocket {
   [[nodiscard]] bool is_listening() const override { return listener_ != nullptr; }
   [[nodiscard]] int match(const Flow& packet) const override { return listener_ ? InetSocket::match(packet) : 0; }
   // For a listener. Like Linux's, the queue holds one more than the backlog.
-  [[nodiscard]] bool can_queue() const { return listener_->queue.size() <= listener_->backlog; }
+  [[nodiscard]] bool can_queue() const { return queued() <= backlog(); }
+  [[nodiscard]] uint32_t queued() const { return listener_->queue.size(); }
+  [[nodiscard]] uint32_t backlog() const { return listener_->backlog; }
   void queue(EndpointPtr endpoint);
 
  private:

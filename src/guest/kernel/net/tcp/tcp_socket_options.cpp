@@ -66,8 +66,7 @@ Bytes TcpSocket::info() const {
   if (endpoint_) {
     return connection().info(kernel_.now());
   }
-  return listener_ ? tcp::idle_info(TCP_LISTEN, listener_->queue.size(), listener_->backlog)
-                   : tcp::idle_info(TCP_CLOSE);
+  return listener_ ? tcp::idle_info(TCP_LISTEN, queued(), backlog()) : tcp::idle_info(TCP_CLOSE);
 }
 
 SyscallResult TcpSocket::ioctl(Thread& thread, uint32_t request, uint64_t argument) {

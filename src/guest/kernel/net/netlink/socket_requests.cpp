@@ -1,0 +1,65 @@
+#include "guest/kernel/net/netlink/socket_requests.h"
+
+#include <linux/inet_diag.h>
+#include <linux/sock_diag.h>
+
+#include "guest/kernel/core/kernel.h"
+#include "guest/kernel/core/process.h"
+#include "guest/kernel/net/netlink/messages.h"
+#include "guest/kernel/net/socket_list.h"
+#include "tcp/connection.h"
+
+namespace simclock::kernel {
+namespace {
+
+using netlink::Reply;
+
+void add_socket(Reply& reply, const Process& asker, const SocketSummary& socket, uint8_t extensions) {
+  const Flow& flow = socket.flow;
+  reply.begin(SOCK_DIAG_BY_FAMILY, bytes_of(inet_diag_msg{.idiag_family = AF_INET,
+                                                          .idiag_state = socket.state,
+                                                          .id = {.idiag_sport = htons(flow.local.port),
+                                                                 .idiag_dport = htons(flow.remote.port),
+                                                                 .idiag_src = {htonl(flow.local.host.value)},
+                                                                 .idiag_dst = {htonl(flow.remote.host.value)},
+                                                                 .idiag_cookie = {socket.inode}},
+                                                          .idiag_rqueue = socket.unread,
+                                                          .idiag_wqueue = socket.unsent,
+                                                          .idiag_uid = asker.credentials.uid,
+                                                          .idiag_inode = socket.inode}));
+  if (socket.connection == nullptr || socket.connection->state() == tcp::State::kTimeWait) {
+    return;
+  }
+  const auto wants = [extensions](int attribute) { return (extensions >> (attribute - 1) & 1) != 0; };
+  if (wants(INET_DIAG_INFO)) {
+    reply.attribute(INET_DIAG_INFO, socket.connection->info(asker.kernel().now()));
+  }
+  if (wants(INET_DIAG_CONG)) {
+    reply.attribute(INET_DIAG_CONG, tcp::name_of(socket.connection->options().congestion));
+  }
+}
+
+}  // namespace
+
+// Filter programs are not run. ss applies its filter itself as well.
+std::list<Bytes> answer_socket_request(const Process& asker, uint32_t port, ByteView request) {
+  const auto header = load<nlmsghdr>(request.data());
+  const netlink::Request<inet_diag_req_v2> body(request.subspan(sizeof header));
+  const inet_diag_req_v2& wanted = body.fixed;
+  const bool is_dump = header.nlmsg_type == SOCK_DIAG_BY_FAMILY && (header.nlmsg_flags & NLM_F_DUMP) != 0;
+  Reply reply(header, port, is_dump);
+  if (!is_dump) {
+    return reply.finish(Errno{EOPNOTSUPP});
+  }
+  // A protocol whose number needs the attribute, such as MPTCP, is not one of ours.
+  const bool is_ours = wanted.sdiag_family == AF_INET && body.attribute(INET_DIAG_REQ_PROTOCOL).empty();
+  const int protocol = is_ours ? wanted.sdiag_protocol : 0;
+  for (const SocketSummary& socket : list_sockets(asker.kernel().network(), protocol)) {
+    if ((wanted.idiag_states >> socket.state & 1) != 0) {
+      add_socket(reply, asker, socket, wanted.idiag_ext);
+    }
+  }
+  return reply.finish({});
+}
+
+}  // namespace simclock::kernel

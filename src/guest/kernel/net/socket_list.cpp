@@ -1,0 +1,53 @@
+#include "guest/kernel/net/socket_list.h"
+
+#include "guest/kernel/net/inet/udp.h"
+#include "guest/kernel/net/network_stack.h"
+#include "guest/kernel/net/tcp/tcp_protocol.h"
+#include "guest/kernel/net/tcp/tcp_socket.h"
+
+namespace simclock::kernel {
+namespace {
+
+std::vector<SocketSummary> list_tcp(const TcpProtocol& tcp) {
+  std::vector<SocketSummary> list;
+  for (const InetSocket* bound : tcp.sockets()) {
+    if (const auto& socket = static_cast<const TcpSocket&>(*bound); socket.is_listening()) {
+      list.push_back({socket.flow(), TCP_LISTEN, socket.queued(), socket.backlog(), socket.inode()});
+    }
+  }
+  for (const auto& [flow, endpoint] : tcp.endpoints()) {
+    const tcp::Connection& connection = endpoint->connection();
+    list.push_back({.flow = flow,
+                    .state = static_cast<uint8_t>(connection.state()),
+                    .unread = static_cast<uint32_t>(connection.unread_bytes()),
+                    .unsent = static_cast<uint32_t>(connection.unacknowledged_bytes()),
+                    .inode = endpoint->socket != nullptr ? endpoint->socket->inode() : 0,
+                    .connection = &connection});
+  }
+  return list;
+}
+
+std::vector<SocketSummary> list_udp(const PortTable& ports) {
+  std::vector<SocketSummary> list;
+  for (const InetSocket* socket : ports.sockets()) {
+    const uint8_t state = socket->flow().remote.port != 0 ? TCP_ESTABLISHED : TCP_CLOSE;
+    const uint32_t unread = static_cast<const UdpSocket*>(socket)->buffered_cost();
+    list.push_back({socket->flow(), state, unread, 0, socket->inode()});
+  }
+  return list;
+}
+
+}  // namespace
+
+std::vector<SocketSummary> list_sockets(NetworkStack& network, int protocol) {
+  switch (protocol) {
+    case IPPROTO_TCP:
+      return list_tcp(network.tcp());
+    case IPPROTO_UDP:
+      return list_udp(network.udp().ports());
+    default:
+      return {};
+  }
+}
+
+}  // namespace simclock::kernel

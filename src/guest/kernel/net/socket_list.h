@@ -1,0 +1,30 @@
+#pragma once
+
+// A guest's sockets, as /proc/net and NETLINK_SOCK_DIAG show them.
+
+#include <cstdint>
+#include <vector>
+
+#include "guest/kernel/net/inet/inet_address.h"
+
+namespace simclock::tcp {
+class Connection;
+}
+
+namespace simclock::kernel {
+
+class NetworkStack;
+
+struct SocketSummary {
+  Flow flow;
+  uint8_t state = 0;    // TCP_ESTABLISHED and the rest, for UDP too.
+  uint32_t unread = 0;  // For a listener, the connections that wait.
+  uint32_t unsent = 0;  // For a listener, its backlog.
+  uint32_t inode = 0;   // Zero if no socket holds the connection.
+  const tcp::Connection* connection = nullptr;
+};
+
+// Empty for any protocol but IPPROTO_TCP and IPPROTO_UDP.
+std::vector<SocketSummary> list_sockets(NetworkStack& network, int protocol);
+
+}  // namespace simclock::kernel
