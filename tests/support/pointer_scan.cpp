@@ -5,6 +5,7 @@
 
 #include "guest/machine/arena.h"
 #include "guest/machine/switch.h"
+#include "scenario/scenario.h"
 
 // From the linker.
 extern "C" char data_start[], end[];
@@ -27,6 +28,12 @@ void scan(Range memory, const char* what, IsStray is_stray, std::vector<std::str
   }
 }
 
+// The default epoch, counted in seconds, lies just where the worker's heap does.
+bool is_date(uint64_t word) {
+  constexpr int64_t kDay = 86400;
+  return std::abs(static_cast<int64_t>(word) - scenario::Scenario{}.epoch_seconds) <= kDay;
+}
+
 bool is_in_arena(uint64_t address, uint32_t slots) {
   const Slot slot = Slot::holding(address);
   return machine::kAllSlots.contains(address) && slot.number() < slots &&
@@ -41,7 +48,8 @@ std::vector<std::string> find_stray_pointers(uint32_t slots) {
   for (uint32_t number = 0; number < slots; ++number) {
     const Slot slot(number);
     const auto leaves_slot = [&](uint64_t, uint64_t word) {
-      return (heap.contains(word) && word % 8 == 0) || (is_in_arena(word, slots) && !slot.whole().contains(word));
+      return (heap.contains(word) && word % 8 == 0 && !is_date(word)) ||
+             (is_in_arena(word, slots) && !slot.whole().contains(word));
     };
     for (const Range block : machine::arena_of(slot).blocks_in_use()) {
       scan(block, "an arena block", leaves_slot, found);

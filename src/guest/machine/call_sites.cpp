@@ -75,6 +75,9 @@ size_t size_of_movable(const uint8_t* code) {
   if (code[0] == 0x0f && code[1] == 0xae && code[2] >= 0xe8) {  // The fences.
     return 3;
   }
+  if ((code[0] & 0xfb) == 0x48 && code[1] == 0x8b && (code[2] & 0xc7) == 0x44 && code[3] == 0x24) {  // mov n(%rsp), %r
+    return 5;
+  }
   if ((code[0] & 0xf0) != 0x40 || code[2] < 0xc0) {
     return 0;
   }
