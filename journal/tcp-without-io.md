@@ -33,8 +33,9 @@ on one core, all of `tcp::` was 3.9% of the samples, which left little to gain.
   the run took 3.8 s of user time instead of 5.8.
 - The receive window grew on data beyond a hole. For a peer without SACK that turns each duplicate acknowledgement into
   a window update, so fast retransmit never fired: the timeline test saw the copy at 310 ms instead of 110.
-- We expected a delay spike to cost one copy once the timeout was undone. If the late acknowledgements come more than a
-  round trip after that copy, RACK takes the first for the copy's and declares the rest lost. RFC 8985 guards against it
-  with timestamps. We did not add the guard, because the aim is Linux's behaviour and we know of none there.
+- A timeline test expected a delay spike to cost two copies, and got eleven. The late acknowledgement of the first segment
+  was taken for its copy's, so RACK declared the rest lost. We believed that Linux does the same, and bent the test. Then
+  we paused the receiver of a VM's flow for 300 ms: Linux sent 57 copies in the whole flow and we sent 116. It ignores a
+  copy whose acknowledgement echoes an older timestamp. Now we do too, and the test is as first written.
 
 12,000 seeds of the random transfer test passed under AddressSanitizer and UBSan; 400 run in the suite.

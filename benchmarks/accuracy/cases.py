@@ -124,6 +124,14 @@ def outage(name: str, begins: float) -> Case:
     return Case("outage", name, MIDDLE_PATH, {"sender": Senders(10**7)}, measure, events=events)
 
 
+def stall(guest: str, length: str) -> Case:
+    def measure(results: Path) -> Figures:
+        return {f"10 ms, {guest} paused for {length}": 80 / seconds_taken(results, "sender0")[0]}
+
+    events = [{"at": "500ms", "pause": guest, "for": length}]
+    return Case("bulk", f"paused {guest}", MIDDLE_PATH, {"sender": Senders(10**7)}, measure, events=events)
+
+
 CASES = [
     *(bulk("0.5 ms", SHORT_PATH, loss, 100) for loss in ("0%", "0.1%", "1%")),
     bulk("50 ms", LONG_PATH, "0%", 100),
@@ -131,6 +139,7 @@ CASES = [
     bulk("50 ms", LONG_PATH, "1%", 30),
     bulk("50 ms, Reno", LONG_PATH, "0.1%", 100, "reno"),
     bulk("4 ms, DCTCP", {"bandwidth": "100Mbps", "latency": "2ms", "ecn": "12KB"}, "0%", 30, "dctcp"),
+    stall("sink", "300ms"),
     *(short_flows(kilobytes, "0%", 5) for kilobytes in (1, 20, 100, 1000)),
     short_flows(20, "1%", 1000),
     short_flows(100, "1%", 500),

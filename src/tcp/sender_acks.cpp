@@ -72,7 +72,12 @@ void Sender::advance(Instant now, Sequence acknowledged, AckReport& ack) {
   flight_.outstanding.begin = acknowledged;
   flight_.board.acknowledge(acknowledged, [&](const SentSegment& sent) {
     ack.covers_copy |= sent.ever_resent;
-    note_delivery(now, sent, ack);
+    // If the echo is older than the copy, the original arrived, and the copy has overtaken nothing.
+    if (sent.ever_resent && ack.echoed_at < std::chrono::floor<std::chrono::milliseconds>(sent.sent_at)) {
+      ++ack.delivered;
+    } else {
+      note_delivery(now, sent, ack);
+    }
   });
   if (ack.covers_copy) {
     // What waited behind the hole says nothing about the path.

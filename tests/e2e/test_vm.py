@@ -202,7 +202,7 @@ def test_a_mixed_run_has_one_digest_on_any_hosts_and_across_a_crash(simclock):
 
 
 def test_our_tcp_is_within_a_tenth_of_linuxs():
-    cases = ["short-flows 100KB 0%", "short-flows 1000KB 0%", "DCTCP", "50 ms 1%", "outage"]
+    cases = ["short-flows 100KB 0%", "short-flows 1000KB 0%", "DCTCP", "50 ms 1%", "paused", "outage"]
     script = ROOT / "benchmarks/accuracy/compare.py"
     done = subprocess.run([sys.executable, script, "--seeds", "2", "--jobs", "2", *cases], capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr

@@ -117,7 +117,7 @@ TEST_F(Losses, ReorderingIsUndoneAndThenTolerated) {
 }
 
 TEST_F(Losses, ADelaySpikeIsUndone) {
-  transfer(10, [&](Segment& /*segment*/) { return std::max<Duration>(kStart + 330ms - now, 0ms); });
+  transfer(10, [&](Segment& /*segment*/) { return std::max<Duration>(kStart + 400ms - now, 0ms); });
   EXPECT_EQ(client.timeouts, 1);
   EXPECT_EQ(client.retransmits, 2) << "a probe and one copy, not the whole window";
   EXPECT_EQ(threshold(), CongestionWindow::kNoThreshold);
