@@ -13,15 +13,16 @@ import faults
 import watched_faults
 from faults import HOST_TIMEOUT, Trial
 from harness import Simclock, wait_for
-from watched_faults import GRAVE, SURVIVABLE
+from watched_faults import GRAVE, SURVIVABLE, mend_everything
 from watched_rig import WITNESS, WITNESS_PROGRAM
 
-from checker.evidence import Evidence
+from checker.evidence import Evidence, Glimpse, read_disk
 from checker.verdict import violations
 
 WINDOWS = ["0", "0", "300us"]
 HOPELESS = ("no majority", "both copies of")
 TAKEN_OVER = "another coordinator has taken over"
+RESULTS_DISK = 99
 QUICK = [
     faults.long_pause,
     faults.host_cut_off_one_way,
@@ -30,13 +31,9 @@ QUICK = [
     watched_faults.hosts_destroyed_in_turn,
     watched_faults.most_hosts_killed,
 ]
-
-
-def trials():
-    if "PROMISE_SEEDS" not in os.environ:
-        return [(fault, 0) for fault in QUICK]
-    first, last = map(int, os.environ["PROMISE_SEEDS"].split(".."))
-    return [(fault, seed) for seed in range(first, last + 1) for fault in SURVIVABLE + GRAVE]
+FIRST_SEED, LAST_SEED = map(int, os.environ.get("PROMISE_SEEDS", "0..0").split(".."))
+SEEDS = range(FIRST_SEED, LAST_SEED + 1)
+FAULTS = SURVIVABLE + GRAVE if "PROMISE_SEEDS" in os.environ else QUICK
 
 
 @pytest.fixture(scope="module")
@@ -82,20 +79,11 @@ def judge(trial, reference, reasons):
     return [run for run in last_in_each_folder if run.status == 0]
 
 
-def mend_everything(rig):
-    rig.heal()
-    for host in rig.hosts:
-        rig.free_disk(host)
-        rig.sync_file(host, "broken").unlink(missing_ok=True)
-        if host not in rig.agents:
-            rig.start_agent(host)
-
-
 def collect_without_a_host(trial, done, reference):
     """Whatever the remaining disks hold, `collect` must find."""
     rig = trial.rig
     rig.stop_watching()
-    mend_everything(rig)
+    mend_everything(trial)
     rig.kill_agent(trial.random.choice(trial.unhurt))
     reach = rig.library.reach(set().union(*map(rig.synced, rig.agents)))
     if all(reach[guest] >= reference.run["duration_ns"] for guest in range(len(reference.names))):
@@ -106,7 +94,8 @@ def collect_without_a_host(trial, done, reference):
         assert collected.completed and violations(collected) == {}
 
 
-@pytest.mark.parametrize("fault, seed", trials(), ids=lambda value: getattr(value, "__name__", value))
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("fault", FAULTS, ids=lambda fault: fault.__name__)
 def test_promises_hold(watched_rig, references, record_property, fault, seed):
     chance = random.Random(f"{fault.__name__} {seed}")
     two_are_lost = fault in GRAVE or fault is watched_faults.hosts_destroyed_in_turn
@@ -114,7 +103,9 @@ def test_promises_hold(watched_rig, references, record_property, fault, seed):
     reference = references(window := chance.choice(WINDOWS))
     rig = watched_rig(hosts, sync_microseconds=chance.choice([0, 2_000, 20_000]))
     times = dict(window=window, checkpoint_every=f"{chance.randrange(100, 1000)}ms", host_timeout=f"{HOST_TIMEOUT}s")
-    trial = Trial(rig, rig.start(WITNESS, set=WITNESS_PROGRAM, **times), chance)
+    # `auto` leaves some hosts with nothing but copies and votes.
+    placement = chance.choice(["spread", "spread", "spread", "auto"]) if seed else "spread"
+    trial = Trial(rig, rig.start(WITNESS, set=WITNESS_PROGRAM, placement=placement, **times), chance)
     wait_for_the_instant(trial, seed)
     record_property("struck", trial.run.status is None)
     fault(trial)
@@ -123,7 +114,7 @@ def test_promises_hold(watched_rig, references, record_property, fault, seed):
     if not (completed := judge(trial, reference, reasons)):
         assert fault in GRAVE, "\n".join(run.said for run in trial.coordinators)
         record_property("failed_first", True)
-        mend_everything(rig)
+        mend_everything(trial)
         trial.resume()
         completed = judge(trial, reference, reasons)
     assert completed, trial.run.said
@@ -132,3 +123,39 @@ def test_promises_hold(watched_rig, references, record_property, fault, seed):
     record_property("glimpses", len(rig.moments))
     record_property("silences", len(list(rig.silences(trial.coordinators[0].dir))))
     collect_without_a_host(trial, completed[0], reference)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_full_results_disk_loses_nothing(watched_rig, references, seed):
+    rig, reference = watched_rig(3, sync_microseconds=0), references("0")
+    out = rig.add_disk(RESULTS_DISK)
+    options = dict(set=WITNESS_PROGRAM, out=out, cores=1, placement="spread", checkpoint_every="500ms")
+    trial = Trial(rig, rig.command("run", WITNESS, out, **options), random.Random(seed))
+    wait_for_the_instant(trial, seed)
+    rig.fill_disk(RESULTS_DISK)
+    assert trial.run.wait(status=None).status == 0 or "No space left" in trial.run.said, trial.run.said
+    rig.free_disk(RESULTS_DISK)
+    trial.resume()
+    assert judge(trial, reference, reasons=())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_local_agents_keep_the_promises(watched_rig, references, seed):
+    """The rig has no agents of its own here: it only shows which processes are left."""
+    chance = random.Random(seed)
+    rig, reference = watched_rig(0, sync_microseconds=0), references("0")
+    out = rig.tool.fresh_path("results")
+    options = dict(set=WITNESS_PROGRAM, out=out, cores=1, cluster=None, hosts=3, checkpoint_every="300ms")
+    trial = Trial(rig, rig.command("run", WITNESS, out, **options), chance)
+    rig.stop_watching()
+    wait_for_the_instant(trial, seed)
+    for _ in range(3):
+        trial.run.process.send_signal(chance.choice([signal.SIGINT, signal.SIGTERM, signal.SIGKILL]))
+        trial.run.wait(status=None)
+        assert rig.leftovers() == []
+        trial.resume(cluster=None)
+        trial.wait(0.7)
+    evidence = Evidence(trial.run.wait().dir)
+    disks = {disk.name: read_disk(evidence.library, disk) for disk in out.glob("agents/host*")}
+    evidence.glimpses, evidence.reference = [Glimpse("at the end", evidence.claim, disks)], reference
+    assert evidence.completed and len(disks) == 3 and violations(evidence) == {}

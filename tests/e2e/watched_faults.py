@@ -3,9 +3,11 @@
 import os
 import shutil
 import signal
+import tempfile
 
 import faults
 from faults import copy_live_folder, flip_bytes
+from rig import DESKS
 
 
 def damage(trial, host, change, **when):
@@ -17,10 +19,6 @@ def damage(trial, host, change, **when):
         change(trial.rig.data(host))
     if restart:
         trial.rig.start_agent(host)
-
-
-def stored_files(rig, host):
-    return [file for file in rig.data(host).rglob("*") if file.is_file() and "scratch" not in file.parts]
 
 
 def disk_emptied(trial):
@@ -37,7 +35,7 @@ def disk_rolled_back(trial):
 
     def restore(data):
         if backup.exists():
-            data.rename(data.with_name("discarded"))
+            data.rename(tempfile.mkdtemp(dir=data.parent))
             backup.rename(data)
 
     damage(trial, host, restore)
@@ -55,17 +53,10 @@ def host_destroyed(trial):
         shutil.rmtree(trial.rig.data(host), ignore_errors=True)
 
 
-def drop_unsynced(rig, host):
-    sizes = rig.synced_sizes(host)
-    for file in stored_files(rig, host):
-        if (synced := sizes.get(file.stat().st_ino, 0)) < file.stat().st_size:
-            os.truncate(file, synced)
-
-
 def power_lost(trial):
     host = trial.victim()
     trial.rig.kill_agent(host)
-    drop_unsynced(trial.rig, host)
+    trial.rig.drop_unsynced(host, trial.rig.data(host))
     trial.rig.start_agent(host)
 
 
@@ -76,7 +67,7 @@ def power_lost_everywhere(trial):
     trial.kill_coordinator()
     for host in trial.rig.hosts:
         trial.rig.kill_agent(host)
-        drop_unsynced(trial.rig, host)
+        trial.rig.drop_unsynced(host, trial.rig.data(host))
     trial.victim()
     for host in trial.unhurt:
         trial.rig.start_agent(host)
@@ -103,12 +94,27 @@ def worker_paused(trial):
         trial.wait(faults.LONG if how == signal.SIGSTOP else 0)
 
 
+def coordinator_loses_power(trial):
+    trial.kill_coordinator()
+    trial.rig.drop_unsynced(DESKS[0], trial.run.dir)
+    trial.resume()
+
+
+def resumes_killed(trial):
+    """Each dies at another point of taking over."""
+    for _ in range(4):
+        trial.kill_coordinator()
+        trial.resume()
+        trial.wait(0.4)
+
+
 def interrupted_twice(trial):
     trial.run.process.send_signal(signal.SIGINT)
     trial.wait(0.1)
     faults.coordinator_interrupted(trial)
 
 
+DISK_LOSSES = [host_destroyed, disk_emptied, disk_rolled_back, disk_corrupted]
 HOST_FAULTS = [
     faults.agent_killed,
     faults.agent_restarted,
@@ -123,16 +129,15 @@ HOST_FAULTS = [
     faults.disk_full,
     syncs_fail,
     power_lost,
-    host_destroyed,
-    disk_emptied,
-    disk_rolled_back,
-    disk_corrupted,
+    *DISK_LOSSES,
 ]
 COORDINATOR_FAULTS = [
     faults.coordinator_paused,
     faults.coordinator_killed,
     faults.coordinator_interrupted,
     interrupted_twice,
+    coordinator_loses_power,
+    resumes_killed,
     faults.two_resumes,
 ]
 
@@ -182,6 +187,43 @@ def most_hosts_killed(trial):
         faults.agent_killed(trial)
 
 
+def mend_everything(trial):
+    rig = trial.rig
+    rig.heal()
+    trial.unhurt = list(rig.hosts)
+    for host in rig.hosts:
+        rig.free_disk(host)
+        rig.sync_file(host, "broken").unlink(missing_ok=True)
+        if host not in rig.agents:
+            rig.start_agent(host)
+
+
+def storm(trial):
+    """One fault after another, with no time to get over them. None takes anything that was synced."""
+    kinds = [fault for fault in HOST_FAULTS if fault not in DISK_LOSSES] + [power_lost, faults.coordinator_killed] * 2
+    for _ in range(8):
+        if trial.run.status == 1:
+            trial.resume()
+        trial.random.choice(kinds)(trial)
+        trial.wait(0.3)
+        mend_everything(trial)
+        trial.wait(0.3)
+
+
+def disks_lost_in_turn(trial):
+    """Each host comes back, and the next disk goes once more has been saved with every host a member."""
+    for _ in range(4):
+        trial.random.choice(DISK_LOSSES)(trial)
+        epoch = max((line["epoch"] for line in trial.run.progress), default=1)
+        mend_everything(trial)
+        faults.worker_killed(trial)
+        trial.until_progress("epoch", epoch + 1)
+        trial.until(lambda: all(host["state"] == "member" for host in trial.run.hosts), "every host to be back")
+        trial.until_progress("saved_until_ns", trial.rig.frontier() + 1)
+        if trial.run.status is not None or trial.run.progress[-1]["activity"] == "finishing":
+            return
+
+
 SURVIVABLE = [
     *HOST_FAULTS,
     *COORDINATOR_FAULTS,
@@ -190,6 +232,7 @@ SURVIVABLE = [
     coordinator_fault_during_recovery,
     host_lost_while_interrupting,
     hosts_destroyed_in_turn,
+    disks_lost_in_turn,
 ]
 # These may take both copies of something, or the majority, for a while.
 GRAVE = [
@@ -197,4 +240,5 @@ GRAVE = [
     second_fault_during_checkpoint,
     second_fault_during_recovery,
     most_hosts_killed,
+    storm,
 ]

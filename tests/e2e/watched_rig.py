@@ -6,6 +6,7 @@ import sys
 import threading
 import time
 from collections import namedtuple
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -39,24 +40,33 @@ class WatchedRig(Rig):
         self._lock = threading.RLock()
         self._stopped = threading.Event()
         super().__init__(tool, hosts)
-        self._watcher = threading.Thread(target=self._watch)
-        self._watcher.start()
+        self._watcher = ThreadPoolExecutor(1).submit(self._watch)
 
     def sync_file(self, host, kind):
         return self.tool.folder / f"sync-{kind}{host}"
 
+    def _inside(self, node=None):
+        if node is None:
+            return super()._inside()
+        self.sync_file(node, "log").touch()
+        return [
+            *super()._inside(node),
+            "env",
+            f"LD_PRELOAD={BUILD}/tests/checker/libsync_log.so",
+            f"SYNC_LOG={self.sync_file(node, 'log')}",
+            f"SYNC_BROKEN={self.sync_file(node, 'broken')}",
+            f"SYNC_MICROSECONDS={self._sync_microseconds if node in self.hosts else 0}",
+        ]
+
     def start_agent(self, host):
-        self.sync_file(host, "log").touch()
-        environment = dict(
-            os.environ,
-            LD_PRELOAD=str(BUILD / "tests/checker/libsync_log.so"),
-            SYNC_LOG=str(self.sync_file(host, "log")),
-            SYNC_BROKEN=str(self.sync_file(host, "broken")),
-            SYNC_MICROSECONDS=str(self._sync_microseconds),
-        )
         with self._lock:
             self._dead.pop(host, None)
-        super().start_agent(host, env=environment)
+        super().start_agent(host)
+
+    def add_disk(self, number):
+        """Like a host's, but for a results folder."""
+        self._shell(self._disk(number))
+        return self.data(number)
 
     def command(self, verb, subject, folder, **options):
         if verb != "collect" and folder not in self._folders:
@@ -66,6 +76,13 @@ class WatchedRig(Rig):
     def synced_sizes(self, host):
         rows = self.sync_file(host, "log").read_text().split("\n")[:-1]
         return dict(map(int, row.split()) for row in rows)
+
+    def drop_unsynced(self, node, folder):
+        sizes = self.synced_sizes(node)
+        with self._lock:
+            for file in folder.rglob("*"):
+                if file.is_file() and (synced := sizes.get(file.stat().st_ino, 0)) < file.stat().st_size:
+                    os.truncate(file, synced)
 
     def synced(self, host):
         sizes = self.synced_sizes(host)
@@ -152,7 +169,7 @@ class WatchedRig(Rig):
 
     def stop_watching(self):
         self._stopped.set()
-        self._watcher.join()
+        self._watcher.result()
 
     def silences(self, folder):
         moments = [moment for moment in self.moments if moment.folder == folder]
@@ -197,5 +214,7 @@ class WatchedRig(Rig):
         return evidence
 
     def close(self):
-        self.stop_watching()
-        super().close()
+        try:
+            self.stop_watching()
+        finally:
+            super().close()
