@@ -26,7 +26,7 @@ static void call(long count) {
 
 static void call_after_x87(long count) {
   volatile long double value = (long double)count;
-  value /= 3;
+  require(value / 3 >= 0);
   call(count);
 }
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "bare_machine.h"
-#include "guest/machine/host_memory.h"
+#include "guest/machine/memory/host_memory.h"
 
 namespace simclock::machine {
 namespace {

@@ -1,4 +1,4 @@
-#include "guest/machine/cpuid_sites.h"
+#include "guest/machine/rewriting/cpuid_sites.h"
 
 #include <gmock/gmock.h>
 

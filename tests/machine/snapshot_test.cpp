@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "bare_machine.h"
-#include "guest/machine/own_pages.h"
+#include "guest/machine/memory/own_pages.h"
 
 namespace simclock::machine {
 namespace {

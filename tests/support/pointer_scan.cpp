@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include "guest/machine/arena.h"
-#include "guest/machine/switch.h"
+#include "guest/machine/cpu/switch.h"
 #include "scenario/scenario.h"
 
 // From the linker.

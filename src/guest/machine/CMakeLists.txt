@@ -1,14 +1,15 @@
+# The vDSO is a shared object of its own, which vdso/image.S embeds. Its source ends in .sx to keep it out of the library.
 set(vdso ${CMAKE_CURRENT_BINARY_DIR}/vdso.so)
 add_custom_command(
   OUTPUT ${vdso}
   COMMAND ${CMAKE_C_COMPILER} -shared -nostdlib -s -Wl,-T,vdso.lds,-soname,linux-vdso.so.1,--hash-style=both
-          -Wl,--build-id=none,--eh-frame-hdr,-z,noexecstack vdso.S -o ${vdso}
+          -Wl,--build-id=none,--eh-frame-hdr,-z,noexecstack vdso.sx -o ${vdso}
   WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}/vdso
-  DEPENDS vdso/vdso.S vdso/vdso.lds)
-set_source_files_properties(vdso_image.S PROPERTIES OBJECT_DEPENDS ${vdso} COMPILE_DEFINITIONS VDSO_FILE="${vdso}")
+  DEPENDS vdso/vdso.sx vdso/vdso.lds)
+set_source_files_properties(vdso/image.S PROPERTIES OBJECT_DEPENDS ${vdso} COMPILE_DEFINITIONS VDSO_FILE="${vdso}")
 
 find_library(CAPSTONE_ARCHIVE libcapstone.a REQUIRED)
-simclock_library(machine LINKS simclock_base ${CAPSTONE_ARCHIVE})
+simclock_library(machine RECURSE LINKS simclock_base ${CAPSTONE_ARCHIVE})
 
 # Arenas hold pointers to code, so the code must be at one address in every worker, clear of guests (see layout.h).
 target_link_options(simclock_machine INTERFACE -static -no-pie LINKER:-Ttext-segment=0x70000000)

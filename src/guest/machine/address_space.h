@@ -8,11 +8,11 @@
 #include <vector>
 
 #include "base/result.h"
-#include "guest/machine/cpuid_sites.h"
-#include "guest/machine/host_processes.h"
 #include "guest/machine/layout.h"
 #include "guest/machine/mappable.h"
-#include "guest/machine/region_table.h"
+#include "guest/machine/memory/region_table.h"
+#include "guest/machine/processes/host_processes.h"
+#include "guest/machine/rewriting/cpuid_sites.h"
 
 namespace simclock::machine {
 

@@ -14,6 +14,7 @@
 namespace simclock::machine {
 
 inline constexpr uint64_t kPageSize = 4096;
+inline constexpr uint64_t kLongestInstruction = 15;
 inline constexpr uint64_t kKiB = uint64_t{1} << 10;
 inline constexpr uint64_t kMiB = uint64_t{1} << 20;
 inline constexpr uint64_t kGiB = uint64_t{1} << 30;

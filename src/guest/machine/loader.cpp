@@ -8,7 +8,7 @@
 
 #include "base/hash.h"
 #include "guest/machine/cpu_model.h"
-#include "guest/machine/elf_file.h"
+#include "guest/machine/memory/elf_file.h"
 #include "guest/machine/user_memory.h"
 
 namespace simclock::machine {

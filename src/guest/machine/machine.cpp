@@ -5,8 +5,8 @@
 
 #include "base/error.h"
 #include "guest/machine/arena.h"
-#include "guest/machine/host_memory.h"
-#include "guest/machine/snapshot.h"
+#include "guest/machine/memory/host_memory.h"
+#include "guest/machine/memory/snapshot.h"
 
 namespace simclock::machine {
 namespace {

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "guest/machine/address_space.h"
-#include "guest/machine/host_memory.h"
+#include "guest/machine/memory/host_memory.h"
 
 namespace simclock::machine {
 namespace {

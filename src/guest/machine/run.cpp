@@ -4,14 +4,14 @@
 
 #include <utility>
 
-#include "guest/machine/call_sites.h"
-#include "guest/machine/cpu.h"
+#include "guest/machine/cpu/cpu.h"
+#include "guest/machine/cpu/traps.h"
 #include "guest/machine/cpu_model.h"
-#include "guest/machine/host_memory.h"
 #include "guest/machine/machine.h"
-#include "guest/machine/spin_watch.h"
-#include "guest/machine/traps.h"
-#include "guest/machine/working_set.h"
+#include "guest/machine/memory/host_memory.h"
+#include "guest/machine/rewriting/call_sites.h"
+#include "guest/machine/stepping/spin_watch.h"
+#include "guest/machine/stepping/working_set.h"
 
 namespace simclock::machine {
 namespace {

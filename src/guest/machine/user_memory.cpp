@@ -4,9 +4,9 @@
 #include <array>
 
 #include "guest/machine/arena.h"
-#include "guest/machine/host_memory.h"
+#include "guest/machine/cpu/switch.h"
 #include "guest/machine/machine.h"
-#include "guest/machine/switch.h"
+#include "guest/machine/memory/host_memory.h"
 
 namespace simclock::machine {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "guest/machine/address_space.h"
 #include "guest/machine/context.h"
-#include "guest/machine/instruction.h"
-#include "guest/machine/switch.h"
+#include "guest/machine/cpu/switch.h"
+#include "guest/machine/stepping/instruction.h"
 
 namespace simclock::machine {
 

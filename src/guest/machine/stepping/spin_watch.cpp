@@ -1,4 +1,4 @@
-#include "guest/machine/spin_watch.h"
+#include "guest/machine/stepping/spin_watch.h"
 
 #include <algorithm>
 #include <array>
@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/hash.h"
-#include "guest/machine/stepper.h"
+#include "guest/machine/stepping/stepper.h"
 #include "guest/machine/user_memory.h"
 
 namespace simclock::machine {

@@ -1,4 +1,4 @@
-#include "guest/machine/spawning.h"
+#include "guest/machine/processes/spawning.h"
 
 #include <linux/futex.h>
 #include <sched.h>
@@ -13,7 +13,7 @@
 
 #include "base/error.h"
 #include "guest/machine/arena.h"
-#include "guest/machine/host_memory.h"
+#include "guest/machine/memory/host_memory.h"
 
 namespace simclock::machine::spawning {
 namespace {

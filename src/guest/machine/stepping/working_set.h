@@ -9,7 +9,7 @@
 
 #include "guest/machine/address_space.h"
 #include "guest/machine/context.h"
-#include "guest/machine/switch.h"
+#include "guest/machine/cpu/switch.h"
 
 namespace simclock::machine::working_set {
 

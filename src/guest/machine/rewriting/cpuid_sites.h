@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "guest/machine/region_table.h"
+#include "guest/machine/memory/region_table.h"
 
 namespace simclock::machine {
 

@@ -8,7 +8,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "guest/machine/layout.h"
-#include "guest/machine/region_table.h"
+#include "guest/machine/memory/region_table.h"
 
 namespace simclock::machine {
 

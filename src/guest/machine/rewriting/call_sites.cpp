@@ -1,4 +1,4 @@
-#include "guest/machine/call_sites.h"
+#include "guest/machine/rewriting/call_sites.h"
 
 #include <sys/mman.h>
 #include <sys/syscall.h>
@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <array>
 
-#include "guest/machine/assembler.h"
-#include "guest/machine/host_memory.h"
+#include "guest/machine/memory/host_memory.h"
+#include "guest/machine/rewriting/assembler.h"
 
 namespace simclock::machine {
 namespace {

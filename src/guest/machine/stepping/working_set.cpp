@@ -1,4 +1,4 @@
-#include "guest/machine/working_set.h"
+#include "guest/machine/stepping/working_set.h"
 
 #include <algorithm>
 #include <bit>
@@ -7,7 +7,7 @@
 
 #include "base/prefetch.h"
 #include "guest/machine/machine.h"
-#include "guest/machine/stepper.h"
+#include "guest/machine/stepping/stepper.h"
 
 namespace simclock::machine::working_set {
 namespace {

@@ -1,4 +1,4 @@
-#include "guest/machine/cpuid_sites.h"
+#include "guest/machine/rewriting/cpuid_sites.h"
 
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -8,11 +8,10 @@
 #include <string_view>
 #include <tuple>
 
-#include "guest/machine/decoder.h"
-#include "guest/machine/host_memory.h"
-#include "guest/machine/instruction.h"
+#include "guest/machine/cpu/traps.h"
 #include "guest/machine/machine.h"
-#include "guest/machine/traps.h"
+#include "guest/machine/memory/host_memory.h"
+#include "guest/machine/rewriting/decoder.h"
 
 namespace simclock::machine {
 namespace {

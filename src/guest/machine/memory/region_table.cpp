@@ -1,4 +1,4 @@
-#include "guest/machine/region_table.h"
+#include "guest/machine/memory/region_table.h"
 
 #include <algorithm>
 #include <boost/range/adaptor/reversed.hpp>

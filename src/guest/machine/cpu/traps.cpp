@@ -1,4 +1,4 @@
-#include "guest/machine/traps.h"
+#include "guest/machine/cpu/traps.h"
 
 #include <asm/prctl.h>
 #include <sys/mman.h>
@@ -14,12 +14,12 @@
 #include <filesystem>
 
 #include "base/error.h"
-#include "guest/machine/cpu.h"
+#include "guest/machine/cpu/cpu.h"
 #include "guest/machine/cpu_model.h"
-#include "guest/machine/cpuid_sites.h"
-#include "guest/machine/host_memory.h"
 #include "guest/machine/machine.h"
-#include "guest/machine/working_set.h"
+#include "guest/machine/memory/host_memory.h"
+#include "guest/machine/rewriting/cpuid_sites.h"
+#include "guest/machine/stepping/working_set.h"
 
 // From the linker.
 extern "C" const char __executable_start[], etext[];  // NOLINT(bugprone-reserved-identifier)

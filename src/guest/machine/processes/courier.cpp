@@ -7,9 +7,9 @@
 #include <cstring>
 
 #include "guest/machine/address_space.h"
-#include "guest/machine/host_memory.h"
-#include "guest/machine/host_processes.h"
-#include "guest/machine/snapshot.h"
+#include "guest/machine/memory/host_memory.h"
+#include "guest/machine/memory/snapshot.h"
+#include "guest/machine/processes/host_processes.h"
 
 namespace simclock::machine {
 namespace {

@@ -1,4 +1,4 @@
-#include "guest/machine/elf_file.h"
+#include "guest/machine/memory/elf_file.h"
 
 #include <sys/mman.h>
 #include <sys/stat.h>

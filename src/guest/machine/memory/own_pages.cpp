@@ -1,4 +1,4 @@
-#include "guest/machine/own_pages.h"
+#include "guest/machine/memory/own_pages.h"
 
 #include <fcntl.h>
 #include <sys/ioctl.h>
@@ -8,7 +8,7 @@
 #include <array>
 #include <span>
 
-#include "guest/machine/host_memory.h"
+#include "guest/machine/memory/host_memory.h"
 
 namespace simclock::machine {
 namespace {

@@ -6,7 +6,7 @@
 #include <cstdint>
 
 #include "guest/machine/context.h"
-#include "guest/machine/switch.h"
+#include "guest/machine/cpu/switch.h"
 
 namespace simclock::machine {
 

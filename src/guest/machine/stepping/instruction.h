@@ -9,8 +9,6 @@
 
 namespace simclock::machine {
 
-inline constexpr size_t kLongestInstruction = 15;
-
 // What stepping needs to know of an instruction. It holds at any address.
 struct Instruction {
   using Code = std::array<uint8_t, kLongestInstruction>;

@@ -1,12 +1,12 @@
-#include "guest/machine/instruction.h"
+#include "guest/machine/stepping/instruction.h"
 
 #include <algorithm>
 #include <optional>
 #include <vector>
 
 #include "base/hash.h"
-#include "guest/machine/decoder.h"
 #include "guest/machine/machine.h"
+#include "guest/machine/rewriting/decoder.h"
 
 namespace simclock::machine {
 namespace {

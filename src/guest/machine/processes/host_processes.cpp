@@ -1,4 +1,4 @@
-#include "guest/machine/host_processes.h"
+#include "guest/machine/processes/host_processes.h"
 
 #include <signal.h>
 #include <sys/wait.h>
@@ -10,11 +10,11 @@
 
 #include "guest/machine/address_space.h"
 #include "guest/machine/arena.h"
-#include "guest/machine/host_memory.h"
-#include "guest/machine/snapshot.h"
-#include "guest/machine/spawning.h"
-#include "guest/machine/switch.h"
-#include "guest/machine/traps.h"
+#include "guest/machine/cpu/switch.h"
+#include "guest/machine/cpu/traps.h"
+#include "guest/machine/memory/host_memory.h"
+#include "guest/machine/memory/snapshot.h"
+#include "guest/machine/processes/spawning.h"
 
 namespace simclock::machine {
 namespace {

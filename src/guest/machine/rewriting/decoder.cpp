@@ -1,4 +1,4 @@
-#include "guest/machine/decoder.h"
+#include "guest/machine/rewriting/decoder.h"
 
 #include "base/error.h"
 

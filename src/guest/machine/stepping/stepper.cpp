@@ -1,14 +1,14 @@
-#include "guest/machine/stepper.h"
+#include "guest/machine/stepping/stepper.h"
 
 #include <sys/mman.h>
 
 #include <algorithm>
 #include <cstring>
 
-#include "guest/machine/assembler.h"
-#include "guest/machine/cpu.h"
-#include "guest/machine/host_memory.h"
-#include "guest/machine/traps.h"
+#include "guest/machine/cpu/cpu.h"
+#include "guest/machine/cpu/traps.h"
+#include "guest/machine/memory/host_memory.h"
+#include "guest/machine/rewriting/assembler.h"
 #include "guest/machine/user_memory.h"
 
 namespace simclock::machine {

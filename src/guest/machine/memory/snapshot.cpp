@@ -1,4 +1,4 @@
-#include "guest/machine/snapshot.h"
+#include "guest/machine/memory/snapshot.h"
 
 #include <sys/mman.h>
 
@@ -11,9 +11,9 @@
 
 #include "base/error.h"
 #include "guest/machine/arena.h"
-#include "guest/machine/host_memory.h"
 #include "guest/machine/machine.h"
-#include "guest/machine/own_pages.h"
+#include "guest/machine/memory/host_memory.h"
+#include "guest/machine/memory/own_pages.h"
 
 namespace simclock::machine {
 namespace {

@@ -1,4 +1,4 @@
-#include "guest/machine/host_memory.h"
+#include "guest/machine/memory/host_memory.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -11,7 +11,7 @@
 
 #include "base/error.h"
 #include "guest/machine/arena.h"
-#include "guest/machine/switch.h"
+#include "guest/machine/cpu/switch.h"
 
 extern "C" const uint8_t simclock_vdso_start[], simclock_vdso_end[];
 

@@ -4,7 +4,7 @@
 #include <initializer_list>
 
 #include "base/bytes.h"
-#include "guest/machine/switch.h"
+#include "guest/machine/cpu/switch.h"
 
 namespace simclock::machine {
 

@@ -1,4 +1,4 @@
-#include "guest/machine/cpu.h"
+#include "guest/machine/cpu/cpu.h"
 
 #include <asm/hwcap2.h>
 
