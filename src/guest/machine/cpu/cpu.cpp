@@ -29,6 +29,8 @@ std::array<Range, 3> wide_parts;
 constexpr size_t kMaskBytes = 64, kTopHalvesBytes = 512, kHighRegistersBytes = 1024;
 using WideState = std::array<uint8_t, kMaskBytes + kTopHalvesBytes + kHighRegistersBytes>;
 
+constexpr WideState kInitialWideState{};
+
 CaughtSignal caught_signal;
 WideState caught_wide_state;
 bool caught_has_wide_state = false;
@@ -39,19 +41,20 @@ void find_wide_parts() {
   if ((enabled & kWideComponents) != kWideComponents) {
     return;
   }
+  simclock_switch.has_avx512 = true;
   for (uint32_t part = 0; part < wide_parts.size(); ++part) {
     const CpuidAnswer answer = host_cpuid(0xd, 5 + part);
     wide_parts[part] = {answer.ebx, answer.ebx + answer.eax};
   }
 }
 
-bool host_has_wide_state() { return !wide_parts[0].empty(); }
-
-void catch_wide_state(const uint8_t* image) {
+// Returns whether it holds anything.
+bool catch_wide_state(const uint8_t* image) {
   uint8_t* to = caught_wide_state.data();
   for (const Range part : wide_parts) {
     to = std::copy_n(image + part.start, part.size(), to);
   }
+  return caught_wide_state != kInitialWideState;
 }
 
 }  // namespace
@@ -87,10 +90,8 @@ void Cpu::leave_by_signal(const siginfo_t& info, const ucontext_t& frame) {
 
   const auto* image = reinterpret_cast<const uint8_t*>(frame.uc_mcontext.fpregs);
   std::memcpy(static_cast<void*>(&context.vector_), image, sizeof context.vector_);
-  caught_has_wide_state = info.si_signo != SIGSYS && (context.vector_.components & kWideComponents) != 0;
-  if (caught_has_wide_state) {
-    catch_wide_state(image);
-  }
+  caught_has_wide_state =
+      info.si_signo != SIGSYS && (context.vector_.components & kWideComponents) != 0 && catch_wide_state(image);
   caught_signal = {info.si_signo, info.si_code, reinterpret_cast<uint64_t>(info.si_addr),
                    static_cast<uint64_t>(saved[REG_ERR]), static_cast<uint64_t>(saved[REG_TRAPNO])};
   simclock_leave(Exit::kSignal);
@@ -104,8 +105,8 @@ Exit Cpu::resume_keeping_wide_state(Context& context) {
 }
 
 bool Cpu::has_zmm_top_halves(const Context& context) {
-  static constexpr std::array<uint8_t, kTopHalvesBytes> kZeros{};
-  return context.has_wide_state_ && std::memcmp(&context.wide_state_[kMaskBytes], kZeros.data(), kZeros.size()) != 0;
+  return context.has_wide_state_ &&
+         std::memcmp(&context.wide_state_[kMaskBytes], kInitialWideState.data(), kTopHalvesBytes) != 0;
 }
 
 Exit Cpu::resume_unusual(Context& context) {
@@ -116,7 +117,7 @@ Exit Cpu::resume_unusual(Context& context) {
   if (!context.extended_) {
     context.vector_.components = VectorState::kSse;
   }
-  if (!std::exchange(context.has_wide_state_, false) || !host_has_wide_state()) {
+  if (!std::exchange(context.has_wide_state_, false) || !simclock_switch.has_avx512) {
     return simclock_enter(&context, resume_address(context), &context.vector_, kModelComponents);
   }
   alignas(64) std::array<uint8_t, kPageSize> image;

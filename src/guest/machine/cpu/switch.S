@@ -8,6 +8,7 @@
 #define GUEST_STACK simclock_switch + 32(%rip)
 #define IN_GUEST simclock_switch + 56(%rip)
 #define CAN_ASK_STATE_IN_USE simclock_switch + 57(%rip)
+#define HAS_AVX512 simclock_switch + 58(%rip)
 
 // Context.
 #define RDI 64
@@ -73,6 +74,16 @@ function simclock_enter
   mov %rdi, CONTEXT
   mov %rsi, RESUME_ADDRESS
   vzeroupper
+  // Our memcpy leaves our data in these.
+  cmpb $0, HAS_AVX512
+  je 1f
+  .irp n, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31
+  vpxord %xmm\n, %xmm\n, %xmm\n
+  .endr
+  .irp n, 0, 1, 2, 3, 4, 5, 6, 7
+  kxorw %k\n, %k\n, %k\n
+  .endr
+1:
   test %rdx, %rdx
   jnz .Lload_image
   ldmxcsr MXCSR(%rdi)

@@ -25,6 +25,7 @@ struct alignas(64) SwitchState {
   uint64_t gs_base;
   uint8_t in_guest;  // Also the selector of Syscall User Dispatch.
   bool can_ask_state_in_use;
+  bool has_avx512;
   void (*intact_entry)();
   uint64_t guest_rcx;  // A stub that leaves by `intact_entry` puts these two here first.
   uint64_t guest_r11;
