@@ -9,6 +9,7 @@ import pytest
 import yaml
 
 from harness import ROOT, Simclock, signal_family, wait_for
+from rig import DESKS
 
 BUSY = Path(__file__).with_name("busy.yaml")
 OFTEN = dict(checkpoint_every="100ms")
@@ -139,6 +140,15 @@ def test_a_host_that_returns_with_an_empty_disk_gets_guests_again(make_rig):
     saved = run.progress[-1]["saved_until_ns"]
     until(run, lambda line: line["saved_until_ns"] > saved + 10**9)
     assert [recovery["lost"] for recovery in run.summary["recoveries"]] == ["host2"]
+
+
+def test_a_run_waits_out_a_partition_that_takes_its_majority(make_rig, reference):
+    rig = make_rig(3)
+    run = checkpointed(rig.start(BUSY, host_timeout="2s", **OFTEN))
+    rig.split([1, 2], [0, *DESKS])
+    until(run, lambda line: "waiting for lost hosts" in line["note"])
+    rig.heal()
+    assert run.wait().digest == reference.digest
 
 
 def test_a_guest_that_repeats_differently_fails_the_run_and_is_named(simclock):

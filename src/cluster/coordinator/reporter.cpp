@@ -106,7 +106,9 @@ void Reporter::on_shown(const Ledger& ledger, const Shown& shown) {
 }
 
 void Reporter::blame(ProgressLine& line, const Leader& leader) const {
-  if (const auto silent = leader.longest_silent(); silent && silent->second >= kSilenceWorthNaming) {
+  if (!leader.awaiting().empty()) {
+    line.note = "waiting for lost hosts to come back: " + leader.awaiting();
+  } else if (const auto silent = leader.longest_silent(); silent && silent->second >= kSilenceWorthNaming) {
     line.held_by_host = host_name(silent->first);
     line.note = fmt::format("{} has been silent for {}", line.held_by_host, scenario::format_duration(silent->second));
   } else if (const auto late = leader.last_to_vote(); late && late->second >= kSilenceWorthNaming) {

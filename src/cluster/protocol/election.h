@@ -10,15 +10,9 @@ namespace simclock::cluster {
 // The promises given for one new epoch, and what they allow.
 class Election {
  public:
-  Election(Epoch epoch, WallTime deadline) : epoch_(epoch), deadline_(deadline) {}
-
   void on_promised(HostId host, const Promised& promise);
   void forget(HostId host);
-  void postpone(Duration by) { deadline_ += by; }
 
-  [[nodiscard]] Epoch epoch() const { return epoch_; }
-  // Until then, hosts that are missing may still come back.
-  [[nodiscard]] WallTime deadline() const { return deadline_; }
   [[nodiscard]] const std::map<HostId, Vote>& votes() const { return votes_; }
   [[nodiscard]] const Holdings& holdings() const { return holdings_; }
 
@@ -26,8 +20,6 @@ class Election {
   [[nodiscard]] std::optional<std::string> obstacle(const History& history) const;
 
  private:
-  Epoch epoch_;
-  WallTime deadline_;
   std::map<HostId, Vote> votes_;
   Holdings holdings_;
 };

@@ -18,6 +18,8 @@ constexpr uint32_t kMostCuts = 16;
 constexpr Duration kRestAfterTrouble = 2s;
 // Long enough, in host timeouts, for the next cuts of the same partition to show.
 constexpr int kTimeoutsToBelieveCut = 12;
+// A partition or a reboot often ends within this many host timeouts.
+constexpr int kTimeoutsToAwaitSilent = 12;
 // A slow disk only slows the run, but one that hangs would stop it for good.
 constexpr int kTimeoutsToSync = 24;
 // A guest that never makes a call keeps its worker from holding for a checkpoint.
@@ -89,7 +91,7 @@ void Leader::call_election() {
   votes_at_start_.clear();
   epoch_ = {++highest_epoch_, policy_.coordinator};
   epoch_began_ = now_;
-  election_.emplace(epoch_, now_ + policy_.host_timeout);
+  election_.emplace();
   for (const HostId host : roster_.connected()) {
     world_.send(host, {epoch_, Prepare{}});
   }
@@ -194,7 +196,7 @@ void Leader::remove_host(HostId host, const std::string& cause, Duration least_r
   if (!roster_.is_connected(host)) {
     return;
   }
-  world_.drop(host, cause, std::max(least_rest, roster_.disconnect(host)));
+  world_.drop(host, cause, std::max(least_rest, roster_.disconnect(host, is_silent(host))));
   votes_at_start_.erase(host);
   const std::string full_cause = fmt::format("{}: {}", host_name(host), cause);
   if (election_) {
@@ -224,18 +226,17 @@ void Leader::on_caught_up() {
   advance();
 }
 
+bool Leader::is_silent(HostId host) const { return now_ - roster_.last_heard(host) > policy_.host_timeout; }
+
 void Leader::tick(WallTime now) {
   // While this coordinator was stopped or busy, it could hear nobody.
   const Duration gap = now - std::exchange(now_, now);
   const bool was_away = gap > policy_.host_timeout / 2;
   back_at_ = was_away ? now_ : back_at_;
-  if (was_away && election_) {
-    election_->postpone(gap);
-  }
   for (const HostId host : Hosts(roster_.connected())) {
     if (was_away) {
       roster_.heard(host, now_);
-    } else if (now_ - roster_.last_heard(host) > policy_.host_timeout) {
+    } else if (is_silent(host)) {
       lose(host, fmt::format("silent for {:.3g} s", std::chrono::duration<double>(policy_.host_timeout).count()));
     }
   }
@@ -311,8 +312,17 @@ void Leader::advance_election(const Election& election) {
     call_election();
   } else if (history && !obstacle) {
     begin_term(election, std::move(*history));
-  } else if (obstacle && now_ >= election.deadline()) {
-    end({Verdict::Kind::kFailed, last_cause_.empty() ? *obstacle : fmt::format("{} ({})", *obstacle, last_cause_)});
+  } else if (obstacle) {
+    await_missing_hosts(*obstacle);
+  }
+}
+
+void Leader::await_missing_hosts(const std::string& obstacle) {
+  awaiting_ = obstacle;
+  const Duration patience = policy_.host_timeout * (roster_.any_silent() ? kTimeoutsToAwaitSilent : 1);
+  if (now_ >= std::max(epoch_began_, back_at_) + patience) {
+    end({Verdict::Kind::kFailed, fmt::format("{}{}; if lost hosts come back, `simclock resume` can go on", obstacle,
+                                             last_cause_.empty() ? "" : " (" + last_cause_ + ")")});
   }
 }
 
@@ -333,6 +343,7 @@ void Leader::begin_term(const Election& election, History history) {
   latest_ = term_.emplace(std::move(team), policy_, std::move(history), std::move(plan), election.holdings(), now_)
                 .proposal();
   election_.reset();
+  awaiting_.clear();
   rounds_seen_ = 0;
   wants_new_plan_ = false;
 }

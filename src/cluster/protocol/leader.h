@@ -48,6 +48,8 @@ class Leader {
   [[nodiscard]] std::optional<std::pair<HostId, Duration>> longest_silent() const;
   // The only host whose vote is still awaited, and for how long it has been.
   [[nodiscard]] std::optional<std::pair<HostId, Duration>> last_to_vote() const;
+  // Why the run cannot go on until a lost host returns; or empty.
+  [[nodiscard]] const std::string& awaiting() const { return awaiting_; }
   // Null during an election.
   [[nodiscard]] const Term* term() const { return term_ ? &*term_ : nullptr; }
 
@@ -61,9 +63,11 @@ class Leader {
   void call_election();
   void advance();
   void advance_election(const Election& election);
+  void await_missing_hosts(const std::string& obstacle);
   void begin_term(const Election& election, History history);
   void advance_term(Term& term);
   void after_checkpoint(const Term& term);
+  [[nodiscard]] bool is_silent(HostId host) const;
   [[nodiscard]] bool belongs_to_rival(const Vote& vote) const;
 
   Policy policy_;
@@ -89,6 +93,7 @@ class Leader {
   bool wants_new_plan_ = false;
 
   std::string last_cause_;
+  std::string awaiting_;
   // Faults since shown_until last moved.
   Instant counted_since_;
   uint32_t worker_deaths_ = 0;

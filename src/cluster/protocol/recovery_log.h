@@ -17,32 +17,29 @@ class RecoveryLog {
   }
 
   void fault(const std::string& lost, const std::string& cause, WallTime since) {
-    if (!since_ || resumed_) {
-      entries_.push_back({.at = high_water_});
+    if (pending_) {
+      pending_->cause += "; " + cause;
+    } else {
+      pending_ = {.lost = lost, .cause = cause, .at = high_water_};
       since_ = since;
-      resumed_ = false;
     }
-    Recovery& entry = entries_.back();
-    entry.lost = entry.lost.empty() ? lost : entry.lost;
-    entry.cause += (entry.cause.empty() ? "" : "; ") + cause;
   }
 
   // `left_out`: the last epoch's members that are not in the new one. Only now is it known which end of a cut goes.
   void resumed_from(Instant checkpoint, const std::string& left_out) {
-    if (since_ && !resumed_) {
-      entries_.back().lost = left_out.empty() ? entries_.back().lost : left_out;
-      entries_.back().resumed_from = checkpoint;
-      entries_.back().at = std::max(entries_.back().at, checkpoint);
-      resumed_ = true;
+    if (pending_) {
+      entries_.push_back({left_out.empty() ? pending_->lost : left_out, pending_->cause,
+                          std::max(pending_->at, checkpoint), checkpoint});
+      pending_.reset();
     }
   }
 
   // `clock` is that of the slowest worker of the present epoch.
   void reached(Instant clock, WallTime now) {
     high_water_ = std::max(high_water_, clock);
-    if (since_) {
+    if (since_ && !pending_) {
       entries_.back().wall = now - *since_;
-      if (resumed_ && clock >= entries_.back().at) {
+      if (clock >= entries_.back().at) {
         since_.reset();
       }
     }
@@ -52,9 +49,9 @@ class RecoveryLog {
 
  private:
   std::vector<Recovery> entries_;
+  std::optional<Recovery> pending_;  // It is a recovery only once an epoch has begun.
   Instant high_water_;
   std::optional<WallTime> since_;  // While the last entry is still costing time.
-  bool resumed_ = false;
 };
 
 }  // namespace simclock::cluster

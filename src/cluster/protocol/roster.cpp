@@ -13,11 +13,15 @@ Duration doubled(Duration span, uint32_t times) { return span * (1 << std::min(t
 
 void Roster::connect(HostId host, uint32_t machine, WallTime now) {
   connected_.insert(host);
+  silent_.erase(host);
   entries_[host].machine = machine;
   heard(host, now);
 }
 
-Duration Roster::disconnect(HostId host) {
+Duration Roster::disconnect(HostId host, bool silent) {
+  if (silent) {
+    silent_.insert(host);
+  }
   connected_.erase(host);
   forget_cuts(host);
   return doubled(kFirstRest, entries_[host].times_lost++);
@@ -59,6 +63,7 @@ Hosts Roster::reachable_group(Hosts candidates, WallTime now) const {
 HostId Roster::partner_of(HostId owner, const Hosts& members) const {
   std::vector<HostId> ring(members.upper_bound(owner), members.end());
   ring.insert(ring.end(), members.begin(), members.lower_bound(owner));
+  std::rotate(ring.begin(), ring.begin() + (std::max<size_t>(ring.size(), 1) - 1) / 2, ring.end());
   const auto elsewhere =
       std::ranges::find_if(ring, [&](HostId host) { return entries_.at(host).machine != entries_.at(owner).machine; });
   if (elsewhere != ring.end()) {

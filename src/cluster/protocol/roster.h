@@ -12,10 +12,12 @@ class Roster {
  public:
   void connect(HostId host, uint32_t machine, WallTime now);
   // Returns how long to leave the host alone, which grows with each time that it is lost.
-  Duration disconnect(HostId host);
+  Duration disconnect(HostId host, bool silent);
   void heard(HostId host, WallTime now) { entries_[host].last_heard = now; }
 
   [[nodiscard]] bool is_connected(HostId host) const { return connected_.contains(host); }
+  // Whether any host was lost without a word. It may be alive behind a cut, unlike one whose connection closed.
+  [[nodiscard]] bool any_silent() const { return !silent_.empty(); }
   [[nodiscard]] const Hosts& connected() const { return connected_; }
   [[nodiscard]] WallTime last_heard(HostId host) const { return entries_.at(host).last_heard; }
 
@@ -28,7 +30,8 @@ class Roster {
   // `candidates`, less as few as it takes for all the rest to reach each other.
   [[nodiscard]] Hosts reachable_group(Hosts candidates, WallTime now) const;
 
-  // Who keeps the second copy of what `owner` holds: the next member, on another machine if there is one.
+  // Who keeps the second copy of what `owner` holds: the member half way round the list, since neighbours often
+  // share a rack, and on another machine if there is one.
   // `owner` itself if there is no other member.
   [[nodiscard]] HostId partner_of(HostId owner, const Hosts& members) const;
 
@@ -44,6 +47,7 @@ class Roster {
   };
 
   Hosts connected_;
+  Hosts silent_;
   std::map<HostId, Entry> entries_;
   std::map<std::pair<HostId, HostId>, Cut> cuts_;
 };
