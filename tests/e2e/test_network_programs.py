@@ -16,7 +16,9 @@ def run_example(simclock, path, **options):
 
 def ballast(period):
     """Settings for a guest that keeps forking, so that a quick run lasts long enough for a host to crash in it."""
-    return [f"guests.ballast={{run: [sh, -c, 'while sleep {period}; do :; done'], expect: running, at: west}}"]
+    loop = f"[sh, -c, 'while sleep {period}; do :; done']"
+    # It is far from the others, or the hosts would have to keep in close step for its sake.
+    return [f"guests.ballast={{run: {loop}, expect: running, at: west, access: {{latency: 50ms}}}}"]
 
 
 def test_ping_reads_the_round_trip_and_the_outage(simclock):
