@@ -158,7 +158,8 @@ Result<DatagramSocket::Draft> DatagramSocket::begin_draft(const Outgoing& messag
                           .destination = flow.remote.host,
                           .protocol = kind().protocol,
                           .tos = controls.tos.value_or(options_[option::kTos]),
-                          .ttl = controls.ttl.value_or(options_[option::kTtl])}};
+                          .ttl = controls.ttl.value_or(options_[option::kTtl])},
+               .segment_size = controls.segment_size.value_or(options_[option::kUdpSegment])};
 }
 
 Result<size_t> DatagramSocket::send(Thread&, UserBuffer& buffer, const Outgoing& message) {
@@ -204,7 +205,28 @@ bool DatagramSocket::finds_room(Ipv4Address destination, size_t size) {
   return false;
 }
 
+Status DatagramSocket::transmit_segments(const Draft& draft) {
+  constexpr size_t kMaxSegments = 128;
+  ByteView rest = ByteView(draft.bytes).subspan(header_bytes_);
+  if (kIpHeaderBytes + header_bytes_ + draft.segment_size > ip().mtu_to(draft.header.destination) ||
+      rest.size() > kMaxSegments * draft.segment_size) {
+    return Errno{EINVAL};
+  }
+  while (!rest.empty()) {
+    const ByteView piece = rest.first(std::min(rest.size(), draft.segment_size));
+    Draft segment{.flow = draft.flow, .header = draft.header, .bytes = Bytes(header_bytes_ + piece.size())};
+    copy_bytes(piece, segment.bytes.data() + header_bytes_);
+    TRY(transmit(std::move(segment)));
+    rest = rest.subspan(piece.size());
+  }
+  return {};
+}
+
 Status DatagramSocket::transmit(Draft draft) {
+  if (kind().protocol == IPPROTO_UDP && draft.segment_size > 0 &&
+      draft.bytes.size() > header_bytes_ + draft.segment_size) {
+    return transmit_segments(draft);
+  }
   const int64_t discovery = options_[option::kMtuDiscovery];
   const bool fits = kIpHeaderBytes + draft.bytes.size() <= ip().mtu_to(draft.header.destination);
   if (!fits && (discovery == IP_PMTUDISC_DO || discovery == IP_PMTUDISC_PROBE)) {

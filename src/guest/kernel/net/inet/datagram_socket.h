@@ -63,6 +63,7 @@ class DatagramSocket : public InetSocket {
   struct Draft {
     Flow flow;
     IpHeader header;
+    size_t segment_size = 0;  // UDP_SEGMENT: it goes as datagrams with this much payload.
     Bytes bytes;
   };
 
@@ -77,6 +78,7 @@ class DatagramSocket : public InetSocket {
   // If there is none, the waiters are told when there is.
   bool finds_room(Ipv4Address destination, size_t size);
   Status transmit(Draft draft);
+  Status transmit_segments(const Draft& draft);
 
   size_t header_bytes_;
   std::list<Received> datagrams_;

@@ -1,6 +1,7 @@
 #include "guest/kernel/net/socket/control_messages.h"
 
 #include <netinet/in.h>
+#include <netinet/udp.h>
 
 #include <algorithm>
 
@@ -84,6 +85,8 @@ Result<SendControls> SendControls::read(Thread& thread, UserBytes from, size_t s
       TRY(take_socket_control(thread, header.cmsg_type, data, controls));
     } else if (header.cmsg_level == SOL_IP) {
       TRY(take_ip_control(header.cmsg_type, data, controls));
+    } else if (header.cmsg_level == SOL_UDP && header.cmsg_type == UDP_SEGMENT) {
+      controls.segment_size = TRY(exactly<uint16_t>(data));
     }
     rest = rest.subspan(std::min(CMSG_ALIGN(header.cmsg_len), rest.size()));
   }

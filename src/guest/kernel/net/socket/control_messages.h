@@ -21,6 +21,7 @@ struct SendControls {
   std::optional<Ipv4Address> source;
   std::optional<uint8_t> ttl;
   std::optional<uint8_t> tos;
+  std::optional<uint16_t> segment_size;
 
   static Result<SendControls> read(Thread& thread, UserBytes from, size_t size);
 };

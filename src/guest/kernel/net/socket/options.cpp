@@ -17,8 +17,9 @@ constexpr Option number(uint16_t level, uint8_t name, int initial = 0) {
 constexpr std::array kPlainOptions = {
     kReuseAddress, kReusePort, kBroadcast, kKeepAlive, kPassCredentials, kTimestamp, kTimestampNs, kCountDrops,
     kReceiveLowWater, kTos, kTtl, kMtuDiscovery, kPacketInfo, kReceiveTtl, kReceiveTos, kReceiveErrors,
-    kReceiveDestination, kFreeBind, kBindNoPort, kUdpCork, kIcmpFilter, kNoDelay, kTcpCork, kMaxSegment, kKeepAliveIdle,
-    kKeepAliveInterval, kKeepAliveProbes, kSynRetries, kFinTimeout, kWindowClamp, kUserTimeout, kUnsentLowWater,
+    kReceiveDestination, kFreeBind, kBindNoPort, kUdpCork, kUdpSegment, kIcmpFilter, kNoDelay, kTcpCork, kMaxSegment,
+    kKeepAliveIdle, kKeepAliveInterval, kKeepAliveProbes, kSynRetries, kFinTimeout, kWindowClamp, kUserTimeout,
+    kUnsentLowWater,
     // Only remembered.
     Option{SOL_SOCKET, SO_DEBUG}, Option{SOL_SOCKET, SO_DONTROUTE}, Option{SOL_SOCKET, SO_OOBINLINE},
     Option{SOL_SOCKET, SO_NO_CHECK}, Option{SOL_SOCKET, SO_PASSSEC}, number(SOL_SOCKET, SO_PRIORITY),
@@ -41,12 +42,11 @@ const Option* find_option(int level, int name) {
 }
 
 bool is_only_probed(int level, int name) {
-  constexpr std::array<std::pair<int, int>, 7> kProbed = {{{SOL_SOCKET, SO_ZEROCOPY},
+  constexpr std::array<std::pair<int, int>, 6> kProbed = {{{SOL_SOCKET, SO_ZEROCOPY},
                                                            {SOL_SOCKET, SO_SELECT_ERR_QUEUE},
                                                            {SOL_IP, IP_MTU},
                                                            {SOL_TCP, TCP_INQ},
                                                            {SOL_TCP, TCP_ULP},
-                                                           {SOL_UDP, UDP_SEGMENT},
                                                            {SOL_UDP, UDP_GRO}}};
   return std::ranges::count(kProbed, std::pair(level, name)) > 0;
 }

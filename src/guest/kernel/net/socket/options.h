@@ -51,6 +51,7 @@ inline constexpr Option kFreeBind{SOL_IP, IP_FREEBIND};
 inline constexpr Option kBindNoPort{SOL_IP, IP_BIND_ADDRESS_NO_PORT};
 
 inline constexpr Option kUdpCork{SOL_UDP, UDP_CORK};
+inline constexpr Option kUdpSegment{SOL_UDP, UDP_SEGMENT, 0, 0, 65535};
 inline constexpr Option kIcmpFilter{SOL_RAW, 1, 0, INT_MIN, INT_MAX};
 
 inline constexpr Option kNoDelay{SOL_TCP, TCP_NODELAY};
