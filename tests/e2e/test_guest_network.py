@@ -170,9 +170,11 @@ def test_every_name_resolves_both_ways(simclock):
 
 
 def test_the_interface_counts_its_packets(simclock):
-    near = {"run": [{"command": ["sh", "-c", "ping -q -c 3 far >/dev/null; grep eth0 /proc/net/dev"], "start": "1s"}]}
-    fields = run(simclock, near=near, far=IDLE).stdout("near").split()
-    assert fields[1:3] == fields[9:11] == [str(3 * 98), "3"]
+    script = "ping -q -c 3 far >/dev/null; grep eth0 /proc/net/dev; ip -json -stats link show eth0"
+    near = {"run": [{"command": ["sh", "-c", script], "start": "1s"}]}
+    from_proc, from_netlink = run(simclock, near=near, far=IDLE).stdout("near").splitlines()
+    assert from_proc.split()[1:3] == from_proc.split()[9:11] == [str(3 * 98), "3"]
+    assert from_netlink.count(f'"bytes":{3 * 98},"packets":3') == 2
 
 
 def test_runtimes_with_their_own_resolvers_find_names_and_interfaces(simclock, tmp_path):

@@ -7,6 +7,7 @@
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/net/netlink/route_requests.h"
 #include "guest/kernel/net/netlink/socket_requests.h"
+#include "guest/kernel/net/network_stack.h"
 
 namespace simclock::kernel {
 namespace {
@@ -59,7 +60,7 @@ Result<size_t> NetlinkSocket::send(Thread& thread, UserBuffer& buffer, const Out
       break;
     }
     replies_.splice(replies_.end(), kind().protocol == NETLINK_ROUTE
-                                        ? answer_route_request(kernel_.spec().address, port_, rest.first(size))
+                                        ? answer_route_request(kernel_.network().ip(), port_, rest.first(size))
                                         : answer_socket_request(thread.process(), port_, rest.first(size)));
     rest = rest.subspan(std::min<size_t>(NLMSG_ALIGN(size), rest.size()));
   }

@@ -5,7 +5,7 @@
 #include <netinet/in.h>
 
 #include "base/result.h"
-#include "guest/kernel/net/ip/interfaces.h"
+#include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/netlink/messages.h"
 
 namespace simclock::kernel {
@@ -17,7 +17,7 @@ using netlink::Request;
 constexpr uint8_t kOperationalStateUnknown = 0, kOperationalStateUp = 6;
 constexpr uint32_t kTransmitQueueLength = 1000;
 
-void add_link(Reply& reply, const Interface& interface) {
+void add_link(Reply& reply, const IpLayer& ip, const Interface& interface) {
   reply.begin(RTM_NEWLINK,
               bytes_of(ifinfomsg{
                   .ifi_type = interface.hardware_type, .ifi_index = interface.index, .ifi_flags = interface.flags}));
@@ -29,6 +29,9 @@ void add_link(Reply& reply, const Interface& interface) {
   reply.attribute(IFLA_MTU, bytes_of(interface.mtu));
   reply.attribute(IFLA_ADDRESS, interface.hardware_address);
   reply.attribute(IFLA_BROADCAST, broadcast);
+  const Traffic in = interface.is_loopback() ? ip.looped : ip.received;
+  const Traffic out = interface.is_loopback() ? ip.looped : ip.sent;
+  reply.attribute(IFLA_STATS64, bytes_of(rtnl_link_stats64{in.packets, out.packets, in.bytes, out.bytes}));
 }
 
 void add_address(Reply& reply, const Interface& interface) {
@@ -63,49 +66,49 @@ void add_route(Reply& reply, const Interface& interface, Ipv4Address destination
 }
 
 // Of anything else, such as neighbours or rules, there is none.
-void dump(Reply& reply, Ipv4Address own_address, uint16_t type, ByteView body) {
+void dump(Reply& reply, const IpLayer& ip, uint16_t type, ByteView body) {
   const uint8_t family = Request<rtgenmsg>(body).fixed.rtgen_family;
   const bool wants_ipv4 = family == AF_UNSPEC || family == AF_INET;
-  for (const Interface& interface : interfaces_of(own_address)) {
+  for (const Interface& interface : interfaces_of(ip.address())) {
     if (type == RTM_GETLINK) {
-      add_link(reply, interface);
+      add_link(reply, ip, interface);
     } else if (type == RTM_GETADDR && wants_ipv4) {
       add_address(reply, interface);
     } else if (type == RTM_GETROUTE && wants_ipv4 && !interface.is_loopback()) {
       add_route(reply, interface, kAnyAddress, 0);
-      add_route(reply, interface, network_of(own_address), kPrefixBits);
+      add_route(reply, interface, network_of(ip.address()), kPrefixBits);
     }
   }
 }
 
-Status get_link(Reply& reply, Ipv4Address own_address, const Request<ifinfomsg>& request) {
+Status get_link(Reply& reply, const IpLayer& ip, const Request<ifinfomsg>& request) {
   const std::string_view name = as_text(request.attribute(IFLA_IFNAME));
-  for (const Interface& interface : interfaces_of(own_address)) {
+  for (const Interface& interface : interfaces_of(ip.address())) {
     if (interface.index == request.fixed.ifi_index || interface.name == name.substr(0, name.find('\0'))) {
-      add_link(reply, interface);
+      add_link(reply, ip, interface);
       return {};
     }
   }
   return Errno{ENODEV};
 }
 
-Status get_route(Reply& reply, Ipv4Address own_address, const Request<rtmsg>& request) {
+Status get_route(Reply& reply, const IpLayer& ip, const Request<rtmsg>& request) {
   const ByteView wanted = request.attribute(RTA_DST);
   if (wanted.size() != sizeof(in_addr)) {
     return Errno{ENETUNREACH};
   }
   const Ipv4Address destination{ntohl(load<uint32_t>(wanted.data()))};
-  const auto [loopback, ethernet] = interfaces_of(own_address);
+  const auto [loopback, ethernet] = interfaces_of(ip.address());
   add_route(reply, is_loopback(destination) ? loopback : ethernet, destination, 32);
   return {};
 }
 
-Status get_one(Reply& reply, Ipv4Address own_address, uint16_t type, ByteView body) {
+Status get_one(Reply& reply, const IpLayer& ip, uint16_t type, ByteView body) {
   switch (type) {
     case RTM_GETLINK:
-      return get_link(reply, own_address, Request<ifinfomsg>(body));
+      return get_link(reply, ip, Request<ifinfomsg>(body));
     case RTM_GETROUTE:
-      return get_route(reply, own_address, Request<rtmsg>(body));
+      return get_route(reply, ip, Request<rtmsg>(body));
     default:
       return type < RTM_BASE ? Status{} : Errno{EOPNOTSUPP};
   }
@@ -116,17 +119,16 @@ bool only_reads(uint16_t type) { return type < RTM_BASE || type % 4 == RTM_GETLI
 
 }  // namespace
 
-std::list<Bytes> answer_route_request(Ipv4Address own_address, uint32_t port, ByteView request) {
+std::list<Bytes> answer_route_request(const IpLayer& ip, uint32_t port, ByteView request) {
   const auto header = load<nlmsghdr>(request.data());
   const ByteView body = request.subspan(sizeof header);
   const bool is_dump = only_reads(header.nlmsg_type) && (header.nlmsg_flags & NLM_F_DUMP) != 0;
   Reply reply(header, port, is_dump);
   if (is_dump) {
-    dump(reply, own_address, header.nlmsg_type, body);
+    dump(reply, ip, header.nlmsg_type, body);
     return reply.finish({});
   }
-  return reply.finish(only_reads(header.nlmsg_type) ? get_one(reply, own_address, header.nlmsg_type, body)
-                                                    : Errno{EPERM});
+  return reply.finish(only_reads(header.nlmsg_type) ? get_one(reply, ip, header.nlmsg_type, body) : Errno{EPERM});
 }
 
 }  // namespace simclock::kernel
