@@ -45,7 +45,12 @@ void add_agent_commands(CLI::App& app) {
   agent.add_option("--data", options->data, "Where to keep records and checkpoints")->type_name("DIR")->required();
   agent.add_option("--key-file", options->key_file, "The cluster's shared key")->type_name("FILE")->required();
   agent.callback([options] {
-    cluster::Agent host(options->data, cluster::Key::load(options->key_file));
+    cluster::Agent host(options->data, cluster::Key::load(options->key_file), [&](const std::string& line) {
+      // A local agent shares its terminal with the run's progress line.
+      if (options->listen_fd < 0) {
+        std::fputs((line + '\n').c_str(), stderr);
+      }
+    });
     host.serve(open_listener(*options));
   });
 

@@ -46,7 +46,8 @@ std::optional<Duration> time_round_trip(const HostAddress& address) {
   return least;
 }
 
-void follow_orders(HostedRun& run, const std::shared_ptr<const Session>& session) {
+// Returns why the connection ended.
+std::string follow_orders(HostedRun& run, const std::shared_ptr<const Session>& session) {
   // Orders wait for the disk, and the coordinator must hear from a host whose disk is only slow.
   const std::jthread pulse([&](const std::stop_token& stop) {
     while (sleep_for(session->directory.host_timeout / 20, stop)) {
@@ -54,15 +55,18 @@ void follow_orders(HostedRun& run, const std::shared_ptr<const Session>& session
     }
   });
   Lane orders;
+  std::string cause;
   try {
     session->link->listen([&](const std::string& message) {
       orders.post([&, order = from_wire<Order>(as_view(message))](const auto&) { run.handle(session, order); });
     });
-  } catch (const std::exception&) {
+  } catch (const std::exception& error) {
+    cause = error.what();
     session->link->close();
   }
   orders.drain();
   run.leave(*session);
+  return cause;
 }
 
 }  // namespace
@@ -71,7 +75,8 @@ fs::path run_folder(const fs::path& data_folder, const std::string& run) {
   return path_inside(data_folder / "runs", run);
 }
 
-Agent::Agent(const fs::path& data_folder, const Key& key) : data_folder_(fs::absolute(data_folder)), key_(key) {
+Agent::Agent(const fs::path& data_folder, const Key& key, Log log)
+    : data_folder_(fs::absolute(data_folder)), key_(key), log_(std::move(log)) {
   raise_descriptor_limit();
   try {
     fs::create_directories(data_folder_ / "runs");
@@ -153,7 +158,9 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   say(*channel, Joined{.vote = run->vote()}, {kTimeToJoin});
   break_when_cut_off(channel->descriptor(), kTimeoutsToKeepWorking * session.directory.host_timeout);
   session.link = std::make_shared<Duplex>(std::move(channel));
-  follow_orders(*run, std::make_shared<const Session>(std::move(session)));
+  log_(fmt::format("joined run {} as {}", id, host_name(join.host)));
+  const std::string cause = follow_orders(*run, std::make_shared<const Session>(std::move(session)));
+  log_(fmt::format("left run {}: {}", id, cause));
 }
 
 void Agent::serve_files(Channel& channel, const std::string& id) const {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -19,8 +20,12 @@ std::filesystem::path run_folder(const std::filesystem::path& data_folder, const
 // One host of a cluster. It serves any number of runs, each connection on a thread of its own.
 class Agent {
  public:
+  // Takes a line for the operator, from any thread.
+  using Log = std::function<void(const std::string&)>;
+
   // Throws InputError if the folder cannot be written, or another agent is using it.
-  Agent(const std::filesystem::path& data_folder, const Key& key);
+  Agent(
+      const std::filesystem::path& data_folder, const Key& key, Log log = [](const std::string&) {});
 
   [[noreturn]] void serve(const FileDescriptor& listener);
 
@@ -33,6 +38,7 @@ class Agent {
 
   std::filesystem::path data_folder_;
   Key key_;
+  Log log_;
   FileDescriptor folder_lock_;
   std::atomic<int> strangers_ = 0;  // Connections that have yet to show the key.
   std::mutex mutex_;
