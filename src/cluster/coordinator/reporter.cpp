@@ -45,7 +45,7 @@ Reporter::Reporter(ResultsFolder& folder, const scenario::Scenario& scenario, Su
   summary_.hosts = hosts_.size();
   summary_.copies = std::min<size_t>(hosts_.size(), 2);
   describe_scenario(summary_, scenario_);
-  folder_.write(summary_, /*synced=*/false);
+  write_summary_in_background();
   folder_.reserve_space();
 }
 
@@ -78,6 +78,10 @@ void Reporter::warn(const std::string& warning) { add_warning(summary_, warning)
 void Reporter::on_move() { observer_.on_news("the load is uneven, so guests are being moved"); }
 
 void Reporter::on_plan(const Hosts& members, const engine::Plan& plan) {
+  // Scripts wait for hosts.json, and then read the run's id from the summary.
+  if (summary_written_.valid() && last_line_.epoch <= 1) {
+    summary_written_.wait();
+  }
   board_.begin_epoch(plan);
   for (HostId host = 0; host < hosts_.size(); ++host) {
     HostEntry& entry = hosts_[host];
@@ -156,13 +160,17 @@ void Reporter::tick(const Leader& leader) {
   if (!line.held_by_host.empty()) {
     usage_[line.held_by_host].held_back_seconds += line.wall_seconds - last_line_.wall_seconds;
   }
-  // A slow disk must not keep this thread from the hosts.
   if ((summary_is_stale_ || line.epoch != summary_.epoch) && is_ready(summary_written_)) {
     refresh_summary(leader);
-    summary_written_ = std::async(std::launch::async, [this, summary = summary_] { folder_.write(summary); });
+    write_summary_in_background();
   }
   folder_.append(last_line_ = line);
   observer_.on_progress(line, summary_);
+}
+
+// A slow disk must not keep this thread from the hosts.
+void Reporter::write_summary_in_background() {
+  summary_written_ = std::async(std::launch::async, [this, summary = summary_] { folder_.write(summary); });
 }
 
 void Reporter::refresh_summary(const Leader& leader) {

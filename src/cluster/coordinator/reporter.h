@@ -45,6 +45,7 @@ class Reporter {
   void blame(ProgressLine& line, const Leader& leader) const;
   [[nodiscard]] double wall_seconds() const { return earlier_.wall_seconds + seconds(WallClock::now() - began_); }
   void refresh_summary(const Leader& leader);
+  void write_summary_in_background();
   void write_usage() const;
 
   ResultsFolder& folder_;

@@ -114,12 +114,8 @@ void ResultsFolder::replace(const char* name, const std::string& text) const {
   fs::rename(partial, path_ / name);
 }
 
-void ResultsFolder::write(const Summary& summary, bool synced) const {
-  if (!synced) {
-    replace(kSummary, to_json_text(summary));
-  } else {
-    write_file_durably(path_ / kSummary, as_view(to_json_text(summary)));
-  }
+void ResultsFolder::write(const Summary& summary) const {
+  write_file_durably(path_ / kSummary, as_view(to_json_text(summary)));
 }
 
 void ResultsFolder::write(const std::vector<HostEntry>& hosts) const { replace(kHosts, to_json_text(hosts)); }

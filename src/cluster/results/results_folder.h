@@ -35,8 +35,8 @@ class ResultsFolder {
   void reserve_space() const;
   void release_reserve() const;
 
-  // Readers see the old file or the new one. After a power loss, that holds only for a summary that was synced.
-  void write(const Summary& summary, bool synced = true) const;
+  // Readers see the old file or the new one. For the summary, that holds after a power loss too.
+  void write(const Summary& summary) const;
   void write(const std::vector<HostEntry>& hosts) const;
   void write(const Usage& usage) const;
   void append(const ProgressLine& line);
