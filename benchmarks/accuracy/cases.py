@@ -44,11 +44,11 @@ class Case:
     events: list[dict[str, Any]] = field(default_factory=list)
 
     def scenario(self, kind: str, seed: int) -> dict[str, Any]:
-        common = {"kind": kind, "tcp": {"congestion": self.congestion}}
+        common: dict[str, Any] = {"kind": kind, "tcp": {"congestion": self.congestion}}
         guests: dict[str, Any] = {"sink": {**common, "at": "far", "run": [str(FLOW), "sink"], "expect": "running"}}
         for name, group in self.senders.items():
             command = [str(word) for word in (FLOW, "send", "sink", group.size, group.transfers, group.period_ms)]
-            run = [{"command": command, "start": group.start}]
+            run: list[dict[str, Any]] = [{"command": command, "start": group.start}]
             guests[name] = {**common, "at": "near", "count": group.count, "run": run}
         network = {"routers": ["near", "far"], "links": [{"between": ["near", "far"], **self.link}]}
         return {"duration": "1h", "seed": seed, "network": network, "guests": guests, "events": self.events}
@@ -103,8 +103,8 @@ def incast(kilobytes: int, congestion: str, rounds: int) -> Case:
         by_round = list(zip(*(seconds_taken(results, f"sender{index}") for index in range(count))))
         name = f"{kilobytes} KB, {congestion}"
         return {
-            f"{name}, mean": statistics.mean(map(statistics.mean, by_round)) * 1e3,
-            f"{name}, last": statistics.mean(map(max, by_round)) * 1e3,
+            f"{name}, mean": statistics.fmean(statistics.fmean(times) for times in by_round) * 1e3,
+            f"{name}, last": statistics.fmean(max(times) for times in by_round) * 1e3,
         }
 
     link = {"bandwidth": "10Gbps", "latency": "30us", "jitter": "5us", "ecn": "100KB"}

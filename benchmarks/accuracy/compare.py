@@ -49,8 +49,11 @@ def compare(cases: list[Case], seeds: int, jobs: int) -> Groups:
     runs = [(case, kind, seed) for case in cases for kind in KINDS for seed in range(1, seeds + 1)]
     cores = sorted(os.sched_getaffinity(0))[-jobs:]
 
-    # A run pins its worker to the first core that it may use.
-    with ThreadPoolExecutor(len(cores), initializer=lambda: os.sched_setaffinity(0, [cores.pop()])) as pool:
+    def take_a_core() -> None:
+        """A run pins its worker to the first core that it may use."""
+        os.sched_setaffinity(0, [cores.pop()])
+
+    with ThreadPoolExecutor(len(cores), initializer=take_a_core) as pool:
         outcomes = list(pool.map(lambda run: run[0].run(run[1], run[2]), runs))
     groups: Groups = defaultdict(lambda: defaultdict(Comparison))
     for (case, kind, _), figures in zip(runs, outcomes):
