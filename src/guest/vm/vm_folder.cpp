@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "base/serialize.h"
-#include "guest/kernel/files/system/standard_files.h"
+#include "guest/kernel/files/standard_files.h"
 #include "guest/vm/init/protocol.h"
 #include "guest/vm/vm_guest.h"
 #include "guest/world.h"
@@ -42,7 +42,7 @@ std::map<std::string, std::string> etc_files(const scenario::Guest& own) {
           {"hostname", own.name + "\n"},
           {"passwd", kernel::passwd_text()},
           {"group", kernel::group_text()},
-          {"shadow", ""},
+          {"shadow", kernel::shadow_text()},
           {"gshadow", ""},
           {"machine-id", fmt::format("{:032x}\n", own.address.value)},
           {"localtime", kernel::localtime_text()},

@@ -26,6 +26,7 @@ class FileSystem;
 class FutexTable;
 class NetworkStack;
 class ProcessTable;
+struct MessageQueues;
 struct SemaphoreSets;
 struct SharedSegments;
 
@@ -69,6 +70,7 @@ class Kernel {
   FutexTable& futexes() { return *futexes_; }
   FileSystem& files() { return *files_; }
   NetworkStack& network() { return *network_; }
+  MessageQueues& message_queues() { return *message_queues_; }
   SemaphoreSets& semaphore_sets() { return *semaphore_sets_; }
   SharedSegments& shared_segments() { return *shared_segments_; }
 
@@ -98,6 +100,7 @@ class Kernel {
   std::vector<std::string> warnings_;
   std::unique_ptr<FutexTable> futexes_;
   std::unique_ptr<FileSystem> files_;
+  std::unique_ptr<MessageQueues> message_queues_;
   std::unique_ptr<SemaphoreSets> semaphore_sets_;
   std::unique_ptr<SharedSegments> shared_segments_;
   std::unique_ptr<NetworkStack> network_;

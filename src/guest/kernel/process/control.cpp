@@ -53,8 +53,6 @@ SyscallResult use_setting(ProcessSettings& settings, int option, uint64_t value)
       return set_flag(settings.dumpable, value);
     case PR_GET_KEEPCAPS:
       return settings.keeps_capabilities;
-    case PR_SET_KEEPCAPS:
-      return set_flag(settings.keeps_capabilities, value);
     case PR_GET_THP_DISABLE:
       return settings.huge_pages_disabled;
     case PR_SET_THP_DISABLE:
@@ -93,6 +91,11 @@ SyscallResult sys_prctl(Thread& thread, int option, uint64_t value) {
       return set_flag(process.subreaper, value != 0);
     case PR_GET_CHILD_SUBREAPER:
       return UserPtr<int>{value}.write(process.subreaper);
+    case PR_SET_KEEPCAPS:
+      if (process.credentials.privileged()) {
+        process.credentials.keeps_permitted = value == 1;
+      }
+      return set_flag(process.settings.keeps_capabilities, value);
     case PR_GET_TID_ADDRESS:
       return UserPtr<uint64_t>{value}.write(thread.clear_tid_at.address);
     case PR_CAPBSET_READ:

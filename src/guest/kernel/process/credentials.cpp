@@ -16,6 +16,7 @@ namespace {
 
 constexpr uint32_t kUnchanged = UINT32_MAX;
 constexpr size_t kMaxGroups = 65536;
+constexpr uint32_t kSettingIds = CAP_TO_MASK(CAP_SETUID) | CAP_TO_MASK(CAP_SETGID);
 
 // A process's user ids, or its group ids.
 struct Ids {
@@ -41,12 +42,12 @@ struct Ids {
 
 Ids user_ids(Thread& thread) {
   Credentials& own = thread.process().credentials;
-  return {own.uid, own.effective_uid, own.saved_uid, own.privileged()};
+  return {own.uid, own.effective_uid, own.saved_uid, own.may_set_ids()};
 }
 
 Ids group_ids(Thread& thread) {
   Credentials& own = thread.process().credentials;
-  return {own.gid, own.effective_gid, own.saved_gid, own.privileged()};
+  return {own.gid, own.effective_gid, own.saved_gid, own.may_set_ids()};
 }
 
 template <auto IdsOf>
@@ -103,7 +104,7 @@ SyscallResult sys_getgroups(Thread& thread, int room, UserPtr<uint32_t> result) 
 
 SyscallResult sys_setgroups(Thread& thread, uint32_t count, UserPtr<uint32_t> wanted) {
   Credentials& credentials = thread.process().credentials;
-  if (!credentials.privileged()) {
+  if (!credentials.may_set_ids()) {
     return Errno{EPERM};
   }
   if (count > kMaxGroups) {
@@ -131,9 +132,11 @@ Result<size_t> capability_words(UserPtr<__user_cap_header_struct> header) {
   return Errno{EINVAL};
 }
 
-uint32_t capabilities_of(const Process& process, size_t word) {
+__user_cap_data_struct capabilities_of(const Credentials& who, size_t word) {
   constexpr uint64_t kAll = (uint64_t{2} << CAP_LAST_CAP) - 1;
-  return process.credentials.privileged() ? static_cast<uint32_t>(kAll >> (32 * word)) : 0;
+  const auto all = static_cast<uint32_t>(kAll >> (32 * word));
+  const uint32_t raised = who.raised_to_set_ids && word == 0 ? kSettingIds : 0;
+  return {.effective = who.privileged() ? all : raised, .permitted = who.privileged() || who.keeps_permitted ? all : 0};
 }
 
 SyscallResult sys_capget(Thread& thread, UserPtr<__user_cap_header_struct> header,
@@ -145,21 +148,23 @@ SyscallResult sys_capget(Thread& thread, UserPtr<__user_cap_header_struct> heade
   const int pid = TRY(header.read()).pid;
   const Process& target = *TRY(find_process(thread, pid));
   for (size_t word = 0; word < *words; ++word) {
-    TRY((result + word).write({capabilities_of(target, word), capabilities_of(target, word), 0}));
+    TRY((result + word).write(capabilities_of(target.credentials, word)));
   }
   return 0;
 }
 
-// Dropping capabilities succeeds, and takes nothing away.
+// Root can drop capabilities, but that takes nothing away.
 SyscallResult sys_capset(Thread& thread, UserPtr<__user_cap_header_struct> header,
                          UserPtr<__user_cap_data_struct> wanted) {
   const size_t words = TRY(capability_words(header));
-  for (size_t word = 0; word < words && !thread.process().settings.keeps_capabilities; ++word) {
+  Credentials& own = thread.process().credentials;
+  for (size_t word = 0; word < words; ++word) {
     const __user_cap_data_struct sets = TRY((wanted + word).read());
-    if (((sets.effective | sets.permitted | sets.inheritable) & ~capabilities_of(thread.process(), word)) != 0) {
+    if (((sets.effective | sets.permitted | sets.inheritable) & ~capabilities_of(own, word).permitted) != 0) {
       return Errno{EPERM};
     }
   }
+  own.raised_to_set_ids = !own.privileged() && (TRY(wanted.read()).effective & kSettingIds) == kSettingIds;
   return 0;
 }
 

@@ -132,6 +132,7 @@ void take_identity(Thread& thread, const Image& image) {
   process.environment = image.program.environment;
   process.credentials.saved_uid = process.credentials.effective_uid;
   process.credentials.saved_gid = process.credentials.effective_gid;
+  process.credentials.keeps_permitted = process.credentials.raised_to_set_ids = false;
   process.settings.keeps_capabilities = false;
   process.settings.dumpable = true;
   process.exit_signal = SIGCHLD;

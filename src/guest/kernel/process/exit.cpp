@@ -10,6 +10,7 @@
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/process/process_syscalls.h"
 #include "guest/kernel/signals/signals.h"
+#include "guest/kernel/sysv/message_queues.h"
 #include "guest/kernel/sysv/semaphores.h"
 #include "guest/kernel/sysv/shared_segments.h"
 #include "guest/kernel/time/process_timers.h"
@@ -148,6 +149,7 @@ void release_parent(Process& process) {
 }
 
 void destroy_all_processes(Kernel& kernel) {
+  kernel.message_queues() = {};
   kernel.semaphore_sets() = {};
   kernel.shared_segments() = {};
   ProcessTable& processes = kernel.processes();

@@ -4,6 +4,8 @@
 
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/syscall_groups.h"
+#include "guest/kernel/sysv/listing.h"
+#include "guest/kernel/sysv/message_queues.h"
 #include "guest/kernel/sysv/permissions.h"
 #include "guest/kernel/sysv/semaphores.h"
 #include "guest/kernel/sysv/shared_segments.h"
@@ -15,6 +17,11 @@ namespace {
 constexpr size_t kMaxSets = 32000;
 constexpr size_t kMaxSetSize = 32000;
 constexpr size_t kMaxOperations = 500;
+constexpr seminfo kLimits{.semmni = kMaxSets,
+                          .semmns = kMaxSets * kMaxSetSize,
+                          .semmsl = kMaxSetSize,
+                          .semopm = kMaxOperations,
+                          .semvmx = SemaphoreSet::kMaxValue};
 
 Result<SemaphoreSet*> find_set(Thread& thread, int id, int access) {
   auto& by_id = thread.kernel().semaphore_sets().by_id;
@@ -157,8 +164,12 @@ SyscallResult sys_semctl(Thread& thread, int id, uint32_t index, int command, ui
       return read_one(*TRY(find_set(thread, id, kIpcRead)), index, command);
     case GETALL:
       return read_all(*TRY(find_set(thread, id, kIpcRead)), {argument});
+    case IPC_INFO:
+    case SEM_INFO:
+      return report_info(thread.kernel().semaphore_sets().by_id, argument, kLimits);
     case IPC_STAT:
-      return UserPtr<semid_ds>{argument}.write(TRY(find_set(thread, id, kIpcRead))->status);
+    case SEM_STAT:
+      return report_status(id, command, argument, TRY(find_set(thread, id, kIpcRead))->status);
     case SETVAL:
       return set_values(*TRY(find_set(thread, id, kIpcWrite)), index, {static_cast<int>(argument)}, pid);
     case SETALL:
@@ -174,6 +185,7 @@ SyscallResult sys_semctl(Thread& thread, int id, uint32_t index, int command, ui
 }  // namespace
 
 void add_sysv_syscalls(SyscallTable& table) {
+  add_message_queue_syscalls(table);
   add_shared_segment_syscalls(table);
   table.add<sys_semget>(SYS_semget);
   table.add<sys_semop>(SYS_semop);

@@ -9,6 +9,7 @@
 
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/file_system.h"
+#include "guest/kernel/sysv/listing.h"
 #include "guest/kernel/sysv/permissions.h"
 #include "guest/machine/address_space.h"
 
@@ -19,6 +20,8 @@ using machine::Region;
 using Segment = SharedSegments::Segment;
 
 constexpr size_t kMostSegments = 4096;
+constexpr shminfo kLimits{machine::kGuestRamBytes, 1, kMostSegments, kMostSegments,
+                          machine::kGuestRamBytes / machine::kPageSize};
 
 time_t seconds_now(Thread& thread) { return thread.kernel().realtime() / 1s; }
 
@@ -142,12 +145,21 @@ SyscallResult change_segment(Thread& thread, Segment& segment, int command, User
 }
 
 SyscallResult sys_shmctl(Thread& thread, int id, int command, UserPtr<shmid_ds> status) {
+  const auto& by_id = live_segments(thread.kernel()).by_id;
+  if (command == IPC_INFO) {
+    return report_info(by_id, status.address, kLimits);
+  }
+  if (command == SHM_INFO) {
+    // As words, since `shm_info` has padding. The first counts the segments.
+    return report_info(by_id, status.address, std::array<uint64_t, 6>{by_id.size()});
+  }
   Segment& segment = *TRY(find_segment(thread, id));
   switch (command) {
     case IPC_STAT:
+    case SHM_STAT:
       TRY(check_access(segment.status.shm_perm, thread.process().credentials, kIpcRead));
       segment.status.shm_nattch = count_attachments(thread.kernel(), segment);
-      return status.write(segment.status);
+      return report_status(id, command, status.address, segment.status);
     case IPC_SET:
     case IPC_RMID:
     case SHM_LOCK:

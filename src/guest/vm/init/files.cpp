@@ -8,7 +8,7 @@
 #include <filesystem>
 
 #include "base/file_descriptor.h"
-#include "guest/kernel/files/system/standard_files.h"
+#include "guest/kernel/files/standard_files.h"
 #include "guest/vm/init/init.h"
 
 namespace simclock::vm {

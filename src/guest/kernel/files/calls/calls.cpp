@@ -12,6 +12,7 @@ void add_file_syscalls(SyscallTable& table) {
   add_extended_attribute_calls(table);
   add_inotify_calls(table);
   add_lock_calls(table);
+  add_message_queue_calls(table);
   add_name_calls(table);
   add_open_calls(table);
   add_status_calls(table);

@@ -22,6 +22,7 @@ void add_descriptor_calls(SyscallTable& table);
 void add_extended_attribute_calls(SyscallTable& table);
 void add_inotify_calls(SyscallTable& table);
 void add_lock_calls(SyscallTable& table);
+void add_message_queue_calls(SyscallTable& table);
 void add_name_calls(SyscallTable& table);
 void add_open_calls(SyscallTable& table);
 void add_status_calls(SyscallTable& table);

@@ -28,6 +28,8 @@ class HostPath {
   static HostPath bundle() { return {true, ""}; }
   [[nodiscard]] HostPath operator/(std::string_view name) const;
   [[nodiscard]] bool bundled() const { return bundled_; }
+  // Within the host's tree or the bundle.
+  [[nodiscard]] const std::string& text() const { return path_; }
 
   struct Facts {
     uint32_t mode = 0;

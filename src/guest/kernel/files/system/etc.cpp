@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "guest/kernel/core/kernel.h"
-#include "guest/kernel/files/system/standard_files.h"
+#include "guest/kernel/files/standard_files.h"
 #include "guest/kernel/files/system/text.h"
 #include "guest/kernel/files/tree/special_nodes.h"
 #include "guest/kernel/files/tree/volume.h"
@@ -37,6 +37,7 @@ constexpr OwnFile kOwnFiles[] = {
     {"hosts", hosts},
     {"machine-id", machine_id},
     {"passwd", [](Kernel&) { return passwd_text(); }},
+    {"shadow", [](Kernel&) { return shadow_text(); }},
     {"group", [](Kernel&) { return group_text(); }},
     {"localtime", [](Kernel&) { return localtime_text(); }},
     {.name = "timezone", .text = "Etc/UTC\n"},
@@ -46,7 +47,6 @@ constexpr OwnFile kOwnFiles[] = {
      .text = "passwd: files\ngroup: files\nshadow: files\nhosts: files dns\nnetworks: files\nprotocols: files\n"
              "services: files\nethers: files\nrpc: files\n"},
     {.name = "mtab", .link = "/proc/self/mounts"},
-    {"shadow"},
     {"gshadow"},
     {"fstab"},
     {"gai.conf"},

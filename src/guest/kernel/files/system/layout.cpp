@@ -1,11 +1,11 @@
 #include "guest/kernel/files/system/layout.h"
 
 #include "guest/kernel/core/kernel.h"
+#include "guest/kernel/files/standard_files.h"
 #include "guest/kernel/files/storage/host_io.h"
 #include "guest/kernel/files/system/devices.h"
 #include "guest/kernel/files/system/etc.h"
 #include "guest/kernel/files/system/proc.h"
-#include "guest/kernel/files/system/standard_files.h"
 #include "guest/kernel/files/system/tables.h"
 #include "guest/kernel/files/tree/volume.h"
 
@@ -98,7 +98,8 @@ Layout::Layout(Volume& volume) {
   put_folder_at<TableDirectory>(volume, "/sys", {Mount::kSys, 0555}, sys_table());
   null_device_ = *put_folder_at<DeviceDirectory>(volume, "/dev", {Mount::kDevices})->entry("null");
   put_folder_at(volume, "/dev/pts", {Mount::kDevices});
-  memory_mounts_ = {put_folder_at(volume, "/dev/shm", {Mount::kSharedMemory, kSharedFolder}),
+  memory_mounts_ = {put_folder_at(volume, "/dev/mqueue", {Mount::kDevices, kSharedFolder}),
+                    put_folder_at(volume, "/dev/shm", {Mount::kSharedMemory, kSharedFolder}),
                     put_folder_at<RunDirectory>(volume, "/run", {Mount::kRun})};
   put_folder_at(volume, "/tmp", {.permissions = kSharedFolder});
   put_folder_at(volume, "/var/tmp", {.permissions = kSharedFolder});

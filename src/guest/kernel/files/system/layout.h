@@ -19,7 +19,7 @@ class Layout {
  private:
   std::shared_ptr<StoredDirectory> working_folder_;
   std::shared_ptr<Node> null_device_;
-  std::array<std::shared_ptr<StoredDirectory>, 2> memory_mounts_;
+  std::array<std::shared_ptr<StoredDirectory>, 3> memory_mounts_;
 };
 
 }  // namespace simclock::kernel

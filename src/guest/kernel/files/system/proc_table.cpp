@@ -127,6 +127,7 @@ constexpr TableEntry kTable[] = {
     {"sys/kernel/random/uuid", fresh_uuid},
     {"sys/kernel/threads-max", "65536\n"},
     {"sys/kernel/version", version_line},
+    {"sys/kernel/yama/ptrace_scope", "3\n"},  // No process may read another's memory. Open MPI asks.
     {"sys/net/core/rmem_default", "212992\n"},
     {"sys/net/core/rmem_max", "4194304\n"},
     {"sys/net/core/somaxconn", "4096\n"},

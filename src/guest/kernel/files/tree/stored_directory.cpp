@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "guest/kernel/files/standard_files.h"
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/files/tree/special_nodes.h"
 #include "guest/kernel/files/tree/volume.h"
@@ -119,9 +120,7 @@ Result<std::shared_ptr<Node>> load_host_node(const Directory& folder, std::strin
   const HostPath::Facts facts = TRY(path.facts());
   NodeInfo info = folder.info_for(name, facts.mode);
   info.open_to_all = true;
-  if (path.bundled()) {
-    info.attributes.uid = info.attributes.gid = folder.volume().user();
-  }
+  info.attributes.uid = info.attributes.gid = path.bundled() ? folder.volume().user() : usual_owner(path.text());
   if (S_ISDIR(facts.mode)) {
     return std::make_shared<HostDirectory>(info, std::move(path));
   }

@@ -1,0 +1,93 @@
+#include "guest/kernel/files/standard_files.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+#include "scenario/scenario.h"
+
+namespace simclock::kernel {
+namespace {
+
+struct Account {
+  const char* name;
+  uint32_t id;  // Of the user, and of a group of the same name.
+  const char* home;
+  std::string_view folder;  // What its folders in /run, /var/lib and the like are called.
+  const char* shell = "/usr/sbin/nologin";
+};
+
+// The host numbers its service accounts in the order in which packages came, so guests get a fixed set.
+constexpr Account kAccounts[] = {
+    {"root", 0, "/root", "", "/bin/bash"},
+    {"daemon", 1, "/usr/sbin"},
+    {"bin", 2, "/bin"},
+    {"sys", 3, "/dev"},
+    {"proxy", 13, "/bin", "squid"},
+    {"www-data", 33, "/var/www"},
+    {"postgres", 101, "/var/lib/postgresql", "postgresql", "/bin/bash"},
+    {"redis", 102, "/var/lib/redis", "redis"},
+    {"memcache", 103, "/nonexistent", "memcached"},
+    {"etcd", 104, "/var/lib/etcd", "etcd"},
+    {"zookeeper", 105, "/var/lib/zookeeper", "zookeeper"},
+    {"mysql", 106, "/nonexistent", "mysql"},
+    {"haproxy", 107, "/var/lib/haproxy"},
+    {"sshd", 108, "/run/sshd"},
+    {"rabbitmq", 109, "/var/lib/rabbitmq", "rabbitmq"},
+    {"mosquitto", 110, "/var/lib/mosquitto", "mosquitto"},
+    {"bind", 111, "/var/cache/bind", "bind"},
+    {"dnsmasq", 112, "/var/lib/misc"},
+    {"_chrony", 113, "/var/lib/chrony", "chrony"},
+    {"prometheus", 114, "/var/lib/prometheus", "prometheus"},
+    {"influxdb", 115, "/var/lib/influxdb", "influxdb"},
+    {"guest", 1000, scenario::kWorkingFolder, "", "/bin/bash"},
+    {"nobody", 65534, "/nonexistent"},
+};
+
+constexpr std::string_view kServiceFolders[] = {"/etc", "/run", "/var/cache", "/var/lib", "/var/log"};
+
+}  // namespace
+
+std::string passwd_text() {
+  std::string text;
+  for (const Account& user : kAccounts) {
+    text += fmt::format("{}:x:{}:{}:{}:{}:{}\n", user.name, user.id, user.id, user.name, user.home, user.shell);
+  }
+  return text;
+}
+
+// No account has a password, but su and sshd refuse one that is not listed here.
+std::string shadow_text() {
+  std::string text;
+  for (const Account& user : kAccounts) {
+    text += fmt::format("{}:*:::::::\n", user.name);
+  }
+  return text;
+}
+
+uint32_t usual_owner(std::string_view path) {
+  for (const std::string_view parent : kServiceFolders) {
+    if (path.starts_with(parent) && path.substr(parent.size()).starts_with('/')) {
+      const std::string_view below = path.substr(parent.size() + 1);
+      const Account* owner = std::ranges::find(kAccounts, below.substr(0, below.find('/')), &Account::folder);
+      return owner != std::end(kAccounts) ? owner->id : 0;
+    }
+  }
+  return 0;
+}
+
+std::string group_text() {
+  std::string text;
+  for (const Account& user : kAccounts) {
+    text += fmt::format("{}:x:{}:\n", user.id == 65534 ? "nogroup" : user.name, user.id);
+  }
+  return text + "adm:x:4:\ntty:x:5:\nusers:x:100:\n";
+}
+
+// A zone file (RFC 8536) with no transitions, so that it does not depend on the host having tzdata.
+std::string localtime_text() {
+  using namespace std::string_literals;
+  const std::string block = "TZif2"s + std::string(31, '\0') + "\0\0\0\1\0\0\0\4"s + std::string(6, '\0') + "UTC\0"s;
+  return block + block + "\nUTC0\n";
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,25 @@
+#pragma once
+
+// The parts of /etc and /run that every guest has, VMs included.
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace simclock::kernel {
+
+std::string passwd_text();
+std::string shadow_text();
+std::string group_text();
+std::string localtime_text();
+
+// Who has a path of the host's: root, or a server's account for its own folders, such as /var/lib/postgresql.
+uint32_t usual_owner(std::string_view path);
+
+// What Debian makes in /run at boot for common servers.
+inline constexpr std::array<std::string_view, 12> kRunFolders{"apache2",   "haproxy",    "lock",  "memcached",
+                                                              "mosquitto", "mysqld",     "named", "php",
+                                                              "rabbitmq",  "postgresql", "redis", "sshd"};
+
+}  // namespace simclock::kernel

@@ -1,0 +1,161 @@
+#include "guest/kernel/sysv/message_queues.h"
+
+#include <sys/syscall.h>
+
+#include <algorithm>
+
+#include "guest/kernel/core/thread.h"
+#include "guest/kernel/sysv/listing.h"
+#include "guest/kernel/sysv/permissions.h"
+
+namespace simclock::kernel {
+namespace {
+
+using Message = MessageQueues::Message;
+using Queue = MessageQueues::Queue;
+
+// Linux's defaults.
+constexpr int kMostQueues = 32000;
+constexpr int kLongestMessage = 8192;
+constexpr int kQueueBytes = 16384;
+
+Result<Queue*> find_queue(Thread& thread, int id, int access) {
+  auto& by_id = thread.kernel().message_queues().by_id;
+  const auto found = by_id.find(id);
+  if (found == by_id.end()) {
+    return Errno{thread.call.retried ? EIDRM : EINVAL};
+  }
+  TRY(check_access(found->second.status.msg_perm, thread.process().credentials, access));
+  return &found->second;
+}
+
+SyscallResult create_queue(Thread& thread, key_t key, int flags) {
+  MessageQueues& queues = thread.kernel().message_queues();
+  if (queues.by_id.size() >= kMostQueues) {
+    return Errno{ENOSPC};
+  }
+  msqid_ds& status = queues.by_id[queues.next_id].status;
+  set_up_permissions(status.msg_perm, thread.process().credentials, key, flags);
+  status.msg_qbytes = kQueueBytes;
+  status.msg_ctime = thread.kernel().realtime() / 1s;
+  return queues.next_id++;
+}
+
+SyscallResult sys_msgget(Thread& thread, key_t key, int flags) {
+  const auto& by_id = thread.kernel().message_queues().by_id;
+  const auto found =
+      std::ranges::find(by_id, key, [](const auto& entry) { return entry.second.status.msg_perm.__key; });
+  if (key == IPC_PRIVATE || found == by_id.end()) {
+    return key == IPC_PRIVATE || (flags & IPC_CREAT) != 0 ? create_queue(thread, key, flags) : Errno{ENOENT};
+  }
+  TRY(check_reopening(found->second.status.msg_perm, thread.process().credentials, flags));
+  return found->first;
+}
+
+SyscallResult wait_for_change(Thread& thread, Queue& queue) {
+  thread.wait_on(queue.changes);
+  return thread.block(OnSignal::kInterrupt);
+}
+
+// A message is its type, and then its text.
+SyscallResult sys_msgsnd(Thread& thread, int id, UserPtr<int64_t> buffer, size_t size, int flags) {
+  const int64_t type = TRY(buffer.read());
+  if (size > kLongestMessage || type < 1) {
+    return Errno{EINVAL};
+  }
+  Queue& queue = *TRY(find_queue(thread, id, kIpcWrite));
+  msqid_ds& status = queue.status;
+  if (status.msg_cbytes + size > status.msg_qbytes || status.msg_qnum >= status.msg_qbytes) {
+    return (flags & IPC_NOWAIT) != 0 ? Errno{EAGAIN} : wait_for_change(thread, queue);
+  }
+  Bytes text(size);
+  TRY(machine::copy_from_user(text, (buffer + 1).address));
+  queue.messages.push_back({type, std::move(text)});
+  status.msg_cbytes += size;
+  ++status.msg_qnum;
+  status.msg_lspid = thread.process().pid;
+  status.msg_stime = thread.kernel().realtime() / 1s;
+  queue.changes.notify();
+  return 0;
+}
+
+// Type 0 asks for the first, and a negative one for the lowest up to its magnitude.
+std::deque<Message>::iterator choose_message(std::deque<Message>& messages, int64_t type, bool except) {
+  if (type < 0) {
+    const auto lowest = std::ranges::min_element(messages, {}, &Message::type);
+    return lowest != messages.end() && -lowest->type >= type ? lowest : messages.end();
+  }
+  return std::ranges::find_if(messages,
+                              [&](const Message& held) { return type == 0 || (held.type == type) != except; });
+}
+
+SyscallResult sys_msgrcv(Thread& thread, int id, UserPtr<int64_t> buffer, int64_t room, int64_t type, int flags) {
+  if (room < 0 || (flags & MSG_COPY) != 0) {
+    return Errno{room < 0 ? EINVAL : ENOSYS};
+  }
+  Queue& queue = *TRY(find_queue(thread, id, kIpcRead));
+  const auto chosen = choose_message(queue.messages, type, (flags & MSG_EXCEPT) != 0);
+  if (chosen == queue.messages.end()) {
+    return (flags & IPC_NOWAIT) != 0 ? Errno{ENOMSG} : wait_for_change(thread, queue);
+  }
+  if (std::ssize(chosen->text) > room && (flags & MSG_NOERROR) == 0) {
+    return Errno{E2BIG};
+  }
+  const int64_t size = std::min<int64_t>(room, std::ssize(chosen->text));
+  TRY(buffer.write(chosen->type));
+  TRY(machine::copy_to_user((buffer + 1).address, ByteView(chosen->text).first(size)));
+  queue.status.msg_cbytes -= chosen->text.size();
+  --queue.status.msg_qnum;
+  queue.status.msg_lrpid = thread.process().pid;
+  queue.status.msg_rtime = thread.kernel().realtime() / 1s;
+  queue.messages.erase(chosen);
+  queue.changes.notify();
+  return size;
+}
+
+Status change_queue(Thread& thread, int id, int command, UserPtr<msqid_ds> status) {
+  Queue& queue = *TRY(find_queue(thread, id, 0));
+  TRY(check_ownership(queue.status.msg_perm, thread.process().credentials));
+  queue.changes.notify();
+  if (command == IPC_RMID) {
+    thread.kernel().message_queues().by_id.erase(id);
+    return {};
+  }
+  const msqid_ds wanted = TRY(status.read());
+  if (wanted.msg_qbytes > kQueueBytes && !thread.process().credentials.privileged()) {
+    return Errno{EPERM};
+  }
+  change_permissions(queue.status.msg_perm, wanted.msg_perm);
+  queue.status.msg_qbytes = wanted.msg_qbytes;
+  queue.status.msg_ctime = thread.kernel().realtime() / 1s;
+  return {};
+}
+
+SyscallResult sys_msgctl(Thread& thread, int id, int command, UserPtr<msqid_ds> status) {
+  switch (command) {
+    case IPC_INFO:
+    case MSG_INFO:
+      // As words, since `msginfo` ends in padding.
+      return report_info(thread.kernel().message_queues().by_id, status.address,
+                         std::array<int, 8>{0, 0, kLongestMessage, kQueueBytes, kMostQueues});
+    case IPC_STAT:
+    case MSG_STAT:
+      return report_status(id, command, status.address, TRY(find_queue(thread, id, kIpcRead))->status);
+    case IPC_SET:
+    case IPC_RMID:
+      return change_queue(thread, id, command, status);
+    default:
+      return Errno{EINVAL};
+  }
+}
+
+}  // namespace
+
+void add_message_queue_syscalls(SyscallTable& table) {
+  table.add<sys_msgget>(SYS_msgget);
+  table.add<sys_msgsnd>(SYS_msgsnd);
+  table.add<sys_msgrcv>(SYS_msgrcv);
+  table.add<sys_msgctl>(SYS_msgctl);
+}
+
+}  // namespace simclock::kernel
