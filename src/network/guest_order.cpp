@@ -22,7 +22,7 @@ std::vector<Join> neighbouring_guests(const scenario::Scenario& scenario) {
   for (const auto& change : scenario.network.changes) {
     latencies[change.link] = std::min(latencies[change.link], scenario.network.specs[change.spec].latency);
   }
-  const RouterGraph graph(scenario.network, latencies);
+  const RouterGraph graph(scenario.network.routers.size(), scenario.network.links, latencies);
   std::vector<RouterGraph::Origin> origins;
   for (const auto& guest : scenario.guests) {
     origins.push_back({guest.router, guest.access.latency});

@@ -13,6 +13,15 @@ LinkHistory::LinkHistory(const scenario::Scenario& scenario) : scenario_(scenari
   for (const auto& change : scenario.network.changes) {
     changes_[change.link].push_back(change);
   }
+  for (PortId port = numbering_.uplink(0); port < numbering_.count(); ++port) {
+    const scenario::LinkSpec& spec = numbering_.spec(port);
+    const bool as_before = !access_specs_.empty() && spec == *access_specs_.back();
+    access_specs_.push_back(as_before ? access_specs_.back() : &spec);
+  }
+}
+
+const scenario::LinkSpec& LinkHistory::first_spec(PortId port) const {
+  return numbering_.is_access(port) ? *access_specs_[port - numbering_.uplink(0)] : numbering_.spec(port);
 }
 
 std::span<const scenario::LinkChange> LinkHistory::changes(PortId port) const {

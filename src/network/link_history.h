@@ -13,6 +13,8 @@ class LinkHistory {
  public:
   explicit LinkHistory(const scenario::Scenario& scenario);
 
+  // Guests with the same access link share one copy, so that it stays in the cache.
+  [[nodiscard]] const scenario::LinkSpec& first_spec(PortId port) const;
   // In time order.
   [[nodiscard]] std::span<const scenario::LinkChange> changes(PortId port) const;
 
@@ -22,6 +24,7 @@ class LinkHistory {
  private:
   const scenario::Scenario& scenario_;
   PortNumbering numbering_;
+  std::vector<const scenario::LinkSpec*> access_specs_;
   std::unordered_map<scenario::LinkId, std::vector<scenario::LinkChange>> changes_;
 };
 

@@ -24,14 +24,15 @@ void mark_congestion(MutableByteView packet) {
 Port::Port(const scenario::Scenario& scenario, const LinkHistory& history, PortId id) {
   const PortNumbering numbering(scenario);
   const auto changes = history.changes(id);
-  spec_ = &numbering.spec(id);
-  plain_ = changes.empty() && spec_->loss == 0 && spec_->jitter == 0ns && !spec_->down &&
-           !(spec_->ecn && spec_->ecn->amount == 0);
-  if (!plain_) {
+  const scenario::LinkSpec& spec = history.first_spec(id);
+  if (changes.empty() && spec.loss == 0 && spec.jitter == 0ns && !spec.down && !(spec.ecn && spec.ecn->amount == 0)) {
+    plain_spec_ = &spec;
+  } else {
     // Parallel links share their names, so those between routers add their number.
     const std::string name = numbering.far_name(id ^ 1) + ">" + numbering.far_name(id) +
                              (numbering.is_access(id) ? "" : "#" + std::to_string(id / 2));
     extras().random = Random(scenario.seed, name);
+    extras_->spec = &spec;
     extras_->changes = changes;
     extras_->specs = &scenario.network.specs;
   }
@@ -41,7 +42,7 @@ Port::Outcome Port::send_slowly(Instant now, MutableByteView packet) {
   Extras& queue = extras();
   const Instant start = std::max(now, busy_until_);
   follow_changes(start);
-  if (spec_->down) {
+  if (spec().down) {
     return {.fate = Fate::kLinkDown};
   }
   while (!queue.waiting.empty() && queue.waiting.front().first <= now) {
@@ -49,32 +50,32 @@ Port::Outcome Port::send_slowly(Instant now, MutableByteView packet) {
     queue.waiting.pop_front();
   }
   const bool waits = start > now;
-  if (waits && backlog_in(spec_->queue) + (spec_->queue.in_packets ? 1 : packet.size()) > spec_->queue.amount) {
+  if (waits && backlog_in(spec().queue) + (spec().queue.in_packets ? 1 : packet.size()) > spec().queue.amount) {
     return {.fate = Fate::kQueueFull, .queued_bytes = static_cast<uint32_t>(queue.waiting_bytes)};
   }
-  if (spec_->ecn && backlog_in(*spec_->ecn) >= spec_->ecn->amount) {
+  if (spec().ecn && backlog_in(*spec().ecn) >= spec().ecn->amount) {
     mark_congestion(packet);
   }
   if (waits) {
     queue.waiting.emplace_back(start, packet.size());
     queue.waiting_bytes += packet.size();
   }
-  busy_until_ = start + link_time(spec_->bandwidth, packet.size());
+  busy_until_ = start + link_time(spec().bandwidth, packet.size());
   Outcome outcome = propagate(busy_until_);
   outcome.queued_bytes = static_cast<uint32_t>(queue.waiting_bytes);
   return outcome;
 }
 
 Port::Outcome Port::propagate(Instant departed) {
-  Instant arrival = departed + spec_->latency;
-  if (plain_) {
+  Instant arrival = departed + spec().latency;
+  if (is_plain()) {
     return {arrival};
   }
-  if (spec_->loss > 0 && extras_->random.chance(spec_->loss)) {
+  if (spec().loss > 0 && extras_->random.chance(spec().loss)) {
     return {.fate = Fate::kLoss};
   }
-  if (spec_->jitter > 0ns) {
-    arrival += Duration{extras_->random.below(spec_->jitter.count() + 1)};
+  if (spec().jitter > 0ns) {
+    arrival += Duration{extras_->random.below(spec().jitter.count() + 1)};
   }
   // A link never reorders, whatever its jitter or a drop in its latency.
   extras_->last_arrival = std::max(arrival, extras_->last_arrival + 1ns);
@@ -84,7 +85,7 @@ Port::Outcome Port::propagate(Instant departed) {
 void Port::follow_changes(Instant until) {
   auto& changes = extras_->changes;
   for (; !changes.empty() && changes.front().at <= until; changes = changes.subspan(1)) {
-    spec_ = &(*extras_->specs)[changes.front().spec];
+    extras_->spec = &(*extras_->specs)[changes.front().spec];
   }
 }
 

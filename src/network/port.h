@@ -34,9 +34,9 @@ class Port {
 
   // `now` never decreases. Marks the packet if the queue is past its ECN threshold.
   Outcome send(Instant now, MutableByteView packet) {
-    if (now >= busy_until_ && plain_) [[likely]] {
-      busy_until_ = now + link_time(spec_->bandwidth, packet.size());
-      return {busy_until_ + spec_->latency};
+    if (now >= busy_until_ && is_plain()) [[likely]] {
+      busy_until_ = now + link_time(plain_spec_->bandwidth, packet.size());
+      return {busy_until_ + plain_spec_->latency};
     }
     return send_slowly(now, packet);
   }
@@ -45,7 +45,7 @@ class Port {
   Outcome propagate(Instant departed);
 
   // Whether it differs from a new port for packets that come at `earliest` or later.
-  [[nodiscard]] bool worth_saving(Instant earliest) const { return !plain_ || busy_until_ > earliest; }
+  [[nodiscard]] bool worth_saving(Instant earliest) const { return !is_plain() || busy_until_ > earliest; }
   [[nodiscard]] PortState save(PortId id) const;
   void restore(const PortState& state);
 
@@ -56,19 +56,22 @@ class Port {
     uint64_t waiting_bytes = 0;
     Instant last_arrival;
     Random random;
+    const scenario::LinkSpec* spec = nullptr;
     std::span<const scenario::LinkChange> changes;  // Still to come.
     const std::vector<scenario::LinkSpec>* specs = nullptr;
   };
 
+  // Always up and the same, with no loss, no jitter and no marking of an empty queue.
+  [[nodiscard]] bool is_plain() const { return plain_spec_ != nullptr; }
+  [[nodiscard]] const scenario::LinkSpec& spec() const { return is_plain() ? *plain_spec_ : *extras_->spec; }
   Outcome send_slowly(Instant now, MutableByteView packet);
   void follow_changes(Instant until);
   [[nodiscard]] uint64_t backlog_in(const scenario::QueueSize& unit) const;
   Extras& extras();
 
   Instant busy_until_;
-  const scenario::LinkSpec* spec_;
+  const scenario::LinkSpec* plain_spec_ = nullptr;
   std::unique_ptr<Extras> extras_;
-  bool plain_;  // Always up and the same, with no loss, no jitter and no marking of an empty queue.
 };
 
 }  // namespace simclock::network

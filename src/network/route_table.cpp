@@ -1,156 +1,152 @@
 #include "network/route_table.h"
 
-#include <future>
-#include <map>
-#include <thread>
+#include <tuple>
 #include <utility>
 
-#include "network/router_graph.h"
+#include "base/parallel.h"
+#include "network/routing/block_search.h"
 
 namespace simclock::network {
 namespace {
 
+using Entry = RouteTable::Entry;
 using scenario::RouterId;
-using Choices = std::vector<PortId>;
 
-struct Stretch {
-  Rank first;
-  Choices ports;
+constexpr size_t kLinksWorthAThread = 500'000;  // Links times destinations.
+constexpr size_t kRoutersWorthAThread = 2'000;
+
+// Part of a block's stretches.
+struct Search {
+  const Block* block;
+  size_t first;
+  size_t end;
+  BlockRoutes found;
 };
-using Stretches = std::vector<Stretch>;
 
-void extend(Stretches& stretches, Rank first, const Choices& ports) {
-  if (!stretches.empty() && stretches.back().first == first) {
-    stretches.pop_back();
+std::vector<Search> search_blocks(const std::vector<Block>& blocks, Rank guest_count) {
+  std::vector<Search> searches;
+  size_t all_work = 0;
+  for (const Block& block : blocks) {
+    const size_t stretches = block.stretches.size();
+    const size_t work = stretches * (block.links.size() + block.steps.size());
+    const size_t parts = std::min({1 + work / kLinksWorthAThread, stretches, core_count()});
+    for (size_t part = 0; part < parts; ++part) {
+      searches.push_back({&block, stretches * part / parts, stretches * (part + 1) / parts});
+    }
+    all_work += work;
   }
-  if (stretches.empty() ? !ports.empty() : stretches.back().ports != ports) {
-    stretches.push_back({first, ports});
+  in_parallel(searches.size(), all_work / kLinksWorthAThread, [&](size_t index) {
+    Search& search = searches[index];
+    search.found = search_block(*search.block, search.first, search.end, guest_count);
+  });
+  return searches;
+}
+
+// One search's patches for one router, and how to put them in the whole network's numbering.
+struct Finding {
+  std::vector<Patch> patches;
+  const Block* block;
+  const std::vector<Choices>* set_names;
+};
+
+PortId port_id(const Block& block, PortId port) { return 2 * block.link_ids[port / 2] + port % 2; }
+
+std::vector<Choices> name_sets(const Search& search, ChoiceSets& sets) {
+  std::vector<Choices> names;
+  std::vector<PortId> ports;
+  for (Choices set = ChoiceSets::kNone; names.size() < search.found.sets.count(); ++set) {
+    ports.clear();
+    for (const PortId port : search.found.sets.ports(set)) {
+      ports.push_back(port_id(*search.block, port));
+    }
+    names.push_back(sets.name(ports));
+  }
+  return names;
+}
+
+void add_patches(const Finding& finding, std::vector<Patch>& patches) {
+  for (Patch patch : finding.patches) {
+    patch.choices = ChoiceSets::is_one_port(patch.choices) ? port_id(*finding.block, patch.choices)
+                                                           : (*finding.set_names)[patch.choices - ChoiceSets::kNone];
+    patches.push_back(patch);
   }
 }
 
-// Finds every router's stretches for a run of destinations.
-class RouteFinder {
- public:
-  RouteFinder(const scenario::Scenario& scenario, const GuestOrder& order, const RouterGraph& graph)
-      : scenario_(scenario),
-        order_(order),
-        graph_(graph),
-        stretches_(graph.size()),
-        visited_for_(graph.size(), kNone) {}
-
-  std::vector<Stretches> find(Rank first, Rank end) && {
-    for (Rank rank = first; rank < end; ++rank) {
-      add_destination(rank);
+// The patches are in order, and do not overlap.
+std::vector<Entry> patched(std::span<const Entry> old, std::span<const Patch> patches) {
+  const Entry last = old.back();
+  std::vector<Entry> entries;
+  const auto add = [&](Rank first, Choices choices) {
+    if (entries.empty() || entries.back().choices != choices) {
+      entries.push_back({first, choices});
     }
-    for (const RouterId router : on_route_) {
-      extend(stretches_[router], end, {});
+  };
+  Rank done = 0;
+  const auto keep_until = [&](Rank end) {
+    while (done < end) {
+      old = holding_from(old, done);
+      add(done, old[0].choices);
+      done = old[1].first;
     }
-    return std::move(stretches_);
+  };
+  for (const Patch& patch : patches) {
+    keep_until(patch.first);
+    add(patch.first, patch.choices);
+    done = patch.end;
   }
+  keep_until(last.first);
+  entries.push_back(last);
+  entries.shrink_to_fit();
+  return entries;
+}
 
- private:
-  static constexpr Rank kNone = ~Rank{0};
-
-  void add_destination(Rank rank) {
-    const GuestId guest = order_.guests[rank];
-    const RouterId last_router = scenario_.guests[guest].router;
-    const Choices downlink = {PortNumbering(scenario_).downlink(guest)};
-    if (!on_route_.empty() && on_route_.front() == last_router) {
-      // The same routes as for the guest before, but for the last hop.
-      extend(stretches_[last_router], rank, downlink);
-      return;
-    }
-    const std::vector<RouterId> before = std::exchange(on_route_, {});
-    visit(last_router, rank);
-    extend(stretches_[last_router], rank, downlink);
-    follow_routes_to(last_router, rank);
-    for (const RouterId router : before) {
-      if (visited_for_[router] != rank) {
-        extend(stretches_[router], rank, {});
-      }
-    }
+std::vector<RouteTable::Version> versions_from(std::vector<Patch>& patches, Rank guest_count) {
+  if (patches.empty()) {
+    return {};
   }
-
-  void follow_routes_to(RouterId last_router, Rank rank) {
-    const RouterGraph::Origin origin{last_router, 0ns};
-    const auto reach = graph_.reach_from({&origin, 1});
-    for (const auto& source : scenario_.guests) {
-      visit(source.router, rank);
-    }
-    Choices choices;
-    for (size_t next = 1; next < on_route_.size(); ++next) {
-      const RouterId router = on_route_[next];
-      choices.clear();
-      for (const auto& edge : graph_.edges(router)) {
-        if (reach[edge.to].distance + edge.cost == reach[router].distance) {
-          choices.push_back(edge.port);
-          visit(edge.to, rank);
-        }
-      }
-      extend(stretches_[router], rank, choices);
-    }
+  std::ranges::sort(patches, {}, [](const Patch& patch) { return std::tie(patch.state, patch.first); });
+  std::vector<RouteTable::Version> versions = {{kAllLinksUp, {{0}, {guest_count}}}};
+  for (auto first = patches.begin(); first != patches.end();) {
+    const auto end = std::ranges::upper_bound(patches, first->state, {}, &Patch::state);
+    RouteTable::Version next{first->state, patched(versions.back().entries, {first, end})};
+    (next.first == kAllLinksUp ? versions.back() : versions.emplace_back()) = std::move(next);
+    first = end;
   }
-
-  void visit(RouterId router, Rank rank) {
-    if (std::exchange(visited_for_[router], rank) != rank) {
-      on_route_.push_back(router);
-    }
-  }
-
-  const scenario::Scenario& scenario_;
-  const GuestOrder& order_;
-  const RouterGraph& graph_;
-  std::vector<Stretches> stretches_;
-  std::vector<Rank> visited_for_;
-  std::vector<RouterId> on_route_;  // For the latest destination, its own router first.
-};
-
-// One search of the whole graph for each destination, shared among the cores.
-std::vector<std::vector<Stretches>> find_in_parts(const scenario::Scenario& scenario, const GuestOrder& order,
-                                                  const RouterGraph& graph) {
-  constexpr size_t kRoutersWorthAThread = 100'000;
-  const size_t destinations = order.guests.size();
-  const size_t part_count = std::clamp<size_t>(destinations * graph.size() / kRoutersWorthAThread, 1,
-                                               std::max(std::thread::hardware_concurrency(), 1U));
-  std::vector<std::future<std::vector<Stretches>>> searches;
-  for (size_t part = 0; part < part_count; ++part) {
-    searches.push_back(std::async(part == 0 ? std::launch::deferred : std::launch::async, [&, part] {
-      return RouteFinder(scenario, order, graph)
-          .find(destinations * part / part_count, destinations * (part + 1) / part_count);
-    }));
-  }
-  std::vector<std::vector<Stretches>> parts;
-  parts.reserve(part_count);
-  for (auto& search : searches) {
-    parts.push_back(search.get());
-  }
-  return parts;
+  return versions;
 }
 
 }  // namespace
 
-RouteTable::RouteTable(const scenario::Scenario& scenario, const GuestOrder& order,
-                       const std::vector<Duration>& latencies) {
-  const RouterGraph graph(scenario.network, latencies);
-  const auto parts = find_in_parts(scenario, order, graph);
-  first_entry_.push_back(0);
-  for (RouterId router = 0; router < graph.size(); ++router) {
-    Stretches whole;
-    for (const auto& part : parts) {
-      for (const Stretch& stretch : part[router]) {
-        extend(whole, stretch.first, stretch.ports);
+RouteTable::RouteTable(const scenario::Scenario& scenario, const GuestOrder& order, const LinkStates& states)
+    : versions_(scenario.network.routers.size()) {
+  const Rank guest_count = order.guests.size();
+  const std::vector<Block> blocks = find_blocks(scenario, order, states);
+  std::vector<Search> searches = search_blocks(blocks, guest_count);
+
+  std::vector<std::vector<Choices>> set_names(searches.size());
+  std::vector<std::vector<Finding>> findings(versions_.size());
+  for (size_t index = 0; index < searches.size(); ++index) {
+    Search& search = searches[index];
+    set_names[index] = name_sets(search, sets_);
+    for (RouterId router = 0; router < search.found.patches.size(); ++router) {
+      if (auto& patches = search.found.patches[router]; !patches.empty()) {
+        findings[search.block->router_ids[router]].push_back({std::move(patches), search.block, &set_names[index]});
       }
     }
-    std::map<Choices, uint32_t> stored;
-    for (const Stretch& stretch : whole) {
-      const auto [where, is_new] = stored.try_emplace(stretch.ports, ports_.size());
-      if (is_new) {
-        ports_.insert(ports_.end(), stretch.ports.begin(), stretch.ports.end());
-      }
-      entries_.push_back({stretch.first, where->second, static_cast<uint32_t>(stretch.ports.size())});
-    }
-    first_entry_.push_back(entries_.size());
   }
+  std::vector<std::vector<Patch>> last_hops(versions_.size());
+  for (Rank rank = 0; rank < guest_count; ++rank) {
+    const GuestId guest = order.guests[rank];
+    last_hops[scenario.guests[guest].router].push_back(
+        {kAllLinksUp, rank, rank + 1, PortNumbering(scenario).downlink(guest)});
+  }
+  in_parallel(versions_.size(), versions_.size() / kRoutersWorthAThread, [&](size_t router) {
+    std::vector<Patch> patches = std::move(last_hops[router]);
+    for (const Finding& finding : std::exchange(findings[router], {})) {
+      add_patches(finding, patches);
+    }
+    versions_[router] = versions_from(patches, guest_count);
+  });
 }
 
 }  // namespace simclock::network

@@ -5,54 +5,50 @@
 #include <vector>
 
 #include "base/fields.h"
-#include "base/hash.h"
 #include "network/guest_order.h"
-#include "network/port_id.h"
+#include "network/link_states.h"
+#include "network/routing/choice_sets.h"
 
 namespace simclock::network {
 
-// Least-latency routes for one state of the links. A router has an entry for each stretch of destinations that it
-// treats alike, and only for destinations that some guest's packets cross it to reach.
+// Least-latency routes for every state of the links. A router has a version for each state in which its own choices
+// change. A version has an entry for each stretch of destinations that it treats alike, and choices only for those
+// that some guest's packets cross it to reach.
 class RouteTable {
  public:
-  // Holds from `first` up to the next entry's. A router's last entry has no ports.
+  // Holds from `first` up to the next entry's. A version's first entry is for rank 0, and its last only ends the one
+  // before.
   struct Entry {
     Rank first = 0;
-    uint32_t first_port = 0;
-    uint32_t port_count = 0;
-    SIMCLOCK_FIELDS(first, first_port, port_count)
+    Choices choices = ChoiceSets::kNone;
+    SIMCLOCK_FIELDS(first, choices)
+  };
+  // Holds from `first` up to the next version's. A router on any route has one for the first state.
+  struct Version {
+    StateId first = 0;
+    std::vector<Entry> entries;
+    SIMCLOCK_FIELDS(first, entries)
   };
 
   RouteTable() = default;
-  // One latency for each link; kForever if it is down.
-  RouteTable(const scenario::Scenario& scenario, const GuestOrder& order, const std::vector<Duration>& latencies);
+  RouteTable(const scenario::Scenario& scenario, const GuestOrder& order, const LinkStates& states);
 
-  [[nodiscard]] std::span<const Entry> entries(scenario::RouterId router) const {
-    return {entries_.data() + first_entry_[router], entries_.data() + first_entry_[router + 1]};
-  }
-  [[nodiscard]] std::span<const PortId> ports(const Entry& entry) const {
-    return {ports_.data() + entry.first_port, entry.port_count};
-  }
+  [[nodiscard]] std::span<const Version> versions(scenario::RouterId router) const { return versions_[router]; }
+  // In port order.
+  [[nodiscard]] std::span<const PortId> ports(const Entry& entry) const { return sets_.ports(entry.choices); }
+  [[nodiscard]] size_t set_count() const { return sets_.count(); }
 
-  // The equal choices; none if there is no route.
-  [[nodiscard]] std::span<const PortId> choices(scenario::RouterId router, Rank destination) const {
-    const auto all = entries(router);
-    const auto after = std::ranges::upper_bound(all, destination, {}, &Entry::first);
-    return after == all.begin() ? std::span<const PortId>{} : ports(after[-1]);
-  }
-
-  // There must be a route. Each router mixes the flow's hash anew, or every tier would make the same choice.
-  [[nodiscard]] PortId next_port(scenario::RouterId router, Rank destination, uint32_t flow) const {
-    const auto equal = choices(router, destination);
-    return equal.size() == 1 ? equal[0] : equal[(mix64(uint64_t{router} << 32 | flow) >> 32) * equal.size() >> 32];
-  }
-
-  SIMCLOCK_FIELDS(first_entry_, entries_, ports_)
+  SIMCLOCK_FIELDS(versions_, sets_)
 
  private:
-  std::vector<uint32_t> first_entry_;
-  std::vector<Entry> entries_;
-  std::vector<PortId> ports_;
+  std::vector<std::vector<Version>> versions_;
+  ChoiceSets sets_;
 };
+
+// Of entries or versions, those from the one that holds at `first` on.
+template <class T>
+std::span<const T> holding_from(std::span<const T> all, uint32_t first) {
+  return {std::prev(std::ranges::upper_bound(all, first, {}, &T::first)), all.end()};
+}
 
 }  // namespace simclock::network

@@ -5,25 +5,29 @@
 
 namespace simclock::network {
 
-RouterGraph::RouterGraph(const scenario::Network& network, const std::vector<Duration>& latencies)
-    : first_edge_(network.routers.size() + 1) {
-  for (size_t id = 0; id < network.links.size(); ++id) {
-    if (latencies[id] != kForever) {
-      ++first_edge_[network.links[id].a + 1];
-      ++first_edge_[network.links[id].b + 1];
-    }
+RouterGraph::RouterGraph(size_t routers, std::span<const scenario::Link> links, std::span<const Duration> latencies)
+    : first_edge_(routers + 1), edges_(2 * links.size()), edge_of_(2 * links.size()) {
+  for (const auto& link : links) {
+    ++first_edge_[link.a + 1];
+    ++first_edge_[link.b + 1];
   }
   std::partial_sum(first_edge_.begin(), first_edge_.end(), first_edge_.begin());
-  edges_.resize(first_edge_.back());
   auto next = first_edge_;
-  for (PortId id = 0; id < network.links.size(); ++id) {
-    if (latencies[id] != kForever) {
-      const auto& link = network.links[id];
-      // A link that cost nothing could be on an equal path in both directions, and packets would circle.
-      const Duration cost = std::max(latencies[id], 1ns);
-      edges_[next[link.a]++] = {cost, link.b, 2 * id};
-      edges_[next[link.b]++] = {cost, link.a, 2 * id + 1};
-    }
+  const auto add = [&](PortId port, scenario::RouterId from, scenario::RouterId to) {
+    edge_of_[port] = next[from]++;
+    edges_[edge_of_[port]] = {.to = to, .port = port};
+  };
+  for (scenario::LinkId id = 0; id < links.size(); ++id) {
+    add(2 * id, links[id].a, links[id].b);
+    add(2 * id + 1, links[id].b, links[id].a);
+    set_latency(id, latencies[id]);
+  }
+}
+
+void RouterGraph::set_latency(scenario::LinkId link, Duration latency) {
+  // A link that cost nothing could be on an equal path in both directions, and packets would circle.
+  for (const PortId port : {2 * link, 2 * link + 1}) {
+    edges_[edge_of_[port]].cost = std::max(latency, 1ns);
   }
 }
 

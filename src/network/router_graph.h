@@ -7,7 +7,7 @@
 
 namespace simclock::network {
 
-// The routers and the links that are up, for finding least-latency paths.
+// Routers and links, for finding least-latency paths. Link n has ports 2n and 2n+1, as in the whole network.
 class RouterGraph {
  public:
   struct Edge {
@@ -24,18 +24,22 @@ class RouterGraph {
     uint32_t origin = 0;  // The nearest.
   };
 
-  // One latency for each link; kForever leaves the link out.
-  RouterGraph(const scenario::Network& network, const std::vector<Duration>& latencies);
+  RouterGraph(size_t routers, std::span<const scenario::Link> links, std::span<const Duration> latencies);
 
   [[nodiscard]] size_t size() const { return first_edge_.size() - 1; }
+  // In port order.
   [[nodiscard]] std::span<const Edge> edges(scenario::RouterId router) const {
     return {edges_.data() + first_edge_[router], edges_.data() + first_edge_[router + 1]};
   }
+  [[nodiscard]] const Edge& edge(PortId port) const { return edges_[edge_of_[port]]; }
   [[nodiscard]] std::vector<Reach> reach_from(std::span<const Origin> origins) const;
+
+  void set_latency(scenario::LinkId link, Duration latency);
 
  private:
   std::vector<uint32_t> first_edge_;
   std::vector<Edge> edges_;
+  std::vector<uint32_t> edge_of_;  // By port.
 };
 
 // Each link's latency at the start, whether it is up or not.

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "network/guest_order.h"
+#include "network/link_states.h"
 #include "network/port_id.h"
 
 namespace simclock::network {
@@ -19,7 +20,7 @@ struct Transit {
   GuestId source = 0;
   Rank destination = 0;
   uint32_t flow = 0;
-  uint32_t table = 0;
+  StateId link_state = kAllLinksUp;  // Whose routes it follows.
   PortId dropped_at = 0;
   uint16_t size = 0;
   Fate fate = Fate::kDelivered;

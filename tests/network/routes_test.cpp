@@ -1,39 +1,58 @@
-#include "network/routes.h"
-
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 
+#include "base/random.h"
+#include "network/flow_hash.h"
 #include "network/partitions.h"
+#include "network/route_table.h"
 #include "network/sketch.h"
 
 namespace simclock::network {
 namespace {
 
+using scenario::RouterId;
 using testing::Sketch;
 
-std::vector<PortId> path(const Sketch& sketch, const GuestOrder& order, const RouteTable& table, GuestId from,
-                         GuestId to, uint32_t flow) {
-  const PortNumbering numbering(sketch.scenario);
-  std::vector<PortId> ports = {numbering.uplink(from)};
-  while (!numbering.is_downlink(ports.back())) {
-    ports.push_back(table.next_port(numbering.far_router(ports.back()), order.ranks[to], flow));
+struct Routed {
+  const scenario::Scenario& scenario;
+  GuestOrder order = order_guests(scenario);
+  LinkStates states{scenario};
+  RouteTable table{scenario, order, states};
+
+  [[nodiscard]] std::vector<PortId> choices(StateId state, RouterId router, GuestId to) const {
+    if (table.versions(router).empty()) {
+      return {};
+    }
+    const auto& version = holding_from(table.versions(router), state).front();
+    const auto ports = table.ports(holding_from(std::span(version.entries), order.ranks[to]).front());
+    return {ports.begin(), ports.end()};
   }
-  EXPECT_EQ(ports.back(), numbering.downlink(to));
-  return ports;
-}
+
+  [[nodiscard]] std::vector<PortId> path(Duration at, GuestId from, GuestId to, uint32_t flow) const {
+    const PortNumbering numbering(scenario);
+    std::vector<PortId> ports = {numbering.uplink(from)};
+    while (!numbering.is_downlink(ports.back())) {
+      const RouterId router = numbering.far_router(ports.back());
+      const auto equal = choices(states.at(kStart + at), router, to);
+      ports.push_back(equal.at(choose_port(router, flow, equal.size())));
+    }
+    EXPECT_EQ(ports.back(), numbering.downlink(to));
+    return ports;
+  }
+};
 
 TEST(Routes, FlowsUseEveryEqualPathOfAFatTree) {
   Sketch sketch;
   for (const auto edge : sketch.fat_tree(6)) {
     sketch.guest(edge);
   }
-  const GuestOrder order = order_guests(sketch.scenario);
-  const Routes routes(sketch.scenario, order);
+  const Routed routed{sketch.scenario};
   std::set<std::vector<PortId>> between_pods;
   for (uint32_t flow = 0; flow < 200; ++flow) {
-    between_pods.insert(path(sketch, order, routes.tables()[0], 0, 17, flow));
-    EXPECT_EQ(path(sketch, order, routes.tables()[0], 0, 1, flow).size(), 4);
+    between_pods.insert(routed.path(0s, 0, 17, flow));
+    EXPECT_EQ(routed.path(0s, 0, 1, flow).size(), 4);
   }
   EXPECT_EQ(between_pods.size(), 9);
   EXPECT_EQ(between_pods.begin()->size(), 6);
@@ -51,12 +70,139 @@ TEST(Routes, FollowALinkFailureAfterReconverging) {
   sketch.guest(b);
   sketch.change(kStart + 1s, direct, {.down = true});
   sketch.change(kStart + 2s, last, {.down = true});
-  const GuestOrder order = order_guests(sketch.scenario);
-  const Routes routes(sketch.scenario, order);
-  const auto table = [&](Duration at) -> const RouteTable& { return routes.tables()[routes.table_at(kStart + at)]; };
-  EXPECT_EQ(path(sketch, order, table(1050ms - 1ns), 0, 1, 0).size(), 3);
-  EXPECT_EQ(path(sketch, order, table(1050ms), 0, 1, 0).size(), 4);
-  EXPECT_TRUE(table(2050ms).choices(a, order.ranks[1]).empty());
+  const Routed routed{sketch.scenario};
+  EXPECT_EQ(routed.path(1050ms - 1ns, 0, 1, 0).size(), 3);
+  EXPECT_EQ(routed.path(1050ms, 0, 1, 0).size(), 4);
+  EXPECT_TRUE(routed.states.connects(routed.states.at(kStart + 2050ms - 1ns), 0, 1));
+  EXPECT_FALSE(routed.states.connects(routed.states.at(kStart + 2050ms), 0, 1));
+}
+
+TEST(Routes, AFlappingLinkMakesOneMoreStateAndTouchesOnlyItsOwnRouters) {
+  Sketch sketch;
+  for (const auto edge : sketch.fat_tree(4)) {
+    sketch.guest(edge);
+  }
+  const auto spare = sketch.link(0, sketch.router());
+  sketch.link(0, sketch.scenario.network.links[spare].b);
+  sketch.guest(sketch.scenario.network.links[spare].b);
+  for (int flap = 1; flap < 100; ++flap) {
+    sketch.change(kStart + flap * 1s, spare, {.down = flap % 2 == 1});
+  }
+  const Routed routed{sketch.scenario};
+  EXPECT_EQ(routed.states.count(), 2);
+  for (RouterId router = 1; router + 1 < sketch.scenario.network.routers.size(); ++router) {
+    EXPECT_EQ(routed.table.versions(router).size(), 1);
+  }
+}
+
+// Few distinct latencies make many ties; few extra links leave bridges, and failures then split the network.
+scenario::Scenario random_network(uint64_t seed) {
+  Random random(seed, "network");
+  const uint64_t latencies = 1 + random.below(4);
+  const auto spec = [&](double chance_down) {
+    return scenario::LinkSpec{.latency = Duration{random.below(latencies)} * 5, .down = random.chance(chance_down)};
+  };
+  Sketch sketch;
+  const uint32_t routers = 2 + random.below(40);
+  sketch.router();
+  for (uint32_t router = 1; router < routers; ++router) {
+    sketch.link(sketch.router(), router - 1 - random.below(std::min(router, 5U)), spec(0.03));
+  }
+  for (uint32_t extra = random.below(2 * routers); extra > 0; --extra) {
+    const uint32_t router = 1 + random.below(routers - 1);
+    sketch.link(router, router - 1 - random.below(random.chance(0.1) ? router : std::min(router, 4U)), spec(0.03));
+  }
+  for (Instant at = kStart + 1s; at < kStart + 12s; at += random.below(2) * 1s) {
+    sketch.change(at, random.below(sketch.scenario.network.links.size()), spec(0.6));
+  }
+  for (uint32_t guests = 1 + random.below(12); guests > 0; --guests) {
+    sketch.guest(random.below(routers));
+  }
+  return sketch.scenario;
+}
+
+// The links that are up at an instant, searched afresh and whole.
+class PlainSearch {
+ public:
+  PlainSearch(const scenario::Scenario& scenario, Instant at, GuestId to) : scenario_(scenario), to_(to) {
+    for (const auto& link : scenario.network.links) {
+      specs_.push_back(scenario.network.specs[link.spec]);
+    }
+    for (const auto& change : scenario.network.changes) {
+      specs_[change.link] = change.at <= at ? scenario.network.specs[change.spec] : specs_[change.link];
+    }
+    distances_.assign(scenario.network.routers.size(), kForever);
+    distances_[scenario.guests[to].router] = 0ns;
+    for (size_t sweep = 0; sweep < distances_.size(); ++sweep) {
+      for (PortId port = 0; port < 2 * specs_.size(); ++port) {
+        Duration& distance = distances_[numbering_.far_router(port ^ 1)];
+        distance = std::min(distance, through(port));
+      }
+    }
+  }
+
+  [[nodiscard]] bool reaches(GuestId from) const { return distances_[scenario_.guests[from].router] != kForever; }
+
+  // The choices of each router that a guest's packets can come to.
+  [[nodiscard]] std::map<RouterId, std::vector<PortId>> routes() const {
+    std::map<RouterId, std::vector<PortId>> found = {{scenario_.guests[to_].router, {numbering_.downlink(to_)}}};
+    std::vector<RouterId> waiting;
+    for (GuestId from = 0; from < scenario_.guests.size(); ++from) {
+      if (reaches(from)) {
+        waiting.push_back(scenario_.guests[from].router);
+      }
+    }
+    for (size_t next = 0; next < waiting.size(); ++next) {
+      const auto [router, is_new] = found.try_emplace(waiting[next]);
+      for (PortId port = 0; is_new && port < 2 * specs_.size(); ++port) {
+        if (numbering_.far_router(port ^ 1) == router->first && through(port) == distances_[router->first]) {
+          router->second.push_back(port);
+          waiting.push_back(numbering_.far_router(port));
+        }
+      }
+    }
+    return found;
+  }
+
+ private:
+  [[nodiscard]] Duration through(PortId port) const {
+    const auto& spec = specs_[port / 2];
+    return spec.down ? kForever : distances_[numbering_.far_router(port)] + std::max(spec.latency, 1ns);
+  }
+
+  const scenario::Scenario& scenario_;
+  PortNumbering numbering_{scenario_};
+  GuestId to_;
+  std::vector<scenario::LinkSpec> specs_;
+  std::vector<Duration> distances_;
+};
+
+void expect_as_plain_search(const Routed& routed, Instant at, GuestId to) {
+  const PlainSearch plain(routed.scenario, at, to);
+  const StateId state = routed.states.at(at + routed.scenario.network.reconverge);
+  bool all_reach = true;
+  for (GuestId from = 0; from < routed.scenario.guests.size(); ++from) {
+    ASSERT_EQ(routed.states.connects(state, from, to), plain.reaches(from));
+    all_reach &= plain.reaches(from);
+  }
+  auto expected = plain.routes();
+  for (RouterId router = 0; router < routed.scenario.network.routers.size(); ++router) {
+    if (all_reach || expected.contains(router)) {
+      ASSERT_EQ(routed.choices(state, router, to), expected[router]) << "router " << router;
+    }
+  }
+}
+
+TEST(Routes, AreThoseOfAPlainSearchInEveryState) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    const scenario::Scenario scenario = random_network(seed);
+    const Routed routed{scenario};
+    for (Instant at = kStart; at < kStart + 12s; at += 1s) {
+      for (GuestId to = 0; to < scenario.guests.size(); ++to) {
+        ASSERT_NO_FATAL_FAILURE(expect_as_plain_search(routed, at, to)) << "seed " << seed;
+      }
+    }
+  }
 }
 
 TEST(GuestOrder, PutsNearGuestsTogetherAndMeasuresTheGaps) {

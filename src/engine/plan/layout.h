@@ -10,7 +10,7 @@
 
 #include "base/fields.h"
 #include "network/guest_order.h"
-#include "network/routes.h"
+#include "network/route_table.h"
 
 namespace simclock::engine {
 
@@ -42,10 +42,11 @@ struct Lookahead {
 
 struct Layout {
   network::GuestOrder order;
-  network::Routes routes;
+  network::LinkStates link_states;
+  network::RouteTable routes;
   std::vector<PortPlace> ports;
   std::vector<std::vector<Lookahead>> lookahead;  // [from][to]
-  SIMCLOCK_FIELDS(order, routes, ports, lookahead)
+  SIMCLOCK_FIELDS(order, link_states, routes, ports, lookahead)
 };
 
 }  // namespace simclock::engine

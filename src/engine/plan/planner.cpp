@@ -46,12 +46,14 @@ struct Planner::State {
   explicit State(const scenario::Scenario& scenario)
       : scenario(scenario),
         order(network::order_guests(scenario)),
-        routes(scenario, order),
+        link_states(scenario),
+        routes(scenario, order, link_states),
         turns(scenario, order, routes) {}
 
   const scenario::Scenario& scenario;
   network::GuestOrder order;
-  network::Routes routes;
+  network::LinkStates link_states;
+  network::RouteTable routes;
   TurnGraph turns;
 };
 
@@ -65,7 +67,7 @@ Plan Planner::sketch(const PlanRequest& request) const {
 }
 
 Plan Planner::plan(const PlanRequest& request) const {
-  const auto& [scenario, order, routes, turns] = *state_;
+  const auto& [scenario, order, link_states, routes, turns] = *state_;
   const GuestPlacement guests = place_guests(scenario, order, request);
 
   // The way to a shared port needs the lookahead of a cut between workers if its senders are on one host, and that of a
@@ -82,7 +84,7 @@ Plan Planner::plan(const PlanRequest& request) const {
   for (const PortId port : turns.used_ports()) {
     ++plan.shards[cuts.ports[port].shard].ports;
   }
-  plan.details = encode(Layout{order, routes, std::move(cuts.ports), std::move(cuts.lookahead)});
+  plan.details = encode(Layout{order, link_states, routes, std::move(cuts.ports), std::move(cuts.lookahead)});
   return plan;
 }
 

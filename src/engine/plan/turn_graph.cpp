@@ -1,7 +1,10 @@
 #include "engine/plan/turn_graph.h"
 
+#include <map>
+#include <tuple>
 #include <utility>
 
+#include "base/parallel.h"
 #include "network/link_history.h"
 
 namespace simclock::engine {
@@ -9,46 +12,121 @@ namespace {
 
 using network::Rank;
 using network::RouteTable;
+using network::StateId;
 
-// The destinations in [first, end) that one table sends through a port.
+constexpr StateId kAfterAllStates = ~StateId{0};
+constexpr size_t kPortsWorthAThread = 10'000;
+constexpr size_t kGroupsAThread = 4;
+
+// The destinations that a port carries in a run of states.
 struct Carried {
-  const RouteTable* table;
   Rank first;
   Rank end;
+  StateId first_state;
+  StateId end_state;
 };
 
-std::vector<std::vector<Carried>> destinations_by_port(const scenario::Scenario& scenario,
-                                                       const network::GuestOrder& order,
-                                                       const network::Routes& routes) {
-  const network::PortNumbering numbering(scenario);
-  std::vector<std::vector<Carried>> carried(numbering.count());
-  const auto guest_count = static_cast<Rank>(order.guests.size());
-  for (const RouteTable& table : routes.tables()) {
-    for (Rank rank = 0; rank < guest_count; ++rank) {
-      auto& uplink = carried[numbering.uplink(order.guests[rank])];
-      uplink.push_back({&table, 0, rank});
-      uplink.push_back({&table, rank + 1, guest_count});
+// Lists the turns after some of the ports.
+class TurnFinder {
+ public:
+  TurnFinder(const scenario::Scenario& scenario, const RouteTable& routes)
+      : numbering_(scenario),
+        routes_(routes),
+        port_listed_for_(numbering_.count(), kNoPort),
+        set_listed_for_(routes.set_count(), kNoPort) {}
+
+  void add_uplink(GuestId guest, Rank own, Rank guest_count) {
+    add_port(numbering_.uplink(guest), {{0, own, 0, kAfterAllStates}, {own + 1, guest_count, 0, kAfterAllStates}});
+  }
+
+  void add_router(scenario::RouterId router) {
+    std::map<PortId, std::vector<Carried>> carried;
+    const auto versions = routes_.versions(router);
+    for (size_t at = 0; at < versions.size(); ++at) {
+      const StateId end = at + 1 < versions.size() ? versions[at + 1].first : kAfterAllStates;
+      const auto& entries = versions[at].entries;
+      for (size_t entry = 0; entry + 1 < entries.size(); ++entry) {
+        for (const PortId port : routes_.ports(entries[entry])) {
+          carried[port].push_back({entries[entry].first, entries[entry + 1].first, versions[at].first, end});
+        }
+      }
     }
-    for (scenario::RouterId router = 0; router < scenario.network.routers.size(); ++router) {
-      const auto entries = table.entries(router);
-      for (size_t at = 0; at + 1 < entries.size(); ++at) {
-        for (const PortId port : table.ports(entries[at])) {
-          if (!numbering.is_downlink(port)) {
-            carried[port].push_back({&table, entries[at].first, entries[at + 1].first});
-          }
+    for (auto& [port, all] : carried) {
+      if (!numbering_.is_downlink(port)) {
+        add_port(port, versions.size() > 1 ? joined_over_states(std::move(all)) : all);
+      }
+    }
+  }
+
+  // The turns are moved to `storage`, and `after` is pointed at them.
+  void finish(std::vector<PortId>& storage, std::vector<std::span<const PortId>>& after) && {
+    storage = std::move(turns_);
+    size_t first = 0;
+    for (const auto& [port, end] : ends_) {
+      after[port] = std::span(storage).subspan(first, end - first);
+      first = end;
+    }
+  }
+
+ private:
+  static constexpr PortId kNoPort = ~PortId{0};
+
+  // A version mostly repeats the one before.
+  static std::vector<Carried> joined_over_states(std::vector<Carried> all) {
+    std::ranges::stable_sort(all, {}, [](const Carried& one) { return std::pair{one.first, one.end}; });
+    std::vector<Carried> joined;
+    for (const Carried& one : all) {
+      if (!joined.empty() && std::tie(joined.back().first, joined.back().end, joined.back().end_state) ==
+                                 std::tie(one.first, one.end, one.first_state)) {
+        joined.back().end_state = one.end_state;
+      } else {
+        joined.push_back(one);
+      }
+    }
+    return joined;
+  }
+
+  void add_port(PortId port, const std::vector<Carried>& all) {
+    const auto versions = routes_.versions(numbering_.far_router(port));
+    for (const Carried& carried : all) {
+      for (const auto& version : network::holding_from(versions, carried.first_state)) {
+        if (version.first >= carried.end_state || carried.first == carried.end) {
+          break;
+        }
+        const auto entries = network::holding_from(std::span(version.entries), carried.first);
+        for (auto entry = entries.begin(); entry->first < carried.end; ++entry) {
+          add_turns(port, *entry);
+        }
+      }
+    }
+    ends_.emplace_back(port, turns_.size());
+  }
+
+  void add_turns(PortId port, const RouteTable::Entry& entry) {
+    if (network::ChoiceSets::is_one_port(entry.choices) ||
+        std::exchange(set_listed_for_[entry.choices - network::ChoiceSets::kNone], port) != port) {
+      for (const PortId next : routes_.ports(entry)) {
+        if (std::exchange(port_listed_for_[next], port) != port) {
+          turns_.push_back(next);
         }
       }
     }
   }
-  return carried;
-}
+
+  network::PortNumbering numbering_;
+  const RouteTable& routes_;
+  std::vector<PortId> port_listed_for_;
+  std::vector<PortId> set_listed_for_;
+  std::vector<PortId> turns_;
+  std::vector<std::pair<PortId, size_t>> ends_;  // Of each port's turns.
+};
 
 bool lower(Duration& value, Duration offer) { return offer < value && (value = offer, true); }
 
 }  // namespace
 
 TurnGraph::TurnGraph(const scenario::Scenario& scenario, const network::GuestOrder& order,
-                     const network::Routes& routes)
+                     const network::RouteTable& routes)
     : slack_free_delay_(network::PortNumbering(scenario).count()) {
   find_turns(scenario, order, routes);
   sort_used_ports(scenario);
@@ -56,26 +134,23 @@ TurnGraph::TurnGraph(const scenario::Scenario& scenario, const network::GuestOrd
 }
 
 void TurnGraph::find_turns(const scenario::Scenario& scenario, const network::GuestOrder& order,
-                           const network::Routes& routes) {
-  const network::PortNumbering numbering(scenario);
-  const auto carried = destinations_by_port(scenario, order, routes);
-  std::vector<PortId> listed_for(port_count(), ~PortId{0});
-  first_turn_.push_back(0);
-  for (PortId port = 0; port < port_count(); ++port) {
-    for (const auto& [table, first, end] : carried[port]) {
-      const auto entries = table->entries(numbering.far_router(port));
-      auto entry = std::ranges::upper_bound(entries, first, {}, &RouteTable::Entry::first);
-      entry -= entry == entries.begin() ? 0 : 1;
-      for (; first < end && entry != entries.end() && entry->first < end; ++entry) {
-        for (const PortId next : table->ports(*entry)) {
-          if (std::exchange(listed_for[next], port) != port) {
-            turns_.push_back(next);
-          }
-        }
-      }
+                           const network::RouteTable& routes) {
+  const size_t threads = std::min(1 + port_count() / kPortsWorthAThread, core_count());
+  const size_t routers = scenario.network.routers.size();
+  const Rank guests = order.guests.size();
+  turns_.resize(threads * kGroupsAThread);
+  after_.resize(port_count());
+  in_parallel(turns_.size(), threads, [&](size_t group) {
+    const auto start = [&](size_t count, size_t of) { return count * of / turns_.size(); };
+    TurnFinder finder(scenario, routes);
+    for (Rank rank = start(guests, group); rank < start(guests, group + 1); ++rank) {
+      finder.add_uplink(order.guests[rank], rank, guests);
     }
-    first_turn_.push_back(turns_.size());
-  }
+    for (scenario::RouterId router = start(routers, group); router < start(routers, group + 1); ++router) {
+      finder.add_router(router);
+    }
+    std::move(finder).finish(turns_[group], after_);
+  });
 }
 
 // The reverse of the order in which a depth-first search from the guests leaves the ports.

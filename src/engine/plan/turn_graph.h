@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "network/routes.h"
+#include "network/route_table.h"
 
 namespace simclock::engine {
 
@@ -12,14 +12,14 @@ using network::PortId;
 // Which port can follow which, over every route that the run will ever use. A guest stands at its uplink.
 class TurnGraph {
  public:
-  TurnGraph(const scenario::Scenario& scenario, const network::GuestOrder& order, const network::Routes& routes);
+  TurnGraph(const scenario::Scenario& scenario, const network::GuestOrder& order, const network::RouteTable& routes);
+  TurnGraph(const TurnGraph&) = delete;
+  TurnGraph& operator=(const TurnGraph&) = delete;
 
   [[nodiscard]] size_t port_count() const { return slack_free_delay_.size(); }
   // The ports on some route. Each comes before those that follow it, except around cycles.
   [[nodiscard]] const std::vector<PortId>& used_ports() const { return used_; }
-  [[nodiscard]] std::span<const PortId> after(PortId port) const {
-    return {turns_.data() + first_turn_[port], turns_.data() + first_turn_[port + 1]};
-  }
+  [[nodiscard]] std::span<const PortId> after(PortId port) const { return after_[port]; }
   [[nodiscard]] Duration least_delay(PortId port) const { return slack_free_delay_[port] + 1ns; }
 
   // The least time from any guest to the port, and from the port to any guest. Each hop counts 1 ns short, so that
@@ -51,12 +51,13 @@ class TurnGraph {
     } while (changed && has_cycle_);
   }
 
-  void find_turns(const scenario::Scenario& scenario, const network::GuestOrder& order, const network::Routes& routes);
+  void find_turns(const scenario::Scenario& scenario, const network::GuestOrder& order,
+                  const network::RouteTable& routes);
   void sort_used_ports(const scenario::Scenario& scenario);
   void measure_distances(const scenario::Scenario& scenario);
 
-  std::vector<size_t> first_turn_;
-  std::vector<PortId> turns_;
+  std::vector<std::vector<PortId>> turns_;  // Of each group of routers.
+  std::vector<std::span<const PortId>> after_;
   std::vector<PortId> used_;
   bool has_cycle_ = false;
   std::vector<Duration> slack_free_delay_;

@@ -4,15 +4,14 @@
 #include <bit>
 #include <utility>
 
-#include "base/prefetch.h"
-
 namespace simclock::engine {
 namespace {
 
 using network::OwnedTransit;
 using network::Transit;
 
-constexpr size_t kHopsLookedAhead = 16;
+constexpr size_t kBatch = 32;
+constexpr size_t kPortsThatStayCached = 128;
 constexpr size_t kTypicalPacketBytes = 3 * kCacheLine;
 constexpr uint32_t kQueueWorthASample = 16'000;
 constexpr int kShareOfAnIntervalWorthASample = 100;
@@ -26,15 +25,12 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const Layout& layout, S
       numbering_(scenario),
       history_(scenario),
       partitions_(scenario),
-      signposts_(layout.ports.size()) {
-  for (network::PortId id = 0; id < layout.ports.size(); ++id) {
-    if (const PortPlace& place = layout.ports[id]; place.shard == shard) {
-      signposts_[id] = {static_cast<uint32_t>(ports_.size()), numbering_.far_router(id),
-                        static_cast<uint32_t>(place.stage), numbering_.is_downlink(id)};
-      port_ids_.push_back(id);
-      ports_.push_back({{scenario, history_, id}, place.offset});
-    }
+      signposts_(scenario, layout, shard) {
+  for (const auto& [id, signpost] : signposts_.take_ports()) {
+    in_id_order_.push_back(ports_.size());
+    ports_.push_back({{scenario, history_, id}, layout.ports[id].offset, signpost, id});
   }
+  std::ranges::sort(in_id_order_, {}, [&](uint32_t local) { return ports_[local].id; });
   troubles_.resize(ports_.size());
 }
 
@@ -48,97 +44,170 @@ Forwarder::~Forwarder() {
 
 void Forwarder::launch(GuestId source, GuestId destination, Instant sent, Instant departed, ByteView bytes) {
   const network::PortId uplink = numbering_.uplink(source);
-  const Signpost signpost = signposts_[uplink];
-  prefetch(ports_[signpost.local]);
+  const uint32_t local = signposts_.index_of(uplink);
   OwnedTransit packet = network::make_transit({.at = sent,
                                                .sent = sent,
                                                .departed = departed,
                                                .port = uplink,
                                                .source = source,
                                                .destination = layout_.order.ranks[destination],
-                                               .flow = network::flow_hash(bytes, scenario_.seed),
-                                               .table = layout_.routes.table_at(sent)},
+                                               .flow = network::flow_hash(bytes, scenario_.seed)},
                                               bytes);
-  apply(ports_[signpost.local].port.propagate(departed), signpost.local, *packet);
-  if (packet->table != network::Routes::kAllLinksUp &&
-      layout_.routes.tables()[packet->table].choices(signpost.far_router, packet->destination).empty()) {
-    packet->table = network::Routes::kAllLinksUp;
-    packet->fate = Fate::kNoRoute;
-  } else if (partitions_.separate(source, destination, sent)) {
-    packet->fate = Fate::kPartition;
+  choose_routes(*packet, destination);
+  launched_.push_back({sent, packet.release(), local});
+  prefetch(ports_[local]);
+}
+
+void Forwarder::choose_routes(Transit& packet, GuestId destination) const {
+  const network::StateId state = layout_.link_states.at(packet.sent);
+  if (!layout_.link_states.connects(state, packet.source, destination)) {
+    packet.fate = Fate::kNoRoute;
+    return;
   }
-  packet->came_from = std::exchange(packet->port, port_after(uplink, *packet));
-  enqueue(std::move(packet));
+  packet.link_state = state;
+  if (partitions_.separate(packet.source, destination, packet.sent)) {
+    packet.fate = Fate::kPartition;
+  }
+}
+
+void Forwarder::set_off() {
+  for (size_t next = 0; next < launched_.size(); ++next) {
+    if (next % kBatch == 0) {
+      fetch_ways(Stage::kOutbound, std::span(launched_).subspan(next, std::min(kBatch, launched_.size() - next)));
+    }
+    OwnedTransit packet(launched_[next].packet);
+    const uint32_t uplink = launched_[next].local;
+    // Having no way to go counts before being lost on the uplink.
+    const Fate fate = packet->fate;
+    apply(ports_[uplink].port.propagate(packet->departed), uplink, *packet);
+    packet->fate = fate == Fate::kDelivered ? packet->fate : fate;
+    if (const auto local = turn(uplink, *packet)) {
+      wait_at(*local, std::move(packet));
+    }
+  }
+  launched_.clear();
 }
 
 bool Forwarder::later(const Event& a, const Event& b) {
   return a.due != b.due ? a.due > b.due : a.packet->tie_order() > b.packet->tie_order();
 }
 
-Instant Forwarder::enqueue(OwnedTransit packet) {
-  const Signpost signpost = signposts_[packet->port];
-  const PortPlace& place = layout_.ports[packet->port];
-  const Instant due = packet->at - place.offset;
-  if (!signpost.is_here()) {
-    exits_.to_shard(place.shard, due, *packet);
-    return due;
-  }
-  auto& queue = queues_[signpost.stage];
-  queue.push_back({due, packet.release()});
+void Forwarder::push(Stage stage, const Event& event) {
+  auto& queue = queues_[static_cast<size_t>(stage)];
+  queue.push_back(event);
   std::push_heap(queue.begin(), queue.end(), [](const Event& a, const Event& b) { return later(a, b); });
+}
+
+Forwarder::Event Forwarder::pop(Stage stage) {
+  auto& queue = queues_[static_cast<size_t>(stage)];
+  std::pop_heap(queue.begin(), queue.end(), [](const Event& a, const Event& b) { return later(a, b); });
+  const Event event = queue.back();
+  queue.pop_back();
+  return event;
+}
+
+Instant Forwarder::enqueue(OwnedTransit packet) {
+  const PortPlace& place = layout_.ports[packet->port];
+  const uint32_t local = signposts_.index_of(packet->port);
+  const Instant due = packet->at - place.offset;
+  push(place.stage, {due, packet.release(), local});
   return due;
 }
 
+void Forwarder::wait_at(uint32_t local, OwnedTransit packet) {
+  const Instant due = packet->at - ports_[local].offset;
+  push(ports_[local].signpost.stage, {due, packet.release(), local});
+}
+
 void Forwarder::run_due(Stage stage, Instant until) {
-  auto& queue = queues_[static_cast<size_t>(stage)];
+  const auto& queue = queues_[static_cast<size_t>(stage)];
+  std::array<Event, kBatch> batch;
   while (next_in(stage) < until) {
-    std::pop_heap(queue.begin(), queue.end(), [](const Event& a, const Event& b) { return later(a, b); });
-    OwnedTransit packet(queue.back().packet);
-    queue.pop_back();
-    if (!queue.empty()) {
-      prefetch(queue.front().packet, kTypicalPacketBytes);
+    size_t size = 0;
+    while (size < kBatch && next_in(stage) < until) {
+      batch[size++] = pop(stage);
     }
-    travel(std::move(packet), std::min(until, next_in(stage)));
+    // Outbound ways were fetched as their packets set off.
+    if (stage != Stage::kOutbound) {
+      fetch_ways(stage, std::span(batch).first(size));
+    }
+    for (size_t next = 0; next < size; ++next) {
+      // A packet that had to stop on its way is back in the heap.
+      while (!queue.empty() && later(batch[next], queue.front())) {
+        const Event stopped = pop(stage);
+        travel(stopped, std::min(batch[next].due, next_in(stage)));
+      }
+      travel(batch[next], std::min(next + 1 < size ? batch[next + 1].due : until, next_in(stage)));
+    }
   }
 }
 
-size_t Forwarder::look_ahead(const Transit& packet, std::span<network::PortId> way) const {
-  const uint32_t stage = signposts_[packet.port].stage;
-  size_t hops = 0;
-  for (way[0] = packet.port; hops + 1 < way.size(); ++hops) {
-    const Signpost signpost = signposts_[way[hops]];
-    if (!signpost.is_here() || signpost.stage != stage) {
-      break;
-    }
-    __builtin_prefetch(&ports_[signpost.local]);
-    if (signpost.is_downlink) {
-      exits_.expect(packet.destination);
-      return hops + 1;
-    }
-    way[hops + 1] = port_after(way[hops], packet);
+// One packet's ports can only be found one after another, so the packets take a step each in turn, and their cache
+// misses overlap.
+void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {
+  std::array<Event, kBatch> walkers;
+  size_t walking = 0;
+  for (const Event& event : events) {
+    prefetch(*event.packet);
+    prefetch(ports_[event.local]);
+    walkers[walking++] = event;
   }
-  __builtin_prefetch(&layout_.ports[way[hops]]);
-  return hops;
+  while (walking > 1 && ports_.size() > kPortsThatStayCached) {
+    for (const Event walker : std::span(walkers).first(std::exchange(walking, 0))) {
+      const Signposts::Signpost& signpost = ports_[walker.local].signpost;
+      if (signpost.stage != stage) {
+        continue;
+      }
+      if (signpost.is_downlink) {
+        exits_.expect(walker.packet->destination);
+        prefetch(walker.packet, kTypicalPacketBytes);
+      } else if (const Signposts::Hop hop = signposts_.next(signpost, *walker.packet); hop.is_exit) {
+        prefetch(signposts_.exit(hop));
+        prefetch(walker.packet, kTypicalPacketBytes);
+      } else {
+        prefetch(ports_[hop.index]);
+        walkers[walking++] = {.packet = walker.packet, .local = hop.index};
+      }
+    }
+  }
+  if (walking > 0) {
+    prefetch(walkers[0].packet, kTypicalPacketBytes);
+    if (stage == Stage::kInbound) {
+      exits_.expect(walkers[0].packet->destination);
+    }
+  }
 }
 
 // Retiming leaves the hops of one stage only their serialisation apart, so a packet usually crosses them all before any
 // other is due, and never meets the heap.
-void Forwarder::travel(OwnedTransit packet, Instant until) {
-  std::array<network::PortId, kHopsLookedAhead> way;
-  const size_t hops = look_ahead(*packet, way);
-  for (size_t hop = 0; hop < hops; ++hop) {
-    const Signpost signpost = signposts_[way[hop]];
-    if (hop > 0 && packet->at - ports_[signpost.local].offset >= until) {
-      break;
-    }
-    cross(signpost.local, *packet);
-    if (signpost.is_downlink) {
+void Forwarder::travel(const Event& event, Instant until) {
+  OwnedTransit packet(event.packet);
+  const Stage stage = ports_[event.local].signpost.stage;
+  for (std::optional<uint32_t> local = event.local; local;) {
+    cross(*local, *packet);
+    if (ports_[*local].signpost.is_downlink) {
       exits_.to_guest(*packet);
       return;
     }
-    packet->came_from = std::exchange(packet->port, way[hop + 1]);
+    local = turn(*local, *packet);
+    if (local && (ports_[*local].signpost.stage != stage || packet->at - ports_[*local].offset >= until)) {
+      wait_at(*local, std::move(packet));
+      return;
+    }
   }
-  enqueue(std::move(packet));
+}
+
+inline std::optional<uint32_t> Forwarder::turn(uint32_t local, Transit& packet) {
+  const Signposts::Hop hop = signposts_.next(ports_[local].signpost, packet);
+  packet.came_from = packet.port;
+  if (hop.is_exit) {
+    const Signposts::Exit& exit = signposts_.exit(hop);
+    packet.port = exit.port;
+    exits_.to_shard(exit.shard, packet.at - exit.offset, packet);
+    return std::nullopt;
+  }
+  packet.port = ports_[hop.index].id;
+  return uint32_t{hop.index};
 }
 
 void Forwarder::cross(uint32_t local, Transit& packet) {
@@ -165,17 +234,13 @@ void Forwarder::apply(const network::Port::Outcome& outcome, uint32_t local, Tra
   packet.at += history_.least_delay(packet.port);
 }
 
-network::PortId Forwarder::port_after(network::PortId port, const Transit& packet) const {
-  return layout_.routes.tables()[packet.table].next_port(signposts_[port].far_router, packet.destination, packet.flow);
-}
-
 records::PortSample Forwarder::sample_of(uint32_t local) const {
-  return {port_ids_[local], ports_[local].packets, troubles_[local].drops, troubles_[local].peak_queue_bytes,
+  return {ports_[local].id, ports_[local].packets, troubles_[local].drops, troubles_[local].peak_queue_bytes,
           ports_[local].bytes};
 }
 
 void Forwarder::sample_ports(records::Recorder& recorder, bool all) {
-  for (uint32_t local = 0; local < ports_.size(); ++local) {
+  for (const uint32_t local : in_id_order_) {
     const records::PortSample sample = sample_of(local);
     if (sample.packets == 0 && sample.drops == 0) {
       continue;
@@ -195,7 +260,7 @@ ForwarderState Forwarder::save(Instant at) {
   ForwarderState state;
   for (uint32_t local = 0; local < ports_.size(); ++local) {
     if (ports_[local].port.worth_saving(at + ports_[local].offset)) {
-      state.ports.push_back(ports_[local].port.save(port_ids_[local]));
+      state.ports.push_back(ports_[local].port.save(ports_[local].id));
     }
     if (const records::PortSample sample = sample_of(local); sample.packets > 0) {
       state.unsampled.push_back(std::bit_cast<decltype(state.unsampled)::value_type>(sample));
@@ -214,13 +279,13 @@ ForwarderState Forwarder::save(Instant at) {
 
 Instant Forwarder::restore(const ForwarderState& state) {
   for (const network::PortState& port : state.ports) {
-    if (const uint32_t local = signposts_[port.id].local; local != kElsewhere) {
+    if (const uint32_t local = signposts_.index_of(port.id); local != Signposts::kElsewhere) {
       ports_[local].port.restore(port);
     }
   }
   for (const auto& bytes : state.unsampled) {
     const auto sample = std::bit_cast<records::PortSample>(bytes);
-    if (const uint32_t local = signposts_[sample.port].local; local != kElsewhere) {
+    if (const uint32_t local = signposts_.index_of(sample.port); local != Signposts::kElsewhere) {
       ports_[local].packets = sample.packets;
       ports_[local].bytes = sample.bytes;
       troubles_[local] = {sample.drops, sample.peak_queue_bytes};
@@ -230,7 +295,7 @@ Instant Forwarder::restore(const ForwarderState& state) {
   for (ByteView rest = as_view(state.packets); !rest.empty(); rest = rest.subspan(network::first_transit_size(rest))) {
     const auto header = load<Transit>(rest.data());
     first_due = std::min(first_due, header.at - layout_.ports[header.port].offset);
-    if (signposts_[header.port].local != kElsewhere) {
+    if (signposts_.index_of(header.port) != Signposts::kElsewhere) {
       enqueue(network::copy_first_transit(rest));
     }
   }

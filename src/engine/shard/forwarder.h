@@ -1,9 +1,11 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <vector>
 
-#include "engine/plan/layout.h"
+#include "base/prefetch.h"
+#include "engine/shard/signposts.h"
 #include "network/partitions.h"
 #include "network/port.h"
 #include "network/transit.h"
@@ -39,15 +41,18 @@ class Forwarder {
   Forwarder& operator=(const Forwarder&) = delete;
   ~Forwarder();
 
-  // A packet leaves one of this shard's guests.
+  // A packet leaves one of this shard's guests. It sets off with the rest of the round's, at the next call of run().
   void launch(GuestId source, GuestId destination, Instant sent, Instant departed, ByteView bytes);
-  // Queues a packet for its next port, on whichever shard that is. Returns when it is due there.
+  // Queues a packet for its next port, which is this shard's. Returns when it is due there.
   Instant enqueue(network::OwnedTransit packet);
 
   [[nodiscard]] Instant next_event() const {
     return std::min({next_in(Stage::kInbound), next_in(Stage::kOutbound), next_in(Stage::kShared)});
   }
   void run(Stage stage, Instant until) {
+    if (!launched_.empty()) {
+      set_off();
+    }
     if (next_in(stage) < until) {
       run_due(stage, until);
     }
@@ -62,22 +67,16 @@ class Forwarder {
   Instant restore(const ForwarderState& state);
 
  private:
-  static constexpr uint32_t kElsewhere = ~uint32_t{0};
-  struct alignas(64) LocalPort {
+  // All that a hop reads and writes, in one cache line.
+  struct alignas(kCacheLine) LocalPort {
     network::Port port;
     Duration offset;
-    uint64_t bytes = 0;  // Since its last sample, like `packets`.
-    uint32_t packets = 0;
+    Signposts::Signpost signpost;
+    network::PortId id = 0;
+    uint32_t packets = 0;  // Since its last sample, like `bytes`.
+    uint64_t bytes = 0;
   };
-  // Apart from LocalPort and small, so that a packet's way can be found without waiting for memory.
-  struct Signpost {
-    uint32_t local = kElsewhere;
-    scenario::RouterId far_router : 29 = 0;
-    uint32_t stage : 2 = 0;
-    uint32_t is_downlink : 1 = 0;
-
-    [[nodiscard]] bool is_here() const { return local != kElsewhere; }
-  };
+  static_assert(sizeof(LocalPort) == kCacheLine);
   struct Trouble {
     uint32_t drops = 0;
     uint32_t peak_queue_bytes = 0;
@@ -85,6 +84,7 @@ class Forwarder {
   struct Event {
     Instant due;
     network::Transit* packet;
+    uint32_t local;
   };
 
   [[nodiscard]] Instant next_in(Stage stage) const {
@@ -92,14 +92,19 @@ class Forwarder {
     return queue.empty() ? kNever : queue.front().due;
   }
   static bool later(const Event& a, const Event& b);
+  void push(Stage stage, const Event& event);
+  Event pop(Stage stage);
+
+  void choose_routes(network::Transit& packet, GuestId destination) const;
+  void set_off();
   void run_due(Stage stage, Instant until);
-  // Lists the ports that a packet will cross in this stage, then the one after, and starts to fetch them all.
-  // Returns how many it will cross.
-  size_t look_ahead(const network::Transit& packet, std::span<network::PortId> way) const;
-  void travel(network::OwnedTransit packet, Instant until);
+  void fetch_ways(Stage stage, std::span<const Event> events) const;
+  void travel(const Event& event, Instant until);
+  // Moves a packet on from the port that it has crossed. Returns the next, unless that is another shard's.
+  std::optional<uint32_t> turn(uint32_t local, network::Transit& packet);
+  void wait_at(uint32_t local, network::OwnedTransit packet);
   void cross(uint32_t local, network::Transit& packet);
   void apply(const network::Port::Outcome& outcome, uint32_t local, network::Transit& packet);
-  [[nodiscard]] network::PortId port_after(network::PortId port, const network::Transit& packet) const;
   [[nodiscard]] records::PortSample sample_of(uint32_t local) const;
 
   const scenario::Scenario& scenario_;
@@ -108,10 +113,11 @@ class Forwarder {
   network::PortNumbering numbering_;
   network::LinkHistory history_;
   network::Partitions partitions_;
-  std::vector<Signpost> signposts_;  // By port.
+  Signposts signposts_;
   std::vector<LocalPort> ports_;
-  std::vector<network::PortId> port_ids_;
+  std::vector<uint32_t> in_id_order_;
   std::vector<Trouble> troubles_;
+  std::vector<Event> launched_;               // At their uplinks.
   std::array<std::vector<Event>, 3> queues_;  // A heap for each stage.
 };
 

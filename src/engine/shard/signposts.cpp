@@ -1,0 +1,148 @@
+#include "engine/shard/signposts.h"
+
+#include <algorithm>
+#include <string>
+#include <tuple>
+#include <unordered_map>
+
+namespace simclock::engine {
+namespace {
+
+using network::PortId;
+using network::RouteTable;
+using scenario::RouterId;
+
+// Appends each distinct row of items once.
+template <class T>
+class Rows {
+ public:
+  explicit Rows(std::vector<T>& items) : items_(items) {}
+
+  uint32_t start_of(const std::vector<T>& row) {
+    static_assert(std::has_unique_object_representations_v<T>);
+    const std::string bytes(reinterpret_cast<const char*>(row.data()), row.size() * sizeof(T));
+    const auto [found, is_new] = starts_.try_emplace(bytes, items_.size());
+    if (is_new) {
+      items_.insert(items_.end(), row.begin(), row.end());
+    }
+    return found->second;
+  }
+
+ private:
+  std::vector<T>& items_;
+  std::unordered_map<std::string, uint32_t> starts_;
+};
+
+}  // namespace
+
+class Signposts::Compiler {
+ public:
+  Compiler(const scenario::Scenario& scenario, const Layout& layout, Signposts& out)
+      : numbering_(scenario),
+        layout_(layout),
+        out_(out),
+        versions_(out.versions_),
+        rules_(out.rules_),
+        lists_(out.lists_),
+        exit_indexes_(layout.ports.size(), kElsewhere) {}
+
+  void compile(ShardId shard) {
+    number_ports(shard);
+    std::unordered_map<RouterId, Signpost> by_router;
+    for (const PortId id : ids_) {
+      Signpost signpost{.is_downlink = true};
+      if (!numbering_.is_downlink(id)) {
+        const auto [found, is_new] = by_router.try_emplace(numbering_.far_router(id));
+        signpost = is_new ? found->second = compile_router(found->first) : found->second;
+      }
+      signpost.stage = layout_.ports[id].stage;
+      out_.ports_.emplace_back(id, signpost);
+    }
+  }
+
+ private:
+  // An uplink counts as its router's, next to the downlink.
+  [[nodiscard]] RouterId owner_of(PortId port) const { return numbering_.far_router(port ^ 1); }
+
+  // A router's equal ports mostly share a stage, and so come to stand in a row.
+  void number_ports(ShardId shard) {
+    for (PortId id = 0; id < layout_.ports.size(); ++id) {
+      if (layout_.ports[id].shard == shard) {
+        ids_.push_back(id);
+      }
+    }
+    std::ranges::sort(ids_, {}, [&](PortId id) {
+      return std::tuple{owner_of(id), numbering_.is_access(id), layout_.ports[id].stage, id};
+    });
+    out_.indexes_.assign(layout_.ports.size(), kElsewhere);
+    for (uint32_t index = 0; index < ids_.size(); ++index) {
+      out_.indexes_[ids_[index]] = index;
+    }
+  }
+
+  Signpost compile_router(RouterId router) {
+    const auto row = std::ranges::lower_bound(ids_, router, {}, [&](PortId id) { return owner_of(id); });
+    Signpost signpost{router, static_cast<uint32_t>(row - ids_.begin()), static_cast<uint32_t>(out_.exits_.size())};
+    std::vector<Version> versions;
+    for (const RouteTable::Version& version : layout_.routes.versions(router)) {
+      const std::vector<Rule> rules = rules_for(version, signpost);
+      if (!rules.empty()) {
+        versions.push_back({version.first, rules_.start_of(rules), static_cast<uint32_t>(rules.size())});
+      }
+    }
+    versions.front().count = versions.size();
+    signpost.first_version = versions_.start_of(versions);
+    return signpost;
+  }
+
+  // No packet asks for a destination that has no choices, so the rule before may cover it.
+  std::vector<Rule> rules_for(const RouteTable::Version& version, const Signpost& signpost) {
+    std::vector<Rule> rules;
+    network::Choices last = network::ChoiceSets::kNone;
+    for (const RouteTable::Entry& entry : version.entries) {
+      if (entry.choices != network::ChoiceSets::kNone && entry.choices != last) {
+        last = entry.choices;
+        rules.push_back(rule_for(rules.empty() ? 0 : entry.first, layout_.routes.ports(entry), signpost));
+      }
+    }
+    return rules;
+  }
+
+  Rule rule_for(network::Rank first, std::span<const PortId> ports, const Signpost& signpost) {
+    hops_.clear();
+    for (const PortId port : ports) {
+      hops_.push_back(hop_to(port, signpost));
+    }
+    const auto apart = [](Hop a, Hop b) { return b != Hop{a.index + 1U, a.is_exit}; };
+    const bool is_listed = std::ranges::adjacent_find(hops_, apart) != hops_.end();
+    return {first, is_listed ? Hop{lists_.start_of(hops_)} : hops_.front(), static_cast<uint32_t>(hops_.size()),
+            is_listed};
+  }
+
+  Hop hop_to(PortId port, const Signpost& signpost) {
+    if (out_.indexes_[port] != kElsewhere) {
+      return {out_.indexes_[port] - signpost.first_port, false};
+    }
+    if (exit_indexes_[port] == kElsewhere) {
+      exit_indexes_[port] = out_.exits_.size();
+      out_.exits_.push_back({layout_.ports[port].offset, port, layout_.ports[port].shard});
+    }
+    return {exit_indexes_[port] - signpost.first_exit, true};
+  }
+
+  network::PortNumbering numbering_;
+  const Layout& layout_;
+  Signposts& out_;
+  Rows<Version> versions_;
+  Rows<Rule> rules_;
+  Rows<Hop> lists_;
+  std::vector<PortId> ids_;
+  std::vector<uint32_t> exit_indexes_;  // By port.
+  std::vector<Hop> hops_;
+};
+
+Signposts::Signposts(const scenario::Scenario& scenario, const Layout& layout, ShardId shard) {
+  Compiler(scenario, layout, *this).compile(shard);
+}
+
+}  // namespace simclock::engine

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "engine/plan/layout.h"
+#include "network/flow_hash.h"
+#include "network/transit.h"
+
+namespace simclock::engine {
+
+// One shard's share of the routes, compiled so that a hop reads little but its own port. Each router's ports are
+// numbered in a row, and its rules count from the start of that row. Routers that are wired alike then have the same
+// rules, which are stored once and stay in the cache.
+class Signposts {
+ public:
+  // Another shard's port that follows one of ours.
+  struct Exit {
+    Duration offset;
+    network::PortId port;
+    ShardId shard;
+  };
+  // A position among the shard's ports, or among its exits.
+  struct Hop {
+    uint32_t index : 31 = 0;
+    uint32_t is_exit : 1 = 0;
+    bool operator==(const Hop&) const = default;
+  };
+  // What a port knows of the router at its far end.
+  struct Signpost {
+    scenario::RouterId router = 0;
+    uint32_t first_port = 0;
+    uint32_t first_exit = 0;
+    uint32_t first_version : 29 = 0;
+    Stage stage : 2 = Stage::kShared;  // The port's own.
+    bool is_downlink : 1 = false;      // If so, there is no router.
+  };
+
+  static constexpr uint32_t kElsewhere = ~uint32_t{0};
+
+  Signposts(const scenario::Scenario& scenario, const Layout& layout, ShardId shard);
+
+  // The shard's ports, in the order in which it numbers them. Each is to keep its own signpost.
+  [[nodiscard]] std::vector<std::pair<network::PortId, Signpost>> take_ports() { return std::move(ports_); }
+  [[nodiscard]] uint32_t index_of(network::PortId port) const { return indexes_[port]; }
+  [[nodiscard]] const Exit& exit(Hop hop) const { return exits_[hop.index]; }
+
+  [[nodiscard]] Hop next(const Signpost& signpost, const network::Transit& packet) const {
+    const Version* first = &versions_[signpost.first_version];
+    const Version& version = last_from(first, first->count, packet.link_state);
+    const Rule& rule = last_from(&rules_[version.first_rule], version.rule_count, packet.destination);
+    Hop hop = rule.hop;
+    if (rule.count > 1) {
+      const uint32_t choice = network::choose_port(signpost.router, packet.flow, rule.count);
+      hop = rule.is_listed ? lists_[hop.index + choice] : Hop{hop.index + choice, hop.is_exit};
+    }
+    return {hop.index + (hop.is_exit ? signpost.first_exit : signpost.first_port), hop.is_exit};
+  }
+
+ private:
+  class Compiler;
+
+  // For the destinations from `first` on: `count` equal hops in a row from `hop`, or listed from `hop.index`.
+  struct Rule {
+    network::Rank first = 0;
+    Hop hop;
+    uint32_t count : 31 = 0;
+    uint32_t is_listed : 1 = 0;
+  };
+  struct Version {
+    network::StateId first = 0;
+    uint32_t first_rule = 0;
+    uint32_t rule_count = 0;
+    uint32_t count = 0;  // Of the router's versions.
+  };
+
+  // A binary search without branches, which a random destination would mispredict. The first item begins at 0.
+  template <class T>
+  static const T& last_from(const T* items, uint32_t count, uint32_t key) {
+    while (count > 1) {
+      const uint32_t half = count / 2;
+      items += items[half].first <= key ? half : 0;
+      count -= half;
+    }
+    return *items;
+  }
+
+  std::vector<std::pair<network::PortId, Signpost>> ports_;
+  std::vector<uint32_t> indexes_;  // By port.
+  std::vector<Exit> exits_;
+  std::vector<Version> versions_;
+  std::vector<Rule> rules_;
+  std::vector<Hop> lists_;
+};
+
+}  // namespace simclock::engine

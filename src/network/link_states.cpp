@@ -1,0 +1,119 @@
+#include "network/link_states.h"
+
+#include <boost/pending/disjoint_sets.hpp>
+#include <utility>
+
+#include "network/router_graph.h"
+
+namespace simclock::network {
+namespace {
+
+using scenario::LinkId;
+
+// Follows the links' latencies, and remembers every state in which it has been asked for a number.
+class StateNumberer {
+ public:
+  explicit StateNumberer(const scenario::Network& network)
+      : network_(network), all_up_(initial_latencies(network)), last_numbered_(all_up_) {}
+
+  void set(LinkId link, uint32_t spec) {
+    const Duration latency = network_.specs[spec].down ? kForever : network_.specs[spec].latency;
+    const bool was_unusual = unusual_.erase(link) > 0;
+    if (latency != all_up_[link]) {
+      unusual_[link] = latency;
+    }
+    if (was_unusual || latency != all_up_[link]) {
+      touched_[link] = latency;
+    }
+  }
+
+  // A new state is added to `changes`.
+  StateId number(std::vector<std::vector<LinkStates::Change>>& changes) {
+    const auto [found, is_new] = numbers_.try_emplace({unusual_.begin(), unusual_.end()}, changes.size());
+    if (is_new) {
+      changes.emplace_back();
+      for (const auto& [link, latency] : std::exchange(touched_, {})) {
+        if (std::exchange(last_numbered_[link], latency) != latency) {
+          changes.back().push_back({link, latency});
+        }
+      }
+    }
+    return found->second;
+  }
+
+ private:
+  const scenario::Network& network_;
+  std::vector<Duration> all_up_;
+  std::vector<Duration> last_numbered_;
+  std::map<LinkId, Duration> unusual_;  // How the links differ from all_up_, which names the state.
+  std::map<LinkId, Duration> touched_;  // Since the last new state.
+  std::map<std::vector<std::pair<LinkId, Duration>>, StateId> numbers_;
+};
+
+}  // namespace
+
+LinkStates::LinkStates(const scenario::Scenario& scenario) {
+  list_states(scenario.network);
+  if (count() > 1) {
+    find_islands(scenario);
+  }
+}
+
+void LinkStates::list_states(const scenario::Network& network) {
+  StateNumberer links(network);
+  links.number(changes_);
+  for (LinkId link = 0; link < network.links.size(); ++link) {
+    links.set(link, network.links[link].spec);
+  }
+  in_force_from_[kStart] = links.number(changes_);
+  for (size_t next = 0; next < network.changes.size();) {
+    const Instant at = network.changes[next].at;
+    for (; next < network.changes.size() && network.changes[next].at == at; ++next) {
+      links.set(network.changes[next].link, network.changes[next].spec);
+    }
+    in_force_from_[at + network.reconverge] = links.number(changes_);
+  }
+}
+
+// The links that never change are merged first, so that a state costs only those that do.
+void LinkStates::find_islands(const scenario::Scenario& scenario) {
+  const auto& links = scenario.network.links;
+  std::map<LinkId, bool> is_up;
+  for (const auto& state : changes_) {
+    for (const Change& change : state) {
+      is_up[change.link] = true;
+    }
+  }
+  boost::disjoint_sets_with_storage<> steady(scenario.network.routers.size());
+  for (LinkId link = 0; link < links.size(); ++link) {
+    if (!is_up.contains(link)) {
+      steady.union_set(links[link].a, links[link].b);
+    }
+  }
+  std::map<size_t, uint32_t> parts;
+  const auto part_at = [&](scenario::RouterId router) {
+    return parts.try_emplace(steady.find_set(router), parts.size()).first->second;
+  };
+  for (const auto& guest : scenario.guests) {
+    part_of_.push_back(part_at(guest.router));
+  }
+  const size_t parts_with_guests = parts.size();
+  for (const auto& state : changes_) {
+    for (const Change& change : state) {
+      is_up[change.link] = change.latency != kForever;
+    }
+    boost::disjoint_sets_with_storage<> joined(parts_with_guests + 2 * is_up.size());
+    for (const auto& [link, up] : is_up) {
+      if (up) {
+        const uint32_t a = part_at(links[link].a);
+        joined.union_set(a, part_at(links[link].b));
+      }
+    }
+    auto& islands = islands_.emplace_back();
+    for (uint32_t part = 0; part < parts_with_guests; ++part) {
+      islands.push_back(joined.find_set(part));
+    }
+  }
+}
+
+}  // namespace simclock::network

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/fields.h"
+#include "scenario/scenario.h"
+
+namespace simclock::network {
+
+using StateId = uint32_t;
+// A packet that has no route follows this state's, dropped, to be recorded at its destination.
+inline constexpr StateId kAllLinksUp = 0;
+
+// The distinct states of the links that routing sees in a run, numbered as they first come. A link that flaps makes
+// two.
+class LinkStates {
+ public:
+  struct Change {
+    scenario::LinkId link = 0;
+    Duration latency{};  // kForever if it is down.
+    SIMCLOCK_FIELDS(link, latency)
+  };
+
+  LinkStates() = default;
+  explicit LinkStates(const scenario::Scenario& scenario);
+
+  [[nodiscard]] StateId count() const { return changes_.size(); }
+  [[nodiscard]] StateId at(Instant sent) const {
+    return count() == 1 ? kAllLinksUp : std::prev(in_force_from_.upper_bound(sent))->second;
+  }
+  // How a state differs from the one numbered before it.
+  [[nodiscard]] const std::vector<Change>& changes(StateId state) const { return changes_[state]; }
+  [[nodiscard]] bool connects(StateId state, GuestId a, GuestId b) const {
+    return state == kAllLinksUp || islands_[state][part_of_[a]] == islands_[state][part_of_[b]];
+  }
+
+  SIMCLOCK_FIELDS(changes_, in_force_from_, part_of_, islands_)
+
+ private:
+  void list_states(const scenario::Network& network);
+  void find_islands(const scenario::Scenario& scenario);
+
+  std::vector<std::vector<Change>> changes_;
+  std::map<Instant, StateId> in_force_from_;
+  std::vector<uint32_t> part_of_;               // By guest. Guests in one part are joined by links that never change.
+  std::vector<std::vector<uint32_t>> islands_;  // By state and part: equal for parts that can reach each other.
+};
+
+}  // namespace simclock::network

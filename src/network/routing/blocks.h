@@ -1,0 +1,34 @@
+#pragma once
+
+#include <vector>
+
+#include "network/guest_order.h"
+#include "network/link_states.h"
+
+namespace simclock::network {
+
+// A largest piece of the network that no single router's removal would split. A route that enters a block leaves it by
+// one router, whatever the links' state, so each block is routed alone. It numbers its own routers and links from 0.
+struct Block {
+  // The guests from `first` up to the next stretch's are at or beyond `gate`.
+  struct Stretch {
+    Rank first;
+    scenario::RouterId gate;
+  };
+  struct Step {
+    StateId state;
+    std::vector<LinkStates::Change> changes;
+  };
+
+  std::vector<scenario::RouterId> router_ids;  // In the whole network.
+  std::vector<scenario::LinkId> link_ids;      // Likewise, and ascending.
+  std::vector<scenario::Link> links;
+  std::vector<Duration> latencies;
+  std::vector<Stretch> stretches;
+  std::vector<Step> steps;  // The states in which one of its links changes.
+};
+
+// The blocks that lie between guests.
+std::vector<Block> find_blocks(const scenario::Scenario& scenario, const GuestOrder& order, const LinkStates& states);
+
+}  // namespace simclock::network
