@@ -229,6 +229,17 @@ std::vector<MappingInfo> AddressSpace::mappings() const {
   return list;
 }
 
+AddressSpace::Totals AddressSpace::totals() const {
+  Totals totals;
+  for (const Region& region : regions_.all()) {
+    if (region.kind != RegionKind::kStubs) {
+      totals.mapped += region.range.size();
+      totals.accessible += region.protection != PROT_NONE ? region.range.size() : 0;
+    }
+  }
+  return totals;
+}
+
 std::optional<SharedWord> AddressSpace::shared_word(uint64_t address) const {
   const Region* region = regions_.find(address);
   if (region == nullptr || !region->shared) {

@@ -90,6 +90,11 @@ class AddressSpace {
   // The rest work from any host process.
   [[nodiscard]] bool has_turn() const { return hosts_.has_turn(*host_); }
   [[nodiscard]] std::vector<MappingInfo> mappings() const;
+  struct Totals {
+    uint64_t mapped = 0;
+    uint64_t accessible = 0;
+  };
+  [[nodiscard]] Totals totals() const;
   // Nothing if the address is in private memory.
   [[nodiscard]] std::optional<SharedWord> shared_word(uint64_t address) const;
   [[nodiscard]] const RegionTable& regions() const { return regions_; }

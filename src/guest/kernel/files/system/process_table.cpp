@@ -29,13 +29,8 @@ struct MemoryUse {
 
 // What is really resident depends on the host, so a guest is told an eighth of what it can reach, up to a limit.
 MemoryUse memory_use(const Process& process) {
-  MemoryUse use;
-  for (const MappingInfo& mapping : mappings_of(process)) {
-    use.mapped += mapping.end - mapping.start;
-    use.resident += mapping.protection != PROT_NONE ? mapping.end - mapping.start : 0;
-  }
-  use.resident = std::min(use.resident / 8, kGuestMemoryBytes / 4) / kBlockBytes * kBlockBytes;
-  return use;
+  const auto totals = process.memory ? process.memory->totals() : machine::AddressSpace::Totals{};
+  return {totals.mapped, std::min(totals.accessible / 8, kGuestMemoryBytes / 4) / kBlockBytes * kBlockBytes};
 }
 
 int id_of(const Subject& about) { return about.thread != nullptr ? about.thread->tid() : about.process.pid; }
