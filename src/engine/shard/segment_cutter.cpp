@@ -19,7 +19,7 @@ class SegmentCutter::FileFeeder final : public guest::FileSink {
   void begin(std::string_view relative_path, uint32_t mode) override { records_.begin(relative_path, mode); }
   void contents(uint64_t offset, ByteView bytes) override {
     records_.contents(offset, bytes);
-    cutter_.cut_if_due();
+    cutter_.cut_if_large();
   }
   void end(uint64_t size) override { records_.end(size); }
 
@@ -38,16 +38,22 @@ SegmentCutter::SegmentCutter(ShardId shard, Instant from, records::Recorder& rec
       cut_until_(from),
       cut_at_(coarse_wall_time()) {}
 
-void SegmentCutter::leave_interval(Instant clock) {
+void SegmentCutter::close_interval() {
   forwarder_.sample_ports(recorder_, false);
   recorder_.close_interval(interval_);
-  interval_ = interval_start(clock);
-  cut_if_due();
+  interval_ += records::kInterval;
+  entered_ = false;
+  cut_if_old();
 }
 
-void SegmentCutter::cut_if_due() {
-  if (recorder_.pending_bytes() > kMostPendingBytes ||
-      (interval_ > cut_until_ && coarse_wall_time() - cut_at_ >= kWallTimeBetweenSegments)) {
+void SegmentCutter::cut_if_large() {
+  if (recorder_.pending_bytes() > kMostPendingBytes) {
+    cut();
+  }
+}
+
+void SegmentCutter::cut_if_old() {
+  if (interval_ > cut_until_ && coarse_wall_time() - cut_at_ >= kWallTimeBetweenSegments) {
     cut();
   }
 }

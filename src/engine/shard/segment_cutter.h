@@ -14,15 +14,20 @@ class SegmentCutter {
 
   [[nodiscard]] Instant interval_end() const { return interval_ + records::kInterval; }
 
-  // Everything before `clock` has been recorded, and nothing after.
-  void reach(Instant clock) {
-    if (clock >= interval_end()) {
-      leave_interval(clock);
+  // The end of the interval, if a round has run in it. Those in which none has can be leapt.
+  [[nodiscard]] Instant must_stop_at() const { return entered_ ? interval_end() : kNever; }
+  // A round is about to start at `start`, which is not past must_stop_at().
+  void enter(Instant start) {
+    if (!entered_) {
+      interval_ = std::max(interval_, interval_start(start));
+      entered_ = true;
     }
   }
+  // The clock has reached interval_end().
+  void close_interval();
 
-  // Cuts a segment if much is waiting, or has waited long.
-  void cut_if_due();
+  void cut_if_large();
+  void cut_if_old();
   void cut();
   // Records what the guests left in their folders, and cuts the last segment.
   void finish(GuestPool& guests);
@@ -30,13 +35,12 @@ class SegmentCutter {
  private:
   class FileFeeder;
 
-  void leave_interval(Instant clock);
-
   ShardId shard_;
   records::Recorder& recorder_;
   Forwarder& forwarder_;
   AgentLine& agent_;
   Instant interval_;
+  bool entered_ = false;
   Instant cut_until_;
   WallTime cut_at_;
 };

@@ -93,7 +93,7 @@ void Shard::run() {
       break;
     }
     if (round % kRoundsBetweenChores == 0) {
-      segments_.cut_if_due();
+      segments_.cut_if_large();
     }
   }
   finish();
@@ -104,8 +104,8 @@ Instant Shard::next_event() const {
 }
 
 void Shard::run_round(Instant limit) {
-  const Instant start = std::clamp(next_event(), clock_, limit);
-  segments_.reach(start);
+  const Instant start = std::clamp(next_event(), clock_, std::min(limit, segments_.must_stop_at()));
+  segments_.enter(start);
   // What this round's guests and later stages send to this shard's inbound ports must not be due within the round.
   const Instant until = std::min({limit, segments_.interval_end(), pacer_.next_showing(start),
                                   std::max(start, grid_.point_from(clock_)) + own_lookahead_.from_guests,
@@ -116,8 +116,13 @@ void Shard::run_round(Instant limit) {
   forwarder_.run(Stage::kOutbound, guests_until);
   forwarder_.run(Stage::kShared, until);
   clock_ = until;
-  pacer_.passed(clock_);
-  segments_.reach(clock_);
+  if (clock_ < segments_.interval_end()) {
+    pacer_.passed(clock_);
+  } else {
+    // Closing takes a while. Told first, the others close theirs at the same time instead of in turn.
+    pacer_.publish(clock_);
+    segments_.close_interval();
+  }
 }
 
 bool Shard::get_more_time() {
@@ -140,7 +145,7 @@ bool Shard::get_more_time() {
     look_around();
     take_checkpoint(*checkpoint_);
   }
-  segments_.cut_if_due();
+  segments_.cut_if_old();
   return true;
 }
 

@@ -16,6 +16,7 @@ class Pacer {
   // No packet that is not yet in this shard's rings is due before the result. Read the rings after this.
   Instant horizon();
 
+  void publish(Instant clock);
   // Cheap enough for every round: it tells the others only when that could be of use to them.
   void passed(Instant clock) {
     if (clock >= next_publication_) {
@@ -44,7 +45,6 @@ class Pacer {
     Lookahead lookahead;
   };
 
-  void publish(Instant clock);
   void call_relay();
   void wait(ShardId shard, Instant spin_until, Instant sleep_until);
 
