@@ -71,10 +71,6 @@ class Guest {
   // even one in its past, just to learn its next wake-up.
   virtual GrantResult run(Instant horizon, Sink& sink) = 0;
 
-  // A hint from a worker with time to spare: a grant is near, with this packet unless it is empty. It may fill caches,
-  // and changes nothing.
-  virtual void warm_up(ByteView /*packet*/) {}
-
   // Between grants: writes all that is needed to go on in another worker of the same build, on any machine.
   virtual void save(ByteSink& image) = 0;
 

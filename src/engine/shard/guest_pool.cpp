@@ -2,8 +2,6 @@
 
 #include <netinet/ip.h>
 
-#include <utility>
-
 #include "base/error.h"
 #include "base/prefetch.h"
 
@@ -73,21 +71,6 @@ void GuestPool::grant(uint32_t local, Instant horizon) {
   if (records_grants_) {
     recorder_.grant(local, horizon, result.latest_read);
   }
-}
-
-bool GuestPool::warm_up_one(Instant soon) {
-  for (uint32_t local = 0; local < members_.size(); ++local) {
-    const Instant wakeup = wakeups_.at(local);
-    if (wakeup < soon && std::exchange(members_[local].warmed_for, wakeup) != wakeup) {
-      members_[local].guest->warm_up({});
-      return true;
-    }
-  }
-  return false;
-}
-
-void GuestPool::warm_up_for(network::Transit& packet) {
-  members_[local_by_rank_[packet.destination]].guest->warm_up(packet.bytes());
 }
 
 void GuestPool::receive(network::Transit& packet) {

@@ -45,9 +45,6 @@ class GuestPool final : private guest::Sink {
   }
   // Starts to fetch what receive will need.
   void expect(network::Rank destination) const;
-  // For spare time. The first warms up one guest that wakes before `soon`, and returns false if all of those are warm.
-  bool warm_up_one(Instant soon);
-  void warm_up_for(network::Transit& packet);
   void receive(network::Transit& packet);
 
   [[nodiscard]] size_t size() const { return members_.size(); }
@@ -60,7 +57,6 @@ class GuestPool final : private guest::Sink {
     std::unique_ptr<guest::Guest> guest;
     uint64_t packets_sent;
     GuestId id;
-    Instant warmed_for = kNever;
   };
 
   void grant(uint32_t local, Instant horizon);

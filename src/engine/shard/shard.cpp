@@ -7,8 +7,6 @@ namespace simclock::engine {
 namespace {
 
 constexpr uint32_t kRoundsBetweenChores = 256;
-// In virtual time, under a heavy load.
-constexpr Duration kStaysWarmFor = 60us;
 
 bool awaits_a_process(const scenario::Scenario& scenario) {
   return std::ranges::any_of(scenario.guests, [](const scenario::Guest& guest) {
@@ -135,7 +133,7 @@ bool Shard::get_more_time() {
     return true;
   }
   if (clock_ < hold_) {
-    if (clock_ >= horizon_ && !use_spare_time()) {
+    if (clock_ >= horizon_) {
       pacer_.stopped({clock_, sent_until_, next_event()});
       pacer_.wait_for_horizon();
     }
@@ -150,7 +148,6 @@ bool Shard::get_more_time() {
 }
 
 void Shard::look_around() {
-  std::erase_if(approaching_, [&](const auto& entry) { return entry.first < clock_; });
   horizon_ = std::max(horizon_, pacer_.horizon());
   receive_packets();
   if (exchange_.news_version() != news_seen_) {
@@ -162,25 +159,8 @@ void Shard::receive_packets() {
   exchange_.receive(party_, [&](ByteView bytes) {
     network::OwnedTransit packet = network::copy_first_transit(bytes);
     packet->overtook_checkpoint = packet->overtook_checkpoint != odd_checkpoints_;
-    network::Transit* const queued = packet.get();
-    const Instant due = forwarder_.enqueue(std::move(packet));
-    ensure(due >= clock_, "a packet came from another shard too late");
-    if (setup_.may_spin && due < clock_ + kStaysWarmFor && setup_.layout.ports[queued->port].stage == Stage::kInbound) {
-      approaching_.emplace_back(due, queued);
-    }
+    ensure(forwarder_.enqueue(std::move(packet)) >= clock_, "a packet came from another shard too late");
   });
-}
-
-// With a short lookahead a worker waits for half of its time, and by then knows most of what its next round will bring.
-// Taking those cache misses now shortens the round that the others will be waiting for.
-bool Shard::use_spare_time() {
-  if (approaching_.empty()) {
-    return setup_.may_spin && guests_.warm_up_one(clock_ + kStaysWarmFor);
-  }
-  const auto first = std::ranges::min_element(approaching_);
-  guests_.warm_up_for(*first->second);
-  approaching_.erase(first);
-  return true;
 }
 
 void Shard::read_news() {

@@ -38,8 +38,6 @@ class Shard final : private Forwarder::Exits {
   bool get_more_time();
   void look_around();
   void receive_packets();
-  // Returns false if there was nothing to do.
-  bool use_spare_time();
   void read_news();
   void obey_orders();
   void take_checkpoint(const Order& order);
@@ -70,10 +68,6 @@ class Shard final : private Forwarder::Exits {
   bool ends_when_settled_;
   bool cut_short_by_failure_ = false;
   uint32_t news_seen_ = 0;
-
-  // Packets from other shards that are about to reach a guest, with when they are due. Until then they are in the
-  // forwarder.
-  std::vector<std::pair<Instant, network::Transit*>> approaching_;
 
   Instant hold_ = kNever;
   std::optional<Order> checkpoint_;

@@ -12,9 +12,6 @@ namespace {
 using kernel::GuestLoop;
 using machine::Machine;
 
-// With timestamps. Such a packet seldom wakes a program.
-constexpr size_t kBareAckBytes = 52;
-
 GuestLoop& loop_of(Machine& machine) { return *static_cast<GuestLoop*>(machine.root); }
 
 // The worker's handle on a guest. It lives on the worker's heap, and holds nothing that a checkpoint needs.
@@ -43,16 +40,6 @@ class ProcessGuest final : public Guest {
     } while (loop_.next_wakeup() < horizon);
     loop_.trace_footprint(footprint_);
     return {.next_wakeup = loop_.next_wakeup(), .latest_read = loop_.kernel().now()};
-  }
-
-  void warm_up(ByteView packet) override {
-    footprint_.prefetch();
-    if (!packet.empty()) {
-      loop_.kernel().network().anticipate({&packet, 1});
-    }
-    if (packet.empty() || packet.size() > kBareAckBytes) {
-      machine_.prefetch_working_set();
-    }
   }
 
   void save(ByteSink& image) override {

@@ -91,11 +91,8 @@ std::optional<Exit> resume(const AddressSpace& space, Context& context, bool tra
 
 }  // namespace
 
-void Machine::prefetch_working_set() const { working_set::prefetch_known(last_program_key_, hosts_.slot()); }
-
 Stop Machine::run(AddressSpace& space, Context& context) {
   if (std::exchange(just_woken_, false)) {
-    last_program_key_ = space.layout.program_key;
     traced_ = working_set::on_wake(space, clock_.now, cold_);
   }
   for (;;) {
