@@ -8,7 +8,9 @@ namespace simclock::records {
 namespace {
 
 // Enough for runs to be long, and at 128 bytes each, little beside a guest's own memory.
-constexpr size_t kEntriesPerGuest = 128;
+// Room for a busy interval. All workers close an interval together, but one that drains in mid-interval holds up the
+// rest.
+constexpr size_t kEntriesPerGuest = 512;
 constexpr size_t kLeastEntries = 1024;
 constexpr size_t kEntriesAhead = 4;
 
