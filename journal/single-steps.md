@@ -40,7 +40,9 @@ figures are the change in CPU time a packet, in three such pairs. The workload i
 | Every line seen even once | | −6%, −7%, −9% |
 
 We had hoped for 40%, which is about what those misses cost. But a prefetch is far from free: issuing the list is 15% of
-all samples, so longer lists lose. It seems that the core can have only so many misses and page walks in flight.
+all samples, so longer lists lose. It seems that the core can have only so many misses and page walks in flight. Three
+attempts to ease the page walks changed the time by 3% or less, either way: one code line for each line of page tables,
+asking first for one line behind each line of page tables, and both with only the lines seen in four traces.
 
 Nothing is prefetched unless eight other guests have had a grant since this one's last. Workers keep in step, so a lesson
 in one would hold up all the others; lessons therefore start at the same virtual instants everywhere, two in each

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -32,6 +33,7 @@ namespace {
 
 // One sparse file for the whole worker: the vDSO, then each slot's arena.
 int shared_file = -1;
+constexpr uint64_t kSharedFileBytes = (guest::kSlotCount + 1) * kArenaBytes;
 
 off_t file_offset(uint64_t arena_address) {
   const Slot slot = Slot::holding(arena_address);
@@ -72,8 +74,11 @@ int host_protection(int protection) { return (protection & PROT_EXEC) != 0 ? pro
 void prepare() {
   require_free(kLowMemoryAndStubs);
   require_free(kAllSlots);
+  if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < kSharedFileBytes) {
+    throw InputError("guests need an unlimited file size (ulimit -f)");
+  }
   shared_file = memfd_create("simclock-arenas", MFD_CLOEXEC);
-  if (shared_file < 0 || ftruncate(shared_file, (guest::kSlotCount + 1) * kArenaBytes) != 0) {
+  if (shared_file < 0 || ftruncate(shared_file, kSharedFileBytes) != 0) {
     throw_errno("making the guests' shared memory");
   }
   write_vdso();
