@@ -50,3 +50,7 @@ that gave the same exact clean flows and the right incast.
 
 Linux's timers fire 2% to 5% late, because its timer wheel rounds up. That depends on the kernel's tick, so ours stay
 exact. The 46,080 bytes also depend on how the kernel was configured, and we follow our own guest kernel.
+
+With eight seeds, the 1 MB incast's last finisher stayed at 132 ms for us, while Linux's moved from 133 to 150 after a
+change to the VM's init that had nothing to do with TCP. Eight seeds were too few for a 10% limit. We doubled them, once,
+and got 134 against 145. Ours is below Linux's in all four CUBIC incast figures, so a small real gap probably remains.

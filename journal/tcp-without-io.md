@@ -38,4 +38,4 @@ on one core, all of `tcp::` was 3.9% of the samples, which left little to gain.
   we paused the receiver of a VM's flow for 300 ms: Linux sent 57 copies in the whole flow and we sent 116. It ignores a
   copy whose acknowledgement echoes an older timestamp. Now we do too, and the test is as first written.
 
-12,000 seeds of the random transfer test passed under AddressSanitizer and UBSan; 400 run in the suite.
+8,000 seeds of the random transfer test pass under AddressSanitizer and UBSan; 400 run in the suite.

@@ -50,7 +50,8 @@ class Case:
             command = [str(word) for word in (FLOW, "send", "sink", group.size, group.transfers, group.period_ms)]
             run: list[dict[str, Any]] = [{"command": command, "start": group.start}]
             guests[name] = {**common, "at": "near", "count": group.count, "run": run}
-        network = {"routers": ["near", "far"], "links": [{"between": ["near", "far"], **self.link}]}
+        link: dict[str, Any] = {"between": ["near", "far"]}
+        network = {"routers": ["near", "far"], "links": [link | self.link]}
         return {"duration": "1h", "seed": seed, "network": network, "guests": guests, "events": self.events}
 
     def run(self, kind: str, seed: int) -> Figures:

@@ -1,3 +1,4 @@
+#!/usr/bin/python3
 """Runs the cases on process guests and on VMs, and prints how far apart they are."""
 
 import argparse
@@ -54,10 +55,10 @@ def compare(cases: list[Case], seeds: int, jobs: int) -> Groups:
         os.sched_setaffinity(0, [cores.pop()])
 
     with ThreadPoolExecutor(len(cores), initializer=take_a_core) as pool:
-        outcomes = list(pool.map(lambda run: run[0].run(run[1], run[2]), runs))
+        outcomes = [pool.submit(case.run, kind, seed) for case, kind, seed in runs]
     groups: Groups = defaultdict(lambda: defaultdict(Comparison))
-    for (case, kind, _), figures in zip(runs, outcomes):
-        for name, value in figures.items():
+    for (case, kind, _), outcome in zip(runs, outcomes):
+        for name, value in outcome.result().items():
             groups[case.group][name].by_kind[kind].append(value)
     return groups
 
