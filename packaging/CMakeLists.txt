@@ -17,7 +17,7 @@ install(
   PATTERN bin EXCLUDE
   PATTERN CMakeLists.txt EXCLUDE)
 install(DIRECTORY ../docs ../journal DESTINATION share/doc/simclock)
-install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/simclock OPTIONAL)
+install(FILES ../README.md ../CHANGELOG.md DESTINATION share/doc/simclock)
 install(FILES ../LICENSE DESTINATION share/doc/simclock RENAME copyright)
 
 set(CPACK_GENERATOR DEB)

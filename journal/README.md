@@ -1,0 +1,46 @@
+# Journal
+
+Each entry records a design decision: the problem, the options that were tried with their measurements, and why one won.
+Its figures are from when the decision was made. The current ones are in [docs/](../docs).
+
+The design rests on six decisions. The first entry under each explains it, and the rest follow from it.
+
+## 1. The simulator grants horizons, and nothing predicts a rate
+
+- [granting-horizons](granting-horizons.md): why a guest's clock moves only inside a grant.
+- [guest-kernel-loop](guest-kernel-loop.md): a kernel with no stack, so that where a grant ends never shows.
+- [vm-board](vm-board.md): holding a real Linux kernel to its horizon.
+
+## 2. Horizons are pairwise, and cuts follow the long links
+
+- [pairwise-horizons](pairwise-horizons.md): lookahead between shards, skipping idle time, and placing guests.
+
+## 3. Each guest has its own kernel, called as a function
+
+- [entering-the-kernel](entering-the-kernel.md): traps, rewritten call sites and saved registers.
+- [guest-sockets](guest-sockets.md): sockets that never wait.
+- [single-steps](single-steps.md): finding spin loops, and learning what to prefetch.
+
+## 4. Guests share their worker's address space
+
+- [one-address-space](one-address-space.md): slots and arenas, measured against a process for each guest.
+- [waking-a-cold-guest](waking-a-cold-guest.md): prefetching a guest's kernel.
+- [cold-connections](cold-connections.md): the cache misses between a packet and its reader.
+
+## 5. Real packets, real queues and real files
+
+- [tcp-without-io](tcp-without-io.md): a TCP that is small when idle and linear under loss.
+- [tcp-against-linux](tcp-against-linux.md): where it differed from Linux's, and what closed the gap.
+- [connection-timers](connection-timers.md): exact near deadlines and lazy distant ones.
+- [file-overlay](file-overlay.md): the host's files without the host's metadata.
+- [power-loss](power-loss.md): what a killed guest loses.
+
+## 6. Records are committed on two hosts, and recovery is repetition
+
+- [trace-encoding](trace-encoding.md): coding packets against their flow's history.
+- [auditing-records](auditing-records.md): what `verify` trusts.
+
+## Around the core
+
+- [reading-scenarios](reading-scenarios.md): YAML, graph files and errors that name their line.
+- [corvid-client](corvid-client.md): the reference experiment's load generator.
