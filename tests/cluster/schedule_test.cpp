@@ -262,6 +262,23 @@ TEST(Schedules, OfTheSidesOfAnEvenSplitOnlyThatWithTheLowestHostGoesOn) {
   });
 }
 
+// The members may change twice before the right host is left out, and it is the lowest-numbered that breaks ties.
+TEST(Schedules, AHostThatIsLeftOutCannotStartAnotherHistory) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 3);
+    Coordinator& first = schedule.coordinators.back();
+    schedule.inflict(Fault::kCutFromAllPeers, 0);
+    schedule.run_for(500ms + schedule.up_to(1s));
+    first.unreachable.insert(0);
+    Coordinator& rival = schedule.add_coordinator();
+    for (HostId host = 1; host < schedule.hosts.all.size(); ++host) {
+      rival.unreachable.insert(host);
+    }
+    const std::vector kinds{schedule.finish(first).kind, schedule.finish(rival).kind};
+    EXPECT_THAT(kinds, testing::Contains(Verdict::Kind::kFailed));
+  });
+}
+
 TEST(Schedules, AnInterruptEndsWithACheckpointThatResumeStartsFrom) {
   for_each_seed([](uint64_t seed) {
     Schedule schedule(seed, 1);

@@ -34,7 +34,7 @@ bool is_first_thread_of_core(int cpu) {
 
 CoreClaim::CoreClaim(size_t wanted) : locks_(open_lock_file()) {
   std::vector<int> candidates = allowed_cpus();
-  std::ranges::stable_partition(candidates, is_first_thread_of_core);
+  std::stable_partition(candidates.begin(), candidates.end(), is_first_thread_of_core);
   for (const int cpu : candidates) {
     const struct flock lock { .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = cpu, .l_len = 1 };
     if (cpus_.size() < wanted && fcntl(locks_.get(), F_OFD_SETLK, &lock) == 0) {

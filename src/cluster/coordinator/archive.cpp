@@ -73,7 +73,7 @@ Gathered Archive::gather(const Gather& request, RemoteFiles& remote, const std::
 }
 
 void Archive::read_old_log(const StoredFile& log, uint32_t epoch, Instant final_before, RemoteFiles& remote,
-                           std::vector<HostId> sources, const std::stop_token& stop) {
+                           const Hosts& sources, const std::stop_token& stop) {
   LogParser parser(0);
   const auto on_segment = [&](uint32_t shard, ByteView segment) { take({epoch, shard}, segment, final_before); };
   // Each copy may be damaged in a different place, so go round for as long as any of them gets further.
@@ -89,7 +89,7 @@ void Archive::read_old_log(const StoredFile& log, uint32_t epoch, Instant final_
   throw LogUnavailable(describe_lost_file(log.name));
 }
 
-void Archive::catch_up(const Ledger& ledger, const Directory& directory, const std::vector<HostId>& sources,
+void Archive::catch_up(const Ledger& ledger, const Directory& directory, const Hosts& sources,
                        const std::stop_token& stop) {
   blocks_.forget_before(ledger.checkpoint.at);
   std::vector<RemoteFiles> remotes;

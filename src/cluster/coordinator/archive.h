@@ -35,8 +35,7 @@ class Archive {
 
   // Both throw LogUnavailable; catch_up only after it has read all else.
   Gathered gather(const Gather& request, RemoteFiles& remote, const std::stop_token& stop);
-  void catch_up(const Ledger& ledger, const Directory& directory, const std::vector<HostId>& sources,
-                const std::stop_token& stop);
+  void catch_up(const Ledger& ledger, const Directory& directory, const Hosts& sources, const std::stop_token& stop);
 
   // The ledger's logs must all have been read.
   Shown publish(const Ledger& ledger);
@@ -52,7 +51,7 @@ class Archive {
 
   records::SegmentSummary take(records::TapeId tape, ByteView segment, Instant final_before);
   void read_old_log(const StoredFile& log, uint32_t epoch, Instant final_before, RemoteFiles& remote,
-                    std::vector<HostId> sources, const std::stop_token& stop);
+                    const Hosts& sources, const std::stop_token& stop);
 
   const scenario::Scenario& scenario_;
   bool repeatable_;

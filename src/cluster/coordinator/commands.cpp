@@ -168,15 +168,11 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
   if (!newest) {
     throw std::runtime_error("no host that answers has saved anything of run " + summary.run);
   }
-  std::vector<HostId> sources;
-  for (const auto& [host, vote] : votes) {
-    sources.push_back(host);
-  }
   Archive archive(folder.path(), setup.scenario);
   Ledger& ledger = newest->ledger;
   std::string loss;
   try {
-    archive.catch_up(ledger, site.directory(), sources, {});
+    archive.catch_up(ledger, site.directory(), hosts_of(voters_of(votes)), {});
   } catch (const LogUnavailable& error) {
     loss = fmt::format(": {}", error.what());
     ledger.outcome.reset();

@@ -169,10 +169,7 @@ void Coordinator::gather(const Gather& request) {
 }
 
 void Coordinator::catch_up(const Ledger& ledger) {
-  std::vector<HostId> sources;
-  for (const auto& [host, disk] : leader_.term()->team().voters) {
-    sources.push_back(host);
-  }
+  const Hosts sources = hosts_of(leader_.term()->team().voters);
   publisher_->post([this, ledger, sources](const std::stop_token& stop) {
     try {
       archive_.catch_up(ledger, directory_, sources, stop);

@@ -8,8 +8,8 @@ namespace {
 
 void add_to(Shipment& shipment, const Team& team, HostId target, Wanted wanted, WallTime now) {
   std::erase(wanted.sources, target);
-  std::ranges::stable_partition(wanted.sources,
-                                [&](HostId source) { return !team.roster.is_cut(target, source, now); });
+  std::stable_partition(wanted.sources.begin(), wanted.sources.end(),
+                        [&](HostId source) { return !team.roster.is_cut(target, source, now); });
   shipment[target].push_back(std::move(wanted));
 }
 

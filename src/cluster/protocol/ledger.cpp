@@ -6,6 +6,14 @@ namespace simclock::cluster {
 
 std::string host_name(HostId host) { return fmt::format("host{}", host); }
 
+Hosts hosts_of(const Electorate& electorate) {
+  Hosts hosts;
+  for (const auto& [host, disk] : electorate) {
+    hosts.insert(host);
+  }
+  return hosts;
+}
+
 std::string Epoch::name() const { return fmt::format("{:06}-{:08x}", number, coordinator); }
 
 std::string CheckpointId::folder() const {

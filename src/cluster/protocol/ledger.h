@@ -28,7 +28,7 @@ struct Epoch {
   uint32_t coordinator = 0;  // Random, so that two coordinators never use the same epoch.
 
   [[nodiscard]] std::string name() const;
-  auto operator<=>(const Epoch&) const = default;
+  auto operator<=>(const Epoch&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
   SIMCLOCK_FIELDS(number, coordinator)
 };
 
@@ -36,12 +36,14 @@ struct Version {
   Epoch epoch;
   uint64_t sequence = 0;
 
-  auto operator<=>(const Version&) const = default;
+  auto operator<=>(const Version&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
   SIMCLOCK_FIELDS(epoch, sequence)
 };
 
 // Those whose votes count: each host with the id of its disk, so that a host that lost its disk is someone else.
 using Electorate = std::map<HostId, uint64_t>;
+
+Hosts hosts_of(const Electorate& electorate);
 
 // The first `length` bytes of a file in a host's folder for the run.
 struct StoredFile {
@@ -69,7 +71,7 @@ struct CheckpointId {
 
   // Names sort as the ids do.
   [[nodiscard]] std::string folder() const;
-  auto operator<=>(const CheckpointId&) const = default;
+  auto operator<=>(const CheckpointId&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
   SIMCLOCK_FIELDS(epoch, at)
 };
 

@@ -16,7 +16,7 @@ struct FileStamp {
   uint64_t size = 0;
   int64_t changed_ns = 0;
 
-  auto operator<=>(const FileStamp&) const = default;
+  auto operator<=>(const FileStamp&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
 };
 
 // Nothing unless it is a regular file.

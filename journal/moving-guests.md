@@ -1,0 +1,32 @@
+# When to move guests
+
+## The problem
+
+Every worker keeps step with its neighbours, so one host made five times slower makes the run five times slower. A move is
+a checkpoint and a restore under a new plan, which costs seconds. The Corvid experiment's first seconds are very uneven,
+and moving then would be pure loss.
+
+## A slow host, or busy guests?
+
+Both show as a worker that never waits. If we blame the guests, they look heavy wherever they go, and the slow host keeps
+too many. If we blame the host, heavy guests are sent on as light ones, and the next host looks slow. The kernel knows:
+`/proc/PID/schedstat` has the time that a worker was ready while something else had its core. That gives the host's
+speed, and the rest is the guests' load, shared equally within a worker. A host that is slow in some other way is blamed
+on its guests, which still moves load off it, in smaller steps.
+
+## When
+
+Nobody knows how long an imbalance will last, so this is the ski-rental problem: move once the imbalance has cost what the
+move will. Short spells are sat out.
+
+## What went wrong
+
+The first trial was corvid-wan at a fifth of its rate on eight one-core hosts, with four busy loops on one host's core,
+on a machine that was itself overloaded (a load average of 56 on 32 cores). The slowdown went from about 3.5 to 7, the
+guests were moved 24 s later, and it then went to 12. The planner's model of keeping step assumes that a worker wakes
+promptly, which was far from true there. So a move is now on trial: if the run is a quarter slower afterwards, the old
+plan comes back, and each move raises the bar for the next.
+
+The same machine showed a 2 s run taking up to 313 s. Pinned workers claim their cores from other simclock runs, but not
+from other programs, and a worker that shares a core can wait out a time slice for each of its thousands of turns. An agent now
+unpins a worker that waits for its core more than it runs.
