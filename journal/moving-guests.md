@@ -27,6 +27,6 @@ guests were moved 24 s later, and it then went to 12. The planner's model of kee
 promptly, which was far from true there. So a move is now on trial: if the run is a quarter slower afterwards, the old
 plan comes back, and each move raises the bar for the next.
 
-The same machine showed a 2 s run taking up to 313 s. Pinned workers claim their cores from other simclock runs, but not
-from other programs, and a worker that shares a core can wait out a time slice for each of its thousands of turns. An agent now
-unpins a worker that waits for its core more than it runs.
+Fault runs that should have taken 2 s took up to 313 s on that machine. We blamed pinned workers sharing their cores with
+other programs, and had agents unpin a worker that waits for its core more than it runs. That was not the cause: the slow
+runs were those with four hosts for three routers, where spreading leaves 20 µs of lookahead between hosts.
