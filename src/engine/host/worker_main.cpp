@@ -25,8 +25,8 @@ class SocketLine final : public AgentLine {
 // Returns whether the worker has a core to itself. Otherwise the host's scheduler shares the cores out.
 bool take_core(const std::vector<int>& cpus, Party worker, size_t workers) {
   const bool own_core = cpus.size() >= workers;
-  if (!own_core) {
-    // A worker that wakes should wait for a free core, not push another off a warm one.
+  if (!own_core && !cpus.empty()) {
+    // A worker that wakes should not push another off a warm core. Among strangers, though, it would wait too long.
     const sched_param no_priority{};
     sched_setscheduler(0, SCHED_BATCH, &no_priority);
   }
