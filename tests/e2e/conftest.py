@@ -1,10 +1,33 @@
 """Fixtures that run the real program. `simclock.run(scenario)` is what most tests need."""
 
+import os
+import subprocess
+
 import pytest
 
 from harness import Simclock
 from rig import Rig
 from watched_rig import WatchedRig
+
+FAILED = pytest.StashKey[bool]()
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    report = (yield).get_result()
+    if report.skipped and os.environ.get("CI"):
+        report.outcome, report.longrepr = "failed", f"CI must run every test: {report.longrepr}"
+    if report.failed:
+        item.stash[FAILED] = True
+
+
+@pytest.fixture(autouse=True)
+def keep_only_failed_tests_files(request, tmp_path):
+    yield
+    if FAILED not in request.node.stash:
+        # Guests leave folders that their owner may not list, and trees too deep for shutil.
+        subprocess.run(["chmod", "-Rf", "u+rwx", tmp_path])
+        subprocess.run(["rm", "-rf", tmp_path], check=True)
 
 
 @pytest.fixture
