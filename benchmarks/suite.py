@@ -74,7 +74,10 @@ def long_slowdown(options: Options, seconds: int, meanwhile: Callable[[Path], No
 
 def trace_cost(options: Options) -> Figures:
     options = hosts(options, ONE_MACHINE)
-    return {"cost of traces, %": (long_slowdown(options, 20) / long_slowdown([*options, "--set", "trace=off"], 20) - 1) * 100}
+    return {
+        "cost of traces, %": (long_slowdown(options, 20) / long_slowdown([*options, "--set", "trace=off"], 20) - 1)
+        * 100
+    }
 
 
 def checkpoint_cost(options: Options) -> Figures:
@@ -111,7 +114,9 @@ BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, epilog="Any other option is passed to `simclock run`.", allow_abbrev=False)
+    parser = argparse.ArgumentParser(
+        description=__doc__, epilog="Any other option is passed to `simclock run`.", allow_abbrev=False
+    )
     parser.add_argument("--only", nargs="+", choices=BENCHMARKS, default=list(BENCHMARKS))
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--first-seed", type=int, default=1, help="each repeat takes the next seed")
@@ -121,7 +126,10 @@ def main() -> None:
         runs = [BENCHMARKS[name]([*options, "--seed", str(seed)]) for seed in seeds]
         for figure in runs[0]:
             values = [run[figure] for run in runs]
-            print(f"{name}: {figure}: {statistics.median(values):.3f} ({min(values):.3f} to {max(values):.3f})", flush=True)
+            print(
+                f"{name}: {figure}: {statistics.median(values):.3f} ({min(values):.3f} to {max(values):.3f})",
+                flush=True,
+            )
 
 
 if __name__ == "__main__":

@@ -87,7 +87,9 @@ def main() -> None:
                 (cpu_seconds(cost.with_work) - cpu_seconds(cost.without)) / cost.count * 1e9
                 for _ in range(arguments.repeats)
             ]
-            print(f"{cost.name}: {statistics.median(times):,.1f} ns ({min(times):,.1f} to {max(times):,.1f})", flush=True)
+            print(
+                f"{cost.name}: {statistics.median(times):,.1f} ns ({min(times):,.1f} to {max(times):,.1f})", flush=True
+            )
 
 
 if __name__ == "__main__":

@@ -57,7 +57,8 @@ TEST_F(FileStoreTest, ADamagedSourceSpoilsNothing) {
 }
 
 TEST_F(FileStoreTest, PrunesOnlyOlderCheckpoints) {
-  const std::vector<CheckpointId> ids{{{1, 0xf0}, at_ns(900)}, {{2, 1}, at_ns(80)}, {{2, 1}, at_ns(700)}, {{10, 0}, at_ns(1)}};
+  const std::vector<CheckpointId> ids{
+      {{1, 0xf0}, at_ns(900)}, {{2, 1}, at_ns(80)}, {{2, 1}, at_ns(700)}, {{10, 0}, at_ns(1)}};
   for (const CheckpointId& id : ids) {
     folder.write(id.folder() + "/piece", "x");
   }
@@ -127,7 +128,9 @@ TEST(LogParser, GivesTheSameSegmentsHoweverTheBytesAreCutAndStopsAtDamage) {
     append(log, as_view(text));
   }
   std::vector<std::string> seen;
-  const auto on_segment = [&](uint32_t shard, ByteView bytes) { seen.push_back(std::to_string(shard).append(as_text(bytes))); };
+  const auto on_segment = [&](uint32_t shard, ByteView bytes) {
+    seen.push_back(std::to_string(shard).append(as_text(bytes)));
+  };
   LogParser parser(100);
   for (const uint8_t byte : log) {
     parser.feed(bytes_of(byte), on_segment);

@@ -184,7 +184,9 @@ def read_blocks(directory, hashes, interval, guests, words):
             bytes_hash = hashes.word()
             if directory.number() < count:
                 directory.signed(), directory.signed(), directory.list(directory.signed)
-        words[guests[local]] += xxhash.xxh3_64_intdigest(struct.pack("<5Q", interval, stream, count, block_hash, bytes_hash))
+        words[guests[local]] += xxhash.xxh3_64_intdigest(
+            struct.pack("<5Q", interval, stream, count, block_hash, bytes_hash)
+        )
 
 
 def read_records(results):

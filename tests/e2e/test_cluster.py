@@ -26,7 +26,9 @@ def alive(pid):
 
 
 def until_saved(run, nanoseconds=1):
-    wait_for(lambda: run.status is not None or any(line["saved_until_ns"] >= nanoseconds for line in run.progress), "records")
+    wait_for(
+        lambda: run.status is not None or any(line["saved_until_ns"] >= nanoseconds for line in run.progress), "records"
+    )
     assert run.status is None, run.said
 
 

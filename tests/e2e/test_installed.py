@@ -31,8 +31,16 @@ def shell(installed, script, files=()):
             Path(home, name).write_text(text)
         os.chmod(home, 0o777)
         environment = {"PATH": f"{installed}/bin:/usr/bin:/bin", "HOME": home}
-        done = subprocess.run(["bash", "-euc", script], cwd=home, env=environment, text=True, timeout=PATIENCE,
-                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, **NOBODY)
+        done = subprocess.run(
+            ["bash", "-euc", script],
+            cwd=home,
+            env=environment,
+            text=True,
+            timeout=PATIENCE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            **NOBODY,
+        )
         assert done.returncode == 0, done.stdout
         return done.stdout
 

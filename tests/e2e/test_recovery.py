@@ -178,7 +178,9 @@ def test_a_run_that_does_not_repeat_saves_only_up_to_checkpoints(simclock):
     shown = run.stdout("shell0"), run.stdout("db0")
     os.kill(run.hosts[0]["pid"], signal.SIGKILL)
     run.wait()
-    assert all(line["saved_until_ns"] <= line["checkpoint_ns"] for line in run.progress if line["activity"] != "finishing")
+    assert all(
+        line["saved_until_ns"] <= line["checkpoint_ns"] for line in run.progress if line["activity"] != "finishing"
+    )
     assert run.stdout("shell0").startswith(shown[0]) and run.stdout("db0").startswith(shown[1])
     turns = [int(line.split()[0]) for line in run.stdout("shell0").splitlines()]
     assert turns == list(range(1, len(turns) + 1)) and len(turns) > 10

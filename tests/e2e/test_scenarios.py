@@ -73,13 +73,15 @@ def test_an_imported_graph_gives_its_distances(simclock):
         'graph [ node [ id 0 label "A" Latitude 0 Longitude 0 ] node [ id 1 label "B" Latitude 0 Longitude 9 ]'
         " edge [ source 0 target 1 ] ]"
     )
-    run = simclock.run("""
+    run = simclock.run(
+        """
         duration: 5s
         network: {fabrics: {isp: {file: equator.gml}}}
         guests:
           far: {at: isp.B, run: sleep 9, expect: running}
           near: {at: isp.A, run: ping -c 1 far, start: 1s}
-    """)
+    """
+    )
     request = run.trace()[0]
     assert 5_023_772 < request["arrival_ns"] - request["sent_ns"] < 5_025_000
 
@@ -111,7 +113,8 @@ def test_ctrl_c_interrupts_a_studys_runs_and_starts_no_more(simclock):
 
 def test_a_shadow_file_runs_and_gives_shadows_layout(simclock):
     (simclock.folder / "redis.conf").write_text("protected-mode no\nsave ''\n")
-    (simclock.folder / "shadow.yaml").write_text("""
+    (simclock.folder / "shadow.yaml").write_text(
+        """
 general: {stop_time: 10s, log_level: info}
 network: {graph: {type: 1_gbit_switch}}
 hosts:
@@ -125,7 +128,8 @@ hosts:
     processes:
     - {path: redis-cli, args: -h server ping, start_time: 1}
     - {path: date, args: -u +%FT%T, start_time: 3s}
-""")
+"""
+    )
     assert "ignored: general.log_level" in simclock("run", "shadow.yaml", cores=2).stderr
     results = simclock.folder / "shadow.data"
     assert (results / "hosts/client/redis-cli.1000.stdout").read_text() == "PONG\n"

@@ -27,7 +27,10 @@ def two_sites(server, client, **more):
         {"between": ["a", "b"], "latency": "5ms", "bandwidth": "1Gbps"},
         {"between": ["b", "c"], "latency": "250us", "bandwidth": "100Mbps"},
     ]
-    guests = {"server": {"at": "a", "run": python(server), "expect": "any"}, "client": {"at": "c", "run": python(client)}}
+    guests = {
+        "server": {"at": "a", "run": python(server), "expect": "any"},
+        "client": {"at": "c", "run": python(client)},
+    }
     return {"duration": "20s", "network": {"routers": ["a", "b", "c"], "links": links}, "guests": guests, **more}
 
 

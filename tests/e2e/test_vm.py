@@ -149,7 +149,10 @@ def test_power_loss_keeps_only_synced_writes_and_the_clock_runs_on(simclock):
 
 
 def test_a_program_with_many_threads_can_be_ended(simclock):
-    server = {"kind": "vm", "run": [{"command": "memcached", "stop": "1s"}, {"command": "memcached -p 1", "expect": "running"}]}
+    server = {
+        "kind": "vm",
+        "run": [{"command": "memcached", "stop": "1s"}, {"command": "memcached -p 1", "expect": "running"}],
+    }
     assert simclock.run({"duration": "9s", "guests": {"box": server}}).summary["virtual_seconds"] < 3
 
 
@@ -204,6 +207,8 @@ def test_a_mixed_run_has_one_digest_on_any_hosts_and_across_a_crash(simclock):
 def test_our_tcp_is_within_a_tenth_of_linuxs():
     cases = ["short-flows 100KB 0%", "short-flows 1000KB 0%", "DCTCP", "50 ms 1%", "paused", "outage"]
     script = ROOT / "benchmarks/accuracy/compare.py"
-    done = subprocess.run([sys.executable, script, "--seeds", "2", "--jobs", "2", *cases], capture_output=True, text=True)
+    done = subprocess.run(
+        [sys.executable, script, "--seeds", "2", "--jobs", "2", *cases], capture_output=True, text=True
+    )
     assert done.returncode == 0, done.stdout + done.stderr
     assert done.stdout.count("%") > 15

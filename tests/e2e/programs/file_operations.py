@@ -31,7 +31,13 @@ def size():
 
 def flags():
     value = chance.choice([os.O_RDONLY, os.O_WRONLY, os.O_RDWR, os.O_RDWR])
-    for flag, odds in ((os.O_CREAT, 0.6), (os.O_EXCL, 0.1), (os.O_TRUNC, 0.1), (os.O_APPEND, 0.2), (os.O_NOFOLLOW, 0.1)):
+    for flag, odds in (
+        (os.O_CREAT, 0.6),
+        (os.O_EXCL, 0.1),
+        (os.O_TRUNC, 0.1),
+        (os.O_APPEND, 0.2),
+        (os.O_NOFOLLOW, 0.1),
+    ):
         value |= flag if chance.random() < odds else 0
     return value
 
