@@ -39,6 +39,11 @@ class Trial:
         self.run.process.kill()
         self.run.wait(status=None)
 
+    def mend_everything(self):
+        """But for what is gone from the disks."""
+        self.rig.mend()
+        self.unhurt = list(self.rig.hosts)
+
     def resume(self, fresh_folder=False, **options):
         if fresh_folder:
             run_id = self.coordinators[0].summary["run"]
@@ -284,3 +289,4 @@ SURVIVABLE = [
 ]
 # These may take both copies of something, or the majority.
 GRAVE = [two_resumes_across_even_split, second_fault_during_checkpoint, second_fault_during_recovery]
+NEED_A_RECOVERY = [agent_killed, agent_restarted, worker_killed, coordinator_killed, cluster_killed]

@@ -127,6 +127,13 @@ class Rig:
     def free_disk(self, host):
         self._shell(f"mount -o remount,size={DISK_SIZE} /run/disk{host}")
 
+    def mend(self):
+        self.heal()
+        for host in self.hosts:
+            self.free_disk(host)
+            if host not in self.agents:
+                self.start_agent(host)
+
     def command(self, verb, subject, folder, desk=DESKS[0], **options):
         words = [verb, subject, *flags({"cluster": self.file, **options})]
         return Run(self.tool, folder, words, self._inside(desk))

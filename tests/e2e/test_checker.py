@@ -7,14 +7,13 @@ import sys
 
 import pytest
 
-from harness import ROOT, Simclock, wait_for
-from watched_rig import WITNESS, WITNESS_PROGRAM
-
 from checker.evidence import Evidence, Glimpse, Silence, read_disk
 from checker.tapes import INTERVAL, Chapter, whole_segments
 from checker.timing import UDP
 from checker.topology import Topology
 from checker.verdict import CHECKS, violations
+from harness import ROOT, Simclock, wait_for
+from watched_rig import WITNESS, WITNESS_PROGRAM
 
 SHORT = dict(set=WITNESS_PROGRAM, duration="1s")
 

@@ -5,11 +5,14 @@ FAULT_SEEDS=100..109 tries each kind of fault with those ten seeds.
 
 import os
 import random
+import signal
 from pathlib import Path
 
 import pytest
 
-from faults import GRAVE, HOST_TIMEOUT, SURVIVABLE, Trial, two_resumes_across_even_split
+from checker.evidence import Evidence
+from checker.verdict import violations
+from faults import GRAVE, HOST_TIMEOUT, NEED_A_RECOVERY, SURVIVABLE, Trial, two_resumes_across_even_split
 from harness import Simclock
 
 SCENARIO = Path(__file__).with_name("busy.yaml")
@@ -45,6 +48,7 @@ def check_cut_short(run, reference, reasons):
     assert summary["saved_until_ns"] >= run.progress[-1]["saved_until_ns"]
     whole = reference.everything_guests_left()
     assert all(whole[name].startswith(part) for name, part in run.everything_guests_left().items())
+    assert violations(Evidence(run.dir)) == {}
     run.verify()
 
 
@@ -57,10 +61,11 @@ def test_a_fault_changes_no_result(make_rig, reference, fault, seed):
     every = f"{chance.randrange(100, 1000)}ms"
     trial = Trial(rig, rig.start(SCENARIO, checkpoint_every=every, host_timeout=f"{HOST_TIMEOUT}s"), chance)
     trial.until_progress("virtual_ns", chance.uniform(0.01, 0.8) * reference.summary["duration_ns"])
+    assert trial.run.status is None, "the run ended before it could be hurt"
     fault(trial)
 
     for run in trial.coordinators:
-        run.wait(status=None)
+        assert run.wait(status=None).status in (0, 1, -signal.SIGKILL), run.said
     last_in_each_folder = {run.dir: run for run in trial.coordinators}.values()
     completed = [run for run in last_in_each_folder if run.status == 0]
     assert completed or fault in GRAVE, "\n".join(run.said for run in trial.coordinators)
@@ -71,3 +76,9 @@ def test_a_fault_changes_no_result(make_rig, reference, fault, seed):
             check_completed(run, reference)
         elif run.status >= 0:
             check_cut_short(run, reference, HOPELESS if fault in GRAVE else [TAKEN_OVER])
+    if fault in NEED_A_RECOVERY:
+        assert completed[0].summary["recoveries"]
+    if not completed:
+        # At most one disk has lost anything, so the failure must pass with its cause.
+        trial.mend_everything()
+        check_completed(trial.resume().wait(), reference)

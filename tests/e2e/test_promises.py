@@ -11,13 +11,12 @@ import pytest
 
 import faults
 import watched_faults
-from faults import HOST_TIMEOUT, Trial
-from harness import Simclock, wait_for
-from watched_faults import GRAVE, SURVIVABLE, mend_everything
-from watched_rig import WITNESS, WITNESS_PROGRAM
-
 from checker.evidence import Evidence, Glimpse, read_disk
 from checker.verdict import violations
+from faults import HOST_TIMEOUT, Trial
+from harness import Simclock, wait_for
+from watched_faults import GRAVE, SURVIVABLE
+from watched_rig import WITNESS, WITNESS_PROGRAM
 
 WINDOWS = ["0", "0", "300us"]
 HOPELESS = ("no majority", "both copies of")
@@ -83,7 +82,7 @@ def collect_without_a_host(trial, done, reference):
     """Whatever the remaining disks hold, `collect` must find."""
     rig = trial.rig
     rig.stop_watching()
-    mend_everything(trial)
+    trial.mend_everything()
     rig.kill_agent(trial.random.choice(trial.unhurt))
     reach = rig.library.reach(set().union(*map(rig.synced, rig.agents)))
     if all(reach[guest] >= reference.run["duration_ns"] for guest in range(len(reference.names))):
@@ -114,7 +113,7 @@ def test_promises_hold(watched_rig, references, record_property, fault, seed):
     if not (completed := judge(trial, reference, reasons)):
         assert fault in GRAVE, "\n".join(run.said for run in trial.coordinators)
         record_property("failed_first", True)
-        mend_everything(trial)
+        trial.mend_everything()
         trial.resume()
         completed = judge(trial, reference, reasons)
     assert completed, trial.run.said

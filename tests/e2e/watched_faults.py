@@ -187,17 +187,6 @@ def most_hosts_killed(trial):
         faults.agent_killed(trial)
 
 
-def mend_everything(trial):
-    rig = trial.rig
-    rig.heal()
-    trial.unhurt = list(rig.hosts)
-    for host in rig.hosts:
-        rig.free_disk(host)
-        rig.sync_file(host, "broken").unlink(missing_ok=True)
-        if host not in rig.agents:
-            rig.start_agent(host)
-
-
 def storm(trial):
     """One fault after another, with no time to get over them. None takes anything that was synced."""
     kinds = [fault for fault in HOST_FAULTS if fault not in DISK_LOSSES] + [power_lost, faults.coordinator_killed] * 2
@@ -206,7 +195,7 @@ def storm(trial):
             trial.resume()
         trial.random.choice(kinds)(trial)
         trial.wait(0.3)
-        mend_everything(trial)
+        trial.mend_everything()
         trial.wait(0.3)
 
 
@@ -215,7 +204,7 @@ def disks_lost_in_turn(trial):
     for _ in range(4):
         trial.random.choice(DISK_LOSSES)(trial)
         epoch = max((line["epoch"] for line in trial.run.progress), default=1)
-        mend_everything(trial)
+        trial.mend_everything()
         faults.worker_killed(trial)
         trial.until_progress("epoch", epoch + 1)
         trial.until(lambda: all(host["state"] == "member" for host in trial.run.hosts), "every host to be back")

@@ -2,7 +2,6 @@
 
 import json
 import os
-import sys
 import threading
 import time
 from collections import namedtuple
@@ -10,12 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
+from checker.evidence import Evidence, Glimpse, Silence, read_disk, read_progress
+from checker.tapes import NEVER, Library
 from harness import BUILD, ROOT
 from rig import Rig
-
-sys.path.append(str(ROOT / "tests"))
-from checker.evidence import Evidence, Glimpse, Silence, read_disk, read_progress  # noqa: E402
-from checker.tapes import NEVER, Library  # noqa: E402
 
 WITNESS = ROOT / "tests/checker/witness.yaml"
 WITNESS_PROGRAM = f"vars.witness={BUILD}/tests/checker/witness"
@@ -62,6 +59,11 @@ class WatchedRig(Rig):
         with self._lock:
             self._dead.pop(host, None)
         super().start_agent(host)
+
+    def mend(self):
+        for host in self.hosts:
+            self.sync_file(host, "broken").unlink(missing_ok=True)
+        super().mend()
 
     def add_disk(self, number):
         """Like a host's, but for a results folder."""
