@@ -1,6 +1,7 @@
 #include "guest/kernel/process_guest.h"
 
 #include "guest/kernel/files/file_system.h"
+#include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/guest_loop.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/machine/machine.h"
@@ -21,7 +22,10 @@ class ProcessGuest final : public Guest {
     loop_.cpu().set_traced(world().traces_calls_of(id));
   }
   ProcessGuest(const ProcessGuest&) = delete;
-  ~ProcessGuest() override { Machine::destroy(machine_); }
+  ~ProcessGuest() override {
+    loop_.kernel().files().volume().scratch().close_descriptors();
+    Machine::destroy(machine_);
+  }
 
   Instant deliver(Instant due, ByteView packet) override {
     const Machine::Scope scope(machine_);

@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 
+#include <algorithm>
 #include <cinttypes>
 
 #include "guest/kernel/core/process.h"
@@ -51,6 +52,18 @@ std::string proc_net_route(const Subject& about) {
   };
   return "Iface\tDestination\tGateway \tFlags\tRefCnt\tUse\tMetric\tMask\t\tMTU\tWindow\tIRTT\n" +
          route(kAnyAddress, 0) + route(network_of(about.kernel.spec().address), kNetmask);
+}
+
+// Readers go by the columns' names, so those that nothing counts are left out.
+std::string proc_net_snmp(const Subject& about) {
+  NetworkStack& network = about.kernel.network();
+  const IpLayer& ip = network.ip();
+  const auto established = std::ranges::count_if(list_sockets(network, IPPROTO_TCP), [](const SocketSummary& socket) {
+    return socket.state == TCP_ESTABLISHED || socket.state == TCP_CLOSE_WAIT;
+  });
+  return format("Ip: InReceives OutRequests\nIp: %" PRIu64 " %" PRIu64 "\n", ip.received.packets + ip.looped.packets,
+                ip.sent.packets + ip.looped.packets) +
+         format("Tcp: CurrEstab RetransSegs\nTcp: %td %" PRIu64 "\n", established, network.tcp_retransmits());
 }
 
 std::string proc_net_tcp(const Subject& about) { return socket_table(about, IPPROTO_TCP); }

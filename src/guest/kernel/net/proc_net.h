@@ -10,6 +10,7 @@ struct Subject;
 
 std::string proc_net_dev(const Subject& about);
 std::string proc_net_route(const Subject& about);
+std::string proc_net_snmp(const Subject& about);
 std::string proc_net_tcp(const Subject& about);
 std::string proc_net_udp(const Subject& about);
 

@@ -14,7 +14,7 @@ namespace simclock::kernel {
 // arena, and any other in a scratch file.
 class Contents {
  public:
-  explicit Contents(ScratchFolder& folder, ByteView bytes = {});
+  explicit Contents(ScratchFolder& folder, ByteView bytes = {}, Medium medium = Medium::kDisk);
   Contents(ScratchFolder& folder, HostPath original, uint64_t size);
 
   [[nodiscard]] uint64_t size() const;
@@ -45,6 +45,7 @@ class Contents {
 
   ScratchFolder& folder_;
   std::variant<Bytes, Original, std::unique_ptr<ScratchFile>> held_;
+  Medium medium_ = Medium::kDisk;
 };
 
 }  // namespace simclock::kernel

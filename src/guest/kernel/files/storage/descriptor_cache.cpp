@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <new>
+#include <utility>
 
 #include "base/error.h"
 #include "base/hash.h"
@@ -15,6 +16,7 @@ namespace simclock::kernel::descriptor_cache {
 namespace {
 
 constexpr size_t kWays = 8;
+constexpr ptrdiff_t kMostPinnedWays = kWays / 2;
 constexpr size_t kMostSets = 512;
 // The rest of the limit is for the worker's sockets, records and checkpoints.
 constexpr size_t kShareOfLimit = 4;
@@ -23,6 +25,7 @@ struct Entry {
   Key key;
   uint64_t last_use = 0;
   int descriptor = -1;
+  bool pinned = false;
 
   void drop() {
     if (descriptor >= 0) {
@@ -74,10 +77,18 @@ int find(Key key) {
 }
 
 void insert(Key key, int descriptor) {
-  Entry& oldest = *std::ranges::min_element(set_for(key), {}, &Entry::last_use);
+  const auto worth = [](const Entry& entry) { return std::pair{entry.pinned, entry.last_use}; };
+  Entry& oldest = *std::ranges::min_element(set_for(key), {}, worth);
   oldest.drop();
   oldest = {key, ++cache->uses, descriptor};
 }
+
+void pin(Key key, int descriptor) {
+  insert(key, descriptor);
+  entry_for(key)->pinned = true;
+}
+
+bool can_pin(Key key) { return std::ranges::count(set_for(key), true, &Entry::pinned) < kMostPinnedWays; }
 
 void forget(Key key) {
   if (Entry* entry = entry_for(key)) {

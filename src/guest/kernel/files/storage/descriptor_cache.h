@@ -21,6 +21,9 @@ void prepare();
 int find(Key key);
 // Takes the descriptor, and may close another. The few that were used last are never closed.
 void insert(Key key, int descriptor);
+// Keeps a descriptor that cannot be reopened until it is forgotten. Only if `can_pin` says so.
+void pin(Key key, int descriptor);
+[[nodiscard]] bool can_pin(Key key);
 void forget(Key key);
 void forget_all_of(uint64_t owner);
 

@@ -1,6 +1,7 @@
 #include "guest/kernel/files/storage/scratch_file.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -37,7 +38,8 @@ void read_from_worker(ByteSource& image, MutableByteView bytes) {
 
 }  // namespace
 
-ScratchFile::ScratchFile(ScratchFolder& folder) : folder_(folder), number_(folder.next_number_++) {
+ScratchFile::ScratchFile(ScratchFolder& folder, Medium medium)
+    : folder_(folder), number_(folder.next_number_++), medium_(medium) {
   folder.files_.push_back(*this);
   create();
 }
@@ -52,7 +54,19 @@ ScratchFile::~ScratchFile() {
 
 std::string ScratchFile::path() const { return folder_.path() + "/" + std::to_string(number_); }
 
+bool ScratchFile::create_in_memory() const {
+  const descriptor_cache::Key key{folder_.guest_, number_};
+  const int created = descriptor_cache::can_pin(key) ? memfd_create("guest-file", MFD_CLOEXEC) : -1;
+  if (created >= 0) {
+    descriptor_cache::pin(key, created);
+  }
+  return created >= 0;
+}
+
 void ScratchFile::create() const {
+  if (medium_ == Medium::kMemory && create_in_memory()) {
+    return;
+  }
   const auto try_to_create = [&] { return open(path().c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600); };
   int created = try_to_create();
   if (created < 0 && errno == ENOENT) {
@@ -179,8 +193,10 @@ std::string ScratchFolder::path() const {
 // This worker may have held the guest before.
 void ScratchFolder::start_afresh() const {
   descriptor_cache::prepare();
-  descriptor_cache::forget_all_of(guest_);
+  close_descriptors();
 }
+
+void ScratchFolder::close_descriptors() const { descriptor_cache::forget_all_of(guest_); }
 
 void ScratchFolder::save(ByteSink& image) const {
   for (const ScratchFile& file : files_) {

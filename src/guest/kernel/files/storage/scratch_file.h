@@ -12,11 +12,15 @@ namespace simclock::kernel {
 
 class ScratchFolder;
 
+// Shared memory stays off the host's disk if a descriptor can be spared, since there each first store to a page is
+// slow.
+enum class Medium : uint8_t { kDisk, kMemory };
+
 // A host file that holds what a guest wrote. It goes by a number, so the guest's renames and deletions never touch it.
 class ScratchFile
     : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
-  explicit ScratchFile(ScratchFolder& folder);
+  ScratchFile(ScratchFolder& folder, Medium medium);
   ScratchFile(const ScratchFile&) = delete;
   ScratchFile& operator=(const ScratchFile&) = delete;
   ~ScratchFile();
@@ -39,6 +43,7 @@ class ScratchFile
   friend class ScratchFolder;
   [[nodiscard]] std::string path() const;
   void create() const;
+  [[nodiscard]] bool create_in_memory() const;
   [[nodiscard]] int descriptor() const;
   // Where the first byte at or past `offset` is that the host does not keep as a hole.
   [[nodiscard]] uint64_t next_data(uint64_t offset) const;
@@ -49,6 +54,7 @@ class ScratchFile
   ScratchFolder& folder_;
   uint64_t number_;
   uint64_t size_ = 0;
+  Medium medium_;
   bool mapped_ = false;
 };
 
@@ -60,6 +66,8 @@ class ScratchFolder {
   // The contents of every file, for a checkpoint. They call their argument inside a Machine::WorkerScope.
   void save(ByteSink& image) const;
   void restore(ByteSource& image);
+  // The guest is leaving this worker.
+  void close_descriptors() const;
 
  private:
   friend class ScratchFile;

@@ -102,6 +102,7 @@ constexpr TableEntry kTable[] = {
     {"mounts", "self/mounts", Kind::kLink},
     {"net/dev", proc_net_dev},
     {"net/route", proc_net_route},
+    {"net/snmp", proc_net_snmp},
     {"net/tcp", proc_net_tcp},
     {"net/udp", proc_net_udp},
     {"self", self, Kind::kLink},

@@ -58,7 +58,9 @@ class RegularFile::Mapping final : public machine::Mappable {
 };
 
 RegularFile::RegularFile(const NodeInfo& info, ByteView bytes)
-    : Node(info), seals(F_SEAL_SEAL), contents_(info.volume.scratch(), bytes) {}
+    : Node(info),
+      seals(F_SEAL_SEAL),
+      contents_(info.volume.scratch(), bytes, info.mount == Mount::kDisk ? Medium::kDisk : Medium::kMemory) {}
 
 RegularFile::RegularFile(const NodeInfo& info, HostPath original, uint64_t size)
     : Node(info), seals(F_SEAL_SEAL), contents_(info.volume.scratch(), std::move(original), size) {}
