@@ -23,6 +23,7 @@ enum class Fault : uint8_t {
   kCutFromCoordinator,
   kCutFromOnePeer,
   kCutFromAllPeers,
+  kOutOfResources,
   kDiskFull,
   kDiskHangs,
   kConnectionBreaks,
@@ -91,6 +92,10 @@ class Schedule {
         return restart_after([] {});
       case Fault::kWorkerDies:
         return hosts.report(host, Trouble::Kind::kWorker);
+      case Fault::kOutOfResources:
+        // Before the first records it is bad input instead.
+        run_until([this] { return audit.saved_until() > kStart || !coordinators.front().alive(); });
+        return hosts.report(host, Trouble::Kind::kHost);
       case Fault::kPause:
         victim.paused_until = timeline.now + up_to(3s);
         return;

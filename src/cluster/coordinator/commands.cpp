@@ -64,6 +64,10 @@ Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const 
                                  invocation.results.string()));
   }
   folder.lock();
+  if (const auto name = folder.summary() ? std::nullopt : folder.occupied_name()) {
+    throw InputError(fmt::format("{} has {} but no summary.json, so it may hold another run; name a new folder",
+                                 invocation.results.string(), *name));
+  }
   Summary summary = folder.summary().value_or(Summary{.run = run});
   if (!run.empty() && summary.run != run) {
     throw InputError(fmt::format("{} holds another run, {}", invocation.results.string(), summary.run));
@@ -150,10 +154,21 @@ Summary start_run(const Invocation& invocation, const std::string& id, const sce
 Summary resume_run(const Invocation& invocation, const Resumption& resumption) {
   ResultsFolder folder(invocation.results);
   Summary summary = identify_run(folder, invocation, resumption.run);
-  if (!summary.ended) {
-    summary = resume_in(folder, invocation, resumption, std::move(summary));
-    tidy_local_hosts(folder, summary);
+  if (summary.ended) {
+    return summary;
   }
+  try {
+    summary = resume_in(folder, invocation, resumption, summary);
+  } catch (const RunNotFound& error) {
+    if (!folder.summary()) {
+      folder.remove_run();
+      throw InputError(error.what());
+    }
+    summary.status = "failed";
+    summary.reason = error.what();
+    folder.write(summary);
+  }
+  tidy_local_hosts(folder, summary);
   return summary;
 }
 

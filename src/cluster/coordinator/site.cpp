@@ -123,8 +123,8 @@ Setup Site::fetch_setup(const std::vector<Contact>& contacts) const {
     }
   }
   const std::string problems = list_problems(directory_, contacts);
-  throw std::runtime_error(fmt::format("no host that answers has the data of run {}{}{}", directory_.run,
-                                       problems.empty() ? "" : "\n", problems));
+  throw RunNotFound(fmt::format("no majority: no host that answers has the data of run {}{}{}", directory_.run,
+                                problems.empty() ? "" : "\n", problems));
 }
 
 std::map<HostId, Vote> votes_of(const std::vector<Contact>& contacts) {

@@ -11,6 +11,11 @@
 
 namespace simclock::cluster {
 
+class RunNotFound : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 // The agents that a command works with: those of a cluster file, or local ones that live as long as this object.
 class Site {
  public:
@@ -28,7 +33,7 @@ class Site {
   // For a run that exists. Hosts keep their numbers whatever their order in the cluster file now, so this may reorder
   // the directory, and leave gaps in it.
   std::vector<Contact> survey_run();
-  // From any host that has a sound copy. Throws std::runtime_error if none has.
+  // From any host that has a sound copy. Throws RunNotFound if none has.
   [[nodiscard]] Setup fetch_setup(const std::vector<Contact>& contacts) const;
 
  private:

@@ -59,6 +59,10 @@ bool Leader::belongs_to_rival(const Vote& vote) const {
          latest_->ledger.version.epoch.coordinator == policy_.coordinator;
 }
 
+bool Leader::nothing_has_run() const {
+  return is_new_run_ && epoch_.number == 1 && (!term_ || term_->proposal().files().empty());
+}
+
 void Leader::found(History seed) {
   is_new_run_ = seed.ledger.stretches.empty();
   recoveries_.inherit(seed.ledger.recoveries);
@@ -153,7 +157,7 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
     case Trouble::Kind::kGuest:
       return end({Verdict::Kind::kFailed, trouble.reason});
     case Trouble::Kind::kHost:
-      if (is_new_run_ && epoch_.number == 1) {
+      if (nothing_has_run()) {
         return end({Verdict::Kind::kUnfit, cause});
       }
       [[fallthrough]];
@@ -332,7 +336,7 @@ void Leader::begin_term(const Election& election, History history) {
   try {
     plan = history.ledger.outcome ? engine::Plan{} : world_.plan(team.members);
   } catch (const InputError& error) {
-    return end({is_new_run_ && epoch_.number == 1 ? Verdict::Kind::kUnfit : Verdict::Kind::kFailed, error.what()});
+    return end({nothing_has_run() ? Verdict::Kind::kUnfit : Verdict::Kind::kFailed, error.what()});
   }
   if (!latest_) {
     recoveries_.inherit(history.ledger.recoveries);

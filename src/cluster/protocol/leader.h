@@ -67,6 +67,7 @@ class Leader {
   void begin_term(const Election& election, History history);
   void advance_term(Term& term);
   void after_checkpoint(const Term& term);
+  [[nodiscard]] bool nothing_has_run() const;
   [[nodiscard]] bool is_silent(HostId host) const;
   [[nodiscard]] bool belongs_to_rival(const Vote& vote) const;
 
