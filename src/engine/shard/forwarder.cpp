@@ -26,9 +26,9 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const Layout& layout, S
       history_(scenario),
       partitions_(scenario),
       signposts_(scenario, layout, shard) {
-  for (const auto& [id, signpost] : signposts_.take_ports()) {
+  for (const network::PortId id : signposts_.port_ids()) {
     in_id_order_.push_back(ports_.size());
-    ports_.push_back({{scenario, history_, id}, layout.ports[id].offset, signpost, id});
+    ports_.push_back({{scenario, history_, id}, layout.ports[id].offset, id});
   }
   std::ranges::sort(in_id_order_, {}, [&](uint32_t local) { return ports_[local].id; });
   troubles_.resize(ports_.size());
@@ -116,7 +116,7 @@ Instant Forwarder::enqueue(OwnedTransit packet) {
 
 void Forwarder::wait_at(uint32_t local, OwnedTransit packet) {
   const Instant due = packet->at - ports_[local].offset;
-  push(ports_[local].signpost.stage, {due, packet.release(), local});
+  push(signposts_.at(local).stage, {due, packet.release(), local});
 }
 
 void Forwarder::run_due(Stage stage, Instant until) {
@@ -152,9 +152,9 @@ void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {
     prefetch(ports_[event.local]);
     walkers[walking++] = event;
   }
-  while (walking > 1 && ports_.size() > kPortsThatStayCached) {
+  while (walking > 0 && ports_.size() > kPortsThatStayCached) {
     for (const Event walker : std::span(walkers).first(std::exchange(walking, 0))) {
-      const Signposts::Signpost& signpost = ports_[walker.local].signpost;
+      const Signposts::Signpost signpost = signposts_.at(walker.local);
       if (signpost.stage != stage) {
         continue;
       }
@@ -170,27 +170,21 @@ void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {
       }
     }
   }
-  if (walking > 0) {
-    prefetch(walkers[0].packet, kTypicalPacketBytes);
-    if (stage == Stage::kInbound) {
-      exits_.expect(walkers[0].packet->destination);
-    }
-  }
 }
 
 // Retiming leaves the hops of one stage only their serialisation apart, so a packet usually crosses them all before any
 // other is due, and never meets the heap.
 void Forwarder::travel(const Event& event, Instant until) {
   OwnedTransit packet(event.packet);
-  const Stage stage = ports_[event.local].signpost.stage;
+  const Stage stage = signposts_.at(event.local).stage;
   for (std::optional<uint32_t> local = event.local; local;) {
     cross(*local, *packet);
-    if (ports_[*local].signpost.is_downlink) {
+    if (signposts_.at(*local).is_downlink) {
       exits_.to_guest(*packet);
       return;
     }
     local = turn(*local, *packet);
-    if (local && (ports_[*local].signpost.stage != stage || packet->at - ports_[*local].offset >= until)) {
+    if (local && (signposts_.at(*local).stage != stage || packet->at - ports_[*local].offset >= until)) {
       wait_at(*local, std::move(packet));
       return;
     }
@@ -198,7 +192,7 @@ void Forwarder::travel(const Event& event, Instant until) {
 }
 
 inline std::optional<uint32_t> Forwarder::turn(uint32_t local, Transit& packet) {
-  const Signposts::Hop hop = signposts_.next(ports_[local].signpost, packet);
+  const Signposts::Hop hop = signposts_.next(signposts_.at(local), packet);
   packet.came_from = packet.port;
   if (hop.is_exit) {
     const Signposts::Exit& exit = signposts_.exit(hop);

@@ -67,11 +67,10 @@ class Forwarder {
   Instant restore(const ForwarderState& state);
 
  private:
-  // All that a hop reads and writes, in one cache line.
+  // All that a hop writes, in one cache line.
   struct alignas(kCacheLine) LocalPort {
     network::Port port;
     Duration offset;
-    Signposts::Signpost signpost;
     network::PortId id = 0;
     uint32_t packets = 0;  // Since its last sample, like `bytes`.
     uint64_t bytes = 0;
