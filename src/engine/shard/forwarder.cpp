@@ -11,6 +11,7 @@ using network::OwnedTransit;
 using network::Transit;
 
 constexpr size_t kBatch = 32;
+constexpr uint32_t kLaunchesBetweenTouches = 8;
 constexpr size_t kPortsThatStayCached = 128;
 constexpr size_t kTypicalPacketBytes = 3 * kCacheLine;
 constexpr uint32_t kQueueWorthASample = 16'000;
@@ -56,6 +57,9 @@ void Forwarder::launch(GuestId source, GuestId destination, Instant sent, Instan
   choose_routes(*packet, destination);
   launched_.push_back({sent, packet.release(), local});
   prefetch(ports_[local]);
+  if (++launches_ % kLaunchesBetweenTouches == 0) {
+    signposts_.keep_cached();
+  }
 }
 
 void Forwarder::choose_routes(Transit& packet, GuestId destination) const {

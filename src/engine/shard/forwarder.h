@@ -116,6 +116,7 @@ class Forwarder {
   std::vector<LocalPort> ports_;
   std::vector<uint32_t> in_id_order_;
   std::vector<Trouble> troubles_;
+  uint32_t launches_ = 0;
   std::vector<Event> launched_;               // At their uplinks.
   std::array<std::vector<Event>, 3> queues_;  // A heap for each stage.
 };

@@ -5,12 +5,16 @@
 #include <tuple>
 #include <unordered_map>
 
+#include "base/prefetch.h"
+
 namespace simclock::engine {
 namespace {
 
 using network::PortId;
 using network::RouteTable;
 using scenario::RouterId;
+
+constexpr size_t kMostBytesKeptCached = 24 << 10;
 
 // Appends each distinct row of items once.
 template <class T>
@@ -145,6 +149,17 @@ class Signposts::Compiler {
 
 Signposts::Signposts(const scenario::Scenario& scenario, const Layout& layout, ShardId shard) {
   Compiler(scenario, layout, *this).compile(shard);
+}
+
+void Signposts::keep_cached() const {
+  size_t budget = kMostBytesKeptCached;
+  for (const auto part : {std::as_bytes(std::span(versions_)), std::as_bytes(std::span(rules_)),
+                          std::as_bytes(std::span(junctions_)), std::as_bytes(std::span(signposts_))}) {
+    if (part.size() <= budget) {
+      budget -= part.size();
+      prefetch(part.data(), part.size());
+    }
+  }
 }
 
 }  // namespace simclock::engine

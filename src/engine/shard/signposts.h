@@ -55,6 +55,10 @@ class Signposts {
     return {hop.index + (hop.is_exit ? junction.first_exit : junction.first_port), hop.is_exit};
   }
 
+  // Guests push any line out of the cache that is not used every few dozen packets, as most of ours are not. Touching
+  // them all together now and then costs less than missing them one by one, if they are few.
+  void keep_cached() const;
+
  private:
   class Compiler;
 
