@@ -10,8 +10,7 @@ namespace {
 using network::OwnedTransit;
 using network::Transit;
 
-constexpr size_t kBatch = 32;
-constexpr uint32_t kLaunchesBetweenTouches = 8;
+constexpr size_t kBatch = 10;  // More would be out of the cache again before their turn.
 constexpr size_t kPortsThatStayCached = 128;
 constexpr size_t kTypicalPacketBytes = 3 * kCacheLine;
 constexpr uint32_t kQueueWorthASample = 16'000;
@@ -27,9 +26,9 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const Layout& layout, S
       history_(scenario),
       partitions_(scenario),
       signposts_(scenario, layout, shard) {
-  for (const network::PortId id : signposts_.port_ids()) {
+  for (const auto& [id, signpost] : signposts_.take_ports()) {
     in_id_order_.push_back(ports_.size());
-    ports_.push_back({{scenario, history_, id}, layout.ports[id].offset, id});
+    ports_.push_back({{scenario, history_, id}, layout.ports[id].offset, signpost, id});
   }
   std::ranges::sort(in_id_order_, {}, [&](uint32_t local) { return ports_[local].id; });
   troubles_.resize(ports_.size());
@@ -57,9 +56,6 @@ void Forwarder::launch(GuestId source, GuestId destination, Instant sent, Instan
   choose_routes(*packet, destination);
   launched_.push_back({sent, packet.release(), local});
   prefetch(ports_[local]);
-  if (++launches_ % kLaunchesBetweenTouches == 0) {
-    signposts_.keep_cached();
-  }
 }
 
 void Forwarder::choose_routes(Transit& packet, GuestId destination) const {
@@ -120,30 +116,29 @@ Instant Forwarder::enqueue(OwnedTransit packet) {
 
 void Forwarder::wait_at(uint32_t local, OwnedTransit packet) {
   const Instant due = packet->at - ports_[local].offset;
-  push(signposts_.at(local).stage, {due, packet.release(), local});
+  push(ports_[local].signpost.stage, {due, packet.release(), local});
 }
 
 void Forwarder::run_due(Stage stage, Instant until) {
-  const auto& queue = queues_[static_cast<size_t>(stage)];
-  std::array<Event, kBatch> batch;
   while (next_in(stage) < until) {
-    size_t size = 0;
-    while (size < kBatch && next_in(stage) < until) {
-      batch[size++] = pop(stage);
-    }
     // Outbound ways were fetched as their packets set off.
-    if (stage != Stage::kOutbound) {
-      fetch_ways(stage, std::span(batch).first(size));
+    if (stage != Stage::kOutbound && next_in(stage) > fetched_until_[static_cast<size_t>(stage)]) {
+      fetch_next_ways(stage);
     }
-    for (size_t next = 0; next < size; ++next) {
-      // A packet that had to stop on its way is back in the heap.
-      while (!queue.empty() && later(batch[next], queue.front())) {
-        const Event stopped = pop(stage);
-        travel(stopped, std::min(batch[next].due, next_in(stage)));
-      }
-      travel(batch[next], std::min(next + 1 < size ? batch[next + 1].due : until, next_in(stage)));
-    }
+    const Event event = pop(stage);
+    travel(event, std::min(until, next_in(stage)));
   }
+}
+
+// A round has only a packet or two, so this looks past its end. The top of a heap holds nearly all its earliest events.
+void Forwarder::fetch_next_ways(Stage stage) {
+  const auto& queue = queues_[static_cast<size_t>(stage)];
+  std::array<Event, 3 * kBatch> top;
+  const auto end = std::copy_n(queue.begin(), std::min(top.size(), queue.size()), top.begin());
+  const auto last = std::min(top.begin() + kBatch, end) - 1;
+  std::ranges::nth_element(top.begin(), last, end, {}, &Event::due);
+  fetched_until_[static_cast<size_t>(stage)] = last->due;
+  fetch_ways(stage, {top.begin(), last + 1});
 }
 
 // One packet's ports can only be found one after another, so the packets take a step each in turn, and their cache
@@ -152,22 +147,20 @@ void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {
   std::array<Event, kBatch> walkers;
   size_t walking = 0;
   for (const Event& event : events) {
-    prefetch(*event.packet);
+    prefetch(event.packet, kTypicalPacketBytes);
     prefetch(ports_[event.local]);
     walkers[walking++] = event;
   }
-  while (walking > 0 && ports_.size() > kPortsThatStayCached) {
+  while (walking > 1 && ports_.size() > kPortsThatStayCached) {
     for (const Event walker : std::span(walkers).first(std::exchange(walking, 0))) {
-      const Signposts::Signpost signpost = signposts_.at(walker.local);
+      const Signposts::Signpost& signpost = ports_[walker.local].signpost;
       if (signpost.stage != stage) {
         continue;
       }
       if (signpost.is_downlink) {
         exits_.expect(walker.packet->destination);
-        prefetch(walker.packet, kTypicalPacketBytes);
       } else if (const Signposts::Hop hop = signposts_.next(signpost, *walker.packet); hop.is_exit) {
         prefetch(signposts_.exit(hop));
-        prefetch(walker.packet, kTypicalPacketBytes);
       } else {
         prefetch(ports_[hop.index]);
         walkers[walking++] = {.packet = walker.packet, .local = hop.index};
@@ -180,15 +173,15 @@ void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {
 // other is due, and never meets the heap.
 void Forwarder::travel(const Event& event, Instant until) {
   OwnedTransit packet(event.packet);
-  const Stage stage = signposts_.at(event.local).stage;
+  const Stage stage = ports_[event.local].signpost.stage;
   for (std::optional<uint32_t> local = event.local; local;) {
     cross(*local, *packet);
-    if (signposts_.at(*local).is_downlink) {
+    if (ports_[*local].signpost.is_downlink) {
       exits_.to_guest(*packet);
       return;
     }
     local = turn(*local, *packet);
-    if (local && (signposts_.at(*local).stage != stage || packet->at - ports_[*local].offset >= until)) {
+    if (local && (ports_[*local].signpost.stage != stage || packet->at - ports_[*local].offset >= until)) {
       wait_at(*local, std::move(packet));
       return;
     }
@@ -196,7 +189,7 @@ void Forwarder::travel(const Event& event, Instant until) {
 }
 
 inline std::optional<uint32_t> Forwarder::turn(uint32_t local, Transit& packet) {
-  const Signposts::Hop hop = signposts_.next(signposts_.at(local), packet);
+  const Signposts::Hop hop = signposts_.next(ports_[local].signpost, packet);
   packet.came_from = packet.port;
   if (hop.is_exit) {
     const Signposts::Exit& exit = signposts_.exit(hop);

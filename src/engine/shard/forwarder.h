@@ -67,10 +67,11 @@ class Forwarder {
   Instant restore(const ForwarderState& state);
 
  private:
-  // All that a hop writes, in one cache line.
+  // All that a hop reads and writes, in one cache line.
   struct alignas(kCacheLine) LocalPort {
     network::Port port;
     Duration offset;
+    Signposts::Signpost signpost;
     network::PortId id = 0;
     uint32_t packets = 0;  // Since its last sample, like `bytes`.
     uint64_t bytes = 0;
@@ -97,6 +98,7 @@ class Forwarder {
   void choose_routes(network::Transit& packet, GuestId destination) const;
   void set_off();
   void run_due(Stage stage, Instant until);
+  void fetch_next_ways(Stage stage);
   void fetch_ways(Stage stage, std::span<const Event> events) const;
   void travel(const Event& event, Instant until);
   // Moves a packet on from the port that it has crossed. Returns the next, unless that is another shard's.
@@ -116,9 +118,9 @@ class Forwarder {
   std::vector<LocalPort> ports_;
   std::vector<uint32_t> in_id_order_;
   std::vector<Trouble> troubles_;
-  uint32_t launches_ = 0;
   std::vector<Event> launched_;               // At their uplinks.
   std::array<std::vector<Event>, 3> queues_;  // A heap for each stage.
+  std::array<Instant, 3> fetched_until_{};
 };
 
 }  // namespace simclock::engine
