@@ -4,6 +4,7 @@ duration: 25s      # a limit: the run ends when the last client has its replies
 
 vars:
   cells: 10
+  groups: 200      # how many of a cell's groups hold keys; fewer make fewer connections
   keys: 1000000
   rate: 1000       # requests a second from each client
   skew: 0.99       # the Zipf exponent
@@ -43,6 +44,6 @@ guests:
     count: "{{cells * 600}}"
     at: "site{{index / 15}}"
     run: >-
-      bin/corvid-client --client {{index % 600}} --clients 600 --groups 200 --first-group {{index / 600 * 200}}
+      bin/corvid-client --client {{index % 600}} --clients 600 --groups {{groups}} --first-group {{index / 600 * 200}}
       --seed {{seed}}
       --keys {{keys}} --rate {{rate}} --skew {{skew}} --value-size {{value_size}} --start {{start}} --seconds {{seconds}}
