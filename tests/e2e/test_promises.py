@@ -39,10 +39,10 @@ FAULTS = SURVIVABLE + GRAVE if "PROMISE_SEEDS" in os.environ else QUICK
 def references(tmp_path_factory):
     tool, runs = Simclock(tmp_path_factory.mktemp("references")), {}
 
-    def reference(window):
-        if window not in runs:
-            runs[window] = Evidence(tool.run(WITNESS, set=WITNESS_PROGRAM, window=window).dir)
-        return runs[window]
+    def reference(**options):
+        if (key := str(options)) not in runs:
+            runs[key] = Evidence(tool.run(WITNESS, **{"set": WITNESS_PROGRAM, **options}).dir)
+        return runs[key]
 
     return reference
 
@@ -99,7 +99,8 @@ def test_promises_hold(watched_rig, references, record_property, fault, seed):
     chance = random.Random(f"{fault.__name__} {seed}")
     two_are_lost = fault in GRAVE or fault is watched_faults.hosts_destroyed_in_turn
     hosts = 4 if fault is faults.two_resumes_across_even_split else 5 if two_are_lost else chance.choice([3, 4])
-    reference = references(window := chance.choice(WINDOWS))
+    window = chance.choice(WINDOWS)
+    reference = references(window=window)
     rig = watched_rig(hosts, sync_microseconds=chance.choice([0, 2_000, 20_000]))
     times = dict(window=window, checkpoint_every=f"{chance.randrange(100, 1000)}ms", host_timeout=f"{HOST_TIMEOUT}s")
     # `auto` leaves some hosts with nothing but copies and votes.
@@ -125,8 +126,20 @@ def test_promises_hold(watched_rig, references, record_property, fault, seed):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
+def test_promises_hold_with_microseconds_of_lookahead(watched_rig, references, seed):
+    """With more hosts than sites, the plan must cut between guests of one router."""
+    chance = random.Random(seed)
+    cramped = dict(set=[WITNESS_PROGRAM, "vars.sites=3"], duration="1s")
+    rig, reference = watched_rig(5, sync_microseconds=0), references(**cramped)
+    trial = Trial(rig, rig.start(WITNESS, checkpoint_every="100ms", host_timeout=f"{HOST_TIMEOUT}s", **cramped), chance)
+    trial.until_progress("checkpoint_ns", 1)
+    chance.choice([faults.agent_killed, faults.worker_killed, watched_faults.power_lost_everywhere])(trial)
+    assert judge(trial, reference, reasons=())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
 def test_a_full_results_disk_loses_nothing(watched_rig, references, seed):
-    rig, reference = watched_rig(3, sync_microseconds=0), references("0")
+    rig, reference = watched_rig(3, sync_microseconds=0), references(window="0")
     out = rig.add_disk(RESULTS_DISK)
     options = dict(set=WITNESS_PROGRAM, out=out, cores=1, placement="spread", checkpoint_every="500ms")
     trial = Trial(rig, rig.command("run", WITNESS, out, **options), random.Random(seed))
@@ -142,7 +155,7 @@ def test_a_full_results_disk_loses_nothing(watched_rig, references, seed):
 def test_local_agents_keep_the_promises(watched_rig, references, seed):
     """The rig has no agents of its own here: it only shows which processes are left."""
     chance = random.Random(seed)
-    rig, reference = watched_rig(0, sync_microseconds=0), references("0")
+    rig, reference = watched_rig(0, sync_microseconds=0), references(window="0")
     out = rig.tool.fresh_path("results")
     options = dict(set=WITNESS_PROGRAM, out=out, cores=1, cluster=None, hosts=3, checkpoint_every="300ms")
     trial = Trial(rig, rig.command("run", WITNESS, out, **options), chance)
