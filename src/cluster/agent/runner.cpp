@@ -9,6 +9,7 @@
 #include "cluster/agent/core_claim.h"
 #include "cluster/agent/machine.h"
 #include "cluster/agent/worker_watch.h"
+#include "cluster/store/compression.h"
 #include "guest/world.h"
 
 namespace simclock::cluster {
@@ -71,6 +72,7 @@ engine::HostJob Runner::prepare_job() {
                       .bundle_folder = scratch_ / "bundle",
                       .scratch_folder = scratch_ / kWorkFolder,
                       .traced_guests = setup.settings.traced_guests};
+  job.plan.details = decompress(job.plan.details);
   fs::create_directories(job.scratch_folder);
   unpack_bundle(setup.bundle, job.bundle_folder);
   if (start_.from.at > kStart) {

@@ -9,6 +9,7 @@ namespace simclock::cluster {
 namespace {
 
 constexpr Duration kTickEvery = 10ms;
+constexpr int kRestPerReview = 20;
 constexpr size_t kReaders = 16;
 
 Policy policy_for(const Setup& setup) {
@@ -97,7 +98,7 @@ void Coordinator::loop(const std::function<int()>& interrupts) {
         watch_guests();
         watch_balance(now);
         for (const int asked = interrupts(); interrupts_seen < asked; ++interrupts_seen) {
-          leader_.interrupt();
+          interrupt();
         }
       }
       reporter_.tick(leader_);
@@ -105,6 +106,14 @@ void Coordinator::loop(const std::function<int()>& interrupts) {
       leader_.end({Verdict::Kind::kFailed, error.what()});
     }
   }
+}
+
+void Coordinator::interrupt() {
+  // Starting many guests can take long, and a checkpoint would keep nothing of it that time 0 does not.
+  if (reporter_.board().high_water() < kStart + records::kInterval) {
+    leader_.end({Verdict::Kind::kInterrupted, "interrupted"});
+  }
+  leader_.interrupt();
 }
 
 void Coordinator::watch_guests() {
@@ -120,7 +129,7 @@ void Coordinator::watch_guests() {
 
 void Coordinator::watch_balance(WallTime now) {
   const Term* term = leader_.term();
-  if (term == nullptr) {
+  if (term == nullptr || now < next_review_) {
     return;
   }
   const auto sketch = [&](const Measurements& measured) {
@@ -131,6 +140,8 @@ void Coordinator::watch_balance(WallTime now) {
     reporter_.on_move();
     leader_.replan();
   }
+  // With hundreds of hosts to choose among, a sketch takes seconds.
+  next_review_ = now + kRestPerReview * (WallClock::now() - now);
 }
 
 void Coordinator::fail_later(const std::string& reason) {

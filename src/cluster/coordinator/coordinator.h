@@ -41,6 +41,7 @@ class Coordinator final : private World, private HostLink::Listener {
   void compare_files(HostId host, const Opened& opened);
   void connect(Beginning& beginning);
   void loop(const std::function<int()>& interrupts);
+  void interrupt();
   void watch_guests();
   void watch_balance(WallTime now);
   void fail_later(const std::string& reason);
@@ -66,6 +67,7 @@ class Coordinator final : private World, private HostLink::Listener {
   Mailbox mailbox_;
   Leader leader_;
   Balancer balancer_;
+  WallTime next_review_;
   FileComparison programs_;
   FileComparison other_files_;
   std::optional<Ledger> committed_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "cluster/store/compression.h"
 #include "scenario/units.h"
 
 namespace simclock::cluster {
@@ -74,6 +75,12 @@ engine::PlanRequest Placer::request(const Hosts& members) const {
   }
   apply(measured_, request);
   return request;
+}
+
+engine::Plan Placer::plan(const Hosts& members) const {
+  engine::Plan plan = planner_.get()->plan(request(members));
+  plan.details = compress(plan.details);
+  return plan;
 }
 
 engine::Plan Placer::sketch(const Hosts& members, const Measurements& measured) const {

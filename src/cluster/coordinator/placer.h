@@ -30,7 +30,7 @@ class Placer {
 
   // Both throw InputError if the guests cannot fit.
   [[nodiscard]] engine::PlanRequest request(const Hosts& members) const;
-  [[nodiscard]] engine::Plan plan(const Hosts& members) const { return planner_.get()->plan(request(members)); }
+  [[nodiscard]] engine::Plan plan(const Hosts& members) const;
   [[nodiscard]] engine::Plan sketch(const Hosts& members, const Measurements& measured) const;
 
  private:

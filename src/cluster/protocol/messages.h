@@ -40,7 +40,7 @@ struct Obtain {
 };
 
 struct Start {
-  engine::Plan plan;
+  engine::Plan plan;  // Its details are compressed.
   CheckpointId from;
   uint32_t network_pieces = 0;
   Fingerprints programs;  // The host must have these.

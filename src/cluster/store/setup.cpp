@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/serialize.h"
+#include "cluster/store/compression.h"
 #include "cluster/store/disk.h"
 #include "cluster/store/sealed.h"
 
@@ -43,11 +44,11 @@ void make_folder(const fs::path& folder) {
 
 }  // namespace
 
-std::string encode_setup(const Setup& setup) { return seal(kKind, encode(setup)); }
+std::string encode_setup(const Setup& setup) { return seal(kKind, compress(encode(setup))); }
 
 std::optional<Setup> decode_setup(std::string_view file) {
   const auto payload = unseal(kKind, file);
-  return payload ? std::optional(decode<Setup>(std::string(*payload))) : std::nullopt;
+  return payload ? std::optional(decode<Setup>(decompress(*payload))) : std::nullopt;
 }
 
 std::optional<uint64_t> setup_checksum(std::string_view file) {
