@@ -1,13 +1,28 @@
 #include "base/file_descriptor.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
 
 #include "base/error.h"
 
 namespace simclock {
+namespace {
+
+void write_then_rename(const std::filesystem::path& path, ByteView contents, bool sync) {
+  const auto partial = path.string() + ".partial";
+  const auto file = FileDescriptor::open(partial, O_WRONLY | O_CREAT | O_TRUNC);
+  file.write_all(contents);
+  if (sync && fsync(file.get()) != 0) {
+    throw_errno("cannot sync " + path.string());
+  }
+  std::filesystem::rename(partial, path);
+}
+
+}  // namespace
 
 FileDescriptor::~FileDescriptor() {
   if (number_ >= 0) {
@@ -21,6 +36,12 @@ FileDescriptor FileDescriptor::open(const std::filesystem::path& path, int flags
     throw_errno("cannot open " + path.string());
   }
   return file;
+}
+
+void FileDescriptor::seek(uint64_t offset) const {
+  if (lseek(number_, static_cast<off_t>(offset), SEEK_SET) < 0) {
+    throw_errno("cannot seek");
+  }
 }
 
 void FileDescriptor::write_all(ByteView bytes) const {
@@ -48,6 +69,15 @@ size_t FileDescriptor::read_fully(MutableByteView bytes) const {
   return done;
 }
 
+HostPipe::HostPipe() {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) {
+    throw_errno("cannot make a pipe");
+  }
+  reader = FileDescriptor(ends[0]);
+  writer = FileDescriptor(ends[1]);
+}
+
 std::string read_file(const std::filesystem::path& path) {
   const auto file = FileDescriptor::open(path, O_RDONLY);
   std::string contents;
@@ -61,14 +91,10 @@ std::string read_file(const std::filesystem::path& path) {
   return contents;
 }
 
+void replace_file(const std::filesystem::path& path, ByteView contents) { write_then_rename(path, contents, false); }
+
 void write_file_durably(const std::filesystem::path& path, ByteView contents) {
-  const auto partial = path.string() + ".partial";
-  const auto file = FileDescriptor::open(partial, O_WRONLY | O_CREAT | O_TRUNC);
-  file.write_all(contents);
-  if (fsync(file.get()) != 0) {
-    throw_errno("cannot sync " + path.string());
-  }
-  std::filesystem::rename(partial, path);
+  write_then_rename(path, contents, true);
   sync_path(std::filesystem::absolute(path).parent_path());
 }
 
@@ -76,6 +102,10 @@ void sync_path(const std::filesystem::path& path) {
   if (fsync(FileDescriptor::open(path, O_RDONLY).get()) != 0) {
     throw_errno("cannot sync " + path.string());
   }
+}
+
+bool is_locked(const std::filesystem::path& path) {
+  return flock(FileDescriptor::open(path, O_RDONLY).get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
 }
 
 }  // namespace simclock

@@ -26,6 +26,7 @@ class FileDescriptor {
   [[nodiscard]] int get() const { return number_; }
   explicit operator bool() const { return number_ >= 0; }
 
+  void seek(uint64_t offset) const;
   void write_all(ByteView bytes) const;
   // Fills `bytes`, stopping short only at the end of the input.
   [[nodiscard]] size_t read_fully(MutableByteView bytes) const;
@@ -34,12 +35,25 @@ class FileDescriptor {
   int number_ = -1;
 };
 
+struct HostPipe {
+  HostPipe();
+
+  FileDescriptor reader;
+  FileDescriptor writer;
+};
+
 std::string read_file(const std::filesystem::path& path);
+
+// Readers see the old contents or all of the new ones. A crash may leave neither.
+void replace_file(const std::filesystem::path& path, ByteView contents);
 
 // After a crash the file holds its old contents or all of the new ones.
 void write_file_durably(const std::filesystem::path& path, ByteView contents);
 
 // Flushes a file's contents, or a folder's entries, to disk.
 void sync_path(const std::filesystem::path& path);
+
+// Whether anyone holds an exclusive flock on it. Finding out takes a shared one for an instant.
+bool is_locked(const std::filesystem::path& path);
 
 }  // namespace simclock

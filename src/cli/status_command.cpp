@@ -36,7 +36,7 @@ void print_status(const std::filesystem::path& results) {
   if (!summary) {
     throw InputError(fmt::format("{} holds no run: it has no summary.json", results.string()));
   }
-  const bool abandoned = summary->status == "running" && !folder.is_locked_by_another();
+  const bool abandoned = summary->status == "running" && !is_locked(results);
   fmt::print(
       "Run {}: {}{}\n", summary->run,
       abandoned ? "interrupted: its coordinator has gone, and `simclock resume` goes on with it" : summary->status,

@@ -26,26 +26,21 @@ constexpr size_t kLoadersAtOnce = 8;
 
 // What ldd prints. It runs none of the program's own code.
 std::string list_libraries(const std::string& program) {
-  std::array<int, 2> ends{};
-  if (pipe2(ends.data(), O_CLOEXEC) != 0) {
-    throw_errno("cannot make a pipe");
-  }
-  const FileDescriptor input(ends[0]);
-  FileDescriptor output(ends[1]);
+  HostPipe pipe;
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, output.get(), STDERR_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, pipe.writer.get(), STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, pipe.writer.get(), STDERR_FILENO);
   const std::array<const char*, 4> arguments{kLoader, "--list", program.c_str(), nullptr};
   pid_t pid = 0;
   const int error = posix_spawn(&pid, kLoader, &actions, nullptr, const_cast<char* const*>(arguments.data()), nullptr);
   posix_spawn_file_actions_destroy(&actions);
-  output = {};
+  pipe.writer = {};
   if (error != 0) {
     return {};
   }
   std::string text(1 << 16, '\0');
-  text.resize(input.read_fully({reinterpret_cast<uint8_t*>(text.data()), text.size()}));
+  text.resize(pipe.reader.read_fully({reinterpret_cast<uint8_t*>(text.data()), text.size()}));
   waitpid(pid, nullptr, 0);
   return text;
 }

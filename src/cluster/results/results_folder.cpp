@@ -46,7 +46,8 @@ void ResultsFolder::lock() {
   } catch (const std::system_error& error) {
     throw InputError(fmt::format("cannot write results to {}: {}", path_.string(), error.code().message()));
   }
-  // `status` holds the lock for an instant, and so does a coordinator that has been killed but has not quite gone.
+  // `status` and `logs` hold the lock for an instant, and so does a coordinator that has been killed but has not quite
+  // gone.
   const WallTime deadline = WallClock::now() + 300ms;
   while (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
     if (WallClock::now() > deadline) {
@@ -54,10 +55,6 @@ void ResultsFolder::lock() {
     }
     std::this_thread::sleep_for(5ms);
   }
-}
-
-bool ResultsFolder::is_locked_by_another() const {
-  return flock(FileDescriptor::open(path_, O_RDONLY | O_DIRECTORY).get(), LOCK_SH | LOCK_NB) != 0;
 }
 
 std::optional<std::string> ResultsFolder::occupied_name() const {
@@ -108,19 +105,15 @@ void ResultsFolder::reserve_space() const {
 
 void ResultsFolder::release_reserve() const { unlink((path_ / kReserve).c_str()); }
 
-void ResultsFolder::replace(const char* name, const std::string& text) const {
-  const fs::path partial = path_ / fmt::format("{}.partial", name);
-  FileDescriptor::open(partial, O_WRONLY | O_CREAT | O_TRUNC).write_all(as_view(text));
-  fs::rename(partial, path_ / name);
-}
-
 void ResultsFolder::write(const Summary& summary) const {
   write_file_durably(path_ / kSummary, as_view(to_json_text(summary)));
 }
 
-void ResultsFolder::write(const std::vector<HostEntry>& hosts) const { replace(kHosts, to_json_text(hosts)); }
+void ResultsFolder::write(const std::vector<HostEntry>& hosts) const {
+  replace_file(path_ / kHosts, as_view(to_json_text(hosts)));
+}
 
-void ResultsFolder::write(const Usage& usage) const { replace(kUsage, to_json_text(usage)); }
+void ResultsFolder::write(const Usage& usage) const { replace_file(path_ / kUsage, as_view(to_json_text(usage))); }
 
 void ResultsFolder::append(const ProgressLine& line) {
   if (!progress_) {

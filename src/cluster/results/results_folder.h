@@ -18,7 +18,6 @@ class ResultsFolder {
   // Makes the folder if need be, and keeps other commands from writing to it while this object lives.
   // Throws InputError if that cannot be done.
   void lock();
-  [[nodiscard]] bool is_locked_by_another() const;
 
   // The first name in the folder that a run would write, if any is there.
   [[nodiscard]] std::optional<std::string> occupied_name() const;
@@ -42,8 +41,6 @@ class ResultsFolder {
   void append(const ProgressLine& line);
 
  private:
-  void replace(const char* name, const std::string& text) const;
-
   std::filesystem::path path_;
   bool made_ = false;
   FileDescriptor lock_;

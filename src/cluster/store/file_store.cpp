@@ -91,7 +91,7 @@ bool FileStore::fetch(const StoredFile& file, const Source& source) {
   const fs::path target = extends ? path : fs::path(path.string() + ".partial");
   make_folders_for(file.name);
   const auto output = FileDescriptor::open(target, O_WRONLY | (extends ? 0 : O_CREAT | O_TRUNC));
-  lseek(output.get(), checksum.length(), SEEK_SET);
+  output.seek(checksum.length());
   source(checksum.length(), [&](ByteView chunk) {
     output.write_all(chunk);
     checksum.add(chunk);

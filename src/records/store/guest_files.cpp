@@ -97,9 +97,7 @@ void FileUnpacker::contents(uint64_t offset, ByteView bytes) {
   if (S_ISLNK(mode_)) {
     link_target_ += as_text(bytes);
   } else if (S_ISREG(mode_)) {
-    if (lseek(file_.get(), static_cast<off_t>(offset), SEEK_SET) < 0) {
-      throw_errno("cannot seek in " + path_.string());
-    }
+    file_.seek(offset);
     file_.write_all(bytes);
   }
 }

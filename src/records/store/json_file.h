@@ -2,7 +2,6 @@
 
 // The versioned JSON files of records/. Include it from .cpp files only: it is slow to compile.
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <filesystem>
@@ -21,9 +20,7 @@ using Json = nlohmann::json;
 inline uint64_t write_json_file(const std::filesystem::path& path, Json json) {
   json["format"] = kFormatVersion;
   const std::string text = json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
-  const auto partial = path.string() + ".partial";
-  FileDescriptor::open(partial, O_WRONLY | O_CREAT | O_TRUNC).write_all(as_view(text));
-  std::filesystem::rename(partial, path);
+  replace_file(path, as_view(text));
   return hash64(as_view(text));
 }
 

@@ -85,9 +85,7 @@ struct ResultsWriter::State final : RecordVisitor {
     admit(id, segment, [&](uint64_t offset) {
       // Not O_APPEND: a write that failed may have left part of a segment.
       const auto file = FileDescriptor::open(path_of(id), O_WRONLY | O_CREAT);
-      if (lseek(file.get(), static_cast<off_t>(offset), SEEK_SET) < 0) {
-        throw_errno("cannot seek in " + path_of(id).string());
-      }
+      file.seek(offset);
       file.write_all(bytes);
       // Starts the write to disk, so that little is left for sync.
       sync_file_range(file.get(), static_cast<off_t>(offset), 0, SYNC_FILE_RANGE_WRITE);

@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include "base/error.h"
-
 namespace simclock::records {
 
 TapeFile::TapeFile(const std::filesystem::path& path) {
@@ -15,9 +13,7 @@ TapeFile::TapeFile(const std::filesystem::path& path) {
 
 void TapeFile::read(uint64_t offset, MutableByteView bytes) const {
   require(offset < size_, "the tape is cut short");
-  if (lseek(file_.get(), static_cast<off_t>(offset), SEEK_SET) < 0) {
-    throw_errno("cannot seek in a tape");
-  }
+  file_.seek(offset);
   require(file_.read_fully(bytes) == bytes.size(), "the tape is cut short");
 }
 

@@ -53,8 +53,8 @@ class FileChecker final : public guest::FileSink {
       link_target_ += as_text(bytes);
     } else if (good_ && S_ISREG(mode_)) {
       Bytes found(bytes.size());
-      good_ = lseek(file_.get(), static_cast<off_t>(offset), SEEK_SET) >= 0 &&
-              file_.read_fully(found) == found.size() && std::ranges::equal(found, bytes);
+      file_.seek(offset);
+      good_ = file_.read_fully(found) == found.size() && std::ranges::equal(found, bytes);
     }
   }
 
