@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sched.h>
-#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -12,6 +11,7 @@
 #include <span>
 #include <thread>
 
+#include "base/child_process.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "cli/commands.h"
@@ -57,27 +57,6 @@ std::vector<std::string> shared_arguments(const CLI::App& command) {
     }
   }
   return arguments;
-}
-
-// In a process group of its own, so that it hears of Ctrl-C just once, from us.
-pid_t spawn(const std::vector<std::string>& arguments, const cpu_set_t& cpus, const fs::path& log) {
-  const FileDescriptor output = FileDescriptor::open(log, O_WRONLY | O_CREAT | O_TRUNC);
-  std::vector<const char*> pointers(arguments.size() + 1);
-  std::ranges::transform(arguments, pointers.begin(), &std::string::c_str);
-  const pid_t parent = getpid();
-  const pid_t pid = fork();
-  if (pid == 0) {
-    if (setpgid(0, 0) == 0 && prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent &&
-        sched_setaffinity(0, sizeof cpus, &cpus) == 0 && dup2(output.get(), STDOUT_FILENO) >= 0 &&
-        dup2(output.get(), STDERR_FILENO) >= 0) {
-      execv(pointers[0], const_cast<char* const*>(pointers.data()));
-    }
-    _exit(kExitFailed);
-  }
-  if (pid < 0) {
-    throw_errno("cannot start a run");
-  }
-  return pid;
 }
 
 class StudyRunner {
@@ -137,7 +116,8 @@ class StudyRunner {
     waiting_ = waiting_.subspan(1);
     std::vector<std::string> arguments = shared_arguments(study_.run_command);
     arguments.insert(arguments.end(), {fmt::format("--seed={}", lane.seed), "--out=" + folder_of(lane.seed).string()});
-    lane.pid = spawn(arguments, lane.cpus, log_of(lane.seed));
+    const auto log = FileDescriptor::open(log_of(lane.seed), O_WRONLY | O_CREAT | O_TRUNC);
+    lane.pid = start_child({std::move(arguments), {STDIN_FILENO, log.get(), log.get()}, lane.cpus});
   }
 
   void collect(Lane& lane) {

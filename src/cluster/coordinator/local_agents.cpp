@@ -1,16 +1,14 @@
 #include "cluster/coordinator/local_agents.h"
 
-#include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <csignal>
 #include <thread>
 
-#include "base/error.h"
+#include "base/child_process.h"
 
 namespace simclock::cluster {
 namespace {
@@ -36,33 +34,12 @@ void LocalAgents::start(const fs::path& data_folder) {
   const FileDescriptor listener = listen_on({"127.0.0.1", 0});
   addresses_.push_back({"127.0.0.1", local_port(listener)});
   // The key goes by a pipe, where no other user and no guest can read it.
-  std::array<int, 2> key_pipe{};
-  if (pipe2(key_pipe.data(), O_CLOEXEC) != 0) {
-    throw_errno("cannot make a pipe");
-  }
-  const FileDescriptor key_input(key_pipe[0]);
-  FileDescriptor(key_pipe[1]).write_all(as_view(key_text_));
-
-  const std::string program = fs::read_symlink("/proc/self/exe");
-  const std::string descriptor = std::to_string(listener.get());
-  const std::array<const char*, 9> arguments{program.c_str(),    "agent",      "--listen-fd",
-                                             descriptor.c_str(), "--data",     data_folder.c_str(),
-                                             "--key-file",       "/dev/stdin", nullptr};
-  const pid_t parent = getpid();
-  const pid_t pid = fork();
-  if (pid == 0) {
-    // In a group of its own, Ctrl-C does not reach it, and so it is still there to take the last checkpoint.
-    setpgid(0, 0);
-    if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent && dup2(key_input.get(), STDIN_FILENO) >= 0 &&
-        fcntl(STDIN_FILENO, F_SETFD, 0) == 0 && fcntl(listener.get(), F_SETFD, 0) == 0) {
-      execv(arguments[0], const_cast<char* const*>(arguments.data()));
-    }
-    _exit(1);
-  }
-  if (pid < 0) {
-    throw_errno("cannot start an agent");
-  }
-  setpgid(pid, pid);
+  HostPipe key;
+  std::exchange(key.writer, {}).write_all(as_view(key_text_));
+  // Ctrl-C does not reach it, so it is still there to take the last checkpoint.
+  const pid_t pid = start_child({{fs::read_symlink("/proc/self/exe"), "agent", "--listen-fd", "3", "--data",
+                                  data_folder, "--key-file", "/dev/stdin"},
+                                 {key.reader.get(), STDOUT_FILENO, STDERR_FILENO, listener.get()}});
   agents_.push_back({pid});
 }
 

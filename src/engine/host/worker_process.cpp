@@ -3,53 +3,18 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/mman.h>
-#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
 
+#include "base/child_process.h"
 #include "base/error.h"
 #include "base/serialize.h"
 #include "engine/host/worker_launch.h"
 
 namespace simclock::engine {
-namespace {
-
-// The agent has threads, so only plain system calls are safe between vfork and exec.
-[[noreturn]] void become_worker(pid_t agent, std::array<int, kFirstFreeDescriptor> descriptors,
-                                char* const* arguments) {
-  // A group of its own keeps the terminal's Ctrl-C from it, and lets its guests' processes be killed with it.
-  setpgid(0, 0);
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() != agent) {
-    _exit(1);
-  }
-  for (int& descriptor : descriptors) {
-    descriptor = fcntl(descriptor, F_DUPFD_CLOEXEC, kFirstFreeDescriptor);
-  }
-  for (int number = 0; number < kFirstFreeDescriptor; ++number) {
-    dup2(descriptors[number], number);
-  }
-  close_range(kFirstFreeDescriptor, ~0U, 0);
-  const sigset_t none{};
-  sigprocmask(SIG_SETMASK, &none, nullptr);
-  execv(arguments[0], arguments);
-  const std::string_view complaint = "cannot start the worker program";
-  _exit(write(STDERR_FILENO, complaint.data(), complaint.size()) > 0 ? 127 : 126);
-}
-
-pid_t start_worker(const std::array<int, kFirstFreeDescriptor>& descriptors, char* const* arguments) {
-  const pid_t agent = getpid();
-  const pid_t pid = vfork();
-  if (pid == 0) {
-    become_worker(agent, descriptors, arguments);
-  }
-  return pid;
-}
-
-}  // namespace
 
 WorkerProcess::WorkerProcess(const std::string& program, ShardId shard, const FileDescriptor& job,
                              const Exchange::Descriptors& exchange, const std::function<void(EngineEvent)>& on_event)
@@ -61,15 +26,9 @@ WorkerProcess::WorkerProcess(const std::string& program, ShardId shard, const Fi
   socket_ = FileDescriptor(pair[0]);
   const FileDescriptor far_end(pair[1]);
   const auto nothing = FileDescriptor::open("/dev/null", O_RDONLY);
-  std::string name = program;
-  std::string number = std::to_string(shard);
-  const std::array<char*, 3> arguments = {name.data(), number.data(), nullptr};
-  pid_ = start_worker({nothing.get(), last_words_.get(), last_words_.get(), far_end.get(), job.get(),
-                       exchange.memory.get(), exchange.relay_bell.get()},
-                      arguments.data());
-  if (pid_ < 0) {
-    throw_errno("cannot start a worker");
-  }
+  pid_ = start_child({{program, std::to_string(shard)},
+                      {nothing.get(), last_words_.get(), last_words_.get(), far_end.get(), job.get(),
+                       exchange.memory.get(), exchange.relay_bell.get()}});
   listener_ = std::thread([this, &on_event] { listen(on_event); });
 }
 
