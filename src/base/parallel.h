@@ -1,32 +1,17 @@
 #pragma once
 
-#include <algorithm>
-#include <atomic>
-#include <future>
-#include <thread>
-#include <vector>
+#include <cstddef>
+#include <functional>
 
 namespace simclock {
 
-inline size_t core_count() { return std::max(std::thread::hardware_concurrency(), 1U); }
+size_t core_count();
 
-// Calls `work(index)` for each index below `count`, on up to `threads` threads. One of them is the caller's.
-template <class Work>
-void in_parallel(size_t count, size_t threads, Work work) {
-  std::atomic<size_t> next = 0;
-  const auto take_work = [&] {
-    for (size_t index = next++; index < count; index = next++) {
-      work(index);
-    }
-  };
-  std::vector<std::future<void>> helpers;
-  while (helpers.size() + 1 < std::min({count, threads, core_count()})) {
-    helpers.push_back(std::async(std::launch::async, take_work));
-  }
-  take_work();
-  for (auto& helper : helpers) {
-    helper.get();
-  }
-}
+// Calls `work` with each number below `count`, on up to `threads` threads, of which the caller's is number 0. Rethrows
+// the first failure, after which no more calls begin.
+void in_parallel(size_t count, size_t threads, const std::function<void(size_t item, size_t thread)>& work);
+
+// The same for work that only computes, and so gains nothing from more threads than cores.
+void compute_in_parallel(size_t count, size_t threads, const std::function<void(size_t item)>& work);
 
 }  // namespace simclock

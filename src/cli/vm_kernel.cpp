@@ -5,9 +5,9 @@
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
-#include <thread>
 
 #include "base/error.h"
+#include "base/parallel.h"
 #include "cli/commands.h"
 #include "guest/vm/vm_guest.h"
 
@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 
 struct BuildOptions {
   std::string source = "/usr/src/linux-source-6.12.tar.xz";
-  unsigned jobs = std::max(std::thread::hardware_concurrency(), 1U);
+  size_t jobs = core_count();
 };
 
 fs::path cache_folder() {
@@ -65,7 +65,7 @@ void bundle_vm_kernel(scenario::Scenario& scenario) {
 
 void add_vm_commands(CLI::App& app) {
   auto options = std::make_shared<BuildOptions>();
-  CLI::App* command = app.add_subcommand("build-vm-kernel", "Builds and caches the Linux kernel that VM guests boot");
+  CLI::App* command = app.add_subcommand("build-vm-kernel", "Build and cache the Linux kernel that VM guests boot");
   command->add_option("--source", options->source, "The kernel's source archive")
       ->type_name("FILE")
       ->capture_default_str();

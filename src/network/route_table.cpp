@@ -35,7 +35,7 @@ std::vector<Search> search_blocks(const std::vector<Block>& blocks, Rank guest_c
     }
     all_work += work;
   }
-  in_parallel(searches.size(), all_work / kLinksWorthAThread, [&](size_t index) {
+  compute_in_parallel(searches.size(), all_work / kLinksWorthAThread, [&](size_t index) {
     Search& search = searches[index];
     search.found = search_block(*search.block, search.first, search.end, guest_count);
   });
@@ -140,7 +140,7 @@ RouteTable::RouteTable(const scenario::Scenario& scenario, const GuestOrder& ord
     last_hops[scenario.guests[guest].router].push_back(
         {kAllLinksUp, rank, rank + 1, PortNumbering(scenario).downlink(guest)});
   }
-  in_parallel(versions_.size(), versions_.size() / kRoutersWorthAThread, [&](size_t router) {
+  compute_in_parallel(versions_.size(), versions_.size() / kRoutersWorthAThread, [&](size_t router) {
     std::vector<Patch> patches = std::move(last_hops[router]);
     for (const Finding& finding : std::exchange(findings[router], {})) {
       add_patches(finding, patches);

@@ -1,6 +1,7 @@
 #include "cluster/agent/copier.h"
 
 #include <fmt/format.h>
+#include "base/parallel.h"
 
 namespace simclock::cluster {
 namespace {

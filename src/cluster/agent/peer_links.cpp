@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "cluster/transport/mailbox.h"
+#include "base/parallel.h"
 
 namespace simclock::cluster {
 namespace {

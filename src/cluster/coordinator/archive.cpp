@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
+#include "base/parallel.h"
 #include "cluster/protocol/election.h"
 #include "cluster/store/log_format.h"
-#include "cluster/transport/mailbox.h"
 #include "scenario/units.h"
 
 namespace simclock::cluster {

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
+#include "base/parallel.h"
 #include "cluster/agent/agent.h"
 #include "cluster/agent/hosted_run.h"
 #include "cluster/agent/machine.h"

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "cluster/transport/mailbox.h"
+#include "base/parallel.h"
 #include "cluster/transport/wire.h"
 #include "scenario/units.h"
 

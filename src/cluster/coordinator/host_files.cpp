@@ -13,8 +13,8 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/parallel.h"
 #include "cluster/store/disk.h"
-#include "cluster/transport/mailbox.h"
 
 namespace simclock::cluster {
 namespace {

@@ -64,8 +64,4 @@ class Lane {
 // Returns false, and early, if asked to stop.
 bool sleep_for(Duration span, const std::stop_token& stop);
 
-// Calls `work` with each number below `count`, on up to `threads` threads. Rethrows the first failure, after which no
-// more calls begin. `work` also gets its thread's number.
-void in_parallel(size_t count, size_t threads, const std::function<void(size_t item, size_t thread)>& work);
-
 }  // namespace simclock::cluster

@@ -140,7 +140,7 @@ void TurnGraph::find_turns(const scenario::Scenario& scenario, const network::Gu
   const Rank guests = order.guests.size();
   turns_.resize(threads * kGroupsAThread);
   after_.resize(port_count());
-  in_parallel(turns_.size(), threads, [&](size_t group) {
+  compute_in_parallel(turns_.size(), threads, [&](size_t group) {
     const auto start = [&](size_t count, size_t of) { return count * of / turns_.size(); };
     TurnFinder finder(scenario, routes);
     for (Rank rank = start(guests, group); rank < start(guests, group + 1); ++rank) {
