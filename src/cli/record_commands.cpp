@@ -121,6 +121,10 @@ void add_logs(CLI::App& app) {
     const SavedRun run(options->folder);
     StandardOutput out;
     records::write_logs(run, options->filter(run), options->strace, options->follow, out);
+    if (options->follow && records::is_abandoned(run.folder)) {
+      throw std::runtime_error(
+          fmt::format("the run's coordinator has gone; `simclock resume {}` goes on with it", run.folder.string()));
+    }
   });
 }
 

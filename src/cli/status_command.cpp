@@ -6,6 +6,7 @@
 #include "cli/run_commands.h"
 #include "cli/run_display.h"
 #include "cluster/results/results_folder.h"
+#include "records/analysis/summary.h"
 #include "scenario/units.h"
 
 namespace simclock::cli {
@@ -36,7 +37,7 @@ void print_status(const std::filesystem::path& results) {
   if (!summary) {
     throw InputError(fmt::format("{} holds no run: it has no summary.json", results.string()));
   }
-  const bool abandoned = summary->status == "running" && !is_locked(results);
+  const bool abandoned = records::is_abandoned(results);
   fmt::print(
       "Run {}: {}{}\n", summary->run,
       abandoned ? "interrupted: its coordinator has gone, and `simclock resume` goes on with it" : summary->status,

@@ -118,6 +118,16 @@ def test_verify_fails_on_damaged_and_missing_records(simclock):
     assert "not a results folder" in simclock("verify", simclock.folder, status=2).stderr
 
 
+def test_following_logs_ends_when_the_coordinator_is_killed(simclock):
+    endless = {"run": ["sh", "-c", "while sleep 1; do echo tick; done"], "expect": "running"}
+    run = simclock.start({"duration": "10000h", "guests": {"ticker": endless}})
+    follower = simclock.spawn(["logs", run.dir, "--follow"], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    assert follower.stdout.readline().endswith("tick\n")
+    run.process.kill()
+    assert "simclock resume" in follower.communicate(timeout=PATIENCE)[1]
+    assert follower.returncode == 1
+
+
 def test_logs_merge_output_and_can_follow_a_run(simclock):
     run = simclock.start(MIXED)
     followed = simclock("logs", run.dir, follow=True).stdout

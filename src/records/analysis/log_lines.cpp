@@ -98,7 +98,7 @@ void write_logs(const SavedRun& run, const Filter& filter, bool with_strace, boo
   });
   for (bool more = true; more;) {
     // The status is read first: once it is final, so is the manifest.
-    more = follow && is_running(run.folder);
+    more = follow && is_running(run.folder) && !is_abandoned(run.folder);
     const Manifest manifest = read_manifest(run.folder);
     merger.advance(manifest);
     more = more && !manifest.complete && manifest.saved_until < filter.until;

@@ -32,6 +32,11 @@ bool is_running(const std::filesystem::path& results) {
   return !std::filesystem::exists(results / "summary.json") || read_summary(results).status == "running";
 }
 
+bool is_abandoned(const std::filesystem::path& results) {
+  // A coordinator writes its last summary before it unlocks the folder, so the lock is looked at first.
+  return !is_locked(results) && std::filesystem::exists(results / "summary.json") && is_running(results);
+}
+
 void wait_for_records(const std::filesystem::path& results) {
   constexpr auto kTimeToStart = 10s;
   const WallTime deadline = WallClock::now() + kTimeToStart;

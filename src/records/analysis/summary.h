@@ -21,6 +21,9 @@ Summary read_summary(const std::filesystem::path& results);
 // As far as the folder shows. A run that is just starting has no summary yet.
 bool is_running(const std::filesystem::path& results);
 
+// Whether its coordinator has gone without saying how the run ended.
+bool is_abandoned(const std::filesystem::path& results);
+
 // Gives a run that has only just been started the time to begin its records.
 void wait_for_records(const std::filesystem::path& results);
 
