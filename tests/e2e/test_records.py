@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from harness import PATIENCE
 from record_reader import read_records
 
 MIXED = Path(__file__).with_name("mixed_traffic.yaml")

@@ -13,7 +13,6 @@ enum WorkerDescriptor : int {
   kJobFile,          // An encoded HostJob.
   kExchangeMemory,
   kRelayBell,
-  kFirstFreeDescriptor,
 };
 
 void write_frame(const FileDescriptor& socket, const std::string& frame);
