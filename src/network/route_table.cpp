@@ -149,4 +149,22 @@ RouteTable::RouteTable(const scenario::Scenario& scenario, const GuestOrder& ord
   });
 }
 
+void RouteTable::close_gaps() {
+  for (auto& versions : versions_) {
+    for (auto& [first, entries] : versions) {
+      std::erase_if(entries, [](const Entry& entry) { return entry.choices == ChoiceSets::kNone; });
+      entries.erase(std::ranges::unique(entries, {}, &Entry::choices).begin(), entries.end());
+      entries.shrink_to_fit();
+      if (!entries.empty()) {
+        entries.front().first = 0;
+      }
+    }
+    std::erase_if(versions, [](const Version& version) { return version.entries.empty(); });
+    versions.erase(std::ranges::unique(versions, {}, &Version::entries).begin(), versions.end());
+    if (!versions.empty()) {
+      versions.front().first = kAllLinksUp;
+    }
+  }
+}
+
 }  // namespace simclock::network

@@ -21,6 +21,7 @@ class RouteTable {
   struct Entry {
     Rank first = 0;
     Choices choices = ChoiceSets::kNone;
+    bool operator==(const Entry&) const = default;
     SIMCLOCK_FIELDS(first, choices)
   };
   // Holds from `first` up to the next version's. A router on any route has one for the first state.
@@ -37,6 +38,10 @@ class RouteTable {
   // In port order.
   [[nodiscard]] std::span<const PortId> ports(const Entry& entry) const { return sets_.ports(entry.choices); }
   [[nodiscard]] size_t set_count() const { return sets_.count(); }
+
+  // Lets each entry cover the destinations next to it that no packet will ask for, and drops the closing ones. What is
+  // left tells a packet its way, but no longer which packets can come.
+  void close_gaps();
 
   SIMCLOCK_FIELDS(versions_, sets_)
 

@@ -1,6 +1,7 @@
 #include "engine/host/worker_main.h"
 
 #include <fmt/core.h>
+#include <malloc.h>
 #include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -46,7 +47,7 @@ void allow_all_descriptors() {
 
 [[noreturn]] void run_shard(ShardId id, AgentLine& agent, const std::function<GuestFactory()>& prepare_guests) {
   auto job = decode<HostJob>(read_file(fmt::format("/proc/self/fd/{}", kJobFile)));
-  const auto layout = decode<Layout>(std::exchange(job.plan.details, {}));
+  auto layout = decode<Layout>(std::exchange(job.plan.details, {}));
   const Exchange::Descriptors descriptors{FileDescriptor(kExchangeMemory), FileDescriptor(kRelayBell)};
   Exchange exchange(job.plan, job.host, descriptors);
   const bool own_core = take_core(job.cpus, exchange.party_of(id), exchange.local_shards().size());
@@ -55,6 +56,9 @@ void allow_all_descriptors() {
   const guest::World world(std::move(job.scenario), {job.bundle_folder, job.scratch_folder}, job.traced_guests);
   guest::set_world(world);
   Shard shard({world, job.plan, layout, id, job.restore, own_core}, exchange, agent, prepare_guests());
+  // The shard has compiled its share.
+  layout.routes = {};
+  malloc_trim(0);
   shard.run();
   // Taking the guests apart would only keep the user waiting.
   _exit(0);

@@ -43,7 +43,7 @@ struct Lookahead {
 struct Layout {
   network::GuestOrder order;
   network::LinkStates link_states;
-  network::RouteTable routes;
+  network::RouteTable routes;  // With its gaps closed.
   std::vector<PortPlace> ports;
   std::vector<std::vector<Lookahead>> lookahead;  // [from][to]
   SIMCLOCK_FIELDS(order, link_states, routes, ports, lookahead)

@@ -48,7 +48,9 @@ struct Planner::State {
         order(network::order_guests(scenario)),
         link_states(scenario),
         routes(scenario, order, link_states),
-        turns(scenario, order, routes) {}
+        turns(scenario, order, routes) {
+    routes.close_gaps();
+  }
 
   const scenario::Scenario& scenario;
   network::GuestOrder order;

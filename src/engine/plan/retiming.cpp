@@ -5,10 +5,8 @@
 
 #include "engine/plan/retiming.h"
 
-#include <boost/pending/disjoint_sets.hpp>
-#include <map>
-
 #include "base/error.h"
+#include "engine/plan/shared_ports.h"
 
 namespace simclock::engine {
 namespace {
@@ -19,9 +17,6 @@ constexpr int kOneSendingHost = 9;
 constexpr int kSharedWidely = 5;
 constexpr int kOneReceivingHost = 1;
 constexpr int kOneReceiver = 0;
-
-// A cut between shared ports must offer this fraction of what the guests' own placement does.
-constexpr int kLeastCutDivisor = 8;
 
 struct ShardRange {
   ShardId first = kNoShard;
@@ -35,10 +30,6 @@ struct ShardRange {
   }
 };
 
-Duration slack(const TurnGraph& turns, const std::vector<PortPlace>& ports, PortId port, PortId next) {
-  return turns.least_delay(port) + ports[port].offset - ports[next].offset;
-}
-
 class PortPlacer {
  public:
   PortPlacer(const scenario::Scenario& scenario, const TurnGraph& turns, const GuestPlacement& guests,
@@ -47,17 +38,11 @@ class PortPlacer {
 
   std::vector<PortPlace> place() && {
     classify();
-    place_shared_ports();
+    place_shared_ports(turns_, guests_, ports_);
     return std::move(ports_);
   }
 
  private:
-  // Ports that must stay together, and the shards next to them with the least slack to each.
-  struct Clump {
-    std::vector<PortId> ports;
-    std::map<ShardId, Duration> neighbours;
-  };
-
   [[nodiscard]] uint32_t host_of(ShardId shard) const { return guests_.shards[shard].host; }
 
   // Weights from a half up give the first cuts no more than `first_cut_`, and leave the rest of a long path to the
@@ -95,88 +80,6 @@ class PortPlacer {
                            : one_sending                ? kOneSendingHost
                                                         : kOneReceivingHost;
         ports_[port].offset = offset_for(port, weight);
-        shared_.push_back(port);
-      }
-    }
-  }
-
-  [[nodiscard]] bool is_shared(PortId port) const { return ports_[port].stage == Stage::kShared; }
-
-  // Groups the shared ports so that every hop between two groups has at least `least_slack`.
-  [[nodiscard]] std::vector<Clump> clumps_of(Duration least_slack) const {
-    boost::disjoint_sets_with_storage<> sets(ports_.size());
-    for (const PortId port : shared_) {
-      for (const PortId next : turns_.after(port)) {
-        if (is_shared(next) && slack(turns_, ports_, port, next) < least_slack) {
-          sets.union_set(port, next);
-        }
-      }
-    }
-    std::map<size_t, Clump> by_root;
-    for (const PortId port : shared_) {
-      by_root[sets.find_set(port)].ports.push_back(port);
-    }
-    for (const PortId port : turns_.used_ports()) {
-      for (const PortId next : turns_.after(port)) {
-        if (is_shared(port) != is_shared(next)) {
-          auto& neighbours = by_root[sets.find_set(is_shared(port) ? port : next)].neighbours;
-          // Doubling the slack downstream breaks ties towards senders, so that fewer pairs of shards need to talk.
-          const Duration distance = slack(turns_, ports_, port, next) * (is_shared(port) ? 2 : 1);
-          auto& least = neighbours.try_emplace(ports_[is_shared(port) ? next : port].shard, distance).first->second;
-          least = std::min(least, distance);
-        }
-      }
-    }
-    std::vector<Clump> clumps;
-    clumps.reserve(by_root.size());
-    for (auto& [root, clump] : by_root) {
-      clumps.push_back(std::move(clump));
-    }
-    std::ranges::stable_sort(clumps, std::greater{}, [](const Clump& clump) { return clump.ports.size(); });
-    return clumps;
-  }
-
-  // Of the allowed shards that are about as near to the clump as any, the one with the fewest shared ports.
-  template <class Allowed>
-  ShardId choose_shard(const Clump& clump, std::vector<size_t>& port_counts, Allowed allowed) const {
-    const auto distance = [&](ShardId shard) {
-      const auto found = clump.neighbours.find(shard);
-      return found == clump.neighbours.end() ? kForever : found->second;
-    };
-    Duration nearest = kForever;
-    for (const auto& [shard, least] : clump.neighbours) {
-      nearest = allowed(shard) ? std::min(nearest, least) : nearest;
-    }
-    ShardId best = kNoShard;
-    for (ShardId shard = 0; shard < port_counts.size(); ++shard) {
-      if (allowed(shard) && distance(shard) <= nearest + nearest / 4 &&
-          (best == kNoShard || port_counts[shard] < port_counts[best])) {
-        best = shard;
-      }
-    }
-    port_counts[best] += clump.ports.size();
-    return best;
-  }
-
-  // First to hosts, in large clumps; then in smaller ones to the workers of each host.
-  void place_shared_ports() {
-    if (shared_.empty()) {
-      return;
-    }
-    std::vector<uint32_t> host_by_port(ports_.size());
-    std::vector<size_t> port_counts(guests_.shards.size());
-    for (const Clump& clump : clumps_of(guests_.host_gap / kLeastCutDivisor)) {
-      const uint32_t host = host_of(choose_shard(clump, port_counts, [](ShardId) { return true; }));
-      for (const PortId port : clump.ports) {
-        host_by_port[port] = host;
-      }
-    }
-    std::ranges::fill(port_counts, 0);
-    for (const Clump& clump : clumps_of(guests_.worker_gap / kLeastCutDivisor)) {
-      const uint32_t host = host_by_port[clump.ports.front()];
-      const ShardId shard = choose_shard(clump, port_counts, [&](ShardId other) { return host_of(other) == host; });
-      for (const PortId port : clump.ports) {
-        ports_[port].shard = shard;
       }
     }
   }
@@ -186,7 +89,6 @@ class PortPlacer {
   const GuestPlacement& guests_;
   Duration first_cut_;
   std::vector<PortPlace> ports_;
-  std::vector<PortId> shared_;
 };
 
 }  // namespace

@@ -85,27 +85,15 @@ class Signposts::Compiler {
     Signpost signpost{router, static_cast<uint32_t>(row - ids_.begin()), static_cast<uint32_t>(out_.exits_.size())};
     std::vector<Version> versions;
     for (const RouteTable::Version& version : layout_.routes.versions(router)) {
-      const std::vector<Rule> rules = rules_for(version, signpost);
-      if (!rules.empty()) {
-        versions.push_back({version.first, rules_.start_of(rules), static_cast<uint32_t>(rules.size())});
+      std::vector<Rule> rules;
+      for (const RouteTable::Entry& entry : version.entries) {
+        rules.push_back(rule_for(entry.first, layout_.routes.ports(entry), signpost));
       }
+      versions.push_back({version.first, rules_.start_of(rules), static_cast<uint32_t>(rules.size())});
     }
     versions.front().count = versions.size();
     signpost.first_version = versions_.start_of(versions);
     return signpost;
-  }
-
-  // No packet asks for a destination that has no choices, so the rule before may cover it.
-  std::vector<Rule> rules_for(const RouteTable::Version& version, const Signpost& signpost) {
-    std::vector<Rule> rules;
-    network::Choices last = network::ChoiceSets::kNone;
-    for (const RouteTable::Entry& entry : version.entries) {
-      if (entry.choices != network::ChoiceSets::kNone && entry.choices != last) {
-        last = entry.choices;
-        rules.push_back(rule_for(rules.empty() ? 0 : entry.first, layout_.routes.ports(entry), signpost));
-      }
-    }
-    return rules;
   }
 
   Rule rule_for(network::Rank first, std::span<const PortId> ports, const Signpost& signpost) {

@@ -1,0 +1,14 @@
+# A large run in which next to nothing happens: for a day, each of 1,200 guests pings another once an hour.
+duration: 25h
+
+network:
+  link: {bandwidth: 100Gbps, latency: 1us}
+  fabrics:
+    dc: {fat_tree: 80}
+
+guests:
+  node:
+    count: 1200
+    run:
+      - command: [sh, -c, "for hour in $(seq 24); do ping -c 1 node{{(index + 600) % count}} || exit; sleep 3600; done"]
+        start: "{{index * 3}}s"
