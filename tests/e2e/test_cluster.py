@@ -231,3 +231,26 @@ def test_a_host_with_another_build_is_named(make_rig):
     rig.kill_agent(1)
     rig.start_agent(1, program=other / "simclock")
     assert "host1 (10.7.1.2:7400): it runs a different build" in refusals(rig, GREETERS)
+
+
+def test_busy_guests_are_moved_to_an_idle_host_and_do_not_notice(simclock):
+    work = "n=0; while sleep 0.1; do for i in {1..3000}; do :; done; echo $((++n)); done"
+    line = [{"count": 7, "between": ["r{{index}}", "r{{index + 1}}"], "latency": "50ms"}]
+    scenario = {
+        "duration": "1000h",
+        "network": {"routers": {"r": {"count": 8}}, "links": line},
+        "guests": {
+            "busy": {"count": 4, "at": "r{{index}}", "run": ["bash", "-c", work]},
+            "idle": {"count": 4, "at": "r{{index + 4}}", "run": "sleep 1000h"},
+        },
+    }
+    run = simclock.start(scenario, hosts=2, cores=1)
+    until_saved(run)
+    assert [host["guests"] for host in run.hosts] == [4, 4]
+    wait_for(lambda: run.status is not None or run.hosts[0]["guests"] != 4, "guests to move")
+    until_saved(run, run.progress[-1]["virtual_ns"] + 10**9)
+    run.process.terminate()
+    run.wait(status=1).verify()
+    assert run.summary["recoveries"] == []
+    counts = run.stdout("busy3").split()
+    assert counts == [str(count + 1) for count in range(len(counts))] and counts

@@ -97,7 +97,10 @@ def test_losing_both_copies_fails_the_run_and_says_so(simclock):
 
 def test_resume_with_every_disk_gone_marks_the_run_failed(simclock):
     run = crashed(simclock.start(BUSY, hosts=2, **OFTEN))
-    wait_for(lambda: shutil.rmtree(run.dir / "agents", ignore_errors=True) or not (run.dir / "agents").exists(), "the disks to go")
+    wait_for(
+        lambda: shutil.rmtree(run.dir / "agents", ignore_errors=True) or not (run.dir / "agents").exists(),
+        "the disks to go",
+    )
     simclock.start_resume(run.dir).wait(status=1)
     assert run.summary["status"] == "failed" and "no host that answers" in run.summary["reason"]
 
@@ -113,7 +116,9 @@ def test_agents_keep_only_the_records_of_a_run_that_has_ended(make_rig):
     checkpointed(rig.start(BUSY, **OFTEN)).wait()
     for host in rig.hosts:
         [folder] = rig.data(host).glob("runs/*")
-        wait_for(lambda: not os.listdir(folder / "checkpoints") + os.listdir(folder / "scratch"), "the agent to tidy up")
+        wait_for(
+            lambda: not os.listdir(folder / "checkpoints") + os.listdir(folder / "scratch"), "the agent to tidy up"
+        )
         assert len(os.listdir(folder / "records")) == 2
 
 
