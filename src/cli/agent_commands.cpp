@@ -4,7 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/error.h"
-#include "cli/run_commands.h"
+#include "cli/commands.h"
 #include "cluster/agent/agent.h"
 
 namespace simclock::cli {

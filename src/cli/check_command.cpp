@@ -117,7 +117,7 @@ void check(const ScenarioOptions& scenario_options, const HostOptions& host_opti
 
 }  // namespace
 
-void add_scenario_commands(CLI::App& app) {
+void add_check_command(CLI::App& app) {
   const auto options = std::make_shared<std::pair<ScenarioOptions, HostOptions>>();
   CLI::App* command = app.add_subcommand("check", "Validate a scenario and print its plan, without running it");
   add_scenario_options(*command, options->first);

@@ -13,10 +13,15 @@ inline constexpr int kExitBadInput = 2;
 struct CommandFailed {};
 
 // Each adds subcommands whose callbacks do the work. InputError ends with status 2, any other exception with 1.
-void add_scenario_commands(CLI::App& app);
-void add_cluster_commands(CLI::App& app);
+void add_check_command(CLI::App& app);
+// run, resume and collect.
+void add_run_commands(CLI::App& app);
+void add_status_command(CLI::App& app);
+// agent and keygen.
+void add_agent_commands(CLI::App& app);
+// verify, trace, logs, report and diff.
 void add_record_commands(CLI::App& app);
-void add_vm_commands(CLI::App& app);
+void add_vm_kernel_command(CLI::App& app);
 void add_completion_command(CLI::App& app);
 
 }  // namespace simclock::cli

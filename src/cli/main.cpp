@@ -33,10 +33,12 @@ int run_command(int argc, char** argv) {
   app.require_subcommand(1);
   app.get_formatter()->label("SUBCOMMAND", "COMMAND");
   app.group("Commands");
-  add_scenario_commands(app);
-  add_cluster_commands(app);
+  add_check_command(app);
+  add_run_commands(app);
+  add_status_command(app);
   add_record_commands(app);
-  add_vm_commands(app);
+  add_agent_commands(app);
+  add_vm_kernel_command(app);
   add_completion_command(app);
   // Set last, or every command would inherit it.
   app.footer(kFooter);

@@ -1,4 +1,4 @@
-#include "cli/run_commands.h"
+// The commands that coordinate a run's hosts: run, resume and collect.
 
 #include <fmt/format.h>
 
@@ -186,12 +186,6 @@ void add_run_commands(CLI::App& app) {
   add_run(app);
   add_resume(app);
   add_collect(app);
-}
-
-void add_cluster_commands(CLI::App& app) {
-  add_run_commands(app);
-  add_status_command(app);
-  add_agent_commands(app);
 }
 
 }  // namespace simclock::cli

@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/error.h"
-#include "cli/run_commands.h"
+#include "cli/commands.h"
 #include "cli/run_display.h"
 #include "cluster/results/results_folder.h"
 #include "records/analysis/summary.h"

@@ -63,7 +63,7 @@ void bundle_vm_kernel(scenario::Scenario& scenario) {
   scenario.bundle.push_back({kernel, guest::kBundledVmKernel});
 }
 
-void add_vm_commands(CLI::App& app) {
+void add_vm_kernel_command(CLI::App& app) {
   auto options = std::make_shared<BuildOptions>();
   CLI::App* command = app.add_subcommand("build-vm-kernel", "Build and cache the Linux kernel that VM guests boot");
   command->add_option("--source", options->source, "The kernel's source archive")
