@@ -7,6 +7,7 @@
 
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "cli/run_display.h"
 #include "cluster/coordinator/preflight.h"
 #include "engine/plan/cost_model.h"
 #include "engine/planner.h"
@@ -21,10 +22,6 @@ using scenario::format_duration;
 constexpr double kWorthMentioning = 0.8;
 
 void print_row(std::string_view name, const std::string& value) { fmt::print("{:<11} {}\n", name, value); }
-
-std::string counted(size_t count, std::string_view noun) {
-  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
-}
 
 void print_scenario(const scenario::Scenario& scenario) {
   size_t processes = 0;
@@ -107,7 +104,7 @@ void check(const ScenarioOptions& scenario_options, const HostOptions& host_opti
   const engine::Planner planner(scenario);
   const engine::Plan plan = planner.plan(request);
   for (const std::string& warning : scenario.warnings) {
-    fmt::print(stderr, "simclock: warning: {}\n", warning);
+    print_warning(warning);
   }
   print_scenario(scenario);
   print_placement(plan, request.hosts.size());

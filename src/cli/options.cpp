@@ -17,6 +17,14 @@ CLI::Option* add_time_option(CLI::App& command, const std::string& name, Target&
   return add_parsed_option(command, name, store, help)->type_name("TIME");
 }
 
+Duration parse_period(std::string_view text) {
+  const Duration period = scenario::parse_duration(text);
+  if (period == 0s) {
+    throw InputError("it must be more than 0");
+  }
+  return period;
+}
+
 CLI::Option* add_count_option(CLI::App& command, const std::string& name, uint32_t& value, uint32_t most,
                               const std::string& help) {
   const auto store = [&value, most](const std::string& text) { value = scenario::parse_integer(text, 1, most); };
@@ -38,8 +46,14 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name,
 }
 
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value, const std::string& help) {
-  CLI::Option* option = add_time_option(command, name, value, scenario::parse_duration, help);
-  return value == Duration{} ? option : option->default_str(scenario::format_duration(value));
+  return add_time_option(command, name, value, scenario::parse_duration, help);
+}
+
+void add_period_option(CLI::App& command, const std::string& name, Duration& value, const std::string& help) {
+  CLI::Option* option = add_time_option(command, name, value, parse_period, help);
+  if (value > 0s) {
+    option->default_str(scenario::format_duration(value));
+  }
 }
 
 scenario::Scenario ScenarioOptions::load() const {

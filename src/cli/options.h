@@ -47,7 +47,10 @@ void add_host_options(CLI::App& command, HostOptions& options);
 CLI::Option* add_parsed_option(CLI::App& command, const std::string& name,
                                std::function<void(const std::string&)> store, const std::string& help);
 
-// A flag that takes a span of time, such as 5s. --help shows the present `value` as the default, unless it is zero.
+// A flag that takes a span of time, such as 5s.
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value, const std::string& help);
+
+// The same for a span of more than zero. --help shows the present `value` as the default, unless it is zero.
+void add_period_option(CLI::App& command, const std::string& name, Duration& value, const std::string& help);
 
 }  // namespace simclock::cli

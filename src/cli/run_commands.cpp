@@ -40,16 +40,10 @@ struct Timings {
   Duration stuck_timeout{};
 
   void add_to(CLI::App& command) {
-    const auto add = [&](const char* name, Duration& value, const char* help) {
-      add_duration_option(command, name, value, help)->each([name](const std::string& text) {
-        if (scenario::parse_duration(text) == 0s) {
-          throw InputError(fmt::format("{} must be more than 0", name));
-        }
-      });
-    };
-    add("--checkpoint-every", checkpoint_every, "Wall time between checkpoints");
-    add("--host-timeout", host_timeout, "Wall time before a silent host is given up");
-    add("--stuck-timeout", stuck_timeout, "Wall time before a guest whose clock stands still fails the run");
+    add_period_option(command, "--checkpoint-every", checkpoint_every, "Wall time between checkpoints");
+    add_period_option(command, "--host-timeout", host_timeout, "Wall time before a silent host is given up");
+    add_period_option(command, "--stuck-timeout", stuck_timeout,
+                      "Wall time before a guest whose clock stands still fails the run");
   }
 
   void apply(cluster::RunSettings& settings) const {

@@ -26,6 +26,10 @@ size_t terminal_width() {
 
 }  // namespace
 
+std::string counted(size_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
 std::string describe_progress(const cluster::ProgressLine& line, const cluster::ProgressLine& earlier,
                               const cluster::Summary& summary) {
   std::string text =

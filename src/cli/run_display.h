@@ -10,6 +10,9 @@
 
 namespace simclock::cli {
 
+// Such as "1 guest" or "2 guests".
+std::string counted(size_t count, std::string_view noun);
+
 // `earlier` is a line from a little before, for the present slowdown.
 std::string describe_progress(const cluster::ProgressLine& line, const cluster::ProgressLine& earlier,
                               const cluster::Summary& summary);

@@ -56,8 +56,8 @@ void print_status(const std::filesystem::path& results) {
   fmt::print("Last checkpoint at {}. Recoveries: {}.\n", scenario::format_duration(Duration(summary->checkpoint_ns)),
              summary->recoveries.size());
   for (const cluster::HostEntry& host : folder.hosts()) {
-    fmt::print("  {:<8} {:<22} {:<8} {} guests on {} workers\n", host.name, host.address, host.state, host.guests,
-               host.workers);
+    fmt::print("  {:<8} {:<22} {:<8} {} on {}\n", host.name, host.address, host.state, counted(host.guests, "guest"),
+               counted(host.workers, "worker"));
   }
 }
 
