@@ -122,5 +122,15 @@ TEST(ImportedGraph, DamageIsNamed) {
   EXPECT_THAT(folder.error(importing("{file: bad.graphml}")), HasSubstr("bad GraphML"));
 }
 
+TEST(Network, LossThatReachesNoLinkIsWarnedOf) {
+  const auto warnings = [](const std::string& routers) {
+    return Folder()
+        .load(kHeader + "network: {link: {loss: 1%}, " + routers + "}\nguests: {g: {at: a, run: sleep 1}}")
+        .warnings;
+  };
+  EXPECT_THAT(warnings("routers: [a]"), testing::ElementsAre(testing::HasSubstr("its `access`")));
+  EXPECT_THAT(warnings("routers: [a, b], links: [{between: [a, b]}]"), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace simclock::scenario

@@ -129,6 +129,10 @@ LinkPatch read_network(const Field& network, const std::filesystem::path& scenar
   for (const Field& item : network.items_of("links")) {
     reader.read_links(item);
   }
+  if (topology.network().links.empty() && (defaults.loss.value_or(0) > 0 || defaults.jitter.value_or(0s) > 0s)) {
+    warnings.push_back(network.require("link").located(
+        "its loss and jitter are for links between routers, and there are none; a guest's own link is its `access`"));
+  }
   return defaults;
 }
 
