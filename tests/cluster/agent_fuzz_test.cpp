@@ -11,9 +11,9 @@
 #include "base/random.h"
 #include "cluster/agent/agent.h"
 #include "cluster/protocol/messages.h"
-#include "cluster/scratch_folder.h"
 #include "cluster/store/setup.h"
 #include "cluster/transport/wire.h"
+#include "support/scratch_folder.h"
 
 namespace simclock::cluster {
 namespace {

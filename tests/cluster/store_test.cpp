@@ -1,12 +1,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "cluster/scratch_folder.h"
 #include "cluster/store/file_store.h"
 #include "cluster/store/log_format.h"
 #include "cluster/store/setup.h"
 #include "cluster/store/vote_file.h"
 #include "records/segment.h"
+#include "support/scratch_folder.h"
 
 namespace simclock::cluster {
 namespace {

@@ -1,6 +1,5 @@
 #include "records/story.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
@@ -9,7 +8,6 @@
 #include <algorithm>
 #include <map>
 
-#include "base/file_descriptor.h"
 #include "records/analysis/exports.h"
 #include "scenario/load.h"
 
@@ -175,12 +173,7 @@ void add_all(ResultsWriter& writer, const std::vector<TapeSegment>& segments) {
   }
 }
 
-ResultsFolder::ResultsFolder() {
-  std::string name = std::filesystem::temp_directory_path() / "simclock-records-XXXXXX";
-  path = mkdtemp(name.data());
-}
-
-ResultsFolder::ResultsFolder(const Story& story, const Epoch& epoch) : ResultsFolder() {
+ResultsFolder::ResultsFolder(const Story& story, const Epoch& epoch) {
   ResultsWriter writer(path, story.scenario);
   add_all(writer, record(story, epoch));
   writer.finish(story.end);
@@ -194,12 +187,6 @@ void ResultsFolder::write_summary(const std::string& status, Instant saved_until
                         "packets": {{"sent": {}, "delivered": {}, "dropped": {}}}}})",
                     status, to_ns(saved_until), totals.digest, totals.least_lateness.count(),
                     totals.most_lateness.count(), totals.sent, totals.delivered, totals.dropped));
-}
-
-std::string ResultsFolder::read(const std::string& name) const { return read_file(path / name); }
-
-void ResultsFolder::write(const std::string& name, const std::string& contents) const {
-  FileDescriptor::open(path / name, O_WRONLY | O_CREAT | O_TRUNC).write_all(as_view(contents));
 }
 
 std::string ResultsFolder::csv() const {

@@ -9,6 +9,7 @@
 #include "base/random.h"
 #include "records/recorder.h"
 #include "records/store/results_writer.h"
+#include "support/scratch_folder.h"
 
 namespace simclock::records {
 
@@ -83,21 +84,15 @@ struct TapeSegment {
 
 std::vector<TapeSegment> record(const Story& story, const Epoch& epoch = {});
 
-// A results folder that is removed afterwards.
-class ResultsFolder {
+class ResultsFolder : public ScratchFolder {
  public:
-  ResultsFolder();
+  ResultsFolder() = default;
   // Holds the whole of `story`, completed.
   explicit ResultsFolder(const Story& story, const Epoch& epoch = {});
-  ResultsFolder(const ResultsFolder&) = delete;
-  ~ResultsFolder() { std::filesystem::remove_all(path); }
 
   void write_summary(const std::string& status, Instant saved_until, const Totals& summed);
-  [[nodiscard]] std::string read(const std::string& name) const;
-  void write(const std::string& name, const std::string& contents) const;
   [[nodiscard]] std::string csv() const;
 
-  std::filesystem::path path;
   Totals totals;
 };
 

@@ -20,7 +20,7 @@ class AnyText {
       return false;
     }
     try {
-      check(parse_scenario(text, folder_.path() / "inner/s.yaml"));
+      check(parse_scenario(text, folder_.path / "inner/s.yaml"));
       return true;
     } catch (const InputError&) {
       return false;

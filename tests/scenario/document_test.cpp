@@ -115,10 +115,10 @@ TEST(ClusterFile, ListsHostsAndAKeyBesideIt) {
   folder.write("cluster.key", "secret");
   const auto load = [&](const std::string& text) {
     folder.write("cluster.yaml", text);
-    return load_cluster_file(folder.path() / "cluster.yaml");
+    return load_cluster_file(folder.path / "cluster.yaml");
   };
   const ClusterFile cluster = load("key_file: cluster.key\nhosts: [rack1-a:7400, '[::1]:7401']");
-  EXPECT_EQ(cluster.key_file, folder.path() / "cluster.key");
+  EXPECT_EQ(cluster.key_file, folder.path / "cluster.key");
   EXPECT_THAT(cluster.hosts, ElementsAre(HostAddress{"rack1-a", 7400}, HostAddress{"::1", 7401}));
   for (const char* hosts : {"[]", "[a]", "[a:1, a:1]", "[a:70000]", "[a:0]"}) {
     EXPECT_THROW(load(std::string("key_file: cluster.key\nhosts: ") + hosts), InputError) << hosts;

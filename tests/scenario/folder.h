@@ -4,11 +4,11 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <fstream>
 #include <string>
 
 #include "base/error.h"
 #include "scenario/load.h"
+#include "support/scratch_folder.h"
 
 namespace simclock::scenario {
 
@@ -16,25 +16,15 @@ inline const std::string kHeader = "duration: 10s\n";
 inline const std::string kOneGuest = "guests: {g: {run: sleep 1}}\n";
 
 // A scratch folder that holds a scenario and the files beside it.
-class Folder {
+class Folder : public ScratchFolder {
  public:
-  Folder() {
-    std::string pattern = "/tmp/simclock-scenario-XXXXXX";
-    path_ = mkdtemp(pattern.data());
-  }
-  Folder(const Folder&) = delete;
-  ~Folder() { std::filesystem::remove_all(path_); }
-
-  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
-
   void write(const std::string& name, const std::string& contents, bool executable = false) const {
-    std::filesystem::create_directories((path_ / name).parent_path());
-    std::ofstream(path_ / name, std::ios::binary) << contents;
-    std::filesystem::permissions(path_ / name, std::filesystem::perms{executable ? 0755U : 0644U});
+    ScratchFolder::write(name, contents);
+    std::filesystem::permissions(path / name, std::filesystem::perms{executable ? 0755U : 0644U});
   }
 
   [[nodiscard]] Scenario load(const std::string& text, const Overrides& overrides = {}) const {
-    return parse_scenario(text, path_ / "s.yaml", overrides);
+    return parse_scenario(text, path / "s.yaml", overrides);
   }
 
   // What is wrong with the scenario; empty if nothing is.
@@ -46,9 +36,6 @@ class Folder {
       return error.what();
     }
   }
-
- private:
-  std::filesystem::path path_;
 };
 
 inline const Guest& guest_named(const Scenario& scenario, const std::string& name) {

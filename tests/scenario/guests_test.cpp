@@ -125,8 +125,8 @@ guests:
   g:
     files: {in: data/, "c{{count}}": "conf{{count}}"}
     run: [./bin/load 1, bare, ../tools/other, in/tool, )" +
-                                               (folder.path() / "tools/other").string() + "]",
-                                           folder.path() / "here/s.yaml");
+                                               (folder.path / "tools/other").string() + "]",
+                                           folder.path / "here/s.yaml");
   std::vector<std::string> programs;
   std::ranges::transform(scenario.guests[0].processes, std::back_inserter(programs), &Process::program);
   EXPECT_THAT(programs, ElementsAre("/scenario/bin/load", "/scenario/bare", "/scenario/.outside/0/other",
@@ -141,7 +141,7 @@ guests:
 TEST(Bundle, RefusesAFolderThatHoldsItself) {
   const Folder folder;
   folder.write("data/a", "");
-  std::filesystem::create_directory_symlink(".", folder.path() / "data/loop");
+  std::filesystem::create_directory_symlink(".", folder.path / "data/loop");
   EXPECT_THAT(folder.error(kHeader + "guests: {g: {run: sleep 1, files: [data]}}"), HasSubstr("symbolic links"));
 }
 

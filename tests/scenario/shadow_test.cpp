@@ -86,7 +86,7 @@ TEST_F(Shadow, SelfLoopsDelayOnlyHostsThatShareANode) {
   folder_.write("line.gml",
                 graph + R"( edge [ source 0 target 10 latency "10 ms" ] edge [ source 10 target 20 latency "20 ms" ]
                                         edge [ source 20 target 30 latency "50 ms" ] ])");
-  ASSERT_EQ(std::system(("xz " + (folder_.path() / "line.gml").string()).c_str()), 0);
+  ASSERT_EQ(std::system(("xz " + (folder_.path / "line.gml").string()).c_str()), 0);
   const Scenario scenario = folder_.load(R"(
 general: {stop_time: 10}
 network: {graph: {type: gml, file: {path: line.gml.xz, compression: xz}}}
@@ -108,9 +108,9 @@ hosts:
 TEST_F(Shadow, ResultsGainShadowsLayout) {
   folder_.write("out/guests/server/stdout", "served");
   folder_.write("out/guests/server/files/logs/access", "GET");
-  add_shadow_layout(folder_.load(kOnASwitch), folder_.path() / "out");
-  EXPECT_EQ(read_file(folder_.path() / "out/hosts/server/cat.1000.stdout"), "served");
-  EXPECT_EQ(read_file(folder_.path() / "out/hosts/server/logs/access"), "GET");
+  add_shadow_layout(folder_.load(kOnASwitch), folder_.path / "out");
+  EXPECT_EQ(read_file(folder_.path / "out/hosts/server/cat.1000.stdout"), "served");
+  EXPECT_EQ(read_file(folder_.path / "out/hosts/server/logs/access"), "GET");
 }
 
 }  // namespace

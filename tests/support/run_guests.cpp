@@ -16,6 +16,7 @@
 #include "guest/kernel/process_guest.h"
 #include "guest/machine/machine.h"
 #include "pointer_scan.h"
+#include "scratch_folder.h"
 #include "testbed.h"
 
 namespace simclock::testing {
@@ -102,14 +103,7 @@ scenario::Scenario make_scenario(const Request& request, const Variation& variat
 
 class Runner {
  public:
-  explicit Runner(const Request& request) : request_(request) {
-    std::string name = fs::temp_directory_path() / "run-guests-XXXXXX";
-    ensure(mkdtemp(name.data()) != nullptr, "cannot make a scratch folder");
-    folder_ = name;
-    fs::create_directory(folder_ / "bundle");
-  }
-  Runner(const Runner&) = delete;
-  ~Runner() { fs::remove_all(folder_); }
+  explicit Runner(const Request& request) : request_(request) { fs::create_directory(folder_.path / "bundle"); }
 
   RunState run(const Variation& variation) {
     RunState state;
@@ -121,13 +115,13 @@ class Runner {
 
  private:
   RunState run_in_new_process(const Variation& variation, RunState state, Instant until) {
-    const fs::path scratch = folder_ / std::to_string(++legs_);
+    const fs::path scratch = folder_.path / std::to_string(++legs_);
     fs::create_directory(scratch);
     const pid_t child = fork();
     if (child == 0) {
       prctl(PR_SET_PDEATHSIG, SIGKILL);
       run_leg(variation, state, until, scratch);
-      FileDescriptor::open(folder_ / "state", O_WRONLY | O_CREAT | O_TRUNC).write_all(as_view(encode(state)));
+      folder_.write("state", encode(state));
       std::exit(0);
     }
     int status = 0;
@@ -135,16 +129,16 @@ class Runner {
       throw std::runtime_error(variation.name + ": the worker died, with wait status " + std::to_string(status));
     }
     fs::remove_all(scratch);
-    return decode<RunState>(read_file(folder_ / "state"));
+    return decode<RunState>(folder_.read("state"));
   }
 
   void run_leg(const Variation& variation, RunState& state, Instant until, const fs::path& scratch) const {
     // Each leg has another heap, so that a pointer from an arena into it does not work by luck.
     const std::vector<std::string> padding(legs_ * 7, std::string(legs_ * 24, 'x'));
-    scenario::Scenario scenario = make_scenario(request_, variation, folder_ / "bundle");
+    scenario::Scenario scenario = make_scenario(request_, variation, folder_.path / "bundle");
     std::vector<GuestId> traced(request_.strace ? scenario.guests.size() : 0);
     std::iota(traced.begin(), traced.end(), 0);
-    const guest::World world(std::move(scenario), {folder_ / "bundle", scratch}, traced);
+    const guest::World world(std::move(scenario), {folder_.path / "bundle", scratch}, traced);
     guest::set_world(world);
     guest::prepare_process_guests(variation.host);
     Testbed testbed(state, {std::chrono::microseconds{request_.latency_us}, variation.cut_seed, variation.print});
@@ -158,7 +152,7 @@ class Runner {
   }
 
   const Request& request_;
-  fs::path folder_;
+  ScratchFolder folder_;
   size_t legs_ = 0;
 };
 
