@@ -21,8 +21,6 @@ namespace {
 // No guest has this number.
 constexpr uint64_t kHostOwner = ~uint64_t{0};
 
-bool is_shown(uint32_t mode) { return S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode); }
-
 void note_opened(const std::string& path) {
   const std::string list = guest::world().folders().scratch.native() + "/" + guest::kOpenedHostFiles;
   const FileDescriptor file(open(list.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0644));
@@ -66,12 +64,18 @@ Errno HostPath::refusal(std::string_view doing) const {
   return Errno{code};
 }
 
+// The host's logs differ on every host, and servers want to append to them, so guests get only their folders.
+bool HostPath::shows(uint32_t mode) const {
+  const bool among_logs = !bundled_ && (path_ == "/var/log" || path_.starts_with("/var/log/"));
+  return S_ISDIR(mode) || S_ISLNK(mode) || (S_ISREG(mode) && !among_logs);
+}
+
 Result<HostPath::Facts> HostPath::facts() const {
   struct stat status {};
   if (lstat(on_this_host().c_str(), &status) != 0) {
-    return refusal("look at");
+    return errno == EACCES ? Errno{ENOENT} : refusal("look at");
   }
-  if (!is_shown(status.st_mode)) {
+  if (!shows(status.st_mode)) {
     return Errno{ENOENT};
   }
   return Facts{status.st_mode, static_cast<uint64_t>(status.st_size)};
@@ -88,10 +92,13 @@ Result<std::string> HostPath::link_target() const {
 
 Result<std::vector<NameAndType>> HostPath::list() const {
   const FileDescriptor folder(open(on_this_host().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  std::vector<NameAndType> names;
+  if (!folder && errno == EACCES) {
+    return names;
+  }
   if (!folder) {
     return refusal("list");
   }
-  std::vector<NameAndType> names;
   alignas(dirent64) std::array<char, kChunkBytes> batch;
   while (const ssize_t size = getdents64(folder.get(), batch.data(), batch.size())) {
     if (size < 0) {
@@ -106,7 +113,7 @@ Result<std::vector<NameAndType>> HostPath::list() const {
         const auto known = (*this / name).facts();
         type = known ? known->mode & S_IFMT : 0;
       }
-      if (name != "." && name != ".." && is_shown(type)) {
+      if (name != "." && name != ".." && shows(type)) {
         names.push_back({std::string(name), type});
       }
     }

@@ -35,7 +35,8 @@ class HostPath {
     uint32_t mode = 0;
     uint64_t size = 0;
   };
-  // These fail if it is not there, or is closed to the user who runs the worker.
+  // These fail if it is not there. A folder that is closed to the user who runs the worker looks empty, so that a guest
+  // can use /root; a file that is closed fails to open.
   [[nodiscard]] Result<Facts> facts() const;
   [[nodiscard]] Result<std::string> link_target() const;
   [[nodiscard]] Result<std::vector<NameAndType>> list() const;
@@ -49,6 +50,7 @@ class HostPath {
  private:
   HostPath(bool bundled, std::string path) : bundled_(bundled), path_(std::move(path)) {}
   [[nodiscard]] std::string on_this_host() const;
+  [[nodiscard]] bool shows(uint32_t mode) const;
   [[nodiscard]] Errno refusal(std::string_view doing) const;
   void restamp_bytecode(uint64_t offset, MutableByteView bytes) const;
 
