@@ -88,6 +88,7 @@ class BlockSearch {
       }
     });
     // New choices are taken up before old ones are let go, so that a router which stays on a route is left alone.
+    // NOLINTNEXTLINE(modernize-loop-convert): the list grows meanwhile.
     for (size_t next = 0; next < touched_.size(); ++next) {
       choose_again(touched_[next]);
     }
