@@ -68,8 +68,11 @@ void RelayThread::run() {
     relay_.tell_peers(send);
     const auto called = [&] { return desk.calls.load() != seen; };
     bool heard = false;
-    for (const WallTime until = WallClock::now() + kSpinTime; may_spin_ && !heard && WallClock::now() < until;) {
-      heard = serve_links(0) || called();
+    if (may_spin_) {
+      for (const auto until = WallClock::now() + kSpinTime * spin_budget_.next(); !heard && WallClock::now() < until;) {
+        heard = serve_links(0) || called();
+      }
+      spin_budget_.record(heard);
     }
     if (!heard) {
       desk.asleep.store(true);

@@ -128,8 +128,11 @@ void Pacer::wait(ShardId shard, Instant spin_until, Instant sleep_until) {
   desk_.waiting_for.store(shard, std::memory_order_relaxed);
   const auto& clock = exchange_.board(shard).clock;
   const auto over = [&] { return clock.load() >= spin_until || desk_.calls.load() != calls_seen_; };
-  for (int spin = may_spin_ ? kSpins : 0; spin > 0 && !over(); --spin) {
-    _mm_pause();
+  if (may_spin_) {
+    for (auto spin = static_cast<int>(kSpins * spin_budget_.next()); spin > 0 && !over(); --spin) {
+      _mm_pause();
+    }
+    spin_budget_.record(over());
   }
   if (!may_spin_ || !over()) {
     exchange_.sleep(party_, calls_seen_, shard, sleep_until);

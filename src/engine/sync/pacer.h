@@ -5,6 +5,7 @@
 
 #include "engine/sync/exchange.h"
 #include "engine/sync/grid.h"
+#include "engine/sync/spin_budget.h"
 
 namespace simclock::engine {
 
@@ -54,6 +55,7 @@ class Pacer {
   Desk& desk_;
   Grid grid_;
   bool may_spin_;
+  SpinBudget spin_budget_;
   std::vector<Peer> peers_;
   Duration least_inbound_ = kForever;
   Duration stride_;
