@@ -6,12 +6,15 @@ import os
 import signal
 import statistics
 import subprocess
+import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 
-from experiment import Results, experiment, read_progress
+from experiment import ROOT, Results, experiment, read_progress
+from irregular_graph import write_irregular_graph
+from memory import Sample, sample_until
 
 Figures = dict[str, float]
 Options = list[str]
@@ -146,9 +149,61 @@ def straggler(options: Options) -> Figures:
         }
 
 
+def setting(*assignments: str) -> Options:
+    return [word for assignment in assignments for word in ("--set", assignment)]
+
+
+def ten_cells(options: Options) -> Figures:
+    """All 12,000 guests and 80,000 routers, with few enough connections for one machine."""
+    light = setting("vars.groups=10", "vars.keys=6000", "vars.rate=20", "vars.seconds=1")
+    with experiment("corvid/ten-cells.yaml", [*light, *options]) as results:
+        return {"start-up, s": results.at(LOADED_FROM, "wall_seconds"), "whole command, s": results.wall_seconds}
+
+
+def irregular(options: Options) -> Figures:
+    """Corvid's guests, scattered over 80,000 routers with no symmetry."""
+    with tempfile.TemporaryDirectory() as folder:
+        graph = Path(folder) / "irregular.gml"
+        write_irregular_graph(graph, side=283, seed=1)
+        anywhere = (f"guests.{group}.at=dc" for group in ("primary", "second", "third"))
+        network = setting(f"network.fabrics.dc={{file: {graph}}}", *anywhere, "vars.seconds=2")
+        with experiment("corvid/dc.yaml", [*network, *hosts(options, ONE_MACHINE)]) as results:
+            return loaded_figures(results, until=LOADED_FROM + 2)
+
+
+def link_failures(options: Options) -> Figures:
+    """corvid-dc, in which 300 links fail and come back, dozens at a time."""
+    failures = "{at: 2s, every: 10ms..30ms, count: 300, link: any, set: {down: true}, for: 500ms..2s}"
+    with experiment("corvid/dc.yaml", [*setting(f"events=[{failures}]"), *hosts(options, ONE_MACHINE)]) as results:
+        return loaded_figures(results)
+
+
+def idle(options: Options) -> Figures:
+    with experiment(str(ROOT / "benchmarks/scenarios/idle.yaml"), hosts(options, ONE_MACHINE)) as results:
+        return {"whole command, s": results.wall_seconds, "CPU, s": results.cpu_seconds}
+
+
+def hour(options: Options) -> Figures:
+    """corvid-wan at a twentieth of the load. Growth is over the second half, when Redis's own buffers have settled."""
+    seconds = 3600
+    samples: list[Sample] = []
+    longer = [*setting("vars.rate=50", f"vars.seconds={seconds}"), "--duration", f"{seconds + 15}s"]
+    options = [*longer, *hosts(options, ["--hosts", "2"])]
+    with experiment("corvid/wan.yaml", options, lambda folder: samples.extend(sample_until(folder, seconds))) as run:
+        reached = run.summary["virtual_seconds"]
+        middle = next(sample for sample in samples if sample.virtual_seconds >= reached / 2)
+        last = [sample for sample in samples if sample.virtual_seconds < reached - 1][-1]
+        figures = {"slowdown": run.wall_seconds / reached, "records, MB": run.record_bytes() / 1e6}
+        for role, megabytes in last.megabytes.items():
+            figures[f"{role}, MB at the end"] = megabytes
+            figures[f"{role}, MB of growth"] = megabytes - middle.megabytes[role]
+        return figures
+
+
+TARGETS = (hello, wan, dc, incast, trace_cost, checkpoint_cost, crash, straggler)
+BREADTH = (ten_cells, irregular, link_failures, idle, hour)
 BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
-    benchmark.__name__: benchmark
-    for benchmark in (hello, wan, dc, incast, trace_cost, checkpoint_cost, crash, straggler)
+    benchmark.__name__: benchmark for benchmark in (*TARGETS, *BREADTH)
 }
 
 

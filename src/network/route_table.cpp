@@ -115,6 +115,12 @@ std::vector<RouteTable::Version> versions_from(std::vector<Patch>& patches, Rank
   return versions;
 }
 
+template <class T, class Field>
+void erase_repeats(std::vector<T>& items, Field field) {
+  const auto same = [&](const T& a, const T& b) { return a.*field == b.*field; };
+  items.erase(std::unique(items.begin(), items.end(), same), items.end());
+}
+
 }  // namespace
 
 RouteTable::RouteTable(const scenario::Scenario& scenario, const GuestOrder& order, const LinkStates& states)
@@ -153,14 +159,14 @@ void RouteTable::close_gaps() {
   for (auto& versions : versions_) {
     for (auto& [first, entries] : versions) {
       std::erase_if(entries, [](const Entry& entry) { return entry.choices == ChoiceSets::kNone; });
-      entries.erase(std::ranges::unique(entries, {}, &Entry::choices).begin(), entries.end());
+      erase_repeats(entries, &Entry::choices);
       entries.shrink_to_fit();
       if (!entries.empty()) {
         entries.front().first = 0;
       }
     }
     std::erase_if(versions, [](const Version& version) { return version.entries.empty(); });
-    versions.erase(std::ranges::unique(versions, {}, &Version::entries).begin(), versions.end());
+    erase_repeats(versions, &Version::entries);
     if (!versions.empty()) {
       versions.front().first = kAllLinksUp;
     }

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/random.h"
 #include "guest/guest.h"
 #include "network/guest_order.h"
 #include "network/sketch.h"
@@ -79,6 +80,30 @@ TEST(Planner, GivesASlowHostFewerGuests) {
   const Plan plan = Planner(sketch.scenario).plan(request);
   EXPECT_EQ(plan.shards.at(0).guests.size(), 16);
   EXPECT_EQ(plan.shards.at(1).guests.size(), 80);
+}
+
+TEST(Planner, SpreadsAMeshOfShortLinksOverTheWorkers) {
+  constexpr uint32_t kSide = 120;
+  Random random(1, "mesh");
+  Sketch sketch;
+  for (uint32_t router = 0; router < kSide * kSide; ++router) {
+    sketch.router();
+    for (const uint32_t step : {1U, kSide}) {
+      if (router >= step && (step == kSide || router % kSide > 0)) {
+        sketch.link(router, router - step, {.latency = 20us + Duration{random.below(60'000)}});
+      }
+    }
+    if (router % kSide % 20 == 10 && router / kSide % 20 == 10) {
+      sketch.guest(router);
+    }
+  }
+  PlanRequest request = hosts(1, 4);
+  request.guest_load.assign(sketch.scenario.guests.size(), 1);
+  const Plan plan = Planner(sketch.scenario).plan(request);
+  ASSERT_GE(plan.shards.size(), 4);
+  const auto [least, most] = std::ranges::minmax(plan.shards, {}, &ShardSummary::ports);
+  EXPECT_LT(most.ports, 3 * least.ports);
+  EXPECT_GE(plan.lookahead_between_workers, 8us);
 }
 
 TEST(Planner, HonoursPinsAndNeverPutsOneSlotTwiceInAWorker) {

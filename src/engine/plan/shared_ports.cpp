@@ -146,7 +146,7 @@ class SharedPortPlacer {
   [[nodiscard]] std::vector<Clump> cut_mesh(const Clump& mesh, size_t ways, Duration too_coarse) const {
     for (Duration cut = too_coarse * 3 / 4; cut >= kFinestCut; cut = cut * 3 / 4) {
       if (std::vector<Clump> pieces = clumps_of(mesh.ports, cut);
-          pieces.front().ports.size() * ways <= mesh.ports.size()) {
+          2 * pieces.front().ports.size() * ways <= mesh.ports.size()) {
         return pieces;
       }
     }
@@ -162,9 +162,9 @@ class SharedPortPlacer {
         workers.push_back(shard);
       }
     }
-    const bool is_most_of_the_work = mesh.ports.size() * guests_.shards.size() > 2 * turns_.used_ports().size();
+    const bool exceeds_a_share = mesh.ports.size() * guests_.shards.size() > turns_.used_ports().size();
     std::vector<Clump> pieces;
-    if (workers.size() > 1 && is_most_of_the_work) {
+    if (workers.size() > 1 && exceeds_a_share) {
       pieces = cut_mesh(mesh, workers.size(), least_slack);
     }
     if (pieces.empty()) {

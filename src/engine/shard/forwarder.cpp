@@ -27,10 +27,8 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const Layout& layout, S
       partitions_(scenario),
       signposts_(scenario, layout, shard) {
   for (const auto& [id, signpost] : signposts_.take_ports()) {
-    in_id_order_.push_back(ports_.size());
     ports_.push_back({{scenario, history_, id}, layout.ports[id].offset, signpost, id});
   }
-  std::ranges::sort(in_id_order_, {}, [&](uint32_t local) { return ports_[local].id; });
   troubles_.resize(ports_.size());
 }
 
@@ -210,6 +208,7 @@ void Forwarder::cross(uint32_t local, Transit& packet) {
 }
 
 void Forwarder::apply(const network::Port::Outcome& outcome, uint32_t local, Transit& packet) {
+  touch(ports_[local]);
   if (outcome.queued_bytes > 0) {
     troubles_[local].peak_queue_bytes = std::max(troubles_[local].peak_queue_bytes, outcome.queued_bytes);
   }
@@ -225,17 +224,29 @@ void Forwarder::apply(const network::Port::Outcome& outcome, uint32_t local, Tra
   packet.at += history_.least_delay(packet.port);
 }
 
+void Forwarder::touch(LocalPort& port) {
+  if (!port.is_touched) {
+    port.is_touched = 1;
+    touched_.push_back(port.id);
+  }
+}
+
 records::PortSample Forwarder::sample_of(uint32_t local) const {
   return {ports_[local].id, ports_[local].packets, troubles_[local].drops, troubles_[local].peak_queue_bytes,
           ports_[local].bytes};
 }
 
 void Forwarder::sample_ports(records::Recorder& recorder, bool all) {
-  for (const uint32_t local : in_id_order_) {
-    const records::PortSample sample = sample_of(local);
-    if (sample.packets == 0 && sample.drops == 0) {
-      continue;
+  for (uint32_t local = 0; all && local < ports_.size(); ++local) {
+    if (ports_[local].packets > 0) {
+      touch(ports_[local]);
     }
+  }
+  std::ranges::sort(touched_);
+  for (const network::PortId id : touched_) {
+    const uint32_t local = signposts_.index_of(id);
+    ports_[local].is_touched = 0;
+    const records::PortSample sample = sample_of(local);
     const auto busy_bytes = numbering_.spec(sample.port).bandwidth.bits_per_second / 8 / (1s / records::kInterval) /
                             kShareOfAnIntervalWorthASample;
     if (all || sample.drops > 0 || sample.peak_queue_bytes >= kQueueWorthASample || sample.bytes >= busy_bytes) {
@@ -245,6 +256,7 @@ void Forwarder::sample_ports(records::Recorder& recorder, bool all) {
       troubles_[local] = {};
     }
   }
+  touched_.clear();
 }
 
 ForwarderState Forwarder::save(Instant at) {
@@ -277,6 +289,7 @@ Instant Forwarder::restore(const ForwarderState& state) {
   for (const auto& bytes : state.unsampled) {
     const auto sample = std::bit_cast<records::PortSample>(bytes);
     if (const uint32_t local = signposts_.index_of(sample.port); local != Signposts::kElsewhere) {
+      touch(ports_[local]);
       ports_[local].packets = sample.packets;
       ports_[local].bytes = sample.bytes;
       troubles_[local] = {sample.drops, sample.peak_queue_bytes};

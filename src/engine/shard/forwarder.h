@@ -73,7 +73,8 @@ class Forwarder {
     Duration offset;
     Signposts::Signpost signpost;
     network::PortId id = 0;
-    uint32_t packets = 0;  // Since its last sample, like `bytes`.
+    uint32_t is_touched : 1 = 0;
+    uint32_t packets : 31 = 0;  // Since its last sample, like `bytes`.
     uint64_t bytes = 0;
   };
   static_assert(sizeof(LocalPort) == kCacheLine);
@@ -106,6 +107,7 @@ class Forwarder {
   void wait_at(uint32_t local, network::OwnedTransit packet);
   void cross(uint32_t local, network::Transit& packet);
   void apply(const network::Port::Outcome& outcome, uint32_t local, network::Transit& packet);
+  void touch(LocalPort& port);
   [[nodiscard]] records::PortSample sample_of(uint32_t local) const;
 
   const scenario::Scenario& scenario_;
@@ -116,8 +118,8 @@ class Forwarder {
   network::Partitions partitions_;
   Signposts signposts_;
   std::vector<LocalPort> ports_;
-  std::vector<uint32_t> in_id_order_;
   std::vector<Trouble> troubles_;
+  std::vector<network::PortId> touched_;      // Since the last sampling, so that idle ports cost it nothing.
   std::vector<Event> launched_;               // At their uplinks.
   std::array<std::vector<Event>, 3> queues_;  // A heap for each stage.
   std::array<Instant, 3> fetched_until_{};
