@@ -14,6 +14,7 @@ The design rests on six decisions. The first entry under each explains it, and t
 ## 2. Horizons are pairwise, and cuts follow the long links
 
 - [pairwise-horizons](pairwise-horizons.md): lookahead between shards, skipping idle time, and placing guests.
+- [route-tables](route-tables.md): routes for 80,000 routers and hundreds of failures, and a hop in one cache line.
 
 ## 3. Each guest has its own kernel, called as a function
 

@@ -1,5 +1,7 @@
 #include "engine/planner.h"
 
+#include <malloc.h>
+
 #include "base/serialize.h"
 #include "engine/plan/cost_model.h"
 #include "engine/plan/retiming.h"
@@ -50,6 +52,7 @@ struct Planner::State {
         routes(scenario, order, link_states),
         turns(scenario, order, routes) {
     routes.close_gaps();
+    malloc_trim(0);  // The searches' threads leave hundreds of megabytes free in their own heaps.
   }
 
   const scenario::Scenario& scenario;
