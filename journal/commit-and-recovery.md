@@ -53,6 +53,10 @@ between all pairs would be 40,000 streams at 200 hosts, through the relay's hot 
   waiting for a copy, nothing new could be committed, and so no vote was outstanding. There is now a commit every host
   timeout, news or not.
 - **A host without guests did not stop the clock.** Nothing waits for it. The coordinator now holds the workers.
+- **The wrong cause.** One of 220 fault runs killed a host and then cut its partner off from the other agents, though not
+  from the coordinator. The partner still voted and listed its files, so 15 epochs began, each counted as a recovery, and
+  the run failed with "hosts keep losing each other". It now says that both copies are gone or out of reach, and an epoch
+  whose workers never start is no recovery. The other 219 runs passed.
 - **The first summary was not synced,** to save a small run two syncs. A power loss then took the run's id with it.
 
 ## Testing it

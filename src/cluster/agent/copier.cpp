@@ -11,8 +11,9 @@ struct Missing : std::runtime_error {
 };
 
 struct Unreachable : std::runtime_error {
-  Unreachable(HostId host, const NetworkError& error)
-      : std::runtime_error(fmt::format("cannot reach {}: {}", host_name(host), error.what())), host(host) {}
+  Unreachable(HostId host, const std::string& file, const NetworkError& error)
+      : std::runtime_error(fmt::format("cannot reach {} for {}: {}", host_name(host), file, error.what())),
+        host(host) {}
   HostId host;
 };
 
@@ -74,7 +75,7 @@ void Copier::obtain_one(const Wanted& wanted, RemoteFiles& remote, const std::st
         return;
       }
     } catch (const NetworkError& error) {
-      unreachable.emplace(source, error);
+      unreachable.emplace(source, file.name, error);
     }
   }
   if (unreachable) {

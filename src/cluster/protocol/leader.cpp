@@ -25,6 +25,7 @@ constexpr int kTimeoutsToSync = 24;
 // A guest that never makes a call keeps its worker from holding for a checkpoint.
 constexpr Duration kPatienceAfterInterrupt = 5s;
 
+constexpr const char* kResumeAdvice = "; if lost hosts come back, `simclock resume` can go on";
 const Verdict kSuperseded{Verdict::Kind::kSuperseded, "another coordinator has taken over the run"};
 
 std::string left_out(const Ledger& ledger, const Hosts& members) {
@@ -174,7 +175,12 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
       return recover(host_name(host), cause, now_);
     case Trouble::Kind::kPeer:
       if (keeps_failing(cuts_, kMostCuts)) {
-        return end({Verdict::Kind::kFailed, "hosts keep losing each other, last " + cause});
+        // A host that is no member is only ever called for a file that no member has.
+        const bool for_last_copy = term_ && !term_->team().members.contains(trouble.peer);
+        return end({Verdict::Kind::kFailed,
+                    for_last_copy
+                        ? fmt::format("both copies of a file are gone or out of reach ({}){}", cause, kResumeAdvice)
+                        : "hosts keep losing each other, last " + cause});
       }
       roster_.report_cut(host, trouble.peer, now_, kTimeoutsToBelieveCut * policy_.host_timeout);
       return recover(host_name(trouble.peer), cause, now_);
@@ -325,8 +331,8 @@ void Leader::await_missing_hosts(const std::string& obstacle) {
   awaiting_ = obstacle;
   const Duration patience = policy_.host_timeout * (roster_.any_silent() ? kTimeoutsToAwaitSilent : 1);
   if (now_ >= std::max(epoch_began_, back_at_) + patience) {
-    end({Verdict::Kind::kFailed, fmt::format("{}{}; if lost hosts come back, `simclock resume` can go on", obstacle,
-                                             last_cause_.empty() ? "" : " (" + last_cause_ + ")")});
+    end({Verdict::Kind::kFailed,
+         fmt::format("{}{}{}", obstacle, last_cause_.empty() ? "" : " (" + last_cause_ + ")", kResumeAdvice)});
   }
 }
 
@@ -341,8 +347,7 @@ void Leader::begin_term(const Election& election, History history) {
   if (!latest_) {
     recoveries_.inherit(history.ledger.recoveries);
   }
-  const Ledger& ledger = history.ledger;
-  recoveries_.resumed_from(ledger.outcome ? ledger.outcome->end : ledger.checkpoint.at, left_out(ledger, team.members));
+  recoveries_.note_left_out(left_out(history.ledger, team.members));
   history.ledger.recoveries = recoveries_.entries();
   latest_ = term_.emplace(std::move(team), policy_, std::move(history), std::move(plan), election.holdings(), now_)
                 .proposal();
@@ -357,6 +362,10 @@ void Leader::advance_term(Term& term) {
   if (reading_ == Reading::kNotAsked && term.has_committed()) {
     reading_ = Reading::kAsked;
     world_.catch_up(term.proposal().ledger);
+  }
+  if (term.running()) {
+    const Ledger& ledger = term.proposal().ledger;
+    recoveries_.resumed_from(ledger.outcome ? ledger.outcome->end : ledger.checkpoint.at);
   }
   term.advance(now_, reading_ == Reading::kCaughtUp, recoveries_.entries());
   if (term.complete() && reading_ == Reading::kCaughtUp) {

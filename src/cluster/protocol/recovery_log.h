@@ -25,12 +25,19 @@ class RecoveryLog {
     }
   }
 
-  // `left_out`: the last epoch's members that are not in the new one. Only now is it known which end of a cut goes.
-  void resumed_from(Instant checkpoint, const std::string& left_out) {
+  // The last epoch's members that are not in the new one. Only now is it known which end of a cut goes.
+  void note_left_out(const std::string& hosts) {
+    if (pending_ && !hosts.empty()) {
+      left_out_ += (left_out_.empty() ? "" : ", ") + hosts;
+    }
+  }
+
+  void resumed_from(Instant checkpoint) {
     if (pending_) {
-      entries_.push_back({left_out.empty() ? pending_->lost : left_out, pending_->cause,
+      entries_.push_back({left_out_.empty() ? pending_->lost : left_out_, pending_->cause,
                           std::max(pending_->at, checkpoint), checkpoint});
       pending_.reset();
+      left_out_.clear();
     }
   }
 
@@ -49,7 +56,8 @@ class RecoveryLog {
 
  private:
   std::vector<Recovery> entries_;
-  std::optional<Recovery> pending_;  // It is a recovery only once an epoch has begun.
+  std::optional<Recovery> pending_;  // It is a recovery only once the workers have been started.
+  std::string left_out_;
   Instant high_water_;
   std::optional<WallTime> since_;  // While the last entry is still costing time.
 };
