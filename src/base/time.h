@@ -20,6 +20,7 @@ using WallTime = WallClock::time_point;
 
 constexpr Instant at_ns(int64_t nanoseconds) { return Instant{Duration{nanoseconds}}; }
 constexpr int64_t to_ns(Instant instant) { return instant.time_since_epoch().count(); }
+constexpr double in_seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
 
 inline constexpr Instant kStart{};
 // 73 years: beyond any run, yet far enough from the type's limit that sums of such values do not overflow.

@@ -28,7 +28,7 @@ class TimeAxis {
   Duration width_;
 };
 
-inline double in_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+using simclock::in_seconds;
 inline double in_seconds(Instant at) { return in_seconds(at - kStart); }
 
 }  // namespace simclock::report

@@ -54,14 +54,15 @@ void describe_shown(Summary& summary, const Shown& shown) {
   summary.digest = totals.digest;
   summary.packets = {totals.sent, totals.delivered, totals.dropped};
   summary.lateness_ns = {totals.least_lateness.count(), totals.most_lateness.count()};
-  summary.virtual_seconds = seconds(shown.until.time_since_epoch());
+  summary.virtual_seconds = in_seconds(shown.until.time_since_epoch());
   summary.saved_until_ns = std::min(std::max(summary.saved_until_ns, to_ns(shown.saved_until)), to_ns(shown.until));
 }
 
 void describe_recoveries(Summary& summary, const std::vector<Recovery>& recoveries) {
   summary.recoveries.clear();
   for (const Recovery& each : recoveries) {
-    summary.recoveries.push_back({each.lost, each.cause, to_ns(each.at), to_ns(each.resumed_from), seconds(each.wall)});
+    summary.recoveries.push_back(
+        {each.lost, each.cause, to_ns(each.at), to_ns(each.resumed_from), in_seconds(each.wall)});
   }
 }
 
@@ -88,7 +89,7 @@ std::vector<Usage::Guest> guest_usage(const Outcome& outcome, const scenario::Sc
   std::vector<Usage::Guest> guests;
   for (const auto& [guest, report] : outcome.reports) {
     guests.push_back({scenario.guests.at(guest).name, report.system_calls, report.tcp_retransmits, report.tcp_timeouts,
-                      report.kernel_bytes, seconds(report.real_cpu)});
+                      report.kernel_bytes, in_seconds(report.real_cpu)});
   }
   return guests;
 }

@@ -7,8 +7,6 @@
 
 namespace simclock::cluster {
 
-inline double seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
-
 void add_warning(Summary& summary, const std::string& warning);
 void describe_scenario(Summary& summary, const scenario::Scenario& scenario);
 void describe_shown(Summary& summary, const Shown& shown);

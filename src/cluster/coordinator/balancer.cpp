@@ -18,8 +18,8 @@ constexpr double kMovedBytesPerSecond = 5e8;
 constexpr double kUndisturbed = 0.85;
 
 double speed_between(const WorkerUsage& before, const WorkerUsage& after) {
-  const double running = seconds(after.running - before.running);
-  const double wanted = running + seconds(after.queued - before.queued);
+  const double running = in_seconds(after.running - before.running);
+  const double wanted = running + in_seconds(after.queued - before.queued);
   return running > 0 && running < kUndisturbed * wanted ? running / wanted : 1;
 }
 
@@ -53,20 +53,20 @@ void Balancer::begin_epoch(const engine::Plan& plan) {
 void Balancer::update(HostId host, const Heartbeat& heartbeat, WallTime now) { last_[host] = {now, heartbeat}; }
 
 std::optional<Balancer::Window> Balancer::measure() const {
-  Window window{{std::vector<double>(guests_), speed_}, seconds(kForever)};
+  Window window{{std::vector<double>(guests_), speed_}, in_seconds(kForever)};
   size_t shards_seen = 0;
   for (const auto& [host, before] : first_) {
     const Sample& after = last_.at(host);
-    const double wall = seconds(after.at - before.at);
+    const double wall = in_seconds(after.at - before.at);
     const double speed = window.measured.speed[host] = speed_between(before.heartbeat.usage, after.heartbeat.usage);
     for (size_t index = 0; index < before.heartbeat.progress.shards.size(); ++index, ++shards_seen) {
       const engine::ShardProgress& from = before.heartbeat.progress.shards[index];
       const engine::ShardProgress& until = after.heartbeat.progress.shards.at(index);
-      const double simulated = seconds(until.clock - from.clock);
+      const double simulated = in_seconds(until.clock - from.clock);
       if (simulated <= 0) {
         return std::nullopt;
       }
-      const double busy = std::max(wall - seconds(until.waited - from.waited), 0.0) / simulated;
+      const double busy = std::max(wall - in_seconds(until.waited - from.waited), 0.0) / simulated;
       const std::vector<GuestId>& guests = shards_.at(from.shard).guests;
       for (const GuestId guest : guests) {
         window.measured.guest_load[guest] = busy * speed / static_cast<double>(guests.size());

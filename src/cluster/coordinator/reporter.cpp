@@ -190,7 +190,7 @@ void Reporter::write_usage() const {
     const auto found = usage_.find(host_name(host));
     Usage::Host& entry = usage.hosts.emplace_back(found == usage_.end() ? Usage::Host{} : found->second);
     entry.name = host_name(host);
-    entry.waited_seconds = seconds(waited[host]);
+    entry.waited_seconds = in_seconds(waited[host]);
   }
   folder_.write(usage);
 }

@@ -43,7 +43,7 @@ class Reporter {
  private:
   [[nodiscard]] ProgressLine describe_now(const Leader& leader) const;
   void blame(ProgressLine& line, const Leader& leader) const;
-  [[nodiscard]] double wall_seconds() const { return earlier_.wall_seconds + seconds(WallClock::now() - began_); }
+  [[nodiscard]] double wall_seconds() const { return earlier_.wall_seconds + in_seconds(WallClock::now() - began_); }
   void refresh_summary(const Leader& leader);
   void write_summary_in_background();
   void write_usage() const;

@@ -247,7 +247,7 @@ void Leader::tick(WallTime now) {
     if (was_away) {
       roster_.heard(host, now_);
     } else if (is_silent(host)) {
-      lose(host, fmt::format("silent for {:.3g} s", std::chrono::duration<double>(policy_.host_timeout).count()));
+      lose(host, fmt::format("silent for {:.3g} s", in_seconds(policy_.host_timeout)));
     }
   }
   if (const auto late = last_to_vote();

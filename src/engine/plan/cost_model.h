@@ -21,9 +21,7 @@ inline constexpr double kSleepingRoundSeconds = 20e-6;
 // What the two relays add to the network's own delay.
 inline constexpr double kRelaySeconds = 20e-6;
 
-inline double seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
-
-inline double between_hosts(Duration round_trip) { return seconds(round_trip) / 2 + kRelaySeconds; }
+inline double between_hosts(Duration round_trip) { return in_seconds(round_trip) / 2 + kRelaySeconds; }
 
 // Parts that keep step every `stride` wait for whichever happened to get the most wake-ups in it. Wake-ups are taken as
 // Poisson, and the largest of n such counts exceeds their mean m by about sqrt(2 m ln n).
@@ -31,7 +29,7 @@ inline double in_step(double busiest_load, size_t parts, Duration stride, double
   if (parts <= 1) {
     return busiest_load;
   }
-  const double stride_seconds = seconds(std::max(stride, 1ns));
+  const double stride_seconds = in_seconds(std::max(stride, 1ns));
   const double unevenness = std::sqrt(2 * std::log(parts) * busiest_load * kWakeUpSeconds / stride_seconds);
   return busiest_load + unevenness + round_seconds / stride_seconds;
 }

@@ -21,8 +21,8 @@ struct Cuts {
   }
 
   [[nodiscard]] double cost(const PlanRequest& request) const {
-    return cost::kSleepingRoundSeconds / cost::seconds(between_workers) +
-           cost::between_hosts(request.host_round_trip) / cost::seconds(between_hosts);
+    return cost::kSleepingRoundSeconds / in_seconds(between_workers) +
+           cost::between_hosts(request.host_round_trip) / in_seconds(between_hosts);
   }
 };
 
