@@ -13,6 +13,11 @@
 
 namespace simclock::guest {
 
+// CLOCK_MONOTONIC at the start of the run. A VM boots before that, on time that nobody else sees.
+inline constexpr Duration kUptimeAtStart = 100s;
+// What a guest's NIC holds during a pause.
+inline constexpr size_t kReceiveRingPackets = 1024;
+
 // A worker's address space has this many slots; guests that share a slot never share a worker.
 inline constexpr uint32_t kSlotCount = 1920;
 

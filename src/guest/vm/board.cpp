@@ -1,5 +1,6 @@
 #include "guest/vm/board.h"
 
+#include "guest/guest.h"
 #include "guest/kernel/net/ip/ip_header.h"
 #include "guest/machine/cpu_model.h"
 #include "guest/world.h"
@@ -10,8 +11,10 @@ namespace {
 // A busy VM has to report this often, which is how it differs from a spinning one.
 constexpr Duration kLongestSilence = 1ms;
 
-uint64_t to_uptime(Instant instant) { return to_ns(instant + kUptimeAtStart); }
-Instant from_uptime(uint64_t uptime) { return std::min(at_ns(static_cast<int64_t>(uptime)) - kUptimeAtStart, kNever); }
+uint64_t to_uptime(Instant instant) { return to_ns(instant + guest::kUptimeAtStart); }
+Instant from_uptime(uint64_t uptime) {
+  return std::min(at_ns(static_cast<int64_t>(uptime)) - guest::kUptimeAtStart, kNever);
+}
 
 }  // namespace
 

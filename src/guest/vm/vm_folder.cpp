@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/serialize.h"
+#include "guest/guest.h"
 #include "guest/kernel/files/standard_files.h"
 #include "guest/vm/init/protocol.h"
 #include "guest/vm/vm_guest.h"
@@ -54,7 +55,7 @@ std::map<std::string, std::string> etc_files(const scenario::Guest& own) {
 // Guests can read the command line, and its length moves their memory, so it names nothing of this host's.
 std::vector<std::string> command_line(const scenario::Guest& guest, uint64_t seed) {
   const Duration real_time_at_boot =
-      std::chrono::seconds(guest::world().scenario().epoch_seconds) + guest.clock.offset - kUptimeAtStart;
+      std::chrono::seconds(guest::world().scenario().epoch_seconds) + guest.clock.offset - guest::kUptimeAtStart;
   return {"linux",
           fmt::format("mem={}K", guest.vm_memory_bytes / 1024),
           fmt::format("seed={}", seed),

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/hash.h"
+#include "guest/guest.h"
 #include "guest/kernel/services.h"
 #include "guest/vm/board.h"
 #include "guest/vm/input_log.h"
@@ -14,9 +15,6 @@ namespace {
 
 using guest::OutputStream;
 using EventKind = scenario::GuestEvent::Kind;
-
-// What the NIC holds during a pause.
-constexpr size_t kReceiveRingPackets = 1024;
 
 // For time that has been recorded already, or that lies past the end.
 class NoSink final : public guest::Sink {
@@ -140,7 +138,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
       ring_.pop_front();
       board_->deliver(now_, std::min(horizon, next_input()), packet);
     } else if (next_input() == now_) {
-      if (board_ && ring_.size() < kReceiveRingPackets) {
+      if (board_ && ring_.size() < guest::kReceiveRingPackets) {
         ring_.push_back(std::move(inbox_.front().packet));
       }
       inbox_.pop_front();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "guest/guest.h"
 #include "guest/kernel/core/futex_table.h"
 #include "guest/kernel/core/process.h"
 #include "guest/kernel/files/file_system.h"
@@ -14,7 +15,6 @@
 namespace simclock::kernel {
 namespace {
 
-constexpr Duration kUptimeAtStart = 100s;
 // A program that makes up a new text for each call may not fill the arena.
 constexpr size_t kMaxWarnings = 100;
 
@@ -23,7 +23,7 @@ constexpr size_t kMaxWarnings = 100;
 Kernel::Kernel(GuestId id, machine::Machine& machine) : id_(id), machine_(machine) {
   const scenario::Scenario& scenario = guest::world().scenario();
   hostname = spec().name;
-  clocks_ = {.monotonic_offset = kUptimeAtStart,
+  clocks_ = {.monotonic_offset = guest::kUptimeAtStart,
              .realtime_offset = std::chrono::seconds{scenario.epoch_seconds} + spec().clock.offset,
              .drift_ppb = spec().clock.drift_ppb};
   random_ = Random(scenario.seed, "guest " + spec().name);

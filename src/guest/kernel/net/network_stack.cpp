@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "guest/guest.h"
 #include "guest/kernel/net/inet/icmp.h"
 #include "guest/kernel/net/inet/udp.h"
 #include "guest/kernel/net/ip/ip_layer.h"
@@ -13,11 +14,6 @@
 #include "guest/kernel/net/unix/unix_names.h"
 
 namespace simclock::kernel {
-namespace {
-
-constexpr size_t kReceiveRingPackets = 1024;
-
-}  // namespace
 
 struct NetworkStack::Parts {
   explicit Parts(Kernel& owner) : kernel(owner), ip(owner), tcp(owner, ip), udp(owner), icmp(owner) {}
@@ -46,7 +42,7 @@ void NetworkStack::receive(ByteView packet) {
     return;
   }
   if (parts_->paused) {
-    if (parts_->receive_ring.size() < kReceiveRingPackets) {
+    if (parts_->receive_ring.size() < guest::kReceiveRingPackets) {
       parts_->receive_ring.emplace_back(packet.begin(), packet.end());
     }
     return;

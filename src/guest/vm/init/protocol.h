@@ -11,9 +11,6 @@
 
 namespace simclock::vm {
 
-// A VM's CLOCK_MONOTONIC at the start of the run. It boots before that, on time that nobody else sees.
-inline constexpr Duration kUptimeAtStart = 100s;
-
 // The kernel's first root is a folder on the host with these in it.
 inline constexpr const char* kInitFile = "init";
 inline constexpr const char* kPlanFile = "plan";

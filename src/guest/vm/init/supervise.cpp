@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "guest/guest.h"
 #include "guest/vm/init/init.h"
 
 namespace simclock::vm {
@@ -15,7 +16,7 @@ namespace {
 constexpr rlim_t kOpenFiles = 1 << 20;
 constexpr unsigned long kUsualTimerSlackNs = 50'000;
 
-Instant now() { return kStart + WallClock::now().time_since_epoch() - kUptimeAtStart; }
+Instant now() { return kStart + WallClock::now().time_since_epoch() - guest::kUptimeAtStart; }
 
 std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
   std::vector<char*> pointers(strings.size() + 1);

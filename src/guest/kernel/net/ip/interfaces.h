@@ -13,6 +13,7 @@ inline constexpr Ipv4Address kLoopbackAddress{0x7f000001};
 inline constexpr uint32_t kLoopbackMtu = 65536;
 inline constexpr int kLoopbackIndex = 1;
 inline constexpr int kEthernetIndex = 2;
+inline constexpr int kTransmitQueueLength = 1000;
 // Both interfaces are on a /8.
 inline constexpr int kPrefixBits = 8;
 inline constexpr uint32_t kNetmask = ~uint32_t{0} << (32 - kPrefixBits);

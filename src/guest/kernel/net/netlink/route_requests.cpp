@@ -15,7 +15,6 @@ using netlink::Reply;
 using netlink::Request;
 
 constexpr uint8_t kOperationalStateUnknown = 0, kOperationalStateUp = 6;
-constexpr uint32_t kTransmitQueueLength = 1000;
 
 void add_link(Reply& reply, const IpLayer& ip, const Interface& interface) {
   reply.begin(RTM_NEWLINK,

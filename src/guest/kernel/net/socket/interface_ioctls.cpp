@@ -16,8 +16,6 @@ namespace {
 using machine::UserPtr;
 using Interfaces = std::array<Interface, 2>;
 
-constexpr int kTransmitQueueLength = 1000;
-
 void put_address(ifreq& request, Ipv4Address address) {
   const sockaddr_in wire{.sin_family = AF_INET, .sin_addr = {htonl(address.value)}};
   std::memcpy(&request.ifr_addr, &wire, sizeof wire);
