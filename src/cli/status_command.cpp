@@ -41,7 +41,7 @@ void print_status(const std::filesystem::path& results) {
   fmt::print(
       "Run {}: {}{}\n", summary->run,
       abandoned ? "interrupted: its coordinator has gone, and `simclock resume` goes on with it" : summary->status,
-      summary->reason.empty() ? "" : ": " + summary->reason);
+      summary->reason.empty() || summary->reason == summary->status ? "" : ": " + summary->reason);
   if (auto recent = folder.recent_progress(kRecentBytes); !recent.empty()) {
     const bool live = summary->status == "running" && !abandoned;
     if (!live) {
