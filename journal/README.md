@@ -38,6 +38,9 @@ The design rests on six decisions. The first entry under each explains it, and t
 
 ## 6. Records are committed on two hosts, and recovery is repetition
 
+- [commit-and-recovery](commit-and-recovery.md): what the hosts agree on, and why the whole run is restored.
+- [hosts-that-differ](hosts-that-differ.md): finding programs and libraries that would change a result.
+- [moving-guests](moving-guests.md): when an uneven load is worth a new plan.
 - [trace-encoding](trace-encoding.md): coding packets against their flow's history.
 - [auditing-records](auditing-records.md): what `verify` trusts.
 

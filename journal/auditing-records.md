@@ -16,8 +16,8 @@ only the quickest packet between each pair of guests, and checks those at the en
 uses the smallest packet on the others, so a large packet could gain a few nanoseconds a hop unseen. The tests of round
 trips from inside guests cover that.
 
-**The format.** A second reader in Python follows `docs/records.md`, and must give the same packets and digest. The same
-author wrote both, so this shows that the page is complete, not that it is easy to read.
+**The format.** A second reader in Python follows `docs/records.md`, and must give the same packets and digest. It was
+written alongside the first, so this shows that the page is complete, not that it is easy to read.
 
 **Damage.** A fuzzer spoils columns and then repairs the checksums, since random damage alone never gets past them. 5,000
 rounds under AddressSanitizer and UndefinedBehaviorSanitizer found nothing. Every read of a column is bounds-checked, and
