@@ -5,7 +5,7 @@ A Corvid guest has about 333 connections, and each is used about three times a s
 timer that is withdrawn a round trip later. Redis turns keepalive on, so each connection also has a deadline minutes away
 that moves with every packet. A connection reports only its earliest deadline, and calling it early is harmless.
 
-My guess was that the timer heap would be the cost, so the first version touched it as little as it could: move a timer
+Our guess was that the timer heap would be the cost, so the first version touched it as little as it could: move a timer
 only if its deadline gets earlier, and otherwise let it fire and set it again. That is right for a bulk transfer, where
 thousands of packets share one early firing. Here it was wrong. A connection is used once for each firing, so every
 request woke a cold guest once more, to do nothing. In the first profile `TimerQueue::settle` was the largest entry (7.9%).

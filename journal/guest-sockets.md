@@ -18,11 +18,11 @@ ranges. TCP's own options are derived from that list when it changes, so the pac
 ## Who gets room on a full uplink
 Senders that find the queue full wait in one line. At first a TCP connection sent when its turn came, and a UDP socket woke
 its thread. That starved UDP completely: the thread needs 500 ns to make its call, and TCP had always taken the room by then.
-I found it by reading the code, and a test confirmed it: 100 datagrams beside iperf3 on a 10 Mbit/s link took 4.14 s, which
+We found it by reading the code, and a test confirmed it: 100 datagrams beside iperf3 on a 10 Mbit/s link took 4.14 s, which
 was until the transfer ended. Now a socket keeps its turn until it has used it, even if that overfills the queue by one
-packet, and nobody passes the line. The same test takes 0.37 s. I had expected 0.25 s, an even share; TCP still gets two
+packet, and nobody passes the line. The same test takes 0.37 s. We had expected 0.25 s, an even share; TCP still gets two
 turns for each datagram, since it also uses the room that opens while the thread wakes. Holding that room would idle a
-link with a short queue, so I left it.
+link with a short queue, so we left it.
 
 ## Where Linux is not followed
 - **ICMP errors have no rate limit.** Linux allows a burst of six to a peer and then one a second. A program that probes
@@ -33,7 +33,7 @@ link with a short queue, so I left it.
 
 ## How it was checked
 The conformance programs passed on Linux before they ran in a guest, all but the few that only make sense in one. As a check on
-what I had not thought of, I then ran 17 modules of Python 3.11's own test suite in a guest, among them `test_socket`,
+what we had not thought of, we then ran 17 modules of Python 3.11's own test suite in a guest, among them `test_socket`,
 `test_selectors`, `test_ssl` and six of `test_asyncio`. The failures were UDP-Lite, pseudo-terminals and TCP urgent data,
 none of which is supported, and `test_dh_params`, which fails on the host too.
 
