@@ -37,7 +37,7 @@ class Sample:
 def sample_until(folder: Path, virtual_seconds: float) -> list[Sample]:
     """Samples the run that this process has started, until it reaches a virtual time or ends."""
     samples: list[Sample] = []
-    while not (folder / "summary.json").exists() and (not samples or samples[-1].virtual_seconds < virtual_seconds):
+    while not samples or samples[-1].virtual_seconds < virtual_seconds:
         time.sleep(SAMPLE_EVERY_SECONDS)
         if os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
             break

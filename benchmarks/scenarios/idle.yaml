@@ -1,5 +1,5 @@
-# A large run in which next to nothing happens: for a day, each of 1,200 guests pings another once an hour.
-duration: 25h
+# A large run in which next to nothing happens: each of 1,200 guests pings another, sleeps for an hour, and does it again.
+duration: 4h
 
 network:
   link: {bandwidth: 100Gbps, latency: 1us}
@@ -10,5 +10,5 @@ guests:
   node:
     count: 1200
     run:
-      - command: [sh, -c, "for hour in $(seq 24); do ping -c 1 node{{(index + 600) % count}} || exit; sleep 3600; done"]
+      - command: [sh, -c, "for hour in 1 2; do ping -c 1 node{{(index + 600) % count}} || exit; sleep 3600; done"]
         start: "{{index * 3}}s"

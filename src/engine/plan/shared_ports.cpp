@@ -146,7 +146,7 @@ class SharedPortPlacer {
   [[nodiscard]] std::vector<Clump> cut_mesh(const Clump& mesh, size_t ways, Duration too_coarse) const {
     for (Duration cut = too_coarse * 3 / 4; cut >= kFinestCut; cut = cut * 3 / 4) {
       if (std::vector<Clump> pieces = clumps_of(mesh.ports, cut);
-          2 * pieces.front().ports.size() * ways <= mesh.ports.size()) {
+          pieces.front().ports.size() * ways <= mesh.ports.size()) {
         return pieces;
       }
     }
