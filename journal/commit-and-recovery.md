@@ -57,6 +57,8 @@ between all pairs would be 40,000 streams at 200 hosts, through the relay's hot 
   from the coordinator. The partner still voted and listed its files, so 15 epochs began, each counted as a recovery, and
   the run failed with "hosts keep losing each other". It now says that both copies are gone or out of reach, and an epoch
   whose workers never start is no recovery. The other 219 runs passed.
+- **A host's fault passed for a guest's.** With the scenario's files removed under a running agent, guests were told that
+  they did not exist, and that was saved as the experiment's outcome. The agent now checks them before it logs a batch.
 - **The first summary was not synced,** to save a small run two syncs. A power loss then took the run's id with it.
 
 ## Testing it

@@ -54,6 +54,18 @@ def test_a_lost_host_costs_only_what_followed_the_checkpoint(simclock, reference
     run.verify()
 
 
+def test_losing_the_scenarios_files_is_the_hosts_fault_and_not_the_guests(simclock):
+    (simclock.folder / "note").write_text("there\n")
+    reader = {"count": 3, "files": {"note": "note"}, "run": "sh -c 'while sleep 1; do ls /scenario; cat note; done'"}
+    run = checkpointed(simclock.start({"duration": "1000h", "guests": {"a": reader}}, hosts=3, **OFTEN))
+    [bundle] = run.dir.glob("agents/host1/runs/*/scratch/*/bundle")
+    shutil.rmtree(bundle)
+    wait_for(lambda: run.summary["recoveries"], "a recovery")
+    saved = run.progress[-1]["virtual_ns"]
+    until(run, lambda line: line["saved_until_ns"] > saved + 2e9)
+    assert run.stderr("a1") == "" and set(run.stdout("a1").splitlines()[:-1]) == {"note", "there"}
+
+
 def test_old_checkpoints_are_removed(simclock):
     run = until(simclock.start(BUSY, hosts=2, duration="1h", **OFTEN), lambda line: line["checkpoint_ns"] > 0)
     [first, *_] = sorted(run.dir.glob("agents/host0/runs/*/checkpoints/*"))

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <map>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -18,11 +19,14 @@ class LogWriter {
 
   // Blocks while too much is not yet committed, which is how a slow disk anywhere slows the clock.
   void append(engine::Recorded segment, const std::stop_token& stop);
+  // From now on nothing is logged if any of these files has changed, since guests may have seen that and recorded it.
+  void rely_on(const std::vector<std::filesystem::path>& files);
   // Notes how much of the log the ledger has.
   void acknowledge(const Ledger& ledger);
 
  private:
   void write_until(const std::stop_token& stop);
+  void check_relied_on();
   std::vector<engine::Recorded> await_batch(const std::stop_token& stop);
 
   Assignment assignment_;
@@ -32,6 +36,7 @@ class LogWriter {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::vector<engine::Recorded> waiting_;
+  std::map<std::filesystem::path, std::optional<FileStamp>> relied_on_;
   uint64_t appended_ = 0;
   uint64_t acknowledged_ = 0;
   std::jthread thread_;

@@ -74,7 +74,7 @@ engine::HostJob Runner::prepare_job() {
                       .traced_guests = setup.settings.traced_guests};
   job.plan.details = decompress(job.plan.details);
   fs::create_directories(job.scratch_folder);
-  unpack_bundle(setup.bundle, job.bundle_folder);
+  log_.rely_on(unpack_bundle(setup.bundle, job.bundle_folder));
   if (start_.from.at > kStart) {
     job.restore = {start_.from.at, store_.folder() / start_.from.folder(), start_.network_pieces};
   }

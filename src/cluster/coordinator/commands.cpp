@@ -79,10 +79,23 @@ Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const 
   return summary;
 }
 
+// A run that neither the hosts nor the folder know of is a mistake in the command.
+Setup fetch_known_setup(ResultsFolder& folder, const Site& site, const std::vector<Contact>& contacts) {
+  try {
+    return site.fetch_setup(contacts);
+  } catch (const RunNotFound& error) {
+    if (folder.summary()) {
+      throw;
+    }
+    folder.remove_run();
+    throw InputError(error.what());
+  }
+}
+
 Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Resumption& resumption, Summary summary) {
   Site site(summary.cluster_file, folder.path(), summary.hosts, summary.run);
   const std::vector<Contact> surveyed = site.survey_run();
-  Setup stored = site.fetch_setup(surveyed);
+  Setup stored = fetch_known_setup(folder, site, surveyed);
   if (stored.build != build_id()) {
     throw InputError("this is a different build of simclock from the one that began the run, and could not repeat it");
   }
@@ -161,10 +174,6 @@ Summary resume_run(const Invocation& invocation, const Resumption& resumption) {
   try {
     summary = resume_in(folder, invocation, resumption, summary);
   } catch (const RunNotFound& error) {
-    if (!folder.summary()) {
-      folder.remove_run();
-      throw InputError(error.what());
-    }
     summary.status = "failed";
     summary.reason = error.what();
     folder.write(summary);
@@ -178,7 +187,7 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
   Summary summary = identify_run(folder, invocation, run);
   Site site(summary.cluster_file, folder.path(), summary.hosts, summary.run);
   const std::vector<Contact> contacts = site.survey_run();
-  const Setup setup = site.fetch_setup(contacts);
+  const Setup setup = fetch_known_setup(folder, site, contacts);
   const std::map<HostId, Vote> votes = votes_of(contacts);
   std::optional<History> newest = newest_history(votes);
   if (!newest) {

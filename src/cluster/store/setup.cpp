@@ -71,10 +71,11 @@ std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario) {
   return bundle;
 }
 
-void unpack_bundle(const std::vector<BundleEntry>& bundle, const fs::path& folder) {
+std::vector<fs::path> unpack_bundle(const std::vector<BundleEntry>& bundle, const fs::path& folder) {
   make_folder(folder);
+  std::vector<fs::path> made{folder};
   for (const BundleEntry& entry : bundle) {
-    const fs::path path = path_inside(folder, entry.name);
+    const fs::path path = made.emplace_back(path_inside(folder, entry.name));
     if (entry.kind == BundleEntry::Kind::kFolder) {
       make_folder(path);
       continue;
@@ -87,6 +88,7 @@ void unpack_bundle(const std::vector<BundleEntry>& bundle, const fs::path& folde
     }
     fchmod(file.get(), entry.kind == BundleEntry::Kind::kProgram ? 0755 : 0644);
   }
+  return made;
 }
 
 fs::path path_inside(const fs::path& folder, const std::string& name) {

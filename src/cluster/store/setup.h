@@ -50,7 +50,8 @@ std::optional<uint64_t> setup_checksum(std::string_view file);
 
 // Throws InputError if a file cannot be read.
 std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario);
-void unpack_bundle(const std::vector<BundleEntry>& bundle, const std::filesystem::path& folder);
+// Returns the paths that it made.
+std::vector<std::filesystem::path> unpack_bundle(const std::vector<BundleEntry>& bundle, const std::filesystem::path& folder);
 
 // `folder / name`. Throws std::invalid_argument if that could lie outside the folder.
 std::filesystem::path path_inside(const std::filesystem::path& folder, const std::string& name);
