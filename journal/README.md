@@ -43,6 +43,7 @@ The design rests on six decisions. The first entry under each explains it, and t
 - [moving-guests](moving-guests.md): when an uneven load is worth a new plan.
 - [trace-encoding](trace-encoding.md): coding packets against their flow's history.
 - [auditing-records](auditing-records.md): what `verify` trusts.
+- [checking-from-outside](checking-from-outside.md): judging claims at the moment that they are made.
 
 ## Around the core
 

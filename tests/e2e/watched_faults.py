@@ -46,6 +46,14 @@ def disk_corrupted(trial):
     faults.worker_killed(trial)
 
 
+def scratch_removed(trial):
+    """As a cleaner of temporary files might. The records stay."""
+    data = trial.rig.data(trial.victim())
+    trial.until(lambda: any(data.glob("runs/*/scratch/*")), "guests' live files")
+    for folder in list(data.glob("runs/*/scratch")):
+        shutil.rmtree(folder, ignore_errors=True)
+
+
 def host_destroyed(trial):
     host = trial.victim()
     trial.rig.kill_agent(host)
@@ -128,6 +136,7 @@ HOST_FAULTS = [
     faults.two_hosts_cut_one_way,
     faults.disk_full,
     syncs_fail,
+    scratch_removed,
     power_lost,
     *DISK_LOSSES,
 ]
