@@ -61,6 +61,13 @@ Errno HostPath::refusal(std::string_view doing) const {
   if (code != ENOENT && code != EACCES && code != EPERM && code != ENOTDIR && code != ENAMETOOLONG) {
     host_failed(doing, on_this_host());
   }
+  // Other guests would soon see the effects of a guest that was told that one of the scenario's files is missing.
+  const auto is_this = [this](const scenario::BundledFile& file) {
+    return std::string_view(path_).substr(1) == file.name;
+  };
+  if (bundled_ && (path_.empty() || std::ranges::any_of(guest::world().scenario().bundle, is_this))) {
+    host_failed(doing, on_this_host());
+  }
   return Errno{code};
 }
 
