@@ -6,6 +6,7 @@
 
 #include <array>
 #include <cerrno>
+#include <thread>
 
 #include "base/error.h"
 
@@ -106,6 +107,17 @@ void sync_path(const std::filesystem::path& path) {
 
 bool is_locked(const std::filesystem::path& path) {
   return flock(FileDescriptor::open(path, O_RDONLY).get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+}
+
+bool lock_within(const FileDescriptor& file, Duration patience) {
+  const WallTime deadline = WallClock::now() + patience;
+  while (flock(file.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    if (WallClock::now() > deadline) {
+      return false;
+    }
+    std::this_thread::sleep_for(5ms);
+  }
+  return true;
 }
 
 }  // namespace simclock

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/time.h"
 
 namespace simclock {
 
@@ -55,5 +56,8 @@ void sync_path(const std::filesystem::path& path);
 
 // Whether anyone holds an exclusive flock on it. Finding out takes a shared one for an instant.
 bool is_locked(const std::filesystem::path& path);
+
+// Takes an exclusive flock. False if another process has kept it for all of `patience`.
+[[nodiscard]] bool lock_within(const FileDescriptor& file, Duration patience);
 
 }  // namespace simclock

@@ -100,6 +100,11 @@ class Run:
         return self.summary["digest"]
 
     @property
+    def warnings(self):
+        """Those that do not depend on how fast this machine is."""
+        return [warning for warning in self.summary["warnings"] if "real CPU time" not in warning]
+
+    @property
     def hosts(self):
         return json.loads((self.dir / "hosts.json").read_text())
 

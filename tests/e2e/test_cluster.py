@@ -200,7 +200,7 @@ def test_hosts_may_differ_in_packages_that_no_guest_uses(make_rig, simclock):
     alter_file(rig, 1, "/etc/ld.so.cache", bytes(8192))
     addresses = {"duration": "1s", "guests": {"a": {"count": 2, "run": "cat /proc/self/maps /etc/ld.so.cache"}}}
     run = rig.start(addresses).wait()
-    assert run.digest == simclock.run(addresses).digest and not run.summary["warnings"]
+    assert run.digest == simclock.run(addresses).digest and not run.warnings
 
 
 def test_a_program_that_only_a_script_runs_is_compared_too(make_rig):

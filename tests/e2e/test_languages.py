@@ -57,7 +57,7 @@ def guests(tmp_path_factory):
 def check_answers(run, guest, language):
     assert [line for line in run.stdout(guest).splitlines() if not line.startswith("chance")] == ANSWERS[language]
     # On a busy host, a runtime's start may take long enough to count as overload.
-    assert [warning for warning in run.summary["warnings"] if "overloaded" not in warning] == []
+    assert run.warnings == []
 
 
 @pytest.mark.parametrize("language", ANSWERS)

@@ -8,7 +8,7 @@ from harness import ROOT
 def run_example(simclock, path, **options):
     scenario = ROOT / "examples" / path
     run = simclock.run(scenario, **options)
-    assert [warning for warning in run.summary["warnings"] if "real CPU time" not in warning] == []
+    assert run.warnings == []
     assert simclock.run(scenario, cores=1, **options).digest == run.digest
     simclock.check_crash_changes_nothing(scenario, run, **options)
     return run

@@ -96,7 +96,7 @@ def test_an_unknown_call_fails_and_is_named_with_its_guest(simclock):
     code = "import ctypes; c = ctypes.CDLL(None, use_errno=True); print(c.syscall(180), ctypes.get_errno())"
     run = simclock.run(one_guest(run=python(code)))
     assert run.stdout("a") == "-1 38\n"
-    [warning] = run.summary["warnings"]
+    [warning] = run.warnings
     assert "nfsservctl" in warning and "a:" in warning
 
 

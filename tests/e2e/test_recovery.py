@@ -1,8 +1,11 @@
 """Recovery, resume and collect, one case at a time. test_faults.py tries them at random."""
 
+import fcntl
+import json
 import os
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -34,6 +37,11 @@ def crashed(run):
     checkpointed(run).process.kill()
     run.wait(status=None)
     return run
+
+
+def lose_every_disk(run):
+    disks = run.dir / "agents"
+    wait_for(lambda: shutil.rmtree(disks, ignore_errors=True) or not disks.exists(), "the disks to go")
 
 
 def test_a_lost_host_costs_only_what_followed_the_checkpoint(simclock, reference):
@@ -107,12 +115,29 @@ def test_losing_both_copies_fails_the_run_and_says_so(simclock):
     run.verify()
 
 
+def test_a_failed_resume_takes_back_nothing_that_was_saved(simclock):
+    run = crashed(simclock.start(BUSY, hosts=2, **OFTEN))
+    announced = run.progress[-1]["saved_until_ns"]
+    # The summary is written less often than progress is.
+    (run.dir / "summary.json").write_text(json.dumps(run.summary | {"saved_until_ns": 0}))
+    lose_every_disk(run)
+    assert simclock.start_resume(run.dir).wait(status=1).summary["saved_until_ns"] == announced
+
+
+def test_an_agent_waits_for_the_last_one_to_let_go_of_its_folder(simclock):
+    run = crashed(simclock.start(BUSY, hosts=2, duration="1h", **OFTEN))
+    folder = os.open(run.dir / "agents/host0", os.O_RDONLY)
+    fcntl.flock(folder, fcntl.LOCK_EX)
+    resumed = simclock.start_resume(run.dir)
+    time.sleep(1)
+    os.close(folder)
+    until(resumed, lambda line: line["epoch"] > 1 and line["activity"] == "running")
+    assert "another agent" not in resumed.said
+
+
 def test_resume_with_every_disk_gone_marks_the_run_failed(simclock):
     run = crashed(simclock.start(BUSY, hosts=2, **OFTEN))
-    wait_for(
-        lambda: shutil.rmtree(run.dir / "agents", ignore_errors=True) or not (run.dir / "agents").exists(),
-        "the disks to go",
-    )
+    lose_every_disk(run)
     simclock.start_resume(run.dir).wait(status=1)
     assert run.summary["status"] == "failed" and "no host that answers" in run.summary["reason"]
 

@@ -28,7 +28,7 @@ def check_etcd(run):
 def test_one_result_on_one_host_and_on_four_of_which_one_crashes(simclock, example, check):
     plain = simclock.run(EXAMPLES / example)
     check(plain)
-    assert plain.summary["warnings"] == []
+    assert plain.warnings == []
 
     simclock.check_crash_changes_nothing(EXAMPLES / example, plain)
 

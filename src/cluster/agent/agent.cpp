@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 
 #include <algorithm>
 
@@ -17,6 +16,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kMostStrangers = 1024;
+// An agent that was killed in the middle of a sync keeps its folder until the disk answers.
+constexpr Duration kTimeToDie = 5s;
 constexpr Duration kTimeToGreet = 30s;
 // Between its inquiry and its join, a coordinator waits for the other hosts.
 constexpr Duration kTimeToJoin = 10min;
@@ -84,7 +85,7 @@ Agent::Agent(const fs::path& data_folder, const Key& key, Log log)
   } catch (const std::system_error& error) {
     throw InputError(fmt::format("cannot use {} as a data folder: {}", data_folder.string(), error.code().message()));
   }
-  if (flock(folder_lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+  if (!lock_within(folder_lock_, kTimeToDie)) {
     throw InputError(fmt::format("another agent is using {}", data_folder.string()));
   }
 }

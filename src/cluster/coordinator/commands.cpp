@@ -76,6 +76,8 @@ Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const 
   if (!invocation.cluster_file.empty()) {
     summary.cluster_file = fs::absolute(invocation.cluster_file);
   }
+  // A coordinator that crashed may have announced more than its last summary says.
+  summary.saved_until_ns = std::max(summary.saved_until_ns, folder.last_progress().saved_until_ns);
   return summary;
 }
 

@@ -11,11 +11,6 @@ constexpr double kSecondsBetweenLines = 0.1;
 // Running hosts are heard from every 100 ms.
 constexpr Duration kSilenceWorthNaming = 700ms;
 
-ProgressLine last_progress(const ResultsFolder& folder) {
-  const std::vector<ProgressLine> lines = folder.recent_progress(1 << 16);
-  return lines.empty() ? ProgressLine{} : lines.back();
-}
-
 // Rethrows the task's failure.
 bool is_ready(std::future<void>& task) {
   if (task.valid() && task.wait_for(0s) == std::future_status::ready) {
@@ -36,7 +31,7 @@ Reporter::Reporter(ResultsFolder& folder, const scenario::Scenario& scenario, Su
       hosts_(std::move(hosts)),
       observer_(std::move(observer)),
       began_(began),
-      earlier_(last_progress(folder)),
+      earlier_(folder.last_progress()),
       earlier_messages_(summary_.messages_between_hosts),
       board_(at_ns(earlier_.virtual_ns), earlier_.packets),
       last_line_(earlier_) {

@@ -2,12 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 #include <unistd.h>
 
 #include <array>
 #include <sstream>
-#include <thread>
 
 #include "base/error.h"
 #include "base/time.h"
@@ -48,12 +46,8 @@ void ResultsFolder::lock() {
   }
   // `status` and `logs` hold the lock for an instant, and so does a coordinator that has been killed but has not quite
   // gone.
-  const WallTime deadline = WallClock::now() + 300ms;
-  while (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
-    if (WallClock::now() > deadline) {
-      throw InputError(fmt::format("another simclock command is working on the run in {}", path_.string()));
-    }
-    std::this_thread::sleep_for(5ms);
+  if (!lock_within(lock_, 300ms)) {
+    throw InputError(fmt::format("another simclock command is working on the run in {}", path_.string()));
   }
 }
 
@@ -86,6 +80,11 @@ std::optional<Summary> ResultsFolder::summary() const {
 std::vector<HostEntry> ResultsFolder::hosts() const {
   const std::string text = read_if_there(path_ / kHosts);
   return text.empty() ? std::vector<HostEntry>{} : from_json_text<std::vector<HostEntry>>(text, path_ / kHosts);
+}
+
+ProgressLine ResultsFolder::last_progress() const {
+  const std::vector<ProgressLine> lines = recent_progress(1 << 16);
+  return lines.empty() ? ProgressLine{} : lines.back();
 }
 
 std::vector<ProgressLine> ResultsFolder::recent_progress(uint64_t bytes) const {

@@ -29,6 +29,7 @@ class ResultsFolder {
   [[nodiscard]] std::vector<HostEntry> hosts() const;
   // Up to `bytes` from the end of progress.jsonl, in whole lines.
   [[nodiscard]] std::vector<ProgressLine> recent_progress(uint64_t bytes) const;
+  [[nodiscard]] ProgressLine last_progress() const;
 
   // Keeps room for the last summary, so that a full disk can still be reported.
   void reserve_space() const;
