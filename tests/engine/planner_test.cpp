@@ -56,6 +56,14 @@ TEST(Planner, GivesAFatTreesWholePathToTheCut) {
   EXPECT_GE(plan.lookahead_between_hosts, 24us);
 }
 
+TEST(Planner, KeepsPodsWholeHoweverLargeTheWindow) {
+  Sketch sketch{{.window = 10ms}};
+  for (const auto edge : sketch.fat_tree(8)) {
+    sketch.guest(edge);
+  }
+  EXPECT_GE(Planner(sketch.scenario).plan(hosts(1, 6)).lookahead_between_workers, 24us);
+}
+
 TEST(Planner, CutsAtTheLongLinks) {
   const Sketch sketch = metro(4, 3);
   const Plan plan = Planner(sketch.scenario).plan(hosts(4, 4));

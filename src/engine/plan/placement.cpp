@@ -51,10 +51,12 @@ double slowdown_of(const std::vector<Row>& workers, uint32_t cores, Duration win
       workers_per_core > 1 ? cost::kSleepingRoundSeconds * workers_per_core : cost::kSpinningRoundSeconds);
 }
 
-WorkerSplit split_among_workers(Row row, uint32_t cores, Duration window) {
+// Cuts are chosen as if there were no window. One would make a cut through a pod look cheap, but the ports that its two
+// sides then share gain nothing from a window.
+WorkerSplit split_among_workers(Row row, uint32_t cores) {
   WorkerSplit best;
   const auto consider = [&](std::vector<Row> workers) {
-    const double slowdown = slowdown_of(workers, cores, window);
+    const double slowdown = slowdown_of(workers, cores, 0ns);
     if (slowdown < best.slowdown * kWorthwhileGain && std::ranges::all_of(workers, slots_are_distinct)) {
       best = {std::move(workers), slowdown};
     }
@@ -179,13 +181,14 @@ class Placer {
     }
     const std::vector<Seat> free_seats = seats_of(host_by_rank, kFree);
     if (free_seats.empty()) {
-      return finish(hosts, host_by_rank);
+      return finish(hosts, host_by_rank, scenario_.window);
     }
     const std::vector<Host> takers = takers_of_free_guests(hosts, host_by_rank, free_seats.size());
     std::vector<double> capacities(takers.size());
     std::ranges::transform(takers, capacities.begin(), [](const Host& host) { return host.cores * host.speed; });
 
-    GuestPlacement best{.slowdown = kInfinite};
+    double least_slowdown = kInfinite;
+    std::vector<uint32_t> best;
     for (const auto& groups : groupings(free_seats)) {
       if (groups.size() < takers.size()) {
         continue;
@@ -196,14 +199,15 @@ class Placer {
           host_by_rank[seat.rank] = takers[part].index;
         }
       }
-      if (GuestPlacement placement = finish(hosts, host_by_rank); placement.slowdown < best.slowdown) {
-        best = std::move(placement);
+      if (const double slowdown = finish(hosts, host_by_rank, 0ns).slowdown; slowdown < least_slowdown) {
+        least_slowdown = slowdown;
+        best = host_by_rank;
       }
       if (takers.size() == 1) {
         break;
       }
     }
-    return best;
+    return finish(hosts, best, scenario_.window);
   }
 
   // Every host, or if there are too few guests for that, those with the fewest pinned to them.
@@ -217,7 +221,8 @@ class Placer {
     return hosts;
   }
 
-  [[nodiscard]] GuestPlacement finish(const std::vector<Host>& hosts, const std::vector<uint32_t>& host_by_rank) const {
+  [[nodiscard]] GuestPlacement finish(const std::vector<Host>& hosts, const std::vector<uint32_t>& host_by_rank,
+                                      Duration window) const {
     GuestPlacement placement;
     double busiest = 0;
     size_t busy_hosts = 0;
@@ -227,8 +232,8 @@ class Placer {
         continue;
       }
       ++busy_hosts;
-      const WorkerSplit split = split_among_workers(seats, host.cores, scenario_.window);
-      busiest = std::max(busiest, split.slowdown / host.speed);
+      const WorkerSplit split = split_among_workers(seats, host.cores);
+      busiest = std::max(busiest, slowdown_of(split.workers, host.cores, window) / host.speed);
       placement.worker_gap = std::min(placement.worker_gap, narrowest_cut(split.workers));
       for (const Row worker : split.workers) {
         auto& shard = placement.shards.emplace_back(ShardSummary{.host = host.index});
@@ -243,8 +248,8 @@ class Placer {
       }
     }
     placement.worker_gap = std::min(placement.worker_gap, placement.host_gap);
-    placement.slowdown = cost::in_step(busiest, busy_hosts, placement.host_gap + scenario_.window,
-                                       cost::between_hosts(request_.host_round_trip));
+    placement.slowdown =
+        cost::in_step(busiest, busy_hosts, placement.host_gap + window, cost::between_hosts(request_.host_round_trip));
     return placement;
   }
 
