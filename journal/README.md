@@ -21,6 +21,7 @@ The design rests on six decisions. The first entry under each explains it, and t
 - [entering-the-kernel](entering-the-kernel.md): traps, rewritten call sites and saved registers.
 - [guest-sockets](guest-sockets.md): sockets that never wait.
 - [single-steps](single-steps.md): finding spin loops, and learning what to prefetch.
+- [unseen-programs](unseen-programs.md): what programs that no test ran turned out to need.
 
 ## 4. Guests share their worker's address space
 
