@@ -14,6 +14,10 @@ too many. If we blame the host, heavy guests are sent on as light ones, and the 
 speed, and the rest is the guests' load, shared equally within a worker. A host that is slow in some other way is blamed
 on its guests, which still moves load off it, in smaller steps.
 
+That measure misleads for a host with nothing to do. With two hosts on two cores, the idle one's worker ran for 7 ms in
+3 s and was queued for 21 ms, so it seemed four times slower than it was, and was never given guests. So a host whose
+workers wanted less than a quarter of the time can be cleared of being slow, but not found to be.
+
 ## When
 
 Nobody knows how long an imbalance will last, so this is the ski-rental problem: move once the imbalance has cost what the

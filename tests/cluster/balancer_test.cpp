@@ -54,6 +54,14 @@ TEST_F(BalancerTest, BlamesASlowHostAndNotItsGuests) {
   EXPECT_NEAR(found.guest_load.at(0), found.guest_load.at(11), 0.01);
 }
 
+TEST_F(BalancerTest, DoesNotTakeAnIdleHostThatWakesLateForASlowOne) {
+  while (!measured && now < WallTime(60s)) {
+    run(kStep, 0.02);
+    heartbeats[1].usage.queued += kStep / 10;
+  }
+  EXPECT_EQ(measured.value_or(Measurements{}).speed.at(1), 1);
+}
+
 TEST_F(BalancerTest, SitsOutSlowSpellsThatCostLessThanAMove) {
   for (int spell = 0; spell < 10; ++spell) {
     EXPECT_FALSE(run(2s, 0.2));

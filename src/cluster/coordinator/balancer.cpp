@@ -16,11 +16,15 @@ constexpr double kLeastSecondsToMove = 3;
 constexpr double kMovedBytesPerSecond = 5e8;
 // Time in the run queue is never quite zero.
 constexpr double kUndisturbed = 0.85;
+// Of a window. A worker that wants less runs in bursts so short that any wait for a core dwarfs them.
+constexpr double kLeastTellingDemand = 0.25;
 
-double speed_between(const WorkerUsage& before, const WorkerUsage& after) {
+// A nearly idle host can be cleared of being slow, but not found to be.
+double speed_between(const WorkerUsage& before, const WorkerUsage& after, double wall, double last_known) {
   const double running = in_seconds(after.running - before.running);
   const double wanted = running + in_seconds(after.queued - before.queued);
-  return running > 0 && running < kUndisturbed * wanted ? running / wanted : 1;
+  const double speed = running > 0 && running < kUndisturbed * wanted ? running / wanted : 1;
+  return wanted < kLeastTellingDemand * wall ? std::max(speed, last_known) : speed;
 }
 
 double busiest_in(const engine::Plan& plan, const Measurements& measured) {
@@ -58,7 +62,8 @@ std::optional<Balancer::Window> Balancer::measure() const {
   for (const auto& [host, before] : first_) {
     const Sample& after = last_.at(host);
     const double wall = in_seconds(after.at - before.at);
-    const double speed = window.measured.speed[host] = speed_between(before.heartbeat.usage, after.heartbeat.usage);
+    double& speed = window.measured.speed.try_emplace(host, 1).first->second;
+    speed = speed_between(before.heartbeat.usage, after.heartbeat.usage, wall, speed);
     for (size_t index = 0; index < before.heartbeat.progress.shards.size(); ++index, ++shards_seen) {
       const engine::ShardProgress& from = before.heartbeat.progress.shards[index];
       const engine::ShardProgress& until = after.heartbeat.progress.shards.at(index);

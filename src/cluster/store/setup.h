@@ -51,7 +51,8 @@ std::optional<uint64_t> setup_checksum(std::string_view file);
 // Throws InputError if a file cannot be read.
 std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario);
 // Returns the paths that it made.
-std::vector<std::filesystem::path> unpack_bundle(const std::vector<BundleEntry>& bundle, const std::filesystem::path& folder);
+std::vector<std::filesystem::path> unpack_bundle(const std::vector<BundleEntry>& bundle,
+                                                 const std::filesystem::path& folder);
 
 // `folder / name`. Throws std::invalid_argument if that could lie outside the folder.
 std::filesystem::path path_inside(const std::filesystem::path& folder, const std::string& name);
