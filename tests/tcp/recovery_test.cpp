@@ -116,12 +116,17 @@ TEST_F(Losses, ReorderingIsUndoneAndThenTolerated) {
   EXPECT_EQ(client.retransmits, 1);
 }
 
-TEST_F(Losses, ADelaySpikeIsUndone) {
-  transfer(10, [&](Segment& /*segment*/) { return std::max<Duration>(kStart + 400ms - now, 0ms); });
+class ADelaySpike : public Losses, public testing::WithParamInterface<int> {};
+
+TEST_P(ADelaySpike, IsUndone) {
+  transfer(10, [&](Segment& /*segment*/) { return std::max<Duration>(kStart + GetParam() * 1ms - now, 0ms); });
   EXPECT_EQ(client.timeouts, 1);
   EXPECT_EQ(client.retransmits, 2) << "a probe and one copy, not the whole window";
   EXPECT_EQ(threshold(), CongestionWindow::kNoThreshold);
 }
+
+// It ends just before the timeout, or well after it.
+INSTANTIATE_TEST_SUITE_P(Losses, ADelaySpike, testing::Values(330, 400));
 
 TEST_F(Losses, WithoutTimestampsFrtoFindsTheFalseTimeout) {
   client.meddle = [](Segment& syn) {

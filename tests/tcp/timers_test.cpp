@@ -56,7 +56,8 @@ TEST_F(Timers, AClosedWindowIsProbedForEverAndALostUpdateIsSurvived) {
   run_for(1h);
   const auto times = client.times([](const Sent& sent) { return sent.size == 0; });
   ASSERT_GT(times.size(), 30);
-  EXPECT_NEAR(times[2] - times[1], 2 * (times[1] - times[0]), 2) << "times are cut to whole milliseconds";
+  const auto probe = std::ranges::find(client.sent, 0U, &Sent::size);
+  EXPECT_EQ(probe[2].at - probe[1].at, 2 * (probe[1].at - probe[0].at));
   EXPECT_EQ(times[30] - times[29], 120'000);
   EXPECT_EQ(client.tcp.poll(), 0);
 
@@ -86,9 +87,14 @@ TEST_F(Timers, EarlySegmentsAreAcknowledgedAtOnceAndLaterOnesInPairs) {
   server.tcp.set_options(now, {.window_clamp = 64240});
   ASSERT_TRUE(client.send(segments(40)));
   run_for(1s);
-  EXPECT_GE(server.sent.size(), 16 + 12);
-  EXPECT_LT(server.sent.size(), 32);
-  EXPECT_EQ(server.sent[15].fields.acknowledgement - server.sent[0].fields.acknowledgement, 15 * kFull);
+  size_t covered = 0;
+  for (const Sent& ack : server.sent) {
+    // A pushed segment ends a batch, and is acknowledged as soon as it has been read.
+    covered += covered < 16 || client.sent.at(covered).fields.has(kPsh) ? 1 : 2;
+    ASSERT_EQ(ack.fields.acknowledgement - client.sent[0].fields.sequence, covered * kFull);
+  }
+  EXPECT_EQ(covered, 40);
+  EXPECT_EQ(server.sent.size(), 16 + 10 + 4);
 }
 
 TEST_F(Timers, InADialogueTheAnswerCarriesTheAcknowledgement) {

@@ -171,7 +171,7 @@ TEST(Transfer, DctcpKeepsTheQueueShortAndLosesNothing) {
   pair.client.latency = pair.server.latency = 2ms;
   pair.client.marks_from = 1ms;
   pair.client.most_queueing = 10ms;
-  EXPECT_GT(use_of_bottleneck(pair, 30'000'000), 0.8) << "Linux reaches 0.84 on such a path";
+  EXPECT_NEAR(use_of_bottleneck(pair, 30'000'000), 0.85, 0.025) << "Linux reaches 0.85 on such a path";
   EXPECT_EQ(pair.client.retransmits, 0);
   EXPECT_LT(pair.client.info<tcp_info>().tcpi_rtt, 6000);
 }
