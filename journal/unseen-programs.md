@@ -60,4 +60,5 @@ failure, which names `cpu: measured`, rather than give up a repeatable digest un
 
 The scan for stray pointers failed for NATS, git, HAProxy and MariaDB after a restore, on words such as `0x70dbd880`. We
 took them for stale addresses of the worker's heap, which lies there. They were the time: 1 January 2030 is 0x70dbd880
-seconds. The scan now passes dates.
+seconds. Passing every word within a day of it would hide real pointers to 169 KB of the heap, so the test program's heap
+now skips those addresses, and the scan passes only the gap.

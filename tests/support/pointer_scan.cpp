@@ -28,11 +28,8 @@ void scan(Range memory, const char* what, IsStray is_stray, std::vector<std::str
   }
 }
 
-// The default epoch, counted in seconds, lies just where the worker's heap does.
-bool is_date(uint64_t word) {
-  constexpr int64_t kDay = 86400;
-  return std::abs(static_cast<int64_t>(word) - scenario::Scenario{}.epoch_seconds) <= kDay;
-}
+// Addresses within the worker's heap at which no object lies.
+Range heap_gap;
 
 bool is_in_arena(uint64_t address, uint32_t slots) {
   const Slot slot = Slot::holding(address);
@@ -42,13 +39,22 @@ bool is_in_arena(uint64_t address, uint32_t slots) {
 
 }  // namespace
 
+void keep_heap_clear_of_dates() {
+  constexpr uint64_t kDay = 86400;
+  const uint64_t last_date = scenario::Scenario{}.epoch_seconds + 2 * kDay;
+  const uint64_t start = address_of(sbrk(0));
+  if (start < last_date && brk(reinterpret_cast<void*>(last_date)) == 0) {
+    heap_gap = {start, last_date};
+  }
+}
+
 std::vector<std::string> find_stray_pointers(uint32_t slots) {
   std::vector<std::string> found;
   const Range heap{address_of(end), address_of(sbrk(0))};
   for (uint32_t number = 0; number < slots; ++number) {
     const Slot slot(number);
     const auto leaves_slot = [&](uint64_t, uint64_t word) {
-      return (heap.contains(word) && word % 8 == 0 && !is_date(word)) ||
+      return (heap.contains(word) && word % 8 == 0 && !heap_gap.contains(word)) ||
              (is_in_arena(word, slots) && !slot.whole().contains(word));
     };
     for (const Range block : machine::arena_of(slot).blocks_in_use()) {

@@ -6,6 +6,10 @@
 
 namespace simclock::testing {
 
+// The default epoch, counted in seconds, lies just where the worker's heap would grow. This makes the heap skip those
+// addresses, so that the scan can pass dates and still see every pointer. Call it before allocating much.
+void keep_heap_clear_of_dates();
+
 // Looks for the pointers that would break a fork or a restore: from the arenas of the first `slots` slots to the
 // worker's heap or to another slot, and from the worker's globals into an arena. Describes each one that it finds.
 std::vector<std::string> find_stray_pointers(uint32_t slots);
