@@ -67,6 +67,11 @@ class Rig:
     def _disk(host):
         return f"mkdir /run/disk{host} && mount -t tmpfs -o size={DISK_SIZE} none /run/disk{host}"
 
+    @staticmethod
+    def _resize(host, size):
+        # Unless we are root, the old options name a uid that means nothing inside the namespace.
+        return f"mount --options-mode ignore -o remount,size={size} /run/disk{host}"
+
     def cluster_file(self, hosts):
         addresses = [f"{self.address(host)}:{PORT}" for host in hosts]
         return self.tool.scenario_file({"key_file": str(self.key), "hosts": addresses})
@@ -120,12 +125,12 @@ class Rig:
     def fill_disk(self, host):
         def shrink():
             used = shutil.disk_usage(self.data(host).parent).used
-            return self._shell(f"mount -o remount,size={max(used, 4096)} /run/disk{host} 2>/dev/null", check=False) == 0
+            return self._shell(self._resize(host, max(used, 4096)) + " 2>/dev/null", check=False) == 0
 
         wait_for(shrink, "the disk to shrink to what is on it")
 
     def free_disk(self, host):
-        self._shell(f"mount -o remount,size={DISK_SIZE} /run/disk{host}")
+        self._shell(self._resize(host, DISK_SIZE))
 
     def mend(self):
         self.heal()
