@@ -67,6 +67,24 @@ TEST_F(FileStoreTest, PrunesOnlyOlderCheckpoints) {
   EXPECT_THAT(store.inventory(), ElementsAre(Key(ids[2].folder() + "/piece"), Key(ids[3].folder() + "/piece")));
 }
 
+TEST_F(FileStoreTest, DropsOnlyRecordsThatCanNeverBeCommitted) {
+  const std::string cut = log_name({1, 7}, 0);
+  const std::string shared = log_name({1, 7}, 1);
+  const std::string live = log_name({3, 7}, 0);
+  const std::string later = log_name({4, 2}, 0);
+  for (const std::string& name : {cut, shared, log_name({2, 7}, 0), live, later}) {
+    folder.write(name, "abcd");
+  }
+  const ScratchFolder other_run;
+  FileStore(other_run.path).adopt(folder.path);
+  std::filesystem::remove(other_run.path / cut);
+  store.drop_abandoned_records(
+      {.version = {{3, 7}, 1},
+       .stretches = {{1, kStart, {stored(cut, "ab"), stored(shared, "ab")}}, {3, kStart, {stored(live, "a")}}}});
+  EXPECT_EQ(store.inventory(), (Inventory{{cut, 2}, {shared, 4}, {live, 4}, {later, 4}}));
+  EXPECT_TRUE(store.holds(stored(cut, "ab")));
+}
+
 TEST_F(FileStoreTest, RefusesNamesOutsideItsFolder) {
   for (const std::string name : {"../a", "/etc/passwd", "records/../../a", ""}) {
     EXPECT_THROW(store.fetch(stored(name, "x"), source_of("x")), std::invalid_argument) << name;

@@ -107,28 +107,35 @@ void HostedRun::commit(Work& work, const Commit& order) {
   }
 }
 
+// The order shows that a ledger of this epoch is committed, which settles how much of the earlier logs counts.
+void HostedRun::prune(Epoch epoch, const Prune& order) {
+  janitor_.post([this, order](const auto&) { store_.prune(order.keep); });
+  if (const auto& accepted = vote_file_.vote().accepted; accepted && accepted->ledger.version.epoch == epoch) {
+    janitor_.post([this, ledger = accepted->ledger](const auto&) { store_.drop_abandoned_records(ledger); });
+  }
+}
+
 void HostedRun::carry_out(Work& work, Order& order) {
   const auto with_runner = [&](auto act) {
     if (work.runner) {
       act(*work.runner);
     }
   };
-  std::visit(
-      Overloaded{[](const Prepare&) {}, [&](const Commit& proposal) { commit(work, proposal); },
-                 [&](Obtain& request) {
-                   (request.purpose == Obtain::Purpose::kLiveLog ? work.log_copier : work.bulk_copier)
-                       .obtain(std::move(request));
-                 },
-                 [&](Start& start) {
-                   if (!work.runner) {
-                     work.runner.emplace(work.assignment, store_, work.bulk_copier, work.peers, std::move(start),
-                                         store_.folder() / kScratchFolder / order.epoch.name());
-                   }
-                 },
-                 [&](const Hold& hold) { with_runner([&](Runner& runner) { runner.hold(hold); }); },
-                 [&](const EndHold& end) { with_runner([&](Runner& runner) { runner.end_hold(end); }); },
-                 [&](const Prune& prune) { janitor_.post([this, prune](const auto&) { store_.prune(prune.keep); }); }},
-      order.body);
+  std::visit(Overloaded{[](const Prepare&) {}, [&](const Commit& proposal) { commit(work, proposal); },
+                        [&](Obtain& request) {
+                          (request.purpose == Obtain::Purpose::kLiveLog ? work.log_copier : work.bulk_copier)
+                              .obtain(std::move(request));
+                        },
+                        [&](Start& start) {
+                          if (!work.runner) {
+                            work.runner.emplace(work.assignment, store_, work.bulk_copier, work.peers, std::move(start),
+                                                store_.folder() / kScratchFolder / order.epoch.name());
+                          }
+                        },
+                        [&](const Hold& hold) { with_runner([&](Runner& runner) { runner.hold(hold); }); },
+                        [&](const EndHold& end) { with_runner([&](Runner& runner) { runner.end_hold(end); }); },
+                        [&](const Prune& request) { prune(order.epoch, request); }},
+             order.body);
 }
 
 void HostedRun::stop_work() {

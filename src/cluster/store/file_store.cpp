@@ -135,6 +135,30 @@ void FileStore::prune(const CheckpointId& keep) {
   checked_.erase(checked_.lower_bound(kCheckpointsFolder), checked_.lower_bound(kept));
 }
 
+void FileStore::drop_abandoned_records(const Ledger& ledger) {
+  Inventory committed;
+  for (const Stretch& stretch : ledger.stretches) {
+    for (const StoredFile& log : stretch.logs) {
+      committed[log.name] = log.length;
+    }
+  }
+  const std::string first_live = fs::path(kLogsFolder) / ledger.version.epoch.name();
+  std::error_code ignored;
+  for (fs::directory_iterator log(folder_ / kLogsFolder, ignored); log != end(log); log.increment(ignored)) {
+    const fs::path& path = log->path();
+    const std::string name = path.lexically_relative(folder_);
+    if (path.extension() != ".log" || name >= first_live) {
+      continue;
+    }
+    if (!committed.contains(name)) {
+      fs::remove(path, ignored);
+    } else if (stamp_of(path).value_or(FileStamp{}).size > committed[name] && fs::hard_link_count(path, ignored) == 1) {
+      // A log with a second name is shared with an adopted run, which may have committed more of it.
+      fs::resize_file(path, committed[name], ignored);
+    }
+  }
+}
+
 void FileStore::adopt(const fs::path& other) {
   for (const auto& [name, length] : list_files(other)) {
     if (fs::path(name).has_parent_path() && !fs::exists(folder_ / name)) {

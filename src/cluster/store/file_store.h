@@ -33,6 +33,8 @@ class FileStore {
   void sync(const std::vector<std::string>& names);
 
   void prune(const CheckpointId& keep);
+  // Cuts the logs of earlier epochs back to what the ledger has of them. One of its epoch must have been committed.
+  void drop_abandoned_records(const Ledger& ledger);
   // Gives this run its own names for the logs and checkpoints in another run's folder.
   void adopt(const std::filesystem::path& other);
 
