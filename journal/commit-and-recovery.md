@@ -59,6 +59,12 @@ between all pairs would be 40,000 streams at 200 hosts, through the relay's hot 
   whose workers never start is no recovery. The other 219 runs passed.
 - **A host's fault passed for a guest's.** With the scenario's files removed under a running agent, guests were told that
   they did not exist, and that was saved as the experiment's outcome. The agent now checks them before it logs a batch.
+  That guards only its own log: the guests' packets had already reached healthy hosts, which logged what followed. Ending
+  the worker when a listed file was missing still let through the loader's cache, which is not on the list, a half-emptied
+  folder and changed bytes. A file added to a folder escaped the agent too, and was shown in a guest's output.
+  Now everything is unpacked with one modification time, which the worker checks after each use.
+  Stamps taken by the worker itself would miss whatever happened before it started, which is when the failing trials struck.
+  Refusing the commit would be too late as well, since the coordinator compares records before it commits them.
 - **The first summary was not synced,** to save a small run two syncs. A power loss then took the run's id with it.
 
 ## Testing it

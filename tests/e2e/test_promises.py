@@ -33,6 +33,13 @@ QUICK = [
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("PROMISE_SEEDS", "0..0").split(".."))
 SEEDS = range(FIRST_SEED, LAST_SEED + 1)
 FAULTS = SURVIVABLE + GRAVE if "PROMISE_SEEDS" in os.environ else QUICK
+# These strike while guests load their programs.
+AT_THE_START = [
+    (watched_faults.scratch_removed, 33),
+    (watched_faults.scratch_removed, 43),
+    (watched_faults.disk_emptied, 23),
+]
+TRIALS = [(fault, seed) for fault in FAULTS for seed in SEEDS] + ([] if "PROMISE_SEEDS" in os.environ else AT_THE_START)
 
 
 @pytest.fixture(scope="module")
@@ -93,8 +100,7 @@ def collect_without_a_host(trial, done, reference):
         assert collected.completed and violations(collected) == {}
 
 
-@pytest.mark.parametrize("seed", SEEDS)
-@pytest.mark.parametrize("fault", FAULTS, ids=lambda fault: fault.__name__)
+@pytest.mark.parametrize("fault, seed", TRIALS, ids=lambda value: getattr(value, "__name__", None))
 def test_promises_hold(watched_rig, references, record_property, fault, seed):
     chance = random.Random(f"{fault.__name__} {seed}")
     two_are_lost = fault in GRAVE or fault is watched_faults.hosts_destroyed_in_turn

@@ -74,6 +74,34 @@ def test_losing_the_scenarios_files_is_the_hosts_fault_and_not_the_guests(simclo
     assert run.stderr("a1") == "" and set(run.stdout("a1").splitlines()[:-1]) == {"note", "there"}
 
 
+GOSSIP = """
+import os, socket, time
+line = socket.socket(type=socket.SOCK_DGRAM)
+line.bind(("", 9))
+while not time.sleep(0.1):
+    line.sendto(f"{os.listdir('/scenario/notes')} {open('notes/note').read()}".encode(), (os.sys.argv[1], 9))
+    print(line.recv(100).decode(), flush=True)
+"""
+
+
+@pytest.mark.parametrize("name", ["note", "stray"])
+def test_a_change_to_the_scenarios_files_reaches_no_guest(simclock, name):
+    (simclock.folder / "notes").mkdir()
+    (simclock.folder / "notes/note").write_text("sound")
+    (simclock.folder / "gossip.py").write_text(GOSSIP)
+    files = {"notes": "notes", "gossip.py": "gossip.py"}
+    gossip = {"count": 3, "files": files, "run": "/usr/bin/python3 gossip.py a{{(index + 1) % count}}"}
+    scenario = {"duration": "1000h", "guests": {"a": gossip}}
+    run = checkpointed(simclock.start(scenario, hosts=3, placement="spread", **OFTEN))
+    [notes] = run.dir.glob("agents/host1/runs/*/scratch/*/bundle/notes")
+    (notes / name).write_text("wrong")
+    wait_for(lambda: run.status is not None or run.summary["recoveries"], "a recovery")
+    reached = run.progress[-1]["virtual_ns"]
+    until(run, lambda line: line["saved_until_ns"] > reached + 5e9)
+    for guest in ("a0", "a1", "a2"):
+        assert set(run.stdout(guest).splitlines()[:-1]) == {"['note'] sound"}
+
+
 def test_old_checkpoints_are_removed(simclock):
     run = until(simclock.start(BUSY, hosts=2, duration="1h", **OFTEN), lambda line: line["checkpoint_ns"] > 0)
     [first, *_] = sorted(run.dir.glob("agents/host0/runs/*/checkpoints/*"))

@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/serialize.h"
+#include "guest/bundle_time.h"
 #include "guest/kernel/process_guest.h"
 #include "guest/machine/machine.h"
 #include "pointer_scan.h"
@@ -73,6 +74,7 @@ std::string make_visible(const fs::path& program, const fs::path& bundle) {
   }
   if (!fs::exists(bundle / program.filename())) {
     fs::copy_file(program, bundle / program.filename());
+    guest::give_bundle_time(bundle / program.filename());
   }
   return scenario::kBundleMount / program.filename();
 }
@@ -138,6 +140,7 @@ class Runner {
     scenario::Scenario scenario = make_scenario(request_, variation, folder_.path / "bundle");
     std::vector<GuestId> traced(request_.strace ? scenario.guests.size() : 0);
     std::iota(traced.begin(), traced.end(), 0);
+    guest::give_bundle_time(folder_.path / "bundle");
     const guest::World world(std::move(scenario), {folder_.path / "bundle", scratch}, traced);
     guest::set_world(world);
     guest::prepare_process_guests(variation.host);

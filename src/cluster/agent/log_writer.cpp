@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "cluster/store/log_format.h"
+#include "guest/bundle_time.h"
 
 namespace simclock::cluster {
 namespace {
@@ -44,7 +45,7 @@ void LogWriter::check_relied_on() {
   const std::scoped_lock lock(mutex_);
   for (const auto& [file, stamp] : relied_on_) {
     // A folder has no stamp.
-    if (stamp_of(file) != stamp || (!stamp && !std::filesystem::is_directory(file))) {
+    if (stamp_of(file) != stamp || (!stamp && !guest::has_bundle_time(file))) {
       throw std::runtime_error(file.string() + " was removed or changed");
     }
   }

@@ -12,6 +12,7 @@
 #include "cluster/store/compression.h"
 #include "cluster/store/disk.h"
 #include "cluster/store/sealed.h"
+#include "guest/bundle_time.h"
 
 namespace simclock::cluster {
 namespace {
@@ -88,6 +89,8 @@ std::vector<fs::path> unpack_bundle(const std::vector<BundleEntry>& bundle, cons
     }
     fchmod(file.get(), entry.kind == BundleEntry::Kind::kProgram ? 0755 : 0644);
   }
+  // Each folder comes before what it holds, so a removal either fails this or moves the folder's time again.
+  std::ranges::for_each(made, guest::give_bundle_time);
   return made;
 }
 

@@ -9,8 +9,10 @@
 #include <array>
 #include <climits>
 
+#include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/hash.h"
+#include "guest/bundle_time.h"
 #include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/storage/host_io.h"
 #include "guest/world.h"
@@ -56,17 +58,30 @@ std::string HostPath::on_this_host() const {
   return path_.empty() ? "/" : path_;
 }
 
+// Guests on healthy hosts would soon record the effects of a wrong answer, so the worker ends before it is given.
+// A change moves the time before it shows, so a check that follows a read vouches for that read.
+void HostPath::check_as_unpacked(int descriptor) const {
+  if (!bundled_) {
+    return;
+  }
+  struct stat status {};
+  const bool sound = descriptor < 0 ? guest::has_bundle_time(on_this_host())
+                                    : fstat(descriptor, &status) == 0 && status.st_mtime == guest::kBundleTime;
+  if (!sound) {
+    fatal(on_this_host() + " was removed or changed");
+  }
+}
+
 Errno HostPath::refusal(std::string_view doing) const {
   const int code = errno;
   if (code != ENOENT && code != EACCES && code != EPERM && code != ENOTDIR && code != ENAMETOOLONG) {
     host_failed(doing, on_this_host());
   }
-  // Other guests would soon see the effects of a guest that was told that one of the scenario's files is missing.
-  const auto is_this = [this](const scenario::BundledFile& file) {
-    return std::string_view(path_).substr(1) == file.name;
-  };
-  if (bundled_ && (path_.empty() || std::ranges::any_of(guest::world().scenario().bundle, is_this))) {
-    host_failed(doing, on_this_host());
+  if (bundled_) {
+    if (path_.empty() || code == EACCES || code == EPERM) {
+      host_failed(doing, on_this_host());
+    }
+    HostPath(true, path_.substr(0, path_.rfind('/'))).check_as_unpacked();
   }
   return Errno{code};
 }
@@ -80,8 +95,9 @@ bool HostPath::shows(uint32_t mode) const {
 Result<HostPath::Facts> HostPath::facts() const {
   struct stat status {};
   if (lstat(on_this_host().c_str(), &status) != 0) {
-    return errno == EACCES ? Errno{ENOENT} : refusal("look at");
+    return errno == EACCES && !bundled_ ? Errno{ENOENT} : refusal("look at");
   }
+  check_as_unpacked();
   if (!shows(status.st_mode)) {
     return Errno{ENOENT};
   }
@@ -100,7 +116,7 @@ Result<std::string> HostPath::link_target() const {
 Result<std::vector<NameAndType>> HostPath::list() const {
   const FileDescriptor folder(open(on_this_host().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   std::vector<NameAndType> names;
-  if (!folder && errno == EACCES) {
+  if (!folder && errno == EACCES && !bundled_) {
     return names;
   }
   if (!folder) {
@@ -125,6 +141,7 @@ Result<std::vector<NameAndType>> HostPath::list() const {
       }
     }
   }
+  check_as_unpacked(folder.get());
   return names;
 }
 
@@ -136,6 +153,7 @@ Result<int> HostPath::descriptor() const {
     if (descriptor < 0) {
       return refusal("open");
     }
+    check_as_unpacked(descriptor);
     descriptor_cache::insert(key, descriptor);
     if (!bundled_) {
       note_opened(path_);
@@ -154,9 +172,11 @@ int HostPath::reopen() const {
 }
 
 void HostPath::read(uint64_t offset, MutableByteView bytes) const {
-  if (!read_exactly(reopen(), offset, bytes)) {
+  const int file = reopen();
+  if (!read_exactly(file, offset, bytes)) {
     host_failed("read", on_this_host());
   }
+  check_as_unpacked(file);
   if (offset < sizeof(BytecodeHeader) && !bundled_ && path_.ends_with(".pyc")) {
     restamp_bytecode(offset, bytes);
   }

@@ -52,6 +52,8 @@ class HostPath {
   [[nodiscard]] std::string on_this_host() const;
   [[nodiscard]] bool shows(uint32_t mode) const;
   [[nodiscard]] Errno refusal(std::string_view doing) const;
+  // Ends the worker if this is part of the bundle and has changed. Without a descriptor, it goes by the path.
+  void check_as_unpacked(int descriptor = -1) const;
   void restamp_bytecode(uint64_t offset, MutableByteView bytes) const;
 
   bool bundled_;
