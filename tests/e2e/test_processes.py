@@ -1,5 +1,7 @@
 """A scenario's processes: when they start and stop, how they are judged, and what events and CPU modes do to them."""
 
+import shutil
+
 import pytest
 
 EPOCH = 1893456000
@@ -130,3 +132,10 @@ def test_computing_is_free_by_default_and_too_much_of_it_is_reported(simclock):
     assert run.summary["virtual_seconds"] < 0.11
     [warning] = run.summary["warnings"]
     assert "would have overloaded its one core" in warning
+
+
+@pytest.mark.parametrize("absolute", [False, True])
+def test_a_program_that_was_sent_to_the_host_finds_itself_through_argv0(simclock, tmp_path, absolute):
+    shutil.copy("/bin/dash", tmp_path / "shell")
+    program = tmp_path / "shell" if absolute else "./shell"
+    assert simclock.run(one_guest(run=[str(program), "-c", '"$0" -c "echo again"'])).stdout("a") == "again\n"

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 import yaml
 
-from harness import ROOT, Simclock, signal_family, wait_for
+from harness import Simclock, signal_family, wait_for
 from rig import DESKS
 
 BUSY = Path(__file__).with_name("busy.yaml")
@@ -244,8 +244,8 @@ def test_a_run_waits_out_a_partition_that_takes_its_majority(make_rig, reference
 
 
 def test_a_guest_that_repeats_differently_fails_the_run_and_is_named(simclock):
-    # Guests see neither /tmp nor /run of their host.
-    changing = ROOT / "build" / f"changing-{os.getpid()}"
+    # Guests do not see their host's /tmp, where the tests' folders are, and perhaps the checkout too.
+    changing = Path.home() / f".simclock-test-{os.getpid()}"
     changing.write_text("before\n")
     reader = ["sh", "-c", f"while sleep 1; do cat {changing}; done"]
     scenario = {"duration": "1000h", "guests": {"reader": {"run": reader}, "idle": {"count": 2, "run": "sleep 1000h"}}}

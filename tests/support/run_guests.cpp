@@ -91,6 +91,9 @@ scenario::Scenario make_scenario(const Request& request, const Variation& variat
         .arguments = command,
         .environment = {std::string("PATH=") + kGuestPath, std::string("HOME=") + scenario::kWorkingFolder},
         .start = server || request.servers == 0 ? kStart : kStart + kServerHeadStart};
+    if (command.front().find('/') != std::string::npos) {
+      process.arguments.front() = process.program;
+    }
     process.expect.kind = server ? scenario::Expectation::Kind::kRunning : scenario::Expectation::Kind::kExitStatus;
     result.guests.push_back({.name = "guest" + std::to_string(index),
                              .address = {kFirstAddress + index},

@@ -96,6 +96,11 @@ void complete_process(Process& process, Environment given, const Field& command,
     process.environment.push_back(fmt::format("{}={}", name, value));
   }
   process.program = command.blame([&] { return programs.find(process.arguments.front(), given["PATH"], files); });
+  // Programs find themselves through argv[0], and the path as written does not lead to a copy in the bundle.
+  std::string& name = process.arguments.front();
+  if (name.find('/') != std::string::npos && process.program.starts_with(std::string(kBundleMount) + '/')) {
+    name = process.program;
+  }
 }
 
 std::vector<Process> read_processes(const Field& guest, std::span<const GuestFile> files, Programs& programs) {
