@@ -14,6 +14,7 @@ The design rests on six decisions. The first entry under each explains it, and t
 ## 2. Horizons are pairwise, and cuts follow the long links
 
 - [pairwise-horizons](pairwise-horizons.md): lookahead between shards, skipping idle time, and placing guests.
+- [keeping-32-cores-busy](keeping-32-cores-busy.md): what limits a whole run, what was tried, and the baseline commit.
 - [route-tables](route-tables.md): routes for 80,000 routers and hundreds of failures, and a hop in one cache line.
 
 ## 3. Each guest has its own kernel, called as a function

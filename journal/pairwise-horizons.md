@@ -13,7 +13,7 @@ port runs at its own offset from the worker's clock. In general the offsets are 
 | --- | --- |
 | Cut at links, no offsets | 1 µs in corvid-dc, by arithmetic. Not built. |
 | Solve the constraints: a binary search over Bellman-Ford | Maximises only the least lookahead. corvid-wan needs 1 ms between near sites *and* 3 ms between far ones. Not built. |
-| Closed form from two distances | Chosen. 24.1 µs in corvid-dc; 1.03 ms between sites and 3.01 ms between metros in corvid-wan. |
+| Closed form from two distances | Chosen. 24.1 µs in corvid-dc; 1.03 ms between sites and 3.01 ms (later 5 ms) between metros in corvid-wan. |
 
 For each port let *u* be the least time from any guest to it, and *d* the least time from it to any guest. The offset is
 `a*u - (1-a)*d`. Both distances obey the triangle inequality, so no hop goes back in time as long as *a* never rises along a
