@@ -61,6 +61,12 @@ their own ports run ahead, but not the ports that two workers share. Cuts are no
 Giving the way onto the ring half of each path left 3 ms between metros. That first cut gains nothing beyond the 1 ms between
 neighbouring sites, so it is now capped, and metros have 5 ms.
 
+## Spinning on a crowded machine
+Four hosts 20 µs apart had a slowdown of 35 to 125 at a load average of 110, against 0.6 when calm. We took the cause to be
+workers and relays spinning for peers that had lost their cores, so a spin that fails now halves the next one. The gain is
+unproven: two alternated pairs, on a load with longer cuts, took 1.15 and 1.56 s before and 1.15 and 1.25 s after. The
+20 µs load is still slow on a busy machine.
+
 ## Left to try
 A barrier in place of pairwise clocks for corvid-dc, and a fixed-slice baseline, were not built. In an incast 12% of the
 machine clears fresh pages for buffers, and a quarter idles.
