@@ -1,0 +1,68 @@
+"""Results folders that earlier releases wrote still open whole.
+
+Each folder of `released/` has the results of its scenario in one record format: `full` with `trace: full`, and `recovered`
+with headers only and a host crash. `expected` is what that release printed from them. Never write them again.
+"""
+
+import csv
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+RELEASED = Path(__file__).with_name("released")
+
+
+@pytest.fixture(params=sorted(folder.name for folder in RELEASED.iterdir()))
+def release(request, tmp_path):
+    folder = shutil.copytree(RELEASED / request.param, tmp_path / request.param)
+    for manifest in folder.glob("*/records/manifest.json"):
+        assert f"format-{json.loads(manifest.read_text())['format']}" == request.param
+    return folder
+
+
+@pytest.mark.parametrize("run, checks", [("full", 8), ("recovered", 7)])
+def test_the_audit_passes_with_the_digest_of_the_time(simclock, release, run, checks):
+    said = simclock("verify", release / run).stdout
+    assert sum(line.startswith("ok") for line in said.splitlines()) >= checks
+    assert json.loads((release / run / "summary.json").read_text())["digest"] in said
+
+
+@pytest.mark.parametrize(
+    "run, words, expected",
+    [
+        ("full", "logs", "logs.txt"),
+        ("full", "trace", "trace.csv"),
+        ("full", "trace --format pcap", "trace.pcap"),
+        ("full", "trace --format grants", "trace.grants"),
+        ("full", "trace --format links", "trace.links"),
+        ("recovered", "logs", "logs.txt"),
+        ("recovered", "trace", "trace.csv"),
+        ("recovered", "trace --format pcap", "headers.pcap"),
+    ],
+)
+def test_exports_are_as_they_were(simclock, release, run, words, expected):
+    output = simclock.fresh_path("export")
+    with output.open("wb") as out:
+        assert simclock.spawn([*words.split(), release / run], stdout=out).wait() == 0
+    assert output.read_bytes() == (release / "expected" / expected).read_bytes()
+
+
+def test_the_report_has_the_runs_figures(simclock, release):
+    run = release / "recovered"
+    summary = json.loads((run / "summary.json").read_text())
+    simclock("report", run)
+    page = (run / "report.html").read_text()
+    assert summary["digest"] in page and "6 packets transmitted" in page
+    links = list(csv.DictReader((run / "links.csv").open()))
+    guests = {folder.name for folder in (run / "guests").iterdir()}
+    assert sum(int(link["packets"]) for link in links if link["to"] in guests) == summary["packets"]["delivered"]
+
+
+def test_diff_compares_them_with_each_other_and_with_a_new_run(simclock, release):
+    assert "the same" in simclock("diff", release / "full", release / "recovered").stdout
+    slower = simclock.run(
+        release / "scenario.yaml", status=None, set=["network.links.0.latency=6ms", "guests.worker.run=true"]
+    )
+    assert "in a packet" in simclock("diff", release / "full", slower.dir, status=1).stdout
