@@ -38,7 +38,7 @@ class Relay {
     Bytes message;  // Room for the header and shard states, then the packets so far.
 
     // As last told.
-    Instant promise = kNotStarted;
+    Instant clock = kNotStarted;
     Instant interval = kNotStarted;
     Outlook outlook;
     std::vector<News> news;
