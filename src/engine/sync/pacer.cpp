@@ -26,8 +26,7 @@ Pacer::Pacer(Exchange& exchange, const Layout& layout, ShardId shard, Grid grid,
       party_(exchange.party_of(shard)),
       desk_(exchange.desk(party_)),
       grid_(grid),
-      may_spin_(may_spin),
-      slice_(grid.slice(layout)) {
+      may_spin_(may_spin) {
   // Progress is read from the clock too, even with nobody else to tell.
   Duration least_outbound = 10ms;
   for (ShardId other = 0; other < exchange.shard_count(); ++other) {
@@ -42,33 +41,32 @@ Pacer::Pacer(Exchange& exchange, const Layout& layout, ShardId shard, Grid grid,
       least_to_other_hosts_ = std::min(least_to_other_hosts_, outbound);
     }
   }
-  // Nobody can use a clock in the middle of a slice.
-  stride_ = std::max<Duration>(10ms, slice_);
+  stride_ = std::max(least_outbound / kShowingsInALookahead, 1ns);
 }
 
 Instant Pacer::horizon() {
   calls_seen_ = desk_.calls.load();
   const Instant idle_until = exchange_.idle_until();
-  Instant safe = kNever;
-  slowest_clock_ = kNever + 1ns;
+  Instant horizon = kNever;
   for (const Peer& peer : peers_) {
     const Instant clock = exchange_.board(peer.shard).clock.load(std::memory_order_acquire);
     const Instant promise = std::max(grid_.promise(clock, peer.lookahead), idle_until + peer.lookahead.least());
-    safe = std::min(safe, promise);
-    if (clock < slowest_clock_) {
+    if (promise < horizon) {
+      horizon = promise;
       slowest_ = &peer;
       slowest_clock_ = clock;
     }
   }
-  const Instant reached = slowest_clock_ >= kNever ? kNever : std::min(slowest_clock_, published_);
-  return std::min(safe, slice_end_after(std::max(reached, idle_until), slice_));
+  return horizon;
 }
 
 void Pacer::publish(Instant clock) {
   published_ = clock;
   next_publication_ = clock + stride_;
   exchange_.publish_clock(shard_, clock);
-  call_relay();
+  if (clock >= next_relay_call_) {
+    call_relay();
+  }
 }
 
 void Pacer::call_relay() {
@@ -98,7 +96,11 @@ void Pacer::stopped(const Outlook& outlook) {
 }
 
 void Pacer::wait_for_horizon() {
-  wait(slowest_->shard, slowest_clock_ + 1ns, slowest_clock_ + 1ns);
+  // Waking costs, so it waits for a fair stride. A relay already holds small steps back, and may keep the rest.
+  const bool is_local = exchange_.party_of(slowest_->shard) != exchange_.relay();
+  const Duration stride = is_local ? std::max(slowest_->lookahead.least() / 2, 1ns) : 1ns;
+  const Instant fair = std::min(slowest_clock_ + stride, interval_boundary_from(slowest_clock_ + 1ns));
+  wait(slowest_->shard, slowest_clock_ + 1ns, fair);
 }
 
 bool Pacer::wait_for_all(Instant instant) {

@@ -55,7 +55,6 @@ class Pacer {
   Desk& desk_;
   Grid grid_;
   bool may_spin_;
-  Duration slice_;
   SpinBudget spin_budget_;
   std::vector<Peer> peers_;
   Duration least_inbound_ = kForever;

@@ -20,6 +20,8 @@ struct NewsItem {
 };
 
 constexpr size_t kMostBytesHeldBack = 128 << 10;
+// A message this often is a small load on a host, and whatever is held back is lookahead lost.
+constexpr Duration kStrideThatCostsLittle = 500us;
 // Skipping costs a message to every host, so it must save several rounds.
 constexpr int kRoundsWorthSkipping = 4;
 
@@ -108,7 +110,12 @@ Instant Relay::promise_to(const Peer& peer, Instant idle_until) const {
 }
 
 bool Relay::is_due(const Peer& peer, const Snapshot& now) const {
-  if (std::max(now.clock, now.idle_until) > peer.clock) {
+  // Any stride up to the lookahead keeps the run moving. Near peers set the pace, so they hear more often.
+  const bool is_near = peer.least_lookahead <= 2 * least_lookahead_;
+  const Duration near_stride = std::min(peer.least_lookahead / (now.all_waiting ? 3 : 2),
+                                        std::max(peer.least_lookahead / 10, kStrideThatCostsLittle));
+  const Duration stride = is_near ? near_stride : peer.least_lookahead / 2;
+  if (promise_to(peer, now.idle_until) - peer.promise >= std::max(stride, 1ns)) {
     return true;
   }
   // A checkpoint waits to hear that every shard has reached the start of an interval.
@@ -135,7 +142,7 @@ void Relay::tell(Peer& peer, const Snapshot& now, const Send& send) {
   }
   send(peer.host, peer.message);
   peer.message.resize(preamble_size());
-  peer.clock = std::max(now.clock, now.idle_until);
+  peer.promise = promise_to(peer, now.idle_until);
   peer.interval = interval_start(std::max(now.clock, now.idle_until));
   peer.outlook = now.outlook;
 }

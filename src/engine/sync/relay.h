@@ -38,7 +38,7 @@ class Relay {
     Bytes message;  // Room for the header and shard states, then the packets so far.
 
     // As last told.
-    Instant clock = kNotStarted;
+    Instant promise = kNotStarted;
     Instant interval = kNotStarted;
     Outlook outlook;
     std::vector<News> news;
