@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import re
 import signal
 import statistics
 import subprocess
@@ -153,6 +154,39 @@ def setting(*assignments: str) -> Options:
     return [word for assignment in assignments for word in ("--set", assignment)]
 
 
+def median_get_microseconds(results: Results) -> float:
+    """Each client's median, averaged over the clients."""
+    printed = "".join(path.read_text() for path in results.folder.glob("guests/client*/stdout"))
+    return statistics.mean(float(median) for median in re.findall(r"^get .*p50_us=(\S+)", printed, re.MULTILINE))
+
+
+def compare_windows(scenario: str, options: Options) -> Figures:
+    """What each window buys, and what it adds to a round trip that a guest measures."""
+    seconds = 3
+    options = [*setting(f"vars.seconds={seconds}"), *hosts(options, ONE_MACHINE)]
+    figures: Figures = {}
+    round_trips = {}
+    for window in ("0", "100us", "1ms", "10ms"):
+        with experiment(scenario, [*options, "--window", window]) as results:
+            summary = results.summary
+            round_trips[window] = median_get_microseconds(results)
+            figures |= {
+                f"{window}: loaded slowdown": results.rate("wall_seconds", LOADED_FROM, LOADED_FROM + seconds),
+                f"{window}: messages a simulated second": summary["messages_between_hosts"]
+                / summary["virtual_seconds"],
+                f"{window}: added to the median GET, us": round_trips[window] - round_trips["0"],
+            }
+    return figures | {"median GET with no window, us": round_trips["0"]}
+
+
+def wan_windows(options: Options) -> Figures:
+    return compare_windows("corvid/wan.yaml", options)
+
+
+def dc_windows(options: Options) -> Figures:
+    return compare_windows("corvid/dc.yaml", options)
+
+
 def ten_cells(options: Options) -> Figures:
     """All 12,000 guests and 80,000 routers, with few enough connections for one machine."""
     light = setting("vars.groups=10", "vars.keys=6000", "vars.rate=20", "vars.seconds=1")
@@ -201,7 +235,7 @@ def hour(options: Options) -> Figures:
 
 
 TARGETS = (hello, wan, dc, incast, trace_cost, checkpoint_cost, crash, straggler)
-BREADTH = (ten_cells, irregular, link_failures, idle, hour)
+BREADTH = (wan_windows, dc_windows, ten_cells, irregular, link_failures, idle, hour)
 BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     benchmark.__name__: benchmark for benchmark in (*TARGETS, *BREADTH)
 }
