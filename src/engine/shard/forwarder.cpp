@@ -34,7 +34,7 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const Layout& layout, S
 
 Forwarder::~Forwarder() {
   for (const auto& queue : queues_) {
-    for (const Event& event : queue) {
+    for (const Event& event : queue.events()) {
       network::FreeTransit{}(event.packet);
     }
   }
@@ -86,35 +86,19 @@ void Forwarder::set_off() {
   launched_.clear();
 }
 
-bool Forwarder::later(const Event& a, const Event& b) {
-  return a.due != b.due ? a.due > b.due : a.packet->tie_order() > b.packet->tie_order();
-}
-
-void Forwarder::push(Stage stage, const Event& event) {
-  auto& queue = queues_[static_cast<size_t>(stage)];
-  queue.push_back(event);
-  std::push_heap(queue.begin(), queue.end(), [](const Event& a, const Event& b) { return later(a, b); });
-}
-
-Forwarder::Event Forwarder::pop(Stage stage) {
-  auto& queue = queues_[static_cast<size_t>(stage)];
-  std::pop_heap(queue.begin(), queue.end(), [](const Event& a, const Event& b) { return later(a, b); });
-  const Event event = queue.back();
-  queue.pop_back();
-  return event;
-}
-
 Instant Forwarder::enqueue(OwnedTransit packet) {
   const PortPlace& place = layout_.ports[packet->port];
   const uint32_t local = signposts_.index_of(packet->port);
   const Instant due = packet->at - place.offset;
-  push(place.stage, {due, packet.release(), local});
+  const network::PortId came_from = packet->came_from;
+  queue_of(place.stage).push({due, packet.release(), local, came_from});
   return due;
 }
 
 void Forwarder::wait_at(uint32_t local, OwnedTransit packet) {
   const Instant due = packet->at - ports_[local].offset;
-  push(ports_[local].signpost.stage, {due, packet.release(), local});
+  const network::PortId came_from = packet->came_from;
+  queue_of(ports_[local].signpost.stage).push({due, packet.release(), local, came_from});
 }
 
 void Forwarder::run_due(Stage stage, Instant until) {
@@ -123,14 +107,14 @@ void Forwarder::run_due(Stage stage, Instant until) {
     if (stage != Stage::kOutbound && next_in(stage) > fetched_until_[static_cast<size_t>(stage)]) {
       fetch_next_ways(stage);
     }
-    const Event event = pop(stage);
+    const Event event = queue_of(stage).pop();
     travel(event, std::min(until, next_in(stage)));
   }
 }
 
 // A round has only a packet or two, so this looks past its end. The top of a heap holds nearly all its earliest events.
 void Forwarder::fetch_next_ways(Stage stage) {
-  const auto& queue = queues_[static_cast<size_t>(stage)];
+  const auto queue = queue_of(stage).events();
   std::array<Event, 3 * kBatch> top;
   const auto end = std::copy_n(queue.begin(), std::min(top.size(), queue.size()), top.begin());
   const auto last = std::min(top.begin() + kBatch, end) - 1;
@@ -168,10 +152,13 @@ void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {
 }
 
 // Retiming leaves the hops of one stage only their serialisation apart, so a packet usually crosses them all before any
-// other is due, and never meets the heap.
+// other is due, and never meets the heap. Nor need it wait at a port with one feeder, since a link never reorders.
 void Forwarder::travel(const Event& event, Instant until) {
   OwnedTransit packet(event.packet);
   const Stage stage = ports_[event.local].signpost.stage;
+  const auto must_wait = [&](const LocalPort& port) {
+    return port.signpost.stage != stage || (!port.signpost.has_one_feeder && packet->at - port.offset >= until);
+  };
   for (std::optional<uint32_t> local = event.local; local;) {
     cross(*local, *packet);
     if (ports_[*local].signpost.is_downlink) {
@@ -179,7 +166,7 @@ void Forwarder::travel(const Event& event, Instant until) {
       return;
     }
     local = turn(*local, *packet);
-    if (local && (ports_[*local].signpost.stage != stage || packet->at - ports_[*local].offset >= until)) {
+    if (local && must_wait(ports_[*local])) {
       wait_at(*local, std::move(packet));
       return;
     }
@@ -270,7 +257,7 @@ ForwarderState Forwarder::save(Instant at) {
     }
   }
   for (const auto& queue : queues_) {
-    for (const Event& event : queue) {
+    for (const Event& event : queue.events()) {
       if (!event.packet->overtook_checkpoint) {
         state.packets += as_text(event.packet->with_bytes());
       }
@@ -299,7 +286,8 @@ Instant Forwarder::restore(const ForwarderState& state) {
   for (ByteView rest = as_view(state.packets); !rest.empty(); rest = rest.subspan(network::first_transit_size(rest))) {
     const auto header = load<Transit>(rest.data());
     first_due = std::min(first_due, header.at - layout_.ports[header.port].offset);
-    if (signposts_.index_of(header.port) != Signposts::kElsewhere) {
+    if (const uint32_t local = signposts_.index_of(header.port); local != Signposts::kElsewhere) {
+      ports_[local].signpost.has_one_feeder = false;  // The checkpoint is a second.
       enqueue(network::copy_first_transit(rest));
     }
   }

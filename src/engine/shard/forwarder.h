@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
+#include "engine/shard/event_queue.h"
 #include "engine/shard/signposts.h"
 #include "network/partitions.h"
 #include "network/port.h"
@@ -82,19 +83,10 @@ class Forwarder {
     uint32_t drops = 0;
     uint32_t peak_queue_bytes = 0;
   };
-  struct Event {
-    Instant due;
-    network::Transit* packet;
-    uint32_t local;
-  };
+  using Event = PortEvent;
 
-  [[nodiscard]] Instant next_in(Stage stage) const {
-    const auto& queue = queues_[static_cast<size_t>(stage)];
-    return queue.empty() ? kNever : queue.front().due;
-  }
-  static bool later(const Event& a, const Event& b);
-  void push(Stage stage, const Event& event);
-  Event pop(Stage stage);
+  [[nodiscard]] Instant next_in(Stage stage) const { return queues_[static_cast<size_t>(stage)].next_due(); }
+  EventQueue& queue_of(Stage stage) { return queues_[static_cast<size_t>(stage)]; }
 
   void choose_routes(network::Transit& packet, GuestId destination) const;
   void set_off();
@@ -121,7 +113,7 @@ class Forwarder {
   std::vector<Trouble> troubles_;
   std::vector<network::PortId> touched_;      // Since the last sampling, so that idle ports cost it nothing.
   std::vector<Event> launched_;               // At their uplinks.
-  std::array<std::vector<Event>, 3> queues_;  // A heap for each stage.
+  std::array<EventQueue, 3> queues_;  // By stage.
   std::array<Instant, 3> fetched_until_{};
 };
 

@@ -39,6 +39,7 @@ class Signposts::Compiler {
  public:
   Compiler(const scenario::Scenario& scenario, const Layout& layout, Signposts& out)
       : numbering_(scenario),
+        router_count_(scenario.network.routers.size()),
         layout_(layout),
         out_(out),
         versions_(out.versions_),
@@ -48,6 +49,7 @@ class Signposts::Compiler {
 
   void compile(ShardId shard) {
     number_ports(shard);
+    const std::vector<uint32_t> inputs = count_inputs();
     std::unordered_map<RouterId, Signpost> by_router;
     for (const PortId id : ids_) {
       Signpost signpost{.is_downlink = true};
@@ -56,6 +58,8 @@ class Signposts::Compiler {
         signpost = is_new ? found->second = compile_router(found->first) : found->second;
       }
       signpost.stage = layout_.ports[id].stage;
+      // No route goes back over the link that it came by.
+      signpost.has_one_feeder = !numbering_.is_access(id) && inputs[owner_of(id)] - (is_used(id ^ 1) ? 1 : 0) == 1;
       out_.ports_.emplace_back(id, signpost);
     }
   }
@@ -63,6 +67,19 @@ class Signposts::Compiler {
  private:
   // An uplink counts as its router's, next to the downlink.
   [[nodiscard]] RouterId owner_of(PortId port) const { return numbering_.far_router(port ^ 1); }
+
+  [[nodiscard]] bool is_used(PortId port) const { return layout_.ports[port].shard != kNoShard; }
+
+  // By router: the ports of any shard that lead to it.
+  [[nodiscard]] std::vector<uint32_t> count_inputs() const {
+    std::vector<uint32_t> inputs(router_count_);
+    for (PortId id = 0; id < layout_.ports.size(); ++id) {
+      if (is_used(id) && !numbering_.is_downlink(id)) {
+        ++inputs[numbering_.far_router(id)];
+      }
+    }
+    return inputs;
+  }
 
   // A router's equal ports mostly share a stage, and so come to stand in a row.
   void number_ports(ShardId shard) {
@@ -119,6 +136,7 @@ class Signposts::Compiler {
   }
 
   network::PortNumbering numbering_;
+  size_t router_count_;
   const Layout& layout_;
   Signposts& out_;
   Rows<Version> versions_;

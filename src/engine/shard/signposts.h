@@ -31,9 +31,10 @@ class Signposts {
     scenario::RouterId router = 0;
     uint32_t first_port = 0;
     uint32_t first_exit = 0;
-    uint32_t first_version : 29 = 0;
+    uint32_t first_version : 28 = 0;
     Stage stage : 2 = Stage::kShared;  // The port's own.
     bool is_downlink : 1 = false;      // If so, there is no router.
+    bool has_one_feeder : 1 = false;   // All of its own packets come over one link. Never said of a downlink.
   };
 
   static constexpr uint32_t kElsewhere = ~uint32_t{0};
