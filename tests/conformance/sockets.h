@@ -70,7 +70,10 @@ static inline int new_connected(int type, in_addr_t host, int port) {
 struct Message {
   struct msghdr header;
   struct iovec part;
-  struct sockaddr_in from;
+  union {
+    struct sockaddr_in from;
+    struct sockaddr_in6 from6;
+  };
   char data[2048];
   _Alignas(struct cmsghdr) char controls[256];
 };
@@ -78,7 +81,7 @@ struct Message {
 static inline ssize_t receive_message(int fd, struct Message* message, int flags) {
   message->part = (struct iovec){message->data, sizeof message->data};
   message->header = (struct msghdr){
-      &message->from, sizeof message->from, &message->part, 1, message->controls, sizeof message->controls, 0};
+      &message->from, sizeof message->from6, &message->part, 1, message->controls, sizeof message->controls, 0};
   return recvmsg(fd, &message->header, flags);
 }
 

@@ -3,7 +3,7 @@
 
 #include <sys/stat.h>
 
-#include "sockets.h"
+#include "ipv6.h"
 
 static void check_listed(const char* path, int fd, unsigned state) {
   struct stat status;
@@ -16,7 +16,7 @@ static void check_listed(const char* path, int fd, unsigned state) {
   unsigned long inode = 0;
   while (inode != status.st_ino) {
     CHECK(fgets(line, sizeof line, file) != NULL);
-    sscanf(line, "%*d: %*x:%x %*s %x %*s %*s %*s %*d %*d %lu", &port, &found_state, &inode);
+    sscanf(line, "%*d: %*[0-9A-F]:%x %*s %x %*s %*s %*s %*d %*d %lu", &port, &found_state, &inode);
   }
   CHECK_EQ(port, port_of(fd));
   CHECK_EQ(found_state, state);
@@ -28,4 +28,8 @@ int main(void) {
   check_listed("/proc/net/tcp", listener, TCP_LISTEN);
   check_listed("/proc/net/tcp", new_connected(SOCK_STREAM, INADDR_LOOPBACK, port_of(listener)), TCP_ESTABLISHED);
   check_listed("/proc/net/udp", new_bound(SOCK_DGRAM, INADDR_LOOPBACK), TCP_CLOSE);
+  const int listener6 = new_bound6(SOCK_STREAM, "::");
+  CHECK_EQ(listen(listener6, 1), 0);
+  check_listed("/proc/net/tcp6", listener6, TCP_LISTEN);
+  check_listed("/proc/net/udp6", new_bound6(SOCK_DGRAM, "::1"), TCP_CLOSE);
 }

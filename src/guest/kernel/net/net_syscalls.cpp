@@ -19,12 +19,16 @@ constexpr int kMaxOptionBytes = 4096;
 
 using NewSocket = Result<std::shared_ptr<Socket>>;
 
-NewSocket make_inet_socket(Kernel& kernel, int type, int protocol) {
+NewSocket make_inet_socket(Kernel& kernel, int family, int type, int protocol) {
   if (type == SOCK_STREAM && (protocol == 0 || protocol == IPPROTO_TCP)) {
-    return std::make_shared<TcpSocket>(kernel);
+    return std::make_shared<TcpSocket>(kernel, family);
   }
   if (type == SOCK_DGRAM && (protocol == 0 || protocol == IPPROTO_UDP)) {
-    return std::make_shared<UdpSocket>(kernel);
+    return std::make_shared<UdpSocket>(kernel, family);
+  }
+  // ping and its like carry on with IPv4 after this error.
+  if (family == AF_INET6 && (type == SOCK_RAW || protocol == IPPROTO_ICMPV6 || protocol == IPPROTO_ICMP)) {
+    return Errno{EAFNOSUPPORT};
   }
   if (type == SOCK_DGRAM && protocol == IPPROTO_ICMP) {
     return std::make_shared<PingSocket>(kernel);
@@ -62,7 +66,6 @@ NewSocket make_netlink_socket(Kernel& kernel, int type, int protocol) {
   return std::make_shared<NetlinkSocket>(kernel, type, protocol);
 }
 
-// IPv6 is refused as on a Linux built without it, which programs know how to live with.
 NewSocket make_socket(Kernel& kernel, int family, int type_and_flags, int protocol) {
   const int type = type_and_flags & ~kCreationFlags;
   if (type < 0 || type > SOCK_PACKET) {
@@ -70,7 +73,8 @@ NewSocket make_socket(Kernel& kernel, int family, int type_and_flags, int protoc
   }
   switch (family) {
     case AF_INET:
-      return make_inet_socket(kernel, type, protocol);
+    case AF_INET6:
+      return make_inet_socket(kernel, family, type, protocol);
     case AF_UNIX:
       return TRY(make_unix_socket(kernel, type, protocol));
     case AF_NETLINK:

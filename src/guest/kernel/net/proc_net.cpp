@@ -15,16 +15,26 @@
 namespace simclock::kernel {
 namespace {
 
-std::string socket_table(const Subject& about, int protocol) {
-  std::string text =
-      "  sl  local_address rem_address   st tx_queue rx_queue tr tm->when retrnsmt   uid  timeout inode\n";
+std::string address_text(sa_family_t family, InetAddress address) {
+  const auto words = address_words(family, address.host);
+  return family == AF_INET6 ? format("%08X%08X%08X%08X:%04X", words[0], words[1], words[2], words[3], address.port)
+                            : format("%08X:%04X", words[0], address.port);
+}
+
+std::string socket_table(const Subject& about, sa_family_t family, int protocol) {
+  std::string text = family == AF_INET6
+                         ? "  sl  local_address                         remote_address                        "
+                         : "  sl  local_address rem_address   ";
+  text += "st tx_queue rx_queue tr tm->when retrnsmt   uid  timeout inode\n";
   int line = 0;
   for (const SocketSummary& socket : list_sockets(about.kernel.network(), protocol)) {
-    const auto [local, remote] = socket.flow;
-    text += format("%4d: %08X:%04X %08X:%04X %02X %08X:%08X 00:00000000 00000000 %5u        0 %u 1 0 0\n", line++,
-                   htonl(local.host.value), local.port, htonl(remote.host.value), remote.port, socket.state,
-                   socket.state == TCP_LISTEN ? 0 : socket.unsent, socket.unread, about.process.credentials.uid,
-                   socket.inode);
+    if (socket.family != family) {
+      continue;
+    }
+    text += format("%4d: %s %s %02X %08X:%08X 00:00000000 00000000 %5u        0 %u 1 0 0\n", line++,
+                   address_text(family, socket.flow.local).c_str(), address_text(family, socket.flow.remote).c_str(),
+                   socket.state, socket.state == TCP_LISTEN ? 0 : socket.unsent, socket.unread,
+                   about.process.credentials.uid, socket.inode);
   }
   return text;
 }
@@ -66,8 +76,9 @@ std::string proc_net_snmp(const Subject& about) {
          format("Tcp: CurrEstab RetransSegs\nTcp: %td %" PRIu64 "\n", established, network.tcp_retransmits());
 }
 
-std::string proc_net_tcp(const Subject& about) { return socket_table(about, IPPROTO_TCP); }
-
-std::string proc_net_udp(const Subject& about) { return socket_table(about, IPPROTO_UDP); }
+std::string proc_net_tcp(const Subject& about) { return socket_table(about, AF_INET, IPPROTO_TCP); }
+std::string proc_net_tcp6(const Subject& about) { return socket_table(about, AF_INET6, IPPROTO_TCP); }
+std::string proc_net_udp(const Subject& about) { return socket_table(about, AF_INET, IPPROTO_UDP); }
+std::string proc_net_udp6(const Subject& about) { return socket_table(about, AF_INET6, IPPROTO_UDP); }
 
 }  // namespace simclock::kernel

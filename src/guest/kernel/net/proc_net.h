@@ -12,6 +12,8 @@ std::string proc_net_dev(const Subject& about);
 std::string proc_net_route(const Subject& about);
 std::string proc_net_snmp(const Subject& about);
 std::string proc_net_tcp(const Subject& about);
+std::string proc_net_tcp6(const Subject& about);
 std::string proc_net_udp(const Subject& about);
+std::string proc_net_udp6(const Subject& about);
 
 }  // namespace simclock::kernel

@@ -8,16 +8,26 @@
 namespace simclock::kernel {
 namespace {
 
+// A connection that no socket holds goes by its address.
+sa_family_t family_of(const TcpEndpoint& endpoint) {
+  if (endpoint.socket != nullptr) {
+    return endpoint.socket->kind().family;
+  }
+  return endpoint.flow().local.host == kIpv6Loopback ? AF_INET6 : AF_INET;
+}
+
 std::vector<SocketSummary> list_tcp(const TcpProtocol& tcp) {
   std::vector<SocketSummary> list;
   for (const InetSocket* bound : tcp.sockets()) {
     if (const auto& socket = static_cast<const TcpSocket&>(*bound); socket.is_listening()) {
-      list.push_back({socket.flow(), TCP_LISTEN, socket.queued(), socket.backlog(), socket.inode()});
+      list.push_back(
+          {socket.kind().family, socket.flow(), TCP_LISTEN, socket.queued(), socket.backlog(), socket.inode()});
     }
   }
   for (const auto& [flow, endpoint] : tcp.endpoints()) {
     const tcp::Connection& connection = endpoint->connection();
-    list.push_back({.flow = flow,
+    list.push_back({.family = family_of(*endpoint),
+                    .flow = flow,
                     .state = static_cast<uint8_t>(connection.state()),
                     .unread = static_cast<uint32_t>(connection.unread_bytes()),
                     .unsent = static_cast<uint32_t>(connection.unacknowledged_bytes()),
@@ -32,12 +42,16 @@ std::vector<SocketSummary> list_udp(const PortTable& ports) {
   for (const InetSocket* socket : ports.sockets()) {
     const uint8_t state = socket->flow().remote.port != 0 ? TCP_ESTABLISHED : TCP_CLOSE;
     const uint32_t unread = static_cast<const UdpSocket*>(socket)->buffered_cost();
-    list.push_back({socket->flow(), state, unread, 0, socket->inode()});
+    list.push_back({socket->kind().family, socket->flow(), state, unread, 0, socket->inode()});
   }
   return list;
 }
 
 }  // namespace
+
+std::array<uint32_t, 4> address_words(sa_family_t family, Ipv4Address host) {
+  return family == AF_INET6 ? std::to_array(to_ipv6(host).s6_addr32) : std::array<uint32_t, 4>{htonl(host.value)};
+}
 
 std::vector<SocketSummary> list_sockets(NetworkStack& network, int protocol) {
   switch (protocol) {

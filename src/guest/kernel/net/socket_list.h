@@ -2,6 +2,7 @@
 
 // A guest's sockets, as /proc/net and NETLINK_SOCK_DIAG show them.
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -16,6 +17,7 @@ namespace simclock::kernel {
 class NetworkStack;
 
 struct SocketSummary {
+  sa_family_t family = AF_INET;
   Flow flow;
   uint8_t state = 0;    // TCP_ESTABLISHED and the rest, for UDP too.
   uint32_t unread = 0;  // For a listener, the connections that wait.
@@ -23,6 +25,9 @@ struct SocketSummary {
   uint32_t inode = 0;   // Zero if no socket holds the connection.
   const tcp::Connection* connection = nullptr;
 };
+
+// An address as both kinds of listing give it: one word for AF_INET and four for AF_INET6, in network order.
+std::array<uint32_t, 4> address_words(sa_family_t family, Ipv4Address host);
 
 // Empty for any protocol but IPPROTO_TCP and IPPROTO_UDP.
 std::vector<SocketSummary> list_sockets(NetworkStack& network, int protocol);

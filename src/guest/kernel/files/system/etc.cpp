@@ -14,7 +14,8 @@ namespace {
 std::string hostname(Kernel& kernel) { return kernel.spec().name + "\n"; }
 
 std::string hosts(Kernel& kernel) {
-  return "127.0.0.1\tlocalhost\n" + kernel.spec().address.text() + "\t" + hostname(kernel);
+  return "127.0.0.1\tlocalhost\n::1\tip6-localhost ip6-loopback\n" + kernel.spec().address.text() + "\t" +
+         hostname(kernel);
 }
 
 std::string machine_id(Kernel& kernel) {

@@ -1,30 +1,11 @@
 #include "guest/kernel/net/inet/datagram_socket.h"
 
-#include <netinet/ip_icmp.h>
-
+#include "guest/kernel/net/inet/datagram_controls.h"
+#include "guest/kernel/net/inet/udp.h"
 #include "guest/kernel/net/ip/ip_layer.h"
+#include "guest/kernel/net/network_stack.h"
 
 namespace simclock::kernel {
-
-Errno IcmpError::meaning() const {
-  if (type != ICMP_DEST_UNREACH) {
-    return {type == ICMP_PARAMETERPROB ? EPROTO : EHOSTUNREACH};
-  }
-  switch (code) {
-    case ICMP_NET_UNREACH:
-      return {ENETUNREACH};
-    case ICMP_PROT_UNREACH:
-      return {ENOPROTOOPT};
-    case ICMP_PORT_UNREACH:
-      return {ECONNREFUSED};
-    case ICMP_FRAG_NEEDED:
-      return {EMSGSIZE};
-    default:
-      return {EHOSTUNREACH};
-  }
-}
-
-bool IcmpError::is_hard() const { return type == ICMP_DEST_UNREACH && code > ICMP_HOST_UNREACH; }
 
 bool DatagramSocket::enqueue(std::list<Received>& queue, Received received) {
   const size_t cost = buffer_cost(received.payload.size());
@@ -45,17 +26,14 @@ void DatagramSocket::deliver(const IpHeader& header, uint16_t source_port, ByteV
 }
 
 void DatagramSocket::report(const IcmpError& error, uint16_t destination_port, ByteView payload) {
-  if (options_.has(option::kReceiveErrors)) {
-    const sock_extended_err details{.ee_errno = static_cast<uint32_t>(error.meaning().code),
-                                    .ee_origin = SO_EE_ORIGIN_ICMP,
-                                    .ee_type = error.type,
-                                    .ee_code = error.code};
-    const InetAddress destination{error.quoted.header.destination, destination_port};
-    enqueue(errors_, {error.header, destination, kernel_.realtime(), 0, {payload.begin(), payload.end()}, details});
-  } else if (flow_.remote.host == kAnyAddress || !error.is_hard()) {
+  const InetAddress destination{error.quoted.header.destination, destination_port};
+  if (options_.has(destination.host == kIpv6Loopback ? option::kReceiveErrors6 : option::kReceiveErrors)) {
+    enqueue(errors_,
+            {error.header, destination, kernel_.realtime(), 0, {payload.begin(), payload.end()}, error.problem});
+  } else if (flow_.remote.host == kAnyAddress || !error.problem.is_hard()) {
     return;
   }
-  error_ = error.meaning().code;
+  error_ = error.problem.meaning().code;
   waiters.notify(EPOLLERR);
 }
 
@@ -72,7 +50,7 @@ Result<size_t> DatagramSocket::receive(UserBuffer& buffer, Incoming& message) {
   const Received& received = queue.front();
   const Result<size_t> result = copy_message(received.payload, buffer, message);
   if (message.source != nullptr) {
-    *message.source = received.peer.to_socket_address();
+    *message.source = name(received.peer);
   }
   if (message.controls != nullptr) {
     add_controls(received, *message.controls);
@@ -83,44 +61,30 @@ Result<size_t> DatagramSocket::receive(UserBuffer& buffer, Incoming& message) {
   }
   if (wants_error) {
     message.result_flags |= MSG_ERRQUEUE;
-    error_ = errors_.empty() ? 0 : errors_.front().error->ee_errno;
+    error_ = errors_.empty() ? 0 : errors_.front().problem->meaning().code;
   }
   return result;
 }
 
 void DatagramSocket::add_controls(const Received& received, ControlWriter& controls) const {
-  const IpHeader& header = received.header;
   add_timestamp(received.realtime, controls);
   if (options_.has(option::kCountDrops) && received.drops_before > 0) {
     controls.add(SOL_SOCKET, SO_RXQ_OVFL, bytes_of(received.drops_before));
   }
-  if (options_.has(option::kPacketInfo)) {
-    const in_addr own{htonl(header.destination.value)};
-    const int index = is_loopback(header.destination) ? kLoopbackIndex : kEthernetIndex;
-    controls.add(SOL_IP, IP_PKTINFO, bytes_of(in_pktinfo{index, own, own}));
-  }
-  if (options_.has(option::kReceiveTtl)) {
-    controls.add(SOL_IP, IP_TTL, bytes_of(int{header.ttl}));
-  }
-  if (options_.has(option::kReceiveTos)) {
-    controls.add(SOL_IP, IP_TOS, bytes_of(header.tos));
-  }
-  if (options_.has(option::kReceiveDestination)) {
-    controls.add(SOL_IP, IP_ORIGDSTADDR, InetAddress{header.destination, flow_.local.port}.to_socket_address().bytes());
-  }
-  if (received.error) {
-    Bytes details = option_bytes(*received.error);
-    append(details, InetAddress{header.source}.to_socket_address().bytes());
-    controls.add(SOL_IP, IP_RECVERR, details);
+  add_packet_controls(*this, received.header, controls);
+  if (received.problem) {
+    add_error_control(*this, received.header, *received.problem, controls);
   }
 }
 
-Result<Flow> DatagramSocket::flow_to(InetAddress destination, Ipv4Address source) const {
-  destination = resolve(destination);
-  if (ip().is_broadcast(destination.host) && !options_.has(option::kBroadcast)) {
-    return Errno{EACCES};
-  }
-  return Flow{{TRY(ip().source_for(destination.host, source)), flow_.local.port}, destination};
+// An AF_INET6 socket also takes a plain IPv4 address here.
+Result<GivenAddress> DatagramSocket::destination_in(const SocketAddress& address) const {
+  return GivenAddress::from(address, address.has_family(AF_INET) ? AF_INET : kind().family);
+}
+
+Result<Flow> DatagramSocket::allowed_flow_to(const GivenAddress& destination, Ipv4Address source) const {
+  const Flow flow = TRY(flow_to(destination, source));
+  return ip().is_broadcast(flow.remote.host) && !options_.has(option::kBroadcast) ? Errno{EACCES} : Result<Flow>(flow);
 }
 
 // Any address will do, as with a default route: programs connect to a public one just to learn their own.
@@ -133,11 +97,11 @@ Status DatagramSocket::connect(Thread&, const SocketAddress& address) {
     }
     return {};
   }
-  const InetAddress destination = TRY(InetAddress::from(address));
+  const GivenAddress destination = TRY(destination_in(address));
   if (!holds_port()) {
     TRY(take_port(flow_.local));
   }
-  flow_ = TRY(flow_to(destination, flow_.local.host));
+  flow_ = TRY(allowed_flow_to(destination, flow_.local.host));
   return {};
 }
 
@@ -145,21 +109,31 @@ Result<DatagramSocket::Draft> DatagramSocket::begin_draft(const Outgoing& messag
   if (message.destination == nullptr && flow_.remote.host == kAnyAddress) {
     return Errno{EDESTADDRREQ};
   }
-  const InetAddress destination = message.destination ? TRY(InetAddress::from(*message.destination)) : flow_.remote;
+  const GivenAddress destination = message.destination != nullptr
+                                       ? TRY(destination_in(*message.destination))
+                                       : GivenAddress{flow_.remote, version_of(flow_.remote.host)};
   const SendControls none;
   const SendControls& controls = message.controls != nullptr ? *message.controls : none;
   if (controls.source && !ip().is_local(*controls.source)) {
     return Errno{ENETUNREACH};
   }
-  const Flow flow = TRY(flow_to(destination, controls.source.value_or(flow_.local.host)));
-  TRY(ip().check_reachable(flow.remote.host));
+  const Flow flow = TRY(allowed_flow_to(destination, controls.source.value_or(flow_.local.host)));
+  if (!ip().is_group(flow.remote.host)) {
+    TRY(ip().check_reachable(flow.remote.host));
+  }
   return Draft{.flow = flow,
-               .header = {.source = flow.local.host,
-                          .destination = flow.remote.host,
-                          .protocol = kind().protocol,
-                          .tos = controls.tos.value_or(options_[option::kTos]),
-                          .ttl = controls.ttl.value_or(options_[option::kTtl])},
+               .header = header_for(flow, controls),
                .segment_size = controls.segment_size.value_or(options_[option::kUdpSegment])};
+}
+
+IpHeader DatagramSocket::header_for(const Flow& flow, const SendControls& controls) const {
+  const bool is_ipv6 = flow.remote.host == kIpv6Loopback;
+  const Option& ttl = is_multicast(flow.remote.host) ? option::kMulticastTtl : option::kTtl;
+  return {.source = flow.local.host,
+          .destination = flow.remote.host,
+          .protocol = kind().protocol,
+          .tos = controls.tos.value_or(options_[is_ipv6 ? option::kTrafficClass : option::kTos]),
+          .ttl = controls.ttl.value_or(options_[is_ipv6 ? option::kHopLimit : ttl])};
 }
 
 Result<size_t> DatagramSocket::send(Thread&, UserBuffer& buffer, const Outgoing& message) {
@@ -234,8 +208,24 @@ Status DatagramSocket::transmit(Draft draft) {
   }
   draft.header.dont_fragment = fits && discovery != IP_PMTUDISC_DONT;
   TRY(finish_datagram(draft.flow, draft.bytes));
-  ip().send(draft.header, draft.bytes);
+  if (ip().is_group(draft.header.destination)) {
+    send_to_group(draft);
+  } else {
+    ip().send(draft.header, draft.bytes);
+  }
   return {};
+}
+
+// The network carries no such packets, like a cloud's. So they reach this guest alone, which ignores pings to a group.
+void DatagramSocket::send_to_group(const Draft& draft) {
+  if (!is_loopback(draft.header.destination)) {
+    kernel_.warn("multicast and broadcast packets reach no other guest");
+  }
+  const bool comes_back = !is_multicast(draft.header.destination) || options_.has(option::kMulticastLoop);
+  if (comes_back && kind().protocol == IPPROTO_UDP) {
+    kernel_.network().udp().deliver_to_group(draft.header, {draft.flow.remote, draft.flow.local},
+                                             ByteView(draft.bytes).subspan(header_bytes_));
+  }
 }
 
 Status DatagramSocket::set_option(int level, int name, ByteView value) {
@@ -255,7 +245,7 @@ Status DatagramSocket::shutdown(bool receiving, bool sending) {
 }
 
 Result<SocketAddress> DatagramSocket::peer_address() const {
-  return flow_.remote.port != 0 ? Result<SocketAddress>(flow_.remote.to_socket_address()) : Errno{ENOTCONN};
+  return flow_.remote.port != 0 ? Result<SocketAddress>(name(flow_.remote)) : Errno{ENOTCONN};
 }
 
 Events DatagramSocket::poll() {
@@ -270,7 +260,7 @@ Result<size_t> DatagramSocket::unread_bytes() const {
 }
 
 bool DatagramSocket::has_option_level(int level) const {
-  return level == SOL_IP || (level == SOL_UDP && kind().protocol == IPPROTO_UDP) ||
+  return InetSocket::has_option_level(level) || (level == SOL_UDP && kind().protocol == IPPROTO_UDP) ||
          (level == SOL_RAW && kind().type == SOCK_RAW);
 }
 

@@ -1,28 +1,12 @@
 #pragma once
 
-#include <sys/time.h>
-// This one needs struct timespec first.
-#include <linux/errqueue.h>
-
 #include <list>
 #include <optional>
 
+#include "guest/kernel/net/inet/icmp_error.h"
 #include "guest/kernel/net/inet/inet_socket.h"
-#include "guest/kernel/net/ip/ip_header.h"
 
 namespace simclock::kernel {
-
-// An ICMP error about a packet that this guest sent.
-struct IcmpError {
-  IpHeader header;  // Of the ICMP packet itself.
-  uint8_t type = 0;
-  uint8_t code = 0;
-  IpPacket quoted;
-
-  [[nodiscard]] Errno meaning() const;
-  // A soft error may pass, so only a program that asks for errors hears of it.
-  [[nodiscard]] bool is_hard() const;
-};
 
 // What UDP, ping and raw sockets share: all but their headers.
 class DatagramSocket : public InetSocket {
@@ -43,8 +27,8 @@ class DatagramSocket : public InetSocket {
   Events poll() override;
 
  protected:
-  DatagramSocket(Kernel& kernel, PortTable& ports, uint8_t type, uint8_t protocol, size_t header_bytes)
-      : InetSocket(kernel, ports, type, protocol), header_bytes_(header_bytes) {}
+  DatagramSocket(Kernel& kernel, PortTable& ports, SocketKind kind, size_t header_bytes)
+      : InetSocket(kernel, ports, kind), header_bytes_(header_bytes) {}
 
   // `datagram` is room for the protocol's header, and then what the program sent.
   virtual Status finish_datagram(const Flow& flow, MutableByteView datagram) = 0;
@@ -56,7 +40,7 @@ class DatagramSocket : public InetSocket {
     Duration realtime;
     uint32_t drops_before = 0;
     Bytes payload;
-    std::optional<sock_extended_err> error;
+    std::optional<IcmpProblem> problem;
   };
 
   // A datagram that is being put together, perhaps over several calls.
@@ -73,12 +57,15 @@ class DatagramSocket : public InetSocket {
 
   bool enqueue(std::list<Received>& queue, Received received);
   void add_controls(const Received& received, ControlWriter& controls) const;
-  [[nodiscard]] Result<Flow> flow_to(InetAddress destination, Ipv4Address source) const;
+  [[nodiscard]] Result<GivenAddress> destination_in(const SocketAddress& address) const;
+  [[nodiscard]] Result<Flow> allowed_flow_to(const GivenAddress& destination, Ipv4Address source) const;
+  [[nodiscard]] IpHeader header_for(const Flow& flow, const SendControls& controls) const;
   [[nodiscard]] Result<Draft> begin_draft(const Outgoing& message) const;
   // If there is none, the waiters are told when there is.
   bool finds_room(Ipv4Address destination, size_t size);
   Status transmit(Draft draft);
   Status transmit_segments(const Draft& draft);
+  void send_to_group(const Draft& draft);
 
   size_t header_bytes_;
   std::list<Received> datagrams_;

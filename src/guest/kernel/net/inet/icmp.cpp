@@ -63,12 +63,12 @@ void IcmpProtocol::pass_on_error(const IpPacket& packet) {
   if (!quoted || quoted->payload.size() < kLeastQuotedBytes) {
     return;
   }
-  const IcmpError error{packet.header, packet.payload[0], packet.payload[1], *quoted};
+  const IcmpError error{packet.header, {packet.payload[0], packet.payload[1]}, *quoted};
   const IpHeader& sent = quoted->header;
   if (sent.protocol == IPPROTO_UDP) {
     kernel_.network().udp().report(error);
   } else if (sent.protocol == IPPROTO_TCP) {
-    kernel_.network().tcp().report(*quoted, error.meaning());
+    kernel_.network().tcp().report(*quoted, error.problem.meaning());
   } else if (sent.protocol == IPPROTO_ICMP) {
     const auto echo = load<icmphdr>(quoted->payload.data());
     if (PingSocket* socket = find_pinger(ping_sockets_, echo, sent.source, sent.destination)) {
@@ -94,7 +94,7 @@ void IcmpProtocol::reply(const IpHeader& request, const Bytes& message) {
 }
 
 PingSocket::PingSocket(Kernel& kernel)
-    : DatagramSocket(kernel, kernel.network().icmp().ping_sockets(), SOCK_DGRAM, IPPROTO_ICMP, 0) {}
+    : DatagramSocket(kernel, kernel.network().icmp().ping_sockets(), {AF_INET, SOCK_DGRAM, IPPROTO_ICMP}, 0) {}
 
 Status PingSocket::finish_datagram(const Flow& flow, MutableByteView datagram) {
   if (datagram.size() < sizeof(icmphdr) || datagram[0] != ICMP_ECHO || datagram[1] != 0) {
@@ -107,12 +107,12 @@ Status PingSocket::finish_datagram(const Flow& flow, MutableByteView datagram) {
 }
 
 RawIcmpSocket::RawIcmpSocket(Kernel& kernel)
-    : DatagramSocket(kernel, kernel.network().icmp().raw_sockets(), SOCK_RAW, IPPROTO_ICMP, 0) {
+    : DatagramSocket(kernel, kernel.network().icmp().raw_sockets(), {AF_INET, SOCK_RAW, IPPROTO_ICMP}, 0) {
   std::ignore = take_port({});
 }
 
 Status RawIcmpSocket::bind(Thread&, const SocketAddress& address) {
-  const Ipv4Address host = TRY(InetAddress::from(address)).host;
+  const Ipv4Address host = TRY(GivenAddress::from(address, AF_INET)).host;
   if (host != kAnyAddress && !ip().is_local(host)) {
     return Errno{EADDRNOTAVAIL};
   }

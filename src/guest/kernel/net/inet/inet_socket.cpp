@@ -11,17 +11,21 @@ InetSocket::~InetSocket() { release_port(); }
 IpLayer& InetSocket::ip() const { return kernel_.network().ip(); }
 
 Status InetSocket::bind(Thread&, const SocketAddress& address) {
-  const InetAddress wanted = TRY(InetAddress::from(address));
-  const bool is_own = wanted.host == kAnyAddress || ip().is_local(wanted.host) || ip().is_broadcast(wanted.host) ||
-                      is_multicast(wanted.host);
-  if (!is_own && !options_.has(option::kFreeBind)) {
+  const GivenAddress wanted = TRY(GivenAddress::from(address, kind().family));
+  const bool is_own = wanted.host == kAnyAddress || ip().is_local(wanted.host) || ip().is_group(wanted.host) ||
+                      options_.has(option::kFreeBind) || options_.has(option::kFreeBind6);
+  if (!is_own || wanted.versions == IpVersions::kNone) {
     return Errno{EADDRNOTAVAIL};
   }
-  if (flow_.local.port != 0) {
+  if (flow_.local.port != 0 || !overlap(wanted.versions, versions_)) {
     return Errno{EINVAL};
   }
+  const IpVersions before = std::exchange(versions_, common(wanted.versions, versions_));
   if (wanted.port != 0 || !options_.has(option::kBindNoPort)) {
-    TRY(take_port(wanted));
+    if (const Status taken = take_port(wanted); !taken) {
+      versions_ = before;
+      return taken;
+    }
   }
   flow_.local.host = wanted.host;
   chose_host_ = wanted.host != kAnyAddress;
@@ -60,11 +64,33 @@ void InetSocket::dissolve() {
   }
 }
 
-InetAddress InetSocket::resolve(InetAddress destination) const {
-  if (destination.host == kAnyAddress) {
-    destination.host = ip().is_local(flow_.local.host) ? flow_.local.host : kLoopbackAddress;
+void InetSocket::inherit_from(const InetSocket& listener) {
+  options_ = listener.options_;
+  versions_ = listener.versions_;
+}
+
+SocketAddress InetSocket::local_address() const {
+  if (kind().family == AF_INET || versions() != IpVersions::k4 || flow_.local.host != kAnyAddress) {
+    return name(flow_.local);
   }
-  return destination;
+  sockaddr_in6 mapped_wildcard{AF_INET6, htons(flow_.local.port), 0, to_ipv6(kLoopbackAddress)};
+  mapped_wildcard.sin6_addr.s6_addr32[3] = INADDR_ANY;
+  return SocketAddress(bytes_of(mapped_wildcard));
+}
+
+Result<Flow> InetSocket::flow_to(const GivenAddress& destination, Ipv4Address source) const {
+  const IpVersions usable = common(destination.versions, versions());
+  if (usable == IpVersions::kNone) {
+    return Errno{ENETUNREACH};
+  }
+  if (usable != IpVersions::k4) {
+    return Flow{{kIpv6Loopback, flow_.local.port}, {kIpv6Loopback, destination.port}};
+  }
+  InetAddress remote = destination;
+  if (remote.host == kAnyAddress) {
+    remote.host = ip().is_local(flow_.local.host) ? flow_.local.host : kLoopbackAddress;
+  }
+  return Flow{{TRY(ip().source_for(remote.host, source)), flow_.local.port}, remote};
 }
 
 int InetSocket::match(const Flow& packet) const {
@@ -72,16 +98,29 @@ int InetSocket::match(const Flow& packet) const {
   const bool has_peer = flow_.remote.host != kAnyAddress;
   const bool from_peer = flow_.remote.host == packet.remote.host &&
                          (kind().protocol == IPPROTO_ICMP || flow_.remote.port == packet.remote.port);
-  if ((has_host && flow_.local.host != packet.local.host) || (has_peer && !from_peer)) {
+  const bool to_here =
+      has_host ? flow_.local.host == packet.local.host : overlap(versions_, version_of(packet.local.host));
+  if (!to_here || (has_peer && !from_peer)) {
     return 0;
   }
-  return 1 + int{has_host} + 2 * int{has_peer};
+  return 1 + int{kind().family == AF_INET} + 2 * int{has_host} + 4 * int{has_peer};
+}
+
+bool InetSocket::has_option_level(int level) const {
+  return level == SOL_IP || (level == SOL_IPV6 && kind().family == AF_INET6);
+}
+
+Status InetSocket::set_ipv6_only(bool only) {
+  if (flow_.local.port != 0) {
+    return Errno{EINVAL};
+  }
+  versions_ = only ? IpVersions::k6 : IpVersions::kBoth;
+  return {};
 }
 
 Status InetSocket::set_option(int level, int name, ByteView value) {
-  constexpr int kDefault = -1;
-  if (level == SOL_IP && name == IP_TTL && value.size() >= sizeof(int) && load<int>(value.data()) == kDefault) {
-    return options_.put_checked(option::kTtl, option::kTtl.initial);
+  if (level == SOL_IPV6 && name == IPV6_V6ONLY && has_option_level(level)) {
+    return set_ipv6_only(TRY(option_value<int>(value)) != 0);
   }
   if (level == SOL_IP && name == IP_OPTIONS && value.empty()) {
     return {};
@@ -90,11 +129,17 @@ Status InetSocket::set_option(int level, int name, ByteView value) {
 }
 
 Result<Bytes> InetSocket::get_option(int level, int name) {
-  if (level == SOL_IP && name == IP_MTU) {
+  if (!has_option_level(level)) {
+    return Socket::get_option(level, name);
+  }
+  if ((level == SOL_IP && name == IP_MTU) || (level == SOL_IPV6 && name == IPV6_MTU)) {
     if (flow_.remote.host == kAnyAddress) {
       return Errno{ENOTCONN};
     }
     return option_bytes<int>(ip().mtu_to(flow_.remote.host));
+  }
+  if (level == SOL_IPV6 && name == IPV6_V6ONLY) {
+    return option_bytes<int>(versions_ == IpVersions::k6);
   }
   if (level == SOL_IP && name == IP_OPTIONS) {
     return Bytes{};

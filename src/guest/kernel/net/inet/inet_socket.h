@@ -14,40 +14,51 @@ constexpr bool overlap(Ipv4Address first, Ipv4Address second) {
   return first == second || first == kAnyAddress || second == kAnyAddress;
 }
 
-// The addresses of an AF_INET socket, and binding.
+// The addresses of an AF_INET or AF_INET6 socket, and binding.
 class InetSocket : public Socket {
  public:
   ~InetSocket() override;
 
   Status bind(Thread& thread, const SocketAddress& address) override;
-  [[nodiscard]] SocketAddress local_address() const final { return flow_.local.to_socket_address(); }
+  [[nodiscard]] SocketAddress local_address() const final;
   Status set_option(int level, int name, ByteView value) override;
   Result<Bytes> get_option(int level, int name) override;
 
   // The remote host is kAnyAddress unless it is connected.
   [[nodiscard]] const Flow& flow() const { return flow_; }
+  // Those whose packets it may send and receive.
+  [[nodiscard]] IpVersions versions() const {
+    return flow_.local.host == kAnyAddress ? versions_ : version_of(flow_.local.host);
+  }
+  // An address in the form of this socket's family.
+  [[nodiscard]] SocketAddress name(InetAddress address) const { return address.to_socket_address(kind().family); }
+  [[nodiscard]] IpLayer& ip() const;
   // 0 if it does not want such a packet, and otherwise the higher the more closely it asked for it.
   [[nodiscard]] virtual int match(const Flow& packet) const;
 
  protected:
-  InetSocket(Kernel& kernel, PortTable& ports, uint8_t type, uint8_t protocol)
-      : Socket(kernel, {AF_INET, type, protocol}), ports_(ports) {}
+  InetSocket(Kernel& kernel, PortTable& ports, SocketKind kind)
+      : Socket(kernel, kind), ports_(ports), versions_(kind.family == AF_INET ? IpVersions::k4 : IpVersions::kBoth) {}
 
-  [[nodiscard]] IpLayer& ip() const;
+  [[nodiscard]] bool has_option_level(int level) const override;
   [[nodiscard]] bool holds_port() const { return holds_port_; }
   // Port 0 picks a free one.
   Status take_port(InetAddress address);
   // Forgets the peer, and whatever part of its own address the program did not choose.
   void dissolve();
-  // Where a packet for `destination` really goes: 0.0.0.0 means this guest.
-  [[nodiscard]] InetAddress resolve(InetAddress destination) const;
+  // The ends of a packet for `destination`, where 0.0.0.0 and :: mean this guest. `source` may be kAnyAddress.
+  [[nodiscard]] Result<Flow> flow_to(const GivenAddress& destination, Ipv4Address source) const;
+  // For a socket that a listener has accepted.
+  void inherit_from(const InetSocket& listener);
 
   Flow flow_;
   PortTable& ports_;
 
  private:
   void release_port();
+  Status set_ipv6_only(bool only);
 
+  IpVersions versions_;
   bool holds_port_ = false;
   bool chose_host_ = false;
   bool chose_port_ = false;

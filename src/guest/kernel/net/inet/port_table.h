@@ -32,12 +32,11 @@ class PortTable {
 
   // By port, and then in order of binding.
   [[nodiscard]] auto sockets() const { return sockets_ | boost::adaptors::map_values; }
-
- private:
   [[nodiscard]] auto sockets_on(uint16_t port) const {
     return sockets_.equal_range(port) | boost::adaptors::map_values;
   }
 
+ private:
   std::multimap<uint16_t, InetSocket*> sockets_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <netinet/udp.h>
 
+#include <algorithm>
+
 #include "guest/kernel/net/inet/icmp.h"
 #include "guest/kernel/net/inet/name_server.h"
 #include "guest/kernel/net/ip/ip_layer.h"
@@ -46,6 +48,20 @@ void UdpProtocol::receive(const IpPacket& packet) {
   }
 }
 
+// As on Linux, a socket hears the groups that others have joined too, unless it has turned IP_MULTICAST_ALL off.
+void UdpProtocol::deliver_to_group(const IpHeader& header, const Flow& flow, ByteView payload) {
+  const auto is_member = [&](const InetSocket* socket) {
+    return !is_multicast(flow.local.host) || static_cast<const UdpSocket*>(socket)->has_joined(flow.local.host);
+  };
+  const bool any_member = std::ranges::any_of(ports_.sockets(), is_member);
+  for (InetSocket* socket : ports_.sockets_on(flow.local.port)) {
+    const bool hears = socket->options().has(option::kMulticastAll) ? any_member : is_member(socket);
+    if (hears && socket->match(flow) > 0) {
+      static_cast<UdpSocket*>(socket)->deliver(header, flow.remote.port, payload);
+    }
+  }
+}
+
 void UdpProtocol::answer_name_query(const Flow& flow, ByteView query) {
   if (const std::optional<Bytes> answer = answer_query(guest::world(), query)) {
     Bytes datagram(sizeof(udphdr));
@@ -64,8 +80,13 @@ void UdpProtocol::report(const IcmpError& error) {
   }
 }
 
-UdpSocket::UdpSocket(Kernel& kernel)
-    : DatagramSocket(kernel, kernel.network().udp().ports(), SOCK_DGRAM, IPPROTO_UDP, sizeof(udphdr)) {}
+UdpSocket::UdpSocket(Kernel& kernel, uint8_t family)
+    : DatagramSocket(kernel, kernel.network().udp().ports(), {family, SOCK_DGRAM, IPPROTO_UDP}, sizeof(udphdr)) {}
+
+Status UdpSocket::set_option(int level, int name, ByteView value) {
+  return GroupMemberships::is_own_option(level, name) ? groups_.set_option(level, name, value)
+                                                      : DatagramSocket::set_option(level, name, value);
+}
 
 Status UdpSocket::finish_datagram(const Flow& flow, MutableByteView datagram) {
   if (flow.remote.port == 0) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "guest/kernel/net/inet/datagram_socket.h"
+#include "guest/kernel/net/inet/group_memberships.h"
 #include "guest/kernel/net/inet/port_table.h"
 
 namespace simclock::kernel {
@@ -10,6 +11,8 @@ class UdpProtocol {
   explicit UdpProtocol(Kernel& kernel) : kernel_(kernel) {}
 
   void receive(const IpPacket& packet);
+  // A multicast or broadcast datagram goes to every socket that wants it.
+  void deliver_to_group(const IpHeader& header, const Flow& flow, ByteView payload);
   void report(const IcmpError& error);
   PortTable& ports() { return ports_; }
 
@@ -22,10 +25,15 @@ class UdpProtocol {
 
 class UdpSocket final : public DatagramSocket {
  public:
-  explicit UdpSocket(Kernel& kernel);
+  UdpSocket(Kernel& kernel, uint8_t family);
+
+  Status set_option(int level, int name, ByteView value) override;
+  [[nodiscard]] bool has_joined(Ipv4Address group) const { return groups_.contains(group); }
 
  private:
   Status finish_datagram(const Flow& flow, MutableByteView datagram) override;
+
+  GroupMemberships groups_;
 };
 
 }  // namespace simclock::kernel

@@ -15,7 +15,7 @@ std::array<Interface, 2> interfaces_of(Ipv4Address address) {
             "eth0",
             address,
             kMtu,
-            kWorking | IFF_BROADCAST,
+            kWorking | IFF_BROADCAST | IFF_MULTICAST,
             ARPHRD_ETHER,
             {kLocallyAdministered, 0, octet(0), octet(1), octet(2), octet(3)}}}};
 }

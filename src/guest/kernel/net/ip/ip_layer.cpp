@@ -14,14 +14,15 @@ namespace simclock::kernel {
 IpLayer::IpLayer(Kernel& kernel) : kernel_(kernel), address_(kernel.spec().address), uplink_(kernel.spec().uplink()) {}
 
 bool IpLayer::is_broadcast(Ipv4Address address) const {
-  return address.value == INADDR_BROADCAST || address == broadcast_of(address_);
+  return address.value == INADDR_BROADCAST || address == broadcast_of(address_) ||
+         address == broadcast_of(kLoopbackAddress);
 }
 
 Result<Ipv4Address> IpLayer::source_for(Ipv4Address destination, Ipv4Address bound) const {
   if (!is_local(bound)) {
     return is_loopback(destination) ? kLoopbackAddress : address_;
   }
-  if (is_loopback(bound) && !is_local(destination)) {
+  if (is_loopback(bound) && !is_local(destination) && !is_group(destination)) {
     return Errno{EINVAL};
   }
   return bound;
@@ -30,9 +31,6 @@ Result<Ipv4Address> IpLayer::source_for(Ipv4Address destination, Ipv4Address bou
 Status IpLayer::check_reachable(Ipv4Address destination) const {
   if (is_local(destination) || guest::world().find(destination)) {
     return {};
-  }
-  if (is_multicast(destination) || is_broadcast(destination)) {
-    kernel_.warn("the network carries no multicast or broadcast packets");
   }
   return Errno{network_of(destination) == network_of(address_) ? EHOSTUNREACH : ENETUNREACH};
 }

@@ -32,6 +32,7 @@ class IpLayer {
   [[nodiscard]] Ipv4Address address() const { return address_; }
   [[nodiscard]] bool is_local(Ipv4Address address) const { return address == address_ || is_loopback(address); }
   [[nodiscard]] bool is_broadcast(Ipv4Address address) const;
+  [[nodiscard]] bool is_group(Ipv4Address address) const { return is_multicast(address) || is_broadcast(address); }
   [[nodiscard]] size_t mtu_to(Ipv4Address destination) const {
     return is_local(destination) ? kMaxIpPacketBytes : kMtu;
   }

@@ -48,6 +48,11 @@ void add_address(Reply& reply, const Interface& interface) {
   reply.attribute(IFA_LABEL, interface.name);
 }
 
+void add_ipv6_loopback(Reply& reply) {
+  reply.begin(RTM_NEWADDR, bytes_of(ifaddrmsg{AF_INET6, 128, IFA_F_PERMANENT, RT_SCOPE_HOST, kLoopbackIndex}));
+  reply.attribute(IFA_ADDRESS, bytes_of(in6addr_loopback));
+}
+
 void add_route(Reply& reply, const Interface& interface, Ipv4Address destination, uint8_t prefix_bits) {
   const uint8_t type = interface.is_loopback() ? RTN_LOCAL : RTN_UNICAST;
   reply.begin(RTM_NEWROUTE, bytes_of(rtmsg{.rtm_family = AF_INET,
@@ -77,6 +82,9 @@ void dump(Reply& reply, const IpLayer& ip, uint16_t type, ByteView body) {
       add_route(reply, interface, kAnyAddress, 0);
       add_route(reply, interface, network_of(ip.address()), kPrefixBits);
     }
+  }
+  if (type == RTM_GETADDR && (family == AF_UNSPEC || family == AF_INET6)) {
+    add_ipv6_loopback(reply);
   }
 }
 

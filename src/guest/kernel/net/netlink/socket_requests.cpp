@@ -16,17 +16,18 @@ using netlink::Reply;
 
 void add_socket(Reply& reply, const Process& asker, const SocketSummary& socket, uint8_t extensions) {
   const Flow& flow = socket.flow;
-  reply.begin(SOCK_DIAG_BY_FAMILY, bytes_of(inet_diag_msg{.idiag_family = AF_INET,
-                                                          .idiag_state = socket.state,
-                                                          .id = {.idiag_sport = htons(flow.local.port),
-                                                                 .idiag_dport = htons(flow.remote.port),
-                                                                 .idiag_src = {htonl(flow.local.host.value)},
-                                                                 .idiag_dst = {htonl(flow.remote.host.value)},
-                                                                 .idiag_cookie = {socket.inode}},
-                                                          .idiag_rqueue = socket.unread,
-                                                          .idiag_wqueue = socket.unsent,
-                                                          .idiag_uid = asker.credentials.uid,
-                                                          .idiag_inode = socket.inode}));
+  inet_diag_msg message{.idiag_family = static_cast<uint8_t>(socket.family),
+                        .idiag_state = socket.state,
+                        .id = {.idiag_sport = htons(flow.local.port),
+                               .idiag_dport = htons(flow.remote.port),
+                               .idiag_cookie = {socket.inode}},
+                        .idiag_rqueue = socket.unread,
+                        .idiag_wqueue = socket.unsent,
+                        .idiag_uid = asker.credentials.uid,
+                        .idiag_inode = socket.inode};
+  std::ranges::copy(address_words(socket.family, flow.local.host), message.id.idiag_src);
+  std::ranges::copy(address_words(socket.family, flow.remote.host), message.id.idiag_dst);
+  reply.begin(SOCK_DIAG_BY_FAMILY, bytes_of(message));
   if (socket.connection == nullptr || socket.connection->state() == tcp::State::kTimeWait) {
     return;
   }
@@ -52,10 +53,9 @@ std::list<Bytes> answer_socket_request(const Process& asker, uint32_t port, Byte
     return reply.finish(Errno{EOPNOTSUPP});
   }
   // A protocol whose number needs the attribute, such as MPTCP, is not one of ours.
-  const bool is_ours = wanted.sdiag_family == AF_INET && body.attribute(INET_DIAG_REQ_PROTOCOL).empty();
-  const int protocol = is_ours ? wanted.sdiag_protocol : 0;
+  const int protocol = body.attribute(INET_DIAG_REQ_PROTOCOL).empty() ? wanted.sdiag_protocol : 0;
   for (const SocketSummary& socket : list_sockets(asker.kernel().network(), protocol)) {
-    if ((wanted.idiag_states >> socket.state & 1) != 0) {
+    if (socket.family == wanted.sdiag_family && (wanted.idiag_states >> socket.state & 1) != 0) {
       add_socket(reply, asker, socket, wanted.idiag_ext);
     }
   }

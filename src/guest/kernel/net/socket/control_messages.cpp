@@ -7,6 +7,8 @@
 
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/net/inet/inet_address.h"
+#include "guest/kernel/net/ip/interfaces.h"
 
 namespace simclock::kernel {
 namespace {
@@ -48,13 +50,17 @@ Status take_socket_control(Thread& thread, int type, ByteView data, SendControls
   }
 }
 
+Status take_source(const GivenAddress& source, SendControls& controls) {
+  if (source.host != kAnyAddress) {
+    controls.source = source.host;
+  }
+  return source.versions != IpVersions::kNone ? Status{} : Errno{EINVAL};
+}
+
 Status take_ip_control(int type, ByteView data, SendControls& controls) {
   switch (type) {
     case IP_PKTINFO:
-      if (const in_addr_t source = TRY(exactly<in_pktinfo>(data)).ipi_spec_dst.s_addr; source != INADDR_ANY) {
-        controls.source = Ipv4Address{ntohl(source)};
-      }
-      return {};
+      return take_source(GivenAddress::from(TRY(exactly<in_pktinfo>(data)).ipi_spec_dst), controls);
     case IP_TTL:
       controls.ttl = TRY(exactly<int>(data));
       return {};
@@ -64,6 +70,20 @@ Status take_ip_control(int type, ByteView data, SendControls& controls) {
     default:
       return Errno{EINVAL};
   }
+}
+
+Status take_ipv6_control(int type, ByteView data, SendControls& controls) {
+  if (type == IPV6_PKTINFO) {
+    return take_source(GivenAddress::from(TRY(exactly<in6_pktinfo>(data)).ipi6_addr), controls);
+  }
+  if (type != IPV6_HOPLIMIT && type != IPV6_TCLASS) {
+    return type == IPV6_DONTFRAG ? Status{} : Errno{EINVAL};
+  }
+  // -1 leaves it to the socket.
+  if (const int value = TRY(exactly<int>(data)); value != -1) {
+    (type == IPV6_HOPLIMIT ? controls.ttl : controls.tos) = value;
+  }
+  return {};
 }
 
 }  // namespace
@@ -85,6 +105,8 @@ Result<SendControls> SendControls::read(Thread& thread, UserBytes from, size_t s
       TRY(take_socket_control(thread, header.cmsg_type, data, controls));
     } else if (header.cmsg_level == SOL_IP) {
       TRY(take_ip_control(header.cmsg_type, data, controls));
+    } else if (header.cmsg_level == SOL_IPV6) {
+      TRY(take_ipv6_control(header.cmsg_type, data, controls));
     } else if (header.cmsg_level == SOL_UDP && header.cmsg_type == UDP_SEGMENT) {
       controls.segment_size = TRY(exactly<uint16_t>(data));
     }

@@ -10,6 +10,8 @@ namespace {
 
 using namespace option;
 
+constexpr uint8_t kSendFlowLabels = 33;  // IPV6_FLOWINFO_SEND, which <netinet/in.h> lacks.
+
 constexpr Option number(uint16_t level, uint8_t name, int initial = 0) {
   return {level, name, initial, INT_MIN, INT_MAX};
 }
@@ -17,19 +19,24 @@ constexpr Option number(uint16_t level, uint8_t name, int initial = 0) {
 constexpr std::array kPlainOptions = {
     kReuseAddress, kReusePort, kBroadcast, kKeepAlive, kPassCredentials, kTimestamp, kTimestampNs, kCountDrops,
     kReceiveLowWater, kTos, kTtl, kMtuDiscovery, kPacketInfo, kReceiveTtl, kReceiveTos, kReceiveErrors,
-    kReceiveDestination, kFreeBind, kBindNoPort, kUdpCork, kUdpSegment, kIcmpFilter, kNoDelay, kTcpCork, kMaxSegment,
-    kKeepAliveIdle, kKeepAliveInterval, kKeepAliveProbes, kSynRetries, kFinTimeout, kWindowClamp, kUserTimeout,
-    kUnsentLowWater,
+    kReceiveDestination, kFreeBind, kBindNoPort, kMulticastTtl, kMulticastLoop, kMulticastAll, kTrafficClass, kHopLimit,
+    kPacketInfo6, kReceiveHopLimit, kReceiveClass, kReceiveErrors6, kReceiveDestination6, kFreeBind6, kUdpCork,
+    kUdpSegment, kIcmpFilter, kNoDelay, kTcpCork, kMaxSegment, kKeepAliveIdle, kKeepAliveInterval, kKeepAliveProbes,
+    kSynRetries, kFinTimeout, kWindowClamp, kUserTimeout, kUnsentLowWater,
     // Only remembered.
     Option{SOL_SOCKET, SO_DEBUG}, Option{SOL_SOCKET, SO_DONTROUTE}, Option{SOL_SOCKET, SO_OOBINLINE},
     Option{SOL_SOCKET, SO_NO_CHECK}, Option{SOL_SOCKET, SO_PASSSEC}, number(SOL_SOCKET, SO_PRIORITY),
     number(SOL_SOCKET, SO_MARK), number(SOL_SOCKET, SO_BUSY_POLL), number(SOL_SOCKET, SO_INCOMING_CPU),
     number(SOL_SOCKET, SO_MAX_PACING_RATE, -1), Option{SOL_IP, IP_RECVOPTS}, Option{SOL_IP, IP_RETOPTS},
-    Option{SOL_IP, IP_TRANSPARENT}, Option{SOL_IP, IP_MULTICAST_LOOP, 1}, Option{SOL_IP, IP_MULTICAST_ALL, 1},
-    number(SOL_IP, IP_MULTICAST_TTL, 1), number(SOL_IP, IP_MULTICAST_IF), number(SOL_IP, IP_MINTTL),
-    number(SOL_TCP, TCP_DEFER_ACCEPT), number(SOL_TCP, TCP_FASTOPEN), Option{SOL_TCP, TCP_FASTOPEN_CONNECT},
-    Option{SOL_TCP, TCP_THIN_LINEAR_TIMEOUTS}, Option{SOL_NETLINK, NETLINK_EXT_ACK},
-    Option{SOL_NETLINK, NETLINK_CAP_ACK}, Option{SOL_NETLINK, NETLINK_NO_ENOBUFS},
+    Option{SOL_IP, IP_TRANSPARENT}, number(SOL_IP, IP_MULTICAST_IF), number(SOL_IP, IP_MINTTL),
+    Option{SOL_IPV6, IPV6_MULTICAST_HOPS, 1, 0, 255, true}, Option{SOL_IPV6, IPV6_MULTICAST_LOOP, 1},
+    Option{SOL_IPV6, IPV6_MULTICAST_ALL, 1}, number(SOL_IPV6, IPV6_MULTICAST_IF),
+    Option{SOL_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_WANT, 0, IPV6_PMTUDISC_OMIT}, number(SOL_IPV6, IPV6_MTU),
+    Option{SOL_IPV6, IPV6_DONTFRAG}, Option{SOL_IPV6, IPV6_TRANSPARENT}, Option{SOL_IPV6, kSendFlowLabels},
+    Option{SOL_IPV6, IPV6_AUTOFLOWLABEL, 1}, number(SOL_IPV6, IPV6_ADDR_PREFERENCES),
+    number(SOL_IPV6, IPV6_MINHOPCOUNT), number(SOL_TCP, TCP_DEFER_ACCEPT), number(SOL_TCP, TCP_FASTOPEN),
+    Option{SOL_TCP, TCP_FASTOPEN_CONNECT}, Option{SOL_TCP, TCP_THIN_LINEAR_TIMEOUTS},
+    Option{SOL_NETLINK, NETLINK_EXT_ACK}, Option{SOL_NETLINK, NETLINK_CAP_ACK}, Option{SOL_NETLINK, NETLINK_NO_ENOBUFS},
     Option{SOL_NETLINK, NETLINK_GET_STRICT_CHK}, Option{SOL_NETLINK, NETLINK_PKTINFO},
     number(SOL_NETLINK, NETLINK_ADD_MEMBERSHIP), number(SOL_NETLINK, NETLINK_DROP_MEMBERSHIP)};
 
@@ -59,6 +66,9 @@ void OptionStore::put(const Option& option, int64_t value) {
 }
 
 Status OptionStore::put_checked(const Option& option, int value) {
+  if (option.has_default && value == -1) {
+    value = option.initial;
+  }
   if (!option.is_flag() && (value < option.least || value > option.most)) {
     return Errno{EINVAL};
   }

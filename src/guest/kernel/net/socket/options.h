@@ -23,6 +23,7 @@ struct Option {
   // A value outside these is refused, except that a flag takes any.
   int least = 0;
   int most = 1;
+  bool has_default = false;  // -1 asks for the initial value.
 
   [[nodiscard]] constexpr bool is_flag() const { return least == 0 && most == 1; }
 };
@@ -40,7 +41,7 @@ inline constexpr Option kCountDrops{SOL_SOCKET, SO_RXQ_OVFL};
 inline constexpr Option kReceiveLowWater{SOL_SOCKET, SO_RCVLOWAT, 1, INT_MIN, INT_MAX};
 
 inline constexpr Option kTos{SOL_IP, IP_TOS, 0, INT_MIN, INT_MAX};
-inline constexpr Option kTtl{SOL_IP, IP_TTL, 64, 1, 255};
+inline constexpr Option kTtl{SOL_IP, IP_TTL, 64, 1, 255, true};
 inline constexpr Option kMtuDiscovery{SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT, 0, IP_PMTUDISC_OMIT};
 inline constexpr Option kPacketInfo{SOL_IP, IP_PKTINFO};
 inline constexpr Option kReceiveTtl{SOL_IP, IP_RECVTTL};
@@ -49,6 +50,18 @@ inline constexpr Option kReceiveErrors{SOL_IP, IP_RECVERR};
 inline constexpr Option kReceiveDestination{SOL_IP, IP_RECVORIGDSTADDR};
 inline constexpr Option kFreeBind{SOL_IP, IP_FREEBIND};
 inline constexpr Option kBindNoPort{SOL_IP, IP_BIND_ADDRESS_NO_PORT};
+inline constexpr Option kMulticastTtl{SOL_IP, IP_MULTICAST_TTL, 1, 0, 255, true};
+inline constexpr Option kMulticastLoop{SOL_IP, IP_MULTICAST_LOOP, 1};
+inline constexpr Option kMulticastAll{SOL_IP, IP_MULTICAST_ALL, 1};
+
+inline constexpr Option kTrafficClass{SOL_IPV6, IPV6_TCLASS, 0, 0, 255, true};
+inline constexpr Option kHopLimit{SOL_IPV6, IPV6_UNICAST_HOPS, 64, 0, 255, true};
+inline constexpr Option kPacketInfo6{SOL_IPV6, IPV6_RECVPKTINFO};
+inline constexpr Option kReceiveHopLimit{SOL_IPV6, IPV6_RECVHOPLIMIT};
+inline constexpr Option kReceiveClass{SOL_IPV6, IPV6_RECVTCLASS};
+inline constexpr Option kReceiveErrors6{SOL_IPV6, IPV6_RECVERR};
+inline constexpr Option kReceiveDestination6{SOL_IPV6, IPV6_RECVORIGDSTADDR};
+inline constexpr Option kFreeBind6{SOL_IPV6, IPV6_FREEBIND};
 
 inline constexpr Option kUdpCork{SOL_UDP, UDP_CORK};
 inline constexpr Option kUdpSegment{SOL_UDP, UDP_SEGMENT, 0, 0, 65535};

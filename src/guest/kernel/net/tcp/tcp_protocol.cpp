@@ -210,7 +210,8 @@ bool TcpProtocol::conflicts(const InetSocket& socket, InetAddress address) const
   const auto is_in_the_way = [&](const auto& entry) {
     const auto& [flow, endpoint] = entry;
     return flow.local.port == address.port && overlap(flow.local.host, address.host) &&
-           !(reuses_address && endpoint->reuses_address()) && !(reuses_port && endpoint->reuses_port());
+           overlap(version_of(flow.local.host), socket.versions()) && !(reuses_address && endpoint->reuses_address()) &&
+           !(reuses_port && endpoint->reuses_port());
   };
   return PortTable::conflicts(socket, address) || (endpoints_on_port_.contains(address.port) &&
                                                    std::any_of(endpoints_.begin(), endpoints_.end(), is_in_the_way));

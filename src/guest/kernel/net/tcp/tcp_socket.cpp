@@ -32,7 +32,8 @@ bool is_over(tcp::State state) { return state == tcp::State::kClosed || state ==
 
 }  // namespace
 
-TcpSocket::TcpSocket(Kernel& kernel) : InetSocket(kernel, kernel.network().tcp(), SOCK_STREAM, IPPROTO_TCP) {}
+TcpSocket::TcpSocket(Kernel& kernel, uint8_t family)
+    : InetSocket(kernel, kernel.network().tcp(), {family, SOCK_STREAM, IPPROTO_TCP}) {}
 
 TcpSocket::~TcpSocket() {
   stop_listening();
@@ -87,10 +88,9 @@ Status TcpSocket::connect(Thread&, const SocketAddress& address) {
   if (endpoint_ || listener_) {
     return Errno{EISCONN};
   }
-  const InetAddress remote = resolve(TRY(InetAddress::from(address)));
-  const InetAddress local{TRY(ip().source_for(remote.host, flow_.local.host)), flow_.local.port};
-  TRY(ip().check_reachable(remote.host));
-  attach(TRY(protocol().connect({local, remote}, options_)));
+  const Flow flow = TRY(flow_to(TRY(GivenAddress::from(address, kind().family)), flow_.local.host));
+  TRY(ip().check_reachable(flow.remote.host));
+  attach(TRY(protocol().connect(flow, options_)));
   connecting_ = true;
   return Errno{EINPROGRESS};
 }
@@ -137,11 +137,11 @@ Result<std::shared_ptr<Socket>> TcpSocket::accept(SocketAddress& peer) {
   if (listener_->queue.empty()) {
     return Errno{EAGAIN};
   }
-  auto accepted = std::make_shared<TcpSocket>(kernel_);
-  accepted->options_ = options_;
+  auto accepted = std::make_shared<TcpSocket>(kernel_, kind().family);
+  accepted->inherit_from(*this);
   accepted->attach(std::move(listener_->queue.front()));
   listener_->queue.pop_front();
-  peer = accepted->flow_.remote.to_socket_address();
+  peer = name(accepted->flow_.remote);
   return accepted;
 }
 
@@ -171,7 +171,7 @@ Result<SocketAddress> TcpSocket::peer_address() const {
   if (!endpoint_ || connection().state() == tcp::State::kSynSent || is_over(connection().state())) {
     return Errno{ENOTCONN};
   }
-  return flow_.remote.to_socket_address();
+  return name(flow_.remote);
 }
 
 Result<size_t> TcpSocket::send(Thread&, UserBuffer& buffer, const Outgoing& message) {

@@ -11,7 +11,7 @@ namespace simclock::kernel {
 // New, listening, or with a connection.
 class TcpSocket final : public InetSocket {
  public:
-  explicit TcpSocket(Kernel& kernel);
+  TcpSocket(Kernel& kernel, uint8_t family);
   ~TcpSocket() override;
 
   Status connect(Thread& thread, const SocketAddress& address) override;
@@ -45,7 +45,9 @@ class TcpSocket final : public InetSocket {
   [[nodiscard]] size_t unsent_bytes() const override;
   int take_error() override { return endpoint_ ? connection().take_error() : 0; }
   [[nodiscard]] uint32_t buffer_size(const Option& which) const override;
-  [[nodiscard]] bool has_option_level(int level) const override { return level == SOL_IP || level == SOL_TCP; }
+  [[nodiscard]] bool has_option_level(int level) const override {
+    return level == SOL_TCP || InetSocket::has_option_level(level);
+  }
 
   [[nodiscard]] TcpProtocol& protocol() const;
   [[nodiscard]] tcp::Connection& connection() const { return endpoint_->connection(); }
