@@ -12,6 +12,8 @@ from pathlib import Path
 
 Command = list[str]
 
+PROGRAMS = Path(__file__).resolve().parents[2] / "build/bin"
+
 
 @dataclass
 class Cost:
@@ -78,7 +80,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("only", nargs="?", default="", help="time only the rows whose names hold this")
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--programs", type=Path, default=Path(__file__).resolve().parents[2] / "build/bin")
+    parser.add_argument("--programs", type=Path, default=PROGRAMS)
     arguments = parser.parse_args()
     os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
     for cost in all_costs(arguments.programs):

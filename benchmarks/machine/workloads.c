@@ -2,21 +2,13 @@
 
 #include <pthread.h>
 #include <sched.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
 #include <x86intrin.h>
 
-static void require(int holds) {
-  if (!holds) {
-    perror("machine-workloads");
-    exit(1);
-  }
-}
+#include "workload.h"
 
 static void call(long count) {
   while (count-- > 0) {
@@ -98,10 +90,7 @@ static void compute(long count) {
 }
 
 int main(int argc, char** argv) {
-  static const struct {
-    const char* name;
-    void (*run)(long);
-  } kWorkloads[] = {{"call", call},
+  static const struct Workload kWorkloads[] = {{"call", call},
                     {"call-after-x87", call_after_x87},
                     {"clock", read_clock},
                     {"rdtsc", read_counter},
@@ -110,13 +99,6 @@ int main(int argc, char** argv) {
                     {"map", map_and_touch},
                     {"fork", fork_and_wait},
                     {"fork-when-grown", fork_when_grown},
-                    {"compute", compute}};
-  for (size_t index = 0; argc == 3 && index < sizeof kWorkloads / sizeof kWorkloads[0]; ++index) {
-    if (strcmp(argv[1], kWorkloads[index].name) == 0) {
-      kWorkloads[index].run(strtol(argv[2], NULL, 10));
-      return 0;
-    }
-  }
-  fprintf(stderr, "usage: machine-workloads NAME COUNT\n");
-  return 2;
+                    {"compute", compute}, {NULL, NULL}};
+  return run_workload(kWorkloads, argc, argv);
 }
