@@ -1,7 +1,8 @@
 #include "network/router_graph.h"
 
 #include <numeric>
-#include <queue>
+
+#include "network/frontier.h"
 
 namespace simclock::network {
 
@@ -33,21 +34,18 @@ void RouterGraph::set_latency(scenario::LinkId link, Duration latency) {
 
 std::vector<RouterGraph::Reach> RouterGraph::reach_from(std::span<const Origin> origins) const {
   std::vector<Reach> reach(size());
-  using Entry = std::pair<Duration, scenario::RouterId>;
-  const auto farther = [](const Entry& a, const Entry& b) { return a.first > b.first; };
-  std::priority_queue<Entry, std::vector<Entry>, decltype(farther)> frontier(farther);
+  Frontier frontier;
   const auto offer = [&](scenario::RouterId router, Duration distance, uint32_t origin) {
     if (distance < reach[router].distance) {
       reach[router] = {distance, origin};
-      frontier.emplace(distance, router);
+      frontier.push({distance, router});
     }
   };
   for (uint32_t origin = 0; origin < origins.size(); ++origin) {
     offer(origins[origin].router, origins[origin].head_start, origin);
   }
   while (!frontier.empty()) {
-    const auto [distance, router] = frontier.top();
-    frontier.pop();
+    const auto [distance, router] = frontier.pop();
     if (distance == reach[router].distance) {
       for (const Edge& edge : edges(router)) {
         offer(edge.to, distance + edge.cost, reach[router].origin);

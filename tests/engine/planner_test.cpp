@@ -94,13 +94,8 @@ TEST(Planner, SpreadsAMeshOfShortLinksOverTheWorkers) {
   constexpr uint32_t kSide = 120;
   Random random(1, "mesh");
   Sketch sketch;
+  sketch.mesh(kSide, [&] { return 20us + Duration{random.below(60'000)}; });
   for (uint32_t router = 0; router < kSide * kSide; ++router) {
-    sketch.router();
-    for (const uint32_t step : {1U, kSide}) {
-      if (router >= step && (step == kSide || router % kSide > 0)) {
-        sketch.link(router, router - step, {.latency = 20us + Duration{random.below(60'000)}});
-      }
-    }
     if (router % kSide % 20 == 10 && router / kSide % 20 == 10) {
       sketch.guest(router);
     }

@@ -7,6 +7,7 @@
 #include "network/flow_hash.h"
 #include "network/partitions.h"
 #include "network/route_table.h"
+#include "network/routing/blocks.h"
 #include "network/sketch.h"
 
 namespace simclock::network {
@@ -133,7 +134,8 @@ class PlainSearch {
     }
     distances_.assign(scenario.network.routers.size(), kForever);
     distances_[scenario.guests[to].router] = 0ns;
-    for (size_t sweep = 0; sweep < distances_.size(); ++sweep) {
+    for (std::vector<Duration> before; before != distances_;) {
+      before = distances_;
       for (PortId port = 0; port < 2 * specs_.size(); ++port) {
         Duration& distance = distances_[numbering_.far_router(port ^ 1)];
         distance = std::min(distance, through(port));
@@ -202,6 +204,22 @@ TEST(Routes, AreThoseOfAPlainSearchInEveryState) {
         ASSERT_NO_FATAL_FAILURE(expect_as_plain_search(routed, at, to)) << "seed " << seed;
       }
     }
+  }
+}
+
+TEST(Routes, ThroughAContractedMeshAreThoseOfAPlainSearch) {
+  constexpr uint32_t kSide = 33;
+  Random random(1, "mesh");
+  Sketch sketch;
+  sketch.mesh(kSide, [&] { return Duration{random.below(4)}; });
+  for (int guest = 0; guest < 20; ++guest) {
+    sketch.guest(random.below(uint64_t{kSide} * kSide));
+    sketch.change(kStart + 1s, random.below(sketch.scenario.network.links.size()), {.down = true});
+  }
+  const Routed routed{sketch.scenario};
+  ASSERT_TRUE(find_blocks(sketch.scenario, routed.order, routed.states).at(0).contraction);
+  for (GuestId to = 0; to < sketch.scenario.guests.size(); ++to) {
+    ASSERT_NO_FATAL_FAILURE(expect_as_plain_search(routed, kStart + to % 2 * 1s, to));
   }
 }
 

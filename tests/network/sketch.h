@@ -56,6 +56,20 @@ struct Sketch {
     return edges;
   }
 
+  // A square of routers, each joined to its four neighbours by a link whose latency `draw` gives.
+  template <class Draw>
+  void mesh(uint32_t side, Draw draw) {
+    for (uint32_t place = 0; place < side * side; ++place) {
+      const scenario::RouterId added = router();
+      if (place % side > 0) {
+        link(added, added - 1, {.latency = draw()});
+      }
+      if (place >= side) {
+        link(added, added - side, {.latency = draw()});
+      }
+    }
+  }
+
  private:
   uint32_t add_spec(const scenario::LinkSpec& spec) {
     scenario.network.specs.push_back(spec);

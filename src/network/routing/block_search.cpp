@@ -40,7 +40,11 @@ class BlockSearch {
   }
 
   void add_stretch(Block::Stretch stretch, Rank end) {
-    distances_.aim_at(stretch.gate);
+    if (block_.contraction) {
+      distances_.aim_at(stretch.gate, *block_.contraction);
+    } else {
+      distances_.aim_at(stretch.gate);
+    }
     follow([&](RouterId id) { end_first_patch(id, stretch.first); });
     for (const auto& step : block_.steps) {
       for (const auto& [link, latency] : step.changes) {

@@ -9,6 +9,8 @@ using scenario::LinkId;
 using scenario::RouterId;
 
 constexpr uint32_t kNone = ~uint32_t{0};
+constexpr size_t kRoutersWorthContracting = 1000;
+constexpr size_t kTargetsWorthContracting = 16;
 
 // The blocks form a tree. Each hangs from its router 0, its head, which is at home in the block above.
 class BlockTree {
@@ -124,6 +126,16 @@ class BlockTree {
   std::vector<Block> blocks_;
 };
 
+// A fat tree does not shrink, and needs no fresh searches, as its distances hardly change from one target to the next.
+void contract_if_sparse(Block& block) {
+  const size_t routers = block.router_ids.size();
+  if (routers >= kRoutersWorthContracting && block.stretches.size() >= kTargetsWorthContracting) {
+    if (Contraction contraction({routers, block.links, block.latencies}); contraction.core_size() * 2 < routers) {
+      block.contraction = std::move(contraction);
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<Block> find_blocks(const scenario::Scenario& scenario, const GuestOrder& order, const LinkStates& states) {
@@ -142,6 +154,7 @@ std::vector<Block> find_blocks(const scenario::Scenario& scenario, const GuestOr
   }
   std::vector<Block> blocks = tree.take_blocks();
   std::erase_if(blocks, [](const Block& block) { return block.stretches.size() == 1; });
+  std::ranges::for_each(blocks, contract_if_sparse);
   return blocks;
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "network/guest_order.h"
 #include "network/link_states.h"
+#include "network/routing/contraction.h"
 
 namespace simclock::network {
 
@@ -25,7 +27,8 @@ struct Block {
   std::vector<scenario::Link> links;
   std::vector<Duration> latencies;
   std::vector<Stretch> stretches;
-  std::vector<Step> steps;  // The states in which one of its links changes.
+  std::vector<Step> steps;                 // The states in which one of its links changes.
+  std::optional<Contraction> contraction;  // If searching that afresh is quicker than mending distances.
 };
 
 // The blocks that lie between guests.

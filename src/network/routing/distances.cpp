@@ -17,6 +17,14 @@ void Distances::aim_at(RouterId target) {
   reconsider(std::exchange(target_, target));
 }
 
+void Distances::aim_at(RouterId target, const Contraction& contraction) {
+  target_ = target;
+  contraction.measure(target, distances_);
+  for (RouterId router = 0; router < graph_.size(); ++router) {
+    disturb(router);
+  }
+}
+
 void Distances::set_latency(scenario::LinkId link, Duration latency) {
   const RouterGraph::Edge& edge = graph_.edge(2 * link);
   RouterId nearer = edge.to;
@@ -45,14 +53,13 @@ void Distances::disturb(RouterId router) {
 void Distances::offer(RouterId router, Duration distance) {
   if (distance < distances_[router]) {
     distances_[router] = distance;
-    offers_.emplace(distance, router);
+    offers_.push({distance, router});
   }
 }
 
 void Distances::spread_offers() {
   while (!offers_.empty()) {
-    const auto [distance, router] = offers_.top();
-    offers_.pop();
+    const auto [distance, router] = offers_.pop();
     if (distance <= distances_[router]) {
       distances_[router] = distance;
       disturb(router);
@@ -91,7 +98,7 @@ void Distances::reconsider(RouterId router) {
       least = std::min(least, distances_[edge.to] + edge.cost);
     }
     if (least != kForever) {
-      offers_.emplace(least, lost);
+      offers_.push({least, lost});
     }
   }
   spread_offers();

@@ -1,9 +1,10 @@
 #pragma once
 
-#include <queue>
 #include <vector>
 
+#include "network/frontier.h"
 #include "network/router_graph.h"
+#include "network/routing/contraction.h"
 
 namespace simclock::network {
 
@@ -15,6 +16,9 @@ class Distances {
   explicit Distances(RouterGraph graph);
 
   void aim_at(scenario::RouterId target);
+  // The same by a fresh search, for a graph in which nearly every distance changes. `contraction` must be of the graph
+  // as it is now.
+  void aim_at(scenario::RouterId target, const Contraction& contraction);
   void set_latency(scenario::LinkId link, Duration latency);
 
   [[nodiscard]] const RouterGraph& graph() const { return graph_; }
@@ -34,11 +38,6 @@ class Distances {
   }
 
  private:
-  using Offer = std::pair<Duration, scenario::RouterId>;
-  struct Farther {
-    bool operator()(const Offer& a, const Offer& b) const { return a.first > b.first; }
-  };
-
   void disturb(scenario::RouterId router);
   void offer(scenario::RouterId router, Duration distance);
   void spread_offers();
@@ -49,7 +48,7 @@ class Distances {
   RouterGraph graph_;
   scenario::RouterId target_ = 0;
   std::vector<Duration> distances_;
-  std::priority_queue<Offer, std::vector<Offer>, Farther> offers_;
+  Frontier offers_;
   std::vector<scenario::RouterId> doubtful_;
   std::vector<scenario::RouterId> lost_;
   std::vector<scenario::RouterId> disturbed_;
