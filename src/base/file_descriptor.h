@@ -36,6 +36,15 @@ class FileDescriptor {
   int number_ = -1;
 };
 
+class DescriptorSink final : public ByteSink {
+ public:
+  explicit DescriptorSink(FileDescriptor file) : file_(std::move(file)) {}
+  void write(ByteView bytes) override { file_.write_all(bytes); }
+
+ private:
+  FileDescriptor file_;
+};
+
 struct HostPipe {
   HostPipe();
 

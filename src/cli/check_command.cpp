@@ -97,7 +97,7 @@ void print_alternatives(scenario::Scenario& scenario, const engine::Planner& pla
 }
 
 void check(const ScenarioOptions& scenario_options, const HostOptions& host_options) {
-  scenario::Scenario scenario = scenario_options.load();
+  scenario::Scenario scenario = scenario_options.load(host_options);
   const engine::PlanRequest request =
       cluster::preflight(scenario, {.placement = host_options.placement(), .core_limit = host_options.cores},
                          host_options.cluster_file, host_options.hosts);

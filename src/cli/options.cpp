@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "cli/vm_kernel.h"
+#include "scenario/cluster_file.h"
 #include "scenario/limits.h"
 #include "scenario/units.h"
 
@@ -56,8 +57,10 @@ void add_period_option(CLI::App& command, const std::string& name, Duration& val
   }
 }
 
-scenario::Scenario ScenarioOptions::load() const {
-  scenario::Scenario loaded = scenario::load_scenario(file, overrides);
+scenario::Scenario ScenarioOptions::load(const HostOptions& hosts) const {
+  scenario::Overrides all = overrides;
+  all.hosts = hosts.cluster_file.empty() ? hosts.hosts : scenario::load_cluster_file(hosts.cluster_file).hosts.size();
+  scenario::Scenario loaded = scenario::load_scenario(file, all);
   bundle_vm_kernel(loaded);
   return loaded;
 }

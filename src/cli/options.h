@@ -19,11 +19,13 @@ class Option;
 
 namespace simclock::cli {
 
+struct HostOptions;
+
 struct ScenarioOptions {
   std::filesystem::path file;
   scenario::Overrides overrides;
 
-  [[nodiscard]] scenario::Scenario load() const;
+  [[nodiscard]] scenario::Scenario load(const HostOptions& hosts) const;
 };
 
 // SCENARIO, --seed, --duration, --window and --set.

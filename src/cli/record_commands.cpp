@@ -24,15 +24,11 @@ namespace {
 
 using records::SavedRun;
 
-class StandardOutput final : public ByteSink {
- public:
+DescriptorSink standard_output() {
   // Ending quietly when the reader has had enough (`| head`) is what filters do.
-  StandardOutput() : file_(dup(STDOUT_FILENO)) { std::signal(SIGPIPE, SIG_DFL); }
-  void write(ByteView bytes) override { file_.write_all(bytes); }
-
- private:
-  FileDescriptor file_;
-};
+  std::signal(SIGPIPE, SIG_DFL);
+  return DescriptorSink(FileDescriptor(dup(STDOUT_FILENO)));
+}
 
 struct Selection {
   std::filesystem::path folder;
@@ -98,7 +94,7 @@ void add_trace(CLI::App& app) {
     if (options->format == "links") {
       run.load_network();
     }
-    StandardOutput out;
+    DescriptorSink out = standard_output();
     kWriters.at(options->format)(run, options->filter(run), out);
   });
 }
@@ -119,7 +115,7 @@ void add_logs(CLI::App& app) {
       records::wait_for_records(options->folder);
     }
     const SavedRun run(options->folder);
-    StandardOutput out;
+    DescriptorSink out = standard_output();
     records::write_logs(run, options->filter(run), options->strace, options->follow, out);
     if (options->follow && records::is_abandoned(run.folder)) {
       throw std::runtime_error(

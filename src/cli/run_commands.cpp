@@ -93,7 +93,7 @@ struct RunOptions {
 };
 
 void run(const RunOptions& options, const CLI::App& command) {
-  const scenario::Scenario scenario = options.scenario.load();
+  const scenario::Scenario scenario = options.scenario.load(options.hosts);
   cluster::RunSettings settings{.placement = options.hosts.placement(),
                                 .core_limit = options.hosts.cores,
                                 .traced_guests = find_guests(scenario, options.traced)};

@@ -18,7 +18,9 @@ struct Join {
 
 // Pairs of guests whose nearest routers touch. They include a minimum spanning tree of the guests (Mehlhorn, 1988).
 std::vector<Join> neighbouring_guests(const scenario::Scenario& scenario) {
-  std::vector<Duration> latencies = initial_latencies(scenario.network);
+  std::vector<Duration> latencies;
+  std::ranges::transform(scenario.network.links, std::back_inserter(latencies),
+                         [&](const scenario::Link& link) { return scenario.network.specs[link.spec].latency; });
   for (const auto& change : scenario.network.changes) {
     latencies[change.link] = std::min(latencies[change.link], scenario.network.specs[change.spec].latency);
   }

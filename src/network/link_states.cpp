@@ -17,7 +17,7 @@ class StateNumberer {
       : network_(network), all_up_(initial_latencies(network)), last_numbered_(all_up_) {}
 
   void set(LinkId link, uint32_t spec) {
-    const Duration latency = network_.specs[spec].down ? kForever : network_.specs[spec].latency;
+    const Duration latency = network_.specs[spec].down ? kForever : network_.specs[spec].route_cost();
     const bool was_unusual = unusual_.erase(link) > 0;
     if (latency != all_up_[link]) {
       unusual_[link] = latency;

@@ -59,7 +59,7 @@ std::vector<Duration> initial_latencies(const scenario::Network& network) {
   std::vector<Duration> latencies;
   latencies.reserve(network.links.size());
   for (const auto& link : network.links) {
-    latencies.push_back(network.specs[link.spec].latency);
+    latencies.push_back(network.specs[link.spec].route_cost());
   }
   return latencies;
 }

@@ -42,7 +42,7 @@ class RouterGraph {
   std::vector<uint32_t> edge_of_;  // By port.
 };
 
-// Each link's latency at the start, whether it is up or not.
+// Each link's latency at the start as routes count it, whether it is up or not.
 std::vector<Duration> initial_latencies(const scenario::Network& network);
 
 }  // namespace simclock::network

@@ -15,6 +15,7 @@ struct Overrides {
   std::optional<uint64_t> seed;
   std::optional<Duration> duration;
   std::optional<Duration> window;
+  std::optional<uint32_t> hosts;         // How many the run has, if that is known.
   std::vector<std::string> assignments;  // Each is KEY=VALUE, such as guests.db.count=30.
 };
 

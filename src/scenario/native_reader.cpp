@@ -101,6 +101,9 @@ Scenario read_native_scenario(const Document& document, const std::filesystem::p
   Roster roster(scenario.guests);
   read_guests(guests, topology, link_defaults, bundle, roster);
   roster.check_connected(topology);
+  if (overrides.hosts) {
+    roster.check_hosts(*overrides.hosts);
+  }
   read_events(root.items_of("events"), scenario.seed, roster, topology);
   return scenario;
 }

@@ -46,9 +46,11 @@ struct LinkSpec {
   QueueSize queue;
   std::optional<QueueSize> ecn;
   bool down = false;
+  Duration route_penalty{};  // Delays no packet, but makes routes with more such links lose.
 
+  [[nodiscard]] Duration route_cost() const { return latency + route_penalty; }
   bool operator==(const LinkSpec&) const = default;
-  SIMCLOCK_FIELDS(bandwidth, latency, jitter, loss, queue, ecn, down)
+  SIMCLOCK_FIELDS(bandwidth, latency, jitter, loss, queue, ecn, down, route_penalty)
 };
 
 struct Link {
@@ -87,11 +89,12 @@ struct Network {
 struct Expectation {
   enum class Kind : uint8_t { kExitStatus, kSignal, kRunning, kAny };
   Kind kind = Kind::kExitStatus;
-  int value = 0;  // The exit status or signal.
+  int value = 0;                // The exit status or signal.
+  bool excused_by_stop = true;  // Whether to end as told counts as exit status 0, and as running.
 
   // The run waits for such a process to end.
   [[nodiscard]] bool awaited() const { return kind == Kind::kExitStatus || kind == Kind::kSignal; }
-  SIMCLOCK_FIELDS(kind, value)
+  SIMCLOCK_FIELDS(kind, value, excused_by_stop)
 };
 
 struct Process {
@@ -102,7 +105,8 @@ struct Process {
   std::optional<Instant> stop;
   int stop_signal = 15;
   Expectation expect;
-  SIMCLOCK_FIELDS(program, arguments, environment, start, stop, stop_signal, expect)
+  std::string wrapped_program;  // What messages name, if `program` is only there to start it.
+  SIMCLOCK_FIELDS(program, arguments, environment, start, stop, stop_signal, expect, wrapped_program)
 };
 
 struct GuestFile {
@@ -142,6 +146,7 @@ struct Guest {
   LinkSpec access{.latency = 10us};
   std::optional<LinkSpec> unequal_uplink;  // Where the direction from the guest differs from `access`.
   std::vector<Process> processes;
+  std::string working_folder = kWorkingFolder;
   std::vector<GuestFile> files;
   std::vector<GuestEvent> events;  // In time order.
   GuestKind kind = GuestKind::kProcess;
@@ -152,6 +157,7 @@ struct Guest {
   std::optional<uint32_t> host;
   bool root = false;
   bool isolate = false;
+  bool captured = false;  // Shadow's layout has a pcap file of its traffic.
   uint64_t vm_memory_bytes = 0;
   std::map<std::string, std::string> sysctl;
 
@@ -160,8 +166,8 @@ struct Guest {
     unequal_uplink = access;
     unequal_uplink->bandwidth = upload;
   }
-  SIMCLOCK_FIELDS(name, address, router, access, unequal_uplink, processes, files, events, kind, cpu, congestion, disk,
-                  clock, host, root, isolate, vm_memory_bytes, sysctl)
+  SIMCLOCK_FIELDS(name, address, router, access, unequal_uplink, processes, working_folder, files, events, kind, cpu,
+                  congestion, disk, clock, host, root, isolate, captured, vm_memory_bytes, sysctl)
 };
 
 // One file that is sent to the hosts. A folder is listed too, before what it holds.

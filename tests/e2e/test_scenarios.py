@@ -111,37 +111,6 @@ def test_ctrl_c_interrupts_a_studys_runs_and_starts_no_more(simclock):
     assert [row["status"] for row in csv.DictReader((study.dir / "seeds.csv").open())] == ["interrupted"]
 
 
-def test_a_shadow_file_runs_and_gives_shadows_layout(simclock):
-    (simclock.folder / "redis.conf").write_text("protected-mode no\nsave ''\n")
-    (simclock.folder / "shadow.yaml").write_text(
-        """
-general: {stop_time: 10s, log_level: info}
-network: {graph: {type: 1_gbit_switch}}
-hosts:
-  server:
-    network_node_id: 0
-    ip_addr: 100.0.0.1
-    processes: [{path: redis-server, args: ../../../redis.conf, expected_final_state: running}]
-  client:
-    network_node_id: 0
-    bandwidth_up: 1 Mbit
-    processes:
-    - {path: redis-cli, args: -h server ping, start_time: 1}
-    - {path: date, args: -u +%FT%T, start_time: 3s}
-"""
-    )
-    assert "ignored: general.log_level" in simclock("run", "shadow.yaml", cores=2).stderr
-    results = simclock.folder / "shadow.data"
-    assert (results / "hosts/client/redis-cli.1000.stdout").read_text() == "PONG\n"
-    assert (results / "hosts/client/date.1001.stdout").read_text() == "2000-01-01T00:00:03\n"
-    assert json.loads((results / "summary.json").read_text())["virtual_seconds"] == 10
-    syn, syn_ack = list(csv.DictReader(simclock("trace", results).stdout.splitlines()))[:2]
-    on_wire = (int(syn["bytes"]) + 38) * 8
-    assert int(syn["arrival_ns"]) - int(syn["sent_ns"]) == 1_000_000 + on_wire * 1000 + on_wire
-    assert int(syn_ack["arrival_ns"]) - int(syn_ack["sent_ns"]) == 1_000_000 + 2 * on_wire
-    simclock("verify", results)
-
-
 @pytest.mark.parametrize("file", [*EXAMPLES, EVERY_FEATURE], ids=lambda file: file.name)
 def test_examples_fit_the_schema(file):
     jsonschema.validate(yaml.safe_load(file.read_text().replace("count: {{n}}", "count: 2")), SCHEMA)

@@ -113,6 +113,18 @@ TEST(ImportedGraph, GraphMlMayDeclareANameForEachOfItsTypes) {
               ElementsAre(LinkSpec{.latency = 2500us}, LinkSpec{.latency = 7ms}));
 }
 
+TEST(ImportedGraph, AGroupIsSpreadOverTheLargestConnectedPart) {
+  const Folder folder;
+  folder.write("islands.gml", R"(graph [
+    node [ id 0 label "Alone" ] node [ id 1 label "" hyperedge 1 ] node [ id 2 label "St. Anne" ] node [ id 3 label "B" ]
+    edge [ source 1 target 2 LinkLabel "< 2.5 Gbps" ] ])");
+  const Scenario scenario = folder.load(importing("{file: islands.gml}", "isp, count: 4"));
+  std::vector<std::string> routers;
+  std::ranges::transform(scenario.guests, std::back_inserter(routers),
+                         [&](const Guest& guest) { return router_of(scenario, guest.name); });
+  EXPECT_THAT(routers, ElementsAre("isp.1", "isp.St. Anne", "isp.1", "isp.St. Anne"));
+}
+
 TEST(ImportedGraph, DamageIsNamed) {
   const Folder folder;
   folder.write("bad.gml", "graph [\n node [ id 0 ]\n edge [ source 0 target 5 ]\n]");

@@ -1,8 +1,6 @@
 #include <fmt/format.h>
 
-#include "base/file_descriptor.h"
 #include "scenario/folder.h"
-#include "scenario/shadow/output_layout.h"
 
 namespace simclock::scenario {
 namespace {
@@ -11,13 +9,15 @@ using ::testing::AllOf;
 using ::testing::Contains;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
+using ::testing::IsSupersetOf;
+using ::testing::Not;
 
 const std::string kOnASwitch = R"(
 general: {stop_time: 2 min, seed: 4, parallelism: 8, template_directory: seed.template}
 experimental: {runahead: 1 ms}
 x-client: &client
   network_node_id: 0
-  host_options: {pcap_enabled: true}
+  host_options: {pcap_enabled: true, log_level: debug}
   processes:
   - {path: sleep, args: "1000", start_time: 5, shutdown_time: 6 sec, shutdown_signal: SIGKILL, expected_final_state: {signaled: 9}}
   - {path: /bin/echo, args: ["{{not a template}}"], environment: {A: "1"}, expected_final_state: {exited: 3}}
@@ -31,6 +31,15 @@ hosts:
   client1: *client
   client2: {<<: *client, ip_addr: 11.0.0.1}
 )";
+
+// The bundled files, by the paths that lead to them from the guest's working folder.
+std::vector<std::string> seen_from(const Guest& guest, const Scenario& scenario) {
+  std::vector<std::string> paths;
+  for (const BundledFile& file : scenario.bundle) {
+    paths.push_back((std::filesystem::path(kBundleMount) / file.name).lexically_relative(guest.working_folder));
+  }
+  return paths;
+}
 
 class Shadow : public ::testing::Test {
  protected:
@@ -54,7 +63,8 @@ TEST_F(Shadow, HostsBecomeGuests) {
   EXPECT_EQ(std::pair(server.access.bandwidth, server.uplink().bandwidth),
             std::pair(Bandwidth{1'000'000'000}, Bandwidth{18'000'000}));
   EXPECT_THAT(server.processes.at(0).arguments,
-              ElementsAre("cat", "--conf=/scenario/app.conf", "/scenario/seed.template/shared", "../../../absent"));
+              ElementsAre("cat", "--conf=../../../app.conf", "../../shared", "../../../absent"));
+  EXPECT_THAT(seen_from(server, scenario), IsSupersetOf({"../../../app.conf", "../../shared", "index.html"}));
   EXPECT_EQ(server.files.at(0).name, "index.html");
 
   const auto& processes = guest_named(scenario, "client2").processes;
@@ -64,7 +74,9 @@ TEST_F(Shadow, HostsBecomeGuests) {
   EXPECT_THAT(processes[1].environment, Contains("A=1"));
   EXPECT_THAT(
       scenario.warnings,
-      ElementsAre(HasSubstr("ignored: experimental.runahead, general.parallelism, hosts.*.host_options.pcap_enabled")));
+      ElementsAre(HasSubstr("ignored: experimental.runahead, general.parallelism, hosts.*.host_options.log_level")));
+  EXPECT_EQ(std::tuple(guest_named(scenario, "client1").captured, server.captured, scenario.trace),
+            std::tuple(true, false, TraceLevel::kFull));
 }
 
 TEST_F(Shadow, MisspeltKeysAreRefused) {
@@ -105,12 +117,16 @@ hosts:
   EXPECT_THAT(scenario.warnings, testing::IsEmpty());
 }
 
-TEST_F(Shadow, ResultsGainShadowsLayout) {
-  folder_.write("out/guests/server/stdout", "served");
-  folder_.write("out/guests/server/files/logs/access", "GET");
-  add_shadow_layout(folder_.load(kOnASwitch), folder_.path / "out");
-  EXPECT_EQ(read_file(folder_.path / "out/hosts/server/cat.1000.stdout"), "served");
-  EXPECT_EQ(read_file(folder_.path / "out/hosts/server/logs/access"), "GET");
+TEST_F(Shadow, PathsInsideFilesAreFollowed) {
+  folder_.write("seed.template/hosts/server/defaults", "%include ../../../conf/common.rc\ncd ../../../\n");
+  folder_.write("conf/common.rc", "list=../../../lists/peers\n");
+  folder_.write("conf/beside.rc", "");
+  folder_.write("lists/peers", "");
+  folder_.write("private", "");
+  const Scenario scenario = folder_.load(kOnASwitch);
+  EXPECT_THAT(seen_from(guest_named(scenario, "server"), scenario),
+              AllOf(IsSupersetOf({"../../../conf/common.rc", "../../../conf/beside.rc", "../../../lists/peers"}),
+                    Not(Contains("../../../private"))));
 }
 
 }  // namespace

@@ -10,7 +10,7 @@
 #include "cluster/agent/machine.h"
 #include "cluster/coordinator/coordinator.h"
 #include "cluster/coordinator/site.h"
-#include "scenario/shadow/output_layout.h"
+#include "records/analysis/shadow_layout.h"
 #include "scenario/units.h"
 
 namespace simclock::cluster {
@@ -41,7 +41,7 @@ Summary coordinate(const Invocation& invocation, ResultsFolder& folder, Site& si
     site.reap();
     return invocation.interrupts();
   });
-  scenario::add_shadow_layout(setup.setup.scenario, folder.path());
+  records::add_shadow_layout(setup.setup.scenario, folder.path());
   return summary;
 }
 
@@ -82,14 +82,13 @@ Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const 
 }
 
 // A run that neither the hosts nor the folder know of is a mistake in the command.
-Setup fetch_known_setup(ResultsFolder& folder, const Site& site, const std::vector<Contact>& contacts) {
+Setup fetch_known_setup(const ResultsFolder& folder, const Site& site, const std::vector<Contact>& contacts) {
   try {
     return site.fetch_setup(contacts);
   } catch (const RunNotFound& error) {
     if (folder.summary()) {
       throw;
     }
-    folder.remove_run();
     throw InputError(error.what());
   }
 }
@@ -217,6 +216,7 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
                                  scenario::format_duration(shown.until.time_since_epoch()), loss);
   }
   folder.write(summary);
+  records::add_shadow_layout(setup.scenario, folder.path());
   if (shown.until < promised) {
     throw std::runtime_error(summary.reason);
   }

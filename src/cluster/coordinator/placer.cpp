@@ -34,15 +34,6 @@ void check_memory(const scenario::Scenario& scenario, const std::map<uint32_t, u
 
 }  // namespace
 
-void check_pinned_hosts(const scenario::Scenario& scenario, size_t hosts) {
-  for (const scenario::Guest& guest : scenario.guests) {
-    if (const uint32_t host = guest.host.value_or(0); host >= hosts) {
-      throw InputError(fmt::format("guest {} has `host: {}`, but hosts are numbered from 0 and the run has only {}",
-                                   guest.name, host, hosts));
-    }
-  }
-}
-
 void Placer::start_planner() {
   planner_ = std::async(std::launch::async, [this] { return std::make_shared<const engine::Planner>(scenario_); });
 }

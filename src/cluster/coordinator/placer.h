@@ -10,9 +10,6 @@
 
 namespace simclock::cluster {
 
-// Throws InputError if a guest's `host` is not one of the run's.
-void check_pinned_hosts(const scenario::Scenario& scenario, size_t hosts);
-
 // Tells the planner what is known of the hosts and the guests.
 class Placer {
  public:

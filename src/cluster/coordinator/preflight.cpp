@@ -12,7 +12,6 @@ engine::PlanRequest preflight(const scenario::Scenario& scenario, const RunSetti
   Placer placer(scenario, settings);
   Hosts hosts;
   if (cluster_file.empty()) {
-    check_pinned_hosts(scenario, local_hosts);
     const Facts here{.capacity = measure_capacity(".")};
     for (HostId host = 0; host < local_hosts; ++host) {
       placer.note_host(host, here);

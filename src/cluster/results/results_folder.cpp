@@ -34,9 +34,19 @@ std::string tail_of(const fs::path& file, uint64_t bytes) {
 
 }  // namespace
 
+ResultsFolder::~ResultsFolder() {
+  for (const fs::path& folder : made_) {
+    rmdir(folder.c_str());
+  }
+}
+
 void ResultsFolder::lock() {
+  std::vector<fs::path> missing;
   try {
-    made_ = fs::create_directories(path_);
+    for (fs::path folder = path_; !fs::exists(folder); folder = folder.parent_path()) {
+      missing.push_back(folder);
+    }
+    fs::create_directories(path_);
     lock_ = FileDescriptor::open(path_, O_RDONLY | O_DIRECTORY);
     if (access(path_.c_str(), W_OK) != 0) {
       throw_errno("cannot write");
@@ -49,6 +59,7 @@ void ResultsFolder::lock() {
   if (!lock_within(lock_, 300ms)) {
     throw InputError(fmt::format("another simclock command is working on the run in {}", path_.string()));
   }
+  made_ = std::move(missing);
 }
 
 std::optional<std::string> ResultsFolder::occupied_name() const {
@@ -64,9 +75,6 @@ void ResultsFolder::remove_run() {
   std::error_code ignored;
   for (const char* name : kNamesOfRun) {
     fs::remove_all(path_ / name, ignored);
-  }
-  if (made_) {
-    fs::remove(path_, ignored);
   }
 }
 

@@ -14,6 +14,9 @@ class ResultsFolder {
  public:
   explicit ResultsFolder(const std::filesystem::path& path)
       : path_(std::filesystem::absolute(path).lexically_normal()) {}
+  ResultsFolder(const ResultsFolder&) = delete;
+  // Removes the folders that lock() made, if nothing has been put in them.
+  ~ResultsFolder();
 
   // Makes the folder if need be, and keeps other commands from writing to it while this object lives.
   // Throws InputError if that cannot be done.
@@ -43,7 +46,7 @@ class ResultsFolder {
 
  private:
   std::filesystem::path path_;
-  bool made_ = false;
+  std::vector<std::filesystem::path> made_;  // Innermost first.
   FileDescriptor lock_;
   FileDescriptor progress_;
 };

@@ -23,14 +23,15 @@ constexpr int kShellSignalBase = 128;
 bool meets(const scenario::Process& spec, int status, bool told_to_stop) {
   const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
   const int code = signal != 0 ? kShellSignalBase + signal : WEXITSTATUS(status);
-  const bool stopped_as_told = told_to_stop && signal == spec.stop_signal;
+  const bool excused = told_to_stop && spec.expect.excused_by_stop;
+  const bool stopped_as_told = excused && signal == spec.stop_signal;
   switch (spec.expect.kind) {
     case Expected::kExitStatus:
       return code == spec.expect.value || (stopped_as_told && spec.expect.value == 0);
     case Expected::kSignal:
       return signal == spec.expect.value;
     case Expected::kRunning:
-      return told_to_stop;
+      return excused;
     case Expected::kAny:
       break;
   }
@@ -45,7 +46,10 @@ std::string describe(const scenario::Expectation& expect) {
                                           : "exit status " + std::to_string(expect.value);
 }
 
-std::string name_of(const scenario::Process& spec) { return spec.program.substr(spec.program.rfind('/') + 1); }
+std::string name_of(const scenario::Process& spec) {
+  const std::string& program = spec.wrapped_program.empty() ? spec.program : spec.wrapped_program;
+  return program.substr(program.rfind('/') + 1);
+}
 
 }  // namespace
 

@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <set>
 
 #include "base/error.h"
 #include "scenario/document/input_file.h"
@@ -18,7 +17,7 @@ constexpr std::string_view kOutside = ".outside";
 
 fs::path Bundle::source_of(const std::string& written) const { return path_beside(scenario_file_, written); }
 
-const std::string& Bundle::add(const std::string& written) try {
+const std::string& Bundle::add(const std::string& written) {
   if (const auto known = names_.find(written); known != names_.end()) {
     return known->second;
   }
@@ -26,13 +25,19 @@ const std::string& Bundle::add(const std::string& written) try {
     throw InputError("the path is empty");
   }
   const fs::path name = name_for(written);
+  add_as(source_of(written), name);
+  return names_[written] = name.string();
+}
+
+void Bundle::add_as(const fs::path& source, const fs::path& name) try {
   fs::path folder;
   for (const fs::path& step : name.parent_path()) {
-    folder /= step;
-    add_entry(source_of(folder.string().starts_with(kOutside) ? "." : folder.string()), folder);
+    // Any folder will do as the source of one that only leads somewhere.
+    if (!sources_.contains(folder /= step)) {
+      add_entry(source_of("."), folder);
+    }
   }
-  add_tree(source_of(written), name);
-  return names_[written] = name.string();
+  add_tree(source, name);
 } catch (const fs::filesystem_error& error) {
   throw InputError(fmt::format("cannot read {}: {}", error.path1().string(), error.code().message()));
 }
@@ -59,6 +64,7 @@ void Bundle::add_tree(const fs::path& source, const fs::path& name) {
     throw InputError(source.string() + " is neither a file nor a folder");
   }
   add_entry(source, name);
+  whole_.insert(name);
   if (fs::is_directory(status)) {
     const std::set<fs::path> in_order(fs::directory_iterator(source), {});
     for (const fs::path& entry : in_order) {
@@ -68,7 +74,7 @@ void Bundle::add_tree(const fs::path& source, const fs::path& name) {
 }
 
 void Bundle::add_entry(const fs::path& source, const fs::path& name) {
-  if (!sources_.emplace(name.string(), source).second) {
+  if (!sources_.insert_or_assign(name.string(), source).second) {
     return;
   }
   if (files_.size() >= kMaxBundledFiles) {

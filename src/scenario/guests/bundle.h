@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,12 @@ class Bundle {
 
   // Adds a file, or a folder with all that it holds, and returns its name in the bundle. Throws InputError.
   const std::string& add(const std::string& written);
+  // The same, under a name of the caller's choice.
+  void add_as(const std::filesystem::path& source, const std::filesystem::path& name);
+
+  // Whether all of that file or folder has been added.
+  [[nodiscard]] bool has(const std::string& name) const { return whole_.contains(name); }
+  [[nodiscard]] const std::vector<BundledFile>& files() const { return files_; }
 
  private:
   std::filesystem::path name_for(const std::string& written);
@@ -34,6 +41,7 @@ class Bundle {
   std::vector<BundledFile>& files_;
   std::map<std::string, std::string> names_;              // By what was written.
   std::map<std::string, std::filesystem::path> sources_;  // By name in the bundle.
+  std::set<std::string> whole_;
   uint32_t outsiders_ = 0;
 };
 

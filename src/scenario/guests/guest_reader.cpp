@@ -150,7 +150,7 @@ void read_guests(const Field& guests, const Topology& topology, const LinkPatch&
       const Field field = group.within(scope);
       read_access(field, link_defaults, guest);
       guest.files = read_files(field, bundle);
-      guest.processes = read_processes(field, guest.files, programs);
+      guest.processes = read_processes(field, guest, programs);
       read_models(field, guest);
       read_hosting(field, guest);
       if (guest.kind == GuestKind::kVm) {

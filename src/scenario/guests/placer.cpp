@@ -1,6 +1,24 @@
 #include "scenario/guests/placer.h"
 
+#include <algorithm>
+
 namespace simclock::scenario {
+namespace {
+
+// Published graphs often have islands, where a guest could reach nobody.
+std::vector<RouterId> largest_part(std::vector<RouterId> routers, const Topology& topology) {
+  const std::vector<RouterId> part_of = topology.components();
+  std::vector<size_t> sizes(part_of.size());
+  for (const RouterId router : routers) {
+    ++sizes[part_of[router]];
+  }
+  const RouterId largest =
+      part_of[std::ranges::max(routers, {}, [&](RouterId router) { return sizes[part_of[router]]; })];
+  std::erase_if(routers, [&](RouterId router) { return part_of[router] != largest; });
+  return routers;
+}
+
+}  // namespace
 
 std::vector<RouterId> Placer::place(const Field& group, int64_t count) {
   const std::vector<Field> places = group.items_of("at");
@@ -28,10 +46,11 @@ std::vector<RouterId> Placer::place(const Field& group, int64_t count) {
 // Each group starts one router further on than the last, so that small groups do not all share the first.
 void Placer::spread(const Fabric& fabric, const std::vector<int64_t>& members, std::vector<RouterId>& routers) {
   const size_t first = groups_placed_[&fabric]++;
-  const size_t edges = fabric.edge.size();
+  const std::vector<RouterId> usable = fabric.top.empty() ? largest_part(fabric.edge, topology_) : fabric.edge;
+  const size_t edges = usable.size();
   for (size_t i = 0; i < members.size(); ++i) {
     const size_t step = members.size() < edges ? i * edges / members.size() : i;
-    routers[members[i]] = fabric.edge[(first + step) % edges];
+    routers[members[i]] = usable[(first + step) % edges];
   }
 }
 

@@ -82,7 +82,7 @@ void read_environment(const std::vector<Field>& entries, Environment& environmen
   }
 }
 
-void complete_process(Process& process, Environment given, const Field& command, std::span<const GuestFile> files,
+void complete_process(Process& process, Environment given, const Field& command, const Guest& guest,
                       Programs& programs) {
   if (process.arguments.empty() || process.arguments.front().empty()) {
     command.fail("the command is empty");
@@ -90,12 +90,12 @@ void complete_process(Process& process, Environment given, const Field& command,
   if (process.stop && *process.stop <= process.start) {
     command.fail("the process would be stopped before it starts");
   }
-  given.emplace("HOME", kWorkingFolder);
+  given.emplace("HOME", guest.working_folder);
   given.emplace("PATH", kDefaultPath);
   for (const auto& [name, value] : given) {
     process.environment.push_back(fmt::format("{}={}", name, value));
   }
-  process.program = command.blame([&] { return programs.find(process.arguments.front(), given["PATH"], files); });
+  process.program = command.blame([&] { return programs.find(process.arguments.front(), given["PATH"], guest); });
   // Programs find themselves through argv[0], and the path as written does not lead to a copy in the bundle.
   std::string& name = process.arguments.front();
   if (name.find('/') != std::string::npos && process.program.starts_with(std::string(kBundleMount) + '/')) {
@@ -103,10 +103,10 @@ void complete_process(Process& process, Environment given, const Field& command,
   }
 }
 
-std::vector<Process> read_processes(const Field& guest, std::span<const GuestFile> files, Programs& programs) {
+std::vector<Process> read_processes(const Field& field, const Guest& guest, Programs& programs) {
   Settings defaults;
-  defaults.read(guest);
-  const Field run = guest.require("run");
+  defaults.read(field);
+  const Field run = field.require("run");
   std::vector<Process> processes;
   for (const Field& item : is_one_command(run) ? std::vector{run} : run.items()) {
     Settings settings = defaults;
@@ -116,7 +116,7 @@ std::vector<Process> read_processes(const Field& guest, std::span<const GuestFil
     }
     const Field command = item.is_map() ? item.require("command") : item;
     settings.process.arguments = read_words(command);
-    complete_process(settings.process, std::move(settings.environment), command, files, programs);
+    complete_process(settings.process, std::move(settings.environment), command, guest, programs);
     processes.push_back(std::move(settings.process));
   }
   return processes;

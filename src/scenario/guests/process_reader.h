@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -13,14 +12,15 @@ namespace simclock::scenario {
 
 using Environment = std::map<std::string, std::string>;
 
-// The processes in a guest's `run`. The guest's own env, start, stop, stop_signal and expect are their defaults.
-std::vector<Process> read_processes(const Field& guest, std::span<const GuestFile> files, Programs& programs);
+// The processes in the `run` of a guest that has its files. Its own env, start, stop, stop_signal and expect are their
+// defaults.
+std::vector<Process> read_processes(const Field& field, const Guest& guest, Programs& programs);
 
 // Adds the names and values of a map.
 void read_environment(const std::vector<Field>& entries, Environment& environment);
 
 // Sets `process.program` from its first argument, and its environment to `given` with PATH and HOME. Blames `command`.
-void complete_process(Process& process, Environment given, const Field& command, std::span<const GuestFile> files,
+void complete_process(Process& process, Environment given, const Field& command, const Guest& guest,
                       Programs& programs);
 
 // A string to split, or a list of words.

@@ -74,10 +74,10 @@ void check_runnable(const fs::path& program) {
   }
 }
 
-// The file on this machine that `files` puts at `in_guest`, if any.
-std::optional<fs::path> source_among(std::span<const GuestFile> files, const fs::path& in_guest, const Bundle& bundle) {
-  for (const GuestFile& file : files) {
-    const fs::path copy = fs::path(kWorkingFolder) / file.name;
+// The file on this machine that the guest's `files` put at `in_guest`, if any.
+std::optional<fs::path> source_among(const Guest& guest, const fs::path& in_guest, const Bundle& bundle) {
+  for (const GuestFile& file : guest.files) {
+    const fs::path copy = fs::path(guest.working_folder) / file.name;
     const fs::path& original = bundle.source_of_bundled(file.bundled);
     const fs::path source = in_guest == copy ? original : original / in_guest.lexically_relative(copy);
     if (is_within(in_guest, copy) && is_file(source)) {
@@ -89,10 +89,10 @@ std::optional<fs::path> source_among(std::span<const GuestFile> files, const fs:
 
 }  // namespace
 
-std::string Programs::find(const std::string& word, const std::string& search_path, std::span<const GuestFile> files) {
+std::string Programs::find(const std::string& word, const std::string& search_path, const Guest& guest) {
   if (word.find('/') != std::string::npos) {
-    const fs::path in_guest = (fs::path(kWorkingFolder) / word).lexically_normal();
-    if (const auto source = source_among(files, in_guest, bundle_)) {
+    const fs::path in_guest = (fs::path(guest.working_folder) / word).lexically_normal();
+    if (const auto source = source_among(guest, in_guest, bundle_)) {
       check_runnable(*source);
       return in_guest.string();
     }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <span>
 #include <string>
 #include <utility>
 
@@ -17,8 +16,8 @@ class Programs {
  public:
   explicit Programs(Bundle& bundle) : bundle_(bundle) {}
 
-  // Returns the path that the guest sees, given its PATH and its `files`. Throws InputError.
-  std::string find(const std::string& word, const std::string& search_path, std::span<const GuestFile> files);
+  // Returns the path that the guest sees, given its PATH and its files. Throws InputError.
+  std::string find(const std::string& word, const std::string& search_path, const Guest& guest);
 
  private:
   std::string search(const std::string& word, const std::string& search_path);

@@ -94,4 +94,13 @@ void Roster::check_connected(const Topology& topology) const {
   }
 }
 
+void Roster::check_hosts(uint32_t hosts) const {
+  for (GuestId id = 0; id < guests_.size(); ++id) {
+    if (const uint32_t host = guests_[id].host.value_or(0); host >= hosts) {
+      written_[id].require("host").fail(fmt::format(
+          "{} has `host: {}`, but hosts are numbered from 0 and the run has only {}", guests_[id].name, host, hosts));
+    }
+  }
+}
+
 }  // namespace simclock::scenario

@@ -28,6 +28,8 @@ class Roster {
 
   // Refuses guests that no route could ever join.
   void check_connected(const Topology& topology) const;
+  // Refuses a `host` that the run does not have.
+  void check_hosts(uint32_t hosts) const;
 
  private:
   void count_size(const Guest& guest, const Field& written);

@@ -20,13 +20,10 @@ QueueSize parse_queue(std::string_view text) {
 }  // namespace
 
 LinkSpec LinkPatch::applied_to(LinkSpec spec) const {
-  return {bandwidth.value_or(spec.bandwidth),
-          latency.value_or(spec.latency),
-          jitter.value_or(spec.jitter),
-          loss.value_or(spec.loss),
-          queue.value_or(spec.queue),
-          ecn.value_or(spec.ecn),
-          down.value_or(spec.down)};
+  return {bandwidth.value_or(spec.bandwidth), latency.value_or(spec.latency),
+          jitter.value_or(spec.jitter),       loss.value_or(spec.loss),
+          queue.value_or(spec.queue),         ecn.value_or(spec.ecn),
+          down.value_or(spec.down),           spec.route_penalty};
 }
 
 LinkPatch LinkPatch::overridden_by(const LinkPatch& later) const {

@@ -23,14 +23,12 @@ void Topology::expect_growth(int64_t routers, int64_t links) const {
   }
 }
 
-bool Topology::has_name(const std::string& name) const { return routers_.contains(name) || fabrics_.contains(name); }
-
 void Topology::claim(const std::string& name) const {
   constexpr size_t kLongestName = 500;
   if (name.empty() || name.size() > kLongestName) {
     throw InputError(fmt::format("a router's or fabric's name has from 1 to {} characters", kLongestName));
   }
-  if (has_name(name)) {
+  if (routers_.contains(name) || fabrics_.contains(name)) {
     throw InputError(fmt::format("duplicate name: there is already a router or fabric called '{}'", name));
   }
 }
@@ -44,7 +42,7 @@ RouterId Topology::add_router(std::string name) {
   return router;
 }
 
-bool Topology::add_alias(const std::string& name, RouterId router) { return routers_.emplace(name, router).second; }
+void Topology::add_alias(const std::string& name, RouterId router) { routers_.emplace(name, router); }
 
 void Topology::add_ambiguous_name(const std::string& name, std::string choices) {
   ambiguous_[name] = std::move(choices);

@@ -32,8 +32,8 @@ class Topology {
   void expect_growth(int64_t routers, int64_t links) const;
 
   RouterId add_router(std::string name);
-  // A second name for a router, unless the name is taken. Returns whether it was free.
-  bool add_alias(const std::string& name, RouterId router);
+  // A second name for a router, unless the name is taken.
+  void add_alias(const std::string& name, RouterId router);
   // A name that stands for several routers, so that using it is an error which lists `choices`.
   void add_ambiguous_name(const std::string& name, std::string choices);
   void add_fabric(const std::string& name, Fabric fabric);
@@ -45,7 +45,6 @@ class Topology {
   // A link's end: a router, or a generated fabric's border router, which is added when it is first named.
   RouterId link_end(const std::string& name);
 
-  [[nodiscard]] bool has_name(const std::string& name) const;
   [[nodiscard]] RouterId router(const std::string& name) const;
   [[nodiscard]] const Fabric* find_fabric(const std::string& name) const;
   // Where a guest goes if it does not say: the only router or fabric, or else an empty name.

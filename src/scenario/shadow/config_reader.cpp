@@ -44,11 +44,13 @@ class ConfigReader {
   explicit ConfigReader(std::filesystem::path file) : file_(std::move(file)) {}
 
   Scenario read(const Field& root) && {
-    sort_keys(root, "", {"general", "network", "hosts"}, {"experimental", "host_option_defaults", "host_defaults"});
+    sort_keys(root, "", {"general", "network", "hosts", "host_option_defaults"}, {"experimental", "host_defaults"});
+    captured_by_default_ = read_host_options(root, "host_option_defaults", "", false);
     const Field general = root.require("general");
     read_general(general);
     const Field network = root.require("network");
-    sort_keys(network, "network.", {"graph"}, {"use_shortest_path"});
+    sort_keys(network, "network.", {"graph", "use_shortest_path"}, {});
+    direct_ = !network.boolean_or("use_shortest_path", true);
     const Field graph = network.require("graph");
     read_graph(graph);
     read_hosts(root.require("hosts"), general, graph);
@@ -81,6 +83,17 @@ class ConfigReader {
     for (const Field& inner : entry.entries()) {
       ignore(inner, prefix + entry.key() + ".");
     }
+  }
+
+  // Returns pcap_enabled, the only one that has an effect.
+  bool read_host_options(const Field& parent, const std::string& key, const std::string& prefix, bool captured) {
+    for (const Field& option : parent.entries_of(key)) {
+      if (option.key() != "pcap_enabled") {
+        ignore(option, prefix + key + ".");
+      }
+    }
+    const auto options = parent.find(key);
+    return options ? options->boolean_or("pcap_enabled", captured) : captured;
   }
 
   void read_general(const Field& general) {
@@ -128,9 +141,10 @@ class ConfigReader {
     }
     std::vector<Host> hosts;
     for (const Field& entry : field.entries()) {
-      sort_keys(entry, "hosts.*.",
-                {"network_node_id", "processes", "bandwidth_up", "bandwidth_down", "ip_addr", "quantity"},
-                {"host_options", "options"});
+      sort_keys(
+          entry, "hosts.*.",
+          {"network_node_id", "processes", "bandwidth_up", "bandwidth_down", "ip_addr", "quantity", "host_options"},
+          {"options"});
       const Field node_id = entry.require("network_node_id");
       const auto node = nodes.find(node_id.text());
       if (node == nodes.end()) {
@@ -154,11 +168,14 @@ class ConfigReader {
     std::ranges::transform(hosts, std::back_inserter(nodes), &Host::node);
     Topology topology(scenario_.network);
     const std::vector<Attachment> attachments =
-        graph.blame([&] { return model_shadow_graph(graph_, nodes, topology, scenario_.warnings); });
+        graph.blame([&] { return model_shadow_graph(graph_, nodes, direct_, topology, scenario_.warnings); });
     const std::vector<Ipv4Address> addresses = assign_addresses(hosts);
 
     Bundle bundle(file_, scenario_.bundle);
-    HostPrograms programs(bundle, scenario_.shadow_folder, read_template_folder(general));
+    const auto template_folder = read_template_folder(general);
+    Surroundings surroundings =
+        general.blame([&] { return Surroundings(bundle, scenario_.shadow_folder, template_folder); });
+    HostPrograms programs(bundle, surroundings);
     Roster roster(scenario_.guests);
     for (size_t i = 0; i < hosts.size(); ++i) {
       Guest guest{.name = hosts[i].name,
@@ -167,9 +184,14 @@ class ConfigReader {
                   .access = attachments[i].access};
       guest.access.bandwidth = read_bandwidth(hosts[i], "bandwidth_down");
       guest.set_upload_bandwidth(read_bandwidth(hosts[i], "bandwidth_up"));
+      guest.captured = read_host_options(hosts[i].field, "host_options", "hosts.*.", captured_by_default_);
+      if (guest.captured) {
+        scenario_.trace = TraceLevel::kFull;
+      }
       programs.read(hosts[i].field, guest);
       roster.add(std::move(guest), hosts[i].field);
     }
+    field.blame([&] { surroundings.add_named_in_files(); });
     roster.check_connected(topology);
   }
 
@@ -214,6 +236,8 @@ class ConfigReader {
   std::filesystem::path file_;
   Scenario scenario_;
   Graph graph_;
+  bool direct_ = false;
+  bool captured_by_default_ = false;
   std::set<std::string> ignored_;
 };
 

@@ -22,6 +22,7 @@ LinkSpec unlimited_link(const LinkPatch& edge) {
 // One of two links that lose as much together as `whole` does.
 LinkSpec part_of(LinkSpec whole, Duration latency) {
   whole.latency = latency;
+  whole.route_penalty /= 2;
   whole.loss = 1 - std::sqrt(1 - whole.loss);
   return whole;
 }
@@ -30,8 +31,8 @@ LinkSpec part_of(LinkSpec whole, Duration latency) {
 // own, joined to the others by the two halves of the loop and to the middle of each of the node's edges.
 class GraphModel {
  public:
-  GraphModel(const Graph& graph, const std::vector<size_t>& node_of_host, Topology& topology)
-      : graph_(graph), topology_(topology), nodes_(graph.node_ids.size()) {
+  GraphModel(const Graph& graph, const std::vector<size_t>& node_of_host, bool direct, Topology& topology)
+      : graph_(graph), direct_(direct), topology_(topology), nodes_(graph.node_ids.size()) {
     for (const size_t node : node_of_host) {
       ++nodes_[node].hosts;
     }
@@ -43,7 +44,10 @@ class GraphModel {
   }
 
   void build(std::vector<std::string>& warnings) {
-    const std::vector<size_t> edges = link_edges(graph_, settings_, warnings);
+    std::vector<size_t> edges = link_edges(graph_, settings_, warnings);
+    std::erase_if(edges, [&](size_t edge) {
+      return direct_ && (nodes_[graph_.edges[edge].source].hosts == 0 || nodes_[graph_.edges[edge].target].hosts == 0);
+    });
     for (size_t node = 0; node < nodes_.size(); ++node) {
       add_node(node, edges.empty());
     }
@@ -70,7 +74,11 @@ class GraphModel {
     [[nodiscard]] Duration half_loop() const { return routers.size() > 1 && loop ? loop->latency / 2 : Duration{}; }
   };
 
-  [[nodiscard]] LinkSpec link_of(size_t edge) const { return unlimited_link(read_edge(graph_, edge, settings_)); }
+  [[nodiscard]] LinkSpec link_of(size_t edge) const {
+    LinkSpec link = unlimited_link(read_edge(graph_, edge, settings_));
+    link.route_penalty = direct_ ? kMaxLatency : Duration{};
+    return link;
+  }
 
   void add_node(size_t number, bool has_no_edges) {
     Node& node = nodes_[number];
@@ -110,7 +118,7 @@ class GraphModel {
       join(source, middle, part_of(whole, near));
       join(target, middle, part_of(whole, whole.latency - near));
     }
-    return source.half_loop() + target.half_loop() <= whole.latency;
+    return direct_ || source.half_loop() + target.half_loop() <= whole.latency;
   }
 
   void join(const Node& node, RouterId other, const LinkSpec& link) {
@@ -121,6 +129,7 @@ class GraphModel {
   }
 
   const Graph& graph_;
+  bool direct_;
   Topology& topology_;
   const ImportSettings settings_{.latency_unit = "s", .bandwidth_unit = "bps"};
   std::vector<Node> nodes_;
@@ -128,9 +137,9 @@ class GraphModel {
 
 }  // namespace
 
-std::vector<Attachment> model_shadow_graph(const Graph& graph, const std::vector<size_t>& node_of_host,
+std::vector<Attachment> model_shadow_graph(const Graph& graph, const std::vector<size_t>& node_of_host, bool direct,
                                            Topology& topology, std::vector<std::string>& warnings) {
-  GraphModel model(graph, node_of_host, topology);
+  GraphModel model(graph, node_of_host, direct, topology);
   model.build(warnings);
   std::vector<Attachment> attachments;
   std::ranges::transform(node_of_host, std::back_inserter(attachments),

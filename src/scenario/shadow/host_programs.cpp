@@ -5,16 +5,13 @@
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <csignal>
-#include <set>
 
 #include "scenario/guests/process_reader.h"
-#include "scenario/shadow/output_layout.h"
+#include "scenario/shadow/output_names.h"
 #include "scenario/shadow/quantities.h"
 
 namespace simclock::scenario {
 namespace {
-
-namespace fs = std::filesystem;
 
 Expectation read_final_state(const Field& state) {
   using Kind = Expectation::Kind;
@@ -50,31 +47,20 @@ void redirect_output(Process& process, size_t position) {
                                      shadow_output_stem(process, position), process.program};
   arguments.insert(arguments.end(), process.arguments.begin() + 1, process.arguments.end());
   process.arguments = std::move(arguments);
-  process.program = "/bin/sh";
+  process.wrapped_program = std::exchange(process.program, "/bin/sh");
 }
 
 }  // namespace
 
 void HostPrograms::read(const Field& host, Guest& guest) {
   constexpr int64_t kMostCopies = 1000;
-  host.blame([&] { add_template_files(guest); });
+  surroundings_.settle(guest);
   for (const Field& field : host.require("processes").items()) {
     const Process process = read_process(field, guest);
     guest.processes.insert(guest.processes.end(), field.integer_or("quantity", 1, 0, kMostCopies), process);
   }
   for (size_t position = 1; position < guest.processes.size(); ++position) {
     redirect_output(guest.processes[position], position);
-  }
-}
-
-void HostPrograms::add_template_files(Guest& guest) {
-  if (!template_folder_) {
-    return;
-  }
-  const fs::path folder = fs::path(*template_folder_) / "hosts" / guest.name;
-  std::error_code absent;
-  for (const fs::path& entry : std::set<fs::path>(fs::directory_iterator(bundle_.source_of(folder), absent), {})) {
-    guest.files.push_back({entry.filename(), bundle_.add(folder / entry.filename())});
   }
 }
 
@@ -92,42 +78,21 @@ Process HostPrograms::read_process(const Field& field, const Guest& guest) {
   if (const auto state = field.find("expected_final_state")) {
     process.expect = read_final_state(*state);
   }
+  process.expect.excused_by_stop = false;
   const Field path = field.require("path");
   process.arguments = {path.text()};
   if (const auto args = field.find("args")) {
     for (const std::string& word : read_words(*args)) {
-      process.arguments.push_back(args->blame([&] { return relocated(word, guest.name); }));
+      args->blame([&] { surroundings_.add_named_in_word(word); });
+      process.arguments.push_back(word);
     }
   }
   Environment environment = read_shadow_environment(field.find("environment"));
-  for (auto& setting : environment) {
-    setting.second = field.blame([&] { return relocated(setting.second, guest.name); });
+  for (const auto& setting : environment) {
+    field.blame([&] { surroundings_.add_named_in_word(setting.second); });
   }
-  complete_process(process, std::move(environment), path, guest.files, programs_);
+  complete_process(process, std::move(environment), path, guest, programs_);
   return process;
-}
-
-// A Shadow process works in DATA/hosts/NAME, and reaches its inputs by paths such as ../../../app.conf. Those that
-// exist are bundled, and the word is changed to say where the guest finds them.
-std::string HostPrograms::relocated(const std::string& word, const std::string& host) {
-  constexpr const char* kDelimiters = " \t\n'\"=:;,<>|&()";
-  std::string result;
-  for (size_t begin = 0; begin < word.size();) {
-    const size_t end = std::min(word.find_first_of(kDelimiters, begin), word.size());
-    std::string piece = word.substr(begin, end - begin);
-    if (piece.starts_with("../")) {
-      const fs::path in_data = (fs::path("hosts") / host / piece).lexically_normal();
-      const fs::path base = *in_data.begin() == ".." ? data_folder_ : fs::path(template_folder_.value_or(""));
-      const std::string source = (base / in_data).lexically_normal();
-      std::error_code absent;
-      if (!base.empty() && fs::exists(bundle_.source_of(source), absent)) {
-        piece = fmt::format("{}/{}{}", kBundleMount, bundle_.add(source), piece.ends_with('/') ? "/" : "");
-      }
-    }
-    result += piece + word.substr(end, 1);
-    begin = end + 1;
-  }
-  return result;
 }
 
 }  // namespace simclock::scenario

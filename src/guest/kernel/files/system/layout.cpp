@@ -104,7 +104,7 @@ Layout::Layout(Volume& volume) {
   put_folder_at(volume, "/tmp", {.permissions = kSharedFolder});
   put_folder_at(volume, "/var/tmp", {.permissions = kSharedFolder});
   put_folder_at<HostDirectory>(volume, scenario::kBundleMount, {}, HostPath::bundle());
-  working_folder_ = put_folder_at(volume, scenario::kWorkingFolder, {.owner = volume.user()});
+  working_folder_ = put_folder_at(volume, volume.kernel().spec().working_folder, {.owner = volume.user()});
   for (const scenario::GuestFile& file : volume.kernel().spec().files) {
     put_bundled_file(working_folder_, file);
   }
