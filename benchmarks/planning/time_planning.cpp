@@ -1,5 +1,5 @@
 // time-planning SCENARIO HOSTS CORES ROUND_TRIP auto|spread [KEY=VALUE...]: plans for hosts that need not exist, and
-// prints the plan and the CPU time of each step, up to a worker's compiling its share.
+// prints the plan and the CPU time of each step, up to the forwarding of packets.
 
 #include <fmt/format.h>
 
@@ -9,6 +9,7 @@
 #include "base/serialize.h"
 #include "engine/planner.h"
 #include "engine/shard/signposts.h"
+#include "forwarding.h"
 #include "scenario/load.h"
 #include "scenario/units.h"
 
@@ -54,6 +55,7 @@ void time_planning(const std::vector<std::string>& arguments) {
   const auto layout = timed("decode", [&] { return decode<Layout>(plan.details); });
   timed("compile", [&] { return Signposts(scenario, layout, 0); });
   print_plan(plan);
+  time_forwarding(scenario, plan, layout);
 }
 
 }  // namespace

@@ -1,0 +1,106 @@
+#include "forwarding.h"
+
+#include <fmt/format.h>
+#include <netinet/ip.h>
+
+#include <bit>
+#include <ctime>
+#include <deque>
+
+#include "base/random.h"
+#include "engine/shard/forwarder.h"
+
+namespace simclock::engine {
+namespace {
+
+// Corvid's traffic.
+constexpr size_t kPacketBytes = 200;
+constexpr Duration kBetweenAGuestsPackets = 570us;
+constexpr uint64_t kPeersOfAGuest = 333;
+
+constexpr size_t kPackets = 500'000;
+constexpr Duration kLongestRound = 24us;
+
+class Network final : public Forwarder::Exits {
+ public:
+  Network(const scenario::Scenario& scenario, const Plan& plan, const Layout& layout) : plan_(plan) {
+    for (ShardId shard = 0; shard < plan.shards.size(); ++shard) {
+      forwarders_.emplace_back(scenario, layout, shard, *this);
+      for (const Lookahead& lookahead : layout.lookahead[shard]) {
+        round_ = std::min(round_, lookahead.least());
+      }
+    }
+    guests_ = scenario.guests.size();
+  }
+
+  void run() {
+    for (; delivered_ < kPackets; now_ += round_) {
+      for (ShardId shard = 0; shard < forwarders_.size(); ++shard) {
+        forwarders_[shard].run(Stage::kInbound, now_ + round_);
+        launch(shard);
+        forwarders_[shard].run(Stage::kOutbound, now_ + round_);
+        forwarders_[shard].run(Stage::kShared, now_ + round_);
+      }
+    }
+  }
+
+  void print(double seconds) {
+    double all_hops = 0;
+    double most_hops = 0;
+    for (Forwarder& forwarder : forwarders_) {
+      double hops = 0;
+      for (const auto& sample : forwarder.save(now_).unsampled) {
+        hops += std::bit_cast<records::PortSample>(sample).packets;
+      }
+      all_hops += hops;
+      most_hops = std::max(most_hops, hops);
+    }
+    fmt::print("a packet takes {:.2f} us, {:.1f} hops and {:.1f} changes of worker; ", seconds * 1e6 / kPackets,
+               all_hops / kPackets, static_cast<double>(crossings_) / kPackets);
+    fmt::print("the busiest worker has {:.2f} times its share\n", most_hops * forwarders_.size() / all_hops);
+  }
+
+  void to_shard(ShardId shard, Instant /*due*/, network::Transit& packet) override {
+    ++crossings_;
+    forwarders_[shard].enqueue(network::copy_first_transit(packet.with_bytes()));
+  }
+  void expect(network::Rank /*destination*/) override {}
+  void to_guest(network::Transit& /*packet*/) override { ++delivered_; }
+
+ private:
+  void launch(ShardId shard) {
+    const std::vector<GuestId>& guests = plan_.shards[shard].guests;
+    const Duration between = kBetweenAGuestsPackets / guests.size();
+    for (Instant at = now_ + Duration{random_.below(between.count())}; at < now_ + round_ && launched_ < kPackets;
+         at += between, ++launched_) {
+      const GuestId source = guests[random_.below(guests.size())];
+      const uint64_t peer = mix64(source * kPeersOfAGuest + random_.below(kPeersOfAGuest));
+      const GuestId destination = (source + 1 + peer % (guests_ - 1)) % guests_;
+      const iphdr header{.ihl = sizeof(iphdr) / 4, .saddr = source, .daddr = destination};
+      std::memcpy(packet_.data(), &header, sizeof header);
+      forwarders_[shard].launch(source, destination, at, at + 1us, packet_);
+    }
+  }
+
+  const Plan& plan_;
+  std::deque<Forwarder> forwarders_;
+  size_t guests_ = 0;
+  Duration round_ = kLongestRound;
+  Instant now_;
+  Random random_{1, "forwarding"};
+  std::array<uint8_t, kPacketBytes> packet_{};
+  size_t launched_ = 0;
+  size_t crossings_ = 0;
+  size_t delivered_ = 0;
+};
+
+}  // namespace
+
+void time_forwarding(const scenario::Scenario& scenario, const Plan& plan, const Layout& layout) {
+  Network network(scenario, plan, layout);
+  const std::clock_t began = std::clock();
+  network.run();
+  network.print(static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC);
+}
+
+}  // namespace simclock::engine
