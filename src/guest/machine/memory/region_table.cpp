@@ -1,7 +1,6 @@
 #include "guest/machine/memory/region_table.h"
 
 #include <algorithm>
-#include <boost/range/adaptor/reversed.hpp>
 
 namespace simclock::machine {
 namespace {
@@ -24,7 +23,7 @@ Region Region::over(Range other) const {
   return part;
 }
 
-RegionTable::RegionTable(Range placeable) : placeable_(placeable), gap_starts_{{placeable.end, placeable.start}} {}
+RegionTable::RegionTable(Range placeable) : placeable_(placeable) { gaps_.add(placeable); }
 
 const Region* RegionTable::find(uint64_t address) const {
   const auto found = regions_.upper_bound(address);
@@ -44,35 +43,17 @@ Range RegionTable::mapped_prefix(Range range) const {
   return {range.start, std::min(reached, range.end)};
 }
 
-std::optional<uint64_t> RegionTable::find_room(uint64_t length, uint64_t ceiling) const {
-  for (const auto& [end, start] : boost::adaptors::reverse(gap_starts_)) {
-    const Range gap{start, std::min(end, ceiling)};
-    if (!gap.empty() && gap.size() >= length) {
-      return gap.end - length;
-    }
-  }
-  return std::nullopt;
-}
-
 void RegionTable::insert(Region region) {
   const Range range = region.range;
   remove_regions(range);
-  remove_gaps(range);
+  gaps_.remove(range);
   regions_.emplace(range.end, std::move(region));
   merge_around(range);
 }
 
 void RegionTable::erase(Range range) {
   remove_regions(range);
-  Range gap = range.within(placeable_);
-  if (gap.empty()) {
-    return;
-  }
-  for (auto next = gap_starts_.lower_bound(gap.start); next != gap_starts_.end() && next->second <= gap.end;) {
-    gap = {std::min(gap.start, next->second), std::max(gap.end, next->first)};
-    next = gap_starts_.erase(next);
-  }
-  gap_starts_.emplace(gap.end, gap.start);
+  gaps_.add(range.within(placeable_));
 }
 
 RegionTable::Regions::const_iterator RegionTable::first_past(Range range) const {
@@ -110,19 +91,6 @@ void RegionTable::remove_regions(Range range) {
   split_at(range.start);
   split_at(range.end);
   regions_.erase(regions_.upper_bound(range.start), regions_.upper_bound(range.end));
-}
-
-void RegionTable::remove_gaps(Range range) {
-  for (auto next = gap_starts_.upper_bound(range.start); next != gap_starts_.end() && next->second < range.end;) {
-    if (next->second < range.start) {
-      gap_starts_.emplace_hint(next, range.start, next->second);
-    }
-    if (next->first > range.end) {
-      next->second = range.end;
-      break;
-    }
-    next = gap_starts_.erase(next);
-  }
 }
 
 }  // namespace simclock::machine

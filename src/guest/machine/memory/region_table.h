@@ -8,6 +8,7 @@
 
 #include "guest/machine/layout.h"
 #include "guest/machine/mappable.h"
+#include "guest/machine/memory/gap_set.h"
 
 namespace simclock::machine {
 
@@ -45,7 +46,9 @@ class RegionTable {
   // The part from the range's start up to its first hole.
   [[nodiscard]] Range mapped_prefix(Range range) const;
   // The highest free place that ends at or below `ceiling`.
-  [[nodiscard]] std::optional<uint64_t> find_room(uint64_t length, uint64_t ceiling) const;
+  [[nodiscard]] std::optional<uint64_t> find_room(uint64_t length, uint64_t ceiling) const {
+    return gaps_.find_room(length, ceiling);
+  }
   [[nodiscard]] size_t size() const { return regions_.size(); }
 
   // Replaces whatever was there.
@@ -69,12 +72,10 @@ class RegionTable {
   void split_at(uint64_t address);
   void merge_around(Range range);
   void remove_regions(Range range);
-  void remove_gaps(Range range);
 
   Range placeable_;
-  // Both are keyed by their end. Gaps are far fewer than regions, which keeps the search for room short.
-  Regions regions_;
-  std::map<uint64_t, uint64_t> gap_starts_;
+  Regions regions_;  // By their end.
+  GapSet gaps_;
 };
 
 }  // namespace simclock::machine
