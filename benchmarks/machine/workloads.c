@@ -91,14 +91,15 @@ static void compute(long count) {
 
 int main(int argc, char** argv) {
   static const struct Workload kWorkloads[] = {{"call", call},
-                    {"call-after-x87", call_after_x87},
-                    {"clock", read_clock},
-                    {"rdtsc", read_counter},
-                    {"threads", switch_threads},
-                    {"processes", switch_processes},
-                    {"map", map_and_touch},
-                    {"fork", fork_and_wait},
-                    {"fork-when-grown", fork_when_grown},
-                    {"compute", compute}, {NULL, NULL}};
+                                               {"call-after-x87", call_after_x87},
+                                               {"clock", read_clock},
+                                               {"rdtsc", read_counter},
+                                               {"threads", switch_threads},
+                                               {"processes", switch_processes},
+                                               {"map", map_and_touch},
+                                               {"fork", fork_and_wait},
+                                               {"fork-when-grown", fork_when_grown},
+                                               {"compute", compute},
+                                               {NULL, NULL}};
   return run_workload(kWorkloads, argc, argv);
 }

@@ -17,12 +17,6 @@ Process::Process(Kernel& kernel, int id) : pid(id), started(kernel.now()), kerne
 
 Process::~Process() = default;
 
-std::vector<Thread*> Process::threads() const {
-  std::vector<Thread*> result(threads_.size());
-  std::ranges::transform(threads_, result.begin(), &std::unique_ptr<Thread>::get);
-  return result;
-}
-
 char Process::state_letter() const {
   if (zombie()) {
     return 'Z';
@@ -33,6 +27,10 @@ char Process::state_letter() const {
   return std::ranges::any_of(threads_, &Thread::runnable) ? 'R' : 'S';
 }
 
+ProcessTable::ProcessTable(Kernel& kernel) : kernel_(kernel) {}
+
+ProcessTable::~ProcessTable() = default;
+
 Process* ProcessTable::find(int pid) {
   const auto found = processes_.find(pid);
   return found == processes_.end() ? nullptr : found->second.get();
@@ -40,7 +38,7 @@ Process* ProcessTable::find(int pid) {
 
 Thread* ProcessTable::find_thread(int tid) {
   const auto found = threads_.find(tid);
-  return found == threads_.end() ? nullptr : found->second;
+  return found == threads_.end() ? nullptr : found->second.thread.get();
 }
 
 Process* ProcessTable::find_by_any_id(int id) {
@@ -58,15 +56,7 @@ std::vector<Process*> ProcessTable::all() {
 }
 
 std::vector<Process*> ProcessTable::members_of_group(int group) {
-  std::vector<Process*> members = all();
-  std::erase_if(members, [&](const Process* process) { return process->group != group; });
-  return members;
-}
-
-std::vector<Process*> ProcessTable::children_of(int pid) {
-  std::vector<Process*> children = all();
-  std::erase_if(children, [&](const Process* process) { return process->parent_pid != pid; });
-  return children;
+  return boost::copy_range<std::vector<Process*>>(by_group_.under(group));
 }
 
 int ProcessTable::next_pid() {
@@ -84,25 +74,55 @@ Thread& ProcessTable::add_process() {
 Thread& ProcessTable::add_thread(Process& process) { return add_thread(process, next_pid()); }
 
 Thread& ProcessTable::add_thread(Process& process, int tid) {
-  Thread& thread = *process.threads_.emplace_back(std::make_unique<Thread>(process, tid));
-  threads_[tid] = &thread;
-  return thread;
+  auto thread = std::make_unique<Thread>(process, tid);
+  const auto place = process.threads_.insert(process.threads_.end(), thread.get());
+  threads_[tid] = {std::move(thread), place};
+  return **place;
 }
 
 void ProcessTable::make_leader(Thread& thread) {
-  threads_.erase(thread.tid_);
-  thread.tid_ = thread.process().pid;
-  threads_[thread.tid_] = &thread;
+  auto entry = threads_.extract(thread.tid_);
+  entry.key() = thread.tid_ = thread.process().pid;
+  threads_.insert(std::move(entry));
 }
 
 void ProcessTable::remove(Thread& thread) {
   // Closing the call's file may send signals, so it goes while the lists are whole.
   thread.end_call();
-  threads_.erase(thread.tid());
-  auto& siblings = thread.process().threads_;
-  siblings.erase(std::ranges::find(siblings, &thread, &std::unique_ptr<Thread>::get));
+  const auto entry = threads_.extract(thread.tid());
+  thread.process().threads_.erase(entry.mapped().place);
 }
 
-void ProcessTable::remove(Process& process) { processes_.extract(process.pid); }
+void ProcessTable::remove(Process& process) {
+  forget_change(process);
+  by_parent_.remove(process.parent_pid, process.pid);
+  by_group_.remove(process.group, process.pid);
+  processes_.extract(process.pid);
+}
+
+void ProcessTable::set_parent(Process& process, int parent_pid) {
+  if (changed_by_parent_.remove(process.parent_pid, process.pid)) {
+    changed_by_parent_.add(parent_pid, process.pid, process);
+  }
+  by_parent_.remove(std::exchange(process.parent_pid, parent_pid), process.pid);
+  by_parent_.add(parent_pid, process.pid, process);
+}
+
+void ProcessTable::set_group(Process& process, int group) {
+  by_group_.remove(std::exchange(process.group, group), process.pid);
+  by_group_.add(group, process.pid, process);
+}
+
+void ProcessTable::note_change(Process& child) {
+  changed_by_parent_.add(child.parent_pid, child.pid, child);
+  if (Process* parent = find(child.parent_pid)) {
+    parent->child_changes.notify();
+  }
+}
+
+void ProcessTable::forget_change(Process& child) {
+  child.unreported_change.reset();
+  changed_by_parent_.remove(child.parent_pid, child.pid);
+}
 
 }  // namespace simclock::kernel

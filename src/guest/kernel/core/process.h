@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -12,6 +13,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "guest/kernel/core/process_index.h"
 #include "guest/kernel/core/signal_state.h"
 #include "guest/kernel/core/wait_queue.h"
 
@@ -74,7 +76,7 @@ class Process {
   std::shared_ptr<AsyncIoContexts> async_io;  // Null until io_setup.
 
   int pid = 0;
-  int parent_pid = 0;
+  int parent_pid = 0;  // Only the ProcessTable sets these two.
   int group = 0;
   int session = 0;
   std::string name;  // As in /proc/self/comm.
@@ -102,7 +104,7 @@ class Process {
 
   [[nodiscard]] Kernel& kernel() const { return kernel_; }
   // In order of creation.
-  [[nodiscard]] std::vector<Thread*> threads() const;
+  [[nodiscard]] const std::list<Thread*>& threads() const { return threads_; }
   [[nodiscard]] bool zombie() const { return threads_.empty(); }
   // The state's letter in /proc: R, S, T or Z.
   [[nodiscard]] char state_letter() const;
@@ -111,7 +113,7 @@ class Process {
   friend class ProcessTable;
 
   Kernel& kernel_;
-  std::vector<std::unique_ptr<Thread>> threads_;
+  std::list<Thread*> threads_;
 };
 
 // Hears of the exits of init's children.
@@ -125,7 +127,8 @@ class InitProcess {
 
 class ProcessTable {
  public:
-  explicit ProcessTable(Kernel& kernel) : kernel_(kernel) {}
+  explicit ProcessTable(Kernel& kernel);
+  ~ProcessTable();
 
   // Null if there is none.
   Process* find(int pid);
@@ -135,7 +138,10 @@ class ProcessTable {
   // In order of pid.
   std::vector<Process*> all();
   std::vector<Process*> members_of_group(int group);
-  std::vector<Process*> children_of(int pid);
+  // Both are views, in order of pid. With `only`, they hold that child at most.
+  [[nodiscard]] auto children_of(int pid, int only = 0) const { return by_parent_.under(pid, only); }
+  // Those that have exited, stopped or continued, and have not been waited for since.
+  [[nodiscard]] auto changed_children_of(int pid, int only = 0) const { return changed_by_parent_.under(pid, only); }
   [[nodiscard]] size_t thread_count() const { return threads_.size(); }
   [[nodiscard]] int last_pid() const { return last_pid_; }
 
@@ -150,16 +156,30 @@ class ProcessTable {
   void remove(Thread& thread);
   void remove(Process& process);
 
+  void set_parent(Process& process, int parent_pid);
+  void set_group(Process& process, int group);
+  // Wakes a parent that waits.
+  void note_change(Process& child);
+  void forget_change(Process& child);
+
   InitProcess* init = nullptr;
   WaitQueue signal_arrivals;  // Told of every signal that is queued, for any process.
 
  private:
+  struct OwnedThread {
+    std::unique_ptr<Thread> thread;
+    std::list<Thread*>::iterator place;  // In its process.
+  };
+
   int next_pid();
   Thread& add_thread(Process& process, int tid);
 
   Kernel& kernel_;
-  std::map<int, Thread*> threads_;
   std::map<int, std::unique_ptr<Process>> processes_;
+  std::map<int, OwnedThread> threads_;
+  ProcessIndex by_parent_;
+  ProcessIndex changed_by_parent_;
+  ProcessIndex by_group_;
   int last_pid_ = 99;
 };
 

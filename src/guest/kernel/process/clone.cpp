@@ -42,7 +42,7 @@ Status check(Thread& parent, const CloneRequest& request) {
 }
 
 void inherit_identity(const Process& parent, Process& child) {
-  child.group = parent.group;
+  child.kernel().processes().set_group(child, parent.group);
   child.session = parent.session;
   child.terminal = parent.terminal;
   child.executable_path = parent.executable_path;
@@ -78,7 +78,7 @@ Result<Thread*> fork_process(Thread& caller, const CloneRequest& request) {
   Process& child = thread.process();
   child.memory = std::move(memory);
   child.name = caller.name;
-  child.parent_pid = request.has(CLONE_PARENT) ? parent.parent_pid : parent.pid;
+  caller.kernel().processes().set_parent(child, request.has(CLONE_PARENT) ? parent.parent_pid : parent.pid);
   child.exit_signal = request.has(CLONE_PARENT) ? parent.exit_signal : request.exit_signal;
   child.holds_parent = request.has(CLONE_VFORK);
   inherit_identity(parent, child);

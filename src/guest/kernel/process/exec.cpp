@@ -225,13 +225,13 @@ Result<int> spawn_process(Kernel& kernel, ExecRequest request) {
   Thread& thread = kernel.processes().add_process();
   Process& process = thread.process();
   // As though a shell with job control had started it.
-  process.parent_pid = process.session = kInitPid;
-  process.group = process.pid;
+  process.session = kInitPid;
+  kernel.processes().set_parent(process, kInitPid);
+  kernel.processes().set_group(process, process.pid);
   if (kernel.spec().root) {
     process.credentials = {0, 0, 0, 0, 0, 0};
   }
   process.limits = default_limits();
-  process.descriptors = std::make_shared<DescriptorTable>();
   kernel.files().set_up_process(process);
   if (const Status begun = begin_exec(thread, std::move(request)); !begun) {
     drop_process(thread);

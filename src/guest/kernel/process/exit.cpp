@@ -49,7 +49,7 @@ void tell_parent(Process& zombie) {
     info.si_signo = zombie.exit_signal;
     send_signal(*parent, info);
   }
-  parent->child_changes.notify();
+  processes.note_change(zombie);
   if (ignored || (zombie.exit_signal == SIGCHLD && (action.flags & SA_NOCLDWAIT) != 0)) {
     processes.remove(zombie);
   }
@@ -75,8 +75,8 @@ void hang_up_if_orphaned(ProcessTable& processes, int group) {
 
 void give_up_children(Process& dying) {
   ProcessTable& processes = dying.kernel().processes();
-  for (Process* child : processes.children_of(dying.pid)) {
-    child->parent_pid = find_reaper(dying);
+  for (Process* child : boost::copy_range<std::vector<Process*>>(processes.children_of(dying.pid))) {
+    processes.set_parent(*child, find_reaper(dying));
     child->exit_signal = SIGCHLD;
     if (child->zombie()) {
       tell_parent(*child);
@@ -128,14 +128,14 @@ void exit_thread(Thread& thread, int status) {
 }
 
 void exit_process(Process& process, int status) {
-  for (Thread* thread : process.threads()) {
-    remove_thread(*thread);
+  while (!process.zombie()) {
+    remove_thread(*process.threads().front());
   }
   become_zombie(process, status);
 }
 
 void exit_other_threads(Thread& survivor) {
-  for (Thread* thread : survivor.process().threads()) {
+  for (Thread* thread : std::list(survivor.process().threads())) {
     if (thread != &survivor) {
       remove_thread(*thread);
     }
@@ -155,7 +155,7 @@ void destroy_all_processes(Kernel& kernel) {
   ProcessTable& processes = kernel.processes();
   for (Process* process : processes.all()) {
     if (!process->zombie()) {
-      for (Thread* thread : process->threads()) {
+      for (Thread* thread : std::list(process->threads())) {
         processes.remove(*thread);
       }
       release_resources(*process);

@@ -38,7 +38,7 @@ SyscallResult sys_setpgid(Thread& thread, int pid, int group) {
       return Errno{EPERM};
     }
   }
-  target.group = group != 0 ? group : target.pid;
+  thread.kernel().processes().set_group(target, group != 0 ? group : target.pid);
   return 0;
 }
 
@@ -47,7 +47,8 @@ SyscallResult sys_setsid(Thread& thread) {
   if (!thread.kernel().processes().members_of_group(process.pid).empty()) {
     return Errno{EPERM};
   }
-  process.session = process.group = process.pid;
+  process.session = process.pid;
+  thread.kernel().processes().set_group(process, process.pid);
   return process.pid;
 }
 

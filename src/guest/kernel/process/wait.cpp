@@ -1,6 +1,7 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <climits>
 
 #include "guest/kernel/files/descriptor_table.h"
@@ -41,29 +42,30 @@ std::optional<int> status_to_report(const Process& child, const WaitRequest& req
   return change && request.has(WIFCONTINUED(*change) ? WCONTINUED : WSTOPPED) ? change : std::nullopt;
 }
 
-Result<ChildChange> collect_change(Process& parent, const WaitRequest& request) {
+void take_change(Process& parent, Process& child) {
   ProcessTable& processes = parent.kernel().processes();
-  bool any = false;
-  for (Process* child : processes.children_of(parent.pid)) {
-    if (!request.selects(*child)) {
-      continue;
-    }
-    any = any || !child->zombie();
-    const std::optional<int> status = status_to_report(*child, request);
-    if (!status) {
-      continue;
-    }
-    const ChildChange change{*status, make_child_info(*child, *status), child->cpu_time + child->children_cpu_time};
-    if (!request.has(WNOWAIT)) {
-      child->unreported_change.reset();
-      if (child->zombie()) {
-        parent.children_cpu_time += change.cpu_time;
-        processes.remove(*child);
-      }
-    }
-    return change;
+  processes.forget_change(child);
+  if (child.zombie()) {
+    parent.children_cpu_time += child.cpu_time + child.children_cpu_time;
+    processes.remove(child);
   }
-  return any ? Result<ChildChange>{ChildChange{}} : Errno{ECHILD};
+}
+
+Result<ChildChange> collect_change(Process& parent, const WaitRequest& request) {
+  const ProcessTable& processes = parent.kernel().processes();
+  for (Process* child : processes.changed_children_of(parent.pid, request.pid)) {
+    if (const std::optional<int> status = request.selects(*child) ? status_to_report(*child, request) : std::nullopt) {
+      const ChildChange change{*status, make_child_info(*child, *status), child->cpu_time + child->children_cpu_time};
+      if (!request.has(WNOWAIT)) {
+        take_change(parent, *child);
+      }
+      return change;
+    }
+  }
+  const bool may_change =
+      std::ranges::any_of(processes.children_of(parent.pid, request.pid),
+                          [&](const Process* child) { return request.selects(*child) && !child->zombie(); });
+  return may_change ? Result<ChildChange>{ChildChange{}} : Errno{ECHILD};
 }
 
 Blocked await_change(Thread& thread) {

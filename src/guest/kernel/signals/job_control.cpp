@@ -11,15 +11,14 @@ constexpr int kContinuedStatus = 0xffff;
 
 void report_change(Process& process, int status) {
   process.unreported_change = status;
-  Process* parent = process.kernel().processes().find(process.parent_pid);
-  if (parent == nullptr) {
-    return;
+  ProcessTable& processes = process.kernel().processes();
+  if (Process* parent = processes.find(process.parent_pid)) {
+    const SignalAction& action = parent->signals.action(SIGCHLD);
+    if (action.handler != SignalAction::kIgnore && (action.flags & SA_NOCLDSTOP) == 0) {
+      send_signal(*parent, make_child_info(process, status));
+    }
   }
-  const SignalAction& action = parent->signals.action(SIGCHLD);
-  if (action.handler != SignalAction::kIgnore && (action.flags & SA_NOCLDSTOP) == 0) {
-    send_signal(*parent, make_child_info(process, status));
-  }
-  parent->child_changes.notify();
+  processes.note_change(process);
 }
 
 }  // namespace

@@ -1,10 +1,7 @@
 #include "guest/machine/processes/host_processes.h"
 
-#include <signal.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <fstream>
 #include <utility>
 
@@ -65,23 +62,17 @@ void HostProcesses::join_worker() {
   needs_housekeeping_ = true;
 }
 
-size_t HostProcesses::child_count() const {
-  return std::ranges::count_if(children_, [](const HostProcess& child) { return child.pid != 0; });
-}
-
 void HostProcesses::house(AddressSpace& space) {
   // The first programs are loaded after the worker has set up all that its children share, and before it has grown.
   if (holder_ == &worker_ && guests_in_worker >= crowd_size && !spawning::has_nursery()) {
     spawning::open_nursery();
   }
-  const auto spare = std::ranges::find_if(
-      children_, [](const HostProcess& child) { return child.pid != 0 && child.space == nullptr; });
   if (worker_can_house(space)) {
     bind(space, worker_);
   } else if (holder_ != &worker_ && holder_->space == nullptr) {
     bind(space, *holder_);
-  } else if (spare != children_.end()) {
-    bind(space, *spare);
+  } else if (HostProcess* idle = children_.any_idle()) {
+    bind(space, *idle);
   } else {
     ++empty_starts_;
     bind(space, start_empty_process());
@@ -104,6 +95,9 @@ void HostProcesses::vacate(AddressSpace& space) {
   host.space = nullptr;
   host.newly_forked = false;
   host.has_leftovers = true;
+  if (&host != &worker_) {
+    children_.note_idle(host);
+  }
   if (&host == holder_) {
     tidy();
   }
@@ -128,8 +122,7 @@ void HostProcesses::take_turns(Machine& machine, Loop loop) {
 
 void HostProcesses::forget_processes() {
   const std::vector<AddressSpace*> homeless = spaces();
-  children_.clear();
-  unreaped_.clear();
+  children_ = {};
   join_worker();
   worker_.space = nullptr;
   holder_ = &worker_;
@@ -143,12 +136,7 @@ void HostProcesses::forget_processes() {
 
 void HostProcesses::end_all() {
   --guests_in_worker;
-  for (HostProcess& child : children_) {
-    if (child.pid != 0) {
-      end_process(child);
-    }
-  }
-  reap();
+  children_.end_all();
   worker_.space = nullptr;
   worker_.has_leftovers = true;
   tidy();
@@ -164,7 +152,7 @@ bool HostProcesses::worker_can_house(const AddressSpace& space) const {
 
 std::vector<AddressSpace*> HostProcesses::spaces() const {
   std::vector<AddressSpace*> all{worker_.space};
-  for (const HostProcess& child : children_) {
+  for (const HostProcess& child : children_.entries()) {
     all.push_back(child.space);
   }
   std::erase(all, nullptr);
@@ -172,6 +160,7 @@ std::vector<AddressSpace*> HostProcesses::spaces() const {
 }
 
 void HostProcesses::bind(AddressSpace& space, HostProcess& host) {
+  children_.note_busy(host);
   host.space = &space;
   space.host_ = &host;
 }
@@ -215,37 +204,13 @@ HostProcess& HostProcesses::fork_holder(bool with_space) {
 }
 
 HostProcess& HostProcesses::add_child() {
-  end_spares();
-  const auto unused = std::ranges::find(children_, 0, &HostProcess::pid);
-  HostProcess& child = unused != children_.end() ? *unused : children_.emplace_back();
-  child.turn = 0;
-  child.has_leftovers = false;
-  return child;
-}
-
-void HostProcesses::end_process(HostProcess& host) {
-  kill(host.pid, SIGKILL);
-  unreaped_.push_back(std::exchange(host.pid, 0));
+  end_idle_children();
   needs_housekeeping_ = true;
+  return children_.add();
 }
 
-void HostProcesses::end_spares() {
-  // A guest that keeps starting programs with vfork keeps a process ready for the next.
-  bool keep_one = empty_starts_ > 1;
-  for (HostProcess& child : children_) {
-    if (child.pid != 0 && child.space == nullptr && &child != holder_ && !std::exchange(keep_one, false)) {
-      end_process(child);
-    }
-  }
-}
-
-void HostProcesses::reap() {
-  for (const int pid : unreaped_) {
-    while (waitpid(pid, nullptr, __WALL) < 0 && errno == EINTR) {
-    }
-  }
-  unreaped_.clear();
-}
+// A guest that keeps starting programs with vfork keeps a process ready for the next.
+void HostProcesses::end_idle_children() { children_.end_idle(*holder_, empty_starts_ > 1); }
 
 void HostProcesses::keep_house() {
   if (!needs_housekeeping_) [[likely]] {
@@ -257,8 +222,8 @@ void HostProcesses::keep_house() {
     move_out_of_worker();
     count_mappings();
   }
-  end_spares();
-  reap();
+  end_idle_children();
+  children_.reap();
   needs_housekeeping_ = false;
 }
 
@@ -291,7 +256,7 @@ void HostProcesses::use_turns() {
     simclock_clean_x87();
     AddressSpace* next = loop_(*machine_);
     finished_ = next == nullptr;
-    pass_turn(finished_ || unreaped_.size() > kMostUnreaped ? worker_ : *next->host_);
+    pass_turn(finished_ || children_.unreaped_count() > kMostUnreaped ? worker_ : *next->host_);
   }
 }
 

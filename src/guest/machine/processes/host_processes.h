@@ -1,26 +1,16 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
-#include <list>
 #include <vector>
 
 #include "base/bytes.h"
 #include "guest/machine/layout.h"
+#include "guest/machine/processes/child_pool.h"
 
 namespace simclock::machine {
 
 class AddressSpace;
 class Machine;
-
-// The worker, or a child of it that shares its descriptors and one guest's arena. It holds at most one address space.
-struct HostProcess {
-  std::atomic<int> turn = 0;  // A futex. It holds `pid` while the process has the turn.
-  int pid = 0;                // 0 if the entry is unused.
-  AddressSpace* space = nullptr;
-  bool has_leftovers = false;  // The mappings of an earlier space, which go when it next has the turn.
-  bool newly_forked = false;
-};
 
 // The host processes of one guest. Exactly one of them runs at a time: the one that has the turn.
 class HostProcesses {
@@ -37,7 +27,7 @@ class HostProcesses {
   [[nodiscard]] Slot slot() const { return slot_; }
   [[nodiscard]] bool has_turn(const HostProcess& host) const { return holder_ == &host; }
   [[nodiscard]] AddressSpace* space_with_turn() const { return holder_->space; }
-  [[nodiscard]] size_t child_count() const;
+  [[nodiscard]] size_t child_count() const { return children_.size(); }
   [[nodiscard]] std::vector<AddressSpace*> spaces() const;
 
   // Finds a home for a space that has no mappings yet.
@@ -61,7 +51,7 @@ class HostProcesses {
   static constexpr uint32_t kNoOwner = guest::kSlotCount;
   static inline uint32_t low_memory_owner_ = kNoOwner;
 
-  static void bind(AddressSpace& space, HostProcess& host);
+  void bind(AddressSpace& space, HostProcess& host);
   void join_worker();
   [[nodiscard]] bool worker_can_house(const AddressSpace& space) const;
   [[nodiscard]] bool can_use_nursery() const;
@@ -70,9 +60,7 @@ class HostProcesses {
   HostProcess& start_empty_process();
   HostProcess& fork_holder(bool with_space);
   HostProcess& add_child();
-  void end_process(HostProcess& host);
-  void end_spares();
-  void reap();
+  void end_idle_children();
   void keep_house();
   void count_mappings();
   void move_out_of_worker();
@@ -106,9 +94,7 @@ class HostProcesses {
   Loop loop_ = nullptr;
   void (*errand_)(HostProcesses&) = nullptr;
 
-  // Entries are reused and never freed, since a process that was just killed may still be reading its own.
-  std::list<HostProcess> children_;
-  std::vector<int> unreaped_;
+  ChildPool children_;
   uint32_t empty_starts_ = 0;
   uint32_t quick_forks_ = 0;
   size_t counted_mappings_ = 0;
