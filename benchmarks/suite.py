@@ -67,7 +67,8 @@ def incast(options: Options) -> Figures:
 
 
 def hello(options: Options) -> Figures:
-    with experiment("hello/hello.yaml", options) as results:
+    """Five guests: one server and four clients."""
+    with experiment("hello/hello.yaml", [*setting("guests.client.count=4"), *options]) as results:
         return {"whole command, s": results.wall_seconds}
 
 

@@ -12,15 +12,35 @@
 namespace simclock {
 namespace {
 
+std::vector<char*> pointers_to(std::vector<std::string>& words) {
+  std::vector<char*> pointers(words.size() + 1);
+  std::ranges::transform(words, pointers.begin(), [](std::string& word) { return word.data(); });
+  return pointers;
+}
+
+// What the child needs, made while allocating is still safe.
+struct Launch {
+  ChildProcess child;
+  pid_t parent = getpid();
+  std::vector<char*> arguments = pointers_to(child.arguments);
+  std::vector<char*> environment = child.environment ? pointers_to(*child.environment) : std::vector<char*>{};
+  std::string program = child.program.empty() ? child.arguments.front() : child.program;
+  std::string complaint = "cannot start " + program;
+};
+
 // The parent has threads, so only plain system calls are safe between vfork and exec.
-[[noreturn]] void become(ChildProcess& child, pid_t parent, char* const* arguments, const std::string& complaint) {
+[[noreturn]] void become(Launch& launch) {
+  ChildProcess& child = launch.child;
   setpgid(0, 0);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() != parent) {
+  if (getppid() != launch.parent) {
     _exit(1);
   }
   if (child.cpus) {
     sched_setaffinity(0, sizeof *child.cpus, &*child.cpus);
+  }
+  if (child.prepare != nullptr) {
+    child.prepare();
   }
   // All are first moved out of the way, since one may stand where another is to go.
   const int count = static_cast<int>(child.descriptors.size());
@@ -33,16 +53,17 @@ namespace {
   close_range(count, ~0U, 0);
   const sigset_t none{};
   sigprocmask(SIG_SETMASK, &none, nullptr);
-  execv(arguments[0], arguments);
-  _exit(write(STDERR_FILENO, complaint.data(), complaint.size()) > 0 ? 127 : 126);
+  if (child.folder.empty() || chdir(child.folder.c_str()) == 0) {
+    execve(launch.program.c_str(), launch.arguments.data(), child.environment ? launch.environment.data() : environ);
+  }
+  _exit(write(STDERR_FILENO, launch.complaint.data(), launch.complaint.size()) > 0 ? 127 : 126);
 }
 
-// A function of its own, so that vfork can clobber nothing that is used later.
-[[gnu::noinline]] pid_t fork_into(ChildProcess& child, char* const* arguments, const std::string& complaint) {
-  const pid_t parent = getpid();
+// A function of its own, so that vfork can clobber nothing that is used later. Forking would copy a worker's mappings.
+[[gnu::noinline]] pid_t fork_into(Launch& launch) {
   const pid_t pid = vfork();
   if (pid == 0) {
-    become(child, parent, arguments, complaint);
+    become(launch);
   }
   return pid;
 }
@@ -50,12 +71,10 @@ namespace {
 }  // namespace
 
 pid_t start_child(ChildProcess child) {
-  std::vector<char*> arguments(child.arguments.size() + 1);
-  std::ranges::transform(child.arguments, arguments.begin(), [](std::string& word) { return word.data(); });
-  const std::string complaint = "cannot start " + child.arguments.front();
-  const pid_t pid = fork_into(child, arguments.data(), complaint);
+  Launch launch{std::move(child)};
+  const pid_t pid = fork_into(launch);
   if (pid < 0) {
-    throw_errno(complaint);
+    throw_errno(launch.complaint);
   }
   return pid;
 }

@@ -10,9 +10,13 @@
 namespace simclock {
 
 struct ChildProcess {
-  std::vector<std::string> arguments;  // The first is the program's path.
-  std::vector<int> descriptors;        // By the number that each is to have. It gets no others.
+  std::vector<std::string> arguments;
+  std::vector<int> descriptors;  // By the number that each is to have. It gets no others.
   std::optional<cpu_set_t> cpus;
+  std::string program;                                  // By default, the first argument is its path.
+  std::string folder;                                   // By default, the parent's.
+  std::optional<std::vector<std::string>> environment;  // Likewise.
+  void (*prepare)() = nullptr;  // Runs in the child, which still shares our memory, so it may only make system calls.
 };
 
 // The child leads a process group, so the terminal's Ctrl-C passes it by, and it can be killed with its own children.

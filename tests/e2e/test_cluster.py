@@ -80,6 +80,14 @@ def test_bad_input_leaves_no_folder(simclock, options, complaint):
     assert not run.dir.exists()
 
 
+@pytest.mark.parametrize("command", ["collect", "resume"])
+@pytest.mark.parametrize("folder", ["new", "new/", "new/er"])
+def test_a_mistyped_run_id_leaves_no_folder(simclock, make_rig, command, folder):
+    rig = make_rig(1)
+    said = rig.command(command, folder, folder, run="typo").wait(status=2).said
+    assert "run typo" in said and not (simclock.folder / "new").exists()
+
+
 def test_too_few_descriptors_are_named(simclock):
     words = ["run", simclock.scenario_file(GREETERS), "--out", "out"]
     process = simclock.spawn(words, ["prlimit", "--nofile=64"], stderr=subprocess.PIPE)

@@ -1,17 +1,15 @@
 #include "cluster/coordinator/host_files.h"
 
 #include <fcntl.h>
-#include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <filesystem>
 #include <set>
 #include <sstream>
 
-#include "base/error.h"
+#include "base/child_process.h"
 #include "base/file_descriptor.h"
 #include "base/parallel.h"
 #include "cluster/store/disk.h"
@@ -27,18 +25,11 @@ constexpr size_t kLoadersAtOnce = 8;
 // What ldd prints. It runs none of the program's own code.
 std::string list_libraries(const std::string& program) {
   HostPipe pipe;
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, pipe.writer.get(), STDOUT_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, pipe.writer.get(), STDERR_FILENO);
-  const std::array<const char*, 4> arguments{kLoader, "--list", program.c_str(), nullptr};
-  pid_t pid = 0;
-  const int error = posix_spawn(&pid, kLoader, &actions, nullptr, const_cast<char* const*>(arguments.data()), nullptr);
-  posix_spawn_file_actions_destroy(&actions);
+  const auto nothing = FileDescriptor::open("/dev/null", O_RDONLY);
+  const pid_t pid = start_child({.arguments = {kLoader, "--list", program},
+                                 .descriptors = {nothing.get(), pipe.writer.get(), pipe.writer.get()},
+                                 .environment = std::vector<std::string>{}});
   pipe.writer = {};
-  if (error != 0) {
-    return {};
-  }
   std::string text(1 << 16, '\0');
   text.resize(pipe.reader.read_fully({reinterpret_cast<uint8_t*>(text.data()), text.size()}));
   waitpid(pid, nullptr, 0);

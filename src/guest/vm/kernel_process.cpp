@@ -14,6 +14,7 @@
 #include <csignal>
 #include <optional>
 
+#include "base/child_process.h"
 #include "base/error.h"
 
 namespace simclock::vm {
@@ -22,43 +23,13 @@ namespace {
 // Computing takes no simulated time in a VM, so nothing can end a loop that makes no system call.
 constexpr std::chrono::seconds kLongestComputation = 20s;
 
-struct Launch {
-  const char* folder;
-  const char* kernel;
-  char* const* arguments;
-  std::array<int, SIMCLOCK_DISK_FD + 1> descriptors;  // By the number that each is to have.
-  pid_t worker;
-};
-
-// Shares the worker's memory until it executes, so it makes only system calls.
-int become_kernel(void* argument) {
-  Launch& launch = *static_cast<Launch*>(argument);
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
+void prepare_to_be_kernel() {
   prctl(PR_SET_TSC, PR_TSC_ENABLE);
   // User-mode Linux adds the random gap below its heap to the guest's memory.
   personality(ADDR_NO_RANDOMIZE);
-  setsid();
   const rlimit no_core{};
   setrlimit(RLIMIT_CORE, &no_core);
   signal(SIGCHLD, SIG_DFL);
-  sigset_t none;
-  sigemptyset(&none);
-  sigprocmask(SIG_SETMASK, &none, nullptr);
-
-  const int count = launch.descriptors.size();
-  for (int& descriptor : launch.descriptors) {
-    descriptor = fcntl(descriptor, F_DUPFD, count);
-  }
-  for (int number = 0; number < count; ++number) {
-    dup2(launch.descriptors[number], number);
-  }
-  close_range(count, ~0U, 0);
-  if (getppid() == launch.worker && chdir(launch.folder) == 0) {
-    // Programs run in copies of the kernel's process that unmap its heap, where the host would write to an rseq area.
-    const std::array<const char*, 2> environment{"GLIBC_TUNABLES=glibc.pthread.rseq=0", nullptr};
-    execve(launch.kernel, launch.arguments, const_cast<char* const*>(environment.data()));
-  }
-  _exit(1);
 }
 
 }  // namespace
@@ -75,21 +46,17 @@ KernelProcess::KernelProcess(const std::filesystem::path& kernel, const std::vec
   const timeval watch_every{.tv_sec = 1};
   setsockopt(link_.get(), SOL_SOCKET, SO_RCVTIMEO, &watch_every, sizeof watch_every);
 
-  std::vector<char*> pointers(arguments.size() + 1);
-  std::ranges::transform(arguments, pointers.begin(),
-                         [](const std::string& text) { return const_cast<char*>(text.c_str()); });
   const FileDescriptor nothing = FileDescriptor::open("/dev/null", O_RDWR);
   const FileDescriptor console = FileDescriptor::open(console_, O_WRONLY | O_CREAT | O_TRUNC);
-  Launch launch{folder.c_str(),
-                kernel.c_str(),
-                pointers.data(),
-                {nothing.get(), nothing.get(), console.get(), far_end.get(), disk.get()},
-                getpid()};
-  // Forking would copy the mappings of every process guest. The message buffer is idle, and serves as the stack.
-  pid_ = clone(become_kernel, buffer_.data() + buffer_.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &launch);
-  if (pid_ < 0) {
-    throw_errno("start a VM");
-  }
+  pid_ = start_child({
+      .arguments = arguments,
+      .descriptors = {nothing.get(), nothing.get(), console.get(), far_end.get(), disk.get()},
+      .program = kernel,
+      .folder = folder,
+      // Programs run in copies of the kernel's process that unmap its heap, where the host would write to an rseq area.
+      .environment = {{"GLIBC_TUNABLES=glibc.pthread.rseq=0"}},
+      .prepare = prepare_to_be_kernel,
+  });
 }
 
 KernelProcess::~KernelProcess() {
