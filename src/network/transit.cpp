@@ -4,6 +4,7 @@
 #include <memory_resource>
 #include <vector>
 
+#include "base/huge_pages.h"
 #include "base/prefetch.h"
 
 namespace simclock::network {
@@ -13,7 +14,8 @@ constexpr size_t lines_for(size_t packet_size) { return (sizeof(Transit) + packe
 
 // Unlike malloc, it touches no neighbouring block, and hands out first whatever is likeliest to be in the cache.
 struct Pool {
-  std::pmr::monotonic_buffer_resource memory;
+  HugePages pages{size_t{4} << 30};  // Beyond these, it goes on in the heap.
+  std::pmr::monotonic_buffer_resource memory{pages.bytes().data(), pages.bytes().size()};
   std::array<std::vector<void*>, lines_for(kMtu) + 1> spare;
 };
 thread_local Pool pool;

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "base/bytes.h"
+
+namespace simclock {
+
+// Private memory that the host backs as it is touched, with huge pages if it can. A burst touches many megabytes for
+// the first time, and one huge page costs far less than the faults of its small ones.
+class HugePages {
+ public:
+  explicit HugePages(size_t size);
+  HugePages(const HugePages&) = delete;
+  HugePages& operator=(const HugePages&) = delete;
+  ~HugePages();
+
+  [[nodiscard]] MutableByteView bytes() const { return bytes_; }
+
+ private:
+  MutableByteView mapping_;
+  MutableByteView bytes_;
+};
+
+}  // namespace simclock
