@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -11,59 +10,64 @@ namespace simclock::engine {
 // A packet that is due at one of a shard's ports.
 struct PortEvent {
   Instant due;
-  network::Transit* packet;
-  uint32_t local;
-  network::PortId came_from;  // The packet's, so that ties are settled without a visit to it.
+  network::Transit* packet = nullptr;
+  uint32_t local = 0;
+  network::PortId came_from = 0;  // The packet's, so that ties are settled without a visit to it.
+  uint32_t bytes_to_fetch = 0;    // Of the packet, shortly before its turn in a crowded queue.
+  uint32_t follower = 0;          // For the queue's own use.
 };
 
 // Events in order of time, and then of Transit::tie_order.
+//
+// A few are a heap. But thousands come over a few links, each in order, so in a crowd an event lines up behind an
+// earlier one if it can, and only the heads of the lines are in the heap.
 class EventQueue {
  public:
+  static constexpr size_t kCrowd = 400;
+
   [[nodiscard]] Instant next_due() const { return heap_.empty() ? kNever : heap_.front().due; }
+  [[nodiscard]] bool is_crowded() const { return size_ > kCrowd; }
   // In no order, but that nearly all of the earliest come first.
-  [[nodiscard]] std::span<const PortEvent> events() const { return heap_; }
+  [[nodiscard]] std::span<const PortEvent> heads() const { return heap_; }
+
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for (const PortEvent& head : heap_) {
+      for (const PortEvent* event = &head; event->packet != nullptr; event = &followers_[event->follower]) {
+        visit(*event);
+      }
+    }
+  }
 
   void push(const PortEvent& event) {
-    heap_.push_back(event);
-    rise(heap_.size() - 1, event);
+    ++size_;
+    is_crowded() ? line_up(event) : add_head(event);
   }
-
-  // The hole sinks to a leaf with no branch to mispredict. The last event, which fills it, seldom rises far.
-  PortEvent pop() {
-    const PortEvent first = heap_.front();
-    const PortEvent last = heap_.back();
-    const size_t size = heap_.size() - 1;
-    size_t hole = 0;
-    for (size_t child = 1; child < size; child = 2 * hole + 1) {
-      child += static_cast<size_t>(precedes(heap_[child + 1], heap_[child]));
-      if (child == size) {
-        break;
-      }
-      heap_[hole] = heap_[child];
-      hole = child;
-    }
-    rise(hole, last);
-    heap_.pop_back();
-    return first;
-  }
+  PortEvent pop();
 
  private:
-  static bool precedes(const PortEvent& a, const PortEvent& b) {
-    const auto key = [](const PortEvent& event) { return static_cast<__int128>(to_ns(event.due)) << 64 | event.came_from; };
-    if (((to_ns(a.due) ^ to_ns(b.due)) | (a.came_from ^ b.came_from)) == 0) [[unlikely]] {
-      return a.packet->tie_order() < b.packet->tie_order();
-    }
-    return key(a) < key(b);
-  }
+  static constexpr uint32_t kNobody = 0;
 
-  void rise(size_t hole, const PortEvent& event) {
-    for (; hole > 0 && precedes(event, heap_[(hole - 1) / 2]); hole = (hole - 1) / 2) {
-      heap_[hole] = heap_[(hole - 1) / 2];
-    }
-    heap_[hole] = event;
-  }
+  // When the last event of a line is due, and the empty place behind it.
+  struct LineEnd {
+    Instant due;
+    uint32_t place;
+  };
+
+  void add_head(const PortEvent& event);
+  void replace_first(const PortEvent& event);
+  void rise(size_t hole, const PortEvent& event);
+
+  void line_up(PortEvent event);
+  uint32_t take_place();
+  // False if the line has run out.
+  bool promote_follower_of(const PortEvent& first);
 
   std::vector<PortEvent> heap_;
+  size_t size_ = 0;
+  std::vector<LineEnd> ends_;  // The latest first.
+  std::vector<PortEvent> followers_ = std::vector<PortEvent>(kNobody + 1);
+  std::vector<uint32_t> spare_places_;
 };
 
 }  // namespace simclock::engine

@@ -34,9 +34,7 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const Layout& layout, S
 
 Forwarder::~Forwarder() {
   for (const auto& queue : queues_) {
-    for (const Event& event : queue.events()) {
-      network::FreeTransit{}(event.packet);
-    }
+    queue.for_each([](const Event& event) { network::FreeTransit{}(event.packet); });
   }
 }
 
@@ -70,7 +68,7 @@ void Forwarder::choose_routes(Transit& packet, GuestId destination) const {
 
 void Forwarder::set_off() {
   for (size_t next = 0; next < launched_.size(); ++next) {
-    if (next % kBatch == 0) {
+    if (next % kBatch == 0 && !queue_of(Stage::kOutbound).is_crowded()) {
       fetch_ways(Stage::kOutbound, std::span(launched_).subspan(next, std::min(kBatch, launched_.size() - next)));
     }
     OwnedTransit packet(launched_[next].packet);
@@ -86,25 +84,29 @@ void Forwarder::set_off() {
   launched_.clear();
 }
 
+// It may wait long enough to leave the cache, and is often copied out again after its first hop.
 Instant Forwarder::enqueue(OwnedTransit packet) {
   const PortPlace& place = layout_.ports[packet->port];
-  const uint32_t local = signposts_.index_of(packet->port);
-  const Instant due = packet->at - place.offset;
-  const network::PortId came_from = packet->came_from;
-  queue_of(place.stage).push({due, packet.release(), local, came_from});
-  return due;
+  const Event event{.due = packet->at - place.offset,
+                    .packet = packet.get(),
+                    .local = signposts_.index_of(packet->port),
+                    .came_from = packet->came_from,
+                    .bytes_to_fetch = static_cast<uint32_t>(packet.release()->with_bytes().size())};
+  queue_of(place.stage).push(event);
+  return event.due;
 }
 
 void Forwarder::wait_at(uint32_t local, OwnedTransit packet) {
   const Instant due = packet->at - ports_[local].offset;
   const network::PortId came_from = packet->came_from;
-  queue_of(ports_[local].signpost.stage).push({due, packet.release(), local, came_from});
+  queue_of(ports_[local].signpost.stage).push({due, packet.release(), local, came_from, sizeof(Transit)});
 }
 
 void Forwarder::run_due(Stage stage, Instant until) {
   while (next_in(stage) < until) {
-    // Outbound ways were fetched as their packets set off.
-    if (stage != Stage::kOutbound && next_in(stage) > fetched_until_[static_cast<size_t>(stage)]) {
+    // Outbound ways were fetched as their packets set off, and a crowd keeps its ports warm.
+    if (stage != Stage::kOutbound && !queue_of(stage).is_crowded() &&
+        next_in(stage) > fetched_until_[static_cast<size_t>(stage)]) {
       fetch_next_ways(stage);
     }
     const Event event = queue_of(stage).pop();
@@ -114,7 +116,7 @@ void Forwarder::run_due(Stage stage, Instant until) {
 
 // A round has only a packet or two, so this looks past its end. The top of a heap holds nearly all its earliest events.
 void Forwarder::fetch_next_ways(Stage stage) {
-  const auto queue = queue_of(stage).events();
+  const auto queue = queue_of(stage).heads();
   std::array<Event, 3 * kBatch> top;
   const auto end = std::copy_n(queue.begin(), std::min(top.size(), queue.size()), top.begin());
   const auto last = std::min(top.begin() + kBatch, end) - 1;
@@ -257,12 +259,12 @@ ForwarderState Forwarder::save(Instant at) {
     }
   }
   for (const auto& queue : queues_) {
-    for (const Event& event : queue.events()) {
+    queue.for_each([&](const Event& event) {
       if (!event.packet->overtook_checkpoint) {
         state.packets += as_text(event.packet->with_bytes());
       }
       event.packet->overtook_checkpoint = false;
-    }
+    });
   }
   return state;
 }

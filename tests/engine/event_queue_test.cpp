@@ -1,0 +1,54 @@
+#include "engine/shard/event_queue.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <set>
+
+#include "base/random.h"
+
+namespace simclock::engine {
+namespace {
+
+auto rank_of(const PortEvent& event) { return std::tuple_cat(std::tuple{event.due}, event.packet->tie_order()); }
+
+// The queue swells past a crowd and empties, again and again. Short spans make many ties.
+TEST(EventQueue, GivesEventsInOrderHoweverManyWait) {
+  Random random(1, "events");
+  std::deque<network::Transit> packets;
+  std::set<decltype(rank_of({}))> expected;
+  EventQueue queue;
+  Instant now = kStart;
+  for (int phase = 0; phase < 40; ++phase) {
+    const uint64_t span = uint64_t{2} << random.below(16);
+    const double share_of_pushes = phase % 2 == 0 ? 0.75 : 0.25;
+    for (int step = 0; step < 4000; ++step) {
+      if (random.chance(share_of_pushes)) {
+        const auto link = static_cast<network::PortId>(random.below(3));
+        packets.push_back({.departed = kStart + Duration{packets.size()}, .came_from = link});
+        const PortEvent event{.due = now + Duration{random.below(span)}, .packet = &packets.back(), .came_from = link};
+        queue.push(event);
+        expected.insert(rank_of(event));
+      } else if (!expected.empty()) {
+        now = queue.next_due();
+        ASSERT_EQ(rank_of(queue.pop()), expected.extract(expected.begin()).value());
+      }
+    }
+    std::set<decltype(rank_of({}))> listed;
+    queue.for_each([&](const PortEvent& event) { EXPECT_TRUE(listed.insert(rank_of(event)).second); });
+    ASSERT_EQ(listed, expected);
+  }
+}
+
+TEST(EventQueue, KeepsLittleInTheHeapOfWhatComesInOrder) {
+  constexpr size_t kLinks = 10;
+  std::vector<network::Transit> packets(10'000);
+  EventQueue queue;
+  for (size_t index = 0; index < packets.size(); ++index) {
+    queue.push({.due = kStart + Duration{index % (packets.size() / kLinks)}, .packet = &packets[index]});
+  }
+  EXPECT_LE(queue.heads().size(), EventQueue::kCrowd + kLinks);
+}
+
+}  // namespace
+}  // namespace simclock::engine
