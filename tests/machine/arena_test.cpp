@@ -36,8 +36,8 @@ TEST_F(ArenaTest, NewFollowsTheScopeAndDeleteFollowsTheAddress) {
     const Machine::WorkerScope outside;
     from_worker_scope = std::make_unique<int>();
   }
-  EXPECT_TRUE(Slot(kSlot).arena().contains(reinterpret_cast<uint64_t>(in_arena.get())));
-  EXPECT_FALSE(kAllSlots.contains(reinterpret_cast<uint64_t>(from_worker_scope.get())));
+  EXPECT_TRUE(Slot(kSlot).packed_arena().contains(reinterpret_cast<uint64_t>(in_arena.get())));
+  EXPECT_FALSE(kSlotsAndPackedArenas.contains(reinterpret_cast<uint64_t>(from_worker_scope.get())));
   EXPECT_GT(machine_->arena_bytes(), before);
   in_arena.reset();
   EXPECT_EQ(machine_->arena_bytes(), before);

@@ -27,6 +27,7 @@ TEST_F(HostProcessesTest, AForkHasItsParentsMemoryAndNoOtherGuests) {
   EXPECT_EQ(visit(child, increment_byte, reinterpret_cast<uint64_t>(byte)), 6);
   EXPECT_EQ(*byte, 5);
   EXPECT_FALSE(visit(child, is_mapped, Slot(kSlot + 1).arena().start));
+  EXPECT_FALSE(visit(child, is_mapped, Slot(kSlot + 1).packed_arena().start));
   Machine::destroy(neighbour);
 }
 

@@ -33,8 +33,9 @@ Range heap_gap;
 
 bool is_in_arena(uint64_t address, uint32_t slots) {
   const Slot slot = Slot::holding(address);
-  return machine::kAllSlots.contains(address) && slot.number() < slots &&
-         Range{slot.arena().start, machine::arena_of(slot).top()}.contains(address);
+  return machine::kSlotsAndPackedArenas.contains(address) && slot.number() < slots &&
+         (Range{slot.packed_arena().start, machine::arena_of(slot).packed_part().end}.contains(address) ||
+          Range{slot.arena().start, machine::arena_of(slot).other_part().end}.contains(address));
 }
 
 }  // namespace
@@ -55,7 +56,7 @@ std::vector<std::string> find_stray_pointers(uint32_t slots) {
     const Slot slot(number);
     const auto leaves_slot = [&](uint64_t, uint64_t word) {
       return (heap.contains(word) && word % 8 == 0 && !heap_gap.contains(word)) ||
-             (is_in_arena(word, slots) && !slot.whole().contains(word));
+             (is_in_arena(word, slots) && Slot::holding(word).number() != number);
     };
     for (const Range block : machine::arena_of(slot).blocks_in_use()) {
       scan(block, "an arena block", leaves_slot, found);

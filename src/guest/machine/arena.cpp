@@ -48,7 +48,8 @@ constexpr size_t block_bytes(uint32_t size_class) {
   return step * (kClassesPerDoubling + coarse % kClassesPerDoubling) + kGrain;
 }
 
-constexpr uint32_t kFirstLargeClass = class_for(16 * kKiB);
+// Large blocks are given back to the host, which would break up a huge page, so they are never packed.
+constexpr uint32_t kFirstLargeClass = class_for(32 * kKiB);
 static_assert(block_bytes(class_for(4096)) == 4096 + kGrain && block_bytes(class_for(1033)) == 1152 + kGrain);
 
 Header& header_of(void* block) { return static_cast<Header*>(block)[-1]; }
@@ -60,8 +61,9 @@ Header& header_of(void* block) { return static_cast<Header*>(block)[-1]; }
 
 }  // namespace
 
-Arena::Arena(Range free_space)
-    : top_((free_space.start + kGrain - 1) / kGrain * kGrain + kGrain), end_(free_space.end) {
+Arena::Space::Space(Range range) : first_block((range.start + kGrain - 1) / kGrain * kGrain + kGrain), end(range.end) {}
+
+Arena::Arena(Range packed_space, Range other_space) : packed_(packed_space), other_(other_space) {
   static_assert(class_for(kArenaBytes) < kClassCount);
 }
 
@@ -76,6 +78,7 @@ void* Arena::allocate(size_t size) {
     block = allocate_large(size_class);
   } else if (block != nullptr) {
     free_[size_class] = free_[size_class]->next;
+    __builtin_prefetch(free_[size_class]);
   } else {
     block = cut_block(size_class);
   }
@@ -134,21 +137,25 @@ void Arena::trim() {
 
 std::vector<Range> Arena::blocks_in_use() const {
   std::vector<Range> blocks;
-  for (uint64_t start = first_block_, end = top_; start < end;) {
-    const Header header = header_of(reinterpret_cast<void*>(start));
-    if (header.state == kInUse) {
-      blocks.push_back({start, start + block_bytes(header.size_class) - sizeof(Header)});
+  for (const Range part : {packed_part(), other_part()}) {
+    for (uint64_t start = part.start; start < part.end;) {
+      const Header header = header_of(reinterpret_cast<void*>(start));
+      if (header.state == kInUse) {
+        blocks.push_back({start, start + block_bytes(header.size_class) - sizeof(Header)});
+      }
+      start += block_bytes(header.size_class);
     }
-    start += block_bytes(header.size_class);
   }
   return blocks;
 }
 
 void* Arena::cut_block(uint32_t size_class) {
-  if (block_bytes(size_class) > end_ - top_) {
+  const size_t bytes = block_bytes(size_class);
+  Space& space = size_class < kFirstLargeClass && bytes <= packed_.end - packed_.top ? packed_ : other_;
+  if (bytes > space.end - space.top) {
     fail_exhausted();
   }
-  return reinterpret_cast<void*>(std::exchange(top_, top_ + block_bytes(size_class)));
+  return reinterpret_cast<void*>(std::exchange(space.top, space.top + bytes));
 }
 
 void* Arena::allocate_large(uint32_t size_class) {
@@ -173,7 +180,7 @@ void* or_throw(void* memory) {
 
 void release_anywhere(void* memory) {
   const auto address = reinterpret_cast<uint64_t>(memory);
-  if (kAllSlots.contains(address)) {
+  if (kSlotsAndPackedArenas.contains(address)) {
     arena_of(Slot::holding(address)).release(memory);
   } else {
     std::free(memory);

@@ -10,12 +10,13 @@
 
 namespace simclock::machine {
 
-// The allocator of one guest's kernel. Blocks of all sizes are cut from one rising pointer, so a guest's few objects
-// share few pages and those made together lie together; a freed block waits on the list for its size.
+// The allocator of one guest's kernel. Blocks of all sizes are cut from a rising pointer, so a guest's few objects
+// share few pages and those made together lie together; a freed block waits on the list for its size. Small blocks come
+// from the packed arena while that lasts.
 class Arena {
  public:
-  // `free_space` is untouched shared memory.
-  explicit Arena(Range free_space);
+  // Both are untouched shared memory.
+  Arena(Range packed_space, Range other_space);
 
   void* allocate(size_t size);
   void* allocate_aligned(size_t size, size_t alignment);
@@ -28,8 +29,9 @@ class Arena {
   void trace_footprint(Footprint& footprint);
 
   [[nodiscard]] uint64_t bytes_in_use() const { return bytes_in_use_; }
-  // Nothing at or past this address was ever used.
-  [[nodiscard]] uint64_t top() const { return top_; }
+  // All that was ever used of each.
+  [[nodiscard]] Range packed_part() const { return packed_.used(); }
+  [[nodiscard]] Range other_part() const { return other_.used(); }
 
   [[nodiscard]] std::vector<Range> blocks_in_use() const;
 
@@ -40,23 +42,29 @@ class Arena {
   struct FreeBlock {
     FreeBlock* next;
   };
+  struct Space {
+    explicit Space(Range range);
+    [[nodiscard]] Range used() const { return {first_block, top}; }
+
+    uint64_t first_block;
+    uint64_t top = first_block;
+    uint64_t end;
+  };
   static constexpr size_t kClassCount = 256;
 
   void* cut_block(uint32_t size_class);
   void* allocate_large(uint32_t size_class);
 
-  uint64_t top_;
-  uint64_t end_;
+  Space packed_;
   uint64_t bytes_in_use_ = 0;
   uint64_t untrimmed_bytes_ = 0;
   uint64_t recent_classes_ = 0;  // A bit for each.
   std::array<FreeBlock*, kClassCount> free_{};
   std::array<FreeBlock*, kClassCount> trimmed_{};
-  uint64_t first_block_ = top_;
+  Space other_;
 };
 
-// The first bytes of an arena's memory are the ClockPage. The allocator follows, and its first block is the Machine.
-inline constexpr uint64_t kAllocatorOffset = 64;
-inline Arena& arena_of(Slot slot) { return *reinterpret_cast<Arena*>(slot.arena().start + kAllocatorOffset); }
+// The packed arena begins with the allocator and the Machine; the other with the ClockPage, which the vDSO must reach.
+inline Arena& arena_of(Slot slot) { return *reinterpret_cast<Arena*>(slot.packed_arena().start); }
 
 }  // namespace simclock::machine

@@ -4,6 +4,7 @@
 //
 //   low memory   a fixed-address executable, and its stubs
 //   0x70000000   the worker's code, data and heap
+//   below 4 TiB  the packed arenas
 //   4 TiB        the slots. In each: the break, mappings, the stack, stubs, the vDSO, the arena
 //   124 TiB      the worker's own mappings and stack
 
@@ -18,6 +19,7 @@ inline constexpr uint64_t kLongestInstruction = 15;
 inline constexpr uint64_t kKiB = uint64_t{1} << 10;
 inline constexpr uint64_t kMiB = uint64_t{1} << 20;
 inline constexpr uint64_t kGiB = uint64_t{1} << 30;
+inline constexpr uint64_t kHugePageSize = 2 * kMiB;
 
 // The memory that a guest is told it has.
 inline constexpr uint64_t kGuestRamBytes = 16 * kGiB;
@@ -45,6 +47,12 @@ struct Range {
 inline constexpr uint64_t kSlotBytes = 64 * kGiB;
 inline constexpr Range kAllSlots{64 * kSlotBytes, (64 + guest::kSlotCount) * kSlotBytes};
 inline constexpr uint64_t kArenaBytes = 8 * kGiB;
+// A guest's kernel starts in a small arena that lies next to other guests', so that a few huge pages hold a worker's
+// all. The odd size keeps their like objects out of the same sets of the cache.
+inline constexpr uint64_t kPackedArenaBytes = 644 * kKiB;
+inline constexpr Range kPackedArenas{kAllSlots.start - 2 * kGiB, kAllSlots.start};
+static_assert(guest::kSlotCount * kPackedArenaBytes <= kPackedArenas.size());
+inline constexpr Range kSlotsAndPackedArenas{kPackedArenas.start, kAllSlots.end};
 inline constexpr uint64_t kVdsoBytes = 2 * kPageSize;
 inline constexpr uint64_t kStubBytes = 128 * kKiB;
 
@@ -55,11 +63,18 @@ inline constexpr Range kLowMemoryAndStubs{kLowMemory.start, kLowStubs.end};
 class Slot {
  public:
   explicit constexpr Slot(uint32_t number) : base_(kAllSlots.start + number * kSlotBytes) {}
-  static constexpr Slot holding(uint64_t address) { return Slot((address - kAllSlots.start) / kSlotBytes); }
+  static constexpr Slot holding(uint64_t address) {
+    return Slot(address < kAllSlots.start ? (address - kPackedArenas.start) / kPackedArenaBytes
+                                          : (address - kAllSlots.start) / kSlotBytes);
+  }
 
   [[nodiscard]] constexpr uint32_t number() const { return (base_ - kAllSlots.start) / kSlotBytes; }
   [[nodiscard]] constexpr Range whole() const { return {base_, base_ + kSlotBytes}; }
   [[nodiscard]] constexpr Range arena() const { return {base_ + kArenaOffset, base_ + kArenaOffset + kArenaBytes}; }
+  [[nodiscard]] constexpr Range packed_arena() const {
+    const uint64_t start = kPackedArenas.start + number() * kPackedArenaBytes;
+    return {start, start + kPackedArenaBytes};
+  }
   [[nodiscard]] constexpr Range vdso() const { return {arena().start - kVdsoBytes, arena().start}; }
   [[nodiscard]] constexpr Range stubs() const { return {vdso().start - kStubBytes, vdso().start}; }
   // What the guest may map and unmap.

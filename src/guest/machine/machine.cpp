@@ -12,13 +12,13 @@ namespace simclock::machine {
 namespace {
 
 // Its place is fixed so that a restore can find it.
-constexpr uint64_t kMachineOffset = (kAllocatorOffset + sizeof(Arena) + 63) / 64 * 64;
+constexpr uint64_t kMachineOffset = (sizeof(Arena) + kCacheLine - 1) / kCacheLine * kCacheLine;
 
 // After this many grants to others, little of a guest is left in the core's caches.
 constexpr uint32_t kGrantsUntilCold = 8;
 uint32_t grants_in_worker = 0;
 
-Machine* machine_in(Slot slot) { return reinterpret_cast<Machine*>(slot.arena().start + kMachineOffset); }
+Machine* machine_in(Slot slot) { return reinterpret_cast<Machine*>(slot.packed_arena().start + kMachineOffset); }
 
 Slot claim_slot(uint32_t number) {
   ensure(number < guest::kSlotCount, "there is no such slot");
@@ -59,11 +59,10 @@ Machine::Machine(Slot slot, const Options& options, ClockPage& clock)
     : clock_(clock), options_(options), hosts_(slot, options.isolate) {}
 
 Machine& Machine::create(uint32_t slot_number, const Options& options) {
-  static_assert(sizeof(ClockPage) <= kAllocatorOffset);
   const Slot slot = claim_slot(slot_number);
-  const Range memory = slot.arena();
-  auto* clock = new (memory.data()) ClockPage;
-  new (&arena_of(slot)) Arena({memory.start + kMachineOffset + sizeof(Machine), memory.end});
+  auto* clock = new (slot.arena().data()) ClockPage;
+  new (&arena_of(slot)) Arena({slot.packed_arena().start + kMachineOffset + sizeof(Machine), slot.packed_arena().end},
+                              {slot.arena().start + sizeof(ClockPage), slot.arena().end});
   return *new (machine_in(slot)) Machine(slot, options, *clock);
 }
 
@@ -91,6 +90,7 @@ Machine& Machine::restore(uint32_t slot_number, ByteSource& image, void (*reopen
   WorkerSource source(image);
   restore_arena(slot, source);
   Machine& machine = *machine_in(slot);
+  machine.on_huge_pages_ = false;
   const Scope scope(machine);
   reopen_files(machine, image);
   const std::vector<AddressSpace*> saved_order = machine.hosts_.spaces();
@@ -115,6 +115,11 @@ void Machine::take_turns(AddressSpace* (*loop)(Machine&)) {
   cold_ = ++grants_in_worker - last_grant_ > kGrantsUntilCold;
   last_grant_ = grants_in_worker;
   hosts_.take_turns(*this, loop);
+  // A huge page is all resident, so it waits until it will be well filled.
+  if (!on_huge_pages_ && cold_ && Arena::current->packed_part().size() > kPackedArenaBytes / 3) [[unlikely]] {
+    on_huge_pages_ = true;
+    host_memory::use_huge_pages(hosts_.slot().packed_arena());
+  }
 }
 
 Result<std::shared_ptr<AddressSpace>> Machine::new_address_space(const ElfInfo& program) {
@@ -125,7 +130,6 @@ Result<std::shared_ptr<AddressSpace>> Machine::new_address_space(const ElfInfo& 
 
 void Machine::trace_footprint(Footprint& footprint) {
   footprint.add(this, 2 * kCacheLine);
-  footprint.add(clock_);
   arena_of(hosts_.slot()).trace_footprint(footprint);
 }
 

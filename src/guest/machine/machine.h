@@ -147,6 +147,7 @@ class Machine {
   Options options_;
   bool just_woken_ = false;
   bool cold_ = false;
+  bool on_huge_pages_ = false;
   bool traced_ = false;
   uint32_t last_grant_ = 0;
   int64_t ticks_ = 0;

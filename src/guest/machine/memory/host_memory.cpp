@@ -31,11 +31,14 @@ void fail_on_host(const char* doing) {
 namespace host_memory {
 namespace {
 
-// One sparse file for the whole worker: the vDSO, then each slot's arena.
+// One sparse file for the whole worker: the vDSO, the packed arenas, then each slot's other arena.
 int shared_file = -1;
 constexpr uint64_t kSharedFileBytes = (guest::kSlotCount + 1) * kArenaBytes;
 
 off_t file_offset(uint64_t arena_address) {
+  if (kPackedArenas.contains(arena_address)) {
+    return static_cast<off_t>(kHugePageSize + arena_address - kPackedArenas.start);
+  }
   const Slot slot = Slot::holding(arena_address);
   return static_cast<off_t>((slot.number() + 1) * kArenaBytes + arena_address - slot.arena().start);
 }
@@ -69,11 +72,16 @@ void map_or_fail(Range range, int protection, int flags, int descriptor, uint64_
 // Execute-only pages would be unreadable on some hosts and not on others.
 int host_protection(int protection) { return (protection & PROT_EXEC) != 0 ? protection | PROT_READ : protection; }
 
+void map_shared(Range arena) {
+  map_or_fail(arena, PROT_READ | PROT_WRITE, MAP_SHARED, shared_file, file_offset(arena.start));
+  madvise(arena.data(), arena.size(), MADV_DONTDUMP);
+}
+
 }  // namespace
 
 void prepare() {
   require_free(kLowMemoryAndStubs);
-  require_free(kAllSlots);
+  require_free(kSlotsAndPackedArenas);
   if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < kSharedFileBytes) {
     throw InputError("guests need an unlimited file size (ulimit -f)");
   }
@@ -82,6 +90,7 @@ void prepare() {
     throw_errno("making the guests' shared memory");
   }
   write_vdso();
+  map_shared(kPackedArenas);
 }
 
 void* allocate(size_t size, int flags) {
@@ -92,15 +101,27 @@ void* allocate(size_t size, int flags) {
   return memory;
 }
 
-void map_arena(Slot slot) {
-  const Range arena = slot.arena();
-  map_or_fail(arena, PROT_READ | PROT_WRITE, MAP_SHARED, shared_file, file_offset(arena.start));
-  madvise(arena.data(), arena.size(), MADV_DONTDUMP);
+void map_arena(Slot slot) { map_shared(slot.arena()); }
+
+void unmap_other_packed_arenas(Slot slot) {
+  munmap(kPackedArenas.data(), slot.packed_arena().start - kPackedArenas.start);
+  unmap({slot.packed_arena().end, kPackedArenas.end});
+}
+
+void use_huge_pages(Range range) {
+  constexpr int kCollapse =
+      25;  // MADV_COLLAPSE, since Linux 6.1. It works even where shared memory gets none by itself.
+  for (uint64_t page = range.start / kHugePageSize * kHugePageSize; page < range.end; page += kHugePageSize) {
+    madvise(reinterpret_cast<void*>(page), kHugePageSize, kCollapse);
+  }
 }
 
 void drop_arena(Slot slot) {
   unmap(slot.arena());
-  fallocate(shared_file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, file_offset(slot.arena().start), kArenaBytes);
+  for (const Range part : {slot.packed_arena(), slot.arena()}) {
+    fallocate(shared_file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, file_offset(part.start),
+              static_cast<off_t>(part.size()));
+  }
 }
 
 Range first_used_arena_pages(Range range) {

@@ -24,6 +24,10 @@ void prepare();
 void* allocate(size_t size, int flags);
 
 void map_arena(Slot slot);
+// For a host process, which inherits them all.
+void unmap_other_packed_arenas(Slot slot);
+// Only a wish. It takes in what else lies on those pages.
+void use_huge_pages(Range range);
 // Unmaps it and frees its pages.
 void drop_arena(Slot slot);
 // The first run of pages that hold anything in this part of an arena. Empty if there is none.

@@ -92,7 +92,9 @@ void restore_region(const Region& region, ByteSource& image) {
 
 void save_arena(Slot slot, ByteSink& image) {
   arena_of(slot).trim();
-  Range rest{slot.arena().start, page_ceil(arena_of(slot).top())};
+  write_nonzero_runs({slot.packed_arena().start, page_ceil(arena_of(slot).packed_part().end)}, image);
+  image.write(bytes_of(kEndOfRuns));
+  Range rest{slot.arena().start, page_ceil(arena_of(slot).other_part().end)};
   while (!rest.empty()) {
     const Range used = host_memory::first_used_arena_pages(rest);
     if (used.empty()) {
@@ -105,7 +107,9 @@ void save_arena(Slot slot, ByteSink& image) {
 }
 
 void restore_arena(Slot slot, ByteSource& image) {
-  read_runs(slot.arena(), image, [](Range) {});
+  for (const Range part : {slot.packed_arena(), slot.arena()}) {
+    read_runs(part, image, [](Range) {});
+  }
 }
 
 bool has_more_own_bytes_than(const AddressSpace& space, uint64_t limit) {

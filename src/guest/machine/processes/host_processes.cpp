@@ -242,6 +242,7 @@ void HostProcesses::move_out_of_worker() {
 
 void HostProcesses::serve(void* hosts, void* self) noexcept {
   arm_this_process();
+  host_memory::unmap_other_packed_arenas(static_cast<HostProcesses*>(hosts)->slot_);
   static_cast<HostProcesses*>(hosts)->await_turn(*static_cast<HostProcess*>(self), getpid());
   static_cast<HostProcesses*>(hosts)->use_turns();
 }
