@@ -12,12 +12,6 @@
 namespace simclock {
 namespace {
 
-std::vector<char*> pointers_to(std::vector<std::string>& words) {
-  std::vector<char*> pointers(words.size() + 1);
-  std::ranges::transform(words, pointers.begin(), [](std::string& word) { return word.data(); });
-  return pointers;
-}
-
 // What the child needs, made while allocating is still safe.
 struct Launch {
   ChildProcess child;
@@ -69,6 +63,13 @@ struct Launch {
 }
 
 }  // namespace
+
+std::vector<char*> pointers_to(const std::vector<std::string>& words) {
+  std::vector<char*> pointers(words.size() + 1);
+  std::ranges::transform(words, pointers.begin(),
+                         [](const std::string& word) { return const_cast<char*>(word.c_str()); });
+  return pointers;
+}
 
 pid_t start_child(ChildProcess child) {
   Launch launch{std::move(child)};

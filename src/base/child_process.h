@@ -19,6 +19,9 @@ struct ChildProcess {
   void (*prepare)() = nullptr;  // Runs in the child, which still shares our memory, so it may only make system calls.
 };
 
+// As execve takes them.
+std::vector<char*> pointers_to(const std::vector<std::string>& words);
+
 // The child leads a process group, so the terminal's Ctrl-C passes it by, and it can be killed with its own children.
 // It is killed when the calling thread ends. Throws std::system_error.
 pid_t start_child(ChildProcess child);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -53,7 +54,12 @@ class Samples final : public records::RecordVisitor {
 
  private:
   Samples(const SavedRun& run, Take take)
-      : run_(run), ports_(run.scenario), take_(std::move(take)), sampled_until_(ports_.count()) {}
+      : ports_(run.scenario), take_(std::move(take)), sampled_until_(ports_.count()) {
+    const scenario::Network& network = run.scenario.network;
+    for (const scenario::LinkChange& change : network.changes) {
+      bandwidths_[{change.link, change.at}] = network.specs[change.spec].bandwidth;
+    }
+  }
 
   void port(int64_t interval, const records::PortSample& sample) override {
     records::require(sample.port < ports_.count(), "a sample is of a port that the network does not have");
@@ -70,20 +76,15 @@ class Samples final : public records::RecordVisitor {
   }
 
   [[nodiscard]] Bandwidth bandwidth_at(PortId port, Instant at) const {
-    const scenario::Network& network = run_.scenario.network;
-    Bandwidth bandwidth = ports_.spec(port).bandwidth;
-    for (const auto& change : network.changes) {
-      if (change.link == port / 2 && change.at <= at) {
-        bandwidth = network.specs[change.spec].bandwidth;
-      }
-    }
-    return bandwidth;
+    const auto later = bandwidths_.upper_bound({port / 2, at});
+    const bool changed = later != bandwidths_.begin() && std::prev(later)->first.first == port / 2;
+    return changed ? std::prev(later)->second : ports_.spec(port).bandwidth;
   }
 
-  const SavedRun& run_;
   PortNumbering ports_;
   Take take_;
   std::vector<Instant> sampled_until_;
+  std::map<std::pair<scenario::LinkId, Instant>, Bandwidth> bandwidths_;  // From each change on.
 };
 
 // Ports whose `worth` is zero are left out.

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import SIMCLOCK, family_of, signal_family, wait_for
+from harness import SIMCLOCK, family_of, signal_family, Run, wait_for
 
 GREETERS = {"duration": "5s", "guests": {"a": {"count": 5, "run": "echo hello {{name}}"}}}
 # It never ends by itself, and forks, so that there are guests' processes to leave behind.
@@ -86,6 +86,20 @@ def test_a_mistyped_run_id_leaves_no_folder(simclock, make_rig, command, folder)
     rig = make_rig(1)
     said = rig.command(command, folder, folder, run="typo").wait(status=2).said
     assert "run typo" in said and not (simclock.folder / "new").exists()
+
+
+def test_guests_that_outgrow_the_memory_stop_the_run_before_linux_does(simclock):
+    meminfo = simclock.folder / "meminfo"
+    meminfo.write_text("MemAvailable: 09000000 kB\n")
+    with_that_memory = ["unshare", "-Urm", "sh", "-c", 'mount --bind meminfo /proc/meminfo && exec "$@"', "sh"]
+    endless = {"duration": "10000h", "guests": {"g": {"count": 20, "run": "ping g0", "expect": "running"}}}
+    words = ["run", simclock.scenario_file(endless), "--out", "out", "--cores", "1"]
+    run = Run(simclock, simclock.folder / "out", words, with_that_memory)
+    output = run.dir / "guests/g1/stdout"
+    wait_for(lambda: output.exists() and output.stat().st_size, "the guests to start")
+    with meminfo.open("r+") as file:
+        file.write("MemAvailable: 00000010 kB\n")
+    assert "its guests do not fit in its memory" in run.wait(status=1).said
 
 
 def test_too_few_descriptors_are_named(simclock):

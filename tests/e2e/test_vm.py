@@ -81,6 +81,13 @@ def test_ping_reads_the_topology_at_any_real_speed(simclock):
     assert disturbed.summary["recoveries"] == []
 
 
+def test_a_vm_sends_at_its_upload_bandwidth(simclock):
+    guests = {"box": vm("ping -c 1 -s 1184 other", access={"upload": "1Mbps"}), "other": {"run": "sleep 1"}}
+    run = simclock.run({"duration": "2s", "guests": guests})
+    assert [(row["arrival_ns"] - row["sent_ns"]) // 10**6 for row in run.trace()] == [10, 0]
+    run.verify()
+
+
 def test_a_redis_primary_in_a_vm_replicates_to_process_guests(simclock):
     assert simclock.run(ROOT / "examples/vm/redis.yaml").stdout("client") == "OK\n2\nhello\n"
 

@@ -1,5 +1,6 @@
 #include "cluster/agent/machine.h"
 
+#include <fmt/format.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -10,6 +11,7 @@
 
 #include "base/hash.h"
 #include "cluster/store/disk.h"
+#include "scenario/units.h"
 
 namespace simclock::cluster {
 namespace {
@@ -76,6 +78,18 @@ Capacity measure_capacity(const fs::path& data_folder) {
                     .descriptors = descriptors.rlim_cur};
   apply_control_groups(capacity);
   return capacity;
+}
+
+std::optional<std::string> find_memory_shortage(uint64_t held_bytes) {
+  // Enough to last until the next look.
+  const uint64_t reserve = std::min<uint64_t>(held_bytes / 20, 2'000'000'000);
+  const uint64_t free = measure_capacity({}).memory_bytes;
+  if (free >= reserve) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "its guests do not fit in its memory: they hold {}, and {} is left; use more hosts or fewer guests",
+      scenario::format_bytes(held_bytes), scenario::format_bytes(free));
 }
 
 std::optional<std::string> find_defect() {

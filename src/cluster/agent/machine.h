@@ -17,6 +17,10 @@ std::vector<int> allowed_cpus();
 // Control groups' limits included.
 Capacity measure_capacity(const std::filesystem::path& data_folder);
 
+// Why workers that hold this much must stop before Linux starts killing processes, if so. Others' use of memory alone
+// is no reason.
+std::optional<std::string> find_memory_shortage(uint64_t held_bytes);
+
 // Why no guest could run here, if so.
 std::optional<std::string> find_defect();
 

@@ -122,6 +122,9 @@ void Runner::report_until(const std::stop_token& stop) {
     if (due) {
       measured_at = WallClock::now();
       usage_ = watch.look(measured_at);
+      if (const auto shortage = find_memory_shortage(usage_.memory_bytes)) {
+        return assignment_.tell(Trouble{Trouble::Kind::kHost, *shortage});
+      }
     }
     if (const int64_t interval = slowest_interval(progress);
         std::exchange(told_interval, interval) != interval || due) {

@@ -31,7 +31,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
         spec_(guest::world().scenario().guests[id]),
         random_(guest::world().scenario().seed, spec_.name),
         services_(spec_),
-        uplink_(spec_.access),
+        uplink_(spec_.uplink()),
         folder_(id),
         log_(folder_.path() / "input") {}
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <utility>
 
 #include "records/analysis/log_lines.h"
 #include "records/analysis/packet_order.h"
@@ -61,7 +62,7 @@ std::optional<BlockDifference> first_different_block(const SavedRun& a, const Sa
         tape->read(0, interval + 1, balance);
       }
     }
-    for (const auto& [owner, difference] : balance.blocks) {
+    for (const auto& [owner, difference] : std::exchange(balance.blocks, {})) {
       if (difference != 0) {
         return BlockDifference{interval, owner.first, owner.second};
       }

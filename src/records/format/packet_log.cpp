@@ -7,9 +7,7 @@
 namespace simclock::records {
 namespace {
 
-// Enough for runs to be long, and at 128 bytes each, little beside a guest's own memory.
-// Room for a busy interval. All workers close an interval together, but one that drains in mid-interval holds up the
-// rest.
+// Room for a busy interval: all workers close one together, but a worker that drains midway holds up the rest.
 constexpr size_t kEntriesPerGuest = 512;
 constexpr size_t kLeastEntries = 1024;
 constexpr size_t kEntriesAhead = 4;

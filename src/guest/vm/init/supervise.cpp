@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/child_process.h"
 #include "guest/guest.h"
 #include "guest/vm/init/init.h"
 
@@ -17,13 +18,6 @@ constexpr rlim_t kOpenFiles = 1 << 20;
 constexpr unsigned long kUsualTimerSlackNs = 50'000;
 
 Instant now() { return kStart + WallClock::now().time_since_epoch() - guest::kUptimeAtStart; }
-
-std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers(strings.size() + 1);
-  std::ranges::transform(strings, pointers.begin(),
-                         [](const std::string& text) { return const_cast<char*>(text.c_str()); });
-  return pointers;
-}
 
 [[noreturn]] void become(const scenario::Process& process, uint32_t index, bool is_root) {
   sigset_t none;
