@@ -1,8 +1,9 @@
 #include "guest/kernel/files/standard_files.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
-#include <fmt/format.h>
 #include "scenario/scenario.h"
 
 namespace simclock::kernel {
@@ -39,6 +40,34 @@ constexpr Account kAccounts[] = {
     {"_chrony", 113, "/var/lib/chrony", "chrony"},
     {"prometheus", 114, "/var/lib/prometheus", "prometheus"},
     {"influxdb", 115, "/var/lib/influxdb", "influxdb"},
+    {"messagebus", 116, "/nonexistent"},
+    {"_rpc", 117, "/run/rpcbind"},
+    {"statd", 118, "/var/lib/nfs"},
+    {"ftp", 119, "/srv/ftp"},
+    {"gluster", 120, "/var/lib/glusterd", "gluster"},
+    {"mfs", 121, "/var/lib/mfs", "mfs"},
+    {"lizardfs", 122, "/var/lib/lizardfs", "lizardfs"},
+    {"xrootd", 123, "/var/spool/xrootd", "xrootd"},
+    {"swift", 124, "/var/lib/swift", "swift"},
+    {"clickhouse", 125, "/var/lib/clickhouse", "clickhouse"},
+    {"tarantool", 126, "/var/spool/tarantool", "tarantool"},
+    {"mongodb", 127, "/var/lib/mongodb", "mongodb"},
+    {"cassandra", 128, "/var/lib/cassandra", "cassandra"},
+    {"elasticsearch", 129, "/nonexistent", "elasticsearch"},
+    {"valkey", 130, "/var/lib/valkey", "valkey"},
+    {"firebird", 131, "/var/lib/firebird", "firebird"},
+    {"openldap", 132, "/var/lib/ldap", "ldap"},
+    {"beanstalkd", 133, "/var/lib/beanstalkd", "beanstalkd"},
+    {"activemq", 134, "/var/lib/activemq", "activemq"},
+    {"nats", 135, "/nonexistent", "nats"},
+    {"tomcat", 136, "/var/lib/tomcat", "tomcat10"},
+    {"caddy", 137, "/var/lib/caddy", "caddy"},
+    {"varnish", 138, "/nonexistent", "varnish"},
+    {"vcache", 139, "/nonexistent"},
+    {"unbound", 140, "/var/lib/unbound", "unbound"},
+    {"iperf3", 141, "/nonexistent"},
+    {"debian-tor", 142, "/var/lib/tor", "tor"},
+    {"ceph", 64045, "/var/lib/ceph", "ceph"},
     {"guest", 1000, scenario::kWorkingFolder, "", "/bin/bash"},
     {"nobody", 65534, "/nonexistent"},
 };
@@ -80,7 +109,7 @@ std::string group_text() {
   for (const Account& user : kAccounts) {
     text += fmt::format("{}:x:{}:\n", user.id == 65534 ? "nogroup" : user.name, user.id);
   }
-  return text + "adm:x:4:\ntty:x:5:\nusers:x:100:\n";
+  return text + "adm:x:4:\ntty:x:5:\ndisk:x:6:\nshadow:x:42:\nutmp:x:43:\nstaff:x:50:\nusers:x:100:\nssl-cert:x:200:\n";
 }
 
 // A zone file (RFC 8536) with no transitions, so that it does not depend on the host having tzdata.

@@ -18,8 +18,8 @@ std::string localtime_text();
 uint32_t usual_owner(std::string_view path);
 
 // What Debian makes in /run at boot for common servers.
-inline constexpr std::array<std::string_view, 12> kRunFolders{"apache2",   "haproxy",    "lock",  "memcached",
-                                                              "mosquitto", "mysqld",     "named", "php",
-                                                              "rabbitmq",  "postgresql", "redis", "sshd"};
+inline constexpr auto kRunFolders = std::to_array<std::string_view>(
+    {"apache2", "ceph", "dbus", "gluster", "haproxy", "lighttpd", "lock", "memcached", "mosquitto", "mysqld", "named",
+     "php", "postgresql", "rabbitmq", "redis", "squid", "sshd", "tarantool", "xrootd"});
 
 }  // namespace simclock::kernel
