@@ -251,6 +251,7 @@ void Cpu::attempt_call(Thread& thread) {
   SyscallHandler handler = syscalls.find(registers.rax);
   handler = handler != nullptr ? handler : unknown_call;
   thread.drop_waits();
+  thread.bring_credentials();
   const SyscallResult result =
       traced_ ? attempt_traced(thread, syscalls, handler, registers.rax, arguments) : handler(thread, arguments);
   if (thread.step != Step::kCall) [[unlikely]] {

@@ -37,6 +37,8 @@ inline constexpr int kInitPid = 1;
 struct Credentials {
   uint32_t uid = 1000, effective_uid = 1000, saved_uid = 1000;
   uint32_t gid = 1000, effective_gid = 1000, saved_gid = 1000;
+  // They follow the effective ids, until setfsuid and setfsgid part them.
+  uint32_t file_uid = 1000, file_gid = 1000;
   std::vector<uint32_t> groups;
   // Root asked for PR_SET_KEEPCAPS, so it may take up capabilities again after changing its uid. Of those, only the
   // ones that set ids have an effect.
@@ -45,6 +47,7 @@ struct Credentials {
 
   [[nodiscard]] bool privileged() const { return effective_uid == 0; }
   [[nodiscard]] bool may_set_ids() const { return privileged() || raised_to_set_ids; }
+  bool operator==(const Credentials&) const = default;
 };
 
 // Settings that a child inherits, and that change nothing but what the process reads back.

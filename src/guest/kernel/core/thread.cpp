@@ -54,4 +54,21 @@ void Thread::end_call() {
   call = {};
 }
 
+Credentials& Thread::credentials_to_change() {
+  const auto before = std::make_shared<const Credentials>(process_.credentials);
+  for (Thread* other : process_.threads()) {
+    if (other != this && !std::exchange(other->credentials_displaced_, true)) {
+      other->displaced_credentials_ = before;
+    }
+  }
+  return process_.credentials;
+}
+
+void Thread::restore_credentials() {
+  credentials_displaced_ = false;
+  if (const auto own = std::move(displaced_credentials_); *own != process_.credentials) {
+    credentials_to_change() = *own;
+  }
+}
+
 }  // namespace simclock::kernel

@@ -85,6 +85,14 @@ class Thread {
   // Sends a signal to this thread, from the kernel: SIGPIPE, for one.
   void raise(int signal);
 
+  // Each thread has its own ids, and the process's `credentials` are those of the last one to make a call.
+  Credentials& credentials_to_change();
+  void bring_credentials() {
+    if (credentials_displaced_) [[unlikely]] {
+      restore_credentials();
+    }
+  }
+
   // The rest is for the scheduler, signals and the calls that make and end threads.
 
   [[nodiscard]] bool runnable() const { return run_entry_.is_linked(); }
@@ -128,6 +136,8 @@ class Thread {
     Thread& thread;
   };
 
+  void restore_credentials();
+
   // What every call touches comes first, to share cache lines.
   Kernel& kernel_;
   Process& process_;
@@ -138,6 +148,7 @@ class Thread {
   int tid_;
   OnSignal on_signal_ = OnSignal::kRestart;
   bool signal_pending_ = false;
+  bool credentials_displaced_ = false;
 
  public:
   Step step = Step::kRun;
@@ -154,6 +165,9 @@ class Thread {
   UserPtr<int32_t> clear_tid_at;
   uint64_t robust_list = 0;
   std::unique_ptr<machine::Program> program;  // For Step::kLoad.
+
+ private:
+  std::shared_ptr<const Credentials> displaced_credentials_;
 };
 
 }  // namespace simclock::kernel

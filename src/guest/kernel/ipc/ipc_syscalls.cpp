@@ -23,8 +23,8 @@ struct stat new_pipe_node(Thread& thread) {
   node.st_ino = thread.kernel().files().next_inode_number();
   node.st_mode = S_IFIFO | 0600;
   node.st_nlink = 1;
-  node.st_uid = thread.process().credentials.effective_uid;
-  node.st_gid = thread.process().credentials.effective_gid;
+  node.st_uid = thread.process().credentials.file_uid;
+  node.st_gid = thread.process().credentials.file_gid;
   node.st_blksize = Pipe::kPageBytes;
   node.st_atim = node.st_mtim = node.st_ctim = to_timespec(thread.kernel().realtime());
   return node;

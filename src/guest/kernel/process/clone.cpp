@@ -33,7 +33,7 @@ Status check(Thread& parent, const CloneRequest& request) {
   }
   if (request.has(kNamespaceFlags)) {
     parent.kernel().warn("namespaces are not supported");
-    return Errno{EPERM};
+    return Errno{EINVAL};  // As from a Linux that was built without them.
   }
   if (parent.kernel().processes().thread_count() >= parent.process().limits[RLIMIT_NPROC].rlim_cur) {
     return Errno{EAGAIN};

@@ -93,7 +93,7 @@ SyscallResult sys_prctl(Thread& thread, int option, uint64_t value) {
       return UserPtr<int>{value}.write(process.subreaper);
     case PR_SET_KEEPCAPS:
       if (process.credentials.privileged()) {
-        process.credentials.keeps_permitted = value == 1;
+        thread.credentials_to_change().keeps_permitted = value == 1;
       }
       return set_flag(process.settings.keeps_capabilities, value);
     case PR_GET_TID_ADDRESS:

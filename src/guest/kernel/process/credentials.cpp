@@ -1,12 +1,10 @@
 // User and group ids, and capabilities: an effective uid of 0 has them all, and any other has none.
-//
-// Linux keeps ids for each thread, and the C library repeats a change in every thread. Here they are the process's, so
-// a repeat by a thread that has just lost its privilege must succeed too: setting what is set already always does.
 
 #include <linux/capability.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/process/process_syscalls.h"
@@ -18,11 +16,12 @@ constexpr uint32_t kUnchanged = UINT32_MAX;
 constexpr size_t kMaxGroups = 65536;
 constexpr uint32_t kSettingIds = CAP_TO_MASK(CAP_SETUID) | CAP_TO_MASK(CAP_SETGID);
 
-// A process's user ids, or its group ids.
+// A thread's user ids, or its group ids.
 struct Ids {
   uint32_t& real;
   uint32_t& effective;
   uint32_t& saved;
+  uint32_t& for_files;
   bool privileged;
 
   [[nodiscard]] bool allows(uint32_t id) const {
@@ -36,34 +35,28 @@ struct Ids {
     real = new_real != kUnchanged ? new_real : real;
     effective = new_effective != kUnchanged ? new_effective : effective;
     saved = new_saved != kUnchanged ? new_saved : saved;
+    for_files = effective;
     return {};
   }
 };
 
-Ids user_ids(Thread& thread) {
-  Credentials& own = thread.process().credentials;
-  return {own.uid, own.effective_uid, own.saved_uid, own.may_set_ids()};
-}
-
-Ids group_ids(Thread& thread) {
-  Credentials& own = thread.process().credentials;
-  return {own.gid, own.effective_gid, own.saved_gid, own.may_set_ids()};
-}
+Ids user_ids(Credentials& own) { return {own.uid, own.effective_uid, own.saved_uid, own.file_uid, own.may_set_ids()}; }
+Ids group_ids(Credentials& own) { return {own.gid, own.effective_gid, own.saved_gid, own.file_gid, own.may_set_ids()}; }
 
 template <auto IdsOf>
 SyscallResult sys_get_real(Thread& thread) {
-  return IdsOf(thread).real;
+  return IdsOf(thread.process().credentials).real;
 }
 
 template <auto IdsOf>
 SyscallResult sys_get_effective(Thread& thread) {
-  return IdsOf(thread).effective;
+  return IdsOf(thread.process().credentials).effective;
 }
 
 template <auto IdsOf>
 SyscallResult sys_get_three(Thread& thread, UserPtr<uint32_t> real, UserPtr<uint32_t> effective,
                             UserPtr<uint32_t> saved) {
-  const Ids ids = IdsOf(thread);
+  const Ids ids = IdsOf(thread.process().credentials);
   TRY(real.write(ids.real));
   TRY(effective.write(ids.effective));
   return saved.write(ids.saved);
@@ -71,7 +64,7 @@ SyscallResult sys_get_three(Thread& thread, UserPtr<uint32_t> real, UserPtr<uint
 
 template <auto IdsOf>
 SyscallResult sys_set_one(Thread& thread, uint32_t id) {
-  const Ids ids = IdsOf(thread);
+  const Ids ids = IdsOf(thread.credentials_to_change());
   if (id == kUnchanged) {
     return Errno{EINVAL};
   }
@@ -80,7 +73,7 @@ SyscallResult sys_set_one(Thread& thread, uint32_t id) {
 
 template <auto IdsOf>
 SyscallResult sys_set_two(Thread& thread, uint32_t real, uint32_t effective) {
-  const Ids ids = IdsOf(thread);
+  const Ids ids = IdsOf(thread.credentials_to_change());
   const bool saves = real != kUnchanged || (effective != kUnchanged && effective != ids.real);
   const uint32_t new_effective = effective != kUnchanged ? effective : ids.effective;
   return ids.set(real, effective, saves ? new_effective : kUnchanged);
@@ -88,7 +81,14 @@ SyscallResult sys_set_two(Thread& thread, uint32_t real, uint32_t effective) {
 
 template <auto IdsOf>
 SyscallResult sys_set_three(Thread& thread, uint32_t real, uint32_t effective, uint32_t saved) {
-  return IdsOf(thread).set(real, effective, saved);
+  return IdsOf(thread.credentials_to_change()).set(real, effective, saved);
+}
+
+// It has no way to fail.
+template <auto IdsOf>
+SyscallResult sys_set_for_files(Thread& thread, uint32_t id) {
+  const Ids ids = IdsOf(thread.credentials_to_change());
+  return id != kUnchanged && ids.allows(id) ? std::exchange(ids.for_files, id) : ids.for_files;
 }
 
 SyscallResult sys_getgroups(Thread& thread, int room, UserPtr<uint32_t> result) {
@@ -103,7 +103,7 @@ SyscallResult sys_getgroups(Thread& thread, int room, UserPtr<uint32_t> result) 
 }
 
 SyscallResult sys_setgroups(Thread& thread, uint32_t count, UserPtr<uint32_t> wanted) {
-  Credentials& credentials = thread.process().credentials;
+  Credentials& credentials = thread.credentials_to_change();
   if (!credentials.may_set_ids()) {
     return Errno{EPERM};
   }
@@ -157,7 +157,7 @@ SyscallResult sys_capget(Thread& thread, UserPtr<__user_cap_header_struct> heade
 SyscallResult sys_capset(Thread& thread, UserPtr<__user_cap_header_struct> header,
                          UserPtr<__user_cap_data_struct> wanted) {
   const size_t words = TRY(capability_words(header));
-  Credentials& own = thread.process().credentials;
+  Credentials& own = thread.credentials_to_change();
   for (size_t word = 0; word < words; ++word) {
     const __user_cap_data_struct sets = TRY((wanted + word).read());
     if (((sets.effective | sets.permitted | sets.inheritable) & ~capabilities_of(own, word).permitted) != 0) {
@@ -175,9 +175,8 @@ void add_credential_syscalls(SyscallTable& table) {
   table.add<sys_get_real<group_ids>>(SYS_getgid);
   table.add<sys_get_effective<user_ids>>(SYS_geteuid);
   table.add<sys_get_effective<group_ids>>(SYS_getegid);
-  // The ids for file access always follow the effective ones. These calls have no way to fail.
-  table.add<sys_get_effective<user_ids>>(SYS_setfsuid);
-  table.add<sys_get_effective<group_ids>>(SYS_setfsgid);
+  table.add<sys_set_for_files<user_ids>>(SYS_setfsuid);
+  table.add<sys_set_for_files<group_ids>>(SYS_setfsgid);
   table.add<sys_get_three<user_ids>>(SYS_getresuid);
   table.add<sys_get_three<group_ids>>(SYS_getresgid);
   table.add<sys_set_one<user_ids>>(SYS_setuid);

@@ -130,8 +130,8 @@ void take_identity(Thread& thread, const Image& image) {
   process.executable_path = image.resolved_path;
   process.arguments = image.program.arguments;
   process.environment = image.program.environment;
-  process.credentials.saved_uid = process.credentials.effective_uid;
-  process.credentials.saved_gid = process.credentials.effective_gid;
+  process.credentials.saved_uid = process.credentials.file_uid = process.credentials.effective_uid;
+  process.credentials.saved_gid = process.credentials.file_gid = process.credentials.effective_gid;
   process.credentials.keeps_permitted = process.credentials.raised_to_set_ids = false;
   process.settings.keeps_capabilities = false;
   process.settings.dumpable = true;
@@ -229,7 +229,7 @@ Result<int> spawn_process(Kernel& kernel, ExecRequest request) {
   kernel.processes().set_parent(process, kInitPid);
   kernel.processes().set_group(process, process.pid);
   if (kernel.spec().root) {
-    process.credentials = {0, 0, 0, 0, 0, 0};
+    process.credentials = {0, 0, 0, 0, 0, 0, 0, 0};
   }
   process.limits = default_limits();
   kernel.files().set_up_process(process);

@@ -42,7 +42,7 @@ SyscallResult sys_fchmod(Thread& thread, int fd, uint32_t mode) {
 Status change_owner(const Credentials& who, Node& node, uint32_t uid, uint32_t gid) {
   Attributes attributes = node.attributes();
   const bool uid_allowed =
-      uid == kUnchangedId || (node.owned_by(who) && (uid == attributes.uid || uid == who.effective_uid));
+      uid == kUnchangedId || (node.owned_by(who) && (uid == attributes.uid || uid == who.file_uid));
   const bool gid_allowed =
       gid == kUnchangedId || (node.owned_by(who) && (gid == attributes.gid || is_in_group(who, gid)));
   if (!who.privileged() && !(uid_allowed && gid_allowed)) {

@@ -10,6 +10,7 @@ void add_file_syscalls(SyscallTable& table) {
   add_copy_calls(table);
   add_descriptor_calls(table);
   add_extended_attribute_calls(table);
+  add_handle_calls(table);
   add_inotify_calls(table);
   add_lock_calls(table);
   add_message_queue_calls(table);

@@ -20,6 +20,7 @@ void add_attribute_calls(SyscallTable& table);
 void add_copy_calls(SyscallTable& table);
 void add_descriptor_calls(SyscallTable& table);
 void add_extended_attribute_calls(SyscallTable& table);
+void add_handle_calls(SyscallTable& table);
 void add_inotify_calls(SyscallTable& table);
 void add_lock_calls(SyscallTable& table);
 void add_message_queue_calls(SyscallTable& table);
@@ -28,6 +29,9 @@ void add_open_calls(SyscallTable& table);
 void add_status_calls(SyscallTable& table);
 void add_storage_calls(SyscallTable& table);
 void add_transfer_calls(SyscallTable& table);
+
+// What open(2) does once it has its node. One that it has just made needs no check of access.
+SyscallResult open_node(Thread& thread, const std::shared_ptr<Node>& node, int flags, bool is_new = false);
 
 // F_GETLK and its like.
 SyscallResult control_record_lock(Thread& thread, int fd, int command, UserPtr<struct flock> argument);

@@ -1,4 +1,5 @@
-// Extended attributes in the `user` namespace. The host's are not shown, and there are no ACLs or security labels.
+// Extended attributes in the `user`, `trusted` and `security` namespaces. The host's are not shown, none has an effect,
+// and there are no ACLs.
 
 #include <sys/syscall.h>
 #include <sys/xattr.h>
@@ -27,7 +28,14 @@ Result<std::string> read_name(UserString pointer) {
   return name.is(ENAMETOOLONG) || (name && name->empty()) ? Errno{ERANGE} : std::move(name);
 }
 
+bool is_privileged(Thread& thread) { return thread.process().credentials.privileged(); }
+
+bool may_see(Thread& thread, const std::string& name) { return !name.starts_with("trusted.") || is_privileged(thread); }
+
 Status check_can_change(Thread& thread, const Node& node, const std::string& name) {
+  if (name.starts_with("trusted.") || name.starts_with("security.")) {
+    return is_privileged(thread) ? Status{} : Errno{EPERM};
+  }
   if (!name.starts_with("user.")) {
     return Errno{EOPNOTSUPP};
   }
@@ -73,7 +81,9 @@ template <FindNode kFind>
 SyscallResult sys_getxattr(Thread& thread, uint64_t subject, UserString name_pointer, UserBytes buffer, size_t size) {
   const std::shared_ptr<Node> node = TRY(kFind(thread, subject));
   const std::string name = TRY(read_name(name_pointer));
-  return has_attribute(*node, name) ? answer(node->extras().extended_attributes[name], buffer, size) : Errno{ENODATA};
+  return has_attribute(*node, name) && may_see(thread, name)
+             ? answer(node->extras().extended_attributes[name], buffer, size)
+             : Errno{ENODATA};
 }
 
 template <FindNode kFind>
@@ -82,7 +92,9 @@ SyscallResult sys_listxattr(Thread& thread, uint64_t subject, UserBytes buffer, 
   std::string names;
   if (const NodeExtras* extras = node->extras_if_any()) {
     for (const auto& [name, value] : extras->extended_attributes) {
-      names.append(name).push_back('\0');
+      if (may_see(thread, name)) {
+        names.append(name).push_back('\0');
+      }
     }
   }
   return answer(names, buffer, size);

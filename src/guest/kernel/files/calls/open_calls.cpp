@@ -75,35 +75,19 @@ Status check_can_open(const Process& process, const Node& node, int flags) {
   return node.check_access(process.credentials, (reads ? R_OK : 0) | (writes ? W_OK : 0));
 }
 
+int heeded(int flags) {
+  return (flags & O_PATH) != 0 ? flags & (O_PATH | O_CLOEXEC | O_DIRECTORY | O_NOFOLLOW) : flags;
+}
+
 SyscallResult sys_openat(Thread& thread, int folder, UserString path, int flags, uint32_t mode) {
   if (thread.call.file) {
     return open_fifo(thread, nullptr, flags, {}, {});  // It goes on waiting with the end that it has.
   }
   Process& process = thread.process();
-  if ((flags & O_PATH) != 0) {
-    flags &= O_PATH | O_CLOEXEC | O_DIRECTORY | O_NOFOLLOW;
-  }
+  flags = heeded(flags);
   TRY(thread.descriptors().next_free(process));
   const auto [node, is_new] = TRY(find_or_create(process, folder, TRY(read_path(path)), flags, mode & ALLPERMS));
-  if (!is_new) {
-    TRY(check_can_open(process, *node, flags));
-  }
-  const bool close_on_exec = (flags & O_CLOEXEC) != 0;
-  if ((flags & O_PATH) != 0) {
-    return thread.descriptors().add(process, std::make_shared<NodeFile>(node, flags & ~O_CLOEXEC), close_on_exec);
-  }
-  if (auto* fifo = dynamic_cast<Fifo*>(node.get())) {
-    struct stat status {};
-    fifo->describe(status);
-    return open_fifo(thread, fifo->pipe(), flags, status, fifo->path());
-  }
-  std::shared_ptr<File> file = TRY(node->open(process, (flags & (kKeptFlags | O_NOCTTY)) | kLargeFile));
-  file->status_flags &= ~O_NOCTTY;
-  node->announce(IN_OPEN);
-  if (auto* regular = dynamic_cast<RegularFile*>(node.get()); regular != nullptr && (flags & O_TRUNC) != 0 && !is_new) {
-    TRY(regular->resize(0));
-  }
-  return thread.descriptors().add(process, std::move(file), close_on_exec);
+  return open_node(thread, node, flags, is_new);
 }
 
 SyscallResult sys_open(Thread& thread, UserString path, int flags, uint32_t mode) {
@@ -134,8 +118,7 @@ SyscallResult sys_memfd_create(Thread& thread, UserString name_pointer, uint32_t
   }
   Process& process = thread.process();
   const Credentials& who = process.credentials;
-  const auto node =
-      thread.kernel().files().volume().new_memory_file("memfd:" + *name, who.effective_uid, who.effective_gid);
+  const auto node = thread.kernel().files().volume().new_memory_file("memfd:" + *name, who.file_uid, who.file_gid);
   if ((flags & MFD_ALLOW_SEALING) != 0) {
     node->seals = 0;
   }
@@ -192,6 +175,30 @@ SyscallResult sys_umask(Thread& thread, uint32_t mask) {
 }
 
 }  // namespace
+
+SyscallResult open_node(Thread& thread, const std::shared_ptr<Node>& node, int flags, bool is_new) {
+  Process& process = thread.process();
+  flags = heeded(flags);
+  if (!is_new) {
+    TRY(check_can_open(process, *node, flags));
+  }
+  const bool close_on_exec = (flags & O_CLOEXEC) != 0;
+  if ((flags & O_PATH) != 0) {
+    return thread.descriptors().add(process, std::make_shared<NodeFile>(node, flags & ~O_CLOEXEC), close_on_exec);
+  }
+  if (auto* fifo = dynamic_cast<Fifo*>(node.get())) {
+    struct stat status {};
+    fifo->describe(status);
+    return open_fifo(thread, fifo->pipe(), flags, status, fifo->path());
+  }
+  std::shared_ptr<File> file = TRY(node->open(process, (flags & (kKeptFlags | O_NOCTTY)) | kLargeFile));
+  file->status_flags &= ~O_NOCTTY;
+  node->announce(IN_OPEN);
+  if (auto* regular = dynamic_cast<RegularFile*>(node.get()); regular != nullptr && (flags & O_TRUNC) != 0 && !is_new) {
+    TRY(regular->resize(0));
+  }
+  return thread.descriptors().add(process, std::move(file), close_on_exec);
+}
 
 void add_open_calls(SyscallTable& table) {
   table.add<sys_open>(SYS_open);

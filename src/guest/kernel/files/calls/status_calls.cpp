@@ -74,8 +74,8 @@ SyscallResult sys_faccessat2(Thread& thread, int folder, UserString path, int wa
   TRY(check_flags(flags, AT_EACCESS | AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH));
   Credentials who = thread.process().credentials;
   if ((flags & AT_EACCESS) == 0) {
-    who.effective_uid = who.uid;
-    who.effective_gid = who.gid;
+    who.file_uid = who.uid;
+    who.file_gid = who.gid;
   }
   return TRY(find_node(thread, folder, path, flags))->check_access(who, wanted);
 }
@@ -142,9 +142,6 @@ SyscallResult sys_fstatfs(Thread& thread, int fd, UserPtr<struct statfs> answer)
   return answer.write(describe_mount(TRY(find_node(thread.process(), fd, "", AT_EMPTY_PATH))->mount()));
 }
 
-// As on file systems that cannot be exported.
-SyscallResult sys_name_to_handle_at(Thread& /*thread*/) { return Errno{EOPNOTSUPP}; }
-
 }  // namespace
 
 void add_status_calls(SyscallTable& table) {
@@ -162,7 +159,6 @@ void add_status_calls(SyscallTable& table) {
   table.add<sys_getdents<OpenDirectory::Layout::kTypeFirst>>(SYS_getdents64);
   table.add<sys_statfs>(SYS_statfs);
   table.add<sys_fstatfs>(SYS_fstatfs);
-  table.add<sys_name_to_handle_at>(SYS_name_to_handle_at);
 }
 
 }  // namespace simclock::kernel

@@ -120,8 +120,8 @@ std::string identity_lines(const Subject& about) {
                 process.paths ? process.paths->umask : 0, state_of(about), state_name(state_of(about))) +
          format("Tgid:\t%d\nNgid:\t0\nPid:\t%d\nPPid:\t%d\nTracerPid:\t0\n", process.pid, id_of(about),
                 process.parent_pid) +
-         format("Uid:\t%u\t%u\t%u\t%u\n", who.uid, who.effective_uid, who.saved_uid, who.effective_uid) +
-         format("Gid:\t%u\t%u\t%u\t%u\n", who.gid, who.effective_gid, who.saved_gid, who.effective_gid) +
+         format("Uid:\t%u\t%u\t%u\t%u\n", who.uid, who.effective_uid, who.saved_uid, who.file_uid) +
+         format("Gid:\t%u\t%u\t%u\t%u\n", who.gid, who.effective_gid, who.saved_gid, who.file_gid) +
          format("FDSize:\t%d\nGroups:\t%s\nNSpid:\t%d\n",
                 process.descriptors ? (process.descriptors->end() | 63) + 1 : 0, groups.c_str(), id_of(about));
 }

@@ -124,12 +124,12 @@ NodeInfo new_node_in(const Directory& folder, const Process& process, uint32_t m
   if (!S_ISLNK(mode)) {
     mode &= ~process.paths->umask;
   }
-  uint32_t gid = process.credentials.effective_gid;
+  uint32_t gid = process.credentials.file_gid;
   if ((folder.attributes().mode & S_ISGID) != 0) {
     gid = folder.attributes().gid;
     mode |= S_ISDIR(mode) ? S_ISGID : 0;
   }
-  return folder.volume().new_node(folder.mount(), mode, process.credentials.effective_uid, gid);
+  return folder.volume().new_node(folder.mount(), mode, process.credentials.file_uid, gid);
 }
 
 Status add_name(const Process& process, const Place& place, const std::shared_ptr<Node>& node) {

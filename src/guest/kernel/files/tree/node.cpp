@@ -22,7 +22,7 @@ timespec file_timespec(Duration time) {
 }  // namespace
 
 bool is_in_group(const Credentials& who, uint32_t gid) {
-  return who.effective_gid == gid || std::ranges::count(who.groups, gid) > 0;
+  return who.file_gid == gid || std::ranges::count(who.groups, gid) > 0;
 }
 
 Node::Node(const NodeInfo& info)
@@ -66,9 +66,9 @@ Result<std::shared_ptr<File>> Node::open(Process& /*process*/, int /*flags*/) { 
 
 Status Node::check_access(const Credentials& who, int wanted) const {
   uint32_t granted = attributes_.mode;
-  if (who.effective_uid == 0 || open_to_all_) {
+  if (who.file_uid == 0 || open_to_all_) {
     granted = R_OK | W_OK | (is_folder() || (attributes_.mode & 0111) != 0 ? X_OK : 0);
-  } else if (who.effective_uid == attributes_.uid) {
+  } else if (who.file_uid == attributes_.uid) {
     granted >>= 6;
   } else if (is_in_group(who, attributes_.gid)) {
     granted >>= 3;
@@ -80,7 +80,7 @@ Status Node::check_access(const Credentials& who, int wanted) const {
 }
 
 bool Node::owned_by(const Credentials& who) const {
-  return open_to_all_ || who.effective_uid == 0 || who.effective_uid == attributes_.uid;
+  return open_to_all_ || who.file_uid == 0 || who.file_uid == attributes_.uid;
 }
 
 void Node::set_attributes(const Attributes& attributes) {

@@ -80,6 +80,7 @@ class Node : public std::enable_shared_from_this<Node> {
   // Whether it could be dropped and loaded again with no guest the wiser.
   [[nodiscard]] bool pristine() const { return pristine_ && !extras_; }
   void mark_pristine() { pristine_ = true; }
+  void keep_loaded() { pristine_ = false; }
 
   // The two halves of fsync. The first gives the instant at which the disk is done.
   virtual Instant begin_sync();

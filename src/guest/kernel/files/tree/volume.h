@@ -8,6 +8,7 @@
 #include "guest/kernel/core/timer.h"
 #include "guest/kernel/files/storage/disk.h"
 #include "guest/kernel/files/storage/scratch_file.h"
+#include "guest/kernel/files/tree/file_handles.h"
 #include "guest/kernel/files/tree/journal.h"
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/files/tree/stored_directory.h"
@@ -26,6 +27,7 @@ class Volume {
   [[nodiscard]] const std::shared_ptr<StoredDirectory>& root() const { return root_; }
   ScratchFolder& scratch() { return scratch_; }
   Journal& journal() { return journal_; }
+  FileHandles& handles() { return handles_; }
   // The uid and gid with which the guest's programs start.
   [[nodiscard]] uint32_t user() const;
 
@@ -72,6 +74,7 @@ class Volume {
   size_t drop_after_ = kLoadsBetweenDrops;
   FileList unsynced_;
   Journal journal_;
+  FileHandles handles_;
   std::shared_ptr<StoredDirectory> root_;
 };
 
