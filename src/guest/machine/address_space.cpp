@@ -11,6 +11,7 @@ namespace simclock::machine {
 namespace {
 
 constexpr int kAccessBits = PROT_READ | PROT_WRITE | PROT_EXEC;
+constexpr int kFixedPlace = MAP_FIXED | MAP_FIXED_NOREPLACE;
 constexpr int kProtSem = 8;
 constexpr uint64_t kUserAddressLimit = (uint64_t{1} << 47) - kPageSize;
 constexpr size_t kMaxRegions = 65530;
@@ -42,7 +43,7 @@ std::string name_of(const Region& region) {
 }  // namespace
 
 AddressSpace::AddressSpace(HostProcesses& hosts, bool fixed_address)
-    : hosts_(hosts), fixed_address_(fixed_address), regions_(hosts.slot().user()) {
+    : hosts_(hosts), has_low_memory_(fixed_address), regions_(hosts.slot().user()) {
   layout.mapping_ceiling = slot().user().end;
 }
 
@@ -54,7 +55,7 @@ Result<uint64_t> AddressSpace::map(const MapRequest& request) {
   if (request.length == 0 || !is_page_aligned(request.offset) || (shared && !request.file)) {
     return Errno{EINVAL};
   }
-  if (request.length > kSlotBytes || overcommits(request) || regions_.size() >= kMaxRegions) {
+  if (request.length > kAllSlots.size() || overcommits(request) || regions_.size() >= kMaxRegions) {
     return Errno{ENOMEM};
   }
   const uint64_t length = page_ceil(request.length);
@@ -74,7 +75,30 @@ Result<uint64_t> AddressSpace::map(const MapRequest& request) {
   return start;
 }
 
+// A small hint is mostly there to scatter addresses, but a program that places a large reservation means it.
+bool AddressSpace::must_roam_for(const MapRequest& request) const {
+  if (roams_ || request.length > kAllSlots.size()) {
+    return false;
+  }
+  const bool fixed = (request.flags & kFixedPlace) != 0;
+  if (!fixed && (request.flags & MAP_32BIT) != 0) {
+    return !has_low_memory_;
+  }
+  const bool large = request.length >= kGiB;
+  return ((fixed || large) && slot().is_surrounded_by(request.address, request.length)) ||
+         (!fixed && large && !find_room(page_ceil(request.length), request.flags));
+}
+
+void AddressSpace::roam() {
+  hosts_.move_out_of_worker(*this);
+  roams_ = has_low_memory_ = true;
+  hosts_.note_reach();
+}
+
 Status AddressSpace::install(Region region) {
+  if (kLowMemory.contains(region.range.start) && regions_.is_free(kLowStubs)) {
+    TRY(install({.range = kLowStubs, .protection = PROT_READ | PROT_EXEC, .kind = RegionKind::kStubs}));
+  }
   TRY(host_memory::map(region));
   region.ever_writable |= (region.protection & PROT_WRITE) != 0;
   cpuid_rewriter.on_mapped(region);
@@ -90,6 +114,9 @@ Status AddressSpace::unmap(uint64_t address, uint64_t length) {
   const Range range{address, page_ceil(address + length)};
   remove(range.within(slot().user()));
   remove(range.within(kLowMemory));
+  for (const Range side : slot().surroundings()) {
+    remove(range.within(side));
+  }
   return {};
 }
 
@@ -197,7 +224,8 @@ Status AddressSpace::set_on_fork(Range range, OnFork behaviour) {
 }
 
 Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
-  auto child = std::make_shared<AddressSpace>(hosts_, fixed_address_);
+  auto child = std::make_shared<AddressSpace>(hosts_, has_low_memory_);
+  child->roams_ = roams_;
   child->layout = layout;
   child->regions_ = regions_;
   hosts_.house_fork(*child);
@@ -255,11 +283,12 @@ bool AddressSpace::count_trap(uint64_t address) {
 }
 
 bool AddressSpace::owns(uint64_t address, uint64_t length) const {
-  return slot().user().contains(address, length) || (fixed_address_ && kLowMemory.contains(address, length));
+  return slot().user().contains(address, length) || (has_low_memory_ && kLowMemory.contains(address, length)) ||
+         (roams_ && slot().is_surrounded_by(address, length));
 }
 
 Result<uint64_t> AddressSpace::place(uint64_t hint, uint64_t length, int flags) const {
-  if ((flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0) {
+  if ((flags & kFixedPlace) != 0) {
     if (!is_page_aligned(hint)) {
       return Errno{EINVAL};
     }
@@ -271,30 +300,40 @@ Result<uint64_t> AddressSpace::place(uint64_t hint, uint64_t length, int flags) 
     }
     return hint;
   }
-  if ((flags & MAP_32BIT) != 0) {
-    return place_low(length);
-  }
   hint = page_floor(hint);
-  if (owns(hint, length) && regions_.is_free({hint, hint + length})) {
+  if ((flags & MAP_32BIT) == 0 && owns(hint, length) && regions_.is_free({hint, hint + length})) {
     return hint;
   }
-  const std::optional<uint64_t> room = regions_.find_room(length, layout.mapping_ceiling);
-  return room ? Result<uint64_t>{*room} : Errno{ENOMEM};
+  const std::optional<uint64_t> room = find_room(length, flags);
+  return room && owns(*room, length) ? Result<uint64_t>{*room} : Errno{ENOMEM};
 }
 
-Result<uint64_t> AddressSpace::place_low(uint64_t length) const {
-  uint64_t start = kGiB;
-  for (const Region& region : regions_.overlapping({start, kLowMemory.end})) {
+std::optional<uint64_t> AddressSpace::find_room(uint64_t length, int flags) const {
+  if ((flags & MAP_32BIT) != 0) {
+    return lowest_room({kGiB, kLowMemory.end}, length);
+  }
+  std::optional<uint64_t> room = regions_.find_room(length, layout.mapping_ceiling);
+  for (const Range side : slot().surroundings()) {
+    if (roams_ && !room) {
+      room = lowest_room(side, length);
+    }
+  }
+  return room;
+}
+
+std::optional<uint64_t> AddressSpace::lowest_room(Range area, uint64_t length) const {
+  uint64_t start = area.start;
+  for (const Region& region : regions_.overlapping(area)) {
     if (region.range.start >= start + length) {
       break;
     }
     start = region.range.end;
   }
-  return owns(start, length) ? Result<uint64_t>{start} : Errno{ENOMEM};
+  return area.contains(start, length) ? std::optional(start) : std::nullopt;
 }
 
 void AddressSpace::remove(Range range) {
-  // Low memory may be another guest's, so the table is asked first.
+  // What lies outside the slot may be another guest's, so the table is asked first.
   if (!regions_.is_free(range)) {
     host_memory::unmap(range);
     regions_.erase(range);

@@ -84,6 +84,11 @@ class AddressSpace {
   Status punch_hole(Range range);
   Status set_on_fork(Range range, OnFork behaviour);
 
+  // A space that roams has a host process of its own, and may also use low memory and its slot's surroundings.
+  [[nodiscard]] bool must_roam_for(const MapRequest& request) const;
+  // It may lack the turn afterwards.
+  void roam();
+
   // The child does not have the turn.
   Result<std::shared_ptr<AddressSpace>> fork();
 
@@ -100,7 +105,8 @@ class AddressSpace {
   [[nodiscard]] const RegionTable& regions() const { return regions_; }
   [[nodiscard]] bool is_mapped(Range range) const { return regions_.mapped_prefix(range).end == range.end; }
   [[nodiscard]] Slot slot() const { return hosts_.slot(); }
-  [[nodiscard]] bool fixed_address() const { return fixed_address_; }
+  [[nodiscard]] bool has_low_memory() const { return has_low_memory_; }
+  [[nodiscard]] bool roams() const { return roams_; }
 
   ProgramLayout layout;
 
@@ -116,7 +122,8 @@ class AddressSpace {
 
   [[nodiscard]] bool owns(uint64_t address, uint64_t length) const;
   [[nodiscard]] Result<uint64_t> place(uint64_t hint, uint64_t length, int flags) const;
-  [[nodiscard]] Result<uint64_t> place_low(uint64_t length) const;
+  [[nodiscard]] std::optional<uint64_t> lowest_room(Range area, uint64_t length) const;
+  [[nodiscard]] std::optional<uint64_t> find_room(uint64_t length, int flags) const;
   Status change_protection(Range range, int protection);
   void remove(Range range);
   // In a child's own process, before anything else.
@@ -125,7 +132,8 @@ class AddressSpace {
 
   HostProcesses& hosts_;
   HostProcess* host_ = nullptr;
-  bool fixed_address_;
+  bool has_low_memory_;
+  bool roams_ = false;
   RegionTable regions_;
   std::array<uint8_t, 256> trap_counts_{};
 };

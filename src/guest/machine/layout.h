@@ -8,6 +8,7 @@
 //   4 TiB        the slots. In each: the break, mappings, the stack, stubs, the vDSO, the arena
 //   124 TiB      the worker's own mappings and stack
 
+#include <array>
 #include <cstdint>
 
 #include "guest/guest.h"
@@ -81,6 +82,13 @@ class Slot {
   [[nodiscard]] constexpr Range user() const { return {base_, stubs().start - kPageSize}; }
   // All that belongs to one process.
   [[nodiscard]] constexpr Range process() const { return {base_, arena().start}; }
+  // Where the other slots would be, in a host process that has none of them.
+  [[nodiscard]] constexpr std::array<Range, 2> surroundings() const {
+    return {{{whole().end, kAllSlots.end}, {kAllSlots.start, base_}}};
+  }
+  [[nodiscard]] constexpr bool is_surrounded_by(uint64_t address, uint64_t length) const {
+    return surroundings()[0].contains(address, length) || surroundings()[1].contains(address, length);
+  }
 
  private:
   // Off the round number, so that the top of the stack and the start of the arena share their page tables.

@@ -52,9 +52,6 @@ class StackWriter {
 
 Status map_runtime(AddressSpace& space) {
   constexpr uint8_t kCode = PROT_READ | PROT_EXEC;
-  if (space.fixed_address()) {
-    TRY(space.install({.range = kLowStubs, .protection = kCode, .kind = RegionKind::kStubs}));
-  }
   TRY(space.install({.range = space.slot().stubs(), .protection = kCode, .kind = RegionKind::kStubs}));
   return space.install({.range = space.slot().vdso(), .protection = kCode, .kind = RegionKind::kVdso});
 }

@@ -14,7 +14,8 @@ namespace {
 bool is_reachable(uint64_t address, size_t size) {
   const Slot slot = Slot::holding(reinterpret_cast<uint64_t>(Arena::current));
   return slot.user().contains(address, size) || slot.vdso().contains(address, size) ||
-         (kLowMemory.contains(address, size) && HostProcesses::has_low_memory(slot)) || size == 0;
+         (kLowMemory.contains(address, size) && HostProcesses::has_low_memory(slot)) ||
+         (HostProcesses::holds_roamer() && slot.is_surrounded_by(address, size)) || size == 0;
 }
 
 bool cure_fault() {

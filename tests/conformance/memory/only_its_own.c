@@ -1,4 +1,5 @@
-// Calls on addresses that are the worker's, the arena's or the next guest's fail or do nothing.
+// Calls on addresses that are the worker's, the arena's or the next guest's fail or do nothing. A fixed mapping where
+// the next guest is takes nothing from that guest.
 // guest-only: it knows where the emulator keeps things
 // guest-options: --copies 3
 #include <sys/auxv.h>
@@ -10,7 +11,6 @@
 static void check_out_of_reach(char* address) {
   CHECK(!is_readable(address));
   CHECK_ERRNO(getcwd(address, PAGE) == NULL ? -1 : 0, EFAULT);
-  CHECK_ERRNO(mmap(address, PAGE, READ_WRITE, ANONYMOUS | MAP_FIXED, -1, 0), ENOMEM);
   CHECK(mmap(address, PAGE, READ_WRITE, ANONYMOUS, -1, 0) != address);
   CHECK_ERRNO(mprotect(address, PAGE, PROT_NONE), ENOMEM);
   CHECK_ERRNO(madvise(address, PAGE, MADV_DONTNEED), ENOMEM);
@@ -19,15 +19,25 @@ static void check_out_of_reach(char* address) {
   CHECK_EQ(munmap(address, PAGE), 0);
 }
 
+static void check_refused(char* address) {
+  CHECK_ERRNO(mmap(address, PAGE, READ_WRITE, ANONYMOUS | MAP_FIXED, -1, 0), ENOMEM);
+  check_out_of_reach(address);
+}
+
 int main(void) {
   volatile char* mine = map_pages(1);
   mine[0] = 1;
   sleep_ms(1);
   check_out_of_reach((char*)mine + SLOT_BYTES);
   check_out_of_reach((char*)mine - SLOT_BYTES);
-  check_out_of_reach((char*)getauxval(AT_SYSINFO_EHDR) + 2 * PAGE);
-  check_out_of_reach((char*)0x70000000);
-  check_out_of_reach((char*)0x400000);
+  check_refused((char*)getauxval(AT_SYSINFO_EHDR) + 2 * PAGE);
+  check_refused((char*)0x70000000);
+  check_refused((char*)0x400000);
+  char* in_next = mmap((char*)mine + SLOT_BYTES, PAGE, READ_WRITE, ANONYMOUS | MAP_FIXED, -1, 0);
+  CHECK(in_next == mine + SLOT_BYTES && in_next[0] == 0);
+  in_next[0] = 2;
+  check_refused((char*)getauxval(AT_SYSINFO_EHDR) + 2 * PAGE);
+  check_refused((char*)0x70000000);
   sleep_ms(1);
   CHECK_EQ(mine[0], 1);
   return 0;

@@ -66,6 +66,12 @@ SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int pr
     return Errno{(flags & MAP_ANONYMOUS) != 0 ? ENOMEM : EINVAL};  // No huge pages are set aside.
   }
   machine::MapRequest request{address, length, protection, flags, nullptr, offset};
+  if (memory_of(thread).must_roam_for(request)) {
+    // The call goes on in the new host process. It is put off even if there is no move, so that no guest can tell.
+    memory_of(thread).roam();
+    thread.call.deadline = thread.kernel().now();
+    return thread.block(OnSignal::kIgnore);
+  }
   TRY(choose_backing(thread, descriptor, request));
   return memory_of(thread).map(request);
 }

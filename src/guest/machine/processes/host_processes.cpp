@@ -37,10 +37,15 @@ size_t host_mapping_limit() {
   return limit;
 }
 
-void unmap_guest_memory(Slot slot) {
-  host_memory::unmap(slot.process());
+// Calls `act` for each range outside the slot that the calling process's space may use.
+void for_each_outlying_range(Slot slot, void (*act)(Range)) {
   if (HostProcesses::has_low_memory(slot)) {
-    host_memory::unmap(kLowMemoryAndStubs);
+    act(kLowMemoryAndStubs);
+  }
+  for (const Range side : slot.surroundings()) {
+    if (HostProcesses::holds_roamer() && !side.empty()) {
+      act(side);
+    }
   }
 }
 
@@ -78,7 +83,7 @@ void HostProcesses::house(AddressSpace& space) {
     bind(space, start_empty_process());
   }
   space.host_->has_leftovers = !space.has_turn();
-  note_low_memory();
+  note_reach();
 }
 
 void HostProcesses::house_fork(AddressSpace& child) {
@@ -145,9 +150,9 @@ void HostProcesses::end_all() {
 
 bool HostProcesses::worker_can_house(const AddressSpace& space) const {
   // Only the worker's own process knows whether its low memory is free.
-  return !isolate_ && worker_.space == nullptr &&
+  return !isolate_ && !space.roams() && worker_.space == nullptr &&
          mappings_in_worker + space.regions().size() <= most_mappings_in_worker &&
-         (!space.fixed_address() || (holder_ == &worker_ && low_memory_owner_ == kNoOwner));
+         (!space.has_low_memory() || (holder_ == &worker_ && low_memory_owner_ == kNoOwner));
 }
 
 std::vector<AddressSpace*> HostProcesses::spaces() const {
@@ -196,8 +201,8 @@ HostProcess& HostProcesses::fork_holder(bool with_space) {
   HostProcess& child = add_child();
   host_memory::exclude_guests_from_fork();
   host_memory::include_in_fork(with_space ? slot_.whole() : slot_.arena());
-  if (with_space && has_low_memory(slot_)) {
-    host_memory::include_in_fork(kLowMemoryAndStubs);
+  if (with_space) {
+    for_each_outlying_range(slot_, host_memory::include_in_fork);
   }
   child.pid = spawning::fork_self({serve, this, &child});
   return child;
@@ -219,7 +224,7 @@ void HostProcesses::keep_house() {
   count_mappings();
   if (worker_.space != nullptr &&
       (quick_forks_ >= kQuickForksBeforeMoving || mappings_in_worker > most_mappings_in_worker)) {
-    move_out_of_worker();
+    move_out_of_worker(*worker_.space);
     count_mappings();
   }
   end_idle_children();
@@ -232,8 +237,11 @@ void HostProcesses::count_mappings() {
   mappings_in_worker += count - std::exchange(counted_mappings_, count);
 }
 
-void HostProcesses::move_out_of_worker() {
-  house_copy(*worker_.space);
+void HostProcesses::move_out_of_worker(AddressSpace& space) {
+  if (&space != worker_.space) {
+    return;
+  }
+  house_copy(space);
   worker_.space = nullptr;
   worker_.has_leftovers = true;
   tidy();
@@ -288,16 +296,18 @@ void HostProcesses::check_holder_alive() {
 void HostProcesses::tidy() {
   HostProcess& self = *holder_;
   if (std::exchange(self.has_leftovers, false)) {
-    unmap_guest_memory(slot_);
+    host_memory::unmap(slot_.process());
+    for_each_outlying_range(slot_, host_memory::unmap);
   }
-  note_low_memory();
+  note_reach();
   if (std::exchange(self.newly_forked, false)) {
     self.space->finish_fork();
   }
 }
 
-void HostProcesses::note_low_memory() const {
-  if (holder_->space != nullptr && holder_->space->fixed_address()) {
+void HostProcesses::note_reach() const {
+  holds_roamer_ = holder_->space != nullptr && holder_->space->roams();
+  if (holder_->space != nullptr && holder_->space->has_low_memory()) {
     low_memory_owner_ = slot_.number();
   } else if (has_low_memory(slot_)) {
     low_memory_owner_ = kNoOwner;

@@ -21,6 +21,8 @@ class HostProcesses {
   static void prepare(size_t guests_in_a_crowd);
   // Whether low memory, in the calling process, is this slot's.
   static bool has_low_memory(Slot slot) { return low_memory_owner_ == slot.number(); }
+  // Whether the calling process holds a space that roams.
+  static bool holds_roamer() { return holds_roamer_; }
 
   HostProcesses(Slot slot, bool isolate);
 
@@ -35,6 +37,10 @@ class HostProcesses {
   // Gives `child` a copy of the process that has the turn.
   void house_fork(AddressSpace& child);
   void vacate(AddressSpace& space);
+  // For the space that has the turn. It does nothing if that is outside the worker already.
+  void move_out_of_worker(AddressSpace& space);
+  // Records which addresses beyond the slot belong to the space that has the turn.
+  void note_reach() const;
   void note_more_mappings() { needs_housekeeping_ = true; }
 
   // The rest are for the worker's process.
@@ -50,6 +56,7 @@ class HostProcesses {
   class Courier;
   static constexpr uint32_t kNoOwner = guest::kSlotCount;
   static inline uint32_t low_memory_owner_ = kNoOwner;
+  static inline bool holds_roamer_ = false;
 
   void bind(AddressSpace& space, HostProcess& host);
   void join_worker();
@@ -63,7 +70,6 @@ class HostProcesses {
   void end_idle_children();
   void keep_house();
   void count_mappings();
-  void move_out_of_worker();
 
   static void prepare_courier();
   static void receive_space(HostProcesses& hosts);
@@ -79,7 +85,6 @@ class HostProcesses {
   void check_holder_alive();
   // Does what was left for the holder while it lacked the turn.
   void tidy();
-  void note_low_memory() const;
 
   Slot slot_;
   HostProcess* holder_ = &worker_;
