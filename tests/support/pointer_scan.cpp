@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cctype>
+
 #include "guest/machine/arena.h"
 #include "guest/machine/cpu/switch.h"
 #include "scenario/scenario.h"
@@ -38,6 +41,14 @@ bool is_in_arena(uint64_t address, uint32_t slots) {
           Range{slot.arena().start, machine::arena_of(slot).other_part().end}.contains(address));
 }
 
+// The end of a string, written over the low bytes of a dead pointer, can make one into a neighbour's packed arena.
+bool starts_with_end_of_text(uint64_t word) {
+  const std::string_view low = as_text(bytes_of(word)).substr(0, 3);
+  const size_t end = low.find('\0');
+  return end != std::string_view::npos && end > 0 &&
+         std::ranges::all_of(low.substr(0, end), [](unsigned char letter) { return std::isprint(letter) != 0; });
+}
+
 }  // namespace
 
 void keep_heap_clear_of_dates() {
@@ -56,7 +67,7 @@ std::vector<std::string> find_stray_pointers(uint32_t slots) {
     const Slot slot(number);
     const auto leaves_slot = [&](uint64_t, uint64_t word) {
       return (heap.contains(word) && word % 8 == 0 && !heap_gap.contains(word)) ||
-             (is_in_arena(word, slots) && Slot::holding(word).number() != number);
+             (is_in_arena(word, slots) && Slot::holding(word).number() != number && !starts_with_end_of_text(word));
     };
     for (const Range block : machine::arena_of(slot).blocks_in_use()) {
       scan(block, "an arena block", leaves_slot, found);
