@@ -3,15 +3,13 @@
 #include <tbb/parallel_invoke.h>
 
 #include <boost/algorithm/string/replace.hpp>
-#include <deque>
 #include <nlohmann/json.hpp>
 
 #include "base/file_descriptor.h"
 #include "records/analysis/audit/audit.h"
-#include "records/analysis/log_lines.h"
-#include "records/store/guest_output.h"
 #include "report/events.h"
 #include "report/links.h"
+#include "report/output_tails.h"
 #include "report/pace.h"
 #include "report/time_axis.h"
 #include "report/topology_map.h"
@@ -57,31 +55,6 @@ Json run_facts(const SavedRun& run, const records::Totals& totals) {
             {"lateness", {in_seconds(totals.least_lateness), in_seconds(totals.most_lateness)}}};
   for (const auto& guest : guests) {
     json["guests"].push_back({guest.name, guest.address.text()});
-  }
-  return json;
-}
-
-// Each guest's last lines: fewer of them in a large run, to keep the page small.
-Json output_tails(const SavedRun& run) {
-  constexpr size_t kLinesInAll = 12'000;
-  constexpr size_t kLongestLine = 300;
-  const size_t most = std::clamp<size_t>(kLinesInAll / std::max<size_t>(run.guest_count(), 1), 2, 40);
-  std::vector<std::deque<records::LogLine>> tails(run.guest_count());
-  records::LogMerger merger(run, {}, false, [&](const records::LogLine& line) {
-    auto& tail = tails[line.guest];
-    tail.push_back({line.at, line.guest, line.stream, line.number, line.text.substr(0, kLongestLine)});
-    if (tail.size() > most) {
-      tail.pop_front();
-    }
-  });
-  merger.advance(run.manifest);
-  merger.finish();
-  Json json = Json::array();
-  for (const auto& tail : tails) {
-    Json& lines = json.emplace_back(Json::array());
-    for (const records::LogLine& line : tail) {
-      lines.push_back({in_seconds(line.at), records::name_of(line.stream), line.text});
-    }
   }
   return json;
 }

@@ -131,10 +131,24 @@ std::optional<Difference> first_different_packet(const SavedRun& a, const SavedR
                     describe(a, in_a), describe(b, in_b)};
 }
 
+struct LogLine {
+  Instant at;
+  GuestId guest = 0;
+  guest::OutputStream stream = guest::OutputStream::kStdout;
+  uint64_t number = 0;
+  std::string text;
+
+  bool operator==(const LogLine&) const = default;
+};
+
 std::vector<LogLine> lines_in(const SavedRun& run, int64_t interval) {
   std::vector<LogLine> lines;
   LogMerger merger(run, {.from = start_of(interval), .until = start_of(interval + 1)}, false,
-                   [&](const LogLine& line) { lines.push_back(line); });
+                   [&](const LogLines& more) {
+                     more.for_each([&](uint64_t number, std::string_view text) {
+                       lines.push_back({more.at, more.guest, more.stream, number, std::string(text)});
+                     });
+                   });
   merger.advance(run.manifest);
   merger.finish();
   std::ranges::sort(lines, {},

@@ -1,6 +1,6 @@
 #include "records/analysis/log_lines.h"
 
-#include <fmt/format.h>
+#include <fmt/compile.h>
 
 #include <algorithm>
 #include <thread>
@@ -15,6 +15,7 @@ namespace {
 // Output with no newline in it must not fill our memory.
 constexpr size_t kLongestLine = 1 << 20;
 constexpr size_t kBytesInWrite = 1 << 16;
+constexpr size_t kStreams = 3;
 constexpr auto kPollPeriod = 100ms;
 
 }  // namespace
@@ -24,7 +25,8 @@ LogMerger::LogMerger(const SavedRun& run, Filter filter, bool with_strace, Take 
     : deck_(run.open_tapes({.outputs = true})),
       filter_(std::move(filter)),
       with_strace_(with_strace),
-      take_(std::move(take)) {}
+      take_(std::move(take)),
+      open_(run.guest_count() * kStreams) {}
 
 void LogMerger::advance(const Manifest& manifest) {
   deck_.follow(manifest);
@@ -39,9 +41,9 @@ void LogMerger::advance(const Manifest& manifest) {
 }
 
 void LogMerger::finish() {
-  for (auto& [owner, line] : unfinished_) {
+  for (OpenLine& line : open_) {
     if (!line.text.empty()) {
-      end_line(line);
+      hold(line, "");
     }
   }
   release();
@@ -52,31 +54,36 @@ void LogMerger::output(GuestId guest, int64_t /*interval*/, const Output& output
       (output.stream == guest::OutputStream::kStrace && !with_strace_)) {
     return;
   }
-  LogLine& line = unfinished_.try_emplace({guest, output.stream}, LogLine{{}, guest, output.stream, 1}).first->second;
-  line.at = output.at;
-  for (std::string_view rest = as_text(output.text); !rest.empty();) {
-    const size_t newline = rest.find('\n');
-    line.text += rest.substr(0, newline);
-    rest.remove_prefix(newline == std::string_view::npos ? rest.size() : newline + 1);
-    if (newline != std::string_view::npos || line.text.size() >= kLongestLine) {
-      end_line(line);
-      line.number += newline != std::string_view::npos ? 1 : 0;
-    }
+  OpenLine& line = open_[guest * kStreams + static_cast<size_t>(output.stream)];
+  line.place = {output.at, guest, output.stream, std::max<uint64_t>(line.place.first_number, 1)};
+  std::string_view text = as_text(output.text);
+  if (const size_t last = text.rfind('\n'); last != std::string_view::npos) {
+    hold(line, text.substr(0, last));
+    LogLines{.text = text.substr(0, last)}.for_each([&](uint64_t, std::string_view) { ++line.place.first_number; });
+    text.remove_prefix(last + 1);
+  }
+  line.text += text;
+  if (line.text.size() >= kLongestLine) {
+    hold(line, "");
   }
 }
 
-void LogMerger::end_line(LogLine& line) {
-  if (filter_.has(line.at)) {
-    finished_.push_back(line);
+void LogMerger::hold(OpenLine& line, std::string_view ending) {
+  if (filter_.has(line.place.at)) {
+    const size_t size = line.text.size() + ending.size();
+    auto* const copy = static_cast<uint8_t*>(finished_text_.allocate(std::max<size_t>(size, 1), 1));
+    copy_bytes(as_view(ending), copy_bytes(as_view(line.text), copy));
+    finished_.emplace_back(line.place).text = as_text({copy, size});
   }
   line.text.clear();
 }
 
 void LogMerger::release() {
   std::ranges::stable_sort(finished_, {},
-                           [](const LogLine& line) { return std::tuple(line.at, line.guest, line.stream); });
+                           [](const LogLines& lines) { return std::tuple(lines.at, lines.guest, lines.stream); });
   std::ranges::for_each(finished_, take_);
   finished_.clear();
+  finished_text_.release();
 }
 
 void write_logs(const SavedRun& run, const Filter& filter, bool with_strace, bool follow, ByteSink& out) {
@@ -89,9 +96,12 @@ void write_logs(const SavedRun& run, const Filter& filter, bool with_strace, boo
     out.write(as_view(text));
     text.clear();
   };
-  LogMerger merger(run, filter, with_strace, [&](const LogLine& line) {
-    fmt::format_to(std::back_inserter(text), "{:>14} {:<{}} {} {}\n", seconds_text(line.at), run.name_of(line.guest),
-                   width, name_of(line.stream), line.text);
+  std::string prefix;
+  LogMerger merger(run, filter, with_strace, [&](const LogLines& lines) {
+    prefix.clear();
+    fmt::format_to(std::back_inserter(prefix), FMT_COMPILE("{:>14} {:<{}} {} "), seconds_text(lines.at),
+                   run.name_of(lines.guest), width, name_of(lines.stream));
+    lines.for_each([&](uint64_t /*number*/, std::string_view line) { text.append(prefix).append(line) += '\n'; });
     if (text.size() >= kBytesInWrite) {
       flush();
     }

@@ -2,8 +2,9 @@
 
 // Guests' output as whole lines, merged in virtual time.
 
+#include <algorithm>
 #include <functional>
-#include <map>
+#include <memory_resource>
 #include <string>
 #include <vector>
 
@@ -11,19 +12,30 @@
 
 namespace simclock::records {
 
-struct LogLine {
-  Instant at;  // When its last piece was written.
+// Lines that one write ended.
+struct LogLines {
+  Instant at;
   GuestId guest = 0;
   guest::OutputStream stream = guest::OutputStream::kStdout;
-  uint64_t number = 0;  // From 1, in its guest's stream.
-  std::string text;     // Without the newline.
+  uint64_t first_number = 0;  // From 1, in its guest's stream.
+  std::string_view text;      // With newlines between the lines, and none after the last.
 
-  bool operator==(const LogLine&) const = default;
+  // Calls visit(number, line).
+  template <class Visit>
+  void for_each(Visit visit) const {
+    uint64_t number = first_number;
+    for (size_t begin = 0, end = 0; end < text.size() || begin == 0; begin = end + 1) {
+      end = std::min(text.find('\n', begin), text.size());
+      visit(number++, text.substr(begin, end - begin));
+    }
+  }
 };
 
+// A buffered program writes a hundred lines at a time, so it is writes that are sorted, not lines.
 class LogMerger : private RecordVisitor {
  public:
-  using Take = std::function<void(const LogLine&)>;
+  // The text lasts until it returns.
+  using Take = std::function<void(const LogLines&)>;
 
   LogMerger(const SavedRun& run, Filter filter, bool with_strace, Take take);
 
@@ -33,8 +45,13 @@ class LogMerger : private RecordVisitor {
   void finish();
 
  private:
+  struct OpenLine {
+    LogLines place;
+    std::string text;
+  };
+
   void output(GuestId guest, int64_t interval, const Output& output) override;
-  void end_line(LogLine& line);
+  void hold(OpenLine& line, std::string_view ending);
   void release();
 
   TapeDeck deck_;
@@ -42,8 +59,9 @@ class LogMerger : private RecordVisitor {
   bool with_strace_;
   Take take_;
   int64_t first_unread_ = 0;
-  std::map<std::pair<GuestId, guest::OutputStream>, LogLine> unfinished_;
-  std::vector<LogLine> finished_;
+  std::vector<OpenLine> open_;  // By guest, then stream.
+  std::vector<LogLines> finished_;
+  std::pmr::monotonic_buffer_resource finished_text_;
 };
 
 // `simclock logs`. With `follow`, it returns only when the run is no longer going on.

@@ -1,6 +1,6 @@
 #include "records/analysis/text.h"
 
-#include <fmt/format.h>
+#include <fmt/compile.h>
 #include <netinet/in.h>
 
 #include <boost/algorithm/string/replace.hpp>
@@ -8,7 +8,7 @@
 namespace simclock::records {
 
 std::string seconds_text(Instant at) {
-  return fmt::format("{}.{:09}", to_ns(at) / 1'000'000'000, to_ns(at) % 1'000'000'000);
+  return fmt::format(FMT_COMPILE("{}.{:09}"), to_ns(at) / 1'000'000'000, to_ns(at) % 1'000'000'000);
 }
 
 std::string protocol_name(uint8_t protocol) {
