@@ -1,7 +1,6 @@
 #include "tcp/byte_ring.h"
 
-#include <algorithm>
-#include <bit>
+#include <utility>
 
 namespace simclock::tcp {
 
@@ -13,14 +12,12 @@ void ByteRing::place(uint32_t offset, ByteView bytes) {
 }
 
 void ByteRing::grow(uint32_t total) {
-  const uint32_t capacity = std::bit_ceil(total);
-  auto bytes = std::make_unique_for_overwrite<uint8_t[]>(capacity);
-  if (capacity_ != 0) {
-    const auto [first, second] = parts(0, capacity_);
-    copy_bytes(second, copy_bytes(first, bytes.get()));
+  Buffer larger(total);
+  if (capacity() != 0) {
+    const auto [first, second] = parts(0, capacity());
+    copy_bytes(second, copy_bytes(first, larger.data()));
   }
-  bytes_ = std::move(bytes);
-  capacity_ = capacity;
+  bytes_ = std::move(larger);
   front_ = 0;
 }
 

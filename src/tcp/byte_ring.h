@@ -2,8 +2,8 @@
 
 #include <array>
 #include <cstdint>
-#include <memory>
 
+#include "base/buffer.h"
 #include "base/bytes.h"
 
 namespace simclock::tcp {
@@ -16,20 +16,20 @@ class ByteRing {
 
   // The stretch at `offset` from the front, in two parts, of which the second is empty unless it wraps.
   [[nodiscard]] std::array<MutableByteView, 2> parts(uint32_t offset, uint32_t count) const {
-    const uint32_t start = (front_ + offset) & (capacity_ - 1);
-    const uint32_t first = std::min(count, capacity_ - start);
-    return {MutableByteView(bytes_.get() + start, first), MutableByteView(bytes_.get(), count - first)};
+    const uint32_t start = (front_ + offset) & (capacity() - 1);
+    const uint32_t first = std::min(count, capacity() - start);
+    return {MutableByteView(bytes_.data() + start, first), MutableByteView(bytes_.data(), count - first)};
   }
 
   // Giving the memory back touches its start, and the allocator's record just before.
   void prefetch_start() const {
-    if (bytes_) {
-      __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(bytes_.get()) - 1));
+    if (capacity() != 0) {
+      __builtin_prefetch(reinterpret_cast<const void*>(reinterpret_cast<uintptr_t>(bytes_.data()) - 1));
     }
   }
 
   void reserve(uint32_t total) {
-    if (total > capacity_) {
+    if (total > capacity()) {
       grow(total);
     }
   }
@@ -40,13 +40,16 @@ class ByteRing {
     size_ -= count;
   }
   // Also gives the memory back.
-  void clear() { *this = {}; }
+  void clear() {
+    bytes_.reset();
+    front_ = size_ = 0;
+  }
 
  private:
+  [[nodiscard]] uint32_t capacity() const { return bytes_.size(); }
   void grow(uint32_t total);
 
-  std::unique_ptr<uint8_t[]> bytes_;
-  uint32_t capacity_ = 0;  // A power of two.
+  Buffer bytes_;
   uint32_t front_ = 0;
   uint32_t size_ = 0;
 };

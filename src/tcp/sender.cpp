@@ -47,7 +47,8 @@ Result<size_t> Sender::write(Instant now, Source& source, size_t size, const Opt
     wants_room_ = true;
     return Errno{EAGAIN};
   }
-  buffer_.reserve(buffered() + count);
+  // Making room for the blocks that will follow saves copying this one.
+  buffer_.reserve(std::max<size_t>(buffered() + count, std::min<size_t>(size, capacity(options))));
   for (const MutableByteView part : buffer_.parts(buffered(), count)) {
     if (!part.empty()) {
       TRY(source.copy_in(part));

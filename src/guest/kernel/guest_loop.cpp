@@ -40,7 +40,6 @@ void GuestLoop::trace_footprint(Footprint& footprint) {
     thread->trace_footprint(footprint);
   }
   kernel_.timers().trace_footprint(footprint);
-  kernel_.outbox().trace_footprint(footprint);
   kernel_.machine().trace_footprint(footprint);
 }
 

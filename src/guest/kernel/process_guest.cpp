@@ -1,5 +1,6 @@
 #include "guest/kernel/process_guest.h"
 
+#include "base/buffer.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/guest_loop.h"
@@ -29,6 +30,7 @@ class ProcessGuest final : public Guest {
 
   Instant deliver(Instant due, ByteView packet) override {
     const Machine::Scope scope(machine_);
+    const BufferPool::Lending lending(may_borrow_);
     return loop_.deliver(due, packet);
   }
 
@@ -42,6 +44,7 @@ class ProcessGuest final : public Guest {
       }
       loop_.kernel().outbox().drain(sink);
     } while (loop_.next_wakeup() < horizon);
+    may_borrow_ = machine_.may_borrow();
     loop_.trace_footprint(footprint_);
     return {.next_wakeup = loop_.next_wakeup(), .latest_read = loop_.kernel().now()};
   }
@@ -72,6 +75,7 @@ class ProcessGuest final : public Guest {
  private:
   Machine& machine_;
   GuestLoop& loop_;
+  bool may_borrow_ = false;  // The machine's answer, which a delivery would have to fetch.
   Footprint footprint_;
 };
 

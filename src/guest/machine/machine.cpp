@@ -78,6 +78,7 @@ void Machine::destroy(Machine& machine) {
 void Machine::save(ByteSink& image, void (*save_files)(Machine&, ByteSink&)) {
   const Scope scope(*this);
   WorkerSink sink(image);
+  hosts_.recall_buffers();
   save_arena(hosts_.slot(), sink);
   save_files(*this, image);
   for (const AddressSpace* space : hosts_.spaces()) {

@@ -133,6 +133,8 @@ class Machine {
   [[nodiscard]] uint64_t arena_bytes() const;
   // Sampled, and never shown to the guest.
   [[nodiscard]] int64_t real_cpu_ns() const { return ticks_ * kTick.count(); }
+  // From the BufferPool. It changes only in take_turns.
+  [[nodiscard]] bool may_borrow() const { return hosts_.may_borrow(); }
   [[nodiscard]] size_t host_process_count() const { return hosts_.child_count(); }
 
  private:

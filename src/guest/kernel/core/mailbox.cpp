@@ -3,33 +3,24 @@
 #include <algorithm>
 
 namespace simclock::kernel {
-namespace {
-
-constexpr size_t kLeastCapacity = 2 << 10;
-// A block that a burst made larger than this is given back.
-constexpr size_t kKeptCapacity = 256 << 10;
-
-}  // namespace
 
 void ByteQueue::pop(size_t count) {
   head_ += count;
   if (head_ == tail_) {
+    recent_size_ = std::max(tail_, recent_size_ / 2);
     head_ = tail_ = 0;
-    if (capacity_ > kKeptCapacity) {
-      bytes_.reset();
-      capacity_ = 0;
-    }
+    bytes_.reset();
   }
 }
 
 void ByteQueue::make_room(size_t count) {
+  constexpr size_t kLeastCapacity = 2 << 10;
   const size_t used = size();
-  if (2 * (used + count) <= capacity_) {
-    std::memmove(bytes_.get(), front(), used);
+  if (2 * (used + count) <= bytes_.size()) {
+    std::memmove(bytes_.data(), front(), used);
   } else {
-    capacity_ = std::max(kLeastCapacity, 2 * (used + count));
-    auto larger = std::make_unique_for_overwrite<uint8_t[]>(capacity_);
-    std::copy_n(front(), used, larger.get());
+    Buffer larger(std::max({kLeastCapacity, recent_size_, used + used / 2 + count}));
+    std::copy_n(front(), used, larger.data());
     bytes_ = std::move(larger);
   }
   head_ = 0;

@@ -4,39 +4,38 @@
 // process than the worker's.
 
 #include <cstdint>
-#include <memory>
 #include <string_view>
 
+#include "base/buffer.h"
 #include "base/bytes.h"
-#include "base/footprint.h"
 #include "base/time.h"
 #include "guest/guest.h"
 
 namespace simclock::kernel {
 
-// A queue of bytes in one block, which starts again from the front whenever it empties and so stays in the cache.
+// A queue of bytes in one block, which it has only while it is not empty.
 class ByteQueue {
  public:
   [[nodiscard]] bool empty() const { return head_ == tail_; }
   [[nodiscard]] size_t size() const { return tail_ - head_; }
-  [[nodiscard]] const uint8_t* front() const { return bytes_.get() + head_; }
+  [[nodiscard]] const uint8_t* front() const { return bytes_.data() + head_; }
 
   uint8_t* push(size_t count) {
-    if (count > capacity_ - tail_) [[unlikely]] {
+    if (count > bytes_.size() - tail_) {
       make_room(count);
     }
     tail_ += count;
-    return bytes_.get() + tail_ - count;
+    return bytes_.data() + tail_ - count;
   }
   void pop(size_t count);
 
  private:
   void make_room(size_t count);
 
-  std::unique_ptr<uint8_t[]> bytes_;
+  Buffer bytes_;
   size_t head_ = 0;
   size_t tail_ = 0;
-  size_t capacity_ = 0;
+  size_t recent_size_ = 0;  // What the next block should hold, so that a busy queue need not grow each time.
 };
 
 // Packets that the NIC is yet to get, in time order.
@@ -70,7 +69,6 @@ class Outbox {
   // A long grant stops for a drain when this is so, to keep the arena small.
   [[nodiscard]] bool full() const { return queue_.size() >= kFullBytes; }
   void drain(guest::Sink& sink);
-  void trace_footprint(Footprint& footprint) const { footprint.add(queue_.front(), 2 * kCacheLine); }
 
  private:
   static constexpr size_t kFullBytes = 64 << 10;

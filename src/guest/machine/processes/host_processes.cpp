@@ -5,6 +5,7 @@
 #include <fstream>
 #include <utility>
 
+#include "base/buffer.h"
 #include "guest/machine/address_space.h"
 #include "guest/machine/arena.h"
 #include "guest/machine/cpu/switch.h"
@@ -54,6 +55,7 @@ void for_each_outlying_range(Slot slot, void (*act)(Range)) {
 void HostProcesses::prepare(size_t guests_in_a_crowd) {
   crowd_size = guests_in_a_crowd;
   most_mappings_in_worker = host_mapping_limit() / 8 * 7;
+  BufferPool::prepare();
   spawning::prepare();
   prepare_courier();
 }
@@ -110,6 +112,7 @@ void HostProcesses::vacate(AddressSpace& space) {
 }
 
 void HostProcesses::take_turns(Machine& machine, Loop loop) {
+  const BufferPool::Lending lending(may_borrow());
   ++grants_since_fork_;
   simclock_clean_x87();
   while (AddressSpace* next = loop(machine)) {
@@ -141,6 +144,7 @@ void HostProcesses::forget_processes() {
 
 void HostProcesses::end_all() {
   --guests_in_worker;
+  recall_buffers();
   children_.end_all();
   worker_.space = nullptr;
   worker_.has_leftovers = true;
@@ -208,7 +212,18 @@ HostProcess& HostProcesses::fork_holder(bool with_space) {
   return child;
 }
 
+void HostProcesses::recall_buffers() const {
+  BufferPool::recall([this](const void* buffer) {
+    const auto address = reinterpret_cast<uint64_t>(buffer);
+    return slot_.packed_arena().contains(address) || slot_.arena().contains(address);
+  });
+}
+
 HostProcess& HostProcesses::add_child() {
+  if (!std::exchange(has_children_, true)) {
+    BufferPool::stop_lending();
+    recall_buffers();
+  }
   end_idle_children();
   needs_housekeeping_ = true;
   return children_.add();
@@ -229,6 +244,7 @@ void HostProcesses::keep_house() {
   }
   end_idle_children();
   children_.reap();
+  has_children_ = children_.size() != 0;
   needs_housekeeping_ = false;
 }
 
@@ -250,6 +266,7 @@ void HostProcesses::move_out_of_worker(AddressSpace& space) {
 
 void HostProcesses::serve(void* hosts, void* self) noexcept {
   arm_this_process();
+  BufferPool::stop_lending();
   host_memory::unmap_other_packed_arenas(static_cast<HostProcesses*>(hosts)->slot_);
   static_cast<HostProcesses*>(hosts)->await_turn(*static_cast<HostProcess*>(self), getpid());
   static_cast<HostProcesses*>(hosts)->use_turns();

@@ -51,6 +51,10 @@ class HostProcesses {
   // For a restored arena, whose processes belonged to some other worker: gives every space a new, empty home.
   void forget_processes();
   void end_all();
+  // Only the worker's process can see its BufferPool.
+  [[nodiscard]] bool may_borrow() const { return !has_children_; }
+  // Inside the guest's Scope. Brings what it has borrowed into its arena.
+  void recall_buffers() const;
 
  private:
   class Courier;
@@ -91,6 +95,7 @@ class HostProcesses {
   bool needs_housekeeping_ = false;
   bool isolate_;
   bool finished_ = false;
+  bool has_children_ = false;
   uint32_t grants_since_fork_ = 0;
   HostProcess worker_;
 
