@@ -14,9 +14,19 @@ We weighed two designs, and built the second.
 
 The scenario says in advance whether a guest will lose power again, and one that will not keeps no log at all.
 
-Stores to a shared mapping cannot be seen without faults. So a file that is mapped for writing is saved whole (but for its holes), at the
-mapping and after each sync. That is slow for a large file that is written through a mapping and synced often, in a
-guest that is to be killed. etcd maps its database only for reading, and PostgreSQL maps no data file.
+## Stores to a mapping
+Stores to a shared mapping cannot be seen without faults. So at first a file that was mapped for writing was saved
+whole, at the mapping and after each sync. Timing a guest that syncs one page at a time, as LMDB or a mapped commit log
+does, showed what that costs: 200 `msync` calls on a file of 100 MiB took 14.0 CPU seconds, and the time grows with the
+size multiplied by the syncs.
+
+We thought of dropping the mapping's pages after a sync, and asking the host later which have come back. But the host
+may drop a written page by itself, and a missed store would be a wrong answer.
+
+So in a guest that is to be killed the host keeps such a mapping read-only. The first store to 64 KiB of it faults, and
+saves that stretch. The same run takes 0.38 s, with the same digest. After a sync each process closes its stretches
+again, just before it next runs. Stretches double after every 128, since a program that writes all over a large file
+would otherwise split it into more mappings than the host allows.
 
 ## Names: ext4's rule, not POSIX's
 POSIX lets a new file vanish, though it was synced, unless its folder was synced too. ext4 commits one ordered journal,
@@ -34,4 +44,5 @@ that asks for it.
 
 ## How we know
 A seeded property test compares the undo log with a plain copy, over random writes, truncations, syncs and roll-backs.
+Another has two processes store to one mapped file and sync each other's changes, and compares checksums across a kill.
 End to end, PostgreSQL keeps every confirmed commit across a kill, and loses some with `synchronous_commit=off`.

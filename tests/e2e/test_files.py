@@ -55,6 +55,15 @@ def test_a_power_loss_takes_exactly_what_was_not_synced(simclock):
     }
 
 
+@pytest.mark.parametrize("seed", ["1", "2"])
+def test_a_mapped_file_comes_back_as_at_its_last_sync(simclock, seed):
+    scenario = one_guest(simclock, "mapped_stores.py", seed)
+    scenario["events"] = [{"at": "5s", "kill": "a"}, {"at": "6s", "start": "a"}]
+    *at_syncs, after_boot = simclock.run(scenario).stdout("a").split()
+    assert len(set(at_syncs)) == len(at_syncs) == 10
+    assert after_boot == at_syncs[-1]
+
+
 def test_writeback_saves_what_is_old_enough(simclock):
     script = """
         [ -e old ] && exec cat old

@@ -3,9 +3,26 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
+#include <algorithm>
+#include <stdexcept>
+#include <utility>
+
 #include "guest/machine/machine.h"
 
 namespace simclock::machine {
+
+struct Image : ByteSink, ByteSource {
+  void write(ByteView more) override { append(bytes, more); }
+  void read(MutableByteView to) override {
+    if (to.size() > bytes.size() - position) {
+      throw std::runtime_error("the image ends early");
+    }
+    std::copy_n(&bytes[std::exchange(position, position + to.size())], to.size(), to.data());
+  }
+
+  Bytes bytes;
+  size_t position = 0;
+};
 
 // A machine with no kernel.
 class BareMachine : public testing::Test {
@@ -55,6 +72,23 @@ class BareMachine : public testing::Test {
       return nullptr;
     });
     return visit->value;
+  }
+
+  Image save() {
+    Image image;
+    machine_->save(image, [](Machine&, ByteSink&) {});
+    return image;
+  }
+
+  static Machine& restore(uint32_t slot, Image& image) {
+    return Machine::restore(slot, image, [](Machine&, ByteSource&) {});
+  }
+
+  void save_and_restore() {
+    Image image = save();
+    Machine::destroy(*machine_);
+    machine_ = &restore(kSlot, image);
+    EXPECT_EQ(image.position, image.bytes.size());
   }
 
   Machine* machine_ = nullptr;

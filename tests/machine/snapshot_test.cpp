@@ -8,31 +8,7 @@
 namespace simclock::machine {
 namespace {
 
-struct Image : ByteSink, ByteSource {
-  void write(ByteView more) override { append(bytes, more); }
-  void read(MutableByteView to) override {
-    if (to.size() > bytes.size() - position) {
-      throw std::runtime_error("the image ends early");
-    }
-    std::copy_n(&bytes[std::exchange(position, position + to.size())], to.size(), to.data());
-  }
-
-  Bytes bytes;
-  size_t position = 0;
-};
-
-class SnapshotTest : public BareMachine {
- protected:
-  Image save() {
-    Image image;
-    machine_->save(image, [](Machine&, ByteSink&) {});
-    return image;
-  }
-
-  static Machine& restore(uint32_t slot, Image& image) {
-    return Machine::restore(slot, image, [](Machine&, ByteSource&) {});
-  }
-};
+using SnapshotTest = BareMachine;
 
 constexpr uint64_t kFilledBytes = 3 * kMiB;
 
@@ -53,10 +29,7 @@ TEST_F(SnapshotTest, EachProcessGetsItsOwnMemoryBack) {
   const auto address = reinterpret_cast<uint64_t>(memory);
   visit(child, fill, address);
 
-  Image image = save();
-  Machine::destroy(*machine_);
-  machine_ = &restore(kSlot, image);
-  EXPECT_EQ(image.position, image.bytes.size());
+  save_and_restore();
   EXPECT_EQ(visit(parent, count_filled, address), 1);
   EXPECT_EQ(visit(child, count_filled, address), kFilledBytes);
 }

@@ -101,10 +101,24 @@ Status AddressSpace::install(Region region) {
   }
   TRY(host_memory::map(region));
   region.ever_writable |= (region.protection & PROT_WRITE) != 0;
-  cpuid_rewriter.on_mapped(region);
+  guard(region);
   regions_.insert(std::move(region));
   hosts_.note_more_mappings();
   return {};
+}
+
+void AddressSpace::guard(const Region& region) const {
+  cpuid_rewriter_.on_mapped(region);
+  StoreWatch::on_mapped(region);
+}
+
+bool AddressSpace::lift_guard(uint64_t address, bool is_fetch) {
+  const Region* region = regions_.find(address);
+  if (region != nullptr && !is_fetch && store_watch_.on_fault(*region, address)) {
+    hosts_.note_more_mappings();
+    return true;
+  }
+  return region != nullptr && cpuid_rewriter_.on_fault(*region, address, is_fetch);
 }
 
 Status AddressSpace::unmap(uint64_t address, uint64_t length) {
@@ -162,7 +176,7 @@ Status AddressSpace::change_protection(Range range, int protection) {
     // Code may have been rewritten.
     region.ever_writable |= writable || (region.protection & PROT_EXEC) != 0;
     region.protection = protection;
-    cpuid_rewriter.on_mapped(region);
+    guard(region);
   });
   return {};
 }
@@ -189,7 +203,7 @@ Status AddressSpace::discard(Range range) {
   madvise(range.data(), range.size(), MADV_DONTNEED);
   for (const Region& region : regions_.overlapping(range)) {
     if (region.file) {
-      cpuid_rewriter.on_mapped(region.over(region.range.within(range)));
+      guard(region.over(region.range.within(range)));
     }
   }
   return is_mapped(range) ? Status{} : Errno{ENOMEM};
@@ -204,6 +218,7 @@ Status AddressSpace::punch_hole(Range range) {
       return Errno{region.file ? EACCES : EINVAL};
     }
     region.file->on_writable();
+    store_watch_.open(region, region.range.within(range));
   }
   if (madvise(range.data(), range.size(), MADV_REMOVE) != 0) {
     fail_on_host("punch a hole in a guest's file");
@@ -228,6 +243,7 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
   child->roams_ = roams_;
   child->layout = layout;
   child->regions_ = regions_;
+  child->store_watch_ = store_watch_;
   hosts_.house_fork(*child);
   return child;
 }

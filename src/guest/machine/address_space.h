@@ -11,6 +11,7 @@
 #include "guest/machine/layout.h"
 #include "guest/machine/mappable.h"
 #include "guest/machine/memory/region_table.h"
+#include "guest/machine/memory/store_watch.h"
 #include "guest/machine/processes/host_processes.h"
 #include "guest/machine/rewriting/cpuid_sites.h"
 
@@ -111,7 +112,10 @@ class AddressSpace {
   ProgramLayout layout;
 
   // The rest are for this folder alone.
-  CpuidRewriter cpuid_rewriter;
+  // For a region that the host has just mapped or given a new protection: withholds the accesses that we must see.
+  void guard(const Region& region) const;
+  // For a page fault. Returns whether `guard` was the cause, so that the access should be tried again.
+  bool lift_guard(uint64_t address, bool is_fetch);
   // Maps a region with no check of whose addresses they are.
   Status install(Region region);
   // Counts a trap at a call site, roughly, and says when it has earned a rewrite.
@@ -135,6 +139,8 @@ class AddressSpace {
   bool has_low_memory_;
   bool roams_ = false;
   RegionTable regions_;
+  CpuidRewriter cpuid_rewriter_;
+  StoreWatch store_watch_;
   std::array<uint8_t, 256> trap_counts_{};
 };
 

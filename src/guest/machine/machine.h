@@ -125,6 +125,9 @@ class Machine {
   // Runs guest code until it stops. `space` has the turn.
   Stop run(AddressSpace& space, Context& context);
 
+  // A file that watches stores has to hear of them afresh, from every space.
+  void watch_stores_again() { hosts_.watch_stores_again(); }
+
   // Null if the host process that has the turn holds none.
   [[nodiscard]] AddressSpace* space_with_turn() const { return hosts_.space_with_turn(); }
   ClockPage& clock() { return clock_; }

@@ -25,6 +25,10 @@ class Mappable {
   virtual void finish_sync() {}
   // mprotect is about to make a shared mapping of it writable.
   virtual void on_writable() {}
+  // While the first holds, the second is called before any byte changes through a shared mapping. It is called again
+  // for the same bytes only after Machine::watch_stores_again.
+  [[nodiscard]] virtual bool watches_stores() const { return false; }
+  virtual void before_store(uint64_t /*offset*/, uint64_t /*length*/) {}
 };
 
 }  // namespace simclock::machine

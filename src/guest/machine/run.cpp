@@ -145,12 +145,9 @@ Stop Machine::handle_trapped_call(AddressSpace& space, Context& context) const {
 
 std::optional<Stop> Machine::handle_fault(AddressSpace& space, Registers& registers) {
   const CaughtSignal& caught = Cpu::caught();
-  if (caught.signal == SIGSEGV && caught.trap == kPageTrap) {
-    const Region* region = space.regions().find(caught.address);
-    if (region != nullptr &&
-        space.cpuid_rewriter.on_fault(*region, caught.address, (caught.error & kFetchError) != 0)) {
-      return std::nullopt;
-    }
+  if (caught.signal == SIGSEGV && caught.trap == kPageTrap &&
+      space.lift_guard(caught.address, (caught.error & kFetchError) != 0)) {
+    return std::nullopt;
   }
   const bool bad_instruction = caught.signal == SIGILL || caught.trap == kProtectionTrap;
   if (!bad_instruction || space.regions().find(registers.rip) == nullptr) {

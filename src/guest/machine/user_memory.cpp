@@ -21,12 +21,11 @@ bool is_reachable(uint64_t address, size_t size) {
 bool cure_fault() {
   const uint64_t address = simclock_switch.copy_fault_address;
   AddressSpace* space = Machine::current().space_with_turn();
-  const Region* region = space != nullptr ? space->regions().find(address) : nullptr;
-  if (simclock_switch.copy_fault_signal == SIGBUS) {
-    host_memory::check_bus_error(region, address);
+  if (space != nullptr && simclock_switch.copy_fault_signal == SIGBUS) {
+    host_memory::check_bus_error(space->regions().find(address), address);
     return false;
   }
-  return region != nullptr && space->cpuid_rewriter.on_fault(*region, address, false);
+  return space != nullptr && space->lift_guard(address, false);
 }
 
 Status copy(void* to, const void* from, size_t size, uint64_t user_address) {

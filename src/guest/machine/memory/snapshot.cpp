@@ -142,7 +142,7 @@ void restore_mappings(const AddressSpace& space, ByteSource& image) {
     if (may_have_own_pages(region)) {
       restore_region(region, image);
     }
-    space.cpuid_rewriter.on_mapped(region);
+    space.guard(region);
   }
 }
 

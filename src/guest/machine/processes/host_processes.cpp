@@ -111,6 +111,11 @@ void HostProcesses::vacate(AddressSpace& space) {
   needs_housekeeping_ = true;
 }
 
+void HostProcesses::watch_stores_again() {
+  ++store_watch_round_;
+  catch_up_store_watch();
+}
+
 void HostProcesses::take_turns(Machine& machine, Loop loop) {
   const BufferPool::Lending lending(may_borrow());
   ++grants_since_fork_;
@@ -120,6 +125,7 @@ void HostProcesses::take_turns(Machine& machine, Loop loop) {
     loop_ = loop;
     finished_ = false;
     pass_turn(*next->host_);
+    catch_up_store_watch();
     if (finished_) {
       break;
     }
@@ -249,7 +255,8 @@ void HostProcesses::keep_house() {
 }
 
 void HostProcesses::count_mappings() {
-  const size_t count = worker_.space != nullptr ? worker_.space->regions().size() : 0;
+  const AddressSpace* space = worker_.space;
+  const size_t count = space != nullptr ? space->regions().size() + space->store_watch_.host_mappings() : 0;
   mappings_in_worker += count - std::exchange(counted_mappings_, count);
 }
 
@@ -279,6 +286,7 @@ void HostProcesses::use_turns() {
       pass_turn(worker_);
       continue;
     }
+    catch_up_store_watch();
     simclock_clean_x87();
     AddressSpace* next = loop_(*machine_);
     finished_ = next == nullptr;
@@ -319,6 +327,13 @@ void HostProcesses::tidy() {
   note_reach();
   if (std::exchange(self.newly_forked, false)) {
     self.space->finish_fork();
+  }
+}
+
+// A space that lacks the turn stores nothing, so it can wait until it is about to run.
+void HostProcesses::catch_up_store_watch() const {
+  if (AddressSpace* space = holder_->space; space != nullptr && store_watch_round_ > 0) {
+    space->store_watch_.catch_up(space->regions(), store_watch_round_);
   }
 }
 

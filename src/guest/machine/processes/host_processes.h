@@ -42,6 +42,7 @@ class HostProcesses {
   // Records which addresses beyond the slot belong to the space that has the turn.
   void note_reach() const;
   void note_more_mappings() { needs_housekeeping_ = true; }
+  void watch_stores_again();
 
   // The rest are for the worker's process.
   void take_turns(Machine& machine, Loop loop);
@@ -89,6 +90,7 @@ class HostProcesses {
   void check_holder_alive();
   // Does what was left for the holder while it lacked the turn.
   void tidy();
+  void catch_up_store_watch() const;
 
   Slot slot_;
   HostProcess* holder_ = &worker_;
@@ -105,6 +107,7 @@ class HostProcesses {
   void (*errand_)(HostProcesses&) = nullptr;
 
   ChildPool children_;
+  uint64_t store_watch_round_ = 0;
   uint32_t empty_starts_ = 0;
   uint32_t quick_forks_ = 0;
   size_t counted_mappings_ = 0;

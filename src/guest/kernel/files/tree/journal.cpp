@@ -5,21 +5,16 @@
 #include "guest/kernel/files/tree/volume.h"
 
 namespace simclock::kernel {
-namespace {
-
-bool is_at_risk(const Node& node) { return node.mount() == Mount::kDisk && node.volume().will_lose_power(); }
-
-}  // namespace
 
 void Journal::note_entry(StoredDirectory& folder, std::string_view name, std::shared_ptr<Node> before) {
-  if (is_at_risk(folder)) {
+  if (folder.is_at_risk()) {
     changes_.emplace_back(EntryChange{folder.shared_as<StoredDirectory>(), std::string(name), std::move(before)});
     folder.volume().schedule_write_back();
   }
 }
 
 void Journal::note_attributes(Node& node) {
-  if (is_at_risk(node)) {
+  if (node.is_at_risk()) {
     changes_.emplace_back(AttributeChange{node.shared_from_this(), node.attributes()});
     node.volume().schedule_write_back();
   }

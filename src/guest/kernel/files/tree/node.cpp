@@ -100,6 +100,8 @@ void Node::mark_changed() {
   pristine_ = false;
 }
 
+bool Node::is_at_risk() const { return mount_ == Mount::kDisk && volume_.will_lose_power(); }
+
 Instant Node::begin_sync() { return mount_ == Mount::kDisk ? volume_.begin_flush(0) : kStart; }
 
 void Node::finish_sync() {

@@ -82,6 +82,8 @@ class Node : public std::enable_shared_from_this<Node> {
   void mark_pristine() { pristine_ = true; }
   void keep_loaded() { pristine_ = false; }
 
+  // Whether a power loss is yet to come that would undo its changes.
+  [[nodiscard]] bool is_at_risk() const;
   // The two halves of fsync. The first gives the instant at which the disk is done.
   virtual Instant begin_sync();
   virtual void finish_sync();

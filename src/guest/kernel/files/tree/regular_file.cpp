@@ -10,6 +10,7 @@
 #include "guest/kernel/files/storage/host_io.h"
 #include "guest/kernel/files/tree/open_regular_file.h"
 #include "guest/kernel/files/tree/volume.h"
+#include "guest/machine/machine.h"
 
 namespace simclock::kernel {
 namespace {
@@ -42,14 +43,15 @@ class RegularFile::Mapping final : public machine::Mappable {
   Instant begin_sync() override { return file_->begin_sync(); }
   void finish_sync() override { file_->finish_sync(); }
 
-  // Stores to memory are not seen, so from now on any byte may change at any time.
   void on_writable() override {
     if (!std::exchange(writable_, true)) {
       ++file_->writable_mappings_;
-      file_->before_change(0, file_->size());
+      file_->before_change(0, 0);
       file_->mark_modified();
     }
   }
+  [[nodiscard]] bool watches_stores() const override { return file_->is_at_risk(); }
+  void before_store(uint64_t offset, uint64_t length) override { file_->before_change(offset, offset + length); }
 
  private:
   std::shared_ptr<RegularFile> file_;
@@ -226,7 +228,10 @@ void RegularFile::finish_sync() {
     undo_->reset(contents_);
   }
   if (writable_mappings_ > 0) {
-    before_change(0, size());
+    before_change(0, 0);
+    if (is_at_risk()) {
+      volume().kernel().machine().watch_stores_again();
+    }
   }
 }
 

@@ -1,0 +1,50 @@
+#include "guest/machine/memory/store_watch.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "guest/machine/memory/host_memory.h"
+
+namespace simclock::machine {
+namespace {
+
+// Stretches grow, so that stores all over a large file neither keep faulting nor use up the host's mappings.
+constexpr uint64_t kFirstStretch = 64 * kKiB;
+constexpr size_t kOpeningsForEachDoubling = 128;
+constexpr size_t kMostDoublings = 20;
+
+bool takes_stores(const Region& region) { return region.shared && (region.protection & PROT_WRITE) != 0; }
+
+}  // namespace
+
+void StoreWatch::on_mapped(const Region& region) {
+  if (takes_stores(region) && region.file->watches_stores()) {
+    host_memory::protect(region.range, (region.protection & ~PROT_WRITE) | PROT_READ);
+  }
+}
+
+bool StoreWatch::on_fault(const Region& region, uint64_t address) {
+  if (!takes_stores(region)) {
+    return false;
+  }
+  const uint64_t size = kFirstStretch << std::min(opened_ / kOpeningsForEachDoubling, kMostDoublings);
+  const uint64_t start = address / size * size;
+  open(region, region.range.within({start, start + size}));
+  return true;
+}
+
+void StoreWatch::open(const Region& region, Range part) {
+  region.file->before_store(region.over(part).offset, part.size());
+  host_memory::protect(part, region.protection);
+  ++opened_;
+}
+
+void StoreWatch::catch_up(const RegionTable& regions, uint64_t round) {
+  if (std::exchange(round_, round) != round && std::exchange(opened_, 0) > 0) {
+    std::ranges::for_each(regions.all(), on_mapped);
+  }
+}
+
+}  // namespace simclock::machine

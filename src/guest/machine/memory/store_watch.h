@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "guest/machine/memory/region_table.h"
+
+namespace simclock::machine {
+
+// Tells a file that asks for it which of its bytes a shared mapping is about to change. The host keeps such a mapping
+// read-only, and each first store to a stretch of it faults. One for each address space.
+class StoreWatch {
+ public:
+  // For a region that has just been mapped or given a new protection.
+  static void on_mapped(const Region& region);
+  // For a store that faulted in the region. Returns whether the fault was of our making, and is now cured.
+  bool on_fault(const Region& region, uint64_t address);
+  // Announces stores to this part of a shared region, and lets them through.
+  void open(const Region& region, Range part);
+  // If `round` is new, what was opened must fault again.
+  void catch_up(const RegionTable& regions, uint64_t round);
+
+  // The most mappings that it can have added to the host's.
+  [[nodiscard]] size_t host_mappings() const { return 2 * opened_; }
+
+ private:
+  uint64_t round_ = 0;
+  size_t opened_ = 0;
+};
+
+}  // namespace simclock::machine
