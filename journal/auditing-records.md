@@ -28,6 +28,22 @@ On corvid-wan from eight workers, a quarter of the time each went to two look-up
 core's cache. Decoding a run's flow numbers first and prefetching cut the CPU time from 3.5 s to 1.9 s. On corvid-dc, 45%
 of the time is the shortest paths over 256,000 links, which does not grow with the length of the run.
 
+Timing every command on five other shapes of run (bulk TCP, much output, many files, 6,000 guests, a long idle one) found
+one real gap. With 8 million lines of output, `logs` took 7.6 s of CPU, more than the run's own 2.5 s of wall time, and
+`report` 4.2 s. Each line had been a string of its own, sorted and formatted by itself, though a buffered program writes a
+hundred with one time. Sorting writes instead brought them to 0.6 s and 1.1 s.
+
+`trace` and `report` read, sort and format one interval after another, each stage on all cores. Running the stages side by
+side as well ("Try reading, sorting and formatting packets in a pipeline") was not kept: it doubles the memory, which is
+what limits a tenfold run, and gains only on the largest runs. Two runs each, on a busy machine:
+
+| | one after another | side by side |
+| --- | --- | --- |
+| `trace`, corvid-wan | 2.4 s, 540 MB | 1.5 s, 1,010 MB |
+| `report`, corvid-wan | 5.2 to 5.8 s, 580 MB | 4.1 s, 980 MB |
+| `trace`, one bulk flow of 7.3 million packets | 1.2 to 1.3 s | 1.2 s |
+| `trace`, 1,500 s of sparse pings | 0.53 s | 0.59 s |
+
 ## The report
 Round trips could have come from TCP's acknowledgements, but a delayed acknowledgement would then look like 40 ms of
 network. Pairing each packet with the last one going the other way works for any protocol, and shows queues alone.

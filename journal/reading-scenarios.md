@@ -74,6 +74,26 @@ We built the third, and a graph of one node needs only access links. Shadow's ho
 down, and its runs go on to `stop_time`. Both became keys of our own, `access.upload` and `end_early`, so that no part of
 the simulator knows where a scenario came from.
 
+`use_shortest_path: false` is common in published configurations, whose graphs are measured latencies between all pairs,
+full of detours that beat the direct edge. A link cannot be closed to through traffic, so each edge instead costs an hour
+more to the routes than to the packets, and one edge always beats two. Edges of nodes without hosts are then dropped. A
+95 MB graph of 1,200 nodes, with 800 hosts on up to 400 of them, takes `check` 4.5 s.
+
+## Shadow's folders
+
+A Shadow process reaches its inputs by `../../../conf/x`. We first rewrote such words in `args` to point into the bundle,
+which passed every test that we had written. Shadow's own Tor example showed the fault: its paths are `%include` lines
+inside the template's files. Its Jetty example names one jar that looks for the rest beside itself.
+
+| option | fault |
+| --- | --- |
+| Rewrite the files too | It changes the user's data, and cannot follow a path that a program puts together. |
+| Work in the real folder, seen through the overlay | It fails on other hosts and under `/tmp`, and puts the folder's name in the result. |
+| Send the configuration's whole folder | That may be a home folder, or hold old results. |
+| Work at the same depth inside the bundle, and send what any `../` in a word or a sent text file names, with its folder if that is small | A path that is put together from nothing is still missed. |
+
+We built the last. Nothing is rewritten now.
+
 ## What testing found
 
 libFuzzer ran the reader 1.4 million times in ten minutes under AddressSanitizer and UBSan, and found nothing
@@ -81,3 +101,7 @@ libFuzzer ran the reader 1.4 million times in ten minutes under AddressSanitizer
 have two types, and igraph silently kept only the first, so some edges lost their latency. Removing each attribute after
 reading it did not help, because the second is dropped while the graph is built. Declarations are now numbered before
 igraph sees them.
+
+Published files did better again. Of Shadow's examples and tests, those for HTTP, nginx, iperf and etcd ran at once, but one
+that must fail did not: we excused a death by the stop signal, as our own `stop` does. The Topology Zoo's syntax gave no
+trouble, but its Deutsche Telekom graph has nodes with no edge, so `at: isp` was refused for having no route.

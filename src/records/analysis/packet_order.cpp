@@ -1,7 +1,6 @@
 #include "records/analysis/packet_order.h"
 
 #include <tbb/parallel_for.h>
-#include <tbb/parallel_pipeline.h>
 #include <tbb/parallel_sort.h>
 
 #include <map>
@@ -18,7 +17,6 @@ class Collector final : public RecordVisitor {
     std::vector<ShownPacket> packets;
     std::pmr::monotonic_buffer_resource bytes;
   };
-  using Buckets = std::map<int64_t, Bucket>;
 
   Collector(const Manifest& manifest, const PacketQuery& query) : manifest_(manifest), query_(query) {}
 
@@ -32,7 +30,7 @@ class Collector final : public RecordVisitor {
     }
   }
 
-  Buckets buckets;
+  std::map<int64_t, Bucket> buckets;
 
  private:
   void collect(ShownPacket packet) {
@@ -59,56 +57,28 @@ class Collector final : public RecordVisitor {
   uint64_t ordinal_ = 0;
 };
 
-// One interval's packets, from every tape.
-struct Batch {
-  std::vector<Collector::Buckets::node_type> buckets;  // They own the packets' bytes.
-  std::vector<ShownPacket> packets;
-
-  void sort() {
-    size_t count = 0;
-    for (const auto& bucket : buckets) {
-      count += bucket.mapped().packets.size();
-    }
-    packets.reserve(count);
-    for (const auto& bucket : buckets) {
-      const std::vector<ShownPacket> own = std::move(bucket.mapped().packets);
-      packets.insert(packets.end(), own.begin(), own.end());
-    }
-    tbb::parallel_sort(packets, [](const ShownPacket& a, const ShownPacket& b) {
-      return std::tie(a.at, a.source, a.destination, a.recorded_in, a.ordinal) <
-             std::tie(b.at, b.source, b.destination, b.recorded_in, b.ordinal);
-    });
-  }
-};
-
-class BatchReader {
+class Merger {
  public:
-  BatchReader(const SavedRun& run, const PacketQuery& query)
-      : deck_(run.open_tapes({.packets = true, .packet_bytes = query.with_bytes}, query.filter.from)),
-        lag_(run.manifest.lag),
-        first_(interval_of(query.filter.from)),
-        end_(std::min(std::min(run.manifest.end_interval(), query.filter.end_interval()) + lag_, kNoInterval)) {
-    while (collectors_.size() < deck_.tapes().size()) {
+  Merger(const SavedRun& run, const PacketQuery& query, size_t tapes) {
+    while (collectors_.size() < tapes) {
       collectors_.push_back(std::make_unique<Collector>(run.manifest, query));
     }
   }
 
-  // Unsorted. Null after the last.
-  std::unique_ptr<Batch> next() {
-    // A packet is recorded at most `lag_` intervals after it is to be shown.
-    for (int64_t unread = next_interval(deck_); unread < end_ && earliest() >= unread - lag_;
-         unread = next_interval(deck_)) {
-      tbb::parallel_for(size_t{0}, collectors_.size(),
-                        [&](size_t tape) { deck_.tapes()[tape]->read(first_, unread + 1, *collectors_[tape]); });
-    }
-    const int64_t interval = earliest();
-    auto batch = std::make_unique<Batch>();
-    for (const auto& collector : collectors_) {
-      if (auto bucket = collector->buckets.extract(interval)) {
-        batch->buckets.push_back(std::move(bucket));
+  RecordVisitor& collector(size_t tape) { return *collectors_[tape]; }
+
+  void release_before(int64_t end, const std::function<void(std::span<const ShownPacket>)>& take) {
+    for (int64_t interval = earliest(); interval < end; interval = earliest()) {
+      gather(interval);
+      tbb::parallel_sort(batch_, [](const ShownPacket& a, const ShownPacket& b) {
+        return std::tie(a.at, a.source, a.destination, a.recorded_in, a.ordinal) <
+               std::tie(b.at, b.source, b.destination, b.recorded_in, b.ordinal);
+      });
+      take(batch_);
+      for (const auto& collector : collectors_) {
+        collector->buckets.erase(interval);
       }
     }
-    return batch->buckets.empty() ? nullptr : std::move(batch);
   }
 
  private:
@@ -120,36 +90,34 @@ class BatchReader {
     return interval;
   }
 
-  TapeDeck deck_;
-  int64_t lag_;
-  int64_t first_;
-  int64_t end_;
+  void gather(int64_t interval) {
+    batch_.clear();
+    for (const auto& collector : collectors_) {
+      if (const auto bucket = collector->buckets.find(interval); bucket != collector->buckets.end()) {
+        batch_.insert(batch_.end(), bucket->second.packets.begin(), bucket->second.packets.end());
+      }
+    }
+  }
+
   std::vector<std::unique_ptr<Collector>> collectors_;
+  std::vector<ShownPacket> batch_;
 };
 
 }  // namespace
 
 void for_each_packet_batch(const SavedRun& run, const PacketQuery& query,
                            const std::function<void(std::span<const ShownPacket>)>& take) {
-  using Held = std::unique_ptr<Batch>;
-  using tbb::filter_mode;
-  constexpr size_t kBatchesAtOnce = 4;
-  BatchReader reader(run, query);
-  const auto read = [&](tbb::flow_control& flow) {
-    Held batch = reader.next();
-    if (!batch) {
-      flow.stop();
-    }
-    return batch;
-  };
-  const auto sort = [](Held batch) {
-    batch->sort();
-    return batch;
-  };
-  tbb::parallel_pipeline(kBatchesAtOnce, tbb::make_filter<void, Held>(filter_mode::serial_in_order, read) &
-                                             tbb::make_filter<Held, Held>(filter_mode::parallel, sort) &
-                                             tbb::make_filter<Held, void>(filter_mode::serial_in_order,
-                                                                          [&](Held batch) { take(batch->packets); }));
+  const TapeDeck deck = run.open_tapes({.packets = true, .packet_bytes = query.with_bytes}, query.filter.from);
+  const int64_t lag = run.manifest.lag;
+  const int64_t end = std::min(std::min(run.manifest.end_interval(), query.filter.end_interval()) + lag, kNoInterval);
+  Merger merger(run, query, deck.tapes().size());
+  for (int64_t interval = next_interval(deck); interval < end; interval = next_interval(deck)) {
+    merger.release_before(interval - lag, take);
+    tbb::parallel_for(size_t{0}, deck.tapes().size(), [&](size_t tape) {
+      deck.tapes()[tape]->read(interval_of(query.filter.from), interval + 1, merger.collector(tape));
+    });
+  }
+  merger.release_before(kNoInterval, take);
 }
 
 }  // namespace simclock::records

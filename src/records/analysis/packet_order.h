@@ -24,8 +24,8 @@ struct PacketQuery {
   bool as_captured = false;
 };
 
-// Calls `take` with the packets of each interval in turn, sorted, and perhaps on another thread. It holds only a few
-// more intervals than a packet can take to reach its destination.
+// Calls `take` with the packets of each interval in turn, sorted. It holds only as many intervals as a packet can take
+// to reach its destination.
 void for_each_packet_batch(const SavedRun& run, const PacketQuery& query,
                            const std::function<void(std::span<const ShownPacket>)>& take);
 
