@@ -67,7 +67,8 @@ std::vector<std::string> find_stray_pointers(uint32_t slots) {
     const Slot slot(number);
     const auto leaves_slot = [&](uint64_t, uint64_t word) {
       return (heap.contains(word) && word % 8 == 0 && !heap_gap.contains(word)) ||
-             (is_in_arena(word, slots) && Slot::holding(word).number() != number && !starts_with_end_of_text(word));
+             (is_in_arena(word, slots) && Slot::holding(word).number() != number && word % 8 == 0 &&
+              !starts_with_end_of_text(word));
     };
     for (const Range block : machine::arena_of(slot).blocks_in_use()) {
       scan(block, "an arena block", leaves_slot, found);
