@@ -132,7 +132,7 @@ void Cpu::run_guest_code(Thread& thread, Instant limit) {
   // A read that was stopped is repeated, and must answer with the present instant.
   clock_.now = to_ns(thread.step == Step::kClockRead ? began - kClockReadCost : began);
   // When real time is charged, every read stops so that it can include the computing before it.
-  clock_.limit = to_ns(measured_ ? began + 1ns : limit);
+  clock_.limit = to_ns(std::min(limit, began + 1ns + (measured_ ? 0ns : quick_reading_left_)));
   const Duration host_began = measured_ ? host_cpu_time() : 0ns;
   const machine::Stop stop =
       measured_ ? kernel_.machine().run(*thread.process().memory, thread.context) : run_modelled(thread);
@@ -140,6 +140,7 @@ void Cpu::run_guest_code(Thread& thread, Instant limit) {
 
   busy_until_ = began;
   occupy(thread, std::max(at_ns(clock_.now) - began, 0ns));
+  quick_reading_left_ -= busy_until_ - began;
   ensure(busy_until_ < limit, "a guest's clock passed its horizon");
   kernel_.advance_to(busy_until_);
   occupy(thread, computed);
@@ -178,11 +179,12 @@ void Cpu::on_stop(Thread& thread, const machine::Stop& stop) {
       ++system_calls_;
       thread.step = Step::kCall;
       occupy(thread, kCallCost);
+      quick_reading_left_ = kQuickReadsAfterCall * kClockReadCost;
       kernel_.scheduler().spinners.notify();
       break;
     case machine::Stop::Kind::kClockRead:
       thread.step = Step::kClockRead;
-      occupy(thread, kClockReadCost);
+      occupy(thread, charge_clock_read());
       break;
     case machine::Stop::Kind::kFault:
       on_fault(thread, stop);
@@ -196,6 +198,17 @@ void Cpu::on_stop(Thread& thread, const machine::Stop& stop) {
       }
       break;
   }
+}
+
+// A loop that times some computing until it has taken a microsecond, as .NET's does at start-up, needs a slow read to
+// end. Their period is odd, so that it falls on both reads of a pair.
+Duration Cpu::charge_clock_read() {
+  if (quick_reading_left_ > 0ns || measured_) {
+    quick_reading_left_ -= kClockReadCost;
+    return kClockReadCost;
+  }
+  quick_reading_left_ = kQuickReadsAfterSlowOne * kClockReadCost;
+  return kSlowClockReadCost;
 }
 
 void Cpu::occupy(Thread& thread, Duration span) {

@@ -15,6 +15,9 @@ class Cpu {
  public:
   static constexpr Duration kCallCost = 500ns;
   static constexpr Duration kClockReadCost = 25ns;
+  static constexpr Duration kSlowClockReadCost = kClockReadCost + 1us;
+  static constexpr int kQuickReadsAfterCall = 24;
+  static constexpr int kQuickReadsAfterSlowOne = 6;
 
   explicit Cpu(Kernel& kernel);
 
@@ -35,6 +38,7 @@ class Cpu {
   machine::Stop run_modelled(Thread& thread);
   void give_up_on(Process& process);
   void on_stop(Thread& thread, const machine::Stop& stop);
+  Duration charge_clock_read();
   void occupy(Thread& thread, Duration span);
   void on_fault(Thread& thread, const machine::Stop& fault);
   void rest_from_spin(Thread& thread);
@@ -49,6 +53,7 @@ class Cpu {
   machine::ClockPage& clock_;
   Instant busy_until_;
   uint64_t system_calls_ = 0;
+  Duration quick_reading_left_ = kQuickReadsAfterCall * kClockReadCost;
   bool traced_ = false;
   bool measured_;
   RealCpuWatch real_cpu_;

@@ -19,6 +19,7 @@ static uint64_t read_among_live_registers(uint64_t mark) {
 int main(void) {
   for (int round = 0; round < 2000; ++round) {
     unsigned cpu = 1;
+    getppid();  // Keeps the reads quick.
     const uint64_t before = now_ns();
     const uint64_t first = read_among_live_registers(before);
     const uint64_t second = __rdtscp(&cpu);
