@@ -72,8 +72,8 @@ void print_costs(const engine::Plan& plan, size_t guests) {
   print_row("memory", fmt::format("about {}, if a guest takes {}",
                                   scenario::format_bytes(guests * engine::cost::kAssumedGuestBytes),
                                   scenario::format_bytes(engine::cost::kAssumedGuestBytes)));
-  print_row("slowdown", fmt::format("about {:.2g}, if a guest keeps {:.2g}% of a core busy", plan.predicted_slowdown,
-                                    engine::cost::kAssumedGuestLoad * 100));
+  print_row("slowdown", fmt::format("about {:.2g}, if each guest sends {} packets a second", plan.predicted_slowdown,
+                                    engine::cost::kAssumedPacketsOfAGuest));
 }
 
 // Changes the window of `scenario`, which `planner` refers to: routes do not depend on it, and are slow to work out.

@@ -155,6 +155,11 @@ RouteTable::RouteTable(const scenario::Scenario& scenario, const GuestOrder& ord
   });
 }
 
+std::span<const PortId> RouteTable::choices(RouterId router, StateId state, Rank destination) const {
+  const Version& version = holding_from(versions(router), state).front();
+  return ports(holding_from(std::span(version.entries), destination).front());
+}
+
 void RouteTable::close_gaps() {
   for (auto& versions : versions_) {
     for (auto& [first, entries] : versions) {

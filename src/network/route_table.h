@@ -37,6 +37,8 @@ class RouteTable {
   [[nodiscard]] std::span<const Version> versions(scenario::RouterId router) const { return versions_[router]; }
   // In port order.
   [[nodiscard]] std::span<const PortId> ports(const Entry& entry) const { return sets_.ports(entry.choices); }
+  // The equal ports by which a router sends a packet on. Some packet must come to it.
+  [[nodiscard]] std::span<const PortId> choices(scenario::RouterId router, StateId state, Rank destination) const;
   [[nodiscard]] size_t set_count() const { return sets_.count(); }
 
   // Lets each entry cover the destinations next to it that no packet will ask for, and drops the closing ones. What is

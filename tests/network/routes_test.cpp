@@ -26,8 +26,7 @@ struct Routed {
     if (table.versions(router).empty()) {
       return {};
     }
-    const auto& version = holding_from(table.versions(router), state).front();
-    const auto ports = table.ports(holding_from(std::span(version.entries), order.ranks[to]).front());
+    const auto ports = table.choices(router, state, order.ranks[to]);
     return {ports.begin(), ports.end()};
   }
 

@@ -1,37 +1,51 @@
 #pragma once
 
-// What a way of splitting the guests is expected to cost, in wall seconds for each simulated second.
+// What a way of splitting a run is expected to cost, in wall seconds for each simulated second. A load is in
+// core-seconds for each simulated second.
 
-#include <algorithm>
-#include <chrono>
-#include <cmath>
+#include <cstddef>
+#include <cstdint>
 
 #include "base/time.h"
 
 namespace simclock::engine::cost {
 
-// Until a guest has been measured it is taken to be like one of a busy key-value service: woken 1,700 times a second.
-inline constexpr double kWakeUpSeconds = 6e-6;
-inline constexpr double kAssumedGuestLoad = 1700 * kWakeUpSeconds;
+// Until a guest has been measured it is taken to be like one of a busy key-value service.
+inline constexpr double kAssumedPacketsOfAGuest = 1750;
 inline constexpr uint64_t kAssumedGuestBytes = 12'000'000;
 
-// To hear from the other workers: when each has a core to spin on, and when they must sleep.
-inline constexpr double kSpinningRoundSeconds = 1.5e-6;
-inline constexpr double kSleepingRoundSeconds = 20e-6;
-// What the two relays add to the network's own delay.
-inline constexpr double kRelaySeconds = 20e-6;
+// What a packet costs the guest that it wakes, each port that it crosses, and two hosts' relays if it goes between
+// them.
+inline constexpr double kWakeUpSeconds = 13e-6;
+inline constexpr double kHopSeconds = 0.08e-6;
+inline constexpr double kRelayedPacketSeconds = 2.5e-6;
 
-inline double between_hosts(Duration round_trip) { return in_seconds(round_trip) / 2 + kRelaySeconds; }
+// The workers, or hosts, that hold each other back most.
+struct Coupling {
+  Duration lookahead = kForever;
+  size_t parts = 1;  // The most that are all about that near to each other.
+};
 
-// Parts that keep step every `stride` wait for whichever happened to get the most wake-ups in it. Wake-ups are taken as
-// Poisson, and the largest of n such counts exceeds their mean m by about sqrt(2 m ln n).
-inline double in_step(double busiest_load, size_t parts, Duration stride, double round_seconds) {
-  if (parts <= 1) {
-    return busiest_load;
-  }
-  const double stride_seconds = in_seconds(std::max(stride, 1ns));
-  const double unevenness = std::sqrt(2 * std::log(parts) * busiest_load * kWakeUpSeconds / stride_seconds);
-  return busiest_load + unevenness + round_seconds / stride_seconds;
-}
+// A lookahead counts as "about" the least one up to this many times it.
+inline constexpr int kNearFactor = 2;
+
+// One host's workers.
+struct Crew {
+  uint32_t cores = 1;
+  double relay_load = 0;
+  size_t workers = 0;
+  double busiest = 0;
+  double total = 0;
+
+  void add_worker(double load);
+};
+
+double on_one_host(const Crew& crew, Coupling workers);
+// What waiting for messages adds to the slowest host's own slowdown.
+double between_hosts(Coupling hosts, Duration round_trip);
+
+// The slowdown, with a surcharge on each doubling of the hosts or workers for their extra moving parts. The least is
+// chosen.
+double rating(double slowdown, size_t parts);
 
 }  // namespace simclock::engine::cost

@@ -7,6 +7,9 @@
 namespace simclock::engine {
 namespace {
 
+constexpr size_t kGroupsOfAnEvenPart = 5;
+constexpr int kHalvings = 16;
+
 Row joined(Row left, Row right) { return {left.data(), left.size() + right.size()}; }
 
 std::vector<Row> cut_at_gaps(Row row, Duration least_gap) {
@@ -44,12 +47,21 @@ double load_of(Row row) {
   return std::accumulate(row.begin(), row.end(), 0.0, [](double sum, const Seat& seat) { return sum + seat.load; });
 }
 
-Duration narrowest_cut(const std::vector<Row>& parts) {
-  Duration narrowest = kForever;
-  for (size_t part = 1; part < parts.size(); ++part) {
-    narrowest = std::min(narrowest, parts[part].front().gap_before);
+cost::Coupling coupling_across(std::span<const Duration> cuts) {
+  cost::Coupling coupling{cuts.empty() ? kForever : std::ranges::min(cuts)};
+  for (size_t in_a_row = 1; const Duration cut : cuts) {
+    in_a_row = cut / cost::kNearFactor <= coupling.lookahead ? in_a_row + 1 : 1;
+    coupling.parts = std::max(coupling.parts, in_a_row);
   }
-  return narrowest;
+  return coupling;
+}
+
+cost::Coupling coupling_of(const std::vector<Row>& parts) {
+  std::vector<Duration> cuts;
+  for (size_t part = 1; part < parts.size(); ++part) {
+    cuts.push_back(parts[part].front().gap_before);
+  }
+  return coupling_across(cuts);
 }
 
 std::vector<std::vector<Row>> groupings(Row row) {
@@ -67,6 +79,16 @@ std::vector<std::vector<Row>> groupings(Row row) {
     }
   }
   return found;
+}
+
+bool divide_evenly(const std::vector<Row>& groups, size_t parts) {
+  double heaviest = 0;
+  double total = 0;
+  for (const Row group : groups) {
+    heaviest = std::max(heaviest, load_of(group));
+    total += load_of(group);
+  }
+  return heaviest * parts * kGroupsOfAnEvenPart <= total;
 }
 
 std::vector<Row> share_out(const std::vector<Row>& groups, const std::vector<double>& capacities) {
@@ -99,7 +121,7 @@ std::vector<Row> pack(const std::vector<Row>& groups, size_t most_parts, size_t 
   double too_low = 0;
   double enough = std::accumulate(loads.begin(), loads.end(), 0.0) * 2;
   most_parts = std::max(most_parts, fill_parts(groups, loads, enough, most_guests).size());
-  for (int halving = 0; halving < 24; ++halving) {
+  for (int halving = 0; halving < kHalvings; ++halving) {
     const double middle = (too_low + enough) / 2;
     (fill_parts(groups, loads, middle, most_guests).size() <= most_parts ? enough : too_low) = middle;
   }

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "engine/plan/cost_model.h"
 #include "network/guest_order.h"
 
 namespace simclock::engine {
@@ -17,11 +18,15 @@ using Row = std::span<const Seat>;
 
 double load_of(Row row);
 
-// The narrowest gap between neighbouring parts; kForever for one part.
-Duration narrowest_cut(const std::vector<Row>& parts);
+// How the parts of a row hold each other back, given the gaps between them or the parts themselves.
+cost::Coupling coupling_across(std::span<const Duration> cuts);
+cost::Coupling coupling_of(const std::vector<Row>& parts);
 
 // Each way of breaking the row at every gap above some width, from the coarsest (the whole row) to single guests.
 std::vector<std::vector<Row>> groupings(Row row);
+
+// Whether the groups are so small that finer ones could not be shared out among `parts` much more evenly.
+bool divide_evenly(const std::vector<Row>& groups, size_t parts);
 
 // Joins neighbouring groups into one part for each capacity, with loads in proportion. There must be enough groups.
 std::vector<Row> share_out(const std::vector<Row>& groups, const std::vector<double>& capacities);

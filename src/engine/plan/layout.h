@@ -40,12 +40,14 @@ struct Lookahead {
   SIMCLOCK_FIELDS(from_guests, from_shared)
 };
 
+using Lookaheads = std::vector<std::vector<Lookahead>>;  // [from][to]
+
 struct Layout {
   network::GuestOrder order;
   network::LinkStates link_states;
   network::RouteTable routes;  // With its gaps closed.
   std::vector<PortPlace> ports;
-  std::vector<std::vector<Lookahead>> lookahead;  // [from][to]
+  Lookaheads lookahead;
   SIMCLOCK_FIELDS(order, link_states, routes, ports, lookahead)
 };
 

@@ -1,151 +1,76 @@
 #include "engine/plan/placement.h"
 
-#include <bitset>
+#include <algorithm>
 #include <limits>
-#include <map>
 #include <numeric>
+#include <set>
 #include <utility>
 
-#include "base/error.h"
-#include "engine/plan/cost_model.h"
-#include "engine/plan/guest_row.h"
-#include "guest/guest.h"
+#include "engine/plan/worker_split.h"
 
 namespace simclock::engine {
 namespace {
 
 constexpr double kInfinite = std::numeric_limits<double>::infinity();
-// A plan with more hosts or workers must promise this much more to be worth its extra moving parts.
-constexpr double kWorthwhileGain = 0.9;
+// Hosts to a group of guests, or groups to a host, up to which the counts that divide evenly are tried.
+constexpr size_t kMostWaysToDivide = 5;
 
-struct Host {
-  uint32_t index;
-  uint32_t cores;
-  double speed;
-  uint64_t memory_bytes;
-};
-
-struct WorkerSplit {
-  std::vector<Row> workers;
-  double slowdown = kInfinite;
-};
-
-bool slots_are_distinct(Row row) {
-  std::bitset<guest::kSlotCount> taken;
-  for (const Seat& seat : row) {
-    taken.set(seat.rank % guest::kSlotCount);
-  }
-  return taken.count() == row.size();
-}
-
-double slowdown_of(const std::vector<Row>& workers, uint32_t cores, Duration window) {
-  double busiest = 0;
-  double total = 0;
-  for (const Row worker : workers) {
-    busiest = std::max(busiest, load_of(worker));
-    total += load_of(worker);
-  }
-  const double workers_per_core = static_cast<double>(workers.size()) / cores;
-  return cost::in_step(
-      std::max(busiest, total / cores), workers.size(), narrowest_cut(workers) + window,
-      workers_per_core > 1 ? cost::kSleepingRoundSeconds * workers_per_core : cost::kSpinningRoundSeconds);
-}
-
-// Cuts are chosen as if there were no window. One would make a cut through a pod look cheap, but the ports that its two
-// sides then share gain nothing from a window.
-WorkerSplit split_among_workers(Row row, uint32_t cores) {
-  WorkerSplit best;
-  const auto consider = [&](std::vector<Row> workers) {
-    const double slowdown = slowdown_of(workers, cores, 0ns);
-    if (slowdown < best.slowdown * kWorthwhileGain && std::ranges::all_of(workers, slots_are_distinct)) {
-      best = {std::move(workers), slowdown};
-    }
-  };
-  for (const auto& groups : groupings(row)) {
-    if (std::ranges::all_of(groups, [](Row group) { return group.size() <= kMostGuestsPerWorker; })) {
-      consider(pack(groups, cores, kMostGuestsPerWorker));
-      // Where the groups do not divide evenly among the cores, the host's scheduler can even them out.
-      // Guests pinned to one host may also be far apart in rank and share a slot, which only more workers can mend.
-      if (groups.size() <= 2 * cores || best.workers.empty()) {
-        consider(groups);
-      }
-    }
-  }
-  return best;
-}
+// By rank, a position among the chosen hosts.
+using Seating = std::vector<uint32_t>;
+constexpr uint32_t kFree = ~uint32_t{0};
 
 class Placer {
  public:
-  Placer(const scenario::Scenario& scenario, const network::GuestOrder& order, const PlanRequest& request)
-      : scenario_(scenario), order_(order), request_(request) {}
+  Placer(const scenario::Scenario& scenario, const network::GuestOrder& order, const Workload& workload,
+         const PlanRequest& request)
+      : scenario_(scenario), order_(order), request_(request), workload_(workload), pool_(scenario, request) {
+    Duration gap{};
+    for (network::Rank rank = 0; rank < order.guests.size(); ++rank) {
+      const GuestId guest = order.guests[rank];
+      gap = std::max(gap, order.gap_before[rank]);
+      if (!pool_.pin_of(scenario.guests[guest])) {
+        free_seats_.push_back({rank, std::exchange(gap, 0ns), workload.of_guest(guest)});
+      }
+    }
+    if (!free_seats_.empty()) {
+      free_groupings_ = groupings(free_seats_);
+    }
+  }
 
-  [[nodiscard]] GuestPlacement place() const {
-    const std::vector<uint32_t> usable = hosts_by_preference();
-    if (usable.empty()) {
-      throw InputError("no host has a core for guests");
-    }
-    const size_t most = std::min(usable.size(), std::max(order_.guests.size(), pinned_host_count()));
-    if (request_.placement == Placement::kSpread) {
-      return place_on(share_machines({usable.begin(), usable.begin() + most}));
-    }
-    GuestPlacement best{.slowdown = kInfinite};
-    for (size_t count = std::max<size_t>(pinned_host_count(), 1); count <= most; count += 1 + count / 16) {
-      const auto hosts = share_machines({usable.begin(), usable.begin() + count});
-      if (has_memory(hosts)) {
-        if (GuestPlacement placement = place_on(hosts); placement.slowdown < best.slowdown * kWorthwhileGain) {
-          best = std::move(placement);
+  [[nodiscard]] std::vector<GuestPlacement> place() const {
+    const size_t most = std::min(pool_.size(), std::max(order_.guests.size(), pool_.pinned_count()));
+    std::vector<GuestPlacement> placements;
+    double best = kInfinite;
+    for (const size_t count : request_.placement == Placement::kAuto ? host_counts(most) : std::set<size_t>{}) {
+      if (const std::vector<Host> hosts = pool_.best(count); has_memory(hosts)) {
+        if (auto placement = place_on(hosts, best)) {
+          best = std::min(best, placement->slowdown);
+          placements.push_back(std::move(*placement));
         }
       }
     }
-    return best.shards.empty() ? place_on(share_machines({usable.begin(), usable.begin() + most})) : best;
+    if (placements.empty()) {
+      placements.push_back(place_on(pool_.best(most), kInfinite).value_or(GuestPlacement{}));
+    }
+    std::ranges::stable_sort(placements, {}, &GuestPlacement::rating);
+    return placements;
   }
 
  private:
-  [[nodiscard]] std::optional<uint32_t> pin_of(const scenario::Guest& guest) const {
-    const bool usable = guest.host && *guest.host < request_.hosts.size() && request_.hosts[*guest.host].cores > 0;
-    return usable ? guest.host : std::nullopt;
-  }
-
-  [[nodiscard]] std::vector<bool> pinned_hosts() const {
-    std::vector<bool> pinned(request_.hosts.size());
-    for (const auto& guest : scenario_.guests) {
-      if (const auto host = pin_of(guest)) {
-        pinned[*host] = true;
+  // Counts a quarter apart, and those among which the network's own groups of guests divide evenly.
+  [[nodiscard]] std::set<size_t> host_counts(size_t most) const {
+    std::set<size_t> counts = {most};
+    for (size_t count = 1; count < most; count += 1 + count / 4) {
+      counts.insert(count);
+    }
+    for (const auto& groups : std::span(free_groupings_).first(std::min<size_t>(free_groupings_.size(), 3))) {
+      for (size_t ways = 1; ways <= kMostWaysToDivide; ++ways) {
+        counts.insert({groups.size() * ways, (groups.size() + ways - 1) / ways});
       }
     }
-    return pinned;
-  }
-
-  [[nodiscard]] size_t pinned_host_count() const { return std::ranges::count(pinned_hosts(), true); }
-
-  [[nodiscard]] std::vector<uint32_t> hosts_by_preference() const {
-    std::vector<uint32_t> hosts;
-    for (uint32_t host = 0; host < request_.hosts.size(); ++host) {
-      if (request_.hosts[host].cores > 0) {
-        hosts.push_back(host);
-      }
-    }
-    const std::vector<bool> pinned = pinned_hosts();
-    std::ranges::stable_sort(hosts, std::greater{}, [&](uint32_t host) {
-      return std::pair<bool, double>{pinned[host], request_.hosts[host].cores * request_.hosts[host].speed};
-    });
-    return hosts;
-  }
-
-  [[nodiscard]] std::vector<Host> share_machines(std::vector<uint32_t> chosen) const {
-    std::ranges::sort(chosen);
-    std::map<uint32_t, uint32_t> sharing;
-    for (const uint32_t host : chosen) {
-      ++sharing[request_.hosts[host].machine];
-    }
-    std::vector<Host> hosts;
-    for (const uint32_t host : chosen) {
-      const HostOffer& offer = request_.hosts[host];
-      const uint32_t ways = sharing[offer.machine];
-      const uint32_t cores = offer.core_limit > 0 ? std::min(offer.core_limit, offer.cores) : offer.cores / ways;
-      hosts.push_back({host, std::max(cores, 1U), offer.speed, offer.memory_bytes / ways});
-    }
-    return hosts;
+    counts.insert(pool_.pinned_count());
+    std::erase_if(counts, [&](size_t count) { return count == 0 || count < pool_.pinned_count() || count > most; });
+    return counts;
   }
 
   [[nodiscard]] bool has_memory(const std::vector<Host>& hosts) const {
@@ -156,113 +81,134 @@ class Placer {
     return total == 0 || total >= order_.guests.size() * cost::kAssumedGuestBytes;
   }
 
-  // The guests whose entry in `host_by_rank` is `host`.
-  [[nodiscard]] std::vector<Seat> seats_of(const std::vector<uint32_t>& host_by_rank, uint32_t host) const {
-    std::vector<Seat> seats;
-    Duration gap{};
-    for (network::Rank rank = 0; rank < host_by_rank.size(); ++rank) {
-      gap = std::max(gap, order_.gap_before[rank]);
-      if (host_by_rank[rank] == host) {
-        // A measured load has a floor, so that guests that were idle are still shared out.
-        const double load = request_.guest_load.empty()
-                                ? cost::kAssumedGuestLoad
-                                : std::max(request_.guest_load[order_.guests[rank]], cost::kAssumedGuestLoad / 100);
-        seats.push_back({rank, std::exchange(gap, 0ns), load});
-      }
+  [[nodiscard]] Seating seat_pinned_guests(const std::vector<Host>& hosts) const {
+    Seating seating;
+    for (const GuestId guest : order_.guests) {
+      const auto pin = pool_.pin_of(scenario_.guests[guest]);
+      seating.push_back(pin ? std::ranges::find(hosts, *pin, &Host::index) - hosts.begin() : kFree);
     }
-    return seats;
+    return seating;
   }
 
-  [[nodiscard]] GuestPlacement place_on(const std::vector<Host>& hosts) const {
-    constexpr uint32_t kFree = ~uint32_t{0};
-    std::vector<uint32_t> host_by_rank;
-    for (const GuestId guest : order_.guests) {
-      host_by_rank.push_back(pin_of(scenario_.guests[guest]).value_or(kFree));
+  // Every host, or if there are too few free guests for that, those with the fewest pinned to them.
+  [[nodiscard]] std::vector<uint32_t> takers_of_free_guests(size_t hosts, const Seating& seating) const {
+    std::vector<uint32_t> takers(hosts);
+    std::iota(takers.begin(), takers.end(), 0);
+    if (hosts > free_seats_.size()) {
+      std::ranges::stable_sort(takers, {}, [&](uint32_t host) { return std::ranges::count(seating, host); });
+      takers.resize(free_seats_.size());
     }
-    const std::vector<Seat> free_seats = seats_of(host_by_rank, kFree);
-    if (free_seats.empty()) {
-      return finish(hosts, host_by_rank, scenario_.window);
+    return takers;
+  }
+
+  // None if waiting for other hosts would by itself cost more than `to_beat`.
+  [[nodiscard]] std::optional<GuestPlacement> place_on(const std::vector<Host>& hosts, double to_beat) const {
+    Seating seating = seat_pinned_guests(hosts);
+    if (free_seats_.empty()) {
+      return finish(hosts, seating, scenario_.window);
     }
-    const std::vector<Host> takers = takers_of_free_guests(hosts, host_by_rank, free_seats.size());
+    const std::vector<uint32_t> takers = takers_of_free_guests(hosts.size(), seating);
     std::vector<double> capacities(takers.size());
-    std::ranges::transform(takers, capacities.begin(), [](const Host& host) { return host.cores * host.speed; });
+    std::ranges::transform(takers, capacities.begin(), [&](uint32_t at) { return hosts[at].cores * hosts[at].speed; });
 
     double least_slowdown = kInfinite;
-    std::vector<uint32_t> best;
-    for (const auto& groups : groupings(free_seats)) {
+    Seating best;
+    for (const auto& groups : free_groupings_) {
       if (groups.size() < takers.size()) {
         continue;
       }
       const std::vector<Row> parts = share_out(groups, capacities);
       for (size_t part = 0; part < parts.size(); ++part) {
-        for (const Seat& seat : parts[part]) {
-          host_by_rank[seat.rank] = takers[part].index;
+        std::ranges::for_each(parts[part], [&](const Seat& seat) { seating[seat.rank] = takers[part]; });
+      }
+      const cost::Coupling coupling = coupling_of(parts);
+      if (seating != best && waiting(coupling, 0ns) < least_slowdown && waiting(coupling, scenario_.window) < to_beat) {
+        if (const double slowdown = finish(hosts, seating, 0ns).slowdown; slowdown < least_slowdown) {
+          least_slowdown = slowdown;
+          best = seating;
         }
       }
-      if (const double slowdown = finish(hosts, host_by_rank, 0ns).slowdown; slowdown < least_slowdown) {
-        least_slowdown = slowdown;
-        best = host_by_rank;
-      }
-      if (takers.size() == 1) {
+      if (divide_evenly(groups, takers.size())) {
         break;
       }
     }
-    return finish(hosts, best, scenario_.window);
+    return best.empty() ? std::nullopt : std::optional(finish(hosts, best, scenario_.window));
   }
 
-  // Every host, or if there are too few guests for that, those with the fewest pinned to them.
-  static std::vector<Host> takers_of_free_guests(std::vector<Host> hosts, const std::vector<uint32_t>& host_by_rank,
-                                                 size_t free_guests) {
-    if (hosts.size() > free_guests) {
-      std::ranges::stable_sort(hosts, {},
-                               [&](const Host& host) { return std::ranges::count(host_by_rank, host.index); });
-      hosts.resize(free_guests);
-    }
-    return hosts;
+  [[nodiscard]] double waiting(cost::Coupling hosts, Duration window) const {
+    hosts.lookahead += window;
+    return cost::between_hosts(hosts, request_.host_round_trip);
   }
 
-  [[nodiscard]] GuestPlacement finish(const std::vector<Host>& hosts, const std::vector<uint32_t>& host_by_rank,
-                                      Duration window) const {
-    GuestPlacement placement;
-    double busiest = 0;
-    size_t busy_hosts = 0;
-    for (const Host& host : hosts) {
-      const std::vector<Seat> seats = seats_of(host_by_rank, host.index);
-      if (seats.empty()) {
-        continue;
-      }
-      ++busy_hosts;
-      const WorkerSplit split = split_among_workers(seats, host.cores);
-      busiest = std::max(busiest, slowdown_of(split.workers, host.cores, window) / host.speed);
-      placement.worker_gap = std::min(placement.worker_gap, narrowest_cut(split.workers));
-      for (const Row worker : split.workers) {
-        auto& shard = placement.shards.emplace_back(ShardSummary{.host = host.index});
-        for (const Seat& seat : worker) {
-          shard.guests.push_back(order_.guests[seat.rank]);
-        }
+  // Each host's guests. A seat's gap is the widest between it and the host's seat before.
+  [[nodiscard]] std::vector<std::vector<Seat>> rows_of(const Seating& seating, size_t hosts) const {
+    std::vector<std::vector<Seat>> rows(hosts);
+    for (network::Rank rank = 0; rank < seating.size(); ++rank) {
+      std::vector<Seat>& row = rows[seating[rank]];
+      const auto gaps = order_.gap_before.begin();
+      const Duration gap = row.empty() ? gaps[rank] : *std::max_element(gaps + row.back().rank + 1, gaps + rank + 1);
+      row.push_back({rank, gap, workload_.of_guest(order_.guests[rank])});
+    }
+    return rows;
+  }
+
+  [[nodiscard]] cost::Coupling coupling_of_hosts(const Seating& seating, size_t hosts) const {
+    std::vector<Duration> cuts;
+    for (size_t rank = 1; rank < seating.size(); ++rank) {
+      if (seating[rank] != seating[rank - 1]) {
+        cuts.push_back(order_.gap_before[rank]);
       }
     }
-    for (size_t rank = 1; rank < host_by_rank.size(); ++rank) {
-      if (host_by_rank[rank] != host_by_rank[rank - 1]) {
-        placement.host_gap = std::min(placement.host_gap, order_.gap_before[rank]);
+    cost::Coupling coupling = coupling_across(cuts);
+    coupling.parts = std::min(coupling.parts, hosts);
+    return coupling;
+  }
+
+  [[nodiscard]] GuestPlacement finish(const std::vector<Host>& hosts, const Seating& seating, Duration window) const {
+    const auto rows = rows_of(seating, hosts.size());
+    const size_t busy_hosts = std::ranges::count_if(rows, [](Row row) { return !row.empty(); });
+    GuestPlacement placement{.host_round_trip = request_.host_round_trip};
+    for (size_t host = 0; host < hosts.size(); ++host) {
+      if (!rows[host].empty()) {
+        add_share({hosts[host], workload_.of_relay(rows[host].size(), busy_hosts)}, rows[host], window, placement);
       }
     }
+    const cost::Coupling coupling = coupling_of_hosts(seating, busy_hosts);
+    placement.host_gap = coupling.lookahead;
     placement.worker_gap = std::min(placement.worker_gap, placement.host_gap);
-    placement.slowdown =
-        cost::in_step(busiest, busy_hosts, placement.host_gap + window, cost::between_hosts(request_.host_round_trip));
+    placement.slowdown += waiting(coupling, window);
     return placement;
+  }
+
+  void add_share(GuestPlacement::Share share, Row row, Duration window, GuestPlacement& placement) const {
+    const std::vector<Row> workers = split_among_workers(row, share.crew());
+    placement.slowdown = std::max(placement.slowdown, slowdown_of(workers, share.crew(), window) / share.host.speed);
+    placement.worker_gap = std::min(placement.worker_gap, coupling_of(workers).lookahead);
+    share.first_shard = placement.shards.size();
+    for (const Row worker : workers) {
+      auto& shard = placement.shards.emplace_back(ShardSummary{.host = share.host.index});
+      for (const Seat& seat : worker) {
+        shard.guests.push_back(order_.guests[seat.rank]);
+      }
+    }
+    share.end_shard = placement.shards.size();
+    placement.shares.push_back(share);
   }
 
   const scenario::Scenario& scenario_;
   const network::GuestOrder& order_;
   const PlanRequest& request_;
+  const Workload& workload_;
+  HostPool pool_;
+  std::vector<Seat> free_seats_;  // Of the guests that are not pinned.
+  std::vector<std::vector<Row>> free_groupings_;
 };
 
 }  // namespace
 
-GuestPlacement place_guests(const scenario::Scenario& scenario, const network::GuestOrder& order,
-                            const PlanRequest& request) {
-  return Placer(scenario, order, request).place();
+std::vector<GuestPlacement> place_guests(const scenario::Scenario& scenario, const network::GuestOrder& order,
+                                         const Workload& workload, const PlanRequest& request) {
+  return Placer(scenario, order, workload, request).place();
 }
 
 }  // namespace simclock::engine

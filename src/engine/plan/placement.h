@@ -2,24 +2,38 @@
 
 #include <vector>
 
-#include "engine/planner.h"
-#include "network/guest_order.h"
+#include "engine/plan/cost_model.h"
+#include "engine/plan/host_pool.h"
+#include "engine/plan/workload.h"
 
 namespace simclock::engine {
 
-// A process may hold 65,530 mappings, and a server takes about 150.
-inline constexpr size_t kMostGuestsPerWorker = 300;
-
 struct GuestPlacement {
-  std::vector<ShardSummary> shards;  // Those of one host stand together.
+  // A host that has guests. Its shards stand together.
+  struct Share {
+    Host host;
+    double relay_load = 0;
+    uint32_t first_shard = 0;
+    uint32_t end_shard = 0;
+
+    // With no workers yet.
+    [[nodiscard]] cost::Crew crew() const { return {.cores = host.cores, .relay_load = relay_load}; }
+  };
+
+  std::vector<ShardSummary> shards;
+  std::vector<Share> shares;
   // The least latency between guests of different workers, and of different hosts.
   Duration worker_gap = kForever;
   Duration host_gap = kForever;
-  double slowdown = 0;
+  Duration host_round_trip{};
+  double slowdown = 0;  // If the ports divide as well as the guests do.
+
+  [[nodiscard]] double rating() const { return cost::rating(slowdown, shares.size()); }
 };
 
-// Keeps guests that are close in latency on one host, then on one worker, balanced by load.
-GuestPlacement place_guests(const scenario::Scenario& scenario, const network::GuestOrder& order,
-                            const PlanRequest& request);
+// Keeps guests that are close in latency on one host, then on one worker, balanced by load. There is a placement for
+// each number of hosts that the request allows and that is worth trying, the best rated first.
+std::vector<GuestPlacement> place_guests(const scenario::Scenario& scenario, const network::GuestOrder& order,
+                                         const Workload& workload, const PlanRequest& request);
 
 }  // namespace simclock::engine

@@ -3,43 +3,56 @@
 #include <malloc.h>
 
 #include "base/serialize.h"
-#include "engine/plan/cost_model.h"
+#include "engine/plan/forecast.h"
 #include "engine/plan/retiming.h"
 
 namespace simclock::engine {
 namespace {
 
+// Another placement is tried in full only if it promises this much more than the best so far has turned out to give.
+constexpr double kWorthTrying = 0.9;
+
 struct Cuts {
   std::vector<PortPlace> ports;
-  std::vector<std::vector<Lookahead>> lookahead;
-  Duration between_workers = kForever;
-  Duration between_hosts = kForever;
-
-  [[nodiscard]] bool has_shared_ports() const {
-    return std::ranges::any_of(
-        ports, [](const PortPlace& port) { return port.shard != kNoShard && port.stage == Stage::kShared; });
-  }
-
-  [[nodiscard]] double cost(const PlanRequest& request) const {
-    return cost::kSleepingRoundSeconds / in_seconds(between_workers) +
-           cost::between_hosts(request.host_round_trip) / in_seconds(between_hosts);
-  }
+  Lookaheads lookahead;
+  double slowdown = 0;
 };
 
-Cuts cut_network(const scenario::Scenario& scenario, const TurnGraph& turns, const GuestPlacement& guests,
-                 Duration first_cut) {
-  const auto& shards = guests.shards;
-  Cuts cuts{.ports = place_ports(scenario, turns, guests, first_cut)};
-  cuts.lookahead = find_lookaheads(scenario, turns, cuts.ports, shards.size());
-  for (ShardId from = 0; from < shards.size(); ++from) {
-    for (ShardId to = 0; to < shards.size(); ++to) {
-      if (from != to) {
-        Duration& least = shards[from].host == shards[to].host ? cuts.between_workers : cuts.between_hosts;
-        least = std::min(least, cuts.lookahead[from][to].least());
-      }
+Cuts cut_network(const PlanBasis& basis, Duration first_cut) {
+  Cuts cuts{.ports = place_ports(basis, first_cut)};
+  cuts.lookahead = find_lookaheads(basis, cuts.ports);
+  cuts.slowdown = forecast(basis, cuts.ports, cuts.lookahead);
+  return cuts;
+}
+
+// The way to a shared port needs the lookahead of a cut between workers if its senders are on one host, and that of a
+// cut between hosts if not. Which it is shows only once the ports are placed.
+Cuts cut_network(const PlanBasis& basis) {
+  Cuts cuts = cut_network(basis, basis.guests.host_gap);
+  const auto is_shared = [&](PortId port) { return cuts.ports[port].stage == Stage::kShared; };
+  if (basis.guests.worker_gap < basis.guests.host_gap && std::ranges::any_of(basis.turns.used_ports(), is_shared)) {
+    if (Cuts other = cut_network(basis, basis.guests.worker_gap); other.slowdown < cuts.slowdown) {
+      return other;
     }
   }
   return cuts;
+}
+
+Plan summary_of(const GuestPlacement& guests, const Cuts& cuts) {
+  Plan plan{.shards = guests.shards, .predicted_slowdown = cuts.slowdown};
+  for (const PortPlace& port : cuts.ports) {
+    if (port.shard != kNoShard) {
+      ++plan.shards[port.shard].ports;
+    }
+  }
+  for (ShardId from = 0; from < plan.shards.size(); ++from) {
+    for (ShardId to = 0; to < plan.shards.size(); ++to) {
+      const bool on_one_host = plan.shards[from].host == plan.shards[to].host;
+      Duration& least = on_one_host ? plan.lookahead_between_workers : plan.lookahead_between_hosts;
+      least = from == to ? least : std::min(least, cuts.lookahead[from][to].least());
+    }
+  }
+  return plan;
 }
 
 }  // namespace
@@ -50,7 +63,8 @@ struct Planner::State {
         order(network::order_guests(scenario)),
         link_states(scenario),
         routes(scenario, order, link_states),
-        turns(scenario, order, routes) {
+        turns(scenario, order, routes),
+        traffic(scenario, order, routes, turns) {
     routes.close_gaps();
     malloc_trim(0);  // The searches' threads leave hundreds of megabytes free in their own heaps.
   }
@@ -60,6 +74,7 @@ struct Planner::State {
   network::LinkStates link_states;
   network::RouteTable routes;
   TurnGraph turns;
+  Traffic traffic;
 };
 
 Planner::Planner(const scenario::Scenario& scenario) : state_(std::make_unique<State>(scenario)) {}
@@ -67,28 +82,31 @@ Planner::Planner(const scenario::Scenario& scenario) : state_(std::make_unique<S
 Planner::~Planner() = default;
 
 Plan Planner::sketch(const PlanRequest& request) const {
-  GuestPlacement guests = place_guests(state_->scenario, state_->order, request);
+  const Workload workload(state_->traffic, state_->order.guests.size(), request.guest_load);
+  GuestPlacement guests = std::move(place_guests(state_->scenario, state_->order, workload, request).front());
   return {.shards = std::move(guests.shards), .predicted_slowdown = guests.slowdown};
 }
 
+// The ports may not divide among the hosts as well as the guests did. Fewer hosts are then worth another look.
 Plan Planner::plan(const PlanRequest& request) const {
-  const auto& [scenario, order, link_states, routes, turns] = *state_;
-  const GuestPlacement guests = place_guests(scenario, order, request);
-
-  // The way to a shared port needs the lookahead of a cut between workers if its senders are on one host, and that of a
-  // cut between hosts if not. Which it is shows only once the ports are placed.
-  Cuts cuts = cut_network(scenario, turns, guests, guests.host_gap);
-  if (cuts.has_shared_ports() && guests.worker_gap < guests.host_gap) {
-    Cuts other = cut_network(scenario, turns, guests, guests.worker_gap);
-    if (other.cost(request) < cuts.cost(request)) {
-      cuts = std::move(other);
+  const auto& [scenario, order, link_states, routes, turns, traffic] = *state_;
+  const Workload workload(traffic, order.guests.size(), request.guest_load);
+  const std::vector<GuestPlacement> placements = place_guests(scenario, order, workload, request);
+  const GuestPlacement* best = &placements.front();
+  Cuts cuts = cut_network({scenario, turns, workload, *best});
+  size_t fewest_tried = best->shares.size();
+  for (const GuestPlacement& other : placements) {
+    const double to_beat = cost::rating(cuts.slowdown, best->shares.size());
+    if (other.shares.size() * 2 <= fewest_tried && other.rating() < to_beat * kWorthTrying) {
+      fewest_tried = other.shares.size();
+      if (Cuts its = cut_network({scenario, turns, workload, other});
+          cost::rating(its.slowdown, fewest_tried) < to_beat) {
+        cuts = std::move(its);
+        best = &other;
+      }
     }
   }
-
-  Plan plan{guests.shards, cuts.between_workers, cuts.between_hosts, guests.slowdown};
-  for (const PortId port : turns.used_ports()) {
-    ++plan.shards[cuts.ports[port].shard].ports;
-  }
+  Plan plan = summary_of(*best, cuts);
   plan.details = encode(Layout{order, link_states, routes, std::move(cuts.ports), std::move(cuts.lookahead)});
   return plan;
 }

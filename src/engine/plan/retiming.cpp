@@ -1,7 +1,7 @@
-// A port's offset is  a * from_guests - (1 - a) * to_guests,  for a weight `a` from 1 at the sender to 0 at the
-// receiver. Both distances obey the triangle inequality, so no hop has negative slack as long as `a` never rises along
-// a route. Hops at one weight have next to none, and where `a` falls by d the hop gains d times the whole path's
-// latency.
+// A port's offset lies between from_guests, where none of a path's latency has been spent on cuts yet, and -to_guests,
+// where all of it has. Both distances obey the triangle inequality, and so do their mean, and the larger or the smaller
+// of any two offsets that obey it. So no hop has negative slack, as long as what is spent never falls along a route.
+// Hops within one class of ports have next to none, and a hop to the next class gains the difference.
 
 #include "engine/plan/retiming.h"
 
@@ -11,16 +11,16 @@
 namespace simclock::engine {
 namespace {
 
-// Weights, in tenths. Sharing a port among one host's workers is cheap, so it gets little of the path.
-constexpr int kOneSender = 10;
-constexpr int kOneSendingHost = 9;
-constexpr int kSharedWidely = 5;
-constexpr int kOneReceivingHost = 1;
-constexpr int kOneReceiver = 0;
+// Sharing a port among one host's workers is cheap, so it takes at most this fraction of the gap between hosts.
+constexpr int kLocalCutDivisor = 10;
 
 struct ShardRange {
   ShardId first = kNoShard;
   ShardId last = 0;
+
+  [[nodiscard]] bool is_on_one_host(const GuestPlacement& guests) const {
+    return guests.shards[first].host == guests.shards[last].host;
+  }
 
   bool include(ShardRange other) {
     const ShardRange before = *this;
@@ -30,80 +30,62 @@ struct ShardRange {
   }
 };
 
-class PortPlacer {
- public:
-  PortPlacer(const scenario::Scenario& scenario, const TurnGraph& turns, const GuestPlacement& guests,
-             Duration first_cut)
-      : numbering_(scenario), turns_(turns), guests_(guests), first_cut_(first_cut), ports_(turns.port_count()) {}
+void spread_ranges(const TurnGraph& turns, std::vector<ShardRange>& senders, std::vector<ShardRange>& receivers) {
+  turns.flow_downstream([&](PortId port, PortId next) { return senders[next].include(senders[port]); });
+  turns.flow_upstream([&](PortId port, PortId next) { return receivers[port].include(receivers[next]); });
+}
 
-  std::vector<PortPlace> place() && {
-    classify();
-    place_shared_ports(turns_, guests_, ports_);
-    return std::move(ports_);
-  }
-
- private:
-  [[nodiscard]] uint32_t host_of(ShardId shard) const { return guests_.shards[shard].host; }
-
-  // Weights from a half up give the first cuts no more than `first_cut_`, and leave the rest of a long path to the
-  // later ones. The larger of two offsets that obey the inequality obeys it too.
-  [[nodiscard]] Duration offset_for(PortId port, int weight) const {
-    Duration path = turns_.from_guests(port) + turns_.to_guests(port);
-    if (weight >= kSharedWidely) {
-      path = std::min(path, 2 * first_cut_);
-    }
-    return turns_.from_guests(port) - path * (kOneSender - weight) / kOneSender;
-  }
-
-  void classify() {
-    std::vector<ShardRange> senders(ports_.size());
-    std::vector<ShardRange> receivers(ports_.size());
-    for (ShardId shard = 0; shard < guests_.shards.size(); ++shard) {
-      for (const GuestId guest : guests_.shards[shard].guests) {
-        senders[numbering_.uplink(guest)] = receivers[numbering_.downlink(guest)] = {shard, shard};
-      }
-    }
-    turns_.flow_downstream([&](PortId port, PortId next) { return senders[next].include(senders[port]); });
-    turns_.flow_upstream([&](PortId port, PortId next) { return receivers[port].include(receivers[next]); });
-
-    for (const PortId port : turns_.used_ports()) {
-      const ShardRange from = senders[port];
-      const ShardRange to = receivers[port];
-      if (to.first == to.last && !numbering_.is_uplink(port)) {
-        ports_[port] = {offset_for(port, kOneReceiver), to.first, Stage::kInbound};
-      } else if (from.first == from.last) {
-        ports_[port] = {offset_for(port, kOneSender), from.first, Stage::kOutbound};
-      } else {
-        const bool one_sending = host_of(from.first) == host_of(from.last);
-        const bool one_receiving = host_of(to.first) == host_of(to.last);
-        const int weight = one_sending == one_receiving ? kSharedWidely
-                           : one_sending                ? kOneSendingHost
-                                                        : kOneReceivingHost;
-        ports_[port].offset = offset_for(port, weight);
-      }
+// Gives each port its stage and offset, and all but the shared ones their shards.
+std::vector<PortPlace> classify_ports(const PlanBasis& basis, Duration first_cut) {
+  const auto& [scenario, turns, workload, guests] = basis;
+  const network::PortNumbering numbering(scenario);
+  std::vector<ShardRange> senders(turns.port_count());
+  std::vector<ShardRange> receivers(turns.port_count());
+  for (ShardId shard = 0; shard < guests.shards.size(); ++shard) {
+    for (const GuestId guest : guests.shards[shard].guests) {
+      senders[numbering.uplink(guest)] = receivers[numbering.downlink(guest)] = {shard, shard};
     }
   }
+  spread_ranges(turns, senders, receivers);
 
-  network::PortNumbering numbering_;
-  const TurnGraph& turns_;
-  const GuestPlacement& guests_;
-  Duration first_cut_;
-  std::vector<PortPlace> ports_;
-};
+  const Duration local_cut = std::min({guests.worker_gap / 2, guests.host_gap / kLocalCutDivisor, first_cut});
+  std::vector<PortPlace> ports(turns.port_count());
+  for (const PortId port : turns.used_ports()) {
+    const ShardRange from = senders[port];
+    const ShardRange to = receivers[port];
+    const Duration unspent = turns.from_guests(port);
+    const Duration spent = -turns.to_guests(port);
+    const Duration halfway = spent + (unspent - spent) / 2;
+    if (to.first == to.last && !numbering.is_uplink(port)) {
+      ports[port] = {spent, to.first, Stage::kInbound};
+    } else if (from.first == from.last) {
+      ports[port] = {unspent, from.first, Stage::kOutbound};
+    } else if (from.is_on_one_host(basis.guests) == to.is_on_one_host(basis.guests)) {
+      ports[port].offset = std::max(halfway, unspent - first_cut);
+    } else if (from.is_on_one_host(basis.guests)) {
+      ports[port].offset = std::max(halfway, unspent - local_cut);
+    } else {
+      ports[port].offset = std::min(halfway, spent + local_cut);
+    }
+  }
+  return ports;
+}
 
 }  // namespace
 
-std::vector<PortPlace> place_ports(const scenario::Scenario& scenario, const TurnGraph& turns,
-                                   const GuestPlacement& guests, Duration first_cut) {
-  return PortPlacer(scenario, turns, guests, first_cut).place();
+std::vector<PortPlace> place_ports(const PlanBasis& basis, Duration first_cut) {
+  std::vector<PortPlace> ports = classify_ports(basis, first_cut);
+  place_shared_ports(basis, ports);
+  return ports;
 }
 
-std::vector<std::vector<Lookahead>> find_lookaheads(const scenario::Scenario& scenario, const TurnGraph& turns,
-                                                    const std::vector<PortPlace>& ports, size_t shard_count) {
+Lookaheads find_lookaheads(const PlanBasis& basis, const std::vector<PortPlace>& ports) {
+  const TurnGraph& turns = basis.turns;
+  const size_t shard_count = basis.guests.shards.size();
   // News of an exit must reach every shard before the end that it brings, even where no packet goes. The shard that
   // hears it may have let its own guests run a window ahead.
-  const Lookahead news{.from_guests = scenario::kEndDelay - scenario.window};
-  std::vector lookaheads(shard_count, std::vector(shard_count, news));
+  const Lookahead news{.from_guests = scenario::kEndDelay - basis.scenario.window};
+  Lookaheads lookaheads(shard_count, std::vector(shard_count, news));
   for (const PortId port : turns.used_ports()) {
     const PortPlace& from = ports[port];
     for (const PortId next : turns.after(port)) {

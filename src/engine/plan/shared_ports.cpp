@@ -1,195 +1,224 @@
 #include "engine/plan/shared_ports.h"
 
 #include <algorithm>
-#include <boost/pending/disjoint_sets.hpp>
 #include <map>
+
+#include "engine/plan/clumps.h"
+#include "engine/plan/forecast.h"
 
 namespace simclock::engine {
 namespace {
 
-// A cut between shared ports must offer this fraction of what the guests' own placement does.
-constexpr int kLeastCutDivisor = 8;
-// In a mesh whose links are much shorter than the gaps between its guests, that leaves one clump with most of the run's
-// work. Such a clump is worth cutting more finely, down to a lookahead at which workers still gain from each other.
-constexpr size_t kPortsOfAMesh = 2000;
-constexpr Duration kFinestCut = 8us;
+// A position in GuestPlacement::shares.
+using ShareId = uint32_t;
 
-// Ports that must stay together, and the shards next to them with the least slack to each.
-struct Clump {
+// Shared ports, and the hops that touch them, by port.
+struct Region {
   std::vector<PortId> ports;
-  std::map<ShardId, Duration> neighbours;
+  std::vector<Tie> ties;
 };
+
+double busiest_given(Heaviest heaviest, double level) { return std::max(heaviest.anchored, level + heaviest.free); }
+
+std::vector<ShareId> about_the_nearest(const std::map<ShareId, Duration>& distances) {
+  const Duration nearest = std::ranges::min_element(distances, {}, [](const auto& one) { return one.second; })->second;
+  std::vector<ShareId> near;
+  for (const auto& [share, distance] : distances) {
+    if (distance <= nearest + nearest / 4) {
+      near.push_back(share);
+    }
+  }
+  return near;
+}
 
 class SharedPortPlacer {
  public:
-  SharedPortPlacer(const TurnGraph& turns, const GuestPlacement& guests, std::vector<PortPlace>& ports)
-      : turns_(turns), guests_(guests), ports_(ports) {
-    std::ranges::copy_if(turns.used_ports(), std::back_inserter(shared_), [&](PortId port) { return is_shared(port); });
+  SharedPortPlacer(const PlanBasis& basis, std::vector<PortPlace>& ports)
+      : basis_(basis), turns_(basis.turns), guests_(basis.guests), ports_(ports), items_(ports.size()) {
+    for (ShareId share = 0; share < guests_.shares.size(); ++share) {
+      share_by_shard_.resize(guests_.shares[share].end_shard, share);
+    }
   }
 
   // First to hosts, in large clumps; then in smaller ones to the workers of each host.
   void place() {
-    if (shared_.empty()) {
+    Region all = list_shared_ports();
+    if (all.ports.empty()) {
       return;
     }
-    std::vector<uint32_t> host_by_port(ports_.size());
-    std::vector<size_t> port_counts(guests_.shards.size());
-    for (const Clump& clump : clumps_with_neighbours(guests_.host_gap / kLeastCutDivisor)) {
-      const uint32_t host = host_of(choose_shard(clump, port_counts, [](ShardId) { return true; }));
-      for (const PortId port : clump.ports) {
-        host_by_port[port] = host;
-      }
-    }
-    std::ranges::fill(port_counts, 0);
-    const Duration least_slack = guests_.worker_gap / kLeastCutDivisor;
-    for (const Clump& clump : clumps_with_neighbours(least_slack)) {
-      const uint32_t host = host_by_port[clump.ports.front()];
-      if (!spread_mesh(clump, host, least_slack)) {
-        give(clump, choose_shard(clump, port_counts, [&](ShardId other) { return host_of(other) == host; }));
-      }
+    loads_ = loads_by_shard(basis_, ports_);
+    find_nearest_senders();
+    std::vector<Region> regions = share_among_hosts(std::move(all));
+    for (ShareId share = 0; share < regions.size(); ++share) {
+      share_among_workers(regions[share], guests_.shares[share]);
     }
   }
 
  private:
-  [[nodiscard]] uint32_t host_of(ShardId shard) const { return guests_.shards[shard].host; }
+  struct Sender {
+    ShardId shard = kNoShard;
+    uint32_t seat = 0;
+    auto operator<=>(const Sender&) const = default;
+  };
+
   [[nodiscard]] bool is_shared(PortId port) const { return ports_[port].stage == Stage::kShared; }
 
-  void give(const Clump& clump, ShardId shard) {
-    for (const PortId port : clump.ports) {
-      ports_[port].shard = shard;
-    }
-  }
-
-  // Groups shared ports so that every hop between two groups has at least `least_slack`. The largest comes first.
-  [[nodiscard]] std::vector<Clump> clumps_of(const std::vector<PortId>& members, Duration least_slack) const {
-    boost::disjoint_sets_with_storage<> sets(ports_.size());
-    for (const PortId port : members) {
+  [[nodiscard]] Region list_shared_ports() const {
+    Region all;
+    std::ranges::copy_if(turns_.used_ports(), std::back_inserter(all.ports),
+                         [&](PortId port) { return is_shared(port); });
+    for (const PortId port : all.ports.empty() ? all.ports : turns_.used_ports()) {
       for (const PortId next : turns_.after(port)) {
-        if (is_shared(next) && slack(turns_, ports_, port, next) < least_slack) {
-          sets.union_set(port, next);
+        if (is_shared(port) || is_shared(next)) {
+          all.ties.push_back({slack(turns_, ports_, port, next), port, next});
         }
       }
     }
-    std::map<size_t, Clump> by_root;
-    for (const PortId port : members) {
-      by_root[sets.find_set(port)].ports.push_back(port);
-    }
-    std::vector<Clump> clumps;
-    clumps.reserve(by_root.size());
-    for (auto& [root, clump] : by_root) {
-      clumps.push_back(std::move(clump));
-    }
-    std::ranges::stable_sort(clumps, std::greater{}, [](const Clump& clump) { return clump.ports.size(); });
-    return clumps;
+    return all;
   }
 
-  [[nodiscard]] std::vector<Clump> clumps_with_neighbours(Duration least_slack) const {
-    std::vector<Clump> clumps = clumps_of(shared_, least_slack);
-    std::vector<Clump*> clump_of(ports_.size());
-    for (Clump& clump : clumps) {
-      for (const PortId port : clump.ports) {
-        clump_of[port] = &clump;
+  // The guest that can reach each port soonest.
+  void find_nearest_senders() {
+    nearest_.resize(ports_.size());
+    for (ShardId shard = 0; shard < guests_.shards.size(); ++shard) {
+      for (uint32_t seat = 0; const GuestId guest : guests_.shards[shard].guests) {
+        nearest_[network::PortNumbering(basis_.scenario).uplink(guest)] = {shard, seat++};
       }
-    }
-    for (const PortId port : turns_.used_ports()) {
-      for (const PortId next : turns_.after(port)) {
-        if (is_shared(port) != is_shared(next)) {
-          auto& neighbours = clump_of[is_shared(port) ? port : next]->neighbours;
-          // Doubling the slack downstream breaks ties towards senders, so that fewer pairs of shards need to talk.
-          const Duration distance = slack(turns_, ports_, port, next) * (is_shared(port) ? 2 : 1);
-          auto& least = neighbours.try_emplace(ports_[is_shared(port) ? next : port].shard, distance).first->second;
-          least = std::min(least, distance);
-        }
-      }
-    }
-    return clumps;
-  }
-
-  // Of the allowed shards that are about as near to the clump as any, the one with the fewest shared ports.
-  template <class Allowed>
-  ShardId choose_shard(const Clump& clump, std::vector<size_t>& port_counts, Allowed allowed) const {
-    const auto distance = [&](ShardId shard) {
-      const auto found = clump.neighbours.find(shard);
-      return found == clump.neighbours.end() ? kForever : found->second;
-    };
-    Duration nearest = kForever;
-    for (const auto& [shard, least] : clump.neighbours) {
-      nearest = allowed(shard) ? std::min(nearest, least) : nearest;
-    }
-    ShardId best = kNoShard;
-    for (ShardId shard = 0; shard < port_counts.size(); ++shard) {
-      if (allowed(shard) && distance(shard) <= nearest + nearest / 4 &&
-          (best == kNoShard || port_counts[shard] < port_counts[best])) {
-        best = shard;
-      }
-    }
-    port_counts[best] += clump.ports.size();
-    return best;
-  }
-
-  // The shard of the guest that can reach each port soonest.
-  [[nodiscard]] std::vector<ShardId> nearest_senders() const {
-    std::vector<ShardId> nearest(ports_.size(), kNoShard);
-    for (const PortId port : turns_.used_ports()) {
-      nearest[port] = is_shared(port) ? kNoShard : ports_[port].shard;
     }
     turns_.flow_downstream([&](PortId port, PortId next) {
-      const bool learns = nearest[next] == kNoShard && nearest[port] != kNoShard &&
+      const bool learns = nearest_[next].shard == kNoShard && nearest_[port].shard != kNoShard &&
                           turns_.from_guests(port) + turns_.least_delay(port) - 1ns == turns_.from_guests(next);
-      nearest[next] = learns ? nearest[port] : nearest[next];
+      nearest_[next] = learns ? nearest_[port] : nearest_[next];
       return learns;
     });
-    return nearest;
   }
 
-  // The coarsest cut whose pieces can be shared out evenly; none if it would have to be too fine.
-  [[nodiscard]] std::vector<Clump> cut_mesh(const Clump& mesh, size_t ways, Duration too_coarse) const {
-    for (Duration cut = too_coarse * 3 / 4; cut >= kFinestCut; cut = cut * 3 / 4) {
-      if (std::vector<Clump> pieces = clumps_of(mesh.ports, cut);
-          pieces.front().ports.size() * ways <= mesh.ports.size()) {
-        return pieces;
+  // The anchors stand for the ports that are not shared, and the clumps' items are ports. The way to a shared port has
+  // about half of `gap`, so a cut need have no more.
+  template <class AnchorOf>
+  std::vector<Clump> clumps_of(const Region& region, const std::vector<double>& anchor_loads, AnchorOf anchor_of,
+                               Duration gap, const CutPrice& price) {
+    Web web{static_cast<uint32_t>(anchor_loads.size()), anchor_loads};
+    for (const PortId port : region.ports) {
+      items_[port] = web.loads.size();
+      web.loads.push_back(basis_.workload.of_port(port));
+    }
+    const auto item_of = [&](PortId port) { return is_shared(port) ? items_[port] : anchor_of(ports_[port].shard); };
+    for (const Tie& tie : region.ties) {
+      web.ties.push_back({tie.slack, item_of(tie.from), item_of(tie.to)});
+    }
+    std::vector<Clump> clumps = cut_into_clumps(std::move(web), gap / 2, price);
+    for (Clump& clump : clumps) {
+      std::ranges::for_each(clump.items, [&](uint32_t& item) { item = region.ports[item - anchor_loads.size()]; });
+    }
+    return clumps;
+  }
+
+  // For each clump, the hosts that it may go to: any other would bring far hosts into close step.
+  [[nodiscard]] std::vector<std::vector<ShareId>> hosts_near(const std::vector<Clump>& clumps,
+                                                             const std::vector<Tie>& ties) const {
+    std::vector<uint32_t> clump_of(ports_.size());
+    for (uint32_t clump = 0; clump < clumps.size(); ++clump) {
+      std::ranges::for_each(clumps[clump].items, [&](PortId port) { clump_of[port] = clump; });
+    }
+    std::vector<std::map<ShareId, Duration>> neighbours(clumps.size());
+    for (const auto& [slack, from, to] : ties) {
+      if (is_shared(from) != is_shared(to)) {
+        const auto [shared, own] = is_shared(from) ? std::pair{from, to} : std::pair{to, from};
+        // Doubling the slack downstream breaks ties towards senders, so that fewer pairs of hosts need to talk.
+        const Duration distance = slack * (is_shared(from) ? 2 : 1);
+        const auto found = neighbours[clump_of[shared]].try_emplace(share_by_shard_[ports_[own].shard], distance);
+        found.first->second = std::min(found.first->second, distance);
       }
     }
-    return {};
+    std::vector<std::vector<ShareId>> near;
+    for (size_t index = 0; const Clump& clump : clumps) {
+      const ShareId home = clump.anchor.value_or(share_by_shard_[nearest_[clump.items.front()].shard]);
+      const auto& its = neighbours[index++];
+      near.push_back(clump.anchor || its.empty() ? std::vector{home} : about_the_nearest(its));
+    }
+    return near;
   }
 
-  // Gives each of a host's workers one region of a mesh, so that a packet seldom changes worker. False if it is no
-  // mesh.
-  bool spread_mesh(const Clump& mesh, uint32_t host, Duration least_slack) {
-    std::vector<ShardId> workers;
-    for (ShardId shard = 0; mesh.ports.size() >= kPortsOfAMesh && shard < guests_.shards.size(); ++shard) {
-      if (host_of(shard) == host) {
-        workers.push_back(shard);
+  // The heaviest clump first, each to the idlest of the hosts near it.
+  std::vector<Region> share_among_hosts(Region all) {
+    const auto& shares = guests_.shares;
+    std::vector<Region> regions(shares.size());
+    if (shares.size() == 1) {
+      regions.front() = std::move(all);
+      return regions;
+    }
+    std::vector<double> loads(shares.size());
+    for (ShardId shard = 0; shard < loads_.size(); ++shard) {
+      loads[share_by_shard_[shard]] += loads_[shard];
+    }
+    const auto capacity = [&](ShareId share) { return shares[share].host.cores * shares[share].host.speed; };
+    const double level = water_level(loads, load_of(all));
+    const auto price = [&](Duration slack, Heaviest heaviest) {
+      return busiest_given(heaviest, level) / capacity(0) +
+             cost::between_hosts({slack, shares.size()}, guests_.host_round_trip);
+    };
+    const auto share_of = [&](ShardId shard) { return share_by_shard_[shard]; };
+    std::vector<Clump> clumps = clumps_of(all, loads, share_of, guests_.host_gap, price);
+    std::ranges::stable_sort(clumps, std::greater{}, &Clump::load);
+
+    std::vector<ShareId> share_by_port(ports_.size());
+    for (size_t index = 0; const std::vector<ShareId>& near : hosts_near(clumps, all.ties)) {
+      const ShareId idlest = std::ranges::min(near, {}, [&](ShareId share) { return loads[share] / capacity(share); });
+      loads[idlest] += clumps[index].load;
+      for (const PortId port : clumps[index++].items) {
+        share_by_port[port] = idlest;
+        regions[idlest].ports.push_back(port);
       }
     }
-    const bool exceeds_a_share = mesh.ports.size() * guests_.shards.size() > turns_.used_ports().size();
-    std::vector<Clump> pieces;
-    if (workers.size() > 1 && exceeds_a_share) {
-      pieces = cut_mesh(mesh, workers.size(), least_slack);
+    const auto home = [&](PortId port) { return is_shared(port) ? share_by_port[port] : share_of(ports_[port].shard); };
+    for (const Tie& tie : all.ties) {
+      if (home(tie.from) == home(tie.to)) {
+        regions[home(tie.from)].ties.push_back(tie);
+      }
     }
-    if (pieces.empty()) {
-      return false;
-    }
-    const std::vector<ShardId> nearest = nearest_senders();
-    std::ranges::stable_sort(pieces, {}, [&](const Clump& piece) { return nearest[piece.ports.front()]; });
-    size_t given = 0;
-    for (const Clump& piece : pieces) {
-      give(piece, workers[given * workers.size() / mesh.ports.size()]);
-      given += piece.ports.size();
-    }
-    return true;
+    return regions;
   }
 
+  void share_among_workers(const Region& region, const GuestPlacement::Share& share) {
+    std::vector<double> loads(loads_.begin() + share.first_shard, loads_.begin() + share.end_shard);
+    cost::Crew crew = share.crew();
+    std::ranges::for_each(loads, [&](double load) { crew.add_worker(load); });
+    const double level = water_level(loads, load_of(region));
+    const auto price = [&](Duration slack, Heaviest heaviest) {
+      return busiest_given(heaviest, level) + cost::on_one_host(crew, {slack, crew.workers});
+    };
+    const auto worker_of = [&](ShardId shard) { return shard - share.first_shard; };
+    std::vector<Clump> clumps = clumps_of(region, loads, worker_of, guests_.worker_gap, price);
+    // In this order each worker gets one part of the network, and a packet seldom changes worker.
+    std::ranges::stable_sort(clumps, {}, [&](const Clump& clump) { return nearest_[clump.items.front()]; });
+    deal_out(clumps, std::move(loads));
+    for (const Clump& clump : clumps) {
+      std::ranges::for_each(clump.items,
+                            [&](PortId port) { ports_[port].shard = share.first_shard + clump.anchor.value_or(0); });
+    }
+  }
+
+  [[nodiscard]] double load_of(const Region& region) const {
+    double load = 0;
+    std::ranges::for_each(region.ports, [&](PortId port) { load += basis_.workload.of_port(port); });
+    return load;
+  }
+
+  const PlanBasis& basis_;
   const TurnGraph& turns_;
   const GuestPlacement& guests_;
   std::vector<PortPlace>& ports_;
-  std::vector<PortId> shared_;
+  std::vector<uint32_t> items_;  // By port, in the web that is being cut.
+  std::vector<ShareId> share_by_shard_;
+  std::vector<double> loads_;    // By shard, before it has shared ports.
+  std::vector<Sender> nearest_;  // By port.
 };
 
 }  // namespace
 
-void place_shared_ports(const TurnGraph& turns, const GuestPlacement& guests, std::vector<PortPlace>& ports) {
-  SharedPortPlacer(turns, guests, ports).place();
+void place_shared_ports(const PlanBasis& basis, std::vector<PortPlace>& ports) {
+  SharedPortPlacer(basis, ports).place();
 }
 
 }  // namespace simclock::engine

@@ -1,0 +1,62 @@
+#include "engine/plan/cost_model.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace simclock::engine::cost {
+namespace {
+
+// To hear from the other workers: when each has a core to spin on, and when they must sleep.
+constexpr double kSpinningRoundSeconds = 1.5e-6;
+constexpr double kSleepingRoundSeconds = 20e-6;
+// Where threads outnumber cores, some cores idle while a thread that others wait for is queued.
+constexpr double kCrowdingFactor = 1.25;
+// What the two relays add to a round trip.
+constexpr double kRelaySeconds = 80e-6;
+constexpr double kSurchargeOnADoubling = 0.1;
+
+double seconds_of(Coupling coupling) { return in_seconds(std::max(coupling.lookahead, 1ns)); }
+
+// Random wake-ups make the workers' clocks drift apart, until the lookahead stops the leader. Two such random walks
+// lose half a wake-up in each lookahead, whatever their load, and more lose about ln n times that. At worst they all
+// run in turn.
+double unevenness(const Crew& crew, Coupling workers) {
+  const double drift = kWakeUpSeconds / 2 / seconds_of(workers) * std::max(std::log(workers.parts), 1.0);
+  const double in_turn = crew.total - crew.busiest;
+  return drift * in_turn / (drift + in_turn);
+}
+
+}  // namespace
+
+void Crew::add_worker(double load) {
+  ++workers;
+  busiest = std::max(busiest, load);
+  total += load;
+}
+
+double on_one_host(const Crew& crew, Coupling workers) {
+  const double threads_a_core = static_cast<double>(crew.workers + (crew.relay_load > 0 ? 1 : 0)) / crew.cores;
+  const bool crowded = threads_a_core > 1 && crew.workers > 1;
+  const double even_share = (crew.total + crew.relay_load) / crew.cores * (crowded ? kCrowdingFactor : 1);
+  const double work = std::max({crew.busiest, crew.relay_load, even_share});
+  if (crew.workers <= 1) {
+    return work;
+  }
+  const double round = crowded ? kSleepingRoundSeconds * threads_a_core : kSpinningRoundSeconds;
+  return work + unevenness(crew, workers) + round / seconds_of(workers);
+}
+
+// A host can advance by a lookahead for each message's flight, and waits for the slowest of its near peers' messages.
+double between_hosts(Coupling hosts, Duration round_trip) {
+  if (hosts.parts <= 1) {
+    return 0;
+  }
+  const double flight = (in_seconds(round_trip) + kRelaySeconds) / 2;
+  return flight * (1 + std::log2(hosts.parts)) / seconds_of(hosts);
+}
+
+double rating(double slowdown, size_t parts) {
+  return slowdown * (1 + kSurchargeOnADoubling * std::log2(std::max<size_t>(parts, 1)));
+}
+
+}  // namespace simclock::engine::cost

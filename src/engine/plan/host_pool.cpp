@@ -1,0 +1,53 @@
+#include "engine/plan/host_pool.h"
+
+#include <algorithm>
+#include <map>
+
+#include "base/error.h"
+
+namespace simclock::engine {
+
+HostPool::HostPool(const scenario::Scenario& scenario, const PlanRequest& request) : request_(request) {
+  std::vector<bool> pinned(request.hosts.size());
+  for (const auto& guest : scenario.guests) {
+    if (const auto host = pin_of(guest)) {
+      pinned[*host] = true;
+    }
+  }
+  pinned_count_ = std::ranges::count(pinned, true);
+  for (uint32_t host = 0; host < request.hosts.size(); ++host) {
+    if (request.hosts[host].cores > 0) {
+      by_preference_.push_back(host);
+    }
+  }
+  if (by_preference_.empty()) {
+    throw InputError("no host has a core for guests");
+  }
+  std::ranges::stable_sort(by_preference_, std::greater{}, [&](uint32_t host) {
+    return std::pair<bool, double>{pinned[host], request.hosts[host].cores * request.hosts[host].speed};
+  });
+}
+
+std::optional<uint32_t> HostPool::pin_of(const scenario::Guest& guest) const {
+  const bool usable = guest.host && *guest.host < request_.hosts.size() && request_.hosts[*guest.host].cores > 0;
+  return usable ? guest.host : std::nullopt;
+}
+
+std::vector<Host> HostPool::best(size_t count) const {
+  std::vector<uint32_t> chosen(by_preference_.begin(), by_preference_.begin() + count);
+  std::ranges::sort(chosen);
+  std::map<uint32_t, uint32_t> sharing;
+  for (const uint32_t host : chosen) {
+    ++sharing[request_.hosts[host].machine];
+  }
+  std::vector<Host> hosts;
+  for (const uint32_t host : chosen) {
+    const HostOffer& offer = request_.hosts[host];
+    const uint32_t ways = sharing[offer.machine];
+    const uint32_t cores = offer.core_limit > 0 ? std::min(offer.core_limit, offer.cores) : offer.cores / ways;
+    hosts.push_back({host, std::max(cores, 1U), offer.speed, offer.memory_bytes / ways});
+  }
+  return hosts;
+}
+
+}  // namespace simclock::engine

@@ -1,0 +1,82 @@
+#include "engine/plan/worker_split.h"
+
+#include <algorithm>
+#include <bitset>
+#include <limits>
+#include <set>
+
+#include "guest/guest.h"
+
+namespace simclock::engine {
+namespace {
+
+bool slots_are_distinct(Row row) {
+  std::bitset<guest::kSlotCount> taken;
+  for (const Seat& seat : row) {
+    taken.set(seat.rank % guest::kSlotCount);
+  }
+  return taken.count() == row.size();
+}
+
+cost::Crew crew_of(const std::vector<Row>& workers, cost::Crew host) {
+  for (const Row worker : workers) {
+    host.add_worker(load_of(worker));
+  }
+  return host;
+}
+
+// Half of a cut's gap is counted, as the ports that its two sides share may take the rest. Nor do those ports gain from
+// a window, which would make a cut through a pod look cheap.
+double rating_of(const std::vector<Row>& workers, const cost::Crew& host) {
+  cost::Coupling coupling = coupling_of(workers);
+  coupling.lookahead /= 2;
+  return cost::rating(cost::on_one_host(crew_of(workers, host), coupling), workers.size());
+}
+
+// Fewer than the cores wait for each other less, and leave one for the relay.
+std::set<size_t> worker_counts(uint32_t cores) {
+  std::set<size_t> counts = {cores, std::max(cores - 1, 1U)};
+  for (size_t count = 2; count < cores; count *= 2) {
+    counts.insert(count);
+  }
+  return counts;
+}
+
+}  // namespace
+
+double slowdown_of(const std::vector<Row>& workers, const cost::Crew& host, Duration window) {
+  cost::Coupling coupling = coupling_of(workers);
+  coupling.lookahead += window;
+  return cost::on_one_host(crew_of(workers, host), coupling);
+}
+
+std::vector<Row> split_among_workers(Row row, const cost::Crew& host) {
+  std::vector<Row> best;
+  double best_rating = std::numeric_limits<double>::infinity();
+  const auto consider = [&](std::vector<Row> workers) {
+    const double rating = rating_of(workers, host);
+    if (rating < best_rating && std::ranges::all_of(workers, slots_are_distinct)) {
+      best = std::move(workers);
+      best_rating = rating;
+    }
+  };
+  for (const auto& groups : groupings(row)) {
+    if (std::ranges::any_of(groups, [](Row group) { return group.size() > kMostGuestsPerWorker; })) {
+      continue;
+    }
+    for (const size_t count : worker_counts(host.cores)) {
+      consider(pack(groups, count, kMostGuestsPerWorker));
+    }
+    // Where the groups do not divide evenly among the cores, the host's scheduler can even them out.
+    // Guests pinned to one host may also be far apart in rank and share a slot, which only more workers can mend.
+    if (groups.size() <= 2 * host.cores || best.empty()) {
+      consider(groups);
+    }
+    if (!best.empty() && divide_evenly(groups, host.cores)) {
+      break;
+    }
+  }
+  return best;
+}
+
+}  // namespace simclock::engine
