@@ -15,7 +15,8 @@
 namespace simclock::engine {
 
 size_t Exchange::memory_size(size_t shards, size_t parties) {
-  return sizeof(Header) + shards * sizeof(Board) + parties * sizeof(Desk) + parties * parties * sizeof(Ring);
+  return sizeof(Header) + shards * sizeof(Board) + parties * sizeof(Desk) +
+         parties * parties * (sizeof(Ring::Positions) + Ring::kBytes);
 }
 
 Exchange::Descriptors Exchange::create(const Plan& plan, uint32_t host) {
@@ -52,7 +53,9 @@ Exchange::Exchange(const Plan& plan, uint32_t host, const Descriptors& descripto
   header_ = static_cast<Header*>(memory);
   boards_ = reinterpret_cast<Board*>(header_ + 1);
   desks_ = reinterpret_cast<Desk*>(boards_ + shard_count());
-  rings_ = reinterpret_cast<Ring*>(desks_ + relay() + 1);
+  const size_t parties = relay() + 1;
+  ring_positions_ = reinterpret_cast<Ring::Positions*>(desks_ + parties);
+  ring_bytes_ = reinterpret_cast<uint8_t*>(ring_positions_ + parties * parties);
 }
 
 Exchange::~Exchange() { munmap(header_, memory_size(shard_count(), relay() + 1)); }

@@ -55,7 +55,10 @@ class Exchange {
 
   Board& board(ShardId shard) { return boards_[shard]; }
   Desk& desk(Party party) { return desks_[party]; }
-  Ring& ring(Party from, Party to) { return rings_[to * (relay() + 1) + from]; }
+  Ring ring(Party from, Party to) {
+    const size_t index = to * (relay() + 1) + from;
+    return {ring_positions_[index], ring_bytes_ + index * Ring::kBytes};
+  }
 
   // Moves a board's clock on, and wakes the workers that were waiting for that.
   void publish_clock(ShardId shard, Instant clock);
@@ -108,7 +111,8 @@ class Exchange {
   Header* header_;
   Board* boards_;
   Desk* desks_;
-  Ring* rings_;
+  Ring::Positions* ring_positions_;
+  uint8_t* ring_bytes_;
 };
 
 }  // namespace simclock::engine
