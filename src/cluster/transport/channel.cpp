@@ -33,6 +33,8 @@ SSL_CTX* make_context() {
   ensure(context != nullptr, "OpenSSL cannot start");
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
+  // Left to choose, OpenSSL settles on a curve that takes milliseconds, and every pair of hosts shakes hands.
+  SSL_CTX_set1_groups_list(context, "X25519");
   SSL_CTX_set_num_tickets(context, 0);
 
   SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
