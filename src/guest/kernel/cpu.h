@@ -16,7 +16,7 @@ class Cpu {
   static constexpr Duration kCallCost = 500ns;
   static constexpr Duration kClockReadCost = 25ns;
   static constexpr Duration kSlowClockReadCost = kClockReadCost + 1us;
-  static constexpr int kQuickReadsAfterCall = 24;
+  static constexpr int kQuickReadsAfterCall = 16;
   static constexpr int kQuickReadsAfterSlowOne = 6;
 
   explicit Cpu(Kernel& kernel);
