@@ -34,6 +34,9 @@ class World {
   // Whether `--strace` names this guest.
   [[nodiscard]] bool traces_calls_of(GuestId guest) const;
 
+  // For a copy of the worker that only ever runs guests.
+  void forget_network() { scenario_.network = {}; }
+
  private:
   scenario::Scenario scenario_;
   Folders folders_;

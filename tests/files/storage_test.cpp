@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/random.h"
+#include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/storage/undo_log.h"
 #include "guest/world.h"
 
@@ -14,6 +15,7 @@ namespace {
 
 class Storage : public ::testing::Test {
  protected:
+  static void SetUpTestSuite() { descriptor_cache::prepare(); }
   Storage() { guest::set_world(world_); }
   ~Storage() override { std::filesystem::remove_all(world_.folders().scratch); }
 

@@ -167,7 +167,7 @@ std::vector<Variation> variations_of(const RunState& plain) {
   return {{.name = "random cuts", .cut_seed = 1},
           {.name = "isolate", .cut_seed = 2, .isolate = true},
           {.name = "no rewriting", .rewrite_calls = false},
-          {.name = "crowded and stepped", .host = {.guests_in_a_crowd = 1, .step_first_grants = true}},
+          {.name = "with no nursery, and stepped", .host = {.use_nursery = false, .step_first_grants = true}},
           {.name = "restored", .restores_ns = {length / 4, length / 2, length * 7 / 8}}};
 }
 

@@ -45,17 +45,22 @@ void allow_all_descriptors() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-[[noreturn]] void run_shard(ShardId id, AgentLine& agent, const std::function<GuestFactory()>& prepare_guests) {
+[[noreturn]] void run_shard(ShardId id, AgentLine& agent, const PrepareGuests& prepare_guests) {
   auto job = decode<HostJob>(read_file(fmt::format("/proc/self/fd/{}", kJobFile)));
-  auto layout = decode<Layout>(std::exchange(job.plan.details, {}));
   const Exchange::Descriptors descriptors{FileDescriptor(kExchangeMemory), FileDescriptor(kRelayBell)};
   Exchange exchange(job.plan, job.host, descriptors);
   const bool own_core = take_core(job.cpus, exchange.party_of(id), exchange.local_shards().size());
   allow_all_descriptors();
 
-  const guest::World world(std::move(job.scenario), {job.bundle_folder, job.scratch_folder}, job.traced_guests);
+  guest::World world(std::move(job.scenario), {job.bundle_folder, job.scratch_folder}, job.traced_guests);
   guest::set_world(world);
-  Shard shard({world, job.plan, layout, id, job.restore, own_core}, exchange, agent, prepare_guests());
+  const GuestFactory make_guest = prepare_guests([&] {
+    std::exchange(job, {});
+    world.forget_network();
+    malloc_trim(0);
+  });
+  auto layout = decode<Layout>(std::exchange(job.plan.details, {}));
+  Shard shard({world, job.plan, layout, id, job.restore, own_core}, exchange, agent, make_guest);
   // The shard has compiled its share.
   layout.routes = {};
   malloc_trim(0);
@@ -66,7 +71,7 @@ void allow_all_descriptors() {
 
 }  // namespace
 
-void run_worker(int argument_count, char** arguments, const std::function<GuestFactory()>& prepare_guests) {
+void run_worker(int argument_count, char** arguments, const PrepareGuests& prepare_guests) {
   if (argument_count != 2) {
     fmt::print(stderr, "This program is started by simclock's agents.\n");
     _exit(2);

@@ -6,7 +6,10 @@
 
 namespace simclock::engine {
 
-// The whole life of a worker process, as WorkerProcess starts it. `prepare_guests` is called once the World is set.
-[[noreturn]] void run_worker(int argument_count, char** arguments, const std::function<GuestFactory()>& prepare_guests);
+// Called once the World is set. Its argument frees what only the engine needs, in a copy of the process.
+using PrepareGuests = std::function<GuestFactory(const std::function<void()>& shed)>;
+
+// The whole life of a worker process, as WorkerProcess starts it.
+[[noreturn]] void run_worker(int argument_count, char** arguments, const PrepareGuests& prepare_guests);
 
 }  // namespace simclock::engine

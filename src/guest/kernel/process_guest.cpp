@@ -2,6 +2,7 @@
 
 #include "base/buffer.h"
 #include "guest/kernel/files/file_system.h"
+#include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/guest_loop.h"
 #include "guest/kernel/net/network_stack.h"
@@ -50,10 +51,7 @@ class ProcessGuest final : public Guest {
   }
 
   void save(ByteSink& image) override {
-    machine_.save(image, [](Machine& machine, ByteSink& rest) {
-      const Machine::Scope scope(machine);
-      loop_of(machine).kernel().files().save(rest);
-    });
+    machine_.save(image, [](Machine& machine, ByteSink& rest) { loop_of(machine).kernel().files().save(rest); });
   }
 
   void export_files(FileSink& sink) override {
@@ -81,9 +79,10 @@ class ProcessGuest final : public Guest {
 
 }  // namespace
 
-void prepare_process_guests(const machine::HostOptions& options) {
-  machine::prepare_host(options);
+void prepare_process_guests(const machine::HostOptions& options, const std::function<void()>& shed) {
   kernel::register_syscalls();
+  kernel::descriptor_cache::prepare();
+  machine::prepare_host(options, shed);
 }
 
 std::unique_ptr<Guest> start_process_guest(GuestId id, uint32_t slot) {
@@ -101,10 +100,8 @@ std::unique_ptr<Guest> start_process_guest(GuestId id, uint32_t slot) {
 }
 
 std::unique_ptr<Guest> restore_process_guest(GuestId id, uint32_t slot, ByteSource& image) {
-  Machine& machine = Machine::restore(slot, image, [](Machine& restored, ByteSource& rest) {
-    const Machine::Scope scope(restored);
-    loop_of(restored).kernel().files().restore(rest);
-  });
+  Machine& machine = Machine::restore(
+      slot, image, [](Machine& restored, ByteSource& rest) { loop_of(restored).kernel().files().restore(rest); });
   return std::make_unique<ProcessGuest>(id, machine);
 }
 

@@ -80,7 +80,7 @@ void Machine::save(ByteSink& image, void (*save_files)(Machine&, ByteSink&)) {
   WorkerSink sink(image);
   hosts_.recall_buffers();
   save_arena(hosts_.slot(), sink);
-  save_files(*this, image);
+  save_files(*this, sink);
   for (const AddressSpace* space : hosts_.spaces()) {
     hosts_.save_space(*space, sink);
   }
@@ -93,7 +93,7 @@ Machine& Machine::restore(uint32_t slot_number, ByteSource& image, void (*reopen
   Machine& machine = *machine_in(slot);
   machine.on_huge_pages_ = false;
   const Scope scope(machine);
-  reopen_files(machine, image);
+  reopen_files(machine, source);
   const std::vector<AddressSpace*> saved_order = machine.hosts_.spaces();
   machine.hosts_.forget_processes();
   for (const AddressSpace* space : saved_order) {

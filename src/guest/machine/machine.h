@@ -3,6 +3,7 @@
 #include <signal.h>
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -57,14 +58,17 @@ void ensure_fixed_layout(char** argv);
 
 // For tests.
 struct HostOptions {
-  size_t guests_in_a_crowd = 8;    // With so many, the worker avoids forking itself.
+  bool use_nursery = true;  // False forks the worker itself for every host process, as is done for a large guest.
   bool use_cpuid_faulting = true;  // False acts as a host that lacks it.
   bool step_first_grants = false;  // Steps through the start of the first hundred, as if learning a working set.
 };
 
 // Installs the traps. Once for each worker; throws InputError if the host lacks a feature. Afterwards the worker may
 // install no signal handler, since one would run with a guest's stack and thread pointer.
-void prepare_host(const HostOptions& options = {});
+// Host processes start as copies of the worker as it is now, and every page of it makes their forks slower. So `shed`
+// is called in the first copy, to free what guests do not need.
+void prepare_host(
+    const HostOptions& options = {}, const std::function<void()>& shed = [] {});
 
 // One guest's slot: its arena, address spaces and host processes. The Machine itself lives in the arena.
 class Machine {

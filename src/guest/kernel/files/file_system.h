@@ -50,8 +50,8 @@ class FileSystem {
   // Power loss, once every process is gone: what was not synced is lost.
   void lose_power();
 
-  // The part of a checkpoint that is not in the arena: the contents of written files. Both run in the worker's process,
-  // and call their argument inside a Machine::WorkerScope, as export_files does.
+  // The part of a checkpoint that is not in the arena: the contents of written files.
+  // All three run in the worker's process.
   void save(ByteSink& image);
   void restore(ByteSource& image);
   void export_files(guest::FileSink& sink);

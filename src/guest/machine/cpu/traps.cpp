@@ -18,6 +18,7 @@
 #include "guest/machine/cpu_model.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
+#include "guest/machine/processes/spawning.h"
 #include "guest/machine/rewriting/cpuid_sites.h"
 #include "guest/machine/stepping/working_set.h"
 
@@ -174,10 +175,10 @@ void ensure_fixed_layout(char** argv) {
   throw_errno("starting again without address randomisation");
 }
 
-void prepare_host(const HostOptions& options) {
+void prepare_host(const HostOptions& options, const std::function<void()>& shed) {
   Cpu::prepare();
   host_memory::prepare();
-  HostProcesses::prepare(options.guests_in_a_crowd);
+  HostProcesses::prepare();
   install_handlers();
   arm_this_process();
   if (!options.use_cpuid_faulting || !set_cpuid_allowed(false)) {
@@ -188,6 +189,9 @@ void prepare_host(const HostOptions& options) {
   }
   if (prctl(PR_SET_TSC, PR_TSC_SIGSEGV) != 0) {
     throw InputError("this host does not let rdtsc be trapped");
+  }
+  if (options.use_nursery) {
+    spawning::open_nursery(shed);
   }
 }
 

@@ -25,9 +25,10 @@ constexpr uint32_t kGrantsBetweenQuickForks = 200;
 
 // For each guest in the worker, a fork of it takes about as long as copying this much.
 constexpr uint64_t kCopyPerGuest = 256 * kKiB;
+// A guest moves out only once, and a copy of the worker would slow each fork that it makes from then on.
+constexpr uint64_t kMostCopiedToMoveOut = 256 * kMiB;
 
 size_t guests_in_worker = 0;
-size_t crowd_size = 0;
 // The host limits a process's mappings. Past this many, a guest that maps more moves out and leaves room for others.
 size_t most_mappings_in_worker = 0;
 size_t mappings_in_worker = 0;
@@ -52,8 +53,7 @@ void for_each_outlying_range(Slot slot, void (*act)(Range)) {
 
 }  // namespace
 
-void HostProcesses::prepare(size_t guests_in_a_crowd) {
-  crowd_size = guests_in_a_crowd;
+void HostProcesses::prepare() {
   most_mappings_in_worker = host_mapping_limit() / 8 * 7;
   BufferPool::prepare();
   spawning::prepare();
@@ -70,10 +70,6 @@ void HostProcesses::join_worker() {
 }
 
 void HostProcesses::house(AddressSpace& space) {
-  // The first programs are loaded after the worker has set up all that its children share, and before it has grown.
-  if (holder_ == &worker_ && guests_in_worker >= crowd_size && !spawning::has_nursery()) {
-    spawning::open_nursery();
-  }
   if (worker_can_house(space)) {
     bind(space, worker_);
   } else if (holder_ != &worker_ && holder_->space == nullptr) {
@@ -93,7 +89,7 @@ void HostProcesses::house_fork(AddressSpace& child) {
     quick_forks_ = std::exchange(grants_since_fork_, 0) < kGrantsBetweenQuickForks ? quick_forks_ + 1 : 1;
     needs_housekeeping_ = true;
   }
-  house_copy(child);
+  house_copy(child, guests_in_worker * kCopyPerGuest + kMiB);
   child.host_->newly_forked = true;
 }
 
@@ -180,9 +176,9 @@ void HostProcesses::bind(AddressSpace& space, HostProcess& host) {
   space.host_ = &host;
 }
 
-void HostProcesses::house_copy(AddressSpace& copy) {
+void HostProcesses::house_copy(AddressSpace& copy, uint64_t most_bytes_to_copy) {
   const AddressSpace& original = *holder_->space;
-  if (can_use_nursery() && !has_more_own_bytes_than(original, guests_in_worker * kCopyPerGuest + kMiB)) {
+  if (can_use_nursery() && !has_more_own_bytes_than(original, most_bytes_to_copy)) {
     bind(copy, start_empty_process());
     copy_space(original, *copy.host_);
   } else {
@@ -264,7 +260,7 @@ void HostProcesses::move_out_of_worker(AddressSpace& space) {
   if (&space != worker_.space) {
     return;
   }
-  house_copy(space);
+  house_copy(space, kMostCopiedToMoveOut);
   worker_.space = nullptr;
   worker_.has_leftovers = true;
   tidy();

@@ -18,7 +18,7 @@ class HostProcesses {
   using Loop = AddressSpace* (*)(Machine&);
 
   // Once for each worker.
-  static void prepare(size_t guests_in_a_crowd);
+  static void prepare();
   // Whether low memory, in the calling process, is this slot's.
   static bool has_low_memory(Slot slot) { return low_memory_owner_ == slot.number(); }
   // Whether the calling process holds a space that roams.
@@ -67,8 +67,8 @@ class HostProcesses {
   void join_worker();
   [[nodiscard]] bool worker_can_house(const AddressSpace& space) const;
   [[nodiscard]] bool can_use_nursery() const;
-  // Gives `copy` a new process, with the memory of the one that has the turn.
-  void house_copy(AddressSpace& copy);
+  // Gives `copy` a new process, with the memory of the one that has the turn. Past the limit it is forked, not copied.
+  void house_copy(AddressSpace& copy, uint64_t most_bytes_to_copy);
   HostProcess& start_empty_process();
   HostProcess& fork_holder(bool with_space);
   HostProcess& add_child();

@@ -57,7 +57,8 @@ int checked(int pid) {
   return pid;
 }
 
-void fill_orders(void*, void*) {
+void fill_orders(void* shed, void*) {
+  (*static_cast<std::function<void()>*>(shed))();
   for (;;) {
     await(order->state, Order::kPlaced, true);
     order->result = clone_self(order->task);
@@ -77,10 +78,7 @@ int worker_pid() { return worker; }
 
 int fork_self(Task task) { return checked(clone_self(task)); }
 
-void open_nursery() {
-  host_memory::exclude_guests_from_fork();
-  nursery = fork_self({fill_orders});
-}
+void open_nursery(std::function<void()> shed) { nursery = fork_self({fill_orders, &shed}); }
 
 bool has_nursery() { return nursery != 0; }
 

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 
 namespace simclock::machine::spawning {
 
@@ -20,10 +21,10 @@ void prepare();
 // A copy of the calling process, with only those guest mappings that host_memory was told to include.
 int fork_self(Task task);
 
-// The nursery is an idle copy of the worker that has no guest in it. Forking costs time for every mapping of the
-// process that forks, even those left out, so in a crowded worker it is far cheaper to have the nursery do it.
-// These are for the worker's process.
-void open_nursery();
+// The nursery is an idle copy of the worker, made before that has a guest or a network. Forking costs time for every
+// mapping and private page of the process that forks, so it is far cheaper to have the nursery do it.
+// These are for the worker's process. The nursery calls `shed` as it starts.
+void open_nursery(std::function<void()> shed);
 [[nodiscard]] bool has_nursery();
 int fork_nursery(Task task);
 

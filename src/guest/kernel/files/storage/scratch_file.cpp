@@ -11,7 +11,6 @@
 #include "base/error.h"
 #include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/storage/host_io.h"
-#include "guest/machine/machine.h"
 #include "guest/world.h"
 
 namespace simclock::kernel {
@@ -25,16 +24,6 @@ struct ChunkHeader {
   uint64_t offset = 0;
   uint64_t size = 0;
 };
-
-void write_to_worker(ByteSink& image, ByteView bytes) {
-  const machine::Machine::WorkerScope scope;
-  image.write(bytes);
-}
-
-void read_from_worker(ByteSource& image, MutableByteView bytes) {
-  const machine::Machine::WorkerScope scope;
-  image.read(bytes);
-}
 
 }  // namespace
 
@@ -184,16 +173,11 @@ uint64_t ScratchFile::next_data(uint64_t offset) const {
   return found < 0 ? size_ : found;
 }
 
-ScratchFolder::ScratchFolder(GuestId guest) : guest_(guest) { start_afresh(); }
+// This worker may have held the guest before.
+ScratchFolder::ScratchFolder(GuestId guest) : guest_(guest) { close_descriptors(); }
 
 std::string ScratchFolder::path() const {
   return guest::world().folders().scratch.native() + "/guest" + std::to_string(guest_);
-}
-
-// This worker may have held the guest before.
-void ScratchFolder::start_afresh() const {
-  descriptor_cache::prepare();
-  close_descriptors();
 }
 
 void ScratchFolder::close_descriptors() const { descriptor_cache::forget_all_of(guest_); }
@@ -201,23 +185,23 @@ void ScratchFolder::close_descriptors() const { descriptor_cache::forget_all_of(
 void ScratchFolder::save(ByteSink& image) const {
   for (const ScratchFile& file : files_) {
     file.for_each_chunk(0, file.size(), [&](uint64_t offset, ByteView bytes) {
-      write_to_worker(image, bytes_of(ChunkHeader{offset, bytes.size()}));
-      write_to_worker(image, bytes);
+      image.write(bytes_of(ChunkHeader{offset, bytes.size()}));
+      image.write(bytes);
     });
-    write_to_worker(image, bytes_of(ChunkHeader{}));
+    image.write(bytes_of(ChunkHeader{}));
   }
 }
 
 void ScratchFolder::restore(ByteSource& image) {
-  start_afresh();
+  close_descriptors();
   std::array<uint8_t, kChunkBytes> chunk;
   for (ScratchFile& file : files_) {
     file.create();
     file.resize(file.size());
-    for (ChunkHeader header; read_from_worker(image, mutable_bytes_of(header)), header.size != 0;) {
+    for (ChunkHeader header; image.read(mutable_bytes_of(header)), header.size != 0;) {
       ensure(header.size <= chunk.size(), "a checkpoint holds a chunk of a file that is too long");
       const auto bytes = std::span(chunk).first(header.size);
-      read_from_worker(image, bytes);
+      image.read(bytes);
       file.write_through(header.offset, bytes);
     }
   }

@@ -63,7 +63,7 @@ class ScratchFolder {
  public:
   explicit ScratchFolder(GuestId guest);
 
-  // The contents of every file, for a checkpoint. They call their argument inside a Machine::WorkerScope.
+  // The contents of every file, for a checkpoint.
   void save(ByteSink& image) const;
   void restore(ByteSource& image);
   // The guest is leaving this worker.
@@ -72,7 +72,6 @@ class ScratchFolder {
  private:
   friend class ScratchFile;
   [[nodiscard]] std::string path() const;
-  void start_afresh() const;
 
   // Small writes that follow one another, as to a log, are gathered into one. A guest has one such run at a time.
   struct Gathered {
