@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <span>
 
 #include "base/error.h"
 #include "cli/commands.h"
@@ -27,6 +28,22 @@ void check_command_name(const CLI::App& app, std::string_view name) {
   }
 }
 
+// CLI11 would blame the words after a misspelt flag as well.
+void check_flag_names(const CLI::App& command, std::span<char*> words) {
+  std::vector<std::string> flags;
+  for (const CLI::Option* option : command.get_options()) {
+    std::ranges::transform(option->get_lnames(), std::back_inserter(flags),
+                           [](const auto& name) { return "--" + name; });
+  }
+  const std::vector<std::string_view> known(flags.begin(), flags.end());
+  for (const std::string_view word : words) {
+    const std::string_view flag = word.substr(0, word.find('='));
+    if (flag.starts_with("--") && flag != "--" && std::ranges::count(known, flag) == 0) {
+      throw InputError(scenario::unknown_name("flag", flag, known));
+    }
+  }
+}
+
 int run_command(int argc, char** argv) {
   CLI::App app("Runs real Linux programs on a simulated network, in the simulator's time.", "simclock");
   app.set_version_flag("--version", "simclock " SIMCLOCK_VERSION, "Print the version and exit");
@@ -46,10 +63,18 @@ int run_command(int argc, char** argv) {
     fmt::print(stderr, "{}", app.help());
     return kExitBadInput;
   }
+  if (std::string_view(argv[1]) == "help") {
+    check_command_name(app, argc > 2 ? argv[2] : "--help");
+    fmt::print("{}", argc > 2 && *argv[2] != '-' ? app.get_subcommand(argv[2])->help("simclock") : app.help());
+    return 0;
+  }
   check_command_name(app, argv[1]);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
+    if (error.get_exit_code() != 0 && !app.get_subcommands().empty()) {
+      check_flag_names(*app.get_subcommands().front(), {argv + 2, argv + argc});
+    }
     return app.exit(error) == 0 ? 0 : kExitBadInput;
   }
   return 0;

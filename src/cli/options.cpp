@@ -67,7 +67,9 @@ scenario::Scenario ScenarioOptions::load(const HostOptions& hosts) const {
 
 void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
   scenario::Overrides& overrides = options.overrides;
-  command.add_option("SCENARIO", options.file, "The scenario file")->required()->type_name("FILE");
+  command.add_option("SCENARIO", options.file, "The scenario file, or - for standard input")
+      ->required()
+      ->type_name("FILE");
   const auto store_seed = [&overrides](const std::string& text) { overrides.seed = scenario::parse_seed(text); };
   add_parsed_option(command, "--seed", store_seed, "Replaces the scenario's seed")->type_name("N");
   add_time_option(command, "--duration", overrides.duration, scenario::parse_run_length,

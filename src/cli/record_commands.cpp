@@ -12,6 +12,7 @@
 #include "base/file_descriptor.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "cli/run_display.h"
 #include "records/analysis/audit/audit.h"
 #include "records/analysis/diff.h"
 #include "records/analysis/exports.h"
@@ -119,7 +120,7 @@ void add_logs(CLI::App& app) {
     records::write_logs(run, options->filter(run), options->strace, options->follow, out);
     if (options->follow && records::is_abandoned(run.folder)) {
       throw std::runtime_error(
-          fmt::format("the run's coordinator has gone; `simclock resume {}` goes on with it", run.folder.string()));
+          fmt::format("the run's coordinator has gone; {} goes on with it", resume_command(run.folder)));
     }
   });
 }

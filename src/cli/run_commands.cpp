@@ -105,10 +105,14 @@ void run(const RunOptions& options, const CLI::App& command) {
     print_warning(warning);
   }
   const fs::path out = options.out.empty() ? usual_out : options.out;
+  if (!scenario.shadow_folder.empty() && fs::exists(out / "hosts")) {
+    throw InputError(
+        fmt::format("{} already has hosts/, which this run would replace; choose another --out", out.string()));
+  }
   if (!options.seeds.empty()) {
     catch_interrupts();
-    return run_study(
-        {command, options.seeds, options.hosts, scenario.guests.size(), out, [] { return interrupts.load(); }});
+    return run_study({command, options.seeds, options.hosts, options.scenario.file, scenario, out,
+                      [] { return interrupts.load(); }});
   }
   follow(out, options.hosts.cluster_file,
          [&](const auto& invocation) { return start_run(invocation, id, scenario, settings, options.hosts.hosts); });

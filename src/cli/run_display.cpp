@@ -4,8 +4,13 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
+#include <cstring>
+#include <fstream>
 #include <set>
 
+#include "records/store/guest_output.h"
 #include "scenario/units.h"
 
 namespace simclock::cli {
@@ -24,7 +29,35 @@ size_t terminal_width() {
   return ioctl(STDERR_FILENO, TIOCGWINSZ, &size) == 0 && size.ws_col > 0 ? size.ws_col : 80;
 }
 
+// A reason starts with the name of the guest that failed, if one did, and that guest has usually said why.
+void print_last_errors(const std::string& guest, const std::filesystem::path& results) {
+  constexpr uint64_t kMostBytes = 600;
+  const std::filesystem::path file = records::guest_folder(results, guest) / "stderr";
+  std::error_code absent;
+  const uint64_t size = guest.find('/') == std::string::npos ? std::filesystem::file_size(file, absent) : 0;
+  if (absent || size == 0) {
+    return;
+  }
+  std::ifstream stream(file);
+  stream.seekg(static_cast<std::streamoff>(size - std::min(size, kMostBytes)));
+  tell(fmt::format("simclock: {} ends with:\n", file.string()));
+  for (std::string line; std::getline(stream, line);) {
+    // A guest's text may not command the terminal.
+    std::ranges::replace_if(
+        line, [](unsigned char letter) { return std::iscntrl(letter) != 0; }, ' ');
+    tell(fmt::format("  {}\n", line));
+  }
+}
+
 }  // namespace
+
+std::string resume_command(const std::filesystem::path& results) {
+  const std::string& folder = results.native();
+  const bool plain = std::ranges::all_of(
+      folder, [](unsigned char letter) { return std::isalnum(letter) != 0 || std::strchr("_-./", letter) != nullptr; });
+  return fmt::format("`simclock resume {}`",
+                     plain ? folder : "'" + boost::replace_all_copy(folder, "'", "'\\''") + "'");
+}
 
 std::string counted(size_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
@@ -72,10 +105,10 @@ void print_summary(const cluster::Summary& summary, const std::filesystem::path&
   std::fflush(stdout);
   if (!summary.reason.empty()) {
     tell(fmt::format("simclock: {}\n", summary.reason));
+    print_last_errors(summary.reason.substr(0, summary.reason.find(": ")), results);
   }
   if (summary.status == "interrupted") {
-    tell(fmt::format("simclock: `simclock resume {}` goes on from {}\n", results.string(),
-                     format_ns(summary.checkpoint_ns)));
+    tell(fmt::format("simclock: {} goes on from {}\n", resume_command(results), format_ns(summary.checkpoint_ns)));
   }
 }
 

@@ -10,6 +10,9 @@
 
 namespace simclock::cli {
 
+// In backquotes, and safe to paste into a shell.
+std::string resume_command(const std::filesystem::path& results);
+
 // Such as "1 guest" or "2 guests".
 std::string counted(size_t count, std::string_view noun);
 

@@ -8,6 +8,7 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <map>
 #include <span>
 #include <thread>
 
@@ -15,6 +16,7 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "cli/commands.h"
+#include "cli/run_display.h"
 #include "cli/study_table.h"
 #include "cluster/agent/machine.h"
 #include "engine/plan/cost_model.h"
@@ -36,8 +38,8 @@ struct Lane {
 std::vector<Lane> make_lanes(const Study& study) {
   const std::vector<int> cpus = cluster::allowed_cpus();
   const size_t by_cores = cpus.size() / (study.hosts.hosts * std::max(study.hosts.cores, 1U));
-  const size_t by_memory =
-      cluster::measure_capacity(study.out).memory_bytes / (study.guests * engine::cost::kAssumedGuestBytes);
+  const size_t by_memory = cluster::measure_capacity(study.out).memory_bytes /
+                           (study.scenario.guests.size() * engine::cost::kAssumedGuestBytes);
   const size_t most = study.hosts.cluster_file.empty() ? std::min({study.seeds.size(), by_cores, by_memory}) : 1;
   std::vector<Lane> lanes(std::max<size_t>(most, 1));
   for (size_t i = 0; i < cpus.size(); ++i) {
@@ -59,9 +61,39 @@ std::vector<std::string> shared_arguments(const CLI::App& command) {
   return arguments;
 }
 
+// Each run reads these for itself, so all would not be of one experiment if they changed.
+class Inputs {
+ public:
+  explicit Inputs(const Study& study) {
+    if (!fs::is_regular_file(study.scenario_file)) {
+      throw InputError("--seeds needs the scenario in a file, since each run reads it");
+    }
+    note(study.scenario_file);
+    for (const scenario::BundledFile& file : study.scenario.bundle) {
+      note(file.source);
+    }
+  }
+
+  [[nodiscard]] std::optional<fs::path> find_changed() const {
+    std::error_code gone;
+    const auto changed = std::ranges::find_if(
+        written_at_, [&](const auto& input) { return fs::last_write_time(input.first, gone) != input.second; });
+    return changed == written_at_.end() ? std::nullopt : std::optional(changed->first);
+  }
+
+ private:
+  void note(const fs::path& path) {
+    if (fs::is_regular_file(path)) {
+      written_at_[path] = fs::last_write_time(path);
+    }
+  }
+
+  std::map<fs::path, fs::file_time_type> written_at_;
+};
+
 class StudyRunner {
  public:
-  explicit StudyRunner(const Study& study) : study_(study), waiting_(study.seeds) {
+  explicit StudyRunner(const Study& study) : study_(study), inputs_(study), waiting_(study.seeds) {
     for (const uint64_t seed : study.seeds) {
       if (fs::exists(folder_of(seed))) {
         throw InputError(fmt::format("{} already holds a run", folder_of(seed).string()));
@@ -71,10 +103,11 @@ class StudyRunner {
       throw InputError(fmt::format("cannot make {}: {}", study.out.string(), error.message()));
     }
     lanes_ = make_lanes(study);
+    table_.add_earlier(study.out);
   }
 
   void run() {
-    fmt::print(stderr, "Running {} seeds, {} at a time\n", study_.seeds.size(), lanes_.size());
+    fmt::print(stderr, "Running {}, {} at a time\n", counted(study_.seeds.size(), "seed"), lanes_.size());
     while (!waiting_.empty() || std::ranges::any_of(lanes_, &Lane::pid)) {
       pass_on_interrupts();
       for (Lane& lane : lanes_) {
@@ -83,9 +116,10 @@ class StudyRunner {
       }
       std::this_thread::sleep_for(5ms);
     }
-    if (!refusal_.empty()) {
+    if (!refusal_.empty() && completed_ == 0) {
       throw InputError(refusal_);
     }
+    fmt::print(stderr, "{}", refusal_);
     write_file_durably(study_.out / "seeds.csv", as_view(table_.csv()));
     fmt::print("{}\nThe runs and this table, as seeds.csv, are in {}\n", table_.aligned(), study_.out.string());
     if (completed_ < study_.seeds.size()) {
@@ -94,7 +128,7 @@ class StudyRunner {
   }
 
  private:
-  [[nodiscard]] fs::path folder_of(uint64_t seed) const { return study_.out / fmt::format("seed-{}", seed); }
+  [[nodiscard]] fs::path folder_of(uint64_t seed) const { return folder_of_seed(study_.out, seed); }
   [[nodiscard]] fs::path log_of(uint64_t seed) const { return folder_of(seed) += ".log"; }
 
   void pass_on_interrupts() {
@@ -110,6 +144,12 @@ class StudyRunner {
 
   void refill(Lane& lane) {
     if (lane.pid != 0 || waiting_.empty()) {
+      return;
+    }
+    if (const auto changed = inputs_.find_changed()) {
+      fmt::print(stderr, "simclock: {} has changed, so no seed from {} on is started\n", changed->string(),
+                 waiting_.front());
+      waiting_ = {};
       return;
     }
     lane.seed = waiting_.front();
@@ -138,6 +178,7 @@ class StudyRunner {
   }
 
   const Study& study_;
+  Inputs inputs_;
   std::span<const uint64_t> waiting_;
   std::vector<Lane> lanes_;
   StudyTable table_;

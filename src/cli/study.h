@@ -17,7 +17,8 @@ struct Study {
   const CLI::App& run_command;  // Each run is given the flags that this was.
   const std::vector<uint64_t>& seeds;
   const HostOptions& hosts;
-  size_t guests = 0;
+  const std::filesystem::path& scenario_file;
+  const scenario::Scenario& scenario;
   std::filesystem::path out;
   std::function<int()> interrupts;  // How often the user has asked to stop.
 };

@@ -34,6 +34,10 @@ std::string cell_for(const Json& value) {
 
 }  // namespace
 
+std::filesystem::path folder_of_seed(const std::filesystem::path& study, uint64_t seed) {
+  return study / fmt::format("seed-{}", seed);
+}
+
 std::string StudyTable::add(uint64_t seed, const std::filesystem::path& results) {
   Json summary = Json::parse(std::ifstream(results / "summary.json"), nullptr, false);
   // A run whose process has gone without saying how it ended has failed.
@@ -44,8 +48,18 @@ std::string StudyTable::add(uint64_t seed, const std::filesystem::path& results)
   for (const auto& [name, place] : kColumns) {
     row.push_back(cell_for(summary[Json::json_pointer(place)]));
   }
-  rows_.emplace(std::ranges::upper_bound(rows_, seed, {}, &std::pair<uint64_t, Row>::first), seed, row);
+  rows_[seed] = row;
   return row[1];
+}
+
+void StudyTable::add_earlier(const std::filesystem::path& study) {
+  for (const std::filesystem::path& folder : std::filesystem::directory_iterator(study)) {
+    const std::string name = folder.filename();
+    const uint64_t seed = std::strtoull(name.c_str() + name.find('-') + 1, nullptr, 10);
+    if (folder == folder_of_seed(study, seed)) {
+      add(seed, folder);
+    }
+  }
 }
 
 std::vector<StudyTable::Row> StudyTable::with_heading() const {
@@ -53,7 +67,7 @@ std::vector<StudyTable::Row> StudyTable::with_heading() const {
   for (const auto& [name, place] : kColumns) {
     rows.front().emplace_back(name);
   }
-  std::ranges::transform(rows_, std::back_inserter(rows), &std::pair<uint64_t, Row>::second);
+  std::ranges::transform(rows_, std::back_inserter(rows), [](const auto& row) { return row.second; });
   return rows;
 }
 

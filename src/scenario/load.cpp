@@ -7,7 +7,7 @@
 namespace simclock::scenario {
 
 Scenario load_scenario(const std::filesystem::path& file, const Overrides& overrides) {
-  return parse_scenario(read_input_file(file), file, overrides);
+  return parse_scenario(read_input_file(file == "-" ? "/dev/stdin" : file), file, overrides);
 }
 
 Scenario parse_scenario(const std::string& text, const std::filesystem::path& file, const Overrides& overrides) {

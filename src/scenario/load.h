@@ -19,7 +19,7 @@ struct Overrides {
   std::vector<std::string> assignments;  // Each is KEY=VALUE, such as guests.db.count=30.
 };
 
-// Throws InputError, naming the file, line and cause.
+// The file - is standard input. Throws InputError, naming the file, line and cause.
 Scenario load_scenario(const std::filesystem::path& file, const Overrides& overrides = {});
 
 // The same, for `text` as if it had been read from `file`, which need not exist.

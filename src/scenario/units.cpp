@@ -254,6 +254,9 @@ std::vector<uint64_t> parse_seeds(std::string_view text) {
   std::set<uint64_t> seeds;
   std::vector<std::string> parts;
   for (const std::string& part : boost::split(parts, text, boost::is_any_of(","))) {
+    if (part.find('-', 1) != std::string::npos) {
+      throw InputError(fmt::format("'{}' is not a seed or a range; write a range as 1..20", part));
+    }
     const size_t dots = part.find("..");
     const uint64_t first = parse_seed(part.substr(0, dots));
     const uint64_t last = dots == std::string::npos ? first : parse_seed(part.substr(dots + 2));

@@ -102,6 +102,14 @@ def test_guests_that_outgrow_the_memory_stop_the_run_before_linux_does(simclock)
     assert "its guests do not fit in its memory" in run.wait(status=1).said
 
 
+def test_an_agent_that_is_listed_under_two_names_is_refused(simclock):
+    simclock("keygen", "key")
+    agent = simclock.spawn("agent --listen 127.0.0.1:0 --data data --key-file key".split(), stdout=subprocess.PIPE)
+    port = int(agent.stdout.readline().split(b":")[-1])
+    cluster = simclock.scenario_file({"key_file": "key", "hosts": [f"127.0.0.1:{port}", f"localhost:{port}"]})
+    assert f"the same agent as 127.0.0.1:{port}" in simclock.run(GREETERS, cluster=cluster, status=2).said
+
+
 def test_too_few_descriptors_are_named(simclock):
     words = ["run", simclock.scenario_file(GREETERS), "--out", "out"]
     process = simclock.spawn(words, ["prlimit", "--nofile=64"], stderr=subprocess.PIPE)

@@ -1,28 +1,18 @@
-"""The scenario language, `check` and studies, through the real program."""
+"""The scenario language and `check`, through the real program."""
 
-import csv
 import json
 import re
-import signal
-import subprocess
 
 import jsonschema
 import pytest
 import yaml
 
-from harness import ROOT, SIMCLOCK, wait_for
+from harness import ROOT
 
 HELLO = ROOT / "examples/hello/hello.yaml"
 EXAMPLES = sorted(file for file in (ROOT / "examples").rglob("*.yaml") if "guests" in yaml.safe_load(file.read_text()))
 EVERY_FEATURE = ROOT / "tests/fuzz/scenario-seeds/native.yaml"
 SCHEMA = json.loads((ROOT / "packaging/scenario.schema.json").read_text())
-LOSSY = """
-    duration: 20s
-    network: {routers: [a, b], links: [{between: [a, b], latency: 1ms, loss: 20%}]}
-    guests:
-      far: {at: a, run: sleep 99, expect: running}
-      near: {at: b, run: ping -c 20 -i 0.2 -q far, expect: any}
-"""
 
 
 def test_check_prints_the_plan(simclock):
@@ -45,6 +35,8 @@ def test_check_prints_the_plan(simclock):
         ([HELLO, "--seed", "-1"], "--seed"),
         ([HELLO, "--set", "guests.client.at=north"], "unknown router 'north'"),
         ([HELLO, "--set", "guests.client.host=5"], "host"),
+        ([HELLO, "--set", "guests.clint.count=5"], "unknown group 'clint'; did you mean 'client'?"),
+        (["--hots", "2", HELLO], "unknown flag '--hots'; did you mean '--hosts'?"),
     ],
 )
 def test_bad_input_ends_with_status_2_and_leaves_nothing(simclock, command, words, cause):
@@ -86,31 +78,6 @@ def test_an_imported_graph_gives_its_distances(simclock):
     assert 5_023_772 < request["arrival_ns"] - request["sent_ns"] < 5_025_000
 
 
-def test_a_study_has_a_row_for_each_seed_with_the_digest_of_a_single_run(simclock):
-    study = simclock.run(LOSSY, seeds="1..3,7", cores=1, set=["guests.near.start=1s"])
-    rows = list(csv.DictReader((study.dir / "seeds.csv").open()))
-    assert [(row["seed"], row["status"]) for row in rows] == [(seed, "completed") for seed in "1237"]
-    assert len({row["digest"] for row in rows}) == 4
-    assert rows[3]["digest"] == simclock.run(LOSSY, seed=7, set=["guests.near.start=1s"]).digest
-    assert rows[3]["digest"] in study.said
-    assert "already holds a run" in simclock.run(LOSSY, seeds="7", out=study.dir, status=2).said
-
-
-def test_a_study_goes_on_past_a_failed_seed(simclock):
-    study = simclock.run("{duration: 1s, guests: {g: {run: 'test {{seed}} != 2'}}}", seeds="1..3", status=1)
-    statuses = [row["status"] for row in csv.DictReader((study.dir / "seeds.csv").open())]
-    assert statuses == ["completed", "failed", "completed"]
-
-
-def test_ctrl_c_interrupts_a_studys_runs_and_starts_no_more(simclock):
-    endless = "{duration: 3000h, guests: {g: {run: [sh, -c, 'while sleep 0.01; do :; done']}}}"
-    study = simclock.start(endless, seeds="1..5000", cores=4096)
-    wait_for((study.dir / "seed-1/progress.jsonl").exists, "the first run")
-    study.process.send_signal(signal.SIGINT)
-    study.wait(status=1)
-    assert [row["status"] for row in csv.DictReader((study.dir / "seeds.csv").open())] == ["interrupted"]
-
-
 @pytest.mark.parametrize("file", [*EXAMPLES, EVERY_FEATURE], ids=lambda file: file.name)
 def test_examples_fit_the_schema(file):
     jsonschema.validate(yaml.safe_load(file.read_text().replace("count: {{n}}", "count: 2")), SCHEMA)
@@ -150,23 +117,3 @@ def test_the_schema_has_just_the_keys_that_the_reader_knows(simclock):
         scenario = simclock.scenario_file({"duration": "1s", "guests": {"g": {"run": "true"}}, **value})
         said = simclock("check", scenario, status=2).stderr
         assert said.endswith(f"unknown key 'qqqqqqqq'; the choices are: {', '.join(keys)}\n"), (path, said)
-
-
-def test_the_command_reference_names_every_command_and_flag(simclock):
-    reference = (ROOT / "docs/commands.md").read_text()
-    commands = re.findall(r"^  ([a-z][a-z-]+) ", simclock("--help").stdout.split("Examples")[0], re.MULTILINE)
-    assert {"run", "check", "verify"} <= set(commands)
-    for command in commands:
-        assert f"`{command}" in reference
-        for flag in set(re.findall(r"--[a-z][a-z-]+", simclock(command, "--help").stdout)):
-            assert flag in reference, f"{command} {flag}"
-
-
-@pytest.mark.parametrize(
-    "line, offered",
-    [("simclock ve", "verify"), ("simclock run --see", "--seed --seeds"), ("simclock run --placement a", "auto")],
-)
-def test_bash_completes_commands_flags_and_values(line, offered):
-    script = f"""source <("$0" completion bash); COMP_WORDS=({line}); COMP_CWORD={line.count(" ")}
-                 _simclock; echo "${{COMPREPLY[*]}}" """
-    assert subprocess.check_output(["bash", "-c", script, SIMCLOCK], text=True).strip() == offered

@@ -93,3 +93,9 @@ def test_pcap_enabled_gives_a_capture(simclock):
     assert capture == run.dir / "hosts/a/eth0.pcap"
     fields = ["tshark", "-n", "-r", capture, "-T", "fields", "-e", "icmp.type"]
     assert subprocess.run(fields, capture_output=True, text=True, check=True).stdout.split() == ["8", "0"] * 2
+
+
+def test_a_folder_of_hosts_is_not_replaced(simclock):
+    (simclock.folder / "mine/hosts/a").mkdir(parents=True)
+    run = simclock.run(configuration({"a": []}), out=simclock.folder / "mine", status=2)
+    assert "already has hosts/" in run.said and (run.dir / "hosts/a").is_dir()

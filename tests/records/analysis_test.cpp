@@ -103,7 +103,7 @@ TEST(Trace, SaysWhatWasNotRecorded) {
   EXPECT_THAT([] { text_of(ResultsFolder(make_story("trace: off")), write_pcap); },
               ThrowsMessage<InputError>(HasSubstr("trace: headers")));
   EXPECT_THAT([] { return SavedRun(ResultsFolder(make_story()).path).select_guests({"g9"}); },
-              ThrowsMessage<InputError>(HasSubstr("no guest named 'g9'")));
+              ThrowsMessage<InputError>(HasSubstr("unknown guest 'g9'")));
   EXPECT_THAT([] { return SavedRun(ResultsFolder().path); },
               ThrowsMessage<InputError>(HasSubstr("not a results folder")));
 }

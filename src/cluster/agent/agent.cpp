@@ -136,6 +136,7 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   std::error_code ignored;
   fs::create_directories(data_folder_, ignored);
   Facts facts{.build = build_id(),
+              .instance = instance_,
               .data_folder = data_folder_,
               .capacity = measure_capacity(data_folder_),
               .defect = find_defect()};

@@ -39,6 +39,7 @@ class Agent {
   std::filesystem::path data_folder_;
   Key key_;
   Log log_;
+  uint64_t instance_ = random_id();
   FileDescriptor folder_lock_;
   std::atomic<int> strangers_ = 0;  // Connections that have yet to show the key.
   std::mutex mutex_;

@@ -72,6 +72,13 @@ std::vector<Contact> survey(const Directory& directory, const std::vector<std::s
   std::vector<Contact> contacts(directory.addresses.size());
   in_parallel(contacts.size(), contacts.size(),
               [&](size_t host, size_t) { contacts[host] = inquire(directory, host, files); });
+  std::map<uint64_t, HostId> first_with;
+  for (HostId host = 0; host < contacts.size(); ++host) {
+    const HostId first = first_with.emplace(contacts[host].facts.instance, host).first->second;
+    if (first != host && contacts[host].facts.instance != 0) {
+      contacts[host] = {.problem = "it is the same agent as " + directory.addresses[first].text()};
+    }
+  }
   return contacts;
 }
 

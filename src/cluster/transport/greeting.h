@@ -54,6 +54,7 @@ struct Capacity {
 struct Facts {
   uint32_t wire_version = kWireVersion;
   uint64_t build = 0;
+  uint64_t instance = 0;  // Tells one agent from another, whatever names they are reached by.
   std::string data_folder;
   Capacity capacity;
   std::optional<std::string> defect;  // Why it cannot run guests at all.
@@ -64,8 +65,8 @@ struct Facts {
   Vote vote;
   Inventory inventory;
   uint64_t setup_checksum = 0;  // 0 if it has no sound setup.
-  SIMCLOCK_FIELDS(wire_version, build, data_folder, capacity, defect, fingerprints, round_trip, host, vote, inventory,
-                  setup_checksum)
+  SIMCLOCK_FIELDS(wire_version, build, instance, data_folder, capacity, defect, fingerprints, round_trip, host, vote,
+                  inventory, setup_checksum)
 };
 
 // The run's setup follows in chunks, if `setup_bytes` is not 0. Answered with Joined; then orders and notices flow.

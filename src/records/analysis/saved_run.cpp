@@ -6,8 +6,23 @@
 
 #include "base/error.h"
 #include "records/store/run_description.h"
+#include "scenario/document/spelling.h"
 
 namespace simclock::records {
+namespace {
+
+bool select_matching(const std::vector<scenario::Guest>& guests, const std::string& pattern, int flags,
+                     std::vector<bool>& selected) {
+  bool matched = false;
+  for (GuestId guest = 0; guest < guests.size(); ++guest) {
+    if (fnmatch(pattern.c_str(), guests[guest].name.c_str(), flags) == 0) {
+      selected[guest] = matched = true;
+    }
+  }
+  return matched;
+}
+
+}  // namespace
 
 SavedRun::SavedRun(std::filesystem::path results)
     : folder(std::move(results)), manifest(read_manifest(folder)), scenario(read_run(folder, manifest)) {}
@@ -17,14 +32,12 @@ void SavedRun::load_network() { read_network(folder, manifest, scenario); }
 std::vector<bool> SavedRun::select_guests(const std::vector<std::string>& patterns) const {
   std::vector<bool> selected(patterns.empty() ? 0 : guest_count());
   for (const std::string& pattern : patterns) {
-    bool matched = false;
-    for (GuestId guest = 0; guest < guest_count(); ++guest) {
-      if (fnmatch(pattern.c_str(), name_of(guest).c_str(), 0) == 0) {
-        selected[guest] = matched = true;
-      }
-    }
-    if (!matched) {
-      throw InputError(fmt::format("the run in {} has no guest named '{}'", folder.string(), pattern));
+    const std::string group = pattern + "+([0-9])";
+    if (!select_matching(scenario.guests, pattern, 0, selected) &&
+        !select_matching(scenario.guests, group, FNM_EXTMATCH, selected)) {
+      std::vector<std::string_view> known;
+      std::ranges::transform(scenario.guests, std::back_inserter(known), &scenario::Guest::name);
+      throw InputError(fmt::format("{}: {}", folder.string(), scenario::unknown_name("guest", pattern, known)));
     }
   }
   return selected;

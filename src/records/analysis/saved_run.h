@@ -31,7 +31,8 @@ struct SavedRun {
 
   [[nodiscard]] size_t guest_count() const { return scenario.guests.size(); }
   [[nodiscard]] const std::string& name_of(GuestId guest) const { return scenario.guests[guest].name; }
-  // For Filter::guests. Each pattern is a name or a shell wildcard. Throws InputError if one matches no guest.
+  // For Filter::guests. Each pattern is a name, a shell wildcard or a group's name. Throws InputError if one matches no
+  // guest.
   [[nodiscard]] std::vector<bool> select_guests(const std::vector<std::string>& patterns) const;
   // Throws InputError, saying that `what` needs it, unless the run was traced at `level` or above.
   void require_trace(scenario::TraceLevel level, std::string_view what) const;

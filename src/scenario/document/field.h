@@ -29,6 +29,7 @@ class Field {
   [[nodiscard]] bool is_map() const { return node_->kind == Node::Kind::kMap; }
   [[nodiscard]] bool is_list() const { return node_->kind == Node::Kind::kList; }
   [[nodiscard]] bool is_anchored() const { return node_->anchored; }
+  [[nodiscard]] bool is_from_flag() const { return node_->origin.line == 0; }
   [[nodiscard]] const std::string& key() const { return node_->key; }
 
   // "file:line: guests.db.count: " and then `text`.

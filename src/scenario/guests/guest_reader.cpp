@@ -14,6 +14,19 @@ namespace fs = std::filesystem;
 
 int64_t count_of(const Field& group) { return group.integer_or("count", 1, 0, kMaxGuests); }
 
+// A group that --set has made, with nothing to run, is a misspelling of one in the file.
+void refuse_accidental_group(const Field& group, const Field& guests) {
+  if (group.is_from_flag() && !group.find("run")) {
+    std::vector<std::string_view> known;
+    for (const Field& other : guests.entries()) {
+      if (!other.is_from_flag()) {
+        known.emplace_back(other.key());
+      }
+    }
+    group.fail(unknown_name("group", group.key(), known) + " (a new one needs a 'run')");
+  }
+}
+
 // A map from names to sources, or a list of sources that keep their own names.
 std::vector<GuestFile> read_files(const Field& guest, Bundle& bundle) {
   const auto field = guest.find("files");
@@ -122,6 +135,7 @@ void define_group_counts(const Field& guests, Scope& scope) {
     group.allow_keys({"count",       "at",   "access",  "run",  "expect", "start", "stop",
                       "stop_signal", "env",  "files",   "tcp",  "disk",   "cpu",   "clock",
                       "host",        "user", "isolate", "kind", "memory", "sysctl"});
+    refuse_accidental_group(group, guests);
     const int64_t count = count_of(group);
     total += count;
     if (total > kMaxGuests) {
