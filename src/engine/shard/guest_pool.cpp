@@ -54,14 +54,15 @@ std::vector<Ledger> GuestPool::ledgers() const {
   return ledgers;
 }
 
-void GuestPool::expect(network::Rank destination) const {
-  const uint32_t local = local_by_rank_[destination];
-  prefetch(members_[local].guest.get(), kCacheLine);
+void GuestPool::expect(network::Transit& packet) {
+  scout_.expect(*members_[local_by_rank_[packet.destination]].guest, packet.at, packet.bytes());
 }
 
 void GuestPool::grant(uint32_t local, Instant horizon) {
   running_ = local;
   recorder_.prefetch_guest(local);
+  scout_.advance(horizon);
+  members_[wakeups_.first_but(local).guest].guest->warm_up();
   desk_.running.store(members_[local].id, std::memory_order_relaxed);
   const guest::GrantResult result = members_[local].guest->run(horizon, *this);
   desk_.running.store(Desk::kNoGuest, std::memory_order_relaxed);

@@ -6,6 +6,7 @@
 
 #include "engine/host_engine.h"
 #include "engine/shard/forwarder.h"
+#include "engine/shard/scout.h"
 #include "engine/shard/wake_queue.h"
 #include "engine/sync/exchange.h"
 #include "engine/sync/grid.h"
@@ -44,7 +45,7 @@ class GuestPool final : private guest::Sink {
     }
   }
   // Starts to fetch what receive will need.
-  void expect(network::Rank destination) const;
+  void expect(network::Transit& packet);
   void receive(network::Transit& packet);
 
   [[nodiscard]] size_t size() const { return members_.size(); }
@@ -81,6 +82,7 @@ class GuestPool final : private guest::Sink {
   std::vector<uint32_t> local_by_rank_;
   WakeQueue wakeups_;
   uint32_t running_ = 0;
+  Scout scout_;
 };
 
 }  // namespace simclock::engine

@@ -21,6 +21,15 @@ class WakeQueue {
   [[nodiscard]] const Entry& first() const { return nodes_[1]; }
   [[nodiscard]] Instant at(uint32_t guest) const { return nodes_[leaves_ + guest].at; }
 
+  // The first of the others.
+  [[nodiscard]] Entry first_but(uint32_t guest) const {
+    Entry best;
+    for (size_t node = leaves_ + guest; node > 1; node /= 2) {
+      best = nodes_[node ^ 1].at < best.at ? nodes_[node ^ 1] : best;
+    }
+    return best;
+  }
+
   void set(uint32_t guest, Instant at) {
     size_t node = leaves_ + guest;
     nodes_[node] = {at, guest};

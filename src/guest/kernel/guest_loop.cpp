@@ -1,6 +1,7 @@
 #include "guest/kernel/guest_loop.h"
 
 #include "guest/kernel/net/network_stack.h"
+#include "guest/kernel/net/tcp/tcp_protocol.h"
 
 namespace simclock::kernel {
 
@@ -53,11 +54,21 @@ void GuestLoop::handle_event() {
   }
 }
 
+// Taken through the steps side by side, the packets' cache misses overlap.
+void GuestLoop::anticipate_packets() {
+  constexpr size_t kMostAtOnce = 8;
+  std::array<ByteView, kMostAtOnce> packets;
+  anticipated_ = inbox_.peek(horizon_, packets);
+  for (int step = anticipated_ > 1 ? 1 : 2; step < EndpointTable::kFetchSteps; ++step) {
+    for (const ByteView packet : std::span(packets).first(anticipated_)) {
+      kernel_.network().tcp().endpoints().fetch_for(packet, step);
+    }
+  }
+}
+
 void GuestLoop::receive_packet() {
   if (anticipated_ == 0) {
-    std::array<ByteView, NetworkStack::kMaxAnticipated> packets;
-    anticipated_ = inbox_.peek(horizon_, packets);
-    kernel_.network().anticipate({packets.data(), anticipated_});
+    anticipate_packets();
   }
   --anticipated_;
   kernel_.network().receive(inbox_.front());

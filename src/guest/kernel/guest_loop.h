@@ -35,12 +35,13 @@ class GuestLoop {
 
  private:
   void handle_event();
+  void anticipate_packets();
   void receive_packet();
 
   Instant horizon_;
   Instant next_wakeup_;
   Inbox inbox_;
-  size_t anticipated_ = 0;  // How many of its first packets the network stack has been told of.
+  size_t anticipated_ = 0;  // How many of its first packets have had their connections fetched.
   Kernel kernel_;
   Cpu cpu_;
   Supervisor supervisor_;

@@ -6,6 +6,7 @@
 #include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/guest_loop.h"
 #include "guest/kernel/net/network_stack.h"
+#include "guest/kernel/net/tcp/tcp_protocol.h"
 #include "guest/machine/machine.h"
 #include "guest/world.h"
 
@@ -18,9 +19,9 @@ using machine::Machine;
 GuestLoop& loop_of(Machine& machine) { return *static_cast<GuestLoop*>(machine.root); }
 
 // The worker's handle on a guest. It lives on the worker's heap, and holds nothing that a checkpoint needs.
-class ProcessGuest final : public Guest {
+class alignas(kCacheLine) ProcessGuest final : public Guest {
  public:
-  ProcessGuest(GuestId id, Machine& machine) : machine_(machine), loop_(loop_of(machine)) {
+  ProcessGuest(GuestId id, Machine& machine) : machine_(machine), loop_(loop_of(machine)), endpoints_(loop_.kernel().network().tcp().endpoints()) {
     loop_.cpu().set_traced(world().traces_calls_of(id));
   }
   ProcessGuest(const ProcessGuest&) = delete;
@@ -30,13 +31,15 @@ class ProcessGuest final : public Guest {
   }
 
   Instant deliver(Instant due, ByteView packet) override {
+    warm_up();
     const Machine::Scope scope(machine_);
     const BufferPool::Lending lending(may_borrow_);
     return loop_.deliver(due, packet);
   }
 
   GrantResult run(Instant horizon, Sink& sink) override {
-    footprint_.prefetch();
+    warm_up();
+    is_warm_ = false;
     loop_.set_horizon(horizon);
     do {
       {
@@ -48,6 +51,20 @@ class ProcessGuest final : public Guest {
     may_borrow_ = machine_.may_borrow();
     loop_.trace_footprint(footprint_);
     return {.next_wakeup = loop_.next_wakeup(), .latest_read = loop_.kernel().now()};
+  }
+
+  void warm_up() override {
+    if (!std::exchange(is_warm_, true)) {
+      footprint_.prefetch();
+    }
+  }
+
+  void fetch_for(ByteView head, int step) const override {
+    static_assert(kFetchSteps == kernel::EndpointTable::kFetchSteps);
+    if (step == kFetchSteps - 1) {
+      prefetch(footprint_);
+    }
+    endpoints_.fetch_for(head, step);
   }
 
   void save(ByteSink& image) override {
@@ -74,6 +91,8 @@ class ProcessGuest final : public Guest {
   Machine& machine_;
   GuestLoop& loop_;
   bool may_borrow_ = false;  // The machine's answer, which a delivery would have to fetch.
+  const kernel::EndpointTable& endpoints_;
+  bool is_warm_ = false;
   Footprint footprint_;
 };
 

@@ -61,8 +61,6 @@ void NetworkStack::receive(ByteView packet) {
   }
 }
 
-void NetworkStack::anticipate(std::span<const ByteView> packets) const { parts_->tcp.anticipate(packets); }
-
 void NetworkStack::receive_fragment(const IpPacket& fragment) {
   if (const std::optional<Bytes> whole = parts_->reassembler.add(parts_->kernel.now(), fragment)) {
     IpHeader header = fragment.header;

@@ -27,10 +27,6 @@ class NetworkStack {
   // Adds what any packet touches.
   void trace_footprint(Footprint& footprint) const;
 
-  // These will come soon. It only warms the cache.
-  static constexpr size_t kMaxAnticipated = 8;
-  void anticipate(std::span<const ByteView> packets) const;
-
   // While off, it sends nothing and ignores what comes. Power goes off before the processes' sockets are destroyed,
   // and no connection outlives that.
   void set_powered(bool powered);

@@ -24,7 +24,7 @@ std::vector<SocketSummary> list_tcp(const TcpProtocol& tcp) {
           {socket.kind().family, socket.flow(), TCP_LISTEN, socket.queued(), socket.backlog(), socket.inode()});
     }
   }
-  for (const auto& [flow, endpoint] : tcp.endpoints()) {
+  for (const auto& [flow, endpoint] : tcp.endpoints().all()) {
     const tcp::Connection& connection = endpoint->connection();
     list.push_back({.family = family_of(*endpoint),
                     .flow = flow,

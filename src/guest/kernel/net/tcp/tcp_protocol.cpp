@@ -1,29 +1,18 @@
 #include "guest/kernel/net/tcp/tcp_protocol.h"
 
 #include <algorithm>
-#include <boost/container/static_vector.hpp>
 
-#include "base/prefetch.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/net/tcp/tcp_socket.h"
 
 namespace simclock::kernel {
 namespace {
 
-// An empty robin_map would point at a static of its own, outside the arena.
-constexpr size_t kInitialBuckets = 16;
 constexpr Duration kSequenceTick = 64ns;
 
 bool opens_connection(const tcp::Segment& segment) {
   return segment.has(tcp::kSyn) && !segment.has(tcp::kAck | tcp::kRst | tcp::kFin);
 }
-
-Flow flow_of_sender(const IpPacket& packet) {
-  const auto ports = load<std::array<uint16_t, 2>>(packet.payload.data());
-  return {{packet.header.source, ntohs(ports[0])}, {packet.header.destination, ntohs(ports[1])}};
-}
-
-Flow reversed(const Flow& flow) { return {flow.remote, flow.local}; }
 
 }  // namespace
 
@@ -31,36 +20,11 @@ TcpProtocol::TcpProtocol(Kernel& kernel, IpLayer& ip)
     : kernel_(kernel),
       ip_(ip),
       distant_timers_(kernel.timers()),
-      endpoints_(kInitialBuckets),
-      endpoints_on_port_(kInitialBuckets),
       secret_(kernel.random().next()) {}
 
 TcpProtocol::~TcpProtocol() = default;
 
-TcpEndpoint* TcpProtocol::find(const Flow& flow) const {
-  const auto found = endpoints_.find(flow);
-  return found == endpoints_.end() ? nullptr : found->second.get();
-}
-
 TcpSocket* TcpProtocol::find_listener(const Flow& flow) const { return static_cast<TcpSocket*>(find_receiver(flow)); }
-
-// Each pass is a link in a chain of cache misses. Done for several packets at once, their misses overlap.
-void TcpProtocol::anticipate(std::span<const ByteView> packets) const {
-  boost::container::static_vector<const TcpEndpoint*, NetworkStack::kMaxAnticipated> found;
-  for (const ByteView packet : packets) {
-    const std::optional<IpPacket> parsed = parse_ip_packet(packet);
-    if (!parsed || parsed->header.protocol != IPPROTO_TCP || parsed->payload.size() < tcp::kHeaderBytes) {
-      continue;
-    }
-    if (const TcpEndpoint* endpoint = find(reversed(flow_of_sender(*parsed)))) {
-      prefetch(*endpoint);
-      found.push_back(endpoint);
-    }
-  }
-  for (const TcpEndpoint* endpoint : found) {
-    endpoint->prefetch_neighbours();
-  }
-}
 
 void TcpProtocol::receive(const IpPacket& packet) {
   const auto segment = tcp::parse_segment(packet.payload, static_cast<tcp::Ecn>(packet.header.tos & kEcnBits));
@@ -68,7 +32,7 @@ void TcpProtocol::receive(const IpPacket& packet) {
     return;
   }
   const Flow flow = reversed(flow_of_sender(packet));
-  TcpEndpoint* endpoint = find(flow);
+  TcpEndpoint* endpoint = endpoints_.find(flow);
   if (endpoint == nullptr) {
     receive_unmatched(flow, *segment);
   } else if (endpoint->awaits_handshake) {
@@ -125,7 +89,7 @@ void TcpProtocol::refuse(const Flow& flow, const tcp::Segment& segment) {
 }
 
 void TcpProtocol::report(const IpPacket& quoted, Errno error) {
-  if (TcpEndpoint* endpoint = find(flow_of_sender(quoted))) {
+  if (TcpEndpoint* endpoint = endpoints_.find(flow_of_sender(quoted))) {
     endpoint->connection().on_unreachable({ntohl(load<uint32_t>(&quoted.payload[offsetof(tcphdr, seq)]))}, error);
     endpoint->settle();
   }
@@ -163,7 +127,7 @@ Result<EndpointPtr> TcpProtocol::connect(Flow flow, const OptionStore& options) 
 
 // TIME_WAIT gives way to a program that bound the port itself, and on the loopback (tcp_tw_reuse = 2).
 bool TcpProtocol::claim(const Flow& flow, bool port_was_chosen) {
-  TcpEndpoint* old = find(flow);
+  TcpEndpoint* old = endpoints_.find(flow);
   if (old == nullptr) {
     return true;
   }
@@ -177,32 +141,25 @@ bool TcpProtocol::claim(const Flow& flow, bool port_was_chosen) {
 
 // The first sequence number follows a clock (RFC 6528), so that a new connection starts beyond an old one.
 EndpointPtr TcpProtocol::add_endpoint(const Flow& flow, const OptionStore& options) {
-  const uint64_t sequence = mix64(FlowHash{}(flow) ^ secret_) + now().time_since_epoch() / kSequenceTick;
+  const uint64_t sequence = mix64(EndpointTable::hash(flow) ^ secret_) + now().time_since_epoch() / kSequenceTick;
   const tcp::Identity identity{.local_port = flow.local.port,
                                .remote_port = flow.remote.port,
                                .initial_sequence = {static_cast<uint32_t>(sequence)},
                                .timestamp_offset = static_cast<uint32_t>(mix64(secret_ + flow.remote.host.value)),
                                .mtu = static_cast<uint32_t>(ip_.mtu_to(flow.remote.host))};
-  ++endpoints_on_port_[flow.local.port];
-  return endpoints_[flow] = new TcpEndpoint(*this, flow, identity, options);
-}
-
-void TcpProtocol::forget(Flow flow) {
-  if (--endpoints_on_port_[flow.local.port] == 0) {
-    endpoints_on_port_.erase(flow.local.port);
-  }
-  endpoints_.erase(flow);
+  EndpointPtr endpoint = new TcpEndpoint(*this, flow, identity, options);
+  endpoints_.add(endpoint);
+  return endpoint;
 }
 
 void TcpProtocol::drop_connections() {
-  for (const auto& [flow, endpoint] : endpoints_) {
+  for (const auto& [flow, endpoint] : endpoints_.all()) {
     endpoint->cut_off();
   }
   endpoints_.clear();
-  endpoints_on_port_.clear();
 }
 
-bool TcpProtocol::is_used(uint16_t port) const { return PortTable::is_used(port) || endpoints_on_port_.contains(port); }
+bool TcpProtocol::is_used(uint16_t port) const { return PortTable::is_used(port) || endpoints_.uses_port(port); }
 
 bool TcpProtocol::conflicts(const InetSocket& socket, InetAddress address) const {
   const bool reuses_address = socket.options().has(option::kReuseAddress);
@@ -213,8 +170,8 @@ bool TcpProtocol::conflicts(const InetSocket& socket, InetAddress address) const
            overlap(version_of(flow.local.host), socket.versions()) && !(reuses_address && endpoint->reuses_address()) &&
            !(reuses_port && endpoint->reuses_port());
   };
-  return PortTable::conflicts(socket, address) || (endpoints_on_port_.contains(address.port) &&
-                                                   std::any_of(endpoints_.begin(), endpoints_.end(), is_in_the_way));
+  return PortTable::conflicts(socket, address) || (endpoints_.uses_port(address.port) &&
+                                                   std::ranges::any_of(endpoints_.all(), is_in_the_way));
 }
 
 tcp::Congestion TcpProtocol::congestion_for(const OptionStore& options) const {

@@ -1,14 +1,11 @@
 #pragma once
 
-#include <tsl/robin_map.h>
-
 #include <cstdint>
 
-#include "base/hash.h"
 #include "guest/kernel/net/inet/port_table.h"
 #include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/tcp/distant_timers.h"
-#include "guest/kernel/net/tcp/tcp_endpoint.h"
+#include "guest/kernel/net/tcp/endpoint_table.h"
 
 namespace simclock::kernel {
 
@@ -22,7 +19,6 @@ class TcpProtocol final : public PortTable {
   ~TcpProtocol() override;
 
   void receive(const IpPacket& packet);
-  void anticipate(std::span<const ByteView> packets) const;
   // An ICMP error has come about this packet of ours.
   void report(const IpPacket& quoted, Errno error);
   // Sends the SYN. A local port of 0 is chosen here.
@@ -32,7 +28,7 @@ class TcpProtocol final : public PortTable {
   [[nodiscard]] bool is_used(uint16_t port) const override;
   [[nodiscard]] bool conflicts(const InetSocket& socket, InetAddress address) const override;
 
-  [[nodiscard]] const auto& endpoints() const { return endpoints_; }
+  [[nodiscard]] const EndpointTable& endpoints() const { return endpoints_; }
   [[nodiscard]] uint64_t retransmits() const { return retransmits_; }
   [[nodiscard]] uint64_t timeouts() const { return timeouts_; }
 
@@ -44,16 +40,9 @@ class TcpProtocol final : public PortTable {
   [[nodiscard]] tcp::Congestion congestion_for(const OptionStore& options) const;
   void emit(const Flow& flow, const tcp::Segment& segment, IpMarks marks = {});
   void count(tcp::Incident incident) { ++(incident == tcp::Incident::kTimeout ? timeouts_ : retransmits_); }
-  void forget(Flow flow);
+  void forget(Flow flow) { endpoints_.remove(flow); }
 
  private:
-  struct FlowHash {
-    size_t operator()(const Flow& flow) const {
-      return mix64((flow.remote.packed() << 16 | flow.local.port) + flow.local.host.value);
-    }
-  };
-
-  [[nodiscard]] TcpEndpoint* find(const Flow& flow) const;
   [[nodiscard]] TcpSocket* find_listener(const Flow& flow) const;
   EndpointPtr add_endpoint(const Flow& flow, const OptionStore& options);
   void receive_unmatched(const Flow& flow, const tcp::Segment& segment);
@@ -65,8 +54,7 @@ class TcpProtocol final : public PortTable {
   Kernel& kernel_;
   IpLayer& ip_;
   DistantTimers distant_timers_;
-  tsl::robin_map<Flow, EndpointPtr, FlowHash> endpoints_;
-  tsl::robin_map<uint16_t, uint32_t> endpoints_on_port_;
+  EndpointTable endpoints_;
   uint64_t secret_;
   uint64_t retransmits_ = 0;
   uint64_t timeouts_ = 0;
