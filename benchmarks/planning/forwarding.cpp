@@ -36,10 +36,10 @@ class Network final : public Forwarder::Exits {
   void run() {
     for (; delivered_ < kPackets; now_ += round_) {
       for (ShardId shard = 0; shard < forwarders_.size(); ++shard) {
-        forwarders_[shard].run(Stage::kInbound, now_ + round_);
+        forwarders_[shard].run_inbound(now_ + round_, now_ + round_);
         launch(shard);
-        forwarders_[shard].run(Stage::kOutbound, now_ + round_);
-        forwarders_[shard].run(Stage::kShared, now_ + round_);
+        forwarders_[shard].run_outbound(now_ + round_);
+        forwarders_[shard].run_shared(now_ + round_);
       }
     }
   }
@@ -64,7 +64,7 @@ class Network final : public Forwarder::Exits {
     ++crossings_;
     forwarders_[shard].enqueue(network::copy_first_transit(packet.with_bytes()));
   }
-  void expect(network::Rank /*destination*/) override {}
+  void expect(Instant /*due*/, network::Transit& /*packet*/) override {}
   void to_guest(network::Transit& /*packet*/) override { ++delivered_; }
 
  private:

@@ -47,7 +47,7 @@ TEST(EventQueue, KeepsLittleInTheHeapOfWhatComesInOrder) {
   for (size_t index = 0; index < packets.size(); ++index) {
     queue.push({.due = kStart + Duration{index % (packets.size() / kLinks)}, .packet = &packets[index]});
   }
-  EXPECT_LE(queue.heads().size(), EventQueue::kCrowd + kLinks);
+  EXPECT_LE(queue.line_count(), EventQueue::kCrowd + kLinks);
 }
 
 }  // namespace

@@ -7,18 +7,6 @@
 #include "base/prefetch.h"
 
 namespace simclock::engine {
-namespace {
-
-// Written so that the only branch is one that is hardly ever taken.
-inline bool precedes(const PortEvent& a, const PortEvent& b) {
-  if (((to_ns(a.due) ^ to_ns(b.due)) | (a.came_from ^ b.came_from)) == 0) [[unlikely]] {
-    return a.packet->tie_order() < b.packet->tie_order();
-  }
-  const auto key = [](const PortEvent& event) { return __int128{to_ns(event.due)} << 64 | event.came_from; };
-  return key(a) < key(b);
-}
-
-}  // namespace
 
 PortEvent EventQueue::pop() {
   const PortEvent first = heap_.front();

@@ -13,9 +13,18 @@ struct PortEvent {
   network::Transit* packet = nullptr;
   uint32_t local = 0;
   network::PortId came_from = 0;  // The packet's, so that ties are settled without a visit to it.
-  uint32_t bytes_to_fetch = 0;    // Of the packet, shortly before its turn in a crowded queue.
+  uint32_t bytes_to_fetch = 0;    // Of the packet, shortly before its turn.
   uint32_t follower = 0;          // For the queue's own use.
 };
+
+// Written so that the only branch is one that is hardly ever taken.
+inline bool precedes(const PortEvent& a, const PortEvent& b) {
+  if (((to_ns(a.due) ^ to_ns(b.due)) | (a.came_from ^ b.came_from)) == 0) [[unlikely]] {
+    return a.packet->tie_order() < b.packet->tie_order();
+  }
+  const auto key = [](const PortEvent& event) { return __int128{to_ns(event.due)} << 64 | event.came_from; };
+  return key(a) < key(b);
+}
 
 // Events in order of time, and then of Transit::tie_order.
 //
@@ -27,8 +36,8 @@ class EventQueue {
 
   [[nodiscard]] Instant next_due() const { return heap_.empty() ? kNever : heap_.front().due; }
   [[nodiscard]] bool is_crowded() const { return size_ > kCrowd; }
-  // In no order, but that nearly all of the earliest come first.
-  [[nodiscard]] std::span<const PortEvent> heads() const { return heap_; }
+  [[nodiscard]] size_t line_count() const { return heap_.size(); }
+  [[nodiscard]] const PortEvent& first() const { return heap_.front(); }
 
   template <class Visit>
   void for_each(Visit visit) const {

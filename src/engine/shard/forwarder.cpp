@@ -10,9 +10,10 @@ namespace {
 using network::OwnedTransit;
 using network::Transit;
 
-constexpr size_t kBatch = 10;  // More would be out of the cache again before their turn.
+constexpr size_t kBatch = StageQueue::kMostDrawn;
+// What an inbound packet touches in its guest takes several grants to fetch.
+constexpr size_t kInboundLead = 4;
 constexpr size_t kPortsThatStayCached = 128;
-constexpr size_t kTypicalPacketBytes = 3 * kCacheLine;
 constexpr uint32_t kQueueWorthASample = 16'000;
 constexpr int kShareOfAnIntervalWorthASample = 100;
 
@@ -25,9 +26,13 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const Layout& layout, S
       numbering_(scenario),
       history_(scenario),
       partitions_(scenario),
-      signposts_(scenario, layout, shard) {
+      signposts_(scenario, layout, shard),
+      is_own_guest_(scenario.guests.size()) {
   for (const auto& [id, signpost] : signposts_.take_ports()) {
     ports_.push_back({{scenario, history_, id}, layout.ports[id].offset, signpost, id});
+    if (signpost.is_downlink) {
+      is_own_guest_[numbering_.guest_of(id)] = true;
+    }
   }
   troubles_.resize(ports_.size());
 }
@@ -51,7 +56,7 @@ void Forwarder::launch(GuestId source, GuestId destination, Instant sent, Instan
                                               bytes);
   choose_routes(*packet, destination);
   launched_.push_back({sent, packet.release(), local});
-  prefetch(ports_[local]);
+  is_outbound_urgent_ = is_outbound_urgent_ || is_own_guest_[destination] || launched_.size() >= 2 * kBatch;
 }
 
 void Forwarder::choose_routes(Transit& packet, GuestId destination) const {
@@ -102,27 +107,37 @@ void Forwarder::wait_at(uint32_t local, OwnedTransit packet) {
   queue_of(ports_[local].signpost.stage).push({due, packet.release(), local, came_from, sizeof(Transit)});
 }
 
-void Forwarder::run_due(Stage stage, Instant until) {
-  while (next_in(stage) < until) {
-    // Outbound ways were fetched as their packets set off, and a crowd keeps its ports warm.
-    if (stage != Stage::kOutbound && !queue_of(stage).is_crowded() &&
-        next_in(stage) > fetched_until_[static_cast<size_t>(stage)]) {
-      fetch_next_ways(stage);
+void Forwarder::run_outbound(Instant until) {
+  set_off();
+  run_due(Stage::kOutbound, until, Instant::min());  // Their ways were fetched as they set off.
+  is_outbound_urgent_ = is_outbound_urgent_ && next_in(Stage::kOutbound) != kNever;
+}
+
+void Forwarder::run_due(Stage stage, Instant until, Instant draw_until) {
+  StageQueue& queue = queue_of(stage);
+  const size_t lead = stage == Stage::kInbound ? kInboundLead : 0;
+  for (;;) {
+    // A crowd keeps its ports warm.
+    if (queue.drawn() <= lead && !queue.is_crowded()) {
+      draw(stage, draw_until);
     }
-    const Event event = queue_of(stage).pop();
-    travel(event, std::min(until, next_in(stage)));
+    if (queue.next_due() >= until) {
+      return;
+    }
+    const Event event = queue.pop();
+    travel(event, std::min(until, queue.next_due()));
   }
 }
 
-// A round has only a packet or two, so this looks past its end. The top of a heap holds nearly all its earliest events.
-void Forwarder::fetch_next_ways(Stage stage) {
-  const auto queue = queue_of(stage).heads();
-  std::array<Event, 3 * kBatch> top;
-  const auto end = std::copy_n(queue.begin(), std::min(top.size(), queue.size()), top.begin());
-  const auto last = std::min(top.begin() + kBatch, end) - 1;
-  std::ranges::nth_element(top.begin(), last, end, {}, &Event::due);
-  fetched_until_[static_cast<size_t>(stage)] = last->due;
-  fetch_ways(stage, {top.begin(), last + 1});
+void Forwarder::draw(Stage stage, Instant until) {
+  const std::span<const Event> events = queue_of(stage).draw(until);
+  if (events.empty()) {
+    return;
+  }
+  fetch_ways(stage, events);
+  for (const Event& event : stage == Stage::kInbound ? events : events.first(0)) {
+    exits_.expect(event.due, *event.packet);
+  }
 }
 
 // One packet's ports can only be found one after another, so the packets take a step each in turn, and their cache
@@ -131,19 +146,18 @@ void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {
   std::array<Event, kBatch> walkers;
   size_t walking = 0;
   for (const Event& event : events) {
-    prefetch(event.packet, kTypicalPacketBytes);
     prefetch(ports_[event.local]);
     walkers[walking++] = event;
   }
-  while (walking > 1 && ports_.size() > kPortsThatStayCached) {
+  // In a mesh a packet waits at most of the shared ports where ways meet, and the rest of its way can wait too.
+  for (bool is_first = true; walking > 1 && ports_.size() > kPortsThatStayCached; is_first = false) {
     for (const Event walker : std::span(walkers).first(std::exchange(walking, 0))) {
       const Signposts::Signpost& signpost = ports_[walker.local].signpost;
-      if (signpost.stage != stage) {
+      if (signpost.stage != stage || signpost.is_downlink ||
+          (stage == Stage::kShared && !is_first && !signpost.has_one_feeder)) {
         continue;
       }
-      if (signpost.is_downlink) {
-        exits_.expect(walker.packet->destination);
-      } else if (const Signposts::Hop hop = signposts_.next(signpost, *walker.packet); hop.is_exit) {
+      if (const Signposts::Hop hop = signposts_.next(signpost, *walker.packet); hop.is_exit) {
         prefetch(signposts_.exit(hop));
       } else {
         prefetch(ports_[hop.index]);

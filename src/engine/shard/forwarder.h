@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/prefetch.h"
-#include "engine/shard/event_queue.h"
 #include "engine/shard/signposts.h"
+#include "engine/shard/stage_queue.h"
 #include "network/partitions.h"
 #include "network/port.h"
 #include "network/transit.h"
@@ -28,8 +28,8 @@ class Forwarder {
   class Exits {
    public:
     virtual void to_shard(ShardId shard, Instant due, network::Transit& packet) = 0;
-    // A hint: to_guest is about to be called.
-    virtual void expect(network::Rank destination) = 0;
+    // A hint: to_guest will soon be called, in about this order.
+    virtual void expect(Instant due, network::Transit& packet) = 0;
     // The packet has passed its destination's downlink, or was dropped. `packet.at` is its arrival.
     virtual void to_guest(network::Transit& packet) = 0;
 
@@ -42,7 +42,7 @@ class Forwarder {
   Forwarder& operator=(const Forwarder&) = delete;
   ~Forwarder();
 
-  // A packet leaves one of this shard's guests. It sets off with the rest of the round's, at the next call of run().
+  // A packet leaves one of this shard's guests. It sets off with others, at the next call of run_outbound().
   void launch(GuestId source, GuestId destination, Instant sent, Instant departed, ByteView bytes);
   // Queues a packet for its next port, which is this shard's. Returns when it is due there.
   Instant enqueue(network::OwnedTransit packet);
@@ -50,14 +50,14 @@ class Forwarder {
   [[nodiscard]] Instant next_event() const {
     return std::min({next_in(Stage::kInbound), next_in(Stage::kOutbound), next_in(Stage::kShared)});
   }
-  void run(Stage stage, Instant until) {
-    if (!launched_.empty()) {
-      set_off();
-    }
-    if (next_in(stage) < until) {
-      run_due(stage, until);
-    }
-  }
+  [[nodiscard]] Instant next_in(Stage stage) const { return queues_[static_cast<size_t>(stage)].next_due(); }
+
+  // Other shards will send nothing more that is due before `known_until`.
+  void run_inbound(Instant until, Instant known_until) { run_due(Stage::kInbound, until, known_until); }
+  void run_outbound(Instant until);
+  void run_shared(Instant until) { run_due(Stage::kShared, until, until); }
+  // Packets cost less in batches, so the outbound stage may lag: but not with one for this shard's own guests.
+  [[nodiscard]] bool is_outbound_urgent() const { return is_outbound_urgent_; }
 
   // Quiet ports are passed over unless `all`, and their counts carry on.
   void sample_ports(records::Recorder& recorder, bool all);
@@ -85,13 +85,12 @@ class Forwarder {
   };
   using Event = PortEvent;
 
-  [[nodiscard]] Instant next_in(Stage stage) const { return queues_[static_cast<size_t>(stage)].next_due(); }
-  EventQueue& queue_of(Stage stage) { return queues_[static_cast<size_t>(stage)]; }
+  StageQueue& queue_of(Stage stage) { return queues_[static_cast<size_t>(stage)]; }
 
   void choose_routes(network::Transit& packet, GuestId destination) const;
   void set_off();
-  void run_due(Stage stage, Instant until);
-  void fetch_next_ways(Stage stage);
+  void run_due(Stage stage, Instant until, Instant draw_until);
+  void draw(Stage stage, Instant until);
   void fetch_ways(Stage stage, std::span<const Event> events) const;
   void travel(const Event& event, Instant until);
   // Moves a packet on from the port that it has crossed. Returns the next, unless that is another shard's.
@@ -109,12 +108,13 @@ class Forwarder {
   network::LinkHistory history_;
   network::Partitions partitions_;
   Signposts signposts_;
+  std::vector<bool> is_own_guest_;
   std::vector<LocalPort> ports_;
   std::vector<Trouble> troubles_;
-  std::vector<network::PortId> touched_;      // Since the last sampling, so that idle ports cost it nothing.
-  std::vector<Event> launched_;               // At their uplinks.
-  std::array<EventQueue, 3> queues_;  // By stage.
-  std::array<Instant, 3> fetched_until_{};
+  std::vector<network::PortId> touched_;  // Since the last sampling, so that idle ports cost it nothing.
+  std::vector<Event> launched_;           // At their uplinks.
+  std::array<StageQueue, 3> queues_;      // By stage.
+  bool is_outbound_urgent_ = false;
 };
 
 }  // namespace simclock::engine

@@ -54,8 +54,8 @@ std::vector<Ledger> GuestPool::ledgers() const {
   return ledgers;
 }
 
-void GuestPool::expect(network::Transit& packet) {
-  scout_.expect(*members_[local_by_rank_[packet.destination]].guest, packet.at, packet.bytes());
+void GuestPool::expect(Instant due, network::Transit& packet) {
+  scout_.expect(*members_[local_by_rank_[packet.destination]].guest, due, packet.bytes());
 }
 
 void GuestPool::grant(uint32_t local, Instant horizon) {

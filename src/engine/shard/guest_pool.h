@@ -45,7 +45,7 @@ class GuestPool final : private guest::Sink {
     }
   }
   // Starts to fetch what receive will need.
-  void expect(network::Transit& packet);
+  void expect(Instant due, network::Transit& packet);
   void receive(network::Transit& packet);
 
   [[nodiscard]] size_t size() const { return members_.size(); }

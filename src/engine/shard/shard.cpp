@@ -6,7 +6,7 @@
 namespace simclock::engine {
 namespace {
 
-constexpr uint32_t kRoundsBetweenChores = 256;
+constexpr uint32_t kRoundsBetweenChores = 16;
 
 bool awaits_a_process(const scenario::Scenario& scenario) {
   return std::ranges::any_of(scenario.guests, [](const scenario::Guest& guest) {
@@ -97,22 +97,19 @@ void Shard::run() {
   finish();
 }
 
-Instant Shard::next_event() const {
-  return std::min(forwarder_.next_event(), guests_.next_wakeup() < end_ ? guests_.next_wakeup() : kNever);
-}
+Instant Shard::next_wakeup() const { return guests_.next_wakeup() < end_ ? guests_.next_wakeup() : kNever; }
+
+Instant Shard::next_event() const { return std::min(forwarder_.next_event(), next_wakeup()); }
 
 void Shard::run_round(Instant limit) {
   const Instant start = std::clamp(next_event(), clock_, std::min(limit, segments_.must_stop_at()));
   segments_.enter(start);
-  // What this round's guests and later stages send to this shard's inbound ports must not be due within the round.
-  const Instant until = std::min({limit, segments_.interval_end(), pacer_.next_showing(start),
-                                  std::max(start, grid_.point_from(clock_)) + own_lookahead_.from_guests,
-                                  start + own_lookahead_.from_shared});
-  const Instant guests_until = grid_.point_from(until);
-  forwarder_.run(Stage::kInbound, until);
-  guests_.run(std::min(guests_until, end_));
-  forwarder_.run(Stage::kOutbound, guests_until);
-  forwarder_.run(Stage::kShared, until);
+  // What the shared ports send to this shard's inbound ports must not be due within the round.
+  const Instant until =
+      std::min({limit, segments_.interval_end(), pacer_.next_showing(start), start + own_lookahead_.from_shared});
+  run_guests(start, until, limit);
+  forwarder_.run_outbound(grid_.point_from(until));
+  forwarder_.run_shared(until);
   clock_ = until;
   if (clock_ < segments_.interval_end()) {
     pacer_.passed(clock_);
@@ -120,6 +117,23 @@ void Shard::run_round(Instant limit) {
     // Closing takes a while. Told first, the others close theirs at the same time instead of in turn.
     pacer_.publish(clock_);
     segments_.close_interval();
+  }
+}
+
+// In steps so short that what the guests send each other is not due within one.
+void Shard::run_guests(Instant start, Instant until, Instant known_until) {
+  for (Instant reached = clock_;;) {
+    reached = std::min(until, std::max(start, grid_.point_from(reached)) + own_lookahead_.from_guests);
+    forwarder_.run_inbound(reached, known_until);
+    guests_.run(std::min(grid_.point_from(reached), end_));
+    if (reached == until) {
+      return;
+    }
+    if (forwarder_.is_outbound_urgent()) {
+      forwarder_.run_outbound(grid_.point_from(reached));
+    }
+    const Instant outbound = forwarder_.is_outbound_urgent() ? forwarder_.next_in(Stage::kOutbound) : kNever;
+    start = std::clamp(std::min({forwarder_.next_in(Stage::kInbound), next_wakeup(), outbound}), reached, until);
   }
 }
 

@@ -32,8 +32,10 @@ class Shard final : private Forwarder::Exits {
   void restore(const RestorePoint& point, const GuestFactory& make_guest);
   [[nodiscard]] uint32_t slot_of(GuestId guest) const;
 
+  [[nodiscard]] Instant next_wakeup() const;
   [[nodiscard]] Instant next_event() const;
   void run_round(Instant limit);
+  void run_guests(Instant start, Instant until, Instant known_until);
   // Returns false once nothing is left to happen anywhere.
   bool get_more_time();
   void look_around();
@@ -44,7 +46,7 @@ class Shard final : private Forwarder::Exits {
   void finish();
 
   void to_shard(ShardId shard, Instant due, network::Transit& packet) override;
-  void expect(network::Rank destination) override { guests_.expect(destination); }
+  void expect(Instant due, network::Transit& packet) override { guests_.expect(due, packet); }
   void to_guest(network::Transit& packet) override;
 
   Setup setup_;

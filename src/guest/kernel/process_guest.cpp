@@ -21,7 +21,8 @@ GuestLoop& loop_of(Machine& machine) { return *static_cast<GuestLoop*>(machine.r
 // The worker's handle on a guest. It lives on the worker's heap, and holds nothing that a checkpoint needs.
 class alignas(kCacheLine) ProcessGuest final : public Guest {
  public:
-  ProcessGuest(GuestId id, Machine& machine) : machine_(machine), loop_(loop_of(machine)), endpoints_(loop_.kernel().network().tcp().endpoints()) {
+  ProcessGuest(GuestId id, Machine& machine)
+      : machine_(machine), loop_(loop_of(machine)), endpoints_(loop_.kernel().network().tcp().endpoints()) {
     loop_.cpu().set_traced(world().traces_calls_of(id));
   }
   ProcessGuest(const ProcessGuest&) = delete;

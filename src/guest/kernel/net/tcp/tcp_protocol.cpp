@@ -17,10 +17,7 @@ bool opens_connection(const tcp::Segment& segment) {
 }  // namespace
 
 TcpProtocol::TcpProtocol(Kernel& kernel, IpLayer& ip)
-    : kernel_(kernel),
-      ip_(ip),
-      distant_timers_(kernel.timers()),
-      secret_(kernel.random().next()) {}
+    : kernel_(kernel), ip_(ip), distant_timers_(kernel.timers()), secret_(kernel.random().next()) {}
 
 TcpProtocol::~TcpProtocol() = default;
 
@@ -170,8 +167,8 @@ bool TcpProtocol::conflicts(const InetSocket& socket, InetAddress address) const
            overlap(version_of(flow.local.host), socket.versions()) && !(reuses_address && endpoint->reuses_address()) &&
            !(reuses_port && endpoint->reuses_port());
   };
-  return PortTable::conflicts(socket, address) || (endpoints_.uses_port(address.port) &&
-                                                   std::ranges::any_of(endpoints_.all(), is_in_the_way));
+  return PortTable::conflicts(socket, address) ||
+         (endpoints_.uses_port(address.port) && std::ranges::any_of(endpoints_.all(), is_in_the_way));
 }
 
 tcp::Congestion TcpProtocol::congestion_for(const OptionStore& options) const {
