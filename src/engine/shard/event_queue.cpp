@@ -31,6 +31,7 @@ void EventQueue::replace_first(const PortEvent& event) {
   const std::span heap(heap_);
   size_t hole = 0;
   for (size_t child = 1; child < heap.size(); child = 2 * hole + 1) {
+    prefetch(heap.data() + 4 * child + 3, 8 * sizeof(PortEvent));  // Two levels further down.
     child += static_cast<size_t>(child + 1 < heap.size() && precedes(heap[child + 1], heap[child]));
     heap[std::exchange(hole, child)] = heap[child];
   }

@@ -189,7 +189,7 @@ void Forwarder::travel(const Event& event, Instant until) {
   }
 }
 
-inline std::optional<uint32_t> Forwarder::turn(uint32_t local, Transit& packet) {
+[[gnu::always_inline]] inline std::optional<uint32_t> Forwarder::turn(uint32_t local, Transit& packet) {
   const Signposts::Hop hop = signposts_.next(ports_[local].signpost, packet);
   packet.came_from = packet.port;
   if (hop.is_exit) {
@@ -202,7 +202,7 @@ inline std::optional<uint32_t> Forwarder::turn(uint32_t local, Transit& packet) 
   return uint32_t{hop.index};
 }
 
-void Forwarder::cross(uint32_t local, Transit& packet) {
+[[gnu::always_inline]] inline void Forwarder::cross(uint32_t local, Transit& packet) {
   if (packet.dropped()) [[unlikely]] {
     packet.at += history_.least_delay(packet.port);
   } else {
@@ -210,21 +210,30 @@ void Forwarder::cross(uint32_t local, Transit& packet) {
   }
 }
 
-void Forwarder::apply(const network::Port::Outcome& outcome, uint32_t local, Transit& packet) {
+[[gnu::always_inline]] inline void Forwarder::apply(const network::Port::Outcome& outcome, uint32_t local,
+                                                    Transit& packet) {
+  LocalPort& port = ports_[local];
+  if (!port.is_touched || outcome.queued_bytes > 0 || outcome.fate != Fate::kDelivered) [[unlikely]] {
+    note_trouble(outcome, local, packet);
+  }
+  if (outcome.fate == Fate::kDelivered) [[likely]] {
+    packet.at = outcome.arrival;
+    ++port.packets;
+    port.bytes += packet.size;
+  }
+}
+
+void Forwarder::note_trouble(network::Port::Outcome outcome, uint32_t local, Transit& packet) {
   touch(ports_[local]);
   if (outcome.queued_bytes > 0) {
     troubles_[local].peak_queue_bytes = std::max(troubles_[local].peak_queue_bytes, outcome.queued_bytes);
   }
-  if (outcome.fate == Fate::kDelivered) [[likely]] {
-    packet.at = outcome.arrival;
-    ++ports_[local].packets;
-    ports_[local].bytes += packet.size;
-    return;
+  if (outcome.fate != Fate::kDelivered) {
+    ++troubles_[local].drops;
+    packet.fate = outcome.fate;
+    packet.dropped_at = packet.port;
+    packet.at += history_.least_delay(packet.port);
   }
-  ++troubles_[local].drops;
-  packet.fate = outcome.fate;
-  packet.dropped_at = packet.port;
-  packet.at += history_.least_delay(packet.port);
 }
 
 void Forwarder::touch(LocalPort& port) {

@@ -98,6 +98,7 @@ class Forwarder {
   void wait_at(uint32_t local, network::OwnedTransit packet);
   void cross(uint32_t local, network::Transit& packet);
   void apply(const network::Port::Outcome& outcome, uint32_t local, network::Transit& packet);
+  void note_trouble(network::Port::Outcome outcome, uint32_t local, network::Transit& packet);
   void touch(LocalPort& port);
   [[nodiscard]] records::PortSample sample_of(uint32_t local) const;
 

@@ -1,9 +1,11 @@
 #include "engine/shard/signposts.h"
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <tuple>
 #include <unordered_map>
+#include <utility>
 
 namespace simclock::engine {
 namespace {
@@ -60,6 +62,10 @@ class Signposts::Compiler {
       signpost.stage = layout_.ports[id].stage;
       // No route goes back over the link that it came by.
       signpost.has_one_feeder = !numbering_.is_access(id) && inputs[owner_of(id)] - (is_used(id ^ 1) ? 1 : 0) == 1;
+      if (const std::optional<uint32_t> next = only_way_after(id)) {
+        signpost.has_one_way = true;
+        signpost.first_port = *next;
+      }
       out_.ports_.emplace_back(id, signpost);
     }
   }
@@ -95,6 +101,23 @@ class Signposts::Compiler {
     for (uint32_t index = 0; index < ids_.size(); ++index) {
       out_.indexes_[ids_[index]] = index;
     }
+  }
+
+  [[nodiscard]] std::optional<uint32_t> only_way_after(PortId port) const {
+    if (numbering_.is_downlink(port)) {
+      return std::nullopt;
+    }
+    std::optional<PortId> way;
+    for (const RouteTable::Version& version : layout_.routes.versions(numbering_.far_router(port))) {
+      for (const RouteTable::Entry& entry : version.entries) {
+        for (const PortId next : layout_.routes.ports(entry)) {
+          if (next != (port ^ 1) && std::exchange(way, next).value_or(next) != next) {
+            return std::nullopt;
+          }
+        }
+      }
+    }
+    return way && out_.indexes_[*way] != kElsewhere ? std::optional{out_.indexes_[*way]} : std::nullopt;
   }
 
   Signpost compile_router(RouterId router) {

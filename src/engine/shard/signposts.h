@@ -31,10 +31,11 @@ class Signposts {
     scenario::RouterId router = 0;
     uint32_t first_port = 0;
     uint32_t first_exit = 0;
-    uint32_t first_version : 28 = 0;
+    uint32_t first_version : 27 = 0;
     Stage stage : 2 = Stage::kShared;  // The port's own.
     bool is_downlink : 1 = false;      // If so, there is no router.
     bool has_one_feeder : 1 = false;   // All of its own packets come over one link. Never said of a downlink.
+    bool has_one_way : 1 = false;      // All of them go on to one of the shard's ports, which is then `first_port`.
   };
 
   static constexpr uint32_t kElsewhere = ~uint32_t{0};
@@ -47,6 +48,9 @@ class Signposts {
   [[nodiscard]] const Exit& exit(Hop hop) const { return exits_[hop.index]; }
 
   [[nodiscard]] Hop next(const Signpost& signpost, const network::Transit& packet) const {
+    if (signpost.has_one_way) {
+      return {signpost.first_port, false};
+    }
     const Version* first = &versions_[signpost.first_version];
     const Version& version = last_from(first, first->count, packet.link_state);
     const Rule& rule = last_from(&rules_[version.first_rule], version.rule_count, packet.destination);

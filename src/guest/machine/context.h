@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/bytes.h"
+#include "base/footprint.h"
 
 namespace simclock::machine {
 
@@ -47,6 +48,12 @@ class Context {
   void write_frame_state(MutableByteView to) const;
   void read_frame_state(ByteView from);
   void reset_vector_state();
+
+  // Adds what an ordinary switch touches.
+  void trace_footprint(Footprint& footprint) const {
+    footprint.add(this, reinterpret_cast<const char*>(&vector_.mxcsr + 1) - reinterpret_cast<const char*>(this));
+    footprint.add(vector_.xmm);
+  }
 
  private:
   friend class Cpu;

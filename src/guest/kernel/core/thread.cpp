@@ -31,7 +31,8 @@ void Thread::wait_on(WaitQueue& queue, Events events) {
 }
 
 void Thread::trace_footprint(Footprint& footprint) const {
-  footprint.add(this, reinterpret_cast<const char*>(&context.registers + 1) - reinterpret_cast<const char*>(this));
+  footprint.add(this, reinterpret_cast<const char*>(&context) - reinterpret_cast<const char*>(this));
+  context.trace_footprint(footprint);
   footprint.add(&process_, kCacheLine);
   footprint.add(process_.memory.get(), 2 * kCacheLine);
   if (process_.descriptors) {

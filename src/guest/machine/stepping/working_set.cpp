@@ -21,6 +21,8 @@ constexpr size_t kForcedTraces = 100;
 // With a lesson costing about as much as a thousand wake-ups, and lessons growing rarer.
 constexpr uint64_t kWakesToEarnALesson = 8000;
 constexpr uint64_t kLongestTerm = uint64_t{1} << 34;
+// After a lesson that taught little.
+constexpr int64_t kLongestRest = int64_t{1} << 36;
 
 // Workers keep in step, so a lesson in one holds up all. They therefore take theirs at the same virtual instants: two
 // in each doubling of the time.
@@ -95,13 +97,23 @@ Program& program_of(const AddressSpace& space) {
   return programs.emplace_back(Program{.key = space.layout.program_key});
 }
 
+bool mostly_agree(std::vector<uint32_t> before, const std::vector<uint32_t>& after) {
+  std::ranges::sort(before);
+  const size_t known =
+      std::ranges::count_if(after, [&](uint32_t line) { return std::ranges::binary_search(before, line); });
+  return 3 * known >= 2 * after.size();
+}
+
 void advance_lessons(Program& program, int64_t virtual_ns) {
   const Machine::WorkerScope scope;
   if (!program.lesson) {
     program.next_lesson_ns = next_lesson_after(virtual_ns);
     program.lesson = program.wakes >= kWakesToEarnALesson || forced_traces > 0 ? std::make_unique<Lesson>() : nullptr;
   } else if (program.lesson->next_trace(); program.lesson->over()) {
-    program.lines = program.lesson->recurring_lines();
+    const std::vector<uint32_t> before = std::exchange(program.lines, program.lesson->recurring_lines());
+    if (mostly_agree(before, program.lines)) {
+      program.next_lesson_ns = next_lesson_after(virtual_ns + std::min<int64_t>(3 * virtual_ns, kLongestRest));
+    }
     program.lesson.reset();
     program.wakes = 0;
   }
