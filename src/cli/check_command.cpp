@@ -23,6 +23,11 @@ constexpr double kWorthMentioning = 0.8;
 
 void print_row(std::string_view name, const std::string& value) { fmt::print("{:<11} {}\n", name, value); }
 
+// Two figures are all that the model is good for, but a large number is to have no exponent.
+std::string rounded(double slowdown) {
+  return slowdown < 10 ? fmt::format("{:.2g}", slowdown) : fmt::format("{:.0f}", slowdown);
+}
+
 void print_scenario(const scenario::Scenario& scenario) {
   size_t processes = 0;
   size_t events = scenario.network.changes.size() + scenario.network.partitions.size();
@@ -72,27 +77,44 @@ void print_costs(const engine::Plan& plan, size_t guests) {
   print_row("memory", fmt::format("about {}, if a guest takes {}",
                                   scenario::format_bytes(guests * engine::cost::kAssumedGuestBytes),
                                   scenario::format_bytes(engine::cost::kAssumedGuestBytes)));
-  print_row("slowdown", fmt::format("about {:.2g}, if each guest sends {} packets a second", plan.predicted_slowdown,
-                                    engine::cost::kAssumedPacketsOfAGuest));
+  print_row("slowdown", fmt::format("about {}, if each guest sends {} packets a second",
+                                    rounded(plan.predicted_slowdown), engine::cost::kAssumedPacketsOfAGuest));
+}
+
+// None if it is not worth mentioning. A sketch is quick, and seldom promises less than the whole plan gives.
+std::optional<engine::Plan> plan_to_beat(double slowdown, const engine::Planner& planner,
+                                         const engine::PlanRequest& request) {
+  if (planner.sketch(request).predicted_slowdown >= slowdown * kWorthMentioning) {
+    return std::nullopt;
+  }
+  engine::Plan plan = planner.plan(request);
+  return plan.predicted_slowdown < slowdown * kWorthMentioning ? std::optional(std::move(plan)) : std::nullopt;
+}
+
+void print_fewer_hosts(const engine::Planner& planner, engine::PlanRequest request, double slowdown) {
+  request.placement = engine::Placement::kAuto;
+  const auto plan = plan_to_beat(slowdown, planner, request);
+  print_row("", plan ? fmt::format("about {} on {}, with --placement auto", rounded(plan->predicted_slowdown),
+                                   counted(hosts_used(*plan), "host"))
+                     : "fewer hosts would gain little");
 }
 
 // Changes the window of `scenario`, which `planner` refers to: routes do not depend on it, and are slow to work out.
-void print_alternatives(scenario::Scenario& scenario, const engine::Planner& planner,
-                        const engine::PlanRequest& request, double slowdown) {
-  engine::PlanRequest fewer = request;
-  fewer.placement = engine::Placement::kAuto;
-  if (const engine::Plan plan = planner.sketch(fewer); plan.predicted_slowdown < slowdown * kWorthMentioning) {
-    print_row("", fmt::format("about {:.2g} on {}, with --placement auto", plan.predicted_slowdown,
-                              counted(hosts_used(plan), "host")));
-  }
-  const Duration chosen = scenario.window;
+void print_larger_windows(scenario::Scenario& scenario, const engine::Planner& planner,
+                          const engine::PlanRequest& request, double slowdown) {
+  double least = slowdown;
   for (const Duration window : {Duration{100us}, Duration{1ms}, Duration{10ms}}) {
-    scenario.window = window;
-    const double predicted = window > chosen ? planner.sketch(request).predicted_slowdown : slowdown;
-    if (predicted < slowdown * kWorthMentioning) {
-      print_row("", fmt::format("about {:.2g} with a window of {}", predicted, format_duration(window)));
-      slowdown = predicted;
+    if (window <= scenario.window) {
+      continue;
     }
+    scenario.window = window;
+    if (const auto plan = plan_to_beat(least, planner, request)) {
+      least = plan->predicted_slowdown;
+      print_row("", fmt::format("about {} with a window of {}", rounded(least), format_duration(window)));
+    }
+  }
+  if (least == slowdown) {
+    print_row("", "a larger window would gain little");
   }
 }
 
@@ -109,7 +131,10 @@ void check(const ScenarioOptions& scenario_options, const HostOptions& host_opti
   print_scenario(scenario);
   print_placement(plan, request.hosts.size());
   print_costs(plan, scenario.guests.size());
-  print_alternatives(scenario, planner, request, plan.predicted_slowdown);
+  if (request.placement == engine::Placement::kSpread && hosts_used(plan) > 1) {
+    print_fewer_hosts(planner, request, plan.predicted_slowdown);
+  }
+  print_larger_windows(scenario, planner, request, plan.predicted_slowdown);
 }
 
 }  // namespace

@@ -32,7 +32,8 @@ struct ShardSummary {
   uint32_t host = 0;  // A position in PlanRequest::hosts.
   std::vector<GuestId> guests;
   uint32_t ports = 0;
-  SIMCLOCK_FIELDS(host, guests, ports)
+  uint32_t host_cores = 1;  // That its host was reckoned to have.
+  SIMCLOCK_FIELDS(host, guests, ports, host_cores)
 };
 
 // Who runs what. Any plan gives the same result, and a checkpoint can be restored under any plan.

@@ -81,6 +81,84 @@ TEST(Planner, AutoLeavesOutHostsThatWouldSlowTheRun) {
   EXPECT_EQ(hosts_used(Planner(sketch.scenario).plan(request)).size(), 4);
 }
 
+// Corvid's shape: metros of five sites, on a ring.
+Sketch ring_of_metros(uint32_t metros) {
+  Sketch sketch;
+  for (uint32_t hub = 0; hub < metros; ++hub) {
+    sketch.router();
+  }
+  for (uint32_t hub = 0; hub < metros; ++hub) {
+    sketch.link(hub, (hub + 1) % metros, {.latency = 5ms});
+    for (int site = 0; site < 5; ++site) {
+      const auto border = sketch.router();
+      sketch.link(border, hub, {.latency = 500us});
+      for (int guest = 0; guest < 30; ++guest) {
+        sketch.guest(border);
+      }
+    }
+  }
+  return sketch;
+}
+
+PlanRequest distant_hosts(uint32_t count) {
+  PlanRequest request = hosts(count, 4);
+  request.placement = Placement::kAuto;
+  request.host_round_trip = 1ms;
+  return request;
+}
+
+TEST(Planner, AutoGivesEachMetroOneOfTheFastestHosts) {
+  const Sketch sketch = ring_of_metros(8);
+  PlanRequest request = distant_hosts(40);
+  for (uint32_t host = 0; host < request.hosts.size(); ++host) {
+    request.hosts[host].speed = host % 5 == 0 ? 1 + host / 100.0 : 0.9;
+  }
+  const Plan plan = Planner(sketch.scenario).plan(request);
+  EXPECT_EQ(hosts_used(plan), (std::set<uint32_t>{0, 5, 10, 15, 20, 25, 30, 35}));
+  EXPECT_GE(plan.lookahead_between_hosts, 5ms);
+}
+
+TEST(Planner, AutoFindsTheCountThatFitsAmongManyHosts) {
+  const Sketch sketch = ring_of_metros(77);
+  EXPECT_EQ(hosts_used(Planner(sketch.scenario).plan(distant_hosts(200))).size(), 77);
+}
+
+TEST(Planner, GivesTheBusiestMetroTheFastestHost) {
+  const Sketch sketch = ring_of_metros(4);
+  PlanRequest request = distant_hosts(4);
+  request.hosts[3].speed = 1.4;
+  request.guest_load.assign(sketch.scenario.guests.size(), 0.025);
+  std::fill_n(request.guest_load.begin(), 150, 0.035);
+  for (const auto& shard : Planner(sketch.scenario).plan(request).shards) {
+    EXPECT_EQ(shard.host == 3, shard.guests.front() < 150);
+  }
+}
+
+TEST(Planner, SpreadLeavesOutAStragglerOnlyOnceTheRunIsUnderWay) {
+  const Sketch sketch = ring_of_metros(4);
+  PlanRequest request = hosts(5, 4);
+  request.hosts[2].speed = 0.05;
+  const Planner planner(sketch.scenario);
+  EXPECT_EQ(hosts_used(planner.plan(request)).size(), 5);
+  request.guest_load.assign(sketch.scenario.guests.size(), 0.025);
+  EXPECT_EQ(hosts_used(planner.plan(request)), (std::set<uint32_t>{0, 1, 3, 4}));
+}
+
+TEST(Planner, PredictsThatAWindowHelpsOnlyWhereCutsAreShort) {
+  const auto gain = [](Sketch sketch) {
+    const Planner planner(sketch.scenario);
+    const double exact = planner.plan(hosts(4, 4)).predicted_slowdown;
+    sketch.scenario.window = 1ms;
+    return exact / planner.plan(hosts(4, 4)).predicted_slowdown;
+  };
+  Sketch tree;
+  for (const auto edge : tree.fat_tree(8)) {
+    tree.guest(edge);
+  }
+  EXPECT_GT(gain(tree), 5);
+  EXPECT_LT(gain(ring_of_metros(4)), 1.1);
+}
+
 TEST(Planner, GivesASlowHostFewerGuests) {
   const Sketch sketch = metro(12, 1);
   PlanRequest request = hosts(2, 1);
@@ -90,23 +168,44 @@ TEST(Planner, GivesASlowHostFewerGuests) {
   EXPECT_EQ(plan.shards.at(1).guests.size(), 80);
 }
 
-TEST(Planner, SpreadsAMeshOfShortLinksOverTheWorkers) {
+// Its links are a tenth as long as the gaps between its guests.
+Sketch mesh() {
   constexpr uint32_t kSide = 120;
   Random random(1, "mesh");
   Sketch sketch;
   sketch.mesh(kSide, [&] { return 20us + Duration{random.below(60'000)}; });
   for (uint32_t router = 0; router < kSide * kSide; ++router) {
-    if (router % kSide % 20 == 10 && router / kSide % 20 == 10) {
+    if (router % kSide % 10 == 5 && router / kSide % 10 == 5) {
       sketch.guest(router);
     }
   }
-  PlanRequest request = hosts(1, 4);
-  request.guest_load.assign(sketch.scenario.guests.size(), 1);
-  const Plan plan = Planner(sketch.scenario).plan(request);
+  return sketch;
+}
+
+double largest_share_of_ports(const Plan& plan) {
+  double all = 0;
+  std::ranges::for_each(plan.shards, [&](const ShardSummary& shard) { all += shard.ports; });
+  return std::ranges::max(plan.shards, {}, &ShardSummary::ports).ports / all;
+}
+
+TEST(Planner, SpreadsAMeshOfShortLinksOverTheWorkers) {
+  const Sketch sketch = mesh();
+  const Plan plan = Planner(sketch.scenario).plan(hosts(1, 4));
   ASSERT_GE(plan.shards.size(), 4);
   const auto [least, most] = std::ranges::minmax(plan.shards, {}, &ShardSummary::ports);
   EXPECT_LT(most.ports, 3 * least.ports);
   EXPECT_GE(plan.lookahead_between_workers, 8us);
+}
+
+TEST(Planner, SpreadsAMeshOverHostsOnlyIfTheyAreNear) {
+  const Sketch sketch = mesh();
+  const Planner planner(sketch.scenario);
+  PlanRequest request = hosts(4, 1);
+  request.placement = Placement::kAuto;
+  request.host_round_trip = 0ns;
+  EXPECT_LT(largest_share_of_ports(planner.plan(request)), 0.5);
+  request.host_round_trip = 2ms;
+  EXPECT_EQ(hosts_used(planner.plan(request)).size(), 1);
 }
 
 TEST(Planner, HonoursPinsAndNeverPutsOneSlotTwiceInAWorker) {

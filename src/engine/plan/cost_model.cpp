@@ -10,9 +10,10 @@ namespace {
 constexpr double kSpinningRoundSeconds = 1.5e-6;
 constexpr double kSleepingRoundSeconds = 20e-6;
 // Where threads outnumber cores, some cores idle while a thread that others wait for is queued.
-constexpr double kCrowdingFactor = 1.25;
+constexpr double kCrowdingFactor = 1.15;
 // What the two relays add to a round trip.
 constexpr double kRelaySeconds = 80e-6;
+constexpr double kShareOfFarStalls = 0.25;
 constexpr double kSurchargeOnADoubling = 0.1;
 
 double seconds_of(Coupling coupling) { return in_seconds(std::max(coupling.lookahead, 1ns)); }
@@ -47,12 +48,13 @@ double on_one_host(const Crew& crew, Coupling workers) {
 }
 
 // A host can advance by a lookahead for each message's flight, and waits for the slowest of its near peers' messages.
-double between_hosts(Coupling hosts, Duration round_trip) {
-  if (hosts.parts <= 1) {
+// A stall anywhere else reaches it too, though some of that is absorbed on the way.
+double between_hosts(Coupling near, size_t hosts, Duration round_trip) {
+  if (hosts <= 1) {
     return 0;
   }
   const double flight = (in_seconds(round_trip) + kRelaySeconds) / 2;
-  return flight * (1 + std::log2(hosts.parts)) / seconds_of(hosts);
+  return flight * (1 + std::log2(near.parts) + kShareOfFarStalls * std::log2(hosts)) / seconds_of(near);
 }
 
 double rating(double slowdown, size_t parts) {

@@ -42,7 +42,7 @@ struct Crew {
 
 double on_one_host(const Crew& crew, Coupling workers);
 // What waiting for messages adds to the slowest host's own slowdown.
-double between_hosts(Coupling hosts, Duration round_trip);
+double between_hosts(Coupling near, size_t hosts, Duration round_trip);
 
 // The slowdown, with a surcharge on each doubling of the hosts or workers for their extra moving parts. The least is
 // chosen.

@@ -69,7 +69,7 @@ double forecast(const PlanBasis& basis, const std::vector<PortPlace>& ports, con
     }
     return least;
   });
-  return slowest + cost::between_hosts(hosts, basis.guests.host_round_trip);
+  return slowest + cost::between_hosts(hosts, shares.size(), basis.guests.host_round_trip);
 }
 
 }  // namespace simclock::engine

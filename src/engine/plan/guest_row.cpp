@@ -8,6 +8,7 @@ namespace simclock::engine {
 namespace {
 
 constexpr size_t kGroupsOfAnEvenPart = 5;
+constexpr double kWorthReordering = 0.95;
 constexpr int kHalvings = 16;
 
 Row joined(Row left, Row right) { return {left.data(), left.size() + right.size()}; }
@@ -39,6 +40,13 @@ std::vector<Row> fill_parts(const std::vector<Row>& groups, const std::vector<do
     }
   }
   return parts;
+}
+
+std::vector<size_t> positions_by_size(const std::vector<double>& sizes) {
+  std::vector<size_t> positions(sizes.size());
+  std::iota(positions.begin(), positions.end(), 0);
+  std::ranges::stable_sort(positions, {}, [&](size_t position) { return sizes[position]; });
+  return positions;
 }
 
 }  // namespace
@@ -113,6 +121,25 @@ std::vector<Row> share_out(const std::vector<Row>& groups, const std::vector<dou
     capacity_left -= capacity;
   }
   return parts;
+}
+
+std::vector<size_t> match_to_capacities(const std::vector<Row>& parts, const std::vector<double>& capacities) {
+  std::vector<double> loads(parts.size());
+  std::ranges::transform(parts, loads.begin(), load_of);
+  const std::vector<size_t> by_load = positions_by_size(loads);
+  const std::vector<size_t> by_capacity = positions_by_size(capacities);
+  std::vector<size_t> matched(parts.size());
+  double worst_matched = 0;
+  double worst_in_order = 0;
+  for (size_t at = 0; at < parts.size(); ++at) {
+    matched[by_load[at]] = by_capacity[at];
+    worst_matched = std::max(worst_matched, loads[by_load[at]] / capacities[by_capacity[at]]);
+    worst_in_order = std::max(worst_in_order, loads[at] / capacities[at]);
+  }
+  if (worst_matched > worst_in_order * kWorthReordering) {
+    std::iota(matched.begin(), matched.end(), 0);
+  }
+  return matched;
 }
 
 std::vector<Row> pack(const std::vector<Row>& groups, size_t most_parts, size_t most_guests) {

@@ -29,7 +29,11 @@ std::vector<std::vector<Row>> groupings(Row row);
 bool divide_evenly(const std::vector<Row>& groups, size_t parts);
 
 // Joins neighbouring groups into one part for each capacity, with loads in proportion. There must be enough groups.
+// The parts are in the row's order.
 std::vector<Row> share_out(const std::vector<Row>& groups, const std::vector<double>& capacities);
+
+// For each part, the capacity to take it: its own, unless giving the heaviest to the largest would clearly be better.
+std::vector<size_t> match_to_capacities(const std::vector<Row>& parts, const std::vector<double>& capacities);
 
 // Joins neighbouring groups into at most `most_parts`, so that the busiest is as idle as can be and, given that, the
 // parts are few. There are more if no part is to have over `most_guests`. No group may be that large.

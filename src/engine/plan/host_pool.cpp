@@ -6,6 +6,11 @@
 #include "base/error.h"
 
 namespace simclock::engine {
+namespace {
+
+constexpr double kSpeedOfAStraggler = 0.5;
+
+}  // namespace
 
 HostPool::HostPool(const scenario::Scenario& scenario, const PlanRequest& request) : request_(request) {
   std::vector<bool> pinned(request.hosts.size());
@@ -28,6 +33,13 @@ HostPool::HostPool(const scenario::Scenario& scenario, const PlanRequest& reques
   });
 }
 
+size_t HostPool::straggler_count() const {
+  std::vector<double> speeds(size());
+  std::ranges::transform(by_preference_, speeds.begin(), [&](uint32_t host) { return request_.hosts[host].speed; });
+  std::ranges::sort(speeds);
+  return std::ranges::lower_bound(speeds, speeds[size() / 2] * kSpeedOfAStraggler) - speeds.begin();
+}
+
 std::optional<uint32_t> HostPool::pin_of(const scenario::Guest& guest) const {
   const bool usable = guest.host && *guest.host < request_.hosts.size() && request_.hosts[*guest.host].cores > 0;
   return usable ? guest.host : std::nullopt;
@@ -44,8 +56,11 @@ std::vector<Host> HostPool::best(size_t count) const {
   for (const uint32_t host : chosen) {
     const HostOffer& offer = request_.hosts[host];
     const uint32_t ways = sharing[offer.machine];
-    const uint32_t cores = offer.core_limit > 0 ? std::min(offer.core_limit, offer.cores) : offer.cores / ways;
-    hosts.push_back({host, std::max(cores, 1U), offer.speed, offer.memory_bytes / ways});
+    const uint32_t cores =
+        std::max(offer.core_limit > 0 ? std::min(offer.core_limit, offer.cores) : offer.cores / ways, 1U);
+    const double share_of_a_core = static_cast<double>(offer.cores) / (ways * cores);
+    const double speed = share_of_a_core < 1 ? std::min(offer.speed, share_of_a_core) : offer.speed;
+    hosts.push_back({host, cores, speed, offer.memory_bytes / ways});
   }
   return hosts;
 }

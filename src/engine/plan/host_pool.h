@@ -24,6 +24,8 @@ class HostPool {
   [[nodiscard]] size_t size() const { return by_preference_.size(); }
   // Those that a guest is pinned to.
   [[nodiscard]] size_t pinned_count() const { return pinned_count_; }
+  // Those that are far slower than most.
+  [[nodiscard]] size_t straggler_count() const;
   // None if the guest names no host, or one that has no cores.
   [[nodiscard]] std::optional<uint32_t> pin_of(const scenario::Guest& guest) const;
 

@@ -41,7 +41,8 @@ class Placer {
     const size_t most = std::min(pool_.size(), std::max(order_.guests.size(), pool_.pinned_count()));
     std::vector<GuestPlacement> placements;
     double best = kInfinite;
-    for (const size_t count : request_.placement == Placement::kAuto ? host_counts(most) : std::set<size_t>{}) {
+    for (const size_t count :
+         request_.placement == Placement::kAuto ? counts_worth_trying(most) : counts_to_spread_on(most)) {
       if (const std::vector<Host> hosts = pool_.best(count); has_memory(hosts)) {
         if (auto placement = place_on(hosts, best)) {
           best = std::min(best, placement->slowdown);
@@ -58,7 +59,7 @@ class Placer {
 
  private:
   // Counts a quarter apart, and those among which the network's own groups of guests divide evenly.
-  [[nodiscard]] std::set<size_t> host_counts(size_t most) const {
+  [[nodiscard]] std::set<size_t> counts_worth_trying(size_t most) const {
     std::set<size_t> counts = {most};
     for (size_t count = 1; count < most; count += 1 + count / 4) {
       counts.insert(count);
@@ -71,6 +72,12 @@ class Placer {
     counts.insert(pool_.pinned_count());
     std::erase_if(counts, [&](size_t count) { return count == 0 || count < pool_.pinned_count() || count > most; });
     return counts;
+  }
+
+  // All the hosts; or, when guests are being moved, all but the stragglers.
+  [[nodiscard]] std::set<size_t> counts_to_spread_on(size_t most) const {
+    const size_t stragglers = request_.guest_load.empty() ? 0 : pool_.straggler_count();
+    return {most, std::clamp(pool_.size() - stragglers, pool_.pinned_count(), most)};
   }
 
   [[nodiscard]] bool has_memory(const std::vector<Host>& hosts) const {
@@ -118,11 +125,12 @@ class Placer {
         continue;
       }
       const std::vector<Row> parts = share_out(groups, capacities);
-      for (size_t part = 0; part < parts.size(); ++part) {
-        std::ranges::for_each(parts[part], [&](const Seat& seat) { seating[seat.rank] = takers[part]; });
+      for (size_t part = 0; const size_t taker : match_to_capacities(parts, capacities)) {
+        std::ranges::for_each(parts[part++], [&](const Seat& seat) { seating[seat.rank] = takers[taker]; });
       }
       const cost::Coupling coupling = coupling_of(parts);
-      if (seating != best && waiting(coupling, 0ns) < least_slowdown && waiting(coupling, scenario_.window) < to_beat) {
+      if (seating != best && waiting(coupling, parts.size(), 0ns) < least_slowdown &&
+          waiting(coupling, parts.size(), scenario_.window) < to_beat) {
         if (const double slowdown = finish(hosts, seating, 0ns).slowdown; slowdown < least_slowdown) {
           least_slowdown = slowdown;
           best = seating;
@@ -135,9 +143,9 @@ class Placer {
     return best.empty() ? std::nullopt : std::optional(finish(hosts, best, scenario_.window));
   }
 
-  [[nodiscard]] double waiting(cost::Coupling hosts, Duration window) const {
-    hosts.lookahead += window;
-    return cost::between_hosts(hosts, request_.host_round_trip);
+  [[nodiscard]] double waiting(cost::Coupling near, size_t hosts, Duration window) const {
+    near.lookahead += window;
+    return cost::between_hosts(near, hosts, request_.host_round_trip);
   }
 
   // Each host's guests. A seat's gap is the widest between it and the host's seat before.
@@ -176,7 +184,7 @@ class Placer {
     const cost::Coupling coupling = coupling_of_hosts(seating, busy_hosts);
     placement.host_gap = coupling.lookahead;
     placement.worker_gap = std::min(placement.worker_gap, placement.host_gap);
-    placement.slowdown += waiting(coupling, window);
+    placement.slowdown += waiting(coupling, busy_hosts, window);
     return placement;
   }
 
@@ -186,7 +194,8 @@ class Placer {
     placement.worker_gap = std::min(placement.worker_gap, coupling_of(workers).lookahead);
     share.first_shard = placement.shards.size();
     for (const Row worker : workers) {
-      auto& shard = placement.shards.emplace_back(ShardSummary{.host = share.host.index});
+      auto& shard =
+          placement.shards.emplace_back(ShardSummary{.host = share.host.index, .host_cores = share.host.cores});
       for (const Seat& seat : worker) {
         shard.guests.push_back(order_.guests[seat.rank]);
       }

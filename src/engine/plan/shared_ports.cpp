@@ -156,7 +156,7 @@ class SharedPortPlacer {
     const double level = water_level(loads, load_of(all));
     const auto price = [&](Duration slack, Heaviest heaviest) {
       return busiest_given(heaviest, level) / capacity(0) +
-             cost::between_hosts({slack, shares.size()}, guests_.host_round_trip);
+             cost::between_hosts({slack, shares.size()}, shares.size(), guests_.host_round_trip);
     };
     const auto share_of = [&](ShardId shard) { return share_by_shard_[shard]; };
     std::vector<Clump> clumps = clumps_of(all, loads, share_of, guests_.host_gap, price);
