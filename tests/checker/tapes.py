@@ -3,6 +3,7 @@
 import struct
 from collections import defaultdict, namedtuple
 from dataclasses import dataclass, field
+from itertools import accumulate
 
 import xxhash
 import zstandard
@@ -11,13 +12,16 @@ INTERVAL = 100_000_000
 NEVER = 2**61
 NO_INTERVAL = 23_058_430_092
 HEAD = struct.Struct("<8sQIIQQQQQQQ")
-COLUMN_COUNT = 33
-DIRECTORY, OUTPUTS, OUTPUT_TEXT, GRANTS = 0, 24, 25, 26
-PACKET_COLUMNS = range(2, 13)
-DROPS = range(2, 7)
+COLUMNS = """directory hashes runs flow_low flow_high new_flows outcomes sizes gap_low gap_middle gap_high latencies mishaps
+slots new_skeletons surprises ids sequences acks windows clocks echoes checksums tails
+outputs output_text grants port_numbers port_packets port_bytes port_queues port_drops files""".split()
+DROPS = {2: "queue_full", 3: "loss", 4: "link_down", 5: "no_route", 6: "partition"}
 
-# A dropped packet has no arrival and no delivery.
-Packet = namedtuple("Packet", "sent source destination protocol size arrival delivered")
+# A dropped packet has no arrival and no delivery, and any other has no drop. `ends` are its addresses and ports.
+Packet = namedtuple("Packet", "sent source destination protocol ends size arrival delivered drop")
+Directory = namedtuple("Directory", "guests window payloads stretches")
+# `counts` are of packet runs, outputs and grants. Each block is its guest and what it adds to the digest.
+Stretch = namedtuple("Stretch", "interval counts blocks")
 Output = namedtuple("Output", "time stream text")
 Grant = namedtuple("Grant", "horizon latest_read")
 
@@ -43,6 +47,9 @@ class Cursor:
         self.at += 1
         return self.data[self.at - 1]
 
+    def word(self):
+        return int.from_bytes(self.take(8), "little")
+
     def number(self):
         value = shift = 0
         while (byte := self.byte()) >= 128:
@@ -58,35 +65,42 @@ class Segment:
     def __init__(self, data):
         _, self.checksum, _, self.fresh, _, _, self.previous, self.start, self.until, _, _ = HEAD.unpack_from(data)
         body = Cursor(data, HEAD.size)
-        sizes = [(body.number(), body.number()) for _ in range(COLUMN_COUNT)]
-        self._columns = [(plain, body.take(stored)) for plain, stored in sizes]
-        self.guests = self.directory()[0]
+        sizes = [(body.number(), body.number()) for _ in COLUMNS]
+        self._columns = {name: (plain, body.take(stored)) for name, (plain, stored) in zip(COLUMNS, sizes)}
+        self.guests = read_guests(self.column("directory"))
 
-    def column(self, index):
-        plain, data = self._columns[index]
+    def column(self, name):
+        plain, data = self._columns[name]
         return Cursor(data if plain == len(data) else zstandard.decompress(data, plain))
 
     def directory(self):
-        """Its guests, its window, and (interval, runs, outputs, grants) for each stretch."""
-        cursor, guests, stretches = self.column(DIRECTORY), [], []
-        for _ in range(cursor.number()):
-            guests.append(cursor.signed() + (guests[-1] if guests else 0))
-        _, window, _ = cursor.number(), cursor.number(), cursor.number()
+        cursor, hashes, stretches = self.column("directory"), self.column("hashes"), []
+        guests = read_guests(cursor)
+        _, window, payloads = cursor.number(), cursor.number(), cursor.number()
         for _ in range(2 * cursor.number()):
             cursor.number()
         for _ in range(cursor.number()):
-            stretches.append([cursor.number() for _ in range(6)][:4])
+            interval, *counts = [cursor.number() for _ in range(6)]
+            stretches.append(Stretch(interval, counts[:3], list(read_blocks(cursor, hashes, interval, guests))))
+        return Directory(guests, window, payloads, stretches)
+
+
+def read_guests(cursor):
+    return list(accumulate(cursor.signed() for _ in range(cursor.number())))
+
+
+def read_blocks(cursor, hashes, interval, guests):
+    position = 0
+    for _ in range(cursor.number()):
+        step, stream = divmod(cursor.number(), 4)
+        position += step
+        count, block_hash, bytes_hash = cursor.number(), hashes.word(), hashes.word() if stream == 0 else 0
+        if stream == 0 and cursor.number() < count:
+            cursor.signed(), cursor.signed()
             for _ in range(cursor.number()):
-                skip_block(cursor)
-        return guests, window, stretches
-
-
-def skip_block(cursor):
-    stream, count = cursor.number() % 4, cursor.number()
-    if stream == 0 and cursor.number() < count:
-        cursor.signed(), cursor.signed()
-        for _ in range(cursor.number()):
-            cursor.signed()
+                cursor.signed()
+        words = struct.pack("<5Q", interval, stream, count, block_hash, bytes_hash)
+        yield guests[position], xxhash.xxh3_64_intdigest(words)
 
 
 def whole_segments(data):
@@ -103,7 +117,7 @@ def whole_segments(data):
 
 def read_packets(segment, window, histories):
     """Yields the destination and packets of each run."""
-    runs, low, high, new, outcomes, sizes, gap0, gap1, gap2, latencies, mishaps = map(segment.column, PACKET_COLUMNS)
+    runs, low, high, new, outcomes, sizes, gap0, gap1, gap2, latencies, mishaps = map(segment.column, COLUMNS[2:13])
     while True:
         destination, packets = segment.guests[runs.number()], []
         arrival, flows = histories.get(destination, (0, ()))
@@ -111,19 +125,19 @@ def read_packets(segment, window, histories):
         for _ in range(runs.number()):
             position = low.byte() + 256 * high.number() - 1
             if position < 0:
-                flows.append((new.number(), new.take(13)[0], 0, 0))
-            source, protocol, small, large = flows[position]
+                flows.append(((new.number(), destination, new.byte(), new.take(12)), 0, 0))
+            flow, small, large = flows[position]
             size, outcome = sizes.number(), outcomes.byte()
             if outcome in DROPS:
                 mishaps.number()
-                packets.append(Packet(arrival + mishaps.signed(), source, destination, protocol, size, None, None))
+                packets.append(Packet(arrival + mishaps.signed(), *flow, size, None, None, DROPS[outcome]))
                 continue
             arrival = (arrival + gap0.byte() + (gap1.byte() << 8) + (gap2.number() << 16)) % 2**64
             latency = latencies.signed() + (large if size > 60 else small)
             kept = (small, latency % 2**32) if size > 60 else (latency % 2**32, large)
-            flows[position] = (source, protocol, *kept)
+            flows[position] = (flow, *kept)
             late = on_grid(arrival, window) - arrival if outcome == 64 else mishaps.signed() if outcome == 65 else 0
-            packets.append(Packet(arrival - latency, source, destination, protocol, size, arrival, arrival + late))
+            packets.append(Packet(arrival - latency, *flow, size, arrival, arrival + late, None))
         histories[destination] = arrival, flows
         yield destination, packets
 
@@ -134,7 +148,7 @@ def on_grid(time, window):
 
 
 def read_outputs(segment):
-    fields, text, time = segment.column(OUTPUTS), segment.column(OUTPUT_TEXT), 0
+    fields, text, time = segment.column("outputs"), segment.column("output_text"), 0
     while True:
         guest, stream = segment.guests[fields.number()], fields.number()
         time += fields.signed()
@@ -142,7 +156,7 @@ def read_outputs(segment):
 
 
 def read_grants(segment):
-    fields, horizon = segment.column(GRANTS), 0
+    fields, horizon = segment.column("grants"), 0
     while True:
         guest = segment.guests[fields.number()]
         horizon += fields.signed()
@@ -188,13 +202,13 @@ class Library:
         for segment in self.readable(self.segments):
             histories, open_records = after[segment.previous]
             histories, open_records = {} if segment.fresh else dict(histories), list(open_records)
-            _, window, stretches = segment.directory()
+            _, window, _, stretches = segment.directory()
             readers = {
                 "packets": read_packets(segment, window, histories),
                 "outputs": read_outputs(segment),
                 "grants": read_grants(segment),
             }
-            for interval, *counts in stretches:
+            for interval, counts, _ in stretches:
                 for (kind, reader), count in zip(readers.items(), counts):
                     if with_packets or kind == "outputs":
                         open_records += [(kind, *next(reader)) for _ in range(count)]

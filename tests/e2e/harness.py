@@ -14,6 +14,8 @@ from pathlib import Path
 
 import yaml
 
+from checker.evidence import read_guest_files, read_progress
+
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("SIMCLOCK_BUILD", ROOT / "build"))
 SIMCLOCK = BUILD / "bin" / "simclock"
@@ -110,8 +112,7 @@ class Run:
 
     @property
     def progress(self):
-        file = self.dir / "progress.jsonl"
-        return [json.loads(line) for line in file.read_text().split("\n")[:-1]] if file.exists() else []
+        return read_progress(self.dir)
 
     def stdout(self, guest):
         return (self.dir / "guests" / guest / "stdout").read_text()
@@ -123,8 +124,7 @@ class Run:
         return self.dir / "guests" / guest / "files"
 
     def everything_guests_left(self):
-        top = self.dir / "guests"
-        return {str(file.relative_to(top)): file.read_bytes() for file in top.rglob("*") if file.is_file()}
+        return read_guest_files(self.dir)
 
     def trace(self, guest=None, format="csv"):
         """A dict for each row, with numbers as numbers."""

@@ -1,15 +1,19 @@
 """verify, trace, logs and diff on real runs. tshark and a second reader are the referees."""
 
+import json
 import shutil
 import subprocess
 from collections import Counter
 from decimal import Decimal
+from itertools import islice
 from pathlib import Path
 
 import pytest
+import xxhash
 
+from checker.headers import HeaderReader
+from checker.tapes import Segment, read_packets, whole_segments
 from harness import PATIENCE
-from record_reader import read_records
 
 MIXED = Path(__file__).with_name("mixed_traffic.yaml")
 EPOCH = 1_893_456_000
@@ -82,16 +86,36 @@ def test_a_guests_capture_shows_the_round_trips_that_it_measured(simclock):
     assert captured == pytest.approx(printed, abs=0.1)
 
 
+def read_records(results, guests):
+    """The packets, their bytes, and the digest of a completed run that had one epoch."""
+    packets, data, words = [], [], [0] * guests
+    for tape in results.glob("records/*.tape"):
+        for _, _, whole in whole_segments(tape.read_bytes()):
+            segment = Segment(whole)
+            if segment.fresh:
+                histories, headers = {}, HeaderReader()
+            _, window, _, stretches = segment.directory()
+            runs = islice(read_packets(segment, window, histories), sum(stretch.counts[0] for stretch in stretches))
+            found = [packet for _, run in runs for packet in run]
+            packets += found
+            data += headers.read(segment, found)
+            for guest, word in (block for stretch in stretches for block in stretch.blocks):
+                words[guest] = (words[guest] + word) % 2**64
+    return packets, data, xxhash.xxh3_128_hexdigest(b"".join(word.to_bytes(8, "little") for word in words))
+
+
 @pytest.mark.parametrize("settings", [["trace=headers", "window=300us"], ["trace=full"]])
 def test_a_reader_written_to_the_docs_agrees(simclock, settings):
     run = simclock.run(MIXED, hosts=2, set=settings)
-    packets, digest = read_records(run.dir)
-    assert digest == run.digest
-    assert Counter(packet.data for packet in packets) == Counter(packets_in(pcap_of(simclock, run)))
     names = ["db", "load", "pinger", "talker"]
+    packets, data, digest = read_records(run.dir, len(names))
+    assert digest == run.digest
+    assert Counter(data) == Counter(packets_in(pcap_of(simclock, run)))
+    end = json.loads((run.dir / "records/manifest.json").read_text())["end_ns"]
+    fates = [packet.drop or ("delivered" if packet.delivered < end else "in_flight") for packet in packets]
     assert Counter(
-        (p.sent, p.delivered if p.fate == "delivered" else "", names[p.source], names[p.destination], p.size, p.fate)
-        for p in packets
+        (p.sent, p.delivered if fate == "delivered" else "", names[p.source], names[p.destination], p.size, fate)
+        for p, fate in zip(packets, fates)
     ) == Counter((r["sent_ns"], r["delivered_ns"], r["src"], r["dst"], r["bytes"], r["fate"]) for r in run.trace())
 
 
