@@ -134,9 +134,10 @@ void rewrite_near(const Region& region, uint64_t address) {
 std::vector<size_t> find_cpuid_sites(ByteView code) {
   std::vector<size_t> sites;
   const std::string_view text = as_text(code);
-  for (size_t site = text.find(kCpuid); site != std::string_view::npos; site = text.find(kCpuid, site + 1)) {
-    if (is_instruction(code, site)) {
-      sites.push_back(site);
+  // The first byte starts thousands of other instructions, and the second is rare.
+  for (size_t last = text.find(kCpuid.back(), 1); last != text.npos; last = text.find(kCpuid.back(), last + 1)) {
+    if (text[last - 1] == kCpuid.front() && is_instruction(code, last - 1)) {
+      sites.push_back(last - 1);
     }
   }
   return sites;
