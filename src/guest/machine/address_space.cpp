@@ -14,7 +14,6 @@ constexpr int kAccessBits = PROT_READ | PROT_WRITE | PROT_EXEC;
 constexpr int kFixedPlace = MAP_FIXED | MAP_FIXED_NOREPLACE;
 constexpr int kProtSem = 8;
 constexpr uint64_t kUserAddressLimit = (uint64_t{1} << 47) - kPageSize;
-constexpr size_t kMaxRegions = 65530;
 constexpr uint8_t kTrapsBeforeRewrite = 6;
 
 bool fits_address_space(uint64_t address, uint64_t length) {
@@ -126,6 +125,10 @@ Status AddressSpace::unmap(uint64_t address, uint64_t length) {
     return Errno{EINVAL};
   }
   const Range range{address, page_ceil(address + length)};
+  if (const Region* around = regions_.find(address);
+      around != nullptr && around->range.start < address && range.end < around->range.end && cannot_split_for(range)) {
+    return Errno{ENOMEM};
+  }
   remove(range.within(slot().user()));
   remove(range.within(kLowMemory));
   for (const Range side : slot().surroundings()) {
@@ -151,6 +154,9 @@ Status AddressSpace::protect(uint64_t address, uint64_t length, int protection) 
       return Errno{stack == nullptr ? ENOMEM : EINVAL};
     }
     wanted.start = stack->range.start;
+  }
+  if (cannot_split_for(wanted)) {
+    return Errno{ENOMEM};
   }
   // As on Linux, what comes before a hole is changed even though the call fails.
   const Range mapped = regions_.mapped_prefix(wanted);
@@ -296,6 +302,14 @@ bool AddressSpace::count_trap(uint64_t address) {
   uint8_t& count = trap_counts_[(address * 0x9e3779b97f4a7c15) >> 56];
   count = (count + 1) % kTrapsBeforeRewrite;
   return count == 0;
+}
+
+bool AddressSpace::cannot_split_for(Range range) const {
+  const auto splits = [this](uint64_t edge) {
+    const Region* region = regions_.find(edge);
+    return region != nullptr && region->range.start < edge;
+  };
+  return regions_.size() >= kMaxRegions && (splits(range.start) || splits(range.end));
 }
 
 bool AddressSpace::owns(uint64_t address, uint64_t length) const {

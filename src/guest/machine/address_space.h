@@ -87,8 +87,9 @@ class AddressSpace {
 
   // A space that roams has a host process of its own, and may also use low memory and its slot's surroundings.
   [[nodiscard]] bool must_roam_for(const MapRequest& request) const;
-  // It may lack the turn afterwards.
+  // It may lack the turn after either of these.
   void roam();
+  void leave_worker_if_crowded() { hosts_.move_out_if_crowded(*this); }
 
   // The child does not have the turn.
   Result<std::shared_ptr<AddressSpace>> fork();
@@ -124,6 +125,8 @@ class AddressSpace {
  private:
   friend class HostProcesses;
 
+  // Whether changing this range would split a mapping, when there are too many already.
+  [[nodiscard]] bool cannot_split_for(Range range) const;
   [[nodiscard]] bool owns(uint64_t address, uint64_t length) const;
   [[nodiscard]] Result<uint64_t> place(uint64_t hint, uint64_t length, int flags) const;
   [[nodiscard]] std::optional<uint64_t> lowest_room(Range area, uint64_t length) const;

@@ -24,6 +24,8 @@ inline constexpr uint64_t kHugePageSize = 2 * kMiB;
 
 // The memory that a guest is told it has.
 inline constexpr uint64_t kGuestRamBytes = 16 * kGiB;
+// A process's mappings. Its host process needs some of its own, within the usual vm.max_map_count.
+inline constexpr size_t kMaxRegions = 64000;
 
 constexpr uint64_t page_floor(uint64_t address) { return address & ~(kPageSize - 1); }
 constexpr uint64_t page_ceil(uint64_t address) { return page_floor(address + kPageSize - 1); }

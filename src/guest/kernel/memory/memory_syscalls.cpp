@@ -53,6 +53,12 @@ Status choose_backing(Thread& thread, int descriptor, machine::MapRequest& reque
   return {};
 }
 
+// For the result of a call that may have added mappings. One grant can hold more of those than the worker has room for.
+SyscallResult after_growth(Thread& thread, SyscallResult result) {
+  memory_of(thread).leave_worker_if_crowded();
+  return result;
+}
+
 SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int protection, int flags, int descriptor,
                        uint64_t offset) {
   const int type = flags & MAP_TYPE;
@@ -73,15 +79,15 @@ SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int pr
     return thread.block(OnSignal::kIgnore);
   }
   TRY(choose_backing(thread, descriptor, request));
-  return memory_of(thread).map(request);
+  return after_growth(thread, memory_of(thread).map(request));
 }
 
 SyscallResult sys_munmap(Thread& thread, uint64_t address, uint64_t length) {
-  return memory_of(thread).unmap(address, length);
+  return after_growth(thread, memory_of(thread).unmap(address, length));
 }
 
 SyscallResult sys_mprotect(Thread& thread, uint64_t address, uint64_t length, int protection) {
-  return memory_of(thread).protect(address, length, protection);
+  return after_growth(thread, memory_of(thread).protect(address, length, protection));
 }
 
 SyscallResult sys_pkey_mprotect(Thread& thread, uint64_t address, uint64_t length, int protection, int key) {
@@ -90,7 +96,7 @@ SyscallResult sys_pkey_mprotect(Thread& thread, uint64_t address, uint64_t lengt
 
 SyscallResult sys_mremap(Thread& thread, uint64_t address, uint64_t old_length, uint64_t new_length, int flags,
                          uint64_t new_address) {
-  return memory_of(thread).remap({address, old_length, new_length, flags, new_address});
+  return after_growth(thread, memory_of(thread).remap({address, old_length, new_length, flags, new_address}));
 }
 
 SyscallResult sys_brk(Thread& thread, uint64_t address) {

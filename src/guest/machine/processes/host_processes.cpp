@@ -256,6 +256,15 @@ void HostProcesses::count_mappings() {
   mappings_in_worker += count - std::exchange(counted_mappings_, count);
 }
 
+void HostProcesses::move_out_if_crowded(AddressSpace& space) {
+  if (&space == worker_.space) {
+    count_mappings();
+    if (mappings_in_worker > most_mappings_in_worker) {
+      move_out_of_worker(space);
+    }
+  }
+}
+
 void HostProcesses::move_out_of_worker(AddressSpace& space) {
   if (&space != worker_.space) {
     return;

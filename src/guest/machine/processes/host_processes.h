@@ -39,6 +39,7 @@ class HostProcesses {
   void vacate(AddressSpace& space);
   // For the space that has the turn. It does nothing if that is outside the worker already.
   void move_out_of_worker(AddressSpace& space);
+  void move_out_if_crowded(AddressSpace& space);
   // Records which addresses beyond the slot belong to the space that has the turn.
   void note_reach() const;
   void note_more_mappings() { needs_housekeeping_ = true; }

@@ -5,6 +5,7 @@
 #include "guest/kernel/files/system/text.h"
 #include "guest/kernel/net/proc_net.h"
 #include "guest/machine/cpu_model.h"
+#include "guest/machine/layout.h"
 
 namespace simclock::kernel {
 namespace {
@@ -86,6 +87,7 @@ std::string congestion_control(const Subject& about) {
 std::string version(const Subject&) { return format("Linux version %s %s\n", kKernelRelease, kKernelVersion); }
 std::string release_line(const Subject&) { return format("%s\n", kKernelRelease); }
 std::string version_line(const Subject&) { return format("%s\n", kKernelVersion); }
+std::string most_mappings(const Subject&) { return format("%zu\n", machine::kMaxRegions); }
 std::string hostname(const Subject& about) { return about.kernel.hostname + "\n"; }
 std::string self(const Subject& about) { return std::to_string(about.process.pid); }
 std::string thread_self(const Subject& about) {
@@ -154,7 +156,7 @@ constexpr TableEntry kTable[] = {
     {"sys/net/ipv6/conf/all/disable_ipv6", "0\n"},
     {"sys/net/ipv6/conf/eth0/disable_ipv6", "1\n"},
     {"sys/net/ipv6/conf/lo/disable_ipv6", "0\n"},
-    {"sys/vm/max_map_count", "65530\n"},
+    {"sys/vm/max_map_count", most_mappings},
     {"sys/vm/mmap_min_addr", "65536\n"},
     {"sys/vm/overcommit_memory", "1\n"},
     {"sys/vm/swappiness", "0\n"},
