@@ -169,11 +169,11 @@ TEST(Planner, GivesASlowHostFewerGuests) {
 }
 
 // Its links are a tenth as long as the gaps between its guests.
-Sketch mesh() {
+Sketch mesh(Duration shortest) {
   constexpr uint32_t kSide = 120;
   Random random(1, "mesh");
   Sketch sketch;
-  sketch.mesh(kSide, [&] { return 20us + Duration{random.below(60'000)}; });
+  sketch.mesh(kSide, [&] { return shortest + Duration{random.below(3 * shortest.count())}; });
   for (uint32_t router = 0; router < kSide * kSide; ++router) {
     if (router % kSide % 10 == 5 && router / kSide % 10 == 5) {
       sketch.guest(router);
@@ -189,7 +189,7 @@ double largest_share_of_ports(const Plan& plan) {
 }
 
 TEST(Planner, SpreadsAMeshOfShortLinksOverTheWorkers) {
-  const Sketch sketch = mesh();
+  const Sketch sketch = mesh(20us);
   const Plan plan = Planner(sketch.scenario).plan(hosts(1, 4));
   ASSERT_GE(plan.shards.size(), 4);
   const auto [least, most] = std::ranges::minmax(plan.shards, {}, &ShardSummary::ports);
@@ -198,13 +198,12 @@ TEST(Planner, SpreadsAMeshOfShortLinksOverTheWorkers) {
 }
 
 TEST(Planner, SpreadsAMeshOverHostsOnlyIfTheyAreNear) {
-  const Sketch sketch = mesh();
+  const Sketch sketch = mesh(200us);
   const Planner planner(sketch.scenario);
   PlanRequest request = hosts(4, 1);
   request.placement = Placement::kAuto;
-  request.host_round_trip = 0ns;
   EXPECT_LT(largest_share_of_ports(planner.plan(request)), 0.5);
-  request.host_round_trip = 2ms;
+  request.host_round_trip = 20ms;
   EXPECT_EQ(hosts_used(planner.plan(request)).size(), 1);
 }
 
