@@ -1,5 +1,6 @@
 #include "engine/test_cluster.h"
 
+#include <sched.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -77,8 +78,15 @@ TestCluster::TestCluster(const scenario::Scenario& scenario, const Plan& plan,
     }
   }
   for (auto& [host, peers] : links) {
-    const HostJob job{
-        .scenario = scenario, .plan = plan, .host = host, .worker_program = CHATTER_WORKER, .restore = restore};
+    // Every other host's workers take turns on one core.
+    const auto cpus =
+        host % 2 == 1 && plan.shards.size() > links.size() ? std::vector{sched_getcpu()} : std::vector<int>{};
+    const HostJob job{.scenario = scenario,
+                      .plan = plan,
+                      .host = host,
+                      .worker_program = CHATTER_WORKER,
+                      .cpus = cpus,
+                      .restore = restore};
     hosts_.push_back(
         std::make_unique<HostEngine>(job, std::move(peers), [this](EngineEvent event) { on_event(std::move(event)); }));
   }

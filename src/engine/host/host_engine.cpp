@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <list>
 #include <mutex>
 
@@ -11,12 +12,24 @@
 #include "engine/host/worker_process.h"
 
 namespace simclock::engine {
+namespace {
+
+Rota::Sharing sharing_for(const HostJob& job) {
+  if (std::ranges::count(job.plan.shards, job.host, &ShardSummary::host) <= std::ssize(job.cpus)) {
+    return Rota::Sharing::kOneEach;
+  }
+  // Taking turns moves a worker from core to core, and a VM's processes would be left behind.
+  const bool has_vms = std::ranges::count(job.scenario.guests, scenario::GuestKind::kVm, &scenario::Guest::kind) > 0;
+  return job.cpus.empty() || has_vms ? Rota::Sharing::kByTheHost : Rota::Sharing::kInTurn;
+}
+
+}  // namespace
 
 struct HostEngine::State {
   State(const HostJob& job, std::function<void(EngineEvent)> on_event)
       : on_event(std::move(on_event)),
         began_at(job.restore ? job.restore->at : kStart),
-        descriptors(Exchange::create(job.plan, job.host)),
+        descriptors(Exchange::create(job.plan, job.host, job.cpus, sharing_for(job))),
         exchange(job.plan, job.host, descriptors) {}
 
   void order(const Order& order) {

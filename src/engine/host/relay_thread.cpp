@@ -69,10 +69,9 @@ void RelayThread::run() {
     const auto called = [&] { return desk.calls.load() != seen; };
     bool heard = false;
     if (may_spin_) {
-      for (const auto until = WallClock::now() + kSpinTime * spin_budget_.next(); !heard && WallClock::now() < until;) {
+      for (const auto until = WallClock::now() + kSpinTime; !heard && WallClock::now() < until;) {
         heard = serve_links(0) || called();
       }
-      spin_budget_.record(heard);
     }
     if (!heard) {
       desk.asleep.store(true);

@@ -7,7 +7,6 @@
 
 #include "engine/host_engine.h"
 #include "engine/sync/relay.h"
-#include "engine/sync/spin_budget.h"
 
 namespace simclock::engine {
 
@@ -40,7 +39,6 @@ class RelayThread {
   Relay relay_;
   FileDescriptor epoll_;
   bool may_spin_;
-  SpinBudget spin_budget_;
   std::set<uint32_t> broken_;
   std::atomic<bool> stopping_{false};
   std::atomic<uint64_t> messages_sent_{0};

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <malloc.h>
-#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -23,21 +22,6 @@ class SocketLine final : public AgentLine {
   FileDescriptor socket_{kAgentSocket};
 };
 
-// Returns whether the worker has a core to itself. Otherwise the host's scheduler shares the cores out.
-bool take_core(const std::vector<int>& cpus, Party worker, size_t workers) {
-  const bool own_core = cpus.size() >= workers;
-  if (!own_core && !cpus.empty()) {
-    // A worker that wakes should not push another off a warm core. Among strangers, though, it would wait too long.
-    const sched_param no_priority{};
-    sched_setscheduler(0, SCHED_BATCH, &no_priority);
-  }
-  cpu_set_t allowed{};
-  for (const int cpu : own_core ? std::span(cpus).subspan(worker, 1) : std::span(cpus)) {
-    CPU_SET(cpu, &allowed);
-  }
-  return !cpus.empty() && sched_setaffinity(0, sizeof allowed, &allowed) == 0 && own_core;
-}
-
 void allow_all_descriptors() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
@@ -49,7 +33,7 @@ void allow_all_descriptors() {
   auto job = decode<HostJob>(read_file(fmt::format("/proc/self/fd/{}", kJobFile)));
   const Exchange::Descriptors descriptors{FileDescriptor(kExchangeMemory), FileDescriptor(kRelayBell)};
   Exchange exchange(job.plan, job.host, descriptors);
-  const bool own_core = take_core(job.cpus, exchange.party_of(id), exchange.local_shards().size());
+  exchange.rota().join(exchange.party_of(id));
   allow_all_descriptors();
 
   guest::World world(std::move(job.scenario), {job.bundle_folder, job.scratch_folder}, job.traced_guests);
@@ -60,11 +44,12 @@ void allow_all_descriptors() {
     malloc_trim(0);
   });
   auto layout = decode<Layout>(std::exchange(job.plan.details, {}));
-  Shard shard({world, job.plan, layout, id, job.restore, own_core}, exchange, agent, make_guest);
+  Shard shard({world, job.plan, layout, id, job.restore}, exchange, agent, make_guest);
   // The shard has compiled its share.
   layout.routes = {};
   malloc_trim(0);
   shard.run();
+  exchange.rota().leave(exchange.party_of(id));
   // Taking the guests apart would only keep the user waiting.
   _exit(0);
 }

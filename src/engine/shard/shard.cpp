@@ -1,5 +1,7 @@
 #include "engine/shard/shard.h"
 
+#include <utility>
+
 #include "base/error.h"
 #include "engine/shard/pieces.h"
 
@@ -30,7 +32,7 @@ Shard::Shard(const Setup& setup, Exchange& exchange, AgentLine& agent, const Gue
       guests_(setup.world, setup.layout, setup.id, setup.plan.shards[setup.id].guests.size(), exchange, forwarder_,
               recorder_),
       segments_(setup.id, began_at_, recorder_, forwarder_, agent),
-      pacer_(exchange, setup.layout, setup.id, grid_, setup.may_spin),
+      pacer_(exchange, setup.layout, setup.id, grid_),
       clock_(began_at_),
       end_(kStart + setup.world.scenario().duration),
       ends_when_settled_(setup.world.scenario().ends_early && awaits_a_process(setup.world.scenario())) {
@@ -78,9 +80,7 @@ void Shard::restore(const RestorePoint& point, const GuestFactory& make_guest) {
 
 void Shard::run() {
   for (uint32_t round = 1;; ++round) {
-    if (exchange_.news_version() != news_seen_) {
-      read_news();
-    }
+    read_news();
     if (desk_.orders.load(std::memory_order_relaxed) != orders_seen_) {
       obey_orders();
     }
@@ -164,9 +164,7 @@ bool Shard::get_more_time() {
 void Shard::look_around() {
   horizon_ = std::max(horizon_, pacer_.horizon());
   receive_packets();
-  if (exchange_.news_version() != news_seen_) {
-    read_news();
-  }
+  read_news();
 }
 
 void Shard::receive_packets() {
@@ -178,7 +176,10 @@ void Shard::receive_packets() {
 }
 
 void Shard::read_news() {
-  news_seen_ = exchange_.news_version();
+  const uint32_t version = exchange_.news_version();
+  if (std::exchange(news_seen_, version) == version) {
+    return;
+  }
   News all{.settled = ends_when_settled_ ? kStart : kNever};
   for (ShardId shard = 0; shard < exchange_.shard_count(); ++shard) {
     const News news = exchange_.board(shard).news();

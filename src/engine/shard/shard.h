@@ -19,7 +19,6 @@ class Shard final : private Forwarder::Exits {
     const Layout& layout;
     ShardId id;
     const std::optional<RestorePoint>& restore;
-    bool may_spin;
   };
 
   Shard(const Setup& setup, Exchange& exchange, AgentLine& agent, const GuestFactory& make_guest);

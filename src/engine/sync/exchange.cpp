@@ -1,10 +1,8 @@
 #include "engine/sync/exchange.h"
 
-#include <linux/futex.h>
 #include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -15,11 +13,12 @@
 namespace simclock::engine {
 
 size_t Exchange::memory_size(size_t shards, size_t parties) {
-  return sizeof(Header) + shards * sizeof(Board) + parties * sizeof(Desk) +
-         parties * parties * (sizeof(Ring::Positions) + Ring::kBytes);
+  return sizeof(Header) + shards * sizeof(Board) + sizeof(Rota::Cores) +
+         parties * (sizeof(Desk) + sizeof(Rota::Place)) + parties * parties * (sizeof(Ring::Positions) + Ring::kBytes);
 }
 
-Exchange::Descriptors Exchange::create(const Plan& plan, uint32_t host) {
+Exchange::Descriptors Exchange::create(const Plan& plan, uint32_t host, std::span<const int> cpus,
+                                       Rota::Sharing sharing) {
   Descriptors descriptors{FileDescriptor(memfd_create("simclock-exchange", MFD_CLOEXEC)),
                           FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))};
   const size_t parties = std::ranges::count(plan.shards, host, &ShardSummary::host) + 1;
@@ -31,6 +30,8 @@ Exchange::Descriptors Exchange::create(const Plan& plan, uint32_t host) {
   std::construct_at(view.header_);
   std::uninitialized_default_construct_n(view.boards_, plan.shards.size());
   std::uninitialized_default_construct_n(view.desks_, parties);
+  std::construct_at(view.cores_, cpus, sharing);
+  std::uninitialized_default_construct_n(view.places_, parties);
   return descriptors;
 }
 
@@ -54,7 +55,9 @@ Exchange::Exchange(const Plan& plan, uint32_t host, const Descriptors& descripto
   boards_ = reinterpret_cast<Board*>(header_ + 1);
   desks_ = reinterpret_cast<Desk*>(boards_ + shard_count());
   const size_t parties = relay() + 1;
-  ring_positions_ = reinterpret_cast<Ring::Positions*>(desks_ + parties);
+  cores_ = reinterpret_cast<Rota::Cores*>(desks_ + parties);
+  places_ = reinterpret_cast<Rota::Place*>(cores_ + 1);
+  ring_positions_ = reinterpret_cast<Ring::Positions*>(places_ + parties);
   ring_bytes_ = reinterpret_cast<uint8_t*>(ring_positions_ + parties * parties);
 }
 
@@ -67,7 +70,7 @@ void Exchange::publish_clock(ShardId shard, Instant clock) {
   }
   for (Party worker = 0; worker < relay(); ++worker) {
     if (desks_[worker].asleep_on.load() == shard && desks_[worker].wake_at.load() <= clock) {
-      call(worker);
+      rota().wake(worker);
     }
   }
 }
@@ -110,13 +113,17 @@ void Exchange::skip_idle_time(Instant worthwhile) {
 void Exchange::call(Party party) {
   Desk& desk = desks_[party];
   ++desk.calls;
-  if (!desk.asleep.load() || !desk.asleep.exchange(false)) {
-    return;
-  }
-  if (party == relay()) {
+  if (party != relay()) {
+    rota().wake(party);
+  } else if (desk.asleep.load() && desk.asleep.exchange(false)) {
     eventfd_write(relay_bell_, 1);
-  } else {
-    syscall(SYS_futex, &desk.calls, FUTEX_WAKE, 1);
+  }
+}
+
+void Exchange::call_urgently(Party party) {
+  call(party);
+  if (party != relay()) {
+    rota().rouse(party);
   }
 }
 
@@ -124,14 +131,10 @@ void Exchange::sleep(Party worker, uint32_t seen, ShardId shard, Instant wake_at
   Desk& desk = desks_[worker];
   desk.wake_at.store(wake_at);
   desk.asleep_on.store(shard);
-  desk.asleep.store(true);
   ++boards_[shard].sleepers;
-  if (boards_[shard].clock.load() < wake_at) {
-    const timespec patience{.tv_nsec = 100'000'000};
-    syscall(SYS_futex, &desk.calls, FUTEX_WAIT, seen, &patience);
-  }
+  rota().sleep(worker, boards_[local_shards_[worker]].clock.load(),
+               [&] { return boards_[shard].clock.load() >= wake_at || desk.calls.load() != seen; });
   --boards_[shard].sleepers;
-  desk.asleep.store(false, std::memory_order_relaxed);
   desk.asleep_on.store(kNoShard, std::memory_order_relaxed);
 }
 

@@ -9,17 +9,15 @@
 #include "engine/planner.h"
 #include "engine/sync/board.h"
 #include "engine/sync/ring.h"
+#include "engine/sync/rota.h"
 
 namespace simclock::engine {
 
-// A position among one host's workers. The relay comes after the last.
-using Party = uint32_t;
-
 // How to reach one worker, and what it shows its agent.
 struct Desk {
-  alignas(64) std::atomic<uint32_t> calls{0};  // A futex. It changes whenever there is a reason to look around.
+  alignas(64) std::atomic<uint32_t> calls{0};  // It changes whenever there is a reason to look around.
   std::atomic<uint32_t> orders{0};             // How many the agent has sent.
-  std::atomic<bool> asleep{false};
+  std::atomic<bool> asleep{false};             // The relay alone, which waits for its bell.
   std::atomic<ShardId> asleep_on{kNoShard};
   std::atomic<Instant> wake_at{kNever};  // The clock of that shard.
 
@@ -40,7 +38,7 @@ class Exchange {
     FileDescriptor relay_bell;
   };
 
-  static Descriptors create(const Plan& plan, uint32_t host);
+  static Descriptors create(const Plan& plan, uint32_t host, std::span<const int> cpus, Rota::Sharing sharing);
   Exchange(const Plan& plan, uint32_t host, const Descriptors& descriptors);
   Exchange(const Exchange&) = delete;
   Exchange& operator=(const Exchange&) = delete;
@@ -55,6 +53,7 @@ class Exchange {
 
   Board& board(ShardId shard) { return boards_[shard]; }
   Desk& desk(Party party) { return desks_[party]; }
+  Rota rota() { return {*cores_, {places_, relay()}}; }
   Ring ring(Party from, Party to) {
     const size_t index = to * (relay() + 1) + from;
     return {ring_positions_[index], ring_bytes_ + index * Ring::kBytes};
@@ -80,7 +79,7 @@ class Exchange {
   template <class WhileFull>
   void send(Party from, Party to, ByteView packet, WhileFull while_full) {
     for (uint32_t attempt = 0; !ring(from, to).try_push(packet); ++attempt) {
-      call(to);
+      call_urgently(to);
       while_full();
       back_off(attempt);
     }
@@ -103,6 +102,8 @@ class Exchange {
   };
 
   static size_t memory_size(size_t shards, size_t parties);
+  // The sender may hold the only core.
+  void call_urgently(Party party);
   static void back_off(uint32_t attempt);
 
   std::vector<ShardId> local_shards_;
@@ -111,6 +112,8 @@ class Exchange {
   Header* header_;
   Board* boards_;
   Desk* desks_;
+  Rota::Cores* cores_;
+  Rota::Place* places_;
   Ring::Positions* ring_positions_;
   uint8_t* ring_bytes_;
 };

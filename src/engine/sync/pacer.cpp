@@ -20,13 +20,13 @@ WallTime coarse_wall_time() {
   return WallTime{std::chrono::seconds{now.tv_sec} + Duration{now.tv_nsec}};
 }
 
-Pacer::Pacer(Exchange& exchange, const Layout& layout, ShardId shard, Grid grid, bool may_spin)
+Pacer::Pacer(Exchange& exchange, const Layout& layout, ShardId shard, Grid grid)
     : exchange_(exchange),
       shard_(shard),
       party_(exchange.party_of(shard)),
       desk_(exchange.desk(party_)),
-      grid_(grid),
-      may_spin_(may_spin) {
+      rota_(exchange.rota()),
+      grid_(grid) {
   // Progress is read from the clock too, even with nobody else to tell.
   Duration least_outbound = 10ms;
   for (ShardId other = 0; other < exchange.shard_count(); ++other) {
@@ -128,13 +128,10 @@ void Pacer::wait(ShardId shard, Instant spin_until, Instant sleep_until) {
   desk_.waiting_for.store(shard, std::memory_order_relaxed);
   const auto& clock = exchange_.board(shard).clock;
   const auto over = [&] { return clock.load() >= spin_until || desk_.calls.load() != calls_seen_; };
-  if (may_spin_) {
-    for (auto spin = static_cast<int>(kSpins * spin_budget_.next()); spin > 0 && !over(); --spin) {
-      _mm_pause();
-    }
-    spin_budget_.record(over());
+  for (int spin = 0; spin < kSpins && rota_.may_spin(party_) && !over(); ++spin) {
+    _mm_pause();
   }
-  if (!may_spin_ || !over()) {
+  if (!over()) {
     exchange_.sleep(party_, calls_seen_, shard, sleep_until);
   }
   desk_.waiting_for.store(kNoShard, std::memory_order_relaxed);

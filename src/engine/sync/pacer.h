@@ -1,18 +1,16 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "engine/sync/exchange.h"
 #include "engine/sync/grid.h"
-#include "engine/sync/spin_budget.h"
 
 namespace simclock::engine {
 
 // One shard's dealings with the others' clocks: how far it may go, telling them how far it has gone, and waiting.
 class Pacer {
  public:
-  Pacer(Exchange& exchange, const Layout& layout, ShardId shard, Grid grid, bool may_spin);
+  Pacer(Exchange& exchange, const Layout& layout, ShardId shard, Grid grid);
 
   // No packet that is not yet in this shard's rings is due before the result. Read the rings after this.
   Instant horizon();
@@ -22,6 +20,7 @@ class Pacer {
   void passed(Instant clock) {
     if (clock >= next_publication_) {
       publish(clock);
+      rota_.queue_if_floating(party_, clock);
     }
   }
 
@@ -53,9 +52,8 @@ class Pacer {
   ShardId shard_;
   Party party_;
   Desk& desk_;
+  Rota rota_;
   Grid grid_;
-  bool may_spin_;
-  SpinBudget spin_budget_;
   std::vector<Peer> peers_;
   Duration least_inbound_ = kForever;
   Duration stride_;

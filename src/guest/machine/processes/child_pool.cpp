@@ -15,6 +15,7 @@ HostProcess& ChildPool::add() {
   HostProcess& child = *unused_.back();
   unused_.pop_back();
   child.turn = 0;
+  child.core = -1;
   child.has_leftovers = false;
   return child;
 }

@@ -13,6 +13,7 @@ class AddressSpace;
 struct HostProcess {
   std::atomic<int> turn = 0;  // A futex. It holds `pid` while the process has the turn.
   int pid = 0;                // 0 if the entry is unused.
+  int core = -1;              // On which it was last given the turn.
   AddressSpace* space = nullptr;
   bool has_leftovers = false;  // The mappings of an earlier space, which go when it next has the turn.
   bool newly_forked = false;

@@ -1,5 +1,6 @@
 #include "guest/machine/processes/host_processes.h"
 
+#include <sched.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -304,6 +305,9 @@ void HostProcesses::pass_turn(HostProcess& to) {
   const int own_pid = self.pid;
   self.turn.store(0, std::memory_order_relaxed);
   holder_ = &to;
+  if (const int core = sched_getcpu(); &to != &worker_ && std::exchange(to.core, core) != core) {
+    spawning::share_cores_with(to.pid);
+  }
   spawning::post(to.turn, to.pid);
   await_turn(self, own_pid);
 }

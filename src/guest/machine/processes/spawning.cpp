@@ -83,6 +83,7 @@ void open_nursery(std::function<void()> shed) { nursery = fork_self({fill_orders
 bool has_nursery() { return nursery != 0; }
 
 int fork_nursery(Task task) {
+  share_cores_with(nursery);
   order->task = task;
   post(order->state, Order::kPlaced);
   while (!await(order->state, Order::kFilled, false)) {
@@ -91,6 +92,12 @@ int fork_nursery(Task task) {
     }
   }
   return checked(order->result);
+}
+
+void share_cores_with(int pid) {
+  if (cpu_set_t cores{}; sched_getaffinity(0, sizeof cores, &cores) == 0) {
+    sched_setaffinity(pid, sizeof cores, &cores);
+  }
 }
 
 void post(std::atomic<int>& word, int value) {

@@ -28,6 +28,9 @@ void open_nursery(std::function<void()> shed);
 [[nodiscard]] bool has_nursery();
 int fork_nursery(Task task);
 
+// Lets a process run where the caller may. A worker moves from core to core, and whoever takes its turn must follow.
+void share_cores_with(int pid);
+
 // Sets a futex, and wakes whoever waits on it.
 void post(std::atomic<int>& word, int value);
 // With `patient` false, gives up after a tenth of a second or so, for the caller to see who has died.
