@@ -16,6 +16,7 @@ from typing import Any
 
 import yaml  # type: ignore[import]
 from experiment import experiment
+from memory import children_of
 
 Program = dict[str, Any]
 
@@ -28,17 +29,14 @@ def is_installed(packages: list[str]) -> bool:
     return not packages or subprocess.run(["dpkg", "-s", *packages], capture_output=True).returncode == 0
 
 
-def kilobytes_below(pid: str) -> int:
+def kilobytes_below(pid: int) -> int:
     """The proportional set size of a process's descendants."""
     total = 0
     with suppress(OSError):
-        for listing in Path(f"/proc/{pid}/task").glob("*/children"):
-            for child in listing.read_text().split():
-                with suppress(OSError):
-                    total += sum(
-                        map(int, re.findall(r"\nPss: +(\d+)", Path(f"/proc/{child}/smaps_rollup").read_text()))
-                    )
-                total += kilobytes_below(child)
+        for child in children_of(pid):
+            with suppress(OSError):
+                total += sum(map(int, re.findall(r"\nPss: +(\d+)", Path(f"/proc/{child}/smaps_rollup").read_text())))
+            total += kilobytes_below(child)
     return total
 
 
@@ -50,7 +48,7 @@ class PeakMemory(threading.Thread):
 
     def run(self) -> None:
         while not self.done.wait(SAMPLE_SECONDS):
-            self.kilobytes = max(self.kilobytes, kilobytes_below(str(os.getpid())))
+            self.kilobytes = max(self.kilobytes, kilobytes_below(os.getpid()))
 
 
 @dataclass

@@ -19,31 +19,24 @@ namespace {
 constexpr uint16_t kPort = 5001;
 constexpr size_t kChunkBytes = 128 << 10;
 
-int check(int result, const char* doing) {
-  if (result < 0) {
-    throw_errno(doing);
-  }
-  return result;
-}
-
 void watch(int poller, int descriptor) {
   epoll_event event{.events = EPOLLIN, .data = {.fd = descriptor}};
-  check(epoll_ctl(poller, EPOLL_CTL_ADD, descriptor, &event), "watch a socket");
+  check_call(epoll_ctl(poller, EPOLL_CTL_ADD, descriptor, &event), "watch a socket");
 }
 
 [[noreturn]] void sink() {
-  const int listener = check(socket(AF_INET, SOCK_STREAM, 0), "open a socket");
+  const int listener = check_call(socket(AF_INET, SOCK_STREAM, 0), "open a socket");
   const sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(kPort)};
-  check(bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof address), "bind");
-  check(listen(listener, SOMAXCONN), "listen");
-  const int poller = check(epoll_create1(0), "make a poller");
+  check_call(bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof address), "bind");
+  check_call(listen(listener, SOMAXCONN), "listen");
+  const int poller = check_call(epoll_create1(0), "make a poller");
   watch(poller, listener);
   Bytes chunk(kChunkBytes);
   while (true) {
     epoll_event event{};
-    check(epoll_wait(poller, &event, 1, -1), "wait");
+    check_call(epoll_wait(poller, &event, 1, -1), "wait");
     if (event.data.fd == listener) {
-      watch(poller, check(accept(listener, nullptr, nullptr), "accept"));
+      watch(poller, check_call(accept(listener, nullptr, nullptr), "accept"));
     } else if (read(event.data.fd, chunk.data(), chunk.size()) <= 0) {
       close(event.data.fd);
     }
@@ -52,14 +45,14 @@ void watch(int poller, int descriptor) {
 
 // From the SYN until the sink's FIN says that it has everything.
 void transfer(const addrinfo& sink, size_t bytes) {
-  const FileDescriptor connection(check(socket(AF_INET, SOCK_STREAM, 0), "open a socket"));
-  check(connect(connection.get(), sink.ai_addr, sink.ai_addrlen), "connect");
+  const FileDescriptor connection(check_call(socket(AF_INET, SOCK_STREAM, 0), "open a socket"));
+  check_call(connect(connection.get(), sink.ai_addr, sink.ai_addrlen), "connect");
   Bytes chunk(std::min(bytes, kChunkBytes));
   for (size_t sent = 0; sent < bytes; sent += chunk.size()) {
     connection.write_all(ByteView(chunk).first(std::min(chunk.size(), bytes - sent)));
   }
-  check(shutdown(connection.get(), SHUT_WR), "shut down");
-  check(read(connection.get(), chunk.data(), 1), "wait for the sink");
+  check_call(shutdown(connection.get(), SHUT_WR), "shut down");
+  check_call(read(connection.get(), chunk.data(), 1), "wait for the sink");
 }
 
 void send(const char* host, size_t bytes, int count, Duration period) {
@@ -74,7 +67,7 @@ void send(const char* host, size_t bytes, int count, Duration period) {
     std::this_thread::sleep_until(due);
     const WallTime began = WallClock::now();
     transfer(*sink, bytes);
-    fmt::print("{:.9f}\n", std::chrono::duration<double>(WallClock::now() - began).count());
+    fmt::print("{:.9f}\n", in_seconds(WallClock::now() - began));
   }
   freeaddrinfo(sink);
 }

@@ -16,6 +16,15 @@ class InputError : public std::runtime_error {
 // Throws std::system_error for errno, naming what was being done.
 [[noreturn]] void throw_errno(const std::string& doing);
 
+// Returns what a system call did, or throws if it failed.
+template <class Result>
+Result check_call(Result result, const std::string& doing) {
+  if (result < 0) {
+    throw_errno(doing);
+  }
+  return result;
+}
+
 // Prints the message and aborts. For broken promises, so release builds keep it.
 [[noreturn]] void fatal(std::string_view message);
 

@@ -1,6 +1,8 @@
 general: {stop_time: 10, seed: 2, log_level: info}
 experimental: {runahead: 1 ms}
+host_option_defaults: {pcap_enabled: true}
 network:
+  use_shortest_path: false
   graph:
     type: gml
     inline: |

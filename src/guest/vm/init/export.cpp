@@ -26,7 +26,7 @@ void export_contents(const fs::path& path) {
 
 void export_entry(const fs::path& path) {
   struct stat status {};
-  check(lstat(path.c_str(), &status), "stat " + path.string());
+  check_call(lstat(path.c_str(), &status), "stat " + path.string());
   if (!S_ISREG(status.st_mode) && !S_ISLNK(status.st_mode) && !S_ISDIR(status.st_mode)) {
     return;
   }

@@ -21,7 +21,7 @@ constexpr const char* kDisk = "/dev/sda";
 void mount_on(const fs::path& target, const char* type, const char* source, const std::string& options = "",
               unsigned long flags = 0) {
   fs::create_directories(target);
-  check(mount(source, target.c_str(), type, flags, options.c_str()), "mount " + target.string());
+  check_call(mount(source, target.c_str(), type, flags, options.c_str()), "mount " + target.string());
 }
 
 void mount_host(const fs::path& target, const std::string& folder) {
@@ -30,7 +30,7 @@ void mount_host(const fs::path& target, const std::string& folder) {
 
 void format_disk() {
   mount_on("host/dev", "devtmpfs", "dev");
-  const pid_t child = check(fork(), "fork");
+  const pid_t child = check_call(fork(), "fork");
   if (child == 0) {
     const std::array<const char*, 2> environment = {"MKE2FS_CONFIG=/dev/none", nullptr};
     if (chroot("host") == 0) {
@@ -50,8 +50,8 @@ void format_disk() {
 void mount_own(const std::string& path, mode_t mode, unsigned owner) {
   const fs::path on_disk = "disk/own" + path;
   fs::create_directories(on_disk);
-  check(chmod(on_disk.c_str(), mode), "chmod " + path);
-  check(chown(on_disk.c_str(), owner, owner), "chown " + path);
+  check_call(chmod(on_disk.c_str(), mode), "chmod " + path);
+  check_call(chown(on_disk.c_str(), owner, owner), "chown " + path);
   mount_on("root" + path, nullptr, on_disk.c_str(), "", MS_BIND);
 }
 
@@ -80,7 +80,7 @@ void copy_scenario_files(const scenario::Guest& guest, unsigned owner) {
              fs::copy_options::recursive | fs::copy_options::overwrite_existing | fs::copy_options::copy_symlinks);
   }
   for (const fs::path& path : fs::recursive_directory_iterator(scenario::kWorkingFolder)) {
-    check(lchown(path.c_str(), owner, owner), "chown " + path.string());
+    check_call(lchown(path.c_str(), owner, owner), "chown " + path.string());
   }
 }
 
@@ -111,7 +111,7 @@ void set_up_files(const BootPlan& plan) {
   mount_own("/var/tmp", 01777, 0);
   mount_host(std::string("root") + scenario::kBundleMount, kHostBundleFolder);
   mount_kernel_folders();
-  check(chroot("root"), "chroot");
+  check_call(chroot("root"), "chroot");
   fs::current_path(scenario::kWorkingFolder);
   if (plan.is_disk_blank) {
     write_etc_files(plan);

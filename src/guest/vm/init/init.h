@@ -1,7 +1,6 @@
 #pragma once
 
-#include <string>
-
+#include "base/error.h"
 #include "guest/vm/init/protocol.h"
 
 namespace simclock::vm {
@@ -9,8 +8,6 @@ namespace simclock::vm {
 inline constexpr unsigned kGuestUser = 1000;
 
 void notify(const Notice& notice, ByteView bytes = {});
-// Throws if `result` is a system call's failure.
-int check(int result, const std::string& doing);
 
 // Leaves this process in the root that programs see.
 void set_up_files(const BootPlan& plan);

@@ -37,14 +37,7 @@ void notify(const Notice& notice, ByteView bytes) {
   Bytes message;
   append(message, bytes_of(notice));
   append(message, bytes);
-  check(write(kControl, message.data(), message.size()), "write to the worker");
-}
-
-int check(int result, const std::string& doing) {
-  if (result < 0) {
-    throw_errno(doing);
-  }
-  return result;
+  check_call(write(kControl, message.data(), message.size()), "write to the worker");
 }
 
 }  // namespace simclock::vm

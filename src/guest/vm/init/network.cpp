@@ -18,8 +18,8 @@ void set_sysctl(const std::string& name, const std::string& value) {
   std::string path = name;
   std::ranges::replace(path, '.', '/');
   const std::string doing = "set sysctl " + name + " to '" + value + "'";
-  const FileDescriptor file(check(open(("/proc/sys/" + path).c_str(), O_WRONLY | O_CLOEXEC), doing));
-  check(write(file.get(), value.data(), value.size()), doing);
+  const FileDescriptor file(check_call(open(("/proc/sys/" + path).c_str(), O_WRONLY | O_CLOEXEC), doing));
+  check_call(write(file.get(), value.data(), value.size()), doing);
 }
 
 // What process guests have, where Linux's own value differs or depends on the size of its memory.
@@ -37,23 +37,23 @@ std::map<std::string, std::string> default_sysctls(const scenario::Guest& guest)
 }
 
 void bring_up(std::string_view name, Ipv4Address address) {
-  const FileDescriptor socket(check(::socket(AF_INET, SOCK_DGRAM, 0), "open a socket"));
+  const FileDescriptor socket(check_call(::socket(AF_INET, SOCK_DGRAM, 0), "open a socket"));
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);
   // The mask follows from the address's class: /8, which holds every guest.
   const sockaddr_in own{.sin_family = AF_INET, .sin_addr = {htonl(address.value)}};
   std::memcpy(&request.ifr_addr, &own, sizeof own);
-  check(ioctl(socket.get(), SIOCSIFADDR, &request), "set an address");
-  check(ioctl(socket.get(), SIOCGIFFLAGS, &request), "read an interface's flags");
+  check_call(ioctl(socket.get(), SIOCSIFADDR, &request), "set an address");
+  check_call(ioctl(socket.get(), SIOCGIFFLAGS, &request), "read an interface's flags");
   request.ifr_flags |= IFF_UP;
-  check(ioctl(socket.get(), SIOCSIFFLAGS, &request), "bring an interface up");
+  check_call(ioctl(socket.get(), SIOCSIFFLAGS, &request), "bring an interface up");
 }
 
 // Programs connect a UDP socket to any outside address to learn their own.
 void add_default_route(std::string device) {
-  const FileDescriptor socket(check(::socket(AF_INET, SOCK_DGRAM, 0), "open a socket"));
+  const FileDescriptor socket(check_call(::socket(AF_INET, SOCK_DGRAM, 0), "open a socket"));
   rtentry route{.rt_dst = {AF_INET}, .rt_genmask = {AF_INET}, .rt_flags = RTF_UP, .rt_dev = device.data()};
-  check(ioctl(socket.get(), SIOCADDRT, &route), "add the default route");
+  check_call(ioctl(socket.get(), SIOCADDRT, &route), "add the default route");
 }
 
 }  // namespace

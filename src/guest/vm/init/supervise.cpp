@@ -68,7 +68,7 @@ class Supervisor {
  private:
   void start(uint32_t index) {
     processes_[index].start = kNever;
-    pids_[index] = check(fork(), "fork");
+    pids_[index] = check_call(fork(), "fork");
     if (pids_[index] == 0) {
       become(processes_[index], index, is_root_);
     }
@@ -92,9 +92,9 @@ class Supervisor {
 
 void supervise(const scenario::Guest& guest) {
   const rlimit open_files{kOpenFiles, kOpenFiles};
-  check(setrlimit(RLIMIT_NOFILE, &open_files), "raise the limit on open files");
+  check_call(setrlimit(RLIMIT_NOFILE, &open_files), "raise the limit on open files");
   // Not real-time: the kernel then has no way to let a dying thread finish what init's wait() spins on.
-  check(setpriority(PRIO_PROCESS, 0, PRIO_MIN), "raise init's priority");
+  check_call(setpriority(PRIO_PROCESS, 0, PRIO_MIN), "raise init's priority");
   prctl(PR_SET_TIMERSLACK, 1);
   sigset_t awaited;
   sigemptyset(&awaited);
