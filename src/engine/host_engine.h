@@ -53,8 +53,10 @@ struct HostJob {
   std::string scratch_folder;  // Empty, and the caller's to remove.
   std::vector<int> cpus;       // The cores that this host's workers may use.
   std::vector<GuestId> traced_guests;
+  std::vector<uint64_t> counted_sites;
   std::optional<RestorePoint> restore;
-  SIMCLOCK_FIELDS(scenario, plan, host, worker_program, bundle_folder, scratch_folder, cpus, traced_guests, restore)
+  SIMCLOCK_FIELDS(scenario, plan, host, worker_program, bundle_folder, scratch_folder, cpus, traced_guests,
+                  counted_sites, restore)
 };
 
 struct Recorded {
@@ -89,15 +91,16 @@ struct Finished {
 
 struct Broken {
   enum class Cause : uint8_t {
-    kWorkerDied,  // Killed, crashed, or stopped by its host (a full disk): worth repeating.
-    kHostUnfit,   // The host lacks a kernel feature or a resource.
-    kGuest,       // A guest makes no progress: repeating would not help.
+    kWorkerDied,      // Killed, crashed, or stopped by its host (a full disk): worth repeating.
+    kHostUnfit,       // The host lacks a kernel feature or a resource.
+    kCountingNeeded,  // See guest::CountingNeeded.
     kPeerLink,
   };
   Cause cause = Cause::kWorkerDied;
   std::string reason;
   uint32_t peer = 0;  // For kPeerLink.
-  SIMCLOCK_FIELDS(cause, reason, peer)
+  uint64_t site = 0;  // For kCountingNeeded.
+  SIMCLOCK_FIELDS(cause, reason, peer, site)
 };
 
 using EngineEvent = std::variant<Recorded, Holding, CheckpointWritten, Finished, Broken>;

@@ -15,6 +15,12 @@ namespace simclock::guest {
 // hosts can be compared.
 inline constexpr const char* kOpenedHostFiles = "opened-host-files";
 
+// The system calls after which instructions are counted from the start. They change no result: see CountingNeeded.
+struct CountedSites {
+  std::vector<uint64_t> listed;
+  bool all = false;  // For tests.
+};
+
 // What is the same for every guest of a worker. It lives on the worker's heap and never changes, so a guest's kernel
 // may read it at any time but may keep no pointer into it: a restored guest meets a new one.
 class World {
@@ -24,7 +30,8 @@ class World {
     std::filesystem::path scratch;  // Each guest keeps its writes in a subfolder. Nothing in it outlives the worker.
   };
 
-  World(scenario::Scenario scenario, Folders folders, std::vector<GuestId> traced_guests);
+  World(scenario::Scenario scenario, Folders folders, std::vector<GuestId> traced_guests,
+        CountedSites counted_sites = {});
 
   [[nodiscard]] const scenario::Scenario& scenario() const { return scenario_; }
   [[nodiscard]] const Folders& folders() const { return folders_; }
@@ -33,6 +40,7 @@ class World {
   [[nodiscard]] std::optional<GuestId> find(Ipv4Address address) const;
   // Whether `--strace` names this guest.
   [[nodiscard]] bool traces_calls_of(GuestId guest) const;
+  [[nodiscard]] const CountedSites& counted_sites() const { return counted_sites_; }
 
   // For a copy of the worker that only ever runs guests.
   void forget_network() { scenario_.network = {}; }
@@ -41,6 +49,7 @@ class World {
   scenario::Scenario scenario_;
   Folders folders_;
   std::vector<GuestId> traced_guests_;
+  CountedSites counted_sites_;
   std::unordered_map<std::string, GuestId> by_name_;  // In lower case.
   std::unordered_map<uint32_t, GuestId> by_address_;
   // Every packet is looked up, and unless the user chose the addresses they just count up.

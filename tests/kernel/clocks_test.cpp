@@ -48,11 +48,5 @@ TEST(RealCpuWatch, OverloadIsMoreRealTimeThanVirtualTimeForAWhile) {
   EXPECT_TRUE(watch_after(2000, 3ms).overloaded());
 }
 
-TEST(RealCpuWatch, OnlyAClockThatStandsStillIsStuck) {
-  EXPECT_FALSE(watch_after(100'000, 25ns).stuck());
-  EXPECT_FALSE(watch_after(14'000, 0ns).stuck());
-  EXPECT_TRUE(watch_after(16'000, 0ns).stuck());
-}
-
 }  // namespace
 }  // namespace simclock::kernel

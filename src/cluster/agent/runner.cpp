@@ -71,7 +71,8 @@ engine::HostJob Runner::prepare_job() {
                       .worker_program = worker_program(),
                       .bundle_folder = scratch_ / "bundle",
                       .scratch_folder = scratch_ / kWorkFolder,
-                      .traced_guests = setup.settings.traced_guests};
+                      .traced_guests = setup.settings.traced_guests,
+                      .counted_sites = start_.counted_sites};
   job.plan.details = decompress(job.plan.details);
   fs::create_directories(job.scratch_folder);
   log_.rely_on(unpack_bundle(setup.bundle, job.bundle_folder));
@@ -195,8 +196,9 @@ void Runner::on_event(const engine::Broken& event) {
       return assignment_.tell(Trouble{Trouble::Kind::kWorker, event.reason});
     case Cause::kHostUnfit:
       return assignment_.tell(Trouble{Trouble::Kind::kHost, event.reason});
-    case Cause::kGuest:
-      return assignment_.tell(Trouble{Trouble::Kind::kGuest, event.reason});
+    case Cause::kCountingNeeded:
+      return assignment_.tell(
+          Trouble{.kind = Trouble::Kind::kCountingNeeded, .reason = event.reason, .site = event.site});
     case Cause::kPeerLink:
       return assignment_.tell(Trouble{Trouble::Kind::kPeer,
                                       fmt::format("lost its link to {}: {}", host_name(event.peer), event.reason),

@@ -120,11 +120,13 @@ void Coordinator::interrupt() {
 void Coordinator::watch_guests() {
   const auto holdup = leader_.term() != nullptr ? reporter_.board().holdup() : std::nullopt;
   if (holdup && holdup->guest && holdup->computing_for > setup_.setup.settings.stuck_timeout) {
-    leader_.end({Verdict::Kind::kFailed,
-                 fmt::format("guest {} on {} computed for {} without its clock moving. If it is spinning on the time, "
-                             "give it `cpu: measured`; if it is just slow, raise --stuck-timeout",
-                             setup_.setup.scenario.guests.at(*holdup->guest).name, host_name(holdup->host),
-                             scenario::format_duration(holdup->computing_for))});
+    leader_.end(
+        {Verdict::Kind::kFailed,
+         fmt::format(
+             "guest {} on {} computed for {} without its clock moving. If it is just slow, raise --stuck-timeout; "
+             "if it waits in a loop, give it a `stop` time or `cpu: measured`",
+             setup_.setup.scenario.guests.at(*holdup->guest).name, host_name(holdup->host),
+             scenario::format_duration(holdup->computing_for))});
   }
 }
 
@@ -239,6 +241,10 @@ void Coordinator::on_notice(HostId host, const Notice& notice) {
   }
   if (const auto* opened = std::get_if<Opened>(&notice.body)) {
     compare_files(host, *opened);
+  }
+  if (const auto* trouble = std::get_if<Trouble>(&notice.body);
+      trouble != nullptr && trouble->kind == Trouble::Kind::kCountingNeeded && notice.epoch == leader_.epoch()) {
+    reporter_.on_counting_needed(trouble->reason);
   }
   leader_.on_notice(host, notice);
 }

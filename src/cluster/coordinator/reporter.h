@@ -30,6 +30,7 @@ class Reporter {
   void on_lost(HostId host, const std::string& cause);
   void on_rejected(HostId host, const std::string& problem);
   void warn(const std::string& warning);
+  void on_counting_needed(const std::string& reason);
   void on_move();
   void on_plan(const Hosts& members, const engine::Plan& plan);
   void on_heartbeat(HostId host, const Heartbeat& heartbeat);

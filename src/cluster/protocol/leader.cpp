@@ -155,8 +155,9 @@ void Leader::on_loss(const Term::Loss& loss) {
 void Leader::on_trouble(HostId host, const Trouble& trouble) {
   const std::string cause = fmt::format("{}: {}", host_name(host), trouble.reason);
   switch (trouble.kind) {
-    case Trouble::Kind::kGuest:
-      return end({Verdict::Kind::kFailed, trouble.reason});
+    case Trouble::Kind::kCountingNeeded:
+      counted_sites_.push_back(trouble.site);
+      return call_election();
     case Trouble::Kind::kHost:
       if (nothing_has_run()) {
         return end({Verdict::Kind::kUnfit, cause});
@@ -338,6 +339,7 @@ void Leader::await_missing_hosts(const std::string& obstacle) {
 
 void Leader::begin_term(const Election& election, History history) {
   Team team{world_, roster_, epoch_, voters_of(election.votes()), roster_.reachable_group(roster_.connected(), now_)};
+  team.counted_sites = counted_sites_;
   engine::Plan plan;
   try {
     plan = history.ledger.outcome ? engine::Plan{} : world_.plan(team.members);

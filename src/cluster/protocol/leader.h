@@ -77,6 +77,7 @@ class Leader {
   WallTime back_at_;  // When this coordinator last woke from being stopped.
   Roster roster_;
   RecoveryLog recoveries_;
+  std::vector<uint64_t> counted_sites_;  // They need not be stored: a later coordinator would be told again.
   std::optional<Verdict> verdict_;
 
   std::map<HostId, Vote> votes_at_start_;

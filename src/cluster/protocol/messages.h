@@ -44,7 +44,8 @@ struct Start {
   CheckpointId from;
   uint32_t network_pieces = 0;
   Fingerprints programs;  // The host must have these.
-  SIMCLOCK_FIELDS(plan, from, network_pieces, programs)
+  std::vector<uint64_t> counted_sites;
+  SIMCLOCK_FIELDS(plan, from, network_pieces, programs, counted_sites)
 };
 
 struct Hold {
@@ -127,16 +128,17 @@ struct Done {
 
 struct Trouble {
   enum class Kind : uint8_t {
-    kWorker,  // A worker died.
-    kHost,    // The host lacks a kernel feature or a resource.
-    kDisk,    // Its disk is full or failing, or its data folder changed under it.
-    kPeer,    // It cannot reach `peer`.
-    kGuest,   // Repeating would not help.
+    kWorker,          // A worker died.
+    kHost,            // The host lacks a kernel feature or a resource.
+    kDisk,            // Its disk is full or failing, or its data folder changed under it.
+    kPeer,            // It cannot reach `peer`.
+    kCountingNeeded,  // No fault: see guest::CountingNeeded.
   };
   Kind kind = Kind::kWorker;
   std::string reason;
   HostId peer = 0;
-  SIMCLOCK_FIELDS(kind, reason, peer)
+  uint64_t site = 0;
+  SIMCLOCK_FIELDS(kind, reason, peer, site)
 };
 
 // Summed over a host's workers.

@@ -17,6 +17,7 @@ struct Team {
   Electorate voters;  // All who promised, members or not.
   Hosts members;
   Hosts runners;  // The members that have guests.
+  std::vector<uint64_t> counted_sites;
 
   void send(HostId host, decltype(Order::body) body) const { world.send(host, {epoch, std::move(body)}); }
 

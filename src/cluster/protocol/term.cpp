@@ -99,8 +99,8 @@ void Term::start_when_restored(const History& history, WallTime now) {
     return;
   }
   started_ = true;
-  team_.send(team_.runners,
-             Start{plan_, history.manifest.id, history.manifest.network_pieces, programs_since(history.manifest)});
+  team_.send(team_.runners, Start{plan_, history.manifest.id, history.manifest.network_pieces,
+                                  programs_since(history.manifest), team_.counted_sites});
   next_checkpoint_ = std::min(next_checkpoint_, now + policy_.checkpoint_every);
   repair_.send(team_, Obtain::Purpose::kKeep, holdings_.to_keep(team_, history, now));
 }

@@ -36,7 +36,8 @@ void allow_all_descriptors() {
   exchange.rota().join(exchange.party_of(id));
   allow_all_descriptors();
 
-  guest::World world(std::move(job.scenario), {job.bundle_folder, job.scratch_folder}, job.traced_guests);
+  guest::World world(std::move(job.scenario), {job.bundle_folder, job.scratch_folder}, job.traced_guests,
+                     {job.counted_sites});
   guest::set_world(world);
   const GuestFactory make_guest = prepare_guests([&] {
     std::exchange(job, {});
@@ -64,6 +65,8 @@ void run_worker(int argument_count, char** arguments, const PrepareGuests& prepa
   SocketLine agent;
   try {
     run_shard(std::stoul(arguments[1]), agent, prepare_guests);
+  } catch (const guest::CountingNeeded& need) {
+    agent.report(Broken{.cause = Broken::Cause::kCountingNeeded, .reason = need.what(), .site = need.site});
   } catch (const InputError& error) {
     agent.report(Broken{Broken::Cause::kHostUnfit, error.what()});
   } catch (const std::exception& error) {

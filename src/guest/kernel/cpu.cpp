@@ -1,8 +1,6 @@
 #include "guest/kernel/cpu.h"
 
-#include <sys/syscall.h>
 #include <sys/wait.h>
-#include <unistd.h>
 
 #include "base/error.h"
 #include "base/hash.h"
@@ -19,10 +17,6 @@ constexpr uint64_t kSyscallInstructionBytes = 2;
 // finding it there again takes milliseconds of real time.
 constexpr Duration kFirstSpinRest = 1us;
 constexpr Duration kLongestSpinRest = 1h;
-
-constexpr std::string_view kOverloadWarning =
-    "its real CPU time would have overloaded its one core, so its timings are too good; `cpu: measured` charges that "
-    "time";
 
 // The same in every worker of a build, and constant once guests exist.
 constinit SyscallTable syscalls;
@@ -46,13 +40,6 @@ void begin_thread(Thread& thread) {
   thread.step = Step::kRun;
 }
 
-// The vDSO would read the time stamp counter, which traps.
-Duration host_cpu_time() {
-  timespec reading{};
-  syscall(SYS_clock_gettime, CLOCK_THREAD_CPUTIME_ID, &reading);
-  return *to_duration(reading);
-}
-
 }  // namespace
 
 void register_syscalls() {
@@ -69,7 +56,10 @@ void register_syscalls() {
 }
 
 Cpu::Cpu(Kernel& kernel)
-    : kernel_(kernel), clock_(kernel.machine().clock()), measured_(kernel.spec().cpu == scenario::CpuMode::kMeasured) {
+    : kernel_(kernel),
+      clock_(kernel.machine().clock()),
+      measured_(kernel.spec().cpu == scenario::CpuMode::kMeasured),
+      computation_(kernel) {
   clock_.read_cost = kClockReadCost.count();
   clock_.monotonic_offset = kernel.clocks().monotonic_offset.count();
   clock_.realtime_offset = kernel.clocks().realtime_offset.count();
@@ -135,7 +125,7 @@ void Cpu::run_guest_code(Thread& thread, Instant limit) {
   clock_.limit = to_ns(std::min(limit, began + 1ns + (measured_ ? 0ns : quick_reading_left_)));
   const Duration host_began = measured_ ? host_cpu_time() : 0ns;
   const machine::Stop stop =
-      measured_ ? kernel_.machine().run(*thread.process().memory, thread.context) : run_modelled(thread);
+      measured_ ? kernel_.machine().run(*thread.process().memory, thread.context) : computation_.run(thread);
   const Duration computed = measured_ ? host_cpu_time() - host_began : 0ns;
 
   busy_until_ = began;
@@ -146,31 +136,6 @@ void Cpu::run_guest_code(Thread& thread, Instant limit) {
   occupy(thread, computed);
   thread.step = Step::kRun;
   on_stop(thread, stop);
-}
-
-// Where a kBusy stop falls depends on the host, so the thread goes straight on, unless it is stuck.
-machine::Stop Cpu::run_modelled(Thread& thread) {
-  for (;;) {
-    const machine::Stop stop = kernel_.machine().run(*thread.process().memory, thread.context);
-    if (stop.kind != machine::Stop::Kind::kBusy) [[likely]] {
-      return stop;
-    }
-    real_cpu_.add_sample(at_ns(clock_.now), machine::Machine::kTick);
-    if (real_cpu_.overloaded()) {
-      kernel_.warn(kOverloadWarning);
-    }
-    if (real_cpu_.stuck()) {
-      return stop;
-    }
-  }
-}
-
-void Cpu::give_up_on(Process& process) {
-  kernel_.outbox().add_failure(kernel_.now(), process.name + " computed for " +
-                                                  std::to_string(RealCpuWatch::kLongestComputation / 1s) +
-                                                  " s of real time with no system call or clock read, so virtual time "
-                                                  "stood still; set `cpu: measured` to let computing take time");
-  doom(process, SIGKILL);
 }
 
 void Cpu::on_stop(Thread& thread, const machine::Stop& stop) {
@@ -192,10 +157,13 @@ void Cpu::on_stop(Thread& thread, const machine::Stop& stop) {
     case machine::Stop::Kind::kSpin:
       rest_from_spin(thread);
       break;
+    case machine::Stop::Kind::kCounted:
+      occupy(thread, Scheduler::kTimeSlice);
+      kernel_.scheduler().spinners.notify();
+      break;
     case machine::Stop::Kind::kBusy:
-      if (!measured_) {
-        give_up_on(thread.process());
-      }
+    case machine::Stop::Kind::kUncountable:
+      busy_until_ = computation_.site_to_count() ? kNever : busy_until_;
       break;
   }
 }

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/time.h"
+#include "guest/kernel/computation.h"
 #include "guest/kernel/core/thread.h"
-#include "guest/kernel/real_cpu_watch.h"
 #include "guest/machine/machine.h"
 
 namespace simclock::kernel {
@@ -31,12 +31,11 @@ class Cpu {
   // Whether the worker wants calls traced. It may differ after a restore.
   void set_traced(bool traced) { traced_ = traced; }
   [[nodiscard]] uint64_t system_calls() const { return system_calls_; }
+  Computation& computation() { return computation_; }
 
  private:
   void resume(Thread& thread, Instant limit);
   void run_guest_code(Thread& thread, Instant limit);
-  machine::Stop run_modelled(Thread& thread);
-  void give_up_on(Process& process);
   void on_stop(Thread& thread, const machine::Stop& stop);
   Duration charge_clock_read();
   void occupy(Thread& thread, Duration span);
@@ -56,7 +55,7 @@ class Cpu {
   Duration quick_reading_left_ = kQuickReadsAfterCall * kClockReadCost;
   bool traced_ = false;
   bool measured_;
-  RealCpuWatch real_cpu_;
+  Computation computation_;
 };
 
 }  // namespace simclock::kernel

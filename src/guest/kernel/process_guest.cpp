@@ -24,6 +24,7 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
   ProcessGuest(GuestId id, Machine& machine)
       : machine_(machine), loop_(loop_of(machine)), endpoints_(loop_.kernel().network().tcp().endpoints()) {
     loop_.cpu().set_traced(world().traces_calls_of(id));
+    loop_.cpu().computation().note_counted_sites();
   }
   ProcessGuest(const ProcessGuest&) = delete;
   ~ProcessGuest() override {
@@ -46,6 +47,9 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
       {
         const Machine::Scope scope(machine_);
         machine_.take_turns([](Machine& machine) { return loop_of(machine).advance(); });
+      }
+      if (const std::optional<uint64_t> site = loop_.cpu().computation().site_to_count()) [[unlikely]] {
+        throw CountingNeeded(loop_.kernel().spec().name, *site);
       }
       loop_.kernel().outbox().drain(sink);
     } while (loop_.next_wakeup() < horizon);

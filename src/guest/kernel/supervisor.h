@@ -29,6 +29,7 @@ class Supervisor final : private InitProcess {
 
  private:
   void on_child_exit(int pid, int status) override;
+  [[nodiscard]] bool may_interrupt() const override { return settled_ || next_action_ != kNever; }
 
   void apply(scenario::GuestEvent::Kind event);
   void power_on();

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "guest/machine/counting/code_cache.h"
 #include "guest/machine/memory/host_memory.h"
 
 namespace simclock::machine {
@@ -207,6 +208,7 @@ Status AddressSpace::discard(Range range) {
     return Errno{ENOMEM};
   }
   madvise(range.data(), range.size(), MADV_DONTNEED);
+  CodeCache::forget(range);
   for (const Region& region : regions_.overlapping(range)) {
     if (region.file) {
       guard(region.over(region.range.within(range)));

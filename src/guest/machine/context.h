@@ -42,6 +42,10 @@ class Context {
 
   Registers registers{};
 
+  // Names the place of its last system call, alike in every slot.
+  [[nodiscard]] uint64_t last_call() const { return last_call_; }
+  void note_call() { last_call_ = registers.rip << 32 | static_cast<uint32_t>(registers.rsp); }
+
   // The vector and x87 state as a signal frame holds it: the same bytes on every host, however the thread stopped.
   // It is an xsave area, so the frame aligns it to 64 bytes and sets UC_FP_XSTATE.
   static size_t frame_state_size();
@@ -70,6 +74,7 @@ class Context {
   bool has_wide_state_ = false;
   bool spin_check_due_ = false;
   uint32_t busy_ticks_ = 0;
+  uint64_t last_call_ = 0;
   VectorState vector_;
   Bytes wide_state_;  // AVX-512 registers, for a program that uses them without asking.
 };

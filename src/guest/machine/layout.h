@@ -3,6 +3,7 @@
 // Where everything lies in a host process. From the bottom up:
 //
 //   low memory   a fixed-address executable, and its stubs
+//   0x68000000   translated code
 //   0x70000000   the worker's code, data and heap
 //   below 4 TiB  the packed arenas
 //   4 TiB        the slots. In each: the break, mappings, the stack, stubs, the vDSO, the arena
@@ -62,6 +63,7 @@ inline constexpr uint64_t kStubBytes = 128 * kKiB;
 inline constexpr Range kLowMemory{0x10000, 0x60000000};
 inline constexpr Range kLowStubs{kLowMemory.end, kLowMemory.end + kStubBytes};
 inline constexpr Range kLowMemoryAndStubs{kLowMemory.start, kLowStubs.end};
+inline constexpr Range kTranslations{0x68000000, 0x6c000000};
 
 class Slot {
  public:
@@ -101,6 +103,7 @@ class Slot {
 
 // The stubs that a 32-bit jump from this code can hope to reach.
 constexpr Range stubs_near(Slot slot, uint64_t code) { return code < kLowStubs.end ? kLowStubs : slot.stubs(); }
+constexpr bool is_stub(Slot slot, uint64_t address) { return stubs_near(slot, address).contains(address); }
 // Their last page is kept for the Stepper.
 constexpr Range scratch_page(Range stubs) { return {stubs.end - kPageSize, stubs.end}; }
 

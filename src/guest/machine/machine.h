@@ -17,6 +17,7 @@
 namespace simclock::machine {
 
 class Arena;
+enum class Exit : uint32_t;
 
 // What guest code reads the time from without entering the kernel: the vDSO, and `rdtsc` (1 GHz, from `monotonic`).
 // A read does `now += read_cost` and answers from the new value, unless that would reach `limit`. Then the thread
@@ -43,6 +44,8 @@ struct Stop {
     kFault,      // The thread's own SIGSEGV, SIGBUS, SIGFPE, SIGILL or SIGTRAP.
     kSpin,       // It is in a loop that was shown to change nothing, stopped at a point that is the same on every run.
     kBusy,       // It has computed for a stretch of real time. Only in a guest that asked for such stops.
+    kCounted,    // It has run the instructions that it was allowed.
+    kUncountable,  // It has come to code that cannot be counted.
   };
   Kind kind = Kind::kSyscall;
   int signal = 0;  // The rest describe a kFault.
@@ -128,6 +131,9 @@ class Machine {
 
   // Runs guest code until it stops. `space` has the turn.
   Stop run(AddressSpace& space, Context& context);
+  // The same for a number of instructions, and with no kBusy. First it looks for a spin, if `look_steps` is not 0.
+  // It is slower, and where it stops is the same on every run.
+  Stop run_counted(AddressSpace& space, Context& context, int32_t instructions, size_t look_steps);
 
   // A file that watches stores has to hear of them afresh, from every space.
   void watch_stores_again() { hosts_.watch_stores_again(); }
@@ -148,6 +154,7 @@ class Machine {
   Machine(Slot slot, const Options& options, ClockPage& clock);
 
   // Deals with what the kernel need not see. Nothing means that the thread goes on.
+  std::optional<Stop> handle_exit(AddressSpace& space, Context& context, Exit exit);
   std::optional<Stop> handle_signal(AddressSpace& space, Context& context);
   Stop handle_trapped_call(AddressSpace& space, Context& context) const;
   std::optional<Stop> handle_fault(AddressSpace& space, Registers& registers);

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "guest/machine/counting/counted_run.h"
 #include "guest/machine/cpu/cpu.h"
 #include "guest/machine/cpu/traps.h"
 #include "guest/machine/cpu_model.h"
@@ -29,6 +30,9 @@ constexpr Stop kProtectionFault{Stop::Kind::kFault, SIGSEGV, SI_KERNEL, 0, 0, kP
 Stop call_stop(Context& context, Stop::Kind kind) {
   context.registers.r11 = kR11AfterCall;
   SpinWatch::note_progress(context);
+  if (kind == Stop::Kind::kSyscall) {
+    context.note_call();
+  }
   return {kind};
 }
 
@@ -84,7 +88,9 @@ Stop describe_fault(const AddressSpace& space, const CaughtSignal& caught) {
 // Nothing means that the thread spins.
 std::optional<Exit> resume(const AddressSpace& space, Context& context, bool traced) {
   if (SpinWatch::is_due(context)) [[unlikely]] {
-    return SpinWatch::look(space, context);
+    if (const auto [spins, exit] = SpinWatch::look(space, context); spins || exit) {
+      return exit;
+    }
   }
   return traced ? working_set::trace(space, context) : Cpu::resume(context);
 }
@@ -100,23 +106,43 @@ Stop Machine::run(AddressSpace& space, Context& context) {
     if (!exit) [[unlikely]] {
       return {Stop::Kind::kSpin};
     }
-    switch (*exit) {
-      case Exit::kCall:
-        return call_stop(context, Stop::Kind::kSyscall);
-      case Exit::kClockRead:
-        return call_stop(context, Stop::Kind::kClockRead);
-      case Exit::kIntact:
-        if (!answer_rewritten_rdtsc(clock_, context)) {
-          return {Stop::Kind::kClockRead};
-        }
-        break;
-      case Exit::kUnresumable:
-        return kProtectionFault;
-      case Exit::kSignal:
-        if (const std::optional<Stop> stop = handle_signal(space, context)) {
-          return *stop;
-        }
+    if (const std::optional<Stop> stop = handle_exit(space, context, *exit)) {
+      return *stop;
     }
+  }
+}
+
+Stop Machine::run_counted(AddressSpace& space, Context& context, int32_t instructions, size_t look_steps) {
+  auto [spins, exit] = look_steps > 0 ? SpinWatch::look(space, context, look_steps) : SpinWatch::Finding{};
+  if (spins) {
+    return {Stop::Kind::kSpin};
+  }
+  CountedRun run(space, context, instructions);
+  for (;; exit.reset()) {
+    exit = exit ? exit : run.resume();
+    ticks_ += take_translated_ticks();
+    if (!exit) {
+      return {run.gave_up() ? Stop::Kind::kUncountable : Stop::Kind::kCounted};
+    }
+    if (const std::optional<Stop> stop = handle_exit(space, context, *exit); stop && stop->kind != Stop::Kind::kBusy) {
+      return *stop;
+    }
+  }
+}
+
+[[gnu::always_inline]] inline std::optional<Stop> Machine::handle_exit(AddressSpace& space, Context& context,
+                                                                       Exit exit) {
+  switch (exit) {
+    case Exit::kCall:
+      return call_stop(context, Stop::Kind::kSyscall);
+    case Exit::kClockRead:
+      return call_stop(context, Stop::Kind::kClockRead);
+    case Exit::kIntact:
+      return answer_rewritten_rdtsc(clock_, context) ? std::nullopt : std::optional{Stop{Stop::Kind::kClockRead}};
+    case Exit::kSignal:
+      return handle_signal(space, context);
+    default:
+      return kProtectionFault;
   }
 }
 

@@ -8,7 +8,7 @@
 namespace simclock::vm {
 namespace {
 
-// A busy VM has to report this often, which is how it differs from a spinning one.
+// A VM reports this often even when it is given no limit, as at the end of the run.
 constexpr Duration kLongestSilence = 1ms;
 
 uint64_t to_uptime(Instant instant) { return to_ns(instant + guest::kUptimeAtStart); }

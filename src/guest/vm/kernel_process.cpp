@@ -1,7 +1,6 @@
 #include "guest/vm/kernel_process.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -12,16 +11,12 @@
 
 #include <algorithm>
 #include <csignal>
-#include <optional>
 
 #include "base/child_process.h"
 #include "base/error.h"
 
 namespace simclock::vm {
 namespace {
-
-// Computing takes no simulated time in a VM, so nothing can end a loop that makes no system call.
-constexpr std::chrono::seconds kLongestComputation = 20s;
 
 void prepare_to_be_kernel() {
   prctl(PR_SET_TSC, PR_TSC_ENABLE);
@@ -43,8 +38,6 @@ KernelProcess::KernelProcess(const std::filesystem::path& kernel, const std::vec
   }
   link_ = FileDescriptor(ends[0]);
   const FileDescriptor far_end(ends[1]);
-  const timeval watch_every{.tv_sec = 1};
-  setsockopt(link_.get(), SOL_SOCKET, SO_RCVTIMEO, &watch_every, sizeof watch_every);
 
   const FileDescriptor nothing = FileDescriptor::open("/dev/null", O_RDWR);
   const FileDescriptor console = FileDescriptor::open(console_, O_WRONLY | O_CREAT | O_TRUNC);
@@ -66,21 +59,13 @@ KernelProcess::~KernelProcess() {
 }
 
 KernelProcess::Message KernelProcess::receive() {
-  std::optional<Duration> cpu_when_silent;
   while (true) {
     const ssize_t size = recv(link_.get(), buffer_.data(), buffer_.size(), 0);
     if (size >= static_cast<ssize_t>(sizeof(simclock_request))) {
       return {load<simclock_request>(buffer_.data()), ByteView(buffer_).first(size).subspan(sizeof(simclock_request))};
     }
-    if (size >= 0 || (errno != EAGAIN && errno != EINTR)) {
+    if (size >= 0 || errno != EINTR) {
       throw VmFailure("its kernel stopped: " + last_words());
-    }
-    // By CPU time, since a slow or stopped host is no fault of the guest's.
-    const Duration cpu = cpu_time();
-    cpu_when_silent = cpu_when_silent.value_or(cpu);
-    if (cpu - *cpu_when_silent > kLongestComputation) {
-      throw VmFailure(fmt::format("it is spinning: it computed for {} s of real time, and its clock stood still",
-                                  kLongestComputation.count()));
     }
   }
 }

@@ -34,7 +34,7 @@ class KernelProcess {
   KernelProcess& operator=(const KernelProcess&) = delete;
   ~KernelProcess();
 
-  // Throws VmFailure if the kernel has ended, or spins.
+  // Throws VmFailure if the kernel has ended.
   Message receive();
   void reply(const simclock_reply& reply, ByteView payload = {});
   // Of the kernel, and of the programs that still run.

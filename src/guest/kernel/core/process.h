@@ -73,7 +73,8 @@ class Process {
   std::shared_ptr<machine::AddressSpace> memory;
   std::shared_ptr<DescriptorTable> descriptors;
   Duration cpu_time{};
-  bool stopped = false;  // By SIGSTOP or its like.
+  bool stopped = false;            // By SIGSTOP or its like.
+  uint32_t sliced_calls_left = 0;  // Unless 0, it is sliced: see Computation.
   std::shared_ptr<PathContext> paths;
   std::shared_ptr<Terminal> terminal;         // See controlling_terminal.
   std::shared_ptr<AsyncIoContexts> async_io;  // Null until io_setup.
@@ -123,6 +124,8 @@ class Process {
 class InitProcess {
  public:
   virtual void on_child_exit(int pid, int status) = 0;
+  // Whether the scenario, or the run's end, is yet to do anything to the guest.
+  [[nodiscard]] virtual bool may_interrupt() const = 0;
 
  protected:
   ~InitProcess() = default;

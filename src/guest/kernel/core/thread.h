@@ -57,7 +57,8 @@ enum class Step : uint8_t {
 struct SpinRecord {
   uint64_t fingerprint = 0;
   Duration rest{};
-  Duration total_rest{};  // What rests have added to its CPU time.
+  Duration total_rest{};         // What rests have added to its CPU time.
+  uint32_t slices_in_a_row = 0;  // That it has used up with no call.
 };
 
 class Thread {

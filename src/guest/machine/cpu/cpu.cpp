@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "guest/machine/cpu/traps.h"
 #include "guest/machine/cpu_model.h"
 #include "guest/machine/layout.h"
 
@@ -80,11 +81,24 @@ void Cpu::prepare() {
 
 const CaughtSignal& Cpu::caught() { return caught_signal; }
 
+uint64_t Cpu::as_guest_flags(uint64_t flags) { return (flags & kGuestFlags) | kConstantFlags; }
+
+std::optional<Exit> Cpu::step(Context& context) {
+  Exit exit{};
+  do {
+    context.registers.rflags |= kTrapFlag;
+    exit = resume(context);
+    context.registers.rflags &= ~kTrapFlag;
+  } while (exit == Exit::kSignal && caught_signal.signal == kTickSignal);
+  const bool stepped = exit == Exit::kSignal && caught_signal.signal == SIGTRAP && caught_signal.code == TRAP_TRACE;
+  return stepped ? std::nullopt : std::optional{exit};
+}
+
 void Cpu::leave_by_signal(const siginfo_t& info, const ucontext_t& frame) {
   Context& context = *simclock_switch.context;
   const greg_t* saved = frame.uc_mcontext.gregs;
   std::memcpy(&context.registers, saved, offsetof(Registers, fs_base));
-  context.registers.rflags = (context.registers.rflags & kGuestFlags) | kConstantFlags;
+  context.registers.rflags = as_guest_flags(context.registers.rflags);
   context.stopped_at_ = 0;
   context.resume_at_ = 0;
 

@@ -4,6 +4,7 @@
 #include <ucontext.h>
 
 #include <cstdint>
+#include <optional>
 
 #include "guest/machine/context.h"
 #include "guest/machine/cpu/switch.h"
@@ -22,6 +23,7 @@ struct CaughtSignal {
 class Cpu {
  public:
   static constexpr uint64_t kTrapFlag = 0x100;
+  static constexpr uint64_t kTrappingFlags = kTrapFlag | 0x40000;  // With the alignment check.
 
   // Throws InputError if the CPU cannot do all that guests are told it can.
   static void prepare();
@@ -44,6 +46,15 @@ class Cpu {
       return finish(context, resume_unusual(context));
     }
     return finish(context, simclock_enter(&context, resume_address(context), nullptr, 0));
+  }
+
+  // Runs one instruction under the trap flag. Nothing means that it ran, and the thread is still in its code.
+  static std::optional<Exit> step(Context& context);
+  // What of these a program can set.
+  static uint64_t as_guest_flags(uint64_t flags);
+  // Whether the thread has state that other code, run in its place, would lose or trip over.
+  static bool has_unusual_state(const Context& context) {
+    return context.has_wide_state_ || (context.registers.rflags & kTrappingFlags) != 0;
   }
 
   // In a handler that interrupted guest code: stores the thread's state and makes `resume` return kSignal.

@@ -11,6 +11,7 @@
 #include <x86intrin.h>
 
 #include <algorithm>
+#include <atomic>
 #include <filesystem>
 
 #include "base/error.h"
@@ -30,6 +31,8 @@ namespace {
 
 constexpr std::array kHandledSignals{SIGSYS, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, kTickSignal};
 constexpr size_t kSignalStackBytes = 256 * kKiB;
+
+std::atomic<int> translated_ticks;
 
 Range between(const void* start, const void* end) {
   return {reinterpret_cast<uint64_t>(start), reinterpret_cast<uint64_t>(end)};
@@ -116,6 +119,10 @@ extern "C" void simclock_handle_signal(int signal, const siginfo_t* info, uconte
   const auto address = static_cast<uint64_t>(registers[REG_RIP]);
   const bool in_guest = simclock_switch.in_guest != 0 && !worker_code().contains(address);
   const bool sent_from_outside = info->si_code <= 0;
+  if (signal == kTickSignal && kTranslations.contains(address)) {
+    ++translated_ticks;
+    return;
+  }
   if (signal == kTickSignal && (!in_guest || is_in_stubs_or_vdso(address))) {
     return;
   }
@@ -132,6 +139,8 @@ extern "C" void simclock_handle_signal(int signal, const siginfo_t* info, uconte
   }
   errno = saved_errno;
 }
+
+int take_translated_ticks() { return translated_ticks != 0 ? translated_ticks.exchange(0) : 0; }
 
 Emulated recognise_emulated(const uint8_t* code) {
   if ((code[0] == 0x0f || code[0] == kCpuidStandIn[0]) && code[1] == 0xa2) {

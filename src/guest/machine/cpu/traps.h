@@ -23,6 +23,9 @@ struct Emulated {
 // `code` has just raised a protection fault, so all its bytes can be read.
 Emulated recognise_emulated(const uint8_t* code);
 
+// Ticks do not stop translated code. This gives how many have come there since it was last called.
+int take_translated_ticks();
+
 // Turns on Syscall User Dispatch and the tick, which a new host process does not inherit.
 void arm_this_process();
 

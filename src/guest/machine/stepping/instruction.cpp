@@ -1,10 +1,13 @@
 #include "guest/machine/stepping/instruction.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <optional>
 #include <vector>
 
 #include "base/hash.h"
+#include "guest/machine/cpu/switch.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/rewriting/decoder.h"
 
@@ -15,6 +18,8 @@ using Field = Instruction::Field;
 using Kind = Instruction::Kind;
 
 constexpr size_t kRememberedInstructions = 8192;
+// No CPU runs a locked instruction, a fence or a pause in less time than this many others.
+constexpr uint8_t kSlowWeight = 16;
 
 std::optional<Field> field_for(x86_reg name) {
   using R = Registers;
@@ -63,14 +68,37 @@ void add_memory_operand(Instruction& instruction, const cs_x86_op& operand) {
   }
 }
 
-// Returns false if the instruction has such a displacement but its place is not certain.
+bool names_register(const cs_insn& decoded, std::span<const x86_reg> family) {
+  return std::ranges::any_of(operands_of(decoded), [&](const cs_x86_op& operand) {
+    return operand.type == X86_OP_REG && std::ranges::count(family, operand.reg) > 0;
+  });
+}
+
+// An instruction with a memory operand names two general registers at most, and uses none of these unnamed.
+bool find_spare_register(Instruction& instruction, const cs_insn& decoded) {
+  static constexpr std::pair<uint8_t, std::array<x86_reg, 4>> kCandidates[] = {
+      {6, {X86_REG_RSI, X86_REG_ESI, X86_REG_SI, X86_REG_SIL}},
+      {7, {X86_REG_RDI, X86_REG_EDI, X86_REG_DI, X86_REG_DIL}},
+      {5, {X86_REG_RBP, X86_REG_EBP, X86_REG_BP, X86_REG_BPL}}};
+  const auto& [number, family] =
+      *std::ranges::find_if(kCandidates, [&](const auto& each) { return !names_register(decoded, each.second); });
+  instruction.spare_register = number;
+  // A prefix bit that means nothing beside rip would choose another register.
+  const cs_insn* changed = decode(instruction.based_on(number), 0);
+  return changed != nullptr && std::ranges::any_of(operands_of(*changed), [wanted = family[0]](const auto& operand) {
+           return operand.type == X86_OP_MEM && operand.mem.base == wanted;
+         });
+}
+
+// Returns false if the instruction has such a displacement but its place is not certain. It may overwrite `decoded`.
 bool find_rip_relative(Instruction& instruction, const cs_insn& decoded) {
   for (const cs_x86_op& operand : operands_of(decoded)) {
     if (operand.type == X86_OP_MEM && (operand.mem.base == X86_REG_RIP || operand.mem.base == X86_REG_EIP)) {
       const uint8_t at = decoded.detail->x86.encoding.modrm_offset + 1;
       instruction.rip_relative_at = at;
       return operand.mem.base == X86_REG_RIP && at > 1 && at + sizeof(int32_t) <= decoded.size &&
-             (decoded.bytes[at - 1] & 0xc7) == 0x05 && load<int32_t>(&decoded.bytes[at]) == operand.mem.disp;
+             (decoded.bytes[at - 1] & 0xc7) == 0x05 && load<int32_t>(&decoded.bytes[at]) == operand.mem.disp &&
+             find_spare_register(instruction, decoded);
     }
   }
   return true;
@@ -79,16 +107,19 @@ bool find_rip_relative(Instruction& instruction, const cs_insn& decoded) {
 // For a branch decoded at address 0.
 Kind classify_branch(Instruction& instruction, const cs_insn& decoded) {
   const cs_x86& details = decoded.detail->x86;
-  if (details.prefix[2] != 0 || details.prefix[3] != 0 || instruction.reads_unknown_memory) {
+  const bool has_16_bit_operand = details.prefix[2] != 0 && (details.rex & 8) == 0;
+  const cs_x86_op& operand = details.operands[0];
+  if (has_16_bit_operand || instruction.reads_unknown_memory) {
     return Kind::kInPlace;
   }
-  if (details.op_count == 0) {
-    return decoded.id == X86_INS_RET ? Kind::kReturn : Kind::kInPlace;
+  if (decoded.id == X86_INS_RET) {
+    instruction.distance = details.op_count > 0 ? operand.imm & 0xffff : 0;
+    return Kind::kReturn;
   }
-  if (const cs_x86_op& operand = details.operands[0]; operand.type == X86_OP_IMM) {
+  if (details.op_count > 0 && operand.type == X86_OP_IMM) {
     instruction.target = &Registers::rip;
     instruction.distance = operand.imm;
-  } else if (operand.type == X86_OP_REG) {
+  } else if (details.op_count > 0 && operand.type == X86_OP_REG) {
     instruction.target = field_for(operand.reg).value_or(nullptr);
   }
   const bool is_short_condition = (details.opcode[0] & 0xf0) == 0x70;
@@ -96,14 +127,23 @@ Kind classify_branch(Instruction& instruction, const cs_insn& decoded) {
     instruction.condition = details.opcode[is_short_condition ? 0 : 1] & 0x0f;
     return Kind::kConditionalJump;
   }
+  if ((details.opcode[0] & 0xfc) == 0xe0) {
+    instruction.steps_in_place = true;
+    return Kind::kCounterJump;
+  }
   return decoded.id == X86_INS_JMP ? Kind::kJump : decoded.id == X86_INS_CALL ? Kind::kCall : Kind::kInPlace;
 }
 
 Kind classify(Instruction& instruction, const cs_insn& decoded) {
-  if (is_among(decoded, {X86_INS_PUSHF, X86_INS_PUSHFQ, X86_INS_POPF, X86_INS_POPFQ, X86_INS_SYSCALL, X86_INS_SYSENTER,
-                         X86_INS_INT1, X86_INS_XBEGIN, X86_INS_CPUID}) ||
-      uses_avx512(decoded) || is_in_group(decoded, CS_GRP_INT) || is_in_group(decoded, CS_GRP_IRET)) {
-    return Kind::kUnsteppable;
+  if (decoded.id == X86_INS_XBEGIN || uses_avx512(decoded) || is_in_group(decoded, CS_GRP_IRET)) {
+    return Kind::kUnknown;
+  }
+  if (is_among(decoded, {X86_INS_SYSCALL, X86_INS_SYSENTER, X86_INS_INT1, X86_INS_RDTSC, X86_INS_RDTSCP}) ||
+      is_in_group(decoded, CS_GRP_INT)) {
+    return Kind::kTrap;
+  }
+  if (is_among(decoded, {X86_INS_POPF, X86_INS_POPFQ, X86_INS_CPUID})) {
+    return decoded.id == X86_INS_POPFQ ? Kind::kPopFlags : Kind::kInPlace;
   }
   if (is_in_group(decoded, CS_GRP_JUMP) || is_in_group(decoded, CS_GRP_CALL) || is_in_group(decoded, CS_GRP_RET) ||
       is_in_group(decoded, CS_GRP_BRANCH_RELATIVE) ||
@@ -114,7 +154,13 @@ Kind classify(Instruction& instruction, const cs_insn& decoded) {
   const uint8_t opcode = decoded.detail->x86.opcode[0];
   const bool is_x87 = (opcode & 0xf8) == 0xd8;
   const bool is_string = opcode >= 0xa4 && opcode <= 0xaf && !instruction.memory.empty();
-  return !is_x87 && !is_string && find_rip_relative(instruction, decoded) ? Kind::kMovable : Kind::kInPlace;
+  instruction.steps_in_place = is_x87 || is_string;
+  return find_rip_relative(instruction, decoded) ? Kind::kMovable : Kind::kInPlace;
+}
+
+bool is_slow(const Instruction& instruction, const cs_insn& decoded) {
+  return decoded.detail->x86.prefix[0] == X86_PREFIX_LOCK || is_among(decoded, {X86_INS_PAUSE, X86_INS_MFENCE}) ||
+         (decoded.id == X86_INS_XCHG && !instruction.memory.empty());
 }
 
 Instruction describe(const Instruction::Code& code) {
@@ -132,19 +178,13 @@ Instruction describe(const Instruction::Code& code) {
       add_memory_operand(instruction, operand);
     }
   }
+  instruction.is_pause = decoded->id == X86_INS_PAUSE;
+  instruction.weight = is_slow(instruction, *decoded) ? kSlowWeight : 1;
   instruction.kind = classify(instruction, *decoded);
   return instruction;
 }
 
-}  // namespace
-
-Range Instruction::Operand::place(const Registers& registers) const {
-  const auto value = [&](Field field) { return field != nullptr ? registers.*field : 0; };
-  const uint64_t start = value(segment) + value(base) + value(index) * scale + displacement;
-  return {start, start + size};
-}
-
-const Instruction& Instruction::from(const Code& code) {
+const Instruction& remember(const Instruction::Code& code) {
   const Machine::WorkerScope scope;
   static std::vector<Instruction> remembered(kRememberedInstructions);
   Instruction& entry = remembered[hash64(code) % remembered.size()];
@@ -152,6 +192,49 @@ const Instruction& Instruction::from(const Code& code) {
     entry = describe(code);
   }
   return entry;
+}
+
+}  // namespace
+
+bool is_code(const AddressSpace& space, uint64_t address) {
+  const Region* region = space.regions().find(address);
+  return region != nullptr && (region->protection & PROT_EXEC) != 0;
+}
+
+Range Instruction::Operand::place(const Registers& registers) const {
+  const auto value = [&](Field field) { return field != nullptr ? registers.*field : 0; };
+  const uint64_t start = value(segment) + value(base) + value(index) * scale + displacement;
+  return {start, start + size};
+}
+
+const Instruction* Instruction::at(const AddressSpace& space, uint64_t address) {
+  Code code{};
+  const uint64_t last = address + code.size() - 1;
+  const size_t size = page_floor(last) <= address || is_code(space, last) ? code.size() : page_floor(last) - address;
+  if (!is_code(space, address) || !simclock_copy(code.data(), reinterpret_cast<const void*>(address), size)) {
+    return nullptr;
+  }
+  const Instruction& instruction = remember(code);
+  return instruction.size <= size ? &instruction : nullptr;
+}
+
+std::optional<Instruction::Code> Instruction::moved(uint64_t from, uint64_t to) const {
+  Code copy = code;
+  if (rip_relative_at != 0) {
+    const auto displacement = static_cast<int64_t>(load<int32_t>(&code[rip_relative_at]) + from - to);
+    if (displacement != static_cast<int32_t>(displacement)) {
+      return std::nullopt;
+    }
+    copy_bytes(bytes_of(static_cast<int32_t>(displacement)), &copy[rip_relative_at]);
+  }
+  return copy;
+}
+
+Instruction::Code Instruction::based_on(uint8_t register_number) const {
+  constexpr uint8_t kRegisterField = 0x38, kWithLongDisplacement = 0x80;
+  Code copy = code;
+  copy[rip_relative_at - 1] = (code[rip_relative_at - 1] & kRegisterField) | kWithLongDisplacement | register_number;
+  return copy;
 }
 
 bool Instruction::condition_holds(uint64_t flags) const {

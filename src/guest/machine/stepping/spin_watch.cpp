@@ -13,14 +13,7 @@ namespace simclock::machine {
 namespace {
 
 constexpr size_t kWidestOperand = 32;
-constexpr size_t kShortestLook = 64;
-constexpr size_t kLongestLook = kShortestLook << 12;
 constexpr uint64_t kArithmeticFlags = 0x8d5;
-
-// Long looks, for loops with a delay inside, come seldom enough that real computation loses only a few percent.
-size_t steps_allowed(uint32_t busy_ticks) {
-  return std::min(kShortestLook << (std::countr_zero(busy_ticks | 1U << 20) / 3 * 3), kLongestLook);
-}
 
 // All that one step depends on. What pop, ret and leave read shows in the registers of the next.
 struct Step {
@@ -118,17 +111,23 @@ class SpinWatch::Search {
   std::vector<Step> steps_;
 };
 
-std::optional<Exit> SpinWatch::look(const AddressSpace& space, Context& context) {
-  context.spin_check_due_ = false;
+size_t SpinWatch::steps_for_look(uint32_t nth) {
+  return std::min(kShortestLook << (std::countr_zero(nth | 1U << 20) / 3 * 3), kLongestLook);
+}
+
+SpinWatch::Finding SpinWatch::look(const AddressSpace& space, Context& context) {
+  const Finding finding = look(space, context, steps_for_look(context.busy_ticks_));
+  // It may well still be spinning when it is next run, and a look as long as this one will show that at once.
+  context.spin_check_due_ = finding.spins;
+  return finding;
+}
+
+SpinWatch::Finding SpinWatch::look(const AddressSpace& space, Context& context, size_t most_steps) {
   Stepper stepper(space, context);
   Search search(stepper, context);
-  const size_t period = search.find_period(steps_allowed(context.busy_ticks_));
-  if (period > 0 && search.go_to_least_state(period)) {
-    // It may well still be spinning when it is next run, and a look as long as this one will show that at once.
-    context.spin_check_due_ = true;
-    return std::nullopt;
-  }
-  return stepper.finish();
+  const size_t period = search.find_period(most_steps);
+  const bool spins = period > 0 && search.go_to_least_state(period);
+  return {spins, stepper.stop()};
 }
 
 }  // namespace simclock::machine

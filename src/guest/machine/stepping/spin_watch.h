@@ -16,8 +16,20 @@ class SpinWatch {
   static void note_tick(Context& context) { context.spin_check_due_ = ++context.busy_ticks_ >= kTicksBeforeFirstLook; }
   static bool is_due(const Context& context) { return context.spin_check_due_; }
 
-  // Stands in for Cpu::resume. Nothing means that the thread spins, and is now at the loop's own stopping point.
-  static std::optional<Exit> look(const AddressSpace& space, Context& context);
+  struct Finding {
+    bool spins = false;        // The thread is now at the loop's own stopping point.
+    std::optional<Exit> exit;  // It has left its code.
+  };
+
+  // The look that is due.
+  static Finding look(const AddressSpace& space, Context& context);
+  static Finding look(const AddressSpace& space, Context& context, size_t most_steps);
+
+  // For a thread's nth look in a row. Long looks, for loops with a delay inside, come seldom enough that real
+  // computation loses only a few percent.
+  static size_t steps_for_look(uint32_t nth);
+  static constexpr size_t kShortestLook = 64;
+  static constexpr size_t kLongestLook = kShortestLook << 12;
 
  private:
   static constexpr uint32_t kTicksBeforeFirstLook = 2;

@@ -16,7 +16,6 @@ namespace {
 
 using Kind = Instruction::Kind;
 
-constexpr uint64_t kAlignmentCheckFlag = 0x40000;
 constexpr size_t kCostOfATrap = 32;
 
 // Stubs do, and what they leave there a step would overwrite.
@@ -53,44 +52,26 @@ Stepper::~Stepper() {
 const Instruction* Stepper::peek() {
   Cpu::settle_rip(context_);
   const Registers& registers = context_.registers;
-  Instruction::Code code{};
-  const uint64_t last = registers.rip + code.size() - 1;
-  const size_t size = is_code(last) ? code.size() : page_floor(last) - registers.rip;
-  if (!is_code(registers.rip) || (registers.rflags & (Cpu::kTrapFlag | kAlignmentCheckFlag)) != 0 ||
-      Cpu::has_zmm_top_halves(context_) ||
-      !simclock_copy(code.data(), reinterpret_cast<const void*>(registers.rip), size)) {
+  if ((registers.rflags & Cpu::kTrappingFlags) != 0 || Cpu::has_zmm_top_halves(context_)) {
     return nullptr;
   }
-  const Instruction& instruction = Instruction::from(code);
-  const bool steppable = instruction.kind != Kind::kUnsteppable && instruction.size <= size &&
-                         !touches_switch_state(instruction, registers);
-  return steppable ? &instruction : nullptr;
+  const Instruction* next = Instruction::at(space_, registers.rip);
+  return next != nullptr && next->kind >= Kind::kMovable && !touches_switch_state(*next, registers) ? next : nullptr;
 }
 
 bool Stepper::step(const Instruction& instruction) {
   ++cost_;
-  switch (instruction.kind) {
-    case Kind::kMovable:
-      return run_copy(instruction);
-    case Kind::kInPlace:
-      return run_in_place();
-    default:
-      return branch(instruction);
+  if (instruction.steps_in_place) {
+    return run_in_place();
   }
-}
-
-Exit Stepper::finish() { return stop_ ? *stop_ : Cpu::resume(context_); }
-
-bool Stepper::is_code(uint64_t address) const {
-  const Region* region = space_.regions().find(address);
-  return region != nullptr && (region->protection & PROT_EXEC) != 0;
+  return instruction.is_branch() ? branch(instruction) : run_copy(instruction);
 }
 
 // A branch that would fault is left for the CPU to meet.
 bool Stepper::branch(const Instruction& instruction) {
   Registers& registers = context_.registers;
   const Result<uint64_t> target = target_of(instruction, registers);
-  if (!target || !is_code(*target)) {
+  if (!target || !is_code(space_, *target)) {
     return false;
   }
   if (instruction.kind == Kind::kCall) {
@@ -99,7 +80,7 @@ bool Stepper::branch(const Instruction& instruction) {
     }
     registers.rsp -= sizeof(uint64_t);
   } else if (instruction.kind == Kind::kReturn) {
-    registers.rsp += sizeof(uint64_t);
+    registers.rsp += sizeof(uint64_t) + instruction.distance;
   }
   registers.rip = *target;
   return true;
@@ -112,16 +93,12 @@ bool Stepper::run_copy(const Instruction& instruction) {
     scratch_ = scratch_page(stubs_near(space_.slot(), address));
     host_memory::protect(scratch_, PROT_READ | PROT_WRITE | PROT_EXEC);
   }
-  Instruction::Code code = instruction.code;
-  if (const size_t at = instruction.rip_relative_at; at != 0) {
-    const auto displacement = static_cast<int64_t>(load<int32_t>(&code[at]) + address - scratch_.start);
-    if (displacement != static_cast<int32_t>(displacement)) {
-      return run_in_place();
-    }
-    std::memcpy(&code[at], &displacement, sizeof(int32_t));
+  const std::optional<Instruction::Code> code = instruction.moved(address, scratch_.start);
+  if (!code) {
+    return run_in_place();
   }
   Assembler copy(scratch_.start);
-  copy.add({code.data(), instruction.size});
+  copy.add({code->data(), instruction.size});
   copy.leave_intact(scratch_.end, scratch_.end);
   std::memcpy(scratch_.data(), copy.code().data(), copy.code().size());
 
@@ -134,15 +111,7 @@ bool Stepper::run_copy(const Instruction& instruction) {
 
 bool Stepper::run_in_place() {
   cost_ += kCostOfATrap;
-  Exit exit{};
-  do {
-    context_.registers.rflags |= Cpu::kTrapFlag;
-    exit = Cpu::resume(context_);
-    context_.registers.rflags &= ~Cpu::kTrapFlag;
-  } while (exit == Exit::kSignal && Cpu::caught().signal == kTickSignal);
-  if (exit != Exit::kSignal || Cpu::caught().signal != SIGTRAP) {
-    stop_ = exit;
-  }
+  stop_ = Cpu::step(context_);
   return !stop_;
 }
 

@@ -24,11 +24,10 @@ class Stepper {
   bool step(const Instruction& instruction);
   // The time taken so far, in quick steps.
   [[nodiscard]] size_t cost() const { return cost_; }
-  // Lets the thread run on, unless it has stopped already.
-  Exit finish();
+  // How the thread left its code, if it has.
+  [[nodiscard]] std::optional<Exit> stop() const { return stop_; }
 
  private:
-  [[nodiscard]] bool is_code(uint64_t address) const;
   bool branch(const Instruction& instruction);
   bool run_copy(const Instruction& instruction);
   bool run_in_place();

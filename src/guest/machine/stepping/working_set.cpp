@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
+#include "guest/machine/cpu/cpu.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/stepping/stepper.h"
 
@@ -160,7 +161,8 @@ Exit trace(const AddressSpace& space, Context& context) {
     }
     lesson->steps += stepper.cost() - cost_before;
   }
-  return stepper.finish();
+  const std::optional<Exit> stop = stepper.stop();
+  return stop ? *stop : Cpu::resume(context);
 }
 
 }  // namespace simclock::machine::working_set

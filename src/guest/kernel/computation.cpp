@@ -1,0 +1,173 @@
+#include "guest/kernel/computation.h"
+
+#include <netinet/in.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/hash.h"
+#include "guest/kernel/net/socket_list.h"
+#include "guest/machine/stepping/spin_watch.h"
+#include "guest/world.h"
+
+namespace simclock::kernel {
+namespace {
+
+using machine::SpinWatch;
+using machine::Stop;
+
+// Eight a cycle at 8 GHz.
+constexpr int64_t kMostInstructionsInANanosecond = 64;
+// The time before a stretch's first tick goes unmeasured, and so does that after its last.
+constexpr Duration kBetweenTicks = 12ms;
+constexpr int64_t kUncountedInstructions = Computation::kFreeInstructions / 2;
+constexpr Duration kUncountedTime =
+    Duration{kUncountedInstructions / kMostInstructionsInANanosecond} - 2 * kBetweenTicks;
+
+constexpr uint32_t kSlicesBetweenLooks = 64;
+constexpr int32_t kInstructionsBetweenLooks = 1 << 24;
+// A process that makes this many calls without using up a slice runs uncounted again.
+constexpr uint32_t kCallsToEndSlicing = 100'000;
+
+constexpr std::string_view kOverloadWarning =
+    "its real CPU time would have overloaded its one core, so its timings are too good; `cpu: measured` charges that "
+    "time";
+
+// Guests that run one program share their sites, so that a run is repeated once for them all.
+uint64_t site_of(Thread& thread) {
+  return hash64(bytes_of(thread.context.last_call()), thread.process().memory->layout.program_key);
+}
+
+}  // namespace
+
+// The vDSO would read the time stamp counter, which traps.
+Duration host_cpu_time() {
+  timespec reading{};
+  syscall(SYS_clock_gettime, CLOCK_THREAD_CPUTIME_ID, &reading);
+  return *to_duration(reading);
+}
+
+void Computation::note_counted_sites() {
+  const guest::CountedSites& counted = guest::world().counted_sites();
+  has_counted_sites_ = counted.all || !counted.listed.empty();
+}
+
+bool Computation::follows_counted_site(Thread& thread) const {
+  const guest::CountedSites& counted = guest::world().counted_sites();
+  return counted.all || (std::ranges::count(counted.listed, site_of(thread)) > 0 && !is_alone());
+}
+
+// If so, letting time pass could not end a loop, and the stretch can only be a computation or hang on Linux too.
+bool Computation::is_alone() const {
+  return !kernel_.scheduler().contended() && kernel_.timers().next_deadline() == kNever &&
+         !kernel_.processes().init->may_interrupt() && list_sockets(kernel_.network(), IPPROTO_UDP).empty() &&
+         list_sockets(kernel_.network(), IPPROTO_TCP).empty();
+}
+
+// Goes on from a tick.
+Stop Computation::run_while_short(Thread& thread) {
+  std::optional<int64_t> clock;
+  Duration began{};
+  do {
+    sample_real_cpu();
+    if (std::exchange(clock, machine_.clock().now) != machine_.clock().now) {
+      began = host_cpu_time();
+    }
+    if (const Stop stop = machine_.run(*thread.process().memory, thread.context); stop.kind != Stop::Kind::kBusy) {
+      return stop;
+    }
+  } while (clock != machine_.clock().now || host_cpu_time() - began < kUncountedTime);
+  if (is_alone()) {
+    return run_to_its_end(thread);
+  }
+  if (const std::optional<Stop> stop = run_for(thread, kFreeInstructions - kUncountedInstructions)) {
+    return *stop;
+  }
+  site_to_count_ = site_of(thread);
+  return {Stop::Kind::kBusy};
+}
+
+Stop Computation::run_to_its_end(Thread& thread) {
+  stop_next_clock_read();
+  for (;;) {
+    sample_real_cpu();
+    if (const Stop stop = machine_.run(*thread.process().memory, thread.context); stop.kind != Stop::Kind::kBusy) {
+      return stop;
+    }
+  }
+}
+
+Stop Computation::run_counted(Thread& thread) {
+  if (thread.process().sliced_calls_left > 0) {
+    return run_slice(thread);
+  }
+  if (const std::optional<Stop> stop = run_for(thread, kFreeInstructions)) {
+    return *stop;
+  }
+  if (is_alone()) {
+    return run_to_its_end(thread);
+  }
+  // Any spin that an uncounted run could have found must be found here too.
+  const Stop stop = count(thread, kInstructionsInASlice, 2 * SpinWatch::kLongestLook);
+  if (stop.kind == Stop::Kind::kCounted) {
+    thread.process().sliced_calls_left = kCallsToEndSlicing;
+    kernel_.warn(thread.process().name +
+                 " ran 17 billion instructions with no system call, in no virtual time; after that its long "
+                 "computations took time");
+  }
+  forget_real_cpu();
+  return stop;
+}
+
+Stop Computation::run_slice(Thread& thread) {
+  uint32_t& slices = thread.spin.slices_in_a_row;
+  const bool look_is_due = slices > 0 && slices % kSlicesBetweenLooks == 0;
+  const Stop stop =
+      count(thread, kInstructionsInASlice, look_is_due ? SpinWatch::steps_for_look(slices / kSlicesBetweenLooks) : 0);
+  forget_real_cpu();
+  if (stop.kind == Stop::Kind::kCounted) {
+    ++slices;
+    thread.process().sliced_calls_left = kCallsToEndSlicing;
+  } else if (stop.kind != Stop::Kind::kSpin) {
+    slices = 0;
+    thread.process().sliced_calls_left -= stop.kind == Stop::Kind::kSyscall ? 1 : 0;
+  }
+  return stop;
+}
+
+std::optional<Stop> Computation::run_for(Thread& thread, int64_t instructions) {
+  for (uint32_t part = 0; part < instructions / kInstructionsBetweenLooks; ++part) {
+    const Stop stop = count(thread, kInstructionsBetweenLooks, part > 0 ? SpinWatch::steps_for_look(part) : 0);
+    if (stop.kind != Stop::Kind::kCounted) {
+      sample_real_cpu();
+      return stop;
+    }
+  }
+  return std::nullopt;
+}
+
+Stop Computation::count(Thread& thread, int32_t instructions, size_t look_steps) {
+  stop_next_clock_read();
+  const Stop stop = machine_.run_counted(*thread.process().memory, thread.context, instructions, look_steps);
+  return stop.kind == Stop::Kind::kUncountable ? run_to_its_end(thread) : stop;
+}
+
+// A read ends the stretch, so we must see it. One that is being repeated has been seen.
+void Computation::stop_next_clock_read() {
+  machine::ClockPage& clock = machine_.clock();
+  clock.limit = std::min(clock.limit, std::max(clock.now, to_ns(kernel_.now())) + 1);
+}
+
+void Computation::sample_real_cpu() {
+  const Duration used{machine_.real_cpu_ns()};
+  if (used > sampled_) {
+    real_cpu_.add_sample(at_ns(machine_.clock().now), used - std::exchange(sampled_, used));
+    if (real_cpu_.overloaded()) {
+      kernel_.warn(kOverloadWarning);
+    }
+  }
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,90 @@
+"""Loops that make no call and keep changing memory end at the right time, and at the same place on every run."""
+
+import subprocess
+
+import pytest
+
+from harness import BUILD, ROOT
+
+PROGRAMS = ROOT / "tests" / "e2e" / "programs" / "spin"
+MS = 10**6
+# Each starts late, so that there are records and a checkpoint to go back to.
+START = "2s"
+TRAPPED = "trap 'echo $EPOCHREALTIME; exit' TERM; while :; do :; done"
+TIMED_OUT = "timeout 0.02 bash -c 'while :; do :; done'; echo $? $EPOCHREALTIME"
+
+
+def late(command, files=None, **keys):
+    return {"run": [{"command": command, "start": START, **keys}], "files": files or {}}
+
+
+def numbers(run, guest):
+    return [[int(word) for word in line.split()] for line in run.stdout(guest).splitlines()]
+
+
+def java(folder):
+    subprocess.run(["javac", "-d", folder / "classes", PROGRAMS / "Spin.java"], check=True)
+
+    def check(run):
+        (bare,), (hinted, rounds) = numbers(run, "spinner")
+        assert 20 * MS <= bare < 21 * MS and 20 * MS <= hinted < 21 * MS and rounds > 0
+
+    return late("/usr/bin/java -cp classes Spin", {"classes": str(folder / "classes")}), check
+
+
+def node(_):
+    def check(run):
+        ((lateness, rounds),) = numbers(run, "spinner")
+        assert 0 <= lateness < MS and rounds > 0
+
+    return late("/usr/bin/node spin.js", {"spin.js": str(PROGRAMS / "spin.js")}), check
+
+
+def c(_):
+    def check(run):
+        assert run.stdout("spinner").count("rounds") == 2
+
+    return late(str(BUILD / "tests" / "conformance" / "threads" / "counting_while_spinning")), check
+
+
+def bash_with_a_trap(_):
+    def check(run):
+        assert 2.02 <= float(run.stdout("spinner")) % 100 < 2.03
+
+    return late(["/bin/bash", "-c", TRAPPED], stop="2020ms"), check
+
+
+def bash_under_timeout(_):
+    def check(run):
+        status, ended = run.stdout("spinner").split()
+        assert status == "124" and 2.02 <= float(ended) % 100 < 2.03
+
+    return late(["/bin/bash", "-c", TIMED_OUT]), check
+
+
+@pytest.mark.parametrize("program", [c, java, node, bash_with_a_trap, bash_under_timeout])
+def test_a_loop_ends_on_time_and_alike_on_one_host_and_across_a_crash(simclock, program):
+    spinner, check = program(simclock.folder)
+    pinger = {"run": "/usr/bin/ping -q -i 0.002 -c 2000 spinner"}
+    scenario = {"duration": "60s", "guests": {"spinner": spinner, "pinger": pinger}}
+    plain = simclock.run(scenario)
+    check(plain)
+    assert " 0% packet loss" in plain.stdout("pinger") and plain.summary["recoveries"] == []
+    assert ["17 billion instructions" in warning for warning in plain.warnings] == [True]
+    simclock.check_crash_changes_nothing(scenario, plain)
+
+
+def test_the_scenario_ends_loops_by_stop_by_kill_and_by_its_own_end(simclock):
+    loop = ["/bin/bash", "-c", "while :; do :; done"]
+    scenario = {
+        "duration": "5s",
+        "guests": {
+            "stopped": {"run": [{"command": loop, "stop": "20ms"}]},
+            "killed": {"run": [{"command": loop}]},
+            "outlasting": {"run": [{"command": loop, "expect": "running"}]},
+        },
+        "events": [{"at": "30ms", "kill": "killed"}],
+    }
+    run = simclock.run(scenario, cores=3)
+    assert run.progress[-1]["virtual_ns"] < 200 * MS
+    assert run.said.count("goes back to its last checkpoint") == 1
