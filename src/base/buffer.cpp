@@ -25,29 +25,50 @@ struct alignas(16) Block {
   static size_t footprint(uint8_t order) { return (size_t{1} << order) + kCacheLine; }
 };
 
+// Blocks of all sizes are cut from one rising pointer.
 struct Stock {
   uint8_t* start = nullptr;
   uint8_t* top = nullptr;
   uint8_t* end = nullptr;
+  size_t lent_bytes = 0;
   std::array<Block*, 64> spare{};  // By order, the latest first.
 
   Block* take(uint8_t order) {
-    if (Block* block = spare[order]) [[likely]] {
+    Block* block = spare[order];
+    if (block != nullptr) [[likely]] {
       spare[order] = block->next_spare;
-      return block;
-    }
-    if (Block::footprint(order) > static_cast<size_t>(end - top)) {
+    } else if (Block::footprint(order) <= static_cast<size_t>(end - top)) {
+      block = new (std::exchange(top, top + Block::footprint(order))) Block{.order = order};
+    } else {
       return nullptr;
     }
-    return new (std::exchange(top, top + Block::footprint(order))) Block{.order = order};
+    lent_bytes += Block::footprint(order);
+    return block;
   }
 
   void put_back(Block& block) {
     block.is_lent = false;
     block.next_spare = std::exchange(spare[block.order], &block);
+    lent_bytes -= Block::footprint(block.order);
+  }
+
+  template <class Visit>
+  void for_each_lent(Visit visit) {
+    for (uint8_t* at = start; at < top;) {
+      auto& block = *reinterpret_cast<Block*>(at);
+      at += Block::footprint(block.order);
+      if (block.is_lent) {
+        visit(block);
+      }
+    }
   }
 };
 constinit Stock stock;
+
+const HugePages& pages() {
+  static const HugePages pages(BufferPool::kCapacity);
+  return pages;
+}
 
 }  // namespace
 
@@ -81,25 +102,40 @@ void Buffer::release() {
 }
 
 void BufferPool::prepare() {
-  static const HugePages pages(kCapacity);
   if (stock.start == nullptr) {
-    stock.start = stock.top = pages.bytes().data();
+    stock.start = stock.top = pages().bytes().data();
     stock.end = stock.start + kCapacity;
   }
 }
 
 void BufferPool::recall(const std::function<bool(const void*)>& is_chosen) {
-  for (uint8_t* at = stock.start; at < stock.top;) {
-    auto& block = *reinterpret_cast<Block*>(at);
-    at += Block::footprint(block.order);
-    if (block.is_lent && is_chosen(block.borrower)) {
-      Buffer& buffer = *block.borrower;
+  stock.for_each_lent([&](Block& block) {
+    if (Buffer& buffer = *block.borrower; is_chosen(&buffer)) {
       buffer.data_ = new uint8_t[buffer.size()];
       buffer.is_borrowed_ = false;
       std::memcpy(buffer.data_, block.data(), buffer.size());
       stock.put_back(block);
     }
-  }
+  });
 }
+
+void BufferPool::shrink() {
+  constexpr size_t kSpareFactor = 4;
+  if (cut_bytes() <= std::max(HugePages::kPageBytes, kSpareFactor * stock.lent_bytes)) {
+    return;
+  }
+  uint8_t* top = stock.start;
+  stock.for_each_lent([&](Block& block) {
+    const size_t footprint = Block::footprint(block.order);
+    auto& moved = *static_cast<Block*>(std::memmove(top, &block, footprint));
+    moved.borrower->data_ = moved.data();
+    top += footprint;
+  });
+  stock.top = top;
+  stock.spare = {};
+  pages().discard_beyond(std::max(cut_bytes(), HugePages::kPageBytes));
+}
+
+size_t BufferPool::cut_bytes() { return stock.top - stock.start; }
 
 }  // namespace simclock

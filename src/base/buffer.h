@@ -8,7 +8,8 @@
 namespace simclock {
 
 // Uninitialised room for bytes on their way through a guest's kernel. It is borrowed from the worker's pool if that is
-// lending, and otherwise comes from `new`. A borrowed one moves when it is recalled, so keep no pointer into it.
+// lending, and otherwise comes from `new`. A borrowed one may move between grants and at a fork, so keep no pointer
+// into it.
 class Buffer {
  public:
   Buffer() = default;
@@ -43,11 +44,11 @@ class Buffer {
 };
 
 // The blocks that all of a worker's guests share. One that a guest has just given back is still in the cache for the
-// next, and a burst is served from huge pages, with no fault for each small page and nothing to return afterwards.
+// next, and a burst is served from huge pages, with no fault for each small page.
 // Only the worker's own process can see them, and no checkpoint holds them, so loans can be recalled.
 class BufferPool {
  public:
-  // It never shrinks, and lends no more than this.
+  // It lends no more than this.
   static constexpr size_t kCapacity = size_t{256} << 20;
 
   // While one exists, the pool lends if it may.
@@ -63,6 +64,10 @@ class BufferPool {
   static void prepare();
   // Moves the bytes of each Buffer whose own address is chosen into memory from `new`.
   static void recall(const std::function<bool(const void*)>& is_chosen);
+  // If most of the pool is spare, moves the loans to its start and gives the rest back to the host.
+  static void shrink();
+  // Lent or spare.
+  static size_t cut_bytes();
 
  private:
   friend class Buffer;

@@ -8,12 +8,16 @@ namespace simclock {
 // the first time, and one huge page costs far less than the faults of its small ones.
 class HugePages {
  public:
+  static constexpr size_t kPageBytes = 2 << 20;
+
   explicit HugePages(size_t size);
   HugePages(const HugePages&) = delete;
   HugePages& operator=(const HugePages&) = delete;
   ~HugePages();
 
   [[nodiscard]] MutableByteView bytes() const { return bytes_; }
+  // Gives back the whole pages after the first `kept` bytes.
+  void discard_beyond(size_t kept) const;
 
  private:
   MutableByteView mapping_;

@@ -11,7 +11,10 @@ namespace {
 
 class BufferTest : public ::testing::Test {
  protected:
-  BufferTest() { BufferPool::prepare(); }
+  BufferTest() {
+    BufferPool::prepare();
+    BufferPool::shrink();
+  }
 
   static Buffer filled(size_t size, uint8_t filling) {
     Buffer buffer(size);
@@ -54,6 +57,28 @@ TEST_F(BufferTest, RecallFindsTheChosenWhereverTheyHaveMovedAndKeepsTheirBytes) 
   const Buffer next = filled(size_t{1} << 16, 0xff);
   for (uint8_t index = 0; index < 100; ++index) {
     EXPECT_EQ(buffers[index].is_borrowed(), index < 50);
+    EXPECT_TRUE(is_all(buffers[index], index));
+  }
+}
+
+TEST_F(BufferTest, ShrinksAroundTheFewLoansThatOutliveABurst) {
+  const BufferPool::Lending lending(true);
+  std::vector<Buffer> buffers(250);
+  for (size_t index = 0; index < buffers.size(); ++index) {
+    buffers[index] = filled(size_t{1} << (10 + index % 9), index);
+  }
+  const size_t peak = BufferPool::cut_bytes();
+  BufferPool::shrink();
+  EXPECT_EQ(BufferPool::cut_bytes(), peak);
+  for (size_t index = 0; index < buffers.size(); ++index) {
+    if (index % 10 != 9) {
+      buffers[index].reset();
+    }
+  }
+  BufferPool::shrink();
+  EXPECT_LT(BufferPool::cut_bytes(), peak / 5);
+  const Buffer next = filled(1 << 18, 0xff);
+  for (size_t index = 9; index < buffers.size(); index += 10) {
     EXPECT_TRUE(is_all(buffers[index], index));
   }
 }

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/buffer.h"
 #include "base/error.h"
 #include "engine/shard/pieces.h"
 
@@ -117,6 +118,7 @@ void Shard::run_round(Instant limit) {
     // Closing takes a while. Told first, the others close theirs at the same time instead of in turn.
     pacer_.publish(clock_);
     segments_.close_interval();
+    BufferPool::shrink();
   }
 }
 
