@@ -45,6 +45,7 @@ std::string name_of(const Region& region) {
 AddressSpace::AddressSpace(HostProcesses& hosts, bool fixed_address)
     : hosts_(hosts), has_low_memory_(fixed_address), regions_(hosts.slot().user()) {
   layout.mapping_ceiling = slot().user().end;
+  lineage_.founder = hosts.number_space();
 }
 
 AddressSpace::~AddressSpace() { hosts_.vacate(*this); }
@@ -250,6 +251,8 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
   auto child = std::make_shared<AddressSpace>(hosts_, has_low_memory_);
   child->roams_ = roams_;
   child->layout = layout;
+  child->lineage_.founder = lineage_.founder;
+  ++lineage_.forks;
   child->regions_ = regions_;
   child->store_watch_ = store_watch_;
   hosts_.house_fork(*child);

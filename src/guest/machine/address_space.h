@@ -64,6 +64,11 @@ struct ProgramLayout {
   std::vector<uint64_t> auxiliary_vector;
 };
 
+struct Lineage {
+  uint64_t founder = 0;  // The same for spaces that came from one another by fork.
+  uint64_t forks = 0;    // That this one has made.
+};
+
 // One process's memory. It lives in the worker's own address space if it can, and otherwise in a host process of its
 // own; a guest cannot tell which. Except where noted, it may be used only while it has the turn (see Machine).
 class AddressSpace {
@@ -108,6 +113,7 @@ class AddressSpace {
   [[nodiscard]] bool is_mapped(Range range) const { return regions_.mapped_prefix(range).end == range.end; }
   [[nodiscard]] Slot slot() const { return hosts_.slot(); }
   [[nodiscard]] bool has_low_memory() const { return has_low_memory_; }
+  [[nodiscard]] const Lineage& lineage() const { return lineage_; }
   [[nodiscard]] bool roams() const { return roams_; }
 
   ProgramLayout layout;
@@ -142,6 +148,7 @@ class AddressSpace {
   bool has_low_memory_;
   bool roams_ = false;
   RegionTable regions_;
+  Lineage lineage_;
   CpuidRewriter cpuid_rewriter_;
   StoreWatch store_watch_;
   std::array<uint8_t, 256> trap_counts_{};

@@ -78,12 +78,11 @@ void Machine::destroy(Machine& machine) {
 void Machine::save(ByteSink& image, void (*save_files)(Machine&, ByteSink&)) {
   const Scope scope(*this);
   WorkerSink sink(image);
+  hosts_.settle();
   hosts_.recall_buffers();
   save_arena(hosts_.slot(), sink);
   save_files(*this, sink);
-  for (const AddressSpace* space : hosts_.spaces()) {
-    hosts_.save_space(*space, sink);
-  }
+  hosts_.save_spaces(sink);
 }
 
 Machine& Machine::restore(uint32_t slot_number, ByteSource& image, void (*reopen_files)(Machine&, ByteSource&)) {
@@ -94,11 +93,7 @@ Machine& Machine::restore(uint32_t slot_number, ByteSource& image, void (*reopen
   machine.on_huge_pages_ = false;
   const Scope scope(machine);
   reopen_files(machine, source);
-  const std::vector<AddressSpace*> saved_order = machine.hosts_.spaces();
-  machine.hosts_.forget_processes();
-  for (const AddressSpace* space : saved_order) {
-    machine.hosts_.restore_space(*space, source);
-  }
+  machine.hosts_.restore_spaces(source);
   return machine;
 }
 

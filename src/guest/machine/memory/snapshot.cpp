@@ -3,86 +3,91 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <array>
-#include <cstring>
-#include <stdexcept>
 #include <system_error>
 #include <utility>
 
-#include "base/error.h"
 #include "guest/machine/arena.h"
 #include "guest/machine/machine.h"
+#include "guest/machine/memory/family.h"
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/memory/own_pages.h"
+#include "guest/machine/memory/page_runs.h"
 
 namespace simclock::machine {
 namespace {
-
-constexpr Range kEndOfRuns{};
-
-void write_run(Range run, ByteSink& image) {
-  if (!run.empty()) {
-    image.write(bytes_of(run));
-    image.write({run.data(), run.size()});
-  }
-}
-
-void write_nonzero_runs(Range pages, ByteSink& image) {
-  static constexpr std::array<uint8_t, kPageSize> kZeros{};
-  uint64_t start = pages.start;
-  for (uint64_t page = pages.start; page < pages.end; page += kPageSize) {
-    if (std::memcmp(reinterpret_cast<const void*>(page), kZeros.data(), kPageSize) == 0) {
-      write_run({start, page}, image);
-      start = page + kPageSize;
-    }
-  }
-  write_run({start, pages.end}, image);
-}
-
-// `make_room` is called with each run before it is filled.
-template <class MakeRoom>
-void read_runs(Range allowed, ByteSource& image, MakeRoom make_room) {
-  for (Range run; image.read(mutable_bytes_of(run)), !run.empty();) {
-    if (!allowed.contains(run.start, run.size())) {
-      const Machine::WorkerScope scope;
-      throw std::runtime_error("a guest's checkpoint is damaged, or belongs to another slot");
-    }
-    make_room(run);
-    // One call is quicker than a fault for each page. Old hosts lack it, and then the faults do the work.
-    madvise(run.data(), run.size(), MADV_POPULATE_WRITE);
-    image.read({run.data(), run.size()});
-  }
-}
 
 bool may_have_own_pages(const Region& region) {
   return !region.shared && (region.ever_writable || (region.protection & PROT_EXEC) != 0);
 }
 
-void save_region(const Region& region, OwnPages& pages, ByteSink& image) {
+void save_region(const Region& region, OwnPages& pages, const std::function<PageKind(uint64_t)>& kind_of,
+                 ByteSink& image) {
   const bool unreadable = region.protection == PROT_NONE;
   pages.for_each(region.range, [&](Range run) {
     if (unreadable) {
       host_memory::protect(run, PROT_READ);
     }
-    if (region.file) {
-      write_run(run, image);
-    } else {
-      write_nonzero_runs(run, image);
-    }
+    write_runs(run, kind_of, image);
     if (unreadable) {
       host_memory::protect(run, PROT_NONE);
     }
   });
-  image.write(bytes_of(kEndOfRuns));
+  end_runs(image);
 }
 
-void restore_region(const Region& region, ByteSource& image) {
+bool is_anonymous(const Region& region) { return !region.file && region.kind != RegionKind::kVdso; }
+
+void map_afresh(const Region& region) {
+  if (const Status mapped = region.range.empty() ? Status{} : host_memory::map(region); !mapped) {
+    const std::string path = region.file->guest_path();
+    const Machine::WorkerScope scope;
+    throw std::system_error(mapped.error().code, std::generic_category(), "restoring a guest's mapping of " + path);
+  }
+}
+
+// Keeps the head's anonymous mappings, since replacing parts of them would leave the host with one for each part.
+void map_over_head(const Region& region, const AddressSpace& head) {
+  uint64_t reached = region.range.start;
+  for (const Region& old : head.regions().overlapping(region.range)) {
+    if (is_anonymous(old)) {
+      map_afresh(region.over({reached, old.range.start}));
+      reached = old.range.end;
+    }
+  }
+  map_afresh(region.over({reached, region.range.end}));
+  host_memory::protect(region.range, region.protection);
+}
+
+void unmap_what_only_head_has(const AddressSpace& space, const AddressSpace& head) {
+  RegionTable surplus = head.regions();
+  for (const Region& region : space.regions().all()) {
+    surplus.erase(region.range);
+  }
+  for (const Region& region : surplus.all()) {
+    host_memory::unmap(region.range);
+  }
+}
+
+// With `has_heads_pages`, it first holds those, and all but the inherited ones must go.
+void restore_pages(const Region& region, bool has_heads_pages, ByteSource& image) {
+  Range stale = has_heads_pages ? region.range : Range{};
+  const auto drop_stale_pages = [&](uint64_t up_to, uint64_t go_on_from) {
+    if (const Range part = stale.within({0, up_to}); !part.empty()) {
+      madvise(part.data(), part.size(), MADV_DONTNEED);
+    }
+    stale.start = go_on_from;
+  };
   bool unlocked = false;
-  read_runs(region.range, image, [&](Range) {
+  const auto prepare = [&](const Run& run) {
+    drop_stale_pages(run.kind == PageKind::kInherited ? run.pages.start : run.pages.end, run.pages.end);
     if ((region.protection & PROT_WRITE) == 0 && !std::exchange(unlocked, true)) {
       host_memory::protect(region.range, PROT_READ | PROT_WRITE);
     }
-  });
+  };
+  if (may_have_own_pages(region)) {
+    read_runs(region.range, image, prepare);
+  }
+  drop_stale_pages(region.range.end, region.range.end);
   if (unlocked) {
     host_memory::protect(region.range, region.protection);
   }
@@ -92,23 +97,23 @@ void restore_region(const Region& region, ByteSource& image) {
 
 void save_arena(Slot slot, ByteSink& image) {
   arena_of(slot).trim();
-  write_nonzero_runs({slot.packed_arena().start, page_ceil(arena_of(slot).packed_part().end)}, image);
-  image.write(bytes_of(kEndOfRuns));
+  write_runs({slot.packed_arena().start, page_ceil(arena_of(slot).packed_part().end)}, kind_by_contents, image);
+  end_runs(image);
   Range rest{slot.arena().start, page_ceil(arena_of(slot).other_part().end)};
   while (!rest.empty()) {
     const Range used = host_memory::first_used_arena_pages(rest);
     if (used.empty()) {
       break;
     }
-    write_nonzero_runs(used, image);
+    write_runs(used, kind_by_contents, image);
     rest.start = used.end;
   }
-  image.write(bytes_of(kEndOfRuns));
+  end_runs(image);
 }
 
 void restore_arena(Slot slot, ByteSource& image) {
   for (const Range part : {slot.packed_arena(), slot.arena()}) {
-    read_runs(part, image, [](Range) {});
+    read_runs(part, image, [](const Run&) {});
   }
 }
 
@@ -123,25 +128,33 @@ bool has_more_own_bytes_than(const AddressSpace& space, uint64_t limit) {
   });
 }
 
-void save_private_pages(const AddressSpace& space, ByteSink& image) {
+void save_private_pages(const AddressSpace& space, Family* family, ByteSink& image) {
   OwnPages pages;
   for (const Region& region : space.regions().all()) {
+    const auto kind_of = [&](uint64_t page) {
+      if (!is_anonymous(region)) {
+        return PageKind::kWritten;
+      }
+      return family != nullptr ? family->classify(space, page) : kind_by_contents(page);
+    };
     if (may_have_own_pages(region)) {
-      save_region(region, pages, image);
+      save_region(region, pages, std::cref(kind_of), image);
     }
   }
 }
 
-void restore_mappings(const AddressSpace& space, ByteSource& image) {
+void restore_mappings(const AddressSpace& space, const AddressSpace* head, ByteSource& image) {
+  if (head != nullptr) {
+    unmap_what_only_head_has(space, *head);
+  }
   for (const Region& region : space.regions().all()) {
-    if (const Status mapped = host_memory::map(region); !mapped) {
-      const std::string path = region.file->guest_path();
-      const Machine::WorkerScope scope;
-      throw std::system_error(mapped.error().code, std::generic_category(), "restoring a guest's mapping of " + path);
+    const bool has_heads_pages = head != nullptr && is_anonymous(region);
+    if (has_heads_pages) {
+      map_over_head(region, *head);
+    } else {
+      map_afresh(region);
     }
-    if (may_have_own_pages(region)) {
-      restore_region(region, image);
-    }
+    restore_pages(region, has_heads_pages, image);
     space.guard(region);
   }
 }

@@ -1,21 +1,24 @@
 #pragma once
 
-// A guest's memory in a checkpoint. Each part is a list of page runs, a Range and then its bytes, that ends with an
-// empty Range. Pages that were never touched, hold only zeros or are still the file's own are left out.
+// A guest's memory in a checkpoint. Pages that were never touched, hold only zeros or are still the file's own are
+// left out.
 
 #include "base/bytes.h"
 #include "guest/machine/address_space.h"
 
 namespace simclock::machine {
 
+class Family;
+
 void save_arena(Slot slot, ByteSink& image);
 void restore_arena(Slot slot, ByteSource& image);
 
-// In the space's own process.
+// The rest run in the space's own process.
 bool has_more_own_bytes_than(const AddressSpace& space, uint64_t limit);
 
-// Both run in the space's own process. Shared mappings are saved with their files.
-void save_private_pages(const AddressSpace& space, ByteSink& image);
-void restore_mappings(const AddressSpace& space, ByteSource& image);
+// Shared mappings are saved with their files. With no family, the space is saved whole.
+void save_private_pages(const AddressSpace& space, Family* family, ByteSink& image);
+// The process starts with a copy of the memory of `head`, or with none if that is null.
+void restore_mappings(const AddressSpace& space, const AddressSpace* head, ByteSource& image);
 
 }  // namespace simclock::machine

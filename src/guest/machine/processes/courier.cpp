@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "guest/machine/address_space.h"
+#include "guest/machine/memory/family.h"
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/memory/snapshot.h"
 #include "guest/machine/processes/host_processes.h"
@@ -71,54 +72,103 @@ void HostProcesses::prepare_courier() {
   parcel = static_cast<Parcel*>(host_memory::allocate(sizeof(Parcel), MAP_SHARED));
 }
 
-void HostProcesses::save_space(const AddressSpace& space, ByteSink& image) {
-  if (space.has_turn()) {
-    save_private_pages(space, image);
+void HostProcesses::settle() {
+  for (const AddressSpace* space : spaces()) {
+    if (space->host_->newly_forked) {
+      begin_errand({[](HostProcesses&) {}});
+      pass_turn(*space->host_);
+    }
+  }
+}
+
+void HostProcesses::save_spaces(ByteSink& image) {
+  for (Family& family : Family::sort(spaces())) {
+    for (const AddressSpace* space : family.members()) {
+      save_space(*space, family, image);
+    }
+  }
+}
+
+void HostProcesses::restore_spaces(ByteSource& image) {
+  const std::vector<Family> families = Family::sort(spaces());
+  children_ = {};
+  join_worker();
+  worker_.space = nullptr;
+  holder_ = &worker_;
+  const uint32_t starts = empty_starts_;
+  for (const Family& family : families) {
+    house(family.head());
+    restore_space(family.head(), nullptr, image);
+    for (AddressSpace* member : std::span(family.members()).subspan(1)) {
+      fork_from(family.head(), *member);
+      restore_space(*member, &family.head(), image);
+    }
+  }
+  empty_starts_ = starts;
+  count_mappings();
+}
+
+void HostProcesses::fork_from(const AddressSpace& head, AddressSpace& member) {
+  if (head.has_turn()) {
+    house_copy(member, most_bytes_copied_for_a_fork());
     return;
   }
-  begin_errand([](HostProcesses& hosts) {
+  begin_errand({.run = [](HostProcesses& hosts) { hosts.house_copy(*hosts.errand_.member, 0); }, .member = &member});
+  pass_turn(*head.host_);
+}
+
+void HostProcesses::save_space(const AddressSpace& space, Family& family, ByteSink& image) {
+  if (space.has_turn()) {
+    save_private_pages(space, &family, image);
+    return;
+  }
+  const auto send_space = [](HostProcesses& hosts) {
     Courier courier(hosts, hosts.worker_);
-    save_private_pages(*hosts.holder_->space, courier);
-  });
+    save_private_pages(*hosts.holder_->space, hosts.errand_.family, courier);
+  };
+  begin_errand({.run = send_space, .family = &family});
   while (!parcel->last) {
     pass_turn(*space.host_);
     image.write({parcel->bytes.data(), parcel->size});
   }
 }
 
-void HostProcesses::restore_space(const AddressSpace& space, ByteSource& image) {
+void HostProcesses::restore_space(const AddressSpace& space, const AddressSpace* head, ByteSource& image) {
   if (space.has_turn()) {
-    restore_mappings(space, image);
+    restore_mappings(space, head, image);
     return;
   }
-  begin_errand(receive_space);
+  const auto receive_space = [](HostProcesses& hosts) {
+    Courier courier(hosts, hosts.worker_);
+    restore_mappings(*hosts.holder_->space, hosts.errand_.head, courier);
+  };
+  begin_errand({.run = receive_space, .head = head});
   for (pass_turn(*space.host_); !parcel->last; pass_turn(*space.host_)) {
     parcel->size = parcel->wanted;
     image.read({parcel->bytes.data(), parcel->size});
   }
 }
 
-void HostProcesses::copy_space(const AddressSpace& from, HostProcess& to) {
-  begin_errand(receive_space);
+void HostProcesses::copy_workers_space(HostProcess& to) {
+  const auto receive_copy = [](HostProcesses& hosts) {
+    Courier courier(hosts, hosts.worker_);
+    restore_mappings(*hosts.worker_.space, nullptr, courier);
+  };
+  begin_errand({receive_copy});
   Courier courier(*this, to);
-  save_private_pages(from, courier);
+  save_private_pages(*worker_.space, nullptr, courier);
   courier.send();
 }
 
-void HostProcesses::receive_space(HostProcesses& hosts) {
-  Courier courier(hosts, hosts.worker_);
-  restore_mappings(*hosts.holder_->space, courier);
-}
-
-void HostProcesses::begin_errand(void (*errand)(HostProcesses&)) {
+void HostProcesses::begin_errand(Errand errand) {
   errand_ = errand;
   parcel->size = 0;
   parcel->last = false;
 }
 
 void HostProcesses::run_errand() {
-  errand_(*this);
-  errand_ = nullptr;
+  errand_.run(*this);
+  errand_ = {};
   parcel->last = true;
 }
 

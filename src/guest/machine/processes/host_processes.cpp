@@ -90,7 +90,7 @@ void HostProcesses::house_fork(AddressSpace& child) {
     quick_forks_ = std::exchange(grants_since_fork_, 0) < kGrantsBetweenQuickForks ? quick_forks_ + 1 : 1;
     needs_housekeeping_ = true;
   }
-  house_copy(child, guests_in_worker * kCopyPerGuest + kMiB);
+  house_copy(child, most_bytes_copied_for_a_fork());
   child.host_->newly_forked = true;
 }
 
@@ -131,20 +131,6 @@ void HostProcesses::take_turns(Machine& machine, Loop loop) {
   keep_house();
 }
 
-void HostProcesses::forget_processes() {
-  const std::vector<AddressSpace*> homeless = spaces();
-  children_ = {};
-  join_worker();
-  worker_.space = nullptr;
-  holder_ = &worker_;
-  const uint32_t starts = empty_starts_;
-  for (AddressSpace* space : homeless) {
-    house(*space);
-  }
-  empty_starts_ = starts;
-  count_mappings();
-}
-
 void HostProcesses::end_all() {
   --guests_in_worker;
   recall_buffers();
@@ -181,11 +167,13 @@ void HostProcesses::house_copy(AddressSpace& copy, uint64_t most_bytes_to_copy) 
   const AddressSpace& original = *holder_->space;
   if (can_use_nursery() && !has_more_own_bytes_than(original, most_bytes_to_copy)) {
     bind(copy, start_empty_process());
-    copy_space(original, *copy.host_);
+    copy_workers_space(*copy.host_);
   } else {
     bind(copy, fork_holder(true));
   }
 }
+
+uint64_t HostProcesses::most_bytes_copied_for_a_fork() { return guests_in_worker * kCopyPerGuest + kMiB; }
 
 bool HostProcesses::can_use_nursery() const { return holder_ == &worker_ && spawning::has_nursery(); }
 
@@ -287,7 +275,7 @@ void HostProcesses::serve(void* hosts, void* self) noexcept {
 
 void HostProcesses::use_turns() {
   for (;;) {
-    if (errand_ != nullptr) {
+    if (errand_.run != nullptr) {
       run_errand();
       pass_turn(worker_);
       continue;

@@ -10,6 +10,7 @@
 namespace simclock::machine {
 
 class AddressSpace;
+class Family;
 class Machine;
 
 // The host processes of one guest. Exactly one of them runs at a time: the one that has the turn.
@@ -30,7 +31,7 @@ class HostProcesses {
   [[nodiscard]] bool has_turn(const HostProcess& host) const { return holder_ == &host; }
   [[nodiscard]] AddressSpace* space_with_turn() const { return holder_->space; }
   [[nodiscard]] size_t child_count() const { return children_.size(); }
-  [[nodiscard]] std::vector<AddressSpace*> spaces() const;
+  uint64_t number_space() { return ++spaces_made_; }
 
   // Finds a home for a space that has no mappings yet.
   void house(AddressSpace& space);
@@ -47,11 +48,11 @@ class HostProcesses {
 
   // The rest are for the worker's process.
   void take_turns(Machine& machine, Loop loop);
-  // Both work wherever the space lives.
-  void save_space(const AddressSpace& space, ByteSink& image);
-  void restore_space(const AddressSpace& space, ByteSource& image);
-  // For a restored arena, whose processes belonged to some other worker: gives every space a new, empty home.
-  void forget_processes();
+  // Before the arena is saved: lets every process do what was left for it, which may change its space's table.
+  void settle();
+  void save_spaces(ByteSink& image);
+  // For a restored arena, whose processes belonged to some other worker: gives every space a new home, and its memory.
+  void restore_spaces(ByteSource& image);
   void end_all();
   // Only the worker's process can see its BufferPool.
   [[nodiscard]] bool may_borrow() const { return !has_children_; }
@@ -60,12 +61,21 @@ class HostProcesses {
 
  private:
   class Courier;
+  // Work that the worker has one of its children do.
+  struct Errand {
+    void (*run)(HostProcesses&) = nullptr;
+    Family* family = nullptr;            // In which the child's space is saved.
+    const AddressSpace* head = nullptr;  // Of which the child is a copy.
+    AddressSpace* member = nullptr;      // For which the child forks.
+  };
   static constexpr uint32_t kNoOwner = guest::kSlotCount;
   static inline uint32_t low_memory_owner_ = kNoOwner;
   static inline bool holds_roamer_ = false;
 
   void bind(AddressSpace& space, HostProcess& host);
   void join_worker();
+  [[nodiscard]] std::vector<AddressSpace*> spaces() const;
+  [[nodiscard]] static uint64_t most_bytes_copied_for_a_fork();
   [[nodiscard]] bool worker_can_house(const AddressSpace& space) const;
   [[nodiscard]] bool can_use_nursery() const;
   // Gives `copy` a new process, with the memory of the one that has the turn. Past the limit it is forked, not copied.
@@ -78,9 +88,11 @@ class HostProcesses {
   void count_mappings();
 
   static void prepare_courier();
-  static void receive_space(HostProcesses& hosts);
-  void copy_space(const AddressSpace& from, HostProcess& to);
-  void begin_errand(void (*errand)(HostProcesses&));
+  void save_space(const AddressSpace& space, Family& family, ByteSink& image);
+  void restore_space(const AddressSpace& space, const AddressSpace* head, ByteSource& image);
+  void fork_from(const AddressSpace& head, AddressSpace& member);
+  void copy_workers_space(HostProcess& to);
+  void begin_errand(Errand errand);
   void run_errand();
 
   // A child's whole life.
@@ -105,10 +117,11 @@ class HostProcesses {
   // What a child does with the turn: the errand if there is one, or else the loop.
   Machine* machine_ = nullptr;
   Loop loop_ = nullptr;
-  void (*errand_)(HostProcesses&) = nullptr;
+  Errand errand_;
 
   ChildPool children_;
   uint64_t store_watch_round_ = 0;
+  uint64_t spaces_made_ = 0;
   uint32_t empty_starts_ = 0;
   uint32_t quick_forks_ = 0;
   size_t counted_mappings_ = 0;
