@@ -92,7 +92,9 @@ inside the template's files. Its Jetty example names one jar that looks for the 
 | Send the configuration's whole folder | That may be a home folder, or hold old results. |
 | Work at the same depth inside the bundle, and send what any `../` in a word or a sent text file names, with its folder if that is small | A path that is put together from nothing is still missed. |
 
-We built the last. Nothing is rewritten now.
+We built the last, and treat paths into `/tmp` alike. Nothing is rewritten now. A network laid out like that Tor example, with
+Debian's `tor`, an authority and six relays, had failed at its first process. It now carries a `curl` through a circuit, and
+its 30 minutes take 6 s on two cores.
 
 ## What testing found
 

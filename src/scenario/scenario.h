@@ -110,7 +110,7 @@ struct Process {
 };
 
 struct GuestFile {
-  std::string name;     // Relative to the working folder.
+  std::string name;     // Relative to the working folder, or absolute.
   std::string bundled;  // A file or folder, relative to the bundle.
   SIMCLOCK_FIELDS(name, bundled)
 };

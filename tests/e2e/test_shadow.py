@@ -3,6 +3,8 @@
 import csv
 import json
 import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -60,6 +62,15 @@ def test_paths_that_climb_work_from_inside_files_too(simclock):
     run = simclock.run(configuration(processes, template_directory="template"), hosts=2)
     assert (run.dir / "hosts/a/sh.1000.stdout").read_text() == "from conf\nfrom b\n"
     assert (run.dir / "hosts/a/left").read_text() == "kept\n"
+
+
+def test_what_a_host_is_told_to_find_in_tmp_is_there(simclock):
+    with tempfile.TemporaryDirectory(dir="/tmp") as inputs:
+        Path(inputs, "script").write_text('cd "$(dirname "$0")"; cat beside; echo changed >beside; ls /tmp')
+        Path(inputs, "beside").write_text("there\n")
+        run = simclock.run(configuration({"a": [{"path": "sh", "args": f"-e {inputs}/script"}]}))
+        assert run.stdout("a").split() == ["there", Path(inputs).name]
+        assert Path(inputs, "beside").read_text() == "there\n"
 
 
 @pytest.mark.parametrize("state, status", [({"signaled": "SIGINT"}, 0), ({"exited": 0}, 1), ("running", 1)])

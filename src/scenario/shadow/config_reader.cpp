@@ -192,6 +192,7 @@ class ConfigReader {
       roster.add(std::move(guest), hosts[i].field);
     }
     field.blame([&] { surroundings.add_named_in_files(); });
+    surroundings.fill_tmp(scenario_.guests);
     roster.check_connected(topology);
   }
 

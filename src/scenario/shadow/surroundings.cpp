@@ -16,15 +16,26 @@ namespace fs = std::filesystem;
 // The unnamed folders leave room to climb, and keep the user's own folders' names out of the result.
 constexpr const char* kDataInBundle = "_/_/_/_/shadow.data";
 
-std::vector<std::string_view> climbing_paths(std::string_view text) {
+constexpr const char* kTmpInBundle = ".tmp";
+constexpr std::string_view kTmp = "/tmp/";
+
+// The words that climb, or lead into /tmp.
+std::vector<std::string_view> paths_in(std::string_view text) {
   constexpr std::string_view kDelimiters = " \t\r\n'\"`=:;,<>|&()[]{}*";
   std::vector<std::string_view> paths;
-  for (size_t begin = 0; (begin = text.find("../", begin)) != std::string_view::npos;) {
-    const size_t end = std::min(text.find_first_of(kDelimiters, begin), text.size());
-    paths.push_back(text.substr(begin, end - begin));
-    begin = end;
+  for (size_t begin = 0, end = 0; end < text.size(); begin = end + 1) {
+    end = std::min(text.find_first_of(kDelimiters, begin), text.size());
+    const std::string_view word = text.substr(begin, end - begin);
+    if (const size_t start = word.starts_with(kTmp) ? 0 : word.find("../"); start != std::string_view::npos) {
+      paths.push_back(word.substr(start));
+    }
   }
   return paths;
+}
+
+fs::path tidy(const fs::path& path) {
+  const fs::path normal = path.lexically_normal();
+  return normal.has_filename() ? normal : normal.parent_path();
 }
 
 bool only_climbs(const fs::path& path) {
@@ -77,43 +88,63 @@ void Surroundings::settle(Guest& guest) const {
 }
 
 void Surroundings::add_named_in_word(std::string_view word) {
-  for (const std::string_view path : climbing_paths(word)) {
-    add_path(path);
+  for (const std::string_view path : paths_in(word)) {
+    add_path(path, Folders::kAny);
   }
 }
 
 void Surroundings::add_named_in_files() {
   for (size_t next = 0; next < bundle_.files().size(); ++next) {
     const std::string text = text_of(bundle_.files()[next].source);
-    for (const std::string_view path : climbing_paths(text)) {
+    for (const std::string_view path : paths_in(text)) {
       // Many a script climbs for reasons of its own, and should not bring the user's home with it.
       if (!only_climbs(path)) {
-        add_path(path);
+        add_path(path, Folders::kOnlySmall);
       }
     }
   }
 }
 
-// A file brings its folder if it can, since programs look for more beside what they are given.
-void Surroundings::add_path(std::string_view climbing_path) {
-  fs::path from_data = (fs::path("hosts/NAME") / climbing_path / "").lexically_normal();
-  from_data = from_data.has_filename() ? from_data : from_data.parent_path();
-  const auto source_of = [&](const fs::path& path) {
-    return bundle_.source_of((data_folder_ / path).lexically_normal());
-  };
-  const auto name_of = [](const fs::path& path) {
-    return (kDataInBundle / path / "").lexically_normal().parent_path();
-  };
-  const fs::path name = name_of(from_data);
-  std::error_code absent;
-  const fs::file_status status = fs::status(source_of(from_data), absent);
-  if (*from_data.begin() != ".." || name.empty() || *name.begin() != "_" || bundle_.has(name) ||
-      !(fs::is_regular_file(status) || fs::is_directory(status))) {
+void Surroundings::fill_tmp(std::vector<Guest>& guests) const {
+  for (const BundledFile& file : bundle_.files()) {
+    if (const fs::path name = file.name; name.parent_path() == kTmpInBundle) {
+      for (Guest& guest : guests) {
+        guest.files.push_back({kTmp / name.filename(), name});
+      }
+    }
+  }
+}
+
+void Surroundings::add_path(std::string_view path, Folders folders) {
+  if (path.starts_with(kTmp)) {
+    if (const std::string source = tidy(path); source.starts_with(kTmp)) {
+      add_existing(source, fs::path(kTmpInBundle) / source.substr(kTmp.size()), Folders::kOnlySmall);
+    }
     return;
   }
-  const fs::path folder = from_data.parent_path();
-  const bool whole = fs::is_regular_file(status) && !only_climbs(folder) && is_easily_sent(source_of(folder));
-  bundle_.add_as(source_of(whole ? folder : from_data), whole ? name_of(folder) : name);
+  const fs::path from_data = tidy(fs::path("hosts/NAME") / path);
+  const fs::path name = tidy(kDataInBundle / from_data);
+  // The template covers what is inside the data folder.
+  if (*from_data.begin() == ".." && *name.begin() == "_") {
+    add_existing(tidy(bundle_.source_of(data_folder_) / from_data), name, folders);
+  }
+}
+
+// A file brings its folder if it can, since programs look for more beside what they are given.
+void Surroundings::add_existing(const fs::path& source, const fs::path& name, Folders folders) {
+  std::error_code absent;
+  const fs::file_status status = fs::status(source, absent);
+  if (bundle_.has(name) || !(fs::is_regular_file(status) || fs::is_directory(status))) {
+    return;
+  }
+  const fs::path folder = source.parent_path();
+  const bool holds_configuration = *tidy(bundle_.source_of(".")).lexically_relative(folder).begin() != "..";
+  if (fs::is_regular_file(status) && !holds_configuration && name.parent_path() != kTmpInBundle &&
+      name.has_parent_path() && is_easily_sent(folder)) {
+    bundle_.add_as(folder, name.parent_path());
+  } else if (fs::is_regular_file(status) || folders == Folders::kAny || is_easily_sent(source)) {
+    bundle_.add_as(source, name);
+  }
 }
 
 }  // namespace simclock::scenario

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "scenario/guests/bundle.h"
 
@@ -11,6 +12,7 @@ namespace simclock::scenario {
 
 // A Shadow process works in DATA/hosts/NAME, and reaches its inputs by paths such as ../../../app.conf, which stand in
 // its arguments and inside other files. This copies that neighbourhood into the bundle, so that they work unchanged.
+// It does the same for paths into /tmp, which a guest would otherwise find empty.
 class Surroundings {
  public:
   // Both folders are as the configuration gives them. Throws InputError.
@@ -23,9 +25,14 @@ class Surroundings {
   void add_named_in_word(std::string_view word);
   // Likewise for every text file that has been bundled, and for those that this adds.
   void add_named_in_files();
+  // Call it last.
+  void fill_tmp(std::vector<Guest>& guests) const;
 
  private:
-  void add_path(std::string_view climbing_path);
+  enum class Folders : uint8_t { kAny, kOnlySmall };
+
+  void add_path(std::string_view path, Folders folders);
+  void add_existing(const std::filesystem::path& source, const std::filesystem::path& name, Folders folders);
 
   Bundle& bundle_;
   std::filesystem::path data_folder_;

@@ -81,7 +81,8 @@ std::shared_ptr<T> put_folder_at(Volume& volume, std::string_view path, FolderSp
 // The copy is made only if the guest changes the file.
 void put_bundled_file(const std::shared_ptr<StoredDirectory>& working_folder, const scenario::GuestFile& file) {
   std::string_view name = file.name;
-  const auto parent = make_way(working_folder, name, {.owner = working_folder->volume().user()});
+  Volume& volume = working_folder->volume();
+  const auto parent = make_way(name.starts_with('/') ? volume.root() : working_folder, name, {.owner = volume.user()});
   const auto node = load_host_node(*parent, name, HostPath::bundle() / file.bundled);
   if (!node) {
     errno = node.error().code;
