@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include "cluster/store/log_format.h"
-#include "guest/bundle_time.h"
 
 namespace simclock::cluster {
 namespace {
@@ -34,23 +33,6 @@ void LogWriter::append(engine::Recorded segment, const std::stop_token& stop) {
   changed_.notify_all();
 }
 
-void LogWriter::rely_on(const std::vector<std::filesystem::path>& files) {
-  const std::scoped_lock lock(mutex_);
-  for (const std::filesystem::path& file : files) {
-    relied_on_[file] = stamp_of(file);
-  }
-}
-
-void LogWriter::check_relied_on() {
-  const std::scoped_lock lock(mutex_);
-  for (const auto& [file, stamp] : relied_on_) {
-    // A folder has no stamp.
-    if (stamp_of(file) != stamp || (!stamp && !guest::has_bundle_time(file))) {
-      throw std::runtime_error(file.string() + " was removed or changed");
-    }
-  }
-}
-
 void LogWriter::acknowledge(const Ledger& ledger) {
   const std::scoped_lock lock(mutex_);
   for (const Stretch& stretch : ledger.stretches) {
@@ -79,7 +61,7 @@ void LogWriter::write_until(const std::stop_token& stop) {
     if (!as_left || stamp_of(path) != as_left) {
       throw std::runtime_error(path.string() + " was removed or changed");
     }
-    check_relied_on();
+    bundle_.check();
     for (const auto& [shard, segment] : batch) {
       const LogFrame frame = LogFrame::of(shard, segment.file.size());
       for (const ByteView part : {bytes_of(frame), ByteView(segment.file)}) {

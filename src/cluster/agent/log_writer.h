@@ -1,12 +1,12 @@
 #pragma once
 
 #include <condition_variable>
-#include <map>
 #include <mutex>
 #include <thread>
 #include <vector>
 
 #include "cluster/agent/assignment.h"
+#include "cluster/agent/bundle_watch.h"
 #include "cluster/agent/opened_files.h"
 #include "cluster/store/file_store.h"
 
@@ -20,23 +20,22 @@ class LogWriter {
   // Blocks while too much is not yet committed, which is how a slow disk anywhere slows the clock.
   void append(engine::Recorded segment, const std::stop_token& stop);
   // From now on nothing is logged if any of these files has changed, since guests may have seen that and recorded it.
-  void rely_on(const std::vector<std::filesystem::path>& files);
+  void rely_on(const std::vector<std::filesystem::path>& files) { bundle_.watch(files); }
   // Notes how much of the log the ledger has.
   void acknowledge(const Ledger& ledger);
 
  private:
   void write_until(const std::stop_token& stop);
-  void check_relied_on();
   std::vector<engine::Recorded> await_batch(const std::stop_token& stop);
 
   Assignment assignment_;
   FileStore& store_;
   OpenedFiles opened_files_;
+  BundleWatch bundle_;
   std::string name_;
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::vector<engine::Recorded> waiting_;
-  std::map<std::filesystem::path, std::optional<FileStamp>> relied_on_;
   uint64_t appended_ = 0;
   uint64_t acknowledged_ = 0;
   std::jthread thread_;
