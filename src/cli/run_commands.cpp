@@ -40,7 +40,8 @@ struct Timings {
   Duration stuck_timeout{};
 
   void add_to(CLI::App& command) {
-    add_period_option(command, "--checkpoint-every", checkpoint_every, "Wall time between checkpoints");
+    add_period_option(command, "--checkpoint-every", checkpoint_every,
+                      "Wall time between checkpoints; by default it suits what they cost");
     add_period_option(command, "--host-timeout", host_timeout, "Wall time before a silent host is given up");
     add_period_option(command, "--stuck-timeout", stuck_timeout,
                       "Wall time before a guest whose clock stands still fails the run");

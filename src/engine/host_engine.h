@@ -77,7 +77,8 @@ struct CheckpointWritten {
   uint32_t shard = 0;
   Instant at;
   std::vector<std::string> pieces;
-  SIMCLOCK_FIELDS(shard, at, pieces)
+  WallTime began;
+  SIMCLOCK_FIELDS(shard, at, pieces, began)
 };
 
 // Follows the worker's last segment. A hold or checkpoint that is still open will never be answered.

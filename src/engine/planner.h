@@ -19,6 +19,7 @@ struct HostOffer {
   uint32_t machine = 0;
   uint32_t core_limit = 0;  // --cores; 0 if not given.
   double speed = 1;         // Relative to the others, where that has been measured.
+  Duration core_time{};     // For a short job, the same on every host. It is good only for ranking equal hosts.
 };
 
 struct PlanRequest {

@@ -118,6 +118,15 @@ TEST(Planner, AutoGivesEachMetroOneOfTheFastestHosts) {
   EXPECT_GE(plan.lookahead_between_hosts, 5ms);
 }
 
+TEST(Planner, AutoPrefersHostsThatDidAShortJobSooner) {
+  const Sketch sketch = ring_of_metros(4);
+  PlanRequest request = distant_hosts(20);
+  for (uint32_t host = 0; host < request.hosts.size(); ++host) {
+    request.hosts[host].core_time = host % 5 == 3 ? 20ms : 25ms;
+  }
+  EXPECT_EQ(hosts_used(Planner(sketch.scenario).plan(request)), (std::set<uint32_t>{3, 8, 13, 18}));
+}
+
 TEST(Planner, AutoFindsTheCountThatFitsAmongManyHosts) {
   const Sketch sketch = ring_of_metros(77);
   EXPECT_EQ(hosts_used(Planner(sketch.scenario).plan(distant_hosts(200))).size(), 77);

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/on_exit.h"
+#include "cluster/agent/core_timing.h"
 #include "cluster/agent/hosted_run.h"
 #include "cluster/agent/machine.h"
 
@@ -144,6 +145,7 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
     facts.fingerprints[file] = fingerprint_of(file);
   }
   facts.round_trip = inquiry.neighbour ? time_round_trip(*inquiry.neighbour) : std::nullopt;
+  facts.core_time = inquiry.time_cores ? std::optional(time_cores()) : std::nullopt;
   run->describe(facts);
   say(*channel, facts, {kTimeToJoin});
 

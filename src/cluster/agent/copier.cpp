@@ -1,6 +1,7 @@
 #include "cluster/agent/copier.h"
 
 #include <fmt/format.h>
+
 #include "base/parallel.h"
 
 namespace simclock::cluster {
@@ -84,9 +85,9 @@ void Copier::obtain_one(const Wanted& wanted, RemoteFiles& remote, const std::st
   throw Missing(file.name);
 }
 
-void Copier::seal_checkpoint(Instant at, std::vector<std::string> names) {
-  post([this, at, names = std::move(names)](const std::stop_token&) {
-    Checkpointed answer{at, std::vector<StoredFile>(names.size())};
+void Copier::seal_checkpoint(Instant at, std::vector<std::string> names, Duration cost) {
+  post([this, at, cost, names = std::move(names)](const std::stop_token&) {
+    Checkpointed answer{at, std::vector<StoredFile>(names.size()), cost};
     in_parallel(names.size(), remotes_.size(),
                 [&](size_t item, size_t) { answer.pieces[item] = store_.admit(names[item]); });
     store_.sync(names);

@@ -15,7 +15,7 @@ class Copier {
 
   void obtain(Obtain request);
   // Takes the checksums of pieces that this host's workers wrote, and syncs them.
-  void seal_checkpoint(Instant at, std::vector<std::string> names);
+  void seal_checkpoint(Instant at, std::vector<std::string> names, Duration cost);
 
  private:
   void post(std::function<decltype(Notice::body)(const std::stop_token&)> job);

@@ -171,8 +171,10 @@ void Runner::on_event(const engine::CheckpointWritten& event) {
   for (const std::string& piece : event.pieces) {
     pieces_.push_back(fs::path(CheckpointId{assignment_.epoch, event.at}.folder()) / fs::path(piece).filename());
   }
+  writing_since_ = std::min(writing_since_, event.began);
   if (++checkpointed_ % shards_ == 0) {
-    copier_.seal_checkpoint(event.at, std::exchange(pieces_, {}));
+    const Duration cost = WallClock::now() - std::exchange(writing_since_, WallTime::max());
+    copier_.seal_checkpoint(event.at, std::exchange(pieces_, {}), cost);
   }
 }
 

@@ -43,6 +43,7 @@ class Runner {
   std::optional<uint64_t> round_;  // While the workers hold.
   std::vector<Instant> holding_;
   std::vector<std::string> pieces_;
+  WallTime writing_since_ = WallTime::max();
   size_t checkpointed_ = 0;
   size_t finished_ = 0;
   Outcome outcome_;

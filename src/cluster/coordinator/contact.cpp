@@ -57,6 +57,8 @@ Contact inquire(const Directory& directory, HostId host, const std::vector<std::
   if (const HostId next = (host + 1) % directory.addresses.size();
       next != host && !directory.addresses[next].host.empty()) {
     inquiry.neighbour = directory.addresses[next];
+    inquiry.time_cores = std::ranges::any_of(
+        directory.addresses, [&](const HostAddress& other) { return other.host != directory.addresses[host].host; });
   }
   Contact contact;
   try {

@@ -43,7 +43,10 @@ void Placer::note_host(HostId host, const Facts& facts) {
   const uint32_t machine = machines_.try_emplace(capacity.machine, machines_.size()).first->second;
   memory_[machine] = std::max(memory_[machine], capacity.memory_bytes);
   offers_.resize(std::max<size_t>(offers_.size(), host + 1));
-  offers_[host] = {.cores = capacity.cores, .machine = machine, .core_limit = settings_.core_limit};
+  offers_[host] = {.cores = capacity.cores,
+                   .machine = machine,
+                   .core_limit = settings_.core_limit,
+                   .core_time = core_times_.try_emplace(machine, facts.core_time.value_or(0s)).first->second};
   if (facts.round_trip) {
     round_trips_.insert(std::ranges::upper_bound(round_trips_, *facts.round_trip), *facts.round_trip);
   }

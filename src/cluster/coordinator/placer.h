@@ -36,8 +36,9 @@ class Placer {
   std::shared_future<std::shared_ptr<const engine::Planner>> planner_;
   std::vector<engine::HostOffer> offers_;
   std::map<uint64_t, uint32_t> machines_;
-  std::map<uint32_t, uint64_t> memory_;  // The most that each machine has had free, since our own guests take some.
-  std::vector<Duration> round_trips_;    // In order.
+  std::map<uint32_t, uint64_t> memory_;      // The most that each machine has had free, since our own guests take some.
+  std::map<uint32_t, Duration> core_times_;  // The first of each machine, for the same reason.
+  std::vector<Duration> round_trips_;        // In order.
   Measurements measured_;
 };
 

@@ -25,6 +25,7 @@ void CheckpointRound::on_checkpointed(HostId host, const Checkpointed& answer) {
   if (answer.at != at_ || shares_.contains(host)) {
     return;
   }
+  cost_ = std::max(cost_, answer.cost);
   Shipment shipment;
   if (team_.keeps_two_copies()) {
     std::vector<Wanted>& files = shipment[team_.partner_of(host)];

@@ -22,6 +22,7 @@ class CheckpointRound {
   [[nodiscard]] bool holding() const { return holding_; }
   [[nodiscard]] bool written() const { return shares_.size() == team_.runners.size(); }
   [[nodiscard]] bool called_off() const { return !holding() && !at_; }
+  [[nodiscard]] Duration cost() const { return cost_; }
   // Once the pieces, and the records that lead up to them, are on two hosts.
   [[nodiscard]] std::optional<Manifest> manifest(uint32_t network_pieces) const;
 
@@ -38,6 +39,7 @@ class CheckpointRound {
   Instant previous_;
   std::optional<Instant> at_;
   std::map<HostId, Share> shares_;
+  Duration cost_{};
 };
 
 }  // namespace simclock::cluster

@@ -117,7 +117,8 @@ struct Held {
 struct Checkpointed {
   Instant at;
   std::vector<StoredFile> pieces;
-  SIMCLOCK_FIELDS(at, pieces)
+  Duration cost{};  // How long its workers took to write them.
+  SIMCLOCK_FIELDS(at, pieces, cost)
 };
 
 // All the host's workers have reached the end.

@@ -43,10 +43,11 @@ void Term::on_accepted(HostId host, const Accepted& answer) {
   if (std::exchange(pruned_to_, ledger.checkpoint) != ledger.checkpoint) {
     team_.send(team_.members, Prune{ledger.checkpoint});
     if (round_ && ledger.checkpoint.epoch == team_.epoch) {
+      pace_.note_cost(round_->cost());
       round_.reset();
       ++rounds_over_;
       // However long checkpoints take, the run gets some time to itself between them.
-      next_checkpoint_ = std::max(next_checkpoint_, committer_.proposed_at() + policy_.checkpoint_every / 2);
+      next_checkpoint_ = std::max(round_began_ + pace_.interval(), committer_.proposed_at() + pace_.interval() / 2);
     }
   }
 }
@@ -101,7 +102,7 @@ void Term::start_when_restored(const History& history, WallTime now) {
   started_ = true;
   team_.send(team_.runners, Start{plan_, history.manifest.id, history.manifest.network_pieces,
                                   programs_since(history.manifest), team_.counted_sites});
-  next_checkpoint_ = std::min(next_checkpoint_, now + policy_.checkpoint_every);
+  next_checkpoint_ = std::min(next_checkpoint_, now + pace_.interval());
   repair_.send(team_, Obtain::Purpose::kKeep, holdings_.to_keep(team_, history, now));
 }
 
@@ -132,7 +133,8 @@ void Term::advance_checkpoint(WallTime now) {
   }
   if (!round_ && !pause_ && started_ && has_committed_ && now >= next_checkpoint_ && outcomes_.empty() &&
       !proposal().ledger.outcome) {
-    next_checkpoint_ = now + policy_.checkpoint_every;
+    next_checkpoint_ = now + pace_.interval();
+    round_began_ = now;
     round_.emplace(team_, watermark_, ++holds_, proposal().ledger.checkpoint.at);
   }
 }

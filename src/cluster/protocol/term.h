@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "cluster/protocol/checkpoint_pace.h"
 #include "cluster/protocol/checkpoint_round.h"
 #include "cluster/protocol/committer.h"
 #include "cluster/protocol/holdings.h"
@@ -71,10 +72,12 @@ class Term {
   bool started_ = false;
   bool has_committed_ = false;
   std::optional<CheckpointId> pruned_to_;
+  CheckpointPace pace_{policy_.checkpoint_every};
   WallTime next_checkpoint_ = WallTime::max();
   uint64_t holds_ = 0;
   std::optional<Standstill> pause_;
   std::optional<CheckpointRound> round_;
+  WallTime round_began_;
   uint64_t rounds_over_ = 0;
   std::map<HostId, Outcome> outcomes_;
 };

@@ -62,7 +62,7 @@ class World {
 struct Policy {
   uint32_t coordinator = 0;
   bool repeatable = true;
-  Duration checkpoint_every = 30s;
+  Duration checkpoint_every{};  // As for CheckpointPace.
   Duration host_timeout = 5s;
   // Each commit costs every host a sync.
   Duration commit_gap = 100ms;

@@ -25,7 +25,7 @@ struct BundleEntry {
 struct RunSettings {
   engine::Placement placement = engine::Placement::kSpread;
   uint32_t core_limit = 0;
-  Duration checkpoint_every = 30s;
+  Duration checkpoint_every{};  // Zero to suit what they cost.
   Duration host_timeout = 5s;
   Duration stuck_timeout = 2min;
   std::vector<GuestId> traced_guests;

@@ -14,13 +14,14 @@
 namespace simclock::cluster {
 
 // Comes first in a greeting, and changes whenever any message does.
-inline constexpr uint32_t kWireVersion = 1;
+inline constexpr uint32_t kWireVersion = 2;
 
 // Answered with Facts. The caller may then hang up, or send Join.
 struct Inquiry {
   std::vector<std::string> files;        // To take fingerprints of.
   std::optional<HostAddress> neighbour;  // To measure the round trip to.
-  SIMCLOCK_FIELDS(files, neighbour)
+  bool time_cores = false;
+  SIMCLOCK_FIELDS(files, neighbour, time_cores)
 };
 
 // The connection is then one of the epoch's links between hosts.
@@ -60,13 +61,14 @@ struct Facts {
   std::optional<std::string> defect;  // Why it cannot run guests at all.
   Fingerprints fingerprints;
   std::optional<Duration> round_trip;
+  std::optional<Duration> core_time;  // For a job that is the same on every host.
   // What it has of the run.
   std::optional<HostId> host;
   Vote vote;
   Inventory inventory;
   uint64_t setup_checksum = 0;  // 0 if it has no sound setup.
-  SIMCLOCK_FIELDS(wire_version, build, instance, data_folder, capacity, defect, fingerprints, round_trip, host, vote,
-                  inventory, setup_checksum)
+  SIMCLOCK_FIELDS(wire_version, build, instance, data_folder, capacity, defect, fingerprints, round_trip, core_time,
+                  host, vote, inventory, setup_checksum)
 };
 
 // The run's setup follows in chunks, if `setup_bytes` is not 0. Answered with Joined; then orders and notices flow.

@@ -29,7 +29,8 @@ HostPool::HostPool(const scenario::Scenario& scenario, const PlanRequest& reques
     throw InputError("no host has a core for guests");
   }
   std::ranges::stable_sort(by_preference_, std::greater{}, [&](uint32_t host) {
-    return std::pair<bool, double>{pinned[host], request.hosts[host].cores * request.hosts[host].speed};
+    const HostOffer& offer = request.hosts[host];
+    return std::tuple<bool, double, Duration>{pinned[host], offer.cores * offer.speed, -offer.core_time};
   });
 }
 

@@ -220,7 +220,7 @@ void Shard::take_checkpoint(const Order& order) {
   std::filesystem::create_directories(folder);
   segments_.cut();
   const std::vector<Ledger> ledgers = guests_.ledgers();
-  CheckpointWritten written{setup_.id, clock_, {network_piece_name(setup_.id)}};
+  CheckpointWritten written{setup_.id, clock_, {network_piece_name(setup_.id)}, coarse_wall_time()};
   write_network_piece(folder / written.pieces.back(), {forwarder_.save(clock_), ledgers});
   for (uint32_t local = 0; local < ledgers.size(); ++local) {
     written.pieces.push_back(guest_piece_name(ledgers[local].guest));

@@ -1,0 +1,51 @@
+#include "cluster/agent/core_timing.h"
+
+#include <algorithm>
+#include <array>
+#include <mutex>
+#include <numeric>
+#include <vector>
+
+#include "base/hash.h"
+#include "base/parallel.h"
+
+namespace simclock::cluster {
+namespace {
+
+constexpr size_t kMostCoresTimed = 4;
+constexpr size_t kLines = 1 << 18;
+constexpr int kVisits = 100'000;
+constexpr Duration kGoodFor = 10s;
+
+Duration time_one_core() {
+  std::vector<std::array<uint64_t, 8>> lines(kLines);
+  const WallTime began = WallClock::now();
+  // Each visit decides the next, so none can be fetched ahead.
+  volatile uint64_t trail = 1;
+  for (int visit = 0; visit < kVisits; ++visit) {
+    uint64_t mixed = trail;
+    for (uint64_t& word : lines[mixed % kLines]) {
+      mixed ^= word = mix64(word + mixed);
+    }
+    trail = mixed;
+  }
+  return WallClock::now() - began;
+}
+
+}  // namespace
+
+Duration time_cores() {
+  static std::mutex mutex;
+  static Duration mean;
+  static WallTime good_until;
+  const std::scoped_lock lock(mutex);
+  if (WallClock::now() >= good_until) {
+    std::vector<Duration> times(std::min(core_count(), kMostCoresTimed));
+    in_parallel(times.size(), times.size(), [&](size_t core, size_t) { times[core] = time_one_core(); });
+    mean = std::reduce(times.begin(), times.end()) / std::ssize(times);
+    good_until = WallClock::now() + kGoodFor;
+  }
+  return mean;
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace simclock::cluster {
+
+// How long this machine's cores take over a fixed job that misses the caches, as waking a guest does. Machines that
+// are sold as alike differ by half, according to their neighbours. It takes about 30 ms, and is remembered for a while.
+Duration time_cores();
+
+}  // namespace simclock::cluster
