@@ -7,9 +7,7 @@
 #include "guest/kernel/core/process.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/net/network_stack.h"
-#include "guest/kernel/sysv/message_queues.h"
-#include "guest/kernel/sysv/semaphores.h"
-#include "guest/kernel/sysv/shared_segments.h"
+#include "guest/kernel/sysv/system_v.h"
 #include "guest/world.h"
 
 namespace simclock::kernel {
@@ -28,9 +26,7 @@ Kernel::Kernel(GuestId id, machine::Machine& machine) : id_(id), machine_(machin
              .drift_ppb = spec().clock.drift_ppb};
   random_ = Random(scenario.seed, "guest " + spec().name);
   futexes_ = std::make_unique<FutexTable>();
-  message_queues_ = std::make_unique<MessageQueues>();
-  semaphore_sets_ = std::make_unique<SemaphoreSets>();
-  shared_segments_ = std::make_unique<SharedSegments>();
+  system_v_ = std::make_unique<SystemV>();
   processes_ = std::make_unique<ProcessTable>(*this);
   files_ = std::make_unique<FileSystem>(*this);
   network_ = std::make_unique<NetworkStack>(*this);

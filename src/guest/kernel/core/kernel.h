@@ -26,9 +26,7 @@ class FileSystem;
 class FutexTable;
 class NetworkStack;
 class ProcessTable;
-struct MessageQueues;
-struct SemaphoreSets;
-struct SharedSegments;
+struct SystemV;
 
 // What uname, sysinfo and /proc say of every guest, whatever the host has.
 inline constexpr const char* kKernelRelease = "6.1.0-simclock";
@@ -70,9 +68,7 @@ class Kernel {
   FutexTable& futexes() { return *futexes_; }
   FileSystem& files() { return *files_; }
   NetworkStack& network() { return *network_; }
-  MessageQueues& message_queues() { return *message_queues_; }
-  SemaphoreSets& semaphore_sets() { return *semaphore_sets_; }
-  SharedSegments& shared_segments() { return *shared_segments_; }
+  SystemV& system_v() { return *system_v_; }
 
   // These wait in the arena until the grant ends.
   void write_output(guest::OutputStream stream, ByteView text) { outbox_.add_output(now_, stream, text); }
@@ -100,9 +96,7 @@ class Kernel {
   std::vector<std::string> warnings_;
   std::unique_ptr<FutexTable> futexes_;
   std::unique_ptr<FileSystem> files_;
-  std::unique_ptr<MessageQueues> message_queues_;
-  std::unique_ptr<SemaphoreSets> semaphore_sets_;
-  std::unique_ptr<SharedSegments> shared_segments_;
+  std::unique_ptr<SystemV> system_v_;
   std::unique_ptr<NetworkStack> network_;
   std::unique_ptr<ProcessTable> processes_;
 };

@@ -10,9 +10,7 @@
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/process/process_syscalls.h"
 #include "guest/kernel/signals/signals.h"
-#include "guest/kernel/sysv/message_queues.h"
-#include "guest/kernel/sysv/semaphores.h"
-#include "guest/kernel/sysv/shared_segments.h"
+#include "guest/kernel/sysv/system_v.h"
 #include "guest/kernel/time/process_timers.h"
 
 namespace simclock::kernel {
@@ -24,7 +22,7 @@ void release_resources(Process& process) {
   if (process.terminal) {
     process.terminal->release(process);
   }
-  for (auto& [id, set] : process.kernel().semaphore_sets().by_id) {
+  for (auto& [id, set] : process.kernel().system_v().semaphore_sets.by_id) {
     set.undo(process.pid);
   }
   process.kernel().files().release_process(process);
@@ -103,7 +101,7 @@ void become_zombie(Process& process, int status) {
 
 void remove_thread(Thread& thread) {
   release_futexes(thread);
-  for (auto& [id, set] : thread.kernel().semaphore_sets().by_id) {
+  for (auto& [id, set] : thread.kernel().system_v().semaphore_sets.by_id) {
     set.remove_sleeper(thread);
   }
   pass_on_signals(thread, ~SignalSet{0});
@@ -149,9 +147,7 @@ void release_parent(Process& process) {
 }
 
 void destroy_all_processes(Kernel& kernel) {
-  kernel.message_queues() = {};
-  kernel.semaphore_sets() = {};
-  kernel.shared_segments() = {};
+  kernel.system_v() = {};
   ProcessTable& processes = kernel.processes();
   for (Process* process : processes.all()) {
     if (!process->zombie()) {

@@ -5,54 +5,40 @@
 #include <algorithm>
 
 #include "guest/kernel/core/thread.h"
-#include "guest/kernel/sysv/listing.h"
-#include "guest/kernel/sysv/permissions.h"
+#include "guest/kernel/sysv/system_v.h"
 
 namespace simclock::kernel {
 namespace {
 
-using Message = MessageQueues::Message;
-using Queue = MessageQueues::Queue;
+using Message = MessageQueue::Message;
 
 // Linux's defaults.
 constexpr int kMostQueues = 32000;
 constexpr int kLongestMessage = 8192;
 constexpr int kQueueBytes = 16384;
 
-Result<Queue*> find_queue(Thread& thread, int id, int access) {
-  auto& by_id = thread.kernel().message_queues().by_id;
-  const auto found = by_id.find(id);
-  if (found == by_id.end()) {
-    return Errno{thread.call.retried ? EIDRM : EINVAL};
-  }
-  TRY(check_access(found->second.status.msg_perm, thread.process().credentials, access));
-  return &found->second;
+ObjectTable<MessageQueue>& queues_of(Thread& thread) { return thread.kernel().system_v().queues; }
+
+Result<MessageQueue*> find_queue(Thread& thread, int id, int access) {
+  const Result<MessageQueue*> queue = queues_of(thread).find(thread, id, access);
+  return queue.is(EINVAL) && thread.call.retried ? Errno{EIDRM} : queue;
 }
 
-SyscallResult create_queue(Thread& thread, key_t key, int flags) {
-  MessageQueues& queues = thread.kernel().message_queues();
-  if (queues.by_id.size() >= kMostQueues) {
+Result<int> create_queue(Thread& thread, key_t key, int flags) {
+  if (queues_of(thread).by_id.size() >= kMostQueues) {
     return Errno{ENOSPC};
   }
-  msqid_ds& status = queues.by_id[queues.next_id].status;
-  set_up_permissions(status.msg_perm, thread.process().credentials, key, flags);
-  status.msg_qbytes = kQueueBytes;
-  status.msg_ctime = thread.kernel().realtime() / 1s;
-  return queues.next_id++;
+  auto& [id, queue] = queues_of(thread).add(thread, key, flags);
+  queue.status.msg_qbytes = kQueueBytes;
+  queue.status.msg_ctime = seconds_now(thread.kernel());
+  return id;
 }
 
 SyscallResult sys_msgget(Thread& thread, key_t key, int flags) {
-  const auto& by_id = thread.kernel().message_queues().by_id;
-  const auto found =
-      std::ranges::find(by_id, key, [](const auto& entry) { return entry.second.status.msg_perm.__key; });
-  if (key == IPC_PRIVATE || found == by_id.end()) {
-    return key == IPC_PRIVATE || (flags & IPC_CREAT) != 0 ? create_queue(thread, key, flags) : Errno{ENOENT};
-  }
-  TRY(check_reopening(found->second.status.msg_perm, thread.process().credentials, flags));
-  return found->first;
+  return queues_of(thread).get(thread, key, flags, [&] { return create_queue(thread, key, flags); });
 }
 
-SyscallResult wait_for_change(Thread& thread, Queue& queue) {
+SyscallResult wait_for_change(Thread& thread, MessageQueue& queue) {
   thread.wait_on(queue.changes);
   return thread.block(OnSignal::kInterrupt);
 }
@@ -63,7 +49,7 @@ SyscallResult sys_msgsnd(Thread& thread, int id, UserPtr<int64_t> buffer, size_t
   if (size > kLongestMessage || type < 1) {
     return Errno{EINVAL};
   }
-  Queue& queue = *TRY(find_queue(thread, id, kIpcWrite));
+  MessageQueue& queue = *TRY(find_queue(thread, id, kIpcWrite));
   msqid_ds& status = queue.status;
   if (status.msg_cbytes + size > status.msg_qbytes || status.msg_qnum >= status.msg_qbytes) {
     return (flags & IPC_NOWAIT) != 0 ? Errno{EAGAIN} : wait_for_change(thread, queue);
@@ -74,7 +60,7 @@ SyscallResult sys_msgsnd(Thread& thread, int id, UserPtr<int64_t> buffer, size_t
   status.msg_cbytes += size;
   ++status.msg_qnum;
   status.msg_lspid = thread.process().pid;
-  status.msg_stime = thread.kernel().realtime() / 1s;
+  status.msg_stime = seconds_now(thread.kernel());
   queue.changes.notify();
   return 0;
 }
@@ -93,7 +79,7 @@ SyscallResult sys_msgrcv(Thread& thread, int id, UserPtr<int64_t> buffer, int64_
   if (room < 0 || (flags & MSG_COPY) != 0) {
     return Errno{room < 0 ? EINVAL : ENOSYS};
   }
-  Queue& queue = *TRY(find_queue(thread, id, kIpcRead));
+  MessageQueue& queue = *TRY(find_queue(thread, id, kIpcRead));
   const auto chosen = choose_message(queue.messages, type, (flags & MSG_EXCEPT) != 0);
   if (chosen == queue.messages.end()) {
     return (flags & IPC_NOWAIT) != 0 ? Errno{ENOMSG} : wait_for_change(thread, queue);
@@ -107,18 +93,17 @@ SyscallResult sys_msgrcv(Thread& thread, int id, UserPtr<int64_t> buffer, int64_
   queue.status.msg_cbytes -= chosen->text.size();
   --queue.status.msg_qnum;
   queue.status.msg_lrpid = thread.process().pid;
-  queue.status.msg_rtime = thread.kernel().realtime() / 1s;
+  queue.status.msg_rtime = seconds_now(thread.kernel());
   queue.messages.erase(chosen);
   queue.changes.notify();
   return size;
 }
 
 Status change_queue(Thread& thread, int id, int command, UserPtr<msqid_ds> status) {
-  Queue& queue = *TRY(find_queue(thread, id, 0));
-  TRY(check_ownership(queue.status.msg_perm, thread.process().credentials));
+  MessageQueue& queue = *TRY(queues_of(thread).find_owned(thread, id));
   queue.changes.notify();
   if (command == IPC_RMID) {
-    thread.kernel().message_queues().by_id.erase(id);
+    queues_of(thread).by_id.erase(id);
     return {};
   }
   const msqid_ds wanted = TRY(status.read());
@@ -127,7 +112,7 @@ Status change_queue(Thread& thread, int id, int command, UserPtr<msqid_ds> statu
   }
   change_permissions(queue.status.msg_perm, wanted.msg_perm);
   queue.status.msg_qbytes = wanted.msg_qbytes;
-  queue.status.msg_ctime = thread.kernel().realtime() / 1s;
+  queue.status.msg_ctime = seconds_now(thread.kernel());
   return {};
 }
 
@@ -136,11 +121,11 @@ SyscallResult sys_msgctl(Thread& thread, int id, int command, UserPtr<msqid_ds> 
     case IPC_INFO:
     case MSG_INFO:
       // As words, since `msginfo` ends in padding.
-      return report_info(thread.kernel().message_queues().by_id, status.address,
-                         std::array<int, 8>{0, 0, kLongestMessage, kQueueBytes, kMostQueues});
+      return queues_of(thread).report_info(status.address,
+                                           std::array<int, 8>{0, 0, kLongestMessage, kQueueBytes, kMostQueues});
     case IPC_STAT:
     case MSG_STAT:
-      return report_status(id, command, status.address, TRY(find_queue(thread, id, kIpcRead))->status);
+      return queues_of(thread).report_status(thread, id, command, status.address);
     case IPC_SET:
     case IPC_RMID:
       return change_queue(thread, id, command, status);

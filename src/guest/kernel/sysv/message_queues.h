@@ -3,7 +3,6 @@
 #include <sys/msg.h>
 
 #include <deque>
-#include <map>
 
 #include "base/bytes.h"
 #include "guest/kernel/core/syscall.h"
@@ -11,20 +10,18 @@
 
 namespace simclock::kernel {
 
-// One guest's System V message queues.
-struct MessageQueues {
+// A System V message queue.
+struct MessageQueue {
   struct Message {
     int64_t type = 0;
     Bytes text;
   };
-  struct Queue {
-    msqid_ds status{};
-    std::deque<Message> messages;
-    WaitQueue changes;
-  };
 
-  std::map<int, Queue> by_id;
-  int next_id = 0;
+  ipc_perm& permissions() { return status.msg_perm; }
+
+  msqid_ds status{};
+  std::deque<Message> messages;
+  WaitQueue changes;
 };
 
 void add_message_queue_syscalls(SyscallTable& table);

@@ -3,12 +3,7 @@
 #include <algorithm>
 
 #include "guest/kernel/core/thread.h"
-#include "guest/kernel/syscall_groups.h"
-#include "guest/kernel/sysv/listing.h"
-#include "guest/kernel/sysv/message_queues.h"
-#include "guest/kernel/sysv/permissions.h"
-#include "guest/kernel/sysv/semaphores.h"
-#include "guest/kernel/sysv/shared_segments.h"
+#include "guest/kernel/sysv/system_v.h"
 
 namespace simclock::kernel {
 namespace {
@@ -23,40 +18,26 @@ constexpr seminfo kLimits{.semmni = kMaxSets,
                           .semopm = kMaxOperations,
                           .semvmx = SemaphoreSet::kMaxValue};
 
-Result<SemaphoreSet*> find_set(Thread& thread, int id, int access) {
-  auto& by_id = thread.kernel().semaphore_sets().by_id;
-  const auto found = by_id.find(id);
-  if (found == by_id.end()) {
-    return Errno{EINVAL};
-  }
-  TRY(check_access(found->second.status.sem_perm, thread.process().credentials, access));
-  return &found->second;
-}
+ObjectTable<SemaphoreSet>& sets_of(Thread& thread) { return thread.kernel().system_v().semaphore_sets; }
 
-SyscallResult create_set(Thread& thread, key_t key, size_t count, int flags) {
-  SemaphoreSets& sets = thread.kernel().semaphore_sets();
-  if (count == 0 || sets.by_id.size() >= kMaxSets) {
+Result<SemaphoreSet*> find_set(Thread& thread, int id, int access) { return sets_of(thread).find(thread, id, access); }
+
+Result<int> create_set(Thread& thread, key_t key, size_t count, int flags) {
+  if (count == 0 || sets_of(thread).by_id.size() >= kMaxSets) {
     return Errno{count == 0 ? EINVAL : ENOSPC};
   }
-  semid_ds& status = sets.by_id.try_emplace(sets.next_id, thread.kernel(), count).first->second.status;
-  set_up_permissions(status.sem_perm, thread.process().credentials, key, flags);
-  status.sem_nsems = count;
-  status.sem_ctime = thread.kernel().realtime() / 1s;
-  return sets.next_id++;
+  auto& [id, set] = sets_of(thread).add(thread, key, flags, thread.kernel(), count);
+  set.status.sem_nsems = count;
+  set.status.sem_ctime = seconds_now(thread.kernel());
+  return id;
 }
 
 SyscallResult sys_semget(Thread& thread, key_t key, uint32_t count, int flags) {
   if (count > kMaxSetSize) {
     return Errno{EINVAL};
   }
-  const auto& by_id = thread.kernel().semaphore_sets().by_id;
-  const auto found =
-      std::ranges::find(by_id, key, [](const auto& entry) { return entry.second.status.sem_perm.__key; });
-  if (key == IPC_PRIVATE || found == by_id.end()) {
-    return key == IPC_PRIVATE || (flags & IPC_CREAT) != 0 ? create_set(thread, key, count, flags) : Errno{ENOENT};
-  }
-  TRY(check_reopening(found->second.status.sem_perm, thread.process().credentials, flags));
-  return count <= found->second.semaphores().size() ? SyscallResult{found->first} : Errno{EINVAL};
+  const int id = TRY(sets_of(thread).get(thread, key, flags, [&] { return create_set(thread, key, count, flags); }));
+  return count <= sets_of(thread).by_id.at(id).semaphores().size() ? SyscallResult{id} : Errno{EINVAL};
 }
 
 Result<SemaphoreSet::Operations> read_operations(UserPtr<sembuf> list, size_t count, const SemaphoreSet& set) {
@@ -143,13 +124,12 @@ Status set_all(SemaphoreSet& set, UserPtr<uint16_t> given, int pid) {
 }
 
 Status change_set(Thread& thread, int id, int command, UserPtr<semid_ds> status) {
-  SemaphoreSet& set = *TRY(find_set(thread, id, 0));
-  TRY(check_ownership(set.status.sem_perm, thread.process().credentials));
+  SemaphoreSet& set = *TRY(sets_of(thread).find_owned(thread, id));
   if (command == IPC_SET) {
     change_permissions(set.status.sem_perm, TRY(status.read()).sem_perm);
   } else {
     set.fail_sleepers(Errno{EIDRM});
-    thread.kernel().semaphore_sets().by_id.erase(id);
+    sets_of(thread).by_id.erase(id);
   }
   return {};
 }
@@ -166,10 +146,10 @@ SyscallResult sys_semctl(Thread& thread, int id, uint32_t index, int command, ui
       return read_all(*TRY(find_set(thread, id, kIpcRead)), {argument});
     case IPC_INFO:
     case SEM_INFO:
-      return report_info(thread.kernel().semaphore_sets().by_id, argument, kLimits);
+      return sets_of(thread).report_info(argument, kLimits);
     case IPC_STAT:
     case SEM_STAT:
-      return report_status(id, command, argument, TRY(find_set(thread, id, kIpcRead))->status);
+      return sets_of(thread).report_status(thread, id, command, argument);
     case SETVAL:
       return set_values(*TRY(find_set(thread, id, kIpcWrite)), index, {static_cast<int>(argument)}, pid);
     case SETALL:
@@ -184,9 +164,7 @@ SyscallResult sys_semctl(Thread& thread, int id, uint32_t index, int command, ui
 
 }  // namespace
 
-void add_sysv_syscalls(SyscallTable& table) {
-  add_message_queue_syscalls(table);
-  add_shared_segment_syscalls(table);
+void add_semaphore_syscalls(SyscallTable& table) {
   table.add<sys_semget>(SYS_semget);
   table.add<sys_semop>(SYS_semop);
   table.add<sys_semtimedop>(SYS_semtimedop);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "guest/kernel/core/thread.h"
+#include "guest/kernel/sysv/object_table.h"
 
 namespace simclock::kernel {
 namespace {
@@ -40,14 +41,14 @@ Result<const sembuf*> SemaphoreSet::try_operations(const Operations& operations,
       adjustments_[{pid, operation.sem_num}] -= operation.sem_op;
     }
   }
-  status.sem_otime = kernel_.realtime() / 1s;
+  status.sem_otime = seconds_now(kernel_);
   return nullptr;
 }
 
 void SemaphoreSet::set_value(size_t index, int value, int pid) {
   semaphores_[index] = {value, pid};
   std::erase_if(adjustments_, [&](const auto& entry) { return entry.first.second == index; });
-  status.sem_ctime = kernel_.realtime() / 1s;
+  status.sem_ctime = seconds_now(kernel_);
 }
 
 void SemaphoreSet::undo(int pid) {

@@ -43,6 +43,8 @@ class SemaphoreSet {
   // How a sleeper's call was ended for it, if it was.
   static std::optional<Status> outcome(const Thread& thread);
 
+  ipc_perm& permissions() { return status.sem_perm; }
+
   semid_ds status{};
 
  private:
@@ -60,10 +62,6 @@ class SemaphoreSet {
   Kernel& kernel_;
 };
 
-// One guest's.
-struct SemaphoreSets {
-  std::map<int, SemaphoreSet> by_id;
-  int next_id = 0;
-};
+void add_semaphore_syscalls(SyscallTable& table);
 
 }  // namespace simclock::kernel

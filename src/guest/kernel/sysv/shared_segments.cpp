@@ -9,28 +9,24 @@
 
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/file_system.h"
-#include "guest/kernel/sysv/listing.h"
-#include "guest/kernel/sysv/permissions.h"
+#include "guest/kernel/sysv/system_v.h"
 #include "guest/machine/address_space.h"
 
 namespace simclock::kernel {
 namespace {
 
 using machine::Region;
-using Segment = SharedSegments::Segment;
 
 constexpr size_t kMostSegments = 4096;
 constexpr shminfo kLimits{machine::kGuestRamBytes, 1, kMostSegments, kMostSegments,
                           machine::kGuestRamBytes / machine::kPageSize};
 
-time_t seconds_now(Thread& thread) { return thread.kernel().realtime() / 1s; }
-
-bool maps(const Region& region, const Segment& segment) {
+bool maps(const Region& region, const SharedSegment& segment) {
   return region.shared && region.file->inode_number() == segment.inode;
 }
 
 // Counted from the mappings, so that fork, exec and exit need know nothing of segments.
-size_t count_attachments(Kernel& kernel, const Segment& segment) {
+size_t count_attachments(Kernel& kernel, const SharedSegment& segment) {
   size_t count = 0;
   for (const Process* process : kernel.processes().all()) {
     if (process->memory) {
@@ -41,22 +37,16 @@ size_t count_attachments(Kernel& kernel, const Segment& segment) {
   return count;
 }
 
-SharedSegments& live_segments(Kernel& kernel) {
-  SharedSegments& segments = kernel.shared_segments();
+ObjectTable<SharedSegment>& live_segments(Thread& thread) {
+  ObjectTable<SharedSegment>& segments = thread.kernel().system_v().segments;
   std::erase_if(segments.by_id, [&](const auto& entry) {
-    return !entry.second.contents && count_attachments(kernel, entry.second) == 0;
+    return !entry.second.contents && count_attachments(thread.kernel(), entry.second) == 0;
   });
   return segments;
 }
 
-Result<Segment*> find_segment(Thread& thread, int id) {
-  auto& by_id = live_segments(thread.kernel()).by_id;
-  const auto found = by_id.find(id);
-  return found != by_id.end() ? Result<Segment*>{&found->second} : Errno{EINVAL};
-}
-
-SyscallResult create_segment(Thread& thread, key_t key, uint64_t size, int flags) {
-  SharedSegments& segments = thread.kernel().shared_segments();
+Result<int> create_segment(Thread& thread, key_t key, uint64_t size, int flags) {
+  ObjectTable<SharedSegment>& segments = thread.kernel().system_v().segments;
   if (size == 0) {
     return Errno{EINVAL};
   }
@@ -68,31 +58,24 @@ SyscallResult create_segment(Thread& thread, key_t key, uint64_t size, int flags
   }
   auto contents = TRY(thread.kernel().files().create_shared_memory(machine::page_ceil(size),
                                                                    fmt::format("/SYSV{:08x}", uint32_t(key))));
-  Segment& segment = segments.by_id[segments.next_id];
+  auto& [id, segment] = segments.add(thread, key, flags);
   segment.inode = contents->inode_number();
   segment.attached_contents = segment.contents = std::move(contents);
-  set_up_permissions(segment.status.shm_perm, thread.process().credentials, key, flags);
   segment.status.shm_segsz = size;
   segment.status.shm_cpid = thread.process().pid;
-  segment.status.shm_ctime = seconds_now(thread);
-  return segments.next_id++;
+  segment.status.shm_ctime = seconds_now(thread.kernel());
+  return id;
 }
 
 SyscallResult sys_shmget(Thread& thread, key_t key, uint64_t size, int flags) {
-  const auto& by_id = live_segments(thread.kernel()).by_id;
-  const auto found =
-      std::ranges::find(by_id, key, [](const auto& entry) { return entry.second.status.shm_perm.__key; });
-  if (key == IPC_PRIVATE || found == by_id.end()) {
-    return key == IPC_PRIVATE || (flags & IPC_CREAT) != 0 ? create_segment(thread, key, size, flags) : Errno{ENOENT};
-  }
-  TRY(check_reopening(found->second.status.shm_perm, thread.process().credentials, flags));
-  return size <= found->second.status.shm_segsz ? SyscallResult{found->first} : Errno{EINVAL};
+  ObjectTable<SharedSegment>& segments = live_segments(thread);
+  const int id = TRY(segments.get(thread, key, flags, [&] { return create_segment(thread, key, size, flags); }));
+  return size <= segments.by_id.at(id).status.shm_segsz ? SyscallResult{id} : Errno{EINVAL};
 }
 
 SyscallResult sys_shmat(Thread& thread, int id, uint64_t address, int flags) {
-  Segment& segment = *TRY(find_segment(thread, id));
   const bool writable = (flags & SHM_RDONLY) == 0;
-  TRY(check_access(segment.status.shm_perm, thread.process().credentials, kIpcRead | (writable ? kIpcWrite : 0)));
+  SharedSegment& segment = *TRY(live_segments(thread).find(thread, id, kIpcRead | (writable ? kIpcWrite : 0)));
   const int placement = address == 0 ? 0 : (flags & SHM_REMAP) != 0 ? MAP_FIXED : MAP_FIXED_NOREPLACE;
   const Result<uint64_t> mapped = thread.process().memory->map(
       {.address = (flags & SHM_RND) != 0 ? machine::page_floor(address) : address,
@@ -104,14 +87,14 @@ SyscallResult sys_shmat(Thread& thread, int id, uint64_t address, int flags) {
   if (!mapped) {
     return mapped.is(EEXIST) ? Errno{EINVAL} : mapped.error();
   }
-  segment.status.shm_atime = seconds_now(thread);
+  segment.status.shm_atime = seconds_now(thread.kernel());
   segment.status.shm_lpid = thread.process().pid;
   return mapped;
 }
 
 SyscallResult sys_shmdt(Thread& thread, uint64_t address) {
   machine::AddressSpace& memory = *thread.process().memory;
-  for (auto& [id, segment] : thread.kernel().shared_segments().by_id) {
+  for (auto& [id, segment] : thread.kernel().system_v().segments.by_id) {
     std::vector<machine::Range> pieces;
     for (const Region& region : memory.regions().overlapping({address, address + segment.status.shm_segsz})) {
       if (maps(region, segment) && region.range.start - region.offset == address) {
@@ -122,7 +105,7 @@ SyscallResult sys_shmdt(Thread& thread, uint64_t address) {
       TRY(memory.unmap(piece.start, piece.size()));
     }
     if (!pieces.empty()) {
-      segment.status.shm_dtime = seconds_now(thread);
+      segment.status.shm_dtime = seconds_now(thread.kernel());
       segment.status.shm_lpid = thread.process().pid;
       return 0;
     }
@@ -130,12 +113,11 @@ SyscallResult sys_shmdt(Thread& thread, uint64_t address) {
   return Errno{EINVAL};
 }
 
-SyscallResult change_segment(Thread& thread, Segment& segment, int command, UserPtr<shmid_ds> status) {
+SyscallResult change_segment(Thread& thread, SharedSegment& segment, int command, UserPtr<shmid_ds> status) {
   ipc_perm& permissions = segment.status.shm_perm;
-  TRY(check_ownership(permissions, thread.process().credentials));
   if (command == IPC_SET) {
     change_permissions(permissions, TRY(status.read()).shm_perm);
-    segment.status.shm_ctime = seconds_now(thread);
+    segment.status.shm_ctime = seconds_now(thread.kernel());
   } else if (command == IPC_RMID) {
     permissions.__key = IPC_PRIVATE;
     permissions.mode |= SHM_DEST;
@@ -145,26 +127,24 @@ SyscallResult change_segment(Thread& thread, Segment& segment, int command, User
 }
 
 SyscallResult sys_shmctl(Thread& thread, int id, int command, UserPtr<shmid_ds> status) {
-  const auto& by_id = live_segments(thread.kernel()).by_id;
-  if (command == IPC_INFO) {
-    return report_info(by_id, status.address, kLimits);
-  }
-  if (command == SHM_INFO) {
-    // As words, since `shm_info` has padding. The first counts the segments.
-    return report_info(by_id, status.address, std::array<uint64_t, 6>{by_id.size()});
-  }
-  Segment& segment = *TRY(find_segment(thread, id));
+  ObjectTable<SharedSegment>& segments = live_segments(thread);
   switch (command) {
+    case IPC_INFO:
+      return segments.report_info(status.address, kLimits);
+    case SHM_INFO:
+      // As words, since `shm_info` has padding. The first counts the segments.
+      return segments.report_info(status.address, std::array<uint64_t, 6>{segments.by_id.size()});
     case IPC_STAT:
-    case SHM_STAT:
-      TRY(check_access(segment.status.shm_perm, thread.process().credentials, kIpcRead));
+    case SHM_STAT: {
+      SharedSegment& segment = *TRY(segments.find(thread, id, 0));
       segment.status.shm_nattch = count_attachments(thread.kernel(), segment);
-      return report_status(id, command, status.address, segment.status);
+      return segments.report_status(thread, id, command, status.address);
+    }
     case IPC_SET:
     case IPC_RMID:
     case SHM_LOCK:
     case SHM_UNLOCK:
-      return change_segment(thread, segment, command, status);
+      return change_segment(thread, *TRY(segments.find_owned(thread, id)), command, status);
     default:
       return Errno{EINVAL};
   }

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "guest/kernel/sysv/message_queues.h"
+#include "guest/kernel/sysv/object_table.h"
+#include "guest/kernel/sysv/semaphores.h"
+#include "guest/kernel/sysv/shared_segments.h"
+
+namespace simclock::kernel {
+
+// One guest's System V objects.
+struct SystemV {
+  ObjectTable<MessageQueue> queues;
+  ObjectTable<SemaphoreSet> semaphore_sets;
+  ObjectTable<SharedSegment> segments;
+};
+
+}  // namespace simclock::kernel
