@@ -87,3 +87,15 @@ def test_zookeeper_survives_its_leader(simclock):
         "server1: leader",
         "server2: follower",
     ]
+
+
+def test_nginx_starts_as_debian_ships_it(simclock):
+    fetch = "curl -s -o /dev/null -w '%{remote_ip} %{http_code}\\n'"
+    server = f"service nginx start >&2; {fetch} 'http://[::1]/'; sleep infinity"
+    guests = {
+        "web": {"run": [{"command": ["sh", "-c", server]}], "user": "root", "expect": "running"},
+        "client": {"run": [{"command": ["sh", "-c", f"{fetch} web"], "start": "1s"}]},
+    }
+    run = simclock.run({"duration": "10s", "guests": guests})
+    assert run.warnings == []
+    assert (run.stdout("web"), run.stdout("client")) == ("::1 200\n", "10.0.0.1 200\n")

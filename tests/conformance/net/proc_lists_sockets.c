@@ -2,7 +2,9 @@
 // guest-only: a busy host skips lines when its table changes between reads
 
 #include <sys/stat.h>
+#include <sys/un.h>
 
+#include "files.h"
 #include "ipv6.h"
 
 static void check_listed(const char* path, int fd, unsigned state) {
@@ -32,4 +34,11 @@ int main(void) {
   CHECK_EQ(listen(listener6, 1), 0);
   check_listed("/proc/net/tcp6", listener6, TCP_LISTEN);
   check_listed("/proc/net/udp6", new_bound6(SOCK_DGRAM, "::1"), TCP_CLOSE);
+
+  const int named = socket(AF_UNIX, SOCK_STREAM, 0);
+  const struct sockaddr_un path = {AF_UNIX, "door"};
+  CHECK(bind(named, ADDRESS(path)) == 0 && listen(named, 1) == 0);
+  char expected[64];
+  snprintf(expected, sizeof expected, " 00010000 0001 01 %5lu door\n", status_of_fd(named).st_ino);
+  CHECK(strstr(text_of("/proc/net/unix"), expected) != NULL);
 }

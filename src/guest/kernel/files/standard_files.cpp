@@ -46,7 +46,7 @@ constexpr Account kAccounts[] = {
     {"ftp", 119, "/srv/ftp"},
     {"gluster", 120, "/var/lib/glusterd", "gluster"},
     {"mfs", 121, "/var/lib/mfs", "mfs"},
-    {"lizardfs", 122, "/var/lib/lizardfs", "lizardfs"},
+    {"consul", 122, "/var/lib/consul", "consul"},
     {"xrootd", 123, "/var/spool/xrootd", "xrootd"},
     {"swift", 124, "/var/lib/swift", "swift"},
     {"clickhouse", 125, "/var/lib/clickhouse", "clickhouse"},

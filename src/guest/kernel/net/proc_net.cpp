@@ -11,6 +11,7 @@
 #include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/net/socket_list.h"
+#include "guest/kernel/net/unix/unix_socket.h"
 
 namespace simclock::kernel {
 namespace {
@@ -80,5 +81,18 @@ std::string proc_net_tcp(const Subject& about) { return socket_table(about, AF_I
 std::string proc_net_tcp6(const Subject& about) { return socket_table(about, AF_INET6, IPPROTO_TCP); }
 std::string proc_net_udp(const Subject& about) { return socket_table(about, AF_INET, IPPROTO_UDP); }
 std::string proc_net_udp6(const Subject& about) { return socket_table(about, AF_INET6, IPPROTO_UDP); }
+
+// Only those that are bound, which is what programs look for.
+std::string proc_net_unix(const Subject& about) {
+  constexpr unsigned kAccepting = 1 << 16;
+  std::string text = "Num       RefCount Protocol Flags    Type St Inode Path\n";
+  for (const UnixSocket* socket : about.kernel.network().unix_names().sockets()) {
+    std::string name = socket->name();
+    std::ranges::replace(name, '\0', '@');
+    text += format("0000000000000000: 00000002 00000000 %08X %04X 01 %5u %s\n", socket->is_listening() ? kAccepting : 0,
+                   socket->kind().type, socket->inode(), name.c_str());
+  }
+  return text;
+}
 
 }  // namespace simclock::kernel

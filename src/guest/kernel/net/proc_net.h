@@ -15,5 +15,6 @@ std::string proc_net_tcp(const Subject& about);
 std::string proc_net_tcp6(const Subject& about);
 std::string proc_net_udp(const Subject& about);
 std::string proc_net_udp6(const Subject& about);
+std::string proc_net_unix(const Subject& about);
 
 }  // namespace simclock::kernel

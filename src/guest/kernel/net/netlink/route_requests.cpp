@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/netlink/messages.h"
+#include "guest/kernel/net/socket/socket_address.h"
 
 namespace simclock::kernel {
 namespace {
@@ -89,9 +90,9 @@ void dump(Reply& reply, const IpLayer& ip, uint16_t type, ByteView body) {
 }
 
 Status get_link(Reply& reply, const IpLayer& ip, const Request<ifinfomsg>& request) {
-  const std::string_view name = as_text(request.attribute(IFLA_IFNAME));
+  const std::string_view name = text_before_nul(request.attribute(IFLA_IFNAME));
   for (const Interface& interface : interfaces_of(ip.address())) {
-    if (interface.index == request.fixed.ifi_index || interface.name == name.substr(0, name.find('\0'))) {
+    if (interface.index == request.fixed.ifi_index || interface.name == name) {
       add_link(reply, ip, interface);
       return {};
     }

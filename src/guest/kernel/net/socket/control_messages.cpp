@@ -36,7 +36,7 @@ Status check_claim(const Process& sender, const ucred& claim) {
   const bool honest = claim.pid == sender.pid &&
                       (claim.uid == own.uid || claim.uid == own.effective_uid || claim.uid == own.saved_uid) &&
                       (claim.gid == own.gid || claim.gid == own.effective_gid || claim.gid == own.saved_gid);
-  return honest || own.effective_uid == 0 ? Status{} : Errno{EPERM};
+  return honest || own.privileged() ? Status{} : Errno{EPERM};
 }
 
 Status take_socket_control(Thread& thread, int type, ByteView data, SendControls& controls) {

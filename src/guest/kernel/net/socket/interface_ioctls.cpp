@@ -7,7 +7,9 @@
 
 #include <algorithm>
 
+#include "guest/kernel/net/inet/inet_address.h"
 #include "guest/kernel/net/ip/interfaces.h"
+#include "guest/kernel/net/socket/socket_address.h"
 #include "guest/machine/user_memory.h"
 
 namespace simclock::kernel {
@@ -17,8 +19,7 @@ using machine::UserPtr;
 using Interfaces = std::array<Interface, 2>;
 
 void put_address(ifreq& request, Ipv4Address address) {
-  const sockaddr_in wire{.sin_family = AF_INET, .sin_addr = {htonl(address.value)}};
-  std::memcpy(&request.ifr_addr, &wire, sizeof wire);
+  request.ifr_addr = load<sockaddr>(InetAddress{address}.to_socket_address(AF_INET).bytes().data());
 }
 
 void put_name(ifreq& request, const Interface& interface) {
@@ -93,7 +94,7 @@ Status interface_ioctl(Ipv4Address own_address, uint32_t request, uint64_t argum
   }
   const UserPtr<ifreq> place{argument};
   ifreq record = TRY(place.read());
-  const std::string_view name(record.ifr_name, strnlen(record.ifr_name, IFNAMSIZ));
+  const std::string_view name = text_before_nul(bytes_of(record.ifr_name));
   const auto* found = request == SIOCGIFNAME ? std::ranges::find(interfaces, record.ifr_ifindex, &Interface::index)
                                              : std::ranges::find(interfaces, name, &Interface::name);
   if (found == interfaces.end()) {

@@ -12,6 +12,9 @@
 
 namespace simclock::kernel {
 
+// A name from a program, which may or may not have its terminator.
+inline std::string_view text_before_nul(ByteView bytes) { return as_text(bytes).substr(0, as_text(bytes).find('\0')); }
+
 // A sockaddr of any family, with its length.
 class SocketAddress {
  public:

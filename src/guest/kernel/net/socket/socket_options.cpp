@@ -72,7 +72,7 @@ Status Socket::set_socket_option(int name, ByteView value) {
       return {};
     }
     case SO_BINDTODEVICE:
-      return bind_to_device(as_text(value).substr(0, as_text(value).find('\0')));
+      return bind_to_device(text_before_nul(value));
     default:
       return set_plain_option(SOL_SOCKET, name, value);
   }

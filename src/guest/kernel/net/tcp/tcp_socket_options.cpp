@@ -21,7 +21,7 @@ Status TcpSocket::set_option(int level, int name, ByteView value) {
       connection().set_quick_ack(kernel_.now(), quick);
     }
   } else if (level == SOL_TCP && name == TCP_CONGESTION) {
-    const std::string_view wanted = as_text(value).substr(0, as_text(value).find('\0'));
+    const std::string_view wanted = text_before_nul(value);
     const std::optional<tcp::Congestion> congestion = tcp::congestion_named(wanted);
     if (!congestion) {
       return Errno{ENOENT};

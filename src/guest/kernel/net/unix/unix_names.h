@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/range/adaptor/map.hpp>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -24,6 +25,7 @@ class UnixNames {
     const auto found = sockets_.find(key);
     return found == sockets_.end() ? nullptr : found->second;
   }
+  [[nodiscard]] auto sockets() const { return sockets_ | boost::adaptors::map_values; }
 
  private:
   std::map<Key, UnixSocket*> sockets_;

@@ -11,14 +11,14 @@ namespace {
 
 constexpr sa_family_t kFamily = AF_UNIX;
 
-bool is_abstract(const std::string& name) { return name.starts_with('\0'); }
+bool is_abstract(std::string_view name) { return name.starts_with('\0'); }
 
 Result<std::string> name_in(const SocketAddress& address) {
   if (!address.has_family(kFamily) || address.size() > sizeof(sockaddr_un)) {
     return Errno{EINVAL};
   }
-  const std::string name(as_text(address.bytes().subspan(sizeof kFamily)));
-  return is_abstract(name) ? name : name.substr(0, name.find('\0'));
+  const ByteView name = address.bytes().subspan(sizeof kFamily);
+  return std::string(is_abstract(as_text(name)) ? as_text(name) : text_before_nul(name));
 }
 
 }  // namespace

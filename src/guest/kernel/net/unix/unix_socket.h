@@ -20,6 +20,7 @@ class UnixSocket : public Socket {
   Status bind(Thread& thread, const SocketAddress& address) final;
   [[nodiscard]] SocketAddress local_address() const final { return address_of(name_); }
   Result<Bytes> get_option(int level, int name) final;
+  [[nodiscard]] const std::string& name() const { return name_; }
 
  protected:
   struct Message {
