@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/mman.h>
+
 #include <boost/range/adaptor/map.hpp>
 #include <cstdint>
 #include <map>
@@ -11,6 +13,8 @@
 #include "guest/machine/memory/gap_set.h"
 
 namespace simclock::machine {
+
+inline constexpr uint8_t kCodeProtection = PROT_READ | PROT_EXEC;
 
 enum class RegionKind : uint8_t { kPlain, kHeap, kStack, kVdso, kStubs };
 enum class OnFork : uint8_t { kCopy, kOmit, kWipe };

@@ -8,16 +8,17 @@
 
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/rewriting/assembler.h"
+#include "guest/machine/rewriting/decoder.h"
 
 namespace simclock::machine {
 namespace {
 
 constexpr size_t kSiteSize = 2;  // Of both instructions.
 constexpr size_t kJumpSize = 5;
-constexpr size_t kLongestDisplaced = 7;
+constexpr size_t kLongestMove = 7;
+constexpr size_t kLongestFollower = 12;
 constexpr size_t kStubSize = 64;
 constexpr size_t kFollowerOffset = 40;
-constexpr int kCode = PROT_READ | PROT_EXEC;
 
 // Opcodes that raise SIGILL or SIGSEGV at their own address, whatever follows them.
 constexpr auto kFaultingOpcodes =
@@ -30,7 +31,9 @@ const uint8_t* code_at(uint64_t address) { return reinterpret_cast<const uint8_t
 
 bool is_among(uint8_t byte, ByteView set) { return std::ranges::find(set, byte) != set.end(); }
 
-void commit(const Assembler& assembler) { host_memory::overwrite(assembler.start(), assembler.code(), kCode); }
+void commit(const Assembler& assembler) {
+  host_memory::overwrite(assembler.start(), assembler.code(), kCodeProtection);
+}
 
 // Where a jump at `address` leads, if it is one of ours.
 std::optional<uint64_t> stub_behind(const AddressSpace& space, uint64_t address) {
@@ -64,35 +67,34 @@ size_t size_of_number_move(uint64_t site, uint64_t number) {
   return end[-5] == 0xb8 && !is_among(end[-6], kAmbiguousBeforeMove) ? 5 : 0;
 }
 
-// The size of an instruction that leaves room for a jump, works at any address and cannot fault; or 0.
-size_t size_of_movable(const uint8_t* code) {
-  if (code[0] == 0x3d) {  // cmp $n, %eax
-    return 5;
+// A fault in a stub would show the guest our address. Of its memory, only the stack is sure to be there.
+bool cannot_fault(const cs_insn& instruction) {
+  static constexpr std::array kSimple{X86_INS_MOV, X86_INS_MOVABS, X86_INS_MOVSXD, X86_INS_MOVZX, X86_INS_LEA,
+                                      X86_INS_CMP, X86_INS_TEST,   X86_INS_ADD,    X86_INS_SUB,   X86_INS_AND,
+                                      X86_INS_OR,  X86_INS_XOR,    X86_INS_NEG,    X86_INS_SHL,   X86_INS_SHR,
+                                      X86_INS_SAR, X86_INS_LFENCE, X86_INS_MFENCE, X86_INS_SFENCE};
+  const auto is_safe = [&](const cs_x86_op& operand) {
+    if (operand.type != X86_OP_MEM) {
+      return operand.type != X86_OP_REG || operand.size != sizeof(uint16_t);  // That could be a segment register.
+    }
+    const x86_op_mem& place = operand.mem;
+    const bool reads_stack = place.base == X86_REG_RSP && place.index == X86_REG_INVALID &&
+                             place.segment == X86_REG_INVALID && &operand != &operands_of(instruction).front();
+    return instruction.id == X86_INS_LEA || reads_stack;
+  };
+  return instruction.detail->x86.prefix[0] == 0 && std::ranges::find(kSimple, instruction.id) != kSimple.end() &&
+         std::ranges::all_of(operands_of(instruction), is_safe);
+}
+
+// The instruction at `from` as it would be at `to`. Empty if it cannot move, or leaves no room for a jump.
+Bytes moved_follower(uint64_t from, uint64_t to) {
+  const cs_insn* instruction = decode({code_at(from), kLongestFollower}, from);
+  if (instruction == nullptr || instruction->size < kJumpSize - kSiteSize || !cannot_fault(*instruction)) {
+    return {};
   }
-  if (code[0] == 0x48 && code[1] == 0x3d) {  // cmp $n, %rax
-    return 6;
-  }
-  if (code[0] == 0x0f && code[1] == 0xae && code[2] >= 0xe8) {  // The fences.
-    return 3;
-  }
-  if ((code[0] & 0xfb) == 0x48 && code[1] == 0x8b && (code[2] & 0xc7) == 0x44 && code[3] == 0x24) {  // mov n(%rsp), %r
-    return 5;
-  }
-  if ((code[0] & 0xf0) != 0x40 || code[2] < 0xc0) {
-    return 0;
-  }
-  // What is left has a REX prefix and only registers for operands.
-  switch (code[1]) {
-    case 0x63:  // movslq
-    case 0x85:  // test
-    case 0x89:  // mov
-      return 3;
-    case 0x83:  // cmp, add and their like, with one byte
-    case 0xc1:  // shifts
-      return 4;
-    default:
-      return 0;
-  }
+  Bytes code(instruction->bytes, instruction->bytes + instruction->size);
+  const std::optional<uint8_t> at = find_rip_displacement(*instruction);
+  return at && (*at == 0 || keep_target(&code[*at], from, to)) ? code : Bytes{};
 }
 
 // The `syscall` stays, so jumps to it and restarts of it simply trap.
@@ -111,13 +113,13 @@ void replace_move(Range stubs, uint64_t site, size_t move_size) {
 
 void replace_site_and_follower(Range stubs, uint64_t site, void (Assembler::*leave)(uint64_t, uint64_t)) {
   const uint64_t follower = site + kSiteSize;
-  const size_t follower_size = size_of_movable(code_at(follower));
-  if (const std::optional<uint64_t> stub = follower_size > 0 ? find_free_stub(stubs, site, true) : std::nullopt) {
+  const std::optional<uint64_t> stub = find_free_stub(stubs, site, true);
+  if (const Bytes moved = stub ? moved_follower(follower, *stub + kFollowerOffset) : Bytes{}; !moved.empty()) {
     Assembler body(*stub);
     (body.*leave)(follower, *stub + kFollowerOffset);
     body.pad_to(kFollowerOffset);
-    body.add({code_at(follower), follower_size});
-    body.jump(follower + follower_size);
+    body.add(moved);
+    body.jump(follower + moved.size());
     commit(body);
     Assembler patch(site);
     patch.jump(*stub);
@@ -128,8 +130,8 @@ void replace_site_and_follower(Range stubs, uint64_t site, void (Assembler::*lea
 // Code that a program makes for itself may change again, so only a file's is rewritten.
 bool is_in_fixed_code(const AddressSpace& space, uint64_t site) {
   const Region* region = space.regions().find(site);
-  return region != nullptr && region->file && !region->shared && region->protection == kCode &&
-         region->range.contains(site - kLongestDisplaced, 2 * kLongestDisplaced + kSiteSize);
+  return region != nullptr && region->file && !region->shared && region->protection == kCodeProtection &&
+         region->range.contains(site - kLongestMove, kLongestMove + kSiteSize + kLongestFollower);
 }
 
 }  // namespace

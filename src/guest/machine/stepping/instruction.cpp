@@ -42,10 +42,6 @@ bool is_in_group(const cs_insn& decoded, uint8_t group) {
   return std::ranges::count(std::span(decoded.detail->groups, decoded.detail->groups_count), group) > 0;
 }
 
-std::span<const cs_x86_op> operands_of(const cs_insn& decoded) {
-  return {decoded.detail->x86.operands, decoded.detail->x86.op_count};
-}
-
 bool uses_avx512(const cs_insn& decoded) {
   constexpr uint8_t kEvex = 0x62;
   return decoded.detail->x86.opcode[0] == kEvex || decoded.bytes[0] == kEvex ||
@@ -92,16 +88,9 @@ bool find_spare_register(Instruction& instruction, const cs_insn& decoded) {
 
 // Returns false if the instruction has such a displacement but its place is not certain. It may overwrite `decoded`.
 bool find_rip_relative(Instruction& instruction, const cs_insn& decoded) {
-  for (const cs_x86_op& operand : operands_of(decoded)) {
-    if (operand.type == X86_OP_MEM && (operand.mem.base == X86_REG_RIP || operand.mem.base == X86_REG_EIP)) {
-      const uint8_t at = decoded.detail->x86.encoding.modrm_offset + 1;
-      instruction.rip_relative_at = at;
-      return operand.mem.base == X86_REG_RIP && at > 1 && at + sizeof(int32_t) <= decoded.size &&
-             (decoded.bytes[at - 1] & 0xc7) == 0x05 && load<int32_t>(&decoded.bytes[at]) == operand.mem.disp &&
-             find_spare_register(instruction, decoded);
-    }
-  }
-  return true;
+  const std::optional<uint8_t> at = find_rip_displacement(decoded);
+  instruction.rip_relative_at = at.value_or(0);
+  return at && (*at == 0 || find_spare_register(instruction, decoded));
 }
 
 // For a branch decoded at address 0.
@@ -220,14 +209,7 @@ const Instruction* Instruction::at(const AddressSpace& space, uint64_t address) 
 
 std::optional<Instruction::Code> Instruction::moved(uint64_t from, uint64_t to) const {
   Code copy = code;
-  if (rip_relative_at != 0) {
-    const auto displacement = static_cast<int64_t>(load<int32_t>(&code[rip_relative_at]) + from - to);
-    if (displacement != static_cast<int32_t>(displacement)) {
-      return std::nullopt;
-    }
-    copy_bytes(bytes_of(static_cast<int32_t>(displacement)), &copy[rip_relative_at]);
-  }
-  return copy;
+  return rip_relative_at == 0 || keep_target(&copy[rip_relative_at], from, to) ? std::optional{copy} : std::nullopt;
 }
 
 Instruction::Code Instruction::based_on(uint8_t register_number) const {
