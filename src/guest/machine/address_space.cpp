@@ -12,9 +12,7 @@ namespace simclock::machine {
 namespace {
 
 constexpr int kAccessBits = PROT_READ | PROT_WRITE | PROT_EXEC;
-constexpr int kFixedPlace = MAP_FIXED | MAP_FIXED_NOREPLACE;
 constexpr int kProtSem = 8;
-constexpr uint64_t kUserAddressLimit = (uint64_t{1} << 47) - kPageSize;
 constexpr uint8_t kTrapsBeforeRewrite = 6;
 
 bool fits_address_space(uint64_t address, uint64_t length) {
@@ -76,29 +74,9 @@ Result<uint64_t> AddressSpace::map(const MapRequest& request) {
   return start;
 }
 
-// A small hint is mostly there to scatter addresses, but a program that places a large reservation means it.
-bool AddressSpace::must_roam_for(const MapRequest& request) const {
-  if (roams_ || request.length > kAllSlots.size()) {
-    return false;
-  }
-  const bool fixed = (request.flags & kFixedPlace) != 0;
-  if (!fixed && (request.flags & MAP_32BIT) != 0) {
-    return !has_low_memory_;
-  }
-  const bool large = request.length >= kGiB;
-  return ((fixed || large) && slot().is_surrounded_by(request.address, request.length)) ||
-         (!fixed && large && !find_room(page_ceil(request.length), request.flags));
-}
-
-void AddressSpace::roam() {
-  hosts_.move_out_of_worker(*this);
-  roams_ = has_low_memory_ = true;
-  hosts_.note_reach();
-}
-
 Status AddressSpace::install(Region region) {
   if (kLowMemory.contains(region.range.start) && regions_.is_free(kLowStubs)) {
-    TRY(install({.range = kLowStubs, .protection = PROT_READ | PROT_EXEC, .kind = RegionKind::kStubs}));
+    TRY(install({.range = kLowStubs, .protection = kCodeProtection, .kind = RegionKind::kStubs}));
   }
   TRY(host_memory::map(region));
   region.ever_writable |= (region.protection & PROT_WRITE) != 0;
@@ -315,56 +293,6 @@ bool AddressSpace::cannot_split_for(Range range) const {
     return region != nullptr && region->range.start < edge;
   };
   return regions_.size() >= kMaxRegions && (splits(range.start) || splits(range.end));
-}
-
-bool AddressSpace::owns(uint64_t address, uint64_t length) const {
-  return slot().user().contains(address, length) || (has_low_memory_ && kLowMemory.contains(address, length)) ||
-         (roams_ && slot().is_surrounded_by(address, length));
-}
-
-Result<uint64_t> AddressSpace::place(uint64_t hint, uint64_t length, int flags) const {
-  if ((flags & kFixedPlace) != 0) {
-    if (!is_page_aligned(hint)) {
-      return Errno{EINVAL};
-    }
-    if (!owns(hint, length)) {
-      return Errno{hint < kLowMemory.start ? EPERM : ENOMEM};
-    }
-    if ((flags & MAP_FIXED_NOREPLACE) != 0 && !regions_.is_free({hint, hint + length})) {
-      return Errno{EEXIST};
-    }
-    return hint;
-  }
-  hint = page_floor(hint);
-  if ((flags & MAP_32BIT) == 0 && owns(hint, length) && regions_.is_free({hint, hint + length})) {
-    return hint;
-  }
-  const std::optional<uint64_t> room = find_room(length, flags);
-  return room && owns(*room, length) ? Result<uint64_t>{*room} : Errno{ENOMEM};
-}
-
-std::optional<uint64_t> AddressSpace::find_room(uint64_t length, int flags) const {
-  if ((flags & MAP_32BIT) != 0) {
-    return lowest_room({kGiB, kLowMemory.end}, length);
-  }
-  std::optional<uint64_t> room = regions_.find_room(length, layout.mapping_ceiling);
-  for (const Range side : slot().surroundings()) {
-    if (roams_ && !room) {
-      room = lowest_room(side, length);
-    }
-  }
-  return room;
-}
-
-std::optional<uint64_t> AddressSpace::lowest_room(Range area, uint64_t length) const {
-  uint64_t start = area.start;
-  for (const Region& region : regions_.overlapping(area)) {
-    if (region.range.start >= start + length) {
-      break;
-    }
-    start = region.range.end;
-  }
-  return area.contains(start, length) ? std::optional(start) : std::nullopt;
 }
 
 void AddressSpace::remove(Range range) {

@@ -23,6 +23,9 @@ inline constexpr uint64_t kMiB = uint64_t{1} << 20;
 inline constexpr uint64_t kGiB = uint64_t{1} << 30;
 inline constexpr uint64_t kHugePageSize = 2 * kMiB;
 
+// Linux gives no process an address past this.
+inline constexpr uint64_t kUserAddressLimit = (uint64_t{1} << 47) - kPageSize;
+
 // The memory that a guest is told it has.
 inline constexpr uint64_t kGuestRamBytes = 16 * kGiB;
 // A process's mappings. Its host process needs some of its own, within the usual vm.max_map_count.

@@ -14,8 +14,6 @@
 namespace simclock::machine {
 namespace {
 
-constexpr uint64_t kSmallestStack = 128 * kKiB;
-constexpr uint64_t kLargestStack = kGiB;
 constexpr uint64_t kStackGap = kMiB;
 constexpr uint64_t kLeastRoomForStack = 127 * kMiB;
 constexpr uint64_t kSmallestSignalStack = 2048;
@@ -51,14 +49,13 @@ class StackWriter {
 };
 
 Status map_runtime(AddressSpace& space) {
-  constexpr uint8_t kCode = PROT_READ | PROT_EXEC;
-  TRY(space.install({.range = space.slot().stubs(), .protection = kCode, .kind = RegionKind::kStubs}));
-  return space.install({.range = space.slot().vdso(), .protection = kCode, .kind = RegionKind::kVdso});
+  TRY(space.install({.range = space.slot().stubs(), .protection = kCodeProtection, .kind = RegionKind::kStubs}));
+  return space.install({.range = space.slot().vdso(), .protection = kCodeProtection, .kind = RegionKind::kVdso});
 }
 
-Status map_stack(AddressSpace& space, uint64_t wanted_bytes, bool executable) {
+Status map_stack(AddressSpace& space, uint64_t bytes, bool executable) {
   const uint64_t top = space.slot().user().end;
-  const Range stack{top - page_ceil(std::clamp(wanted_bytes, kSmallestStack, kLargestStack)), top};
+  const Range stack{top - page_ceil(bytes), top};
   space.layout.mapping_ceiling = std::min(stack.start, top - kLeastRoomForStack) - kStackGap;
   const uint8_t protection = PROT_READ | PROT_WRITE | (executable ? PROT_EXEC : 0);
   return space.install({.range = stack, .protection = protection, .kind = RegionKind::kStack});

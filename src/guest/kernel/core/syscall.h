@@ -47,6 +47,12 @@ class [[nodiscard]] SyscallResult {
   bool blocked_ = false;
 };
 
+// The handler of a call that always fails.
+template <int kError>
+SyscallResult sys_fail(Thread&) {
+  return Errno{kError};
+}
+
 using SyscallArguments = std::array<uint64_t, 6>;
 using SyscallHandler = SyscallResult (*)(Thread&, const SyscallArguments&);
 

@@ -191,12 +191,6 @@ SyscallResult sys_mlockall(Thread&, int flags) {
 
 SyscallResult sys_munlockall(Thread&) { return 0; }
 
-// As on a Linux built without NUMA or protection keys, which programs expect to meet.
-template <int kError>
-SyscallResult sys_absent(Thread&) {
-  return Errno{kError};
-}
-
 }  // namespace
 
 void add_memory_syscalls(SyscallTable& table) {
@@ -214,10 +208,11 @@ void add_memory_syscalls(SyscallTable& table) {
   table.add<sys_mlock2>(SYS_mlock2);
   table.add<sys_mlockall>(SYS_mlockall);
   table.add<sys_munlockall>(SYS_munlockall);
-  table.add<sys_absent<ENOSPC>>(SYS_pkey_alloc);
-  table.add<sys_absent<EINVAL>>(SYS_pkey_free);
+  // As on a Linux built without NUMA or protection keys, which programs expect to meet.
+  table.add<sys_fail<ENOSPC>>(SYS_pkey_alloc);
+  table.add<sys_fail<EINVAL>>(SYS_pkey_free);
   for (const int number : {SYS_get_mempolicy, SYS_set_mempolicy, SYS_mbind, SYS_migrate_pages, SYS_move_pages}) {
-    table.add<sys_absent<ENOSYS>>(number);
+    table.add<sys_fail<ENOSYS>>(number);
   }
 }
 

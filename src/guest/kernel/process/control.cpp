@@ -12,7 +12,6 @@ namespace simclock::kernel {
 namespace {
 
 using ThreadName = std::array<char, 16>;
-constexpr uint64_t kUserAddressLimit = uint64_t{1} << 47;
 
 Status set_name(Thread& thread, UserString text) {
   std::string name;
@@ -116,7 +115,7 @@ SyscallResult sys_arch_prctl(Thread& thread, int option, uint64_t address) {
   switch (option) {
     case ARCH_SET_FS:
     case ARCH_SET_GS:
-      if (address >= kUserAddressLimit) {
+      if (address >= machine::kUserAddressLimit) {
         return Errno{EPERM};
       }
       (option == ARCH_SET_FS ? registers.fs_base : registers.gs_base) = address;

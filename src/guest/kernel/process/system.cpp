@@ -69,9 +69,6 @@ SyscallResult sys_getrandom(Thread& thread, UserPtr<void*> buffer, size_t size, 
   return static_cast<int64_t>(size);
 }
 
-SyscallResult sys_forbidden(Thread&) { return Errno{EPERM}; }
-SyscallResult sys_absent(Thread&) { return Errno{ENOSYS}; }
-
 }  // namespace
 
 void add_system_syscalls(SyscallTable& table) {
@@ -83,12 +80,12 @@ void add_system_syscalls(SyscallTable& table) {
   for (const int number : {SYS_rseq, SYS_io_uring_setup, SYS_io_uring_enter, SYS_io_uring_register, SYS_futex_waitv,
                            SYS_landlock_create_ruleset, SYS_perf_event_open, SYS_userfaultfd, SYS_kcmp, SYS_keyctl,
                            SYS_sched_getattr, SYS_sched_setattr, SYS_io_pgetevents, SYS_seccomp}) {
-    table.add<sys_absent>(number);
+    table.add<sys_fail<ENOSYS>>(number);
   }
   // A guest is like a container with no privilege over its machine.
   for (const int number : {SYS_syslog, SYS_reboot, SYS_swapon, SYS_swapoff, SYS_acct, SYS_init_module, SYS_finit_module,
                            SYS_delete_module, SYS_iopl, SYS_ioperm, SYS_bpf, SYS_setdomainname}) {
-    table.add<sys_forbidden>(number);
+    table.add<sys_fail<EPERM>>(number);
   }
 }
 

@@ -2,9 +2,7 @@
 
 #include <asm/prctl.h>
 #include <sys/mman.h>
-#include <sys/personality.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <unistd.h>
@@ -12,16 +10,13 @@
 
 #include <algorithm>
 #include <atomic>
-#include <filesystem>
 
 #include "base/error.h"
 #include "guest/machine/cpu/cpu.h"
 #include "guest/machine/cpu_model.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
-#include "guest/machine/processes/spawning.h"
 #include "guest/machine/rewriting/cpuid_sites.h"
-#include "guest/machine/stepping/working_set.h"
 
 // From the linker.
 extern "C" const char __executable_start[], etext[];  // NOLINT(bugprone-reserved-identifier)
@@ -155,6 +150,17 @@ Emulated recognise_emulated(const uint8_t* code) {
   return {};
 }
 
+void install_traps(bool use_cpuid_faulting) {
+  install_handlers();
+  arm_this_process();
+  if (!use_cpuid_faulting || !set_cpuid_allowed(false)) {
+    enable_cpuid_rewriting();
+  }
+  if (prctl(PR_SET_TSC, PR_TSC_SIGSEGV) != 0) {
+    throw InputError("this host does not let rdtsc be trapped");
+  }
+}
+
 void arm_this_process() {
   const Range allowed = worker_code();
   if (prctl(PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, allowed.start, allowed.size(),
@@ -165,43 +171,6 @@ void arm_this_process() {
   const timeval tick{0, std::chrono::duration_cast<std::chrono::microseconds>(Machine::kTick).count()};
   const itimerval timer{tick, tick};
   setitimer(ITIMER_VIRTUAL, &timer, nullptr);
-}
-
-void ensure_fixed_layout(char** argv) {
-  // The host puts mappings below the room that it keeps for the stack.
-  constexpr rlim_t kLargestStack = kGiB;
-  rlimit stack{};
-  getrlimit(RLIMIT_STACK, &stack);
-  const int persona = personality(0xffffffff);
-  const bool randomisation_stopped =
-      (persona & ADDR_NO_RANDOMIZE) == 0 && personality(persona | ADDR_NO_RANDOMIZE) >= 0;
-  if (stack.rlim_cur <= kLargestStack && !randomisation_stopped) {
-    return;
-  }
-  stack.rlim_cur = std::min(stack.rlim_cur, kLargestStack);
-  setrlimit(RLIMIT_STACK, &stack);
-  execv(std::filesystem::read_symlink("/proc/self/exe").c_str(), argv);
-  throw_errno("starting again without address randomisation");
-}
-
-void prepare_host(const HostOptions& options, const std::function<void()>& shed) {
-  Cpu::prepare();
-  host_memory::prepare();
-  HostProcesses::prepare();
-  install_handlers();
-  arm_this_process();
-  if (!options.use_cpuid_faulting || !set_cpuid_allowed(false)) {
-    enable_cpuid_rewriting();
-  }
-  if (options.step_first_grants) {
-    working_set::trace_first_wakes();
-  }
-  if (prctl(PR_SET_TSC, PR_TSC_SIGSEGV) != 0) {
-    throw InputError("this host does not let rdtsc be trapped");
-  }
-  if (options.use_nursery) {
-    spawning::open_nursery(shed);
-  }
 }
 
 }  // namespace simclock::machine

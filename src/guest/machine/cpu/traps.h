@@ -26,6 +26,8 @@ Emulated recognise_emulated(const uint8_t* code);
 // Ticks do not stop translated code. This gives how many have come there since it was last called.
 int take_translated_ticks();
 
+// Once for each worker. Throws InputError if the host lacks a feature.
+void install_traps(bool use_cpuid_faulting);
 // Turns on Syscall User Dispatch and the tick, which a new host process does not inherit.
 void arm_this_process();
 

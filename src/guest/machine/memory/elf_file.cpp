@@ -14,7 +14,7 @@ namespace {
 
 constexpr size_t kMostHeaders = 65536 / sizeof(Elf64_Phdr);
 
-Status read_exactly(int descriptor, void* to, size_t size, uint64_t offset) {
+Status read_part(int descriptor, void* to, size_t size, uint64_t offset) {
   return pread(descriptor, to, size, static_cast<off_t>(offset)) == static_cast<ssize_t>(size) ? Status{}
                                                                                                : Errno{ENOEXEC};
 }
@@ -61,13 +61,13 @@ Status load_segment(AddressSpace& space, const std::shared_ptr<Mappable>& file, 
 Result<ElfFile> ElfFile::read(Mappable& file) {
   const int descriptor = TRY(file.host_descriptor(false));
   ElfFile elf;
-  TRY(read_exactly(descriptor, &elf.header_, sizeof elf.header_, 0));
+  TRY(read_part(descriptor, &elf.header_, sizeof elf.header_, 0));
   struct stat status {};
   if (!is_runnable(elf.header_) || fstat(descriptor, &status) != 0) {
     return Errno{ENOEXEC};
   }
   std::vector<Elf64_Phdr> headers(elf.header_.e_phnum);
-  TRY(read_exactly(descriptor, headers.data(), headers.size() * sizeof(Elf64_Phdr), elf.header_.e_phoff));
+  TRY(read_part(descriptor, headers.data(), headers.size() * sizeof(Elf64_Phdr), elf.header_.e_phoff));
   for (const Elf64_Phdr& header : headers) {
     TRY(elf.add_header(header, descriptor, status.st_size));
   }
@@ -85,7 +85,7 @@ Status ElfFile::add_header(const Elf64_Phdr& header, int descriptor, uint64_t fi
       return Errno{ENOEXEC};
     }
     interpreter_.resize(header.p_filesz);
-    TRY(read_exactly(descriptor, interpreter_.data(), interpreter_.size(), header.p_offset));
+    TRY(read_part(descriptor, interpreter_.data(), interpreter_.size(), header.p_offset));
     interpreter_.resize(std::strlen(interpreter_.c_str()));
   } else if (header.p_type == PT_LOAD && header.p_memsz > 0) {
     if (!is_loadable(header, file_size)) {

@@ -1,7 +1,6 @@
-#include "guest/machine/processes/host_processes.h"
+// HostProcesses' part that decides which process holds each space.
 
-#include <sched.h>
-#include <unistd.h>
+#include "guest/machine/processes/host_processes.h"
 
 #include <fstream>
 #include <utility>
@@ -9,8 +8,6 @@
 #include "base/buffer.h"
 #include "guest/machine/address_space.h"
 #include "guest/machine/arena.h"
-#include "guest/machine/cpu/switch.h"
-#include "guest/machine/cpu/traps.h"
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/memory/snapshot.h"
 #include "guest/machine/processes/spawning.h"
@@ -18,7 +15,6 @@
 namespace simclock::machine {
 namespace {
 
-constexpr size_t kMostUnreaped = 32;
 // A guest that forks this often in a row, each within so many grants of the last, moves out of the worker:
 // from a process of its own a fork is cheap.
 constexpr uint32_t kQuickForksBeforeMoving = 3;
@@ -111,24 +107,6 @@ void HostProcesses::vacate(AddressSpace& space) {
 void HostProcesses::watch_stores_again() {
   ++store_watch_round_;
   catch_up_store_watch();
-}
-
-void HostProcesses::take_turns(Machine& machine, Loop loop) {
-  const BufferPool::Lending lending(may_borrow());
-  ++grants_since_fork_;
-  simclock_clean_x87();
-  while (AddressSpace* next = loop(machine)) {
-    machine_ = &machine;
-    loop_ = loop;
-    finished_ = false;
-    pass_turn(*next->host_);
-    catch_up_store_watch();
-    if (finished_) {
-      break;
-    }
-    keep_house();
-  }
-  keep_house();
 }
 
 void HostProcesses::end_all() {
@@ -263,56 +241,6 @@ void HostProcesses::move_out_of_worker(AddressSpace& space) {
   worker_.has_leftovers = true;
   tidy();
   quick_forks_ = 0;
-}
-
-void HostProcesses::serve(void* hosts, void* self) noexcept {
-  arm_this_process();
-  BufferPool::stop_lending();
-  host_memory::unmap_other_packed_arenas(static_cast<HostProcesses*>(hosts)->slot_);
-  static_cast<HostProcesses*>(hosts)->await_turn(*static_cast<HostProcess*>(self), getpid());
-  static_cast<HostProcesses*>(hosts)->use_turns();
-}
-
-void HostProcesses::use_turns() {
-  for (;;) {
-    if (errand_.run != nullptr) {
-      run_errand();
-      pass_turn(worker_);
-      continue;
-    }
-    catch_up_store_watch();
-    simclock_clean_x87();
-    AddressSpace* next = loop_(*machine_);
-    finished_ = next == nullptr;
-    pass_turn(finished_ || children_.unreaped_count() > kMostUnreaped ? worker_ : *next->host_);
-  }
-}
-
-void HostProcesses::pass_turn(HostProcess& to) {
-  HostProcess& self = *holder_;
-  const int own_pid = self.pid;
-  self.turn.store(0, std::memory_order_relaxed);
-  holder_ = &to;
-  if (const int core = sched_getcpu(); &to != &worker_ && std::exchange(to.core, core) != core) {
-    spawning::share_cores_with(to.pid);
-  }
-  spawning::post(to.turn, to.pid);
-  await_turn(self, own_pid);
-}
-
-void HostProcesses::await_turn(HostProcess& self, int own_pid) {
-  while (!spawning::await(self.turn, own_pid, &self != &worker_)) {
-    check_holder_alive();
-  }
-  tidy();
-}
-
-void HostProcesses::check_holder_alive() {
-  // Only the holder's death can leave us waiting. Meanwhile it may pass the turn on, and then be ended on purpose.
-  const auto holder_pid = [this] { return std::atomic_ref(std::atomic_ref(holder_).load()->pid).load(); };
-  if (const int pid = holder_pid(); pid != 0 && spawning::has_died(pid) && holder_pid() == pid) {
-    spawning::fail_for_death_of(pid);
-  }
 }
 
 void HostProcesses::tidy() {

@@ -76,7 +76,7 @@ Result<std::optional<DiskWork>> start(Thread& thread, File& file, const iocb& bl
       return start_transfer(thread, file, block, event);
     case IOCB_CMD_FSYNC:
     case IOCB_CMD_FDSYNC:
-      if (Node* node = file.node(); node != nullptr && (node->type() == S_IFREG || node->is_folder())) {
+      if (Node* node = node_to_sync(file)) {
         return std::optional{DiskWork{node->begin_sync(), true}};
       }
       return Errno{EINVAL};
@@ -148,9 +148,6 @@ SyscallResult sys_io_getevents(Thread& thread, aio_context_t id, int64_t least, 
   return thread.block(OnSignal::kInterrupt);
 }
 
-// As on Linux, a request to a file cannot be taken back.
-SyscallResult sys_io_cancel(Thread& /*thread*/) { return Errno{EINVAL}; }
-
 }  // namespace
 
 void add_async_io_calls(SyscallTable& table) {
@@ -158,7 +155,7 @@ void add_async_io_calls(SyscallTable& table) {
   table.add<sys_io_destroy>(SYS_io_destroy);
   table.add<sys_io_submit>(SYS_io_submit);
   table.add<sys_io_getevents>(SYS_io_getevents);
-  table.add<sys_io_cancel>(SYS_io_cancel);
+  table.add<sys_fail<EINVAL>>(SYS_io_cancel);  // As on Linux, a request to a file cannot be taken back.
 }
 
 }  // namespace simclock::kernel

@@ -62,6 +62,23 @@ inline void hold_file(Thread& thread, int fd) {
   }
 }
 
+// For the calls that take an O_PATH descriptor too.
+inline Result<std::shared_ptr<Node>> node_of_any_descriptor(Thread& thread, int fd) {
+  return node_of(thread.kernel().files().volume(), TRY(thread.descriptors().share_any(fd)));
+}
+
+// Null for a file that cannot be synced.
+inline Node* node_to_sync(File& file) {
+  Node* node = file.node();
+  return node != nullptr && (node->type() == S_IFREG || node->is_folder()) ? node : nullptr;
+}
+
+inline bool is_fifo(File& file) {
+  struct stat status {};
+  file.describe(status);
+  return S_ISFIFO(status.st_mode);
+}
+
 inline Status check_flags(uint64_t flags, uint64_t allowed) {
   return (flags & ~allowed) == 0 ? Status{} : Errno{EINVAL};
 }

@@ -74,9 +74,7 @@ SyscallResult sys_sendfile(Thread& thread, int out_fd, int in_fd, UserPtr<int64_
   thread.call.progress += copied;
   if (ended.is(EAGAIN)) {
     // Into a pipe, Linux moves only what fits.
-    struct stat status {};
-    target.describe(status);
-    return wait_until_ready(thread, out_fd, target, EPOLLOUT, copied == 0 || !S_ISFIFO(status.st_mode));
+    return wait_until_ready(thread, out_fd, target, EPOLLOUT, copied == 0 || !is_fifo(target));
   }
   return ended ? thread.call.progress : end_failed_write(thread, ended.error());
 }

@@ -139,8 +139,7 @@ SyscallResult sys_chdir(Thread& thread, UserString path) {
 }
 
 SyscallResult sys_fchdir(Thread& thread, int fd) {
-  TRY(thread.descriptors().share_any(fd));
-  thread.process().paths->working = TRY(enter(thread, TRY(find_node(thread.process(), fd, "", AT_EMPTY_PATH))));
+  thread.process().paths->working = TRY(enter(thread, TRY(node_of_any_descriptor(thread, fd))));
   return 0;
 }
 

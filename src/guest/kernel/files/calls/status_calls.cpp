@@ -138,8 +138,7 @@ SyscallResult sys_statfs(Thread& thread, UserString path, UserPtr<struct statfs>
 }
 
 SyscallResult sys_fstatfs(Thread& thread, int fd, UserPtr<struct statfs> answer) {
-  TRY(thread.descriptors().share_any(fd));
-  return answer.write(describe_mount(TRY(find_node(thread.process(), fd, "", AT_EMPTY_PATH))->mount()));
+  return answer.write(describe_mount(TRY(node_of_any_descriptor(thread, fd))->mount()));
 }
 
 }  // namespace

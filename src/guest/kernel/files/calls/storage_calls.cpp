@@ -34,12 +34,6 @@ SyscallResult sys_ftruncate(Thread& thread, int fd, int64_t size) {
   return open != nullptr && open->open_for_writing() ? resize(thread, open->file(), size) : Errno{EINVAL};
 }
 
-bool is_fifo(File& file) {
-  struct stat status {};
-  file.describe(status);
-  return S_ISFIFO(status.st_mode);
-}
-
 // A guest's disk never fills, so reserving room only has to set the size.
 SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, int64_t length) {
   File& any = *TRY(thread.descriptors().get(fd));
@@ -70,8 +64,8 @@ SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, in
 
 // Nothing is safe until the disk is done: a power loss during the wait loses all of it.
 SyscallResult sys_fsync(Thread& thread, int fd) {
-  Node* node = TRY(file_of_call(thread, fd))->node();
-  if (node == nullptr || (node->type() != S_IFREG && !node->is_folder())) {
+  Node* node = node_to_sync(*TRY(file_of_call(thread, fd)));
+  if (node == nullptr) {
     return Errno{EINVAL};
   }
   if (!thread.call.retried) {

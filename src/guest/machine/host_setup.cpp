@@ -1,0 +1,50 @@
+// Readies a worker's process to hold guests.
+
+#include <sys/personality.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/error.h"
+#include "guest/machine/cpu/cpu.h"
+#include "guest/machine/cpu/traps.h"
+#include "guest/machine/machine.h"
+#include "guest/machine/memory/host_memory.h"
+#include "guest/machine/processes/spawning.h"
+#include "guest/machine/stepping/working_set.h"
+
+namespace simclock::machine {
+
+void ensure_fixed_layout(char** argv) {
+  // The host puts mappings below the room that it keeps for the stack.
+  constexpr rlim_t kLargestWorkerStack = kGiB;
+  rlimit stack{};
+  getrlimit(RLIMIT_STACK, &stack);
+  const int persona = personality(0xffffffff);
+  const bool randomisation_stopped =
+      (persona & ADDR_NO_RANDOMIZE) == 0 && personality(persona | ADDR_NO_RANDOMIZE) >= 0;
+  if (stack.rlim_cur <= kLargestWorkerStack && !randomisation_stopped) {
+    return;
+  }
+  stack.rlim_cur = std::min(stack.rlim_cur, kLargestWorkerStack);
+  setrlimit(RLIMIT_STACK, &stack);
+  execv(std::filesystem::read_symlink("/proc/self/exe").c_str(), argv);
+  throw_errno("starting again without address randomisation");
+}
+
+void prepare_host(const HostOptions& options, const std::function<void()>& shed) {
+  Cpu::prepare();
+  host_memory::prepare();
+  HostProcesses::prepare();
+  install_traps(options.use_cpuid_faulting);
+  if (options.step_first_grants) {
+    working_set::trace_first_wakes();
+  }
+  if (options.use_nursery) {
+    spawning::open_nursery(shed);
+  }
+}
+
+}  // namespace simclock::machine
