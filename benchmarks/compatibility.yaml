@@ -45,6 +45,71 @@ MariaDB, sysbench:
     mariadb -h srv -u sbtest -e 'select count(*) from sbtest.sbtest1'
   prints: '\n10000\n'
 
+Galera:
+  needs: [mariadb-server, galera-4, rsync]
+  server: |
+    mariadb-install-db --no-defaults --datadir=/tmp/db --auth-root-authentication-method=normal > /dev/null
+    echo 'create database shared;' > init.sql
+    exec /usr/sbin/mariadbd --no-defaults --datadir=/tmp/db --init-file=$PWD/init.sql --binlog-format=row \
+      --wsrep-on --wsrep-provider=/usr/lib/galera/libgalera_smm.so --wsrep-cluster-address=gcomm://
+  start: 10s
+  client: |
+    mkdir /tmp/db
+    /usr/sbin/mariadbd --no-defaults --datadir=/tmp/db --binlog-format=row \
+      --wsrep-on --wsrep-provider=/usr/lib/galera/libgalera_smm.so --wsrep-cluster-address=gcomm://srv &
+    sleep 30; mariadb -u root -e "show databases; show status like 'wsrep_cluster_size'"
+  prints: '(?s)shared.*wsrep_cluster_size\t2'
+
+Ceph (BlueStore), rados:
+  needs: [ceph-mon, ceph-osd, ceph-common]
+  user: root
+  server: |
+    printf '%s\n' '[global]' 'fsid = a7f64266-0894-4f1e-a635-d0aeaca0e993' 'mon host = 10.0.0.1' \
+      'auth '{cluster,service,client}' required = none' 'osd crush chooseleaf type = 0' > /etc/ceph/ceph.conf
+    ceph-mon --mkfs -i a; ceph-mon -i a
+    for n in 0 1 2; do mkdir -p /var/lib/ceph/osd/ceph-$n; ceph osd create; ceph-osd -i $n --mkfs; ceph-osd -i $n; done
+    sleep infinity
+  start: 40s
+  client: |
+    printf '%s\n' '[global]' 'mon host = 10.0.0.1' 'auth client required = none' > /etc/ceph/ceph.conf
+    ceph osd pool create p 8; rados -p p put o /usr/bin/bash; rados -p p get o - | cmp - /usr/bin/bash; ceph osd stat
+  prints: '3 osds: 3 up'
+
+GlusterFS, qemu-img:
+  needs: [glusterfs-server, qemu-utils, qemu-block-extra]
+  user: root
+  server: |
+    glusterd; mkdir /bricks; gluster --mode=script volume create v replica 3 srv:/bricks/{1,2,3} force
+    gluster volume start v; sleep infinity
+  start: 10s
+  client: qemu-img convert -O raw /usr/bin/bash gluster://srv/v/b; qemu-img compare /usr/bin/bash gluster://srv/v/b
+  prints: 'Images are identical'
+
+NFS-Ganesha, Samba:
+  needs: [nfs-ganesha-vfs, libnfs-utils, rpcbind, samba, smbclient]
+  user: root
+  server: |
+    mkdir /export /run/ganesha; printf '[s]\npath = /export\nguest ok = yes\n' >> /etc/samba/smb.conf
+    echo 'EXPORT { Export_Id=1; Path=/export; Pseudo=/export; Access_Type=RW; Squash=None; FSAL { Name=VFS; } }' > g.conf
+    echo 'NFSv4 { Graceless=true; }' >> g.conf
+    service smbd start; service rpcbind start; exec ganesha.nfsd -F -f g.conf -L STDERR
+  start: 5s
+  client: |
+    nfs-cp /usr/bin/bash nfs://srv/export/b; nfs-cat nfs://srv/export/b | cmp - /usr/bin/bash
+    smbclient -N //srv/s -c ls
+  prints: '\n +b +N? '
+
+LMDB (a 1 TiB map):
+  needs: [python3-lmdb]
+  client: |
+    /usr/bin/python3 -c "import lmdb
+    store = lmdb.open('/tmp/store', map_size=1 << 40)
+    for batch in range(100):
+        with store.begin(write=True) as change:
+            for n in range(1000): change.put(b'%d.%d' % (batch, n), bytes(100))
+    print(store.stat()['entries'])"
+  prints: '100000'
+
 InfluxDB:
   needs: [influxdb, influxdb-client, curl]
   server: exec influxd
