@@ -23,10 +23,13 @@ The design rests on six decisions. The first entry under each explains it, and t
 - [guest-sockets](guest-sockets.md): sockets that never wait.
 - [single-steps](single-steps.md): finding spin loops, and learning what to prefetch.
 - [unseen-programs](unseen-programs.md): what programs that no test ran turned out to need.
+- [ipv6-sockets](ipv6-sockets.md): `AF_INET6` on a stack that knows only IPv4.
+- [timing-free-work](timing-free-work.md): loops that time computing, which takes no time.
 
 ## 4. Guests share their worker's address space
 
 - [one-address-space](one-address-space.md): slots and arenas, measured against a process for each guest.
+- [roaming-processes](roaming-processes.md): programs that choose their own addresses.
 - [waking-a-cold-guest](waking-a-cold-guest.md): prefetching a guest's kernel.
 - [cold-connections](cold-connections.md): the cache misses between a packet and its reader.
 

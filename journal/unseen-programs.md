@@ -27,7 +27,7 @@ The last was invisible for as long as we worked as root.
 We first planned to grant such a reservation on paper: a real head in the slot, and a tail that nothing backs. That
 needs a window above the arena, or the tail would cover the program's other mappings. We did not build it. MariaDB asks
 for less when `RLIMIT_AS` is set, which a trial under `ulimit -v` confirmed. So the limit now reads what is true, 55 GiB.
-ZGC and AddressSanitizer still do not start.
+Programs that do not ask are served by [roaming](roaming-processes.md).
 
 ## Shared memory on the host's disk
 
@@ -42,6 +42,31 @@ load was over 100, so only the pairs can be compared.
 | --- | --- | --- |
 | A scratch file | 4.76, 3.93, 3.60 | 8.31, 5.05, 4.34 |
 | A memfd | 3.10, 2.44, 2.36 | 7.66, 4.44, 4.21 |
+
+## A second round: storage servers
+
+We then tried some 35 more servers and runtimes, most of them for storage, from Debian and conda-forge. Ceph, SeaweedFS,
+MySQL, Samba, Galera, Spark and Ray were among those that ran at once. The failures fell into a few kinds:
+
+| Programs | Cause | Change |
+| --- | --- | --- |
+| nginx's stock site | It binds `[::]`, and does not fall back. | [IPv6 sockets](ipv6-sockets.md) |
+| MongoDB, Mono | They choose their own addresses. | [Roaming](roaming-processes.md) |
+| .NET | It times its own computing. | [Slow clock reads](timing-free-work.md) |
+| GlusterFS | `trusted` attributes | Those, for root |
+| NFS-Ganesha | It opens files by handle. | A handle is an inode number. |
+| Five init scripts | Their accounts were missing. | A longer fixed list |
+| stress-ng's `tmpfs` | The host refused a mapping before we did, which ended the worker. | A limit of 64,000, and a check for a full worker at each call |
+
+The host's own accounts would cover every package. But `/etc/passwd` would then differ between machines that have the
+same programs, and most programs read it. We kept the list.
+
+Ganesha and Samba change the ids of one thread at a time, and our ids were the process's. No run went wrong, but a switch
+of threads in mid-request would have given a file the wrong owner. Moving the ids to the thread would have touched some
+90 uses, many with no thread at hand. Instead the process holds the ids of the last thread to make a call, and a thread
+whose ids were displaced puts them back at its next. Others pay one test of a flag.
+
+We left TCP urgent data and TTL alone, since none of these programs needed either.
 
 ## Loops that wait while they count
 
