@@ -1,0 +1,63 @@
+#!/usr/bin/python3
+"""What counting instructions costs programs that compute for long with no call. Needs `tools/build --tests`.
+
+Each computation runs natively, and then in a guest beside a sleeping process: one that is alone is never counted.
+"""
+
+import argparse
+import shlex
+import statistics
+import subprocess
+import tempfile
+from pathlib import Path
+
+from costs import PROGRAMS, cpu_seconds
+
+JAVA = """
+public class Primes {
+  public static void main(String[] arguments) {
+    long found = 0;
+    for (long round = Long.parseLong(arguments[0]); round > 0; --round) {
+      int n = 3 + (int) (round % 1000), divisor = 2;
+      while (divisor * divisor <= n && n % divisor != 0) ++divisor;
+      if (divisor * divisor > n) ++found;
+    }
+    System.out.println(found);
+  }
+}
+"""
+NODE = "function f(n) { return n < 2 ? n : f(n - 1) + f(n - 2) }; for (let i = 0; i < process.argv[1]; ++i) f(20)"
+PYTHON = "import sys; sum(n * n % 7 for n in range(int(sys.argv[1])))"
+
+
+def computations(classes: Path) -> dict[str, tuple[list[str], int]]:
+    """Each command, and the last argument that keeps it busy for about a second."""
+    (classes / "Primes.java").write_text(JAVA)
+    subprocess.run(["javac", classes / "Primes.java"], check=True)
+    return {
+        "C": ([str(PROGRAMS / "machine-workloads"), "compute"], 8 * 10**8),
+        "Python": (["/usr/bin/python3", "-c", PYTHON], 3 * 10**7),
+        "Java": (["/usr/bin/java", "-cp", str(classes), "Primes"], 9 * 10**7),
+        "node": (["/usr/bin/node", "-e", NODE], 17_000),
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--sizes", type=float, nargs="+", default=[0.1, 0.5, 5], help="in seconds, roughly")
+    parser.add_argument("--repeats", type=int, default=3)
+    arguments = parser.parse_args()
+    # A guest has a /tmp of its own.
+    with tempfile.TemporaryDirectory(dir=PROGRAMS) as classes:
+        for name, (command, in_a_second) in computations(Path(classes)).items():
+            for size in arguments.sizes:
+                work = [*command, str(int(size * in_a_second))]
+                guest = [str(PROGRAMS / "run-guests"), "--", "bash", "-c", f"sleep 1000 & {shlex.join(work)}"]
+                native, counted = (
+                    statistics.median(cpu_seconds(each) for _ in range(arguments.repeats)) for each in (work, guest)
+                )
+                print(f"{name}: {native:.2f} s natively, {counted:.2f} s as a guest", flush=True)
+
+
+if __name__ == "__main__":
+    main()
