@@ -1,18 +1,12 @@
 #!/usr/bin/python3
-"""What the guest machine's basic operations cost, in CPU time on one core. Needs `tools/build --tests`."""
+"""What the guest machine's basic operations cost."""
 
-import argparse
-import os
-import resource
 import statistics
-import subprocess
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-Command = list[str]
-
-PROGRAMS = Path(__file__).resolve().parents[2] / "build/bin"
+from timing import Command, cpu_seconds, start
 
 
 @dataclass
@@ -23,13 +17,6 @@ class Cost:
     count: int
     with_work: Command
     without: Command
-
-
-def cpu_seconds(command: Command) -> float:
-    before = resource.getrusage(resource.RUSAGE_CHILDREN)
-    subprocess.run(command, check=True, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    after = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
 
 
 def all_costs(programs: Path) -> list[Cost]:
@@ -77,12 +64,7 @@ def all_costs(programs: Path) -> list[Cost]:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("only", nargs="?", default="", help="time only the rows whose names hold this")
-    parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--programs", type=Path, default=PROGRAMS)
-    arguments = parser.parse_args()
-    os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
+    arguments = start(__doc__)
     for cost in all_costs(arguments.programs):
         if arguments.only in cost.name:
             times = [

@@ -1,13 +1,9 @@
 #!/usr/bin/python3
 """Whether a guest's cost grows faster than its work: CPU time for each thing at two sizes, beside Linux's."""
 
-import argparse
-import os
-import resource
-import tempfile
-from pathlib import Path
+import statistics
 
-from costs import PROGRAMS, cpu_seconds
+from timing import Command, cpu_seconds, start
 
 SMALL_COUNTS = {
     "files": 10_000,
@@ -24,28 +20,25 @@ SMALL_COUNTS = {
 FACTOR = 10
 
 
-def microseconds_each(runner: list[str], name: str, count: int) -> float:
-    with tempfile.TemporaryDirectory() as folder:
-        os.chdir(folder)
-        return (cpu_seconds([*runner, name, str(count)]) - cpu_seconds([*runner, name, "1"])) / count * 1e6
+def microseconds_each(program: Command, count: int, repeats: int) -> float:
+    seconds = [cpu_seconds([*program, str(count)]) - cpu_seconds([*program, "1"]) for _ in range(repeats)]
+    return statistics.median(seconds) / count * 1e6
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", default=SMALL_COUNTS)
-    parser.add_argument("--programs", type=Path, default=PROGRAMS)
-    arguments = parser.parse_args()
-    os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
-    _, most_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_descriptors, most_descriptors))
-    native = [str(arguments.programs.resolve() / "machine-growth")]
-    guest = [str(arguments.programs.resolve() / "run-guests"), "--", *native]
+    arguments = start(__doc__)
     print(f"| Things | Count | As a guest, µs each | At {FACTOR} times | Natively | At {FACTOR} times |")
     print("| --- " * 6 + "|")
-    for name in arguments.names:
-        counts = SMALL_COUNTS[name], SMALL_COUNTS[name] * FACTOR
-        times = [f"{microseconds_each(runner, name, count):.1f}" for runner in (guest, native) for count in counts]
-        print(f"| {name} | {counts[0]:,} | {' | '.join(times)} |", flush=True)
+    for name, small in SMALL_COUNTS.items():
+        if arguments.only in name:
+            native = [str(arguments.programs / "machine-growth"), name]
+            guest = [str(arguments.programs / "run-guests"), "--", *native]
+            times = [
+                f"{microseconds_each(program, count, arguments.repeats):.1f}"
+                for program in (guest, native)
+                for count in (small, small * FACTOR)
+            ]
+            print(f"| {name} | {small:,} | {' | '.join(times)} |", flush=True)
 
 
 if __name__ == "__main__":

@@ -1,13 +1,10 @@
 #!/usr/bin/python3
-"""The CPU time of real programs in one guest, beside the same on Linux, on one core. Needs `tools/build --tests`."""
+"""The CPU time of real programs in one guest, beside the same on Linux."""
 
-import argparse
 import os
 import statistics
-import tempfile
-from pathlib import Path
 
-from costs import PROGRAMS, cpu_seconds
+from timing import cpu_seconds, start
 
 # Each runs in an empty folder, and uses no port, so that it can run on the host as it is.
 SCRIPTS = {
@@ -36,27 +33,16 @@ SCRIPTS = {
 }
 
 
-def seconds(runner: list[str], script: str) -> float:
-    with tempfile.TemporaryDirectory() as folder:
-        os.chmod(folder, 0o777)
-        os.chdir(folder)
-        return cpu_seconds([*runner, "bash", "-e", "-c", script])
-
-
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("only", nargs="?", default="", help="time only the rows whose names hold this")
-    parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--programs", type=Path, default=PROGRAMS)
-    arguments = parser.parse_args()
-    os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
-    guest = [str(arguments.programs.resolve() / "run-guests"), "--seconds", "600", "--"]
+    arguments = start(__doc__)
+    guest = [str(arguments.programs / "run-guests"), "--seconds", "600", "--"]
     # PostgreSQL refuses to run as root.
     native = ["setpriv", "--reuid=nobody"] if os.getuid() == 0 else []
     print("| Workload | As a guest, s | Natively, s | Ratio |\n| --- | --- | --- | --- |")
     for name, script in SCRIPTS.items():
         if arguments.only in name:
-            pairs = [(seconds(guest, script), seconds(native, script)) for _ in range(arguments.repeats)]
+            shell = ["bash", "-e", "-c", script]
+            pairs = [(cpu_seconds(guest + shell), cpu_seconds(native + shell)) for _ in range(arguments.repeats)]
             inside, outside = map(statistics.median, zip(*pairs))
             print(f"| {name} | {inside:.2f} | {outside:.2f} | {inside / outside:.1f} |", flush=True)
 
