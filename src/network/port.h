@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/random.h"
 #include "network/link_history.h"
 
@@ -40,6 +41,8 @@ class Port {
     }
     return send_slowly(now, packet);
   }
+
+  void prefetch_spec() const { prefetch(plain_spec_, 1); }
 
   // The wire alone, for a guest's uplink, whose queue and transmitter are the guest's.
   Outcome propagate(Instant departed);

@@ -117,8 +117,8 @@ void Forwarder::run_due(Stage stage, Instant until, Instant draw_until) {
   StageQueue& queue = queue_of(stage);
   const size_t lead = stage == Stage::kInbound ? kInboundLead : 0;
   for (;;) {
-    // A crowd keeps its ports warm.
-    if (queue.drawn() <= lead && !queue.is_crowded()) {
+    // A crowd keeps its ports warm, unless it is all the packets in a mesh.
+    if (queue.drawn() <= lead && (stage == Stage::kShared || !queue.is_crowded())) {
       draw(stage, draw_until);
     }
     if (queue.next_due() >= until) {
@@ -148,6 +148,11 @@ void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {
   for (const Event& event : events) {
     prefetch(ports_[event.local]);
     walkers[walking++] = event;
+  }
+  // In a mesh no two routers have the same rules, nor two links the same latency.
+  for (const Event& event : stage == Stage::kShared ? events : events.first(0)) {
+    ports_[event.local].port.prefetch_spec();
+    signposts_.prefetch_rule(ports_[event.local].signpost, *event.packet);
   }
   // In a mesh a packet waits at most of the shared ports where ways meet, and the rest of its way can wait too.
   for (bool is_first = true; walking > 1 && ports_.size() > kPortsThatStayCached; is_first = false) {

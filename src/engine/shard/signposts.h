@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "engine/plan/layout.h"
 #include "network/flow_hash.h"
 #include "network/transit.h"
@@ -51,8 +52,7 @@ class Signposts {
     if (signpost.has_one_way) {
       return {signpost.first_port, false};
     }
-    const Version* first = &versions_[signpost.first_version];
-    const Version& version = last_from(first, first->count, packet.link_state);
+    const Version& version = version_for(signpost, packet);
     const Rule& rule = last_from(&rules_[version.first_rule], version.rule_count, packet.destination);
     Hop hop = rule.hop;
     if (rule.count > 1) {
@@ -60,6 +60,13 @@ class Signposts {
       hop = rule.is_listed ? lists_[hop.index + choice] : Hop{hop.index + choice, hop.is_exit};
     }
     return {hop.index + (hop.is_exit ? signpost.first_exit : signpost.first_port), hop.is_exit};
+  }
+
+  void prefetch_rule(const Signpost& signpost, const network::Transit& packet) const {
+    if (!signpost.has_one_way) {
+      const Version& version = version_for(signpost, packet);
+      prefetch(rules_[version.first_rule + version.rule_count / 2]);
+    }
   }
 
  private:
@@ -88,6 +95,11 @@ class Signposts {
       count -= half;
     }
     return *items;
+  }
+
+  [[nodiscard]] const Version& version_for(const Signpost& signpost, const network::Transit& packet) const {
+    const Version* first = &versions_[signpost.first_version];
+    return last_from(first, first->count, packet.link_state);
   }
 
   std::vector<std::pair<network::PortId, Signpost>> ports_;
