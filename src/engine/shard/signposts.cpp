@@ -1,6 +1,7 @@
 #include "engine/shard/signposts.h"
 
 #include <algorithm>
+#include <limits>
 #include <optional>
 #include <string>
 #include <tuple>
@@ -13,6 +14,9 @@ namespace {
 using network::PortId;
 using network::RouteTable;
 using scenario::RouterId;
+
+constexpr size_t kRulesWorthAnIndex = 8;
+constexpr size_t kMostGrowthForAnIndex = 8;
 
 // Appends each distinct row of items once.
 template <class T>
@@ -46,6 +50,7 @@ class Signposts::Compiler {
         out_(out),
         versions_(out.versions_),
         rules_(out.rules_),
+        rule_numbers_(out.rule_numbers_),
         lists_(out.lists_),
         exit_indexes_(layout.ports.size(), kElsewhere) {}
 
@@ -129,11 +134,41 @@ class Signposts::Compiler {
       for (const RouteTable::Entry& entry : version.entries) {
         rules.push_back(rule_for(entry.first, layout_.routes.ports(entry), signpost));
       }
-      versions.push_back({version.first, rules_.start_of(rules), static_cast<uint32_t>(rules.size())});
+      versions.push_back(version_of(version.first, rules));
     }
     versions.front().count = versions.size();
     signpost.first_version = versions_.start_of(versions);
     return signpost;
+  }
+
+  Version version_of(network::StateId first, const std::vector<Rule>& rules) {
+    const size_t guests = layout_.order.guests.size();
+    if (rules.size() >= kRulesWorthAnIndex && guests <= kMostGrowthForAnIndex * rules.size() * sizeof(Rule)) {
+      if (const std::optional<Version> indexed = indexed_version_of(first, rules)) {
+        return *indexed;
+      }
+    }
+    return {first, rules_.start_of(rules), static_cast<uint32_t>(rules.size())};
+  }
+
+  // None if a byte cannot number the distinct rules. They are put in order, so that many routers have the same.
+  std::optional<Version> indexed_version_of(network::StateId first, const std::vector<Rule>& rules) {
+    const auto way = [](const Rule& rule) {
+      return std::tuple<uint32_t, uint32_t, uint32_t, uint32_t>{rule.hop.index, rule.hop.is_exit, rule.count, rule.is_listed};
+    };
+    std::vector<Rule> distinct = rules;
+    std::ranges::for_each(distinct, [](Rule& rule) { rule.first = 0; });
+    std::ranges::sort(distinct, {}, way);
+    distinct.erase(std::ranges::unique(distinct, {}, way).begin(), distinct.end());
+    if (distinct.size() > std::numeric_limits<uint8_t>::max()) {
+      return std::nullopt;
+    }
+    std::vector<uint8_t> numbers;
+    for (size_t at = 0; at < rules.size(); ++at) {
+      const size_t end = at + 1 < rules.size() ? rules[at + 1].first : layout_.order.guests.size();
+      numbers.resize(end, std::ranges::lower_bound(distinct, way(rules[at]), {}, way) - distinct.begin());
+    }
+    return Version{first, rules_.start_of(distinct), rule_numbers_.start_of(numbers), 0, true};
   }
 
   Rule rule_for(network::Rank first, std::span<const PortId> ports, const Signpost& signpost) {
@@ -164,6 +199,7 @@ class Signposts::Compiler {
   Signposts& out_;
   Rows<Version> versions_;
   Rows<Rule> rules_;
+  Rows<uint8_t> rule_numbers_;
   Rows<Hop> lists_;
   std::vector<PortId> ids_;
   std::vector<uint32_t> exit_indexes_;  // By port.

@@ -53,7 +53,9 @@ class Signposts {
       return {signpost.first_port, false};
     }
     const Version& version = version_for(signpost, packet);
-    const Rule& rule = last_from(&rules_[version.first_rule], version.rule_count, packet.destination);
+    const Rule* rules = &rules_[version.first_rule];
+    const Rule& rule = version.is_indexed ? rules[rule_numbers_[version.size_or_index + packet.destination]]
+                                          : last_from(rules, version.size_or_index, packet.destination);
     Hop hop = rule.hop;
     if (rule.count > 1) {
       const uint32_t choice = network::choose_port(signpost.router, packet.flow, rule.count);
@@ -63,9 +65,13 @@ class Signposts {
   }
 
   void prefetch_rule(const Signpost& signpost, const network::Transit& packet) const {
-    if (!signpost.has_one_way) {
-      const Version& version = version_for(signpost, packet);
-      prefetch(rules_[version.first_rule + version.rule_count / 2]);
+    if (signpost.has_one_way) {
+      return;
+    }
+    if (const Version& version = version_for(signpost, packet); version.is_indexed) {
+      prefetch(rule_numbers_[version.size_or_index + packet.destination]);
+    } else {
+      prefetch(rules_[version.first_rule + version.size_or_index / 2]);
     }
   }
 
@@ -79,11 +85,14 @@ class Signposts {
     uint32_t count : 31 = 0;
     uint32_t is_listed : 1 = 0;
   };
+  // Many rules would take several cache misses to search. Then each is kept once, and an index gives its number for
+  // each destination.
   struct Version {
     network::StateId first = 0;
     uint32_t first_rule = 0;
-    uint32_t rule_count = 0;
-    uint32_t count = 0;  // Of the router's versions.
+    uint32_t size_or_index = 0;  // How many rules there are, or where the index starts.
+    uint32_t count : 31 = 0;  // Of the router's versions.
+    uint32_t is_indexed : 1 = 0;
   };
 
   // A binary search without branches, which a random destination would mispredict. The first item begins at 0.
@@ -107,6 +116,7 @@ class Signposts {
   std::vector<Exit> exits_;
   std::vector<Version> versions_;
   std::vector<Rule> rules_;
+  std::vector<uint8_t> rule_numbers_;
   std::vector<Hop> lists_;
 };
 
