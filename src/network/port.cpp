@@ -3,6 +3,7 @@
 #include <netinet/ip.h>
 
 #include <bit>
+#include <utility>
 
 namespace simclock::network {
 namespace {
@@ -19,27 +20,33 @@ void mark_congestion(MutableByteView packet) {
   std::memcpy(packet.data(), &header, sizeof header);
 }
 
+bool is_simple(const scenario::LinkSpec& spec) {
+  const uint64_t bits = spec.bandwidth.bits_per_second;
+  const bool fits =
+      bits % 1000 == 0 && std::in_range<uint32_t>(bits / 1000) && std::in_range<uint32_t>(spec.latency.count());
+  return fits && spec.loss == 0 && spec.jitter == 0ns && !spec.down && !(spec.ecn && spec.ecn->amount == 0);
+}
+
 }  // namespace
 
 Port::Port(const scenario::Scenario& scenario, const LinkHistory& history, PortId id) {
   const PortNumbering numbering(scenario);
   const auto changes = history.changes(id);
   const scenario::LinkSpec& spec = history.first_spec(id);
-  if (changes.empty() && spec.loss == 0 && spec.jitter == 0ns && !spec.down && !(spec.ecn && spec.ecn->amount == 0)) {
-    plain_spec_ = &spec;
+  if (changes.empty() && is_simple(spec)) {
+    kilobits_a_second_ = spec.bandwidth.bits_per_second / 1000;
+    latency_ns_ = spec.latency.count();
   } else {
     // Parallel links share their names, so those between routers add their number.
     const std::string name = numbering.far_name(id ^ 1) + ">" + numbering.far_name(id) +
                              (numbering.is_access(id) ? "" : "#" + std::to_string(id / 2));
-    extras().random = Random(scenario.seed, name);
-    extras_->spec = &spec;
+    extras(history, id).random = Random(scenario.seed, name);
     extras_->changes = changes;
     extras_->specs = &scenario.network.specs;
   }
 }
 
-Port::Outcome Port::send_slowly(Instant now, MutableByteView packet) {
-  Extras& queue = extras();
+Port::Outcome Port::send_slowly(Instant now, MutableByteView packet, Extras& queue) {
   const Instant start = std::max(now, busy_until_);
   follow_changes(start);
   if (spec().down) {
@@ -67,10 +74,10 @@ Port::Outcome Port::send_slowly(Instant now, MutableByteView packet) {
 }
 
 Port::Outcome Port::propagate(Instant departed) {
-  Instant arrival = departed + spec().latency;
   if (is_plain()) {
-    return {arrival};
+    return {departed + plain_latency()};
   }
+  Instant arrival = departed + spec().latency;
   if (spec().loss > 0 && extras_->random.chance(spec().loss)) {
     return {.fate = Fate::kLoss};
   }
@@ -93,9 +100,10 @@ uint64_t Port::backlog_in(const scenario::QueueSize& unit) const {
   return unit.in_packets ? extras_->waiting.size() : extras_->waiting_bytes;
 }
 
-Port::Extras& Port::extras() {
+Port::Extras& Port::extras(const LinkHistory& history, PortId id) {
   if (!extras_) {
     extras_ = std::make_unique<Extras>();
+    extras_->spec = &history.first_spec(id);
   }
   return *extras_;
 }
@@ -110,9 +118,9 @@ PortState Port::save(PortId id) const {
   return state;
 }
 
-void Port::restore(const PortState& state) {
+void Port::restore(const PortState& state, const LinkHistory& history) {
   busy_until_ = state.busy_until;
-  extras().last_arrival = state.last_arrival;
+  extras(history, state.id).last_arrival = state.last_arrival;
   extras_->random = std::bit_cast<Random>(state.random);
   for (const auto& entry : state.waiting) {
     extras_->waiting.push_back(entry);

@@ -5,7 +5,6 @@
 #include <span>
 #include <vector>
 
-#include "base/prefetch.h"
 #include "base/random.h"
 #include "network/link_history.h"
 
@@ -33,16 +32,18 @@ class Port {
 
   Port(const scenario::Scenario& scenario, const LinkHistory& history, PortId id);
 
-  // `now` never decreases. Marks the packet if the queue is past its ECN threshold.
-  Outcome send(Instant now, MutableByteView packet) {
+  // `now` never decreases. Marks the packet if the queue is past its ECN threshold. The port has no room to remember
+  // `history` and `id`, which are those that it was made with.
+  Outcome send(Instant now, MutableByteView packet, const LinkHistory& history, PortId id) {
     if (now >= busy_until_ && is_plain()) [[likely]] {
-      busy_until_ = now + link_time(plain_spec_->bandwidth, packet.size());
-      return {busy_until_ + plain_spec_->latency};
+      busy_until_ = now + link_time({uint64_t{kilobits_a_second_} * 1000}, packet.size());
+      return {busy_until_ + plain_latency()};
     }
-    return send_slowly(now, packet);
+    return send_slowly(now, packet, extras(history, id));
   }
 
-  void prefetch_spec() const { prefetch(plain_spec_, 1); }
+  // 0 unless the port is plain.
+  [[nodiscard]] Duration plain_latency() const { return Duration{latency_ns_}; }
 
   // The wire alone, for a guest's uplink, whose queue and transmitter are the guest's.
   Outcome propagate(Instant departed);
@@ -50,7 +51,7 @@ class Port {
   // Whether it differs from a new port for packets that come at `earliest` or later.
   [[nodiscard]] bool worth_saving(Instant earliest) const { return !is_plain() || busy_until_ > earliest; }
   [[nodiscard]] PortState save(PortId id) const;
-  void restore(const PortState& state);
+  void restore(const PortState& state, const LinkHistory& history);
 
  private:
   // Most ports never need any of this.
@@ -64,16 +65,18 @@ class Port {
     const std::vector<scenario::LinkSpec>* specs = nullptr;
   };
 
-  // Always up and the same, with no loss, no jitter and no marking of an empty queue.
-  [[nodiscard]] bool is_plain() const { return plain_spec_ != nullptr; }
-  [[nodiscard]] const scenario::LinkSpec& spec() const { return is_plain() ? *plain_spec_ : *extras_->spec; }
-  Outcome send_slowly(Instant now, MutableByteView packet);
+  // Always up and the same, with no loss, no jitter and no marking of an empty queue; and its figures fit here, so that
+  // a packet which need not queue reads nothing else.
+  [[nodiscard]] bool is_plain() const { return kilobits_a_second_ != 0; }
+  [[nodiscard]] const scenario::LinkSpec& spec() const { return *extras_->spec; }
+  Outcome send_slowly(Instant now, MutableByteView packet, Extras& queue);
   void follow_changes(Instant until);
   [[nodiscard]] uint64_t backlog_in(const scenario::QueueSize& unit) const;
-  Extras& extras();
+  Extras& extras(const LinkHistory& history, PortId id);
 
   Instant busy_until_;
-  const scenario::LinkSpec* plain_spec_ = nullptr;
+  uint32_t kilobits_a_second_ = 0;
+  uint32_t latency_ns_ = 0;
   std::unique_ptr<Extras> extras_;
 };
 

@@ -31,7 +31,8 @@ class PortTest : public ::testing::Test {
     packet_.assign(kOneMicrosecond, 0);
     packet_[0] = 0x45;
     packet_[1] = tos;
-    return port().send(at_ns(at), packet_);
+    Port& sender = port();
+    return sender.send(at_ns(at), packet_, *history_, 0);
   }
 
   testing::Sketch sketch_;
@@ -39,6 +40,11 @@ class PortTest : public ::testing::Test {
   std::optional<Port> port_;
   Bytes packet_;
 };
+
+TEST_F(PortTest, IsExactWithOddBandwidthsAndVeryLongLatencies) {
+  connect({.bandwidth = {7999}, .latency = 5s});
+  EXPECT_EQ(send(0).arrival, at_ns(6'000'125'016));
+}
 
 TEST_F(PortTest, QueuesBehindThePacketBeingSent) {
   connect({.bandwidth = kByteANanosecond, .latency = 5us});

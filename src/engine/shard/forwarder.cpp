@@ -14,6 +14,7 @@ constexpr size_t kBatch = StageQueue::kMostDrawn;
 // What an inbound packet touches in its guest takes several grants to fetch.
 constexpr size_t kInboundLead = 4;
 constexpr size_t kPortsThatStayCached = 128;
+constexpr Duration kSoon = 200ns;
 constexpr uint32_t kQueueWorthASample = 16'000;
 constexpr int kShareOfAnIntervalWorthASample = 100;
 
@@ -143,30 +144,40 @@ void Forwarder::draw(Stage stage, Instant until) {
 // One packet's ports can only be found one after another, so the packets take a step each in turn, and their cache
 // misses overlap.
 void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {
-  std::array<Event, kBatch> walkers;
+  struct Walker {
+    const Transit* packet;
+    uint32_t local;
+    Instant at;
+  };
+  std::array<Walker, kBatch> walkers;
   size_t walking = 0;
   for (const Event& event : events) {
     prefetch(ports_[event.local]);
-    walkers[walking++] = event;
-  }
-  // In a mesh no two routers have the same rules, nor two links the same latency.
-  for (const Event& event : stage == Stage::kShared ? events : events.first(0)) {
-    ports_[event.local].port.prefetch_spec();
-    signposts_.prefetch_rule(ports_[event.local].signpost, *event.packet);
+    walkers[walking++] = {event.packet, event.local, event.packet->at};
   }
   // In a mesh a packet waits at most of the shared ports where ways meet, and the rest of its way can wait too.
-  for (bool is_first = true; walking > 1 && ports_.size() > kPortsThatStayCached; is_first = false) {
-    for (const Event walker : std::span(walkers).first(std::exchange(walking, 0))) {
-      const Signposts::Signpost& signpost = ports_[walker.local].signpost;
-      if (signpost.stage != stage || signpost.is_downlink ||
-          (stage == Stage::kShared && !is_first && !signpost.has_one_feeder)) {
+  const auto stops = [&, soon = events.back().due + kSoon](const Walker& walker) {
+    const LocalPort& port = ports_[walker.local];
+    return port.signpost.stage != stage || port.signpost.is_downlink ||
+           (stage == Stage::kShared && !port.signpost.has_one_feeder && walker.at - port.offset > soon);
+  };
+  while (walking > 1 && ports_.size() > kPortsThatStayCached) {
+    // Only in a mesh do the routers' rules differ too much to stay cached.
+    for (const Walker& walker : std::span(walkers).first(stage == Stage::kShared ? walking : 0)) {
+      if (!stops(walker)) {
+        signposts_.prefetch_rule(ports_[walker.local].signpost, *walker.packet);
+      }
+    }
+    for (const Walker walker : std::span(walkers).first(std::exchange(walking, 0))) {
+      if (stops(walker)) {
         continue;
       }
-      if (const Signposts::Hop hop = signposts_.next(signpost, *walker.packet); hop.is_exit) {
+      const LocalPort& port = ports_[walker.local];
+      if (const Signposts::Hop hop = signposts_.next(port.signpost, *walker.packet); hop.is_exit) {
         prefetch(signposts_.exit(hop));
       } else {
         prefetch(ports_[hop.index]);
-        walkers[walking++] = {.packet = walker.packet, .local = hop.index};
+        walkers[walking++] = {walker.packet, hop.index, walker.at + port.port.plain_latency()};
       }
     }
   }
@@ -211,7 +222,7 @@ void Forwarder::travel(const Event& event, Instant until) {
   if (packet.dropped()) [[unlikely]] {
     packet.at += history_.least_delay(packet.port);
   } else {
-    apply(ports_[local].port.send(packet.at, packet.bytes()), local, packet);
+    apply(ports_[local].port.send(packet.at, packet.bytes(), history_, ports_[local].id), local, packet);
   }
 }
 
@@ -300,7 +311,7 @@ ForwarderState Forwarder::save(Instant at) {
 Instant Forwarder::restore(const ForwarderState& state) {
   for (const network::PortState& port : state.ports) {
     if (const uint32_t local = signposts_.index_of(port.id); local != Signposts::kElsewhere) {
-      ports_[local].port.restore(port);
+      ports_[local].port.restore(port, history_);
     }
   }
   for (const auto& bytes : state.unsampled) {
