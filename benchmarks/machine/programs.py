@@ -43,7 +43,8 @@ def main() -> None:
         if arguments.only in name:
             shell = ["bash", "-e", "-c", script]
             pairs = [(cpu_seconds(guest + shell), cpu_seconds(native + shell)) for _ in range(arguments.repeats)]
-            inside, outside = map(statistics.median, zip(*pairs))
+            inside = statistics.median(pair[0] for pair in pairs)
+            outside = statistics.median(pair[1] for pair in pairs)
             print(f"| {name} | {inside:.2f} | {outside:.2f} | {inside / outside:.1f} |", flush=True)
 
 
