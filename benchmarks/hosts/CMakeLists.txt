@@ -1,0 +1,3 @@
+add_executable(keep-step keep_step.cpp)
+target_link_libraries(keep-step PRIVATE simclock_cluster)
+set_target_properties(keep-step PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
