@@ -17,7 +17,8 @@ class AckPolicy {
   void on_early_data(bool may_merge);
   void on_data_sent(Instant now);
   void on_ack_sent();
-  void on_window_growth() { quick_acks_ = std::max<uint8_t>(quick_acks_, 1); }
+  // As on Linux, this makes their number odd. So the first 16 are not used up while the window is opening.
+  void on_window_growth() { quick_acks_ |= 1; }
   // The program has read everything that has come.
   void on_drained();
   void on_timer(Duration timeout);

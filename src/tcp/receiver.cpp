@@ -35,18 +35,19 @@ bool Receiver::on_data(Instant now, const Segment& segment, const Terms& terms, 
     on_unusable(segment);
     return false;
   }
-  // Without SACK, a changed window would keep the peer from seeing a duplicate.
-  if ((terms.sack || segment.sequence <= next_) && window_.on_data(segment.payload.size())) {
-    acks_.on_window_growth();
-  }
-  if (segment.sequence > next_) {
-    take_early(segment, terms.sack);
-    return false;
-  }
   const uint32_t before = unread();
-  take_in_order(segment);
-  if (!segment.payload.empty()) {
-    acks_.on_data(now, segment.payload.size(), segment.has(kPsh), terms.receive_size, timeout);
+  const bool is_early = segment.sequence > next_;
+  if (is_early) {
+    take_early(segment, terms.sack);
+  } else {
+    take_in_order(segment);
+    if (!segment.payload.empty()) {
+      acks_.on_data(now, segment.payload.size(), segment.has(kPsh), terms.receive_size, timeout);
+    }
+  }
+  // Without SACK, a changed window would keep the peer from seeing a duplicate.
+  if ((terms.sack || !is_early) && window_.on_data(segment.payload.size())) {
+    acks_.on_window_growth();
   }
   return unread() != before;
 }
