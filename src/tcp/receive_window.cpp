@@ -73,15 +73,24 @@ void ReceiveWindow::add_round_trip(Duration sample, uint32_t echo) {
   }
 }
 
+// A whole window takes a round trip at least. This is all there is on a path too short for timestamps.
+void ReceiveWindow::time_window(Instant now, Sequence next, uint32_t offered) {
+  if (timed_since_ != kNever) {
+    if (next < timed_end_) {
+      return;
+    }
+    const Microseconds sample = to_microseconds(now - timed_since_);
+    round_trip_ = round_trip_ == Duration::zero() ? sample : std::min(round_trip_, sample);
+  }
+  timed_since_ = now;
+  timed_end_ = next + offered;
+}
+
 void ReceiveWindow::on_read(Instant now, uint32_t count, const Options& options) {
   constexpr uint32_t kMostCounted = 1 << 30;
   read_this_round_ = std::min(read_this_round_ + count, kMostCounted);
   if (round_trip_ == Duration::zero() || now - round_start_ < round_trip_) {
-    if (read_this_round_ < ramp_) {
-      return;
-    }
-    // A whole window takes a round trip at least. This is all there is on a path too short for timestamps.
-    round_trip_ = to_microseconds(now - round_start_);
+    return;
   }
   if (read_this_round_ > most_read_) {
     // Room for two rounds, and for the sender to go on speeding up as it just did.

@@ -21,6 +21,8 @@ class ReceiveWindow {
   bool on_data(uint32_t size);
   // Only the first segment to echo a timestamp tells the round trip.
   void add_round_trip(Duration sample, uint32_t echo);
+  // After data in order. `offered` is the window that the peer was last told.
+  void time_window(Instant now, Sequence next, uint32_t offered);
   void on_read(Instant now, uint32_t count, const Options& options);
 
   // What there is room for, in whole units of the scale. It stays zero until it is worth a segment.
@@ -42,6 +44,8 @@ class ReceiveWindow {
   Microseconds round_trip_{};
   uint32_t read_this_round_ = 0;
   Instant round_start_;
+  Instant timed_since_ = kNever;
+  Sequence timed_end_;
   uint32_t most_read_ = 0;
   uint32_t last_echo_ = 0;
   uint16_t segment_size_ = 536;

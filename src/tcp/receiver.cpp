@@ -43,6 +43,7 @@ bool Receiver::on_data(Instant now, const Segment& segment, const Terms& terms, 
     take_in_order(segment);
     if (!segment.payload.empty()) {
       acks_.on_data(now, segment.payload.size(), segment.has(kPsh), terms.receive_size, timeout);
+      window_.time_window(now, next_, window_end_ - acknowledged_);
     }
   }
   // Without SACK, a changed window would keep the peer from seeing a duplicate.

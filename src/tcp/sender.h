@@ -117,12 +117,12 @@ class Sender {
   Sequence last_small_end_;
   uint32_t tuned_capacity_ = kDefaultSendBuffer;
   uint16_t agreed_size_ = 536;
-  Alarm alarm_ = Alarm::kNone;
-  Exemption exemption_ = Exemption::kNone;
   Batcher batcher_;
   uint8_t timeouts_ = 0;
   uint8_t persist_backoff_ = 0;
   uint8_t unanswered_probes_ = 0;
+  Alarm alarm_ : 3 = Alarm::kNone;
+  Exemption exemption_ : 2 = Exemption::kNone;
   bool has_sack_ : 1 = false;
   bool is_finished_ : 1 = false;
   bool has_sent_fin_ : 1 = false;

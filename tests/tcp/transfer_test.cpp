@@ -156,6 +156,29 @@ TEST(Transfer, BuffersGrowOnAPathTooShortForTimestamps) {
   EXPECT_GT(pair.server.tcp.receive_buffer_size(), 2 * kDefaultReceiveBuffer);
 }
 
+// The numbers are from a trace of Linux 6.12.
+TEST(Transfer, AcknowledgesEachSegmentAtFirstAndOpensTheWindowAfterOneIsRead) {
+  Pair pair;
+  pair.client.latency = pair.server.latency = 50us;
+  pair.client.time_per_byte = 1ns;
+  pair.open();
+  pair.server.sent.clear();
+  pair.server.program = [&] { static_cast<void>(pair.server.receive()); };
+  pair.client.program = [&] { static_cast<void>(pair.client.send(segments(100))); };
+  pair.client.program();
+  pair.run_for(1ms);
+  std::vector<size_t> acknowledged;
+  for (const Sent& sent : pair.server.sent) {
+    acknowledged.push_back((sent.fields.acknowledgement - pair.server.sent[0].fields.acknowledgement) / kFull + 1);
+  }
+  std::vector<size_t> expected;
+  for (size_t count = 1; count <= 50; count += count < 24 || count >= 46 ? 1 : 2) {
+    expected.push_back(count);
+  }
+  acknowledged.resize(expected.size());
+  EXPECT_EQ(acknowledged, expected);
+}
+
 TEST(Transfer, AFullQueueCausesNoTimeout) {
   for (const Congestion congestion : {Congestion::kCubic, Congestion::kReno}) {
     Pair pair({.congestion = congestion});
