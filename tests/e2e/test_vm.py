@@ -108,6 +108,12 @@ def test_a_vm_has_the_world_of_a_process_guest(simclock, tmp_path):
     assert (tmp_path / "conf/greeting").read_text() == "hello\n"
 
 
+def test_only_the_loopback_has_ipv6(simclock):
+    run = simclock.run(one_vm("ping -c 1 ip6-localhost >&2 && sleep 10 && awk '{print $6}' /proc/net/if_inet6"))
+    assert run.stdout("box") == "lo\n"
+    assert run.summary["packets"]["sent"] == 0
+
+
 def test_even_root_writes_only_to_its_own_disk(simclock, tmp_path):
     target = tmp_path / "target"
     target.write_text("the host's")

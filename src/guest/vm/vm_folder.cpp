@@ -35,7 +35,7 @@ fs::path init_program(const fs::path& scratch) {
 }
 
 std::map<std::string, std::string> etc_files(const scenario::Guest& own) {
-  std::string hosts = "127.0.0.1 localhost\n";
+  std::string hosts = "127.0.0.1 localhost\n::1 ip6-localhost ip6-loopback\n";
   for (const scenario::Guest& guest : guest::world().scenario().guests) {
     hosts += guest.address.text() + " " + guest.name + "\n";
   }
