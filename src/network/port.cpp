@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <utility>
+#include "base/checksum.h"
 
 namespace simclock::network {
 namespace {

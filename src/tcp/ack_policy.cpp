@@ -32,7 +32,7 @@ void AckPolicy::measure_size(uint32_t size, bool is_pushed, uint32_t largest_siz
   if (size >= full_size_) {
     full_size_ = std::min(size, largest_size);
     pushes_ = std::max<uint8_t>(pushes_, is_pushed ? 1 : 0);
-  } else if (size >= kLeastFullSize && size == previous) {
+  } else if (size >= kDefaultSegmentSize && size == previous) {
     full_size_ = size;
   } else {
     pushes_ = std::min(pushes_ + 1, 2);

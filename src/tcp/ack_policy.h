@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "tcp/round_trip.h"
+#include "tcp/segment.h"
 
 namespace simclock::tcp {
 
@@ -42,15 +43,13 @@ class AckPolicy {
   [[nodiscard]] uint32_t full_size() const { return full_size_; }
 
  private:
-  static constexpr uint16_t kLeastFullSize = 536;
-
   [[nodiscard]] bool is_merging() const;
   void measure_size(uint32_t size, bool is_pushed, uint32_t largest_size);
 
   Instant deadline_ = kNever;
   Instant last_data_at_;
   Microseconds delay_{};  // Zero until data has come.
-  uint16_t full_size_ = kLeastFullSize;
+  uint16_t full_size_ = kDefaultSegmentSize;
   uint16_t previous_size_ = 0;
   uint8_t quick_acks_ = 0;
   uint8_t duplicates_ = 0;

@@ -83,8 +83,8 @@ class Connection {
   [[nodiscard]] Bytes info(Instant now) const;
 
  private:
-  [[nodiscard]] bool is_opening() const { return state_ == State::kSynSent || state_ == State::kSynReceived; }
-  [[nodiscard]] bool is_over() const { return state_ == State::kClosed || state_ == State::kTimeWait; }
+  [[nodiscard]] bool is_opening() const { return tcp::is_opening(state_); }
+  [[nodiscard]] bool is_over() const { return tcp::is_over(state_); }
   [[nodiscard]] bool marks_every_segment() const { return terms_.ecn && options_.congestion == Congestion::kDctcp; }
   Result<size_t> nothing_to_read();
 

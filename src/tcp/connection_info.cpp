@@ -10,7 +10,7 @@ tcp_info blank_info(uint8_t state) {
   std::memset(&info, 0, sizeof info);  // Spare bits reach the guest too.
   info.tcpi_state = state;
   info.tcpi_rto = kInitialTimeout / 1us;
-  info.tcpi_snd_mss = 536;
+  info.tcpi_snd_mss = kDefaultSegmentSize;
   info.tcpi_snd_cwnd = CongestionWindow::kInitialSize;
   info.tcpi_snd_ssthresh = CongestionWindow::kNoThreshold;
   info.tcpi_reordering = kDuplicateThreshold;

@@ -103,8 +103,7 @@ void Connection::on_data(Instant now, const Segment& segment) {
   totals_.data_segments_in += segment.payload.empty() ? 0 : 1;
   if (const Instant echoed = echoed_at(now, segment);
       echoed != kNever && segment.payload.size() >= receiver_.acks().full_size()) {
-    receiver_.window().add_round_trip(std::chrono::floor<std::chrono::milliseconds>(now - echoed),
-                                      segment.timestamp_echo);
+    receiver_.window().add_round_trip(to_timestamp_tick(now - echoed), segment.timestamp_echo);
   }
   if (receiver_.has_fin() && !had_fin) {
     on_fin(now);
@@ -139,7 +138,7 @@ Instant Connection::echoed_at(Instant now, const Segment& segment) const {
   if (!segment.has_timestamps || age < 0ms) {
     return kNever;
   }
-  return std::chrono::floor<std::chrono::milliseconds>(now) - age;
+  return to_timestamp_tick(now) - age;
 }
 
 }  // namespace simclock::tcp

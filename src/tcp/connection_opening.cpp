@@ -4,7 +4,6 @@
 namespace simclock::tcp {
 namespace {
 
-constexpr uint16_t kAssumedSize = 536;
 constexpr uint16_t kLeastSize = 88;
 constexpr uint8_t kSynAckRetries = 5;
 // Linux repeats a SYN this many more times at one second before it starts to back off.
@@ -39,7 +38,7 @@ void Connection::agree_terms(Instant now, const Segment& syn) {
   terms_.send_scale = terms_.scaling ? syn.window_scale : 0;
   terms_.receive_scale = terms_.scaling ? terms_.receive_scale : 0;
   const uint16_t option_bytes = terms_.timestamps ? kTimestampOptionBytes : 0;
-  const uint16_t peer_size = syn.mss != 0 ? std::max(syn.mss, kLeastSize) : kAssumedSize;
+  const uint16_t peer_size = syn.mss != 0 ? std::max(syn.mss, kLeastSize) : kDefaultSegmentSize;
   terms_.send_size = std::min(peer_size, terms_.receive_size) - option_bytes;
   terms_.receive_size -= option_bytes;
   peer_timestamp_ = syn.timestamp;
@@ -117,7 +116,7 @@ void Connection::establish(Instant now, const Segment& segment) {
   const Instant sent_at = retries_ == 0 && opened_at_ != kNever ? opened_at_ : echoed_at(now, segment);
   const Duration sample = sent_at == kNever ? Duration::zero() : std::max<Duration>(now - sent_at, 1us);
   // On a very long path the first SYN gets through after all, and nothing was lost.
-  const bool had_losses = retries_ > 1 && sent_at >= std::chrono::floor<std::chrono::milliseconds>(opened_at_) + 1ms;
+  const bool had_losses = retries_ > 1 && sent_at >= to_timestamp_tick(opened_at_) + 1ms;
   sender_.start(now, terms_, segment, sample, had_losses);
   choose_congestion_control();
   receiver_.window().apply(options_);

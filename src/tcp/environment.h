@@ -62,6 +62,10 @@ enum class State : uint8_t {
   kClosing = 11,
 };
 
+constexpr bool is_opening(State state) { return state == State::kSynSent || state == State::kSynReceived; }
+// A Linux socket is closed once its connection is in TIME_WAIT.
+constexpr bool is_over(State state) { return state == State::kClosed || state == State::kTimeWait; }
+
 // Reasons to wake whoever waits on a connection.
 enum Event : uint8_t {
   kReadable = 1,      // New data has come.

@@ -48,7 +48,7 @@ class ReceiveWindow {
   Sequence timed_end_;
   uint32_t most_read_ = 0;
   uint32_t last_echo_ = 0;
-  uint16_t segment_size_ = 536;
+  uint16_t segment_size_ = kDefaultSegmentSize;
   uint8_t scale_ = 0;
 };
 

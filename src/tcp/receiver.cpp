@@ -3,9 +3,6 @@
 namespace simclock::tcp {
 namespace {
 
-constexpr uint32_t kSackHeaderBytes = 4;
-constexpr uint32_t kSackBlockBytes = 8;
-
 uint32_t most_sack_blocks(const Terms& terms) { return terms.sack ? kMaxSackBlocks - (terms.timestamps ? 1 : 0) : 0; }
 
 }  // namespace
@@ -144,8 +141,7 @@ void Receiver::consume(Instant now, uint32_t count, const Options& options) {
 }
 
 uint32_t Receiver::sack_bytes(const Terms& terms) const {
-  const uint32_t blocks = reassembly_ ? std::min(reassembly_->block_count(), most_sack_blocks(terms)) : 0;
-  return blocks == 0 ? 0 : kSackHeaderBytes + blocks * kSackBlockBytes;
+  return reassembly_ ? sack_option_bytes(std::min(reassembly_->block_count(), most_sack_blocks(terms))) : 0;
 }
 
 void Receiver::fill(Segment& segment, const Terms& terms, uint32_t option_room) const {

@@ -282,8 +282,7 @@ bool Recovery::were_all_copies_needless() const {
 
 // The Eifel test (RFC 3522): the peer echoes a timestamp from before the first copy.
 bool Recovery::was_only_delayed(const AckReport& ack) const {
-  return undo_ && (first_resent_at_ == kNever ||
-                   ack.echoed_at < std::chrono::floor<std::chrono::milliseconds>(first_resent_at_));
+  return undo_ && (first_resent_at_ == kNever || ack.echoed_at < to_timestamp_tick(first_resent_at_));
 }
 
 void Recovery::undo() {

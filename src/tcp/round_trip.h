@@ -18,6 +18,9 @@ constexpr Microseconds to_microseconds(Duration duration) {
   return std::chrono::duration_cast<Microseconds>(std::clamp<Duration>(duration, 1us, 5min));
 }
 
+// Rounds an instant or a duration down to what timestamps can tell.
+constexpr auto to_timestamp_tick(auto time) { return std::chrono::floor<std::chrono::milliseconds>(time); }
+
 // The round-trip estimate and retransmission timeout (RFC 6298). As on Linux, the floor of 200 ms is on the variance
 // term, and that term falls only once a round trip.
 class RoundTrip {

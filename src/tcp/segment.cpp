@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 
 #include <algorithm>
+#include "base/checksum.h"
 
 namespace simclock::tcp {
 namespace {
@@ -99,10 +100,6 @@ void write_options(const Segment& segment, Writer& writer) {
   }
 }
 
-uint16_t checksum_of(ByteView bytes, Ipv4Address source, Ipv4Address destination) {
-  return checksum_finish(checksum_add(bytes, pseudo_header_sum(source, destination, IPPROTO_TCP, bytes.size())));
-}
-
 }  // namespace
 
 size_t Segment::wire_size() const {
@@ -110,7 +107,7 @@ size_t Segment::wire_size() const {
   size += mss != 0 ? 4 : 0;
   size += has_timestamps ? kTimestampOptionBytes : (sack_permitted ? 4 : 0);
   size += window_scale != kNoWindowScale ? 4 : 0;
-  return size + (sack_count != 0 ? 4 + 8 * sack_count : 0);
+  return size + sack_option_bytes(sack_count);
 }
 
 std::optional<Segment> parse_segment(ByteView bytes, Ecn ecn) {
@@ -132,10 +129,6 @@ std::optional<Segment> parse_segment(ByteView bytes, Ecn ecn) {
   return segment;
 }
 
-bool has_valid_checksum(ByteView bytes, Ipv4Address source, Ipv4Address destination) {
-  return checksum_of(bytes, source, destination) == 0;
-}
-
 void write_segment(const Segment& segment, Ipv4Address source, Ipv4Address destination, MutableByteView to) {
   Writer writer(to.data());
   writer.word16(segment.source_port);
@@ -148,7 +141,8 @@ void write_segment(const Segment& segment, Ipv4Address source, Ipv4Address desti
   write_options(segment, writer);
   writer.copy(segment.payload);
   writer.copy(segment.payload_rest);
-  const uint16_t checksum = checksum_of(to, source, destination);
+  const uint16_t checksum =
+      checksum_finish(checksum_add(to, pseudo_header_sum(source, destination, IPPROTO_TCP, to.size())));
   std::memcpy(&to[kChecksumOffset], &checksum, sizeof checksum);
 }
 

@@ -19,6 +19,15 @@ inline constexpr size_t kHeaderBytes = 20;
 inline constexpr size_t kTimestampOptionBytes = 12;
 inline constexpr size_t kMaxSackBlocks = 4;
 inline constexpr uint8_t kNoWindowScale = 0xff;
+// What every peer can take (RFC 9293).
+inline constexpr uint16_t kDefaultSegmentSize = 536;
+
+// The SACK option, with its padding.
+inline constexpr uint32_t kSackHeaderBytes = 4;
+inline constexpr uint32_t kSackBlockBytes = 8;
+constexpr uint32_t sack_option_bytes(uint32_t blocks) {
+  return blocks == 0 ? 0 : kSackHeaderBytes + blocks * kSackBlockBytes;
+}
 
 // A segment's fields. It does not own its payload.
 struct Segment {
@@ -51,7 +60,6 @@ struct Segment {
 
 // Reads an IP packet's payload. Gives nothing if the header is malformed. It does not look at the checksum.
 std::optional<Segment> parse_segment(ByteView bytes, Ecn ecn = Ecn::kNotCapable);
-bool has_valid_checksum(ByteView bytes, Ipv4Address source, Ipv4Address destination);
 // Fills `to`, which is wire_size() bytes long, checksum included.
 void write_segment(const Segment& segment, Ipv4Address source, Ipv4Address destination, MutableByteView to);
 

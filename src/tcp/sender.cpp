@@ -33,7 +33,7 @@ void Sender::discard() {
 
 Recovery& Sender::recovery() {
   if (!recovery_) {
-    recovery_ = std::make_unique<Recovery>(flight_, static_cast<bool>(has_sack_));
+    recovery_ = std::make_unique<Recovery>(flight_, bool{has_sack_});
   }
   return *recovery_;
 }
@@ -87,8 +87,7 @@ void Sender::tune_capacity() {
 }
 
 uint32_t Sender::segment_size() const {
-  constexpr uint32_t kSmallWindow = 536;
-  const uint32_t fits = largest_peer_window_ > kSmallWindow ? largest_peer_window_ / 2 : largest_peer_window_;
+  const uint32_t fits = largest_peer_window_ > kDefaultSegmentSize ? largest_peer_window_ / 2 : largest_peer_window_;
   return fits == 0 ? agreed_size_ : std::min<uint32_t>(fits, agreed_size_);
 }
 

@@ -116,7 +116,7 @@ class Sender {
   Sequence peer_window_from_;
   Sequence last_small_end_;
   uint32_t tuned_capacity_ = kDefaultSendBuffer;
-  uint16_t agreed_size_ = 536;
+  uint16_t agreed_size_ = kDefaultSegmentSize;
   Batcher batcher_;
   uint8_t timeouts_ = 0;
   uint8_t persist_backoff_ = 0;

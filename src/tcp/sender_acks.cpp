@@ -73,7 +73,7 @@ void Sender::advance(Instant now, Sequence acknowledged, AckReport& ack) {
   flight_.board.acknowledge(acknowledged, [&](const SentSegment& sent) {
     ack.covers_copy |= sent.ever_resent;
     // If the echo is older than the copy, the original arrived, and the copy has overtaken nothing.
-    if (sent.ever_resent && ack.echoed_at < std::chrono::floor<std::chrono::milliseconds>(sent.sent_at)) {
+    if (sent.ever_resent && ack.echoed_at < to_timestamp_tick(sent.sent_at)) {
       ++ack.delivered;
     } else {
       note_delivery(now, sent, ack);
@@ -128,7 +128,7 @@ Duration Sender::measure(Instant now, const AckReport& ack) {
     return now - ack.newest_sent_at;
   }
   if (ack.covers_copy && ack.echoed_at != kNever) {
-    const Duration sample = std::chrono::floor<std::chrono::milliseconds>(now - ack.echoed_at);
+    const Duration sample = to_timestamp_tick(now - ack.echoed_at);
     round_trip.add_sample(std::max<Duration>(sample, 1ms), outstanding());
   }
   return {};

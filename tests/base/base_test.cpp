@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/checksum.h"
 #include "base/packet.h"
 #include "base/random.h"
 #include "base/result.h"

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <netinet/ip.h>
 
+#include "base/checksum.h"
 #include "network/sketch.h"
 
 namespace simclock::network {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 
+#include "base/checksum.h"
 #include "records/analysis/packet_order.h"
 #include "records/format/header_model.h"
 #include "records/story.h"

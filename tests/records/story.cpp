@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/checksum.h"
 #include "records/analysis/exports.h"
 #include "scenario/load.h"
 

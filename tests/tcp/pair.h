@@ -1,10 +1,13 @@
 #pragma once
 
+#include <netinet/in.h>
+
 #include <functional>
 #include <map>
 #include <string>
 #include <vector>
 
+#include "base/checksum.h"
 #include "tcp/connection.h"
 
 namespace simclock::tcp {
@@ -82,6 +85,10 @@ class Pair {
 
   std::multimap<Instant, Packet> in_flight_;
 };
+
+inline bool has_valid_checksum(ByteView bytes, Ipv4Address source, Ipv4Address destination) {
+  return checksum_finish(checksum_add(bytes, pseudo_header_sum(source, destination, IPPROTO_TCP, bytes.size()))) == 0;
+}
 
 inline Duration lose_all(Segment& /*segment*/) { return kForever; }
 // Loses the data segments with these positions, counted from 1.

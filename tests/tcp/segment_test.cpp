@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "tcp/pair.h"
 
 namespace simclock::tcp {
 namespace {

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include "base/checksum.h"
 
 namespace simclock::records {
 namespace {

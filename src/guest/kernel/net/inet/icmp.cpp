@@ -2,6 +2,7 @@
 
 #include <netinet/ip_icmp.h>
 
+#include "base/checksum.h"
 #include "guest/kernel/net/inet/udp.h"
 #include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/network_stack.h"

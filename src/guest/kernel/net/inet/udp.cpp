@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "guest/kernel/net/inet/icmp.h"
 #include "guest/kernel/net/inet/name_server.h"
 #include "guest/kernel/net/ip/ip_layer.h"

@@ -4,6 +4,7 @@
 #include <netinet/ip.h>
 
 #include <algorithm>
+#include "base/checksum.h"
 
 namespace simclock::kernel {
 namespace {

@@ -26,10 +26,6 @@ struct BufferSink final : tcp::Sink {
   bool discards;
 };
 
-bool is_handshaking(tcp::State state) { return state == tcp::State::kSynSent || state == tcp::State::kSynReceived; }
-// A Linux socket is closed once its connection is in TIME_WAIT.
-bool is_over(tcp::State state) { return state == tcp::State::kClosed || state == tcp::State::kTimeWait; }
-
 }  // namespace
 
 TcpSocket::TcpSocket(Kernel& kernel, uint8_t family)
@@ -96,7 +92,7 @@ Status TcpSocket::connect(Thread&, const SocketAddress& address) {
 }
 
 Status TcpSocket::connect_outcome() {
-  if (is_handshaking(connection().state())) {
+  if (is_opening(connection().state())) {
     return Errno{EALREADY};
   }
   if (connection().state() != tcp::State::kClosed) {
@@ -209,7 +205,7 @@ Result<size_t> TcpSocket::receive(UserBuffer& buffer, Incoming& message) {
 // SO_LINGER: the FIN goes now, and the rest of closing when the wait is over.
 Duration TcpSocket::linger() {
   const std::chrono::seconds patience{options_[option::kLingerSeconds]};
-  if (patience <= 0s || !endpoint_ || is_handshaking(connection().state()) || connection().unread_bytes() > 0) {
+  if (patience <= 0s || !endpoint_ || is_opening(connection().state()) || connection().unread_bytes() > 0) {
     return {};
   }
   waiters.notify(kFileGone);

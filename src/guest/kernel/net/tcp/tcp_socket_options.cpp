@@ -9,7 +9,6 @@ namespace simclock::kernel {
 namespace {
 
 constexpr size_t kCongestionNameBytes = 16;
-constexpr int kDefaultSegmentSize = 536;
 constexpr int kLeastSegmentSize = 88;
 
 }  // namespace
@@ -48,7 +47,7 @@ Result<Bytes> TcpSocket::get_option(int level, int name) {
     case TCP_QUICKACK:
       return option_bytes<int>(!endpoint_ || connection().quick_ack());
     case TCP_MAXSEG: {
-      const int chosen = options_.has(option::kMaxSegment) ? options_[option::kMaxSegment] : kDefaultSegmentSize;
+      const int chosen = options_.has(option::kMaxSegment) ? options_[option::kMaxSegment] : tcp::kDefaultSegmentSize;
       return option_bytes<int>(endpoint_ ? connection().segment_size() : chosen);
     }
     case TCP_CONGESTION: {
