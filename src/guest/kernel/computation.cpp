@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/hash.h"
@@ -40,6 +41,13 @@ uint64_t site_of(Thread& thread) {
   return hash64(bytes_of(thread.context.last_call()), thread.process().memory->layout.program_key);
 }
 
+// From a timer or a socket.
+bool expects_signals(const Process& process) {
+  const auto is_handled = [&](int signal) { return process.signals.action(signal).handler > SignalAction::kIgnore; };
+  return process.timers || is_handled(SIGIO) || is_handled(SIGURG) ||
+         std::ranges::any_of(std::views::iota(kFirstRealtimeSignal, kSignalCount + 1), is_handled);
+}
+
 }  // namespace
 
 // The vDSO would read the time stamp counter, which traps.
@@ -61,8 +69,13 @@ bool Computation::follows_counted_site(Thread& thread) const {
 
 // If so, letting time pass could not end a loop, and the stretch can only be a computation or hang on Linux too.
 bool Computation::is_alone() const {
-  return !kernel_.scheduler().contended() && kernel_.timers().next_deadline() == kNever &&
-         !kernel_.processes().init->may_interrupt() && list_sockets(kernel_.network(), IPPROTO_UDP).empty() &&
+  if (kernel_.processes().init->may_interrupt() || kernel_.scheduler().contended()) {
+    return false;
+  }
+  if (kernel_.processes().thread_count() == 1 && !expects_signals(kernel_.scheduler().current().process())) {
+    return true;
+  }
+  return kernel_.timers().next_deadline() == kNever && list_sockets(kernel_.network(), IPPROTO_UDP).empty() &&
          list_sockets(kernel_.network(), IPPROTO_TCP).empty();
 }
 

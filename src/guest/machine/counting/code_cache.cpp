@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
@@ -110,6 +111,7 @@ uint64_t CodeCache::add_step(const Translation& translation) { return store(tran
 uint64_t CodeCache::add(const Translation& translation) {
   Place& place = store(translation);
   place.entry = translation.entry;
+  place.gate = translation.gate;
   place.stale_exit = translation.stale_exit;
   data().chains[static_cast<uint16_t>(translation.address)] = translation.indirect_entry;
   for (const Translation::Link& link : place.incoming) {
@@ -127,8 +129,8 @@ uint64_t CodeCache::add(const Translation& translation) {
 void CodeCache::drop(uint64_t address) {
   Place& place = places_[address];
   place.step = 0;
-  if (place.entry != 0) {
-    write_jump(std::exchange(place.entry, 0), place.stale_exit);
+  if (std::exchange(place.entry, 0) != 0) {
+    write_jump(place.gate, place.stale_exit);
     for (const Translation::Link& link : place.incoming) {
       write_jump(link.jump, link.fallback);
     }

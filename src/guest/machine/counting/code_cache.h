@@ -34,6 +34,7 @@ struct Translation {
   Bytes code;
   uint64_t entry = 0;
   uint64_t indirect_entry = 0;  // Takes the address that is wanted in rax, and passes any other down its chain.
+  uint64_t gate = 0;            // Both entries pass here. Once it is dropped, a jump from here leads to `stale_exit`.
   uint64_t stale_exit = 0;      // Returns to the worker, with `stale` set.
   std::vector<Link> links;
   std::vector<Origin> origins;
@@ -80,6 +81,7 @@ class CodeCache {
  private:
   struct Place {
     uint64_t entry = 0;
+    uint64_t gate = 0;
     uint64_t stale_exit = 0;
     uint64_t step = 0;
     std::vector<Translation::Link> incoming;

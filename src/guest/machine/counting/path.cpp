@@ -11,7 +11,7 @@ using Kind = Instruction::Kind;
 
 // Past this, a path ends at its next jump: a cut anywhere else would start paths in the middle of every loop.
 constexpr int32_t kHeavyEnough = 48;
-// Changeable code is compared with its translation at every entry, however soon the thread leaves the path.
+// Changeable code is checked against its translation at every entry, however soon the thread leaves the path.
 constexpr uint64_t kMostChangeableBytes = 96;
 
 bool is_changeable(const AddressSpace& space, uint64_t address) {

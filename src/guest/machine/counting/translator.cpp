@@ -1,7 +1,7 @@
 #include "guest/machine/counting/translator.h"
 
 #include <algorithm>
-#include <cstring>
+#include <bit>
 
 #include "guest/machine/rewriting/assembler.h"
 
@@ -15,7 +15,7 @@ constexpr auto kRax = Assembler::kRax;
 constexpr auto kRcx = Assembler::kRcx;
 constexpr uint8_t kJumpIfRcxZero = 0xe3;
 constexpr uint8_t kShortJump = 0xeb;
-constexpr uint8_t kNotEqual = 5;
+constexpr uint8_t kChecksumRotation = 23;
 
 // Whole words that cover a range, and lie in its pages.
 std::vector<uint64_t> words_over(Range range) {
@@ -27,7 +27,8 @@ std::vector<uint64_t> words_over(Range range) {
 }
 
 Instruction::Field field_of(Assembler::Register number) {
-  return number == Assembler::kRsi ? &Registers::rsi : number == Assembler::kRdi ? &Registers::rdi : &Registers::rbp;
+  using R = Registers;
+  return std::array{&R::rax, &R::rcx, &R::rdx, &R::rbx, &R::rsp, &R::rbp, &R::rsi, &R::rdi}[number];
 }
 
 // Nothing here may change the flags, so sums are made with `lea` and tested with `jrcxz`.
@@ -37,12 +38,7 @@ class Translator {
       : path_(path), cache_(cache), code_(cache.make_room()), result_{.address = path.parts.front().address} {}
 
   Translation run() && {
-    const uint64_t changed = add_stale_exit();
-    add_indirect_entry();
-    result_.entry = code_.here();
-    if (!path_.changeable.empty()) {
-      add_comparison(changed);
-    }
+    add_entries();
     for (const Part& part : path_.parts) {
       add_part(part);
     }
@@ -79,47 +75,53 @@ class Translator {
     code_.jump(cache_.exit());
   }
 
-  void restore_flags_and_rax() {
-    code_.load(kRax, &data_.rcx);
-    code_.add({0x04, 0x7f, 0x9e});  // add $127, %al; sahf
-    code_.load(kRax, &data_.borrowed);
-  }
-
-  // Returns the way into it from a failed comparison.
-  uint64_t add_stale_exit() {
-    const uint64_t changed = code_.here();
-    if (!path_.changeable.empty()) {
-      restore_flags_and_rax();
-    }
-    result_.stale_exit = code_.here();
-    code_.store_constant(&data_.stale, 1);
-    add_return_to_worker(result_.address);
-    return changed;
-  }
-
-  void add_indirect_entry() {
-    const uint64_t other = code_.here();
-    code_.jump(data_.chains[static_cast<uint16_t>(result_.address)]);
-    result_.indirect_entry = code_.here();
-    code_.set(kRcx, -result_.address);
-    code_.add({0x48, 0x8d, 0x0c, 0x01, kJumpIfRcxZero, 2});  // lea (%rcx,%rax), %rcx
-    code_.add({kShortJump, static_cast<uint8_t>(other - code_.here() - 2)});
+  void restore_rax_and_rcx() {
     code_.load(kRax, &data_.borrowed);
     code_.load(kRcx, &data_.rcx);
   }
 
-  void add_comparison(uint64_t changed) {
-    note_origin(result_.address, &Registers::rax);
-    code_.store(kRax, &data_.borrowed);
-    code_.add({0x9f, 0x0f, 0x90, 0xc0});  // lahf; seto %al
-    code_.store(kRax, &data_.rcx);
-    for (const uint64_t word : words_over(path_.changeable)) {
-      load_rax_from(word);
-      const auto expected = load<uint64_t>(reinterpret_cast<const uint8_t*>(word));
-      code_.absolute({0x48, 0x3b, 0x04, 0x25}, cache_.add_constant(expected));  // cmp with rax
-      code_.jump_if(kNotEqual, changed);
+  // An indirect jump comes with rax and rcx borrowed, which the check of changeable code needs too.
+  void add_entries() {
+    const bool changeable = !path_.changeable.empty();
+    result_.stale_exit = code_.here();
+    if (changeable) {
+      restore_rax_and_rcx();
     }
-    restore_flags_and_rax();
+    code_.store_constant(&data_.stale, 1);
+    add_return_to_worker(result_.address);
+
+    result_.indirect_entry = code_.here();
+    code_.set(kRcx, -result_.address);
+    code_.add({0x48, 0x8d, 0x0c, 0x01});  // lea (%rcx,%rax), %rcx
+    const uint64_t is_ours = code_.short_jump(kJumpIfRcxZero);
+    code_.jump(data_.chains[static_cast<uint16_t>(result_.address)]);
+    if (changeable) {
+      result_.entry = code_.here();
+      code_.store(kRax, &data_.borrowed);
+      code_.store(kRcx, &data_.rcx);
+      code_.add({0xb9, 0, 0, 0, 0});  // mov $0, %ecx
+      code_.aim_short_here(is_ours);
+      result_.gate = code_.here();
+      add_checksum();
+      restore_rax_and_rcx();
+    } else {
+      code_.aim_short_here(is_ours);
+      restore_rax_and_rcx();
+      result_.entry = result_.gate = code_.here();
+    }
+  }
+
+  void add_checksum() {
+    note_origin(result_.address, &Registers::rax);
+    uint64_t sum = 0;
+    for (const uint64_t word : words_over(path_.changeable)) {
+      sum = std::rotr(sum + load<uint64_t>(reinterpret_cast<const uint8_t*>(word)), kChecksumRotation);
+      load_rax_from(word);
+      code_.add({0x48, 0x8d, 0x0c, 0x01, 0xc4, 0xe3, 0xfb, 0xf0, 0xc9, kChecksumRotation});  // lea, rorx
+    }
+    code_.set(kRax, -sum);
+    code_.add({0x48, 0x8d, 0x0c, 0x01, kJumpIfRcxZero, 5});
+    code_.jump(result_.stale_exit);
   }
 
   void load_rax_from(uint64_t address) {
@@ -183,7 +185,9 @@ class Translator {
     code_.store(base, &data_.borrowed);
     code_.set(base, part.address + instruction.size);
     code_.add({instruction.based_on(base).data(), instruction.size});
-    code_.load(base, &data_.borrowed);
+    if (!instruction.overwrites_spare) {
+      code_.load(base, &data_.borrowed);
+    }
   }
 
   void push_return_address(const Part& part) {

@@ -12,7 +12,7 @@ namespace simclock::machine {
 class Assembler {
  public:
   static constexpr uint8_t kJump = 0xe9;
-  enum Register : uint8_t { kRax = 0, kRcx = 1, kRbp = 5, kRsi = 6, kRdi = 7 };
+  enum Register : uint8_t { kRax = 0, kRcx = 1 };
 
   explicit Assembler(uint64_t start) : start_(start) {}
 

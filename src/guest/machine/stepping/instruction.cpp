@@ -70,6 +70,17 @@ bool names_register(const cs_insn& decoded, std::span<const x86_reg> family) {
   });
 }
 
+// A load can use its own destination, which then need not be put back.
+bool take_destination_as_spare(Instruction& instruction, const cs_insn& decoded) {
+  constexpr uint8_t kExtendsRegisterOrBase = 5, kStackPointer = 4;
+  const cs_x86& details = decoded.detail->x86;
+  instruction.spare_register = instruction.code[instruction.rip_relative_at - 1] >> 3 & 7;
+  return instruction.overwrites_spare =
+             is_among(decoded, {X86_INS_MOV, X86_INS_LEA, X86_INS_MOVZX, X86_INS_MOVSX, X86_INS_MOVSXD}) &&
+             details.operands[0].type == X86_OP_REG && details.operands[0].size >= 4 && details.opcode[0] != 0x8e &&
+             (details.rex & kExtendsRegisterOrBase) == 0 && instruction.spare_register != kStackPointer;
+}
+
 // An instruction with a memory operand names two general registers at most, and uses none of these unnamed.
 bool find_spare_register(Instruction& instruction, const cs_insn& decoded) {
   static constexpr std::pair<uint8_t, std::array<x86_reg, 4>> kCandidates[] = {
@@ -90,7 +101,8 @@ bool find_spare_register(Instruction& instruction, const cs_insn& decoded) {
 bool find_rip_relative(Instruction& instruction, const cs_insn& decoded) {
   const std::optional<uint8_t> at = find_rip_displacement(decoded);
   instruction.rip_relative_at = at.value_or(0);
-  return at && (*at == 0 || find_spare_register(instruction, decoded));
+  return at &&
+         (*at == 0 || take_destination_as_spare(instruction, decoded) || find_spare_register(instruction, decoded));
 }
 
 // For a branch decoded at address 0.

@@ -58,6 +58,7 @@ struct Instruction {
   uint8_t condition = 0;
   uint8_t rip_relative_at = 0;  // Where in `code` such a displacement is, or 0.
   uint8_t spare_register = 0;   // If so, one that `based_on` may be given.
+  bool overwrites_spare = false;
   bool is_pause = false;
   bool steps_in_place = false;  // A copy of it would show, or would be many steps.
   bool reads_unknown_memory = false;
