@@ -1,17 +1,18 @@
 #!/usr/bin/python3
-"""What counting instructions costs programs that compute for long with no call. Needs `tools/build --tests`.
+"""What counting instructions costs programs that compute for long with no call.
 
 Each computation runs natively, and then in a guest beside a sleeping process: one that is alone is never counted.
 """
 
-import argparse
 import shlex
 import statistics
 import subprocess
 import tempfile
 from pathlib import Path
 
-from costs import PROGRAMS, cpu_seconds
+from timing import cpu_seconds, start
+
+SECONDS = [0.1, 0.5, 5]  # Roughly.
 
 JAVA = """
 public class Primes {
@@ -35,7 +36,7 @@ def computations(classes: Path) -> dict[str, tuple[list[str], int]]:
     (classes / "Primes.java").write_text(JAVA)
     subprocess.run(["javac", classes / "Primes.java"], check=True)
     return {
-        "C": ([str(PROGRAMS / "machine-workloads"), "compute"], 8 * 10**8),
+        "C": ([str(arguments.programs / "machine-workloads"), "compute"], 8 * 10**8),
         "Python": (["/usr/bin/python3", "-c", PYTHON], 3 * 10**7),
         "Java": (["/usr/bin/java", "-cp", str(classes), "Primes"], 9 * 10**7),
         "node": (["/usr/bin/node", "-e", NODE], 17_000),
@@ -43,14 +44,11 @@ def computations(classes: Path) -> dict[str, tuple[list[str], int]]:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--sizes", type=float, nargs="+", default=[0.1, 0.5, 5], help="in seconds, roughly")
-    parser.add_argument("--repeats", type=int, default=3)
-    arguments = parser.parse_args()
+    arguments = start(__doc__)
     # A guest has a /tmp of its own.
-    with tempfile.TemporaryDirectory(dir=PROGRAMS) as classes:
+    with tempfile.TemporaryDirectory(dir=arguments.programs) as classes:
         for name, (command, in_a_second) in computations(Path(classes)).items():
-            for size in arguments.sizes:
+            for size in SECONDS if arguments.only in name else []:
                 work = [*command, str(int(size * in_a_second))]
                 guest = [str(PROGRAMS / "run-guests"), "--", "bash", "-c", f"sleep 1000 & {shlex.join(work)}"]
                 native, counted = (

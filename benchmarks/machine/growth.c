@@ -2,7 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
-#include <poll.h>
+#include <netinet/in.h>
 #include <pthread.h>
 #include <signal.h>
 #include <spawn.h>
@@ -146,6 +146,12 @@ static void threads(long count) {
   free(all);
 }
 
+static void wait_for_children(long count) {
+  for (int status = 0; count > 0; --count) {
+    require(wait(&status) > 0 && status == 0);
+  }
+}
+
 static void processes(long count) {
   int ends[2];
   require(pipe(ends) == 0);
@@ -156,31 +162,45 @@ static void processes(long count) {
     }
   }
   close(ends[1]);
-  for (int status = 0; count > 0; --count) {
-    require(wait(&status) > 0 && status == 0);
-  }
+  wait_for_children(count);
 }
 
 static void programs(long count) {
   for (long index = 0; index < count; ++index) {
     require(posix_spawnp(NULL, "sleep", NULL, NULL, (char*[]){"sleep", "1", NULL}, environ) == 0);
   }
-  for (int status = 0; count > 0; --count) {
-    require(wait(&status) > 0 && status == 0);
+  wait_for_children(count);
+}
+
+// A prefork server: every child waits in accept, and each connection is for one of them.
+static void acceptors(long count) {
+  const int listener = socket(AF_INET, SOCK_STREAM, 0);
+  struct sockaddr_in place = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  struct sockaddr* address = (struct sockaddr*)&place;
+  require(bind(listener, address, sizeof place) == 0 && listen(listener, 1) == 0 &&
+          getsockname(listener, address, &(socklen_t){sizeof place}) == 0);
+  for (long index = 0; index < count; ++index) {
+    if (fork() == 0) {
+      for (int connection; (connection = accept(listener, NULL, NULL)) >= 0;) {
+        close(connection);
+      }
+      _exit(0);
+    }
   }
+  for (long index = 0; index < 20 * count; ++index) {
+    const int connection = socket(AF_INET, SOCK_STREAM, 0);
+    require(connect(connection, address, sizeof place) == 0 && read(connection, block, 1) == 0);
+    close(connection);
+  }
+  shutdown(listener, SHUT_RDWR);
+  wait_for_children(count);
 }
 
 int main(int argc, char** argv) {
-  static const struct Workload kWorkloads[] = {{"files", files},
-                                               {"open-files", open_files},
-                                               {"file-pages", file_pages},
-                                               {"locks", locks},
-                                               {"descriptors", descriptors},
-                                               {"mappings", mappings},
-                                               {"heap-pages", heap_pages},
-                                               {"threads", threads},
-                                               {"processes", processes},
-                                               {"programs", programs},
-                                               {NULL, NULL}};
+  static const struct Workload kWorkloads[] = {
+      {"files", files},           {"open-files", open_files},   {"file-pages", file_pages},
+      {"locks", locks},           {"descriptors", descriptors}, {"mappings", mappings},
+      {"heap-pages", heap_pages}, {"threads", threads},         {"processes", processes},
+      {"programs", programs},     {"acceptors", acceptors},     {NULL, NULL}};
   return run_workload(kWorkloads, argc, argv);
 }

@@ -16,6 +16,7 @@ SMALL_COUNTS = {
     "threads": 2500,
     "processes": 500,
     "programs": 200,
+    "acceptors": 30,
 }
 FACTOR = 10
 
