@@ -31,12 +31,12 @@ NODE = "function f(n) { return n < 2 ? n : f(n - 1) + f(n - 2) }; for (let i = 0
 PYTHON = "import sys; sum(n * n % 7 for n in range(int(sys.argv[1])))"
 
 
-def computations(classes: Path) -> dict[str, tuple[list[str], int]]:
+def computations(programs: Path, classes: Path) -> dict[str, tuple[list[str], int]]:
     """Each command, and the last argument that keeps it busy for about a second."""
     (classes / "Primes.java").write_text(JAVA)
     subprocess.run(["javac", classes / "Primes.java"], check=True)
     return {
-        "C": ([str(arguments.programs / "machine-workloads"), "compute"], 8 * 10**8),
+        "C": ([str(programs / "machine-workloads"), "compute"], 8 * 10**8),
         "Python": (["/usr/bin/python3", "-c", PYTHON], 3 * 10**7),
         "Java": (["/usr/bin/java", "-cp", str(classes), "Primes"], 9 * 10**7),
         "node": (["/usr/bin/node", "-e", NODE], 17_000),
@@ -45,12 +45,13 @@ def computations(classes: Path) -> dict[str, tuple[list[str], int]]:
 
 def main() -> None:
     arguments = start(__doc__)
+    runner = str(arguments.programs / "run-guests")
     # A guest has a /tmp of its own.
     with tempfile.TemporaryDirectory(dir=arguments.programs) as classes:
-        for name, (command, in_a_second) in computations(Path(classes)).items():
+        for name, (command, in_a_second) in computations(arguments.programs, Path(classes)).items():
             for size in SECONDS if arguments.only in name else []:
                 work = [*command, str(int(size * in_a_second))]
-                guest = [str(PROGRAMS / "run-guests"), "--", "bash", "-c", f"sleep 1000 & {shlex.join(work)}"]
+                guest = [runner, "--", "bash", "-c", f"sleep 1000 & {shlex.join(work)}"]
                 native, counted = (
                     statistics.median(cpu_seconds(each) for _ in range(arguments.repeats)) for each in (work, guest)
                 )
