@@ -91,6 +91,9 @@ class Exchange {
       ring(from, to).prefetch_state();
     }
     for (Party from = 0; from <= relay(); ++from) {
+      ring(from, to).prefetch_packets();
+    }
+    for (Party from = 0; from <= relay(); ++from) {
       ring(from, to).drain(take);
     }
   }

@@ -5,6 +5,7 @@
 #include "guest/kernel/core/mailbox.h"
 #include "guest/kernel/cpu.h"
 #include "guest/kernel/supervisor.h"
+#include "guest/kernel/wake_footprints.h"
 
 namespace simclock::kernel {
 
@@ -27,7 +28,7 @@ class GuestLoop {
   [[nodiscard]] Instant next_wakeup() const { return next_wakeup_; }
 
   // Lists the memory that the next grant is likely to touch.
-  void trace_footprint(Footprint& footprint);
+  void trace_footprints(WakeFootprints& footprints);
 
   Kernel& kernel() { return kernel_; }
   Cpu& cpu() { return cpu_; }
