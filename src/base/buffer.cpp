@@ -37,7 +37,6 @@ struct Stock {
     Block* block = spare[order];
     if (block != nullptr) [[likely]] {
       spare[order] = block->next_spare;
-      __builtin_prefetch(spare[order]);
     } else if (Block::footprint(order) <= static_cast<size_t>(end - top)) {
       block = new (std::exchange(top, top + Block::footprint(order))) Block{.order = order};
     } else {

@@ -27,12 +27,6 @@ class Footprint {
     add(&object, sizeof object);
   }
 
-  // Two members of one object, and all between them.
-  template <class First, class Last>
-  void add_from_to(const First& first, const Last& last) {
-    add(&first, reinterpret_cast<const char*>(&last + 1) - reinterpret_cast<const char*>(&first));
-  }
-
   void prefetch() const {
     for (size_t index = 0; index < count_; ++index) {
       simclock::prefetch(reinterpret_cast<const void*>(stretches_[index] >> kSizeBits),
@@ -45,7 +39,7 @@ class Footprint {
   static constexpr size_t kLargestStretch = (1 << kSizeBits) - 1;
 
   size_t count_ = 0;
-  std::array<uint64_t, 15> stretches_{};
+  std::array<uint64_t, 31> stretches_{};
 };
 
 }  // namespace simclock

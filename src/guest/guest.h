@@ -86,10 +86,9 @@ class Guest {
   // even one in its past, just to learn its next wake-up.
   virtual GrantResult run(Instant horizon, Sink& sink) = 0;
 
-  // Hints, which only ask the cache for memory. A grant is near: for a packet that begins with these bytes, or, if
-  // there are none, for the guest's own next wake-up.
-  virtual void warm_up(ByteView /*head*/) {}
-  // Such a packet is a little further off. The steps come in order, each once the last has had time.
+  // Hints, which only ask the cache for memory. A grant is near:
+  virtual void warm_up() {}
+  // A packet that begins with these bytes is near. The steps come in order, each once the last has had time.
   static constexpr size_t kTellingBytes = 24;
   static constexpr int kFetchSteps = 4;
   virtual void fetch_for(ByteView /*head*/, int /*step*/) const {}

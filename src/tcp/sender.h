@@ -55,10 +55,7 @@ class Sender {
   [[nodiscard]] Instant deadline() const { return deadline_; }
   TimerResult on_timer(Instant now, const Options& options, bool is_orphan);
 
-  void prefetch_buffer() const {
-    buffer_.prefetch_start();
-    __builtin_prefetch(&flight_.board[flight_.board.first()]);
-  }
+  void prefetch_buffer() const { buffer_.prefetch_start(); }
   [[nodiscard]] const Flight& flight() const { return flight_; }
   [[nodiscard]] Range outstanding() const { return flight_.outstanding; }
   [[nodiscard]] uint32_t buffered() const { return buffer_.size(); }

@@ -38,8 +38,7 @@ void Scout::advance(Instant horizon) {
   }
   warmed_ = later_of(warmed_, arrived_);
   if (warmed_ != added_ && warmed_ - arrived_ < kGuestsWarmedAhead) {
-    at(warmed_).guest->warm_up(at(warmed_).head);
-    ++warmed_;
+    at(warmed_++).guest->warm_up();
   }
 }
 

@@ -91,9 +91,6 @@ class Exchange {
       ring(from, to).prefetch_state();
     }
     for (Party from = 0; from <= relay(); ++from) {
-      ring(from, to).prefetch_packets();
-    }
-    for (Party from = 0; from <= relay(); ++from) {
       ring(from, to).drain(take);
     }
   }

@@ -49,13 +49,6 @@ class Ring {
 
   void prefetch_state() const { prefetch(at_); }
 
-  void prefetch_packets() const {
-    constexpr uint64_t kFirstBytes = 12 * kCacheLine;
-    const uint64_t tail = at_.tail.load(std::memory_order_relaxed);
-    const uint64_t head = first_unread(std::memory_order_relaxed);
-    prefetch(&bytes_[head % kCapacity], head < tail ? std::min(tail - head, kFirstBytes) : 0);
-  }
-
   // Gives `take` each packet, with its bytes.
   template <class Take>
   void drain(Take take) {

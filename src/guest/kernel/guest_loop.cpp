@@ -33,17 +33,15 @@ machine::AddressSpace* GuestLoop::advance() {
   }
 }
 
-void GuestLoop::trace_footprints(WakeFootprints& footprints) {
-  // Only a connection's timer says whose it is, and hardly ever wakes a thread.
-  footprints.timers_owner = kernel_.scheduler().idle() ? kernel_.timers().owner_of_first() : ByteView{};
-  footprints.clear(footprints.timers_owner.empty());
-  footprints.always.add(*this);
-  kernel_.network().trace_footprint(footprints.always);
-  kernel_.timers().trace_footprint(footprints.always);
-  kernel_.machine().trace_footprint(footprints.always);
+void GuestLoop::trace_footprint(Footprint& footprint) {
+  footprint.clear();
+  footprint.add(*this);
+  kernel_.network().trace_footprint(footprint);
   if (const Thread* thread = kernel_.scheduler().last_sleeper) {
-    thread->trace_footprint(footprints.for_thread);
+    thread->trace_footprint(footprint);
   }
+  kernel_.timers().trace_footprint(footprint);
+  kernel_.machine().trace_footprint(footprint);
 }
 
 void GuestLoop::handle_event() {

@@ -5,7 +5,6 @@
 #include "guest/kernel/core/mailbox.h"
 #include "guest/kernel/cpu.h"
 #include "guest/kernel/supervisor.h"
-#include "guest/kernel/wake_footprints.h"
 
 namespace simclock::kernel {
 
@@ -28,7 +27,7 @@ class GuestLoop {
   [[nodiscard]] Instant next_wakeup() const { return next_wakeup_; }
 
   // Lists the memory that the next grant is likely to touch.
-  void trace_footprints(WakeFootprints& footprints);
+  void trace_footprint(Footprint& footprint);
 
   Kernel& kernel() { return kernel_; }
   Cpu& cpu() { return cpu_; }

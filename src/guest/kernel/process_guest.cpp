@@ -33,14 +33,15 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
   }
 
   Instant deliver(Instant due, ByteView packet) override {
-    footprints_.fetch_for_packet(packet);
+    warm_up();
     const Machine::Scope scope(machine_);
     const BufferPool::Lending lending(may_borrow_);
     return loop_.deliver(due, packet);
   }
 
   GrantResult run(Instant horizon, Sink& sink) override {
-    footprints_.fetch_unless_done();
+    warm_up();
+    is_warm_ = false;
     loop_.set_horizon(horizon);
     do {
       {
@@ -53,18 +54,20 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
       loop_.kernel().outbox().drain(sink);
     } while (loop_.next_wakeup() < horizon);
     may_borrow_ = machine_.may_borrow();
-    loop_.trace_footprints(footprints_);
+    loop_.trace_footprint(footprint_);
     return {.next_wakeup = loop_.next_wakeup(), .latest_read = loop_.kernel().now()};
   }
 
-  void warm_up(ByteView head) override {
-    head.empty() ? footprints_.fetch_for_wakeup() : footprints_.fetch_for_packet(head);
+  void warm_up() override {
+    if (!std::exchange(is_warm_, true)) {
+      footprint_.prefetch();
+    }
   }
 
   void fetch_for(ByteView head, int step) const override {
     static_assert(kFetchSteps == kernel::EndpointTable::kFetchSteps);
     if (step == kFetchSteps - 1) {
-      prefetch(footprints_);
+      prefetch(footprint_);
     }
     endpoints_.fetch_for(head, step);
   }
@@ -94,7 +97,8 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
   GuestLoop& loop_;
   bool may_borrow_ = false;  // The machine's answer, which a delivery would have to fetch.
   const kernel::EndpointTable& endpoints_;
-  kernel::WakeFootprints footprints_;
+  bool is_warm_ = false;
+  Footprint footprint_;
 };
 
 }  // namespace

@@ -31,7 +31,7 @@ void Thread::wait_on(WaitQueue& queue, Events events) {
 }
 
 void Thread::trace_footprint(Footprint& footprint) const {
-  footprint.add_from_to(*reinterpret_cast<const char*>(this), cpu_time);
+  footprint.add(this, reinterpret_cast<const char*>(&context) - reinterpret_cast<const char*>(this));
   context.trace_footprint(footprint);
   footprint.add(&process_, kCacheLine);
   footprint.add(process_.memory.get(), 2 * kCacheLine);
@@ -43,7 +43,7 @@ void Thread::trace_footprint(Footprint& footprint) const {
 
 void Thread::sleep() {
   if (alarm_.deadline() != call.deadline) {
-    alarm_.set_briefly(call.deadline);
+    alarm_.set(call.deadline);
   }
   kernel_.scheduler().last_sleeper = this;
   park();

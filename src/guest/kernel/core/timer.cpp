@@ -16,58 +16,32 @@ void Timer::set(Instant deadline) {
     cancel();
     return;
   }
-  if (queue_.brief_.timer == this) {
-    remove();
-  }
   if (deadline_ == kNever) {
     handle_ = queue_.add();
   }
   deadline_ = deadline;
-  queue_.settle(queue_.positions_[handle_], {deadline, queue_.next_order_++, this, handle_, extent_});
-  queue_.update_next_deadline();
-}
-
-void Timer::set_briefly(Instant deadline) {
-  cancel();
-  if (queue_.brief_.timer != nullptr || deadline >= kNever) {
-    set(deadline);
-    return;
-  }
-  deadline_ = deadline;
-  queue_.brief_ = {deadline, queue_.next_order_++, this, TimerQueue::kNoHandle, extent_};
-  queue_.next_deadline_ = std::min(queue_.next_deadline_, deadline);
+  queue_.settle(queue_.positions_[handle_], {deadline, queue_.next_order_++, this, handle_});
 }
 
 void Timer::remove() {
   deadline_ = kNever;
-  if (queue_.brief_.timer == this) {
-    queue_.brief_ = {kNever};
-  } else {
-    queue_.remove(handle_);
-  }
-  queue_.update_next_deadline();
+  queue_.remove(handle_);
 }
 
-void TimerQueue::update_next_deadline() { next_deadline_ = first().deadline; }
-
 void TimerQueue::fire_next() {
-  Timer& timer = *first().timer;
+  Timer& timer = *heap_.front().timer;
   timer.remove();
   timer.on_expiry();
 }
 
 void TimerQueue::trace_footprint(Footprint& footprint) const {
   if (!heap_.empty()) {
-    // The top of the heap, and the end where timers join.
+    // The top of the heap, its first timer, and the end where timers join.
     footprint.add(heap_.data(), (1 + kArity) * sizeof(Entry));
+    footprint.add(*heap_.front().timer);
     footprint.add(&heap_.back(), 2 * sizeof(Entry));
     footprint.add(&positions_[heap_.front().handle], sizeof(uint32_t));
   }
-}
-
-ByteView TimerQueue::owner_of_first() const {
-  const Entry& entry = first();
-  return {reinterpret_cast<const uint8_t*>(entry.timer) - entry.extent.before, entry.extent.size};
 }
 
 uint32_t TimerQueue::add() {
@@ -88,6 +62,8 @@ void TimerQueue::remove(uint32_t handle) {
   heap_.pop_back();
   if (position < heap_.size()) {
     settle(position, last);
+  } else if (heap_.empty()) {
+    next_deadline_ = kNever;
   }
 }
 
@@ -106,6 +82,7 @@ void TimerQueue::settle(size_t position, const Entry& entry) {
     position = least - heap_.begin();
   }
   place(position, entry);
+  next_deadline_ = heap_.front().deadline;
 }
 
 void TimerQueue::place(size_t position, const Entry& entry) {

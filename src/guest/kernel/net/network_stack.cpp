@@ -34,9 +34,7 @@ NetworkStack::~NetworkStack() = default;
 
 void NetworkStack::trace_footprint(Footprint& footprint) const {
   footprint.add(*this);
-  footprint.add(parts_->paused);
-  parts_->ip.trace_footprint(footprint);
-  parts_->tcp.trace_footprint(footprint);
+  footprint.add(parts_.get(), sizeof parts_->ip + sizeof parts_->tcp + kCacheLine);
 }
 
 void NetworkStack::receive(ByteView packet) {

@@ -17,10 +17,10 @@ constexpr size_t kTracesInALesson = 8;
 constexpr int kTracesToKeepALine = 2;
 constexpr size_t kMostStepsInATrace = 10'000;
 constexpr size_t kMostLines = 600;
-constexpr size_t kMostPrograms = 32;
+constexpr size_t kMostPrograms = 16;
 constexpr size_t kForcedTraces = 100;
 // With a lesson costing about as much as a thousand wake-ups, and lessons growing rarer.
-constexpr uint64_t kWakesToEarnALesson = 1000;
+constexpr uint64_t kWakesToEarnALesson = 8000;
 constexpr uint64_t kLongestTerm = uint64_t{1} << 34;
 // After a lesson that taught little.
 constexpr int64_t kLongestRest = int64_t{1} << 36;
@@ -84,11 +84,10 @@ struct Program {
 };
 
 std::vector<Program> programs;
-uint64_t woken_key = 0;
 size_t forced_traces = 0;
 
-Program& program_of(uint64_t key) {
-  const auto found = std::ranges::find(programs, key, &Program::key);
+Program& program_of(const AddressSpace& space) {
+  const auto found = std::ranges::find(programs, space.layout.program_key, &Program::key);
   if (found != programs.end()) [[likely]] {
     return *found;
   }
@@ -96,7 +95,7 @@ Program& program_of(uint64_t key) {
   if (programs.size() == kMostPrograms) {
     programs.erase(std::ranges::min_element(programs, {}, &Program::wakes));
   }
-  return programs.emplace_back(Program{.key = key});
+  return programs.emplace_back(Program{.key = space.layout.program_key});
 }
 
 bool mostly_agree(std::vector<uint32_t> before, const std::vector<uint32_t>& after) {
@@ -125,12 +124,11 @@ void advance_lessons(Program& program, int64_t virtual_ns) {
 
 void trace_first_wakes() { forced_traces = kForcedTraces; }
 
-bool on_wake(const AddressSpace& space, bool timed_out, int64_t virtual_ns, bool cold) {
+bool on_wake(const AddressSpace& space, int64_t virtual_ns, bool cold) {
   if (!cold && forced_traces == 0) {
     return false;
   }
-  woken_key = space.layout.program_key + (timed_out ? 1 : 0);
-  Program& program = program_of(woken_key);
+  Program& program = program_of(space);
   const uint8_t* base = space.slot().whole().data();
   for (const uint32_t line : program.lines) {
     prefetch(base + line * kCacheLine, 1);
@@ -145,7 +143,7 @@ bool on_wake(const AddressSpace& space, bool timed_out, int64_t virtual_ns, bool
 
 Exit trace(const AddressSpace& space, Context& context) {
   Stepper stepper(space, context);
-  Lesson* lesson = program_of(woken_key).lesson.get();
+  Lesson* lesson = program_of(space).lesson.get();
   while (lesson != nullptr && lesson->steps < kMostStepsInATrace) {
     const Instruction* next = stepper.peek();
     if (next == nullptr) {

@@ -13,10 +13,9 @@
 
 namespace simclock::machine::working_set {
 
-// For the first thread of a grant; `cold` if many other guests have run since the last. A program does other things
-// when its wait has `timed_out`, so those are learnt apart. Returns whether the rest of the grant should be run by
-// `trace`.
-bool on_wake(const AddressSpace& space, bool timed_out, int64_t virtual_ns, bool cold);
+// For the first guest code of a grant; `cold` if many other guests have run since the last. Returns whether the rest of
+// the grant should be run by `trace`.
+bool on_wake(const AddressSpace& space, int64_t virtual_ns, bool cold);
 
 // For tests of the Stepper.
 void trace_first_wakes();

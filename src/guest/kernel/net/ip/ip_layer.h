@@ -57,8 +57,6 @@ class IpLayer {
   [[nodiscard]] bool powered() const { return powered_; }
   void set_powered(bool powered) { powered_ = powered; }
 
-  void trace_footprint(Footprint& footprint) const { footprint.add_from_to(received, line_); }
-
   Traffic looped;
   Traffic received;
   Traffic sent;

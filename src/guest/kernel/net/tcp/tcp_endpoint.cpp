@@ -50,7 +50,6 @@ TcpEndpoint::TcpEndpoint(TcpProtocol& protocol, const Flow& flow, const tcp::Ide
       distant_alarm_(protocol.distant_timers().queue(), *this),
       connection_(*this, identity, to_connection_options(options, protocol)) {
   take_ip_options(options);
-  near_alarm_.set_owner(*this);
 }
 
 void TcpEndpoint::take_ip_options(const OptionStore& options) {

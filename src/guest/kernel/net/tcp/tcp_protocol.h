@@ -32,10 +32,6 @@ class TcpProtocol final : public PortTable {
   [[nodiscard]] uint64_t retransmits() const { return retransmits_; }
   [[nodiscard]] uint64_t timeouts() const { return timeouts_; }
 
-  void trace_footprint(Footprint& footprint) const {
-    footprint.add(reinterpret_cast<const char*>(&endpoints_) - 2 * sizeof(void*), 5 * sizeof(void*));
-  }
-
   // For endpoints and sockets.
   Kernel& kernel() { return kernel_; }
   DistantTimers& distant_timers() { return distant_timers_; }
@@ -57,8 +53,8 @@ class TcpProtocol final : public PortTable {
 
   Kernel& kernel_;
   IpLayer& ip_;
-  EndpointTable endpoints_;
   DistantTimers distant_timers_;
+  EndpointTable endpoints_;
   uint64_t secret_;
   uint64_t retransmits_ = 0;
   uint64_t timeouts_ = 0;
