@@ -20,7 +20,7 @@ constexpr size_t kMostLines = 600;
 constexpr size_t kMostPrograms = 16;
 constexpr size_t kForcedTraces = 100;
 // With a lesson costing about as much as a thousand wake-ups, and lessons growing rarer.
-constexpr uint64_t kWakesToEarnALesson = 8000;
+constexpr uint64_t kWakesToEarnALesson = 2500;
 constexpr uint64_t kLongestTerm = uint64_t{1} << 34;
 // After a lesson that taught little.
 constexpr int64_t kLongestRest = int64_t{1} << 36;
