@@ -12,7 +12,7 @@ from pathlib import Path
 
 from timing import cpu_seconds, start
 
-SECONDS = [0.1, 0.5, 5]  # Roughly.
+SECONDS = [0.05, 0.3, 3]
 
 JAVA = """
 public class Primes {
@@ -37,7 +37,7 @@ def computations(programs: Path, classes: Path) -> dict[str, tuple[list[str], in
     subprocess.run(["javac", classes / "Primes.java"], check=True)
     return {
         "C": ([str(programs / "machine-workloads"), "compute"], 8 * 10**8),
-        "Python": (["/usr/bin/python3", "-c", PYTHON], 3 * 10**7),
+        "Python": (["/usr/bin/python3", "-c", PYTHON], 15 * 10**6),
         "Java": (["/usr/bin/java", "-cp", str(classes), "Primes"], 9 * 10**7),
         "node": (["/usr/bin/node", "-e", NODE], 17_000),
     }

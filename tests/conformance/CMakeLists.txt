@@ -1,9 +1,12 @@
-# Each <area>/<behaviour>.c exits with 0 if the behaviour is right. It becomes two tests:
+# Each <area>/<behaviour>.c, .go, .java or .js exits with 0 if the behaviour is right. It becomes two tests:
 #   conformance.<area>.<behaviour>.native   on the host's Linux, the referee
-#   conformance.<area>.<behaviour>.guest    as a guest, also with random grants, isolate, no rewriting, and restores
+#   conformance.<area>.<behaviour>.guest    as a guest, also with random grants, isolate, counting, restores and so on
 # A line of the file may hold one of these:
 #   // guest-options: OPTIONS    for run-guests
 #   // link-options: OPTIONS
+#   // beside: COMMAND           runs in guest0, which makes the program's guest guest1
+#   // native-wrapper: SCRIPT    from this folder, to run it on Linux
+#   // guest-wrapper: SCRIPT     from this folder, to run run-guests
 #   // guest-only: REASON        for what Linux does not promise, or what needs several guests
 
 function(conformance_directive source name result)
@@ -13,27 +16,60 @@ function(conformance_directive source name result)
   set(${result} ${value} PARENT_SCOPE)
 endfunction()
 
-add_custom_target(conformance DEPENDS run-guests)
-file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*.c)
-foreach(source ${sources})
-  get_filename_component(area ${source} DIRECTORY)
-  get_filename_component(behaviour ${source} NAME_WE)
-  conformance_directive(${source} guest-options guest_options)
+# Each of these defines a target that makes one executable file.
+function(build_c target source output)
   conformance_directive(${source} link-options link_options)
-  conformance_directive(${source} guest-only guest_only)
-
-  set(target conformance.${area}.${behaviour})
   add_executable(${target} ${source})
-  add_dependencies(conformance ${target})
-  set_target_properties(${target} PROPERTIES OUTPUT_NAME ${behaviour} RUNTIME_OUTPUT_DIRECTORY ${area})
+  cmake_path(GET output PARENT_PATH folder)
+  cmake_path(GET output FILENAME name)
+  set_target_properties(${target} PROPERTIES OUTPUT_NAME ${name} RUNTIME_OUTPUT_DIRECTORY ${folder})
   target_compile_definitions(${target} PRIVATE _GNU_SOURCE=)
   target_include_directories(${target} PRIVATE .)
   target_link_libraries(${target} PRIVATE m ${link_options})
+endfunction()
 
-  add_test(NAME ${target}.guest COMMAND run-guests --variations ${guest_options} -- $<TARGET_FILE:${target}>)
+function(build_with target source output)
+  add_custom_command(OUTPUT ${output} COMMAND ${ARGN} DEPENDS ${source} VERBATIM)
+  add_custom_target(${target} ALL DEPENDS ${output})
+endfunction()
+
+function(build_go target source output)
+  build_with(${ARGV} env CGO_ENABLED=0 GOCACHE=${CMAKE_CURRENT_BINARY_DIR}/go-cache go build -o ${output} ${source})
+endfunction()
+
+function(build_java target source output)
+  build_with(${ARGV} ${CMAKE_CURRENT_SOURCE_DIR}/make-java-program ${source} ${output})
+endfunction()
+
+function(build_js target source output)
+  build_with(${ARGV} cp ${source} ${output})
+endfunction()
+
+add_custom_target(conformance DEPENDS run-guests)
+file(GLOB sources CONFIGURE_DEPENDS */*.c */*.go */*.java */*.js)
+foreach(source ${sources})
+  string(REGEX MATCH "([^/]+)/([^/]+)\\.([a-z]+)$" _ ${source})
+  set(target conformance.${CMAKE_MATCH_1}.${CMAKE_MATCH_2})
+  set(program ${CMAKE_CURRENT_BINARY_DIR}/${CMAKE_MATCH_1}/${CMAKE_MATCH_2})
+  cmake_language(CALL build_${CMAKE_MATCH_3} ${target} ${source} ${program})
+  add_dependencies(conformance ${target})
+
+  foreach(name guest-options beside native-wrapper guest-wrapper guest-only)
+    string(REPLACE - _ variable ${name})
+    conformance_directive(${source} ${name} ${variable})
+  endforeach()
+  list(TRANSFORM native_wrapper PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
+  list(TRANSFORM guest_wrapper PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
+  if(beside)
+    list(APPEND guest_options --servers 1)
+    list(APPEND beside ---)
+  endif()
+
+  add_test(NAME ${target}.guest
+           COMMAND ${guest_wrapper} $<TARGET_FILE:run-guests> --variations ${guest_options} -- ${beside} ${program})
   set_tests_properties(${target}.guest PROPERTIES TIMEOUT 300)
   if(NOT guest_only)
-    add_test(NAME ${target}.native COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/in-empty-folder $<TARGET_FILE:${target}>)
+    add_test(NAME ${target}.native COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/in-empty-folder ${native_wrapper} ${program})
     set_tests_properties(${target}.native PROPERTIES TIMEOUT 120)
   endif()
 endforeach()

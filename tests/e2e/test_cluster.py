@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import SIMCLOCK, family_of, signal_family, Run, wait_for
+from harness import BUILD, ROOT, SIMCLOCK, family_of, signal_family, Run, wait_for
 
 GREETERS = {"duration": "5s", "guests": {"a": {"count": 5, "run": "echo hello {{name}}"}}}
 # It never ends by itself, and forks, so that there are guests' processes to leave behind.
@@ -115,6 +115,13 @@ def test_too_few_descriptors_are_named(simclock):
     process = simclock.spawn(words, ["prlimit", "--nofile=64"], stderr=subprocess.PIPE)
     assert b"only 64 file descriptors" in process.communicate()[1]
     assert process.returncode == 2
+
+
+def test_a_full_dev_shm_changes_nothing(simclock):
+    scenario = {"duration": "5s", "guests": {"a": {"count": 2, "run": str(BUILD / "tests" / "conformance" / "host" / "short_of_room")}}}
+    words = ["run", simclock.scenario_file(scenario), "--out", "out", "--hosts", "2", "--cores", "1"]
+    wrapper = [ROOT / "tests" / "conformance" / "on-poor-host"]
+    assert Run(simclock, simclock.folder / "out", words, wrapper).wait().digest == simclock.run(scenario).digest
 
 
 @pytest.mark.parametrize("sent", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])

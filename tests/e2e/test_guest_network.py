@@ -1,12 +1,8 @@
 """What a guest's network stack does that one Linux host cannot show: its uplink, power and pauses, and names."""
 
-import os
-import subprocess
 import textwrap
 
 import pytest
-
-from harness import ROOT
 
 PRELUDE = "import errno, socket, time\nnow = lambda: time.monotonic() - 100\n"
 IDLE = {"run": "sleep infinity", "expect": "running"}
@@ -175,24 +171,6 @@ def test_the_interface_counts_its_packets(simclock):
     from_proc, from_netlink = run(simclock, near=near, far=IDLE).stdout("near").splitlines()
     assert from_proc.split()[1:3] == from_proc.split()[9:11] == [str(3 * 98), "3"]
     assert from_netlink.count(f'"bytes":{3 * 98},"packets":3') == 2
-
-
-def test_runtimes_with_their_own_resolvers_find_names_and_interfaces(simclock, tmp_path):
-    sources = ROOT / "tests" / "e2e" / "programs" / "look_around"
-    go = dict(os.environ, CGO_ENABLED="0", GOCACHE=str(tmp_path / "cache"))
-    subprocess.run(["go", "build", "-o", tmp_path / "look_around", sources / "look_around.go"], env=go, check=True)
-    subprocess.run(["javac", "-d", tmp_path / "classes", sources / "LookAround.java"], check=True)
-    guests = {
-        "far": {"run": "echo {{ip}}"},
-        "go": {"run": f"{tmp_path}/look_around far"},
-        "java": {"run": "java -cp classes LookAround far", "files": {"classes": str(tmp_path / "classes")}},
-        "node": {"run": "node look_around.js far", "files": {"look_around.js": str(sources / "look_around.js")}},
-    }
-    for name in ("go", "java", "node"):
-        guests[name]["run"] += " {{ip}}"
-    result = run(simclock, **guests)
-    for name in ("go", "java", "node"):
-        assert result.stdout(name).split() == [result.stdout("far").strip(), "far", "unknown", "eth0"], name
 
 
 def test_ss_shows_a_connection_from_inside(simclock):

@@ -10,6 +10,7 @@
 
 #include "base/hash.h"
 #include "guest/kernel/net/socket_list.h"
+#include "guest/kernel/signals/signals.h"
 #include "guest/machine/stepping/spin_watch.h"
 #include "guest/world.h"
 
@@ -43,7 +44,7 @@ uint64_t site_of(Thread& thread) {
 
 // From a timer or a socket.
 bool expects_signals(const Process& process) {
-  const auto is_handled = [&](int signal) { return process.signals.action(signal).handler > SignalAction::kIgnore; };
+  const auto is_handled = [&](int signal) { return disposition_of(process, signal) == Disposition::kHandle; };
   return process.timers || is_handled(SIGIO) || is_handled(SIGURG) ||
          std::ranges::any_of(std::views::iota(kFirstRealtimeSignal, kSignalCount + 1), is_handled);
 }

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "guest/kernel/process/lifecycle.h"
+#include "guest/kernel/signals/frame.h"
 #include "guest/kernel/signals/signals.h"
 #include "guest/kernel/syscall_groups.h"
 #include "guest/kernel/trace/call_trace.h"

@@ -44,8 +44,6 @@ void pass_on_signals(Thread& thread, SignalSet signals);
 std::optional<siginfo_t> take_signal(Thread& thread, SignalSet wanted);
 // Acts on pending signals until one needs its handler, or the process stops or is doomed.
 std::optional<siginfo_t> take_handled_signal(Thread& thread);
-// Builds Linux's signal frame and points the thread at the handler. `mask_to_restore` returns with sigreturn.
-void enter_handler(Thread& thread, const siginfo_t& info, SignalSet mask_to_restore);
 
 // Job control.
 void stop_process(Process& process, int signal);
