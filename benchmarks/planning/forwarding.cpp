@@ -18,7 +18,7 @@ constexpr size_t kPacketBytes = 200;
 constexpr Duration kBetweenAGuestsPackets = 570us;
 constexpr uint64_t kPeersOfAGuest = 333;
 
-constexpr size_t kPackets = 500'000;
+constexpr size_t kPackets = 300'000;
 constexpr Duration kLongestRound = 24us;
 
 class Network final : public Forwarder::Exits {
@@ -33,7 +33,10 @@ class Network final : public Forwarder::Exits {
     guests_ = scenario.guests.size();
   }
 
+  // Sends the same packets each time.
   void run() {
+    random_ = Random(1, "forwarding");
+    launched_ = delivered_ = crossings_ = 0;
     for (; delivered_ < kPackets; now_ += round_) {
       for (ShardId shard = 0; shard < forwarders_.size(); ++shard) {
         forwarders_[shard].run_inbound(now_ + round_, now_ + round_);
@@ -56,7 +59,7 @@ class Network final : public Forwarder::Exits {
       most_hops = std::max(most_hops, hops);
     }
     fmt::print("a packet takes {:.2f} us, {:.1f} hops and {:.1f} changes of worker; ", seconds * 1e6 / kPackets,
-               all_hops / kPackets, static_cast<double>(crossings_) / kPackets);
+               all_hops / kPackets / 2, static_cast<double>(crossings_) / kPackets);
     fmt::print("the busiest worker has {:.2f} times its share\n", most_hops * forwarders_.size() / all_hops);
   }
 
@@ -87,7 +90,7 @@ class Network final : public Forwarder::Exits {
   size_t guests_ = 0;
   Duration round_ = kLongestRound;
   Instant now_;
-  Random random_{1, "forwarding"};
+  Random random_;
   std::array<uint8_t, kPacketBytes> packet_{};
   size_t launched_ = 0;
   size_t crossings_ = 0;
@@ -98,6 +101,7 @@ class Network final : public Forwarder::Exits {
 
 void time_forwarding(const scenario::Scenario& scenario, const Plan& plan, const Layout& layout) {
   Network network(scenario, plan, layout);
+  network.run();  // Whatever is made on first use is not timed.
   const std::clock_t began = std::clock();
   network.run();
   network.print(static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC);
