@@ -154,8 +154,7 @@ class Signposts::Compiler {
   // None if a byte cannot number the distinct rules. They are put in order, so that many routers have the same.
   std::optional<Version> indexed_version_of(network::StateId first, const std::vector<Rule>& rules) {
     const auto way = [](const Rule& rule) {
-      return std::tuple<uint32_t, uint32_t, uint32_t, uint32_t>{rule.hop.index, rule.hop.is_exit, rule.count,
-                                                                rule.is_listed};
+      return std::tuple<uint32_t, uint32_t, uint32_t, uint32_t>{rule.hop.index, rule.hop.is_exit, rule.count, rule.is_listed};
     };
     std::vector<Rule> distinct = rules;
     std::ranges::for_each(distinct, [](Rule& rule) { rule.first = 0; });
@@ -207,38 +206,8 @@ class Signposts::Compiler {
   std::vector<Hop> hops_;
 };
 
-static Signposts::Table make_table(const scenario::Scenario& scenario, const Layout& layout) {
-  Signposts::Table table{.routes = layout.routes};
-  for (RouterId router = 0; router < scenario.network.routers.size(); ++router) {
-    table.first_row.push_back(table.rows.size());
-    for (const auto& [first, entries] : layout.routes.versions(router)) {
-      const size_t start = table.cells.size();
-      table.rows.push_back({first, start});
-      for (size_t at = 0; at < entries.size(); ++at) {
-        table.cells.resize(start + (at + 1 < entries.size() ? entries[at + 1].first : scenario.guests.size()),
-                           entries[at].choices);
-      }
-    }
-  }
-  table.first_row.push_back(table.rows.size());
-  return table;
-}
-
-// Workers would map one copy. For the trial it is one for each process.
-static const Signposts::Table& shared_table(const scenario::Scenario& scenario, const Layout& layout) {
-  static const Signposts::Table table = make_table(scenario, layout);
-  return table;
-}
-
-Signposts::Signposts(const scenario::Scenario& scenario, const Layout& layout, ShardId shard)
-    : routes_(shared_table(scenario, layout)), hops_by_port_(layout.ports.size()) {
+Signposts::Signposts(const scenario::Scenario& scenario, const Layout& layout, ShardId shard) {
   Compiler(scenario, layout, *this).compile(shard);
-  for (PortId port = 0; port < indexes_.size(); ++port) {
-    hops_by_port_[port] = {indexes_[port] == kElsewhere ? 0 : indexes_[port], false};
-  }
-  for (uint32_t exit = 0; exit < exits_.size(); ++exit) {
-    hops_by_port_[exits_[exit].port] = {exit, true};
-  }
 }
 
 }  // namespace simclock::engine

@@ -52,38 +52,27 @@ class Signposts {
     if (signpost.has_one_way) {
       return {signpost.first_port, false};
     }
-    const auto ports = routes_.ports({0, cell_for(signpost, packet)}, scratch_);
-    return hops_by_port_[ports[ports.size() > 1 ? network::choose_port(signpost.router, packet.flow, ports.size())
-                                                : 0]];
+    const Version& version = version_for(signpost, packet);
+    const Rule* rules = &rules_[version.first_rule];
+    const Rule& rule = version.is_indexed ? rules[rule_numbers_[version.size_or_index + packet.destination]]
+                                          : last_from(rules, version.size_or_index, packet.destination);
+    Hop hop = rule.hop;
+    if (rule.count > 1) {
+      const uint32_t choice = network::choose_port(signpost.router, packet.flow, rule.count);
+      hop = rule.is_listed ? lists_[hop.index + choice] : Hop{hop.index + choice, hop.is_exit};
+    }
+    return {hop.index + (hop.is_exit ? signpost.first_exit : signpost.first_port), hop.is_exit};
   }
 
   void prefetch_rule(const Signpost& signpost, const network::Transit& packet) const {
-    if (!signpost.has_one_way) {
-      prefetch(cell_for(signpost, packet));
+    if (signpost.has_one_way) {
+      return;
     }
-  }
-
-  // One row of choices for each version of each router, with a cell for each destination. All shards share it.
-  struct Table {
-    struct Row {
-      network::StateId first;
-      size_t start;
-    };
-    std::vector<uint32_t> first_row;  // By router.
-    std::vector<Row> rows;
-    std::vector<network::Choices> cells;
-    network::RouteTable routes;
-    [[nodiscard]] std::span<const network::PortId> ports(network::RouteTable::Entry entry,
-                                                         network::RouteTable::Entry& kept) const {
-      return routes.ports(kept = entry);
+    if (const Version& version = version_for(signpost, packet); version.is_indexed) {
+      prefetch(rule_numbers_[version.size_or_index + packet.destination]);
+    } else {
+      prefetch(rules_[version.first_rule + version.size_or_index / 2]);
     }
-  };
-
-  [[nodiscard]] const network::Choices& cell_for(const Signpost& signpost, const network::Transit& packet) const {
-    const uint32_t first = routes_.first_row[signpost.router];
-    const auto& row =
-        last_from(&routes_.rows[first], routes_.first_row[signpost.router + 1] - first, packet.link_state);
-    return routes_.cells[row.start + packet.destination];
   }
 
  private:
@@ -102,7 +91,7 @@ class Signposts {
     network::StateId first = 0;
     uint32_t first_rule = 0;
     uint32_t size_or_index = 0;  // How many rules there are, or where the index starts.
-    uint32_t count : 31 = 0;     // Of the router's versions.
+    uint32_t count : 31 = 0;  // Of the router's versions.
     uint32_t is_indexed : 1 = 0;
   };
 
@@ -124,9 +113,6 @@ class Signposts {
 
   std::vector<std::pair<network::PortId, Signpost>> ports_;
   std::vector<uint32_t> indexes_;  // By port.
-  const Table& routes_;
-  mutable network::RouteTable::Entry scratch_;
-  std::vector<Hop> hops_by_port_;
   std::vector<Exit> exits_;
   std::vector<Version> versions_;
   std::vector<Rule> rules_;
