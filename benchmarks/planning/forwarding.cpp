@@ -1,6 +1,7 @@
 #include "forwarding.h"
 
 #include <fmt/format.h>
+#include <malloc.h>
 #include <netinet/ip.h>
 
 #include <bit>
@@ -9,6 +10,7 @@
 
 #include "base/random.h"
 #include "engine/shard/forwarder.h"
+#include "scenario/units.h"
 
 namespace simclock::engine {
 namespace {
@@ -20,6 +22,8 @@ constexpr uint64_t kPeersOfAGuest = 333;
 
 constexpr size_t kPackets = 300'000;
 constexpr Duration kLongestRound = 24us;
+
+size_t bytes_in_use() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
 
 class Network final : public Forwarder::Exits {
  public:
@@ -100,10 +104,12 @@ class Network final : public Forwarder::Exits {
 }  // namespace
 
 void time_forwarding(const scenario::Scenario& scenario, const Plan& plan, const Layout& layout) {
+  const size_t bytes_before = bytes_in_use();
   Network network(scenario, plan, layout);
   network.run();  // Whatever is made on first use is not timed.
   const std::clock_t began = std::clock();
   network.run();
+  fmt::print("the forwarders hold {}; ", scenario::format_bytes(bytes_in_use() - bytes_before));
   network.print(static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC);
 }
 
