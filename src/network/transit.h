@@ -15,7 +15,6 @@ struct Transit {
   Instant at;  // When it reaches `port`.
   Instant sent;
   Instant departed;  // From its guest, which sends one packet at a time: with `source`, this names it.
-  uint64_t way = 0;  // Its next hop, among its shard's stored paths.
   PortId port = 0;
   PortId came_from = 0;
   GuestId source = 0;

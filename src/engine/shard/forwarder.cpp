@@ -56,7 +56,6 @@ void Forwarder::launch(GuestId source, GuestId destination, Instant sent, Instan
                                                .flow = network::flow_hash(bytes, scenario_.seed)},
                                               bytes);
   choose_routes(*packet, destination);
-  find_path(local, *packet);
   launched_.push_back({sent, packet.release(), local});
   is_outbound_urgent_ = is_outbound_urgent_ || is_own_guest_[destination] || launched_.size() >= 2 * kBatch;
 }
@@ -70,16 +69,6 @@ void Forwarder::choose_routes(Transit& packet, GuestId destination) const {
   packet.link_state = state;
   if (partitions_.separate(packet.source, destination, packet.sent)) {
     packet.fate = Fate::kPartition;
-  }
-}
-
-void Forwarder::find_path(uint32_t local, Transit& packet) {
-  const auto [found, is_new] =
-      paths_.try_emplace({packet.flow, packet.destination, packet.link_state, local}, hops_.size());
-  packet.way = found->second;
-  prefetch(hops_.data() + packet.way, 1);
-  for (Signposts::Hop hop{local, false}; is_new && !hop.is_exit && !ports_[hop.index].signpost.is_downlink;) {
-    hop = hops_.emplace_back(signposts_.next(ports_[hop.index].signpost, packet));
   }
 }
 
@@ -104,7 +93,6 @@ void Forwarder::set_off() {
 // It may wait long enough to leave the cache, and is often copied out again after its first hop.
 Instant Forwarder::enqueue(OwnedTransit packet) {
   const PortPlace& place = layout_.ports[packet->port];
-  find_path(signposts_.index_of(packet->port), *packet);
   const Event event{.due = packet->at - place.offset,
                     .packet = packet.get(),
                     .local = signposts_.index_of(packet->port),
@@ -160,14 +148,12 @@ void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {
     const Transit* packet;
     uint32_t local;
     Instant at;
-    uint64_t way;
   };
   std::array<Walker, kBatch> walkers;
   size_t walking = 0;
   for (const Event& event : events) {
     prefetch(ports_[event.local]);
-    walkers[walking++] = {event.packet, event.local, event.packet->at, event.packet->way};
-    prefetch(hops_.data() + event.packet->way, 1);
+    walkers[walking++] = {event.packet, event.local, event.packet->at};
   }
   // In a mesh a packet waits at most of the shared ports where ways meet, and the rest of its way can wait too.
   const auto stops = [&, soon = events.back().due + kSoon](const Walker& walker) {
@@ -176,16 +162,22 @@ void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {
            (stage == Stage::kShared && !port.signpost.has_one_feeder && walker.at - port.offset > soon);
   };
   while (walking > 1 && ports_.size() > kPortsThatStayCached) {
+    // Only in a mesh do the routers' rules differ too much to stay cached.
+    for (const Walker& walker : std::span(walkers).first(stage == Stage::kShared ? walking : 0)) {
+      if (!stops(walker)) {
+        signposts_.prefetch_rule(ports_[walker.local].signpost, *walker.packet);
+      }
+    }
     for (const Walker walker : std::span(walkers).first(std::exchange(walking, 0))) {
       if (stops(walker)) {
         continue;
       }
       const LocalPort& port = ports_[walker.local];
-      if (const Signposts::Hop hop = hops_[walker.way]; hop.is_exit) {
+      if (const Signposts::Hop hop = signposts_.next(port.signpost, *walker.packet); hop.is_exit) {
         prefetch(signposts_.exit(hop));
       } else {
         prefetch(ports_[hop.index]);
-        walkers[walking++] = {walker.packet, hop.index, walker.at + port.port.plain_latency(), walker.way + 1};
+        walkers[walking++] = {walker.packet, hop.index, walker.at + port.port.plain_latency()};
       }
     }
   }
@@ -213,8 +205,8 @@ void Forwarder::travel(const Event& event, Instant until) {
   }
 }
 
-[[gnu::always_inline]] inline std::optional<uint32_t> Forwarder::turn(uint32_t /*local*/, Transit& packet) {
-  const Signposts::Hop hop = hops_[packet.way++];
+[[gnu::always_inline]] inline std::optional<uint32_t> Forwarder::turn(uint32_t local, Transit& packet) {
+  const Signposts::Hop hop = signposts_.next(ports_[local].signpost, packet);
   packet.came_from = packet.port;
   if (hop.is_exit) {
     const Signposts::Exit& exit = signposts_.exit(hop);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <tsl/robin_map.h>
-
 #include <array>
 #include <optional>
 #include <vector>
@@ -90,7 +88,6 @@ class Forwarder {
   StageQueue& queue_of(Stage stage) { return queues_[static_cast<size_t>(stage)]; }
 
   void choose_routes(network::Transit& packet, GuestId destination) const;
-  void find_path(uint32_t local, network::Transit& packet);
   void set_off();
   void run_due(Stage stage, Instant until, Instant draw_until);
   void draw(Stage stage, Instant until);
@@ -114,18 +111,6 @@ class Forwarder {
   Signposts signposts_;
   std::vector<bool> is_own_guest_;
   std::vector<LocalPort> ports_;
-  // Each flow's path through this shard, from where it enters, stored when its first packet comes.
-  struct Flow {
-    uint32_t hash, destination, state, entry;
-    bool operator==(const Flow&) const = default;
-  };
-  struct FlowHash {
-    size_t operator()(const Flow& flow) const {
-      return mix64((uint64_t{flow.hash} << 32 | flow.entry) + flow.destination);
-    }
-  };
-  tsl::robin_map<Flow, uint32_t, FlowHash> paths_;
-  std::vector<Signposts::Hop> hops_;
   std::vector<Trouble> troubles_;
   std::vector<network::PortId> touched_;  // Since the last sampling, so that idle ports cost it nothing.
   std::vector<Event> launched_;           // At their uplinks.
