@@ -1,7 +1,7 @@
 #pragma once
 
-// Binary encoding for what our own processes of one build say to each other. Include it from .cpp files only: it is
-// slow to compile. A type joins in with SIMCLOCK_FIELDS.
+// Binary encoding for what our own processes of one build say to each other, and for what hosts store. Include it from
+// .cpp files only: it is slow to compile. A type joins in with SIMCLOCK_FIELDS.
 
 #include <cereal/archives/binary.hpp>
 #include <cereal/types/array.hpp>
@@ -44,6 +44,17 @@ T decode(std::string encoded) {
   std::istringstream stream(std::move(encoded));
   T value{};
   cereal::BinaryInputArchive{stream}(value);
+  return value;
+}
+
+template <class T>
+T decode_stored(std::string encoded, StoredFormat format) {
+  struct Archive : cereal::BinaryInputArchive, StoredFormat {
+    Archive(std::istream& stream, StoredFormat format) : BinaryInputArchive(stream), StoredFormat(format) {}
+  };
+  std::istringstream stream(std::move(encoded));
+  T value{};
+  Archive{stream, format}(value);
   return value;
 }
 

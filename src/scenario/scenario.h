@@ -50,7 +50,7 @@ struct LinkSpec {
 
   [[nodiscard]] Duration route_cost() const { return latency + route_penalty; }
   bool operator==(const LinkSpec&) const = default;
-  SIMCLOCK_FIELDS(bandwidth, latency, jitter, loss, queue, ecn, down, route_penalty)
+  SIMCLOCK_FIELDS(bandwidth, latency, jitter, loss, queue, ecn, down, SinceFormat(2, route_penalty))
 };
 
 struct Link {
@@ -94,7 +94,7 @@ struct Expectation {
 
   // The run waits for such a process to end.
   [[nodiscard]] bool awaited() const { return kind == Kind::kExitStatus || kind == Kind::kSignal; }
-  SIMCLOCK_FIELDS(kind, value, excused_by_stop)
+  SIMCLOCK_FIELDS(kind, value, SinceFormat(2, excused_by_stop))
 };
 
 struct Process {
@@ -106,7 +106,7 @@ struct Process {
   int stop_signal = 15;
   Expectation expect;
   std::string wrapped_program;  // What messages name, if `program` is only there to start it.
-  SIMCLOCK_FIELDS(program, arguments, environment, start, stop, stop_signal, expect, wrapped_program)
+  SIMCLOCK_FIELDS(program, arguments, environment, start, stop, stop_signal, expect, SinceFormat(2, wrapped_program))
 };
 
 struct GuestFile {
@@ -166,8 +166,9 @@ struct Guest {
     unequal_uplink = access;
     unequal_uplink->bandwidth = upload;
   }
-  SIMCLOCK_FIELDS(name, address, router, access, unequal_uplink, processes, working_folder, files, events, kind, cpu,
-                  congestion, disk, clock, host, root, isolate, captured, vm_memory_bytes, sysctl)
+  SIMCLOCK_FIELDS(name, address, router, access, unequal_uplink, processes, SinceFormat(2, working_folder), files,
+                  events, kind, cpu, congestion, disk, clock, host, root, isolate, SinceFormat(2, captured),
+                  vm_memory_bytes, sysctl)
 };
 
 // One file that is sent to the hosts. A folder is listed too, before what it holds.

@@ -1,7 +1,8 @@
 """Results folders that earlier releases wrote still open whole.
 
 Each folder of `released/` has the results of its scenario in one record format: `full` with `trace: full`, and `recovered`
-with headers only and a host crash. `expected` is what that release printed from them. Never write them again.
+with headers only and a host crash. `expected` is what that release printed from them. `uncollected` has two
+runs as the hosts' disks held them, without the guests' checkpoints. Never write them again.
 """
 
 import csv
@@ -66,3 +67,12 @@ def test_diff_compares_them_with_each_other_and_with_a_new_run(simclock, release
         release / "scenario.yaml", status=None, set=["network.links.0.latency=6ms", "guests.worker.run=true"]
     )
     assert "in a packet" in simclock("diff", release / "full", slower.dir, status=1).stdout
+
+
+@pytest.mark.parametrize("run", ["ended", "interrupted"])
+def test_what_was_left_on_the_hosts_can_be_collected(simclock, release, run):
+    folder = release / "uncollected" / run
+    before = json.loads((folder / "summary.json").read_text())
+    simclock("collect", folder)
+    assert json.loads((folder / "summary.json").read_text())["packets"] == before["packets"]
+    assert before["digest"] in simclock("verify", folder).stdout

@@ -6,7 +6,7 @@
 namespace simclock::cluster {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 
 struct [[gnu::packed]] Header {
   char kind[8];
@@ -22,7 +22,7 @@ std::string seal(std::string_view kind, std::string_view payload) {
   return std::string(as_text(bytes_of(header))).append(payload);
 }
 
-std::optional<std::string_view> unseal(std::string_view kind, std::string_view file) {
+std::optional<Unsealed> unseal(std::string_view kind, std::string_view file) {
   if (file.size() < sizeof(Header) || !file.starts_with(kind)) {
     return std::nullopt;
   }
@@ -31,10 +31,10 @@ std::optional<std::string_view> unseal(std::string_view kind, std::string_view f
   if (header.checksum != hash64(as_view(payload), header.version)) {
     return std::nullopt;
   }
-  if (header.version != kFormatVersion) {
+  if (header.version > kFormatVersion) {
     throw InputError("the run's data was written by a later release of simclock");
   }
-  return payload;
+  return Unsealed{payload, {header.version}};
 }
 
 }  // namespace simclock::cluster

@@ -7,11 +7,18 @@
 #include <string>
 #include <string_view>
 
+#include "base/fields.h"
+
 namespace simclock::cluster {
+
+struct Unsealed {
+  std::string_view payload;
+  StoredFormat format;
+};
 
 std::string seal(std::string_view kind, std::string_view payload);
 
 // Returns nothing if the file is damaged. Throws InputError if a later release wrote it.
-std::optional<std::string_view> unseal(std::string_view kind, std::string_view file);
+std::optional<Unsealed> unseal(std::string_view kind, std::string_view file);
 
 }  // namespace simclock::cluster

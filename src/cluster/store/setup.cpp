@@ -48,13 +48,13 @@ void make_folder(const fs::path& folder) {
 std::string encode_setup(const Setup& setup) { return seal(kKind, compress(encode(setup))); }
 
 std::optional<Setup> decode_setup(std::string_view file) {
-  const auto payload = unseal(kKind, file);
-  return payload ? std::optional(decode<Setup>(decompress(*payload))) : std::nullopt;
+  const auto opened = unseal(kKind, file);
+  return opened ? std::optional(decode_stored<Setup>(decompress(opened->payload), opened->format)) : std::nullopt;
 }
 
 std::optional<uint64_t> setup_checksum(std::string_view file) {
-  const auto payload = unseal(kKind, file);
-  return payload ? std::optional(hash64(as_view(*payload))) : std::nullopt;
+  const auto opened = unseal(kKind, file);
+  return opened ? std::optional(hash64(as_view(opened->payload))) : std::nullopt;
 }
 
 std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario) {

@@ -35,8 +35,8 @@ std::optional<Manifest> load_manifest(const fs::path& folder, const CheckpointId
     return Manifest{.id = checkpoint};
   }
   const std::string file = read_if_there(manifest_path(folder, checkpoint));
-  const auto payload = unseal(kManifestKind, file);
-  return payload ? std::optional(decode<Manifest>(std::string(*payload))) : std::nullopt;
+  const auto opened = unseal(kManifestKind, file);
+  return opened ? std::optional(decode_stored<Manifest>(std::string(opened->payload), opened->format)) : std::nullopt;
 }
 
 void save_manifest(const fs::path& folder, const Manifest& manifest) {
@@ -50,11 +50,11 @@ void save_manifest(const fs::path& folder, const Manifest& manifest) {
 
 VoteFile::VoteFile(fs::path folder)
     : folder_(std::move(folder)), vote_{.disk = random_id()}, on_disk_(read_if_there(folder_ / kVoteFile)) {
-  const auto payload = unseal(kVoteKind, on_disk_);
-  if (!payload) {
+  const auto opened = unseal(kVoteKind, on_disk_);
+  if (!opened) {
     return;
   }
-  const auto stored = decode<StoredVote>(std::string(*payload));
+  const auto stored = decode_stored<StoredVote>(std::string(opened->payload), opened->format);
   host_ = stored.host;
   vote_.promised = stored.promised;
   if (!stored.ledger) {
