@@ -58,7 +58,7 @@ class SharedPortPlacer {
   struct Sender {
     ShardId shard = kNoShard;
     uint32_t seat = 0;
-    auto operator<=>(const Sender&) const = default;
+    auto operator<=>(const Sender&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
   };
 
   [[nodiscard]] bool is_shared(PortId port) const { return ports_[port].stage == Stage::kShared; }

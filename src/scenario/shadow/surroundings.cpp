@@ -94,8 +94,9 @@ void Surroundings::add_named_in_word(std::string_view word) {
 }
 
 void Surroundings::add_named_in_files() {
-  for (size_t next = 0; next < bundle_.files().size(); ++next) {
-    const std::string text = text_of(bundle_.files()[next].source);
+  size_t next = 0;
+  while (next < bundle_.files().size()) {  // The list grows as files name others.
+    const std::string text = text_of(bundle_.files()[next++].source);
     for (const std::string_view path : paths_in(text)) {
       // Many a script climbs for reasons of its own, and should not bring the user's home with it.
       if (!only_climbs(path)) {
