@@ -74,6 +74,9 @@ machine::AddressSpace* Cpu::step(Instant limit) {
     thread.park();
     return nullptr;
   }
+  if (std::exchange(last_tid_, thread.tid()) != thread.tid() && thread.sleep_again()) {
+    return nullptr;
+  }
   if (process.memory && !process.memory->has_turn()) [[unlikely]] {
     return process.memory.get();
   }

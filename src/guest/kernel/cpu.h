@@ -53,6 +53,7 @@ class Cpu {
   Instant busy_until_;
   uint64_t system_calls_ = 0;
   Duration quick_reading_left_ = kQuickReadsAfterCall * kClockReadCost;
+  int last_tid_ = 0;
   bool traced_ = false;
   bool measured_;
   Computation computation_;

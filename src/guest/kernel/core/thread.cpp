@@ -49,6 +49,18 @@ void Thread::sleep() {
   park();
 }
 
+bool Thread::sleep_again() {
+  if (step != Step::kCall || !call.retried || wait_again_ == nullptr || signal_pending_ || deadline_passed()) {
+    return false;
+  }
+  drop_waits();
+  if (!wait_again_(*this)) {
+    return false;
+  }
+  sleep();
+  return true;
+}
+
 void Thread::end_call() {
   drop_waits();
   alarm_.cancel();

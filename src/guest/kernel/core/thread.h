@@ -74,8 +74,12 @@ class Thread {
   // Adds a reason to wake. All are dropped when the attempt ends without blocking, or the thread wakes.
   void wait_on(WaitQueue& queue, Events events = kAnyEvent);
   // Waking may be spurious. A signal wakes the thread for one more attempt, and ends the call if that blocks again.
-  Blocked block(OnSignal on_signal = OnSignal::kRestart) {
+  // An attempt needs the turn of the thread's host process, which is slow to give to a whole herd. So a call that many
+  // may wait in gives `wait_again`: if an attempt would block, that adds the reasons to wake afresh and returns true.
+  // It may not touch the guest's memory.
+  Blocked block(OnSignal on_signal = OnSignal::kRestart, bool (*wait_again)(Thread&) = nullptr) {
     on_signal_ = on_signal;
+    wait_again_ = wait_again;
     return {};
   }
   [[nodiscard]] bool deadline_passed() const { return call.deadline <= kernel_.now(); }
@@ -104,6 +108,8 @@ class Thread {
   }
   // Leaves the core until one of its reasons to wake comes about.
   void sleep();
+  // Does that if the thread was woken in vain and its call can tell. Returns whether it did.
+  bool sleep_again();
   // Leaves the core until it is woken by name.
   void park() { kernel_.scheduler().remove(run_entry_); }
   void drop_waits() {
@@ -146,6 +152,7 @@ class Thread {
   Wait first_wait_{*this};
   std::forward_list<Wait> more_waits_;
   Alarm alarm_{*this};
+  bool (*wait_again_)(Thread&) = nullptr;
   int tid_;
   OnSignal on_signal_ = OnSignal::kRestart;
   bool signal_pending_ = false;

@@ -55,6 +55,15 @@ SyscallResult sys_epoll_ctl(Thread& thread, int set_fd, int operation, int fd, U
   }
 }
 
+bool wait_again(Thread& thread) {
+  auto& set = static_cast<Epoll&>(*thread.call.file);
+  const bool nothing_ready = set.poll() == 0;
+  if (nothing_ready) {
+    set.add_sleeper(thread);
+  }
+  return nothing_ready;
+}
+
 SyscallResult wait_for_events(Thread& thread, int fd, UserPtr<epoll_event> events, int limit, Duration timeout) {
   if (limit <= 0 || limit > kMaxEvents) {
     return Errno{EINVAL};
@@ -69,7 +78,7 @@ SyscallResult wait_for_events(Thread& thread, int fd, UserPtr<epoll_event> event
     hold_file(thread, fd);
   }
   set->add_sleeper(thread);
-  return thread.block(OnSignal::kInterrupt);
+  return thread.block(OnSignal::kInterrupt, wait_again);
 }
 
 SyscallResult sys_epoll_wait(Thread& thread, int fd, UserPtr<epoll_event> events, int limit, int milliseconds) {

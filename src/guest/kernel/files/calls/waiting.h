@@ -6,6 +6,17 @@
 
 namespace simclock::kernel {
 
+inline constexpr Events kEndsAnyWait = EPOLLERR | EPOLLHUP | EPOLLRDHUP;
+
+inline bool wait_again_for_input(Thread& thread) {
+  File& file = *thread.call.file;
+  const bool has_none = !file.nonblocking() && (file.poll() & (EPOLLIN | kEndsAnyWait)) == 0;
+  if (has_none) {
+    thread.wait_on(file.waiters, EPOLLIN | kEndsAnyWait);
+  }
+  return has_none;
+}
+
 // After a read (EPOLLIN) or write (EPOLLOUT) that could not finish: waits, or ends the call with its progress so far.
 inline SyscallResult wait_until_ready(Thread& thread, int fd, File& file, Events direction, bool may_wait = true) {
   CallState& call = thread.call;
@@ -18,8 +29,11 @@ inline SyscallResult wait_until_ready(Thread& thread, int fd, File& file, Events
       call.deadline = thread.kernel().after(timeout);
     }
   }
-  thread.wait_on(file.waiters, direction | EPOLLERR | EPOLLHUP | EPOLLRDHUP);
-  return thread.block(call.deadline == kNever ? OnSignal::kRestart : OnSignal::kInterrupt);
+  thread.wait_on(file.waiters, direction | kEndsAnyWait);
+  // A terminal, the one such file with a node, may end a read with less than would make it readable.
+  const bool follows_poll = direction == EPOLLIN && &file == call.file.get() && file.node() == nullptr;
+  return thread.block(call.deadline == kNever ? OnSignal::kRestart : OnSignal::kInterrupt,
+                      follows_poll ? wait_again_for_input : nullptr);
 }
 
 // Ends a write that met an error. One that has made progress leaves the error for the next.
