@@ -69,4 +69,7 @@ bool is_locked(const std::filesystem::path& path);
 // Takes an exclusive flock. False if another process has kept it for all of `patience`.
 [[nodiscard]] bool lock_within(const FileDescriptor& file, Duration patience);
 
+// Lets this process open as many as it may.
+void raise_descriptor_limit();
+
 }  // namespace simclock

@@ -41,6 +41,37 @@ TEST_F(ChannelTest, CarriesMessagesOfAnySizeWithoutBlocking) {
   EXPECT_TRUE(received == sent);
 }
 
+TEST_F(ChannelTest, CarriesCompressedMessagesAmongPlainOnes) {
+  const auto caller = dial("the right key");
+  const auto callee = answered.get();
+  caller->compress_with(std::make_shared<Compressor>());
+  Bytes noise(10'000);
+  Random(1, "noise").fill(noise);
+  for (const Bytes& message : {Bytes(10'000, 'a'), Bytes(10, 'b'), noise, Bytes(20'000, 'c'), Bytes()}) {
+    caller->send_and_wait(message, kPatience);
+    EXPECT_EQ(as_text(callee->await_message(kPatience)), as_text(message));
+  }
+}
+
+TEST(Compressor, ShrinksOnlyLongMessagesThatItCan) {
+  Bytes noise(10'000);
+  Random(1, "noise").fill(noise);
+  EXPECT_LT(Compressor().shrink(Bytes(10'000, 'a')).value_or(std::string(100, ' ')).size(), 100);
+  EXPECT_FALSE(Compressor().shrink(Bytes(100, 'a')));
+  EXPECT_FALSE(Compressor().shrink(noise));
+}
+
+TEST(Compressor, RestsWhenItIsNeverIdle) {
+  Compressor compressor;
+  const Bytes message(1 << 20, 'a');
+  int shrunk = 0;
+  while (shrunk < 100'000 && compressor.shrink(message)) {
+    ++shrunk;
+  }
+  EXPECT_GT(shrunk, 0);
+  EXPECT_LT(shrunk, 100'000);
+}
+
 TEST_F(ChannelTest, AwaitingOneMessageLeavesTheNextInTheSocket) {
   const auto caller = dial("the right key");
   const auto callee = answered.get();

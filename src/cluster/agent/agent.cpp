@@ -40,7 +40,7 @@ std::optional<Duration> time_round_trip(const HostAddress& address) {
   Duration least = kForever;
   try {
     for (int attempt = 0; attempt < kTries; ++attempt) {
-      least = std::min(least, handshake_time(connect_to(address, {1s})));
+      least = std::min(least, least_round_trip(connect_to(address, {1s}).get()));
     }
   } catch (const NetworkError&) {
     return std::nullopt;

@@ -106,11 +106,4 @@ fs::path worker_program() { return fs::read_symlink(kThisProgram).parent_path() 
 
 uint64_t build_id() { return mix64(build_of(kThisProgram)) ^ build_of(worker_program()); }
 
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 }  // namespace simclock::cluster

@@ -30,6 +30,4 @@ std::filesystem::path worker_program();
 // Equal only where this program and its worker are both the same.
 uint64_t build_id();
 
-void raise_descriptor_limit();
-
 }  // namespace simclock::cluster

@@ -1,7 +1,6 @@
 #include "cluster/agent/opened_files.h"
 
 #include <elf.h>
-#include <unistd.h>
 
 #include <sstream>
 
@@ -11,17 +10,15 @@ namespace simclock::cluster {
 namespace {
 
 bool is_program_or_library(const std::string& file) {
-  std::string start;
-  read_range(file, 0, SELFMAG, [&](ByteView chunk) { start += as_text(chunk); });
+  const std::string start = read_part(file, 0, SELFMAG);
   return start == ELFMAG || start.starts_with("#!");
 }
 
 }  // namespace
 
 Opened OpenedFiles::take_new() {
-  std::string added;
   const uint64_t size = std::max(stamp_of(list_).value_or(FileStamp{}).size, read_until_);
-  read_range(list_, read_until_, size - read_until_, [&](ByteView chunk) { added += as_text(chunk); });
+  std::string added = read_part(list_, read_until_, size - read_until_);
   added.resize(added.rfind('\0') + 1);
   read_until_ += added.size();
 

@@ -10,12 +10,17 @@ namespace simclock::cluster {
 namespace {
 
 constexpr size_t kCallsAtOnce = 16;
+// A host this far is behind a tunnel or a long line, where a byte costs more to send than to compress.
+constexpr Duration kRoundTripWorthCompressing = 300us;
 
 }  // namespace
 
 void PeerLinks::add(HostId peer, std::unique_ptr<Channel> channel) {
   // A stalled run sends nothing, so only the kernel's probes can tell a cut from a wait.
   break_when_cut_off(channel->descriptor(), assignment_.session->directory.host_timeout);
+  if (least_round_trip(channel->descriptor()) >= kRoundTripWorthCompressing) {
+    channel->compress_with(compressor_);
+  }
   const std::scoped_lock lock(mutex_);
   links_.emplace(peer, std::move(channel));
   added_.notify_all();

@@ -27,6 +27,7 @@ class PeerLinks {
   void call(HostId peer, const std::stop_token& stop);
 
   Assignment assignment_;
+  std::shared_ptr<Compressor> compressor_ = std::make_shared<Compressor>();
   std::mutex mutex_;
   std::condition_variable_any added_;
   Links links_;

@@ -4,13 +4,14 @@
 
 #include <algorithm>
 
+#include "base/compression.h"
 #include "base/on_exit.h"
 #include "base/overloaded.h"
 #include "cluster/agent/core_claim.h"
 #include "cluster/agent/machine.h"
 #include "cluster/agent/worker_watch.h"
-#include "cluster/store/compression.h"
 #include "guest/world.h"
+#include "records/format/interval.h"
 
 namespace simclock::cluster {
 namespace {
@@ -27,7 +28,7 @@ int64_t slowest_interval(const engine::HostProgress& progress) {
   for (const engine::ShardProgress& shard : progress.shards) {
     slowest = std::min(slowest, shard.clock);
   }
-  return slowest.time_since_epoch() / records::kInterval;
+  return records::interval_of(slowest);
 }
 
 // A package may have been upgraded, or simclock built again, since the host joined.

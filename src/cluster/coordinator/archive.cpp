@@ -49,8 +49,7 @@ records::SegmentSummary Archive::take(records::TapeId tape, ByteView segment, In
   if (const auto difference = repeatable_ ? blocks_.add(segment) : std::nullopt) {
     throw std::runtime_error(fmt::format(
         "guest {} repeated differently after a recovery: its {} in the {} from {} are not as recorded before; "
-        "something "
-        "that it reads from its host has changed",
+        "something that it reads from its host has changed",
         scenario_.guests.at(difference->guest).name, difference->what, scenario::format_duration(records::kInterval),
         scenario::format_duration(difference->from.time_since_epoch())));
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/parallel.h"
+#include "cluster/store/disk.h"
 #include "cluster/transport/wire.h"
 #include "scenario/units.h"
 

@@ -37,8 +37,7 @@ std::string list_libraries(const std::string& program) {
 }
 
 std::vector<std::string> loaded_with(const std::string& program) {
-  std::string start;
-  read_range(program, 0, 256, [&](ByteView chunk) { start += as_text(chunk); });
+  const std::string start = read_part(program, 0, 256);
   std::vector<std::string> files;
   std::string binary = program;
   if (start.starts_with("#!") && std::istringstream(start.substr(2)) >> binary) {

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "base/compression.h"
 #include "base/error.h"
-#include "cluster/store/compression.h"
 #include "scenario/units.h"
 
 namespace simclock::cluster {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "records/format/interval.h"
 #include "scenario/units.h"
 
 namespace simclock::cluster {
@@ -18,8 +19,6 @@ bool is_ready(std::future<void>& task) {
   }
   return !task.valid();
 }
-
-int64_t interval_of(int64_t nanoseconds) { return nanoseconds / records::kInterval.count(); }
 
 }  // namespace
 
@@ -149,8 +148,9 @@ ProgressLine Reporter::describe_now(const Leader& leader) const {
 }
 
 void Reporter::tick(const Leader& leader) {
-  const bool new_interval = interval_of(to_ns(board_.high_water())) > interval_of(last_line_.virtual_ns) &&
-                            board_.packets() > last_line_.packets;
+  const bool new_interval =
+      records::interval_of(board_.high_water()) > records::interval_of(at_ns(last_line_.virtual_ns)) &&
+      board_.packets() > last_line_.packets;
   const bool overdue = wall_seconds() >= last_line_.wall_seconds + kSecondsBetweenLines;
   if (!new_interval && !overdue) {
     return;

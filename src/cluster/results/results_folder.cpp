@@ -26,10 +26,7 @@ constexpr std::array kNamesOfRun{kSummary, kHosts, kProgress, kUsage, kReserve, 
 
 std::string tail_of(const fs::path& file, uint64_t bytes) {
   const uint64_t size = stamp_of(file).value_or(FileStamp{}).size;
-  std::string tail;
-  read_range(file, size - std::min(size, bytes), std::min(size, bytes),
-             [&](ByteView chunk) { tail += as_text(chunk); });
-  return tail;
+  return read_part(file, size - std::min(size, bytes), bytes);
 }
 
 }  // namespace

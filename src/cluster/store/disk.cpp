@@ -5,13 +5,11 @@
 #include <unistd.h>
 
 #include <map>
-#include <memory>
 #include <mutex>
 #include <sstream>
 
 #include "base/file_descriptor.h"
 #include "cluster/store/checksum.h"
-#include "cluster/transport/greeting.h"
 
 namespace simclock::cluster {
 
@@ -57,6 +55,12 @@ bool read_range(const fs::path& file, uint64_t offset, uint64_t length, const st
     length -= got;
   }
   return static_cast<bool>(input);
+}
+
+std::string read_part(const fs::path& file, uint64_t offset, uint64_t length) {
+  std::string part;
+  read_range(file, offset, length, [&](ByteView chunk) { part += as_text(chunk); });
+  return part;
 }
 
 uint64_t fingerprint_of(const fs::path& file) {

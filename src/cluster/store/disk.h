@@ -10,6 +10,9 @@
 
 namespace simclock::cluster {
 
+// Files are read and sent in pieces of this size.
+inline constexpr size_t kChunkBytes = 256 << 10;
+
 // Changes whenever a file is written to or replaced.
 struct FileStamp {
   uint64_t inode = 0;
@@ -31,6 +34,9 @@ std::optional<uint64_t> number_in(const std::filesystem::path& file, const std::
 // Hands over `length` bytes from `offset` in chunks. Returns false if the file cannot give them all.
 bool read_range(const std::filesystem::path& file, uint64_t offset, uint64_t length,
                 const std::function<void(ByteView)>& on_chunk);
+
+// As many of those bytes as the file has.
+std::string read_part(const std::filesystem::path& file, uint64_t offset, uint64_t length);
 
 // Of a whole file, and remembered for as long as its stamp stays the same. 0 if it cannot be read.
 uint64_t fingerprint_of(const std::filesystem::path& file);

@@ -6,10 +6,10 @@
 
 #include <algorithm>
 
+#include "base/compression.h"
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/serialize.h"
-#include "cluster/store/compression.h"
 #include "cluster/store/disk.h"
 #include "cluster/store/sealed.h"
 #include "guest/bundle_time.h"

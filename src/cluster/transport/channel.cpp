@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "base/compression.h"
 #include "base/error.h"
 
 namespace simclock::cluster {
@@ -13,6 +14,7 @@ namespace {
 
 using Length = uint32_t;
 constexpr Length kLongestMessage = 1U << 30;
+constexpr Length kCompressedFlag = 1U << 31;
 constexpr size_t kLongestRecord = SSL3_RT_MAX_PLAIN_LENGTH;
 // Lets one system call fetch several records.
 constexpr size_t kReadAhead = 4 * kLongestRecord;
@@ -122,8 +124,10 @@ short Channel::blocked_on(int result) {
 void Channel::send(ByteView message) {
   ensure(message.size() <= kLongestMessage, "a message is too long for a channel");
   const bool socket_is_full = !unsent_.empty();
-  append(unsent_, bytes_of(static_cast<Length>(message.size())));
-  append(unsent_, message);
+  const auto shrunk = compressor_ ? compressor_->shrink(message) : std::nullopt;
+  const ByteView body = shrunk ? as_view(*shrunk) : message;
+  append(unsent_, bytes_of(static_cast<Length>(body.size() | (shrunk ? kCompressedFlag : 0))));
+  append(unsent_, body);
   if (!socket_is_full) {
     flush();
   }
@@ -168,7 +172,8 @@ std::optional<ByteView> Channel::next_message() {
   if (unread.size() < sizeof(Length)) {
     return std::nullopt;
   }
-  const auto length = load<Length>(unread.data());
+  const auto header = load<Length>(unread.data());
+  const Length length = header & ~kCompressedFlag;
   if (length > kLongestMessage) {
     throw NetworkError("it sent a message that is too long");
   }
@@ -176,7 +181,17 @@ std::optional<ByteView> Channel::next_message() {
     return std::nullopt;
   }
   received_from_ += sizeof(Length) + length;
-  return unread.subspan(sizeof(Length), length);
+  const ByteView body = unread.subspan(sizeof(Length), length);
+  return (header & kCompressedFlag) != 0 ? expand(body) : body;
+}
+
+ByteView Channel::expand(ByteView compressed) {
+  try {
+    decompressed_ = decompress(as_text(compressed), Compressor::kLongest);
+  } catch (const std::runtime_error& error) {
+    throw NetworkError(error.what());
+  }
+  return as_view(decompressed_);
 }
 
 void Channel::receive(const std::function<void(ByteView)>& on_message) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "cluster/transport/compressor.h"
 #include "cluster/transport/key.h"
 #include "cluster/transport/socket.h"
 #include "engine/host_engine.h"
@@ -25,6 +26,9 @@ class Channel final : public engine::PeerLink {
   Channel(FileDescriptor socket, const Key& key);
   ~Channel() override;
 
+  // For what is sent from now on. Channels of one thread share it.
+  void compress_with(std::shared_ptr<Compressor> compressor) { compressor_ = std::move(compressor); }
+
   [[nodiscard]] int descriptor() const override { return socket_.get(); }
   void send(ByteView message) override;
   bool flush() override;
@@ -41,11 +45,14 @@ class Channel final : public engine::PeerLink {
   short blocked_on(int result);
   bool read_more();
   std::optional<ByteView> next_message();
+  ByteView expand(ByteView compressed);
 
   FileDescriptor socket_;
   Key key_;
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> tls_;
   std::string broken_;
+  std::shared_ptr<Compressor> compressor_;
+  std::string decompressed_;
   Bytes unsent_;
   size_t unsent_from_ = 0;
   Bytes received_;

@@ -96,6 +96,4 @@ struct ReadRequest {
   SIMCLOCK_FIELDS(name, offset, length)
 };
 
-inline constexpr size_t kChunkBytes = 256 << 10;
-
 }  // namespace simclock::cluster

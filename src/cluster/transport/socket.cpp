@@ -1,9 +1,9 @@
 #include "cluster/transport/socket.h"
 
 #include <fmt/format.h>
+#include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -95,11 +95,11 @@ FileDescriptor connect_to(const HostAddress& address, const Patience& patience) 
   throw NetworkError(std::generic_category().message(error));
 }
 
-Duration handshake_time(const FileDescriptor& socket) {
+Duration least_round_trip(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
-  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::chrono::microseconds(info.tcpi_rtt);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::microseconds(info.tcpi_min_rtt);
 }
 
 void break_when_cut_off(int socket, Duration limit) {

@@ -31,8 +31,8 @@ uint16_t local_port(const FileDescriptor& socket);
 FileDescriptor accept_from(const FileDescriptor& listener);
 FileDescriptor connect_to(const HostAddress& address, const Patience& patience);
 
-// How long the round trip that opened the connection took.
-Duration handshake_time(const FileDescriptor& socket);
+// The quickest that the kernel has seen on this connection, the one that opened it included.
+Duration least_round_trip(int socket);
 
 // Has the kernel break the connection once the other machine has been unreachable for `limit`, even if nothing is sent.
 void break_when_cut_off(int socket, Duration limit);

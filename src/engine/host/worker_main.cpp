@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <malloc.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include "base/error.h"
@@ -22,19 +21,12 @@ class SocketLine final : public AgentLine {
   FileDescriptor socket_{kAgentSocket};
 };
 
-void allow_all_descriptors() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 [[noreturn]] void run_shard(ShardId id, AgentLine& agent, const PrepareGuests& prepare_guests) {
   auto job = decode<HostJob>(read_file(fmt::format("/proc/self/fd/{}", kJobFile)));
   const Exchange::Descriptors descriptors{FileDescriptor(kExchangeMemory), FileDescriptor(kRelayBell)};
   Exchange exchange(job.plan, job.host, descriptors);
   exchange.rota().join(exchange.party_of(id));
-  allow_all_descriptors();
+  raise_descriptor_limit();
 
   guest::World world(std::move(job.scenario), {job.bundle_folder, job.scratch_folder}, job.traced_guests,
                      {job.counted_sites});

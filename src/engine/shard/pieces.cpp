@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <zstd.h>
 
+#include "base/compression.h"
 #include "base/file_descriptor.h"
 #include "base/serialize.h"
 
@@ -12,12 +13,7 @@ namespace {
 // Virtual time stands still while this runs.
 constexpr int kCompressionLevel = -1;
 
-size_t checked(size_t result) {
-  if (ZSTD_isError(result) != 0) {
-    throw std::runtime_error(std::string("a checkpoint piece is damaged: ") + ZSTD_getErrorName(result));
-  }
-  return result;
-}
+size_t checked(size_t result) { return checked_zstd(result, "a checkpoint piece"); }
 
 class CompressingSink final : public ByteSink {
  public:

@@ -113,7 +113,7 @@ bool Relay::is_due(const Peer& peer, const Snapshot& now) const {
   // Any stride up to the lookahead keeps the run moving. Near peers set the pace, so they hear more often.
   const bool is_near = peer.least_lookahead <= 2 * least_lookahead_;
   const Duration near_stride = std::min(peer.least_lookahead / (now.all_waiting ? 3 : 2),
-                                        std::max(peer.least_lookahead / 10, kStrideThatCostsLittle));
+                                        std::max(peer.least_lookahead / 4, kStrideThatCostsLittle));
   const Duration stride = is_near ? near_stride : peer.least_lookahead / 2;
   if (promise_to(peer, now.idle_until) - peer.promise >= std::max(stride, 1ns)) {
     return true;
