@@ -165,7 +165,7 @@ class Simclock:
         os.kill(next(host["pid"] for host in crashed.hosts if host["guests"]), signal.SIGKILL)
         crashed.wait()
         assert crashed.summary["recoveries"][0]["resumed_from_ns"] > 0
-        assert crashed.digest == plain.digest
+        assert crashed.digest == plain.wait().digest
         assert crashed.everything_guests_left() == plain.everything_guests_left()
 
     def start_resume(self, folder, **options):

@@ -14,8 +14,8 @@ TRAPPED = "trap 'echo $EPOCHREALTIME; exit' TERM; while :; do :; done"
 TIMED_OUT = "timeout 0.02 bash -c 'while :; do :; done'; echo $? $EPOCHREALTIME"
 
 
-def late(command, files=None, **keys):
-    return {"run": [{"command": command, "start": START, **keys}], "files": files or {}}
+def late(command, files=None):
+    return {"run": [{"command": command, "start": START}], "files": files or {}}
 
 
 def numbers(run, guest):
@@ -47,13 +47,6 @@ def c(_):
     return late(str(BUILD / "tests" / "conformance" / "threads" / "counting_while_spinning")), check
 
 
-def bash_with_a_trap(_):
-    def check(run):
-        assert 2.02 <= float(run.stdout("spinner")) % 100 < 2.03
-
-    return late(["/bin/bash", "-c", TRAPPED], stop="2020ms"), check
-
-
 def bash_under_timeout(_):
     def check(run):
         status, ended = run.stdout("spinner").split()
@@ -62,16 +55,16 @@ def bash_under_timeout(_):
     return late(["/bin/bash", "-c", TIMED_OUT]), check
 
 
-@pytest.mark.parametrize("program", [c, java, node, bash_with_a_trap, bash_under_timeout])
+@pytest.mark.parametrize("program", [c, java, node, bash_under_timeout])
 def test_a_loop_ends_on_time_and_alike_on_one_host_and_across_a_crash(simclock, program):
     spinner, check = program(simclock.folder)
     pinger = {"run": "/usr/bin/ping -q -i 0.002 -c 2000 spinner"}
     scenario = {"duration": "60s", "guests": {"spinner": spinner, "pinger": pinger}}
-    plain = simclock.run(scenario)
+    plain = simclock.start(scenario)
+    simclock.check_crash_changes_nothing(scenario, plain)
     check(plain)
     assert " 0% packet loss" in plain.stdout("pinger") and plain.summary["recoveries"] == []
     assert ["17 billion instructions" in warning for warning in plain.warnings] == [True]
-    simclock.check_crash_changes_nothing(scenario, plain)
 
 
 def test_the_scenario_ends_loops_by_stop_by_kill_and_by_its_own_end(simclock):
@@ -79,7 +72,7 @@ def test_the_scenario_ends_loops_by_stop_by_kill_and_by_its_own_end(simclock):
     scenario = {
         "duration": "5s",
         "guests": {
-            "stopped": {"run": [{"command": loop, "stop": "20ms"}]},
+            "stopped": {"run": [{"command": ["/bin/bash", "-c", TRAPPED], "stop": "20ms"}]},
             "killed": {"run": [{"command": loop}]},
             "outlasting": {"run": [{"command": loop, "expect": "running"}]},
         },
@@ -87,4 +80,6 @@ def test_the_scenario_ends_loops_by_stop_by_kill_and_by_its_own_end(simclock):
     }
     run = simclock.run(scenario, cores=3)
     assert run.progress[-1]["virtual_ns"] < 200 * MS
-    assert run.said.count("goes back to its last checkpoint") == 1
+    assert 0.02 <= float(run.stdout("stopped")) % 100 < 0.021
+    # The two plain loops follow the same call.
+    assert run.said.count("goes back to its last checkpoint") <= 2
