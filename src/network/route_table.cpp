@@ -115,12 +115,6 @@ std::vector<RouteTable::Version> versions_from(std::vector<Patch>& patches, Rank
   return versions;
 }
 
-template <class T, class Field>
-void erase_repeats(std::vector<T>& items, Field field) {
-  const auto same = [&](const T& a, const T& b) { return a.*field == b.*field; };
-  items.erase(std::unique(items.begin(), items.end(), same), items.end());
-}
-
 }  // namespace
 
 RouteTable::RouteTable(const scenario::Scenario& scenario, const GuestOrder& order, const LinkStates& states)
@@ -158,24 +152,6 @@ RouteTable::RouteTable(const scenario::Scenario& scenario, const GuestOrder& ord
 std::span<const PortId> RouteTable::choices(RouterId router, StateId state, Rank destination) const {
   const Version& version = holding_from(versions(router), state).front();
   return ports(holding_from(std::span(version.entries), destination).front());
-}
-
-void RouteTable::close_gaps() {
-  for (auto& versions : versions_) {
-    for (auto& [first, entries] : versions) {
-      std::erase_if(entries, [](const Entry& entry) { return entry.choices == ChoiceSets::kNone; });
-      erase_repeats(entries, &Entry::choices);
-      entries.shrink_to_fit();
-      if (!entries.empty()) {
-        entries.front().first = 0;
-      }
-    }
-    std::erase_if(versions, [](const Version& version) { return version.entries.empty(); });
-    erase_repeats(versions, &Version::entries);
-    if (!versions.empty()) {
-      versions.front().first = kAllLinksUp;
-    }
-  }
 }
 
 }  // namespace simclock::network

@@ -31,21 +31,17 @@ class RouteTable {
     SIMCLOCK_FIELDS(first, entries)
   };
 
-  RouteTable() = default;
   RouteTable(const scenario::Scenario& scenario, const GuestOrder& order, const LinkStates& states);
+  RouteTable(std::vector<std::vector<Version>> versions, ChoiceSets sets)
+      : versions_(std::move(versions)), sets_(std::move(sets)) {}
 
+  [[nodiscard]] size_t router_count() const { return versions_.size(); }
   [[nodiscard]] std::span<const Version> versions(scenario::RouterId router) const { return versions_[router]; }
   // In port order.
   [[nodiscard]] std::span<const PortId> ports(const Entry& entry) const { return sets_.ports(entry.choices); }
   // The equal ports by which a router sends a packet on. Some packet must come to it.
   [[nodiscard]] std::span<const PortId> choices(scenario::RouterId router, StateId state, Rank destination) const;
-  [[nodiscard]] size_t set_count() const { return sets_.count(); }
-
-  // Lets each entry cover the destinations next to it that no packet will ask for, and drops the closing ones. What is
-  // left tells a packet its way, but no longer which packets can come.
-  void close_gaps();
-
-  SIMCLOCK_FIELDS(versions_, sets_)
+  [[nodiscard]] const ChoiceSets& sets() const { return sets_; }
 
  private:
   std::vector<std::vector<Version>> versions_;

@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "network/flow_hash.h"
+#include "network/packed_routes.h"
 #include "network/partitions.h"
 #include "network/route_table.h"
 #include "network/routing/blocks.h"
@@ -219,6 +220,26 @@ TEST(Routes, ThroughAContractedMeshAreThoseOfAPlainSearch) {
   ASSERT_TRUE(find_blocks(sketch.scenario, routed.order, routed.states).at(0).contraction);
   for (GuestId to = 0; to < sketch.scenario.guests.size(); ++to) {
     ASSERT_NO_FATAL_FAILURE(expect_as_plain_search(routed, kStart + to % 2 * 1s, to));
+  }
+}
+
+TEST(Routes, UnpackedForSomeRoutersGiveEveryPacketTheSameChoices) {
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    const scenario::Scenario scenario = random_network(seed);
+    const Routed routed{scenario};
+    std::vector<bool> wanted(scenario.network.routers.size(), true);
+    wanted[0] = false;
+    const RouteTable unpacked = PackedRoutes(routed.table).unpack(wanted);
+    EXPECT_TRUE(unpacked.versions(0).empty());
+    for (RouterId router = 1; router < wanted.size(); ++router) {
+      for (StateId state = 0; state < routed.states.count(); ++state) {
+        for (GuestId to = 0; to < scenario.guests.size(); ++to) {
+          const std::vector<PortId> expected = routed.choices(state, router, to);
+          ASSERT_TRUE(expected.empty() ||
+                      std::ranges::equal(unpacked.choices(router, state, routed.order.ranks[to]), expected));
+        }
+      }
+    }
   }
 }
 

@@ -10,7 +10,7 @@
 
 #include "base/fields.h"
 #include "network/guest_order.h"
-#include "network/route_table.h"
+#include "network/packed_routes.h"
 
 namespace simclock::engine {
 
@@ -45,7 +45,7 @@ using Lookaheads = std::vector<std::vector<Lookahead>>;  // [from][to]
 struct Layout {
   network::GuestOrder order;
   network::LinkStates link_states;
-  network::RouteTable routes;  // With its gaps closed.
+  network::PackedRoutes routes;
   std::vector<PortPlace> ports;
   Lookaheads lookahead;
   SIMCLOCK_FIELDS(order, link_states, routes, ports, lookahead)

@@ -58,26 +58,29 @@ Plan summary_of(const GuestPlacement& guests, const Cuts& cuts) {
 }  // namespace
 
 struct Planner::State {
-  explicit State(const scenario::Scenario& scenario)
+  State(const scenario::Scenario& scenario, network::GuestOrder order, network::LinkStates link_states,
+        const network::RouteTable& all_routes)
       : scenario(scenario),
-        order(network::order_guests(scenario)),
-        link_states(scenario),
-        routes(scenario, order, link_states),
-        turns(scenario, order, routes),
-        traffic(scenario, order, routes, turns) {
-    routes.close_gaps();
-    malloc_trim(0);  // The searches' threads leave hundreds of megabytes free in their own heaps.
-  }
+        order(std::move(order)),
+        link_states(std::move(link_states)),
+        routes(all_routes),
+        turns(scenario, this->order, all_routes),
+        traffic(scenario, this->order, all_routes, turns) {}
 
   const scenario::Scenario& scenario;
   network::GuestOrder order;
   network::LinkStates link_states;
-  network::RouteTable routes;
+  network::PackedRoutes routes;
   TurnGraph turns;
   Traffic traffic;
 };
 
-Planner::Planner(const scenario::Scenario& scenario) : state_(std::make_unique<State>(scenario)) {}
+Planner::Planner(const scenario::Scenario& scenario) {
+  const network::GuestOrder order = network::order_guests(scenario);
+  const network::LinkStates link_states(scenario);
+  state_ = std::make_unique<State>(scenario, order, link_states, network::RouteTable(scenario, order, link_states));
+  malloc_trim(0);  // The searches' threads leave hundreds of megabytes free in their own heaps.
+}
 
 Planner::~Planner() = default;
 

@@ -33,7 +33,7 @@ class TurnFinder {
       : numbering_(scenario),
         routes_(routes),
         port_listed_for_(numbering_.count(), kNoPort),
-        set_listed_for_(routes.set_count(), kNoPort) {}
+        set_listed_for_(routes.sets().count(), kNoPort) {}
 
   void add_uplink(GuestId guest, Rank own, Rank guest_count) {
     add_port(numbering_.uplink(guest), {{0, own, 0, kAfterAllStates}, {own + 1, guest_count, 0, kAfterAllStates}});

@@ -39,14 +39,26 @@ class Rows {
   std::unordered_map<std::string, uint32_t> starts_;
 };
 
+// By router: whether one of the shard's ports leads to it.
+std::vector<bool> routers_after(const scenario::Scenario& scenario, const Layout& layout, ShardId shard) {
+  const network::PortNumbering numbering(scenario);
+  std::vector<bool> routers(scenario.network.routers.size());
+  for (PortId id = 0; id < layout.ports.size(); ++id) {
+    if (layout.ports[id].shard == shard && !numbering.is_downlink(id)) {
+      routers[numbering.far_router(id)] = true;
+    }
+  }
+  return routers;
+}
+
 }  // namespace
 
 class Signposts::Compiler {
  public:
-  Compiler(const scenario::Scenario& scenario, const Layout& layout, Signposts& out)
+  Compiler(const scenario::Scenario& scenario, const Layout& layout, ShardId shard, Signposts& out)
       : numbering_(scenario),
-        router_count_(scenario.network.routers.size()),
         layout_(layout),
+        routes_(layout.routes.unpack(routers_after(scenario, layout, shard))),
         out_(out),
         versions_(out.versions_),
         rules_(out.rules_),
@@ -83,7 +95,7 @@ class Signposts::Compiler {
 
   // By router: the ports of any shard that lead to it.
   [[nodiscard]] std::vector<uint32_t> count_inputs() const {
-    std::vector<uint32_t> inputs(router_count_);
+    std::vector<uint32_t> inputs(routes_.router_count());
     for (PortId id = 0; id < layout_.ports.size(); ++id) {
       if (is_used(id) && !numbering_.is_downlink(id)) {
         ++inputs[numbering_.far_router(id)];
@@ -113,9 +125,9 @@ class Signposts::Compiler {
       return std::nullopt;
     }
     std::optional<PortId> way;
-    for (const RouteTable::Version& version : layout_.routes.versions(numbering_.far_router(port))) {
+    for (const RouteTable::Version& version : routes_.versions(numbering_.far_router(port))) {
       for (const RouteTable::Entry& entry : version.entries) {
-        for (const PortId next : layout_.routes.ports(entry)) {
+        for (const PortId next : routes_.ports(entry)) {
           if (next != (port ^ 1) && std::exchange(way, next).value_or(next) != next) {
             return std::nullopt;
           }
@@ -129,10 +141,10 @@ class Signposts::Compiler {
     const auto row = std::ranges::lower_bound(ids_, router, {}, [&](PortId id) { return owner_of(id); });
     Signpost signpost{router, static_cast<uint32_t>(row - ids_.begin()), static_cast<uint32_t>(out_.exits_.size())};
     std::vector<Version> versions;
-    for (const RouteTable::Version& version : layout_.routes.versions(router)) {
+    for (const RouteTable::Version& version : routes_.versions(router)) {
       std::vector<Rule> rules;
       for (const RouteTable::Entry& entry : version.entries) {
-        rules.push_back(rule_for(entry.first, layout_.routes.ports(entry), signpost));
+        rules.push_back(rule_for(entry.first, routes_.ports(entry), signpost));
       }
       versions.push_back(version_of(version.first, rules));
     }
@@ -154,7 +166,8 @@ class Signposts::Compiler {
   // None if a byte cannot number the distinct rules. They are put in order, so that many routers have the same.
   std::optional<Version> indexed_version_of(network::StateId first, const std::vector<Rule>& rules) {
     const auto way = [](const Rule& rule) {
-      return std::tuple<uint32_t, uint32_t, uint32_t, uint32_t>{rule.hop.index, rule.hop.is_exit, rule.count, rule.is_listed};
+      return std::tuple<uint32_t, uint32_t, uint32_t, uint32_t>{rule.hop.index, rule.hop.is_exit, rule.count,
+                                                                rule.is_listed};
     };
     std::vector<Rule> distinct = rules;
     std::ranges::for_each(distinct, [](Rule& rule) { rule.first = 0; });
@@ -194,8 +207,8 @@ class Signposts::Compiler {
   }
 
   network::PortNumbering numbering_;
-  size_t router_count_;
   const Layout& layout_;
+  RouteTable routes_;
   Signposts& out_;
   Rows<Version> versions_;
   Rows<Rule> rules_;
@@ -207,7 +220,7 @@ class Signposts::Compiler {
 };
 
 Signposts::Signposts(const scenario::Scenario& scenario, const Layout& layout, ShardId shard) {
-  Compiler(scenario, layout, *this).compile(shard);
+  Compiler(scenario, layout, shard, *this).compile(shard);
 }
 
 }  // namespace simclock::engine
