@@ -15,6 +15,15 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
 SIMCLOCK = ROOT / "build/bin/simclock"
+# Where the Corvid scenarios' loaded phase begins, in virtual seconds.
+LOADED_FROM = 2
+
+Figures = dict[str, float]
+Options = list[str]
+
+
+def setting(*assignments: str) -> Options:
+    return [word for assignment in assignments for word in ("--set", assignment)]
 
 
 def read_progress(folder: Path) -> list[dict[str, float]]:

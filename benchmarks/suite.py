@@ -6,22 +6,19 @@ import os
 import re
 import signal
 import statistics
-import subprocess
 import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 
-from experiment import ROOT, Results, experiment, read_progress
+from experiment import LOADED_FROM, ROOT, Figures, Options, Results, experiment, read_progress, setting
 from irregular_graph import write_irregular_graph
 from memory import Sample, sample_until
+from stragglers import crowded_host, hot_servers, straggler
 
-Figures = dict[str, float]
-Options = list[str]
 
-# The Corvid scenarios' loaded phase, in virtual seconds.
-LOADED_FROM = 2
+# Where the Corvid scenarios' loaded phase ends, in virtual seconds.
 LOADED_UNTIL = 12
 ONE_MACHINE = ["--hosts", "2", "--placement", "auto"]
 
@@ -114,47 +111,6 @@ def crash(options: Options) -> Figures:
         return {"wall time lost, s": max(walls[-1] - walls[0] for walls in reached.values())}
 
 
-def crowd_out(agent: int) -> list[subprocess.Popen[bytes]]:
-    """Keeps a local agent to its workers' cores, and starts four busy loops on each of them."""
-    threads = list(Path(f"/proc/{agent}/task").iterdir())
-    workers = [int(child) for thread in threads for child in (thread / "children").read_text().split()]
-    cores = sorted({core for worker in workers for core in os.sched_getaffinity(worker)})[: len(workers)]
-    for task in [*workers, *(int(thread.name) for thread in threads)]:
-        os.sched_setaffinity(task, cores)
-    loop = ["setpriv", "--pdeathsig", "KILL", "sh", "-c", "while :; do :; done"]
-    return [subprocess.Popen(["taskset", "-c", str(core), *loop]) for core in cores * 4]
-
-
-def straggler(options: Options) -> Figures:
-    """Makes one of eight hosts five times slower, four simulated seconds into the load."""
-    slowed_at, end = LOADED_FROM + 4, LOADED_FROM + 30
-    hogs: list[subprocess.Popen[bytes]] = []
-
-    def slow_a_host(folder: Path) -> None:
-        while not any(line["virtual_ns"] >= slowed_at * 1e9 for line in read_progress(folder)[-1:]):
-            time.sleep(0.1)
-        hogs.extend(crowd_out(json.loads((folder / "hosts.json").read_text())[3]["pid"]))
-
-    longer = ["--set", f"vars.seconds={end - LOADED_FROM}", "--duration", f"{end + 15}s"]
-    options = [*hosts(options, ["--hosts", "8", "--cores", "2"]), *longer]
-    with experiment("corvid/wan.yaml", options, slow_a_host) as results:
-        for hog in hogs:
-            hog.kill()
-            hog.wait()
-        before = results.rate("wall_seconds", LOADED_FROM + 1, slowed_at)
-        starts = [tenths / 10 for tenths in range(slowed_at * 10 + 5, (end - 2) * 10)]
-        back_at = next((at for at in starts if results.rate("wall_seconds", at, at + 2) <= 2 * before), end)
-        return {
-            "slowdown before": before,
-            "slowdown at the end": results.rate("wall_seconds", end - 5, end),
-            "time to get within twice, s": results.at(back_at, "wall_seconds") - results.at(slowed_at, "wall_seconds"),
-        }
-
-
-def setting(*assignments: str) -> Options:
-    return [word for assignment in assignments for word in ("--set", assignment)]
-
-
 def median_get_microseconds(results: Results) -> float:
     """Each client's median, averaged over the clients."""
     printed = "".join(path.read_text() for path in results.folder.glob("guests/client*/stdout"))
@@ -236,7 +192,7 @@ def hour(options: Options) -> Figures:
 
 
 TARGETS = (hello, wan, dc, incast, trace_cost, checkpoint_cost, crash, straggler)
-BREADTH = (wan_windows, dc_windows, ten_cells, irregular, link_failures, idle, hour)
+BREADTH = (crowded_host, hot_servers, wan_windows, dc_windows, ten_cells, irregular, link_failures, idle, hour)
 BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     benchmark.__name__: benchmark for benchmark in (*TARGETS, *BREADTH)
 }

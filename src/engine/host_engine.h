@@ -111,10 +111,11 @@ struct ShardProgress {
   Instant clock;
   uint64_t packets_sent = 0;            // By its guests, since the start of the run.
   Duration waited{};                    // Wall time spent waiting for other shards, in this epoch.
+  Duration spun{};                      // The part of that in which it did not sleep.
   std::optional<uint32_t> waiting_for;  // The shard that holds it back now.
   std::optional<GuestId> running;       // The guest that is inside a grant now.
   uint64_t grants = 0;                  // While this and `running` stand still, that guest is computing or stuck.
-  SIMCLOCK_FIELDS(shard, clock, packets_sent, waited, waiting_for, running, grants)
+  SIMCLOCK_FIELDS(shard, clock, packets_sent, waited, spun, waiting_for, running, grants)
 };
 
 struct HostProgress {

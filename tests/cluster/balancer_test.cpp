@@ -27,7 +27,9 @@ class BalancerTest : public testing::Test {
         heartbeat.progress.shards.resize(1, {.shard = host});
         heartbeat.progress.shards[0].clock += simulated;
         heartbeat.usage.running += simulated;
-        (host == 0 ? heartbeat.usage.queued : heartbeat.progress.shards[0].waited) += kStep - simulated;
+        (host == 0 && !stands_still ? heartbeat.usage.queued : heartbeat.progress.shards[0].waited) +=
+            kStep - simulated;
+        heartbeat.usage.absent += host == 0 && stands_still ? kStep - simulated : 0s;
         balancer.update(host, heartbeat, now);
       }
       measured = balancer.review(now, [this](const Measurements&) { return alternative; });
@@ -39,6 +41,7 @@ class BalancerTest : public testing::Test {
   engine::Plan plan;
   engine::Plan alternative{.shards = {{1, {0, 1, 2, 3}}, {2, {4, 5, 6, 7}}, {3, {8, 9, 10, 11}}},
                            .predicted_slowdown = 1.4};
+  bool stands_still = false;  // Then host 0 loses its time while it seems to be waiting for the others.
   Balancer balancer;
   WallTime now;
   std::map<HostId, Heartbeat> heartbeats;
@@ -51,6 +54,14 @@ TEST_F(BalancerTest, BlamesASlowHostAndNotItsGuests) {
   const Measurements found = measured.value_or(Measurements{});
   EXPECT_NEAR(found.speed.at(0), 0.2, 0.01);
   EXPECT_EQ(found.speed.at(1), 1);
+  EXPECT_NEAR(found.guest_load.at(0), found.guest_load.at(11), 0.01);
+}
+
+TEST_F(BalancerTest, BlamesAHostThatStandsStillMostOfTheTime) {
+  stands_still = true;
+  EXPECT_TRUE(run(10s, 0.2));
+  const Measurements found = measured.value_or(Measurements{});
+  EXPECT_NEAR(found.speed.at(0), 0.2, 0.01);
   EXPECT_NEAR(found.guest_load.at(0), found.guest_load.at(11), 0.01);
 }
 

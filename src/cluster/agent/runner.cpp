@@ -9,7 +9,6 @@
 #include "base/overloaded.h"
 #include "cluster/agent/core_claim.h"
 #include "cluster/agent/machine.h"
-#include "cluster/agent/worker_watch.h"
 #include "guest/world.h"
 #include "records/format/interval.h"
 
@@ -114,23 +113,22 @@ void Runner::run(const std::stop_token& stop) {
 }
 
 void Runner::report_until(const std::stop_token& stop) {
-  WorkerWatch watch;
   WallTime measured_at;
   int64_t told_interval = -1;
   while (!stop.stop_requested()) {
     mailbox_.run_next(kLookEvery, stop);
     engine::HostProgress progress = engine_->progress();
+    watch_.glance(progress, WallClock::now());
     const bool due = WallClock::now() >= measured_at + kTellEvery;
     if (due) {
       measured_at = WallClock::now();
-      usage_ = watch.look(measured_at);
-      if (const auto shortage = find_memory_shortage(usage_.memory_bytes)) {
+      if (const auto shortage = find_memory_shortage(watch_.measure().memory_bytes)) {
         return assignment_.tell(Trouble{Trouble::Kind::kHost, *shortage});
       }
     }
     if (const int64_t interval = slowest_interval(progress);
         std::exchange(told_interval, interval) != interval || due) {
-      assignment_.tell(Heartbeat{std::move(progress), usage_});
+      assignment_.tell(watch_.next_heartbeat(std::move(progress)));
     }
   }
 }
@@ -187,7 +185,7 @@ void Runner::on_event(engine::Finished event) {
   outcome_.failures.insert(outcome_.failures.end(), event.failures.begin(), event.failures.end());
   outcome_.reports.merge(event.reports);
   if (++finished_ == shards_) {
-    assignment_.tell(Heartbeat{engine_->progress(), usage_});
+    assignment_.tell(watch_.next_heartbeat(engine_->progress()));
     assignment_.tell(Done{std::move(outcome_)});
   }
 }

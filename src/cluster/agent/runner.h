@@ -7,6 +7,7 @@
 #include "cluster/agent/copier.h"
 #include "cluster/agent/log_writer.h"
 #include "cluster/agent/peer_links.h"
+#include "cluster/agent/worker_watch.h"
 
 namespace simclock::cluster {
 
@@ -47,7 +48,7 @@ class Runner {
   size_t checkpointed_ = 0;
   size_t finished_ = 0;
   Outcome outcome_;
-  WorkerUsage usage_;
+  WorkerWatch watch_;
 
   Mailbox mailbox_;
   std::jthread thread_;

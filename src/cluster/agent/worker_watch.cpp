@@ -1,10 +1,8 @@
 #include "cluster/agent/worker_watch.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 #include <unistd.h>
 
-#include <iterator>
 #include <sstream>
 #include <utility>
 
@@ -13,16 +11,11 @@
 namespace simclock::cluster {
 namespace {
 
-constexpr Duration kCompareEvery = 1s;
-constexpr Duration kLeastWaitToUnpin = 100ms;
-
-std::vector<pid_t> children_of(pid_t process, pid_t thread) {
-  std::istringstream children(read_if_there(fmt::format("/proc/{}/task/{}/children", process, thread)));
-  return {std::istream_iterator<pid_t>(children), {}};
-}
+// Between two glances. A thread that merely waits for a core has one sooner.
+constexpr Duration kGapThatIsAnAbsence = 20ms;
 
 // A guest's own processes are left out: there may be thousands, and they share most of their pages.
-WorkerUsage measure(pid_t worker) {
+WorkerUsage usage_of(pid_t worker) {
   int64_t running = 0;
   int64_t queued = 0;
   std::istringstream(read_if_there(fmt::format("/proc/{}/schedstat", worker))) >> running >> queued;
@@ -33,35 +26,35 @@ WorkerUsage measure(pid_t worker) {
   return usage;
 }
 
-void unpin(pid_t process) {
-  cpu_set_t allowed{};
-  cpu_set_t present{};
-  sched_getaffinity(getpid(), sizeof allowed, &allowed);
-  sched_getaffinity(process, sizeof present, &present);
-  if (!CPU_EQUAL(&allowed, &present) && sched_setaffinity(process, sizeof allowed, &allowed) == 0) {
-    for (const pid_t child : children_of(process, process)) {
-      unpin(child);
+}  // namespace
+
+void WorkerWatch::glance(const engine::HostProgress& progress, WallTime now) {
+  if (const Duration gap = now - std::exchange(glanced_at_, now); gap > kGapThatIsAnAbsence) {
+    usage_.absent += gap;
+  }
+  for (const engine::ShardProgress& shard : progress.shards) {
+    if (shard.running) {
+      seen_running_.push_back(*shard.running);
     }
   }
 }
 
-}  // namespace
-
-WorkerUsage WorkerWatch::look(WallTime now) {
-  const bool compare = now >= compared_at_ + kCompareEvery;
-  compared_at_ = compare ? now : compared_at_;
-  WorkerUsage total;
-  for (const pid_t worker : children_of(getpid(), gettid())) {
-    const WorkerUsage usage = measure(worker);
-    total = {total.memory_bytes + usage.memory_bytes, total.running + usage.running, total.queued + usage.queued};
-    if (compare) {
-      const WorkerUsage before = std::exchange(compared_with_[worker], usage);
-      if (usage.queued - before.queued > std::max(usage.running - before.running, kLeastWaitToUnpin)) {
-        unpin(worker);
-      }
-    }
+const WorkerUsage& WorkerWatch::measure() {
+  usage_ = {.absent = usage_.absent};
+  std::istringstream children(read_if_there(fmt::format("/proc/self/task/{}/children", gettid())));
+  for (pid_t worker = 0; children >> worker;) {
+    const WorkerUsage its = usage_of(worker);
+    usage_.memory_bytes += its.memory_bytes;
+    usage_.running += its.running;
+    usage_.queued += its.queued;
   }
-  return total;
+  // Reading a busy worker's files can take long, and is no absence.
+  glanced_at_ = WallClock::now();
+  return usage_;
+}
+
+Heartbeat WorkerWatch::next_heartbeat(engine::HostProgress progress) {
+  return {std::move(progress), usage_, std::exchange(seen_running_, {})};
 }
 
 }  // namespace simclock::cluster

@@ -1,23 +1,24 @@
 #pragma once
 
-#include <sys/types.h>
-
-#include <map>
-
 #include "cluster/protocol/messages.h"
 
 namespace simclock::cluster {
 
-// Looks at the calling thread's children, which are its workers, from outside.
+// Watches the calling thread's children, which are its workers, from outside.
 class WorkerWatch {
  public:
-  // Also unpins a worker that waits for its core more than it runs: something that makes no claims is using that core,
-  // and each of the worker's many short turns then waits out a time slice.
-  WorkerUsage look(WallTime now);
+  // Call it every few milliseconds.
+  void glance(const engine::HostProgress& progress, WallTime now);
+  // It reads /proc, so call it less often.
+  const WorkerUsage& measure();
+
+  // With what the glances have seen since the last.
+  Heartbeat next_heartbeat(engine::HostProgress progress);
 
  private:
-  WallTime compared_at_;
-  std::map<pid_t, WorkerUsage> compared_with_;
+  WorkerUsage usage_;
+  std::vector<GuestId> seen_running_;
+  WallTime glanced_at_ = WallClock::now();
 };
 
 }  // namespace simclock::cluster

@@ -147,13 +147,15 @@ struct WorkerUsage {
   uint64_t memory_bytes = 0;
   Duration running{};
   Duration queued{};  // Ready to run, while something else had the core.
-  SIMCLOCK_FIELDS(memory_bytes, running, queued)
+  Duration absent{};  // Not a sum: the whole host stood still, as under a CPU quota or a busy hypervisor.
+  SIMCLOCK_FIELDS(memory_bytes, running, queued, absent)
 };
 
 struct Heartbeat {
   engine::HostProgress progress;
   WorkerUsage usage;
-  SIMCLOCK_FIELDS(progress, usage)
+  std::vector<GuestId> seen_running;  // At each look since the last heartbeat: a profile of the guests.
+  SIMCLOCK_FIELDS(progress, usage, seen_running)
 };
 
 struct Notice {

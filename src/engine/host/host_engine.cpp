@@ -94,6 +94,7 @@ HostProgress HostEngine::progress() const {
         .clock = std::min(clock, desk.end.load()),
         .packets_sent = desk.packets_sent.load(),
         .waited = desk.waited.load(),
+        .spun = desk.spun.load(),
         .waiting_for = waiting_for == kNoShard || waiting_for == shard ? std::nullopt : std::optional(waiting_for),
         .running = running == Desk::kNoGuest ? std::nullopt : std::optional(running),
         .grants = desk.grants.load(),

@@ -27,6 +27,7 @@ struct Desk {
   std::atomic<GuestId> running{kNoGuest};
   std::atomic<ShardId> waiting_for{kNoShard};
   std::atomic<Duration> waited{0ns};
+  std::atomic<Duration> spun{0ns};
   std::atomic<Instant> end{kNever};
 };
 

@@ -12,6 +12,10 @@ constexpr int kSpins = 8000;
 // The clock is shown this often in each lookahead. Every showing takes a cache line from whoever is watching.
 constexpr int kShowingsInALookahead = 8;
 
+void add_time_since(WallTime began, std::atomic<Duration>& total) {
+  total.store(total.load() + (coarse_wall_time() - began), std::memory_order_relaxed);
+}
+
 }  // namespace
 
 WallTime coarse_wall_time() {
@@ -98,7 +102,7 @@ void Pacer::stopped(const Outlook& outlook) {
 void Pacer::wait_for_horizon() {
   // Waking costs, so it waits for a fair stride. A relay already holds small steps back, and may keep the rest.
   const bool is_local = exchange_.party_of(slowest_->shard) != exchange_.relay();
-  const Duration stride = is_local ? std::max(slowest_->lookahead.least() / 2, 1ns) : 1ns;
+  const Duration stride = is_local ? std::max(slowest_->lookahead.least() / 4, 1ns) : 1ns;
   const Instant fair = std::min(slowest_clock_ + stride, interval_boundary_from(slowest_clock_ + 1ns));
   wait(slowest_->shard, slowest_clock_ + 1ns, fair);
 }
@@ -131,11 +135,12 @@ void Pacer::wait(ShardId shard, Instant spin_until, Instant sleep_until) {
   for (int spin = 0; spin < kSpins && rota_.may_spin(party_) && !over(); ++spin) {
     _mm_pause();
   }
+  add_time_since(began, desk_.spun);
   if (!over()) {
     exchange_.sleep(party_, calls_seen_, shard, sleep_until);
   }
   desk_.waiting_for.store(kNoShard, std::memory_order_relaxed);
-  desk_.waited.store(desk_.waited.load() + (coarse_wall_time() - began), std::memory_order_relaxed);
+  add_time_since(began, desk_.waited);
 }
 
 }  // namespace simclock::engine

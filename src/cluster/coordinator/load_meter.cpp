@@ -1,0 +1,131 @@
+#include "cluster/coordinator/load_meter.h"
+
+#include <algorithm>
+
+namespace simclock::cluster {
+namespace {
+
+// Time in the run queue is never quite zero.
+constexpr double kUndisturbed = 0.85;
+// Of a reading. A worker that wants less runs in bursts so short that any wait for a core dwarfs them.
+constexpr double kLeastTellingDemand = 0.25;
+constexpr double kMostAbsence = 0.99;
+
+// A nearly idle host can be cleared of being slow, but not found to be.
+double speed_between(const WorkerUsage& before, const WorkerUsage& after, double wall, double last_known) {
+  const double running = in_seconds(after.running - before.running);
+  const double wanted = running + in_seconds(after.queued - before.queued);
+  const double speed = running > 0 && running < kUndisturbed * wanted ? running / wanted : 1;
+  return wanted < kLeastTellingDemand * wall ? std::max(speed, last_known) : speed;
+}
+
+}  // namespace
+
+void LoadMeter::begin_epoch(const engine::Plan& plan) {
+  shards_ = plan.shards;
+  sightings_.clear();
+  for (const engine::ShardSummary& shard : shards_) {
+    sightings_.resize(sightings_.size() + shard.guests.size());
+  }
+  began_at_.clear();
+  first_.clear();
+  last_.clear();
+}
+
+void LoadMeter::update(HostId host, const Heartbeat& heartbeat, WallTime now) {
+  // A worker that is still restoring its guests would make the new plan look slow.
+  const auto& shards = heartbeat.progress.shards;
+  if (shards.empty() || shards[0].clock == began_at_.try_emplace(host, shards[0].clock).first->second) {
+    return;
+  }
+  last_[host] = {now, heartbeat};
+  for (const GuestId guest : heartbeat.seen_running) {
+    ++sightings_.at(guest);
+  }
+}
+
+std::optional<LoadMeter::Reading> LoadMeter::take_reading() {
+  std::optional<Reading> reading;
+  if (has_every_clock_moved()) {
+    reading = {{std::vector<double>(sightings_.size())}, in_seconds(kForever)};
+    for (const auto& [host, sample] : first_) {
+      read_speed(host, *reading);
+      read_loads(host, *reading);
+    }
+    reading->measured.speed = speed_;
+  }
+  first_ = last_;
+  std::ranges::fill(sightings_, 0);
+  return reading;
+}
+
+uint64_t LoadMeter::most_bytes() const {
+  uint64_t most = 0;
+  for (const auto& [host, sample] : last_) {
+    most = std::max(most, sample.heartbeat.usage.memory_bytes);
+  }
+  return most;
+}
+
+bool LoadMeter::has_every_clock_moved() const {
+  size_t moved = 0;
+  for (const auto& [host, sample] : first_) {
+    const auto& before = sample.heartbeat.progress.shards;
+    for (size_t index = 0; index < before.size(); ++index) {
+      moved += last_.at(host).heartbeat.progress.shards.at(index).clock > before[index].clock ? 1 : 0;
+    }
+  }
+  return moved == shards_.size() && moved > 0;
+}
+
+void LoadMeter::read_speed(HostId host, Reading& reading) {
+  const WorkerUsage& before = first_.at(host).heartbeat.usage;
+  const WorkerUsage& after = last_.at(host).heartbeat.usage;
+  const double wall = in_seconds(last_.at(host).at - first_.at(host).at);
+  double& speed = speed_.try_emplace(host, 1).first->second;
+  speed = speed_between(before, after, wall, speed);
+  if (const double absence = in_seconds(after.absent - before.absent) / wall; absence > 1 - kUndisturbed) {
+    speed = std::min(speed, 1 - (reading.absence[host] = std::min(absence, kMostAbsence)));
+  }
+}
+
+void LoadMeter::read_loads(HostId host, Reading& reading) const {
+  const Heartbeat& before = first_.at(host).heartbeat;
+  const Heartbeat& after = last_.at(host).heartbeat;
+  const double wall = in_seconds(last_.at(host).at - first_.at(host).at);
+  const auto change_in = [&](size_t index, auto engine::ShardProgress::*field) {
+    return in_seconds(after.progress.shards[index].*field - before.progress.shards[index].*field);
+  };
+  const auto busy = [&](size_t index) {
+    return std::max(wall - change_in(index, &engine::ShardProgress::waited), 0.0);
+  };
+  double all_busy = 0;
+  double computing = in_seconds(after.usage.running - before.usage.running);
+  for (size_t index = 0; index < before.progress.shards.size(); ++index) {
+    all_busy += busy(index);
+    computing -= change_in(index, &engine::ShardProgress::spun);
+  }
+  // Either figure can only be too low. Busy time leaves out a woken worker's wait for its core, and CPU time leaves out
+  // the guests that have processes of their own.
+  const double work_in_a_busy_second = all_busy > 0 ? std::max(speed_.at(host), computing / all_busy) : 0;
+  for (size_t index = 0; index < before.progress.shards.size(); ++index) {
+    const double simulated = change_in(index, &engine::ShardProgress::clock);
+    share_among_guests(before.progress.shards[index].shard, busy(index) * work_in_a_busy_second / simulated, reading);
+    reading.slowdown = std::max(reading.slowdown, wall / simulated);
+    reading.simulated = std::min(reading.simulated, simulated);
+  }
+}
+
+// By how often each was seen running. All count as seen once more, since sightings may be few.
+void LoadMeter::share_among_guests(uint32_t shard, double load, Reading& reading) const {
+  const std::vector<GuestId>& guests = shards_.at(shard).guests;
+  double all_sightings = 0;
+  for (const GuestId guest : guests) {
+    all_sightings += sightings_[guest] + 1;
+  }
+  for (const GuestId guest : guests) {
+    reading.measured.guest_load[guest] = load * (sightings_[guest] + 1) / all_sightings;
+  }
+}
+
+}  // namespace simclock::cluster

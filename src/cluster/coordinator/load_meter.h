@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "cluster/protocol/messages.h"
+
+namespace simclock::cluster {
+
+// What a stretch of the run showed, for the planner.
+struct Measurements {
+  std::vector<double> guest_load;  // Core-seconds for each simulated second, on an undisturbed core.
+  std::map<HostId, double> speed;  // The share of a core that a host's worker got when it wanted one. 1 if absent.
+};
+
+// Works out from heartbeats how fast each host is, and how much each guest asks of it. No I/O.
+class LoadMeter {
+ public:
+  struct Reading {
+    Measurements measured;
+    double simulated = 0;  // Seconds.
+    double slowdown = 0;
+    std::map<HostId, double> absence;  // The share of the time for which a host stood still, if that was much.
+  };
+
+  void begin_epoch(const engine::Plan& plan);
+  void update(HostId host, const Heartbeat& heartbeat, WallTime now);
+
+  // Of the time since the last call. Nothing unless every worker's clock has moved in it.
+  std::optional<Reading> take_reading();
+  // The memory of the fullest host's workers.
+  [[nodiscard]] uint64_t most_bytes() const;
+
+ private:
+  struct Sample {
+    WallTime at;
+    Heartbeat heartbeat;
+  };
+
+  [[nodiscard]] bool has_every_clock_moved() const;
+  void read_speed(HostId host, Reading& reading);
+  void read_loads(HostId host, Reading& reading) const;
+  void share_among_guests(uint32_t shard, double load, Reading& reading) const;
+
+  std::vector<engine::ShardSummary> shards_;
+  std::map<HostId, Instant> began_at_;
+  std::map<HostId, Sample> first_;
+  std::map<HostId, Sample> last_;
+  std::vector<uint32_t> sightings_;  // By guest, since `first_`.
+  std::map<HostId, double> speed_;   // A host that has no guests now keeps the speed that it last showed.
+};
+
+}  // namespace simclock::cluster
