@@ -39,6 +39,13 @@ rewritten, because unwinders know it by its bytes.
 `rdtsc` was at first only trapped. A 100 ms spin on it is four million reads, at 3.1 µs each. The same second shape
 brought a read to 84 ns.
 
+The instruction that may be displaced was at first one of six byte patterns. We sampled every trap in the 36 workloads
+of `benchmarks/compatibility.yaml` to see what that missed. No system call kept trapping: those samples were the first
+six traps of each new process. But a third of all samples were one `rdtsc` in MariaDB, followed by a rip-relative `lea`.
+Capstone now decides, and any simple instruction that cannot fault may move. MariaDB's workload took 3.2 and 3.6 CPU
+seconds, against 3.5 and 4.2 on the same core at the same time. A follower of two bytes, as in fio, still cannot move: the
+jump would cover the start of a second instruction, and its last byte is not ours to choose.
+
 ## Which registers to save
 Saving only `xmm0` to `xmm15` is wrong if a thread holds x87 or upper AVX state across a call. We considered guessing
 from the x87 stack pointer, but the guess would leave one guest's dead x87 registers for the next to `fxsave` onto its
@@ -71,6 +78,8 @@ afterwards. Against `objdump` on the 229 programs and libraries of our machine t
 
 Four of the last seven are in OpenSSL's tables, where `objdump` is the one that is wrong. The other three are in Free
 Pascal programs.
+
+Searching for the second byte, which is rare, and not the first took a start of node on this path from 95 ms to 82.
 
 That left the JVM, which generates its `cpuid` code: `java -version` gave another hash on this path. Scanning at the
 first execution of a page cannot find it, as the JVM runs another routine from the same memory first. So for a process's

@@ -22,8 +22,8 @@ reserve many gigabytes each, and a forked child needs its parent's addresses in 
 has the same 55 GiB, and only one is in the worker. Addresses then cannot depend on where a process lives, and a restore
 may house them differently.
 
-The price is paid by fixed-address programs, since a worker can hold only one. With 18 etcd members on a core, 42% of
-the samples were in passing the turn. We have not improved on that.
+The price is paid by fixed-address programs, since a worker can hold only one. The others spend a third of their
+time on [passing the turn](passing-the-turn.md).
 
 ## Forking a crowded worker
 We expected `MADV_DONTFORK` on the other slots to make a fork cheap. It does not: Linux copies the whole tree of
@@ -40,6 +40,11 @@ Copying loses to copy-on-write for a large guest, so one with more than 256 KiB 
 is still forked. A guest that forks three times in quick succession moves to a host process, where a fork is an ordinary
 one. A shell command then costs 2.2 ms, against 1.5 ms natively.
 
+The empty copy was at first made only in a worker with eight guests, as its first program loaded. By then it held the
+network's tables, and so did every process forked from it, and each fork copied their page tables. On a k=80 fat tree
+that was 25 MB, and a shell command took 3.9 ms against 2.0 ms on a small one. Every worker now makes the copy before it
+reads its routes, and the copy frees the topology. The two figures became 2.3 and 1.5 ms.
+
 The same move protects the host's limit of 65,530 mappings. The planner allows 150 for each guest, but cannot know what
 a program will do.
 
@@ -53,6 +58,16 @@ are.
 A checkpoint copies every page that the guest owns, with no tracking of changes. For a Corvid redis server of 6.3 MB
 that took 14.4 ms, of which 12.8 ms were in the sink that compresses and stores. Six hundred of those every 30 s are
 0.9% of 32 cores, so we did not build incremental checkpoints.
+
+Each process used to be saved alone. A Python parent of 200 MiB with 20 forked children then made a checkpoint of 21
+times its size, and took that much memory once restored. The host does not say with whom a page is shared, and one
+process may not read another's memory. So the family's head lists a 128-bit hash of each of its pages, and the others
+leave out those that match at the same address. A restore forks them from the head, and drops or overwrites the rest. One
+save and restore of that guest took 87 CPU seconds before, and 7 after, on a host that is slow to supply fresh memory.
+Each member's pages are still read to hash them, at about 4 GB/s.
+
+Writing that showed an older fault. A new child drops its `MADV_DONTFORK` mappings when it first has the turn, and a
+checkpoint could be what first gave it that, after its table had been saved. Such a checkpoint could not be restored.
 
 `PAGEMAP_SCAN` lists the pages where the host has it, as it skips empty page tables. Debian 12's kernel lacks it, so
 reading `pagemap` remains, and a test compares the two.
