@@ -40,11 +40,12 @@ rewritten, because unwinders know it by its bytes.
 brought a read to 84 ns.
 
 The instruction that may be displaced was at first one of six byte patterns. We sampled every trap in the 36 workloads
-of `benchmarks/compatibility.yaml` to see what that missed. No system call kept trapping: those samples were the first
-six traps of each new process. But a third of all samples were one `rdtsc` in MariaDB, followed by a rip-relative `lea`.
-Capstone now decides, and any simple instruction that cannot fault may move. MariaDB's workload took 3.2 and 3.6 CPU
-seconds, against 3.5 and 4.2 on the same core at the same time. A follower of two bytes, as in fio, still cannot move: the
-jump would cover the start of a second instruction, and its last byte is not ours to choose.
+of `benchmarks/compatibility.yaml` to see what that missed. No system call but `rt_sigreturn` kept trapping: the others'
+samples were from the first six traps of each new process. But a third of all samples were one `rdtsc` in MariaDB,
+followed by a rip-relative `lea`. Capstone now decides, and any simple instruction that cannot fault may move. MariaDB's
+workload took 3.2 and 3.6 CPU seconds, against 3.5 and 4.2 on the same core at the same time. A follower of two bytes,
+as in fio, still cannot move: the jump would cover the start of a second instruction, and its last byte is not ours to
+choose.
 
 ## Which registers to save
 Saving only `xmm0` to `xmm15` is wrong if a thread holds x87 or upper AVX state across a call. We considered guessing

@@ -59,12 +59,12 @@ A checkpoint copies every page that the guest owns, with no tracking of changes.
 that took 14.4 ms, of which 12.8 ms were in the sink that compresses and stores. Six hundred of those every 30 s are
 0.9% of 32 cores, so we did not build incremental checkpoints.
 
-Each process used to be saved alone. A Python parent of 200 MiB with 20 forked children then made a checkpoint of 21
-times its size, and took that much memory once restored. The host does not say with whom a page is shared, and one
-process may not read another's memory. So the family's head lists a 128-bit hash of each of its pages, and the others
-leave out those that match at the same address. A restore forks them from the head, and drops or overwrites the rest. One
-save and restore of that guest took 87 CPU seconds before, and 7 after, on a host that is slow to supply fresh memory.
-Each member's pages are still read to hash them, at about 4 GB/s.
+Each process used to be saved alone. A Python parent of 200 MiB with 20 forked children then made a checkpoint of 4.4
+GB, all of which a restore put back in memory. The host does not say with whom a page is shared, and one process may not
+read another's memory. So the family's head lists a 128-bit hash of each of its pages, and the others leave out those
+that match at the same address. A restore forks them from the head, and drops or overwrites the rest. The checkpoint is
+now 218 MB. One save and restore of that guest took 87 CPU seconds before, and 7 after, on a host that is slow to supply
+fresh memory. Each member's pages are still read to hash them, at about 4 GB/s.
 
 Writing that showed an older fault. A new child drops its `MADV_DONTFORK` mappings when it first has the turn, and a
 checkpoint could be what first gave it that, after its table had been saved. Such a checkpoint could not be restored.

@@ -2,7 +2,7 @@
 
 ## Problem
 A guest's process that cannot live in the worker has a [host process](one-address-space.md), and runs only when that
-has the turn. Profiles of programs that we had not tuned for all had the same largest item, the passing of it: 35% of
+has the turn. Profiles of programs that we had not tuned for all had the same largest item, the passing of it: 33% of
 the samples with 18 etcd members on a core, about 20% with HAProxy, and 16% with PostgreSQL.
 
 Figures are CPU time on one core of a virtualised AMD EPYC, whose other cores were busy.
@@ -13,26 +13,24 @@ made 411,000 context switches in 40 simulated seconds: about 300 wake-ups a seco
 way there and back.
 
 All members share their code, and differ only in 180 pages of data at one address. So the worker could hold them all,
-and move each one's data into place as it wakes. We built that and the other candidates as a model: 18 guests that each
-touch 130 pages in a wake-up.
+and move each one's data into place as it wakes. We built that and the other candidates as a model,
+`benchmarks/machine/switching.c`: 18 guests that each touch 130 pages in a wake-up.
 
 | Way | µs a wake-up, three runs |
 | --- | --- |
-| A futex, there and back (what we have) | 13.2 to 13.3 |
-| The same with no timeout | 13.0 to 13.2 |
-| An eventfd for each process | 11.9 to 12.1 |
-| A pipe for each process | 12.4 to 12.7 |
-| Each process wakes the next, and only the last wakes the worker | 9.2 to 9.4 |
-| No process: `mremap` the data into place and out again | 33.1 to 34.0 |
-| No process and no move, for scale | 0.4 |
+| A futex, there and back (what we have) | 13.8, 13.1, 10.2 |
+| An eventfd for each process | 11.8, 11.0, 9.3 |
+| A pipe for each process | 9.5, 11.5, 9.6 |
+| Each process wakes the next, and only the last wakes the worker | 7.7, 8.3, 6.7 |
+| No process: `mremap` the data into place and out again | 33.7, 35.9, 32.2 |
 
-We had expected `mremap` to win, and it is the worst by far. In a later series, signals were 1.3 to 3.0 µs slower than
-the futex, and `SCHED_BATCH` changed nothing. Every way of waking costs about the same because the price is the change
-of address space.
+We had expected `mremap` to win, and it is the worst by far. In an earlier form of the model the guests' own work took
+0.4 µs, signals were 1.3 to 3.0 µs slower than the futex, and neither `SCHED_BATCH` nor dropping the futex's timeout
+changed anything. Every way of waking costs about the same, so the price is mostly the change of address space.
 
-A chain would save 4 µs of the 39 that a member's wake-up costs in all, and only in rounds where many members wake. For
-that a grant would have to be split in two, and guests' processes would share memory. An eventfd would save 3%, and
-spend a descriptor on every process. We built neither.
+A chain would save 4 to 6 µs of the 38 that a member's wake-up costs in all, and only in rounds where many members wake.
+For that a grant would have to be split in two, and guests' processes would share memory. An eventfd would save up to
+5%, and spend a descriptor on every process. We built neither.
 
 ## etcd: longer grants
 We logged 147,000 passes under load. Grants were at most 32 µs long, since members share their sites, and 65% of
