@@ -174,6 +174,23 @@ def idle(options: Options) -> Figures:
         return {"whole command, s": results.wall_seconds, "CPU, s": results.cpu_seconds}
 
 
+BULK_PATHS = {
+    "10 Gbit/s": [],
+    "100 Gbit/s": ["bandwidth=100Gbps", "latency=200us", "queue=20MB", "seconds=1"],
+    "100 ms, with loss": ["latency=50ms", "queue=100MB", "loss=0.001%", "seconds=60"],
+    "4,096 flows": ["latency=1ms", "pairs=32", "streams=128"],
+}
+
+
+def bulk(options: Options) -> Figures:
+    figures = {}
+    for name, path in BULK_PATHS.items():
+        settings = setting(*(f"vars.{assignment}" for assignment in path))
+        with experiment(str(ROOT / "benchmarks/scenarios/bulk.yaml"), [*settings, *options]) as results:
+            figures[f"{name}, wall time a packet, us"] = results.wall_seconds / results.summary["packets"]["sent"] * 1e6
+    return figures
+
+
 def hour(options: Options) -> Figures:
     """corvid-wan at a twentieth of the load. Growth is over the second half, when Redis's own buffers have settled."""
     seconds = 3600
@@ -192,7 +209,7 @@ def hour(options: Options) -> Figures:
 
 
 TARGETS = (hello, wan, dc, incast, trace_cost, checkpoint_cost, crash, straggler)
-BREADTH = (crowded_host, hot_servers, wan_windows, dc_windows, ten_cells, irregular, link_failures, idle, hour)
+BREADTH = (crowded_host, hot_servers, wan_windows, dc_windows, ten_cells, irregular, link_failures, idle, bulk, hour)
 BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     benchmark.__name__: benchmark for benchmark in (*TARGETS, *BREADTH)
 }
