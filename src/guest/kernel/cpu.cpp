@@ -80,6 +80,9 @@ machine::AddressSpace* Cpu::step(Instant limit) {
   if (process.memory && !process.memory->has_turn()) [[unlikely]] {
     return process.memory.get();
   }
+  if (kernel_.machine().needs_warming() && process.memory) {
+    kernel_.machine().warm_up(*process.memory, kernel_.now());
+  }
   switch (thread.step) {
     case Step::kRun:
     case Step::kClockRead:

@@ -129,6 +129,10 @@ class Machine {
   // An empty space for a program. Release the old one first, so that its place can be used again.
   Result<std::shared_ptr<AddressSpace>> new_address_space(const ElfInfo& program);
 
+  // The first thread to get the core in a grant has its program's working set fetched, before it ends its call.
+  [[nodiscard]] bool needs_warming() const { return just_woken_; }
+  void warm_up(const AddressSpace& space, Instant now);
+
   // Runs guest code until it stops. `space` has the turn.
   Stop run(AddressSpace& space, Context& context);
   // The same for a number of instructions, and with no kBusy. First it looks for a spin, if `look_steps` is not 0.

@@ -97,10 +97,12 @@ std::optional<Exit> resume(const AddressSpace& space, Context& context, bool tra
 
 }  // namespace
 
+void Machine::warm_up(const AddressSpace& space, Instant now) {
+  just_woken_ = false;
+  traced_ = working_set::on_wake(space, to_ns(now), cold_);
+}
+
 Stop Machine::run(AddressSpace& space, Context& context) {
-  if (std::exchange(just_woken_, false)) {
-    traced_ = working_set::on_wake(space, clock_.now, cold_);
-  }
   for (;;) {
     const std::optional<Exit> exit = resume(space, context, traced_);
     if (!exit) [[unlikely]] {

@@ -13,6 +13,7 @@
 #include "guest/kernel/core/syscall.h"
 #include "guest/kernel/core/wait_queue.h"
 #include "guest/kernel/files/user_buffer.h"
+#include "guest/kernel/files/user_footprint.h"
 #include "guest/machine/mappable.h"
 
 namespace simclock::kernel {
@@ -79,6 +80,7 @@ class File {
 
   int status_flags;  // The access mode, O_NONBLOCK, O_APPEND...
   WaitQueue waiters;
+  UserFootprint user_footprint;
   std::unique_ptr<SignalOwner> signal_owner;  // Null until F_SETOWN or its like.
 };
 

@@ -129,6 +129,7 @@ Result<int> Epoll::collect(const DescriptorTable& descriptors, UserPtr<epoll_eve
         break;
       }
       descriptors.prefetch(entry.descriptor);
+      entry.file.user_footprint.prefetch();
       ++count;
     }
     ready_.pop_front();

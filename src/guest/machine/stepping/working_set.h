@@ -13,7 +13,7 @@
 
 namespace simclock::machine::working_set {
 
-// For the first guest code of a grant; `cold` if many other guests have run since the last. Returns whether the rest of
+// For the first thread of a grant; `cold` if many other guests have run since the last. Returns whether the rest of
 // the grant should be run by `trace`.
 bool on_wake(const AddressSpace& space, int64_t virtual_ns, bool cold);
 

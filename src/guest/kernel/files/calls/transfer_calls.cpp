@@ -49,6 +49,7 @@ SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& bu
   if (!file.open_for_reading()) [[unlikely]] {
     return Errno{EBADF};
   }
+  file.user_footprint.note_read(thread.context.registers);
   const Result<size_t> count =
       transfer.offset == kAtPosition ? file.read(thread, buffer) : file.read_at(thread, buffer, transfer.offset);
   if (count.is(EAGAIN)) {
@@ -58,6 +59,7 @@ SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& bu
 }
 
 Result<size_t> write_once(Thread& thread, File& file, const Transfer& transfer, UserBuffer& buffer) {
+  file.user_footprint.note_write(thread.context.registers);
   const int own_flags = file.status_flags;
   file.status_flags |= (transfer.flags & RWF_APPEND) != 0 ? O_APPEND : 0;
   const Result<size_t> count =

@@ -33,6 +33,7 @@ static_assert(sizeof(MessageHeader) == sizeof(msghdr) && sizeof(BatchEntry) == s
 bool may_wait(const Socket& socket, int flags) { return (flags & MSG_DONTWAIT) == 0 && !socket.nonblocking(); }
 
 Result<size_t> try_send(Thread& thread, Socket& socket, UserBuffer& buffer, Outgoing message, int64_t& done) {
+  socket.user_footprint.note_write(thread.context.registers);
   buffer.skip(done);
   while (true) {
     if (done > 0) {
@@ -52,7 +53,8 @@ Result<size_t> try_send(Thread& thread, Socket& socket, UserBuffer& buffer, Outg
   }
 }
 
-Result<size_t> try_receive(Socket& socket, UserBuffer& buffer, Incoming& message, int64_t& done) {
+Result<size_t> try_receive(Thread& thread, Socket& socket, UserBuffer& buffer, Incoming& message, int64_t& done) {
+  socket.user_footprint.note_read(thread.context.registers);
   if (!message.has(MSG_WAITALL) || !socket.is_stream() || !may_wait(socket, message.flags)) {
     return socket.receive(buffer, message);
   }
@@ -104,7 +106,7 @@ Result<size_t> try_receive_message(Thread& thread, Socket& socket, UserPtr<Messa
   SocketAddress source;
   ControlWriter controls(thread, header.controls ? header.controls_size : 0, (flags & MSG_CMSG_CLOEXEC) != 0);
   Incoming message{.flags = flags, .source = header.name ? &source : nullptr, .controls = &controls};
-  const size_t size = TRY(try_receive(socket, buffer, message, done));
+  const size_t size = TRY(try_receive(thread, socket, buffer, message, done));
 
   const auto field = [place](size_t offset) { return place.address + offset; };
   if (header.name) {
@@ -142,7 +144,7 @@ SyscallResult sys_recvfrom(Thread& thread, int fd, UserBytes data, size_t size, 
   SocketAddress source;
   Incoming message{.flags = flags, .source = address ? &source : nullptr};
   UserBuffer buffer(data, size);
-  const Result<size_t> received = try_receive(socket, buffer, message, thread.call.progress);
+  const Result<size_t> received = try_receive(thread, socket, buffer, message, thread.call.progress);
   if (received && address) {
     TRY(source.write(address, address_size));
   }
