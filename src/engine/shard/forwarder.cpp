@@ -31,6 +31,7 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const Layout& layout, S
       is_own_guest_(scenario.guests.size()) {
   for (const auto& [id, signpost] : signposts_.take_ports()) {
     ports_.push_back({{scenario, history_, id}, layout.ports[id].offset, signpost, id});
+    ++port_counts_[static_cast<size_t>(signpost.stage)];
     if (signpost.is_downlink) {
       is_own_guest_[numbering_.guest_of(id)] = true;
     }
@@ -161,7 +162,7 @@ void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {
     return port.signpost.stage != stage || port.signpost.is_downlink ||
            (stage == Stage::kShared && !port.signpost.has_one_feeder && walker.at - port.offset > soon);
   };
-  while (walking > 1 && ports_.size() > kPortsThatStayCached) {
+  while (walking > 1 && port_counts_[static_cast<size_t>(stage)] > kPortsThatStayCached) {
     // Only in a mesh do the routers' rules differ too much to stay cached.
     for (const Walker& walker : std::span(walkers).first(stage == Stage::kShared ? walking : 0)) {
       if (!stops(walker)) {

@@ -115,6 +115,7 @@ class Forwarder {
   std::vector<network::PortId> touched_;  // Since the last sampling, so that idle ports cost it nothing.
   std::vector<Event> launched_;           // At their uplinks.
   std::array<StageQueue, 3> queues_;      // By stage.
+  std::array<size_t, 3> port_counts_{};
   bool is_outbound_urgent_ = false;
 };
 

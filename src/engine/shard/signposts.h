@@ -48,7 +48,7 @@ class Signposts {
   [[nodiscard]] uint32_t index_of(network::PortId port) const { return indexes_[port]; }
   [[nodiscard]] const Exit& exit(Hop hop) const { return exits_[hop.index]; }
 
-  [[nodiscard]] Hop next(const Signpost& signpost, const network::Transit& packet) const {
+  [[nodiscard, gnu::always_inline]] Hop next(const Signpost& signpost, const network::Transit& packet) const {
     if (signpost.has_one_way) {
       return {signpost.first_port, false};
     }
@@ -91,7 +91,7 @@ class Signposts {
     network::StateId first = 0;
     uint32_t first_rule = 0;
     uint32_t size_or_index = 0;  // How many rules there are, or where the index starts.
-    uint32_t count : 31 = 0;  // Of the router's versions.
+    uint32_t count : 31 = 0;     // Of the router's versions.
     uint32_t is_indexed : 1 = 0;
   };
 
