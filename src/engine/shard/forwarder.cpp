@@ -37,6 +37,8 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const Layout& layout, S
     }
   }
   troubles_.resize(ports_.size());
+  const auto is_shared = [](const LocalPort& port) { return port.signpost.stage == Stage::kShared; };
+  has_mesh_ = std::cmp_greater(std::ranges::count_if(ports_, is_shared), kPortsThatStayCached);
 }
 
 Forwarder::~Forwarder() {
@@ -120,7 +122,7 @@ void Forwarder::run_due(Stage stage, Instant until, Instant draw_until) {
   const size_t lead = stage == Stage::kInbound ? kInboundLead : 0;
   for (;;) {
     // A crowd keeps its ports warm, unless it is all the packets in a mesh.
-    if (queue.drawn() <= lead && (stage == Stage::kShared || !queue.is_crowded())) {
+    if (queue.drawn() <= lead && (!queue.is_crowded() || (stage == Stage::kShared && has_mesh_))) {
       draw(stage, draw_until);
     }
     if (queue.next_due() >= until) {

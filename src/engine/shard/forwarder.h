@@ -117,6 +117,7 @@ class Forwarder {
   std::array<StageQueue, 3> queues_;      // By stage.
   std::array<size_t, 3> port_counts_{};
   bool is_outbound_urgent_ = false;
+  bool has_mesh_ = false;  // More shared ports than stay cached.
 };
 
 }  // namespace simclock::engine
