@@ -51,6 +51,25 @@ that gave the same exact clean flows and the right incast.
 Linux's timers fire 2% to 5% late, because its timer wheel rounds up. That depends on the kernel's tick, so ours stay
 exact. The 46,080 bytes also depend on how the kernel was configured, and we follow our own guest kernel.
 
-With eight seeds, the 1 MB incast's last finisher stayed at 132 ms for us, while Linux's moved from 133 to 150 after a
-change to the VM's init that had nothing to do with TCP. Eight seeds were too few for a 10% limit. We doubled them, once,
-and got 134 against 145. Ours is below Linux's in all four CUBIC incast figures, so a small real gap probably remains.
+## The last 11%
+
+With eight seeds the 1 MB incast's last finisher was 12% off, and with sixteen 7.6%, which passed. More seeds showed that
+the pass was luck. Our first guess was Linux's late timers, but they explain about 2%: the rounds that time out take 206
+or 214 ms there and 206 here. What differed was how many rounds time out.
+
+| | seeds | last finisher (ms) | rounds with a timeout | packets in a run |
+| --- | --- | --- | --- | --- |
+| Linux | 48 | 142.3 ± 2.7 | 62% | 843,700 |
+| Ours, as it was | 96 | 128.9 ± 2.1 | 56% | 884,000 |
+| With 24 quick acknowledgements (`600cb12`) | 128 | 139.4 ± 1.8 | 62% | 886,200 |
+| And each window timed (`a2074ca`) | 96 | 138.7 ± 2.3 | 61% | 842,900 |
+
+Both came from printing one flow's acknowledgements beside Linux's.
+
+1. Linux acknowledged each of the first 24 segments, and we the first 16. A step of the window does not ask for *at
+   least one* quick acknowledgement, as we had it: it sets the count's lowest bit. So eight steps use none of the 16.
+2. Linux opened its window further after 46 segments, and we only after 60 or more. It times the window that it offered, and
+   keeps the least result. We had timed the reading of a larger, growing amount, and kept the latest.
+
+The same two changes brought the 64 KB incast from -5.0% to -0.9%, and DCTCP's mean from -3.2% to -0.4%. The packet count
+had been 5% off all along, with hardly any noise, and would have told us sooner than the times did.
