@@ -1,6 +1,7 @@
 #include "cli/options.h"
 
 #include <CLI/CLI.hpp>
+#include <boost/algorithm/string/replace.hpp>
 
 #include "base/error.h"
 #include "cli/vm_kernel.h"
@@ -60,6 +61,10 @@ void add_period_option(CLI::App& command, const std::string& name, Duration& val
 scenario::Scenario ScenarioOptions::load(const HostOptions& hosts) const {
   scenario::Overrides all = overrides;
   all.hosts = hosts.cluster_file.empty() ? hosts.hosts : scenario::load_cluster_file(hosts.cluster_file).hosts.size();
+  if (!shadow_template.empty()) {
+    const std::string folder = std::filesystem::absolute(shadow_template);
+    all.assignments.push_back("general.template_directory='" + boost::replace_all_copy(folder, "'", "''") + "'");
+  }
   scenario::Scenario loaded = scenario::load_scenario(file, all);
   bundle_vm_kernel(loaded);
   return loaded;
@@ -79,6 +84,8 @@ void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
   command.add_option("--set", overrides.assignments, "Replaces a scenario key, such as guests.db.count=30; repeatable")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
+  command.add_option("--template-directory", options.shadow_template, "For a Shadow configuration, as in Shadow")
+      ->type_name("DIR");
 }
 
 void add_host_options(CLI::App& command, HostOptions& options) {

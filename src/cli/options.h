@@ -24,11 +24,12 @@ struct HostOptions;
 struct ScenarioOptions {
   std::filesystem::path file;
   scenario::Overrides overrides;
+  std::filesystem::path shadow_template;
 
   [[nodiscard]] scenario::Scenario load(const HostOptions& hosts) const;
 };
 
-// SCENARIO, --seed, --duration, --window and --set.
+// SCENARIO, --seed, --duration, --window, --set and --template-directory.
 void add_scenario_options(CLI::App& command, ScenarioOptions& options);
 
 struct HostOptions {

@@ -64,6 +64,14 @@ def test_paths_that_climb_work_from_inside_files_too(simclock):
     assert (run.dir / "hosts/a/left").read_text() == "kept\n"
 
 
+def test_the_template_may_be_named_by_shadows_flag(simclock):
+    template = simclock.folder / "a's template: #1"
+    (template / "hosts/a").mkdir(parents=True)
+    (template / "hosts/a/torrc").write_text("found\n")
+    run = simclock.run(configuration({"a": [{"path": "cat", "args": "torrc"}]}), template_directory=template)
+    assert run.stdout("a") == "found\n"
+
+
 def test_what_a_host_is_told_to_find_in_tmp_is_there(simclock):
     with tempfile.TemporaryDirectory(dir="/tmp") as inputs:
         Path(inputs, "script").write_text('cd "$(dirname "$0")"; cat beside; echo changed >beside; ls /tmp')
