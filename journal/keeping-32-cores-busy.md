@@ -68,5 +68,4 @@ unproven: two alternated pairs, on a load with longer cuts, took 1.15 and 1.56 s
 20 µs load is still slow on a busy machine.
 
 ## Left to try
-A barrier in place of pairwise clocks for corvid-dc, and a fixed-slice baseline, were not built. In an incast 12% of the
-machine clears fresh pages for buffers, and a quarter idles.
+A barrier in place of pairwise clocks for corvid-dc, and a fixed-slice baseline, were not built. The incast has [its own entry](incast.md).
