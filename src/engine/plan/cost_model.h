@@ -14,11 +14,12 @@ namespace simclock::engine::cost {
 inline constexpr double kAssumedPacketsOfAGuest = 1750;
 inline constexpr uint64_t kAssumedGuestBytes = 12'000'000;
 
-// What a packet costs the guest that it wakes, each port that it crosses, and two hosts' relays if it goes between
-// them.
-inline constexpr double kWakeUpSeconds = 13e-6;
-inline constexpr double kHopSeconds = 0.08e-6;
-inline constexpr double kRelayedPacketSeconds = 2.5e-6;
+// What a packet costs: the guest that it wakes; a port where ways meet, and one that it only passes through; and the
+// two relays, if it goes between hosts.
+inline constexpr double kWakeUpSeconds = 12e-6;
+inline constexpr double kMergingHopSeconds = 0.2e-6;
+inline constexpr double kPassingHopSeconds = 0.03e-6;
+inline constexpr double kRelayedPacketSeconds = 3e-6;
 
 // The workers, or hosts, that hold each other back most.
 struct Coupling {

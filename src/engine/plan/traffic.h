@@ -13,13 +13,13 @@ class Traffic {
   Traffic(const scenario::Scenario& scenario, const network::GuestOrder& order, const network::RouteTable& routes,
           const TurnGraph& turns);
 
-  // The ports that a packet crosses, on average.
-  [[nodiscard]] double hops() const { return hops_; }
-  // The port's share of all hops.
+  // What all of a packet's hops cost, on average.
+  [[nodiscard]] double hop_seconds() const { return hop_seconds_; }
+  // The port's share of that.
   [[nodiscard]] double share(PortId port) const { return shares_[port]; }
 
  private:
-  double hops_ = 0;
+  double hop_seconds_ = 0;
   std::vector<float> shares_;
 };
 

@@ -13,7 +13,7 @@ constexpr double kLeastLoad = 0.005;
 }  // namespace
 
 Workload::Workload(const Traffic& traffic, size_t guests, std::span<const double> measured) : traffic_(traffic) {
-  const double hop_seconds = traffic.hops() * cost::kHopSeconds;
+  const double hop_seconds = traffic.hop_seconds();
   const double packet_seconds = cost::kWakeUpSeconds + hop_seconds;
   const double assumed = cost::kAssumedPacketsOfAGuest * packet_seconds;
   by_guest_.assign(guests, assumed);
