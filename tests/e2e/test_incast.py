@@ -12,15 +12,15 @@ SENDERS = 24
 BURST_BYTES = 1_000_000
 
 
-def scenario(bursts):
+def scenario(bursts, period_ms=500):
     """The bystanders share both routers with the incast, and whichever workers and hosts, but no full queue."""
 
-    def sending(sink, size, count, period_ms):
-        return [{"command": [FLOW, "send", sink, str(size), str(count), str(period_ms)], "start": "100ms"}]
+    def sending(sink, size, count, every_ms):
+        return [{"command": [FLOW, "send", sink, str(size), str(count), str(every_ms)], "start": "100ms"}]
 
     sink = {"run": [FLOW, "sink"], "expect": "running"}
     guests = {
-        "sender": {"count": SENDERS, "at": "near", "run": sending("sink", BURST_BYTES, bursts, 500)},
+        "sender": {"count": SENDERS, "at": "near", "run": sending("sink", BURST_BYTES, bursts, period_ms)},
         "sink": {"at": "far", **sink},
         "bystander": {"at": "far", "run": sending("friend", 20_000, 200, 5)},
         "friend": {"at": "aside", **sink},
@@ -63,3 +63,9 @@ def test_memory_does_not_grow_from_burst_to_burst(simclock):
     few, many = (peak_worker_bytes(simclock.start(scenario(bursts))) for bursts in (6, 36))
     assert few > 0
     assert many - few < SENDERS * BURST_BYTES, "thirty more bursts may not cost as much as one"
+
+
+def test_a_crash_among_the_bursts_changes_nothing(simclock):
+    """Checkpoints come at multiples of 100 ms, when these senders' buffers and the queues are full."""
+    busy = scenario(bursts=25, period_ms=99)
+    simclock.check_crash_changes_nothing(busy, simclock.run(busy))
