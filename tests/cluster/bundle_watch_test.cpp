@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "cluster/store/setup.h"
+#include "cluster/store/bundle.h"
 #include "guest/bundle_time.h"
 #include "support/scratch_folder.h"
 

@@ -7,9 +7,9 @@
 
 #include "base/error.h"
 #include "base/on_exit.h"
-#include "cluster/agent/core_timing.h"
 #include "cluster/agent/hosted_run.h"
 #include "cluster/agent/machine.h"
+#include "cluster/agent/timing.h"
 
 namespace simclock::cluster {
 namespace {
@@ -32,20 +32,6 @@ std::string receive_setup(Channel& channel, uint64_t length) {
     file += as_text(channel.await_message({kTimeToJoin}));
   }
   return file;
-}
-
-// Only the kernels take part in opening a connection, so a busy agent does not add to the time.
-std::optional<Duration> time_round_trip(const HostAddress& address) {
-  constexpr int kTries = 3;
-  Duration least = kForever;
-  try {
-    for (int attempt = 0; attempt < kTries; ++attempt) {
-      least = std::min(least, least_round_trip(connect_to(address, {1s}).get()));
-    }
-  } catch (const NetworkError&) {
-    return std::nullopt;
-  }
-  return least;
 }
 
 // Returns why the connection ended.

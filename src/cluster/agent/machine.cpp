@@ -106,4 +106,14 @@ fs::path worker_program() { return fs::read_symlink(kThisProgram).parent_path() 
 
 uint64_t build_id() { return mix64(build_of(kThisProgram)) ^ build_of(worker_program()); }
 
+std::optional<uint64_t> number_in(const fs::path& file, const std::string& label) {
+  const std::string text = read_if_there(file);
+  const size_t found = text.find(label);
+  uint64_t number = 0;
+  if (found == std::string::npos || !(std::istringstream(text.substr(found + label.size())) >> number)) {
+    return std::nullopt;
+  }
+  return number;
+}
+
 }  // namespace simclock::cluster

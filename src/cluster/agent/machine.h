@@ -30,4 +30,7 @@ std::filesystem::path worker_program();
 // Equal only where this program and its worker are both the same.
 uint64_t build_id();
 
+// The number after `label` in a file such as /proc/meminfo.
+std::optional<uint64_t> number_in(const std::filesystem::path& file, const std::string& label = "");
+
 }  // namespace simclock::cluster

@@ -6,6 +6,7 @@
 #include <sstream>
 #include <utility>
 
+#include "cluster/agent/machine.h"
 #include "cluster/store/disk.h"
 
 namespace simclock::cluster {

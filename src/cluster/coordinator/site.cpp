@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <future>
 
 #include "base/error.h"
 #include "cluster/agent/machine.h"
 #include "cluster/coordinator/host_files.h"
-#include "cluster/coordinator/placer.h"
 #include "scenario/limits.h"
 
 namespace simclock::cluster {

@@ -1,12 +1,13 @@
 #include "cluster/store/disk.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <map>
 #include <mutex>
-#include <sstream>
 
 #include "base/file_descriptor.h"
 #include "cluster/store/checksum.h"
@@ -30,16 +31,6 @@ std::string read_if_there(const fs::path& file) {
   } catch (const std::system_error&) {
     return {};
   }
-}
-
-std::optional<uint64_t> number_in(const fs::path& file, const std::string& label) {
-  const std::string text = read_if_there(file);
-  const size_t found = text.find(label);
-  uint64_t number = 0;
-  if (found == std::string::npos || !(std::istringstream(text.substr(found + label.size())) >> number)) {
-    return std::nullopt;
-  }
-  return number;
 }
 
 bool read_range(const fs::path& file, uint64_t offset, uint64_t length, const std::function<void(ByteView)>& on_chunk) {
@@ -89,6 +80,15 @@ void sync_or_forget(const fs::path& path) {
     posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
     throw std::system_error(error, std::generic_category(), "cannot sync " + path.string());
   }
+}
+
+fs::path path_inside(const fs::path& folder, const std::string& name) {
+  const fs::path relative(name);
+  if (name.empty() || relative.is_absolute() || name.find('\0') != std::string::npos ||
+      std::find(relative.begin(), relative.end(), "..") != relative.end()) {
+    throw std::invalid_argument(fmt::format("'{}' is not a name inside {}", name, folder.string()));
+  }
+  return folder / relative;
 }
 
 }  // namespace simclock::cluster

@@ -28,9 +28,6 @@ std::optional<FileStamp> stamp_of(const std::filesystem::path& file);
 // Empty if it cannot be read.
 std::string read_if_there(const std::filesystem::path& file);
 
-// The number after `label` in a file such as /proc/meminfo.
-std::optional<uint64_t> number_in(const std::filesystem::path& file, const std::string& label = "");
-
 // Hands over `length` bytes from `offset` in chunks. Returns false if the file cannot give them all.
 bool read_range(const std::filesystem::path& file, uint64_t offset, uint64_t length,
                 const std::function<void(ByteView)>& on_chunk);
@@ -44,5 +41,8 @@ uint64_t fingerprint_of(const std::filesystem::path& file);
 // Like sync_path. After a failure Linux keeps showing what it could not write, and the next sync succeeds, so this
 // drops the file from memory before it throws.
 void sync_or_forget(const std::filesystem::path& path);
+
+// `folder / name`. Throws std::invalid_argument if that could lie outside the folder.
+std::filesystem::path path_inside(const std::filesystem::path& folder, const std::string& name);
 
 }  // namespace simclock::cluster

@@ -8,7 +8,6 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/parallel.h"
-#include "cluster/store/setup.h"
 
 namespace simclock::cluster {
 namespace {

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <filesystem>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "cluster/store/bundle.h"
 #include "cluster/transport/greeting.h"
 #include "engine/planner.h"
 #include "scenario/scenario.h"
@@ -12,14 +12,6 @@
 namespace simclock::cluster {
 
 inline constexpr const char* kSetupFile = "setup";
-
-struct BundleEntry {
-  enum class Kind : uint8_t { kFolder, kFile, kProgram };
-  std::string name;
-  Kind kind = Kind::kFile;
-  std::string contents;
-  SIMCLOCK_FIELDS(name, kind, contents)
-};
 
 // The flags of `run` that a resumed run keeps.
 struct RunSettings {
@@ -47,14 +39,5 @@ std::string encode_setup(const Setup& setup);
 // Both return nothing if the file is damaged.
 std::optional<Setup> decode_setup(std::string_view file);
 std::optional<uint64_t> setup_checksum(std::string_view file);
-
-// Throws InputError if a file cannot be read.
-std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario);
-// Returns the paths that it made.
-std::vector<std::filesystem::path> unpack_bundle(const std::vector<BundleEntry>& bundle,
-                                                 const std::filesystem::path& folder);
-
-// `folder / name`. Throws std::invalid_argument if that could lie outside the folder.
-std::filesystem::path path_inside(const std::filesystem::path& folder, const std::string& name);
 
 }  // namespace simclock::cluster

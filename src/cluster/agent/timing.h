@@ -1,8 +1,15 @@
 #pragma once
 
-#include "base/time.h"
+// What an agent times for the planner.
+
+#include <optional>
+
+#include "cluster/transport/socket.h"
 
 namespace simclock::cluster {
+
+// Nothing if that host cannot be reached.
+std::optional<Duration> time_round_trip(const HostAddress& address);
 
 // How long this machine's cores take over a fixed job that misses the caches, as waking a guest does. Machines that
 // are sold as alike differ by half, according to their neighbours. It takes about 30 ms, and is remembered for a while.

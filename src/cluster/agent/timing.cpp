@@ -1,4 +1,4 @@
-#include "cluster/agent/core_timing.h"
+#include "cluster/agent/timing.h"
 
 #include <algorithm>
 #include <array>
@@ -46,6 +46,20 @@ Duration time_cores() {
     good_until = WallClock::now() + kGoodFor;
   }
   return mean;
+}
+
+// Only the kernels take part in opening a connection, so a busy agent does not add to the time.
+std::optional<Duration> time_round_trip(const HostAddress& address) {
+  constexpr int kTries = 3;
+  Duration least = kForever;
+  try {
+    for (int attempt = 0; attempt < kTries; ++attempt) {
+      least = std::min(least, least_round_trip(connect_to(address, {1s}).get()));
+    }
+  } catch (const NetworkError&) {
+    return std::nullopt;
+  }
+  return least;
 }
 
 }  // namespace simclock::cluster

@@ -1,0 +1,80 @@
+#include "cluster/store/bundle.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/file_descriptor.h"
+#include "cluster/store/disk.h"
+#include "guest/bundle_time.h"
+
+namespace simclock::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The size of the loader's cache shifts the addresses of every library, and so a program's hashes of pointers. Padded,
+// it stays the same when unrelated packages are installed.
+constexpr size_t kLoaderCacheStep = 1 << 20;
+
+BundleEntry pack(const scenario::BundledFile& file) {
+  const fs::file_status status = fs::status(file.source);
+  if (fs::is_directory(status)) {
+    return {file.name, BundleEntry::Kind::kFolder};
+  }
+  const bool runnable = (status.permissions() & fs::perms::owner_exec) != fs::perms::none;
+  return {file.name, runnable ? BundleEntry::Kind::kProgram : BundleEntry::Kind::kFile, read_file(file.source)};
+}
+
+// The host's umask must not show in a guest.
+void make_folder(const fs::path& folder) {
+  if (!fs::exists(folder)) {
+    make_folder(folder.parent_path());
+    fs::create_directory(folder);
+    fs::permissions(folder, fs::perms{0755});
+  }
+}
+
+}  // namespace
+
+std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario) {
+  std::vector<BundleEntry> bundle;
+  for (const scenario::BundledFile& file : scenario.bundle) {
+    try {
+      bundle.push_back(pack(file));
+    } catch (const std::system_error& error) {
+      throw InputError(fmt::format("cannot read {}: {}", file.source, error.code().message()));
+    }
+  }
+  if (std::string cache = read_if_there("/etc/ld.so.cache"); !cache.empty()) {
+    bundle.push_back({scenario::kBundledLoaderCache, BundleEntry::Kind::kFile, std::move(cache)});
+  }
+  return bundle;
+}
+
+std::vector<fs::path> unpack_bundle(const std::vector<BundleEntry>& bundle, const fs::path& folder) {
+  make_folder(folder);
+  std::vector<fs::path> made{folder};
+  for (const BundleEntry& entry : bundle) {
+    const fs::path path = made.emplace_back(path_inside(folder, entry.name));
+    if (entry.kind == BundleEntry::Kind::kFolder) {
+      make_folder(path);
+      continue;
+    }
+    make_folder(path.parent_path());
+    const auto file = FileDescriptor::open(path, O_WRONLY | O_CREAT | O_TRUNC);
+    file.write_all(as_view(entry.contents));
+    if (entry.name == scenario::kBundledLoaderCache) {
+      fs::resize_file(path, (entry.contents.size() / kLoaderCacheStep + 1) * kLoaderCacheStep);
+    }
+    fchmod(file.get(), entry.kind == BundleEntry::Kind::kProgram ? 0755 : 0644);
+  }
+  // Each folder comes before what it holds, so a removal either fails this or moves the folder's time again.
+  std::ranges::for_each(made, guest::give_bundle_time);
+  return made;
+}
+
+}  // namespace simclock::cluster
