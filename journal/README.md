@@ -16,6 +16,7 @@ The design rests on six decisions. The first entry under each explains it, and t
 - [pairwise-horizons](pairwise-horizons.md): lookahead between shards, skipping idle time, and placing guests.
 - [keeping-32-cores-busy](keeping-32-cores-busy.md): what limits a whole run, what was tried, and the baseline commit.
 - [incast](incast.md): a million full packets at once: event queues, fresh memory and full rings.
+- [between-hosts](between-hosts.md): what limits a run on real hosts; the relay against workers on the sockets, and TCP against UDP.
 - [route-tables](route-tables.md): routes for 80,000 routers and hundreds of failures, and a hop in one cache line.
 
 ## 3. Each guest has its own kernel, called as a function
