@@ -10,11 +10,9 @@ struct Offer {
   scenario::RouterId router;
 };
 
-struct Nearer {
-  bool operator()(const Offer& a, const Offer& b) const { return a.distance < b.distance; }
-};
+inline bool is_nearer(const Offer& a, const Offer& b) { return a.distance < b.distance; }
 
 // The routers that a search for least paths has reached, and has yet to go on from.
-using Frontier = MinHeap<Offer, Nearer>;
+using Frontier = MinHeap<Offer, is_nearer>;
 
 }  // namespace simclock::network

@@ -9,40 +9,12 @@
 namespace simclock::engine {
 
 PortEvent EventQueue::pop() {
-  const PortEvent first = heap_.front();
+  const PortEvent first = heap_.first();
   --size_;
   if (first.follower == kNobody || !promote_follower_of(first)) {
-    const PortEvent last = heap_.back();
-    heap_.pop_back();
-    if (!heap_.empty()) {
-      replace_first(last);
-    }
+    heap_.pop();
   }
   return first;
-}
-
-void EventQueue::add_head(const PortEvent& event) {
-  heap_.emplace_back();
-  rise(heap_.size() - 1, event);
-}
-
-// The hole sinks to a leaf with no branch to mispredict, and the event seldom rises far from there.
-void EventQueue::replace_first(const PortEvent& event) {
-  const std::span heap(heap_);
-  size_t hole = 0;
-  for (size_t child = 1; child < heap.size(); child = 2 * hole + 1) {
-    prefetch(heap.data() + 4 * child + 3, 8 * sizeof(PortEvent));  // Two levels further down.
-    child += static_cast<size_t>(child + 1 < heap.size() && precedes(heap[child + 1], heap[child]));
-    heap[std::exchange(hole, child)] = heap[child];
-  }
-  rise(hole, event);
-}
-
-inline void EventQueue::rise(size_t hole, const PortEvent& event) {
-  for (; hole > 0 && precedes(event, heap_[(hole - 1) / 2]); hole = (hole - 1) / 2) {
-    heap_[hole] = heap_[(hole - 1) / 2];
-  }
-  heap_[hole] = event;
 }
 
 // As in patience sorting, it joins the line whose end is closest before it. That makes the fewest lines.
@@ -51,7 +23,7 @@ void EventQueue::line_up(PortEvent event) {
   const auto end = std::ranges::upper_bound(ends_, event.due, std::greater{}, &LineEnd::due);
   if (end == ends_.end()) {
     ends_.push_back({event.due, event.follower});
-    add_head(event);
+    heap_.push(event);
   } else {
     followers_[end->place] = event;
     *end = {event.due, event.follower};
@@ -80,7 +52,7 @@ bool EventQueue::promote_follower_of(const PortEvent& first) {
   }
   prefetch(followers_[next.follower]);
   prefetch(next.packet, next.bytes_to_fetch);
-  replace_first(next);
+  heap_.replace_first(next);
   return true;
 }
 

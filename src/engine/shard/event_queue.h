@@ -1,8 +1,8 @@
 #pragma once
 
-#include <span>
 #include <vector>
 
+#include "base/min_heap.h"
 #include "network/transit.h"
 
 namespace simclock::engine {
@@ -34,14 +34,14 @@ class EventQueue {
  public:
   static constexpr size_t kCrowd = 400;
 
-  [[nodiscard]] Instant next_due() const { return heap_.empty() ? kNever : heap_.front().due; }
+  [[nodiscard]] Instant next_due() const { return heap_.empty() ? kNever : heap_.first().due; }
   [[nodiscard]] bool is_crowded() const { return size_ > kCrowd; }
-  [[nodiscard]] size_t line_count() const { return heap_.size(); }
-  [[nodiscard]] const PortEvent& first() const { return heap_.front(); }
+  [[nodiscard]] size_t line_count() const { return heap_.items().size(); }
+  [[nodiscard]] const PortEvent& first() const { return heap_.first(); }
 
   template <class Visit>
   void for_each(Visit visit) const {
-    for (const PortEvent& head : heap_) {
+    for (const PortEvent& head : heap_.items()) {
       for (const PortEvent* event = &head; event->packet != nullptr; event = &followers_[event->follower]) {
         visit(*event);
       }
@@ -50,7 +50,7 @@ class EventQueue {
 
   void push(const PortEvent& event) {
     ++size_;
-    is_crowded() ? line_up(event) : add_head(event);
+    is_crowded() ? line_up(event) : heap_.push(event);
   }
   PortEvent pop();
 
@@ -63,16 +63,12 @@ class EventQueue {
     uint32_t place;
   };
 
-  void add_head(const PortEvent& event);
-  void replace_first(const PortEvent& event);
-  void rise(size_t hole, const PortEvent& event);
-
   void line_up(PortEvent event);
   uint32_t take_place();
   // False if the line has run out.
   bool promote_follower_of(const PortEvent& first);
 
-  std::vector<PortEvent> heap_;
+  MinHeap<PortEvent, precedes> heap_;
   size_t size_ = 0;
   std::vector<LineEnd> ends_;  // The latest first.
   std::vector<PortEvent> followers_ = std::vector<PortEvent>(kNobody + 1);
