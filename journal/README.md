@@ -34,6 +34,7 @@ The design rests on six decisions. The first entry under each explains it, and t
 - [passing-the-turn](passing-the-turn.md): what host processes cost etcd and PostgreSQL, and what helped.
 - [roaming-processes](roaming-processes.md): programs that choose their own addresses.
 - [waking-a-cold-guest](waking-a-cold-guest.md): prefetching a guest's kernel.
+- [fetching-ahead](fetching-ahead.md): huge pages, a scout ahead of the packets, and how to see a gain of 1%.
 - [cold-connections](cold-connections.md): the cache misses between a packet and its reader.
 
 ## 5. Real packets, real queues and real files

@@ -10,6 +10,8 @@
 namespace simclock::network {
 namespace {
 
+constexpr size_t kBlocksFetchedAhead = 3;
+
 constexpr size_t lines_for(size_t packet_size) { return (sizeof(Transit) + packet_size + kCacheLine - 1) / kCacheLine; }
 
 // Unlike malloc, it touches no neighbouring block, and hands out first whatever is likeliest to be in the cache.
@@ -32,6 +34,10 @@ OwnedTransit make_transit(const Transit& header, ByteView bytes) {
   }
   OwnedTransit transit(new (spare.back()) Transit(header));
   spare.pop_back();
+  // Packets come in batches, which reach down to blocks that have left the cache.
+  if (spare.size() >= kBlocksFetchedAhead) {
+    prefetch(spare[spare.size() - kBlocksFetchedAhead], lines * kCacheLine);
+  }
   transit->size = static_cast<uint16_t>(bytes.size());
   std::memcpy(transit->bytes().data(), bytes.data(), bytes.size());
   return transit;

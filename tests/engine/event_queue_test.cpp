@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/random.h"
+#include "engine/shard/stage_queue.h"
 
 namespace simclock::engine {
 namespace {
@@ -38,6 +39,33 @@ TEST(EventQueue, GivesEventsInOrderHoweverManyWait) {
     queue.for_each([&](const PortEvent& event) { EXPECT_TRUE(listed.insert(rank_of(event)).second); });
     ASSERT_EQ(listed, expected);
   }
+}
+
+TEST(StageQueue, DrawingAheadChangesNoOrder) {
+  Random random(2, "events");
+  std::deque<network::Transit> packets;
+  std::set<decltype(rank_of({}))> expected;
+  StageQueue queue;
+  Instant now = kStart;
+  size_t drawn = 0;
+  for (int step = 0; step < 50'000; ++step) {
+    if (random.chance(0.2)) {
+      drawn += queue.draw(now + Duration{random.below(40)}).size();
+    } else if (expected.empty() || random.chance(expected.size() < 30 ? 0.6 : 0.4)) {
+      packets.push_back(
+          {.departed = kStart + Duration{packets.size()}, .source = static_cast<GuestId>(random.below(3))});
+      const PortEvent event{.due = now + Duration{random.below(40)}, .packet = &packets.back()};
+      queue.push(event);
+      expected.insert(rank_of(event));
+    } else {
+      now = queue.next_due();
+      ASSERT_EQ(rank_of(queue.pop()), expected.extract(expected.begin()).value());
+    }
+    size_t listed = 0;
+    queue.for_each([&](const PortEvent& event) { listed += expected.count(rank_of(event)); });
+    ASSERT_EQ(listed, expected.size());
+  }
+  EXPECT_GT(drawn, packets.size() / 4);
 }
 
 TEST(EventQueue, KeepsLittleInTheHeapOfWhatComesInOrder) {

@@ -62,7 +62,6 @@ void GuestPool::grant(uint32_t local, Instant horizon) {
   running_ = local;
   recorder_.prefetch_guest(local);
   scout_.advance(horizon);
-  members_[wakeups_.first_but(local).guest].guest->warm_up();
   desk_.running.store(members_[local].id, std::memory_order_relaxed);
   const guest::GrantResult result = members_[local].guest->run(horizon, *this);
   desk_.running.store(Desk::kNoGuest, std::memory_order_relaxed);

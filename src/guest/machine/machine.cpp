@@ -15,7 +15,7 @@ namespace {
 constexpr uint64_t kMachineOffset = (sizeof(Arena) + kCacheLine - 1) / kCacheLine * kCacheLine;
 
 // After this many grants to others, little of a guest is left in the core's caches.
-constexpr uint32_t kGrantsUntilCold = 8;
+constexpr uint32_t kGrantsUntilCold = 4;
 uint32_t grants_in_worker = 0;
 
 Machine* machine_in(Slot slot) { return reinterpret_cast<Machine*>(slot.packed_arena().start + kMachineOffset); }
