@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/hash.h"
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/net/socket_list.h"
 #include "guest/kernel/signals/signals.h"
 #include "guest/machine/stepping/spin_watch.h"

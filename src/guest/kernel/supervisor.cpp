@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/process/lifecycle.h"

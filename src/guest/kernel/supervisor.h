@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "guest/kernel/core/kernel.h"
-#include "guest/kernel/core/process.h"
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/services.h"
 
 namespace simclock::kernel {

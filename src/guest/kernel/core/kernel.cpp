@@ -5,6 +5,7 @@
 #include "guest/guest.h"
 #include "guest/kernel/core/futex_table.h"
 #include "guest/kernel/core/process.h"
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/sysv/system_v.h"

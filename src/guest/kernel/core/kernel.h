@@ -11,6 +11,7 @@
 #include "guest/guest.h"
 #include "guest/kernel/core/clocks.h"
 #include "guest/kernel/core/mailbox.h"
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/scheduler.h"
 #include "guest/kernel/core/timer.h"
 #include "guest/machine/layout.h"

@@ -5,7 +5,6 @@
 #include <array>
 #include <cstdint>
 #include <list>
-#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -13,7 +12,6 @@
 
 #include "base/result.h"
 #include "base/time.h"
-#include "guest/kernel/core/process_index.h"
 #include "guest/kernel/core/signal_state.h"
 #include "guest/kernel/core/wait_queue.h"
 
@@ -118,75 +116,6 @@ class Process {
 
   Kernel& kernel_;
   std::list<Thread*> threads_;
-};
-
-// Hears of the exits of init's children.
-class InitProcess {
- public:
-  virtual void on_child_exit(int pid, int status) = 0;
-  // Whether the scenario, or the run's end, is yet to do anything to the guest.
-  [[nodiscard]] virtual bool may_interrupt() const = 0;
-
- protected:
-  ~InitProcess() = default;
-};
-
-class ProcessTable {
- public:
-  explicit ProcessTable(Kernel& kernel);
-  ~ProcessTable();
-
-  // Null if there is none.
-  Process* find(int pid);
-  Thread* find_thread(int tid);
-  // By its own id, or that of one of its threads.
-  Process* find_by_any_id(int id);
-  // In order of pid.
-  std::vector<Process*> all();
-  std::vector<Process*> members_of_group(int group);
-  // Both are views, in order of pid. With `only`, they hold that child at most.
-  [[nodiscard]] auto children_of(int pid, int only = 0) const { return by_parent_.under(pid, only); }
-  // Those that have exited, stopped or continued, and have not been waited for since.
-  [[nodiscard]] auto changed_children_of(int pid, int only = 0) const { return changed_by_parent_.under(pid, only); }
-  [[nodiscard]] size_t thread_count() const { return threads_.size(); }
-  [[nodiscard]] int last_pid() const { return last_pid_; }
-
-  // A signal from the kernel, such as SIGIO. As for kill(2), a negative target is a process group.
-  void send_signal(int target, int signal);
-
-  // Makes a process and returns its one thread. New threads are asleep.
-  Thread& add_process();
-  Thread& add_thread(Process& process);
-  // The thread takes its process's id, as the one survivor of an exec.
-  void make_leader(Thread& thread);
-  void remove(Thread& thread);
-  void remove(Process& process);
-
-  void set_parent(Process& process, int parent_pid);
-  void set_group(Process& process, int group);
-  // Wakes a parent that waits.
-  void note_change(Process& child);
-  void forget_change(Process& child);
-
-  InitProcess* init = nullptr;
-  WaitQueue signal_arrivals;  // Told of every signal that is queued, for any process.
-
- private:
-  struct OwnedThread {
-    std::unique_ptr<Thread> thread;
-    std::list<Thread*>::iterator place;  // In its process.
-  };
-
-  int next_pid();
-  Thread& add_thread(Process& process, int tid);
-
-  Kernel& kernel_;
-  std::map<int, std::unique_ptr<Process>> processes_;
-  std::map<int, OwnedThread> threads_;
-  ProcessIndex by_parent_;
-  ProcessIndex changed_by_parent_;
-  ProcessIndex by_group_;
-  int last_pid_ = 99;
 };
 
 }  // namespace simclock::kernel

@@ -2,6 +2,7 @@
 
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/process.h"
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/files/file.h"
 
 namespace simclock::kernel {

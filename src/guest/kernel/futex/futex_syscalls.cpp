@@ -3,6 +3,7 @@
 
 #include <climits>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/futex/futex.h"
 #include "guest/kernel/syscall_groups.h"
 

@@ -1,6 +1,7 @@
 #include <linux/sched.h>
 #include <sys/syscall.h>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/file_system.h"

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/terminal/terminal.h"

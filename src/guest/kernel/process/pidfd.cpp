@@ -1,5 +1,6 @@
 #include <sys/syscall.h>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/process/process_syscalls.h"

@@ -4,6 +4,7 @@
 
 #include <sys/syscall.h>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/syscall_groups.h"
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/process/process_syscalls.h"
 

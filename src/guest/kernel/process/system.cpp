@@ -7,6 +7,7 @@
 
 #include <climits>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/process/process_syscalls.h"
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/process/process_syscalls.h"

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/signals/signals.h"
 
 namespace simclock::kernel {

@@ -4,6 +4,7 @@
 
 #include <climits>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/signals/signal_syscalls.h"
 #include "guest/kernel/signals/signals.h"
 

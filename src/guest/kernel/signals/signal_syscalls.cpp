@@ -2,6 +2,7 @@
 
 #include <sys/syscall.h>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/signals/frame.h"
 #include "guest/kernel/signals/signal_syscalls.h"
 #include "guest/kernel/signals/signals.h"

@@ -1,6 +1,7 @@
 #include <sys/signalfd.h>
 #include <sys/syscall.h>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/signals/signal_syscalls.h"
 #include "guest/kernel/signals/signals.h"

@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/time/process_timers.h"
 
 namespace simclock::kernel {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/sysv/object_table.h"
 

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/sysv/system_v.h"

@@ -1,5 +1,6 @@
 #include "guest/kernel/time/clock_ids.h"
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 
 namespace simclock::kernel {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/signals/signals.h"
 #include "guest/kernel/time/clock_ids.h"
 

@@ -2,6 +2,7 @@
 
 #include <sys/syscall.h>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/signals/signals.h"
 #include "guest/kernel/time/clock_ids.h"
 #include "guest/kernel/time/process_timers.h"

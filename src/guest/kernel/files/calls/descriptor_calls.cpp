@@ -7,6 +7,7 @@
 
 #include <tuple>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/files/calls/calls.h"
 #include "guest/kernel/files/signal_owner.h"
 

@@ -1,5 +1,6 @@
 // The files of /proc that tell of the whole guest.
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/system/tables.h"
 #include "guest/kernel/files/system/text.h"

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/tree/special_nodes.h"
 #include "guest/kernel/files/tree/volume.h"
