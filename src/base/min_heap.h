@@ -5,8 +5,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/prefetch.h"
-
 namespace simclock {
 
 // A binary heap that picks between children without a branch, where std::priority_queue mispredicts one at every
@@ -41,7 +39,6 @@ class MinHeap {
     const std::span<T> heap(items_);
     size_t hole = 0;
     for (size_t child = 1; child < heap.size(); child = 2 * hole + 1) {
-      prefetch(heap.data() + 4 * child + 3, 8 * sizeof(T));  // Two levels further down.
       child += static_cast<size_t>(child + 1 < heap.size() && !earlier(heap[child], heap[child + 1]));
       heap[std::exchange(hole, child)] = heap[child];
     }
