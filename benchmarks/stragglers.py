@@ -59,13 +59,15 @@ def cluster(count: int, cores_each: int) -> Iterator[tuple[list[Host], Options]]
         for number in range(count):
             cores = cpus[number * cores_each : (number + 1) * cores_each]
             where = ("--listen", "127.0.0.1:0", "--data", folder / str(number), "--key-file", key)
-            agent = start_on(stack, cores, SIMCLOCK, "agent", *map(str, where))
+            # Agents with one host name would be taken to share their cores.
+            renamed = ("unshare", "--map-root-user", "--uts", "sh", "-c", f'hostname host{number} && exec "$0" "$@"')
+            agent = start_on(stack, cores, *renamed, SIMCLOCK, "agent", *map(str, where))
             assert agent.stdout
             addresses.append(agent.stdout.readline().split()[-1])
             hosts.append(Host(agent.pid, cores))
         file = folder / "cluster.yaml"
         file.write_text(json.dumps({"key_file": str(key), "hosts": addresses}))
-        yield hosts, ["--cluster", str(file), "--cores", str(cores_each)]
+        yield hosts, ["--cluster", str(file), "--cores", str(cores_each), "--placement", "spread"]
 
 
 @contextlib.contextmanager
