@@ -24,6 +24,7 @@ The design rests on six decisions. The first entry under each explains it, and t
 - [entering-the-kernel](entering-the-kernel.md): traps, rewritten call sites and saved registers.
 - [guest-sockets](guest-sockets.md): sockets that never wait.
 - [single-steps](single-steps.md): finding spin loops, and learning what to prefetch.
+- [counting-instructions](counting-instructions.md): stopping any loop at a place that repeats, with no hardware counter.
 - [unseen-programs](unseen-programs.md): what programs that no test ran turned out to need.
 - [ipv6-sockets](ipv6-sockets.md): `AF_INET6` on a stack that knows only IPv4.
 - [timing-free-work](timing-free-work.md): loops that time computing, which takes no time.

@@ -8,7 +8,8 @@ only from a loop that is shown to change nothing, at a point that does not depen
 Equal registers are not enough: a counter in memory has them. So each step's inputs are hashed, which are the registers,
 the vector state and the memory that its operands name. Two equal rounds prove that all later ones are equal. The thread
 is then run on to the least of the loop's states. `spin_stops_repeat.c` and `long_computation.c`, in
-`tests/conformance/machine`, check both directions.
+`tests/conformance/machine`, check both directions. Loops that do change something came later: see
+[counting-instructions](counting-instructions.md).
 
 ## The trap flag was too slow
 We first stepped with the trap flag, and guessed 3 µs a step. In our virtual machines it is 16 µs, against 3 µs for a
