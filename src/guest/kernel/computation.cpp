@@ -12,6 +12,7 @@
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/net/socket_list.h"
 #include "guest/kernel/signals/signals.h"
+#include "guest/machine/counting/code_guard.h"
 #include "guest/machine/stepping/spin_watch.h"
 #include "guest/world.h"
 
@@ -31,6 +32,7 @@ constexpr Duration kUncountedTime =
 
 constexpr uint32_t kSlicesBetweenLooks = 64;
 constexpr int32_t kInstructionsBetweenLooks = 1 << 24;
+constexpr uint32_t kPartsBeforeGuarding = 2;
 // A process that makes this many calls without using up a slice runs uncounted again.
 constexpr uint32_t kCallsToEndSlicing = 100'000;
 
@@ -153,7 +155,11 @@ Stop Computation::run_slice(Thread& thread) {
 }
 
 std::optional<Stop> Computation::run_for(Thread& thread, int64_t instructions) {
+  std::optional<machine::CodeGuard> guard;
   for (uint32_t part = 0; part < instructions / kInstructionsBetweenLooks; ++part) {
+    if (part == kPartsBeforeGuarding) {
+      guard.emplace();
+    }
     const Stop stop = count(thread, kInstructionsBetweenLooks, part > 0 ? SpinWatch::steps_for_look(part) : 0);
     if (stop.kind != Stop::Kind::kCounted) {
       sample_real_cpu();

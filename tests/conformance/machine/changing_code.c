@@ -4,7 +4,7 @@
 
 #include "check.h"
 
-enum { kPage = 4096, kAll = PROT_READ | PROT_WRITE | PROT_EXEC };
+enum { kPage = 4096, kLongDelay = 20000000, kAll = PROT_READ | PROT_WRITE | PROT_EXEC };
 
 typedef int (*Function)(void);
 
@@ -24,7 +24,10 @@ static int run(uint8_t* code) {
 }
 
 // The function at the start jumps to one at the very end of the page.
-static void write_over(uint8_t* written, uint8_t* executed) {
+static void write_over(uint8_t* written, uint8_t* executed, int delay) {
+  // Changes are noticed in another way once a thread has run for long with no call.
+  for (volatile int waited = 0; waited < delay; ++waited) {
+  }
   const int32_t distance = kPage - 6 - 5;
   written[0] = 0xe9;
   memcpy(written + 1, &distance, sizeof distance);
@@ -51,11 +54,12 @@ static void change_protection(uint8_t* page) {
 
 int main(void) {
   uint8_t* page = mmap(NULL, kPage, kAll, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  write_over(page, page);
+  write_over(page, page, 0);
+  write_over(page, page, kLongDelay);
 
   const int fd = memfd_create("code", 0);
   CHECK_EQ(ftruncate(fd, kPage), 0);
   write_over(mmap(NULL, kPage, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0),
-             mmap(NULL, kPage, PROT_READ | PROT_EXEC, MAP_SHARED, fd, 0));
+             mmap(NULL, kPage, PROT_READ | PROT_EXEC, MAP_SHARED, fd, 0), kLongDelay);
   change_protection(page);
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "guest/machine/counting/code_guard.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/rewriting/assembler.h"
@@ -64,6 +65,7 @@ void CodeCache::forget(Range range) {
     return;
   }
   const Machine::WorkerScope scope;
+  CodeGuard::forget(range);
   auto& pages = the_cache->addresses_by_page_;
   for (auto page = pages.lower_bound(page_floor(range.start)); page != pages.end() && page->first < range.end;) {
     for (const uint64_t address : page->second) {

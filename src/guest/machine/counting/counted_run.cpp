@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "guest/machine/counting/code_guard.h"
 #include "guest/machine/counting/translator.h"
 #include "guest/machine/cpu/cpu.h"
 #include "guest/machine/machine.h"
@@ -42,9 +43,12 @@ uint64_t CountedRun::entry_for(bool one_step) const {
   if (const uint64_t entry = one_step ? cache.find_step(address) : cache.find(address)) {
     return entry;
   }
-  const Path path = Path::from(space_, address, one_step ? 1 : Path::kHeaviest);
+  Path path = Path::from(space_, address, one_step ? 1 : Path::kHeaviest);
   if (path.parts.empty()) {
     return 0;
+  }
+  if (!path.changeable.empty() && CodeGuard::protect(*space_.regions().find(address), path.changeable)) {
+    path.changeable = {};
   }
   return one_step ? cache.add_step(translate(path, cache)) : cache.add(translate(path, cache));
 }

@@ -12,6 +12,7 @@
 #include <atomic>
 
 #include "base/error.h"
+#include "guest/machine/counting/code_guard.h"
 #include "guest/machine/cpu/cpu.h"
 #include "guest/machine/cpu_model.h"
 #include "guest/machine/machine.h"
@@ -119,6 +120,10 @@ extern "C" void simclock_handle_signal(int signal, const siginfo_t* info, uconte
     return;
   }
   if (signal == kTickSignal && (!in_guest || is_in_stubs_or_vdso(address))) {
+    return;
+  }
+  if (signal == SIGSEGV && info->si_code == SEGV_ACCERR &&
+      CodeGuard::on_fault(reinterpret_cast<uint64_t>(info->si_addr))) {
     return;
   }
   if (in_guest && (signal == kTickSignal || !sent_from_outside)) {
