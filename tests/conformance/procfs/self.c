@@ -39,6 +39,9 @@ int main(int argc, char** argv) {
   prctl(PR_SET_NAME, "renamed");
   CHECK_TEXT(text_of("/proc/thread-self/comm"), "renamed\n");
   check_stat();
+  struct stat status;
+  CHECK_EQ(stat("/proc/self/", &status), 0);
+  CHECK(status.st_mtime <= time(NULL) + 1 && status.st_mtime >= time(NULL) - 1 - slack_ns() / (1000 * MS));
 
   CHECK_EQ(dup2(open_or_fail("file", O_RDWR | O_CREAT), 77), 77);
   CHECK_EQ(unlink("file"), 0);

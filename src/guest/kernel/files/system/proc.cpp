@@ -126,6 +126,10 @@ Result<std::shared_ptr<Node>> ProcDirectory::find(const Process& asker, std::str
   NodeInfo info = child_info(name, kFolderMode);
   info.attributes.uid = process->credentials.effective_uid;
   info.attributes.gid = process->credentials.effective_gid;
+  // Scripts take these for the process's start.
+  const Clocks& clocks = volume().kernel().clocks();
+  info.attributes.accessed = info.attributes.modified = info.attributes.changed =
+      clocks.elapsed(process->started) + clocks.realtime_offset;
   return adopt(std::make_shared<ProcessDirectory>(info, SubjectId{process->pid, thread != nullptr ? number : 0}), name);
 }
 
