@@ -118,7 +118,10 @@ def test_too_few_descriptors_are_named(simclock):
 
 
 def test_a_full_dev_shm_changes_nothing(simclock):
-    scenario = {"duration": "5s", "guests": {"a": {"count": 2, "run": str(BUILD / "tests" / "conformance" / "host" / "short_of_room")}}}
+    scenario = {
+        "duration": "5s",
+        "guests": {"a": {"count": 2, "run": str(BUILD / "tests" / "conformance" / "host" / "short_of_room")}},
+    }
     words = ["run", simclock.scenario_file(scenario), "--out", "out", "--hosts", "2", "--cores", "1"]
     wrapper = [ROOT / "tests" / "conformance" / "on-poor-host"]
     assert Run(simclock, simclock.folder / "out", words, wrapper).wait().digest == simclock.run(scenario).digest

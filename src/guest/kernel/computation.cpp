@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "base/hash.h"
@@ -47,9 +46,13 @@ uint64_t site_of(Thread& thread) {
 
 // From a timer or a socket.
 bool expects_signals(const Process& process) {
-  const auto is_handled = [&](int signal) { return disposition_of(process, signal) == Disposition::kHandle; };
-  return process.timers || is_handled(SIGIO) || is_handled(SIGURG) ||
-         std::ranges::any_of(std::views::iota(kFirstRealtimeSignal, kSignalCount + 1), is_handled);
+  for (int signal = 1; signal <= kSignalCount; ++signal) {
+    if ((signal == SIGIO || signal == SIGURG || signal >= kFirstRealtimeSignal) &&
+        disposition_of(process, signal) == Disposition::kHandle) {
+      return true;
+    }
+  }
+  return process.timers != nullptr;
 }
 
 }  // namespace
