@@ -77,8 +77,8 @@ a protected page.
 
 ## What is left
 
-Each process that spins pays for the whole limit, and each new place repeats those since the last checkpoint. Eleven
-guests that spun at six places, most in the first millisecond, took 124 s on four cores. VM guests are not counted at all.
+Each process that spins pays for the whole limit, and each new place repeats those since the last checkpoint. Ten
+guests that spun at six places took 124 s on four cores. VM guests are not counted at all.
 
 ## One limit on a computation
 
