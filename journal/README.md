@@ -14,10 +14,11 @@ The design rests on six decisions. The first entry under each explains it, and t
 ## 2. Horizons are pairwise, and cuts follow the long links
 
 - [pairwise-horizons](pairwise-horizons.md): lookahead between shards, skipping idle time, and placing guests.
+- [choosing-a-plan](choosing-a-plan.md): the cost model against measured runs, and sharing out the ports of a mesh.
 - [keeping-32-cores-busy](keeping-32-cores-busy.md): what limits a whole run, what was tried, and the baseline commit.
 - [incast](incast.md): a million full packets at once: event queues, fresh memory and full rings.
 - [between-hosts](between-hosts.md): what limits a run on real hosts; the relay against workers on the sockets, and TCP against UDP.
-- [route-tables](route-tables.md): routes for 80,000 routers and hundreds of failures, and a hop in one cache line.
+- [route-tables](route-tables.md): routes for 80,000 routers and thousands of failures; rules against a shared table and stored paths.
 
 ## 3. Each guest has its own kernel, called as a function
 

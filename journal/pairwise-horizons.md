@@ -22,7 +22,8 @@ those that feed one worker's guests have 0, and shared ones 0.5.
 
 A first sketch had only those three weights. On paper it failed when one site is split among four workers: the site's way
 out and the next site's way in are then both shared and both at 0.5, with no slack between them, so the whole network would
-fall into one clump on one core. Ports shared only within one host therefore have 0.9 or 0.1.
+fall into one clump on one core. Ports shared only within one host therefore had 0.9 or 0.1. But a tenth of the 24 µs inside a
+site left its workers 2.4 µs, so such a port now takes half of the gap between workers, up to a tenth of that between hosts.
 
 A second wrong start was to call a port the sender's if all its packets come from one worker. The port before it may also
 carry others' packets, bound elsewhere, and then *a* would rise. So the classes are closed over the graph of turns.

@@ -14,11 +14,11 @@ failures, corvid-wan had not finished planning when we stopped it after 543.
 
 | option | outcome |
 | --- | --- |
-| A path for each flow, found on demand | The planner needs every turn beforehand to find lookaheads. Not built. |
+| A path for each flow, found on demand | The planner needs every turn beforehand to find lookaheads, so it saves no search. It was built as a way of reading routes, below. |
 | Cut the graph into blocks at articulation points | Chosen. Work is each block's size times its own ways out, and a failure touches one block. |
 | Share a search among destinations with the same neighbours | Would fix fat trees, which are one block, and nothing else. Not built. |
 | Mend distances rather than search again | Chosen. It was meant for failures. But moving the target is just two more changes, and between twins only two distances change, so it does the row above for free. |
-| Contract chains | After blocks, chains are a small part of Corvid. Not built. |
+| Contract routers with few neighbours | Chosen later, for large sparse blocks only: see below. |
 
 CPU-seconds for all of `simclock check`, and the size of the plan that workers get:
 
@@ -34,8 +34,19 @@ CPU-seconds for all of `simclock check`, and the size of the plan that workers g
 | irregular with 300 failures | | 55 | 44 |
 
 The irregular graph is the case that gains nothing: nearly every distance changes when the target moves. We expected mending
-to cost twice a fresh search there, and it costs a sixth more, so there is no second method for such graphs. The work divides
-among the cores.
+to cost twice a fresh search there, and it cost a sixth more. What helped was a smaller graph. Routers with few neighbours
+are replaced by shortcuts, only the core is searched, and the rest follow in one pass. It is used for a block that this
+at least halves, which no fat tree is. Failures are still mended on the whole block.
+
+| CPU-seconds for routes, 1,200 guests | mended | contracted |
+| --- | --- | --- |
+| Irregular | 38 | 15 |
+| Scale-free, 40,000 routers | 27 | 6.1 |
+| Torus, 100 by 100 | 5.0 | 2.2 |
+| Ring of 80,000 | 6.5 | 4.3 |
+
+Removing routers with up to 6, 10, 16 or 24 neighbours gave 14.2, 14.9, 15.5 and 15.7 s, so the limit hardly matters. The work
+is done once, by the coordinator, and divides among its cores.
 
 Two things that looked like details:
 - **Only routers that a packet can reach may have choices.** A simpler scheme keeps a router in the table once it has been on
@@ -47,21 +58,9 @@ Two things that looked like details:
 The planner needs to know which destinations a router never sees, and workers do not. Closing those gaps before the plan is
 encoded took the irregular graph's routes from 44 MB to under 14, and from 377 MB to under 44 with failures.
 
-## A mesh is one clump
-Shared ports are cut only where a hop offers an eighth of the gap between workers' guests. In the irregular graph, links are
-far shorter than that gap, so one worker got nearly all the shared ports, and with them most hops of every packet.
-
-Such a clump is now cut more finely, and the pieces are dealt out in the order of their nearest guests. With 180 guests on six
-workers and four cores:
-
-| | busiest worker, CPU-s | the other five |
-| --- | --- | --- |
-| One clump | 8.3 | 1.3 to 1.5 |
-| Spread | 5.6 | 3.8 to 5.5 |
-
-That is a real trade: the total doubles, since workers keep step more often and here had to sleep to do it. We took it because
-one worker's share grows with the whole run's traffic. With 1,200 guests and 32 workers the lookahead falls from 109 µs to 46.
-A mesh still stays on one host.
+Three thousand failures showed the next limit. Every version is a whole table, and every worker decoded them all: 682 MB
+for the torus, and 187 MB for corvid-dc. Compressed 64 routers at a time they are 27 and 58 MB, and a worker opens only
+what it needs. The search still grows with the failures: 33 and 63 CPU-seconds.
 
 ## Reading routes
 
@@ -90,14 +89,45 @@ samples. The same build varied by a point or more from run to run, so compare wi
 - **Apart** (cf9bb33). The same rules, reached through a small array, so that the walk never waits for a port.
 - **Apart, kept cached** (008af3e). That array is touched whole every eight packets.
 - **In the line, looking ahead** (459053c). Chosen: the best in corvid-dc, level in corvid-wan, and it needs no guess at the cache's size.
-- **A cache of each flow's path** would need one miss whatever the topology, but about 64 bytes for each direction and stage
-  of each connection, against an aim of 1 KB for all that a connection holds. Not built.
 
 The wrong guess was that a round of corvid-wan holds dozens of packets, since sites are 1 ms apart. We counted 1.9. A round
 is bounded by the 24 µs between two guests of one site. So the chosen design looks past the end of the round, to the next ten
 packets in the heap. Packets that leave a guest cannot be foreseen, and still miss one port after another.
 
 The gain in corvid-wan is small. What remains is the ports' own lines, the packet's, and the heap.
+
+### In a mesh
+On the irregular graph forwarding was half of all CPU time, 62 µs a packet. No two routers have the same rules there, nor
+two links the same latency, so a hop missed the cache five or six times in a row. And looking ahead, made for trees,
+walked a packet's whole way again at every hop, or not at all once the queue was crowded.
+
+`build/bin/time-planning` runs all 32 workers' forwarders on one thread, so its caches are colder than a run's. In µs a
+packet, side by side:
+
+| | irregular, 75 hops | torus, 52 hops |
+| --- | --- | --- |
+| Before | 90 to 95 | 22 to 28 |
+| Fetch ahead however crowded the queue is | 57 | 24 |
+| And index long lists of rules by destination | 51 to 58 | 12 to 13 |
+| And keep a link's latency and bandwidth in its port | 38 | 11 |
+
+A whole run on 32 workers then spent about 17 µs a packet in the forwarder.
+
+### Rules, one shared table, or a path for each flow
+All three were then built on that same forwarder. The figures are the median and range of three runs, in µs a packet,
+after a first pass over the same 300,000 packets.
+
+| | corvid-dc | corvid-wan | irregular |
+| --- | --- | --- | --- |
+| Each worker's own rules | 2.0 (1.4 to 2.8) | 2.6 (2.0 to 4.5) | 31 (27 to 35) |
+| One table for all, router by destination (8b9adbb) | 4.6 (3.1 to 5.0) | 6.9 (6.9 to 7.5) | 42 (39 to 46) |
+| Each flow's path, stored on first use (e42878a) | 2.0 (1.8 to 2.3) | 5.0 (4.9 to 5.4) | 26 (24 to 36) |
+| Memory that the paths add | 29 MB | 97 MB | 176 MB |
+
+We expected the table to win on the irregular graph, as it is one read. But that read always misses, and so does turning a
+port's number into the worker's own. It also takes 4 bytes for each router and guest: 38 MB for Corvid, and 3.8 GB for ten
+cells. Paths may be a little quicker in a mesh, though within the noise. They lose where rules stay cached, need the rules
+anyway, and grow with the connections until something evicts them. So the rules stay.
 
 ## Idle ports
 Every interval in which anything happened read every port to see whether it was worth a sample. In a mostly idle run on the

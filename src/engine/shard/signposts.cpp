@@ -172,7 +172,8 @@ class Signposts::Compiler {
     std::vector<Rule> distinct = rules;
     std::ranges::for_each(distinct, [](Rule& rule) { rule.first = 0; });
     std::ranges::sort(distinct, {}, way);
-    distinct.erase(std::ranges::unique(distinct, {}, way).begin(), distinct.end());
+    const auto same = [&](const Rule& a, const Rule& b) { return way(a) == way(b); };
+    distinct.erase(std::unique(distinct.begin(), distinct.end(), same), distinct.end());
     if (distinct.size() > std::numeric_limits<uint8_t>::max()) {
       return std::nullopt;
     }
