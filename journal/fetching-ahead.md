@@ -44,6 +44,8 @@ gained nothing, and the host refused huge pages for its code.
 | When epoll reports a file, fetch three lines at each register that the program held at its last read | −2.0% | yes |
 | The same with 8 and 12 lines | −1.1%, −0.2% | no |
 | Fetch the working set before the call ends, instead of after | −1.0% | yes |
+| Order the working set so that the page walks of each level start together, and name one line of code for each line of page tables | −2.3% | yes |
+| Either of those alone; the list in order of address | −0.8%, −0.1%; +1.2% | no |
 | Walk a batch's ways side by side, against not at all | −2.4% | yes |
 | The same in a stage of only 25 ports | +1.3% | no |
 | Fetch the third spare packet block | −2%, roughly | yes |

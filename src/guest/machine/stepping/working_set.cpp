@@ -18,6 +18,9 @@ constexpr int kTracesToKeepALine = 2;
 constexpr size_t kMostStepsInATrace = 10'000;
 constexpr size_t kMostLines = 600;
 constexpr size_t kMostPrograms = 16;
+constexpr uint32_t kLinesInAPage = kPageSize / kCacheLine;
+constexpr uint32_t kLinesBehindALineOfEntries = 8 * kLinesInAPage;
+constexpr uint32_t kLinesBehindAPageOfEntries = kHugePageSize / kCacheLine;
 constexpr size_t kForcedTraces = 100;
 // With a lesson costing about as much as a thousand wake-ups, and lessons growing rarer.
 constexpr uint64_t kWakesToEarnALesson = 2500;
@@ -30,6 +33,18 @@ constexpr int64_t kLongestRest = int64_t{1} << 36;
 int64_t next_lesson_after(int64_t virtual_ns) {
   const uint64_t term = std::clamp<uint64_t>(std::bit_floor<uint64_t>(virtual_ns) / 2, 1 << 24, kLongestTerm);
   return static_cast<int64_t>((virtual_ns / term + 1) * term);
+}
+
+// Page walks are the slow part, so those of each level start together, and the rest of the lines find them done.
+std::vector<uint32_t> walks_first(std::vector<uint32_t> lines) {
+  for (const uint32_t span : {kLinesInAPage, kLinesBehindALineOfEntries, kLinesBehindAPageOfEntries}) {
+    std::unordered_map<uint32_t, uint32_t> first_in_span;
+    for (const uint32_t line : lines) {
+      first_in_span.try_emplace(line / span, line);
+    }
+    std::ranges::stable_partition(lines, [&](uint32_t line) { return first_in_span[line / span] == line; });
+  }
+  return lines;
 }
 
 class Lesson {
@@ -46,6 +61,16 @@ class Lesson {
       const auto line = static_cast<uint32_t>((address - slot.whole().start) / kCacheLine);
       sightings_.try_emplace(line, Sighting{steps}).first->second.traces |= 1U << trace_;
     }
+  }
+
+  // Code is shared between guests and so is warm, but each has page tables of its own for it. One line fetches the
+  // entries of eight pages.
+  void note_code(Slot slot, uint64_t address) {
+    const Machine::WorkerScope scope;
+    const uint64_t start = slot.whole().start;
+    const uint64_t offset = address - start;
+    const uint64_t stretch = offset / kCacheLine / kLinesBehindALineOfEntries;
+    note(slot, first_code_.try_emplace(stretch, offset).first->second + start);
   }
 
   // In the order in which they are first needed.
@@ -73,6 +98,7 @@ class Lesson {
 
   size_t trace_ = 0;
   std::unordered_map<uint32_t, Sighting> sightings_;
+  std::unordered_map<uint64_t, uint64_t> first_code_;
 };
 
 struct Program {
@@ -111,7 +137,7 @@ void advance_lessons(Program& program, int64_t virtual_ns) {
     program.next_lesson_ns = next_lesson_after(virtual_ns);
     program.lesson = program.wakes >= kWakesToEarnALesson || forced_traces > 0 ? std::make_unique<Lesson>() : nullptr;
   } else if (program.lesson->next_trace(); program.lesson->over()) {
-    const std::vector<uint32_t> before = std::exchange(program.lines, program.lesson->recurring_lines());
+    const std::vector<uint32_t> before = std::exchange(program.lines, walks_first(program.lesson->recurring_lines()));
     if (mostly_agree(before, program.lines)) {
       program.next_lesson_ns = next_lesson_after(virtual_ns + std::min<int64_t>(3 * virtual_ns, kLongestRest));
     }
@@ -149,8 +175,7 @@ Exit trace(const AddressSpace& space, Context& context) {
     if (next == nullptr) {
       break;
     }
-    // Code is shared between guests and so is warm, but each has page tables of its own for it.
-    lesson->note(space.slot(), page_floor(context.registers.rip));
+    lesson->note_code(space.slot(), context.registers.rip);
     lesson->note(space.slot(), context.registers.rsp);
     for (const Instruction::Operand& operand : next->memory) {
       lesson->note(space.slot(), operand.place(context.registers).start);
