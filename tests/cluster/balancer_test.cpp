@@ -80,6 +80,15 @@ TEST_F(BalancerTest, SitsOutSlowSpellsThatCostLessThanAMove) {
   }
 }
 
+TEST_F(BalancerTest, TakesNoAccountOfTheTimeThatItLookedAway) {
+  EXPECT_FALSE(run(5s, 1));
+  for (int step = 0; step < 300; ++step) {
+    EXPECT_FALSE(run(kStep, 0.2));
+    balancer.look_away(now);
+  }
+  EXPECT_FALSE(run(5s, 1));
+}
+
 TEST_F(BalancerTest, WaitsLongerWhenThereIsMoreToMove) {
   heartbeats[1].usage.memory_bytes = 6'000'000'000;
   EXPECT_FALSE(run(20s, 0.2));

@@ -43,10 +43,18 @@ void Balancer::begin_epoch(const engine::Plan& plan) {
   has_asked_ = false;
 }
 
+void Balancer::look_away(WallTime now) {
+  reviewed_at_ = now;
+  meter_.start_reading();
+}
+
 // Both must agree: the first leaves out the cost of keeping in step, and the second is only a model of it.
 double Balancer::gain_from(const engine::Plan& plan, const LoadMeter::Reading& reading) const {
-  return std::min(bottleneck_of(shards_, reading) - bottleneck_of(plan.shards, reading),
-                  reading.slowdown - plan.predicted_slowdown);
+  const double bottleneck = bottleneck_of(shards_, reading);
+  const double relief = bottleneck - bottleneck_of(plan.shards, reading);
+  // Where the bottleneck is most of the slowdown, the waits that it causes go with it.
+  const double waits_too = bottleneck > reading.slowdown / 2 ? std::max(reading.slowdown / bottleneck, 1.0) : 1;
+  return std::min(relief * waits_too, reading.slowdown - plan.predicted_slowdown);
 }
 
 double Balancer::seconds_to_move() const {

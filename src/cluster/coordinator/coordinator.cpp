@@ -132,6 +132,9 @@ void Coordinator::watch_guests() {
 
 void Coordinator::watch_balance(WallTime now) {
   const Term* term = leader_.term();
+  if (term != nullptr && term->writing_checkpoint()) {
+    return balancer_.look_away(now);
+  }
   if (term == nullptr || now < next_review_) {
     return;
   }

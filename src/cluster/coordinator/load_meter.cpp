@@ -54,9 +54,13 @@ std::optional<LoadMeter::Reading> LoadMeter::take_reading() {
     }
     reading->measured.speed = speed_;
   }
+  start_reading();
+  return reading;
+}
+
+void LoadMeter::start_reading() {
   first_ = last_;
   std::ranges::fill(sightings_, 0);
-  return reading;
 }
 
 uint64_t LoadMeter::most_bytes() const {

@@ -29,6 +29,8 @@ class LoadMeter {
 
   // Of the time since the last call. Nothing unless every worker's clock has moved in it.
   std::optional<Reading> take_reading();
+  // Forgets what has been seen since the last.
+  void start_reading();
   // The memory of the fullest host's workers.
   [[nodiscard]] uint64_t most_bytes() const;
 

@@ -45,6 +45,7 @@ class Term {
   [[nodiscard]] bool has_committed() const { return has_committed_; }
   [[nodiscard]] bool running() const { return started_; }
   [[nodiscard]] bool holding() const { return round_ && round_->holding(); }
+  [[nodiscard]] bool writing_checkpoint() const { return round_ && !round_->written(); }
   // Checkpoints that were committed or called off.
   [[nodiscard]] uint64_t rounds_over() const { return rounds_over_; }
   // The outcome is committed, and every record is on as many hosts as it can be.
