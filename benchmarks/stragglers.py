@@ -13,7 +13,8 @@ from typing import Any
 
 from experiment import LOADED_FROM, SIMCLOCK, Figures, Options, Results, experiment, read_progress, setting
 
-TIMES_SLOWER = 5
+# They leave a sixth of it, which is a fifth of what the workers were using.
+LOOPS_ON_A_CORE = 5
 
 
 @dataclass
@@ -104,7 +105,7 @@ def straggler(options: Options) -> Figures:
             shares.append(victim.share_of_cores(1))
             while read_progress(folder)[-1]["virtual_ns"] < slowed_at * 1e9:
                 time.sleep(0.02)
-            for core in victim.cores * (TIMES_SLOWER - 1):
+            for core in victim.cores * LOOPS_ON_A_CORE:
                 start_on(loops, [core], "sh", "-c", "while :; do :; done")
             shares.append(victim.share_of_cores(2))
 
