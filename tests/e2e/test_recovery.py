@@ -243,6 +243,15 @@ def test_a_run_waits_out_a_partition_that_takes_its_majority(make_rig, reference
     assert run.wait().digest == reference.digest
 
 
+def test_the_first_host_is_left_out_if_it_is_cut_from_all_its_peers(make_rig, reference):
+    """One cut is seen first, and blamed on its other end. The second shows only when a piece is fetched."""
+    rig = make_rig(3)
+    run = checkpointed(rig.start(BUSY, host_timeout="2s", **OFTEN))
+    rig.split([0], [1, 2])
+    assert run.wait().digest == reference.digest
+    assert run.hosts[0]["guests"] == 0
+
+
 def test_a_guest_that_repeats_differently_fails_the_run_and_is_named(simclock):
     # Guests do not see their host's /tmp, where the tests' folders are, and perhaps the checkout too.
     changing = Path.home() / f".simclock-test-{os.getpid()}"

@@ -76,7 +76,10 @@ void Copier::obtain_one(const Wanted& wanted, RemoteFiles& remote, const std::st
         return;
       }
     } catch (const NetworkError& error) {
-      unreachable.emplace(source, file.name, error);
+      // Sources behind cuts that the coordinator knows of come last, and naming one would teach it nothing.
+      if (!unreachable) {
+        unreachable.emplace(source, file.name, error);
+      }
     }
   }
   if (unreachable) {
