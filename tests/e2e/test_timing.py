@@ -5,6 +5,7 @@ import random
 import signal
 import textwrap
 import time
+from bisect import bisect_left
 
 import pytest
 
@@ -115,22 +116,25 @@ def test_a_lost_segment_is_resent_on_the_virtual_clock(simclock):
 
 
 def test_no_clock_passes_its_horizon(simclock):
-    slowest_read = 1025
     spin = """
         readings = [time.monotonic_ns()]
         while readings[-1] < readings[0] + 30_000_000:
             readings.append(time.monotonic_ns())
         assert readings == sorted(set(readings))
-        print(readings[-1] - 100 * 10**9)
+        print(*(reading - 100 * 10**9 for reading in readings))
     """
     run = simclock.run(two_sites(spin, spin, trace="full"), hosts=2)
     grants = run.trace(guest="client", format="grants")
     assert all(row["latest_read_ns"] <= row["horizon_ns"] for row in grants)
     # The server could send at any moment, so no grant may reach further than a packet of its would take.
-    last_reading = int(run.stdout("client"))
+    readings = [int(word) for word in run.stdout("client").split()]
+    last_reading = readings[-1]
     while_spinning = [row for row in grants if last_reading - 30 * MS < row["horizon_ns"] < last_reading]
     assert len(while_spinning) >= 30 * MS // (2 * 5300 * US)
-    assert all(row["horizon_ns"] - row["latest_read_ns"] <= slowest_read for row in while_spinning)
+    # Each grant is used to its end: it holds the very last reading before its horizon.
+    for row in while_spinning:
+        assert row["latest_read_ns"] == readings[bisect_left(readings, row["horizon_ns"]) - 1]
+    assert all(row["horizon_ns"] - row["latest_read_ns"] <= 1025 for row in while_spinning)
     run.verify()
 
 
