@@ -53,6 +53,9 @@ gained nothing, and the host refused huge pages for its code.
 | Fetch the kernel of the next guest whose timer is due | +1%, roughly | no |
 | Fetch two levels down the event heap | +1%, roughly | no |
 | Shorter lists for grants that wake no thread, one timer beside the heap, and rings read in two passes (`fef6932`) | 0.1% ± 0.3 together | no |
+| Keep the lines seen in 1, 3 or 5 traces of eight, not 2 | +3.8%, +1.0%, +4.4% | no |
+| Those seen in 3 of 24, or the private code around rewritten calls as well | −0.8%, −0.7% | no: lessons would take three times as long, and the second is too little |
+| No code at all in the working set | +2.3% | no |
 | Every code line in the working set | +5.5% | no |
 | Working-set lines fetched only into L2, or as non-temporal | +3.9%, +3.6% | no |
 | Link-time optimisation (whole runs, quiet machine) | 14.4 to 15.1 µs, against 14.0 to 16.0 | no |
