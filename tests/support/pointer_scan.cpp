@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cctype>
 
 #include "guest/machine/arena.h"
 #include "guest/machine/cpu/switch.h"
@@ -34,19 +33,11 @@ void scan(Range memory, const char* what, IsStray is_stray, std::vector<std::str
 // Addresses within the worker's heap at which no object lies.
 Range heap_gap;
 
-bool is_in_arena(uint64_t address, uint32_t slots) {
+bool is_in_arena(uint64_t address, std::span<const uint32_t> slots) {
   const Slot slot = Slot::holding(address);
-  return machine::kSlotsAndPackedArenas.contains(address) && slot.number() < slots &&
+  return machine::kSlotsAndPackedArenas.contains(address) && std::ranges::count(slots, slot.number()) > 0 &&
          (Range{slot.packed_arena().start, machine::arena_of(slot).packed_part().end}.contains(address) ||
           Range{slot.arena().start, machine::arena_of(slot).other_part().end}.contains(address));
-}
-
-// The end of a string, written over the low bytes of a dead pointer, can make one into a neighbour's packed arena.
-bool starts_with_end_of_text(uint64_t word) {
-  const std::string_view low = as_text(bytes_of(word)).substr(0, 3);
-  const size_t end = low.find('\0');
-  return end != std::string_view::npos && end > 0 &&
-         std::ranges::all_of(low.substr(0, end), [](unsigned char letter) { return std::isprint(letter) != 0; });
 }
 
 }  // namespace
@@ -60,15 +51,14 @@ void keep_heap_clear_of_dates() {
   }
 }
 
-std::vector<std::string> find_stray_pointers(uint32_t slots) {
+std::vector<std::string> find_stray_pointers(std::span<const uint32_t> slots) {
   std::vector<std::string> found;
   const Range heap{address_of(end), address_of(sbrk(0))};
-  for (uint32_t number = 0; number < slots; ++number) {
+  for (const uint32_t number : slots) {
     const Slot slot(number);
     const auto leaves_slot = [&](uint64_t, uint64_t word) {
       return (heap.contains(word) && word % 8 == 0 && !heap_gap.contains(word)) ||
-             (is_in_arena(word, slots) && Slot::holding(word).number() != number && word % 8 == 0 &&
-              !starts_with_end_of_text(word));
+             (is_in_arena(word, slots) && Slot::holding(word).number() != number);
     };
     for (const Range block : machine::arena_of(slot).blocks_in_use()) {
       scan(block, "an arena block", leaves_slot, found);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -10,8 +11,8 @@ namespace simclock::testing {
 // addresses, so that the scan can pass dates and still see every pointer. Call it before allocating much.
 void keep_heap_clear_of_dates();
 
-// Looks for the pointers that would break a fork or a restore: from the arenas of the first `slots` slots to the
+// Looks for the pointers that would break a fork or a restore: from the arenas of these slots to the
 // worker's heap or to another slot, and from the worker's globals into an arena. Describes each one that it finds.
-std::vector<std::string> find_stray_pointers(uint32_t slots);
+std::vector<std::string> find_stray_pointers(std::span<const uint32_t> slots);
 
 }  // namespace simclock::testing

@@ -167,7 +167,7 @@ class Runner {
     Testbed testbed(state, {std::chrono::microseconds{request_.latency_us}, variation.cut_seed, variation.print});
     testbed.run_until(until);
     if (request_.check_variations) {
-      for (const std::string& pointer : find_stray_pointers(state.members.size())) {
+      for (const std::string& pointer : find_stray_pointers(testbed.slots())) {
         throw std::runtime_error("a pointer crosses an arena's edge: " + pointer);
       }
     }

@@ -32,6 +32,13 @@ struct StringSource final : ByteSource {
   ByteView rest;
 };
 
+// Packed arenas are then over 16 MiB apart. So a dead pointer whose low three bytes have been written over does not
+// pass for a pointer into another guest's.
+uint32_t slot_of(GuestId id) {
+  constexpr uint32_t kStride = 32;
+  return id * kStride % guest::kSlotCount + id * kStride / guest::kSlotCount;
+}
+
 const std::string& name_of(GuestId id) { return guest::world().scenario().guests[id].name; }
 
 }  // namespace
@@ -51,8 +58,9 @@ Testbed::Testbed(RunState& state, const Options& options)
   for (GuestId id = 0; id < state.members.size(); ++id) {
     const std::string image = std::exchange(state.members[id].image, {});
     StringSource source(image);
-    guests_.push_back(image.empty() ? guest::start_process_guest(id, id)
-                                    : guest::restore_process_guest(id, id, source));
+    const uint32_t slot = slots_.emplace_back(slot_of(id));
+    guests_.push_back(image.empty() ? guest::start_process_guest(id, slot)
+                                    : guest::restore_process_guest(id, slot, source));
     ensure(source.rest.empty(), "a restore read less than was saved");
   }
 }

@@ -51,6 +51,7 @@ class Testbed final : private guest::Sink {
   // Starts the world's guests, or restores them if `state` has images.
   Testbed(RunState& state, const Options& options);
 
+  [[nodiscard]] const std::vector<uint32_t>& slots() const { return slots_; }
   void run_until(Instant limit);
   void save();
   // Adds unmet expectations to the state's problems.
@@ -71,6 +72,7 @@ class Testbed final : private guest::Sink {
   Options options_;
   Random cuts_;
   std::vector<std::unique_ptr<guest::Guest>> guests_;
+  std::vector<uint32_t> slots_;
   GuestId running_ = 0;
 };
 

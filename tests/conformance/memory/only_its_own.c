@@ -6,7 +6,7 @@
 
 #include "pages.h"
 
-#define SLOT_BYTES (64L << 30)
+#define TO_NEXT_GUEST (32L << 36)  // The testbed uses every 32nd slot.
 
 static void check_out_of_reach(char* address) {
   CHECK(!is_readable(address));
@@ -28,13 +28,13 @@ int main(void) {
   volatile char* mine = map_pages(1);
   mine[0] = 1;
   sleep_ms(1);
-  check_out_of_reach((char*)mine + SLOT_BYTES);
-  check_out_of_reach((char*)mine - SLOT_BYTES);
+  check_out_of_reach((char*)mine + TO_NEXT_GUEST);
+  check_out_of_reach((char*)mine - TO_NEXT_GUEST);
   check_refused((char*)getauxval(AT_SYSINFO_EHDR) + 2 * PAGE);
   check_refused((char*)0x70000000);
   check_refused((char*)0x400000);
-  char* in_next = mmap((char*)mine + SLOT_BYTES, PAGE, READ_WRITE, ANONYMOUS | MAP_FIXED, -1, 0);
-  CHECK(in_next == mine + SLOT_BYTES && in_next[0] == 0);
+  char* in_next = mmap((char*)mine + TO_NEXT_GUEST, PAGE, READ_WRITE, ANONYMOUS | MAP_FIXED, -1, 0);
+  CHECK(in_next == mine + TO_NEXT_GUEST && in_next[0] == 0);
   in_next[0] = 2;
   check_refused((char*)getauxval(AT_SYSINFO_EHDR) + 2 * PAGE);
   check_refused((char*)0x70000000);
