@@ -16,16 +16,23 @@ static uint64_t read_among_live_registers(uint64_t mark) {
   return high << 32 | low;
 }
 
+static void check_four_reads(uint64_t longest) {
+  unsigned cpu = 1;
+  const uint64_t before = now_ns();
+  const uint64_t first = read_among_live_registers(before);
+  const uint64_t second = __rdtscp(&cpu);
+  const uint64_t after = now_ns();
+  CHECK(before < first && first < second && second < after && after - before < longest);
+  CHECK_EQ(cpu, 0);
+}
+
 int main(void) {
   for (int round = 0; round < 2000; ++round) {
-    unsigned cpu = 1;
     getppid();  // Keeps the reads quick.
-    const uint64_t before = now_ns();
-    const uint64_t first = read_among_live_registers(before);
-    const uint64_t second = __rdtscp(&cpu);
-    const uint64_t after = now_ns();
-    CHECK(before < first && first < second && second < after && after - before < 80);
-    CHECK_EQ(cpu, 0);
+    check_four_reads(80);
+  }
+  for (int round = 0; round < 2000; ++round) {
+    check_four_reads(1080);  // One of them may be slow.
   }
   return 0;
 }
