@@ -51,6 +51,8 @@ def guests(chance, places):
         "web": group(2, web, f"{web} ::1", files=PREFORK),
         "visitor": group(2, f"{web} web0 web1", files=PREFORK, clock={"drift": "50ppm"}),
         "pinger": group(3, "ping -i 0.01 -s 2000 sink{{index % 2}}", isolate=chance.random() < 0.5),
+        # So many need more workers than a host has cores.
+        "idler": {**group(10, "sleep 1"), "count": chance.choice([1, 1, 1, 1400])},
     }
 
 

@@ -4,13 +4,14 @@ import subprocess
 
 import pytest
 
-from harness import BUILD, ROOT
+from harness import BUILD, ROOT, wait_for
 
 PROGRAMS = ROOT / "tests" / "e2e" / "programs" / "spin"
 MS = 10**6
 # Each starts late, so that there are records and a checkpoint to go back to.
 START = "2s"
 TRAPPED = "trap 'echo $EPOCHREALTIME; exit' TERM; while :; do :; done"
+SPELLS = [("90ms", "310ms"), ("400ms", "410ms")]
 TIMED_OUT = "timeout 0.02 bash -c 'while :; do :; done'; echo $? $EPOCHREALTIME"
 
 
@@ -65,6 +66,21 @@ def test_a_loop_ends_on_time_and_alike_on_one_host_and_across_a_crash(simclock, 
     check(plain)
     assert " 0% packet loss" in plain.stdout("pinger") and plain.summary["recoveries"] == []
     assert ["17 billion instructions" in warning for warning in plain.warnings] == [True]
+
+
+def test_a_new_coordinator_goes_on_with_a_loop_that_is_being_counted(simclock):
+    """It has not been told which loops to count, and its checkpoint lies within the first of two."""
+    counting = "trap 'echo $n $EPOCHREALTIME; exit' TERM; while :; do ((++n)); done"
+    loops = [{"command": ["/bin/bash", "-c", counting], "start": start, "stop": stop} for start, stop in SPELLS]
+    scenario = {"duration": "5s", "guests": {"spinner": {"run": loops}, "pinger": {"run": "ping -i 0.01 -c 60 spinner"}}}
+    plain, hurt = simclock.start(scenario), simclock.start(scenario, hosts=3, cores=1, checkpoint_every="50ms")
+    wait_for(lambda: any(line["checkpoint_ns"] >= 100 * MS for line in hurt.progress), "a checkpoint in the loop")
+    hurt.process.kill()
+    hurt.wait(status=None)
+    resumed = simclock.start_resume(hurt.dir).wait()
+    assert resumed.summary["recoveries"][0]["resumed_from_ns"] < 300 * MS
+    assert resumed.digest == plain.wait().digest
+    assert len(resumed.stdout("spinner").splitlines()) == 2
 
 
 def test_the_scenario_ends_loops_by_stop_by_kill_and_by_its_own_end(simclock):
