@@ -42,7 +42,8 @@ std::vector<uint32_t> walks_first(std::vector<uint32_t> lines) {
     for (const uint32_t line : lines) {
       first_in_span.try_emplace(line / span, line);
     }
-    std::ranges::stable_partition(lines, [&](uint32_t line) { return first_in_span[line / span] == line; });
+    std::stable_partition(lines.begin(), lines.end(),
+                          [&](uint32_t line) { return first_in_span[line / span] == line; });
   }
   return lines;
 }
