@@ -17,9 +17,10 @@ struct HostOffer {
   // Hosts with the same number are on one machine: `cores` and `memory_bytes` are the machine's, shared among those
   // that get guests.
   uint32_t machine = 0;
-  uint32_t core_limit = 0;  // --cores; 0 if not given.
-  double speed = 1;         // Relative to the others, where that has been measured.
-  Duration core_time{};     // For a short job, the same on every host. It is good only for ranking equal hosts.
+  uint32_t core_limit = 0;        // --cores; 0 if not given.
+  double speed = 1;               // Relative to the others, where that has been measured.
+  Duration core_time{};           // For a short job, the same on every host. It is good only for ranking equal hosts.
+  Duration round_trip_to_next{};  // In the list, where that has been measured. The first host follows the last.
 };
 
 struct PlanRequest {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/random.h"
+#include "engine/plan/cost_model.h"
 #include "guest/guest.h"
 #include "network/guest_order.h"
 #include "network/sketch.h"
@@ -130,6 +131,30 @@ TEST(Planner, AutoPrefersHostsThatDidAShortJobSooner) {
 TEST(Planner, AutoFindsTheCountThatFitsAmongManyHosts) {
   const Sketch sketch = ring_of_metros(77);
   EXPECT_EQ(hosts_used(Planner(sketch.scenario).plan(distant_hosts(200))).size(), 77);
+}
+
+TEST(Planner, AutoKeepsToOneSiteOfACluster) {
+  const Sketch sketch = ring_of_metros(8);
+  const Planner planner(sketch.scenario);
+  PlanRequest request = distant_hosts(12);
+  request.hosts[1].round_trip_to_next = 80ms;
+  EXPECT_EQ(hosts_used(planner.plan(request)).size(), 8) << "one bad measurement leaves the ring joined";
+  request.hosts[5].round_trip_to_next = 80ms;
+  EXPECT_EQ(hosts_used(planner.plan(request)), (std::set<uint32_t>{0, 1, 6, 7, 8, 9, 10, 11}));
+  request.placement = Placement::kSpread;
+  EXPECT_GT(planner.plan(request).predicted_slowdown, 80);
+}
+
+TEST(Planner, GivesAHostNoMoreGuestsThanItHasMemoryFor) {
+  const Sketch sketch = ring_of_metros(4);
+  PlanRequest request = hosts(2, 4);
+  request.hosts[0].memory_bytes = 150 * cost::kAssumedGuestBytes;
+  request.hosts[1].memory_bytes = 1000 * cost::kAssumedGuestBytes;
+  size_t on_the_small_host = 0;
+  for (const auto& shard : Planner(sketch.scenario).plan(request).shards) {
+    on_the_small_host += shard.host == 0 ? shard.guests.size() : 0;
+  }
+  EXPECT_EQ(on_the_small_host, 150);
 }
 
 TEST(Planner, GivesTheBusiestMetroTheFastestHost) {

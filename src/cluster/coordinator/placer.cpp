@@ -46,7 +46,8 @@ void Placer::note_host(HostId host, const Facts& facts) {
   offers_[host] = {.cores = capacity.cores,
                    .machine = machine,
                    .core_limit = settings_.core_limit,
-                   .core_time = core_times_.try_emplace(machine, facts.core_time.value_or(0s)).first->second};
+                   .core_time = core_times_.try_emplace(machine, facts.core_time.value_or(0s)).first->second,
+                   .round_trip_to_next = facts.round_trip.value_or(0s)};
   if (facts.round_trip) {
     round_trips_.insert(std::ranges::upper_bound(round_trips_, *facts.round_trip), *facts.round_trip);
   }

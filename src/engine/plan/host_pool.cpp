@@ -2,17 +2,53 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 
 #include "base/error.h"
+#include "engine/plan/cost_model.h"
 
 namespace simclock::engine {
 namespace {
 
 constexpr double kSpeedOfAStraggler = 0.5;
 
+uint64_t memory_of(const std::vector<Host>& hosts) {
+  uint64_t total = 0;
+  std::ranges::for_each(hosts, [&](const Host& host) { total += host.memory_bytes; });
+  return total;
+}
+
 }  // namespace
 
-HostPool::HostPool(const scenario::Scenario& scenario, const PlanRequest& request) : request_(request) {
+bool have_memory(const std::vector<Host>& hosts, size_t guests) {
+  const uint64_t total = memory_of(hosts);
+  return total == 0 || total >= guests * cost::kAssumedGuestBytes;
+}
+
+// Those with the least memory for their strength go first, and the rest share what they leave.
+std::vector<double> fair_shares(const std::vector<Host>& hosts, size_t guests) {
+  std::vector<double> shares(hosts.size());
+  std::ranges::transform(hosts, shares.begin(), [](const Host& host) { return host.cores * host.speed; });
+  const double needed = static_cast<double>(guests * cost::kAssumedGuestBytes);
+  if (static_cast<double>(memory_of(hosts)) < needed) {
+    return shares;
+  }
+  std::vector<size_t> order(hosts.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](size_t at) { return hosts[at].memory_bytes / shares[at]; });
+  double strength_left = std::reduce(shares.begin(), shares.end());
+  double bytes_left = needed;
+  for (const size_t at : order) {
+    const double bytes = std::min<double>(hosts[at].memory_bytes, bytes_left * shares[at] / strength_left);
+    strength_left -= shares[at];
+    bytes_left -= bytes;
+    shares[at] = std::max(bytes, 1.0);
+  }
+  return shares;
+}
+
+HostPool::HostPool(const scenario::Scenario& scenario, const PlanRequest& request)
+    : request_(request), sites_(request) {
   std::vector<bool> pinned(request.hosts.size());
   for (const auto& guest : scenario.guests) {
     if (const auto host = pin_of(guest)) {
@@ -20,7 +56,9 @@ HostPool::HostPool(const scenario::Scenario& scenario, const PlanRequest& reques
     }
   }
   pinned_count_ = std::ranges::count(pinned, true);
+  std::vector<double> site_strengths(request.hosts.size());
   for (uint32_t host = 0; host < request.hosts.size(); ++host) {
+    site_strengths[sites_.site_of(host)] += request.hosts[host].cores * request.hosts[host].speed;
     if (request.hosts[host].cores > 0) {
       by_preference_.push_back(host);
     }
@@ -30,7 +68,9 @@ HostPool::HostPool(const scenario::Scenario& scenario, const PlanRequest& reques
   }
   std::ranges::stable_sort(by_preference_, std::greater{}, [&](uint32_t host) {
     const HostOffer& offer = request.hosts[host];
-    return std::tuple<bool, double, Duration>{pinned[host], offer.cores * offer.speed, -offer.core_time};
+    const uint32_t site = sites_.site_of(host);
+    return std::tuple<bool, double, uint32_t, double, Duration>{pinned[host], site_strengths[site], site,
+                                                                offer.cores * offer.speed, -offer.core_time};
   });
 }
 
@@ -46,7 +86,12 @@ std::optional<uint32_t> HostPool::pin_of(const scenario::Guest& guest) const {
   return usable ? guest.host : std::nullopt;
 }
 
-std::vector<Host> HostPool::best(size_t count) const {
+size_t HostPool::near_count() const {
+  const auto is_far = [&](uint32_t host) { return sites_.site_of(host) != sites_.site_of(by_preference_.front()); };
+  return std::ranges::find_if(by_preference_, is_far) - by_preference_.begin();
+}
+
+Team HostPool::best(size_t count) const {
   std::vector<uint32_t> chosen(by_preference_.begin(), by_preference_.begin() + count);
   std::ranges::sort(chosen);
   std::map<uint32_t, uint32_t> sharing;
@@ -63,7 +108,7 @@ std::vector<Host> HostPool::best(size_t count) const {
     const double speed = share_of_a_core < 1 ? std::min(offer.speed, share_of_a_core) : offer.speed;
     hosts.push_back({host, cores, speed, offer.memory_bytes / ways});
   }
-  return hosts;
+  return {std::move(hosts), sites_.round_trip_among(chosen)};
 }
 
 }  // namespace simclock::engine

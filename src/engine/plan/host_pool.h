@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "engine/plan/host_sites.h"
 #include "engine/planner.h"
 
 namespace simclock::engine {
@@ -14,6 +15,16 @@ struct Host {
   double speed = 1;
   uint64_t memory_bytes = 0;
 };
+
+struct Team {
+  std::vector<Host> hosts;  // In the order in which they are to take stretches of the row of guests.
+  Duration round_trip{};
+};
+
+// Whether they have room for the guests between them. Hosts whose memory is not known have.
+bool have_memory(const std::vector<Host>& hosts, size_t guests);
+// Each host's share of the load: by its cores and speed, as far as its memory allows.
+std::vector<double> fair_shares(const std::vector<Host>& hosts, size_t guests);
 
 // The hosts that may be given guests.
 class HostPool {
@@ -29,11 +40,14 @@ class HostPool {
   // None if the guest names no host, or one that has no cores.
   [[nodiscard]] std::optional<uint32_t> pin_of(const scenario::Guest& guest) const;
 
-  // The pinned ones and then the strongest, in the order in which they are to take stretches of the row of guests.
-  [[nodiscard]] std::vector<Host> best(size_t count) const;
+  // The pinned ones, and then the strongest of the strongest site.
+  [[nodiscard]] Team best(size_t count) const;
+  // The most of those that are all at one site.
+  [[nodiscard]] size_t near_count() const;
 
  private:
   const PlanRequest& request_;
+  HostSites sites_;
   std::vector<uint32_t> by_preference_;
   size_t pinned_count_ = 0;
 };

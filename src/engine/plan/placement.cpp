@@ -43,8 +43,8 @@ class Placer {
     double best = kInfinite;
     for (const size_t count :
          request_.placement == Placement::kAuto ? counts_worth_trying(most) : counts_to_spread_on(most)) {
-      if (const std::vector<Host> hosts = pool_.best(count); has_memory(hosts)) {
-        if (auto placement = place_on(hosts, best)) {
+      if (const Team team = pool_.best(count); have_memory(team.hosts, order_.guests.size())) {
+        if (auto placement = place_on(team, best)) {
           best = std::min(best, placement->slowdown);
           placements.push_back(std::move(*placement));
         }
@@ -69,7 +69,7 @@ class Placer {
         counts.insert({groups.size() * ways, (groups.size() + ways - 1) / ways});
       }
     }
-    counts.insert(pool_.pinned_count());
+    counts.insert({pool_.pinned_count(), pool_.near_count()});
     std::erase_if(counts, [&](size_t count) { return count == 0 || count < pool_.pinned_count() || count > most; });
     return counts;
   }
@@ -78,14 +78,6 @@ class Placer {
   [[nodiscard]] std::set<size_t> counts_to_spread_on(size_t most) const {
     const size_t stragglers = request_.guest_load.empty() ? 0 : pool_.straggler_count();
     return {most, std::clamp(pool_.size() - stragglers, pool_.pinned_count(), most)};
-  }
-
-  [[nodiscard]] bool has_memory(const std::vector<Host>& hosts) const {
-    uint64_t total = 0;
-    for (const Host& host : hosts) {
-      total += host.memory_bytes;
-    }
-    return total == 0 || total >= order_.guests.size() * cost::kAssumedGuestBytes;
   }
 
   [[nodiscard]] Seating seat_pinned_guests(const std::vector<Host>& hosts) const {
@@ -109,14 +101,15 @@ class Placer {
   }
 
   // None if waiting for other hosts would by itself cost more than `to_beat`.
-  [[nodiscard]] std::optional<GuestPlacement> place_on(const std::vector<Host>& hosts, double to_beat) const {
-    Seating seating = seat_pinned_guests(hosts);
+  [[nodiscard]] std::optional<GuestPlacement> place_on(const Team& team, double to_beat) const {
+    Seating seating = seat_pinned_guests(team.hosts);
     if (free_seats_.empty()) {
-      return finish(hosts, seating, scenario_.window);
+      return finish(team, seating, scenario_.window);
     }
-    const std::vector<uint32_t> takers = takers_of_free_guests(hosts.size(), seating);
+    const std::vector<uint32_t> takers = takers_of_free_guests(team.hosts.size(), seating);
+    const std::vector<double> shares = fair_shares(team.hosts, order_.guests.size());
     std::vector<double> capacities(takers.size());
-    std::ranges::transform(takers, capacities.begin(), [&](uint32_t at) { return hosts[at].cores * hosts[at].speed; });
+    std::ranges::transform(takers, capacities.begin(), [&](uint32_t at) { return shares[at]; });
 
     double least_slowdown = kInfinite;
     Seating best;
@@ -129,9 +122,9 @@ class Placer {
         std::ranges::for_each(parts[part++], [&](const Seat& seat) { seating[seat.rank] = takers[taker]; });
       }
       const cost::Coupling coupling = coupling_of(parts);
-      if (seating != best && waiting(coupling, parts.size(), 0ns) < least_slowdown &&
-          waiting(coupling, parts.size(), scenario_.window) < to_beat) {
-        if (const double slowdown = finish(hosts, seating, 0ns).slowdown; slowdown < least_slowdown) {
+      if (seating != best && waiting(team, coupling, parts.size(), 0ns) < least_slowdown &&
+          waiting(team, coupling, parts.size(), scenario_.window) < to_beat) {
+        if (const double slowdown = finish(team, seating, 0ns).slowdown; slowdown < least_slowdown) {
           least_slowdown = slowdown;
           best = seating;
         }
@@ -140,12 +133,12 @@ class Placer {
         break;
       }
     }
-    return best.empty() ? std::nullopt : std::optional(finish(hosts, best, scenario_.window));
+    return best.empty() ? std::nullopt : std::optional(finish(team, best, scenario_.window));
   }
 
-  [[nodiscard]] double waiting(cost::Coupling near, size_t hosts, Duration window) const {
+  static double waiting(const Team& team, cost::Coupling near, size_t hosts, Duration window) {
     near.lookahead += window;
-    return cost::between_hosts(near, hosts, request_.host_round_trip);
+    return cost::between_hosts(near, hosts, team.round_trip);
   }
 
   // Each host's guests. A seat's gap is the widest between it and the host's seat before.
@@ -172,10 +165,11 @@ class Placer {
     return coupling;
   }
 
-  [[nodiscard]] GuestPlacement finish(const std::vector<Host>& hosts, const Seating& seating, Duration window) const {
+  [[nodiscard]] GuestPlacement finish(const Team& team, const Seating& seating, Duration window) const {
+    const std::vector<Host>& hosts = team.hosts;
     const auto rows = rows_of(seating, hosts.size());
     const size_t busy_hosts = std::ranges::count_if(rows, [](Row row) { return !row.empty(); });
-    GuestPlacement placement{.host_round_trip = request_.host_round_trip};
+    GuestPlacement placement{.host_round_trip = team.round_trip};
     for (size_t host = 0; host < hosts.size(); ++host) {
       if (!rows[host].empty()) {
         add_share({hosts[host], workload_.of_relay(rows[host].size(), busy_hosts)}, rows[host], window, placement);
@@ -184,7 +178,7 @@ class Placer {
     const cost::Coupling coupling = coupling_of_hosts(seating, busy_hosts);
     placement.host_gap = coupling.lookahead;
     placement.worker_gap = std::min(placement.worker_gap, placement.host_gap);
-    placement.slowdown += waiting(coupling, busy_hosts, window);
+    placement.slowdown += waiting(team, coupling, busy_hosts, window);
     return placement;
   }
 
