@@ -8,8 +8,19 @@ DURATION_MS = 2000
 
 
 def link(chance, ends, latencies_us):
-    oddities = [{}, {}, {"loss": "0.3%"}, {"jitter": "30us"}, {"queue": "60KB"}, {"ecn": "30KB"}, {"paths": 3, "via": 2}]
-    speed = {"bandwidth": chance.choice(["1Gbps", "10Gbps", "100Gbps"]), "latency": f"{chance.randint(*latencies_us)}us"}
+    oddities = [
+        {},
+        {},
+        {"loss": "0.3%"},
+        {"jitter": "30us"},
+        {"queue": "60KB"},
+        {"ecn": "30KB"},
+        {"paths": 3, "via": 2},
+    ]
+    speed = {
+        "bandwidth": chance.choice(["1Gbps", "10Gbps", "100Gbps"]),
+        "latency": f"{chance.randint(*latencies_us)}us",
+    }
     return {"between": ends, **speed, **chance.choice(oddities)}
 
 

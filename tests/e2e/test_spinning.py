@@ -72,7 +72,10 @@ def test_a_new_coordinator_goes_on_with_a_loop_that_is_being_counted(simclock):
     """It has not been told which loops to count, and its checkpoint lies within the first of two."""
     counting = "trap 'echo $n $EPOCHREALTIME; exit' TERM; while :; do ((++n)); done"
     loops = [{"command": ["/bin/bash", "-c", counting], "start": start, "stop": stop} for start, stop in SPELLS]
-    scenario = {"duration": "5s", "guests": {"spinner": {"run": loops}, "pinger": {"run": "ping -i 0.01 -c 60 spinner"}}}
+    scenario = {
+        "duration": "5s",
+        "guests": {"spinner": {"run": loops}, "pinger": {"run": "ping -i 0.01 -c 60 spinner"}},
+    }
     plain, hurt = simclock.start(scenario), simclock.start(scenario, hosts=3, cores=1, checkpoint_every="50ms")
     wait_for(lambda: any(line["checkpoint_ns"] >= 100 * MS for line in hurt.progress), "a checkpoint in the loop")
     hurt.process.kill()
