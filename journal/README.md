@@ -16,6 +16,8 @@ The design rests on six decisions. The first entry under each explains it, and t
 - [pairwise-horizons](pairwise-horizons.md): lookahead between shards, skipping idle time, and placing guests.
 - [choosing-a-plan](choosing-a-plan.md): the cost model against measured runs, and sharing out the ports of a mesh.
 - [keeping-32-cores-busy](keeping-32-cores-busy.md): what limits a whole run, what was tried, and the baseline commit.
+- [waiting-for-each-other](waiting-for-each-other.md): pairwise clocks against a barrier, spinning, and handing cores from worker to worker.
+- [slice-sizing](slice-sizing.md): what a window buys, against fixed slices.
 - [incast](incast.md): a million full packets at once: event queues, fresh memory and full rings.
 - [between-hosts](between-hosts.md): what limits a run on real hosts; the relay against workers on the sockets, and TCP against UDP.
 - [route-tables](route-tables.md): routes for 80,000 routers and thousands of failures; rules against a shared table and stored paths.

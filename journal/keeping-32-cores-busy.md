@@ -65,7 +65,7 @@ neighbouring sites, so it is now capped, and metros have 5 ms.
 Four hosts 20 µs apart had a slowdown of 35 to 125 at a load average of 110, against 0.6 when calm. We took the cause to be
 workers and relays spinning for peers that had lost their cores, so a spin that fails now halves the next one. The gain is
 unproven: two alternated pairs, on a load with longer cuts, took 1.15 and 1.56 s before and 1.15 and 1.25 s after. The
-20 µs load is still slow on a busy machine.
+20 µs load is still slow on a busy machine. That rule later [proved harmful](waiting-for-each-other.md), and went.
 
-## Left to try
-A barrier in place of pairwise clocks for corvid-dc, and a fixed-slice baseline, were not built. The incast has [its own entry](incast.md).
+## Afterwards
+[A barrier, and handing cores from worker to worker](waiting-for-each-other.md), came later. The incast has [its own entry](incast.md).

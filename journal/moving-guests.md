@@ -34,3 +34,21 @@ plan comes back, and each move raises the bar for the next.
 Fault runs that should have taken 2 s took up to 313 s on that machine. We blamed pinned workers sharing their cores with
 other programs, and had agents unpin a worker that waits for its core more than it runs. That was not the cause: the slow
 runs were those with four hosts for three routers, where spreading leaves 20 µs of lookahead between hosts.
+
+## Making a straggler on purpose
+
+The balancer had never been run on a host that was known to be five times slower. Three things came of doing so.
+
+**Four busy loops on a core are not five times.** The workers had been using only part of their cores, so they lost 4.2
+times. The benchmark now starts five, and prints the ratio that it got.
+
+**A host that stands still looked idle.** We stopped one of three hosts for 200 ms in every 210. The slowdown was 15, the
+run queue showed nothing, and most stops fell inside a wait, so in 30 s no guest moved. A CPU quota or a busy hypervisor
+would look the same. The agent now notes the gaps in its own 4 ms rounds, and such a host counts as holding everyone up for
+that share of the time, however few guests it has.
+
+**A hot server's load was shared among its neighbours**, since only workers were timed. Timing each grant would cost the
+hot path, so the agent samples instead which guest is running, in the rounds that it makes anyway.
+
+Zipf's hot servers turned out to matter little. A skew that sends half of all requests to one group raised the slowdown on
+eight hosts only from 2.3 to 2.6, and the balancer rightly stayed put.
