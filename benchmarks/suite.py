@@ -174,7 +174,7 @@ def idle(options: Options) -> Figures:
         return {"whole command, s": results.wall_seconds, "CPU, s": results.cpu_seconds}
 
 
-BULK_PATHS = {
+BULK_PATHS: dict[str, list[str]] = {
     "10 Gbit/s": [],
     "100 Gbit/s": ["bandwidth=100Gbps", "latency=200us", "queue=20MB", "seconds=1"],
     "100 ms, with loss": ["latency=50ms", "queue=100MB", "loss=0.001%", "seconds=60"],
