@@ -43,7 +43,7 @@ The balancer had never been run on a host that was known to be five times slower
 times. The benchmark now starts five, and prints the ratio that it got.
 
 **A host that stands still looked idle.** We stopped one of three hosts for 200 ms in every 210. The slowdown was 15, the
-run queue showed nothing, and most stops fell inside a wait, so in 30 s no guest moved. A CPU quota or a busy hypervisor
+run queue showed nothing, and most stops fell inside a wait, so no guest moved. A CPU quota or a busy hypervisor
 would look the same. The agent now notes the gaps in its own 4 ms rounds, and such a host counts as holding everyone up for
 that share of the time, however few guests it has.
 

@@ -6,7 +6,7 @@ error. We claimed by arithmetic that [horizons](granting-horizons.md) do better.
 
 ## The baseline
 `6f25f46`, "Keep step in fixed slices, with a barrier after each", is the same emulator with a barrier. All workers run
-the same slice, and every host tells every other when it has. It gives the same digests. It is kinder than a real
+the same slice, and every host tells every other when it has. It passes the same tests. It is kinder than a real
 fixed-slice system in two ways: it still skips idle time, and it visits only the guests that have work.
 
 Its slice is the window, where the network allows that. With no window it is the least lookahead. In corvid-wan it is

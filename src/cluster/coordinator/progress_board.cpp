@@ -69,9 +69,9 @@ std::optional<Holdup> ProgressBoard::holdup() const {
   }
   // Heartbeats are taken at different moments, so the chain of waiting may be a circle.
   uint32_t shard = number(std::ranges::min_element(shards_, {}, [](const Shard& each) { return each.last->clock; }));
-  for (size_t step = 0; step < shards_.size() && shards_[shard].last->waiting_for.value_or(-1) < shards_.size();
-       ++step) {
-    shard = *shards_[shard].last->waiting_for;
+  for (size_t step = 0; step < shards_.size(); ++step) {
+    const uint32_t awaited = shards_[shard].last.value_or(engine::ShardProgress{}).waiting_for.value_or(shard);
+    shard = awaited < shards_.size() ? awaited : shard;
   }
   return Holdup{shards_[shard].host, shard};
 }

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 
+#include "base/prefetch.h"
 #include "base/time.h"
 
 namespace simclock::engine {
@@ -34,7 +36,7 @@ struct News {
 class Board {
  public:
   // It has done everything before this shifted time, and sent what came of it.
-  alignas(64) std::atomic<Instant> clock{kNotStarted};
+  alignas(kCacheLine) std::atomic<Instant> clock{kNotStarted};
   std::atomic<uint32_t> sleepers{0};  // Workers to be woken when the clock moves.
 
   std::atomic<Instant> settled{kNever};
@@ -66,7 +68,7 @@ class Board {
   }
 
  private:
-  alignas(64) std::atomic<uint64_t> version_{0};
+  alignas(kCacheLine) std::atomic<uint64_t> version_{0};
   std::atomic<Instant> outlook_clock_{kNotStarted};
   std::atomic<Instant> sent_until_{kNever};
   std::atomic<Instant> next_event_{kNotStarted};

@@ -15,14 +15,14 @@ namespace simclock::engine {
 
 // How to reach one worker, and what it shows its agent.
 struct Desk {
-  alignas(64) std::atomic<uint32_t> calls{0};  // It changes whenever there is a reason to look around.
-  std::atomic<uint32_t> orders{0};             // How many the agent has sent.
-  std::atomic<bool> asleep{false};             // The relay alone, which waits for its bell.
+  alignas(kCacheLine) std::atomic<uint32_t> calls{0};  // It changes whenever there is a reason to look around.
+  std::atomic<uint32_t> orders{0};                     // How many the agent has sent.
+  std::atomic<bool> asleep{false};                     // The relay alone, which waits for its bell.
   std::atomic<ShardId> asleep_on{kNoShard};
   std::atomic<Instant> wake_at{kNever};  // The clock of that shard.
 
   static constexpr GuestId kNoGuest = ~GuestId{0};
-  alignas(64) std::atomic<uint64_t> packets_sent{0};
+  alignas(kCacheLine) std::atomic<uint64_t> packets_sent{0};
   std::atomic<uint64_t> grants{0};
   std::atomic<GuestId> running{kNoGuest};
   std::atomic<ShardId> waiting_for{kNoShard};
@@ -97,7 +97,7 @@ class Exchange {
   }
 
  private:
-  struct alignas(64) Header {
+  struct alignas(kCacheLine) Header {
     std::atomic<Instant> idle_until{kNotStarted};
     std::atomic<uint32_t> news_version{0};
   };

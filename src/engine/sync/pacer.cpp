@@ -2,7 +2,7 @@
 
 #include <immintrin.h>
 
-#include <ctime>
+#include "engine/sync/coarse_clock.h"
 
 namespace simclock::engine {
 namespace {
@@ -17,12 +17,6 @@ void add_time_since(WallTime began, std::atomic<Duration>& total) {
 }
 
 }  // namespace
-
-WallTime coarse_wall_time() {
-  timespec now{};
-  clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
-  return WallTime{std::chrono::seconds{now.tv_sec} + Duration{now.tv_nsec}};
-}
 
 Pacer::Pacer(Exchange& exchange, const Layout& layout, ShardId shard, Grid grid)
     : exchange_(exchange),

@@ -70,7 +70,4 @@ class Pacer {
   Instant slowest_clock_;
 };
 
-// Good to a few milliseconds. It needs no `rdtsc`, which traps in a worker.
-WallTime coarse_wall_time();
-
 }  // namespace simclock::engine
