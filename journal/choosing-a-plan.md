@@ -40,6 +40,8 @@ are taken to have a round trip of 1 ms.
 
 It leans low on one machine, since its packet is cheaper than that commit's 16.6 µs. Two runs that it was not fitted to, with
 240 guests on six cores: the torus was predicted at 7.6 and took 6.2, and a 750-router WAN at 1.0 and took 0.85.
+Ten cells on 80 real hosts of 8 cores are its worst miss: 1.3 predicted, and 2.69 and 3.26 measured. The model takes all
+hosts and all cells to be alike, and among 80 the slowest host and the hottest keys are likely to count for more.
 
 One wrong turn: counting only near peers, 16 hosts (1.86) nearly tied with 8 (1.83) for corvid-wan, and in reality they
 are about half as slow again. Far hosts' stalls now count too, which gives 2.4 against 1.7.
@@ -79,6 +81,12 @@ left one change of worker in ten hops, and Debian has only a shared library, whi
 - **Ring ports on idle hosts.** A packet passes between hosts 2.3 times on the ring. Hosts with ports but no guests would
   make that once each way for the busy ones. By arithmetic it saves 15% of their CPU time, but leaves 3 ms where there
   were 5, and makes the run wait for the hosts that were passed over as slow. Not built.
+
+## Hosts that are far apart
+Each host times only the next in the cluster file, and the model took the median. With hosts in two data centres it would
+then plan as if all were near. Timing every pair takes 20,000 handshakes among 200 hosts, and on our 40 real hosts the long
+delays fell on all pairs alike. So the ring of measurements is only cut into sites, at round trips ten times the median.
+This is tested with made-up round trips only.
 
 ## Two hundred hosts
 Planning ten cells for 200 hosts takes 3 CPU-seconds, once, in the coordinator. The plan is 15 MB before it is compressed,
