@@ -5,6 +5,7 @@
 #include "base/buffer.h"
 #include "base/error.h"
 #include "engine/shard/pieces.h"
+#include "engine/sync/coarse_clock.h"
 
 namespace simclock::engine {
 namespace {
