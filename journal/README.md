@@ -36,6 +36,7 @@ The design rests on six decisions. The first entry under each explains it, and t
 
 - [one-address-space](one-address-space.md): slots and arenas, measured against a process for each guest.
 - [passing-the-turn](passing-the-turn.md): what host processes cost etcd and PostgreSQL, and what helped.
+- [growing-with-the-work](growing-with-the-work.md): real programs against Linux, and costs that grew too fast.
 - [roaming-processes](roaming-processes.md): programs that choose their own addresses.
 - [waking-a-cold-guest](waking-a-cold-guest.md): prefetching a guest's kernel.
 - [fetching-ahead](fetching-ahead.md): huge pages, a scout ahead of the packets, and how to see a gain of 1%.

@@ -56,7 +56,9 @@ tells, from the kernel's state alone, whether another attempt would block. Which
 | `initdb`, then pgbench with 90 clients | 8.9 s | 6.5 s |
 | `examples/postgresql/replica.yaml` | 5.0 s | 4.7 s |
 
-The digests are equal. The function is asked whenever the core goes to another thread, and not only when the turn would
+The digests are equal. The last gain is small enough that it did not show in separate runs on a quiet machine.
+
+The function is asked whenever the core goes to another thread, and not only when the turn would
 have to pass. Otherwise any slight difference between it and the real call would make a result depend on where a
 process lives.
 
