@@ -21,6 +21,33 @@ just after a checkpoint cost 3.0 s, from the kill until the clock was back where
 
 The same mechanism then does three more jobs: taking a host back, moving guests off a straggler, and `resume`.
 
+## How often to checkpoint
+
+A fixed 30 s was wrong both ways. On four real hosts, one that went silent just before a checkpoint counted cost 41.5 and
+54.0 s, over the target of 45 s, because three hosts repeat the work more slowly than four did it. An earlier trial had given
+32.6 s only by missing the worst moment. And a guest's memory stops its worker for 1.7 s a GB, so at 20 GB most of a run
+would have been checkpoints.
+
+The interval now follows the time for which the last checkpoint stopped the clock: 35 times that, within 5 to 25 s, and never
+under 10 times. The agents measure it. The coordinator's own view would include running up to the next 100 ms of virtual
+time, which in a slow run takes seconds and wastes nothing.
+
+That gave 16 s on those hosts, and the worst crash cost 28.8 to 30.1 s. We had expected checkpoints to cost 3%, and they
+cost 7%: the clock stops for about 0.5 s, and syncing and copying the pieces then slow the run by as much again. We kept
+the interval, since it meets both targets and 30 s did not.
+
+Cheaper checkpoints would help both, but the compressor has nothing to give. It is most of their CPU time, and on Corvid's
+guests:
+
+| compressor | MB/s | ratio |
+| --- | --- | --- |
+| zstd, level -1 (in use) | 960 | 9.6 |
+| zstd, level -3 | 1,040 | 7.3 |
+| zstd, level -7 | 680 | 5.5 |
+| LZ4 | 980 | 6.2 |
+
+Saving only changed pages was not built. Redis writes to a key's header when it reads the key, so we expect most pages to change.
+
 ## What the hosts agree on
 
 | choice | rejected | why |

@@ -52,3 +52,16 @@ hot path, so the agent samples instead which guest is running, in the rounds tha
 
 Zipf's hot servers turned out to matter little. A skew that sends half of all requests to one group raised the slowdown on
 eight hosts only from 2.3 to 2.6, and the balancer rightly stayed put.
+
+## On real hosts
+
+On eight four-core hosts, with one made six times slower, the slowdown went from 1.8 to 8.4, and the balancer as it was
+before those changes never moved a guest. With them it was back within twice after 25.6 s. Printing its readings showed
+two more flaws.
+
+- **It planned from a reading that spanned a checkpoint,** which showed a slowdown of 105. The plan cut metros, and ended at
+  3.6. Readings now leave out the time that a checkpoint is being written.
+- **It reckoned the gain at 2.5 where the model said 4.5,** since it counted the straggler's work and not the waits that
+  came with it. Where the bottleneck is over half of the slowdown, the gain is now scaled up to the whole.
+
+Three other seeds then took 10.8, 15.8 and 24.8 s, and ended at 1.8 to 1.9.

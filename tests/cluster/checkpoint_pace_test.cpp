@@ -11,14 +11,14 @@ Duration interval_after(Duration cost, Duration chosen = 0s) {
   return pace.interval();
 }
 
-TEST(CheckpointPace, WaitsTheUsualTimeForTheFirst) { EXPECT_EQ(CheckpointPace(0s).interval(), 30s); }
+TEST(CheckpointPace, WaitsTheUsualTimeForTheFirst) { EXPECT_EQ(CheckpointPace(0s).interval(), 25s); }
 
 TEST(CheckpointPace, TakesCheapOnesOftenForUnderThreePercent) {
   EXPECT_EQ(interval_after(1ms), 5s);
   EXPECT_EQ(interval_after(400ms), 14s);
 }
 
-TEST(CheckpointPace, PaysMoreRatherThanLoseOverHalfAMinute) { EXPECT_EQ(interval_after(2s), 30s); }
+TEST(CheckpointPace, PaysMoreRatherThanWaitLongerThanUsual) { EXPECT_EQ(interval_after(2s), 25s); }
 
 TEST(CheckpointPace, NeverPaysOverATenth) { EXPECT_EQ(interval_after(40s), 400s); }
 

@@ -25,7 +25,8 @@ class CheckpointPace {
   }
 
  private:
-  static constexpr Duration kUsual = 30s;
+  // Fewer hosts repeat it more slowly, and a crash should still cost under 45 s.
+  static constexpr Duration kUsual = 25s;
   // Noticing a crash takes this long anyway.
   static constexpr Duration kShortest = 5s;
   static constexpr int kCostsInACheapInterval = 35;
