@@ -202,14 +202,14 @@ TEST(Planner, GivesASlowHostFewerGuests) {
   EXPECT_EQ(plan.shards.at(1).guests.size(), 80);
 }
 
-// Its links are a tenth as long as the gaps between its guests.
-Sketch mesh(Duration shortest) {
+// Its guests are `gap` links apart.
+Sketch mesh(Duration shortest, uint32_t gap = 10) {
   constexpr uint32_t kSide = 120;
   Random random(1, "mesh");
   Sketch sketch;
   sketch.mesh(kSide, [&] { return shortest + Duration{random.below(3 * shortest.count())}; });
   for (uint32_t router = 0; router < kSide * kSide; ++router) {
-    if (router % kSide % 10 == 5 && router / kSide % 10 == 5) {
+    if (router % kSide % gap == gap / 2 && router / kSide % gap == gap / 2) {
       sketch.guest(router);
     }
   }
@@ -222,13 +222,23 @@ double largest_share_of_ports(const Plan& plan) {
   return std::ranges::max(plan.shards, {}, &ShardSummary::ports).ports / all;
 }
 
-TEST(Planner, SpreadsAMeshOfShortLinksOverTheWorkers) {
-  const Sketch sketch = mesh(20us);
-  const Plan plan = Planner(sketch.scenario).plan(hosts(1, 4));
+void expect_spread_over_four_workers(const Plan& plan) {
   ASSERT_GE(plan.shards.size(), 4);
   const auto [least, most] = std::ranges::minmax(plan.shards, {}, &ShardSummary::ports);
   EXPECT_LT(most.ports, 3 * least.ports);
   EXPECT_GE(plan.lookahead_between_workers, 8us);
+}
+
+TEST(Planner, SpreadsAMeshOfShortLinksOverTheWorkers) {
+  const Sketch sketch = mesh(20us);
+  expect_spread_over_four_workers(Planner(sketch.scenario).plan(hosts(1, 4)));
+}
+
+TEST(Planner, SpreadsAMeshWithFewBusyGuestsOverTheWorkers) {
+  const Sketch sketch = mesh(20us, 20);
+  PlanRequest request = hosts(1, 4);
+  request.guest_load.assign(sketch.scenario.guests.size(), 1);
+  expect_spread_over_four_workers(Planner(sketch.scenario).plan(request));
 }
 
 TEST(Planner, SpreadsAMeshOverHostsOnlyIfTheyAreNear) {
