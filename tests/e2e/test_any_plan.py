@@ -1,6 +1,6 @@
 """A drawn scenario gives one result on one core, and on drawn hosts and cores that fail in a drawn way.
 
-PLAN_SEEDS=100..199 tries those hundred seeds.
+PLAN_SEEDS=100..199 tries those hundred seeds. A quarter of all seeds draw a crowd, which takes minutes.
 """
 
 import os
@@ -16,7 +16,7 @@ from harness import BUILD
 from medley import draw_scenario
 from rig import Rig
 
-FIRST_SEED, LAST_SEED = map(int, os.environ.get("PLAN_SEEDS", "1..3").split(".."))
+FIRST_SEED, LAST_SEED = map(int, os.environ.get("PLAN_SEEDS", "3..5").split(".."))
 # Each leads to a restore.
 FAULTS = [
     faults.agent_killed,
