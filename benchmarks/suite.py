@@ -8,7 +8,6 @@ import signal
 import statistics
 import tempfile
 import time
-from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 
@@ -84,7 +83,7 @@ def trace_cost(options: Options) -> Figures:
 
 
 def checkpoint_cost(options: Options) -> Figures:
-    """Long enough for five checkpoints at the default interval."""
+    """Long enough for at least five checkpoints at the default interval."""
     options = hosts(options, ONE_MACHINE)
     seconds = int(165 / long_slowdown(options, 10))
     without = long_slowdown([*options, "--checkpoint-every", "24h"], seconds)
@@ -92,23 +91,21 @@ def checkpoint_cost(options: Options) -> Figures:
 
 
 def crash(options: Options) -> Figures:
-    """Kills a host just before the second checkpoint, when there is most to repeat."""
-    after_seconds = 55
+    """Kills a host as the third checkpoint is being written, when there is most to repeat."""
 
     def kill_a_host(folder: Path) -> None:
-        time.sleep(after_seconds)
-        if not read_progress(folder):
-            raise SystemExit("the run has not started")
+        begun: set[str] = set()
+        deadline = time.monotonic() + 300
+        while len(begun) < 3:
+            if time.monotonic() > deadline:
+                raise SystemExit("the run has not come to a third checkpoint")
+            begun |= {path.name for path in folder.glob("agents/host1/runs/*/checkpoints/*")}
+            time.sleep(0.02)
         os.kill(json.loads((folder / "hosts.json").read_text())[1]["pid"], signal.SIGKILL)
 
     longer = ["--set", "vars.seconds=120", "--duration", "135s"]
     with experiment("corvid/wan.yaml", [*hosts(options, ["--hosts", "4"]), *longer], kill_a_host) as results:
-        # Virtual time in progress.jsonl is a high-water mark, so it stands still for all of the time that is lost.
-        reached: dict[float, list[float]] = defaultdict(list)
-        for line in results.progress:
-            if line["wall_seconds"] > after_seconds - 5 and line["virtual_ns"] < 120e9:
-                reached[line["virtual_ns"]].append(line["wall_seconds"])
-        return {"wall time lost, s": max(walls[-1] - walls[0] for walls in reached.values())}
+        return {"wall time lost, s": results.summary["recoveries"][0]["wall_seconds"]}
 
 
 def median_get_microseconds(results: Results) -> float:
