@@ -92,6 +92,8 @@ class Guest {
   static constexpr size_t kTellingBytes = 24;
   static constexpr int kFetchSteps = 4;
   virtual void fetch_for(ByteView /*head*/, int /*step*/) const {}
+  // The worker has time to wait for all that a grant will touch: with this packet, unless it is empty.
+  virtual void warm_up_fully(ByteView /*packet*/) {}
 
   // Between grants: writes all that is needed to go on in another worker of the same build, on any machine.
   virtual void save(ByteSink& image) = 0;

@@ -144,6 +144,14 @@ void Forwarder::draw(Stage stage, Instant until) {
   }
 }
 
+void Forwarder::fetch_way(const Transit& packet) const {
+  const LocalPort* port = &ports_[signposts_.index_of(packet.port)];
+  while (!port->signpost.is_downlink) {
+    port = &ports_[signposts_.next(port->signpost, packet).index];
+  }
+  prefetch(*port);
+}
+
 // One packet's ports can only be found one after another, so the packets take a step each in turn, and their cache
 // misses overlap.
 void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {

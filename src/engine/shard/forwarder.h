@@ -59,6 +59,9 @@ class Forwarder {
   // Packets cost less in batches, so the outbound stage may lag: but not with one for this shard's own guests.
   [[nodiscard]] bool is_outbound_urgent() const { return is_outbound_urgent_; }
 
+  // Brings the ports that a packet has yet to cross into the cache. It must be queued for an inbound one.
+  void fetch_way(const network::Transit& packet) const;
+
   // Quiet ports are passed over unless `all`, and their counts carry on.
   void sample_ports(records::Recorder& recorder, bool all);
 

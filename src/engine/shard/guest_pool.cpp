@@ -2,6 +2,8 @@
 
 #include <netinet/ip.h>
 
+#include <utility>
+
 #include "base/error.h"
 #include "base/prefetch.h"
 
@@ -56,6 +58,20 @@ std::vector<Ledger> GuestPool::ledgers() const {
 
 void GuestPool::expect(Instant due, network::Transit& packet) {
   scout_.expect(*members_[local_by_rank_[packet.destination]].guest, due, packet.bytes());
+}
+
+void GuestPool::warm_for(network::Transit& packet) {
+  members_[local_by_rank_[packet.destination]].guest->warm_up_fully(packet.bytes());
+}
+
+bool GuestPool::warm_next_to_wake(Instant soon) {
+  for (const WakeQueue::Entry& next : {wakeups_.first(), wakeups_.first_but(wakeups_.first().guest)}) {
+    if (next.at < soon && std::exchange(members_[next.guest].warmed_for, next.at) != next.at) {
+      members_[next.guest].guest->warm_up_fully({});
+      return true;
+    }
+  }
+  return false;
 }
 
 void GuestPool::grant(uint32_t local, Instant horizon) {

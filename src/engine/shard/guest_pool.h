@@ -47,6 +47,9 @@ class GuestPool final : private guest::Sink {
   // Starts to fetch what receive will need.
   void expect(Instant due, network::Transit& packet);
   void receive(network::Transit& packet);
+  // For spare time. The second returns false if the next guests to wake before `soon` are warm already.
+  void warm_for(network::Transit& packet);
+  bool warm_next_to_wake(Instant soon);
 
   [[nodiscard]] size_t size() const { return members_.size(); }
   [[nodiscard]] std::vector<Ledger> ledgers() const;
@@ -58,6 +61,7 @@ class GuestPool final : private guest::Sink {
     std::unique_ptr<guest::Guest> guest;
     uint64_t packets_sent;
     GuestId id;
+    Instant warmed_for = kNever;  // A wake-up.
   };
 
   void grant(uint32_t local, Instant horizon);

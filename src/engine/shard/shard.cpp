@@ -150,7 +150,7 @@ bool Shard::get_more_time() {
     return true;
   }
   if (clock_ < hold_) {
-    if (clock_ >= horizon_) {
+    if (clock_ >= horizon_ && !(pacer_.has_time_to_spare() && warmer_.warm_next(clock_))) {
       pacer_.stopped({clock_, sent_until_, next_event()});
       pacer_.wait_for_horizon();
     }
@@ -174,7 +174,12 @@ void Shard::receive_packets() {
   exchange_.receive(party_, [&](ByteView bytes) {
     network::OwnedTransit packet = network::copy_first_transit(bytes);
     packet->overtook_checkpoint = packet->overtook_checkpoint != odd_checkpoints_;
-    ensure(forwarder_.enqueue(std::move(packet)) >= clock_, "a packet came from another shard too late");
+    network::Transit& queued = *packet;
+    const Instant due = forwarder_.enqueue(std::move(packet));
+    ensure(due >= clock_, "a packet came from another shard too late");
+    if (setup_.layout.ports[queued.port].stage == Stage::kInbound) {
+      warmer_.expect(clock_, due, queued);
+    }
   });
 }
 

@@ -6,6 +6,7 @@
 #include "engine/shard/forwarder.h"
 #include "engine/shard/guest_pool.h"
 #include "engine/shard/segment_cutter.h"
+#include "engine/shard/warmer.h"
 #include "engine/sync/pacer.h"
 
 namespace simclock::engine {
@@ -61,6 +62,7 @@ class Shard final : private Forwarder::Exits {
   GuestPool guests_;
   SegmentCutter segments_;
   Pacer pacer_;
+  Warmer warmer_{forwarder_, guests_};
 
   Instant clock_;                  // Everything before this shifted time is done.
   Instant horizon_ = kNotStarted;  // Every packet that is due before this is here.

@@ -33,6 +33,8 @@ class Pacer {
   // The shard has reached the horizon that it knew, or a hold.
   void stopped(const Outlook& outlook);
 
+  // Whether it would spin if it had to wait.
+  [[nodiscard]] bool has_time_to_spare() const { return rota_.may_spin(party_); }
   // Waits until horizon() may have grown, or somebody calls. It may return early.
   void wait_for_horizon();
   // Waits until every shard has reached `instant`, or somebody calls, and tells whether they have.

@@ -16,6 +16,9 @@ namespace {
 using kernel::GuestLoop;
 using machine::Machine;
 
+// With timestamps. Such a packet seldom wakes a program.
+constexpr size_t kBareAckBytes = 52;
+
 GuestLoop& loop_of(Machine& machine) { return *static_cast<GuestLoop*>(machine.root); }
 
 // The worker's handle on a guest. It lives on the worker's heap, and holds nothing that a checkpoint needs.
@@ -70,6 +73,16 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
       prefetch(footprint_);
     }
     endpoints_.fetch_for(head, step);
+  }
+
+  void warm_up_fully(ByteView packet) override {
+    warm_up();
+    for (int step = 0; step < kFetchSteps && !packet.empty(); ++step) {
+      fetch_for(packet, step);
+    }
+    if (packet.empty() || packet.size() > kBareAckBytes) {
+      machine_.prefetch_working_set();
+    }
   }
 
   void save(ByteSink& image) override {

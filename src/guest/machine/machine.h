@@ -147,6 +147,8 @@ class Machine {
   ClockPage& clock() { return clock_; }
   // Adds what any grant touches of the machine.
   void trace_footprint(Footprint& footprint);
+  // Of the program that last woke.
+  void prefetch_working_set() const;
   [[nodiscard]] uint64_t arena_bytes() const;
   // Sampled, and never shown to the guest.
   [[nodiscard]] int64_t real_cpu_ns() const { return ticks_ * kTick.count(); }
@@ -165,6 +167,7 @@ class Machine {
 
   ClockPage& clock_;
   Options options_;
+  uint64_t last_program_key_ = 0;
   bool just_woken_ = false;
   bool cold_ = false;
   bool on_huge_pages_ = false;

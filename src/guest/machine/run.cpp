@@ -99,8 +99,11 @@ std::optional<Exit> resume(const AddressSpace& space, Context& context, bool tra
 
 void Machine::warm_up(const AddressSpace& space, Instant now) {
   just_woken_ = false;
+  last_program_key_ = space.layout.program_key;
   traced_ = working_set::on_wake(space, to_ns(now), cold_);
 }
+
+void Machine::prefetch_working_set() const { working_set::prefetch_known(last_program_key_, hosts_.slot()); }
 
 Stop Machine::run(AddressSpace& space, Context& context) {
   for (;;) {

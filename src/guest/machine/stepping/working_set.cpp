@@ -108,6 +108,12 @@ struct Program {
   int64_t next_lesson_ns = 0;
   std::vector<uint32_t> lines;  // Counted from the start of the slot.
   std::unique_ptr<Lesson> lesson;
+
+  void prefetch_in(Slot slot) const {
+    for (const uint32_t line : lines) {
+      prefetch(slot.whole().data() + line * kCacheLine, 1);
+    }
+  }
 };
 
 std::vector<Program> programs;
@@ -151,15 +157,18 @@ void advance_lessons(Program& program, int64_t virtual_ns) {
 
 void trace_first_wakes() { forced_traces = kForcedTraces; }
 
+void prefetch_known(uint64_t program_key, Slot slot) {
+  if (const auto found = std::ranges::find(programs, program_key, &Program::key); found != programs.end()) {
+    found->prefetch_in(slot);
+  }
+}
+
 bool on_wake(const AddressSpace& space, int64_t virtual_ns, bool cold) {
   if (!cold && forced_traces == 0) {
     return false;
   }
   Program& program = program_of(space);
-  const uint8_t* base = space.slot().whole().data();
-  for (const uint32_t line : program.lines) {
-    prefetch(base + line * kCacheLine, 1);
-  }
+  program.prefetch_in(space.slot());
   ++program.wakes;
   if (program.lesson || virtual_ns >= program.next_lesson_ns || forced_traces > 0) [[unlikely]] {
     advance_lessons(program, virtual_ns);

@@ -17,6 +17,9 @@ namespace simclock::machine::working_set {
 // the grant should be run by `trace`.
 bool on_wake(const AddressSpace& space, int64_t virtual_ns, bool cold);
 
+// Ahead of a wake-up. It does nothing for a program that has not been learnt.
+void prefetch_known(uint64_t program_key, Slot slot);
+
 // For tests of the Stepper.
 void trace_first_wakes();
 
