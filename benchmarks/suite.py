@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from experiment import LOADED_FROM, ROOT, Figures, Options, Results, experiment, read_progress, setting
+from experiment import LOADED_FROM, ROOT, Figures, Options, Results, experiment, setting
 from irregular_graph import write_irregular_graph
 from memory import Sample, sample_until
 from stragglers import crowded_host, hot_servers, straggler
