@@ -13,7 +13,7 @@ from typing import Any
 
 from experiment import LOADED_FROM, SIMCLOCK, Figures, Options, Results, experiment, read_progress, setting
 
-# They leave a sixth of it, which is a fifth of what the workers were using.
+# They leave a worker a sixth of it. The figures say how much less that is than it had been using.
 LOOPS_ON_A_CORE = 5
 
 

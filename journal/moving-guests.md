@@ -40,7 +40,7 @@ runs were those with four hosts for three routers, where spreading leaves 20 µs
 The balancer had never been run on a host that was known to be five times slower. Three things came of doing so.
 
 **Four busy loops on a core are not five times.** The workers had been using only part of their cores, so they lost 4.2
-times. The benchmark now starts five, and prints the ratio that it got.
+times. The benchmark now starts five, and prints the ratio that it got. In a noisy hour that was only 3.3.
 
 **A host that stands still looked idle.** We stopped one of three hosts for 200 ms in every 210. The slowdown was 15, the
 run queue showed nothing, and most stops fell inside a wait, so no guest moved. A CPU quota or a busy hypervisor

@@ -23,6 +23,10 @@ guests at all cost 2.3 to 2.85 pairwise, and 4.6 ms for a round among all.
 | 1 ms | 2.51 | 7.73 | 230,000 | 1.06 million | 1.4 ms |
 | 10 ms | 1.73 | 7.34 | 149,000 | 1.09 million | 13.8 ms |
 
+On one machine, corvid-dc at the same four windows had slowdowns of 4.15, 2.52, 1.30 and 0.81 with horizons, and 3.86,
+2.25, 1.32 and 1.00 with slices. Those are single runs on two noisy machines, and rank nothing. With no window, taking
+turns inside one run gave [2.74 against 3.69](waiting-for-each-other.md).
+
 ## What we learnt
 - Exact horizons, with no error at all, are twelve times as fast as 100 µs slices, with a thirtieth of the messages.
 - A window adds to the lookahead, so it buys little until it is about as long: 7% at 100 µs, and 43% at 1 ms.

@@ -35,13 +35,17 @@ whichever worker got five. One lesson of the working-set prefetcher also stalled
 | Showing the clock without a fence | 2.73 | no |
 | Showing it before every event | 2.75 | no |
 | Waiters that stir only for a quarter of the lookahead | 2.73 | no |
-| Warming the next guests' caches while waiting | 2.55 | see below |
+| Warming the next guests' caches while waiting | 2.55 | yes |
 
 Showing the clock 4, 8 or 16 times a lookahead gave 2.30 each time, in a later run.
 
 **Pairwise or a barrier?** Pairwise, even though all lookaheads here are equal and short. A barrier pays for the unluckiest
 worker of every slice. With pairwise clocks the others run up to 24 µs ahead of it, and its bad luck is mostly made up in the
 next slice. The barrier's code is `6f25f46`, and [slice-sizing](slice-sizing.md) has more of its figures.
+
+**Warming while waiting** had been tried and taken back, since pairs of whole runs could not show its gain. Taking turns
+did: 7% here, then 2.36 to 2.30 and 3.26 to 3.09 on later builds. It is no more because a worker that is behind has no
+time to spare.
 
 **The shrinking spin** was meant for crowded machines, where its gain was never shown. On a quiet one, a single stall
 made all 26 waiters fail together. They then slept through short waits, and the slowest worker spent its time waking them.
