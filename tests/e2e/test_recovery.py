@@ -252,6 +252,17 @@ def test_the_first_host_is_left_out_if_it_is_cut_from_all_its_peers(make_rig, re
     assert run.hosts[0]["guests"] == 0
 
 
+def test_a_host_that_fails_when_it_is_sent_the_scenario_is_left_out(simclock, make_rig):
+    greeters = {"duration": "1s", "guests": {"a": {"count": 5, "run": "echo hello {{name}}"}}}
+    rig = make_rig(3)
+    shutil.rmtree(rig.data(0) / "runs", ignore_errors=True)
+    (rig.data(0) / "runs").write_text("in the way of the run's folder")
+    run = rig.start(greeters).wait()
+    assert run.digest == simclock.run(greeters).digest
+    assert run.hosts[0]["guests"] == 0 and run.summary["copies"] == 2
+    assert ["host0" in warning for warning in run.warnings] == [True]
+
+
 def test_a_guest_that_repeats_differently_fails_the_run_and_is_named(simclock):
     # Guests do not see their host's /tmp, where the tests' folders are, and perhaps the checkout too.
     changing = Path.home() / f".simclock-test-{os.getpid()}"

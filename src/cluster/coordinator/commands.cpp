@@ -54,7 +54,7 @@ Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std:
   const fs::path& cluster_file = invocation.cluster_file;
   return coordinate(invocation, folder, site, SetupFile(std::move(setup)), placer,
                     {.run = id, .cluster_file = cluster_file.empty() ? "" : fs::absolute(cluster_file)},
-                    {.contacts = std::move(contacts), .seed = History{}, .needs_every_host = true});
+                    {.contacts = std::move(contacts), .seed = History{}, .is_new_run = true});
 }
 
 // The summary of the run that a command is about, as far as the folder and the flags give it.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "base/parallel.h"
 #include "scenario/units.h"
@@ -74,9 +76,10 @@ void Coordinator::connect(Beginning& beginning) {
   };
   in_parallel(contacts.size(), contacts.size(),
               [&](size_t host, size_t) { enlist(contacts[host], join_of(host), setup_); });
-  if (const std::string problems = list_problems(directory_, contacts);
-      beginning.needs_every_host && !problems.empty()) {
-    throw InputError(problems);
+  // The hosts have passed their checks, so one that fails now is left out, as it would be later.
+  if (beginning.is_new_run &&
+      std::ranges::none_of(contacts, [](const Contact& each) { return each.channel != nullptr; })) {
+    throw InputError(list_problems(directory_, contacts));
   }
   leader_.tick(WallClock::now());
   for (HostId host = 0; host < contacts.size(); ++host) {

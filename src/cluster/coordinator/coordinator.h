@@ -18,7 +18,7 @@ class Coordinator final : private World, private HostLink::Listener {
     std::vector<Contact> contacts;  // That have answered an inquiry, or say why not.
     std::optional<History> seed;    // As for Leader::found. Without one, the run is resumed.
     std::string adopts;             // The run that the seed is from, if any.
-    bool needs_every_host = false;
+    bool is_new_run = false;
   };
 
   Coordinator(const Directory& directory, const SetupFile& setup, Placer& placer, Archive& archive, Reporter& reporter);

@@ -1,6 +1,5 @@
 #include "cluster/coordinator/preflight.h"
 
-#include "base/error.h"
 #include "cluster/agent/machine.h"
 #include "cluster/coordinator/placer.h"
 #include "cluster/coordinator/site.h"
@@ -20,17 +19,10 @@ engine::PlanRequest preflight(const scenario::Scenario& scenario, const RunSetti
     return placer.request(hosts);
   }
   Site site(cluster_file, {}, 0, "check");
-  auto [setup, contacts] = site.survey_for_new_run(scenario, settings);
+  const std::vector<Contact> contacts = site.survey_for_new_run(scenario, settings).second;
   for (HostId host = 0; host < contacts.size(); ++host) {
-    Contact& contact = contacts[host];
-    if (const auto why = contact.channel ? objection(contact.facts, setup) : std::nullopt) {
-      contact.reject(*why);
-    }
-    placer.note_host(host, contact.facts);
+    placer.note_host(host, contacts[host].facts);
     hosts.insert(host);
-  }
-  if (const std::string problems = list_problems(site.directory(), contacts); !problems.empty()) {
-    throw InputError(problems);
   }
   return placer.request(hosts);
 }

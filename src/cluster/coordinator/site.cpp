@@ -84,6 +84,14 @@ std::pair<Setup, std::vector<Contact>> Site::survey_for_new_run(const scenario::
   Channel::warm_up();
   std::pair result{Setup{scenario, settings, hosts, build_id(), {}, pack_bundle(scenario)}, contacts.get()};
   result.first.fingerprints = usual_fingerprints(result.second);
+  for (Contact& contact : result.second) {
+    if (const auto why = contact.channel ? objection(contact.facts, result.first) : std::nullopt) {
+      contact.reject(*why);
+    }
+  }
+  if (const std::string problems = list_problems(directory_, result.second); !problems.empty()) {
+    throw InputError(problems);
+  }
   return result;
 }
 

@@ -27,7 +27,8 @@ class Site {
   [[nodiscard]] std::vector<HostEntry> host_entries() const;
   void reap();
 
-  // Takes the hosts' programs and libraries as those that the run uses. Throws InputError.
+  // Takes the hosts' programs and libraries as those that the run uses.
+  // Throws InputError, which names every host that will not do.
   [[nodiscard]] std::pair<Setup, std::vector<Contact>> survey_for_new_run(const scenario::Scenario& scenario,
                                                                           const RunSettings& settings) const;
   // For a run that exists. Hosts keep their numbers whatever their order in the cluster file now, so this may reorder
