@@ -70,3 +70,8 @@ of guests, and messages of 2 KB. The ways take turns of 200 ms, 15 each. On 40 h
 
 So the relay stays, on TCP, and the other ways exist only in the benchmark. simclock itself, with real guests and TLS, had
 4.6 to 5.5 in the same hour: little of the gap to the floor is ours to win.
+
+## Where it ended
+On 40 hosts whose floor was 2.5 to 3.1, `auto` had 1.43 to 1.55, against 3.5 to 4.7 for the baseline commit. That includes
+the cheaper packets of the same release. Spread had 3.8, 4.1 and 7.2, against 4.9 to 6.1. We do not know what slowed the third run;
+on these hosts the same build and seed have given 3.3 and 5.6 a minute apart.
