@@ -2,8 +2,9 @@
 
 ## Problem
 corvid-wan cost 15 to 16.6 µs of CPU a packet on a quiet machine, and needed about 13. A quarter of all samples sat on
-some thirty loads and prefetches, each a cache miss. We guessed that hiding those would save a quarter. It saved about a
-tenth, and most of what we tried saved nothing.
+some thirty loads and prefetches, each a cache miss. We guessed that hiding those would save a quarter. The changes that we kept
+add up to about a tenth, and most of what we tried saved nothing. On a quiet machine the whole command's CPU time, which
+includes start-up and spinning, fell by less: from 16.6 µs a packet to about 16.
 
 ## Seeing 1% on a noisy machine
 Whole runs of one build differed by 10% or more, so at first we could not tell a gain from luck. What worked was to switch
@@ -72,5 +73,5 @@ choose addresses that collide in it. A test of 2,000 taken branches in 32 copies
 costs 1.0 ns when the copies are a multiple of 2 MB apart, and 12.6 ns otherwise. Slots must stay so aligned.
 
 ## What is left
-About 300 cache lines for each packet, at 15 ns, over half of them the programs' own. Only longer grants would let a
+By our estimate, about 300 cache lines for each packet, at 15 ns, over half of them the programs' own. Only longer grants would let a
 guest use a line twice, and a site's guests are 20 µs apart.
