@@ -250,6 +250,8 @@ def test_the_first_host_is_left_out_if_it_is_cut_from_all_its_peers(make_rig, re
     rig.split([0], [1, 2])
     assert run.wait().digest == reference.digest
     assert run.hosts[0]["guests"] == 0
+    # The time that it took to notice the cut was lost too.
+    assert run.summary["recoveries"][0]["wall_seconds"] > 1.5
 
 
 def test_a_host_that_fails_when_it_is_sent_the_scenario_is_left_out(simclock, make_rig):

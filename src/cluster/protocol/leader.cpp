@@ -184,7 +184,8 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
                         : "hosts keep losing each other, last " + cause});
       }
       roster_.report_cut(host, trouble.peer, now_, kTimeoutsToBelieveCut * policy_.host_timeout);
-      return recover(host_name(trouble.peer), cause, now_);
+      // Both ends may still answer us, so only the clock shows when the cut began.
+      return recover(host_name(trouble.peer), cause, recoveries_.clock_moved_at().value_or(now_));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "cluster/protocol/ledger.h"
@@ -43,6 +44,9 @@ class RecoveryLog {
 
   // `clock` is that of the slowest worker of the present epoch.
   void reached(Instant clock, WallTime now) {
+    if (std::exchange(clock_, clock) != clock) {
+      clock_moved_at_ = now;
+    }
     high_water_ = std::max(high_water_, clock);
     if (since_ && !pending_) {
       entries_.back().wall = now - *since_;
@@ -52,12 +56,15 @@ class RecoveryLog {
     }
   }
 
+  [[nodiscard]] std::optional<WallTime> clock_moved_at() const { return clock_moved_at_; }
   [[nodiscard]] const std::vector<Recovery>& entries() const { return entries_; }
 
  private:
   std::vector<Recovery> entries_;
   std::optional<Recovery> pending_;  // It is a recovery only once the workers have been started.
   std::string left_out_;
+  Instant clock_;
+  std::optional<WallTime> clock_moved_at_;
   Instant high_water_;
   std::optional<WallTime> since_;  // While the last entry is still costing time.
 };
