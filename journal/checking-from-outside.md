@@ -49,10 +49,10 @@ Equal digests across plans cannot show a shortcut that is wrong under every plan
 
 | check, all on new seeds | runs | wrong results | other failures |
 | --- | --- | --- | --- |
-| The two fault tests | 437 | 0 | 3, below |
-| Drawn scenarios, each with a fault | 152 | 0 | 1 timeout |
+| The two fault tests | 559 | 0 | 4, of the three kinds below |
+| Drawn scenarios, each with a fault | 160 | 0 | 1 timeout |
 | UDP on drawn networks, against the release's digest | 106 | 0 | 0 |
-| Corvid with incasts on 600 or 1,200 guests: a crash, then a `resume` on fewer cores | 7 | 0 | 0 |
+| Corvid with incasts on 600 or 1,200 guests: a crash, then a `resume` on other cores | 8 | 0 | 0 |
 
 None of the three came from the new code. Each needs a rare draw that the earlier seeds had not made.
 
@@ -62,8 +62,8 @@ None of the three came from the new code. Each needs a rare draw that the earlie
 - **A host that died while it was sent the scenario.** The summary said `running`, yet the command ended as for bad input
   and removed the folder. Hosts are now judged before there is a summary, and one that fails later is left out. Our first
   test of this slowed the syncs to widen the gap, and passed without the mend: the setup is synced in the background.
-- **Power lost everywhere before the first ledger, with one host staying down.** `resume` says `no majority` until that
-  host is back, or `--as-new-run` is given. This is not mended, so seeds that strike at the very start can still meet it.
+- **The coordinator stopped before the first ledger, and one host stayed down** (twice). `resume` says `no majority` until
+  that host is back, or `--as-new-run` is given. This is not mended, so seeds that strike at the very start can still meet it.
   A majority without ledgers looks the same as hosts that lost their disks and wait to be taken back. Starting afresh on
   their word could put two runs under one id, to save a run that has done nothing.
 
