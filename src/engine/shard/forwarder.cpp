@@ -37,8 +37,6 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const Layout& layout, S
     }
   }
   troubles_.resize(ports_.size());
-  const auto is_shared = [](const LocalPort& port) { return port.signpost.stage == Stage::kShared; };
-  has_mesh_ = std::cmp_greater(std::ranges::count_if(ports_, is_shared), kPortsThatStayCached);
 }
 
 Forwarder::~Forwarder() {
@@ -111,6 +109,10 @@ void Forwarder::wait_at(uint32_t local, OwnedTransit packet) {
   queue_of(ports_[local].signpost.stage).push({due, packet.release(), local, came_from, sizeof(Transit)});
 }
 
+bool Forwarder::has_cold_ports(Stage stage) const {
+  return port_counts_[static_cast<size_t>(stage)] > kPortsThatStayCached;
+}
+
 void Forwarder::run_outbound(Instant until) {
   set_off();
   run_due(Stage::kOutbound, until, Instant::min());  // Their ways were fetched as they set off.
@@ -122,7 +124,7 @@ void Forwarder::run_due(Stage stage, Instant until, Instant draw_until) {
   const size_t lead = stage == Stage::kInbound ? kInboundLead : 0;
   for (;;) {
     // A crowd keeps its ports warm, unless it is all the packets in a mesh.
-    if (queue.drawn() <= lead && (!queue.is_crowded() || (stage == Stage::kShared && has_mesh_))) {
+    if (queue.drawn() <= lead && (!queue.is_crowded() || (stage == Stage::kShared && has_cold_ports(stage)))) {
       draw(stage, draw_until);
     }
     if (queue.next_due() >= until) {
@@ -139,8 +141,10 @@ void Forwarder::draw(Stage stage, Instant until) {
     return;
   }
   fetch_ways(stage, events);
-  for (const Event& event : stage == Stage::kInbound ? events : events.first(0)) {
-    exits_.expect(event.due, *event.packet);
+  if (stage == Stage::kInbound) {
+    for (const Event& event : events) {
+      exits_.expect(event.due, *event.packet);
+    }
   }
 }
 
@@ -172,7 +176,7 @@ void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {
     return port.signpost.stage != stage || port.signpost.is_downlink ||
            (stage == Stage::kShared && !port.signpost.has_one_feeder && walker.at - port.offset > soon);
   };
-  while (walking > 1 && port_counts_[static_cast<size_t>(stage)] > kPortsThatStayCached) {
+  while (walking > 1 && has_cold_ports(stage)) {
     // Only in a mesh do the routers' rules differ too much to stay cached.
     for (const Walker& walker : std::span(walkers).first(stage == Stage::kShared ? walking : 0)) {
       if (!stops(walker)) {

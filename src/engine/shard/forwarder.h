@@ -90,6 +90,7 @@ class Forwarder {
 
   StageQueue& queue_of(Stage stage) { return queues_[static_cast<size_t>(stage)]; }
 
+  [[nodiscard]] bool has_cold_ports(Stage stage) const;
   void choose_routes(network::Transit& packet, GuestId destination) const;
   void set_off();
   void run_due(Stage stage, Instant until, Instant draw_until);
@@ -120,7 +121,6 @@ class Forwarder {
   std::array<StageQueue, 3> queues_;      // By stage.
   std::array<size_t, 3> port_counts_{};
   bool is_outbound_urgent_ = false;
-  bool has_mesh_ = false;  // More shared ports than stay cached.
 };
 
 }  // namespace simclock::engine

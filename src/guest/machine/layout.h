@@ -12,6 +12,7 @@
 #include <array>
 #include <cstdint>
 
+#include "base/huge_pages.h"
 #include "guest/guest.h"
 
 namespace simclock::machine {
@@ -21,7 +22,7 @@ inline constexpr uint64_t kLongestInstruction = 15;
 inline constexpr uint64_t kKiB = uint64_t{1} << 10;
 inline constexpr uint64_t kMiB = uint64_t{1} << 20;
 inline constexpr uint64_t kGiB = uint64_t{1} << 30;
-inline constexpr uint64_t kHugePageSize = 2 * kMiB;
+inline constexpr uint64_t kHugePageSize = HugePages::kPageBytes;
 
 // Linux gives no process an address past this.
 inline constexpr uint64_t kUserAddressLimit = (uint64_t{1} << 47) - kPageSize;
