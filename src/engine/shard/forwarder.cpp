@@ -1,7 +1,6 @@
 #include "engine/shard/forwarder.h"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 namespace simclock::engine {
@@ -15,8 +14,6 @@ constexpr size_t kBatch = StageQueue::kMostDrawn;
 constexpr size_t kInboundLead = 4;
 constexpr size_t kPortsThatStayCached = 128;
 constexpr Duration kSoon = 200ns;
-constexpr uint32_t kQueueWorthASample = 16'000;
-constexpr int kShareOfAnIntervalWorthASample = 100;
 
 }  // namespace
 
@@ -265,89 +262,6 @@ void Forwarder::note_trouble(network::Port::Outcome outcome, uint32_t local, Tra
     packet.dropped_at = packet.port;
     packet.at += history_.least_delay(packet.port);
   }
-}
-
-void Forwarder::touch(LocalPort& port) {
-  if (!port.is_touched) {
-    port.is_touched = 1;
-    touched_.push_back(port.id);
-  }
-}
-
-records::PortSample Forwarder::sample_of(uint32_t local) const {
-  return {ports_[local].id, ports_[local].packets, troubles_[local].drops, troubles_[local].peak_queue_bytes,
-          ports_[local].bytes};
-}
-
-void Forwarder::sample_ports(records::Recorder& recorder, bool all) {
-  for (uint32_t local = 0; all && local < ports_.size(); ++local) {
-    if (ports_[local].packets > 0) {
-      touch(ports_[local]);
-    }
-  }
-  std::ranges::sort(touched_);
-  for (const network::PortId id : touched_) {
-    const uint32_t local = signposts_.index_of(id);
-    ports_[local].is_touched = 0;
-    const records::PortSample sample = sample_of(local);
-    const auto busy_bytes = numbering_.spec(sample.port).bandwidth.bits_per_second / 8 / (1s / records::kInterval) /
-                            kShareOfAnIntervalWorthASample;
-    if (all || sample.drops > 0 || sample.peak_queue_bytes >= kQueueWorthASample || sample.bytes >= busy_bytes) {
-      recorder.port(sample);
-      ports_[local].packets = 0;
-      ports_[local].bytes = 0;
-      troubles_[local] = {};
-    }
-  }
-  touched_.clear();
-}
-
-ForwarderState Forwarder::save(Instant at) {
-  ForwarderState state;
-  for (uint32_t local = 0; local < ports_.size(); ++local) {
-    if (ports_[local].port.worth_saving(at + ports_[local].offset)) {
-      state.ports.push_back(ports_[local].port.save(ports_[local].id));
-    }
-    if (const records::PortSample sample = sample_of(local); sample.packets > 0) {
-      state.unsampled.push_back(std::bit_cast<decltype(state.unsampled)::value_type>(sample));
-    }
-  }
-  for (const auto& queue : queues_) {
-    queue.for_each([&](const Event& event) {
-      if (!event.packet->overtook_checkpoint) {
-        state.packets += as_text(event.packet->with_bytes());
-      }
-      event.packet->overtook_checkpoint = false;
-    });
-  }
-  return state;
-}
-
-Instant Forwarder::restore(const ForwarderState& state) {
-  for (const network::PortState& port : state.ports) {
-    if (const uint32_t local = signposts_.index_of(port.id); local != Signposts::kElsewhere) {
-      ports_[local].port.restore(port, history_);
-    }
-  }
-  for (const auto& bytes : state.unsampled) {
-    const auto sample = std::bit_cast<records::PortSample>(bytes);
-    if (const uint32_t local = signposts_.index_of(sample.port); local != Signposts::kElsewhere) {
-      touch(ports_[local]);
-      ports_[local].packets = sample.packets;
-      ports_[local].bytes = sample.bytes;
-      troubles_[local] = {sample.drops, sample.peak_queue_bytes};
-    }
-  }
-  Instant first_due = kNever;
-  for (ByteView rest = as_view(state.packets); !rest.empty(); rest = rest.subspan(network::first_transit_size(rest))) {
-    const auto header = load<Transit>(rest.data());
-    first_due = std::min(first_due, header.at - layout_.ports[header.port].offset);
-    if (const uint32_t local = signposts_.index_of(header.port); local != Signposts::kElsewhere) {
-      ports_[local].signpost.has_one_feeder = false;  // The checkpoint is a second.
-      enqueue(network::copy_first_transit(rest));
-    }
-  }
-  return first_due;
 }
 
 }  // namespace simclock::engine
