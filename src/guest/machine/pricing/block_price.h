@@ -1,0 +1,30 @@
+#pragma once
+
+#include <array>
+
+#include "guest/machine/pricing/operation.h"
+
+namespace simclock::machine {
+
+// The price of a basic block, from its instructions alone. It is never 0 for a block that has any.
+class BlockPrice {
+ public:
+  void add(const ZydisDecodedInstruction& instruction, const ZydisDecodedOperand* operands) {
+    add(Operation::of(instruction, operands));
+  }
+  void add(const Operation& operation);
+  [[nodiscard]] Work total() const;
+
+ private:
+  std::array<int32_t, kPricedRegisters> ready_{};
+  int32_t issued_ = 0;
+  int32_t longest_chain_ = 0;
+  int32_t likely_misses_ = 0;
+};
+
+// What a `rep` string instruction adds to its block's price. Copying and filling go by whole cache lines, comparing
+// and searching one element at a time.
+constexpr Work price_of_copied_string(uint64_t bytes) { return static_cast<Work>(bytes / 2); }
+constexpr Work price_of_compared_string(uint64_t elements) { return static_cast<Work>(elements) * 2 * kWorkPerCycle; }
+
+}  // namespace simclock::machine
