@@ -1,4 +1,4 @@
-# The worker is linked statically, so everything that it uses is header-only or an archive.
+# Guests' arenas point into the worker's code, so what it uses is header-only or an archive.
 find_library(ZSTD_ARCHIVE libzstd.a REQUIRED)
 simclock_library(base LINKS ${ZSTD_ARCHIVE})
 target_compile_definitions(simclock_base PUBLIC FMT_HEADER_ONLY XXH_INLINE_ALL)

@@ -9,7 +9,9 @@ add_custom_command(
 set_source_files_properties(vdso/image.S PROPERTIES OBJECT_DEPENDS ${vdso} COMPILE_DEFINITIONS VDSO_FILE="${vdso}")
 
 find_library(CAPSTONE_ARCHIVE libcapstone.a REQUIRED)
-simclock_library(machine RECURSE LINKS simclock_base ${CAPSTONE_ARCHIVE})
+simclock_library(machine RECURSE LINKS simclock_base ${CAPSTONE_ARCHIVE} Zydis)
 
 # Arenas hold pointers to code, so the code must be at one address in every worker, clear of guests (see layout.h).
-target_link_options(simclock_machine INTERFACE -static -no-pie LINKER:-Ttext-segment=0x70000000)
+# Only the C library and Zydis, which Debian has no archive of, are shared. No arena may point into those.
+target_link_options(simclock_machine INTERFACE -no-pie -static-libstdc++ -static-libgcc
+                    LINKER:-Ttext-segment=0x70000000,-z,now)

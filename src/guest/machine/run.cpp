@@ -2,6 +2,7 @@
 
 #include <signal.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "guest/machine/counting/counted_run.h"
@@ -130,6 +131,28 @@ Stop Machine::run_counted(AddressSpace& space, Context& context, int32_t instruc
       return {run.gave_up() ? Stop::Kind::kUncountable : Stop::Kind::kCounted};
     }
     if (const std::optional<Stop> stop = handle_exit(space, context, *exit); stop && stop->kind != Stop::Kind::kBusy) {
+      return *stop;
+    }
+  }
+}
+
+Stop Machine::run_metered(AddressSpace& space, Context& context, Work& budget) {
+  constexpr Work kPerInstruction = 4;
+  for (;;) {
+    const auto instructions = static_cast<int32_t>(std::clamp<Work>(budget / kPerInstruction, 1, 1 << 30));
+    CountedRun run(space, context, instructions);
+    std::optional<Stop> stop;
+    while (!stop || stop->kind == Stop::Kind::kBusy) {
+      const std::optional<Exit> exit = run.resume();
+      ticks_ += take_translated_ticks();
+      stop = exit ? handle_exit(space, context, *exit) : Stop{Stop::Kind::kCounted};
+    }
+    budget -= (Work{instructions} - run.left()) * kPerInstruction;
+    while (run.gave_up() && (stop->kind == Stop::Kind::kCounted || stop->kind == Stop::Kind::kBusy)) {
+      stop = this->run(space, context);
+    }
+    if (stop->kind != Stop::Kind::kCounted || budget < kPerInstruction) {
+      budget = stop->kind == Stop::Kind::kCounted ? std::min<Work>(budget, 0) : budget;
       return *stop;
     }
   }

@@ -20,6 +20,7 @@ class CountedRun {
   std::optional<Exit> resume();
   // It met code that it cannot translate, such as AVX-512.
   [[nodiscard]] bool gave_up() const { return gave_up_; }
+  [[nodiscard]] int32_t left() const { return left_; }
 
  private:
   [[nodiscard]] uint64_t entry_for(bool one_step) const;

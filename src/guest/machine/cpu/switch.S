@@ -1,5 +1,7 @@
 // The switch between the worker and a guest's thread. Nothing here writes to the guest's stack.
 
+#include <sys/syscall.h>
+
 // SwitchState.
 #define CONTEXT simclock_switch + 0(%rip)
 #define WORKER_STACK simclock_switch + 8(%rip)
@@ -229,6 +231,10 @@ function simclock_signal_entry
   pop %rax
   wrfsbase %rax
   ret
+
+function simclock_signal_return
+  mov $SYS_rt_sigreturn, %eax
+  syscall
 
   .section .rodata
   .p2align 6

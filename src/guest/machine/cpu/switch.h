@@ -54,6 +54,7 @@ void simclock_clean_x87();
 
 // The handler of every signal. It calls simclock_handle_signal with the worker's thread pointer.
 void simclock_signal_entry(int, siginfo_t*, void*);
+void simclock_signal_return();
 
 // Returns false if it faults: the handler moves on from any instruction up to simclock_copy_failed to there.
 bool simclock_copy(void* to, const void* from, size_t size);

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <utility>
 
 #include "base/error.h"
 #include "guest/machine/counting/code_guard.h"
@@ -72,7 +73,7 @@ bool emulate_for_worker(greg_t* registers) {
   return true;
 }
 
-bool recover_in_worker(const siginfo_t& info, greg_t* registers) {
+bool recover_in_worker(const siginfo_t& info, greg_t* registers, bool on_guests_behalf) {
   const auto address = static_cast<uint64_t>(registers[REG_RIP]);
   if (between(reinterpret_cast<const void*>(simclock_copy), simclock_copy_failed).contains(address)) {
     simclock_switch.copy_fault_address = reinterpret_cast<uint64_t>(info.si_addr);
@@ -83,7 +84,7 @@ bool recover_in_worker(const siginfo_t& info, greg_t* registers) {
   if (between(reinterpret_cast<const void*>(simclock_enter), simclock_enter_end).contains(address)) {
     simclock_leave(Exit::kUnresumable);
   }
-  if (info.si_signo == SIGTRAP && simclock_switch.in_guest != 0) {  // A guest stepped itself through a stub.
+  if (info.si_signo == SIGTRAP && on_guests_behalf) {  // A guest stepped itself through a stub.
     registers[REG_EFL] &= ~static_cast<greg_t>(Cpu::kTrapFlag);
     return true;
   }
@@ -95,25 +96,28 @@ void install_handlers() {
   if (sigaltstack(&stack, nullptr) != 0) {
     throw_errno("making a signal stack");
   }
-  struct sigaction action {};
-  action.sa_sigaction = simclock_signal_entry;
+  // The kernel's own form, since the C library's sigreturn lies where calls are trapped.
   // Nothing is blocked in a handler, so that leaving one needs no sigreturn.
-  action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER | SA_RESTART;
+  constexpr uint64_t kHasRestorer = 0x04000000;
+  const struct {
+    void (*handler)(int, siginfo_t*, void*) = simclock_signal_entry;
+    uint64_t flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER | SA_RESTART | kHasRestorer;
+    void (*restorer)() = simclock_signal_return;
+    uint64_t mask = 0;
+  } action;
   sigset_t handled;
   sigemptyset(&handled);
   for (const int signal : kHandledSignals) {
-    sigaction(signal, &action, nullptr);
+    syscall(SYS_rt_sigaction, signal, &action, nullptr, sizeof action.mask);
     sigaddset(&handled, signal);
   }
   sigprocmask(SIG_UNBLOCK, &handled, nullptr);
 }
 
-}  // namespace
-
-extern "C" void simclock_handle_signal(int signal, const siginfo_t* info, ucontext_t* frame) {
+void handle_signal(int signal, const siginfo_t* info, ucontext_t* frame, bool guest_has_cpu) {
   greg_t* registers = frame->uc_mcontext.gregs;
   const auto address = static_cast<uint64_t>(registers[REG_RIP]);
-  const bool in_guest = simclock_switch.in_guest != 0 && !worker_code().contains(address);
+  const bool in_guest = guest_has_cpu && !worker_code().contains(address);
   const bool sent_from_outside = info->si_code <= 0;
   if (signal == kTickSignal && kTranslations.contains(address)) {
     ++translated_ticks;
@@ -130,7 +134,7 @@ extern "C" void simclock_handle_signal(int signal, const siginfo_t* info, uconte
     Cpu::leave_by_signal(*info, *frame);
   }
   const int saved_errno = errno;
-  if (sent_from_outside || !recover_in_worker(*info, registers)) {
+  if (sent_from_outside || !recover_in_worker(*info, registers, guest_has_cpu)) {
     ::signal(signal, SIG_DFL);
     // A fault comes again on return, and then the core dump shows where.
     if (sent_from_outside || signal == SIGTRAP || signal == SIGSYS) {
@@ -138,6 +142,17 @@ extern "C" void simclock_handle_signal(int signal, const siginfo_t* info, uconte
     }
   }
   errno = saved_errno;
+}
+
+}  // namespace
+
+// `in_guest` is off meanwhile, or the C library's calls would be trapped.
+extern "C" void simclock_handle_signal(int signal, const siginfo_t* info, ucontext_t* frame) {
+  const uint8_t in_guest = std::exchange(simclock_switch.in_guest, 0);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  handle_signal(signal, info, frame, in_guest != 0);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  simclock_switch.in_guest = in_guest;
 }
 
 int take_translated_ticks() { return translated_ticks != 0 ? translated_ticks.exchange(0) : 0; }
