@@ -122,6 +122,17 @@ std::optional<Number> sum_nanoseconds(std::string_view text) {
   return total;
 }
 
+Number parse_nanoseconds(std::string_view text, Duration limit) {
+  const auto nanoseconds = sum_nanoseconds(tidy(text));
+  if (!nanoseconds) {
+    reject(text, "a span of time", "write a number of 0 or more and a unit (ns, us, ms, s, min, h), such as 1.5ms");
+  }
+  if (*nanoseconds > limit.count()) {
+    throw InputError(fmt::format("{} is longer than the limit of {}", text, format_duration(limit)));
+  }
+  return *nanoseconds;
+}
+
 template <class Integer>
 Integer whole_number(std::string_view text, Integer least, Integer most) {
   const std::string tidied = tidy(text);
@@ -144,15 +155,10 @@ std::string format_scaled(Number value, std::span<const Unit> largest_first) {
 
 }  // namespace
 
-Duration parse_duration(std::string_view text) {
-  const auto nanoseconds = sum_nanoseconds(tidy(text));
-  if (!nanoseconds) {
-    reject(text, "a span of time", "write a number of 0 or more and a unit (ns, us, ms, s, min, h), such as 1.5ms");
-  }
-  if (*nanoseconds > kMaxDuration.count()) {
-    throw InputError(fmt::format("{} is longer than the limit of {}", text, format_duration(kMaxDuration)));
-  }
-  return Duration{std::llround(*nanoseconds)};
+Duration parse_duration(std::string_view text) { return Duration{std::llround(parse_nanoseconds(text, kMaxDuration))}; }
+
+Picoseconds parse_picoseconds(std::string_view text) {
+  return Picoseconds{std::llround(parse_nanoseconds(text, 24h) * Picoseconds{1ns}.count())};
 }
 
 Duration parse_signed_duration(std::string_view text) {

@@ -9,6 +9,7 @@
 
 #include "base/bandwidth.h"
 #include "base/time.h"
+#include "scenario/profile.h"
 #include "scenario/scenario.h"
 
 namespace simclock::scenario {
@@ -17,6 +18,8 @@ namespace simclock::scenario {
 Duration parse_duration(std::string_view text);
 // The same, with a sign allowed.
 Duration parse_signed_duration(std::string_view text);
+// The same with no sign, keeping thousandths of a nanosecond: 0.25ns.
+Picoseconds parse_picoseconds(std::string_view text);
 // A run's duration, which is more than 0, and its window, which is at most kMaxWindow.
 Duration parse_run_length(std::string_view text);
 Duration parse_window(std::string_view text);
