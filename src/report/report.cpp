@@ -47,7 +47,7 @@ Json run_facts(const SavedRun& run, const records::Totals& totals) {
             {"seed", std::to_string(run.scenario.seed)},
             {"window", in_seconds(run.scenario.window)},
             {"shown", in_seconds(run.manifest.limit())},
-            {"measured_cpu", std::ranges::count(guests, scenario::CpuMode::kMeasured, &scenario::Guest::cpu)},
+            {"measured_cpu", std::ranges::count_if(guests, [](const auto& guest) { return !guest.cpu.repeats(); })},
             {"digest", totals.digest},
             {"sent", totals.sent},
             {"delivered", totals.delivered},

@@ -123,8 +123,21 @@ struct GuestEvent {
 };
 
 enum class GuestKind : uint8_t { kProcess, kVm };
-enum class CpuMode : uint8_t { kModelled, kMeasured };
 enum class Congestion : uint8_t { kCubic, kReno, kDctcp };
+
+struct Cpu {
+  // Formats 1 and 2 have only the first two.
+  enum class Model : uint8_t { kFree, kMeasured, kModelled };
+  static constexpr uint32_t kMaxCores = 64;
+
+  Model model = Model::kFree;
+  uint32_t cores = 1;
+  uint32_t speed_thousandths = 1000;
+
+  // Whether the guest's timings are the same on every run.
+  [[nodiscard]] bool repeats() const { return model != Model::kMeasured; }
+  SIMCLOCK_FIELDS(model, SinceFormat(3, cores), SinceFormat(3, speed_thousandths))
+};
 
 struct Disk {
   Duration fsync = 200us;
@@ -150,7 +163,7 @@ struct Guest {
   std::vector<GuestFile> files;
   std::vector<GuestEvent> events;  // In time order.
   GuestKind kind = GuestKind::kProcess;
-  CpuMode cpu = CpuMode::kModelled;
+  Cpu cpu;
   Congestion congestion = Congestion::kCubic;
   Disk disk;
   ClockError clock;

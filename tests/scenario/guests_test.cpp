@@ -73,10 +73,24 @@ guests:
   EXPECT_EQ(guest.processes.size(), 2U);
   EXPECT_EQ(guest.access, (LinkSpec{{1'000'000'000}, 2ms}));
   EXPECT_EQ(guest.uplink(), (LinkSpec{{10'000'000}, 2ms}));
-  EXPECT_EQ(std::tuple(guest.congestion, guest.cpu), std::tuple(Congestion::kDctcp, CpuMode::kMeasured));
+  EXPECT_EQ(std::tuple(guest.congestion, guest.cpu.model), std::tuple(Congestion::kDctcp, Cpu::Model::kMeasured));
   EXPECT_EQ(std::tuple(guest.disk.fsync, guest.disk.bandwidth.bits_per_second), std::tuple(1ms, 800'000'000));
   EXPECT_EQ(std::tuple(guest.clock.offset, guest.clock.drift_ppb), std::tuple(-5ms, 20'000));
   EXPECT_EQ(std::tuple(guest.host, guest.root, guest.isolate), std::tuple(3U, true, true));
+}
+
+TEST(Guests, CpuTakesAModelCoresAndASpeed) {
+  const auto with = [](const std::string& keys) { return kHeader + "guests: {g: {run: sleep 1, " + keys + "}}"; };
+  const Cpu cpu = Folder().load(with("cpu: {model: modelled, cores: 8, speed: 2.5}")).guests.at(0).cpu;
+  EXPECT_EQ(std::tuple(cpu.model, cpu.cores, cpu.speed_thousandths), std::tuple(Cpu::Model::kModelled, 8U, 2500U));
+  EXPECT_EQ(Folder().load(with("cpu: free")).guests.at(0).cpu.model, Cpu::Model::kFree);
+  EXPECT_THAT(Folder().error(with("cpu: 4")), HasSubstr("guests.g.cpu: to give a guest cores, write cpu: {cores: 4}"));
+  EXPECT_THAT(Folder().error(with("cpu: modeled")), HasSubstr("modelled"));
+  EXPECT_THAT(Folder().error(with("cpu: {cores: 65}")), HasSubstr("cpu.cores: 65 is out of range"));
+  EXPECT_THAT(Folder().error(with("cpu: {speed: 3GHz}")), HasSubstr("cpu.speed: '3GHz' is not a speed"));
+  EXPECT_THAT(Folder().error(with("cpu: {speed: 0}")), HasSubstr("from 0.001 to 1000"));
+  EXPECT_THAT(Folder().error(with("kind: vm, cpu: {cores: 2}")), HasSubstr("cpu.cores: a guest of kind: vm has one"));
+  EXPECT_THAT(Folder().error(with("kind: vm, cpu: {speed: 2}")), HasSubstr("cpu.speed: a guest of kind: vm is not"));
 }
 
 TEST(Guests, VirtualMachinesHaveMemoryAndSettings) {

@@ -51,7 +51,7 @@ struct Request {
   int64_t latency_us = 50;
   int64_t drift_ppb = 0;
   bool root = false;
-  bool measured = false;
+  scenario::Cpu cpu;
   bool strace = false;
   bool check_variations = false;
   Variation variation{.print = true};
@@ -100,7 +100,7 @@ scenario::Scenario make_scenario(const Request& request, const Variation& variat
     result.guests.push_back({.name = "guest" + std::to_string(index),
                              .address = {kFirstAddress + index},
                              .processes = {process},
-                             .cpu = request.measured ? scenario::CpuMode::kMeasured : scenario::CpuMode::kModelled,
+                             .cpu = request.cpu,
                              .clock = {.drift_ppb = request.drift_ppb},
                              .root = request.root,
                              .isolate = variation.isolate});
@@ -216,7 +216,12 @@ void add_options(CLI::App& app, Request& request) {
   app.add_option("--latency-us", request.latency_us, "One way, between any two guests");
   app.add_option("--drift-ppb", request.drift_ppb);
   app.add_flag("--root", request.root);
-  app.add_flag("--measured", request.measured, "cpu: measured");
+  using Model = scenario::Cpu::Model;
+  const std::map<std::string, Model> models{
+      {"modelled", Model::kModelled}, {"free", Model::kFree}, {"measured", Model::kMeasured}};
+  app.add_option("--cpu", request.cpu.model)->transform(CLI::CheckedTransformer(models));
+  app.add_option("--cores", request.cpu.cores)->check(CLI::Range(1U, scenario::Cpu::kMaxCores));
+  app.add_option("--speed-thousandths", request.cpu.speed_thousandths)->check(CLI::PositiveNumber);
   app.add_flag("--strace", request.strace);
   app.add_flag("--variations", request.check_variations, "Run again in each of the ways below, and compare hashes");
   app.add_option("--cuts", request.variation.cut_seed, "End grants at random instants, from this seed");

@@ -34,8 +34,7 @@ void read_log(RemoteFiles& remote, HostId host, const StoredFile& log, LogParser
 }  // namespace
 
 bool is_repeatable(const scenario::Scenario& scenario) {
-  return std::ranges::none_of(scenario.guests,
-                              [](const auto& guest) { return guest.cpu == scenario::CpuMode::kMeasured; });
+  return std::ranges::none_of(scenario.guests, [](const auto& guest) { return !guest.cpu.repeats(); });
 }
 
 Archive::Archive(const std::filesystem::path& folder, const scenario::Scenario& scenario)

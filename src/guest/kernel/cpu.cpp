@@ -59,7 +59,8 @@ void register_syscalls() {
 Cpu::Cpu(Kernel& kernel)
     : kernel_(kernel),
       clock_(kernel.machine().clock()),
-      measured_(kernel.spec().cpu == scenario::CpuMode::kMeasured),
+      measured_(!kernel.spec().cpu.repeats()),
+      pays_for_kernel_(kernel.spec().cpu.model != scenario::Cpu::Model::kFree),
       computation_(kernel) {
   clock_.read_cost = kClockReadCost.count();
   clock_.monotonic_offset = kernel.clocks().monotonic_offset.count();
@@ -105,6 +106,12 @@ machine::AddressSpace* Cpu::step(Instant limit) {
       break;
   }
   return nullptr;
+}
+
+void Cpu::pay_for_interrupt() {
+  if (const Duration owed = kernel_.take_charges(); pays_for_kernel_ && owed > 0ns) {
+    busy_until_ = std::max(busy_until_, kernel_.now()) + owed;
+  }
 }
 
 void Cpu::resume(Thread& thread, Instant limit) {
@@ -242,6 +249,10 @@ void Cpu::attempt_call(Thread& thread) {
   thread.bring_credentials();
   const SyscallResult result =
       traced_ ? attempt_traced(thread, syscalls, handler, registers.rax, arguments) : handler(thread, arguments);
+  if (const Duration owed = kernel_.take_charges(); pays_for_kernel_) {
+    busy_until_ = kernel_.now();
+    occupy(thread, owed);
+  }
   if (thread.step != Step::kCall) [[unlikely]] {
     thread.end_call();
   } else if (!result.blocked()) {

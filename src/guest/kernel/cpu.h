@@ -28,6 +28,9 @@ class Cpu {
   // If another address space needs the turn first, does nothing and returns it.
   machine::AddressSpace* step(Instant limit);
 
+  // Takes what the kernel has charged outside any thread from the core.
+  void pay_for_interrupt();
+
   // Whether the worker wants calls traced. It may differ after a restore.
   void set_traced(bool traced) { traced_ = traced; }
   [[nodiscard]] uint64_t system_calls() const { return system_calls_; }
@@ -56,6 +59,7 @@ class Cpu {
   int last_tid_ = 0;
   bool traced_ = false;
   bool measured_;
+  bool pays_for_kernel_;
   Computation computation_;
 };
 

@@ -30,6 +30,7 @@ machine::AddressSpace* GuestLoop::advance() {
     } else if (machine::AddressSpace* space = cpu_.step(std::min(event, horizon_))) {
       return space;
     }
+    cpu_.pay_for_interrupt();
   }
 }
 

@@ -124,11 +124,10 @@ void prepare_process_guests(const machine::HostOptions& options, const std::func
 
 std::unique_ptr<Guest> start_process_guest(GuestId id, uint32_t slot) {
   const scenario::Scenario& scenario = world().scenario();
-  Machine& machine =
-      Machine::create(slot, {.isolate = scenario.guests[id].isolate,
-                             .rewrite_calls = scenario.rewrite_calls,
-                             .stop_when_busy = true,
-                             .learn_working_set = scenario.guests[id].cpu != scenario::CpuMode::kMeasured});
+  Machine& machine = Machine::create(slot, {.isolate = scenario.guests[id].isolate,
+                                            .rewrite_calls = scenario.rewrite_calls,
+                                            .stop_when_busy = true,
+                                            .learn_working_set = scenario.guests[id].cpu.repeats()});
   {
     const Machine::Scope scope(machine);
     machine.root = new GuestLoop(id, machine);

@@ -60,17 +60,18 @@ Json to_json(const scenario::Guest& guest) {
           {"router", guest.router},
           {"downlink", to_json(guest.access)},
           {"uplink", to_json(guest.uplink())},
-          {"measured_cpu", guest.cpu == scenario::CpuMode::kMeasured},
+          {"measured_cpu", !guest.cpu.repeats()},
           {"events", std::move(events)}};
 }
 
 scenario::Guest guest_from(const Json& json) {
-  scenario::Guest guest{.name = json.at("name"),
-                        .address = {inet_network(json.at("address").get<std::string>().c_str())},
-                        .router = json.at("router"),
-                        .access = spec_from(json.at("downlink")),
-                        .unequal_uplink = spec_from(json.at("uplink")),
-                        .cpu = json.at("measured_cpu") ? scenario::CpuMode::kMeasured : scenario::CpuMode::kModelled};
+  scenario::Guest guest{
+      .name = json.at("name"),
+      .address = {inet_network(json.at("address").get<std::string>().c_str())},
+      .router = json.at("router"),
+      .access = spec_from(json.at("downlink")),
+      .unequal_uplink = spec_from(json.at("uplink")),
+      .cpu = {.model = json.at("measured_cpu") ? scenario::Cpu::Model::kMeasured : scenario::Cpu::Model::kFree}};
   for (const Json& event : json.at("events")) {
     guest.events.push_back(
         {instant_from(event.at("at_ns")), from_name<scenario::GuestEvent::Kind>(event.at("kind"), kGuestEvents)});

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "scenario/guests/cpu_reader.h"
 #include "scenario/guests/placer.h"
 #include "scenario/guests/process_reader.h"
 #include "scenario/limits.h"
@@ -70,7 +71,7 @@ void read_models(const Field& field, Guest& guest) {
     clock->read("drift", guest.clock.drift_ppb, parse_drift);
   }
   if (const auto cpu = field.find("cpu")) {
-    guest.cpu = cpu->choice<CpuMode>({{"modelled", CpuMode::kModelled}, {"measured", CpuMode::kMeasured}});
+    guest.cpu = read_cpu(*cpu);
   }
 }
 
@@ -103,8 +104,8 @@ void read_vm_settings(const Field& field, Guest& guest) {
   if (guest.clock.drift_ppb != 0) {
     field.require("clock").require("drift").fail("a guest of kind: vm cannot have a drifting clock");
   }
-  if (guest.cpu == CpuMode::kMeasured) {
-    field.require("cpu").fail("a guest of kind: vm cannot have cpu: measured");
+  if (const auto cpu = field.find("cpu")) {
+    check_cpu_of_vm(*cpu, guest.cpu);
   }
 }
 

@@ -181,7 +181,8 @@ class ConfigReader {
       Guest guest{.name = hosts[i].name,
                   .address = addresses[i],
                   .router = attachments[i].router,
-                  .access = attachments[i].access};
+                  .access = attachments[i].access,
+                  .cpu = {.model = Cpu::Model::kFree}};
       guest.access.bandwidth = read_bandwidth(hosts[i], "bandwidth_down");
       guest.set_upload_bandwidth(read_bandwidth(hosts[i], "bandwidth_up"));
       guest.captured = read_host_options(hosts[i].field, "host_options", "hosts.*.", captured_by_default_);

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/packet.h"
@@ -80,6 +81,12 @@ class Kernel {
   void warn(std::string_view text);
   [[nodiscard]] const std::vector<std::string>& warnings() const { return warnings_; }
 
+  // The kernel has done work that takes this long at `cpu.speed` 1. In a thread's step it is that thread's system time,
+  // which passes before the thread or its core goes on. For a packet or a timer it is taken from a core. `cpu: free`
+  // ignores it.
+  void charge(Duration work) { charges_ += work; }
+  Duration take_charges() { return std::exchange(charges_, 0ns); }
+
   // Only the guest's loop moves the clock.
   void advance_to(Instant instant) { now_ = instant; }
 
@@ -89,6 +96,7 @@ class Kernel {
   GuestId id_;
   machine::Machine& machine_;
   Instant now_;
+  Duration charges_{};
   Clocks clocks_;
   TimerQueue timers_;
   Scheduler scheduler_;

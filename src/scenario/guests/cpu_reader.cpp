@@ -1,0 +1,57 @@
+#include "scenario/guests/cpu_reader.h"
+
+#include <cctype>
+#include <charconv>
+#include <cmath>
+
+namespace simclock::scenario {
+namespace {
+
+Cpu::Model read_model(const Field& field) {
+  return field.choice<Cpu::Model>(
+      {{"modelled", Cpu::Model::kModelled}, {"free", Cpu::Model::kFree}, {"measured", Cpu::Model::kMeasured}});
+}
+
+uint32_t parse_speed(const std::string& text) {
+  double factor = 0;
+  const char* end = text.data() + text.size();
+  if (std::from_chars(text.data(), end, factor).ptr != end || std::isnan(factor) || factor < 0.001 || factor > 1000) {
+    throw InputError("'" + text +
+                     "' is not a speed: write a factor from 0.001 to 1000, such as 2 for cores that are twice as fast");
+  }
+  return std::lround(factor * 1000);
+}
+
+}  // namespace
+
+Cpu read_cpu(const Field& field) {
+  Cpu cpu;
+  if (!field.is_map()) {
+    if (const std::string text = field.text(); !text.empty() && std::isdigit(static_cast<uint8_t>(text[0])) != 0) {
+      field.fail("to give a guest cores, write cpu: {cores: " + text + "}");
+    }
+    cpu.model = read_model(field);
+    return cpu;
+  }
+  field.allow_keys({"model", "cores", "speed"});
+  if (const auto model = field.find("model")) {
+    cpu.model = read_model(*model);
+  }
+  cpu.cores = field.integer_or("cores", cpu.cores, 1, Cpu::kMaxCores);
+  field.read("speed", cpu.speed_thousandths, parse_speed);
+  return cpu;
+}
+
+void check_cpu_of_vm(const Field& field, const Cpu& cpu) {
+  if (cpu.model == Cpu::Model::kMeasured) {
+    field.fail("a guest of kind: vm cannot have cpu: measured");
+  }
+  if (cpu.cores != 1) {
+    field.require("cores").fail("a guest of kind: vm has one core");
+  }
+  if (cpu.speed_thousandths != Cpu{}.speed_thousandths) {
+    field.require("speed").fail("a guest of kind: vm is not charged for computing, so it has no speed");
+  }
+}
+
+}  // namespace simclock::scenario

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "scenario/document/field.h"
+#include "scenario/scenario.h"
+
+namespace simclock::scenario {
+
+// A guest's `cpu`: a map, or just the model's name.
+Cpu read_cpu(const Field& field);
+
+// Fails if the guest's `cpu` asks for what a virtual machine does not have.
+void check_cpu_of_vm(const Field& field, const Cpu& cpu);
+
+}  // namespace simclock::scenario
