@@ -20,7 +20,8 @@ inline constexpr Duration kUptimeAtStart = 100s;
 inline constexpr size_t kReceiveRingPackets = 1024;
 
 // A worker's address space has this many slots; guests that share a slot never share a worker.
-inline constexpr uint32_t kSlotCount = 1920;
+// It could not hold many more: a process may have 65,530 mappings, and a server takes about 150.
+inline constexpr uint32_t kSlotCount = 300;
 
 enum class OutputStream : uint8_t { kStdout, kStderr, kStrace };
 

@@ -35,8 +35,8 @@ struct StringSource final : ByteSource {
 // Packed arenas are then over 16 MiB apart. So a dead pointer whose low three bytes have been written over does not
 // pass for a pointer into another guest's.
 uint32_t slot_of(GuestId id) {
-  constexpr uint32_t kStride = 32;
-  return id * kStride % guest::kSlotCount + id * kStride / guest::kSlotCount;
+  constexpr uint32_t kStride = 29;
+  return id * kStride % guest::kSlotCount;
 }
 
 const std::string& name_of(GuestId id) { return guest::world().scenario().guests[id].name; }

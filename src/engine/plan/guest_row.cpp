@@ -1,8 +1,11 @@
 #include "engine/plan/guest_row.h"
 
 #include <algorithm>
+#include <bitset>
 #include <numeric>
 #include <set>
+
+#include "guest/guest.h"
 
 namespace simclock::engine {
 namespace {
@@ -25,18 +28,30 @@ std::vector<Row> cut_at_gaps(Row row, Duration least_gap) {
   return groups;
 }
 
-std::vector<Row> fill_parts(const std::vector<Row>& groups, const std::vector<double>& loads, double most_load,
-                            size_t most_guests) {
+using Slots = std::bitset<guest::kSlotCount>;
+
+Slots slots_of(Row row) {
+  Slots slots;
+  for (const Seat& seat : row) {
+    slots.set(seat.rank % guest::kSlotCount);
+  }
+  return slots;
+}
+
+std::vector<Row> fill_parts(const std::vector<Row>& groups, const std::vector<double>& loads, double most_load) {
   std::vector<Row> parts;
   double load = 0;
+  Slots taken;
   for (size_t group = 0; group < groups.size(); ++group) {
-    if (!parts.empty() && load + loads[group] <= most_load &&
-        parts.back().size() + groups[group].size() <= most_guests) {
+    const Slots wanted = slots_of(groups[group]);
+    if (!parts.empty() && load + loads[group] <= most_load && (taken & wanted).none()) {
       parts.back() = joined(parts.back(), groups[group]);
       load += loads[group];
+      taken |= wanted;
     } else {
       parts.push_back(groups[group]);
       load = loads[group];
+      taken = wanted;
     }
   }
   return parts;
@@ -142,18 +157,20 @@ std::vector<size_t> match_to_capacities(const std::vector<Row>& parts, const std
   return matched;
 }
 
-std::vector<Row> pack(const std::vector<Row>& groups, size_t most_parts, size_t most_guests) {
+bool fits_in_a_worker(Row row) { return slots_of(row).count() == row.size(); }
+
+std::vector<Row> pack(const std::vector<Row>& groups, size_t most_parts) {
   std::vector<double> loads(groups.size());
   std::ranges::transform(groups, loads.begin(), load_of);
   double too_low = 0;
   double enough = std::accumulate(loads.begin(), loads.end(), 0.0) * 2;
-  most_parts = std::max(most_parts, fill_parts(groups, loads, enough, most_guests).size());
+  most_parts = std::max(most_parts, fill_parts(groups, loads, enough).size());
   for (int halving = 0; halving < kHalvings; ++halving) {
     const double middle = (too_low + enough) / 2;
-    (fill_parts(groups, loads, middle, most_guests).size() <= most_parts ? enough : too_low) = middle;
+    (fill_parts(groups, loads, middle).size() <= most_parts ? enough : too_low) = middle;
   }
   // No part can be idler than the busiest group, so the others may as well be filled to that.
-  return fill_parts(groups, loads, std::max(enough, std::ranges::max(loads)), most_guests);
+  return fill_parts(groups, loads, std::max(enough, std::ranges::max(loads)));
 }
 
 }  // namespace simclock::engine

@@ -35,8 +35,11 @@ std::vector<Row> share_out(const std::vector<Row>& groups, const std::vector<dou
 // For each part, the capacity to take it: its own, unless giving the heaviest to the largest would clearly be better.
 std::vector<size_t> match_to_capacities(const std::vector<Row>& parts, const std::vector<double>& capacities);
 
+// Whether no two of the guests have the same slot.
+bool fits_in_a_worker(Row row);
+
 // Joins neighbouring groups into at most `most_parts`, so that the busiest is as idle as can be and, given that, the
-// parts are few. There are more if no part is to have over `most_guests`. No group may be that large.
-std::vector<Row> pack(const std::vector<Row>& groups, size_t most_parts, size_t most_guests);
+// parts are few. There are more if that is needed for each to fit in a worker, as each group must.
+std::vector<Row> pack(const std::vector<Row>& groups, size_t most_parts);
 
 }  // namespace simclock::engine

@@ -1,22 +1,11 @@
 #include "engine/plan/worker_split.h"
 
 #include <algorithm>
-#include <bitset>
 #include <limits>
 #include <set>
 
-#include "guest/guest.h"
-
 namespace simclock::engine {
 namespace {
-
-bool slots_are_distinct(Row row) {
-  std::bitset<guest::kSlotCount> taken;
-  for (const Seat& seat : row) {
-    taken.set(seat.rank % guest::kSlotCount);
-  }
-  return taken.count() == row.size();
-}
 
 cost::Crew crew_of(const std::vector<Row>& workers, cost::Crew host) {
   for (const Row worker : workers) {
@@ -55,24 +44,23 @@ std::vector<Row> split_among_workers(Row row, const cost::Crew& host) {
   double best_rating = std::numeric_limits<double>::infinity();
   const auto consider = [&](std::vector<Row> workers) {
     const double rating = rating_of(workers, host);
-    if (rating < best_rating && std::ranges::all_of(workers, slots_are_distinct)) {
+    if (rating < best_rating) {
       best = std::move(workers);
       best_rating = rating;
     }
   };
   for (const auto& groups : groupings(row)) {
-    if (std::ranges::any_of(groups, [](Row group) { return group.size() > kMostGuestsPerWorker; })) {
+    if (!std::ranges::all_of(groups, fits_in_a_worker)) {
       continue;
     }
     for (const size_t count : worker_counts(host.cores)) {
-      consider(pack(groups, count, kMostGuestsPerWorker));
+      consider(pack(groups, count));
     }
     // Where the groups do not divide evenly among the cores, the host's scheduler can even them out.
-    // Guests pinned to one host may also be far apart in rank and share a slot, which only more workers can mend.
-    if (groups.size() <= 2 * host.cores || best.empty()) {
+    if (groups.size() <= 2 * host.cores) {
       consider(groups);
     }
-    if (!best.empty() && divide_evenly(groups, host.cores)) {
+    if (divide_evenly(groups, host.cores)) {
       break;
     }
   }

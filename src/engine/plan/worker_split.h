@@ -6,9 +6,6 @@
 
 namespace simclock::engine {
 
-// A process may hold 65,530 mappings, and a server takes about 150.
-inline constexpr size_t kMostGuestsPerWorker = 300;
-
 // `host` has no workers yet.
 double slowdown_of(const std::vector<Row>& workers, const cost::Crew& host, Duration window);
 

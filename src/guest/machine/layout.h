@@ -6,7 +6,7 @@
 //   0x68000000   translated code
 //   0x70000000   the worker's code, data and heap
 //   below 4 TiB  the packed arenas
-//   4 TiB        the slots. In each: the break, mappings, the stack, stubs, the vDSO, the arena
+//   4 TiB        the slots, unevenly spaced. In each: the break, mappings, the stack, stubs, the vDSO, the arena
 //   124 TiB      the worker's own mappings and stack
 
 #include <array>
@@ -53,7 +53,7 @@ struct Range {
 };
 
 inline constexpr uint64_t kSlotBytes = 64 * kGiB;
-inline constexpr Range kAllSlots{64 * kSlotBytes, (64 + guest::kSlotCount) * kSlotBytes};
+inline constexpr Range kAllSlots{4096 * kGiB, 124 * (1024 * kGiB)};
 inline constexpr uint64_t kArenaBytes = 8 * kGiB;
 // A guest's kernel starts in a small arena that lies next to other guests', so that a few huge pages hold a worker's
 // all. The odd size keeps their like objects out of the same sets of the cache.
@@ -71,13 +71,14 @@ inline constexpr Range kTranslations{0x68000000, 0x6c000000};
 
 class Slot {
  public:
-  explicit constexpr Slot(uint32_t number) : base_(kAllSlots.start + number * kSlotBytes) {}
+  explicit constexpr Slot(uint32_t number)
+      : base_(kFirstBase + number / kGroupSize * kGroupStride + number % kGroupSize * kStride) {}
+  // The address is in a slot, or in a packed arena.
   static constexpr Slot holding(uint64_t address) {
-    return Slot(address < kAllSlots.start ? (address - kPackedArenas.start) / kPackedArenaBytes
-                                          : (address - kAllSlots.start) / kSlotBytes);
+    return Slot(address < kAllSlots.start ? (address - kPackedArenas.start) / kPackedArenaBytes : number_at(address));
   }
 
-  [[nodiscard]] constexpr uint32_t number() const { return (base_ - kAllSlots.start) / kSlotBytes; }
+  [[nodiscard]] constexpr uint32_t number() const { return number_at(base_); }
   [[nodiscard]] constexpr Range whole() const { return {base_, base_ + kSlotBytes}; }
   [[nodiscard]] constexpr Range arena() const { return {base_ + kArenaOffset, base_ + kArenaOffset + kArenaBytes}; }
   [[nodiscard]] constexpr Range packed_arena() const {
@@ -99,11 +100,25 @@ class Slot {
   }
 
  private:
+  // A stray write is most often out by one bit, or by a round number. With these distances, no address in a slot is a
+  // power of two from any other slot or from the worker's memory, and no two slots are a round distance apart.
+  // They are multiples of 4 GiB, so that copies of a program still share the CPU's predictors.
+  static constexpr uint64_t kFirstBase = kAllSlots.start + 256 * kGiB;
+  static constexpr uint32_t kGroupSize = 3;
+  static constexpr uint64_t kStride = 324 * kGiB;
+  static constexpr uint64_t kGroupStride = 1228 * kGiB;
+
+  static constexpr uint32_t number_at(uint64_t address) {
+    return (address - kFirstBase) / kGroupStride * kGroupSize + (address - kFirstBase) % kGroupStride / kStride;
+  }
+
   // Off the round number, so that the top of the stack and the start of the arena share their page tables.
   static constexpr uint64_t kArenaOffset = 55 * kGiB + 960 * kMiB + 512 * kKiB;
 
   uint64_t base_;
 };
+
+static_assert(Slot(guest::kSlotCount - 1).whole().end <= kAllSlots.end);
 
 // The stubs that a 32-bit jump from this code can hope to reach.
 constexpr Range stubs_near(Slot slot, uint64_t code) { return code < kLowStubs.end ? kLowStubs : slot.stubs(); }

@@ -21,7 +21,7 @@ class UserFootprint {
   void note_write(const machine::Registers& registers) { written_ = line_of(registers.rsi); }
 
   void prefetch() const {
-    const uint8_t* slot = machine::Slot::holding(reinterpret_cast<uint64_t>(this)).whole().data();
+    const uint8_t* slot = own_slot().data();
     const auto fetch = [slot](uint32_t line) {
       simclock::prefetch(slot + line * kCacheLine, line != 0 ? kBytesOfEach : 0);
     };
@@ -34,9 +34,13 @@ class UserFootprint {
  private:
   static constexpr size_t kBytesOfEach = 3 * kCacheLine;
 
+  [[nodiscard]] machine::Range own_slot() const {
+    return machine::Slot::holding(reinterpret_cast<uint64_t>(this)).whole();
+  }
   // Counted from the start of the slot. Zero for what is no address.
-  static uint32_t line_of(uint64_t word) {
-    return machine::kAllSlots.contains(word) ? word % machine::kSlotBytes / kCacheLine : 0;
+  [[nodiscard]] uint32_t line_of(uint64_t word) const {
+    const machine::Range slot = own_slot();
+    return slot.contains(word) ? (word - slot.start) / kCacheLine : 0;
   }
 
   std::array<uint32_t, 7> read_{};
