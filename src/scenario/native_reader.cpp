@@ -48,8 +48,7 @@ int64_t parse_epoch(const std::string& text) {
     const std::tm written = fields;
     const int64_t seconds = timegm(&fields) - written.tm_gmtoff;
     const int year = written.tm_year + 1900;
-    if (end != nullptr && *end == '\0' && fields.tm_mday == written.tm_mday && year >= kFirstYear &&
-        year <= kLastYear) {
+    if (end != nullptr && *end == '\0' && fields.tm_mday == written.tm_mday && seconds >= 0 && year <= kLastYear) {
       return seconds;
     }
   }

@@ -35,7 +35,7 @@ constexpr auto kTimeUnits = std::to_array<Unit>(
      {"sec", 1e9},      {"second", 1e9},      {"m", 60e9},       {"min", 60e9},   {"h", 3600e9}, {"minute", 60e9},
      {"hour", 3600e9L}, {"hr", 3600e9},       {"d", 86400e9},    {"day", 86400e9}});
 
-// Two-letter prefixes come first, so that they are tried first.
+// Longer prefixes come first, so that they are tried first.
 constexpr auto kPrefixes = std::to_array<Unit>({{"kilo", 1e3},
                                                 {"mega", 1e6},
                                                 {"giga", 1e9},
@@ -93,15 +93,17 @@ std::optional<Number> time_scale(std::string_view unit) {
   return found == kTimeUnits.end() ? std::nullopt : std::optional(found->scale);
 }
 
-// Removes a prefix such as M or Gi from the unit, and applies it to the number.
+bool is_bytes(std::string_view unit) { return unit == "B" || names(unit, "byte"); }
+
+// Removes a prefix such as M or Gi from the unit, and applies it to the number. Kibit is Ki and bit, not kibi and t.
 void apply_prefix(Quantity& quantity) {
-  const Unit& prefix = *std::ranges::find_if(
-      kPrefixes, [&](const Unit& known) { return boost::istarts_with(quantity.unit, known.name); });
+  const Unit& prefix = *std::ranges::find_if(kPrefixes, [&](const Unit& known) {
+    return boost::istarts_with(quantity.unit, known.name) &&
+           (known.name.empty() || !boost::istarts_with(quantity.unit.substr(known.name.size()), "t"));
+  });
   quantity.number *= prefix.scale;
   quantity.unit.remove_prefix(prefix.name.size());
 }
-
-bool is_bytes(std::string_view unit) { return unit == "B" || names(unit, "byte"); }
 
 // Sums parts such as 1h30m.
 std::optional<Number> sum_nanoseconds(std::string_view text) {

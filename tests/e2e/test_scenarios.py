@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 
 import jsonschema
 import pytest
@@ -58,6 +59,24 @@ def test_a_run_does_not_depend_on_where_its_scenario_lies(simclock):
         runs.append(simclock.run(folder / "s.yaml"))
     assert runs[0].stdout("g") == "/scenario/show g@10.0.0.1\nsecond\n"
     assert runs[0].digest == runs[1].digest
+
+
+def test_a_program_among_a_guests_files_runs(simclock):
+    (simclock.folder / "tools").mkdir()
+    shutil.copy("/bin/echo", simclock.folder / "tools/say")
+    run = simclock.run(
+        """
+        duration: 1s
+        guests:
+          listed: {files: [tools/say], run: ./say listed}
+          bare: {files: [tools/say], run: say bare}
+          renamed: {files: {bin/tell: tools/say}, run: bin/tell renamed}
+          inside: {files: [tools], run: /home/guest/tools/say inside}
+    """,
+        hosts=2,
+    )
+    for guest in ["listed", "bare", "renamed", "inside"]:
+        assert run.stdout(guest) == guest + "\n"
 
 
 def test_an_imported_graph_gives_its_distances(simclock):

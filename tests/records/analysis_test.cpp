@@ -90,6 +90,12 @@ TEST(Pcap, ShowsAGuestsPacketsWhenItSawThem) {
   EXPECT_THAT(nanoseconds_of({"g1"}), testing::ElementsAre(1'000'000'000));
 }
 
+TEST(Pcap, RefusesDatesThatItCannotHold) {
+  EXPECT_THAT([] { text_of(ResultsFolder(make_story("epoch: 2110-01-01")), write_pcap); },
+              ThrowsMessage<InputError>(HasSubstr("2106")));
+  EXPECT_GT(text_of(ResultsFolder(make_story("epoch: 2106-01-01")), write_pcap).size(), 24U);
+}
+
 TEST(Grants, AreListedFromAFullTrace) {
   const auto rows = split(text_of(ResultsFolder(make_story("trace: full")), write_grants_csv), "\n");
   ASSERT_EQ(rows.size(), 26);

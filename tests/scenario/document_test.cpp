@@ -21,6 +21,27 @@ guests:
   right: {at: b, run: sleep 1, env: {LANG: C}}
 )";
 
+TEST(Document, ReadsAllOfJson) {
+  const Folder folder;
+  const std::string long_name(2000, 'K');
+  const auto with_guest = [](const std::string& keys) {
+    return "{\n\t\"duration\"\n\t: \"1s\",\n\t\"guests\": {\"g\": {\"count\": 1\n,\n" + keys + "}}}";
+  };
+  const Process process = folder
+                              .load(with_guest(R"("run": ["echo", "\ud83d\ude00\/", 1.10, "a)"
+                                               "\u2028\x7f"
+                                               R"( b"], "env": {")" +
+                                               long_name + "\": true}"))
+                              .guests.at(0)
+                              .processes.at(0);
+  EXPECT_THAT(process.arguments, ElementsAre("echo", "\U0001f600/", "1.10", "a\u2028\x7f b"));
+  EXPECT_THAT(process.environment, testing::Contains(long_name + "=true"));
+  EXPECT_THAT(folder.error(with_guest(R"("count": 2)")),
+              HasSubstr("s.yaml:6: duplicate key 'count'; it is also on line 4"));
+  EXPECT_THAT(folder.error(with_guest(R"("run": "a\u0000")")), HasSubstr("NUL"));
+  EXPECT_THAT(folder.error(std::string(9999, '[') + std::string(9999, ']')), HasSubstr("too deeply nested"));
+}
+
 TEST(Document, ReadsFilesAsPeopleSaveThem) {
   const Folder folder;
   std::string utf16 = "\xff\xfe";

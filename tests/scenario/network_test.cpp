@@ -113,6 +113,61 @@ TEST(ImportedGraph, GraphMlMayDeclareANameForEachOfItsTypes) {
               ElementsAre(LinkSpec{.latency = 2500us}, LinkSpec{.latency = 7ms}));
 }
 
+TEST(ImportedGraph, AnEdgesLengthWinsOverCoordinates) {
+  const Folder folder;
+  folder.write("g.gml", R"(graph [ node [ id 0 lon 0 lat 0 ] node [ id 1 lon 9 lat 0 ]
+    edge [ source 0 target 1 dist 1500.5 ] edge [ source 0 target 1 length_km "20 km" ] edge [ source 0 target 1 ] ])");
+  EXPECT_THAT(
+      links_between(folder.load(importing("{file: g.gml}")), "isp.0", "isp.1"),
+      ElementsAre(LinkSpec{.latency = 7'502'500ns}, LinkSpec{.latency = 100us}, LinkSpec{.latency = 5'003'772ns}));
+  folder.write("g.gml", "graph [ node [ id 0 ] node [ id 1 ] edge [ source 0 target 1 dist -4 ] ]");
+  EXPECT_THAT(folder.error(importing("{file: g.gml}")), HasSubstr("nodes 0 and 1: '-4' is not a length in km"));
+}
+
+TEST(ImportedGraph, ADrawingsCoordinatesAreNeverTakenForDegrees) {
+  const Folder folder;
+  const std::string nodes =
+      "graph [ node [ id 0 lon 5 lat 8 ] node [ id 1 lon 70 lat 60 ] node [ id 2 lon 3 lat 420 ] ";
+  folder.write("g.gml", nodes + "edge [ source 0 target 1 ] ]");
+  EXPECT_THAT(folder.error(importing("{file: g.gml}")), HasSubstr("node 2 has latitude 420"));
+  EXPECT_THAT(folder.error(importing("{file: g.gml, link: {latency: 1ms}}")), IsEmpty());
+  folder.write("g.gml", nodes + "edge [ source 0 target 1 dist 80 ] ]");
+  EXPECT_THAT(links_between(folder.load(importing("{file: g.gml}")), "isp.0", "isp.1"),
+              ElementsAre(LinkSpec{.latency = 400us}));
+}
+
+TEST(ImportedGraph, GraphMlKeepsNestedGraphsDefaultsAndAnyType) {
+  const Folder folder;
+  folder.write("g.graphml", R"(<graphml>
+  <key id='t' for='node' attr.name='label' attr.type='integer'/>
+  <key id='l' attr.name='latency' attr.type='duration'><default>2ms</default></key>
+  <graph edgedefault='undirected'>
+    <edge source='top' target='deep'/>
+    <node id='top'><graph edgedefault='directed'>
+      <node id='middle'><data key='t'> 7 </data><graph><node id='deep'/></graph></node>
+      <edge source='middle' target='deep'><data key='l'>5ms</data></edge>
+      <edge source='deep' target='middle'><data key='l'>5ms</data></edge>
+    </graph></node>
+    <edge source='deep' target='top'/>
+  </graph>
+</graphml>)");
+  const Scenario scenario = folder.load(importing("{file: g.graphml}"));
+  EXPECT_THAT(scenario.network.routers, ElementsAre("isp.top", "isp.deep", "isp.7"));
+  EXPECT_THAT(links_between(scenario, "isp.7", "isp.deep"), ElementsAre(LinkSpec{.latency = 5ms}));
+  EXPECT_THAT(links_between(scenario, "isp.top", "isp.deep"),
+              ElementsAre(LinkSpec{.latency = 2ms}, LinkSpec{.latency = 2ms}));
+}
+
+TEST(ImportedGraph, GraphMlThatWouldLoseSomethingIsRefused) {
+  const Folder folder;
+  for (const auto& [part, cause] :
+       {std::pair("<node id='a'/>", "line 2: two nodes have the id 'a'"), std::pair("<hyperedge/>", "hyperedge"),
+        std::pair("<locator/>", "another file"), std::pair("<edge source='a'/>", "this edge has no target")}) {
+    folder.write("g.graphml", std::string("<graphml><graph><node id='a'/>\n") + part + "</graph></graphml>");
+    EXPECT_THAT(folder.error(importing("{file: g.graphml}")), HasSubstr(cause));
+  }
+}
+
 TEST(ImportedGraph, AGroupIsSpreadOverTheLargestConnectedPart) {
   const Folder folder;
   folder.write("islands.gml", R"(graph [

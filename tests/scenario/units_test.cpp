@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "base/error.h"
+#include "scenario/shadow/quantities.h"
 
 namespace simclock::scenario {
 namespace {
@@ -34,6 +37,33 @@ TEST(Units, TellsBitsFromBytes) {
   EXPECT_EQ(parse_bandwidth("1MiB/s").bits_per_second, 8U << 20);
   for (const char* text : {"10", "10G", "10GB", "0bps", "-1Mbps", "1000Tbps", "fast", "5ms"}) {
     EXPECT_THROW(parse_bandwidth(text), InputError) << text;
+  }
+}
+
+TEST(Units, ReadsEverySpellingOfShadows) {
+  const std::map<std::string, uint64_t> prefixes{
+      {"", 1},          {"K", 1e3},     {"kilo", 1e3},    {"M", 1e6},     {"mega", 1e6},    {"G", 1e9},
+      {"giga", 1e9},    {"T", 1e12},    {"tera", 1e12},   {"Ki", 0x1p10}, {"kibi", 0x1p10}, {"Mi", 0x1p20},
+      {"mebi", 0x1p20}, {"Gi", 0x1p30}, {"gibi", 0x1p30}, {"Ti", 0x1p40}, {"tebi", 0x1p40}};
+  for (const auto& [prefix, scale] : prefixes) {
+    for (const std::string number : {"3", "3 ", "+3  "}) {
+      const std::string scaled = number + prefix;
+      for (const char* suffix : {"", "bit", "bits"}) {
+        EXPECT_EQ(parse_shadow_bandwidth(scaled + suffix).bits_per_second, 3 * scale) << scaled << suffix;
+      }
+      for (const char* suffix : {"", "B", "byte", "bytes"}) {
+        EXPECT_EQ(parse_bytes(scaled + suffix), 3 * scale) << scaled << suffix;
+      }
+    }
+  }
+  const std::map<Duration, std::vector<std::string>> times{
+      {3ns, {"ns", "nanosecond", "nanoseconds"}},        {3us, {"us", "μs", "microsecond", "microseconds"}},
+      {3ms, {"ms", "millisecond", "milliseconds"}},      {3s, {"", "s", "sec", "secs", "second", "seconds"}},
+      {3min, {"m", "min", "mins", "minute", "minutes"}}, {3h, {"h", "hr", "hrs", "hour", "hours"}}};
+  for (const auto& [time, units] : times) {
+    for (const std::string& unit : units) {
+      EXPECT_EQ(parse_shadow_time("3 " + unit), time) << unit;
+    }
   }
 }
 

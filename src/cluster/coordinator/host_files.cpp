@@ -55,13 +55,25 @@ std::vector<std::string> loaded_with(const std::string& program) {
   return files;
 }
 
+// A program among a guest's own `files` is a copy of one in the bundle.
+std::string origin_of(const fs::path& program, const scenario::Guest& guest) {
+  for (const scenario::GuestFile& file : guest.files) {
+    const fs::path within = program.lexically_relative(fs::path(guest.working_folder) / file.name);
+    if (!within.empty() && *within.begin() != "..") {
+      const fs::path original = fs::path(scenario::kBundleMount) / file.bundled;
+      return within == "." ? original : original / within;
+    }
+  }
+  return program;
+}
+
 }  // namespace
 
 std::vector<std::string> files_taken_from_hosts(const scenario::Scenario& scenario) {
   std::set<std::string> as_guests_see;
   for (const scenario::Guest& guest : scenario.guests) {
     for (const scenario::Process& process : guest.processes) {
-      as_guests_see.insert(process.program);
+      as_guests_see.insert(origin_of(process.program, guest));
     }
   }
   std::vector<std::string> programs;

@@ -5,7 +5,9 @@
 #include <tbb/parallel_pipeline.h>
 
 #include <limits>
+#include <utility>
 
+#include "base/error.h"
 #include "network/port_id.h"
 #include "records/analysis/packet_order.h"
 #include "records/analysis/text.h"
@@ -110,6 +112,12 @@ void write_packets_csv(const SavedRun& run, const Filter& filter, ByteSink& out)
 
 void write_pcap(const SavedRun& run, const Filter& filter, ByteSink& out) {
   run.require_trace(TraceLevel::kHeaders, "packets");
+  const Instant end = std::min({run.manifest.limit(), filter.until, kStart + run.scenario.duration});
+  if (!std::in_range<uint32_t>(run.scenario.epoch_seconds + (end - kStart) / 1s)) {
+    throw InputError(
+        "a pcap file holds dates from 1970 to 2106-02-07, and this run's lie outside; use --format csv, or run with "
+        "another `epoch`");
+  }
   const auto format = [&](const ShownPacket& packet, Text& text) {
     const Duration time = packet.at - kStart;
     const PcapRecord record{static_cast<uint32_t>(run.scenario.epoch_seconds + time / 1s),

@@ -3,8 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
+#include <unordered_map>
+#include <utility>
 
 #include "base/error.h"
+#include "scenario/limits.h"
 
 namespace simclock::scenario {
 
@@ -15,6 +19,45 @@ std::string Origin::text() const { return line == 0 ? *source : fmt::format("{}:
 const Node* Node::find(std::string_view child_key) const {
   const auto found = std::ranges::find(children, child_key, &Node::key);
   return kind == Kind::kMap && found != children.end() ? &*found : nullptr;
+}
+
+void resolve_keys(Node& map) {
+  std::unordered_map<std::string, uint32_t> lines;
+  for (const Node& entry : map.children) {
+    const auto [first, fresh] = lines.emplace(entry.key, entry.origin.line);
+    if (!fresh && entry.key != "<<") {
+      entry.origin.fail(fmt::format("duplicate key '{}'; it is also on line {}", entry.key, first->second));
+    }
+  }
+  if (!lines.contains("<<")) {
+    return;
+  }
+  for (Node& entry : std::exchange(map.children, {})) {
+    if (entry.key != "<<") {
+      map.children.push_back(std::move(entry));
+      continue;
+    }
+    for (Node& merged : entry.kind == Node::Kind::kList ? std::span(entry.children) : std::span(&entry, 1)) {
+      if (merged.kind != Node::Kind::kMap) {
+        entry.origin.fail("<< takes a map, or a list of maps");
+      }
+      std::ranges::copy_if(merged.children, std::back_inserter(map.children),
+                           [&](const Node& offered) { return lines.emplace(offered.key, 0).second; });
+    }
+  }
+}
+
+void check_text(const Origin& origin, std::string_view text) {
+  if (text.find('\0') != std::string_view::npos) {
+    origin.fail("a value may not hold a NUL character");
+  }
+}
+
+void check_size(const Origin& origin, size_t depth, uint64_t bytes_so_far) {
+  constexpr size_t kMaxDepth = 64;
+  if (depth > kMaxDepth || bytes_so_far > kMaxDocumentBytes) {
+    origin.fail("the file is too large or too deeply nested, with its aliases expanded");
+  }
 }
 
 }  // namespace simclock::scenario

@@ -33,4 +33,10 @@ struct Node {
   [[nodiscard]] const Node* find(std::string_view child_key) const;
 };
 
+// What every reader of a document does. Each throws InputError.
+// Refuses repeated keys, and replaces each `<<` by those entries of its maps that nothing overrides.
+void resolve_keys(Node& map);
+void check_text(const Origin& origin, std::string_view text);
+void check_size(const Origin& origin, size_t depth, uint64_t bytes_so_far);
+
 }  // namespace simclock::scenario

@@ -6,11 +6,9 @@
 #include <algorithm>
 #include <map>
 #include <new>
-#include <span>
-#include <unordered_map>
 #include <utility>
 
-#include "scenario/limits.h"
+#include "scenario/document/json.h"
 
 namespace simclock::scenario {
 namespace {
@@ -133,9 +131,7 @@ class YamlReader {
     const auto& scalar = event_.data.scalar;
     node.text.assign(reinterpret_cast<const char*>(scalar.value), scalar.length);
     node.kind = scalar.plain_implicit != 0 && spells_null(node.text) ? Kind::kNull : Kind::kScalar;
-    if (node.text.find('\0') != std::string::npos) {
-      node.origin.fail("a value may not hold a NUL character");
-    }
+    check_text(node.origin, node.text);
   }
 
   void read_list(Node& list, int depth) {
@@ -166,33 +162,6 @@ class YamlReader {
     resolve_keys(map);
   }
 
-  // Refuses repeated keys, and replaces each `<<` by those entries of its maps that nothing overrides.
-  static void resolve_keys(Node& map) {
-    std::unordered_map<std::string, uint32_t> lines;
-    for (const Node& entry : map.children) {
-      const auto [first, fresh] = lines.emplace(entry.key, entry.origin.line);
-      if (!fresh && entry.key != "<<") {
-        entry.origin.fail(fmt::format("duplicate key '{}'; it is also on line {}", entry.key, first->second));
-      }
-    }
-    if (!lines.contains("<<")) {
-      return;
-    }
-    for (Node& entry : std::exchange(map.children, {})) {
-      if (entry.key != "<<") {
-        map.children.push_back(std::move(entry));
-        continue;
-      }
-      for (Node& merged : entry.kind == Kind::kList ? std::span(entry.children) : std::span(&entry, 1)) {
-        if (merged.kind != Kind::kMap) {
-          entry.origin.fail("<< takes a map, or a list of maps");
-        }
-        std::ranges::copy_if(merged.children, std::back_inserter(map.children),
-                             [&](const Node& offered) { return lines.emplace(offered.key, 0).second; });
-      }
-    }
-  }
-
   Node copy_of_anchor(const Origin& use, int depth) {
     const std::string name(view_of(event_.data.alias.anchor));
     const auto found = anchors_.find(name);
@@ -205,11 +174,8 @@ class YamlReader {
 
   // Aliases let a small file describe a huge tree, so copies are counted before they are made.
   void count(const Node& node, int depth) {
-    constexpr int kMaxDepth = 64;
     bytes_ += sizeof node + node.key.size() + node.text.size();
-    if (depth > kMaxDepth || bytes_ > kMaxDocumentBytes) {
-      origin_at(event_.start_mark.line).fail("the file is too large or too deeply nested, with its aliases expanded");
-    }
+    check_size(origin_at(event_.start_mark.line), depth, bytes_);
   }
 
   void count_all(const Node& node, int depth) {
@@ -229,6 +195,9 @@ class YamlReader {
 
 }  // namespace
 
-Node parse_yaml(const std::string& text, const Origin& start) { return YamlReader(text, start).read_stream(); }
+Node parse_yaml(const std::string& text, const Origin& start) {
+  std::optional<Node> json = parse_json(text, start);
+  return json ? std::move(*json) : YamlReader(text, start).read_stream();
+}
 
 }  // namespace simclock::scenario

@@ -90,12 +90,12 @@ std::optional<fs::path> source_among(const Guest& guest, const fs::path& in_gues
 }  // namespace
 
 std::string Programs::find(const std::string& word, const std::string& search_path, const Guest& guest) {
-  if (word.find('/') != std::string::npos) {
-    const fs::path in_guest = (fs::path(guest.working_folder) / word).lexically_normal();
-    if (const auto source = source_among(guest, in_guest, bundle_)) {
-      check_runnable(*source);
-      return in_guest.string();
-    }
+  const fs::path in_guest = (fs::path(guest.working_folder) / word).lexically_normal();
+  const auto source = source_among(guest, in_guest, bundle_);
+  const bool bare = word.find('/') == std::string::npos;
+  if (source && !(bare && (find_on_path(word, search_path) || is_file(bundle_.source_of(word))))) {
+    check_runnable(*source);
+    return in_guest.string();
   }
   std::string& found = found_[{word, search_path}];
   if (found.empty()) {

@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "base/error.h"
+#include "scenario/network/graphml.h"
 
 namespace simclock::scenario {
 namespace {
@@ -24,23 +25,6 @@ void keep_complaint(const char* reason, const char* /*file*/, int /*line*/, igra
 }
 
 std::string number_text(double number) { return std::isnan(number) ? "" : fmt::format("{}", number); }
-
-// NetworkX declares an attribute once for each type of its values, such as 1 and 2.5, and igraph keeps only the first
-// of a name. So each declaration is given a number in front of its name, which column_name takes off again.
-std::string number_declarations(std::string_view graphml) {
-  constexpr std::string_view kName = " attr.name=\"";
-  std::string numbered;
-  for (size_t found = 0; (found = graphml.find(kName)) != std::string_view::npos;) {
-    numbered += graphml.substr(0, found + kName.size());
-    numbered += fmt::format("{}#", numbered.size());
-    graphml.remove_prefix(found + kName.size());
-  }
-  return numbered += graphml;
-}
-
-std::string column_name(std::string_view attribute) {
-  return boost::to_lower_copy(std::string(attribute.substr(attribute.find('#') + 1)));
-}
 
 // The calls that fetch an attribute of a node, or of an edge.
 struct Accessors {
@@ -70,13 +54,11 @@ struct AttributeList {
       if (type != IGRAPH_ATTRIBUTE_NUMERIC && type != IGRAPH_ATTRIBUTE_STRING) {
         continue;
       }
-      std::vector<std::string>& column = attributes.columns[column_name(name)];
-      column.resize(rows);
+      const std::string column = boost::to_lower_copy(std::string(name));
       for (igraph_integer_t row = 0; row < rows; ++row) {
-        if (column[row].empty()) {
-          column[row] = type == IGRAPH_ATTRIBUTE_NUMERIC ? number_text(fetch.number(&graph, name, row))
-                                                         : fetch.text(&graph, name, row);
-        }
+        attributes.offer(row, column,
+                         type == IGRAPH_ATTRIBUTE_NUMERIC ? number_text(fetch.number(&graph, name, row))
+                                                          : fetch.text(&graph, name, row));
       }
     }
     return attributes;
@@ -88,42 +70,19 @@ Graph convert(const igraph_t& parsed) {
   AttributeList of_edges;
   igraph_cattribute_list(&parsed, nullptr, nullptr, &of_nodes.names, &of_nodes.types, &of_edges.names, &of_edges.types);
   Graph graph{
-      .directed = igraph_is_directed(&parsed),
       .node_attributes = of_nodes.read(parsed, igraph_vcount(&parsed), {igraph_cattribute_VAN, igraph_cattribute_VAS}),
       .edge_attributes = of_edges.read(parsed, igraph_ecount(&parsed), {igraph_cattribute_EAN, igraph_cattribute_EAS})};
   for (igraph_integer_t node = 0; node < igraph_vcount(&parsed); ++node) {
-    const std::string_view id = graph.node_attributes.get(node, {"id"});
-    graph.node_ids.push_back(id.empty() ? std::to_string(node) : std::string(id));
+    graph.node_ids.push_back(std::to_string(node));
   }
   for (igraph_integer_t edge = 0; edge < igraph_ecount(&parsed); ++edge) {
-    graph.edges.push_back(
-        {static_cast<uint32_t>(IGRAPH_FROM(&parsed, edge)), static_cast<uint32_t>(IGRAPH_TO(&parsed, edge))});
+    graph.edges.push_back({static_cast<uint32_t>(IGRAPH_FROM(&parsed, edge)),
+                           static_cast<uint32_t>(IGRAPH_TO(&parsed, edge)), igraph_is_directed(&parsed)});
   }
   return graph;
 }
 
-}  // namespace
-
-std::string_view GraphAttributes::get(size_t row, std::initializer_list<std::string_view> names) const {
-  for (const std::string_view name : names) {
-    const auto column = columns.find(name);
-    if (column != columns.end() && !column->second[row].empty()) {
-      return column->second[row];
-    }
-  }
-  return {};
-}
-
-Graph parse_graph(std::string_view text) {
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-  text.remove_prefix(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
-  const size_t start = text.find_first_not_of(" \t\r\n");
-  if (start == std::string_view::npos) {
-    throw InputError("the graph is empty");
-  }
-  const bool is_xml = text[start] == '<';
-  std::string source = is_xml ? number_declarations(text.substr(start)) : std::string(text);
-
+Graph parse_gml(std::string source) {
   igraph_set_attribute_table(&igraph_cattribute_table);
   igraph_set_error_handler(keep_complaint);
   igraph_set_warning_handler(igraph_warning_handler_ignore);
@@ -133,15 +92,51 @@ Graph parse_graph(std::string_view text) {
     throw_errno("reading a graph");
   }
   igraph_t parsed;
-  if ((is_xml ? igraph_read_graph_graphml(&parsed, stream.get(), 0) : igraph_read_graph_gml(&parsed, stream.get())) !=
-      IGRAPH_SUCCESS) {
-    throw InputError(fmt::format("bad {}: {}", is_xml ? "GraphML" : "GML", first_complaint));
+  if (igraph_read_graph_gml(&parsed, stream.get()) != IGRAPH_SUCCESS) {
+    throw InputError("bad GML: " + first_complaint);
   }
   const std::unique_ptr<igraph_t, void (*)(igraph_t*)> owner(&parsed, igraph_destroy);
-  if (igraph_vcount(&parsed) == 0) {
+  return convert(parsed);
+}
+
+}  // namespace
+
+std::string_view GraphAttributes::get(size_t row, std::initializer_list<std::string_view> names) const {
+  for (const std::string_view name : names) {
+    const auto column = columns.find(name);
+    if (column != columns.end() && row < column->second.size() && !column->second[row].empty()) {
+      return column->second[row];
+    }
+  }
+  return {};
+}
+
+void GraphAttributes::offer(size_t row, const std::string& name, std::string value) {
+  std::vector<std::string>& column = columns[name];
+  column.resize(std::max(column.size(), row + 1));
+  if (column[row].empty()) {
+    column[row] = std::move(value);
+  }
+}
+
+Graph parse_graph(std::string_view text) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  text.remove_prefix(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+  const size_t start = text.find_first_not_of(" \t\r\n");
+  if (start == std::string_view::npos) {
+    throw InputError("the graph is empty");
+  }
+  const bool is_utf16 = text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff");
+  Graph graph = text[start] == '<' || is_utf16 ? parse_graphml(text.substr(start)) : parse_gml(std::string(text));
+  if (graph.node_ids.empty()) {
     throw InputError("the graph has no nodes");
   }
-  return convert(parsed);
+  for (size_t node = 0; node < graph.node_ids.size(); ++node) {
+    if (const std::string_view id = graph.node_attributes.get(node, {"id"}); !id.empty()) {
+      graph.node_ids[node] = id;
+    }
+  }
+  return graph;
 }
 
 }  // namespace simclock::scenario

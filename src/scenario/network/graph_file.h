@@ -15,15 +15,17 @@ struct GraphAttributes {
 
   // The value of the first of `names` that this node or edge has; empty if none.
   [[nodiscard]] std::string_view get(size_t row, std::initializer_list<std::string_view> names) const;
+  // Sets a value unless there is one: files declare a name twice, as NetworkX does for each type of its values.
+  void offer(size_t row, const std::string& name, std::string value);
 };
 
 struct Graph {
   struct Edge {
     uint32_t source = 0;
     uint32_t target = 0;
+    bool directed = false;
   };
 
-  bool directed = false;
   std::vector<std::string> node_ids;
   std::vector<Edge> edges;
   GraphAttributes node_attributes;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/trim.hpp>
 #include <charconv>
 #include <cmath>
 #include <numbers>
@@ -17,13 +18,14 @@ constexpr double kEarthRadiusKm = 6371;
 constexpr double kFibreNanosecondsPerKm = 5000;
 
 std::optional<double> number_in(std::string_view text) {
+  text.remove_prefix(text.starts_with('+') ? 1 : 0);
   double number = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
   return error == std::errc{} && end == text.end() && std::isfinite(number) ? std::optional(number) : std::nullopt;
 }
 
 struct Position {
-  double latitude = 0;  // In radians.
+  double latitude = 0;  // In degrees.
   double longitude = 0;
 };
 
@@ -33,31 +35,74 @@ std::optional<Position> position_of(const Graph& graph, size_t node) {
   if (!latitude || !longitude) {
     return std::nullopt;
   }
-  return Position{*latitude / 180 * std::numbers::pi, *longitude / 180 * std::numbers::pi};
+  return Position{*latitude, *longitude};
+}
+
+// One such node shows that the graph's coordinates are those of a drawing, although others may pass for degrees.
+std::optional<size_t> node_off_the_globe(const Graph& graph) {
+  for (size_t node = 0; node < graph.node_ids.size(); ++node) {
+    const Position position = position_of(graph, node).value_or(Position{});
+    // Some maps count longitude from 0 to 360.
+    if (std::abs(position.latitude) > 90 || std::abs(position.longitude) > 360) {
+      return node;
+    }
+  }
+  return std::nullopt;
 }
 
 // Along the great circle, by the haversine formula.
-Duration fibre_latency(Position a, Position b) {
-  const auto haversine = [](double angle) { return std::pow(std::sin(angle / 2), 2); };
-  const double chord = haversine(b.latitude - a.latitude) +
-                       std::cos(a.latitude) * std::cos(b.latitude) * haversine(b.longitude - a.longitude);
-  const double kilometres = 2 * kEarthRadiusKm * std::asin(std::sqrt(std::clamp(chord, 0.0, 1.0)));
-  return Duration{std::llround(kilometres * kFibreNanosecondsPerKm)};
+double kilometres_between(Position a, Position b) {
+  const auto radians = [](double degrees) { return degrees / 180 * std::numbers::pi; };
+  const auto haversine = [&](double from, double to) {
+    return std::pow(std::sin((radians(to) - radians(from)) / 2), 2);
+  };
+  const double chord = haversine(a.latitude, b.latitude) + std::cos(radians(a.latitude)) *
+                                                               std::cos(radians(b.latitude)) *
+                                                               haversine(a.longitude, b.longitude);
+  return 2 * kEarthRadiusKm * std::asin(std::sqrt(std::clamp(chord, 0.0, 1.0)));
 }
 
-// What the Internet Topology Zoo's attributes suggest.
-LinkPatch inferred_for_edge(const Graph& graph, size_t edge) {
-  LinkPatch patch;
+std::string describe_edge(const Graph& graph, size_t edge) {
+  return fmt::format("the edge between nodes {} and {}", graph.node_ids[graph.edges[edge].source],
+                     graph.node_ids[graph.edges[edge].target]);
+}
+
+Duration fibre_latency(double kilometres) { return Duration{std::llround(kilometres * kFibreNanosecondsPerKm)}; }
+
+// From the length that the edge gives, or else from where its ends are.
+std::optional<Duration> latency_by_distance(const Graph& graph, size_t edge, std::optional<size_t> off_the_globe) {
+  constexpr double kMostKilometres = kMaxLatency.count() / kFibreNanosecondsPerKm;
+  if (const auto written = graph.edge_attributes.get(edge, {"dist", "dist_km", "distance_km", "length_km"});
+      !written.empty()) {
+    const auto kilometres =
+        number_in(boost::trim_copy(written.substr(0, written.size() - (written.ends_with("km") ? 2 : 0))));
+    if (!kilometres || *kilometres < 0 || *kilometres > kMostKilometres) {
+      throw InputError(
+          fmt::format("{}: '{}' is not a length in km, such as 120.5", describe_edge(graph, edge), written));
+    }
+    return fibre_latency(*kilometres);
+  }
   const auto source = position_of(graph, graph.edges[edge].source);
   const auto target = position_of(graph, graph.edges[edge].target);
-  if (source && target) {
-    patch.latency = fibre_latency(*source, *target);
+  if (!source || !target) {
+    return std::nullopt;
   }
+  if (off_the_globe) {
+    const Position position = position_of(graph, *off_the_globe).value_or(Position{});
+    throw InputError(fmt::format(
+        "node {} has latitude {} and longitude {}, which is no place on Earth, so coordinates cannot give the length "
+        "of "
+        "{}; give it a `dist` in km or a `latency`, or give the fabric a key such as link: {{latency: 1ms}}",
+        graph.node_ids[*off_the_globe], position.latitude, position.longitude, describe_edge(graph, edge)));
+  }
+  return fibre_latency(kilometres_between(*source, *target));
+}
+
+// What the Internet Topology Zoo says of an edge.
+std::optional<Bandwidth> raw_link_speed(const Graph& graph, size_t edge) {
   const auto speed = number_in(graph.edge_attributes.get(edge, {"linkspeedraw"}));
-  if (speed && *speed >= 1 && *speed <= kMaxBitsPerSecond) {
-    patch.bandwidth = Bandwidth{static_cast<uint64_t>(*speed)};
-  }
-  return patch;
+  return speed && *speed >= 1 && *speed <= kMaxBitsPerSecond ? std::optional(Bandwidth{static_cast<uint64_t>(*speed)})
+                                                             : std::nullopt;
 }
 
 std::string with_unit(std::string_view value, const std::string& unit, std::string_view example) {
@@ -115,8 +160,7 @@ LinkPatch read_edge(const Graph& graph, size_t edge, const ImportSettings& setti
   }
   return patch;
 } catch (const InputError& error) {
-  throw InputError(fmt::format("the edge between nodes {} and {}: {}", graph.node_ids[graph.edges[edge].source],
-                               graph.node_ids[graph.edges[edge].target], error.what()));
+  throw InputError(fmt::format("{}: {}", describe_edge(graph, edge), error.what()));
 }
 
 std::vector<size_t> link_edges(const Graph& graph, const ImportSettings& settings, std::vector<std::string>& warnings) {
@@ -124,13 +168,13 @@ std::vector<size_t> link_edges(const Graph& graph, const ImportSettings& setting
   std::multimap<std::pair<uint32_t, uint32_t>, size_t> awaiting_reverse;
   size_t unequal = 0;
   for (size_t edge = 0; edge < graph.edges.size(); ++edge) {
-    const auto [source, target] = graph.edges[edge];
-    if (const auto forward = awaiting_reverse.find({target, source}); forward != awaiting_reverse.end()) {
+    const auto [source, target, directed] = graph.edges[edge];
+    if (const auto forward = awaiting_reverse.find({target, source}); directed && forward != awaiting_reverse.end()) {
       unequal += read_edge(graph, forward->second, settings) == read_edge(graph, edge, settings) ? 0 : 1;
       awaiting_reverse.erase(forward);
     } else if (source != target) {
       kept.push_back(edge);
-      if (graph.directed) {
+      if (directed) {
         awaiting_reverse.emplace(std::pair(source, target), edge);
       }
     }
@@ -150,10 +194,12 @@ std::vector<std::string> add_imported_fabric(Topology& topology, const std::stri
   const std::vector<RouterId> routers = add_nodes(topology, name + ".", graph);
   std::vector<std::string> warnings;
   const std::vector<size_t> edges = link_edges(graph, settings, warnings);
+  const std::optional<size_t> off_the_globe = node_off_the_globe(graph);
   size_t without_latency = 0;
   for (const size_t edge : edges) {
-    const LinkPatch known =
-        inferred_for_edge(graph, edge).overridden_by(settings.link).overridden_by(read_edge(graph, edge, settings));
+    LinkPatch known = settings.link.overridden_by(read_edge(graph, edge, settings));
+    known.latency = known.latency ? known.latency : latency_by_distance(graph, edge, off_the_globe);
+    known.bandwidth = known.bandwidth ? known.bandwidth : raw_link_speed(graph, edge);
     without_latency += known.latency ? 0 : 1;
     const uint32_t spec = topology.add_spec(settings.defaults.overridden_by(known).applied_to({}));
     topology.add_link(routers[graph.edges[edge].source], routers[graph.edges[edge].target], spec);
@@ -161,7 +207,7 @@ std::vector<std::string> add_imported_fabric(Topology& topology, const std::stri
   topology.add_fabric(name, {.edge = routers});
   if (without_latency > 0 && !settings.defaults.latency) {
     warnings.push_back(
-        fmt::format("{} of {} edges have neither a latency nor coordinates at both ends, and take {}; "
+        fmt::format("{} of {} edges have neither a latency, a dist nor coordinates at both ends, and take {}; "
                     "network.link.latency sets that",
                     without_latency, edges.size(), format_duration(LinkSpec{}.latency)));
   }
