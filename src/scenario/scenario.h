@@ -143,7 +143,12 @@ struct Disk {
   Duration fsync = 200us;
   Bandwidth bandwidth{8'000'000'000};
   Duration writeback = kForever;  // Unsynced writes older than this survive a kill.
-  SIMCLOCK_FIELDS(fsync, bandwidth, writeback)
+  double spread = 0.25;           // The share of `fsync` that is left to chance.
+  Duration latency = 80us;
+  int64_t iops = 100'000;
+  uint64_t size = uint64_t{1} << 40;
+  SIMCLOCK_FIELDS(fsync, bandwidth, writeback, SinceFormat(3, spread), SinceFormat(3, latency), SinceFormat(3, iops),
+                  SinceFormat(3, size))
 };
 
 struct ClockError {

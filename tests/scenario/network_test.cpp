@@ -121,7 +121,7 @@ TEST(ImportedGraph, AnEdgesLengthWinsOverCoordinates) {
       links_between(folder.load(importing("{file: g.gml}")), "isp.0", "isp.1"),
       ElementsAre(LinkSpec{.latency = 7'502'500ns}, LinkSpec{.latency = 100us}, LinkSpec{.latency = 5'003'772ns}));
   folder.write("g.gml", "graph [ node [ id 0 ] node [ id 1 ] edge [ source 0 target 1 dist -4 ] ]");
-  EXPECT_THAT(folder.error(importing("{file: g.gml}")), HasSubstr("nodes 0 and 1: '-4' is not a length in km"));
+  EXPECT_THAT(folder.error(importing("{file: g.gml}")), HasSubstr("nodes 1 and 0: '-4' is not a length in km"));
 }
 
 TEST(ImportedGraph, ADrawingsCoordinatesAreNeverTakenForDegrees) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "scenario/guests/cpu_reader.h"
+#include "scenario/guests/disk_reader.h"
 #include "scenario/guests/placer.h"
 #include "scenario/guests/process_reader.h"
 #include "scenario/limits.h"
@@ -60,10 +61,7 @@ void read_models(const Field& field, Guest& guest) {
     }
   }
   if (const auto disk = field.find("disk")) {
-    disk->allow_keys({"fsync", "bandwidth", "writeback"});
-    disk->read("writeback", guest.disk.writeback, parse_duration);
-    disk->read("fsync", guest.disk.fsync, parse_duration);
-    disk->read("bandwidth", guest.disk.bandwidth, parse_bandwidth);
+    read_disk(*disk, guest.disk);
   }
   if (const auto clock = field.find("clock")) {
     clock->allow_keys({"offset", "drift"});
