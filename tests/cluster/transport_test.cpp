@@ -53,6 +53,25 @@ TEST_F(ChannelTest, CarriesCompressedMessagesAmongPlainOnes) {
   }
 }
 
+TEST_F(ChannelTest, IsNotFailedByAnotherChannelOfItsThread) {
+  const auto broken = dial("the right key");
+  answered.get().reset();
+  answered = std::async(std::launch::async,
+                        [this] { return Channel::answer(accept_from(listener), Key("the right key"), kPatience); });
+  const auto healthy = dial("the right key");
+  const auto callee = answered.get();
+  const auto write_for_ever = [&] {
+    while (true) {
+      broken->send_and_wait(Bytes(100), kPatience);
+    }
+  };
+  EXPECT_THROW(write_for_ever(), NetworkError);
+  EXPECT_THROW(broken->receive([](ByteView) {}), NetworkError);
+  EXPECT_NO_THROW(healthy->receive([](ByteView) {}));
+  callee->send_and_wait(as_view("still here"), kPatience);
+  EXPECT_EQ(as_text(healthy->await_message(kPatience)), "still here");
+}
+
 TEST(Compressor, ShrinksOnlyLongMessagesThatItCan) {
   Bytes noise(10'000);
   Random(1, "noise").fill(noise);

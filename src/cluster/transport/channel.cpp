@@ -56,10 +56,17 @@ SSL_CTX* shared_context() {
   return context;
 }
 
+// OpenSSL explains a call by the thread's queue of errors and by errno, whichever connection left something there.
+template <class Call, class... Arguments>
+int call_afresh(Call call, Arguments... arguments) {
+  ERR_clear_error();
+  errno = 0;
+  return call(arguments...);
+}
+
 std::string describe_failure(int kind) {
   const int error = errno;
   const int reason = ERR_GET_REASON(ERR_peek_error());
-  ERR_clear_error();
   if (kind == SSL_ERROR_SYSCALL && error != 0) {
     return std::generic_category().message(error);
   }
@@ -103,7 +110,7 @@ Channel::Channel(FileDescriptor socket, const Key& key)
 Channel::~Channel() = default;
 
 void Channel::shake_hands(const Patience& patience) {
-  for (int result = 0; (result = SSL_do_handshake(tls_.get())) != 1;) {
+  for (int result = 0; (result = call_afresh(SSL_do_handshake, tls_.get())) != 1;) {
     const short event = blocked_on(result);
     if (event == 0) {
       throw NetworkError(broken_);
@@ -136,7 +143,7 @@ void Channel::send(ByteView message) {
 bool Channel::flush() {
   while (unsent_from_ < unsent_.size() && broken_.empty()) {
     size_t written = 0;
-    const int result = SSL_write_ex(tls_.get(), &unsent_[unsent_from_], unsent_.size() - unsent_from_, &written);
+    const int result = call_afresh(SSL_write_ex, tls_.get(), &unsent_[unsent_from_], unsent_.size() - unsent_from_, &written);
     if (result != 1 && blocked_on(result) != 0) {
       if (unsent_from_ > unsent_.size() / 2) {
         unsent_.erase(unsent_.begin(), unsent_.begin() + std::exchange(unsent_from_, 0));
@@ -159,7 +166,7 @@ bool Channel::read_more() {
     received_.resize(2 * received_until_ + kLongestRecord);
   }
   size_t got = 0;
-  const int result = SSL_read_ex(tls_.get(), &received_[received_until_], kLongestRecord, &got);
+  const int result = call_afresh(SSL_read_ex, tls_.get(), &received_[received_until_], kLongestRecord, &got);
   if (result != 1 && (!broken_.empty() || blocked_on(result) == 0)) {
     throw NetworkError(broken_);
   }
