@@ -3,6 +3,8 @@
 // One host's share of one epoch of a run: its workers, and the relay between them and the other hosts.
 // It knows nothing of faults. When a peer goes silent, virtual time just stops.
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -124,6 +126,13 @@ struct HostProgress {
   SIMCLOCK_FIELDS(shards, messages_sent)
 };
 
+// A worker or the relay. While its count stands still it is in one long piece of work, or something has stopped it.
+struct Pulse {
+  std::optional<uint32_t> shard;  // Nothing for the relay.
+  pid_t thread = 0;
+  uint64_t count = 0;
+};
+
 class HostEngine {
  public:
   // Starts the workers, which die with this process. `peers` has a link to every other host that has shards.
@@ -141,6 +150,9 @@ class HostEngine {
   void release();
 
   [[nodiscard]] HostProgress progress() const;
+  // Each that waits for another counts on within 100 ms of this call. Workers that have ended, or that `on_event` keeps
+  // waiting, are left out.
+  std::vector<Pulse> take_pulses();
 
  private:
   struct State;

@@ -1,6 +1,9 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <csignal>
+#include <thread>
+
 #include "base/random.h"
 #include "engine/test_cluster.h"
 #include "network/sketch.h"
@@ -107,6 +110,50 @@ TEST(Idleness, IsSkippedAcrossHosts) {
   // Creeping through the hour at 24 µs a step would take 300 million.
   EXPECT_LT(cluster.messages(), 100 * outcome.packets());
 }
+
+// The parameters are the hosts, and the gap between the busy guest's events.
+class StoppedIdleWorker : public ::testing::TestWithParam<std::tuple<uint32_t, Duration>> {};
+
+TEST_P(StoppedIdleWorker, StopsTheOthersWithinAnInterval) {
+  const auto [hosts, gap] = GetParam();
+  constexpr Duration kLong = 100'000h;
+  Sketch sketch{{.duration = kLong}};
+  sketch.router();
+  sketch.link(0, sketch.router(), {.latency = 5ms});
+  chatter(sketch.guest(0), gap, kLong);
+  chatter(sketch.guest(1), kLong, kLong);
+  for (scenario::Guest& guest : sketch.scenario.guests) {
+    guest.processes[0].arguments.emplace_back("mute");
+  }
+  const Plan plan = plan_for(sketch.scenario, hosts, 2 / hosts);
+  ASSERT_EQ(plan.shards.size(), 2);
+  ASSERT_EQ(plan.shards[1].guests, std::vector<GuestId>{1});
+  TestCluster cluster(sketch.scenario, plan);
+  HostEngine& host = cluster.host(plan.shards[1].host);
+  const auto run_past = [&](Instant instant) {
+    while (cluster.recorded_until() <= instant) {
+      std::this_thread::sleep_for(1ms);
+    }
+  };
+  const pid_t idle = [&] {
+    for (run_past(kStart);;) {
+      const std::vector<Pulse> pulses = host.take_pulses();
+      if (const auto found = std::ranges::find(pulses, std::optional(1U), &Pulse::shard); found != pulses.end()) {
+        return found->thread;
+      }
+    }
+  }();
+  kill(idle, SIGSTOP);
+  // Longer than records are held back.
+  std::this_thread::sleep_for(600ms);
+  const Instant recorded_until = cluster.recorded_until();
+  EXPECT_LE(recorded_until, host.progress().shards.back().clock + 100ms);
+  kill(idle, SIGCONT);
+  run_past(recorded_until);
+}
+
+INSTANTIATE_TEST_SUITE_P(Idleness, StoppedIdleWorker,
+                         ::testing::Combine(::testing::Values(1, 2), ::testing::Values(10ms, 1min)));
 
 TEST(Ending, ComesAFixedTimeAfterTheLastGuestSettles) {
   Sketch sketch{{.duration = 1h}};

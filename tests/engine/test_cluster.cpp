@@ -93,11 +93,18 @@ TestCluster::TestCluster(const scenario::Scenario& scenario, const Plan& plan,
 }
 
 void TestCluster::on_event(EngineEvent event) {
-  if (!std::holds_alternative<Recorded>(event)) {
-    const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(mutex_);
+  if (const auto* recorded = std::get_if<Recorded>(&event)) {
+    recorded_until_ = std::max(recorded_until_, recorded->segment.summary.until);
+  } else {
     events_.push_back(std::move(event));
     changed_.notify_all();
   }
+}
+
+Instant TestCluster::recorded_until() {
+  const std::lock_guard lock(mutex_);
+  return recorded_until_;
 }
 
 template <class Event>

@@ -27,6 +27,9 @@ class TestCluster {
   std::optional<RestorePoint> checkpoint(Instant earliest, const std::filesystem::path& folder);
   Outcome finish();
   [[nodiscard]] uint64_t messages() const;
+  HostEngine& host(uint32_t number) { return *hosts_.at(number); }
+  // How far the records of any shard go.
+  Instant recorded_until();
 
  private:
   void on_event(EngineEvent event);
@@ -38,6 +41,7 @@ class TestCluster {
   std::mutex mutex_;
   std::condition_variable changed_;
   std::vector<EngineEvent> events_;
+  Instant recorded_until_;
   std::vector<std::unique_ptr<HostEngine>> hosts_;
 };
 

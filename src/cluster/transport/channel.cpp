@@ -143,7 +143,8 @@ void Channel::send(ByteView message) {
 bool Channel::flush() {
   while (unsent_from_ < unsent_.size() && broken_.empty()) {
     size_t written = 0;
-    const int result = call_afresh(SSL_write_ex, tls_.get(), &unsent_[unsent_from_], unsent_.size() - unsent_from_, &written);
+    const int result =
+        call_afresh(SSL_write_ex, tls_.get(), &unsent_[unsent_from_], unsent_.size() - unsent_from_, &written);
     if (result != 1 && blocked_on(result) != 0) {
       if (unsent_from_ > unsent_.size() / 2) {
         unsent_.erase(unsent_.begin(), unsent_.begin() + std::exchange(unsent_from_, 0));

@@ -81,6 +81,23 @@ void HostEngine::checkpoint(Instant at, const std::filesystem::path& folder) {
 
 void HostEngine::release() { state_->order({Order::Kind::kRelease}); }
 
+std::vector<Pulse> HostEngine::take_pulses() {
+  Exchange& exchange = state_->exchange;
+  std::vector<Pulse> pulses;
+  Party party = 0;
+  for (const WorkerProcess& worker : state_->workers) {
+    if (worker.is_listened_to()) {
+      pulses.push_back({exchange.local_shards()[party], worker.pid(), exchange.desk(party).pulse.load()});
+    }
+    ++party;
+  }
+  if (state_->relay && state_->relay->thread_id() != 0) {
+    pulses.push_back({std::nullopt, state_->relay->thread_id(), exchange.desk(exchange.relay()).pulse.load()});
+    exchange.call(exchange.relay());
+  }
+  return pulses;
+}
+
 HostProgress HostEngine::progress() const {
   Exchange& exchange = state_->exchange;
   HostProgress progress{.messages_sent = state_->relay ? state_->relay->messages_sent() : 0};

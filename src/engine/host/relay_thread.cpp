@@ -1,6 +1,7 @@
 #include "engine/host/relay_thread.h"
 
 #include <sys/epoll.h>
+#include <unistd.h>
 
 #include "base/error.h"
 #include "base/serialize.h"
@@ -58,6 +59,7 @@ void RelayThread::watch(int operation, uint32_t host, uint32_t events) {
 
 void RelayThread::run() {
   pthread_setname_np(pthread_self(), "relay");
+  thread_id_ = gettid();
   // A link may have read ahead while it was being set up.
   for (const auto& [host, link] : links_) {
     serve(host, EPOLLIN);
@@ -65,6 +67,7 @@ void RelayThread::run() {
   Desk& desk = exchange_.desk(exchange_.relay());
   const Relay::Send send = [this](uint32_t host, ByteView message) { this->send(host, message); };
   for (uint32_t seen = desk.calls.load(); !stopping_; seen = desk.calls.load()) {
+    desk.beat();
     relay_.tell_peers(send);
     const auto called = [&] { return desk.calls.load() != seen; };
     bool heard = false;

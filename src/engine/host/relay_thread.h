@@ -20,6 +20,8 @@ class RelayThread {
   ~RelayThread();
 
   [[nodiscard]] uint64_t messages_sent() const { return messages_sent_.load(std::memory_order_relaxed); }
+  // 0 until it has started.
+  [[nodiscard]] pid_t thread_id() const { return thread_id_; }
 
  private:
   struct Stopping {};
@@ -42,6 +44,7 @@ class RelayThread {
   std::set<uint32_t> broken_;
   std::atomic<bool> stopping_{false};
   std::atomic<uint64_t> messages_sent_{0};
+  std::atomic<pid_t> thread_id_{0};
   std::thread thread_;
 };
 

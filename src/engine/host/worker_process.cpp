@@ -64,7 +64,9 @@ void WorkerProcess::listen(const std::function<void(EngineEvent)>& on_event) {
       event = Broken{Broken::Cause::kWorkerDied, cause_of_death()};
     }
     over = std::holds_alternative<Finished>(event) || std::holds_alternative<Broken>(event);
+    listening_ = false;
     on_event(std::move(event));
+    listening_ = !over;
   }
 }
 

@@ -22,6 +22,10 @@ class WorkerProcess {
   // Returns at once, so that many workers can die side by side.
   void kill();
 
+  [[nodiscard]] pid_t pid() const { return pid_; }
+  // If not, it has ended, or may be waiting for its last event to be taken.
+  [[nodiscard]] bool is_listened_to() const { return listening_; }
+
  private:
   void listen(const std::function<void(EngineEvent)>& on_event);
   [[nodiscard]] std::string cause_of_death() const;
@@ -31,6 +35,7 @@ class WorkerProcess {
   FileDescriptor last_words_;  // Its standard error.
   pid_t pid_ = 0;
   std::atomic<bool> killed_{false};
+  std::atomic<bool> listening_{true};
   std::thread listener_;
 };
 

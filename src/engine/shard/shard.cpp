@@ -82,6 +82,7 @@ void Shard::restore(const RestorePoint& point, const GuestFactory& make_guest) {
 
 void Shard::run() {
   for (uint32_t round = 1;; ++round) {
+    desk_.beat();
     read_news();
     if (desk_.orders.load(std::memory_order_relaxed) != orders_seen_) {
       obey_orders();

@@ -24,11 +24,18 @@ struct Desk {
   static constexpr GuestId kNoGuest = ~GuestId{0};
   alignas(kCacheLine) std::atomic<uint64_t> packets_sent{0};
   std::atomic<uint64_t> grants{0};
+  std::atomic<uint64_t> pulse{0};
   std::atomic<GuestId> running{kNoGuest};
   std::atomic<ShardId> waiting_for{kNoShard};
   std::atomic<Duration> waited{0ns};
   std::atomic<Duration> spun{0ns};
   std::atomic<Instant> end{kNever};
+
+  // Only its owner writes a desk's counters, so they need no locked instruction.
+  static void add_to(std::atomic<uint64_t>& counter, uint64_t amount) {
+    counter.store(counter.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
+  }
+  void beat() { add_to(pulse, 1); }
 };
 
 // The memory that one host's workers and relay share. Each process has its own view of it.
@@ -80,6 +87,7 @@ class Exchange {
   template <class WhileFull>
   void send(Party from, Party to, ByteView packet, WhileFull while_full) {
     for (uint32_t attempt = 0; !ring(from, to).try_push(packet); ++attempt) {
+      desks_[from].beat();
       call_urgently(to);
       while_full();
       back_off(attempt);

@@ -14,6 +14,10 @@ constexpr Instant interval_start(Instant instant) {
 
 constexpr Instant interval_boundary_from(Instant instant) { return interval_start(instant - 1ns) + records::kInterval; }
 
+// No shard runs further than this past the clock that another has shown, however long that one has said it will be
+// idle. So a shard that falls silent stops them all.
+inline constexpr Duration kLongestLead = records::kInterval;
+
 // The instants at which packets are delivered: all of them with no window, otherwise one every window. The grid starts
 // afresh in each interval, so that guests never have to stop between two of its points.
 class Grid {

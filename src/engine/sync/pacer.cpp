@@ -45,10 +45,12 @@ Pacer::Pacer(Exchange& exchange, const Layout& layout, ShardId shard, Grid grid)
 Instant Pacer::horizon() {
   calls_seen_ = desk_.calls.load();
   const Instant idle_until = exchange_.idle_until();
+  agree_to_skip(idle_until);
   Instant horizon = kNever;
   for (const Peer& peer : peers_) {
     const Instant clock = exchange_.board(peer.shard).clock.load(std::memory_order_acquire);
-    const Instant promise = std::max(grid_.promise(clock, peer.lookahead), idle_until + peer.lookahead.least());
+    const Instant after_skip = std::min(idle_until + peer.lookahead.least(), clock + kLongestLead);
+    const Instant promise = std::max(grid_.promise(clock, peer.lookahead), after_skip);
     if (promise < horizon) {
       horizon = promise;
       slowest_ = &peer;
@@ -58,7 +60,19 @@ Instant Pacer::horizon() {
   return horizon;
 }
 
+// Nothing is left to do before `idle_until`, so the clock may show that at once. The shard itself follows only when all
+// have. A clock vouches for guests up to the grid's next point, and the start of an interval is one.
+void Pacer::agree_to_skip(Instant idle_until) {
+  if (const Instant skipped = interval_start(idle_until); skipped > published_ && !peers_.empty()) {
+    publish(skipped);
+    call_relay();
+  }
+}
+
 void Pacer::publish(Instant clock) {
+  if (clock < published_) {
+    return;
+  }
   published_ = clock;
   next_publication_ = clock + stride_;
   exchange_.publish_clock(shard_, clock);

@@ -47,6 +47,7 @@ class Pacer {
     Lookahead lookahead;
   };
 
+  void agree_to_skip(Instant idle_until);
   void call_relay();
   void wait(ShardId shard, Instant spin_until, Instant sleep_until);
 

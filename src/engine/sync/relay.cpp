@@ -101,12 +101,13 @@ void Relay::collect_packets() {
   });
 }
 
-Instant Relay::promise_to(const Peer& peer, Instant idle_until) const {
+Instant Relay::promise_to(const Peer& peer, const Snapshot& now) const {
   Instant promise = kNever;
   for (Party worker = 0; worker < local_.size(); ++worker) {
     promise = std::min(promise, grid_.promise(local_[worker].clock, peer.lookaheads[worker]));
   }
-  return std::max(promise, idle_until + peer.least_lookahead);
+  // A long skip is of no use to the peer until the workers here have agreed to it, and then one message says both.
+  return now.idle_until < now.clock + kLongestLead ? std::max(promise, now.idle_until + peer.least_lookahead) : promise;
 }
 
 bool Relay::is_due(const Peer& peer, const Snapshot& now) const {
@@ -115,11 +116,11 @@ bool Relay::is_due(const Peer& peer, const Snapshot& now) const {
   const Duration near_stride = std::min(peer.least_lookahead / (now.all_waiting ? 3 : 2),
                                         std::max(peer.least_lookahead / 4, kStrideThatCostsLittle));
   const Duration stride = is_near ? near_stride : peer.least_lookahead / 2;
-  if (promise_to(peer, now.idle_until) - peer.promise >= std::max(stride, 1ns)) {
+  if (promise_to(peer, now) - peer.promise >= std::max(stride, 1ns)) {
     return true;
   }
-  // A checkpoint waits to hear that every shard has reached the start of an interval.
-  if (interval_start(std::max(now.clock, now.idle_until)) > peer.interval || peer.message.size() > kMostBytesHeldBack) {
+  // A checkpoint or a long skip waits to hear that every shard has reached the start of an interval.
+  if (interval_start(now.clock) > peer.interval || peer.message.size() > kMostBytesHeldBack) {
     return true;
   }
   const Instant sent_until = std::max(now.outlook.sent_until, remote_sent_until_);
@@ -142,8 +143,8 @@ void Relay::tell(Peer& peer, const Snapshot& now, const Send& send) {
   }
   send(peer.host, peer.message);
   peer.message.resize(preamble_size());
-  peer.promise = promise_to(peer, now.idle_until);
-  peer.interval = interval_start(std::max(now.clock, now.idle_until));
+  peer.promise = promise_to(peer, now);
+  peer.interval = interval_start(now.clock);
   peer.outlook = now.outlook;
 }
 

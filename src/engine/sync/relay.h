@@ -55,7 +55,7 @@ class Relay {
   [[nodiscard]] size_t preamble_size() const;
   Snapshot take_snapshot();
   void collect_packets();
-  [[nodiscard]] Instant promise_to(const Peer& peer, Instant idle_until) const;
+  [[nodiscard]] Instant promise_to(const Peer& peer, const Snapshot& now) const;
   [[nodiscard]] bool is_due(const Peer& peer, const Snapshot& now) const;
   void tell(Peer& peer, const Snapshot& now, const Send& send);
   void pass_on(ByteView packets);

@@ -1,6 +1,7 @@
 // A worker whose guests are a few lines of C++, to test the engine alone. Each sends packets to random guests, answers
 // some that it gets, and keeps a hash of everything that it has seen. Its first process's arguments are: the mean
-// nanoseconds between its packets, when it stops sending, and optionally a word to make it fail then.
+// nanoseconds between its packets, when it stops sending, and optionally "fail" to make it fail then, or
+// "mute" to make it only wake when it would send.
 
 #include <netinet/ip.h>
 
@@ -18,7 +19,8 @@ class Chatter final : public guest::Guest {
     const auto& arguments = spec_.processes.at(0).arguments;
     mean_gap_ = std::stoll(arguments.at(0));
     stop_at_ = at_ns(std::stoll(arguments.at(1)));
-    fails_ = arguments.size() > 2;
+    fails_ = arguments.back() == "fail";
+    is_mute_ = arguments.back() == "mute";
     state_.random = Random(guest::world().scenario().seed, spec_.name);
     state_.next_send = std::min(at_ns(state_.random.below(2 * mean_gap_)), stop_at_);
     if (image != nullptr) {
@@ -84,6 +86,9 @@ class Chatter final : public guest::Guest {
   }
 
   void send(Instant now, Ipv4Address to, guest::Sink& sink) {
+    if (is_mute_) {
+      return;
+    }
     Bytes packet(28 + (state_.random.chance(0.5) ? 0 : state_.random.below(kMtu - 27)));
     const iphdr header{.ihl = 5,
                        .version = 4,
@@ -103,6 +108,7 @@ class Chatter final : public guest::Guest {
   int64_t mean_gap_;
   Instant stop_at_;
   bool fails_;
+  bool is_mute_;
   struct {
     Random random;
     Instant next_send;
