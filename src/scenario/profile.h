@@ -13,6 +13,11 @@ using Picoseconds = std::chrono::duration<int64_t, std::pico>;
 // What one machine's work costs. The defaults are the built-in profile, which is fixed for a release. kPrices says what
 // each is for. They add up: a call's price leaves out the bytes, packets and wake-ups that it causes.
 struct Profile {
+  // Past this much in one call, bytes are taken to come from memory and not from a cache.
+  static constexpr uint64_t kWarmCopyBytes = 64 << 10;
+  // The most segments in a train, which is what segmentation offload sends at once and GRO puts together: 64 KiB.
+  static constexpr int kSegmentsInATrain = 44;
+
   Picoseconds cycle{250};
   Picoseconds branch_miss = 5ns;
   Picoseconds cache_miss = 12ns;
@@ -28,7 +33,7 @@ struct Profile {
   Picoseconds cold_byte_copied{90};
   Picoseconds wake_up = 800ns;
   Picoseconds context_switch = 700ns;
-  Picoseconds timer = 1us;
+  Picoseconds core_wake = 2us;
 
   Picoseconds packet_sent = 1500ns;
   Picoseconds packet_received = 1500ns;
@@ -78,10 +83,10 @@ inline constexpr auto kPrices = std::to_array<PriceEntry>({
     {"poll_call", &Profile::poll_call, "poll, select or epoll_wait"},
     {"polled_file", &Profile::polled_file, "each file that those look at"},
     {"byte_copied", &Profile::byte_copied, "each byte read or written"},
-    {"cold_byte_copied", &Profile::cold_byte_copied, "the same, in a copy too large for the cache"},
+    {"cold_byte_copied", &Profile::cold_byte_copied, "the same, past the first 64 KiB of a call"},
     {"wake_up", &Profile::wake_up, "waking a thread"},
     {"context_switch", &Profile::context_switch, "giving a core to another thread"},
-    {"timer", &Profile::timer, "a sleep or timeout that runs out"},
+    {"core_wake", &Profile::core_wake, "bringing an idle core back to work"},
     {"packet_sent", &Profile::packet_sent, "a packet, or a train of TCP segments, sent"},
     {"packet_received", &Profile::packet_received, "the same, received"},
     {"packet_offloaded", &Profile::packet_offloaded, "each further segment of a train"},

@@ -19,7 +19,7 @@ constexpr size_t kMaxWarnings = 100;
 
 }  // namespace
 
-Kernel::Kernel(GuestId id, machine::Machine& machine) : id_(id), machine_(machine) {
+Kernel::Kernel(GuestId id, machine::Machine& machine) : id_(id), profile_(spec().cpu.profile), machine_(machine) {
   const scenario::Scenario& scenario = guest::world().scenario();
   hostname = spec().name;
   clocks_ = {.monotonic_offset = guest::kUptimeAtStart,
@@ -36,6 +36,14 @@ Kernel::Kernel(GuestId id, machine::Machine& machine) : id_(id), machine_(machin
 Kernel::~Kernel() = default;
 
 const scenario::Guest& Kernel::spec() const { return guest::world().scenario().guests[id_]; }
+
+const scenario::Profile& Kernel::profile() const { return guest::world().scenario().profiles[profile_]; }
+
+void Kernel::charge_for_copy(uint64_t bytes) {
+  const scenario::Profile& prices = profile();
+  const uint64_t warm = std::min(bytes, scenario::Profile::kWarmCopyBytes);
+  charge(std::chrono::duration_cast<Duration>(prices.byte_copied * warm + prices.cold_byte_copied * (bytes - warm)));
+}
 
 Instant Kernel::when_clock_reads(int clock, Duration reading) const {
   const Duration offset = is_realtime_clock(clock) ? clocks_.realtime_offset : clocks_.monotonic_offset;

@@ -46,6 +46,11 @@ class Kernel {
   [[nodiscard]] GuestId id() const { return id_; }
   // In the World: keep no pointer into it.
   [[nodiscard]] const scenario::Guest& spec() const;
+  [[nodiscard]] const scenario::Profile& profile() const;
+  // At `cpu.speed` 1.
+  [[nodiscard]] Duration cost_of(scenario::Price price, uint64_t count = 1) const {
+    return std::chrono::duration_cast<Duration>(profile().*price * count);
+  }
 
   // True virtual time. Timers are set in this.
   [[nodiscard]] Instant now() const { return now_; }
@@ -85,6 +90,9 @@ class Kernel {
   // which passes before the thread or its core goes on. For a packet or a timer it is taken from a core. `cpu: free`
   // ignores it.
   void charge(Duration work) { charges_ += work; }
+  void charge(scenario::Price price, uint64_t count = 1) { charge(cost_of(price, count)); }
+  // For the bytes that one call has read or written.
+  void charge_for_copy(uint64_t bytes);
   Duration take_charges() { return std::exchange(charges_, 0ns); }
 
   // Only the guest's loop moves the clock.
@@ -94,6 +102,7 @@ class Kernel {
 
  private:
   GuestId id_;
+  uint32_t profile_;
   machine::Machine& machine_;
   Instant now_;
   Duration charges_{};

@@ -54,6 +54,7 @@ void NetworkStack::receive(ByteView packet) {
   if (!parts_->ip.is_local(parsed->header.source)) {
     parts_->ip.received.count(packet.size());
   }
+  parts_->ip.charge_for_arrival(parsed->header, packet.size());
   if (parsed->header.is_fragment()) {
     receive_fragment(*parsed);
   } else {

@@ -70,6 +70,7 @@ SyscallResult wait_for_events(Thread& thread, int fd, UserPtr<epoll_event> event
   }
   Epoll* set = TRY(as_epoll(TRY(file_of_call(thread, fd))));
   const int count = TRY(set->collect(thread.descriptors(), events, limit));
+  thread.kernel().charge(&scenario::Profile::polled_file, count);
   if (count > 0 || timeout == 0ns || thread.deadline_passed()) {
     return count;
   }

@@ -23,6 +23,7 @@ MutableByteView bytes_of_array(Array& array) {
 }
 
 void look_at(Thread& thread, Watches& watches) {
+  thread.kernel().charge(&scenario::Profile::polled_file, watches.size());
   for (pollfd& watch : watches) {
     watch.revents = 0;
     if (watch.fd >= 0) {

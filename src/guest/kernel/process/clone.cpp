@@ -121,6 +121,7 @@ SyscallResult clone_thread(Thread& parent, const CloneRequest& request) {
   TRY(check(parent, request));
   Thread& child = request.has(CLONE_THREAD) ? parent.kernel().processes().add_thread(parent.process())
                                             : *TRY(fork_process(parent, request));
+  parent.kernel().charge(request.has(CLONE_VM) ? &scenario::Profile::thread : &scenario::Profile::fork);
   start_child(parent, child, request);
   // The child exists by now, so a bad pointer cannot fail the call.
   if (request.has(CLONE_PARENT_SETTID)) {

@@ -211,6 +211,7 @@ Status begin_exec(Thread& thread, ExecRequest request) {
 }
 
 void finish_exec(Thread& thread) {
+  thread.kernel().charge(&scenario::Profile::exec);
   const std::unique_ptr<machine::Program> program = std::move(thread.program);
   const Result<machine::Context> context = machine::load_program(*thread.process().memory, *program);
   if (!context) {

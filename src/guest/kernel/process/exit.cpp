@@ -91,6 +91,7 @@ void give_up_children(Process& dying) {
 }
 
 void become_zombie(Process& process, int status) {
+  process.kernel().charge(&scenario::Profile::exit);
   process.exit_status = status;
   process.unreported_change.reset();
   release_resources(process);

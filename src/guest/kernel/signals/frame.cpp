@@ -123,6 +123,7 @@ Status set_alternate_stack(Thread& thread, AlternateStack stack) {
 }
 
 void enter_handler(Thread& thread, const siginfo_t& info, SignalSet mask_to_restore) {
+  thread.kernel().charge(&scenario::Profile::signal);
   const int signal = info.si_signo;
   const SignalAction action = thread.process().signals.action(signal);
   if ((action.flags & SA_RESETHAND) != 0) {

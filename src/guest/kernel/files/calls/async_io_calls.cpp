@@ -64,6 +64,7 @@ Result<std::optional<DiskWork>> start_transfer(Thread& thread, File& file, const
   const Result<size_t> count =
       writes ? file.write_at(thread, buffer, block.aio_offset) : file.read_at(thread, buffer, block.aio_offset);
   event.res = SyscallResult(count).value();
+  thread.kernel().charge_for_copy(count ? *count : 0);
   return begin_disk_work(file, writes ? EPOLLOUT : EPOLLIN, count ? *count : 0, block.aio_rw_flags);
 }
 

@@ -48,6 +48,7 @@ Status pump(Thread& thread, File& source, int64_t offset, size_t count, int64_t&
       const size_t left = from.remaining();
       const size_t taken = TRY(write(from));
       from.skip(taken - (left - from.remaining()));
+      thread.kernel().charge_for_copy(taken);
       copied += static_cast<int64_t>(taken);
     }
     offset += static_cast<int64_t>(got);

@@ -55,7 +55,8 @@ SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& bu
   if (count.is(EAGAIN)) {
     return wait_until_ready(thread, transfer.fd, file, EPOLLIN, (transfer.flags & RWF_NOWAIT) == 0);
   }
-  return finish_on_disk(thread, transfer, file, EPOLLIN, TRY(count));
+  thread.kernel().charge_for_copy(TRY(count));
+  return finish_on_disk(thread, transfer, file, EPOLLIN, *count);
 }
 
 Result<size_t> write_once(Thread& thread, File& file, const Transfer& transfer, UserBuffer& buffer) {
@@ -83,6 +84,7 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
   const size_t wanted = buffer.remaining();
   const Result<size_t> count = write_once(thread, file, transfer, buffer);
   if (count) {
+    thread.kernel().charge_for_copy(*count);
     call.progress += static_cast<int64_t>(*count);
   } else if (!count.is(EAGAIN)) {
     return end_failed_write(thread, count.error());

@@ -50,7 +50,11 @@ Result<size_t> OpenRegularFile::write_at(Thread& thread, UserBuffer& buffer, uin
   TRY(check_alignment(buffer, offset));
   TRY(check_size_limit(thread, offset + 1));
   buffer.limit(thread.process().limits[RLIMIT_FSIZE].rlim_cur - offset);
-  return file().write(offset, buffer);
+  const uint64_t old_end = machine::page_ceil(std::max(file().size(), machine::page_floor(offset)));
+  const size_t written = TRY(file().write(offset, buffer));
+  const uint64_t added = machine::page_ceil(file().size()) - old_end;
+  thread.kernel().charge(&scenario::Profile::file_page, added / machine::kPageSize);
+  return written;
 }
 
 SyscallResult OpenRegularFile::ioctl(Thread& /*thread*/, uint32_t request, uint64_t argument) {

@@ -54,6 +54,9 @@ class IpLayer {
   // Gives the datagram an id, and fragments it if need be.
   void send(IpHeader header, ByteView payload);
 
+  // For a packet that has come from the link or the loopback.
+  void charge_for_arrival(const IpHeader& header, size_t size) { charge(&scenario::Profile::packet_received, header, size); }
+
   [[nodiscard]] bool powered() const { return powered_; }
   void set_powered(bool powered) { powered_ = powered; }
 
@@ -71,6 +74,7 @@ class IpLayer {
     IpLayer& layer;
   };
 
+  void charge(scenario::Price price, const IpHeader& header, size_t size);
   MutableByteView loop_back(size_t size);
   void serve_line();
   void deliver_looped();
@@ -78,6 +82,7 @@ class IpLayer {
   Kernel& kernel_;
   Ipv4Address address_;
   uint16_t next_id_ = 0;
+  uint8_t unanswered_segments_ = 0;  // Of trains, in either direction.
   bool powered_ = true;
   bool serving_line_ = false;
   Uplink uplink_;

@@ -46,6 +46,7 @@ Result<size_t> try_send(Thread& thread, Socket& socket, UserBuffer& buffer, Outg
       }
       return done == 0 || sent.is(EAGAIN) ? sent : Result<size_t>(done);
     }
+    thread.kernel().charge_for_copy(*sent);
     done += *sent;
     if (buffer.remaining() == 0 || !socket.is_stream() || !may_wait(socket, message.flags)) {
       return done;
@@ -53,20 +54,27 @@ Result<size_t> try_send(Thread& thread, Socket& socket, UserBuffer& buffer, Outg
   }
 }
 
+Result<size_t> receive_once(Thread& thread, Socket& socket, UserBuffer& buffer, Incoming& message) {
+  const size_t room = buffer.remaining();
+  const Result<size_t> received = socket.receive(buffer, message);
+  thread.kernel().charge_for_copy(room - buffer.remaining());
+  return received;
+}
+
 Result<size_t> try_receive(Thread& thread, Socket& socket, UserBuffer& buffer, Incoming& message, int64_t& done) {
   socket.user_footprint.note_read(thread.context.registers);
   if (!message.has(MSG_WAITALL) || !socket.is_stream() || !may_wait(socket, message.flags)) {
-    return socket.receive(buffer, message);
+    return receive_once(thread, socket, buffer, message);
   }
   if (message.has(MSG_PEEK)) {
-    const size_t seen = TRY(socket.receive(buffer, message));
+    const size_t seen = TRY(receive_once(thread, socket, buffer, message));
     const bool more_may_come = !message.carried_files && (socket.poll() & (EPOLLRDHUP | kAlwaysPolled)) == 0;
     return buffer.remaining() > 0 && more_may_come ? Errno{EAGAIN} : Result<size_t>(seen);
   }
   buffer.skip(done);
   // Bytes that came before an error are returned first, and the error is kept for the next call.
   while (done == 0 || (socket.poll() & EPOLLERR) == 0) {
-    const size_t received = TRY(socket.receive(buffer, message));
+    const size_t received = TRY(receive_once(thread, socket, buffer, message));
     done += received;
     if (received == 0 || buffer.remaining() == 0 || message.carried_files) {
       break;

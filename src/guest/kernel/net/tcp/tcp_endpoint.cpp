@@ -50,6 +50,7 @@ TcpEndpoint::TcpEndpoint(TcpProtocol& protocol, const Flow& flow, const tcp::Ide
       distant_alarm_(protocol.distant_timers().queue(), *this),
       connection_(*this, identity, to_connection_options(options, protocol)) {
   take_ip_options(options);
+  protocol.kernel().charge(&scenario::Profile::connection);
 }
 
 void TcpEndpoint::take_ip_options(const OptionStore& options) {

@@ -115,6 +115,7 @@ Result<UnixSocket::Message> UnixSocket::compose(Thread& thread, UserBuffer& buff
                   .sender_name = name_,
                   .realtime = kernel_.realtime()};
   TRY(buffer.copy_in(message.bytes));
+  kernel_.charge(&scenario::Profile::local_message);
   if (controls != nullptr) {
     message.files = controls->files;
     message.sender = controls->credentials.value_or(message.sender);
