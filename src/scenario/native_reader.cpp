@@ -98,7 +98,8 @@ Scenario read_native_scenario(const Document& document, const std::filesystem::p
 
   Bundle bundle(file, scenario.bundle);
   Roster roster(scenario.guests);
-  read_guests(guests, topology, link_defaults, bundle, roster);
+  ProfileFiles profiles(file, scenario.profiles);
+  read_guests(guests, topology, link_defaults, bundle, profiles, roster);
   roster.check_connected(topology);
   if (overrides.hosts) {
     roster.check_hosts(*overrides.hosts);

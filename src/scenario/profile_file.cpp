@@ -40,9 +40,6 @@ Profile parse_profile(const std::string& text, const std::filesystem::path& file
   std::array<std::string_view, kPrices.size()> keys;
   std::ranges::transform(kPrices, keys.begin(), &PriceEntry::key);
   root.allow_keys(keys);
-  if (root.entries().empty()) {
-    throw InputError(file.string() + " holds no prices; `simclock calibrate` prints a profile");
-  }
   Profile profile;
   for (const auto& [key, price, meaning] : kPrices) {
     root.read(key, profile.*price, parse_picoseconds);
@@ -62,12 +59,13 @@ std::string format_profile(const Profile& profile) {
   return text;
 }
 
-uint32_t ProfileFiles::add(const std::filesystem::path& file) {
-  if (!places_.contains(file)) {
+uint32_t ProfileFiles::add(const std::string& written) {
+  if (!places_.contains(written)) {
+    const std::filesystem::path file = path_beside(scenario_file_, written);
     profiles_.push_back(parse_profile(read_input_file(file), file));
-    places_[file] = profiles_.size() - 1;
+    places_[written] = profiles_.size() - 1;
   }
-  return places_[file];
+  return places_[written];
 }
 
 }  // namespace simclock::scenario

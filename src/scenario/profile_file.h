@@ -17,14 +17,16 @@ std::string format_profile(const Profile& profile);
 // Reads each file that a scenario names once.
 class ProfileFiles {
  public:
-  explicit ProfileFiles(std::vector<Profile>& profiles) : profiles_(profiles) {}
+  ProfileFiles(std::filesystem::path scenario_file, std::vector<Profile>& profiles)
+      : scenario_file_(std::move(scenario_file)), profiles_(profiles) {}
 
   // Its place among the profiles. Throws InputError.
-  uint32_t add(const std::filesystem::path& file);
+  uint32_t add(const std::string& written);
 
  private:
+  std::filesystem::path scenario_file_;
   std::vector<Profile>& profiles_;
-  std::map<std::filesystem::path, uint32_t> places_;
+  std::map<std::string, uint32_t> places_;  // By what was written.
 };
 
 }  // namespace simclock::scenario

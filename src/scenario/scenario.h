@@ -13,6 +13,7 @@
 #include "base/fields.h"
 #include "base/packet.h"
 #include "base/time.h"
+#include "scenario/profile.h"
 
 namespace simclock::scenario {
 
@@ -133,10 +134,11 @@ struct Cpu {
   Model model = Model::kFree;
   uint32_t cores = 1;
   uint32_t speed_thousandths = 1000;
+  uint32_t profile = 0;  // In Scenario::profiles.
 
   // Whether the guest's timings are the same on every run.
   [[nodiscard]] bool repeats() const { return model != Model::kMeasured; }
-  SIMCLOCK_FIELDS(model, SinceFormat(3, cores), SinceFormat(3, speed_thousandths))
+  SIMCLOCK_FIELDS(model, SinceFormat(3, cores), SinceFormat(3, speed_thousandths), SinceFormat(3, profile))
 };
 
 struct Disk {
@@ -175,8 +177,8 @@ struct Guest {
   std::optional<uint32_t> host;
   bool root = false;
   bool isolate = false;
-  bool captured = false;  // Shadow's layout has a pcap file of its traffic.
-  uint64_t vm_memory_bytes = 0;
+  bool captured = false;         // Shadow's layout has a pcap file of its traffic.
+  uint64_t vm_memory_bytes = 0;  // For a process guest, 0 is no limit.
   std::map<std::string, std::string> sysctl;
 
   [[nodiscard]] const LinkSpec& uplink() const { return unequal_uplink ? *unequal_uplink : access; }
@@ -211,8 +213,9 @@ struct Scenario {
   std::vector<Guest> guests;
   std::vector<BundledFile> bundle;
   std::vector<std::string> warnings;
+  std::vector<Profile> profiles{Profile{}};  // The built-in one comes first.
   SIMCLOCK_FIELDS(duration, seed, window, trace, epoch_seconds, rewrite_calls, ends_early, shadow_folder, network,
-                  guests, bundle, warnings)
+                  guests, bundle, warnings, SinceFormat(3, profiles))
 };
 
 }  // namespace simclock::scenario

@@ -66,7 +66,7 @@ TEST(BadInput, IsNamedByFileLineAndCause) {
       {"guests: {g: {run: echo {{index}}}}", 2, "try quotes"},
       {"guests: {g: {run: sleep 1, start: 2s, stop: 1s}}", 2, "stopped before it starts"},
       {"guests: {g: {run: sleep 1, expect: fine}}", 2, "none of: running"},
-      {"guests: {g: {run: sleep 1, memory: 1GB}}", 2, "only for guests of kind: vm"},
+      {"guests: {g: {run: sleep 1, sysctl: {a: 1}}}", 2, "only for guests of kind: vm"},
       {"guests: {g: {run: sleep 1, files: {../up: /etc/passwd}}}", 2, "inside the guest's working folder"},
       {"guests: {g: {run: sleep 1, files: {a: absent}}}", 2, "absent: No such file"},
       {"guests: {g: {run: sleep 1, count: 1e9}}", 2, "from 0 to 100000"},

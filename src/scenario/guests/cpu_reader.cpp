@@ -24,7 +24,7 @@ uint32_t parse_speed(const std::string& text) {
 
 }  // namespace
 
-Cpu read_cpu(const Field& field) {
+Cpu read_cpu(const Field& field, ProfileFiles& profiles) {
   Cpu cpu;
   if (!field.is_map()) {
     if (const std::string text = field.text(); !text.empty() && std::isdigit(static_cast<uint8_t>(text[0])) != 0) {
@@ -33,12 +33,13 @@ Cpu read_cpu(const Field& field) {
     cpu.model = read_model(field);
     return cpu;
   }
-  field.allow_keys({"model", "cores", "speed"});
+  field.allow_keys({"model", "cores", "speed", "profile"});
   if (const auto model = field.find("model")) {
     cpu.model = read_model(*model);
   }
   cpu.cores = field.integer_or("cores", cpu.cores, 1, Cpu::kMaxCores);
   field.read("speed", cpu.speed_thousandths, parse_speed);
+  field.read("profile", cpu.profile, [&](const std::string& path) { return profiles.add(path); });
   return cpu;
 }
 
@@ -51,6 +52,9 @@ void check_cpu_of_vm(const Field& field, const Cpu& cpu) {
   }
   if (cpu.speed_thousandths != Cpu{}.speed_thousandths) {
     field.require("speed").fail("a guest of kind: vm is not charged for computing, so it has no speed");
+  }
+  if (cpu.profile != Cpu{}.profile) {
+    field.require("profile").fail("a guest of kind: vm is not charged for computing, so it has no profile");
   }
 }
 

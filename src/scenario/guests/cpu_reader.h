@@ -1,12 +1,13 @@
 #pragma once
 
 #include "scenario/document/field.h"
+#include "scenario/profile_file.h"
 #include "scenario/scenario.h"
 
 namespace simclock::scenario {
 
 // A guest's `cpu`: a map, or just the model's name.
-Cpu read_cpu(const Field& field);
+Cpu read_cpu(const Field& field, ProfileFiles& profiles);
 
 // Fails if the guest's `cpu` asks for what a virtual machine does not have.
 void check_cpu_of_vm(const Field& field, const Cpu& cpu);

@@ -52,7 +52,7 @@ std::vector<GuestFile> read_files(const Field& guest, Bundle& bundle) {
   return files;
 }
 
-void read_models(const Field& field, Guest& guest) {
+void read_models(const Field& field, ProfileFiles& profiles, Guest& guest) {
   if (const auto tcp = field.find("tcp")) {
     tcp->allow_keys({"congestion"});
     if (const auto congestion = tcp->find("congestion")) {
@@ -69,7 +69,7 @@ void read_models(const Field& field, Guest& guest) {
     clock->read("drift", guest.clock.drift_ppb, parse_drift);
   }
   if (const auto cpu = field.find("cpu")) {
-    guest.cpu = read_cpu(*cpu);
+    guest.cpu = read_cpu(*cpu, profiles);
   }
 }
 
@@ -107,11 +107,17 @@ void read_vm_settings(const Field& field, Guest& guest) {
   }
 }
 
-void refuse_vm_settings(const Field& field) {
-  for (const std::string_view key : {"memory", "sysctl"}) {
-    if (const auto misplaced = field.find(key)) {
-      misplaced->fail("this key is only for guests of kind: vm");
+void read_process_guest_settings(const Field& field, Guest& guest) {
+  constexpr uint64_t kLeastMemory = uint64_t{1} << 20;
+  constexpr uint64_t kMostMemory = uint64_t{1} << 44;
+  if (const auto memory = field.find("memory")) {
+    guest.vm_memory_bytes = memory->as(parse_bytes);
+    if (guest.vm_memory_bytes < kLeastMemory || guest.vm_memory_bytes > kMostMemory) {
+      memory->fail("a guest's memory must be from 1MiB to 16TiB, such as 2GiB; leave the key out for no limit");
     }
+  }
+  if (const auto misplaced = field.find("sysctl")) {
+    misplaced->fail("this key is only for guests of kind: vm");
   }
 }
 
@@ -148,7 +154,7 @@ void define_group_counts(const Field& guests, Scope& scope) {
 }
 
 void read_guests(const Field& guests, const Topology& topology, const LinkPatch& link_defaults, Bundle& bundle,
-                 Roster& roster) {
+                 ProfileFiles& profiles, Roster& roster) {
   Placer placer(topology);
   Programs programs(bundle);
   for (const Field& group : guests.entries()) {
@@ -164,12 +170,12 @@ void read_guests(const Field& guests, const Topology& topology, const LinkPatch&
       read_access(field, link_defaults, guest);
       guest.files = read_files(field, bundle);
       guest.processes = read_processes(field, guest, programs);
-      read_models(field, guest);
+      read_models(field, profiles, guest);
       read_hosting(field, guest);
       if (guest.kind == GuestKind::kVm) {
         read_vm_settings(field, guest);
       } else {
-        refuse_vm_settings(field);
+        read_process_guest_settings(field, guest);
       }
       roster.add(std::move(guest), group);
     }

@@ -4,6 +4,7 @@
 #include "scenario/guests/bundle.h"
 #include "scenario/guests/roster.h"
 #include "scenario/network/topology.h"
+#include "scenario/profile_file.h"
 
 namespace simclock::scenario {
 
@@ -12,6 +13,6 @@ void define_group_counts(const Field& guests, Scope& scope);
 
 // Reads a scenario's `guests` into `roster`.
 void read_guests(const Field& guests, const Topology& topology, const LinkPatch& link_defaults, Bundle& bundle,
-                 Roster& roster);
+                 ProfileFiles& profiles, Roster& roster);
 
 }  // namespace simclock::scenario

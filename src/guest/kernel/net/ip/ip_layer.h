@@ -55,7 +55,9 @@ class IpLayer {
   void send(IpHeader header, ByteView payload);
 
   // For a packet that has come from the link or the loopback.
-  void charge_for_arrival(const IpHeader& header, size_t size) { charge(&scenario::Profile::packet_received, header, size); }
+  void charge_for_arrival(const IpHeader& header, size_t size) {
+    charge(&scenario::Profile::packet_received, header, size);
+  }
 
   [[nodiscard]] bool powered() const { return powered_; }
   void set_powered(bool powered) { powered_ = powered; }
