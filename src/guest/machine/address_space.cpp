@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "guest/machine/counting/code_cache.h"
+#include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
 
 namespace simclock::machine {
@@ -87,7 +88,9 @@ Status AddressSpace::install(Region region) {
 }
 
 void AddressSpace::guard(const Region& region) const {
-  cpuid_rewriter_.on_mapped(region);
+  if (Machine::current().runs_code_in_place()) {
+    telltale_rewriter_.on_mapped(region);
+  }
   StoreWatch::on_mapped(region);
 }
 
@@ -97,7 +100,8 @@ bool AddressSpace::lift_guard(uint64_t address, bool is_fetch) {
     hosts_.note_more_mappings();
     return true;
   }
-  return region != nullptr && cpuid_rewriter_.on_fault(*region, address, is_fetch);
+  return region != nullptr && Machine::current().runs_code_in_place() &&
+         telltale_rewriter_.on_fault(*region, address, is_fetch);
 }
 
 Status AddressSpace::unmap(uint64_t address, uint64_t length) {

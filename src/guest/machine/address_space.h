@@ -13,7 +13,7 @@
 #include "guest/machine/memory/region_table.h"
 #include "guest/machine/memory/store_watch.h"
 #include "guest/machine/processes/host_processes.h"
-#include "guest/machine/rewriting/cpuid_sites.h"
+#include "guest/machine/telltales/sites.h"
 
 namespace simclock::machine {
 
@@ -149,7 +149,7 @@ class AddressSpace {
   bool roams_ = false;
   RegionTable regions_;
   Lineage lineage_;
-  CpuidRewriter cpuid_rewriter_;
+  TelltaleRewriter telltale_rewriter_;
   StoreWatch store_watch_;
   std::array<uint8_t, 256> trap_counts_{};
 };

@@ -52,6 +52,7 @@ class Context {
   void write_frame_state(MutableByteView to) const;
   void read_frame_state(ByteView from);
   void reset_vector_state();
+  [[nodiscard]] VectorState portable_vector_state() const;
 
   // Adds what an ordinary switch touches.
   void trace_footprint(Footprint& footprint) const {
@@ -65,7 +66,6 @@ class Context {
 
   // Gives unused components their initial values, and decides `extended_`.
   void settle_vector_state();
-  [[nodiscard]] VectorState portable_vector_state() const;
 
   // switch.S knows the offsets of these.
   uint64_t stopped_at_ = 0;  // While `rip` is still this, the thread goes on at `resume_at_`, in a stub.

@@ -18,6 +18,7 @@
 namespace simclock::machine {
 
 class Arena;
+struct Decoded;
 enum class Exit : uint32_t;
 
 // What guest code reads the time from without entering the kernel: the vDSO, and `rdtsc` (1 GHz, from `monotonic`).
@@ -56,6 +57,9 @@ struct Stop {
   uint64_t trap = 0;
 };
 
+inline constexpr uint64_t kProtectionTrap = 13;
+inline constexpr Stop kProtectionFault{Stop::Kind::kFault, SIGSEGV, SI_KERNEL, 0, 0, kProtectionTrap};
+
 // Call it first in main. If address randomisation or a huge stack limit could put the worker's own mappings among the
 // slots, it turns them off and executes the program again.
 void ensure_fixed_layout(char** argv);
@@ -82,6 +86,8 @@ class Machine {
     bool rewrite_calls = true;
     bool stop_when_busy = false;    // A kBusy stop for every kTick of computing. Resuming at once leaves no trace.
     bool learn_working_set = true;  // It takes real time, so not for a guest that is charged that.
+    bool metered = false;           // All its code goes through run_metered.
+    uint64_t chance = 0;            // Seeds `rdrand`.
   };
 
   // The real CPU time from one sample, and one look by the watchdog, to the next.
@@ -149,6 +155,7 @@ class Machine {
 
   // Null if the host process that has the turn holds none.
   [[nodiscard]] AddressSpace* space_with_turn() const { return hosts_.space_with_turn(); }
+  [[nodiscard]] bool runs_code_in_place() const { return !options_.metered; }
   ClockPage& clock() { return clock_; }
   // Adds what any grant touches of the machine.
   void trace_footprint(Footprint& footprint);
@@ -168,7 +175,11 @@ class Machine {
   std::optional<Stop> handle_exit(AddressSpace& space, Context& context, Exit exit);
   std::optional<Stop> handle_signal(AddressSpace& space, Context& context);
   Stop handle_trapped_call(AddressSpace& space, Context& context) const;
-  std::optional<Stop> handle_fault(AddressSpace& space, Registers& registers);
+  std::optional<Stop> handle_fault(AddressSpace& space, Context& context);
+  // For the one at `rip`, which it steps over unless it returns a stop.
+  std::optional<Stop> answer_telltale(const AddressSpace& space, Context& context, const Decoded& telltale);
+  // Returns false if the read would reach the limit.
+  bool answer_rdtsc(Registers& registers);
 
   ClockPage& clock_;
   Options options_;

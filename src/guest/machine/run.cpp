@@ -8,25 +8,24 @@
 #include "guest/machine/counting/counted_run.h"
 #include "guest/machine/cpu/cpu.h"
 #include "guest/machine/cpu/traps.h"
-#include "guest/machine/cpu_model.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/rewriting/call_sites.h"
 #include "guest/machine/stepping/spin_watch.h"
 #include "guest/machine/stepping/working_set.h"
+#include "guest/machine/telltales/telltale.h"
+#include "guest/machine/telltales/vsyscall.h"
+#include "guest/machine/user_memory.h"
 
 namespace simclock::machine {
 namespace {
 
-constexpr uint64_t kProtectionTrap = 13;
 constexpr uint64_t kPageTrap = 14;
 constexpr uint64_t kFetchError = 0x10;
 constexpr uint64_t kRdtscSize = 2;
 constexpr uint16_t kSyscallInstruction = 0x050f;
 // Linux leaves the flags in r11, but CPUs disagree on some of those after a shift or a multiplication.
 constexpr uint64_t kR11AfterCall = 0x246;
-
-constexpr Stop kProtectionFault{Stop::Kind::kFault, SIGSEGV, SI_KERNEL, 0, 0, kProtectionTrap};
 
 Stop call_stop(Context& context, Stop::Kind kind) {
   context.registers.r11 = kR11AfterCall;
@@ -37,36 +36,13 @@ Stop call_stop(Context& context, Stop::Kind kind) {
   return {kind};
 }
 
-void answer_cpuid(const AddressSpace& space, Registers& registers) {
-  const CpuidAnswer answer =
-      model_cpuid(registers.rax, registers.rcx, space.layout.interpreter.contains(registers.rip));
-  registers.rax = answer.eax;
-  registers.rbx = answer.ebx;
-  registers.rcx = answer.ecx;
-  registers.rdx = answer.edx;
-}
-
-// Returns false if the read would reach the limit.
-bool answer_rdtsc(ClockPage& clock, Registers& registers, bool with_cpu_number) {
-  if (clock.now + clock.read_cost >= clock.limit) {
-    return false;
+// As much of an instruction's worth as can be read.
+Bytes code_at(uint64_t address) {
+  Bytes code(kLongestInstruction);
+  while (!code.empty() && !copy_from_user(code, address)) {
+    code.pop_back();
   }
-  clock.now += clock.read_cost;
-  const auto count = static_cast<uint64_t>(clock.drifted(clock.now) + clock.monotonic_offset);
-  registers.rax = static_cast<uint32_t>(count);
-  registers.rdx = count >> 32;
-  if (with_cpu_number) {
-    registers.rcx = 0;
-  }
-  return true;
-}
-
-bool answer_rewritten_rdtsc(ClockPage& clock, Context& context) {
-  Registers& registers = context.registers;
-  SpinWatch::note_progress(context);
-  const bool answered = answer_rdtsc(clock, registers, false);
-  registers.rip -= answered ? 0 : kRdtscSize;
-  return answered;
+  return code;
 }
 
 // The host's details depend on its other mappings and on which pages are resident, so ours come from the table.
@@ -166,7 +142,12 @@ Stop Machine::run_metered(AddressSpace& space, Context& context, Work& budget) {
     case Exit::kClockRead:
       return call_stop(context, Stop::Kind::kClockRead);
     case Exit::kIntact:
-      return answer_rewritten_rdtsc(clock_, context) ? std::nullopt : std::optional{Stop{Stop::Kind::kClockRead}};
+      SpinWatch::note_progress(context);
+      if (answer_rdtsc(context.registers)) {
+        return std::nullopt;
+      }
+      context.registers.rip -= kRdtscSize;
+      return Stop{Stop::Kind::kClockRead};
     case Exit::kSignal:
       return handle_signal(space, context);
     default:
@@ -182,7 +163,15 @@ std::optional<Stop> Machine::handle_signal(AddressSpace& space, Context& context
     return options_.stop_when_busy ? std::optional{Stop{Stop::Kind::kBusy}} : std::nullopt;
   }
   SpinWatch::note_progress(context);
-  return signal == SIGSYS ? handle_trapped_call(space, context) : handle_fault(space, context.registers);
+  // At SIGSYS the host has already returned from the vsyscall page, and names the entry where a fault has its address.
+  Registers& registers = context.registers;
+  if (const auto stand_in = vsyscall_stand_in(space.slot(), signal == SIGSYS ? Cpu::caught().address : registers.rip)) {
+    registers.rsp -= signal == SIGSYS ? sizeof registers.rip : 0;
+    registers.rax = 0;
+    registers.rip = *stand_in;
+    return std::nullopt;
+  }
+  return signal == SIGSYS ? handle_trapped_call(space, context) : handle_fault(space, context);
 }
 
 Stop Machine::handle_trapped_call(AddressSpace& space, Context& context) const {
@@ -197,7 +186,8 @@ Stop Machine::handle_trapped_call(AddressSpace& space, Context& context) const {
   return call_stop(context, Stop::Kind::kSyscall);
 }
 
-std::optional<Stop> Machine::handle_fault(AddressSpace& space, Registers& registers) {
+std::optional<Stop> Machine::handle_fault(AddressSpace& space, Context& context) {
+  Registers& registers = context.registers;
   const CaughtSignal& caught = Cpu::caught();
   if (caught.signal == SIGSEGV && caught.trap == kPageTrap &&
       space.lift_guard(caught.address, (caught.error & kFetchError) != 0)) {
@@ -211,21 +201,16 @@ std::optional<Stop> Machine::handle_fault(AddressSpace& space, Registers& regist
     registers.rip = *displaced;
     return std::nullopt;
   }
-  const Emulated instruction = recognise_emulated(reinterpret_cast<const uint8_t*>(registers.rip));
-  if (instruction.kind == Emulated::Kind::kNone) {
+  const std::optional<Decoded> telltale = decode_telltale(code_at(registers.rip));
+  if (!telltale) {
     return describe_fault(space, caught);
   }
-  if (instruction.kind == Emulated::Kind::kRdtsc && options_.rewrite_calls && space.count_trap(registers.rip)) {
+  if (telltale_of(telltale->instruction) == Telltale::kRdtsc && telltale->instruction.length == kRdtscSize &&
+      options_.rewrite_calls && space.count_trap(registers.rip)) {
     rewrite_rdtsc_site(space, registers.rip);
     return std::nullopt;
   }
-  if (instruction.kind == Emulated::Kind::kCpuid) {
-    answer_cpuid(space, registers);
-  } else if (!answer_rdtsc(clock_, registers, instruction.kind == Emulated::Kind::kRdtscp)) {
-    return Stop{Stop::Kind::kClockRead};
-  }
-  registers.rip += instruction.size;
-  return std::nullopt;
+  return answer_telltale(space, context, *telltale);
 }
 
 }  // namespace simclock::machine

@@ -18,7 +18,9 @@
 #include "guest/machine/cpu_model.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
-#include "guest/machine/rewriting/cpuid_sites.h"
+#include "guest/machine/telltales/sites.h"
+#include "guest/machine/telltales/telltale.h"
+#include "guest/machine/telltales/vsyscall.h"
 
 // From the linker.
 extern "C" const char __executable_start[], etext[];  // NOLINT(bugprone-reserved-identifier)
@@ -46,11 +48,12 @@ bool set_cpuid_allowed(bool allowed) { return syscall(SYS_arch_prctl, ARCH_SET_C
 
 // The traps catch the worker's own libraries too. They get true answers, slowly.
 bool emulate_for_worker(greg_t* registers) {
-  const Emulated instruction = recognise_emulated(reinterpret_cast<const uint8_t*>(registers[REG_RIP]));
-  if (instruction.kind == Emulated::Kind::kNone) {
+  const auto decoded = Decoded::from({reinterpret_cast<const uint8_t*>(registers[REG_RIP]), kLongestInstruction});
+  if (!decoded) {
     return false;
   }
-  if (instruction.kind == Emulated::Kind::kCpuid) {
+  const Telltale kind = telltale_of(decoded->instruction);
+  if (kind == Telltale::kCpuid) {
     set_cpuid_allowed(true);
     const CpuidAnswer answer = host_cpuid(registers[REG_RAX], registers[REG_RCX]);
     set_cpuid_allowed(false);
@@ -58,18 +61,20 @@ bool emulate_for_worker(greg_t* registers) {
     registers[REG_RBX] = answer.ebx;
     registers[REG_RCX] = answer.ecx;
     registers[REG_RDX] = answer.edx;
-  } else {
+  } else if (kind == Telltale::kRdtsc || kind == Telltale::kRdtscp) {
     prctl(PR_SET_TSC, PR_TSC_ENABLE);
     unsigned cpu = 0;
     const uint64_t count = __rdtscp(&cpu);
     prctl(PR_SET_TSC, PR_TSC_SIGSEGV);
     registers[REG_RAX] = static_cast<uint32_t>(count);
     registers[REG_RDX] = static_cast<uint32_t>(count >> 32);
-    if (instruction.kind == Emulated::Kind::kRdtscp) {
+    if (kind == Telltale::kRdtscp) {
       registers[REG_RCX] = cpu;
     }
+  } else {
+    return false;
   }
-  registers[REG_RIP] += static_cast<greg_t>(instruction.size);
+  registers[REG_RIP] += decoded->instruction.length;
   return true;
 }
 
@@ -157,25 +162,11 @@ extern "C" void simclock_handle_signal(int signal, const siginfo_t* info, uconte
 
 int take_translated_ticks() { return translated_ticks != 0 ? translated_ticks.exchange(0) : 0; }
 
-Emulated recognise_emulated(const uint8_t* code) {
-  if ((code[0] == 0x0f || code[0] == kCpuidStandIn[0]) && code[1] == 0xa2) {
-    return {Emulated::Kind::kCpuid, 2};
-  }
-  if (code[0] == 0x0f && code[1] == 0x31) {
-    return {Emulated::Kind::kRdtsc, 2};
-  }
-  if (code[0] == 0x0f && code[1] == 0x01 && code[2] == 0xf9) {
-    return {Emulated::Kind::kRdtscp, 3};
-  }
-  return {};
-}
-
 void install_traps(bool use_cpuid_faulting) {
   install_handlers();
   arm_this_process();
-  if (!use_cpuid_faulting || !set_cpuid_allowed(false)) {
-    enable_cpuid_rewriting();
-  }
+  prepare_telltale_rewriting(!use_cpuid_faulting || !set_cpuid_allowed(false));
+  trap_vsyscalls();
   if (prctl(PR_SET_TSC, PR_TSC_SIGSEGV) != 0) {
     throw InputError("this host does not let rdtsc be trapped");
   }

@@ -14,6 +14,8 @@ SECTIONS {
   .eh_frame_hdr : { *(.eh_frame_hdr) } :text :eh_frame_hdr
   .eh_frame : { KEEP(*(.eh_frame)) } :text
   .text : { *(.text) } :text
+  . = 0x1000;
+  .vsyscall : { *(.vsyscall) } :text
   /DISCARD/ : { *(.note.*) *(.data) *(.bss) }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// For hosts where `cpuid` cannot be made to fault: finds the instruction in code, and puts one there that does.
+// For code that runs in place: finds the telltales that the CPU cannot be made to trap, and puts stand-ins there.
 
 #include <cstdint>
 #include <vector>
@@ -10,17 +10,18 @@
 
 namespace simclock::machine {
 
-// The offsets of the `cpuid` instructions, as opposed to the same two bytes inside another instruction or in data.
-std::vector<size_t> find_cpuid_sites(ByteView code);
+// The offsets of those telltales' opcodes, as opposed to the same bytes inside another instruction or in data.
+std::vector<size_t> find_telltale_sites(ByteView code, bool with_cpuid);
 
-void enable_cpuid_rewriting();
+// Once for each worker, before it has any host process.
+void prepare_telltale_rewriting(bool with_cpuid);
 
-// One for each address space. It does nothing unless rewriting is enabled.
+// One for each address space.
 //
 // A file's code is rewritten as it is mapped. Code that a program makes for itself must be caught between its writing
 // and its running, so for the first few changes from one to the other, the host allows only one of the two. That is
 // enough for the JVM, which asks about the CPU in the second routine that it makes.
-class CpuidRewriter {
+class TelltaleRewriter {
  public:
   // For a region that has just been mapped or given a new protection.
   void on_mapped(const Region& region) const;

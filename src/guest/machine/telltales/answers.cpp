@@ -1,0 +1,110 @@
+// Machine's part that answers telltales.
+
+#include <signal.h>
+
+#include "base/hash.h"
+#include "guest/machine/cpu_model.h"
+#include "guest/machine/machine.h"
+#include "guest/machine/telltales/telltale.h"
+#include "guest/machine/user_memory.h"
+
+namespace simclock::machine {
+namespace {
+
+constexpr uint64_t kCarryFlag = 0x01, kZeroFlag = 0x40, kArithmeticFlags = 0x8d5;
+constexpr uint64_t kEnabledComponents = VectorState::kX87 | VectorState::kSse | VectorState::kAvx;
+
+void answer_cpuid(const AddressSpace& space, Registers& registers) {
+  const CpuidAnswer answer =
+      model_cpuid(registers.rax, registers.rcx, space.layout.interpreter.contains(registers.rip));
+  registers.rax = answer.eax;
+  registers.rbx = answer.ebx;
+  registers.rcx = answer.ecx;
+  registers.rdx = answer.edx;
+}
+
+void set_register(Registers& registers, const ZydisDecodedOperand& operand, uint64_t value) {
+  uint64_t& word = registers.*word_of(operand.reg.value);
+  word = operand.size == 64 ? value : operand.size == 32 ? uint32_t(value) : (word & ~0xffffULL) | uint16_t(value);
+}
+
+// With only these components, the compact layout is the same as the usual one.
+Status save_vector_state(const Context& context, const Decoded& xsave) {
+  const uint64_t area = MemoryPlace(xsave.instruction, xsave.operands[0]).address(context.registers);
+  const bool compact =
+      xsave.instruction.mnemonic == ZYDIS_MNEMONIC_XSAVEC || xsave.instruction.mnemonic == ZYDIS_MNEMONIC_XSAVEC64;
+  VectorState state = context.portable_vector_state();
+  state.components = context.registers.rax & kEnabledComponents;
+  state.header[0] = uint64_t{1} << 63 | state.components;
+  const auto store = [&](bool wanted, size_t from, size_t to) {
+    return wanted ? copy_to_user(area + from, bytes_of(state).subspan(from, to - from)) : Status{};
+  };
+  const auto has = [&](uint64_t components) { return (state.components & components) != 0; };
+  if (area % alignof(VectorState) != 0) {
+    return Errno{EFAULT};
+  }
+  TRY(store(has(VectorState::kX87), 0, offsetof(VectorState, xmm)));
+  TRY(store(has(VectorState::kSse | VectorState::kAvx), offsetof(VectorState, mxcsr),
+            offsetof(VectorState, x87_stack)));
+  TRY(store(has(VectorState::kSse), offsetof(VectorState, xmm), offsetof(VectorState, reserved)));
+  TRY(store(has(VectorState::kAvx), offsetof(VectorState, ymm_high), sizeof state));
+  return store(true, offsetof(VectorState, components), offsetof(VectorState, header) + (compact ? 8 : 0));
+}
+
+}  // namespace
+
+bool Machine::answer_rdtsc(Registers& registers) {
+  if (clock_.now + clock_.read_cost >= clock_.limit) {
+    return false;
+  }
+  clock_.now += clock_.read_cost;
+  const auto count = static_cast<uint64_t>(clock_.drifted(clock_.now) + clock_.monotonic_offset);
+  registers.rax = static_cast<uint32_t>(count);
+  registers.rdx = count >> 32;
+  return true;
+}
+
+std::optional<Stop> Machine::answer_telltale(const AddressSpace& space, Context& context, const Decoded& telltale) {
+  Registers& registers = context.registers;
+  switch (const Telltale kind = telltale_of(telltale.instruction)) {
+    case Telltale::kCpuid:
+      answer_cpuid(space, registers);
+      break;
+    case Telltale::kRdtsc:
+    case Telltale::kRdtscp:
+      if (!answer_rdtsc(registers)) {
+        return Stop{Stop::Kind::kClockRead};
+      }
+      registers.rcx = kind == Telltale::kRdtscp ? 0 : registers.rcx;
+      break;
+    case Telltale::kXgetbv:
+      if (static_cast<uint32_t>(registers.rcx) != 0) {
+        return kProtectionFault;
+      }
+      registers.rax = kEnabledComponents;
+      registers.rdx = 0;
+      break;
+    case Telltale::kXsave:
+      if (!save_vector_state(context, telltale)) {
+        return kProtectionFault;
+      }
+      break;
+    case Telltale::kRandom:
+      set_register(registers, telltale.operands[0], mix64(++options_.chance));
+      registers.rflags = (registers.rflags & ~kArithmeticFlags) | kCarryFlag;
+      break;
+    case Telltale::kCoreNumber:
+      set_register(registers, telltale.operands[0], 0);
+      break;
+    case Telltale::kSegmentLimit:
+      registers.rflags &= ~kZeroFlag;  // There is no such segment.
+      break;
+    case Telltale::kForbidden:
+    case Telltale::kNone:
+      return kProtectionFault;
+  }
+  registers.rip += telltale.instruction.length;
+  return std::nullopt;
+}
+
+}  // namespace simclock::machine

@@ -1,0 +1,50 @@
+#include "guest/machine/telltales/sites.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+namespace simclock::machine {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr size_t kPadding = 100;
+
+Bytes among_nops(std::initializer_list<uint8_t> middle) {
+  Bytes code(2 * kPadding, 0x90);
+  code.insert(code.begin() + kPadding, middle);
+  return code;
+}
+
+std::vector<size_t> sites_in(const Bytes& code) { return find_telltale_sites(code, true); }
+
+TEST(TelltaleSites, FindsTheInstruction) {
+  EXPECT_THAT(sites_in(among_nops({0x31, 0xc0, 0x0f, 0xa2, 0xc3})), ElementsAre(kPadding + 2));
+  EXPECT_THAT(sites_in(Bytes{0x89, 0xf8, 0x0f, 0xa2}), ElementsAre(2));
+}
+
+TEST(TelltaleSites, FindsOpcodesBehindPrefixes) {
+  EXPECT_THAT(sites_in(among_nops({0x31, 0xc9, 0x0f, 0x01, 0xd0})), ElementsAre(kPadding + 2));  // xgetbv
+  EXPECT_THAT(sites_in(among_nops({0x48, 0x0f, 0xc7, 0xf0})), ElementsAre(kPadding + 1));        // rdrand
+  EXPECT_THAT(sites_in(among_nops({0xf0, 0x48, 0x0f, 0xc7, 0x0f})), IsEmpty());                  // cmpxchg16b
+}
+
+TEST(TelltaleSites, PassesOverTheSameBytesInAnOperand) {
+  EXPECT_THAT(sites_in(among_nops({0x31, 0xc0, 0xe8, 0x0f, 0xa2, 0x90, 0x90})), IsEmpty());
+}
+
+TEST(TelltaleSites, PassesOverTablesOfData) {
+  std::mt19937 random(1);
+  Bytes table(4 << 20);
+  std::ranges::generate(table, std::ref(random));
+  for (size_t at = 0; at < table.size(); at += 4096) {
+    std::ranges::copy(Bytes{0x0f, 0xa2}, &table[at]);
+    std::ranges::copy(Bytes{0x0f, 0xc7, 0xf0}, &table[at + 2048]);
+  }
+  EXPECT_THAT(sites_in(table), IsEmpty());
+}
+
+}  // namespace
+}  // namespace simclock::machine
