@@ -16,11 +16,18 @@ constexpr size_t kLogsAtOnce = 8;
 
 // Reads on from where the parser stands.
 void read_log(RemoteFiles& remote, HostId host, const StoredFile& log, LogParser& parser,
-              const LogParser::OnSegment& on_segment, const std::stop_token& stop) {
+              SightingComparison& host_files, const LogParser::OnSegment& on_segment, const std::stop_token& stop) {
+  const auto on_frame = [&](uint32_t shard, ByteView bytes) {
+    if (shard != kSightingsFrame) {
+      return on_segment(shard, bytes);
+    }
+    const LoggedSightings logged = decode_sightings(bytes);
+    host_files.add(logged.host, logged.sightings);
+  };
   try {
     const uint64_t from = parser.rewind();
     remote.read(
-        host, {log.name, from, log.length - from}, [&](ByteView chunk) { parser.feed(chunk, on_segment); }, stop);
+        host, {log.name, from, log.length - from}, [&](ByteView chunk) { parser.feed(chunk, on_frame); }, stop);
   } catch (const NetworkError& error) {
     throw LogUnavailable(error.what());
   } catch (const records::DamagedRecords&) {
@@ -66,7 +73,7 @@ Gathered Archive::gather(const Gather& request, RemoteFiles& remote, const std::
   const auto on_segment = [&](uint32_t shard, ByteView segment) {
     gathered.segments.push_back({shard, take({request.epoch.number, shard}, segment, kStart)});
   };
-  read_log(remote, request.owner, request.log, parser, on_segment, stop);
+  read_log(remote, request.owner, request.log, parser, host_files_, on_segment, stop);
   return gathered;
 }
 
@@ -78,7 +85,7 @@ void Archive::read_old_log(const StoredFile& log, uint32_t epoch, Instant final_
   for (uint64_t before = -1; std::exchange(before, parser.rewind()) != parser.rewind();) {
     for (const HostId source : sources) {
       try {
-        return read_log(remote, source, log, parser, on_segment, stop);
+        return read_log(remote, source, log, parser, host_files_, on_segment, stop);
       } catch (const LogUnavailable&) {
         continue;
       }

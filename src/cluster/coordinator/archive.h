@@ -5,6 +5,7 @@
 #include <mutex>
 #include <stdexcept>
 
+#include "cluster/coordinator/sighting_comparison.h"
 #include "cluster/protocol/world.h"
 #include "cluster/transport/directory.h"
 #include "records/store/block_index.h"
@@ -27,7 +28,8 @@ struct Shown {
   records::Totals totals;
 };
 
-// Brings records from the hosts' logs into the results folder, and checks that what is repeated comes out as before.
+// Brings records from the hosts' logs into the results folder, and checks that what is repeated comes out as before
+// and that guests have met one version of their hosts' files.
 // Any thread may call it. A difference, like a failure of the folder's disk, throws std::runtime_error.
 class Archive {
  public:
@@ -41,6 +43,7 @@ class Archive {
   Shown publish(const Ledger& ledger);
   void sync();
   [[nodiscard]] Shown shown();
+  [[nodiscard]] Fingerprints programs_in_use() const { return host_files_.programs(); }
 
  private:
   struct Withheld {
@@ -58,6 +61,7 @@ class Archive {
   std::mutex mutex_;
   records::ResultsWriter writer_;
   records::BlockIndex blocks_;
+  SightingComparison host_files_;
   // In a run that does not repeat, what follows the last checkpoint may yet be replaced.
   std::deque<Withheld> withheld_;
   Shown shown_;

@@ -3,6 +3,7 @@
 #include <cstddef>
 
 #include "base/hash.h"
+#include "base/serialize.h"
 #include "records/segment.h"
 
 namespace simclock::cluster {
@@ -11,6 +12,21 @@ LogFrame LogFrame::of(uint32_t shard, uint64_t length) {
   LogFrame frame{length, shard};
   frame.check = static_cast<uint32_t>(hash64(bytes_of(frame).first(offsetof(LogFrame, check))));
   return frame;
+}
+
+Bytes encode_sightings(const LoggedSightings& logged) {
+  const std::string fields = encode(logged);
+  Bytes bytes;
+  append(bytes, bytes_of(hash64(as_view(fields))));
+  append(bytes, as_view(fields));
+  return bytes;
+}
+
+LoggedSightings decode_sightings(ByteView bytes) {
+  if (bytes.size() < sizeof(uint64_t) || load<uint64_t>(bytes.data()) != hash64(bytes.subspan(sizeof(uint64_t)))) {
+    throw records::DamagedRecords("a log's list of the host's files is damaged");
+  }
+  return decode<LoggedSightings>(std::string(as_text(bytes.subspan(sizeof(uint64_t)))));
 }
 
 void LogParser::feed(ByteView bytes, const OnSegment& on_segment) {

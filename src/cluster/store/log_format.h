@@ -1,10 +1,12 @@
 #pragma once
 
-// A log is a sequence of frames, each a LogFrame and then one worker's segment file.
+// A log is a sequence of frames, each a LogFrame and then one worker's segment file, or what its guests have been
+// told about the host's files. That comes before the first segment that it affects.
 
 #include <functional>
 
 #include "base/bytes.h"
+#include "guest/sightings.h"
 
 namespace simclock::cluster {
 
@@ -15,6 +17,19 @@ struct LogFrame {
 
   static LogFrame of(uint32_t shard, uint64_t length);
 };
+
+// In place of a worker's number.
+inline constexpr uint32_t kSightingsFrame = ~uint32_t{0};
+
+struct LoggedSightings {
+  uint32_t host = 0;
+  std::vector<guest::Sighting> sightings;
+  SIMCLOCK_FIELDS(host, sightings)
+};
+
+Bytes encode_sightings(const LoggedSightings& logged);
+// Throws records::DamagedRecords.
+LoggedSightings decode_sightings(ByteView bytes);
 
 // Cuts a log into its segments, as its bytes arrive.
 class LogParser {

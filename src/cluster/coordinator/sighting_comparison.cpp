@@ -1,0 +1,116 @@
+#include "cluster/coordinator/sighting_comparison.h"
+
+#include <dirent.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <stdexcept>
+
+#include "base/bytes.h"
+
+namespace simclock::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+using guest::Sighting;
+
+[[noreturn]] void refuse(const std::string& file, HostId first, HostId second, std::string_view how) {
+  throw std::runtime_error(
+      first == second
+          ? fmt::format("{} has changed on {} since guests first met it ({})", file, host_name(first), how)
+          : fmt::format("{} differs between {} and {} ({})", file, host_name(first), host_name(second), how));
+}
+
+template <class T>
+T unpack(std::string_view answer) {
+  return answer.size() == sizeof(T) ? load<T>(as_view(answer).data()) : T{};
+}
+
+uint8_t type_in(std::string_view status) { return IFTODT(unpack<guest::HostFileStatus>(status).mode); }
+
+std::string describe_status(std::string_view answer) {
+  const auto status = unpack<guest::HostFileStatus>(answer);
+  return status.error != 0 ? "missing" : fmt::format("mode {:o} and {} bytes", status.mode, status.size);
+}
+
+[[noreturn]] void refuse(const Sighting& second, std::string_view first, HostId first_host, HostId second_host) {
+  std::string file = second.path;
+  std::string how = "its contents";
+  if (second.kind == Sighting::Kind::kStatus) {
+    how = describe_status(first) + ", or " + describe_status(second.answer);
+  } else if (second.kind == Sighting::Kind::kLink) {
+    how = "where it leads";
+  } else if (first == Sighting::kClosed || second.answer == Sighting::kClosed) {
+    how = "whether it may be read";
+  } else if (second.kind == Sighting::Kind::kListing) {
+    const auto ours = guest::listed_entries(first);
+    const auto theirs = guest::listed_entries(second.answer);
+    const auto [one, other] = std::ranges::mismatch(ours, theirs);
+    const bool is_ours = other == theirs.end() || (one != ours.end() && one->substr(1) < other->substr(1));
+    file = fs::path(file) / (is_ours ? *one : *other).substr(1);
+    how = "whether it is there";
+  }
+  refuse(file, first_host, second_host, how);
+}
+
+}  // namespace
+
+void SightingComparison::add(HostId host, const std::vector<Sighting>& sightings) {
+  const std::scoped_lock lock(mutex_);
+  for (const Sighting& sighting : sightings) {
+    const auto [first, is_new] = answers_[sighting.kind].try_emplace(sighting.path, First{host, sighting.answer});
+    if (first->second.answer != sighting.answer) {
+      refuse(sighting, first->second.answer, first->second.host, host);
+    }
+    if (!is_new) {
+      continue;
+    }
+    if (sighting.kind == Sighting::Kind::kStatus) {
+      check_against_listing(host, sighting);
+    } else if (sighting.kind == Sighting::Kind::kListing && sighting.answer != Sighting::kClosed) {
+      auto& types = types_in_folders_[sighting.path];
+      for (const std::string_view entry : guest::listed_entries(first->second.answer)) {
+        types[entry.substr(1)] = entry.front();
+      }
+      check_against_lookups(host, sighting);
+    } else if (sighting.kind == Sighting::Kind::kContents) {
+      if (const auto contents = unpack<guest::HostFileContents>(sighting.answer); contents.is_program != 0) {
+        programs_[sighting.path] = contents.checksum;
+      }
+    }
+  }
+}
+
+void SightingComparison::check_against_listing(HostId host, const Sighting& status) {
+  const fs::path path = status.path;
+  const auto folder = types_in_folders_.find(path.parent_path().native());
+  if (folder == types_in_folders_.end() || !path.has_filename()) {
+    return;
+  }
+  const auto listed = folder->second.find(path.filename().native());
+  if ((listed == folder->second.end() ? uint8_t{DT_UNKNOWN} : listed->second) != type_in(status.answer)) {
+    refuse(status.path, answers_[Sighting::Kind::kListing][folder->first].host, host, "whether it is there");
+  }
+}
+
+void SightingComparison::check_against_lookups(HostId host, const Sighting& listing) {
+  const std::string prefix = fs::path(listing.path) / "";
+  const auto& types = types_in_folders_[listing.path];
+  const Answers& statuses = answers_[Sighting::Kind::kStatus];
+  for (auto each = statuses.upper_bound(prefix); each != statuses.end() && each->first.starts_with(prefix); ++each) {
+    const std::string_view name = std::string_view(each->first).substr(prefix.size());
+    const auto listed = types.find(name);
+    if (name.find('/') == std::string_view::npos &&
+        (listed == types.end() ? uint8_t{DT_UNKNOWN} : listed->second) != type_in(each->second.answer)) {
+      refuse(each->first, each->second.host, host, "whether it is there");
+    }
+  }
+}
+
+Fingerprints SightingComparison::programs() const {
+  const std::scoped_lock lock(mutex_);
+  return programs_;
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,93 @@
+#include "guest/sightings.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <memory_resource>
+#include <unordered_map>
+
+#include "base/error.h"
+#include "base/hash.h"
+
+namespace simclock::guest {
+
+std::vector<std::string_view> listed_entries(std::string_view listing) {
+  std::vector<std::string_view> entries;
+  for (size_t end = 0; (end = listing.find('\0')) != std::string_view::npos; listing.remove_prefix(end + 1)) {
+    entries.push_back(listing.substr(0, end));
+  }
+  return entries;
+}
+
+namespace sightings {
+namespace {
+
+// Enough for the sums of 2 TiB of files. Only what is used takes memory.
+constexpr size_t kRoomBytes = size_t{4} << 30;
+
+struct Table {
+  struct Unlogged {
+    Sighting::Kind kind;
+    std::string_view path;
+    std::string_view answer;
+  };
+
+  Table() : room(this + 1, kRoomBytes - sizeof(Table), std::pmr::null_memory_resource()) {}
+
+  std::string_view keep(std::string_view text) {
+    auto* kept = static_cast<char*>(room.allocate(text.size() + 1, alignof(uint64_t)));
+    text.copy(kept, text.size());
+    return {kept, text.size()};
+  }
+
+  std::pmr::monotonic_buffer_resource room;
+  std::pmr::unordered_map<uint64_t, std::string_view> answers{&room};
+  std::pmr::vector<Unlogged> unlogged{&room};
+};
+
+Table* table = nullptr;
+
+uint64_t key_of(Sighting::Kind kind, std::string_view path) {
+  return hash64(as_view(path), static_cast<uint64_t>(kind));
+}
+
+}  // namespace
+
+void prepare() {
+  if (table != nullptr) {
+    return;
+  }
+  void* memory = mmap(nullptr, kRoomBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (memory == MAP_FAILED) {
+    throw InputError("guests need unlimited virtual memory (ulimit -v)");
+  }
+  madvise(memory, kRoomBytes, MADV_DONTDUMP);
+  table = new (memory) Table;
+}
+
+std::optional<std::string_view> recall(Sighting::Kind kind, std::string_view path) {
+  const auto found = table->answers.find(key_of(kind, path));
+  return found == table->answers.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::string_view remember(Sighting::Kind kind, std::string_view path, std::string_view answer, bool for_the_log) {
+  answer = table->answers[key_of(kind, path)] = table->keep(answer);
+  if (for_the_log) {
+    table->unlogged.push_back({kind, table->keep(path), answer});
+  }
+  return answer;
+}
+
+std::vector<Sighting> take_new() {
+  std::vector<Sighting> taken;
+  if (table != nullptr) {
+    for (const auto& [kind, path, answer] : table->unlogged) {
+      taken.push_back({kind, std::string(path), std::string(answer)});
+    }
+    table->unlogged.clear();
+  }
+  return taken;
+}
+
+}  // namespace sightings
+}  // namespace simclock::guest

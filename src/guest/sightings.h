@@ -1,0 +1,61 @@
+#pragma once
+
+// What a worker's guests have been told about the host's files. Each question has one answer for the worker's life,
+// and the answers go into the host's log, where they are compared with those of other hosts and epochs.
+// They lie in memory that the worker shares with all its host processes, of which only one runs at a time.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/fields.h"
+
+namespace simclock::guest {
+
+struct Sighting {
+  // Logs hold these numbers.
+  enum class Kind : uint8_t {
+    kStatus = 0,     // A HostFileStatus.
+    kLink = 1,       // The target.
+    kListing = 2,    // For each entry, by name: a DT_ byte, the name and a zero. kClosed if it may not be listed.
+    kContents = 3,   // A HostFileContents, or kClosed.
+    kBlockSums = 4,  // Never logged.
+  };
+  static constexpr std::string_view kClosed = "/";
+
+  Kind kind = Kind::kStatus;
+  std::string path;
+  std::string answer;
+  SIMCLOCK_FIELDS(kind, path, answer)
+};
+
+struct HostFileStatus {
+  uint32_t mode = 0;
+  int32_t error = 0;  // Why it is not there.
+  uint64_t size = 0;  // 0 for a folder.
+};
+
+struct HostFileContents {
+  uint64_t checksum = 0;
+  uint64_t is_program = 0;  // Or a library.
+};
+
+// The entries of a kListing's answer, each with its DT_ byte and without its zero.
+std::vector<std::string_view> listed_entries(std::string_view listing);
+
+namespace sightings {
+
+// Call it in the worker's process, before a guest forks. Later calls do nothing.
+void prepare();
+
+// Answers last as long as the worker.
+std::optional<std::string_view> recall(Sighting::Kind kind, std::string_view path);
+std::string_view remember(Sighting::Kind kind, std::string_view path, std::string_view answer, bool for_the_log);
+
+// Those for the log that have not been taken before.
+std::vector<Sighting> take_new();
+
+}  // namespace sightings
+}  // namespace simclock::guest
