@@ -163,7 +163,7 @@ TEST_F(SnapshotTest, BothWaysOfListingPagesAgree) {
   const auto start = reinterpret_cast<uint64_t>(memory);
   for (const auto method : {OwnPages::Method::kBest, OwnPages::Method::kReadEntries}) {
     std::vector<uint64_t> found;
-    OwnPages(method).for_each({start, start + kPages * kPageSize}, [&](Range run) {
+    OwnPages(0, method).for_each({start, start + kPages * kPageSize}, [&](Range run) {
       for (uint64_t page = run.start; page < run.end; page += kPageSize) {
         found.push_back((page - start) / kPageSize);
       }

@@ -21,9 +21,9 @@ bool fits_address_space(uint64_t address, uint64_t length) {
 }
 
 // Linux's heuristic: only a single request beyond all of memory is refused.
-bool overcommits(const MapRequest& request) {
+bool overcommits(const MapRequest& request, uint64_t largest) {
   return (request.protection & PROT_WRITE) != 0 && (request.flags & MAP_TYPE) == MAP_PRIVATE &&
-         (request.flags & MAP_NORESERVE) == 0 && request.length > kGuestRamBytes;
+         (request.flags & MAP_NORESERVE) == 0 && request.length > largest;
 }
 
 std::string name_of(const Region& region) {
@@ -55,7 +55,7 @@ Result<uint64_t> AddressSpace::map(const MapRequest& request) {
   if (request.length == 0 || !is_page_aligned(request.offset) || (shared && !request.file)) {
     return Errno{EINVAL};
   }
-  if (request.length > kAllSlots.size() || overcommits(request) || regions_.size() >= kMaxRegions) {
+  if (request.length > kAllSlots.size() || overcommits(request, largest_commitment) || regions_.size() >= kMaxRegions) {
     return Errno{ENOMEM};
   }
   const uint64_t length = page_ceil(request.length);
@@ -79,7 +79,9 @@ Status AddressSpace::install(Region region) {
   if (kLowMemory.contains(region.range.start) && regions_.is_free(kLowStubs)) {
     TRY(install({.range = kLowStubs, .protection = kCodeProtection, .kind = RegionKind::kStubs}));
   }
+  release_pages(region.range);
   TRY(host_memory::map(region));
+  region.ever_code |= (region.protection & PROT_EXEC) != 0;
   region.ever_writable |= (region.protection & PROT_WRITE) != 0;
   guard(region);
   regions_.insert(std::move(region));
@@ -160,11 +162,15 @@ Status AddressSpace::change_protection(Range range, int protection) {
       region.file->on_writable();
     }
   }
+  if (!writable || (protection & PROT_EXEC) != 0) {
+    count_pages(range);
+  }
   host_memory::protect(range, protection);
   hosts_.note_more_mappings();
   regions_.update(range, [&](Region& region) {
     // Code may have been rewritten.
     region.ever_writable |= writable || (region.protection & PROT_EXEC) != 0;
+    region.ever_code |= (protection & PROT_EXEC) != 0;
     region.protection = protection;
     guard(region);
   });
@@ -173,7 +179,7 @@ Status AddressSpace::change_protection(Range range, int protection) {
 
 uint64_t AddressSpace::set_break(uint64_t address) {
   Range& heap = layout.heap;
-  if (address < heap.start || address - heap.start > kGuestRamBytes) {
+  if (address < heap.start || address - heap.start > largest_commitment) {
     return heap.end;
   }
   const Range added{page_ceil(heap.end), page_ceil(address)};
@@ -190,6 +196,7 @@ Status AddressSpace::discard(Range range) {
   if (!owns(range.start, range.size())) {
     return Errno{ENOMEM};
   }
+  release_pages(range);
   madvise(range.data(), range.size(), MADV_DONTNEED);
   CodeCache::forget(range);
   for (const Region& region : regions_.overlapping(range)) {
@@ -237,6 +244,14 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
   ++lineage_.forks;
   child->regions_ = regions_;
   child->store_watch_ = store_watch_;
+  child->largest_commitment = largest_commitment;
+  count_pages();
+  touched.share_with(child->touched);
+  for (const Region& region : regions_.all()) {
+    if (region.on_fork != OnFork::kCopy) {
+      child->touched.remove(region.range);
+    }
+  }
   hosts_.house_fork(*child);
   return child;
 }
@@ -251,7 +266,8 @@ void AddressSpace::finish_fork() {
     }
   }
   for (const Range range : omitted) {
-    remove(range);
+    host_memory::unmap(range);
+    regions_.erase(range);
   }
 }
 
@@ -302,6 +318,7 @@ bool AddressSpace::cannot_split_for(Range range) const {
 void AddressSpace::remove(Range range) {
   // What lies outside the slot may be another guest's, so the table is asked first.
   if (!regions_.is_free(range)) {
+    release_pages(range);
     host_memory::unmap(range);
     regions_.erase(range);
   }

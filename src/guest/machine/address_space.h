@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -12,6 +13,7 @@
 #include "guest/machine/mappable.h"
 #include "guest/machine/memory/region_table.h"
 #include "guest/machine/memory/store_watch.h"
+#include "guest/machine/memory/touched_pages.h"
 #include "guest/machine/processes/host_processes.h"
 #include "guest/machine/telltales/sites.h"
 
@@ -89,6 +91,8 @@ class AddressSpace {
   Status discard(Range range);
   Status punch_hole(Range range);
   Status set_on_fork(Range range, OnFork behaviour);
+  // Its private, writable pages count as touched.
+  void populate(Range range);
 
   // A space that roams has a host process of its own, and may also use low memory and its slot's surroundings.
   [[nodiscard]] bool must_roam_for(const MapRequest& request) const;
@@ -107,6 +111,9 @@ class AddressSpace {
     uint64_t accessible = 0;
   };
   [[nodiscard]] Totals totals() const;
+  // These bring `touched` up to date, in all or part. The kernel may call them only at instants that repeat.
+  void count_pages();
+  void count_pages(Range range);
   // Nothing if the address is in private memory.
   [[nodiscard]] std::optional<SharedWord> shared_word(uint64_t address) const;
   [[nodiscard]] const RegionTable& regions() const { return regions_; }
@@ -117,6 +124,8 @@ class AddressSpace {
   [[nodiscard]] bool roams() const { return roams_; }
 
   ProgramLayout layout;
+  TouchedPages touched;
+  uint64_t largest_commitment = kGuestRamBytes;  // The most that one request may ask for.
 
   // The rest are for this folder alone.
   // For a region that the host has just mapped or given a new protection: withholds the accesses that we must see.
@@ -127,9 +136,13 @@ class AddressSpace {
   Status install(Region region);
   // Counts a trap at a call site, roughly, and says when it has earned a rewrite.
   bool count_trap(uint64_t address);
+  // Visits runs that hold every written page that `touched` lacks. They may hold some that it has, too.
+  void for_each_uncounted(Range range, const std::function<void(Range)>& visit) const;
 
  private:
   friend class HostProcesses;
+
+  static constexpr int64_t kUnknownFaults = -1;
 
   // Whether changing this range would split a mapping, when there are too many already.
   [[nodiscard]] bool cannot_split_for(Range range) const;
@@ -139,6 +152,8 @@ class AddressSpace {
   [[nodiscard]] std::optional<uint64_t> find_room(uint64_t length, int flags) const;
   Status change_protection(Range range, int protection);
   void remove(Range range);
+  // Before the host drops them.
+  void release_pages(Range range);
   // In a child's own process, before anything else.
   void finish_fork();
   Result<uint64_t> move_mapping(const Region& source, const RemapRequest& request);
@@ -149,6 +164,7 @@ class AddressSpace {
   bool roams_ = false;
   RegionTable regions_;
   Lineage lineage_;
+  int64_t faults_at_last_count_ = kUnknownFaults;  // Those of its host process.
   TelltaleRewriter telltale_rewriter_;
   StoreWatch store_watch_;
   std::array<uint8_t, 256> trap_counts_{};

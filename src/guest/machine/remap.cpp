@@ -63,8 +63,10 @@ Result<uint64_t> AddressSpace::move_mapping(const Region& source, const RemapReq
   }
   TRY(install(target));
   if (!source.range.empty()) {
-    host_memory::move({source.range.start, source.range.start + std::min(source.range.size(), request.new_length)},
-                      start);
+    const Range moved = source.range.within({0, source.range.start + request.new_length});
+    count_pages(moved);
+    host_memory::move(moved, start);
+    touched.move(moved, start);
   }
   if ((request.flags & MREMAP_DONTUNMAP) != 0) {
     TRY(install(source));

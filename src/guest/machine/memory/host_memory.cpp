@@ -145,6 +145,8 @@ Status map(const Region& region) {
     map_or_fail(region.range, protection, region.shared ? MAP_SHARED : MAP_PRIVATE, descriptor, region.offset);
   } else {
     map_or_fail(region.range, protection, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    // With a huge page, a guest would seem to have touched more on one host than on another.
+    madvise(region.range.data(), region.range.size(), MADV_NOHUGEPAGE);
   }
   return {};
 }

@@ -6,9 +6,11 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdio>
 #include <span>
 
 #include "guest/machine/memory/host_memory.h"
+#include "guest/machine/processes/spawning.h"
 
 namespace simclock::machine {
 namespace {
@@ -30,19 +32,46 @@ bool entry_is_own(uint64_t entry) {
   return (entry & kPresentOrSwapped) != 0 && (entry & kFile) == 0;
 }
 
+// The host's page of zeros is never exclusive.
+bool entry_is_unshared(uint64_t entry) {
+  constexpr uint64_t kSwappedOrExclusive = uint64_t{1} << 62 | uint64_t{1} << 56;
+  return entry_is_own(entry) && (entry & kSwappedOrExclusive) != 0;
+}
+
+FileDescriptor open_pagemap(int pid) {
+  std::array<char, 32> path{};
+  std::snprintf(path.data(), path.size(), pid == 0 ? "/proc/self/pagemap" : "/proc/%d/pagemap", pid);
+  FileDescriptor pagemap(open(path.data(), O_RDONLY | O_CLOEXEC));
+  if (!pagemap) {
+    fail_on_host("open a pagemap in /proc to list a guest's pages");
+  }
+  return pagemap;
+}
+
 }  // namespace
 
-OwnPages::OwnPages(Method method)
-    : pagemap_(open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC)), can_scan_(method == Method::kBest) {
-  if (!pagemap_) {
-    fail_on_host("open /proc/self/pagemap for a checkpoint");
+// Opening takes longer than most questions. Only the worker keeps its own open, as it would inherit its children's.
+OwnPages::OwnPages(int pid, Method method) : can_scan_(method == Method::kBest) {
+  if (pid == 0 && getpid() == spawning::worker_pid()) {
+    static const FileDescriptor workers = open_pagemap(0);
+    pagemap_ = workers.get();
+  } else {
+    opened_ = open_pagemap(pid);
+    pagemap_ = opened_.get();
   }
 }
 
 void OwnPages::for_each(Range range, const Visit& visit) {
   can_scan_ = can_scan_ && scan(range, visit);
   if (!can_scan_) {
-    read_entries(range, visit);
+    read_entries(range, entry_is_own, visit);
+  }
+}
+
+void OwnPages::for_each_unshared(Range range, const Visit& visit) {
+  can_scan_ = can_scan_ && scan(range, visit);
+  if (!can_scan_) {
+    read_entries(range, entry_is_unshared, visit);
   }
 }
 
@@ -57,7 +86,7 @@ bool OwnPages::scan(Range range, const Visit& visit) {
                       .all_of = kIsFile | kIsZeroPage,
                       .any_of = kIsPresent | kIsSwapped};
   for (; request.start < range.end; request.start = request.walk_end) {
-    const int count = ioctl(pagemap_.get(), kPagemapScan, &request);
+    const int count = ioctl(pagemap_, kPagemapScan, &request);
     if (count < 0 && request.start == range.start) {
       return false;
     }
@@ -71,19 +100,19 @@ bool OwnPages::scan(Range range, const Visit& visit) {
   return true;
 }
 
-void OwnPages::read_entries(Range range, const Visit& visit) {
+void OwnPages::read_entries(Range range, bool (*wanted)(uint64_t), const Visit& visit) {
   std::array<uint64_t, 4096> buffer;
   for (uint64_t start = range.start; start < range.end; start += buffer.size() * kPageSize) {
     const std::span entries(buffer.data(), std::min(buffer.size(), (range.end - start) / kPageSize));
     const auto offset = static_cast<off_t>(start / kPageSize * sizeof(uint64_t));
-    if (pread(pagemap_.get(), entries.data(), entries.size_bytes(), offset) != ssize_t(entries.size_bytes())) {
+    if (pread(pagemap_, entries.data(), entries.size_bytes(), offset) != ssize_t(entries.size_bytes())) {
       fail_on_host("list a guest's pages");
     }
     const auto address_of = [&](auto entry) { return start + (entry - entries.begin()) * kPageSize; };
-    for (auto first = std::ranges::find_if(entries, entry_is_own); first != entries.end();) {
-      const auto last = std::find_if_not(first, entries.end(), entry_is_own);
+    for (auto first = std::ranges::find_if(entries, wanted); first != entries.end();) {
+      const auto last = std::find_if_not(first, entries.end(), wanted);
       visit({address_of(first), address_of(last)});
-      first = std::find_if(last, entries.end(), entry_is_own);
+      first = std::find_if(last, entries.end(), wanted);
     }
   }
 }

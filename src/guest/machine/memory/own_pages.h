@@ -7,23 +7,27 @@
 
 namespace simclock::machine {
 
-// Asks the host which of the calling process's pages have been written to: those that exist and are not a file's.
+// Asks the host which of a process's pages have been written to: those that exist and are not a file's.
 class OwnPages {
  public:
   using Visit = std::function<void(Range)>;
   enum class Method : uint8_t { kBest, kReadEntries };
 
-  explicit OwnPages(Method method = Method::kBest);
+  // 0 is the calling process.
+  explicit OwnPages(int pid = 0, Method method = Method::kBest);
 
-  // Visits runs of them, in order.
+  // Visits runs of them, in order. Before Linux 6.7, pages that have only been read come too.
   void for_each(Range range, const Visit& visit);
+  // The same, with no page that has only been read. It may leave out those that are shared with another process.
+  void for_each_unshared(Range range, const Visit& visit);
 
  private:
   // PAGEMAP_SCAN skips empty page tables, but needs Linux 6.7. Returns false if the host lacks it.
   bool scan(Range range, const Visit& visit);
-  void read_entries(Range range, const Visit& visit);
+  void read_entries(Range range, bool (*wanted)(uint64_t entry), const Visit& visit);
 
-  FileDescriptor pagemap_;
+  FileDescriptor opened_;
+  int pagemap_;
   bool can_scan_;
 };
 

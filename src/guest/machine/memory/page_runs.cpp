@@ -53,6 +53,8 @@ void read_runs(Range allowed, ByteSource& image, const std::function<void(const 
       // One call is quicker than a fault for each page. Old hosts lack it, and then the faults do the work.
       madvise(run.pages.data(), run.pages.size(), MADV_POPULATE_WRITE);
       image.read({run.pages.data(), run.pages.size()});
+    } else if (run.kind == PageKind::kBlank) {
+      std::memset(run.pages.data(), 0, run.pages.size());
     }
   }
 }

@@ -14,6 +14,7 @@ enum class PageKind : uint64_t {
   kLeftOut,
   kWritten,
   kInherited,  // The same as in the process that this one is restored from, so no bytes follow.
+  kBlank,      // Zeros that have been written, which the host must go on knowing. No bytes follow.
 };
 
 struct Run {

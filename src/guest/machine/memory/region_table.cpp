@@ -81,6 +81,7 @@ void RegionTable::merge_around(Range range) {
       second->second.range.start = first->second.range.start;
       second->second.offset = first->second.offset;
       second->second.ever_writable |= first->second.ever_writable;
+      second->second.ever_code |= first->second.ever_code;
       regions_.erase(first);
     }
     first = second;

@@ -29,6 +29,7 @@ struct Region {
   bool shared = false;
   bool may_write = true;
   bool ever_writable = false;  // If not, and it is not code, it has no pages of its own to save.
+  bool ever_code = false;
 
   // The same mapping over another range, which may reach past its end.
   [[nodiscard]] Region over(Range other) const;

@@ -131,9 +131,15 @@ bool has_more_own_bytes_than(const AddressSpace& space, uint64_t limit) {
 void save_private_pages(const AddressSpace& space, Family* family, ByteSink& image) {
   OwnPages pages;
   for (const Region& region : space.regions().all()) {
+    TouchedPages recent;
+    space.for_each_uncounted(region.range, [&](Range run) { recent.add(run); });
     const auto kind_of = [&](uint64_t page) {
       if (!is_anonymous(region)) {
         return PageKind::kWritten;
+      }
+      // The next count must still find it, so it has to come back, and as this process's alone.
+      if (recent.contains(page) && !space.touched.contains(page)) {
+        return kind_by_contents(page) == PageKind::kWritten ? PageKind::kWritten : PageKind::kBlank;
       }
       return family != nullptr ? family->classify(space, page) : kind_by_contents(page);
     };

@@ -139,6 +139,7 @@ void HostProcesses::bind(AddressSpace& space, HostProcess& host) {
   children_.note_busy(host);
   host.space = &space;
   space.host_ = &host;
+  space.faults_at_last_count_ = AddressSpace::kUnknownFaults;
 }
 
 void HostProcesses::house_copy(AddressSpace& copy, uint64_t most_bytes_to_copy) {

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "guest/machine/layout.h"
+
+namespace simclock::machine {
+
+// The private pages that one address space has written to, as of the last time that the host was asked. The host's own
+// tables forget pages of zeros when a space is moved or restored, so this record is what a guest may be told of.
+class TouchedPages {
+ public:
+  TouchedPages();
+  ~TouchedPages();
+
+  void add(Range pages);
+  // For memory that is given back.
+  void remove(Range range);
+  // `to` must hold none.
+  void move(Range from, uint64_t to);
+  // For a fork: `child` gets them all, and from now on the two share them.
+  void share_with(TouchedPages& child);
+
+  [[nodiscard]] bool contains(uint64_t page) const;
+  [[nodiscard]] uint64_t bytes() const { return bytes_; }
+  [[nodiscard]] uint64_t bytes_in(Range range) const;
+  [[nodiscard]] uint64_t peak_bytes() const { return peak_bytes_; }
+  [[nodiscard]] size_t run_count() const;
+  // The first part of the range in which new pages could turn up. Short runs of known ones do not end it, since it is
+  // quicker to look through those than to ask the host again.
+  [[nodiscard]] Range first_open_part(Range range) const;
+  // For spaces that came from one another by fork. What they share counts once.
+  static uint64_t bytes_together(std::span<const TouchedPages* const> family);
+
+  // Since the kernel last cleared them.
+  uint64_t pages_added = 0;
+  uint64_t pages_removed = 0;
+
+ private:
+  struct Runs;
+
+  std::unique_ptr<Runs> runs_;
+  uint64_t bytes_ = 0;
+  uint64_t peak_bytes_ = 0;
+};
+
+}  // namespace simclock::machine

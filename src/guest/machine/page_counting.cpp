@@ -1,0 +1,79 @@
+// AddressSpace's part that finds which pages have been touched.
+//
+// The host's page tables say which pages have been written to. That follows from the guest's execution alone, given
+// that guests get no huge pages from the host, that reads are left out, and that a snapshot keeps the pages that are
+// not in the record yet. Only writable regions can have such pages: a region is counted before it changes.
+
+#include <sys/mman.h>
+#include <sys/resource.h>
+
+#include <utility>
+
+#include "guest/machine/address_space.h"
+#include "guest/machine/memory/own_pages.h"
+
+namespace simclock::machine {
+namespace {
+
+constexpr Range kEverywhere{0, kUserAddressLimit};
+
+// We write to a file's code ourselves, at times that need not repeat.
+bool is_counted(const Region& region) {
+  return !region.shared && (region.protection & PROT_WRITE) != 0 && !(region.file && region.ever_code);
+}
+
+int64_t faults_of_this_process() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return usage.ru_minflt + usage.ru_majflt;
+}
+
+}  // namespace
+
+void AddressSpace::for_each_uncounted(Range range, const std::function<void(Range)>& visit) const {
+  // A child that has yet to run still has pages that its fork leaves out.
+  if (host_->newly_forked) {
+    return;
+  }
+  std::optional<OwnPages> pages;
+  for (const Region& region : regions_.overlapping(range)) {
+    for (Range rest = is_counted(region) ? region.range.within(range) : Range{}; !rest.empty();) {
+      const Range part = touched.first_open_part(rest);
+      if (!part.empty()) {
+        (pages ? *pages : pages.emplace(has_turn() ? 0 : host_->pid)).for_each_unshared(part, visit);
+      }
+      rest.start = part.end;
+    }
+  }
+}
+
+void AddressSpace::count_pages(Range range) {
+  for_each_uncounted(range, [this](Range run) { touched.add(run); });
+}
+
+void AddressSpace::count_pages() {
+  // No page can be new without a fault.
+  const int64_t faults = has_turn() ? faults_of_this_process() : kUnknownFaults;
+  if (faults == kUnknownFaults || std::exchange(faults_at_last_count_, faults) != faults) {
+    count_pages(kEverywhere);
+  }
+}
+
+void AddressSpace::populate(Range range) {
+  for (const Region& region : regions_.overlapping(range)) {
+    if (is_counted(region)) {
+      touched.add(region.range.within(range));
+    }
+  }
+}
+
+void AddressSpace::release_pages(Range range) {
+  count_pages(range);
+  // The peak must take in what has been touched elsewhere meanwhile.
+  if (touched.bytes_in(range) > kMiB + touched.bytes() / 16) {
+    count_pages();
+  }
+  touched.remove(range);
+}
+
+}  // namespace simclock::machine
