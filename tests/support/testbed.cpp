@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cinttypes>
 #include <cstdio>
+#include <numeric>
 #include <utility>
 
 #include "base/error.h"
@@ -32,11 +33,13 @@ struct StringSource final : ByteSource {
   ByteView rest;
 };
 
-// Packed arenas are then over 16 MiB apart. So a dead pointer whose low three bytes have been written over does not
-// pass for a pointer into another guest's.
+// The first twelve packed arenas are then over 16 MiB apart. So a dead pointer whose low three bytes have been written
+// over does not pass for a pointer into another guest's.
 uint32_t slot_of(GuestId id) {
-  constexpr uint32_t kStride = 29;
-  return id * kStride % guest::kSlotCount;
+  constexpr uint32_t kStride = 27;
+  constexpr uint32_t kSlotsUsed = 299;
+  static_assert(std::gcd(kStride, kSlotsUsed) == 1 && kSlotsUsed <= guest::kSlotCount);
+  return id * kStride % kSlotsUsed;
 }
 
 const std::string& name_of(GuestId id) { return guest::world().scenario().guests[id].name; }
