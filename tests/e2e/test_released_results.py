@@ -1,8 +1,9 @@
 """Results folders that earlier releases wrote still open whole.
 
-Each folder of `released/` has the results of its scenario in one record format: `full` with `trace: full`, and `recovered`
-with headers only and a host crash. `expected` is what that release printed from them. `uncollected` has two
-runs as the hosts' disks held them, without the guests' checkpoints. Never write them again.
+Each folder of `released/` has the results of its scenario as one release saved them: `format-1` is from 0.1.0, and
+`format-1-agents-2` from 0.2.0. `full` has `trace: full`, and `recovered` has headers only and a host crash. `expected` is
+what that release printed from them. `uncollected` has two runs as the hosts' disks held them, without the guests'
+checkpoints. Never write them again.
 """
 
 import csv
@@ -19,7 +20,7 @@ RELEASED = Path(__file__).with_name("released")
 def release(request, tmp_path):
     folder = shutil.copytree(RELEASED / request.param, tmp_path / request.param)
     for manifest in folder.glob("*/records/manifest.json"):
-        assert f"format-{json.loads(manifest.read_text())['format']}" == request.param
+        assert str(json.loads(manifest.read_text())["format"]) == request.param.split("-")[1]
     return folder
 
 
