@@ -100,6 +100,20 @@ void write_file_durably(const std::filesystem::path& path, ByteView contents) {
   sync_path(std::filesystem::absolute(path).parent_path());
 }
 
+void create_folders_durably(const std::filesystem::path& folder) {
+  const std::filesystem::path path = std::filesystem::absolute(folder);
+  if (!std::filesystem::is_directory(path)) {
+    if (!std::filesystem::exists(path.parent_path())) {
+      create_folders_durably(path.parent_path());
+    }
+    std::filesystem::create_directory(path);
+    // A folder that may be written but not listed cannot be opened, and so cannot be synced.
+    if (access(path.parent_path().c_str(), R_OK) == 0) {
+      sync_path(path.parent_path());
+    }
+  }
+}
+
 void sync_path(const std::filesystem::path& path) {
   if (fsync(FileDescriptor::open(path, O_RDONLY).get()) != 0) {
     throw_errno("cannot sync " + path.string());

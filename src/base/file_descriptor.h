@@ -60,6 +60,9 @@ void replace_file(const std::filesystem::path& path, ByteView contents);
 // After a crash the file holds its old contents or all of the new ones.
 void write_file_durably(const std::filesystem::path& path, ByteView contents);
 
+// Makes the folder and those above it that are missing. After a crash they are still there.
+void create_folders_durably(const std::filesystem::path& folder);
+
 // Flushes a file's contents, or a folder's entries, to disk.
 void sync_path(const std::filesystem::path& path);
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/protocol/lineage.h"
+
 namespace simclock::cluster::model {
 
 size_t Audit::copies(const StoredFile& file) const {
@@ -92,7 +94,7 @@ Coordinator::Coordinator(Timeline& timeline, Hosts& hosts, Network& network, Aud
   // Later, so that the test can first say what it cannot reach.
   timeline_.after(0s, [this, founds] {
     dial();
-    founds ? leader.found({}) : leader.resume(kStart);
+    founds ? leader.found(founding_history(hosts_.all.size())) : leader.resume(kStart);
     tick();
   });
 }

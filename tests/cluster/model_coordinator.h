@@ -51,6 +51,7 @@ class Coordinator final : private World {
 
   Leader leader;
   std::set<HostId> unreachable;
+  std::set<std::string> warnings;
 
  private:
   struct Connection {
@@ -72,6 +73,7 @@ class Coordinator final : private World {
   void catch_up(const Ledger& ledger) override;
   [[nodiscard]] Fingerprints programs_in_use() const override { return {}; }
   void publish(const Ledger& ledger) override { audit_.on_published(ledger); }
+  void warn(const std::string& warning) override { warnings.insert(warning); }
 
   Timeline& timeline_;
   Hosts& hosts_;

@@ -37,6 +37,9 @@ bool Hosts::store(HostId host, const StoredFile& file, bool synced) {
     all[host].disk.files[file.name] = file.length;
     all[host].disk.damaged.erase(file.name);
   }
+  if (auto& work = all[host].work; work && synced) {
+    work->copies.insert(file.name);
+  }
   uint64_t& longest = ever_synced[file.name][host];
   longest = synced ? std::max(longest, file.length) : longest;
   return true;
@@ -109,6 +112,12 @@ void Hosts::hang_up(HostId host, uint64_t connection) {
 }
 
 void Hosts::obtain(HostId host, const Obtain& request) {
+  if (request.purpose == Obtain::Purpose::kReread) {
+    const std::set<std::string> copies = all[host].work.value_or(Work{}).copies;
+    const bool sound = std::ranges::all_of(
+        request.files, [&](const Wanted& log) { return !copies.contains(log.file.name) || has(host, log.file); });
+    return sound ? tell(host, Obtained{request.id}) : report(host, Trouble::Kind::kDisk);
+  }
   for (const Wanted& wanted : request.files) {
     const auto reachable = [&](HostId source) { return all[source].up && !cuts.contains(std::minmax(host, source)); };
     if (!has(host, wanted.file) &&

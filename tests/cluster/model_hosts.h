@@ -58,6 +58,7 @@ class Hosts {
     Instant clock;
     std::optional<uint64_t> holding;
     std::optional<Instant> checkpoint_at;
+    std::set<std::string> copies;  // That count in this epoch.
   };
 
   struct Host {

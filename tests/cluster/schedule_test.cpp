@@ -36,16 +36,31 @@ enum class Fault : uint8_t {
 
 class Schedule {
  public:
-  Schedule(uint64_t seed, size_t least_hosts)
+  Schedule(uint64_t seed, size_t least_hosts, bool from_first_commit = true)
       : timeline(seed),
         hosts(timeline, least_hosts + random().below(4)),
         policy_{.repeatable = random().chance(0.8), .checkpoint_every = up_to(600ms), .host_timeout = 1s},
         audit(hosts, policy_.repeatable) {
     add_coordinator(true);
-    run_until([this] { return hosts.prunes.size() >= hosts.all.size(); });
+    run_until([&] { return !from_first_commit || hosts.prunes.size() >= hosts.all.size(); });
   }
   Schedule(const Schedule&) = delete;
-  ~Schedule() { audit.check_history(); }
+  ~Schedule() {
+    if (!may_fork) {
+      audit.check_history();
+    }
+    // No ledger that was merely accepted may be taken for another history.
+    for (const Coordinator& coordinator : coordinators) {
+      EXPECT_TRUE(may_fork || !reports_two_histories(coordinator));
+    }
+  }
+
+  static bool reports_two_histories(const Coordinator& coordinator) {
+    const auto says_so = [](const std::string& text) { return text.starts_with("the run has two histories"); };
+    return says_so(coordinator.leader.verdict().value_or(Verdict{}).reason) ||
+           std::ranges::any_of(coordinator.warnings, says_so);
+  }
+  [[nodiscard]] bool repeatable() const { return policy_.repeatable; }
 
   Random& random() { return timeline.random; }
   Duration up_to(Duration most) { return Duration(random().below(most.count())); }
@@ -164,6 +179,7 @@ class Schedule {
 
   Timeline timeline;
   Hosts hosts;
+  bool may_fork = false;
 
  private:
   void break_connections(HostId host) {
@@ -297,6 +313,89 @@ TEST(Schedules, AHostThatIsLeftOutCannotStartAnotherHistory) {
     const std::vector kinds{schedule.finish(first).kind, schedule.finish(rival).kind};
     EXPECT_THAT(kinds, testing::Contains(Verdict::Kind::kFailed));
   });
+}
+
+TEST(Schedules, AResumeBeforeTheFirstLedgerNeedsOnlyAQuorum) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 3, false);
+    schedule.run_for(schedule.up_to(25ms));
+    schedule.coordinators.back().kill();
+    schedule.run_for(1s);
+    schedule.crash(schedule.any_host());
+    const bool has_ledger = std::ranges::any_of(
+        schedule.hosts.all, [](const Hosts::Host& host) { return host.up && host.disk.vote.accepted; });
+    expect_saved_to_the_end(schedule, schedule.add_coordinator(!has_ledger));
+  });
+}
+
+TEST(Schedules, AMinorityCannotFoundARun) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 3, false);
+    for (HostId host = 1; host < schedule.hosts.all.size(); ++host) {
+      schedule.coordinators.back().unreachable.insert(host);
+    }
+    EXPECT_THAT(schedule.finish(schedule.coordinators.back()).reason, testing::StartsWith("no majority"));
+  });
+}
+
+TEST(Schedules, ARunEndsWithTwoSoundCopiesOfLogsThatRottedUnseen) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 3);
+    schedule.run_for(schedule.up_to(400ms));
+    if (seed % 2 == 0) {
+      schedule.inflict(Fault::kWorkerDies, schedule.any_host());
+      schedule.run_for(schedule.up_to(400ms));
+    }
+    Disk& disk = schedule.hosts.all[schedule.any_host()].disk;
+    for (const auto& [name, length] : disk.files) {
+      if (name.starts_with(kLogsFolder)) {
+        disk.damaged.insert(name);
+      }
+    }
+    Coordinator& coordinator = schedule.coordinators.back();
+    expect_saved_to_the_end(schedule, coordinator);
+    for (const StoredFile& log : coordinator.leader.term()->proposal().ledger.logs()) {
+      size_t copies = 0;
+      for (HostId host = 0; host < schedule.hosts.all.size(); ++host) {
+        copies += schedule.hosts.has(host, log) ? 1 : 0;
+      }
+      EXPECT_GE(copies, 2U) << log.name;
+    }
+  });
+}
+
+// All disks but the last host's go back, and a second coordinator goes on from them. Then that host is seen again.
+TEST(Schedules, AHostThatKnowsBetterExposesRolledBackDisks) {
+  uint64_t forks = 0;
+  for_each_seed([&](uint64_t seed) {
+    Schedule schedule(seed, 3);
+    schedule.may_fork = true;
+    const HostId witness = schedule.hosts.all.size() - 1;
+    const std::vector<Hosts::Host> backup = schedule.hosts.all;
+    const auto commits = [&](const std::vector<Hosts::Host>& hosts, HostId host) {
+      return hosts[host].disk.vote.accepted.value_or(History{}).ledger.version.sequence;
+    };
+    schedule.run_until([&] { return commits(schedule.hosts.all, witness) >= commits(backup, witness) + 3; });
+    schedule.heal();
+    for (HostId host = 0; host < witness; ++host) {
+      schedule.hosts.all[host].disk = backup[host].disk;
+    }
+    Coordinator& second = schedule.add_coordinator();
+    second.unreachable.insert(witness);
+    schedule.run_until(
+        [&] { return !second.alive() || (second.leader.term() && second.leader.term()->has_committed()); });
+    second.unreachable.clear();
+    // It returns to the running coordinator, or is there when the next one starts.
+    if (seed % 2 == 0) {
+      second.kill();
+    }
+    Coordinator& informed = seed % 2 == 0 ? schedule.add_coordinator() : second;
+    const Verdict verdict = schedule.finish(informed);
+    EXPECT_TRUE(Schedule::reports_two_histories(informed)) << verdict.reason;
+    EXPECT_EQ(verdict.kind, schedule.repeatable() ? Verdict::Kind::kEnded : Verdict::Kind::kFailed) << verdict.reason;
+    forks += schedule.repeatable() ? 0 : 1;
+  });
+  EXPECT_GT(forks, 0U);
 }
 
 TEST(Schedules, AnInterruptEndsWithACheckpointThatResumeStartsFrom) {

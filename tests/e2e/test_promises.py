@@ -29,6 +29,7 @@ QUICK = [
     watched_faults.power_lost_everywhere,
     watched_faults.hosts_destroyed_in_turn,
     watched_faults.most_hosts_killed,
+    watched_faults.earlier_logs_removed,
 ]
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("PROMISE_SEEDS", "0..0").split(".."))
 SEEDS = range(FIRST_SEED, LAST_SEED + 1)
@@ -153,6 +154,8 @@ def test_a_full_results_disk_loses_nothing(watched_rig, references, seed):
     rig.fill_disk(RESULTS_DISK)
     assert trial.run.wait(status=None).status == 0 or "No space left" in trial.run.said, trial.run.said
     rig.free_disk(RESULTS_DISK)
+    if (out / "records/manifest.json").exists():
+        assert "output_is_shown_once" not in violations(rig.evidence(trial.run))
     trial.resume()
     assert judge(trial, reference, reasons=())
 

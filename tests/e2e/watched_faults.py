@@ -46,6 +46,19 @@ def disk_corrupted(trial):
     faults.worker_killed(trial)
 
 
+def earlier_logs_removed(trial):
+    """Under the agent, once it has checked them for the new epoch. Nothing else makes it look at them again."""
+    trial.until_progress("saved_until_ns", 1)
+    faults.worker_killed(trial)
+    trial.until_progress("epoch", 2)
+    trial.until_progress("saved_until_ns", trial.rig.frontier() + 1)
+    host = trial.victim()
+    if trial.run.status is None and trial.run.progress[-1]["activity"] != "finishing":
+        with trial.rig.damaging(host):
+            for log in trial.rig.data(host).glob("runs/*/records/000001-*"):
+                log.unlink(missing_ok=True)
+
+
 def scratch_removed(trial):
     """As a cleaner of temporary files might. The records stay."""
     data = trial.rig.data(trial.victim())
@@ -231,6 +244,7 @@ SURVIVABLE = [
     host_lost_while_interrupting,
     hosts_destroyed_in_turn,
     disks_lost_in_turn,
+    earlier_logs_removed,
 ]
 # These may take both copies of something, or the majority, for a while.
 GRAVE = [

@@ -164,6 +164,65 @@ TEST(Results, GoOnFromAnOldFolderWhoseTapeWasTorn) {
   expect_same_results(folder, ResultsFolder(story));
 }
 
+TEST(Results, LeaveOutputThatIsRightAloneAndMendTheRest) {
+  const Story story = make_story();
+  const ResultsFolder folder(story);
+  const fs::path out = folder.path / "guests/g1/stdout";
+  const auto long_ago = fs::last_write_time(out) - 1h;
+  fs::last_write_time(out, long_ago);
+  replace_file(folder.path / "guests/g1/stderr", as_view(std::string("trXuble, and more\n")));
+  replace_file(folder.path / "guests/g3/stderr", as_view(std::string("stray")));
+  ResultsWriter(folder.path, story.scenario).close();
+  EXPECT_EQ(fs::last_write_time(out), long_ago);
+  EXPECT_EQ(folder.read("guests/g1/stderr"), "trouble\n");
+  EXPECT_TRUE(read_manifest(folder.path).complete);
+  expect_audit_passes(folder);
+}
+
+TEST(Results, NeverShowPastTheEnd) {
+  Story story = make_story("", 0);
+  story.end = kStart + 950ms;
+  std::erase_if(story.outputs, [&](const StoryOutput& output) { return output.at >= story.end; });
+  const ResultsFolder folder;
+  ResultsWriter writer(folder.path, story.scenario);
+  add_all(writer, record(story));
+  EXPECT_EQ(writer.publish(kStart + 1s), story.end);
+}
+
+TEST(Results, StayAsTheyWereOnceTheDiskHasFailed) {
+  const Story story = make_story();
+  for (const char* blocked : {"records/manifest.json.next", "guests/g1/stderr"}) {
+    ResultsFolder folder;
+    ResultsWriter writer(folder.path, story.scenario);
+    add_all(writer, record(story));
+    writer.publish(kStart + 300ms);
+    fs::remove(folder.path / blocked);
+    fs::create_directory(folder.path / blocked);
+    EXPECT_THROW(writer.publish(kStart + 900ms), std::system_error);
+    fs::remove(folder.path / blocked);
+    replace_file(folder.path / "guests/g1/stderr", {});
+    EXPECT_THROW(writer.finish(story.end), std::system_error);
+    writer.close();
+    EXPECT_EQ(folder.read("guests/g1/stdout"), "tick 1\ntick 5\n");
+    folder.write_summary("failed", writer.shown_until(), writer.totals());
+    expect_audit_passes(folder);
+  }
+}
+
+TEST(Results, OfTwoHistoriesFailTheAudit) {
+  const Story story = make_story();
+  Story other = story;
+  other.outputs.push_back({2, kStart + 450ms, "extra", guest::OutputStream::kStderr});
+  ResultsFolder folder;
+  ResultsWriter writer(folder.path, story.scenario);
+  add_all(writer, record(story, {.until = kStart + 600ms}));
+  add_all(writer, record(other, {.number = 1, .from = kStart + 200ms}));
+  writer.finish(story.end);
+  folder.write_summary("completed", story.end, writer.totals());
+  SavedRun run(folder.path);
+  EXPECT_THAT(audit(run).text(), HasSubstr("two histories are joined: the stderr of g2"));
+}
+
 TEST(Results, RefuseASegmentOfAnotherTape) {
   const Story story = make_story();
   const ResultsFolder folder;
@@ -185,7 +244,7 @@ TEST(Results, KeepFilesInsideTheirGuestsFolder) {
 }
 
 std::optional<Divergence> repeat(const Story& first, const Story& second, Instant checkpoint = kStart) {
-  BlockIndex index;
+  BlockIndex index(first.scenario);
   for (const auto& each : record(first, {.shards = {{0, 1}, {2, 3}}, .until = kStart + 700ms})) {
     EXPECT_FALSE(index.add(each.segment.file));
   }
@@ -213,6 +272,23 @@ TEST(BlockIndex, NamesTheGuestWhosePacketDiffers) {
   EXPECT_EQ(divergence.from, start_of(interval_of(packet.arrival)));
   EXPECT_EQ(divergence.what, "received packets");
   EXPECT_FALSE(repeat(make_story(), changed, kStart + 600ms));
+}
+
+TEST(BlockIndex, BesideAMeasuredGuestComparesThoseThatReceiveTheSame) {
+  Story first = make_story();
+  const GuestId receiver = first.packets[900].destination;
+  const GuestId measured = (receiver + 1) % 4;
+  const GuestId bystander = (receiver + 2) % 4;
+  first.scenario.guests[measured].cpu.model = decltype(scenario::Guest::cpu)::Model::kMeasured;
+  const auto with_output_of = [](Story story, GuestId guest) {
+    story.outputs.push_back({guest, kStart + 650ms, "extra", guest::OutputStream::kStderr});
+    return story;
+  };
+  Story second = first;
+  second.packets[900].bytes.back() ^= 1;
+  EXPECT_FALSE(repeat(first, with_output_of(second, measured)));
+  EXPECT_FALSE(repeat(first, with_output_of(second, receiver)));
+  EXPECT_EQ(repeat(first, with_output_of(second, bystander)).value_or(Divergence{receiver}).guest, bystander);
 }
 
 TEST(BlockIndex, FindsABlockThatOnlyOneSideHas) {

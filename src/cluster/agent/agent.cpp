@@ -67,7 +67,7 @@ Agent::Agent(const fs::path& data_folder, const Key& key, Log log)
     : data_folder_(fs::absolute(data_folder)), key_(key), log_(std::move(log)) {
   raise_descriptor_limit();
   try {
-    fs::create_directories(data_folder_ / "runs");
+    create_folders_durably(data_folder_ / "runs");
     folder_lock_ = FileDescriptor::open(data_folder_, O_RDONLY | O_DIRECTORY);
   } catch (const std::system_error& error) {
     throw InputError(fmt::format("cannot use {} as a data folder: {}", data_folder.string(), error.code().message()));
@@ -120,8 +120,11 @@ void Agent::serve_connection(FileDescriptor socket) {
 
 void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::string& id, const Inquiry& inquiry) {
   const std::shared_ptr<HostedRun> run = find_run(id);
-  std::error_code ignored;
-  fs::create_directories(data_folder_, ignored);
+  try {
+    create_folders_durably(data_folder_);
+  } catch (const std::system_error&) {
+    // It then has no free space, which the coordinator reports.
+  }
   Facts facts{.build = build_id(),
               .instance = instance_,
               .data_folder = data_folder_,

@@ -45,6 +45,12 @@ void Copier::post(std::function<decltype(Notice::body)(const std::stop_token&)> 
 
 void Copier::obtain(Obtain request) {
   post([this, request = std::move(request)](const std::stop_token& stop) {
+    if (request.purpose == Obtain::Purpose::kReread) {
+      for (const Wanted& wanted : request.files) {
+        store_.reread(wanted.file, stop);
+      }
+      return Obtained{request.id};
+    }
     try {
       in_parallel(request.files.size(), remotes_.size(),
                   [&](size_t item, size_t thread) { obtain_one(request.files[item], remotes_[thread], stop); });

@@ -15,7 +15,14 @@ HostedRun::Work::Work(const Assignment& assignment, FileStore& store)
     : assignment(assignment),
       peers(assignment),
       log_copier(assignment, store, 1),
-      bulk_copier(assignment, store, kBulkThreads) {}
+      bulk_copier(assignment, store, kBulkThreads),
+      rereader(assignment, store, 1) {}
+
+Copier& HostedRun::Work::copier_for(Obtain::Purpose purpose) {
+  return purpose == Obtain::Purpose::kLiveLog  ? log_copier
+         : purpose == Obtain::Purpose::kReread ? rereader
+                                               : bulk_copier;
+}
 
 HostedRun::HostedRun(const fs::path& folder) : store_(folder), vote_file_(folder) {}
 
@@ -45,6 +52,7 @@ std::shared_ptr<const Setup> HostedRun::join(const Join& join, const std::string
     storing_setup_ = std::async(std::launch::async, [folder, setup_file] {
       write_file_durably(folder / kSetupFile, as_view(setup_file));
       sync_path(folder.parent_path());
+      sync_path(folder.parent_path().parent_path());
     });
   }
   if (!join.adopts.empty()) {
@@ -81,6 +89,7 @@ void HostedRun::prepare(const Assignment& assignment) {
   Vote vote = vote_file_.vote();
   vote.promise(assignment.epoch);
   save(assignment, vote);
+  store_.begin_epoch();
   work_.emplace(assignment, store_);
   assignment.tell(Promised{std::move(vote), store_.inventory()});
 }
@@ -100,6 +109,7 @@ void HostedRun::commit(Work& work, const Commit& order) {
   if (storing_setup_.valid()) {
     storing_setup_.get();
   }
+  store_.look_over_logs(order.ledger);
   save(work.assignment, std::move(vote));
   work.assignment.tell(Accepted{order.ledger.version.sequence});
   if (work.runner) {
@@ -122,10 +132,7 @@ void HostedRun::carry_out(Work& work, Order& order) {
     }
   };
   std::visit(Overloaded{[](const Prepare&) {}, [&](const Commit& proposal) { commit(work, proposal); },
-                        [&](Obtain& request) {
-                          (request.purpose == Obtain::Purpose::kLiveLog ? work.log_copier : work.bulk_copier)
-                              .obtain(std::move(request));
-                        },
+                        [&](Obtain& request) { work.copier_for(request.purpose).obtain(std::move(request)); },
                         [&](Start& start) {
                           if (!work.runner) {
                             work.runner.emplace(work.assignment, store_, work.bulk_copier, work.peers, std::move(start),

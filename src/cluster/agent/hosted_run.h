@@ -34,10 +34,13 @@ class HostedRun {
   struct Work {
     Work(const Assignment& assignment, FileStore& store);
 
+    Copier& copier_for(Obtain::Purpose purpose);
+
     Assignment assignment;
     PeerLinks peers;
     Copier log_copier;
     Copier bulk_copier;
+    Copier rereader;
     std::optional<Runner> runner;
   };
 

@@ -34,10 +34,12 @@ void add_guest_warnings(Summary& summary, const Outcome& outcome, const scenario
 
 }  // namespace
 
-void add_warning(Summary& summary, const std::string& warning) {
-  if (std::ranges::find(summary.warnings, warning) == summary.warnings.end()) {
+bool add_warning(Summary& summary, const std::string& warning) {
+  const bool is_new = std::ranges::find(summary.warnings, warning) == summary.warnings.end();
+  if (is_new) {
     summary.warnings.push_back(warning);
   }
+  return is_new;
 }
 
 void describe_scenario(Summary& summary, const scenario::Scenario& scenario) {

@@ -7,7 +7,8 @@
 
 namespace simclock::cluster {
 
-void add_warning(Summary& summary, const std::string& warning);
+// Returns whether it is new.
+bool add_warning(Summary& summary, const std::string& warning);
 void describe_scenario(Summary& summary, const scenario::Scenario& scenario);
 void describe_shown(Summary& summary, const Shown& shown);
 void describe_recoveries(Summary& summary, const std::vector<Recovery>& recoveries);

@@ -7,6 +7,7 @@
 #include "base/parallel.h"
 #include "cluster/protocol/election.h"
 #include "cluster/store/log_format.h"
+#include "records/store/tape_file.h"
 #include "scenario/units.h"
 
 namespace simclock::cluster {
@@ -34,8 +35,13 @@ void read_log(RemoteFiles& remote, HostId host, const StoredFile& log, LogParser
     // Reported below, like a copy that is cut short.
   }
   if (parser.rewind() != log.length) {
-    throw LogUnavailable(fmt::format("its copy of {} is gone or damaged", log.name));
+    throw LogUnavailable(describe_spoilt_copy(log.name));
   }
+}
+
+// The later epochs went back to this instant.
+Instant final_before(const Ledger& ledger, const Stretch& stretch) {
+  return &stretch == &ledger.stretches.back() ? ledger.checkpoint.at : std::next(&stretch)->from;
 }
 
 }  // namespace
@@ -45,19 +51,60 @@ bool is_repeatable(const scenario::Scenario& scenario) {
 }
 
 Archive::Archive(const std::filesystem::path& folder, const scenario::Scenario& scenario)
-    : scenario_(scenario), repeatable_(is_repeatable(scenario)), writer_(folder, scenario) {
-  shown_ = {.until = writer_.publish(kStart), .totals = writer_.totals()};
+    : folder_(folder),
+      scenario_(scenario),
+      repeatable_(is_repeatable(scenario)),
+      writer_(folder, scenario),
+      found_(writer_.manifest()),
+      origins_(folder),
+      blocks_(scenario),
+      shown_{.until = writer_.shown_until(), .totals = writer_.totals()} {}
+
+std::optional<std::string> Archive::conflict_with(const Ledger& ledger) const {
+  for (const auto& [id, tape] : found_.tapes) {
+    const auto stretch = std::ranges::find(ledger.stretches, id.epoch, &Stretch::epoch);
+    const bool is_listed = stretch != ledger.stretches.end() && !stretch->logs.empty();
+    const bool is_another = is_listed && !origins_.agree_with(stretch->epoch, stretch->logs.front());
+    // What the hosts lack of a run that repeats can be recorded again.
+    const Instant common_until = is_listed && !is_another ? final_before(ledger, *stretch) : tape.from;
+    if (is_another || (!repeatable_ && tape.until > common_until)) {
+      return fmt::format(
+          "the run has two histories: from {} on, {} has records that the hosts which answer did not go on from. Bring "
+          "back the hosts that have them, or name a new folder, with --cluster and --run",
+          scenario::format_duration(common_until.time_since_epoch()), folder_.string());
+    }
+  }
+  return std::nullopt;
 }
 
-records::SegmentSummary Archive::take(records::TapeId tape, ByteView segment, Instant final_before) {
-  records::SegmentSummary summary = records::check_segment(segment);
-  const std::scoped_lock lock(mutex_);
-  if (const auto difference = repeatable_ ? blocks_.add(segment) : std::nullopt) {
+void Archive::fail_if(const std::optional<records::Divergence>& difference) const {
+  if (difference) {
     throw std::runtime_error(fmt::format(
         "guest {} repeated differently after a recovery: its {} in the {} from {} are not as recorded before; "
         "something that it reads from its host has changed",
         scenario_.guests.at(difference->guest).name, difference->what, scenario::format_duration(records::kInterval),
         scenario::format_duration(difference->from.time_since_epoch())));
+  }
+}
+
+void Archive::remember_repeatable_tail(const Ledger& ledger) {
+  const auto unseen = std::ranges::find_if(ledger.stretches, [this](const Stretch& stretch) {
+    return std::ranges::none_of(found_.tapes, [&](const auto& tape) { return tape.first.epoch == stretch.epoch; });
+  });
+  const Instant from = unseen == ledger.stretches.end() ? ledger.checkpoint.at : unseen->from;
+  for (const auto& [id, tape] : found_.tapes) {
+    records::TapeFile(records::records_folder(folder_) / id.file_name())
+        .read_between(from, kNever, tape.bytes, [this](ByteView segment) { fail_if(found_blocks_.add(segment)); });
+  }
+}
+
+records::SegmentSummary Archive::take(records::TapeId tape, ByteView segment, Instant final_before) {
+  records::SegmentSummary summary = records::check_segment(segment);
+  const std::scoped_lock lock(mutex_);
+  fail_if(found_blocks_.compare(segment));
+  // In a run that does not repeat, what an epoch recorded is of another history once a later one has a checkpoint.
+  if (repeatable_ || tape.epoch >= checkpoints_epoch_) {
+    fail_if(blocks_.add(segment));
   }
   if (repeatable_ || summary.from < final_before) {
     writer_.add(tape, segment);
@@ -69,6 +116,10 @@ records::SegmentSummary Archive::take(records::TapeId tape, ByteView segment, In
 
 Gathered Archive::gather(const Gather& request, RemoteFiles& remote, const std::stop_token& stop) {
   Gathered gathered{request.epoch, request.owner, request.log};
+  if (request.from == 0) {
+    const std::scoped_lock lock(mutex_);
+    origins_.note(request.epoch.number, request.log);
+  }
   LogParser parser(request.from);
   const auto on_segment = [&](uint32_t shard, ByteView segment) {
     gathered.segments.push_back({shard, take({request.epoch.number, shard}, segment, kStart)});
@@ -96,15 +147,24 @@ void Archive::read_old_log(const StoredFile& log, uint32_t epoch, Instant final_
 
 void Archive::catch_up(const Ledger& ledger, const Directory& directory, const Hosts& sources,
                        const std::stop_token& stop) {
+  if (const auto conflict = conflict_with(ledger)) {
+    throw std::runtime_error(*conflict);
+  }
+  if (repeatable_) {
+    remember_repeatable_tail(ledger);
+  }
+  checkpoints_epoch_ = ledger.checkpoint.epoch.number;
   blocks_.forget_before(ledger.checkpoint.at);
   std::vector<RemoteFiles> remotes;
   std::generate_n(std::back_inserter(remotes), kLogsAtOnce, [&] { return RemoteFiles(directory); });
   std::optional<LogUnavailable> lost;
-  for (auto stretch = ledger.stretches.begin(); stretch != ledger.stretches.end(); ++stretch) {
-    const Instant final_before = stretch + 1 == ledger.stretches.end() ? ledger.checkpoint.at : (stretch + 1)->from;
-    in_parallel(stretch->logs.size(), remotes.size(), [&](size_t item, size_t thread) {
+  for (const Stretch& stretch : ledger.stretches) {
+    if (!stretch.logs.empty()) {
+      origins_.note(stretch.epoch, stretch.logs.front());
+    }
+    in_parallel(stretch.logs.size(), remotes.size(), [&](size_t item, size_t thread) {
       try {
-        read_old_log(stretch->logs[item], stretch->epoch, final_before, remotes[thread], sources, stop);
+        read_old_log(stretch.logs[item], stretch.epoch, final_before(ledger, stretch), remotes[thread], sources, stop);
       } catch (const LogUnavailable& error) {
         const std::scoped_lock lock(mutex_);
         lost = error;
@@ -127,6 +187,7 @@ Shown Archive::publish(const Ledger& ledger) {
     return is_final || each.tape.epoch < ledger.version.epoch.number;
   });
   blocks_.forget_before(ledger.checkpoint.at);
+  found_blocks_.forget_before(ledger.checkpoint.at);
   if (!ledger.outcome) {
     shown_.until = writer_.publish(ledger.shown_until);
   } else if (!finished_) {
@@ -135,13 +196,14 @@ Shown Archive::publish(const Ledger& ledger) {
     shown_.until = ledger.outcome->end;
   }
   shown_.saved_until = std::min(ledger.saved_until, shown_.until);
+  shown_.run_end = writer_.manifest().run_end;
   shown_.totals = writer_.totals();
   return shown_;
 }
 
-void Archive::sync() {
+void Archive::close() {
   const std::scoped_lock lock(mutex_);
-  writer_.sync();
+  writer_.close();
 }
 
 Shown Archive::shown() {

@@ -7,6 +7,7 @@
 
 #include "cluster/coordinator/sighting_comparison.h"
 #include "cluster/protocol/world.h"
+#include "cluster/results/tape_origins.h"
 #include "cluster/transport/directory.h"
 #include "records/store/block_index.h"
 #include "records/store/results_writer.h"
@@ -25,6 +26,7 @@ class LogUnavailable : public std::runtime_error {
 struct Shown {
   Instant until;
   Instant saved_until;
+  Instant run_end = kNever;  // As far as is known.
   records::Totals totals;
 };
 
@@ -35,13 +37,19 @@ class Archive {
  public:
   Archive(const std::filesystem::path& folder, const scenario::Scenario& scenario);
 
+  // Why the folder cannot take the records of this history, if it cannot: they would not go on from those that it has.
+  [[nodiscard]] std::optional<std::string> conflict_with(const Ledger& ledger) const;
+  // The highest that the folder had records of when it was opened.
+  [[nodiscard]] uint32_t last_epoch() const { return found_.tapes.empty() ? 0 : found_.tapes.rbegin()->first.epoch; }
+
   // Both throw LogUnavailable; catch_up only after it has read all else.
   Gathered gather(const Gather& request, RemoteFiles& remote, const std::stop_token& stop);
   void catch_up(const Ledger& ledger, const Directory& directory, const Hosts& sources, const std::stop_token& stop);
 
   // The ledger's logs must all have been read.
   Shown publish(const Ledger& ledger);
-  void sync();
+  // Call it last.
+  void close();
   [[nodiscard]] Shown shown();
   [[nodiscard]] Fingerprints programs_in_use() const { return host_files_.programs(); }
 
@@ -52,19 +60,27 @@ class Archive {
     Bytes segment;
   };
 
+  void remember_repeatable_tail(const Ledger& ledger);
+  void fail_if(const std::optional<records::Divergence>& difference) const;
   records::SegmentSummary take(records::TapeId tape, ByteView segment, Instant final_before);
   void read_old_log(const StoredFile& log, uint32_t epoch, Instant final_before, RemoteFiles& remote,
                     const Hosts& sources, const std::stop_token& stop);
 
+  std::filesystem::path folder_;
   const scenario::Scenario& scenario_;
   bool repeatable_;
   std::mutex mutex_;
   records::ResultsWriter writer_;
+  records::Manifest found_;  // What the folder held when it was opened.
+  TapeOrigins origins_;
   records::BlockIndex blocks_;
   SightingComparison host_files_;
+  // The folder may have records that the hosts' ledger lacks, and readers prefer them to their repeats.
+  records::BlockIndex found_blocks_;
   // In a run that does not repeat, what follows the last checkpoint may yet be replaced.
   std::deque<Withheld> withheld_;
   Shown shown_;
+  uint32_t checkpoints_epoch_ = 0;
   bool finished_ = false;
 };
 

@@ -9,7 +9,9 @@
 #include "cluster/agent/hosted_run.h"
 #include "cluster/agent/machine.h"
 #include "cluster/coordinator/coordinator.h"
+#include "cluster/coordinator/history_choice.h"
 #include "cluster/coordinator/site.h"
+#include "cluster/protocol/lineage.h"
 #include "records/analysis/shadow_layout.h"
 #include "scenario/units.h"
 
@@ -31,11 +33,11 @@ void tidy_local_hosts(const ResultsFolder& folder, const Summary& summary) {
 }
 
 Summary coordinate(const Invocation& invocation, ResultsFolder& folder, Site& site, const SetupFile& setup,
-                   Placer& placer, Summary summary, Coordinator::Beginning beginning) {
+                   Placer& placer, Archive& archive, Summary summary, Coordinator::Beginning beginning) {
   site.directory().host_timeout = setup.setup.settings.host_timeout;
+  summary.build = build_text(setup.setup.build);
   Reporter reporter(folder, setup.setup.scenario, std::move(summary), site.host_entries(), invocation.observer,
                     invocation.began);
-  Archive archive(folder.path(), setup.setup.scenario);
   Coordinator coordinator(site.directory(), setup, placer, archive, reporter);
   summary = coordinator.run(std::move(beginning), [&] {
     site.reap();
@@ -52,9 +54,11 @@ Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std:
   placer.start_planner();
   auto [setup, contacts] = site.survey_for_new_run(scenario, settings);
   const fs::path& cluster_file = invocation.cluster_file;
-  return coordinate(invocation, folder, site, SetupFile(std::move(setup)), placer,
+  History founding = founding_history(setup.hosts);
+  Archive archive(folder.path(), scenario);
+  return coordinate(invocation, folder, site, SetupFile(std::move(setup)), placer, archive,
                     {.run = id, .cluster_file = cluster_file.empty() ? "" : fs::absolute(cluster_file)},
-                    {.contacts = std::move(contacts), .seed = History{}, .is_new_run = true});
+                    {.contacts = std::move(contacts), .seed = std::move(founding), .is_new_run = true});
 }
 
 // The summary of the run that a command is about, as far as the folder and the flags give it.
@@ -93,7 +97,35 @@ Setup fetch_known_setup(const ResultsFolder& folder, const Site& site, const std
   }
 }
 
-Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Resumption& resumption, Summary summary) {
+// Returns what to found the run on, unless it goes on from the hosts' own ledgers. Throws CannotResume.
+std::optional<History> choose_seed(const Resumption& resumption, const Setup& setup,
+                                   const std::map<HostId, Vote>& votes, const Archive& archive, Summary& summary) {
+  std::optional<History> history = resumption.as_new_run ? choose_history(votes, archive) : newest_history(votes);
+  if (!history && !resumption.as_new_run) {
+    // The first coordinator was stopped before its first commit, unless the folder knows better.
+    History founding = founding_history(setup.hosts);
+    const bool may_found = archive.last_epoch() == 0 && summary.virtual_seconds == 0 && summary.saved_until_ns == 0;
+    return may_found && !lacking_quorum(founding.ledger, votes) ? std::optional(std::move(founding)) : std::nullopt;
+  }
+  History chosen = std::move(history).value_or(History{});
+  if (!resumption.as_new_run && lacking_quorum(chosen.ledger, votes)) {
+    return std::nullopt;  // The leader says which hosts are missing.
+  }
+  if (const auto conflict = archive.conflict_with(chosen.ledger)) {
+    throw CannotResume(*conflict);
+  }
+  if (const auto forgotten = find_forgotten_records(chosen.ledger, summary)) {
+    if (!is_repeatable(setup.scenario)) {
+      throw CannotResume(*forgotten + ". With `cpu: measured` they cannot be recorded again");
+    }
+    add_warning(summary, *forgotten + ". The run goes back, and records them again");
+  }
+  chosen.ledger.electorates.clear();
+  return resumption.as_new_run ? std::optional(std::move(chosen)) : std::nullopt;
+}
+
+// Leaves in `summary` what it has learnt, if it throws.
+Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Resumption& resumption, Summary& summary) {
   Site site(summary.cluster_file, folder.path(), summary.hosts, summary.run);
   const std::vector<Contact> surveyed = site.survey_run();
   Setup stored = fetch_known_setup(folder, site, surveyed);
@@ -103,19 +135,9 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
   resumption.adjust(stored.settings);
   const SetupFile setup(std::move(stored));
   Coordinator::Beginning beginning;
-  const std::map<HostId, Vote> votes = votes_of(surveyed);
-  std::optional<History> newest = newest_history(votes);
   if (resumption.as_new_run) {
-    beginning.seed = newest.value_or(History{});
-    Ledger& ledger = beginning.seed->ledger;
-    ledger.electorates.clear();
-    ledger.version = {{std::max(ledger.version.epoch.number, summary.epoch)}};
-    beginning.adopts = std::exchange(summary.run, new_run_id());
-    site.directory().run = summary.run;
-    add_warning(summary, "this run goes on from run " + beginning.adopts);
-  } else if (!newest && votes.size() >= setup.setup.hosts && summary.virtual_seconds == 0) {
-    // The first coordinator was stopped before its first commit.
-    beginning.seed = History{};
+    // The folder keeps the old id until the new run has shown that it can go on.
+    beginning.adopts = std::exchange(site.directory().run, new_run_id());
   }
   Placer placer(setup.setup.scenario, setup.setup.settings);
   placer.start_planner();
@@ -124,7 +146,15 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
     beginning.contacts[host] = surveyed[host].channel ? inquire(site.directory(), host, setup.fingerprinted_files())
                                                       : Contact{.problem = surveyed[host].problem};
   });
-  return coordinate(invocation, folder, site, setup, placer, std::move(summary), std::move(beginning));
+  Archive archive(folder.path(), setup.setup.scenario);
+  try {
+    beginning.seed = choose_seed(resumption, setup.setup, votes_of(surveyed), archive, summary);
+  } catch (const CannotResume&) {
+    archive.close();
+    describe_shown(summary, archive.shown());
+    throw;
+  }
+  return coordinate(invocation, folder, site, setup, placer, archive, summary, std::move(beginning));
 }
 
 void describe_collected(Summary& summary, const Ledger& ledger, const scenario::Scenario& scenario, bool whole) {
@@ -142,7 +172,43 @@ void describe_collected(Summary& summary, const Ledger& ledger, const scenario::
   describe_wall_time(summary, summary.wall_seconds);
 }
 
+// Returns what is wrong, if saved records are lost.
+std::optional<std::string> gather_saved(Archive& archive, Ledger ledger, Site& site,
+                                        const std::map<HostId, Vote>& votes, const scenario::Scenario& scenario,
+                                        Summary& summary) {
+  std::string loss;
+  try {
+    archive.catch_up(ledger, site.directory(), hosts_of(voters_of(votes)), {});
+  } catch (const LogUnavailable& error) {
+    loss = fmt::format(": {}", error.what());
+    ledger.outcome.reset();
+  }
+  const Shown shown = archive.publish(ledger);
+  archive.close();
+  const Instant promised = std::min(std::max(at_ns(summary.saved_until_ns), ledger.shown_until), shown.run_end);
+  describe_shown(summary, shown);
+  describe_collected(summary, ledger, scenario, loss.empty());
+  if (shown.until >= promised) {
+    return loss.empty() ? std::nullopt : std::optional("the hosts have lost saved records" + loss);
+  }
+  summary.status = "failed";
+  summary.reason = fmt::format("records were saved until {}, but reach only {} now{}",
+                               scenario::format_duration(promised.time_since_epoch()),
+                               scenario::format_duration(shown.until.time_since_epoch()), loss);
+  return summary.reason;
+}
+
+std::map<HostId, Inventory> inventories_of(const std::vector<Contact>& contacts) {
+  std::map<HostId, Inventory> inventories;
+  for (const auto& [host, vote] : votes_of(contacts)) {
+    inventories.emplace(host, contacts[host].facts.inventory);
+  }
+  return inventories;
+}
+
 }  // namespace
+
+std::string build_text(uint64_t build) { return fmt::format("{:016x}", build); }
 
 std::string new_run_id() {
   return fmt::format("{:%Y%m%d-%H%M%S}-{:08x}", fmt::gmtime(std::time(nullptr)), static_cast<uint32_t>(random_id()));
@@ -174,7 +240,7 @@ Summary resume_run(const Invocation& invocation, const Resumption& resumption) {
   }
   try {
     summary = resume_in(folder, invocation, resumption, summary);
-  } catch (const RunNotFound& error) {
+  } catch (const CannotResume& error) {
     summary.status = "failed";
     summary.reason = error.what();
     folder.write(summary);
@@ -190,35 +256,35 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
   const std::vector<Contact> contacts = site.survey_run();
   const Setup setup = fetch_known_setup(folder, site, contacts);
   const std::map<HostId, Vote> votes = votes_of(contacts);
-  std::optional<History> newest = newest_history(votes);
-  if (!newest) {
+  if (!newest_history(votes)) {
     throw std::runtime_error("no host that answers has saved anything of run " + summary.run);
   }
   Archive archive(folder.path(), setup.scenario);
-  Ledger& ledger = newest->ledger;
-  std::string loss;
-  try {
-    archive.catch_up(ledger, site.directory(), hosts_of(voters_of(votes)), {});
-  } catch (const LogUnavailable& error) {
-    loss = fmt::format(": {}", error.what());
-    ledger.outcome.reset();
+  Ledger ledger = choose_history(votes, archive).value_or(History{}).ledger;
+  const auto conflict = archive.conflict_with(ledger);
+  // The folder then has all that these hosts do, and more.
+  if (const auto forgotten = find_forgotten_records(ledger, summary); conflict || forgotten) {
+    add_warning(summary, conflict.value_or(forgotten.value_or("")));
+    if (conflict || archive.shown().until >= at_ns(summary.saved_until_ns)) {
+      folder.write(summary);
+      throw std::runtime_error(conflict.value_or(forgotten.value_or("")));
+    }
   }
-  const Instant promised = std::max(at_ns(summary.saved_until_ns), ledger.shown_until);
-  const Shown shown = archive.publish(ledger);
-  archive.sync();
   summary.hosts = std::max<uint64_t>(summary.hosts, setup.hosts);
-  describe_shown(summary, shown);
-  describe_collected(summary, ledger, setup.scenario, loss.empty());
-  if (shown.until < promised) {
-    summary.status = "failed";
-    summary.reason = fmt::format("records were saved until {}, but reach only {} now{}",
-                                 scenario::format_duration(promised.time_since_epoch()),
-                                 scenario::format_duration(shown.until.time_since_epoch()), loss);
+  summary.build = build_text(setup.build);
+  std::optional<std::string> failure = gather_saved(archive, ledger, site, votes, setup.scenario, summary);
+  if (const auto single_copy = find_single_copy(ledger, inventories_of(contacts))) {
+    add_warning(summary, *single_copy);
+    summary.copies = 1;
+  }
+  if (const auto other = find_other_history(ledger, votes, is_repeatable(setup.scenario))) {
+    add_warning(summary, *other);
+    failure = failure || is_repeatable(setup.scenario) ? failure : other;
   }
   folder.write(summary);
   records::add_shadow_layout(setup.scenario, folder.path());
-  if (shown.until < promised) {
-    throw std::runtime_error(summary.reason);
+  if (failure) {
+    throw std::runtime_error(*failure);
   }
   return summary;
 }

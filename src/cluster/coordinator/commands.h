@@ -19,6 +19,9 @@ struct Invocation {
   WallTime began;
 };
 
+// As summary.json gives a build's id.
+std::string build_text(uint64_t build);
+
 // When it began, and a random part.
 std::string new_run_id();
 
@@ -33,7 +36,8 @@ struct Resumption {
 
 Summary resume_run(const Invocation& invocation, const Resumption& resumption);
 
-// Throws std::runtime_error, once it has gathered all that it can, if records that were saved are lost.
+// Throws std::runtime_error, once it has gathered all that it can, if records that were saved are lost, or the hosts
+// and the folder do not all have one history.
 Summary collect_run(const Invocation& invocation, const std::string& run);
 
 }  // namespace simclock::cluster

@@ -15,9 +15,10 @@ constexpr Duration kTickEvery = 10ms;
 constexpr int kRestPerReview = 20;
 constexpr size_t kReaders = 16;
 
-Policy policy_for(const Setup& setup) {
+Policy policy_for(const Setup& setup, const Archive& archive) {
   return {.coordinator = static_cast<uint32_t>(random_id()),
           .repeatable = is_repeatable(setup.scenario),
+          .epochs_used = archive.last_epoch(),
           .checkpoint_every = setup.settings.checkpoint_every,
           .host_timeout = setup.settings.host_timeout};
 }
@@ -31,7 +32,7 @@ Coordinator::Coordinator(const Directory& directory, const SetupFile& setup, Pla
       placer_(placer),
       archive_(archive),
       reporter_(reporter),
-      leader_(policy_for(setup.setup), *this, WallClock::now()) {}
+      leader_(policy_for(setup.setup, archive), *this, WallClock::now()) {}
 
 template <class Work>
 auto Coordinator::while_reporting(Work work) {
@@ -43,6 +44,7 @@ auto Coordinator::while_reporting(Work work) {
 }
 
 Summary Coordinator::run(Beginning beginning, const std::function<int()>& interrupts) {
+  adopts_ = !beginning.adopts.empty();
   connect(beginning);
   leader_.tick(WallClock::now());
   if (beginning.seed) {
@@ -57,15 +59,20 @@ Summary Coordinator::run(Beginning beginning, const std::function<int()>& interr
   if (verdict.kind == Verdict::Kind::kUnfit) {
     throw InputError(verdict.reason);
   }
-  try {
-    while_reporting([this] { publisher_.reset(); });
-    if (committed_ && caught_up_) {
-      reporter_.on_shown(*committed_, while_reporting([this] { return archive_.publish(*committed_); }));
+  // Each step is taken even if one before it, or the progress file, has met a full disk.
+  const auto attempt = [&](const auto& step) {
+    try {
+      step();
+    } catch (const std::runtime_error& error) {
+      verdict = verdict.kind == Verdict::Kind::kFailed ? verdict : Verdict{Verdict::Kind::kFailed, error.what()};
     }
-    while_reporting([this] { archive_.sync(); });
-  } catch (const std::runtime_error& error) {
-    verdict = verdict.kind == Verdict::Kind::kFailed ? verdict : Verdict{Verdict::Kind::kFailed, error.what()};
+  };
+  attempt([this] { while_reporting([this] { publisher_.reset(); }); });
+  if (committed_ && caught_up_) {
+    attempt(
+        [this] { reporter_.on_shown(*committed_, while_reporting([this] { return archive_.publish(*committed_); })); });
   }
+  attempt([this] { while_reporting([this] { archive_.close(); }); });
   return reporter_.conclude(leader_, verdict, archive_.shown());
 }
 
@@ -194,6 +201,9 @@ void Coordinator::catch_up(const Ledger& ledger) {
     try {
       archive_.catch_up(ledger, directory_, sources, stop);
       mailbox_.post([this] {
+        if (adopts_) {
+          reporter_.on_new_id(directory_.run);
+        }
         caught_up_ = true;
         publish(Ledger(*committed_));
         leader_.on_caught_up();

@@ -53,6 +53,7 @@ class Coordinator final : private World, private HostLink::Listener {
   void catch_up(const Ledger& ledger) override;
   [[nodiscard]] Fingerprints programs_in_use() const override { return programs_.versions(); }
   void publish(const Ledger& ledger) override;
+  void warn(const std::string& warning) override { reporter_.warn_at_once(warning); }
 
   void on_joined(HostId host, const Contact& contact) override;
   void on_rejected(HostId host, const std::string& problem) override;
@@ -70,6 +71,7 @@ class Coordinator final : private World, private HostLink::Listener {
   WallTime next_review_;
   FileComparison programs_;
   FileComparison other_files_;
+  bool adopts_ = false;
   std::optional<Ledger> committed_;
   bool caught_up_ = false;
   std::deque<HostLink> links_;

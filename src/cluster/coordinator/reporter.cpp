@@ -69,6 +69,19 @@ void Reporter::on_rejected(HostId host, const std::string& problem) {
 
 void Reporter::warn(const std::string& warning) { add_warning(summary_, warning); }
 
+void Reporter::warn_at_once(const std::string& warning) {
+  if (add_warning(summary_, warning)) {
+    observer_.on_news(warning);
+    summary_is_stale_ = true;
+  }
+}
+
+void Reporter::on_new_id(const std::string& run) {
+  warn("this run goes on from run " + std::exchange(summary_.run, run));
+  summary_written_ = {};
+  folder_.write(summary_);
+}
+
 void Reporter::on_counting_needed(const std::string& reason) {
   observer_.on_news(reason + ", so the run goes back to its last checkpoint to count instructions");
 }

@@ -30,6 +30,10 @@ class Reporter {
   void on_lost(HostId host, const std::string& cause);
   void on_rejected(HostId host, const std::string& problem);
   void warn(const std::string& warning);
+  // Also tells the user now, unless the summary has it already.
+  void warn_at_once(const std::string& warning);
+  // The folder is that run's from here on. Returns once that is on disk.
+  void on_new_id(const std::string& run);
   void on_counting_needed(const std::string& reason);
   void on_move();
   void on_plan(const Hosts& members, const engine::Plan& plan);

@@ -11,9 +11,15 @@
 
 namespace simclock::cluster {
 
-class RunNotFound : public std::runtime_error {
+// Found out before any host is disturbed.
+class CannotResume : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
+};
+
+class RunNotFound : public CannotResume {
+ public:
+  using CannotResume::CannotResume;
 };
 
 // The agents that a command works with: those of a cluster file, or local ones that live as long as this object.

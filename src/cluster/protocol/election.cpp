@@ -34,14 +34,18 @@ std::optional<std::string> lacking_quorum(const Ledger& ledger, const std::map<H
       continue;
     }
     std::vector<std::string> absent;
-    for (const auto& [host, disk] : electorate) {
-      if (const auto voter = voters.find(host); voter == voters.end() || voter->second != disk) {
-        absent.push_back(host_name(host) + (voter == voters.end() ? "" : " (which lost its data)"));
+    for (const auto& seat : electorate) {
+      if (!fills_seat(voters, seat)) {
+        absent.push_back(host_name(seat.first) + (voters.contains(seat.first) ? " (which lost its data)" : ""));
       }
     }
     return fmt::format("no majority of the run's {} hosts without {}", electorate.size(), fmt::join(absent, ", "));
   }
   return std::nullopt;
+}
+
+std::string describe_spoilt_copy(const std::string& name) {
+  return fmt::format("its copy of {} is gone or damaged", name);
 }
 
 std::string describe_lost_file(const std::string& name) {

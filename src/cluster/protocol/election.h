@@ -27,6 +27,7 @@ class Election {
 // Why `votes` may not decide anything after `ledger`, if they may not.
 std::optional<std::string> lacking_quorum(const Ledger& ledger, const std::map<HostId, Vote>& votes);
 
+std::string describe_spoilt_copy(const std::string& name);
 std::string describe_lost_file(const std::string& name);
 
 }  // namespace simclock::cluster

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/overloaded.h"
+#include "cluster/protocol/lineage.h"
 
 namespace simclock::cluster {
 namespace {
@@ -43,6 +44,12 @@ std::string left_out(const Ledger& ledger, const Hosts& members) {
 void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
   roster_.connect(host, machine, now_);
   highest_epoch_ = std::max(highest_epoch_, vote.promised.number);
+  if (latest_) {
+    compare_histories((term_ ? term_->proposal() : *latest_).ledger, {{host, vote}});
+  }
+  if (verdict_) {
+    return;
+  }
   if (!election_ && !term_) {
     votes_at_start_[host] = vote;
   } else if (belongs_to_rival(vote)) {
@@ -60,12 +67,20 @@ bool Leader::belongs_to_rival(const Vote& vote) const {
          latest_->ledger.version.epoch.coordinator == policy_.coordinator;
 }
 
+// If the run goes on, the other history's hosts become members, and drop what they have of it.
+void Leader::compare_histories(const Ledger& ledger, const std::map<HostId, Vote>& votes) {
+  if (const auto finding = find_other_history(ledger, votes, policy_.repeatable)) {
+    policy_.repeatable ? world_.warn(*finding) : end({Verdict::Kind::kFailed, *finding});
+  }
+}
+
 bool Leader::nothing_has_run() const {
   return is_new_run_ && epoch_.number == 1 && (!term_ || term_->proposal().files().empty());
 }
 
 void Leader::found(History seed) {
   is_new_run_ = seed.ledger.stretches.empty();
+  adopts_ = !is_new_run_;
   recoveries_.inherit(seed.ledger.recoveries);
   latest_ = std::move(seed);
   call_election();
@@ -76,6 +91,10 @@ void Leader::resume(Instant reached) {
   const auto newest = newest_history(votes_at_start_);
   if (!newest) {
     return end({Verdict::Kind::kFailed, "no majority: none of the hosts that answer has this run's data"});
+  }
+  compare_histories(newest->ledger, votes_at_start_);
+  if (verdict_) {
+    return;
   }
   // Asking for promises would stop a coordinator that is doing well on the other side of a partition.
   if (const auto reason = lacking_quorum(newest->ledger, votes_at_start_)) {
@@ -146,7 +165,7 @@ void Leader::dispatch(HostId host, const Notice& notice) {
 
 void Leader::on_loss(const Term::Loss& loss) {
   if (loss.owner) {
-    remove_host(*loss.owner, fmt::format("its copy of {} is gone or damaged", loss.file), kRestAfterTrouble);
+    remove_host(*loss.owner, describe_spoilt_copy(loss.file), kRestAfterTrouble);
   } else {
     end({Verdict::Kind::kFailed, describe_lost_file(loss.file)});
   }
@@ -313,10 +332,12 @@ void Leader::advance_election(const Election& election) {
   if (election.votes().size() < roster_.connected().size()) {
     return;
   }
-  if (std::ranges::any_of(election.votes(), [this](const auto& each) { return belongs_to_rival(each.second); })) {
+  std::optional<History> history = newest_history(election.votes(), latest_);
+  compare_histories(history ? history->ledger : Ledger{}, election.votes());
+  if (verdict_ ||
+      std::ranges::any_of(election.votes(), [this](const auto& each) { return belongs_to_rival(each.second); })) {
     return end(kSuperseded);
   }
-  std::optional<History> history = newest_history(election.votes(), latest_);
   const auto obstacle = history ? election.obstacle(*history) : "no majority: no host has this run's data";
   if (history && history->ledger.version.epoch.number >= epoch_.number) {
     // Records are known by their epoch's number alone.
@@ -361,8 +382,9 @@ void Leader::begin_term(const Election& election, History history) {
 }
 
 void Leader::advance_term(Term& term) {
-  // Only a commit settles which of the earlier ledgers this coordinator goes on from.
-  if (reading_ == Reading::kNotAsked && term.has_committed()) {
+  // Only a commit settles which of the earlier ledgers this coordinator goes on from. Another run's results become
+  // this one's only once it is sure to have all that it needs.
+  if (reading_ == Reading::kNotAsked && term.has_committed() && (!adopts_ || term.repaired())) {
     reading_ = Reading::kAsked;
     world_.catch_up(term.proposal().ledger);
   }

@@ -18,8 +18,8 @@ class Leader {
   // `vote` is what the host had on its disk when it was reached.
   void on_connected(HostId host, uint32_t machine, const Vote& vote);
 
-  // Call one of these once every host has been tried. `seed` has no electorates: it is empty for a new run, or taken
-  // from another run to go on under a new id.
+  // Call one of these once every host has been tried. `seed` is the founding history of a new run, or is taken
+  // from another run, less its electorates, to go on under a new id.
   void found(History seed);
   // `reached`: how far the last coordinator is known to have come.
   void resume(Instant reached);
@@ -60,6 +60,7 @@ class Leader {
   void remove_host(HostId host, const std::string& cause, Duration least_rest);
   void recover(const std::string& lost, const std::string& cause, WallTime since);
   [[nodiscard]] bool keeps_failing(uint32_t& count, uint32_t limit);
+  void compare_histories(const Ledger& ledger, const std::map<HostId, Vote>& votes);
   void call_election();
   void advance();
   void advance_election(const Election& election);
@@ -81,7 +82,7 @@ class Leader {
   std::optional<Verdict> verdict_;
 
   std::map<HostId, Vote> votes_at_start_;
-  uint32_t highest_epoch_ = 0;
+  uint32_t highest_epoch_ = policy_.epochs_used;
   Epoch epoch_;
   WallTime epoch_began_;
   std::optional<History> latest_;  // The last that this coordinator proposed, or its seed.
@@ -90,6 +91,7 @@ class Leader {
   uint64_t rounds_seen_ = 0;
   enum class Reading : uint8_t { kNotAsked, kAsked, kCaughtUp } reading_ = Reading::kNotAsked;
   bool is_new_run_ = false;
+  bool adopts_ = false;  // It goes on from another run.
 
   std::optional<WallTime> interrupted_at_;
   bool wants_new_plan_ = false;

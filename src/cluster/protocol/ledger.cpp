@@ -24,11 +24,17 @@ std::string log_name(Epoch epoch, HostId host) {
   return fmt::format("{}/{}-{}.log", kLogsFolder, epoch.name(), host_name(host));
 }
 
-std::vector<StoredFile> History::files() const {
-  std::vector<StoredFile> all = manifest.pieces;
-  for (const Stretch& stretch : ledger.stretches) {
+std::vector<StoredFile> Ledger::logs() const {
+  std::vector<StoredFile> all;
+  for (const Stretch& stretch : stretches) {
     all.insert(all.end(), stretch.logs.begin(), stretch.logs.end());
   }
+  return all;
+}
+
+std::vector<StoredFile> History::files() const {
+  std::vector<StoredFile> all = ledger.logs();
+  all.insert(all.begin(), manifest.pieces.begin(), manifest.pieces.end());
   return all;
 }
 

@@ -43,6 +43,9 @@ struct Version {
 // Those whose votes count: each host with the id of its disk, so that a host that lost its disk is someone else.
 using Electorate = std::map<HostId, uint64_t>;
 
+// In place of a disk's id, before a run's first ledger has named them.
+inline constexpr uint64_t kAnyDisk = 0;
+
 Hosts hosts_of(const Electorate& electorate);
 
 // The first `length` bytes of a file in a host's folder for the run.
@@ -128,7 +131,11 @@ struct Ledger {
   std::vector<Stretch> stretches;
   std::vector<Recovery> recoveries;
   std::optional<Outcome> outcome;
-  SIMCLOCK_FIELDS(version, electorates, shown_until, saved_until, checkpoint, stretches, recoveries, outcome)
+  std::vector<Version> ancestors;  // The ledger that each epoch went on from, oldest first.
+
+  [[nodiscard]] std::vector<StoredFile> logs() const;
+  SIMCLOCK_FIELDS(version, electorates, shown_until, saved_until, checkpoint, stretches, recoveries, outcome,
+                  SinceFormat(3, ancestors))
 };
 
 struct History {

@@ -32,6 +32,7 @@ struct Obtain {
     kLiveLog,  // A second copy of a growing log. It overtakes the others.
     kKeep,     // A copy that counts, so it must be synced.
     kRestore,  // For the workers to read.
+    kReread,   // Fetch nothing, but read again whichever of the files the host counts as a copy of.
   };
   uint64_t id = 0;
   Purpose purpose = Purpose::kKeep;

@@ -10,7 +10,8 @@ Term::Term(Team team, const Policy& policy, History inherited, engine::Plan plan
       policy_(policy),
       plan_(std::move(plan)),
       holdings_(std::move(holdings)),
-      watermark_(inherited.manifest, plan_.shards.size()) {
+      watermark_(inherited.manifest, plan_.shards.size()),
+      patrol_(team_, policy.host_timeout, now) {
   for (const engine::ShardSummary& shard : plan_.shards) {
     team_.runners.insert(shard.host);
   }
@@ -24,7 +25,11 @@ void Term::propose_members(History inherited, WallTime now) {
   Ledger& ledger = inherited.ledger;
   Electorate members = team_.voters;
   std::erase_if(members, [&](const auto& seat) { return !team_.members.contains(seat.first); });
-  std::erase(ledger.electorates, members);
+  std::erase_if(ledger.electorates, [&](const Electorate& last) {
+    return last.size() == members.size() &&
+           std::ranges::all_of(last, [&](const auto& seat) { return fills_seat(members, seat); });
+  });
+  ledger.ancestors.push_back(ledger.version);
   ledger.electorates.push_back(members);
   if (!ledger.outcome) {
     std::erase_if(ledger.stretches, [](const Stretch& stretch) { return stretch.logs.empty(); });
@@ -53,6 +58,7 @@ void Term::on_accepted(HostId host, const Accepted& answer) {
 }
 
 std::optional<Term::Loss> Term::on_obtained(HostId host, const Obtained& answer) {
+  patrol_.on_obtained(host, answer);
   std::optional<HostId> owner = logs_.on_obtained(host, answer);
   if (!owner && round_) {
     owner = round_->on_obtained(host, answer);
@@ -90,6 +96,7 @@ void Term::advance(WallTime now, bool caught_up, const std::vector<Recovery>& re
   logs_.advance(caught_up);
   advance_pause(now);
   advance_checkpoint(now);
+  advance_patrol(now);
   if (!committer_.busy()) {
     commit_news(now, recoveries);
   }
@@ -139,8 +146,20 @@ void Term::advance_checkpoint(WallTime now) {
   }
 }
 
+void Term::advance_patrol(WallTime now) {
+  if (repaired()) {
+    patrol_.advance(watermark_.frontier() == kNever, now, [this] {
+      Ledger ledger = proposal().ledger;
+      if (!ledger.outcome) {
+        ledger.stretches.back().logs = logs_.secured();
+      }
+      return ledger.logs();
+    });
+  }
+}
+
 std::optional<Outcome> Term::joint_outcome() const {
-  if (outcomes_.size() < team_.runners.size() || watermark_.frontier() != kNever) {
+  if (outcomes_.size() < team_.runners.size() || !patrol_.has_read_all()) {
     return std::nullopt;
   }
   Outcome joint;
@@ -166,10 +185,9 @@ Instant Term::final_until(const Ledger& ledger, const Manifest& manifest) const 
 void Term::commit_news(WallTime now, const std::vector<Recovery>& recoveries) {
   const Ledger& last = proposal().ledger;
   // Until the old files have two copies again, nothing new may rest on them, and none may be pruned.
-  const bool repaired = repair_.done();
   std::optional<Outcome> outcome;
   std::optional<Manifest> manifest;
-  if (repaired && !last.outcome) {
+  if (repaired() && !last.outcome) {
     outcome = joint_outcome();
     if (outcome) {
       manifest = Manifest{.id = {team_.epoch, kNever}};
@@ -194,7 +212,7 @@ void Term::commit_news(WallTime now, const std::vector<Recovery>& recoveries) {
   }
   const Manifest& next_manifest = manifest ? *manifest : proposal().manifest;
   next.checkpoint = next_manifest.id;
-  if (repaired) {
+  if (repaired()) {
     next.shown_until = final_until(next, next_manifest);
     next.saved_until = team_.keeps_two_copies() ? next.shown_until : next.saved_until;
   }
@@ -208,7 +226,7 @@ void Term::commit_news(WallTime now, const std::vector<Recovery>& recoveries) {
 
 bool Term::complete() const {
   const Ledger& ledger = proposal().ledger;
-  return ledger.outcome && !committer_.busy() && repair_.done() && ledger.electorates.size() == 1 &&
+  return ledger.outcome && !committer_.busy() && patrol_.has_read_all() && ledger.electorates.size() == 1 &&
          (!team_.keeps_two_copies() || ledger.saved_until == ledger.outcome->end);
 }
 

@@ -7,6 +7,7 @@
 #include "cluster/protocol/committer.h"
 #include "cluster/protocol/holdings.h"
 #include "cluster/protocol/live_logs.h"
+#include "cluster/protocol/log_patrol.h"
 
 namespace simclock::cluster {
 
@@ -43,6 +44,8 @@ class Term {
   [[nodiscard]] const History& proposal() const { return committer_.proposal(); }
   [[nodiscard]] const Committer& committer() const { return committer_; }
   [[nodiscard]] bool has_committed() const { return has_committed_; }
+  // Every file that it inherited has been checked, and is on as many members as it can be.
+  [[nodiscard]] bool repaired() const { return repair_.done(); }
   [[nodiscard]] bool running() const { return started_; }
   [[nodiscard]] bool holding() const { return round_ && round_->holding(); }
   [[nodiscard]] bool writing_checkpoint() const { return round_ && !round_->written(); }
@@ -56,6 +59,7 @@ class Term {
   void start_when_restored(const History& history, WallTime now);
   [[nodiscard]] Fingerprints programs_since(const Manifest& manifest) const;
   void advance_pause(WallTime now);
+  void advance_patrol(WallTime now);
   void advance_checkpoint(WallTime now);
   void commit_news(WallTime now, const std::vector<Recovery>& recoveries);
   [[nodiscard]] std::optional<Outcome> joint_outcome() const;
@@ -68,6 +72,7 @@ class Term {
   Committer committer_{team_};
   LiveLogs logs_{team_};
   Watermark watermark_;
+  LogPatrol patrol_;
   Delivery restore_;
   Delivery repair_;
   bool started_ = false;

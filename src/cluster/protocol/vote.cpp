@@ -24,11 +24,13 @@ bool Vote::accept(const Ledger& ledger, const std::optional<Manifest>& manifest)
   return false;
 }
 
+bool fills_seat(const Electorate& voters, const Electorate::value_type& seat) {
+  const auto voter = voters.find(seat.first);
+  return voter != voters.end() && (seat.second == kAnyDisk || voter->second == seat.second);
+}
+
 bool has_quorum(const std::vector<Electorate>& electorates, const Electorate& voters) {
-  const auto votes = [&](const Electorate::value_type& seat) {
-    const auto voter = voters.find(seat.first);
-    return voter != voters.end() && voter->second == seat.second;
-  };
+  const auto votes = [&](const Electorate::value_type& seat) { return fills_seat(voters, seat); };
   return std::ranges::all_of(electorates, [&](const Electorate& electorate) {
     const size_t count = std::ranges::count_if(electorate, votes);
     return 2 * count > electorate.size() || (count > 0 && 2 * count == electorate.size() && votes(*electorate.begin()));

@@ -21,6 +21,8 @@ struct Vote {
   SIMCLOCK_FIELDS(disk, promised, accepted)
 };
 
+bool fills_seat(const Electorate& voters, const Electorate::value_type& seat);
+
 // Whether, in each electorate, `voters` are a majority, or exactly half with its lowest-numbered host.
 bool has_quorum(const std::vector<Electorate>& electorates, const Electorate& voters);
 

@@ -57,11 +57,15 @@ class World {
   [[nodiscard]] virtual Fingerprints programs_in_use() const = 0;
   // The ledger is committed, so users may see it.
   virtual void publish(const Ledger& ledger) = 0;
+  // For the user, and the summary. The same warning may come again.
+  virtual void warn(const std::string& warning) = 0;
 };
 
 struct Policy {
   uint32_t coordinator = 0;
   bool repeatable = true;
+  // The results folder knows records by their epoch's number, and may remember epochs that the hosts have forgotten.
+  uint32_t epochs_used = 0;
   Duration checkpoint_every{};  // As for CheckpointPace.
   Duration host_timeout = 5s;
   // Each commit costs every host a sync.

@@ -54,6 +54,7 @@ struct Summary {
   int64_t duration_ns = 0;
   int64_t checkpoint_ns = 0;
   uint32_t epoch = 0;
+  std::string build;         // Of simclock. Empty before release 0.3.0.
   std::string cluster_file;  // Empty if the agents are local.
 };
 

@@ -43,7 +43,7 @@ void ResultsFolder::lock() {
     for (fs::path folder = path_; !fs::exists(folder); folder = folder.parent_path()) {
       missing.push_back(folder);
     }
-    fs::create_directories(path_);
+    create_folders_durably(path_);
     lock_ = FileDescriptor::open(path_, O_RDONLY | O_DIRECTORY);
     if (access(path_.c_str(), W_OK) != 0) {
       throw_errno("cannot write");

@@ -3,11 +3,12 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <set>
+#include <algorithm>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/parallel.h"
+#include "cluster/protocol/election.h"
 
 namespace simclock::cluster {
 namespace {
@@ -16,6 +17,7 @@ namespace fs = std::filesystem;
 
 // Syncs that wait together share one flush of the disk.
 constexpr size_t kSyncThreads = 8;
+constexpr uint64_t kBytesBetweenStops = 16 << 20;
 
 Inventory list_files(const fs::path& folder) {
   Inventory files;
@@ -120,6 +122,58 @@ void FileStore::sync(const std::vector<std::string>& names) {
   for (const std::string& folder : folders) {
     sync_path(folder_ / folder);
   }
+  const std::scoped_lock lock(mutex_);
+  std::ranges::copy_if(names, std::inserter(copies_, copies_.end()),
+                       [](const std::string& name) { return name.starts_with(kLogsFolder); });
+}
+
+void FileStore::begin_epoch() {
+  const std::scoped_lock lock(mutex_);
+  copies_.clear();
+}
+
+bool FileStore::counts_as_copy(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  return copies_.contains(name);
+}
+
+void FileStore::disown(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  checked_.erase(name);
+  throw std::runtime_error(describe_spoilt_copy(name));
+}
+
+void FileStore::look_over_logs(const Ledger& ledger) {
+  for (const Stretch& stretch : ledger.stretches) {
+    // The stamp of a growing log says nothing here. Whoever extends it looks at that first.
+    const bool grows = stretch.epoch == ledger.version.epoch.number;
+    for (const StoredFile& log : stretch.logs) {
+      if (counts_as_copy(log.name) &&
+          !(grows ? stamp_of(folder_ / log.name).value_or(FileStamp{}).size >= log.length : holds(log))) {
+        disown(log.name);
+      }
+    }
+  }
+}
+
+void FileStore::reread(const StoredFile& log, const std::stop_token& stop) {
+  if (!counts_as_copy(log.name)) {
+    return;
+  }
+  const fs::path path = folder_ / log.name;
+  Checksum checksum;
+  for (bool readable = true; readable && checksum.length() < log.length;) {
+    if (stop.stop_requested()) {
+      return;
+    }
+    readable = read_range(path, checksum.length(), std::min(log.length - checksum.length(), kBytesBetweenStops),
+                          [&](ByteView chunk) { checksum.add(chunk); });
+  }
+  if (checksum.value() != log.checksum) {
+    disown(log.name);
+  }
+  // So that the next reading is of the disk, and not of what Linux remembers.
+  posix_fadvise(FileDescriptor::open(path, O_RDONLY).get(), 0, static_cast<off_t>(log.length), POSIX_FADV_DONTNEED);
 }
 
 void FileStore::prune(const CheckpointId& keep) {
@@ -134,12 +188,22 @@ void FileStore::prune(const CheckpointId& keep) {
   checked_.erase(checked_.lower_bound(kCheckpointsFolder), checked_.lower_bound(kept));
 }
 
+// What was checked of the file stays checked, or every recovery would read the last epoch's logs twice.
+void FileStore::cut_back(const std::string& name, uint64_t length) {
+  const std::scoped_lock lock(mutex_);
+  const auto checked = checked_.find(name);
+  const bool was_as_checked = checked != checked_.end() && checked->second.stamp == stamp_of(folder_ / name);
+  std::error_code ignored;
+  fs::resize_file(folder_ / name, length, ignored);
+  if (was_as_checked && checked->second.prefix.length() <= length) {
+    checked->second.stamp = stamp_of(folder_ / name).value_or(FileStamp{});
+  }
+}
+
 void FileStore::drop_abandoned_records(const Ledger& ledger) {
   Inventory committed;
-  for (const Stretch& stretch : ledger.stretches) {
-    for (const StoredFile& log : stretch.logs) {
-      committed[log.name] = log.length;
-    }
+  for (const StoredFile& log : ledger.logs()) {
+    committed[log.name] = log.length;
   }
   const std::string first_live = fs::path(kLogsFolder) / ledger.version.epoch.name();
   std::error_code ignored;
@@ -153,7 +217,7 @@ void FileStore::drop_abandoned_records(const Ledger& ledger) {
       fs::remove(path, ignored);
     } else if (stamp_of(path).value_or(FileStamp{}).size > committed[name] && fs::hard_link_count(path, ignored) == 1) {
       // A log with a second name is shared with an adopted run, which may have committed more of it.
-      fs::resize_file(path, committed[name], ignored);
+      cut_back(name, committed[name]);
     }
   }
 }

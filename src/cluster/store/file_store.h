@@ -5,6 +5,8 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
+#include <stop_token>
 
 #include "cluster/protocol/ledger.h"
 #include "cluster/store/checksum.h"
@@ -29,8 +31,14 @@ class FileStore {
   bool holds(const StoredFile& file);
   // Extends a sound beginning of the file if there is one, and otherwise replaces it. Returns whether it now holds it.
   bool fetch(const StoredFile& file, const Source& source);
-  // Puts the files, and the folders that lead to them, on disk.
+  // Puts the files, and the folders that lead to them, on disk. They then count as copies, until the next epoch.
   void sync(const std::vector<std::string>& names);
+  void begin_epoch();
+
+  // Both throw std::runtime_error if a log that counts as a copy is gone or damaged. The first reads only those that
+  // seem to have changed, and the second trusts nothing.
+  void look_over_logs(const Ledger& ledger);
+  void reread(const StoredFile& log, const std::stop_token& stop);
 
   void prune(const CheckpointId& keep);
   // Cuts the logs of earlier epochs back to what the ledger has of them. One of its epoch must have been committed.
@@ -47,11 +55,15 @@ class FileStore {
   // The longest checked beginning of the file that is no longer than `length`.
   Checksum recall(const std::string& name, uint64_t length);
   bool remember_if_sound(const StoredFile& file, const Checksum& checksum);
+  bool counts_as_copy(const std::string& name);
+  [[noreturn]] void disown(const std::string& name);
+  void cut_back(const std::string& name, uint64_t length);
   void make_folders_for(const std::string& name) const;
 
   std::filesystem::path folder_;
   std::mutex mutex_;
   std::map<std::string, Checked> checked_;
+  std::set<std::string> copies_;
 };
 
 }  // namespace simclock::cluster

@@ -45,6 +45,7 @@ void create_key_file(const std::filesystem::path& file) {
   try {
     FileDescriptor::open(file, O_WRONLY | O_CREAT | O_EXCL, 0600).write_all(as_view(generate_key_text()));
     sync_path(file);
+    sync_path(std::filesystem::absolute(file).parent_path());
   } catch (const std::system_error& error) {
     throw InputError(fmt::format("cannot make the key file {}: {}", file.string(), error.code().message()));
   }

@@ -41,37 +41,86 @@ std::optional<Divergence> BlockIndex::History::compare(GuestId guest, const Bloc
   return std::nullopt;
 }
 
-std::optional<Divergence> BlockIndex::add(ByteView segment_file) {
+void BlockIndex::History::forget_from(int64_t interval) {
+  blocks.erase(blocks.lower_bound(interval), blocks.end());
+  covered.erase(covered.lower_bound(interval), covered.end());
+  if (!covered.empty()) {
+    covered.rbegin()->second = std::min(covered.rbegin()->second, interval);
+  }
+}
+
+BlockIndex::BlockIndex(const scenario::Scenario& scenario) {
+  for (GuestId guest = 0; guest < scenario.guests.size(); ++guest) {
+    if (!scenario.guests[guest].cpu.repeats()) {
+      measured_.insert(guest);
+    }
+  }
+}
+
+BlockIndex::Contents BlockIndex::read(ByteView segment_file) const {
   static_assert(std::tuple_size_v<Hashes> == kStreamCount);
   SegmentFile file(segment_file);
   const Directory directory = read_directory(file);
-  const int64_t first = std::max(first_kept_, interval_of(file.header().from));
-  const int64_t end = interval_of(file.header().until);
-  if (first >= end) {
-    return std::nullopt;
-  }
-
-  std::vector<Blocks> added(directory.guests.size());
-  for (const Stretch& stretch : directory.stretches) {
-    for (const Block& block : stretch.blocks) {
-      added[block.local][stretch.interval][static_cast<size_t>(block.stream)] = block.fingerprint(stretch.interval);
+  // A measured guest may end the run at another time, which cuts every guest's last interval short.
+  const Instant until = std::min(file.header().until, measured_.empty() ? kNever : directory.run_end);
+  Contents contents{std::max(first_kept_, interval_of(file.header().from)), interval_of(until)};
+  for (const GuestId guest : directory.guests) {
+    if (contents.first < contents.end && !measured_.contains(guest)) {
+      contents.guests.try_emplace(guest);
     }
   }
+  for (const Stretch& stretch : directory.stretches) {
+    for (const Block& block : stretch.blocks) {
+      const auto guest = contents.guests.find(directory.guests[block.local]);
+      if (guest != contents.guests.end() && stretch.interval < contents.end) {
+        guest->second[stretch.interval][static_cast<size_t>(block.stream)] = block.fingerprint(stretch.interval);
+      }
+    }
+  }
+  return contents;
+}
+
+std::vector<Divergence> BlockIndex::differences(const Contents& contents) const {
+  std::vector<Divergence> found;
+  for (const auto& [guest, blocks] : contents.guests) {
+    if (const auto history = guests_.find(guest); history != guests_.end()) {
+      if (auto divergence = history->second.compare(guest, blocks, contents.first, contents.end)) {
+        found.push_back(std::move(*divergence));
+      }
+    }
+  }
+  return found;
+}
+
+// Received packets are the first stream, so they are what a divergence names if they differ at all.
+std::optional<Divergence> BlockIndex::first_unexplained(const std::vector<Divergence>& divergences) const {
   std::optional<Divergence> earliest;
-  for (size_t local = 0; local < added.size(); ++local) {
-    const GuestId guest = directory.guests[local];
-    const auto divergence = guests_[guest].compare(guest, added[local], first, end);
-    if (divergence && (!earliest || divergence->from < earliest->from)) {
+  for (const Divergence& divergence : divergences) {
+    if ((measured_.empty() || divergence.what != name_of(Stream::kPackets)) &&
+        (!earliest || divergence.from < earliest->from)) {
       earliest = divergence;
     }
   }
-  if (earliest) {
-    return earliest;
+  return earliest;
+}
+
+std::optional<Divergence> BlockIndex::compare(ByteView segment_file) const {
+  return guests_.empty() ? std::nullopt : first_unexplained(differences(read(segment_file)));
+}
+
+std::optional<Divergence> BlockIndex::add(ByteView segment_file) {
+  Contents contents = read(segment_file);
+  const std::vector<Divergence> divergences = differences(contents);
+  if (auto unexplained = first_unexplained(divergences)) {
+    return unexplained;
   }
-  for (size_t local = 0; local < added.size(); ++local) {
-    History& history = guests_[directory.guests[local]];
-    history.cover(first, end);
-    history.blocks.merge(added[local]);
+  for (const Divergence& divergence : divergences) {
+    guests_[divergence.guest].forget_from(interval_of(divergence.from));
+  }
+  for (auto& [guest, blocks] : contents.guests) {
+    History& history = guests_[guest];
+    history.cover(contents.first, contents.end);
+    history.blocks.merge(blocks);
   }
   return std::nullopt;
 }

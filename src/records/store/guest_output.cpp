@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/file_descriptor.h"
@@ -9,6 +10,7 @@
 namespace simclock::records {
 namespace {
 
+namespace fs = std::filesystem;
 using guest::OutputStream;
 
 constexpr size_t kMostWaitingBytes = 16 << 20;
@@ -20,17 +22,23 @@ std::string_view name_of(OutputStream stream) {
   return kNames.at(static_cast<size_t>(stream));
 }
 
-OutputAppender::OutputAppender(std::filesystem::path results, std::vector<std::string> guests)
+OutputAppender::OutputAppender(fs::path results, std::vector<std::string> guests)
     : results_(std::move(results)), guests_(std::move(guests)) {
-  for (const std::string& guest : guests_) {
-    const auto folder = guest_folder(results_, guest);
-    if (!std::filesystem::create_directories(folder)) {
-      std::filesystem::remove(folder / name_of(OutputStream::kStrace));
-    }
-    for (const OutputStream stream : {OutputStream::kStdout, OutputStream::kStderr}) {
-      FileDescriptor::open(folder / name_of(stream), O_WRONLY | O_CREAT | O_TRUNC);
+  for (GuestId guest = 0; guest < guests_.size(); ++guest) {
+    const bool is_new = fs::create_directories(guest_folder(results_, guests_[guest]));
+    for (const OutputStream stream : {OutputStream::kStdout, OutputStream::kStderr, OutputStream::kStrace}) {
+      const fs::path path = path_of({guest, stream});
+      if (!is_new && fs::exists(path)) {
+        lengths_[{guest, stream}].found = fs::file_size(path);
+      } else if (stream != OutputStream::kStrace) {
+        FileDescriptor::open(path, O_WRONLY | O_CREAT);
+      }
     }
   }
+}
+
+fs::path OutputAppender::path_of(const Owner& owner) const {
+  return guest_folder(results_, guests_[owner.first]) / name_of(owner.second);
 }
 
 void OutputAppender::append(GuestId guest, const Output& output) {
@@ -44,8 +52,40 @@ void OutputAppender::append(GuestId guest, const Output& output) {
 void OutputAppender::flush() {
   waiting_bytes_ = 0;
   for (const auto& [owner, text] : std::exchange(waiting_, {})) {
-    const auto path = guest_folder(results_, guests_[owner.first]) / name_of(owner.second);
-    FileDescriptor::open(path, O_WRONLY | O_CREAT | O_APPEND).write_all(text);
+    write(owner, text);
+  }
+}
+
+void OutputAppender::write(const Owner& owner, ByteView text) {
+  Lengths& lengths = lengths_[owner];
+  const auto file = FileDescriptor::open(path_of(owner), O_RDWR | O_CREAT);
+  size_t same = 0;
+  if (lengths.flushed < lengths.found) {
+    Bytes found(text.size());
+    file.seek(lengths.flushed);
+    found.resize(file.read_fully(found));
+    same = std::ranges::mismatch(found, text).in1 - found.begin();
+    if (same < found.size()) {
+      fs::resize_file(path_of(owner), lengths.found = lengths.flushed + same);
+    }
+  }
+  file.seek(lengths.flushed + same);
+  file.write_all(text.subspan(same));
+  lengths.flushed += text.size();
+}
+
+void OutputAppender::keep() {
+  for (auto& [owner, lengths] : lengths_) {
+    lengths.kept = lengths.flushed;
+  }
+}
+
+void OutputAppender::trim() const {
+  for (const auto& [owner, lengths] : lengths_) {
+    std::error_code gone;
+    if (fs::file_size(path_of(owner), gone) > lengths.kept && !gone) {
+      fs::resize_file(path_of(owner), lengths.kept);
+    }
   }
 }
 

@@ -11,16 +11,17 @@
 #include "base/file_descriptor.h"
 #include "base/hash.h"
 #include "records/format/segment_file.h"
+#include "records/store/manifest.h"
 
 namespace simclock::records {
 
 using Json = nlohmann::json;
 
 // Readers see the old file or the new one. Returns the checksum of the text.
-inline uint64_t write_json_file(const std::filesystem::path& path, Json json) {
+inline uint64_t write_json_file(const std::filesystem::path& path, Json json, const FileWriter& write = replace_file) {
   json["format"] = kFormatVersion;
   const std::string text = json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
-  replace_file(path, as_view(text));
+  write(path, as_view(text));
   return hash64(as_view(text));
 }
 

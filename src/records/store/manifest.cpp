@@ -42,7 +42,7 @@ std::optional<TapeId> TapeId::from_file_name(const std::string& name) {
   return TapeId{std::stoull(parts[1]), static_cast<uint32_t>(std::stoul(parts[2]))};
 }
 
-void write_manifest(const std::filesystem::path& results, const Manifest& manifest) {
+void write_manifest(const std::filesystem::path& results, const Manifest& manifest, const FileWriter& write) {
   Json tapes = Json::array();
   for (const auto& [id, tape] : manifest.tapes) {
     tapes.push_back({{"epoch", id.epoch},
@@ -55,13 +55,15 @@ void write_manifest(const std::filesystem::path& results, const Manifest& manife
       tapes.back()["files_at"] = *tape.files_at;
     }
   }
-  write_json_file(manifest_path(results), {{"saved_until_ns", to_ns(manifest.saved_until)},
-                                           {"end_ns", to_ns(manifest.run_end)},
-                                           {"complete", manifest.complete},
-                                           {"lag", manifest.lag},
-                                           {"run_checksum", hex(manifest.run_checksum)},
-                                           {"network_checksum", hex(manifest.network_checksum)},
-                                           {"tapes", std::move(tapes)}});
+  write_json_file(manifest_path(results),
+                  {{"saved_until_ns", to_ns(manifest.saved_until)},
+                   {"end_ns", to_ns(manifest.run_end)},
+                   {"complete", manifest.complete},
+                   {"lag", manifest.lag},
+                   {"run_checksum", hex(manifest.run_checksum)},
+                   {"network_checksum", hex(manifest.network_checksum)},
+                   {"tapes", std::move(tapes)}},
+                  write);
 }
 
 Manifest read_manifest(const std::filesystem::path& results) {

@@ -6,11 +6,13 @@
 #include <compare>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "base/packet.h"
 #include "records/format/interval.h"
 
@@ -54,8 +56,10 @@ inline std::filesystem::path manifest_path(const std::filesystem::path& results)
   return records_folder(results) / "manifest.json";
 }
 
-// Atomic, but not durable.
-void write_manifest(const std::filesystem::path& results, const Manifest& manifest);
+using FileWriter = std::function<void(const std::filesystem::path&, ByteView contents)>;
+
+void write_manifest(const std::filesystem::path& results, const Manifest& manifest,
+                    const FileWriter& write = replace_file);
 // Throws InputError if `results` has no records, and DamagedRecords.
 Manifest read_manifest(const std::filesystem::path& results);
 

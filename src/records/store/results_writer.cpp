@@ -5,8 +5,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/error.h"
+#include "base/on_exit.h"
+#include "base/parallel.h"
 #include "records/store/guest_files.h"
 #include "records/store/guest_output.h"
 #include "records/store/run_description.h"
@@ -27,13 +30,19 @@ std::vector<std::string> guest_names(const scenario::Scenario& scenario) {
   return names;
 }
 
-// The manifest is not flushed while a run goes on, so a power cut may have spoilt it. The hosts then say what is saved.
-Instant shown_before(const fs::path& folder) {
+// If it is damaged, the hosts will say what is saved.
+Manifest manifest_before(const fs::path& folder) {
   try {
-    return fs::exists(manifest_path(folder)) ? read_manifest(folder).saved_until : kStart;
+    return fs::exists(manifest_path(folder)) ? read_manifest(folder) : Manifest{};
   } catch (const DamagedRecords&) {
-    return kStart;
+    return {};
   }
+}
+
+void sync_all(const std::vector<fs::path>& paths) {
+  // Syncs that wait together share one flush of the disk.
+  constexpr size_t kSyncsAtOnce = 32;
+  in_parallel(paths.size(), kSyncsAtOnce, [&](size_t item, size_t) { sync_path(paths[item]); });
 }
 
 }  // namespace
@@ -87,6 +96,7 @@ struct ResultsWriter::State final : RecordVisitor {
       const auto file = FileDescriptor::open(path_of(id), O_WRONLY | O_CREAT);
       file.seek(offset);
       file.write_all(bytes);
+      unsynced.insert(path_of(id));
       // Starts the write to disk, so that little is left for sync.
       sync_file_range(file.get(), static_cast<off_t>(offset), 0, SYNC_FILE_RANGE_WRITE);
     });
@@ -108,20 +118,58 @@ struct ResultsWriter::State final : RecordVisitor {
     }
   }
 
-  // Returns how much is shown.
-  Instant show(Instant saved_until) {
+  // Moves the manifest on, and returns how much it will show.
+  Instant advance(Instant saved_until) {
     deck.follow(manifest);
     for (const Instant covered : deck.covered_until()) {
       saved_until = std::min(saved_until, covered);
     }
-    const int64_t first = manifest.end_interval();
-    manifest.saved_until = start_of(std::max(first, interval_of(saved_until)));
+    manifest.saved_until = start_of(std::max(manifest.end_interval(), interval_of(saved_until)));
+    return std::min(std::max({saved_until, manifest.saved_until, shown_until}), manifest.run_end);
+  }
+
+  void write_output() {
     tally.land_before(manifest.limit());
+    const int64_t first = std::exchange(first_unread, manifest.end_interval());
     for (TapeReader* tape : deck.tapes()) {
-      tape->read(first, manifest.end_interval(), *this);
+      tape->read(first, first_unread, *this);
     }
     outputs.flush();
-    return std::max(saved_until, manifest.saved_until);
+  }
+
+  // The manifest takes its room on the disk first and its name last, so that guests/ and it move on together or not at
+  // all. After a power loss it names only records that are there.
+  void show(Instant saved_until, bool with_files = false) {
+    if (failure) {
+      std::rethrow_exception(failure);
+    }
+    try {
+      const Instant until = advance(saved_until);
+      const bool durably = manifest.saved_until > kStart;
+      write_manifest(folder, manifest, [&](const fs::path& path, ByteView text) {
+        const fs::path next = path.string() + ".next";
+        FileDescriptor::open(next, O_WRONLY | O_CREAT | O_TRUNC).write_all(text);
+        if (durably) {
+          unsynced.insert({next, records_folder(folder)});
+          sync_all({unsynced.begin(), unsynced.end()});
+          unsynced.clear();
+        }
+        write_output();
+        if (with_files) {
+          unpack_files();
+        }
+        fs::rename(next, path);
+      });
+      outputs.keep();
+      shown_until = until;
+      totals = tally.totals();
+      if (durably) {
+        sync_path(records_folder(folder));
+      }
+    } catch (const std::exception&) {
+      failure = std::current_exception();
+      throw;
+    }
   }
 
   void output(GuestId guest, int64_t /*interval*/, const Output& output) override { outputs.append(guest, output); }
@@ -129,19 +177,30 @@ struct ResultsWriter::State final : RecordVisitor {
     tally.add(guest, interval, block, manifest.limit());
   }
 
+  // Aside at first, so that a full disk leaves no guest with half its files, and takes none that it had.
   void unpack_files() const {
-    for (const std::string& guest : guests) {
-      const fs::path files = guest_folder(folder, guest) / "files";
-      if (!fs::create_directory(files)) {
-        fs::remove_all(files);
-        fs::create_directory(files);
+    const auto aside = [this](GuestId guest) { return guest_folder(folder, guests[guest]) / "files.next"; };
+    const auto clear = [&] {
+      std::error_code ignored;
+      for (GuestId guest = 0; guest < guests.size(); ++guest) {
+        fs::remove_all(aside(guest), ignored);
       }
+    };
+    const OnExit tidy(clear);
+    clear();
+    for (GuestId guest = 0; guest < guests.size(); ++guest) {
+      fs::create_directory(aside(guest));
     }
     FileUnpacker unpacker;
     replay_files(folder, manifest, guests.size(), [&](GuestId guest) -> guest::FileSink& {
-      unpacker.use_root(guest_folder(folder, guests[guest]) / "files");
+      unpacker.use_root(aside(guest));
       return unpacker;
     });
+    for (GuestId guest = 0; guest < guests.size(); ++guest) {
+      const fs::path files = aside(guest).replace_extension();
+      fs::remove_all(files);
+      fs::rename(aside(guest), files);
+    }
   }
 
   fs::path folder;
@@ -151,18 +210,31 @@ struct ResultsWriter::State final : RecordVisitor {
   TapeDeck deck;
   OutputAppender outputs;
   Tally tally;
+  int64_t first_unread = 0;
+  Instant shown_until;
+  Totals totals;
+  std::set<fs::path> unsynced;  // Of what a manifest rests on.
+  std::exception_ptr failure;
 };
 
 ResultsWriter::ResultsWriter(const fs::path& folder, const scenario::Scenario& scenario)
     : state_(std::make_unique<State>(folder, scenario)) {
   fs::create_directories(records_folder(folder));
   describe_run(folder, scenario, state_->manifest);
+  state_->unsynced.insert(folder);
   for (const auto& entry : fs::directory_iterator(records_folder(folder))) {
     if (const auto id = TapeId::from_file_name(entry.path().filename())) {
       state_->adopt(*id);
     }
+    if (entry.path().extension() == ".tape" || entry.path().extension() == ".json") {
+      state_->unsynced.insert(entry.path());
+    }
   }
-  publish(shown_before(folder));
+  const Manifest before = manifest_before(folder);
+  state_->manifest.run_end = std::min(state_->manifest.run_end, before.run_end);
+  state_->advance(before.saved_until);
+  state_->manifest.complete = before.complete && state_->manifest.saved_until == kNever;
+  state_->show(before.saved_until);
 }
 
 ResultsWriter::~ResultsWriter() = default;
@@ -187,9 +259,10 @@ uint64_t ResultsWriter::segments_held(TapeId tape) const {
 }
 
 Instant ResultsWriter::publish(Instant saved_until) {
-  const Instant shown = state_->show(saved_until);
-  write_manifest(state_->folder, state_->manifest);
-  return shown;
+  if (state_->failure || saved_until > state_->shown_until) {
+    state_->show(saved_until);
+  }
+  return state_->shown_until;
 }
 
 void ResultsWriter::finish(Instant end) {
@@ -200,20 +273,29 @@ void ResultsWriter::finish(Instant end) {
       throw DamagedRecords(fmt::format("the records of {} stop at {} ns", state_->guests[guest], to_ns(covered)));
     }
   }
-  state_->show(kNever);
-  state_->unpack_files();
   state_->manifest.complete = true;
-  write_manifest(state_->folder, state_->manifest);
+  state_->show(kNever, true);
 }
 
-void ResultsWriter::sync() {
-  for (const auto& entry : fs::directory_iterator(records_folder(state_->folder))) {
-    sync_path(entry.path());
+void ResultsWriter::close() {
+  state_->outputs.trim();
+  std::vector<fs::path> paths{state_->folder};
+  for (const fs::path& top : {records_folder(state_->folder), state_->folder / "guests"}) {
+    paths.push_back(top);
+    for (const auto& entry : fs::recursive_directory_iterator(top)) {
+      // The folder's entry is all that there is of a link or an empty file.
+      if (!entry.is_symlink() && (entry.is_directory() || (entry.is_regular_file() && entry.file_size() > 0))) {
+        paths.push_back(entry.path());
+      }
+    }
   }
-  sync_path(records_folder(state_->folder));
-  sync_path(state_->folder);
+  sync_all(paths);
 }
 
-Totals ResultsWriter::totals() const { return state_->tally.totals(); }
+const Manifest& ResultsWriter::manifest() const { return state_->manifest; }
+
+Instant ResultsWriter::shown_until() const { return state_->shown_until; }
+
+Totals ResultsWriter::totals() const { return state_->totals; }
 
 }  // namespace simclock::records

@@ -12,7 +12,8 @@
 namespace simclock::records {
 
 // Writes records/ and guests/ in a results folder. Its memory does not grow with the length of the run.
-// One thread at a time may use it. Disk errors throw std::system_error.
+// One thread at a time may use it. Disk errors throw std::system_error. Once showing has failed, the folder stays as
+// it was before that, and every later try fails in the same way.
 class ResultsWriter {
  public:
   // If `folder` already has records (of this run: the caller checks), it keeps those that are whole and shows again
@@ -29,15 +30,20 @@ class ResultsWriter {
   [[nodiscard]] uint64_t segments_held(TapeId tape) const;
 
   // Shows everything before `saved_until`. Add first every segment that this watermark rests on, those with the fates
-  // of its packets included. Returns how much is now shown: less only if segments are missing. It never goes back.
+  // of its packets included. Returns how much is now shown: less only if segments are missing. It never goes back,
+  // nor past the end of the run. The records that it rests on are on disk by then.
   Instant publish(Instant saved_until);
 
   // The run reached its end, and every worker's last segment has been added. Shows the rest, with the guests' files.
   // Throws DamagedRecords if segments are missing.
   void finish(Instant end);
 
-  // Flushes records/ to disk. Call it last, whether or not the run reached its end.
-  void sync();
+  // Leaves in guests/ just what is shown, and flushes all to disk. Call it last, whether or not the run reached its
+  // end.
+  void close();
+
+  [[nodiscard]] const Manifest& manifest() const;
+  [[nodiscard]] Instant shown_until() const;
 
   // Of what is shown.
   [[nodiscard]] Totals totals() const;

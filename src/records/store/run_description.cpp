@@ -135,6 +135,13 @@ Network network_from(const Json& json, const Scenario& run) {
   return network;
 }
 
+// A folder that is opened again keeps its files, which are on disk already.
+void write_if_changed(const std::filesystem::path& path, ByteView contents) {
+  if (!std::filesystem::exists(path) || read_file(path) != as_text(contents)) {
+    replace_file(path, contents);
+  }
+}
+
 }  // namespace
 
 void describe_run(const std::filesystem::path& results, const Scenario& scenario, Manifest& manifest) {
@@ -144,8 +151,10 @@ void describe_run(const std::filesystem::path& results, const Scenario& scenario
                                            {"window_ns", scenario.window.count()},
                                            {"trace", kTraceLevels.at(static_cast<size_t>(scenario.trace))},
                                            {"epoch_seconds", scenario.epoch_seconds},
-                                           {"guests", array_of(scenario.guests)}});
-  manifest.network_checksum = write_json_file(records_folder(results) / "network.json", network_json(scenario.network));
+                                           {"guests", array_of(scenario.guests)}},
+                                          write_if_changed);
+  manifest.network_checksum =
+      write_json_file(records_folder(results) / "network.json", network_json(scenario.network), write_if_changed);
 }
 
 Scenario read_run(const std::filesystem::path& results, const Manifest& manifest) {

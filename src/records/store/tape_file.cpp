@@ -29,6 +29,22 @@ void TapeFile::read_segment(uint64_t offset, Bytes& segment) const {
   read(offset, segment);
 }
 
+void TapeFile::read_between(Instant from, Instant until, uint64_t bytes,
+                            const std::function<void(ByteView)>& on_segment) const {
+  Bytes segment;
+  for (uint64_t offset = 0; offset < bytes;) {
+    const SegmentHeader header = header_at(offset);
+    if (header.from >= until) {
+      return;
+    }
+    if (header.until > from) {
+      read_segment(offset, segment);
+      on_segment(segment);
+    }
+    offset += header.size;
+  }
+}
+
 void require_succession(const SegmentHeader& previous, const SegmentHeader& next) {
   require(next.sequence == previous.sequence + 1 && next.from == previous.until,
           "a segment is missing or out of order");

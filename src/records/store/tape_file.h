@@ -2,7 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <optional>
+#include <functional>
 
 #include "base/file_descriptor.h"
 #include "records/format/segment_file.h"
@@ -17,6 +17,8 @@ class TapeFile {
   // Neither checks a checksum. Both throw DamagedRecords if the file ends too soon.
   [[nodiscard]] SegmentHeader header_at(uint64_t offset) const;
   void read_segment(uint64_t offset, Bytes& segment) const;
+  // Of the segments in the tape's first `bytes`, reads those that close an interval between `from` and `until`.
+  void read_between(Instant from, Instant until, uint64_t bytes, const std::function<void(ByteView)>& on_segment) const;
 
  private:
   void read(uint64_t offset, MutableByteView bytes) const;

@@ -9,6 +9,7 @@
 #include <atomic>
 
 #include "records/analysis/audit/folder_audit.h"
+#include "records/analysis/audit/repeat_audit.h"
 #include "records/analysis/text.h"
 
 namespace simclock::records {
@@ -85,6 +86,7 @@ class Auditor {
       check_fates();
       check_least_latency(run_, quickest, findings_);
     }
+    noting_damage([&] { check_repeats(run_, findings_); });
     noting_damage([&] { check_summary(run_, totals, findings_); }, Check::kSummary);
     noting_damage([&] { check_guest_folders(run_, guests_, findings_); });
   }

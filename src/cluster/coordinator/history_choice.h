@@ -1,0 +1,23 @@
+#pragma once
+
+// What the hosts' ledgers say of a run, held against what its results folder says.
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "cluster/coordinator/archive.h"
+#include "cluster/results/documents.h"
+
+namespace simclock::cluster {
+
+// The newest that goes on from the folder's records; failing that, the newest.
+std::optional<History> choose_history(const std::map<HostId, Vote>& votes, const Archive& archive);
+
+// Says so if the folder was once told of saved records that the ledger lacks.
+std::optional<std::string> find_forgotten_records(const Ledger& ledger, const Summary& summary);
+
+// Names a log that only one of the ledger's members has, if all of them have answered.
+std::optional<std::string> find_single_copy(const Ledger& ledger, const std::map<HostId, Inventory>& inventories);
+
+}  // namespace simclock::cluster

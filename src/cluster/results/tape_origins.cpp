@@ -1,0 +1,38 @@
+#include "cluster/results/tape_origins.h"
+
+#include "records/store/json_file.h"
+#include "records/store/manifest.h"
+
+namespace simclock::cluster {
+namespace {
+
+std::string epoch_name_in(const StoredFile& log) {
+  const std::string name = std::filesystem::path(log.name).filename();
+  return name.substr(0, name.rfind('-'));
+}
+
+}  // namespace
+
+TapeOrigins::TapeOrigins(const std::filesystem::path& results)
+    : file_(records::records_folder(results) / "origins.json") {
+  try {
+    names_ = records::read_json_file(file_, std::nullopt, [](const records::Json& json) {
+      return json.at("epochs").get<std::map<uint32_t, std::string>>();
+    });
+  } catch (const records::DamagedRecords&) {
+    // Each tape's chain of checksums still refuses another's segments.
+  }
+}
+
+bool TapeOrigins::agree_with(uint32_t epoch, const StoredFile& log) const {
+  const auto known = names_.find(epoch);
+  return known == names_.end() || known->second == epoch_name_in(log);
+}
+
+void TapeOrigins::note(uint32_t epoch, const StoredFile& log) {
+  if (const std::string name = epoch_name_in(log); std::exchange(names_[epoch], name) != name) {
+    records::write_json_file(file_, {{"epochs", names_}}, write_file_durably);
+  }
+}
+
+}  // namespace simclock::cluster

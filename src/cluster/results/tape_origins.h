@@ -1,0 +1,28 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+
+#include "cluster/protocol/ledger.h"
+
+namespace simclock::cluster {
+
+// records/origins.json: whose epoch each number in the tapes' names stands for. Two coordinators may have used one
+// number, and their records must never meet in a tape.
+class TapeOrigins {
+ public:
+  // A folder without the file, such as one from an earlier release, agrees with any log.
+  explicit TapeOrigins(const std::filesystem::path& results);
+
+  [[nodiscard]] bool agree_with(uint32_t epoch, const StoredFile& log) const;
+  // Call it before any of the log goes into a tape, and only if none has come from another epoch of that number.
+  // Returns once the file is on disk.
+  void note(uint32_t epoch, const StoredFile& log);
+
+ private:
+  std::filesystem::path file_;
+  std::map<uint32_t, std::string> names_;
+};
+
+}  // namespace simclock::cluster

@@ -1,0 +1,163 @@
+"""A run has one history, with two copies of all of it. Where disks make that untrue, the commands say so."""
+
+import json
+import mmap
+import shutil
+import signal
+
+import pytest
+
+from harness import BUILD, Run, wait_for
+from test_recovery import BUSY, OFTEN, checkpointed, crashed, until
+
+COUNTER = "sh -c 'n=0; while sleep 0.01; do echo $((n += 1)); done'"
+ENDLESS = "1000h"
+
+
+def counting(cpu):
+    return {"duration": ENDLESS, "guests": {"counter": {"run": COUNTER, "cpu": cpu}, "idle": {"run": "sleep 1000h"}}}
+
+
+def saves_more(run, times=3):
+    for _ in range(times):
+        saved = wait_for(lambda: run.progress, "progress")[-1]["saved_until_ns"]
+        until(run, lambda line: line["saved_until_ns"] > saved)
+    return run
+
+
+def interrupted(run):
+    run.process.send_signal(signal.SIGINT)
+    return run.wait(status=1)
+
+
+def counts_without_a_jump(run):
+    counts = list(map(int, run.stdout("counter").split()))
+    return counts == list(range(1, len(counts) + 1))
+
+
+def with_a_backup(simclock, cpu):
+    """Returns a run that has been interrupted twice, and a copy of its folder from the first time."""
+    run = interrupted(checkpointed(simclock.start(counting(cpu), hosts=3, cores=1, **OFTEN)))
+    backup = shutil.copytree(run.dir, simclock.fresh_path("backup"))
+    return interrupted(saves_more(simclock.start_resume(run.dir))), backup
+
+
+def take_disks(folder, source, hosts):
+    for host in hosts:
+        shutil.rmtree(folder / f"agents/host{host}")
+        shutil.copytree(source / f"agents/host{host}", folder / f"agents/host{host}")
+
+
+@pytest.mark.parametrize("as_new_run", [None, True])
+def test_a_measured_run_is_not_resumed_from_disks_that_are_behind_its_results(simclock, as_new_run):
+    run, backup = with_a_backup(simclock, "measured")
+    before, disks = (run.digest, run.stdout("counter")), shutil.copytree(run.dir, simclock.fresh_path("disks"))
+    take_disks(run.dir, backup, [0, 1, 2])
+    assert "two histories" in simclock.start_resume(run.dir, as_new_run=as_new_run).wait(status=1).said
+    assert "two histories" in simclock("collect", run.dir, status=1).stderr
+    assert (run.digest, run.stdout("counter")) == before
+    run.verify()
+    take_disks(run.dir, disks, [0, 1, 2])
+    assert counts_without_a_jump(interrupted(saves_more(simclock.start_resume(run.dir, as_new_run=as_new_run))))
+    run.verify()
+
+
+def test_a_run_that_repeats_says_that_disks_were_rolled_back_and_goes_on(simclock):
+    run, backup = with_a_backup(simclock, "free")
+    take_disks(run.dir, backup, [0, 1, 2])
+    assert "rolled back" in simclock("collect", run.dir, status=1).stderr
+    run = interrupted(saves_more(simclock.start_resume(run.dir)))
+    assert any("records them again" in warning for warning in run.warnings)
+    assert counts_without_a_jump(run)
+    run.verify()
+
+
+def test_a_host_from_another_history_is_named(simclock):
+    run, backup = with_a_backup(simclock, "measured")
+    other = interrupted(saves_more(simclock.start_resume(backup)))
+    take_disks(run.dir, other.dir, [2])
+    assert "two histories" in simclock.start_resume(run.dir).wait(status=1).said
+    assert "two histories" in simclock("collect", run.dir, status=1).stderr
+    shown = run.stdout("counter")
+    interrupted(saves_more(simclock.start_resume(run.dir, as_new_run=True)))
+    assert run.stdout("counter").startswith(shown) and counts_without_a_jump(run)
+    run.verify()
+
+
+def test_a_new_id_that_cannot_go_on_leaves_the_folder_to_the_old_one(simclock):
+    run = crashed(simclock.start(counting("free"), hosts=3, cores=1, host_timeout="1s", **OFTEN))
+    old_id, disks = run.summary["run"], shutil.copytree(run.dir, simclock.fresh_path("disks"))
+    for piece in run.dir.glob("agents/*/runs/*/checkpoints/*/guest*"):
+        piece.write_bytes(bytes(piece.stat().st_size))
+    assert "both copies" in simclock.start_resume(run.dir, as_new_run=True).wait(status=1).said
+    assert run.summary["run"] == old_id
+    take_disks(run.dir, disks, [0, 1, 2])
+    assert counts_without_a_jump(interrupted(saves_more(simclock.start_resume(run.dir))))
+    assert run.summary["run"] == old_id
+
+
+def test_a_run_without_a_first_ledger_is_resumed_by_a_quorum(make_rig):
+    rig = make_rig(3)
+    first = rig.start({"duration": "1s", "guests": {"a": {"count": 3, "run": "echo hello"}}}).wait()
+    for host in rig.hosts:
+        rig.kill_agent(host)
+        [folder] = rig.data(host).glob("runs/*")
+        for file in [folder / "vote", *folder.glob("records/*")]:
+            file.unlink()
+    rig.start_agent(1)
+    assert "no majority" in rig.resume(rig.tool.fresh_path("new"), run=first.summary["run"]).wait(status=1).said
+    rig.start_agent(2)
+    assert rig.resume(rig.tool.fresh_path("new"), run=first.summary["run"]).wait().digest == first.digest
+
+
+@pytest.mark.parametrize("damage", ["removed", "unseen"])
+def test_a_copy_of_an_earlier_epochs_log_is_made_again(simclock, damage):
+    run = checkpointed(simclock.start(counting("free"), hosts=3, cores=1, host_timeout="1s", **OFTEN))
+    logs = sorted(interrupted(run).dir.glob("agents/*/runs/*/records/000001-*.log"))
+    with logs[0].open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapped:
+        sound = mapped[:100]
+        run = saves_more(simclock.start_resume(run.dir))
+        if damage == "removed":
+            logs[0].unlink()
+        else:
+            # Only the first write to a mapped page changes the file's times, and the agent finds nothing wrong then.
+            mapped[99] ^= 0
+            saves_more(run)
+            mapped[99] ^= 1
+    wait_for(lambda: "gone or damaged" in str(run.summary["recoveries"]), "the damage to be found")
+    copies = saves_more(run).dir.glob(f"agents/*/runs/*/records/{logs[0].name}")
+    assert sum(copy.read_bytes()[:100] == sound for copy in copies) >= 2
+
+
+def test_collect_claims_no_copy_that_is_gone(simclock):
+    run = simclock.run(BUSY, hosts=3, duration="1s")
+    next(run.dir.glob("agents/*/runs/*/records/*.log")).unlink()
+    simclock("collect", run.dir)
+    assert run.summary["copies"] == 1 and any("still has a copy" in warning for warning in run.warnings)
+
+
+def test_saved_until_stops_at_an_early_end(simclock):
+    """The slow syncs let a commit come between the last interval's records and the outcome."""
+    scenario = {"duration": "10s", "guests": {"a": {"count": 2, "run": "sleep 0.25"}}}
+    run, _ = run_noting_syncs(simclock, scenario, microseconds=50_000)
+    end = run.summary["saved_until_ns"]
+    assert end % 10**8 > 0 and all(line["saved_until_ns"] <= end for line in run.progress)
+
+
+def run_noting_syncs(simclock, scenario, microseconds=0):
+    log, out = simclock.fresh_path("syncs"), simclock.fresh_path("above") / "between/results"
+    noting = ["env", f"LD_PRELOAD={BUILD}/tests/checker/libsync_log.so", f"SYNC_LOG={log}", "SYNC_BROKEN=/nonexistent"]
+    noting.append(f"SYNC_MICROSECONDS={microseconds}")
+    words = ["run", simclock.scenario_file(scenario), "--hosts=2", "--cores=1", f"--out={out}"]
+    run = Run(simclock, out, words, noting).wait()
+    return run, lambda: dict(map(int, row.split()) for row in log.read_text().splitlines())
+
+
+def test_all_results_and_the_way_to_them_are_synced(simclock):
+    scenario = {"duration": "1s", "guests": {"a": {"run": "sh -c 'mkdir d; echo left | tee d/file'"}}}
+    run, synced = run_noting_syncs(simclock, scenario)
+    kept = [*run.dir.glob("guests/**/*"), *run.dir.glob("records/*"), run.dir / "guests", run.dir, *run.dir.parents[:3]]
+    sizes = synced()
+    assert [path for path in kept if path.is_file() and sizes.get(path.stat().st_ino, 0) != path.stat().st_size] == []
+    assert [path for path in kept if path.is_dir() and path.stat().st_ino not in sizes] == []
+    assert json.loads((run.dir / "records/manifest.json").read_text())["complete"]
