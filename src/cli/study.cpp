@@ -61,7 +61,7 @@ std::vector<std::string> shared_arguments(const CLI::App& command) {
   return arguments;
 }
 
-// Each run reads these for itself, so all would not be of one experiment if they changed.
+// Each run reads these, and simclock itself, afresh, so all would not be of one experiment if they changed.
 class Inputs {
  public:
   explicit Inputs(const Study& study) {
@@ -69,6 +69,8 @@ class Inputs {
       throw InputError("--seeds needs the scenario in a file, since each run reads it");
     }
     note(study.scenario_file);
+    note(fs::read_symlink("/proc/self/exe"));
+    note(cluster::worker_program());
     for (const scenario::BundledFile& file : study.scenario.bundle) {
       note(file.source);
     }
@@ -99,8 +101,10 @@ class StudyRunner {
         throw InputError(fmt::format("{} already holds a run", folder_of(seed).string()));
       }
     }
-    if (std::error_code error; !fs::create_directories(study.out, error) && error) {
-      throw InputError(fmt::format("cannot make {}: {}", study.out.string(), error.message()));
+    try {
+      create_folders_durably(study.out);
+    } catch (const std::system_error& error) {
+      throw InputError(fmt::format("cannot make {}: {}", study.out.string(), error.code().message()));
     }
     lanes_ = make_lanes(study);
     table_.add_earlier(study.out);

@@ -7,6 +7,10 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/error.h"
+#include "cluster/agent/machine.h"
+#include "cluster/coordinator/commands.h"
+
 namespace simclock::cli {
 namespace {
 
@@ -38,8 +42,16 @@ std::filesystem::path folder_of_seed(const std::filesystem::path& study, uint64_
   return study / fmt::format("seed-{}", seed);
 }
 
+StudyTable::StudyTable() : build_(cluster::build_text(cluster::build_id())) {}
+
 std::string StudyTable::add(uint64_t seed, const std::filesystem::path& results) {
   Json summary = Json::parse(std::ifstream(results / "summary.json"), nullptr, false);
+  if (summary.is_object() && summary["build"] != build_) {
+    throw InputError(
+        fmt::format("{} was run by another build of simclock, so it cannot share a table with this one's seeds; choose "
+                    "another --out",
+                    results.string()));
+  }
   // A run whose process has gone without saying how it ended has failed.
   if (!summary.is_object() || summary["status"] == "running") {
     summary = {{"status", "failed"}};

@@ -13,7 +13,9 @@ std::filesystem::path folder_of_seed(const std::filesystem::path& study, uint64_
 // A row for each run of a study, from its summary.json.
 class StudyTable {
  public:
-  // Returns the run's status.
+  StudyTable();
+
+  // Returns the run's status. Throws InputError if another build of simclock made it.
   std::string add(uint64_t seed, const std::filesystem::path& results);
   // Adds the runs that an earlier command left in the study's folder.
   void add_earlier(const std::filesystem::path& study);
@@ -27,6 +29,7 @@ class StudyTable {
 
   [[nodiscard]] std::vector<Row> with_heading() const;
 
+  std::string build_;
   std::map<uint64_t, Row> rows_;
 };
 

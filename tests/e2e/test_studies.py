@@ -1,7 +1,10 @@
 """`run --seeds`."""
 
 import csv
+import json
 import signal
+
+import pytest
 
 from harness import wait_for
 
@@ -43,6 +46,15 @@ def test_more_seeds_join_the_table_of_a_study(simclock):
     study = simclock.run(LOSSY, seeds="2,10")
     simclock.run(LOSSY, seeds="3", out=study.dir)
     assert [row["seed"] for row in csv.DictReader((study.dir / "seeds.csv").open())] == ["2", "3", "10"]
+
+
+@pytest.mark.parametrize("build", [{}, {"build": "0123456789abcdef"}])
+def test_seeds_of_another_release_join_no_table(simclock, build):
+    study = simclock.run(LOSSY, seeds="1")
+    summary, table = study.dir / "seed-1/summary.json", (study.dir / "seeds.csv").read_text()
+    summary.write_text(json.dumps({k: v for k, v in json.loads(summary.read_text()).items() if k != "build"} | build))
+    assert "seed-1 was run by another build" in simclock.run(LOSSY, seeds="2", out=study.dir, status=2).said
+    assert not (study.dir / "seed-2").exists() and (study.dir / "seeds.csv").read_text() == table
 
 
 def test_a_study_starts_no_seed_of_a_scenario_that_has_changed(simclock):
