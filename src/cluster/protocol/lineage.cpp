@@ -55,7 +55,7 @@ std::optional<std::string> find_other_history(const Ledger& ledger, const std::m
     return std::nullopt;
   }
   return fmt::format(
-      "the run has two histories, because disks were rolled back: what {} saved is not what the others went on from. {}",
+      "the run has two histories, since disks were rolled back: what {} saved is not what the others went on from. {}",
       fmt::join(names, ", "),
       repeatable ? "The run repeats exactly, so this changes no result"
                  : "With `cpu: measured` they differ; `simclock resume --as-new-run` goes on from one of them");
