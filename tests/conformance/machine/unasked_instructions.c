@@ -31,8 +31,8 @@ static void check_enabled_registers(void) {
 
 // Every variation of the run must print the same.
 __attribute__((target("rdrnd,rdseed,rdpid"))) static void print_chance(void) {
-  unsigned long long first, second;
-  unsigned narrow;
+  unsigned long long first = 0, second = 0;
+  unsigned narrow = 0;
   CHECK(_rdrand64_step(&first) && _rdseed64_step(&second) && _rdrand32_step(&narrow));
   CHECK(first != second);
   CHECK_EQ(_rdpid_u32(), 0);
