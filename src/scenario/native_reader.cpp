@@ -7,6 +7,7 @@
 
 #include "scenario/events/event_reader.h"
 #include "scenario/guests/guest_reader.h"
+#include "scenario/metric_reader.h"
 #include "scenario/network/network_reader.h"
 #include "scenario/units.h"
 
@@ -17,7 +18,7 @@ namespace {
 void check_top_level_keys(const Field& root) {
   constexpr auto kKeys =
       std::to_array<std::string_view>({"duration", "seed", "window", "trace", "epoch", "rewrite_calls", "end_early",
-                                       "vars", "network", "guests", "events"});
+                                       "vars", "network", "guests", "events", "metrics"});
   for (const Field& entry : root.entries()) {
     const bool holds_anchors = entry.key().starts_with("x-") || entry.is_anchored();
     if (std::ranges::find(kKeys, entry.key()) == kKeys.end() && !holds_anchors && entry.key() != "$schema") {
@@ -105,6 +106,7 @@ Scenario read_native_scenario(const Document& document, const std::filesystem::p
     roster.check_hosts(*overrides.hosts);
   }
   read_events(root.items_of("events"), scenario.seed, roster, topology);
+  scenario.metrics = read_metrics(root.entries_of("metrics"), roster);
   return scenario;
 }
 

@@ -198,6 +198,17 @@ struct BundledFile {
   SIMCLOCK_FIELDS(source, name)
 };
 
+// A figure that is taken from guests' output.
+struct Metric {
+  enum class Reduction : uint8_t { kLast, kFirst, kMin, kMax, kSum, kMean, kMedian, kP90, kP99, kCount };
+  std::string name;
+  std::string pattern;  // Its first group is the number.
+  Reduction reduction = Reduction::kLast;
+  bool from_all = true;
+  std::vector<GuestId> from;
+  SIMCLOCK_FIELDS(name, pattern, reduction, from_all, from)
+};
+
 enum class TraceLevel : uint8_t { kOff, kHeaders, kFull };
 
 struct Scenario {
@@ -214,8 +225,9 @@ struct Scenario {
   std::vector<BundledFile> bundle;
   std::vector<std::string> warnings;
   std::vector<Profile> profiles{Profile{}};  // The built-in one comes first.
+  std::vector<Metric> metrics;
   SIMCLOCK_FIELDS(duration, seed, window, trace, epoch_seconds, rewrite_calls, ends_early, shadow_folder, network,
-                  guests, bundle, warnings, SinceFormat(3, profiles))
+                  guests, bundle, warnings, SinceFormat(3, profiles), SinceFormat(3, metrics))
 };
 
 }  // namespace simclock::scenario

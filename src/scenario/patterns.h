@@ -1,0 +1,13 @@
+#pragma once
+
+#include <re2/re2.h>
+
+#include <memory>
+#include <string>
+
+namespace simclock::scenario {
+
+// A regular expression for a line of a guest's output. Throws InputError.
+std::unique_ptr<RE2> compile_pattern(const std::string& text);
+
+}  // namespace simclock::scenario
