@@ -15,6 +15,7 @@ struct FutexKey {
   const void* space = nullptr;  // Only ever compared for equality.
   uint64_t object = 0;
   uint64_t offset = 0;
+  bool is_private = false;  // Even in private memory, the two kinds of operation never meet.
 
   bool operator==(const FutexKey&) const = default;
 };

@@ -1,6 +1,7 @@
 #include "guest/kernel/futex/futex.h"
 
 #include <linux/futex.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 
@@ -62,12 +63,21 @@ Result<Futex> Futex::at(Thread& thread, UserPtr<uint32_t> word, bool is_private)
     return Errno{EINVAL};
   }
   const machine::AddressSpace& space = *thread.process().memory;
+  if (word.address >= machine::kUserAddressLimit) {
+    return Errno{EFAULT};
+  }
   if (!is_private) {
+    // Linux needs the page to name the word, and no one could ever change anonymous memory that is read-only.
+    const machine::Region* region = space.regions().find(word.address);
+    if (region == nullptr || region->protection == PROT_NONE ||
+        (!region->file && (region->protection & PROT_WRITE) == 0)) {
+      return Errno{EFAULT};
+    }
     if (const std::optional<machine::SharedWord> shared = space.shared_word(word.address)) {
       return Futex(thread, word, {.object = shared->object, .offset = shared->offset});
     }
   }
-  return Futex(thread, word, {.space = &space, .offset = word.address});
+  return Futex(thread, word, {.space = &space, .offset = word.address, .is_private = is_private});
 }
 
 void Futex::enqueue(uint32_t bitset, bool wants_lock) const {

@@ -164,6 +164,10 @@ SyscallResult sys_futex(Thread& thread, UserPtr<uint32_t> word, int operation, u
   const int command = operation & FUTEX_CMD_MASK;
   const bool is_private = (operation & FUTEX_PRIVATE_FLAG) != 0;
   TRY(set_deadline(thread, operation, {value2}));
+  if ((operation & FUTEX_CLOCK_REALTIME) != 0 && command != FUTEX_WAIT_BITSET && command != FUTEX_WAIT_REQUEUE_PI &&
+      command != FUTEX_LOCK_PI2) {
+    return Errno{ENOSYS};
+  }
   const Futex futex = TRY(Futex::at(thread, word, is_private));
   switch (command) {
     case FUTEX_WAIT:

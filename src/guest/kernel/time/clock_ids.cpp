@@ -43,6 +43,16 @@ Result<int> resolve_clock(Thread& caller, int clock) {
   return clock;
 }
 
+Result<int> resolve_clock_for_waiting(Thread& caller, int clock) {
+  if (clock == CLOCK_MONOTONIC_RAW || clock == CLOCK_REALTIME_COARSE || clock == CLOCK_MONOTONIC_COARSE) {
+    return Errno{EOPNOTSUPP};
+  }
+  if ((clock == CLOCK_REALTIME_ALARM || clock == CLOCK_BOOTTIME_ALARM) && !caller.process().credentials.privileged()) {
+    return Errno{EPERM};
+  }
+  return resolve_clock(caller, clock);
+}
+
 Result<Duration> read_clock(Kernel& kernel, int clock) {
   if (!is_cpu_clock(clock)) {
     return is_realtime_clock(clock) ? kernel.realtime() : kernel.monotonic();

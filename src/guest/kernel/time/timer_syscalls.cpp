@@ -84,7 +84,7 @@ Result<int> addressee_of(Thread& caller, const sigevent& event) {
 
 SyscallResult sys_timer_create(Thread& thread, int clock_id, UserPtr<sigevent> wanted, UserPtr<int> result) {
   ProcessTimers& timers = ProcessTimers::of(thread.process());
-  const int clock = TRY(resolve_clock(thread, clock_id));
+  const int clock = TRY(resolve_clock_for_waiting(thread, clock_id));
   const int id = timers.next_id;
   sigevent event{};
   event.sigev_signo = SIGALRM;
