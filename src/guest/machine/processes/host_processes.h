@@ -45,6 +45,8 @@ class HostProcesses {
   void note_reach() const;
   void note_more_mappings() { needs_housekeeping_ = true; }
   void watch_stores_again();
+  // Gives the space the turn for the length of `work`. `context` has to be in the arena.
+  static void visit(AddressSpace& space, void (*work)(void*), void* context);
 
   // The rest are for the worker's process.
   void take_turns(Machine& machine, Loop loop);
@@ -67,6 +69,12 @@ class HostProcesses {
     Family* family = nullptr;            // In which the child's space is saved.
     const AddressSpace* head = nullptr;  // Of which the child is a copy.
     AddressSpace* member = nullptr;      // For which the child forks.
+  };
+  // Work that any process has another do, in the middle of a call.
+  struct Visit {
+    void (*work)(void*) = nullptr;
+    void* context = nullptr;
+    HostProcess* visitor = nullptr;
   };
   static constexpr uint32_t kNoOwner = guest::kSlotCount;
   static inline uint32_t low_memory_owner_ = kNoOwner;
@@ -99,6 +107,7 @@ class HostProcesses {
   [[noreturn]] static void serve(void* hosts, void* self) noexcept;
   [[noreturn]] void use_turns();
   void pass_turn(HostProcess& to);
+  void give_turn(HostProcess& to);
   void await_turn(HostProcess& self, int own_pid);
   void check_holder_alive();
   // Does what was left for the holder while it lacked the turn.
@@ -118,6 +127,7 @@ class HostProcesses {
   Machine* machine_ = nullptr;
   Loop loop_ = nullptr;
   Errand errand_;
+  Visit visit_;
 
   ChildPool children_;
   uint64_t store_watch_round_ = 0;

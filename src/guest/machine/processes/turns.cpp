@@ -61,23 +61,45 @@ void HostProcesses::use_turns() {
   }
 }
 
+void HostProcesses::visit(AddressSpace& space, void (*work)(void*), void* context) {
+  if (space.has_turn()) {
+    work(context);
+    return;
+  }
+  space.hosts_.visit_ = {work, context, space.hosts_.holder_};
+  space.hosts_.pass_turn(*space.host_);
+}
+
 void HostProcesses::pass_turn(HostProcess& to) {
   HostProcess& self = *holder_;
   const int own_pid = self.pid;
-  self.turn.store(0, std::memory_order_relaxed);
+  give_turn(to);
+  await_turn(self, own_pid);
+}
+
+void HostProcesses::give_turn(HostProcess& to) {
+  holder_->turn.store(0, std::memory_order_relaxed);
   holder_ = &to;
   if (const int core = sched_getcpu(); &to != &worker_ && std::exchange(to.core, core) != core) {
     spawning::share_cores_with(to.pid);
   }
   spawning::post(to.turn, to.pid);
-  await_turn(self, own_pid);
 }
 
 void HostProcesses::await_turn(HostProcess& self, int own_pid) {
-  while (!spawning::await(self.turn, own_pid, &self != &worker_)) {
-    check_holder_alive();
+  for (;;) {
+    while (!spawning::await(self.turn, own_pid, &self != &worker_)) {
+      check_holder_alive();
+    }
+    tidy();
+    if (visit_.work == nullptr) [[likely]] {
+      return;
+    }
+    const Visit visit = std::exchange(visit_, {});
+    catch_up_store_watch();
+    visit.work(visit.context);
+    give_turn(*visit.visitor);
   }
-  tidy();
 }
 
 void HostProcesses::check_holder_alive() {
