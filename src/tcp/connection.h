@@ -61,6 +61,8 @@ class Connection {
   [[nodiscard]] bool is_flushing() const;
 
   [[nodiscard]] State state() const { return state_; }
+  // While it is opening: how often it has repeated its SYN.
+  [[nodiscard]] int handshake_retries() const { return retries_; }
   // POLLIN, POLLOUT, POLLRDHUP, POLLHUP, POLLERR and their NORM twins. Finding no room asks for a kWritable event.
   uint32_t poll();
   // The Event bits raised since the last call.

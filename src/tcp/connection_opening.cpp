@@ -9,6 +9,14 @@ constexpr uint8_t kSynAckRetries = 5;
 // Linux repeats a SYN this many more times at one second before it starts to back off.
 constexpr uint8_t kSteadySynRetries = 4;
 
+Duration time_for_syn_retries(int retries) {
+  Duration total{};
+  for (int attempt = 0; attempt <= retries; ++attempt) {
+    total += std::min<Duration>(kInitialTimeout * (1 << std::min(attempt, 7)), kMaxTimeout);
+  }
+  return total;
+}
+
 }  // namespace
 
 void Connection::connect(Instant now) {
@@ -137,7 +145,10 @@ void Connection::on_handshake_timer(Instant now) {
   const uint8_t steady = is_passive_ ? 0 : kSteadySynRetries;
   const bool has_user_timeout = !is_passive_ && options_.user_timeout_ms != 0 && opened_at_ != kNever;
   const Instant limit = has_user_timeout ? opened_at_ + std::chrono::milliseconds(options_.user_timeout_ms) : kNever;
-  if (retries_ >= (is_passive_ ? kSynAckRetries : options_.syn_retries + steady) || now >= limit) {
+  // The steady retries do not lengthen the wait: it is over once plain doubling would have used up the count.
+  const bool out_of_time = !is_passive_ && !has_user_timeout && opened_at_ != kNever &&
+                           now - opened_at_ >= time_for_syn_retries(options_.syn_retries);
+  if (retries_ >= (is_passive_ ? kSynAckRetries : options_.syn_retries + steady) || now >= limit || out_of_time) {
     time_out();
     return;
   }

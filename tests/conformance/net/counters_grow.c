@@ -15,6 +15,6 @@ int main(void) {
   CHECK_EQ(sendto(fd, payload, sizeof payload, 0, (struct sockaddr*)&own, sizeof own), sizeof payload);
   CHECK_EQ(read(fd, payload, sizeof payload), sizeof payload);
   CHECK(looped_bytes() - before > 1000);
-  CHECK(strstr(text_of("/proc/net/snmp"), in_guest() ? "Ip: 1 1\n" : "InReceives") != NULL);
+  CHECK(strstr(text_of("/proc/net/snmp"), in_guest() ? "Ip: 2 64 1 0 0 0 0 0 1 1 " : "InReceives") != NULL);
   return 0;
 }

@@ -13,7 +13,7 @@ Process::~Process() = default;
 
 char Process::state_letter() const {
   if (zombie()) {
-    return 'Z';
+    return pid == kInitPid ? 'S' : 'Z';
   }
   if (stopped) {
     return 'T';

@@ -29,7 +29,7 @@ class Thread;
 struct AsyncIoContexts;
 struct PathContext;
 
-// The parent of the scenario's processes and of orphans. It has no Process.
+// The parent of the scenario's processes and of orphans. It has no threads, and only look-ups by id find it.
 inline constexpr int kInitPid = 1;
 
 struct Credentials {

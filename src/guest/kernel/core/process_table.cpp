@@ -27,7 +27,24 @@ Thread* ProcessTable::find_thread(int tid) {
   return found == threads_.end() ? nullptr : found->second.thread.get();
 }
 
+Process& ProcessTable::init_process() {
+  if (!init_process_) {
+    init_process_ = std::make_unique<Process>(kernel_, kInitPid);
+    Process& process = *init_process_;
+    process.group = process.session = kInitPid;
+    process.name = "init";
+    process.executable_path = "/sbin/init";
+    process.credentials = {0, 0, 0, 0, 0, 0, 0, 0};
+    process.limits.fill({RLIM_INFINITY, RLIM_INFINITY});
+    process.started = kStart;
+  }
+  return *init_process_;
+}
+
 Process* ProcessTable::find_by_any_id(int id) {
+  if (id == kInitPid) {
+    return &init_process();
+  }
   Thread* thread = find_thread(id);
   return thread != nullptr ? &thread->process() : find(id);
 }

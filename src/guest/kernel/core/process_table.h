@@ -29,7 +29,7 @@ class ProcessTable {
   // Null if there is none.
   Process* find(int pid);
   Thread* find_thread(int tid);
-  // By its own id, or that of one of its threads.
+  // By its own id, or that of one of its threads. This one finds pid 1 too.
   Process* find_by_any_id(int id);
   // In order of pid.
   std::vector<Process*> all();
@@ -67,12 +67,14 @@ class ProcessTable {
     std::list<Thread*>::iterator place;  // In its process.
   };
 
+  Process& init_process();
   int next_pid();
   Thread& add_thread(Process& process, int tid);
 
   Kernel& kernel_;
   std::map<int, std::unique_ptr<Process>> processes_;
   std::map<int, OwnedThread> threads_;
+  std::unique_ptr<Process> init_process_;  // Null until a program asks about it.
   ProcessIndex by_parent_;
   ProcessIndex changed_by_parent_;
   ProcessIndex by_group_;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/epoll.h>
 #include <sys/stat.h>
+#include <csignal>
 
 #include <boost/intrusive/list.hpp>
 #include <memory>
@@ -12,6 +13,7 @@
 #include "base/time.h"
 #include "guest/kernel/core/syscall.h"
 #include "guest/kernel/core/wait_queue.h"
+#include "guest/kernel/files/tree/mount.h"
 #include "guest/kernel/files/user_buffer.h"
 #include "guest/kernel/files/user_footprint.h"
 #include "guest/machine/mappable.h"
@@ -23,13 +25,22 @@ class Process;
 class SignalOwner;
 class Socket;
 
+// What fstat says of a file that has no place in the tree.
+struct InodeFacts {
+  Mount mount = Mount::kAnonymous;
+  uint64_t inode = 1;
+  uint32_t mode = 0600;
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+};
+
 // Sent to a file's waiters as it is destroyed, so that epoll sets forget it. (Linux's POLLFREE.)
 inline constexpr Events kFileGone = 0x4000;
 
 // An open file description. Its destructor is the last close.
 class File {
  public:
-  explicit File(int flags);
+  explicit File(int flags, std::shared_ptr<Node> backing_node = nullptr);
   virtual ~File();
 
   // Neither waits. They move what they can and fail with EAGAIN if that is nothing; the caller then waits on `waiters`
@@ -50,17 +61,21 @@ class File {
     return Errno{ENODEV};
   }
   // `status` comes zeroed.
-  virtual void describe(struct stat& status) { status.st_mode = 0600; }
+  void describe(struct stat& status) const;
+  // Asked only while it has no backing node.
+  [[nodiscard]] virtual InodeFacts inode_facts() const { return {}; }
   // Where /proc/self/fd/N points: "socket:[12]", "anon_inode:[eventfd]" or a path.
   [[nodiscard]] virtual std::string link_text() const = 0;
+  // The lines that its kind adds to /proc/self/fdinfo/N.
+  [[nodiscard]] virtual std::string details() const { return {}; }
 
-  // Opening /proc/self/fd/N (and so /dev/stdout) when the file has no node: a pipe gives a new end.
+  // Opening /proc/self/fd/N (and so /dev/stdout) when the file has no place in the tree.
   virtual Result<std::shared_ptr<File>> reopen(int /*flags*/) { return Errno{ENXIO}; }
   // The fcntl commands that only some files know, such as F_GETPIPE_SZ.
   virtual SyscallResult fcntl(Thread&, int /*command*/, uint64_t /*argument*/) { return Errno{EINVAL}; }
 
   // For files that have a position.
-  virtual Result<int64_t> seek(int64_t /*offset*/, int /*whence*/) { return Errno{ESPIPE}; }
+  virtual Result<int64_t> seek(int64_t offset, int whence);
   virtual Result<size_t> read_at(Thread&, UserBuffer&, uint64_t /*offset*/) { return Errno{ESPIPE}; }
   virtual Result<size_t> write_at(Thread&, UserBuffer&, uint64_t /*offset*/) { return Errno{ESPIPE}; }
 
@@ -68,8 +83,16 @@ class File {
   virtual Socket* as_socket() { return nullptr; }
   // What it was opened from, if that has a place in the file tree.
   virtual Node* node() { return nullptr; }
+  // What holds its mode, owner and locks. A socket or the like gets one only when `node_of` is asked for it.
+  [[nodiscard]] const std::shared_ptr<Node>& backing_node() const { return backing_node_; }
+  void set_backing_node(std::shared_ptr<Node> node);
   // One of the process's descriptors for it is being closed.
-  virtual void on_close(Process&) {}
+  void on_close(const Process& process);
+
+  // Whether it takes O_ASYNC.
+  [[nodiscard]] virtual bool can_signal() const { return false; }
+  // What its owner is told when its waiters hear of these events: POLL_IN or the like, or 0 for nothing.
+  virtual int signal_reason(Events happened) { return (happened & EPOLLIN) != 0 ? POLL_IN : 0; }
   // close(2) has taken its last descriptor. Gives the longest that the call is to wait; asked again at each wake-up.
   virtual Duration linger() { return {}; }
 
@@ -82,6 +105,9 @@ class File {
   WaitQueue waiters;
   UserFootprint user_footprint;
   std::unique_ptr<SignalOwner> signal_owner;  // Null until F_SETOWN or its like.
+
+ private:
+  std::shared_ptr<Node> backing_node_;
 };
 
 }  // namespace simclock::kernel

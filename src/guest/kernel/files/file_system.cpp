@@ -51,6 +51,9 @@ Result<FileSystem::Executable> FileSystem::open_executable(Process& process, int
   TRY(file->check_access(process.credentials, X_OK));
   Bytes head(std::min(kHeadBytes, file->size()));
   file->contents().read(0, head);
+  for (const uint32_t event : {IN_OPEN, IN_ACCESS, IN_CLOSE_NOWRITE}) {
+    file->announce_use(event);
+  }
   return Executable{file->map(false), file->shown_path(), std::string(as_text(head))};
 }
 
@@ -64,12 +67,12 @@ Result<std::shared_ptr<machine::Mappable>> FileSystem::create_shared_memory(uint
 
 uint64_t FileSystem::next_inode_number() { return volume_->next_inode_number(); }
 
-Result<uint64_t> FileSystem::create_socket_node(Process& process, std::string_view path) {
+Result<uint64_t> FileSystem::create_socket_node(Process& process, std::string_view path, uint32_t mode) {
   const Place place = TRY(locate(process, AT_FDCWD, path, LastLink::kKeep));
   if (place.node) {
     return Errno{EADDRINUSE};
   }
-  return TRY(create_node<Node>(process, place, S_IFSOCK | ACCESSPERMS))->inode();
+  return TRY(create_node<Node>(process, place, mode))->inode();
 }
 
 Result<uint64_t> FileSystem::find_socket_node(Process& process, std::string_view path) {

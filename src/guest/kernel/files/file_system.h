@@ -44,7 +44,7 @@ class FileSystem {
   uint64_t next_inode_number();
 
   // Unix sockets. Each gives the inode number of the socket's node.
-  Result<uint64_t> create_socket_node(Process& process, std::string_view path);
+  Result<uint64_t> create_socket_node(Process& process, std::string_view path, uint32_t mode);
   Result<uint64_t> find_socket_node(Process& process, std::string_view path);
 
   // Power loss, once every process is gone: what was not synced is lost.

@@ -38,9 +38,9 @@ class Inotify::Watch final : public NodeWatcher {
   }
 
   void on_event(uint32_t event, std::string_view name, uint32_t cookie) override {
-    const bool wanted = (event & mask & IN_ALL_EVENTS) != 0;
+    const bool wanted = (event & mask & IN_ALL_EVENTS) != 0 && (event & mask & IN_EXCL_UNLINK) == 0;
     if (wanted) {
-      owner.push(number, event, name, cookie);
+      owner.push(number, event & ~IN_EXCL_UNLINK, name, cookie);
     }
     if (event == IN_DELETE_SELF || (wanted && (mask & IN_ONESHOT) != 0)) {
       std::ignore = owner.unwatch(number);

@@ -20,6 +20,7 @@ class Inotify final : public File {
 
   Result<size_t> read(Thread& thread, UserBuffer& buffer) override;
   Events poll() override { return queue_.empty() ? 0 : EPOLLIN | EPOLLRDNORM; }
+  [[nodiscard]] bool can_signal() const override { return true; }
   SyscallResult ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
   [[nodiscard]] std::string link_text() const override { return "anon_inode:inotify"; }
 

@@ -21,14 +21,6 @@ Result<size_t> OutputFile::write(Thread& thread, UserBuffer& buffer) {
   return done;
 }
 
-void OutputFile::describe(struct stat& status) {
-  status.st_ino = inode_;
-  status.st_mode = S_IFIFO | 0600;
-  status.st_nlink = 1;
-  status.st_uid = status.st_gid = owner_;
-  status.st_blksize = 4096;
-}
-
 Result<std::shared_ptr<File>> OutputFile::reopen(int flags) {
   return std::make_shared<OutputFile>(stream_, inode_, owner_, flags);
 }

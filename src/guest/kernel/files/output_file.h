@@ -14,7 +14,10 @@ class OutputFile final : public File {
   Result<size_t> read(Thread&, UserBuffer&) override { return 0; }
   Result<size_t> write(Thread& thread, UserBuffer& buffer) override;
   Events poll() override { return EPOLLOUT | EPOLLWRNORM; }
-  void describe(struct stat& status) override;
+  [[nodiscard]] InodeFacts inode_facts() const override {
+    return {Mount::kPipes, inode_, S_IFIFO | 0600, owner_, owner_};
+  }
+  [[nodiscard]] bool can_signal() const override { return true; }
   [[nodiscard]] std::string link_text() const override { return "pipe:[" + std::to_string(inode_) + "]"; }
   Result<std::shared_ptr<File>> reopen(int flags) override;
 

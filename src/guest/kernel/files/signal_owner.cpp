@@ -3,7 +3,9 @@
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/process.h"
 #include "guest/kernel/core/process_table.h"
+#include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/file.h"
+#include "guest/kernel/signals/signals.h"
 
 namespace simclock::kernel {
 
@@ -17,15 +19,59 @@ SignalOwner& SignalOwner::of(File& file, Kernel& kernel) {
 SignalOwner::SignalOwner(File& file, Kernel& kernel) : file_(file), kernel_(kernel) { file.waiters.add(*this); }
 
 void SignalOwner::on_events(Events events) {
-  if ((file_.status_flags & O_ASYNC) == 0 || owner.pid == 0 || events == kFileGone) {
+  if (descriptor >= 0 && events != kFileGone) {
+    if (const int reason = file_.signal_reason(events); reason != 0) {
+      send(reason);
+    }
+  }
+}
+
+std::vector<Process*> SignalOwner::processes_of(f_owner_ex owner) const {
+  if (owner.type == F_OWNER_PGRP) {
+    return kernel_.processes().members_of_group(owner.pid);
+  }
+  Process* process = kernel_.processes().find_by_any_id(owner.pid);
+  return process != nullptr ? std::vector{process} : std::vector<Process*>{};
+}
+
+Status SignalOwner::set_owner(const Process& setter, f_owner_ex owner) {
+  if (owner.type != F_OWNER_TID && owner.type != F_OWNER_PID && owner.type != F_OWNER_PGRP) {
+    return Errno{EINVAL};
+  }
+  if (owner.pid != 0 && processes_of({F_OWNER_PID, owner.pid}).empty() &&
+      processes_of({F_OWNER_PGRP, owner.pid}).empty()) {
+    return Errno{ESRCH};
+  }
+  owner_ = owner;
+  setter_uid_ = setter.credentials.uid;
+  setter_effective_uid_ = setter.credentials.effective_uid;
+  return {};
+}
+
+f_owner_ex SignalOwner::owner() const { return {owner_.type, processes_of(owner_).empty() ? 0 : owner_.pid}; }
+
+void SignalOwner::send(int reason) {
+  if (descriptor < 0 || owner_.pid == 0) {
     return;
   }
-  // Linux signals room to write only after a write has found none, which is not known here. Programs that ask for
-  // signals wait for input, and one for each write would swamp them.
-  if ((events & ~Events{EPOLLOUT | EPOLLWRNORM | EPOLLWRBAND}) == 0) {
-    return;
+  const auto is_setters = [&](uint32_t uid) { return uid == setter_uid_ || uid == setter_effective_uid_; };
+  Thread* thread = owner_.type == F_OWNER_TID ? kernel_.processes().find_thread(owner_.pid) : nullptr;
+  for (Process* process : processes_of(owner_)) {
+    if (setter_effective_uid_ != 0 && !is_setters(process->credentials.uid) &&
+        !is_setters(process->credentials.saved_uid)) {
+      continue;
+    }
+    const PendingSignals& pending = thread != nullptr ? thread->signals.pending : process->signals.pending;
+    const bool overflows =
+        signal >= kFirstRealtimeSignal && pending.queue().size() >= process->limits[RLIMIT_SIGPENDING].rlim_cur;
+    const siginfo_t info =
+        signal == 0 || overflows ? make_signal_info(SIGIO, SI_KERNEL) : make_readiness_info(signal, reason, descriptor);
+    if (thread != nullptr) {
+      send_signal(*thread, info);
+    } else {
+      send_signal(*process, info);
+    }
   }
-  kernel_.processes().send_signal(target(), signal != 0 ? signal : SIGIO);
 }
 
 }  // namespace simclock::kernel

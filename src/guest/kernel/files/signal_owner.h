@@ -2,13 +2,16 @@
 
 #include <fcntl.h>
 #include <signal.h>
+#include <vector>
 
+#include "base/result.h"
 #include "guest/kernel/core/wait_queue.h"
 
 namespace simclock::kernel {
 
 class File;
 class Kernel;
+class Process;
 
 // Whom a file with O_ASYNC signals when it becomes ready.
 class SignalOwner final : public Waiter {
@@ -18,13 +21,26 @@ class SignalOwner final : public Waiter {
 
   SignalOwner(File& file, Kernel& kernel);
   void on_events(Events events) override;
-  // As for kill(2), a process group is negative.
-  [[nodiscard]] int target() const { return owner.type == F_OWNER_PGRP ? -owner.pid : owner.pid; }
+  // `reason` is POLL_IN or the like. It does nothing unless the file has been armed.
+  void send(int reason);
 
-  f_owner_ex owner{F_OWNER_PID, 0};
-  int signal = 0;  // Zero stands for SIGIO.
+  // For F_SETOWN_EX. The signals carry the setter's right to send them.
+  Status set_owner(const Process& setter, f_owner_ex owner);
+  // Its id is 0 once it has gone.
+  [[nodiscard]] f_owner_ex owner() const;
+  // As for kill(2), a process group is negative.
+  [[nodiscard]] int target() const { return owner_.type == F_OWNER_PGRP ? -owner().pid : owner().pid; }
+
+  int signal = 0;           // Zero stands for SIGIO, with no details.
+  int descriptor = -1;      // The one through which O_ASYNC was set, or -1 while it is not.
+  bool wants_room = false;  // A write has found none since the last POLL_OUT.
 
  private:
+  [[nodiscard]] std::vector<Process*> processes_of(f_owner_ex owner) const;
+
+  f_owner_ex owner_{F_OWNER_TID, 0};
+  uint32_t setter_uid_ = 0;
+  uint32_t setter_effective_uid_ = 0;
   File& file_;
   Kernel& kernel_;
 };

@@ -1,4 +1,5 @@
 #include "guest/kernel/files/user_buffer.h"
+#include "guest/machine/layout.h"
 
 #include <climits>
 #include <cstring>
@@ -10,9 +11,14 @@ namespace {
 // Linux's MAX_RW_COUNT.
 constexpr size_t kLargestTransfer = 0x7ffff000;
 
+bool is_out_of_range(uint64_t address, size_t size) {
+  return size > machine::kUserAddressLimit || address > machine::kUserAddressLimit - size;
+}
+
 }  // namespace
 
-UserBuffer::UserBuffer(machine::UserBytes start, size_t size) : remaining_(std::min(size, kLargestTransfer)) {
+UserBuffer::UserBuffer(machine::UserBytes start, size_t size)
+    : remaining_(std::min(size, kLargestTransfer)), out_of_range_(is_out_of_range(start.address, size)) {
   parts_.push_back({start.address, remaining_});
 }
 
@@ -33,6 +39,7 @@ Result<UserBuffer> UserBuffer::from_iovec(machine::UserPtr<iovec> parts, size_t 
     }
     part.size = std::min(part.size, kLargestTransfer - buffer.remaining_);
     buffer.remaining_ += part.size;
+    buffer.out_of_range_ |= is_out_of_range(part.address, part.size);
   }
   return buffer;
 }
@@ -70,6 +77,24 @@ bool UserBuffer::aligned_to(size_t block) const {
   return in_kernel_ ||
          std::ranges::all_of(parts_, [&](const Part& part) { return (part.address | part.size) % block == 0; });
 }
+
+template <class View>
+size_t UserBuffer::copy_until_fault(View bytes, Status (UserBuffer::*copy)(View)) {
+  const size_t before = remaining_;
+  // The cursor stays at the start of a part that fails, which is then taken a page at a time.
+  for (bool going = !(this->*copy)(bytes); going && before - remaining_ < bytes.size();) {
+    const View rest = bytes.subspan(before - remaining_);
+    const auto part = std::find_if(parts_.begin() + static_cast<ptrdiff_t>(current_), parts_.end(),
+                                   [](const Part& each) { return each.size > 0; });
+    const size_t in_page = machine::kPageSize - part->address % machine::kPageSize;
+    going = static_cast<bool>((this->*copy)(rest.first(std::min({rest.size(), part->size, in_page}))));
+  }
+  return before - remaining_;
+}
+
+size_t UserBuffer::copy_in_until_fault(MutableByteView to) { return copy_until_fault(to, &UserBuffer::copy_in); }
+
+size_t UserBuffer::copy_out_until_fault(ByteView from) { return copy_until_fault(from, &UserBuffer::copy_out); }
 
 Status UserBuffer::copy_in(MutableByteView to) {
   return advance(to.size(), [&](uint64_t address, size_t done, size_t size) -> Status {

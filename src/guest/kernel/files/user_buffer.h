@@ -20,6 +20,8 @@ class UserBuffer {
   static UserBuffer from_kernel(MutableByteView bytes);
 
   [[nodiscard]] size_t remaining() const { return remaining_; }
+  // Whether it reaches past the addresses that any program can have, which fails a call before it moves a byte.
+  [[nodiscard]] bool out_of_range() const { return out_of_range_; }
   void skip(size_t count);
   // Leaves at most `count` bytes to go.
   void limit(size_t count) { remaining_ = std::min(remaining_, count); }
@@ -28,6 +30,9 @@ class UserBuffer {
   // Each moves all of its argument, which may not exceed remaining(), and advances. They fail with EFAULT.
   Status copy_in(MutableByteView to);
   Status copy_out(ByteView from);
+  // These stop at the first byte that cannot be reached, and give the number before it.
+  size_t copy_in_until_fault(MutableByteView to);
+  size_t copy_out_until_fault(ByteView from);
 
  private:
   UserBuffer() = default;
@@ -35,6 +40,8 @@ class UserBuffer {
   // Hands `move` each stretch of the next `count` bytes, with how many came before it.
   template <class Move>
   Status advance(size_t count, Move move);
+  template <class View>
+  size_t copy_until_fault(View bytes, Status (UserBuffer::*copy)(View));
 
   struct Part {
     uint64_t address;
@@ -44,6 +51,7 @@ class UserBuffer {
   size_t current_ = 0;
   size_t remaining_ = 0;
   bool in_kernel_ = false;
+  bool out_of_range_ = false;
 };
 
 }  // namespace simclock::kernel

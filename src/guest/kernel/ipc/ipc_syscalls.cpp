@@ -8,6 +8,8 @@
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/file_system.h"
+#include "guest/kernel/files/tree/special_nodes.h"
+#include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/ipc/descriptor_pair.h"
 #include "guest/kernel/ipc/event_fd.h"
 #include "guest/kernel/ipc/pipe.h"
@@ -18,15 +20,12 @@
 namespace simclock::kernel {
 namespace {
 
-struct stat new_pipe_node(Thread& thread) {
-  struct stat node {};
-  node.st_ino = thread.kernel().files().next_inode_number();
-  node.st_mode = S_IFIFO | 0600;
-  node.st_nlink = 1;
-  node.st_uid = thread.process().credentials.file_uid;
-  node.st_gid = thread.process().credentials.file_gid;
-  node.st_blksize = Pipe::kPageBytes;
-  node.st_atim = node.st_mtim = node.st_ctim = to_timespec(thread.kernel().realtime());
+std::shared_ptr<Fifo> new_pipe_node(Thread& thread) {
+  const Credentials& who = thread.process().credentials;
+  Volume& volume = thread.kernel().files().volume();
+  auto node = std::make_shared<Fifo>(volume.new_node(Mount::kPipes, S_IFIFO | 0600, who.file_uid, who.file_gid));
+  node->place(nullptr, "pipe:[" + std::to_string(node->inode()) + "]");
+  node->count_link(1);
   return node;
 }
 
@@ -34,11 +33,9 @@ SyscallResult sys_pipe2(Thread& thread, UserPtr<DescriptorPair> result, int flag
   if ((flags & ~(O_CLOEXEC | O_NONBLOCK | O_DIRECT)) != 0) {
     return Errno{EINVAL};
   }
-  const auto pipe = std::make_shared<Pipe>();
-  const struct stat node = new_pipe_node(thread);
-  const std::string name = "pipe:[" + std::to_string(node.st_ino) + "]";
-  auto reader = std::make_shared<PipeEnd>(pipe, O_RDONLY | (flags & O_NONBLOCK), node, name);
-  auto writer = std::make_shared<PipeEnd>(pipe, O_WRONLY | (flags & ~O_CLOEXEC), node, name);
+  const std::shared_ptr<Fifo> node = new_pipe_node(thread);
+  auto reader = std::make_shared<PipeEnd>(node, O_RDONLY | (flags & O_NONBLOCK));
+  auto writer = std::make_shared<PipeEnd>(node, O_WRONLY | (flags & ~O_CLOEXEC));
   return add_descriptor_pair(thread, std::move(reader), std::move(writer), (flags & O_CLOEXEC) != 0, result);
 }
 

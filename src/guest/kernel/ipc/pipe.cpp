@@ -7,6 +7,8 @@
 
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/files/signal_owner.h"
+#include "guest/kernel/files/tree/special_nodes.h"
 #include "guest/kernel/poll/events.h"
 
 namespace simclock::kernel {
@@ -58,6 +60,7 @@ void Pipe::discard(size_t count) {
   if (was_full && !full()) {
     notify(kWritable);
   }
+  signal(POLL_OUT);
 }
 
 Result<size_t> Pipe::write(UserBuffer& from, bool as_packets) {
@@ -82,6 +85,7 @@ Result<size_t> Pipe::write(UserBuffer& from, bool as_packets) {
     return failure;
   }
   notify(kReadable);
+  signal(POLL_IN);
   return total;
 }
 
@@ -110,7 +114,7 @@ size_t Pipe::unread_bytes() const {
 
 Result<size_t> Pipe::set_capacity(size_t bytes) {
   if (bytes > kMaxCapacity) {
-    return Errno{EPERM};
+    return Errno{bytes > size_t{1} << 31 ? EINVAL : EPERM};
   }
   const size_t pages = std::bit_ceil(std::max(bytes, kPageBytes)) / kPageBytes;
   if (pages < pages_.size()) {
@@ -127,8 +131,15 @@ void Pipe::notify(Events events) {
   }
 }
 
-PipeEnd::PipeEnd(std::shared_ptr<Pipe> pipe, int flags, const struct stat& node, std::string name)
-    : File(flags), pipe_(std::move(pipe)), node_(node), name_(std::move(name)) {
+void Pipe::signal(int reason) {
+  for (PipeEnd* end : ends_) {
+    if (end->signal_owner && (reason == POLL_IN ? end->open_for_reading() : end->open_for_writing())) [[unlikely]] {
+      end->signal_owner->send(reason);
+    }
+  }
+}
+
+PipeEnd::PipeEnd(const std::shared_ptr<Fifo>& node, int flags) : File(flags, node), pipe_(node->pipe()) {
   if (open_for_reading()) {
     ++pipe_->readers_;
     ++pipe_->reader_opens_;
@@ -152,6 +163,8 @@ PipeEnd::~PipeEnd() {
   pipe_->writers_ -= open_for_writing() ? 1 : 0;
   if (pipe_->has_readers() != pipe_->has_writers()) {
     pipe_->notify(kAnyEvent);
+    pipe_->signal(POLL_IN);
+    pipe_->signal(POLL_OUT);
   }
   if (pipe_->ends_.empty()) {
     *pipe_ = Pipe();
@@ -162,10 +175,21 @@ bool PipeEnd::has_met_partner() const {
   return (open_for_reading() ? pipe_->writer_opens_ : pipe_->reader_opens_) != partner_opens_before_;
 }
 
-Result<size_t> PipeEnd::read(Thread&, UserBuffer& buffer) { return pipe_->read(buffer); }
+Result<size_t> PipeEnd::read(Thread&, UserBuffer& buffer) {
+  const size_t count = TRY(pipe_->read(buffer));
+  if (count > 0) {
+    backing_node()->tell_watchers(IN_ACCESS);
+  }
+  return count;
+}
 
 Result<size_t> PipeEnd::write(Thread&, UserBuffer& buffer) {
-  return pipe_->write(buffer, (status_flags & O_DIRECT) != 0);
+  const size_t count = TRY(pipe_->write(buffer, (status_flags & O_DIRECT) != 0));
+  if (count > 0) {
+    backing_node()->mark_modified();
+    backing_node()->tell_watchers(IN_MODIFY);
+  }
+  return count;
 }
 
 Events PipeEnd::poll() {
@@ -199,24 +223,27 @@ SyscallResult PipeEnd::fcntl(Thread&, int command, uint64_t argument) {
   }
 }
 
-Result<std::shared_ptr<File>> PipeEnd::reopen(int flags) {
-  return std::make_shared<PipeEnd>(pipe_, flags & kKeptFlags, node_, name_);
-}
+std::string PipeEnd::link_text() const { return backing_node()->shown_path(); }
 
-SyscallResult open_fifo(Thread& thread, const std::shared_ptr<Pipe>& pipe, int flags, const struct stat& node,
-                        std::string name) {
-  const bool nonblocking = (flags & O_NONBLOCK) != 0;
+SyscallResult open_fifo(Thread& thread, const std::shared_ptr<Fifo>& node, int flags) {
+  bool nonblocking = (flags & O_NONBLOCK) != 0;
   if (!thread.call.file) {
-    if (nonblocking && (flags & O_ACCMODE) == O_WRONLY && !pipe->has_readers()) {
+    const bool has_name = node->mount() != Mount::kPipes;
+    if ((flags & O_ACCMODE) == O_ACCMODE) {
+      return Errno{EINVAL};
+    }
+    if (has_name && nonblocking && (flags & O_ACCMODE) == O_WRONLY && !node->pipe()->has_readers()) {
       return Errno{ENXIO};
     }
-    thread.call.file = std::make_shared<PipeEnd>(pipe, flags & kKeptFlags, node, std::move(name));
+    thread.call.file = std::make_shared<PipeEnd>(node, flags & kKeptFlags);
+    nonblocking |= !has_name;
   }
   auto& end = static_cast<PipeEnd&>(*thread.call.file);
   if (!nonblocking && !end.has_met_partner()) {
     thread.wait_on(end.waiters);
     return thread.block();
   }
+  end.backing_node()->announce_use(IN_OPEN);
   return thread.descriptors().add(thread.process(), thread.call.file, (flags & O_CLOEXEC) != 0);
 }
 

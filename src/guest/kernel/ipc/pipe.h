@@ -13,6 +13,7 @@
 
 namespace simclock::kernel {
 
+class Fifo;
 class PipeEnd;
 
 // What the ends of a pipe or FIFO share. Like Linux's it holds a number of pages, so it fills up at the same points.
@@ -50,6 +51,8 @@ class Pipe {
 
   Result<size_t> top_up_last_page(UserBuffer& from);
   void notify(Events events);
+  // For O_ASYNC: POLL_IN goes to the ends that read, and POLL_OUT to those that write.
+  void signal(int reason);
 
   std::list<Page> pages_;
   size_t page_limit_ = 16;
@@ -63,8 +66,8 @@ class Pipe {
 
 class PipeEnd final : public File {
  public:
-  // `node` is what fstat gives, and `name` what /proc/self/fd shows.
-  PipeEnd(std::shared_ptr<Pipe> pipe, int flags, const struct stat& node, std::string name);
+  // A pipe that has no name has a node too, outside the tree.
+  PipeEnd(const std::shared_ptr<Fifo>& node, int flags);
   ~PipeEnd() override;
 
   Result<size_t> read(Thread& thread, UserBuffer& buffer) override;
@@ -72,9 +75,9 @@ class PipeEnd final : public File {
   Events poll() override;
   SyscallResult ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
   SyscallResult fcntl(Thread& thread, int command, uint64_t argument) override;
-  Result<std::shared_ptr<File>> reopen(int flags) override;
-  void describe(struct stat& status) override { status = node_; }
-  [[nodiscard]] std::string link_text() const override { return name_; }
+  [[nodiscard]] std::string link_text() const override;
+  [[nodiscard]] bool can_signal() const override { return true; }
+  int signal_reason(Events) override { return 0; }  // The pipe signals more often than it wakes.
 
   [[nodiscard]] const std::shared_ptr<Pipe>& pipe() const { return pipe_; }
   // Whether the other side has been open at any time since this end was.
@@ -83,13 +86,10 @@ class PipeEnd final : public File {
  private:
   std::shared_ptr<Pipe> pipe_;
   uint32_t partner_opens_before_ = 0;  // Zero if a partner was there at the start.
-  struct stat node_;
-  std::string name_;
 };
 
-// All of open(2) for a FIFO, whose node keeps `pipe`. Yields the new descriptor, or blocks until the other side opens;
-// call it again when the call is retried. `flags` are open's own.
-SyscallResult open_fifo(Thread& thread, const std::shared_ptr<Pipe>& pipe, int flags, const struct stat& node,
-                        std::string name);
+// All of open(2) for a FIFO. Yields the new descriptor, or blocks until the other side opens; call it again when the
+// call is retried. `flags` are open's own.
+SyscallResult open_fifo(Thread& thread, const std::shared_ptr<Fifo>& node, int flags);
 
 }  // namespace simclock::kernel

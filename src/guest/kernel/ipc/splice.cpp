@@ -50,7 +50,7 @@ struct Side {
   // SPLICE_F_NONBLOCK is only about pipes.
   SyscallResult fail(Thread& thread, Errno error, uint32_t flags) const {
     if (error.code != EAGAIN) {
-      return end_failed_write(thread, error);
+      return end_failed_write(thread, *file, error);
     }
     return wait_until_ready(thread, fd, *file, direction, pipe == nullptr || (flags & SPLICE_F_NONBLOCK) == 0);
   }

@@ -20,6 +20,9 @@ constexpr int kMaxOptionBytes = 4096;
 using NewSocket = Result<std::shared_ptr<Socket>>;
 
 NewSocket make_inet_socket(Kernel& kernel, int family, int type, int protocol) {
+  if (protocol < 0 || protocol >= IPPROTO_MAX) {
+    return Errno{EINVAL};
+  }
   if (type == SOCK_STREAM && (protocol == 0 || protocol == IPPROTO_TCP)) {
     return std::make_shared<TcpSocket>(kernel, family);
   }
@@ -86,6 +89,7 @@ NewSocket make_socket(Kernel& kernel, int family, int type_and_flags, int protoc
 
 Result<int> install(Thread& thread, std::shared_ptr<Socket> socket, int flags) {
   socket->status_flags |= flags & SOCK_NONBLOCK;
+  socket->set_creator(thread.process().credentials);
   return thread.descriptors().add(thread.process(), std::move(socket), (flags & SOCK_CLOEXEC) != 0);
 }
 
@@ -100,8 +104,10 @@ SyscallResult sys_socketpair(Thread& thread, int family, int type, int protocol,
     return Errno{EOPNOTSUPP};
   }
   static_cast<UnixSocket&>(*first).pair_with(thread.process(), static_cast<UnixSocket&>(*second));
-  first->status_flags |= type & SOCK_NONBLOCK;
-  second->status_flags |= type & SOCK_NONBLOCK;
+  for (Socket* socket : {first.get(), second.get()}) {
+    socket->status_flags |= type & SOCK_NONBLOCK;
+    socket->set_creator(thread.process().credentials);
+  }
   return add_descriptor_pair(thread, std::move(first), std::move(second), (type & SOCK_CLOEXEC) != 0, result);
 }
 
@@ -171,7 +177,13 @@ SyscallResult sys_setsockopt(Thread& thread, int fd, int level, int name, UserBy
     return Errno{EINVAL};
   }
   Bytes bytes(std::min(size, kMaxOptionBytes));
-  TRY(machine::copy_from_user(bytes, value.address));
+  // IPv6 takes a null pointer for zeros.
+  if (value || level != SOL_IPV6) {
+    TRY(machine::copy_from_user(bytes, value.address));
+  }
+  if (!thread.process().credentials.privileged()) {
+    TRY(check_unprivileged_setting(level, name, bytes));
+  }
   return socket.set_option(level, name, bytes);
 }
 
@@ -182,6 +194,11 @@ SyscallResult sys_getsockopt(Thread& thread, int fd, int level, int name, UserBy
     return Errno{EINVAL};
   }
   Bytes bytes = TRY(socket.get_option(level, name));
+  // Where there is no room for an int, IPv4 gives a small number as one byte.
+  if (level == SOL_IP && name != IP_MULTICAST_IF && room < static_cast<int>(sizeof(int)) &&
+      bytes.size() == sizeof(int) && load<uint32_t>(bytes.data()) <= UINT8_MAX) {
+    bytes.resize(1);
+  }
   bytes.resize(std::min<size_t>(bytes.size(), room));
   TRY(machine::copy_to_user(value.address, bytes));
   return size.write(static_cast<int>(bytes.size()));

@@ -1,6 +1,8 @@
 #include "guest/kernel/net/proc_net.h"
 
 #include <netinet/tcp.h>
+#include <map>
+#include <ranges>
 
 #include <algorithm>
 #include <cinttypes>
@@ -11,6 +13,7 @@
 #include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/net/socket_list.h"
+#include "guest/kernel/net/unix/unix_names.h"
 #include "guest/kernel/net/unix/unix_socket.h"
 
 namespace simclock::kernel {
@@ -32,12 +35,30 @@ std::string socket_table(const Subject& about, sa_family_t family, int protocol)
     if (socket.family != family) {
       continue;
     }
-    text += format("%4d: %s %s %02X %08X:%08X 00:00000000 00000000 %5u        0 %u 1 0 0\n", line++,
-                   address_text(family, socket.flow.local).c_str(), address_text(family, socket.flow.remote).c_str(),
-                   socket.state, socket.state == TCP_LISTEN ? 0 : socket.unsent, socket.unread,
-                   about.process.credentials.uid, socket.inode);
+    text +=
+        format("%4d: %s %s %02X %08X:%08X 00:00000000 00000000 %5u        0 %u 1 0 0\n", line++,
+               address_text(family, socket.flow.local).c_str(), address_text(family, socket.flow.remote).c_str(),
+               socket.state, socket.state == TCP_LISTEN ? 0 : socket.unsent, socket.unread, socket.uid, socket.inode);
   }
   return text;
+}
+
+// A line of names, and a line of their values. What nothing counts is 0.
+std::string counter_lines(const std::string& heading, std::string_view names,
+                          const std::map<std::string_view, int64_t>& values) {
+  std::string numbers;
+  for (const auto name : std::views::split(names, ' ')) {
+    const auto found = values.find(std::string_view(name.begin(), name.end()));
+    numbers += " " + std::to_string(found != values.end() ? found->second : 0);
+  }
+  return heading + ": " + std::string(names) + "\n" + heading + ":" + numbers + "\n";
+}
+
+// A connection in TIME_WAIT has no socket, and is counted apart.
+ptrdiff_t count_sockets(const Subject& about, sa_family_t family, int protocol) {
+  return std::ranges::count_if(list_sockets(about.kernel.network(), protocol), [&](const SocketSummary& socket) {
+    return socket.family == family && socket.state != TCP_TIME_WAIT;
+  });
 }
 
 }  // namespace
@@ -65,32 +86,113 @@ std::string proc_net_route(const Subject& about) {
          route(kAnyAddress, 0) + route(network_of(about.kernel.spec().address), kNetmask);
 }
 
-// Readers go by the columns' names, so those that nothing counts are left out.
 std::string proc_net_snmp(const Subject& about) {
   NetworkStack& network = about.kernel.network();
   const IpLayer& ip = network.ip();
   const auto established = std::ranges::count_if(list_sockets(network, IPPROTO_TCP), [](const SocketSummary& socket) {
     return socket.state == TCP_ESTABLISHED || socket.state == TCP_CLOSE_WAIT;
   });
-  return format("Ip: InReceives OutRequests\nIp: %" PRIu64 " %" PRIu64 "\n", ip.received.packets + ip.looped.packets,
-                ip.sent.packets + ip.looped.packets) +
-         format("Tcp: CurrEstab RetransSegs\nTcp: %td %" PRIu64 "\n", established, network.tcp_retransmits());
+  const ProtocolCounters& counted = ip.counters;
+  const uint64_t received = ip.received.packets + ip.looped.packets;
+  constexpr std::string_view kUdpNames =
+      "InDatagrams NoPorts InErrors OutDatagrams RcvbufErrors SndbufErrors InCsumErrors IgnoredMulti MemErrors";
+  return counter_lines("Ip",
+                       "Forwarding DefaultTTL InReceives InHdrErrors InAddrErrors ForwDatagrams InUnknownProtos "
+                       "InDiscards InDelivers OutRequests OutDiscards OutNoRoutes ReasmTimeout ReasmReqds ReasmOKs "
+                       "ReasmFails FragOKs FragFails FragCreates",
+                       {{"Forwarding", 2},
+                        {"DefaultTTL", kDefaultTtl},
+                        {"InReceives", received},
+                        {"InDelivers", received},
+                        {"OutRequests", ip.sent.packets + ip.looped.packets}}) +
+         counter_lines("Icmp",
+                       "InMsgs InErrors InCsumErrors InDestUnreachs InTimeExcds InParmProbs InSrcQuenchs InRedirects "
+                       "InEchos InEchoReps InTimestamps InTimestampReps InAddrMasks InAddrMaskReps OutMsgs OutErrors "
+                       "OutDestUnreachs OutTimeExcds OutParmProbs OutSrcQuenchs OutRedirects OutEchos OutEchoReps "
+                       "OutTimestamps OutTimestampReps OutAddrMasks OutAddrMaskReps",
+                       {}) +
+         counter_lines("Tcp",
+                       "RtoAlgorithm RtoMin RtoMax MaxConn ActiveOpens PassiveOpens AttemptFails EstabResets CurrEstab "
+                       "InSegs OutSegs RetransSegs InErrs OutRsts InCsumErrors",
+                       {{"RtoAlgorithm", 1},
+                        {"RtoMin", 200},
+                        {"RtoMax", 120'000},
+                        {"MaxConn", -1},
+                        {"ActiveOpens", counted.tcp_active_opens},
+                        {"PassiveOpens", counted.tcp_passive_opens},
+                        {"AttemptFails", counted.tcp_failed_opens},
+                        {"EstabResets", counted.tcp_connections_reset},
+                        {"CurrEstab", established},
+                        {"InSegs", counted.tcp_received},
+                        {"OutSegs", counted.tcp_sent - std::min(counted.tcp_sent, network.tcp_retransmits())},
+                        {"RetransSegs", network.tcp_retransmits()},
+                        {"OutRsts", counted.tcp_resets_sent}}) +
+         counter_lines("Udp", kUdpNames,
+                       {{"InDatagrams", counted.udp_read},
+                        {"NoPorts", counted.udp_no_ports},
+                        {"InErrors", counted.udp_overflows},
+                        {"OutDatagrams", counted.udp_sent},
+                        {"RcvbufErrors", counted.udp_overflows}}) +
+         counter_lines("UdpLite", kUdpNames, {});
 }
+
+// Readers go by the columns' names, which differ from one Linux to the next.
+std::string proc_net_netstat(const Subject& about) {
+  NetworkStack& network = about.kernel.network();
+  const IpLayer& ip = network.ip();
+  const auto ip_bytes = [&](const Traffic& traffic) { return traffic.ip_bytes() + ip.looped.ip_bytes(); };
+  return counter_lines("TcpExt",
+                       "SyncookiesSent SyncookiesRecv SyncookiesFailed ListenOverflows ListenDrops TCPTimeouts",
+                       {{"ListenOverflows", ip.counters.tcp_listen_overflows},
+                        {"ListenDrops", ip.counters.tcp_listen_overflows},
+                        {"TCPTimeouts", network.tcp_timeouts()}}) +
+         counter_lines("IpExt", "InNoRoutes InTruncatedPkts InOctets OutOctets",
+                       {{"InOctets", ip_bytes(ip.received)}, {"OutOctets", ip_bytes(ip.sent)}});
+}
+
+std::string proc_net_sockstat(const Subject& about) {
+  NetworkStack& network = about.kernel.network();
+  const std::vector<SocketSummary> tcp = list_sockets(network, IPPROTO_TCP);
+  const ptrdiff_t waiting = std::ranges::count(tcp, TCP_TIME_WAIT, &SocketSummary::state);
+  const ptrdiff_t open = std::ssize(tcp) - waiting;
+  const ptrdiff_t orphans =
+      std::ranges::count(tcp, 0U, &SocketSummary::inode) - std::ranges::count_if(tcp, [](const SocketSummary& socket) {
+        return socket.inode == 0 && socket.state == TCP_TIME_WAIT;
+      });
+  const ptrdiff_t used = open - orphans + std::ssize(list_sockets(network, IPPROTO_UDP)) +
+                         std::ranges::distance(network.unix_names().all_sockets());
+  return format(
+      "sockets: used %td\nTCP: inuse %td orphan %td tw %td alloc %td mem 0\nUDP: inuse %td mem 0\nUDPLITE: inuse "
+      "0\nRAW: inuse %td\nFRAG: inuse 0 memory 0\n",
+      used, count_sockets(about, AF_INET, IPPROTO_TCP), orphans, waiting, open,
+      count_sockets(about, AF_INET, IPPROTO_UDP), count_sockets(about, AF_INET, IPPROTO_RAW));
+}
+
+std::string proc_net_sockstat6(const Subject& about) {
+  return format("TCP6: inuse %td\nUDP6: inuse %td\nUDPLITE6: inuse 0\nRAW6: inuse 0\nFRAG6: inuse 0 memory 0\n",
+                count_sockets(about, AF_INET6, IPPROTO_TCP), count_sockets(about, AF_INET6, IPPROTO_UDP));
+}
+
+std::string proc_net_icmp(const Subject& about) { return socket_table(about, AF_INET, IPPROTO_ICMP); }
+std::string proc_net_raw(const Subject& about) { return socket_table(about, AF_INET, IPPROTO_RAW); }
+std::string proc_net_raw6(const Subject& about) { return socket_table(about, AF_INET6, IPPROTO_RAW); }
 
 std::string proc_net_tcp(const Subject& about) { return socket_table(about, AF_INET, IPPROTO_TCP); }
 std::string proc_net_tcp6(const Subject& about) { return socket_table(about, AF_INET6, IPPROTO_TCP); }
 std::string proc_net_udp(const Subject& about) { return socket_table(about, AF_INET, IPPROTO_UDP); }
 std::string proc_net_udp6(const Subject& about) { return socket_table(about, AF_INET6, IPPROTO_UDP); }
 
-// Only those that are bound, which is what programs look for.
 std::string proc_net_unix(const Subject& about) {
   constexpr unsigned kAccepting = 1 << 16;
   std::string text = "Num       RefCount Protocol Flags    Type St Inode Path\n";
-  for (const UnixSocket* socket : about.kernel.network().unix_names().sockets()) {
-    std::string name = socket->name();
+  constexpr unsigned kUnconnected = 1, kConnected = 3;
+  for (const UnixSocket& socket : about.kernel.network().unix_names().all_sockets()) {
+    std::string name = socket.name();
     std::ranges::replace(name, '\0', '@');
-    text += format("0000000000000000: 00000002 00000000 %08X %04X 01 %5u %s\n", socket->is_listening() ? kAccepting : 0,
-                   socket->kind().type, socket->inode(), name.c_str());
+    text +=
+        format("0000000000000000: 00000002 00000000 %08X %04X %02X %5u%s%s\n", socket.is_listening() ? kAccepting : 0,
+               socket.kind().type, socket.peer_address() ? kConnected : kUnconnected, socket.inode(),
+               name.empty() ? "" : " ", name.c_str());
   }
   return text;
 }

@@ -1,5 +1,6 @@
 #include "guest/kernel/net/socket_list.h"
 
+#include "guest/kernel/net/inet/icmp.h"
 #include "guest/kernel/net/inet/udp.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/net/tcp/tcp_protocol.h"
@@ -20,8 +21,8 @@ std::vector<SocketSummary> list_tcp(const TcpProtocol& tcp) {
   std::vector<SocketSummary> list;
   for (const InetSocket* bound : tcp.sockets()) {
     if (const auto& socket = static_cast<const TcpSocket&>(*bound); socket.is_listening()) {
-      list.push_back(
-          {socket.kind().family, socket.flow(), TCP_LISTEN, socket.queued(), socket.backlog(), socket.inode()});
+      list.push_back({socket.kind().family, socket.flow(), TCP_LISTEN, socket.queued(), socket.backlog(),
+                      socket.inode(), socket.uid()});
     }
   }
   for (const auto& [flow, endpoint] : tcp.endpoints().all()) {
@@ -32,17 +33,18 @@ std::vector<SocketSummary> list_tcp(const TcpProtocol& tcp) {
                     .unread = static_cast<uint32_t>(connection.unread_bytes()),
                     .unsent = static_cast<uint32_t>(connection.unacknowledged_bytes()),
                     .inode = endpoint->socket != nullptr ? endpoint->socket->inode() : 0,
+                    .uid = endpoint->socket != nullptr ? endpoint->socket->uid() : 0,
                     .connection = &connection});
   }
   return list;
 }
 
-std::vector<SocketSummary> list_udp(const PortTable& ports) {
+std::vector<SocketSummary> list_datagram_sockets(const PortTable& ports) {
   std::vector<SocketSummary> list;
   for (const InetSocket* socket : ports.sockets()) {
     const uint8_t state = socket->flow().remote.port != 0 ? TCP_ESTABLISHED : TCP_CLOSE;
-    const uint32_t unread = static_cast<const UdpSocket*>(socket)->buffered_cost();
-    list.push_back({socket->kind().family, socket->flow(), state, unread, 0, socket->inode()});
+    const uint32_t unread = static_cast<const DatagramSocket*>(socket)->buffered_cost();
+    list.push_back({socket->kind().family, socket->flow(), state, unread, 0, socket->inode(), socket->uid()});
   }
   return list;
 }
@@ -58,7 +60,11 @@ std::vector<SocketSummary> list_sockets(NetworkStack& network, int protocol) {
     case IPPROTO_TCP:
       return list_tcp(network.tcp());
     case IPPROTO_UDP:
-      return list_udp(network.udp().ports());
+      return list_datagram_sockets(network.udp().ports());
+    case IPPROTO_ICMP:
+      return list_datagram_sockets(network.icmp().ping_sockets());
+    case IPPROTO_RAW:
+      return list_datagram_sockets(network.icmp().raw_sockets());
     default:
       return {};
   }

@@ -23,13 +23,14 @@ struct SocketSummary {
   uint32_t unread = 0;  // For a listener, the connections that wait.
   uint32_t unsent = 0;  // For a listener, its backlog.
   uint32_t inode = 0;   // Zero if no socket holds the connection.
+  uint32_t uid = 0;
   const tcp::Connection* connection = nullptr;
 };
 
 // An address as both kinds of listing give it: one word for AF_INET and four for AF_INET6, in network order.
 std::array<uint32_t, 4> address_words(sa_family_t family, Ipv4Address host);
 
-// Empty for any protocol but IPPROTO_TCP and IPPROTO_UDP.
+// Empty for any protocol but IPPROTO_TCP, IPPROTO_UDP, IPPROTO_ICMP (ping sockets) and IPPROTO_RAW.
 std::vector<SocketSummary> list_sockets(NetworkStack& network, int protocol);
 
 }  // namespace simclock::kernel

@@ -129,8 +129,6 @@ void take_identity(Thread& thread, const Image& image) {
   const std::string& path = image.program.path;
   process.name = thread.name = path.substr(path.rfind('/') + 1, kNameLength);
   process.executable_path = image.resolved_path;
-  process.arguments = image.program.arguments;
-  process.environment = image.program.environment;
   process.credentials.saved_uid = process.credentials.file_uid = process.credentials.effective_uid;
   process.credentials.saved_gid = process.credentials.file_gid = process.credentials.effective_gid;
   process.credentials.keeps_permitted = process.credentials.raised_to_set_ids = false;

@@ -3,6 +3,7 @@
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/files/system/proc.h"
 #include "guest/kernel/process/process_syscalls.h"
 #include "guest/kernel/signals/signal_syscalls.h"
 
@@ -20,7 +21,7 @@ class PidFile final : public File {
 
   Events poll() override {
     const Process* process = kernel_.processes().find(pid_);
-    return process == nullptr || process->zombie() ? EPOLLIN | EPOLLRDNORM : 0;
+    return pid_ != kInitPid && (process == nullptr || process->zombie()) ? EPOLLIN | EPOLLRDNORM : 0;
   }
 
   [[nodiscard]] std::string link_text() const override { return "anon_inode:[pidfd]"; }
@@ -43,7 +44,9 @@ SyscallResult sys_pidfd_send_signal(Thread& thread, int fd, int signal, UserPtr<
   if (flags != 0) {
     return Errno{EINVAL};
   }
-  const int pid = TRY(pid_of_pidfd(thread, fd));
+  // An open /proc/PID will do as well.
+  const int folders_pid = pid_of_proc_folder(TRY(thread.descriptors().get(fd))->node());
+  const int pid = folders_pid != 0 ? folders_pid : TRY(pid_of_pidfd(thread, fd));
   return send_signal_as_user(thread.process(), *TRY(find_process(thread, pid)), signal, details);
 }
 
@@ -53,6 +56,9 @@ SyscallResult sys_pidfd_getfd(Thread& thread, int fd, int wanted, int flags) {
   }
   const int pid = TRY(pid_of_pidfd(thread, fd));
   const Process& target = *TRY(find_process(thread, pid));
+  if (!may_inspect(thread.process(), target)) {
+    return Errno{EPERM};
+  }
   if (target.zombie()) {
     return Errno{ESRCH};
   }

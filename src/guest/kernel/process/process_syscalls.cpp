@@ -60,6 +60,14 @@ Result<Process*> find_process(Thread& caller, int pid) {
   return process != nullptr ? Result<Process*>{process} : Errno{ESRCH};
 }
 
+bool may_inspect(const Process& asker, const Process& target) {
+  const Credentials& own = asker.credentials;
+  const Credentials& other = target.credentials;
+  return &asker == &target || own.privileged() ||
+         (own.uid == other.uid && own.uid == other.effective_uid && own.uid == other.saved_uid &&
+          own.gid == other.gid && own.gid == other.effective_gid && own.gid == other.saved_gid);
+}
+
 void add_process_syscalls(SyscallTable& table) {
   table.add<sys_getpid>(SYS_getpid);
   table.add<sys_gettid>(SYS_gettid);

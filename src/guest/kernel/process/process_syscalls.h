@@ -9,6 +9,9 @@ class Process;
 // A pid of 0 means the caller. Fails with ESRCH.
 Result<Process*> find_process(Thread& caller, int pid);
 
+// Whether one process may look into another, or change it: Linux's rule for ptrace.
+bool may_inspect(const Process& asker, const Process& target);
+
 // Gives the caller a pidfd for the process.
 Result<int> open_pidfd(Thread& caller, Process& target, int flags);
 Result<int> pid_of_pidfd(Thread& caller, int fd);

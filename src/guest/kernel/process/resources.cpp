@@ -30,6 +30,9 @@ Status set_limit(const Process& caller, Process& target, uint32_t resource, cons
 
 SyscallResult sys_prlimit(Thread& thread, int pid, uint32_t resource, UserPtr<rlimit> wanted, UserPtr<rlimit> old) {
   Process& target = *TRY(find_process(thread, pid));
+  if (&target != &thread.process() && !may_inspect(thread.process(), target)) {
+    return Errno{EPERM};
+  }
   if (resource >= RLIM_NLIMITS) {
     return Errno{EINVAL};
   }

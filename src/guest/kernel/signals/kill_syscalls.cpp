@@ -63,9 +63,6 @@ Status signal_thread(Thread& caller, int pid, int tid, int signal, UserPtr<sigin
 }
 
 Status signal_process(Thread& caller, int pid, int signal, UserPtr<siginfo_t> details) {
-  if (pid == kInitPid) {
-    return caller.process().credentials.privileged() ? Status{} : Errno{EPERM};
-  }
   Process* target = caller.kernel().processes().find_by_any_id(pid);
   if (target == nullptr) {
     return Errno{ESRCH};

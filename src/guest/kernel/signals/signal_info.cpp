@@ -1,4 +1,6 @@
+#include <poll.h>
 #include <sys/wait.h>
+#include <array>
 
 #include <cstring>
 
@@ -28,6 +30,20 @@ siginfo_t make_signal_info(int signal, int code, const Process& sender) {
   siginfo_t info = make_signal_info(signal, code);
   info.si_pid = sender.pid;
   info.si_uid = sender.credentials.uid;
+  return info;
+}
+
+siginfo_t make_readiness_info(int signal, int reason, int descriptor) {
+  constexpr std::array kBands{POLLIN | POLLRDNORM,           POLLOUT | POLLWRNORM | POLLWRBAND,
+                              POLLIN | POLLRDNORM | POLLMSG, POLLERR,
+                              POLLPRI | POLLRDBAND,          POLLHUP | POLLERR};
+  // To these, a positive code would mean something else.
+  constexpr SignalSet kHaveOwnCodes = signal_bit(SIGILL) | signal_bit(SIGFPE) | signal_bit(SIGSEGV) |
+                                      signal_bit(SIGBUS) | signal_bit(SIGTRAP) | signal_bit(SIGCHLD) |
+                                      signal_bit(SIGSYS);
+  siginfo_t info = make_signal_info(signal, (signal_bit(signal) & kHaveOwnCodes) != 0 ? SI_SIGIO : reason);
+  info.si_band = kBands.at(reason - POLL_IN);
+  info.si_fd = descriptor;
   return info;
 }
 

@@ -14,6 +14,13 @@ signalfd_siginfo to_record(const siginfo_t& info) {
   record.ssi_signo = info.si_signo;
   record.ssi_errno = info.si_errno;
   record.ssi_code = info.si_code;
+  const bool tells_of_file = info.si_signo == SIGIO || info.si_signo >= kFirstRealtimeSignal ||
+                             info.si_signo == SIGUSR1 || info.si_signo == SIGUSR2;
+  if (info.si_code == SI_SIGIO || (tells_of_file && info.si_code >= POLL_IN && info.si_code <= POLL_HUP)) {
+    record.ssi_band = info.si_band;
+    record.ssi_fd = info.si_fd;
+    return record;
+  }
   if (info.si_code == SI_TIMER) {
     record.ssi_tid = info.si_timerid;
     record.ssi_overrun = info.si_overrun;

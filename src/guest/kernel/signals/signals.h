@@ -22,6 +22,8 @@ std::string describe_exit(int status);
 // Every other byte is zero.
 siginfo_t make_signal_info(int signal, int code);
 siginfo_t make_signal_info(int signal, int code, const Process& sender);
+// For F_SETSIG: why the descriptor is ready. `reason` is POLL_IN or the like.
+siginfo_t make_readiness_info(int signal, int reason, int descriptor);
 // What SIGCHLD and waitid say of a child with this wait status.
 siginfo_t make_child_info(const Process& child, int status);
 

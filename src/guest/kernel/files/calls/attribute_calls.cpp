@@ -23,6 +23,9 @@ Status change_mode(const Credentials& who, Node& node, uint32_t mode) {
   }
   Attributes attributes = node.attributes();
   attributes.mode = node.type() | (mode & ALLPERMS);
+  if (who.file_uid != 0 && !is_in_group(who, attributes.gid)) {
+    attributes.mode &= ~S_ISGID;
+  }
   node.set_attributes(attributes);
   return {};
 }
@@ -53,7 +56,8 @@ Status change_owner(const Credentials& who, Node& node, uint32_t uid, uint32_t g
   if (!node.is_folder()) {
     attributes.mode &= ~(S_ISUID | ((attributes.mode & S_IXGRP) != 0 ? S_ISGID : 0));
   }
-  node.set_attributes(attributes);
+  const bool changes = uid != kUnchangedId || gid != kUnchangedId || attributes.mode != node.attributes().mode;
+  node.set_attributes(attributes, changes ? IN_ATTRIB : 0);
   return {};
 }
 
@@ -98,7 +102,10 @@ Status change_times(Thread& thread, int folder, UserString path, const Times& ti
     }
     TRY(node->check_access(who, W_OK));
   }
-  node->set_attributes(attributes);
+  // Setting one time alone looks like the use that would have moved it.
+  node->set_attributes(attributes, times[0].tv_nsec == UTIME_OMIT   ? IN_MODIFY
+                                   : times[1].tv_nsec == UTIME_OMIT ? IN_ACCESS
+                                                                    : IN_ATTRIB);
   return {};
 }
 

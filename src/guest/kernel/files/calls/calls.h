@@ -73,6 +73,10 @@ inline Node* node_to_sync(File& file) {
   return node != nullptr && (node->type() == S_IFREG || node->is_folder()) ? node : nullptr;
 }
 
+inline bool takes_direct_io(const Node& node) {
+  return node.type() == S_IFREG && node.mount() != Mount::kProc && node.mount() != Mount::kSys;
+}
+
 inline bool is_fifo(File& file) {
   struct stat status {};
   file.describe(status);

@@ -77,7 +77,7 @@ SyscallResult sys_sendfile(Thread& thread, int out_fd, int in_fd, UserPtr<int64_
     // Into a pipe, Linux moves only what fits.
     return wait_until_ready(thread, out_fd, target, EPOLLOUT, copied == 0 || !is_fifo(target));
   }
-  return ended ? thread.call.progress : end_failed_write(thread, ended.error());
+  return ended ? thread.call.progress : end_failed_write(thread, target, ended.error());
 }
 
 Result<RegularFile*> regular_file_of(File& file) {

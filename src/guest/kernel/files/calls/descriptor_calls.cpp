@@ -84,14 +84,29 @@ void set_status_flags(File& file, int mask, int flags) {
   file.status_flags = (file.status_flags & ~mask) | (flags & mask);
 }
 
-Status set_owner(Thread& thread, File& file, f_owner_ex owner) {
-  ProcessTable& processes = thread.kernel().processes();
-  if (owner.pid != 0 && processes.find(owner.pid) == nullptr && processes.find_thread(owner.pid) == nullptr &&
-      processes.members_of_group(owner.pid).empty()) {
-    return Errno{ESRCH};
+void set_async(Thread& thread, int fd, File& file, bool on) {
+  if (on != ((file.status_flags & O_ASYNC) != 0) && file.can_signal()) {
+    file.status_flags ^= O_ASYNC;
+    SignalOwner::of(file, thread.kernel()).descriptor = on ? fd : -1;
   }
-  SignalOwner::of(file, thread.kernel()).owner = owner;
+}
+
+Status change_status_flags(Thread& thread, int fd, File& file, int flags) {
+  const Node* node = file.node();
+  if ((flags & ~file.status_flags & O_NOATIME) != 0 && node != nullptr &&
+      !node->owned_by(thread.process().credentials)) {
+    return Errno{EPERM};
+  }
+  if ((flags & O_DIRECT) != 0 && !is_fifo(file) && (node == nullptr || !takes_direct_io(*node))) {
+    return Errno{EINVAL};
+  }
+  set_status_flags(file, O_APPEND | O_NONBLOCK | O_DIRECT | O_NOATIME, flags);
+  set_async(thread, fd, file, (flags & O_ASYNC) != 0);
   return {};
+}
+
+Status set_owner(Thread& thread, File& file, f_owner_ex owner) {
+  return SignalOwner::of(file, thread.kernel()).set_owner(thread.process(), owner);
 }
 
 Status set_signal_target(Thread& thread, File& file, int target) {
@@ -99,18 +114,18 @@ Status set_signal_target(Thread& thread, File& file, int target) {
                            : set_owner(thread, file, {target < 0 ? F_OWNER_PGRP : F_OWNER_PID, abs(target)});
 }
 
-SyscallResult control_open_file(Thread& thread, File& file, int command, uint64_t argument) {
+SyscallResult control_open_file(Thread& thread, int fd, int command, uint64_t argument) {
+  File& file = *TRY(thread.descriptors().get(fd));
   const auto number = static_cast<int>(argument);
   switch (command) {
     case F_SETFL:
-      set_status_flags(file, O_APPEND | O_NONBLOCK | O_ASYNC | O_DIRECT | O_NOATIME, number);
-      return 0;
+      return change_status_flags(thread, fd, file, number);
     case F_GETOWN:
       return SignalOwner::of(file, thread.kernel()).target();
     case F_SETOWN:
       return set_signal_target(thread, file, number);
     case F_GETOWN_EX:
-      return UserPtr<f_owner_ex>{argument}.write(SignalOwner::of(file, thread.kernel()).owner);
+      return UserPtr<f_owner_ex>{argument}.write(SignalOwner::of(file, thread.kernel()).owner());
     case F_SETOWN_EX:
       return set_owner(thread, file, TRY(UserPtr<f_owner_ex>{argument}.read()));
     case F_GETSIG:
@@ -167,7 +182,7 @@ SyscallResult sys_fcntl(Thread& thread, int fd, int command, uint64_t argument) 
     case F_OFD_SETLKW:
       return control_record_lock(thread, fd, command, {argument});
     default:
-      return control_open_file(thread, *TRY(thread.descriptors().get(fd)), command, argument);
+      return control_open_file(thread, fd, command, argument);
   }
 }
 
@@ -180,9 +195,13 @@ SyscallResult sys_ioctl(Thread& thread, int fd, uint32_t request, uint64_t argum
       thread.descriptors().set_close_on_exec(fd, request == FIOCLEX);
       return 0;
     case FIONBIO:
-    case FIOASYNC:
-      set_status_flags(file, request == FIONBIO ? O_NONBLOCK : O_ASYNC, TRY(number.read()) != 0 ? ~0 : 0);
+      set_status_flags(file, O_NONBLOCK, TRY(number.read()) != 0 ? ~0 : 0);
       return 0;
+    case FIOASYNC: {
+      const bool on = TRY(number.read()) != 0;
+      set_async(thread, fd, file, on);
+      return on == ((file.status_flags & O_ASYNC) != 0) ? Status{} : Errno{ENOTTY};
+    }
     case FIOSETOWN:
     case SIOCSPGRP:
       return set_signal_target(thread, file, TRY(number.read()));

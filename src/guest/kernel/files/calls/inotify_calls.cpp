@@ -22,6 +22,9 @@ SyscallResult sys_inotify_init(Thread& thread) { return sys_inotify_init1(thread
 
 SyscallResult sys_inotify_add_watch(Thread& thread, int fd, UserString path, uint32_t mask) {
   Inotify& inotify = *TRY(find_inotify(thread, fd));
+  constexpr uint32_t kKnown = IN_ALL_EVENTS | IN_UNMOUNT | IN_Q_OVERFLOW | IN_IGNORED | IN_ONLYDIR | IN_DONT_FOLLOW |
+                              IN_EXCL_UNLINK | IN_MASK_ADD | IN_MASK_CREATE | IN_ISDIR | IN_ONESHOT;
+  TRY(check_flags(mask, kKnown));
   if (mask == 0 || ((mask & IN_MASK_ADD) != 0 && (mask & IN_MASK_CREATE) != 0)) {
     return Errno{EINVAL};
   }

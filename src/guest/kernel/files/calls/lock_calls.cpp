@@ -42,7 +42,10 @@ Result<int64_t> origin_of(File& file, int whence) {
     case SEEK_SET:
       return 0;
     case SEEK_CUR:
-      return file.seek(0, SEEK_CUR);
+      if (const Result<int64_t> position = file.seek(0, SEEK_CUR)) {
+        return position;
+      }
+      return 0;
     case SEEK_END:
       file.describe(status);
       return status.st_size;
@@ -94,15 +97,16 @@ SyscallResult wait_for_lock(Thread& thread, int fd, LockRequest& request) {
 }
 
 SyscallResult sys_flock(Thread& thread, int fd, int operation) {
+  if ((operation & LOCK_MAND) != 0) {
+    return 0;  // Linux has dropped mandatory locks, and ignores the request.
+  }
   const int kind = operation & ~LOCK_NB;
   if (kind != LOCK_SH && kind != LOCK_EX && kind != LOCK_UN) {
     return Errno{EINVAL};
   }
   File& file = *TRY(file_of_call(thread, fd));
-  if (file.node() == nullptr) {
-    return 0;
-  }
-  LockSet& locks = file.node()->extras().whole_file_locks;
+  LockSet& locks =
+      (thread.call.file ? file.backing_node() : TRY(node_of_open_file(thread, fd)))->extras().whole_file_locks;
   const Lock lock{{.file = &file}, kind == LOCK_SH ? F_RDLCK : kind == LOCK_EX ? F_WRLCK : F_UNLCK};
   if (locks.conflict(lock) == nullptr) {
     locks.set(lock);
@@ -124,14 +128,11 @@ SyscallResult control_record_lock(Thread& thread, int fd, int command, UserPtr<s
     return wait_for_lock(thread, fd, static_cast<LockRequest&>(*thread.call.file));
   }
   std::shared_ptr<File> file = TRY(thread.descriptors().share(fd));
-  if (file->node() == nullptr) {
-    return Errno{EINVAL};
-  }
   struct flock asked = TRY(argument.read());
   const bool owned_by_file = command == F_OFD_GETLK || command == F_OFD_SETLK || command == F_OFD_SETLKW;
   const LockOwner owner = owned_by_file ? LockOwner{.file = file.get()} : LockOwner{.pid = thread.process().pid};
   const Lock lock = TRY(parse_lock(*file, owner, asked));
-  LockSet& locks = file->node()->extras().record_locks;
+  LockSet& locks = TRY(node_of_open_file(thread, fd))->extras().record_locks;
   if (command == F_GETLK || command == F_OFD_GETLK) {
     describe_blocker(locks.conflict(lock), asked);
     return lock.type == F_UNLCK ? Errno{EINVAL} : argument.write(asked);

@@ -72,7 +72,11 @@ Status check_can_open(const Process& process, const Node& node, int flags) {
   if (node.is_folder() && (writes || (flags & O_CREAT) != 0)) {
     return Errno{EISDIR};
   }
-  return node.check_access(process.credentials, (reads ? R_OK : 0) | (writes ? W_OK : 0));
+  TRY(node.check_access(process.credentials, (reads ? R_OK : 0) | (writes ? W_OK : 0)));
+  if ((flags & O_NOATIME) != 0 && !node.owned_by(process.credentials)) {
+    return Errno{EPERM};
+  }
+  return (flags & O_DIRECT) == 0 || node.type() == S_IFLNK || takes_direct_io(node) ? Status{} : Errno{EINVAL};
 }
 
 int heeded(int flags) {
@@ -81,7 +85,7 @@ int heeded(int flags) {
 
 SyscallResult sys_openat(Thread& thread, int folder, UserString path, int flags, uint32_t mode) {
   if (thread.call.file) {
-    return open_fifo(thread, nullptr, flags, {}, {});  // It goes on waiting with the end that it has.
+    return open_fifo(thread, nullptr, flags);  // It goes on waiting with the end that it has.
   }
   Process& process = thread.process();
   flags = heeded(flags);
@@ -185,14 +189,12 @@ SyscallResult open_node(Thread& thread, const std::shared_ptr<Node>& node, int f
   if ((flags & O_PATH) != 0) {
     return thread.descriptors().add(process, std::make_shared<NodeFile>(node, flags & ~O_CLOEXEC), close_on_exec);
   }
-  if (auto* fifo = dynamic_cast<Fifo*>(node.get())) {
-    struct stat status {};
-    fifo->describe(status);
-    return open_fifo(thread, fifo->pipe(), flags, status, fifo->path());
+  if (auto fifo = std::dynamic_pointer_cast<Fifo>(node)) {
+    return open_fifo(thread, fifo, flags);
   }
   std::shared_ptr<File> file = TRY(node->open(process, (flags & (kKeptFlags | O_NOCTTY)) | kLargeFile));
   file->status_flags &= ~O_NOCTTY;
-  node->announce(IN_OPEN);
+  node->announce_use(IN_OPEN);
   if (auto* regular = dynamic_cast<RegularFile*>(node.get()); regular != nullptr && (flags & O_TRUNC) != 0 && !is_new) {
     TRY(regular->resize(0));
   }

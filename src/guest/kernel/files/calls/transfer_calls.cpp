@@ -41,6 +41,13 @@ SyscallResult finish_on_disk(Thread& thread, const Transfer& transfer, File& fil
   return wait_for_disk(thread);
 }
 
+Status check_ranges(const Transfer& transfer, const UserBuffer& buffer) {
+  if (buffer.out_of_range()) [[unlikely]] {
+    return Errno{EFAULT};
+  }
+  return transfer.offset <= INT64_MAX - static_cast<int64_t>(buffer.remaining()) ? Status{} : Errno{EINVAL};
+}
+
 SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& buffer) {
   if (thread.call.stage != kNotAtDisk) [[unlikely]] {
     return wait_for_disk(thread);
@@ -49,6 +56,7 @@ SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& bu
   if (!file.open_for_reading()) [[unlikely]] {
     return Errno{EBADF};
   }
+  TRY(check_ranges(transfer, buffer));
   file.user_footprint.note_read(thread.context.registers);
   const Result<size_t> count =
       transfer.offset == kAtPosition ? file.read(thread, buffer) : file.read_at(thread, buffer, transfer.offset);
@@ -78,6 +86,7 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
   if (!file.open_for_writing()) [[unlikely]] {
     return Errno{EBADF};
   }
+  TRY(check_ranges(transfer, buffer));
   if (call.progress > 0) {
     buffer.skip(call.progress);
   }
@@ -87,7 +96,7 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
     thread.kernel().charge_for_copy(*count);
     call.progress += static_cast<int64_t>(*count);
   } else if (!count.is(EAGAIN)) {
-    return end_failed_write(thread, count.error());
+    return end_failed_write(thread, file, count.error());
   }
   // A file that stops short while it still has room, as an eventfd does, wants no more.
   if (!count || (*count < wanted && (file.poll() & EPOLLOUT) == 0)) {
@@ -124,8 +133,8 @@ SyscallResult sys_vector_with_flags(Thread& thread, int fd, UserPtr<iovec> parts
   }
   UserBuffer buffer = TRY(UserBuffer::from_iovec(parts, count));
   if (buffer.remaining() == 0) {
-    TRY(file_of_call(thread, fd));
-    return 0;
+    const File& file = *TRY(file_of_call(thread, fd));
+    return (kMove == read_into ? file.open_for_reading() : file.open_for_writing()) ? Status{} : Errno{EBADF};
   }
   return kMove(thread, {fd, offset, flags}, buffer);
 }
@@ -141,7 +150,8 @@ SyscallResult sys_vector_at_offset(Thread& thread, int fd, UserPtr<iovec> parts,
 }
 
 SyscallResult sys_lseek(Thread& thread, int fd, int64_t offset, int whence) {
-  return TRY(thread.descriptors().get(fd))->seek(offset, whence);
+  File& file = *TRY(thread.descriptors().get(fd));
+  return whence < SEEK_SET || whence > SEEK_HOLE ? Errno{EINVAL} : file.seek(offset, whence);
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include <signal.h>
 
 #include "guest/kernel/files/calls/calls.h"
+#include "guest/kernel/files/signal_owner.h"
+#include "guest/kernel/net/socket/socket.h"
 
 namespace simclock::kernel {
 
@@ -20,6 +22,9 @@ inline bool wait_again_for_input(Thread& thread) {
 // After a read (EPOLLIN) or write (EPOLLOUT) that could not finish: waits, or ends the call with its progress so far.
 inline SyscallResult wait_until_ready(Thread& thread, int fd, File& file, Events direction, bool may_wait = true) {
   CallState& call = thread.call;
+  if (direction == EPOLLOUT && file.signal_owner) [[unlikely]] {
+    file.signal_owner->wants_room = true;
+  }
   if (!may_wait || file.nonblocking() || thread.deadline_passed()) {
     return call.progress > 0 ? SyscallResult(call.progress) : Errno{EAGAIN};
   }
@@ -36,15 +41,15 @@ inline SyscallResult wait_until_ready(Thread& thread, int fd, File& file, Events
                       follows_poll ? wait_again_for_input : nullptr);
 }
 
-// Ends a write that met an error. One that has made progress leaves the error for the next.
-inline SyscallResult end_failed_write(Thread& thread, Errno error) {
-  if (thread.call.progress > 0) {
-    return thread.call.progress;
-  }
-  if (error.code == EPIPE) {
+// Ends a write that met an error. One that has made progress leaves the error for the next, though a pipe still raises
+// its signal. Of sockets, only streams raise one.
+inline SyscallResult end_failed_write(Thread& thread, File& file, Errno error) {
+  const int64_t progress = thread.call.progress;
+  if (const Socket* socket = file.as_socket();
+      error.code == EPIPE && (socket == nullptr || (socket->is_stream() && progress == 0))) {
     thread.raise(SIGPIPE);
   }
-  return error;
+  return progress > 0 ? SyscallResult(progress) : error;
 }
 
 }  // namespace simclock::kernel

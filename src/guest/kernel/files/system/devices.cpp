@@ -50,8 +50,8 @@ class OpenDevice final : public NodeFile {
       if (minor_ == kRandom || minor_ == kUrandom) {
         thread.kernel().random().fill(bytes);
       }
-      if (!buffer.copy_out(bytes)) {
-        return done > 0 ? Result<size_t>(done) : Errno{EFAULT};
+      if (const size_t copied = buffer.copy_out_until_fault(bytes); copied < bytes.size()) {
+        return done + copied > 0 ? Result<size_t>(done + copied) : Errno{EFAULT};
       }
     }
     return wanted;

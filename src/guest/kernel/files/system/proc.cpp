@@ -1,11 +1,11 @@
 #include "guest/kernel/files/system/proc.h"
 
-#include <charconv>
 #include <optional>
 
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/files/system/process_nodes.h"
 #include "guest/kernel/files/system/tables.h"
 #include "guest/kernel/files/tree/special_nodes.h"
 #include "guest/kernel/files/tree/volume.h"
@@ -15,41 +15,17 @@ namespace {
 
 constexpr uint32_t kFolderMode = S_IFDIR | 0555;
 
-// -1 if it is not a number.
-int number_in(std::string_view name) {
-  int number = -1;
-  return std::from_chars(name.begin(), name.end(), number).ptr == name.end() ? number : -1;
-}
+struct SpecialEntry {
+  std::string_view name;
+  uint32_t type;
+  std::shared_ptr<Node> (*make)(NodeInfo, SubjectId);
+};
 
-DirectoryEntry numbered_entry(const Directory& folder, int number, uint32_t type) {
-  const std::string name = std::to_string(number);
-  return {name, type, folder.inode_for(name)};
-}
-
-// /proc/PID/fd.
-class DescriptorDirectory final : public TableDirectory {
- public:
-  DescriptorDirectory(const NodeInfo& info, SubjectId id) : TableDirectory(info, {}, id) {}
-
-  Result<std::shared_ptr<Node>> find(const Process& asker, std::string_view name) override {
-    const std::shared_ptr<DescriptorTable> table = TRY(subject(asker)).process.descriptors;
-    if (!table || table->find(number_in(name)) == nullptr) {
-      return Errno{ENOENT};
-    }
-    const std::shared_ptr<File> file = *table->share_any(number_in(name));
-    return make_child<Symlink>(name, S_IFLNK | 0700, file->link_text(), node_of(volume(), file));
-  }
-
-  Result<std::vector<DirectoryEntry>> list(const Process& asker) override {
-    const std::shared_ptr<DescriptorTable> table = TRY(subject(asker)).process.descriptors;
-    std::vector<DirectoryEntry> listing;
-    for (int fd = 0; table && fd < table->end(); ++fd) {
-      if (table->find(fd) != nullptr) {
-        listing.push_back(numbered_entry(*this, fd, S_IFLNK));
-      }
-    }
-    return listing;
-  }
+constexpr SpecialEntry kSpecialEntries[] = {
+    {"fd", S_IFDIR, make_descriptor_folder},
+    {"fdinfo", S_IFDIR, make_descriptor_info_folder},
+    {"mem", S_IFREG, make_memory_file},
+    {"ns", S_IFDIR, make_namespace_folder},
 };
 
 // /proc/PID/task.
@@ -81,8 +57,9 @@ class ProcessDirectory final : public TableDirectory {
   ProcessDirectory(const NodeInfo& info, SubjectId id) : TableDirectory(info, process_table(), id) {}
 
   Result<std::shared_ptr<Node>> find(const Process& asker, std::string_view name) override {
-    if (name == "fd") {
-      return make_child<DescriptorDirectory>(name, kFolderMode, subject_id());
+    if (const auto* entry = std::ranges::find(kSpecialEntries, name, &SpecialEntry::name);
+        entry != std::end(kSpecialEntries)) {
+      return adopt(entry->make(child_info(name, 0), subject_id()), name);
     }
     if (name == "task" && subject_id().tid == 0) {
       return make_child<TaskDirectory>(name, kFolderMode, subject_id());
@@ -92,7 +69,9 @@ class ProcessDirectory final : public TableDirectory {
 
   Result<std::vector<DirectoryEntry>> list(const Process& asker) override {
     std::vector<DirectoryEntry> listing = TRY(TableDirectory::list(asker));
-    listing.push_back({"fd", S_IFDIR, inode_for("fd")});
+    for (const SpecialEntry& entry : kSpecialEntries) {
+      listing.push_back({std::string(entry.name), entry.type, inode_for(entry.name)});
+    }
     if (subject_id().tid == 0) {
       listing.push_back({"task", S_IFDIR, inode_for("task")});
     }
@@ -115,11 +94,7 @@ ProcDirectory::ProcDirectory(const NodeInfo& info) : TableDirectory(info, proc_t
 Result<std::shared_ptr<Node>> ProcDirectory::find(const Process& asker, std::string_view name) {
   ProcessTable& processes = volume().kernel().processes();
   const int number = number_in(name);
-  Process* process = processes.find(number);
-  Thread* thread = process == nullptr ? processes.find_thread(number) : nullptr;
-  if (thread != nullptr) {
-    process = &thread->process();
-  }
+  const Process* process = processes.find_by_any_id(number);
   if (process == nullptr) {
     return TableDirectory::find(asker, name);
   }
@@ -130,15 +105,22 @@ Result<std::shared_ptr<Node>> ProcDirectory::find(const Process& asker, std::str
   const Clocks& clocks = volume().kernel().clocks();
   info.attributes.accessed = info.attributes.modified = info.attributes.changed =
       clocks.elapsed(process->started) + clocks.realtime_offset;
-  return adopt(std::make_shared<ProcessDirectory>(info, SubjectId{process->pid, thread != nullptr ? number : 0}), name);
+  return adopt(std::make_shared<ProcessDirectory>(info, SubjectId{process->pid, process->pid != number ? number : 0}),
+               name);
 }
 
 Result<std::vector<DirectoryEntry>> ProcDirectory::list(const Process& asker) {
   std::vector<DirectoryEntry> listing = TRY(TableDirectory::list(asker));
+  listing.push_back(numbered_entry(*this, kInitPid, S_IFDIR));
   for (const Process* process : volume().kernel().processes().all()) {
     listing.push_back(numbered_entry(*this, process->pid, S_IFDIR));
   }
   return listing;
+}
+
+int pid_of_proc_folder(const Node* node) {
+  const auto* folder = dynamic_cast<const ProcessDirectory*>(node);
+  return folder != nullptr && folder->subject_id().tid == 0 ? folder->subject_id().pid : 0;
 }
 
 }  // namespace simclock::kernel

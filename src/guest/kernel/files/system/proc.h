@@ -13,4 +13,7 @@ class ProcDirectory final : public TableDirectory {
   Result<std::vector<DirectoryEntry>> list(const Process& asker) override;
 };
 
+// 0 unless the node is /proc/PID.
+int pid_of_proc_folder(const Node* node);
+
 }  // namespace simclock::kernel

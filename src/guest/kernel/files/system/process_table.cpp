@@ -12,6 +12,7 @@
 #include "guest/kernel/files/terminal/terminal.h"
 #include "guest/kernel/files/tree/path_walk.h"
 #include "guest/machine/address_space.h"
+#include "guest/machine/other_memory.h"
 
 namespace simclock::kernel {
 namespace {
@@ -173,12 +174,29 @@ std::string smaps(const Subject& about) {
   return text;
 }
 
-std::string joined_with_nuls(const std::vector<std::string>& words) {
-  std::string text;
-  for (const std::string& word : words) {
-    text.append(word).push_back('\0');
+std::string text_in(const Process& process, machine::Range range) {
+  return std::string(as_text(machine::read_memory_of(*process.memory, range.start, range.size())));
+}
+
+// A program sets its title by writing over its arguments. One that is longer goes on into the environment.
+std::string command_line(const Subject& about) {
+  const Process& process = about.process;
+  if (!process.memory) {
+    return process.pid == kInitPid ? process.executable_path + '\0' : "";
   }
-  return text;
+  const machine::ProgramLayout& layout = process.memory->layout;
+  std::string text = text_in(process, layout.arguments);
+  if (text.empty() || text.back() == '\0') {
+    return text;
+  }
+  if (layout.environment.start == layout.arguments.end) {
+    text += text_in(process, layout.environment);
+  }
+  return text.substr(0, std::min(text.find('\0'), machine::kPageSize - 1) + 1);
+}
+
+std::string environment(const Subject& about) {
+  return about.process.memory ? text_in(about.process, about.process.memory->layout.environment) : "";
 }
 
 std::string auxiliary_vector(const Subject& about) {
@@ -221,7 +239,9 @@ std::string limits(const Subject& about) {
 std::string mounts(const Subject& /*about*/) {
   std::string text;
   for (const MountFacts& mount : kMounts) {
-    text += format("%s %s %s rw,noatime 0 0\n", mount.source, mount.path, mount.type);
+    if (mount.path != nullptr) {
+      text += format("%s %s %s rw,noatime 0 0\n", mount.source, mount.path, mount.type);
+    }
   }
   return text;
 }
@@ -229,8 +249,10 @@ std::string mounts(const Subject& /*about*/) {
 std::string mount_info(const Subject& /*about*/) {
   std::string text;
   for (int id = 1; const MountFacts& mount : kMounts) {
-    text += format("%d 1 %u:%u / %s rw,noatime - %s %s rw\n", id++, mount.major, mount.minor, mount.path, mount.type,
-                   mount.source);
+    if (mount.path != nullptr) {
+      text += format("%d 1 %u:%u / %s rw,noatime - %s %s rw\n", id++, mount.major, mount.minor, mount.path, mount.type,
+                     mount.source);
+    }
   }
   return text;
 }
@@ -243,8 +265,6 @@ std::string children(const Subject& about) {
   return text;
 }
 
-std::string command_line(const Subject& about) { return joined_with_nuls(about.process.arguments); }
-std::string environment(const Subject& about) { return joined_with_nuls(about.process.environment); }
 std::string command_name(const Subject& about) { return name_of(about) + "\n"; }
 std::string schedule_statistics(const Subject& about) { return format("%ld 0 0\n", cpu_time_of(about).count()); }
 std::string executable(const Subject& about) { return about.process.executable_path; }

@@ -14,7 +14,7 @@ namespace {
 using Kind = TableEntry::Kind;
 
 Result<Subject> find_subject(Kernel& kernel, SubjectId id, const Process& asker) {
-  Process* process = kernel.processes().find(id.pid != 0 ? id.pid : asker.pid);
+  Process* process = kernel.processes().find_by_any_id(id.pid != 0 ? id.pid : asker.pid);
   Thread* thread = id.tid != 0 ? kernel.processes().find_thread(id.tid) : nullptr;
   if (process == nullptr || (id.tid != 0 && thread == nullptr)) {
     return Errno{ESRCH};
@@ -50,8 +50,8 @@ class OpenTableFile final : public SeekableFile {
       text_ = text_of(entry_, TRY(find_subject(thread.kernel(), subject_, thread.process())));
     }
     const std::string_view part = std::string_view(*text_).substr(std::min(offset, text_->size()), buffer.remaining());
-    TRY(buffer.copy_out(as_view(part)));
-    return part.size();
+    const size_t copied = buffer.copy_out_until_fault(as_view(part));
+    return copied > 0 || part.empty() ? Result<size_t>(copied) : Errno{EFAULT};
   }
 
   Result<size_t> write_at(Thread& /*thread*/, UserBuffer& buffer, uint64_t /*offset*/) override {

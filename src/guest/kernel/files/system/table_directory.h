@@ -57,8 +57,9 @@ class TableDirectory : public Directory {
   Result<std::shared_ptr<Node>> find(const Process& asker, std::string_view name) override;
   Result<std::vector<DirectoryEntry>> list(const Process& asker) override;
 
- protected:
   [[nodiscard]] SubjectId subject_id() const { return subject_; }
+
+ protected:
   // Fails once the process or thread is gone.
   [[nodiscard]] Result<Subject> subject(const Process& asker) const;
 

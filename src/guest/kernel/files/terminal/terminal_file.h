@@ -14,6 +14,7 @@ class TerminalFile : public NodeFile {
       : NodeFile(std::move(node), flags), terminal_(std::move(terminal)) {}
 
   [[nodiscard]] bool pollable() const final { return true; }
+  [[nodiscard]] bool can_signal() const final { return true; }
   SyscallResult ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
 
  protected:

@@ -72,13 +72,16 @@ Result<size_t> OpenDirectory::read_entries(const Process& asker, UserBuffer& buf
   if (listing_.empty()) {
     TRY(take_listing(asker));
   }
+  node()->announce_use(IN_ACCESS);
   size_t written = 0;
   for (dirent64 record; position_ < listing_.size(); ++position_) {
     const size_t length = encode(listing_[position_], position_ + 1, layout, record);
     if (length > buffer.remaining()) {
       return written > 0 ? Result<size_t>(written) : Errno{EINVAL};
     }
-    TRY(buffer.copy_out(bytes_of(record).first(length)));
+    if (!buffer.copy_out(bytes_of(record).first(length))) {
+      return written > 0 ? Result<size_t>(written) : Errno{EFAULT};
+    }
     written += length;
   }
   return written;

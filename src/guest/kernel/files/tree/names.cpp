@@ -66,9 +66,7 @@ void tell_of_lost_name(const Node& node) {
   if (!node.is_folder()) {
     node.tell_watchers(IN_ATTRIB);
   }
-  if (node.deleted()) {
-    node.tell_watchers(IN_DELETE_SELF);
-  }
+  node.announce_if_gone();
 }
 
 void tell_of_move(const Place& from, const Place& to) {

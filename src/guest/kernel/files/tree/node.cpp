@@ -35,6 +35,9 @@ Node::Node(const NodeInfo& info)
 Node::~Node() = default;
 
 std::string Node::path() const {
+  if (facts_of(mount_).path == nullptr) {
+    return name_;
+  }
   std::string path;
   for (const Node* node = this; node->parent_; node = node->parent_.get()) {
     path.insert(0, "/" + node->name_);
@@ -83,11 +86,11 @@ bool Node::owned_by(const Credentials& who) const {
   return open_to_all_ || who.file_uid == 0 || who.file_uid == attributes_.uid;
 }
 
-void Node::set_attributes(const Attributes& attributes) {
+void Node::set_attributes(const Attributes& attributes, uint32_t event) {
   volume_.journal().note_attributes(*this);
   attributes_ = attributes;
   mark_changed();
-  announce(IN_ATTRIB);
+  announce(event);
 }
 
 void Node::mark_modified() {
@@ -122,6 +125,17 @@ void Node::tell_watchers(uint32_t event, std::string_view name, uint32_t cookie)
     for (auto next = extras_->watchers.begin(); next != extras_->watchers.end();) {
       (next++)->on_event(event, name, cookie);
     }
+  }
+}
+
+void Node::count_open_file(int change) {
+  open_files_ += change;
+  announce_if_gone();
+}
+
+void Node::announce_if_gone() const {
+  if (deleted() && open_files_ == 0) {
+    tell_watchers(IN_DELETE_SELF);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sys/inotify.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -62,6 +63,7 @@ class Node : public std::enable_shared_from_this<Node> {
   [[nodiscard]] std::string shown_path() const;
   void place(std::shared_ptr<Directory> parent, std::string_view name);
   void count_link(int change) { links_ += change; }
+  void count_open_file(int change);
 
   // `status` comes zeroed.
   virtual void describe(struct stat& status) const;
@@ -73,7 +75,8 @@ class Node : public std::enable_shared_from_this<Node> {
   [[nodiscard]] bool owned_by(const Credentials& who) const;
 
   // A power loss undoes this unless something is synced first.
-  void set_attributes(const Attributes& attributes);
+  // inotify's watchers are told of `event`, unless it is 0.
+  void set_attributes(const Attributes& attributes, uint32_t event = IN_ATTRIB);
   void restore_attributes(const Attributes& attributes) { attributes_ = attributes; }
   void mark_modified();
   void mark_changed();
@@ -95,6 +98,10 @@ class Node : public std::enable_shared_from_this<Node> {
   void tell_watchers(uint32_t event, std::string_view name = {}, uint32_t cookie = 0) const;
   // Tells those of its folder too.
   void announce(uint32_t event) const;
+  // The same for what is done through an open file, which IN_EXCL_UNLINK hides once the node is deleted.
+  void announce_use(uint32_t event) const { announce(event | (deleted() ? IN_EXCL_UNLINK : 0)); }
+  // Ends its watches, if it has neither a name nor an open file left.
+  void announce_if_gone() const;
 
   template <class T>
   std::shared_ptr<T> shared_as() {
@@ -109,6 +116,7 @@ class Node : public std::enable_shared_from_this<Node> {
   std::string name_;
   std::unique_ptr<NodeExtras> extras_;
   uint32_t links_ = 0;
+  uint32_t open_files_ = 0;
   Mount mount_;
   bool open_to_all_;
   bool pristine_ = false;

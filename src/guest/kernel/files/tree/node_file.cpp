@@ -7,23 +7,6 @@
 
 namespace simclock::kernel {
 
-NodeFile::~NodeFile() {
-  if (path_only()) {
-    return;
-  }
-  if (NodeExtras* extras = node_->extras_if_any()) {
-    extras->record_locks.release({.file = this});
-    extras->whole_file_locks.release({.file = this});
-  }
-  node_->announce(open_for_writing() ? IN_CLOSE_WRITE : IN_CLOSE_NOWRITE);
-}
-
-void NodeFile::on_close(Process& process) {
-  if (NodeExtras* extras = node_->extras_if_any(); extras != nullptr && !path_only()) {
-    extras->record_locks.release({.pid = process.pid});
-  }
-}
-
 Result<size_t> SeekableFile::read(Thread& thread, UserBuffer& buffer) {
   const size_t count = TRY(read_at(thread, buffer, position_));
   position_ += count;

@@ -11,17 +11,11 @@ namespace simclock::kernel {
 // An open node. By itself it is what O_PATH gives.
 class NodeFile : public File {
  public:
-  NodeFile(std::shared_ptr<Node> node, int flags) : File(flags), node_(std::move(node)) {}
-  ~NodeFile() override;
+  NodeFile(std::shared_ptr<Node> node, int flags) : File(flags, std::move(node)) {}
 
   [[nodiscard]] bool pollable() const override { return false; }
-  void describe(struct stat& status) override { node_->describe(status); }
-  [[nodiscard]] std::string link_text() const override { return node_->shown_path(); }
-  Node* node() override { return node_.get(); }
-  void on_close(Process& process) override;
-
- private:
-  std::shared_ptr<Node> node_;
+  [[nodiscard]] std::string link_text() const override { return backing_node()->shown_path(); }
+  Node* node() override { return backing_node().get(); }
 };
 
 // An open node that has a position.

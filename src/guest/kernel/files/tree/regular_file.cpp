@@ -87,17 +87,18 @@ Status RegularFile::check_access(const Credentials& who, int wanted) const {
 Result<size_t> RegularFile::read(uint64_t offset, UserBuffer& buffer) const {
   const size_t wanted = std::min(buffer.remaining(), size() - std::min(offset, size()));
   std::array<uint8_t, kChunkBytes> chunk;
-  for (size_t done = 0; done < wanted; done += chunk.size()) {
+  size_t done = 0;
+  for (bool whole = true; whole && done < wanted;) {
     const auto bytes = std::span(chunk).first(std::min(chunk.size(), wanted - done));
     contents_.read(offset + done, bytes);
-    if (const Status copied = buffer.copy_out(bytes); !copied) {
-      return count_or(done, copied.error());
-    }
+    const size_t copied = buffer.copy_out_until_fault(bytes);
+    done += copied;
+    whole = copied == bytes.size();
   }
-  if (wanted > 0) {
-    announce(IN_ACCESS);
+  if (done > 0) {
+    announce_use(IN_ACCESS);
   }
-  return wanted;
+  return wanted == 0 ? 0 : count_or(done, Errno{EFAULT});
 }
 
 Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
@@ -111,8 +112,9 @@ Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
   std::array<uint8_t, kChunkBytes> chunk;
   size_t done = 0;
   while (done < wanted) {
-    const auto bytes = std::span(chunk).first(std::min(chunk.size(), wanted - done));
-    if (!buffer.copy_in(bytes)) {
+    const auto room = std::span(chunk).first(std::min(chunk.size(), wanted - done));
+    const auto bytes = room.first(buffer.copy_in_until_fault(room));
+    if (bytes.empty()) {
       break;
     }
     before_change(offset + done, offset + done + bytes.size());
@@ -137,7 +139,8 @@ Status RegularFile::resize(uint64_t size) {
     before_change(size, this->size());
     contents_.resize(size);
   }
-  after_change();
+  mark_modified();
+  announce(IN_MODIFY);
   return {};
 }
 
@@ -198,7 +201,7 @@ void RegularFile::before_change(uint64_t start, uint64_t end) {
 
 void RegularFile::after_change() {
   mark_modified();
-  announce(IN_MODIFY);
+  announce_use(IN_MODIFY);
 }
 
 void RegularFile::add_dirty_bytes(uint64_t bytes) {

@@ -1,5 +1,6 @@
 #include "guest/kernel/files/tree/special_nodes.h"
 
+#include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/ipc/pipe.h"
 
 namespace simclock::kernel {
@@ -7,13 +8,15 @@ namespace {
 
 class StandIn final : public Node {
  public:
-  StandIn(const NodeInfo& info, std::shared_ptr<File> file) : Node(info), file_(std::move(file)) {}
+  StandIn(const NodeInfo& info, const std::shared_ptr<File>& file) : Node(info), file_(file) {}
 
-  void describe(struct stat& status) const override { file_->describe(status); }
-  Result<std::shared_ptr<File>> open(Process& /*process*/, int flags) override { return file_->reopen(flags); }
+  Result<std::shared_ptr<File>> open(Process& /*process*/, int flags) override {
+    const std::shared_ptr<File> file = file_.lock();
+    return file ? file->reopen(flags) : Errno{ENXIO};
+  }
 
  private:
-  std::shared_ptr<File> file_;
+  std::weak_ptr<File> file_;
 };
 
 }  // namespace
@@ -31,14 +34,18 @@ std::shared_ptr<Pipe> Fifo::pipe() {
   return pipe;
 }
 
-std::shared_ptr<Node> node_of(Volume& volume, std::shared_ptr<File> file) {
-  if (Node* node = file->node()) {
-    return node->shared_from_this();
+std::shared_ptr<Node> node_of(Volume& volume, const std::shared_ptr<File>& file) {
+  if (!file->backing_node()) {
+    const InodeFacts own = file->inode_facts();
+    // Any user may reopen standard output, as if whoever started the guest had allowed it.
+    const bool open_to_all = own.mount != Mount::kSockets;
+    auto node = std::make_shared<StandIn>(
+        NodeInfo{volume, own.mount, own.inode, {own.mode, own.uid, own.gid}, open_to_all}, file);
+    node->place(nullptr, file->link_text());
+    node->count_link(1);
+    file->set_backing_node(std::move(node));
   }
-  struct stat status {};
-  file->describe(status);
-  const NodeInfo info{volume, Mount::kDevices, status.st_ino, {status.st_mode}, true};
-  return std::make_shared<StandIn>(info, std::move(file));
+  return file->backing_node();
 }
 
 }  // namespace simclock::kernel

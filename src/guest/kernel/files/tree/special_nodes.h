@@ -38,7 +38,7 @@ class Fifo final : public Node {
   std::weak_ptr<Pipe> pipe_;
 };
 
-// The file's node; for a pipe, a socket or the like, a stand-in that describes and reopens it.
-std::shared_ptr<Node> node_of(Volume& volume, std::shared_ptr<File> file);
+// The file's backing node, which is made now for a socket or the like that has none yet.
+std::shared_ptr<Node> node_of(Volume& volume, const std::shared_ptr<File>& file);
 
 }  // namespace simclock::kernel

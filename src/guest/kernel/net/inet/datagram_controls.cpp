@@ -36,7 +36,9 @@ constexpr Vocabulary kIpv6{AF_INET6,
 void add_packet_controls(const InetSocket& socket, const IpHeader& header, ControlWriter& controls) {
   const OptionStore& options = socket.options();
   const bool is_ipv6 = header.destination == kIpv6Loopback;
-  const int interface = is_loopback(header.destination) ? kLoopbackIndex : kEthernetIndex;
+  const int interface = is_loopback(socket.ip().is_group(header.destination) ? header.source : header.destination)
+                            ? kLoopbackIndex
+                            : kEthernetIndex;
   if (options.has(option::kPacketInfo6)) {
     controls.add(SOL_IPV6, IPV6_PKTINFO,
                  bytes_of(in6_pktinfo{to_ipv6(header.destination), static_cast<uint32_t>(interface)}));

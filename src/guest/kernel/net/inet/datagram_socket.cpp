@@ -1,5 +1,6 @@
 #include "guest/kernel/net/inet/datagram_socket.h"
 
+#include <linux/sockios.h>
 #include "guest/kernel/net/inet/datagram_controls.h"
 #include "guest/kernel/net/inet/udp.h"
 #include "guest/kernel/net/ip/ip_layer.h"
@@ -11,6 +12,7 @@ bool DatagramSocket::enqueue(std::list<Received>& queue, Received received) {
   const size_t cost = buffer_cost(received.payload.size());
   if (buffered_cost_ > 0 && buffered_cost_ + cost > buffer_size(option::kReceiveBuffer)) {
     ++drops_;
+    ip().counters.udp_overflows += kind().protocol == IPPROTO_UDP ? 1 : 0;
     return false;
   }
   buffered_cost_ += cost;
@@ -55,7 +57,11 @@ Result<size_t> DatagramSocket::receive(UserBuffer& buffer, Incoming& message) {
   if (message.controls != nullptr) {
     add_controls(received, *message.controls);
   }
+  if (!options_.has(option::kTimestamp) && !options_.has(option::kTimestampNs)) {
+    last_read_arrival_ = received.realtime;
+  }
   if (wants_error || !message.has(MSG_PEEK)) {
+    ip().counters.udp_read += kind().protocol == IPPROTO_UDP && !wants_error ? 1 : 0;
     buffered_cost_ -= buffer_cost(received.payload.size());
     queue.pop_front();
   }
@@ -98,6 +104,9 @@ Status DatagramSocket::connect(Thread&, const SocketAddress& address) {
     return {};
   }
   const GivenAddress destination = TRY(destination_in(address));
+  if (address.has_family(AF_INET) && versions() == IpVersions::k6 && flow_.local.host == kAnyAddress) {
+    return Errno{EAFNOSUPPORT};
+  }
   if (!holds_port()) {
     TRY(take_port(flow_.local));
   }
@@ -106,12 +115,14 @@ Status DatagramSocket::connect(Thread&, const SocketAddress& address) {
 }
 
 Result<DatagramSocket::Draft> DatagramSocket::begin_draft(const Outgoing& message) const {
-  if (message.destination == nullptr && flow_.remote.host == kAnyAddress) {
+  // To IPv6, an address of no family is no address.
+  const bool is_named =
+      message.destination != nullptr && !(kind().family == AF_INET6 && message.destination->has_family(AF_UNSPEC));
+  if (!is_named && flow_.remote.host == kAnyAddress) {
     return Errno{EDESTADDRREQ};
   }
-  const GivenAddress destination = message.destination != nullptr
-                                       ? TRY(destination_in(*message.destination))
-                                       : GivenAddress{flow_.remote, version_of(flow_.remote.host)};
+  const GivenAddress destination =
+      is_named ? TRY(destination_in(*message.destination)) : GivenAddress{flow_.remote, version_of(flow_.remote.host)};
   const SendControls none;
   const SendControls& controls = message.controls != nullptr ? *message.controls : none;
   if (controls.source && !ip().is_local(*controls.source)) {
@@ -129,11 +140,12 @@ Result<DatagramSocket::Draft> DatagramSocket::begin_draft(const Outgoing& messag
 IpHeader DatagramSocket::header_for(const Flow& flow, const SendControls& controls) const {
   const bool is_ipv6 = flow.remote.host == kIpv6Loopback;
   const Option& ttl = is_multicast(flow.remote.host) ? option::kMulticastTtl : option::kTtl;
+  const SendControls::Header& asked = is_ipv6 ? controls.ipv6 : controls.ipv4;
   return {.source = flow.local.host,
           .destination = flow.remote.host,
           .protocol = kind().protocol,
-          .tos = controls.tos.value_or(options_[is_ipv6 ? option::kTrafficClass : option::kTos]),
-          .ttl = controls.ttl.value_or(options_[is_ipv6 ? option::kHopLimit : ttl])};
+          .tos = asked.tos.value_or(options_[is_ipv6 ? option::kTrafficClass : option::kTos]),
+          .ttl = asked.ttl.value_or(options_[is_ipv6 ? option::kHopLimit : ttl])};
 }
 
 Result<size_t> DatagramSocket::send(Thread&, UserBuffer& buffer, const Outgoing& message) {
@@ -218,18 +230,29 @@ Status DatagramSocket::transmit(Draft draft) {
 
 // The network carries no such packets, like a cloud's. So they reach this guest alone, which ignores pings to a group.
 void DatagramSocket::send_to_group(const Draft& draft) {
-  if (!is_loopback(draft.header.destination)) {
+  const int64_t chosen = is_multicast(draft.header.destination) ? options_[option::kMulticastInterface] : 0;
+  const bool by_loopback = chosen != 0 ? chosen == kLoopbackIndex
+                                       : is_loopback(draft.header.source) || is_loopback(draft.header.destination);
+  if (!by_loopback) {
     kernel_.warn("multicast and broadcast packets reach no other guest");
   }
-  const bool comes_back = !is_multicast(draft.header.destination) || options_.has(option::kMulticastLoop);
+  const bool comes_back =
+      by_loopback || !is_multicast(draft.header.destination) || options_.has(option::kMulticastLoop);
   if (comes_back && kind().protocol == IPPROTO_UDP) {
-    kernel_.network().udp().deliver_to_group(draft.header, {draft.flow.remote, draft.flow.local},
+    kernel_.network().udp().deliver_to_group(by_loopback ? kLoopbackIndex : kEthernetIndex, draft.header,
+                                             {draft.flow.remote, draft.flow.local},
                                              ByteView(draft.bytes).subspan(header_bytes_));
   }
 }
 
 Status DatagramSocket::set_option(int level, int name, ByteView value) {
   TRY(InetSocket::set_option(level, name, value));
+  const bool is_about_errors = (level == SOL_IP && name == IP_RECVERR) || (level == SOL_IPV6 && name == IPV6_RECVERR);
+  if (is_about_errors && !options_.has(*find_option(level, name))) {
+    for (const Received& error : std::exchange(errors_, {})) {
+      buffered_cost_ -= buffer_cost(error.payload.size());
+    }
+  }
   if (level == SOL_UDP && corked_ && !options_.has(option::kUdpCork)) {
     return transmit(*std::exchange(corked_, std::nullopt));
   }
@@ -253,6 +276,17 @@ Events DatagramSocket::poll() {
   return events_if(!datagrams_.empty(), kReadable) | events_if(has_room, kWritable) |
          events_if(error_ != 0 || !errors_.empty(), EPOLLERR) | events_if(receive_shut_, kReadable | EPOLLRDHUP) |
          events_if(receive_shut_ && send_shut_, EPOLLHUP);
+}
+
+SyscallResult DatagramSocket::ioctl(Thread& thread, uint32_t request, uint64_t argument) {
+  if (request != SIOCGSTAMP_OLD && request != SIOCGSTAMPNS_OLD) {
+    return InetSocket::ioctl(thread, request, argument);
+  }
+  if (!last_read_arrival_) {
+    return Errno{ENOENT};
+  }
+  return request == SIOCGSTAMP_OLD ? UserPtr<timeval>{argument}.write(to_timeval(*last_read_arrival_))
+                                   : UserPtr<timespec>{argument}.write(to_timespec(*last_read_arrival_));
 }
 
 Result<size_t> DatagramSocket::unread_bytes() const {

@@ -25,6 +25,7 @@ class DatagramSocket : public InetSocket {
   Result<size_t> receive(UserBuffer& buffer, Incoming& message) override;
   Status set_option(int level, int name, ByteView value) override;
   Events poll() override;
+  SyscallResult ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
 
  protected:
   DatagramSocket(Kernel& kernel, PortTable& ports, SocketKind kind, size_t header_bytes)
@@ -73,6 +74,7 @@ class DatagramSocket : public InetSocket {
   size_t buffered_cost_ = 0;
   uint32_t drops_ = 0;
   int error_ = 0;
+  std::optional<Duration> last_read_arrival_;  // For SIOCGSTAMP.
   bool receive_shut_ = false;
   bool send_shut_ = false;
   std::optional<Draft> corked_;

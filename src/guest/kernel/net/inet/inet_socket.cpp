@@ -1,5 +1,6 @@
 #include "guest/kernel/net/inet/inet_socket.h"
 
+#include "guest/kernel/net/inet/group_memberships.h"
 #include "guest/kernel/net/inet/port_table.h"
 #include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/network_stack.h"
@@ -12,6 +13,9 @@ IpLayer& InetSocket::ip() const { return kernel_.network().ip(); }
 
 Status InetSocket::bind(Thread&, const SocketAddress& address) {
   const GivenAddress wanted = TRY(GivenAddress::from(address, kind().family));
+  if (address.has_family(AF_UNSPEC) && wanted.host != kAnyAddress) {
+    return Errno{EAFNOSUPPORT};
+  }
   const bool is_own = wanted.host == kAnyAddress || ip().is_local(wanted.host) || ip().is_group(wanted.host) ||
                       options_.has(option::kFreeBind) || options_.has(option::kFreeBind6);
   if (!is_own || wanted.versions == IpVersions::kNone) {
@@ -66,6 +70,7 @@ void InetSocket::dissolve() {
 
 void InetSocket::inherit_from(const InetSocket& listener) {
   options_ = listener.options_;
+  options_.put(option::kDeferAccept, 0);
   versions_ = listener.versions_;
 }
 
@@ -89,6 +94,9 @@ Result<Flow> InetSocket::flow_to(const GivenAddress& destination, Ipv4Address so
   InetAddress remote = destination;
   if (remote.host == kAnyAddress) {
     remote.host = ip().is_local(flow_.local.host) ? flow_.local.host : kLoopbackAddress;
+  }
+  if (is_multicast(remote.host) && !ip().is_local(source) && options_[option::kMulticastInterface] == kLoopbackIndex) {
+    source = kLoopbackAddress;
   }
   return Flow{{TRY(ip().source_for(remote.host, source)), flow_.local.port}, remote};
 }
@@ -118,12 +126,32 @@ Status InetSocket::set_ipv6_only(bool only) {
   return {};
 }
 
+Status InetSocket::set_multicast_interface(ByteView value) {
+  const InterfaceRequest request = TRY(InterfaceRequest::for_sending(value));
+  const Result<int> index = request.resolve(ip());
+  if (!index) {
+    return Errno{EADDRNOTAVAIL};
+  }
+  options_.put(option::kMulticastInterface, request.is_empty() ? 0 : *index);
+  options_.put(option::kMulticastSource, request.address.value);
+  return {};
+}
+
 Status InetSocket::set_option(int level, int name, ByteView value) {
   if (level == SOL_IPV6 && name == IPV6_V6ONLY && has_option_level(level)) {
     return set_ipv6_only(TRY(option_value<int>(value)) != 0);
   }
   if (level == SOL_IP && name == IP_OPTIONS && value.empty()) {
     return {};
+  }
+  if (is_stream() && level == SOL_IP && (name == IP_MULTICAST_TTL || name == IP_MULTICAST_IF)) {
+    return Errno{EINVAL};
+  }
+  if (is_stream() && level == SOL_IP && (name == IP_ADD_MEMBERSHIP || name == IP_DROP_MEMBERSHIP)) {
+    return Errno{EPROTO};
+  }
+  if (level == SOL_IP && name == IP_MULTICAST_IF) {
+    return set_multicast_interface(value);
   }
   return Socket::set_option(level, name, value);
 }
@@ -143,6 +171,9 @@ Result<Bytes> InetSocket::get_option(int level, int name) {
   }
   if (level == SOL_IP && name == IP_OPTIONS) {
     return Bytes{};
+  }
+  if (level == SOL_IP && name == IP_MULTICAST_IF) {
+    return option_bytes(htonl(options_[option::kMulticastSource]));
   }
   return Socket::get_option(level, name);
 }

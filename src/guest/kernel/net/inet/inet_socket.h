@@ -57,6 +57,7 @@ class InetSocket : public Socket {
  private:
   void release_port();
   Status set_ipv6_only(bool only);
+  Status set_multicast_interface(ByteView value);
 
   IpVersions versions_;
   bool holds_port_ = false;

@@ -18,8 +18,8 @@ bool PortTable::conflicts(const InetSocket& socket, InetAddress address) const {
     return socket.options().has(option) && other.options().has(option);
   };
   for (const InetSocket* other : sockets_on(address.port)) {
-    const bool may_share =
-        both_have(*other, option::kReusePort) || (both_have(*other, option::kReuseAddress) && !other->is_listening());
+    const bool may_share = (both_have(*other, option::kReusePort) && socket.uid() == other->uid()) ||
+                           (both_have(*other, option::kReuseAddress) && !other->is_listening());
     if (other != &socket && overlap(address.host, other->flow().local.host) &&
         overlap(socket.versions(), other->versions()) && !may_share) {
       return true;

@@ -45,14 +45,16 @@ void UdpProtocol::receive(const IpPacket& packet) {
   } else if (InetSocket* socket = ports_.find_receiver(flow)) {
     static_cast<UdpSocket*>(socket)->deliver(packet.header, flow.remote.port, payload);
   } else {
+    ++kernel_.network().ip().counters.udp_no_ports;
     kernel_.network().icmp().send_unreachable(packet, Unreachable::kPort);
   }
 }
 
 // As on Linux, a socket hears the groups that others have joined too, unless it has turned IP_MULTICAST_ALL off.
-void UdpProtocol::deliver_to_group(const IpHeader& header, const Flow& flow, ByteView payload) {
+void UdpProtocol::deliver_to_group(int interface, const IpHeader& header, const Flow& flow, ByteView payload) {
   const auto is_member = [&](const InetSocket* socket) {
-    return !is_multicast(flow.local.host) || static_cast<const UdpSocket*>(socket)->has_joined(flow.local.host);
+    return !is_multicast(flow.local.host) ||
+           static_cast<const UdpSocket*>(socket)->has_joined(flow.local.host, interface);
   };
   const bool any_member = std::ranges::any_of(ports_.sockets(), is_member);
   for (InetSocket* socket : ports_.sockets_on(flow.local.port)) {
@@ -85,7 +87,7 @@ UdpSocket::UdpSocket(Kernel& kernel, uint8_t family)
     : DatagramSocket(kernel, kernel.network().udp().ports(), {family, SOCK_DGRAM, IPPROTO_UDP}, sizeof(udphdr)) {}
 
 Status UdpSocket::set_option(int level, int name, ByteView value) {
-  return GroupMemberships::is_own_option(level, name) ? groups_.set_option(level, name, value)
+  return GroupMemberships::is_own_option(level, name) ? groups_.set_option(ip(), level, name, value)
                                                       : DatagramSocket::set_option(level, name, value);
 }
 
@@ -93,6 +95,7 @@ Status UdpSocket::finish_datagram(const Flow& flow, MutableByteView datagram) {
   if (flow.remote.port == 0) {
     return Errno{EINVAL};
   }
+  ++ip().counters.udp_sent;
   write_udp_header(flow, datagram);
   return {};
 }

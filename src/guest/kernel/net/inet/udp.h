@@ -12,7 +12,7 @@ class UdpProtocol {
 
   void receive(const IpPacket& packet);
   // A multicast or broadcast datagram goes to every socket that wants it.
-  void deliver_to_group(const IpHeader& header, const Flow& flow, ByteView payload);
+  void deliver_to_group(int interface, const IpHeader& header, const Flow& flow, ByteView payload);
   void report(const IcmpError& error);
   PortTable& ports() { return ports_; }
 
@@ -28,7 +28,7 @@ class UdpSocket final : public DatagramSocket {
   UdpSocket(Kernel& kernel, uint8_t family);
 
   Status set_option(int level, int name, ByteView value) override;
-  [[nodiscard]] bool has_joined(Ipv4Address group) const { return groups_.contains(group); }
+  [[nodiscard]] bool has_joined(Ipv4Address group, int interface) const { return groups_.contains({group, interface}); }
 
  private:
   Status finish_datagram(const Flow& flow, MutableByteView datagram) override;

@@ -17,11 +17,29 @@ struct Traffic {
   uint64_t packets = 0;
   uint64_t bytes = 0;
 
+  static constexpr size_t kEthernetHeaderBytes = 14;
+
+  [[nodiscard]] uint64_t ip_bytes() const { return bytes - packets * kEthernetHeaderBytes; }
   void count(size_t ip_bytes) {
-    constexpr size_t kEthernetHeaderBytes = 14;
     ++packets;
     bytes += kEthernetHeaderBytes + ip_bytes;
   }
+};
+
+// For /proc/net/snmp.
+struct ProtocolCounters {
+  uint64_t tcp_received = 0;
+  uint64_t tcp_sent = 0;
+  uint64_t tcp_active_opens = 0;
+  uint64_t tcp_passive_opens = 0;
+  uint64_t tcp_failed_opens = 0;
+  uint64_t tcp_connections_reset = 0;
+  uint64_t tcp_resets_sent = 0;
+  uint64_t tcp_listen_overflows = 0;
+  uint64_t udp_read = 0;
+  uint64_t udp_sent = 0;
+  uint64_t udp_no_ports = 0;
+  uint64_t udp_overflows = 0;
 };
 
 // The sending half of IPv4, with the two interfaces under it.
@@ -65,6 +83,7 @@ class IpLayer {
   Traffic looped;
   Traffic received;
   Traffic sent;
+  ProtocolCounters counters;
 
  private:
   using Line = boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>>;

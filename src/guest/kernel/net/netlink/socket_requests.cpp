@@ -23,7 +23,7 @@ void add_socket(Reply& reply, const Process& asker, const SocketSummary& socket,
                                .idiag_cookie = {socket.inode}},
                         .idiag_rqueue = socket.unread,
                         .idiag_wqueue = socket.unsent,
-                        .idiag_uid = asker.credentials.uid,
+                        .idiag_uid = socket.uid,
                         .idiag_inode = socket.inode};
   std::ranges::copy(address_words(socket.family, flow.local.host), message.id.idiag_src);
   std::ranges::copy(address_words(socket.family, flow.remote.host), message.id.idiag_dst);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/net/inet/inet_address.h"
@@ -31,12 +32,22 @@ Status take_files(Thread& thread, ByteView data, FileList& files) {
   return {};
 }
 
+Result<uint8_t> byte_from(int value, int least = 0) {
+  return value >= least && value <= UINT8_MAX ? Result<uint8_t>(value) : Errno{EINVAL};
+}
+
 Status check_claim(const Process& sender, const ucred& claim) {
+  if (claim.uid == ~uid_t{0} || claim.gid == ~gid_t{0}) {
+    return Errno{EINVAL};
+  }
   const Credentials& own = sender.credentials;
   const bool honest = claim.pid == sender.pid &&
                       (claim.uid == own.uid || claim.uid == own.effective_uid || claim.uid == own.saved_uid) &&
                       (claim.gid == own.gid || claim.gid == own.effective_gid || claim.gid == own.saved_gid);
-  return honest || own.privileged() ? Status{} : Errno{EPERM};
+  if (!honest && !own.privileged()) {
+    return Errno{EPERM};
+  }
+  return sender.kernel().processes().find_by_any_id(claim.pid) != nullptr ? Status{} : Errno{ESRCH};
 }
 
 Status take_socket_control(Thread& thread, int type, ByteView data, SendControls& controls) {
@@ -62,10 +73,10 @@ Status take_ip_control(int type, ByteView data, SendControls& controls) {
     case IP_PKTINFO:
       return take_source(GivenAddress::from(TRY(exactly<in_pktinfo>(data)).ipi_spec_dst), controls);
     case IP_TTL:
-      controls.ttl = TRY(exactly<int>(data));
+      controls.ipv4.ttl = TRY(byte_from(TRY(exactly<int>(data)), 1));
       return {};
     case IP_TOS:
-      controls.tos = data.size() == 1 ? data[0] : TRY(exactly<int>(data));
+      controls.ipv4.tos = data.size() == 1 ? data[0] : TRY(byte_from(TRY(exactly<int>(data))));
       return {};
     default:
       return Errno{EINVAL};
@@ -81,14 +92,14 @@ Status take_ipv6_control(int type, ByteView data, SendControls& controls) {
   }
   // -1 leaves it to the socket.
   if (const int value = TRY(exactly<int>(data)); value != -1) {
-    (type == IPV6_HOPLIMIT ? controls.ttl : controls.tos) = value;
+    (type == IPV6_HOPLIMIT ? controls.ipv6.ttl : controls.ipv6.tos) = TRY(byte_from(value));
   }
   return {};
 }
 
 }  // namespace
 
-Result<SendControls> SendControls::read(Thread& thread, UserBytes from, size_t size) {
+Result<SendControls> SendControls::read(Thread& thread, int family, UserBytes from, size_t size) {
   if (size > kMaxControlBytes) {
     return Errno{ENOBUFS};
   }
@@ -101,11 +112,15 @@ Result<SendControls> SendControls::read(Thread& thread, UserBytes from, size_t s
       return Errno{EINVAL};
     }
     const ByteView data = rest.first(header.cmsg_len).subspan(sizeof header);
+    // What is meant for another family is passed over.
+    const bool is_inet = family == AF_INET || family == AF_INET6;
     if (header.cmsg_level == SOL_SOCKET) {
-      TRY(take_socket_control(thread, header.cmsg_type, data, controls));
-    } else if (header.cmsg_level == SOL_IP) {
+      if (!is_inet || (header.cmsg_type != SCM_RIGHTS && header.cmsg_type != SCM_CREDENTIALS)) {
+        TRY(take_socket_control(thread, header.cmsg_type, data, controls));
+      }
+    } else if (header.cmsg_level == SOL_IP && is_inet) {
       TRY(take_ip_control(header.cmsg_type, data, controls));
-    } else if (header.cmsg_level == SOL_IPV6) {
+    } else if (header.cmsg_level == SOL_IPV6 && family == AF_INET6) {
       TRY(take_ipv6_control(header.cmsg_type, data, controls));
     } else if (header.cmsg_level == SOL_UDP && header.cmsg_type == UDP_SEGMENT) {
       controls.segment_size = TRY(exactly<uint16_t>(data));

@@ -18,12 +18,17 @@ using FileList = std::vector<std::shared_ptr<File>>;
 struct SendControls {
   FileList files;
   std::optional<ucred> credentials;
+  // A packet heeds only those of its own IP version.
+  struct Header {
+    std::optional<uint8_t> ttl;
+    std::optional<uint8_t> tos;
+  };
+  Header ipv4;
+  Header ipv6;
   std::optional<Ipv4Address> source;
-  std::optional<uint8_t> ttl;
-  std::optional<uint8_t> tos;
   std::optional<uint16_t> segment_size;
 
-  static Result<SendControls> read(Thread& thread, UserBytes from, size_t size);
+  static Result<SendControls> read(Thread& thread, int family, UserBytes from, size_t size);
 };
 
 // Gathers recvmsg's control messages, within the caller's room.

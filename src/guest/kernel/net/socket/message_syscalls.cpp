@@ -7,6 +7,7 @@
 #include <cstddef>
 
 #include "guest/kernel/core/clocks.h"
+#include "guest/kernel/files/signal_owner.h"
 #include "guest/kernel/net/socket/socket_call.h"
 
 namespace simclock::kernel {
@@ -30,6 +31,13 @@ struct BatchEntry {
 };
 static_assert(sizeof(MessageHeader) == sizeof(msghdr) && sizeof(BatchEntry) == sizeof(mmsghdr));
 
+Status check_sizes(const MessageHeader& header) {
+  if (header.name && header.name_size > INT_MAX) {
+    return Errno{EINVAL};
+  }
+  return header.part_count <= kMaxBatch ? Status{} : Errno{EMSGSIZE};
+}
+
 bool may_wait(const Socket& socket, int flags) { return (flags & MSG_DONTWAIT) == 0 && !socket.nonblocking(); }
 
 Result<size_t> try_send(Thread& thread, Socket& socket, UserBuffer& buffer, Outgoing message, int64_t& done) {
@@ -48,6 +56,9 @@ Result<size_t> try_send(Thread& thread, Socket& socket, UserBuffer& buffer, Outg
     }
     thread.kernel().charge_for_copy(*sent);
     done += *sent;
+    if (socket.signal_owner && buffer.remaining() > 0) [[unlikely]] {
+      socket.signal_owner->wants_room = true;
+    }
     if (buffer.remaining() == 0 || !socket.is_stream() || !may_wait(socket, message.flags)) {
       return done;
     }
@@ -86,6 +97,7 @@ Result<size_t> try_receive(Thread& thread, Socket& socket, UserBuffer& buffer, I
 Result<size_t> try_send_message(Thread& thread, Socket& socket, UserPtr<MessageHeader> place, int flags,
                                 int64_t& done) {
   const MessageHeader header = TRY(place.read());
+  TRY(check_sizes(header));
   Outgoing message{.flags = flags};
   SocketAddress destination;
   if (header.name && header.name_size > 0) {
@@ -94,11 +106,8 @@ Result<size_t> try_send_message(Thread& thread, Socket& socket, UserPtr<MessageH
   }
   SendControls controls;
   if (header.controls_size > 0 && done == 0) {
-    controls = TRY(SendControls::read(thread, header.controls, header.controls_size));
+    controls = TRY(SendControls::read(thread, socket.kind().family, header.controls, header.controls_size));
     message.controls = &controls;
-  }
-  if (header.part_count > kMaxBatch) {
-    return Errno{EMSGSIZE};
   }
   UserBuffer buffer = TRY(UserBuffer::from_iovec(header.parts, header.part_count));
   return try_send(thread, socket, buffer, message, done);
@@ -107,9 +116,7 @@ Result<size_t> try_send_message(Thread& thread, Socket& socket, UserPtr<MessageH
 Result<size_t> try_receive_message(Thread& thread, Socket& socket, UserPtr<MessageHeader> place, int flags,
                                    int64_t& done) {
   const MessageHeader header = TRY(place.read());
-  if (header.part_count > kMaxBatch) {
-    return Errno{EMSGSIZE};
-  }
+  TRY(check_sizes(header));
   UserBuffer buffer = TRY(UserBuffer::from_iovec(header.parts, header.part_count));
   SocketAddress source;
   ControlWriter controls(thread, header.controls ? header.controls_size : 0, (flags & MSG_CMSG_CLOEXEC) != 0);
@@ -138,7 +145,7 @@ SyscallResult sys_sendto(Thread& thread, int fd, UserBytes data, size_t size, in
   Socket& socket = *TRY(find_socket(thread, fd));
   Outgoing message{.flags = flags};
   SocketAddress destination;
-  if (address) {
+  if (address && (address_size > 0 || socket.kind().family != AF_UNIX)) {
     destination = TRY(SocketAddress::read(address, address_size));
     message.destination = &destination;
   }

@@ -22,21 +22,22 @@ constexpr std::array kPlainOptions = {
     kReceiveDestination, kFreeBind, kBindNoPort, kMulticastTtl, kMulticastLoop, kMulticastAll, kTrafficClass, kHopLimit,
     kPacketInfo6, kReceiveHopLimit, kReceiveClass, kReceiveErrors6, kReceiveDestination6, kFreeBind6, kUdpCork,
     kUdpSegment, kIcmpFilter, kNoDelay, kTcpCork, kMaxSegment, kKeepAliveIdle, kKeepAliveInterval, kKeepAliveProbes,
-    kSynRetries, kFinTimeout, kWindowClamp, kUserTimeout, kUnsentLowWater,
+    kSynRetries, kFinTimeout, kWindowClamp, kUserTimeout, kUnsentLowWater, kDeferAccept, kReportUnread, kPeekOffset,
     // Only remembered.
     Option{SOL_SOCKET, SO_DEBUG}, Option{SOL_SOCKET, SO_DONTROUTE}, Option{SOL_SOCKET, SO_OOBINLINE},
     Option{SOL_SOCKET, SO_NO_CHECK}, Option{SOL_SOCKET, SO_PASSSEC}, number(SOL_SOCKET, SO_PRIORITY),
     number(SOL_SOCKET, SO_MARK), number(SOL_SOCKET, SO_BUSY_POLL), number(SOL_SOCKET, SO_INCOMING_CPU),
     number(SOL_SOCKET, SO_MAX_PACING_RATE, -1), Option{SOL_IP, IP_RECVOPTS}, Option{SOL_IP, IP_RETOPTS},
-    Option{SOL_IP, IP_TRANSPARENT}, number(SOL_IP, IP_MULTICAST_IF), number(SOL_IP, IP_MINTTL),
+    Option{SOL_IP, IP_TRANSPARENT}, Option{SOL_IP, IP_MINTTL, 0, 0, 255}, Option{SOL_IP, IP_PASSSEC},
+    Option{SOL_IP, IP_RECVFRAGSIZE}, Option{SOL_SOCKET, SO_LOCK_FILTER},
     Option{SOL_IPV6, IPV6_MULTICAST_HOPS, 1, 0, 255, true}, Option{SOL_IPV6, IPV6_MULTICAST_LOOP, 1},
     Option{SOL_IPV6, IPV6_MULTICAST_ALL, 1}, number(SOL_IPV6, IPV6_MULTICAST_IF),
     Option{SOL_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_WANT, 0, IPV6_PMTUDISC_OMIT}, number(SOL_IPV6, IPV6_MTU),
     Option{SOL_IPV6, IPV6_DONTFRAG}, Option{SOL_IPV6, IPV6_TRANSPARENT}, Option{SOL_IPV6, kSendFlowLabels},
     Option{SOL_IPV6, IPV6_AUTOFLOWLABEL, 1}, number(SOL_IPV6, IPV6_ADDR_PREFERENCES),
-    number(SOL_IPV6, IPV6_MINHOPCOUNT), number(SOL_TCP, TCP_DEFER_ACCEPT), number(SOL_TCP, TCP_FASTOPEN),
-    Option{SOL_TCP, TCP_FASTOPEN_CONNECT}, Option{SOL_TCP, TCP_THIN_LINEAR_TIMEOUTS},
-    Option{SOL_NETLINK, NETLINK_EXT_ACK}, Option{SOL_NETLINK, NETLINK_CAP_ACK}, Option{SOL_NETLINK, NETLINK_NO_ENOBUFS},
+    number(SOL_IPV6, IPV6_MINHOPCOUNT), number(SOL_TCP, TCP_FASTOPEN), Option{SOL_TCP, TCP_FASTOPEN_CONNECT},
+    Option{SOL_TCP, TCP_THIN_LINEAR_TIMEOUTS}, Option{SOL_NETLINK, NETLINK_EXT_ACK},
+    Option{SOL_NETLINK, NETLINK_CAP_ACK}, Option{SOL_NETLINK, NETLINK_NO_ENOBUFS},
     Option{SOL_NETLINK, NETLINK_GET_STRICT_CHK}, Option{SOL_NETLINK, NETLINK_PKTINFO},
     number(SOL_NETLINK, NETLINK_ADD_MEMBERSHIP), number(SOL_NETLINK, NETLINK_DROP_MEMBERSHIP)};
 
@@ -49,13 +50,39 @@ const Option* find_option(int level, int name) {
 }
 
 bool is_only_probed(int level, int name) {
-  constexpr std::array<std::pair<int, int>, 6> kProbed = {{{SOL_SOCKET, SO_ZEROCOPY},
+  constexpr std::array<std::pair<int, int>, 5> kProbed = {{{SOL_SOCKET, SO_ZEROCOPY},
                                                            {SOL_SOCKET, SO_SELECT_ERR_QUEUE},
                                                            {SOL_IP, IP_MTU},
-                                                           {SOL_TCP, TCP_INQ},
                                                            {SOL_TCP, TCP_ULP},
                                                            {SOL_UDP, UDP_GRO}}};
   return std::ranges::count(kProbed, std::pair(level, name)) > 0;
+}
+
+int round_to_handshake_retries(int seconds) {
+  constexpr int kLongestWait = 120, kMostRetries = 255;
+  int total = 0;
+  for (int wait = 1, retries = 0; total < seconds && retries < kMostRetries;
+       wait = std::min(2 * wait, kLongestWait), ++retries) {
+    total += wait;
+  }
+  return total;
+}
+
+Status check_unprivileged_setting(int level, int name, ByteView value) {
+  constexpr int kHighestOpenPriority = 6;
+  if (value.size() < sizeof(int)) {
+    return {};
+  }
+  const int number = load<int>(value.data());
+  if (level == SOL_SOCKET && name == SO_DEBUG && number != 0) {
+    return Errno{EACCES};
+  }
+  const bool is_closed = level == SOL_SOCKET
+                             ? name == SO_SNDBUFFORCE || name == SO_RCVBUFFORCE || name == SO_MARK ||
+                                   (name == SO_PRIORITY && (number < 0 || number > kHighestOpenPriority))
+                             : number != 0 && ((level == SOL_IP && name == IP_TRANSPARENT) ||
+                                               (level == SOL_IPV6 && name == IPV6_TRANSPARENT));
+  return is_closed ? Errno{EPERM} : Status{};
 }
 
 void OptionStore::put(const Option& option, int64_t value) {
@@ -71,6 +98,9 @@ Status OptionStore::put_checked(const Option& option, int value) {
   }
   if (!option.is_flag() && (value < option.least || value > option.most)) {
     return Errno{EINVAL};
+  }
+  if (option.adjust != nullptr) {
+    value = option.adjust(value);
   }
   put(option, option.is_flag() ? int{value != 0} : value);
   return {};

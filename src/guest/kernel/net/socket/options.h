@@ -7,11 +7,13 @@
 #include <netinet/tcp.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
+#include <algorithm>
 
 #include <climits>
 #include <cstdint>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/result.h"
 
 namespace simclock::kernel {
@@ -23,10 +25,14 @@ struct Option {
   // A value outside these is refused, except that a flag takes any.
   int least = 0;
   int most = 1;
-  bool has_default = false;  // -1 asks for the initial value.
+  bool has_default = false;      // -1 asks for the initial value.
+  int (*adjust)(int) = nullptr;  // Gives what Linux keeps of a value.
 
   [[nodiscard]] constexpr bool is_flag() const { return least == 0 && most == 1; }
 };
+
+// TCP_DEFER_ACCEPT is kept as the time by which some number of SYN-ACKs have been repeated.
+int round_to_handshake_retries(int seconds);
 
 namespace option {
 
@@ -38,9 +44,12 @@ inline constexpr Option kPassCredentials{SOL_SOCKET, SO_PASSCRED};
 inline constexpr Option kTimestamp{SOL_SOCKET, SO_TIMESTAMP};
 inline constexpr Option kTimestampNs{SOL_SOCKET, SO_TIMESTAMPNS};
 inline constexpr Option kCountDrops{SOL_SOCKET, SO_RXQ_OVFL};
-inline constexpr Option kReceiveLowWater{SOL_SOCKET, SO_RCVLOWAT, 1, INT_MIN, INT_MAX};
+inline constexpr Option kReceiveLowWater{SOL_SOCKET, SO_RCVLOWAT, 1, INT_MIN, INT_MAX, false, [](int bytes) {
+                                           return bytes < 0 ? INT_MAX : std::max(bytes, 1);
+                                         }};
+inline constexpr Option kPeekOffset{SOL_SOCKET, SO_PEEK_OFF, -1, INT_MIN, INT_MAX};
 
-inline constexpr Option kTos{SOL_IP, IP_TOS, 0, INT_MIN, INT_MAX};
+inline constexpr Option kTos{SOL_IP, IP_TOS, 0, INT_MIN, INT_MAX, false, [](int tos) { return tos & 0xff; }};
 inline constexpr Option kTtl{SOL_IP, IP_TTL, 64, 1, 255, true};
 inline constexpr Option kMtuDiscovery{SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT, 0, IP_PMTUDISC_OMIT};
 inline constexpr Option kPacketInfo{SOL_IP, IP_PKTINFO};
@@ -74,8 +83,14 @@ inline constexpr Option kKeepAliveIdle{SOL_TCP, TCP_KEEPIDLE, 7200, 1, 32767};
 inline constexpr Option kKeepAliveInterval{SOL_TCP, TCP_KEEPINTVL, 75, 1, 32767};
 inline constexpr Option kKeepAliveProbes{SOL_TCP, TCP_KEEPCNT, 9, 1, 127};
 inline constexpr Option kSynRetries{SOL_TCP, TCP_SYNCNT, 6, 1, 127};
-inline constexpr Option kFinTimeout{SOL_TCP, TCP_LINGER2, 60, INT_MIN, INT_MAX};
-inline constexpr Option kWindowClamp{SOL_TCP, TCP_WINDOW_CLAMP, 0, 0, INT_MAX};
+inline constexpr Option kFinTimeout{SOL_TCP, TCP_LINGER2, 60, INT_MIN, INT_MAX, false, [](int seconds) {
+                                      return seconds == 0 ? 60 : std::clamp(seconds, -1, 120);
+                                    }};
+inline constexpr Option kDeferAccept{SOL_TCP, TCP_DEFER_ACCEPT, 0, INT_MIN, INT_MAX, false, round_to_handshake_retries};
+inline constexpr Option kReportUnread{SOL_TCP, TCP_INQ};
+inline constexpr Option kWindowClamp{SOL_TCP, TCP_WINDOW_CLAMP, 0, INT_MIN, INT_MAX, false, [](int bytes) {
+                                       return bytes == 0 ? 0 : std::max(bytes, 1152);
+                                     }};
 inline constexpr Option kUserTimeout{SOL_TCP, TCP_USER_TIMEOUT, 0, 0, INT_MAX};
 inline constexpr Option kUnsentLowWater{SOL_TCP, TCP_NOTSENT_LOWAT, 0, INT_MIN, INT_MAX};
 
@@ -85,6 +100,9 @@ inline constexpr Option kReceiveBuffer{SOL_SOCKET, SO_RCVBUF};
 inline constexpr Option kSendTimeoutUs{SOL_SOCKET, SO_SNDTIMEO};
 inline constexpr Option kReceiveTimeoutUs{SOL_SOCKET, SO_RCVTIMEO};
 inline constexpr Option kLingerSeconds{SOL_SOCKET, SO_LINGER, -1};
+inline constexpr Option kLastLingerSeconds{SOL_SOCKET, 0};  // It outlasts turning SO_LINGER off.
+inline constexpr Option kMulticastInterface{SOL_IP, IP_MULTICAST_IF};
+inline constexpr Option kMulticastSource{SOL_IP, 0};  // The address by which that interface was named.
 inline constexpr Option kDeviceIndex{SOL_SOCKET, SO_BINDTODEVICE};
 inline constexpr Option kCongestion{SOL_TCP, TCP_CONGESTION, -1};
 
@@ -95,6 +113,9 @@ const Option* find_option(int level, int name);
 
 // Whether programs only try this option, and work the same when it is refused.
 bool is_only_probed(int level, int name);
+
+// Fails if only root may set the option so.
+Status check_unprivileged_setting(int level, int name, ByteView value);
 
 // Holds only what a program has changed, which keeps a socket small.
 class OptionStore {

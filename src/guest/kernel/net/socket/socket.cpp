@@ -8,6 +8,7 @@
 #include "guest/kernel/core/clocks.h"
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/files/file_system.h"
+#include "guest/kernel/files/signal_owner.h"
 #include "guest/kernel/net/socket/interface_ioctls.h"
 
 namespace simclock::kernel {
@@ -38,11 +39,16 @@ SyscallResult Socket::ioctl(Thread&, uint32_t request, uint64_t argument) {
   }
 }
 
-void Socket::describe(struct stat& status) {
-  status.st_ino = inode_;
-  status.st_mode = S_IFSOCK | 0777;
-  status.st_nlink = 1;
-  status.st_blksize = 4096;
+int Socket::signal_reason(Events happened) {
+  const bool changed_state = happened == kAnyEvent;
+  const Events ready = changed_state ? poll() : happened;
+  if ((ready & (EPOLLERR | EPOLLHUP)) != 0) {
+    return (ready & EPOLLERR) != 0 && kind_.family != AF_UNIX ? POLL_ERR : POLL_HUP;
+  }
+  if ((ready & (changed_state ? EPOLLRDHUP : EPOLLIN)) != 0) {
+    return POLL_IN;
+  }
+  return (ready & EPOLLOUT) != 0 && std::exchange(signal_owner->wants_room, false) ? POLL_OUT : 0;
 }
 
 uint32_t Socket::buffer_size(const Option& which) const {

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "guest/kernel/core/process.h"
 #include "guest/kernel/files/file.h"
 #include "guest/kernel/net/socket/control_messages.h"
 #include "guest/kernel/net/socket/options.h"
@@ -73,12 +74,19 @@ class Socket : public File {
   [[nodiscard]] Duration timeout(Events direction) const final;
   SyscallResult ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
   Socket* as_socket() final { return this; }
-  void describe(struct stat& status) final;
+  [[nodiscard]] InodeFacts inode_facts() const final { return {Mount::kSockets, inode_, S_IFSOCK | 0777, uid_, gid_}; }
+  [[nodiscard]] bool can_signal() const final { return true; }
+  int signal_reason(Events happened) final;
   [[nodiscard]] std::string link_text() const final { return "socket:[" + std::to_string(inode_) + "]"; }
 
   [[nodiscard]] SocketKind kind() const { return kind_; }
   [[nodiscard]] bool is_stream() const { return kind_.type == SOCK_STREAM; }
   [[nodiscard]] uint32_t inode() const { return inode_; }
+  [[nodiscard]] uint32_t uid() const { return uid_; }
+  void set_creator(const Credentials& creator) {
+    uid_ = creator.file_uid;
+    gid_ = creator.file_gid;
+  }
   [[nodiscard]] const OptionStore& options() const { return options_; }
   [[nodiscard]] virtual bool is_listening() const { return false; }
 
@@ -108,8 +116,11 @@ class Socket : public File {
   Status set_plain_option(int level, int name, ByteView value);
   [[nodiscard]] Result<Bytes> get_plain_option(int level, int name) const;
   Status bind_to_device(std::string_view name);
+  Status set_linger(::linger wanted);
 
   uint32_t inode_;
+  uint32_t uid_ = 0;
+  uint32_t gid_ = 0;
   SocketKind kind_;
 };
 

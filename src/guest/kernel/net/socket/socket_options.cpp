@@ -15,8 +15,10 @@ constexpr uint32_t kLeastSendBuffer = 4608;
 constexpr uint32_t kLeastReceiveBuffer = 2304;
 
 // Linux doubles what is asked for, to cover its own overhead.
-Status put_buffer_size(OptionStore& options, const Option& which, uint32_t least, ByteView value) {
-  options.put(which, std::max(2 * std::min(TRY(option_value<uint32_t>(value)), kMaxBufferBytes), least));
+Status put_buffer_size(OptionStore& options, const Option& which, uint32_t least, ByteView value, bool forced) {
+  const uint32_t asked = TRY(option_value<uint32_t>(value));
+  const uint32_t most = !forced ? kMaxBufferBytes : asked > INT_MAX ? 0 : INT_MAX / 2;
+  options.put(which, std::max(2 * std::min(asked, most), least));
   return {};
 }
 
@@ -55,27 +57,52 @@ Result<Bytes> Socket::get_option(int level, int name) {
 }
 
 Status Socket::set_socket_option(int name, ByteView value) {
+  if (name != SO_BINDTODEVICE) {
+    TRY(option_value<int>(value));
+  }
   switch (name) {
     case SO_SNDBUF:
     case SO_SNDBUFFORCE:
-      return put_buffer_size(options_, option::kSendBuffer, kLeastSendBuffer, value);
+      TRY(put_buffer_size(options_, option::kSendBuffer, kLeastSendBuffer, value, name == SO_SNDBUFFORCE));
+      waiters.notify(kWritable);
+      return {};
     case SO_RCVBUF:
     case SO_RCVBUFFORCE:
-      return put_buffer_size(options_, option::kReceiveBuffer, kLeastReceiveBuffer, value);
+      return put_buffer_size(options_, option::kReceiveBuffer, kLeastReceiveBuffer, value, name == SO_RCVBUFFORCE);
+    case SO_TIMESTAMP:
+    case SO_TIMESTAMPNS:  // Each replaces the other.
+      options_.put(name == SO_TIMESTAMP ? option::kTimestampNs : option::kTimestamp, 0);
+      return set_plain_option(SOL_SOCKET, name, value);
+    case SO_PEEK_OFF:
+      return kind_.family == AF_UNIX ? set_plain_option(SOL_SOCKET, name, value) : Errno{EOPNOTSUPP};
+    case SO_DETACH_FILTER:
+      return Errno{ENOENT};
+    case SO_TYPE:
+    case SO_DOMAIN:
+    case SO_PROTOCOL:
+    case SO_ERROR:
+    case SO_SNDLOWAT:
+      return Errno{ENOPROTOOPT};
     case SO_SNDTIMEO:
       return put_timeout(options_, option::kSendTimeoutUs, value);
     case SO_RCVTIMEO:
       return put_timeout(options_, option::kReceiveTimeoutUs, value);
-    case SO_LINGER: {
-      const auto wanted = TRY(option_value<::linger>(value));
-      options_.put(option::kLingerSeconds, wanted.l_onoff != 0 ? int64_t{static_cast<uint32_t>(wanted.l_linger)} : -1);
-      return {};
-    }
+    case SO_LINGER:
+      return set_linger(TRY(option_value<::linger>(value)));
     case SO_BINDTODEVICE:
       return bind_to_device(text_before_nul(value));
     default:
       return set_plain_option(SOL_SOCKET, name, value);
   }
+}
+
+Status Socket::set_linger(::linger wanted) {
+  const int64_t seconds = static_cast<uint32_t>(wanted.l_linger);
+  options_.put(option::kLingerSeconds, wanted.l_onoff != 0 ? seconds : -1);
+  if (wanted.l_onoff != 0) {
+    options_.put(option::kLastLingerSeconds, seconds);
+  }
+  return {};
 }
 
 Result<Bytes> Socket::get_socket_option(int name) {
@@ -102,10 +129,13 @@ Result<Bytes> Socket::get_socket_option(int name) {
       return timeout_bytes(options_[option::kSendTimeoutUs]);
     case SO_RCVTIMEO:
       return timeout_bytes(options_[option::kReceiveTimeoutUs]);
-    case SO_LINGER: {
-      const int64_t seconds = options_[option::kLingerSeconds];
-      return option_bytes(::linger{seconds >= 0, static_cast<int>(std::max<int64_t>(seconds, 0))});
-    }
+    case SO_LINGER:
+      return option_bytes(
+          ::linger{options_[option::kLingerSeconds] >= 0, static_cast<int>(options_[option::kLastLingerSeconds])});
+    case SO_GET_FILTER:
+      return Bytes{};
+    case SO_BINDTOIFINDEX:
+      return option_bytes<int>(options_[option::kDeviceIndex]);
     case SO_PEERCRED:
       return option_bytes(ucred{0, ~uid_t{0}, ~gid_t{0}});
     case SO_BINDTODEVICE: {
@@ -126,8 +156,13 @@ Status Socket::set_plain_option(int level, int name, ByteView value) {
     }
     return Errno{ENOPROTOOPT};
   }
-  const bool is_one_byte = level == SOL_IP && !value.empty() && value.size() < sizeof(int);
-  return options_.put_checked(*option, is_one_byte ? value[0] : TRY(option_value<int>(value)));
+  // IPv4's options may be one byte, and most may be none at all, which stands for 0.
+  if (level == SOL_IP && value.size() < sizeof(int)) {
+    const bool needs_value =
+        name == IP_MULTICAST_TTL || name == IP_MULTICAST_LOOP || name == IP_MULTICAST_ALL || name == IP_FREEBIND;
+    return value.empty() && needs_value ? Errno{EINVAL} : options_.put_checked(*option, value.empty() ? 0 : value[0]);
+  }
+  return options_.put_checked(*option, TRY(option_value<int>(value)));
 }
 
 Result<Bytes> Socket::get_plain_option(int level, int name) const {

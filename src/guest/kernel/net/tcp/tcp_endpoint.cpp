@@ -10,11 +10,9 @@
 namespace simclock::kernel {
 namespace {
 
-constexpr int64_t kMaxFinTimeoutSeconds = 120;
 constexpr Duration kNearFuture = 2s;
 
 tcp::Options to_connection_options(const OptionStore& options, const TcpProtocol& protocol) {
-  const int64_t fin_timeout = std::clamp<int64_t>(options[option::kFinTimeout], -1, kMaxFinTimeoutSeconds);
   tcp::Options result;
   result.no_delay = options.has(option::kNoDelay);
   result.cork = options.has(option::kTcpCork);
@@ -22,7 +20,7 @@ tcp::Options to_connection_options(const OptionStore& options, const TcpProtocol
   result.congestion = protocol.congestion_for(options);
   result.send_buffer = options[option::kSendBuffer];
   result.receive_buffer = options[option::kReceiveBuffer];
-  result.receive_low_water = std::max<uint32_t>(options[option::kReceiveLowWater], 1);
+  result.receive_low_water = options[option::kReceiveLowWater];
   result.unsent_low_water = options[option::kUnsentLowWater];
   result.user_timeout_ms = options[option::kUserTimeout];
   result.window_clamp = options[option::kWindowClamp];
@@ -31,7 +29,7 @@ tcp::Options to_connection_options(const OptionStore& options, const TcpProtocol
   result.keepalive_interval_s = options[option::kKeepAliveInterval];
   result.keepalive_probes = options[option::kKeepAliveProbes];
   result.syn_retries = options[option::kSynRetries];
-  result.fin_timeout_s = fin_timeout != 0 ? fin_timeout : option::kFinTimeout.initial;
+  result.fin_timeout_s = options[option::kFinTimeout];
   return result;
 }
 
@@ -74,7 +72,11 @@ void TcpEndpoint::settle() {
   if (!in_table_) {
     return;
   }
+  const tcp::State before = std::exchange(last_state_, connection_.state());
   if (connection_.state() == tcp::State::kClosed) {
+    ProtocolCounters& counters = protocol_.ip().counters;
+    counters.tcp_failed_opens += is_opening(before) ? 1 : 0;
+    counters.tcp_connections_reset += before == tcp::State::kEstablished || before == tcp::State::kCloseWait ? 1 : 0;
     cut_off();
     protocol_.forget(flow_);
     return;

@@ -63,6 +63,7 @@ class TcpEndpoint final : private tcp::Output,
   void take_ip_options(const OptionStore& options);
 
   bool in_table_ = true;
+  tcp::State last_state_ = tcp::State::kSynSent;  // As of the last settle().
   bool reuses_address_ = false;
   bool reuses_port_ = false;
   IpMarks marks_;

@@ -14,6 +14,15 @@ bool opens_connection(const tcp::Segment& segment) {
   return segment.has(tcp::kSyn) && !segment.has(tcp::kAck | tcp::kRst | tcp::kFin);
 }
 
+// TCP_DEFER_ACCEPT: a bare acknowledgement does not end the handshake until the SYN-ACK has been repeated that long.
+bool defers(const TcpSocket& listener, const tcp::Connection& connection, const tcp::Segment& segment) {
+  constexpr int kMostRetries = 5;
+  const int64_t seconds = listener.options()[option::kDeferAccept];
+  const int retries = connection.handshake_retries();
+  return seconds > 0 && segment.payload_size() == 0 && !segment.has(tcp::kSyn | tcp::kRst | tcp::kFin) &&
+         retries < kMostRetries && (1 << retries) - 1 < seconds;
+}
+
 }  // namespace
 
 TcpProtocol::TcpProtocol(Kernel& kernel, IpLayer& ip)
@@ -28,6 +37,7 @@ void TcpProtocol::receive(const IpPacket& packet) {
   if (!segment) {
     return;
   }
+  ++ip_.counters.tcp_received;
   const Flow flow = reversed(flow_of_sender(packet));
   TcpEndpoint* endpoint = endpoints_.find(flow);
   if (endpoint == nullptr) {
@@ -50,7 +60,9 @@ void TcpProtocol::receive_unmatched(const Flow& flow, const tcp::Segment& segmen
   const TcpSocket* listener = find_listener(flow);
   if (listener == nullptr || segment.has(tcp::kAck)) {
     refuse(flow, segment);
-  } else if (opens_connection(segment) && listener->can_queue()) {
+  } else if (opens_connection(segment) && !listener->can_queue()) {
+    ++ip_.counters.tcp_listen_overflows;
+  } else if (opens_connection(segment)) {
     const EndpointPtr endpoint = add_endpoint(flow, listener->options());
     endpoint->awaits_handshake = true;
     endpoint->connection().accept(now(), segment);
@@ -67,13 +79,18 @@ void TcpProtocol::continue_handshake(const EndpointPtr& endpoint, const tcp::Seg
     refuse(endpoint->flow(), segment);
     return;
   }
+  if (defers(*listener, endpoint->connection(), segment)) {
+    return;
+  }
   if (!listener->can_queue() && !segment.has(tcp::kSyn | tcp::kRst)) {
+    ++ip_.counters.tcp_listen_overflows;
     return;
   }
   endpoint->connection().on_segment(now(), segment);
   const tcp::State state = endpoint->connection().state();
   if (state != tcp::State::kSynReceived && state != tcp::State::kClosed) {
     endpoint->awaits_handshake = false;
+    ++ip_.counters.tcp_passive_opens;
     listener->queue(endpoint);
   }
   endpoint->settle();
@@ -100,6 +117,8 @@ void TcpProtocol::emit(const Flow& flow, const tcp::Segment& segment, IpMarks ma
                         .ttl = marks.ttl,
                         .dont_fragment = true,
                         .id = marks.id};
+  ++ip_.counters.tcp_sent;
+  ip_.counters.tcp_resets_sent += segment.has(tcp::kRst) ? 1 : 0;
   tcp::write_segment(segment, header.source, header.destination, ip_.emit(header, segment.wire_size()));
 }
 
@@ -117,6 +136,7 @@ Result<EndpointPtr> TcpProtocol::connect(Flow flow, const OptionStore& options) 
     return Errno{EADDRNOTAVAIL};
   }
   EndpointPtr endpoint = add_endpoint(flow, options);
+  ++ip_.counters.tcp_active_opens;
   endpoint->connection().connect(now());
   endpoint->settle();
   return endpoint;

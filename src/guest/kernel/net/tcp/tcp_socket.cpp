@@ -1,6 +1,7 @@
 #include "guest/kernel/net/tcp/tcp_socket.h"
 
 #include "base/prefetch.h"
+#include "guest/kernel/core/thread.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/net/tcp/tcp_protocol.h"
 
@@ -66,6 +67,10 @@ void TcpSocket::stop_listening() {
 }
 
 void TcpSocket::disconnect() {
+  if (endpoint_ && !is_over(connection().state()) && connection().state() != tcp::State::kClosing &&
+      connection().state() != tcp::State::kLastAck) {
+    error_ = ECONNRESET;
+  }
   stop_listening();
   detach(true);
   dissolve();
@@ -73,7 +78,10 @@ void TcpSocket::disconnect() {
   waiters.notify();
 }
 
-Status TcpSocket::connect(Thread&, const SocketAddress& address) {
+Status TcpSocket::connect(Thread& thread, const SocketAddress& address) {
+  if (thread.call.retried && !endpoint_) {
+    return error_or(ECONNABORTED);  // Another thread has broken it off.
+  }
   if (address.has_family(AF_UNSPEC)) {
     disconnect();
     return {};
@@ -88,6 +96,7 @@ Status TcpSocket::connect(Thread&, const SocketAddress& address) {
   TRY(ip().check_reachable(flow.remote.host));
   attach(TRY(protocol().connect(flow, options_)));
   connecting_ = true;
+  error_ = 0;
   return Errno{EINPROGRESS};
 }
 
@@ -118,6 +127,7 @@ Status TcpSocket::listen(Thread&, uint32_t backlog) {
     listener_ = std::make_unique<Listener>();
   }
   listener_->backlog = backlog;
+  error_ = 0;
   return {};
 }
 
@@ -170,13 +180,19 @@ Result<SocketAddress> TcpSocket::peer_address() const {
   return name(flow_.remote);
 }
 
-Result<size_t> TcpSocket::send(Thread&, UserBuffer& buffer, const Outgoing& message) {
+Result<size_t> TcpSocket::send(Thread& thread, UserBuffer& buffer, const Outgoing& message) {
   if ((message.flags & (MSG_OOB | MSG_FASTOPEN)) != 0) [[unlikely]] {
     kernel_.warn("TCP urgent data and Fast Open are not supported");
     return Errno{EOPNOTSUPP};
   }
   if (!endpoint_) {
-    return Errno{EPIPE};
+    return error_or(EPIPE);
+  }
+  // A sender waits until there is much room. When a timeout or a signal ends that, it does not take what little there
+  // is.
+  if (thread.call.retried && (thread.deadline_passed() || thread.signal_pending()) &&
+      (poll() & (EPOLLOUT | kAlwaysPolled)) == 0) {
+    return Errno{EAGAIN};
   }
   prefetch(*endpoint_);
   BufferSource source(buffer);
@@ -191,15 +207,25 @@ Result<size_t> TcpSocket::receive(UserBuffer& buffer, Incoming& message) {
     return Errno{EAGAIN};
   }
   if (!endpoint_ || message.has(MSG_OOB)) {
-    return Errno{endpoint_ ? EINVAL : ENOTCONN};
+    return message.has(MSG_OOB) && !listener_ ? Errno{EINVAL} : error_or(ENOTCONN);
   }
   BufferSink sink(buffer, message.has(MSG_TRUNC));
-  if (message.has(MSG_PEEK)) {
-    return connection().peek(sink, buffer.remaining());
-  }
-  const Result<size_t> received = connection().receive(kernel_.now(), sink, buffer.remaining());
+  const Result<size_t> received = message.has(MSG_PEEK) ? connection().peek(sink, buffer.remaining())
+                                                        : connection().receive(kernel_.now(), sink, buffer.remaining());
   endpoint_->settle();
+  if (received && message.controls != nullptr) {
+    report_unread(message);
+  }
   return received;
+}
+
+// TCP_INQ. The end of the stream counts as a byte, so that the program reads on and finds it.
+void TcpSocket::report_unread(Incoming& message) {
+  if (options_.has(option::kReportUnread)) {
+    const int ended = (connection().poll() & EPOLLRDHUP) != 0 ? 1 : 0;
+    message.controls->add(SOL_TCP, TCP_CM_INQ,
+                          bytes_of(std::max(static_cast<int>(connection().unread_bytes()), int{ended})));
+  }
 }
 
 // SO_LINGER: the FIN goes now, and the rest of closing when the wait is over.
@@ -218,7 +244,8 @@ Events TcpSocket::poll() {
   if (endpoint_) {
     return connection().poll();
   }
-  return listener_ ? events_if(!listener_->queue.empty(), kReadable) : kWritable | EPOLLHUP;
+  return listener_ ? events_if(!listener_->queue.empty(), kReadable)
+                   : kWritable | EPOLLHUP | events_if(error_ != 0, EPOLLERR);
 }
 
 }  // namespace simclock::kernel

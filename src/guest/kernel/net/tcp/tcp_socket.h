@@ -43,7 +43,7 @@ class TcpSocket final : public InetSocket {
 
   [[nodiscard]] Result<size_t> unread_bytes() const override;
   [[nodiscard]] size_t unsent_bytes() const override;
-  int take_error() override { return endpoint_ ? connection().take_error() : 0; }
+  int take_error() override { return endpoint_ ? connection().take_error() : std::exchange(error_, 0); }
   [[nodiscard]] uint32_t buffer_size(const Option& which) const override;
   [[nodiscard]] bool has_option_level(int level) const override {
     return level == SOL_TCP || InetSocket::has_option_level(level);
@@ -58,9 +58,13 @@ class TcpSocket final : public InetSocket {
   // Makes it a new socket again.
   void disconnect();
   Status connect_outcome();
+  // For a call that finds no connection.
+  Errno error_or(int code) { return {error_ != 0 ? take_error() : code}; }
+  void report_unread(Incoming& message);
   [[nodiscard]] Bytes info() const;
 
   bool connecting_ = false;  // No connect() has reported the outcome yet.
+  uint8_t error_ = 0;        // Left by a connection that the program itself broke off.
   EndpointPtr endpoint_;
   std::unique_ptr<Listener> listener_;
 };

@@ -11,6 +11,13 @@ namespace {
 constexpr size_t kCongestionNameBytes = 16;
 constexpr int kLeastSegmentSize = 88;
 
+Status check_tcp_option(int name, int value, bool in_use) {
+  const bool refused = (name == TCP_MAXSEG && value != 0 && value < kLeastSegmentSize) ||
+                       (name == TCP_WINDOW_CLAMP && value == 0 && in_use) ||
+                       (name == TCP_INQ && value != 0 && value != 1);
+  return refused ? Errno{EINVAL} : Status{};
+}
+
 }  // namespace
 
 Status TcpSocket::set_option(int level, int name, ByteView value) {
@@ -20,6 +27,9 @@ Status TcpSocket::set_option(int level, int name, ByteView value) {
       connection().set_quick_ack(kernel_.now(), quick);
     }
   } else if (level == SOL_TCP && name == TCP_CONGESTION) {
+    if (value.empty()) {
+      return Errno{EINVAL};
+    }
     const std::string_view wanted = text_before_nul(value);
     const std::optional<tcp::Congestion> congestion = tcp::congestion_named(wanted);
     if (!congestion) {
@@ -27,12 +37,12 @@ Status TcpSocket::set_option(int level, int name, ByteView value) {
     }
     options_.put(option::kCongestion, static_cast<int>(*congestion));
   } else {
-    if (level == SOL_TCP && name == TCP_MAXSEG) {
-      if (const int size = TRY(option_value<int>(value)); size != 0 && size < kLeastSegmentSize) {
-        return Errno{EINVAL};
-      }
-    }
+    TRY(level == SOL_TCP ? check_tcp_option(name, TRY(option_value<int>(value)), endpoint_ || listener_) : Status{});
     TRY(InetSocket::set_option(level, name, value));
+    // The ECN bits are TCP's own.
+    for (const Option* marks : {&option::kTos, &option::kTrafficClass}) {
+      options_.put(*marks, options_[*marks] & ~kEcnBits);
+    }
   }
   if (endpoint_) {
     endpoint_->set_options(options_);
@@ -71,6 +81,9 @@ Bytes TcpSocket::info() const {
 SyscallResult TcpSocket::ioctl(Thread& thread, uint32_t request, uint64_t argument) {
   if (request == SIOCOUTQNSD) {
     return UserPtr<int>{argument}.write(endpoint_ ? connection().unsent_bytes() : 0);
+  }
+  if (request == SIOCGSTAMP_OLD || request == SIOCGSTAMPNS_OLD) {
+    return Errno{ENOENT};
   }
   return InetSocket::ioctl(thread, request, argument);
 }

@@ -20,6 +20,7 @@ Status UnixDatagramSocket::connect(Thread& thread, const SocketAddress& address)
     connected_ = false;
     peer_.reset();
   } else {
+    bind_if_passing_credentials(thread);
     set_peer(*TRY(find_receiver(thread, &address)));
   }
   return {};
@@ -62,6 +63,7 @@ Result<size_t> UnixDatagramSocket::send(Thread& thread, UserBuffer& buffer, cons
   if ((message.flags & MSG_OOB) != 0) {
     return Errno{EOPNOTSUPP};
   }
+  bind_if_passing_credentials(thread);
   if (size > largest_record()) {
     return Errno{EMSGSIZE};
   }
@@ -72,8 +74,17 @@ Result<size_t> UnixDatagramSocket::send(Thread& thread, UserBuffer& buffer, cons
   if (!finds_room_in(receiver)) {
     return Errno{EAGAIN};
   }
-  receiver.enqueue(TRY(compose(thread, buffer, size, message.controls)));
+  receiver.enqueue(TRY(compose(thread, buffer, size, message.controls, receiver)));
   return size;
+}
+
+// After a shutdown, only a call that would have waited is told of the end.
+Result<size_t> UnixDatagramSocket::receive(UserBuffer& buffer, Incoming& message) {
+  if (message.has(MSG_OOB)) {
+    return Errno{EOPNOTSUPP};
+  }
+  return queue_.empty() && (nonblocking() || message.has(MSG_DONTWAIT)) ? Errno{EAGAIN}
+                                                                        : receive_record(buffer, message);
 }
 
 Events UnixDatagramSocket::poll() {

@@ -16,7 +16,7 @@ class UnixDatagramSocket final : public UnixSocket, public std::enable_shared_fr
   Status shutdown(bool receiving, bool sending) override;
   [[nodiscard]] Result<SocketAddress> peer_address() const override;
   Result<size_t> send(Thread& thread, UserBuffer& buffer, const Outgoing& message) override;
-  Result<size_t> receive(UserBuffer& buffer, Incoming& message) override { return receive_record(buffer, message); }
+  Result<size_t> receive(UserBuffer& buffer, Incoming& message) override;
   Events poll() override;
 
  private:

@@ -1,20 +1,19 @@
 #pragma once
 
-#include <boost/range/adaptor/map.hpp>
+#include <boost/intrusive/list.hpp>
 #include <cstdint>
 #include <map>
 #include <string>
 #include <variant>
 
+#include "guest/kernel/net/unix/unix_socket.h"
+
 namespace simclock::kernel {
 
-class UnixSocket;
-
-// The Unix sockets that are bound.
+// A guest's Unix sockets, and the names of those that are bound.
 class UnixNames {
  public:
-  // The inode number of a node in the file tree, or a socket type and an abstract name.
-  using Key = std::variant<uint64_t, std::pair<int, std::string>>;
+  using Key = UnixSocket::Key;
 
   bool add(const Key& key, UnixSocket& socket) { return sockets_.emplace(key, &socket).second; }
   void remove(const Key& key) { sockets_.erase(key); }
@@ -25,10 +24,27 @@ class UnixNames {
     const auto found = sockets_.find(key);
     return found == sockets_.end() ? nullptr : found->second;
   }
-  [[nodiscard]] auto sockets() const { return sockets_ | boost::adaptors::map_values; }
+
+  using List = boost::intrusive::list<UnixSocket, boost::intrusive::constant_time_size<false>>;
+  // In order of creation.
+  List& all_sockets() { return all_; }
+
+  // Lets go of files that were sent and never received. Among them may be sockets that hold more, to any depth.
+  void close_unreceived(FileList files) {
+    std::ranges::move(files, std::back_inserter(unreceived_));
+    if (!std::exchange(closing_, true)) {
+      while (!unreceived_.empty()) {
+        const FileList batch = std::exchange(unreceived_, {});
+      }
+      closing_ = false;
+    }
+  }
 
  private:
   std::map<Key, UnixSocket*> sockets_;
+  List all_;
+  FileList unreceived_;
+  bool closing_ = false;
 };
 
 }  // namespace simclock::kernel

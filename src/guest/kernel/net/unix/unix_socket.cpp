@@ -5,6 +5,7 @@
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/net/network_stack.h"
+#include "guest/kernel/net/unix/unix_names.h"
 
 namespace simclock::kernel {
 namespace {
@@ -23,10 +24,17 @@ Result<std::string> name_in(const SocketAddress& address) {
 
 }  // namespace
 
+UnixSocket::UnixSocket(Kernel& kernel, uint8_t type) : Socket(kernel, {AF_UNIX, type, 0}) {
+  kernel.network().unix_names().all_sockets().push_back(*this);
+}
+
 UnixSocket::~UnixSocket() {
   UnixNames& names = kernel_.network().unix_names();
   if (key_ && names.find(*key_) == this) {
     names.remove(*key_);
+  }
+  for (Message& message : queue_) {
+    names.close_unreceived(std::move(message.files));
   }
 }
 
@@ -64,7 +72,9 @@ Result<UnixNames::Key> UnixSocket::key_for_new(Thread& thread, const std::string
   if (is_abstract(name)) {
     return std::pair<int, std::string>(kind().type, name);
   }
-  const Result<uint64_t> node = kernel_.files().create_socket_node(thread.process(), name);
+  struct stat own {};
+  describe(own);
+  const Result<uint64_t> node = kernel_.files().create_socket_node(thread.process(), name, own.st_mode);
   if (!node) {
     return node.is(EEXIST) ? Errno{EADDRINUSE} : node.error();
   }
@@ -108,10 +118,15 @@ Result<Bytes> UnixSocket::get_option(int level, int name) {
 }
 
 Result<UnixSocket::Message> UnixSocket::compose(Thread& thread, UserBuffer& buffer, size_t size,
-                                                const SendControls* controls) const {
+                                                const SendControls* controls, const UnixSocket& receiver) const {
+  constexpr uint32_t kNobody = 65534;
   const Process& process = thread.process();
+  // The sender is noted only if someone has asked by now, or has had no chance to.
+  const bool is_signed =
+      options_.has(option::kPassCredentials) || receiver.options_.has(option::kPassCredentials) || receiver.unaccepted_;
   Message message{.bytes = Bytes(size),
-                  .sender = {process.pid, process.credentials.uid, process.credentials.gid},
+                  .sender = is_signed ? ucred{process.pid, process.credentials.uid, process.credentials.gid}
+                                      : ucred{0, kNobody, kNobody},
                   .sender_name = name_,
                   .realtime = kernel_.realtime()};
   TRY(buffer.copy_in(message.bytes));
@@ -121,6 +136,23 @@ Result<UnixSocket::Message> UnixSocket::compose(Thread& thread, UserBuffer& buff
     message.sender = controls->credentials.value_or(message.sender);
   }
   return message;
+}
+
+void UnixSocket::bind_if_passing_credentials(Thread& thread) {
+  if (options_.has(option::kPassCredentials)) {
+    std::ignore = bind(thread, address_of({}));
+  }
+}
+
+size_t UnixSocket::bytes_to_skip(const Incoming& incoming) const {
+  return incoming.has(MSG_PEEK) ? std::max<int64_t>(options_[option::kPeekOffset], 0) : 0;
+}
+
+void UnixSocket::move_peek_offset(const Incoming& incoming, size_t count) {
+  if (const int64_t offset = options_[option::kPeekOffset]; offset >= 0) {
+    const auto change = static_cast<int64_t>(count);
+    options_.put(option::kPeekOffset, std::max<int64_t>(incoming.has(MSG_PEEK) ? offset + change : offset - change, 0));
+  }
 }
 
 void UnixSocket::enqueue(Message message) {
@@ -158,11 +190,18 @@ Result<size_t> UnixSocket::receive_record(UserBuffer& buffer, Incoming& incoming
   if (error_ != 0) {
     return Errno{take_error()};
   }
-  if (queue_.empty()) {
+  size_t skipped = bytes_to_skip(incoming);
+  auto message = queue_.begin();
+  for (; message != queue_.end() && skipped > 0 && skipped >= message->unread().size(); ++message) {
+    skipped -= message->unread().size();
+  }
+  if (message == queue_.end()) {
     return receive_shut_ ? Result<size_t>(0) : Errno{EAGAIN};
   }
-  const Result<size_t> result = copy_message(queue_.front().bytes, buffer, incoming);
-  describe_message(queue_.front(), incoming);
+  const ByteView bytes = message->unread().subspan(skipped);
+  move_peek_offset(incoming, incoming.has(MSG_PEEK) ? std::min(bytes.size(), buffer.remaining()) : bytes.size());
+  const Result<size_t> result = copy_message(bytes, buffer, incoming);
+  describe_message(*message, incoming);
   if (!incoming.has(MSG_PEEK)) {
     drop_first();
   }

@@ -3,15 +3,19 @@
 #include <list>
 #include <optional>
 #include <string>
+#include <variant>
 
 #include "guest/kernel/net/socket/socket.h"
-#include "guest/kernel/net/unix/unix_names.h"
 
 namespace simclock::kernel {
 
 // What all Unix sockets have: a name, and a queue of messages that their peers add to directly.
-class UnixSocket : public Socket {
+class UnixSocket : public Socket,
+                   public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
+  // What a bound socket is found by: the inode number of a node in the file tree, or its type and an abstract name.
+  using Key = std::variant<uint64_t, std::pair<int, std::string>>;
+
   ~UnixSocket() override;
 
   // socketpair(2). The other is of the same class.
@@ -34,14 +38,20 @@ class UnixSocket : public Socket {
     [[nodiscard]] ByteView unread() const { return ByteView(bytes).subspan(consumed); }
   };
 
-  UnixSocket(Kernel& kernel, uint8_t type) : Socket(kernel, {AF_UNIX, type, 0}) {}
+  UnixSocket(Kernel& kernel, uint8_t type);
 
   static SocketAddress address_of(const std::string& name);
   static ucred credentials_of(const Process& process);
   // The socket of this one's type that has the address.
   Result<UnixSocket*> look_up(Thread& thread, const SocketAddress& address) const;
 
-  Result<Message> compose(Thread& thread, UserBuffer& buffer, size_t size, const SendControls* controls) const;
+  Result<Message> compose(Thread& thread, UserBuffer& buffer, size_t size, const SendControls* controls,
+                          const UnixSocket& receiver) const;
+  // With SO_PASSCRED, a socket takes a name before it connects or sends.
+  void bind_if_passing_credentials(Thread& thread);
+  // SO_PEEK_OFF: how many queued bytes a receive passes over, and the move of that mark afterwards.
+  [[nodiscard]] size_t bytes_to_skip(const Incoming& incoming) const;
+  void move_peek_offset(const Incoming& incoming, size_t count);
   void enqueue(Message message);
   void drop_first();
   // Gives the caller all of a message but its bytes.
@@ -64,12 +74,13 @@ class UnixSocket : public Socket {
   int error_ = 0;
   bool receive_shut_ = false;
   bool send_shut_ = false;
+  bool unaccepted_ = false;
 
  private:
-  Result<UnixNames::Key> key_for_new(Thread& thread, const std::string& name) const;
+  Result<Key> key_for_new(Thread& thread, const std::string& name) const;
   [[nodiscard]] std::string free_abstract_name() const;
 
-  std::optional<UnixNames::Key> key_;
+  std::optional<Key> key_;
 };
 
 }  // namespace simclock::kernel

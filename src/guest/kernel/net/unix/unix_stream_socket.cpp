@@ -50,6 +50,7 @@ Status UnixStreamSocket::listen(Thread& thread, uint32_t backlog) {
 }
 
 Status UnixStreamSocket::connect(Thread& thread, const SocketAddress& address) {
+  bind_if_passing_credentials(thread);
   auto& server = static_cast<UnixStreamSocket&>(*TRY(look_up(thread, address)));
   if (!server.listener_ || server.receive_shut_) {
     return Errno{ECONNREFUSED};
@@ -129,7 +130,7 @@ Result<size_t> UnixStreamSocket::send(Thread& thread, UserBuffer& buffer, const 
   if (!has_room()) {
     return Errno{EAGAIN};
   }
-  peer_->enqueue(TRY(compose(thread, buffer, size, message.controls)));
+  peer_->enqueue(TRY(compose(thread, buffer, size, message.controls, *peer_)));
   return size;
 }
 
@@ -138,7 +139,8 @@ Result<size_t> UnixStreamSocket::send_stream(Thread& thread, UserBuffer& buffer,
   size_t sent = 0;
   while (buffer.remaining() > 0) {
     const size_t size = std::min(buffer.remaining(), largest);
-    Result<Message> piece = has_room() ? compose(thread, buffer, size, sent == 0 ? controls : nullptr) : Errno{EAGAIN};
+    Result<Message> piece =
+        has_room() ? compose(thread, buffer, size, sent == 0 ? controls : nullptr, *peer_) : Errno{EAGAIN};
     if (!piece) {
       return sent > 0 ? Result<size_t>(sent) : piece.error();
     }
@@ -150,23 +152,35 @@ Result<size_t> UnixStreamSocket::send_stream(Thread& thread, UserBuffer& buffer,
 
 Result<size_t> UnixStreamSocket::receive(UserBuffer& buffer, Incoming& message) {
   if (!connected_ || message.has(MSG_OOB)) {
-    return Errno{is_stream() ? EINVAL : ENOTCONN};
+    return Errno{is_stream() ? EINVAL : connected_ ? EOPNOTSUPP : ENOTCONN};
   }
-  return is_stream() && !queue_.empty() ? receive_stream(buffer, message) : receive_record(buffer, message);
+  const size_t skipped = bytes_to_skip(message);
+  const bool has_bytes = !queue_.empty() && (skipped == 0 || skipped < *unread_bytes());
+  return is_stream() && has_bytes ? receive_stream(buffer, message) : receive_record(buffer, message);
 }
 
 // A read ends with the first piece that carries files, and never mixes senders if it has to name one.
 Result<size_t> UnixStreamSocket::receive_stream(UserBuffer& buffer, Incoming& incoming) {
   const bool names_sender = options_.has(option::kPassCredentials);
-  const pid_t first_sender = queue_.front().sender.pid;
-  size_t total = 0;
+  size_t skipped = bytes_to_skip(incoming);
   auto last = queue_.begin();
+  for (; skipped >= last->unread().size(); ++last) {
+    skipped -= last->unread().size();
+  }
+  const ucred first_sender = last->sender;
+  size_t total = 0;
   for (auto piece = last; piece != queue_.end() && buffer.remaining() > 0; ++piece) {
-    if (names_sender && piece->sender.pid != first_sender) {
+    if (names_sender && !std::ranges::equal(bytes_of(piece->sender), bytes_of(first_sender))) {
       break;
     }
-    const ByteView part = piece->unread().first(std::min(piece->unread().size(), buffer.remaining()));
-    TRY(buffer.copy_out(part));
+    const ByteView unread = piece->unread().subspan(std::exchange(skipped, 0));
+    const ByteView part = unread.first(std::min(unread.size(), buffer.remaining()));
+    if (!buffer.copy_out(part)) {
+      if (total == 0) {
+        return Errno{EFAULT};
+      }
+      break;
+    }
     total += part.size();
     last = piece;
     if (!piece->files.empty()) {
@@ -174,6 +188,7 @@ Result<size_t> UnixStreamSocket::receive_stream(UserBuffer& buffer, Incoming& in
     }
   }
   describe_message(*last, incoming);
+  move_peek_offset(incoming, total);
   if (!incoming.has(MSG_PEEK)) {
     const FileList delivered = std::move(last->files);
     consume(total);

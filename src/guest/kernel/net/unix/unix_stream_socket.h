@@ -46,7 +46,6 @@ class UnixStreamSocket final : public UnixSocket {
   bool connected_ = false;
   UnixStreamSocket* peer_ = nullptr;  // Null once it has been closed.
   std::string closed_peer_name_;
-  bool unaccepted_ = false;
   std::unique_ptr<Listener> listener_;
   RoomRelay room_{*this};
 };
