@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
-#include "guest/kernel/real_cpu_watch.h"
+#include "guest/kernel/cpu/real_cpu_watch.h"
 
 namespace simclock::kernel {
 namespace {

@@ -17,7 +17,7 @@ machine::AddressSpace* GuestLoop::advance() {
     Instant step = kNever;
     if (!supervisor_.paused()) [[likely]] {
       event = std::min(event, kernel_.timers().next_deadline());
-      step = cpu_.next_step();
+      step = kernel_.scheduler().next_step();
     }
     const Instant next = std::max(std::min(event, step), kernel_.now());
     if (next >= horizon_ || kernel_.outbox().full()) {
@@ -30,7 +30,10 @@ machine::AddressSpace* GuestLoop::advance() {
     } else if (machine::AddressSpace* space = cpu_.step(std::min(event, horizon_))) {
       return space;
     }
-    cpu_.pay_for_interrupt();
+    cpu_.dispatch();
+    if (cpu_.is_lost()) [[unlikely]] {
+      return nullptr;
+    }
   }
 }
 

@@ -3,15 +3,15 @@
 #include "guest/guest.h"
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/mailbox.h"
-#include "guest/kernel/cpu.h"
+#include "guest/kernel/cpu/cpu.h"
 #include "guest/kernel/supervisor.h"
 
 namespace simclock::kernel {
 
 // The root of a guest's arena. It does whatever comes next in virtual time, up to the horizon.
 //
-// Things due at one instant happen in a fixed order: the scenario's actions, packets, timers, and then the core's
-// step. All state is data, so the loop can stop between any two of them, in any of the guest's host processes, and the
+// Things due at one instant happen in a fixed order: the scenario's actions, packets, timers, and then the cores'
+// steps. All state is data, so the loop can stop between any two of them, in any of the guest's host processes, and the
 // guest cannot tell.
 class GuestLoop {
  public:

@@ -27,7 +27,9 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
   ProcessGuest(GuestId id, Machine& machine)
       : machine_(machine), loop_(loop_of(machine)), endpoints_(loop_.kernel().network().tcp().endpoints()) {
     loop_.cpu().set_traced(world().traces_calls_of(id));
-    loop_.cpu().computation().note_counted_sites();
+    if (kernel::FreeComputing* computing = loop_.cpu().free_computing()) {
+      computing->note_counted_sites();
+    }
   }
   ProcessGuest(const ProcessGuest&) = delete;
   ~ProcessGuest() override {
@@ -51,8 +53,8 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
         const Machine::Scope scope(machine_);
         machine_.take_turns([](Machine& machine) { return loop_of(machine).advance(); });
       }
-      if (const std::optional<uint64_t> site = loop_.cpu().computation().site_to_count()) [[unlikely]] {
-        throw CountingNeeded(loop_.kernel().spec().name, *site);
+      if (loop_.cpu().is_lost()) [[unlikely]] {
+        throw CountingNeeded(loop_.kernel().spec().name, loop_.cpu().free_computing()->site_to_count().value_or(0));
       }
       loop_.kernel().outbox().drain(sink);
     } while (loop_.next_wakeup() < horizon);
@@ -124,10 +126,13 @@ void prepare_process_guests(const machine::HostOptions& options, const std::func
 
 std::unique_ptr<Guest> start_process_guest(GuestId id, uint32_t slot) {
   const scenario::Scenario& scenario = world().scenario();
-  Machine& machine = Machine::create(slot, {.isolate = scenario.guests[id].isolate,
-                                            .rewrite_calls = scenario.rewrite_calls,
-                                            .stop_when_busy = true,
-                                            .learn_working_set = scenario.guests[id].cpu.repeats()});
+  Machine& machine =
+      Machine::create(slot, {.isolate = scenario.guests[id].isolate,
+                             .rewrite_calls = scenario.rewrite_calls,
+                             .stop_when_busy = true,
+                             .learn_working_set = scenario.guests[id].cpu.repeats(),
+                             .metered = scenario.guests[id].cpu.model == scenario::Cpu::Model::kModelled,
+                             .chance = Random(scenario.seed, scenario.guests[id].name + " rdrand").next()});
   {
     const Machine::Scope scope(machine);
     machine.root = new GuestLoop(id, machine);

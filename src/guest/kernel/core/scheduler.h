@@ -1,51 +1,97 @@
 #pragma once
 
-#include <boost/intrusive/list.hpp>
+#include <boost/container/small_vector.hpp>
+#include <span>
+#include <utility>
 
+#include "base/random.h"
 #include "base/time.h"
+#include "guest/kernel/core/run_queue.h"
 #include "guest/kernel/core/wait_queue.h"
 
 namespace simclock::kernel {
 
-class Thread;
+struct Core {
+  RunQueueEntry* current = nullptr;
+  // Its time is accounted for up to here. While this is in the future it does kernel work, which nothing interrupts.
+  Instant reached;
+  Instant slice_began;
+  Instant next_step = kNever;
+  CpuTime used;
+  Duration interrupts{};
+  bool owes_switch = false;  // Its thread has yet to pay for getting it.
+  bool just_woken = false;   // Its thread has run no code since it slept.
 
-// A thread's place among those that want the core. Destroying it gives the place up.
-struct RunQueueEntry : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
-  explicit RunQueueEntry(Thread& owner) : thread(owner) {}
-  Thread& thread;
+  // How long it has been idle in all.
+  [[nodiscard]] Duration idle_until(Instant now) const {
+    return std::max(now, reached).time_since_epoch() - used.total() - interrupts;
+  }
 };
 
-// Round robin on the guest's one core. The thread at the front has the core.
+// Shares a guest's cores among its threads, by the rules of Linux's CFS but with one queue for all cores.
+//
+// A step of a thread is carried out at once, and leaves the thread owing the time that it takes. So a thread can lose
+// its core at any instant, and pay the rest later.
 class Scheduler {
  public:
-  // Short, since a woken thread does not take the core from a running one as it would on Linux.
-  static constexpr Duration kTimeSlice = 50us;
+  // How soon each of a few busy threads has had a turn, and the shortest turn when there are many.
+  static constexpr Duration kPeriod = 6ms;
+  static constexpr Duration kShortestSlice = 750us;
+  // A woken thread takes the core of one that has had this much more.
+  static constexpr Duration kPreemptingLead = 1ms;
+  // However long a thread sleeps, it is owed no more than this.
+  static constexpr Duration kSleeperCredit = kPeriod / 2;
 
-  [[nodiscard]] bool idle() const { return queue_.empty(); }
-  Thread& current() { return queue_.front().thread; }
-  [[nodiscard]] bool contended() const { return &queue_.front() != &queue_.back(); }
+  struct Costs {
+    Duration wake_up{};
+    Duration context_switch{};
+    Duration core_wake{};
+  };
 
-  void add(RunQueueEntry& entry) { queue_.push_back(entry); }
-  void remove(RunQueueEntry& entry) {
-    if (&entry == &queue_.front()) {
-      end_slice();
-    }
-    entry.unlink();
-  }
-  // Sends the current thread to the back.
-  void rotate() {
-    RunQueueEntry& entry = queue_.front();
-    remove(entry);
-    add(entry);
-  }
+  void set_up(size_t cores, Random random);
+  void set_costs(const Costs& costs) { costs_ = costs; }
 
-  // When the current thread must give way, if another wants the core. The slice starts when this is first asked.
-  Instant slice_end(Instant now) {
-    if (slice_end_ == kNever) {
-      slice_end_ = now + kTimeSlice;
-    }
-    return slice_end_;
+  [[nodiscard]] std::span<const Core> cores() const { return {cores_.data(), cores_.size()}; }
+  [[nodiscard]] uint64_t all_cores() const { return ~uint64_t{0} >> (64 - cores_.size()); }
+  [[nodiscard]] size_t runnable_count() const { return runnable_; }
+  [[nodiscard]] uint64_t context_switches() const { return context_switches_; }
+
+  // Whether this is outside any thread's step.
+  [[nodiscard]] bool idle() const { return stepper_ == nullptr; }
+  // The thread whose step it is.
+  Thread& current() { return stepper_->thread; }
+
+  // It gets a core or a place in the queue once the present step or event is over.
+  void add(RunQueueEntry& entry);
+  void remove(RunQueueEntry& entry, Instant now);
+  // Its thread is ending.
+  void forget(RunQueueEntry& entry, Instant now);
+  void change_settings(RunQueueEntry& entry, const SchedulingSettings& settings, Instant now);
+  // The current thread lets another go first, unless that one has had far more than its share.
+  void yield() { yielding_ = true; }
+
+  // The rest is for the Cpu.
+
+  // When a core next has something to do, or kNever.
+  [[nodiscard]] Instant next_step() const { return next_step_; }
+  // Returns the thread that is to take a step, or null if it was only time to end a slice.
+  Thread* begin_step(Instant now);
+  // The first instant at which another core, or the end of its slice, may come before the current thread's next step.
+  [[nodiscard]] Instant undisturbed_until() const;
+  // The current thread is about to do something. Returns whether the switch to it has yet to pass.
+  bool pay_for_switch() {
+    const bool due = std::exchange(stepping_->owes_switch, false) && costs_.context_switch > 0ns;
+    switch_work_ = due ? costs_.context_switch : 0ns;
+    return due;
   }
+  // The current thread has run its code until `now`.
+  void note_run(Instant now);
+  // The current thread spins, and would have used up its slice. So whoever it wakes next takes its core.
+  void forfeit_slice() { stepper_->runtime += stepper_->weigh(kPeriod / 2); }
+  // The current thread, which has rested from a spin, would have used this much of an idle core.
+  void note_spin(size_t core, Duration span);
+  // Ends a step or an event, in which the kernel did that much work. Woken threads start after it.
+  void dispatch(Instant now, Duration kernel_work);
 
   // Threads in a loop that only another thread's writes can end.
   WaitQueue spinners;
@@ -53,10 +99,40 @@ class Scheduler {
   const Thread* last_sleeper = nullptr;
 
  private:
-  void end_slice() { slice_end_ = kNever; }
+  [[nodiscard]] size_t index_of(const Core& core) const { return &core - cores_.data(); }
+  [[nodiscard]] Instant slice_end(const Core& core) const;
+  RunQueueEntry* first_waiting_for(const Core& core);
+  Core* idle_core_for(const RunQueueEntry& entry);
+  Core* core_to_preempt(const RunQueueEntry& entry, Instant now);
+  Core& core_for_interrupt();
+  [[nodiscard]] Duration time_to_wake(const Core& core, Instant now) const;
 
-  boost::intrusive::list<RunQueueEntry, boost::intrusive::constant_time_size<false>> queue_;
-  Instant slice_end_ = kNever;
+  Instant do_kernel_work(Instant now, Duration work);
+  void place_woken(Instant now, Instant ready);
+  void fill_idle_cores(Instant now, Instant ready);
+  void end_slice(Core& core, Instant now, VirtualRuntime tolerated_lead);
+  void give(Core& core, RunQueueEntry& entry, Instant now, Instant ready);
+  void enqueue(RunQueueEntry& entry);
+  void keep_in_range(RunQueueEntry& entry) const;
+  void raise_least_runtime();
+  void find_next_step();
+
+  Instant next_step_ = kNever;
+  Core* next_core_ = nullptr;
+  Core* stepping_ = nullptr;
+  RunQueueEntry* stepper_ = nullptr;  // It may have left the core by now.
+  uint32_t runnable_ = 0;
+  uint8_t last_interrupted_ = 0;
+  bool yielding_ = false;
+  bool has_vacancy_ = false;
+  VirtualRuntime least_runtime_ = 0;  // Of the runnable threads, but it never goes back.
+  Costs costs_;
+  Duration switch_work_{};
+  uint64_t context_switches_ = 0;
+  Random random_;
+  boost::container::small_vector<RunQueueEntry*, 2> woken_;
+  boost::container::small_vector<Core, 1> cores_;
+  RunQueue queue_;
 };
 
 }  // namespace simclock::kernel

@@ -10,12 +10,7 @@ Thread::Thread(Process& process, int tid) : kernel_(process.kernel()), process_(
 Thread::~Thread() {
   // Closing the call's file may notify a queue that this thread waits on.
   end_call();
-  if (runnable()) {
-    park();
-  }
-  if (kernel_.scheduler().last_sleeper == this) {
-    kernel_.scheduler().last_sleeper = nullptr;
-  }
+  kernel_.scheduler().forget(run_entry_, kernel_.now());
 }
 
 void Thread::Wait::on_events(Events happened) {

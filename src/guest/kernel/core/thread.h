@@ -14,6 +14,7 @@
 #include "guest/kernel/core/syscall.h"
 #include "guest/kernel/core/wait_queue.h"
 #include "guest/machine/context.h"
+#include "guest/machine/pricing/work.h"
 
 namespace simclock::machine {
 struct Program;
@@ -57,8 +58,10 @@ enum class Step : uint8_t {
 struct SpinRecord {
   uint64_t fingerprint = 0;
   Duration rest{};
-  Duration total_rest{};         // What rests have added to its CPU time.
-  uint32_t slices_in_a_row = 0;  // That it has used up with no call.
+  Duration idle_before{};      // Its core's idle time when the rest began.
+  uint64_t earlier_state = 0;  // For ModelledComputing, to tell when to look.
+  bool has_come_back = false;
+  uint8_t core = 0;
 };
 
 class Thread {
@@ -68,6 +71,7 @@ class Thread {
 
   Kernel& kernel() { return kernel_; }
   Process& process() { return process_; }
+  [[nodiscard]] const Process& process() const { return process_; }
   DescriptorTable& descriptors() { return *process_.descriptors; }
   [[nodiscard]] int tid() const { return tid_; }
 
@@ -100,7 +104,7 @@ class Thread {
 
   // The rest is for the scheduler, signals and the calls that make and end threads.
 
-  [[nodiscard]] bool runnable() const { return run_entry_.is_linked(); }
+  [[nodiscard]] bool runnable() const { return run_entry_.runnable(); }
   void wake() {
     if (!runnable()) {
       kernel_.scheduler().add(run_entry_);
@@ -111,7 +115,15 @@ class Thread {
   // Does that if the thread was woken in vain and its call can tell. Returns whether it did.
   bool sleep_again();
   // Leaves the core until it is woken by name.
-  void park() { kernel_.scheduler().remove(run_entry_); }
+  void park() { kernel_.scheduler().remove(run_entry_, kernel_.now()); }
+  // Its next step waits until it has had a core for that long.
+  void owe(const CpuTime& time) { run_entry_.owed += time; }
+  // The one that it has, or last had.
+  [[nodiscard]] uint8_t core() const { return run_entry_.core; }
+  [[nodiscard]] const SchedulingSettings& scheduling() const { return run_entry_.settings(); }
+  void set_scheduling(const SchedulingSettings& settings) {
+    kernel_.scheduler().change_settings(run_entry_, settings, kernel_.now());
+  }
   void drop_waits() {
     first_wait_.unlink();
     more_waits_.clear();
@@ -162,6 +174,9 @@ class Thread {
   Step step = Step::kRun;
   CallState call;
   Duration cpu_time{};
+  uint32_t calls = 0;
+  uint32_t stretches_with_no_call = 0;  // In a row, that ran until their count was used up.
+  machine::Work budget = 0;             // What is left of its stretch.
   machine::Context context;
 
   ThreadSignals signals;

@@ -100,6 +100,7 @@ void start_child(const Thread& parent, Thread& child, const CloneRequest& reques
   }
   child.set_tid_at = request.has(CLONE_CHILD_SETTID) ? request.child_tid : UserPtr<int32_t>{};
   child.clear_tid_at = request.has(CLONE_CHILD_CLEARTID) ? request.child_tid : UserPtr<int32_t>{};
+  child.set_scheduling(parent.scheduling().for_child());
   child.step = Step::kBegin;
   child.wake();
 }

@@ -1,4 +1,4 @@
-// A guest has one core and one round robin. Priorities and policies are kept, but change nothing.
+// What a thread may ask of the scheduler. As on Linux, these are settings of threads, not of processes.
 
 #include <sched.h>
 #include <sys/syscall.h>
@@ -15,67 +15,154 @@ namespace {
 constexpr int kMaxRealtimePriority = 99;
 constexpr int kNiceBias = 20;
 
+// The first version of Linux's sched_attr.
+struct SchedulingAttributes {
+  static constexpr uint64_t kResetOnFork = 1;
+
+  uint32_t size = 0;
+  uint32_t policy = 0;
+  uint64_t flags = 0;
+  int32_t nice = 0;
+  uint32_t priority = 0;
+  std::array<uint64_t, 3> deadline_times{};
+};
+
+// Pid 1 and zombies have no thread. They have the defaults.
+struct Target {
+  Process* process;
+  Thread* thread;
+
+  [[nodiscard]] SchedulingSettings settings() const {
+    return thread != nullptr ? thread->scheduling() : SchedulingSettings{};
+  }
+};
+
 bool is_realtime(int policy) { return policy == SCHED_FIFO || policy == SCHED_RR; }
 bool is_policy(int policy) {
   return is_realtime(policy) || policy == SCHED_OTHER || policy == SCHED_BATCH || policy == SCHED_IDLE;
 }
+int8_t to_nice(int asked) { return static_cast<int8_t>(std::clamp(asked, -kNiceBias, kNiceBias - 1)); }
 
-Result<ProcessSettings*> settings_of(Thread& caller, int pid) {
-  if (pid < 0) {
-    return Errno{EINVAL};
+Result<Target> find_target(Thread& caller, int id) {
+  return Target{TRY(find_process(caller, id)), id == 0 ? &caller : caller.kernel().processes().find_thread(id)};
+}
+
+Result<Target> find_target_of_policy(Thread& caller, int id) {
+  return id < 0 ? Errno{EINVAL} : find_target(caller, id);
+}
+
+bool may_have_nice(const Thread& caller, const Target& target, int nice) {
+  return caller.process().credentials.privileged() ||
+         static_cast<rlim_t>(kNiceBias - nice) <= target.process->limits[RLIMIT_NICE].rlim_cur;
+}
+
+Status change(const Thread& caller, const Target& target, const SchedulingSettings& settings) {
+  const Credentials& ours = caller.process().credentials;
+  const Credentials& theirs = target.process->credentials;
+  if (!ours.privileged() && ours.effective_uid != theirs.uid && ours.effective_uid != theirs.effective_uid) {
+    return Errno{EPERM};
   }
-  return &TRY(find_process(caller, pid))->settings;
+  if (target.thread != nullptr) {
+    target.thread->set_scheduling(settings);
+  }
+  return {};
 }
 
 SyscallResult sys_sched_yield(Thread& thread) {
-  thread.kernel().scheduler().rotate();
+  thread.kernel().scheduler().yield();
   return 0;
 }
 
 SyscallResult sys_sched_getaffinity(Thread& thread, int pid, uint32_t size, UserPtr<uint64_t> mask) {
-  TRY(find_process(thread, pid));
   if (size == 0 || size % sizeof(uint64_t) != 0) {
     return Errno{EINVAL};
   }
-  TRY(mask.write(1));
+  TRY(mask.write(TRY(find_target(thread, pid)).settings().affinity & thread.kernel().scheduler().all_cores()));
   return sizeof(uint64_t);
 }
 
-SyscallResult sys_sched_setaffinity(Thread& thread, int pid, uint32_t size, UserPtr<uint8_t> mask) {
-  TRY(find_process(thread, pid));
-  return size > 0 && (TRY(mask.read()) & 1) != 0 ? Status{} : Errno{EINVAL};
+SyscallResult sys_sched_setaffinity(Thread& thread, int pid, uint32_t size, uint64_t mask) {
+  uint64_t asked = 0;
+  TRY(machine::copy_from_user(mutable_bytes_of(asked).first(std::min<size_t>(size, sizeof asked)), mask));
+  const Target target = TRY(find_target(thread, pid));
+  SchedulingSettings settings = target.settings();
+  settings.affinity = asked & thread.kernel().scheduler().all_cores();
+  return settings.affinity != 0 ? change(thread, target, settings) : Errno{EINVAL};
 }
 
-SyscallResult sys_getcpu(Thread&, UserPtr<uint32_t> cpu, UserPtr<uint32_t> node) {
-  TRY(cpu.write_if_set(0));
+SyscallResult sys_getcpu(Thread& thread, UserPtr<uint32_t> cpu, UserPtr<uint32_t> node) {
+  TRY(cpu.write_if_set(thread.core()));
   return node.write_if_set(0);
 }
 
-SyscallResult sys_sched_getscheduler(Thread& thread, int pid) {
-  return TRY(settings_of(thread, pid))->scheduling_policy;
-}
-
-SyscallResult sys_sched_setscheduler(Thread& thread, int pid, int policy, UserPtr<int> parameter) {
-  ProcessSettings& settings = *TRY(settings_of(thread, pid));
-  const int priority = TRY(parameter.read());
-  policy &= ~SCHED_RESET_ON_FORK;
+Status set_policy(const Thread& caller, const Target& target, int policy, int priority, bool reset_on_fork,
+                  int8_t nice) {
   if (!is_policy(policy) || priority < 0 || priority > kMaxRealtimePriority || is_realtime(policy) != (priority > 0)) {
     return Errno{EINVAL};
   }
-  if (is_realtime(policy) && !thread.process().credentials.privileged()) {
+  const SchedulingSettings old = target.settings();
+  const bool gains_priority =
+      priority > old.priority && static_cast<rlim_t>(priority) > target.process->limits[RLIMIT_RTPRIO].rlim_cur;
+  const bool gains_weight = nice < old.nice || (old.policy == SCHED_IDLE && policy != SCHED_IDLE);
+  if ((gains_weight && !may_have_nice(caller, target, nice)) ||
+      ((gains_priority || (old.reset_on_fork && !reset_on_fork)) && !caller.process().credentials.privileged())) {
     return Errno{EPERM};
   }
-  settings.scheduling_policy = policy;
-  settings.scheduling_priority = priority;
-  return 0;
+  return change(caller, target,
+                {old.affinity, nice, static_cast<uint8_t>(policy), static_cast<uint8_t>(priority), reset_on_fork});
+}
+
+SyscallResult sys_sched_getscheduler(Thread& thread, int pid) {
+  const SchedulingSettings settings = TRY(find_target_of_policy(thread, pid)).settings();
+  return settings.policy | (settings.reset_on_fork ? SCHED_RESET_ON_FORK : 0);
+}
+
+SyscallResult sys_sched_setscheduler(Thread& thread, int pid, int policy, UserPtr<int> parameter) {
+  if (!parameter) {
+    return Errno{EINVAL};
+  }
+  const int priority = TRY(parameter.read());
+  const Target target = TRY(find_target_of_policy(thread, pid));
+  return set_policy(thread, target, policy & ~SCHED_RESET_ON_FORK, priority, (policy & SCHED_RESET_ON_FORK) != 0,
+                    target.settings().nice);
 }
 
 SyscallResult sys_sched_getparam(Thread& thread, int pid, UserPtr<int> parameter) {
-  return parameter.write(TRY(settings_of(thread, pid))->scheduling_priority);
+  return parameter ? parameter.write(TRY(find_target_of_policy(thread, pid)).settings().priority) : Errno{EINVAL};
 }
 
 SyscallResult sys_sched_setparam(Thread& thread, int pid, UserPtr<int> parameter) {
-  return sys_sched_setscheduler(thread, pid, TRY(settings_of(thread, pid))->scheduling_policy, parameter);
+  const SchedulingSettings old = TRY(find_target_of_policy(thread, pid)).settings();
+  return sys_sched_setscheduler(thread, pid, old.policy | (old.reset_on_fork ? SCHED_RESET_ON_FORK : 0), parameter);
+}
+
+SyscallResult sys_sched_getattr(Thread& thread, int pid, UserPtr<SchedulingAttributes> result, uint32_t size,
+                                uint32_t flags) {
+  if (!result || size < sizeof(SchedulingAttributes) || flags != 0) {
+    return Errno{EINVAL};
+  }
+  const SchedulingSettings settings = TRY(find_target_of_policy(thread, pid)).settings();
+  return result.write({.size = sizeof(SchedulingAttributes),
+                       .policy = settings.policy,
+                       .flags = settings.reset_on_fork ? SchedulingAttributes::kResetOnFork : 0,
+                       .nice = settings.priority > 0 ? 0 : settings.nice,
+                       .priority = settings.priority});
+}
+
+SyscallResult sys_sched_setattr(Thread& thread, int pid, UserPtr<SchedulingAttributes> pointer, uint32_t flags) {
+  if (!pointer || flags != 0) {
+    return Errno{EINVAL};
+  }
+  const SchedulingAttributes asked = TRY(pointer.read());
+  if (asked.size != 0 && asked.size < sizeof asked) {
+    return Errno{E2BIG};
+  }
+  if ((asked.flags & ~SchedulingAttributes::kResetOnFork) != 0) {
+    return Errno{EINVAL};
+  }
+  const Target target = TRY(find_target_of_policy(thread, pid));
+  return set_policy(thread, target, static_cast<int>(asked.policy), static_cast<int>(asked.priority), asked.flags != 0,
+                    asked.priority > 0 ? target.settings().nice : to_nice(asked.nice));
 }
 
 template <int RealtimeBound>
@@ -87,23 +174,30 @@ SyscallResult sys_sched_priority_bound(Thread&, int policy) {
 }
 
 SyscallResult sys_sched_rr_get_interval(Thread& thread, int pid, UserPtr<timespec> result) {
-  TRY(settings_of(thread, pid));
-  return result.write(to_timespec(Scheduler::kTimeSlice));
+  const bool is_fifo = TRY(find_target_of_policy(thread, pid)).settings().policy == SCHED_FIFO;
+  return result.write(to_timespec(is_fifo ? 0ns : Scheduler::kPeriod / 2));
 }
 
-Result<std::vector<Process*>> select_for_priority(Thread& thread, int kind, int id) {
+Result<std::vector<Target>> select_for_priority(Thread& thread, int kind, int id) {
   const Process& caller = thread.process();
-  std::vector<Process*> selected;
+  std::vector<Process*> processes;
   if (kind == PRIO_PROCESS) {
-    selected = {TRY(find_process(thread, id))};
-  } else if (kind == PRIO_PGRP) {
-    selected = thread.kernel().processes().members_of_group(id != 0 ? id : caller.group);
+    return std::vector{TRY(find_target(thread, id))};
+  }
+  if (kind == PRIO_PGRP) {
+    processes = thread.kernel().processes().members_of_group(id != 0 ? id : caller.group);
   } else if (kind == PRIO_USER) {
     const uint32_t uid = id != 0 ? id : caller.credentials.uid;
-    selected = thread.kernel().processes().all();
-    std::erase_if(selected, [&](const Process* process) { return process->credentials.uid != uid; });
+    processes = thread.kernel().processes().all();
+    std::erase_if(processes, [&](const Process* process) { return process->credentials.uid != uid; });
   } else {
     return Errno{EINVAL};
+  }
+  std::vector<Target> selected;
+  for (Process* process : processes) {
+    for (Thread* member : process->threads()) {
+      selected.push_back({process, member});
+    }
   }
   if (selected.empty()) {
     return Errno{ESRCH};
@@ -113,27 +207,30 @@ Result<std::vector<Process*>> select_for_priority(Thread& thread, int kind, int 
 
 SyscallResult sys_getpriority(Thread& thread, int kind, int id) {
   int highest = 0;
-  for (const Process* process : TRY(select_for_priority(thread, kind, id))) {
-    highest = std::max(highest, kNiceBias - process->settings.nice);
+  for (const Target& target : TRY(select_for_priority(thread, kind, id))) {
+    highest = std::max(highest, kNiceBias - target.settings().nice);
   }
   return highest;
 }
 
 SyscallResult sys_setpriority(Thread& thread, int kind, int id, int nice) {
-  nice = std::clamp(nice, -kNiceBias, kNiceBias - 1);
-  for (Process* process : TRY(select_for_priority(thread, kind, id))) {
-    if (nice < process->settings.nice && !thread.process().credentials.privileged()) {
+  for (const Target& target : TRY(select_for_priority(thread, kind, id))) {
+    SchedulingSettings settings = target.settings();
+    settings.nice = to_nice(nice);
+    if (settings.nice < target.settings().nice && !may_have_nice(thread, target, settings.nice)) {
       return Errno{EACCES};
     }
-    process->settings.nice = nice;
+    TRY(change(thread, target, settings));
   }
   return 0;
 }
 
-SyscallResult sys_ioprio_get(Thread& thread, int /*kind*/, int id) { return TRY(settings_of(thread, id))->io_priority; }
+SyscallResult sys_ioprio_get(Thread& thread, int /*kind*/, int id) {
+  return TRY(find_target_of_policy(thread, id)).process->settings.io_priority;
+}
 
 SyscallResult sys_ioprio_set(Thread& thread, int /*kind*/, int id, int priority) {
-  TRY(settings_of(thread, id))->io_priority = priority;
+  TRY(find_target_of_policy(thread, id)).process->settings.io_priority = priority;
   return 0;
 }
 
@@ -157,6 +254,8 @@ void add_scheduling_syscalls(SyscallTable& table) {
   table.add<sys_sched_setscheduler>(SYS_sched_setscheduler);
   table.add<sys_sched_getparam>(SYS_sched_getparam);
   table.add<sys_sched_setparam>(SYS_sched_setparam);
+  table.add<sys_sched_getattr>(SYS_sched_getattr);
+  table.add<sys_sched_setattr>(SYS_sched_setattr);
   table.add<sys_sched_priority_bound<kMaxRealtimePriority>>(SYS_sched_get_priority_max);
   table.add<sys_sched_priority_bound<1>>(SYS_sched_get_priority_min);
   table.add<sys_sched_rr_get_interval>(SYS_sched_rr_get_interval);

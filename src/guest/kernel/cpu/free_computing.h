@@ -5,34 +5,37 @@
 
 #include "base/time.h"
 #include "guest/kernel/core/thread.h"
-#include "guest/kernel/real_cpu_watch.h"
-#include "guest/machine/machine.h"
+#include "guest/kernel/cpu/real_cpu_watch.h"
+#include "guest/kernel/cpu/speed.h"
+#include "guest/kernel/cpu/stretch.h"
 
 namespace simclock::kernel {
 
-// Runs guest code for `cpu: modelled`, and decides when a thread that makes no call must give up the core.
+// `cpu: free`: code takes no time. This decides when a thread that makes no call must give up the core.
 //
 // A stretch is what a thread runs from one call, clock read or fault to the next. It takes no time, unless it passes
 // kFreeInstructions while something else in the guest could happen. Its process is then sliced: its stretches are
-// counted, and stop after each time slice's worth.
+// counted, and stop after each kSliceCost's worth.
 //
 // That rule is about instructions alone, but counting them is slow, so a stretch starts uncounted. Real time shows
 // only that it is still well short of the limit. If it may have reached it, the run must be repeated from its
 // checkpoint, counting what follows that call from the start.
-class Computation {
+class FreeComputing {
  public:
   static constexpr int64_t kFreeInstructions = int64_t{1} << 34;
-  static constexpr int32_t kInstructionsInASlice = 4 * Scheduler::kTimeSlice.count();
+  static constexpr Duration kSliceCost = 50us;
+  static constexpr int32_t kInstructionsInASlice = 4 * kSliceCost.count();
 
-  explicit Computation(Kernel& kernel) : kernel_(kernel), machine_(kernel.machine()) {}
+  explicit FreeComputing(Kernel& kernel)
+      : kernel_(kernel), machine_(kernel.machine()), speed_(kernel.spec().cpu.speed_thousandths) {}
 
-  // kCounted means that it has used a time slice, and kBusy that the guest cannot go on: see `site_to_count`.
-  machine::Stop run(Thread& thread) {
+  // kBusy means that the guest cannot go on: see `site_to_count`.
+  Stretch run(Thread& thread) {
     if (thread.process().sliced_calls_left > 0 || (has_counted_sites_ && follows_counted_site(thread))) [[unlikely]] {
-      return run_counted(thread);
+      return charge_if_sliced(run_counted(thread));
     }
     const machine::Stop stop = machine_.run(*thread.process().memory, thread.context);
-    return stop.kind != machine::Stop::Kind::kBusy ? stop : run_while_short(thread);
+    return {stop.kind != machine::Stop::Kind::kBusy ? stop : run_while_short(thread)};
   }
 
   // Reads the World's list, which may differ after a restore.
@@ -51,20 +54,18 @@ class Computation {
   // Nothing if the stretch is still going after that many.
   std::optional<machine::Stop> run_for(Thread& thread, int64_t instructions);
   machine::Stop count(Thread& thread, int32_t instructions, size_t look_steps);
-  void stop_next_clock_read();
+  Stretch charge_if_sliced(const machine::Stop& stop);
   void sample_real_cpu();
   // For time that was charged, or spent in finding a spin.
   void forget_real_cpu() { sampled_ = Duration{machine_.real_cpu_ns()}; }
 
   Kernel& kernel_;
   machine::Machine& machine_;
+  Speed speed_;
   bool has_counted_sites_ = false;
   std::optional<uint64_t> site_to_count_;
   Duration sampled_{};
   RealCpuWatch real_cpu_;
 };
-
-// The real CPU time that the calling thread has used.
-Duration host_cpu_time();
 
 }  // namespace simclock::kernel

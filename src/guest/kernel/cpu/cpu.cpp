@@ -1,17 +1,21 @@
-#include "guest/kernel/cpu.h"
+#include "guest/kernel/cpu/cpu.h"
 
 #include <sys/wait.h>
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "guest/kernel/core/call_prices.h"
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/signals/frame.h"
 #include "guest/kernel/signals/signals.h"
 #include "guest/kernel/syscall_groups.h"
 #include "guest/kernel/trace/call_trace.h"
+#include "guest/world.h"
 
 namespace simclock::kernel {
 namespace {
+
+using scenario::Profile;
 
 constexpr uint64_t kSyscallInstructionBytes = 2;
 // How long a spinning thread rests if no other makes a call. It doubles while the thread stays in the same loop, since
@@ -56,20 +60,44 @@ void register_syscalls() {
   add_net_syscalls(syscalls);
 }
 
+Cpu::Computing Cpu::computing_for(Kernel& kernel) {
+  switch (kernel.spec().cpu.model) {
+    case scenario::Cpu::Model::kFree:
+      return FreeComputing(kernel);
+    case scenario::Cpu::Model::kMeasured:
+      return MeasuredComputing(kernel);
+    default:
+      return ModelledComputing(kernel);
+  }
+}
+
 Cpu::Cpu(Kernel& kernel)
     : kernel_(kernel),
       clock_(kernel.machine().clock()),
-      measured_(!kernel.spec().cpu.repeats()),
-      pays_for_kernel_(kernel.spec().cpu.model != scenario::Cpu::Model::kFree),
-      computation_(kernel) {
-  clock_.read_cost = kClockReadCost.count();
+      speed_(kernel.spec().cpu.speed_thousandths),
+      computing_(computing_for(kernel)) {
+  const auto cost_of = [&](scenario::Price price) { return speed_.scale(kernel.cost_of(price)); };
+  kernel.scheduler().set_up(kernel.spec().cpu.cores,
+                            Random(guest::world().scenario().seed, "cores " + kernel.spec().name));
+  if (!is_free()) {
+    kernel.scheduler().set_costs(
+        {cost_of(&Profile::wake_up), cost_of(&Profile::context_switch), cost_of(&Profile::core_wake)});
+  }
+  // A loop on the clock must let time pass.
+  clock_.read_cost =
+      std::max(is_free() ? speed_.scale(kFlatClockReadCost) : cost_of(&Profile::clock_read), 1ns).count();
+  quick_reading_left_ = Duration{kQuickReadsAfterCall * clock_.read_cost};
   clock_.monotonic_offset = kernel.clocks().monotonic_offset.count();
   clock_.realtime_offset = kernel.clocks().realtime_offset.count();
   clock_.drift_ppb = kernel.clocks().drift_ppb;
 }
 
 machine::AddressSpace* Cpu::step(Instant limit) {
-  Thread& thread = kernel_.scheduler().current();
+  Thread* const next = kernel_.scheduler().begin_step(kernel_.now());
+  if (next == nullptr) {
+    return nullptr;
+  }
+  Thread& thread = *next;
   const Process& process = thread.process();
   if (process.stopped) [[unlikely]] {
     thread.park();
@@ -83,6 +111,10 @@ machine::AddressSpace* Cpu::step(Instant limit) {
   }
   if (kernel_.machine().needs_warming() && process.memory) {
     kernel_.machine().warm_up(*process.memory, kernel_.now());
+  }
+  // A woken call is attempted before the switch has passed, which saves a step.
+  if (kernel_.scheduler().pay_for_switch() && thread.step != Step::kCall) {
+    return nullptr;
   }
   switch (thread.step) {
     case Step::kRun:
@@ -108,22 +140,12 @@ machine::AddressSpace* Cpu::step(Instant limit) {
   return nullptr;
 }
 
-void Cpu::pay_for_interrupt() {
-  if (const Duration owed = kernel_.take_charges(); pays_for_kernel_ && owed > 0ns) {
-    busy_until_ = std::max(busy_until_, kernel_.now()) + owed;
-  }
+void Cpu::dispatch() {
+  const Duration work = kernel_.take_charges();
+  kernel_.scheduler().dispatch(kernel_.now(), is_free() ? 0ns : speed_.scale(work));
 }
 
 void Cpu::resume(Thread& thread, Instant limit) {
-  Scheduler& scheduler = kernel_.scheduler();
-  const Instant slice_end = scheduler.slice_end(kernel_.now());
-  if (scheduler.contended()) {
-    if (kernel_.now() >= slice_end) {
-      scheduler.rotate();
-      return;
-    }
-    limit = std::min(limit, slice_end);
-  }
   if (!thread.signal_pending()) [[likely]] {
     run_guest_code(thread, limit);
   } else if (const std::optional<siginfo_t> info = take_handled_signal(thread)) {
@@ -131,77 +153,72 @@ void Cpu::resume(Thread& thread, Instant limit) {
   }
 }
 
+// No read answers with an instant that the rest of the guest has not reached, so no thread sees time go back.
 void Cpu::run_guest_code(Thread& thread, Instant limit) {
+  Scheduler& scheduler = kernel_.scheduler();
   const Instant began = kernel_.now();
+  limit = std::min(limit, std::max(scheduler.undisturbed_until(), began + 1ns));
   // A read that was stopped is repeated, and must answer with the present instant.
-  clock_.now = to_ns(thread.step == Step::kClockRead ? began - kClockReadCost : began);
-  // When real time is charged, every read stops so that it can include the computing before it.
-  clock_.limit = to_ns(std::min(limit, began + 1ns + (measured_ ? 0ns : quick_reading_left_)));
-  const Duration host_began = measured_ ? host_cpu_time() : 0ns;
-  const machine::Stop stop =
-      measured_ ? kernel_.machine().run(*thread.process().memory, thread.context) : computation_.run(thread);
-  const Duration computed = measured_ ? host_cpu_time() - host_began : 0ns;
+  clock_.now = to_ns(began) - (thread.step == Step::kClockRead ? clock_.read_cost : 0);
+  clock_.limit = to_ns(is_free() ? std::min(limit, began + 1ns + quick_reading_left_) : limit);
+  const Stretch stretch = std::visit([&](auto& computing) { return computing.run(thread); }, computing_);
 
-  busy_until_ = began;
-  occupy(thread, std::max(at_ns(clock_.now) - began, 0ns));
-  quick_reading_left_ -= busy_until_ - began;
-  ensure(busy_until_ < limit, "a guest's clock passed its horizon");
-  kernel_.advance_to(busy_until_);
-  occupy(thread, computed);
+  const Instant last_read = std::max(at_ns(clock_.now), began);
+  ensure(last_read < limit, "a guest's clock passed its horizon");
+  quick_reading_left_ -= last_read - began;
+  kernel_.advance_to(last_read);
+  scheduler.note_run(last_read);
   thread.step = Step::kRun;
-  on_stop(thread, stop);
+  thread.owe(on_stop(thread, stretch.stop) + CpuTime{.user = stretch.computed});
 }
 
-void Cpu::on_stop(Thread& thread, const machine::Stop& stop) {
+// Returns what the stop itself costs.
+CpuTime Cpu::on_stop(Thread& thread, const machine::Stop& stop) {
   switch (stop.kind) {
     case machine::Stop::Kind::kSyscall:
       ++system_calls_;
       thread.step = Step::kCall;
-      occupy(thread, kCallCost);
-      quick_reading_left_ = kQuickReadsAfterCall * kClockReadCost;
-      kernel_.scheduler().spinners.notify();
-      break;
+      quick_reading_left_ = Duration{kQuickReadsAfterCall * clock_.read_cost};
+      ++thread.calls;
+      return cost_of_entering(is_free() ? nullptr : price_of_call(thread.context.registers.rax));
     case machine::Stop::Kind::kClockRead:
       thread.step = Step::kClockRead;
-      occupy(thread, charge_clock_read());
-      break;
+      return {.user = charge_clock_read()};
     case machine::Stop::Kind::kFault:
       on_fault(thread, stop);
-      break;
+      // A handler that returns to the fault without curing it is a loop, and a loop must let time pass.
+      return cost_of_entering(&Profile::call);
     case machine::Stop::Kind::kSpin:
       rest_from_spin(thread);
-      break;
+      return {};
     case machine::Stop::Kind::kCounted:
-      occupy(thread, Scheduler::kTimeSlice);
       kernel_.scheduler().spinners.notify();
-      break;
-    case machine::Stop::Kind::kBusy:
-    case machine::Stop::Kind::kUncountable:
-      busy_until_ = computation_.site_to_count() ? kNever : busy_until_;
-      break;
+      return {};
+    default:
+      lost_ = is_free() && free_computing()->site_to_count();
+      return {};
   }
+}
+
+// `cpu: free` does not tell the program's time from the kernel's.
+CpuTime Cpu::cost_of_entering(scenario::Price price) {
+  const Duration cost = std::max(speed_.scale(is_free() ? kFlatCallCost : kernel_.cost_of(price)), 1ns);
+  return is_free() ? CpuTime{.user = cost} : CpuTime{.system = cost};
 }
 
 // A loop that times some computing until it has taken a microsecond, as .NET's does at start-up, needs a slow read to
 // end. Their period is odd, so that it falls on both reads of a pair.
 Duration Cpu::charge_clock_read() {
-  if (quick_reading_left_ > 0ns || measured_) {
-    quick_reading_left_ -= kClockReadCost;
-    return kClockReadCost;
+  const Duration cost{clock_.read_cost};
+  if (quick_reading_left_ > 0ns || !is_free()) {
+    quick_reading_left_ -= cost;
+    return cost;
   }
-  quick_reading_left_ = kQuickReadsAfterSlowOne * kClockReadCost;
-  return kSlowClockReadCost;
-}
-
-void Cpu::occupy(Thread& thread, Duration span) {
-  busy_until_ += span;
-  thread.cpu_time += span;
-  thread.process().cpu_time += span;
+  quick_reading_left_ = kQuickReadsAfterSlowOne * cost;
+  return cost + 1us;
 }
 
 void Cpu::on_fault(Thread& thread, const machine::Stop& fault) {
-  // A handler that returns to the fault without curing it is a loop, and a loop must let time pass.
-  occupy(thread, kCallCost);
   siginfo_t info = make_signal_info(fault.signal, fault.code);
   info.si_addr = reinterpret_cast<void*>(fault.address);
   thread.signals.fault_trap = fault.trap;
@@ -214,27 +231,32 @@ void Cpu::on_fault(Thread& thread, const machine::Stop& fault) {
 }
 
 void Cpu::rest_from_spin(Thread& thread) {
+  Scheduler& scheduler = kernel_.scheduler();
   SpinRecord& spin = thread.spin;
-  const uint64_t fingerprint = hash64(bytes_of(thread.context.registers), (thread.cpu_time - spin.total_rest).count());
+  const uint64_t fingerprint = hash64(bytes_of(thread.context.registers), thread.calls);
   if (fingerprint == spin.fingerprint) {
     spin.rest = std::min(2 * spin.rest, kLongestSpinRest);
   } else {
     // It has moved on since last time, and may have written what another spins on.
     spin.fingerprint = fingerprint;
     spin.rest = kFirstSpinRest;
-    kernel_.scheduler().spinners.notify();
+    scheduler.spinners.notify();
   }
+  spin.core = thread.core();
+  spin.idle_before = scheduler.cores()[spin.core].idle_until(kernel_.now());
   thread.step = Step::kSpun;
   thread.call.deadline = kernel_.now() + spin.rest;
-  thread.wait_on(kernel_.scheduler().spinners);
+  thread.wait_on(scheduler.spinners);
+  scheduler.forfeit_slice();
   thread.sleep();
 }
 
-// The loop would have had whatever time the core was idle, and a timer on CPU time may be what ends it.
+// The loop would have had whatever time its core was idle, and a timer on CPU time may be what ends it.
 void Cpu::end_rest(Thread& thread) {
-  const Duration idle = kernel_.now() - busy_until_;
-  occupy(thread, idle);
-  thread.spin.total_rest += idle;
+  Scheduler& scheduler = kernel_.scheduler();
+  const SpinRecord& spin = thread.spin;
+  scheduler.note_spin(spin.core,
+                      std::max(scheduler.cores()[spin.core].idle_until(kernel_.now()) - spin.idle_before, 0ns));
   thread.end_call();
   thread.step = Step::kRun;
 }
@@ -245,14 +267,12 @@ void Cpu::attempt_call(Thread& thread) {
                                    registers.r10, registers.r8,  registers.r9};
   SyscallHandler handler = syscalls.find(registers.rax);
   handler = handler != nullptr ? handler : unknown_call;
+  // It may have written what they wait for. Any sooner, and one could retake a lock before this could wait for it.
+  kernel_.scheduler().spinners.notify();
   thread.drop_waits();
   thread.bring_credentials();
   const SyscallResult result =
       traced_ ? attempt_traced(thread, syscalls, handler, registers.rax, arguments) : handler(thread, arguments);
-  if (const Duration owed = kernel_.take_charges(); pays_for_kernel_) {
-    busy_until_ = kernel_.now();
-    occupy(thread, owed);
-  }
   if (thread.step != Step::kCall) [[unlikely]] {
     thread.end_call();
   } else if (!result.blocked()) {

@@ -6,7 +6,7 @@
 
 namespace simclock::kernel {
 
-// With `cpu: modelled`, computing takes no virtual time. This watches samples of the real time that it takes, to tell
+// With `cpu: free`, computing takes no virtual time. This watches samples of the real time that it takes, to tell
 // when that misleads. The guest never sees it.
 class RealCpuWatch {
  public:

@@ -1,14 +1,13 @@
-#include "guest/kernel/computation.h"
+#include "guest/kernel/cpu/free_computing.h"
 
 #include <netinet/in.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <utility>
 
 #include "base/hash.h"
 #include "guest/kernel/core/process_table.h"
+#include "guest/kernel/cpu/measured_computing.h"
 #include "guest/kernel/net/socket_list.h"
 #include "guest/kernel/signals/signals.h"
 #include "guest/machine/counting/code_guard.h"
@@ -25,7 +24,7 @@ using machine::Stop;
 constexpr int64_t kMostInstructionsInANanosecond = 64;
 // The time before a stretch's first tick goes unmeasured, and so does that after its last.
 constexpr Duration kBetweenTicks = 12ms;
-constexpr int64_t kUncountedInstructions = Computation::kFreeInstructions / 2;
+constexpr int64_t kUncountedInstructions = FreeComputing::kFreeInstructions / 2;
 constexpr Duration kUncountedTime =
     Duration{kUncountedInstructions / kMostInstructionsInANanosecond} - 2 * kBetweenTicks;
 
@@ -57,26 +56,19 @@ bool expects_signals(const Process& process) {
 
 }  // namespace
 
-// The vDSO would read the time stamp counter, which traps.
-Duration host_cpu_time() {
-  timespec reading{};
-  syscall(SYS_clock_gettime, CLOCK_THREAD_CPUTIME_ID, &reading);
-  return *to_duration(reading);
-}
-
-void Computation::note_counted_sites() {
+void FreeComputing::note_counted_sites() {
   const guest::CountedSites& counted = guest::world().counted_sites();
   has_counted_sites_ = counted.all || !counted.listed.empty();
 }
 
-bool Computation::follows_counted_site(Thread& thread) const {
+bool FreeComputing::follows_counted_site(Thread& thread) const {
   const guest::CountedSites& counted = guest::world().counted_sites();
   return counted.all || (std::ranges::count(counted.listed, site_of(thread)) > 0 && !is_alone());
 }
 
 // If so, letting time pass could not end a loop, and the stretch can only be a computation or hang on Linux too.
-bool Computation::is_alone() const {
-  if (kernel_.processes().init->may_interrupt() || kernel_.scheduler().contended()) {
+bool FreeComputing::is_alone() const {
+  if (kernel_.processes().init->may_interrupt() || kernel_.scheduler().runnable_count() > 1) {
     return false;
   }
   if (kernel_.processes().thread_count() == 1 && !expects_signals(kernel_.scheduler().current().process())) {
@@ -87,7 +79,7 @@ bool Computation::is_alone() const {
 }
 
 // Goes on from a tick.
-Stop Computation::run_while_short(Thread& thread) {
+Stop FreeComputing::run_while_short(Thread& thread) {
   std::optional<int64_t> clock;
   Duration began{};
   do {
@@ -109,8 +101,8 @@ Stop Computation::run_while_short(Thread& thread) {
   return {Stop::Kind::kBusy};
 }
 
-Stop Computation::run_to_its_end(Thread& thread) {
-  stop_next_clock_read();
+Stop FreeComputing::run_to_its_end(Thread& thread) {
+  stop_next_clock_read(machine_.clock(), kernel_.now());
   for (;;) {
     sample_real_cpu();
     if (const Stop stop = machine_.run(*thread.process().memory, thread.context); stop.kind != Stop::Kind::kBusy) {
@@ -119,7 +111,7 @@ Stop Computation::run_to_its_end(Thread& thread) {
   }
 }
 
-Stop Computation::run_counted(Thread& thread) {
+Stop FreeComputing::run_counted(Thread& thread) {
   if (thread.process().sliced_calls_left > 0) {
     return run_slice(thread);
   }
@@ -141,8 +133,8 @@ Stop Computation::run_counted(Thread& thread) {
   return stop;
 }
 
-Stop Computation::run_slice(Thread& thread) {
-  uint32_t& slices = thread.spin.slices_in_a_row;
+Stop FreeComputing::run_slice(Thread& thread) {
+  uint32_t& slices = thread.stretches_with_no_call;
   const bool look_is_due = slices > 0 && slices % kSlicesBetweenLooks == 0;
   const Stop stop =
       count(thread, kInstructionsInASlice, look_is_due ? SpinWatch::steps_for_look(slices / kSlicesBetweenLooks) : 0);
@@ -157,7 +149,7 @@ Stop Computation::run_slice(Thread& thread) {
   return stop;
 }
 
-std::optional<Stop> Computation::run_for(Thread& thread, int64_t instructions) {
+std::optional<Stop> FreeComputing::run_for(Thread& thread, int64_t instructions) {
   std::optional<machine::CodeGuard> guard;
   for (uint32_t part = 0; part < instructions / kInstructionsBetweenLooks; ++part) {
     if (part == kPartsBeforeGuarding) {
@@ -172,19 +164,22 @@ std::optional<Stop> Computation::run_for(Thread& thread, int64_t instructions) {
   return std::nullopt;
 }
 
-Stop Computation::count(Thread& thread, int32_t instructions, size_t look_steps) {
-  stop_next_clock_read();
+Stop FreeComputing::count(Thread& thread, int32_t instructions, size_t look_steps) {
+  stop_next_clock_read(machine_.clock(), kernel_.now());
   const Stop stop = machine_.run_counted(*thread.process().memory, thread.context, instructions, look_steps);
   return stop.kind == Stop::Kind::kUncountable ? run_to_its_end(thread) : stop;
 }
 
-// A read ends the stretch, so we must see it. One that is being repeated has been seen.
-void Computation::stop_next_clock_read() {
-  machine::ClockPage& clock = machine_.clock();
-  clock.limit = std::min(clock.limit, std::max(clock.now, to_ns(kernel_.now())) + 1);
+// Such a thread is probably waiting for another.
+Stretch FreeComputing::charge_if_sliced(const Stop& stop) {
+  if (stop.kind != Stop::Kind::kCounted) {
+    return {stop};
+  }
+  kernel_.scheduler().yield();
+  return {stop, speed_.scale(kSliceCost)};
 }
 
-void Computation::sample_real_cpu() {
+void FreeComputing::sample_real_cpu() {
   const Duration used{machine_.real_cpu_ns()};
   if (used > sampled_) {
     real_cpu_.add_sample(at_ns(machine_.clock().now), used - std::exchange(sampled_, used));

@@ -1,0 +1,320 @@
+#include "guest/kernel/core/scheduler.h"
+
+#include <algorithm>
+
+#include "guest/kernel/core/thread.h"
+
+namespace simclock::kernel {
+namespace {
+
+using State = RunQueueEntry::State;
+
+void account(Core& core, RunQueueEntry& entry, const CpuTime& time) {
+  core.used += time;
+  entry.runtime += entry.weigh(time.total());
+  entry.thread.cpu_time += time.total();
+  entry.thread.process().cpu_time += time.total();
+}
+
+// The core's thread pays what it owes with the time that has passed.
+void catch_up(Core& core, Instant now) {
+  if (now <= core.reached) {
+    return;
+  }
+  if (RunQueueEntry* entry = core.current) {
+    const Duration user = std::min(entry->owed.user, now - core.reached);
+    const Duration system = std::min(entry->owed.system, now - core.reached - user);
+    entry->owed += {-user, -system};
+    account(core, *entry, {user, system});
+  }
+  core.reached = now;
+}
+
+bool preempts(const RunQueueEntry& woken, const RunQueueEntry& running) {
+  const SchedulingSettings& ours = woken.settings();
+  const SchedulingSettings& theirs = running.settings();
+  if (ours.priority != theirs.priority) {
+    return ours.priority > theirs.priority;
+  }
+  if (theirs.policy == SCHED_IDLE && ours.policy != SCHED_IDLE) {
+    return true;
+  }
+  return ours.policy != SCHED_BATCH && ours.policy != SCHED_IDLE &&
+         running.runtime - woken.runtime > woken.weigh(Scheduler::kPreemptingLead);
+}
+
+}  // namespace
+
+void Scheduler::set_up(size_t cores, Random random) {
+  cores_.resize(cores);
+  random_ = random;
+}
+
+void Scheduler::add(RunQueueEntry& entry) {
+  // A child waits out its parent's turn, so that making threads gains nobody a larger share.
+  if (std::exchange(entry.state, State::kWoken) == State::kNew) {
+    raise_least_runtime();
+    entry.runtime = least_runtime_ + entry.weigh(kShortestSlice);
+  }
+  ++runnable_;
+  woken_.push_back(&entry);
+}
+
+void Scheduler::remove(RunQueueEntry& entry, Instant now) {
+  if (entry.state == State::kRunning) [[likely]] {
+    Core& core = cores_[entry.core];
+    catch_up(core, now);
+    raise_least_runtime();
+    core.current = nullptr;
+    has_vacancy_ = true;
+  } else if (entry.state == State::kQueued) {
+    queue_.erase(queue_.iterator_to(entry));
+  } else {
+    woken_.erase(std::ranges::find(woken_, &entry));
+  }
+  entry.state = State::kAsleep;
+  --runnable_;
+}
+
+void Scheduler::forget(RunQueueEntry& entry, Instant now) {
+  if (entry.runnable()) {
+    remove(entry, now);
+  }
+  stepper_ = stepper_ == &entry ? nullptr : stepper_;
+  last_sleeper = last_sleeper == &entry.thread ? nullptr : last_sleeper;
+}
+
+void Scheduler::change_settings(RunQueueEntry& entry, const SchedulingSettings& settings, Instant now) {
+  if (entry.state == State::kRunning) {
+    catch_up(cores_[entry.core], now);
+  }
+  entry.set_settings(settings);
+  if (entry.state == State::kQueued || (entry.state == State::kRunning && !entry.may_use(entry.core))) {
+    remove(entry, now);
+    add(entry);
+  }
+}
+
+Thread* Scheduler::begin_step(Instant now) {
+  Core& core = *next_core_;
+  catch_up(core, now);
+  if (!queue_.empty() && now >= slice_end(core)) [[unlikely]] {
+    end_slice(core, now, 0);
+    return nullptr;
+  }
+  stepping_ = &core;
+  stepper_ = core.current;
+  return &core.current->thread;
+}
+
+Instant Scheduler::undisturbed_until() const {
+  Instant first = queue_.empty() ? kNever : slice_end(*stepping_);
+  for (const Core& core : cores_) {
+    first = &core == stepping_ ? first : std::min(first, core.next_step);
+  }
+  return first;
+}
+
+void Scheduler::note_run(Instant now) {
+  Core& core = *stepping_;
+  if (now > core.reached) {
+    account(core, *core.current, {.user = now - std::exchange(core.reached, now)});
+  }
+  core.just_woken = false;
+}
+
+// Nobody else wanted that time, so it is not held against the thread.
+void Scheduler::note_spin(size_t core, Duration span) {
+  account(cores_[core], *stepper_, {.user = span});
+  stepper_->runtime -= stepper_->weigh(span);
+}
+
+void Scheduler::dispatch(Instant now, Duration kernel_work) {
+  kernel_work += std::exchange(switch_work_, 0ns) + (woken_.empty() ? 0ns : costs_.wake_up);
+  const Instant ready = kernel_work > 0ns ? do_kernel_work(now, kernel_work) : now;
+  if (!woken_.empty()) {
+    place_woken(now, ready);
+  }
+  if (std::exchange(yielding_, false) && stepping_->current == stepper_) {
+    end_slice(*stepping_, now, RunQueueEntry::weigh_at_nice_0(2 * kPeriod));
+  }
+  if (has_vacancy_) {
+    fill_idle_cores(now, now);
+  }
+  stepping_ = nullptr;
+  stepper_ = nullptr;
+  find_next_step();
+}
+
+// Returns when it is done.
+Instant Scheduler::do_kernel_work(Instant now, Duration work) {
+  Core& core = stepping_ != nullptr ? *stepping_ : core_for_interrupt();
+  const Duration waking = time_to_wake(core, now);
+  catch_up(core, now);
+  core.reached += waking + work;
+  if (stepping_ == nullptr) {
+    core.interrupts += work;
+  } else if (stepper_ != nullptr) {
+    account(core, *stepper_, {.system = work});
+  } else {
+    core.used.system += work;
+  }
+  return core.reached;
+}
+
+// A core that has only just become idle is not yet asleep.
+Duration Scheduler::time_to_wake(const Core& core, Instant now) const {
+  return core.current != nullptr ? 0ns : std::clamp(now - core.reached, 0ns, costs_.core_wake);
+}
+
+// As if the NIC had a queue for each core, and chose well.
+Core& Scheduler::core_for_interrupt() {
+  Core* best = nullptr;
+  for (Core& core : cores_) {
+    best = core.current == nullptr && (best == nullptr || core.reached < best->reached) ? &core : best;
+  }
+  if (best == nullptr) {
+    last_interrupted_ = last_interrupted_ + 1U < cores_.size() ? last_interrupted_ + 1 : 0;
+    best = &cores_[last_interrupted_];
+  }
+  return *best;
+}
+
+void Scheduler::place_woken(Instant now, Instant ready) {
+  raise_least_runtime();
+  for (RunQueueEntry* entry : woken_) {
+    keep_in_range(*entry);
+    Core* core = queue_.empty() ? idle_core_for(*entry) : nullptr;
+    if (core == nullptr) {
+      enqueue(*entry);
+      fill_idle_cores(now, ready);
+      core = entry->state == State::kQueued ? core_to_preempt(*entry, now) : nullptr;
+    }
+    if (core != nullptr) {
+      give(*core, *entry, now, ready);
+    }
+    if (entry->state == State::kRunning) {
+      cores_[entry->core].just_woken = true;
+    }
+  }
+  woken_.clear();
+}
+
+Core* Scheduler::idle_core_for(const RunQueueEntry& entry) {
+  if (cores_[entry.core].current == nullptr && entry.may_use(entry.core)) {
+    return &cores_[entry.core];
+  }
+  const auto found = std::ranges::find_if(
+      cores_, [&](const Core& core) { return core.current == nullptr && entry.may_use(index_of(core)); });
+  return found != cores_.end() ? &*found : nullptr;
+}
+
+// No core that it may use is idle.
+Core* Scheduler::core_to_preempt(const RunQueueEntry& entry, Instant now) {
+  Core* best = nullptr;
+  for (Core& core : cores_) {
+    if (entry.may_use(index_of(core))) {
+      catch_up(core, now);
+      keep_in_range(*core.current);
+      best = preempts(entry, *core.current) && (best == nullptr || *best->current < *core.current) ? &core : best;
+    }
+  }
+  return best;
+}
+
+void Scheduler::fill_idle_cores(Instant now, Instant ready) {
+  has_vacancy_ = false;
+  for (auto core = cores_.begin(); !queue_.empty() && core != cores_.end(); ++core) {
+    if (RunQueueEntry* next = core->current == nullptr ? first_waiting_for(*core) : nullptr) {
+      give(*core, *next, now, ready);
+    }
+  }
+}
+
+RunQueueEntry* Scheduler::first_waiting_for(const Core& core) {
+  const auto found =
+      std::ranges::find_if(queue_, [&](const RunQueueEntry& entry) { return entry.may_use(index_of(core)); });
+  return found != queue_.end() ? &*found : nullptr;
+}
+
+Instant Scheduler::slice_end(const Core& core) const {
+  return core.slice_began +
+         std::max<Duration>(kPeriod * cores_.size() / (cores_.size() + queue_.size()), kShortestSlice);
+}
+
+void Scheduler::end_slice(Core& core, Instant now, VirtualRuntime tolerated_lead) {
+  raise_least_runtime();
+  keep_in_range(*core.current);
+  RunQueueEntry* next = first_waiting_for(core);
+  if (next != nullptr && next->runtime - core.current->runtime <= tolerated_lead) {
+    give(core, *next, now, now);
+  } else {
+    core.slice_began = now;
+  }
+}
+
+// Whoever had the core joins the queue.
+void Scheduler::give(Core& core, RunQueueEntry& entry, Instant now, Instant ready) {
+  Duration waking = time_to_wake(core, now);
+  if (stepping_ != nullptr && stepping_ != &core) {
+    // Were the delay fixed, a waiter could always come just when its waker held the lock again.
+    waking = Duration{random_.below((2 * waking + costs_.context_switch).count())};
+  }
+  catch_up(core, now);
+  if (entry.state == State::kQueued) {
+    queue_.erase(queue_.iterator_to(entry));
+  }
+  if (RunQueueEntry* displaced = std::exchange(core.current, &entry)) {
+    enqueue(*displaced);
+    has_vacancy_ = true;  // It may be allowed a core that this one was not.
+  }
+  entry.state = State::kRunning;
+  entry.core = index_of(core);
+  core.slice_began = core.reached = std::max(core.reached, ready + waking);
+  core.just_woken = false;
+  core.owes_switch = entry.owed.total() == 0ns;
+  entry.owed.system += core.owes_switch ? 0ns : costs_.context_switch;
+  ++context_switches_;
+}
+
+void Scheduler::enqueue(RunQueueEntry& entry) {
+  entry.state = State::kQueued;
+  queue_.insert(entry);
+}
+
+// A long sleep is no claim to a long turn. Nor is time on a core that nobody else wanted, or could use, a debt.
+void Scheduler::keep_in_range(RunQueueEntry& entry) const {
+  entry.runtime = std::clamp(entry.runtime, least_runtime_ - RunQueueEntry::weigh_at_nice_0(kSleeperCredit),
+                             least_runtime_ + RunQueueEntry::weigh_at_nice_0(kPeriod) + entry.weigh(kPeriod));
+}
+
+void Scheduler::raise_least_runtime() {
+  const RunQueueEntry* least = queue_.empty() ? nullptr : &*queue_.begin();
+  for (const Core& core : cores_) {
+    least = core.current != nullptr && (least == nullptr || *core.current < *least) ? core.current : least;
+  }
+  if (least != nullptr) {
+    least_runtime_ = std::max(least_runtime_, least->runtime);
+  }
+}
+
+// At one instant a woken thread goes first, so that it can take a lock before its waker takes it again.
+void Scheduler::find_next_step() {
+  next_step_ = kNever;
+  for (Core& core : cores_) {
+    core.next_step = kNever;
+    if (core.current == nullptr) {
+      continue;
+    }
+    core.next_step = core.reached + core.current->owed.total();
+    if (!queue_.empty()) {
+      core.next_step = std::clamp(slice_end(core), core.reached, core.next_step);
+    }
+    if (core.next_step < next_step_ || (core.next_step == next_step_ && core.just_woken)) {
+      next_step_ = core.next_step;
+      next_core_ = &core;
+    }
+  }
+}
+
+}  // namespace simclock::kernel

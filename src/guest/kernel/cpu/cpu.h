@@ -1,0 +1,75 @@
+#pragma once
+
+#include <variant>
+
+#include "base/time.h"
+#include "guest/kernel/core/thread.h"
+#include "guest/kernel/cpu/free_computing.h"
+#include "guest/kernel/cpu/measured_computing.h"
+#include "guest/kernel/cpu/modelled_computing.h"
+#include "guest/kernel/cpu/speed.h"
+#include "guest/machine/machine.h"
+
+namespace simclock::kernel {
+
+// Fills the worker's table of system calls. Call it once, before any guest exists.
+void register_syscalls();
+
+// Takes the steps of a guest's threads, one at a time whatever their cores, and charges for them by the guest's model.
+// It keeps no stack between steps.
+class Cpu {
+ public:
+  // All that `cpu: free` charges.
+  static constexpr Duration kFlatCallCost = 500ns;
+  static constexpr Duration kFlatClockReadCost = 25ns;
+  static constexpr int kQuickReadsAfterCall = 16;
+  static constexpr int kQuickReadsAfterSlowOne = 6;
+
+  explicit Cpu(Kernel& kernel);
+
+  // Takes the step that the scheduler has next. Guest code may read its clock up to, but not at, `limit`.
+  // If another address space needs the turn first, does nothing and returns it.
+  machine::AddressSpace* step(Instant limit);
+  // After each step or event: charges the kernel's work to a core, and finds cores for woken threads.
+  void dispatch();
+
+  // The guest cannot go on: see FreeComputing::site_to_count.
+  [[nodiscard]] bool is_lost() const { return lost_; }
+
+  // Whether the worker wants calls traced. It may differ after a restore.
+  void set_traced(bool traced) { traced_ = traced; }
+  [[nodiscard]] uint64_t system_calls() const { return system_calls_; }
+  // Null under another model.
+  FreeComputing* free_computing() { return std::get_if<FreeComputing>(&computing_); }
+
+ private:
+  using Computing = std::variant<ModelledComputing, FreeComputing, MeasuredComputing>;
+  static Computing computing_for(Kernel& kernel);
+  [[nodiscard]] bool is_free() const { return std::holds_alternative<FreeComputing>(computing_); }
+
+  void resume(Thread& thread, Instant limit);
+  void run_guest_code(Thread& thread, Instant limit);
+  CpuTime on_stop(Thread& thread, const machine::Stop& stop);
+  CpuTime cost_of_entering(scenario::Price price);
+  Duration charge_clock_read();
+  void on_fault(Thread& thread, const machine::Stop& fault);
+  void rest_from_spin(Thread& thread);
+  void end_rest(Thread& thread);
+
+  void attempt_call(Thread& thread);
+  void interrupt_call(Thread& thread);
+  void run_handler(Thread& thread, const siginfo_t& info, SignalSet mask_to_restore);
+  void exit(Thread& thread);
+
+  Kernel& kernel_;
+  machine::ClockPage& clock_;
+  uint64_t system_calls_ = 0;
+  Duration quick_reading_left_{};
+  Speed speed_;
+  int last_tid_ = 0;
+  bool traced_ = false;
+  bool lost_ = false;
+  Computing computing_;
+};
+
+}  // namespace simclock::kernel

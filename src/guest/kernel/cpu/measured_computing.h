@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+
+#include "guest/kernel/core/thread.h"
+#include "guest/kernel/cpu/speed.h"
+#include "guest/kernel/cpu/stretch.h"
+
+namespace simclock::kernel {
+
+// `cpu: measured`: code takes the real CPU time that it took, less what entering it and timing it take.
+class MeasuredComputing {
+ public:
+  explicit MeasuredComputing(Kernel& kernel);
+
+  Stretch run(Thread& thread);
+
+ private:
+  void time_an_empty_stretch(Thread& thread);
+
+  Kernel& kernel_;
+  Speed speed_;
+  Duration overhead_;
+  Duration undercharged_{};  // Noise makes some stretches seem to take less than nothing.
+  uint32_t clock_reads_ = 0;
+};
+
+// The real CPU time that the calling thread has used.
+Duration host_cpu_time();
+
+}  // namespace simclock::kernel

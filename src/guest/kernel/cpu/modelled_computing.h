@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/random.h"
+#include "guest/kernel/core/thread.h"
+#include "guest/kernel/cpu/stretch.h"
+#include "guest/machine/pricing/work.h"
+
+namespace simclock::kernel {
+
+// `cpu: modelled`: code takes the time that its instructions are priced at.
+//
+// A stretch's writes are all there at its start, and a signal waits for its end, so it has a budget. That follows from
+// the guest's own state, and lasts through clock reads, so it does not show whether the horizon has stopped one.
+class ModelledComputing {
+ public:
+  static constexpr Duration kLongestStretch = 50us;
+  // On average, while another core runs a thread of the same process.
+  static constexpr Duration kSharedStretch = 2us;
+
+  explicit ModelledComputing(Kernel& kernel);
+
+  Stretch run(Thread& thread);
+
+ private:
+  Duration allowance_for(Thread& thread);
+  [[nodiscard]] bool may_be_spinning(Thread& thread) const;
+  Duration time_of(machine::Work work);
+
+  Kernel& kernel_;
+  uint64_t ns_per_work_;  // These three have 32 bits of fraction.
+  uint64_t work_per_ns_;
+  uint32_t fraction_ = 0;
+  Random random_;
+};
+
+}  // namespace simclock::kernel
