@@ -19,6 +19,7 @@
 #include "records/analysis/log_lines.h"
 #include "records/analysis/summary.h"
 #include "report/report.h"
+#include "study/table.h"
 
 namespace simclock::cli {
 namespace {
@@ -129,7 +130,12 @@ void add_report(CLI::App& app) {
   const auto folder = std::make_shared<std::filesystem::path>();
   CLI::App* command = app.add_subcommand("report", "Write DIR/report.html, one page that works offline");
   add_folder(*command, *folder);
-  command->callback([folder] { fmt::print("{}\n", report::write_report(*folder).string()); });
+  command->callback([folder] {
+    const auto study = study::Study::read(*folder);
+    const std::filesystem::path page =
+        study ? study::write_tables(*study, study::tabulate(*study, *folder), *folder) : report::write_report(*folder);
+    fmt::print("{}\n", page.string());
+  });
 }
 
 void add_diff(CLI::App& app) {

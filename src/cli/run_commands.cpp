@@ -10,7 +10,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/run_display.h"
-#include "cli/study.h"
+#include "cli/study_commands.h"
 #include "cluster/coordinator/commands.h"
 #include "scenario/units.h"
 
@@ -25,12 +25,14 @@ constexpr Duration kShortestHostTimeout = 100ms;
 const WallTime kCommandBegan = WallClock::now();
 std::atomic<int> interrupts = 0;
 
-void catch_interrupts() {
+// What it returns says how many there have been.
+std::function<int()> catch_interrupts() {
   struct sigaction action {};
   action.sa_handler = [](int) { ++interrupts; };
   action.sa_flags = SA_RESTART;
   sigaction(SIGINT, &action, nullptr);
   sigaction(SIGTERM, &action, nullptr);
+  return [] { return interrupts.load(); };
 }
 
 // Zero where a flag was not given.
@@ -73,9 +75,7 @@ std::vector<GuestId> find_guests(const scenario::Scenario& scenario, const std::
 void follow(const fs::path& results, const fs::path& cluster_file,
             const std::function<cluster::Summary(const cluster::Invocation&)>& work) {
   RunDisplay display;
-  catch_interrupts();
-  const cluster::Summary summary =
-      work({results, cluster_file, display.observer(), [] { return interrupts.load(); }, kCommandBegan});
+  const cluster::Summary summary = work({results, cluster_file, display.observer(), catch_interrupts(), kCommandBegan});
   display.clear();
   print_summary(summary, results);
   if (summary.status != "completed") {
@@ -90,11 +90,12 @@ struct RunOptions {
   Timings timings{cluster::RunSettings{}.checkpoint_every, cluster::RunSettings{}.host_timeout,
                   cluster::RunSettings{}.stuck_timeout};
   std::vector<std::string> traced;
-  std::vector<uint64_t> seeds;
+  StudyOptions study;
 };
 
 void run(const RunOptions& options, const CLI::App& command) {
-  const scenario::Scenario scenario = options.scenario.load(options.hosts);
+  const std::vector<study::Axis> axes = options.study.axes();
+  const scenario::Scenario scenario = at_first_point(options.scenario, axes).load(options.hosts);
   cluster::RunSettings settings{.placement = options.hosts.placement(),
                                 .core_limit = options.hosts.cores,
                                 .traced_guests = find_guests(scenario, options.traced)};
@@ -110,10 +111,8 @@ void run(const RunOptions& options, const CLI::App& command) {
     throw InputError(
         fmt::format("{} already has hosts/, which this run would replace; choose another --out", out.string()));
   }
-  if (!options.seeds.empty()) {
-    catch_interrupts();
-    return run_study({command, options.seeds, options.hosts, options.scenario.file, scenario, out,
-                      [] { return interrupts.load(); }});
+  if (!axes.empty()) {
+    return start_study(plan_study(command, options.scenario, options.hosts, axes), out, catch_interrupts());
   }
   follow(out, options.hosts.cluster_file,
          [&](const auto& invocation) { return start_run(invocation, id, scenario, settings, options.hosts.hosts); });
@@ -129,7 +128,7 @@ void add_run(CLI::App& app) {
   command.add_option("--strace", options->traced, "Log this guest's system calls to guests/GUEST/strace")
       ->type_name("GUEST")
       ->allow_extra_args(false);
-  add_seeds_option(command, options->seeds);
+  options->study.add_to(command);
   command.callback([options, &command] { run(*options, command); });
 }
 
@@ -156,11 +155,18 @@ void add_resume(CLI::App& app) {
     bool as_new_run = false;
   };
   const auto options = std::make_shared<Options>();
-  CLI::App& command = *app.add_subcommand("resume", "Go on with a run from its last checkpoint");
+  CLI::App& command = *app.add_subcommand("resume", "Go on with a run from its last checkpoint, or with a study");
   options->existing.add_to(command);
   options->timings.add_to(command);
   command.add_flag("--as-new-run", options->as_new_run, "Go on without a majority of the hosts, under a new run id");
-  command.callback([options] {
+  command.callback([options, &command] {
+    if (const auto study = study::Study::read(options->existing.results)) {
+      if (command.parse_order().size() > 1) {
+        throw InputError(
+            "a study goes on with the flags that it began with; give these to `resume` for one of its runs");
+      }
+      return resume_study(*study, options->existing.results, catch_interrupts());
+    }
     const cluster::Resumption resumption{options->existing.run, options->as_new_run,
                                          [&](cluster::RunSettings& settings) { options->timings.apply(settings); }};
     follow(options->existing.results, options->existing.cluster_file,

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/run_display.h"
+#include "cli/study_commands.h"
 #include "cluster/results/results_folder.h"
 #include "records/analysis/summary.h"
 #include "scenario/units.h"
@@ -32,6 +33,9 @@ void print_holdups(const std::vector<cluster::ProgressLine>& recent) {
 }
 
 void print_status(const std::filesystem::path& results) {
+  if (const auto study = study::Study::read(results)) {
+    return print_study_status(*study, results);
+  }
   const cluster::ResultsFolder folder(results);
   const auto summary = folder.summary();
   if (!summary) {

@@ -2,7 +2,6 @@
 
 #include <tbb/parallel_invoke.h>
 
-#include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
 #include "base/file_descriptor.h"
@@ -11,6 +10,7 @@
 #include "report/links.h"
 #include "report/output_tails.h"
 #include "report/pace.h"
+#include "report/page_file.h"
 #include "report/time_axis.h"
 #include "report/topology_map.h"
 #include "report/traffic.h"
@@ -22,9 +22,8 @@ using Json = nlohmann::json;
 using records::SavedRun;
 
 constexpr const char* kPage =
-#include "report/page.inc"
+#include "report/run_page.inc"
     ;
-constexpr std::string_view kDataMark = "\"THE DATA\"";
 
 Json to_json(const records::Audit& audit) {
   // In the order of records::Check.
@@ -96,14 +95,7 @@ std::filesystem::path write_report(const std::filesystem::path& results) {
   if (audit[records::Check::kWhole].problems == 0) {
     add_figures(run, data);
   }
-  // With no `<` in it, nothing that a guest printed can end the script element.
-  const std::string text =
-      boost::replace_all_copy(data.dump(-1, ' ', false, Json::error_handler_t::replace), "<", "\\u003c");
-  std::string page(kPage);
-  page.replace(page.find(kDataMark), kDataMark.size(), text);
-  auto path = results / "report.html";
-  write_file_durably(path, as_view(page));
-  return path;
+  return write_page(kPage, results, data);
 }
 
 }  // namespace simclock::report

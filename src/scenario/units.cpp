@@ -268,8 +268,8 @@ std::vector<uint64_t> parse_seeds(std::string_view text) {
     const size_t dots = part.find("..");
     const uint64_t first = parse_seed(part.substr(0, dots));
     const uint64_t last = dots == std::string::npos ? first : parse_seed(part.substr(dots + 2));
-    if (last < first || last - first >= kMaxSeeds - seeds.size()) {
-      throw InputError(fmt::format("'{}' must go upwards, and make at most {} seeds in all", part, kMaxSeeds));
+    if (last < first || last - first >= kMaxRunsInAStudy - seeds.size()) {
+      throw InputError(fmt::format("'{}' must go upwards, and make at most {} seeds in all", part, kMaxRunsInAStudy));
     }
     for (uint64_t step = 0; step <= last - first; ++step) {
       seeds.insert(first + step);

@@ -8,6 +8,7 @@ import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from selenium.webdriver.support.ui import Select
 
 from harness import wait_for
 
@@ -138,3 +139,25 @@ def test_the_map_of_eight_thousand_routers_is_readable(simclock, browser, networ
     for index, (x, y, width) in enumerate(labels):
         for other_x, other_y, other_width in labels[:index]:
             assert abs(y - other_y) > 10 or x + width < other_x + 4 or other_x + other_width < x + 4
+
+
+def test_a_studys_page_plots_any_metric_against_any_key_with_the_spread_over_seeds(simclock, browser):
+    scenario = """
+        duration: 1s
+        vars: {n: 1, label: a}
+        guests: {g: {run: "echo {{n * 10 + seed}} {{n}}"}}
+        metrics: {sum: {match: '^(\\d+)'}, "<b>n</b>": {match: '(\\d+)$'}}
+    """
+    study = simclock.run(scenario, vary=["vars.n=1,3", "vars.label=</script>,b"], seeds="1,2,6", cores=1)
+    browser.open_report(study)
+    plot = browser.chart("Plot")
+    assert plot["vars.label=</script>"] == plot["vars.label=b"] == [[1, 12], [3, 32]]
+    assert (plot["vars.label=b, least"], plot["vars.label=b, most"]) == ([[1, 11], [3, 31]], [[1, 16], [3, 36]])
+    assert len(plot["vars.label=b, each run"]) == 6
+
+    Select(browser.all("#figure")[0]).select_by_visible_text("<b>n</b>")
+    Select(browser.all("#key")[0]).select_by_visible_text("vars.label")
+    assert browser.chart("Plot")["vars.n=3"] == [["</script>", 3], ["b", 3]]
+    assert "vars.n=3 b 3 3 3 3" in browser.text("#spread")
+    assert "12 runs, of which 12 completed" in browser.text("#runs")
+    assert browser.driver.get_log("browser") == []

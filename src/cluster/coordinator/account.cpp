@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
+
+#include "records/analysis/metrics.h"
 
 namespace simclock::cluster {
 namespace {
@@ -85,6 +88,22 @@ void describe_outcome(Summary& summary, const Outcome& outcome, const scenario::
     summary.tcp.timeouts += report.tcp_timeouts;
   }
   add_guest_warnings(summary, outcome, scenario);
+}
+
+void describe_metrics(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results) {
+  if (!summary.ended) {
+    return;
+  }
+  try {
+    for (const auto& [name, value] : records::measure(scenario.metrics, results)) {
+      summary.metrics[name] = {value};
+      if (std::isnan(value)) {
+        add_warning(summary, fmt::format("no line of output gave a number for the metric {}", name));
+      }
+    }
+  } catch (const std::runtime_error& error) {
+    add_warning(summary, fmt::format("the metrics could not be taken: {}", error.what()));
+  }
 }
 
 std::vector<Usage::Guest> guest_usage(const Outcome& outcome, const scenario::Scenario& scenario) {

@@ -24,6 +24,10 @@ struct Summary {
     uint64_t retransmits = 0;
     uint64_t timeouts = 0;
   };
+  // NaN is written as null.
+  struct Figure {
+    double value = 0;
+  };
   struct Recovery {
     std::string lost;
     std::string cause;
@@ -50,6 +54,7 @@ struct Summary {
   uint32_t copies = 0;
   std::vector<Recovery> recoveries;
   std::vector<std::string> warnings;
+  std::map<std::string, Figure> metrics;
   bool ended = false;  // The experiment reached its end, so there is nothing to resume.
   int64_t duration_ns = 0;
   int64_t checkpoint_ns = 0;

@@ -49,3 +49,13 @@ function table(columns, rows, { rowAttributes = () => ({}), headingAttributes = 
   const body = rows.map((row) => element("tr", rowAttributes(row), cells(row)));
   return element("div", { class: "scroll" }, element("table", {}, element("tr", {}, headings), body));
 }
+
+// A section is [name, cards], and one with no cards is left out.
+function drawPage(title, sections) {
+  document.title = document.querySelector("h1").textContent = title;
+  for (const [name, cards] of sections.filter(([, cards]) => cards)) {
+    const id = name.toLowerCase();
+    document.querySelector("nav").append(element("a", { href: `#${id}` }, name));
+    document.querySelector("main").append(element("section", { id }, element("h2", {}, name), element("div", { class: "grid" }, cards)));
+  }
+}

@@ -122,10 +122,9 @@ function guestsSection() {
     note("Click a heading to sort, or a guest for its output."), list), card({ title: "Output", wide: true }, output)];
 }
 
-function drawPage() {
-  document.title = document.querySelector("h1").textContent = `simclock report: ${data.run.name}`;
+function runSections() {
   const untraced = data.map && [note("This run has trace: off, so it kept no figures on packets or links.")];
-  const sections = [
+  return [
     ["Trust", trustSection()],
     ["Traffic", data.traffic ? trafficSection(data.traffic) : untraced],
     ["Links", data.links && linksSection(data.links)],
@@ -134,11 +133,6 @@ function drawPage() {
     ["Topology", data.map && [mapCard(data.map)]],
     ["Guests", data.output && guestsSection()],
   ];
-  for (const [name, cards] of sections.filter(([, cards]) => cards)) {
-    const id = name.toLowerCase();
-    document.querySelector("nav").append(element("a", { href: `#${id}` }, name));
-    document.querySelector("main").append(element("section", { id }, element("h2", {}, name), element("div", { class: "grid" }, cards)));
-  }
 }
 
-drawPage();
+drawPage(`simclock report: ${data.run.name}`, runSections());

@@ -1,0 +1,221 @@
+#include "cli/study_commands.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <map>
+
+#include "base/error.h"
+#include "base/file_descriptor.h"
+#include "cli/commands.h"
+#include "cli/run_display.h"
+#include "cluster/agent/machine.h"
+#include "cluster/coordinator/commands.h"
+#include "cluster/results/results_folder.h"
+#include "study/runner.h"
+#include "study/table.h"
+
+namespace simclock::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using study::Axis;
+using study::Point;
+using study::Study;
+
+// Loading a large scenario takes a while, and a long range seldom holds a value that its ends do not show to be bad.
+constexpr size_t kMostValuesChecked = 20;
+
+std::string this_build() { return cluster::build_text(cluster::build_id()); }
+
+ScenarioOptions with_value(ScenarioOptions options, const Axis& axis, const std::string& value) {
+  if (axis.key == study::kSeedKey) {
+    options.overrides.seed = std::stoull(value);
+  } else {
+    options.overrides.assignments.push_back(axis.key + "=" + value);
+  }
+  return options;
+}
+
+void note_scenario(Study& study, const scenario::Scenario& scenario) {
+  study.guests = std::max<uint64_t>(study.guests, scenario.guests.size());
+  for (const scenario::BundledFile& file : scenario.bundle) {
+    if (const std::string path = fs::absolute(file.source); !study.inputs.contains(path) && fs::is_regular_file(path)) {
+      study.inputs[path] = study::hash_of_input(path);
+    }
+  }
+  for (const scenario::Metric& metric : scenario.metrics) {
+    if (std::ranges::count(study.metrics, metric.name) == 0) {
+      study.metrics.push_back(metric.name);
+    }
+  }
+}
+
+void note_arguments(Study& study, const CLI::App& command) {
+  for (const CLI::Option* option : command.get_options()) {
+    const auto is_one_of = [option](std::initializer_list<const char*> names) {
+      return std::ranges::any_of(names, [option](const char* name) { return option->check_lname(name); });
+    };
+    if (is_one_of({"seeds", "vary", "out"})) {
+      continue;
+    }
+    for (const std::string& value : option->results()) {
+      study.arguments.push_back(option->get_positional() ? value : fmt::format("{}={}", option->get_name(), value));
+      if (is_one_of({"seed", "duration", "window", "set", "template-directory"})) {
+        study.scenario_arguments.push_back(study.arguments.back());
+      }
+    }
+  }
+}
+
+// Two commands would each start the other's runs, or drop them from the study's file.
+FileDescriptor lock_study(const fs::path& folder) {
+  auto lock = FileDescriptor::open(folder, O_RDONLY | O_DIRECTORY);
+  if (!lock_within(lock, 1s)) {
+    throw InputError(fmt::format("another command is running the study in {}", folder.string()));
+  }
+  return lock;
+}
+
+void run_and_tabulate(const Study& study, const std::vector<Point>& points, const fs::path& folder,
+                      const std::function<int()>& interrupts) {
+  study::run_points(study, points, folder, interrupts);
+  const report::StudyTable table = study::tabulate(study, folder);
+  const fs::path page = study::write_tables(study, table, folder);
+  fmt::print("{}\nThe runs and this table, as {}, are in {}\nThe plots are in {}\n", study::aligned(table),
+             study.varies_only_the_seed() ? "seeds.csv" : "runs.csv", folder.string(), page.string());
+  if (interrupts() > 0) {
+    fmt::print("{} goes on with the study.\n", resume_command(folder));
+  }
+  if (!std::ranges::all_of(
+          points, [&](const Point& point) { return study::status_of(folder / study.name_of(point)) == "completed"; })) {
+    throw CommandFailed{};
+  }
+}
+
+}  // namespace
+
+void StudyOptions::add_to(CLI::App& run_command) {
+  const auto store_seeds = [this](const std::string& text) { seeds = study::parse_seed_axis(text); };
+  add_parsed_option(run_command, "--seeds", store_seeds,
+                    "Run once for each seed, such as 1..20 or 1,5,9, and print one table")
+      ->type_name("LIST")
+      ->excludes("--seed");
+  const auto store_axes = [this](const std::vector<std::string>& texts) {
+    try {
+      std::ranges::transform(texts, std::back_inserter(varied), study::parse_axis);
+    } catch (const InputError& error) {
+      throw InputError(std::string("--vary: ") + error.what());
+    }
+  };
+  run_command
+      .add_option_function<std::vector<std::string>>(
+          "--vary", store_axes, "Run once for each value of a key, such as vars.timeout=100,200; repeatable")
+      ->type_name("KEY=LIST")
+      ->allow_extra_args(false);
+}
+
+std::vector<Axis> StudyOptions::axes() const {
+  std::vector<Axis> all = varied;
+  if (seeds) {
+    all.push_back(*seeds);
+  }
+  return all;
+}
+
+ScenarioOptions at_first_point(ScenarioOptions options, const std::vector<Axis>& axes) {
+  for (const Axis& axis : axes) {
+    options = with_value(std::move(options), axis, axis.values.front());
+  }
+  return options;
+}
+
+Study plan_study(const CLI::App& run_command, const ScenarioOptions& options, const HostOptions& hosts,
+                 const std::vector<Axis>& axes) {
+  if (!fs::is_regular_file(options.file)) {
+    throw InputError("a study needs the scenario in a file, since each run reads it");
+  }
+  Study study{.build = this_build(),
+              .working_folder = fs::current_path(),
+              .inputs = {{fs::absolute(options.file), study::hash_of_input(options.file)}},
+              .points = study::combinations(axes),
+              .least_cores = hosts.hosts * std::max(hosts.cores, 1U),
+              .uses_cluster = !hosts.cluster_file.empty()};
+  note_arguments(study, run_command);
+  const ScenarioOptions first = at_first_point(options, axes);
+  note_scenario(study, first.load(hosts));
+  for (const Axis& axis : axes) {
+    study.keys.push_back(axis.key);
+    const scenario::Overrides& fixed = options.overrides;
+    if ((axis.key == study::kSeedKey && fixed.seed) || (axis.key == "duration" && fixed.duration) ||
+        (axis.key == "window" && fixed.window)) {
+      throw InputError(fmt::format("--{0} would undo --vary {0}", axis.key));
+    }
+    for (size_t index = 1; index < axis.values.size() && axis.key != study::kSeedKey; ++index) {
+      if (index < kMostValuesChecked || index + 1 == axis.values.size()) {
+        note_scenario(study, with_value(first, axis, axis.values[index]).load(hosts));
+      }
+    }
+  }
+  return study;
+}
+
+void start_study(Study study, const fs::path& folder, const std::function<int()>& interrupts) {
+  try {
+    create_folders_durably(folder);
+  } catch (const std::system_error& error) {
+    throw InputError(fmt::format("cannot make {}: {}", folder.string(), error.code().message()));
+  }
+  if (cluster::ResultsFolder(folder).summary()) {
+    throw InputError(fmt::format("{} already holds a run; choose another --out", folder.string()));
+  }
+  const FileDescriptor lock = lock_study(folder);
+  const std::vector<Point> points = study.points;
+  study.join(folder);
+  study.write(folder);
+  run_and_tabulate(study, points, folder, interrupts);
+}
+
+void resume_study(const Study& study, const fs::path& folder, const std::function<int()>& interrupts) {
+  if (study.build != this_build()) {
+    throw InputError("this is a different build of simclock from the one that began the study");
+  }
+  for (const auto& [path, hash] : study.inputs) {
+    if (!fs::exists(path) || study::hash_of_input(path) != hash) {
+      throw InputError(fmt::format("{} has changed since the study began", path));
+    }
+  }
+  const FileDescriptor lock = lock_study(folder);
+  std::vector<Point> points = study.points;
+  std::erase_if(points,
+                [&](const Point& point) { return study::status_of(folder / study.name_of(point)) == "completed"; });
+  run_and_tabulate(study, points, folder, interrupts);
+}
+
+void print_study_status(const Study& study, const fs::path& folder) {
+  std::map<std::string, size_t> runs_by_status;
+  std::string running;
+  for (const Point& point : study.points) {
+    const fs::path results = folder / study.name_of(point);
+    const std::string status = study::status_of(results);
+    ++runs_by_status[status.empty() ? "waiting" : status];
+    const cluster::ResultsFolder run(results);
+    if (const auto summary = status == "running" ? run.summary() : std::nullopt) {
+      const cluster::ProgressLine line = run.last_progress();
+      running += fmt::format("  {}: {}\n", study.describe(point), describe_progress(line, {}, *summary));
+    }
+  }
+  std::vector<std::string> counts;
+  counts.reserve(runs_by_status.size());
+  for (const auto& [status, runs] : runs_by_status) {
+    counts.push_back(fmt::format("{} {}", runs, status));
+  }
+  fmt::print("Study of {} over {}: {}.\n{}", counted(study.points.size(), "run"), fmt::join(study.keys, " and "),
+             fmt::join(counts, ", "), running);
+  if (!is_locked(folder) && runs_by_status["completed"] < study.points.size()) {
+    fmt::print("No command is running it. {} goes on with it.\n", resume_command(folder));
+  }
+}
+
+}  // namespace simclock::cli

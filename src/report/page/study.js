@@ -1,0 +1,115 @@
+
+// A study's page: any figure against any varied key, with the spread over seeds.
+
+const columnsFrom = (first, count) => Array.from({ length: count }, (_, offset) => first + offset);
+const keyColumns = columnsFrom(0, data.keys);
+const statusColumn = data.keys;
+const metricColumns = columnsFrom(data.heading.length - 1 - data.metrics, data.metrics);
+const figureColumns = [...metricColumns, ...columnsFrom(statusColumn + 1, data.heading.length - data.keys - data.metrics - 3)];
+const isSeed = (column) => ["seed", "fault_seed"].includes(data.heading[column]);
+const completed = data.rows.filter((row) => row[statusColumn] === "completed");
+const asFigure = (value) => Number(value.toPrecision(5)).toLocaleString("en", { maximumSignificantDigits: 5 });
+
+function groupBy(rows, nameOf) {
+  const groups = new Map();
+  for (const row of rows) {
+    if (!groups.has(nameOf(row))) groups.set(nameOf(row), []);
+    groups.get(nameOf(row)).push(row);
+  }
+  return groups;
+}
+
+function spreadOf(values) {
+  const sorted = [...values].sort((a, b) => a - b);
+  const middle = (sorted.length - 1) / 2;
+  return { values, least: sorted[0], median: (sorted[Math.floor(middle)] + sorted[Math.ceil(middle)]) / 2, most: sorted.at(-1) };
+}
+
+// A line for each combination of the other keys. Seeds only make the spread.
+function linesOf(figure, key) {
+  const others = keyColumns.filter((column) => column !== key && !isSeed(column));
+  const nameOf = (row) => others.map((column) => `${data.heading[column]}=${row[column]}`).join(" ") || data.heading[figure];
+  return [...groupBy(completed.filter((row) => row[figure] !== ""), nameOf)].map(([label, rows]) => ({
+    label,
+    spreads: [...groupBy(rows, (row) => row[key])].map(([at, runs]) => ({ at, ...spreadOf(runs.map((row) => Number(row[figure]))) })),
+  }));
+}
+
+function datasetsOf({ label, spreads }, index, place) {
+  const colour = palette[index % palette.length];
+  const through = (part) => spreads.map((spread) => ({ x: place(spread.at), y: spread[part] }));
+  const edge = { borderWidth: 0, pointRadius: 0, pointHitRadius: 0, backgroundColor: `${colour}22` };
+  return [
+    { label, data: through("median"), borderColor: colour, backgroundColor: colour, borderWidth: 2, inLegend: true },
+    { label: `${label}, each run`, showLine: false, borderWidth: 0, pointRadius: 2.5, backgroundColor: `${colour}88`,
+      data: spreads.flatMap(({ at, values }) => values.map((y) => ({ x: place(at), y }))) },
+    { label: `${label}, least`, data: through("least"), ...edge },
+    { label: `${label}, most`, data: through("most"), fill: "-1", ...edge },
+  ];
+}
+
+function drawPlot(canvas, lines, figure, key, log) {
+  const values = [...new Set(data.rows.map((row) => row[key]))];
+  const numeric = values.every((value) => Number.isFinite(Number(value)));
+  Chart.getChart(canvas)?.destroy();
+  new Chart(canvas, {
+    type: "line",
+    data: { labels: values, datasets: lines.flatMap((line, index) => datasetsOf(line, index, numeric ? Number : String)) },
+    options: {
+      maintainAspectRatio: false,
+      scales: {
+        x: { type: numeric ? "linear" : "category", offset: true, title: { display: true, text: data.heading[key] } },
+        y: { ...valueAxis(log, asFigure), title: { display: true, text: data.heading[figure] } },
+      },
+      plugins: { legend: { display: lines.length > 1, position: "bottom", onClick: null,
+                           labels: { boxWidth: 14, boxHeight: 2, filter: (item, { datasets }) => datasets[item.datasetIndex].inLegend } } },
+    },
+  });
+}
+
+function plotCards() {
+  const menu = (id, columns, chosen) => {
+    const options = columns.map((column) => element("option", { value: column }, data.heading[column]));
+    return Object.assign(element("select", { id, "aria-label": id, change: () => redraw() }, options), { value: chosen });
+  };
+  const figureMenu = menu("figure", figureColumns, figureColumns[0]);
+  const keyMenu = menu("key", keyColumns, keyColumns.find((column) => !isSeed(column)) ?? 0);
+  const canvas = element("canvas", { role: "img", "aria-label": "Plot" });
+  const [about, spreadTable] = [note(""), element("div", { id: "spread" })];
+  let log = false;
+
+  const redraw = () => {
+    const [figure, key] = [Number(figureMenu.value), Number(keyMenu.value)];
+    const lines = linesOf(figure, key);
+    drawPlot(canvas, lines, figure, key, log);
+    const leftOut = data.rows.length - completed.filter((row) => row[figure] !== "").length;
+    about.textContent = "A dot for each run, a line through the medians, and a band from the least to the most." +
+      (leftOut > 0 ? ` Left out: ${counted(leftOut, "run")} that did not complete, or gave no such figure.` : "");
+    spreadTable.replaceChildren(table([
+      ...(lines.length > 1 ? [["line", ({ label }) => label]] : []),
+      [data.heading[key], ({ at }) => at], ["#runs", ({ values }) => asCount(values.length)],
+      ...["least", "median", "most"].map((part) => [`#${part}`, (spread) => asFigure(spread[part])]),
+    ], lines.flatMap(({ label, spreads }) => spreads.map((spread) => ({ label, ...spread })))));
+  };
+  const switchAxis = ({ target }) => {
+    log = !log;
+    target.textContent = log ? "Linear" : "Log";
+    redraw();
+  };
+  // A chart takes its size from the page, so it is drawn once its card is there.
+  queueMicrotask(redraw);
+  const tools = [figureMenu, "against", keyMenu, button("Log", switchAxis), button("PNG", () => save("plot.png", canvas.toDataURL()))];
+  return [card({ title: "Plot", wide: true, tools }, about, element("div", { class: "plot tall" }, canvas)),
+          card({ title: "Its figures", wide: true }, spreadTable)];
+}
+
+function runsCard() {
+  const mostRows = 1000;
+  const column = (index) => [(figureColumns.includes(index) ? "#" : "") + data.heading[index], (row) => row[index]];
+  const shown = [...keyColumns, statusColumn, ...metricColumns, statusColumn + 1, data.heading.length - 1];
+  return card({ title: `${counted(data.rows.length, "run")}, of which ${asCount(completed.length)} completed`, wide: true },
+    note(`runs.csv, beside this page, has every column${data.rows.length > mostRows ? `, and the rows past the first ${asCount(mostRows)}` : ""}.`),
+    table(shown.map(column), data.rows.slice(0, mostRows)));
+}
+
+drawPage(`simclock study: ${data.name}`, [["Figures", plotCards()], ["Runs", [runsCard()]]]);

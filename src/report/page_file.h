@@ -1,0 +1,12 @@
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <string>
+
+namespace simclock::report {
+
+// Puts the data into the page, writes it as the folder's report.html, and returns that path.
+std::filesystem::path write_page(std::string page, const std::filesystem::path& folder, const nlohmann::json& data);
+
+}  // namespace simclock::report

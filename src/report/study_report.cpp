@@ -1,0 +1,19 @@
+#include "report/study_report.h"
+
+#include "report/page_file.h"
+
+namespace simclock::report {
+
+std::filesystem::path write_study_report(const StudyTable& table, const std::filesystem::path& folder) {
+  constexpr const char* kPage =
+#include "report/study_page.inc"
+      ;
+  return write_page(kPage, folder,
+                    {{"name", std::filesystem::canonical(folder).filename().string()},
+                     {"heading", table.heading},
+                     {"keys", table.keys},
+                     {"metrics", table.metrics},
+                     {"rows", table.rows}});
+}
+
+}  // namespace simclock::report

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace simclock::report {
+
+// The columns are the varied keys, what every run has (its status first), the metrics, and the run's folder.
+struct StudyTable {
+  using Row = std::vector<std::string>;
+
+  Row heading;
+  size_t keys = 0;
+  size_t metrics = 0;
+  std::vector<Row> rows;
+};
+
+// Writes report.html into a study's folder, and returns its path.
+std::filesystem::path write_study_report(const StudyTable& table, const std::filesystem::path& folder);
+
+}  // namespace simclock::report

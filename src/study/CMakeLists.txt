@@ -1,0 +1,1 @@
+simclock_library(study LINKS simclock_cluster simclock_report)

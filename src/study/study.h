@@ -1,0 +1,48 @@
+#pragma once
+
+// A study is many runs of one scenario, each in an ordinary results folder inside the study's.
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "study/axis.h"
+
+namespace simclock::study {
+
+// study.json: all that is needed to go on with the study, or to add to it.
+struct Study {
+  // Nothing if the folder holds no study. Throws InputError if its file is damaged.
+  static std::optional<Study> read(const std::filesystem::path& folder);
+  void write(const std::filesystem::path& folder) const;
+
+  // Takes in the runs that an earlier command left in the folder. Throws InputError if they are of another experiment,
+  // or if one of them is asked for again.
+  void join(const std::filesystem::path& folder);
+
+  [[nodiscard]] std::string name_of(const Point& point) const { return folder_name(keys, point); }
+  // Such as "vars.timeout=500 seed=3", or "seed 3".
+  [[nodiscard]] std::string describe(const Point& point) const;
+  [[nodiscard]] bool varies_only_the_seed() const { return keys.size() == 1 && keys.front() == kSeedKey; }
+
+  std::string build;
+  std::string working_folder;
+  std::vector<std::string> arguments;           // Of `run`, for every run.
+  std::vector<std::string> scenario_arguments;  // Those of them that change a result, but for the file's name.
+  std::map<std::string, uint64_t> inputs;       // A hash of the scenario's file and of each that it sends, by path.
+  std::vector<std::string> keys;
+  std::vector<std::string> metrics;
+  std::vector<Point> points;
+
+  // What a run needs of this machine.
+  uint64_t guests = 0;
+  uint32_t least_cores = 1;
+  bool uses_cluster = false;
+};
+
+uint64_t hash_of_input(const std::filesystem::path& file);
+
+}  // namespace simclock::study

@@ -1,0 +1,160 @@
+#include "study/table.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "base/file_descriptor.h"
+#include "records/analysis/summary.h"
+#include "records/analysis/text.h"
+
+namespace simclock::study {
+namespace {
+
+namespace fs = std::filesystem;
+using Json = nlohmann::json;
+using report::StudyTable;
+
+// Each column's name, and its place in summary.json.
+constexpr auto kColumns = std::to_array<std::pair<const char*, const char*>>({
+    {"status", "/status"},
+    {"virtual_seconds", "/virtual_seconds"},
+    {"wall_seconds", "/wall_seconds"},
+    {"slowdown", "/slowdown"},
+    {"sent", "/packets/sent"},
+    {"dropped", "/packets/dropped"},
+    {"retransmits", "/tcp/retransmits"},
+    {"timeouts", "/tcp/timeouts"},
+    {"digest", "/digest"},
+});
+constexpr const char* kFolderColumn = "folder";
+
+std::string cell_for(const Json& value, int digits) {
+  if (value.is_number_float()) {
+    return fmt::format("{:.{}g}", value.get<double>(), digits);
+  }
+  return value.is_string() ? value.get<std::string>() : value.is_null() ? "" : value.dump();
+}
+
+Json summary_in(const fs::path& results) {
+  Json summary = Json::parse(std::ifstream(results / "summary.json"), nullptr, false);
+  if (!summary.is_object()) {
+    return {{"status", "failed"}};
+  }
+  if (summary["status"] == "running" && records::is_abandoned(results)) {
+    summary["status"] = "failed";
+  }
+  return summary;
+}
+
+std::optional<long double> as_number(std::string_view text) {
+  long double number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  return error == std::errc{} && end == text.end() ? std::optional{number} : std::nullopt;
+}
+
+// Numbers go by size, and other values stay in the order in which they were first given.
+std::vector<Point> in_order(const Study& study) {
+  std::vector<std::map<std::string, std::pair<bool, long double>>> ranks(study.keys.size());
+  for (const Point& point : study.points) {
+    for (size_t axis = 0; axis < point.size(); ++axis) {
+      const std::optional<long double> number = as_number(point[axis]);
+      ranks[axis].try_emplace(point[axis], !number, number.value_or(ranks[axis].size()));
+    }
+  }
+  std::vector<Point> points = study.points;
+  std::ranges::stable_sort(points, [&](const Point& left, const Point& right) {
+    const size_t axis = std::ranges::mismatch(left, right).in1 - left.begin();
+    return axis < left.size() && ranks[axis].at(left[axis]) < ranks[axis].at(right[axis]);
+  });
+  return points;
+}
+
+// The last column is the folder's.
+std::vector<StudyTable::Row> without_folders(const StudyTable& table) {
+  std::vector<StudyTable::Row> rows{table.heading};
+  rows.insert(rows.end(), table.rows.begin(), table.rows.end());
+  for (StudyTable::Row& row : rows) {
+    row.pop_back();
+  }
+  return rows;
+}
+
+void append_csv(std::string& text, const StudyTable::Row& row) {
+  for (const std::string& cell : row) {
+    text += as_number(cell) ? cell : records::csv_field(cell);
+    text += &cell == &row.back() ? '\n' : ',';
+  }
+}
+
+}  // namespace
+
+std::string status_of(const fs::path& results) {
+  return fs::exists(results) ? cell_for(summary_in(results)["status"], 0) : "";
+}
+
+StudyTable tabulate(const Study& study, const fs::path& folder) {
+  StudyTable table{.heading = study.keys, .keys = study.keys.size(), .metrics = study.metrics.size()};
+  for (const auto& [name, place] : kColumns) {
+    table.heading.emplace_back(name);
+  }
+  for (const std::string& metric : study.metrics) {
+    const bool is_taken = metric == kFolderColumn || std::ranges::count(table.heading, metric) > 0;
+    table.heading.push_back(is_taken ? "metrics." + metric : metric);
+  }
+  table.heading.emplace_back(kFolderColumn);
+  for (const Point& point : in_order(study)) {
+    if (!fs::exists(folder / study.name_of(point))) {
+      continue;
+    }
+    Json summary = summary_in(folder / study.name_of(point));
+    StudyTable::Row& row = table.rows.emplace_back(point);
+    for (const auto& [name, place] : kColumns) {
+      row.push_back(cell_for(summary[Json::json_pointer(place)], 6));
+    }
+    for (const std::string& metric : study.metrics) {
+      row.push_back(cell_for(summary["metrics"][metric], 15));
+    }
+    row.push_back(study.name_of(point));
+  }
+  return table;
+}
+
+std::string aligned(const StudyTable& table) {
+  const std::vector<StudyTable::Row> rows = without_folders(table);
+  std::vector<size_t> widths(rows.front().size());
+  for (const StudyTable::Row& row : rows) {
+    std::ranges::transform(row, widths, widths.begin(),
+                           [](const std::string& cell, size_t width) { return std::max(cell.size(), width); });
+  }
+  std::string text;
+  for (const StudyTable::Row& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      text += fmt::format("{:>{}}{}", row[column], widths[column], column + 1 < row.size() ? "  " : "\n");
+    }
+  }
+  return text;
+}
+
+fs::path write_tables(const Study& study, const StudyTable& table, const fs::path& folder) {
+  std::string runs;
+  append_csv(runs, table.heading);
+  for (const StudyTable::Row& row : table.rows) {
+    append_csv(runs, row);
+  }
+  write_file_durably(folder / "runs.csv", as_view(runs));
+  if (study.varies_only_the_seed()) {
+    std::string seeds;
+    for (const StudyTable::Row& row : without_folders(table)) {
+      append_csv(seeds, row);
+    }
+    write_file_durably(folder / "seeds.csv", as_view(seeds));
+  }
+  return report::write_study_report(table, folder);
+}
+
+}  // namespace simclock::study
