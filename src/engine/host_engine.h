@@ -16,6 +16,7 @@
 
 #include "engine/planner.h"
 #include "guest/guest.h"
+#include "guest/sightings.h"
 #include "records/segment.h"
 
 namespace simclock::engine {
@@ -52,19 +53,21 @@ struct HostJob {
   uint32_t host = 0;
   std::string worker_program;
   std::string bundle_folder;
-  std::string scratch_folder;  // Empty, and the caller's to remove.
-  std::vector<int> cpus;       // The cores that this host's workers may use.
+  std::vector<guest::Sighting> bundle_facts;  // What the files there were when they were unpacked.
+  std::string scratch_folder;                 // Empty, and the caller's to remove.
+  std::vector<int> cpus;                      // The cores that this host's workers may use.
   std::vector<GuestId> traced_guests;
   std::vector<uint64_t> counted_sites;
   std::optional<RestorePoint> restore;
-  SIMCLOCK_FIELDS(scenario, plan, host, worker_program, bundle_folder, scratch_folder, cpus, traced_guests,
-                  counted_sites, restore)
+  SIMCLOCK_FIELDS(scenario, plan, host, worker_program, bundle_folder, bundle_facts, scratch_folder, cpus,
+                  traced_guests, counted_sites, restore)
 };
 
 struct Recorded {
   uint32_t shard = 0;
   records::Segment segment;
-  SIMCLOCK_FIELDS(shard, segment)
+  std::vector<guest::Sighting> sightings;  // That the worker has not reported before.
+  SIMCLOCK_FIELDS(shard, segment, sightings)
 };
 
 // The answer to request_hold: the worker will not pass `at`, a multiple of records::kInterval.

@@ -33,6 +33,10 @@ World::World(scenario::Scenario scenario, Folders folders, std::vector<GuestId> 
   }
 }
 
+std::string World::scratch_folder_of(GuestId guest) const {
+  return folders_.scratch.native() + "/guest" + std::to_string(guest);
+}
+
 std::optional<GuestId> World::find(std::string_view name) const { return look_up(by_name_, lower_case(name)); }
 
 std::optional<GuestId> World::find(Ipv4Address address) const {

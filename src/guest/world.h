@@ -11,10 +11,6 @@
 
 namespace simclock::guest {
 
-// In the scratch folder: the paths of the host's files that guests have opened, each ended by a zero byte, so that
-// hosts can be compared.
-inline constexpr const char* kOpenedHostFiles = "opened-host-files";
-
 // The system calls after which instructions are counted from the start. They change no result: see CountingNeeded.
 struct CountedSites {
   std::vector<uint64_t> listed;
@@ -35,6 +31,7 @@ class World {
 
   [[nodiscard]] const scenario::Scenario& scenario() const { return scenario_; }
   [[nodiscard]] const Folders& folders() const { return folders_; }
+  [[nodiscard]] std::string scratch_folder_of(GuestId guest) const;
   // In any case, as host names are.
   [[nodiscard]] std::optional<GuestId> find(std::string_view name) const;
   [[nodiscard]] std::optional<GuestId> find(Ipv4Address address) const;

@@ -12,10 +12,9 @@ constexpr uint64_t kMostUncommitted = 256 << 20;
 
 }  // namespace
 
-LogWriter::LogWriter(Assignment assignment, FileStore& store, OpenedFiles opened_files)
+LogWriter::LogWriter(Assignment assignment, FileStore& store)
     : assignment_(std::move(assignment)),
       store_(store),
-      opened_files_(std::move(opened_files)),
       name_(log_name(assignment_.epoch, assignment_.session->host)),
       thread_([this](const std::stop_token& stop) {
         try {
@@ -26,10 +25,17 @@ LogWriter::LogWriter(Assignment assignment, FileStore& store, OpenedFiles opened
       }) {}
 
 void LogWriter::append(engine::Recorded segment, const std::stop_token& stop) {
+  std::vector<Frame> frames;
+  if (!segment.sightings.empty()) {
+    frames.push_back({kSightingsFrame, encode_sightings({assignment_.session->host, std::move(segment.sightings)})});
+  }
+  frames.push_back({segment.shard, std::move(segment.segment.file)});
   std::unique_lock lock(mutex_);
   changed_.wait(lock, stop, [this] { return appended_ - acknowledged_ < kMostUncommitted; });
-  appended_ += sizeof(LogFrame) + segment.segment.file.size();
-  waiting_.push_back(std::move(segment));
+  for (Frame& frame : frames) {
+    appended_ += sizeof(LogFrame) + frame.bytes.size();
+    waiting_.push_back(std::move(frame));
+  }
   changed_.notify_all();
 }
 
@@ -43,10 +49,10 @@ void LogWriter::acknowledge(const Ledger& ledger) {
   changed_.notify_all();
 }
 
-std::vector<engine::Recorded> LogWriter::await_batch(const std::stop_token& stop) {
+std::vector<LogWriter::Frame> LogWriter::await_batch(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   changed_.wait(lock, stop, [this] { return !waiting_.empty(); });
-  return stop.stop_requested() ? std::vector<engine::Recorded>{} : std::exchange(waiting_, {});
+  return stop.stop_requested() ? std::vector<Frame>{} : std::exchange(waiting_, {});
 }
 
 void LogWriter::write_until(const std::stop_token& stop) {
@@ -62,18 +68,15 @@ void LogWriter::write_until(const std::stop_token& stop) {
       throw std::runtime_error(path.string() + " was removed or changed");
     }
     bundle_.check();
-    for (const auto& [shard, segment] : batch) {
-      const LogFrame frame = LogFrame::of(shard, segment.file.size());
-      for (const ByteView part : {bytes_of(frame), ByteView(segment.file)}) {
+    for (const auto& [shard, bytes] : batch) {
+      const LogFrame frame = LogFrame::of(shard, bytes.size());
+      for (const ByteView part : {bytes_of(frame), ByteView(bytes)}) {
         log.write_all(part);
         checksum.add(part);
       }
     }
     as_left = stamp_of(path);
     sync_or_forget(path);
-    if (Opened opened = opened_files_.take_new(); !opened.programs.empty() || !opened.others.empty()) {
-      assignment_.tell(std::move(opened));
-    }
     assignment_.tell(Logged{{name_, checksum.length(), checksum.value()}});
   }
 }

@@ -7,7 +7,6 @@
 
 #include "cluster/agent/assignment.h"
 #include "cluster/agent/bundle_watch.h"
-#include "cluster/agent/opened_files.h"
 #include "cluster/store/file_store.h"
 
 namespace simclock::cluster {
@@ -15,7 +14,7 @@ namespace simclock::cluster {
 // Appends the workers' segments to this host's log. All that arrives during one sync shares the next.
 class LogWriter {
  public:
-  LogWriter(Assignment assignment, FileStore& store, OpenedFiles opened_files);
+  LogWriter(Assignment assignment, FileStore& store);
 
   // Blocks while too much is not yet committed, which is how a slow disk anywhere slows the clock.
   void append(engine::Recorded segment, const std::stop_token& stop);
@@ -25,17 +24,21 @@ class LogWriter {
   void acknowledge(const Ledger& ledger);
 
  private:
+  struct Frame {
+    uint32_t shard = 0;
+    Bytes bytes;
+  };
+
   void write_until(const std::stop_token& stop);
-  std::vector<engine::Recorded> await_batch(const std::stop_token& stop);
+  std::vector<Frame> await_batch(const std::stop_token& stop);
 
   Assignment assignment_;
   FileStore& store_;
-  OpenedFiles opened_files_;
   BundleWatch bundle_;
   std::string name_;
   std::mutex mutex_;
   std::condition_variable_any changed_;
-  std::vector<engine::Recorded> waiting_;
+  std::vector<Frame> waiting_;
   uint64_t appended_ = 0;
   uint64_t acknowledged_ = 0;
   std::jthread thread_;

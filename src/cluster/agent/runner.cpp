@@ -9,7 +9,6 @@
 #include "base/overloaded.h"
 #include "cluster/agent/core_claim.h"
 #include "cluster/agent/machine.h"
-#include "guest/world.h"
 #include "records/format/interval.h"
 
 namespace simclock::cluster {
@@ -53,7 +52,7 @@ Runner::Runner(Assignment assignment, FileStore& store, Copier& copier, PeerLink
       start_(std::move(start)),
       scratch_(std::move(scratch)),
       shards_(std::ranges::count(start_.plan.shards, assignment_.session->host, &engine::ShardSummary::host)),
-      log_(assignment_, store, OpenedFiles(scratch_ / kWorkFolder / guest::kOpenedHostFiles)),
+      log_(assignment_, store),
       thread_([this](const std::stop_token& stop) {
         try {
           run(stop);
@@ -76,6 +75,7 @@ engine::HostJob Runner::prepare_job() {
   job.plan.details = decompress(job.plan.details);
   fs::create_directories(job.scratch_folder);
   log_.rely_on(unpack_bundle(setup.bundle, job.bundle_folder));
+  job.bundle_facts = describe_bundle(setup.bundle, job.bundle_folder);
   if (start_.from.at > kStart) {
     job.restore = {start_.from.at, store_.folder() / start_.from.folder(), start_.network_pieces};
   }

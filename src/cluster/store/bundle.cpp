@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "cluster/store/checksum.h"
 #include "cluster/store/disk.h"
 #include "guest/bundle_time.h"
 
@@ -27,6 +28,13 @@ BundleEntry pack(const scenario::BundledFile& file) {
   }
   const bool runnable = (status.permissions() & fs::perms::owner_exec) != fs::perms::none;
   return {file.name, runnable ? BundleEntry::Kind::kProgram : BundleEntry::Kind::kFile, read_file(file.source)};
+}
+
+uint32_t mode_of(const BundleEntry& entry) { return entry.kind == BundleEntry::Kind::kProgram ? 0755 : 0644; }
+
+uint64_t size_of(const BundleEntry& entry) {
+  const uint64_t size = entry.contents.size();
+  return entry.name == scenario::kBundledLoaderCache ? (size / kLoaderCacheStep + 1) * kLoaderCacheStep : size;
 }
 
 // The host's umask must not show in a guest.
@@ -67,14 +75,32 @@ std::vector<fs::path> unpack_bundle(const std::vector<BundleEntry>& bundle, cons
     make_folder(path.parent_path());
     const auto file = FileDescriptor::open(path, O_WRONLY | O_CREAT | O_TRUNC);
     file.write_all(as_view(entry.contents));
-    if (entry.name == scenario::kBundledLoaderCache) {
-      fs::resize_file(path, (entry.contents.size() / kLoaderCacheStep + 1) * kLoaderCacheStep);
-    }
-    fchmod(file.get(), entry.kind == BundleEntry::Kind::kProgram ? 0755 : 0644);
+    fs::resize_file(path, size_of(entry));
+    fchmod(file.get(), mode_of(entry));
   }
   // Each folder comes before what it holds, so a removal either fails this or moves the folder's time again.
   std::ranges::for_each(made, guest::give_bundle_time);
   return made;
+}
+
+std::vector<guest::Sighting> describe_bundle(const std::vector<BundleEntry>& bundle, const fs::path& folder) {
+  std::vector<guest::Sighting> facts;
+  for (const BundleEntry& entry : bundle) {
+    const auto add = [&](guest::Sighting::Kind kind, const auto& answer) {
+      facts.push_back({kind, path_inside(folder, entry.name), std::string(as_text(bytes_of(answer)))});
+    };
+    if (entry.kind == BundleEntry::Kind::kFolder) {
+      add(guest::Sighting::Kind::kStatus, guest::HostFileStatus{.mode = S_IFDIR | 0755});
+      continue;
+    }
+    Checksum checksum;
+    checksum.add(as_view(entry.contents));
+    checksum.add(Bytes(size_of(entry) - entry.contents.size()));
+    add(guest::Sighting::Kind::kStatus,
+        guest::HostFileStatus{.mode = S_IFREG | mode_of(entry), .size = size_of(entry)});
+    add(guest::Sighting::Kind::kContents, guest::HostFileContents{.checksum = checksum.value()});
+  }
+  return facts;
 }
 
 }  // namespace simclock::cluster

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "guest/sightings.h"
 #include "scenario/scenario.h"
 
 namespace simclock::cluster {
@@ -24,5 +25,9 @@ std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario);
 // Returns the paths that it made.
 std::vector<std::filesystem::path> unpack_bundle(const std::vector<BundleEntry>& bundle,
                                                  const std::filesystem::path& folder);
+
+// What a worker must find there.
+std::vector<guest::Sighting> describe_bundle(const std::vector<BundleEntry>& bundle,
+                                             const std::filesystem::path& folder);
 
 }  // namespace simclock::cluster

@@ -31,6 +31,10 @@ class SocketLine final : public AgentLine {
   guest::World world(std::move(job.scenario), {job.bundle_folder, job.scratch_folder}, job.traced_guests,
                      {job.counted_sites});
   guest::set_world(world);
+  guest::sightings::prepare();
+  for (const auto& [kind, path, answer] : std::exchange(job.bundle_facts, {})) {
+    guest::sightings::remember(kind, path, answer, false);
+  }
   const GuestFactory make_guest = prepare_guests([&] {
     std::exchange(job, {});
     world.forget_network();

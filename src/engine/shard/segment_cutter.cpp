@@ -59,7 +59,7 @@ void SegmentCutter::cut_if_old() {
 }
 
 void SegmentCutter::cut() {
-  agent_.report(Recorded{shard_, recorder_.take_segment(interval_)});
+  agent_.report(Recorded{shard_, recorder_.take_segment(interval_), guest::sightings::take_new()});
   cut_until_ = interval_;
   cut_at_ = coarse_wall_time();
 }

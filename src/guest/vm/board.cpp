@@ -53,6 +53,20 @@ void Board::serve() {
       case SIMCLOCK_CPUID:
         answer_cpuid(payload);
         break;
+      case SIMCLOCK_FILE_STATUS:
+      case SIMCLOCK_FILE_LINK:
+      case SIMCLOCK_FILE_LIST:
+      case SIMCLOCK_FILE_OPEN:
+      case SIMCLOCK_FILE_READ: {
+        const FileServer::Answer answer = files_.answer(request, payload);
+        kernel_->reply({.time = static_cast<uint64_t>(answer.result)}, answer.payload);
+        break;
+      }
+      case SIMCLOCK_DISK_WROTE:
+      case SIMCLOCK_DISK_READ:
+      case SIMCLOCK_DISK_FAILED:
+        disk_.on_report(request, payload);
+        break;
       case SIMCLOCK_CONTROL:
         if (payload.size() >= sizeof(Notice)) {
           listener_.on_notice(now(), load<Notice>(payload.data()), payload.subspan(sizeof(Notice)));

@@ -6,7 +6,7 @@
 #include "guest/guest.h"
 #include "guest/kernel/net/ip/uplink.h"
 #include "guest/vm/init/protocol.h"
-#include "guest/vm/kernel_process.h"
+#include "guest/vm/vm_folder.h"
 
 namespace simclock::vm {
 
@@ -23,8 +23,13 @@ class Board {
     ~Listener() = default;
   };
 
-  Board(std::unique_ptr<KernelProcess> kernel, GuestId id, kernel::Uplink& uplink, Listener& listener)
-      : kernel_(std::move(kernel)), id_(id), uplink_(uplink), listener_(listener) {}
+  Board(VmFolder::Boot boot, GuestId id, kernel::Uplink& uplink, Listener& listener)
+      : kernel_(std::move(boot.kernel)),
+        files_(std::move(boot.files)),
+        disk_(boot.disk),
+        id_(id),
+        uplink_(uplink),
+        listener_(listener) {}
 
   // Lets the kernel do all that it does before this instant, with no input.
   void boot_until(Instant instant);
@@ -45,6 +50,8 @@ class Board {
   void answer_cpuid(ByteView registers);
 
   std::unique_ptr<KernelProcess> kernel_;
+  FileServer files_;
+  DiskFile& disk_;
   GuestId id_;
   kernel::Uplink& uplink_;
   Listener& listener_;

@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 
+#include "guest/kernel/files/storage/host_io.h"
+#include "guest/kernel/files/storage/host_room.h"
+
 namespace simclock::vm {
 namespace {
 
@@ -15,7 +18,9 @@ struct EntryHeader {
 }  // namespace
 
 InputLog::InputLog(std::filesystem::path file)
-    : path_(std::move(file)), file_(FileDescriptor::open(path_, O_WRONLY | O_CREAT | O_TRUNC)) {}
+    : path_(std::move(file)), file_(FileDescriptor::open(path_, O_WRONLY | O_CREAT | O_TRUNC)) {
+  XXH3_64bits_reset(&written_);
+}
 
 void InputLog::add(Instant due, ByteView packet) {
   append(unwritten_, bytes_of(EntryHeader{due, packet.size()}));
@@ -26,6 +31,8 @@ void InputLog::add(Instant due, ByteView packet) {
 }
 
 void InputLog::flush() {
+  kernel::take_host_room(unwritten_.size());
+  XXH3_64bits_update(&written_, unwritten_.data(), unwritten_.size());
   file_.write_all(unwritten_);
   unwritten_.clear();
 }
@@ -34,8 +41,14 @@ void InputLog::save(ByteSink& image) {
   flush();
   const FileDescriptor file = FileDescriptor::open(path_, O_RDONLY);
   Bytes batch(kBatchBytes);
+  XXH3_state_t found{};
+  XXH3_64bits_reset(&found);
   while (const size_t size = file.read_fully(batch)) {
+    XXH3_64bits_update(&found, batch.data(), size);
     image.write(ByteView(batch).first(size));
+  }
+  if (XXH3_64bits_digest(&found) != XXH3_64bits_digest(&written_)) {
+    kernel::end_worker("this host's disk has changed " + path_.native() + ", which holds a VM's packets");
   }
   image.write(bytes_of(EntryHeader{}));
 }

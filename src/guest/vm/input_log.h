@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/file_descriptor.h"
+#include "base/hash.h"
 #include "base/time.h"
 
 namespace simclock::vm {
@@ -23,6 +24,7 @@ class InputLog {
   std::filesystem::path path_;
   FileDescriptor file_;
   Bytes unwritten_;
+  XXH3_state_t written_{};
 };
 
 }  // namespace simclock::vm

@@ -1,36 +1,23 @@
 #include "guest/vm/vm_folder.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
-#include "base/error.h"
-#include "base/serialize.h"
 #include "guest/guest.h"
 #include "guest/kernel/files/standard_files.h"
+#include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/vm/init/protocol.h"
 #include "guest/vm/vm_guest.h"
 #include "guest/world.h"
-
-extern "C" const uint8_t simclock_vm_init[], simclock_vm_init_end[];
 
 namespace simclock::vm {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t kDiskBytes = uint64_t{16} << 30;
-
-void write_file(const fs::path& path, ByteView contents, unsigned mode = 0644) {
-  FileDescriptor::open(path, O_WRONLY | O_CREAT | O_TRUNC, mode).write_all(contents);
-}
-
-// One copy serves all of a worker's VMs.
-fs::path init_program(const fs::path& scratch) {
-  fs::path path = scratch / fmt::format("vm-init-{}", getpid());
-  if (!fs::exists(path)) {
-    write_file(path, {simclock_vm_init, simclock_vm_init_end}, 0755);
-  }
+fs::path empty_folder_for(GuestId id) {
+  fs::path path = fs::absolute(guest::world().scratch_folder_of(id));
+  fs::remove_all(path);
+  fs::create_directories(path);
   return path;
 }
 
@@ -61,7 +48,7 @@ std::vector<std::string> command_line(const scenario::Guest& guest, uint64_t see
           fmt::format("seed={}", seed),
           "time-travel=inf-cpu",
           fmt::format("time-travel-start={}", std::max(real_time_at_boot, Duration::zero()).count()),
-          fmt::format("disk_bytes={}", kDiskBytes),
+          fmt::format("disk_bytes={}", DiskFile::kBytes),
           fmt::format("disk_flush_ns={}", guest.disk.fsync.count()),
           fmt::format("disk_bits_per_second={}", guest.disk.bandwidth.bits_per_second),
           "root=/dev/root",
@@ -78,29 +65,19 @@ std::vector<std::string> command_line(const scenario::Guest& guest, uint64_t see
 
 }  // namespace
 
-VmFolder::VmFolder(GuestId id) {
-  const fs::path scratch = fs::absolute(guest::world().folders().scratch);
-  path_ = scratch / fmt::format("vm-{}", id);
-  fs::remove_all(path_);
-  fs::create_directories(path_ / "boot" / "dev");
-  fs::create_directory(path_ / "boot" / kStagingFolder);
-  fs::create_hard_link(init_program(scratch), path_ / "boot" / kInitFile);
-  fs::create_directory_symlink(fs::absolute(guest::world().folders().bundle), path_ / "bundle");
-  disk_ = FileDescriptor::open(path_ / "disk", O_RDWR | O_CREAT);
-  fs::resize_file(path_ / "disk", kDiskBytes);
-}
+VmFolder::VmFolder(GuestId id) : path_(empty_folder_for(id)), disk_(path_ / "disk") {}
 
 VmFolder::~VmFolder() {
   std::error_code ignored;
   fs::remove_all(path_, ignored);
 }
 
-std::unique_ptr<KernelProcess> VmFolder::boot(const scenario::Guest& guest, uint64_t seed) {
-  const BootPlan plan{guest, etc_files(guest), std::exchange(is_disk_blank_, false)};
-  write_file(path_ / "boot" / kPlanFile, as_view(encode(plan)));
+VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, uint64_t seed) {
   fs::remove_all(path_ / "running");
-  return std::make_unique<KernelProcess>(path_ / "bundle" / guest::kBundledVmKernel, command_line(guest, seed), path_,
-                                         disk_);
+  const int kernel = (kernel::HostPath::bundle() / guest::kBundledVmKernel).descriptor_for_mapping();
+  return {std::make_unique<KernelProcess>(kernel::descriptor_cache::path_for_others(kernel), command_line(guest, seed),
+                                          path_, disk_.descriptor()),
+          FileServer({guest, etc_files(guest), std::exchange(is_disk_blank_, false)}), disk_};
 }
 
 }  // namespace simclock::vm

@@ -3,15 +3,22 @@
 #include <filesystem>
 #include <memory>
 
-#include "base/file_descriptor.h"
+#include "guest/vm/disk_file.h"
+#include "guest/vm/file_server.h"
 #include "guest/vm/kernel_process.h"
 #include "scenario/scenario.h"
 
 namespace simclock::vm {
 
-// A VM's place on the host, which outlasts its boots: its disk, and what its kernel starts from.
+// A VM's place on the host, which outlasts its boots: its disk, and its kernel's working folder.
 class VmFolder {
  public:
+  struct Boot {
+    std::unique_ptr<KernelProcess> kernel;
+    FileServer files;
+    DiskFile& disk;
+  };
+
   explicit VmFolder(GuestId id);
   VmFolder(const VmFolder&) = delete;
   VmFolder& operator=(const VmFolder&) = delete;
@@ -19,11 +26,11 @@ class VmFolder {
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   // `guest` holds the processes' times for this boot.
-  std::unique_ptr<KernelProcess> boot(const scenario::Guest& guest, uint64_t seed);
+  Boot boot(const scenario::Guest& guest, uint64_t seed);
 
  private:
   std::filesystem::path path_;
-  FileDescriptor disk_;
+  DiskFile disk_;
   bool is_disk_blank_ = true;
 };
 

@@ -11,13 +11,13 @@
 
 namespace simclock::vm {
 
-// The kernel's first root is a folder on the host with these in it.
+// The kernel's first root is a folder with these in it.
 inline constexpr const char* kInitFile = "init";
 inline constexpr const char* kPlanFile = "plan";
 inline constexpr const char* kStagingFolder = "mnt";
-// On the host, for the kernel's process, whose working folder is the VM's own.
-inline constexpr const char* kHostBootFolder = "/proc/self/cwd/boot";
-inline constexpr const char* kHostBundleFolder = "/proc/self/cwd/bundle";
+// The names by which that folder and the scenario's files are mounted. The host's own tree is "/".
+inline constexpr const char* kHostBootFolder = "boot";
+inline constexpr const char* kHostBundleFolder = "bundle";
 
 struct BootPlan {
   scenario::Guest guest;  // Its processes have the times of this boot, and kNever if they are not to start.

@@ -26,8 +26,7 @@ void read_in_chunks(const Contents& contents, uint64_t offset, uint64_t length,
 
 }  // namespace
 
-Contents::Contents(ScratchFolder& folder, ByteView bytes, Medium medium)
-    : folder_(folder), held_(Bytes(bytes.begin(), bytes.end())), medium_(medium) {}
+Contents::Contents(ScratchFolder& folder, ByteView bytes) : folder_(folder), held_(Bytes(bytes.begin(), bytes.end())) {}
 
 Contents::Contents(ScratchFolder& folder, HostPath original, uint64_t size)
     : folder_(folder), held_(Original{std::move(original), size}) {}
@@ -105,7 +104,7 @@ void Contents::for_each_chunk(const ScratchFile::ChunkVisitor& visit) const {
 
 ScratchFile& Contents::scratch_file() {
   if (!std::holds_alternative<Scratch>(held_)) {
-    auto scratch = std::make_unique<ScratchFile>(folder_, medium_);
+    auto scratch = std::make_unique<ScratchFile>(folder_);
     for_each_chunk([&](uint64_t offset, ByteView bytes) { scratch->write(offset, bytes); });
     held_ = std::move(scratch);
   }

@@ -14,7 +14,7 @@ namespace simclock::kernel {
 // arena, and any other in a scratch file.
 class Contents {
  public:
-  explicit Contents(ScratchFolder& folder, ByteView bytes = {}, Medium medium = Medium::kDisk);
+  explicit Contents(ScratchFolder& folder, ByteView bytes = {});
   Contents(ScratchFolder& folder, HostPath original, uint64_t size);
 
   [[nodiscard]] uint64_t size() const;
@@ -45,7 +45,6 @@ class Contents {
 
   ScratchFolder& folder_;
   std::variant<Bytes, Original, std::unique_ptr<ScratchFile>> held_;
-  Medium medium_ = Medium::kDisk;
 };
 
 }  // namespace simclock::kernel

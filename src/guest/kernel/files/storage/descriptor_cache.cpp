@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <array>
 #include <new>
-#include <utility>
 
 #include "base/error.h"
 #include "base/hash.h"
@@ -16,16 +15,14 @@ namespace simclock::kernel::descriptor_cache {
 namespace {
 
 constexpr size_t kWays = 8;
-constexpr ptrdiff_t kMostPinnedWays = kWays / 2;
 constexpr size_t kMostSets = 512;
-// The rest of the limit is for the worker's sockets, records and checkpoints.
+// The rest of the limit is for guests' mapped files, and the worker's sockets, records and checkpoints.
 constexpr size_t kShareOfLimit = 4;
 
 struct Entry {
   Key key;
   uint64_t last_use = 0;
   int descriptor = -1;
-  bool pinned = false;
 
   void drop() {
     if (descriptor >= 0) {
@@ -38,6 +35,7 @@ struct Entry {
 using Set = std::array<Entry, kWays>;
 
 struct Cache {
+  pid_t worker = getpid();
   size_t set_count = 0;
   uint64_t uses = 0;
   std::array<Set, kMostSets> sets;
@@ -77,18 +75,10 @@ int find(Key key) {
 }
 
 void insert(Key key, int descriptor) {
-  const auto worth = [](const Entry& entry) { return std::pair{entry.pinned, entry.last_use}; };
-  Entry& oldest = *std::ranges::min_element(set_for(key), {}, worth);
+  Entry& oldest = *std::ranges::min_element(set_for(key), {}, &Entry::last_use);
   oldest.drop();
   oldest = {key, ++cache->uses, descriptor};
 }
-
-void pin(Key key, int descriptor) {
-  insert(key, descriptor);
-  entry_for(key)->pinned = true;
-}
-
-bool can_pin(Key key) { return std::ranges::count(set_for(key), true, &Entry::pinned) < kMostPinnedWays; }
 
 void forget(Key key) {
   if (Entry* entry = entry_for(key)) {
@@ -104,6 +94,10 @@ void forget_all_of(uint64_t owner) {
       }
     }
   }
+}
+
+std::string path_for_others(int descriptor) {
+  return "/proc/" + std::to_string(cache->worker) + "/fd/" + std::to_string(descriptor);
 }
 
 }  // namespace simclock::kernel::descriptor_cache

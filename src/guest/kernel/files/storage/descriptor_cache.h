@@ -5,6 +5,7 @@
 // as it does the descriptors themselves. Only one of them runs at a time, and no guest can tell what is cached.
 
 #include <cstdint>
+#include <string>
 
 namespace simclock::kernel::descriptor_cache {
 
@@ -21,10 +22,10 @@ void prepare();
 int find(Key key);
 // Takes the descriptor, and may close another. The few that were used last are never closed.
 void insert(Key key, int descriptor);
-// Keeps a descriptor that cannot be reopened until it is forgotten. Only if `can_pin` says so.
-void pin(Key key, int descriptor);
-[[nodiscard]] bool can_pin(Key key);
 void forget(Key key);
 void forget_all_of(uint64_t owner);
+
+// By which another process can open what one of the worker's descriptors names.
+std::string path_for_others(int descriptor);
 
 }  // namespace simclock::kernel::descriptor_cache

@@ -2,16 +2,17 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
+#include <cstdio>
 #include <cstring>
-
-#include "base/error.h"
 
 namespace simclock::kernel {
 namespace {
 
+// Leaves in `bytes` what it has not moved.
 template <class View, class Move>
-bool move_exactly(int descriptor, uint64_t offset, View bytes, Move move) {
+bool move_exactly(int descriptor, uint64_t offset, View& bytes, Move move) {
   while (!bytes.empty()) {
     const ssize_t count = move(descriptor, bytes.data(), bytes.size(), static_cast<off_t>(offset));
     if (count > 0) {
@@ -29,13 +30,24 @@ bool move_exactly(int descriptor, uint64_t offset, View bytes, Move move) {
 
 }  // namespace
 
+void end_worker(std::string_view cause) {
+  std::fprintf(stderr, "%.*s\n", static_cast<int>(cause.size()), cause.data());
+  _exit(1);
+}
+
 void host_failed(std::string_view doing, std::string_view path) {
   const char* cause = errno == ENODATA ? "it has shrunk during the run" : strerrordesc_np(errno);
-  fatal("this host cannot " + std::string(doing) + " " + std::string(path) + " for a guest: " + cause);
+  end_worker("this host cannot " + std::string(doing) + " " + std::string(path) + " for a guest: " + cause);
 }
 
 bool read_exactly(int descriptor, uint64_t offset, MutableByteView bytes) {
   return move_exactly(descriptor, offset, bytes, pread);
+}
+
+bool read_padded(int descriptor, uint64_t offset, MutableByteView bytes) {
+  const bool is_read = move_exactly(descriptor, offset, bytes, pread) || errno == ENODATA;
+  std::fill(bytes.begin(), bytes.end(), uint8_t{0});
+  return is_read;
 }
 
 bool write_exactly(int descriptor, uint64_t offset, ByteView bytes) {

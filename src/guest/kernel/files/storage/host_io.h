@@ -14,11 +14,14 @@ namespace simclock::kernel {
 // How much is moved at once through a buffer on the stack.
 inline constexpr size_t kChunkBytes = 64 << 10;
 
+[[noreturn]] void end_worker(std::string_view cause);
 // Names errno as the cause.
 [[noreturn]] void host_failed(std::string_view doing, std::string_view path);
 
 // Each gives false, with errno set, unless it moved every byte.
 [[nodiscard]] bool read_exactly(int descriptor, uint64_t offset, MutableByteView bytes);
 [[nodiscard]] bool write_exactly(int descriptor, uint64_t offset, ByteView bytes);
+// The same, but what lies past the file's end reads as zeros.
+[[nodiscard]] bool read_padded(int descriptor, uint64_t offset, MutableByteView bytes);
 
 }  // namespace simclock::kernel

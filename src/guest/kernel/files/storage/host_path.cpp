@@ -9,40 +9,17 @@
 #include <array>
 #include <climits>
 
-#include "base/error.h"
 #include "base/file_descriptor.h"
-#include "base/hash.h"
 #include "guest/bundle_time.h"
-#include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/storage/host_io.h"
 #include "guest/world.h"
 
 namespace simclock::kernel {
 namespace {
 
-// No guest has this number.
-constexpr uint64_t kHostOwner = ~uint64_t{0};
-
-void note_opened(const std::string& path) {
-  const std::string list = guest::world().folders().scratch.native() + "/" + guest::kOpenedHostFiles;
-  const FileDescriptor file(open(list.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0644));
-  if (!file || write(file.get(), path.c_str(), path.size() + 1) < 0) {
-    host_failed("write", list);
-  }
-}
-
-// The start of a .pyc file (PEP 552). With no flags, it is valid while its source has this modification time.
-struct BytecodeHeader {
-  uint32_t magic;
-  uint32_t flags;
-  uint32_t source_time;
-};
+using guest::Sighting;
 
 }  // namespace
-
-Duration host_file_time() {
-  return std::max<Duration>(std::chrono::seconds(guest::world().scenario().epoch_seconds) - 24h, 0s);
-}
 
 HostPath HostPath::operator/(std::string_view name) const {
   std::string path;
@@ -59,7 +36,7 @@ std::string HostPath::on_this_host() const {
 }
 
 // Guests on healthy hosts would soon record the effects of a wrong answer, so the worker ends before it is given.
-// A change moves the time before it shows, so a check that follows a read vouches for that read.
+// A change moves the time before it shows, so a check that follows a listing vouches for it.
 void HostPath::check_as_unpacked(int descriptor) const {
   if (!bundled_) {
     return;
@@ -68,7 +45,7 @@ void HostPath::check_as_unpacked(int descriptor) const {
   const bool sound = descriptor < 0 ? guest::has_bundle_time(on_this_host())
                                     : fstat(descriptor, &status) == 0 && status.st_mtime == guest::kBundleTime;
   if (!sound) {
-    fatal(on_this_host() + " was removed or changed");
+    end_worker(on_this_host() + " was removed or changed");
   }
 }
 
@@ -92,114 +69,114 @@ bool HostPath::shows(uint32_t mode) const {
   return S_ISDIR(mode) || S_ISLNK(mode) || (S_ISREG(mode) && !among_logs);
 }
 
-Result<HostPath::Facts> HostPath::facts() const {
+template <class Look>
+std::string_view HostPath::sight(Sighting::Kind kind, Look look) const {
+  const std::string path = on_this_host();
+  const std::optional<std::string_view> known = guest::sightings::recall(kind, path);
+  return known ? *known : guest::sightings::remember(kind, path, look(), !bundled_);
+}
+
+guest::HostFileStatus HostPath::look_up() const {
   struct stat status {};
   if (lstat(on_this_host().c_str(), &status) != 0) {
-    return errno == EACCES && !bundled_ ? Errno{ENOENT} : refusal("look at");
+    return {.error = errno == EACCES && !bundled_ ? ENOENT : refusal("look at").code};
   }
   check_as_unpacked();
   if (!shows(status.st_mode)) {
-    return Errno{ENOENT};
+    return {.error = ENOENT};
   }
-  return Facts{status.st_mode, static_cast<uint64_t>(status.st_size)};
+  return {.mode = status.st_mode, .size = S_ISDIR(status.st_mode) ? 0 : static_cast<uint64_t>(status.st_size)};
+}
+
+Result<HostPath::Facts> HostPath::facts() const {
+  const auto status = load<guest::HostFileStatus>(
+      as_view(sight(Sighting::Kind::kStatus, [this] { return std::string(as_text(bytes_of(look_up()))); })).data());
+  if (status.error != 0) {
+    return Errno{status.error};
+  }
+  return Facts{status.mode, status.size};
 }
 
 Result<std::string> HostPath::link_target() const {
-  std::array<char, PATH_MAX> target;
-  const ssize_t size = readlink(on_this_host().c_str(), target.data(), target.size());
-  if (size < 0) {
-    return refusal("read the link");
-  }
-  return std::string(target.data(), size);
+  return std::string(sight(Sighting::Kind::kLink, [this] {
+    std::array<char, PATH_MAX> target;
+    const ssize_t size = readlink(on_this_host().c_str(), target.data(), target.size());
+    if (size < 0) {
+      host_failed("read the link", on_this_host());
+    }
+    return std::string(target.data(), size);
+  }));
 }
 
-Result<std::vector<NameAndType>> HostPath::list() const {
+std::string HostPath::read_listing() const {
   const FileDescriptor folder(open(on_this_host().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  std::vector<NameAndType> names;
-  if (!folder && errno == EACCES && !bundled_) {
-    return names;
+  // A folder that can be read but not entered is closed too.
+  if (!bundled_ && (folder ? faccessat(folder.get(), ".", X_OK, 0) != 0 : errno == EACCES)) {
+    return std::string(Sighting::kClosed);
   }
   if (!folder) {
-    return refusal("list");
+    host_failed("list", on_this_host());
   }
+  std::vector<NameAndType> names;
   alignas(dirent64) std::array<char, kChunkBytes> batch;
   while (const ssize_t size = getdents64(folder.get(), batch.data(), batch.size())) {
     if (size < 0) {
-      return refusal("list");
+      host_failed("list", on_this_host());
     }
     for (ssize_t at = 0; at < size;) {
       const auto& entry = *reinterpret_cast<const dirent64*>(batch.data() + at);
       at += entry.d_reclen;
       const std::string_view name = entry.d_name;
-      uint32_t type = DTTOIF(entry.d_type);
-      if (entry.d_type == DT_UNKNOWN) {
-        const auto known = (*this / name).facts();
-        type = known ? known->mode & S_IFMT : 0;
+      if (name == "." || name == "..") {
+        continue;
       }
-      if (name != "." && name != ".." && shows(type)) {
+      const uint32_t type = entry.d_type == DT_UNKNOWN ? (*this / name).look_up().mode & S_IFMT : DTTOIF(entry.d_type);
+      if (shows(type)) {
         names.push_back({std::string(name), type});
       }
     }
   }
   check_as_unpacked(folder.get());
+  std::ranges::sort(names, {}, &NameAndType::name);
+  std::string listing;
+  for (const auto& [name, type] : names) {
+    listing.append(1, static_cast<char>(IFTODT(type))).append(name).push_back('\0');
+  }
+  return listing;
+}
+
+Result<std::vector<NameAndType>> HostPath::list() const {
+  std::vector<NameAndType> names;
+  for (const auto entry : guest::listed_entries(sight(Sighting::Kind::kListing, [this] { return read_listing(); }))) {
+    names.push_back({std::string(entry.substr(1)), static_cast<uint32_t>(DTTOIF(entry.front()))});
+  }
   return names;
 }
 
-Result<int> HostPath::descriptor() const {
-  const descriptor_cache::Key key{kHostOwner - (bundled_ ? 1 : 0), hash64(as_view(path_))};
-  int descriptor = descriptor_cache::find(key);
-  if (descriptor < 0) {
-    descriptor = open(on_this_host().c_str(), O_RDONLY | O_CLOEXEC);
-    if (descriptor < 0) {
-      return refusal("open");
-    }
-    check_as_unpacked(descriptor);
-    descriptor_cache::insert(key, descriptor);
-    if (!bundled_) {
-      note_opened(path_);
-    }
-  }
-  return descriptor;
+Result<HostFile> HostPath::contents() const {
+  return HostFile::open(on_this_host(), bundled_, [this]() -> Result<uint64_t> {
+    const uint64_t size = TRY(facts()).size;
+    check_as_unpacked();
+    return size;
+  });
 }
 
-int HostPath::reopen() const {
-  const Result<int> opened = descriptor();
-  if (!opened) {
-    errno = opened.error().code;
+HostFile HostPath::readable_contents() const {
+  Result<HostFile> file = contents();
+  if (!file) {
+    errno = file.error().code;
     host_failed("reopen", on_this_host());
   }
-  return *opened;
+  return std::move(*file);
 }
 
-void HostPath::read(uint64_t offset, MutableByteView bytes) const {
-  const int file = reopen();
-  if (!read_exactly(file, offset, bytes)) {
-    host_failed("read", on_this_host());
-  }
-  check_as_unpacked(file);
-  if (offset < sizeof(BytecodeHeader) && !bundled_ && path_.ends_with(".pyc")) {
-    restamp_bytecode(offset, bytes);
-  }
+Status HostPath::check_readable() const {
+  TRY(contents());
+  return {};
 }
 
-// Python's compiled files hold their source's modification time, and guests see another. Where the two agree on the
-// host, they are made to agree in the guest, or Python would compile its whole library again in every guest.
-void HostPath::restamp_bytecode(uint64_t offset, MutableByteView bytes) const {
-  constexpr std::string_view kCacheFolder = "/__pycache__/";
-  const size_t folder = path_.rfind(kCacheFolder);
-  BytecodeHeader header{};
-  if (folder == std::string::npos || !read_exactly(reopen(), 0, mutable_bytes_of(header)) || header.flags != 0) {
-    return;
-  }
-  const size_t name = folder + kCacheFolder.size();
-  const std::string source = path_.substr(0, folder + 1) + path_.substr(name, path_.find('.', name) - name) + ".py";
-  struct stat status {};
-  if (stat(source.c_str(), &status) != 0 || static_cast<uint32_t>(status.st_mtime) != header.source_time) {
-    return;
-  }
-  header.source_time = host_file_time() / 1s;
-  const ByteView restamped = bytes_of(header).subspan(offset);
-  std::copy_n(restamped.begin(), std::min(restamped.size(), bytes.size()), bytes.begin());
-}
+void HostPath::read(uint64_t offset, MutableByteView bytes) const { readable_contents().read(offset, bytes); }
+
+int HostPath::descriptor_for_mapping() const { return readable_contents().descriptor_for_mapping(); }
 
 }  // namespace simclock::kernel

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "guest/kernel/files/storage/host_file.h"
 
 namespace simclock::kernel {
 
@@ -17,11 +18,9 @@ struct NameAndType {
   uint32_t type = 0;
 };
 
-// The modification time that every file of the host shows, since real ones tell when a package was installed.
-Duration host_file_time();
-
 // Something in the host's tree or the scenario's bundle. It stays valid when the guest moves to another host.
 // Only folders, regular files and links are seen, and only what is the same on every host is told about them.
+// What is told first holds for the worker's life: if the host can no longer give it, the worker ends.
 class HostPath {
  public:
   static HostPath root() { return {false, ""}; }
@@ -40,12 +39,12 @@ class HostPath {
   [[nodiscard]] Result<Facts> facts() const;
   [[nodiscard]] Result<std::string> link_target() const;
   [[nodiscard]] Result<std::vector<NameAndType>> list() const;
-  // Good until a few more files have been used.
-  [[nodiscard]] Result<int> descriptor() const;
+  [[nodiscard]] Status check_readable() const;
 
-  // For a file that has been opened before.
-  [[nodiscard]] int reopen() const;
+  // For a file that has been found readable before, on whichever host.
   void read(uint64_t offset, MutableByteView bytes) const;
+  // Good until a few more files have been used.
+  [[nodiscard]] int descriptor_for_mapping() const;
 
  private:
   HostPath(bool bundled, std::string path) : bundled_(bundled), path_(std::move(path)) {}
@@ -54,7 +53,14 @@ class HostPath {
   [[nodiscard]] Errno refusal(std::string_view doing) const;
   // Ends the worker if this is part of the bundle and has changed. Without a descriptor, it goes by the path.
   void check_as_unpacked(int descriptor = -1) const;
-  void restamp_bytecode(uint64_t offset, MutableByteView bytes) const;
+
+  // The answer that this worker has given before, or else what `look` finds on the host.
+  template <class Look>
+  std::string_view sight(guest::Sighting::Kind kind, Look look) const;
+  [[nodiscard]] guest::HostFileStatus look_up() const;
+  [[nodiscard]] std::string read_listing() const;
+  [[nodiscard]] Result<HostFile> contents() const;
+  [[nodiscard]] HostFile readable_contents() const;
 
   bool bundled_;
   std::string path_;  // Empty, or starts with a slash.

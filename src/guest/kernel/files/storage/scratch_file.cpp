@@ -7,10 +7,12 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/error.h"
 #include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/storage/host_io.h"
+#include "guest/kernel/files/storage/host_room.h"
 #include "guest/world.h"
 
 namespace simclock::kernel {
@@ -18,6 +20,10 @@ namespace {
 
 constexpr size_t kMostGatheredBytes = 16 << 10;
 constexpr size_t kLargestGatheredWrite = 2 << 10;
+// Of the files that are kept in memory with no mapping. The latest is kept whatever its size.
+constexpr size_t kMostLatelyMapped = 8;
+constexpr uint64_t kMostLatelyMappedBytes = 256 << 20;
+constexpr SummedBlock kZeros{};
 
 // In a checkpoint, this comes before each chunk of a file. An empty one ends the file.
 struct ChunkHeader {
@@ -27,49 +33,27 @@ struct ChunkHeader {
 
 }  // namespace
 
-ScratchFile::ScratchFile(ScratchFolder& folder, Medium medium)
-    : folder_(folder), number_(folder.next_number_++), medium_(medium) {
+ScratchFile::ScratchFile(ScratchFolder& folder) : folder_(folder), number_(folder.next_number_++) {
   folder.files_.push_back(*this);
-  create();
 }
 
 ScratchFile::~ScratchFile() {
   if (folder_.gathered_.file == this) {
     folder_.gathered_.file = nullptr;
   }
-  descriptor_cache::forget({folder_.guest_, number_});
-  ::unlink(path().c_str());
+  if (is_in_memory()) {
+    std::erase(folder_.lately_mapped_, this);
+    close(memory_);
+  }
+  remove_from_disk();
 }
 
 std::string ScratchFile::path() const { return folder_.path() + "/" + std::to_string(number_); }
 
-bool ScratchFile::create_in_memory() const {
-  const descriptor_cache::Key key{folder_.guest_, number_};
-  const int created = descriptor_cache::can_pin(key) ? memfd_create("guest-file", MFD_CLOEXEC) : -1;
-  if (created >= 0) {
-    descriptor_cache::pin(key, created);
-  }
-  return created >= 0;
-}
-
-void ScratchFile::create() const {
-  if (medium_ == Medium::kMemory && create_in_memory()) {
-    return;
-  }
-  const auto try_to_create = [&] { return open(path().c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600); };
-  int created = try_to_create();
-  if (created < 0 && errno == ENOENT) {
-    mkdir(guest::world().folders().scratch.c_str(), 0700);
-    mkdir(folder_.path().c_str(), 0700);
-    created = try_to_create();
-  }
-  if (created < 0) {
-    host_failed("create", path());
-  }
-  descriptor_cache::insert({folder_.guest_, number_}, created);
-}
-
 int ScratchFile::descriptor() const {
+  if (is_in_memory()) {
+    return memory_;
+  }
   const descriptor_cache::Key key{folder_.guest_, number_};
   int descriptor = descriptor_cache::find(key);
   if (descriptor < 0) {
@@ -82,22 +66,26 @@ int ScratchFile::descriptor() const {
   return descriptor;
 }
 
-int ScratchFile::descriptor_for_mapping() {
-  catch_up();
-  mapped_ = true;
-  return descriptor();
-}
-
 void ScratchFile::read(uint64_t offset, MutableByteView bytes) const {
   catch_up();
-  if (!read_exactly(descriptor(), offset, bytes)) {
+  if (is_in_memory()) {
+    read_unchecked(offset, bytes);
+  } else if (!read_checked(offset, bytes)) {
+    end_worker("this host's disk has changed " + path() + ", which holds a guest's file");
+  }
+}
+
+void ScratchFile::read_unchecked(uint64_t offset, MutableByteView bytes) const {
+  if (!is_on_disk_ && !is_in_memory()) {
+    std::ranges::fill(bytes, 0);
+  } else if (!read_padded(descriptor(), offset, bytes)) {
     host_failed("read", path());
   }
 }
 
 void ScratchFile::write(uint64_t offset, ByteView bytes) {
   size_ = std::max(size_, offset + bytes.size());
-  if (mapped_ || bytes.size() > kLargestGatheredWrite) {
+  if (is_in_memory() || bytes.size() > kLargestGatheredWrite) {
     catch_up();
     write_through(offset, bytes);
     return;
@@ -115,22 +103,77 @@ void ScratchFile::write(uint64_t offset, ByteView bytes) {
   append(run.bytes, bytes);
 }
 
-void ScratchFile::write_through(uint64_t offset, ByteView bytes) const {
+void ScratchFile::write_through(uint64_t offset, ByteView bytes) {
+  if (is_in_memory()) {
+    write_to_memory(memory_, offset, bytes);
+  } else {
+    update_sums(offset, bytes);
+    write_to_disk(offset, bytes);
+  }
+}
+
+void ScratchFile::write_to_memory(int memory, uint64_t offset, ByteView bytes) const {
+  if (!write_exactly(memory, offset, bytes)) {
+    host_failed("find memory for", path());
+  }
+}
+
+void ScratchFile::write_to_disk(uint64_t offset, ByteView bytes) {
+  if (!std::exchange(is_on_disk_, true)) {
+    const auto try_to_create = [&] { return open(path().c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0600); };
+    int created = try_to_create();
+    if (created < 0 && errno == ENOENT) {
+      mkdir(guest::world().folders().scratch.c_str(), 0700);
+      mkdir(folder_.path().c_str(), 0700);
+      created = try_to_create();
+    }
+    if (created < 0) {
+      host_failed("create", path());
+    }
+    descriptor_cache::insert({folder_.guest_, number_}, created);
+  }
+  take_host_room(std::max(bytes.size(), kSummedBytes));
   if (!write_exactly(descriptor(), offset, bytes)) {
     host_failed("write", path());
   }
 }
 
+void ScratchFile::update_sums(uint64_t offset, ByteView bytes) {
+  const size_t head = std::min(bytes.size(), -offset % kSummedBytes);
+  update_sum_within_block(offset, bytes.first(head));
+  size_t done = head;
+  for (; bytes.size() - done >= kSummedBytes; done += kSummedBytes) {
+    sums_.set((offset + done) / kSummedBytes, block_sum(bytes.subspan(done)));
+  }
+  update_sum_within_block(offset + done, bytes.subspan(done));
+}
+
+void ScratchFile::update_sum_within_block(uint64_t offset, ByteView bytes) {
+  if (bytes.empty()) {
+    return;
+  }
+  const size_t start = offset % kSummedBytes;
+  const size_t end = start + bytes.size();
+  SummedBlock block;
+  read(offset - start, std::span(block).first(start));
+  copy_bytes(bytes, block.data() + start);
+  read(offset + bytes.size(), std::span(block).subspan(end));
+  sums_.set(offset / kSummedBytes, sum_and_cache(block));
+}
+
 void ScratchFile::catch_up() const {
   if (ScratchFolder::Gathered& run = folder_.gathered_; run.file == this) {
-    run.file = nullptr;
-    write_through(run.offset, run.bytes);
+    std::exchange(run.file, nullptr)->write_through(run.offset, run.bytes);
   }
 }
 
 void ScratchFile::resize(uint64_t size) {
   catch_up();
-  if (ftruncate(descriptor(), static_cast<off_t>(size)) != 0) {
+  if (size < size_ && !is_in_memory()) {
+    update_sum_within_block(size, ByteView(kZeros).first(-size % kSummedBytes));
+    sums_.clear((size + kSummedBytes - 1) / kSummedBytes, size_ / kSummedBytes + 1);
+  }
+  if ((is_in_memory() || (is_on_disk_ && size < size_)) && ftruncate(descriptor(), static_cast<off_t>(size)) != 0) {
     host_failed("resize", path());
   }
   size_ = size;
@@ -138,13 +181,24 @@ void ScratchFile::resize(uint64_t size) {
 
 void ScratchFile::fill_with_zeros(uint64_t offset, uint64_t length) {
   catch_up();
+  if (!is_on_disk_ && !is_in_memory()) {
+    return;
+  }
+  if (!is_in_memory()) {
+    const uint64_t head = std::min(length, -offset % kSummedBytes);
+    const uint64_t tail = (length - head) % kSummedBytes;
+    update_sum_within_block(offset, ByteView(kZeros).first(head));
+    update_sum_within_block(offset + length - tail, ByteView(kZeros).first(tail));
+    sums_.clear((offset + head) / kSummedBytes, (offset + length - tail) / kSummedBytes);
+  }
   if (fallocate(descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length) == 0) {
     return;
   }
   // Not every file system makes holes.
-  static constexpr std::array<uint8_t, 4096> kZeros{};
   for (uint64_t done = 0; done < length; done += kZeros.size()) {
-    write(offset + done, ByteView(kZeros).first(std::min(kZeros.size(), length - done)));
+    if (!write_exactly(descriptor(), offset + done, ByteView(kZeros).first(std::min(kZeros.size(), length - done)))) {
+      host_failed("write", path());
+    }
   }
 }
 
@@ -166,21 +220,90 @@ void ScratchFile::for_each_chunk(uint64_t start, uint64_t end, const ChunkVisito
 }
 
 uint64_t ScratchFile::next_data(uint64_t offset) const {
-  const off_t found = lseek(descriptor(), static_cast<off_t>(offset), SEEK_DATA);
+  if (!is_in_memory()) {
+    const std::optional<uint64_t> block = sums_.next_used(offset / kSummedBytes);
+    return block ? std::max(offset, *block * kSummedBytes) : size_;
+  }
+  const off_t found = lseek(memory_, static_cast<off_t>(offset), SEEK_DATA);
   if (found < 0 && errno != ENXIO) {
     host_failed("find the data in", path());
   }
   return found < 0 ? size_ : found;
 }
 
-// This worker may have held the guest before.
-ScratchFolder::ScratchFolder(GuestId guest) : guest_(guest) { close_descriptors(); }
-
-std::string ScratchFolder::path() const {
-  return guest::world().folders().scratch.native() + "/guest" + std::to_string(guest_);
+void ScratchFile::add_mapping() {
+  if (!is_in_memory()) {
+    move_to_memory();
+  }
+  std::erase(folder_.lately_mapped_, this);
+  ++mappings_;
 }
 
-void ScratchFolder::close_descriptors() const { descriptor_cache::forget_all_of(guest_); }
+void ScratchFile::drop_mapping() {
+  if (--mappings_ == 0) {
+    folder_.note_unmapped(*this);
+  }
+}
+
+int ScratchFile::new_memory() const {
+  const int memory = memfd_create("guest-file", MFD_CLOEXEC);
+  if (memory < 0 || ftruncate(memory, static_cast<off_t>(size_)) != 0) {
+    host_failed(errno == EMFILE ? "spare a descriptor (raise ulimit -n) to map" : "map", path());
+  }
+  return memory;
+}
+
+void ScratchFile::move_to_memory() {
+  const int memory = new_memory();
+  for_each_chunk(0, size_, [&](uint64_t offset, ByteView bytes) { write_to_memory(memory, offset, bytes); });
+  remove_from_disk();
+  memory_ = memory;
+}
+
+void ScratchFile::move_to_disk() {
+  const int memory = memory_;
+  for_each_chunk(0, size_, [&](uint64_t offset, ByteView bytes) {
+    memory_ = -1;  // It is read as a file in memory, and written as one on disk.
+    write_through(offset, bytes);
+    memory_ = memory;
+  });
+  close(std::exchange(memory_, -1));
+}
+
+void ScratchFile::remove_from_disk() {
+  sums_ = {};
+  if (std::exchange(is_on_disk_, false)) {
+    descriptor_cache::forget({folder_.guest_, number_});
+    ::unlink(path().c_str());
+  }
+}
+
+// This worker may have held the guest before.
+ScratchFolder::ScratchFolder(GuestId guest) : guest_(guest) { descriptor_cache::forget_all_of(guest_); }
+
+std::string ScratchFolder::path() const { return guest::world().scratch_folder_of(guest_); }
+
+void ScratchFolder::note_unmapped(ScratchFile& file) {
+  lately_mapped_.push_back(&file);
+  uint64_t bytes = 0;
+  for (const ScratchFile* each : lately_mapped_) {
+    bytes += each->size();
+  }
+  while (lately_mapped_.size() > (bytes > kMostLatelyMappedBytes ? 1 : kMostLatelyMapped)) {
+    bytes -= lately_mapped_.front()->size();
+    lately_mapped_.front()->move_to_disk();
+    lately_mapped_.erase(lately_mapped_.begin());
+  }
+}
+
+void ScratchFolder::close_descriptors() const {
+  descriptor_cache::forget_all_of(guest_);
+  for (const ScratchFile& file : files_) {
+    if (file.is_in_memory()) {
+      close(file.memory_);
+    }
+  }
+}
 
 void ScratchFolder::save(ByteSink& image) const {
   for (const ScratchFile& file : files_) {
@@ -192,12 +315,15 @@ void ScratchFolder::save(ByteSink& image) const {
   }
 }
 
+// The arena was saved first, so the files hold what it had gathered, and its sums do not.
 void ScratchFolder::restore(ByteSource& image) {
-  close_descriptors();
+  descriptor_cache::forget_all_of(guest_);
+  gathered_.file = nullptr;
   std::array<uint8_t, kChunkBytes> chunk;
   for (ScratchFile& file : files_) {
-    file.create();
-    file.resize(file.size());
+    file.sums_ = {};
+    file.is_on_disk_ = false;
+    file.memory_ = file.is_in_memory() ? file.new_memory() : -1;
     for (ChunkHeader header; image.read(mutable_bytes_of(header)), header.size != 0;) {
       ensure(header.size <= chunk.size(), "a checkpoint holds a chunk of a file that is too long");
       const auto bytes = std::span(chunk).first(header.size);

@@ -4,29 +4,31 @@
 #include <cstdint>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/packet.h"
+#include "guest/kernel/files/storage/block_sums.h"
 
 namespace simclock::kernel {
 
 class ScratchFolder;
 
-// Shared memory stays off the host's disk if a descriptor can be spared, since there each first store to a page is
-// slow.
-enum class Medium : uint8_t { kDisk, kMemory };
-
 // A host file that holds what a guest wrote. It goes by a number, so the guest's renames and deletions never touch it.
-class ScratchFile
-    : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+// All that is read from it is checked. A mapping cannot be, so a mapped file moves into the host's memory.
+class ScratchFile final
+    : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>,
+      private SummedFile {
  public:
-  ScratchFile(ScratchFolder& folder, Medium medium);
+  explicit ScratchFile(ScratchFolder& folder);
   ScratchFile(const ScratchFile&) = delete;
   ScratchFile& operator=(const ScratchFile&) = delete;
   ~ScratchFile();
 
-  // Good until a few more files have been used. From now on every write goes straight to the host.
-  int descriptor_for_mapping();
+  void add_mapping();
+  void drop_mapping();
+  // While it has a mapping.
+  [[nodiscard]] int descriptor_for_mapping() const { return memory_; }
   [[nodiscard]] uint64_t size() const { return size_; }
 
   void read(uint64_t offset, MutableByteView bytes) const;
@@ -41,21 +43,35 @@ class ScratchFile
 
  private:
   friend class ScratchFolder;
+  [[nodiscard]] uint64_t sum_of(uint64_t block) const override { return sums_.at(block); }
+  void read_unchecked(uint64_t offset, MutableByteView bytes) const override;
+
+  [[nodiscard]] bool is_in_memory() const { return memory_ >= 0; }
   [[nodiscard]] std::string path() const;
-  void create() const;
-  [[nodiscard]] bool create_in_memory() const;
   [[nodiscard]] int descriptor() const;
-  // Where the first byte at or past `offset` is that the host does not keep as a hole.
+  // Where the first byte at or past `offset` is that may not be zero.
   [[nodiscard]] uint64_t next_data(uint64_t offset) const;
-  void write_through(uint64_t offset, ByteView bytes) const;
+  void write_through(uint64_t offset, ByteView bytes);
+  void write_to_disk(uint64_t offset, ByteView bytes);
+  void write_to_memory(int memory, uint64_t offset, ByteView bytes) const;
+  // Each is for bytes that are about to be written.
+  void update_sums(uint64_t offset, ByteView bytes);
+  void update_sum_within_block(uint64_t offset, ByteView bytes);
   // Writes out what the folder has gathered for this file, if anything.
   void catch_up() const;
+
+  [[nodiscard]] int new_memory() const;
+  void move_to_memory();
+  void move_to_disk();
+  void remove_from_disk();
 
   ScratchFolder& folder_;
   uint64_t number_;
   uint64_t size_ = 0;
-  Medium medium_;
-  bool mapped_ = false;
+  BlockSums sums_;           // Unless it is in memory.
+  bool is_on_disk_ = false;  // The host's file is made by the first write.
+  int memory_ = -1;          // A memfd, which a restore replaces.
+  uint32_t mappings_ = 0;
 };
 
 // A guest's subfolder of the worker's scratch folder. It is made when first needed.
@@ -72,10 +88,11 @@ class ScratchFolder {
  private:
   friend class ScratchFile;
   [[nodiscard]] std::string path() const;
+  void note_unmapped(ScratchFile& file);
 
   // Small writes that follow one another, as to a log, are gathered into one. A guest has one such run at a time.
   struct Gathered {
-    const ScratchFile* file = nullptr;
+    ScratchFile* file = nullptr;
     uint64_t offset = 0;
     Bytes bytes;
   };
@@ -84,6 +101,7 @@ class ScratchFolder {
   GuestId guest_;
   uint64_t next_number_ = 0;
   boost::intrusive::list<ScratchFile, boost::intrusive::constant_time_size<false>> files_;
+  std::vector<ScratchFile*> lately_mapped_;  // Still in memory, in case they are mapped again. The oldest is first.
 };
 
 }  // namespace simclock::kernel

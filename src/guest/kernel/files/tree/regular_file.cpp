@@ -32,10 +32,22 @@ class RegularFile::Mapping final : public machine::Mappable {
       original_ = *original;
     }
   }
-  ~Mapping() override { file_->writable_mappings_ -= writable_ ? 1 : 0; }
+  ~Mapping() override {
+    file_->writable_mappings_ -= writable_ ? 1 : 0;
+    if (scratch_ != nullptr) {
+      scratch_->drop_mapping();
+    }
+  }
 
   Result<int> host_descriptor(bool /*for_writing*/) override {
-    return original_ ? original_->reopen() : file_->contents_.scratch_file().descriptor_for_mapping();
+    if (original_) {
+      return original_->descriptor_for_mapping();
+    }
+    if (scratch_ == nullptr) {
+      scratch_ = &file_->contents_.scratch_file();
+      scratch_->add_mapping();
+    }
+    return scratch_->descriptor_for_mapping();
   }
   [[nodiscard]] std::string guest_path() const override { return file_->shown_path(); }
   [[nodiscard]] uint64_t inode_number() const override { return file_->inode(); }
@@ -56,13 +68,12 @@ class RegularFile::Mapping final : public machine::Mappable {
  private:
   std::shared_ptr<RegularFile> file_;
   std::optional<HostPath> original_;
+  ScratchFile* scratch_ = nullptr;
   bool writable_ = false;
 };
 
 RegularFile::RegularFile(const NodeInfo& info, ByteView bytes)
-    : Node(info),
-      seals(F_SEAL_SEAL),
-      contents_(info.volume.scratch(), bytes, info.mount == Mount::kDisk ? Medium::kDisk : Medium::kMemory) {}
+    : Node(info), seals(F_SEAL_SEAL), contents_(info.volume.scratch(), bytes) {}
 
 RegularFile::RegularFile(const NodeInfo& info, HostPath original, uint64_t size)
     : Node(info), seals(F_SEAL_SEAL), contents_(info.volume.scratch(), std::move(original), size) {}
@@ -79,7 +90,7 @@ Result<std::shared_ptr<File>> RegularFile::open(Process& /*process*/, int flags)
 
 Status RegularFile::check_access(const Credentials& who, int wanted) const {
   if (const HostPath* original = contents_.original(); original != nullptr && wanted != 0) {
-    TRY(original->descriptor());
+    TRY(original->check_readable());
   }
   return Node::check_access(who, wanted);
 }

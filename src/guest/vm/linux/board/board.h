@@ -7,7 +7,7 @@
 
 struct simclock_answer {
   struct simclock_reply reply;
-  u8 payload[1500];
+  u8 payload[SIMCLOCK_MAX_PAYLOAD];
   size_t size;
 };
 

@@ -4,6 +4,7 @@
 #include <linux/hrtimer.h>
 #include <linux/major.h>
 #include <linux/moduleparam.h>
+#include <linux/xxhash.h>
 #include <os.h>
 
 #include "board.h"
@@ -27,8 +28,13 @@ static void wait_for_turn(struct bio* bio) {
   }
 }
 
+// The worker hears of what was read before it hears of anything that the guest makes of it.
 static void submit(struct bio* bio) {
+  static u64 sums[SIMCLOCK_MAX_PAYLOAD / sizeof(u64)];
   const bool is_write = op_is_write(bio_op(bio));
+  const enum simclock_request_kind kind = is_write ? SIMCLOCK_DISK_WROTE : SIMCLOCK_DISK_READ;
+  sector_t first = bio->bi_iter.bi_sector;
+  size_t count = 0;
   struct bvec_iter position;
   struct bio_vec part;
 
@@ -40,8 +46,19 @@ static void submit(struct bio* bio) {
     const int moved = is_write ? os_pwrite_file(SIMCLOCK_DISK_FD, bvec_virt(&part), part.bv_len, offset)
                                : os_pread_file(SIMCLOCK_DISK_FD, bvec_virt(&part), part.bv_len, offset);
     if (moved != part.bv_len) {
-      panic("the host's disk is full or failing (%d)", moved);  // The guest may not see the host's trouble.
+      simclock_ask(SIMCLOCK_DISK_FAILED, max(-moved, 0), NULL, 0);  // The worker ends, and this kernel with it.
     }
+    for (size_t at = 0; at < part.bv_len; at += SECTOR_SIZE) {
+      if (count == ARRAY_SIZE(sums)) {
+        simclock_tell(kind, first, sums, sizeof(sums));
+        first += count;
+        count = 0;
+      }
+      sums[count++] = xxh64(bvec_virt(&part) + at, SECTOR_SIZE, 0);
+    }
+  }
+  if (count > 0) {
+    simclock_tell(kind, first, sums, count * sizeof(u64));
   }
   bio_endio(bio);
 }

@@ -18,6 +18,24 @@ enum simclock_request_kind {
   SIMCLOCK_STDOUT,   // These three get no reply.
   SIMCLOCK_STDERR,
   SIMCLOCK_CONTROL,  // From init.
+
+  // For these the payload is a path. The reply's `time` is a negated errno if it failed.
+  SIMCLOCK_FILE_STATUS,  // The reply's payload is a simclock_file_status.
+  SIMCLOCK_FILE_LINK,    // The reply's payload is the target.
+  SIMCLOCK_FILE_LIST,    // Some entries from number `time` on: each a DT_ byte, a name and a zero. None at the end.
+  SIMCLOCK_FILE_OPEN,    // The reply's `time` is a handle, which needs no closing.
+  SIMCLOCK_FILE_READ,    // The payload is a 32-bit handle instead. The reply has the most that fits from offset `time`.
+
+  // These get no reply. The payload is the XXH64 of each sector from number `time` on.
+  SIMCLOCK_DISK_WROTE,
+  SIMCLOCK_DISK_READ,
+  SIMCLOCK_DISK_FAILED,  // `time` is the host's errno, or 0 if it moved too few bytes.
+};
+
+struct simclock_file_status {
+  __u64 mode;
+  __u64 size;
+  __u64 modified;  // In seconds since 1970.
 };
 
 struct simclock_request {

@@ -1,0 +1,104 @@
+#include "guest/kernel/files/storage/block_sums.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr SummedBlock kZeros{};
+const uint64_t kHashOfZeros = hash64(kZeros);
+
+// Blocks that were lately used in part. They are found by their sums, so none is ever out of date.
+struct CachedBlock {
+  uint64_t sum = 0;
+  SummedBlock bytes{};
+};
+std::array<CachedBlock, 32> cache;
+
+CachedBlock& place_for(uint64_t sum) { return cache[sum % cache.size()]; }
+
+}  // namespace
+
+uint64_t block_sum(ByteView block) { return hash64(block.first<kSummedBytes>()) ^ kHashOfZeros; }
+
+uint64_t sum_and_cache(const SummedBlock& block) {
+  const uint64_t sum = block_sum(block);
+  place_for(sum).sum = sum;
+  place_for(sum).bytes = block;
+  return sum;
+}
+
+bool SummedFile::read_checked(uint64_t offset, MutableByteView bytes) const {
+  const size_t head = std::min(bytes.size(), -offset % kSummedBytes);
+  const size_t whole = (bytes.size() - head) / kSummedBytes * kSummedBytes;
+  return read_within_block(offset, bytes.first(head)) &&
+         read_blocks((offset + head) / kSummedBytes, bytes.subspan(head, whole)) &&
+         read_within_block(offset + head + whole, bytes.subspan(head + whole));
+}
+
+bool SummedFile::read_blocks(uint64_t first, MutableByteView bytes) const {
+  if (!bytes.empty()) {
+    read_unchecked(first * kSummedBytes, bytes);
+  }
+  for (uint64_t block = first; !bytes.empty(); ++block, bytes = bytes.subspan(kSummedBytes)) {
+    if (block_sum(bytes) != sum_of(block)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool SummedFile::read_within_block(uint64_t offset, MutableByteView bytes) const {
+  if (bytes.empty()) {
+    return true;
+  }
+  const uint64_t sum = sum_of(offset / kSummedBytes);
+  CachedBlock& cached = place_for(sum);
+  if (sum != 0 && cached.sum != sum) {
+    cached.sum = 0;
+    if (!read_blocks(offset / kSummedBytes, cached.bytes)) {
+      return false;
+    }
+    cached.sum = sum;
+  }
+  std::copy_n((sum == 0 ? kZeros : cached.bytes).begin() + offset % kSummedBytes, bytes.size(), bytes.begin());
+  return true;
+}
+
+uint64_t BlockSums::at(uint64_t block) const {
+  const auto group = groups_.find(block / kGroup);
+  return group == groups_.end() ? 0 : group->second[block % kGroup];
+}
+
+void BlockSums::set(uint64_t block, uint64_t sum) {
+  if (sum != 0 || at(block) != 0) {
+    groups_[block / kGroup][block % kGroup] = sum;
+  }
+}
+
+void BlockSums::clear(uint64_t first, uint64_t end) {
+  for (auto group = groups_.lower_bound(first / kGroup); group != groups_.end() && group->first * kGroup < end;) {
+    const uint64_t base = group->first * kGroup;
+    auto& sums = group->second;
+    for (uint64_t block = std::max(first, base); block < std::min(end, base + kGroup); ++block) {
+      sums[block - base] = 0;
+    }
+    group = std::ranges::count(sums, 0) == kGroup ? groups_.erase(group) : std::next(group);
+  }
+}
+
+std::optional<uint64_t> BlockSums::next_used(uint64_t block) const {
+  for (auto group = groups_.lower_bound(block / kGroup); group != groups_.end(); ++group) {
+    const uint64_t base = group->first * kGroup;
+    for (uint64_t each = std::max(block, base); each < base + kGroup; ++each) {
+      if (group->second[each - base] != 0) {
+        return each;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace simclock::kernel

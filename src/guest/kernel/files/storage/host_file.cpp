@@ -1,0 +1,167 @@
+#include "guest/kernel/files/storage/host_file.h"
+
+#include <elf.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/hash.h"
+#include "guest/kernel/files/storage/descriptor_cache.h"
+#include "guest/kernel/files/storage/host_io.h"
+#include "guest/kernel/files/storage/mapped_copy.h"
+#include "guest/world.h"
+
+namespace simclock::kernel {
+namespace {
+
+using guest::Sighting;
+
+// No guest has these numbers.
+constexpr uint64_t kHostOwner = ~uint64_t{0};
+constexpr uint64_t kCopyOwner = kHostOwner - 1;
+
+// The start of a .pyc file (PEP 552). With no flags, it is valid while its source has this modification time.
+struct BytecodeHeader {
+  uint32_t magic;
+  uint32_t flags;
+  uint32_t source_time;
+};
+
+}  // namespace
+
+Duration host_file_time() {
+  return std::max<Duration>(std::chrono::seconds(guest::world().scenario().epoch_seconds) - 24h, 0s);
+}
+
+Result<HostFile> HostFile::open(std::string path, bool bundled, const std::function<Result<uint64_t>()>& told_size) {
+  HostFile file(std::move(path));
+  std::optional<std::string_view> known = guest::sightings::recall(Sighting::Kind::kBlockSums, file.path_);
+  if (!known) {
+    const std::string answer = file.survey(TRY(told_size()), bundled);
+    known = guest::sightings::remember(Sighting::Kind::kBlockSums, file.path_, answer, false);
+  }
+  if (*known == Sighting::kClosed) {
+    return Errno{EACCES};
+  }
+  file.summary_ = load<Summary>(as_view(*known).data());
+  file.sums_ = as_view(*known).subspan(sizeof(Summary));
+  return file;
+}
+
+int HostFile::try_to_open() const {
+  const descriptor_cache::Key key{kHostOwner, hash64(as_view(path_))};
+  int descriptor = descriptor_cache::find(key);
+  // It may have been replaced by a FIFO, which would wait for a writer.
+  if (descriptor < 0 && (descriptor = ::open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK)) >= 0) {
+    descriptor_cache::insert(key, descriptor);
+  }
+  return descriptor;
+}
+
+std::string HostFile::survey(uint64_t size, bool bundled) {
+  const int descriptor = try_to_open();
+  if (descriptor < 0 && !bundled && (errno == EACCES || errno == EPERM)) {
+    note_contents(Sighting::kClosed, bundled);
+    return std::string(Sighting::kClosed);
+  }
+  struct stat before {};
+  if (descriptor < 0 || fstat(descriptor, &before) != 0) {
+    host_failed("open", path_);
+  }
+  summary_ = {.size = size, .is_restamped = !bundled && is_current_bytecode()};
+  std::string answer(sizeof(Summary), '\0');
+  guest::HostFileContents contents;
+  XXH3_state_t whole;
+  XXH3_64bits_reset(&whole);
+  std::array<uint8_t, kChunkBytes> chunk;
+  for (uint64_t at = 0; at < size; at += chunk.size()) {
+    const size_t length = std::min(chunk.size(), size - at);
+    const auto blocks = std::span(chunk).first((length + kSummedBytes - 1) / kSummedBytes * kSummedBytes);
+    read_unchecked(at, blocks);
+    XXH3_64bits_update(&whole, blocks.data(), length);
+    contents.is_program |= at == 0 && (as_text(blocks).starts_with(ELFMAG) || as_text(blocks).starts_with("#!"));
+    for (size_t block = 0; block < blocks.size(); block += kSummedBytes) {
+      answer += as_text(bytes_of(block_sum(blocks.subspan(block))));
+    }
+  }
+  struct stat after {};
+  if (fstat(descriptor, &after) != 0 || static_cast<uint64_t>(after.st_size) != size ||
+      after.st_mtim.tv_sec != before.st_mtim.tv_sec || after.st_mtim.tv_nsec != before.st_mtim.tv_nsec) {
+    has_changed();
+  }
+  summary_.checksum = contents.checksum = XXH3_64bits_digest(&whole);
+  contents.is_program &= !bundled;
+  note_contents(as_text(bytes_of(contents)), bundled);
+  return answer.replace(0, sizeof(Summary), as_text(bytes_of(summary_)));
+}
+
+void HostFile::note_contents(std::string_view answer, bool bundled) const {
+  if (guest::sightings::recall(Sighting::Kind::kContents, path_).value_or(answer) != answer) {
+    has_changed();
+  }
+  guest::sightings::remember(Sighting::Kind::kContents, path_, answer, !bundled);
+}
+
+// Python's compiled files hold their source's modification time, and guests see another. Where the two agree on the
+// host, they are made to agree in the guest, or Python would compile its whole library again in every guest.
+bool HostFile::is_current_bytecode() const {
+  constexpr std::string_view kCacheFolder = "/__pycache__/";
+  const size_t folder = path_.rfind(kCacheFolder);
+  BytecodeHeader header{};
+  if (folder == std::string::npos || !path_.ends_with(".pyc") ||
+      !read_exactly(try_to_open(), 0, mutable_bytes_of(header)) || header.flags != 0) {
+    return false;
+  }
+  const size_t name = folder + kCacheFolder.size();
+  const std::string source = path_.substr(0, folder + 1) + path_.substr(name, path_.find('.', name) - name) + ".py";
+  struct stat status {};
+  return stat(source.c_str(), &status) == 0 && static_cast<uint32_t>(status.st_mtime) == header.source_time;
+}
+
+uint64_t HostFile::sum_of(uint64_t block) const { return load<uint64_t>(sums_.data() + block * sizeof(uint64_t)); }
+
+// Always of whole blocks.
+void HostFile::read_unchecked(uint64_t offset, MutableByteView bytes) const {
+  const int descriptor = try_to_open();
+  const size_t length = std::min(bytes.size(), summary_.size - offset);
+  if (descriptor < 0 || !read_exactly(descriptor, offset, bytes.first(length))) {
+    host_failed("read", path_);
+  }
+  std::ranges::fill(bytes.subspan(length), 0);
+  if (offset == 0 && summary_.is_restamped) {
+    const uint32_t source_time = host_file_time() / 1s;
+    copy_bytes(bytes_of(source_time), bytes.data() + offsetof(BytecodeHeader, source_time));
+  }
+}
+
+void HostFile::read(uint64_t offset, MutableByteView bytes) const {
+  if (offset + bytes.size() > summary_.size || !read_checked(offset, bytes)) {
+    has_changed();
+  }
+}
+
+int HostFile::descriptor_for_mapping() const {
+  const descriptor_cache::Key key{kCopyOwner, summary_.checksum};
+  int copy = descriptor_cache::find(key);
+  if (copy < 0) {
+    copy = open_mapped_copy(summary_.checksum, [this](int empty) {
+      std::array<uint8_t, kChunkBytes> chunk;
+      for (uint64_t at = 0; at < summary_.size; at += chunk.size()) {
+        const auto bytes = std::span(chunk).first(std::min(chunk.size(), summary_.size - at));
+        read(at, bytes);
+        if (!write_exactly(empty, at, bytes)) {
+          host_failed("find memory to map", path_);
+        }
+      }
+    });
+    descriptor_cache::insert(key, copy);
+  }
+  return copy;
+}
+
+void HostFile::has_changed() const { end_worker(path_ + " was removed or changed during the run"); }
+
+}  // namespace simclock::kernel

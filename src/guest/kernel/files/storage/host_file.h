@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/time.h"
+#include "guest/kernel/files/storage/block_sums.h"
+#include "guest/sightings.h"
+
+namespace simclock::kernel {
+
+// The modification time that every file of the host shows, since real ones tell when a package was installed.
+Duration host_file_time();
+
+// The bytes of a regular file of the host, as they were when this worker first opened it. That reads the whole file,
+// for its checksum and the sums of its blocks. It points into the worker's memory, so a guest may not keep it.
+class HostFile final : private SummedFile {
+ public:
+  // `told_size` gives the size that guests have been told. The checksum of a bundled file is not logged, but must be
+  // the one that the agent gave.
+  static Result<HostFile> open(std::string path, bool bundled, const std::function<Result<uint64_t>()>& told_size);
+
+  void read(uint64_t offset, MutableByteView bytes) const;
+  // Good until a few more files have been used.
+  [[nodiscard]] int descriptor_for_mapping() const;
+
+ private:
+  // In a kBlockSums answer, this comes before the sums.
+  struct Summary {
+    uint64_t size = 0;
+    uint64_t checksum = 0;
+    bool is_restamped = false;
+  };
+
+  explicit HostFile(std::string path) : path_(std::move(path)) {}
+  [[nodiscard]] uint64_t sum_of(uint64_t block) const override;
+  void read_unchecked(uint64_t offset, MutableByteView bytes) const override;
+
+  [[nodiscard]] int try_to_open() const;
+  [[nodiscard]] bool is_current_bytecode() const;
+  // Returns the kBlockSums answer, and notes the kContents one.
+  std::string survey(uint64_t size, bool bundled);
+  void note_contents(std::string_view answer, bool bundled) const;
+  [[noreturn]] void has_changed() const;
+
+  std::string path_;
+  Summary summary_;
+  ByteView sums_;
+};
+
+}  // namespace simclock::kernel

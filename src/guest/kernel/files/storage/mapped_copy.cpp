@@ -1,0 +1,67 @@
+#include "guest/kernel/files/storage/mapped_copy.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "base/file_descriptor.h"
+#include "guest/kernel/files/storage/descriptor_cache.h"
+#include "guest/kernel/files/storage/host_io.h"
+#include "guest/world.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr int kSeals = F_SEAL_SEAL | F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_WRITE;
+
+// A link may outlast the descriptor that it names, so only the name and the seals vouch for a copy.
+bool has_name(int descriptor, const std::string& name) {
+  const std::string expected = "/memfd:" + name + " ";
+  std::array<char, 64> shown{};
+  return readlink(fmt::format("/proc/self/fd/{}", descriptor).c_str(), shown.data(), shown.size() - 1) > 0 &&
+         std::string_view(shown.data()).starts_with(expected);
+}
+
+int open_shared(const std::string& link, const std::string& name) {
+  const FileDescriptor found(open(link.c_str(), O_PATH | O_CLOEXEC));
+  if (!found || !has_name(found.get(), name)) {
+    return -1;
+  }
+  const int copy = open(fmt::format("/proc/self/fd/{}", found.get()).c_str(), O_RDONLY | O_CLOEXEC);
+  if (copy >= 0 && (fcntl(copy, F_GET_SEALS) & kSeals) != kSeals) {
+    close(copy);
+    return -1;
+  }
+  return copy;
+}
+
+}  // namespace
+
+int open_mapped_copy(uint64_t checksum, const std::function<void(int descriptor)>& fill) {
+  const std::string name = fmt::format("mapped-{:016x}", checksum);
+  const std::string link = guest::world().folders().scratch.native() + "/" + name;
+  // Workers start together. If the lock or the link fails, that only costs another copy.
+  const FileDescriptor lock(open((link + ".lock").c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
+  while (lock && flock(lock.get(), LOCK_EX) != 0 && errno == EINTR) {
+  }
+  if (const int shared = open_shared(link, name); shared >= 0) {
+    return shared;
+  }
+  const int copy = memfd_create(name.c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING);
+  if (copy < 0) {
+    host_failed("make", "a copy in memory of a mapped file");
+  }
+  fill(copy);
+  if (fcntl(copy, F_ADD_SEALS, kSeals) != 0) {
+    host_failed("seal", "a copy in memory of a mapped file");
+  }
+  unlink(link.c_str());
+  [[maybe_unused]] const int linked = symlink(descriptor_cache::path_for_others(copy).c_str(), link.c_str());
+  return copy;
+}
+
+}  // namespace simclock::kernel
