@@ -16,6 +16,7 @@
 #include "guest/bundle_time.h"
 #include "guest/kernel/process_guest.h"
 #include "guest/machine/machine.h"
+#include "guest/sightings.h"
 #include "pointer_scan.h"
 #include "scratch_folder.h"
 #include "testbed.h"
@@ -163,6 +164,7 @@ class Runner {
     const guest::World world(std::move(scenario), {folder_.path / "bundle", scratch}, traced,
                              {counted_sites_, variation.count_all});
     guest::set_world(world);
+    guest::sightings::prepare();
     guest::prepare_process_guests(variation.host);
     Testbed testbed(state, {std::chrono::microseconds{request_.latency_us}, variation.cut_seed, variation.print});
     testbed.run_until(until);

@@ -1,0 +1,256 @@
+"""Guests meet one version of their hosts' files, and their own files survive what the host's disk does to them."""
+
+import contextlib
+import mmap
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness import SIMCLOCK, signal_family, wait_for
+
+FOR_EVER = "1000h"
+SECOND = 10**9
+
+
+@pytest.fixture(scope="module", autouse=True)
+def kernel():
+    subprocess.run([SIMCLOCK, "build-vm-kernel"], check=True, stdout=subprocess.DEVNULL)
+
+
+@pytest.fixture
+def shared():
+    """A folder that guests see, which they do not in /tmp."""
+    folder = Path(tempfile.mkdtemp(prefix=".simclock-test-", dir=Path.home()))
+    (folder / "data").write_text("sound\n")
+    yield folder
+    shutil.rmtree(folder)
+
+
+def until_saved(run, nanoseconds):
+    def is_there():
+        return any(line["saved_until_ns"] > nanoseconds for line in run.progress[-1:])
+
+    wait_for(lambda: run.status is not None or is_there(), "records to be saved")
+
+
+def go_on_for(run, seconds):
+    """Past all that guests can have done so far."""
+    lines = len(run.progress)
+    wait_for(lambda: run.status is not None or len(run.progress) > lines + 1, "progress")
+    until_saved(run, run.progress[-1]["virtual_ns"] + seconds * SECOND)
+
+
+def in_place(file, text=b"wrong"):
+    before = file.stat()
+    with file.open("r+b") as opened:
+        opened.write(text)
+    os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def by_rename(file):
+    file.with_name("new").write_text("wrong, and longer\n")
+    file.with_name("new").rename(file)
+
+
+def truncated(file):
+    os.truncate(file, 0)
+
+
+READERS = {
+    "read": "while sleep 0.1; do cat {file}; done",
+    "mapped": """exec /usr/bin/python3 -Su -c '
+import mmap, time
+file = open("{file}")
+view = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+while not time.sleep(0.1): print(view[:5].decode())'""",
+}
+
+
+def readers(script, **keys):
+    return {"duration": FOR_EVER, "guests": {"a": {"count": 2, "run": ["sh", "-c", script], **keys}}}
+
+
+def check_only_sound(run, file):
+    """The run may go on or fail, as long as it names the file."""
+    assert run.status is None or (run.status == 1 and str(file) in run.summary["reason"]), run.said
+    for guest in ("a0", "a1"):
+        assert set(run.stdout(guest).split("\n")[:-1]) == {"sound"} and run.stderr(guest) == ""
+
+
+@pytest.mark.parametrize("change", [in_place, by_rename, truncated])
+@pytest.mark.parametrize("reader", READERS)
+def test_a_hosts_file_that_changes_in_mid_run_is_seen_in_one_version(simclock, shared, reader, change):
+    run = simclock.start(readers(READERS[reader].format(file=shared / "data")), hosts=2, placement="spread")
+    until_saved(run, SECOND)
+    change(shared / "data")
+    go_on_for(run, 2)
+    check_only_sound(run, shared / "data")
+
+
+@pytest.mark.parametrize("kind", ["process", "vm"])
+def test_a_change_to_a_part_that_is_yet_to_be_read_fails_the_run(simclock, shared, kind):
+    """It is stored through a mapping that is already dirty, so that not even the time of the last change moves."""
+    size = 64 << 20
+    (shared / "data").write_bytes(b"sound\n".ljust(1 << 16, b"\0") * (size >> 16))
+    script = f"for i in $(seq 0 1023); do dd if={shared}/data bs=2 skip=$((i << 15)) count=3 status=none; sleep 1; done"
+    with (shared / "data").open("r+b") as file, mmap.mmap(file.fileno(), 0) as view:
+        view[:] = view[:]
+        run = simclock.start(readers(script, kind=kind), hosts=2, placement="spread")
+        until_saved(run, SECOND)
+        with stopped(run):
+            view[:] = view[:].replace(b"sound", b"wrong")
+    run.wait(status=1)
+    check_only_sound(run, shared / "data")
+
+
+@contextlib.contextmanager
+def stopped(run):
+    signal_family(run.process.pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        signal_family(run.process.pid, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL])
+@pytest.mark.parametrize("reader", READERS)
+def test_resume_refuses_a_changed_file_and_goes_on_once_it_is_back(simclock, shared, reader, ending):
+    run = simclock.start(readers(READERS[reader].format(file=shared / "data")), hosts=2, placement="spread")
+    until_saved(run, SECOND)
+    run.process.send_signal(ending)
+    run.wait(status=None)
+    in_place(shared / "data")
+    check_only_sound(simclock.start_resume(run.dir).wait(status=1), shared / "data")
+    in_place(shared / "data", b"sound")
+    resumed = simclock.start_resume(run.dir)
+    go_on_for(resumed, 2)
+    assert resumed.status is None, resumed.said
+    check_only_sound(resumed, shared / "data")
+
+
+def test_resume_refuses_a_changed_program(simclock, shared):
+    program = Path(shutil.copy("/bin/echo", shared))
+    run = simclock.start(readers(f"while sleep 0.1; do {program} sound; done"), hosts=2, placement="spread")
+    until_saved(run, SECOND)
+    run.process.send_signal(signal.SIGINT)
+    run.wait(status=None)
+    shutil.copy("/bin/true", program)
+    check_only_sound(simclock.start_resume(run.dir).wait(status=1), program)
+
+
+# What differs on the second host, and what the guests do.
+DIFFERENCES = {
+    "contents": ("echo wrong >data", "cat data", "data"),
+    "missing": ("rm data", "test -e data; echo $?", "data"),
+    "listing": ("touch more", "ls", "more"),
+    "listing or look-up": ("touch more", "if [ $(hostname) = a0 ]; then echo *; else test -e more; echo $?; fi", "more"),
+    "link": ("ln -sf else link", "readlink link", "link"),
+    "mode": ("chmod +x data", "test -x data; echo $?", "data"),
+    "size": ("echo >>data", "stat -c %s data", "data"),
+}
+
+
+@pytest.mark.parametrize(
+    "kind, difference", [*(("process", each) for each in DIFFERENCES), ("vm", "contents"), ("vm", "listing")]
+)
+def test_hosts_whose_files_differ_fail_the_run_and_name_the_file(make_rig, shared, kind, difference):
+    change, script, name = DIFFERENCES[difference]
+    (shared / "link").symlink_to("data")
+    rig = make_rig(2)
+    other = shutil.copytree(shared, rig.tool.fresh_path("other"), symlinks=True)
+    subprocess.run(change, shell=True, cwd=other, check=True)
+    rig.kill_agent(1)
+    rig.start_agent(1, ["unshare", "--mount", "sh", "-c", f'mount --bind {other} {shared} && exec "$@"', "sh"])
+    run = rig.start({**readers(f"cd {shared}; {script}", kind=kind), "duration": "1s"}).wait(status=1)
+    assert f"{shared / name} differs between host" in run.summary["reason"]
+    assert run.stdout("a0") == run.stdout("a1") == ""
+
+
+@pytest.mark.parametrize("change", [in_place, lambda file: file.chmod(0o755)], ids=["written", "chmod"])
+@pytest.mark.parametrize("reader", READERS)
+def test_a_changed_file_of_the_scenario_reaches_no_guest(simclock, reader, change):
+    (simclock.folder / "data").write_text("sound\n")
+    script = READERS[reader].format(file="data").replace("cat data", "test -x /scenario/data || cat data")
+    run = simclock.start(readers(script, files=["data"]), hosts=3, placement="spread")
+    until_saved(run, SECOND)
+    change(next(run.dir.glob("agents/host1/runs/*/scratch/*/bundle/data")))
+    go_on_for(run, 2)
+    assert run.status is None, run.said
+    check_only_sound(run, "data")
+
+
+# Each writes a file of its own, waits, and then uses it in one way.
+WAIT = "for i in $(seq 600); do sleep 0.01; done"
+VIEW = "/usr/bin/python3 -Sc 'import mmap; f = open(\"own\", \"r+\"); print(hash(tuple(mmap.mmap(f.fileno(), 0, %d)[:])))'"
+USES = {
+    "read": "md5sum own; rm own",
+    "appended": "echo more >>own",
+    "private mapping": VIEW % mmap.MAP_PRIVATE + "; rm own",
+    "shared mapping": VIEW % mmap.MAP_SHARED + "; rm own",
+    "executed": "./own done; rm own",
+    "left": "true",
+}
+
+
+def owners(use, **keys):
+    script = f"cp /bin/echo own; sync; {WAIT}; {use}"
+    return {"duration": "60s", "guests": {"a": {"count": 2, "run": ["sh", "-c", script], **keys}}}
+
+
+def spoil_live_file(run, change, is_wanted=lambda file: file.stat().st_size == os.stat("/bin/echo").st_size):
+    def find():
+        return next(filter(is_wanted, run.dir.glob("agents/host1/runs/*/scratch/*/work/guest*/*")), None)
+
+    change(wait_for(find, "a guest's live file"))
+
+
+def check_recovers(run, plain):
+    run.wait()
+    assert run.digest == plain.digest and run.everything_guests_left() == plain.everything_guests_left()
+    assert "this host's disk has changed" in run.summary["recoveries"][0]["cause"]
+
+
+@pytest.mark.parametrize("use, change", [*((use, in_place) for use in USES), ("left", truncated)])
+def test_a_guests_file_that_the_host_spoils_is_made_again(simclock, use, change):
+    run = simclock.start(owners(USES[use]), hosts=3, placement="spread", checkpoint_every="1h")
+    spoil_live_file(run, change)
+    check_recovers(run, simclock.run(owners(USES[use])))
+
+
+def test_a_spoilt_file_enters_no_checkpoint(simclock):
+    scenario = {**owners("while sleep 0.1; do :; done"), "duration": FOR_EVER}
+    run = simclock.start(scenario, hosts=3, placement="spread", checkpoint_every="100ms")
+    spoil_live_file(run, in_place)
+    [recovery] = wait_for(lambda: run.summary["recoveries"], "a recovery")
+    assert "this host's disk has changed" in recovery["cause"]
+
+
+@pytest.mark.parametrize("change", ["overwritten", "truncated"])
+def test_a_vms_disk_that_the_host_spoils_is_made_again(simclock, change):
+    def spoil(disk):
+        until_saved(run, SECOND // 2)
+        os.truncate(disk, 0)
+        os.truncate(disk, 16 << 30 if change == "overwritten" else 0)
+
+    scenario = owners("echo 3 >/proc/sys/vm/drop_caches; md5sum own", kind="vm", root=True)
+    run = simclock.start(scenario, hosts=3, placement="spread", checkpoint_every="1h")
+    spoil_live_file(run, spoil, lambda file: file.name == "disk")
+    assert run.wait().digest == simclock.run(scenario).digest
+    assert "/disk" in run.summary["recoveries"][0]["cause"]
+
+
+@pytest.mark.parametrize("kind", ["process", "vm"])
+def test_a_guest_that_fills_its_hosts_disk_is_named_before_it_is_full(simclock, kind):
+    hog = {"kind": kind, "run": "sh -c 'sleep 1; while head -c 1M /dev/zero | tr \"\\\\0\" x >>big; do sync; done'"}
+    scenario = {"duration": FOR_EVER, "guests": {"calm": {"run": "sh -c 'seq 9999 >small; sleep 1000h'"}, "hog": hog}}
+    script = 'mkdir disk && mount -t tmpfs -o size=200m none disk && "$@"; "$1" verify disk/out; echo $?'
+    wrapper = ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c", script, "sh"]
+    words = ["run", simclock.scenario_file(scenario), "--out", "disk/out", "--cores", "1", "--checkpoint-every", "1h"]
+    said = simclock.spawn(words, wrapper, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).communicate()[0]
+    assert "guest hog is filling its host's disk" in said and "disk.size" in said
+    assert "No space left" not in said and said.splitlines()[-1] == "0"
