@@ -148,7 +148,11 @@ DIFFERENCES = {
     "contents": ("echo wrong >data", "cat data", "data"),
     "missing": ("rm data", "test -e data; echo $?", "data"),
     "listing": ("touch more", "ls", "more"),
-    "listing or look-up": ("touch more", "if [ $(hostname) = a0 ]; then echo *; else test -e more; echo $?; fi", "more"),
+    "listing or look-up": (
+        "touch more",
+        "if [ $(hostname) = a0 ]; then echo *; else test -e more; echo $?; fi",
+        "more",
+    ),
     "link": ("ln -sf else link", "readlink link", "link"),
     "mode": ("chmod +x data", "test -x data; echo $?", "data"),
     "size": ("echo >>data", "stat -c %s data", "data"),
@@ -186,7 +190,9 @@ def test_a_changed_file_of_the_scenario_reaches_no_guest(simclock, reader, chang
 
 # Each writes a file of its own, waits, and then uses it in one way.
 WAIT = "for i in $(seq 600); do sleep 0.01; done"
-VIEW = "/usr/bin/python3 -Sc 'import mmap; f = open(\"own\", \"r+\"); print(hash(tuple(mmap.mmap(f.fileno(), 0, %d)[:])))'"
+VIEW = (
+    '/usr/bin/python3 -Sc \'import mmap; f = open("own", "r+"); print(hash(tuple(mmap.mmap(f.fileno(), 0, %d)[:])))\''
+)
 USES = {
     "read": "md5sum own; rm own",
     "appended": "echo more >>own",

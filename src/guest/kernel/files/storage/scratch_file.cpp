@@ -1,7 +1,6 @@
 #include "guest/kernel/files/storage/scratch_file.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -43,7 +42,7 @@ ScratchFile::~ScratchFile() {
   }
   if (is_in_memory()) {
     std::erase(folder_.lately_mapped_, this);
-    close(memory_);
+    folder_.memory_files_.remove(memory_);
   }
   remove_from_disk();
 }
@@ -52,7 +51,7 @@ std::string ScratchFile::path() const { return folder_.path() + "/" + std::to_st
 
 int ScratchFile::descriptor() const {
   if (is_in_memory()) {
-    return memory_;
+    return folder_.memory_files_.descriptor(memory_);
   }
   const descriptor_cache::Key key{folder_.guest_, number_};
   int descriptor = descriptor_cache::find(key);
@@ -112,8 +111,8 @@ void ScratchFile::write_through(uint64_t offset, ByteView bytes) {
   }
 }
 
-void ScratchFile::write_to_memory(int memory, uint64_t offset, ByteView bytes) const {
-  if (!write_exactly(memory, offset, bytes)) {
+void ScratchFile::write_to_memory(MemoryFiles::Handle memory, uint64_t offset, ByteView bytes) const {
+  if (!write_exactly(folder_.memory_files_.descriptor(memory), offset, bytes)) {
     host_failed("find memory for", path());
   }
 }
@@ -224,7 +223,7 @@ uint64_t ScratchFile::next_data(uint64_t offset) const {
     const std::optional<uint64_t> block = sums_.next_used(offset / kSummedBytes);
     return block ? std::max(offset, *block * kSummedBytes) : size_;
   }
-  const off_t found = lseek(memory_, static_cast<off_t>(offset), SEEK_DATA);
+  const off_t found = lseek(descriptor(), static_cast<off_t>(offset), SEEK_DATA);
   if (found < 0 && errno != ENXIO) {
     host_failed("find the data in", path());
   }
@@ -245,29 +244,21 @@ void ScratchFile::drop_mapping() {
   }
 }
 
-int ScratchFile::new_memory() const {
-  const int memory = memfd_create("guest-file", MFD_CLOEXEC);
-  if (memory < 0 || ftruncate(memory, static_cast<off_t>(size_)) != 0) {
-    host_failed(errno == EMFILE ? "spare a descriptor (raise ulimit -n) to map" : "map", path());
-  }
-  return memory;
-}
-
 void ScratchFile::move_to_memory() {
-  const int memory = new_memory();
+  const MemoryFiles::Handle memory = folder_.memory_files_.create(size_);
   for_each_chunk(0, size_, [&](uint64_t offset, ByteView bytes) { write_to_memory(memory, offset, bytes); });
   remove_from_disk();
   memory_ = memory;
 }
 
 void ScratchFile::move_to_disk() {
-  const int memory = memory_;
+  const MemoryFiles::Handle memory = memory_;
   for_each_chunk(0, size_, [&](uint64_t offset, ByteView bytes) {
-    memory_ = -1;  // It is read as a file in memory, and written as one on disk.
+    memory_ = {};  // It is read as a file in memory, and written as one on disk.
     write_through(offset, bytes);
     memory_ = memory;
   });
-  close(std::exchange(memory_, -1));
+  folder_.memory_files_.remove(std::exchange(memory_, {}));
 }
 
 void ScratchFile::remove_from_disk() {
@@ -279,7 +270,7 @@ void ScratchFile::remove_from_disk() {
 }
 
 // This worker may have held the guest before.
-ScratchFolder::ScratchFolder(GuestId guest) : guest_(guest) { descriptor_cache::forget_all_of(guest_); }
+ScratchFolder::ScratchFolder(GuestId guest) : guest_(guest), memory_files_(guest) { descriptor_cache::forget_all_of(guest_); }
 
 std::string ScratchFolder::path() const { return guest::world().scratch_folder_of(guest_); }
 
@@ -300,9 +291,10 @@ void ScratchFolder::close_descriptors() const {
   descriptor_cache::forget_all_of(guest_);
   for (const ScratchFile& file : files_) {
     if (file.is_in_memory()) {
-      close(file.memory_);
+      memory_files_.remove(file.memory_);
     }
   }
+  memory_files_.dismiss_keepers();
 }
 
 void ScratchFolder::save(ByteSink& image) const {
@@ -319,11 +311,12 @@ void ScratchFolder::save(ByteSink& image) const {
 void ScratchFolder::restore(ByteSource& image) {
   descriptor_cache::forget_all_of(guest_);
   gathered_.file = nullptr;
+  memory_files_.forget_keepers();
   std::array<uint8_t, kChunkBytes> chunk;
   for (ScratchFile& file : files_) {
     file.sums_ = {};
     file.is_on_disk_ = false;
-    file.memory_ = file.is_in_memory() ? file.new_memory() : -1;
+    file.memory_ = file.is_in_memory() ? memory_files_.create(file.size()) : MemoryFiles::Handle{};
     for (ChunkHeader header; image.read(mutable_bytes_of(header)), header.size != 0;) {
       ensure(header.size <= chunk.size(), "a checkpoint holds a chunk of a file that is too long");
       const auto bytes = std::span(chunk).first(header.size);

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/packet.h"
 #include "guest/kernel/files/storage/block_sums.h"
+#include "guest/kernel/files/storage/memory_files.h"
 
 namespace simclock::kernel {
 
@@ -27,8 +28,8 @@ class ScratchFile final
 
   void add_mapping();
   void drop_mapping();
-  // While it has a mapping.
-  [[nodiscard]] int descriptor_for_mapping() const { return memory_; }
+  // While it has a mapping. Good until a few more files have been used.
+  [[nodiscard]] int descriptor_for_mapping() const { return descriptor(); }
   [[nodiscard]] uint64_t size() const { return size_; }
 
   void read(uint64_t offset, MutableByteView bytes) const;
@@ -46,21 +47,20 @@ class ScratchFile final
   [[nodiscard]] uint64_t sum_of(uint64_t block) const override { return sums_.at(block); }
   void read_unchecked(uint64_t offset, MutableByteView bytes) const override;
 
-  [[nodiscard]] bool is_in_memory() const { return memory_ >= 0; }
+  [[nodiscard]] bool is_in_memory() const { return memory_.number >= 0; }
   [[nodiscard]] std::string path() const;
   [[nodiscard]] int descriptor() const;
   // Where the first byte at or past `offset` is that may not be zero.
   [[nodiscard]] uint64_t next_data(uint64_t offset) const;
   void write_through(uint64_t offset, ByteView bytes);
   void write_to_disk(uint64_t offset, ByteView bytes);
-  void write_to_memory(int memory, uint64_t offset, ByteView bytes) const;
+  void write_to_memory(MemoryFiles::Handle memory, uint64_t offset, ByteView bytes) const;
   // Each is for bytes that are about to be written.
   void update_sums(uint64_t offset, ByteView bytes);
   void update_sum_within_block(uint64_t offset, ByteView bytes);
   // Writes out what the folder has gathered for this file, if anything.
   void catch_up() const;
 
-  [[nodiscard]] int new_memory() const;
   void move_to_memory();
   void move_to_disk();
   void remove_from_disk();
@@ -70,7 +70,7 @@ class ScratchFile final
   uint64_t size_ = 0;
   BlockSums sums_;           // Unless it is in memory.
   bool is_on_disk_ = false;  // The host's file is made by the first write.
-  int memory_ = -1;          // A memfd, which a restore replaces.
+  MemoryFiles::Handle memory_;  // A restore replaces it.
   uint32_t mappings_ = 0;
 };
 
@@ -99,6 +99,7 @@ class ScratchFolder {
 
   Gathered gathered_;
   GuestId guest_;
+  MemoryFiles memory_files_;
   uint64_t next_number_ = 0;
   boost::intrusive::list<ScratchFile, boost::intrusive::constant_time_size<false>> files_;
   std::vector<ScratchFile*> lately_mapped_;  // Still in memory, in case they are mapped again. The oldest is first.
