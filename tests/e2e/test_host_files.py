@@ -243,7 +243,7 @@ def test_a_vms_disk_that_the_host_spoils_is_made_again(simclock, change):
         os.truncate(disk, 0)
         os.truncate(disk, 16 << 30 if change == "overwritten" else 0)
 
-    scenario = owners("echo 3 >/proc/sys/vm/drop_caches; md5sum own", kind="vm", root=True)
+    scenario = owners("echo 3 >/proc/sys/vm/drop_caches; md5sum own", kind="vm", user="root")
     run = simclock.start(scenario, hosts=3, placement="spread", checkpoint_every="1h")
     spoil_live_file(run, spoil, lambda file: file.name == "disk")
     assert run.wait().digest == simclock.run(scenario).digest
