@@ -1,6 +1,5 @@
 """Guests meet one version of their hosts' files, and their own files survive what the host's disk does to them."""
 
-import contextlib
 import mmap
 import os
 import shutil
@@ -11,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import SIMCLOCK, signal_family, wait_for
+from harness import SIMCLOCK, wait_for
 
 FOR_EVER = "1000h"
 SECOND = 10**9
@@ -93,28 +92,17 @@ def test_a_hosts_file_that_changes_in_mid_run_is_seen_in_one_version(simclock, s
 
 
 @pytest.mark.parametrize("kind", ["process", "vm"])
-def test_a_change_to_a_part_that_is_yet_to_be_read_fails_the_run(simclock, shared, kind):
-    """It is stored through a mapping that is already dirty, so that not even the time of the last change moves."""
-    size = 64 << 20
-    (shared / "data").write_bytes(b"sound\n".ljust(1 << 16, b"\0") * (size >> 16))
-    script = f"for i in $(seq 0 1023); do dd if={shared}/data bs=2 skip=$((i << 15)) count=3 status=none; sleep 1; done"
+def test_a_change_that_moves_none_of_the_files_times_is_found(simclock, shared, kind):
+    """It is stored through a mapping that is already dirty."""
+    (shared / "data").write_bytes(b"sound\n".ljust(8192, b"\0"))
+    forget = "echo 1 >/proc/sys/vm/drop_caches;" if kind == "vm" else ""
+    script = f"while sleep 0.1; do {forget} dd if={shared}/data bs=8k status=none | head -n1; done"
     with (shared / "data").open("r+b") as file, mmap.mmap(file.fileno(), 0) as view:
-        view[:] = view[:]
-        run = simclock.start(readers(script, kind=kind), hosts=2, placement="spread")
+        view[:5] = b"sound"
+        run = simclock.start(readers(script, kind=kind, user="root"), hosts=2, placement="spread")
         until_saved(run, SECOND)
-        with stopped(run):
-            view[:] = view[:].replace(b"sound", b"wrong")
-    run.wait(status=1)
-    check_only_sound(run, shared / "data")
-
-
-@contextlib.contextmanager
-def stopped(run):
-    signal_family(run.process.pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        signal_family(run.process.pid, signal.SIGCONT)
+        view[:5] = b"wrong"
+    check_only_sound(run.wait(status=1), shared / "data")
 
 
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL])
@@ -189,7 +177,6 @@ def test_a_changed_file_of_the_scenario_reaches_no_guest(simclock, reader, chang
 
 
 # Each writes a file of its own, waits, and then uses it in one way.
-WAIT = "for i in $(seq 600); do sleep 0.01; done"
 VIEW = (
     '/usr/bin/python3 -Sc \'import mmap; f = open("own", "r+"); print(hash(tuple(mmap.mmap(f.fileno(), 0, %d)[:])))\''
 )
@@ -203,8 +190,8 @@ USES = {
 }
 
 
-def owners(use, **keys):
-    script = f"cp /bin/echo own; sync; {WAIT}; {use}"
+def owners(use, naps=600, **keys):
+    script = f"cp /bin/echo own; sync; for i in $(seq {naps}); do sleep 0.01; done; {use}"
     return {"duration": "60s", "guests": {"a": {"count": 2, "run": ["sh", "-c", script], **keys}}}
 
 
@@ -239,11 +226,11 @@ def test_a_spoilt_file_enters_no_checkpoint(simclock):
 @pytest.mark.parametrize("change", ["overwritten", "truncated"])
 def test_a_vms_disk_that_the_host_spoils_is_made_again(simclock, change):
     def spoil(disk):
-        until_saved(run, SECOND // 2)
+        until_saved(run, 0)
         os.truncate(disk, 0)
         os.truncate(disk, 16 << 30 if change == "overwritten" else 0)
 
-    scenario = owners("echo 3 >/proc/sys/vm/drop_caches; md5sum own", kind="vm", user="root")
+    scenario = owners("echo 3 >/proc/sys/vm/drop_caches; md5sum own", naps=100, kind="vm", user="root")
     run = simclock.start(scenario, hosts=3, placement="spread", checkpoint_every="1h")
     spoil_live_file(run, spoil, lambda file: file.name == "disk")
     assert run.wait().digest == simclock.run(scenario).digest

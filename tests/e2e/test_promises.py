@@ -26,6 +26,8 @@ QUICK = [
     faults.long_pause,
     faults.host_cut_off_one_way,
     watched_faults.syncs_fail,
+    watched_faults.live_files_changed,
+    watched_faults.mapped_program_overwritten,
     watched_faults.power_lost_everywhere,
     watched_faults.hosts_destroyed_in_turn,
     watched_faults.most_hosts_killed,

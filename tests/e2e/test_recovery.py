@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 import yaml
 
-from harness import Simclock, signal_family, wait_for
+from harness import Simclock, wait_for
 from rig import DESKS
 
 BUSY = Path(__file__).with_name("busy.yaml")
@@ -265,23 +265,27 @@ def test_a_host_that_fails_when_it_is_sent_the_scenario_is_left_out(simclock, ma
     assert ["host0" in warning for warning in run.warnings] == [True]
 
 
+# It runs `rdrand eax; ret` without asking the CPU model, which is the one way left to read the host.
+UNREPEATABLE = """
+import ctypes, mmap, time
+code = mmap.mmap(-1, 4096, prot=mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
+code.write(bytes.fromhex("0fc7f0c3"))
+drawn = ctypes.CFUNCTYPE(ctypes.c_uint)(ctypes.addressof(ctypes.c_char.from_buffer(code)))()
+while not time.sleep(1):
+    print(drawn, flush=True)
+"""
+
+
 def test_a_guest_that_repeats_differently_fails_the_run_and_is_named(simclock):
-    # Guests do not see their host's /tmp, where the tests' folders are, and perhaps the checkout too.
-    changing = Path.home() / f".simclock-test-{os.getpid()}"
-    changing.write_text("before\n")
-    reader = ["sh", "-c", f"while sleep 1; do cat {changing}; done"]
-    scenario = {"duration": "1000h", "guests": {"reader": {"run": reader}, "idle": {"count": 2, "run": "sleep 1000h"}}}
-    try:
-        run = until(simclock.start(scenario, hosts=3, checkpoint_every="1h"), lambda line: line["saved_until_ns"] > 2e9)
-        signal_family(run.hosts[2]["pid"], signal.SIGSTOP)
-        until(run, lambda line: "silent" in line["note"])
-        changing.write_text("behind\n")
-        os.kill(run.hosts[2]["pid"], signal.SIGKILL)
-        run.wait(status=1)
-    finally:
-        changing.unlink()
+    (simclock.folder / "reader.py").write_text(UNREPEATABLE)
+    reader = {"files": ["reader.py"], "run": "/usr/bin/python3 reader.py"}
+    scenario = {"duration": "1000h", "guests": {"reader": reader, "idle": {"count": 2, "run": "sleep 1000h"}}}
+    run = until(simclock.start(scenario, hosts=3, checkpoint_every="1h"), lambda line: line["saved_until_ns"] > 2e9)
+    before = run.stdout("reader").split()[0]
+    os.kill(run.hosts[2]["pid"], signal.SIGKILL)
+    run.wait(status=1)
     assert "guest reader repeated differently" in run.summary["reason"]
-    assert set(run.stdout("reader").split()) == {"before"}
+    assert set(run.stdout("reader").split()) == {before}
     run.verify()
 
 

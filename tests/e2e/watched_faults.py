@@ -1,5 +1,6 @@
 """Faults for a WatchedRig, which must be told of damage to a disk, and which knows what has been synced."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -65,6 +66,34 @@ def scratch_removed(trial):
     trial.until(lambda: any(data.glob("runs/*/scratch/*")), "guests' live files")
     for folder in list(data.glob("runs/*/scratch")):
         shutil.rmtree(folder, ignore_errors=True)
+
+
+def change_scratch(trial, pattern, change):
+    """With the times put back."""
+    data = trial.rig.data(trial.victim())
+    trial.until(lambda: any(data.glob(f"runs/*/scratch/*/{pattern}")), "guests' live files")
+    for file in sorted(data.glob(f"runs/*/scratch/*/{pattern}")):
+        with contextlib.suppress(OSError), file.open("r+b") as opened:
+            before = file.stat()
+            change(opened, before.st_size)
+            opened.flush()
+            os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def overwrite_some(trial):
+    return lambda file, size: os.pwrite(file.fileno(), b"spoilt", trial.random.randrange(max(size - 6, 1)))
+
+
+def live_files_changed(trial):
+    change_scratch(trial, "work/guest*/*", overwrite_some(trial))
+
+
+def live_files_truncated(trial):
+    change_scratch(trial, "work/guest*/*", lambda file, size: file.truncate(trial.random.randrange(size + 1)))
+
+
+def mapped_program_overwritten(trial):
+    change_scratch(trial, "bundle/**/witness", lambda file, size: file.write(bytes(size)))
 
 
 def host_destroyed(trial):
@@ -150,6 +179,9 @@ HOST_FAULTS = [
     faults.disk_full,
     syncs_fail,
     scratch_removed,
+    live_files_changed,
+    live_files_truncated,
+    mapped_program_overwritten,
     power_lost,
     *DISK_LOSSES,
 ]

@@ -236,16 +236,6 @@ void Coordinator::on_joined(HostId host, const Contact& contact) {
 
 void Coordinator::on_rejected(HostId host, const std::string& problem) { reporter_.on_rejected(host, problem); }
 
-// Data that installing a package generates, such as caches, often differs without harm.
-void Coordinator::compare_files(HostId host, const Opened& opened) {
-  if (const auto difference = programs_.add(host, opened.programs)) {
-    leader_.end({Verdict::Kind::kFailed, *difference});
-  }
-  if (const auto difference = other_files_.add(host, opened.others)) {
-    reporter_.warn(*difference + ", so results may depend on where guests run");
-  }
-}
-
 void Coordinator::on_notice(HostId host, const Notice& notice) {
   const auto* heartbeat = std::get_if<Heartbeat>(&notice.body);
   if (heartbeat != nullptr && notice.epoch == leader_.epoch() && leader_.term() != nullptr) {
@@ -254,9 +244,6 @@ void Coordinator::on_notice(HostId host, const Notice& notice) {
     if (const auto clock = reporter_.board().clock()) {
       leader_.on_progress(*clock);
     }
-  }
-  if (const auto* opened = std::get_if<Opened>(&notice.body)) {
-    compare_files(host, *opened);
   }
   if (const auto* trouble = std::get_if<Trouble>(&notice.body);
       trouble != nullptr && trouble->kind == Trouble::Kind::kCountingNeeded && notice.epoch == leader_.epoch()) {

@@ -4,7 +4,6 @@
 #include <functional>
 #include <optional>
 
-#include "cluster/coordinator/file_comparison.h"
 #include "cluster/coordinator/host_link.h"
 #include "cluster/coordinator/placer.h"
 #include "cluster/coordinator/reporter.h"
@@ -38,7 +37,6 @@ class Coordinator final : private World, private HostLink::Listener {
   // Does slow work on another thread, so that progress.jsonl has no gap.
   template <class Work>
   auto while_reporting(Work work);
-  void compare_files(HostId host, const Opened& opened);
   void connect(Beginning& beginning);
   void loop(const std::function<int()>& interrupts);
   void interrupt();
@@ -51,7 +49,7 @@ class Coordinator final : private World, private HostLink::Listener {
   engine::Plan plan(const Hosts& members) override;
   void gather(const Gather& request) override;
   void catch_up(const Ledger& ledger) override;
-  [[nodiscard]] Fingerprints programs_in_use() const override { return programs_.versions(); }
+  [[nodiscard]] Fingerprints programs_in_use() const override { return archive_.programs_in_use(); }
   void publish(const Ledger& ledger) override;
   void warn(const std::string& warning) override { reporter_.warn_at_once(warning); }
 
@@ -69,8 +67,6 @@ class Coordinator final : private World, private HostLink::Listener {
   Leader leader_;
   Balancer balancer_;
   WallTime next_review_;
-  FileComparison programs_;
-  FileComparison other_files_;
   bool adopts_ = false;
   std::optional<Ledger> committed_;
   bool caught_up_ = false;

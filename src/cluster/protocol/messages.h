@@ -101,13 +101,6 @@ struct Logged {
   SIMCLOCK_FIELDS(log)
 };
 
-// Files of the host that guests have opened since the last such notice. It comes before any record that they affect.
-struct Opened {
-  Fingerprints programs;  // And libraries.
-  Fingerprints others;
-  SIMCLOCK_FIELDS(programs, others)
-};
-
 struct Held {
   uint64_t round = 0;
   Instant at;  // kNever if a worker has finished.
@@ -161,7 +154,7 @@ struct Heartbeat {
 
 struct Notice {
   Epoch epoch;
-  std::variant<Promised, Outbid, Accepted, Obtained, Logged, Opened, Held, Checkpointed, Done, Trouble, Heartbeat> body;
+  std::variant<Promised, Outbid, Accepted, Obtained, Logged, Held, Checkpointed, Done, Trouble, Heartbeat> body;
   SIMCLOCK_FIELDS(epoch, body)
 };
 

@@ -102,7 +102,8 @@ int MemoryFiles::descriptor(Handle file) const {
   }
   int descriptor = descriptor_cache::find(key_of(guest_, file));
   if (descriptor < 0) {
-    const std::string path = "/proc/" + std::to_string(keepers_[file.keeper].pid) + "/fd/" + std::to_string(file.number);
+    const std::string path =
+        "/proc/" + std::to_string(keepers_[file.keeper].pid) + "/fd/" + std::to_string(file.number);
     if ((descriptor = open(path.c_str(), O_RDWR | O_CLOEXEC)) < 0) {
       host_failed("reopen", path);
     }

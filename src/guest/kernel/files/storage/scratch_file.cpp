@@ -270,7 +270,9 @@ void ScratchFile::remove_from_disk() {
 }
 
 // This worker may have held the guest before.
-ScratchFolder::ScratchFolder(GuestId guest) : guest_(guest), memory_files_(guest) { descriptor_cache::forget_all_of(guest_); }
+ScratchFolder::ScratchFolder(GuestId guest) : guest_(guest), memory_files_(guest) {
+  descriptor_cache::forget_all_of(guest_);
+}
 
 std::string ScratchFolder::path() const { return guest::world().scratch_folder_of(guest_); }
 

@@ -68,8 +68,8 @@ class ScratchFile final
   ScratchFolder& folder_;
   uint64_t number_;
   uint64_t size_ = 0;
-  BlockSums sums_;           // Unless it is in memory.
-  bool is_on_disk_ = false;  // The host's file is made by the first write.
+  BlockSums sums_;              // Unless it is in memory.
+  bool is_on_disk_ = false;     // The host's file is made by the first write.
   MemoryFiles::Handle memory_;  // A restore replaces it.
   uint32_t mappings_ = 0;
 };
