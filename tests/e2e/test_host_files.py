@@ -239,7 +239,7 @@ def test_a_vms_disk_that_the_host_spoils_is_made_again(simclock, change):
 
 @pytest.mark.parametrize("kind", ["process", "vm"])
 def test_a_guest_that_fills_its_hosts_disk_is_named_before_it_is_full(simclock, kind):
-    hog = {"kind": kind, "run": "sh -c 'sleep 1; while head -c 1M /dev/zero | tr \"\\\\0\" x >>big; do sync; done'"}
+    hog = {"kind": kind, "start": "1s", "run": "dd if=/dev/zero of=big bs=1M oflag=dsync"}
     scenario = {"duration": FOR_EVER, "guests": {"calm": {"run": "sh -c 'seq 9999 >small; sleep 1000h'"}, "hog": hog}}
     script = 'mkdir disk && mount -t tmpfs -o size=200m none disk && "$@"; "$1" verify disk/out; echo $?'
     wrapper = ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c", script, "sh"]
