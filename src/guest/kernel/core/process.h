@@ -83,8 +83,6 @@ class Process {
   int session = 0;
   std::string name;  // As in /proc/self/comm.
   std::string executable_path;
-  std::vector<std::string> arguments;
-  std::vector<std::string> environment;
   Credentials credentials;
   ProcessSettings settings;
   std::array<rlimit, RLIM_NLIMITS> limits{};

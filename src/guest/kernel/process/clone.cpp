@@ -47,8 +47,6 @@ void inherit_identity(const Process& parent, Process& child) {
   child.session = parent.session;
   child.terminal = parent.terminal;
   child.executable_path = parent.executable_path;
-  child.arguments = parent.arguments;
-  child.environment = parent.environment;
   child.credentials = parent.credentials;
   child.settings = parent.settings;
   child.limits = parent.limits;
