@@ -1,0 +1,101 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "guest/machine/translation/basic_block.h"
+#include "guest/machine/translation/meter.h"
+#include "guest/machine/translation/translations.h"
+
+namespace simclock::machine::translation {
+
+// A direct way from one block to another.
+struct Edge {
+  int64_t target = 0;  // From the module's base.
+  int32_t pending = 0;
+  bool may_stop = false;
+};
+
+// Writes the pieces that translations are made of, at the end of the hot code. Each leaves the guest's registers, flags
+// and memory as its own code would, but for flags that the guest is about to set.
+//
+// The guest's stack holds its own return addresses. So that the CPU can still pair calls with returns, ours are kept in
+// a table and put on the stack only for the instant of the `call` or `ret`.
+class Emitter {
+ public:
+  // With a module for all that refers to guest code.
+  explicit Emitter(Translations& translations, const Module* module = nullptr);
+  Emitter(const Emitter&) = delete;
+  ~Emitter();
+
+  [[nodiscard]] HostAddress here() const;
+  // Takes back the code from there on.
+  void rewind(HostAddress address);
+  void add_routines();
+
+  // What starts a block of changeable code.
+  void add_guard(Block& block, const BasicBlock& code);
+  // The instructions that do not end it.
+  void add_body(const Block& block, const BasicBlock& code);
+  // For an observed block: leaves before the instruction.
+  void add_pause(const GuestInstruction& instruction, uint32_t sighting);
+  void add_instruction(const Block& block, const GuestInstruction& instruction);
+
+  // These end a block. `pending` includes its price.
+  uint32_t add_departure(Departure departure);
+  uint32_t add_conditional_departure(uint8_t condition, Departure departure);
+  void add_counter_jump(const GuestInstruction& jump, Departure taken, Departure onward);
+  void add_return(const Block& block, const GuestInstruction& instruction, int32_t pending);
+  void add_indirect_jump(const Block& block, const GuestInstruction& jump, int32_t pending);
+  // To another module, perhaps.
+  void add_far_jump(const Edge& edge);
+  // The thread comes back to what follows these three, with nothing pending.
+  void add_indirect_call(const Block& block, const GuestInstruction& call, int32_t pending);
+  void add_far_call(const Departure& call, Mode mode);
+  void add_call(const Departure& call, Block& callee);
+
+  // If the block has no code yet, that must follow, and this decides what is pending there.
+  void add_edge(const Edge& edge, Block& to);
+  // An edge must follow each of these.
+  void add_landing(Lookup lookup, const Block& block);
+  // Returns whether that edge is still to be a stopping point.
+  bool add_call_entry(const Block& block);
+
+  // Makes the branch that ends at `site` lead elsewhere.
+  static void aim(HostAddress site, HostAddress target);
+  static HostAddress code_of(uint32_t departure) {
+    return Translations::kDepartureCode.start + departure * Translations::kDepartureBytes;
+  }
+  // For changeable code: the departure will be taken at its site again once the block is retired.
+  void add_door(Block& block, const Departure& departure, bool is_branch);
+  // Shuts every way into it. Its code stays, since a thread may be inside.
+  void retire(Block& block);
+
+ private:
+  class Elsewhere;
+
+  [[nodiscard]] int64_t offset_of(uint64_t address) const { return static_cast<int64_t>(address - base_); }
+  uint32_t make_departure(Departure departure);
+  void note_origin(Origin origin);
+  void add_miss_routine(Lookup lookup);
+  void add_self_check(const Block& block, Range code);
+  void add_copy(const Block& block, const GuestInstruction& instruction, ByteView bytes, uint8_t spare = kNoRegister);
+  void add_based_copy(const Block& block, const GuestInstruction& instruction, uint8_t base, bool is_saved);
+  bool add_copy_in_reach(const Block& block, const GuestInstruction& instruction);
+  void add_string(const Block& block, const GuestInstruction& instruction);
+  void load_base(uint8_t number);
+  void load_address(uint8_t number, int64_t offset);
+  void load_pointer(const Block& block, const GuestInstruction& branch);
+  void add_call_to_r11(const Departure& call, Mode mode);
+  void add_return_landing(int64_t offset, HostAddress noted_at);
+  void add_match(int64_t offset, HostAddress miss);
+  // Returns cold code for a count that is not negative: it stops if the budget is really used up.
+  HostAddress add_exact_check(const Block& block, int32_t pending, HostAddress go_on);
+  void add_check_keeping_flags(const Block& block, int32_t addend);
+
+  Translations& translations_;
+  const Module* module_;
+  uint64_t base_;
+};
+
+}  // namespace simclock::machine::translation

@@ -1,0 +1,259 @@
+#include "guest/machine/translation/metered_run.h"
+
+#include <signal.h>
+
+#include <algorithm>
+#include <array>
+
+#include "guest/machine/telltales/telltale.h"
+#include "guest/machine/telltales/vsyscall.h"
+#include "guest/machine/translation/served.h"
+#include "guest/machine/translation/translator.h"
+#include "guest/machine/user_memory.h"
+
+namespace simclock::machine::translation {
+namespace {
+
+using Kind = Departure::Kind;
+
+// The count's top byte must give its sign.
+constexpr Work kLargestBudget = Work{1} << 54;
+
+Translations* start_afresh() {
+  Translations& translations = Translations::start_afresh();
+  Emitter(translations).add_routines();
+  return &translations;
+}
+
+uint64_t base_of(uint16_t module) { return Translations::tables().bases[module].address; }
+
+}  // namespace
+
+MeteredRun::MeteredRun(AddressSpace& space, Context& context, Work& budget, Observer* observer)
+    : space_(space),
+      context_(context),
+      registers_(context.registers),
+      budget_(budget),
+      observer_(observer),
+      translations_(Translations::existing()) {
+  if (translations_ == nullptr) [[unlikely]] {
+    translations_ = start_afresh();
+  }
+  SpaceCode::enter(*translations_, space_);
+  meter.first_count = meter.count = kMostPending - std::clamp(budget, -kLargestBudget, kLargestBudget);
+}
+
+MeteredRun::~MeteredRun() {
+  budget_ -= meter.used();
+  translations_->work_done += meter.used();
+  meter.first_count = meter.count;
+}
+
+MeteredRun::End MeteredRun::resume() {
+  for (Next next = start(); next != 0;) {
+    const Exit exit = Cpu::resume_at(context_, next, translations_->has_wide_code);
+    if (exit == Exit::kIntact) [[likely]] {
+      next = on_departure();
+    } else {
+      next = exit == Exit::kSignal ? on_signal() : fail(protection_fault());
+    }
+  }
+  registers_.rflags |= std::exchange(stepping_, false) ? Cpu::kTrapFlag : 0;
+  return end_;
+}
+
+MeteredRun::Next MeteredRun::start() {
+  if (observer_ != nullptr || (registers_.rflags & Cpu::kTrapFlag) != 0) [[unlikely]] {
+    return arrive();
+  }
+  simclock_switch.guest_rcx = registers_.rcx;
+  simclock_switch.guest_r11 = std::exchange(registers_.r11, registers_.rip);
+  meter.count_at_free_lookup = meter.count;
+  return translations_->routines.look_up;
+}
+
+MeteredRun::Next MeteredRun::on_departure() {
+  const uint32_t number = meter.departure;
+  const Departure departure = translations_->departures[number];
+  meter.count += departure.pending;
+  registers_.rip = departure.kind >= Kind::kComputed ? meter.target : base_of(departure.module) + departure.target;
+  switch (departure.kind) {
+    case Kind::kSyscall:
+      registers_.rcx = registers_.rip;
+      return end(End::kSyscall);
+    case Kind::kVdsoCall:
+    case Kind::kVdsoClockRead:
+      registers_.rip = registers_.rcx;
+      return end(departure.kind == Kind::kVdsoCall ? End::kSyscall : End::kClockRead);
+    case Kind::kPause:
+      observer_->see(translations_->sightings[departure.source], registers_);
+      return departure.site;
+    case Kind::kServed:
+      return on_served();
+    case Kind::kStoredX87Site:
+      return forget_x87_site();
+    case Kind::kStale: {
+      Module& module = *translations_->modules[departure.module];
+      for (const Mode mode : {Mode::kLinked, Mode::kObserved, Mode::kSingle}) {
+        if (const auto found = module.blocks.find(Module::key(departure.target, mode)); found != module.blocks.end()) {
+          Emitter(*translations_).retire(*found->second);
+        }
+      }
+      return arrive();
+    }
+    case Kind::kCall:
+      // It takes so little room that there is always enough.
+      meter.count -= departure.pending;
+      return Translator(*translations_, *translations_->running_code, space_, *translations_->modules[departure.module])
+          .remake_call(departure);
+    default:
+      return on_arrival(departure, number);
+  }
+}
+
+MeteredRun::Next MeteredRun::on_arrival(const Departure& departure, uint32_t number) {
+  if (departure.kind == Kind::kCallee) {
+    *reinterpret_cast<uint64_t*>(registers_.rsp) = std::exchange(registers_.r11, meter.spare);
+  }
+  if (stepping_) {
+    return end_step();
+  }
+  if (departure.may_stop && meter.count >= kMostPending && meter.count != meter.count_at_free_lookup) {
+    clear_ignored_flags(false);
+    return end(End::kBudgetUsed);
+  }
+  if ((departure.kind == Kind::kEdge || departure.kind == Kind::kCallee) && !make_room()) {
+    Translator translator(*translations_, *translations_->running_code, space_, *translations_->modules[departure.module]);
+    if (const Block* block = translator.link(number)) {
+      return enter(*block);
+    }
+  }
+  return departure.kind == Kind::kJumpMiss   ? arrive(kByJump)
+         : departure.kind == Kind::kCallMiss ? arrive(kByCall)
+                                             : arrive();
+}
+
+MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed) {
+  make_room();
+  registers_.rip = vsyscall_stand_in(space_.slot(), registers_.rip).value_or(registers_.rip);
+  if (observer_ != nullptr && !observer_->wants_more()) {
+    observer_ = nullptr;
+  }
+  stepping_ |= (registers_.rflags & Cpu::kTrapFlag) != 0;
+  registers_.rflags &= ~Cpu::kTrapFlag;
+  Module* module = translations_->running_code->module_at(registers_.rip);
+  if (module == nullptr) {
+    return fail_to_fetch();
+  }
+  const auto offset = static_cast<int64_t>(registers_.rip - base_of(module->number));
+  const Mode mode = stepping_ ? Mode::kSingle : observer_ != nullptr ? Mode::kObserved : Mode::kLinked;
+  Translator translator(*translations_, *translations_->running_code, space_, *module);
+  const Block* block = missed ? translator.add_landing(*missed, offset) : translator.translate(offset, mode);
+  return block != nullptr ? enter(*block) : fail_to_fetch();
+}
+
+MeteredRun::Next MeteredRun::enter(const Block& block) {
+  meter.count -= block.pending;
+  return block.code;
+}
+
+bool MeteredRun::make_room() {
+  if (!translations_->is_nearly_full()) [[likely]] {
+    return false;
+  }
+  translations_ = start_afresh();
+  SpaceCode::enter(*translations_, space_);
+  return true;
+}
+
+MeteredRun::Next MeteredRun::on_served() {
+  served_ = decode_again(space_, registers_.rip);
+  if (served_ && telltale_of(served_->instruction) != Telltale::kNone) {
+    return end(End::kTelltale);
+  }
+  // The block may have rewritten its own end.
+  if (served_ && !is_served(*served_)) {
+    return arrive();
+  }
+  const bool traps = stepping_;
+  const bool sets_flags = served_ && served_->instruction.cpu_flags != nullptr &&
+                          (served_->instruction.cpu_flags->modified & ZYDIS_CPUFLAG_TF) != 0;
+  if (const std::optional<CaughtSignal> fault = serve(registers_, served_ ? &*served_ : nullptr)) {
+    return fail(*fault);
+  }
+  stepping_ &= !sets_flags;
+  return traps ? end_step() : start();
+}
+
+MeteredRun::Next MeteredRun::forget_x87_site() {
+  if (const std::optional<Decoded> store = decode_again(space_, registers_.rip)) {
+    constexpr std::array<uint8_t, sizeof(VectorState)> kZeros{};
+    const Range site = x87_site_in(store->instruction);
+    const uint64_t area = MemoryPlace(store->instruction, store->operands[0]).address(registers_);
+    std::ignore = copy_to_user(area + site.start, {kZeros.data(), site.size()});
+    registers_.rip += store->instruction.length;
+  }
+  return stepping_ ? end_step() : start();
+}
+
+MeteredRun::Next MeteredRun::on_signal() {
+  constexpr uint64_t kPageTrap = 14;
+  CaughtSignal caught = Cpu::caught();
+  const auto code = static_cast<HostAddress>(registers_.rip);
+  const Origin& origin = translations_->origin_of(code);
+  if (caught.signal == SIGSEGV && caught.trap == kPageTrap && space_.lift_guard(caught.address, false)) {
+    if (translations_->modules[origin.module]->is_changeable) {
+      translations_->running_code->retire_suspects();
+    }
+    return code;
+  }
+  meter.count += origin.pending;
+  registers_.rip = base_of(origin.module) + origin.offset + (origin.is_copy ? code - origin.code : 0);
+  if (origin.spare != kNoRegister) {
+    registers_.*word_of(static_cast<ZydisRegister>(ZYDIS_REGISTER_RAX + origin.spare)) = meter.spare;
+  }
+  if (origin.spilt) {
+    registers_.rcx = simclock_switch.guest_rcx;
+    registers_.r11 = simclock_switch.guest_r11;
+  }
+  if (caught.signal == SIGILL || caught.signal == SIGFPE) {
+    caught.address = registers_.rip;
+  }
+  clear_ignored_flags(true);
+  return fail(caught);
+}
+
+// Translations may have used these, and whether they did must not show.
+void MeteredRun::clear_ignored_flags(bool follow_call) {
+  BasicBlock block;
+  bool fetched = block.decode(space_, registers_.rip);
+  if (fetched && follow_call && block.instructions.front().kind == GuestInstruction::Kind::kCall) {
+    fetched = block.decode(space_, block.instructions.front().target());
+  }
+  registers_.rflags &= fetched && block.ignores_flags() ? ~kStatusFlags : ~uint64_t{0};
+}
+
+MeteredRun::Next MeteredRun::end_step() { return fail({SIGTRAP, TRAP_TRACE, registers_.rip, 0, 1}); }
+
+MeteredRun::Next MeteredRun::fail_to_fetch() {
+  BasicBlock block;
+  block.decode(space_, registers_.rip);
+  CaughtSignal fault = page_fault(block.fault.address, true);
+  if (block.fault.beyond_file) {
+    fault.signal = SIGBUS;
+    fault.code = BUS_ADRERR;
+  }
+  return fail(fault);
+}
+
+MeteredRun::Next MeteredRun::fail(const CaughtSignal& fault) {
+  fault_ = fault;
+  return end(End::kFault);
+}
+
+MeteredRun::Next MeteredRun::end(End end) {
+  end_ = end;
+  return 0;
+}
+
+}  // namespace simclock::machine::translation

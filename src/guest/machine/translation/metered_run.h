@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "guest/machine/address_space.h"
+#include "guest/machine/cpu/cpu.h"
+#include "guest/machine/translation/observer.h"
+#include "guest/machine/translation/translations.h"
+
+namespace simclock::machine::translation {
+
+// Runs a thread from translations, which add up the prices of its basic blocks.
+//
+// The *stopping points* are its calls, its indirect jumps, and the backward jumps that it takes. It stops after the
+// first at which its budget is used up. A block that faults is not charged. None of this depends on which translations
+// exist or on how they are linked.
+class MeteredRun {
+ public:
+  enum class End : uint8_t { kSyscall, kClockRead, kBudgetUsed, kFault, kTelltale };
+
+  // Subtracts what has run from the budget when it is destroyed.
+  MeteredRun(AddressSpace& space, Context& context, Work& budget, Observer* observer);
+  MeteredRun(const MeteredRun&) = delete;
+  ~MeteredRun();
+
+  // It may be called again, for the same budget.
+  End resume();
+  [[nodiscard]] const CaughtSignal& fault() const { return fault_; }
+  // The one at `rip`.
+  [[nodiscard]] const Decoded& telltale() const { return *served_; }
+
+ private:
+  // Where translated code goes on, or 0 if the run has come to its `end_`.
+  using Next = HostAddress;
+
+  Next start();
+  Next on_departure();
+  Next on_arrival(const Departure& departure, uint32_t number);
+  Next on_signal();
+  Next on_served();
+  Next forget_x87_site();
+  // For a thread that is between blocks.
+  Next arrive(std::optional<Lookup> missed = std::nullopt);
+  Next enter(const Block& block);
+  Next end_step();
+  Next fail_to_fetch();
+  Next fail(const CaughtSignal& fault);
+  Next end(End end);
+  // Returns whether that took dropping every translation.
+  bool make_room();
+  void clear_ignored_flags(bool follow_call);
+
+  AddressSpace& space_;
+  Context& context_;
+  Registers& registers_;
+  Work& budget_;
+  Observer* observer_;
+  Translations* translations_;
+  bool stepping_ = false;  // The guest's trap flag is set, but not the CPU's.
+  End end_ = End::kSyscall;
+  CaughtSignal fault_;
+  std::optional<Decoded> served_;
+};
+
+}  // namespace simclock::machine::translation

@@ -1,0 +1,173 @@
+#include "guest/machine/translation/served.h"
+
+#include <signal.h>
+
+#include <array>
+
+#include "guest/machine/machine.h"
+#include "guest/machine/telltales/telltale.h"
+#include "guest/machine/user_memory.h"
+
+namespace simclock::machine::translation {
+namespace {
+
+constexpr uint64_t kDebugTrap = 1, kBreakpointTrap = 3, kOpcodeTrap = 6;
+
+// These would bring in state that no Context holds, or wait for real time.
+bool is_absent(const ZydisDecodedInstruction& instruction) {
+  switch (instruction.meta.category) {
+    case ZYDIS_CATEGORY_AMX_TILE:
+    case ZYDIS_CATEGORY_PKU:
+    case ZYDIS_CATEGORY_UINTR:
+    case ZYDIS_CATEGORY_WAITPKG:
+    case ZYDIS_CATEGORY_VTX:
+      return true;
+    default:
+      break;
+  }
+  switch (instruction.mnemonic) {
+    case ZYDIS_MNEMONIC_UD0:
+    case ZYDIS_MNEMONIC_UD1:
+    case ZYDIS_MNEMONIC_UD2:
+    case ZYDIS_MNEMONIC_SYSENTER:
+    case ZYDIS_MNEMONIC_XBEGIN:
+    case ZYDIS_MNEMONIC_XABORT:
+    case ZYDIS_MNEMONIC_XEND:
+    case ZYDIS_MNEMONIC_XTEST:
+    case ZYDIS_MNEMONIC_MONITORX:
+    case ZYDIS_MNEMONIC_MWAITX:
+    case ZYDIS_MNEMONIC_VMMCALL:
+      return true;
+    default:
+      return false;
+  }
+}
+
+// Guests have only the one flat 64-bit mode, and fs and gs only as bases.
+bool changes_segments(const Decoded& decoded) {
+  const ZydisMnemonic mnemonic = decoded.instruction.mnemonic;
+  const ZydisDecodedOperand& first = decoded.operands[0];
+  return decoded.instruction.meta.branch_type == ZYDIS_BRANCH_TYPE_FAR || mnemonic == ZYDIS_MNEMONIC_LFS ||
+         mnemonic == ZYDIS_MNEMONIC_LGS ||
+         ((mnemonic == ZYDIS_MNEMONIC_MOV || mnemonic == ZYDIS_MNEMONIC_POP) &&
+          first.type == ZYDIS_OPERAND_TYPE_REGISTER &&
+          (first.reg.value == ZYDIS_REGISTER_FS || first.reg.value == ZYDIS_REGISTER_GS));
+}
+
+std::optional<CaughtSignal> pop_flags(Registers& registers, size_t size) {
+  uint64_t flags = registers.rflags;
+  if (!copy_from_user(mutable_bytes_of(flags).first(size), registers.rsp)) {
+    return page_fault(registers.rsp, false);
+  }
+  registers.rflags = Cpu::as_guest_flags(flags);
+  registers.rsp += size;
+  return std::nullopt;
+}
+
+std::optional<CaughtSignal> return_from_interrupt(Registers& registers) {
+  struct Frame {
+    uint64_t rip, cs, rflags, rsp, ss;
+  };
+  const Result<Frame> frame = UserPtr<Frame>{registers.rsp}.read();
+  if (!frame) {
+    return page_fault(registers.rsp, false);
+  }
+  registers.rip = frame->rip;
+  registers.rflags = Cpu::as_guest_flags(frame->rflags);
+  registers.rsp = frame->rsp;
+  return std::nullopt;
+}
+
+std::optional<CaughtSignal> set_base(uint64_t& base, const Registers& registers, const ZydisDecodedOperand& operand) {
+  const uint64_t whole = registers.*word_of(operand.reg.value);
+  const uint64_t value = operand.size == 64 ? whole : static_cast<uint32_t>(whole);
+  if (value > kUserAddressLimit) {
+    return protection_fault();
+  }
+  base = value;
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool is_served(const Decoded& decoded) {
+  switch (decoded.instruction.mnemonic) {
+    case ZYDIS_MNEMONIC_INT:
+    case ZYDIS_MNEMONIC_INT1:
+    case ZYDIS_MNEMONIC_INT3:
+    case ZYDIS_MNEMONIC_HLT:
+    case ZYDIS_MNEMONIC_POPF:
+    case ZYDIS_MNEMONIC_POPFQ:
+    case ZYDIS_MNEMONIC_IRET:
+    case ZYDIS_MNEMONIC_IRETD:
+    case ZYDIS_MNEMONIC_IRETQ:
+    case ZYDIS_MNEMONIC_WRFSBASE:
+    case ZYDIS_MNEMONIC_WRGSBASE:
+      return true;
+    default:
+      return telltale_of(decoded.instruction) != Telltale::kNone || is_absent(decoded.instruction) ||
+             changes_segments(decoded);
+  }
+}
+
+std::optional<CaughtSignal> serve(Registers& registers, const Decoded* decoded) {
+  if (decoded == nullptr || is_absent(decoded->instruction)) {
+    return CaughtSignal{SIGILL, ILL_ILLOPN, registers.rip, 0, kOpcodeTrap};
+  }
+  const ZydisDecodedInstruction& instruction = decoded->instruction;
+  std::optional<CaughtSignal> fault;
+  switch (instruction.mnemonic) {
+    case ZYDIS_MNEMONIC_INT:
+      if (const uint64_t vector = instruction.raw.imm[0].value.u & 0xff; vector != kBreakpointTrap) {
+        return protection_fault(vector * 8 + 2);
+      }
+      [[fallthrough]];
+    case ZYDIS_MNEMONIC_INT3:
+      registers.rip += instruction.length;
+      return CaughtSignal{SIGTRAP, SI_KERNEL, 0, 0, kBreakpointTrap};
+    case ZYDIS_MNEMONIC_INT1:
+      registers.rip += instruction.length;
+      return CaughtSignal{SIGTRAP, TRAP_BRKPT, registers.rip, 0, kDebugTrap};
+    case ZYDIS_MNEMONIC_IRETQ:
+      return return_from_interrupt(registers);
+    case ZYDIS_MNEMONIC_POPF:
+    case ZYDIS_MNEMONIC_POPFQ:
+      fault = pop_flags(registers, instruction.operand_width / 8);
+      break;
+    case ZYDIS_MNEMONIC_WRFSBASE:
+      fault = set_base(registers.fs_base, registers, decoded->operands[0]);
+      break;
+    case ZYDIS_MNEMONIC_WRGSBASE:
+      fault = set_base(registers.gs_base, registers, decoded->operands[0]);
+      break;
+    default:
+      return protection_fault();
+  }
+  registers.rip += fault ? 0 : instruction.length;
+  return fault;
+}
+
+Range x87_site_in(const ZydisDecodedInstruction& instruction) {
+  switch (instruction.mnemonic) {
+    case ZYDIS_MNEMONIC_FXSAVE:
+    case ZYDIS_MNEMONIC_FXSAVE64:
+      return {offsetof(VectorState, x87_opcode), offsetof(VectorState, mxcsr)};
+    case ZYDIS_MNEMONIC_FNSTENV:
+    case ZYDIS_MNEMONIC_FNSAVE:
+      return instruction.operand_width == 16 ? Range{6, 14} : Range{12, 26};
+    default:
+      return {};
+  }
+}
+
+CaughtSignal page_fault(uint64_t address, bool is_fetch) {
+  constexpr uint64_t kPageTrap = 14, kByUser = 0x04, kByFetch = 0x10;
+  if (static_cast<int64_t>(address << 16) >> 16 != static_cast<int64_t>(address)) {
+    return protection_fault();
+  }
+  return {SIGSEGV, SEGV_MAPERR, address, kByUser | (is_fetch ? kByFetch : 0), kPageTrap};
+}
+
+CaughtSignal protection_fault(uint64_t error) { return {SIGSEGV, SI_KERNEL, 0, error, kProtectionTrap}; }
+
+}  // namespace simclock::machine::translation

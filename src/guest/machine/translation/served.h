@@ -1,0 +1,26 @@
+#pragma once
+
+// Instructions that a translation cannot copy, so that the worker carries them out: those that trap, that change state
+// which the switch must know of, or that the guests' CPU lacks. Telltales are served too, by the Machine.
+
+#include <optional>
+
+#include "guest/machine/cpu/cpu.h"
+#include "guest/machine/decoded.h"
+#include "guest/machine/layout.h"
+
+namespace simclock::machine::translation {
+
+bool is_served(const Decoded& decoded);
+
+// For the one at `rip`, which is no telltale. Null stands for bytes that are no instruction.
+std::optional<CaughtSignal> serve(Registers& registers, const Decoded* decoded);
+
+// The bytes of its memory operand in which it stores where the last x87 instruction was. Empty for most.
+Range x87_site_in(const ZydisDecodedInstruction& instruction);
+
+// The faults that we raise in the CPU's place.
+CaughtSignal page_fault(uint64_t address, bool is_fetch);
+CaughtSignal protection_fault(uint64_t error = 0);
+
+}  // namespace simclock::machine::translation

@@ -1,0 +1,299 @@
+#include "guest/machine/translation/space_code.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "guest/machine/memory/host_memory.h"
+#include "guest/machine/translation/emitter.h"
+#include "guest/machine/translation/file_identity.h"
+#include "guest/machine/user_memory.h"
+
+namespace simclock::machine::translation {
+namespace {
+
+constexpr uint64_t kWindowBytes = kGiB;
+// A page that is stored to this often in a row holds data too. A store costs about as much as 20,000 cycles.
+constexpr uint32_t kMostQuickStores = 48;
+constexpr Work kQuickStore = 40'000 * kWorkPerCycle;
+
+uint64_t key_of(const AddressSpace& space) { return mix64(reinterpret_cast<uint64_t>(&space)); }
+
+uint64_t hash_of(Range range) { return hash64({range.data(), range.size()}); }
+
+bool is_runnable(const Region* region) { return region != nullptr && (region->protection & PROT_EXEC) != 0; }
+
+bool holds_only_file(const Region& region) {
+  return (region.kind == RegionKind::kVdso || region.file) && !region.shared && !region.ever_writable &&
+         region.range.size() <= kWindowBytes;
+}
+
+}  // namespace
+
+SpaceCode::SpaceCode(Translations& translations, const AddressSpace& space)
+    : attachments_(&translations.pool),
+      suspects_(&translations.pool),
+      translations_(translations),
+      space_(space),
+      pages_(&translations.pool) {}
+
+SpaceCode& SpaceCode::switch_to(Translations& translations, const AddressSpace& space) {
+  SpaceCode*& code = translations.spaces[key_of(space)];
+  if (code == nullptr) {
+    code = translations.make<SpaceCode>(translations, space);
+  }
+  if (translations.running_code != nullptr) {
+    translations.running_code->show(false);
+  }
+  translations.running_space = &space;
+  translations.running_code = code;
+  code->show(true);
+  return *code;
+}
+
+SpaceCode* SpaceCode::find(const AddressSpace& space) {
+  const Translations* translations = Translations::existing();
+  if (translations == nullptr) {
+    return nullptr;
+  }
+  const auto found = translations->spaces.find(key_of(space));
+  return found != translations->spaces.end() ? found->second : nullptr;
+}
+
+void SpaceCode::show(bool present) const {
+  for (const Attachment& attachment : attachments_) {
+    show(attachment, present);
+  }
+}
+
+void SpaceCode::show(const Attachment& attachment, bool present) const {
+  if (translations_.running_code == this) {
+    const bool open = present && (!attachment.is_changeable || suspects_.empty());
+    Translations::tables().bases[attachment.module] = {attachment.base, open ? -attachment.base : Tables::kAbsent};
+    Translations::tables().seed = seed_;
+  }
+}
+
+void SpaceCode::forget(const AddressSpace& space, Range range) {
+  SpaceCode* code = find(space);
+  if (code == nullptr) {
+    return;
+  }
+  std::erase_if(code->attachments_, [&](const Attachment& attachment) {
+    const Range mapped{attachment.base, attachment.base + attachment.size + kLongestInstruction};
+    const bool goes = !attachment.is_changeable && !mapped.within(range).empty();
+    if (goes) {
+      code->show(attachment, false);
+    }
+    return goes;
+  });
+  for (auto page = code->pages_.lower_bound(range.start); page != code->pages_.end() && page->first < range.end; ++page) {
+    code->suspect(page->first, page->second);
+  }
+}
+
+void SpaceCode::forget(const AddressSpace& space) {
+  SpaceCode* code = find(space);
+  if (code == nullptr) {
+    return;
+  }
+  Translations& translations = code->translations_;
+  code->show(false);
+  if (translations.running_code == code) {
+    translations.running_code = nullptr;
+    translations.running_space = nullptr;
+  }
+  translations.spaces.erase(key_of(space));
+  std::pmr::polymorphic_allocator<>(&translations.pool).delete_object(code);
+}
+
+// The protection may be a fork's inheritance, or older than the translations, so it is lifted even with no record.
+bool SpaceCode::on_store_fault(const AddressSpace& space, const Region& region, uint64_t address) {
+  constexpr int kWritableCode = PROT_WRITE | PROT_EXEC;
+  if (region.shared || (region.protection & kWritableCode) != kWritableCode) {
+    return false;
+  }
+  address = page_floor(address);
+  host_memory::protect({address, address + kPageSize}, region.protection);
+  if (SpaceCode* code = find(space); code != nullptr && code->pages_.contains(address)) {
+    Page& page = code->pages_.at(address);
+    const Work now = code->translations_.work_done + meter.used();
+    page.quick_stores = now - std::exchange(page.last_store, now) < kQuickStore ? page.quick_stores + 1 : 0;
+    code->suspect(address, page);
+  }
+  return true;
+}
+
+size_t SpaceCode::host_mappings(const AddressSpace& space) {
+  const SpaceCode* code = find(space);
+  return code != nullptr ? 2 * code->protected_runs_ : 0;
+}
+
+Module* SpaceCode::module_at(uint64_t address) {
+  for (const Attachment& attachment : attachments_) {
+    if (!attachment.is_changeable && address - attachment.base < attachment.size) {
+      return translations_.modules[attachment.module];
+    }
+  }
+  const Region* region = space_.regions().find(address);
+  if (!is_runnable(region)) {
+    return nullptr;
+  }
+  // An instruction that starts at the very end of a mapping may go on in the next.
+  if (holds_only_file(*region) && address + kLongestInstruction < region->range.end) {
+    if (Module* module = attach_file(*region)) {
+      return module;
+    }
+  }
+  settle_suspects();
+  return &window_at(address);
+}
+
+Module& SpaceCode::attach(uint64_t base, Module& module) {
+  show(attachments_.emplace_back(Attachment{base, module.size, module.number, module.is_changeable}), true);
+  return module;
+}
+
+Module* SpaceCode::attach_file(const Region& region) {
+  const std::optional<uint64_t> identity = region.file ? identity_of_contents(region) : 0;
+  if (!identity) {
+    return nullptr;
+  }
+  // Translations can reach low memory directly, which is worth having a module for each address there.
+  const auto fixed_base = kLowMemory.contains(region.range.start) ? std::optional(region.range.start) : std::nullopt;
+  // A module has one base, so a second mapping of the same bytes gets another module.
+  for (uint64_t key = mix64(*identity ^ fixed_base.value_or(0));; key = mix64(key + 1)) {
+    Module*& module = translations_.file_modules[key];
+    if (module == nullptr) {
+      module = &translations_.add_module();
+      module->size = region.range.size() - kLongestInstruction;
+      module->fixed_base = fixed_base;
+    }
+    if (std::ranges::count(attachments_, module->number, &Attachment::module) == 0) {
+      return &attach(region.range.start, *module);
+    }
+  }
+}
+
+Module& SpaceCode::window_at(uint64_t address) {
+  const uint64_t base = address / kWindowBytes * kWindowBytes;
+  for (const Attachment& attachment : attachments_) {
+    if (attachment.is_changeable && attachment.base == base) {
+      return *translations_.modules[attachment.module];
+    }
+  }
+  Module& module = translations_.add_module();
+  module.is_changeable = true;
+  module.size = kWindowBytes;
+  module.fixed_base = base;
+  return attach(base, module);
+}
+
+void SpaceCode::watch(Block& block, Range code) {
+  block.hash = hash_of(code);
+  for (uint64_t address = page_floor(code.start); address < code.end; address += kPageSize) {
+    Page& page = pages_.try_emplace(address, Page{std::pmr::vector<Block*>(&translations_.pool)}).first->second;
+    if (page.state == Page::State::kUnwatched) {
+      begin_watch(address, page);
+    }
+    if (page.blocks.size() == page.blocks.capacity()) {
+      std::erase_if(page.blocks, [](const Block* old) { return old->retired; });
+    }
+    page.blocks.push_back(&block);
+    block.checks_itself |= page.state == Page::State::kSelfChecking;
+  }
+  // Copies of a program generate code at like addresses, and would evict each other's landings.
+  if (seed_ == 0 && !holds_only_file(*space_.regions().find(code.start))) {
+    Translations::tables().seed = seed_ = key_of(space_) | 1;
+  }
+}
+
+void SpaceCode::begin_watch(uint64_t address, Page& page) {
+  const Region& region = *space_.regions().find(address);
+  const Range range{address, address + kPageSize};
+  Page::State state = Page::State::kSelfChecking;
+  if (!region.shared && (region.protection & PROT_WRITE) == 0) {
+    state = Page::State::kSteady;
+  } else if (!region.shared && page.quick_stores < kMostQuickStores &&
+             mprotect(range.data(), range.size(), PROT_READ | PROT_EXEC) == 0) {
+    state = Page::State::kProtected;
+  }
+  page.hash = hash_of(range);
+  set_state(address, page, state);
+}
+
+void SpaceCode::set_state(uint64_t address, Page& page, Page::State state) {
+  const auto is_protected = [this](uint64_t at) {
+    const auto found = pages_.find(at);
+    return static_cast<int>(found != pages_.end() && found->second.state == Page::State::kProtected);
+  };
+  const int change = (state == Page::State::kProtected ? 1 : 0) - (page.state == Page::State::kProtected ? 1 : 0);
+  if (change != 0) {
+    protected_runs_ += change * (1 - is_protected(address - kPageSize) - is_protected(address + kPageSize));
+  }
+  page.state = state;
+}
+
+void SpaceCode::suspect(uint64_t address, Page& page) {
+  if (page.state == Page::State::kSelfChecking) {
+    retire_all(page);
+    page.state = Page::State::kUnwatched;
+  } else if (page.state == Page::State::kSteady || page.state == Page::State::kProtected) {
+    set_state(address, page, Page::State::kSuspect);
+    suspects_.push_back(address);
+    if (suspects_.size() == 1) {
+      show(true);
+    }
+  }
+}
+
+void SpaceCode::settle_suspects() {
+  if (suspects_.empty()) {
+    return;
+  }
+  for (const uint64_t address : suspects_) {
+    retire_changed_blocks(address, pages_.at(address));
+  }
+  suspects_.clear();
+  show(true);
+}
+
+void SpaceCode::retire_changed_blocks(uint64_t address, Page& page) {
+  const uint64_t old_hash = page.hash;
+  page.state = Page::State::kUnwatched;
+  if (is_runnable(space_.regions().find(address)) && UserBytes{address}.read()) {
+    begin_watch(address, page);
+  }
+  if (page.state == Page::State::kUnwatched || page.state == Page::State::kSelfChecking) {
+    retire_all(page);
+  } else if (page.hash != old_hash) {
+    std::erase_if(page.blocks, [&](Block* block) {
+      const uint64_t start = *translations_.modules[block->module]->fixed_base + block->offset;
+      const Range code{start, start + block->size};
+      if (!Range{address, address + kPageSize}.contains(start, code.size()) || hash_of(code) != block->hash) {
+        Emitter(translations_).retire(*block);
+      }
+      return block->retired;
+    });
+  }
+}
+
+void SpaceCode::retire_suspects() {
+  for (const uint64_t address : suspects_) {
+    Page& page = pages_.at(address);
+    retire_all(page);
+    page.state = Page::State::kUnwatched;
+  }
+  suspects_.clear();
+  show(true);
+}
+
+void SpaceCode::retire_all(Page& page) {
+  for (Block* block : page.blocks) {
+    Emitter(translations_).retire(*block);
+  }
+  page.blocks.clear();
+}
+
+}  // namespace simclock::machine::translation

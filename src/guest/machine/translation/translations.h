@@ -1,0 +1,226 @@
+#pragma once
+
+#include <tsl/robin_map.h>
+
+#include <array>
+#include <cstdint>
+#include <memory_resource>
+#include <optional>
+#include <vector>
+
+#include "guest/machine/layout.h"
+#include "guest/machine/pricing/work.h"
+#include "guest/machine/translation/observer.h"
+
+namespace simclock::machine {
+class AddressSpace;
+}
+
+namespace simclock::machine::translation {
+
+class SpaceCode;
+
+// An address in translated code. All of it lies below 2 GiB.
+using HostAddress = uint32_t;
+
+template <class Key, class Value>
+using SharedMap = tsl::robin_map<Key, Value, std::hash<Key>, std::equal_to<Key>,
+                                 std::pmr::polymorphic_allocator<std::pair<Key, Value>>>;
+
+// A block's price is not added to the count as it runs. It is known statically, as work that is *pending*, and is
+// handed on to the next block until paths join. No block starts with more than this.
+inline constexpr int32_t kMostPending = 4096;
+
+enum class Mode : uint8_t {
+  kLinked,
+  kObserved,  // It leaves before each instruction, and at its end.
+  kSingle,    // One instruction, for the trap flag.
+};
+
+// Why, and where to, translated code leaves for the worker.
+struct Departure {
+  enum class Kind : uint8_t {
+    kArrival,  // The thread has come to `target`.
+    kEdge,     // The same, by a jump that can be linked to it.
+    kCallee,   // The same by a call, which has yet to store its return address.
+    kCall,     // A call at `source`, whose callee has changed.
+    kStale,    // The block at `target` is not what it was.
+    kPause,    // An observed instruction is next, which `source` numbers.
+    kServed,
+    kStoredX87Site,
+    kSyscall,
+    kVdsoCall,
+    kVdsoClockRead,
+    // The rest have their target in Meter::target.
+    kComputed,
+    kJumpMiss,
+    kCallMiss,
+  };
+
+  int64_t target = 0;    // From its module's base.
+  HostAddress site = 0;  // The end of the branch that leads here.
+  int32_t pending = 0;
+  int32_t source = 0;
+  uint16_t module = 0;
+  Kind kind = Kind::kArrival;
+  uint8_t source_size : 4 = 0;
+  bool may_stop : 1 = false;  // It stands for one of the guest's stopping points.
+};
+
+// A way into a block of changeable code, which is shut when the block is retired.
+struct Door {
+  Departure departure;
+  bool is_branch = false;  // Otherwise a jump must be written to end at the departure's site.
+  Door* next = nullptr;
+};
+
+struct Block {
+  int32_t offset = 0;
+  HostAddress code = 0;  // 0 until it is translated.
+  HostAddress call_entry = 0;
+  std::array<HostAddress, 2> landings{};  // By Lookup.
+  int32_t pending = 0;                    // At `code`.
+  uint16_t module = 0;
+  uint16_t size = 0;
+  Mode mode = Mode::kLinked;
+  bool ignores_flags = false;
+  bool checks_itself = false;
+  bool retired = false;
+  // Only for changeable code.
+  uint64_t hash = 0;
+  Door* doors = nullptr;
+};
+
+// Code whose translations link straight to each other. It is either a mapping of a file, which serves every guest that
+// maps those bytes, at whatever address; or one space's changeable code in one window of addresses.
+struct Module {
+  static uint64_t key(int64_t offset, Mode mode) { return (offset * 4 + static_cast<int>(mode)) * 0x9e3779b97f4a7c15 >> 16; }
+
+  uint16_t number = 0;
+  bool is_changeable = false;
+  uint32_t size = 0;
+  std::optional<uint64_t> fixed_base;  // If it is the same for all that use it.
+  SharedMap<uint64_t, Block*> blocks;
+};
+
+// From here on, a fault in translated code belongs to this instruction of the guest's or, in code that was copied, to
+// one that follows it.
+struct Origin {
+  HostAddress code = 0;
+  int32_t offset = 0;
+  int32_t pending = 0;
+  uint16_t module = 0;
+  uint8_t spare = 0xff;  // A register whose value is in Meter::spare.
+  bool is_copy : 1 = false;
+  bool spilt : 1 = false;  // rcx and r11 are in the SwitchState.
+};
+
+enum Lookup : uint8_t { kByJump, kByCall };
+
+// What translated code looks things up in. No entry is trusted: the code that it leads to checks that it is wanted.
+struct Tables {
+  static constexpr size_t kEntries = 1 << 16;
+  static constexpr size_t kMostModules = 1 << 14;
+  // No address that can be run is this far from its negation.
+  static constexpr uint64_t kAbsent = uint64_t{1} << 63;
+
+  // Where a module lies in the space that is running.
+  struct Base {
+    uint64_t address;
+    uint64_t negated;
+  };
+
+  alignas(64) uint32_t seed;
+  std::array<Base, kMostModules> bases;
+  // By the low bits of the stack pointer before a call.
+  std::array<HostAddress, kEntries + 16> returns;
+  // Landings, by the low and by the high half of a hash of the target.
+  std::array<std::array<uint64_t, kEntries>, 2> first;
+  std::array<std::array<HostAddress, kEntries>, 2> second;
+};
+
+// Code that all translations use.
+struct Routines {
+  HostAddress leave = 0;
+  HostAddress leave_computed = 0;
+  HostAddress look_up = 0;  // Goes on at r11. The guest's rcx and r11 are in the SwitchState.
+  HostAddress return_miss = 0;
+  std::array<HostAddress, 2> miss{};
+};
+
+// The jumps with which the newest code ends. While they do, the one that is taken first can become a fall-through.
+struct OpenEnd {
+  HostAddress start = 0;
+  HostAddress end = 0;
+  uint32_t onward = 0;  // Departures.
+  std::optional<uint32_t> taken;
+  uint8_t condition = 0;
+};
+
+// All of a worker's translations, in memory that its host processes share. Only the one with the turn touches it.
+// No checkpoint holds any of it, and no result depends on what it holds.
+class Translations {
+ public:
+  static constexpr Range kTables{kTranslationSpace.start, kTranslationSpace.start + kHugePageSize};
+  static constexpr Range kHotCode{kTables.end, kTables.end + 128 * kMiB};
+  static constexpr Range kColdCode{kHotCode.end, kHotCode.end + 20 * kMiB};
+  static constexpr Range kDepartureCode{kColdCode.end, kTranslationSpace.end};
+  static constexpr uint32_t kDepartureBytes = 16;
+
+  // Before the worker has any host process.
+  static void prepare();
+  // Null until some guest has run metered code.
+  static Translations* existing() { return *instance_; }
+  // Drops all that there is. The caller must make the routines.
+  static Translations& start_afresh();
+  static Tables& tables() { return *reinterpret_cast<Tables*>(kTables.data()); }
+
+  [[nodiscard]] bool is_nearly_full() const;
+
+  template <class T, class... Arguments>
+  T* make(Arguments&&... arguments) {
+    return new (pool.allocate(sizeof(T), alignof(T))) T{std::forward<Arguments>(arguments)...};
+  }
+  Module& add_module();
+  [[nodiscard]] const Origin& origin_of(HostAddress code) const;
+  void add_landing(Lookup lookup, uint64_t target, HostAddress landing);
+
+ private:
+  // Hands out the shared heap, and takes nothing back.
+  class Heap : public std::pmr::memory_resource {
+   public:
+    Range rest;
+
+   private:
+    void* do_allocate(size_t size, size_t alignment) override;
+    void do_deallocate(void*, size_t, size_t) override {}
+    [[nodiscard]] bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
+  };
+
+  explicit Translations(Range heap);
+
+  static inline Translations* none_ = nullptr;
+  static inline Translations** instance_ = &none_;
+  Heap heap_;
+
+ public:
+  std::pmr::unsynchronized_pool_resource pool;
+  const AddressSpace* running_space = nullptr;
+  SpaceCode* running_code = nullptr;
+  Routines routines;
+  bool has_wide_code = false;
+  Work work_done = 0;  // A clock for heuristics.
+  std::pmr::vector<Departure> departures;
+  SharedMap<uint64_t, SpaceCode*> spaces;
+
+  HostAddress hot_end = kHotCode.start;
+  HostAddress cold_end = kColdCode.start;
+  OpenEnd open_end;
+  std::pmr::vector<uint32_t> spare_departures;
+  std::pmr::vector<Origin> origins;
+  std::pmr::vector<Sighting> sightings;
+  std::pmr::vector<Module*> modules;
+  SharedMap<uint64_t, Module*> file_modules;
+};
+
+}  // namespace simclock::machine::translation

@@ -1,0 +1,288 @@
+#include "guest/machine/translation/translator.h"
+
+#include <span>
+
+namespace simclock::machine::translation {
+namespace {
+
+using Kind = GuestInstruction::Kind;
+
+constexpr int kMostBlocksAtOnce = 24;
+
+size_t longest_in(Mode mode) { return mode == Mode::kSingle ? 1 : BasicBlock::kLongest; }
+
+Departure departure_for(const Edge& edge, Mode mode = Mode::kLinked) {
+  return {.target = edge.target,
+          .pending = edge.pending,
+          .kind = mode == Mode::kLinked ? Departure::Kind::kEdge : Departure::Kind::kArrival,
+          .may_stop = edge.may_stop};
+}
+
+Sighting sighting_of(const AddressSpace& space, const GuestInstruction& instruction) {
+  Sighting sighting{instruction.operation, instruction.size, instruction.kind == Kind::kString};
+  const std::optional<Decoded> decoded = decode_again(space, instruction.address);
+  if (!decoded || (!instruction.operation.loads && !instruction.operation.stores)) {
+    return sighting;
+  }
+  for (const ZydisDecodedOperand& operand : std::span(decoded->operands.data(), decoded->instruction.operand_count)) {
+    if (operand.type != ZYDIS_OPERAND_TYPE_MEMORY) {
+      continue;
+    }
+    if (operand.mem.type != ZYDIS_MEMOP_TYPE_MEM || sighting.accesses.size() == sighting.accesses.capacity()) {
+      sighting.reaches_other_memory = true;
+      continue;
+    }
+    Sighting::Access access{MemoryPlace(decoded->instruction, operand), static_cast<uint16_t>(operand.size / 8),
+                            (operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0};
+    // Zydis names the stack pointer as it is after a push.
+    if (access.stores && operand.visibility == ZYDIS_OPERAND_VISIBILITY_HIDDEN && access.place.base == &Registers::rsp) {
+      access.place.displacement -= access.bytes;
+    }
+    sighting.accesses.push_back(access);
+  }
+  return sighting;
+}
+
+}  // namespace
+
+Translator::Translator(Translations& translations, SpaceCode& code, const AddressSpace& space, Module& module)
+    : translations_(translations),
+      code_(code),
+      space_(space),
+      module_(module),
+      base_(Translations::tables().bases[module.number].address),
+      emitter_(translations, &module) {}
+
+Block* Translator::describe(int64_t offset, Mode mode) {
+  const uint64_t key = Module::key(offset, mode);
+  if (const auto found = module_.blocks.find(key); found != module_.blocks.end()) {
+    return found->second;
+  }
+  decoded_block_ = nullptr;
+  if (!decoded_.decode(space_, base_ + offset, longest_in(mode))) {
+    return nullptr;
+  }
+  Block* block = translations_.make<Block>(Block{.offset = static_cast<int32_t>(offset),
+                                                 .module = module_.number,
+                                                 .size = static_cast<uint16_t>(decoded_.range().size()),
+                                                 .mode = mode});
+  if (module_.is_changeable) {
+    code_.watch(*block, decoded_.range());
+  }
+  block->ignores_flags = !block->checks_itself && decoded_.ignores_flags();
+  decoded_block_ = block;
+  return module_.blocks[key] = block;
+}
+
+Block* Translator::describe_if_near(int64_t offset) {
+  const bool near =
+      offset >= 0 && offset < module_.size && (!module_.is_changeable || code_.module_at(base_ + offset) == &module_);
+  return near ? describe(offset) : nullptr;
+}
+
+Block* Translator::translate(int64_t offset, Mode mode) {
+  Block* block = describe(offset, mode);
+  if (block != nullptr && block->code == 0) {
+    if (const std::optional<Edge> onward = add_block(*block)) {
+      follow(*onward);
+    }
+  }
+  return block;
+}
+
+Block* Translator::add_landing(Lookup lookup, int64_t offset) {
+  Block* block = describe(offset);
+  if (block != nullptr) {
+    if (block->landings[lookup] == 0) {
+      block->landings[lookup] = emitter_.here();
+      emitter_.add_landing(lookup, *block);
+      follow({offset, 0, true});
+    }
+    translations_.add_landing(lookup, base_ + offset, block->landings[lookup]);
+  }
+  return block;
+}
+
+Block* Translator::link(uint32_t departure_number) {
+  const Departure departure = translations_.departures[departure_number];
+  Block* block =
+      departure.kind == Departure::Kind::kEdge ? link_edge(departure_number, departure) : link_callee(departure);
+  translations_.spare_departures.push_back(departure_number);
+  return block;
+}
+
+Block* Translator::link_edge(uint32_t departure_number, const Departure& departure) {
+  Block* block = describe_if_near(departure.target);
+  if (!reopen(departure_number)) {
+    const bool is_bare =
+        block != nullptr && block->code != 0 && block->pending == departure.pending && !departure.may_stop;
+    Emitter::aim(departure.site, is_bare ? block->code : emitter_.here());
+    if (block != nullptr) {
+      emitter_.add_door(*block, departure, true);
+    }
+    if (is_bare) {
+      return block;
+    }
+  }
+  follow({departure.target, departure.pending, departure.may_stop});
+  return block;
+}
+
+// The call was made for this very block: it would have been remade if the block had been retired.
+Block* Translator::link_callee(const Departure& departure) {
+  Block* block = describe(departure.target);
+  if (block->call_entry == 0) {
+    block->call_entry = emitter_.here();
+    follow({departure.target, 0, emitter_.add_call_entry(*block)});
+  }
+  Emitter::aim(departure.site, block->call_entry);
+  return block;
+}
+
+HostAddress Translator::remake_call(const Departure& call) {
+  const HostAddress start = emitter_.here();
+  Emitter::aim(call.site, start);
+  follow(add_call(call));
+  return start;
+}
+
+bool Translator::reopen(uint32_t departure_number) {
+  const OpenEnd end = translations_.open_end;
+  if (end.end != emitter_.here() || (end.onward != departure_number && end.taken != departure_number)) {
+    return false;
+  }
+  translations_.open_end = {};
+  emitter_.rewind(end.start);
+  if (end.taken) {
+    const bool is_taken = *end.taken == departure_number;
+    const uint32_t other = is_taken ? end.onward : *end.taken;
+    translations_.spare_departures.push_back(other);
+    emitter_.add_conditional_departure(end.condition ^ (is_taken ? 1 : 0), translations_.departures[other]);
+  }
+  return true;
+}
+
+void Translator::follow(Edge edge) {
+  for (int blocks = 0; blocks < kMostBlocksAtOnce; ++blocks) {
+    Block* block = describe_if_near(edge.target);
+    if (block == nullptr) {
+      emitter_.add_far_jump(edge);
+      return;
+    }
+    emitter_.add_edge(edge, *block);
+    const std::optional<Edge> onward = block->code == 0 ? add_block(*block) : std::nullopt;
+    if (!onward) {
+      return;
+    }
+    edge = *onward;
+  }
+  add_open_end(departure_for(edge));
+}
+
+std::optional<Edge> Translator::add_block(Block& block) {
+  if (std::exchange(decoded_block_, nullptr) != &block) {
+    decoded_.decode(space_, base_ + block.offset, longest_in(block.mode));
+  }
+  block.code = emitter_.here();
+  if (module_.is_changeable) {
+    emitter_.add_guard(block, decoded_);
+  }
+  block.mode == Mode::kObserved ? add_observed_body(block) : emitter_.add_body(block, decoded_);
+  const GuestInstruction last = decoded_.instructions.back();
+  const std::optional<Edge> onward = add_ending(block, last, block.pending + static_cast<int32_t>(decoded_.price));
+  if (onward && block.mode != Mode::kLinked) {
+    emitter_.add_departure(departure_for(*onward, block.mode));
+    return std::nullopt;
+  }
+  return onward;
+}
+
+void Translator::add_observed_body(const Block& block) {
+  for (const GuestInstruction& instruction : decoded_.instructions) {
+    emitter_.add_pause(instruction, translations_.sightings.size());
+    translations_.sightings.push_back(sighting_of(space_, instruction));
+    if (!instruction.ends_block()) {
+      emitter_.add_instruction(block, instruction);
+    }
+  }
+}
+
+std::optional<Edge> Translator::add_ending(const Block& block, const GuestInstruction& last, int32_t pending) {
+  const auto offset = static_cast<int64_t>(last.address - base_);
+  const Edge next{offset + last.size, pending, false};
+  const Edge taken{next.target + last.distance, pending, last.distance < 0 && !decoded_.in_vdso};
+  const auto leave = [&](Departure::Kind kind, int64_t target) {
+    emitter_.add_departure({.target = target, .pending = pending, .kind = kind});
+    return std::nullopt;
+  };
+  switch (last.kind) {
+    case Kind::kPlain:
+    case Kind::kIdle:
+    case Kind::kString:
+      return next;
+    case Kind::kServed:
+      return leave(Departure::Kind::kServed, offset);
+    case Kind::kStoresX87Site:
+      emitter_.add_instruction(block, last);
+      return leave(Departure::Kind::kStoredX87Site, offset);
+    case Kind::kSyscall:
+      return leave(Departure::Kind::kSyscall, next.target);
+    case Kind::kVdsoCall:
+      return leave(Departure::Kind::kVdsoCall, offset);
+    case Kind::kVdsoClockRead:
+      return leave(Departure::Kind::kVdsoClockRead, offset);
+    case Kind::kJump:
+      return taken;
+    case Kind::kConditionalJump: {
+      const Departure if_taken = departure_for(taken, block.mode);
+      add_open_end(departure_for(next, block.mode), &if_taken, last.condition);
+      return std::nullopt;
+    }
+    case Kind::kCounterJump:
+      emitter_.add_counter_jump(last, departure_for(taken, block.mode), departure_for(next, block.mode));
+      return std::nullopt;
+    case Kind::kCall: {
+      const Departure call{.target = taken.target,
+                           .pending = pending,
+                           .source = static_cast<int32_t>(offset),
+                           .kind = Departure::Kind::kCall,
+                           .source_size = last.size};
+      if (block.mode == Mode::kLinked) {
+        return add_call(call);
+      }
+      emitter_.add_far_call(call, block.mode);
+      return std::nullopt;
+    }
+    case Kind::kIndirectCall:
+      emitter_.add_indirect_call(block, last, pending);
+      return block.mode == Mode::kLinked ? std::optional(Edge{next.target}) : std::nullopt;
+    case Kind::kIndirectJump:
+      emitter_.add_indirect_jump(block, last, pending);
+      return std::nullopt;
+    case Kind::kReturn:
+      emitter_.add_return(block, last, pending);
+      return std::nullopt;
+  }
+  return std::nullopt;
+}
+
+Edge Translator::add_call(const Departure& call) {
+  if (Block* callee = describe_if_near(call.target)) {
+    emitter_.add_call(call, *callee);
+  } else {
+    emitter_.add_far_call(call, Mode::kLinked);
+  }
+  return {call.source + call.source_size};
+}
+
+void Translator::add_open_end(const Departure& onward, const Departure* taken, uint8_t condition) {
+  OpenEnd end{.start = emitter_.here(), .condition = condition};
+  if (taken != nullptr) {
+    end.taken = emitter_.add_conditional_departure(condition, *taken);
+  }
+  end.onward = emitter_.add_departure(onward);
+  end.end = emitter_.here();
+  translations_.open_end = end;
+}
+
+}  // namespace simclock::machine::translation

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "guest/machine/translation/emitter.h"
+#include "guest/machine/translation/space_code.h"
+
+namespace simclock::machine::translation {
+
+// Translates one module's blocks as a thread first comes to them, and links them. So they lie in the order in which
+// they first ran, and code that never runs takes no room.
+class Translator {
+ public:
+  Translator(Translations& translations, SpaceCode& code, const AddressSpace& space, Module& module);
+
+  // Each gives the block with its code, or null if that cannot be fetched.
+  Block* translate(int64_t offset, Mode mode);
+  Block* add_landing(Lookup lookup, int64_t offset);
+  // For a kEdge or a kCallee. An edge that leaves the module is linked too, but gives null.
+  Block* link(uint32_t departure_number);
+  // For a kCall. Returns where it now starts.
+  HostAddress remake_call(const Departure& call);
+
+ private:
+  Block* describe(int64_t offset, Mode mode = Mode::kLinked);
+  // Null if that is in another module, or cannot be fetched.
+  Block* describe_if_near(int64_t offset);
+  Block* link_edge(uint32_t departure_number, const Departure& departure);
+  Block* link_callee(const Departure& departure);
+  // Returns whether the departure was at the open end, which has then been taken back.
+  bool reopen(uint32_t departure_number);
+
+  // Adds the edge, then its block if that has no code, and so on for as long as the way on is certain.
+  void follow(Edge edge);
+  std::optional<Edge> add_block(Block& block);
+  void add_observed_body(const Block& block);
+  std::optional<Edge> add_ending(const Block& block, const GuestInstruction& last, int32_t pending);
+  Edge add_call(const Departure& call);
+  void add_open_end(const Departure& onward, const Departure* taken = nullptr, uint8_t condition = 0);
+
+  Translations& translations_;
+  SpaceCode& code_;
+  const AddressSpace& space_;
+  Module& module_;
+  uint64_t base_;
+  Emitter emitter_;
+  BasicBlock decoded_;
+  const Block* decoded_block_ = nullptr;
+};
+
+}  // namespace simclock::machine::translation
