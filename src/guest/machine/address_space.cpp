@@ -8,9 +8,12 @@
 #include "guest/machine/counting/code_cache.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
+#include "guest/machine/translation/space_code.h"
 
 namespace simclock::machine {
 namespace {
+
+using translation::SpaceCode;
 
 constexpr int kAccessBits = PROT_READ | PROT_WRITE | PROT_EXEC;
 constexpr int kProtSem = 8;
@@ -47,7 +50,10 @@ AddressSpace::AddressSpace(HostProcesses& hosts, bool fixed_address)
   lineage_.founder = hosts.number_space();
 }
 
-AddressSpace::~AddressSpace() { hosts_.vacate(*this); }
+AddressSpace::~AddressSpace() {
+  SpaceCode::forget(*this);
+  hosts_.vacate(*this);
+}
 
 Result<uint64_t> AddressSpace::map(const MapRequest& request) {
   const bool shared = (request.flags & MAP_TYPE) != MAP_PRIVATE;
@@ -80,6 +86,7 @@ Status AddressSpace::install(Region region) {
     TRY(install({.range = kLowStubs, .protection = kCodeProtection, .kind = RegionKind::kStubs}));
   }
   release_pages(region.range);
+  SpaceCode::forget(*this, region.range);
   TRY(host_memory::map(region));
   region.ever_code |= (region.protection & PROT_EXEC) != 0;
   region.ever_writable |= (region.protection & PROT_WRITE) != 0;
@@ -102,8 +109,9 @@ bool AddressSpace::lift_guard(uint64_t address, bool is_fetch) {
     hosts_.note_more_mappings();
     return true;
   }
-  return region != nullptr && Machine::current().runs_code_in_place() &&
-         telltale_rewriter_.on_fault(*region, address, is_fetch);
+  return region != nullptr &&
+         (Machine::current().runs_code_in_place() ? telltale_rewriter_.on_fault(*region, address, is_fetch)
+                                                  : SpaceCode::on_store_fault(*this, *region, address));
 }
 
 Status AddressSpace::unmap(uint64_t address, uint64_t length) {
@@ -165,6 +173,7 @@ Status AddressSpace::change_protection(Range range, int protection) {
   if (!writable || (protection & PROT_EXEC) != 0) {
     count_pages(range);
   }
+  SpaceCode::forget(*this, range);
   host_memory::protect(range, protection);
   hosts_.note_more_mappings();
   regions_.update(range, [&](Region& region) {
@@ -199,6 +208,7 @@ Status AddressSpace::discard(Range range) {
   release_pages(range);
   madvise(range.data(), range.size(), MADV_DONTNEED);
   CodeCache::forget(range);
+  SpaceCode::forget(*this, range);
   for (const Region& region : regions_.overlapping(range)) {
     if (region.file) {
       guard(region.over(region.range.within(range)));
@@ -319,6 +329,7 @@ void AddressSpace::remove(Range range) {
   // What lies outside the slot may be another guest's, so the table is asked first.
   if (!regions_.is_free(range)) {
     release_pages(range);
+    SpaceCode::forget(*this, range);
     host_memory::unmap(range);
     regions_.erase(range);
   }

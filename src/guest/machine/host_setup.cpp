@@ -14,6 +14,7 @@
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/processes/spawning.h"
 #include "guest/machine/stepping/working_set.h"
+#include "guest/machine/translation/translations.h"
 
 namespace simclock::machine {
 
@@ -37,6 +38,7 @@ void ensure_fixed_layout(char** argv) {
 void prepare_host(const HostOptions& options, const std::function<void()>& shed) {
   Cpu::prepare();
   host_memory::prepare();
+  translation::Translations::prepare();
   HostProcesses::prepare();
   install_traps(options.use_cpuid_faulting);
   if (options.step_first_grants) {

@@ -3,7 +3,7 @@
 // Where everything lies in a host process. From the bottom up:
 //
 //   low memory   a fixed-address executable, and its stubs
-//   0x68000000   translated code
+//   0x60200000   translated code
 //   0x70000000   the worker's code, data and heap
 //   below 4 TiB  the packed arenas
 //   4 TiB        the slots, unevenly spaced. In each: the break, mappings, the stack, stubs, the vDSO, the arena
@@ -67,7 +67,8 @@ inline constexpr uint64_t kStubBytes = 128 * kKiB;
 inline constexpr Range kLowMemory{0x10000, 0x60000000};
 inline constexpr Range kLowStubs{kLowMemory.end, kLowMemory.end + kStubBytes};
 inline constexpr Range kLowMemoryAndStubs{kLowMemory.start, kLowStubs.end};
-inline constexpr Range kTranslations{0x68000000, 0x6c000000};
+inline constexpr Range kTranslationSpace{0x60200000, 0x6c000000};
+inline constexpr Range kTranslations{0x6c000000, 0x70000000};
 
 class Slot {
  public:

@@ -18,6 +18,7 @@
 namespace simclock::machine {
 
 class Arena;
+class Observer;
 struct Decoded;
 enum class Exit : uint32_t;
 
@@ -145,10 +146,10 @@ class Machine {
   // The same for a number of instructions, and with no kBusy. First it looks for a spin, if `look_steps` is not 0.
   // It is slower, and where it stops is the same on every run.
   Stop run_counted(AddressSpace& space, Context& context, int32_t instructions, size_t look_steps);
-  // Runs guest code, and subtracts its price from `budget`, which may go negative. It stops as `run` does, but never as
-  // kSpin or kBusy; or as kCounted, at the first backward or indirect branch that finds the budget used up.
-  // Where it stops and what it charges follow from the guest's own execution alone.
-  Stop run_metered(AddressSpace& space, Context& context, Work& budget);
+  // For a metered guest. Runs its code, and subtracts the price from `budget`, which may go negative. It stops as `run`
+  // does, but never as kSpin or kBusy; or as kCounted, after the first call, indirect jump or backward jump that finds
+  // the budget used up. Where it stops and what it charges follow from the guest's own execution alone.
+  Stop run_metered(AddressSpace& space, Context& context, Work& budget, Observer* observer = nullptr);
 
   // A file that watches stores has to hear of them afresh, from every space.
   void watch_stores_again() { hosts_.watch_stores_again(); }

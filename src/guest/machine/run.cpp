@@ -2,7 +2,6 @@
 
 #include <signal.h>
 
-#include <algorithm>
 #include <utility>
 
 #include "guest/machine/counting/counted_run.h"
@@ -15,6 +14,7 @@
 #include "guest/machine/stepping/working_set.h"
 #include "guest/machine/telltales/telltale.h"
 #include "guest/machine/telltales/vsyscall.h"
+#include "guest/machine/translation/metered_run.h"
 #include "guest/machine/user_memory.h"
 
 namespace simclock::machine {
@@ -112,24 +112,26 @@ Stop Machine::run_counted(AddressSpace& space, Context& context, int32_t instruc
   }
 }
 
-Stop Machine::run_metered(AddressSpace& space, Context& context, Work& budget) {
-  constexpr Work kPerInstruction = 4;
+Stop Machine::run_metered(AddressSpace& space, Context& context, Work& budget, Observer* observer) {
+  using End = translation::MeteredRun::End;
+  working_set::Tracer tracer(space);
+  translation::MeteredRun run(space, context, budget, observer == nullptr && traced_ ? &tracer : observer);
   for (;;) {
-    const auto instructions = static_cast<int32_t>(std::clamp<Work>(budget / kPerInstruction, 1, 1 << 30));
-    CountedRun run(space, context, instructions);
-    std::optional<Stop> stop;
-    while (!stop || stop->kind == Stop::Kind::kBusy) {
-      const std::optional<Exit> exit = run.resume();
-      ticks_ += take_translated_ticks();
-      stop = exit ? handle_exit(space, context, *exit) : Stop{Stop::Kind::kCounted};
-    }
-    budget -= (Work{instructions} - run.left()) * kPerInstruction;
-    while (run.gave_up() && (stop->kind == Stop::Kind::kCounted || stop->kind == Stop::Kind::kBusy)) {
-      stop = this->run(space, context);
-    }
-    if (stop->kind != Stop::Kind::kCounted || budget < kPerInstruction) {
-      budget = stop->kind == Stop::Kind::kCounted ? std::min<Work>(budget, 0) : budget;
-      return *stop;
+    const End end = run.resume();
+    ticks_ += take_translated_ticks();
+    switch (end) {
+      case End::kSyscall:
+        return call_stop(context, Stop::Kind::kSyscall);
+      case End::kClockRead:
+        return call_stop(context, Stop::Kind::kClockRead);
+      case End::kBudgetUsed:
+        return {Stop::Kind::kCounted};
+      case End::kFault:
+        return describe_fault(space, run.fault());
+      case End::kTelltale:
+        if (const std::optional<Stop> stop = answer_telltale(space, context, run.telltale())) {
+          return *stop;
+        }
     }
   }
 }

@@ -64,7 +64,8 @@ void Cpu::prepare() {
 #pragma GCC diagnostic push
 #pragma GCC diagnostic ignored "-Winvalid-offsetof"
   static_assert(offsetof(Context, stopped_at_) == 160 && offsetof(Context, extended_) == 176 &&
-                offsetof(Context, vector_) == 192 && offsetof(SwitchState, in_guest) == 56);
+                offsetof(Context, vector_) == 192 && offsetof(SwitchState, in_guest) == 56 &&
+                offsetof(SwitchState, wide_image) == 104);
 #pragma GCC diagnostic pop
   if (!host_covers_cpu_model()) {
     throw InputError("this host's CPU is too old: guests need x86-64-v3 (AVX2, BMI2, FMA) with AES and PCLMULQDQ");
@@ -115,6 +116,18 @@ Exit Cpu::resume_keeping_wide_state(Context& context) {
   const bool had_wide_state = context.has_wide_state_;
   const Exit exit = resume(context);
   context.has_wide_state_ |= had_wide_state;
+  return exit;
+}
+
+Exit Cpu::resume_saving_wide_state(Context& context) {
+  alignas(64) std::array<uint8_t, kPageSize> image{};
+  simclock_switch.wide_image = simclock_switch.has_avx512 ? image.data() : nullptr;
+  const Exit exit = resume(context);
+  simclock_switch.wide_image = nullptr;
+  if (exit == Exit::kIntact && catch_wide_state(image.data())) {
+    context.wide_state_.assign(caught_wide_state.begin(), caught_wide_state.end());
+    context.has_wide_state_ = true;
+  }
   return exit;
 }
 

@@ -48,6 +48,14 @@ class Cpu {
     return finish(context, simclock_enter(&context, resume_address(context), nullptr, 0));
   }
 
+  // For translated code, which leaves at any point. So the AVX-512 registers must be kept if any such code uses them.
+  static Exit resume_at(Context& context, uint64_t address, bool keep_wide_state) {
+    context.registers.rip = address;
+    const Exit exit = keep_wide_state ? resume_saving_wide_state(context) : resume(context);
+    context.stopped_at_ = context.resume_at_ = 0;
+    return exit;
+  }
+
   // Runs one instruction under the trap flag. Nothing means that it ran, and the thread is still in its code.
   static std::optional<Exit> step(Context& context);
   // What of these a program can set.
@@ -76,6 +84,7 @@ class Cpu {
     }
     return exit;
   }
+  static Exit resume_saving_wide_state(Context& context);
   static Exit resume_unusual(Context& context);
   static void finish_unusual(Context& context, Exit exit);
 };

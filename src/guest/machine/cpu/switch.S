@@ -11,6 +11,7 @@
 #define IN_GUEST simclock_switch + 56(%rip)
 #define CAN_ASK_STATE_IN_USE simclock_switch + 57(%rip)
 #define HAS_AVX512 simclock_switch + 58(%rip)
+#define WIDE_IMAGE simclock_switch + 104(%rip)
 
 // Context.
 #define RDI 64
@@ -28,6 +29,7 @@
 #define XMM VECTOR + 160
 
 #define X87_AND_AVX 5
+#define WIDE_COMPONENTS 0xe0
 #define TRAP_FLAG 0x100
 #define DIRECTION_AND_ALIGNMENT_FLAGS 0x40400
 #define MXCSR_CONTROL 0xffc0
@@ -158,6 +160,10 @@ entry simclock_call_entry, 0
 .Lsave_vectors:
   mov WORKER_FS_BASE, %rax
   wrfsbase %rax
+  mov WIDE_IMAGE, %rcx
+  test %rcx, %rcx
+  jnz .Lsave_wide
+.Lsave_narrow:
   cmpb $0, CAN_ASK_STATE_IN_USE
   je .Lsave_extended
   mov $1, %ecx
@@ -188,6 +194,12 @@ entry simclock_call_entry, 0
   push $0
   popfq
   jmp .Lsave_vectors
+
+.Lsave_wide:
+  mov $WIDE_COMPONENTS, %eax
+  xor %edx, %edx
+  xsave64 (%rcx)
+  jmp .Lsave_narrow
 
 .Lsave_extended:
   movb $1, EXTENDED(%r11)

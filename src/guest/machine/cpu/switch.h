@@ -31,6 +31,7 @@ struct alignas(64) SwitchState {
   uint64_t guest_r11;
   uint64_t copy_fault_address;  // Where and how simclock_copy last failed.
   int copy_fault_signal;
+  uint8_t* wide_image;  // If set, leaving by a stub saves the AVX-512 registers there, as xsave lays them out.
 };
 
 }  // namespace simclock::machine

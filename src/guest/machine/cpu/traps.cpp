@@ -124,7 +124,7 @@ void handle_signal(int signal, const siginfo_t* info, ucontext_t* frame, bool gu
   const auto address = static_cast<uint64_t>(registers[REG_RIP]);
   const bool in_guest = guest_has_cpu && !worker_code().contains(address);
   const bool sent_from_outside = info->si_code <= 0;
-  if (signal == kTickSignal && kTranslations.contains(address)) {
+  if (signal == kTickSignal && (kTranslationSpace.contains(address) || kTranslations.contains(address))) {
     ++translated_ticks;
     return;
   }

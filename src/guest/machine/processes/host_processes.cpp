@@ -11,6 +11,7 @@
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/memory/snapshot.h"
 #include "guest/machine/processes/spawning.h"
+#include "guest/machine/translation/space_code.h"
 
 namespace simclock::machine {
 namespace {
@@ -111,6 +112,9 @@ void HostProcesses::watch_stores_again() {
 
 void HostProcesses::end_all() {
   --guests_in_worker;
+  for (const AddressSpace* space : spaces()) {
+    translation::SpaceCode::forget(*space);
+  }
   recall_buffers();
   children_.end_all();
   worker_.space = nullptr;
@@ -136,6 +140,7 @@ std::vector<AddressSpace*> HostProcesses::spaces() const {
 }
 
 void HostProcesses::bind(AddressSpace& space, HostProcess& host) {
+  translation::SpaceCode::forget(space);
   children_.note_busy(host);
   host.space = &space;
   space.host_ = &host;
@@ -220,7 +225,9 @@ void HostProcesses::keep_house() {
 
 void HostProcesses::count_mappings() {
   const AddressSpace* space = worker_.space;
-  const size_t count = space != nullptr ? space->regions().size() + space->store_watch_.host_mappings() : 0;
+  const size_t count = space != nullptr ? space->regions().size() + space->store_watch_.host_mappings() +
+                                              translation::SpaceCode::host_mappings(*space)
+                                        : 0;
   mappings_in_worker += count - std::exchange(counted_mappings_, count);
 }
 

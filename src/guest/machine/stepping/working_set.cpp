@@ -60,7 +60,7 @@ class Lesson {
     if (slot.whole().contains(address)) {
       const Machine::WorkerScope scope;
       const auto line = static_cast<uint32_t>((address - slot.whole().start) / kCacheLine);
-      sightings_.try_emplace(line, Sighting{steps}).first->second.traces |= 1U << trace_;
+      uses_.try_emplace(line, Use{steps}).first->second.traces |= 1U << trace_;
     }
   }
 
@@ -77,9 +77,9 @@ class Lesson {
   // In the order in which they are first needed.
   [[nodiscard]] std::vector<uint32_t> recurring_lines() const {
     std::vector<std::pair<size_t, uint32_t>> by_step;
-    for (const auto& [line, sighting] : sightings_) {
-      if (std::popcount(sighting.traces) >= kTracesToKeepALine) {
-        by_step.emplace_back(sighting.first_step, line);
+    for (const auto& [line, use] : uses_) {
+      if (std::popcount(use.traces) >= kTracesToKeepALine) {
+        by_step.emplace_back(use.first_step, line);
       }
     }
     std::ranges::sort(by_step);
@@ -92,13 +92,13 @@ class Lesson {
   size_t steps = 0;
 
  private:
-  struct Sighting {
+  struct Use {
     size_t first_step = 0;
     uint32_t traces = 0;  // A bit for each.
   };
 
   size_t trace_ = 0;
-  std::unordered_map<uint32_t, Sighting> sightings_;
+  std::unordered_map<uint32_t, Use> uses_;
   std::unordered_map<uint64_t, uint64_t> first_code_;
 };
 
@@ -175,6 +175,20 @@ bool on_wake(const AddressSpace& space, int64_t virtual_ns, bool cold) {
     forced_traces -= forced_traces > 0 ? 1 : 0;
   }
   return program.lesson != nullptr;
+}
+
+bool Tracer::wants_more() const {
+  const Lesson* lesson = program_of(space_).lesson.get();
+  return lesson != nullptr && lesson->steps < kMostStepsInATrace;
+}
+
+// The guest's own code is never fetched.
+void Tracer::see(const Sighting& sighting, const Registers& registers) {
+  Lesson& lesson = *program_of(space_).lesson;
+  ++lesson.steps;
+  for (const Sighting::Access& access : sighting.accesses) {
+    lesson.note(space_.slot(), access.place.address(registers));
+  }
 }
 
 Exit trace(const AddressSpace& space, Context& context) {

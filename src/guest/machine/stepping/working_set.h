@@ -10,6 +10,7 @@
 #include "guest/machine/address_space.h"
 #include "guest/machine/context.h"
 #include "guest/machine/cpu/switch.h"
+#include "guest/machine/translation/observer.h"
 
 namespace simclock::machine::working_set {
 
@@ -22,6 +23,17 @@ void prefetch_known(uint64_t program_key, Slot slot);
 
 // For tests of the Stepper.
 void trace_first_wakes();
+
+// For a metered guest, in the place of `trace`.
+class Tracer final : public Observer {
+ public:
+  explicit Tracer(const AddressSpace& space) : space_(space) {}
+  [[nodiscard]] bool wants_more() const override;
+  void see(const Sighting& sighting, const Registers& registers) override;
+
+ private:
+  const AddressSpace& space_;
+};
 
 // Stands in for Cpu::resume.
 Exit trace(const AddressSpace& space, Context& context);

@@ -118,9 +118,10 @@ Kind kind_of(const Decoded& decoded) {
     return Kind::kConditionalJump;
   }
   constexpr uint8_t kRep = 0xf3, kRepne = 0xf2;
-  const bool repeats = instruction.meta.category == ZYDIS_CATEGORY_STRINGOP &&
-                       std::ranges::any_of(std::span(instruction.raw.prefixes, instruction.raw.prefix_count),
-                                           [](const auto& prefix) { return prefix.value == kRep || prefix.value == kRepne; });
+  const bool repeats =
+      instruction.meta.category == ZYDIS_CATEGORY_STRINGOP &&
+      std::ranges::any_of(std::span(instruction.raw.prefixes, instruction.raw.prefix_count),
+                          [](const auto& prefix) { return prefix.value == kRep || prefix.value == kRepne; });
   return repeats ? Kind::kString : Kind::kPlain;
 }
 

@@ -69,7 +69,8 @@ x86::Mem at(const T& variable) {
 
 template <class T, size_t size>
 x86::Mem entry_of(const std::array<T, size>& table, const x86::Gp& index, int skipped = 0) {
-  return x86::ptr_abs(reinterpret_cast<uint64_t>(table.data() + skipped), index, std::countr_zero(sizeof(T)), sizeof(T));
+  return x86::ptr_abs(reinterpret_cast<uint64_t>(table.data() + skipped), index, std::countr_zero(sizeof(T)),
+                      sizeof(T));
 }
 
 bool fits_32_bits(int64_t value) { return value == static_cast<int32_t>(value); }
@@ -320,9 +321,10 @@ void Emitter::note_origin(Origin origin) {
 
 void Emitter::add_guard(Block& block, const BasicBlock& code) {
   if (block.mode == Mode::kLinked) {
-    add_door(block,
-             {.target = block.offset, .site = here() + kJumpBytes, .pending = block.pending, .kind = Departure::Kind::kEdge},
-             false);
+    add_door(
+        block,
+        {.target = block.offset, .site = here() + kJumpBytes, .pending = block.pending, .kind = Departure::Kind::kEdge},
+        false);
   }
   if (block.checks_itself) {
     add_self_check(block, code.range());
@@ -426,8 +428,8 @@ void Emitter::add_based_copy(const Block& block, const GuestInstruction& instruc
 
 void Emitter::add_body(const Block& block, const BasicBlock& code) {
   Assembler& a = assembler();
-  const std::span<const GuestInstruction> body(code.instructions.data(),
-                                               code.instructions.size() - (code.instructions.back().ends_block() ? 1 : 0));
+  const std::span<const GuestInstruction> body(
+      code.instructions.data(), code.instructions.size() - (code.instructions.back().ends_block() ? 1 : 0));
   // A register that holds the module's base. It is kept for as long as that saves loading it again.
   uint8_t base = kNoRegister;
   const auto serves = [&](const GuestInstruction& instruction) {
@@ -687,8 +689,9 @@ void Emitter::add_far_jump(const Edge& edge) {
 
 void Emitter::add_indirect_call(const Block& block, const GuestInstruction& call, int32_t pending) {
   load_pointer(block, call);
-  add_call_to_r11({.pending = pending, .source = static_cast<int32_t>(offset_of(call.address)), .source_size = call.size},
-                  block.mode);
+  add_call_to_r11(
+      {.pending = pending, .source = static_cast<int32_t>(offset_of(call.address)), .source_size = call.size},
+      block.mode);
 }
 
 void Emitter::add_far_call(const Departure& call, Mode mode) {

@@ -123,7 +123,8 @@ MeteredRun::Next MeteredRun::on_arrival(const Departure& departure, uint32_t num
     return end(End::kBudgetUsed);
   }
   if ((departure.kind == Kind::kEdge || departure.kind == Kind::kCallee) && !make_room()) {
-    Translator translator(*translations_, *translations_->running_code, space_, *translations_->modules[departure.module]);
+    Translator translator(*translations_, *translations_->running_code, space_,
+                          *translations_->modules[departure.module]);
     if (const Block* block = translator.link(number)) {
       return enter(*block);
     }

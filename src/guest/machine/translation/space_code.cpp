@@ -88,7 +88,8 @@ void SpaceCode::forget(const AddressSpace& space, Range range) {
     }
     return goes;
   });
-  for (auto page = code->pages_.lower_bound(range.start); page != code->pages_.end() && page->first < range.end; ++page) {
+  for (auto page = code->pages_.lower_bound(range.start); page != code->pages_.end() && page->first < range.end;
+       ++page) {
     code->suspect(page->first, page->second);
   }
 }

@@ -83,8 +83,8 @@ bool Translations::is_nearly_full() const {
 }
 
 Module& Translations::add_module() {
-  Module* module = make<Module>(Module{.number = static_cast<uint16_t>(modules.size()),
-                                       .blocks = SharedMap<uint64_t, Block*>(&pool)});
+  Module* module = make<Module>(
+      Module{.number = static_cast<uint16_t>(modules.size()), .blocks = SharedMap<uint64_t, Block*>(&pool)});
   tables().bases[module->number] = {0, Tables::kAbsent};
   return *modules.emplace_back(module);
 }

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/hash.h"
 #include "guest/machine/layout.h"
 #include "guest/machine/pricing/work.h"
 #include "guest/machine/translation/observer.h"
@@ -94,7 +95,7 @@ struct Block {
 // Code whose translations link straight to each other. It is either a mapping of a file, which serves every guest that
 // maps those bytes, at whatever address; or one space's changeable code in one window of addresses.
 struct Module {
-  static uint64_t key(int64_t offset, Mode mode) { return (offset * 4 + static_cast<int>(mode)) * 0x9e3779b97f4a7c15 >> 16; }
+  static uint64_t key(int64_t offset, Mode mode) { return mix64(offset * 4 + static_cast<int>(mode)); }
 
   uint16_t number = 0;
   bool is_changeable = false;
@@ -120,7 +121,7 @@ enum Lookup : uint8_t { kByJump, kByCall };
 // What translated code looks things up in. No entry is trusted: the code that it leads to checks that it is wanted.
 struct Tables {
   static constexpr size_t kEntries = 1 << 16;
-  static constexpr size_t kMostModules = 1 << 14;
+  static constexpr size_t kMostModules = 15000;
   // No address that can be run is this far from its negation.
   static constexpr uint64_t kAbsent = uint64_t{1} << 63;
 

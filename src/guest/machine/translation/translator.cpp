@@ -35,7 +35,8 @@ Sighting sighting_of(const AddressSpace& space, const GuestInstruction& instruct
     Sighting::Access access{MemoryPlace(decoded->instruction, operand), static_cast<uint16_t>(operand.size / 8),
                             (operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0};
     // Zydis names the stack pointer as it is after a push.
-    if (access.stores && operand.visibility == ZYDIS_OPERAND_VISIBILITY_HIDDEN && access.place.base == &Registers::rsp) {
+    if (access.stores && operand.visibility == ZYDIS_OPERAND_VISIBILITY_HIDDEN &&
+        access.place.base == &Registers::rsp) {
       access.place.displacement -= access.bytes;
     }
     sighting.accesses.push_back(access);
