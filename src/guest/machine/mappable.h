@@ -4,7 +4,6 @@
 #include <string>
 
 #include "base/result.h"
-#include "base/time.h"
 
 namespace simclock::machine {
 
@@ -20,9 +19,6 @@ class Mappable {
   [[nodiscard]] virtual std::string guest_path() const = 0;
   [[nodiscard]] virtual uint64_t inode_number() const = 0;
 
-  // For msync: the first says when the disk will be done, and the second is called then.
-  virtual Instant begin_sync() { return kStart; }
-  virtual void finish_sync() {}
   // mprotect is about to make a shared mapping of it writable.
   virtual void on_writable() {}
   // While the first holds, the second is called before any byte changes through a shared mapping. It is called again

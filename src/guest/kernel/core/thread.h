@@ -24,6 +24,7 @@ namespace simclock::kernel {
 
 class DescriptorTable;
 class File;
+struct DiskWait;
 
 // What a signal with a handler does to a blocked call.
 enum class OnSignal : uint8_t {
@@ -40,6 +41,7 @@ struct CallState {
   int64_t progress = 0;                 // If a signal ends the call and this is positive, it is the result.
   uint32_t stage = 0;                   // The handler's own.
   std::shared_ptr<File> file;           // Holds the file open while the call waits, as Linux does.
+  std::shared_ptr<DiskWait> disk_wait;  // See files/calls/disk_wait.h.
   std::optional<SignalSet> saved_mask;  // See use_signal_mask_for_call.
 };
 

@@ -1,14 +1,10 @@
 #include "guest/kernel/files/async_io.h"
 
-#include "guest/kernel/files/tree/node.h"
 #include "guest/kernel/ipc/event_fd.h"
 
 namespace simclock::kernel {
 
 void AsyncIoContext::complete(const Request& request) {
-  if (request.synced) {
-    request.synced->node()->finish_sync();
-  }
   completed.push_back(request.event);
   if (request.doorbell) {
     request.doorbell->ring();
@@ -16,13 +12,20 @@ void AsyncIoContext::complete(const Request& request) {
   waiters.notify();
 }
 
-void AsyncIoContext::complete_at(Instant done, Request request) {
+void AsyncIoContext::start(Request request) {
+  const Instant next = request.wait.advance(kernel_);
+  if (next <= kernel_.now()) {
+    return complete(request);
+  }
   const auto place = in_flight_.emplace(in_flight_.end(), *this, std::move(request));
   place->place = place;
-  place->set(done);
+  place->set(next);
 }
 
 void AsyncIoContext::InFlight::on_expiry() {
+  if (const Instant next = request.wait.advance(context.kernel_); next > context.kernel_.now()) {
+    return set(next);
+  }
   context.complete(request);
   context.in_flight_.erase(place);
 }

@@ -9,34 +9,34 @@
 
 #include "guest/kernel/core/timer.h"
 #include "guest/kernel/core/wait_queue.h"
+#include "guest/kernel/files/calls/disk_wait.h"
 
 namespace simclock::kernel {
 
 class EventFd;
-class File;
 
 // What io_setup makes. A request's bytes move as it is submitted, and it completes when the disk would be done.
 class AsyncIoContext {
  public:
   struct Request {
     io_event event{};
-    std::shared_ptr<File> synced;  // The file whose sync ends with the request.
+    DiskWait wait;
     std::shared_ptr<EventFd> doorbell;
   };
 
-  AsyncIoContext(TimerQueue& timers, size_t capacity) : timers_(timers), capacity_(capacity) {}
+  AsyncIoContext(Kernel& kernel, size_t capacity) : kernel_(kernel), capacity_(capacity) {}
   ~AsyncIoContext() { waiters.notify(); }
 
   [[nodiscard]] bool full() const { return in_flight_.size() + completed.size() >= capacity_; }
-  void complete(const Request& request);
-  void complete_at(Instant done, Request request);
+  void start(Request request);
 
   std::deque<io_event> completed;
   WaitQueue waiters;
 
  private:
   struct InFlight final : Timer {
-    InFlight(AsyncIoContext& owner, Request own) : Timer(owner.timers_), context(owner), request(std::move(own)) {}
+    InFlight(AsyncIoContext& owner, Request own)
+        : Timer(owner.kernel_.timers()), context(owner), request(std::move(own)) {}
     void on_expiry() override;
 
     AsyncIoContext& context;
@@ -44,7 +44,9 @@ class AsyncIoContext {
     std::list<InFlight>::iterator place;
   };
 
-  TimerQueue& timers_;
+  void complete(const Request& request);
+
+  Kernel& kernel_;
   size_t capacity_;
   std::list<InFlight> in_flight_;
 };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "guest/kernel/files/calls/disk_wait.h"
 #include "guest/kernel/files/calls/waiting.h"
 #include "guest/kernel/ipc/pipe.h"
 
@@ -72,6 +73,10 @@ SyscallResult from_pipe(Thread& thread, const Side& in, const Side& out, size_t 
   if (consume) {
     in.pipe->discard(*written);
   }
+  if (waits_after_write(thread, *out.file)) {
+    thread.call.progress = static_cast<int64_t>(*written);
+    return block_for_disk(thread);
+  }
   return written;
 }
 
@@ -80,15 +85,22 @@ SyscallResult into_pipe(Thread& thread, const Side& in, const Side& out, size_t 
   if (!out.pipe->has_readers() || out.pipe->full()) {
     return out.fail(thread, {out.pipe->has_readers() ? EAGAIN : EPIPE}, flags);
   }
-  Bytes bytes(std::min(size, out.pipe->room()));
+  size = std::min(size, out.pipe->room());
+  if (waits_to_fetch(thread, *in.file, in.offset ? TRY(in.offset.read()) : OpenRegularFile::kAtPosition, size)) {
+    return block_for_disk(thread);
+  }
+  Bytes bytes(size);
   const Result<size_t> got = in.transfer(thread, bytes);
   return got ? out.transfer(thread, MutableByteView(bytes).first(*got)) : in.fail(thread, got.error(), flags);
 }
 
 SyscallResult sys_splice(Thread& thread, int in_fd, UserPtr<int64_t> in_offset, int out_fd, UserPtr<int64_t> out_offset,
                          size_t size, uint32_t flags) {
-  if (size == 0) {
-    return 0;
+  if (still_waits_for_disk(thread)) {
+    return block_for_disk(thread);
+  }
+  if (size == 0 || thread.call.stage == kStored) {
+    return thread.call.progress;
   }
   TRY(check_flags(flags, kSpliceFlags));
   const Side in = TRY(Side::find(thread, in_fd, EPOLLIN, in_offset));

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/calls/disk_wait.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/syscall_groups.h"
@@ -71,6 +72,9 @@ SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int pr
   if ((flags & MAP_HUGETLB) != 0) {
     return Errno{(flags & MAP_ANONYMOUS) != 0 ? ENOMEM : EINVAL};  // No huge pages are set aside.
   }
+  if ((flags & MAP_ANONYMOUS) == 0 && protection != PROT_NONE && waits_to_map(thread, descriptor, offset, length)) {
+    return block_for_disk(thread);
+  }
   machine::MapRequest request{address, length, protection, flags, nullptr, offset};
   if (memory_of(thread).must_roam_for(request)) {
     // The call goes on in the new host process. It is put off even if there is no move, so that no guest can tell.
@@ -135,14 +139,21 @@ SyscallResult sys_madvise(Thread& thread, uint64_t address, uint64_t length, int
   }
 }
 
-std::vector<machine::Mappable*> shared_files_in(const AddressSpace& memory, Range range) {
-  std::vector<machine::Mappable*> files;
-  for (const machine::Region& region : memory.regions().overlapping(range)) {
-    if (region.shared && std::ranges::find(files, region.file.get()) == files.end()) {
-      files.push_back(region.file.get());
+// Syncs the shared files in turn. The call's progress is the number that it has begun.
+bool waits_to_sync(Thread& thread, Range range) {
+  std::vector<RegularFile*> files;
+  for (const machine::Region& region : memory_of(thread).regions().overlapping(range)) {
+    RegularFile* file = region.shared ? RegularFile::behind(*region.file) : nullptr;
+    if (file != nullptr && std::ranges::find(files, file) == files.end()) {
+      files.push_back(file);
     }
   }
-  return files;
+  for (int64_t& next = thread.call.progress; next < std::ssize(files);) {
+    if (waits_for_disk(thread, DiskWait::for_sync(*files[next++]), kStored)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 SyscallResult sys_msync(Thread& thread, uint64_t address, uint64_t length, int flags) {
@@ -150,19 +161,8 @@ SyscallResult sys_msync(Thread& thread, uint64_t address, uint64_t length, int f
   if ((flags & ~(MS_ASYNC | MS_SYNC | MS_INVALIDATE)) != 0 || (flags & (MS_ASYNC | MS_SYNC)) == (MS_ASYNC | MS_SYNC)) {
     return Errno{EINVAL};
   }
-  const auto files =
-      (flags & MS_SYNC) != 0 ? shared_files_in(memory_of(thread), range) : std::vector<machine::Mappable*>{};
-  if (!thread.call.retried) {
-    thread.call.deadline = thread.kernel().now();
-    for (machine::Mappable* file : files) {
-      thread.call.deadline = std::max(thread.call.deadline, file->begin_sync());
-    }
-  }
-  if (!thread.deadline_passed()) {
-    return thread.block(OnSignal::kIgnore);
-  }
-  for (machine::Mappable* file : files) {
-    file->finish_sync();
+  if (still_waits_for_disk(thread) || ((flags & MS_SYNC) != 0 && waits_to_sync(thread, range))) {
+    return block_for_disk(thread);
   }
   return require_mapped(thread, range);
 }

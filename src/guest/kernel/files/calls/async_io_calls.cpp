@@ -5,7 +5,6 @@
 
 #include "guest/kernel/files/async_io.h"
 #include "guest/kernel/files/calls/calls.h"
-#include "guest/kernel/files/calls/disk_work.h"
 #include "guest/kernel/ipc/event_fd.h"
 #include "guest/machine/address_space.h"
 
@@ -40,7 +39,7 @@ SyscallResult sys_io_setup(Thread& thread, uint32_t events, UserPtr<aio_context_
   if (!process.async_io) {
     process.async_io = std::make_shared<AsyncIoContexts>();
   }
-  process.async_io->by_id.try_emplace(ring, thread.kernel().timers(), std::max(2 * events, kLeastCapacity));
+  process.async_io->by_id.try_emplace(ring, thread.kernel(), std::max(2 * events, kLeastCapacity));
   return result.write(ring);
 }
 
@@ -50,7 +49,7 @@ SyscallResult sys_io_destroy(Thread& thread, aio_context_t id) {
   return thread.process().memory->unmap(id, machine::kPageSize);
 }
 
-Result<std::optional<DiskWork>> start_transfer(Thread& thread, File& file, const iocb& block, io_event& event) {
+Result<DiskWait> start_transfer(Thread& thread, File& file, const iocb& block, io_event& event) {
   const bool writes = block.aio_lio_opcode == IOCB_CMD_PWRITE || block.aio_lio_opcode == IOCB_CMD_PWRITEV;
   const bool vectored = block.aio_lio_opcode == IOCB_CMD_PREADV || block.aio_lio_opcode == IOCB_CMD_PWRITEV;
   if (!(writes ? file.open_for_writing() : file.open_for_reading())) {
@@ -61,14 +60,19 @@ Result<std::optional<DiskWork>> start_transfer(Thread& thread, File& file, const
   }
   UserBuffer buffer = vectored ? TRY(UserBuffer::from_iovec({block.aio_buf}, block.aio_nbytes))
                                : UserBuffer({block.aio_buf}, block.aio_nbytes);
+  const size_t size = buffer.remaining();
   const Result<size_t> count =
       writes ? file.write_at(thread, buffer, block.aio_offset) : file.read_at(thread, buffer, block.aio_offset);
   event.res = SyscallResult(count).value();
   thread.kernel().charge_for_copy(count ? *count : 0);
-  return begin_disk_work(file, writes ? EPOLLOUT : EPOLLIN, count ? *count : 0, block.aio_rw_flags);
+  OpenRegularFile* open = on_disk(file);
+  if (open == nullptr || !count) {
+    return DiskWait{};
+  }
+  return writes ? DiskWait::after_write(*open, block.aio_rw_flags) : DiskWait{open->begin_read(block.aio_offset, size)};
 }
 
-Result<std::optional<DiskWork>> start(Thread& thread, File& file, const iocb& block, io_event& event) {
+Result<DiskWait> start(Thread& thread, File& file, const iocb& block, io_event& event) {
   switch (block.aio_lio_opcode) {
     case IOCB_CMD_PREAD:
     case IOCB_CMD_PWRITE:
@@ -78,7 +82,7 @@ Result<std::optional<DiskWork>> start(Thread& thread, File& file, const iocb& bl
     case IOCB_CMD_FSYNC:
     case IOCB_CMD_FDSYNC:
       if (Node* node = node_to_sync(file)) {
-        return std::optional{DiskWork{node->begin_sync(), true}};
+        return DiskWait::for_sync(*node);
       }
       return Errno{EINVAL};
     case IOCB_CMD_POLL:
@@ -104,12 +108,8 @@ Status submit(Thread& thread, AsyncIoContext& context, UserPtr<UserPtr<iocb>> en
       return Errno{EINVAL};
     }
   }
-  if (const std::optional<DiskWork> work = TRY(start(thread, *file, block, request.event))) {
-    request.synced = work->syncs ? file : nullptr;
-    context.complete_at(work->done, std::move(request));
-  } else {
-    context.complete(request);
-  }
+  request.wait = TRY(start(thread, *file, block, request.event));
+  context.start(std::move(request));
   return {};
 }
 

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "guest/kernel/files/calls/disk_wait.h"
 #include "guest/kernel/files/calls/waiting.h"
 #include "guest/kernel/files/storage/host_io.h"
 #include "guest/kernel/files/tree/regular_file.h"
@@ -38,7 +39,7 @@ class Cursor {
 template <class Write>
 Status pump(Thread& thread, File& source, int64_t offset, size_t count, int64_t& copied, Write write) {
   std::array<uint8_t, kChunkBytes> chunk;
-  for (count = UserBuffer({}, count).remaining(); count > 0;) {
+  while (count > 0) {
     UserBuffer into = UserBuffer::from_kernel(std::span(chunk).first(std::min(chunk.size(), count)));
     const size_t got = TRY(source.read_at(thread, into, offset));
     if (got == 0) {
@@ -57,7 +58,37 @@ Status pump(Thread& thread, File& source, int64_t offset, size_t count, int64_t&
   return {};
 }
 
+// Goes on until the call's progress is `count`, the source ends or `write` fails. Gives true if it must wait for the
+// disk.
+template <class Write>
+Result<bool> copy_in_pieces(Thread& thread, File& source, const Cursor& cursor, File& target, size_t count,
+                            Write write) {
+  constexpr size_t kPieceBytes = 256 << 10;
+  count = UserBuffer({}, count).remaining();
+  for (;;) {
+    const int64_t offset = TRY(cursor.get());
+    const size_t piece = std::min(count - thread.call.progress, kPieceBytes);
+    if (waits_to_fetch(thread, source, offset, piece)) {
+      return true;
+    }
+    int64_t copied = 0;
+    const Status ended = pump(thread, source, offset, piece, copied, write);
+    TRY(cursor.set(offset + copied));
+    thread.call.progress += copied;
+    if (waits_after_write(thread, target)) {
+      return true;
+    }
+    TRY(ended);
+    if (static_cast<size_t>(copied) < kPieceBytes) {
+      return false;
+    }
+  }
+}
+
 SyscallResult sys_sendfile(Thread& thread, int out_fd, int in_fd, UserPtr<int64_t> offset_variable, size_t count) {
+  if (still_waits_for_disk(thread)) {
+    return block_for_disk(thread);
+  }
   File& source = *TRY(thread.descriptors().get(in_fd));
   File& target = *TRY(file_of_call(thread, out_fd));
   if (!source.open_for_reading() || !target.open_for_writing()) {
@@ -66,18 +97,16 @@ SyscallResult sys_sendfile(Thread& thread, int out_fd, int in_fd, UserPtr<int64_
   if (source.node() == nullptr || source.node()->is_folder() || (target.status_flags & O_APPEND) != 0) {
     return Errno{EINVAL};
   }
-  const Cursor cursor(source, offset_variable);
-  const int64_t offset = TRY(cursor.get());
-  int64_t copied = 0;
-  const Status ended = pump(thread, source, offset, count - thread.call.progress, copied,
-                            [&](UserBuffer& bytes) { return target.write(thread, bytes); });
-  TRY(cursor.set(offset + copied));
-  thread.call.progress += copied;
-  if (ended.is(EAGAIN)) {
+  const Result<bool> waits = copy_in_pieces(thread, source, Cursor(source, offset_variable), target, count,
+                                            [&](UserBuffer& bytes) { return target.write(thread, bytes); });
+  if (waits.is(EAGAIN)) {
     // Into a pipe, Linux moves only what fits.
-    return wait_until_ready(thread, out_fd, target, EPOLLOUT, copied == 0 || !is_fifo(target));
+    return wait_until_ready(thread, out_fd, target, EPOLLOUT, thread.call.progress == 0 || !is_fifo(target));
   }
-  return ended ? thread.call.progress : end_failed_write(thread, target, ended.error());
+  if (!waits) {
+    return end_failed_write(thread, target, waits.error());
+  }
+  return *waits ? block_for_disk(thread) : SyscallResult(thread.call.progress);
 }
 
 Result<RegularFile*> regular_file_of(File& file) {
@@ -89,6 +118,9 @@ Result<RegularFile*> regular_file_of(File& file) {
 
 SyscallResult sys_copy_file_range(Thread& thread, int in_fd, UserPtr<int64_t> in_variable, int out_fd,
                                   UserPtr<int64_t> out_variable, size_t count, uint32_t flags) {
+  if (still_waits_for_disk(thread)) {
+    return block_for_disk(thread);
+  }
   File& source = *TRY(thread.descriptors().get(in_fd));
   File& target = *TRY(thread.descriptors().get(out_fd));
   TRY(check_flags(flags, 0));
@@ -101,19 +133,23 @@ SyscallResult sys_copy_file_range(Thread& thread, int in_fd, UserPtr<int64_t> in
   const Cursor out_cursor(target, out_variable);
   const int64_t in_offset = TRY(in_cursor.get());
   const int64_t out_offset = TRY(out_cursor.get());
-  count = std::min(count, from.size() - std::min<uint64_t>(from.size(), in_offset));
-  if (&from == &to && static_cast<size_t>(std::abs(in_offset - out_offset)) < count) {
+  const int64_t before = thread.call.progress;
+  count = std::min(count, before + from.size() - std::min<uint64_t>(from.size(), in_offset));
+  if (&from == &to && before == 0 && static_cast<size_t>(std::abs(in_offset - out_offset)) < count) {
     return Errno{EINVAL};
   }
-  int64_t copied = 0;
-  const Status ended = pump(thread, source, in_offset, count, copied,
-                            [&](UserBuffer& bytes) { return target.write_at(thread, bytes, out_offset + copied); });
-  if (!ended && copied == 0) {
-    return ended;
+  int64_t at = out_offset;
+  const Result<bool> waits =
+      copy_in_pieces(thread, source, in_cursor, target, count, [&](UserBuffer& bytes) -> Result<size_t> {
+        const size_t written = TRY(target.write_at(thread, bytes, at));
+        at += static_cast<int64_t>(written);
+        return written;
+      });
+  TRY(out_cursor.set(at));
+  if (!waits) {
+    return end_failed_write(thread, target, waits.error());
   }
-  TRY(in_cursor.set(in_offset + copied));
-  TRY(out_cursor.set(out_offset + copied));
-  return copied;
+  return *waits ? block_for_disk(thread) : SyscallResult(thread.call.progress);
 }
 
 }  // namespace

@@ -6,6 +6,8 @@
 #include <sys/sysmacros.h>
 
 #include "guest/kernel/files/calls/calls.h"
+#include "guest/kernel/files/disk/disk.h"
+#include "guest/kernel/files/tree/volume.h"
 
 namespace simclock::kernel {
 namespace {
@@ -116,15 +118,19 @@ SyscallResult sys_getdents(Thread& thread, int fd, UserBytes bytes, uint32_t siz
   return folder->read_entries(thread.process(), buffer, kLayout);
 }
 
-// A guest's disk never fills, so it always shows the same room.
-struct statfs describe_mount(Mount mount) {
+// Only the disk counts what its files take.
+struct statfs describe_mount(const Node& node) {
   constexpr int kFlagsAreValid = 0x20;
-  const MountFacts& facts = facts_of(mount);
+  const MountFacts& facts = facts_of(node.mount());
   struct statfs status {};
   status.f_type = facts.magic;
   status.f_bsize = status.f_frsize = kBlockBytes;
   status.f_blocks = facts.bytes / kBlockBytes;
   status.f_bfree = status.f_bavail = status.f_blocks - status.f_blocks / 16;
+  if (node.mount() == Mount::kDisk) {
+    status.f_blocks = node.volume().disk().size_in_pages();
+    status.f_bfree = status.f_bavail = node.volume().disk().free_pages();
+  }
   status.f_files = status.f_blocks / 4;
   status.f_ffree = status.f_bfree / 4;
   status.f_fsid = {{static_cast<int>(facts.major), static_cast<int>(facts.minor)}};
@@ -134,11 +140,11 @@ struct statfs describe_mount(Mount mount) {
 }
 
 SyscallResult sys_statfs(Thread& thread, UserString path, UserPtr<struct statfs> answer) {
-  return answer.write(describe_mount(TRY(find_node(thread, AT_FDCWD, path))->mount()));
+  return answer.write(describe_mount(*TRY(find_node(thread, AT_FDCWD, path))));
 }
 
 SyscallResult sys_fstatfs(Thread& thread, int fd, UserPtr<struct statfs> answer) {
-  return answer.write(describe_mount(TRY(node_of_any_descriptor(thread, fd))->mount()));
+  return answer.write(describe_mount(*TRY(node_of_any_descriptor(thread, fd))));
 }
 
 }  // namespace

@@ -3,7 +3,8 @@
 #include <sys/syscall.h>
 
 #include "guest/kernel/files/calls/calls.h"
-#include "guest/kernel/files/tree/open_regular_file.h"
+#include "guest/kernel/files/calls/disk_wait.h"
+#include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/tree/volume.h"
 
 namespace simclock::kernel {
@@ -34,7 +35,6 @@ SyscallResult sys_ftruncate(Thread& thread, int fd, int64_t size) {
   return open != nullptr && open->open_for_writing() ? resize(thread, open->file(), size) : Errno{EINVAL};
 }
 
-// A guest's disk never fills, so reserving room only has to set the size.
 SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, int64_t length) {
   File& any = *TRY(thread.descriptors().get(fd));
   if (offset < 0 || length <= 0) {
@@ -55,37 +55,41 @@ SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, in
   if (end > RegularFile::kLargestSize) {
     return Errno{EFBIG};
   }
+  FilePages* pages = (mode & FALLOC_FL_PUNCH_HOLE) == 0 ? file->pages() : nullptr;
+  if (pages != nullptr && pages->room_for(offset, length) < static_cast<uint64_t>(length)) {
+    return Errno{ENOSPC};
+  }
   if (action != 0) {
     TRY(file->fill_with_zeros(offset, length));
   }
-  const bool grows = (mode & FALLOC_FL_KEEP_SIZE) == 0 && end > file->size();
-  return grows ? resize(thread, *file, static_cast<int64_t>(end)) : Status{};
+  if ((mode & FALLOC_FL_KEEP_SIZE) == 0 && end > file->size()) {
+    TRY(resize(thread, *file, static_cast<int64_t>(end)));
+  }
+  if (pages != nullptr) {
+    pages->allocate(offset, length);
+  }
+  return 0;
 }
 
-// Nothing is safe until the disk is done: a power loss during the wait loses all of it.
+SyscallResult zero_unless(bool waits, Thread& thread) { return waits ? block_for_disk(thread) : SyscallResult(0); }
+
 SyscallResult sys_fsync(Thread& thread, int fd) {
-  Node* node = node_to_sync(*TRY(file_of_call(thread, fd)));
+  if (thread.call.retried) {
+    return zero_unless(still_waits_for_disk(thread), thread);
+  }
+  Node* node = node_to_sync(*TRY(thread.descriptors().get(fd)));
   if (node == nullptr) {
     return Errno{EINVAL};
   }
-  if (!thread.call.retried) {
-    hold_file(thread, fd);
-    thread.call.deadline = node->begin_sync();
-  }
-  if (!thread.deadline_passed()) {
-    return thread.block(OnSignal::kIgnore);
-  }
-  node->finish_sync();
-  return 0;
+  hold_file(thread, fd);
+  return zero_unless(waits_for_disk(thread, DiskWait::for_sync(*node), kStored), thread);
 }
 
 SyscallResult sys_sync(Thread& thread) {
   Volume& volume = thread.kernel().files().volume();
-  if (!thread.call.retried) {
-    thread.call.deadline = volume.begin_sync_of_all();
-  }
-  if (!thread.deadline_passed()) {
-    return thread.block(OnSignal::kIgnore);
+  if (thread.call.retried ? still_waits_for_disk(thread)
+                          : waits_for_disk(thread, {volume.disk().sync_of_all()}, kStored)) {
+    return block_for_disk(thread);
   }
   volume.finish_sync_of_all();
   return 0;
@@ -98,38 +102,74 @@ SyscallResult sys_syncfs(Thread& thread, int fd) {
   return sys_sync(thread);
 }
 
+// A length of 0 means all the rest.
+uint64_t length_or_rest(int64_t length) { return length != 0 ? length : FilePages::kMostBytes; }
+
 // It promises nothing about a power loss, but it gives the disk its work early, so that a later fsync is shorter.
 SyscallResult sys_sync_file_range(Thread& thread, int fd, int64_t offset, int64_t length, uint32_t flags) {
-  if (!thread.call.retried) {
-    Node* node = TRY(thread.descriptors().get(fd))->node();
-    TRY(check_flags(flags, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER));
-    if (offset < 0 || length < 0 || node == nullptr) {
-      return Errno{node == nullptr ? ESPIPE : EINVAL};
-    }
-    auto* file = dynamic_cast<RegularFile*>(node);
-    if (file == nullptr || file->mount() != Mount::kDisk || (flags & SYNC_FILE_RANGE_WRITE) == 0) {
-      return 0;
-    }
-    const Instant done = file->volume().begin_transfer(file->take_dirty_bytes(length != 0 ? length : file->size()));
-    thread.call.deadline = (flags & SYNC_FILE_RANGE_WAIT_AFTER) != 0 ? done : kStart;
+  if (thread.call.retried) {
+    return zero_unless(still_waits_for_disk(thread), thread);
   }
-  return thread.deadline_passed() ? SyscallResult(0) : thread.block(OnSignal::kIgnore);
+  File& file = *TRY(thread.descriptors().get(fd));
+  TRY(check_flags(flags, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER));
+  if (offset < 0 || length < 0 || file.node() == nullptr) {
+    return Errno{file.node() == nullptr ? ESPIPE : EINVAL};
+  }
+  OpenRegularFile* open = on_disk(file);
+  if (open == nullptr || (flags & SYNC_FILE_RANGE_WRITE) == 0) {
+    return 0;
+  }
+  const FilePages& pages = *open->file().pages();
+  const DiskWork work{.to_write = pages.touched_by(offset, length_or_rest(length))};
+  if ((flags & SYNC_FILE_RANGE_WAIT_AFTER) != 0) {
+    return zero_unless(waits_for_disk(thread, {work}, kStored), thread);
+  }
+  pages.disk().do_in_background(work);
+  return 0;
 }
 
-// Every file counts as cached, so advice changes nothing.
-SyscallResult sys_fadvise64(Thread& thread, int fd, int64_t /*offset*/, int64_t length, int advice) {
-  if (is_fifo(*TRY(thread.descriptors().get(fd)))) {
+void follow_advice(OpenRegularFile& open, uint64_t offset, uint64_t length, int advice) {
+  RegularFile& file = open.file();
+  if (advice == POSIX_FADV_DONTNEED) {
+    // Dirty pages are sent to the disk, and stay for now.
+    const FilePages& pages = *file.pages();
+    const uint64_t reach = offset + length >= file.size() ? FilePages::kMostBytes : length;
+    pages.disk().cache.drop_clean(pages.covered_by(offset, reach));
+    pages.disk().do_in_background({.to_write = pages.touched_by(offset, length)});
+  } else if (advice == POSIX_FADV_WILLNEED) {
+    if (const FilePages* pages = file.pages_to_read()) {
+      const uint64_t most = pages->disk().cache.capacity() * Pages::kBytesEach;
+      pages->disk().do_in_background({.to_read = pages->touched_by(offset, std::min(length, most))});
+    }
+  } else if (advice != POSIX_FADV_NOREUSE) {
+    const uint32_t windows = advice == POSIX_FADV_RANDOM ? 0 : advice == POSIX_FADV_SEQUENTIAL ? 2 : 1;
+    open.read_ahead.set_largest_window(windows * ReadAhead::kUsualWindow);
+  }
+}
+
+SyscallResult sys_fadvise64(Thread& thread, int fd, int64_t offset, int64_t length, int advice) {
+  File& file = *TRY(thread.descriptors().get(fd));
+  if (is_fifo(file)) {
     return Errno{ESPIPE};
   }
-  return length < 0 || advice < POSIX_FADV_NORMAL || advice > POSIX_FADV_NOREUSE ? Errno{EINVAL} : Status{};
+  if (length < 0 || advice < POSIX_FADV_NORMAL || advice > POSIX_FADV_NOREUSE) {
+    return Errno{EINVAL};
+  }
+  if (OpenRegularFile* open = on_disk(file); open != nullptr && offset >= 0) {
+    follow_advice(*open, offset, length_or_rest(length), advice);
+  }
+  return 0;
 }
 
-SyscallResult sys_readahead(Thread& thread, int fd) {
+SyscallResult sys_readahead(Thread& thread, int fd, int64_t offset, int64_t length) {
   File& file = *TRY(thread.descriptors().get(fd));
   if (!file.open_for_reading()) {
     return Errno{EBADF};
   }
-  return file.node() != nullptr && file.node()->type() == S_IFREG ? Status{} : Errno{EINVAL};
+  if (file.node() == nullptr || file.node()->type() != S_IFREG) {
+    return Errno{EINVAL};
+  }
+  return sys_fadvise64(thread, fd, offset, length, POSIX_FADV_WILLNEED);
 }
 
 }  // namespace

@@ -2,13 +2,13 @@
 
 #include <sys/syscall.h>
 
-#include "guest/kernel/files/calls/disk_work.h"
+#include "guest/kernel/files/calls/disk_wait.h"
 #include "guest/kernel/files/calls/waiting.h"
 
 namespace simclock::kernel {
 namespace {
 
-constexpr int64_t kAtPosition = -1;
+constexpr int64_t kAtPosition = OpenRegularFile::kAtPosition;
 
 struct Transfer {
   int fd;
@@ -16,29 +16,19 @@ struct Transfer {
   int flags = 0;  // Those of preadv2.
 };
 
-// In CallState::stage, once the bytes have moved and only the disk's time is left.
-enum DiskStage : uint32_t { kNotAtDisk, kTransferring, kSyncing };
-
-SyscallResult wait_for_disk(Thread& thread) {
-  if (!thread.deadline_passed()) {
-    return thread.block(OnSignal::kIgnore);
+// Null once the bytes are at hand.
+std::optional<SyscallResult> wait_before_read(Thread& thread, const Transfer& transfer, OpenRegularFile& file,
+                                              size_t count) {
+  const DiskWork work = file.begin_read(transfer.offset, count);
+  if ((transfer.flags & RWF_NOWAIT) != 0 && (file.status_flags & O_DIRECT) == 0 &&
+      (work.has_transfers() || work.answered > thread.kernel().now())) {
+    return Errno{EAGAIN};
   }
-  if (thread.call.stage == kSyncing) {
-    thread.call.file->node()->finish_sync();
-  }
-  return thread.call.progress;
-}
-
-SyscallResult finish_on_disk(Thread& thread, const Transfer& transfer, File& file, Events direction, size_t count) {
-  const std::optional<DiskWork> work = begin_disk_work(file, direction, count, transfer.flags);
-  if (!work) [[likely]] {
-    return static_cast<int64_t>(count);
+  if (!waits_for_disk(thread, {work}, kFetched)) {
+    return std::nullopt;
   }
   hold_file(thread, transfer.fd);
-  thread.call.progress = static_cast<int64_t>(count);
-  thread.call.stage = work->syncs ? kSyncing : kTransferring;
-  thread.call.deadline = work->done;
-  return wait_for_disk(thread);
+  return block_for_disk(thread);
 }
 
 Status check_ranges(const Transfer& transfer, const UserBuffer& buffer) {
@@ -49,14 +39,19 @@ Status check_ranges(const Transfer& transfer, const UserBuffer& buffer) {
 }
 
 SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& buffer) {
-  if (thread.call.stage != kNotAtDisk) [[unlikely]] {
-    return wait_for_disk(thread);
+  if (still_waits_for_disk(thread)) [[unlikely]] {
+    return block_for_disk(thread);
   }
   File& file = *TRY(file_of_call(thread, transfer.fd));
   if (!file.open_for_reading()) [[unlikely]] {
     return Errno{EBADF};
   }
   TRY(check_ranges(transfer, buffer));
+  if (OpenRegularFile* open = on_disk(file); open != nullptr && thread.call.stage != kFetched) {
+    if (const auto ended = wait_before_read(thread, transfer, *open, buffer.remaining())) {
+      return *ended;
+    }
+  }
   file.user_footprint.note_read(thread.context.registers);
   const Result<size_t> count =
       transfer.offset == kAtPosition ? file.read(thread, buffer) : file.read_at(thread, buffer, transfer.offset);
@@ -64,7 +59,7 @@ SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& bu
     return wait_until_ready(thread, transfer.fd, file, EPOLLIN, (transfer.flags & RWF_NOWAIT) == 0);
   }
   thread.kernel().charge_for_copy(TRY(count));
-  return finish_on_disk(thread, transfer, file, EPOLLIN, *count);
+  return count;
 }
 
 Result<size_t> write_once(Thread& thread, File& file, const Transfer& transfer, UserBuffer& buffer) {
@@ -79,8 +74,8 @@ Result<size_t> write_once(Thread& thread, File& file, const Transfer& transfer, 
 
 SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& buffer) {
   CallState& call = thread.call;
-  if (call.stage != kNotAtDisk) [[unlikely]] {
-    return wait_for_disk(thread);
+  if (call.stage == kStored) [[unlikely]] {
+    return still_waits_for_disk(thread) ? block_for_disk(thread) : SyscallResult(call.progress);
   }
   File& file = *TRY(file_of_call(thread, transfer.fd));
   if (!file.open_for_writing()) [[unlikely]] {
@@ -102,7 +97,11 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
   if (!count || (*count < wanted && (file.poll() & EPOLLOUT) == 0)) {
     return wait_until_ready(thread, transfer.fd, file, EPOLLOUT, (transfer.flags & RWF_NOWAIT) == 0);
   }
-  return finish_on_disk(thread, transfer, file, EPOLLOUT, call.progress);
+  if (waits_after_write(thread, file, transfer.flags)) {
+    hold_file(thread, transfer.fd);
+    return block_for_disk(thread);
+  }
+  return call.progress;
 }
 
 using Move = SyscallResult (*)(Thread&, const Transfer&, UserBuffer&);

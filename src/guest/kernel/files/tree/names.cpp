@@ -62,7 +62,7 @@ void tell_folder(const Place& place, const Node& node, uint32_t event, uint32_t 
   place.folder->tell_watchers(event | (node.is_folder() ? IN_ISDIR : 0), place.name, cookie);
 }
 
-void tell_of_lost_name(const Node& node) {
+void tell_of_lost_name(Node& node) {
   if (!node.is_folder()) {
     node.tell_watchers(IN_ATTRIB);
   }

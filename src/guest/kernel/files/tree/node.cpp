@@ -105,8 +105,6 @@ void Node::mark_changed() {
 
 bool Node::is_at_risk() const { return mount_ == Mount::kDisk && volume_.will_lose_power(); }
 
-Instant Node::begin_sync() { return mount_ == Mount::kDisk ? volume_.begin_flush(0) : kStart; }
-
 void Node::finish_sync() {
   if (mount_ == Mount::kDisk) {
     volume_.journal().commit();
@@ -133,9 +131,10 @@ void Node::count_open_file(int change) {
   announce_if_gone();
 }
 
-void Node::announce_if_gone() const {
+void Node::announce_if_gone() {
   if (deleted() && open_files_ == 0) {
     tell_watchers(IN_DELETE_SELF);
+    on_gone();
   }
 }
 

@@ -87,8 +87,7 @@ class Node : public std::enable_shared_from_this<Node> {
 
   // Whether a power loss is yet to come that would undo its changes.
   [[nodiscard]] bool is_at_risk() const;
-  // The two halves of fsync. The first gives the instant at which the disk is done.
-  virtual Instant begin_sync();
+  // The disk has done the work of an fsync.
   virtual void finish_sync();
 
   // Locks, watches and extended attributes, which few nodes have.
@@ -101,7 +100,7 @@ class Node : public std::enable_shared_from_this<Node> {
   // The same for what is done through an open file, which IN_EXCL_UNLINK hides once the node is deleted.
   void announce_use(uint32_t event) const { announce(event | (deleted() ? IN_EXCL_UNLINK : 0)); }
   // Ends its watches, if it has neither a name nor an open file left.
-  void announce_if_gone() const;
+  void announce_if_gone();
 
   template <class T>
   std::shared_ptr<T> shared_as() {
@@ -109,6 +108,8 @@ class Node : public std::enable_shared_from_this<Node> {
   }
 
  private:
+  virtual void on_gone() {}
+
   Volume& volume_;
   uint64_t inode_;
   Attributes attributes_;

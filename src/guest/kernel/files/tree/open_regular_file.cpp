@@ -7,6 +7,7 @@
 
 #include "guest/kernel/core/process.h"
 #include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/disk/disk.h"
 
 namespace simclock::kernel {
 
@@ -19,7 +20,7 @@ Status check_size_limit(Thread& thread, uint64_t size) {
 }
 
 Status OpenRegularFile::check_alignment(const UserBuffer& buffer, uint64_t offset) {
-  const bool direct = (status_flags & O_DIRECT) != 0 && file().mount() == Mount::kDisk;
+  const bool direct = is_direct() && file().mount() == Mount::kDisk;
   if (direct && (offset % kSectorBytes != 0 || !buffer.aligned_to(kSectorBytes))) {
     return Errno{EINVAL};
   }
@@ -50,11 +51,66 @@ Result<size_t> OpenRegularFile::write_at(Thread& thread, UserBuffer& buffer, uin
   TRY(check_alignment(buffer, offset));
   TRY(check_size_limit(thread, offset + 1));
   buffer.limit(thread.process().limits[RLIMIT_FSIZE].rlim_cur - offset);
+  FilePages* pages = file().pages();
+  if (pages != nullptr) {
+    buffer.limit(pages->room_for(offset, buffer.remaining()));
+    if (buffer.remaining() == 0) {
+      return Errno{ENOSPC};
+    }
+  }
   const uint64_t old_end = machine::page_ceil(std::max(file().size(), machine::page_floor(offset)));
   const size_t written = TRY(file().write(offset, buffer));
   const uint64_t added = machine::page_ceil(file().size()) - old_end;
   thread.kernel().charge(&scenario::Profile::file_page, added / machine::kPageSize);
+  if (pages != nullptr) {
+    note_write(*pages, offset, written);
+  }
   return written;
+}
+
+void OpenRegularFile::note_write(FilePages& pages, uint64_t offset, size_t count) {
+  if (is_direct()) {
+    pages.note_direct_write(offset, count, work_of_writes_);
+  } else {
+    pages.note_write(offset, count, work_of_writes_);
+  }
+  const Pages written = pages.touched_by(offset, count);
+  Pages& all = work_of_writes_.to_write;
+  all = {all.empty() ? written.first : all.first, written.end};
+}
+
+DiskWork OpenRegularFile::take_work_of_writes(bool syncs) {
+  DiskWork work = std::exchange(work_of_writes_, {});
+  work.flush = syncs && !work.to_write.empty();
+  work.to_write = syncs ? work.to_write : Pages{};
+  return work;
+}
+
+std::pair<uint64_t, uint64_t> OpenRegularFile::span_of_read(int64_t offset, size_t count) {
+  const uint64_t start = std::min(offset == kAtPosition ? position_ : offset, file().size());
+  return {start, std::min(count, file().size() - start)};
+}
+
+DiskWork OpenRegularFile::begin_cached_read(int64_t offset, size_t count) {
+  const auto [start, length] = span_of_read(offset, count);
+  const FilePages* pages = length > 0 ? file().pages_to_read() : nullptr;
+  if (pages == nullptr) {
+    return {};
+  }
+  DiskWork work{.to_read = pages->touched_by(start, length)};
+  const Pages ahead = read_ahead.after(work.to_read, pages->touched_by(0, file().size()));
+  pages->disk().advance(work);
+  pages->disk().do_in_background({.to_read = ahead});
+  return work;
+}
+
+DiskWork OpenRegularFile::begin_read(int64_t offset, size_t count) {
+  if (!is_direct()) {
+    return begin_cached_read(offset, count);
+  }
+  const auto [start, length] = span_of_read(offset, count);
+  const bool will_be_refused = (start | count) % kSectorBytes != 0;
+  return will_be_refused ? DiskWork{} : file().pages()->direct_read(start, length);
 }
 
 SyscallResult OpenRegularFile::ioctl(Thread& /*thread*/, uint32_t request, uint64_t argument) {

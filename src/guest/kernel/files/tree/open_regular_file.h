@@ -1,5 +1,6 @@
 #pragma once
 
+#include "guest/kernel/files/disk/read_ahead.h"
 #include "guest/kernel/files/tree/node_file.h"
 #include "guest/kernel/files/tree/regular_file.h"
 
@@ -9,6 +10,8 @@ class OpenRegularFile final : public SeekableFile {
  public:
   // What O_DIRECT aligns to.
   static constexpr size_t kSectorBytes = 512;
+
+  static constexpr int64_t kAtPosition = -1;
 
   using SeekableFile::SeekableFile;
 
@@ -21,8 +24,22 @@ class OpenRegularFile final : public SeekableFile {
 
   RegularFile& file() { return static_cast<RegularFile&>(*node()); }
 
+  // What to wait for before a read; its first part has been submitted. The second goes by O_DIRECT.
+  DiskWork begin_cached_read(int64_t offset, size_t count);
+  DiskWork begin_read(int64_t offset, size_t count);
+  // What to wait for after the writes since it was last asked.
+  DiskWork take_work_of_writes(bool syncs);
+
+  ReadAhead read_ahead;
+
  private:
+  [[nodiscard]] bool is_direct() const { return (status_flags & O_DIRECT) != 0; }
+  // Gives the offset and the length, within the file.
+  std::pair<uint64_t, uint64_t> span_of_read(int64_t offset, size_t count);
+  void note_write(FilePages& pages, uint64_t offset, size_t count);
   Status check_alignment(const UserBuffer& buffer, uint64_t offset);
+
+  DiskWork work_of_writes_;
 };
 
 // Holds a file of `size` bytes against RLIMIT_FSIZE, and raises SIGXFSZ if it is too large.

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "guest/kernel/core/kernel.h"
+#include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/storage/host_io.h"
 #include "guest/kernel/files/tree/open_regular_file.h"
 #include "guest/kernel/files/tree/volume.h"
@@ -15,9 +16,7 @@
 namespace simclock::kernel {
 namespace {
 
-// By then Linux has sent a file's changes to the disk by itself, so a sync has less to wait for. Nothing promises that
-// they have arrived, and a power loss still takes them.
-constexpr Duration kWriteBackAge = 30s;
+constexpr std::array kInstalledFolders{"/usr/", "/bin/", "/sbin/", "/lib/", "/lib64/", "/etc/"};
 constexpr int kWriteSeals = F_SEAL_WRITE | F_SEAL_FUTURE_WRITE;
 
 Result<size_t> count_or(size_t count, Errno error) { return count > 0 ? Result<size_t>(count) : error; }
@@ -52,12 +51,12 @@ class RegularFile::Mapping final : public machine::Mappable {
   [[nodiscard]] std::string guest_path() const override { return file_->shown_path(); }
   [[nodiscard]] uint64_t inode_number() const override { return file_->inode(); }
 
-  Instant begin_sync() override { return file_->begin_sync(); }
-  void finish_sync() override { file_->finish_sync(); }
+  [[nodiscard]] RegularFile& file() const { return *file_; }
 
   void on_writable() override {
     if (!std::exchange(writable_, true)) {
       ++file_->writable_mappings_;
+      file_->stored_through_mapping_ = true;
       file_->before_change(0, 0);
       file_->mark_modified();
     }
@@ -85,6 +84,12 @@ void RegularFile::describe(struct stat& status) const {
 }
 
 Result<std::shared_ptr<File>> RegularFile::open(Process& /*process*/, int flags) {
+  if (pages_) {
+    pages_->revive();
+    if (stored_through_mapping_ && pages_->is_first_use_since_power_loss()) {
+      pages_->survey(contents_);
+    }
+  }
   return std::make_shared<OpenRegularFile>(shared_from_this(), flags);
 }
 
@@ -133,7 +138,6 @@ Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
     done += bytes.size();
   }
   if (done > 0) {
-    add_dirty_bytes(done);
     after_change();
   }
   return count_or(done, Errno{EFAULT});
@@ -148,6 +152,9 @@ Status RegularFile::resize(uint64_t size) {
       return Errno{EPERM};
     }
     before_change(size, this->size());
+    if (size < this->size()) {
+      before_discard(size, kLargestSize);
+    }
     contents_.resize(size);
   }
   mark_modified();
@@ -159,6 +166,7 @@ Status RegularFile::fill_with_zeros(uint64_t offset, uint64_t length) {
   if ((seals & kWriteSeals) != 0) {
     return Errno{EPERM};
   }
+  before_discard(offset, length);
   if (offset < size()) {
     length = std::min(length, size() - offset);
     before_change(offset, offset + length);
@@ -171,6 +179,7 @@ Status RegularFile::fill_with_zeros(uint64_t offset, uint64_t length) {
 std::shared_ptr<machine::Mappable> RegularFile::map(bool may_write, bool writes) {
   if (may_write && contents_.original() != nullptr) {
     mark_changed();
+    pages();
   }
   auto mapping = std::make_shared<Mapping>(shared_as<RegularFile>(), may_write);
   if (writes) {
@@ -197,6 +206,7 @@ void RegularFile::before_change(uint64_t start, uint64_t end) {
   if (mount() != Mount::kDisk) {
     return;
   }
+  pages();  // While it is still known what came from the host.
   if (!is_linked()) {
     volume().note_unsynced(*this);
   }
@@ -215,29 +225,49 @@ void RegularFile::after_change() {
   announce_use(IN_MODIFY);
 }
 
-void RegularFile::add_dirty_bytes(uint64_t bytes) {
-  const Instant now = volume().kernel().now();
-  if (dirty_bytes_ == 0 || now - dirty_since_ >= kWriteBackAge) {
-    dirty_bytes_ = 0;
-    dirty_since_ = now;
+void RegularFile::before_discard(uint64_t offset, uint64_t length) {
+  if (FilePages* own = pages()) {
+    own->discard(own->covered_by(offset, length));
+    discarded_since_sync_ = true;
   }
-  dirty_bytes_ = std::min(dirty_bytes_ + bytes, size());
 }
 
-uint64_t RegularFile::take_dirty_bytes(uint64_t most) {
-  add_dirty_bytes(0);
-  const uint64_t taken = std::min(dirty_bytes_, most);
-  dirty_bytes_ -= taken;
-  return taken;
+void RegularFile::on_gone() {
+  if (pages_) {
+    pages_->release();
+    before_change(0, 0);  // So that it hears of a power loss that brings it back.
+  }
 }
 
-Instant RegularFile::begin_sync() {
-  return mount() == Mount::kDisk ? volume().begin_flush(take_dirty_bytes()) : kStart;
+RegularFile* RegularFile::behind(machine::Mappable& mapping) {
+  const auto* own = dynamic_cast<Mapping*>(&mapping);
+  return own != nullptr ? &own->file() : nullptr;
+}
+
+FilePages* RegularFile::pages() {
+  if (!pages_ && mount() == Mount::kDisk) {
+    pages_.emplace(volume().disk(), contents_.original() != nullptr ? size() : 0);
+    keep_loaded();
+  }
+  return pages_ ? &*pages_ : nullptr;
+}
+
+FilePages* RegularFile::pages_to_read() {
+  const bool is_made_up = contents_.original() == nullptr;
+  return !pages_ && (is_made_up || (is_installed() && volume().disk().power_losses() == 0)) ? nullptr : pages();
+}
+
+bool RegularFile::is_installed() const {
+  const HostPath* original = contents_.original();
+  return original != nullptr && !original->bundled() && std::ranges::any_of(kInstalledFolders, [&](const char* folder) {
+           return original->text().starts_with(folder);
+         });
 }
 
 void RegularFile::finish_sync() {
   Node::finish_sync();
   unlink();
+  discarded_since_sync_ = false;
   if (undo_) {
     undo_->reset(contents_);
   }
@@ -251,9 +281,14 @@ void RegularFile::finish_sync() {
 
 void RegularFile::lose_unsynced_changes() {
   unlink();
-  dirty_bytes_ = 0;
   if (undo_) {
     undo_->roll_back(contents_);
+  }
+  FilePages& own = *pages();
+  own.revive();
+  own.discard(own.covered_by(size(), kLargestSize));
+  if (std::exchange(discarded_since_sync_, false)) {
+    own.survey(contents_);
   }
 }
 

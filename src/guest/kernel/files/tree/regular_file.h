@@ -3,7 +3,9 @@
 #include <boost/intrusive/list.hpp>
 #include <cstdint>
 #include <memory>
+#include <optional>
 
+#include "guest/kernel/files/disk/file_pages.h"
 #include "guest/kernel/files/storage/contents.h"
 #include "guest/kernel/files/storage/undo_log.h"
 #include "guest/kernel/files/tree/node.h"
@@ -18,7 +20,7 @@ class RegularFile final
       public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
   // Within what any host's file system allows, so that no guest meets the host's limit.
-  static constexpr uint64_t kLargestSize = uint64_t{1} << 42;
+  static constexpr uint64_t kLargestSize = FilePages::kMostBytes;
 
   explicit RegularFile(const NodeInfo& info, ByteView bytes = {});
   RegularFile(const NodeInfo& info, HostPath original, uint64_t size);
@@ -38,10 +40,17 @@ class RegularFile final
   // `may_write` is for a shared mapping of a file that is open for writing; `writes` if it starts with PROT_WRITE.
   std::shared_ptr<machine::Mappable> map(bool may_write, bool writes = false);
 
-  Instant begin_sync() override;
+  // The file that was mapped; null if it is something else.
+  static RegularFile* behind(machine::Mappable& mapping);
+
+  // Null unless it is on the disk.
+  FilePages* pages();
+  // Null also if it is known to be cached whole, so that reading the host's programs leaves nothing to keep.
+  FilePages* pages_to_read();
+  // Whether it is an unchanged file of the host's packages, rather than data.
+  [[nodiscard]] bool is_installed() const;
+
   void finish_sync() override;
-  // Up to `most` of the bytes that the next sync would have to write. The caller pays for their transfer instead.
-  uint64_t take_dirty_bytes(uint64_t most = kLargestSize);
   void lose_unsynced_changes();
 
   // F_SEAL_SEAL and the rest. Only memfd_create starts a file without that one.
@@ -55,13 +64,15 @@ class RegularFile final
 
   void before_change(uint64_t start, uint64_t end);
   void after_change();
-  void add_dirty_bytes(uint64_t bytes);
+  void before_discard(uint64_t offset, uint64_t length);
+  void on_gone() override;
 
   Contents contents_;
   std::unique_ptr<UndoLog> undo_;  // Only in a guest that is yet to lose power.
-  uint64_t dirty_bytes_ = 0;
-  Instant dirty_since_;
+  std::optional<FilePages> pages_;
   uint32_t writable_mappings_ = 0;
+  bool discarded_since_sync_ = false;
+  bool stored_through_mapping_ = false;
 };
 
 }  // namespace simclock::kernel

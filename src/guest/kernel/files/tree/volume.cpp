@@ -1,11 +1,15 @@
 #include "guest/kernel/files/tree/volume.h"
 
 #include "guest/kernel/core/kernel.h"
+#include "guest/kernel/files/disk/disk.h"
 
 namespace simclock::kernel {
 
 Volume::Volume(Kernel& kernel)
-    : kernel_(kernel), scratch_(kernel.id()), disk_(kernel.spec().disk), write_back_(kernel.timers(), *this) {
+    : kernel_(kernel),
+      scratch_(kernel.id()),
+      disk_(std::make_unique<Disk>(kernel)),
+      write_back_(kernel.timers(), *this) {
   for (const scenario::GuestEvent& event : kernel.spec().events) {
     if (event.kind == scenario::GuestEvent::Kind::kKill) {
       last_power_loss_ = event.at;
@@ -39,18 +43,6 @@ void Volume::drop_unused_nodes_if_many() {
   }
 }
 
-Instant Volume::begin_transfer(uint64_t bytes) { return disk_.transfer(kernel_.now(), bytes); }
-
-Instant Volume::begin_flush(uint64_t bytes) { return disk_.transfer_and_flush(kernel_.now(), bytes); }
-
-Instant Volume::begin_sync_of_all() {
-  uint64_t bytes = 0;
-  for (RegularFile& file : unsynced_) {
-    bytes += file.take_dirty_bytes();
-  }
-  return begin_flush(bytes);
-}
-
 void Volume::finish_sync_of_all() {
   journal_.commit();
   // A file that is mapped for writing puts itself back on the list.
@@ -79,7 +71,7 @@ void Volume::lose_unsynced_changes() {
   while (!unsynced_.empty()) {
     unsynced_.front().lose_unsynced_changes();
   }
-  disk_.lose_power();
+  disk_->lose_power();
 }
 
 }  // namespace simclock::kernel

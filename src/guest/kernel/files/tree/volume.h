@@ -6,7 +6,6 @@
 #include <string_view>
 
 #include "guest/kernel/core/timer.h"
-#include "guest/kernel/files/storage/disk.h"
 #include "guest/kernel/files/storage/scratch_file.h"
 #include "guest/kernel/files/tree/file_handles.h"
 #include "guest/kernel/files/tree/journal.h"
@@ -15,6 +14,7 @@
 
 namespace simclock::kernel {
 
+class Disk;
 class Kernel;
 
 // What all the nodes of one guest share: its root, its disk and what has yet to reach that.
@@ -26,6 +26,7 @@ class Volume {
   [[nodiscard]] Kernel& kernel() const { return kernel_; }
   [[nodiscard]] const std::shared_ptr<StoredDirectory>& root() const { return root_; }
   ScratchFolder& scratch() { return scratch_; }
+  Disk& disk() { return *disk_; }
   Journal& journal() { return journal_; }
   FileHandles& handles() { return handles_; }
   // The uid and gid with which the guest's programs start.
@@ -41,10 +42,6 @@ class Volume {
   void count_loaded_node() { ++loaded_nodes_; }
   void drop_unused_nodes_if_many();
 
-  // Each gives the instant at which the disk is done.
-  Instant begin_transfer(uint64_t bytes);
-  Instant begin_flush(uint64_t bytes);
-  Instant begin_sync_of_all();
   void finish_sync_of_all();
 
   // The scenario says so in advance. A guest that will not keeps nothing for undoing.
@@ -66,7 +63,7 @@ class Volume {
 
   Kernel& kernel_;
   ScratchFolder scratch_;
-  Disk disk_;
+  std::unique_ptr<Disk> disk_;
   WriteBack write_back_;
   Instant last_power_loss_ = Instant::min();
   uint64_t next_inode_ = 2;

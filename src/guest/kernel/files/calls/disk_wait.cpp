@@ -1,0 +1,81 @@
+#include "guest/kernel/files/calls/disk_wait.h"
+
+#include <sys/uio.h>
+
+#include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/files/disk/disk.h"
+#include "guest/kernel/files/file_system.h"
+#include "guest/kernel/files/tree/volume.h"
+
+namespace simclock::kernel {
+
+DiskWait DiskWait::for_sync(Node& node) {
+  if (node.mount() != Mount::kDisk) {
+    return {};
+  }
+  auto* file = dynamic_cast<RegularFile*>(&node);
+  const FilePages* pages = file != nullptr ? file->pages_to_read() : nullptr;
+  return {{.to_write = pages != nullptr ? pages->all() : Pages{}, .flush = true}, node.shared_from_this()};
+}
+
+DiskWait DiskWait::after_write(OpenRegularFile& file, int flags) {
+  const bool syncs = (file.status_flags & O_DSYNC) != 0 || (flags & (RWF_DSYNC | RWF_SYNC)) != 0;
+  const DiskWork work = file.take_work_of_writes(syncs);
+  return {work, work.flush ? file.node()->shared_from_this() : nullptr};
+}
+
+Instant DiskWait::advance(Kernel& kernel) {
+  const Instant next = kernel.files().volume().disk().advance(work);
+  if (next <= kernel.now() && synced) {
+    std::exchange(synced, nullptr)->finish_sync();
+  }
+  return next;
+}
+
+bool waits_for_disk(Thread& thread, DiskWait wait, DiskStage stage) {
+  const Instant next = wait.advance(thread.kernel());
+  if (next <= thread.kernel().now()) {
+    return false;
+  }
+  CallState& call = thread.call;
+  wait.call_deadline = std::exchange(call.deadline, next);
+  call.disk_wait = std::make_shared<DiskWait>(std::move(wait));
+  call.stage = stage;
+  return true;
+}
+
+bool go_on_at_disk(Thread& thread) {
+  CallState& call = thread.call;
+  if (thread.deadline_passed()) {
+    call.deadline = call.disk_wait->advance(thread.kernel());
+  }
+  if (!thread.deadline_passed()) {
+    return true;
+  }
+  call.deadline = std::exchange(call.disk_wait, nullptr)->call_deadline;
+  return false;
+}
+
+bool waits_to_fetch(Thread& thread, File& file, int64_t offset, size_t count) {
+  OpenRegularFile* open = on_disk(file);
+  return std::exchange(thread.call.stage, kNotAtDisk) != kFetched && open != nullptr &&
+         waits_for_disk(thread, {open->begin_cached_read(offset, count)}, kFetched);
+}
+
+bool waits_to_map(Thread& thread, int fd, uint64_t offset, uint64_t length) {
+  if (thread.call.retried) {
+    return still_waits_for_disk(thread);
+  }
+  const Result<File*> file = thread.descriptors().get(fd);
+  OpenRegularFile* open = file && (*file)->open_for_reading() ? on_disk(**file) : nullptr;
+  // Programs touch only a small part of their libraries.
+  if (open == nullptr || open->file().is_installed()) {
+    return false;
+  }
+  // More than this would push its own start out of the cache.
+  const FilePages& pages = *open->file().pages();
+  const uint64_t most = pages.disk().cache.capacity() / 2 * Pages::kBytesEach;
+  return waits_for_disk(thread, {{.to_read = pages.touched_by(offset, std::min(length, most))}}, kFetched);
+}
+
+}  // namespace simclock::kernel

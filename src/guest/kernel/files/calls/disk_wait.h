@@ -1,0 +1,49 @@
+#pragma once
+
+// How a call waits for the disk. It starts each attempt with still_waits_for_disk, and whenever one of these functions
+// returns true it returns block_for_disk. Its `stage` then tells it what it has waited for.
+
+#include <memory>
+
+#include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/tree/open_regular_file.h"
+
+namespace simclock::kernel {
+
+enum DiskStage : uint32_t { kNotAtDisk, kFetched, kStored };
+
+struct DiskWait {
+  DiskWork work;
+  std::shared_ptr<Node> synced;  // Nothing of it is safe until the work is done.
+  Instant call_deadline = kNever;
+
+  // The work of fsync.
+  static DiskWait for_sync(Node& node);
+  // What the writes that have just been made leave to wait for. `flags` are those of pwritev2.
+  static DiskWait after_write(OpenRegularFile& file, int flags);
+  // As Disk::advance.
+  Instant advance(Kernel& kernel);
+};
+
+// Null unless it is a regular file on the disk.
+inline OpenRegularFile* on_disk(File& file) {
+  const Node* node = file.node();
+  return node != nullptr && node->mount() == Mount::kDisk ? dynamic_cast<OpenRegularFile*>(&file) : nullptr;
+}
+
+bool waits_for_disk(Thread& thread, DiskWait wait, DiskStage stage);
+bool go_on_at_disk(Thread& thread);
+inline bool still_waits_for_disk(Thread& thread) { return thread.call.disk_wait && go_on_at_disk(thread); }
+inline Blocked block_for_disk(Thread& thread) { return thread.block(OnSignal::kIgnore); }
+
+// For sendfile and its like, which go through the cache. Once the wait is over it does not look again, so the call
+// makes progress even if the pages have gone already.
+bool waits_to_fetch(Thread& thread, File& file, int64_t offset, size_t count);
+inline bool waits_after_write(Thread& thread, File& file, int flags = 0) {
+  OpenRegularFile* open = on_disk(file);
+  return open != nullptr && waits_for_disk(thread, DiskWait::after_write(*open, flags), kStored);
+}
+// For mmap. Which pages a program touches cannot be seen, so it reads them all at once.
+bool waits_to_map(Thread& thread, int fd, uint64_t offset, uint64_t length);
+
+}  // namespace simclock::kernel

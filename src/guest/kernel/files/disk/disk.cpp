@@ -1,0 +1,160 @@
+#include "guest/kernel/files/disk/disk.h"
+
+#include <utility>
+
+#include "guest/kernel/core/kernel.h"
+#include "guest/world.h"
+
+namespace simclock::kernel {
+namespace {
+
+// How much of the disk's time one piece of work takes before the next has a turn.
+constexpr Duration kTurn = 1ms;
+// Linux's vm.dirty_expire_centisecs. Pages written back cost a later sync nothing, but a power loss still takes them.
+constexpr Duration kWriteBackAge = 30s;
+constexpr Pages kAllPages{0, ~uint64_t{0}};
+
+// An eighth of the memory is left to the kernel and the programs.
+uint64_t cache_capacity(const scenario::Guest& guest) {
+  return (guest.vm_memory_bytes != 0 ? guest.vm_memory_bytes : kGuestMemoryBytes) / 8 * 7 / Pages::kBytesEach;
+}
+
+}  // namespace
+
+Disk::Disk(Kernel& kernel)
+    : Timer(kernel.timers()),
+      cache(cache_capacity(kernel.spec())),
+      kernel_(kernel),
+      queue_(kernel.spec().disk, Random(guest::world().scenario().seed, "disk " + kernel.spec().name)) {}
+
+Instant Disk::advance(DiskWork& work) {
+  const Instant turn_ends = std::max(kernel_.now(), queue_.drained_at()) + kTurn;
+  while (work.has_transfers()) {
+    if (queue_.drained_at() >= turn_ends) {
+      return queue_.drained_at();
+    }
+    submit_one(work);
+  }
+  if (std::exchange(work.flush, false)) {
+    work.answered = std::max(work.answered, queue_.flush(kernel_.now()));
+  }
+  return work.answered;
+}
+
+void Disk::submit_one(DiskWork& work) {
+  if (!work.to_write.empty()) {
+    const Pages run = cache.dirty().first_in(work.to_write);
+    work.to_write.first = run.empty() ? work.to_write.end : run.in_first_group().end;
+    write(work, run.in_first_group());
+  } else if (work.backlog_pages > 0) {
+    write_backlog(work);
+  } else if (work.direct_bytes > 0) {
+    const uint64_t bytes = std::min(work.direct_bytes, Pages::kPerGroup * Pages::kBytesEach);
+    work.direct_bytes -= bytes;
+    transfer(work, bytes);
+  } else {
+    read(work);
+  }
+}
+
+void Disk::transfer(DiskWork& work, uint64_t bytes) {
+  work.answered = std::max(work.answered, queue_.transfer(kernel_.now(), bytes));
+}
+
+void Disk::write(DiskWork& work, Pages run) {
+  if (!run.empty()) {
+    cache.mark_clean(run);
+    transfer(work, run.count() * Pages::kBytesEach);
+  }
+}
+
+// It sweeps over all files and starts again, so that pages have time to be joined by their neighbours.
+void Disk::write_backlog(DiskWork& work) {
+  const Pages ahead = cache.dirty().first_in({backlog_cursor_, kAllPages.end});
+  const Pages run = ahead.empty() ? cache.dirty().first_in(kAllPages) : ahead;
+  if (run.empty()) {
+    work.backlog_pages = 0;
+    return;
+  }
+  backlog_cursor_ = run.in_first_group().end;
+  work.backlog_pages -= std::min(work.backlog_pages, run.in_first_group().count());
+  write(work, run.in_first_group());
+}
+
+void Disk::read(DiskWork& work) {
+  while (!arrivals_.empty() && arrivals_.front().at <= kernel_.now()) {
+    arrivals_.pop_front();
+  }
+  const Pages data = with_data.first_in(work.to_read);
+  const Pages absent = cache.use_until_absent(data);
+  const Pages passed{work.to_read.first, data.empty() ? work.to_read.end : absent.empty() ? data.end : absent.end};
+  work.to_read.first = passed.end;
+  for (const Arrival& arrival : arrivals_) {
+    work.answered = passed.within(arrival.pages).empty() ? work.answered : std::max(work.answered, arrival.at);
+  }
+  if (!absent.empty()) {
+    transfer(work, absent.count() * Pages::kBytesEach);
+    arrivals_.push_back({absent, work.answered});
+    cache.add(absent);
+  }
+}
+
+void Disk::do_in_background(DiskWork work) {
+  advance(work);
+  if (work.has_transfers()) {
+    background_.push_back(work);
+    start_background();
+  }
+}
+
+uint64_t Disk::add_dirty(Pages pages) {
+  if (cache.dirty().count() == 0) {
+    dirty_since_ = kernel_.now();
+  }
+  const uint64_t dirtied = cache.add_dirty(pages);
+  const uint64_t dirty = cache.dirty().count();
+  if (dirty > background_limit()) {
+    start_background();
+  } else if (deadline() == kNever) {
+    set(dirty_since_ + kWriteBackAge);
+  }
+  return std::min(dirtied, dirty - std::min(dirty, dirty_limit()));
+}
+
+void Disk::start_background() {
+  if (!std::exchange(background_runs_, true)) {
+    set(std::max(kernel_.now(), queue_.drained_at()));
+  }
+}
+
+void Disk::on_expiry() {
+  const uint64_t dirty = cache.dirty().count();
+  if (background_.empty() && dirty > 0 && kernel_.now() >= dirty_since_ + kWriteBackAge) {
+    dirty_since_ = kernel_.now();
+    background_.push_back({.backlog_pages = dirty});
+  } else if (background_.empty() && dirty > background_limit()) {
+    background_.push_back({.backlog_pages = dirty - background_limit()});
+  }
+  background_runs_ = !background_.empty();
+  if (!background_runs_) {
+    set(dirty > 0 ? dirty_since_ + kWriteBackAge : kNever);
+    return;
+  }
+  advance(background_.front());
+  if (!background_.front().has_transfers()) {
+    background_.pop_front();
+  }
+  set(std::max(kernel_.now(), queue_.drained_at()));
+}
+
+void Disk::lose_power() {
+  cancel();
+  cache.drop(kAllPages);
+  queue_.lose_power();
+  arrivals_.clear();
+  background_.clear();
+  background_runs_ = false;
+  ++power_losses_;
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+
+#include "guest/kernel/core/timer.h"
+#include "guest/kernel/files/disk/disk_queue.h"
+#include "guest/kernel/files/disk/disk_work.h"
+#include "guest/kernel/files/disk/page_cache.h"
+
+namespace simclock::kernel {
+
+class Kernel;
+
+// A guest's disk with its page cache: turns work into requests, and writes dirty pages back in the background.
+class Disk final : private Timer {
+ public:
+  explicit Disk(Kernel& kernel);
+
+  // Submits the next part. Call it again at the instant that it gives; once that is not ahead, the work is done.
+  // Long work goes in parts so that others get their turns.
+  Instant advance(DiskWork& work);
+  void do_in_background(DiskWork work);
+
+  // Gives how many dirty pages the writer must now see written, so that it cannot outrun the disk.
+  uint64_t add_dirty(Pages pages);
+  [[nodiscard]] DiskWork sync_of_all() const { return {.backlog_pages = cache.dirty().count(), .flush = true}; }
+
+  [[nodiscard]] uint64_t size_in_pages() const { return queue_.settings().size / Pages::kBytesEach; }
+  [[nodiscard]] uint64_t free_pages() const {
+    return size_in_pages() - std::min(size_in_pages(), allocated.count() - released_pages);
+  }
+  uint64_t next_file_number() { return next_file_number_++; }
+
+  void lose_power();
+  [[nodiscard]] uint32_t power_losses() const { return power_losses_; }
+
+  PageCache cache;
+  PageSet with_data;  // The rest of a file is holes, which take no time to read.
+  PageSet allocated;
+  uint64_t released_pages = 0;  // Allocated to deleted files, which a power loss may yet bring back.
+
+ private:
+  struct Arrival {
+    Pages pages;
+    Instant at;
+  };
+
+  void on_expiry() override;
+  void start_background();
+  void submit_one(DiskWork& work);
+  void transfer(DiskWork& work, uint64_t bytes);
+  void write(DiskWork& work, Pages run);
+  void write_backlog(DiskWork& work);
+  void read(DiskWork& work);
+  [[nodiscard]] uint64_t background_limit() const { return cache.capacity() / 10; }
+  [[nodiscard]] uint64_t dirty_limit() const { return cache.capacity() / 5; }
+
+  Kernel& kernel_;
+  DiskQueue queue_;
+  std::list<Arrival> arrivals_;  // Pages that are in the cache already, though their read has not been answered.
+  std::list<DiskWork> background_;
+  uint64_t backlog_cursor_ = 0;
+  uint64_t next_file_number_ = 0;
+  Instant dirty_since_;
+  uint32_t power_losses_ = 0;
+  bool background_runs_ = false;
+};
+
+}  // namespace simclock::kernel

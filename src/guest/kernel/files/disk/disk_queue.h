@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/random.h"
+#include "base/time.h"
+#include "scenario/scenario.h"
+
+namespace simclock::kernel {
+
+// The device. Requests start in order at `iops` a second, take turns at `bandwidth`, and are answered `latency` later.
+// It flushes once at a time, and one flush serves every sync that was ready when it began.
+class DiskQueue {
+ public:
+  DiskQueue(const scenario::Disk& settings, Random random) : settings_(settings), random_(random) {}
+
+  [[nodiscard]] const scenario::Disk& settings() const { return settings_; }
+
+  // Each gives the instant of the answer.
+  Instant transfer(Instant now, uint64_t bytes);
+  Instant flush(Instant now);
+  // When the bytes of all the requests so far will have moved.
+  [[nodiscard]] Instant drained_at() const { return drained_at_; }
+
+  void lose_power() { next_start_ = drained_at_ = flush_start_ = flush_end_ = Instant::min(); }
+
+ private:
+  Duration draw_flush_time();
+
+  scenario::Disk settings_;
+  Random random_;
+  Instant next_start_ = Instant::min();
+  Instant drained_at_ = Instant::min();
+  Instant flush_start_ = Instant::min();
+  Instant flush_end_ = Instant::min();
+};
+
+}  // namespace simclock::kernel

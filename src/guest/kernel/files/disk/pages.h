@@ -1,0 +1,24 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace simclock::kernel {
+
+// A run of a disk's pages. Each file has its own stretch of the numbers, so that one table serves all files.
+struct Pages {
+  static constexpr uint64_t kBytesEach = 4096;
+  // The most that one request to the disk carries, and the cache's unit of bookkeeping.
+  static constexpr uint64_t kPerGroup = 64;
+
+  uint64_t first = 0;
+  uint64_t end = 0;
+
+  [[nodiscard]] bool empty() const { return first >= end; }
+  [[nodiscard]] uint64_t count() const { return empty() ? 0 : end - first; }
+  [[nodiscard]] Pages within(Pages other) const { return {std::max(first, other.first), std::min(end, other.end)}; }
+  [[nodiscard]] Pages in_first_group() const { return {first, std::min(end, (first / kPerGroup + 1) * kPerGroup)}; }
+  bool operator==(const Pages&) const = default;
+};
+
+}  // namespace simclock::kernel

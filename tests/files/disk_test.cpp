@@ -1,0 +1,124 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+#include <vector>
+
+#include "guest/kernel/files/disk/disk_queue.h"
+#include "guest/kernel/files/disk/page_cache.h"
+#include "guest/kernel/files/disk/read_ahead.h"
+
+namespace simclock::kernel {
+namespace {
+
+TEST(DiskQueue, RequestsOverlapTheirLatencyButNotTheirStartsOrBytes) {
+  DiskQueue queue({}, {});
+  EXPECT_EQ(queue.transfer(kStart, 4000), kStart + 84us);
+  EXPECT_EQ(queue.transfer(kStart, 4000), kStart + 94us);
+  EXPECT_EQ(queue.transfer(kStart, 200'000), kStart + 300us);
+  EXPECT_EQ(queue.transfer(kStart, 4000), kStart + 304us);
+  EXPECT_EQ(queue.transfer(kStart + 1s, 4000), kStart + 1s + 84us);
+}
+
+TEST(DiskQueue, SyncsThatComeDuringAFlushShareTheNext) {
+  DiskQueue queue({.spread = 0}, {});
+  EXPECT_EQ(queue.flush(kStart), kStart + 200us);
+  EXPECT_EQ(queue.flush(kStart + 1us), kStart + 400us);
+  EXPECT_EQ(queue.flush(kStart + 199us), kStart + 400us);
+  // This one's bytes are still on their way when that flush begins.
+  queue.transfer(kStart + 199us, 4000);
+  EXPECT_EQ(queue.flush(kStart + 199us), kStart + 600us);
+}
+
+TEST(DiskQueue, FlushesHaveTheirMeanAndALongTail) {
+  DiskQueue queue({}, Random(1, "disk"));
+  std::vector<Duration> times;
+  for (Instant now = kStart; times.size() < 20'000; now += 1s) {
+    times.push_back(queue.flush(now) - now);
+  }
+  std::ranges::sort(times);
+  EXPECT_NEAR(std::accumulate(times.begin(), times.end(), 0ns) / 20'000 / 1.0us, 200, 2);
+  EXPECT_GE(times.front(), 150us);
+  EXPECT_NEAR(times[19'800] / 1.0us, 374, 15);
+}
+
+TEST(PageCache, AgreesWithPlainSetsWhileItHasRoom) {
+  PageCache cache(1000);
+  std::set<uint64_t> present;
+  std::set<uint64_t> dirty;
+  Random random(1, "cache");
+  for (int step = 0; step < 5000; ++step) {
+    const uint64_t first = random.below(300);
+    const Pages pages{first, first + random.below(step % 2 == 0 ? 5 : 150)};
+    const uint64_t action = random.below(5);
+    uint64_t absent = pages.first;
+    while (absent < pages.end && present.contains(absent)) {
+      ++absent;
+    }
+    const Pages found = cache.use_until_absent(pages);
+    ASSERT_EQ(found.first, absent);
+    for (uint64_t page = found.first; page < found.end; ++page) {
+      ASSERT_FALSE(present.contains(page));
+    }
+    for (uint64_t page = pages.first; page < pages.end; ++page) {
+      if (action == 1) {
+        dirty.insert(page);
+      } else if (action == 2 || action == 3) {
+        dirty.erase(page);
+      }
+      if (action <= 1) {
+        present.insert(page);
+      } else if (action >= 3 && !dirty.contains(page)) {
+        present.erase(page);
+      }
+    }
+    switch (action) {
+      case 0:
+        cache.add(pages);
+        break;
+      case 1:
+        cache.add_dirty(pages);
+        break;
+      case 2:
+        cache.mark_clean(pages);
+        break;
+      case 3:
+        cache.drop(pages);
+        break;
+      default:
+        cache.drop_clean(pages);
+    }
+    ASSERT_EQ(std::pair(cache.count(), cache.dirty().count()), std::pair(present.size(), dirty.size()));
+  }
+}
+
+TEST(PageCache, AScanSparesDirtyPagesAndThoseInUse) {
+  PageCache cache(1000);
+  cache.add_dirty({0, 10});
+  cache.add({10, 64});
+  for (uint64_t page = 64; page < 10'000; page += 16) {
+    ASSERT_TRUE(cache.use_until_absent({20, 21}).empty());
+    cache.add({page, page + 16});
+    ASSERT_LE(cache.count(), 1000U);
+  }
+  EXPECT_EQ(cache.use_until_absent({0, 64}), (Pages{10, 20}));
+}
+
+TEST(ReadAhead, GrowsWhileReadsAreInSequenceAndStopsWhenTheyAreNot) {
+  constexpr Pages kFile{1000, 1100};
+  ReadAhead ahead;
+  std::vector<Pages> fetched;
+  for (uint64_t page = kFile.first; page < kFile.end; ++page) {
+    if (const Pages pages = ahead.after({page, page + 1}, kFile); !pages.empty()) {
+      fetched.push_back(pages);
+    }
+  }
+  EXPECT_EQ(fetched,
+            (std::vector<Pages>{{1001, 1005}, {1005, 1013}, {1013, 1029}, {1029, 1061}, {1061, 1093}, {1093, 1100}}));
+  EXPECT_TRUE(ahead.after({1050, 1051}, kFile).empty());
+  EXPECT_EQ(ahead.after({1051, 1052}, kFile), (Pages{1052, 1056}));
+}
+
+}  // namespace
+}  // namespace simclock::kernel
