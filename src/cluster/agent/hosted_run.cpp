@@ -132,7 +132,10 @@ void HostedRun::carry_out(Work& work, Order& order) {
     }
   };
   std::visit(Overloaded{[](const Prepare&) {}, [&](const Commit& proposal) { commit(work, proposal); },
-                        [&](Obtain& request) { work.copier_for(request.purpose).obtain(std::move(request)); },
+                        [&](Obtain& request) {
+                          Copier& copier = work.copier_for(request.purpose);
+                          copier.obtain(std::move(request));
+                        },
                         [&](Start& start) {
                           if (!work.runner) {
                             work.runner.emplace(work.assignment, store_, work.bulk_copier, work.peers, std::move(start),
