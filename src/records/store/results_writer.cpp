@@ -42,6 +42,12 @@ Manifest manifest_before(const fs::path& folder) {
 void sync_all(const std::vector<fs::path>& paths) {
   // Syncs that wait together share one flush of the disk.
   constexpr size_t kSyncsAtOnce = 32;
+  if (paths.size() > kSyncsAtOnce) {
+    // Then one commit of the file system's journal serves them all.
+    for (const fs::path& path : paths) {
+      sync_file_range(FileDescriptor::open(path, O_RDONLY).get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    }
+  }
   in_parallel(paths.size(), kSyncsAtOnce, [&](size_t item, size_t) { sync_path(paths[item]); });
 }
 
@@ -283,8 +289,8 @@ void ResultsWriter::close() {
   for (const fs::path& top : {records_folder(state_->folder), state_->folder / "guests"}) {
     paths.push_back(top);
     for (const auto& entry : fs::recursive_directory_iterator(top)) {
-      // The folder's entry is all that there is of a link or an empty file.
-      if (!entry.is_symlink() && (entry.is_directory() || (entry.is_regular_file() && entry.file_size() > 0))) {
+      // Its name is all that there is of a link, or of an empty file or folder.
+      if (!entry.is_symlink() && (entry.is_directory() || entry.is_regular_file()) && !fs::is_empty(entry.path())) {
         paths.push_back(entry.path());
       }
     }
