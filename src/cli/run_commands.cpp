@@ -139,12 +139,8 @@ struct ExistingRun {
 
   void add_to(CLI::App& command) {
     command.add_option("DIR", results, "The run's results folder")->required();
-    CLI::Option* cluster =
-        command.add_option("--cluster", cluster_file, "The run's hosts, if not those that DIR names")
-            ->type_name("FILE");
-    command.add_option("--run", run, "The run's id. With --cluster, DIR may then be new")
-        ->type_name("ID")
-        ->needs(cluster);
+    command.add_option("--cluster", cluster_file, "The run's hosts, if not those that DIR names")->type_name("FILE");
+    command.add_option("--run", run, "The run's id. With --cluster, DIR may then be new")->type_name("ID");
   }
 };
 

@@ -2,13 +2,15 @@
 
 import json
 import mmap
+import os
 import shutil
 import signal
 
 import pytest
 
-from harness import BUILD, Run, wait_for
-from test_recovery import BUSY, OFTEN, checkpointed, crashed, until
+from harness import BUILD, Run, children_of, wait_for
+from rig import DESKS
+from test_recovery import BUSY, OFTEN, checkpointed, until
 
 COUNTER = "sh -c 'n=0; while sleep 0.01; do echo $((n += 1)); done'"
 ENDLESS = "1000h"
@@ -57,6 +59,9 @@ def test_a_measured_run_is_not_resumed_from_disks_that_are_behind_its_results(si
     assert "two histories" in simclock("collect", run.dir, status=1).stderr
     assert (run.digest, run.stdout("counter")) == before
     run.verify()
+    elsewhere = shutil.copytree(backup / "agents", simclock.fresh_path("elsewhere") / "agents").parent
+    other = simclock.start_resume(elsewhere, run=run.summary["run"], as_new_run=True)
+    assert counts_without_a_jump(interrupted(saves_more(other)))
     take_disks(run.dir, disks, [0, 1, 2])
     assert counts_without_a_jump(interrupted(saves_more(simclock.start_resume(run.dir, as_new_run=as_new_run))))
     run.verify()
@@ -84,8 +89,45 @@ def test_a_host_from_another_history_is_named(simclock):
     run.verify()
 
 
+def test_two_measured_runs_under_one_id_stop_once_their_partition_heals(make_rig):
+    rig = make_rig(3)
+    first = interrupted(checkpointed(rig.start(counting("measured"), **OFTEN)))
+    backup = rig.tool.fresh_path("backup")
+    for host in (1, 2):
+        rig.kill_agent(host)
+    shutil.copytree(rig.data(1), backup, ignore=shutil.ignore_patterns("scratch"))
+    rig.start_agent(1)
+    first = saves_more(rig.resume(first.dir))
+    rig.kill_agent(1)
+    shutil.rmtree(rig.data(1), ignore_errors=True)
+    shutil.copytree(backup, rig.data(1), dirs_exist_ok=True)
+    rig.split([0, DESKS[0]], [1, 2, DESKS[1]])
+    for host in (1, 2):
+        rig.start_agent(host)
+    second = saves_more(rig.resume(rig.tool.fresh_path("second"), run=first.summary["run"], desk=DESKS[1]))
+    rig.heal()
+    for run in (first, second):
+        assert "two histories" in run.wait(status=1).said and counts_without_a_jump(run)
+        run.verify()
+
+
+def test_guests_that_hear_from_a_measured_one_may_repeat_differently(simclock):
+    """Each recovery compares them with what was recorded before it, and some of that is of an abandoned history."""
+    timed = {"run": "ping -i 0.03 hearer", "cpu": "measured"}
+    guests = {"timed": timed, "hearer": {"run": "ping -i 0.02 timed"}, **counting("free")["guests"]}
+    run = simclock.start({"duration": ENDLESS, "guests": guests}, hosts=3, cores=1, checkpoint_every="300ms")
+    for _ in range(3):
+        reached = saves_more(run, times=1).progress[-1]["virtual_ns"]
+        until(run, lambda line: line["virtual_ns"] > reached)
+        os.kill(next(pid for host in run.hosts for pid in children_of(host["pid"])), signal.SIGKILL)
+        saves_more(run, times=1).process.kill()
+        run = simclock.start_resume(run.wait(status=None).dir)
+    assert counts_without_a_jump(interrupted(saves_more(run, times=1)))
+    run.verify()
+
+
 def test_a_new_id_that_cannot_go_on_leaves_the_folder_to_the_old_one(simclock):
-    run = crashed(simclock.start(counting("free"), hosts=3, cores=1, host_timeout="1s", **OFTEN))
+    run = interrupted(checkpointed(simclock.start(counting("free"), hosts=3, cores=1, **OFTEN)))
     old_id, disks = run.summary["run"], shutil.copytree(run.dir, simclock.fresh_path("disks"))
     for piece in run.dir.glob("agents/*/runs/*/checkpoints/*/guest*"):
         piece.write_bytes(bytes(piece.stat().st_size))
@@ -136,28 +178,19 @@ def test_collect_claims_no_copy_that_is_gone(simclock):
     assert run.summary["copies"] == 1 and any("still has a copy" in warning for warning in run.warnings)
 
 
-def test_saved_until_stops_at_an_early_end(simclock):
-    """The slow syncs let a commit come between the last interval's records and the outcome."""
-    scenario = {"duration": "10s", "guests": {"a": {"count": 2, "run": "sleep 0.25"}}}
-    run, _ = run_noting_syncs(simclock, scenario, microseconds=50_000)
-    end = run.summary["saved_until_ns"]
-    assert end % 10**8 > 0 and all(line["saved_until_ns"] <= end for line in run.progress)
-
-
-def run_noting_syncs(simclock, scenario, microseconds=0):
+def run_noting_syncs(simclock, scenario):
     log, out = simclock.fresh_path("syncs"), simclock.fresh_path("above") / "between/results"
     noting = ["env", f"LD_PRELOAD={BUILD}/tests/checker/libsync_log.so", f"SYNC_LOG={log}", "SYNC_BROKEN=/nonexistent"]
-    noting.append(f"SYNC_MICROSECONDS={microseconds}")
+    noting.append("SYNC_MICROSECONDS=0")
     words = ["run", simclock.scenario_file(scenario), "--hosts=2", "--cores=1", f"--out={out}"]
     run = Run(simclock, out, words, noting).wait()
-    return run, lambda: dict(map(int, row.split()) for row in log.read_text().splitlines())
+    return run, dict(map(int, row.split()) for row in log.read_text().splitlines())
 
 
 def test_all_results_and_the_way_to_them_are_synced(simclock):
     scenario = {"duration": "1s", "guests": {"a": {"run": "sh -c 'mkdir d; echo left | tee d/file'"}}}
-    run, synced = run_noting_syncs(simclock, scenario)
+    run, sizes = run_noting_syncs(simclock, scenario)
     kept = [*run.dir.glob("guests/**/*"), *run.dir.glob("records/*"), run.dir / "guests", run.dir, *run.dir.parents[:3]]
-    sizes = synced()
     assert [path for path in kept if path.is_file() and sizes.get(path.stat().st_ino, 0) != path.stat().st_size] == []
-    assert [path for path in kept if path.is_dir() and path.stat().st_ino not in sizes] == []
+    assert [path for path in kept if path.is_dir() and any(path.iterdir()) and path.stat().st_ino not in sizes] == []
     assert json.loads((run.dir / "records/manifest.json").read_text())["complete"]

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import tempfile
+from functools import partial
 
 import faults
 from faults import copy_live_folder, flip_bytes
@@ -47,6 +48,11 @@ def disk_corrupted(trial):
     faults.worker_killed(trial)
 
 
+def zero_start(file):
+    with file.open("r+b") as damaged:
+        damaged.write(bytes(20))
+
+
 def earlier_logs_removed(trial):
     """Under the agent, once it has checked them for the new epoch. Nothing else makes it look at them again."""
     trial.until_progress("saved_until_ns", 1)
@@ -57,7 +63,7 @@ def earlier_logs_removed(trial):
     if trial.run.status is None and trial.run.progress[-1]["activity"] != "finishing":
         with trial.rig.damaging(host):
             for log in trial.rig.data(host).glob("runs/*/records/000001-*"):
-                log.unlink(missing_ok=True)
+                trial.random.choice([log.unlink, partial(os.truncate, log, 20), partial(zero_start, log)])()
 
 
 def scratch_removed(trial):

@@ -13,6 +13,7 @@
 #include "cluster/coordinator/site.h"
 #include "cluster/protocol/lineage.h"
 #include "records/analysis/shadow_layout.h"
+#include "scenario/limits.h"
 #include "scenario/units.h"
 
 namespace simclock::cluster {
@@ -63,17 +64,22 @@ Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std:
 
 // The summary of the run that a command is about, as far as the folder and the flags give it.
 Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const std::string& run) {
-  const bool named = !run.empty() && !invocation.cluster_file.empty();
+  uint32_t local_hosts = 0;
+  for (HostId host = 0; invocation.cluster_file.empty() && !run.empty() && host < scenario::kMaxHosts; ++host) {
+    local_hosts = fs::exists(LocalAgents::data_folder(folder.path(), host)) ? host + 1 : local_hosts;
+  }
+  const bool named = !run.empty() && (!invocation.cluster_file.empty() || local_hosts > 0);
   if (!named && !folder.summary()) {
     throw InputError(fmt::format("{} holds no run: it has no summary.json. With --cluster and --run, none is needed",
                                  invocation.results.string()));
   }
   folder.lock();
-  if (const auto name = folder.summary() ? std::nullopt : folder.occupied_name()) {
+  if (const auto name = folder.summary() ? std::nullopt : folder.occupied_name();
+      name && (*name != "agents" || local_hosts == 0)) {
     throw InputError(fmt::format("{} has {} but no summary.json, so it may hold another run; name a new folder",
                                  invocation.results.string(), *name));
   }
-  Summary summary = folder.summary().value_or(Summary{.run = run});
+  Summary summary = folder.summary().value_or(Summary{.run = run, .hosts = local_hosts});
   if (!run.empty() && summary.run != run) {
     throw InputError(fmt::format("{} holds another run, {}", invocation.results.string(), summary.run));
   }
