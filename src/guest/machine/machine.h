@@ -23,8 +23,8 @@ struct Decoded;
 enum class Exit : uint32_t;
 
 // What guest code reads the time from without entering the kernel: the vDSO, and `rdtsc` (1 GHz, from `monotonic`).
-// A read does `now += read_cost` and answers from the new value, unless that would reach `limit`. Then the thread
-// stops as kClockRead, with `now` untouched.
+// A read adds `read_cost` to `now`, and the time of any metered work since the last read, and answers from the new
+// value, unless that would reach `limit`. Then the thread stops as kClockRead, with the page untouched.
 // Either way the guest must end up with the same registers and memory, dead stack included.
 struct ClockPage {
   int64_t now = 0;  // True virtual time.
@@ -33,6 +33,10 @@ struct ClockPage {
   int64_t monotonic_offset = 0;  // A clock reads now + now * drift_ppb / 1e9 + its offset.
   int64_t realtime_offset = 0;
   int64_t drift_ppb = 0;
+  // The work of one run_metered takes (work * ns_per_work + fraction) >> 32, of which `now` includes `computed`.
+  uint64_t ns_per_work = 0;
+  uint32_t fraction = 0;
+  int64_t computed = 0;
 
   // What the vDSO adds an offset to.
   [[nodiscard]] int64_t drifted(int64_t time) const {

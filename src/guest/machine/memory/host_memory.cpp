@@ -14,6 +14,7 @@
 #include "guest/machine/arena.h"
 #include "guest/machine/counting/code_cache.h"
 #include "guest/machine/cpu/switch.h"
+#include "guest/machine/translation/meter.h"
 
 extern "C" const uint8_t simclock_vdso_start[], simclock_vdso_end[];
 
@@ -55,7 +56,11 @@ void require_free(Range range) {
 
 void write_vdso() {
   Bytes image(simclock_vdso_start, simclock_vdso_end);
-  const std::array entries{&simclock_call_entry, &simclock_clock_entry};
+  const struct {
+    const translation::Meter* meter = &translation::meter;
+    void (*call)() = simclock_call_entry;
+    void (*clock)() = simclock_clock_entry;
+  } entries;
   image.resize(kVdsoBytes - sizeof entries);
   append(image, bytes_of(entries));
   if (pwrite(shared_file, image.data(), image.size(), 0) != static_cast<ssize_t>(image.size())) {

@@ -15,26 +15,22 @@ namespace {
 constexpr size_t kWidestOperand = 32;
 constexpr uint64_t kArithmeticFlags = 0x8d5;
 
-// All that one step depends on. What pop, ret and leave read shows in the registers of the next.
-struct Step {
-  uint64_t address = 0;
-  uint64_t portable_inputs = 0;  // General registers and memory: the same on every host.
-  uint64_t other_inputs = 0;
+using Step = SpinStep;
 
-  bool operator==(const Step&) const = default;
-};
+std::optional<uint64_t> hash_memory(Range operand, uint64_t hash) {
+  std::array<uint8_t, kWidestOperand> value{};
+  if (operand.size() > value.size() || !copy_from_user({value.data(), operand.size()}, operand.start)) {
+    return std::nullopt;
+  }
+  return hash64(value, hash);
+}
 
 std::optional<uint64_t> hash_operands(const Instruction& instruction, const Registers& registers) {
-  uint64_t hash = hash64(bytes_of(registers));
+  std::optional<uint64_t> hash = hash64(bytes_of(registers));
   for (const Instruction::Operand& named : instruction.memory) {
-    const Range operand = named.place(registers);
-    std::array<uint8_t, kWidestOperand> value{};
-    if (operand.size() > value.size() || !copy_from_user({value.data(), operand.size()}, operand.start)) {
-      return std::nullopt;
-    }
-    hash = hash64(value, hash);
+    hash = hash ? hash_memory(named.place(registers), *hash) : hash;
   }
-  return instruction.reads_unknown_memory ? std::nullopt : std::optional{hash};
+  return instruction.reads_unknown_memory ? std::nullopt : hash;
 }
 
 // The shortest p for which the last p + 1 steps repeat those p before them, or 0.
@@ -110,6 +106,25 @@ class SpinWatch::Search {
   const Context& context_;
   std::vector<Step> steps_;
 };
+
+void SpinFinder::see(const Sighting& sighting, const Registers& registers) {
+  if (!wants_more()) {
+    return;
+  }
+  Registers portable = registers;
+  portable.rflags &= ~kArithmeticFlags;
+  std::optional<uint64_t> inputs = hash64(bytes_of(portable));
+  for (const Sighting::Access& access : sighting.accesses) {
+    const uint64_t address = access.place.address(registers);
+    inputs = inputs ? hash_memory({address, address + access.bytes}, *inputs) : inputs;
+  }
+  if (!inputs || sighting.reaches_other_memory) {
+    most_steps_ = 0;
+    return;
+  }
+  steps_.push_back({registers.rip, *inputs, hash64(bytes_of(context_.portable_vector_state()))});
+  found_ = (steps_.size() == most_steps_ || std::has_single_bit(steps_.size())) && repeating_tail(steps_) > 0;
+}
 
 size_t SpinWatch::steps_for_look(uint32_t nth) {
   return std::min(kShortestLook << (std::countr_zero(nth | 1U << 20) / 3 * 3), kLongestLook);

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "guest/machine/address_space.h"
 #include "guest/machine/context.h"
 #include "guest/machine/cpu/switch.h"
+#include "guest/machine/translation/observer.h"
 
 namespace simclock::machine {
 
@@ -35,6 +37,31 @@ class SpinWatch {
   static constexpr uint32_t kTicksBeforeFirstLook = 2;
 
   class Search;
+};
+
+// All that one instruction depends on. What pop, ret and leave read shows in the registers of the next.
+struct SpinStep {
+  uint64_t address = 0;
+  uint64_t portable_inputs = 0;  // General registers and memory: the same on every host.
+  uint64_t other_inputs = 0;
+
+  bool operator==(const SpinStep&) const = default;
+};
+
+// The same look for a metered thread, as it runs. That is the same on every run, so the thread can stop anywhere.
+class SpinFinder final : public Observer {
+ public:
+  SpinFinder(const Context& context, size_t most_steps) : context_(context), most_steps_(most_steps) {}
+
+  [[nodiscard]] bool found_spin() const { return found_; }
+  [[nodiscard]] bool wants_more() const override { return !found_ && steps_.size() < most_steps_; }
+  void see(const Sighting& sighting, const Registers& registers) override;
+
+ private:
+  const Context& context_;
+  size_t most_steps_;
+  bool found_ = false;
+  std::vector<SpinStep> steps_;
 };
 
 }  // namespace simclock::machine

@@ -6,6 +6,7 @@
 #include "guest/machine/cpu_model.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/telltales/telltale.h"
+#include "guest/machine/translation/meter.h"
 #include "guest/machine/user_memory.h"
 
 namespace simclock::machine {
@@ -54,10 +55,14 @@ Status save_vector_state(const Context& context, const Decoded& xsave) {
 }  // namespace
 
 bool Machine::answer_rdtsc(Registers& registers) {
-  if (clock_.now + clock_.read_cost >= clock_.limit) {
+  const auto computed =
+      static_cast<int64_t>((__int128{translation::meter.used()} * clock_.ns_per_work + clock_.fraction) >> 32);
+  const int64_t now = clock_.now + clock_.read_cost + computed - clock_.computed;
+  if (now >= clock_.limit) {
     return false;
   }
-  clock_.now += clock_.read_cost;
+  clock_.now = now;
+  clock_.computed = computed;
   const auto count = static_cast<uint64_t>(clock_.drifted(clock_.now) + clock_.monotonic_offset);
   registers.rax = static_cast<uint32_t>(count);
   registers.rdx = count >> 32;

@@ -525,7 +525,7 @@ HostAddress Emitter::add_exact_check(const Block& block, int32_t pending, HostAd
   const Elsewhere cold(translations_.cold_end);
   assembler().cmp(at(meter.count), kMostPending - pending);
   assembler().jump_if(x86::CondCode::kL, go_on);
-  add_departure({.target = block.offset, .pending = pending, .may_stop = true});
+  add_departure({.target = block.offset, .pending = pending, .may_stop = true, .flags_are_ignored = true});
   return start;
 }
 
@@ -535,7 +535,8 @@ void Emitter::add_check_keeping_flags(const Block& block, int32_t addend) {
   {
     const Elsewhere cold(translations_.cold_end);
     a.mov(rcx, at(simclock_switch.guest_rcx));
-    add_departure({.target = block.offset, .pending = block.pending, .may_stop = true});
+    add_departure(
+        {.target = block.offset, .pending = block.pending, .may_stop = true, .flags_are_needed = !block.checks_itself});
   }
   a.mov(at(simclock_switch.guest_rcx), rcx);
   add_to_count(a, rcx, addend);

@@ -119,7 +119,11 @@ MeteredRun::Next MeteredRun::on_arrival(const Departure& departure, uint32_t num
     return end_step();
   }
   if (departure.may_stop && meter.count >= kMostPending && meter.count != meter.count_at_free_lookup) {
-    clear_ignored_flags(false);
+    if (departure.flags_are_ignored) {
+      registers_.rflags &= ~kStatusFlags;
+    } else if (!departure.flags_are_needed) {
+      clear_ignored_flags(false);
+    }
     return end(End::kBudgetUsed);
   }
   if ((departure.kind == Kind::kEdge || departure.kind == Kind::kCallee) && !make_room()) {

@@ -66,6 +66,9 @@ struct Departure {
   Kind kind = Kind::kArrival;
   uint8_t source_size : 4 = 0;
   bool may_stop : 1 = false;  // It stands for one of the guest's stopping points.
+  // Whether the block there ignores the flags. If neither is set, its code must be read.
+  bool flags_are_ignored : 1 = false;
+  bool flags_are_needed : 1 = false;
 };
 
 // A way into a block of changeable code, which is shut when the block is retired.

@@ -1,5 +1,6 @@
 /* One read-only segment of two pages. The arena, which starts with the ClockPage, follows it (see layout.h). */
 SECTIONS {
+  PROVIDE_HIDDEN(meter = . + 0x1fe8);
   PROVIDE_HIDDEN(call_entry = . + 0x1ff0);
   PROVIDE_HIDDEN(clock_entry = . + 0x1ff8);
   PROVIDE_HIDDEN(clock_page = . + 0x2000);
