@@ -55,6 +55,7 @@ int run_command(int argc, char** argv) {
   add_status_command(app);
   add_record_commands(app);
   add_agent_commands(app);
+  add_calibrate_command(app);
   add_vm_kernel_command(app);
   add_completion_command(app);
   // Set last, or every command would inherit it.

@@ -1,0 +1,1 @@
+simclock_library(calibration LINKS simclock_scenario)
