@@ -37,13 +37,14 @@ class Baton {
 };
 
 // On a busy core each yield can cost another process's whole slice of wall time, so there are few.
-Picoseconds time_pass(void (Baton::*pass)(int)) {
+template <void (Baton::*kPass)(int)>
+Picoseconds time_pass() {
   constexpr int kPasses = 8;
   constexpr size_t kTrials = 5;
   Baton baton;
   const auto take_turns = [&](int self, int count) {
     for (int taken = 0; taken < count; ++taken) {
-      (baton.*pass)(self);
+      (baton.*kPass)(self);
     }
   };
   const std::jthread other(take_turns, 1, kTrials * kPasses);
@@ -55,8 +56,8 @@ Picoseconds time_pass(void (Baton::*pass)(int)) {
 
 void measure_threads(Profile& profile) {
   profile.thread = time_each(5, [] { std::jthread([] {}); });
-  profile.context_switch = time_pass(&Baton::pass_by_yielding) - profile.call;
-  profile.wake_up = time_pass(&Baton::pass_by_waking) - 2 * profile.descriptor_call - profile.context_switch;
+  profile.context_switch = time_pass<&Baton::pass_by_yielding>() - profile.call;
+  profile.wake_up = time_pass<&Baton::pass_by_waking>() - 2 * profile.descriptor_call - profile.context_switch;
 }
 
 // A sleeping core uses no CPU time, so this alone is timed by the wall.
