@@ -57,7 +57,7 @@ Picoseconds time_pass() {
 void measure_threads(Profile& profile) {
   profile.thread = time_each(5, [] { std::jthread([] {}); });
   profile.context_switch = time_pass<&Baton::pass_by_yielding>() - profile.call;
-  profile.wake_up = time_pass<&Baton::pass_by_waking>() - 2 * profile.descriptor_call - profile.context_switch;
+  profile.wake_up = time_pass<&Baton::pass_by_waking>() - 2 * profile.call - profile.context_switch;
 }
 
 // A sleeping core uses no CPU time, so this alone is timed by the wall.
@@ -75,7 +75,7 @@ void measure_core_wake(Profile& profile, int other_core) {
     baton.pass_by_waking(0);
     return WallClock::now() - began;
   });
-  profile.core_wake = round_trip / 2 - profile.descriptor_call - profile.wake_up - profile.context_switch;
+  profile.core_wake = round_trip / 2 - profile.call - profile.wake_up - profile.context_switch;
 }
 
 }  // namespace simclock::calibration

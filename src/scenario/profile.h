@@ -19,43 +19,43 @@ struct Profile {
   static constexpr int kSegmentsInATrain = 44;
 
   Picoseconds cycle{250};
-  Picoseconds branch_miss = 5ns;
+  Picoseconds branch_miss{7300};
   Picoseconds cache_miss = 12ns;
-  Picoseconds memory_miss = 110ns;
+  Picoseconds memory_miss = 200ns;
 
-  Picoseconds clock_read = 25ns;
-  Picoseconds call = 190ns;
-  Picoseconds descriptor_call = 250ns;
-  Picoseconds socket_call = 350ns;
-  Picoseconds poll_call = 250ns;
-  Picoseconds polled_file = 30ns;
-  Picoseconds byte_copied{30};
-  Picoseconds cold_byte_copied{90};
-  Picoseconds wake_up = 800ns;
-  Picoseconds context_switch = 700ns;
-  Picoseconds core_wake = 2us;
+  Picoseconds clock_read = 23ns;
+  Picoseconds call = 156ns;
+  Picoseconds descriptor_call = 386ns;
+  Picoseconds socket_call = 271ns;
+  Picoseconds poll_call = 136ns;
+  Picoseconds polled_file = 60ns;
+  Picoseconds byte_copied{12};
+  Picoseconds cold_byte_copied{67};
+  Picoseconds wake_up = 540ns;
+  Picoseconds context_switch = 1060ns;
+  Picoseconds core_wake = 8us;
 
-  Picoseconds packet_sent = 1500ns;
-  Picoseconds packet_received = 1500ns;
-  Picoseconds packet_offloaded = 100ns;
-  Picoseconds local_message = 400ns;
-  Picoseconds connection = 5us;
+  Picoseconds packet_sent = 1800ns;
+  Picoseconds packet_received = 1800ns;
+  Picoseconds packet_offloaded = 22ns;
+  Picoseconds local_message = 880ns;
+  Picoseconds connection = 4240ns;
 
-  Picoseconds path_call = 600ns;
-  Picoseconds open_call = 1us;
-  Picoseconds name_call = 8us;
-  Picoseconds file_page = 800ns;
+  Picoseconds path_call = 860ns;
+  Picoseconds open_call = 1350ns;
+  Picoseconds name_call = 14600ns;
+  Picoseconds file_page = 680ns;
 
-  Picoseconds map_call = 1us;
-  Picoseconds page_touched = 900ns;
-  Picoseconds page_freed = 100ns;
-  Picoseconds page_forked = 80ns;
+  Picoseconds map_call = 2100ns;
+  Picoseconds page_touched = 1540ns;
+  Picoseconds page_freed = 300ns;
+  Picoseconds page_forked = 50ns;
 
-  Picoseconds signal = 1us;
-  Picoseconds thread = 15us;
-  Picoseconds fork = 60us;
-  Picoseconds exec = 200us;
-  Picoseconds exit = 60us;
+  Picoseconds signal = 1210ns;
+  Picoseconds thread = 19700ns;
+  Picoseconds fork = 113us;
+  Picoseconds exec = 273us;
+  Picoseconds exit = 68us;
 
   bool operator==(const Profile&) const = default;
   template <class Archive>

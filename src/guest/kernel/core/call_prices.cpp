@@ -11,7 +11,7 @@ scenario::Price price_of_call(uint64_t number) {
     // clang-format off
     case SYS_read: case SYS_write: case SYS_readv: case SYS_writev: case SYS_pread64: case SYS_pwrite64:
     case SYS_preadv: case SYS_pwritev: case SYS_preadv2: case SYS_pwritev2: case SYS_fstat: case SYS_close:
-    case SYS_dup: case SYS_dup2: case SYS_dup3: case SYS_flock: case SYS_fadvise64: case SYS_futex:
+    case SYS_dup: case SYS_dup2: case SYS_dup3: case SYS_flock: case SYS_fadvise64:
       return &Profile::descriptor_call;
     case SYS_sendto: case SYS_recvfrom: case SYS_sendmsg: case SYS_recvmsg: case SYS_sendmmsg: case SYS_recvmmsg:
     case SYS_setsockopt: case SYS_getsockopt: case SYS_getsockname: case SYS_getpeername: case SYS_shutdown:
