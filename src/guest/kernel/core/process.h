@@ -12,6 +12,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "guest/kernel/core/cpu_time.h"
 #include "guest/kernel/core/signal_state.h"
 #include "guest/kernel/core/wait_queue.h"
 
@@ -50,9 +51,6 @@ struct Credentials {
 
 // Settings that a child inherits, and that change nothing but what the process reads back.
 struct ProcessSettings {
-  int nice = 0;
-  int scheduling_policy = 0;
-  int scheduling_priority = 0;
   int io_priority = 0;
   uint32_t personality = 0;
   uint64_t timer_slack_ns = 50'000;
@@ -70,9 +68,9 @@ class Process {
   // All null once it has exited.
   std::shared_ptr<machine::AddressSpace> memory;
   std::shared_ptr<DescriptorTable> descriptors;
-  Duration cpu_time{};
+  CpuTime cpu_time;
   bool stopped = false;            // By SIGSTOP or its like.
-  uint32_t sliced_calls_left = 0;  // Unless 0, it is sliced: see Computation.
+  uint32_t sliced_calls_left = 0;  // Unless 0, it is sliced: see FreeComputing.
   std::shared_ptr<PathContext> paths;
   std::shared_ptr<Terminal> terminal;         // See controlling_terminal.
   std::shared_ptr<AsyncIoContexts> async_io;  // Null until io_setup.
@@ -87,7 +85,7 @@ class Process {
   ProcessSettings settings;
   std::array<rlimit, RLIM_NLIMITS> limits{};
   Instant started;
-  Duration children_cpu_time{};  // Of those that it has waited for.
+  CpuTime children_cpu_time;  // Of those that it has waited for.
   ProcessSignals signals;
   std::unique_ptr<ProcessTimers> timers;  // Null until it sets one.
 

@@ -12,8 +12,8 @@ using State = RunQueueEntry::State;
 void account(Core& core, RunQueueEntry& entry, const CpuTime& time) {
   core.used += time;
   entry.runtime += entry.weigh(time.total());
-  entry.thread.cpu_time += time.total();
-  entry.thread.process().cpu_time += time.total();
+  entry.thread.cpu_time += time;
+  entry.thread.process().cpu_time += time;
 }
 
 // The core's thread pays what it owes with the time that has passed.

@@ -1,4 +1,4 @@
-// Limits, and what a process has used. Only CPU time is counted, and all of it as user time.
+// Limits, and what a process has used. Only CPU time is counted.
 
 #include <sys/syscall.h>
 #include <sys/times.h>
@@ -68,7 +68,7 @@ SyscallResult sys_getrusage(Thread& thread, int whose, UserPtr<rusage> result) {
 SyscallResult sys_times(Thread& thread, UserPtr<tms> result) {
   const Process& process = thread.process();
   TRY(result.write_if_set(
-      {.tms_utime = process.cpu_time / kClockTick, .tms_cutime = process.children_cpu_time / kClockTick}));
+      {process.cpu_time.user / kClockTick, process.cpu_time.system / kClockTick, process.children_cpu_time.user / kClockTick, process.children_cpu_time.system / kClockTick}));
   return thread.kernel().monotonic() / kClockTick;
 }
 
@@ -88,9 +88,10 @@ std::array<rlimit, RLIM_NLIMITS> default_limits() {
   return limits;
 }
 
-rusage usage_of(Duration cpu_time) {
+rusage usage_of(const CpuTime& cpu_time) {
   rusage usage{};
-  usage.ru_utime = to_timeval(cpu_time);
+  usage.ru_utime = to_timeval(cpu_time.user);
+  usage.ru_stime = to_timeval(cpu_time.system);
   return usage;
 }
 

@@ -32,7 +32,7 @@ struct WaitRequest {
 struct ChildChange {
   int status = 0;
   siginfo_t info{};  // si_pid is 0 if no child has changed yet.
-  Duration cpu_time{};
+  CpuTime cpu_time;
 };
 
 std::optional<int> status_to_report(const Process& child, const WaitRequest& request) {

@@ -49,7 +49,8 @@ siginfo_t make_readiness_info(int signal, int reason, int descriptor) {
 
 siginfo_t make_child_info(const Process& child, int status) {
   siginfo_t info = make_signal_info(SIGCHLD, CLD_EXITED, child);
-  info.si_utime = child.cpu_time / kClockTick;
+  info.si_utime = child.cpu_time.user / kClockTick;
+  info.si_stime = child.cpu_time.system / kClockTick;
   if (WIFEXITED(status)) {
     info.si_status = WEXITSTATUS(status);
   } else if (WIFCONTINUED(status)) {

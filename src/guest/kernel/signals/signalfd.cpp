@@ -34,6 +34,7 @@ signalfd_siginfo to_record(const siginfo_t& info) {
   } else if (info.si_signo == SIGCHLD) {
     record.ssi_status = info.si_status;
     record.ssi_utime = info.si_utime;
+    record.ssi_stime = info.si_stime;
   }
   return record;
 }

@@ -12,6 +12,7 @@ constexpr Duration kCpuTimerTick = 1ms;
 // A negative clock id packs an owner's id with three bits of kind.
 constexpr int kPerThread = 4;
 constexpr int kKindMask = 3;
+constexpr int kUserTime = 1;
 constexpr int kSchedulerTime = 2;
 
 constexpr bool is_cpu_clock(int clock) { return clock < 0; }
@@ -24,7 +25,11 @@ int own_cpu_clock(Thread& caller, bool per_thread) {
   return cpu_clock(per_thread ? caller.tid() : caller.process().pid, per_thread);
 }
 
+Duration part_of(const CpuTime& time, int clock) { return (clock & kKindMask) == kUserTime ? time.user : time.total(); }
+
 }  // namespace
+
+int user_time_clock(Thread& caller) { return (own_cpu_clock(caller, false) & ~kKindMask) | kUserTime; }
 
 Result<int> resolve_clock(Thread& caller, int clock) {
   if (clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID) {
@@ -37,7 +42,7 @@ Result<int> resolve_clock(Thread& caller, int clock) {
     return Errno{EINVAL};
   }
   if (owner_of(clock) == 0) {
-    return own_cpu_clock(caller, (clock & kPerThread) != 0);
+    return (own_cpu_clock(caller, (clock & kPerThread) != 0) & ~kKindMask) | (clock & kKindMask);
   }
   TRY(read_clock(caller.kernel(), clock));
   return clock;
@@ -59,10 +64,10 @@ Result<Duration> read_clock(Kernel& kernel, int clock) {
   }
   if ((clock & kPerThread) != 0) {
     const Thread* thread = kernel.processes().find_thread(owner_of(clock));
-    return thread != nullptr ? Result<Duration>{thread->cpu_time} : Errno{EINVAL};
+    return thread != nullptr ? Result<Duration>{part_of(thread->cpu_time, clock)} : Errno{EINVAL};
   }
   const Process* process = kernel.processes().find(owner_of(clock));
-  return process != nullptr ? Result<Duration>{process->cpu_time} : Errno{EINVAL};
+  return process != nullptr ? Result<Duration>{part_of(process->cpu_time, clock)} : Errno{EINVAL};
 }
 
 Instant next_look_at_clock(Kernel& kernel, int clock, Duration reading) {
@@ -70,7 +75,8 @@ Instant next_look_at_clock(Kernel& kernel, int clock, Duration reading) {
     return kernel.when_clock_reads(clock, reading);
   }
   const Result<Duration> used = read_clock(kernel, clock);
-  return used ? kernel.after(std::max(reading - *used, kCpuTimerTick)) : kNever;
+  const int64_t cores = (clock & kPerThread) != 0 ? 1 : std::ssize(kernel.scheduler().cores());
+  return used ? kernel.after(std::max((reading - *used) / cores, kCpuTimerTick)) : kNever;
 }
 
 }  // namespace simclock::kernel

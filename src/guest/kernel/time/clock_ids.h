@@ -17,6 +17,9 @@ Result<int> resolve_clock(Thread& caller, int clock);
 // The same for a clock to sleep on or set a timer by, which the raw and coarse ones are not.
 Result<int> resolve_clock_for_waiting(Thread& caller, int clock);
 
+// The time that the caller's process has spent in its own code.
+int user_time_clock(Thread& caller);
+
 // Fails if the clock's thread or process has gone.
 Result<Duration> read_clock(Kernel& kernel, int clock);
 

@@ -6,6 +6,7 @@
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/files/system/core_text.h"
 #include "guest/kernel/files/system/tables.h"
 #include "guest/kernel/files/system/text.h"
 #include "guest/kernel/files/terminal/sides.h"
@@ -41,8 +42,18 @@ const std::string& name_of(const Subject& about) {
   return about.thread != nullptr ? about.thread->name : about.process.name;
 }
 
-Duration cpu_time_of(const Subject& about) {
+CpuTime cpu_time_of(const Subject& about) {
   return about.thread != nullptr ? about.thread->cpu_time : about.process.cpu_time;
+}
+
+// Null if the process has none.
+const Thread* thread_of(const Subject& about) {
+  return about.thread != nullptr || about.process.threads().empty() ? about.thread : about.process.threads().front();
+}
+
+SchedulingSettings scheduling_of(const Subject& about) {
+  const Thread* thread = thread_of(about);
+  return thread != nullptr ? thread->scheduling() : SchedulingSettings{};
 }
 
 char state_of(const Subject& about) {
@@ -80,6 +91,8 @@ std::string terminal_fields(const Process& process) {
              : "0 -1";
 }
 
+std::string tick_fields(const CpuTime& time) { return format("%ld %ld ", time.user / kClockTick, time.system / kClockTick); }
+
 std::string stat_line(const Subject& about) {
   const Process& process = about.process;
   const MemoryUse use = memory_use(process);
@@ -87,16 +100,18 @@ std::string stat_line(const Subject& about) {
   const machine::ProgramLayout layout = process.memory ? process.memory->layout : machine::ProgramLayout{};
   const Clocks& clocks = about.kernel.clocks();
   const Duration started = clocks.elapsed(process.started) + clocks.monotonic_offset;
+  const SchedulingSettings scheduling = scheduling_of(about);
+  const Thread* thread = thread_of(about);
   constexpr SignalSet kOldSignals = 0x7fffffff;
   return format("%d (%s) %c %d %d %d ", id_of(about), name_of(about).c_str(), state_of(about), process.parent_pid,
                 process.group, process.session) +
          terminal_fields(process) + " 4194304 0 0 0 0 " +
-         format("%ld 0 %ld 0 %d %d %zu 0 %ld ", cpu_time_of(about) / kClockTick, process.children_cpu_time / kClockTick,
-                20 + process.settings.nice, process.settings.nice, process.threads().size(), started / kClockTick) +
+         tick_fields(cpu_time_of(about)) + tick_fields(process.children_cpu_time) +
+ format("%d %d %zu 0 %ld ", scheduling.priority > 0 ? -1 - scheduling.priority : 20 + scheduling.nice, scheduling.nice, process.threads().size(), started / kClockTick) +
          format("%lu %lu %lu %lu %lu %lu 0 0 ", use.mapped, use.resident / kBlockBytes,
                 process.limits[RLIMIT_RSS].rlim_cur, layout.code.start, layout.code.end, layout.stack_start) +
-         format("%lu %lu %lu %lu 0 0 0 %d 0 0 0 0 0 0 ", signals.pending & kOldSignals, signals.blocked & kOldSignals,
-                signals.ignored & kOldSignals, signals.caught & kOldSignals, process.exit_signal) +
+         format("%lu %lu %lu %lu 0 0 0 %d %d %d %d 0 0 0 ", signals.pending & kOldSignals, signals.blocked & kOldSignals,
+                signals.ignored & kOldSignals, signals.caught & kOldSignals, process.exit_signal, thread != nullptr ? thread->core() : 0, scheduling.priority, scheduling.policy) +
          format("0 0 %lu %lu %lu %lu %lu %d\n", layout.heap.start, layout.arguments.start, layout.arguments.end,
                 layout.environment.start, layout.environment.end, process.exit_status.value_or(0));
 }
@@ -131,6 +146,7 @@ std::string identity_lines(const Subject& about) {
 std::string status(const Subject& about) {
   const MemoryUse use = memory_use(about.process);
   const SignalSets signals = signal_sets(about);
+  const uint64_t cores = scheduling_of(about).affinity & about.kernel.scheduler().all_cores();
   const uint64_t capabilities = about.process.credentials.privileged() ? 0x1ffffffffff : 0;
   return identity_lines(about) + size_line("VmPeak", use.mapped) + size_line("VmSize", use.mapped) +
          size_line("VmLck", 0) + size_line("VmHWM", use.resident) + size_line("VmRSS", use.resident) +
@@ -142,7 +158,7 @@ std::string status(const Subject& about) {
                 signals.caught) +
          format("CapInh:\t%016x\nCapPrm:\t%016lx\nCapEff:\t%016lx\nNoNewPrivs:\t%d\n", 0, capabilities, capabilities,
                 about.process.settings.no_new_privileges ? 1 : 0) +
-         "Seccomp:\t0\nCpus_allowed:\t1\nCpus_allowed_list:\t0\nMems_allowed:\t1\nMems_allowed_list:\t0\n"
+         "Seccomp:\t0\nCpus_allowed:\t" + core_mask(about.kernel, cores) + "\nCpus_allowed_list:\t" + core_list(cores) + "\nMems_allowed:\t1\nMems_allowed_list:\t0\n"
          "voluntary_ctxt_switches:\t0\nnonvoluntary_ctxt_switches:\t0\n";
 }
 
@@ -266,7 +282,7 @@ std::string children(const Subject& about) {
 }
 
 std::string command_name(const Subject& about) { return name_of(about) + "\n"; }
-std::string schedule_statistics(const Subject& about) { return format("%ld 0 0\n", cpu_time_of(about).count()); }
+std::string schedule_statistics(const Subject& about) { return format("%ld 0 0\n", cpu_time_of(about).total().count()); }
 std::string executable(const Subject& about) { return about.process.executable_path; }
 std::string working_folder(const Subject& about) {
   return about.process.paths ? about.process.paths->working->shown_path() : "";

@@ -1,6 +1,7 @@
 // The files of /sys.
 
 #include "guest/kernel/core/kernel.h"
+#include "guest/kernel/files/system/core_text.h"
 #include "guest/kernel/files/system/tables.h"
 #include "guest/kernel/files/system/text.h"
 #include "guest/kernel/net/ip/interfaces.h"
@@ -24,6 +25,11 @@ std::string counter(const Subject& about) {
   return format("%lu\n", about.kernel.network().ip().*kDirection.*kUnit);
 }
 
+std::string this_core(const Subject& about) { return format("%u\n", about.core); }
+std::string all_cores(const Subject& about) { return core_list(about.kernel.scheduler().all_cores()) + "\n"; }
+std::string mask_of_this_core(const Subject& about) { return core_mask(about.kernel, uint64_t{1} << about.core) + "\n"; }
+std::string mask_of_all_cores(const Subject& about) { return core_mask(about.kernel, about.kernel.scheduler().all_cores()) + "\n"; }
+
 constexpr TableEntry kTable[] = {
     {"class/net/eth0/address", hardware_address},
     {"class/net/eth0/ifindex", "2\n"},
@@ -44,16 +50,20 @@ constexpr TableEntry kTable[] = {
     {"class/net/lo/statistics/tx_packets", counter<&IpLayer::looped, &Traffic::packets>},
     {"devices/system/clocksource/clocksource0/available_clocksource", "tsc\n"},
     {"devices/system/clocksource/clocksource0/current_clocksource", "tsc\n"},
-    {"devices/system/cpu/cpu0/topology/core_id", "0\n"},
-    {"devices/system/cpu/cpu0/topology/core_siblings", "1\n"},
-    {"devices/system/cpu/cpu0/topology/core_siblings_list", "0\n"},
-    {"devices/system/cpu/cpu0/topology/physical_package_id", "0\n"},
-    {"devices/system/cpu/cpu0/topology/thread_siblings", "1\n"},
-    {"devices/system/cpu/cpu0/topology/thread_siblings_list", "0\n"},
-    {"devices/system/cpu/kernel_max", "0\n"},
-    {"devices/system/cpu/online", "0\n"},
-    {"devices/system/cpu/possible", "0\n"},
-    {"devices/system/cpu/present", "0\n"},
+    {"devices/system/cpu/cpu#/topology/core_cpus", mask_of_this_core},
+    {"devices/system/cpu/cpu#/topology/core_cpus_list", this_core},
+    {"devices/system/cpu/cpu#/topology/core_id", this_core},
+    {"devices/system/cpu/cpu#/topology/core_siblings", mask_of_all_cores},
+    {"devices/system/cpu/cpu#/topology/core_siblings_list", all_cores},
+    {"devices/system/cpu/cpu#/topology/package_cpus", mask_of_all_cores},
+    {"devices/system/cpu/cpu#/topology/package_cpus_list", all_cores},
+    {"devices/system/cpu/cpu#/topology/physical_package_id", "0\n"},
+    {"devices/system/cpu/cpu#/topology/thread_siblings", mask_of_this_core},
+    {"devices/system/cpu/cpu#/topology/thread_siblings_list", this_core},
+    {"devices/system/cpu/kernel_max", "63\n"},
+    {"devices/system/cpu/online", all_cores},
+    {"devices/system/cpu/possible", all_cores},
+    {"devices/system/cpu/present", all_cores},
     {"fs/cgroup", "", TableEntry::Kind::kFolder},
     {"kernel/mm/transparent_hugepage/enabled", "always madvise [never]\n"},
     {"kernel/mm/transparent_hugepage/hpage_pmd_size", "2097152\n"},

@@ -19,7 +19,7 @@ Result<Subject> find_subject(Kernel& kernel, SubjectId id, const Process& asker)
   if (process == nullptr || (id.tid != 0 && thread == nullptr)) {
     return Errno{ESRCH};
   }
-  return Subject{kernel, *process, thread};
+  return Subject{kernel, *process, thread, id.core};
 }
 
 std::string text_of(const TableEntry& entry, const Subject& subject) {
@@ -84,6 +84,12 @@ class TableFile final : public Node {
 struct Child {
   std::string_view name;
   Kind kind;
+
+  [[nodiscard]] bool is_for_each_core() const { return name.ends_with('#'); }
+  [[nodiscard]] uint32_t copies(Kernel& kernel) const { return is_for_each_core() ? kernel.scheduler().cores().size() : 1; }
+  [[nodiscard]] std::string name_of_copy(uint32_t copy) const {
+    return is_for_each_core() ? std::string(name.substr(0, name.size() - 1)) + std::to_string(copy) : std::string(name);
+  }
 };
 
 // What the entry puts directly in the folder `prefix`, if it is below that.
@@ -120,7 +126,12 @@ Result<std::shared_ptr<Node>> TableDirectory::find(const Process& asker, std::st
   const Subject about = TRY(subject(asker));
   for (const TableEntry& entry : table_) {
     const std::optional<Child> child = child_from(entry, prefix_);
-    if (!child || child->name != name) {
+    for (uint32_t core = 0; child && child->is_for_each_core() && core < child->copies(about.kernel); ++core) {
+      if (child->name_of_copy(core) == name) {
+        return make_child<TableDirectory>(name, mode_of(Kind::kFolder), table_, SubjectId{.core = core}, prefix_ + std::string(child->name) + "/");
+      }
+    }
+    if (!child || child->is_for_each_core() || child->name != name) {
       continue;
     }
     const uint32_t mode = mode_of(child->kind);
@@ -139,8 +150,10 @@ Result<std::vector<DirectoryEntry>> TableDirectory::list(const Process& /*asker*
   std::vector<DirectoryEntry> listing;
   for (const TableEntry& entry : table_) {
     const std::optional<Child> child = child_from(entry, prefix_);
-    if (child && std::ranges::count(listing, child->name, &DirectoryEntry::name) == 0) {
-      listing.push_back({std::string(child->name), mode_of(child->kind) & S_IFMT, inode_for(child->name)});
+    for (uint32_t copy = 0; child && copy < child->copies(volume().kernel()); ++copy) {
+      if (const std::string name = child->name_of_copy(copy); std::ranges::count(listing, name, &DirectoryEntry::name) == 0) {
+        listing.push_back({name, mode_of(child->kind) & S_IFMT, inode_for(name)});
+      }
     }
   }
   return listing;

@@ -19,6 +19,7 @@ struct Subject {
   Kernel& kernel;
   Process& process;
   Thread* thread;  // Set under /proc/PID/task.
+  uint32_t core = 0;  // Set under a folder that there is one of for each core.
 };
 
 struct TableEntry {
@@ -35,7 +36,7 @@ struct TableEntry {
   constexpr TableEntry(std::string_view entry_path, Generate generator, Kind entry_kind = Kind::kFile)
       : path(entry_path), generate(generator), kind(entry_kind) {}
 
-  std::string_view path;  // With the folders that lead to it.
+  std::string_view path;  // With the folders that lead to it. A # at the end of one's name is each core's number.
   const char* text = nullptr;
   Generate generate = nullptr;
   Kind kind;
@@ -43,10 +44,11 @@ struct TableEntry {
 
 using Table = std::span<const TableEntry>;
 
-// Which process or thread a folder tells of. Zero is none.
+// Which process, thread or core a folder tells of. An id of zero is none.
 struct SubjectId {
   int pid = 0;
   int tid = 0;
+  uint32_t core = 0;
 };
 
 class TableDirectory : public Directory {
