@@ -175,7 +175,7 @@ class Thread {
  public:
   Step step = Step::kRun;
   CallState call;
-  Duration cpu_time{};
+  CpuTime cpu_time;
   uint32_t calls = 0;
   uint32_t stretches_with_no_call = 0;  // In a row, that ran until their count was used up.
   machine::Work budget = 0;             // What is left of its stretch.

@@ -67,8 +67,9 @@ SyscallResult sys_getrusage(Thread& thread, int whose, UserPtr<rusage> result) {
 
 SyscallResult sys_times(Thread& thread, UserPtr<tms> result) {
   const Process& process = thread.process();
-  TRY(result.write_if_set(
-      {process.cpu_time.user / kClockTick, process.cpu_time.system / kClockTick, process.children_cpu_time.user / kClockTick, process.children_cpu_time.system / kClockTick}));
+  TRY(result.write_if_set({process.cpu_time.user / kClockTick, process.cpu_time.system / kClockTick,
+                           process.children_cpu_time.user / kClockTick,
+                           process.children_cpu_time.system / kClockTick}));
   return thread.kernel().monotonic() / kClockTick;
 }
 

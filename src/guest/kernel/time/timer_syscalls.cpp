@@ -18,7 +18,8 @@ Result<SignalTimer*> find_itimer(Thread& thread, int which) {
     return Errno{EINVAL};
   }
   Process& process = thread.process();
-  const std::array clocks{CLOCK_MONOTONIC, user_time_clock(thread), TRY(resolve_clock(thread, CLOCK_PROCESS_CPUTIME_ID))};
+  const std::array clocks{CLOCK_MONOTONIC, user_time_clock(thread),
+                          TRY(resolve_clock(thread, CLOCK_PROCESS_CPUTIME_ID))};
   const siginfo_t signal = make_signal_info(kSignals[which], SI_KERNEL);
   return &ProcessTimers::of(process).itimers.try_emplace(which, process, clocks[which], signal, 0).first->second;
 }

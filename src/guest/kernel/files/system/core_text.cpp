@@ -72,7 +72,8 @@ std::string proc_uptime(const Subject& about) {
 
 std::string core_mask(Kernel& kernel, uint64_t cores) {
   const int digits = static_cast<int>(kernel.scheduler().cores().size() + 3) / 4;
-  return digits <= 8 ? format("%0*lx", digits, cores) : format("%0*lx,%08lx", digits - 8, cores >> 32, cores & UINT32_MAX);
+  return digits <= 8 ? format("%0*lx", digits, cores)
+                     : format("%0*lx,%08lx", digits - 8, cores >> 32, cores & UINT32_MAX);
 }
 
 std::string core_list(uint64_t cores) {

@@ -2,10 +2,10 @@
 
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/system/core_text.h"
 #include "guest/kernel/files/system/tables.h"
 #include "guest/kernel/files/system/text.h"
 #include "guest/kernel/net/proc_net.h"
-#include "guest/machine/cpu_model.h"
 #include "guest/machine/layout.h"
 
 namespace simclock::kernel {
@@ -13,34 +13,10 @@ namespace {
 
 using Kind = TableEntry::Kind;
 
-Duration busy_time(Kernel& kernel) {
-  Duration busy{};
-  for (const Process* process : kernel.processes().all()) {
-    busy += process->cpu_time + process->children_cpu_time;
-  }
-  return busy;
-}
-
-std::string hundredths(Duration span) { return format("%ld.%02ld", span / 1s, span % 1s / 10ms); }
-
-std::string uptime(const Subject& about) {
-  const Duration up = about.kernel.monotonic();
-  return hundredths(up) + " " + hundredths(up - busy_time(about.kernel)) + "\n";
-}
-
-std::string statistics(const Subject& about) {
-  Kernel& kernel = about.kernel;
-  const Duration busy = busy_time(kernel);
-  const std::string ticks =
-      format(" %ld 0 0 %ld 0 0 0 0 0 0\n", busy / kClockTick, (kernel.monotonic() - busy) / kClockTick);
-  return "cpu " + ticks + "cpu0" + ticks +
-         format("intr 0\nctxt 0\nbtime %ld\nprocesses %d\nprocs_running 1\nprocs_blocked 0\n",
-                (kernel.realtime() - kernel.monotonic()) / 1s, kernel.processes().last_pid());
-}
-
 std::string load_average(const Subject& about) {
   const ProcessTable& processes = about.kernel.processes();
-  return format("0.00 0.00 0.00 1/%zu %d\n", processes.thread_count(), processes.last_pid());
+  return format("0.00 0.00 0.00 %zu/%zu %d\n", about.kernel.scheduler().runnable_count(), processes.thread_count(),
+                processes.last_pid());
 }
 
 std::string memory_info(const Subject& /*about*/) {
@@ -52,15 +28,6 @@ std::string memory_info(const Subject& /*about*/) {
   }
   return text + size_line("CommitLimit", kGuestMemoryBytes / 2) +
          "HugePages_Total:       0\nHugePages_Free:        0\n" + size_line("Hugepagesize", 2 << 20);
-}
-
-std::string cpu_info(const Subject& /*about*/) {
-  return format(
-      "processor\t: 0\nvendor_id\t: %s\ncpu family\t: %d\nmodel\t\t: %d\nmodel name\t: %s\nstepping\t: 0\n"
-      "cpu MHz\t\t: 1000.000\ncache size\t: 512 KB\nphysical id\t: 0\nsiblings\t: 1\ncore id\t\t: 0\n"
-      "cpu cores\t: 1\napicid\t\t: 0\nfpu\t\t: yes\ncpuid level\t: 13\nflags\t\t: %s\nbogomips\t: 2000.00\n"
-      "clflush size\t: 64\ncache_alignment\t: 64\naddress sizes\t: 48 bits physical, 48 bits virtual\n\n",
-      machine::kCpuVendor, machine::kCpuFamily, machine::kCpuModel, machine::kCpuName, machine::kCpuFlags);
 }
 
 std::string uuid_from(Random& random) {
@@ -97,7 +64,7 @@ std::string thread_self(const Subject& about) {
 
 constexpr TableEntry kTable[] = {
     {"cmdline", "root=/dev/vda\n"},
-    {"cpuinfo", cpu_info},
+    {"cpuinfo", proc_cpuinfo},
     {"diskstats", " 254       0 vda 0 0 0 0 0 0 0 0 0 0 0\n"},
     {"filesystems", "nodev\tsysfs\nnodev\ttmpfs\nnodev\tproc\nnodev\tdevtmpfs\n\text4\n"},
     {"loadavg", load_average},
@@ -128,7 +95,7 @@ constexpr TableEntry kTable[] = {
     {"net/udp6", proc_net_udp6},
     {"net/unix", proc_net_unix},
     {"self", self, Kind::kLink},
-    {"stat", statistics},
+    {"stat", proc_stat},
     {"swaps", "Filename\t\t\t\tType\t\tSize\t\tUsed\t\tPriority\n"},
     {"sys/fs/file-max", "9223372036854775807\n"},
     {"sys/fs/inotify/max_queued_events", "16384\n"},
@@ -177,7 +144,7 @@ constexpr TableEntry kTable[] = {
     {"sys/vm/overcommit_memory", "1\n"},
     {"sys/vm/swappiness", "0\n"},
     {"thread-self", thread_self, Kind::kLink},
-    {"uptime", uptime},
+    {"uptime", proc_uptime},
     {"version", version},
     {"vmstat", "pgpgin 0\npgpgout 0\npswpin 0\npswpout 0\npgfault 0\npgmajfault 0\n"},
 };

@@ -91,7 +91,9 @@ std::string terminal_fields(const Process& process) {
              : "0 -1";
 }
 
-std::string tick_fields(const CpuTime& time) { return format("%ld %ld ", time.user / kClockTick, time.system / kClockTick); }
+std::string tick_fields(const CpuTime& time) {
+  return format("%ld %ld ", time.user / kClockTick, time.system / kClockTick);
+}
 
 std::string stat_line(const Subject& about) {
   const Process& process = about.process;
@@ -105,13 +107,15 @@ std::string stat_line(const Subject& about) {
   constexpr SignalSet kOldSignals = 0x7fffffff;
   return format("%d (%s) %c %d %d %d ", id_of(about), name_of(about).c_str(), state_of(about), process.parent_pid,
                 process.group, process.session) +
-         terminal_fields(process) + " 4194304 0 0 0 0 " +
-         tick_fields(cpu_time_of(about)) + tick_fields(process.children_cpu_time) +
- format("%d %d %zu 0 %ld ", scheduling.priority > 0 ? -1 - scheduling.priority : 20 + scheduling.nice, scheduling.nice, process.threads().size(), started / kClockTick) +
+         terminal_fields(process) + " 4194304 0 0 0 0 " + tick_fields(cpu_time_of(about)) +
+         tick_fields(process.children_cpu_time) +
+         format("%d %d %zu 0 %ld ", scheduling.priority > 0 ? -1 - scheduling.priority : 20 + scheduling.nice,
+                scheduling.nice, process.threads().size(), started / kClockTick) +
          format("%lu %lu %lu %lu %lu %lu 0 0 ", use.mapped, use.resident / kBlockBytes,
                 process.limits[RLIMIT_RSS].rlim_cur, layout.code.start, layout.code.end, layout.stack_start) +
-         format("%lu %lu %lu %lu 0 0 0 %d %d %d %d 0 0 0 ", signals.pending & kOldSignals, signals.blocked & kOldSignals,
-                signals.ignored & kOldSignals, signals.caught & kOldSignals, process.exit_signal, thread != nullptr ? thread->core() : 0, scheduling.priority, scheduling.policy) +
+         format("%lu %lu %lu %lu 0 0 0 %d %d %d %d 0 0 0 ", signals.pending & kOldSignals,
+                signals.blocked & kOldSignals, signals.ignored & kOldSignals, signals.caught & kOldSignals,
+                process.exit_signal, thread != nullptr ? thread->core() : 0, scheduling.priority, scheduling.policy) +
          format("0 0 %lu %lu %lu %lu %lu %d\n", layout.heap.start, layout.arguments.start, layout.arguments.end,
                 layout.environment.start, layout.environment.end, process.exit_status.value_or(0));
 }
@@ -158,7 +162,8 @@ std::string status(const Subject& about) {
                 signals.caught) +
          format("CapInh:\t%016x\nCapPrm:\t%016lx\nCapEff:\t%016lx\nNoNewPrivs:\t%d\n", 0, capabilities, capabilities,
                 about.process.settings.no_new_privileges ? 1 : 0) +
-         "Seccomp:\t0\nCpus_allowed:\t" + core_mask(about.kernel, cores) + "\nCpus_allowed_list:\t" + core_list(cores) + "\nMems_allowed:\t1\nMems_allowed_list:\t0\n"
+         "Seccomp:\t0\nCpus_allowed:\t" + core_mask(about.kernel, cores) + "\nCpus_allowed_list:\t" + core_list(cores) +
+         "\nMems_allowed:\t1\nMems_allowed_list:\t0\n"
          "voluntary_ctxt_switches:\t0\nnonvoluntary_ctxt_switches:\t0\n";
 }
 
@@ -282,7 +287,9 @@ std::string children(const Subject& about) {
 }
 
 std::string command_name(const Subject& about) { return name_of(about) + "\n"; }
-std::string schedule_statistics(const Subject& about) { return format("%ld 0 0\n", cpu_time_of(about).total().count()); }
+std::string schedule_statistics(const Subject& about) {
+  return format("%ld 0 0\n", cpu_time_of(about).total().count());
+}
 std::string executable(const Subject& about) { return about.process.executable_path; }
 std::string working_folder(const Subject& about) {
   return about.process.paths ? about.process.paths->working->shown_path() : "";

@@ -27,8 +27,12 @@ std::string counter(const Subject& about) {
 
 std::string this_core(const Subject& about) { return format("%u\n", about.core); }
 std::string all_cores(const Subject& about) { return core_list(about.kernel.scheduler().all_cores()) + "\n"; }
-std::string mask_of_this_core(const Subject& about) { return core_mask(about.kernel, uint64_t{1} << about.core) + "\n"; }
-std::string mask_of_all_cores(const Subject& about) { return core_mask(about.kernel, about.kernel.scheduler().all_cores()) + "\n"; }
+std::string mask_of_this_core(const Subject& about) {
+  return core_mask(about.kernel, uint64_t{1} << about.core) + "\n";
+}
+std::string mask_of_all_cores(const Subject& about) {
+  return core_mask(about.kernel, about.kernel.scheduler().all_cores()) + "\n";
+}
 
 constexpr TableEntry kTable[] = {
     {"class/net/eth0/address", hardware_address},

@@ -86,7 +86,9 @@ struct Child {
   Kind kind;
 
   [[nodiscard]] bool is_for_each_core() const { return name.ends_with('#'); }
-  [[nodiscard]] uint32_t copies(Kernel& kernel) const { return is_for_each_core() ? kernel.scheduler().cores().size() : 1; }
+  [[nodiscard]] uint32_t copies(Kernel& kernel) const {
+    return is_for_each_core() ? kernel.scheduler().cores().size() : 1;
+  }
   [[nodiscard]] std::string name_of_copy(uint32_t copy) const {
     return is_for_each_core() ? std::string(name.substr(0, name.size() - 1)) + std::to_string(copy) : std::string(name);
   }
@@ -128,7 +130,8 @@ Result<std::shared_ptr<Node>> TableDirectory::find(const Process& asker, std::st
     const std::optional<Child> child = child_from(entry, prefix_);
     for (uint32_t core = 0; child && child->is_for_each_core() && core < child->copies(about.kernel); ++core) {
       if (child->name_of_copy(core) == name) {
-        return make_child<TableDirectory>(name, mode_of(Kind::kFolder), table_, SubjectId{.core = core}, prefix_ + std::string(child->name) + "/");
+        return make_child<TableDirectory>(name, mode_of(Kind::kFolder), table_, SubjectId{.core = core},
+                                          prefix_ + std::string(child->name) + "/");
       }
     }
     if (!child || child->is_for_each_core() || child->name != name) {
@@ -151,7 +154,8 @@ Result<std::vector<DirectoryEntry>> TableDirectory::list(const Process& /*asker*
   for (const TableEntry& entry : table_) {
     const std::optional<Child> child = child_from(entry, prefix_);
     for (uint32_t copy = 0; child && copy < child->copies(volume().kernel()); ++copy) {
-      if (const std::string name = child->name_of_copy(copy); std::ranges::count(listing, name, &DirectoryEntry::name) == 0) {
+      if (const std::string name = child->name_of_copy(copy);
+          std::ranges::count(listing, name, &DirectoryEntry::name) == 0) {
         listing.push_back({name, mode_of(child->kind) & S_IFMT, inode_for(name)});
       }
     }

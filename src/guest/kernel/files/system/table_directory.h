@@ -18,7 +18,7 @@ class Thread;
 struct Subject {
   Kernel& kernel;
   Process& process;
-  Thread* thread;  // Set under /proc/PID/task.
+  Thread* thread;     // Set under /proc/PID/task.
   uint32_t core = 0;  // Set under a folder that there is one of for each core.
 };
 
