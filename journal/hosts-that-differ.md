@@ -15,7 +15,8 @@ would avoid that, but nobody knows beforehand which files a shell script or a JV
    restores, even under another coordinator.
 
 Two versions of a program fail the run. Two versions of any other file are a warning, since installing a package generates
-files, such as Python's bytecode, that can differ between equal hosts.
+files, such as Python's bytecode, that can differ between equal hosts. That let wrong results through, and the second step
+has since been [replaced](checking-what-guests-read.md).
 
 ## The loader's cache
 

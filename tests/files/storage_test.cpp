@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <deque>
 #include <filesystem>
 
 #include "base/random.h"
@@ -88,6 +89,43 @@ TEST_F(Storage, WrittenZerosAndHolesGiveTheSameChunks) {
   }
   EXPECT_EQ(chunks_of(dense).size(), 2);
   EXPECT_EQ(chunks_of(dense), chunks_of(sparse));
+}
+
+TEST_F(Storage, AFileKeepsItsBytesThroughEveryChangeAndMove) {
+  Random random(1, "sums");
+  std::deque<ScratchFile> others;
+  ScratchFile file(folder_);
+  Bytes expected;
+  const auto map_briefly = [](ScratchFile& mapped) {
+    mapped.add_mapping();
+    mapped.drop_mapping();
+  };
+  for (int step = 0; step < 3000; ++step) {
+    const uint64_t offset = random.below(2) == 0 ? random.below(40'000) : random.below(10) * kSummedBytes;
+    Bytes bytes(random.below(2) == 0 ? 1 + random.below(100) : 1 + random.below(20'000));
+    const uint64_t within = std::min(bytes.size(), expected.size() - std::min(offset, expected.size()));
+    const uint64_t action = random.below(200);
+    if (action == 0) {
+      map_briefly(file);
+    } else if (action < 20) {
+      map_briefly(others.emplace_back(folder_));
+    } else if (action < 40) {
+      file.resize(offset);
+      expected.resize(offset);
+    } else if (action < 60 && within > 0) {
+      file.fill_with_zeros(offset, within);
+      std::fill_n(expected.data() + offset, within, 0);
+    } else if (action < 130 && within > 0) {
+      bytes.resize(within);
+      file.read(offset, bytes);
+      ASSERT_TRUE(std::ranges::equal(bytes, ByteView(expected).subspan(offset, within))) << "step " << step;
+    } else {
+      random.fill(bytes);
+      file.write(offset, bytes);
+      expected.resize(std::max(expected.size(), offset + bytes.size()));
+      copy_bytes(bytes, expected.data() + offset);
+    }
+  }
 }
 
 TEST_F(Storage, AHostThatCannotWriteEndsTheWorker) {

@@ -1,14 +1,13 @@
 #include "guest/kernel/files/storage/block_sums.h"
 
-#include <algorithm>
+#include <xxhash.h>
 
-#include "base/hash.h"
+#include <algorithm>
 
 namespace simclock::kernel {
 namespace {
 
 constexpr SummedBlock kZeros{};
-const uint64_t kHashOfZeros = hash64(kZeros);
 
 // Blocks that were lately used in part. They are found by their sums, so none is ever out of date.
 struct CachedBlock {
@@ -21,7 +20,10 @@ CachedBlock& place_for(uint64_t sum) { return cache[sum % cache.size()]; }
 
 }  // namespace
 
-uint64_t block_sum(ByteView block) { return hash64(block.first<kSummedBytes>()) ^ kHashOfZeros; }
+uint64_t block_sum(ByteView block) {
+  static const uint64_t of_zeros = XXH3_64bits(kZeros.data(), kSummedBytes);
+  return XXH3_64bits(block.data(), kSummedBytes) ^ of_zeros;
+}
 
 uint64_t sum_and_cache(const SummedBlock& block) {
   const uint64_t sum = block_sum(block);
