@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstring>
+#include <functional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -44,6 +45,9 @@ class ByteSink {
  public:
   virtual ~ByteSink() = default;
   virtual void write(ByteView bytes) = 0;
+  // For bytes that are dear to fetch and seldom change. `name` is a hash that differs whenever they do, and
+  // `write_them` writes them to this sink. A sink that still has what was written under that name need not call it.
+  virtual void write_named(uint64_t /*name*/, const std::function<void()>& write_them) { write_them(); }
 };
 
 class ByteSource {
