@@ -14,6 +14,7 @@
 #include "guest/machine/memory/region_table.h"
 #include "guest/machine/memory/store_watch.h"
 #include "guest/machine/memory/touched_pages.h"
+#include "guest/machine/pricing/sampler.h"
 #include "guest/machine/processes/host_processes.h"
 #include "guest/machine/telltales/sites.h"
 
@@ -123,6 +124,7 @@ class AddressSpace {
   [[nodiscard]] const Lineage& lineage() const { return lineage_; }
   [[nodiscard]] bool roams() const { return roams_; }
 
+  Sampler sampler;
   ProgramLayout layout;
   TouchedPages touched;
   uint64_t largest_commitment = kGuestRamBytes;  // The most that one request may ask for.

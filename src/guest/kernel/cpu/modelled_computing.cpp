@@ -24,13 +24,19 @@ uint64_t ns_per_work(const Kernel& kernel) {
   return std::max<uint64_t>(cycle * Speed::kUsual / divisor, 2);
 }
 
+machine::MissPrices miss_prices(const scenario::Profile& profile) {
+  const auto work_of = [&](scenario::Picoseconds time) { return time * machine::kWorkPerCycle / profile.cycle; };
+  return {work_of(profile.branch_miss), work_of(profile.cache_miss), work_of(profile.memory_miss)};
+}
+
 }  // namespace
 
 ModelledComputing::ModelledComputing(Kernel& kernel)
     : kernel_(kernel),
       ns_per_work_(ns_per_work(kernel)),
       work_per_ns_(~uint64_t{0} / ns_per_work_),
-      random_(guest::world().scenario().seed, "stretches " + kernel.spec().name) {}
+      random_(guest::world().scenario().seed, "stretches " + kernel.spec().name),
+      miss_prices_(miss_prices(kernel.profile())) {}
 
 Stretch ModelledComputing::run(Thread& thread) {
   machine::Machine& machine = kernel_.machine();
@@ -46,12 +52,14 @@ Stretch ModelledComputing::run(Thread& thread) {
         return {stop};
       }
     }
-    thread.budget = std::max<Work>(allowance_for(thread).count() * __int128_t{work_per_ns_} >> kFractionBits, 1);
+    memory.sampler.begin_stretch(miss_prices_, memory.slot(), in_a_row > 0 ? thread.context.registers.rip : 0);
+    const auto allowed = static_cast<Work>(allowance_for(thread).count() * __int128_t{work_per_ns_} >> kFractionBits);
+    thread.budget = std::max<Work>(memory.sampler.price_within(allowed), 1);
   }
   const Work before = thread.budget;
-  const Stop stop = machine.run_metered(memory, thread.context, thread.budget);
+  const Stop stop = machine.run_metered(memory, thread.context, thread.budget, memory.sampler.observer());
   in_a_row = stop.kind == Stop::Kind::kCounted ? in_a_row + 1 : 0;
-  return {stop, time_of(before - thread.budget)};
+  return {stop, time_of(memory.sampler.correct(before - thread.budget))};
 }
 
 // The one place where work becomes time.

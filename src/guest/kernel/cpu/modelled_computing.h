@@ -5,7 +5,7 @@
 #include "base/random.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/cpu/stretch.h"
-#include "guest/machine/pricing/work.h"
+#include "guest/machine/pricing/sampler.h"
 
 namespace simclock::kernel {
 
@@ -33,6 +33,7 @@ class ModelledComputing {
   uint64_t work_per_ns_;
   uint32_t fraction_ = 0;
   Random random_;
+  machine::MissPrices miss_prices_;
 };
 
 }  // namespace simclock::kernel

@@ -1,7 +1,6 @@
 #include "guest/machine/pricing/block_price.h"
 
 #include <algorithm>
-#include <bit>
 
 namespace simclock::machine {
 namespace {
@@ -21,19 +20,10 @@ int32_t likely_miss_of(Operation::Branch branch) {
 }  // namespace
 
 void BlockPrice::add(const Operation& operation) {
-  const auto latest = [&](RegisterSet registers) {
-    int32_t time = 0;
-    for (; registers != 0; registers &= registers - 1) {
-      time = std::max(time, ready_[std::countr_zero(registers)]);
-    }
-    return time;
-  };
-  const int32_t loaded = operation.loads ? latest(operation.address_inputs) + Operation::kLoadLatency : 0;
-  const int32_t done = std::max(latest(operation.inputs), loaded) + operation.latency;
-  for (RegisterSet outputs = operation.outputs; outputs != 0; outputs &= outputs - 1) {
-    ready_[std::countr_zero(outputs)] = done;
-    longest_chain_ = std::max(longest_chain_, done);
-  }
+  const int32_t loaded = operation.loads ? ready_.latest_of(operation.address_inputs) + Operation::kLoadLatency : 0;
+  const int32_t done = std::max(ready_.latest_of(operation.inputs), loaded) + operation.latency;
+  ready_.set(operation.outputs, done);
+  longest_chain_ = std::max(longest_chain_, operation.outputs != 0 ? done : 0);
   issued_ += operation.issue;
   likely_misses_ += likely_miss_of(operation.branch);
 }

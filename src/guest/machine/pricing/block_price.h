@@ -1,7 +1,5 @@
 #pragma once
 
-#include <array>
-
 #include "guest/machine/pricing/operation.h"
 
 namespace simclock::machine {
@@ -16,7 +14,7 @@ class BlockPrice {
   [[nodiscard]] Work total() const;
 
  private:
-  std::array<int32_t, kPricedRegisters> ready_{};
+  ReadyTimes ready_;
   int32_t issued_ = 0;
   int32_t longest_chain_ = 0;
   int32_t likely_misses_ = 0;

@@ -2,6 +2,9 @@
 
 #include <Zydis/Zydis.h>
 
+#include <algorithm>
+#include <array>
+#include <bit>
 #include <cstdint>
 
 #include "guest/machine/pricing/work.h"
@@ -10,7 +13,26 @@ namespace simclock::machine {
 
 // A bit for each general and vector register, and one each for the flags and for all other state.
 using RegisterSet = uint64_t;
-inline constexpr int kPricedRegisters = 50;
+
+// When each register's value will be there, in Work from some start.
+class ReadyTimes {
+ public:
+  [[nodiscard]] int32_t latest_of(RegisterSet registers) const {
+    int32_t time = 0;
+    for (; registers != 0; registers &= registers - 1) {
+      time = std::max(time, times_[std::countr_zero(registers)]);
+    }
+    return time;
+  }
+  void set(RegisterSet registers, int32_t time) {
+    for (; registers != 0; registers &= registers - 1) {
+      times_[std::countr_zero(registers)] = time;
+    }
+  }
+
+ private:
+  std::array<int32_t, 50> times_{};
+};
 
 // What an instruction asks of an out-of-order core, if it hits the first cache and is predicted well.
 struct Operation {

@@ -1,0 +1,85 @@
+#include "guest/machine/pricing/pipeline.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace simclock::machine {
+namespace {
+
+// Code that is seldom run is not in the first caches of instructions and of branch targets.
+constexpr int32_t kUnfamiliarBranch = 2 * kWorkPerCycle;
+constexpr int32_t kSecondCacheLatency = 10 * kWorkPerCycle;
+constexpr int32_t kForwardingLatency = kWorkPerCycle;
+// So that a run's times fit their 32 bits, whatever a profile says.
+constexpr Work kLongestMiss = 1 << 18;
+
+int32_t bounded(Work price) { return static_cast<int32_t>(std::min(price, kLongestMiss)); }
+
+uint32_t word_at(uint64_t address) { return static_cast<uint32_t>(address / sizeof(uint64_t)); }
+
+}  // namespace
+
+void Pipeline::add(uint64_t address, const Operation& operation, std::span<const Access> accesses) {
+  if (run_.last_branch != Operation::Branch::kNone) {
+    end_block(address);
+  }
+  int32_t& oldest = run_.retirements[run_.count++ % kReorderBuffer];
+  run_.issued = std::max(run_.issued, oldest) + operation.issue;
+
+  int32_t begun = std::max(run_.issued, run_.ready.latest_of(operation.inputs));
+  const int32_t addressed = std::max(run_.issued, run_.ready.latest_of(operation.address_inputs));
+  for (const Access& access : accesses) {
+    const int32_t loaded = loaded_at(address, access.address, addressed);
+    begun = operation.loads && (!access.stores || accesses.size() == 1) ? std::max(begun, loaded) : begun;
+  }
+  const int32_t done = begun + operation.latency;
+  for (const Access& access : accesses) {
+    if (access.stores) {
+      store_to(access.address) = {word_at(access.address), done};
+    }
+  }
+  run_.ready.set(operation.outputs, done);
+  oldest = run_.retired = std::max(run_.retired, done);
+
+  run_.block.add(operation);
+  run_.last_address = address;
+  run_.last_branch = operation.branch;
+  run_.last_done = done;
+}
+
+void Pipeline::end_block(uint64_t next) {
+  run_.priced += std::exchange(run_.block, {}).total();
+  if (run_.last_branch != Operation::Branch::kConditional && run_.last_branch != Operation::Branch::kIndirect) {
+    return;
+  }
+  switch (branches_.see(run_.last_address, next)) {
+    case BranchModel::Verdict::kPredicted:
+      break;
+    case BranchModel::Verdict::kUnfamiliar:
+      run_.issued += kUnfamiliarBranch;
+      break;
+    case BranchModel::Verdict::kMispredicted:
+      run_.issued = run_.last_done + bounded(prices_.branch);
+      break;
+  }
+}
+
+int32_t Pipeline::loaded_at(uint64_t instruction, uint64_t address, int32_t begun) {
+  const CacheModel::Level level = caches_.see(instruction, address);
+  if (const Store& store = store_to(address); store.word == word_at(address)) {
+    return std::max(begun, store.ready) + kForwardingLatency;
+  }
+  switch (level) {
+    case CacheModel::Level::kFirst:
+      break;
+    case CacheModel::Level::kSecond:
+      return begun + Operation::kLoadLatency + kSecondCacheLatency;
+    case CacheModel::Level::kLast:
+      return begun + bounded(prices_.last_cache);
+    case CacheModel::Level::kMemory:
+      return begun + bounded(prices_.memory);
+  }
+  return begun + Operation::kLoadLatency;
+}
+
+}  // namespace simclock::machine

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "guest/machine/pricing/block_price.h"
+#include "guest/machine/pricing/branch_model.h"
+#include "guest/machine/pricing/cache_model.h"
+#include "guest/machine/pricing/sampler.h"
+
+namespace simclock::machine {
+
+// Times a short run of instructions on a modelled out-of-order core, with a predictor and caches that last from one
+// run to the next. So a miss that the next load waits for costs more than one that overlaps with others.
+class Pipeline {
+ public:
+  struct Access {
+    uint64_t address = 0;
+    bool stores = false;
+  };
+  struct Totals {
+    Work timed = 0;
+    Work priced = 0;  // What BlockPrice makes of the same instructions.
+  };
+
+  explicit Pipeline(const MissPrices& prices) : prices_(prices) {}
+
+  // The next instruction does not follow from the last.
+  void begin_run() { run_ = {}; }
+  void add(uint64_t address, const Operation& operation, std::span<const Access> accesses);
+  // Since `begin_run`.
+  [[nodiscard]] Totals totals() const { return {run_.retired, run_.priced}; }
+
+ private:
+  static constexpr size_t kReorderBuffer = 384;
+
+  struct Store {
+    uint32_t word = 0;
+    int32_t ready = 0;
+  };
+  // Times are in Work, from the run's start.
+  struct Run {
+    int32_t issued = 0;
+    int32_t retired = 0;
+    uint32_t count = 0;
+    Work priced = 0;
+    uint64_t last_address = 0;
+    Operation::Branch last_branch = Operation::Branch::kNone;
+    int32_t last_done = 0;
+    BlockPrice block;
+    ReadyTimes ready;
+    std::array<int32_t, kReorderBuffer> retirements{};
+    std::array<Store, 64> stores{};
+  };
+
+  void end_block(uint64_t next);
+  int32_t loaded_at(uint64_t instruction, uint64_t address, int32_t begun);
+  Store& store_to(uint64_t address) { return run_.stores[address / sizeof(uint64_t) % run_.stores.size()]; }
+
+  MissPrices prices_;
+  BranchModel branches_;
+  CacheModel caches_;
+  Run run_;
+};
+
+}  // namespace simclock::machine
