@@ -57,7 +57,9 @@ for round in range(int(sys.argv[1])):
     for n in range(5000): counts[word(n * round)] = counts.get(word(n), 0) + 1
     sorted(counts, key=counts.get)
 """
-PERL = 'for $r (1..$ARGV[0]) { my %c; $c{"word" . $_ * $r % 997}++ for 1..5000; @s = sort { $c{$a} <=> $c{$b} } keys %c }'
+PERL = (
+    'for $r (1..$ARGV[0]) { my %c; $c{"word" . $_ * $r % 997}++ for 1..5000; @s = sort { $c{$a} <=> $c{$b} } keys %c }'
+)
 LIBC = "/usr/lib/x86_64-linux-gnu/libc.so.6"
 COPIES = 40
 
@@ -92,7 +94,12 @@ def comparisons(runner: str, folder: Path) -> Iterator[tuple[str, Command, Comma
     for name, command in {"C": ["sleep"], **programs}.items():
         for copies in 1, COPIES:
             guests = ["--copies", str(copies), "--", *command, "0"]
-            yield f"starting: {copies} x {name}", [runner, "--cpu", "modelled", *guests], [runner, "--cpu", "free", *guests]
+            yield f"starting: {copies} x {name}", [runner, "--cpu", "modelled", *guests], [
+                runner,
+                "--cpu",
+                "free",
+                *guests,
+            ]
 
 
 def main() -> None:

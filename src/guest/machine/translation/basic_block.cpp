@@ -130,20 +130,24 @@ void note_rip_relative(GuestInstruction& result, const Decoded& decoded) {
   const auto& raw = instruction.raw;
   result.modrm_at = raw.modrm.offset;
   result.distance = static_cast<int32_t>(raw.disp.value);
-  const auto in_second_byte = [&](uint8_t prefix_at) {
-    result.extension_at = prefix_at + 1;
-    result.extension_bit = 0x20;
-    result.extension_is_inverted = true;
-  };
+  using enum GuestInstruction::Prefix;
   if (instruction.encoding == ZYDIS_INSTRUCTION_ENCODING_EVEX) {
-    in_second_byte(raw.evex.offset);
+    std::tie(result.prefix, result.prefix_at) = std::pair{kLong, raw.evex.offset};
   } else if (instruction.encoding == ZYDIS_INSTRUCTION_ENCODING_XOP) {
-    in_second_byte(raw.xop.offset);
-  } else if (instruction.encoding == ZYDIS_INSTRUCTION_ENCODING_VEX && raw.vex.size == 3) {
-    in_second_byte(raw.vex.offset);
+    std::tie(result.prefix, result.prefix_at) = std::pair{kLong, raw.xop.offset};
+  } else if (instruction.encoding == ZYDIS_INSTRUCTION_ENCODING_VEX) {
+    std::tie(result.prefix, result.prefix_at) = std::pair{raw.vex.size == 3 ? kLong : kShortVex, raw.vex.offset};
   } else if ((instruction.attributes & ZYDIS_ATTRIB_HAS_REX) != 0) {
-    result.extension_at = raw.rex.offset;
-    result.extension_bit = 1;
+    std::tie(result.prefix, result.prefix_at) = std::pair{kRex, raw.rex.offset};
+  } else {
+    const bool uses_high_byte = std::ranges::any_of(decoded.operands, [](const ZydisDecodedOperand& operand) {
+      return operand.type == ZYDIS_OPERAND_TYPE_REGISTER && operand.reg.value >= ZYDIS_REGISTER_AH &&
+             operand.reg.value <= ZYDIS_REGISTER_BH;
+    });
+    std::tie(result.prefix, result.prefix_at) = std::pair{uses_high_byte ? kForbidden : kNone, raw.prefix_count};
+  }
+  if (instruction.length == kLongestInstruction && (result.prefix == kNone || result.prefix == kShortVex)) {
+    result.prefix = kForbidden;
   }
   const ZydisDecodedOperand& first = decoded.operands[0];
   constexpr std::array kLoads{ZYDIS_MNEMONIC_MOV, ZYDIS_MNEMONIC_LEA, ZYDIS_MNEMONIC_MOVZX, ZYDIS_MNEMONIC_MOVSX,
@@ -252,6 +256,8 @@ bool BasicBlock::decode(const AddressSpace& space, uint64_t address, size_t most
         total.add(next.operation);
       }
     }
+    // The vDSO reads the count from memory, where it is while the guest has r11.
+    next.registers |= in_vdso ? bit_of(ZYDIS_REGISTER_R11) : 0;
     std::copy_n(code.data(), next.size, next.code.data());
     address = next.end();
   } while (!instructions.back().ends_block() && instructions.size() < most && address < limit);

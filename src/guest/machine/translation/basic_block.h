@@ -36,6 +36,9 @@ struct GuestInstruction {
     kReturn,
   };
 
+  // A long one is of three bytes or more: VEX, EVEX or XOP.
+  enum class Prefix : uint8_t { kNone, kRex, kShortVex, kLong, kForbidden };
+
   // The register or memory that holds an indirect branch's target.
   struct Pointer {
     bool in_memory = false;
@@ -66,11 +69,11 @@ struct GuestInstruction {
   uint16_t flags_set = 0;  // Whatever they were before, on every CPU.
   // For a string: the bytes in an element, or 0 if it compares.
   uint8_t copied_bytes = 0;
-  // For a rip-relative operand: where its ModRM byte is, and the prefix bit that would extend a base register.
+  // For a rip-relative operand: where its ModRM byte is, and the prefix that could extend a base register, or its
+  // place.
   uint8_t modrm_at = 0;
-  uint8_t extension_at = 0;
-  uint8_t extension_bit = 0;
-  bool extension_is_inverted = false;
+  uint8_t prefix_at = 0;
+  Prefix prefix = Prefix::kNone;
   bool only_computes_address = false;
   uint8_t overwritten = kNoRegister;  // A register that it wholly replaces, and does not read.
   Operation operation;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <utility>
 
 #include "base/error.h"
 #include "guest/machine/cpu/switch.h"
@@ -16,14 +17,15 @@ namespace {
 namespace x86 = asmjit::x86;
 using asmjit::Imm;
 using x86::ecx;
+using x86::r10;
+using x86::r10d;
 using x86::r11;
-using x86::r11d;
 using x86::rax;
 using x86::rcx;
 using x86::rsp;
 using Kind = GuestInstruction::Kind;
 
-constexpr uint8_t kRcx = 1, kR11 = 11;
+constexpr uint8_t kRcx = 1, kR10 = 10, kR11 = 11;
 constexpr uint32_t kJumpBytes = 5, kConditionalJumpBytes = 6, kShortJumpBytes = 2;
 
 // One assembler spans all translated code, and writes straight into it.
@@ -75,38 +77,23 @@ x86::Mem entry_of(const std::array<T, size>& table, const x86::Gp& index, int sk
 
 bool fits_32_bits(int64_t value) { return value == static_cast<int32_t>(value); }
 
-void spill(Assembler& a) {
-  a.mov(at(simclock_switch.guest_rcx), rcx);
+void spill_rcx(Assembler& a) { a.mov(at(simclock_switch.guest_rcx), rcx); }
+void restore_rcx(Assembler& a) { a.mov(rcx, at(simclock_switch.guest_rcx)); }
+
+// With rcx spilt.
+void leave(Assembler& a) {
   a.mov(at(simclock_switch.guest_r11), r11);
-}
-
-void unspill(Assembler& a) {
-  a.mov(rcx, at(simclock_switch.guest_rcx));
-  a.mov(r11, at(simclock_switch.guest_r11));
-}
-
-// Leaves the flags alone, and the count in the register.
-void add_to_count(Assembler& a, const x86::Gp& scratch, int32_t addend) {
-  a.mov(scratch, at(meter.count));
-  if (addend != 0) {
-    a.lea(scratch, x86::ptr(scratch, addend));
-    a.mov(at(meter.count), scratch);
-  }
-}
-
-// Sets the sign flag by the count.
-void add_to_count(Assembler& a, int32_t addend) {
-  addend != 0 ? a.add(at(meter.count), addend) : a.cmp(at(meter.count), 0);
+  a.jmp(Imm(simclock_intact_entry));
 }
 
 // Unlike other arithmetic, crc32 leaves the flags alone.
-void hash_r11(Assembler& a) {
+void hash_r10(Assembler& a) {
   a.mov(ecx, at(Translations::tables().seed));
-  a.crc32(ecx, r11d);
+  a.crc32(ecx, r10d);
 }
 
-x86::Mem landing_for_r11(Assembler& a, Lookup lookup) {
-  hash_r11(a);
+x86::Mem landing_for_r10(Assembler& a, Lookup lookup) {
+  hash_r10(a);
   a.movzx(ecx, x86::cx);
   return entry_of(Translations::tables().first[lookup], rcx);
 }
@@ -125,16 +112,35 @@ HostAddress note_return(Assembler& a, const x86::Gp& scratch) {
 
 bool can_be_base(uint8_t number) { return number != kNoRegister && number % 8 != 4; }
 
-// Of the registers that need no prefix, the one that the block leaves alone for longest.
-uint8_t choose_base(std::span<const GuestInstruction> rest) {
-  uint16_t free = 0b1110'1111 & ~rest.front().registers;
-  for (const GuestInstruction& later : rest.subspan(1)) {
-    if ((free & ~later.registers) == 0) {
-      break;
-    }
-    free &= ~later.registers;
+// One that needs no prefix.
+uint8_t register_unused_by(const GuestInstruction& instruction) {
+  return std::bit_width(0b1110'1111U & ~instruction.registers) - 1;
+}
+
+// The instruction with a register in the place of rip. No encoder is needed, so it stays the very same instruction.
+boost::container::static_vector<uint8_t, kLongestInstruction> based_on(const GuestInstruction& instruction,
+                                                                       uint8_t base, int32_t displacement) {
+  constexpr uint8_t kRegisterField = 0x38, kLongDisplacement = 0x80;
+  constexpr uint8_t kRexWithBaseBit = 0x41, kLongVex = 0xc4, kTopBit = 0x80, kFirstMapWithNoIndex = 0x41,
+                    kInvertedBaseBit = 0x20;
+  boost::container::static_vector<uint8_t, kLongestInstruction> code(instruction.bytes().begin(),
+                                                                     instruction.bytes().end());
+  code[instruction.modrm_at] = (code[instruction.modrm_at] & kRegisterField) | kLongDisplacement | base % 8;
+  std::memcpy(&code[instruction.modrm_at + 1], &displacement, sizeof displacement);
+  const auto prefix = code.begin() + instruction.prefix_at;
+  using enum GuestInstruction::Prefix;
+  if (instruction.prefix == kRex) {
+    prefix[0] = (prefix[0] & ~1) | base / 8;
+  } else if (instruction.prefix == kLong) {
+    prefix[1] = (prefix[1] & ~kInvertedBaseBit) | (base < 8 ? kInvertedBaseBit : 0);
+  } else if (base >= 8 && instruction.prefix == kNone) {
+    code.insert(prefix, kRexWithBaseBit);
+  } else if (base >= 8) {
+    const uint8_t fields = std::exchange(prefix[1], prefix[1] & ~kTopBit);
+    prefix[0] = kLongVex;
+    code.insert(prefix + 1, (fields & kTopBit) | kFirstMapWithNoIndex);
   }
-  return std::bit_width(free) - 1;
+  return code;
 }
 
 }  // namespace
@@ -185,20 +191,18 @@ void Emitter::add_routines() {
   Tables& tables = Translations::tables();
   const Elsewhere hot(translations_.hot_end);
   routines.leave = a.here();
-  spill(a);
-  a.jmp(Imm(simclock_intact_entry));
+  spill_rcx(a);
+  leave(a);
 
   routines.leave_computed = a.here();
-  a.mov(at(meter.target), r11);
   a.mov(at(meter.departure), make_departure({.kind = Departure::Kind::kComputed, .may_stop = true}));
-  a.jmp(Imm(simclock_intact_entry));
+  leave(a);
 
   routines.return_miss = a.here();
-  a.mov(x86::ptr(rsp, -8), r11);
-  a.mov(rcx, at(meter.count));
-  a.mov(at(meter.count_at_free_lookup), rcx);
+  a.mov(x86::ptr(rsp, -8), r10);
+  a.mov(at(meter.count_at_free_lookup), r11);
   routines.look_up = a.here();
-  a.jmp(landing_for_r11(a, kByJump));
+  a.jmp(landing_for_r10(a, kByJump));
 
   tables.returns.fill(routines.return_miss);
   for (const Lookup lookup : {kByJump, kByCall}) {
@@ -213,30 +217,30 @@ void Emitter::add_routines() {
 void Emitter::add_miss_routine(Lookup lookup) {
   Assembler& a = assembler();
   const Tables& tables = Translations::tables();
-  a.mov(at(meter.target), r11);
+  a.mov(at(meter.scratch), r10);
   a.mov(at(meter.spare), rax);
-  hash_r11(a);
+  hash_r10(a);
   a.rorx(x86::eax, ecx, 16);
   a.movzx(x86::eax, x86::ax);
   a.mov(x86::eax, entry_of(tables.second[lookup], rax));
   a.movzx(ecx, x86::cx);
-  a.mov(r11, entry_of(tables.first[lookup], rcx));
+  a.mov(r10, entry_of(tables.first[lookup], rcx));
   a.mov(entry_of(tables.first[lookup], rcx), rax);
-  a.mov(at(meter.scratch), rax);
-  a.not_(r11);
-  a.lea(rcx, x86::ptr(rax, r11, 0, 1));
-  a.mov(r11, at(meter.target));
+  a.mov(at(meter.landing), rax);
+  a.not_(r10);
+  a.lea(rcx, x86::ptr(rax, r10, 0, 1));
+  a.mov(r10, at(meter.scratch));
   a.mov(rax, at(meter.spare));
   constexpr uint32_t kIndirectJumpBytes = 6;
   a.jecxz(rcx, Imm(a.here() + kShortJumpBytes + kIndirectJumpBytes));
-  a.jmp(at(meter.scratch));
+  a.jmp(at(meter.landing));
   if (lookup == kByCall) {
     a.mov(rcx, at(meter.return_address));
     a.mov(x86::ptr(rsp), rcx);
   }
   const auto kind = lookup == kByCall ? Departure::Kind::kCallMiss : Departure::Kind::kJumpMiss;
   a.mov(at(meter.departure), make_departure({.kind = kind, .may_stop = true}));
-  a.jmp(Imm(simclock_intact_entry));
+  leave(a);
 }
 
 uint32_t Emitter::make_departure(Departure departure) {
@@ -260,6 +264,7 @@ uint32_t Emitter::make_departure(Departure departure) {
 
 uint32_t Emitter::add_departure(Departure departure) {
   departure.site = here() + kJumpBytes;
+  departure.given = given_;
   const uint32_t number = make_departure(departure);
   assembler().jump(code_of(number));
   return number;
@@ -267,6 +272,7 @@ uint32_t Emitter::add_departure(Departure departure) {
 
 uint32_t Emitter::add_conditional_departure(uint8_t condition, Departure departure) {
   departure.site = here() + kConditionalJumpBytes;
+  departure.given = given_;
   const uint32_t number = make_departure(departure);
   assembler().jump_if(static_cast<x86::CondCode>(condition), code_of(number));
   return number;
@@ -284,6 +290,7 @@ void Emitter::add_door(Block& block, const Departure& departure, bool is_branch)
   if (module_->is_changeable) {
     block.doors = translations_.make<Door>(departure, is_branch, block.doors);
     block.doors->departure.module = block.module;
+    block.doors->departure.given = block.given;
   }
 }
 
@@ -291,7 +298,7 @@ void Emitter::retire(Block& block) {
   if (std::exchange(block.retired, true)) {
     return;
   }
-  translations_.modules[block.module]->blocks.erase(Module::key(block.offset, block.mode));
+  translations_.modules[block.module]->blocks.erase(Module::key(block.offset, block.mode, block.given));
   while (Door* door = block.doors) {
     const HostAddress code = code_of(make_departure(door->departure));
     if (door->is_branch) {
@@ -309,10 +316,12 @@ void Emitter::retire(Block& block) {
 void Emitter::note_origin(Origin origin) {
   origin.code = here();
   origin.module = module_->number;
+  origin.given = given_;
   if (!translations_.origins.empty()) {
     const Origin& last = translations_.origins.back();
     if (last.is_copy && origin.is_copy && last.module == origin.module && last.pending == origin.pending &&
-        last.spare == origin.spare && origin.code - last.code == static_cast<uint32_t>(origin.offset - last.offset)) {
+        last.spare == origin.spare && last.given == origin.given &&
+        origin.code - last.code == static_cast<uint32_t>(origin.offset - last.offset)) {
       return;
     }
   }
@@ -345,49 +354,76 @@ void Emitter::add_guard(Block& block, const BasicBlock& code) {
 
 void Emitter::add_self_check(const Block& block, Range code) {
   Assembler& a = assembler();
+  const auto restore = [&] {
+    restore_rcx(a);
+    a.mov(rax, at(meter.spare));
+  };
   const HostAddress stale = translations_.cold_end;
   {
     const Elsewhere cold(translations_.cold_end);
-    unspill(a);
+    restore();
     add_departure({.target = block.offset, .pending = block.pending, .kind = Departure::Kind::kStale});
   }
-  spill(a);
-  note_origin({.offset = block.offset, .pending = block.pending, .spilt = true});
+  spill_rcx(a);
+  a.mov(at(meter.spare), rax);
+  note_origin({.offset = block.offset, .pending = block.pending, .spare = 0, .has_spilt_rcx = true});
   // The pieces are aligned, in case the guest has turned on the alignment check.
   for (uint64_t size = 0; !code.empty(); code.start += size) {
     size = std::min(uint64_t{1} << std::countr_zero(code.start | 8), std::bit_floor(code.size()));
     uint64_t bytes = 0;
     std::memcpy(&bytes, code.data(), size);
-    a.mov(r11, code.start);
-    const x86::Mem piece = x86::ptr(r11, 0, size);
-    size < 4 ? a.movzx(r11d, piece) : a.mov(size == 4 ? r11d.as<x86::Gp>() : r11, piece);
+    a.mov(rax, code.start);
+    const x86::Mem piece = x86::ptr(rax, 0, size);
+    size < 4 ? a.movzx(x86::eax, piece) : a.mov(size == 4 ? x86::eax.as<x86::Gp>() : rax, piece);
     a.mov(rcx, -bytes);
-    a.lea(rcx, x86::ptr(rcx, r11));
+    a.lea(rcx, x86::ptr(rcx, rax));
     skip_jump_if_rcx_is_zero(a, stale);
   }
-  unspill(a);
+  restore();
 }
 
-void Emitter::load_base(uint8_t number) {
-  if (module_->fixed_base) {
-    load_address(number, 0);
-  } else {
-    assembler().mov(x86::gpq(number), at(Translations::tables().bases[module_->number].address));
+void Emitter::give_back(uint16_t registers) {
+  Assembler& a = assembler();
+  if ((registers >> kR10 & 1) != 0 && (given_ & kR10Given) == 0) {
+    a.mov(r10, at(meter.r10));
+    begin(given_ | kR10Given);
   }
+  if ((registers >> kR11 & 1) != 0 && (given_ & kR11Given) == 0) {
+    a.mov(at(meter.count), r11);
+    a.mov(r11, at(meter.r11));
+    given_ |= kR11Given;
+  }
+}
+
+void Emitter::take_registers() {
+  Assembler& a = assembler();
+  if ((given_ & kR10Given) != 0) {
+    a.mov(at(meter.r10), r10);
+  }
+  if ((given_ & kR11Given) != 0) {
+    a.mov(at(meter.r11), r11);
+    a.mov(r11, at(meter.count));
+  }
+  given_ = kNoneGiven;
 }
 
 void Emitter::load_address(uint8_t number, int64_t offset) {
+  Assembler& a = assembler();
   const x86::Gp to = x86::gpq(number);
+  x86::Gp from = r10;
   if (module_->fixed_base) {
     const uint64_t address = base_ + offset;
-    assembler().mov(address <= UINT32_MAX ? to.r32() : to, address);
-    return;
+    a.mov(address <= UINT32_MAX ? to.r32() : to, address);
+  } else {
+    if (!r10_holds_base_ || (offset == 0 && number != kR10)) {
+      a.mov(from = to, at(Translations::tables().bases[module_->number].address));
+    }
+    for (int64_t rest = offset, step = 0; rest != 0; rest -= step, from = to) {
+      step = std::clamp<int64_t>(rest, INT32_MIN, INT32_MAX);
+      a.lea(to, x86::ptr(from, static_cast<int32_t>(step)));
+    }
   }
-  load_base(number);
-  for (int64_t step = 0; offset != 0; offset -= step) {
-    step = std::clamp<int64_t>(offset, INT32_MIN, INT32_MAX);
-    assembler().lea(to, x86::ptr(to, static_cast<int32_t>(step)));
-  }
+  r10_holds_base_ = number == kR10 ? offset == 0 && (given_ & kR10Given) == 0 : r10_holds_base_;
 }
 
 void Emitter::add_copy(const Block& block, const GuestInstruction& instruction, ByteView bytes, uint8_t spare) {
@@ -410,82 +446,39 @@ bool Emitter::add_copy_in_reach(const Block& block, const GuestInstruction& inst
   return true;
 }
 
-// The register holds the module's base, and takes the place of rip.
 void Emitter::add_based_copy(const Block& block, const GuestInstruction& instruction, uint8_t base, bool is_saved) {
-  constexpr uint8_t kRegisterField = 0x38, kLongDisplacement = 0x80;
-  int64_t displacement = offset_of(instruction.target());
-  if (!fits_32_bits(displacement)) {
-    load_address(base, offset_of(instruction.end()));
-    displacement = instruction.distance;
+  const int64_t target = offset_of(instruction.target());
+  const int32_t displacement = fits_32_bits(target) ? static_cast<int32_t>(target) : instruction.distance;
+  if (is_saved) {
+    assembler().mov(at(meter.spare), x86::gpq(base));
   }
-  auto code = instruction.code;
-  code[instruction.modrm_at] = (code[instruction.modrm_at] & kRegisterField) | kLongDisplacement | base % 8;
-  code[instruction.extension_at] &= ~instruction.extension_bit;
-  code[instruction.extension_at] |= (base >= 8) != instruction.extension_is_inverted ? instruction.extension_bit : 0;
-  std::memcpy(&code[instruction.modrm_at + 1], &displacement, sizeof(int32_t));
-  add_copy(block, instruction, {code.data(), instruction.size}, is_saved ? base : kNoRegister);
-}
-
-void Emitter::add_body(const Block& block, const BasicBlock& code) {
-  Assembler& a = assembler();
-  const std::span<const GuestInstruction> body(
-      code.instructions.data(), code.instructions.size() - (code.instructions.back().ends_block() ? 1 : 0));
-  // A register that holds the module's base. It is kept for as long as that saves loading it again.
-  uint8_t base = kNoRegister;
-  const auto serves = [&](const GuestInstruction& instruction) {
-    return instruction.kind != Kind::kString && (instruction.registers >> base & 1) == 0 &&
-           (!instruction.is_rip_relative() || fits_32_bits(offset_of(instruction.target())));
-  };
-  const auto wants_base = [](const GuestInstruction& instruction) {
-    return instruction.kind == Kind::kPlain && instruction.is_rip_relative();
-  };
-  for (size_t index = 0; index < body.size(); ++index) {
-    const GuestInstruction& instruction = body[index];
-    if (base == kNoRegister) {
-      if (!wants_base(instruction) || can_be_base(instruction.overwritten)) {
-        add_instruction(block, instruction);
-        continue;
-      }
-      if (add_copy_in_reach(block, instruction)) {
-        continue;
-      }
-      base = choose_base(body.subspan(index));
-      a.mov(at(meter.spare), x86::gpq(base));
-      load_base(base);
-    }
-    if (wants_base(instruction)) {
-      add_based_copy(block, instruction, base, true);
-    } else if (instruction.kind != Kind::kIdle) {
-      add_copy(block, instruction, instruction.bytes(), base);
-    }
-    const auto rest = body.subspan(index + 1);
-    if (!serves(instruction) || std::none_of(rest.begin(), std::ranges::find_if_not(rest, serves), wants_base)) {
-      a.mov(x86::gpq(std::exchange(base, kNoRegister)), at(meter.spare));
-    }
+  if (base != kR10 || !r10_holds_base_ || target != displacement) {
+    load_address(base, target - displacement);
   }
+  const auto code = based_on(instruction, base, displacement);
+  add_copy(block, instruction, {code.data(), code.size()}, is_saved ? base : kNoRegister);
 }
 
 void Emitter::add_instruction(const Block& block, const GuestInstruction& instruction) {
   if (instruction.kind == Kind::kIdle) {
     return;
   }
+  give_back(instruction.registers);
   if (instruction.kind == Kind::kString) {
     add_string(block, instruction);
   } else if (!instruction.is_rip_relative()) {
     add_copy(block, instruction, instruction.bytes());
-  } else if (!add_copy_in_reach(block, instruction)) {
-    const bool is_own = can_be_base(instruction.overwritten);
-    const uint8_t base = is_own ? instruction.overwritten : choose_base({&instruction, 1});
+  } else if (add_copy_in_reach(block, instruction)) {
+    return;
+  } else if ((given_ & kR10Given) == 0 && instruction.prefix != GuestInstruction::Prefix::kForbidden) {
+    add_based_copy(block, instruction, kR10, false);
+  } else if (can_be_base(instruction.overwritten)) {
     // A fault must show the register as it was.
-    const bool is_saved = !is_own || !instruction.only_computes_address;
-    if (is_saved) {
-      assembler().mov(at(meter.spare), x86::gpq(base));
-    }
-    load_base(base);
-    add_based_copy(block, instruction, base, is_saved);
-    if (!is_own) {
-      assembler().mov(x86::gpq(base), at(meter.spare));
-    }
+    add_based_copy(block, instruction, instruction.overwritten, !instruction.only_computes_address);
+  } else {
+    const uint8_t base = register_unused_by(instruction);
+    add_based_copy(block, instruction, base, true);
+    assembler().mov(x86::gpq(base), at(meter.spare));
   }
 }
 
@@ -500,53 +493,80 @@ void Emitter::add_string(const Block& block, const GuestInstruction& instruction
   const int shift = std::countr_zero(rate) - kFractionBits;
 
   Assembler& a = assembler();
-  a.mov(at(meter.scratch), rcx);
+  take_registers();
+  begin(kNoneGiven);
+  a.mov(r10, rcx);
   add_copy(block, instruction, instruction.bytes());
-  spill(a);
+  spill_rcx(a);
   a.not_(rcx);
-  a.mov(r11, at(meter.scratch));
-  a.lea(instruction.pointer.narrow ? ecx.as<x86::Gp>() : rcx, x86::ptr(r11, rcx, 0, 1));
-  a.mov(r11d, std::abs(shift));
-  shift < 0 ? a.shrx(rcx, rcx, r11) : a.shlx(rcx, rcx, r11);
-  a.mov(r11, at(meter.count));
-  a.lea(r11, x86::ptr(r11, rcx));
-  a.mov(at(meter.count), r11);
-  unspill(a);
+  a.lea(instruction.pointer.narrow ? r10d.as<x86::Gp>() : r10, x86::ptr(r10, rcx, 0, 1));
+  a.mov(ecx, std::abs(shift));
+  shift < 0 ? a.shrx(r10, r10, rcx) : a.shlx(r10, r10, rcx);
+  a.lea(r11, x86::ptr(r11, r10));
+  restore_rcx(a);
 }
 
 void Emitter::add_pause(const GuestInstruction& instruction, uint32_t sighting) {
-  add_departure({.target = offset_of(instruction.address),
-                 .source = static_cast<int32_t>(sighting),
-                 .kind = Departure::Kind::kPause});
+  add_departure({.target = offset_of(instruction.address), .sighting = sighting, .kind = Departure::Kind::kPause});
+  begin(given_);
 }
 
-HostAddress Emitter::add_exact_check(const Block& block, int32_t pending, HostAddress go_on) {
+void Emitter::add_to_count(int32_t addend) {
+  Assembler& a = assembler();
+  if (addend != 0 && (given_ & kR11Given) == 0) {
+    a.lea(r11, x86::ptr(r11, addend));
+  } else if (addend != 0) {
+    spill_rcx(a);
+    a.mov(rcx, at(meter.count));
+    a.lea(rcx, x86::ptr(rcx, addend));
+    a.mov(at(meter.count), rcx);
+    restore_rcx(a);
+  }
+}
+
+void Emitter::add_to_count_setting_flags(int32_t addend) {
+  Assembler& a = assembler();
+  if ((given_ & kR11Given) != 0) {
+    addend != 0 ? a.add(at(meter.count), addend) : a.cmp(at(meter.count), 0);
+  } else {
+    addend != 0 ? a.add(r11, addend) : a.test(r11, r11);
+  }
+}
+
+HostAddress Emitter::add_exact_check(const Block& block, HostAddress go_on) {
+  Assembler& a = assembler();
   const HostAddress start = translations_.cold_end;
   const Elsewhere cold(translations_.cold_end);
-  assembler().cmp(at(meter.count), kMostPending - pending);
-  assembler().jump_if(x86::CondCode::kL, go_on);
-  add_departure({.target = block.offset, .pending = pending, .may_stop = true, .flags_are_ignored = true});
+  const int32_t limit = kMostPending - block.pending;
+  (given_ & kR11Given) != 0 ? a.cmp(at(meter.count), limit) : a.cmp(r11, limit);
+  a.jump_if(x86::CondCode::kL, go_on);
+  add_departure({.target = block.offset, .pending = block.pending, .may_stop = true, .flags_are_ignored = true});
   return start;
 }
 
-void Emitter::add_check_keeping_flags(const Block& block, int32_t addend) {
+void Emitter::add_check_keeping_flags(const Block& block) {
   Assembler& a = assembler();
+  const bool r10_is_free = (given_ & kR10Given) == 0;
+  const auto restore = [&] { r10_is_free ? void(a.mov(rcx, r10)) : restore_rcx(a); };
   const HostAddress stop = translations_.cold_end;
   {
     const Elsewhere cold(translations_.cold_end);
-    a.mov(rcx, at(simclock_switch.guest_rcx));
+    restore();
     add_departure(
         {.target = block.offset, .pending = block.pending, .may_stop = true, .flags_are_needed = !block.checks_itself});
   }
-  a.mov(at(simclock_switch.guest_rcx), rcx);
-  add_to_count(a, rcx, addend);
-  // Its top byte is zero if the budget is not used up.
+  r10_is_free ? void(a.mov(r10, rcx)) : spill_rcx(a);
+  const bool in_memory = (given_ & kR11Given) != 0;
+  if (in_memory) {
+    a.mov(rcx, at(meter.count));
+  }
+  // The top byte of this is zero for as long as the budget lasts.
+  a.lea(rcx, x86::ptr(in_memory ? rcx : r11, block.pending - kMostPending));
   a.not_(rcx);
-  a.lea(rcx, x86::ptr(rcx, kMostPending - block.pending));
   a.bswap(rcx);
   a.movzx(ecx, x86::cl);
   skip_jump_if_rcx_is_zero(a, stop);
-  a.mov(rcx, at(simclock_switch.guest_rcx));
+  restore();
 }
 
 void Emitter::add_edge(const Edge& edge, Block& to) {
@@ -556,40 +576,41 @@ void Emitter::add_edge(const Edge& edge, Block& to) {
     to.pending = edge.may_stop || edge.pending > kMostPending ? 0 : edge.pending;
   }
   const int32_t addend = edge.pending - to.pending;
-  const bool counts = addend != 0 || edge.may_stop;
-  if (counts && to.ignores_flags) {
+  const bool wants_flags = edge.may_stop || (addend != 0 && (given_ & kR11Given) != 0);
+  if (!wants_flags || !to.ignores_flags) {
+    add_to_count(addend);
+    if (edge.may_stop) {
+      add_check_keeping_flags(to);
+    }
+  } else {
+    const HostAddress door_end = here() + kJumpBytes;
     add_door(to,
              {.target = edge.target,
-              .site = here() + kJumpBytes,
+              .site = door_end,
               .pending = edge.pending,
               .kind = Departure::Kind::kEdge,
               .may_stop = edge.may_stop},
              false);
-    add_to_count(a, addend);
+    add_to_count_setting_flags(addend);
     if (edge.may_stop && follows) {
-      a.jump_if(x86::CondCode::kNS, add_exact_check(to, to.pending, here() + kConditionalJumpBytes));
+      a.jump_if(x86::CondCode::kNS, add_exact_check(to, here() + kConditionalJumpBytes));
     } else if (edge.may_stop) {
       a.js(Imm(to.code));
-      a.jump(add_exact_check(to, to.pending, to.code));
+      a.jump(add_exact_check(to, to.code));
       return;
     }
-  } else if (edge.may_stop) {
-    add_check_keeping_flags(to, addend);
-  } else if (counts) {
-    a.mov(at(simclock_switch.guest_rcx), rcx);
-    add_to_count(a, rcx, addend);
-    a.mov(rcx, at(simclock_switch.guest_rcx));
   }
   if (!follows) {
     a.jmp(Imm(to.code));
   }
 }
 
-// Goes on if r11 is this place of the module, in the space that is running.
+// Goes on if r10 is this place of the module, in the space that is running.
 void Emitter::add_match(int64_t offset, HostAddress miss) {
   Assembler& a = assembler();
+  begin(kNoneGiven);
   a.mov(rcx, at(Translations::tables().bases[module_->number].negated));
-  a.lea(rcx, x86::ptr(rcx, r11, 0, static_cast<int32_t>(-offset)));
+  a.lea(rcx, x86::ptr(rcx, r10, 0, static_cast<int32_t>(-offset)));
   skip_jump_if_rcx_is_zero(a, miss);
 }
 
@@ -600,7 +621,7 @@ void Emitter::add_landing(Lookup lookup, const Block& block) {
     a.mov(rcx, at(meter.return_address));
     a.mov(x86::ptr(rsp), rcx);
   }
-  unspill(a);
+  restore_rcx(a);
 }
 
 void Emitter::add_return_landing(int64_t offset, HostAddress noted_at) {
@@ -608,104 +629,107 @@ void Emitter::add_return_landing(int64_t offset, HostAddress noted_at) {
   const HostAddress landing = here();
   std::memcpy(reinterpret_cast<void*>(noted_at - sizeof landing), &landing, sizeof landing);
   add_match(offset, translations_.routines.return_miss);
-  a.mov(x86::ptr(rsp, -8), r11);
-  unspill(a);
+  a.mov(x86::ptr(rsp, -8), r10);
+  restore_rcx(a);
 }
 
-// The callee's entry puts r11 in the place of our return address, and tests the count.
-void Emitter::add_call(const Departure& call, Block& callee) {
+// The callee's entry puts r10 in the place of our return address.
+void Emitter::add_call(const Call& call, HostAddress entry) {
   Assembler& a = assembler();
-  Departure again = call;
-  again.site = here() + kJumpBytes;
-  add_door(callee, again, false);
-  a.mov(at(meter.spare), r11);
-  callee.ignores_flags ? add_to_count(a, call.pending) : add_to_count(a, r11, call.pending);
-  const HostAddress noted_at = note_return(a, r11);
-  load_address(kR11, call.source + call.source_size);
-  note_origin({.offset = call.source, .spare = kR11});
-  const HostAddress entry = callee.call_entry != 0 ? callee.call_entry
-                                                   : code_of(make_departure({.target = call.target,
-                                                                             .site = here() + kJumpBytes,
-                                                                             .kind = Departure::Kind::kCallee,
-                                                                             .may_stop = true}));
-  a.call(Imm(entry));
-  add_return_landing(call.source + call.source_size, noted_at);
+  take_registers();
+  add_to_count(call.pending);
+  const HostAddress noted_at = note_return(a, r10);
+  begin(kNoneGiven);
+  load_address(kR10, call.return_offset);
+  note_origin({.offset = call.offset});
+  const Departure callee{
+      .target = call.target, .site = here() + kJumpBytes, .kind = Departure::Kind::kCallee, .may_stop = true};
+  a.call(Imm(entry != 0 ? entry : code_of(make_departure(callee))));
+  add_return_landing(call.return_offset, noted_at);
 }
 
-bool Emitter::add_call_entry(const Block& block) {
-  Assembler& a = assembler();
-  a.mov(x86::ptr(rsp), r11);
-  a.mov(r11, at(meter.spare));
-  if (block.ignores_flags) {
-    a.jump_if(x86::CondCode::kNS, add_exact_check(block, 0, here() + kConditionalJumpBytes));
-  }
-  return !block.ignores_flags;
+void Emitter::add_call_entry() {
+  begin(kNoneGiven);
+  assembler().mov(x86::ptr(rsp), r10);
 }
 
+// Into r10, with the registers taken and rcx spilt.
 void Emitter::load_pointer(const Block& block, const GuestInstruction& branch) {
   Assembler& a = assembler();
   const GuestInstruction::Pointer& pointer = branch.pointer;
-  spill(a);
+  give_back(branch.registers);
+  spill_rcx(a);
+  const uint8_t into = (given_ & kR10Given) == 0 ? kR10 : kRcx;
   if (!pointer.in_memory) {
-    a.mov(r11, x86::gpq(pointer.base));
-    return;
+    a.mov(x86::gpq(into), x86::gpq(pointer.base));
+  } else {
+    const auto named = [&](uint8_t number) {
+      return pointer.narrow ? x86::gpd(number).as<x86::Gp>() : x86::gpq(number);
+    };
+    x86::Mem place = x86::ptr_abs(static_cast<int64_t>(branch.distance));
+    if (branch.is_rip_relative()) {
+      const int64_t offset = offset_of(branch.target());
+      const int32_t displacement = fits_32_bits(offset) ? static_cast<int32_t>(offset) : 0;
+      load_address(into, offset - displacement);
+      place = x86::ptr(named(into), displacement);
+    } else if (pointer.base != kNoRegister) {
+      place = x86::ptr(named(pointer.base), branch.distance);
+    }
+    if (pointer.index != kNoRegister) {
+      place.setIndex(named(pointer.index), std::countr_zero(pointer.scale));
+    }
+    if (pointer.segment != 0) {
+      place.setSegment(pointer.segment == 'f' ? x86::fs : x86::gs);
+    }
+    note_origin(
+        {.offset = static_cast<int32_t>(offset_of(branch.address)), .pending = block.pending, .has_spilt_rcx = true});
+    a.mov(x86::gpq(into), place);
   }
-  const auto named = [&](uint8_t number) { return pointer.narrow ? x86::gpd(number).as<x86::Gp>() : x86::gpq(number); };
-  x86::Mem place = x86::ptr_abs(static_cast<int64_t>(branch.distance));
-  if (branch.is_rip_relative()) {
-    const int64_t offset = offset_of(branch.target());
-    const int32_t displacement = fits_32_bits(offset) ? static_cast<int32_t>(offset) : 0;
-    load_address(kR11, offset - displacement);
-    place = x86::ptr(named(kR11), displacement);
-  } else if (pointer.base != kNoRegister) {
-    place = x86::ptr(named(pointer.base), branch.distance);
+  take_registers();
+  begin(kNoneGiven);
+  if (into != kR10) {
+    a.mov(r10, rcx);
   }
-  if (pointer.index != kNoRegister) {
-    place.setIndex(named(pointer.index), std::countr_zero(pointer.scale));
-  }
-  if (pointer.segment != 0) {
-    place.setSegment(pointer.segment == 'f' ? x86::fs : x86::gs);
-  }
-  note_origin({.offset = static_cast<int32_t>(offset_of(branch.address)), .pending = block.pending, .spilt = true});
-  a.mov(r11, place);
 }
 
 void Emitter::add_indirect_jump(const Block& block, const GuestInstruction& jump, int32_t pending) {
   Assembler& a = assembler();
   load_pointer(block, jump);
-  add_to_count(a, rcx, pending);
-  block.mode == Mode::kLinked ? a.jmp(landing_for_r11(a, kByJump)) : a.jmp(Imm(translations_.routines.leave_computed));
+  add_to_count(pending);
+  block.mode == Mode::kLinked ? a.jmp(landing_for_r10(a, kByJump)) : a.jmp(Imm(translations_.routines.leave_computed));
 }
 
 void Emitter::add_far_jump(const Edge& edge) {
   Assembler& a = assembler();
-  spill(a);
-  load_address(kR11, edge.target);
-  add_to_count(a, rcx, edge.pending);
+  take_registers();
+  spill_rcx(a);
+  load_address(kR10, edge.target);
+  add_to_count(edge.pending);
   if (!edge.may_stop) {
-    a.mov(at(meter.count_at_free_lookup), rcx);
+    a.mov(at(meter.count_at_free_lookup), r11);
   }
-  a.jmp(landing_for_r11(a, kByJump));
+  a.jmp(landing_for_r10(a, kByJump));
 }
 
 void Emitter::add_indirect_call(const Block& block, const GuestInstruction& call, int32_t pending) {
   load_pointer(block, call);
-  add_call_to_r11(
-      {.pending = pending, .source = static_cast<int32_t>(offset_of(call.address)), .source_size = call.size},
-      block.mode);
+  const auto offset = static_cast<int32_t>(offset_of(call.address));
+  add_call_to_r10({.offset = offset, .return_offset = offset + call.size, .pending = pending}, block.mode);
 }
 
-void Emitter::add_far_call(const Departure& call, Mode mode) {
-  spill(assembler());
-  load_address(kR11, call.target);
-  add_call_to_r11(call, mode);
+void Emitter::add_far_call(const Call& call, Mode mode) {
+  take_registers();
+  spill_rcx(assembler());
+  load_address(kR10, call.target);
+  begin(kNoneGiven);
+  add_call_to_r10(call, mode);
 }
 
-void Emitter::add_call_to_r11(const Departure& call, Mode mode) {
+void Emitter::add_call_to_r10(const Call& call, Mode mode) {
   Assembler& a = assembler();
-  add_to_count(a, rcx, call.pending);
-  load_address(kRcx, call.source + call.source_size);
-  note_origin({.offset = call.source, .spilt = true});
+  add_to_count(call.pending);
+  load_address(kRcx, call.return_offset);
+  note_origin({.offset = call.offset, .has_spilt_rcx = true});
   if (mode != Mode::kLinked) {
     a.push(rcx);
     a.jmp(Imm(translations_.routines.leave_computed));
@@ -713,23 +737,25 @@ void Emitter::add_call_to_r11(const Departure& call, Mode mode) {
   }
   a.mov(at(meter.return_address), rcx);
   const HostAddress noted_at = note_return(a, rcx);
-  a.call(landing_for_r11(a, kByCall));
-  add_return_landing(call.source + call.source_size, noted_at);
+  a.call(landing_for_r10(a, kByCall));
+  add_return_landing(call.return_offset, noted_at);
 }
 
 // One that pops arguments returns from the place of the last, which is left holding the return address.
 void Emitter::add_return(const Block& block, const GuestInstruction& instruction, int32_t pending) {
   Assembler& a = assembler();
   const int32_t popped = instruction.distance & 0xffff;
-  const auto offset = static_cast<int32_t>(offset_of(instruction.address));
-  spill(a);
-  note_origin({.offset = offset, .pending = block.pending, .spilt = true});
-  a.mov(r11, x86::ptr(rsp));
+  take_registers();
+  spill_rcx(a);
+  note_origin({.offset = static_cast<int32_t>(offset_of(instruction.address)),
+               .pending = block.pending,
+               .has_spilt_rcx = true});
+  a.mov(r10, x86::ptr(rsp));
   if (block.mode != Mode::kLinked) {
-    a.mov(x86::ptr(rsp, popped), r11);
+    a.mov(x86::ptr(rsp, popped), r10);
     a.lea(rsp, x86::ptr(rsp, popped + 8));
-    add_to_count(a, rcx, pending);
-    a.mov(at(meter.count_at_free_lookup), rcx);
+    add_to_count(pending);
+    a.mov(at(meter.count_at_free_lookup), r11);
     a.jmp(Imm(translations_.routines.leave_computed));
     return;
   }
@@ -739,7 +765,7 @@ void Emitter::add_return(const Block& block, const GuestInstruction& instruction
   if (popped != 0) {
     a.lea(rsp, x86::ptr(rsp, popped));
   }
-  add_to_count(a, rcx, pending);
+  add_to_count(pending);
   a.ret();
 }
 

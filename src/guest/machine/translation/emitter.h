@@ -14,6 +14,14 @@ struct Edge {
   int64_t target = 0;  // From the module's base.
   int32_t pending = 0;
   bool may_stop = false;
+  Given given = kNoneGiven;
+};
+
+struct Call {
+  int32_t offset = 0;
+  int32_t return_offset = 0;
+  int64_t target = 0;
+  int32_t pending = 0;
 };
 
 // Writes the pieces that translations are made of, at the end of the hot code. Each leaves the guest's registers, flags
@@ -32,11 +40,15 @@ class Emitter {
   // Takes back the code from there on.
   void rewind(HostAddress address);
   void add_routines();
+  [[nodiscard]] Given given() const { return given_; }
+  // For code that is jumped to.
+  void begin(Given given) {
+    given_ = given;
+    r10_holds_base_ = false;
+  }
 
   // What starts a block of changeable code.
   void add_guard(Block& block, const BasicBlock& code);
-  // The instructions that do not end it.
-  void add_body(const Block& block, const BasicBlock& code);
   // For an observed block: leaves before the instruction.
   void add_pause(const GuestInstruction& instruction, uint32_t sighting);
   void add_instruction(const Block& block, const GuestInstruction& instruction);
@@ -51,15 +63,15 @@ class Emitter {
   void add_far_jump(const Edge& edge);
   // The thread comes back to what follows these three, with nothing pending.
   void add_indirect_call(const Block& block, const GuestInstruction& call, int32_t pending);
-  void add_far_call(const Departure& call, Mode mode);
-  void add_call(const Departure& call, Block& callee);
+  void add_far_call(const Call& call, Mode mode);
+  // The entry is 0 if the callee has none yet.
+  void add_call(const Call& call, HostAddress entry);
 
   // If the block has no code yet, that must follow, and this decides what is pending there.
   void add_edge(const Edge& edge, Block& to);
   // An edge must follow each of these.
   void add_landing(Lookup lookup, const Block& block);
-  // Returns whether that edge is still to be a stopping point.
-  bool add_call_entry(const Block& block);
+  void add_call_entry();
 
   // Makes the branch that ends at `site` lead elsewhere.
   static void aim(HostAddress site, HostAddress target);
@@ -79,23 +91,28 @@ class Emitter {
   void note_origin(Origin origin);
   void add_miss_routine(Lookup lookup);
   void add_self_check(const Block& block, Range code);
+  void give_back(uint16_t registers);
+  void take_registers();
   void add_copy(const Block& block, const GuestInstruction& instruction, ByteView bytes, uint8_t spare = kNoRegister);
-  void add_based_copy(const Block& block, const GuestInstruction& instruction, uint8_t base, bool is_saved);
   bool add_copy_in_reach(const Block& block, const GuestInstruction& instruction);
+  void add_based_copy(const Block& block, const GuestInstruction& instruction, uint8_t base, bool is_saved);
   void add_string(const Block& block, const GuestInstruction& instruction);
-  void load_base(uint8_t number);
   void load_address(uint8_t number, int64_t offset);
   void load_pointer(const Block& block, const GuestInstruction& branch);
-  void add_call_to_r11(const Departure& call, Mode mode);
+  void add_call_to_r10(const Call& call, Mode mode);
   void add_return_landing(int64_t offset, HostAddress noted_at);
   void add_match(int64_t offset, HostAddress miss);
+  void add_to_count(int32_t addend);
+  void add_to_count_setting_flags(int32_t addend);
   // Returns cold code for a count that is not negative: it stops if the budget is really used up.
-  HostAddress add_exact_check(const Block& block, int32_t pending, HostAddress go_on);
-  void add_check_keeping_flags(const Block& block, int32_t addend);
+  HostAddress add_exact_check(const Block& block, HostAddress go_on);
+  void add_check_keeping_flags(const Block& block);
 
   Translations& translations_;
   const Module* module_;
   uint64_t base_;
+  Given given_ = kNoneGiven;
+  bool r10_holds_base_ = false;
 };
 
 }  // namespace simclock::machine::translation

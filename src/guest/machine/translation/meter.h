@@ -9,14 +9,16 @@ namespace simclock::machine::translation {
 // What translated code writes as it runs. One for each host process.
 struct alignas(64) Meter {
   // The vDSO knows the offsets of these two.
-  Work count;  // It rises, and reaches kMostPending as the budget is used up.
+  Work count;  // It rises, and reaches kMostPending as the budget is used up. Translations mostly keep it in r11.
   Work first_count;
   // The count at the last lookup that was no stopping point, since the code that it leads to cannot tell.
   Work count_at_free_lookup;
+  uint64_t r10;  // The guest's, unless given back.
+  uint64_t r11;
   uint64_t spare;
   uint64_t return_address;  // Of an indirect call.
-  uint64_t target;
   uint64_t scratch;
+  uint64_t landing;
   uint32_t departure;
 
   [[nodiscard]] Work used() const { return count - first_count; }

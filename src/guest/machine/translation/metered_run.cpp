@@ -67,7 +67,8 @@ MeteredRun::Next MeteredRun::start() {
     return arrive();
   }
   simclock_switch.guest_rcx = registers_.rcx;
-  simclock_switch.guest_r11 = std::exchange(registers_.r11, registers_.rip);
+  take_registers(kNoneGiven);
+  registers_.r10 = registers_.rip;
   meter.count_at_free_lookup = meter.count;
   return translations_->routines.look_up;
 }
@@ -75,8 +76,10 @@ MeteredRun::Next MeteredRun::start() {
 MeteredRun::Next MeteredRun::on_departure() {
   const uint32_t number = meter.departure;
   const Departure departure = translations_->departures[number];
+  const uint64_t r10 = registers_.r10;
+  restore_registers(departure.given);
   meter.count += departure.pending;
-  registers_.rip = departure.kind >= Kind::kComputed ? meter.target : base_of(departure.module) + departure.target;
+  registers_.rip = departure.kind >= Kind::kComputed ? r10 : base_of(departure.module) + departure.target;
   switch (departure.kind) {
     case Kind::kSyscall:
       registers_.rcx = registers_.rip;
@@ -86,7 +89,8 @@ MeteredRun::Next MeteredRun::on_departure() {
       registers_.rip = registers_.rcx;
       return end(departure.kind == Kind::kVdsoCall ? End::kSyscall : End::kClockRead);
     case Kind::kPause:
-      observer_->see(translations_->sightings[departure.source], registers_);
+      observer_->see(translations_->sightings[departure.sighting], registers_);
+      take_registers(departure.given);
       return departure.site;
     case Kind::kServed:
       return on_served();
@@ -95,26 +99,22 @@ MeteredRun::Next MeteredRun::on_departure() {
     case Kind::kStale: {
       Module& module = *translations_->modules[departure.module];
       for (const Mode mode : {Mode::kLinked, Mode::kObserved, Mode::kSingle}) {
-        if (const auto found = module.blocks.find(Module::key(departure.target, mode)); found != module.blocks.end()) {
+        if (const auto found = module.blocks.find(Module::key(departure.target, mode, departure.given));
+            found != module.blocks.end()) {
           Emitter(*translations_).retire(*found->second);
         }
       }
       return arrive();
     }
-    case Kind::kCall:
-      // It takes so little room that there is always enough.
-      meter.count -= departure.pending;
-      return Translator(*translations_, *translations_->running_code, space_, *translations_->modules[departure.module])
-          .remake_call(departure);
+    case Kind::kCallee:
+      *reinterpret_cast<uint64_t*>(registers_.rsp) = r10;
+      [[fallthrough]];
     default:
       return on_arrival(departure, number);
   }
 }
 
 MeteredRun::Next MeteredRun::on_arrival(const Departure& departure, uint32_t number) {
-  if (departure.kind == Kind::kCallee) {
-    *reinterpret_cast<uint64_t*>(registers_.rsp) = std::exchange(registers_.r11, meter.spare);
-  }
   if (stepping_) {
     return end_step();
   }
@@ -122,7 +122,7 @@ MeteredRun::Next MeteredRun::on_arrival(const Departure& departure, uint32_t num
     if (departure.flags_are_ignored) {
       registers_.rflags &= ~kStatusFlags;
     } else if (!departure.flags_are_needed) {
-      clear_ignored_flags(false);
+      clear_ignored_flags();
     }
     return end(End::kBudgetUsed);
   }
@@ -159,7 +159,24 @@ MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed) {
 
 MeteredRun::Next MeteredRun::enter(const Block& block) {
   meter.count -= block.pending;
+  take_registers(block.given);
   return block.code;
+}
+
+void MeteredRun::take_registers(Given given) {
+  meter.r10 = registers_.r10;
+  if ((given & kR11Given) == 0) {
+    meter.r11 = std::exchange(registers_.r11, meter.count);
+  }
+}
+
+void MeteredRun::restore_registers(Given given) {
+  if ((given & kR10Given) == 0) {
+    registers_.r10 = meter.r10;
+  }
+  if ((given & kR11Given) == 0) {
+    meter.count = std::exchange(registers_.r11, meter.r11);
+  }
 }
 
 bool MeteredRun::make_room() {
@@ -212,30 +229,27 @@ MeteredRun::Next MeteredRun::on_signal() {
     }
     return code;
   }
-  meter.count += origin.pending;
   registers_.rip = base_of(origin.module) + origin.offset + (origin.is_copy ? code - origin.code : 0);
   if (origin.spare != kNoRegister) {
     registers_.*word_of(static_cast<ZydisRegister>(ZYDIS_REGISTER_RAX + origin.spare)) = meter.spare;
   }
-  if (origin.spilt) {
+  if (origin.has_spilt_rcx) {
     registers_.rcx = simclock_switch.guest_rcx;
-    registers_.r11 = simclock_switch.guest_r11;
   }
+  restore_registers(origin.given);
+  meter.count += origin.pending;
   if (caught.signal == SIGILL || caught.signal == SIGFPE) {
     caught.address = registers_.rip;
   }
-  clear_ignored_flags(true);
+  clear_ignored_flags();
   return fail(caught);
 }
 
 // Translations may have used these, and whether they did must not show.
-void MeteredRun::clear_ignored_flags(bool follow_call) {
-  BasicBlock block;
-  bool fetched = block.decode(space_, registers_.rip);
-  if (fetched && follow_call && block.instructions.front().kind == GuestInstruction::Kind::kCall) {
-    fetched = block.decode(space_, block.instructions.front().target());
+void MeteredRun::clear_ignored_flags() {
+  if (BasicBlock block; block.decode(space_, registers_.rip) && block.ignores_flags()) {
+    registers_.rflags &= ~kStatusFlags;
   }
-  registers_.rflags &= fetched && block.ignores_flags() ? ~kStatusFlags : ~uint64_t{0};
 }
 
 MeteredRun::Next MeteredRun::end_step() { return fail({SIGTRAP, TRAP_TRACE, registers_.rip, 0, 1}); }

@@ -49,7 +49,10 @@ class MeteredRun {
   Next end(End end);
   // Returns whether that took dropping every translation.
   bool make_room();
-  void clear_ignored_flags(bool follow_call);
+  void clear_ignored_flags();
+  // Between the guest's own values, in the Context, and what translated code keeps in r10 and r11.
+  void take_registers(Given given);
+  void restore_registers(Given given);
 
   AddressSpace& space_;
   Context& context_;

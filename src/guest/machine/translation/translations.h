@@ -32,6 +32,12 @@ using SharedMap = tsl::robin_map<Key, Value, std::hash<Key>, std::equal_to<Key>,
 // handed on to the next block until paths join. No block starts with more than this.
 inline constexpr int32_t kMostPending = 4096;
 
+// Translations keep the count in r11 and use r10 for themselves, since compilers use those least. The guest's values
+// are then in the Meter. Each is given back for the first instruction that uses it, until the next call, return or
+// indirect jump. A block is translated once for each way in which they are held at its start.
+using Given = uint8_t;
+inline constexpr Given kNoneGiven = 0, kR10Given = 1, kR11Given = 2;
+
 enum class Mode : uint8_t {
   kLinked,
   kObserved,  // It leaves before each instruction, and at its end.
@@ -44,15 +50,14 @@ struct Departure {
     kArrival,  // The thread has come to `target`.
     kEdge,     // The same, by a jump that can be linked to it.
     kCallee,   // The same by a call, which has yet to store its return address.
-    kCall,     // A call at `source`, whose callee has changed.
     kStale,    // The block at `target` is not what it was.
-    kPause,    // An observed instruction is next, which `source` numbers.
+    kPause,    // An observed instruction is next, which `sighting` describes.
     kServed,
     kStoredX87Site,
     kSyscall,
     kVdsoCall,
     kVdsoClockRead,
-    // The rest have their target in Meter::target.
+    // The rest have their target in r10.
     kComputed,
     kJumpMiss,
     kCallMiss,
@@ -61,10 +66,10 @@ struct Departure {
   int64_t target = 0;    // From its module's base.
   HostAddress site = 0;  // The end of the branch that leads here.
   int32_t pending = 0;
-  int32_t source = 0;
+  uint32_t sighting = 0;
   uint16_t module = 0;
   Kind kind = Kind::kArrival;
-  uint8_t source_size : 4 = 0;
+  Given given : 2 = kNoneGiven;
   bool may_stop : 1 = false;  // It stands for one of the guest's stopping points.
   // Whether the block there ignores the flags. If neither is set, its code must be read.
   bool flags_are_ignored : 1 = false;
@@ -87,6 +92,7 @@ struct Block {
   uint16_t module = 0;
   uint16_t size = 0;
   Mode mode = Mode::kLinked;
+  Given given = kNoneGiven;
   bool ignores_flags = false;
   bool checks_itself = false;
   bool retired = false;
@@ -98,7 +104,9 @@ struct Block {
 // Code whose translations link straight to each other. It is either a mapping of a file, which serves every guest that
 // maps those bytes, at whatever address; or one space's changeable code in one window of addresses.
 struct Module {
-  static uint64_t key(int64_t offset, Mode mode) { return mix64(offset * 4 + static_cast<int>(mode)); }
+  static uint64_t key(int64_t offset, Mode mode, Given given) {
+    return mix64(offset * 16 + static_cast<int>(mode) * 4 + given);
+  }
 
   uint16_t number = 0;
   bool is_changeable = false;
@@ -116,7 +124,8 @@ struct Origin {
   uint16_t module = 0;
   uint8_t spare = 0xff;  // A register whose value is in Meter::spare.
   bool is_copy : 1 = false;
-  bool spilt : 1 = false;  // rcx and r11 are in the SwitchState.
+  bool has_spilt_rcx : 1 = false;  // To the SwitchState.
+  Given given : 2 = kNoneGiven;
 };
 
 enum Lookup : uint8_t { kByJump, kByCall };
@@ -147,7 +156,7 @@ struct Tables {
 struct Routines {
   HostAddress leave = 0;
   HostAddress leave_computed = 0;
-  HostAddress look_up = 0;  // Goes on at r11. The guest's rcx and r11 are in the SwitchState.
+  HostAddress look_up = 0;  // Goes on at r10. The guest's rcx is in the SwitchState.
   HostAddress return_miss = 0;
   std::array<HostAddress, 2> miss{};
 };

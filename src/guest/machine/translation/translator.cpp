@@ -54,8 +54,8 @@ Translator::Translator(Translations& translations, SpaceCode& code, const Addres
       base_(Translations::tables().bases[module.number].address),
       emitter_(translations, &module) {}
 
-Block* Translator::describe(int64_t offset, Mode mode) {
-  const uint64_t key = Module::key(offset, mode);
+Block* Translator::describe(int64_t offset, Mode mode, Given given) {
+  const uint64_t key = Module::key(offset, mode, given);
   if (const auto found = module_.blocks.find(key); found != module_.blocks.end()) {
     return found->second;
   }
@@ -66,7 +66,8 @@ Block* Translator::describe(int64_t offset, Mode mode) {
   Block* block = translations_.make<Block>(Block{.offset = static_cast<int32_t>(offset),
                                                  .module = module_.number,
                                                  .size = static_cast<uint16_t>(decoded_.range().size()),
-                                                 .mode = mode});
+                                                 .mode = mode,
+                                                 .given = given});
   if (module_.is_changeable) {
     code_.watch(*block, decoded_.range());
   }
@@ -75,10 +76,13 @@ Block* Translator::describe(int64_t offset, Mode mode) {
   return module_.blocks[key] = block;
 }
 
-Block* Translator::describe_if_near(int64_t offset) {
-  const bool near =
-      offset >= 0 && offset < module_.size && (!module_.is_changeable || code_.module_at(base_ + offset) == &module_);
-  return near ? describe(offset) : nullptr;
+bool Translator::is_near(int64_t offset) {
+  return offset >= 0 && offset < module_.size &&
+         (!module_.is_changeable || code_.module_at(base_ + offset) == &module_);
+}
+
+Block* Translator::describe_if_near(int64_t offset, Given given) {
+  return is_near(offset) ? describe(offset, Mode::kLinked, given) : nullptr;
 }
 
 Block* Translator::translate(int64_t offset, Mode mode) {
@@ -106,14 +110,17 @@ Block* Translator::add_landing(Lookup lookup, int64_t offset) {
 
 Block* Translator::link(uint32_t departure_number) {
   const Departure departure = translations_.departures[departure_number];
-  Block* block =
-      departure.kind == Departure::Kind::kEdge ? link_edge(departure_number, departure) : link_callee(departure);
-  translations_.spare_departures.push_back(departure_number);
+  const bool is_edge = departure.kind == Departure::Kind::kEdge;
+  Block* block = is_edge ? link_edge(departure_number, departure) : link_callee(departure);
+  if (is_edge || block != nullptr) {
+    translations_.spare_departures.push_back(departure_number);
+  }
   return block;
 }
 
 Block* Translator::link_edge(uint32_t departure_number, const Departure& departure) {
-  Block* block = describe_if_near(departure.target);
+  Block* block = describe_if_near(departure.target, departure.given);
+  emitter_.begin(departure.given);
   if (!reopen(departure_number)) {
     const bool is_bare =
         block != nullptr && block->code != 0 && block->pending == departure.pending && !departure.may_stop;
@@ -125,26 +132,22 @@ Block* Translator::link_edge(uint32_t departure_number, const Departure& departu
       return block;
     }
   }
-  follow({departure.target, departure.pending, departure.may_stop});
+  follow({departure.target, departure.pending, departure.may_stop, departure.given});
   return block;
 }
 
-// The call was made for this very block: it would have been remade if the block had been retired.
 Block* Translator::link_callee(const Departure& departure) {
-  Block* block = describe(departure.target);
-  if (block->call_entry == 0) {
-    block->call_entry = emitter_.here();
-    follow({departure.target, 0, emitter_.add_call_entry(*block)});
+  Block* block = describe_if_near(departure.target, kNoneGiven);
+  if (block != nullptr) {
+    if (block->call_entry == 0) {
+      block->call_entry = emitter_.here();
+      emitter_.add_call_entry();
+      follow({departure.target, 0, true});
+    }
+    Emitter::aim(departure.site, block->call_entry);
+    emitter_.add_door(*block, departure, true);
   }
-  Emitter::aim(departure.site, block->call_entry);
   return block;
-}
-
-HostAddress Translator::remake_call(const Departure& call) {
-  const HostAddress start = emitter_.here();
-  Emitter::aim(call.site, start);
-  follow(add_call(call));
-  return start;
 }
 
 bool Translator::reopen(uint32_t departure_number) {
@@ -165,7 +168,7 @@ bool Translator::reopen(uint32_t departure_number) {
 
 void Translator::follow(Edge edge) {
   for (int blocks = 0; blocks < kMostBlocksAtOnce; ++blocks) {
-    Block* block = describe_if_near(edge.target);
+    Block* block = describe_if_near(edge.target, edge.given);
     if (block == nullptr) {
       emitter_.add_far_jump(edge);
       return;
@@ -185,10 +188,11 @@ std::optional<Edge> Translator::add_block(Block& block) {
     decoded_.decode(space_, base_ + block.offset, longest_in(block.mode));
   }
   block.code = emitter_.here();
+  emitter_.begin(block.given);
   if (module_.is_changeable) {
     emitter_.add_guard(block, decoded_);
   }
-  block.mode == Mode::kObserved ? add_observed_body(block) : emitter_.add_body(block, decoded_);
+  add_body(block);
   const GuestInstruction last = decoded_.instructions.back();
   const std::optional<Edge> onward = add_ending(block, last, block.pending + static_cast<int32_t>(decoded_.price));
   if (onward && block.mode != Mode::kLinked) {
@@ -198,10 +202,12 @@ std::optional<Edge> Translator::add_block(Block& block) {
   return onward;
 }
 
-void Translator::add_observed_body(const Block& block) {
+void Translator::add_body(const Block& block) {
   for (const GuestInstruction& instruction : decoded_.instructions) {
-    emitter_.add_pause(instruction, translations_.sightings.size());
-    translations_.sightings.push_back(sighting_of(space_, instruction));
+    if (block.mode == Mode::kObserved) {
+      emitter_.add_pause(instruction, translations_.sightings.size());
+      translations_.sightings.push_back(sighting_of(space_, instruction));
+    }
     if (!instruction.ends_block()) {
       emitter_.add_instruction(block, instruction);
     }
@@ -210,8 +216,8 @@ void Translator::add_observed_body(const Block& block) {
 
 std::optional<Edge> Translator::add_ending(const Block& block, const GuestInstruction& last, int32_t pending) {
   const auto offset = static_cast<int64_t>(last.address - base_);
-  const Edge next{offset + last.size, pending, false};
-  const Edge taken{next.target + last.distance, pending, last.distance < 0 && !decoded_.in_vdso};
+  const Edge next{offset + last.size, pending, false, emitter_.given()};
+  const Edge taken{next.target + last.distance, pending, last.distance < 0 && !decoded_.in_vdso, emitter_.given()};
   const auto leave = [&](Departure::Kind kind, int64_t target) {
     emitter_.add_departure({.target = target, .pending = pending, .kind = kind});
     return std::nullopt;
@@ -242,18 +248,9 @@ std::optional<Edge> Translator::add_ending(const Block& block, const GuestInstru
     case Kind::kCounterJump:
       emitter_.add_counter_jump(last, departure_for(taken, block.mode), departure_for(next, block.mode));
       return std::nullopt;
-    case Kind::kCall: {
-      const Departure call{.target = taken.target,
-                           .pending = pending,
-                           .source = static_cast<int32_t>(offset),
-                           .kind = Departure::Kind::kCall,
-                           .source_size = last.size};
-      if (block.mode == Mode::kLinked) {
-        return add_call(call);
-      }
-      emitter_.add_far_call(call, block.mode);
-      return std::nullopt;
-    }
+    case Kind::kCall:
+      add_call({static_cast<int32_t>(offset), static_cast<int32_t>(next.target), taken.target, pending}, block.mode);
+      return block.mode == Mode::kLinked ? std::optional(Edge{next.target}) : std::nullopt;
     case Kind::kIndirectCall:
       emitter_.add_indirect_call(block, last, pending);
       return block.mode == Mode::kLinked ? std::optional(Edge{next.target}) : std::nullopt;
@@ -267,13 +264,14 @@ std::optional<Edge> Translator::add_ending(const Block& block, const GuestInstru
   return std::nullopt;
 }
 
-Edge Translator::add_call(const Departure& call) {
-  if (Block* callee = describe_if_near(call.target)) {
-    emitter_.add_call(call, *callee);
-  } else {
-    emitter_.add_far_call(call, Mode::kLinked);
+void Translator::add_call(const Call& call, Mode mode) {
+  if (mode != Mode::kLinked || !is_near(call.target)) {
+    emitter_.add_far_call(call, mode);
+    return;
   }
-  return {call.source + call.source_size};
+  // A call into changeable code goes through a departure first, which becomes its door.
+  const auto callee = module_.blocks.find(Module::key(call.target, mode, kNoneGiven));
+  emitter_.add_call(call, callee != module_.blocks.end() && !module_.is_changeable ? callee->second->call_entry : 0);
 }
 
 void Translator::add_open_end(const Departure& onward, const Departure* taken, uint8_t condition) {

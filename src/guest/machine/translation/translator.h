@@ -19,13 +19,12 @@ class Translator {
   Block* add_landing(Lookup lookup, int64_t offset);
   // For a kEdge or a kCallee. An edge that leaves the module is linked too, but gives null.
   Block* link(uint32_t departure_number);
-  // For a kCall. Returns where it now starts.
-  HostAddress remake_call(const Departure& call);
 
  private:
-  Block* describe(int64_t offset, Mode mode = Mode::kLinked);
+  Block* describe(int64_t offset, Mode mode = Mode::kLinked, Given given = kNoneGiven);
+  [[nodiscard]] bool is_near(int64_t offset);
   // Null if that is in another module, or cannot be fetched.
-  Block* describe_if_near(int64_t offset);
+  Block* describe_if_near(int64_t offset, Given given);
   Block* link_edge(uint32_t departure_number, const Departure& departure);
   Block* link_callee(const Departure& departure);
   // Returns whether the departure was at the open end, which has then been taken back.
@@ -34,9 +33,9 @@ class Translator {
   // Adds the edge, then its block if that has no code, and so on for as long as the way on is certain.
   void follow(Edge edge);
   std::optional<Edge> add_block(Block& block);
-  void add_observed_body(const Block& block);
+  void add_body(const Block& block);
   std::optional<Edge> add_ending(const Block& block, const GuestInstruction& last, int32_t pending);
-  Edge add_call(const Departure& call);
+  void add_call(const Call& call, Mode mode);
   void add_open_end(const Departure& onward, const Departure* taken = nullptr, uint8_t condition = 0);
 
   Translations& translations_;
