@@ -83,7 +83,8 @@ struct CheckpointWritten {
   Instant at;
   std::vector<std::string> pieces;
   WallTime began;
-  SIMCLOCK_FIELDS(shard, at, pieces, began)
+  bool fits = true;  // If the disk lacked room, there are no pieces, and the worker goes on all the same.
+  SIMCLOCK_FIELDS(shard, at, pieces, began, fits)
 };
 
 // Follows the worker's last segment. A hold or checkpoint that is still open will never be answered.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/disk_reserve.h"
 #include "base/parallel.h"
 #include "cluster/store/disk.h"
 #include "cluster/transport/wire.h"
@@ -12,9 +13,8 @@
 namespace simclock::cluster {
 namespace {
 
-// A host that has shown that it is alive may still need to read or sync large files.
-constexpr Duration kTimeToAnswer = 60s;
 constexpr uint64_t kLeastFreeDisk = 16 << 20;
+static_assert(kLeastFreeDisk < kDiskReserve, "what a checkpoint leaves behind must not keep a host out");
 // For the agent itself; and for each other host, its link and the copying of files both ways.
 constexpr uint64_t kOwnDescriptors = 192;
 constexpr uint64_t kDescriptorsPerHost = 4;
@@ -64,7 +64,7 @@ Contact inquire(const Directory& directory, HostId host, const std::vector<std::
   Contact contact;
   try {
     contact.channel = directory.call(host, inquiry, stop);
-    contact.facts = hear<Facts>(*contact.channel, {kTimeToAnswer, stop});
+    contact.facts = hear<Facts>(*contact.channel, {directory.host_timeout, stop});
   } catch (const NetworkError& error) {
     contact.reject(error.what());
   }
@@ -113,7 +113,8 @@ std::optional<std::string> objection(const Facts& facts, const Setup& setup) {
   }
   uint64_t needed = kLeastFreeDisk;
   for (const BundleEntry& entry : setup.bundle) {
-    needed += 2 * entry.contents.size();  // Once in the setup, and once unpacked.
+    // Once in the setup, and once unpacked. A host that has the setup may still have both.
+    needed += facts.setup_checksum == 0 ? 2 * entry.contents.size() : 0;
   }
   if (facts.capacity.disk_bytes < needed) {
     return fmt::format("its disk has {} of free space in {}, and it needs at least {}",
@@ -130,7 +131,7 @@ void enlist(Contact& contact, Join join, const SetupFile& setup, const std::stop
   if (const auto why = objection(contact.facts, setup.setup)) {
     return contact.reject(*why);
   }
-  const Patience patience{kTimeToAnswer, stop};
+  const Patience patience{join.host_timeout, stop};
   join.setup_bytes = contact.facts.setup_checksum == setup.checksum ? 0 : setup.bytes.size();
   try {
     say(*contact.channel, join, patience);

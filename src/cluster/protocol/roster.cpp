@@ -5,9 +5,9 @@
 namespace simclock::cluster {
 namespace {
 
-constexpr Duration kFirstRest = 250ms;
-
-Duration doubled(Duration span, uint32_t times) { return span * (1 << std::min(times, 8U)); }
+constexpr Duration kFirstProbation = 250ms;
+// Long enough for a host to have been tried again, which takes a checkpoint.
+constexpr Duration kTimeToForgive = 2min;
 
 }  // namespace
 
@@ -18,18 +18,25 @@ void Roster::connect(HostId host, uint32_t machine, WallTime now) {
   heard(host, now);
 }
 
-Duration Roster::disconnect(HostId host, bool silent) {
+void Roster::disconnect(HostId host, bool silent, WallTime now) {
   if (silent) {
     silent_.insert(host);
   }
   connected_.erase(host);
   forget_cuts(host);
-  return doubled(kFirstRest, entries_[host].times_lost++);
+  Entry& entry = entries_[host];
+  entry.trusted_from = now + entry.probation.strike(kFirstProbation, kTimeToForgive, now);
+}
+
+Hosts Roster::trusted(WallTime now) const {
+  Hosts hosts = connected_;
+  std::erase_if(hosts, [&](HostId host) { return now < entries_.at(host).trusted_from; });
+  return hosts;
 }
 
 void Roster::report_cut(HostId one, HostId other, WallTime now, Duration believed_for) {
   Cut& cut = cuts_[std::minmax(one, other)];
-  cut.believed_until = now + doubled(believed_for, cut.times++);
+  cut.believed_until = now + cut.belief.strike(believed_for, kTimeToForgive, now);
 }
 
 void Roster::forget_cuts(HostId host) {

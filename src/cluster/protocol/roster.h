@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "cluster/protocol/backoff.h"
 #include "cluster/protocol/ledger.h"
 
 namespace simclock::cluster {
@@ -11,14 +12,15 @@ namespace simclock::cluster {
 class Roster {
  public:
   void connect(HostId host, uint32_t machine, WallTime now);
-  // Returns how long to leave the host alone, which grows with each time that it is lost.
-  Duration disconnect(HostId host, bool silent);
+  void disconnect(HostId host, bool silent, WallTime now);
   void heard(HostId host, WallTime now) { entries_[host].last_heard = now; }
 
   [[nodiscard]] bool is_connected(HostId host) const { return connected_.contains(host); }
   // Whether any host was lost without a word. It may be alive behind a cut, unlike one whose connection closed.
   [[nodiscard]] bool any_silent() const { return !silent_.empty(); }
   [[nodiscard]] const Hosts& connected() const { return connected_; }
+  // Those that are worth a new epoch. A host that is lost again and again has to wait longer and longer for that.
+  [[nodiscard]] Hosts trusted(WallTime now) const;
   [[nodiscard]] WallTime last_heard(HostId host) const { return entries_.at(host).last_heard; }
 
   // Nothing but trying shows that a cut has healed, so it is believed for a time, and for longer when it comes again.
@@ -39,11 +41,12 @@ class Roster {
   struct Entry {
     uint32_t machine = 0;
     WallTime last_heard;
-    uint32_t times_lost = 0;
+    WallTime trusted_from;
+    Backoff probation;
   };
   struct Cut {
     WallTime believed_until;
-    uint32_t times = 0;
+    Backoff belief;
   };
 
   Hosts connected_;

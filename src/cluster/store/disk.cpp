@@ -9,6 +9,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/disk_wait.h"
 #include "base/file_descriptor.h"
 #include "cluster/store/checksum.h"
 
@@ -74,6 +75,7 @@ uint64_t fingerprint_of(const fs::path& file) {
 }
 
 void sync_or_forget(const fs::path& path) {
+  const DiskWait waiting(path);
   const auto file = FileDescriptor::open(path, O_RDONLY);
   if (fdatasync(file.get()) != 0) {
     const int error = errno;

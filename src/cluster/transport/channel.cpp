@@ -15,6 +15,7 @@ namespace {
 using Length = uint32_t;
 constexpr Length kLongestMessage = 1U << 30;
 constexpr Length kCompressedFlag = 1U << 31;
+constexpr Length kReassurance = kCompressedFlag;  // No compressed message is empty.
 constexpr size_t kLongestRecord = SSL3_RT_MAX_PLAIN_LENGTH;
 // Lets one system call fetch several records.
 constexpr size_t kReadAhead = 4 * kLongestRecord;
@@ -140,6 +141,11 @@ void Channel::send(ByteView message) {
   }
 }
 
+void Channel::reassure() {
+  append(unsent_, bytes_of(kReassurance));
+  flush();
+}
+
 bool Channel::flush() {
   while (unsent_from_ < unsent_.size() && broken_.empty()) {
     size_t written = 0;
@@ -176,6 +182,10 @@ bool Channel::read_more() {
 }
 
 std::optional<ByteView> Channel::next_message() {
+  while (received_until_ - received_from_ >= sizeof(Length) &&
+         load<Length>(&received_[received_from_]) == kReassurance) {
+    received_from_ += sizeof(Length);
+  }
   const ByteView unread = ByteView(received_).subspan(received_from_, received_until_ - received_from_);
   if (unread.size() < sizeof(Length)) {
     return std::nullopt;

@@ -34,6 +34,8 @@ class Channel final : public engine::PeerLink {
   bool flush() override;
   void receive(const std::function<void(ByteView)>& on_message) override;
 
+  // Sends bytes that are no message. They renew the patience of a peer that is waiting for one.
+  void reassure();
   void send_and_wait(ByteView message, const Patience& patience);
   // Takes no more from the socket than this message, so that a later reader may wait on the descriptor.
   // The view is good until the next call.

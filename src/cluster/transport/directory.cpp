@@ -3,13 +3,6 @@
 #include "cluster/transport/wire.h"
 
 namespace simclock::cluster {
-namespace {
-
-// An agent's disk may be slow without the agent being lost. A cut is left to the kernel to find, and a paused host to
-// the coordinator, which then stops the reader.
-constexpr int kTimeoutsToWaitForDisk = 12;
-
-}  // namespace
 
 std::unique_ptr<Channel> Directory::call(HostId host, decltype(Greeting::purpose) purpose,
                                          const std::stop_token& stop) const {
@@ -18,7 +11,7 @@ std::unique_ptr<Channel> Directory::call(HostId host, decltype(Greeting::purpose
   }
   const Patience patience{host_timeout, stop};
   auto channel = Channel::dial(addresses[host], key, patience);
-  say(*channel, Greeting{.run = run, .purpose = std::move(purpose)}, patience);
+  say(*channel, Greeting{.run = run, .purpose = std::move(purpose), .patience = host_timeout}, patience);
   return channel;
 }
 
@@ -30,7 +23,7 @@ bool RemoteFiles::read(HostId host, const ReadRequest& request, const std::funct
     channel = directory_.call(host, FileCall{}, stop);
   }
   break_when_cut_off(channel->descriptor(), directory_.host_timeout);
-  const Patience patience{kTimeoutsToWaitForDisk * directory_.host_timeout, stop};
+  const Patience patience{directory_.host_timeout, stop};
   say(*channel, request, patience);
   uint64_t left = request.length;
   while (left > 0) {

@@ -14,7 +14,7 @@
 namespace simclock::cluster {
 
 // Comes first in a greeting, and changes whenever any message does.
-inline constexpr uint32_t kWireVersion = 2;
+inline constexpr uint32_t kWireVersion = 3;
 
 // Answered with Facts. The caller may then hang up, or send Join.
 struct Inquiry {
@@ -40,7 +40,8 @@ struct Greeting {
   uint32_t wire_version = kWireVersion;
   std::string run;
   std::variant<Inquiry, PeerCall, FileCall> purpose;
-  SIMCLOCK_FIELDS(wire_version, run, purpose)
+  Duration patience = 5s;  // The caller gives up on an agent that sends nothing for this long.
+  SIMCLOCK_FIELDS(wire_version, run, purpose, patience)
 };
 
 struct Capacity {

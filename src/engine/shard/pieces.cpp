@@ -4,6 +4,7 @@
 #include <zstd.h>
 
 #include "base/compression.h"
+#include "base/disk_reserve.h"
 #include "base/file_descriptor.h"
 #include "base/serialize.h"
 
@@ -18,19 +19,22 @@ size_t checked(size_t result) { return checked_zstd(result, "a checkpoint piece"
 class CompressingSink final : public ByteSink {
  public:
   explicit CompressingSink(const std::filesystem::path& path)
-      : file_(FileDescriptor::open(path, O_WRONLY | O_CREAT | O_TRUNC)) {
+      : path_(path), file_(FileDescriptor::open(path, O_WRONLY | O_CREAT | O_TRUNC)) {
     ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_compressionLevel, kCompressionLevel);
     ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_checksumFlag, 1);
   }
 
   void write(ByteView bytes) override {
-    for (ZSTD_inBuffer input{bytes.data(), bytes.size()}; input.pos < input.size;) {
+    for (ZSTD_inBuffer input{bytes.data(), bytes.size()}; has_room_ && input.pos < input.size;) {
       compress(input, ZSTD_e_continue);
     }
   }
 
   void finish() {
-    for (ZSTD_inBuffer nothing{}; compress(nothing, ZSTD_e_end) > 0;) {
+    for (ZSTD_inBuffer nothing{}; has_room_ && compress(nothing, ZSTD_e_end) > 0;) {
+    }
+    if (!has_room_) {
+      throw_no_room();
     }
   }
 
@@ -38,10 +42,23 @@ class CompressingSink final : public ByteSink {
   size_t compress(ZSTD_inBuffer& input, ZSTD_EndDirective directive) {
     ZSTD_outBuffer output{buffer_.data(), buffer_.size()};
     const size_t left = checked(ZSTD_compressStream2(context_.get(), &output, &input, directive));
-    file_.write_all(ByteView(buffer_).first(output.pos));
+    if (output.pos > 0) {
+      has_room_ = fits_beside_reserve(path_, output.pos) && try_to_write(ByteView(buffer_).first(output.pos));
+    }
     return left;
   }
 
+  bool try_to_write(ByteView bytes) {
+    try {
+      file_.write_all(bytes);
+      return true;
+    } catch (const std::system_error& error) {
+      return is_lack_of_room(error) ? false : throw;
+    }
+  }
+
+  const std::filesystem::path& path_;
+  bool has_room_ = true;  // A guest that is to go on must not be thrown out of saving itself.
   FileDescriptor file_;
   std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context_{ZSTD_createCCtx(), ZSTD_freeCCtx};
   Bytes buffer_ = Bytes(ZSTD_CStreamOutSize());

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/buffer.h"
+#include "base/disk_reserve.h"
 #include "base/error.h"
 #include "engine/shard/pieces.h"
 #include "engine/sync/coarse_clock.h"
@@ -222,16 +223,30 @@ void Shard::obey_orders() {
   }
 }
 
+void Shard::write_pieces(const std::filesystem::path& folder, std::vector<std::string>& names) {
+  std::filesystem::create_directories(folder);
+  const std::vector<Ledger> ledgers = guests_.ledgers();
+  write_network_piece(folder / names.emplace_back(network_piece_name(setup_.id)), {forwarder_.save(clock_), ledgers});
+  for (uint32_t local = 0; local < ledgers.size(); ++local) {
+    write_piece(folder / names.emplace_back(guest_piece_name(ledgers[local].guest)),
+                [&](ByteSink& image) { guests_.guest(local).save(image); });
+  }
+}
+
 void Shard::take_checkpoint(const Order& order) {
   const std::filesystem::path folder = order.folder;
-  std::filesystem::create_directories(folder);
   segments_.cut();
-  const std::vector<Ledger> ledgers = guests_.ledgers();
-  CheckpointWritten written{setup_.id, clock_, {network_piece_name(setup_.id)}, coarse_wall_time()};
-  write_network_piece(folder / written.pieces.back(), {forwarder_.save(clock_), ledgers});
-  for (uint32_t local = 0; local < ledgers.size(); ++local) {
-    written.pieces.push_back(guest_piece_name(ledgers[local].guest));
-    write_piece(folder / written.pieces.back(), [&](ByteSink& image) { guests_.guest(local).save(image); });
+  CheckpointWritten written{.shard = setup_.id, .at = clock_, .began = coarse_wall_time()};
+  try {
+    write_pieces(folder, written.pieces);
+  } catch (const std::system_error& error) {
+    if (!is_lack_of_room(error)) {
+      throw;
+    }
+    written.fits = false;
+    for (const std::string& piece : std::exchange(written.pieces, {})) {
+      std::filesystem::remove(folder / piece);
+    }
   }
   agent_.report(written);
   odd_checkpoints_ = !odd_checkpoints_;

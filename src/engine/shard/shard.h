@@ -42,6 +42,7 @@ class Shard final : private Forwarder::Exits {
   void receive_packets();
   void read_news();
   void obey_orders();
+  void write_pieces(const std::filesystem::path& folder, std::vector<std::string>& names);
   void take_checkpoint(const Order& order);
   void finish();
 
