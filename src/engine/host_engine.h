@@ -120,8 +120,18 @@ struct ShardProgress {
   Duration spun{};                      // The part of that in which it did not sleep.
   std::optional<uint32_t> waiting_for;  // The shard that holds it back now.
   std::optional<GuestId> running;       // The guest that is inside a grant now.
-  uint64_t grants = 0;                  // While this and `running` stand still, that guest is computing or stuck.
-  SIMCLOCK_FIELDS(shard, clock, packets_sent, waited, spun, waiting_for, running, grants)
+  uint64_t grants = 0;                  // While this and `running` stand still, that guest is computing.
+  uint64_t pulse = 0;  // While this does too, so does the guest's clock.
+  std::optional<GuestId> creeping;  // A guest that spins, and whose clock hardly moves.
+  Duration crept_for{};  // In real CPU time.
+  SIMCLOCK_FIELDS(shard, clock, packets_sent, waited, spun, waiting_for, running, grants, pulse, creeping, crept_for)
+};
+
+// A line of strace.
+struct TracedCall {
+  Instant at;
+  std::string text;
+  SIMCLOCK_FIELDS(at, text)
 };
 
 struct HostProgress {
@@ -157,6 +167,8 @@ class HostEngine {
   // Each that waits for another counts on within 100 ms of this call. Workers that have ended, or that `on_event` keeps
   // waiting, are left out.
   std::vector<Pulse> take_pulses();
+  // Of a traced guest on this host, even if they are in no segment yet.
+  [[nodiscard]] std::vector<TracedCall> last_calls(uint32_t shard, GuestId guest) const;
 
  private:
   struct State;

@@ -21,13 +21,15 @@ void ProgressBoard::begin_epoch(const engine::Plan& plan) {
   }
 }
 
-void ProgressBoard::update(HostId host, const engine::HostProgress& progress, WallTime now) {
+void ProgressBoard::update(HostId host, const engine::HostProgress& progress, bool stalled, WallTime now) {
   messages_[host] = progress.messages_sent;
   for (const engine::ShardProgress& news : progress.shards) {
     Shard& shard = shards_.at(news.shard);
     const bool same_grant =
         shard.last && news.running && news.running == shard.last->running && news.grants == shard.last->grants;
-    shard.computing_for = same_grant ? shard.computing_for + std::min<Duration>(now - shard.heard, kLongestGap) : 0s;
+    const Duration gap = stalled ? 0s : std::min<Duration>(now - shard.heard, kLongestGap);
+    shard.computing_for = same_grant ? shard.computing_for + gap : 0s;
+    shard.clock_still_for = same_grant && news.pulse == shard.last->pulse ? shard.clock_still_for + gap : 0s;
     shard.last = news;
     shard.heard = now;
   }
@@ -74,6 +76,22 @@ std::optional<Holdup> ProgressBoard::holdup() const {
     shard = awaited < shards_.size() ? awaited : shard;
   }
   return Holdup{shards_[shard].host, shard};
+}
+
+std::optional<StuckGuest> ProgressBoard::stuck_guest() const {
+  std::optional<StuckGuest> worst;
+  const auto consider = [&](HostId host, std::optional<GuestId> guest, Duration lasting, bool creeps) {
+    if (guest && (!worst || lasting > worst->lasting)) {
+      worst = {host, *guest, lasting, creeps};
+    }
+  };
+  for (const Shard& shard : shards_) {
+    if (shard.last) {
+      consider(shard.host, shard.last->running, shard.clock_still_for, false);
+      consider(shard.host, shard.last->creeping, shard.last->crept_for, true);
+    }
+  }
+  return worst;
 }
 
 std::map<HostId, Duration> ProgressBoard::waited() const {

@@ -16,6 +16,14 @@ struct Holdup {
   Duration computing_for{};
 };
 
+// A guest that holds its worker and gets nowhere.
+struct StuckGuest {
+  HostId host = 0;
+  GuestId guest = 0;
+  Duration lasting{};
+  bool creeps = false;  // Its clock moves, but only because it is found spinning again and again.
+};
+
 // What the workers' heartbeats add up to.
 class ProgressBoard {
  public:
@@ -23,7 +31,8 @@ class ProgressBoard {
   ProgressBoard(Instant reached, uint64_t packets) : high_water_(reached), packets_(packets) {}
 
   void begin_epoch(const engine::Plan& plan);
-  void update(HostId host, const engine::HostProgress& progress, WallTime now);
+  // While a worker of the host is stalled, its guests are not to blame.
+  void update(HostId host, const engine::HostProgress& progress, bool stalled, WallTime now);
 
   // Of the slowest worker; nothing until each has been heard from in this epoch.
   [[nodiscard]] std::optional<Instant> clock() const;
@@ -33,6 +42,8 @@ class ProgressBoard {
 
   [[nodiscard]] uint64_t messages_between_hosts() const;
   [[nodiscard]] std::optional<Holdup> holdup() const;
+  // The one that has been for longest.
+  [[nodiscard]] std::optional<StuckGuest> stuck_guest() const;
   // How long each host's workers have waited for other workers, summed over workers and epochs.
   [[nodiscard]] std::map<HostId, Duration> waited() const;
 
@@ -41,6 +52,7 @@ class ProgressBoard {
     HostId host = 0;
     std::optional<engine::ShardProgress> last;
     WallTime heard;
+    Duration clock_still_for{};
     Duration computing_for{};
   };
 

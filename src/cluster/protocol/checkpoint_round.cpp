@@ -27,7 +27,8 @@ void CheckpointRound::on_checkpointed(HostId host, const Checkpointed& answer) {
   }
   cost_ = std::max(cost_, answer.cost);
   Shipment shipment;
-  if (team_.keeps_two_copies()) {
+  lacks_room_ = answer.fits ? lacks_room_ : host;
+  if (team_.keeps_two_copies() && !lacks_room_) {
     std::vector<Wanted>& files = shipment[team_.partner_of(host)];
     for (const StoredFile& piece : answer.pieces) {
       files.push_back({piece, {host}});
@@ -35,21 +36,27 @@ void CheckpointRound::on_checkpointed(HostId host, const Checkpointed& answer) {
   }
   Share& share = shares_[host];
   share.pieces = answer.pieces;
-  share.delivery.send(team_, Obtain::Purpose::kKeep, shipment);
+  share.delivery.send(team_, Obtain::Purpose::kNewCheckpoint, shipment);
 }
 
 std::optional<HostId> CheckpointRound::on_obtained(HostId host, const Obtained& answer) {
   for (auto& [owner, share] : shares_) {
     if (share.delivery.take(host, answer)) {
+      lacks_room_ = answer.fits ? lacks_room_ : host;
       return owner;
     }
   }
   return std::nullopt;
 }
 
+bool CheckpointRound::copied() const {
+  return written() && std::ranges::all_of(shares_, [](const auto& share) { return share.second.delivery.done(); });
+}
+
+std::optional<HostId> CheckpointRound::lacks_room() const { return copied() ? lacks_room_ : std::nullopt; }
+
 std::optional<Manifest> CheckpointRound::manifest(uint32_t network_pieces) const {
-  if (!at_ || watermark_.frontier() < *at_ || !written() ||
-      !std::ranges::all_of(shares_, [](const auto& share) { return share.second.delivery.done(); })) {
+  if (!at_ || watermark_.frontier() < *at_ || !copied() || lacks_room_) {
     return std::nullopt;
   }
   Manifest manifest{{team_.epoch, *at_}, watermark_.unresolved_at_cut(), {}, network_pieces};

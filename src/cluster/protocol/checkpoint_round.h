@@ -22,11 +22,16 @@ class CheckpointRound {
   [[nodiscard]] bool holding() const { return holding_; }
   [[nodiscard]] bool written() const { return shares_.size() == team_.runners.size(); }
   [[nodiscard]] bool called_off() const { return !holding() && !at_; }
+  // A host whose disk has no room for it, once no host is still writing any of it.
+  [[nodiscard]] std::optional<HostId> lacks_room() const;
+  [[nodiscard]] CheckpointId id() const { return {team_.epoch, at_.value_or(kStart)}; }
   [[nodiscard]] Duration cost() const { return cost_; }
   // Once the pieces, and the records that lead up to them, are on two hosts.
   [[nodiscard]] std::optional<Manifest> manifest(uint32_t network_pieces) const;
 
  private:
+  [[nodiscard]] bool copied() const;
+
   struct Share {
     std::vector<StoredFile> pieces;
     Delivery delivery;
@@ -40,6 +45,7 @@ class CheckpointRound {
   std::optional<Instant> at_;
   std::map<HostId, Share> shares_;
   Duration cost_{};
+  std::optional<HostId> lacks_room_;
 };
 
 }  // namespace simclock::cluster

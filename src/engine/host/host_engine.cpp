@@ -98,6 +98,10 @@ std::vector<Pulse> HostEngine::take_pulses() {
   return pulses;
 }
 
+std::vector<TracedCall> HostEngine::last_calls(uint32_t shard, GuestId guest) const {
+  return state_->exchange.last_calls(state_->exchange.party_of(shard)).of(guest);
+}
+
 HostProgress HostEngine::progress() const {
   Exchange& exchange = state_->exchange;
   HostProgress progress{.messages_sent = state_->relay ? state_->relay->messages_sent() : 0};
@@ -106,6 +110,7 @@ HostProgress HostEngine::progress() const {
     const Instant clock = std::max(exchange.board(shard).clock.load(), state_->began_at);
     const ShardId waiting_for = desk.waiting_for.load();
     const GuestId running = desk.running.load();
+    const GuestId creeping = desk.creeping.load();
     progress.shards.push_back({
         .shard = shard,
         .clock = std::min(clock, desk.end.load()),
@@ -115,6 +120,9 @@ HostProgress HostEngine::progress() const {
         .waiting_for = waiting_for == kNoShard || waiting_for == shard ? std::nullopt : std::optional(waiting_for),
         .running = running == Desk::kNoGuest ? std::nullopt : std::optional(running),
         .grants = desk.grants.load(),
+        .pulse = desk.pulse.load(),
+        .creeping = creeping == Desk::kNoGuest ? std::nullopt : std::optional(creeping),
+        .crept_for = desk.crept_for.load(),
     });
   }
   return progress;

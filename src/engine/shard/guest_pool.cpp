@@ -8,14 +8,6 @@
 #include "base/prefetch.h"
 
 namespace simclock::engine {
-namespace {
-
-// Only this worker writes its desk's counters, so they need no locked instruction.
-void add_to(std::atomic<uint64_t>& counter, uint64_t amount) {
-  counter.store(counter.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
-}
-
-}  // namespace
 
 News news_from(std::span<const Ledger> ledgers) {
   News news{.settled = kStart};
@@ -36,13 +28,14 @@ GuestPool::GuestPool(const guest::World& world, const Layout& layout, ShardId sh
       recorder_(recorder),
       grid_(world.scenario().window),
       records_grants_(world.scenario().trace == scenario::TraceLevel::kFull),
+      creep_watches_(guest_count),
       local_by_rank_(layout.order.guests.size()),
       wakeups_(guest_count) {}
 
 void GuestPool::add(Ledger ledger, std::unique_ptr<guest::Guest> guest) {
   running_ = members_.size();
   local_by_rank_[layout_.order.ranks[ledger.guest]] = running_;
-  add_to(desk_.packets_sent, ledger.packets_sent);
+  Desk::add_to(desk_.packets_sent, ledger.packets_sent);
   members_.push_back({std::move(guest), ledger.packets_sent, ledger.guest});
   ledgers_.push_back(std::move(ledger));
   wakeups_.set(running_, members_.back().guest->run(kStart, *this).next_wakeup);
@@ -81,7 +74,7 @@ void GuestPool::grant(uint32_t local, Instant horizon) {
   desk_.running.store(members_[local].id, std::memory_order_relaxed);
   const guest::GrantResult result = members_[local].guest->run(horizon, *this);
   desk_.running.store(Desk::kNoGuest, std::memory_order_relaxed);
-  add_to(desk_.grants, 1);
+  Desk::add_to(desk_.grants, 1);
   ensure(result.latest_read <= horizon && result.next_wakeup >= horizon, "a guest did not stop at its horizon");
   wakeups_.set(local, std::min(result.next_wakeup, kNever));
   if (records_grants_) {
@@ -114,13 +107,30 @@ void GuestPool::transmit(Instant sent, Instant departed, ByteView packet) {
   const auto destination = world_.find(Ipv4Address{ntohl(load<iphdr>(packet.data()).daddr)});
   ensure(destination && *destination != sender.id, "a guest sent a packet that is for no other guest");
   ++sender.packets_sent;
-  add_to(desk_.packets_sent, 1);
+  Desk::add_to(desk_.packets_sent, 1);
   recorder_.sent(running_, sent, *destination);
   forwarder_.launch(sender.id, *destination, sent, departed, packet);
 }
 
 void GuestPool::output(Instant at, guest::OutputStream stream, ByteView text) {
   recorder_.output(running_, at, stream, text);
+  if (stream == guest::OutputStream::kStrace) {
+    exchange_.last_calls(exchange_.party_of(shard_)).add(members_[running_].id, at, text);
+  } else {
+    creep_watches_[running_].note_output();
+  }
+}
+
+void GuestPool::still_running(Instant clock, Duration spinning) {
+  const Member& member = members_[running_];
+  CreepWatch& watch = creep_watches_[running_];
+  if (watch.note(clock, spinning, member.packets_sent)) {
+    desk_.beat();
+  }
+  if (watch.crept_for() > desk_.crept_for.load() || desk_.creeping.load() == member.id) {
+    desk_.creeping.store(watch.crept_for() > 0ns ? member.id : Desk::kNoGuest);
+    desk_.crept_for.store(watch.crept_for());
+  }
 }
 
 void GuestPool::settled(Instant at) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "engine/host_engine.h"
+#include "engine/shard/creep_watch.h"
 #include "engine/shard/forwarder.h"
 #include "engine/shard/scout.h"
 #include "engine/shard/wake_queue.h"
@@ -70,6 +71,7 @@ class GuestPool final : private guest::Sink {
   void output(Instant at, guest::OutputStream stream, ByteView text) override;
   void settled(Instant at) override;
   void failed(Instant at, std::string_view reason) override;
+  void still_running(Instant clock, Duration spinning) override;
 
   const guest::World& world_;
   const Layout& layout_;
@@ -83,6 +85,7 @@ class GuestPool final : private guest::Sink {
 
   std::vector<Member> members_;
   std::vector<Ledger> ledgers_;  // But for packets_sent.
+  std::vector<CreepWatch> creep_watches_;
   std::vector<uint32_t> local_by_rank_;
   WakeQueue wakeups_;
   uint32_t running_ = 0;

@@ -8,6 +8,7 @@
 #include "engine/plan/layout.h"
 #include "engine/planner.h"
 #include "engine/sync/board.h"
+#include "engine/sync/last_calls.h"
 #include "engine/sync/ring.h"
 #include "engine/sync/rota.h"
 
@@ -30,6 +31,8 @@ struct Desk {
   std::atomic<Duration> waited{0ns};
   std::atomic<Duration> spun{0ns};
   std::atomic<Instant> end{kNever};
+  std::atomic<GuestId> creeping{kNoGuest};
+  std::atomic<Duration> crept_for{0ns};
 
   // Only its owner writes a desk's counters, so they need no locked instruction.
   static void add_to(std::atomic<uint64_t>& counter, uint64_t amount) {
@@ -61,6 +64,7 @@ class Exchange {
 
   Board& board(ShardId shard) { return boards_[shard]; }
   Desk& desk(Party party) { return desks_[party]; }
+  LastCalls& last_calls(Party party) { return last_calls_[party]; }
   Rota rota() { return {*cores_, {places_, relay()}}; }
   Ring ring(Party from, Party to) {
     const size_t index = to * (relay() + 1) + from;
@@ -123,6 +127,7 @@ class Exchange {
   Desk* desks_;
   Rota::Cores* cores_;
   Rota::Place* places_;
+  LastCalls* last_calls_;
   Ring::Positions* ring_positions_;
   uint8_t* ring_bytes_;
 };

@@ -72,6 +72,7 @@ MutableByteView Outbox::add_packet(Instant sent, Instant departed, size_t size) 
 
 void Outbox::add_output(Instant at, guest::OutputStream stream, ByteView text) {
   add({.at = at, .kind = Kind::kOutput, .stream = stream}, text);
+  full_at_ = stream == guest::OutputStream::kStrace ? 1 : full_at_;
 }
 
 void Outbox::add_settled(Instant at) { add({.at = at, .kind = Kind::kSettled}); }
@@ -81,6 +82,7 @@ void Outbox::add_failure(Instant at, std::string_view reason) {
 }
 
 void Outbox::drain(guest::Sink& sink) {
+  full_at_ = kFullBytes;
   while (!queue_.empty()) {
     const auto header = load<Header>(queue_.front());
     const ByteView contents{queue_.front() + sizeof header, header.size};

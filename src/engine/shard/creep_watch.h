@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "base/time.h"
+
+namespace simclock::engine {
+
+// Tells a guest that is slow from one that gets nowhere. The pace of its clock cannot: computing may cost no virtual
+// time. So a guest creeps only while it also spins, and sends and prints nothing.
+class CreepWatch {
+ public:
+  void note_output() { has_output_ = true; }
+
+  // For each of guest::Sink's signs of life. Returns whether the clock has moved at all.
+  bool note(Instant clock, Duration spinning, uint64_t packets_sent) {
+    const Duration moved = clock - std::exchange(clock_, clock);
+    const bool is_silent = std::exchange(packets_sent_, packets_sent) == packets_sent && !has_output_;
+    crept_for_ = is_silent && moved < spinning / kSlowdownOfCreeping ? crept_for_ + spinning : 0ns;
+    has_output_ = false;
+    return moved > 0ns;
+  }
+
+  [[nodiscard]] Duration crept_for() const { return crept_for_; }
+
+ private:
+  static constexpr int kSlowdownOfCreeping = 100;
+
+  Instant clock_;
+  uint64_t packets_sent_ = 0;
+  bool has_output_ = false;
+  Duration crept_for_{};
+};
+
+}  // namespace simclock::engine
