@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <thread>
 
+#include "base/disk_wait.h"
 #include "base/error.h"
 
 namespace simclock {
@@ -96,6 +97,7 @@ std::string read_file(const std::filesystem::path& path) {
 void replace_file(const std::filesystem::path& path, ByteView contents) { write_then_rename(path, contents, false); }
 
 void write_file_durably(const std::filesystem::path& path, ByteView contents) {
+  const DiskWait waiting(path);
   write_then_rename(path, contents, true);
   sync_path(std::filesystem::absolute(path).parent_path());
 }
@@ -115,6 +117,7 @@ void create_folders_durably(const std::filesystem::path& folder) {
 }
 
 void sync_path(const std::filesystem::path& path) {
+  const DiskWait waiting(path);
   if (fsync(FileDescriptor::open(path, O_RDONLY).get()) != 0) {
     throw_errno("cannot sync " + path.string());
   }

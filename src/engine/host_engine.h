@@ -121,9 +121,9 @@ struct ShardProgress {
   std::optional<uint32_t> waiting_for;  // The shard that holds it back now.
   std::optional<GuestId> running;       // The guest that is inside a grant now.
   uint64_t grants = 0;                  // While this and `running` stand still, that guest is computing.
-  uint64_t pulse = 0;  // While this does too, so does the guest's clock.
-  std::optional<GuestId> creeping;  // A guest that spins, and whose clock hardly moves.
-  Duration crept_for{};  // In real CPU time.
+  uint64_t pulse = 0;                   // While this does too, so does the guest's clock.
+  std::optional<GuestId> creeping;      // A guest that spins, and whose clock hardly moves.
+  Duration crept_for{};                 // In real CPU time.
   SIMCLOCK_FIELDS(shard, clock, packets_sent, waited, spun, waiting_for, running, grants, pulse, creeping, crept_for)
 };
 

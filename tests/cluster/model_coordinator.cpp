@@ -81,6 +81,9 @@ void Audit::check_history() const {
   for (const CheckpointId& kept : hosts_.prunes) {
     EXPECT_TRUE(checkpoints.contains(kept));
   }
+  for (const CheckpointId& discarded : hosts_.discards) {
+    EXPECT_FALSE(checkpoints.contains(discarded));
+  }
 }
 
 Coordinator::Coordinator(Timeline& timeline, Hosts& hosts, Network& network, Audit& audit, const Policy& policy,
@@ -131,7 +134,7 @@ void Coordinator::tick() {
   dial();
   for (HostId host = 0; host < connections_.size(); ++host) {
     if (hosts_.awake(host) && !unreachable.contains(host)) {
-      tell(host, connections_[host].id, {{}, Heartbeat{}});
+      tell(host, connections_[host].id, hosts_.pulse(host));
     }
   }
   timeline_.after(50ms, [this] { tick(); });

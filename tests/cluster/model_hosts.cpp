@@ -54,13 +54,37 @@ void Hosts::later(HostId host, std::function<void()> action) {
   });
 }
 
+Notice Hosts::pulse(HostId host) const {
+  const Host& state = all[host];
+  if (state.syncing_since && state.notices_hang && timeline_.now - *state.syncing_since > 200ms) {
+    return {{}, Stall{Stall::Part::kAgent, "its disk", timeline_.now - *state.syncing_since}};
+  }
+  if (state.work && state.work->stopped_since) {
+    return {state.work->epoch, Stall{Stall::Part::kWorker, "worker 0", timeline_.now - *state.work->stopped_since}};
+  }
+  return {{}, Heartbeat{}};
+}
+
 void Hosts::handle(HostId host, uint64_t connection, const Order& order, const Reply& reply) {
+  Host& state = all[host];
+  if (state.sync_time == 0s || !std::holds_alternative<Commit>(order.body)) {
+    return carry_out(host, connection, order, reply);
+  }
+  state.syncing_since = timeline_.now;
+  timeline_.after(state.sync_time, [=, this] {
+    all[host].syncing_since.reset();
+    carry_out(host, connection, order, reply);
+  });
+}
+
+void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, const Reply& reply) {
   Vote& vote = all[host].disk.vote;
   std::optional<Work>& work = all[host].work;
   if (order.epoch < vote.promised) {
     return reply({vote.promised, Outbid{}});
   }
   if (all[host].disk_hangs) {
+    all[host].syncing_since = all[host].syncing_since.value_or(timeline_.now);
     return;
   }
   if (all[host].disk_full) {
@@ -99,7 +123,15 @@ void Hosts::handle(HostId host, uint64_t connection, const Order& order, const R
                         [&](const Prune& prune) {
                           prunes.push_back(prune.keep);
                           std::erase_if(all[host].disk.files, [&](const auto& file) {
-                            return file.first.starts_with(kCheckpointsFolder) && file.first < prune.keep.folder();
+                            return file.first.starts_with(kCheckpointsFolder) &&
+                                   !file.first.starts_with(prune.keep.folder()) &&
+                                   file.first < std::max(prune.keep, CheckpointId{order.epoch, kStart}).folder();
+                          });
+                        },
+                        [&](const Discard& discard) {
+                          discards.push_back(discard.checkpoint);
+                          std::erase_if(all[host].disk.files, [&](const auto& file) {
+                            return file.first.starts_with(discard.checkpoint.folder());
                           });
                         }},
              order.body);
@@ -112,6 +144,9 @@ void Hosts::hang_up(HostId host, uint64_t connection) {
 }
 
 void Hosts::obtain(HostId host, const Obtain& request) {
+  if (request.purpose == Obtain::Purpose::kNewCheckpoint && all[host].lacks_room) {
+    return tell(host, Obtained{.id = request.id, .fits = false});
+  }
   if (request.purpose == Obtain::Purpose::kReread) {
     const std::set<std::string> copies = all[host].work.value_or(Work{}).copies;
     const bool sound = std::ranges::all_of(
@@ -158,7 +193,7 @@ void Hosts::start(HostId host, const Start& order) {
 
 void Hosts::step(HostId host) {
   auto& work = all[host].work;
-  if (!work || work->clock >= kEnd) {
+  if (!work || work->clock >= kEnd || work->stopped_since) {
     return;
   }
   if (work->checkpoint_at == work->clock) {
@@ -231,7 +266,9 @@ void Hosts::write_checkpoint(HostId host) {
     }
   }
   later(host, [this, host, answer] {
-    if (std::ranges::all_of(answer.pieces, [&](const StoredFile& piece) { return store(host, piece, true); })) {
+    if (all[host].lacks_room) {
+      tell(host, Checkpointed{.at = answer.at, .fits = false});
+    } else if (std::ranges::all_of(answer.pieces, [&](const StoredFile& piece) { return store(host, piece, true); })) {
       tell(host, answer);
     }
   });

@@ -58,6 +58,7 @@ class Hosts {
     Instant clock;
     std::optional<uint64_t> holding;
     std::optional<Instant> checkpoint_at;
+    std::optional<WallTime> stopped_since;
     std::set<std::string> copies;  // That count in this epoch.
   };
 
@@ -66,6 +67,10 @@ class Hosts {
     bool up = true;
     bool disk_full = false;
     bool disk_hangs = false;
+    bool notices_hang = true;
+    bool lacks_room = false;  // For checkpoints.
+    Duration sync_time{};     // Of a vote.
+    std::optional<WallTime> syncing_since;
     WallTime paused_until;
     std::optional<Work> work;
   };
@@ -77,6 +82,8 @@ class Hosts {
   void wipe(HostId host) { all[host].disk = {.vote = {.disk = timeline_.random.next()}}; }
   void report(HostId host, Trouble::Kind kind, HostId peer = 0);
 
+  // What the host says several times a second.
+  [[nodiscard]] Notice pulse(HostId host) const;
   [[nodiscard]] bool has(HostId host, const StoredFile& file) const;
   [[nodiscard]] bool awake(HostId host) const { return all[host].up && timeline_.now >= all[host].paused_until; }
 
@@ -87,10 +94,12 @@ class Hosts {
   std::map<std::string, std::map<HostId, uint64_t>> ever_synced;
   std::map<std::string, size_t> shards_in_epoch_of;  // By log.
   std::vector<CheckpointId> prunes;
+  std::vector<CheckpointId> discards;
   uint64_t restores = 0;
 
  private:
   void tell(HostId host, decltype(Notice::body) body);
+  void carry_out(HostId host, uint64_t connection, const Order& order, const Reply& reply);
   bool store(HostId host, const StoredFile& file, bool synced);
   void later(HostId host, std::function<void()> action);
   void obtain(HostId host, const Obtain& request);

@@ -27,6 +27,8 @@ enum class Fault : uint8_t {
   kDiskFull,
   kDiskHangs,
   kConnectionBreaks,
+  kWorkerStops,
+  kCheckpointsDoNotFit,
   // These lose data.
   kWipe,
   kCorrupt,
@@ -128,7 +130,16 @@ class Schedule {
         return timeline.after(lasting, [&victim] { victim.disk_full = false; });
       case Fault::kDiskHangs:
         victim.disk_hangs = true;
+        victim.notices_hang = random().chance(0.5);
         return;
+      case Fault::kWorkerStops:
+        if (victim.work && victim.work->start) {
+          victim.work->stopped_since = timeline.now;
+        }
+        return;
+      case Fault::kCheckpointsDoNotFit:
+        victim.lacks_room = true;
+        return timeline.after(lasting, [&victim] { victim.lacks_room = false; });
       case Fault::kConnectionBreaks:
         return break_connections(host);
       case Fault::kWipe:
@@ -155,6 +166,7 @@ class Schedule {
     for (Hosts::Host& host : hosts.all) {
       host.up = true;
       host.disk_full = host.disk_hangs = false;
+      host.syncing_since.reset();
     }
   }
 
@@ -221,6 +233,77 @@ TEST(Schedules, OneHostsFailureAmongThreeOrMoreAlwaysRecovers) {
     restores += schedule.hosts.restores;
   });
   EXPECT_GT(restores, kSchedules / 2);
+}
+
+TEST(Schedules, AStallCostsAboutOneTimeoutAndIsBlamedOnItsHost) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 3);
+    const Leader& leader = schedule.coordinators.back().leader;
+    const auto runs = [&](HostId host) {
+      return schedule.hosts.all[host].work.value_or(Hosts::Work{}).start.has_value();
+    };
+    HostId host = schedule.any_host();
+    while (!runs(host)) {
+      host = schedule.any_host();
+    }
+    schedule.inflict(seed % 2 == 0 ? Fault::kWorkerStops : Fault::kDiskHangs, host);
+    schedule.hosts.all[host].notices_hang = true;
+    const WallTime began = schedule.timeline.now;
+    schedule.run_until([&] { return leader.epoch().number > 1; });
+    EXPECT_LT(schedule.timeline.now - began, 2500ms);
+    expect_saved_to_the_end(schedule, schedule.coordinators.back());
+    ASSERT_FALSE(leader.recoveries().empty());
+    EXPECT_THAT(leader.recoveries().front().cause, ContainsRegex(host_name(host) + ": .* has stood still"));
+  });
+}
+
+TEST(Schedules, SlowDisksCostAFewRecoveriesAtMost) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 1);
+    const Duration sync_time = 1s + schedule.up_to(6s);
+    const bool all_are_slow = seed % 2 == 0;
+    const HostId victim = schedule.any_host();
+    for (HostId host = 0; host < schedule.hosts.all.size(); ++host) {
+      schedule.hosts.all[host].sync_time = all_are_slow || host == victim ? sync_time : 0s;
+    }
+    const Verdict verdict = schedule.finish(schedule.coordinators.back());
+    EXPECT_EQ(verdict.kind, Verdict::Kind::kEnded) << verdict.reason;
+    EXPECT_LE(schedule.coordinators.back().leader.recoveries().size(), all_are_slow ? 0 : 3);
+  });
+}
+
+TEST(Schedules, CheckpointsThatDoNotFitCostNoRecovery) {
+  uint64_t discards = 0;
+  for_each_seed([&](uint64_t seed) {
+    Schedule schedule(seed, 1);
+    schedule.run_for(schedule.up_to(1s));
+    schedule.inflict(Fault::kCheckpointsDoNotFit, schedule.any_host());
+    EXPECT_EQ(schedule.finish(schedule.coordinators.back()).kind, Verdict::Kind::kEnded);
+    EXPECT_EQ(schedule.coordinators.back().leader.epoch().number, 1);
+    discards += schedule.hosts.discards.size();
+  });
+  EXPECT_GT(discards, kSchedules / 2);
+}
+
+TEST(Schedules, AHostThatIsNeededMayRestartAgainAndAgain) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 1);
+    Coordinator& coordinator = schedule.coordinators.back();
+    for (int restart = 0; restart < 12 && coordinator.alive(); ++restart) {
+      const uint32_t epoch = coordinator.leader.epoch().number;
+      for (HostId host = 0; host < schedule.hosts.all.size(); ++host) {
+        schedule.crash(host);
+        schedule.timeline.after(200ms, [&victim = schedule.hosts.all[host]] { victim.up = true; });
+      }
+      schedule.run_for(350ms);
+      schedule.run_until([&] {
+        return !coordinator.alive() ||
+               (coordinator.leader.epoch().number > epoch && coordinator.leader.term() != nullptr);
+      });
+    }
+    const Verdict verdict = schedule.finish(coordinator);
+    EXPECT_EQ(verdict.kind, Verdict::Kind::kEnded) << verdict.reason;
+  });
 }
 
 TEST(Schedules, AnyStormThatLosesNoDiskCanBeResumed) {

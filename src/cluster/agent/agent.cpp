@@ -9,7 +9,9 @@
 #include "base/on_exit.h"
 #include "cluster/agent/hosted_run.h"
 #include "cluster/agent/machine.h"
+#include "cluster/agent/stall_watch.h"
 #include "cluster/agent/timing.h"
+#include "cluster/transport/reassurer.h"
 
 namespace simclock::cluster {
 namespace {
@@ -34,12 +36,25 @@ std::string receive_setup(Channel& channel, uint64_t length) {
   return file;
 }
 
+// Does `work` for a caller who waits, but not for a disk that has hung.
+template <class Work>
+auto while_reassuring(Channel& channel, Duration patience, const fs::path& folder, Work work) {
+  StallWatch watch(folder);
+  const Reassurer reassurer(channel, patience, [&] { return !watch.look_at_disk_waits(WallClock::now()); });
+  return work();
+}
+
 // Returns why the connection ended.
-std::string follow_orders(HostedRun& run, const std::shared_ptr<const Session>& session) {
+std::string follow_orders(HostedRun& run, const fs::path& folder, const std::shared_ptr<const Session>& session) {
   // Orders wait for the disk, and the coordinator must hear from a host whose disk is only slow.
   const std::jthread pulse([&](const std::stop_token& stop) {
-    while (sleep_for(session->directory.host_timeout / 20, stop)) {
-      session->tell({}, Heartbeat{});
+    StallWatch watch(folder);
+    while (sleep_for(std::min(session->directory.host_timeout / 20, 2 * StallWatch::kLookEvery), stop)) {
+      if (auto stall = watch.look_at_disk_waits(WallClock::now())) {
+        session->tell({}, std::move(*stall));
+      } else {
+        session->tell({}, Heartbeat{});
+      }
     }
   });
   Lane orders;
@@ -107,19 +122,18 @@ void Agent::serve_connection(FileDescriptor socket) {
     }
     const auto greeting = from_wire<Greeting>(greeting_bytes);
     if (const auto* inquiry = std::get_if<Inquiry>(&greeting.purpose)) {
-      serve_coordinator(std::move(channel), greeting.run, *inquiry);
+      serve_coordinator(std::move(channel), greeting.run, *inquiry, greeting.patience);
     } else if (const auto* call = std::get_if<PeerCall>(&greeting.purpose)) {
       find_run(greeting.run)->add_peer(*call, std::move(channel));
     } else {
-      serve_files(*channel, greeting.run);
+      serve_files(*channel, greeting.run, greeting.patience);
     }
   } catch (const std::exception&) {
     // The caller sees the connection close, and it is the one with a user to tell.
   }
 }
 
-void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::string& id, const Inquiry& inquiry) {
-  const std::shared_ptr<HostedRun> run = find_run(id);
+Facts Agent::gather_facts(HostedRun& run, const Inquiry& inquiry) const {
   try {
     create_folders_durably(data_folder_);
   } catch (const std::system_error&) {
@@ -135,36 +149,52 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   }
   facts.round_trip = inquiry.neighbour ? time_round_trip(*inquiry.neighbour) : std::nullopt;
   facts.core_time = inquiry.time_cores ? std::optional(time_cores()) : std::nullopt;
-  run->describe(facts);
+  run.describe(facts);
+  return facts;
+}
+
+void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::string& id, const Inquiry& inquiry,
+                              Duration patience) {
+  const fs::path folder = run_folder(data_folder_, id);
+  std::shared_ptr<HostedRun> run;
+  const Facts facts = while_reassuring(*channel, patience, folder, [&] {
+    run = find_run(id);
+    return gather_facts(*run, inquiry);
+  });
   say(*channel, facts, {kTimeToJoin});
 
   const auto join = hear<Join>(*channel, {kTimeToJoin});
   const std::string setup_file = receive_setup(*channel, join.setup_bytes);
   Session session{.host = join.host,
                   .directory = {key_, id, join.addresses, std::clamp<Duration>(join.host_timeout, 20ms, 24h)}};
+  Joined joined;
   try {
-    session.setup = run->join(join, setup_file);
+    joined.vote = while_reassuring(*channel, patience, folder, [&] {
+      session.setup = run->join(join, setup_file);
+      return run->vote();
+    });
   } catch (const std::exception& error) {
     return say(*channel, Joined{.refusal = error.what()}, {kTimeToJoin});
   }
 
-  say(*channel, Joined{.vote = run->vote()}, {kTimeToJoin});
+  say(*channel, joined, {kTimeToJoin});
   break_when_cut_off(channel->descriptor(), kTimeoutsToKeepWorking * session.directory.host_timeout);
   session.link = std::make_shared<Duplex>(std::move(channel));
   log_(fmt::format("joined run {} as {}", id, host_name(join.host)));
-  const std::string cause = follow_orders(*run, std::make_shared<const Session>(std::move(session)));
+  const std::string cause = follow_orders(*run, folder, std::make_shared<const Session>(std::move(session)));
   log_(fmt::format("left run {}: {}", id, cause));
 }
 
-void Agent::serve_files(Channel& channel, const std::string& id) const {
+void Agent::serve_files(Channel& channel, const std::string& id, Duration patience) const {
   const fs::path folder = run_folder(data_folder_, id);
   break_when_cut_off(channel.descriptor(), kTimeToJoin);
   while (true) {
     const auto request = hear<ReadRequest>(channel, {});
+    Reassurer answer(channel, patience);
     if (!read_range(path_inside(folder, request.name), request.offset, request.length,
-                    [&](ByteView chunk) { channel.send_and_wait(chunk, {}); }) &&
+                    [&](ByteView chunk) { answer.send_and_wait(chunk); }) &&
         request.length > 0) {
-      channel.send_and_wait({}, {});
+      answer.send_and_wait({});
     }
   }
 }

@@ -32,8 +32,10 @@ class Agent {
  private:
   std::unique_ptr<Channel> authenticate(FileDescriptor socket);
   void serve_connection(FileDescriptor socket);
-  void serve_coordinator(std::unique_ptr<Channel> channel, const std::string& id, const Inquiry& inquiry);
-  void serve_files(Channel& channel, const std::string& id) const;
+  void serve_coordinator(std::unique_ptr<Channel> channel, const std::string& id, const Inquiry& inquiry,
+                         Duration patience);
+  Facts gather_facts(HostedRun& run, const Inquiry& inquiry) const;
+  void serve_files(Channel& channel, const std::string& id, Duration patience) const;
   std::shared_ptr<HostedRun> find_run(const std::string& id);
 
   std::filesystem::path data_folder_;

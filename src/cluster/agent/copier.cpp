@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/disk_reserve.h"
 #include "base/parallel.h"
 
 namespace simclock::cluster {
@@ -45,30 +46,42 @@ void Copier::post(std::function<decltype(Notice::body)(const std::stop_token&)> 
 
 void Copier::obtain(Obtain request) {
   post([this, request = std::move(request)](const std::stop_token& stop) {
-    if (request.purpose == Obtain::Purpose::kReread) {
-      for (const Wanted& wanted : request.files) {
-        store_.reread(wanted.file, stop);
-      }
-      return Obtained{request.id};
-    }
     try {
-      in_parallel(request.files.size(), remotes_.size(),
-                  [&](size_t item, size_t thread) { obtain_one(request.files[item], remotes_[thread], stop); });
-    } catch (const Missing& missing) {
-      return Obtained{request.id, missing.what()};
+      return obtain_all(request, stop);
+    } catch (const std::system_error& error) {
+      return request.purpose == Obtain::Purpose::kNewCheckpoint && is_lack_of_room(error)
+                 ? Obtained{.id = request.id, .fits = false}
+                 : throw;
     }
-    if (request.purpose != Obtain::Purpose::kRestore) {
-      std::vector<std::string> names;
-      for (const Wanted& wanted : request.files) {
-        names.push_back(wanted.file.name);
-      }
-      store_.sync(names);
-    }
-    return Obtained{request.id};
   });
 }
 
-void Copier::obtain_one(const Wanted& wanted, RemoteFiles& remote, const std::stop_token& stop) {
+Obtained Copier::obtain_all(const Obtain& request, const std::stop_token& stop) {
+  if (request.purpose == Obtain::Purpose::kReread) {
+    for (const Wanted& wanted : request.files) {
+      store_.reread(wanted.file, stop);
+    }
+    return Obtained{request.id};
+  }
+  try {
+    in_parallel(request.files.size(), remotes_.size(), [&](size_t item, size_t thread) {
+      obtain_one(request.files[item], request.purpose, remotes_[thread], stop);
+    });
+  } catch (const Missing& missing) {
+    return Obtained{request.id, missing.what()};
+  }
+  if (request.purpose != Obtain::Purpose::kRestore) {
+    std::vector<std::string> names;
+    for (const Wanted& wanted : request.files) {
+      names.push_back(wanted.file.name);
+    }
+    store_.sync(names);
+  }
+  return Obtained{request.id};
+}
+
+void Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFiles& remote,
+                        const std::stop_token& stop) {
   const StoredFile& file = wanted.file;
   if (!stop.stop_requested() && store_.holds(file)) {
     return;
@@ -77,7 +90,13 @@ void Copier::obtain_one(const Wanted& wanted, RemoteFiles& remote, const std::st
   for (const HostId source : wanted.sources) {
     try {
       if (!stop.stop_requested() && store_.fetch(file, [&](uint64_t offset, const auto& on_chunk) {
-            return remote.read(source, {file.name, offset, file.length - offset}, on_chunk, stop);
+            const auto take = [&](ByteView chunk) {
+              if (purpose == Obtain::Purpose::kNewCheckpoint && !fits_beside_reserve(store_.folder(), chunk.size())) {
+                throw_no_room();
+              }
+              on_chunk(chunk);
+            };
+            return remote.read(source, {file.name, offset, file.length - offset}, take, stop);
           })) {
         return;
       }
@@ -99,7 +118,12 @@ void Copier::seal_checkpoint(Instant at, std::vector<std::string> names, Duratio
     Checkpointed answer{at, std::vector<StoredFile>(names.size()), cost};
     in_parallel(names.size(), remotes_.size(),
                 [&](size_t item, size_t) { answer.pieces[item] = store_.admit(names[item]); });
-    store_.sync(names);
+    try {
+      store_.finish_checkpoint({assignment_.epoch, at});
+      store_.sync(names);
+    } catch (const std::system_error& error) {
+      return is_lack_of_room(error) ? Checkpointed{.at = at, .cost = cost, .fits = false} : throw;
+    }
     return answer;
   });
 }

@@ -19,7 +19,8 @@ class Copier {
 
  private:
   void post(std::function<decltype(Notice::body)(const std::stop_token&)> job);
-  void obtain_one(const Wanted& wanted, RemoteFiles& remote, const std::stop_token& stop);
+  Obtained obtain_all(const Obtain& request, const std::stop_token& stop);
+  void obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFiles& remote, const std::stop_token& stop);
 
   Assignment assignment_;
   FileStore& store_;

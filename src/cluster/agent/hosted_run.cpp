@@ -1,5 +1,6 @@
 #include "cluster/agent/hosted_run.h"
 
+#include "base/disk_wait.h"
 #include "base/overloaded.h"
 
 namespace simclock::cluster {
@@ -95,6 +96,7 @@ void HostedRun::prepare(const Assignment& assignment) {
 }
 
 void HostedRun::save(const Assignment& assignment, Vote vote) {
+  const DiskWait waiting(store_.folder());
   if (vote_file_.void_if_tampered()) {
     throw std::runtime_error("its data folder was removed, damaged or rolled back");
   }
@@ -119,7 +121,7 @@ void HostedRun::commit(Work& work, const Commit& order) {
 
 // The order shows that a ledger of this epoch is committed, which settles how much of the earlier logs counts.
 void HostedRun::prune(Epoch epoch, const Prune& order) {
-  janitor_.post([this, order](const auto&) { store_.prune(order.keep); });
+  janitor_.post([this, order, epoch](const auto&) { store_.prune(order.keep, epoch); });
   if (const auto& accepted = vote_file_.vote().accepted; accepted && accepted->ledger.version.epoch == epoch) {
     janitor_.post([this, ledger = accepted->ledger](const auto&) { store_.drop_abandoned_records(ledger); });
   }
@@ -144,12 +146,20 @@ void HostedRun::carry_out(Work& work, Order& order) {
                         },
                         [&](const Hold& hold) { with_runner([&](Runner& runner) { runner.hold(hold); }); },
                         [&](const EndHold& end) { with_runner([&](Runner& runner) { runner.end_hold(end); }); },
-                        [&](const Prune& request) { prune(order.epoch, request); }},
+                        [&](const Prune& request) { prune(order.epoch, request); },
+                        [&](const Discard& request) { discard(request.checkpoint.folder()); }},
              order.body);
+}
+
+void HostedRun::discard(const std::string& checkpoint_folder) {
+  janitor_.post([this, checkpoint_folder](const auto&) { store_.remove_checkpoint(checkpoint_folder); });
 }
 
 void HostedRun::stop_work() {
   work_.reset();
+  for (const std::string& folder : store_.unfinished_checkpoints()) {
+    discard(folder);
+  }
   // Also what a crash of this agent left behind.
   std::error_code ignored;
   for (const auto& entry : fs::directory_iterator(store_.folder() / kScratchFolder, ignored)) {

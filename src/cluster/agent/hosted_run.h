@@ -49,6 +49,7 @@ class HostedRun {
   void prune(Epoch epoch, const Prune& order);
   void carry_out(Work& work, Order& order);
   void save(const Assignment& assignment, Vote vote);
+  void discard(const std::string& checkpoint_folder);
   void stop_work();
 
   std::mutex mutex_;

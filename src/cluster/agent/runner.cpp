@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/compression.h"
+#include "base/disk_reserve.h"
 #include "base/on_exit.h"
 #include "base/overloaded.h"
 #include "cluster/agent/core_claim.h"
@@ -125,10 +126,25 @@ void Runner::report_until(const std::stop_token& stop) {
       if (const auto shortage = find_memory_shortage(watch_.measure().memory_bytes)) {
         return assignment_.tell(Trouble{Trouble::Kind::kHost, *shortage});
       }
+      report_holdups(progress);
     }
     if (const int64_t interval = slowest_interval(progress);
         std::exchange(told_interval, interval) != interval || due) {
       assignment_.tell(watch_.next_heartbeat(std::move(progress)));
+    }
+  }
+}
+
+void Runner::report_holdups(const engine::HostProgress& progress) {
+  if (auto stall = stall_watch_.look_at(engine_->take_pulses(), WallClock::now())) {
+    assignment_.tell(std::move(*stall));
+  }
+  for (const engine::ShardProgress& shard : progress.shards) {
+    const bool same_grant = std::exchange(grants_seen_[shard.shard], shard.grants) == shard.grants;
+    if (const auto guest = same_grant && shard.running ? shard.running : shard.creeping) {
+      if (LastCalls last{*guest, engine_->last_calls(shard.shard, *guest)}; !last.calls.empty()) {
+        assignment_.tell(std::move(last));
+      }
     }
   }
 }
@@ -152,10 +168,14 @@ void Runner::end_hold(EndHold order) {
     if (!order.at) {
       return engine_->release();
     }
-    const fs::path folder = store_.folder() / CheckpointId{assignment_.epoch, *order.at}.folder();
-    fs::create_directory(folder.parent_path());
-    fs::create_directory(folder);
-    engine_->checkpoint(*order.at, folder);
+    const CheckpointId checkpoint{assignment_.epoch, *order.at};
+    try {
+      store_.begin_checkpoint(checkpoint);
+    } catch (const std::system_error& error) {
+      // Every worker must still go through with it.
+      checkpoint_fits_ = is_lack_of_room(error) ? false : throw;
+    }
+    engine_->checkpoint(*order.at, store_.folder() / checkpoint.folder());
   });
 }
 
@@ -171,9 +191,15 @@ void Runner::on_event(const engine::CheckpointWritten& event) {
     pieces_.push_back(fs::path(CheckpointId{assignment_.epoch, event.at}.folder()) / fs::path(piece).filename());
   }
   writing_since_ = std::min(writing_since_, event.began);
+  checkpoint_fits_ &= event.fits;
   if (++checkpointed_ % shards_ == 0) {
     const Duration cost = WallClock::now() - std::exchange(writing_since_, WallTime::max());
-    copier_.seal_checkpoint(event.at, std::exchange(pieces_, {}), cost);
+    std::vector<std::string> pieces = std::exchange(pieces_, {});
+    if (std::exchange(checkpoint_fits_, true)) {
+      copier_.seal_checkpoint(event.at, std::move(pieces), cost);
+    } else {
+      assignment_.tell(Checkpointed{.at = event.at, .cost = cost, .fits = false});
+    }
   }
 }
 

@@ -7,6 +7,7 @@
 #include "cluster/agent/copier.h"
 #include "cluster/agent/log_writer.h"
 #include "cluster/agent/peer_links.h"
+#include "cluster/agent/stall_watch.h"
 #include "cluster/agent/worker_watch.h"
 
 namespace simclock::cluster {
@@ -25,6 +26,7 @@ class Runner {
   void run(const std::stop_token& stop);
   engine::HostJob prepare_job();
   void report_until(const std::stop_token& stop);
+  void report_holdups(const engine::HostProgress& progress);
   void on_event(engine::Holding event);
   void on_event(const engine::CheckpointWritten& event);
   void on_event(engine::Finished event);
@@ -45,10 +47,13 @@ class Runner {
   std::vector<Instant> holding_;
   std::vector<std::string> pieces_;
   WallTime writing_since_ = WallTime::max();
+  bool checkpoint_fits_ = true;
   size_t checkpointed_ = 0;
   size_t finished_ = 0;
   Outcome outcome_;
   WorkerWatch watch_;
+  StallWatch stall_watch_{store_.folder()};
+  std::map<uint32_t, uint64_t> grants_seen_;  // By shard.
 
   Mailbox mailbox_;
   std::jthread thread_;

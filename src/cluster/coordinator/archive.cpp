@@ -1,12 +1,15 @@
 #include "cluster/coordinator/archive.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
+#include "base/file_descriptor.h"
 #include "base/parallel.h"
 #include "cluster/protocol/election.h"
 #include "cluster/store/log_format.h"
+#include "records/store/guest_output.h"
 #include "records/store/tape_file.h"
 #include "scenario/units.h"
 
@@ -204,6 +207,20 @@ Shown Archive::publish(const Ledger& ledger) {
 void Archive::close() {
   const std::scoped_lock lock(mutex_);
   writer_.close();
+}
+
+void Archive::add_unsaved_calls(GuestId guest, const std::vector<engine::TracedCall>& calls) {
+  const Instant shown_until = shown().until;
+  std::string text;
+  for (const engine::TracedCall& call : calls) {
+    text += call.at >= shown_until ? call.text : "";
+  }
+  if (!text.empty()) {
+    const auto path = records::guest_folder(folder_, scenario_.guests.at(guest).name) /
+                      records::name_of(guest::OutputStream::kStrace);
+    FileDescriptor::open(path, O_WRONLY | O_CREAT | O_APPEND)
+        .write_all(as_view("--- the guest is stuck; its last calls, which are not saved, follow ---\n" + text));
+  }
 }
 
 Shown Archive::shown() {

@@ -50,6 +50,8 @@ class Archive {
   Shown publish(const Ledger& ledger);
   // Call it last.
   void close();
+  // After that, for a guest that failed the run by getting stuck: its strace would lack just the calls that say why.
+  void add_unsaved_calls(GuestId guest, const std::vector<engine::TracedCall>& calls);
   [[nodiscard]] Shown shown();
   [[nodiscard]] Fingerprints programs_in_use() const { return host_files_.programs(); }
 

@@ -73,6 +73,9 @@ Summary Coordinator::run(Beginning beginning, const std::function<int()>& interr
         [this] { reporter_.on_shown(*committed_, while_reporting([this] { return archive_.publish(*committed_); })); });
   }
   attempt([this] { while_reporting([this] { archive_.close(); }); });
+  if (stuck_guest_) {
+    attempt([this, guest = *stuck_guest_] { archive_.add_unsaved_calls(guest, last_calls_[guest]); });
+  }
   return reporter_.conclude(leader_, verdict, archive_.shown());
 }
 
@@ -128,16 +131,18 @@ void Coordinator::interrupt() {
 }
 
 void Coordinator::watch_guests() {
-  const auto holdup = leader_.term() != nullptr ? reporter_.board().holdup() : std::nullopt;
-  if (holdup && holdup->guest && holdup->computing_for > setup_.setup.settings.stuck_timeout) {
-    leader_.end(
-        {Verdict::Kind::kFailed,
-         fmt::format(
-             "guest {} on {} computed for {} without its clock moving. If it is just slow, raise --stuck-timeout; "
-             "if it waits in a loop, give it a `stop` time or `cpu: measured`",
-             setup_.setup.scenario.guests.at(*holdup->guest).name, host_name(holdup->host),
-             scenario::format_duration(holdup->computing_for))});
+  const auto stuck = leader_.term() != nullptr ? reporter_.board().stuck_guest() : std::nullopt;
+  if (!stuck || stuck->lasting <= setup_.setup.settings.stuck_timeout) {
+    return;
   }
+  stuck_guest_ = stuck->guest;
+  const std::string lasting = scenario::format_duration(stuck->lasting);
+  const std::string deed = stuck->creeps ? fmt::format("has spun for {} while its clock only crept", lasting)
+                                         : fmt::format("computed for {} without its clock moving", lasting);
+  leader_.end({Verdict::Kind::kFailed,
+               fmt::format("guest {} on {} {}. If it is just slow, raise --stuck-timeout; if it waits in a loop, give "
+                           "it a `stop` time or `cpu: measured`",
+                           setup_.setup.scenario.guests.at(stuck->guest).name, host_name(stuck->host), deed)});
 }
 
 void Coordinator::watch_balance(WallTime now) {
@@ -239,11 +244,14 @@ void Coordinator::on_rejected(HostId host, const std::string& problem) { reporte
 void Coordinator::on_notice(HostId host, const Notice& notice) {
   const auto* heartbeat = std::get_if<Heartbeat>(&notice.body);
   if (heartbeat != nullptr && notice.epoch == leader_.epoch() && leader_.term() != nullptr) {
-    reporter_.on_heartbeat(host, *heartbeat);
+    reporter_.on_heartbeat(host, *heartbeat, leader_.stall_of(host) != nullptr);
     balancer_.update(host, *heartbeat, WallClock::now());
     if (const auto clock = reporter_.board().clock()) {
       leader_.on_progress(*clock);
     }
+  }
+  if (const auto* last = std::get_if<LastCalls>(&notice.body)) {
+    last_calls_[last->guest] = last->calls;
   }
   if (const auto* trouble = std::get_if<Trouble>(&notice.body);
       trouble != nullptr && trouble->kind == Trouble::Kind::kCountingNeeded && notice.epoch == leader_.epoch()) {

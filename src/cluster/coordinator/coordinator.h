@@ -70,6 +70,8 @@ class Coordinator final : private World, private HostLink::Listener {
   bool adopts_ = false;
   std::optional<Ledger> committed_;
   bool caught_up_ = false;
+  std::optional<GuestId> stuck_guest_;
+  std::map<GuestId, std::vector<engine::TracedCall>> last_calls_;
   std::deque<HostLink> links_;
   std::map<size_t, Reader> readers_;
   std::optional<Lane> publisher_{std::in_place};

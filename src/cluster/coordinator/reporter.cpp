@@ -106,8 +106,8 @@ void Reporter::on_plan(const Hosts& members, const engine::Plan& plan) {
   folder_.write(hosts_);
 }
 
-void Reporter::on_heartbeat(HostId host, const Heartbeat& heartbeat) {
-  board_.update(host, heartbeat.progress, WallClock::now());
+void Reporter::on_heartbeat(HostId host, const Heartbeat& heartbeat, bool stalled) {
+  board_.update(host, heartbeat.progress, stalled, WallClock::now());
   uint64_t& peak = usage_[host_name(host)].peak_memory_bytes;
   peak = std::max(peak, heartbeat.usage.memory_bytes);
 }
@@ -120,12 +120,27 @@ void Reporter::on_shown(const Ledger& ledger, const Shown& shown) {
   summary_is_stale_ = !outcome_;
 }
 
+std::optional<HostId> Reporter::longest_stalled(const Leader& leader) const {
+  std::optional<HostId> found;
+  Duration longest{};
+  for (HostId host = 0; host < hosts_.size(); ++host) {
+    if (const Stall* stall = leader.stall_of(host); stall != nullptr && stall->lasting > longest) {
+      found = host;
+      longest = stall->lasting;
+    }
+  }
+  return found;
+}
+
 void Reporter::blame(ProgressLine& line, const Leader& leader) const {
   if (!leader.awaiting().empty()) {
     line.note = "waiting for lost hosts to come back: " + leader.awaiting();
   } else if (const auto silent = leader.longest_silent(); silent && silent->second >= kSilenceWorthNaming) {
     line.held_by_host = host_name(silent->first);
     line.note = fmt::format("{} has been silent for {}", line.held_by_host, scenario::format_duration(silent->second));
+  } else if (const auto stalled = longest_stalled(leader)) {
+    line.held_by_host = host_name(*stalled);
+    line.note = fmt::format("{}: {}", line.held_by_host, leader.stall_of(*stalled)->describe());
   } else if (const auto late = leader.last_to_vote(); late && late->second >= kSilenceWorthNaming) {
     line.held_by_host = host_name(late->first);
     line.note =

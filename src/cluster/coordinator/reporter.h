@@ -37,7 +37,7 @@ class Reporter {
   void on_counting_needed(const std::string& reason);
   void on_move();
   void on_plan(const Hosts& members, const engine::Plan& plan);
-  void on_heartbeat(HostId host, const Heartbeat& heartbeat);
+  void on_heartbeat(HostId host, const Heartbeat& heartbeat, bool stalled);
   void on_shown(const Ledger& ledger, const Shown& shown);
 
   // Adds a line to progress.jsonl if one is due.
@@ -49,6 +49,7 @@ class Reporter {
   [[nodiscard]] ProgressLine describe_now(const Leader& leader) const;
   void blame(ProgressLine& line, const Leader& leader) const;
   [[nodiscard]] double wall_seconds() const { return earlier_.wall_seconds + in_seconds(WallClock::now() - began_); }
+  [[nodiscard]] std::optional<HostId> longest_stalled(const Leader& leader) const;
   void refresh_summary(const Leader& leader);
   void write_summary_in_background();
   void write_usage() const;

@@ -15,13 +15,17 @@ namespace {
 // Faults of one kind, with no progress between them, after which the run is given up.
 constexpr uint32_t kMostWorkerDeaths = 4;
 constexpr uint32_t kMostCuts = 16;
+constexpr uint32_t kMostLosses = 64;
+// A host that is needed must be called as soon as it may be back, however often it has gone.
+constexpr Duration kRestAfterLoss = 250ms;
 // A host that has just failed in a way that it reports itself is likely to do so again.
 constexpr Duration kRestAfterTrouble = 2s;
+constexpr Duration kTimeToForgetTrouble = 1min;
 // Long enough, in host timeouts, for the next cuts of the same partition to show.
 constexpr int kTimeoutsToBelieveCut = 12;
 // A partition or a reboot often ends within this many host timeouts.
 constexpr int kTimeoutsToAwaitSilent = 12;
-// A slow disk only slows the run, but one that hangs would stop it for good.
+// For a host that the run cannot do without, and for one that is late with its vote and does not know why.
 constexpr int kTimeoutsToSync = 24;
 // A guest that never makes a call keeps its worker from holding for a checkpoint.
 constexpr Duration kPatienceAfterInterrupt = 5s;
@@ -129,7 +133,11 @@ void Leader::on_notice(HostId host, const Notice& notice) {
   if (std::holds_alternative<Heartbeat>(notice.body)) {
     return;
   }
-  if (std::holds_alternative<Outbid>(notice.body)) {
+  if (const auto* stall = std::get_if<Stall>(&notice.body)) {
+    if (stall->part == Stall::Part::kAgent || (term_ && notice.epoch == epoch_)) {
+      on_stall(host, *stall);
+    }
+  } else if (std::holds_alternative<Outbid>(notice.body)) {
     if (notice.epoch > epoch_ && (election_ || (term_ && term_->depends_on(host)))) {
       end(kSuperseded);
     }
@@ -163,9 +171,52 @@ void Leader::dispatch(HostId host, const Notice& notice) {
              notice.body);
 }
 
+void Leader::on_stall(HostId host, const Stall& stall) {
+  stalls_.note(host, stall, now_);
+  const bool is_worker = stall.part == Stall::Part::kWorker;
+  const Duration patience = stalls_.patience_with(host, now_);
+  const Duration last_resort = std::max(patience, kTimeoutsToSync * policy_.host_timeout);
+  if (stall.lasting < (is_worker || can_do_without(host) ? patience : last_resort)) {
+    return;
+  }
+  stalls_.convict(host, now_);
+  recoveries_.fault_began(now_ - stall.lasting);
+  if (is_worker) {
+    restarting_ = host;
+    on_trouble(host, {Trouble::Kind::kWorker, stall.describe()});
+  } else {
+    remove_host(host, stall.describe(), kRestAfterLoss);
+  }
+}
+
+// If most disks are slow at once, leaving one out gains nothing.
+bool Leader::can_do_without(HostId host) const {
+  const auto is_sound = [&](HostId other) {
+    const Stall* stall = stall_of(other);
+    return other != host && roster_.is_connected(other) && (stall == nullptr || stall->part == Stall::Part::kWorker);
+  };
+  const History* history = term_ ? &term_->proposal() : latest_ ? &*latest_ : nullptr;
+  if (history == nullptr || history->ledger.electorates.empty()) {
+    return 2 * std::ranges::count_if(roster_.connected(), is_sound) > std::ssize(roster_.connected());
+  }
+  Electorate sound;
+  for (const Electorate& electorate : history->ledger.electorates) {
+    for (const auto& [member, disk] : electorate) {
+      if (is_sound(member)) {
+        sound[member] = disk;
+      }
+    }
+  }
+  return has_quorum(history->ledger.electorates, sound);
+}
+
+const Stall* Leader::stall_of(HostId host) const {
+  return roster_.is_connected(host) ? stalls_.stall_of(host, now_) : nullptr;
+}
+
 void Leader::on_loss(const Term::Loss& loss) {
   if (loss.owner) {
-    remove_host(*loss.owner, describe_spoilt_copy(loss.file), kRestAfterTrouble);
+    suspend(*loss.owner, describe_spoilt_copy(loss.file));
   } else {
     end({Verdict::Kind::kFailed, describe_lost_file(loss.file)});
   }
@@ -183,14 +234,14 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
       }
       [[fallthrough]];
     case Trouble::Kind::kDisk:
-      return remove_host(host, trouble.reason, kRestAfterTrouble);
+      return suspend(host, trouble.reason);
     case Trouble::Kind::kWorker:
       if (keeps_failing(worker_deaths_, kMostWorkerDeaths)) {
         return end({Verdict::Kind::kFailed, "workers keep dying, last on " + cause});
       }
       // The last try is without the host, in case the fault is its own.
       if (worker_deaths_ + 1 == kMostWorkerDeaths && roster_.connected().size() > 2) {
-        return remove_host(host, trouble.reason, kRestAfterTrouble);
+        return suspend(host, trouble.reason);
       }
       return recover(host_name(host), cause, now_);
     case Trouble::Kind::kPeer:
@@ -211,23 +262,33 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
 bool Leader::keeps_failing(uint32_t& count, uint32_t limit) {
   if (term_ && term_->proposal().ledger.shown_until > counted_since_) {
     counted_since_ = term_->proposal().ledger.shown_until;
-    worker_deaths_ = cuts_ = 0;
+    worker_deaths_ = cuts_ = losses_ = 0;
   }
   return ++count >= limit;
 }
 
 void Leader::lose(HostId host, const std::string& cause) {
+  if (term_ && term_->depends_on(host) && keeps_failing(losses_, kMostLosses)) {
+    end({Verdict::Kind::kFailed,
+         fmt::format("hosts keep failing, last {}: {}{}", host_name(host), cause, kResumeAdvice)});
+  }
   if (!verdict_) {
-    remove_host(host, cause, {});
+    remove_host(host, cause, kRestAfterLoss);
     advance();
   }
 }
 
-void Leader::remove_host(HostId host, const std::string& cause, Duration least_rest) {
+void Leader::suspend(HostId host, const std::string& cause) {
+  remove_host(host, cause,
+              std::max(kRestAfterTrouble, suspensions_[host].strike(kRestAfterLoss, kTimeToForgetTrouble, now_)));
+}
+
+void Leader::remove_host(HostId host, const std::string& cause, Duration rest) {
   if (!roster_.is_connected(host)) {
     return;
   }
-  world_.drop(host, cause, std::max(least_rest, roster_.disconnect(host, is_silent(host))));
+  roster_.disconnect(host, is_silent(host), now_);
+  world_.drop(host, cause, rest);
   votes_at_start_.erase(host);
   const std::string full_cause = fmt::format("{}: {}", host_name(host), cause);
   if (election_) {
@@ -271,11 +332,21 @@ void Leader::tick(WallTime now) {
       lose(host, fmt::format("silent for {:.3g} s", in_seconds(policy_.host_timeout)));
     }
   }
-  if (const auto late = last_to_vote();
-      late && roster_.connected().size() > 2 && late->second > kTimeoutsToSync * policy_.host_timeout) {
+  give_up_on_last_voter();
+  advance();
+}
+
+void Leader::give_up_on_last_voter() {
+  const auto late = last_to_vote();
+  if (!late || !can_do_without(late->first)) {
+    return;
+  }
+  if (late->first == restarting_ && late->second > stalls_.patience_with(late->first, now_) / 2) {
+    lose(late->first, "its workers cannot be ended");
+  } else if (late->second >
+             std::max(kTimeoutsToSync * policy_.host_timeout, stalls_.patience_with(late->first, now_))) {
     lose(late->first, "its disk does not answer");
   }
-  advance();
 }
 
 std::optional<std::pair<HostId, Duration>> Leader::last_to_vote() const {
@@ -377,6 +448,7 @@ void Leader::begin_term(const Election& election, History history) {
                 .proposal();
   election_.reset();
   awaiting_.clear();
+  restarting_.reset();
   rounds_seen_ = 0;
   wants_new_plan_ = false;
 }
@@ -400,13 +472,18 @@ void Leader::advance_term(Term& term) {
   }
 }
 
+bool Leader::has_hosts_to_add(const Term& term) const {
+  Hosts candidates = roster_.trusted(now_);
+  candidates.insert(term.team().members.begin(), term.team().members.end());
+  return roster_.reachable_group(candidates, now_).size() > term.team().members.size();
+}
+
 // This is the moment when a new epoch costs least.
 void Leader::after_checkpoint(const Term& term) {
   if (interrupted_at_) {
-    end({Verdict::Kind::kInterrupted, "interrupted"});
-  } else if (term.proposal().ledger.checkpoint.epoch == epoch_ &&
-             (wants_new_plan_ ||
-              roster_.reachable_group(roster_.connected(), now_).size() > term.team().members.size())) {
+    end({Verdict::Kind::kInterrupted,
+         term.lacked_room() ? "interrupted, and a last checkpoint did not fit on the disk" : "interrupted"});
+  } else if (term.proposal().ledger.checkpoint.epoch == epoch_ && (wants_new_plan_ || has_hosts_to_add(term))) {
     call_election();
   }
 }

@@ -5,6 +5,7 @@
 
 #include "cluster/protocol/election.h"
 #include "cluster/protocol/recovery_log.h"
+#include "cluster/protocol/stall_judge.h"
 #include "cluster/protocol/term.h"
 
 namespace simclock::cluster {
@@ -48,6 +49,8 @@ class Leader {
   [[nodiscard]] std::optional<std::pair<HostId, Duration>> longest_silent() const;
   // The only host whose vote is still awaited, and for how long it has been.
   [[nodiscard]] std::optional<std::pair<HostId, Duration>> last_to_vote() const;
+  // What a connected host says has stood still on it, if anything.
+  [[nodiscard]] const Stall* stall_of(HostId host) const;
   // Why the run cannot go on until a lost host returns; or empty.
   [[nodiscard]] const std::string& awaiting() const { return awaiting_; }
   // Null during an election.
@@ -56,8 +59,13 @@ class Leader {
  private:
   void dispatch(HostId host, const Notice& notice);
   void on_trouble(HostId host, const Trouble& trouble);
+  void on_stall(HostId host, const Stall& stall);
+  void give_up_on_last_voter();
+  [[nodiscard]] bool can_do_without(HostId host) const;
   void on_loss(const Term::Loss& loss);
-  void remove_host(HostId host, const std::string& cause, Duration least_rest);
+  // For a fault that is likely to come again as soon as the host is back.
+  void suspend(HostId host, const std::string& cause);
+  void remove_host(HostId host, const std::string& cause, Duration rest);
   void recover(const std::string& lost, const std::string& cause, WallTime since);
   [[nodiscard]] bool keeps_failing(uint32_t& count, uint32_t limit);
   void compare_histories(const Ledger& ledger, const std::map<HostId, Vote>& votes);
@@ -67,6 +75,7 @@ class Leader {
   void await_missing_hosts(const std::string& obstacle);
   void begin_term(const Election& election, History history);
   void advance_term(Term& term);
+  [[nodiscard]] bool has_hosts_to_add(const Term& term) const;
   void after_checkpoint(const Term& term);
   [[nodiscard]] bool nothing_has_run() const;
   [[nodiscard]] bool is_silent(HostId host) const;
@@ -77,6 +86,9 @@ class Leader {
   WallTime now_;
   WallTime back_at_;  // When this coordinator last woke from being stopped.
   Roster roster_;
+  StallJudge stalls_{policy_.host_timeout};
+  std::optional<HostId> restarting_;  // Its worker stalled, and may be past killing.
+  std::map<HostId, Backoff> suspensions_;
   RecoveryLog recoveries_;
   std::vector<uint64_t> counted_sites_;  // They need not be stored: a later coordinator would be told again.
   std::optional<Verdict> verdict_;
@@ -102,6 +114,7 @@ class Leader {
   Instant counted_since_;
   uint32_t worker_deaths_ = 0;
   uint32_t cuts_ = 0;
+  uint32_t losses_ = 0;
 };
 
 }  // namespace simclock::cluster

@@ -5,6 +5,7 @@
 
 #include <variant>
 
+#include "cluster/protocol/stall.h"
 #include "cluster/protocol/vote.h"
 #include "engine/host_engine.h"
 
@@ -29,10 +30,11 @@ struct Wanted {
 
 struct Obtain {
   enum class Purpose : uint8_t {
-    kLiveLog,  // A second copy of a growing log. It overtakes the others.
-    kKeep,     // A copy that counts, so it must be synced.
-    kRestore,  // For the workers to read.
-    kReread,   // Fetch nothing, but read again whichever of the files the host counts as a copy of.
+    kLiveLog,        // A second copy of a growing log. It overtakes the others.
+    kKeep,           // A copy that counts, so it must be synced.
+    kNewCheckpoint,  // The same, but the run can go on without it if the disk lacks room.
+    kRestore,        // For the workers to read.
+    kReread,         // Fetch nothing, but read again whichever of the files the host counts as a copy of.
   };
   uint64_t id = 0;
   Purpose purpose = Purpose::kKeep;
@@ -61,15 +63,21 @@ struct EndHold {
   SIMCLOCK_FIELDS(round, at)
 };
 
-// Remove the checkpoints older than this one, which has been committed.
+// This checkpoint has been committed. Remove those older, and all others of earlier epochs.
 struct Prune {
   CheckpointId keep;
   SIMCLOCK_FIELDS(keep)
 };
 
+// Remove a checkpoint that no ledger will ever name.
+struct Discard {
+  CheckpointId checkpoint;
+  SIMCLOCK_FIELDS(checkpoint)
+};
+
 struct Order {
   Epoch epoch;
-  std::variant<Prepare, Commit, Obtain, Start, Hold, EndHold, Prune> body;
+  std::variant<Prepare, Commit, Obtain, Start, Hold, EndHold, Prune, Discard> body;
   SIMCLOCK_FIELDS(epoch, body)
 };
 
@@ -92,7 +100,8 @@ struct Accepted {
 struct Obtained {
   uint64_t id = 0;
   std::optional<std::string> missing;  // A file that no source has a sound copy of.
-  SIMCLOCK_FIELDS(id, missing)
+  bool fits = true;
+  SIMCLOCK_FIELDS(id, missing, fits)
 };
 
 // This much of the agent's own log is on its disk.
@@ -111,8 +120,9 @@ struct Held {
 struct Checkpointed {
   Instant at;
   std::vector<StoredFile> pieces;
-  Duration cost{};  // How long its workers took to write them.
-  SIMCLOCK_FIELDS(at, pieces, cost)
+  Duration cost{};   // How long its workers took to write them.
+  bool fits = true;  // If not, there are no pieces.
+  SIMCLOCK_FIELDS(at, pieces, cost, fits)
 };
 
 // All the host's workers have reached the end.
@@ -152,9 +162,18 @@ struct Heartbeat {
   SIMCLOCK_FIELDS(progress, usage, seen_running)
 };
 
+// Of a traced guest that has long held its worker. They may never be saved.
+struct LastCalls {
+  GuestId guest = 0;
+  std::vector<engine::TracedCall> calls;
+  SIMCLOCK_FIELDS(guest, calls)
+};
+
 struct Notice {
   Epoch epoch;
-  std::variant<Promised, Outbid, Accepted, Obtained, Logged, Held, Checkpointed, Done, Trouble, Heartbeat> body;
+  std::variant<Promised, Outbid, Accepted, Obtained, Logged, Held, Checkpointed, Done, Trouble, Heartbeat, Stall,
+               LastCalls>
+      body;
   SIMCLOCK_FIELDS(epoch, body)
 };
 

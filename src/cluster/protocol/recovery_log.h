@@ -17,7 +17,11 @@ class RecoveryLog {
     entries_.insert(entries_.begin(), earlier.begin(), earlier.end());
   }
 
+  // The fault that is about to be noted began before its host was last heard from.
+  void fault_began(WallTime since) { began_ = since; }
+
   void fault(const std::string& lost, const std::string& cause, WallTime since) {
+    since = std::min(since, std::exchange(began_, WallTime::max()));
     if (pending_) {
       pending_->cause += "; " + cause;
     } else {
@@ -66,6 +70,7 @@ class RecoveryLog {
   Instant clock_;
   std::optional<WallTime> clock_moved_at_;
   Instant high_water_;
+  WallTime began_ = WallTime::max();
   std::optional<WallTime> since_;  // While the last entry is still costing time.
 };
 

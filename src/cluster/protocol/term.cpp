@@ -1,5 +1,7 @@
 #include "cluster/protocol/term.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -48,13 +50,18 @@ void Term::on_accepted(HostId host, const Accepted& answer) {
   if (std::exchange(pruned_to_, ledger.checkpoint) != ledger.checkpoint) {
     team_.send(team_.members, Prune{ledger.checkpoint});
     if (round_ && ledger.checkpoint.epoch == team_.epoch) {
-      pace_.note_cost(round_->cost());
-      round_.reset();
-      ++rounds_over_;
-      // However long checkpoints take, the run gets some time to itself between them.
-      next_checkpoint_ = std::max(round_began_ + pace_.interval(), committer_.proposed_at() + pace_.interval() / 2);
+      end_round(round_->cost(), committer_.proposed_at());
     }
   }
+}
+
+void Term::end_round(Duration cost, WallTime ended) {
+  pace_.note_cost(cost);
+  lacked_room_ = false;
+  round_.reset();
+  ++rounds_over_;
+  // However long checkpoints take, the run gets some time to itself between them.
+  next_checkpoint_ = std::max(round_began_ + pace_.interval(), ended + pace_.interval() / 2);
 }
 
 std::optional<Term::Loss> Term::on_obtained(HostId host, const Obtained& answer) {
@@ -134,6 +141,13 @@ void Term::advance_pause(WallTime now) {
 }
 
 void Term::advance_checkpoint(WallTime now) {
+  if (const auto host = round_ ? round_->lacks_room() : std::nullopt; host && round_) {
+    team_.send(team_.members, Discard{round_->id()});
+    team_.world.warn(fmt::format(
+        "a checkpoint did not fit on {}'s disk, so a fault or `resume` goes back to an older one", host_name(*host)));
+    end_round(round_->cost(), now);
+    lacked_room_ = true;
+  }
   if (round_ && round_->called_off()) {
     round_.reset();
     ++rounds_over_;

@@ -51,6 +51,8 @@ class Term {
   [[nodiscard]] bool writing_checkpoint() const { return round_ && !round_->written(); }
   // Checkpoints that were committed or called off.
   [[nodiscard]] uint64_t rounds_over() const { return rounds_over_; }
+  // For the last of them.
+  [[nodiscard]] bool lacked_room() const { return lacked_room_; }
   // The outcome is committed, and every record is on as many hosts as it can be.
   [[nodiscard]] bool complete() const;
 
@@ -61,6 +63,7 @@ class Term {
   void advance_pause(WallTime now);
   void advance_patrol(WallTime now);
   void advance_checkpoint(WallTime now);
+  void end_round(Duration cost, WallTime ended);
   void commit_news(WallTime now, const std::vector<Recovery>& recoveries);
   [[nodiscard]] std::optional<Outcome> joint_outcome() const;
   [[nodiscard]] Instant final_until(const Ledger& ledger, const Manifest& manifest) const;
@@ -85,6 +88,7 @@ class Term {
   std::optional<CheckpointRound> round_;
   WallTime round_began_;
   uint64_t rounds_over_ = 0;
+  bool lacked_room_ = false;
   std::map<HostId, Outcome> outcomes_;
 };
 

@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 
 // Syncs that wait together share one flush of the disk.
 constexpr size_t kSyncThreads = 8;
+constexpr const char* kUnfinishedMark = "unfinished";
 constexpr uint64_t kBytesBetweenStops = 16 << 20;
 
 Inventory list_files(const fs::path& folder) {
@@ -176,16 +177,43 @@ void FileStore::reread(const StoredFile& log, const std::stop_token& stop) {
   posix_fadvise(FileDescriptor::open(path, O_RDONLY).get(), 0, static_cast<off_t>(log.length), POSIX_FADV_DONTNEED);
 }
 
-void FileStore::prune(const CheckpointId& keep) {
-  const std::string kept = keep.folder();
+void FileStore::begin_checkpoint(const CheckpointId& checkpoint) const {
+  const fs::path mark = fs::path(checkpoint.folder()) / kUnfinishedMark;
+  make_folders_for(mark);
+  FileDescriptor::open(folder_ / mark, O_WRONLY | O_CREAT);
+}
+
+void FileStore::finish_checkpoint(const CheckpointId& checkpoint) const {
+  fs::remove(folder_ / checkpoint.folder() / kUnfinishedMark);
+}
+
+std::vector<std::string> FileStore::unfinished_checkpoints() const {
+  std::vector<std::string> folders;
   std::error_code ignored;
   for (const auto& entry : fs::directory_iterator(folder_ / kCheckpointsFolder, ignored)) {
-    if (entry.path().lexically_relative(folder_).string() < kept) {
-      fs::remove_all(entry.path(), ignored);
+    if (fs::exists(entry.path() / kUnfinishedMark, ignored)) {
+      folders.push_back(entry.path().lexically_relative(folder_));
     }
   }
+  return folders;
+}
+
+void FileStore::remove_checkpoint(const std::string& folder) {
+  std::error_code ignored;
+  fs::remove_all(folder_ / folder, ignored);
   const std::scoped_lock lock(mutex_);
-  checked_.erase(checked_.lower_bound(kCheckpointsFolder), checked_.lower_bound(kept));
+  std::erase_if(checked_, [&](const auto& file) { return file.first.starts_with(folder); });
+}
+
+void FileStore::prune(const CheckpointId& keep, Epoch epoch) {
+  const std::string kept = keep.folder();
+  const std::string first_live = std::max(kept, CheckpointId{epoch, kStart}.folder());
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(folder_ / kCheckpointsFolder, ignored)) {
+    if (const std::string name = entry.path().lexically_relative(folder_); name < first_live && name != kept) {
+      remove_checkpoint(name);
+    }
+  }
 }
 
 // What was checked of the file stays checked, or every recovery would read the last epoch's logs twice.

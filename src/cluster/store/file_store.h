@@ -40,7 +40,15 @@ class FileStore {
   void look_over_logs(const Ledger& ledger);
   void reread(const StoredFile& log, const std::stop_token& stop);
 
-  void prune(const CheckpointId& keep);
+  // Makes the folder that this host's workers write their pieces to. Until finish_checkpoint, and a sync of the pieces,
+  // no ledger can name the checkpoint, so whatever ends the epoch may remove it.
+  void begin_checkpoint(const CheckpointId& checkpoint) const;
+  void finish_checkpoint(const CheckpointId& checkpoint) const;
+  // The folders' names. No worker may be running.
+  [[nodiscard]] std::vector<std::string> unfinished_checkpoints() const;
+  void remove_checkpoint(const std::string& folder);
+  // Removes the older ones, and all others from before `epoch`, which has committed `keep`.
+  void prune(const CheckpointId& keep, Epoch epoch = {});
   // Cuts the logs of earlier epochs back to what the ledger has of them. One of its epoch must have been committed.
   void drop_abandoned_records(const Ledger& ledger);
   // Gives this run its own names for the logs and checkpoints in another run's folder.

@@ -99,7 +99,7 @@ std::vector<Pulse> HostEngine::take_pulses() {
 }
 
 std::vector<TracedCall> HostEngine::last_calls(uint32_t shard, GuestId guest) const {
-  return state_->exchange.last_calls(state_->exchange.party_of(shard)).of(guest);
+  return state_->exchange.call_ring(state_->exchange.party_of(shard)).of(guest);
 }
 
 HostProgress HostEngine::progress() const {

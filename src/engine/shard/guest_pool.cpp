@@ -115,7 +115,7 @@ void GuestPool::transmit(Instant sent, Instant departed, ByteView packet) {
 void GuestPool::output(Instant at, guest::OutputStream stream, ByteView text) {
   recorder_.output(running_, at, stream, text);
   if (stream == guest::OutputStream::kStrace) {
-    exchange_.last_calls(exchange_.party_of(shard_)).add(members_[running_].id, at, text);
+    exchange_.call_ring(exchange_.party_of(shard_)).add(members_[running_].id, at, text);
   } else {
     creep_watches_[running_].note_output();
   }

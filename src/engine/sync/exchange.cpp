@@ -14,7 +14,8 @@ namespace simclock::engine {
 
 size_t Exchange::memory_size(size_t shards, size_t parties) {
   return sizeof(Header) + shards * sizeof(Board) + sizeof(Rota::Cores) +
-         parties * (sizeof(Desk) + sizeof(Rota::Place) + sizeof(LastCalls)) + parties * parties * (sizeof(Ring::Positions) + Ring::kBytes);
+         parties * (sizeof(Desk) + sizeof(Rota::Place) + sizeof(CallRing)) +
+         parties * parties * (sizeof(Ring::Positions) + Ring::kBytes);
 }
 
 Exchange::Descriptors Exchange::create(const Plan& plan, uint32_t host, std::span<const int> cpus,
@@ -57,8 +58,8 @@ Exchange::Exchange(const Plan& plan, uint32_t host, const Descriptors& descripto
   const size_t parties = relay() + 1;
   cores_ = reinterpret_cast<Rota::Cores*>(desks_ + parties);
   places_ = reinterpret_cast<Rota::Place*>(cores_ + 1);
-  last_calls_ = reinterpret_cast<LastCalls*>(places_ + parties);
-  ring_positions_ = reinterpret_cast<Ring::Positions*>(last_calls_ + parties);
+  call_rings_ = reinterpret_cast<CallRing*>(places_ + parties);
+  ring_positions_ = reinterpret_cast<Ring::Positions*>(call_rings_ + parties);
   ring_bytes_ = reinterpret_cast<uint8_t*>(ring_positions_ + parties * parties);
 }
 

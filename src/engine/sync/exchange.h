@@ -8,7 +8,7 @@
 #include "engine/plan/layout.h"
 #include "engine/planner.h"
 #include "engine/sync/board.h"
-#include "engine/sync/last_calls.h"
+#include "engine/sync/call_ring.h"
 #include "engine/sync/ring.h"
 #include "engine/sync/rota.h"
 
@@ -64,7 +64,7 @@ class Exchange {
 
   Board& board(ShardId shard) { return boards_[shard]; }
   Desk& desk(Party party) { return desks_[party]; }
-  LastCalls& last_calls(Party party) { return last_calls_[party]; }
+  CallRing& call_ring(Party party) { return call_rings_[party]; }
   Rota rota() { return {*cores_, {places_, relay()}}; }
   Ring ring(Party from, Party to) {
     const size_t index = to * (relay() + 1) + from;
@@ -127,7 +127,7 @@ class Exchange {
   Desk* desks_;
   Rota::Cores* cores_;
   Rota::Place* places_;
-  LastCalls* last_calls_;
+  CallRing* call_rings_;
   Ring::Positions* ring_positions_;
   uint8_t* ring_bytes_;
 };

@@ -66,8 +66,8 @@ class Outbox {
   void add_settled(Instant at);
   void add_failure(Instant at, std::string_view reason);
 
-  // A long grant stops for a drain when this is so, to keep the arena small. A traced call is handed over at once, since
-  // the guest may never get to another.
+  // A long grant stops for a drain when this is so, to keep the arena small. A traced call is handed over at once,
+  // since the guest may never get to another.
   [[nodiscard]] bool full() const { return queue_.size() >= full_at_; }
   void drain(guest::Sink& sink);
 

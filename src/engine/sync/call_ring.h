@@ -12,7 +12,7 @@ namespace simclock::engine {
 
 // The last lines of strace of one worker's guests, in memory that its agent can read even if the worker never comes
 // back from a guest. All zeros is an empty one.
-class LastCalls {
+class CallRing {
  public:
   void add(GuestId guest, Instant at, ByteView text) {
     const uint64_t number = count_.load(std::memory_order_relaxed);
