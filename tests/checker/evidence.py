@@ -60,6 +60,13 @@ def read_disk(library, data, run="*", synced_size=None):
     return held
 
 
+def recorded_until(disks):
+    """How far any worker's records on these disks go."""
+    library = Library()
+    held = set().union(*(read_disk(library, data) for data in disks))
+    return max((library.segments[one].until for one in held), default=0)
+
+
 class Evidence:
     def __init__(self, folder, library=None):
         self.library = library or Library()

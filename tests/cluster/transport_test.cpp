@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/random.h"
+#include "cluster/transport/reassurer.h"
 #include "cluster/transport/wire.h"
 
 namespace simclock::cluster {
@@ -70,6 +71,20 @@ TEST_F(ChannelTest, IsNotFailedByAnotherChannelOfItsThread) {
   EXPECT_NO_THROW(healthy->receive([](ByteView) {}));
   callee->send_and_wait(as_view("still here"), kPatience);
   EXPECT_EQ(as_text(healthy->await_message(kPatience)), "still here");
+}
+
+TEST_F(ChannelTest, ACallerOutwaitsItsPatienceOnlyWhileItIsReassured) {
+  const auto caller = dial("the right key");
+  const auto callee = answered.get();
+  std::atomic<bool> is_well{true};
+  Reassurer reassurer(*callee, 1s, [&] { return is_well.load(); });
+  const std::jthread slow([&] {
+    std::this_thread::sleep_for(1500ms);
+    is_well = false;
+    reassurer.send_and_wait(as_view("at last"));
+  });
+  EXPECT_EQ(as_text(caller->await_message({1s})), "at last");
+  EXPECT_THROW(caller->await_message({300ms}), NetworkError);
 }
 
 TEST(Compressor, ShrinksOnlyLongMessagesThatItCan) {

@@ -129,8 +129,11 @@ class Rig:
 
         wait_for(shrink, "the disk to shrink to what is on it")
 
+    def resize_disk(self, host, size):
+        self._shell(self._resize(host, size))
+
     def free_disk(self, host):
-        self._shell(self._resize(host, DISK_SIZE))
+        self.resize_disk(host, DISK_SIZE)
 
     def mend(self):
         self.heal()

@@ -4,10 +4,12 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
+from checker.evidence import recorded_until
 from harness import BUILD, ROOT, SIMCLOCK, family_of, signal_family, Run, wait_for
 
 GREETERS = {"duration": "5s", "guests": {"a": {"count": 5, "run": "echo hello {{name}}"}}}
@@ -153,6 +155,10 @@ def test_a_silent_host_stops_the_clock_and_is_named(simclock, pinned):
     signal_family(run.hosts[1]["pid"], signal.SIGSTOP)
     wait_for(lambda: "host1 has been silent" in simclock("status", run.dir).stdout, "status to name the host")
     wait_for(lambda: len({line["virtual_ns"] for line in run.progress[-10:]}) == 1, "the clock to stop")
+    # That is the slowest worker's clock, which may be the silent host's own. The others' records must stop too.
+    recorded = recorded_until(run.dir.glob("agents/*"))
+    time.sleep(1)
+    assert recorded_until(run.dir.glob("agents/*")) <= max(recorded, run.progress[-1]["virtual_ns"] + 10**8)
     stopped_at = run.progress[-1]["virtual_ns"]
     signal_family(run.hosts[1]["pid"], signal.SIGCONT)
     until_saved(run, stopped_at + 10**9)

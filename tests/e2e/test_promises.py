@@ -28,6 +28,8 @@ QUICK = [
     watched_faults.syncs_fail,
     watched_faults.live_files_changed,
     watched_faults.mapped_program_overwritten,
+    watched_faults.syncs_hang,
+    watched_faults.worker_stopped_for_good,
     watched_faults.power_lost_everywhere,
     watched_faults.hosts_destroyed_in_turn,
     watched_faults.most_hosts_killed,

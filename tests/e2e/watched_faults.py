@@ -150,6 +150,19 @@ def worker_paused(trial):
         trial.wait(faults.LONG if how == signal.SIGSTOP else 0)
 
 
+def worker_stopped_for_good(trial):
+    for worker in trial.rig.workers(trial.victim())[:1]:
+        try:
+            os.kill(worker, signal.SIGSTOP)
+        except ProcessLookupError:
+            return
+
+
+def syncs_hang(trial):
+    """All of them, or those of one kind of file."""
+    trial.rig.sync_file(trial.victim(), "hung").write_text(trial.random.choice(["", "vote", "records", "checkpoints"]))
+
+
 def coordinator_loses_power(trial):
     trial.kill_coordinator()
     trial.rig.drop_unsynced(DESKS[0], trial.run.dir)
@@ -176,6 +189,8 @@ HOST_FAULTS = [
     faults.agent_restarted,
     faults.worker_killed,
     worker_paused,
+    worker_stopped_for_good,
+    syncs_hang,
     faults.short_pause,
     faults.long_pause,
     faults.host_cut_off,

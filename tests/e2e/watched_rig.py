@@ -52,6 +52,7 @@ class WatchedRig(Rig):
             f"LD_PRELOAD={BUILD}/tests/checker/libsync_log.so",
             f"SYNC_LOG={self.sync_file(node, 'log')}",
             f"SYNC_BROKEN={self.sync_file(node, 'broken')}",
+            f"SYNC_HUNG={self.sync_file(node, 'hung')}",
             f"SYNC_MICROSECONDS={self._sync_microseconds if node in self.hosts else 0}",
         ]
 
@@ -63,6 +64,7 @@ class WatchedRig(Rig):
     def mend(self):
         for host in self.hosts:
             self.sync_file(host, "broken").unlink(missing_ok=True)
+            self.sync_file(host, "hung").unlink(missing_ok=True)
         super().mend()
 
     def add_disk(self, number):

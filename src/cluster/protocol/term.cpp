@@ -142,6 +142,7 @@ void Term::advance_pause(WallTime now) {
 
 void Term::advance_checkpoint(WallTime now) {
   if (const auto host = round_ ? round_->lacks_room() : std::nullopt; host && round_) {
+    discarded_at_ = round_->id().at;
     team_.send(team_.members, Discard{round_->id()});
     team_.world.warn(fmt::format(
         "a checkpoint did not fit on {}'s disk, so a fault or `resume` goes back to an older one", host_name(*host)));
@@ -156,7 +157,7 @@ void Term::advance_checkpoint(WallTime now) {
       !proposal().ledger.outcome) {
     next_checkpoint_ = now + pace_.interval();
     round_began_ = now;
-    round_.emplace(team_, watermark_, ++holds_, proposal().ledger.checkpoint.at);
+    round_.emplace(team_, watermark_, ++holds_, std::max(proposal().ledger.checkpoint.at, discarded_at_));
   }
 }
 
@@ -231,7 +232,7 @@ void Term::commit_news(WallTime now, const std::vector<Recovery>& recoveries) {
     next.saved_until = team_.keeps_two_copies() ? next.shown_until : next.saved_until;
   }
   // A commit with no news still shows whether every disk is there and answering.
-  const bool overdue = now >= committer_.proposed_at() + policy_.host_timeout;
+  const bool overdue = !complete() && now >= committer_.proposed_at() + policy_.host_timeout;
   if (urgent || overdue || next.stretches != last.stretches || next.shown_until != last.shown_until ||
       next.saved_until != last.saved_until) {
     committer_.propose({std::move(next), next_manifest}, now);

@@ -89,6 +89,7 @@ class Term {
   WallTime round_began_;
   uint64_t rounds_over_ = 0;
   bool lacked_room_ = false;
+  Instant discarded_at_;  // Another at that instant would have the same name, and could be removed in its place.
   std::map<HostId, Outcome> outcomes_;
 };
 

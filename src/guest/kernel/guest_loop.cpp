@@ -20,7 +20,7 @@ machine::AddressSpace* GuestLoop::advance() {
       step = kernel_.scheduler().next_step();
     }
     const Instant next = std::max(std::min(event, step), kernel_.now());
-    if (next >= horizon_ || kernel_.outbox().full()) {
+    if (next >= horizon_ || kernel_.outbox().full() || owes_sign_of_life()) {
       next_wakeup_ = next;
       return nullptr;
     }
@@ -30,11 +30,18 @@ machine::AddressSpace* GuestLoop::advance() {
     } else if (machine::AddressSpace* space = cpu_.step(std::min(event, horizon_))) {
       return space;
     }
+    has_spun_ |= !kernel_.scheduler().spinners.empty();
     cpu_.dispatch();
     if (cpu_.is_lost()) [[unlikely]] {
       return nullptr;
     }
   }
+}
+
+void GuestLoop::give_sign_of_life(guest::Sink& sink) {
+  const int64_t next = kernel_.machine().real_cpu_ns() + kBetweenSignsOfLife.count();
+  const Duration since_last{next - std::exchange(next_sign_of_life_ns_, next)};
+  sink.still_running(kernel_.now(), std::exchange(has_spun_, false) ? since_last : 0ns);
 }
 
 void GuestLoop::trace_footprint(Footprint& footprint) {

@@ -21,10 +21,14 @@ class GuestLoop {
   Instant deliver(Instant due, ByteView packet);
 
   void set_horizon(Instant horizon) { horizon_ = horizon; }
-  // Returns an address space that needs the turn, or null at the horizon or when the outbox is full.
+  // Returns an address space that needs the turn, or null at the horizon, when the outbox is full, or when a sign of
+  // life is due.
   machine::AddressSpace* advance();
   // Once advance has returned null: when the next thing is due.
   [[nodiscard]] Instant next_wakeup() const { return next_wakeup_; }
+
+  [[nodiscard]] bool owes_sign_of_life() { return kernel_.machine().real_cpu_ns() >= next_sign_of_life_ns_; }
+  void give_sign_of_life(guest::Sink& sink);
 
   // Lists the memory that the next grant is likely to touch.
   void trace_footprint(Footprint& footprint);
@@ -38,7 +42,11 @@ class GuestLoop {
   void anticipate_packets();
   void receive_packet();
 
+  static constexpr Duration kBetweenSignsOfLife = 40ms;  // Of real CPU time.
+
   Instant horizon_;
+  int64_t next_sign_of_life_ns_ = kBetweenSignsOfLife.count();
+  bool has_spun_ = false;  // Since the last.
   Instant next_wakeup_;
   Inbox inbox_;
   size_t anticipated_ = 0;  // How many of its first packets have had their connections fetched.

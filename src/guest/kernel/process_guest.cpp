@@ -57,6 +57,9 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
         throw CountingNeeded(loop_.kernel().spec().name, loop_.cpu().free_computing()->site_to_count().value_or(0));
       }
       loop_.kernel().outbox().drain(sink);
+      if (loop_.owes_sign_of_life()) [[unlikely]] {
+        loop_.give_sign_of_life(sink);
+      }
     } while (loop_.next_wakeup() < horizon);
     may_borrow_ = machine_.may_borrow();
     loop_.trace_footprint(footprint_);
