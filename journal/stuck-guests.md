@@ -1,0 +1,23 @@
+# When a guest is stuck
+
+## Problem
+The watchdog failed a guest that stayed in one grant for `--stuck-timeout`. A program that computes for 5 ms between calls
+stays in one grant for as long as it likes, though its clock moves 200 times a second. And two threads that spin against
+each other were never caught if their grants were short, though each millisecond of real time gained them a microsecond.
+
+## Options
+| option | outcome |
+| --- | --- |
+| Fail only a clock that stands quite still | Leaves the spinning pair to run for days. |
+| Fail a clock below some pace | With `cpu: free` the healthy program is about 5,000 times slower than real time, which is no faster than the pair. No threshold parts them. |
+| Fail a slow clock if the guest also sends and prints nothing | Fails the healthy program if it is quiet. |
+| The same, and only while a thread is found in a loop that changes nothing | Chosen. |
+
+Speed may drop without limit, so failing a healthy run is the worse mistake. Creeping is counted in the guest's own CPU time,
+so a crowded machine does not add to it.
+
+## The last calls
+Ending a stuck guest as a failure of the experiment would have saved all its output, but the instant would depend on
+real time, and the run could not be resumed with a longer timeout. So the records stay as they are. A worker may never come
+back from the guest, so each traced call goes at once into a ring in shared memory. The agent reads it, and the coordinator
+appends what was not saved to `strace`, under a line that says so.
