@@ -13,8 +13,8 @@ each other were never caught if their grants were short, though each millisecond
 | Fail a slow clock if the guest also sends and prints nothing | Fails the healthy program if it is quiet. |
 | The same, and only while a thread is found in a loop that changes nothing | Chosen. |
 
-Speed may drop without limit, so failing a healthy run is the worse mistake. Creeping is counted in the guest's own CPU time,
-so a crowded machine does not add to it.
+Speed may drop without limit, so failing a healthy run is the worse mistake. Creeping is counted only inside the guest's own
+grants. The first try used its samples of CPU time, but those miss the search for a spin, which is nearly all that the pair does.
 
 ## The last calls
 Ending a stuck guest as a failure of the experiment would have saved all its output, but the instant would depend on

@@ -123,7 +123,7 @@ struct ShardProgress {
   uint64_t grants = 0;                  // While this and `running` stand still, that guest is computing.
   uint64_t pulse = 0;                   // While this does too, so does the guest's clock.
   std::optional<GuestId> creeping;      // A guest that spins, and whose clock hardly moves.
-  Duration crept_for{};                 // In real CPU time.
+  Duration crept_for{};                 // Wall time in which it has held its worker.
   SIMCLOCK_FIELDS(shard, clock, packets_sent, waited, spun, waiting_for, running, grants, pulse, creeping, crept_for)
 };
 

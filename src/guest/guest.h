@@ -39,9 +39,8 @@ class Sink {
   // A process ended against its `expect`, or the guest cannot go on.
   virtual void failed(Instant at, std::string_view reason) = 0;
   // A sign of life, some times a second from a guest that keeps its worker busy. It depends on real time, so nothing
-  // may be recorded of it. `spinning` is the real CPU time since the last, if a thread was found in a loop that changes
-  // nothing.
-  virtual void still_running(Instant /*clock*/, Duration /*spinning*/) {}
+  // may be recorded of it. `has_spun`: since the last, a thread was found in a loop that changes nothing.
+  virtual void still_running(Instant /*clock*/, bool /*has_spun*/) {}
 };
 
 // Takes what a guest left in its working folder. A folder comes before what it holds.

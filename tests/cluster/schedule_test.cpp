@@ -268,7 +268,9 @@ TEST(Schedules, SlowDisksCostAFewRecoveriesAtMost) {
     }
     const Verdict verdict = schedule.finish(schedule.coordinators.back());
     EXPECT_EQ(verdict.kind, Verdict::Kind::kEnded) << verdict.reason;
-    EXPECT_LE(schedule.coordinators.back().leader.recoveries().size(), all_are_slow ? 0 : 3);
+    const std::vector<Recovery>& recoveries = schedule.coordinators.back().leader.recoveries();
+    EXPECT_LE(recoveries.size(), all_are_slow ? 0 : 3)
+        << recoveries.back().cause << "; a sync takes " << sync_time.count();
   });
 }
 

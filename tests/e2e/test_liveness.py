@@ -130,7 +130,7 @@ def test_a_guest_that_spins_while_its_clock_creeps_is_stuck(simclock):
     rally = """
     #include <pthread.h>
     volatile long turn;
-    void* play(void* side) { for (;;) { while (turn % 2 != (long)side); ++turn; } }
+    void* play(void* side) { for (long mine = (long)side;; mine += 2) { while (turn != mine); ++turn; } }
     int main() { pthread_t other; pthread_create(&other, 0, play, (void*)1); play(0); }
     """
     run = simclock.run(compiled(simclock, rally), stuck_timeout="1s", status=1, timeout=100)

@@ -176,7 +176,11 @@ void Leader::on_stall(HostId host, const Stall& stall) {
   const bool is_worker = stall.part == Stall::Part::kWorker;
   const Duration patience = stalls_.patience_with(host, now_);
   const Duration last_resort = std::max(patience, kTimeoutsToSync * policy_.host_timeout);
-  if (stall.lasting < (is_worker || can_do_without(host) ? patience : last_resort)) {
+  WallTime& needed_at = needed_at_[host];
+  needed_at = can_do_without(host) ? needed_at : now_;
+  // Of disks that are all slow, one is always the last.
+  const bool is_alone = is_worker || now_ - needed_at >= policy_.host_timeout * 3 / 4;
+  if (stall.lasting < (is_alone ? patience : last_resort)) {
     return;
   }
   stalls_.convict(host, now_);
@@ -191,9 +195,12 @@ void Leader::on_stall(HostId host, const Stall& stall) {
 
 // If most disks are slow at once, leaving one out gains nothing.
 bool Leader::can_do_without(HostId host) const {
+  const Stall* its_stall = stall_of(host);
+  const Duration as_slow = its_stall != nullptr ? its_stall->lasting / 2 : 0s;
   const auto is_sound = [&](HostId other) {
     const Stall* stall = stall_of(other);
-    return other != host && roster_.is_connected(other) && (stall == nullptr || stall->part == Stall::Part::kWorker);
+    return other != host && roster_.is_connected(other) &&
+           (stall == nullptr || stall->part == Stall::Part::kWorker || stall->lasting < as_slow);
   };
   const History* history = term_ ? &term_->proposal() : latest_ ? &*latest_ : nullptr;
   if (history == nullptr || history->ledger.electorates.empty()) {

@@ -87,7 +87,8 @@ class Leader {
   WallTime back_at_;  // When this coordinator last woke from being stopped.
   Roster roster_;
   StallJudge stalls_{policy_.host_timeout};
-  std::optional<HostId> restarting_;  // Its worker stalled, and may be past killing.
+  std::optional<HostId> restarting_;      // Its worker stalled, and may be past killing.
+  std::map<HostId, WallTime> needed_at_;  // When the run last could not do without a stalled host.
   std::map<HostId, Backoff> suspensions_;
   RecoveryLog recoveries_;
   std::vector<uint64_t> counted_sites_;  // They need not be stored: a later coordinator would be told again.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <utility>
 
@@ -13,12 +14,18 @@ class CreepWatch {
  public:
   void note_output() { has_output_ = true; }
 
-  // For each of guest::Sink's signs of life. Returns whether the clock has moved at all.
-  bool note(Instant clock, Duration spinning, uint64_t packets_sent) {
+  // For each of guest::Sink's signs of life, with the wall time for which the guest has held its worker since the last.
+  // Returns whether the clock has moved at all.
+  bool note(Instant clock, Duration held_for, bool has_spun, uint64_t packets_sent) {
     const Duration moved = clock - std::exchange(clock_, clock);
     const bool is_silent = std::exchange(packets_sent_, packets_sent) == packets_sent && !has_output_;
-    crept_for_ = is_silent && moved < spinning / kSlowdownOfCreeping ? crept_for_ + spinning : 0ns;
     has_output_ = false;
+    crept_for_ += held_for;
+    crept_by_ += moved;
+    // Wall time is coarse, so the pace of a short stretch says nothing.
+    if (!has_spun || !is_silent || crept_by_ > std::max<Duration>(crept_for_, 100ms) / kSlowdownOfCreeping) {
+      crept_for_ = crept_by_ = 0ns;
+    }
     return moved > 0ns;
   }
 
@@ -31,6 +38,7 @@ class CreepWatch {
   uint64_t packets_sent_ = 0;
   bool has_output_ = false;
   Duration crept_for_{};
+  Duration crept_by_{};
 };
 
 }  // namespace simclock::engine

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/prefetch.h"
+#include "engine/sync/coarse_clock.h"
 
 namespace simclock::engine {
 
@@ -71,6 +72,7 @@ void GuestPool::grant(uint32_t local, Instant horizon) {
   running_ = local;
   recorder_.prefetch_guest(local);
   scout_.advance(horizon);
+  heard_at_ = coarse_wall_time();
   desk_.running.store(members_[local].id, std::memory_order_relaxed);
   const guest::GrantResult result = members_[local].guest->run(horizon, *this);
   desk_.running.store(Desk::kNoGuest, std::memory_order_relaxed);
@@ -121,10 +123,13 @@ void GuestPool::output(Instant at, guest::OutputStream stream, ByteView text) {
   }
 }
 
-void GuestPool::still_running(Instant clock, Duration spinning) {
+void GuestPool::still_running(Instant clock, bool has_spun) {
+  constexpr Duration kLongestSpin = 500ms;  // More than this is the host's doing.
+  const WallTime now = coarse_wall_time();
+  const Duration held_for = std::min<Duration>(now - std::exchange(heard_at_, now), kLongestSpin);
   const Member& member = members_[running_];
   CreepWatch& watch = creep_watches_[running_];
-  if (watch.note(clock, spinning, member.packets_sent)) {
+  if (watch.note(clock, held_for, has_spun, member.packets_sent)) {
     desk_.beat();
   }
   if (watch.crept_for() > desk_.crept_for.load() || desk_.creeping.load() == member.id) {

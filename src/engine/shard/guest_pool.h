@@ -71,7 +71,7 @@ class GuestPool final : private guest::Sink {
   void output(Instant at, guest::OutputStream stream, ByteView text) override;
   void settled(Instant at) override;
   void failed(Instant at, std::string_view reason) override;
-  void still_running(Instant clock, Duration spinning) override;
+  void still_running(Instant clock, bool has_spun) override;
 
   const guest::World& world_;
   const Layout& layout_;
@@ -89,6 +89,7 @@ class GuestPool final : private guest::Sink {
   std::vector<uint32_t> local_by_rank_;
   WakeQueue wakeups_;
   uint32_t running_ = 0;
+  WallTime heard_at_;  // When the running guest began its grant, or last gave a sign of life.
   Scout scout_;
 };
 

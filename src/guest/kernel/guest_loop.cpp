@@ -30,7 +30,8 @@ machine::AddressSpace* GuestLoop::advance() {
     } else if (machine::AddressSpace* space = cpu_.step(std::min(event, horizon_))) {
       return space;
     }
-    has_spun_ |= !kernel_.scheduler().spinners.empty();
+    const Waiter* spinner = kernel_.scheduler().spinners.first();
+    has_spun_ |= std::exchange(first_spinner_, spinner) != spinner && spinner != nullptr;
     cpu_.dispatch();
     if (cpu_.is_lost()) [[unlikely]] {
       return nullptr;
@@ -39,9 +40,8 @@ machine::AddressSpace* GuestLoop::advance() {
 }
 
 void GuestLoop::give_sign_of_life(guest::Sink& sink) {
-  const int64_t next = kernel_.machine().real_cpu_ns() + kBetweenSignsOfLife.count();
-  const Duration since_last{next - std::exchange(next_sign_of_life_ns_, next)};
-  sink.still_running(kernel_.now(), std::exchange(has_spun_, false) ? since_last : 0ns);
+  next_sign_of_life_ns_ = kernel_.machine().real_cpu_ns() + kBetweenSignsOfLife.count();
+  sink.still_running(kernel_.now(), std::exchange(has_spun_, false));
 }
 
 void GuestLoop::trace_footprint(Footprint& footprint) {

@@ -27,7 +27,10 @@ class GuestLoop {
   // Once advance has returned null: when the next thing is due.
   [[nodiscard]] Instant next_wakeup() const { return next_wakeup_; }
 
-  [[nodiscard]] bool owes_sign_of_life() { return kernel_.machine().real_cpu_ns() >= next_sign_of_life_ns_; }
+  // Finding a spin takes milliseconds, which the samples of real CPU time miss.
+  [[nodiscard]] bool owes_sign_of_life() {
+    return has_spun_ || kernel_.machine().real_cpu_ns() >= next_sign_of_life_ns_;
+  }
   void give_sign_of_life(guest::Sink& sink);
 
   // Lists the memory that the next grant is likely to touch.
@@ -46,7 +49,8 @@ class GuestLoop {
 
   Instant horizon_;
   int64_t next_sign_of_life_ns_ = kBetweenSignsOfLife.count();
-  bool has_spun_ = false;  // Since the last.
+  bool has_spun_ = false;                  // Since the last.
+  const Waiter* first_spinner_ = nullptr;  // Only ever compared.
   Instant next_wakeup_;
   Inbox inbox_;
   size_t anticipated_ = 0;  // How many of its first packets have had their connections fetched.

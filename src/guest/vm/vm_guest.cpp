@@ -48,7 +48,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
     try {
       while (next_wakeup() < horizon) {
         step(horizon);
-        sink.still_running(now_, 0ns);
+        sink.still_running(now_, false);
       }
     } catch (const VmFailure& failure) {
       sink.failed(board_ ? std::max(now_, board_->now()) : now_, failure.what());
