@@ -67,7 +67,8 @@ Notice Hosts::pulse(HostId host) const {
 
 void Hosts::handle(HostId host, uint64_t connection, const Order& order, const Reply& reply) {
   Host& state = all[host];
-  if (state.sync_time == 0s || !std::holds_alternative<Commit>(order.body)) {
+  const auto* commit = std::get_if<Commit>(&order.body);
+  if (state.sync_time == 0s || commit == nullptr || commit->ledger.version <= slow_after) {
     return carry_out(host, connection, order, reply);
   }
   state.syncing_since = timeline_.now;

@@ -95,6 +95,7 @@ class Hosts {
   std::map<std::string, size_t> shards_in_epoch_of;  // By log.
   std::vector<CheckpointId> prunes;
   std::vector<CheckpointId> discards;
+  Version slow_after;  // Up to this ledger, syncs take no time.
   uint64_t restores = 0;
 
  private:

@@ -261,6 +261,8 @@ TEST(Schedules, SlowDisksCostAFewRecoveriesAtMost) {
   for_each_seed([](uint64_t seed) {
     Schedule schedule(seed, 1);
     const Duration sync_time = 1s + schedule.up_to(6s);
+    // Some hosts may have synced the present ledger already.
+    schedule.hosts.slow_after = schedule.coordinators.back().leader.term()->proposal().ledger.version;
     const bool all_are_slow = seed % 2 == 0;
     const HostId victim = schedule.any_host();
     for (HostId host = 0; host < schedule.hosts.all.size(); ++host) {
