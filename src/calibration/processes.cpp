@@ -46,7 +46,8 @@ void measure_pages(Profile& profile) {
   std::optional<AnonymousMemory> memory(std::in_place, size_t{64} << 20);
   const int64_t pages = memory->pages();
   profile.page_touched = time_once([&] { memory->touch(); }) / pages;
-  profile.page_forked = (undisturbed<4>(time_fork) - profile.fork) / pages;
+  // Only the first fork has to write-protect them.
+  profile.page_forked = (time_fork() - profile.fork) / pages;
   profile.page_freed = time_once([&] { memory.reset(); }) / pages;
   // Most mappings are used, and then need page tables.
   profile.map_call =

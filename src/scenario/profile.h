@@ -49,7 +49,7 @@ struct Profile {
   Picoseconds map_call = 2100ns;
   Picoseconds page_touched = 1540ns;
   Picoseconds page_freed = 300ns;
-  Picoseconds page_forked = 50ns;
+  Picoseconds page_forked = 75ns;
 
   Picoseconds signal = 1210ns;
   Picoseconds thread = 19700ns;

@@ -29,6 +29,9 @@ CASES = [
     ("connection", "connection", 1),
     ("thread", "thread", 1),
     ("bare_fork", "fork", 1),
+    ("pages_touched_twice", "page_touched", 20_000),
+    ("pages_freed", "page_freed", 20_000),
+    ("pages_forked", "page_forked", 20_000),
 ]
 PRICES = """
     branch_miss cache_miss memory_miss descriptor_call socket_call poll_call polled_file byte_copied cold_byte_copied

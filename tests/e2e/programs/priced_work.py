@@ -98,9 +98,13 @@ def pages_freed():
 
 
 def pages_forked():
-    small = timed(fork)
+    def fork_sleeper():
+        if os.fork() == 0:
+            signal.pause()
+
+    small = timed(fork_sleeper)
     with touch(untouched(20_000)):
-        return timed(fork) - small
+        return timed(fork_sleeper) - small
 
 
 print(globals()[sys.argv[1]]())

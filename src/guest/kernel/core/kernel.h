@@ -33,9 +33,8 @@ struct SystemV;
 // What uname, sysinfo and /proc say of every guest, whatever the host has.
 inline constexpr const char* kKernelRelease = "6.1.0-simclock";
 inline constexpr const char* kKernelVersion = "#1 SMP PREEMPT_DYNAMIC";
-inline constexpr uint64_t kGuestMemoryBytes = machine::kGuestRamBytes;
-inline constexpr uint64_t kGuestFreeMemoryBytes = kGuestMemoryBytes / 8 * 7;
-inline constexpr Duration kClockTick = 10ms;  // The unit of clock_t.
+inline constexpr uint64_t kGuestMemoryBytes = machine::kGuestRamBytes;  // Unless its `memory` is set.
+inline constexpr Duration kClockTick = 10ms;                            // The unit of clock_t.
 
 // One guest's kernel. It, and all that it owns, lives in the guest's arena.
 class Kernel {

@@ -13,6 +13,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "guest/kernel/core/cpu_time.h"
+#include "guest/kernel/core/page_account.h"
 #include "guest/kernel/core/signal_state.h"
 #include "guest/kernel/core/wait_queue.h"
 
@@ -71,6 +72,7 @@ class Process {
   CpuTime cpu_time;
   bool stopped = false;            // By SIGSTOP or its like.
   uint32_t sliced_calls_left = 0;  // Unless 0, it is sliced: see FreeComputing.
+  PageAccount pages;
   std::shared_ptr<PathContext> paths;
   std::shared_ptr<Terminal> terminal;         // See controlling_terminal.
   std::shared_ptr<AsyncIoContexts> async_io;  // Null until io_setup.

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "guest/kernel/core/call_prices.h"
+#include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/signals/frame.h"
 #include "guest/kernel/signals/signals.h"
@@ -169,7 +170,12 @@ void Cpu::run_guest_code(Thread& thread, Instant limit) {
   kernel_.advance_to(last_read);
   scheduler.note_run(last_read);
   thread.step = Step::kRun;
-  thread.owe(on_stop(thread, stretch.stop) + CpuTime{.user = stretch.computed});
+  const CpuTime cost = on_stop(thread, stretch.stop) + CpuTime{.user = stretch.computed};
+  thread.owe(cost);
+  // Under `cpu: free`, which clock reads stop depends on the grants.
+  if (!lost_ && (!is_free() || stretch.stop.kind != machine::Stop::Kind::kClockRead)) {
+    note_stretch(thread, cost.total());
+  }
 }
 
 // Returns what the stop itself costs.

@@ -9,6 +9,7 @@
 #include "guest/kernel/files/calls/disk_wait.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/file_system.h"
+#include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/syscall_groups.h"
 #include "guest/machine/address_space.h"
 
@@ -33,6 +34,10 @@ Result<Range> pages_from(uint64_t address, uint64_t length) {
   return range;
 }
 
+Range writable_pages(uint64_t address, uint64_t length, int protection) {
+  return (protection & PROT_WRITE) != 0 ? Range{address, machine::page_ceil(address + length)} : Range{};
+}
+
 Status require_mapped(Thread& thread, Range range) {
   return memory_of(thread).is_mapped(range) ? Status{} : Errno{ENOMEM};
 }
@@ -55,7 +60,8 @@ Status choose_backing(Thread& thread, int descriptor, machine::MapRequest& reque
 }
 
 // For the result of a call that may have added mappings. One grant can hold more of those than the worker has room for.
-SyscallResult after_growth(Thread& thread, SyscallResult result) {
+SyscallResult after_growth(Thread& thread, SyscallResult result, Range opened = {}) {
+  note_mapping_call(thread.process(), result.value() >= 0 ? opened : Range{});
   memory_of(thread).leave_worker_if_crowded();
   return result;
 }
@@ -83,7 +89,12 @@ SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int pr
     return thread.block(OnSignal::kIgnore);
   }
   TRY(choose_backing(thread, descriptor, request));
-  return after_growth(thread, memory_of(thread).map(request));
+  const uint64_t start = TRY(memory_of(thread).map(request));
+  const Range writable = writable_pages(start, length, protection);
+  if ((flags & (MAP_POPULATE | MAP_LOCKED)) != 0) {
+    memory_of(thread).populate(writable);
+  }
+  return after_growth(thread, static_cast<int64_t>(start), writable);
 }
 
 SyscallResult sys_munmap(Thread& thread, uint64_t address, uint64_t length) {
@@ -91,7 +102,8 @@ SyscallResult sys_munmap(Thread& thread, uint64_t address, uint64_t length) {
 }
 
 SyscallResult sys_mprotect(Thread& thread, uint64_t address, uint64_t length, int protection) {
-  return after_growth(thread, memory_of(thread).protect(address, length, protection));
+  return after_growth(thread, memory_of(thread).protect(address, length, protection),
+                      writable_pages(address, length, protection));
 }
 
 SyscallResult sys_pkey_mprotect(Thread& thread, uint64_t address, uint64_t length, int protection, int key) {
@@ -100,19 +112,36 @@ SyscallResult sys_pkey_mprotect(Thread& thread, uint64_t address, uint64_t lengt
 
 SyscallResult sys_mremap(Thread& thread, uint64_t address, uint64_t old_length, uint64_t new_length, int flags,
                          uint64_t new_address) {
-  return after_growth(thread, memory_of(thread).remap({address, old_length, new_length, flags, new_address}));
+  const uint64_t start = TRY(memory_of(thread).remap({address, old_length, new_length, flags, new_address}));
+  return after_growth(thread, static_cast<int64_t>(start), writable_pages(start, new_length, PROT_WRITE));
 }
 
 SyscallResult sys_brk(Thread& thread, uint64_t address) {
-  return static_cast<int64_t>(memory_of(thread).set_break(address));
+  const uint64_t old_end = memory_of(thread).layout.heap.end;
+  const uint64_t end = memory_of(thread).set_break(address);
+  note_mapping_call(thread.process(), {machine::page_ceil(old_end), machine::page_ceil(end)});
+  return static_cast<int64_t>(end);
 }
 
 bool is_only_a_hint(int advice) {
-  static constexpr std::array kHints{MADV_NORMAL,        MADV_RANDOM,         MADV_SEQUENTIAL, MADV_WILLNEED,
-                                     MADV_MERGEABLE,     MADV_UNMERGEABLE,    MADV_HUGEPAGE,   MADV_NOHUGEPAGE,
-                                     MADV_DONTDUMP,      MADV_DODUMP,         MADV_COLD,       MADV_PAGEOUT,
-                                     MADV_POPULATE_READ, MADV_POPULATE_WRITE, kMadviseCollapse};
+  static constexpr std::array kHints{MADV_NORMAL,        MADV_RANDOM,      MADV_SEQUENTIAL, MADV_WILLNEED,
+                                     MADV_MERGEABLE,     MADV_UNMERGEABLE, MADV_HUGEPAGE,   MADV_NOHUGEPAGE,
+                                     MADV_DONTDUMP,      MADV_DODUMP,      MADV_COLD,       MADV_PAGEOUT,
+                                     MADV_POPULATE_READ, kMadviseCollapse};
   return std::ranges::find(kHints, advice) != kHints.end();
+}
+
+Status discard(Thread& thread, Range range) {
+  const Status discarded = memory_of(thread).discard(range);
+  note_mapping_call(thread.process());
+  return discarded;
+}
+
+Status populate(Thread& thread, Range range) {
+  TRY(require_mapped(thread, range));
+  memory_of(thread).populate(range);
+  note_mapping_call(thread.process());
+  return {};
 }
 
 SyscallResult sys_madvise(Thread& thread, uint64_t address, uint64_t length, int advice) {
@@ -121,10 +150,13 @@ SyscallResult sys_madvise(Thread& thread, uint64_t address, uint64_t length, int
   const auto has_file = [](const machine::Region& region) { return region.file != nullptr; };
   switch (advice) {
     case MADV_FREE:  // Linux may drop the pages at any later time. At once is the repeatable choice.
-      return std::ranges::any_of(memory.regions().overlapping(range), has_file) ? Errno{EINVAL} : memory.discard(range);
+      return std::ranges::any_of(memory.regions().overlapping(range), has_file) ? Errno{EINVAL}
+                                                                                : discard(thread, range);
     case MADV_DONTNEED:
     case kMadviseDontNeedLocked:
-      return memory.discard(range);
+      return discard(thread, range);
+    case MADV_POPULATE_WRITE:
+      return populate(thread, range);
     case MADV_REMOVE:
       return memory.punch_hole(range);
     case MADV_DONTFORK:
@@ -175,13 +207,17 @@ SyscallResult sys_mincore(Thread& thread, uint64_t address, uint64_t length, Use
   return machine::copy_to_user(residency.address, resident);
 }
 
-// A guest never waits for swap, so locking memory has nothing to do.
-SyscallResult sys_mlock(Thread& thread, uint64_t address, uint64_t length) {
-  return require_mapped(thread, TRY(pages_from(machine::page_floor(address), length + address % kPageSize)));
+// A guest never waits for swap, so locking memory only touches it.
+template <Status (*kLock)(Thread&, Range)>
+SyscallResult sys_lock(Thread& thread, uint64_t address, uint64_t length) {
+  return kLock(thread, TRY(pages_from(machine::page_floor(address), length + address % kPageSize)));
 }
 
 SyscallResult sys_mlock2(Thread& thread, uint64_t address, uint64_t length, int flags) {
-  return (flags & ~MLOCK_ONFAULT) == 0 ? sys_mlock(thread, address, length) : Errno{EINVAL};
+  if ((flags & ~MLOCK_ONFAULT) != 0) {
+    return Errno{EINVAL};
+  }
+  return flags == 0 ? sys_lock<populate>(thread, address, length) : sys_lock<require_mapped>(thread, address, length);
 }
 
 SyscallResult sys_mlockall(Thread&, int flags) {
@@ -203,8 +239,8 @@ void add_memory_syscalls(SyscallTable& table) {
   table.add<sys_madvise>(SYS_madvise);
   table.add<sys_msync>(SYS_msync);
   table.add<sys_mincore>(SYS_mincore);
-  table.add<sys_mlock>(SYS_mlock);
-  table.add<sys_mlock>(SYS_munlock);
+  table.add<sys_lock<populate>>(SYS_mlock);
+  table.add<sys_lock<require_mapped>>(SYS_munlock);
   table.add<sys_mlock2>(SYS_mlock2);
   table.add<sys_mlockall>(SYS_mlockall);
   table.add<sys_munlockall>(SYS_munlockall);

@@ -1,10 +1,13 @@
 #include <linux/sched.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
+
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/file_system.h"
+#include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/process/process_syscalls.h"
 #include "guest/machine/address_space.h"
 
@@ -13,6 +16,10 @@ namespace {
 
 constexpr uint64_t kNamespaceFlags = CLONE_NEWNS | CLONE_NEWCGROUP | CLONE_NEWUTS | CLONE_NEWIPC | CLONE_NEWUSER |
                                      CLONE_NEWPID | CLONE_NEWNET | CLONE_NEWTIME;
+
+// Each running process takes one of the host's. The limits are the guest's own, so that they are met on any host alike.
+constexpr size_t kMostRunningProcesses = 2048;
+constexpr size_t kMostThreadsAndZombies = 32768;
 
 struct CloneRequest {
   uint64_t flags = 0;
@@ -26,6 +33,21 @@ struct CloneRequest {
   [[nodiscard]] bool has(uint64_t flag) const { return (flags & flag) != 0; }
 };
 
+Status check_guests_limits(Thread& parent, const CloneRequest& request) {
+  ProcessTable& table = parent.kernel().processes();
+  const std::vector<Process*> processes = request.has(CLONE_THREAD) ? std::vector<Process*>{} : table.all();
+  const size_t zombies = std::ranges::count_if(processes, &Process::zombie);
+  const bool too_many_running = processes.size() - zombies >= kMostRunningProcesses;
+  if (!too_many_running && table.thread_count() + zombies < kMostThreadsAndZombies) {
+    return {};
+  }
+  parent.kernel().warn(parent.process().name + " reached the limit of " +
+                       (too_many_running ? std::to_string(kMostRunningProcesses) + " processes"
+                                         : std::to_string(kMostThreadsAndZombies) + " threads and zombies") +
+                       " in a guest, and could start no more");
+  return Errno{EAGAIN};
+}
+
 Status check(Thread& parent, const CloneRequest& request) {
   if ((request.has(CLONE_THREAD) && (!request.has(CLONE_SIGHAND) || request.has(CLONE_PIDFD))) ||
       (request.has(CLONE_SIGHAND) && (!request.has(CLONE_VM) || request.has(CLONE_CLEAR_SIGHAND))) ||
@@ -36,6 +58,7 @@ Status check(Thread& parent, const CloneRequest& request) {
     parent.kernel().warn("namespaces are not supported");
     return Errno{EINVAL};  // As from a Linux that was built without them.
   }
+  TRY(check_guests_limits(parent, request));
   if (parent.kernel().processes().thread_count() >= parent.process().limits[RLIMIT_NPROC].rlim_cur) {
     return Errno{EAGAIN};
   }
@@ -122,6 +145,9 @@ SyscallResult clone_thread(Thread& parent, const CloneRequest& request) {
                                             : *TRY(fork_process(parent, request));
   parent.kernel().charge(request.has(CLONE_VM) ? &scenario::Profile::thread : &scenario::Profile::fork);
   start_child(parent, child, request);
+  if (!request.has(CLONE_VM)) {
+    note_fork(parent.process());
+  }
   // The child exists by now, so a bad pointer cannot fail the call.
   if (request.has(CLONE_PARENT_SETTID)) {
     std::ignore = request.parent_tid.write(child.tid());

@@ -7,6 +7,8 @@
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/futex/futex.h"
+#include "guest/kernel/memory/guest_memory.h"
+#include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/process/process_syscalls.h"
 #include "guest/kernel/signals/signals.h"
@@ -192,6 +194,7 @@ Status begin_exec(Thread& thread, ExecRequest request) {
   shed_old_program(thread);
   take_identity(thread, image);
   process.async_io.reset();
+  note_leaving(process);
   process.memory.reset();
   Result<std::shared_ptr<machine::AddressSpace>> memory = thread.kernel().machine().new_address_space(image.elf);
   if (!memory) {
@@ -201,6 +204,7 @@ Status begin_exec(Thread& thread, ExecRequest request) {
     return memory.error();
   }
   process.memory = std::move(*memory);
+  process.memory->largest_commitment = std::max(total_memory(thread.kernel()), machine::kGuestRamBytes);
   thread.program = std::make_unique<machine::Program>(std::move(image.program));
   if (!process.exit_status) {
     thread.step = Step::kLoad;

@@ -8,6 +8,7 @@
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/terminal/terminal.h"
 #include "guest/kernel/futex/futex.h"
+#include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/process/process_syscalls.h"
 #include "guest/kernel/signals/signals.h"
@@ -94,6 +95,7 @@ void become_zombie(Process& process, int status) {
   process.kernel().charge(&scenario::Profile::exit);
   process.exit_status = status;
   process.unreported_change.reset();
+  note_leaving(process);
   release_resources(process);
   release_parent(process);
   give_up_children(process);

@@ -1,8 +1,9 @@
-// Limits, and what a process has used. Only CPU time is counted.
+// Limits, and what a process has used. Only CPU time and pages are counted.
 
 #include <sys/syscall.h>
 #include <sys/times.h>
 
+#include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/process/process_syscalls.h"
 #include "guest/machine/loader.h"
@@ -55,11 +56,11 @@ SyscallResult sys_setrlimit(Thread& thread, uint32_t resource, UserPtr<rlimit> w
 SyscallResult sys_getrusage(Thread& thread, int whose, UserPtr<rusage> result) {
   switch (whose) {
     case RUSAGE_SELF:
-      return result.write(usage_of(thread.process().cpu_time));
+      return result.write(usage_of(thread.process().cpu_time, count_page_use(thread.process())));
     case RUSAGE_CHILDREN:
-      return result.write(usage_of(thread.process().children_cpu_time));
+      return result.write(usage_of(thread.process().children_cpu_time, thread.process().pages.childrens));
     case RUSAGE_THREAD:
-      return result.write(usage_of(thread.cpu_time));
+      return result.write(usage_of(thread.cpu_time, {.peak_bytes = count_page_use(thread.process()).peak_bytes}));
     default:
       return Errno{EINVAL};
   }
@@ -89,10 +90,12 @@ std::array<rlimit, RLIM_NLIMITS> default_limits() {
   return limits;
 }
 
-rusage usage_of(const CpuTime& cpu_time) {
+rusage usage_of(const CpuTime& cpu_time, const PageUse& pages) {
   rusage usage{};
   usage.ru_utime = to_timeval(cpu_time.user);
   usage.ru_stime = to_timeval(cpu_time.system);
+  usage.ru_maxrss = static_cast<long>(pages.peak_bytes / machine::kKiB);
+  usage.ru_minflt = static_cast<long>(pages.faults);
   return usage;
 }
 

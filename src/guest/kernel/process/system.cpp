@@ -9,6 +9,7 @@
 
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
+#include "guest/kernel/memory/guest_memory.h"
 #include "guest/kernel/process/process_syscalls.h"
 
 namespace simclock::kernel {
@@ -47,8 +48,8 @@ SyscallResult sys_sysinfo(Thread& thread, UserPtr<struct sysinfo> result) {
   struct sysinfo info;
   std::memset(&info, 0, sizeof info);
   info.uptime = std::chrono::ceil<std::chrono::seconds>(thread.kernel().monotonic()).count();
-  info.totalram = kGuestMemoryBytes;
-  info.freeram = kGuestFreeMemoryBytes;
+  info.totalram = total_memory(thread.kernel());
+  info.freeram = info.totalram - used_memory(thread.kernel());
   info.procs = static_cast<uint16_t>(thread.kernel().processes().thread_count());
   info.mem_unit = 1;
   return result.write(info);

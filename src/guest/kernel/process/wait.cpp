@@ -6,6 +6,7 @@
 
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/process/process_syscalls.h"
 #include "guest/kernel/signals/signals.h"
@@ -33,6 +34,7 @@ struct ChildChange {
   int status = 0;
   siginfo_t info{};  // si_pid is 0 if no child has changed yet.
   CpuTime cpu_time;
+  PageUse pages;
 };
 
 std::optional<int> status_to_report(const Process& child, const WaitRequest& request) {
@@ -48,6 +50,7 @@ void take_change(Process& parent, Process& child) {
   processes.forget_change(child);
   if (child.zombie()) {
     parent.children_cpu_time += child.cpu_time + child.children_cpu_time;
+    parent.pages.childrens = parent.pages.childrens.with(child.pages.own).with(child.pages.childrens);
     processes.remove(child);
   }
 }
@@ -56,7 +59,8 @@ Result<ChildChange> collect_change(Process& parent, const WaitRequest& request) 
   const ProcessTable& processes = parent.kernel().processes();
   for (Process* child : processes.changed_children_of(parent.pid, request.pid)) {
     if (const std::optional<int> status = request.selects(*child) ? status_to_report(*child, request) : std::nullopt) {
-      const ChildChange change{*status, make_child_info(*child, *status), child->cpu_time + child->children_cpu_time};
+      const ChildChange change{*status, make_child_info(*child, *status), child->cpu_time + child->children_cpu_time,
+                               count_page_use(*child).with(child->pages.childrens)};
       if (!request.has(WNOWAIT)) {
         take_change(parent, *child);
       }
@@ -88,7 +92,7 @@ SyscallResult sys_wait4(Thread& thread, int pid, UserPtr<int> status, uint32_t o
     return request.has(WNOHANG) ? SyscallResult{0} : await_change(thread);
   }
   TRY(status.write_if_set(change.status));
-  TRY(usage.write_if_set(usage_of(change.cpu_time)));
+  TRY(usage.write_if_set(usage_of(change.cpu_time, change.pages)));
   return change.info.si_pid;
 }
 
@@ -120,7 +124,7 @@ SyscallResult sys_waitid(Thread& thread, int kind, int id, UserPtr<siginfo_t> re
     const bool nonblocking = kind == P_PIDFD && thread.descriptors().find(id)->nonblocking();
     return nonblocking ? SyscallResult{Errno{EAGAIN}} : await_change(thread);
   }
-  TRY(usage.write_if_set(usage_of(change.cpu_time)));
+  TRY(usage.write_if_set(usage_of(change.cpu_time, change.pages)));
   return result.write_if_set(change.info.si_pid != 0 ? change.info : make_signal_info(0, 0));
 }
 

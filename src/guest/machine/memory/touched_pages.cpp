@@ -73,6 +73,8 @@ uint64_t TouchedPages::bytes_in(Range range) const {
   return bytes;
 }
 
+uint64_t TouchedPages::shared_bytes() const { return boost::icl::length(runs_->shared); }
+
 size_t TouchedPages::run_count() const { return runs_->all.iterative_size(); }
 
 Range TouchedPages::first_open_part(Range range) const {
@@ -94,7 +96,7 @@ uint64_t TouchedPages::bytes_together(std::span<const TouchedPages* const> famil
   uint64_t unshared = 0;
   for (const TouchedPages* member : family) {
     shared += member->runs_->shared;
-    unshared += member->bytes_ - boost::icl::length(member->runs_->shared);
+    unshared += member->bytes_ - member->shared_bytes();
   }
   return unshared + boost::icl::length(shared);
 }

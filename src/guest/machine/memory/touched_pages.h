@@ -26,6 +26,7 @@ class TouchedPages {
   [[nodiscard]] bool contains(uint64_t page) const;
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
   [[nodiscard]] uint64_t bytes_in(Range range) const;
+  [[nodiscard]] uint64_t shared_bytes() const;
   [[nodiscard]] uint64_t peak_bytes() const { return peak_bytes_; }
   [[nodiscard]] size_t run_count() const;
   // The first part of the range in which new pages could turn up. Short runs of known ones do not end it, since it is

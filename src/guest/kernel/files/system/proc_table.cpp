@@ -5,6 +5,7 @@
 #include "guest/kernel/files/system/core_text.h"
 #include "guest/kernel/files/system/tables.h"
 #include "guest/kernel/files/system/text.h"
+#include "guest/kernel/memory/guest_memory.h"
 #include "guest/kernel/net/proc_net.h"
 #include "guest/machine/layout.h"
 
@@ -19,14 +20,16 @@ std::string load_average(const Subject& about) {
                 processes.last_pid());
 }
 
-std::string memory_info(const Subject& /*about*/) {
-  std::string text = size_line("MemTotal", kGuestMemoryBytes) + size_line("MemFree", kGuestFreeMemoryBytes) +
-                     size_line("MemAvailable", kGuestFreeMemoryBytes);
+std::string memory_info(const Subject& about) {
+  const uint64_t total = total_memory(about.kernel);
+  const uint64_t used = used_memory(about.kernel);
+  std::string text =
+      size_line("MemTotal", total) + size_line("MemFree", total - used) + size_line("MemAvailable", total - used);
   for (const char* name : {"Buffers", "Cached", "SwapCached", "Active", "Inactive", "SwapTotal", "SwapFree", "Dirty",
-                           "Writeback", "AnonPages", "Mapped", "Shmem", "Slab", "SReclaimable", "Committed_AS"}) {
+                           "Writeback", "Mapped", "Shmem", "Slab", "SReclaimable", "Committed_AS"}) {
     text += size_line(name, 0);
   }
-  return text + size_line("CommitLimit", kGuestMemoryBytes / 2) +
+  return text + size_line("AnonPages", used) + size_line("CommitLimit", total / 2) +
          "HugePages_Total:       0\nHugePages_Free:        0\n" + size_line("Hugepagesize", 2 << 20);
 }
 

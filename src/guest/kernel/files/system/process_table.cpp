@@ -12,6 +12,7 @@
 #include "guest/kernel/files/terminal/sides.h"
 #include "guest/kernel/files/terminal/terminal.h"
 #include "guest/kernel/files/tree/path_walk.h"
+#include "guest/kernel/memory/page_charges.h"
 #include "guest/machine/address_space.h"
 #include "guest/machine/other_memory.h"
 
@@ -26,14 +27,15 @@ std::vector<MappingInfo> mappings_of(const Process& process) {
 }
 
 struct MemoryUse {
+  PageUse pages;
   uint64_t mapped = 0;
   uint64_t resident = 0;
 };
 
-// What is really resident depends on the host, so a guest is told an eighth of what it can reach, up to a limit.
-MemoryUse memory_use(const Process& process) {
-  const auto totals = process.memory ? process.memory->totals() : machine::AddressSpace::Totals{};
-  return {totals.mapped, std::min(totals.accessible / 8, kGuestMemoryBytes / 4) / kBlockBytes * kBlockBytes};
+MemoryUse memory_use(Process& process) {
+  const PageUse pages = count_page_use(process);
+  return process.memory ? MemoryUse{pages, process.memory->totals().mapped, process.memory->touched.bytes()}
+                        : MemoryUse{pages};
 }
 
 int id_of(const Subject& about) { return about.thread != nullptr ? about.thread->tid() : about.process.pid; }
@@ -97,7 +99,7 @@ std::string tick_fields(const CpuTime& time) {
 
 std::string stat_line(const Subject& about) {
   const Process& process = about.process;
-  const MemoryUse use = memory_use(process);
+  const MemoryUse use = memory_use(about.process);
   const SignalSets signals = signal_sets(about);
   const machine::ProgramLayout layout = process.memory ? process.memory->layout : machine::ProgramLayout{};
   const Clocks& clocks = about.kernel.clocks();
@@ -107,8 +109,8 @@ std::string stat_line(const Subject& about) {
   constexpr SignalSet kOldSignals = 0x7fffffff;
   return format("%d (%s) %c %d %d %d ", id_of(about), name_of(about).c_str(), state_of(about), process.parent_pid,
                 process.group, process.session) +
-         terminal_fields(process) + " 4194304 0 0 0 0 " + tick_fields(cpu_time_of(about)) +
-         tick_fields(process.children_cpu_time) +
+         terminal_fields(process) + format(" 4194304 %lu %lu 0 0 ", use.pages.faults, process.pages.childrens.faults) +
+         tick_fields(cpu_time_of(about)) + tick_fields(process.children_cpu_time) +
          format("%d %d %zu 0 %ld ", scheduling.priority > 0 ? -1 - scheduling.priority : 20 + scheduling.nice,
                 scheduling.nice, process.threads().size(), started / kClockTick) +
          format("%lu %lu %lu %lu %lu %lu 0 0 ", use.mapped, use.resident / kBlockBytes,
@@ -153,7 +155,7 @@ std::string status(const Subject& about) {
   const uint64_t cores = scheduling_of(about).affinity & about.kernel.scheduler().all_cores();
   const uint64_t capabilities = about.process.credentials.privileged() ? 0x1ffffffffff : 0;
   return identity_lines(about) + size_line("VmPeak", use.mapped) + size_line("VmSize", use.mapped) +
-         size_line("VmLck", 0) + size_line("VmHWM", use.resident) + size_line("VmRSS", use.resident) +
+         size_line("VmLck", 0) + size_line("VmHWM", use.pages.peak_bytes) + size_line("VmRSS", use.resident) +
          size_line("RssAnon", use.resident) + size_line("RssFile", 0) + size_line("RssShmem", 0) +
          size_line("VmData", use.resident) + size_line("VmSwap", 0) +
          format("Threads:\t%zu\nSigPnd:\t%016lx\nShdPnd:\t%016lx\n", about.process.threads().size(), signals.pending,
@@ -185,12 +187,14 @@ std::string maps(const Subject& about) {
 }
 
 std::string smaps(const Subject& about) {
+  count_page_use(about.process);
   std::string text;
   for (const MappingInfo& mapping : mappings_of(about.process)) {
     text += mapping_line(mapping) + size_line("Size", mapping.end - mapping.start);
-    for (const char* name : {"Rss", "Pss", "Shared_Dirty", "Private_Clean", "Private_Dirty", "AnonHugePages", "Swap"}) {
-      text += size_line(name, 0);
-    }
+    const uint64_t resident = about.process.memory->touched.bytes_in({mapping.start, mapping.end});
+    text += size_line("Rss", resident) + size_line("Pss", resident) + size_line("Shared_Dirty", 0) +
+            size_line("Private_Clean", 0) + size_line("Private_Dirty", resident) + size_line("AnonHugePages", 0) +
+            size_line("Swap", 0);
   }
   return text;
 }

@@ -4,6 +4,7 @@
 #include "guest/kernel/files/system/core_text.h"
 #include "guest/kernel/files/system/tables.h"
 #include "guest/kernel/files/system/text.h"
+#include "guest/kernel/memory/guest_memory.h"
 #include "guest/kernel/net/ip/interfaces.h"
 #include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/network_stack.h"
@@ -32,6 +33,11 @@ std::string mask_of_this_core(const Subject& about) {
 }
 std::string mask_of_all_cores(const Subject& about) {
   return core_mask(about.kernel, about.kernel.scheduler().all_cores()) + "\n";
+}
+
+std::string memory_now(const Subject& about) { return format("%lu\n", used_memory(about.kernel)); }
+std::string memory_limit(const Subject& about) {
+  return has_memory_limit(about.kernel) ? format("%lu\n", total_memory(about.kernel)) : "max\n";
 }
 
 constexpr TableEntry kTable[] = {
@@ -68,7 +74,11 @@ constexpr TableEntry kTable[] = {
     {"devices/system/cpu/online", all_cores},
     {"devices/system/cpu/possible", all_cores},
     {"devices/system/cpu/present", all_cores},
-    {"fs/cgroup", "", TableEntry::Kind::kFolder},
+    {"fs/cgroup/cgroup.controllers", "memory\n"},
+    {"fs/cgroup/memory.current", memory_now},
+    {"fs/cgroup/memory.high", "max\n"},
+    {"fs/cgroup/memory.max", memory_limit},
+    {"fs/cgroup/memory.swap.max", "0\n"},
     {"kernel/mm/transparent_hugepage/enabled", "always madvise [never]\n"},
     {"kernel/mm/transparent_hugepage/hpage_pmd_size", "2097152\n"},
 };

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+#include <cstdint>
+
+#include "base/time.h"
+#include "guest/machine/layout.h"
+
+namespace simclock::kernel {
+
+// As getrusage reports it.
+struct PageUse {
+  uint64_t faults = 0;
+  uint64_t peak_bytes = 0;
+
+  [[nodiscard]] PageUse with(const PageUse& other) const {
+    return {faults + other.faults, std::max(peak_bytes, other.peak_bytes)};
+  }
+};
+
+// When a process's touched pages are next counted, and what it owes for them: see memory/page_charges.h.
+// The times are on a clock of its own, `ran`, which adds up the process's stretches.
+struct PageAccount {
+  struct Schedule {
+    Duration due = kForever;
+    Duration interval{};
+  };
+
+  Duration ran{};
+  Duration next_attention{};
+  Instant overdue = kNever;  // Only in a guest whose memory is limited.
+
+  Duration last_count{};
+  Schedule everywhere{.due{}};
+  Schedule in_new_mappings;
+  boost::container::static_vector<machine::Range, 4> new_mappings;  // The latest comes last.
+  uint32_t idle_questions = 0;                                      // Since a page was last found.
+
+  Duration debt{};
+  Duration repaid_by{};
+
+  PageUse own;        // Its peak is that of the address spaces that it has left.
+  PageUse childrens;  // Of those that it has waited for.
+};
+
+}  // namespace simclock::kernel

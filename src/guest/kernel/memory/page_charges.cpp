@@ -1,0 +1,163 @@
+#include "guest/kernel/memory/page_charges.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "guest/kernel/memory/guest_memory.h"
+#include "guest/machine/address_space.h"
+
+namespace simclock::kernel {
+namespace {
+
+using machine::AddressSpace;
+using machine::Range;
+using scenario::Profile;
+
+// Counting may take about a fiftieth of the time that a process runs, and a tenth of what its faults take.
+constexpr Duration kIntervalForARegion = 25us;
+constexpr Duration kIntervalForARun = 25us;
+constexpr Duration kIntervalEarnedByAPage = 5us;
+constexpr int kLongestBackOff = 16;
+// A young process is counted whenever its age has doubled, so that its start is not paid for long afterwards.
+constexpr Duration kFirstInterval = 100us;
+// A limited guest's process that mostly waits is counted this often, too.
+constexpr Duration kLongestWaitUnderALimit = 10ms;
+
+constexpr uint64_t kSmallestWatchedMapping = 64 * machine::kKiB;
+constexpr uint64_t kPagesThatRenewAWatch = 16;
+constexpr Duration kLongestWatchInterval = 256us;
+// Servers such as Redis ask for their size many times a second.
+constexpr uint32_t kQuestionsForOneIdleCount = 16;
+
+// Takes in what counts have found, and returns its price.
+Duration collect(Process& process) {
+  const uint64_t pages = std::exchange(process.memory->touched.pages_added, 0);
+  if (pages > 0) {
+    process.pages.own.faults += pages;
+    process.pages.idle_questions = 0;
+    enforce_memory_limit(process.kernel());
+  }
+  return process.kernel().cost_of(&Profile::page_touched, pages);
+}
+
+void count_everywhere(Process& process) {
+  PageAccount& account = process.pages;
+  AddressSpace& memory = *process.memory;
+  memory.count_pages();
+  const bool limited = has_memory_limit(process.kernel());
+  const auto found = static_cast<int64_t>(memory.touched.pages_added);
+  const Duration usual = kIntervalForARegion * static_cast<int64_t>(memory.regions().size()) +
+                         kIntervalForARun * static_cast<int64_t>(memory.touched.run_count());
+  Duration& interval = account.everywhere.interval;
+  interval = found > 0 || limited ? usual - kIntervalEarnedByAPage * found
+                                  : std::clamp(2 * interval, usual, kLongestBackOff * usual);
+  account.everywhere.due = account.ran + std::min(interval, std::max(account.ran, kFirstInterval));
+  account.overdue = limited ? process.kernel().now() + kLongestWaitUnderALimit : kNever;
+}
+
+void count_in_new_mappings(PageAccount& account, AddressSpace& memory) {
+  for (const Range mapping : account.new_mappings) {
+    memory.count_pages(mapping);
+  }
+  Duration& interval = account.in_new_mappings.interval;
+  interval = memory.touched.pages_added >= kPagesThatRenewAWatch ? 0ns : std::max<Duration>(4 * interval, 1us);
+  account.in_new_mappings.due = account.ran + interval;
+  if (interval > kLongestWatchInterval) {
+    account.new_mappings.clear();
+    account.in_new_mappings = {};
+  }
+}
+
+void watch(PageAccount& account, Range mapping) {
+  auto& watched = account.new_mappings;
+  if (!watched.empty() && mapping.start <= watched.back().end && watched.back().start <= mapping.end) {
+    watched.back() = {std::min(mapping.start, watched.back().start), std::max(mapping.end, watched.back().end)};
+  } else {
+    watched.erase(watched.begin(), watched.begin() + (watched.size() == watched.capacity() ? 1 : 0));
+    watched.push_back(mapping);
+  }
+  account.in_new_mappings = {.due = account.ran};
+  account.next_attention = {};
+}
+
+void charge_for_changes(Process& process) {
+  process.kernel().charge(collect(process));
+  process.kernel().charge(&Profile::page_freed, std::exchange(process.memory->touched.pages_removed, 0));
+}
+
+}  // namespace
+
+void attend_to_pages(Thread& thread, Duration stretch) {
+  Process& process = thread.process();
+  PageAccount& account = process.pages;
+  const bool whole_is_due = account.ran >= account.everywhere.due || thread.kernel().now() >= account.overdue;
+  const bool part_is_due = account.ran >= account.in_new_mappings.due;
+  if (part_is_due) {
+    count_in_new_mappings(account, *process.memory);
+  }
+  if (whole_is_due) {
+    count_everywhere(process);
+  }
+  const Duration began = account.ran - stretch;
+  if (whole_is_due || part_is_due) {
+    const Duration since_last = account.ran - std::exchange(account.last_count, account.ran);
+    if (const Duration more = collect(process); more > 0ns) {
+      account.debt += more;
+      account.repaid_by = std::max(account.repaid_by, began + since_last);
+    }
+  }
+  const Duration term = account.repaid_by - began;
+  const Duration instalment{term > stretch
+                                ? static_cast<int64_t>(__int128{account.debt.count()} * stretch.count() / term.count())
+                                : account.debt.count()};
+  account.debt -= instalment;
+  thread.kernel().charge(instalment);
+  account.next_attention = account.debt > 0ns ? 0ns : std::min(account.everywhere.due, account.in_new_mappings.due);
+}
+
+void note_mapping_call(Process& process, Range opened) {
+  charge_for_changes(process);
+  if (!opened.empty() && opened.size() >= kSmallestWatchedMapping) {
+    watch(process.pages, opened);
+  }
+}
+
+void note_fork(Process& parent) {
+  charge_for_changes(parent);
+  parent.kernel().charge(&Profile::page_forked, parent.memory->touched.bytes() / machine::kPageSize);
+}
+
+void note_leaving(Process& process) {
+  PageAccount& account = process.pages;
+  // After vfork, the pages are still the parent's.
+  if (process.memory.use_count() == 1) {
+    const machine::TouchedPages& touched = process.memory->touched;
+    process.memory->count_pages();
+    account.own = account.own.with({touched.pages_added, touched.peak_bytes()});
+    process.kernel().charge(&Profile::page_touched, touched.pages_added);
+    // A shared page is only unmapped, which takes about half of what forking it did.
+    const uint64_t shared = touched.shared_bytes() / machine::kPageSize;
+    process.kernel().charge(&Profile::page_forked, shared / 2);
+    process.kernel().charge(&Profile::page_freed, touched.bytes() / machine::kPageSize - shared);
+  }
+  process.kernel().charge(account.debt);
+  account = {.own = account.own, .childrens = account.childrens};
+}
+
+PageUse count_page_use(Process& process) {
+  PageAccount& account = process.pages;
+  if (!process.memory) {
+    return account.own;
+  }
+  const machine::TouchedPages& touched = process.memory->touched;
+  if (const uint32_t asked = account.idle_questions++;
+      asked < kQuestionsForOneIdleCount || asked % kQuestionsForOneIdleCount == 0) {
+    process.memory->count_pages();
+    if (touched.pages_added > 0) {
+      account.next_attention = account.everywhere.due = {};
+    }
+  }
+  return account.own.with({touched.pages_added, touched.peak_bytes()});
+}
+
+}  // namespace simclock::kernel

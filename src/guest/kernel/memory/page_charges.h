@@ -1,0 +1,36 @@
+#pragma once
+
+// Charges processes for the pages that they touch, fork and give back.
+//
+// A first touch does not enter this kernel, so pages are counted afterwards. That takes real time, and is done at
+// instants that follow from the guest's own history: soon after a new mapping, and otherwise ever more rarely while
+// nothing turns up. What is found is paid for over as long as it took to touch, so that no one request pays for many.
+
+#include <cstdint>
+
+#include "guest/kernel/core/thread.h"
+
+namespace simclock::kernel {
+
+void attend_to_pages(Thread& thread, Duration stretch);
+
+// For each stop of a thread that comes at the same point on every run. It may doom the process.
+inline void note_stretch(Thread& thread, Duration stretch) {
+  PageAccount& account = thread.process().pages;
+  account.ran += stretch;
+  if (account.ran >= account.next_attention || thread.kernel().now() >= account.overdue) [[unlikely]] {
+    attend_to_pages(thread, stretch);
+  }
+}
+
+// After a call that has changed the process's mappings. `opened` is what it has made ready for first touches.
+void note_mapping_call(Process& process, machine::Range opened = {});
+// After the process's memory has been forked.
+void note_fork(Process& parent);
+// Before it leaves its address space, by exit or exec.
+void note_leaving(Process& process);
+
+// For a program that asks. It brings the process's `memory->touched` up to date, unless that has long been in vain.
+PageUse count_page_use(Process& process);
+
+}  // namespace simclock::kernel
