@@ -121,6 +121,28 @@ def test_resume_refuses_a_changed_file_and_goes_on_once_it_is_back(simclock, sha
     check_only_sound(resumed, shared / "data")
 
 
+RELAY = """
+import socket, sys, time
+line = socket.socket(type=socket.SOCK_DGRAM)
+line.bind(("", 9))
+while sys.argv[1:] and not time.sleep(0.1):
+    [line.sendto(open(sys.argv[1], "rb").read(), (f"a{index}", 9)) for index in range(2)]
+while True:
+    print(line.recv(100).decode(), end="", flush=True)
+"""
+
+
+def test_the_file_is_named_even_if_guests_on_other_hosts_repeat_differently(simclock, shared):
+    (simclock.folder / "relay.py").write_text(RELAY)
+    relay = {"files": ["relay.py"], "run": "/usr/bin/python3 -S relay.py"}
+    guests = {"a": {**relay, "count": 2}, "source": {**relay, "run": f"{relay['run']} {shared}/data"}}
+    run = simclock.start({"duration": FOR_EVER, "guests": guests}, hosts=3, placement="spread", checkpoint_every="1h")
+    until_saved(run, SECOND)
+    in_place(shared / "data")
+    os.kill(run.hosts[0]["pid"], signal.SIGKILL)
+    check_only_sound(run.wait(status=1), shared / "data")
+
+
 def test_resume_refuses_a_changed_program(simclock, shared):
     program = Path(shutil.copy("/bin/echo", shared))
     run = simclock.start(readers(f"while sleep 0.1; do {program} sound; done"), hosts=2, placement="spread")

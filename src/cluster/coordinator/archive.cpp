@@ -18,6 +18,10 @@ namespace {
 
 constexpr size_t kLogsAtOnce = 8;
 
+struct RepeatedDifferently : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // Reads on from where the parser stands.
 void read_log(RemoteFiles& remote, HostId host, const StoredFile& log, LogParser& parser,
               SightingComparison& host_files, const LogParser::OnSegment& on_segment, const std::stop_token& stop) {
@@ -82,7 +86,7 @@ std::optional<std::string> Archive::conflict_with(const Ledger& ledger) const {
 
 void Archive::fail_if(const std::optional<records::Divergence>& difference) const {
   if (difference) {
-    throw std::runtime_error(fmt::format(
+    throw RepeatedDifferently(fmt::format(
         "guest {} repeated differently after a recovery: its {} in the {} from {} are not as recorded before; "
         "something that it reads from its host has changed",
         scenario_.guests.at(difference->guest).name, difference->what, scenario::format_duration(records::kInterval),
@@ -125,7 +129,12 @@ Gathered Archive::gather(const Gather& request, RemoteFiles& remote, const std::
   }
   LogParser parser(request.from);
   const auto on_segment = [&](uint32_t shard, ByteView segment) {
-    gathered.segments.push_back({shard, take({request.epoch.number, shard}, segment, kStart)});
+    try {
+      gathered.segments.push_back({shard, take({request.epoch.number, shard}, segment, kStart)});
+    } catch (const RepeatedDifferently&) {
+      host_files_.await_difference();
+      throw;
+    }
   };
   read_log(remote, request.owner, request.log, parser, host_files_, on_segment, stop);
   return gathered;

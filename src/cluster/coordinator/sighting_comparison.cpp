@@ -15,6 +15,8 @@ namespace {
 namespace fs = std::filesystem;
 using guest::Sighting;
 
+constexpr Duration kLongestLagOfALog = 3s;
+
 [[noreturn]] void refuse(const std::string& file, HostId first, HostId second, std::string_view how) {
   throw std::runtime_error(
       first == second
@@ -58,6 +60,23 @@ std::string describe_status(std::string_view answer) {
 
 void SightingComparison::add(HostId host, const std::vector<Sighting>& sightings) {
   const std::scoped_lock lock(mutex_);
+  try {
+    compare(host, sightings);
+  } catch (const std::runtime_error&) {
+    difference_ = std::current_exception();
+    found_difference_.notify_all();
+    throw;
+  }
+}
+
+void SightingComparison::await_difference() const {
+  std::unique_lock lock(mutex_);
+  if (found_difference_.wait_for(lock, kLongestLagOfALog, [this] { return difference_ != nullptr; })) {
+    std::rethrow_exception(difference_);
+  }
+}
+
+void SightingComparison::compare(HostId host, const std::vector<Sighting>& sightings) {
   for (const Sighting& sighting : sightings) {
     const auto [first, is_new] = answers_[sighting.kind].try_emplace(sighting.path, First{host, sighting.answer});
     if (first->second.answer != sighting.answer) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <condition_variable>
+#include <exception>
 #include <map>
 #include <mutex>
 #include <string>
@@ -16,6 +18,10 @@ class SightingComparison {
   // Throws std::runtime_error, naming the file, if these do not fit what guests have been told before.
   void add(HostId host, const std::vector<guest::Sighting>& sightings);
 
+  // Throws what `add` has thrown, or throws soon. A changed file makes guests on other hosts repeat differently, and
+  // their logs may be read before the one that names it.
+  void await_difference() const;
+
   // The programs and libraries among the files.
   [[nodiscard]] Fingerprints programs() const;
 
@@ -26,11 +32,14 @@ class SightingComparison {
   };
   using Answers = std::map<std::string, First, std::less<>>;
 
+  void compare(HostId host, const std::vector<guest::Sighting>& sightings);
   // A file that is in a folder's listing must be found there, and no other may be.
   void check_against_listing(HostId host, const guest::Sighting& status);
   void check_against_lookups(HostId host, const guest::Sighting& listing);
 
   mutable std::mutex mutex_;
+  mutable std::condition_variable found_difference_;
+  std::exception_ptr difference_;
   std::map<guest::Sighting::Kind, Answers> answers_;
   std::map<std::string, std::map<std::string_view, uint8_t>, std::less<>> types_in_folders_;
   Fingerprints programs_;
