@@ -24,6 +24,7 @@ void BlockPrice::add(const Operation& operation) {
   const int32_t done = std::max(ready_.latest_of(operation.inputs), loaded) + operation.latency;
   ready_.set(operation.outputs, done);
   longest_chain_ = std::max(longest_chain_, operation.outputs != 0 ? done : 0);
+  ++count_;
   issued_ += operation.issue;
   likely_misses_ += likely_miss_of(operation.branch);
 }

@@ -7,14 +7,19 @@ namespace simclock::machine {
 // The price of a basic block, from its instructions alone. It is never 0 for a block that has any.
 class BlockPrice {
  public:
+  // The most instructions in a block.
+  static constexpr size_t kLongest = 64;
+
   void add(const ZydisDecodedInstruction& instruction, const ZydisDecodedOperand* operands) {
     add(Operation::of(instruction, operands));
   }
   void add(const Operation& operation);
   [[nodiscard]] Work total() const;
+  [[nodiscard]] bool is_full() const { return count_ == kLongest; }
 
  private:
   ReadyTimes ready_;
+  uint32_t count_ = 0;
   int32_t issued_ = 0;
   int32_t longest_chain_ = 0;
   int32_t likely_misses_ = 0;

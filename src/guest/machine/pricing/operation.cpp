@@ -11,22 +11,23 @@ constexpr int kFirstVector = 16;
 constexpr int kFlags = 48;
 constexpr int kOtherState = 49;
 
-// In cycles. These are round figures for server cores since about 2020, on which AMD and Intel differ little.
+// In cycles. These are round figures for a recent server core, which starts up to eight instructions in each.
 struct Timing {
   double issue;
   double latency;
 };
 
 constexpr Timing kRenamed{0.125, 0};
-constexpr Timing kSimple{0.25, 1};
-constexpr Timing kMultiply{0.5, 3};
+constexpr Timing kSimple{0.125, 1};
+constexpr Timing kMultiply{0.375, 3};
 constexpr Timing kDivide{6, 14};
 constexpr Timing kVector{0.25, 1.5};
-constexpr Timing kFloating{0.5, 3};
+constexpr Timing kFloating{0.25, 3};
 constexpr Timing kLongVector{0.5, 4};
 constexpr Timing kFloatingDivide{4, 13};
 constexpr Timing kMicrocoded{16, 20};
 constexpr Timing kVerySlow{64, 64};
+constexpr double kStoreOrBranchIssue = 0.25;
 
 RegisterSet bit_of(ZydisRegister name) {
   const ZydisRegister whole = ZydisRegisterGetLargestEnclosing(ZYDIS_MACHINE_MODE_LONG_64, name);
@@ -198,9 +199,8 @@ Operation Operation::of(const ZydisDecodedInstruction& instruction, const ZydisD
   if (is_locked || instruction.meta.category == ZYDIS_CATEGORY_STRINGOP) {
     timing = kMicrocoded;
   }
-  // A core starts about three loads, two stores or two branches in a cycle.
   const bool is_scarce = operation.stores || operation.branch != Branch::kNone;
-  timing.issue = std::max(timing.issue, is_scarce ? 0.5 : operation.loads ? 0.375 : 0);
+  timing.issue = std::max(timing.issue, is_scarce ? kStoreOrBranchIssue : 0);
   operation.issue = static_cast<int32_t>(timing.issue * kWorkPerCycle);
   operation.latency = static_cast<int32_t>(timing.latency * kWorkPerCycle);
   return operation;

@@ -20,7 +20,7 @@ uint32_t word_at(uint64_t address) { return static_cast<uint32_t>(address / size
 }  // namespace
 
 void Pipeline::add(uint64_t address, const Operation& operation, std::span<const Access> accesses) {
-  if (run_.last_branch != Operation::Branch::kNone) {
+  if (run_.last_branch != Operation::Branch::kNone || run_.block.is_full()) {
     end_block(address);
   }
   int32_t& oldest = run_.retirements[run_.count++ % kReorderBuffer];
@@ -57,6 +57,9 @@ void Pipeline::end_block(uint64_t next) {
       break;
     case BranchModel::Verdict::kUnfamiliar:
       run_.issued += kUnfamiliarBranch;
+      break;
+    case BranchModel::Verdict::kDoubtful:
+      run_.issued += bounded(prices_.branch) / 2;
       break;
     case BranchModel::Verdict::kMispredicted:
       run_.issued = run_.last_done + bounded(prices_.branch);

@@ -58,7 +58,7 @@ struct Sampler::Samples final : Observer {
       count = 1;
       return static_cast<int32_t>((sampled + std::exchange(surprise, 0)) / 2);
     }
-    surprise = surprise == 0 && are_far_apart(sampled, factor) ? sampled : 0;
+    surprise = are_far_apart(sampled, factor) ? sampled : 0;
     // The others are taken where something stands out, so they would tilt the average.
     if (!is_regular) {
       return factor;

@@ -6,7 +6,7 @@
 
 #include "guest/machine/address_space.h"
 #include "guest/machine/decoded.h"
-#include "guest/machine/pricing/operation.h"
+#include "guest/machine/pricing/block_price.h"
 
 namespace simclock::machine::translation {
 
@@ -82,7 +82,7 @@ struct GuestInstruction {
 // The unit that is priced: from wherever a thread enters it up to its first branch, to the end of its page, or for
 // kLongest instructions. So its extent follows from the guest's code alone.
 struct BasicBlock {
-  static constexpr size_t kLongest = 64;
+  static constexpr size_t kLongest = BlockPrice::kLongest;
 
   // Why an address cannot be run.
   struct FetchFault {
