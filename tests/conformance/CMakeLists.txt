@@ -1,6 +1,7 @@
-# Each <area>/<behaviour>.c, .go, .java or .js exits with 0 if the behaviour is right. It becomes two tests:
-#   conformance.<area>.<behaviour>.native   on the host's Linux, the referee
-#   conformance.<area>.<behaviour>.guest    as a guest, also with random grants, isolate, counting, restores and so on
+# Each <area>/<behaviour>.c, .go, .java or .js exits with 0 if the behaviour is right. It becomes these tests:
+#   conformance.<area>.<behaviour>.native       on the host's Linux, the referee
+#   conformance.<area>.<behaviour>.guest        as a guest, also with random grants, isolate, restores and so on
+#   conformance.<area>.<behaviour>.free_guest   the same with `cpu: free`, unless its options choose a model
 # A line of the file may hold one of these:
 #   // guest-options: OPTIONS    for run-guests
 #   // link-options: OPTIONS
@@ -68,6 +69,11 @@ foreach(source ${sources})
   add_test(NAME ${target}.guest
            COMMAND ${guest_wrapper} $<TARGET_FILE:run-guests> --variations ${guest_options} -- ${beside} ${program})
   set_tests_properties(${target}.guest PROPERTIES TIMEOUT 300)
+  if(NOT --cpu IN_LIST guest_options)
+    add_test(NAME ${target}.free_guest COMMAND ${guest_wrapper} $<TARGET_FILE:run-guests> --variations --cpu free
+                                               ${guest_options} -- ${beside} ${program})
+    set_tests_properties(${target}.free_guest PROPERTIES TIMEOUT 300)
+  endif()
   if(NOT guest_only)
     add_test(NAME ${target}.native COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/in-empty-folder ${native_wrapper} ${program})
     set_tests_properties(${target}.native PROPERTIES TIMEOUT 120)

@@ -18,6 +18,9 @@ constexpr uint32_t kLeaf7Ebx = bit_BMI | bit_AVX2 | bit_BMI2;
 constexpr uint32_t kFastStrings = 1U << 9;  // Only advice, so it is true of any host.
 constexpr uint32_t kExtendedEcx = bit_LAHF_LM | bit_LZCNT;
 constexpr uint32_t kExtendedEdx = 0x28100800;  // syscall, NX, rdtscp and long mode.
+constexpr uint32_t kCacheLineWords = 8;
+constexpr uint32_t kSeveralCores = 1U << 28;
+constexpr uint32_t kNoHyperthreads = 1U << 1;
 constexpr uint32_t kInvariantTsc = 1U << 8;
 
 CpuidAnswer with_vendor(uint32_t highest_leaf) {
@@ -44,12 +47,12 @@ CpuidAnswer xsave_layout(uint32_t subleaf) {
 
 }  // namespace
 
-CpuidAnswer model_cpuid(uint32_t leaf, uint32_t subleaf, bool asked_by_interpreter) {
+CpuidAnswer model_cpuid(uint32_t leaf, uint32_t subleaf, bool asked_by_interpreter, uint32_t core, uint32_t cores) {
   switch (leaf) {
     case 0:
       return with_vendor(0xd);
     case 1:
-      return {kSignature, 0x00010800, kLeaf1Ecx, kLeaf1Edx};
+      return {kSignature, core << 24 | cores << 16 | kCacheLineWords << 8, kLeaf1Ecx, kLeaf1Edx | (cores > 1 ? kSeveralCores : 0)};
     case 7:
       return subleaf == 0 ? CpuidAnswer{0, kLeaf7Ebx | kFastStrings} : CpuidAnswer{};
     case 0xd:
@@ -59,7 +62,7 @@ CpuidAnswer model_cpuid(uint32_t leaf, uint32_t subleaf, bool asked_by_interpret
     case kExtended:
       return with_vendor(kExtended + 8);
     case kExtended + 1:
-      return {kSignature, 0, kExtendedEcx, kExtendedEdx};
+      return {kSignature, 0, kExtendedEcx | (cores > 1 ? kNoHyperthreads : 0), kExtendedEdx};
     case kExtended + 2:
     case kExtended + 3:
     case kExtended + 4:
@@ -70,8 +73,8 @@ CpuidAnswer model_cpuid(uint32_t leaf, uint32_t subleaf, bool asked_by_interpret
       return {0x48006400, 0x68006400, 0x02006140, 0x00808140};
     case kExtended + 7:
       return {0, 0, 0, kInvariantTsc};
-    case kExtended + 8:  // 48-bit addresses, and one core.
-      return {0x3030};
+    case kExtended + 8:  // 48-bit addresses, and the cores.
+      return {0x3030, 0, cores - 1};
     default:
       return {};
   }

@@ -37,6 +37,8 @@ struct ClockPage {
   uint64_t ns_per_work = 0;
   uint32_t fraction = 0;
   int64_t computed = 0;
+  uint32_t core = 0;  // The thread's, for getcpu and its like.
+  uint32_t cores = 1;
 
   // What the vDSO adds an offset to.
   [[nodiscard]] int64_t drifted(int64_t time) const {

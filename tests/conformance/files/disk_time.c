@@ -1,4 +1,5 @@
 // guest-only: the default disk takes 80 us a request, 1 ns a byte, and 150 us or more a flush
+// guest-options: --cpu free
 #include <sys/mman.h>
 
 #include "files.h"

@@ -1,5 +1,6 @@
 // Loops that only look idle run to their end, in no virtual time, with their registers intact.
 // guest-only: it depends on how a guest is scheduled
+// guest-options: --cpu free
 #include <pthread.h>
 
 #include "check.h"

@@ -4,17 +4,19 @@
 
 #include "check.h"
 
+static int64_t start;
 static atomic_int done;
 
 static void* finish_later(void* unused) {
-  sleep_ms(20);
+  const struct timespec deadline = timespec_of(start + 20 * MS);
+  CHECK_EQ(clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &deadline, NULL), 0);
   done = 1;
   return unused;
 }
 
 static void on_alarm(int signal) { done = signal; }
 
-static void count_until_done(int64_t start, int64_t wait) {
+static void count_until_done(int64_t wait) {
   uint64_t rounds = 0;
   while (!done) {
     ++rounds;
@@ -26,14 +28,14 @@ static void count_until_done(int64_t start, int64_t wait) {
 }
 
 int main(void) {
-  int64_t start = now_ns();
+  start = now_ns();
   pthread_t thread;
   CHECK_EQ(pthread_create(&thread, NULL, finish_later, NULL), 0);
-  count_until_done(start, 20 * MS);
+  count_until_done(20 * MS);
   CHECK_EQ(pthread_join(thread, NULL), 0);
 
   signal(SIGALRM, on_alarm);
   start = now_ns();
   ualarm(10000, 0);
-  count_until_done(start, 10 * MS);
+  count_until_done(10 * MS);
 }

@@ -1,8 +1,10 @@
 // guest-only: a guest with four cores says so everywhere, and runs four busy threads side by side
 // guest-options: --cores 4
+#include <cpuid.h>
 #include <pthread.h>
 #include <sched.h>
 #include <stdatomic.h>
+#include <x86intrin.h>
 
 #include "check.h"
 
@@ -63,5 +65,12 @@ int main(void) {
   CHECK_EQ(confine_to(0xfd), 0);
   CHECK_EQ(lines_with("/proc/self/status", "Cpus_allowed_list:\t0,2-3\n"), 1);
   CHECK_EQ(confine_to(1 << 3), 0);
+  unsigned core = 0;
+  __rdtscp(&core);
+  CHECK_EQ(core, 3);
+  CHECK_EQ(sched_getcpu(), 3);
+  unsigned eax, ebx, ecx, edx;
+  __cpuid(1, eax, ebx, ecx, edx);
+  CHECK_EQ(ebx >> 16, 3 << 8 | kCores);
   CHECK_EQ(milliseconds_for(2), 20);
 }

@@ -6,6 +6,7 @@
 
 #include "check.h"
 
+static int64_t start;
 static atomic_int turn;
 
 static void await_turn(int wanted) {
@@ -14,7 +15,8 @@ static void await_turn(int wanted) {
 }
 
 static void* take_turns(void* unused) {
-  sleep_ms(20);
+  const struct timespec deadline = timespec_of(start + 20 * MS);
+  CHECK_EQ(clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &deadline, NULL), 0);
   turn = 1;
   await_turn(3);
   turn = 4;
@@ -25,7 +27,7 @@ static void on_alarm(int signal) { turn = signal == SIGALRM ? 2 : 0; }
 
 int main(void) {
   signal(SIGALRM, on_alarm);
-  int64_t start = now_ns();
+  start = now_ns();
   pthread_t thread;
   CHECK_EQ(pthread_create(&thread, NULL, take_turns, NULL), 0);
   await_turn(1);

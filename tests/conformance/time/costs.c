@@ -1,4 +1,5 @@
 // guest-only: a call takes 500 ns, a clock read 25 ns, and an hour of sleep exactly an hour
+// guest-options: --cpu free
 #include <sys/syscall.h>
 
 #include "check.h"

@@ -15,9 +15,9 @@ namespace {
 constexpr uint64_t kCarryFlag = 0x01, kZeroFlag = 0x40, kArithmeticFlags = 0x8d5;
 constexpr uint64_t kEnabledComponents = VectorState::kX87 | VectorState::kSse | VectorState::kAvx;
 
-void answer_cpuid(const AddressSpace& space, Registers& registers) {
+void answer_cpuid(const AddressSpace& space, const ClockPage& clock, Registers& registers) {
   const CpuidAnswer answer =
-      model_cpuid(registers.rax, registers.rcx, space.layout.interpreter.contains(registers.rip));
+      model_cpuid(registers.rax, registers.rcx, space.layout.interpreter.contains(registers.rip), clock.core, clock.cores);
   registers.rax = answer.eax;
   registers.rbx = answer.ebx;
   registers.rcx = answer.ecx;
@@ -73,14 +73,14 @@ std::optional<Stop> Machine::answer_telltale(const AddressSpace& space, Context&
   Registers& registers = context.registers;
   switch (const Telltale kind = telltale_of(telltale.instruction)) {
     case Telltale::kCpuid:
-      answer_cpuid(space, registers);
+      answer_cpuid(space, clock_, registers);
       break;
     case Telltale::kRdtsc:
     case Telltale::kRdtscp:
       if (!answer_rdtsc(registers)) {
         return Stop{Stop::Kind::kClockRead};
       }
-      registers.rcx = kind == Telltale::kRdtscp ? 0 : registers.rcx;
+      registers.rcx = kind == Telltale::kRdtscp ? clock_.core : registers.rcx;
       break;
     case Telltale::kXgetbv:
       if (static_cast<uint32_t>(registers.rcx) != 0) {
@@ -99,7 +99,7 @@ std::optional<Stop> Machine::answer_telltale(const AddressSpace& space, Context&
       registers.rflags = (registers.rflags & ~kArithmeticFlags) | kCarryFlag;
       break;
     case Telltale::kCoreNumber:
-      set_register(registers, telltale.operands[0], 0);
+      set_register(registers, telltale.operands[0], clock_.core);
       break;
     case Telltale::kSegmentLimit:
       registers.rflags &= ~kZeroFlag;  // There is no such segment.
