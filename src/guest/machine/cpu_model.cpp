@@ -52,7 +52,8 @@ CpuidAnswer model_cpuid(uint32_t leaf, uint32_t subleaf, bool asked_by_interpret
     case 0:
       return with_vendor(0xd);
     case 1:
-      return {kSignature, core << 24 | cores << 16 | kCacheLineWords << 8, kLeaf1Ecx, kLeaf1Edx | (cores > 1 ? kSeveralCores : 0)};
+      return {kSignature, core << 24 | cores << 16 | kCacheLineWords << 8, kLeaf1Ecx,
+              kLeaf1Edx | (cores > 1 ? kSeveralCores : 0)};
     case 7:
       return subleaf == 0 ? CpuidAnswer{0, kLeaf7Ebx | kFastStrings} : CpuidAnswer{};
     case 0xd:

@@ -20,7 +20,8 @@ inline constexpr char kCpuFlags[] =
     "rdtscp lm constant_tsc nonstop_tsc pni pclmulqdq ssse3 fma cx16 sse4_1 sse4_2 movbe popcnt aes xsave avx f16c "
     "lahf_lm abm bmi1 avx2 bmi2 erms";
 
-CpuidAnswer model_cpuid(uint32_t leaf, uint32_t subleaf, bool asked_by_interpreter, uint32_t core = 0, uint32_t cores = 1);
+CpuidAnswer model_cpuid(uint32_t leaf, uint32_t subleaf, bool asked_by_interpreter, uint32_t core = 0,
+                        uint32_t cores = 1);
 
 CpuidAnswer host_cpuid(uint32_t leaf, uint32_t subleaf);
 bool host_covers_cpu_model();

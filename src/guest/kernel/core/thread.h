@@ -60,9 +60,7 @@ enum class Step : uint8_t {
 struct SpinRecord {
   uint64_t fingerprint = 0;
   Duration rest{};
-  Duration idle_before{};      // Its core's idle time when the rest began.
-  uint64_t earlier_state = 0;  // For ModelledComputing, to tell when to look.
-  bool has_come_back = false;
+  Duration idle_before{};  // Its core's idle time when the rest began.
   uint8_t core = 0;
 };
 

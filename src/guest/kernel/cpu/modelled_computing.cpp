@@ -1,8 +1,8 @@
 #include "guest/kernel/cpu/modelled_computing.h"
 
 #include <algorithm>
+#include <bit>
 
-#include "base/hash.h"
 #include "guest/kernel/cpu/speed.h"
 #include "guest/machine/stepping/spin_watch.h"
 #include "guest/world.h"
@@ -15,8 +15,10 @@ using machine::Work;
 
 constexpr int kFractionBits = 32;
 constexpr uint64_t kPicosecondsInANanosecond = 1000;
-// A look takes as much real time as several stretches.
-constexpr uint32_t kStretchesBetweenLooks = 16;
+// Looks for a spin come ever more seldom, and take in ever more instructions. A computation loses about 1% to them.
+constexpr uint32_t kStretchesBeforeFirstLook = 16;
+constexpr size_t kStepsForEachStretch = 2;
+constexpr size_t kLongestLook = 1 << 14;
 
 uint64_t ns_per_work(const Kernel& kernel) {
   const __uint128_t cycle = static_cast<__uint128_t>(kernel.profile().cycle.count()) << kFractionBits;
@@ -44,21 +46,18 @@ Stretch ModelledComputing::run(Thread& thread) {
   uint32_t& in_a_row = thread.stretches_with_no_call;
   stop_next_clock_read(machine.clock(), kernel_.now());
   if (thread.step != Step::kClockRead) {
-    if (in_a_row > 0 && may_be_spinning(thread)) [[unlikely]] {
-      const size_t steps = machine::SpinWatch::steps_for_look(in_a_row / kStretchesBetweenLooks);
-      const Stop stop = machine.run_counted(memory, thread.context, 1, steps);
-      if (stop.kind != Stop::Kind::kCounted && stop.kind != Stop::Kind::kUncountable) {
-        in_a_row = stop.kind == Stop::Kind::kSpin ? in_a_row : 0;
-        return {stop};
-      }
-    }
     memory.sampler.begin_stretch(miss_prices_, memory.slot(), in_a_row > 0 ? thread.context.registers.rip : 0);
     const auto allowed = static_cast<Work>(allowance_for(thread).count() * __int128_t{work_per_ns_} >> kFractionBits);
     thread.budget = std::max<Work>(memory.sampler.price_within(allowed), 1);
   }
   const Work before = thread.budget;
-  const Stop stop = machine.run_metered(memory, thread.context, thread.budget, memory.sampler.observer());
-  in_a_row = stop.kind == Stop::Kind::kCounted ? in_a_row + 1 : 0;
+  const Stop stop = is_time_to_look(thread)
+                        ? run_looking_for_spin(thread)
+                        : machine.run_metered(memory, thread.context, thread.budget, memory.sampler.observer());
+  // After a rest it is looked at again at once.
+  if (stop.kind != Stop::Kind::kSpin) {
+    in_a_row = stop.kind == Stop::Kind::kCounted ? in_a_row + 1 : 0;
+  }
   return {stop, time_of(memory.sampler.correct(before - thread.budget))};
 }
 
@@ -83,22 +82,17 @@ Duration ModelledComputing::allowance_for(Thread& thread) {
   return std::min(end - kernel_.now(), shared ? Duration{random_.below(2 * kSharedStretch.count())} : kLongestStretch);
 }
 
-// With others running, a spin would be woken too often for a rest to save anything. Registers that have come back are
-// only a sign, which spares real computations the looks.
-bool ModelledComputing::may_be_spinning(Thread& thread) const {
-  if (kernel_.scheduler().runnable_count() > 1) {
-    return false;
-  }
-  SpinRecord& spin = thread.spin;
-  machine::Registers registers = thread.context.registers;
-  registers.rflags = 0;
-  const uint64_t state = hash64(bytes_of(registers));
-  if (thread.stretches_with_no_call % kStretchesBetweenLooks != 0) {
-    spin.has_come_back = spin.has_come_back || state == spin.earlier_state;
-    return false;
-  }
-  spin.earlier_state = state;
-  return std::exchange(spin.has_come_back, false);
+// With others running, a spin would be woken too often for a rest to save anything.
+bool ModelledComputing::is_time_to_look(const Thread& thread) const {
+  return thread.stretches_with_no_call >= kStretchesBeforeFirstLook &&
+         std::has_single_bit(thread.stretches_with_no_call) && kernel_.scheduler().runnable_count() == 1;
+}
+
+Stop ModelledComputing::run_looking_for_spin(Thread& thread) {
+  machine::SpinFinder finder(thread.context,
+                             std::min(size_t{thread.stretches_with_no_call} * kStepsForEachStretch, kLongestLook));
+  const Stop stop = kernel_.machine().run_metered(*thread.process().memory, thread.context, thread.budget, &finder);
+  return stop.kind == Stop::Kind::kCounted && finder.found_spin() ? Stop{Stop::Kind::kSpin} : stop;
 }
 
 }  // namespace simclock::kernel

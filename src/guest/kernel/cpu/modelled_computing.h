@@ -25,13 +25,14 @@ class ModelledComputing {
 
  private:
   Duration allowance_for(Thread& thread);
-  [[nodiscard]] bool may_be_spinning(Thread& thread) const;
+  [[nodiscard]] bool is_time_to_look(const Thread& thread) const;
+  machine::Stop run_looking_for_spin(Thread& thread);
   Duration time_of(machine::Work work);
 
   Kernel& kernel_;
   uint64_t ns_per_work_;  // These three have 32 bits of fraction.
   uint64_t work_per_ns_;
-  uint32_t fraction_ = 0;
+  uint64_t fraction_ = 0;
   Random random_;
   machine::MissPrices miss_prices_;
 };

@@ -16,8 +16,8 @@ constexpr uint64_t kCarryFlag = 0x01, kZeroFlag = 0x40, kArithmeticFlags = 0x8d5
 constexpr uint64_t kEnabledComponents = VectorState::kX87 | VectorState::kSse | VectorState::kAvx;
 
 void answer_cpuid(const AddressSpace& space, const ClockPage& clock, Registers& registers) {
-  const CpuidAnswer answer =
-      model_cpuid(registers.rax, registers.rcx, space.layout.interpreter.contains(registers.rip), clock.core, clock.cores);
+  const CpuidAnswer answer = model_cpuid(registers.rax, registers.rcx, space.layout.interpreter.contains(registers.rip),
+                                         clock.core, clock.cores);
   registers.rax = answer.eax;
   registers.rbx = answer.ebx;
   registers.rcx = answer.ecx;
