@@ -3,6 +3,7 @@
 duration: 25s      # a limit: the run ends when the last client has its replies
 
 vars:
+  cpu: free        # every guest's CPU model
   keys: 1000000
   rate: 1000       # requests a second from each client
   skew: 0.99       # the Zipf exponent
@@ -20,11 +21,13 @@ network:
 guests:
   primary:
     count: 200
+    cpu: "{{cpu}}"
     at: "dc.edge{{index * 16}}"
     run: "{{redis}}"
     expect: running
   second: &replica
     count: 200
+    cpu: "{{cpu}}"
     at: "dc.edge{{(index * 16 + 1067) % 3200}}"
     run: "{{redis}} --replicaof primary{{index}} 6379"
     expect: running
@@ -33,6 +36,7 @@ guests:
     at: "dc.edge{{(index * 16 + 2133) % 3200}}"
   client:
     count: 600
+    cpu: "{{cpu}}"
     at: "dc"
     run: >-
       bin/corvid-client --client {{index}} --clients {{count}} --groups {{primary.count}} --seed {{seed}}

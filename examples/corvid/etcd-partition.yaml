@@ -4,6 +4,7 @@
 duration: 80s      # a limit: the run ends when the last holder has finished
 
 vars:
+  cpu: free        # every guest's CPU model
   groups: 200      # at most 200; try --set vars.groups=5
   start: 10        # by this virtual second every group has a leader and every lease is held
   seconds: 60      # the holders watch for this long from then on
@@ -25,6 +26,7 @@ network:
 guests:
   member:
     count: "{{groups * 3}}"
+    cpu: "{{cpu}}"
     at: "site{{index / 75 * 5 + index % 5}}"
     run: >-
       etcd --name m{{index % 3}} --data-dir /tmp/etcd
@@ -34,6 +36,7 @@ guests:
     expect: running
   holder:
     count: "{{groups * 3}}"
+    cpu: "{{cpu}}"
     at: "site{{index / 75 * 5 + (index + 1) % 5}}"
     run: bin/corvid-lease-holder --holder {{index}} --ttl {{ttl}} --start {{start}} --seconds {{seconds}} --cut-off 0
 

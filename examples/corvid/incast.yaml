@@ -3,6 +3,7 @@
 duration: 25s      # a limit: the run ends when the last client has its replies
 
 vars:
+  cpu: free        # every guest's CPU model
   keys: 1000000
   rate: 1000       # requests a second from each client
   skew: 0.99       # the Zipf exponent
@@ -27,11 +28,13 @@ network:
 guests:
   primary:
     count: 200
+    cpu: "{{cpu}}"
     at: "site{{index / 5}}"
     run: "{{redis}}"
     expect: running
   second: &replica
     count: 200
+    cpu: "{{cpu}}"
     at: "site{{index / 25 * 5 + (index / 5 + 1) % 5}}"
     run: "{{redis}} --replicaof primary{{index}} 6379"
     expect: running
@@ -40,6 +43,7 @@ guests:
     at: "site{{index / 25 * 5 + (index / 5 + 2) % 5}}"
   client:
     count: 600
+    cpu: "{{cpu}}"
     at: "site{{index / 15}}"
     run: >-
       bin/corvid-client --client {{index}} --clients {{count}} --groups {{primary.count}} --seed {{seed}}

@@ -3,6 +3,7 @@
 duration: 15s      # a limit: the run ends when the last client has its replies
 
 vars:
+  cpu: free        # every guest's CPU model
   keys: 10000
   rate: 1000       # requests a second from each client
   skew: 0.99       # the Zipf exponent
@@ -27,11 +28,13 @@ network:
 guests:
   primary:
     count: 9
+    cpu: "{{cpu}}"
     at: "site{{index}}"
     run: "{{redis}}"
     expect: running
   second: &replica
     count: 9
+    cpu: "{{cpu}}"
     at: "site{{index / 3 * 3 + (index + 1) % 3}}"
     run: "{{redis}} --replicaof primary{{index}} 6379"
     expect: running
@@ -40,6 +43,7 @@ guests:
     at: "site{{index / 3 * 3 + (index + 2) % 3}}"
   client:
     count: 18
+    cpu: "{{cpu}}"
     at: "site{{index / 2}}"
     run: >-
       bin/corvid-client --client {{index}} --clients {{count}} --groups {{primary.count}} --seed {{seed}}

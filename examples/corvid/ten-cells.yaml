@@ -3,6 +3,7 @@
 duration: 25s      # a limit: the run ends when the last client has its replies
 
 vars:
+  cpu: free        # every guest's CPU model
   cells: 10
   groups: 200      # how many of a cell's groups hold keys; fewer make fewer connections
   keys: 1000000
@@ -29,11 +30,13 @@ network:
 guests:
   primary:
     count: "{{cells * 200}}"
+    cpu: "{{cpu}}"
     at: "site{{index / 5}}"
     run: "{{redis}}"
     expect: running
   second: &replica
     count: "{{cells * 200}}"
+    cpu: "{{cpu}}"
     at: "site{{index / 25 * 5 + (index / 5 + 1) % 5}}"
     run: "{{redis}} --replicaof primary{{index}} 6379"
     expect: running
@@ -42,6 +45,7 @@ guests:
     at: "site{{index / 25 * 5 + (index / 5 + 2) % 5}}"
   client:
     count: "{{cells * 600}}"
+    cpu: "{{cpu}}"
     at: "site{{index / 15}}"
     run: >-
       bin/corvid-client --client {{index % 600}} --clients 600 --groups {{groups}} --first-group {{index / 600 * 200}}

@@ -127,11 +127,11 @@ print(done[0] - start, time.process_time())
     assert waited >= 0.2 and cpu >= 0.2
 
 
-def test_computing_is_free_by_default_and_too_much_of_it_is_reported(simclock):
-    run = simclock.run(one_guest(run=python("print(sum(range(500_000_000)))")))
+def test_computing_may_be_free_and_too_much_of_that_is_reported(simclock):
+    run = simclock.run(one_guest(run=python("print(sum(range(500_000_000)))"), cpu="free"))
     assert run.summary["virtual_seconds"] < 0.11
     [warning] = run.summary["warnings"]
-    assert "would have overloaded its one core" in warning
+    assert "`cpu: free` hid real load: about " in warning and " s on 1 core" in warning
 
 
 @pytest.mark.parametrize("absolute", [False, True])

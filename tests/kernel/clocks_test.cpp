@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
-#include "guest/kernel/cpu/real_cpu_watch.h"
 
 namespace simclock::kernel {
 namespace {
@@ -32,20 +31,6 @@ TEST(Clocks, HugeTimeoutsMeanNever) {
   EXPECT_EQ(Clocks{.drift_ppb = 5}.when_elapsed(*span), kNever);
   EXPECT_TRUE(to_duration(timespec{0, 1'000'000'000}).is(EINVAL));
   EXPECT_TRUE(to_duration(timeval{-1, 0}).is(EINVAL));
-}
-
-RealCpuWatch watch_after(int samples, Duration virtual_gap) {
-  RealCpuWatch watch;
-  for (int sample = 0; sample < samples; ++sample) {
-    watch.add_sample(kStart + sample * virtual_gap, 4ms);
-  }
-  return watch;
-}
-
-TEST(RealCpuWatch, OverloadIsMoreRealTimeThanVirtualTimeForAWhile) {
-  EXPECT_FALSE(watch_after(100'000, 5ms).overloaded());
-  EXPECT_FALSE(watch_after(100, 0ms).overloaded());
-  EXPECT_TRUE(watch_after(2000, 3ms).overloaded());
 }
 
 }  // namespace

@@ -146,18 +146,33 @@ void Scheduler::dispatch(Instant now, Duration kernel_work) {
   find_next_step();
 }
 
-// Returns when it is done.
+// Both return when it is done.
 Instant Scheduler::do_kernel_work(Instant now, Duration work) {
-  Core& core = stepping_ != nullptr ? *stepping_ : core_for_interrupt();
-  const Duration waking = time_to_wake(core, now);
-  catch_up(core, now);
-  core.reached += waking + work;
   if (stepping_ == nullptr) {
-    core.interrupts += work;
-  } else if (stepper_ != nullptr) {
-    account(core, *stepper_, {.system = work});
+    return do_interrupt(now, work);
+  }
+  if (stepper_ != nullptr) {
+    account(*stepping_, *stepper_, {.system = work});
   } else {
-    core.used.system += work;
+    stepping_->used.system += work;
+  }
+  stepping_->reached += work;
+  stepping_->flood_began = stepping_->reached;
+  return stepping_->reached;
+}
+
+// What Linux would drop unseen in a flood, we take in for nothing. The sockets' buffers then overflow instead.
+Instant Scheduler::do_interrupt(Instant now, Duration work) {
+  Core& core = core_for_interrupt();
+  const Duration waking = time_to_wake(core, now);
+  core.flood_began = core.reached < now ? now : core.flood_began;
+  catch_up(core, now);
+  if (now >= core.deaf_until) {
+    core.reached += waking + work;
+    core.interrupts += work;
+    if (core.reached - core.flood_began > kLongestFlood) [[unlikely]] {
+      core.flood_began = core.deaf_until = core.reached + kLongestFlood;
+    }
   }
   return core.reached;
 }

@@ -19,6 +19,8 @@ struct Core {
   Instant next_step = kNever;
   CpuTime used;
   Duration interrupts{};
+  Instant flood_began;  // Since when it has done nothing but interrupts.
+  Instant deaf_until;   // After a flood.
   bool owes_switch = false;  // Its thread has yet to pay for getting it.
   bool just_woken = false;   // Its thread has run no code since it slept.
 
@@ -41,6 +43,9 @@ class Scheduler {
   static constexpr Duration kPreemptingLead = 1ms;
   // However long a thread sleeps, it is owed no more than this.
   static constexpr Duration kSleeperCredit = kPeriod / 2;
+
+  // Interrupts may keep a core for this long on end. Then threads get as long, as beside Linux's ksoftirqd.
+  static constexpr Duration kLongestFlood = 2ms;
 
   struct Costs {
     Duration wake_up{};
@@ -108,6 +113,7 @@ class Scheduler {
   [[nodiscard]] Duration time_to_wake(const Core& core, Instant now) const;
 
   Instant do_kernel_work(Instant now, Duration work);
+  Instant do_interrupt(Instant now, Duration work);
   void place_woken(Instant now, Instant ready);
   void fill_idle_cores(Instant now, Instant ready);
   void end_slice(Core& core, Instant now, VirtualRuntime tolerated_lead);

@@ -34,10 +34,6 @@ constexpr uint32_t kPartsBeforeGuarding = 2;
 // A process that makes this many calls without using up a slice runs uncounted again.
 constexpr uint32_t kCallsToEndSlicing = 100'000;
 
-constexpr std::string_view kOverloadWarning =
-    "its real CPU time would have overloaded its one core, so its timings are too good; `cpu: measured` charges that "
-    "time";
-
 // Guests that run one program share their sites, so that a run is repeated once for them all.
 uint64_t site_of(Thread& thread) {
   return hash64(bytes_of(thread.context.last_call()), thread.process().memory->layout.program_key);
@@ -182,11 +178,13 @@ Stretch FreeComputing::charge_if_sliced(const Stop& stop) {
 void FreeComputing::sample_real_cpu() {
   const Duration used{machine_.real_cpu_ns()};
   if (used > sampled_) {
-    real_cpu_.add_sample(at_ns(machine_.clock().now), used - std::exchange(sampled_, used));
-    if (real_cpu_.overloaded()) {
-      kernel_.warn(kOverloadWarning);
-    }
+    note_hidden_work(used - std::exchange(sampled_, used));
   }
+}
+
+// It depends on the host, so it may not touch speed_'s remainder.
+void FreeComputing::note_hidden_work(Duration work) {
+  hidden_load_.add(std::max(kernel_.now(), at_ns(machine_.clock().now)), Speed(speed_).scale(work));
 }
 
 }  // namespace simclock::kernel

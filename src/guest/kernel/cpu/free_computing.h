@@ -5,7 +5,7 @@
 
 #include "base/time.h"
 #include "guest/kernel/core/thread.h"
-#include "guest/kernel/cpu/real_cpu_watch.h"
+#include "guest/kernel/cpu/hidden_load.h"
 #include "guest/kernel/cpu/speed.h"
 #include "guest/kernel/cpu/stretch.h"
 
@@ -27,7 +27,7 @@ class FreeComputing {
   static constexpr int32_t kInstructionsInASlice = 4 * kSliceCost.count();
 
   explicit FreeComputing(Kernel& kernel)
-      : kernel_(kernel), machine_(kernel.machine()), speed_(kernel.spec().cpu.speed_thousandths) {}
+      : kernel_(kernel), machine_(kernel.machine()), speed_(kernel.spec().cpu.speed_thousandths), hidden_load_(kernel.spec().cpu.cores) {}
 
   // kBusy means that the guest cannot go on: see `site_to_count`.
   Stretch run(Thread& thread) {
@@ -37,6 +37,14 @@ class FreeComputing {
     const machine::Stop stop = machine_.run(*thread.process().memory, thread.context);
     return {stop.kind != machine::Stop::Kind::kBusy ? stop : run_while_short(thread)};
   }
+
+  // What the profile would have charged.
+  void note_kernel_work(Duration work) {
+    if ((kernel_work_ += work) > 1ms) [[unlikely]] {
+      note_hidden_work(std::exchange(kernel_work_, 0ns));
+    }
+  }
+  HiddenLoad& hidden_load() { return hidden_load_; }
 
   // Reads the World's list, which may differ after a restore.
   void note_counted_sites();
@@ -56,6 +64,7 @@ class FreeComputing {
   machine::Stop count(Thread& thread, int32_t instructions, size_t look_steps);
   Stretch charge_if_sliced(const machine::Stop& stop);
   void sample_real_cpu();
+  void note_hidden_work(Duration work);
   // For time that was charged, or spent in finding a spin.
   void forget_real_cpu() { sampled_ = Duration{machine_.real_cpu_ns()}; }
 
@@ -65,7 +74,8 @@ class FreeComputing {
   bool has_counted_sites_ = false;
   std::optional<uint64_t> site_to_count_;
   Duration sampled_{};
-  RealCpuWatch real_cpu_;
+  Duration kernel_work_{};  // That hidden_load_ has yet to hear of.
+  HiddenLoad hidden_load_;
 };
 
 }  // namespace simclock::kernel
