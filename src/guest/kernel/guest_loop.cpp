@@ -82,6 +82,9 @@ void GuestLoop::receive_packet() {
     anticipate_packets();
   }
   --anticipated_;
+  if (FreeComputing* computing = cpu_.free_computing()) {
+    computing->hidden_load().note_packet();
+  }
   kernel_.network().receive(inbox_.front());
   inbox_.pop();
 }

@@ -101,12 +101,17 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
 
   Report report() override {
     kernel::Kernel& kernel = loop_.kernel();
+    std::vector<std::string> warnings = kernel.warnings();
+    kernel::FreeComputing* computing = loop_.cpu().free_computing();
+    if (const auto warning = computing != nullptr ? computing->hidden_load().warning() : std::nullopt) {
+      warnings.push_back(*warning);
+    }
     return {.system_calls = loop_.cpu().system_calls(),
             .tcp_retransmits = kernel.network().tcp_retransmits(),
             .tcp_timeouts = kernel.network().tcp_timeouts(),
             .kernel_bytes = machine_.arena_bytes(),
             .real_cpu = Duration{machine_.real_cpu_ns()},
-            .warnings = kernel.warnings(),
+            .warnings = std::move(warnings),
             .unmet_expectations = loop_.supervisor().unmet_expectations()};
   }
 

@@ -19,8 +19,8 @@ struct Core {
   Instant next_step = kNever;
   CpuTime used;
   Duration interrupts{};
-  Instant flood_began;  // Since when it has done nothing but interrupts.
-  Instant deaf_until;   // After a flood.
+  Instant flood_began;       // Since when it has done nothing but interrupts.
+  Instant deaf_until;        // After a flood.
   bool owes_switch = false;  // Its thread has yet to pay for getting it.
   bool just_woken = false;   // Its thread has run no code since it slept.
 

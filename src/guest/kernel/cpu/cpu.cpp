@@ -91,6 +91,7 @@ Cpu::Cpu(Kernel& kernel)
   clock_.monotonic_offset = kernel.clocks().monotonic_offset.count();
   clock_.realtime_offset = kernel.clocks().realtime_offset.count();
   clock_.drift_ppb = kernel.clocks().drift_ppb;
+  clock_.cores = kernel.spec().cpu.cores;
 }
 
 machine::AddressSpace* Cpu::step(Instant limit) {
@@ -143,7 +144,11 @@ machine::AddressSpace* Cpu::step(Instant limit) {
 
 void Cpu::dispatch() {
   const Duration work = kernel_.take_charges();
-  kernel_.scheduler().dispatch(kernel_.now(), is_free() ? 0ns : speed_.scale(work));
+  FreeComputing* const computing = free_computing();
+  if (computing != nullptr) {
+    computing->note_kernel_work(work);
+  }
+  kernel_.scheduler().dispatch(kernel_.now(), computing != nullptr ? 0ns : speed_.scale(work));
 }
 
 void Cpu::resume(Thread& thread, Instant limit) {
@@ -162,6 +167,7 @@ void Cpu::run_guest_code(Thread& thread, Instant limit) {
   // A read that was stopped is repeated, and must answer with the present instant.
   clock_.now = to_ns(began) - (thread.step == Step::kClockRead ? clock_.read_cost : 0);
   clock_.limit = to_ns(is_free() ? std::min(limit, began + 1ns + quick_reading_left_) : limit);
+  clock_.core = thread.core();
   const Stretch stretch = std::visit([&](auto& computing) { return computing.run(thread); }, computing_);
 
   const Instant last_read = std::max(at_ns(clock_.now), began);

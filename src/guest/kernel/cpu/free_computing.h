@@ -27,7 +27,10 @@ class FreeComputing {
   static constexpr int32_t kInstructionsInASlice = 4 * kSliceCost.count();
 
   explicit FreeComputing(Kernel& kernel)
-      : kernel_(kernel), machine_(kernel.machine()), speed_(kernel.spec().cpu.speed_thousandths), hidden_load_(kernel.spec().cpu.cores) {}
+      : kernel_(kernel),
+        machine_(kernel.machine()),
+        speed_(kernel.spec().cpu.speed_thousandths),
+        hidden_load_(kernel.spec().cpu.cores) {}
 
   // kBusy means that the guest cannot go on: see `site_to_count`.
   Stretch run(Thread& thread) {

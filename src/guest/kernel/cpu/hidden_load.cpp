@@ -40,7 +40,8 @@ std::optional<std::string> HiddenLoad::warning() const {
     return std::nullopt;
   }
   return fmt::format(
-      "`cpu: free` hid real load: about {:g} s of real CPU time passed in {:g} s on {} {}, so its timings are too good; "
+      "`cpu: free` hid real load: about {:g} s of real CPU time passed in {:g} s on {} {}, so its timings are too "
+      "good; "
       "`cpu: modelled` charges for that work",
       rough_seconds(worst_.work), rough_seconds(worst_.last - worst_.began), cores_, cores_ == 1 ? "core" : "cores");
 }
