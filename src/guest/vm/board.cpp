@@ -62,6 +62,14 @@ void Board::serve() {
         kernel_->reply({.time = static_cast<uint64_t>(answer.result)}, answer.payload);
         break;
       }
+      case SIMCLOCK_DISK_TRANSFER: {
+        const Instant answered = disk_queue_.transfer(now(), request.time);
+        kernel_->reply({.time = to_uptime(answered), .free_until = to_uptime(disk_queue_.drained_at())});
+        break;
+      }
+      case SIMCLOCK_DISK_FLUSH:
+        kernel_->reply({.time = to_uptime(disk_queue_.flush(now()))});
+        break;
       case SIMCLOCK_DISK_WROTE:
       case SIMCLOCK_DISK_READ:
       case SIMCLOCK_DISK_FAILED:

@@ -4,6 +4,7 @@
 
 #include "base/packet.h"
 #include "guest/guest.h"
+#include "guest/kernel/files/disk/disk_queue.h"
 #include "guest/kernel/net/ip/uplink.h"
 #include "guest/vm/init/protocol.h"
 #include "guest/vm/vm_folder.h"
@@ -27,6 +28,7 @@ class Board {
       : kernel_(std::move(boot.kernel)),
         files_(std::move(boot.files)),
         disk_(boot.disk),
+        disk_queue_(boot.disk_queue),
         id_(id),
         uplink_(uplink),
         listener_(listener) {}
@@ -52,6 +54,7 @@ class Board {
   std::unique_ptr<KernelProcess> kernel_;
   FileServer files_;
   DiskFile& disk_;
+  kernel::DiskQueue disk_queue_;
   GuestId id_;
   kernel::Uplink& uplink_;
   Listener& listener_;

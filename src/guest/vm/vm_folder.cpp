@@ -48,9 +48,7 @@ std::vector<std::string> command_line(const scenario::Guest& guest, uint64_t see
           fmt::format("seed={}", seed),
           "time-travel=inf-cpu",
           fmt::format("time-travel-start={}", std::max(real_time_at_boot, Duration::zero()).count()),
-          fmt::format("disk_bytes={}", DiskFile::kBytes),
-          fmt::format("disk_flush_ns={}", guest.disk.fsync.count()),
-          fmt::format("disk_bits_per_second={}", guest.disk.bandwidth.bits_per_second),
+          fmt::format("disk_bytes={}", std::min(guest.disk.size, DiskFile::kBytes)),
           "root=/dev/root",
           "rootfstype=hostfs",
           fmt::format("rootflags={}", kHostBootFolder),
@@ -77,7 +75,8 @@ VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, uint64_t seed) {
   const int kernel = (kernel::HostPath::bundle() / guest::kBundledVmKernel).descriptor_for_mapping();
   return {std::make_unique<KernelProcess>(kernel::descriptor_cache::path_for_others(kernel), command_line(guest, seed),
                                           path_, disk_.descriptor()),
-          FileServer({guest, etc_files(guest), std::exchange(is_disk_blank_, false)}), disk_};
+          FileServer({guest, etc_files(guest), std::exchange(is_disk_blank_, false)}), disk_,
+          kernel::DiskQueue(guest.disk, Random(seed, "disk"))};
 }
 
 }  // namespace simclock::vm

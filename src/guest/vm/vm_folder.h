@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "guest/kernel/files/disk/disk_queue.h"
 #include "guest/vm/disk_file.h"
 #include "guest/vm/file_server.h"
 #include "guest/vm/kernel_process.h"
@@ -17,6 +18,7 @@ class VmFolder {
     std::unique_ptr<KernelProcess> kernel;
     FileServer files;
     DiskFile& disk;
+    kernel::DiskQueue disk_queue;
   };
 
   explicit VmFolder(GuestId id);

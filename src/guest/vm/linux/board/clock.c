@@ -1,5 +1,6 @@
 // SPDX-License-Identifier: GPL-2.0
 // The clock moves only as far as the worker allows.
+#include <linux/kfifo.h>
 #include <linux/pid_namespace.h>
 #include <linux/sched/signal.h>
 #include <linux/time-internal.h>
@@ -12,6 +13,18 @@ static void tell_init_to_finish(struct time_travel_event* event) { send_sig(SIGP
 
 static struct time_travel_event finish = {.fn = tell_init_to_finish};
 
+static DEFINE_KFIFO(orders, void*, 256);
+
+static void give_init_its_orders(struct time_travel_event* event) {
+  struct kernel_siginfo info = {.si_signo = SIMCLOCK_ORDER_SIGNAL, .si_code = SI_QUEUE};
+
+  while (kfifo_out(&orders, &info.si_ptr, 1) == 1) {
+    send_sig_info(SIMCLOCK_ORDER_SIGNAL, &info, init_pid_ns.child_reaper);
+  }
+}
+
+static struct time_travel_event order = {.fn = give_init_its_orders};
+
 u64 simclock_advance(u64 target) {
   const struct simclock_answer* answer;
 
@@ -22,6 +35,9 @@ u64 simclock_advance(u64 target) {
   free_until = answer->reply.free_until;
   if (answer->reply.kind == SIMCLOCK_PACKET) {
     simclock_nic_receive(answer->reply.time, answer->payload, answer->size);
+  } else if (answer->reply.kind == SIMCLOCK_ORDER) {
+    kfifo_in(&orders, (void* const*)answer->payload, 1);
+    time_travel_add_event_rel(&order, answer->reply.time - time_travel_now());
   } else if (answer->reply.kind == SIMCLOCK_FINISH) {
     time_travel_add_event_rel(&finish, answer->reply.time - time_travel_now());
   }

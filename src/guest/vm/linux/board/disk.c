@@ -1,31 +1,68 @@
 // SPDX-License-Identifier: GPL-2.0
-// /dev/sda: a sparse file on the host. Writes and flushes take simulated time, and reads take none.
+// /dev/sda: a sparse file on the host. The worker says how long each request takes.
 #include <linux/blkdev.h>
 #include <linux/hrtimer.h>
 #include <linux/major.h>
 #include <linux/moduleparam.h>
+#include <linux/slab.h>
 #include <linux/xxhash.h>
 #include <os.h>
 
 #include "board.h"
 
-static unsigned long disk_bytes, disk_flush_ns, disk_bits_per_second;
+static unsigned long disk_bytes;
 core_param(disk_bytes, disk_bytes, ulong, 0);
-core_param(disk_flush_ns, disk_flush_ns, ulong, 0);
-core_param(disk_bits_per_second, disk_bits_per_second, ulong, 0);
 
-static ktime_t busy_until;
+// A writer waits while the queue is longer than this, so that write-back leaves room for reads.
+#define LONGEST_QUEUE_NS (2 * NSEC_PER_MSEC)
 
-static void wait_for_turn(struct bio* bio) {
-  u64 cost = bio->bi_opf & REQ_PREFLUSH ? disk_flush_ns : 0;
-  ktime_t done;
+struct request_in_flight {
+  struct hrtimer timer;
+  struct bio* bio;
+};
 
-  cost += mul_u64_u64_div_u64(bio->bi_iter.bi_size, 8 * NSEC_PER_SEC, disk_bits_per_second);
-  done = busy_until = max(busy_until, ktime_get()) + cost;
-  while (ktime_get() < done) {
-    set_current_state(TASK_UNINTERRUPTIBLE);
-    schedule_hrtimeout(&done, HRTIMER_MODE_ABS);
+static enum hrtimer_restart answer(struct hrtimer* timer) {
+  struct request_in_flight* request = container_of(timer, struct request_in_flight, timer);
+
+  bio_endio(request->bio);
+  kfree(request);
+  return HRTIMER_NORESTART;
+}
+
+static void answer_at(struct bio* bio, ktime_t time) {
+  struct request_in_flight* request = kmalloc(sizeof(*request), GFP_NOIO | __GFP_NOFAIL);
+
+  request->bio = bio;
+  hrtimer_init(&request->timer, CLOCK_MONOTONIC, HRTIMER_MODE_ABS);
+  request->timer.function = answer;
+  hrtimer_start(&request->timer, time, HRTIMER_MODE_ABS);
+}
+
+static struct simclock_reply ask(struct bio* bio, enum simclock_request_kind kind) {
+  const struct simclock_reply reply = simclock_ask(kind, bio->bi_iter.bi_size, NULL, 0)->reply;
+
+  if (reply.kind == SIMCLOCK_IO_ERROR) {
+    bio->bi_status = BLK_STS_IOERR;
   }
+  return reply;
+}
+
+// Gives the time of the answer.
+static ktime_t join_queue(struct bio* bio) {
+  const ktime_t flushed = bio->bi_opf & REQ_PREFLUSH ? ask(bio, SIMCLOCK_DISK_FLUSH).time : 0;
+  struct simclock_reply reply;
+  ktime_t admitted;
+
+  if (bio->bi_iter.bi_size == 0) {
+    return flushed;
+  }
+  reply = ask(bio, SIMCLOCK_DISK_TRANSFER);
+  admitted = max_t(ktime_t, flushed, reply.free_until - LONGEST_QUEUE_NS);
+  while (op_is_write(bio_op(bio)) && ktime_get() < admitted) {
+    set_current_state(TASK_UNINTERRUPTIBLE);
+    schedule_hrtimeout(&admitted, HRTIMER_MODE_ABS);
+  }
+  return max_t(ktime_t, flushed, reply.time);
 }
 
 // The worker hears of what was read before it hears of anything that the guest makes of it.
@@ -33,13 +70,15 @@ static void submit(struct bio* bio) {
   static u64 sums[SIMCLOCK_MAX_PAYLOAD / sizeof(u64)];
   const bool is_write = op_is_write(bio_op(bio));
   const enum simclock_request_kind kind = is_write ? SIMCLOCK_DISK_WROTE : SIMCLOCK_DISK_READ;
+  const ktime_t answered = join_queue(bio);
   sector_t first = bio->bi_iter.bi_sector;
   size_t count = 0;
   struct bvec_iter position;
   struct bio_vec part;
 
-  if (is_write) {
-    wait_for_turn(bio);
+  if (bio->bi_status != BLK_STS_OK) {
+    answer_at(bio, answered);
+    return;
   }
   bio_for_each_segment(part, bio, position) {
     const u64 offset = position.bi_sector << SECTOR_SHIFT;
@@ -60,7 +99,7 @@ static void submit(struct bio* bio) {
   if (count > 0) {
     simclock_tell(kind, first, sums, count * sizeof(u64));
   }
-  bio_endio(bio);
+  answer_at(bio, answered);
 }
 
 static const struct block_device_operations operations = {.submit_bio = submit};

@@ -8,11 +8,12 @@
 enum {
   SIMCLOCK_LINK_FD = 3,  // A SOCK_SEQPACKET socket.
   SIMCLOCK_DISK_FD = 4,
+  SIMCLOCK_ORDER_SIGNAL = 40,  // A real-time one, since those queue.
   SIMCLOCK_MAX_PAYLOAD = 32768,
 };
 
 enum simclock_request_kind {
-  SIMCLOCK_ADVANCE,  // May the clock move to `time`? The reply is GO, PACKET or FINISH.
+  SIMCLOCK_ADVANCE,  // May the clock move to `time`? The reply is GO, PACKET, ORDER or FINISH.
   SIMCLOCK_SEND,     // The payload leaves at `time`. The reply's `time` is when the NIC has room for another.
   SIMCLOCK_CPUID,    // The payload is eax, ebx, ecx and edx, and so is the reply's.
   SIMCLOCK_STDOUT,   // These three get no reply.
@@ -25,6 +26,10 @@ enum simclock_request_kind {
   SIMCLOCK_FILE_LIST,    // Some entries from number `time` on: each a DT_ byte, a name and a zero. None at the end.
   SIMCLOCK_FILE_OPEN,    // The reply's `time` is a handle, which needs no closing.
   SIMCLOCK_FILE_READ,    // The payload is a 32-bit handle instead. The reply has the most that fits from offset `time`.
+
+  // For `time` bytes. The reply's `time` is when the disk answers, and its `free_until` when the queue will be empty.
+  SIMCLOCK_DISK_TRANSFER,
+  SIMCLOCK_DISK_FLUSH,
 
   // These get no reply. The payload is the XXH64 of each sector from number `time` on.
   SIMCLOCK_DISK_WROTE,
@@ -49,8 +54,10 @@ struct simclock_request {
 
 enum simclock_reply_kind {
   SIMCLOCK_GO,
-  SIMCLOCK_PACKET,  // The payload has arrived.
-  SIMCLOCK_FINISH,  // The run is over: init gets SIGPWR.
+  SIMCLOCK_PACKET,    // The payload has arrived.
+  SIMCLOCK_FINISH,    // The run is over: init gets SIGPWR.
+  SIMCLOCK_ORDER,     // Init gets SIMCLOCK_ORDER_SIGNAL, with the payload's 64 bits as its value.
+  SIMCLOCK_IO_ERROR,  // The disk's request fails.
 };
 
 struct simclock_reply {
