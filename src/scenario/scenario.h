@@ -3,6 +3,7 @@
 // An experiment with every default, template, group and name resolved. Plain data: it is sent to every host and saved
 // with the records. Nothing here depends on the machine that read it, except BundledFile::source.
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -26,8 +27,10 @@ inline constexpr const char* kWorkingFolder = "/home/guest";
 // In the bundle: what guests see as /etc/ld.so.cache, which differs wherever any other package does.
 inline constexpr const char* kBundledLoaderCache = ".ld.so.cache";
 
+// What happens in one guest is known on every host this much later.
+inline constexpr Duration kNewsDelay = 100ms;
 // A run ends this long after the exit that decides it.
-inline constexpr Duration kEndDelay = 100ms;
+inline constexpr Duration kEndDelay = kNewsDelay;
 // News of an exit must cross every shard within kEndDelay, and a window uses up part of that.
 inline constexpr Duration kMaxWindow = 50ms;
 
@@ -68,13 +71,31 @@ struct LinkChange {
   SIMCLOCK_FIELDS(at, link, spec)
 };
 
+// What a `last_printed` looks for.
+struct Watch {
+  std::string pattern;
+  std::vector<GuestId> among;
+  SIMCLOCK_FIELDS(pattern, among)
+};
+
+// Picks the guest that last printed a line for the watch, more than kNewsDelay before `at`.
+struct Pick {
+  Instant at;
+  uint32_t watch = 0;
+  SIMCLOCK_FIELDS(at, watch)
+};
+using PickId = uint32_t;
+inline constexpr PickId kNoPick = ~PickId{0};
+
 // Packets sent in [from, until) between guests on different sides are dropped.
 struct Partition {
   Instant from;
   Instant until = kNever;
   std::vector<std::vector<GuestId>> sides;
   bool one_way = false;  // Only what a side sends to the sides after it is lost.
-  SIMCLOCK_FIELDS(from, until, sides, one_way)
+  // A pick and its side. The guest that it picks leaves any side that names it.
+  std::vector<std::pair<PickId, uint32_t>> picked;
+  SIMCLOCK_FIELDS(from, until, sides, one_way, SinceFormat(3, picked))
 };
 
 struct Network {
@@ -117,10 +138,15 @@ struct GuestFile {
 };
 
 struct GuestEvent {
-  enum class Kind : uint8_t { kKill, kStart, kPause, kResume };
+  enum class Kind : uint8_t { kKill, kStart, kPause, kResume, kSignal, kSet, kUnset };
   Instant at;
   Kind kind = Kind::kKill;
-  SIMCLOCK_FIELDS(at, kind)
+  bool ends_one = false;  // It is the end of one `for`, so other kills or pauses still hold the guest.
+  PickId pick = kNoPick;  // If there is one, the event happens only to the guest that it picks.
+  uint32_t value = 0;     // The signal, or the place in Scenario::changes.
+
+  [[nodiscard]] bool is_outage() const { return kind <= Kind::kResume; }
+  SIMCLOCK_FIELDS(at, kind, SinceFormat(3, ends_one), SinceFormat(3, pick), SinceFormat(3, value))
 };
 
 enum class GuestKind : uint8_t { kProcess, kVm };
@@ -149,8 +175,9 @@ struct Disk {
   Duration latency = 80us;
   int64_t iops = 100'000;
   uint64_t size = uint64_t{1} << 40;
+  double errors = 0;  // The chance that a request fails.
   SIMCLOCK_FIELDS(fsync, bandwidth, writeback, SinceFormat(3, spread), SinceFormat(3, latency), SinceFormat(3, iops),
-                  SinceFormat(3, size))
+                  SinceFormat(3, size), SinceFormat(3, errors))
 };
 
 struct ClockError {
@@ -159,12 +186,32 @@ struct ClockError {
   SIMCLOCK_FIELDS(offset, drift_ppb)
 };
 
+// What a `set` event can change of a guest.
+struct GuestSettings {
+  Disk disk;
+  LinkSpec downlink;
+  LinkSpec uplink;
+  ClockError clock;
+  uint32_t speed_thousandths = 0;
+  SIMCLOCK_FIELDS(disk, downlink, uplink, clock, speed_thousandths)
+};
+
+struct SettingsChange {
+  std::vector<std::string> keys;  // Those of `values` that count, such as disk.errors.
+  GuestSettings values;
+  std::string text;  // For people.
+
+  [[nodiscard]] bool sets(std::string_view key) const { return std::ranges::find(keys, key) != keys.end(); }
+  SIMCLOCK_FIELDS(keys, values, text)
+};
+
 struct Guest {
   std::string name;
   Ipv4Address address;  // Every guest is on one subnet, as far as it can tell.
   RouterId router = 0;
   LinkSpec access{.latency = 10us};
   std::optional<LinkSpec> unequal_uplink;  // Where the direction from the guest differs from `access`.
+  std::optional<LinkSpec> fastest_access;  // If events change the link: its least latency and most bandwidth.
   std::vector<Process> processes;
   std::string working_folder = kWorkingFolder;
   std::vector<GuestFile> files;
@@ -182,13 +229,14 @@ struct Guest {
   std::map<std::string, std::string> sysctl;
 
   [[nodiscard]] const LinkSpec& uplink() const { return unequal_uplink ? *unequal_uplink : access; }
+  [[nodiscard]] GuestSettings first_settings() const { return {disk, access, uplink(), clock, cpu.speed_thousandths}; }
   void set_upload_bandwidth(Bandwidth upload) {
     unequal_uplink = access;
     unequal_uplink->bandwidth = upload;
   }
   SIMCLOCK_FIELDS(name, address, router, access, unequal_uplink, processes, SinceFormat(2, working_folder), files,
                   events, kind, cpu, congestion, disk, clock, host, root, isolate, SinceFormat(2, captured),
-                  vm_memory_bytes, sysctl)
+                  vm_memory_bytes, sysctl, SinceFormat(3, fastest_access))
 };
 
 // One file that is sent to the hosts. A folder is listed too, before what it holds.
@@ -226,8 +274,12 @@ struct Scenario {
   std::vector<std::string> warnings;
   std::vector<Profile> profiles{Profile{}};  // The built-in one comes first.
   std::vector<Metric> metrics;
+  std::vector<Watch> watches;
+  std::vector<Pick> picks;
+  std::vector<SettingsChange> changes;
   SIMCLOCK_FIELDS(duration, seed, window, trace, epoch_seconds, rewrite_calls, ends_early, shadow_folder, network,
-                  guests, bundle, warnings, SinceFormat(3, profiles), SinceFormat(3, metrics))
+                  guests, bundle, warnings, SinceFormat(3, profiles), SinceFormat(3, metrics), SinceFormat(3, watches),
+                  SinceFormat(3, picks), SinceFormat(3, changes))
 };
 
 }  // namespace simclock::scenario
