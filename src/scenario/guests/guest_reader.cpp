@@ -88,10 +88,14 @@ void read_hosting(const Field& field, Guest& guest) {
 
 void read_vm_settings(const Field& field, Guest& guest) {
   constexpr uint64_t kLeastMemory = uint64_t{64} << 20;
+  constexpr uint64_t kLeastDisk = uint64_t{128} << 20;
   guest.vm_memory_bytes = uint64_t{512} << 20;
   field.read("memory", guest.vm_memory_bytes, parse_bytes);
   if (guest.vm_memory_bytes < kLeastMemory) {
     field.require("memory").fail("a virtual machine needs at least 64MiB");
+  }
+  if (guest.disk.size < kLeastDisk) {
+    field.require("disk").require("size").fail("a virtual machine needs a disk of at least 128MiB");
   }
   for (const Field& setting : field.entries_of("sysctl")) {
     if (setting.key().find('/') != std::string::npos || setting.key().find("..") != std::string::npos) {
