@@ -26,13 +26,13 @@ def hosts(options: Options, default: Options) -> Options:
     return options if {"--hosts", "--cluster"} & set(options) else [*default, *options]
 
 
-def loaded_figures(results: Results, until: float = LOADED_UNTIL) -> Figures:
+def loaded_figures(results: Results, start: float = LOADED_FROM, until: float = LOADED_UNTIL) -> Figures:
     packets = results.summary["packets"]["sent"]
     return {
-        "loaded slowdown": results.rate("wall_seconds", LOADED_FROM, until),
+        "loaded slowdown": results.rate("wall_seconds", start, until),
         "whole-command slowdown": results.wall_seconds / results.summary["virtual_seconds"],
-        "start-up, s": results.at(LOADED_FROM, "wall_seconds"),
-        "million packets a simulated second": results.rate("packets", LOADED_FROM, until) / 1e6,
+        "start-up, s": results.at(start, "wall_seconds"),
+        "million packets a simulated second": results.rate("packets", start, until) / 1e6,
         "CPU a packet, us": results.cpu_seconds / packets * 1e6,
         "TCP timeouts": results.summary["tcp"]["timeouts"],
     }
@@ -53,6 +53,11 @@ def wan(options: Options) -> Figures:
 
 def dc(options: Options) -> Figures:
     return corvid("corvid/dc.yaml", options)
+
+
+def store(options: Options) -> Figures:
+    with experiment("corvid/store.yaml", hosts(options, ONE_MACHINE)) as results:
+        return loaded_figures(results, start=8, until=18)
 
 
 def incast(options: Options) -> Figures:
@@ -205,7 +210,7 @@ def hour(options: Options) -> Figures:
         return figures
 
 
-TARGETS = (hello, wan, dc, incast, trace_cost, checkpoint_cost, crash, straggler)
+TARGETS = (hello, wan, dc, store, incast, trace_cost, checkpoint_cost, crash, straggler)
 BREADTH = (crowded_host, hot_servers, wan_windows, dc_windows, ten_cells, irregular, link_failures, idle, bulk, hour)
 BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     benchmark.__name__: benchmark for benchmark in (*TARGETS, *BREADTH)

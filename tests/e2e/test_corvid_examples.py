@@ -30,6 +30,24 @@ def test_a_client_fails_the_run_on_a_missing_or_wrong_value(simclock):
         assert any(complaint in run.stderr(f"client{number}") for number in range(18))
 
 
+SMALL_STORE = ["vars.groups=2", "vars.megabytes=1", "vars.start=4", "vars.seconds=2"]
+
+
+def test_the_store_answers_every_read_and_write(simclock):
+    run = simclock.run(CORVID / "store.yaml", set=SMALL_STORE)
+    for client in range(6):
+        requests = re.search(
+            r"connections=2 requests=(\d+) errors=0\nget count=.*\nput ", run.stdout(f"client{client}")
+        )
+        assert 150 < int(requests[1]) < 250
+
+
+def test_the_stores_clients_notice_a_wrong_value(simclock):
+    vandal = "{at: site0, start: 3900ms, run: etcdctl --endpoints member0:2379 put 0 vandalised-beyond-repair}"
+    run = simclock.run(CORVID / "store.yaml", set=[*SMALL_STORE, f"guests.vandal={vandal}"], status=1)
+    assert any("a wrong or stale answer for key 0" in run.stderr(f"client{client}") for client in range(6))
+
+
 def test_etcd_has_no_election_or_expiry_of_its_own(simclock):
     run = simclock.run(CORVID / "etcd.yaml", set=["vars.groups=2", "vars.seconds=20"], cores=1)
     for holder in range(6):

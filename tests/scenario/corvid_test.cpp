@@ -4,8 +4,8 @@
 
 #include <set>
 
-#include "client/histogram.h"
-#include "client/random.h"
+#include "common/histogram.h"
+#include "common/random.h"
 #include "scenario/folder.h"
 
 namespace simclock::scenario {

@@ -5,7 +5,7 @@
 #include <cstdio>
 #include <stdexcept>
 
-#include "random.h"
+#include "common/random.h"
 #include "start_up.h"
 
 namespace corvid {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "common/clock.h"
-#include "histogram.h"
+#include "common/histogram.h"
 #include "options.h"
 #include "values.h"
 

@@ -3,7 +3,7 @@
 #include <array>
 #include <functional>
 
-#include "random.h"
+#include "common/random.h"
 
 namespace corvid {
 namespace {
