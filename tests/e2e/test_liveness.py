@@ -94,6 +94,24 @@ def test_a_host_whose_syncs_hang_is_left_out(watched_rig, files):
     saves_more(run)
 
 
+def test_a_host_that_is_paused_while_it_joins_costs_one_timeout(make_rig):
+    rig = make_rig(3)
+    run = saves_more(rig.start(ENDLESS, **TIMEOUT))
+    run.process.kill()
+    run.wait(status=None)
+    rig.kill_agent(2)
+    # An agent that is asked about the run reads its vote, and a pipe in its place shows when.
+    [vote] = rig.data(2).glob("runs/*/vote")
+    vote.unlink()
+    os.mkfifo(vote)
+    rig.start_agent(2)
+    resumed = rig.resume(run.dir)
+    with vote.open("wb"):
+        rig.pause(2)
+        saves_more(resumed)
+    assert "no answer in 3 s" in resumed.said
+
+
 def test_a_host_that_the_run_needs_may_restart_again_and_again(make_rig):
     rig = make_rig(2)
     run = saves_more(rig.start(ENDLESS, host_timeout="10s"))
