@@ -16,6 +16,9 @@ each other were never caught if their grants were short, though each millisecond
 Speed may drop without limit, so failing a healthy run is the worse mistake. Creeping is counted only inside the guest's own
 grants. The first try used its samples of CPU time, but those miss the search for a spin, which is nearly all that the pair does.
 
+A guest shows its clock to the worker every 40 ms of wall time. That too first went by samples of CPU time, and still failed
+a guest that spent its time in the kernel, on forks or long reads.
+
 ## The last calls
 Ending a stuck guest as a failure of the experiment would have saved all its output, but the instant would depend on
 real time, and the run could not be resumed with a longer timeout. So the records stay as they are. A worker may never come

@@ -109,7 +109,8 @@ def test_a_host_that_is_paused_while_it_joins_costs_one_timeout(make_rig):
     with vote.open("wb"):
         rig.pause(2)
         saves_more(resumed)
-    assert "no answer in 3 s" in resumed.said
+    # Until it has the run's setup, `resume` goes by the default timeout.
+    assert "no answer in 5 s" in resumed.said
 
 
 def test_a_host_that_the_run_needs_may_restart_again_and_again(make_rig):
@@ -137,11 +138,18 @@ def test_a_checkpoint_that_does_not_fit_costs_a_warning(make_rig, host):
     until(resumed, lambda: resumed.progress[-1]["checkpoint_ns"] > reached, "a checkpoint")
 
 
-def test_a_guest_whose_clock_moves_slowly_is_not_stuck(simclock):
-    slow = (
-        "int main() { for (int call = 0; call < 500; ++call) { for (volatile int n = 0; n < 2e7; ++n); getppid(); } }"
-    )
-    simclock.run(compiled(simclock, slow), stuck_timeout="1s")
+@pytest.mark.parametrize(
+    "work",
+    [
+        "for (volatile int n = 0; n < 2e7; ++n); getppid();",
+        "static char bytes[1 << 22]; getrandom(bytes, sizeof bytes, 0);",
+        "for (int n = 0; n < 8; ++n) { if (!fork()) _exit(0); wait(0); }",
+    ],
+    ids=["computing", "long calls", "forks"],
+)
+def test_a_guest_whose_clock_moves_slowly_is_not_stuck(simclock, work):
+    source = "int main() { for (int turn = 0; turn < 400; ++turn) { " + work + " } }"
+    simclock.run(compiled(simclock, source), stuck_timeout="1s")
 
 
 def test_a_guest_that_spins_while_its_clock_creeps_is_stuck(simclock):

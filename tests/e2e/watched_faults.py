@@ -163,6 +163,22 @@ def syncs_hang(trial):
     trial.rig.sync_file(trial.victim(), "hung").write_text(trial.random.choice(["", "vote", "records", "checkpoints"]))
 
 
+def no_room_for_checkpoints(trial):
+    """The records still fit."""
+    host = trial.victim()
+    trial.rig.resize_disk(host, shutil.disk_usage(trial.rig.data(host).parent).used + (23 << 20))
+    trial.wait(2)
+    faults.worker_killed(trial)
+
+
+def restarted_again_and_again(trial):
+    host = trial.victim()
+    for _ in range(8):
+        trial.rig.kill_agent(host)
+        trial.rig.start_agent(host)
+        trial.wait(0.6)
+
+
 def coordinator_loses_power(trial):
     trial.kill_coordinator()
     trial.rig.drop_unsynced(DESKS[0], trial.run.dir)
@@ -191,6 +207,8 @@ HOST_FAULTS = [
     worker_paused,
     worker_stopped_for_good,
     syncs_hang,
+    no_room_for_checkpoints,
+    restarted_again_and_again,
     faults.short_pause,
     faults.long_pause,
     faults.host_cut_off,

@@ -80,7 +80,9 @@ void Site::reap() {
 std::pair<Setup, std::vector<Contact>> Site::survey_for_new_run(const scenario::Scenario& scenario,
                                                                 const RunSettings& settings) const {
   const uint32_t hosts = directory_.addresses.size();
-  auto contacts = std::async(std::launch::async, [&] { return survey(directory_, files_taken_from_hosts(scenario)); });
+  Directory directory = directory_;
+  directory.host_timeout = std::max(directory.host_timeout, settings.host_timeout);
+  auto contacts = std::async(std::launch::async, [&] { return survey(directory, files_taken_from_hosts(scenario)); });
   Channel::warm_up();
   std::pair result{Setup{scenario, settings, hosts, build_id(), {}, pack_bundle(scenario)}, contacts.get()};
   result.first.fingerprints = usual_fingerprints(result.second);

@@ -22,8 +22,10 @@ class CreepWatch {
     has_output_ = false;
     crept_for_ += held_for;
     crept_by_ += moved;
+    since_spin_ = has_spun ? 0ns : std::min(since_spin_ + held_for, kLongestBetweenSpins);
     // Wall time is coarse, so the pace of a short stretch says nothing.
-    if (!has_spun || !is_silent || crept_by_ > std::max<Duration>(crept_for_, 100ms) / kSlowdownOfCreeping) {
+    if (since_spin_ == kLongestBetweenSpins || !is_silent ||
+        crept_by_ > std::max<Duration>(crept_for_, 100ms) / kSlowdownOfCreeping) {
       crept_for_ = crept_by_ = 0ns;
     }
     return moved > 0ns;
@@ -33,12 +35,14 @@ class CreepWatch {
 
  private:
   static constexpr int kSlowdownOfCreeping = 100;
+  static constexpr Duration kLongestBetweenSpins = 500ms;
 
   Instant clock_;
   uint64_t packets_sent_ = 0;
   bool has_output_ = false;
   Duration crept_for_{};
   Duration crept_by_{};
+  Duration since_spin_ = kLongestBetweenSpins;
 };
 
 }  // namespace simclock::engine

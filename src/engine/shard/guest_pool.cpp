@@ -4,9 +4,9 @@
 
 #include <utility>
 
+#include "base/coarse_clock.h"
 #include "base/error.h"
 #include "base/prefetch.h"
-#include "engine/sync/coarse_clock.h"
 
 namespace simclock::engine {
 

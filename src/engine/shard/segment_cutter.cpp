@@ -1,6 +1,6 @@
 #include "engine/shard/segment_cutter.h"
 
-#include "engine/sync/coarse_clock.h"
+#include "base/coarse_clock.h"
 
 namespace simclock::engine {
 namespace {

@@ -3,10 +3,10 @@
 #include <utility>
 
 #include "base/buffer.h"
+#include "base/coarse_clock.h"
 #include "base/disk_reserve.h"
 #include "base/error.h"
 #include "engine/shard/pieces.h"
-#include "engine/sync/coarse_clock.h"
 
 namespace simclock::engine {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <immintrin.h>
 
-#include "engine/sync/coarse_clock.h"
+#include "base/coarse_clock.h"
 
 namespace simclock::engine {
 namespace {

@@ -40,7 +40,7 @@ machine::AddressSpace* GuestLoop::advance() {
 }
 
 void GuestLoop::give_sign_of_life(guest::Sink& sink) {
-  next_sign_of_life_ns_ = kernel_.machine().real_cpu_ns() + kBetweenSignsOfLife.count();
+  last_sign_of_life_ = coarse_wall_time();
   sink.still_running(kernel_.now(), std::exchange(has_spun_, false));
 }
 

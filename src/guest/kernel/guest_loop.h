@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/coarse_clock.h"
 #include "guest/guest.h"
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/mailbox.h"
@@ -27,9 +28,9 @@ class GuestLoop {
   // Once advance has returned null: when the next thing is due.
   [[nodiscard]] Instant next_wakeup() const { return next_wakeup_; }
 
-  // Finding a spin takes milliseconds, which the samples of real CPU time miss.
-  [[nodiscard]] bool owes_sign_of_life() {
-    return has_spun_ || kernel_.machine().real_cpu_ns() >= next_sign_of_life_ns_;
+  // Samples of CPU time would not do here: they miss the kernel's own work.
+  [[nodiscard]] bool owes_sign_of_life() const {
+    return std::chrono::abs(coarse_wall_time() - last_sign_of_life_) >= kBetweenSignsOfLife;
   }
   void give_sign_of_life(guest::Sink& sink);
 
@@ -45,10 +46,10 @@ class GuestLoop {
   void anticipate_packets();
   void receive_packet();
 
-  static constexpr Duration kBetweenSignsOfLife = 40ms;  // Of real CPU time.
+  static constexpr Duration kBetweenSignsOfLife = 40ms;
 
   Instant horizon_;
-  int64_t next_sign_of_life_ns_ = kBetweenSignsOfLife.count();
+  WallTime last_sign_of_life_;             // After a restore, by another host's clock.
   bool has_spun_ = false;                  // Since the last.
   const Waiter* first_spinner_ = nullptr;  // Only ever compared.
   Instant next_wakeup_;

@@ -4,7 +4,7 @@
 
 #include "base/time.h"
 
-namespace simclock::engine {
+namespace simclock {
 
 // Good to a few milliseconds. It needs no `rdtsc`, which traps in a worker.
 inline WallTime coarse_wall_time() {
@@ -13,4 +13,4 @@ inline WallTime coarse_wall_time() {
   return WallTime{std::chrono::seconds{now.tv_sec} + Duration{now.tv_nsec}};
 }
 
-}  // namespace simclock::engine
+}  // namespace simclock
