@@ -41,6 +41,8 @@ exactly when the records that they affect are, and read again by any `resume`, w
 
 Only programs and libraries are still checked before a host is given guests. Checking data files there too would let a run
 survive more, but would turn away every host that lacks a data set which only one pinned guest reads.
+Workers are told those checksums instead. We had left that out, and a test with three hosts showed why it is needed: in about
+half its runs a guest on a healthy host recorded the effects of the changed file before the log that named it was read.
 
 A difference in a data file was a warning, for the sake of Python's bytecode. It now fails the run. Bytecode is summed as guests see it,
 with its source's time replaced, which removes the usual difference.

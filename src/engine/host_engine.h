@@ -53,13 +53,13 @@ struct HostJob {
   uint32_t host = 0;
   std::string worker_program;
   std::string bundle_folder;
-  std::vector<guest::Sighting> bundle_facts;  // What the files there were when they were unpacked.
-  std::string scratch_folder;                 // Empty, and the caller's to remove.
-  std::vector<int> cpus;                      // The cores that this host's workers may use.
+  std::vector<guest::Sighting> known_answers;  // About those files and the host's. No guest may get another.
+  std::string scratch_folder;                  // Empty, and the caller's to remove.
+  std::vector<int> cpus;                       // The cores that this host's workers may use.
   std::vector<GuestId> traced_guests;
   std::vector<uint64_t> counted_sites;
   std::optional<RestorePoint> restore;
-  SIMCLOCK_FIELDS(scenario, plan, host, worker_program, bundle_folder, bundle_facts, scratch_folder, cpus,
+  SIMCLOCK_FIELDS(scenario, plan, host, worker_program, bundle_folder, known_answers, scratch_folder, cpus,
                   traced_guests, counted_sites, restore)
 };
 

@@ -20,7 +20,7 @@ struct Sighting {
     kStatus = 0,     // A HostFileStatus.
     kLink = 1,       // The target.
     kListing = 2,    // For each entry, by name: a DT_ byte, the name and a zero. kClosed if it may not be listed.
-    kContents = 3,   // A HostFileContents, or kClosed.
+    kContents = 3,   // The 8 bytes of its checksum, or kClosed.
     kBlockSums = 4,  // Never logged.
   };
   static constexpr std::string_view kClosed = "/";
@@ -35,11 +35,6 @@ struct HostFileStatus {
   uint32_t mode = 0;
   int32_t error = 0;  // Why it is not there.
   uint64_t size = 0;  // 0 for a folder.
-};
-
-struct HostFileContents {
-  uint64_t checksum = 0;
-  uint64_t is_program = 0;  // Or a library.
 };
 
 // The entries of a kListing's answer, each with its DT_ byte and without its zero.

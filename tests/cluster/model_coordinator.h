@@ -71,7 +71,7 @@ class Coordinator final : private World {
   engine::Plan plan(const cluster::Hosts& members) override;
   void gather(const Gather& request) override;
   void catch_up(const Ledger& ledger) override;
-  [[nodiscard]] Fingerprints programs_in_use() const override { return {}; }
+  [[nodiscard]] Fingerprints files_read() const override { return {}; }
   void publish(const Ledger& ledger) override { audit_.on_published(ledger); }
   void warn(const std::string& warning) override { warnings.insert(warning); }
 

@@ -56,6 +56,11 @@ def by_rename(file):
     file.with_name("new").rename(file)
 
 
+def replace_folder(rig, host, shared, other):
+    rig.kill_agent(host)
+    rig.start_agent(host, ["unshare", "--mount", "sh", "-c", f'mount --bind {other} {shared} && exec "$@"', "sh"])
+
+
 def truncated(file):
     os.truncate(file, 0)
 
@@ -132,15 +137,49 @@ while True:
 """
 
 
-def test_the_file_is_named_even_if_guests_on_other_hosts_repeat_differently(simclock, shared):
+def relayed(simclock, file):
     (simclock.folder / "relay.py").write_text(RELAY)
     relay = {"files": ["relay.py"], "run": "/usr/bin/python3 -S relay.py"}
-    guests = {"a": {**relay, "count": 2}, "source": {**relay, "run": f"{relay['run']} {shared}/data"}}
-    run = simclock.start({"duration": FOR_EVER, "guests": guests}, hosts=3, placement="spread", checkpoint_every="1h")
+    return {
+        "duration": FOR_EVER,
+        "guests": {"a": {**relay, "count": 2}, "b": {**relay, "run": f"{relay['run']} {file}"}},
+    }
+
+
+def test_the_file_is_named_even_if_guests_on_other_hosts_repeat_differently(simclock, shared):
+    run = simclock.start(relayed(simclock, shared / "data"), hosts=3, placement="spread", checkpoint_every="1h")
     until_saved(run, SECOND)
+    run.process.kill()
+    run.wait(status=None)
     in_place(shared / "data")
-    os.kill(run.hosts[0]["pid"], signal.SIGKILL)
-    check_only_sound(run.wait(status=1), shared / "data")
+    check_only_sound(simclock.start_resume(run.dir).wait(status=1), shared / "data")
+
+
+def test_a_refused_resume_leaves_no_trace_on_other_hosts(simclock, shared):
+    run = simclock.start(relayed(simclock, shared / "data"), hosts=3, placement="spread")
+    until_saved(run, SECOND)
+    run.process.send_signal(signal.SIGINT)
+    run.wait(status=None)
+    in_place(shared / "data")
+    check_only_sound(simclock.start_resume(run.dir).wait(status=1), shared / "data")
+    in_place(shared / "data", b"sound")
+    resumed = simclock.start_resume(run.dir)
+    go_on_for(resumed, 2)
+    assert resumed.status is None, resumed.said
+
+
+def test_the_run_goes_on_without_the_one_host_whose_file_changes(make_rig, shared):
+    rig = make_rig(3)
+    (shared / "data").write_bytes(b"sound\n".ljust(8192, b"\0"))
+    other = shutil.copytree(shared, rig.tool.fresh_path("other"))
+    replace_folder(rig, 1, shared, other)
+    run = rig.start(readers(f"while sleep 0.1; do dd if={shared}/data bs=8k status=none | head -n1; done", count=3))
+    until_saved(run, SECOND)
+    in_place(other / "data")
+    wait_for(lambda: run.status is not None or run.summary["recoveries"], "a recovery")
+    go_on_for(run, 2)
+    assert run.status is None, run.said
+    check_only_sound(run, shared / "data")
 
 
 def test_resume_refuses_a_changed_program(simclock, shared):
@@ -178,8 +217,7 @@ def test_hosts_whose_files_differ_fail_the_run_and_name_the_file(make_rig, share
     rig = make_rig(2)
     other = shutil.copytree(shared, rig.tool.fresh_path("other"), symlinks=True)
     subprocess.run(change, shell=True, cwd=other, check=True)
-    rig.kill_agent(1)
-    rig.start_agent(1, ["unshare", "--mount", "sh", "-c", f'mount --bind {other} {shared} && exec "$@"', "sh"])
+    replace_folder(rig, 1, shared, other)
     run = rig.start({**readers(f"cd {shared}; {script}", kind=kind), "duration": "1s"}).wait(status=1)
     assert f"{shared / name} differs between host" in run.summary["reason"]
     assert run.stdout("a0") == run.stdout("a1") == ""

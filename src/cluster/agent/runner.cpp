@@ -1,5 +1,6 @@
 #include "cluster/agent/runner.h"
 
+#include <elf.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -30,13 +31,17 @@ int64_t slowest_interval(const engine::HostProgress& progress) {
   return records::interval_of(slowest);
 }
 
-// A package may have been upgraded, or simclock built again, since the host joined.
-void check_unchanged(const Setup& setup, Fingerprints programs) {
+bool is_program_or_library(const std::string& file) { return read_part(file, 0, SELFMAG) == ELFMAG; }
+
+// A package may have been upgraded, or simclock built again, since the host joined. Data is left to the workers, since
+// a host needs only what its own guests read.
+void check_unchanged(const Setup& setup, Fingerprints files) {
   if (build_id() != setup.build) {
     throw std::runtime_error("its build of simclock has changed since the run began");
   }
-  programs.insert(setup.fingerprints.begin(), setup.fingerprints.end());
-  for (const auto& [file, fingerprint] : programs) {
+  std::erase_if(files, [](const auto& file) { return !is_program_or_library(file.first); });
+  files.insert(setup.fingerprints.begin(), setup.fingerprints.end());
+  for (const auto& [file, fingerprint] : files) {
     if (fingerprint_of(file) != fingerprint) {
       throw std::runtime_error(fmt::format("its {} differs from the one that the run uses", file));
     }
@@ -64,7 +69,7 @@ Runner::Runner(Assignment assignment, FileStore& store, Copier& copier, PeerLink
 
 engine::HostJob Runner::prepare_job() {
   const Setup& setup = *assignment_.session->setup;
-  check_unchanged(setup, start_.programs);
+  check_unchanged(setup, start_.files_read);
   engine::HostJob job{.scenario = setup.scenario,
                       .plan = start_.plan,
                       .host = assignment_.session->host,
@@ -76,7 +81,10 @@ engine::HostJob Runner::prepare_job() {
   job.plan.details = decompress(job.plan.details);
   fs::create_directories(job.scratch_folder);
   log_.rely_on(unpack_bundle(setup.bundle, job.bundle_folder));
-  job.bundle_facts = describe_bundle(setup.bundle, job.bundle_folder);
+  job.known_answers = describe_bundle(setup.bundle, job.bundle_folder);
+  for (const auto& [file, checksum] : start_.files_read) {
+    job.known_answers.push_back({guest::Sighting::Kind::kContents, file, std::string(as_text(bytes_of(checksum)))});
+  }
   if (start_.from.at > kStart) {
     job.restore = {start_.from.at, store_.folder() / start_.from.folder(), start_.network_pieces};
   }

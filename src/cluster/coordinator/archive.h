@@ -53,7 +53,7 @@ class Archive {
   // After that, for a guest that failed the run by getting stuck: its strace would lack just the calls that say why.
   void add_unsaved_calls(GuestId guest, const std::vector<engine::TracedCall>& calls);
   [[nodiscard]] Shown shown();
-  [[nodiscard]] Fingerprints programs_in_use() const { return host_files_.programs(); }
+  [[nodiscard]] Fingerprints files_read() const { return host_files_.files_read(); }
 
  private:
   struct Withheld {

@@ -49,7 +49,7 @@ class Coordinator final : private World, private HostLink::Listener {
   engine::Plan plan(const Hosts& members) override;
   void gather(const Gather& request) override;
   void catch_up(const Ledger& ledger) override;
-  [[nodiscard]] Fingerprints programs_in_use() const override { return archive_.programs_in_use(); }
+  [[nodiscard]] Fingerprints files_read() const override { return archive_.files_read(); }
   void publish(const Ledger& ledger) override;
   void warn(const std::string& warning) override { reporter_.warn_at_once(warning); }
 

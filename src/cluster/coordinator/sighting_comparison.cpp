@@ -15,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 using guest::Sighting;
 
+constexpr size_t kMostFilesRead = 4096;
 constexpr Duration kLongestLagOfALog = 3s;
 
 [[noreturn]] void refuse(const std::string& file, HostId first, HostId second, std::string_view how) {
@@ -93,10 +94,9 @@ void SightingComparison::compare(HostId host, const std::vector<Sighting>& sight
         types[entry.substr(1)] = entry.front();
       }
       check_against_lookups(host, sighting);
-    } else if (sighting.kind == Sighting::Kind::kContents) {
-      if (const auto contents = unpack<guest::HostFileContents>(sighting.answer); contents.is_program != 0) {
-        programs_[sighting.path] = contents.checksum;
-      }
+    } else if (sighting.kind == Sighting::Kind::kContents && sighting.answer != Sighting::kClosed &&
+               files_read_.size() < kMostFilesRead) {
+      files_read_[sighting.path] = unpack<uint64_t>(sighting.answer);
     }
   }
 }
@@ -127,9 +127,9 @@ void SightingComparison::check_against_lookups(HostId host, const Sighting& list
   }
 }
 
-Fingerprints SightingComparison::programs() const {
+Fingerprints SightingComparison::files_read() const {
   const std::scoped_lock lock(mutex_);
-  return programs_;
+  return files_read_;
 }
 
 }  // namespace simclock::cluster

@@ -22,8 +22,8 @@ class SightingComparison {
   // their logs may be read before the one that names it.
   void await_difference() const;
 
-  // The programs and libraries among the files.
-  [[nodiscard]] Fingerprints programs() const;
+  // The first few thousand, which is as many as a manifest should carry.
+  [[nodiscard]] Fingerprints files_read() const;
 
  private:
   struct First {
@@ -42,7 +42,7 @@ class SightingComparison {
   std::exception_ptr difference_;
   std::map<guest::Sighting::Kind, Answers> answers_;
   std::map<std::string, std::map<std::string_view, uint8_t>, std::less<>> types_in_folders_;
-  Fingerprints programs_;
+  Fingerprints files_read_;
 };
 
 }  // namespace simclock::cluster

@@ -89,8 +89,8 @@ struct Manifest {
   Unresolved unresolved;
   std::vector<StoredFile> pieces;
   uint32_t network_pieces = 0;
-  Fingerprints programs;  // And libraries, that guests have taken from their hosts so far.
-  SIMCLOCK_FIELDS(id, unresolved, pieces, network_pieces, programs)
+  Fingerprints files_read;  // Some of those that guests have read from their hosts so far, as they saw them.
+  SIMCLOCK_FIELDS(id, unresolved, pieces, network_pieces, files_read)
 };
 
 // The records of one epoch. Unless it is the first, it repeats what earlier ones recorded after `from`.

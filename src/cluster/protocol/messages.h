@@ -46,9 +46,9 @@ struct Start {
   engine::Plan plan;  // Its details are compressed.
   CheckpointId from;
   uint32_t network_pieces = 0;
-  Fingerprints programs;  // The host must have these.
+  Fingerprints files_read;  // Guests may be given no other version of these.
   std::vector<uint64_t> counted_sites;
-  SIMCLOCK_FIELDS(plan, from, network_pieces, programs, counted_sites)
+  SIMCLOCK_FIELDS(plan, from, network_pieces, files_read, counted_sites)
 };
 
 struct Hold {

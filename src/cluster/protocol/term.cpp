@@ -115,15 +115,15 @@ void Term::start_when_restored(const History& history, WallTime now) {
   }
   started_ = true;
   team_.send(team_.runners, Start{plan_, history.manifest.id, history.manifest.network_pieces,
-                                  programs_since(history.manifest), team_.counted_sites});
+                                  files_read_since(history.manifest), team_.counted_sites});
   next_checkpoint_ = std::min(next_checkpoint_, now + pace_.interval());
   repair_.send(team_, Obtain::Purpose::kKeep, holdings_.to_keep(team_, history, now));
 }
 
-Fingerprints Term::programs_since(const Manifest& manifest) const {
-  Fingerprints programs = manifest.programs;
-  programs.merge(team_.world.programs_in_use());
-  return programs;
+Fingerprints Term::files_read_since(const Manifest& manifest) const {
+  Fingerprints files_read = manifest.files_read;
+  files_read.merge(team_.world.files_read());
+  return files_read;
 }
 
 // Workers wait for a silent host by themselves only if it has guests.
@@ -210,7 +210,7 @@ void Term::commit_news(WallTime now, const std::vector<Recovery>& recoveries) {
       manifest = round_->manifest(plan_.shards.size());
     }
     if (manifest) {
-      manifest->programs = programs_since(proposal().manifest);
+      manifest->files_read = files_read_since(proposal().manifest);
     }
   }
   const bool urgent = last.electorates.size() > 1 || manifest;

@@ -59,7 +59,7 @@ class Term {
  private:
   void propose_members(History inherited, WallTime now);
   void start_when_restored(const History& history, WallTime now);
-  [[nodiscard]] Fingerprints programs_since(const Manifest& manifest) const;
+  [[nodiscard]] Fingerprints files_read_since(const Manifest& manifest) const;
   void advance_pause(WallTime now);
   void advance_patrol(WallTime now);
   void advance_checkpoint(WallTime now);

@@ -98,7 +98,7 @@ std::vector<guest::Sighting> describe_bundle(const std::vector<BundleEntry>& bun
     checksum.add(Bytes(size_of(entry) - entry.contents.size()));
     add(guest::Sighting::Kind::kStatus,
         guest::HostFileStatus{.mode = S_IFREG | mode_of(entry), .size = size_of(entry)});
-    add(guest::Sighting::Kind::kContents, guest::HostFileContents{.checksum = checksum.value()});
+    add(guest::Sighting::Kind::kContents, checksum.value());
   }
   return facts;
 }

@@ -32,7 +32,7 @@ class SocketLine final : public AgentLine {
                      {job.counted_sites});
   guest::set_world(world);
   guest::sightings::prepare();
-  for (const auto& [kind, path, answer] : std::exchange(job.bundle_facts, {})) {
+  for (const auto& [kind, path, answer] : std::exchange(job.known_answers, {})) {
     guest::sightings::remember(kind, path, answer, false);
   }
   const GuestFactory make_guest = prepare_guests([&] {

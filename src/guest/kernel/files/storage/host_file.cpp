@@ -1,6 +1,5 @@
 #include "guest/kernel/files/storage/host_file.h"
 
-#include <elf.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -73,7 +72,6 @@ std::string HostFile::survey(uint64_t size, bool bundled) {
   }
   summary_ = {.size = size, .is_restamped = !bundled && is_current_bytecode()};
   std::string answer(sizeof(Summary), '\0');
-  guest::HostFileContents contents;
   XXH3_state_t whole;
   XXH3_64bits_reset(&whole);
   std::array<uint8_t, kChunkBytes> chunk;
@@ -82,7 +80,6 @@ std::string HostFile::survey(uint64_t size, bool bundled) {
     const auto blocks = std::span(chunk).first((length + kSummedBytes - 1) / kSummedBytes * kSummedBytes);
     read_unchecked(at, blocks);
     XXH3_64bits_update(&whole, blocks.data(), length);
-    contents.is_program |= at == 0 && (as_text(blocks).starts_with(ELFMAG) || as_text(blocks).starts_with("#!"));
     for (size_t block = 0; block < blocks.size(); block += kSummedBytes) {
       answer += as_text(bytes_of(block_sum(blocks.subspan(block))));
     }
@@ -92,9 +89,8 @@ std::string HostFile::survey(uint64_t size, bool bundled) {
       after.st_mtim.tv_sec != before.st_mtim.tv_sec || after.st_mtim.tv_nsec != before.st_mtim.tv_nsec) {
     has_changed();
   }
-  summary_.checksum = contents.checksum = XXH3_64bits_digest(&whole);
-  contents.is_program &= !bundled;
-  note_contents(as_text(bytes_of(contents)), bundled);
+  summary_.checksum = XXH3_64bits_digest(&whole);
+  note_contents(as_text(bytes_of(summary_.checksum)), bundled);
   return answer.replace(0, sizeof(Summary), as_text(bytes_of(summary_)));
 }
 
@@ -162,6 +158,6 @@ int HostFile::descriptor_for_mapping() const {
   return copy;
 }
 
-void HostFile::has_changed() const { end_worker(path_ + " was removed or changed during the run"); }
+void HostFile::has_changed() const { end_worker(path_ + " is not the version that the run has used"); }
 
 }  // namespace simclock::kernel
