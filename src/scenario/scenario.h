@@ -157,7 +157,7 @@ struct Cpu {
   enum class Model : uint8_t { kFree, kMeasured, kModelled };
   static constexpr uint32_t kMaxCores = 64;
 
-  Model model = Model::kFree;
+  Model model = Model::kModelled;
   uint32_t cores = 1;
   uint32_t speed_thousandths = 1000;
   uint32_t profile = 0;  // In Scenario::profiles.

@@ -1,4 +1,5 @@
 // A loop that doubles its work until that takes over a microsecond soon ends.
+// guest-options: --cpu modelled
 #include "check.h"
 
 static int64_t time_of(int rounds) {

@@ -87,7 +87,6 @@ Cpu::Cpu(Kernel& kernel)
   // A loop on the clock must let time pass.
   clock_.read_cost =
       std::max(is_free() ? speed_.scale(kFlatClockReadCost) : cost_of(&Profile::clock_read), 1ns).count();
-  quick_reading_left_ = Duration{kQuickReadsAfterCall * clock_.read_cost};
   clock_.monotonic_offset = kernel.clocks().monotonic_offset.count();
   clock_.realtime_offset = kernel.clocks().realtime_offset.count();
   clock_.drift_ppb = kernel.clocks().drift_ppb;
@@ -166,13 +165,12 @@ void Cpu::run_guest_code(Thread& thread, Instant limit) {
   limit = std::min(limit, std::max(scheduler.undisturbed_until(), began + 1ns));
   // A read that was stopped is repeated, and must answer with the present instant.
   clock_.now = to_ns(began) - (thread.step == Step::kClockRead ? clock_.read_cost : 0);
-  clock_.limit = to_ns(is_free() ? std::min(limit, began + 1ns + quick_reading_left_) : limit);
+  clock_.limit = to_ns(limit);
   clock_.core = thread.core();
   const Stretch stretch = std::visit([&](auto& computing) { return computing.run(thread); }, computing_);
 
   const Instant last_read = std::max(at_ns(clock_.now), began);
   ensure(last_read < limit, "a guest's clock passed its horizon");
-  quick_reading_left_ -= last_read - began;
   kernel_.advance_to(last_read);
   scheduler.note_run(last_read);
   thread.step = Step::kRun;
@@ -190,12 +188,11 @@ CpuTime Cpu::on_stop(Thread& thread, const machine::Stop& stop) {
     case machine::Stop::Kind::kSyscall:
       ++system_calls_;
       thread.step = Step::kCall;
-      quick_reading_left_ = Duration{kQuickReadsAfterCall * clock_.read_cost};
       ++thread.calls;
       return cost_of_entering(is_free() ? nullptr : price_of_call(thread.context.registers.rax));
     case machine::Stop::Kind::kClockRead:
       thread.step = Step::kClockRead;
-      return {.user = charge_clock_read()};
+      return {.user = Duration{clock_.read_cost}};
     case machine::Stop::Kind::kFault:
       on_fault(thread, stop);
       // A handler that returns to the fault without curing it is a loop, and a loop must let time pass.
@@ -216,18 +213,6 @@ CpuTime Cpu::on_stop(Thread& thread, const machine::Stop& stop) {
 CpuTime Cpu::cost_of_entering(scenario::Price price) {
   const Duration cost = std::max(speed_.scale(is_free() ? kFlatCallCost : kernel_.cost_of(price)), 1ns);
   return is_free() ? CpuTime{.user = cost} : CpuTime{.system = cost};
-}
-
-// A loop that times some computing until it has taken a microsecond, as .NET's does at start-up, needs a slow read to
-// end. Their period is odd, so that it falls on both reads of a pair.
-Duration Cpu::charge_clock_read() {
-  const Duration cost{clock_.read_cost};
-  if (quick_reading_left_ > 0ns || !is_free()) {
-    quick_reading_left_ -= cost;
-    return cost;
-  }
-  quick_reading_left_ = kQuickReadsAfterSlowOne * cost;
-  return cost + 1us;
 }
 
 void Cpu::on_fault(Thread& thread, const machine::Stop& fault) {

@@ -22,8 +22,6 @@ class Cpu {
   // All that `cpu: free` charges.
   static constexpr Duration kFlatCallCost = 500ns;
   static constexpr Duration kFlatClockReadCost = 25ns;
-  static constexpr int kQuickReadsAfterCall = 16;
-  static constexpr int kQuickReadsAfterSlowOne = 6;
 
   explicit Cpu(Kernel& kernel);
 
@@ -51,7 +49,6 @@ class Cpu {
   void run_guest_code(Thread& thread, Instant limit);
   CpuTime on_stop(Thread& thread, const machine::Stop& stop);
   CpuTime cost_of_entering(scenario::Price price);
-  Duration charge_clock_read();
   void on_fault(Thread& thread, const machine::Stop& fault);
   void rest_from_spin(Thread& thread);
   void end_rest(Thread& thread);
@@ -64,7 +61,6 @@ class Cpu {
   Kernel& kernel_;
   machine::ClockPage& clock_;
   uint64_t system_calls_ = 0;
-  Duration quick_reading_left_{};
   Speed speed_;
   int last_tid_ = 0;
   bool traced_ = false;
