@@ -49,6 +49,14 @@ static inline int in_guest(void) {
   return uname(&names) == 0 && strstr(names.release, "simclock") != NULL;
 }
 
+// Whether this is a guest with `cpu: free`.
+static inline int computing_is_free(void) {
+  const int64_t before = now_ns();
+  for (volatile int round = 0; round < 1000; ++round) {
+  }
+  return now_ns() - before < 100;
+}
+
 // How late something may happen. A real machine may be busy.
 static inline int64_t slack_ns(void) { return in_guest() ? MS / 5 : 10000 * MS; }
 

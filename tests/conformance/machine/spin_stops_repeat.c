@@ -27,7 +27,7 @@ static void wait_with_delay(int delay) {
     }
   }
   const int64_t waited = now_ns() - before;
-  CHECK(waited >= 30000 && waited < 35000);
+  CHECK(waited >= 30000 && waited < (computing_is_free() ? 35000 : 50000));
   printf("%llx %llx %llx\n", found.gregs[REG_RIP], found.gregs[REG_RAX], found.gregs[REG_RSP]);
 }
 

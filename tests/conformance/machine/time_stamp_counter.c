@@ -27,12 +27,14 @@ static void check_four_reads(uint64_t longest) {
 }
 
 int main(void) {
+  // Otherwise they may pay for pages that were touched before.
+  const uint64_t longest = computing_is_free() ? 80 : 20000;
   for (int round = 0; round < 2000; ++round) {
-    getppid();  // Keeps the reads quick.
-    check_four_reads(80);
+    getppid();
+    check_four_reads(longest);
   }
   for (int round = 0; round < 2000; ++round) {
-    check_four_reads(1080);  // One of them may be slow.
+    check_four_reads(longest);
   }
   return 0;
 }

@@ -26,16 +26,18 @@ static void* take_turns(void* unused) {
 static void on_alarm(int signal) { turn = signal == SIGALRM ? 2 : 0; }
 
 int main(void) {
+  // Unless computing is free, a thread that spins keeps the core until its slice is over.
+  const int64_t slice = computing_is_free() ? 0 : 3 * MS;
   signal(SIGALRM, on_alarm);
   start = now_ns();
   pthread_t thread;
   CHECK_EQ(pthread_create(&thread, NULL, take_turns, NULL), 0);
   await_turn(1);
-  CHECK(now_ns() - start >= 20 * MS && now_ns() - start < 20 * MS + slack_ns());
+  CHECK(now_ns() - start >= 20 * MS && now_ns() - start < 20 * MS + slice + slack_ns());
   start = now_ns();
   ualarm(10000, 0);
   await_turn(2);
-  CHECK(now_ns() - start >= 10 * MS && now_ns() - start < 10 * MS + slack_ns());
+  CHECK(now_ns() - start >= 10 * MS && now_ns() - start < 10 * MS + slice + slack_ns());
   turn = 3;
   await_turn(4);
   CHECK_EQ(pthread_join(thread, NULL), 0);
