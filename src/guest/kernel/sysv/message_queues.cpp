@@ -76,11 +76,15 @@ std::deque<Message>::iterator choose_message(std::deque<Message>& messages, int6
 }
 
 SyscallResult sys_msgrcv(Thread& thread, int id, UserPtr<int64_t> buffer, int64_t room, int64_t type, int flags) {
-  if (room < 0 || (flags & MSG_COPY) != 0) {
-    return Errno{room < 0 ? EINVAL : ENOSYS};
+  // MSG_COPY takes `type` for a place in the queue, and leaves the message there.
+  const bool copies = (flags & MSG_COPY) != 0;
+  if (room < 0 || (copies && (flags & (MSG_EXCEPT | IPC_NOWAIT)) != IPC_NOWAIT)) {
+    return Errno{EINVAL};
   }
   MessageQueue& queue = *TRY(find_queue(thread, id, kIpcRead));
-  const auto chosen = choose_message(queue.messages, type, (flags & MSG_EXCEPT) != 0);
+  const auto chosen =
+      copies ? queue.messages.begin() + static_cast<int64_t>(std::min<uint64_t>(type, queue.messages.size()))
+             : choose_message(queue.messages, type, (flags & MSG_EXCEPT) != 0);
   if (chosen == queue.messages.end()) {
     return (flags & IPC_NOWAIT) != 0 ? Errno{ENOMSG} : wait_for_change(thread, queue);
   }
@@ -90,6 +94,9 @@ SyscallResult sys_msgrcv(Thread& thread, int id, UserPtr<int64_t> buffer, int64_
   const int64_t size = std::min<int64_t>(room, std::ssize(chosen->text));
   TRY(buffer.write(chosen->type));
   TRY(machine::copy_to_user((buffer + 1).address, ByteView(chosen->text).first(size)));
+  if (copies) {
+    return size;
+  }
   queue.status.msg_cbytes -= chosen->text.size();
   --queue.status.msg_qnum;
   queue.status.msg_lrpid = thread.process().pid;
@@ -116,16 +123,27 @@ Status change_queue(Thread& thread, int id, int command, UserPtr<msqid_ds> statu
   return {};
 }
 
+// As words, since `msginfo` ends in padding. MSG_INFO puts what is in use in place of three limits that mean nothing.
+std::array<uint32_t, 8> info_for(const ObjectTable<MessageQueue>& queues, int command) {
+  constexpr uint32_t kSegmentBytes = 16, kSegments = 0xffff;
+  const bool in_use = command == MSG_INFO;
+  const auto pool = static_cast<uint32_t>(in_use ? queues.by_id.size() : kMostQueues * (kQueueBytes / 1024));
+  const auto messages =
+      static_cast<uint32_t>(in_use ? queues.total([](const msqid_ds& each) { return each.msg_qnum; }) : kQueueBytes);
+  const auto bytes =
+      static_cast<uint32_t>(in_use ? queues.total([](const msqid_ds& each) { return each.msg_cbytes; }) : kQueueBytes);
+  return {pool, messages, kLongestMessage, kQueueBytes, kMostQueues, kSegmentBytes, bytes, kSegments};
+}
+
 SyscallResult sys_msgctl(Thread& thread, int id, int command, UserPtr<msqid_ds> status) {
   switch (command) {
     case IPC_INFO:
     case MSG_INFO:
-      // As words, since `msginfo` ends in padding.
-      return queues_of(thread).report_info(status.address,
-                                           std::array<int, 8>{0, 0, kLongestMessage, kQueueBytes, kMostQueues});
+      return queues_of(thread).report_info(status.address, info_for(queues_of(thread), command));
     case IPC_STAT:
     case MSG_STAT:
-      return queues_of(thread).report_status(thread, id, command, status.address);
+    case MSG_STAT_ANY:
+      return queues_of(thread).report_status(thread, id, command, status.address, command == MSG_STAT_ANY);
     case IPC_SET:
     case IPC_RMID:
       return change_queue(thread, id, command, status);

@@ -55,9 +55,20 @@ class ObjectTable {
     return by_id.empty() ? 0 : by_id.rbegin()->first;
   }
 
-  SyscallResult report_status(Thread& asker, int id, int command, uint64_t address) {
-    TRY(UserPtr<decltype(Object::status)>{address}.write(TRY(find(asker, id, kIpcRead))->status));
+  // The _STAT_ANY commands need no permission.
+  SyscallResult report_status(Thread& asker, int id, int command, uint64_t address, bool to_anyone) {
+    TRY(UserPtr<decltype(Object::status)>{address}.write(TRY(find(asker, id, to_anyone ? 0 : kIpcRead))->status));
     return command == IPC_STAT ? 0 : id;
+  }
+
+  // The sum of something over all the objects.
+  template <class Measure>
+  [[nodiscard]] uint64_t total(Measure measure) const {
+    uint64_t sum = 0;
+    for (const auto& [id, object] : by_id) {
+      sum += measure(object.status);
+    }
+    return sum;
   }
 
   std::map<int, Object> by_id;

@@ -1,4 +1,5 @@
 #include "guest/kernel/sysv/permissions.h"
+#include <algorithm>
 
 namespace simclock::kernel {
 namespace {
@@ -26,7 +27,10 @@ Status check_reopening(const ipc_perm& permissions, const Credentials& who, int 
 }
 
 Status check_access(const ipc_perm& permissions, const Credentials& who, int wanted) {
-  const int shift = is_owner(permissions, who) ? 6 : who.effective_gid == permissions.gid ? 3 : 0;
+  const auto is_in = [&](gid_t group) {
+    return who.effective_gid == group || std::ranges::count(who.groups, group) > 0;
+  };
+  const int shift = is_owner(permissions, who) ? 6 : is_in(permissions.gid) || is_in(permissions.cgid) ? 3 : 0;
   return who.privileged() || (wanted & ~(permissions.mode >> shift)) == 0 ? Status{} : Errno{EACCES};
 }
 

@@ -12,11 +12,16 @@ namespace {
 constexpr size_t kMaxSets = 32000;
 constexpr size_t kMaxSetSize = 32000;
 constexpr size_t kMaxOperations = 500;
-constexpr seminfo kLimits{.semmni = kMaxSets,
+constexpr seminfo kLimits{.semmap = kMaxSets * kMaxSetSize,
+                          .semmni = kMaxSets,
                           .semmns = kMaxSets * kMaxSetSize,
+                          .semmnu = kMaxSets * kMaxSetSize,
                           .semmsl = kMaxSetSize,
                           .semopm = kMaxOperations,
-                          .semvmx = SemaphoreSet::kMaxValue};
+                          .semume = kMaxOperations,
+                          .semusz = 20,
+                          .semvmx = SemaphoreSet::kMaxValue,
+                          .semaem = SemaphoreSet::kMaxValue};
 
 ObjectTable<SemaphoreSet>& sets_of(Thread& thread) { return thread.kernel().system_v().semaphore_sets; }
 
@@ -127,11 +132,20 @@ Status change_set(Thread& thread, int id, int command, UserPtr<semid_ds> status)
   SemaphoreSet& set = *TRY(sets_of(thread).find_owned(thread, id));
   if (command == IPC_SET) {
     change_permissions(set.status.sem_perm, TRY(status.read()).sem_perm);
+    set.status.sem_ctime = seconds_now(thread.kernel());
   } else {
     set.fail_sleepers(Errno{EIDRM});
     sets_of(thread).by_id.erase(id);
   }
   return {};
+}
+
+// SEM_INFO puts what is in use in place of two limits that mean nothing.
+seminfo usage_of(const ObjectTable<SemaphoreSet>& sets) {
+  seminfo info = kLimits;
+  info.semusz = static_cast<int>(sets.by_id.size());
+  info.semaem = static_cast<int>(sets.total([](const semid_ds& each) { return each.sem_nsems; }));
+  return info;
 }
 
 SyscallResult sys_semctl(Thread& thread, int id, uint32_t index, int command, uint64_t argument) {
@@ -146,10 +160,11 @@ SyscallResult sys_semctl(Thread& thread, int id, uint32_t index, int command, ui
       return read_all(*TRY(find_set(thread, id, kIpcRead)), {argument});
     case IPC_INFO:
     case SEM_INFO:
-      return sets_of(thread).report_info(argument, kLimits);
+      return sets_of(thread).report_info(argument, command == SEM_INFO ? usage_of(sets_of(thread)) : kLimits);
     case IPC_STAT:
     case SEM_STAT:
-      return sets_of(thread).report_status(thread, id, command, argument);
+    case SEM_STAT_ANY:
+      return sets_of(thread).report_status(thread, id, command, argument, command == SEM_STAT_ANY);
     case SETVAL:
       return set_values(*TRY(find_set(thread, id, kIpcWrite)), index, {static_cast<int>(argument)}, pid);
     case SETALL:

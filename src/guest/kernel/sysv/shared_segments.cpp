@@ -19,8 +19,8 @@ namespace {
 using machine::Region;
 
 constexpr size_t kMostSegments = 4096;
-constexpr shminfo kLimits{machine::kGuestRamBytes, 1, kMostSegments, kMostSegments,
-                          machine::kGuestRamBytes / machine::kPageSize};
+constexpr uint64_t kNoLimit = UINT64_MAX - (1 << 24);
+constexpr shminfo kLimits{kNoLimit, 1, kMostSegments, kMostSegments, kNoLimit};
 
 bool maps(const Region& region, const SharedSegment& segment) {
   return region.shared && region.file->inode_number() == segment.inode;
@@ -38,10 +38,10 @@ size_t count_attachments(Kernel& kernel, const SharedSegment& segment) {
   return count;
 }
 
-ObjectTable<SharedSegment>& live_segments(Thread& thread) {
-  ObjectTable<SharedSegment>& segments = thread.kernel().system_v().segments;
+ObjectTable<SharedSegment>& live_segments(Kernel& kernel) {
+  ObjectTable<SharedSegment>& segments = kernel.system_v().segments;
   std::erase_if(segments.by_id, [&](const auto& entry) {
-    return !entry.second.contents && count_attachments(thread.kernel(), entry.second) == 0;
+    return !entry.second.contents && count_attachments(kernel, entry.second) == 0;
   });
   return segments;
 }
@@ -69,14 +69,17 @@ Result<int> create_segment(Thread& thread, key_t key, uint64_t size, int flags) 
 }
 
 SyscallResult sys_shmget(Thread& thread, key_t key, uint64_t size, int flags) {
-  ObjectTable<SharedSegment>& segments = live_segments(thread);
+  ObjectTable<SharedSegment>& segments = live_segments(thread.kernel());
   const int id = TRY(segments.get(thread, key, flags, [&] { return create_segment(thread, key, size, flags); }));
   return size <= segments.by_id.at(id).status.shm_segsz ? SyscallResult{id} : Errno{EINVAL};
 }
 
 SyscallResult sys_shmat(Thread& thread, int id, uint64_t address, int flags) {
   const bool writable = (flags & SHM_RDONLY) == 0;
-  SharedSegment& segment = *TRY(live_segments(thread).find(thread, id, kIpcRead | (writable ? kIpcWrite : 0)));
+  SharedSegment& segment = *TRY(live_segments(thread.kernel()).find(thread, id, kIpcRead | (writable ? kIpcWrite : 0)));
+  if (address == 0 && (flags & SHM_REMAP) != 0) {
+    return Errno{EINVAL};
+  }
   const int placement = address == 0 ? 0 : (flags & SHM_REMAP) != 0 ? MAP_FIXED : MAP_FIXED_NOREPLACE;
   const Result<uint64_t> mapped = thread.process().memory->map(
       {.address = (flags & SHM_RND) != 0 ? machine::page_floor(address) : address,
@@ -123,23 +126,29 @@ SyscallResult change_segment(Thread& thread, SharedSegment& segment, int command
     permissions.__key = IPC_PRIVATE;
     permissions.mode |= SHM_DEST;
     segment.contents.reset();
+  } else {
+    permissions.mode = (permissions.mode & ~SHM_LOCKED) | (command == SHM_LOCK ? SHM_LOCKED : 0);
   }
   return 0;
 }
 
 SyscallResult sys_shmctl(Thread& thread, int id, int command, UserPtr<shmid_ds> status) {
-  ObjectTable<SharedSegment>& segments = live_segments(thread);
+  ObjectTable<SharedSegment>& segments = live_segments(thread.kernel());
   switch (command) {
     case IPC_INFO:
       return segments.report_info(status.address, kLimits);
-    case SHM_INFO:
-      // As words, since `shm_info` has padding. The first counts the segments.
-      return segments.report_info(status.address, std::array<uint64_t, 6>{segments.by_id.size()});
+    case SHM_INFO: {
+      // As words, since `shm_info` has padding: the segments, their pages, and those of them that are in memory.
+      const uint64_t pages =
+          segments.total([](const shmid_ds& each) { return machine::page_ceil(each.shm_segsz) / machine::kPageSize; });
+      return segments.report_info(status.address, std::array<uint64_t, 6>{segments.by_id.size(), pages, pages});
+    }
     case IPC_STAT:
-    case SHM_STAT: {
+    case SHM_STAT:
+    case SHM_STAT_ANY: {
       SharedSegment& segment = *TRY(segments.find(thread, id, 0));
       segment.status.shm_nattch = count_attachments(thread.kernel(), segment);
-      return segments.report_status(thread, id, command, status.address);
+      return segments.report_status(thread, id, command, status.address, command == SHM_STAT_ANY);
     }
     case IPC_SET:
     case IPC_RMID:
@@ -152,6 +161,12 @@ SyscallResult sys_shmctl(Thread& thread, int id, int command, UserPtr<shmid_ds> 
 }
 
 }  // namespace
+
+void refresh_segments(Kernel& kernel) {
+  for (auto& [id, segment] : live_segments(kernel).by_id) {
+    segment.status.shm_nattch = count_attachments(kernel, segment);
+  }
+}
 
 void add_shared_segment_syscalls(SyscallTable& table) {
   table.add<sys_shmget>(SYS_shmget);

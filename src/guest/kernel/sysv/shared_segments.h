@@ -9,6 +9,8 @@
 
 namespace simclock::kernel {
 
+class Kernel;
+
 // A segment of System V shared memory.
 struct SharedSegment {
   ipc_perm& permissions() { return status.shm_perm; }
@@ -18,6 +20,9 @@ struct SharedSegment {
   std::shared_ptr<machine::Mappable> contents;  // Null once it is removed: then its mappings alone keep it.
   std::weak_ptr<machine::Mappable> attached_contents;
 };
+
+// Drops those that are removed and unused, and brings the others' counts of attachments up to date.
+void refresh_segments(Kernel& kernel);
 
 void add_shared_segment_syscalls(SyscallTable& table);
 

@@ -32,17 +32,26 @@ bool is_privileged(Thread& thread) { return thread.process().credentials.privile
 
 bool may_see(Thread& thread, const std::string& name) { return !name.starts_with("trusted.") || is_privileged(thread); }
 
-Status check_can_change(Thread& thread, const Node& node, const std::string& name) {
+// `wanted` is R_OK or W_OK. To a reader, what it may not have is not there.
+Status check_can_use(Thread& thread, const Node& node, const std::string& name, int wanted) {
+  const Credentials& who = thread.process().credentials;
+  const Errno refusal{wanted == W_OK ? EPERM : ENODATA};
   if (name.starts_with("trusted.") || name.starts_with("security.")) {
-    return is_privileged(thread) ? Status{} : Errno{EPERM};
+    return is_privileged(thread) || (wanted == R_OK && may_see(thread, name)) ? Status{} : refusal;
+  }
+  if (name.starts_with("system.posix_acl_") && wanted == R_OK) {
+    return {};
   }
   if (!name.starts_with("user.")) {
     return Errno{EOPNOTSUPP};
   }
-  if (node.type() != S_IFREG && !node.is_folder()) {
-    return Errno{EPERM};
+  const bool is_guarded =
+      wanted == W_OK && node.is_folder() && (node.attributes().mode & S_ISVTX) != 0 && !node.owned_by(who);
+  if ((node.type() != S_IFREG && !node.is_folder()) || is_guarded) {
+    return refusal;
   }
-  return node.check_access(thread.process().credentials, W_OK);
+  TRY(node.check_access(who, wanted));
+  return node.mount() == Mount::kProc ? Errno{EOPNOTSUPP} : name == "user." ? Errno{EINVAL} : Status{};
 }
 
 bool has_attribute(const Node& node, const std::string& name) {
@@ -68,7 +77,7 @@ SyscallResult sys_setxattr(Thread& thread, uint64_t subject, UserString name_poi
   }
   Bytes value(size);
   TRY(UserBuffer(bytes, size).copy_in(value));
-  TRY(check_can_change(thread, *node, name));
+  TRY(check_can_use(thread, *node, name, W_OK));
   if (const bool exists = has_attribute(*node, name); (flags & (exists ? XATTR_CREATE : XATTR_REPLACE)) != 0) {
     return Errno{exists ? EEXIST : ENODATA};
   }
@@ -81,9 +90,8 @@ template <FindNode kFind>
 SyscallResult sys_getxattr(Thread& thread, uint64_t subject, UserString name_pointer, UserBytes buffer, size_t size) {
   const std::shared_ptr<Node> node = TRY(kFind(thread, subject));
   const std::string name = TRY(read_name(name_pointer));
-  return has_attribute(*node, name) && may_see(thread, name)
-             ? answer(node->extras().extended_attributes[name], buffer, size)
-             : Errno{ENODATA};
+  TRY(check_can_use(thread, *node, name, R_OK));
+  return has_attribute(*node, name) ? answer(node->extras().extended_attributes[name], buffer, size) : Errno{ENODATA};
 }
 
 template <FindNode kFind>
@@ -104,7 +112,7 @@ template <FindNode kFind>
 SyscallResult sys_removexattr(Thread& thread, uint64_t subject, UserString name_pointer) {
   const std::shared_ptr<Node> node = TRY(kFind(thread, subject));
   const std::string name = TRY(read_name(name_pointer));
-  TRY(check_can_change(thread, *node, name));
+  TRY(check_can_use(thread, *node, name, W_OK));
   if (!has_attribute(*node, name)) {
     return Errno{ENODATA};
   }

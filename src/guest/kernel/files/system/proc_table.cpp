@@ -7,6 +7,7 @@
 #include "guest/kernel/files/system/text.h"
 #include "guest/kernel/memory/guest_memory.h"
 #include "guest/kernel/net/proc_net.h"
+#include "guest/kernel/sysv/proc_sysvipc.h"
 #include "guest/machine/layout.h"
 
 namespace simclock::kernel {
@@ -66,6 +67,7 @@ std::string thread_self(const Subject& about) {
 }
 
 constexpr TableEntry kTable[] = {
+    {"cgroups", "#subsys_name\thierarchy\tnum_cgroups\tenabled\n"},
     {"cmdline", "root=/dev/vda\n"},
     {"cpuinfo", proc_cpuinfo},
     {"diskstats", " 254       0 vda 0 0 0 0 0 0 0 0 0 0 0\n"},
@@ -110,22 +112,35 @@ constexpr TableEntry kTable[] = {
     {"sys/kernel/core_pattern", "core\n"},
     {"sys/kernel/domainname", "(none)\n"},
     {"sys/kernel/hostname", hostname},
+    {"sys/kernel/msgmax", "8192\n"},
+    {"sys/kernel/msgmnb", "16384\n"},
+    {"sys/kernel/msgmni", "32000\n"},
     {"sys/kernel/ngroups_max", "65536\n"},
     {"sys/kernel/osrelease", release_line},
     {"sys/kernel/ostype", "Linux\n"},
+    {"sys/kernel/overflowgid", "65534\n"},
+    {"sys/kernel/overflowuid", "65534\n"},
     {"sys/kernel/pid_max", "4194304\n"},
     {"sys/kernel/random/boot_id", boot_id},
     {"sys/kernel/random/entropy_avail", "256\n"},
     {"sys/kernel/random/poolsize", "256\n"},
     {"sys/kernel/random/uuid", fresh_uuid},
+    {"sys/kernel/randomize_va_space", "0\n"},
+    {"sys/kernel/sem", "32000\t1024000000\t500\t32000\n"},
+    {"sys/kernel/shmall", "18446744073692774399\n"},
+    {"sys/kernel/shmmax", "18446744073692774399\n"},
+    {"sys/kernel/shmmni", "4096\n"},
     {"sys/kernel/threads-max", "65536\n"},
     {"sys/kernel/version", version_line},
     {"sys/kernel/yama/ptrace_scope", "3\n"},  // No process may read another's memory. Open MPI asks.
+    {"sys/net/core/optmem_max", "20480\n"},
     {"sys/net/core/rmem_default", "212992\n"},
     {"sys/net/core/rmem_max", "4194304\n"},
     {"sys/net/core/somaxconn", "4096\n"},
     {"sys/net/core/wmem_default", "212992\n"},
     {"sys/net/core/wmem_max", "4194304\n"},
+    {"sys/net/ipv4/ip_default_ttl", "64\n"},
+    {"sys/net/ipv4/ip_forward", "0\n"},
     {"sys/net/ipv4/ip_local_port_range", "32768\t60999\n"},
     {"sys/net/ipv4/ip_unprivileged_port_start", "0\n"},
     {"sys/net/ipv4/ping_group_range", "0\t2147483647\n"},
@@ -136,7 +151,14 @@ constexpr TableEntry kTable[] = {
     {"sys/net/ipv4/tcp_keepalive_intvl", "75\n"},
     {"sys/net/ipv4/tcp_keepalive_probes", "9\n"},
     {"sys/net/ipv4/tcp_keepalive_time", "7200\n"},
+    {"sys/net/ipv4/tcp_recovery", "1\n"},
     {"sys/net/ipv4/tcp_rmem", "4096\t131072\t6291456\n"},
+    {"sys/net/ipv4/tcp_sack", "1\n"},
+    {"sys/net/ipv4/tcp_syn_retries", "6\n"},
+    {"sys/net/ipv4/tcp_synack_retries", "5\n"},
+    {"sys/net/ipv4/tcp_timestamps", "1\n"},
+    {"sys/net/ipv4/tcp_tw_reuse", "2\n"},
+    {"sys/net/ipv4/tcp_window_scaling", "1\n"},
     {"sys/net/ipv4/tcp_wmem", "4096\t16384\t4194304\n"},
     {"sys/net/ipv6/bindv6only", "0\n"},
     {"sys/net/ipv6/conf/all/disable_ipv6", "0\n"},
@@ -146,6 +168,9 @@ constexpr TableEntry kTable[] = {
     {"sys/vm/mmap_min_addr", "65536\n"},
     {"sys/vm/overcommit_memory", "1\n"},
     {"sys/vm/swappiness", "0\n"},
+    {"sysvipc/msg", proc_sysvipc_msg},
+    {"sysvipc/sem", proc_sysvipc_sem},
+    {"sysvipc/shm", proc_sysvipc_shm},
     {"thread-self", thread_self, Kind::kLink},
     {"uptime", proc_uptime},
     {"version", version},
