@@ -23,6 +23,9 @@ class Waiter : public boost::intrusive::list_base_hook<boost::intrusive::link_mo
 class WaitQueue {
  public:
   void add(Waiter& waiter) { waiters_.push_back(waiter); }
+  [[nodiscard]] const boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>>& all() const {
+    return waiters_;
+  }
   [[nodiscard]] bool empty() const { return waiters_.empty(); }
   [[nodiscard]] const Waiter* first() const { return empty() ? nullptr : &waiters_.front(); }
 

@@ -1,5 +1,6 @@
 #include "guest/kernel/files/export.h"
 
+#include <climits>
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/files/tree/special_nodes.h"
 #include "guest/kernel/files/tree/stored_directory.h"
@@ -30,7 +31,7 @@ void export_node(const Node& node, const std::string& path, guest::FileSink& sin
 
 void export_below(StoredDirectory& folder, const std::string& prefix, guest::FileSink& sink) {
   const auto entries = folder.entries();
-  if (!entries) {
+  if (!entries || prefix.size() >= PATH_MAX) {  // The host could not name anything deeper.
     return;
   }
   for (const DirectoryEntry& entry : *entries) {

@@ -9,14 +9,25 @@ namespace simclock::kernel {
 
 Result<size_t> OutputFile::write(Thread& thread, UserBuffer& buffer) {
   std::array<uint8_t, kChunkBytes> chunk;
+  constexpr size_t kMostAtOnce = 16 << 20;
+  Kernel& kernel = thread.kernel();
+  if (std::exchange(last_write_at_, kernel.now()) != kernel.now()) {
+    bytes_at_that_instant_ = 0;
+  }
   size_t done = 0;
   while (buffer.remaining() > 0) {
+    if (bytes_at_that_instant_ >= kMostAtOnce) [[unlikely]] {
+      drain_ = std::make_unique<Drain>(kernel.timers(), waiters);
+      drain_->set(kernel.now() + 1ns);
+      return done > 0 ? Result<size_t>(done) : Errno{EAGAIN};
+    }
     const auto bytes = std::span(chunk).first(std::min(chunk.size(), buffer.remaining()));
     if (!buffer.copy_in(bytes)) {
       return done > 0 ? Result<size_t>(done) : Errno{EFAULT};
     }
     thread.kernel().write_output(stream_, bytes);
     done += bytes.size();
+    bytes_at_that_instant_ += bytes.size();
   }
   return done;
 }

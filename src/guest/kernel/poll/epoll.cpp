@@ -65,13 +65,23 @@ bool Epoll::cannot_nest_in(const Epoll& outer, int depth) const {
   return false;
 }
 
+int Epoll::depth() const {
+  int deepest = 0;
+  for (const Waiter& waiter : waiters.all()) {
+    if (const auto* entry = dynamic_cast<const Entry*>(&waiter)) {
+      deepest = std::max(deepest, entry->set.depth() + 1);
+    }
+  }
+  return deepest;
+}
+
 Status Epoll::add(int descriptor, File& file, const epoll_event& interest) {
   const auto* inner = dynamic_cast<const Epoll*>(&file);
   if ((interest.events & EPOLLEXCLUSIVE) != 0 &&
       (inner != nullptr || (interest.events & ~kAllowedWithExclusive) != 0)) {
     return Errno{EINVAL};
   }
-  if (inner != nullptr && inner->cannot_nest_in(*this, 1)) {
+  if (inner != nullptr && inner->cannot_nest_in(*this, depth() + 1)) {
     return Errno{ELOOP};
   }
   std::unique_ptr<Entry>& entry = place_of(descriptor, file);

@@ -51,6 +51,8 @@ class Epoll final : public File {
   std::unique_ptr<Entry>& place_of(int descriptor, const File& file);
   void mark_ready(Entry& entry);
   // Whether watching this set from `outer` would make a loop, or nest too deeply.
+  // How many sets lie above this one.
+  [[nodiscard]] int depth() const;
   [[nodiscard]] bool cannot_nest_in(const Epoll& outer, int depth) const;
 
   bool has_sleeper_ = false;  // One that no event has woken yet.

@@ -166,8 +166,8 @@ SyscallResult sys_getcwd(Thread& thread, UserBytes buffer, size_t size) {
     path = path == root ? "/" : path.substr(root.size());
   }
   path.push_back('\0');
-  if (path.size() > size) {
-    return Errno{ERANGE};
+  if (path.size() > std::min<size_t>(size, PATH_MAX)) {
+    return Errno{path.size() > PATH_MAX ? ENAMETOOLONG : ERANGE};
   }
   TRY(machine::copy_to_user(buffer.address, as_view(path)));
   return std::ssize(path);

@@ -2,6 +2,7 @@
 
 #include <sys/inotify.h>
 #include <sys/sysmacros.h>
+#include <ranges>
 
 #include <algorithm>
 
@@ -32,15 +33,24 @@ Node::Node(const NodeInfo& info)
       mount_(info.mount),
       open_to_all_(info.open_to_all) {}
 
-Node::~Node() = default;
+// A chain of deleted folders may be too long to let go of by recursion.
+Node::~Node() {
+  for (std::shared_ptr<Node> above = std::move(parent_); above.use_count() == 1;) {
+    above = std::move(above->parent_);
+  }
+}
 
 std::string Node::path() const {
   if (facts_of(mount_).path == nullptr) {
     return name_;
   }
-  std::string path;
+  std::vector<std::string_view> names;
   for (const Node* node = this; node->parent_; node = node->parent_.get()) {
-    path.insert(0, "/" + node->name_);
+    names.emplace_back(node->name_);
+  }
+  std::string path;
+  for (const std::string_view name : names | std::views::reverse) {
+    path.append("/").append(name);
   }
   return path.empty() ? "/" : path;
 }

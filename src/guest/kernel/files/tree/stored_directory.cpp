@@ -85,31 +85,43 @@ void StoredDirectory::detach(Node& node) {
   subfolders_ -= node.is_folder() ? 1 : 0;
 }
 
-void StoredDirectory::clear() {
-  for (const auto& [name, node] : std::exchange(entries_, {})) {
-    if (StoredDirectory* folder = as_stored_folder(node)) {
-      folder->clear();
+std::vector<StoredDirectory*> StoredDirectory::folders_from_below() {
+  std::vector<StoredDirectory*> folders{this};
+  for (size_t next = 0; next < folders.size(); ++next) {
+    for (const auto& [name, node] : folders[next]->entries_) {
+      if (StoredDirectory* folder = as_stored_folder(node)) {
+        folders.push_back(folder);
+      }
     }
-    if (node) {
-      detach(*node);
+  }
+  std::ranges::reverse(folders);
+  return folders;
+}
+
+void StoredDirectory::clear() {
+  for (StoredDirectory* folder : folders_from_below()) {
+    for (const auto& [name, node] : std::exchange(folder->entries_, {})) {
+      if (node) {
+        folder->detach(*node);
+      }
     }
   }
 }
 
 size_t StoredDirectory::drop_unused() {
-  size_t kept_below = 0;
-  std::erase_if(entries_, [&](const auto& entry) {
-    const std::shared_ptr<Node>& node = entry.second;
-    if (StoredDirectory* folder = as_stored_folder(node)) {
-      kept_below += folder->drop_unused();
-    }
-    if (!node || node.use_count() > 1 || !node->pristine()) {
-      return false;
-    }
-    detach(*node);
-    return true;
-  });
-  return entries_.size() + kept_below;
+  size_t kept = 0;
+  for (StoredDirectory* folder : folders_from_below()) {
+    std::erase_if(folder->entries_, [&](const auto& entry) {
+      const std::shared_ptr<Node>& node = entry.second;
+      if (!node || node.use_count() > 1 || !node->pristine()) {
+        return false;
+      }
+      folder->detach(*node);
+      return true;
+    });
+    kept += folder->entries_.size();
+  }
+  return kept;
 }
 
 Result<std::shared_ptr<Node>> HostDirectory::load(std::string_view name) {

@@ -38,6 +38,8 @@ class StoredDirectory : public Directory {
   virtual Result<std::vector<NameAndType>> lower_names() { return std::vector<NameAndType>{}; }
 
  private:
+  // This one and all that are loaded below it, each before its parent. They may be too deep for recursion.
+  std::vector<StoredDirectory*> folders_from_below();
   void attach(std::string_view name, Node& node);
   void detach(Node& node);
 
