@@ -13,8 +13,9 @@ std::string Ipv4Address::text() const {
 }
 
 std::string_view name_of(Fate fate) {
-  static constexpr std::array<std::string_view, 7> kNames = {"delivered", "in_flight", "queue_full", "loss",
-                                                             "link_down", "no_route",  "partition"};
+  static constexpr std::array<std::string_view, 9> kNames = {"delivered", "in_flight", "queue_full",
+                                                             "loss",      "link_down", "no_route",
+                                                             "partition", "guest_off", "guest_paused"};
   return kNames.at(static_cast<size_t>(fate));
 }
 

@@ -31,7 +31,17 @@ struct Ipv4Address {
 };
 
 // What became of a packet. The numbers are part of the record format.
-enum class Fate : uint8_t { kDelivered, kInFlight, kQueueFull, kLoss, kLinkDown, kNoRoute, kPartition };
+enum class Fate : uint8_t {
+  kDelivered,
+  kInFlight,
+  kQueueFull,
+  kLoss,
+  kLinkDown,
+  kNoRoute,
+  kPartition,
+  kGuestOff,
+  kGuestPaused
+};
 std::string_view name_of(Fate fate);
 
 }  // namespace simclock

@@ -15,7 +15,7 @@ HEAD = struct.Struct("<8sQIIQQQQQQQ")
 COLUMNS = """directory hashes runs flow_low flow_high new_flows outcomes sizes gap_low gap_middle gap_high latencies mishaps
 slots new_skeletons surprises ids sequences acks windows clocks echoes checksums tails
 outputs output_text grants port_numbers port_packets port_bytes port_queues port_drops files""".split()
-DROPS = {2: "queue_full", 3: "loss", 4: "link_down", 5: "no_route", 6: "partition"}
+DROPS = {2: "queue_full", 3: "loss", 4: "link_down", 5: "no_route", 6: "partition", 7: "guest_off", 8: "guest_paused"}
 
 # A dropped packet has no arrival and no delivery, and any other has no drop. `ends` are its addresses and ports.
 Packet = namedtuple("Packet", "sent source destination protocol ends size arrival delivered drop")

@@ -2,7 +2,7 @@
 
 from itertools import islice
 
-from . import keeping, timing
+from . import keeping, outages, timing
 
 MOST_FINDINGS = 3
 # These have nothing to go by unless the guests are witnesses.
@@ -17,6 +17,7 @@ WITNESS_CHECKS = [
 CHECKS = [
     *WITNESS_CHECKS,
     timing.packets_are_on_time,
+    outages.guests_lose_what_their_events_say,
     timing.time_stops_while_a_host_is_silent,
     keeping.saved_survives_any_one_host,
     keeping.results_hold_what_is_saved,

@@ -118,6 +118,19 @@ TEST(Audit, FailsOnAPacketLaterThanTheWindow) {
   }
 }
 
+TEST(Audit, FailsOnALossThatNoEventExplains) {
+  Story story = make_story();
+  far_packet(story).fate = Fate::kGuestPaused;
+  expect_only_failure(ResultsFolder(story), Check::kFates, "is called guest_paused, but no event explains that");
+}
+
+TEST(Audit, FailsOnADeliveryToAGuestThatIsOffUnlessTheRecordsKnowNoSuchLoss) {
+  Story story = make_story("events: [{at: 1ms, kill: g1}]");
+  EXPECT_TRUE(audit_of(ResultsFolder(story)).passed());
+  far_packet(story).fate = Fate::kGuestOff;
+  expect_only_failure(ResultsFolder(story), Check::kFates, "g1 was delivered packets that it was off or paused for");
+}
+
 TEST(Audit, FailsOnAPacketWithNoFate) {
   for (const char* level : {"trace: headers", "trace: off"}) {
     Story story = make_story(level);

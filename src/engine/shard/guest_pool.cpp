@@ -37,7 +37,8 @@ void GuestPool::add(Ledger ledger, std::unique_ptr<guest::Guest> guest) {
   running_ = members_.size();
   local_by_rank_[layout_.order.ranks[ledger.guest]] = running_;
   Desk::add_to(desk_.packets_sent, ledger.packets_sent);
-  members_.push_back({std::move(guest), ledger.packets_sent, ledger.guest});
+  members_.push_back(
+      {std::move(guest), ledger.packets_sent, ledger.guest, !world_.scenario().guests[ledger.guest].events.empty()});
   ledgers_.push_back(std::move(ledger));
   wakeups_.set(running_, members_.back().guest->run(kStart, *this).next_wakeup);
 }
@@ -91,7 +92,12 @@ void GuestPool::receive(network::Transit& packet) {
                                .sent = packet.sent,
                                .dropped_at = packet.dropped_at,
                                .bytes = packet.bytes()};
-  if (!packet.dropped()) {
+  if (members_[local].has_events && !packet.dropped()) [[unlikely]] {
+    const scenario::Scenario& scenario = world_.scenario();
+    record.fate = ledgers_[local].reception.admit(scenario.guests[members_[local].id].events,
+                                                  kStart + scenario.duration, grid_.point_from(packet.at));
+  }
+  if (record.fate == Fate::kDelivered) {
     const Instant due = grid_.point_from(packet.at);
     record.arrival = packet.at;
     record.delivered = members_[local].guest->deliver(due, packet.bytes());

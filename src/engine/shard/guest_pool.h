@@ -11,6 +11,7 @@
 #include "engine/shard/wake_queue.h"
 #include "engine/sync/exchange.h"
 #include "engine/sync/grid.h"
+#include "guest/reception.h"
 #include "guest/world.h"
 
 namespace simclock::engine {
@@ -22,7 +23,8 @@ struct Ledger {
   Instant settled = kNever;
   Instant failed = kNever;
   std::string failure;
-  SIMCLOCK_FIELDS(guest, packets_sent, settled, failed, failure)
+  guest::Reception reception;
+  SIMCLOCK_FIELDS(guest, packets_sent, settled, failed, failure, reception)
 };
 
 News news_from(std::span<const Ledger> ledgers);
@@ -62,6 +64,7 @@ class GuestPool final : private guest::Sink {
     std::unique_ptr<guest::Guest> guest;
     uint64_t packets_sent;
     GuestId id;
+    bool has_events;
     Instant warmed_for = kNever;  // A wake-up.
   };
 

@@ -139,7 +139,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
       ring_.pop_front();
       board_->deliver(now_, std::min(horizon, next_input()), packet);
     } else if (next_input() == now_) {
-      if (board_ && ring_.size() < guest::kReceiveRingPackets) {
+      if (board_) {
         ring_.push_back(std::move(inbox_.front().packet));
       }
       inbox_.pop_front();

@@ -42,9 +42,7 @@ void NetworkStack::receive(ByteView packet) {
     return;
   }
   if (parts_->paused) {
-    if (parts_->receive_ring.size() < guest::kReceiveRingPackets) {
-      parts_->receive_ring.emplace_back(packet.begin(), packet.end());
-    }
+    parts_->receive_ring.emplace_back(packet.begin(), packet.end());
     return;
   }
   const std::optional<IpPacket> parsed = parse_ip_packet(packet);

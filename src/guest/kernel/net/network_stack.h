@@ -30,7 +30,8 @@ class NetworkStack {
   // While off, it sends nothing and ignores what comes. Power goes off before the processes' sockets are destroyed,
   // and no connection outlives that.
   void set_powered(bool powered);
-  // While paused, the NIC queues what comes, then drops it. The kernel holds back the timers itself.
+  // While paused, the NIC queues what comes, which guest::Reception has limited. The kernel holds back the timers
+  // itself.
   void set_paused(bool paused);
 
   [[nodiscard]] uint64_t tcp_retransmits() const;

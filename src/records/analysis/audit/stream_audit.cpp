@@ -54,6 +54,7 @@ void StreamAudit::packets(GuestId destination, int64_t interval, std::span<const
     if (packet.sent < earliest || packet.sent >= latest) [[unlikely]] {
       fail(Check::kOrder, destination, packet, "is recorded at " + seconds_text(start_of(interval)) + " s");
     }
+    check_reception(destination, packet);
     if (!packet.dropped()) {
       check_delivery(destination, packet);
       if (packet.delivered >= latest) {
@@ -62,6 +63,25 @@ void StreamAudit::packets(GuestId destination, int64_t interval, std::span<const
     }
   }
   packets_read += packets.size();
+}
+
+void StreamAudit::check_reception(GuestId destination, const TracedPacket& packet) {
+  GuestAudit& guest = guests_[destination];
+  const guest::Reception::Events events = run_.scenario.guests[destination].events;
+  const bool was_at_odds = guest.lost_some && guest.took_too_many;
+  if (packet.fate == Fate::kGuestOff || packet.fate == Fate::kGuestPaused) {
+    guest.lost_some = true;
+    if (!guest::Reception::could_lose(events, packet.sent, packet.fate)) {
+      fail(Check::kFates, destination, packet,
+           fmt::format("is called {}, but no event explains that", name_of(packet.fate)));
+    }
+  } else if (!events.empty() && !packet.dropped()) {
+    guest.took_too_many |=
+        guest.reception.admit(events, kStart + run_.scenario.duration, packet.delivered) != Fate::kDelivered;
+  }
+  if (!was_at_odds && guest.lost_some && guest.took_too_many) {
+    findings_.fail(Check::kFates, run_.name_of(destination) + " was delivered packets that it was off or paused for");
+  }
 }
 
 void StreamAudit::check_delivery(GuestId destination, const TracedPacket& packet) {

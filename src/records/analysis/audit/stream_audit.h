@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "guest/reception.h"
 #include "records/analysis/audit/findings.h"
 #include "records/analysis/audit/least_latency.h"
 #include "records/store/tally.h"
@@ -34,6 +35,11 @@ struct alignas(64) GuestAudit {
   std::array<OutputDigest, 3> outputs;   // The same.
   std::array<Block, kStreamCount> open;  // Rebuilt from the records, to compare with the stored blocks.
   QuickestPackets quickest;
+  guest::Reception reception;
+  // Release 0.2.0 called every packet delivered that reached a guest, so one that should not have been is a fault only
+  // in records that call some lost there.
+  bool lost_some = false;
+  bool took_too_many = false;
 };
 
 // One sender's packets, as its own records and its receivers' give them.
@@ -64,6 +70,7 @@ class StreamAudit final : public RecordVisitor {
     [[nodiscard]] Duration crossing(size_t bytes) const { return latency + link_time(bandwidth, bytes); }
   };
 
+  void check_reception(GuestId destination, const TracedPacket& packet);
   void check_delivery(GuestId destination, const TracedPacket& packet);
   void fail(Check check, GuestId destination, const TracedPacket& packet, const std::string& problem);
   [[nodiscard]] bool matches(const Block& stored, const Block& rebuilt) const;

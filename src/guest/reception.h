@@ -1,0 +1,88 @@
+#pragma once
+
+#include <algorithm>
+#include <span>
+
+#include "base/packet.h"
+#include "guest/guest.h"
+#include "scenario/scenario.h"
+
+namespace simclock::guest {
+
+// Which packets a guest's kills and pauses cost it. That follows from the scenario and the times of delivery alone, so
+// a packet's fate is known when it is recorded, and is the same for every kind of guest.
+class Reception {
+ public:
+  using Events = std::span<const scenario::GuestEvent>;
+
+  // For each packet in turn. `events` are the guest's, and `end` is the scenario's duration.
+  Fate admit(Events events, Instant end, Instant due) {
+    if (due >= end) {
+      return Fate::kDelivered;  // It stays in flight.
+    }
+    while (next_event_ < events.size() && events[next_event_].at <= due) {
+      pass_instant(events);
+      held_ = state_ == State::kPaused ? held_ : 0;
+    }
+    if (state_ != State::kPaused) {
+      return state_ == State::kOff ? Fate::kGuestOff : Fate::kDelivered;
+    }
+    if (held_ == kReceiveRingPackets || !will_resume(events, end)) {
+      return Fate::kGuestPaused;
+    }
+    ++held_;
+    return Fate::kDelivered;
+  }
+
+  // Whether the guest is at any time from `from` on in the state that this fate needs.
+  static bool could_lose(Events events, Instant from, Fate fate) {
+    const State needed = fate == Fate::kGuestOff ? State::kOff : State::kPaused;
+    for (Reception walk; walk.next_event_ < events.size();) {
+      walk.pass_instant(events);
+      if (walk.state_ == needed && (walk.next_event_ == events.size() || events[walk.next_event_].at > from)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+ private:
+  enum class State : uint8_t { kRunning, kPaused, kOff };
+
+  // Takes in all the events of the next instant that has any. Returns whether the guest lost power in it.
+  bool pass_instant(Events events) {
+    using Kind = scenario::GuestEvent::Kind;
+    bool killed = false;
+    for (const Instant at = events[next_event_].at; next_event_ < events.size() && events[next_event_].at == at;
+         ++next_event_) {
+      const Kind kind = events[next_event_].kind;
+      if (kind == Kind::kKill) {
+        state_ = State::kOff;
+        killed = true;
+        held_ = 0;
+      } else if (state_ == State::kOff ? kind == Kind::kStart : kind != Kind::kStart) {
+        state_ = kind == Kind::kPause ? State::kPaused : State::kRunning;
+      }
+    }
+    return killed;
+  }
+
+  // What the NIC holds is lost too if the pause ends in a kill, or never.
+  [[nodiscard]] bool will_resume(Events events, Instant end) const {
+    for (Reception walk = *this; walk.next_event_ < events.size() && events[walk.next_event_].at < end;) {
+      if (const bool killed = walk.pass_instant(events); killed || walk.state_ == State::kRunning) {
+        return !killed;
+      }
+    }
+    return false;
+  }
+
+  uint32_t next_event_ = 0;
+  uint32_t held_ = 0;
+  State state_ = State::kRunning;
+
+ public:
+  SIMCLOCK_FIELDS(next_event_, held_, state_)
+};
+
+}  // namespace simclock::guest

@@ -1,0 +1,60 @@
+"""Packets that a paused or dead guest loses are not called delivered."""
+
+from collections import Counter
+
+import pytest
+
+from checker.evidence import Evidence
+from checker.outages import guests_lose_what_their_events_say
+
+RECEIVER = """
+import socket
+s = socket.socket(type=socket.SOCK_DGRAM)
+s.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
+s.bind(("", 9))
+while True:
+    print(s.recv(9).decode(), flush=True)
+"""
+SENDER = """
+import socket, time
+s = socket.socket(type=socket.SOCK_DGRAM)
+to = (socket.gethostbyname("receiver"), 9)
+for count in (1500, 10, 20, 30):
+    for _ in range(count):
+        s.sendto(b"x", to)
+    time.sleep(1)
+"""
+# The four bursts meet a pause that ends, a running guest, a pause that ends in a kill, and a guest that is off.
+EVENTS = [
+    {"at": "1s", "pause": "receiver", "for": "1s"},
+    {"at": "3s", "pause": "receiver", "for": "5s"},
+    {"at": "4s", "kill": "receiver"},
+]
+
+
+def run_bursts(simclock, **receiver):
+    guests = {
+        "receiver": {"run": ["/usr/bin/python3", "-c", RECEIVER], "expect": "any", **receiver},
+        "sender": {"run": [{"command": ["/usr/bin/python3", "-c", SENDER], "start": "1500ms"}]},
+    }
+    return simclock.run({"duration": "9s", "guests": guests, "events": EVENTS})
+
+
+@pytest.mark.parametrize(
+    "receiver", [{}, {"kind": "vm", "sysctl": {"net.core.rmem_max": 1 << 24}}], ids=["process", "vm"]
+)
+def test_only_what_the_guest_gets_is_delivered(simclock, receiver):
+    run = run_bursts(simclock, **receiver)
+    got = run.stdout("receiver").count("x")
+    assert got == 1024 + 10
+    assert Counter(row["fate"] for row in run.trace()) == {"delivered": got, "guest_paused": 476 + 20, "guest_off": 30}
+    assert run.summary["packets"] == {"sent": 1560, "delivered": got, "dropped": 1560 - got}
+    assert list(guests_lose_what_their_events_say(Evidence(run.dir))) == []
+
+
+def test_the_outside_checker_sees_a_delivery_to_a_dead_guest(simclock):
+    evidence = Evidence(run_bursts(simclock).dir)
+    evidence.run["guests"][0]["events"] = [{"at_ns": 1, "kind": "kill"}]
+    problems = "\n".join(guests_lose_what_their_events_say(evidence))
+    assert "was delivered to a guest that was off" in problems
+    assert "no pause" in problems
