@@ -1,6 +1,7 @@
 #include "guest/machine/translation/emitter.h"
 
 #include <asmjit/x86.h>
+#include <cpuid.h>
 
 #include <algorithm>
 #include <bit>
@@ -9,6 +10,7 @@
 
 #include "base/error.h"
 #include "guest/machine/cpu/switch.h"
+#include "guest/machine/cpu_model.h"
 #include "guest/machine/pricing/block_price.h"
 
 namespace simclock::machine::translation {
@@ -92,15 +94,40 @@ void hash_r10(Assembler& a) {
   a.crc32(ecx, r10d);
 }
 
+// Functions are aligned, so their low bits would collide. The cases of a switch are not, and are often mispredicted.
+void index_first_table(Assembler& a, Lookup lookup) {
+  if (lookup == kByCall) {
+    hash_r10(a);
+  }
+  a.movzx(ecx, lookup == kByCall ? x86::cx : x86::r10w);
+}
+
 x86::Mem landing_for_r10(Assembler& a, Lookup lookup) {
-  hash_r10(a);
-  a.movzx(ecx, x86::cx);
+  index_first_table(a, lookup);
   return entry_of(Translations::tables().first[lookup], rcx);
 }
 
-void skip_jump_if_rcx_is_zero(Assembler& a, HostAddress target) {
-  a.jecxz(rcx, Imm(a.here() + kShortJumpBytes + kJumpBytes));
+// The branches that test rcx, and not the flags, are all short. This gives them a way on that costs the straight path
+// only a no-op, in whose operand it lies.
+HostAddress add_hidden_jump(Assembler& a, HostAddress target) {
+  constexpr std::array<uint8_t, 3> kStartOfLongNop{0x0f, 0x1f, 0x84};
+  a.put(kStartOfLongNop);
   a.jump(target);
+  return a.here() - kJumpBytes;
+}
+
+// Jumps unless rcx + other + addend is zero. `loop` does it without a taken branch, but is quick only on AMD's CPUs.
+void jump_unless_sum_is_zero(Assembler& a, const x86::Gp& other, int32_t addend, HostAddress target) {
+  static const bool loop_is_quick = host_cpuid(0, 0).ebx == signature_AMD_ebx;
+  if (loop_is_quick) {
+    const HostAddress way = add_hidden_jump(a, target);
+    a.lea(rcx, x86::ptr(rcx, other, 0, addend + 1));
+    a.loop(rcx, Imm(way));
+  } else {
+    a.lea(rcx, x86::ptr(rcx, other, 0, addend));
+    a.jecxz(rcx, Imm(a.here() + kShortJumpBytes + kJumpBytes));
+    a.jump(target);
+  }
 }
 
 // Returns the end of the address that is stored, which is not yet known.
@@ -223,7 +250,7 @@ void Emitter::add_miss_routine(Lookup lookup) {
   a.rorx(x86::eax, ecx, 16);
   a.movzx(x86::eax, x86::ax);
   a.mov(x86::eax, entry_of(tables.second[lookup], rax));
-  a.movzx(ecx, x86::cx);
+  index_first_table(a, lookup);
   a.mov(r10, entry_of(tables.first[lookup], rcx));
   a.mov(entry_of(tables.first[lookup], rcx), rax);
   a.mov(at(meter.landing), rax);
@@ -376,8 +403,7 @@ void Emitter::add_self_check(const Block& block, Range code) {
     const x86::Mem piece = x86::ptr(rax, 0, size);
     size < 4 ? a.movzx(x86::eax, piece) : a.mov(size == 4 ? x86::eax.as<x86::Gp>() : rax, piece);
     a.mov(rcx, -bytes);
-    a.lea(rcx, x86::ptr(rcx, rax));
-    skip_jump_if_rcx_is_zero(a, stale);
+    jump_unless_sum_is_zero(a, rax, 0, stale);
   }
   restore();
 }
@@ -560,12 +586,11 @@ void Emitter::add_check_keeping_flags(const Block& block) {
   if (in_memory) {
     a.mov(rcx, at(meter.count));
   }
-  // The top byte of this is zero for as long as the budget lasts.
+  // The top byte of this is zero once the budget is used up.
   a.lea(rcx, x86::ptr(in_memory ? rcx : r11, block.pending - kMostPending));
-  a.not_(rcx);
   a.bswap(rcx);
   a.movzx(ecx, x86::cl);
-  skip_jump_if_rcx_is_zero(a, stop);
+  a.jecxz(rcx, Imm(add_hidden_jump(a, stop)));
   restore();
 }
 
@@ -610,8 +635,7 @@ void Emitter::add_match(int64_t offset, HostAddress miss) {
   Assembler& a = assembler();
   begin(kNoneGiven);
   a.mov(rcx, at(Translations::tables().bases[module_->number].negated));
-  a.lea(rcx, x86::ptr(rcx, r10, 0, static_cast<int32_t>(-offset)));
-  skip_jump_if_rcx_is_zero(a, miss);
+  jump_unless_sum_is_zero(a, r10, static_cast<int32_t>(-offset), miss);
 }
 
 void Emitter::add_landing(Lookup lookup, const Block& block) {

@@ -181,6 +181,7 @@ void MeteredRun::restore_registers(Given given) {
 
 bool MeteredRun::make_room() {
   if (!translations_->is_nearly_full()) [[likely]] {
+    translations_->prepare_pages();
     return false;
   }
   translations_ = start_afresh();

@@ -18,19 +18,21 @@ constexpr uint64_t kHeapBytes = 8 * kGiB;
 constexpr uint64_t kRoomForCode = kMiB;
 constexpr uint64_t kRoomInHeap = kGiB;
 constexpr size_t kRoomForModules = 256;
+constexpr uint64_t kCodeWorthHugePages = 256 * kKiB;
 
 constexpr size_t kMostDepartures = Translations::kDepartureCode.size() / Translations::kDepartureBytes;
 
 Range heap;
 
-void map_shared(void* address, uint64_t size, int protection, int flags, int file, uint64_t offset, Range& result) {
-  void* memory = mmap(address, size, protection, MAP_SHARED | MAP_NORESERVE | flags, file, static_cast<off_t>(offset));
-  if (memory == MAP_FAILED) {
+void map_shared(Range range, int protection, int flags, int file, uint64_t offset) {
+  if (mmap(range.data(), range.size(), protection, MAP_SHARED | MAP_NORESERVE | flags, file,
+           static_cast<off_t>(offset)) == MAP_FAILED) {
     fail_on_host("map room for translated code");
   }
-  madvise(memory, size, MADV_DONTDUMP);
-  result = {reinterpret_cast<uint64_t>(memory), reinterpret_cast<uint64_t>(memory) + size};
+  madvise(range.data(), range.size(), MADV_DONTDUMP);
 }
+
+uint64_t huge_page_ceil(uint64_t address) { return (address + kHugePageSize - 1) / kHugePageSize * kHugePageSize; }
 
 }  // namespace
 
@@ -40,10 +42,11 @@ void Translations::prepare() {
   if (!file || ftruncate(file.get(), kTranslationSpace.size() + kHeapBytes) != 0) {
     throw_errno("making room for translated code");
   }
-  Range code;
-  map_shared(kTranslationSpace.data(), kTranslationSpace.size(), PROT_READ | PROT_WRITE | PROT_EXEC,
-             MAP_FIXED_NOREPLACE, file.get(), 0, code);
-  map_shared(nullptr, kHeapBytes, PROT_READ | PROT_WRITE, 0, file.get(), code.size(), heap);
+  map_shared(kTranslationSpace, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_FIXED_NOREPLACE, file.get(), 0);
+  const void* room = host_memory::allocate(kHeapBytes + kHugePageSize, MAP_PRIVATE | MAP_NORESERVE);
+  heap.start = huge_page_ceil(reinterpret_cast<uint64_t>(room));
+  heap.end = heap.start + kHeapBytes;
+  map_shared(heap, PROT_READ | PROT_WRITE, MAP_FIXED, file.get(), kTranslationSpace.size());
   instance_ = reinterpret_cast<Translations**>(heap.data());
 }
 
@@ -63,7 +66,8 @@ Translations::Translations(Range heap)
       origins(&heap_),
       sightings(&pool),
       modules(&pool),
-      file_modules(&pool) {
+      file_modules(&pool),
+      forms{SharedMap<uint64_t, const InstructionForm*>(&pool)} {
   // Pages that are never touched cost nothing.
   departures.reserve(kMostDepartures);
   origins.reserve(kHotCode.size() / 2);
@@ -82,6 +86,22 @@ bool Translations::is_nearly_full() const {
          modules.size() + kRoomForModules > Tables::kMostModules;
 }
 
+void Translations::prepare_pages() {
+  if (hot_end < kHotCode.start + kCodeWorthHugePages) {
+    return;
+  }
+  const auto end_of = [](const auto& list) { return reinterpret_cast<uint64_t>(list.data() + list.size()); };
+  const std::array<uint64_t, 6> ends{
+      kTables.start + 1,  hot_end,        kDepartureCode.start + departures.size() * kDepartureBytes, heap_.rest.start,
+      end_of(departures), end_of(origins)};
+  for (size_t part = 0; part < ends.size(); ++part) {
+    if (ends[part] > prepared[part]) {
+      host_memory::use_huge_pages({ends[part] - 1, ends[part]});
+      prepared[part] = huge_page_ceil(ends[part]);
+    }
+  }
+}
+
 Module& Translations::add_module() {
   Module* module = make<Module>(
       Module{.number = static_cast<uint16_t>(modules.size()), .blocks = SharedMap<uint64_t, Block*>(&pool)});
@@ -95,7 +115,7 @@ const Origin& Translations::origin_of(HostAddress code) const {
 
 [[gnu::target("sse4.2")]] void Translations::add_landing(Lookup lookup, uint64_t target, HostAddress landing) {
   const uint32_t hash = _mm_crc32_u32(tables().seed, target);
-  tables().first[lookup][hash % Tables::kEntries] = landing;
+  tables().first[lookup][(lookup == kByCall ? hash : target) % Tables::kEntries] = landing;
   tables().second[lookup][hash / Tables::kEntries] = landing;
 }
 

@@ -11,6 +11,7 @@
 #include "base/hash.h"
 #include "guest/machine/layout.h"
 #include "guest/machine/pricing/work.h"
+#include "guest/machine/translation/guest_instruction.h"
 #include "guest/machine/translation/observer.h"
 
 namespace simclock::machine {
@@ -147,9 +148,23 @@ struct Tables {
   std::array<Base, kMostModules> bases;
   // By the low bits of the stack pointer before a call.
   std::array<HostAddress, kEntries + 16> returns;
-  // Landings, by the low and by the high half of a hash of the target.
+  // Landings, by two hashes of the target.
   std::array<std::array<uint64_t, kEntries>, 2> first;
   std::array<std::array<HostAddress, kEntries>, 2> second;
+};
+
+// Instructions that differ only in their displacements and immediates.
+struct InstructionForm {
+  GuestInstruction instruction;
+  uint8_t head_size = 0;
+  uint8_t number_at = 0;  // The first of those.
+  uint8_t number_size = 0;
+};
+
+struct InstructionForms {
+  SharedMap<uint64_t, const InstructionForm*> by_head;
+  // By an instruction's first two bytes: a bit for each size of head that has been met.
+  std::array<uint8_t, 1 << 16> head_sizes{};
 };
 
 // Code that all translations use.
@@ -189,6 +204,8 @@ class Translations {
   static Tables& tables() { return *reinterpret_cast<Tables*>(kTables.data()); }
 
   [[nodiscard]] bool is_nearly_full() const;
+  // Puts what is about to be filled on huge pages, once there is enough to be worth it.
+  void prepare_pages();
 
   template <class T, class... Arguments>
   T* make(Arguments&&... arguments) {
@@ -228,12 +245,14 @@ class Translations {
 
   HostAddress hot_end = kHotCode.start;
   HostAddress cold_end = kColdCode.start;
+  std::array<uint64_t, 6> prepared{};
   OpenEnd open_end;
   std::pmr::vector<uint32_t> spare_departures;
   std::pmr::vector<Origin> origins;
   std::pmr::vector<Sighting> sightings;
   std::pmr::vector<Module*> modules;
   SharedMap<uint64_t, Module*> file_modules;
+  InstructionForms forms;
 };
 
 }  // namespace simclock::machine::translation

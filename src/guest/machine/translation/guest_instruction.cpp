@@ -1,0 +1,274 @@
+#include "guest/machine/translation/guest_instruction.h"
+
+#include <algorithm>
+#include <cstring>
+#include <span>
+#include <tuple>
+
+#include "guest/machine/telltales/telltale.h"
+#include "guest/machine/translation/served.h"
+#include "guest/machine/translation/translations.h"
+
+namespace simclock::machine::translation {
+namespace {
+
+using Kind = GuestInstruction::Kind;
+
+uint8_t number_of(ZydisRegister name) {
+  if (name < ZYDIS_REGISTER_AL || name > ZYDIS_REGISTER_R15) {
+    return kNoRegister;
+  }
+  return ZydisRegisterGetLargestEnclosing(ZYDIS_MACHINE_MODE_LONG_64, name) - ZYDIS_REGISTER_RAX;
+}
+
+uint16_t bit_of(ZydisRegister name) { return number_of(name) == kNoRegister ? 0 : 1 << number_of(name); }
+
+// Others leave some flags undefined, and some CPUs then leave those as they were.
+uint16_t flags_surely_set(ZydisMnemonic mnemonic) {
+  constexpr uint16_t kCarryFlag = 1;
+  switch (mnemonic) {
+    case ZYDIS_MNEMONIC_ADD:
+    case ZYDIS_MNEMONIC_ADC:
+    case ZYDIS_MNEMONIC_SUB:
+    case ZYDIS_MNEMONIC_SBB:
+    case ZYDIS_MNEMONIC_CMP:
+    case ZYDIS_MNEMONIC_NEG:
+    case ZYDIS_MNEMONIC_AND:
+    case ZYDIS_MNEMONIC_OR:
+    case ZYDIS_MNEMONIC_XOR:
+    case ZYDIS_MNEMONIC_TEST:
+    case ZYDIS_MNEMONIC_XADD:
+    case ZYDIS_MNEMONIC_CMPXCHG:
+    case ZYDIS_MNEMONIC_POPCNT:
+    case ZYDIS_MNEMONIC_PTEST:
+    case ZYDIS_MNEMONIC_VPTEST:
+    case ZYDIS_MNEMONIC_COMISS:
+    case ZYDIS_MNEMONIC_COMISD:
+    case ZYDIS_MNEMONIC_UCOMISS:
+    case ZYDIS_MNEMONIC_UCOMISD:
+    case ZYDIS_MNEMONIC_VCOMISS:
+    case ZYDIS_MNEMONIC_VCOMISD:
+    case ZYDIS_MNEMONIC_VUCOMISS:
+    case ZYDIS_MNEMONIC_VUCOMISD:
+      return kStatusFlags;
+    case ZYDIS_MNEMONIC_INC:
+    case ZYDIS_MNEMONIC_DEC:
+      return kStatusFlags & ~kCarryFlag;
+    default:
+      return 0;
+  }
+}
+
+Kind kind_of(const Decoded& decoded) {
+  const ZydisDecodedInstruction& instruction = decoded.instruction;
+  if (is_served(decoded)) {
+    return Kind::kServed;
+  }
+  if (!x87_site_in(instruction).empty()) {
+    return Kind::kStoresX87Site;
+  }
+  const bool is_direct = decoded.operands[0].type == ZYDIS_OPERAND_TYPE_IMMEDIATE;
+  switch (instruction.mnemonic) {
+    case ZYDIS_MNEMONIC_NOP:
+    case ZYDIS_MNEMONIC_ENDBR64:
+    case ZYDIS_MNEMONIC_PAUSE:
+      return Kind::kIdle;
+    case ZYDIS_MNEMONIC_SYSCALL:
+      return Kind::kSyscall;
+    case ZYDIS_MNEMONIC_JMP:
+      return is_direct ? Kind::kJump : Kind::kIndirectJump;
+    case ZYDIS_MNEMONIC_CALL:
+      return is_direct ? Kind::kCall : Kind::kIndirectCall;
+    case ZYDIS_MNEMONIC_RET:
+      return Kind::kReturn;
+    case ZYDIS_MNEMONIC_LOOP:
+    case ZYDIS_MNEMONIC_LOOPE:
+    case ZYDIS_MNEMONIC_LOOPNE:
+    case ZYDIS_MNEMONIC_JRCXZ:
+    case ZYDIS_MNEMONIC_JECXZ:
+      return Kind::kCounterJump;
+    default:
+      break;
+  }
+  if (instruction.meta.category == ZYDIS_CATEGORY_COND_BR) {
+    return Kind::kConditionalJump;
+  }
+  constexpr uint8_t kRep = 0xf3, kRepne = 0xf2;
+  const bool repeats =
+      instruction.meta.category == ZYDIS_CATEGORY_STRINGOP &&
+      std::ranges::any_of(std::span(instruction.raw.prefixes, instruction.raw.prefix_count),
+                          [](const auto& prefix) { return prefix.value == kRep || prefix.value == kRepne; });
+  return repeats ? Kind::kString : Kind::kPlain;
+}
+
+void note_rip_relative(GuestInstruction& result, const Decoded& decoded) {
+  const ZydisDecodedInstruction& instruction = decoded.instruction;
+  const auto& raw = instruction.raw;
+  result.modrm_at = raw.modrm.offset;
+  using enum GuestInstruction::Prefix;
+  if (instruction.encoding == ZYDIS_INSTRUCTION_ENCODING_EVEX) {
+    std::tie(result.prefix, result.prefix_at) = std::pair{kLong, raw.evex.offset};
+  } else if (instruction.encoding == ZYDIS_INSTRUCTION_ENCODING_XOP) {
+    std::tie(result.prefix, result.prefix_at) = std::pair{kLong, raw.xop.offset};
+  } else if (instruction.encoding == ZYDIS_INSTRUCTION_ENCODING_VEX) {
+    std::tie(result.prefix, result.prefix_at) = std::pair{raw.vex.size == 3 ? kLong : kShortVex, raw.vex.offset};
+  } else if ((instruction.attributes & ZYDIS_ATTRIB_HAS_REX) != 0) {
+    std::tie(result.prefix, result.prefix_at) = std::pair{kRex, raw.rex.offset};
+  } else {
+    const bool uses_high_byte = std::ranges::any_of(decoded.operands, [](const ZydisDecodedOperand& operand) {
+      return operand.type == ZYDIS_OPERAND_TYPE_REGISTER && operand.reg.value >= ZYDIS_REGISTER_AH &&
+             operand.reg.value <= ZYDIS_REGISTER_BH;
+    });
+    std::tie(result.prefix, result.prefix_at) = std::pair{uses_high_byte ? kForbidden : kNone, raw.prefix_count};
+  }
+  if (instruction.length == kLongestInstruction && (result.prefix == kNone || result.prefix == kShortVex)) {
+    result.prefix = kForbidden;
+  }
+  const ZydisDecodedOperand& first = decoded.operands[0];
+  constexpr std::array kLoads{ZYDIS_MNEMONIC_MOV, ZYDIS_MNEMONIC_LEA, ZYDIS_MNEMONIC_MOVZX, ZYDIS_MNEMONIC_MOVSX,
+                              ZYDIS_MNEMONIC_MOVSXD};
+  if (first.type == ZYDIS_OPERAND_TYPE_REGISTER && first.size >= 32 &&
+      std::ranges::count(kLoads, instruction.mnemonic) > 0) {
+    result.overwritten = number_of(first.reg.value);
+  }
+  result.only_computes_address = instruction.mnemonic == ZYDIS_MNEMONIC_LEA;
+}
+
+void note_operands(GuestInstruction& result, const Decoded& decoded) {
+  for (const ZydisDecodedOperand& operand : std::span(decoded.operands.data(), decoded.instruction.operand_count)) {
+    if (operand.type == ZYDIS_OPERAND_TYPE_REGISTER) {
+      result.registers |= bit_of(operand.reg.value);
+      result.is_wide |= operand.reg.value >= ZYDIS_REGISTER_K0 && operand.reg.value <= ZYDIS_REGISTER_K7;
+    } else if (operand.type == ZYDIS_OPERAND_TYPE_MEMORY) {
+      result.registers |= bit_of(operand.mem.base) | bit_of(operand.mem.index);
+      if (operand.mem.base == ZYDIS_REGISTER_RIP || operand.mem.base == ZYDIS_REGISTER_EIP) {
+        note_rip_relative(result, decoded);
+      }
+    }
+  }
+  result.is_wide |= decoded.instruction.encoding == ZYDIS_INSTRUCTION_ENCODING_EVEX;
+}
+
+void note_pointer(GuestInstruction& result, const ZydisDecodedOperand& operand) {
+  GuestInstruction::Pointer& pointer = result.pointer;
+  if (operand.type == ZYDIS_OPERAND_TYPE_REGISTER) {
+    pointer.base = number_of(operand.reg.value);
+    return;
+  }
+  pointer.in_memory = true;
+  pointer.segment = operand.mem.segment == ZYDIS_REGISTER_FS ? 'f' : operand.mem.segment == ZYDIS_REGISTER_GS ? 'g' : 0;
+  pointer.base = number_of(operand.mem.base);
+  pointer.index = number_of(operand.mem.index);
+  pointer.scale = std::max<uint8_t>(operand.mem.scale, 1);
+}
+
+void describe(GuestInstruction& result, const Decoded& decoded) {
+  const ZydisDecodedInstruction& instruction = decoded.instruction;
+  result.size = instruction.length;
+  result.kind = kind_of(decoded);
+  result.operation = Operation::of(instruction, decoded.operands.data());
+  result.flags_read = instruction.cpu_flags != nullptr ? instruction.cpu_flags->tested & kStatusFlags : 0;
+  result.flags_set = flags_surely_set(instruction.mnemonic);
+  const Telltale telltale = telltale_of(instruction);
+  result.is_free = telltale == Telltale::kRdtsc || telltale == Telltale::kRdtscp;
+  result.pointer.narrow = instruction.address_width == 32;
+  note_operands(result, decoded);
+  switch (result.kind) {
+    case Kind::kString:
+      result.copied_bytes = instruction.cpu_flags->modified != 0 ? 0 : instruction.operand_width / 8;
+      break;
+    case Kind::kConditionalJump:
+      result.condition = instruction.opcode & 0xf;
+      break;
+    case Kind::kIndirectJump:
+    case Kind::kIndirectCall:
+      note_pointer(result, decoded.operands[0]);
+      break;
+    default:
+      break;
+  }
+}
+
+// The bytes before any displacement or immediate. They decide the rest, unless an immediate names a register.
+size_t size_of_head(const Decoded& decoded) {
+  const ZydisDecodedInstruction& instruction = decoded.instruction;
+  const bool is_all_head =
+      instruction.encoding == ZYDIS_INSTRUCTION_ENCODING_3DNOW ||
+      std::ranges::count(decoded.operands, ZYDIS_OPERAND_ENCODING_IS4, &ZydisDecodedOperand::encoding) > 0;
+  if (instruction.raw.disp.size != 0 && !is_all_head) {
+    return instruction.raw.disp.offset;
+  }
+  return instruction.raw.imm[0].size != 0 && !is_all_head ? instruction.raw.imm[0].offset : instruction.length;
+}
+
+// It is described with its numbers zeroed, so that it cannot matter which instruction of its form was met first.
+std::optional<InstructionForm> form_of(ByteView bytes) {
+  const std::optional<Decoded> decoded = Decoded::from(bytes);
+  if (!decoded) {
+    return std::nullopt;
+  }
+  const auto& raw = decoded->instruction.raw;
+  InstructionForm form{.head_size = static_cast<uint8_t>(size_of_head(*decoded))};
+  form.number_size = (raw.disp.size != 0 ? raw.disp.size : raw.imm[0].size) / 8;
+  form.number_at = raw.disp.size != 0 ? raw.disp.offset : raw.imm[0].offset;
+  std::copy_n(bytes.data(), form.head_size, form.instruction.code.data());
+  describe(form.instruction, Decoded::from(form.instruction.code).value_or(*decoded));
+  return form;
+}
+
+uint64_t key_of(uint64_t first_bytes, size_t head_size) {
+  return mix64(first_bytes << (64 - 8 * head_size) | head_size);
+}
+
+// Decoding and pricing take ten times as long as this, and a large program has only some thousands of forms.
+const InstructionForm* find_form(ByteView bytes, std::optional<InstructionForm>& room) {
+  constexpr size_t kLongestHead = 7;
+  InstructionForms& forms = Translations::existing()->forms;
+  uint64_t first_bytes = 0;
+  if (bytes.size() >= sizeof first_bytes) [[likely]] {
+    first_bytes = load<uint64_t>(bytes.data());
+  } else {
+    std::memcpy(&first_bytes, bytes.data(), bytes.size());
+  }
+  uint8_t& head_sizes = forms.head_sizes[static_cast<uint16_t>(first_bytes)];
+  for (unsigned sizes = head_sizes; sizes != 0; sizes &= sizes - 1) {
+    if (const auto found = forms.by_head.find(key_of(first_bytes, std::countr_zero(sizes))); found != forms.by_head.end()) {
+      return found->second;
+    }
+  }
+  room = form_of(bytes);
+  if (room && room->head_size <= kLongestHead) {
+    head_sizes |= 1 << room->head_size;
+    for (size_t second = 0; room->head_size == 1 && second <= UINT8_MAX; ++second) {
+      forms.head_sizes[second << 8 | bytes[0]] |= 1 << 1;
+    }
+    const InstructionForm*& known = forms.by_head[key_of(first_bytes, room->head_size)];
+    known = known != nullptr ? known : Translations::existing()->make<InstructionForm>(*room);
+  }
+  return room ? &*room : nullptr;
+}
+
+}  // namespace
+
+bool GuestInstruction::decode(ByteView bytes) {
+  std::optional<InstructionForm> room;
+  const InstructionForm* form = find_form(bytes, room);
+  if (form == nullptr || form->instruction.size > bytes.size()) {
+    return false;
+  }
+  *this = form->instruction;
+  address = reinterpret_cast<uint64_t>(bytes.data());
+  if (bytes.size() == code.size()) [[likely]] {
+    std::memcpy(code.data(), bytes.data(), code.size());
+  } else {
+    std::ranges::copy(bytes, code.begin());
+  }
+  const uint8_t* number = &code[form->number_at];
+  distance = form->number_size == 1   ? load<int8_t>(number)
+             : form->number_size == 2 ? load<int16_t>(number)
+             : form->number_size == 4 ? load<int32_t>(number)
+                                      : 0;
+  return true;
+}
+
+}  // namespace simclock::machine::translation

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "guest/machine/layout.h"
+#include "guest/machine/pricing/operation.h"
+
+namespace simclock::machine::translation {
+
+inline constexpr uint64_t kStatusFlags = 0x8d5;
+
+// General registers go by the CPU's numbers for them.
+inline constexpr uint8_t kNoRegister = 0xff;
+
+// What translating needs to know of one of a guest's instructions.
+struct GuestInstruction {
+  enum class Kind : uint8_t {
+    kPlain,
+    kIdle,    // It does nothing that a guest can see.
+    kString,  // With a `rep` prefix.
+    // The rest end a block.
+    kServed,         // The worker carries it out.
+    kStoresX87Site,  // It stores the address of the last x87 instruction, which is that of a translation.
+    kSyscall,
+    kVdsoCall,  // The vDSO's two ways into the kernel.
+    kVdsoClockRead,
+    kJump,
+    kConditionalJump,
+    kCounterJump,  // `loop` and `jrcxz`.
+    kCall,
+    kIndirectJump,
+    kIndirectCall,
+    kReturn,
+  };
+
+  // A long one is of three bytes or more: VEX, EVEX or XOP.
+  enum class Prefix : uint8_t { kNone, kRex, kShortVex, kLong, kForbidden };
+
+  // The register or memory that holds an indirect branch's target.
+  struct Pointer {
+    bool in_memory = false;
+    bool narrow = false;  // Its address has 32 bits.
+    uint8_t segment = 0;  // 0, or 'f' or 'g'.
+    uint8_t base = kNoRegister;
+    uint8_t index = kNoRegister;
+    uint8_t scale = 1;
+  };
+
+  // Returns false if the bytes do not start with a whole instruction.
+  bool decode(ByteView bytes);
+
+  [[nodiscard]] uint64_t end() const { return address + size; }
+  [[nodiscard]] ByteView bytes() const { return {code.data(), size}; }
+  [[nodiscard]] bool ends_block() const { return kind >= Kind::kServed; }
+  [[nodiscard]] bool is_rip_relative() const { return modrm_at != 0; }
+  // Of a direct branch, or of a rip-relative operand.
+  [[nodiscard]] uint64_t target() const { return end() + distance; }
+
+  uint64_t address = 0;
+  std::array<uint8_t, kLongestInstruction> code{};
+  uint8_t size = 0;
+  Kind kind = Kind::kPlain;
+  uint8_t condition = 0;
+  bool is_wide = false;  // It uses AVX-512's registers.
+  Pointer pointer;
+  int32_t distance = 0;  // Or a pointer's displacement, or the bytes that a return pops.
+  uint16_t registers = 0;
+  uint16_t flags_read = 0;
+  uint16_t flags_set = 0;  // Whatever they were before, on every CPU.
+  // For a string: the bytes in an element, or 0 if it compares.
+  uint8_t copied_bytes = 0;
+  // For a rip-relative operand: where its ModRM byte is, and the prefix that could extend a base register, or its
+  // place.
+  uint8_t modrm_at = 0;
+  uint8_t prefix_at = 0;
+  Prefix prefix = Prefix::kNone;
+  bool only_computes_address = false;
+  uint8_t overwritten = kNoRegister;  // A register that it wholly replaces, and does not read.
+  bool is_free = false;  // A clock read that stops is repeated, and whether it stops depends on where a grant ends.
+  Operation operation;
+};
+
+}  // namespace simclock::machine::translation
