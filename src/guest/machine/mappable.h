@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/result.h"
@@ -18,6 +19,12 @@ class Mappable {
   // What /proc/self/maps shows. The inode number also tells futexes in shared mappings apart.
   [[nodiscard]] virtual std::string guest_path() const = 0;
   [[nodiscard]] virtual uint64_t inode_number() const = 0;
+
+  // Only for a file that can never change.
+  [[nodiscard]] virtual std::optional<uint64_t> checksum() const { return std::nullopt; }
+  // From now on it must call Machine::forget_changed_code when it is written to, or is mapped to be written to.
+  virtual void on_translated() {}
+  [[nodiscard]] virtual bool is_mapped_for_writing() const { return false; }
 
   // mprotect is about to make a shared mapping of it writable.
   virtual void on_writable() {}

@@ -110,6 +110,16 @@ void HostProcesses::watch_stores_again() {
   catch_up_store_watch();
 }
 
+void HostProcesses::forget_changed_code(uint64_t inode_number) const {
+  for (const AddressSpace* space : spaces()) {
+    for (const Region& region : space->regions().all()) {
+      if (region.file && region.file->inode_number() == inode_number) {
+        translation::SpaceCode::forget(*space, region.range);
+      }
+    }
+  }
+}
+
 void HostProcesses::end_all() {
   --guests_in_worker;
   for (const AddressSpace* space : spaces()) {

@@ -45,6 +45,7 @@ class HostProcesses {
   void note_reach() const;
   void note_more_mappings() { needs_housekeeping_ = true; }
   void watch_stores_again();
+  void forget_changed_code(uint64_t inode_number) const;
   // Gives the space the turn for the length of `work`. `context` has to be in the arena.
   static void visit(AddressSpace& space, void (*work)(void*), void* context);
 

@@ -232,7 +232,8 @@ const InstructionForm* find_form(ByteView bytes, std::optional<InstructionForm>&
   }
   uint8_t& head_sizes = forms.head_sizes[static_cast<uint16_t>(first_bytes)];
   for (unsigned sizes = head_sizes; sizes != 0; sizes &= sizes - 1) {
-    if (const auto found = forms.by_head.find(key_of(first_bytes, std::countr_zero(sizes))); found != forms.by_head.end()) {
+    if (const auto found = forms.by_head.find(key_of(first_bytes, std::countr_zero(sizes)));
+        found != forms.by_head.end()) {
       return found->second;
     }
   }

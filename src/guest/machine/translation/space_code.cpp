@@ -24,9 +24,13 @@ uint64_t hash_of(Range range) { return hash64({range.data(), range.size()}); }
 
 bool is_runnable(const Region* region) { return region != nullptr && (region->protection & PROT_EXEC) != 0; }
 
+bool takes_stores_from_elsewhere(const Region& region) {
+  return region.shared || (region.file && region.file->is_mapped_for_writing());
+}
+
 bool holds_only_file(const Region& region) {
-  return (region.kind == RegionKind::kVdso || region.file) && !region.shared && !region.ever_writable &&
-         region.range.size() <= kWindowBytes;
+  return (region.kind == RegionKind::kVdso || region.file) && !takes_stores_from_elsewhere(region) &&
+         !region.ever_writable && region.range.size() <= kWindowBytes;
 }
 
 }  // namespace
@@ -161,6 +165,9 @@ Module* SpaceCode::attach_file(const Region& region) {
   if (!identity) {
     return nullptr;
   }
+  if (region.file) {
+    region.file->on_translated();
+  }
   // Translations can reach low memory directly, which is worth having a module for each address there.
   const auto fixed_base = kLowMemory.contains(region.range.start) ? std::optional(region.range.start) : std::nullopt;
   // A module has one base, so a second mapping of the same bytes gets another module.
@@ -213,10 +220,13 @@ void SpaceCode::watch(Block& block, Range code) {
 void SpaceCode::begin_watch(uint64_t address, Page& page) {
   const Region& region = *space_.regions().find(address);
   const Range range{address, address + kPageSize};
+  if (region.file && !region.shared) {
+    region.file->on_translated();
+  }
   Page::State state = Page::State::kSelfChecking;
-  if (!region.shared && (region.protection & PROT_WRITE) == 0) {
+  if (!takes_stores_from_elsewhere(region) && (region.protection & PROT_WRITE) == 0) {
     state = Page::State::kSteady;
-  } else if (!region.shared && page.quick_stores < kMostQuickStores &&
+  } else if (!takes_stores_from_elsewhere(region) && page.quick_stores < kMostQuickStores &&
              mprotect(range.data(), range.size(), PROT_READ | PROT_EXEC) == 0) {
     state = Page::State::kProtected;
   }

@@ -24,6 +24,7 @@ class HostFile final : private SummedFile {
   static Result<HostFile> open(std::string path, bool bundled, const std::function<Result<uint64_t>()>& told_size);
 
   void read(uint64_t offset, MutableByteView bytes) const;
+  [[nodiscard]] uint64_t checksum() const { return summary_.checksum; }
   // Good until a few more files have been used.
   [[nodiscard]] int descriptor_for_mapping() const;
 

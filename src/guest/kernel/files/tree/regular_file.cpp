@@ -53,6 +53,12 @@ class RegularFile::Mapping final : public machine::Mappable {
 
   [[nodiscard]] RegularFile& file() const { return *file_; }
 
+  [[nodiscard]] std::optional<uint64_t> checksum() const override {
+    return original_ ? std::optional(original_->checksum()) : std::nullopt;
+  }
+  void on_translated() override { file_->is_translated_ |= !original_; }
+  [[nodiscard]] bool is_mapped_for_writing() const override { return !original_ && file_->writable_mappings_ > 0; }
+
   void on_writable() override {
     if (!std::exchange(writable_, true)) {
       ++file_->writable_mappings_;
@@ -203,6 +209,7 @@ Status RegularFile::add_seals(int more) {
 }
 
 void RegularFile::before_change(uint64_t start, uint64_t end) {
+  forget_translations();
   if (mount() != Mount::kDisk) {
     return;
   }
@@ -218,6 +225,12 @@ void RegularFile::before_change(uint64_t start, uint64_t end) {
     undo_ = std::make_unique<UndoLog>(volume().scratch(), size());
   }
   undo_->preserve(contents_, start, end);
+}
+
+void RegularFile::forget_translations() {
+  if (std::exchange(is_translated_, false)) [[unlikely]] {
+    volume().kernel().machine().forget_changed_code(inode());
+  }
 }
 
 void RegularFile::after_change() {

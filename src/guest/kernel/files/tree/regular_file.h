@@ -63,6 +63,7 @@ class RegularFile final
   class Mapping;
 
   void before_change(uint64_t start, uint64_t end);
+  void forget_translations();
   void after_change();
   void before_discard(uint64_t offset, uint64_t length);
   void on_gone() override;
@@ -72,6 +73,7 @@ class RegularFile final
   std::optional<FilePages> pages_;
   uint32_t writable_mappings_ = 0;
   bool discarded_since_sync_ = false;
+  bool is_translated_ = false;
   bool stored_through_mapping_ = false;
 };
 
