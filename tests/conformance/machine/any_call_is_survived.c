@@ -1,6 +1,8 @@
 // No system call, with any arguments, on any kind of descriptor, brings the simulator down. Each round is a child that
 // makes calls drawn from its seed, and may well destroy itself. The arguments are the first seed and the number of
-// rounds. guest-only: such calls would damage a real machine
+// rounds.
+
+// guest-only: such calls would damage a real machine
 
 #include <linux/netlink.h>
 #include <linux/sockios.h>
@@ -310,6 +312,7 @@ static void play_round(volatile long* calls) {
 }
 
 int main(int count, char** arguments) {
+  CHECK(in_guest());  // Whoever starts it, and however.
   const long first = count > 2 ? strtol(arguments[1], NULL, 10) : 0;
   const long rounds = count > 2 ? strtol(arguments[2], NULL, 10) : 12;
   volatile long* calls = mmap(NULL, kPage, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
