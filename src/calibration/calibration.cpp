@@ -25,6 +25,11 @@ Profile measure_once() {
   return profile;
 }
 
+bool suffers_from_other_cores(scenario::Price price) {
+  return price == &Profile::cache_miss || price == &Profile::memory_miss || price == &Profile::core_wake ||
+         price == &Profile::page_forked;
+}
+
 // More digits would only be noise.
 Picoseconds to_three_digits(Picoseconds price) {
   int64_t unit = 1;
@@ -42,8 +47,9 @@ Profile measure_machine() {
   Profile profile;
   for (const scenario::PriceEntry& entry : scenario::kPrices) {
     std::ranges::sort(rounds, {}, entry.price);
+    const Profile& chosen = rounds[suffers_from_other_cores(entry.price) ? 0 : kRounds / 2];
     // A price that is a difference can come out below nothing.
-    profile.*entry.price = to_three_digits(std::max(rounds[kRounds / 2].*entry.price, Picoseconds{0}));
+    profile.*entry.price = to_three_digits(std::max(chosen.*entry.price, Picoseconds{0}));
   }
   return profile;
 }

@@ -11,6 +11,7 @@
 namespace simclock::calibration {
 namespace {
 
+constexpr size_t kLineBytes = 64;
 // Larger than any cache's share for one core.
 constexpr size_t kBytesInMemory = size_t{256} << 20;
 
@@ -32,23 +33,52 @@ Picoseconds time_branch(uint64_t random_bits) {
   });
 }
 
-// Each load's address waits for the one before, which gives 0. They go round all the lines in one scattered order, so a
-// cache that is too small never hits. `bytes` is a power of two.
-Picoseconds time_load(size_t bytes, int loads) {
-  constexpr size_t kLineBytes = 64;
-  constexpr uint64_t kMultiplier = 6364136223846793005;
-  const AnonymousMemory memory(bytes);
+// Loads lines in a scattered order that repeats only after all of them. Each address waits for the load before.
+class Chase {
+ public:
+  static constexpr int kLoads = 2000;
+
+  // The memory holds zeros, and `bytes` is a power of two.
+  Chase(const uint8_t* memory, size_t bytes) : memory_(memory), lines_(bytes / kLineBytes) {}
+
+  Picoseconds time_load() {
+    constexpr uint64_t kMultiplier = 6364136223846793005;
+    const auto chase = [&] {
+      for (uint64_t done = 0, loaded = 0; done < kLoads; ++done) {
+        line_ = (line_ * kMultiplier + 1) & (lines_ - 1);
+        loaded = memory_[line_ * kLineBytes + loaded];
+      }
+    };
+    return time_once(chase) / kLoads;
+  }
+
+ private:
+  const volatile uint8_t* memory_;
+  size_t lines_;
+  uint64_t line_ = 0;
+};
+
+// Other cores empty the last cache quickly. So each trial comes straight after a sweep, whose end has pushed its start
+// out of this core's own caches.
+Picoseconds time_cache_miss() {
+  const size_t own_cache = std::bit_ceil<size_t>(std::max(sysconf(_SC_LEVEL2_CACHE_SIZE), 1L << 20));
+  const AnonymousMemory memory(3 * own_cache);
   memory.touch();
-  uint64_t line = 0;
-  uint64_t loaded = 0;
-  return time_each(loads, [&] {
-    line = (line * kMultiplier + 1) & (bytes / kLineBytes - 1);
-    loaded = static_cast<volatile uint8_t*>(memory.data())[line * kLineBytes + loaded];
+  Chase chase(memory.data(), own_cache);
+  return undisturbed([&] {
+    for (size_t offset = 0; offset < memory.size(); offset += kLineBytes) {
+      static_cast<volatile uint8_t*>(memory.data())[offset] = 0;
+    }
+    return chase.time_load();
   });
 }
 
-// No larger than it must be, since other cores use the last cache too.
-size_t bytes_past_own_caches() { return std::bit_ceil<size_t>(2 * std::max(sysconf(_SC_LEVEL2_CACHE_SIZE), 1L << 20)); }
+Picoseconds time_memory_miss() {
+  const AnonymousMemory memory(kBytesInMemory);
+  memory.touch();
+  Chase chase(memory.data(), memory.size());
+  return undisturbed<50>([&] { return chase.time_load(); });
+}
 
 }  // namespace
 
@@ -56,8 +86,8 @@ void measure_processor(Profile& profile) {
   profile.cycle = time_cycle();
   // Half of the random ones are mispredicted.
   profile.branch_miss = 2 * (time_branch(1) - time_branch(0));
-  profile.cache_miss = time_load(bytes_past_own_caches(), 50'000);
-  profile.memory_miss = time_load(kBytesInMemory, 10'000);
+  profile.cache_miss = time_cache_miss();
+  profile.memory_miss = time_memory_miss();
 }
 
 }  // namespace simclock::calibration
