@@ -11,6 +11,7 @@ scenario::Profile measure_machine();
 void measure_processor(scenario::Profile& profile);
 void measure_calls(scenario::Profile& profile);
 void measure_network(scenario::Profile& profile);
+void measure_buffering(scenario::Profile& profile);
 void measure_threads(scenario::Profile& profile);
 void measure_processes(scenario::Profile& profile);
 void measure_core_wake(scenario::Profile& profile, int other_core);

@@ -84,4 +84,16 @@ void measure_calls(Profile& profile) {
   profile.signal = time_signal(profile);
 }
 
+// So far a byte's price is that of the bare copy, which is what the network's timings hold. Most bytes also need a
+// buffer, or are not in the nearest caches. So it becomes the mean of that and of a pipe's price.
+void measure_buffering(Profile& profile) {
+  const HostPipe pipe;
+  Bytes bytes(std::min<size_t>(check_call(fcntl(pipe.writer.get(), F_GETPIPE_SZ), "sizing a pipe"), Profile::kWarmCopyBytes));
+  const Picoseconds passed = time_each(kCalls / 10, [&] {
+    pipe.writer.write_all(bytes);
+    std::ignore = pipe.reader.read_fully(bytes);
+  });
+  profile.byte_copied = (profile.byte_copied + (passed / 2 - profile.descriptor_call) / std::ssize(bytes)) / 2;
+}
+
 }  // namespace simclock::calibration
