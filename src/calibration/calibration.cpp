@@ -18,7 +18,8 @@ Profile measure_once() {
   const int core = sched_getcpu();
   const Pinning pinning(core);
   Profile profile;
-  for (const auto measure : {measure_processor, measure_calls, measure_network, measure_buffering, measure_threads, measure_processes}) {
+  for (const auto measure :
+       {measure_processor, measure_calls, measure_network, measure_buffering, measure_threads, measure_processes}) {
     measure(profile);
   }
   measure_core_wake(profile, pinning.core_after(core));

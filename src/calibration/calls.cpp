@@ -88,7 +88,8 @@ void measure_calls(Profile& profile) {
 // buffer, or are not in the nearest caches. So it becomes the mean of that and of a pipe's price.
 void measure_buffering(Profile& profile) {
   const HostPipe pipe;
-  Bytes bytes(std::min<size_t>(check_call(fcntl(pipe.writer.get(), F_GETPIPE_SZ), "sizing a pipe"), Profile::kWarmCopyBytes));
+  Bytes bytes(
+      std::min<size_t>(check_call(fcntl(pipe.writer.get(), F_GETPIPE_SZ), "sizing a pipe"), Profile::kWarmCopyBytes));
   const Picoseconds passed = time_each(kCalls / 10, [&] {
     pipe.writer.write_all(bytes);
     std::ignore = pipe.reader.read_fully(bytes);

@@ -18,10 +18,10 @@ struct Profile {
   // The most segments in a train, which is what segmentation offload sends at once and GRO puts together: 64 KiB.
   static constexpr int kSegmentsInATrain = 44;
 
-  Picoseconds cycle{250};
+  Picoseconds cycle{210};
   Picoseconds branch_miss{7300};
-  Picoseconds cache_miss = 12ns;
-  Picoseconds memory_miss = 200ns;
+  Picoseconds cache_miss = 13ns;
+  Picoseconds memory_miss = 170ns;
 
   Picoseconds clock_read = 23ns;
   Picoseconds call = 156ns;
@@ -29,7 +29,7 @@ struct Profile {
   Picoseconds socket_call = 271ns;
   Picoseconds poll_call = 136ns;
   Picoseconds polled_file = 60ns;
-  Picoseconds byte_copied{12};
+  Picoseconds byte_copied{47};
   Picoseconds cold_byte_copied{67};
   Picoseconds wake_up = 540ns;
   Picoseconds context_switch = 1060ns;

@@ -292,15 +292,12 @@ std::vector<MappingInfo> AddressSpace::mappings() const {
   return list;
 }
 
-AddressSpace::Totals AddressSpace::totals() const {
-  Totals totals;
+uint64_t AddressSpace::mapped_bytes() const {
+  uint64_t bytes = 0;
   for (const Region& region : regions_.all()) {
-    if (region.kind != RegionKind::kStubs) {
-      totals.mapped += region.range.size();
-      totals.accessible += region.protection != PROT_NONE ? region.range.size() : 0;
-    }
+    bytes += region.kind != RegionKind::kStubs ? region.range.size() : 0;
   }
-  return totals;
+  return bytes;
 }
 
 std::optional<SharedWord> AddressSpace::shared_word(uint64_t address) const {

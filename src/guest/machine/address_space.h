@@ -107,11 +107,7 @@ class AddressSpace {
   // The rest work from any host process.
   [[nodiscard]] bool has_turn() const { return hosts_.has_turn(*host_); }
   [[nodiscard]] std::vector<MappingInfo> mappings() const;
-  struct Totals {
-    uint64_t mapped = 0;
-    uint64_t accessible = 0;
-  };
-  [[nodiscard]] Totals totals() const;
+  [[nodiscard]] uint64_t mapped_bytes() const;
   // These bring `touched` up to date, in all or part. The kernel may call them only at instants that repeat.
   void count_pages();
   void count_pages(Range range);

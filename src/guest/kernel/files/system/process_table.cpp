@@ -34,7 +34,7 @@ struct MemoryUse {
 
 MemoryUse memory_use(Process& process) {
   const PageUse pages = count_page_use(process);
-  return process.memory ? MemoryUse{pages, process.memory->totals().mapped, process.memory->touched.bytes()}
+  return process.memory ? MemoryUse{pages, process.memory->mapped_bytes(), process.memory->touched.bytes()}
                         : MemoryUse{pages};
 }
 
