@@ -147,15 +147,29 @@ struct Pulse {
   uint64_t count = 0;
 };
 
+// The hosts that `host` needs a link to.
+std::set<uint32_t> peers_of(const Plan& plan, uint32_t host);
+
+// Where another process of this user and machine finds an engine's shared memory.
+struct MemoryAddress {
+  pid_t process = 0;
+  int descriptor = -1;
+  uint64_t inode = 0;  // The other two may since have been used again.
+};
+
 class HostEngine {
  public:
-  // Starts the workers, which die with this process. `peers` has a link to every other host that has shards.
+  // Starts the workers, which die with this process. `peers` has a link to each of peers_of().
   // `on_event` is called from several threads, in order for each shard. While it blocks, that worker's clock soon
   // stops.
+  // If the plan shares memory there are no `peers`. One host makes the memory, with cores for all, and the others
+  // are given its address as `shared`.
   HostEngine(const HostJob& job, std::map<uint32_t, std::unique_ptr<PeerLink>> peers,
-             std::function<void(EngineEvent)> on_event);
+             std::function<void(EngineEvent)> on_event, const std::optional<MemoryAddress>& shared = {});
   // Kills the workers and their guests. Keep the engine until every host has finished: its relay may still be needed.
   ~HostEngine();
+
+  [[nodiscard]] MemoryAddress memory_address() const;
 
   // Every worker answers with Holding, then waits there for checkpoint or release.
   void request_hold();

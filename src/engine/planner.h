@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -45,7 +47,12 @@ struct Plan {
   Duration lookahead_between_hosts = kForever;
   double predicted_slowdown = 0;
   std::string details;  // Routes, offsets and lookaheads, encoded for the workers.
-  SIMCLOCK_FIELDS(shards, lookahead_between_workers, lookahead_between_hosts, predicted_slowdown, details)
+  // For each host with shards, those that it passes packets to or from.
+  std::map<uint32_t, std::set<uint32_t>> neighbours;
+  // The hosts are agents of one user on one machine, and all their workers keep step in one shared memory.
+  bool shares_memory = false;
+  SIMCLOCK_FIELDS(shards, lookahead_between_workers, lookahead_between_hosts, predicted_slowdown, details, neighbours,
+                  shares_memory)
 };
 
 // Works out routes once; plans are then cheap enough to make again after a fault. `scenario` must outlive it.

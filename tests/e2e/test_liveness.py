@@ -69,9 +69,10 @@ def test_a_stopped_process_is_blamed_on_its_host_and_started_again(simclock, gen
     assert saves_more(run).hosts[1]["state"] == "member"
 
 
-def test_a_host_whose_relay_is_stopped_is_left_out(simclock):
-    run = saves_more(simclock.start(ENDLESS, hosts=3, cores=1, placement="spread", **TIMEOUT))
-    threads = Path(f"/proc/{run.hosts[2]['pid']}/task").iterdir()
+def test_a_host_whose_relay_is_stopped_is_left_out(make_rig):
+    rig = make_rig(3)
+    run = saves_more(rig.start(ENDLESS, **TIMEOUT))
+    threads = Path(f"/proc/{rig.agents[2].pid}/task").iterdir()
     relay = next(int(thread.name) for thread in threads if (thread / "comm").read_text() == "relay\n")
     # A signal would stop the whole agent, so only a debugger can stop one of its threads.
     ptrace = ctypes.CDLL(None).ptrace

@@ -80,6 +80,12 @@ TEST_P(AnyPlan, GivesTheSameResult) {
   }
 }
 
+TEST_P(AnyPlan, GivesTheSameResultInSharedMemory) {
+  Plan plan = plan_for(scenario_, 3, 1);
+  plan.shares_memory = true;
+  EXPECT_EQ(TestCluster(scenario_, plan).finish(), alone_);
+}
+
 TEST_P(AnyPlan, RestoresAnotherPlansCheckpoint) {
   TestCluster first(scenario_, plan_for(scenario_, 2, 2));
   const auto point = first.checkpoint(kStart + 100ms * (1 + GetParam() % 5), folder_ / "first");
@@ -97,6 +103,54 @@ TEST_P(AnyPlan, RestoresAnotherPlansCheckpoint) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AnyPlan, ::testing::Range<uint64_t>(0, 40));
+
+// A guest at each router.
+Sketch line_of(uint32_t routers, const scenario::Scenario& blank, Duration latency, Duration mean_gap) {
+  Sketch sketch{blank};
+  for (uint32_t router = 0; router < routers; ++router) {
+    router == 0 ? void(sketch.router()) : void(sketch.link(router - 1, sketch.router(), {.latency = latency}));
+    chatter(sketch.guest(router), mean_gap, blank.duration * (router + 1) / (routers + 1));
+  }
+  return sketch;
+}
+
+class SparseHosts : public ::testing::TestWithParam<uint64_t> {};
+
+TEST_P(SparseHosts, GiveTheSameResultThoughMostNeverTalk) {
+  const uint64_t seed = GetParam();
+  const bool is_idle = seed % 2 == 0;
+  const scenario::Scenario blank{
+      .duration = is_idle ? 10min : 2s, .seed = seed, .window = std::array{0ms, 3ms, 50ms}[seed % 3]};
+  Sketch sketch = line_of(9, blank, 2ms, is_idle ? 1min : 20ms);
+  if (seed % 4 == 1) {
+    sketch.scenario.guests[seed % 9].processes[0].arguments.emplace_back("fail");
+  }
+  const Plan plan = plan_for(sketch.scenario, 9, 1);
+  ASSERT_LT(peers_of(plan, 8).size(), 8);
+  TestCluster cluster(sketch.scenario, plan);
+  const std::filesystem::path folder = ::testing::TempDir() + "simclock-sparse-" + std::to_string(getpid());
+  const auto point = cluster.checkpoint(kStart + 200ms, folder);
+  const Outcome outcome = cluster.finish();
+  EXPECT_EQ(outcome, TestCluster(sketch.scenario, plan_for(sketch.scenario, 1, 1)).finish());
+  EXPECT_EQ(outcome, TestCluster(sketch.scenario, plan, point).finish());
+  if (is_idle) {
+    // Creeping would take over a million.
+    EXPECT_LT(cluster.messages(), 100'000);
+  }
+  std::filesystem::remove_all(folder);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SparseHosts, ::testing::Range<uint64_t>(0, 6));
+
+TEST(ManyHosts, NeedNoMoreLinksEachThanAFew) {
+  const Sketch sketch = line_of(128, {.duration = 1s}, 5ms, 1ms);
+  const Plan plan = plan_for(sketch.scenario, 128, 1);
+  size_t links = 0;
+  for (const auto& [host, neighbours] : plan.neighbours) {
+    links += peers_of(plan, host).size();
+  }
+  EXPECT_LT(links, 8 * plan.neighbours.size());
+}
 
 TEST(Idleness, IsSkippedAcrossHosts) {
   Sketch sketch{{.duration = 1h}};

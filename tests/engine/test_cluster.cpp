@@ -71,6 +71,9 @@ TestCluster::TestCluster(const scenario::Scenario& scenario, const Plan& plan,
   }
   for (auto a = links.begin(); a != links.end(); ++a) {
     for (auto b = std::next(a); b != links.end(); ++b) {
+      if (plan.shares_memory || !peers_of(plan, a->first).contains(b->first)) {
+        continue;
+      }
       std::array<int, 2> pair{};
       socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair.data());
       a->second[b->first] = std::make_unique<SocketLink>(pair[0]);
@@ -87,8 +90,10 @@ TestCluster::TestCluster(const scenario::Scenario& scenario, const Plan& plan,
                       .worker_program = CHATTER_WORKER,
                       .cpus = cpus,
                       .restore = restore};
-    hosts_.push_back(
-        std::make_unique<HostEngine>(job, std::move(peers), [this](EngineEvent event) { on_event(std::move(event)); }));
+    const auto shared =
+        plan.shares_memory && !hosts_.empty() ? std::optional(hosts_[0]->memory_address()) : std::nullopt;
+    hosts_.push_back(std::make_unique<HostEngine>(
+        job, std::move(peers), [this](EngineEvent event) { on_event(std::move(event)); }, shared));
   }
 }
 

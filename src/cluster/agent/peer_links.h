@@ -10,10 +10,11 @@
 
 namespace simclock::cluster {
 
-// Brings together one epoch's links to the other hosts that have guests. The higher-numbered of two hosts calls.
+// Brings together one epoch's links to the hosts that this one's workers must hear from. The higher-numbered of two
+// hosts calls.
 class PeerLinks {
  public:
-  using Links = std::map<HostId, std::unique_ptr<engine::PeerLink>>;
+  using Links = std::map<HostId, std::unique_ptr<Channel>>;
 
   explicit PeerLinks(Assignment assignment) : assignment_(std::move(assignment)) {}
 

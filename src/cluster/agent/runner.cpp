@@ -48,6 +48,16 @@ void check_unchanged(const Setup& setup, Fingerprints files) {
   }
 }
 
+// The first host makes the memory, and tells each of the others where it is.
+Hosts partners_in_memory(const engine::Plan& plan, HostId host) {
+  Hosts hosts;
+  for (const auto& [other, neighbours] : plan.neighbours) {
+    hosts.insert(other);
+  }
+  const HostId maker = hosts.extract(hosts.begin()).value();
+  return host == maker ? hosts : Hosts{maker};
+}
+
 }  // namespace
 
 Runner::Runner(Assignment assignment, FileStore& store, Copier& copier, PeerLinks& peers, Start start, fs::path scratch)
@@ -91,32 +101,70 @@ engine::HostJob Runner::prepare_job() {
   return job;
 }
 
+size_t Runner::cores_wanted(const engine::Plan& plan) const {
+  const size_t workers = plan.shares_memory ? plan.shards.size() : shards_;
+  const size_t limit =
+      assignment_.session->setup->settings.core_limit * (plan.shares_memory ? plan.neighbours.size() : 1);
+  return std::min({workers, allowed_cpus().size(), limit == 0 ? workers : limit});
+}
+
+std::optional<engine::MemoryAddress> Runner::await_memory(Channel& link, HostId maker,
+                                                          const std::stop_token& stop) const {
+  try {
+    const ByteView address = link.await_message({kForever, stop});
+    if (address.size() == sizeof(engine::MemoryAddress)) {
+      return load<engine::MemoryAddress>(address.data());
+    }
+  } catch (const NetworkError& error) {
+    on_event(engine::Broken{engine::Broken::Cause::kPeerLink, error.what(), maker});
+  }
+  return std::nullopt;
+}
+
 void Runner::run(const std::stop_token& stop) {
   engine::HostJob job = prepare_job();
-  Hosts others;
-  for (const engine::ShardSummary& shard : job.plan.shards) {
-    others.insert(shard.host);
-  }
-  others.erase(job.host);
-  auto links = peers_.connect(others, stop);
+  const engine::Plan& plan = job.plan;
+  auto links =
+      peers_.connect(plan.shares_memory ? partners_in_memory(plan, job.host) : engine::peers_of(plan, job.host), stop);
   if (!links) {
     return;
   }
-  const uint32_t core_limit = assignment_.session->setup->settings.core_limit;
-  const CoreClaim cores(std::min({shards_, allowed_cpus().size(), core_limit == 0 ? shards_ : core_limit}));
+  const HostId maker = plan.neighbours.begin()->first;
+  std::optional<engine::MemoryAddress> shared;
+  if (plan.shares_memory && job.host != maker) {
+    shared = await_memory(*links->at(maker), maker, stop);
+    if (!shared) {
+      return;
+    }
+  }
+  const CoreClaim cores(shared ? 0 : cores_wanted(plan));
   job.cpus = cores.cpus();
+  std::map<HostId, std::unique_ptr<engine::PeerLink>> relayed;
+  if (!plan.shares_memory) {
+    for (auto& [peer, link] : std::exchange(*links, {})) {
+      relayed.emplace(peer, std::move(link));
+    }
+  }
   // The engine's threads may be blocked in the log, and must be let go however this function ends.
   std::stop_source leaving;
-  engine::HostEngine engine(job, std::move(*links), [&](engine::EngineEvent event) {
-    if (auto* segment = std::get_if<engine::Recorded>(&event)) {
-      log_.append(std::move(*segment), leaving.get_token());
-    } else {
-      mailbox_.post([this, other = std::make_shared<engine::EngineEvent>(std::move(event))] {
-        std::visit(Overloaded{[](engine::Recorded&) {}, [this](auto& each) { on_event(std::move(each)); }}, *other);
-      });
-    }
-  });
+  engine::HostEngine engine(
+      job, std::move(relayed),
+      [&](engine::EngineEvent event) {
+        if (auto* segment = std::get_if<engine::Recorded>(&event)) {
+          log_.append(std::move(*segment), leaving.get_token());
+        } else {
+          mailbox_.post([this, other = std::make_shared<engine::EngineEvent>(std::move(event))] {
+            std::visit(Overloaded{[](engine::Recorded&) {}, [this](auto& each) { on_event(std::move(each)); }}, *other);
+          });
+        }
+      },
+      shared);
   const OnExit let_go([&] { leaving.request_stop(); });
+  for (const auto& [peer, link] : *links) {
+    if (job.host == maker) {
+      link->send(bytes_of(engine.memory_address()));
+    }
+  }
   engine_ = &engine;
   report_until(stop);
 }
@@ -224,7 +272,7 @@ void Runner::on_event(engine::Finished event) {
   }
 }
 
-void Runner::on_event(const engine::Broken& event) {
+void Runner::on_event(const engine::Broken& event) const {
   using Cause = engine::Broken::Cause;
   switch (event.cause) {
     case Cause::kWorkerDied:

@@ -25,12 +25,14 @@ class Runner {
  private:
   void run(const std::stop_token& stop);
   engine::HostJob prepare_job();
+  [[nodiscard]] size_t cores_wanted(const engine::Plan& plan) const;
+  std::optional<engine::MemoryAddress> await_memory(Channel& link, HostId maker, const std::stop_token& stop) const;
   void report_until(const std::stop_token& stop);
   void report_holdups(const engine::HostProgress& progress);
   void on_event(engine::Holding event);
   void on_event(const engine::CheckpointWritten& event);
   void on_event(engine::Finished event);
-  void on_event(const engine::Broken& event);
+  void on_event(const engine::Broken& event) const;
 
   Assignment assignment_;
   FileStore& store_;

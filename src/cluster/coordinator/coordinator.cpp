@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kTickEvery = 10ms;
 constexpr int kRestPerReview = 20;
 constexpr size_t kReaders = 16;
+// A few local hosts are there for a second copy. More are there to try out a cluster, and talk as its hosts would.
+constexpr size_t kMostHostsToShareMemory = 4;
 
 Policy policy_for(const Setup& setup, const Archive& archive) {
   return {.coordinator = static_cast<uint32_t>(random_id()),
@@ -177,6 +179,7 @@ void Coordinator::drop(HostId host, const std::string& cause, Duration rest) {
 engine::Plan Coordinator::plan(const Hosts& members) {
   readers_.clear();
   engine::Plan plan = while_reporting([&] { return placer_.plan(members); });
+  plan.shares_memory = directory_.is_local && plan.neighbours.size() <= kMostHostsToShareMemory;
   reporter_.on_plan(members, plan);
   balancer_.begin_epoch(plan);
   return plan;

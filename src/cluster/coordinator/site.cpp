@@ -53,7 +53,7 @@ std::vector<HostId> assign_numbers(const std::vector<Contact>& contacts) {
 Site::Site(const fs::path& cluster_file, const fs::path& results, uint32_t local_hosts, std::string run)
     : results_(results),
       local_(cluster_file.empty() ? std::make_optional<LocalAgents>(results, local_hosts) : std::nullopt),
-      directory_(local_ ? Directory{local_->key(), std::move(run), local_->addresses(), kTimeToReachLocal}
+      directory_(local_ ? Directory{local_->key(), std::move(run), local_->addresses(), kTimeToReachLocal, true}
                         : directory_of(cluster_file, std::move(run))) {
   raise_descriptor_limit();
 }

@@ -6,6 +6,19 @@
 #include <utility>
 
 namespace simclock::cluster {
+namespace {
+
+// A ledger lists every member and every log, and goes to every member. So a longer one is sent less often.
+Duration commit_gap(const Ledger& ledger, const Policy& policy) {
+  constexpr Duration kForEachEntry = 5ms;
+  size_t entries = ledger.electorates.back().size();
+  for (const Stretch& stretch : ledger.stretches) {
+    entries += stretch.logs.size();
+  }
+  return std::max(policy.commit_gap, std::min<Duration>(kForEachEntry * entries, policy.host_timeout / 2));
+}
+
+}  // namespace
 
 Term::Term(Team team, const Policy& policy, History inherited, engine::Plan plan, Holdings holdings, WallTime now)
     : team_(std::move(team)),
@@ -214,7 +227,7 @@ void Term::commit_news(WallTime now, const std::vector<Recovery>& recoveries) {
     }
   }
   const bool urgent = last.electorates.size() > 1 || manifest;
-  if (!urgent && now < committer_.proposed_at() + policy_.commit_gap) {
+  if (!urgent && now < committer_.proposed_at() + commit_gap(last, policy_)) {
     return;
   }
 

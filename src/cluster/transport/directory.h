@@ -15,6 +15,7 @@ struct Directory {
   std::string run;
   std::vector<HostAddress> addresses;
   Duration host_timeout{};
+  bool is_local = false;  // The command started the agents itself.
 
   // Connects and greets.
   [[nodiscard]] std::unique_ptr<Channel> call(HostId host, decltype(Greeting::purpose) purpose,

@@ -1,6 +1,8 @@
 #include "engine/host_engine.h"
 
 #include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <list>
@@ -15,7 +17,9 @@ namespace simclock::engine {
 namespace {
 
 Rota::Sharing sharing_for(const HostJob& job) {
-  if (std::ranges::count(job.plan.shards, job.host, &ShardSummary::host) <= std::ssize(job.cpus)) {
+  const ptrdiff_t workers = job.plan.shares_memory ? std::ssize(job.plan.shards)
+                                                   : std::ranges::count(job.plan.shards, job.host, &ShardSummary::host);
+  if (workers <= std::ssize(job.cpus)) {
     return Rota::Sharing::kOneEach;
   }
   // Taking turns moves a worker from core to core, and a VM's processes would be left behind.
@@ -25,20 +29,27 @@ Rota::Sharing sharing_for(const HostJob& job) {
 
 }  // namespace
 
+std::set<uint32_t> peers_of(const Plan& plan, uint32_t host) {
+  std::set<uint32_t> peers = Grapevine::branches_of(plan, host);
+  peers.merge(std::set(plan.neighbours.at(host)));
+  return peers;
+}
+
 struct HostEngine::State {
-  State(const HostJob& job, std::function<void(EngineEvent)> on_event)
+  State(const HostJob& job, std::function<void(EngineEvent)> on_event, const std::optional<MemoryAddress>& shared)
       : on_event(std::move(on_event)),
         began_at(job.restore ? job.restore->at : kStart),
-        descriptors(Exchange::create(job.plan, job.host, job.cpus, sharing_for(job))),
+        descriptors(shared ? Exchange::open(*shared)
+                           : Exchange::create(job.plan, job.host, job.cpus, sharing_for(job))),
         exchange(job.plan, job.host, descriptors) {}
 
   void order(const Order& order) {
     const std::lock_guard lock(ordering);
-    Party party = 0;
     for (WorkerProcess& worker : workers) {
+      const Party party = exchange.party_of(worker.shard());
       worker.send(order);
       ++exchange.desk(party).orders;
-      exchange.call(party++);
+      exchange.call(party);
     }
   }
 
@@ -52,15 +63,17 @@ struct HostEngine::State {
 };
 
 HostEngine::HostEngine(const HostJob& job, std::map<uint32_t, std::unique_ptr<PeerLink>> peers,
-                       std::function<void(EngineEvent)> on_event)
-    : state_(std::make_unique<State>(job, std::move(on_event))) {
+                       std::function<void(EngineEvent)> on_event, const std::optional<MemoryAddress>& shared)
+    : state_(std::make_unique<State>(job, std::move(on_event), shared)) {
   const FileDescriptor job_file(memfd_create("simclock-job", MFD_CLOEXEC));
   if (!job_file) {
     throw_errno("cannot hand the job to the workers");
   }
   job_file.write_all(as_view(encode(job)));
   for (const ShardId shard : state_->exchange.local_shards()) {
-    state_->workers.emplace_back(job.worker_program, shard, job_file, state_->descriptors, state_->on_event);
+    if (job.plan.shards[shard].host == job.host) {
+      state_->workers.emplace_back(job.worker_program, shard, job_file, state_->descriptors, state_->on_event);
+    }
   }
   if (!peers.empty() && !state_->workers.empty()) {
     state_->relay.emplace(job, state_->exchange, state_->descriptors.relay_bell, std::move(peers), state_->on_event);
@@ -71,6 +84,12 @@ HostEngine::~HostEngine() {
   for (WorkerProcess& worker : state_->workers) {
     worker.kill();
   }
+}
+
+MemoryAddress HostEngine::memory_address() const {
+  struct stat status {};
+  fstat(state_->descriptors.memory.get(), &status);
+  return {getpid(), state_->descriptors.memory.get(), status.st_ino};
 }
 
 void HostEngine::request_hold() { state_->order({Order::Kind::kHold}); }
@@ -84,12 +103,10 @@ void HostEngine::release() { state_->order({Order::Kind::kRelease}); }
 std::vector<Pulse> HostEngine::take_pulses() {
   Exchange& exchange = state_->exchange;
   std::vector<Pulse> pulses;
-  Party party = 0;
   for (const WorkerProcess& worker : state_->workers) {
     if (worker.is_listened_to()) {
-      pulses.push_back({exchange.local_shards()[party], worker.pid(), exchange.desk(party).pulse.load()});
+      pulses.push_back({worker.shard(), worker.pid(), exchange.desk(exchange.party_of(worker.shard())).pulse.load()});
     }
-    ++party;
   }
   if (state_->relay && state_->relay->thread_id() != 0) {
     pulses.push_back({std::nullopt, state_->relay->thread_id(), exchange.desk(exchange.relay()).pulse.load()});
@@ -105,8 +122,11 @@ std::vector<TracedCall> HostEngine::last_calls(uint32_t shard, GuestId guest) co
 HostProgress HostEngine::progress() const {
   Exchange& exchange = state_->exchange;
   HostProgress progress{.messages_sent = state_->relay ? state_->relay->messages_sent() : 0};
-  for (const ShardId shard : exchange.local_shards()) {
+  const bool tells_other_hosts = exchange.local_shards().size() > state_->workers.size();
+  for (const WorkerProcess& worker : state_->workers) {
+    const ShardId shard = worker.shard();
     const Desk& desk = exchange.desk(exchange.party_of(shard));
+    progress.messages_sent += tells_other_hosts ? desk.stops.load() : 0;
     const Instant clock = std::max(exchange.board(shard).clock.load(), state_->began_at);
     const ShardId waiting_for = desk.waiting_for.load();
     const GuestId running = desk.running.load();

@@ -1,5 +1,6 @@
 #include "engine/host/relay_thread.h"
 
+#include <sched.h>
 #include <sys/epoll.h>
 #include <unistd.h>
 
@@ -14,6 +15,16 @@ constexpr uint32_t kBell = ~uint32_t{0};
 constexpr Duration kLookaheadWorthSpinning = 200us;
 constexpr auto kSpinTime = 200us;
 
+// Linux likes to wake a thread on its waker's core, where the waker is about to spin.
+void keep_off(const std::vector<int>& cpus) {
+  cpu_set_t allowed{};
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  for (const int cpu : cpus) {
+    CPU_CLR(cpu, &allowed);
+  }
+  sched_setaffinity(0, sizeof allowed, &allowed);
+}
+
 }  // namespace
 
 RelayThread::RelayThread(const HostJob& job, Exchange& exchange, const FileDescriptor& bell, Links links,
@@ -23,20 +34,21 @@ RelayThread::RelayThread(const HostJob& job, Exchange& exchange, const FileDescr
       links_(std::move(links)),
       on_event_(on_event),
       layout_(decode<Layout>(job.plan.details)),
-      relay_(exchange, job.plan, layout_, Grid(job.scenario.window),
+      relay_(exchange, job.plan, job.host, layout_, Grid(job.scenario.window),
              [this] {
                if (stopping_) {
                  throw Stopping{};
                }
              }),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      may_spin_(job.cpus.size() >= exchange.local_shards().size() &&
+      may_spin_(exchange.relay_has_core() && !job.cpus.empty() &&
                 job.plan.lookahead_between_hosts + job.scenario.window < kLookaheadWorthSpinning) {
   watch(EPOLL_CTL_ADD, kBell, EPOLLIN | EPOLLET);
   for (const auto& [host, link] : links_) {
     watch(EPOLL_CTL_ADD, host, EPOLLIN);
   }
-  thread_ = std::thread([this] {
+  thread_ = std::thread([this, taken = exchange.relay_has_core() ? job.cpus : std::vector<int>{}] {
+    keep_off(taken);
     try {
       run();
     } catch (const Stopping&) {

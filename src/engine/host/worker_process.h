@@ -22,6 +22,7 @@ class WorkerProcess {
   // Returns at once, so that many workers can die side by side.
   void kill();
 
+  [[nodiscard]] ShardId shard() const { return shard_; }
   [[nodiscard]] pid_t pid() const { return pid_; }
   // If not, it has ended, or may be waiting for its last event to be taken.
   [[nodiscard]] bool is_listened_to() const { return listening_; }

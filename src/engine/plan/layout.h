@@ -35,9 +35,10 @@ struct PortPlace {
 struct Lookahead {
   Duration from_guests = kForever;  // From guests and outbound ports, which run ahead to the window's next grid point.
   Duration from_shared = kForever;
+  bool carries_packets = false;  // If not, it is only the time within which news must come.
 
   [[nodiscard]] Duration least() const { return std::min(from_guests, from_shared); }
-  SIMCLOCK_FIELDS(from_guests, from_shared)
+  SIMCLOCK_FIELDS(from_guests, from_shared, carries_packets)
 };
 
 using Lookaheads = std::vector<std::vector<Lookahead>>;  // [from][to]

@@ -46,10 +46,14 @@ Plan summary_of(const GuestPlacement& guests, const Cuts& cuts) {
     }
   }
   for (ShardId from = 0; from < plan.shards.size(); ++from) {
+    std::set<uint32_t>& neighbours = plan.neighbours[plan.shards[from].host];
     for (ShardId to = 0; to < plan.shards.size(); ++to) {
       const bool on_one_host = plan.shards[from].host == plan.shards[to].host;
       Duration& least = on_one_host ? plan.lookahead_between_workers : plan.lookahead_between_hosts;
       least = from == to ? least : std::min(least, cuts.lookahead[from][to].least());
+      if (!on_one_host && (cuts.lookahead[from][to].carries_packets || cuts.lookahead[to][from].carries_packets)) {
+        neighbours.insert(plan.shards[to].host);
+      }
     }
   }
   return plan;

@@ -96,6 +96,7 @@ Lookaheads find_lookaheads(const PlanBasis& basis, const std::vector<PortPlace>&
         Lookahead& lookahead = lookaheads[from.shard][to.shard];
         Duration& least = from.stage == Stage::kOutbound ? lookahead.from_guests : lookahead.from_shared;
         least = std::min(least, hop);
+        lookahead.carries_packets = true;
       }
     }
   }

@@ -24,6 +24,26 @@ struct Outlook {
   }
 };
 
+// Skipping costs a message to every host, so it must save several rounds.
+inline constexpr int kRoundsWorthSkipping = 4;
+
+// Whether an outlook would let another host skip further than the one that it was told. `sent_until` is the latest
+// known.
+inline bool is_news_for_skipping(const Outlook& told, const Outlook& now, Instant sent_until) {
+  return now.clock >= sent_until && (told.clock < sent_until || told.next_event != now.next_event);
+}
+
+// What hosts tell each other of a shard. That of several shards together can stand in for any of them.
+struct ShardState {
+  Instant clock = kNotStarted;
+  Outlook outlook;
+
+  void include(const ShardState& other) {
+    clock = std::min(clock, other.clock);
+    outlook.include(other.outlook);
+  }
+};
+
 // How a shard's guests bear on the end of the run. Each time is set once, or only falls.
 struct News {
   Instant settled = kNever;  // When the last of them settled.

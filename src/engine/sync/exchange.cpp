@@ -1,8 +1,11 @@
 #include "engine/sync/exchange.h"
 
+#include <fcntl.h>
+#include <fmt/core.h>
 #include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +14,14 @@
 #include "base/error.h"
 
 namespace simclock::engine {
+
+namespace {
+
+bool is_local(const Plan& plan, const ShardSummary& shard, uint32_t host) {
+  return plan.shares_memory || shard.host == host;
+}
+
+}  // namespace
 
 size_t Exchange::memory_size(size_t shards, size_t parties) {
   return sizeof(Header) + shards * sizeof(Board) + sizeof(Rota::Cores) +
@@ -22,7 +33,8 @@ Exchange::Descriptors Exchange::create(const Plan& plan, uint32_t host, std::spa
                                        Rota::Sharing sharing) {
   Descriptors descriptors{FileDescriptor(memfd_create("simclock-exchange", MFD_CLOEXEC)),
                           FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))};
-  const size_t parties = std::ranges::count(plan.shards, host, &ShardSummary::host) + 1;
+  const size_t parties =
+      std::ranges::count_if(plan.shards, [&](const auto& shard) { return is_local(plan, shard, host); }) + 1;
   if (!descriptors.memory || !descriptors.relay_bell ||
       ftruncate(descriptors.memory.get(), memory_size(plan.shards.size(), parties)) != 0) {
     throw_errno("cannot make the workers' shared memory");
@@ -36,11 +48,21 @@ Exchange::Descriptors Exchange::create(const Plan& plan, uint32_t host, std::spa
   return descriptors;
 }
 
+Exchange::Descriptors Exchange::open(const MemoryAddress& address) {
+  const std::string path = fmt::format("/proc/{}/fd/{}", address.process, address.descriptor);
+  Descriptors descriptors{FileDescriptor::open(path, O_RDWR), FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))};
+  if (struct stat status{}; fstat(descriptors.memory.get(), &status) != 0 || status.st_ino != address.inode) {
+    throw std::runtime_error("the workers' shared memory is gone");
+  }
+  return descriptors;
+}
+
 Exchange::Exchange(const Plan& plan, uint32_t host, const Descriptors& descriptors)
     : relay_bell_(descriptors.relay_bell.get()) {
   for (ShardId shard = 0; shard < plan.shards.size(); ++shard) {
-    if (plan.shards[shard].host == host) {
+    if (is_local(plan, plan.shards[shard], host)) {
       local_shards_.push_back(shard);
+      relay_has_core_ = local_shards_.size() < plan.shards[shard].host_cores;
     }
   }
   party_by_shard_.assign(plan.shards.size(), relay());
@@ -134,8 +156,9 @@ void Exchange::sleep(Party worker, uint32_t seen, ShardId shard, Instant wake_at
   desk.wake_at.store(wake_at);
   desk.asleep_on.store(shard);
   ++boards_[shard].sleepers;
-  rota().sleep(worker, boards_[local_shards_[worker]].clock.load(),
-               [&] { return boards_[shard].clock.load() >= wake_at || desk.calls.load() != seen; });
+  rota().sleep(
+      worker, boards_[local_shards_[worker]].clock.load(),
+      [&] { return boards_[shard].clock.load() >= wake_at || desk.calls.load() != seen; }, [&] { desk.beat(); });
   --boards_[shard].sleepers;
   desk.asleep_on.store(kNoShard, std::memory_order_relaxed);
 }

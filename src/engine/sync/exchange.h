@@ -26,6 +26,7 @@ struct Desk {
   alignas(kCacheLine) std::atomic<uint64_t> packets_sent{0};
   std::atomic<uint64_t> grants{0};
   std::atomic<uint64_t> pulse{0};
+  std::atomic<uint64_t> stops{0};  // At each, it tells the others its outlook.
   std::atomic<GuestId> running{kNoGuest};
   std::atomic<ShardId> waiting_for{kNoShard};
   std::atomic<Duration> waited{0ns};
@@ -41,7 +42,8 @@ struct Desk {
   void beat() { add_to(pulse, 1); }
 };
 
-// The memory that one host's workers and relay share. Each process has its own view of it.
+// The memory that one host's workers and relay share; or, if the plan says so, the workers of all hosts. Each process
+// has its own view of it.
 class Exchange {
  public:
   struct Descriptors {
@@ -50,6 +52,8 @@ class Exchange {
   };
 
   static Descriptors create(const Plan& plan, uint32_t host, std::span<const int> cpus, Rota::Sharing sharing);
+  // Of another process. Throws if it is gone.
+  static Descriptors open(const MemoryAddress& address);
   Exchange(const Plan& plan, uint32_t host, const Descriptors& descriptors);
   Exchange(const Exchange&) = delete;
   Exchange& operator=(const Exchange&) = delete;
@@ -61,6 +65,9 @@ class Exchange {
   [[nodiscard]] Party relay() const { return local_shards_.size(); }
   // The relay, for a shard on another host.
   [[nodiscard]] Party party_of(ShardId shard) const { return party_by_shard_[shard]; }
+
+  // If not, whoever spins for a shard on another host may be keeping the relay from its core.
+  [[nodiscard]] bool relay_has_core() const { return relay_has_core_; }
 
   Board& board(ShardId shard) { return boards_[shard]; }
   Desk& desk(Party party) { return desks_[party]; }
@@ -122,6 +129,7 @@ class Exchange {
   std::vector<ShardId> local_shards_;
   std::vector<Party> party_by_shard_;
   int relay_bell_;
+  bool relay_has_core_ = false;
   Header* header_;
   Board* boards_;
   Desk* desks_;

@@ -93,6 +93,7 @@ void Pacer::stopped(const Outlook& outlook) {
     return;
   }
   shown_ = outlook;
+  Desk::add_to(desk_.stops, 1);
   exchange_.board(shard_).set_outlook(outlook);
   if (outlook.clock != published_) {
     publish(outlook.clock);
@@ -140,7 +141,8 @@ void Pacer::wait(ShardId shard, Instant spin_until, Instant sleep_until) {
   desk_.waiting_for.store(shard, std::memory_order_relaxed);
   const auto& clock = exchange_.board(shard).clock;
   const auto over = [&] { return clock.load() >= spin_until || desk_.calls.load() != calls_seen_; };
-  for (int spin = 0; spin < kSpins && rota_.may_spin(party_) && !over(); ++spin) {
+  const int spins = exchange_.party_of(shard) != exchange_.relay() || exchange_.relay_has_core() ? kSpins : 0;
+  for (int spin = 0; spin < spins && rota_.may_spin(party_) && !over(); ++spin) {
     _mm_pause();
   }
   add_time_since(began, desk_.spun);

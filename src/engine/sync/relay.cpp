@@ -1,4 +1,4 @@
-// A message is a Header, a ShardState for each of the sender's shards, packets, and NewsItems.
+// A message is a Header, a ShardState for each of the sender's shards if it is a neighbour, packets, and NewsItems.
 
 #include "engine/sync/relay.h"
 
@@ -10,6 +10,7 @@ namespace {
 
 struct Header {
   Instant idle_until;
+  ShardState side;  // For a branch of the grapevine.
   uint64_t packet_bytes;
 };
 
@@ -22,8 +23,6 @@ struct NewsItem {
 constexpr size_t kMostBytesHeldBack = 128 << 10;
 // A message this often is a small load on a host, and whatever is held back is lookahead lost.
 constexpr Duration kStrideThatCostsLittle = 500us;
-// Skipping costs a message to every host, so it must save several rounds.
-constexpr int kRoundsWorthSkipping = 4;
 
 ByteView take(ByteView& message, size_t size) {
   if (size > message.size()) {
@@ -36,24 +35,26 @@ ByteView take(ByteView& message, size_t size) {
 
 }  // namespace
 
-Relay::Relay(Exchange& exchange, const Plan& plan, const Layout& layout, Grid grid, std::function<void()> while_stuck)
+Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const Layout& layout, Grid grid,
+             std::function<void()> while_stuck)
     : exchange_(exchange),
       layout_(layout),
       grid_(grid),
       while_stuck_(std::move(while_stuck)),
+      grapevine_(exchange, plan, own_host),
       peer_by_shard_(plan.shards.size()),
       local_(exchange.local_shards().size()) {
   std::map<uint32_t, std::vector<ShardId>> shards_by_host;
   for (ShardId shard = 0; shard < plan.shards.size(); ++shard) {
-    if (exchange.party_of(shard) == exchange.relay()) {
-      shards_by_host[plan.shards[shard].host].push_back(shard);
+    if (const uint32_t host = plan.shards[shard].host; plan.neighbours.at(own_host).contains(host)) {
+      shards_by_host[host].push_back(shard);
+    } else if (grapevine_.is_branch(host)) {
+      shards_by_host[host];
     }
   }
   for (const auto& [host, shards] : shards_by_host) {
-    Peer peer{.host = host,
-              .shards = shards,
-              .message = Bytes(preamble_size()),
-              .news = std::vector<News>(plan.shards.size())};
+    Peer peer{.host = host, .shards = shards, .news = std::vector<News>(plan.shards.size())};
+    peer.message.resize(preamble_size(peer));
     for (const ShardId from : exchange.local_shards()) {
       Lookahead& nearest = peer.lookaheads.emplace_back();
       for (const ShardId to : shards) {
@@ -68,7 +69,9 @@ Relay::Relay(Exchange& exchange, const Plan& plan, const Layout& layout, Grid gr
   }
 }
 
-size_t Relay::preamble_size() const { return sizeof(Header) + local_.size() * sizeof(ShardState); }
+size_t Relay::preamble_size(const Peer& peer) const {
+  return sizeof(Header) + (peer.shards.empty() ? 0 : local_.size() * sizeof(ShardState));
+}
 
 void Relay::tell_peers(const Send& send) {
   // The clocks are read first, so that the packets that they vouch for go with them.
@@ -111,6 +114,14 @@ Instant Relay::promise_to(const Peer& peer, const Snapshot& now) const {
 }
 
 bool Relay::is_due(const Peer& peer, const Snapshot& now) const {
+  const Instant sent_until = std::max(now.outlook.sent_until, remote_sent_until_);
+  if (grapevine_.is_branch(peer.host) &&
+      grapevine_.is_due(peer.host, grapevine_.state_for(peer.host, {now.clock, now.outlook}), sent_until)) {
+    return true;
+  }
+  if (peer.shards.empty()) {
+    return false;
+  }
   // Any stride up to the lookahead keeps the run moving. Near peers set the pace, so they hear more often.
   const bool is_near = peer.least_lookahead <= 2 * least_lookahead_;
   const Duration near_stride = std::min(peer.least_lookahead / (now.all_waiting ? 3 : 2),
@@ -123,15 +134,17 @@ bool Relay::is_due(const Peer& peer, const Snapshot& now) const {
   if (interval_start(now.clock) > peer.interval || peer.message.size() > kMostBytesHeldBack) {
     return true;
   }
-  const Instant sent_until = std::max(now.outlook.sent_until, remote_sent_until_);
-  return now.looks_idle && now.outlook.clock >= sent_until &&
-         (peer.outlook.clock < sent_until || peer.outlook.next_event != now.outlook.next_event);
+  return now.looks_idle && is_news_for_skipping(peer.outlook, now.outlook, sent_until);
 }
 
 void Relay::tell(Peer& peer, const Snapshot& now, const Send& send) {
-  const Header header{now.idle_until, peer.message.size() - preamble_size()};
+  Header header{.idle_until = now.idle_until, .packet_bytes = peer.message.size() - preamble_size(peer)};
+  if (grapevine_.is_branch(peer.host)) {
+    header.side = grapevine_.state_for(peer.host, {now.clock, now.outlook});
+    grapevine_.told(peer.host, header.side);
+  }
   std::memcpy(peer.message.data(), &header, sizeof header);
-  std::memcpy(peer.message.data() + sizeof header, local_.data(), local_.size() * sizeof(ShardState));
+  std::memcpy(peer.message.data() + sizeof header, local_.data(), preamble_size(peer) - sizeof header);
   if (const uint32_t version = exchange_.news_version(); version != peer.news_version) {
     peer.news_version = version;
     for (ShardId shard = 0; shard < peer.news.size(); ++shard) {
@@ -142,7 +155,7 @@ void Relay::tell(Peer& peer, const Snapshot& now, const Send& send) {
     }
   }
   send(peer.host, peer.message);
-  peer.message.resize(preamble_size());
+  peer.message.resize(preamble_size(peer));
   peer.promise = promise_to(peer, now);
   peer.interval = interval_start(now.clock);
   peer.outlook = now.outlook;
@@ -163,11 +176,19 @@ void Relay::hear(uint32_t host, ByteView message) {
     const auto state = load<ShardState>(take(states, sizeof(ShardState)).data());
     exchange_.board(shard).set_outlook(state.outlook);
     exchange_.publish_clock(shard, state.clock);
-    if (state.outlook.sent_until != kNever) {
-      remote_sent_until_ = std::max(remote_sent_until_, state.outlook.sent_until);
-    }
+    note_sent_until(state.outlook);
+  }
+  if (grapevine_.is_branch(host)) {
+    grapevine_.hear(host, header.side);
+    note_sent_until(header.side.outlook);
   }
   exchange_.raise_idle_until(header.idle_until);
+}
+
+void Relay::note_sent_until(const Outlook& outlook) {
+  if (outlook.sent_until != kNever) {
+    remote_sent_until_ = std::max(remote_sent_until_, outlook.sent_until);
+  }
 }
 
 void Relay::pass_on(ByteView packets) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "engine/sync/exchange.h"
+#include "engine/sync/grapevine.h"
 #include "engine/sync/grid.h"
 
 namespace simclock::engine {
@@ -16,7 +17,8 @@ class Relay {
   using Send = std::function<void(uint32_t host, ByteView message)>;
 
   // `while_stuck` is called while a worker's ring is full. It may throw to give up.
-  Relay(Exchange& exchange, const Plan& plan, const Layout& layout, Grid grid, std::function<void()> while_stuck);
+  Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const Layout& layout, Grid grid,
+        std::function<void()> while_stuck);
 
   // Sends whatever is due.
   void tell_peers(const Send& send);
@@ -26,13 +28,9 @@ class Relay {
   void consider_skipping();
 
  private:
-  struct ShardState {
-    Instant clock;
-    Outlook outlook;
-  };
   struct Peer {
     uint32_t host = 0;
-    std::vector<ShardId> shards;
+    std::vector<ShardId> shards;        // None, unless it is a neighbour.
     std::vector<Lookahead> lookaheads;  // From each local shard to the nearest of `shards`.
     Duration least_lookahead = kForever;
     Bytes message;  // Room for the header and shard states, then the packets so far.
@@ -52,18 +50,20 @@ class Relay {
     bool looks_idle = false;
   };
 
-  [[nodiscard]] size_t preamble_size() const;
+  [[nodiscard]] size_t preamble_size(const Peer& peer) const;
   Snapshot take_snapshot();
   void collect_packets();
   [[nodiscard]] Instant promise_to(const Peer& peer, const Snapshot& now) const;
   [[nodiscard]] bool is_due(const Peer& peer, const Snapshot& now) const;
   void tell(Peer& peer, const Snapshot& now, const Send& send);
+  void note_sent_until(const Outlook& outlook);
   void pass_on(ByteView packets);
 
   Exchange& exchange_;
   const Layout& layout_;
   Grid grid_;
   std::function<void()> while_stuck_;
+  Grapevine grapevine_;
   std::vector<Peer> peers_;
   std::vector<uint32_t> peer_by_shard_;
   Duration least_lookahead_ = kForever;

@@ -63,12 +63,13 @@ void Rota::lie_down(Party worker, Instant clock) {
   place.state.store(State::kAsleep);
 }
 
-void Rota::await_waking(Party worker) {
+void Rota::await_waking(Party worker, const std::function<void()>& while_late) {
   deal_free_cores();
   const timespec patience{patience_ / 1s, (patience_ % 1s).count()};
   auto& state = places_[worker].state;
   for (State seen = state.load(); seen != State::kAwake; seen = state.load()) {
     if (syscall(SYS_futex, &state, FUTEX_WAIT, seen, &patience) != 0 && errno == ETIMEDOUT) {
+      while_late();
       rouse(worker);
     }
   }

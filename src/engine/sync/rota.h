@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <functional>
 #include <span>
 
 #include "base/prefetch.h"
@@ -56,13 +57,15 @@ class Rota {
   void join(Party worker);
   void leave(Party worker);
   // Returns when woken, or out of patience. `is_wanted` is asked once a wake() could no longer be missed.
+  // `while_late` is called each time that patience runs out: whoever has begun to wake it may have been stopped.
   template <class IsWanted>
-  void sleep(Party worker, Instant clock, IsWanted is_wanted) {
+  void sleep(
+      Party worker, Instant clock, IsWanted is_wanted, const std::function<void()>& while_late = [] {}) {
     lie_down(worker, clock);
     if (is_wanted()) {
       wake(worker);
     }
-    await_waking(worker);
+    await_waking(worker, while_late);
   }
   // A worker that runs without a core waits for one, so that no two share for long.
   void queue_if_floating(Party worker, Instant clock) {
@@ -84,7 +87,7 @@ class Rota {
   using State = Place::State;
 
   void lie_down(Party worker, Instant clock);
-  void await_waking(Party worker);
+  void await_waking(Party worker, const std::function<void()>& while_late);
   void deal_free_cores();
   [[nodiscard]] Place* furthest_behind_in_queue() const;
   bool begin_waking(Place& place, State from);
