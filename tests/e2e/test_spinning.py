@@ -57,15 +57,18 @@ def bash_under_timeout(_):
 
 
 @pytest.mark.parametrize("program", [c, java, node, bash_under_timeout])
-def test_a_loop_ends_on_time_and_alike_on_one_host_and_across_a_crash(simclock, program):
+@pytest.mark.parametrize("cpu", ["free", "modelled"])
+def test_a_loop_ends_on_time_and_alike_on_one_host_and_across_a_crash(simclock, program, cpu):
     spinner, check = program(simclock.folder)
+    # With one core, the thread that ends the loop would first wait for the spinner's slice.
+    spinner["cpu"] = cpu if cpu == "free" else {"model": cpu, "cores": 4}
     pinger = {"run": "/usr/bin/ping -q -i 0.002 -c 2000 spinner"}
     scenario = {"duration": "60s", "guests": {"spinner": spinner, "pinger": pinger}}
     plain = simclock.start(scenario)
     simclock.check_crash_changes_nothing(scenario, plain)
     check(plain)
     assert " 0% packet loss" in plain.stdout("pinger") and plain.summary["recoveries"] == []
-    assert ["17 billion instructions" in warning for warning in plain.warnings] == [True]
+    assert ["17 billion instructions" in warning for warning in plain.warnings] == ([True] if cpu == "free" else [])
 
 
 def test_a_new_coordinator_goes_on_with_a_loop_that_is_being_counted(simclock):
@@ -74,7 +77,7 @@ def test_a_new_coordinator_goes_on_with_a_loop_that_is_being_counted(simclock):
     loops = [{"command": ["/bin/bash", "-c", counting], "start": start, "stop": stop} for start, stop in SPELLS]
     scenario = {
         "duration": "5s",
-        "guests": {"spinner": {"run": loops}, "pinger": {"run": "ping -i 0.01 -c 60 spinner"}},
+        "guests": {"spinner": {"run": loops, "cpu": "free"}, "pinger": {"run": "ping -i 0.01 -c 60 spinner"}},
     }
     plain, hurt = simclock.start(scenario), simclock.start(scenario, hosts=3, cores=1, checkpoint_every="50ms")
     wait_for(lambda: any(line["checkpoint_ns"] >= 100 * MS for line in hurt.progress), "a checkpoint in the loop")
@@ -86,7 +89,8 @@ def test_a_new_coordinator_goes_on_with_a_loop_that_is_being_counted(simclock):
     assert len(resumed.stdout("spinner").splitlines()) == 2
 
 
-def test_the_scenario_ends_loops_by_stop_by_kill_and_by_its_own_end(simclock):
+@pytest.mark.parametrize("cpu", ["free", "modelled"])
+def test_the_scenario_ends_loops_by_stop_by_kill_and_by_its_own_end(simclock, cpu):
     loop = ["/bin/bash", "-c", "while :; do :; done"]
     scenario = {
         "duration": "5s",
@@ -97,8 +101,10 @@ def test_the_scenario_ends_loops_by_stop_by_kill_and_by_its_own_end(simclock):
         },
         "events": [{"at": "30ms", "kill": "killed"}],
     }
+    for guest in scenario["guests"].values():
+        guest["cpu"] = cpu
     run = simclock.run(scenario, cores=3)
     assert run.progress[-1]["virtual_ns"] < 200 * MS
     assert 0.02 <= float(run.stdout("stopped")) % 100 < 0.021
     # The two plain loops follow the same call.
-    assert run.said.count("goes back to its last checkpoint") <= 2
+    assert run.said.count("goes back to its last checkpoint") <= (2 if cpu == "free" else 0)

@@ -50,6 +50,7 @@ class RunQueueEntry
   // For what it has done already. It takes its next step once it has had a core for that long.
   CpuTime owed;
   State state = State::kNew;
+  uint8_t batches_awaited = 0;
   uint8_t core = 0;  // The one that it has, or last had.
 
  private:

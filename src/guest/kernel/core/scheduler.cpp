@@ -130,6 +130,14 @@ void Scheduler::note_spin(size_t core, Duration span) {
 }
 
 void Scheduler::dispatch(Instant now, Duration kernel_work) {
+  // Most steps are of a guest's only runnable thread, and change nothing here.
+  if (stepper_ != nullptr && runnable_ == 1 && woken_.empty() && !has_vacancy_ && !yielding_ &&
+      kernel_work + switch_work_ == 0ns) [[likely]] {
+    next_step_ = stepping_->next_step = stepping_->reached + stepper_->owed.total();
+    stepping_ = nullptr;
+    stepper_ = nullptr;
+    return;
+  }
   kernel_work += std::exchange(switch_work_, 0ns) + (woken_.empty() ? 0ns : costs_.wake_up);
   const Instant ready = kernel_work > 0ns ? do_kernel_work(now, kernel_work) : now;
   if (!woken_.empty()) {
@@ -205,7 +213,7 @@ void Scheduler::place_woken(Instant now, Instant ready) {
       fill_idle_cores(now, ready);
       core = entry->state == State::kQueued ? core_to_preempt(*entry, now) : nullptr;
     }
-    if (core != nullptr) {
+    if (core != nullptr && !waits_for_batch(*entry, *core, now)) {
       give(*core, *entry, now, ready);
     }
     if (entry->state == State::kRunning) {
@@ -213,6 +221,15 @@ void Scheduler::place_woken(Instant now, Instant ready) {
     }
   }
   woken_.clear();
+}
+
+bool Scheduler::waits_for_batch(RunQueueEntry& entry, Core& core, Instant now) {
+  if (stepper_ == nullptr || core.current != stepper_ || now >= core.slice_began + kBatch ||
+      &entry.thread.process() == &stepper_->thread.process() || ++entry.batches_awaited % kWakeUpsForAPromptOne == 0) {
+    return false;
+  }
+  core.batch_ends = core.slice_began + kBatch;
+  return true;
 }
 
 Core* Scheduler::idle_core_for(const RunQueueEntry& entry) {
@@ -253,8 +270,8 @@ RunQueueEntry* Scheduler::first_waiting_for(const Core& core) {
 }
 
 Instant Scheduler::slice_end(const Core& core) const {
-  return core.slice_began +
-         std::max<Duration>(kPeriod * cores_.size() / (cores_.size() + queue_.size()), kShortestSlice);
+  const Duration share = kPeriod * cores_.size() / (cores_.size() + queue_.size());
+  return std::min(core.slice_began + std::max(share, kShortestSlice), core.batch_ends);
 }
 
 void Scheduler::end_slice(Core& core, Instant now, VirtualRuntime tolerated_lead) {
@@ -265,6 +282,7 @@ void Scheduler::end_slice(Core& core, Instant now, VirtualRuntime tolerated_lead
     give(core, *next, now, now);
   } else {
     core.slice_began = now;
+    core.batch_ends = kNever;
   }
 }
 
@@ -286,6 +304,7 @@ void Scheduler::give(Core& core, RunQueueEntry& entry, Instant now, Instant read
   entry.state = State::kRunning;
   entry.core = index_of(core);
   core.slice_began = core.reached = std::max(core.reached, ready + waking);
+  core.batch_ends = kNever;
   core.just_woken = false;
   core.owes_switch = entry.owed.total() == 0ns;
   entry.owed.system += core.owes_switch ? 0ns : costs_.context_switch;

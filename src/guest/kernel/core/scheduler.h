@@ -17,6 +17,7 @@ struct Core {
   Instant reached;
   Instant slice_began;
   Instant next_step = kNever;
+  Instant batch_ends = kNever;  // Its slice ends by then: see kBatch.
   CpuTime used;
   Duration interrupts{};
   Instant flood_began;       // Since when it has done nothing but interrupts.
@@ -44,6 +45,10 @@ class Scheduler {
   // However long a thread sleeps, it is owed no more than this.
   static constexpr Duration kSleeperCredit = kPeriod / 2;
 
+  // Changing process takes much real time. So a thread that feeds another process may keep its core for this long in
+  // all, before a wake-up takes it. One wake-up in several takes it at once, or a waiter might never find a lock free.
+  static constexpr Duration kBatch = 100us;
+  static constexpr uint8_t kWakeUpsForAPromptOne = 32;
   // Interrupts may keep a core for this long on end. Then threads get as long, as beside Linux's ksoftirqd.
   static constexpr Duration kLongestFlood = 2ms;
 
@@ -109,6 +114,7 @@ class Scheduler {
   RunQueueEntry* first_waiting_for(const Core& core);
   Core* idle_core_for(const RunQueueEntry& entry);
   Core* core_to_preempt(const RunQueueEntry& entry, Instant now);
+  bool waits_for_batch(RunQueueEntry& entry, Core& core, Instant now);
   Core& core_for_interrupt();
   [[nodiscard]] Duration time_to_wake(const Core& core, Instant now) const;
 
