@@ -6,7 +6,7 @@ public class Spin {
     flag = false;
     long start = System.nanoTime();
     new Thread(() -> {
-      java.util.concurrent.locks.LockSupport.parkNanos(20_000_000);
+      java.util.concurrent.locks.LockSupport.parkNanos(start + 20_000_000 - System.nanoTime());
       flag = true;
     }).start();
     return start;
