@@ -4,12 +4,13 @@ import re
 
 import pytest
 
-TIMED_SUM = "import time; start = time.monotonic(); sum(range(2_000_000)); print(time.monotonic() - start)"
+TIMED_HASH = "TIMEFORMAT=%R; time head -c 100M /dev/zero | md5sum"
 FLOOD = """
 import socket, time
 out, end = socket.socket(socket.AF_INET, socket.SOCK_DGRAM), time.monotonic() + 0.15
+target = (socket.gethostbyname("flooded"), 9)
 while time.monotonic() < end:
-    out.sendto(b"x", ("flooded", 9))
+    out.sendto(b"x", target)
 """
 UNDER_FLOOD = """
 import socket, time
@@ -30,11 +31,14 @@ def python(code, start="0s", **guest):
 
 def test_speed_divides_the_time_that_computing_takes(simclock):
     speeds = {"usual": 1, "fast": 2, "slow": 0.25}
-    guests = {name: python(TIMED_SUM, cpu={"speed": speed}) for name, speed in speeds.items()}
+    guests = {
+        name: {"run": [{"command": ["bash", "-c", TIMED_HASH]}], "cpu": {"speed": speed}}
+        for name, speed in speeds.items()
+    }
     run = simclock.run({"duration": "10s", "guests": guests})
-    usual = float(run.stdout("usual"))
-    assert usual > 0.005
-    assert [float(run.stdout(name)) * speed for name, speed in speeds.items()] == pytest.approx([usual] * 3, rel=0.1)
+    usual = float(run.stderr("usual"))
+    assert usual > 0.05
+    assert [float(run.stderr(name)) * speed for name, speed in speeds.items()] == pytest.approx([usual] * 3, rel=0.1)
 
 
 def test_a_threaded_server_serves_more_on_more_cores_and_repeats(simclock):
@@ -50,7 +54,7 @@ def test_a_threaded_server_serves_more_on_more_cores_and_repeats(simclock):
 
 
 def test_a_flood_of_packets_leaves_threads_half_the_core(simclock):
-    guests = {"flooded": python(UNDER_FLOOD, cpu={"speed": 0.25}), "flooder": python(FLOOD, "500ms", cpu="free")}
+    guests = {"flooded": python(UNDER_FLOOD, cpu="modelled"), "flooder": python(FLOOD, "500ms", cpu="free")}
     run = simclock.run({"duration": "5s", "guests": guests})
     assert 0.4 < float(run.stdout("flooded")) < 0.6
 

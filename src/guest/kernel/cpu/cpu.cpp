@@ -189,6 +189,9 @@ CpuTime Cpu::on_stop(Thread& thread, const machine::Stop& stop) {
       ++system_calls_;
       thread.step = Step::kCall;
       ++thread.calls;
+      if (FreeComputing* const computing = free_computing()) {
+        computing->note_kernel_work(kFlatCallCost);
+      }
       return cost_of_entering(is_free() ? nullptr : price_of_call(thread.context.registers.rax));
     case machine::Stop::Kind::kClockRead:
       thread.step = Step::kClockRead;
