@@ -1,2 +1,2 @@
-simclock_library(guest LINKS simclock_base)
+simclock_library(guest LINKS simclock_events)
 simclock_add_subfolders(.)

@@ -90,6 +90,9 @@ class Guest {
   // even one in its past, just to learn its next wake-up.
   virtual GrantResult run(Instant horizon, Sink& sink) = 0;
 
+  // A `last_printed` has picked this guest. Told before any grant past that pick's instant, and maybe again.
+  virtual void note_picked(uint32_t /*pick*/) {}
+
   // Hints, which only ask the cache for memory. A grant is near:
   virtual void warm_up() {}
   // A packet that begins with these bytes is near. The steps come in order, each once the last has had time.

@@ -1,1 +1,1 @@
-simclock_library(network RECURSE LINKS simclock_base)
+simclock_library(network RECURSE LINKS simclock_events)

@@ -29,7 +29,18 @@ std::span<const scenario::LinkChange> LinkHistory::changes(PortId port) const {
   return found == changes_.end() ? std::span<const scenario::LinkChange>{} : found->second;
 }
 
+std::unique_ptr<AccessLink> LinkHistory::changing_access(PortId port, const events::Picks& picks) const {
+  if (!numbering_.is_access(port) || !scenario_.guests[numbering_.guest_of(port)].fastest_access) {
+    return nullptr;
+  }
+  const GuestId guest = numbering_.guest_of(port);
+  return std::make_unique<AccessLink>(scenario_, picks, guest, port == numbering_.uplink(guest));
+}
+
 Duration LinkHistory::least_delay(PortId port) const {
+  if (numbering_.is_access(port)) {
+    return least_delay_of(scenario_.guests[numbering_.guest_of(port)].fastest_access.value_or(numbering_.spec(port)));
+  }
   Duration least = least_delay_of(numbering_.spec(port));
   for (const auto& change : changes(port)) {
     least = std::min(least, least_delay_of(scenario_.network.specs[change.spec]));

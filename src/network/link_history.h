@@ -1,9 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <span>
 #include <unordered_map>
 #include <vector>
 
+#include "network/access_link.h"
 #include "network/port_id.h"
 
 namespace simclock::network {
@@ -17,6 +19,8 @@ class LinkHistory {
   [[nodiscard]] const scenario::LinkSpec& first_spec(PortId port) const;
   // In time order.
   [[nodiscard]] std::span<const scenario::LinkChange> changes(PortId port) const;
+  // Null unless it is part of an access link that events change.
+  [[nodiscard]] std::unique_ptr<AccessLink> changing_access(PortId port, const events::Picks& picks) const;
 
   // No packet ever gets from this port's queue to the far end sooner. At least 1 ns.
   [[nodiscard]] Duration least_delay(PortId port) const;

@@ -4,29 +4,45 @@
 
 namespace simclock::network {
 
-Partitions::Partitions(const scenario::Scenario& scenario) {
+Partitions::Partitions(const scenario::Scenario& scenario, const events::Picks& picks) : picks_(picks) {
   if (!scenario.network.partitions.empty()) {
     by_guest_.resize(scenario.guests.size());
   }
   for (const auto& partition : scenario.network.partitions) {
+    for (const auto& [pick, side] : partition.picked) {
+      for (const GuestId guest : scenario.watches[scenario.picks[pick].watch].among) {
+        by_guest_[guest].push_back({&partition, side, pick});
+      }
+    }
     for (uint32_t side = 0; side < partition.sides.size(); ++side) {
       for (const GuestId guest : partition.sides[side]) {
-        by_guest_[guest].push_back({&partition, side});
+        by_guest_[guest].push_back({&partition, side, scenario::kNoPick});
       }
     }
   }
+}
+
+std::optional<uint32_t> Partitions::side_of(GuestId guest, const scenario::Partition& partition) const {
+  for (const Membership& each : by_guest_[guest]) {
+    if (each.partition == &partition && (each.pick == scenario::kNoPick || picks_.guest_of(each.pick) == guest)) {
+      return each.side;
+    }
+  }
+  return std::nullopt;
 }
 
 bool Partitions::separate(GuestId source, GuestId destination, Instant sent) const {
   if (by_guest_.empty()) {
     return false;
   }
-  return std::ranges::any_of(by_guest_[source], [&](const Membership& from) {
-    return sent >= from.partition->from && sent < from.partition->until &&
-           std::ranges::any_of(by_guest_[destination], [&](const Membership& to) {
-             return to.partition == from.partition &&
-                    (from.partition->one_way ? from.side < to.side : from.side != to.side);
-           });
+  return std::ranges::any_of(by_guest_[source], [&](const Membership& membership) {
+    const scenario::Partition& partition = *membership.partition;
+    if (sent < partition.from || sent >= partition.until) {
+      return false;
+    }
+    const auto from = side_of(source, partition);
+    const auto to = side_of(destination, partition);
+    return from && to && (partition.one_way ? *from < *to : *from != *to);
   });
 }
 

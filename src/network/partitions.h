@@ -1,7 +1,9 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
+#include "events/picks.h"
 #include "scenario/scenario.h"
 
 namespace simclock::network {
@@ -9,17 +11,21 @@ namespace simclock::network {
 // The scenario's partitions between guests.
 class Partitions {
  public:
-  explicit Partitions(const scenario::Scenario& scenario);
+  Partitions(const scenario::Scenario& scenario, const events::Picks& picks);
 
   [[nodiscard]] bool separate(GuestId source, GuestId destination, Instant sent) const;
+  // Empty if it is on no side. The partition must have begun.
+  [[nodiscard]] std::optional<uint32_t> side_of(GuestId guest, const scenario::Partition& partition) const;
 
  private:
   struct Membership {
     const scenario::Partition* partition;
     uint32_t side;
+    scenario::PickId pick;
   };
 
-  std::vector<std::vector<Membership>> by_guest_;
+  const events::Picks& picks_;
+  std::vector<std::vector<Membership>> by_guest_;  // Of one partition, those by a pick come first.
 };
 
 }  // namespace simclock::network

@@ -30,11 +30,12 @@ bool is_simple(const scenario::LinkSpec& spec) {
 
 }  // namespace
 
-Port::Port(const scenario::Scenario& scenario, const LinkHistory& history, PortId id) {
+Port::Port(const scenario::Scenario& scenario, const LinkHistory& history, const events::Picks& picks, PortId id) {
   const PortNumbering numbering(scenario);
   const auto changes = history.changes(id);
   const scenario::LinkSpec& spec = history.first_spec(id);
-  if (changes.empty() && is_simple(spec)) {
+  std::unique_ptr<AccessLink> access = history.changing_access(id, picks);
+  if (changes.empty() && !access && is_simple(spec)) {
     kilobits_a_second_ = spec.bandwidth.bits_per_second / 1000;
     latency_ns_ = spec.latency.count();
   } else {
@@ -43,13 +44,14 @@ Port::Port(const scenario::Scenario& scenario, const LinkHistory& history, PortI
                              (numbering.is_access(id) ? "" : "#" + std::to_string(id / 2));
     extras(history, id).random = Random(scenario.seed, name);
     extras_->changes = changes;
+    extras_->access = std::move(access);
     extras_->specs = &scenario.network.specs;
   }
 }
 
 Port::Outcome Port::send_slowly(Instant now, MutableByteView packet, Extras& queue) {
   const Instant start = std::max(now, busy_until_);
-  follow_changes(start);
+  follow_changes(now, start);
   if (spec().down) {
     return {.fate = Fate::kLinkDown};
   }
@@ -74,6 +76,11 @@ Port::Outcome Port::send_slowly(Instant now, MutableByteView packet, Extras& que
   return outcome;
 }
 
+Port::Outcome Port::carry_slowly(Instant sent, Instant departed) {
+  follow_changes(sent, departed);
+  return spec().down ? Outcome{.fate = Fate::kLinkDown} : propagate(departed);
+}
+
 Port::Outcome Port::propagate(Instant departed) {
   if (is_plain()) {
     return {departed + plain_latency()};
@@ -90,9 +97,13 @@ Port::Outcome Port::propagate(Instant departed) {
   return {extras_->last_arrival};
 }
 
-void Port::follow_changes(Instant until) {
+void Port::follow_changes(Instant joined, Instant starts) {
+  // Whom a later event will pick may not be known yet, so an access link goes by when the packet joined its queue.
+  if (extras_->access) {
+    extras_->spec = &extras_->access->at(joined);
+  }
   auto& changes = extras_->changes;
-  for (; !changes.empty() && changes.front().at <= until; changes = changes.subspan(1)) {
+  for (; !changes.empty() && changes.front().at <= starts; changes = changes.subspan(1)) {
     extras_->spec = &(*extras_->specs)[changes.front().spec];
   }
 }

@@ -30,7 +30,7 @@ class Port {
     uint32_t queued_bytes = 0;  // Waiting once it had joined, itself included.
   };
 
-  Port(const scenario::Scenario& scenario, const LinkHistory& history, PortId id);
+  Port(const scenario::Scenario& scenario, const LinkHistory& history, const events::Picks& picks, PortId id);
 
   // `now` never decreases. Marks the packet if the queue is past its ECN threshold. The port has no room to remember
   // `history` and `id`, which are those that it was made with.
@@ -46,7 +46,9 @@ class Port {
   [[nodiscard]] Duration plain_latency() const { return Duration{latency_ns_}; }
 
   // The wire alone, for a guest's uplink, whose queue and transmitter are the guest's.
-  Outcome propagate(Instant departed);
+  Outcome carry(Instant sent, Instant departed) {
+    return is_plain() ? Outcome{departed + plain_latency()} : carry_slowly(sent, departed);
+  }
 
   // Whether it differs from a new port for packets that come at `earliest` or later.
   [[nodiscard]] bool worth_saving(Instant earliest) const { return !is_plain() || busy_until_ > earliest; }
@@ -63,6 +65,7 @@ class Port {
     const scenario::LinkSpec* spec = nullptr;
     std::span<const scenario::LinkChange> changes;  // Still to come.
     const std::vector<scenario::LinkSpec>* specs = nullptr;
+    std::unique_ptr<AccessLink> access;
   };
 
   // Always up and the same, with no loss, no jitter and no marking of an empty queue; and its figures fit here, so that
@@ -70,7 +73,9 @@ class Port {
   [[nodiscard]] bool is_plain() const { return kilobits_a_second_ != 0; }
   [[nodiscard]] const scenario::LinkSpec& spec() const { return *extras_->spec; }
   Outcome send_slowly(Instant now, MutableByteView packet, Extras& queue);
-  void follow_changes(Instant until);
+  Outcome carry_slowly(Instant sent, Instant departed);
+  Outcome propagate(Instant departed);
+  void follow_changes(Instant joined, Instant starts);
   [[nodiscard]] uint64_t backlog_in(const scenario::QueueSize& unit) const;
   Extras& extras(const LinkHistory& history, PortId id);
 

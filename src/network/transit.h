@@ -29,6 +29,8 @@ struct Transit {
   bool overtook_checkpoint = false;
 
   [[nodiscard]] bool dropped() const { return fate != Fate::kDelivered; }
+  // It has crossed its last port, and waits for the instant of its arrival.
+  [[nodiscard]] bool is_landing() const { return came_from == port; }
   MutableByteView bytes() { return {reinterpret_cast<uint8_t*>(this + 1), size}; }
   [[nodiscard]] ByteView with_bytes() const { return {reinterpret_cast<const uint8_t*>(this), sizeof *this + size}; }
 

@@ -14,6 +14,7 @@ inline constexpr int64_t kMaxRouters = 1'000'000;
 inline constexpr int64_t kMaxLinks = 10'000'000;
 inline constexpr int64_t kMaxEvents = 10'000;           // Occurrences of one.
 inline constexpr int64_t kMaxEventTargets = 5'000'000;  // Guests and links, counted each time that they are named.
+inline constexpr size_t kMaxPicks = 10'000;
 inline constexpr int64_t kMaxHosts = 1000;
 inline constexpr uint64_t kMaxRunsInAStudy = 100'000;
 inline constexpr int64_t kMaxCores = 4096;

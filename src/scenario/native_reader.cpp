@@ -17,8 +17,8 @@ namespace {
 // An extra key is allowed if it is plainly there to hold what aliases refer to.
 void check_top_level_keys(const Field& root) {
   constexpr auto kKeys =
-      std::to_array<std::string_view>({"duration", "seed", "window", "trace", "epoch", "rewrite_calls", "end_early",
-                                       "vars", "network", "guests", "events", "metrics"});
+      std::to_array<std::string_view>({"duration", "seed", "fault_seed", "window", "trace", "epoch", "rewrite_calls",
+                                       "end_early", "vars", "network", "guests", "events", "metrics"});
   for (const Field& entry : root.entries()) {
     const bool holds_anchors = entry.key().starts_with("x-") || entry.is_anchored();
     if (std::ranges::find(kKeys, entry.key()) == kKeys.end() && !holds_anchors && entry.key() != "$schema") {
@@ -100,12 +100,14 @@ Scenario read_native_scenario(const Document& document, const std::filesystem::p
   Bundle bundle(file, scenario.bundle);
   Roster roster(scenario.guests);
   ProfileFiles profiles(file, scenario.profiles);
-  read_guests(guests, topology, link_defaults, bundle, profiles, roster);
+  read_guests(guests, topology, link_defaults, bundle, profiles, scenario.seed, roster);
   roster.check_connected(topology);
   if (overrides.hosts) {
     roster.check_hosts(*overrides.hosts);
   }
-  read_events(root.items_of("events"), scenario.seed, roster, topology);
+  uint64_t fault_seed = scenario.seed;
+  root.read("fault_seed", fault_seed, parse_seed);
+  read_events(root.items_of("events"), fault_seed, roster, topology, scenario);
   scenario.metrics = read_metrics(root.entries_of("metrics"), roster);
   return scenario;
 }

@@ -163,6 +163,16 @@ Picoseconds parse_picoseconds(std::string_view text) {
   return Picoseconds{std::llround(parse_nanoseconds(text, 24h) * Picoseconds{1ns}.count())};
 }
 
+Duration draw_duration(std::string_view text, Random& random) {
+  const size_t dots = text.find("..");
+  const Duration least = parse_duration(text.substr(0, dots));
+  const Duration most = dots == std::string_view::npos ? least : parse_duration(text.substr(dots + 2));
+  if (most < least) {
+    throw InputError(fmt::format("the range {} ends before it starts", text));
+  }
+  return least + Duration{random.below((most - least).count() + 1)};
+}
+
 Duration parse_signed_duration(std::string_view text) {
   return text.starts_with('-') ? -parse_duration(text.substr(1)) : parse_duration(text);
 }

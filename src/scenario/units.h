@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/bandwidth.h"
+#include "base/random.h"
 #include "base/time.h"
 #include "scenario/profile.h"
 #include "scenario/scenario.h"
@@ -16,6 +17,8 @@ namespace simclock::scenario {
 
 // 5ms, 1.5 s, 100µs, 2min, 1h30m, 0.
 Duration parse_duration(std::string_view text);
+// The same, or one drawn from a range such as 1s..3s.
+Duration draw_duration(std::string_view text, Random& random);
 // The same, with a sign allowed.
 Duration parse_signed_duration(std::string_view text);
 // The same with no sign, keeping thousandths of a nanosecond: 0.25ns.

@@ -23,7 +23,7 @@ class PortTest : public ::testing::Test {
   Port& port() {
     if (!port_) {
       history_.emplace(sketch_.scenario);
-      port_.emplace(sketch_.scenario, *history_, 0);
+      port_.emplace(sketch_.scenario, *history_, picks_, 0);
     }
     return *port_;
   }
@@ -38,6 +38,7 @@ class PortTest : public ::testing::Test {
 
   testing::Sketch sketch_;
   std::optional<LinkHistory> history_;
+  events::Picks picks_{{}, {}};
   std::optional<Port> port_;
   Bytes packet_;
 };

@@ -43,6 +43,65 @@ TEST(Events, ReachGuestsInTimeOrderWithOverlapsMerged) {
                                                         Pair(8s, Kind::kKill), Pair(9s, Kind::kStart)));
 }
 
+TEST(Events, TheFaultSeedDrawsTheEventsAndNothingElse) {
+  const auto load = [](const std::string& seeds) {
+    return Folder()
+        .load(kHeader + seeds + "\nguests: {g: {run: sleep 1, start: 0s..1s}}\nevents: [{at: 2s..9s, kill: g}]")
+        .guests[0];
+  };
+  const Guest plain = load("seed: 3");
+  EXPECT_EQ(encode(plain), encode(load("seed: 3\nfault_seed: 3")));
+  EXPECT_NE(plain.events[0].at, load("seed: 3\nfault_seed: 4").events[0].at);
+  EXPECT_EQ(plain.processes[0].start, load("seed: 3\nfault_seed: 4").processes[0].start);
+  EXPECT_EQ(plain.events[0].at, load("seed: 4\nfault_seed: 3").events[0].at);
+  EXPECT_NE(plain.processes[0].start, load("seed: 4\nfault_seed: 3").processes[0].start);
+}
+
+TEST(Events, MisuseIsNamed) {
+  for (const auto& [event, cause] : std::vector<std::pair<std::string, std::string>>{
+           {"{at: 1s, kill: {last_printed: '(', among: g}}", "not a regular expression"},
+           {"{at: 1s, kill: {last_printed: x}}", "'among' is missing"},
+           {"{at: 1s, kill: {last_printd: x, among: g}}", "did you mean 'last_printed'"},
+           {"{at: 50ms, kill: {last_printed: x, among: g}}", "later than 100ms"},
+           {"{at: 1s, kill: {any: {last_printed: x, among: g}}}", "cannot stand inside"},
+           {"{at: 1s, signal: g}", "'with' is missing"},
+           {"{at: 1s, signal: g, with: SIGHUPP}", "unknown signal"},
+           {"{at: 1s, signal: g, with: HUP, for: 1s}", "'for' cannot be combined"},
+           {"{at: 1s, kill: g, with: HUP}", "'with' cannot be combined"},
+           {"{at: 1s, guest: g}", "'set' is missing"},
+           {"{at: 1s, guest: g, set: {disk: {}}}", "changes nothing"},
+           {"{at: 1s, guest: g, set: {loss: 1%}}", "unknown key 'loss'"},
+           {"{at: 1s, guest: g, set: {cpu: {cores: 2}}}", "unknown key 'cores'"},
+           {"{at: 1s, guest: g, set: {clock: {offset: 1s}}, for: 1s}", "cannot have a 'for'"},
+           {"{at: 1s, guest: g, set: {clock: {offset: -1s}}}", "move g's clock back"},
+           {"{at: 2s, guest: g, set: {clock: {offset: 1s}}}, {at: 1s, guest: g, set: {clock: {offset: 2s}}}",
+            "clock back"},
+           {"{at: 1s, guest: v, set: {disk: {size: 1GB}}}", "disk.size cannot change"}}) {
+    EXPECT_THAT(
+        Folder().error(kHeader + "guests: {g: {run: sleep 1}, v: {kind: vm, run: sleep 1}}\nevents: [" + event + "]"),
+        testing::HasSubstr(cause));
+  }
+}
+
+TEST(Members, HaveTheirOwnSettingsOverTheGroups) {
+  const std::string group = kHeader + R"(
+network: {routers: [a, b], links: [{between: [a, b]}]}
+guests:
+  db:
+    count: 3
+    at: a
+    run: sleep 1
+    disk: {fsync: 1ms, iops: 500}
+    members: )";
+  const Scenario scenario = Folder().load(group + "{db1: {at: b, disk: {fsync: 9ms}, run: 'sleep {{index + 4}}'}}");
+  EXPECT_EQ(std::tuple(scenario.guests[1].disk.fsync, scenario.guests[1].disk.iops, scenario.guests[2].disk.fsync),
+            std::tuple(9ms, 500, 1ms));
+  EXPECT_THAT(scenario.guests[1].processes[0].arguments, ElementsAre("sleep", "5"));
+  EXPECT_EQ(router_of(scenario, "db1") + router_of(scenario, "db2"), "ba");
+  EXPECT_THAT(Folder().error(group + "{db3: {}}"), testing::HasSubstr("no guest of this group"));
+  EXPECT_THAT(Folder().error(group + "{db1: {count: 2}}"), testing::HasSubstr("members.db1.count: only the group"));
+}
+
 TEST(Events, PartitionsNameGuestsOrGroups) {
   const auto partitions = with_events(R"(
   - {at: 1s, partition: [[db0], [db1, db2]], for: 5s}

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "records/analysis/metrics.h"
+#include "records/analysis/past_events.h"
 
 namespace simclock::cluster {
 namespace {
@@ -104,6 +105,30 @@ void describe_metrics(Summary& summary, const scenario::Scenario& scenario, cons
   } catch (const std::runtime_error& error) {
     add_warning(summary, fmt::format("the metrics could not be taken: {}", error.what()));
   }
+}
+
+void describe_events(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results) try {
+  const bool has_events =
+      !scenario.network.changes.empty() || !scenario.network.partitions.empty() ||
+      std::ranges::any_of(scenario.guests, [](const scenario::Guest& guest) { return !guest.events.empty(); });
+  if (!has_events || summary.virtual_seconds == 0) {
+    return;
+  }
+  const records::SavedRun run(results);
+  summary.events.clear();
+  for (const records::PastEvent& event : records::past_events(scenario, records::picks_of(run), run.manifest.limit())) {
+    summary.events.push_back({to_ns(event.at), event.action, {}, event.text});
+    for (const GuestId guest : event.guests) {
+      summary.events.back().guests.push_back(scenario.guests[guest].name);
+    }
+  }
+  if (const auto missed = std::ranges::find(summary.events, "nobody", &Summary::Event::action);
+      missed != summary.events.end()) {
+    add_warning(summary,
+                fmt::format("the event at {:g} s did nothing. {}", in_seconds(Duration{missed->at_ns}), missed->text));
+  }
+} catch (const std::runtime_error& error) {
+  add_warning(summary, fmt::format("the events could not be listed: {}", error.what()));
 }
 
 std::vector<Usage::Guest> guest_usage(const Outcome& outcome, const scenario::Scenario& scenario) {

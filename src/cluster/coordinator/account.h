@@ -17,6 +17,7 @@ void describe_wall_time(Summary& summary, double wall_seconds);
 void describe_outcome(Summary& summary, const Outcome& outcome, const scenario::Scenario& scenario);
 // Only for a run that has ended: a figure from part of one would mislead.
 void describe_metrics(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results);
+void describe_events(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results);
 
 std::vector<Usage::Guest> guest_usage(const Outcome& outcome, const scenario::Scenario& scenario);
 

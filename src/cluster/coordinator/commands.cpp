@@ -279,6 +279,7 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
   summary.hosts = std::max<uint64_t>(summary.hosts, setup.hosts);
   summary.build = build_text(setup.build);
   std::optional<std::string> failure = gather_saved(archive, ledger, site, votes, setup.scenario, summary);
+  describe_events(summary, setup.scenario, folder.path());
   describe_metrics(summary, setup.scenario, folder.path());
   if (const auto single_copy = find_single_copy(ledger, inventories_of(contacts))) {
     add_warning(summary, *single_copy);

@@ -226,6 +226,7 @@ Summary Reporter::conclude(const Leader& leader, const Verdict& verdict, const S
   describe_shown(summary_, shown);
   if (verdict.kind == Verdict::Kind::kEnded && outcome_) {
     describe_outcome(summary_, *outcome_, scenario_);
+    describe_events(summary_, scenario_, folder_.path());
     describe_metrics(summary_, scenario_, folder_.path());
   } else {
     summary_.status = verdict.kind == Verdict::Kind::kInterrupted ? "interrupted" : "failed";

@@ -28,6 +28,12 @@ struct Summary {
   struct Figure {
     double value = 0;
   };
+  struct Event {
+    int64_t at_ns = 0;
+    std::string action;
+    std::vector<std::string> guests;
+    std::string text;
+  };
   struct Recovery {
     std::string lost;
     std::string cause;
@@ -55,6 +61,7 @@ struct Summary {
   std::vector<Recovery> recoveries;
   std::vector<std::string> warnings;
   std::map<std::string, Figure> metrics;
+  std::vector<Event> events;
   bool ended = false;  // The experiment reached its end, so there is nothing to resume.
   int64_t duration_ns = 0;
   int64_t checkpoint_ns = 0;

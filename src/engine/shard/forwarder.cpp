@@ -15,22 +15,32 @@ constexpr size_t kInboundLead = 4;
 constexpr size_t kPortsThatStayCached = 128;
 constexpr Duration kSoon = 200ns;
 
+bool may_be_picked(const scenario::Guest& guest) {
+  return std::ranges::any_of(guest.events, [](const auto& event) { return event.pick != scenario::kNoPick; });
+}
+
 }  // namespace
 
-Forwarder::Forwarder(const scenario::Scenario& scenario, const Layout& layout, ShardId shard, Exits& exits)
+Forwarder::Forwarder(const scenario::Scenario& scenario, const Layout& layout, ShardId shard,
+                     const events::Picks& picks, Exits& exits)
     : scenario_(scenario),
       layout_(layout),
       exits_(exits),
       numbering_(scenario),
       history_(scenario),
-      partitions_(scenario),
+      partitions_(scenario, picks),
       signposts_(scenario, layout, shard),
       is_own_guest_(scenario.guests.size()) {
   for (const auto& [id, signpost] : signposts_.take_ports()) {
-    ports_.push_back({{scenario, history_, id}, layout.ports[id].offset, signpost, id});
+    ports_.push_back({{scenario, history_, picks, id}, layout.ports[id].offset, signpost, id});
     ++port_counts_[static_cast<size_t>(signpost.stage)];
     if (signpost.is_downlink) {
       is_own_guest_[numbering_.guest_of(id)] = true;
+      // What becomes of a packet may hang on a pick, so it may not run ahead of the horizon.
+      if (may_be_picked(scenario.guests[numbering_.guest_of(id)])) {
+        ports_.back().lands_on_time = 1;
+        ports_.back().signpost.has_one_feeder = false;
+      }
     }
   }
   troubles_.resize(ports_.size());
@@ -79,7 +89,7 @@ void Forwarder::set_off() {
     const uint32_t uplink = launched_[next].local;
     // Having no way to go counts before being lost on the uplink.
     const Fate fate = packet->fate;
-    apply(ports_[uplink].port.propagate(packet->departed), uplink, *packet);
+    apply(ports_[uplink].port.carry(packet->sent, packet->departed), uplink, *packet);
     packet->fate = fate == Fate::kDelivered ? packet->fate : fate;
     if (const auto local = turn(uplink, *packet)) {
       wait_at(*local, std::move(packet));
@@ -91,7 +101,7 @@ void Forwarder::set_off() {
 // It may wait long enough to leave the cache, and is often copied out again after its first hop.
 Instant Forwarder::enqueue(OwnedTransit packet) {
   const PortPlace& place = layout_.ports[packet->port];
-  const Event event{.due = packet->at - place.offset,
+  const Event event{.due = due_of(*packet),
                     .packet = packet.get(),
                     .local = signposts_.index_of(packet->port),
                     .came_from = packet->came_from,
@@ -104,6 +114,12 @@ void Forwarder::wait_at(uint32_t local, OwnedTransit packet) {
   const Instant due = packet->at - ports_[local].offset;
   const network::PortId came_from = packet->came_from;
   queue_of(ports_[local].signpost.stage).push({due, packet.release(), local, came_from, sizeof(Transit)});
+}
+
+void Forwarder::land(uint32_t downlink, OwnedTransit packet) {
+  packet->came_from = packet->port;
+  const Instant due = packet->at;
+  queue_of(Stage::kInbound).push({due, packet.release(), downlink, ports_[downlink].id, sizeof(Transit)});
 }
 
 bool Forwarder::has_cold_ports(Stage stage) const {
@@ -199,6 +215,9 @@ void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {
 // other is due, and never meets the heap. Nor need it wait at a port with one feeder, since a link never reorders.
 void Forwarder::travel(const Event& event, Instant until) {
   OwnedTransit packet(event.packet);
+  if (packet->is_landing()) [[unlikely]] {
+    return exits_.to_guest(*packet);
+  }
   const Stage stage = ports_[event.local].signpost.stage;
   const auto must_wait = [&](const LocalPort& port) {
     return port.signpost.stage != stage || (!port.signpost.has_one_feeder && packet->at - port.offset >= until);
@@ -206,8 +225,8 @@ void Forwarder::travel(const Event& event, Instant until) {
   for (std::optional<uint32_t> local = event.local; local;) {
     cross(*local, *packet);
     if (ports_[*local].signpost.is_downlink) {
-      exits_.to_guest(*packet);
-      return;
+      return ports_[*local].lands_on_time && !packet->dropped() ? land(*local, std::move(packet))
+                                                                : exits_.to_guest(*packet);
     }
     local = turn(*local, *packet);
     if (local && must_wait(ports_[*local])) {

@@ -37,7 +37,8 @@ class Forwarder {
     ~Exits() = default;
   };
 
-  Forwarder(const scenario::Scenario& scenario, const Layout& layout, ShardId shard, Exits& exits);
+  Forwarder(const scenario::Scenario& scenario, const Layout& layout, ShardId shard, const events::Picks& picks,
+            Exits& exits);
   Forwarder(const Forwarder&) = delete;
   Forwarder& operator=(const Forwarder&) = delete;
   ~Forwarder();
@@ -78,7 +79,8 @@ class Forwarder {
     Signposts::Signpost signpost;
     network::PortId id = 0;
     uint32_t is_touched : 1 = 0;
-    uint32_t packets : 31 = 0;  // Since its last sample, like `bytes`.
+    uint32_t lands_on_time : 1 = 0;  // A downlink whose packets reach the guest only once they are due there.
+    uint32_t packets : 30 = 0;       // Since its last sample, like `bytes`.
     uint64_t bytes = 0;
   };
   static_assert(sizeof(LocalPort) == kCacheLine);
@@ -90,6 +92,10 @@ class Forwarder {
 
   StageQueue& queue_of(Stage stage) { return queues_[static_cast<size_t>(stage)]; }
 
+  [[nodiscard]] Instant due_of(const network::Transit& packet) const {
+    return packet.is_landing() ? packet.at : packet.at - layout_.ports[packet.port].offset;
+  }
+  void land(uint32_t downlink, network::OwnedTransit packet);
   [[nodiscard]] bool has_cold_ports(Stage stage) const;
   void choose_routes(network::Transit& packet, GuestId destination) const;
   void set_off();

@@ -46,7 +46,7 @@ Instant Forwarder::restore(const ForwarderState& state) {
   Instant first_due = kNever;
   for (ByteView rest = as_view(state.packets); !rest.empty(); rest = rest.subspan(network::first_transit_size(rest))) {
     const auto header = load<network::Transit>(rest.data());
-    first_due = std::min(first_due, header.at - layout_.ports[header.port].offset);
+    first_due = std::min(first_due, due_of(header));
     if (const uint32_t local = signposts_.index_of(header.port); local != Signposts::kElsewhere) {
       ports_[local].signpost.has_one_feeder = false;  // The checkpoint is a second.
       enqueue(network::copy_first_transit(rest));

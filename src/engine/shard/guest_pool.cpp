@@ -2,6 +2,7 @@
 
 #include <netinet/ip.h>
 
+#include <numeric>
 #include <utility>
 
 #include "base/coarse_clock.h"
@@ -19,19 +20,27 @@ News news_from(std::span<const Ledger> ledgers) {
 }
 
 GuestPool::GuestPool(const guest::World& world, const Layout& layout, ShardId shard, size_t guest_count,
-                     Exchange& exchange, Forwarder& forwarder, records::Recorder& recorder)
+                     Exchange& exchange, const events::Picks& picks, Forwarder& forwarder, records::Recorder& recorder)
     : world_(world),
       layout_(layout),
       shard_(shard),
       exchange_(exchange),
       desk_(exchange.desk(exchange.party_of(shard))),
+      picks_(picks),
       forwarder_(forwarder),
       recorder_(recorder),
       grid_(world.scenario().window),
       records_grants_(world.scenario().trace == scenario::TraceLevel::kFull),
       creep_watches_(guest_count),
       local_by_rank_(layout.order.guests.size()),
-      wakeups_(guest_count) {}
+      outages_(guest_count),
+      watcher_(world.scenario()),
+      picks_to_come_(world.scenario().picks.size()),
+      wakeups_(guest_count) {
+  std::iota(picks_to_come_.begin(), picks_to_come_.end(), 0);
+  std::ranges::sort(picks_to_come_, std::greater{},
+                    [&](scenario::PickId pick) { return world.scenario().picks[pick].at; });
+}
 
 void GuestPool::add(Ledger ledger, std::unique_ptr<guest::Guest> guest) {
   running_ = members_.size();
@@ -69,6 +78,21 @@ bool GuestPool::warm_next_to_wake(Instant soon) {
   return false;
 }
 
+void GuestPool::tell_the_picked(Instant horizon) {
+  for (; !picks_to_come_.empty(); picks_to_come_.pop_back()) {
+    next_pick_at_ = world_.scenario().picks[picks_to_come_.back()].at;
+    if (next_pick_at_ >= horizon) {
+      return;
+    }
+    if (const auto picked = picks_.guest_of(picks_to_come_.back())) {
+      if (const auto member = std::ranges::find(members_, *picked, &Member::id); member != members_.end()) {
+        member->guest->note_picked(picks_to_come_.back());
+      }
+    }
+  }
+  next_pick_at_ = Instant::max();
+}
+
 void GuestPool::grant(uint32_t local, Instant horizon) {
   running_ = local;
   recorder_.prefetch_guest(local);
@@ -94,8 +118,9 @@ void GuestPool::receive(network::Transit& packet) {
                                .bytes = packet.bytes()};
   if (members_[local].has_events && !packet.dropped()) [[unlikely]] {
     const scenario::Scenario& scenario = world_.scenario();
-    record.fate = ledgers_[local].reception.admit(scenario.guests[members_[local].id].events,
-                                                  kStart + scenario.duration, grid_.point_from(packet.at));
+    const Instant due = grid_.point_from(packet.at);
+    record.fate = ledgers_[local].reception.admit(outages_[local].at(due, scenario, members_[local].id, picks_),
+                                                  kStart + scenario.duration, due);
   }
   if (record.fate == Fate::kDelivered) {
     const Instant due = grid_.point_from(packet.at);
@@ -122,6 +147,10 @@ void GuestPool::transmit(Instant sent, Instant departed, ByteView packet) {
 
 void GuestPool::output(Instant at, guest::OutputStream stream, ByteView text) {
   recorder_.output(running_, at, stream, text);
+  if (stream != guest::OutputStream::kStrace && watcher_.watches(members_[running_].id)) {
+    watcher_.read(members_[running_].id, at, stream == guest::OutputStream::kStderr, text, ledgers_[running_].watched,
+                  [&](scenario::PickId pick, events::Sighting seen) { exchange_.publish_sighting(pick, seen); });
+  }
   if (stream == guest::OutputStream::kStrace) {
     exchange_.call_ring(exchange_.party_of(shard_)).add(members_[running_].id, at, text);
   } else {

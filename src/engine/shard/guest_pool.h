@@ -11,6 +11,8 @@
 #include "engine/shard/wake_queue.h"
 #include "engine/sync/exchange.h"
 #include "engine/sync/grid.h"
+#include "events/output_watcher.h"
+#include "events/timeline.h"
 #include "guest/reception.h"
 #include "guest/world.h"
 
@@ -24,7 +26,8 @@ struct Ledger {
   Instant failed = kNever;
   std::string failure;
   guest::Reception reception;
-  SIMCLOCK_FIELDS(guest, packets_sent, settled, failed, failure, reception)
+  events::WatchedOutput watched;
+  SIMCLOCK_FIELDS(guest, packets_sent, settled, failed, failure, reception, watched)
 };
 
 News news_from(std::span<const Ledger> ledgers);
@@ -36,13 +39,16 @@ using GuestFactory = std::function<std::unique_ptr<guest::Guest>(GuestId id, uin
 class GuestPool final : private guest::Sink {
  public:
   GuestPool(const guest::World& world, const Layout& layout, ShardId shard, size_t guest_count, Exchange& exchange,
-            Forwarder& forwarder, records::Recorder& recorder);
+            const events::Picks& picks, Forwarder& forwarder, records::Recorder& recorder);
 
   void add(Ledger ledger, std::unique_ptr<guest::Guest> guest);
 
   [[nodiscard]] Instant next_wakeup() const { return wakeups_.first().at; }
   // Grants every guest that has anything to do the time up to `horizon`.
   void run(Instant horizon) {
+    if (next_pick_at_ < horizon) [[unlikely]] {
+      tell_the_picked(horizon);
+    }
     while (next_wakeup() < horizon) {
       grant(wakeups_.first().guest, horizon);
     }
@@ -68,6 +74,7 @@ class GuestPool final : private guest::Sink {
     Instant warmed_for = kNever;  // A wake-up.
   };
 
+  void tell_the_picked(Instant horizon);
   void grant(uint32_t local, Instant horizon);
 
   void transmit(Instant sent, Instant departed, ByteView packet) override;
@@ -81,6 +88,7 @@ class GuestPool final : private guest::Sink {
   ShardId shard_;
   Exchange& exchange_;
   Desk& desk_;
+  const events::Picks& picks_;
   Forwarder& forwarder_;
   records::Recorder& recorder_;
   Grid grid_;
@@ -90,6 +98,10 @@ class GuestPool final : private guest::Sink {
   std::vector<Ledger> ledgers_;  // But for packets_sent.
   std::vector<CreepWatch> creep_watches_;
   std::vector<uint32_t> local_by_rank_;
+  std::vector<events::ForeseenOutages> outages_;
+  events::OutputWatcher watcher_;
+  std::vector<scenario::PickId> picks_to_come_;  // The first is last.
+  Instant next_pick_at_ = Instant::min();
   WakeQueue wakeups_;
   uint32_t running_ = 0;
   WallTime heard_at_;  // When the running guest began its grant, or last gave a sign of life.

@@ -31,9 +31,10 @@ Shard::Shard(const Setup& setup, Exchange& exchange, AgentLine& agent, const Gue
       own_lookahead_(setup.layout.lookahead[setup.id][setup.id]),
       began_at_(setup.restore ? setup.restore->at : kStart),
       recorder_(setup.world.scenario(), setup.plan.shards[setup.id].guests, began_at_),
-      forwarder_(setup.world.scenario(), setup.layout, setup.id, *this),
-      guests_(setup.world, setup.layout, setup.id, setup.plan.shards[setup.id].guests.size(), exchange, forwarder_,
-              recorder_),
+      picks_(setup.world.scenario(), [&exchange](scenario::PickId pick) { return exchange.sightings().read(pick); }),
+      forwarder_(setup.world.scenario(), setup.layout, setup.id, picks_, *this),
+      guests_(setup.world, setup.layout, setup.id, setup.plan.shards[setup.id].guests.size(), exchange, picks_,
+              forwarder_, recorder_),
       segments_(setup.id, began_at_, recorder_, forwarder_, agent),
       pacer_(exchange, setup.layout, setup.id, grid_),
       clock_(began_at_),
@@ -64,6 +65,9 @@ void Shard::restore(const RestorePoint& point, const GuestFactory& make_guest) {
     NetworkPiece piece = read_network_piece(folder / network_piece_name(number));
     clock_ = std::min(clock_, interval_start(forwarder_.restore(piece.forwarder)));
     for (Ledger& ledger : piece.ledgers) {
+      for (const auto& [pick, at] : ledger.watched.last_matches) {
+        exchange_.publish_sighting(pick, events::Sighting::of(ledger.guest, at));
+      }
       ledgers[ledger.guest] = std::move(ledger);
     }
   }

@@ -59,6 +59,7 @@ class Shard final : private Forwarder::Exits {
   Lookahead own_lookahead_;
   Instant began_at_;
   records::Recorder recorder_;
+  events::Picks picks_;
   Forwarder forwarder_;
   GuestPool guests_;
   SegmentCutter segments_;

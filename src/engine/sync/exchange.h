@@ -11,6 +11,7 @@
 #include "engine/sync/call_ring.h"
 #include "engine/sync/ring.h"
 #include "engine/sync/rota.h"
+#include "engine/sync/sighting_board.h"
 
 namespace simclock::engine {
 
@@ -81,6 +82,10 @@ class Exchange {
   // Moves a board's clock on, and wakes the workers that were waiting for that.
   void publish_clock(ShardId shard, Instant clock);
   void publish_news(ShardId shard, const News& news);
+  void publish_sighting(scenario::PickId pick, events::Sighting sighting) {
+    header_->news_version += header_->sightings.post(pick, sighting) ? 1 : 0;
+  }
+  SightingBoard& sightings() { return header_->sightings; }
   [[nodiscard]] uint32_t news_version() const { return header_->news_version.load(); }
 
   // Nothing happens anywhere before this shifted time that has not happened yet.
@@ -119,6 +124,7 @@ class Exchange {
   struct alignas(kCacheLine) Header {
     std::atomic<Instant> idle_until{kNotStarted};
     std::atomic<uint32_t> news_version{0};
+    SightingBoard sightings;
   };
 
   static size_t memory_size(size_t shards, size_t parties);

@@ -1,4 +1,5 @@
-// A message is a Header, a ShardState for each of the sender's shards if it is a neighbour, packets, and NewsItems.
+// A message is a Header, a ShardState for each of the sender's shards if it is a neighbour, packets, SightingItems and
+// NewsItems.
 
 #include "engine/sync/relay.h"
 
@@ -12,6 +13,12 @@ struct Header {
   Instant idle_until;
   ShardState side;  // For a branch of the grapevine.
   uint64_t packet_bytes;
+  uint64_t sightings;
+};
+
+struct SightingItem {
+  uint64_t pick;
+  events::Sighting sighting;
 };
 
 // News is passed on for third parties too, so that it is never overtaken by an idle_until that came by another way.
@@ -137,16 +144,28 @@ bool Relay::is_due(const Peer& peer, const Snapshot& now) const {
   return now.looks_idle && is_news_for_skipping(peer.outlook, now.outlook, sent_until);
 }
 
+uint64_t Relay::add_sightings(Peer& peer) {
+  uint64_t added = 0;
+  peer.sightings.resize(exchange_.sightings().end());
+  for (scenario::PickId pick = 0; pick < peer.sightings.size(); ++pick) {
+    if (const SightingItem item{pick, exchange_.sightings().read(pick)}; item.sighting != peer.sightings[pick]) {
+      peer.sightings[pick] = item.sighting;
+      append(peer.message, bytes_of(item));
+      ++added;
+    }
+  }
+  return added;
+}
+
 void Relay::tell(Peer& peer, const Snapshot& now, const Send& send) {
   Header header{.idle_until = now.idle_until, .packet_bytes = peer.message.size() - preamble_size(peer)};
   if (grapevine_.is_branch(peer.host)) {
     header.side = grapevine_.state_for(peer.host, {now.clock, now.outlook});
     grapevine_.told(peer.host, header.side);
   }
-  std::memcpy(peer.message.data(), &header, sizeof header);
-  std::memcpy(peer.message.data() + sizeof header, local_.data(), preamble_size(peer) - sizeof header);
   if (const uint32_t version = exchange_.news_version(); version != peer.news_version) {
     peer.news_version = version;
+    header.sightings = add_sightings(peer);
     for (ShardId shard = 0; shard < peer.news.size(); ++shard) {
       if (const NewsItem item{shard, exchange_.board(shard).news()}; item.news != peer.news[shard]) {
         peer.news[shard] = item.news;
@@ -154,6 +173,8 @@ void Relay::tell(Peer& peer, const Snapshot& now, const Send& send) {
       }
     }
   }
+  std::memcpy(peer.message.data(), &header, sizeof header);
+  std::memcpy(peer.message.data() + sizeof header, local_.data(), preamble_size(peer) - sizeof header);
   send(peer.host, peer.message);
   peer.message.resize(preamble_size(peer));
   peer.promise = promise_to(peer, now);
@@ -166,6 +187,12 @@ void Relay::hear(uint32_t host, ByteView message) {
   const auto header = load<Header>(take(message, sizeof(Header)).data());
   ByteView states = take(message, peer.shards.size() * sizeof(ShardState));
   pass_on(take(message, header.packet_bytes));
+  for (uint64_t left = header.sightings; left > 0; --left) {
+    const auto item = load<SightingItem>(take(message, sizeof(SightingItem)).data());
+    if (item.pick < scenario::kMaxPicks) {
+      exchange_.publish_sighting(item.pick, item.sighting);
+    }
+  }
   while (!message.empty()) {
     const auto item = load<NewsItem>(take(message, sizeof(NewsItem)).data());
     if (item.shard < exchange_.shard_count() && exchange_.party_of(item.shard) == exchange_.relay()) {

@@ -40,6 +40,7 @@ class Relay {
     Instant interval = kNotStarted;
     Outlook outlook;
     std::vector<News> news;
+    std::vector<events::Sighting> sightings;
     uint32_t news_version = 0;
   };
   struct Snapshot {
@@ -55,6 +56,8 @@ class Relay {
   void collect_packets();
   [[nodiscard]] Instant promise_to(const Peer& peer, const Snapshot& now) const;
   [[nodiscard]] bool is_due(const Peer& peer, const Snapshot& now) const;
+  // Those that it has not been told; gives how many.
+  uint64_t add_sightings(Peer& peer);
   void tell(Peer& peer, const Snapshot& now, const Send& send);
   void note_sent_until(const Outlook& outlook);
   void pass_on(ByteView packets);

@@ -16,7 +16,7 @@ namespace simclock::kernel {
 // guest cannot tell.
 class GuestLoop {
  public:
-  GuestLoop(GuestId id, machine::Machine& machine) : kernel_(id, machine), cpu_(kernel_), supervisor_(kernel_) {}
+  GuestLoop(GuestId id, machine::Machine& machine) : kernel_(id, machine), cpu_(kernel_), supervisor_(kernel_, cpu_) {}
 
   // As Guest::deliver.
   Instant deliver(Instant due, ByteView packet);
@@ -39,7 +39,7 @@ class GuestLoop {
 
   Kernel& kernel() { return kernel_; }
   Cpu& cpu() { return cpu_; }
-  [[nodiscard]] const Supervisor& supervisor() const { return supervisor_; }
+  Supervisor& supervisor() { return supervisor_; }
 
  private:
   void handle_event();

@@ -66,6 +66,11 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
     return {.next_wakeup = loop_.next_wakeup(), .latest_read = loop_.kernel().now()};
   }
 
+  void note_picked(uint32_t pick) override {
+    const Machine::Scope scope(machine_);
+    loop_.supervisor().note_picked(pick);
+  }
+
   void warm_up() override {
     if (!std::exchange(is_warm_, true)) {
       footprint_.prefetch();

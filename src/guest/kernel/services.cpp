@@ -12,7 +12,6 @@
 namespace simclock::kernel {
 namespace {
 
-using EventKind = scenario::GuestEvent::Kind;
 using Expected = scenario::Expectation::Kind;
 
 // Guests that start together must not read the same clock: Raft members seed their timers from it.
@@ -36,6 +35,16 @@ bool meets(const scenario::Process& spec, int status, bool told_to_stop) {
       break;
   }
   return true;
+}
+
+uint64_t bit_of(int signal) { return signal >= 1 && signal < NSIG ? uint64_t{1} << (signal - 1) : 0; }
+
+// It died of such a signal, or left in good order after one that asks for that.
+bool ended_by_event(int status, uint64_t signals_sent) {
+  const uint64_t causes = WIFSIGNALED(status)        ? bit_of(WTERMSIG(status))
+                          : WEXITSTATUS(status) == 0 ? bit_of(SIGTERM) | bit_of(SIGINT) | bit_of(SIGQUIT)
+                                                     : bit_of(WEXITSTATUS(status) - kShellSignalBase);
+  return (causes & signals_sent) != 0;
 }
 
 std::string describe(const scenario::Expectation& expect) {
@@ -75,26 +84,32 @@ void Services::on_told_to_stop(size_t index) {
   services_[index].told_to_stop = true;
 }
 
+void Services::on_signalled(int signal) {
+  for (Service& service : services_) {
+    service.signals_sent |= service.pid != 0 ? bit_of(signal) : 0;
+  }
+}
+
 std::optional<std::string> Services::on_exit(const scenario::Guest& spec, int pid, int status) {
   const auto service = std::ranges::find(services_, pid, &Service::pid);
   if (service == services_.end()) {
     return std::nullopt;
   }
   const scenario::Process& process = spec.processes[service - services_.begin()];
-  if (meets(process, status, std::exchange(*service, {}).told_to_stop)) {
+  const Service ended = std::exchange(*service, {});
+  if (meets(process, status, ended.told_to_stop) || ended_by_event(status, ended.signals_sent)) {
     return std::nullopt;
   }
   return name_of(process) + " " + describe_exit(status) + ", but the scenario expects " + describe(process.expect);
 }
 
-bool Services::is_settled(const scenario::Guest& spec, size_t next_event) const {
+bool Services::is_settled(const scenario::Guest& spec) const {
   for (size_t index = 0; index < services_.size(); ++index) {
     if (services_[index].start != kNever || (services_[index].pid != 0 && spec.processes[index].expect.awaited())) {
       return false;
     }
   }
-  return std::ranges::count(std::span{spec.events}.subspan(next_event), EventKind::kStart,
-                            &scenario::GuestEvent::kind) == 0;
+  return true;
 }
 
 std::vector<std::string> Services::unmet_expectations(const scenario::Guest& spec) const {

@@ -20,6 +20,7 @@ class Services {
     Instant stop = kNever;   // While it waits to be stopped.
     int pid = 0;             // While it runs.
     bool told_to_stop = false;
+    uint64_t signals_sent = 0;  // By events: a bit for each, from the lowest.
   };
 
   explicit Services(const scenario::Guest& spec) : services_(spec.processes.size()) {}
@@ -29,11 +30,13 @@ class Services {
   // A pid of 0 means that it could not start.
   void on_started(size_t index, int pid);
   void on_told_to_stop(size_t index);
+  // An event sends it to every process that runs.
+  void on_signalled(int signal);
   // Gives the reason to fail the run, if there is one. Other pids are ignored.
   std::optional<std::string> on_exit(const scenario::Guest& spec, int pid, int status);
 
   [[nodiscard]] std::span<const Service> all() const { return services_; }
-  [[nodiscard]] bool is_settled(const scenario::Guest& spec, size_t next_event) const;
+  [[nodiscard]] bool is_settled(const scenario::Guest& spec) const;
   // If the run were to end now.
   [[nodiscard]] std::vector<std::string> unmet_expectations(const scenario::Guest& spec) const;
 

@@ -5,23 +5,29 @@
 #include <algorithm>
 
 #include "guest/kernel/core/process_table.h"
+#include "guest/kernel/cpu/cpu.h"
+#include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/file_system.h"
+#include "guest/kernel/files/tree/volume.h"
+#include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/process/lifecycle.h"
+#include "guest/world.h"
 
 namespace simclock::kernel {
 
 using EventKind = scenario::GuestEvent::Kind;
 
-Supervisor::Supervisor(Kernel& kernel) : kernel_(kernel), services_(kernel.spec()) {
+Supervisor::Supervisor(Kernel& kernel, Cpu& cpu) : kernel_(kernel), cpu_(cpu), services_(kernel.spec()) {
   kernel.processes().init = this;
   power_on();
 }
 
 void Supervisor::act() {
-  const std::vector<scenario::GuestEvent>& events = kernel_.spec().events;
-  for (; next_event_ < events.size() && events[next_event_].at <= kernel_.now(); ++next_event_) {
-    apply(events[next_event_].kind);
+  while (timeline_.next_at(kernel_.spec()) <= kernel_.now()) {
+    if (const auto event = timeline_.take(kernel_.spec())) {
+      apply(*event);
+    }
   }
   for (size_t index = 0; index < services_.all().size() && !paused_; ++index) {
     if (services_.all()[index].start <= kernel_.now()) {
@@ -34,15 +40,39 @@ void Supervisor::act() {
   review();
 }
 
-void Supervisor::apply(EventKind event) {
-  if (event == EventKind::kStart && !powered_) {
-    kernel_.network().set_powered(true);
-    power_on();
-  } else if (event == EventKind::kKill && powered_) {
-    power_off();
-  } else if (event == EventKind::kPause || event == EventKind::kResume) {
-    set_paused(event == EventKind::kPause && powered_);
+void Supervisor::apply(const scenario::GuestEvent& event) {
+  switch (event.kind) {
+    case EventKind::kStart:
+      kernel_.network().set_powered(true);
+      return power_on();
+    case EventKind::kKill:
+      return power_off();
+    case EventKind::kPause:
+    case EventKind::kResume:
+      return set_paused(event.kind == EventKind::kPause && powered_);
+    case EventKind::kSignal:
+      return signal_services(static_cast<int>(event.value));
+    case EventKind::kSet:
+    case EventKind::kUnset:
+      return follow_settings();
   }
+}
+
+void Supervisor::signal_services(int signal) {
+  services_.on_signalled(signal);
+  for (const Services::Service& service : services_.all()) {
+    if (service.pid != 0) {
+      kernel_.processes().send_signal(service.pid, signal);
+    }
+  }
+}
+
+void Supervisor::follow_settings() {
+  const scenario::GuestSettings settings = timeline_.settings(guest::world().scenario(), kernel_.id());
+  kernel_.set_clock_error(settings.clock);
+  kernel_.files().volume().disk().change(settings.disk);
+  kernel_.network().ip().change_uplink(settings.uplink);
+  cpu_.follow(settings.speed_thousandths);
 }
 
 void Supervisor::power_on() {
@@ -90,12 +120,11 @@ void Supervisor::on_child_exit(int pid, int status) {
 }
 
 void Supervisor::review() {
-  if (!settled_ && services_.is_settled(kernel_.spec(), next_event_)) {
+  if (!settled_ && services_.is_settled(kernel_.spec()) && !timeline_.may_start_again(kernel_.spec())) {
     settled_ = true;
     kernel_.outbox().add_settled(kernel_.now());
   }
-  const std::vector<scenario::GuestEvent>& events = kernel_.spec().events;
-  next_action_ = next_event_ < events.size() ? events[next_event_].at : kNever;
+  next_action_ = timeline_.next_at(kernel_.spec());
   for (const Services::Service& service : services_.all()) {
     next_action_ = paused_ ? next_action_ : std::min({next_action_, service.start, service.stop});
   }

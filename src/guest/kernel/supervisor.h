@@ -3,17 +3,22 @@
 #include <string>
 #include <vector>
 
+#include "events/timeline.h"
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/services.h"
 
 namespace simclock::kernel {
 
+class Cpu;
+
 // A guest's init. It starts and stops the scenario's processes, judges how they end, and carries out the guest's
-// events: power loss, power on and pauses.
+// events: power loss, power on, pauses, signals and changes of its settings.
 class Supervisor final : private InitProcess {
  public:
-  explicit Supervisor(Kernel& kernel);
+  Supervisor(Kernel& kernel, Cpu& cpu);
+
+  void note_picked(scenario::PickId pick) { timeline_.note_picked(pick); }
 
   // When it next has something to do.
   [[nodiscard]] Instant next_action() const { return next_action_; }
@@ -31,7 +36,9 @@ class Supervisor final : private InitProcess {
   void on_child_exit(int pid, int status) override;
   [[nodiscard]] bool may_interrupt() const override { return settled_ || next_action_ != kNever; }
 
-  void apply(scenario::GuestEvent::Kind event);
+  void apply(const scenario::GuestEvent& event);
+  void signal_services(int signal);
+  void follow_settings();
   void power_on();
   void power_off();
   void set_paused(bool paused);
@@ -44,8 +51,9 @@ class Supervisor final : private InitProcess {
   bool paused_ = false;
   bool powered_ = false;
   bool settled_ = false;
-  size_t next_event_ = 0;
   Kernel& kernel_;
+  Cpu& cpu_;
+  events::Timeline timeline_;
   Services services_;
 };
 

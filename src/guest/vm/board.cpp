@@ -64,11 +64,12 @@ void Board::serve() {
       }
       case SIMCLOCK_DISK_TRANSFER: {
         const Instant answered = disk_queue_.transfer(now(), request.time);
-        kernel_->reply({.time = to_uptime(answered), .free_until = to_uptime(disk_queue_.drained_at())});
+        kernel_->reply(
+            {.kind = disk_outcome(), .time = to_uptime(answered), .free_until = to_uptime(disk_queue_.drained_at())});
         break;
       }
       case SIMCLOCK_DISK_FLUSH:
-        kernel_->reply({.time = to_uptime(disk_queue_.flush(now()))});
+        kernel_->reply({.kind = disk_outcome(), .time = to_uptime(disk_queue_.flush(now()))});
         break;
       case SIMCLOCK_DISK_WROTE:
       case SIMCLOCK_DISK_READ:

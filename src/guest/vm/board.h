@@ -38,6 +38,9 @@ class Board {
   // Each puts the clock at `at`, and lets the kernel run on until it wants to reach `limit` or beyond.
   void advance(Instant at, Instant limit) { resume(SIMCLOCK_GO, at, limit); }
   void deliver(Instant at, Instant limit, ByteView packet) { resume(SIMCLOCK_PACKET, at, limit, packet); }
+  // An order for init: see init/protocol.h.
+  void order(Instant at, Instant limit, int64_t order) { resume(SIMCLOCK_ORDER, at, limit, bytes_of(order)); }
+  void change_disk(const scenario::Disk& settings) { disk_queue_.change(settings); }
   void finish(Instant at) { resume(SIMCLOCK_FINISH, at, kNever); }
 
   // Where the kernel's clock stands, and where it wants to move it.
@@ -48,6 +51,7 @@ class Board {
  private:
   void resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView payload = {});
   void serve();
+  simclock_reply_kind disk_outcome() { return disk_queue_.fails() ? SIMCLOCK_IO_ERROR : SIMCLOCK_GO; }
   void send(ByteView packet);
   void answer_cpuid(ByteView registers);
 

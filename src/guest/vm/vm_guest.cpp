@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/hash.h"
+#include "events/timeline.h"
 #include "guest/guest.h"
 #include "guest/kernel/services.h"
 #include "guest/vm/board.h"
@@ -30,6 +31,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
       : id_(id),
         spec_(guest::world().scenario().guests[id]),
         random_(guest::world().scenario().seed, spec_.name),
+        settings_(spec_.first_settings()),
         services_(spec_),
         uplink_(spec_.uplink()),
         folder_(id),
@@ -54,19 +56,30 @@ class VmGuest final : public guest::Guest, private Board::Listener {
       sink.failed(board_ ? std::max(now_, board_->now()) : now_, failure.what());
       power_off();
       has_failed_ = true;
-      next_event_ = spec_.events.size();
     }
     return {next_wakeup(), now_};
   }
 
+  void note_picked(uint32_t pick) override { timeline_.note_picked(pick); }
+
   void save(ByteSink& image) override {
     image.write(bytes_of(progress_));
+    image.write(bytes_of(timeline_.picked_by().size()));
+    for (const scenario::PickId pick : timeline_.picked_by()) {
+      image.write(bytes_of(pick));
+    }
     log_.save(image);
   }
 
   void repeat(ByteSource& image) {
     Progress saved;
     image.read(mutable_bytes_of(saved));
+    size_t picks = 0;
+    image.read(mutable_bytes_of(picks));
+    for (scenario::PickId pick = 0; picks > 0; --picks) {
+      image.read(mutable_bytes_of(pick));
+      note_picked(pick);
+    }
     InputLog::read(image, [&](Instant due, ByteView packet) {
       run(std::min(due, saved.horizon), no_sink_);
       deliver(due, packet);
@@ -89,6 +102,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
     if (!board_) {
       boot();
     }
+    board_->change_disk({});  // Its files are handed back whatever has befallen its disk.
     board_->finish(now_);
     while (files_ != nullptr) {
       board_->advance(board_->wanted(), kNever);
@@ -119,10 +133,12 @@ class VmGuest final : public guest::Guest, private Board::Listener {
 
   [[nodiscard]] bool is_running() const { return board_ && !is_paused_; }
   [[nodiscard]] Instant next_event() const {
-    return !has_booted_ ? kStart : next_event_ < spec_.events.size() ? spec_.events[next_event_].at : kNever;
+    return !has_booted_ ? kStart : has_failed_ ? kNever : timeline_.next_at(spec_);
   }
   [[nodiscard]] Instant next_input() const {
-    const Instant arrival = is_running() && !ring_.empty() ? now_ : inbox_.empty() ? kNever : inbox_.front().due;
+    const Instant arrival = is_running() && !(ring_.empty() && orders_.empty()) ? now_
+                            : inbox_.empty()                                    ? kNever
+                                                                                : inbox_.front().due;
     return std::min(arrival, next_event());
   }
   [[nodiscard]] Instant next_wakeup() const {
@@ -133,7 +149,15 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   void step(Instant horizon) {
     now_ = next_wakeup();
     if (next_event() == now_) {
-      apply(std::exchange(has_booted_, true) ? spec_.events[next_event_++].kind : EventKind::kStart);
+      const scenario::GuestEvent first_start{.kind = EventKind::kStart};
+      if (const auto event = std::exchange(has_booted_, true) ? timeline_.take(spec_) : first_start) {
+        apply(*event);
+      }
+      review(now_);
+    } else if (is_running() && !orders_.empty()) {
+      const int64_t order = orders_.front();
+      orders_.pop_front();
+      board_->order(now_, std::min(horizon, next_input()), order);
     } else if (is_running() && !ring_.empty()) {
       const Bytes packet = std::move(ring_.front());
       ring_.pop_front();
@@ -149,26 +173,49 @@ class VmGuest final : public guest::Guest, private Board::Listener {
     now_ = board_ ? std::max(now_, board_->now()) : now_;
   }
 
-  void apply(EventKind event) {
-    if (event == EventKind::kStart && !board_) {
-      services_.power_on(spec_, now_, random_);
-      boot();
-    } else if (event == EventKind::kKill) {
-      power_off();
-    } else if (event == EventKind::kPause || event == EventKind::kResume) {
-      is_paused_ = event == EventKind::kPause && board_;
+  void apply(const scenario::GuestEvent& event) {
+    switch (event.kind) {
+      case EventKind::kStart:
+        services_.power_on(spec_, now_, random_);
+        return boot();
+      case EventKind::kKill:
+        return power_off();
+      case EventKind::kPause:
+      case EventKind::kResume:
+        is_paused_ = event.kind == EventKind::kPause && board_;
+        return;
+      case EventKind::kSignal:
+        services_.on_signalled(static_cast<int>(event.value));
+        return orders_.push_back(order_to_signal(event.value));
+      case EventKind::kSet:
+      case EventKind::kUnset:
+        return follow_settings();
     }
-    review(now_);
+  }
+
+  void follow_settings() {
+    const Duration offset_before = settings_.clock.offset;
+    settings_ = timeline_.settings(guest::world().scenario(), id_);
+    uplink_.change(settings_.uplink);
+    if (board_) {
+      board_->change_disk(settings_.disk);
+    }
+    if (board_ && settings_.clock.offset > offset_before) {
+      orders_.push_back(order_to_step(settings_.clock.offset - offset_before));
+    }
   }
 
   void boot() {
     scenario::Guest timed = spec_;
+    timed.clock = settings_.clock;
+    timed.disk.errors = 0;  // It boots on time that nobody sees.
     for (size_t index = 0; index < timed.processes.size(); ++index) {
       timed.processes[index].start = services_.all()[index].start;
       timed.processes[index].stop = services_.all()[index].stop;
     }
     board_ = std::make_unique<Board>(folder_.boot(timed, random_.next()), id_, uplink_, static_cast<Listener&>(*this));
     board_->boot_until(now_);
+    board_->change_disk(settings_.disk);
   }
 
   void power_off() {
@@ -177,12 +224,13 @@ class VmGuest final : public guest::Guest, private Board::Listener {
     }
     board_.reset();
     ring_.clear();
+    orders_.clear();
     is_paused_ = false;
     services_.power_off();
   }
 
   void review(Instant at) {
-    if (!is_settled_ && services_.is_settled(spec_, next_event_)) {
+    if (!is_settled_ && services_.is_settled(spec_) && !timeline_.may_start_again(spec_)) {
       is_settled_ = true;
       sink_->settled(at);
     }
@@ -237,6 +285,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   GuestId id_;
   const scenario::Guest& spec_;
   Random random_;
+  scenario::GuestSettings settings_;
   kernel::Services services_;
   kernel::Uplink uplink_;
   VmFolder folder_;
@@ -246,8 +295,9 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   std::deque<Bytes> ring_;
   Instant now_;
   Progress progress_;
-  size_t next_event_ = 0;
-  guest::Report report_;  // Of earlier boots.
+  events::Timeline timeline_;
+  std::deque<int64_t> orders_;  // They wait through a pause.
+  guest::Report report_;        // Of earlier boots.
   NoSink no_sink_;
   guest::Sink* sink_ = &no_sink_;
   guest::FileSink* files_ = nullptr;

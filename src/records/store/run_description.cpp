@@ -14,9 +14,8 @@ using scenario::LinkSpec;
 using scenario::Network;
 using scenario::Scenario;
 
-// In the order of scenario::TraceLevel and scenario::GuestEvent::Kind.
+// In the order of scenario::TraceLevel.
 constexpr std::array kTraceLevels = {"off", "headers", "full"};
-constexpr std::array kGuestEvents = {"kill", "start", "pause", "resume"};
 
 template <class Enum, class Names>
 Enum from_name(const Json& name, const Names& names) {
@@ -53,18 +52,31 @@ LinkSpec spec_from(const Json& json) {
 Json to_json(const scenario::Guest& guest) {
   Json events = Json::array();
   for (const auto& event : guest.events) {
-    events.push_back({{"at_ns", to_ns(event.at)}, {"kind", kGuestEvents.at(static_cast<size_t>(event.kind))}});
+    events.push_back({{"at_ns", to_ns(event.at)}, {"kind", kGuestEventNames.at(static_cast<size_t>(event.kind))}});
+    if (event.ends_one) {
+      events.back()["ends_one"] = true;
+    }
+    if (event.pick != scenario::kNoPick) {
+      events.back()["pick"] = event.pick;
+    }
+    if (!event.is_outage()) {
+      events.back()["value"] = event.value;
+    }
   }
-  return {{"name", guest.name},
-          {"address", guest.address.text()},
-          {"router", guest.router},
-          {"downlink", to_json(guest.access)},
-          {"uplink", to_json(guest.uplink())},
-          {"measured_cpu", !guest.cpu.repeats()},
-          {"events", std::move(events)}};
+  Json json{{"name", guest.name},
+            {"address", guest.address.text()},
+            {"router", guest.router},
+            {"downlink", to_json(guest.access)},
+            {"uplink", to_json(guest.uplink())},
+            {"measured_cpu", !guest.cpu.repeats()},
+            {"events", std::move(events)}};
+  if (guest.fastest_access) {
+    json["fastest_access"] = to_json(*guest.fastest_access);
+  }
+  return json;
 }
 
-scenario::Guest guest_from(const Json& json) {
+scenario::Guest guest_from(const Json& json, const Scenario& run) {
   scenario::Guest guest{
       .name = json.at("name"),
       .address = {inet_network(json.at("address").get<std::string>().c_str())},
@@ -73,8 +85,16 @@ scenario::Guest guest_from(const Json& json) {
       .unequal_uplink = spec_from(json.at("uplink")),
       .cpu = {.model = json.at("measured_cpu") ? scenario::Cpu::Model::kMeasured : scenario::Cpu::Model::kFree}};
   for (const Json& event : json.at("events")) {
-    guest.events.push_back(
-        {instant_from(event.at("at_ns")), from_name<scenario::GuestEvent::Kind>(event.at("kind"), kGuestEvents)});
+    using Kind = scenario::GuestEvent::Kind;
+    const auto kind = from_name<Kind>(event.at("kind"), kGuestEventNames);
+    guest.events.push_back({instant_from(event.at("at_ns")), kind, event.value("ends_one", false),
+                            event.contains("pick") ? index_from(event.at("pick"), run.picks.size()) : scenario::kNoPick,
+                            kind == Kind::kSet || kind == Kind::kUnset
+                                ? index_from(event.at("value"), run.changes.size())
+                                : event.value("value", 0U)});
+  }
+  if (json.contains("fastest_access")) {
+    guest.fastest_access = spec_from(json.at("fastest_access"));
   }
   return guest;
 }
@@ -103,6 +123,9 @@ Json network_json(const Network& network) {
                           {"until_ns", to_ns(partition.until)},
                           {"sides", partition.sides},
                           {"one_way", partition.one_way}});
+    if (!partition.picked.empty()) {
+      partitions.back()["picked"] = partition.picked;
+    }
   }
   Json json{{"routers", network.routers}, {"specs", array_of(network.specs)}};
   json["links"] = links;
@@ -131,8 +154,44 @@ Network network_from(const Json& json, const Scenario& run) {
   for (const Json& partition : json.at("partitions")) {
     network.partitions.push_back({instant_from(partition.at("from_ns")), instant_from(partition.at("until_ns")),
                                   partition.at("sides"), partition.at("one_way")});
+    scenario::Partition& added = network.partitions.back();
+    for (const auto& side : added.sides) {
+      require(std::ranges::all_of(side, [&](GuestId guest) { return guest < run.guests.size(); }),
+              "a partition's guest is not there");
+    }
+    for (const Json& pick : partition.value("picked", Json::array())) {
+      added.picked.emplace_back(index_from(pick.at(0), run.picks.size()), index_from(pick.at(1), added.sides.size()));
+    }
   }
   return network;
+}
+
+// What events refer to. A run that has none of it leaves the keys out.
+void add_picks_and_changes(const Scenario& scenario, Json& json) {
+  for (const scenario::Watch& watch : scenario.watches) {
+    json["watches"].push_back({{"pattern", watch.pattern}, {"among", watch.among}});
+  }
+  for (const scenario::Pick& pick : scenario.picks) {
+    json["picks"].push_back({{"at_ns", to_ns(pick.at)}, {"watch", pick.watch}});
+  }
+  for (const scenario::SettingsChange& change : scenario.changes) {
+    json["changes"].push_back(change.text);
+  }
+}
+
+void read_picks_and_changes(const Json& json, Scenario& run) {
+  for (const Json& watch : json.value("watches", Json::array())) {
+    run.watches.push_back({watch.at("pattern")});
+    for (const Json& guest : watch.at("among")) {
+      run.watches.back().among.push_back(index_from(guest, json.at("guests").size()));
+    }
+  }
+  for (const Json& pick : json.value("picks", Json::array())) {
+    run.picks.push_back({instant_from(pick.at("at_ns")), index_from(pick.at("watch"), run.watches.size())});
+  }
+  for (const Json& text : json.value("changes", Json::array())) {
+    run.changes.push_back({.text = text});
+  }
 }
 
 // A folder that is opened again keeps its files, which are on disk already.
@@ -145,14 +204,11 @@ void write_if_changed(const std::filesystem::path& path, ByteView contents) {
 }  // namespace
 
 void describe_run(const std::filesystem::path& results, const Scenario& scenario, Manifest& manifest) {
-  manifest.run_checksum = write_json_file(records_folder(results) / "run.json",
-                                          {{"duration_ns", scenario.duration.count()},
-                                           {"seed", scenario.seed},
-                                           {"window_ns", scenario.window.count()},
-                                           {"trace", kTraceLevels.at(static_cast<size_t>(scenario.trace))},
-                                           {"epoch_seconds", scenario.epoch_seconds},
-                                           {"guests", array_of(scenario.guests)}},
-                                          write_if_changed);
+  Json run{{"duration_ns", scenario.duration.count()}, {"seed", scenario.seed},
+           {"window_ns", scenario.window.count()},     {"trace", kTraceLevels.at(static_cast<size_t>(scenario.trace))},
+           {"epoch_seconds", scenario.epoch_seconds},  {"guests", array_of(scenario.guests)}};
+  add_picks_and_changes(scenario, run);
+  manifest.run_checksum = write_json_file(records_folder(results) / "run.json", run, write_if_changed);
   manifest.network_checksum =
       write_json_file(records_folder(results) / "network.json", network_json(scenario.network), write_if_changed);
 }
@@ -164,8 +220,9 @@ Scenario read_run(const std::filesystem::path& results, const Manifest& manifest
                  .window = duration_from(json.at("window_ns")),
                  .trace = from_name<scenario::TraceLevel>(json.at("trace"), kTraceLevels),
                  .epoch_seconds = json.at("epoch_seconds")};
+    read_picks_and_changes(json, run);
     for (const Json& guest : json.at("guests")) {
-      run.guests.push_back(guest_from(guest));
+      run.guests.push_back(guest_from(guest, run));
     }
     return run;
   });

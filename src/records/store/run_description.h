@@ -3,12 +3,16 @@
 // records/run.json and records/network.json: the parts of the scenario that readers need, in a form that does not
 // change when our structs do. They are apart because the network can be large, and most readers do without it.
 
+#include <array>
 #include <filesystem>
 
 #include "records/store/manifest.h"
 #include "scenario/scenario.h"
 
 namespace simclock::records {
+
+// In the order of scenario::GuestEvent::Kind.
+inline constexpr std::array kGuestEventNames = {"kill", "start", "pause", "resume", "signal", "set", "unset"};
 
 // Writes both files, and puts their checksums in `manifest`.
 void describe_run(const std::filesystem::path& results, const scenario::Scenario& scenario, Manifest& manifest);

@@ -24,6 +24,7 @@ class Field {
   Field(const Node& node, const Scope* scope) : node_(&node), scope_(scope) {}
 
   [[nodiscard]] Field within(const Scope& scope) const { return {*node_, &scope}; }
+  [[nodiscard]] const Node& node() const { return *node_; }
   [[nodiscard]] const Scope* scope() const { return scope_; }
 
   [[nodiscard]] bool is_map() const { return node_->kind == Node::Kind::kMap; }

@@ -3,12 +3,16 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/random.h"
 #include "scenario/events/guest_timeline.h"
 #include "scenario/events/link_timeline.h"
+#include "scenario/events/settings_change.h"
+#include "scenario/guests/process_reader.h"
 #include "scenario/limits.h"
 #include "scenario/network/network_reader.h"
+#include "scenario/patterns.h"
 #include "scenario/units.h"
 
 namespace simclock::scenario {
@@ -29,11 +33,12 @@ void refuse_key(const Field& event, std::string_view key, const Field& action) {
 
 class EventReader {
  public:
-  EventReader(Roster& roster, Topology& topology) : roster_(roster), topology_(topology) {}
+  EventReader(Roster& roster, Topology& topology, Scenario& scenario)
+      : roster_(roster), topology_(topology), scenario_(scenario) {}
 
   void read(const Field& event, Random random) {
-    event.allow_keys(
-        {"at", "for", "count", "every", "kill", "start", "pause", "resume", "partition", "one_way", "link", "set"});
+    event.allow_keys({"at", "for", "count", "every", "kill", "start", "pause", "resume", "partition", "one_way", "link",
+                      "set", "guest", "signal", "with"});
     random_ = random;
     if (const auto every = event.find("every"); every && !event.find("count")) {
       every->fail("'every' needs a 'count' of occurrences");
@@ -50,13 +55,14 @@ class EventReader {
   }
 
   void finish() {
-    apply_guest_actions(std::move(guest_actions_), roster_.guests());
+    apply_guest_actions(std::move(guest_actions_), scenario_);
     apply_link_faults(link_faults_, topology_);
   }
 
  private:
   void read_occurrence(const Field& event, Instant from) {
-    const Field action = event.require_one_of({"kill", "start", "pause", "resume", "partition", "link"});
+    const Field action =
+        event.require_one_of({"kill", "start", "pause", "resume", "partition", "link", "guest", "signal"});
     const auto length = event.find("for");
     const Span span{from, length ? from + draw_duration(*length) : kNever};
     if (length && span.until == from) {
@@ -66,27 +72,36 @@ class EventReader {
     if (verb != "partition") {
       refuse_key(event, "one_way", action);
     }
-    if (verb != "link") {
+    if (verb != "link" && verb != "guest") {
       refuse_key(event, "set", action);
+    }
+    if (verb != "signal") {
+      refuse_key(event, "with", action);
     }
     if (verb == "link") {
       read_link_fault(action, event.require("set"), span);
     } else if (verb == "partition") {
       read_partition(action, event.boolean_or("one_way", false), span);
-    } else if (verb == "kill" || verb == "pause") {
-      read_guest_fault(action, span);
+    } else if (verb == "guest") {
+      scenario_.changes.push_back(read_settings_change(event.require("set"), length.has_value()));
+      add_guest_action(action, span, Kind::kSet, Kind::kUnset, scenario_.changes.size() - 1);
+    } else if (verb == "kill") {
+      add_guest_action(action, span, Kind::kKill, Kind::kStart);
+    } else if (verb == "pause") {
+      add_guest_action(action, span, Kind::kPause, Kind::kResume);
     } else {
       refuse_key(event, "for", action);
-      guest_actions_.push_back({from, verb == "start" ? Kind::kStart : Kind::kResume, read_targets(action), action});
+      const Kind kind = verb == "signal" ? Kind::kSignal : verb == "start" ? Kind::kStart : Kind::kResume;
+      add_guest_action(action, span, kind, kind, kind == Kind::kSignal ? event.require("with").as(parse_signal) : 0);
     }
   }
 
-  void read_guest_fault(const Field& action, Span span) {
-    const bool kill = action.key() == "kill";
-    const std::vector<GuestId> guests = read_targets(action);
-    guest_actions_.push_back({span.from, kill ? Kind::kKill : Kind::kPause, guests, action});
+  void add_guest_action(const Field& action, Span span, Kind kind, Kind undoing, uint32_t value = 0) {
+    const Targets targets = read_targets(action, span.from);
+    guest_actions_.push_back({{.at = span.from, .kind = kind, .value = value}, targets, action});
     if (span.until != kNever) {
-      guest_actions_.push_back({span.until, kill ? Kind::kStart : Kind::kResume, guests, action, true});
+      guest_actions_.push_back(
+          {{.at = span.until, .kind = undoing, .ends_one = true, .value = value}, targets, action});
     }
   }
 
@@ -102,7 +117,11 @@ class EventReader {
     for (const Field& side : sides) {
       const uint64_t draws_before = draws_;
       std::vector<GuestId>& members = partition.sides.emplace_back();
-      for (const GuestId guest : read_targets(side)) {
+      const Targets targets = read_targets(side, span.from);
+      for (const PickId pick : targets.picks) {
+        partition.picked.emplace_back(pick, partition.sides.size() - 1);
+      }
+      for (const GuestId guest : targets.guests) {
         drawn = drawn || draws_ != draws_before;
         if (placed[guest] && !drawn) {
           side.fail(roster_.guests()[guest].name + " is on two sides of the partition");
@@ -135,10 +154,15 @@ class EventReader {
     return action.blame([&] { return topology_.paths_between(ends.first, ends.second); });
   }
 
-  // Guests, groups and draws such as {any: db}; in order, and none twice.
-  std::vector<GuestId> read_targets(const Field& field) {
-    std::vector<GuestId> guests;
+  // Guests, groups, draws such as {any: db}, and picks, which need the event's time. In order, and none twice.
+  Targets read_targets(const Field& field, std::optional<Instant> at) {
+    Targets targets;
+    std::vector<GuestId>& guests = targets.guests;
     for (const Field& item : field.items()) {
+      if (item.is_map() && (item.find("last_printed") || item.find("among"))) {
+        targets.picks.push_back(read_pick(item, at));
+        continue;
+      }
       const auto more =
           item.is_map() ? draw_guests(item) : item.as([&](const std::string& name) { return roster_.named(name); });
       count_touched(item, std::ssize(more));
@@ -146,12 +170,34 @@ class EventReader {
     }
     std::ranges::sort(guests);
     guests.erase(std::unique(guests.begin(), guests.end()), guests.end());
-    return guests;
+    return targets;
+  }
+
+  PickId read_pick(const Field& pick, std::optional<Instant> at) {
+    pick.allow_keys({"last_printed", "among"});
+    if (!at) {
+      pick.fail("'last_printed' cannot stand inside 'any' or 'among'");
+    }
+    if (*at <= kStart + kNewsDelay) {
+      pick.fail("it goes by what was printed until 100ms before 'at', so 'at' must be later than 100ms");
+    }
+    if (scenario_.picks.size() == kMaxPicks) {
+      pick.fail(fmt::format("this makes more picks than the limit of {}", kMaxPicks));
+    }
+    const Field pattern = pick.require("last_printed");
+    pattern.as(compile_pattern);
+    Watch watch{pattern.text(), read_targets(pick.require("among"), std::nullopt).guests};
+    const auto [known, fresh] = watches_.try_emplace({watch.pattern, watch.among}, scenario_.watches.size());
+    if (fresh) {
+      scenario_.watches.push_back(std::move(watch));
+    }
+    scenario_.picks.push_back({*at, known->second});
+    return scenario_.picks.size() - 1;
   }
 
   std::vector<GuestId> draw_guests(const Field& draw) {
-    draw.allow_keys({"any", "count"});
-    std::vector<GuestId> pool = read_targets(draw.require("any"));
+    draw.allow_keys({"any", "count", "last_printed", "among"});
+    std::vector<GuestId> pool = read_targets(draw.require("any"), std::nullopt).guests;
     const auto count = static_cast<size_t>(draw.integer_or("count", 1, 0, kMaxGuests));
     if (count > pool.size()) {
       draw.fail(fmt::format("cannot draw {} from {} guests", count, pool.size()));
@@ -163,17 +209,8 @@ class EventReader {
     return {pool.begin(), pool.begin() + count};
   }
 
-  // A time, or a range such as 1s..3s to draw one from.
   Duration draw_duration(const Field& field) {
-    return field.as([&](std::string_view text) {
-      const size_t dots = text.find("..");
-      const Duration least = parse_duration(text.substr(0, dots));
-      const Duration most = dots == std::string_view::npos ? least : parse_duration(text.substr(dots + 2));
-      if (most < least) {
-        throw InputError(fmt::format("the range {} ends before it starts", text));
-      }
-      return least + Duration{random_.below((most - least).count() + 1)};
-    });
+    return field.as([&](std::string_view text) { return scenario::draw_duration(text, random_); });
   }
 
   void count_touched(const Field& field, int64_t more) {
@@ -185,6 +222,8 @@ class EventReader {
 
   Roster& roster_;
   Topology& topology_;
+  Scenario& scenario_;
+  std::map<std::pair<std::string, std::vector<GuestId>>, uint32_t> watches_;
   Random random_;
   uint64_t draws_ = 0;
   int64_t touched_ = 0;
@@ -194,8 +233,9 @@ class EventReader {
 
 }  // namespace
 
-void read_events(const std::vector<Field>& events, uint64_t seed, Roster& roster, Topology& topology) {
-  EventReader reader(roster, topology);
+void read_events(const std::vector<Field>& events, uint64_t seed, Roster& roster, Topology& topology,
+                 Scenario& scenario) {
+  EventReader reader(roster, topology, scenario);
   for (size_t i = 0; i < events.size(); ++i) {
     reader.read(events[i], Random(seed, fmt::format("event {}", i)));
   }

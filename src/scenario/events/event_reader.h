@@ -9,6 +9,7 @@
 namespace simclock::scenario {
 
 // Reads a scenario's `events` into its guests and network. `seed` decides whatever they leave to chance.
-void read_events(const std::vector<Field>& events, uint64_t seed, Roster& roster, Topology& topology);
+void read_events(const std::vector<Field>& events, uint64_t seed, Roster& roster, Topology& topology,
+                 Scenario& scenario);
 
 }  // namespace simclock::scenario

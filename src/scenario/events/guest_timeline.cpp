@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "scenario/events/settings_change.h"
+
 namespace simclock::scenario {
 namespace {
 
@@ -13,39 +15,65 @@ struct Holds {
   int pauses = 0;
 
   // Returns whether the guest's state changes.
-  bool apply(Kind kind, bool implied) {
-    int& holds = kind == Kind::kKill || kind == Kind::kStart ? kills : pauses;
-    if (kind == Kind::kKill || kind == Kind::kPause) {
+  bool apply(const GuestEvent& event) {
+    int& holds = event.kind == Kind::kKill || event.kind == Kind::kStart ? kills : pauses;
+    if (event.kind == Kind::kKill || event.kind == Kind::kPause) {
       return ++holds == 1;
     }
     if (holds == 0) {
       return false;
     }
-    holds = implied ? holds - 1 : 0;
+    holds = event.ends_one ? holds - 1 : 0;
     return holds == 0;
   }
 };
 
+template <class Visit>
+void for_each_candidate(const GuestAction& action, const Scenario& scenario, Visit visit) {
+  for (const GuestId guest : action.targets.guests) {
+    visit(guest, kNoPick);
+  }
+  for (const PickId pick : action.targets.picks) {
+    for (const GuestId guest : scenario.watches[scenario.picks[pick].watch].among) {
+      visit(guest, pick);
+    }
+  }
+}
+
 }  // namespace
 
-void apply_guest_actions(std::vector<GuestAction> actions, std::vector<Guest>& guests) {
-  std::ranges::stable_sort(actions, {}, &GuestAction::at);
-  std::vector<Holds> holds(guests.size());
+void apply_guest_actions(std::vector<GuestAction> actions, Scenario& scenario) {
+  std::ranges::stable_sort(actions, {}, [](const GuestAction& action) { return action.event.at; });
+  std::vector<bool> depends_on_picks(scenario.guests.size());
   for (const GuestAction& action : actions) {
+    for_each_candidate(action, scenario, [&](GuestId guest, PickId pick) {
+      depends_on_picks[guest] = depends_on_picks[guest] || (pick != kNoPick && action.event.is_outage());
+    });
+  }
+  std::vector<Holds> holds(scenario.guests.size());
+  for (const GuestAction& action : actions) {
+    bool named_any = false;
     bool changed_any = false;
-    for (const GuestId guest : action.guests) {
-      if (holds[guest].apply(action.kind, action.implied)) {
-        guests[guest].events.push_back({action.at, action.kind});
+    for_each_candidate(action, scenario, [&](GuestId id, PickId pick) {
+      Guest& guest = scenario.guests[id];
+      GuestEvent event = action.event;
+      event.pick = pick;
+      if (event.kind == Kind::kSet) {
+        action.written.blame([&] { admit_change(scenario.changes[event.value], scenario, guest); });
+      }
+      named_any = true;
+      if (!event.is_outage() || depends_on_picks[id] || holds[id].apply(event)) {
+        guest.events.push_back(event);
         changed_any = true;
       }
-    }
-    if (changed_any || action.implied || action.guests.empty()) {
+    });
+    if (changed_any || action.event.ends_one || !named_any) {
       continue;
     }
-    if (action.kind == Kind::kStart) {
+    if (action.event.kind == Kind::kStart) {
       action.written.fail("it has not been killed at that time; to begin late, give the guest or process a 'start'");
     }
-    if (action.kind == Kind::kResume) {
+    if (action.event.kind == Kind::kResume) {
       action.written.fail("it is not paused at that time");
     }
   }

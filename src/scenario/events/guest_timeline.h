@@ -7,16 +7,20 @@
 
 namespace simclock::scenario {
 
-struct GuestAction {
-  Instant at;
-  GuestEvent::Kind kind = GuestEvent::Kind::kKill;
+// Whom an event names: these guests, and whomever these picks turn out to pick.
+struct Targets {
   std::vector<GuestId> guests;
-  Field written;         // For messages only: its scope is gone.
-  bool implied = false;  // The end of a `for`, rather than something that the user wrote.
+  std::vector<PickId> picks;
 };
 
-// Fills in each guest's events. Overlapping kills or pauses merge, so a guest is never told what is already so.
-// Throws InputError for a `start` or `resume` that has nothing to undo.
-void apply_guest_actions(std::vector<GuestAction> actions, std::vector<Guest>& guests);
+struct GuestAction {
+  GuestEvent event;
+  Targets targets;
+  Field written;  // For messages only: its scope is gone.
+};
+
+// Fills in each guest's events. Where no pick can change it, kills or pauses that overlap are merged already.
+// Throws InputError for a `start` or `resume` that has nothing to undo, and for a change that a guest cannot take.
+void apply_guest_actions(std::vector<GuestAction> actions, Scenario& scenario);
 
 }  // namespace simclock::scenario

@@ -12,6 +12,8 @@ Cpu::Model read_model(const Field& field) {
       {{"modelled", Cpu::Model::kModelled}, {"free", Cpu::Model::kFree}, {"measured", Cpu::Model::kMeasured}});
 }
 
+}  // namespace
+
 uint32_t parse_speed(const std::string& text) {
   double factor = 0;
   const char* end = text.data() + text.size();
@@ -21,8 +23,6 @@ uint32_t parse_speed(const std::string& text) {
   }
   return std::lround(factor * 1000);
 }
-
-}  // namespace
 
 Cpu read_cpu(const Field& field, ProfileFiles& profiles) {
   Cpu cpu;

@@ -9,6 +9,9 @@ namespace simclock::scenario {
 // A guest's `cpu`: a map, or just the model's name.
 Cpu read_cpu(const Field& field, ProfileFiles& profiles);
 
+// In thousandths. Throws InputError.
+uint32_t parse_speed(const std::string& text);
+
 // Fails if the guest's `cpu` asks for what a virtual machine does not have.
 void check_cpu_of_vm(const Field& field, const Cpu& cpu);
 

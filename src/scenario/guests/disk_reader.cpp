@@ -27,12 +27,13 @@ uint64_t parse_size(std::string_view text) {
 }  // namespace
 
 void read_disk(const Field& field, Disk& disk) {
-  field.allow_keys({"fsync", "spread", "bandwidth", "latency", "iops", "size", "writeback"});
+  field.allow_keys({"fsync", "spread", "bandwidth", "latency", "iops", "size", "writeback", "errors"});
   field.read("fsync", disk.fsync, parse_delay);
   field.read("spread", disk.spread, parse_probability);
   field.read("bandwidth", disk.bandwidth, parse_bandwidth);
   field.read("latency", disk.latency, parse_delay);
   disk.iops = field.integer_or("iops", disk.iops, 1, kMostIops);
+  field.read("errors", disk.errors, parse_probability);
   field.read("size", disk.size, parse_size);
   field.read("writeback", disk.writeback, parse_duration);
 }

@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <array>
+
 #include "scenario/guests/cpu_reader.h"
 #include "scenario/guests/disk_reader.h"
+#include "scenario/guests/members.h"
 #include "scenario/guests/placer.h"
 #include "scenario/guests/process_reader.h"
 #include "scenario/limits.h"
@@ -13,6 +16,10 @@ namespace simclock::scenario {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr auto kGuestKeys = std::to_array<std::string_view>(
+    {"count", "at",  "access", "run",  "expect", "start",   "stop", "stop_signal", "env",    "files",  "tcp",
+     "disk",  "cpu", "clock",  "host", "user",   "isolate", "kind", "memory",      "sysctl", "members"});
 
 int64_t count_of(const Field& group) { return group.integer_or("count", 1, 0, kMaxGuests); }
 
@@ -141,9 +148,10 @@ void read_access(const Field& field, const LinkPatch& link_defaults, Guest& gues
 void define_group_counts(const Field& guests, Scope& scope) {
   int64_t total = 0;
   for (const Field& group : guests.entries()) {
-    group.allow_keys({"count",       "at",   "access",  "run",  "expect", "start", "stop",
-                      "stop_signal", "env",  "files",   "tcp",  "disk",   "cpu",   "clock",
-                      "host",        "user", "isolate", "kind", "memory", "sysctl"});
+    group.allow_keys(kGuestKeys);
+    for (const Field& member : group.entries_of("members")) {
+      member.allow_keys(kGuestKeys);
+    }
     refuse_accidental_group(group, guests);
     const int64_t count = count_of(group);
     total += count;
@@ -158,22 +166,26 @@ void define_group_counts(const Field& guests, Scope& scope) {
 }
 
 void read_guests(const Field& guests, const Topology& topology, const LinkPatch& link_defaults, Bundle& bundle,
-                 ProfileFiles& profiles, Roster& roster) {
+                 ProfileFiles& profiles, uint64_t seed, Roster& roster) {
   Placer placer(topology);
   Programs programs(bundle);
   for (const Field& group : guests.entries()) {
     const int64_t count = count_of(group);
     const std::vector<RouterId> routers = placer.place(group, count);
+    const Members members(group, count);
     roster.add_group(group.key());
     for (int64_t index = 0; index < count; ++index) {
       Guest guest{.name = name_of_copy(group, index), .address = roster.next_address(), .router = routers[index]};
       Scope scope(group.scope(), index, count);
       scope.define("name", guest.name);
       scope.define("ip", guest.address.text());
-      const Field field = group.within(scope);
+      const Field field = members.settings_of(index).within(scope);
+      if (members.has_own(index, "at")) {
+        guest.router = placer.place(field, count)[index];
+      }
       read_access(field, link_defaults, guest);
       guest.files = read_files(field, bundle);
-      guest.processes = read_processes(field, guest, programs);
+      guest.processes = read_processes(field, guest, programs, Random(seed, "start " + guest.name));
       read_models(field, profiles, guest);
       read_hosting(field, guest);
       if (guest.kind == GuestKind::kVm) {

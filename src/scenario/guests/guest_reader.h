@@ -13,6 +13,6 @@ void define_group_counts(const Field& guests, Scope& scope);
 
 // Reads a scenario's `guests` into `roster`.
 void read_guests(const Field& guests, const Topology& topology, const LinkPatch& link_defaults, Bundle& bundle,
-                 ProfileFiles& profiles, Roster& roster);
+                 ProfileFiles& profiles, uint64_t seed, Roster& roster);
 
 }  // namespace simclock::scenario

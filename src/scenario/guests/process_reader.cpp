@@ -32,8 +32,8 @@ struct Settings {
   Process process;
   Environment environment;
 
-  void read(const Field& field) {
-    field.read("start", process.start, parse_duration);
+  void read(const Field& field, Random& random) {
+    field.read("start", process.start, [&](std::string_view text) { return draw_duration(text, random); });
     field.read("stop", process.stop, parse_duration);
     field.read("stop_signal", process.stop_signal, parse_signal);
     field.read("expect", process.expect, parse_expectation);
@@ -103,16 +103,16 @@ void complete_process(Process& process, Environment given, const Field& command,
   }
 }
 
-std::vector<Process> read_processes(const Field& field, const Guest& guest, Programs& programs) {
+std::vector<Process> read_processes(const Field& field, const Guest& guest, Programs& programs, Random random) {
   Settings defaults;
-  defaults.read(field);
+  defaults.read(field, random);
   const Field run = field.require("run");
   std::vector<Process> processes;
   for (const Field& item : is_one_command(run) ? std::vector{run} : run.items()) {
     Settings settings = defaults;
     if (item.is_map()) {
       item.allow_keys({"command", "start", "stop", "stop_signal", "expect", "env"});
-      settings.read(item);
+      settings.read(item, random);
     }
     const Field command = item.is_map() ? item.require("command") : item;
     settings.process.arguments = read_words(command);

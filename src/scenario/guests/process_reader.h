@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/random.h"
 #include "scenario/document/field.h"
 #include "scenario/guests/programs.h"
 #include "scenario/scenario.h"
@@ -13,8 +14,8 @@ namespace simclock::scenario {
 using Environment = std::map<std::string, std::string>;
 
 // The processes in the `run` of a guest that has its files. Its own env, start, stop, stop_signal and expect are their
-// defaults.
-std::vector<Process> read_processes(const Field& field, const Guest& guest, Programs& programs);
+// defaults. A `start` that is a range is drawn from `random`.
+std::vector<Process> read_processes(const Field& field, const Guest& guest, Programs& programs, Random random);
 
 // Adds the names and values of a map.
 void read_environment(const std::vector<Field>& entries, Environment& environment);

@@ -18,10 +18,10 @@ Instant Clocks::when_elapsed_with_drift(Duration span) const {
   }
   // Rounding leaves the estimate a nanosecond or two off.
   Instant instant = at_ns(static_cast<int64_t>(__int128_t{span.count()} * kBillion / (kBillion + drift_ppb)));
-  while (elapsed(instant) < span) {
+  while (elapsed_with_drift(instant) < span) {
     instant += 1ns;
   }
-  while (elapsed(instant - 1ns) >= span) {
+  while (elapsed_with_drift(instant - 1ns) >= span) {
     instant -= 1ns;
   }
   return std::min(instant, kNever);

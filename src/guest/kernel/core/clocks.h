@@ -17,14 +17,18 @@ struct Clocks {
   Duration monotonic_offset{};
   Duration realtime_offset{};
   int64_t drift_ppb = 0;
+  Duration gained{};  // What keeps `elapsed` from jumping when the drift changes.
 
   // How far the guest's clocks have moved since the start of the run.
   [[nodiscard]] Duration elapsed(Instant now) const {
-    return drift_ppb == 0 ? now.time_since_epoch() : elapsed_with_drift(now);
+    return gained + (drift_ppb == 0 ? now.time_since_epoch() : elapsed_with_drift(now));
   }
   // The first instant at which they have moved that far, or kNever.
   [[nodiscard]] Instant when_elapsed(Duration span) const {
-    return drift_ppb == 0 ? Instant{std::min(span, kForever)} : when_elapsed_with_drift(span);
+    if (span >= kForever) {
+      return kNever;
+    }
+    return drift_ppb == 0 ? Instant{std::min(span - gained, kForever)} : when_elapsed_with_drift(span - gained);
   }
 
  private:
@@ -34,6 +38,10 @@ struct Clocks {
 
 // Whether the clock counts from 1970.
 bool is_realtime_clock(int clock);
+// A step of CLOCK_REALTIME does not shorten a wait for a span of time.
+inline int clock_to_count_on(int clock, bool absolute) {
+  return !absolute && is_realtime_clock(clock) ? CLOCK_MONOTONIC : clock;
+}
 
 // Both fail with EINVAL. A value beyond any run is capped, at more than kForever past any clock's start.
 Result<Duration> to_duration(const timespec& value);

@@ -6,6 +6,7 @@
 #include "guest/kernel/core/futex_table.h"
 #include "guest/kernel/core/process.h"
 #include "guest/kernel/core/process_table.h"
+#include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/sysv/system_v.h"
@@ -43,6 +44,32 @@ void Kernel::charge_for_copy(uint64_t bytes) {
   const scenario::Profile& prices = profile();
   const uint64_t warm = std::min(bytes, scenario::Profile::kWarmCopyBytes);
   charge(std::chrono::duration_cast<Duration>(prices.byte_copied * warm + prices.cold_byte_copied * (bytes - warm)));
+}
+
+void Kernel::set_clock_error(const scenario::ClockError& error) {
+  const Clocks before = clocks_;
+  clocks_.realtime_offset = std::chrono::seconds{guest::world().scenario().epoch_seconds} + error.offset;
+  clocks_.drift_ppb = error.drift_ppb;
+  clocks_.gained += before.elapsed(now_) - clocks_.elapsed(now_);
+  const Duration step = clocks_.realtime_offset - before.realtime_offset;
+  if (step == 0ns && clocks_.drift_ppb == before.drift_ppb) {
+    return;
+  }
+  const auto moved = [&](Instant deadline, bool follows_realtime) {
+    if (deadline <= now_ || deadline >= kNever) {
+      return deadline;
+    }
+    return std::max(now_, clocks_.when_elapsed(before.elapsed(deadline) - (follows_realtime ? step : 0ns)));
+  };
+  timers_.retime(moved);
+  for (Process* process : processes_->all()) {
+    for (Thread* thread : process->threads()) {
+      thread->call.deadline = moved(thread->call.deadline, thread->call.deadline_follows_realtime);
+    }
+  }
+  if (step != 0ns) {
+    realtime_steps.notify();
+  }
 }
 
 Instant Kernel::when_clock_reads(int clock, Duration reading) const {

@@ -15,6 +15,7 @@
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/scheduler.h"
 #include "guest/kernel/core/timer.h"
+#include "guest/kernel/core/wait_queue.h"
 #include "guest/machine/layout.h"
 #include "scenario/scenario.h"
 
@@ -65,6 +66,8 @@ class Kernel {
   // How much of the guest's own time is left before `deadline`; zero, if that is past.
   [[nodiscard]] Duration until(Instant deadline) const;
   [[nodiscard]] const Clocks& clocks() const { return clocks_; }
+  // A step moves CLOCK_REALTIME alone. Every wait still ends at the reading that it is for.
+  void set_clock_error(const scenario::ClockError& error);
 
   TimerQueue& timers() { return timers_; }
   Random& random() { return random_; }
@@ -98,6 +101,7 @@ class Kernel {
   void advance_to(Instant instant) { now_ = instant; }
 
   std::string hostname;
+  WaitQueue realtime_steps;
 
  private:
   GuestId id_;

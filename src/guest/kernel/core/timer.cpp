@@ -34,6 +34,14 @@ void TimerQueue::fire_next() {
   timer.on_expiry();
 }
 
+void TimerQueue::retime(const std::function<Instant(Instant, bool)>& moved) {
+  std::vector<Entry> entries = heap_;
+  std::sort(entries.begin(), entries.end());
+  for (const Entry& entry : entries) {
+    entry.timer->set(moved(entry.deadline, entry.timer->follows_realtime_));
+  }
+}
+
 void TimerQueue::trace_footprint(Footprint& footprint) const {
   if (!heap_.empty()) {
     // The top of the heap, its first timer, and the end where timers join.

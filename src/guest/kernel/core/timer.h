@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "base/footprint.h"
@@ -27,6 +28,8 @@ class Timer {
     }
   }
   [[nodiscard]] Instant deadline() const { return deadline_; }
+  // Whether the deadline stands for a reading of CLOCK_REALTIME, so that a step of that clock brings it nearer.
+  void follow_realtime(bool follows) { follows_realtime_ = follows; }
 
  private:
   friend class TimerQueue;
@@ -36,12 +39,15 @@ class Timer {
   TimerQueue& queue_;
   Instant deadline_ = kNever;
   uint32_t handle_ = 0;  // While it is set.
+  bool follows_realtime_ = false;
 };
 
 class TimerQueue {
  public:
   [[nodiscard]] Instant next_deadline() const { return next_deadline_; }
   void fire_next();
+  // Gives each timer a new deadline.
+  void retime(const std::function<Instant(Instant deadline, bool follows_realtime)>& moved);
   void trace_footprint(Footprint& footprint) const;
 
  private:

@@ -77,20 +77,26 @@ Cpu::Cpu(Kernel& kernel)
       clock_(kernel.machine().clock()),
       speed_(kernel.spec().cpu.speed_thousandths),
       computing_(computing_for(kernel)) {
-  const auto cost_of = [&](scenario::Price price) { return speed_.scale(kernel.cost_of(price)); };
   kernel.scheduler().set_up(kernel.spec().cpu.cores,
                             Random(guest::world().scenario().seed, "cores " + kernel.spec().name));
+  clock_.cores = kernel.spec().cpu.cores;
+  follow(kernel.spec().cpu.speed_thousandths);
+}
+
+void Cpu::follow(uint32_t speed_thousandths) {
+  speed_ = Speed(speed_thousandths);
+  std::visit([&](auto& computing) { computing.set_speed(speed_thousandths); }, computing_);
+  const auto cost_of = [&](scenario::Price price) { return speed_.scale(kernel_.cost_of(price)); };
   if (!is_free()) {
-    kernel.scheduler().set_costs(
+    kernel_.scheduler().set_costs(
         {cost_of(&Profile::wake_up), cost_of(&Profile::context_switch), cost_of(&Profile::core_wake)});
   }
   // A loop on the clock must let time pass.
   clock_.read_cost =
       std::max(is_free() ? speed_.scale(kFlatClockReadCost) : cost_of(&Profile::clock_read), 1ns).count();
-  clock_.monotonic_offset = kernel.clocks().monotonic_offset.count();
-  clock_.realtime_offset = kernel.clocks().realtime_offset.count();
-  clock_.drift_ppb = kernel.clocks().drift_ppb;
-  clock_.cores = kernel.spec().cpu.cores;
+  clock_.monotonic_offset = (kernel_.clocks().monotonic_offset + kernel_.clocks().gained).count();
+  clock_.realtime_offset = (kernel_.clocks().realtime_offset + kernel_.clocks().gained).count();
+  clock_.drift_ppb = kernel_.clocks().drift_ppb;
 }
 
 machine::AddressSpace* Cpu::step(Instant limit) {

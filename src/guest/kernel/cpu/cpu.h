@@ -24,6 +24,8 @@ class Cpu {
   static constexpr Duration kFlatClockReadCost = 25ns;
 
   explicit Cpu(Kernel& kernel);
+  // Takes on this `cpu.speed`, and the kernel's clocks as they now are.
+  void follow(uint32_t speed_thousandths);
 
   // Takes the step that the scheduler has next. Guest code may read its clock up to, but not at, `limit`.
   // If another address space needs the turn first, does nothing and returns it.

@@ -33,6 +33,7 @@ class FreeComputing {
         hidden_load_(kernel.spec().cpu.cores) {}
 
   // kBusy means that the guest cannot go on: see `site_to_count`.
+  void set_speed(uint32_t thousandths) { speed_ = Speed(thousandths); }
   Stretch run(Thread& thread) {
     if (thread.process().sliced_calls_left > 0 || (has_counted_sites_ && follows_counted_site(thread))) [[unlikely]] {
       return charge_if_sliced(run_counted(thread));

@@ -14,6 +14,7 @@ class MeasuredComputing {
   explicit MeasuredComputing(Kernel& kernel);
 
   Stretch run(Thread& thread);
+  void set_speed(uint32_t thousandths) { speed_ = Speed(thousandths); }
 
  private:
   void time_an_empty_stretch(Thread& thread);

@@ -20,9 +20,9 @@ constexpr uint32_t kStretchesBeforeFirstLook = 16;
 constexpr size_t kStepsForEachStretch = 2;
 constexpr size_t kLongestLook = 1 << 14;
 
-uint64_t ns_per_work(const Kernel& kernel) {
+uint64_t ns_per_work(const Kernel& kernel, uint32_t speed_thousandths) {
   const __uint128_t cycle = static_cast<__uint128_t>(kernel.profile().cycle.count()) << kFractionBits;
-  const uint64_t divisor = kPicosecondsInANanosecond * machine::kWorkPerCycle * kernel.spec().cpu.speed_thousandths;
+  const uint64_t divisor = kPicosecondsInANanosecond * machine::kWorkPerCycle * speed_thousandths;
   return std::max<uint64_t>(cycle * Speed::kUsual / divisor, 2);
 }
 
@@ -35,10 +35,13 @@ machine::MissPrices miss_prices(const scenario::Profile& profile) {
 
 ModelledComputing::ModelledComputing(Kernel& kernel)
     : kernel_(kernel),
-      ns_per_work_(ns_per_work(kernel)),
-      work_per_ns_(~uint64_t{0} / ns_per_work_),
       random_(guest::world().scenario().seed, "stretches " + kernel.spec().name),
       miss_prices_(miss_prices(kernel.profile())) {}
+
+void ModelledComputing::set_speed(uint32_t thousandths) {
+  ns_per_work_ = ns_per_work(kernel_, thousandths);
+  work_per_ns_ = ~uint64_t{0} / ns_per_work_;
+}
 
 Stretch ModelledComputing::run(Thread& thread) {
   machine::Machine& machine = kernel_.machine();

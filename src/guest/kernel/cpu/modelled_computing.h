@@ -22,6 +22,7 @@ class ModelledComputing {
   explicit ModelledComputing(Kernel& kernel);
 
   Stretch run(Thread& thread);
+  void set_speed(uint32_t thousandths);
 
  private:
   Duration allowance_for(Thread& thread);
@@ -30,8 +31,8 @@ class ModelledComputing {
   Duration time_of(machine::Work work);
 
   Kernel& kernel_;
-  uint64_t ns_per_work_;  // These three have 32 bits of fraction.
-  uint64_t work_per_ns_;
+  uint64_t ns_per_work_ = 0;  // These three have 32 bits of fraction.
+  uint64_t work_per_ns_ = 0;
   uint64_t fraction_ = 0;
   Random random_;
   machine::MissPrices miss_prices_;

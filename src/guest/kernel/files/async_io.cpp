@@ -6,6 +6,7 @@ namespace simclock::kernel {
 
 void AsyncIoContext::complete(const Request& request) {
   completed.push_back(request.event);
+  completed.back().res = request.wait.work.failed ? -EIO : request.event.res;
   if (request.doorbell) {
     request.doorbell->ring();
   }

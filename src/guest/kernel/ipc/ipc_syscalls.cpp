@@ -76,7 +76,7 @@ SyscallResult sys_timerfd_settime(Thread& thread, int fd, int flags, UserPtr<iti
   }
   TimerFd* timer = TRY(find_timer(thread, fd));
   const itimerspec before = timer->setting();
-  timer->arm(value, interval, (flags & TFD_TIMER_ABSTIME) != 0);
+  timer->arm(value, interval, (flags & TFD_TIMER_ABSTIME) != 0, (flags & TFD_TIMER_CANCEL_ON_SET) != 0);
   return previous ? previous.write(before) : Status{};
 }
 

@@ -75,7 +75,7 @@ SyscallResult from_pipe(Thread& thread, const Side& in, const Side& out, size_t 
   }
   if (waits_after_write(thread, *out.file)) {
     thread.call.progress = static_cast<int64_t>(*written);
-    return block_for_disk(thread);
+    return block_or_fail(thread);
   }
   return written;
 }
@@ -87,7 +87,7 @@ SyscallResult into_pipe(Thread& thread, const Side& in, const Side& out, size_t 
   }
   size = std::min(size, out.pipe->room());
   if (waits_to_fetch(thread, *in.file, in.offset ? TRY(in.offset.read()) : OpenRegularFile::kAtPosition, size)) {
-    return block_for_disk(thread);
+    return block_or_fail(thread);
   }
   Bytes bytes(size);
   const Result<size_t> got = in.transfer(thread, bytes);
@@ -97,7 +97,7 @@ SyscallResult into_pipe(Thread& thread, const Side& in, const Side& out, size_t 
 SyscallResult sys_splice(Thread& thread, int in_fd, UserPtr<int64_t> in_offset, int out_fd, UserPtr<int64_t> out_offset,
                          size_t size, uint32_t flags) {
   if (still_waits_for_disk(thread)) {
-    return block_for_disk(thread);
+    return block_or_fail(thread);
   }
   if (size == 0 || thread.call.stage == kStored) {
     return thread.call.progress;

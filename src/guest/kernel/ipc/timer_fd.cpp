@@ -10,11 +10,18 @@
 namespace simclock::kernel {
 
 TimerFd::TimerFd(Kernel& kernel, int clock, int flags)
-    : File(O_RDWR | flags), Timer(kernel.timers()), kernel_(kernel), clock_(clock) {}
+    : File(O_RDWR | flags), Timer(kernel.timers()), kernel_(kernel), named_clock_(clock), clock_(clock) {}
 
-Duration TimerFd::reading() const { return clock_ == CLOCK_REALTIME ? kernel_.realtime() : kernel_.monotonic(); }
+Duration TimerFd::reading() const { return is_realtime_clock(clock_) ? kernel_.realtime() : kernel_.monotonic(); }
 
-void TimerFd::arm(Duration value, Duration interval, bool absolute) {
+void TimerFd::arm(Duration value, Duration interval, bool absolute, bool cancels_on_step) {
+  clock_ = clock_to_count_on(named_clock_, absolute);
+  follow_realtime(is_realtime_clock(clock_));
+  was_cancelled_ = false;
+  unlink();
+  if (cancels_on_step && is_realtime_clock(clock_)) {
+    kernel_.realtime_steps.add(*this);
+  }
   ticks_ = 0;
   interval_ = interval;
   expiry_ = absolute ? value : reading() + value;
@@ -23,6 +30,11 @@ void TimerFd::arm(Duration value, Duration interval, bool absolute) {
 
 void TimerFd::on_expiry() {
   ++ticks_;
+  waiters.notify(EPOLLIN);
+}
+
+void TimerFd::on_events(Events /*events*/) {
+  was_cancelled_ = true;
   waiters.notify(EPOLLIN);
 }
 
@@ -46,6 +58,9 @@ Result<size_t> TimerFd::read(Thread&, UserBuffer& buffer) {
   if (buffer.remaining() < sizeof ticks_) {
     return Errno{EINVAL};
   }
+  if (std::exchange(was_cancelled_, false)) {
+    return Errno{ECANCELED};
+  }
   if (ticks_ == 0) {
     return Errno{EAGAIN};
   }
@@ -55,6 +70,6 @@ Result<size_t> TimerFd::read(Thread&, UserBuffer& buffer) {
   return sizeof ticks;
 }
 
-Events TimerFd::poll() { return events_if(ticks_ > 0, EPOLLIN); }
+Events TimerFd::poll() { return events_if(ticks_ > 0 || was_cancelled_, EPOLLIN); }
 
 }  // namespace simclock::kernel

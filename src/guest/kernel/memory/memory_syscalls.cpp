@@ -79,7 +79,7 @@ SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int pr
     return Errno{(flags & MAP_ANONYMOUS) != 0 ? ENOMEM : EINVAL};  // No huge pages are set aside.
   }
   if ((flags & MAP_ANONYMOUS) == 0 && protection != PROT_NONE && waits_to_map(thread, descriptor, offset, length)) {
-    return block_for_disk(thread);
+    return block_or_fail(thread);
   }
   machine::MapRequest request{address, length, protection, flags, nullptr, offset};
   if (memory_of(thread).must_roam_for(request)) {
@@ -194,7 +194,7 @@ SyscallResult sys_msync(Thread& thread, uint64_t address, uint64_t length, int f
     return Errno{EINVAL};
   }
   if (still_waits_for_disk(thread) || ((flags & MS_SYNC) != 0 && waits_to_sync(thread, range))) {
-    return block_for_disk(thread);
+    return block_or_fail(thread);
   }
   return require_mapped(thread, range);
 }

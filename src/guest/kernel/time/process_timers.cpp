@@ -16,7 +16,12 @@ constexpr Duration kUnheededWait = 1ms;
 }  // namespace
 
 SignalTimer::SignalTimer(Process& process, int clock, const siginfo_t& signal, int tid)
-    : Timer(process.kernel().timers()), process_(process), clock_(clock), tid_(tid), signal_(signal) {}
+    : Timer(process.kernel().timers()),
+      process_(process),
+      named_clock_(clock),
+      clock_(clock),
+      tid_(tid),
+      signal_(signal) {}
 
 SignalTimer::Setting SignalTimer::setting() const {
   const Result<Duration> reading = read_clock(process_.kernel(), clock_);
@@ -31,6 +36,8 @@ SignalTimer::Setting SignalTimer::setting() const {
 }
 
 void SignalTimer::start(const Setting& setting, bool absolute) {
+  clock_ = clock_to_count_on(named_clock_, absolute);
+  follow_realtime(is_realtime_clock(clock_));
   const Result<Duration> reading = read_clock(process_.kernel(), clock_);
   expiry_.reset();
   interval_ = {};

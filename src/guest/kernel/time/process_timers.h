@@ -39,6 +39,7 @@ class SignalTimer final : private Timer {
   void send();
 
   Process& process_;
+  int named_clock_;
   int clock_;
   int tid_;
   siginfo_t signal_;

@@ -26,6 +26,10 @@ struct BootPlan {
   SIMCLOCK_FIELDS(guest, etc_files, is_disk_blank)
 };
 
+// The value of SIMCLOCK_ORDER_SIGNAL: a signal for the scenario's processes, negated, or a step of CLOCK_REALTIME.
+inline int64_t order_to_signal(uint32_t signal) { return -int64_t{signal}; }
+inline int64_t order_to_step(Duration step) { return step.count(); }
+
 // One write to the control device: this, then any bytes.
 struct Notice {
   enum class Kind : uint32_t {

@@ -1,6 +1,7 @@
 // Starts and stops the scenario's processes on time. The worker judges how they end.
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/timex.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -10,6 +11,7 @@
 #include "base/child_process.h"
 #include "guest/guest.h"
 #include "guest/vm/init/init.h"
+#include "guest/vm/linux/board/wire.h"
 
 namespace simclock::vm {
 namespace {
@@ -65,6 +67,18 @@ class Supervisor {
     }
   }
 
+  void obey(int64_t order) {
+    if (order > 0) {
+      timex step{.modes = ADJ_SETOFFSET | ADJ_NANO, .time = {Duration{order} / 1s, (Duration{order} % 1s).count()}};
+      check_call(adjtimex(&step), "step the clock");
+    }
+    for (const pid_t pid : pids_) {
+      if (pid != 0 && order < 0) {
+        kill(pid, static_cast<int>(-order));
+      }
+    }
+  }
+
  private:
   void start(uint32_t index) {
     processes_[index].start = kNever;
@@ -100,6 +114,7 @@ void supervise(const scenario::Guest& guest) {
   sigemptyset(&awaited);
   sigaddset(&awaited, SIGCHLD);
   sigaddset(&awaited, SIGPWR);
+  sigaddset(&awaited, SIMCLOCK_ORDER_SIGNAL);
   sigprocmask(SIG_BLOCK, &awaited, nullptr);
 
   Supervisor supervisor(guest);
@@ -108,7 +123,11 @@ void supervise(const scenario::Guest& guest) {
     const Instant next = supervisor.act();
     const Duration wait = std::max(next - now(), Duration::zero());
     const timespec timeout{wait / 1s, (wait % 1s).count()};
-    signal = sigtimedwait(&awaited, nullptr, &timeout);
+    siginfo_t info{};
+    signal = sigtimedwait(&awaited, &info, &timeout);
+    if (signal == SIMCLOCK_ORDER_SIGNAL) {
+      supervisor.obey(reinterpret_cast<int64_t>(info.si_ptr));
+    }
   }
   kill(-1, SIGKILL);
   while (wait(nullptr) > 0) {

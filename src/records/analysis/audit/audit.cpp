@@ -10,6 +10,7 @@
 
 #include "records/analysis/audit/folder_audit.h"
 #include "records/analysis/audit/repeat_audit.h"
+#include "records/analysis/past_events.h"
 #include "records/analysis/text.h"
 
 namespace simclock::records {
@@ -20,11 +21,19 @@ using scenario::TraceLevel;
 class Auditor {
  public:
   explicit Auditor(SavedRun& run)
-      : run_(run), guests_(run.guest_count()), streams_([&] { return StreamAudit(run_, guests_, findings_); }) {}
+      : run_(run),
+        picks_({}, {}),
+        guests_(run.guest_count()),
+        streams_([&] { return StreamAudit(run_, picks_, guests_, findings_); }) {}
 
   Audit run() {
     tbb::parallel_invoke([&] { noting_damage([&] { run_.load_network(); }); },
-                         [&] { noting_damage([&] { read_tapes(); }); });
+                         [&] {
+                           noting_damage([&] {
+                             picks_ = picks_of(run_);
+                             read_tapes();
+                           });
+                         });
     Tally tally(guests_.size());
     uint64_t packets_read = 0;
     for (const StreamAudit& stream : streams_) {
@@ -129,6 +138,7 @@ class Auditor {
   }
 
   SavedRun& run_;
+  events::Picks picks_;
   Findings findings_;
   std::vector<GuestAudit> guests_;
   tbb::enumerable_thread_specific<StreamAudit> streams_;

@@ -22,11 +22,14 @@ void OutputDigest::add(ByteView text) {
   size_ += text.size();
 }
 
-StreamAudit::StreamAudit(const SavedRun& run, std::vector<GuestAudit>& guests, Findings& findings)
-    : tally(guests.size()), balances(guests.size()), run_(run), guests_(guests), findings_(findings) {
+StreamAudit::StreamAudit(const SavedRun& run, const events::Picks& picks, std::vector<GuestAudit>& guests,
+                         Findings& findings)
+    : tally(guests.size()), balances(guests.size()), run_(run), picks_(picks), guests_(guests), findings_(findings) {
   for (const auto& guest : run.scenario.guests) {
-    uplinks_.push_back({guest.uplink().bandwidth, guest.uplink().latency});
-    downlinks_.push_back({guest.access.bandwidth, guest.access.latency});
+    const scenario::LinkSpec up = guest.fastest_access.value_or(guest.uplink());
+    const scenario::LinkSpec down = guest.fastest_access.value_or(guest.access);
+    uplinks_.push_back({up.bandwidth, up.latency});
+    downlinks_.push_back({down.bandwidth, down.latency});
   }
 }
 
@@ -67,7 +70,7 @@ void StreamAudit::packets(GuestId destination, int64_t interval, std::span<const
 
 void StreamAudit::check_reception(GuestId destination, const TracedPacket& packet) {
   GuestAudit& guest = guests_[destination];
-  const guest::Reception::Events events = run_.scenario.guests[destination].events;
+  const guest::Reception::Events events = guest.all_outages.at(kNever, run_.scenario, destination, picks_);
   const bool was_at_odds = guest.lost_some && guest.took_too_many;
   if (packet.fate == Fate::kGuestOff || packet.fate == Fate::kGuestPaused) {
     guest.lost_some = true;
@@ -77,7 +80,8 @@ void StreamAudit::check_reception(GuestId destination, const TracedPacket& packe
     }
   } else if (!events.empty() && !packet.dropped()) {
     guest.took_too_many |=
-        guest.reception.admit(events, kStart + run_.scenario.duration, packet.delivered) != Fate::kDelivered;
+        guest.reception.admit(guest.foreseen_outages.at(packet.delivered, run_.scenario, destination, picks_),
+                              kStart + run_.scenario.duration, packet.delivered) != Fate::kDelivered;
   }
   if (!was_at_odds && guest.lost_some && guest.took_too_many) {
     findings_.fail(Check::kFates, run_.name_of(destination) + " was delivered packets that it was off or paused for");

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "events/timeline.h"
 #include "guest/reception.h"
 #include "records/analysis/audit/findings.h"
 #include "records/analysis/audit/least_latency.h"
@@ -36,6 +37,8 @@ struct alignas(64) GuestAudit {
   std::array<Block, kStreamCount> open;  // Rebuilt from the records, to compare with the stored blocks.
   QuickestPackets quickest;
   guest::Reception reception;
+  events::ForeseenOutages foreseen_outages;
+  events::ForeseenOutages all_outages;
   // Release 0.2.0 called every packet delivered that reached a guest, so one that should not have been is a fault only
   // in records that call some lost there.
   bool lost_some = false;
@@ -51,7 +54,7 @@ struct SendBalance {
 
 class StreamAudit final : public RecordVisitor {
  public:
-  StreamAudit(const SavedRun& run, std::vector<GuestAudit>& guests, Findings& findings);
+  StreamAudit(const SavedRun& run, const events::Picks& picks, std::vector<GuestAudit>& guests, Findings& findings);
 
   void packets(GuestId destination, int64_t interval, std::span<const TracedPacket> packets) override;
   void output(GuestId guest, int64_t interval, const Output& output) override;
@@ -76,6 +79,7 @@ class StreamAudit final : public RecordVisitor {
   [[nodiscard]] bool matches(const Block& stored, const Block& rebuilt) const;
 
   const SavedRun& run_;
+  const events::Picks& picks_;
   std::vector<GuestAudit>& guests_;
   Findings& findings_;
   std::vector<Access> uplinks_;

@@ -87,7 +87,7 @@ Result<bool> copy_in_pieces(Thread& thread, File& source, const Cursor& cursor, 
 
 SyscallResult sys_sendfile(Thread& thread, int out_fd, int in_fd, UserPtr<int64_t> offset_variable, size_t count) {
   if (still_waits_for_disk(thread)) {
-    return block_for_disk(thread);
+    return block_or_fail(thread);
   }
   File& source = *TRY(thread.descriptors().get(in_fd));
   File& target = *TRY(file_of_call(thread, out_fd));
@@ -106,7 +106,7 @@ SyscallResult sys_sendfile(Thread& thread, int out_fd, int in_fd, UserPtr<int64_
   if (!waits) {
     return end_failed_write(thread, target, waits.error());
   }
-  return *waits ? block_for_disk(thread) : SyscallResult(thread.call.progress);
+  return *waits ? block_or_fail(thread) : SyscallResult(thread.call.progress);
 }
 
 Result<RegularFile*> regular_file_of(File& file) {
@@ -119,7 +119,7 @@ Result<RegularFile*> regular_file_of(File& file) {
 SyscallResult sys_copy_file_range(Thread& thread, int in_fd, UserPtr<int64_t> in_variable, int out_fd,
                                   UserPtr<int64_t> out_variable, size_t count, uint32_t flags) {
   if (still_waits_for_disk(thread)) {
-    return block_for_disk(thread);
+    return block_or_fail(thread);
   }
   File& source = *TRY(thread.descriptors().get(in_fd));
   File& target = *TRY(thread.descriptors().get(out_fd));
@@ -149,7 +149,7 @@ SyscallResult sys_copy_file_range(Thread& thread, int in_fd, UserPtr<int64_t> in
   if (!waits) {
     return end_failed_write(thread, target, waits.error());
   }
-  return *waits ? block_for_disk(thread) : SyscallResult(thread.call.progress);
+  return *waits ? block_or_fail(thread) : SyscallResult(thread.call.progress);
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ DiskWait DiskWait::after_write(OpenRegularFile& file, int flags) {
 
 Instant DiskWait::advance(Kernel& kernel) {
   const Instant next = kernel.files().volume().disk().advance(work);
-  if (next <= kernel.now() && synced) {
+  if (next <= kernel.now() && synced && !work.failed) {
     std::exchange(synced, nullptr)->finish_sync();
   }
   return next;
@@ -34,7 +34,7 @@ Instant DiskWait::advance(Kernel& kernel) {
 
 bool waits_for_disk(Thread& thread, DiskWait wait, DiskStage stage) {
   const Instant next = wait.advance(thread.kernel());
-  if (next <= thread.kernel().now()) {
+  if (next <= thread.kernel().now() && !wait.work.failed) {
     return false;
   }
   CallState& call = thread.call;
@@ -49,11 +49,19 @@ bool go_on_at_disk(Thread& thread) {
   if (thread.deadline_passed()) {
     call.deadline = call.disk_wait->advance(thread.kernel());
   }
-  if (!thread.deadline_passed()) {
+  if (!thread.deadline_passed() || call.disk_wait->work.failed) {
     return true;
   }
   call.deadline = std::exchange(call.disk_wait, nullptr)->call_deadline;
   return false;
+}
+
+SyscallResult block_or_fail(Thread& thread) {
+  const CallState& call = thread.call;
+  if (!thread.deadline_passed()) {
+    return thread.block(OnSignal::kIgnore);
+  }
+  return call.stage == kFetched && call.progress > 0 ? SyscallResult(call.progress) : Errno{EIO};
 }
 
 bool waits_to_fetch(Thread& thread, File& file, int64_t offset, size_t count) {
@@ -64,7 +72,7 @@ bool waits_to_fetch(Thread& thread, File& file, int64_t offset, size_t count) {
 
 bool waits_to_map(Thread& thread, int fd, uint64_t offset, uint64_t length) {
   if (thread.call.retried) {
-    return still_waits_for_disk(thread);
+    return still_waits_for_disk(thread) && !thread.deadline_passed();  // It never fails for the disk's sake.
   }
   const Result<File*> file = thread.descriptors().get(fd);
   OpenRegularFile* open = file && (*file)->open_for_reading() ? on_disk(**file) : nullptr;
@@ -75,7 +83,8 @@ bool waits_to_map(Thread& thread, int fd, uint64_t offset, uint64_t length) {
   // More than this would push its own start out of the cache.
   const FilePages& pages = *open->file().pages();
   const uint64_t most = pages.disk().cache.capacity() / 2 * Pages::kBytesEach;
-  return waits_for_disk(thread, {{.to_read = pages.touched_by(offset, std::min(length, most))}}, kFetched);
+  return waits_for_disk(thread, {{.to_read = pages.touched_by(offset, std::min(length, most))}}, kFetched) &&
+         !thread.deadline_passed();
 }
 
 }  // namespace simclock::kernel

@@ -1,7 +1,7 @@
 #pragma once
 
 // How a call waits for the disk. It starts each attempt with still_waits_for_disk, and whenever one of these functions
-// returns true it returns block_for_disk. Its `stage` then tells it what it has waited for.
+// returns true it returns block_or_fail. Its `stage` then tells it what it has waited for.
 
 #include <memory>
 
@@ -34,7 +34,8 @@ inline OpenRegularFile* on_disk(File& file) {
 bool waits_for_disk(Thread& thread, DiskWait wait, DiskStage stage);
 bool go_on_at_disk(Thread& thread);
 inline bool still_waits_for_disk(Thread& thread) { return thread.call.disk_wait && go_on_at_disk(thread); }
-inline Blocked block_for_disk(Thread& thread) { return thread.block(OnSignal::kIgnore); }
+// Blocks, or gives EIO once the disk has failed the work.
+SyscallResult block_or_fail(Thread& thread);
 
 // For sendfile and its like, which go through the cache. Once the wait is over it does not look again, so the call
 // makes progress even if the pages have gone already.

@@ -71,7 +71,7 @@ SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, in
   return 0;
 }
 
-SyscallResult zero_unless(bool waits, Thread& thread) { return waits ? block_for_disk(thread) : SyscallResult(0); }
+SyscallResult zero_unless(bool waits, Thread& thread) { return waits ? block_or_fail(thread) : SyscallResult(0); }
 
 SyscallResult sys_fsync(Thread& thread, int fd) {
   if (thread.call.retried) {
@@ -89,7 +89,7 @@ SyscallResult sys_sync(Thread& thread) {
   Volume& volume = thread.kernel().files().volume();
   if (thread.call.retried ? still_waits_for_disk(thread)
                           : waits_for_disk(thread, {volume.disk().sync_of_all()}, kStored)) {
-    return block_for_disk(thread);
+    return block_or_fail(thread);
   }
   volume.finish_sync_of_all();
   return 0;

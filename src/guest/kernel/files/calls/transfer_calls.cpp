@@ -28,7 +28,7 @@ std::optional<SyscallResult> wait_before_read(Thread& thread, const Transfer& tr
     return std::nullopt;
   }
   hold_file(thread, transfer.fd);
-  return block_for_disk(thread);
+  return block_or_fail(thread);
 }
 
 Status check_ranges(const Transfer& transfer, const UserBuffer& buffer) {
@@ -40,7 +40,7 @@ Status check_ranges(const Transfer& transfer, const UserBuffer& buffer) {
 
 SyscallResult read_into(Thread& thread, const Transfer& transfer, UserBuffer& buffer) {
   if (still_waits_for_disk(thread)) [[unlikely]] {
-    return block_for_disk(thread);
+    return block_or_fail(thread);
   }
   File& file = *TRY(file_of_call(thread, transfer.fd));
   if (!file.open_for_reading()) [[unlikely]] {
@@ -75,7 +75,7 @@ Result<size_t> write_once(Thread& thread, File& file, const Transfer& transfer, 
 SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& buffer) {
   CallState& call = thread.call;
   if (call.stage == kStored) [[unlikely]] {
-    return still_waits_for_disk(thread) ? block_for_disk(thread) : SyscallResult(call.progress);
+    return still_waits_for_disk(thread) ? block_or_fail(thread) : SyscallResult(call.progress);
   }
   File& file = *TRY(file_of_call(thread, transfer.fd));
   if (!file.open_for_writing()) [[unlikely]] {
@@ -99,7 +99,7 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
   }
   if (waits_after_write(thread, file, transfer.flags)) {
     hold_file(thread, transfer.fd);
-    return block_for_disk(thread);
+    return block_or_fail(thread);
   }
   return call.progress;
 }

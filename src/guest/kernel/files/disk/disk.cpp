@@ -19,6 +19,8 @@ uint64_t cache_capacity(const scenario::Guest& guest) {
   return (guest.vm_memory_bytes != 0 ? guest.vm_memory_bytes : kGuestMemoryBytes) / 8 * 7 / Pages::kBytesEach;
 }
 
+void fail(DiskWork& work) { work = {.failed = true, .answered = work.answered}; }
+
 }  // namespace
 
 Disk::Disk(Kernel& kernel)
@@ -37,6 +39,7 @@ Instant Disk::advance(DiskWork& work) {
   }
   if (std::exchange(work.flush, false)) {
     work.answered = std::max(work.answered, queue_.flush(kernel_.now()));
+    work.failed = queue_.fails();
   }
   return work.answered;
 }
@@ -45,27 +48,32 @@ void Disk::submit_one(DiskWork& work) {
   if (!work.to_write.empty()) {
     const Pages run = cache.dirty().first_in(work.to_write);
     work.to_write.first = run.empty() ? work.to_write.end : run.in_first_group().end;
-    write(work, run.in_first_group());
+    if (!write(work, run.in_first_group())) {
+      fail(work);
+    }
   } else if (work.backlog_pages > 0) {
     write_backlog(work);
   } else if (work.direct_bytes > 0) {
     const uint64_t bytes = std::min(work.direct_bytes, Pages::kPerGroup * Pages::kBytesEach);
     work.direct_bytes -= bytes;
-    transfer(work, bytes);
+    if (!transfer(work, bytes)) {
+      fail(work);
+    }
   } else {
     read(work);
   }
 }
 
-void Disk::transfer(DiskWork& work, uint64_t bytes) {
+bool Disk::transfer(DiskWork& work, uint64_t bytes) {
   work.answered = std::max(work.answered, queue_.transfer(kernel_.now(), bytes));
+  return !queue_.fails();
 }
 
-void Disk::write(DiskWork& work, Pages run) {
-  if (!run.empty()) {
-    cache.mark_clean(run);
-    transfer(work, run.count() * Pages::kBytesEach);
-  }
+// Pages that fail stay dirty, so a later sync that succeeds has really written them.
+bool Disk::write(DiskWork& work, Pages run) {
+  const bool written = run.empty() || transfer(work, run.count() * Pages::kBytesEach);
+  cache.mark_clean(written ? run : Pages{});
+  return written;
 }
 
 // It sweeps over all files and starts again, so that pages have time to be joined by their neighbours.
@@ -78,7 +86,10 @@ void Disk::write_backlog(DiskWork& work) {
   }
   backlog_cursor_ = run.in_first_group().end;
   work.backlog_pages -= std::min(work.backlog_pages, run.in_first_group().count());
-  write(work, run.in_first_group());
+  // A writer that is only being held back has not asked for these pages.
+  if (!write(work, run.in_first_group()) && work.flush) {
+    fail(work);
+  }
 }
 
 void Disk::read(DiskWork& work) {
@@ -92,11 +103,14 @@ void Disk::read(DiskWork& work) {
   for (const Arrival& arrival : arrivals_) {
     work.answered = passed.within(arrival.pages).empty() ? work.answered : std::max(work.answered, arrival.at);
   }
-  if (!absent.empty()) {
-    transfer(work, absent.count() * Pages::kBytesEach);
-    arrivals_.push_back({absent, work.answered});
-    cache.add(absent);
+  if (absent.empty()) {
+    return;
   }
+  if (!transfer(work, absent.count() * Pages::kBytesEach)) {
+    return fail(work);
+  }
+  arrivals_.push_back({absent, work.answered});
+  cache.add(absent);
 }
 
 void Disk::do_in_background(DiskWork work) {

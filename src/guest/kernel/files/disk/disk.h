@@ -17,6 +17,9 @@ class Disk final : private Timer {
  public:
   explicit Disk(Kernel& kernel);
 
+  [[nodiscard]] const scenario::Disk& settings() const { return queue_.settings(); }
+  void change(const scenario::Disk& settings) { queue_.change(settings); }
+
   // Submits the next part. Call it again at the instant that it gives; once that is not ahead, the work is done.
   // Long work goes in parts so that others get their turns.
   Instant advance(DiskWork& work);
@@ -49,8 +52,9 @@ class Disk final : private Timer {
   void on_expiry() override;
   void start_background();
   void submit_one(DiskWork& work);
-  void transfer(DiskWork& work, uint64_t bytes);
-  void write(DiskWork& work, Pages run);
+  // These two return false if the request fails.
+  bool transfer(DiskWork& work, uint64_t bytes);
+  bool write(DiskWork& work, Pages run);
   void write_backlog(DiskWork& work);
   void read(DiskWork& work);
   [[nodiscard]] uint64_t background_limit() const { return cache.capacity() / 10; }

@@ -15,6 +15,10 @@ class DiskQueue {
   DiskQueue(const scenario::Disk& settings, Random random) : settings_(settings), random_(random) {}
 
   [[nodiscard]] const scenario::Disk& settings() const { return settings_; }
+  // Requests that are queued already keep their times.
+  void change(const scenario::Disk& settings) { settings_ = settings; }
+  // Ask once for each request.
+  bool fails() { return settings_.errors > 0 && random_.chance(settings_.errors); }
 
   // Each gives the instant of the answer.
   Instant transfer(Instant now, uint64_t bytes);

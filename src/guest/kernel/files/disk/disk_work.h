@@ -14,6 +14,7 @@ struct DiskWork {
   uint64_t direct_bytes = 0;
   Pages to_read;  // Those of them that hold data and are not cached.
   bool flush = false;
+  bool failed = false;                // Then nothing else is left to do.
   Instant answered = Instant::min();  // The last answer to what has been submitted.
 
   [[nodiscard]] bool has_transfers() const {

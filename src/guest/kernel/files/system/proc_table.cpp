@@ -2,9 +2,12 @@
 
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/disk/disk.h"
+#include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/system/core_text.h"
 #include "guest/kernel/files/system/tables.h"
 #include "guest/kernel/files/system/text.h"
+#include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/memory/guest_memory.h"
 #include "guest/kernel/net/proc_net.h"
 #include "guest/kernel/sysv/proc_sysvipc.h"
@@ -44,9 +47,7 @@ std::string uuid_from(Random& random) {
 std::string fresh_uuid(const Subject& about) { return uuid_from(about.kernel.random()); }
 
 std::string boot_id(const Subject& about) {
-  const auto boots = std::ranges::count_if(about.kernel.spec().events, [&](const scenario::GuestEvent& event) {
-    return event.kind == scenario::GuestEvent::Kind::kKill && event.at <= about.kernel.now();
-  });
+  const uint32_t boots = about.kernel.files().volume().disk().power_losses();
   Random random = identity_stream(about.kernel, "boot" + std::to_string(boots));
   return uuid_from(random);
 }

@@ -60,8 +60,8 @@ void Volume::note_unsynced(RegularFile& file) {
 }
 
 void Volume::schedule_write_back() {
-  if (will_lose_power() && write_back_.deadline() == kNever && kernel_.spec().disk.writeback != kForever) {
-    write_back_.set(kernel_.now() + kernel_.spec().disk.writeback);
+  if (will_lose_power() && write_back_.deadline() == kNever && disk_->settings().writeback != kForever) {
+    write_back_.set(kernel_.now() + disk_->settings().writeback);
   }
 }
 

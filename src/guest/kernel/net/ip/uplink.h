@@ -14,6 +14,13 @@ class Uplink {
  public:
   explicit Uplink(const scenario::LinkSpec& link) : bandwidth_(link.bandwidth), limit_(link.queue), ecn_(link.ecn) {}
 
+  // For the packets that join from now on.
+  void change(const scenario::LinkSpec& link) {
+    bandwidth_ = link.bandwidth;
+    limit_ = link.queue;
+    ecn_ = link.ecn;
+  }
+
   bool has_room(Instant now, size_t size);
   // The first instant with room for a packet of that size, if nothing is added before.
   Instant room_at(Instant now, size_t size);

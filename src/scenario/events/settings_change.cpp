@@ -1,0 +1,84 @@
+#include "scenario/events/settings_change.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "scenario/guests/cpu_reader.h"
+#include "scenario/guests/disk_reader.h"
+#include "scenario/network/link_patch.h"
+#include "scenario/units.h"
+
+namespace simclock::scenario {
+namespace {
+
+Duration furthest_clock_offset(const Scenario& scenario, const Guest& guest) {
+  for (auto event = guest.events.rbegin(); event != guest.events.rend(); ++event) {
+    if (event->kind == GuestEvent::Kind::kSet && scenario.changes[event->value].sets("clock.offset")) {
+      return scenario.changes[event->value].values.clock.offset;
+    }
+  }
+  return guest.clock.offset;
+}
+
+}  // namespace
+
+SettingsChange read_settings_change(const Field& set, bool is_temporary) {
+  set.allow_keys({"disk", "access", "clock", "cpu"});
+  SettingsChange change;
+  GuestSettings& values = change.values;
+  if (const auto disk = set.find("disk")) {
+    read_disk(*disk, values.disk);
+  }
+  if (const auto access = set.find("access")) {
+    values.downlink = values.uplink = read_link_patch(*access, {"upload", "down"}).applied_to({});
+    access->read("upload", values.uplink.bandwidth, parse_bandwidth);
+  }
+  if (const auto clock = set.find("clock")) {
+    clock->allow_keys({"offset", "drift"});
+    clock->read("offset", values.clock.offset, parse_signed_duration);
+    clock->read("drift", values.clock.drift_ppb, parse_drift);
+    if (const auto offset = clock->find("offset"); offset && is_temporary) {
+      offset->fail("a clock never goes back, so a step cannot have a 'for'");
+    }
+  }
+  if (const auto cpu = set.find("cpu")) {
+    cpu->allow_keys({"speed"});
+    cpu->read("speed", values.speed_thousandths, parse_speed);
+  }
+  for (const Field& part : set.entries()) {
+    for (const Field& setting : part.entries()) {
+      if (part.find(setting.key())) {
+        change.keys.push_back(part.key() + "." + setting.key());
+        change.text += fmt::format("{}{}={}", change.text.empty() ? "" : ", ", change.keys.back(), setting.text());
+      }
+    }
+  }
+  if (change.keys.empty()) {
+    set.fail("it changes nothing; write settings such as {disk: {errors: 100%}}");
+  }
+  return change;
+}
+
+void admit_change(const SettingsChange& change, const Scenario& scenario, Guest& guest) {
+  for (const char* key : {"disk.size", "clock.drift", "cpu.speed"}) {
+    if (guest.kind == GuestKind::kVm && change.sets(key)) {
+      throw InputError(fmt::format("{} is of kind: vm, so its {} cannot change", guest.name, key));
+    }
+  }
+  const GuestSettings& values = change.values;
+  if (change.sets("clock.offset") && values.clock.offset < furthest_clock_offset(scenario, guest)) {
+    throw InputError(fmt::format("this would move {}'s clock back; an offset may only grow", guest.name));
+  }
+  if (std::ranges::any_of(change.keys, [](const std::string& key) { return key.starts_with("access."); })) {
+    LinkSpec best = guest.fastest_access.value_or(guest.access);
+    best.bandwidth = std::max(best.bandwidth, guest.uplink().bandwidth);
+    best.latency = change.sets("access.latency") ? std::min(best.latency, values.downlink.latency) : best.latency;
+    best.bandwidth =
+        change.sets("access.bandwidth") ? std::max(best.bandwidth, values.downlink.bandwidth) : best.bandwidth;
+    best.bandwidth = change.sets("access.upload") ? std::max(best.bandwidth, values.uplink.bandwidth) : best.bandwidth;
+    guest.fastest_access = best;
+  }
+}
+
+}  // namespace simclock::scenario

@@ -1,0 +1,73 @@
+#include "scenario/guests/members.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace simclock::scenario {
+namespace {
+
+// Maps are merged key by key, and anything else is replaced.
+void lay_over(Node& base, const Node& own) {
+  for (const Node& entry : own.children) {
+    const auto found = std::ranges::find(base.children, entry.key, &Node::key);
+    if (found == base.children.end()) {
+      base.children.push_back(entry);
+    } else if (found->kind == Node::Kind::kMap && entry.kind == Node::Kind::kMap) {
+      lay_over(*found, entry);
+    } else {
+      *found = entry;
+    }
+  }
+}
+
+void link_children(Node& node) {
+  for (Node& child : node.children) {
+    child.parent = &node;
+    link_children(child);
+  }
+}
+
+// The copy's own entries keep their first parents, so errors say whether the group or the member gave a key.
+Node merged(const Node& group, const Node& member) {
+  Node settings{.kind = group.kind, .key = group.key, .origin = group.origin, .parent = group.parent};
+  std::ranges::copy_if(group.children, std::back_inserter(settings.children),
+                       [](const Node& entry) { return entry.key != "members"; });
+  lay_over(settings, member);
+  std::ranges::for_each(settings.children, link_children);
+  return settings;
+}
+
+}  // namespace
+
+Members::Members(const Field& group, int64_t count) : group_(group) {
+  std::map<std::string, int64_t> indexes;
+  for (int64_t index = 0; index < count && group.find("members"); ++index) {
+    indexes[name_of_copy(group, index)] = index;
+  }
+  for (const Field& member : group.entries_of("members")) {
+    const auto index = indexes.find(member.expanded_key());
+    if (index == indexes.end()) {
+      member.fail(
+          fmt::format("no guest of this group has that name; it has {}, from {}", count, name_of_copy(group, 0)));
+    }
+    for (const Field& setting : member.entries()) {
+      if (setting.key() == "count" || setting.key() == "members") {
+        setting.fail("only the group can have this key");
+      }
+    }
+    merged_[index->second] = merged(group.node(), member.node());
+  }
+}
+
+bool Members::has_own(int64_t index, std::string_view key) const {
+  const auto field = settings_of(index).find(key);
+  return field && field->node().parent != &group_.node();
+}
+
+Field Members::settings_of(int64_t index) const {
+  const auto found = merged_.find(index);
+  return found == merged_.end() ? group_ : Field(found->second, group_.scope());
+}
+
+}  // namespace simclock::scenario
