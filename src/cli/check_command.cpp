@@ -121,9 +121,10 @@ void print_larger_windows(scenario::Scenario& scenario, const engine::Planner& p
 
 void check(const ScenarioOptions& scenario_options, const HostOptions& host_options) {
   scenario::Scenario scenario = scenario_options.load(host_options);
-  const engine::PlanRequest request =
-      cluster::preflight(scenario, {.placement = host_options.placement(), .core_limit = host_options.cores},
-                         host_options.cluster_file, host_options.hosts);
+  const engine::PlanRequest request = cluster::preflight(
+      scenario,
+      {.placement = host_options.placement(), .core_limit = host_options.cores, .spares = host_options.spares()},
+      host_options.cluster_file, host_options.hosts);
   const engine::Planner planner(scenario);
   const engine::Plan plan = planner.plan(request);
   for (const std::string& warning : scenario.warnings) {

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <boost/algorithm/string/replace.hpp>
+#include <numeric>
 
 #include "base/error.h"
 #include "cli/vm_kernel.h"
@@ -68,6 +69,13 @@ scenario::Scenario ScenarioOptions::load(const HostOptions& hosts) const {
   scenario::Scenario loaded = scenario::load_scenario(file, all);
   bundle_vm_kernel(loaded);
   return loaded;
+}
+
+std::vector<uint32_t> HostOptions::spares() const {
+  const auto cluster = cluster_file.empty() ? scenario::ClusterFile{} : scenario::load_cluster_file(cluster_file);
+  std::vector<uint32_t> numbers(cluster.spares);
+  std::iota(numbers.begin(), numbers.end(), cluster.hosts.size() - cluster.spares);
+  return numbers;
 }
 
 void add_scenario_options(CLI::App& command, ScenarioOptions& options) {

@@ -41,6 +41,7 @@ struct HostOptions {
   [[nodiscard]] engine::Placement placement() const {
     return chosen_placement.value_or(cluster_file.empty() ? engine::Placement::kSpread : engine::Placement::kAuto);
   }
+  [[nodiscard]] std::vector<uint32_t> spares() const;
 };
 
 // --hosts, --cluster, --cores and --placement.

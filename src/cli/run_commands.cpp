@@ -91,6 +91,7 @@ struct RunOptions {
                   cluster::RunSettings{}.stuck_timeout};
   std::vector<std::string> traced;
   StudyOptions study;
+  std::string id;
 };
 
 void run(const RunOptions& options, const CLI::App& command) {
@@ -98,9 +99,10 @@ void run(const RunOptions& options, const CLI::App& command) {
   const scenario::Scenario scenario = at_first_point(options.scenario, axes).load(options.hosts);
   cluster::RunSettings settings{.placement = options.hosts.placement(),
                                 .core_limit = options.hosts.cores,
-                                .traced_guests = find_guests(scenario, options.traced)};
+                                .traced_guests = find_guests(scenario, options.traced),
+                                .spares = options.hosts.spares()};
   options.timings.apply(settings);
-  const std::string id = cluster::new_run_id();
+  const std::string id = options.id.empty() ? cluster::new_run_id() : options.id;
   const fs::path usual_out =
       scenario.shadow_folder.empty() ? fs::path("results") / id : fs::path(scenario.shadow_folder);
   for (const std::string& warning : scenario.warnings) {
@@ -129,6 +131,8 @@ void add_run(CLI::App& app) {
       ->type_name("GUEST")
       ->allow_extra_args(false);
   options->study.add_to(command);
+  // For a study, which books hosts under its runs' ids.
+  command.add_option("--id", options->id)->group("");
   command.callback([options, &command] { run(*options, command); });
 }
 

@@ -40,6 +40,8 @@ ScenarioOptions with_value(ScenarioOptions options, const Axis& axis, const std:
 
 void note_scenario(Study& study, const scenario::Scenario& scenario) {
   study.guests = std::max<uint64_t>(study.guests, scenario.guests.size());
+  study.needs_whole_cluster |=
+      std::ranges::any_of(scenario.guests, [](const auto& guest) { return guest.host.has_value(); });
   for (const scenario::BundledFile& file : scenario.bundle) {
     if (const std::string path = fs::absolute(file.source); !study.inputs.contains(path) && fs::is_regular_file(path)) {
       study.inputs[path] = study::hash_of_input(path);
@@ -57,7 +59,7 @@ void note_arguments(Study& study, const CLI::App& command) {
     const auto is_one_of = [option](std::initializer_list<const char*> names) {
       return std::ranges::any_of(names, [option](const char* name) { return option->check_lname(name); });
     };
-    if (is_one_of({"seeds", "vary", "out"})) {
+    if (is_one_of({"seeds", "vary", "out", "cluster", "cores"})) {
       continue;
     }
     for (const std::string& value : option->results()) {
@@ -140,8 +142,10 @@ Study plan_study(const CLI::App& run_command, const ScenarioOptions& options, co
               .working_folder = fs::current_path(),
               .inputs = {{fs::absolute(options.file), study::hash_of_input(options.file)}},
               .points = study::combinations(axes),
-              .least_cores = hosts.hosts * std::max(hosts.cores, 1U),
-              .uses_cluster = !hosts.cluster_file.empty()};
+              .local_hosts = hosts.hosts,
+              .cores = hosts.cores,
+              .cluster_file = hosts.cluster_file.empty() ? "" : fs::absolute(hosts.cluster_file),
+              .needs_whole_cluster = hosts.placement() == engine::Placement::kSpread};
   note_arguments(study, run_command);
   const ScenarioOptions first = at_first_point(options, axes);
   note_scenario(study, first.load(hosts));

@@ -30,7 +30,7 @@ HostAddress parse_host_address(std::string_view text) {
 ClusterFile load_cluster_file(const std::filesystem::path& file) {
   const Document document(read_input_file(file), file);
   const Field root = document.root();
-  root.allow_keys({"key_file", "hosts"});
+  root.allow_keys({"key_file", "hosts", "spares"});
 
   ClusterFile cluster;
   const Field key_file = root.require("key_file");
@@ -38,10 +38,13 @@ ClusterFile load_cluster_file(const std::filesystem::path& file) {
   key_file.blame([&] { return read_input_file(cluster.key_file); });
 
   const Field hosts = root.require("hosts");
-  const std::vector<Field> items = hosts.items();
-  if (items.empty() || items.size() > kMaxHosts) {
+  std::vector<Field> items = hosts.items();
+  const std::vector<Field> spares = root.items_of("spares");
+  if (items.empty() || items.size() + spares.size() > kMaxHosts) {
     hosts.fail(fmt::format("a cluster has from 1 to {} hosts", kMaxHosts));
   }
+  cluster.spares = spares.size();
+  items.insert(items.end(), spares.begin(), spares.end());
   for (const Field& item : items) {
     const HostAddress address = item.as(parse_host_address);
     if (address.port == 0) {

@@ -22,6 +22,7 @@ HostAddress parse_host_address(std::string_view text);
 struct ClusterFile {
   std::filesystem::path key_file;  // Absolute, and known to exist.
   std::vector<HostAddress> hosts;  // At least one, and none twice.
+  uint32_t spares = 0;             // The last so many of them.
 };
 
 // Throws InputError, naming the file, line and cause.

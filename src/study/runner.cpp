@@ -2,11 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sched.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <deque>
+#include <list>
 #include <map>
 #include <span>
 #include <thread>
@@ -15,7 +16,8 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "cluster/agent/machine.h"
-#include "engine/plan/cost_model.h"
+#include "cluster/results/results_folder.h"
+#include "study/lanes.h"
 #include "study/table.h"
 
 namespace simclock::study {
@@ -25,24 +27,24 @@ namespace fs = std::filesystem;
 
 constexpr int kExitOfARefusal = 2;
 
-// Runs one point at a time, on cores of its own.
-struct Lane {
-  cpu_set_t cpus{};
-  pid_t pid = 0;
+// A `simclock` command that is under way.
+struct Launch {
   const Point* point = nullptr;
+  std::unique_ptr<Lane> lane;
+  pid_t pid = 0;
 };
 
-// Separate runs never wait for each other, so many narrow ones use the cores better than a few wide ones.
-std::vector<Lane> make_lanes(const Study& study, size_t runs, const fs::path& folder) {
-  const std::vector<int> cpus = cluster::allowed_cpus();
-  const size_t by_memory =
-      cluster::measure_capacity(folder).memory_bytes / (study.guests * engine::cost::kAssumedGuestBytes);
-  const size_t most = study.uses_cluster ? 1 : std::min({runs, cpus.size() / study.least_cores, by_memory});
-  std::vector<Lane> lanes(std::max<size_t>(most, 1));
-  for (size_t i = 0; i < cpus.size(); ++i) {
-    CPU_SET(cpus[i], &lanes[i * lanes.size() / cpus.size()].cpus);
+std::unique_ptr<Lanes> lanes_for(const Study& study, size_t runs, const fs::path& folder) {
+  return study.cluster_file.empty() || study.needs_whole_cluster ? lanes_on_this_machine(study, runs, folder)
+                                                                 : lanes_on_the_cluster(study, runs);
+}
+
+// One that was stopped before it had saved anything may be unknown to its hosts, and has nothing to lose.
+void clear_if_barely_begun(const fs::path& results) {
+  const auto summary = cluster::ResultsFolder(results).summary();
+  if ((!summary || (!summary->ended && summary->virtual_seconds == 0)) && status_of(results) != "running") {
+    fs::remove_all(results);
   }
-  return lanes;
 }
 
 // Each run reads these, and simclock itself, afresh, so all would not be of one experiment if they changed.
@@ -71,22 +73,22 @@ class InputWatch {
 class Runner {
  public:
   Runner(const Study& study, std::span<const Point> points, const fs::path& folder)
-      : study_(study),
-        folder_(folder),
-        inputs_(study),
-        waiting_(points),
-        lanes_(make_lanes(study, points.size(), folder)) {}
+      : study_(study), folder_(folder), inputs_(study), lanes_(lanes_for(study, points.size(), folder)) {
+    for (const Point& point : points) {
+      waiting_.push_back(&point);
+    }
+  }
 
   void run(const std::function<int()>& interrupts) {
     fmt::print(stderr, "Running {} {}{}, {} at a time\n", waiting_.size(),
-               study_.varies_only_the_seed() ? "seed" : "combination", waiting_.size() == 1 ? "" : "s", lanes_.size());
-    for (int passed_on = 0; !waiting_.empty() || std::ranges::any_of(lanes_, &Lane::pid);) {
+               study_.varies_only_the_seed() ? "seed" : "combination", waiting_.size() == 1 ? "" : "s",
+               lanes_->most_at_once());
+    for (int passed_on = 0; !waiting_.empty() || !launches_.empty();) {
       for (; passed_on < interrupts(); ++passed_on) {
         interrupt();
       }
-      for (Lane& lane : lanes_) {
-        collect(lane);
-        refill(lane);
+      launches_.remove_if([this](const Launch& launch) { return collect(launch); });
+      while (interrupts() == passed_on && start_next()) {
       }
       std::this_thread::sleep_for(5ms);
     }
@@ -100,13 +102,14 @@ class Runner {
   [[nodiscard]] fs::path results_of(const Point& point) const { return folder_ / study_.name_of(point); }
   [[nodiscard]] fs::path log_of(const Point& point) const { return results_of(point) += ".log"; }
 
-  [[nodiscard]] std::vector<std::string> command_for(const Point& point) const {
+  [[nodiscard]] std::vector<std::string> command_for(const Point& point, const Lane& lane) const {
     const std::string results = fs::absolute(results_of(point));
     if (fs::exists(results_of(point) / "summary.json")) {
       return {fs::read_symlink("/proc/self/exe"), "resume", results};
     }
     std::vector<std::string> command{fs::read_symlink("/proc/self/exe"), "run", "--out=" + results};
     command.insert(command.end(), study_.arguments.begin(), study_.arguments.end());
+    command.insert(command.end(), lane.arguments.begin(), lane.arguments.end());
     for (size_t axis = 0; axis < point.size(); ++axis) {
       const std::string& key = study_.keys[axis];
       command.push_back(key == kSeedKey ? "--seed=" + point[axis] : fmt::format("--set={}={}", key, point[axis]));
@@ -115,44 +118,54 @@ class Runner {
   }
 
   void interrupt() {
-    waiting_ = {};
-    for (const Lane& lane : lanes_) {
-      if (lane.pid != 0) {
-        kill(lane.pid, SIGINT);
-      }
+    is_stopping_ = true;
+    waiting_.clear();
+    for (const Launch& launch : launches_) {
+      kill(launch.pid, SIGINT);
     }
   }
 
-  void refill(Lane& lane) {
-    if (lane.pid != 0 || waiting_.empty()) {
-      return;
+  bool start_next() {
+    if (waiting_.empty() || launches_.size() >= lanes_->most_at_once()) {
+      return false;
     }
+    const Point& point = *waiting_.front();
     if (const auto changed = inputs_.find_changed()) {
       fmt::print(stderr, "simclock: {} has changed, so no run from {} on is started\n", changed->string(),
-                 study_.describe(waiting_.front()));
-      waiting_ = {};
-      return;
+                 study_.describe(point));
+      waiting_.clear();
+      return false;
     }
-    lane.point = &waiting_.front();
-    waiting_ = waiting_.subspan(1);
-    const auto log = FileDescriptor::open(log_of(*lane.point), O_WRONLY | O_CREAT | O_APPEND);
-    lane.pid = start_child({.arguments = command_for(*lane.point),
-                            .descriptors = {STDIN_FILENO, log.get(), log.get()},
-                            .cpus = lane.cpus,
-                            .folder = study_.working_folder});
+    clear_if_barely_begun(results_of(point));
+    std::unique_ptr<Lane> lane = lanes_->open(results_of(point), waiting_.size());
+    if (!lane) {
+      return false;
+    }
+    waiting_.pop_front();
+    const auto log = FileDescriptor::open(log_of(point), O_WRONLY | O_CREAT | O_APPEND);
+    const pid_t pid = start_child({.arguments = command_for(point, *lane),
+                                   .descriptors = {STDIN_FILENO, log.get(), log.get()},
+                                   .cpus = lane->cpus,
+                                   .folder = study_.working_folder});
+    launches_.push_back({&point, std::move(lane), pid});
+    return true;
   }
 
-  void collect(Lane& lane) {
+  // Returns whether it has ended.
+  bool collect(const Launch& launch) {
     int status = 0;
-    if (lane.pid == 0 || waitpid(lane.pid, &status, WNOHANG) == 0) {
-      return;
+    if (waitpid(launch.pid, &status, WNOHANG) == 0) {
+      return false;
     }
-    lane.pid = 0;
-    const Point& point = *lane.point;
+    const Point& point = *launch.point;
     if (WIFEXITED(status) && WEXITSTATUS(status) == kExitOfARefusal) {
+      if (!is_stopping_ && launch.lane->has_lost_a_host()) {
+        waiting_.push_front(&point);
+        return true;
+      }
       refusal_ = fmt::format("{} was refused:\n{}", study_.describe(point), read_file(log_of(point)));
-      waiting_ = {};
-      return;
+      waiting_.clear();
+      return true;
     }
     // So that even a run that died before it made its folder has a row.
     fs::create_directories(results_of(point));
@@ -160,13 +173,16 @@ class Runner {
     completed_ += outcome == "completed" ? 1 : 0;
     fmt::print(stderr, "{}: {}{}\n", study_.describe(point), outcome,
                outcome == "failed" ? "; see " + log_of(point).string() : "");
+    return true;
   }
 
   const Study& study_;
   const fs::path& folder_;
   InputWatch inputs_;
-  std::span<const Point> waiting_;
-  std::vector<Lane> lanes_;
+  std::unique_ptr<Lanes> lanes_;
+  std::deque<const Point*> waiting_;
+  std::list<Launch> launches_;
+  bool is_stopping_ = false;
   size_t completed_ = 0;
   std::string refusal_;
 };

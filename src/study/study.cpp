@@ -15,7 +15,7 @@
 namespace simclock::study {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Study, build, working_folder, arguments, scenario_arguments, inputs, keys, metrics,
-                                   points, guests, least_cores, uses_cluster)
+                                   points, guests, local_hosts, cores, cluster_file, needs_whole_cluster)
 
 namespace {
 

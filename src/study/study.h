@@ -37,10 +37,12 @@ struct Study {
   std::vector<std::string> metrics;
   std::vector<Point> points;
 
-  // What a run needs of this machine.
+  // What a run needs.
   uint64_t guests = 0;
-  uint32_t least_cores = 1;
-  bool uses_cluster = false;
+  uint32_t local_hosts = 1;
+  uint32_t cores = 0;                // Of each host; 0 if not given.
+  std::string cluster_file;          // Empty for local agents.
+  bool needs_whole_cluster = false;  // It pins guests to hosts, or is to be spread over all.
 };
 
 uint64_t hash_of_input(const std::filesystem::path& file);

@@ -125,6 +125,8 @@ void Agent::serve_connection(FileDescriptor socket) {
       serve_coordinator(std::move(channel), greeting.run, *inquiry, greeting.patience);
     } else if (const auto* call = std::get_if<PeerCall>(&greeting.purpose)) {
       find_run(greeting.run)->add_peer(*call, std::move(channel));
+    } else if (std::holds_alternative<BookingCall>(greeting.purpose)) {
+      bookings_.serve(*channel, greeting.run);
     } else {
       serve_files(*channel, greeting.run, greeting.patience);
     }

@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 
+#include "cluster/agent/bookings.h"
 #include "cluster/transport/channel.h"
 #include "cluster/transport/greeting.h"
 
@@ -44,6 +45,7 @@ class Agent {
   uint64_t instance_ = random_id();
   FileDescriptor folder_lock_;
   std::atomic<int> strangers_ = 0;  // Connections that have yet to show the key.
+  Bookings bookings_;
   std::mutex mutex_;
   std::map<std::string, std::weak_ptr<HostedRun>> runs_;
 };

@@ -36,6 +36,9 @@ void tidy_local_hosts(const ResultsFolder& folder, const Summary& summary) {
 Summary coordinate(const Invocation& invocation, ResultsFolder& folder, Site& site, const SetupFile& setup,
                    Placer& placer, Archive& archive, Summary summary, Coordinator::Beginning beginning) {
   site.directory().host_timeout = setup.setup.settings.host_timeout;
+  if (!summary.cluster_file.empty()) {
+    placer.share_hosts(site.directory());
+  }
   summary.build = build_text(setup.setup.build);
   Reporter reporter(folder, setup.setup.scenario, std::move(summary), site.host_entries(), invocation.observer,
                     invocation.began);

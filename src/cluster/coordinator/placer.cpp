@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/compression.h"
 #include "base/error.h"
@@ -18,6 +19,15 @@ void apply(const Measurements& measured, engine::PlanRequest& request) {
   request.guest_load = measured.guest_load;
   for (const auto& [host, speed] : measured.speed) {
     request.hosts[host].speed = speed;
+  }
+}
+
+void leave_to_others(engine::HostOffer& offer, uint32_t taken) {
+  if (taken < offer.cores) {
+    offer.cores -= taken;
+  } else if (offer.cores > 0) {
+    // Well under its fair share, since workers that share cores also wait for each other's turns.
+    offer.speed = std::min(offer.speed, offer.cores / (2.0 * (offer.cores + taken)));
   }
 }
 
@@ -55,10 +65,15 @@ void Placer::note_host(HostId host, const Facts& facts) {
 
 engine::PlanRequest Placer::request(const Hosts& members) const {
   engine::PlanRequest request{.hosts = offers_, .placement = settings_.placement};
+  const auto is_spare = [&](HostId host) { return std::ranges::count(settings_.spares, host) > 0; };
+  // Spares are numbered last.
+  const bool needs_spares =
+      !settings_.spares.empty() &&
+      std::distance(members.begin(), members.lower_bound(settings_.spares.front())) < settings_.spares.front();
   std::map<uint32_t, uint64_t> usable_memory;
   for (HostId host = 0; host < request.hosts.size(); ++host) {
     engine::HostOffer& offer = request.hosts[host];
-    if (members.contains(host)) {
+    if (members.contains(host) && (needs_spares || !is_spare(host))) {
       offer.memory_bytes = usable_memory[offer.machine] = memory_.at(offer.machine);
     } else {
       offer.cores = 0;
@@ -69,10 +84,41 @@ engine::PlanRequest Placer::request(const Hosts& members) const {
     request.host_round_trip = std::max(request.host_round_trip, round_trips_[round_trips_.size() / 2]);
   }
   apply(measured_, request);
+  for (const auto& [host, cores] : taken_) {
+    leave_to_others(request.hosts[host], cores);
+  }
   return request;
 }
 
-engine::Plan Placer::plan(const Hosts& members) const {
+// Commands that start together choose the same hosts. Each host goes to the one that books it first, and the others
+// choose again.
+void Placer::book(const Hosts& members) {
+  constexpr int kMostRounds = 16;
+  for (const HostId host : members) {
+    booked_.try_emplace(host, 0);
+  }
+  std::erase_if(booked_, [&](const auto& booking) { return !members.contains(booking.first); });
+  taken_ = booker_->book(booked_);
+  for (int round = 0; round < kMostRounds; ++round) {
+    std::ranges::fill(std::views::values(booked_), 0);
+    for (const engine::ShardSummary& shard : planner_.get()->sketch(request(members)).shards) {
+      booked_[shard.host] = std::min(booked_[shard.host] + 1, shard.host_cores);
+    }
+    const auto expected = std::exchange(taken_, booker_->book(booked_));
+    const auto was_beaten = [&](const auto& taken) {
+      return booked_[taken.first] > 0 && expected.contains(taken.first) && taken.second > expected.at(taken.first);
+    };
+    if (std::ranges::none_of(taken_, was_beaten)) {
+      taken_ = expected;
+      return;
+    }
+  }
+}
+
+engine::Plan Placer::plan(const Hosts& members) {
+  if (booker_) {
+    book(members);
+  }
   engine::Plan plan = planner_.get()->plan(request(members));
   plan.details = compress(plan.details);
   return plan;

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "cluster/coordinator/balancer.h"
+#include "cluster/coordinator/booker.h"
 #include "cluster/store/setup.h"
 #include "engine/planner.h"
 
@@ -20,6 +21,9 @@ class Placer {
   // Starts to work out routes in the background. It must be called before a plan is asked for.
   void start_planner();
 
+  // From now on, plans keep clear of other runs on these hosts, and book the cores that they use.
+  void share_hosts(const Directory& directory) { booker_.emplace(directory); }
+
   void note_host(HostId host, const Facts& facts);
   void note_measurements(Measurements measured) { measured_ = std::move(measured); }
   // A small number that hosts on one machine share.
@@ -27,10 +31,12 @@ class Placer {
 
   // Both throw InputError if the guests cannot fit.
   [[nodiscard]] engine::PlanRequest request(const Hosts& members) const;
-  [[nodiscard]] engine::Plan plan(const Hosts& members) const;
+  [[nodiscard]] engine::Plan plan(const Hosts& members);
   [[nodiscard]] engine::Plan sketch(const Hosts& members, const Measurements& measured) const;
 
  private:
+  void book(const Hosts& members);
+
   const scenario::Scenario& scenario_;
   RunSettings settings_;
   std::shared_future<std::shared_ptr<const engine::Planner>> planner_;
@@ -40,6 +46,9 @@ class Placer {
   std::map<uint32_t, Duration> core_times_;  // The first of each machine, for the same reason.
   std::vector<Duration> round_trips_;        // In order.
   Measurements measured_;
+  std::optional<Booker> booker_;
+  std::map<HostId, uint32_t> booked_;  // Cores that this run has.
+  std::map<HostId, uint32_t> taken_;   // Cores that other runs have a better claim to.
 };
 
 }  // namespace simclock::cluster

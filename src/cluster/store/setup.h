@@ -21,7 +21,9 @@ struct RunSettings {
   Duration host_timeout = 5s;
   Duration stuck_timeout = 2min;
   std::vector<GuestId> traced_guests;
-  SIMCLOCK_FIELDS(placement, core_limit, checkpoint_every, host_timeout, stuck_timeout, traced_guests)
+  std::vector<HostId> spares;  // They get guests only while another host is lost.
+  SIMCLOCK_FIELDS(placement, core_limit, checkpoint_every, host_timeout, stuck_timeout, traced_guests,
+                  SinceFormat(3, spares))
 };
 
 // All that a run starts from: its checkpoint at time 0. Every host keeps it, so any of them can tell a new coordinator.

@@ -36,10 +36,27 @@ struct FileCall {
   SIMCLOCK_NO_FIELDS
 };
 
+// Any number of BookingRequests follow, each answered with BookedByOthers. The booking ends with the connection.
+struct BookingCall {
+  SIMCLOCK_NO_FIELDS
+};
+
+struct BookingRequest {
+  uint32_t cores = 0;
+  SIMCLOCK_FIELDS(cores)
+};
+
+// In cores.
+struct BookedByOthers {
+  uint32_t all = 0;
+  uint32_t earlier = 0;
+  SIMCLOCK_FIELDS(all, earlier)
+};
+
 struct Greeting {
   uint32_t wire_version = kWireVersion;
   std::string run;
-  std::variant<Inquiry, PeerCall, FileCall> purpose;
+  std::variant<Inquiry, PeerCall, FileCall, BookingCall> purpose;
   Duration patience = 5s;  // The caller gives up on an agent that sends nothing for this long.
   SIMCLOCK_FIELDS(wire_version, run, purpose, patience)
 };
