@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "guest/machine/counting/code_cache.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/translation/space_code.h"
@@ -207,7 +206,6 @@ Status AddressSpace::discard(Range range) {
   }
   release_pages(range);
   madvise(range.data(), range.size(), MADV_DONTNEED);
-  CodeCache::forget(range);
   SpaceCode::forget(*this, range);
   for (const Region& region : regions_.overlapping(range)) {
     if (region.file) {

@@ -13,6 +13,10 @@ std::optional<Decoded> Decoded::from(ByteView code) {
   return decoded;
 }
 
+bool Decoded::uses_avx512() const {
+  return instruction.encoding == ZYDIS_INSTRUCTION_ENCODING_EVEX || instruction.meta.category == ZYDIS_CATEGORY_KMASK;
+}
+
 uint64_t Registers::*word_of(ZydisRegister name) {
   using R = Registers;
   static constexpr std::array kWords{&R::rax, &R::rcx, &R::rdx, &R::rbx, &R::rsp, &R::rbp, &R::rsi, &R::rdi,

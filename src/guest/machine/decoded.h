@@ -15,6 +15,8 @@ struct Decoded {
   // The one that `code` starts with, if that is valid and whole.
   static std::optional<Decoded> from(ByteView code);
 
+  [[nodiscard]] bool uses_avx512() const;
+
   ZydisDecodedInstruction instruction;
   std::array<ZydisDecodedOperand, ZYDIS_MAX_OPERAND_COUNT> operands;
 };

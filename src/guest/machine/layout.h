@@ -67,8 +67,7 @@ inline constexpr uint64_t kStubBytes = 128 * kKiB;
 inline constexpr Range kLowMemory{0x10000, 0x60000000};
 inline constexpr Range kLowStubs{kLowMemory.end, kLowMemory.end + kStubBytes};
 inline constexpr Range kLowMemoryAndStubs{kLowMemory.start, kLowStubs.end};
-inline constexpr Range kTranslationSpace{0x60200000, 0x6c000000};
-inline constexpr Range kTranslations{0x6c000000, 0x70000000};
+inline constexpr Range kTranslations{0x60200000, 0x70000000};
 
 class Slot {
  public:

@@ -21,6 +21,9 @@ class Arena;
 class Observer;
 struct Decoded;
 enum class Exit : uint32_t;
+namespace translation {
+class MeteredRun;
+}
 
 // What guest code reads the time from without entering the kernel: the vDSO, and `rdtsc` (1 GHz, from `monotonic`).
 // A read adds `read_cost` to `now`, and the time of any metered work since the last read, and answers from the new
@@ -53,8 +56,7 @@ struct Stop {
     kFault,      // The thread's own SIGSEGV, SIGBUS, SIGFPE, SIGILL or SIGTRAP.
     kSpin,       // It is in a loop that was shown to change nothing, stopped at a point that is the same on every run.
     kBusy,       // It has computed for a stretch of real time. Only in a guest that asked for such stops.
-    kCounted,    // It has run the instructions that it was allowed.
-    kUncountable,  // It has come to code that cannot be counted.
+    kCounted,    // It has used up its budget.
   };
   Kind kind = Kind::kSyscall;
   int signal = 0;  // The rest describe a kFault.
@@ -149,9 +151,9 @@ class Machine {
 
   // Runs guest code until it stops. `space` has the turn.
   Stop run(AddressSpace& space, Context& context);
-  // The same for a number of instructions, and with no kBusy. First it looks for a spin, if `look_steps` is not 0.
-  // It is slower, and where it stops is the same on every run.
-  Stop run_counted(AddressSpace& space, Context& context, int32_t instructions, size_t look_steps);
+  // The same for a budget, as in `run_metered`, but leaving the thread just as `run` would. First it looks for a spin,
+  // if `look_steps` is not 0.
+  Stop run_counted(AddressSpace& space, Context& context, Work budget, size_t look_steps);
   // For a metered guest. Runs its code, and subtracts the price from `budget`, which may go negative. It stops as `run`
   // does, but never as kSpin or kBusy; or as kCounted, after the first call, indirect jump or backward jump that finds
   // the budget used up. Where it stops and what it charges follow from the guest's own execution alone.
@@ -181,6 +183,7 @@ class Machine {
 
   // Deals with what the kernel need not see. Nothing means that the thread goes on.
   std::optional<Stop> handle_exit(AddressSpace& space, Context& context, Exit exit);
+  std::optional<Stop> run_on(translation::MeteredRun& run, AddressSpace& space, Context& context);
   std::optional<Stop> handle_signal(AddressSpace& space, Context& context);
   Stop handle_trapped_call(AddressSpace& space, Context& context) const;
   std::optional<Stop> handle_fault(AddressSpace& space, Context& context);

@@ -4,7 +4,6 @@
 
 #include <utility>
 
-#include "guest/machine/counting/counted_run.h"
 #include "guest/machine/cpu/cpu.h"
 #include "guest/machine/cpu/traps.h"
 #include "guest/machine/machine.h"
@@ -94,46 +93,61 @@ Stop Machine::run(AddressSpace& space, Context& context) {
   }
 }
 
-Stop Machine::run_counted(AddressSpace& space, Context& context, int32_t instructions, size_t look_steps) {
-  auto [spins, exit] = look_steps > 0 ? SpinWatch::look(space, context, look_steps) : SpinWatch::Finding{};
+Stop Machine::run_counted(AddressSpace& space, Context& context, Work budget, size_t look_steps) {
+  const auto [spins, exit] = look_steps > 0 ? SpinWatch::look(space, context, look_steps) : SpinWatch::Finding{};
   if (spins) {
     return {Stop::Kind::kSpin};
   }
-  CountedRun run(space, context, instructions);
-  for (;; exit.reset()) {
-    exit = exit ? exit : run.resume();
-    ticks_ += take_translated_ticks();
-    if (!exit) {
-      return {run.gave_up() ? Stop::Kind::kUncountable : Stop::Kind::kCounted};
-    }
-    if (const std::optional<Stop> stop = handle_exit(space, context, *exit); stop && stop->kind != Stop::Kind::kBusy) {
+  std::optional<Stop> stop = exit ? handle_exit(space, context, *exit) : std::nullopt;
+  translation::MeteredRun run(space, context, budget, nullptr);
+  while (!stop || stop->kind == Stop::Kind::kBusy) {
+    stop = run_on(run, space, context);
+  }
+  // As in place, where only a signal saves them.
+  if (stop->kind == Stop::Kind::kSyscall || stop->kind == Stop::Kind::kClockRead) {
+    Cpu::drop_wide_state(context);
+  }
+  return *stop;
+}
+
+Stop Machine::run_metered(AddressSpace& space, Context& context, Work& budget, Observer* observer) {
+  working_set::Tracer tracer(space);
+  translation::MeteredRun run(space, context, budget, observer == nullptr && traced_ ? &tracer : observer);
+  for (;;) {
+    if (const std::optional<Stop> stop = run_on(run, space, context)) {
       return *stop;
     }
   }
 }
 
-Stop Machine::run_metered(AddressSpace& space, Context& context, Work& budget, Observer* observer) {
+std::optional<Stop> Machine::run_on(translation::MeteredRun& run, AddressSpace& space, Context& context) {
   using End = translation::MeteredRun::End;
-  working_set::Tracer tracer(space);
-  translation::MeteredRun run(space, context, budget, observer == nullptr && traced_ ? &tracer : observer);
-  for (;;) {
-    const End end = run.resume();
-    ticks_ += take_translated_ticks();
-    switch (end) {
-      case End::kSyscall:
-        return call_stop(context, Stop::Kind::kSyscall);
-      case End::kClockRead:
-        return call_stop(context, Stop::Kind::kClockRead);
-      case End::kBudgetUsed:
-        return {Stop::Kind::kCounted};
-      case End::kFault:
-        return describe_fault(space, run.fault());
-      case End::kTelltale:
-        if (const std::optional<Stop> stop = answer_telltale(space, context, run.telltale())) {
-          return *stop;
-        }
+  const End end = run.resume();
+  ticks_ += take_translated_ticks();
+  switch (end) {
+    case End::kSyscall:
+      return call_stop(context, Stop::Kind::kSyscall);
+    case End::kClockRead:
+      return call_stop(context, Stop::Kind::kClockRead);
+    case End::kBudgetUsed:
+      return Stop{Stop::Kind::kCounted};
+    case End::kTelltale:
+      return answer_telltale(space, context, run.telltale());
+    case End::kInStub: {
+      const std::optional<Exit> exit = Cpu::step(context);
+      return exit ? handle_exit(space, context, *exit) : std::nullopt;
     }
+    case End::kFault:
+      break;
   }
+  const bool bad_instruction = run.fault().signal == SIGILL || run.fault().trap == kProtectionTrap;
+  if (const auto displaced = bad_instruction && runs_code_in_place()
+                                 ? find_displaced_instruction(space, context.registers.rip)
+                                 : std::nullopt) {
+    context.registers.rip = *displaced;
+    return std::nullopt;
+  }
+  return describe_fault(space, run.fault());
 }
 
 [[gnu::always_inline]] inline std::optional<Stop> Machine::handle_exit(AddressSpace& space, Context& context,

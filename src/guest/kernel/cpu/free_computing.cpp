@@ -10,7 +10,6 @@
 #include "guest/kernel/cpu/measured_computing.h"
 #include "guest/kernel/net/socket_list.h"
 #include "guest/kernel/signals/signals.h"
-#include "guest/machine/counting/code_guard.h"
 #include "guest/machine/stepping/spin_watch.h"
 #include "guest/world.h"
 
@@ -30,7 +29,8 @@ constexpr Duration kUncountedTime =
 
 constexpr uint32_t kSlicesBetweenLooks = 64;
 constexpr int32_t kInstructionsBetweenLooks = 1 << 24;
-constexpr uint32_t kPartsBeforeGuarding = 2;
+// Work is counted in usual instructions.
+constexpr machine::Work kPriceOfAnInstruction = 4;
 // A process that makes this many calls without using up a slice runs uncounted again.
 constexpr uint32_t kCallsToEndSlicing = 100'000;
 
@@ -146,11 +146,7 @@ Stop FreeComputing::run_slice(Thread& thread) {
 }
 
 std::optional<Stop> FreeComputing::run_for(Thread& thread, int64_t instructions) {
-  std::optional<machine::CodeGuard> guard;
   for (uint32_t part = 0; part < instructions / kInstructionsBetweenLooks; ++part) {
-    if (part == kPartsBeforeGuarding) {
-      guard.emplace();
-    }
     const Stop stop = count(thread, kInstructionsBetweenLooks, part > 0 ? SpinWatch::steps_for_look(part) : 0);
     if (stop.kind != Stop::Kind::kCounted) {
       sample_real_cpu();
@@ -162,8 +158,8 @@ std::optional<Stop> FreeComputing::run_for(Thread& thread, int64_t instructions)
 
 Stop FreeComputing::count(Thread& thread, int32_t instructions, size_t look_steps) {
   stop_next_clock_read(machine_.clock(), kernel_.now());
-  const Stop stop = machine_.run_counted(*thread.process().memory, thread.context, instructions, look_steps);
-  return stop.kind == Stop::Kind::kUncountable ? run_to_its_end(thread) : stop;
+  return machine_.run_counted(*thread.process().memory, thread.context, instructions * kPriceOfAnInstruction,
+                              look_steps);
 }
 
 // Such a thread is probably waiting for another.

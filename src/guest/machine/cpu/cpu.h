@@ -51,7 +51,7 @@ class Cpu {
   // For translated code, which leaves at any point. So the AVX-512 registers must be kept if any such code uses them.
   static Exit resume_at(Context& context, uint64_t address, bool keep_wide_state) {
     context.registers.rip = address;
-    const Exit exit = keep_wide_state ? resume_saving_wide_state(context) : resume(context);
+    const Exit exit = keep_wide_state || context.has_wide_state_ ? resume_saving_wide_state(context) : resume(context);
     context.stopped_at_ = context.resume_at_ = 0;
     return exit;
   }
@@ -60,10 +60,7 @@ class Cpu {
   static std::optional<Exit> step(Context& context);
   // What of these a program can set.
   static uint64_t as_guest_flags(uint64_t flags);
-  // Whether the thread has state that other code, run in its place, would lose or trip over.
-  static bool has_unusual_state(const Context& context) {
-    return context.has_wide_state_ || (context.registers.rflags & kTrappingFlags) != 0;
-  }
+  static void drop_wide_state(Context& context) { context.has_wide_state_ = false; }
 
   // In a handler that interrupted guest code: stores the thread's state and makes `resume` return kSignal.
   // It skips sigreturn, which is a large part of a signal's cost.

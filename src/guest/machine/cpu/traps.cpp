@@ -13,7 +13,6 @@
 #include <utility>
 
 #include "base/error.h"
-#include "guest/machine/counting/code_guard.h"
 #include "guest/machine/cpu/cpu.h"
 #include "guest/machine/cpu_model.h"
 #include "guest/machine/machine.h"
@@ -124,15 +123,11 @@ void handle_signal(int signal, const siginfo_t* info, ucontext_t* frame, bool gu
   const auto address = static_cast<uint64_t>(registers[REG_RIP]);
   const bool in_guest = guest_has_cpu && !worker_code().contains(address);
   const bool sent_from_outside = info->si_code <= 0;
-  if (signal == kTickSignal && (kTranslationSpace.contains(address) || kTranslations.contains(address))) {
+  if (signal == kTickSignal && kTranslations.contains(address)) {
     ++translated_ticks;
     return;
   }
   if (signal == kTickSignal && (!in_guest || is_in_stubs_or_vdso(address))) {
-    return;
-  }
-  if (signal == SIGSEGV && info->si_code == SEGV_ACCERR &&
-      CodeGuard::on_fault(reinterpret_cast<uint64_t>(info->si_addr))) {
     return;
   }
   if (in_guest && (signal == kTickSignal || !sent_from_outside)) {

@@ -12,7 +12,6 @@
 
 #include "base/error.h"
 #include "guest/machine/arena.h"
-#include "guest/machine/counting/code_cache.h"
 #include "guest/machine/cpu/switch.h"
 #include "guest/machine/translation/meter.h"
 
@@ -141,7 +140,6 @@ Range first_used_arena_pages(Range range) {
 }
 
 Status map(const Region& region) {
-  CodeCache::forget(region.range);
   const int protection = host_protection(region.protection);
   if (region.kind == RegionKind::kVdso) {
     map_or_fail(region.range, protection, MAP_PRIVATE, shared_file, 0);
@@ -157,14 +155,12 @@ Status map(const Region& region) {
 }
 
 void unmap(Range range) {
-  CodeCache::forget(range);
   if (munmap(range.data(), range.size()) != 0) {
     fail_on_host("unmap a guest's memory");
   }
 }
 
 void protect(Range range, int protection) {
-  CodeCache::forget(range);
   if (mprotect(range.data(), range.size(), host_protection(protection)) != 0) {
     fail_on_host("protect a guest's memory");
   }

@@ -8,7 +8,7 @@
 
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/rewriting/assembler.h"
-#include "guest/machine/rewriting/decoder.h"
+#include "guest/machine/stepping/instruction.h"
 
 namespace simclock::machine {
 namespace {
@@ -67,34 +67,16 @@ size_t size_of_number_move(uint64_t site, uint64_t number) {
   return end[-5] == 0xb8 && !is_among(end[-6], kAmbiguousBeforeMove) ? 5 : 0;
 }
 
-// A fault in a stub would show the guest our address. Of its memory, only the stack is sure to be there.
-bool cannot_fault(const cs_insn& instruction) {
-  static constexpr std::array kSimple{X86_INS_MOV, X86_INS_MOVABS, X86_INS_MOVSXD, X86_INS_MOVZX, X86_INS_LEA,
-                                      X86_INS_CMP, X86_INS_TEST,   X86_INS_ADD,    X86_INS_SUB,   X86_INS_AND,
-                                      X86_INS_OR,  X86_INS_XOR,    X86_INS_NEG,    X86_INS_SHL,   X86_INS_SHR,
-                                      X86_INS_SAR, X86_INS_LFENCE, X86_INS_MFENCE, X86_INS_SFENCE};
-  const auto is_safe = [&](const cs_x86_op& operand) {
-    if (operand.type != X86_OP_MEM) {
-      return operand.type != X86_OP_REG || operand.size != sizeof(uint16_t);  // That could be a segment register.
-    }
-    const x86_op_mem& place = operand.mem;
-    const bool reads_stack = place.base == X86_REG_RSP && place.index == X86_REG_INVALID &&
-                             place.segment == X86_REG_INVALID && &operand != &operands_of(instruction).front();
-    return instruction.id == X86_INS_LEA || reads_stack;
-  };
-  return instruction.detail->x86.prefix[0] == 0 && std::ranges::find(kSimple, instruction.id) != kSimple.end() &&
-         std::ranges::all_of(operands_of(instruction), is_safe);
-}
-
 // The instruction at `from` as it would be at `to`. Empty if it cannot move, or leaves no room for a jump.
-Bytes moved_follower(uint64_t from, uint64_t to) {
-  const cs_insn* instruction = decode({code_at(from), kLongestFollower}, from);
-  if (instruction == nullptr || instruction->size < kJumpSize - kSiteSize || !cannot_fault(*instruction)) {
+// A fault in a stub would show the guest our address.
+Bytes moved_follower(const AddressSpace& space, uint64_t from, uint64_t to) {
+  const Instruction* follower = Instruction::at(space, from);
+  if (follower == nullptr || !follower->is_harmless || follower->size < kJumpSize - kSiteSize ||
+      follower->size > kLongestFollower) {
     return {};
   }
-  Bytes code(instruction->bytes, instruction->bytes + instruction->size);
-  const std::optional<uint8_t> at = find_rip_displacement(*instruction);
-  return at && (*at == 0 || keep_target(&code[*at], from, to)) ? code : Bytes{};
+  const std::optional<Instruction::Code> code = follower->moved(from, to);
+  return code ? Bytes(code->begin(), code->begin() + follower->size) : Bytes{};
 }
 
 // The `syscall` stays, so jumps to it and restarts of it simply trap.
@@ -111,10 +93,10 @@ void replace_move(Range stubs, uint64_t site, size_t move_size) {
   }
 }
 
-void replace_site_and_follower(Range stubs, uint64_t site, void (Assembler::*leave)(uint64_t, uint64_t)) {
+void replace_site_and_follower(const AddressSpace& space, uint64_t site, void (Assembler::*leave)(uint64_t, uint64_t)) {
   const uint64_t follower = site + kSiteSize;
-  const std::optional<uint64_t> stub = find_free_stub(stubs, site, true);
-  if (const Bytes moved = stub ? moved_follower(follower, *stub + kFollowerOffset) : Bytes{}; !moved.empty()) {
+  const std::optional<uint64_t> stub = find_free_stub(stubs_near(space.slot(), site), site, true);
+  if (const Bytes moved = stub ? moved_follower(space, follower, *stub + kFollowerOffset) : Bytes{}; !moved.empty()) {
     Assembler body(*stub);
     (body.*leave)(follower, *stub + kFollowerOffset);
     body.pad_to(kFollowerOffset);
@@ -145,13 +127,13 @@ void rewrite_call_site(AddressSpace& space, uint64_t site, uint64_t number) {
   if (const size_t move_size = size_of_number_move(site, number)) {
     replace_move(stubs_near(space.slot(), site), site, move_size);
   } else {
-    replace_site_and_follower(stubs_near(space.slot(), site), site, &Assembler::leave_for_call);
+    replace_site_and_follower(space, site, &Assembler::leave_for_call);
   }
 }
 
 void rewrite_rdtsc_site(AddressSpace& space, uint64_t site) {
   if (is_in_fixed_code(space, site)) {
-    replace_site_and_follower(stubs_near(space.slot(), site), site, &Assembler::leave_intact);
+    replace_site_and_follower(space, site, &Assembler::leave_intact);
   }
 }
 

@@ -4,184 +4,124 @@
 
 #include <algorithm>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/hash.h"
 #include "guest/machine/cpu/switch.h"
 #include "guest/machine/machine.h"
-#include "guest/machine/rewriting/decoder.h"
+#include "guest/machine/translation/served.h"
 
 namespace simclock::machine {
 namespace {
 
-using Field = Instruction::Field;
 using Kind = Instruction::Kind;
 
 constexpr size_t kRememberedInstructions = 8192;
-// No CPU runs a locked instruction, a fence or a pause in less time than this many others.
-constexpr uint8_t kSlowWeight = 16;
 
-std::optional<Field> field_for(x86_reg name) {
-  using R = Registers;
-  static constexpr std::pair<x86_reg, Field> kFields[] = {
-      {X86_REG_INVALID, nullptr}, {X86_REG_RAX, &R::rax}, {X86_REG_RBX, &R::rbx},    {X86_REG_RCX, &R::rcx},
-      {X86_REG_RDX, &R::rdx},     {X86_REG_RSI, &R::rsi}, {X86_REG_RDI, &R::rdi},    {X86_REG_RBP, &R::rbp},
-      {X86_REG_RSP, &R::rsp},     {X86_REG_R8, &R::r8},   {X86_REG_R9, &R::r9},      {X86_REG_R10, &R::r10},
-      {X86_REG_R11, &R::r11},     {X86_REG_R12, &R::r12}, {X86_REG_R13, &R::r13},    {X86_REG_R14, &R::r14},
-      {X86_REG_R15, &R::r15},     {X86_REG_RIP, &R::rip}, {X86_REG_FS, &R::fs_base}, {X86_REG_GS, &R::gs_base},
-      {X86_REG_CS, nullptr},      {X86_REG_DS, nullptr},  {X86_REG_ES, nullptr},     {X86_REG_SS, nullptr}};
-  const auto* found = std::ranges::find(kFields, name, &std::pair<x86_reg, Field>::first);
-  return found != std::end(kFields) ? std::optional{found->second} : std::nullopt;
+std::span<const ZydisDecodedOperand> operands_of(const Decoded& decoded) {
+  return {decoded.operands.data(), decoded.instruction.operand_count};
 }
 
-bool is_among(const cs_insn& decoded, std::initializer_list<x86_insn> set) {
-  return std::ranges::find(set, decoded.id) != set.end();
-}
-
-bool is_in_group(const cs_insn& decoded, uint8_t group) {
-  return std::ranges::count(std::span(decoded.detail->groups, decoded.detail->groups_count), group) > 0;
-}
-
-bool uses_avx512(const cs_insn& decoded) {
-  constexpr uint8_t kEvex = 0x62;
-  return decoded.detail->x86.opcode[0] == kEvex || decoded.bytes[0] == kEvex ||
-         std::ranges::any_of(operands_of(decoded), [](const cs_x86_op& operand) {
-           return operand.type == X86_OP_REG && operand.reg >= X86_REG_K0 && operand.reg <= X86_REG_K7;
-         });
-}
-
-void add_memory_operand(Instruction& instruction, const cs_x86_op& operand) {
-  const std::optional<Field> segment = field_for(operand.mem.segment);
-  const std::optional<Field> base = field_for(operand.mem.base);
-  const std::optional<Field> index = field_for(operand.mem.index);
-  const int64_t displacement = operand.mem.disp + (base == &Registers::rip ? instruction.size : 0);
-  if (segment && base && index && displacement == static_cast<int32_t>(displacement) &&
-      instruction.memory.size() < instruction.memory.capacity()) {
-    instruction.memory.push_back({*segment, *base, *index, static_cast<int32_t>(displacement),
-                                  static_cast<uint8_t>(operand.mem.scale), operand.size});
-  } else {
+void add_memory_operand(Instruction& instruction, const Decoded& decoded, const ZydisDecodedOperand& operand) {
+  if (operand.mem.base == ZYDIS_REGISTER_RIP) {
+    instruction.rip_relative_at = decoded.instruction.raw.disp.offset;
+  }
+  const bool is_push_or_pop =
+      operand.visibility == ZYDIS_OPERAND_VISIBILITY_HIDDEN && operand.mem.base == ZYDIS_REGISTER_RSP;
+  if (operand.mem.type == ZYDIS_MEMOP_TYPE_AGEN || decoded.instruction.mnemonic == ZYDIS_MNEMONIC_NOP ||
+      is_push_or_pop) {
+    return;
+  }
+  if (operand.mem.type != ZYDIS_MEMOP_TYPE_MEM || decoded.instruction.address_width != 64 ||
+      decoded.instruction.mnemonic == ZYDIS_MNEMONIC_XLAT ||
+      instruction.memory.size() == instruction.memory.capacity()) {
     instruction.reads_unknown_memory = true;
+  } else {
+    instruction.memory.push_back({MemoryPlace(decoded.instruction, operand), static_cast<uint16_t>(operand.size / 8)});
   }
 }
 
-bool names_register(const cs_insn& decoded, std::span<const x86_reg> family) {
-  return std::ranges::any_of(operands_of(decoded), [&](const cs_x86_op& operand) {
-    return operand.type == X86_OP_REG && std::ranges::count(family, operand.reg) > 0;
-  });
-}
-
-// A load can use its own destination, which then need not be put back.
-bool take_destination_as_spare(Instruction& instruction, const cs_insn& decoded) {
-  constexpr uint8_t kExtendsRegisterOrBase = 5, kStackPointer = 4;
-  const cs_x86& details = decoded.detail->x86;
-  instruction.spare_register = instruction.code[instruction.rip_relative_at - 1] >> 3 & 7;
-  return instruction.overwrites_spare =
-             is_among(decoded, {X86_INS_MOV, X86_INS_LEA, X86_INS_MOVZX, X86_INS_MOVSX, X86_INS_MOVSXD}) &&
-             details.operands[0].type == X86_OP_REG && details.operands[0].size >= 4 && details.opcode[0] != 0x8e &&
-             (details.rex & kExtendsRegisterOrBase) == 0 && instruction.spare_register != kStackPointer;
-}
-
-// An instruction with a memory operand names two general registers at most, and uses none of these unnamed.
-bool find_spare_register(Instruction& instruction, const cs_insn& decoded) {
-  static constexpr std::pair<uint8_t, std::array<x86_reg, 4>> kCandidates[] = {
-      {6, {X86_REG_RSI, X86_REG_ESI, X86_REG_SI, X86_REG_SIL}},
-      {7, {X86_REG_RDI, X86_REG_EDI, X86_REG_DI, X86_REG_DIL}},
-      {5, {X86_REG_RBP, X86_REG_EBP, X86_REG_BP, X86_REG_BPL}}};
-  const auto& [number, family] =
-      *std::ranges::find_if(kCandidates, [&](const auto& each) { return !names_register(decoded, each.second); });
-  instruction.spare_register = number;
-  // A prefix bit that means nothing beside rip would choose another register.
-  const cs_insn* changed = decode(instruction.based_on(number), 0);
-  return changed != nullptr && std::ranges::any_of(operands_of(*changed), [wanted = family[0]](const auto& operand) {
-           return operand.type == X86_OP_MEM && operand.mem.base == wanted;
-         });
-}
-
-// Returns false if the instruction has such a displacement but its place is not certain. It may overwrite `decoded`.
-bool find_rip_relative(Instruction& instruction, const cs_insn& decoded) {
-  const std::optional<uint8_t> at = find_rip_displacement(decoded);
-  instruction.rip_relative_at = at.value_or(0);
-  return at &&
-         (*at == 0 || take_destination_as_spare(instruction, decoded) || find_spare_register(instruction, decoded));
-}
-
-// For a branch decoded at address 0.
-Kind classify_branch(Instruction& instruction, const cs_insn& decoded) {
-  const cs_x86& details = decoded.detail->x86;
-  const bool has_16_bit_operand = details.prefix[2] != 0 && (details.rex & 8) == 0;
-  const cs_x86_op& operand = details.operands[0];
-  if (has_16_bit_operand || instruction.reads_unknown_memory) {
-    return Kind::kInPlace;
+Kind classify_branch(Instruction& instruction, const Decoded& decoded) {
+  const ZydisDecodedOperand& operand = decoded.operands[0];
+  const ZydisInstructionCategory category = decoded.instruction.meta.category;
+  const int64_t immediate = decoded.instruction.raw.imm[0].value.s;
+  if (instruction.reads_unknown_memory) {
+    return Kind::kUnsteppable;
   }
-  if (decoded.id == X86_INS_RET) {
-    instruction.distance = details.op_count > 0 ? operand.imm & 0xffff : 0;
+  if (category == ZYDIS_CATEGORY_RET) {
+    instruction.distance = immediate & 0xffff;
     return Kind::kReturn;
   }
-  if (details.op_count > 0 && operand.type == X86_OP_IMM) {
+  if (operand.type == ZYDIS_OPERAND_TYPE_IMMEDIATE) {
     instruction.target = &Registers::rip;
-    instruction.distance = operand.imm;
-  } else if (details.op_count > 0 && operand.type == X86_OP_REG) {
-    instruction.target = field_for(operand.reg).value_or(nullptr);
+    instruction.distance = immediate + instruction.size;
+  } else if (operand.type == ZYDIS_OPERAND_TYPE_REGISTER) {
+    instruction.target = word_of(operand.reg.value);
   }
-  const bool is_short_condition = (details.opcode[0] & 0xf0) == 0x70;
-  if (is_short_condition || (details.opcode[0] == 0x0f && (details.opcode[1] & 0xf0) == 0x80)) {
-    instruction.condition = details.opcode[is_short_condition ? 0 : 1] & 0x0f;
-    return Kind::kConditionalJump;
+  if (category != ZYDIS_CATEGORY_COND_BR) {
+    return category == ZYDIS_CATEGORY_CALL ? Kind::kCall : Kind::kJump;
   }
-  if ((details.opcode[0] & 0xfc) == 0xe0) {
-    instruction.steps_in_place = true;
-    return Kind::kCounterJump;
-  }
-  return decoded.id == X86_INS_JMP ? Kind::kJump : decoded.id == X86_INS_CALL ? Kind::kCall : Kind::kInPlace;
+  constexpr uint8_t kFirstCounterJump = 0xe0;
+  instruction.condition = decoded.instruction.opcode & 0xf;
+  instruction.steps_in_place = decoded.instruction.opcode >= kFirstCounterJump;
+  return Kind::kConditionalJump;
 }
 
-Kind classify(Instruction& instruction, const cs_insn& decoded) {
-  if (decoded.id == X86_INS_XBEGIN || uses_avx512(decoded) || is_in_group(decoded, CS_GRP_IRET)) {
-    return Kind::kUnknown;
+Kind classify(Instruction& instruction, const Decoded& decoded) {
+  const auto& meta = decoded.instruction.meta;
+  const bool is_near_eip = std::ranges::any_of(operands_of(decoded), [](const ZydisDecodedOperand& operand) {
+    return operand.type == ZYDIS_OPERAND_TYPE_MEMORY && operand.mem.base == ZYDIS_REGISTER_EIP;
+  });
+  if (translation::is_served(decoded) || meta.category == ZYDIS_CATEGORY_SYSCALL || decoded.uses_avx512() ||
+      is_near_eip) {
+    return Kind::kUnsteppable;
   }
-  if (is_among(decoded, {X86_INS_SYSCALL, X86_INS_SYSENTER, X86_INS_INT1, X86_INS_RDTSC, X86_INS_RDTSCP}) ||
-      is_in_group(decoded, CS_GRP_INT)) {
-    return Kind::kTrap;
-  }
-  if (is_among(decoded, {X86_INS_POPF, X86_INS_POPFQ, X86_INS_CPUID})) {
-    return decoded.id == X86_INS_POPFQ ? Kind::kPopFlags : Kind::kInPlace;
-  }
-  if (is_in_group(decoded, CS_GRP_JUMP) || is_in_group(decoded, CS_GRP_CALL) || is_in_group(decoded, CS_GRP_RET) ||
-      is_in_group(decoded, CS_GRP_BRANCH_RELATIVE) ||
-      is_among(decoded, {X86_INS_LOOP, X86_INS_LOOPE, X86_INS_LOOPNE, X86_INS_LJMP, X86_INS_LCALL})) {
+  if (meta.branch_type != ZYDIS_BRANCH_TYPE_NONE) {
     return classify_branch(instruction, decoded);
   }
   // The x87 unit records its instructions' addresses, and a repeated string instruction is many steps.
-  const uint8_t opcode = decoded.detail->x86.opcode[0];
-  const bool is_x87 = (opcode & 0xf8) == 0xd8;
-  const bool is_string = opcode >= 0xa4 && opcode <= 0xaf && !instruction.memory.empty();
-  instruction.steps_in_place = is_x87 || is_string;
-  return find_rip_relative(instruction, decoded) ? Kind::kMovable : Kind::kInPlace;
+  constexpr uint8_t kX87Opcodes = 0xd8;
+  instruction.steps_in_place =
+      meta.category == ZYDIS_CATEGORY_STRINGOP ||
+      (decoded.instruction.opcode_map == ZYDIS_OPCODE_MAP_DEFAULT && (decoded.instruction.opcode & ~7) == kX87Opcodes);
+  return Kind::kMovable;
 }
 
-bool is_slow(const Instruction& instruction, const cs_insn& decoded) {
-  return decoded.detail->x86.prefix[0] == X86_PREFIX_LOCK || is_among(decoded, {X86_INS_PAUSE, X86_INS_MFENCE}) ||
-         (decoded.id == X86_INS_XCHG && !instruction.memory.empty());
+// Of a guest's memory, only the stack is sure to be there.
+bool cannot_fault(const Decoded& decoded) {
+  static constexpr std::array kSimple{
+      ZYDIS_MNEMONIC_MOV,    ZYDIS_MNEMONIC_MOVSXD, ZYDIS_MNEMONIC_MOVZX, ZYDIS_MNEMONIC_LEA, ZYDIS_MNEMONIC_CMP,
+      ZYDIS_MNEMONIC_TEST,   ZYDIS_MNEMONIC_ADD,    ZYDIS_MNEMONIC_SUB,   ZYDIS_MNEMONIC_AND, ZYDIS_MNEMONIC_OR,
+      ZYDIS_MNEMONIC_XOR,    ZYDIS_MNEMONIC_NEG,    ZYDIS_MNEMONIC_SHL,   ZYDIS_MNEMONIC_SHR, ZYDIS_MNEMONIC_SAR,
+      ZYDIS_MNEMONIC_LFENCE, ZYDIS_MNEMONIC_MFENCE, ZYDIS_MNEMONIC_SFENCE};
+  const auto is_safe = [](const ZydisDecodedOperand& operand) {
+    if (operand.type != ZYDIS_OPERAND_TYPE_MEMORY) {
+      return operand.type != ZYDIS_OPERAND_TYPE_REGISTER || operand.visibility == ZYDIS_OPERAND_VISIBILITY_HIDDEN ||
+             word_of(operand.reg.value) != nullptr;
+    }
+    return operand.mem.type == ZYDIS_MEMOP_TYPE_AGEN ||
+           (operand.mem.base == ZYDIS_REGISTER_RSP && operand.mem.index == ZYDIS_REGISTER_NONE &&
+            operand.mem.segment == ZYDIS_REGISTER_SS && operand.id != 0);
+  };
+  return std::ranges::count(kSimple, decoded.instruction.mnemonic) > 0 &&
+         std::ranges::all_of(operands_of(decoded), is_safe);
 }
 
 Instruction describe(const Instruction::Code& code) {
   Instruction instruction{.code = code, .size = 1};
-  const cs_insn* decoded = decode(code, 0);
-  if (decoded == nullptr) {
+  const std::optional<Decoded> decoded = Decoded::from(code);
+  if (!decoded) {
     return instruction;
   }
-  instruction.size = decoded->size;
-  instruction.reads_unknown_memory =
-      is_among(*decoded, {X86_INS_XLATB, X86_INS_FRSTOR, X86_INS_FLDENV, X86_INS_FXRSTOR, X86_INS_FXRSTOR64,
-                          X86_INS_XRSTOR, X86_INS_XRSTOR64, X86_INS_RDRAND, X86_INS_RDSEED});
-  for (const cs_x86_op& operand : operands_of(*decoded)) {
-    if (operand.type == X86_OP_MEM && !is_among(*decoded, {X86_INS_LEA, X86_INS_NOP})) {
-      add_memory_operand(instruction, operand);
+  instruction.size = decoded->instruction.length;
+  for (const ZydisDecodedOperand& operand : operands_of(*decoded)) {
+    if (operand.type == ZYDIS_OPERAND_TYPE_MEMORY) {
+      add_memory_operand(instruction, *decoded, operand);
     }
   }
-  instruction.is_pause = decoded->id == X86_INS_PAUSE;
-  instruction.weight = is_slow(instruction, *decoded) ? kSlowWeight : 1;
   instruction.kind = classify(instruction, *decoded);
+  instruction.is_harmless = instruction.kind == Kind::kMovable && cannot_fault(*decoded);
   return instruction;
 }
 
@@ -202,12 +142,6 @@ bool is_code(const AddressSpace& space, uint64_t address) {
   return region != nullptr && (region->protection & PROT_EXEC) != 0;
 }
 
-Range Instruction::Operand::place(const Registers& registers) const {
-  const auto value = [&](Field field) { return field != nullptr ? registers.*field : 0; };
-  const uint64_t start = value(segment) + value(base) + value(index) * scale + displacement;
-  return {start, start + size};
-}
-
 const Instruction* Instruction::at(const AddressSpace& space, uint64_t address) {
   Code code{};
   const uint64_t last = address + code.size() - 1;
@@ -221,14 +155,12 @@ const Instruction* Instruction::at(const AddressSpace& space, uint64_t address) 
 
 std::optional<Instruction::Code> Instruction::moved(uint64_t from, uint64_t to) const {
   Code copy = code;
-  return rip_relative_at == 0 || keep_target(&copy[rip_relative_at], from, to) ? std::optional{copy} : std::nullopt;
-}
-
-Instruction::Code Instruction::based_on(uint8_t register_number) const {
-  constexpr uint8_t kRegisterField = 0x38, kWithLongDisplacement = 0x80;
-  Code copy = code;
-  copy[rip_relative_at - 1] = (code[rip_relative_at - 1] & kRegisterField) | kWithLongDisplacement | register_number;
-  return copy;
+  if (rip_relative_at == 0) {
+    return copy;
+  }
+  const auto displacement = static_cast<int64_t>(load<int32_t>(&copy[rip_relative_at]) + from - to);
+  copy_bytes(bytes_of(static_cast<int32_t>(displacement)), &copy[rip_relative_at]);
+  return displacement == static_cast<int32_t>(displacement) ? std::optional{copy} : std::nullopt;
 }
 
 bool Instruction::condition_holds(uint64_t flags) const {

@@ -1,10 +1,14 @@
 #include "guest/machine/translation/basic_block.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 
+#include "guest/machine/machine.h"
+#include "guest/machine/memory/host_memory.h"
 #include "guest/machine/pricing/block_price.h"
+#include "guest/machine/telltales/telltale.h"
 #include "guest/machine/user_memory.h"
 
 namespace simclock::machine::translation {
@@ -14,7 +18,7 @@ using Kind = GuestInstruction::Kind;
 
 std::optional<BasicBlock::FetchFault> try_fetch(const AddressSpace& space, uint64_t address) {
   const Region* region = space.regions().find(address);
-  if (region == nullptr || (region->protection & PROT_EXEC) == 0) {
+  if (region == nullptr || (region->protection & PROT_EXEC) == 0 || region->kind == RegionKind::kStubs) {
     return BasicBlock::FetchFault{address, false};
   }
   if (region->file && !UserBytes{address}.read()) {
@@ -23,9 +27,33 @@ std::optional<BasicBlock::FetchFault> try_fetch(const AddressSpace& space, uint6
   return std::nullopt;
 }
 
-ByteView code_between(uint64_t address, uint64_t limit) {
-  return {reinterpret_cast<const uint8_t*>(address), std::min(limit - address, kLongestInstruction)};
-}
+// Some of a guest's code as it was before we rewrote any of it, which we do only for guests that run it in place.
+class OriginalCode {
+ public:
+  OriginalCode(const AddressSpace& space, Range range) : range_(range), bytes_(range.data()) {
+    const Region* region = Machine::current().runs_code_in_place() ? space.regions().find(range.start) : nullptr;
+    if (region == nullptr || !region->file || region->shared || region->ever_writable) {
+      return;
+    }
+    const Range part = range.within({0, std::min(region->range.end, range.start + copy_.size())});
+    std::copy_n(range.data(), std::min(range.size(), copy_.size()), copy_.data());
+    const Result<int> descriptor = region->file->host_descriptor(false);
+    if (!descriptor ||
+        pread(*descriptor, copy_.data(), part.size(), static_cast<off_t>(region->over(part).offset)) < 0) {
+      fail_on_host("read a guest's program");
+    }
+    bytes_ = copy_.data();
+  }
+
+  [[nodiscard]] ByteView instruction_at(uint64_t address) const {
+    return {bytes_ + (address - range_.start), std::min(range_.end - address, kLongestInstruction)};
+  }
+
+ private:
+  Range range_;
+  const uint8_t* bytes_;
+  std::array<uint8_t, BasicBlock::kLongest * kLongestInstruction> copy_;
+};
 
 bool runs_past(ByteView code) {
   ZydisDecoder decoder;
@@ -41,7 +69,8 @@ bool BasicBlock::decode(const AddressSpace& space, uint64_t address, size_t most
   instructions.clear();
   uint64_t limit = page_floor(address) + kPageSize;
   std::optional<FetchFault> unfetched = try_fetch(space, address);
-  if (!unfetched && limit - address < kLongestInstruction && runs_past(code_between(address, limit))) {
+  if (!unfetched && limit - address < kLongestInstruction &&
+      runs_past(OriginalCode(space, {address, limit}).instruction_at(address))) {
     unfetched = try_fetch(space, limit);
     limit += kPageSize;
     most = 1;
@@ -51,11 +80,12 @@ bool BasicBlock::decode(const AddressSpace& space, uint64_t address, size_t most
     return false;
   }
   in_vdso = space.slot().vdso().contains(address);
+  const OriginalCode original(space, {address, limit});
   BlockPrice total;
   do {
-    const ByteView code = code_between(address, limit);
+    const ByteView code = original.instruction_at(address);
     GuestInstruction& next = instructions.emplace_back();
-    if (!next.decode(code)) {
+    if (!next.decode(code, address)) {
       if (instructions.size() > 1) {
         instructions.pop_back();
         break;
@@ -93,7 +123,14 @@ bool BasicBlock::ignores_flags() const {
 std::optional<Decoded> decode_again(const AddressSpace& space, uint64_t address) {
   const uint64_t limit = page_floor(address) + kPageSize;
   const bool may_go_on = limit - address < kLongestInstruction && !try_fetch(space, limit);
-  return Decoded::from(code_between(address, may_go_on ? limit + kPageSize : limit));
+  const OriginalCode original(space, {address, may_go_on ? limit + kPageSize : limit});
+  const ByteView code = original.instruction_at(address);
+  std::optional<Decoded> decoded = Decoded::from(code);
+  // Generated code keeps its stand-ins.
+  if (decoded && decoded->instruction.mnemonic == ZYDIS_MNEMONIC_HLT && Machine::current().runs_code_in_place()) {
+    return decode_telltale(code).value_or(*decoded);
+  }
+  return decoded;
 }
 
 }  // namespace simclock::machine::translation

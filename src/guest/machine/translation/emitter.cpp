@@ -34,14 +34,14 @@ constexpr uint32_t kJumpBytes = 5, kConditionalJumpBytes = 6, kShortJumpBytes = 
 class Assembler : public x86::Assembler, asmjit::ErrorHandler {
  public:
   Assembler() {
-    holder_.init(asmjit::Environment::host(), kTranslationSpace.start);
+    holder_.init(asmjit::Environment::host(), kTranslations.start);
     holder_.setErrorHandler(this);
-    holder_.textSection()->buffer() = {kTranslationSpace.data(), kTranslationSpace.size(), kTranslationSpace.size(),
+    holder_.textSection()->buffer() = {kTranslations.data(), kTranslations.size(), kTranslations.size(),
                                        asmjit::CodeBufferFlags::kIsExternal | asmjit::CodeBufferFlags::kIsFixed};
     holder_.attach(this);
   }
 
-  [[nodiscard]] HostAddress here() const { return kTranslationSpace.start + offset(); }
+  [[nodiscard]] HostAddress here() const { return kTranslations.start + offset(); }
   void move_to(HostAddress address) { _bufferPtr = reinterpret_cast<uint8_t*>(uint64_t{address}); }
   void put(ByteView bytes) { _bufferPtr = std::copy(bytes.begin(), bytes.end(), _bufferPtr); }
   // Each of these has a 32-bit distance, so that it can be aimed elsewhere.
@@ -578,8 +578,10 @@ void Emitter::add_check_keeping_flags(const Block& block) {
   {
     const Elsewhere cold(translations_.cold_end);
     restore();
-    add_departure(
-        {.target = block.offset, .pending = block.pending, .may_stop = true, .flags_are_needed = !block.checks_itself});
+    add_departure({.target = block.offset,
+                   .pending = block.pending,
+                   .may_stop = true,
+                   .flags_are_needed = !block.checks_itself || module_->is_faithful});
   }
   r10_is_free ? void(a.mov(r10, rcx)) : spill_rcx(a);
   const bool in_memory = (given_ & kR11Given) != 0;
@@ -775,12 +777,12 @@ void Emitter::add_return(const Block& block, const GuestInstruction& instruction
                .pending = block.pending,
                .has_spilt_rcx = true});
   a.mov(r10, x86::ptr(rsp));
-  if (block.mode != Mode::kLinked) {
-    a.mov(x86::ptr(rsp, popped), r10);
+  if (block.mode != Mode::kLinked || (module_->is_faithful && popped != 0)) {
+    a.mov(x86::ptr(rsp, module_->is_faithful ? 0 : popped), r10);
     a.lea(rsp, x86::ptr(rsp, popped + 8));
     add_to_count(pending);
     a.mov(at(meter.count_at_free_lookup), r11);
-    a.jmp(Imm(translations_.routines.leave_computed));
+    a.jmp(Imm(block.mode == Mode::kLinked ? translations_.routines.look_up : translations_.routines.leave_computed));
     return;
   }
   a.movzx(ecx, x86::sp);

@@ -138,7 +138,6 @@ void note_operands(GuestInstruction& result, const Decoded& decoded) {
   for (const ZydisDecodedOperand& operand : std::span(decoded.operands.data(), decoded.instruction.operand_count)) {
     if (operand.type == ZYDIS_OPERAND_TYPE_REGISTER) {
       result.registers |= bit_of(operand.reg.value);
-      result.is_wide |= operand.reg.value >= ZYDIS_REGISTER_K0 && operand.reg.value <= ZYDIS_REGISTER_K7;
     } else if (operand.type == ZYDIS_OPERAND_TYPE_MEMORY) {
       result.registers |= bit_of(operand.mem.base) | bit_of(operand.mem.index);
       if (operand.mem.base == ZYDIS_REGISTER_RIP || operand.mem.base == ZYDIS_REGISTER_EIP) {
@@ -146,7 +145,7 @@ void note_operands(GuestInstruction& result, const Decoded& decoded) {
       }
     }
   }
-  result.is_wide |= decoded.instruction.encoding == ZYDIS_INSTRUCTION_ENCODING_EVEX;
+  result.is_wide = decoded.uses_avx512();
 }
 
 void note_pointer(GuestInstruction& result, const ZydisDecodedOperand& operand) {
@@ -251,14 +250,14 @@ const InstructionForm* find_form(ByteView bytes, std::optional<InstructionForm>&
 
 }  // namespace
 
-bool GuestInstruction::decode(ByteView bytes) {
+bool GuestInstruction::decode(ByteView bytes, uint64_t at) {
   std::optional<InstructionForm> room;
   const InstructionForm* form = find_form(bytes, room);
   if (form == nullptr || form->instruction.size > bytes.size()) {
     return false;
   }
   *this = form->instruction;
-  address = reinterpret_cast<uint64_t>(bytes.data());
+  address = at;
   if (bytes.size() == code.size()) [[likely]] {
     std::memcpy(code.data(), bytes.data(), code.size());
   } else {

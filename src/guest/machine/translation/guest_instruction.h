@@ -49,7 +49,7 @@ struct GuestInstruction {
   };
 
   // Returns false if the bytes do not start with a whole instruction.
-  bool decode(ByteView bytes);
+  bool decode(ByteView bytes, uint64_t at);
 
   [[nodiscard]] uint64_t end() const { return address + size; }
   [[nodiscard]] ByteView bytes() const { return {code.data(), size}; }

@@ -148,7 +148,8 @@ MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed) {
   registers_.rflags &= ~Cpu::kTrapFlag;
   Module* module = translations_->running_code->module_at(registers_.rip);
   if (module == nullptr) {
-    return fail_to_fetch();
+    return translations_->running_code->is_faithful() && is_stub(space_.slot(), registers_.rip) ? end(End::kInStub)
+                                                                                                : fail_to_fetch();
   }
   const auto offset = static_cast<int64_t>(registers_.rip - base_of(module->number));
   const Mode mode = stepping_ ? Mode::kSingle : observer_ != nullptr ? Mode::kObserved : Mode::kLinked;
@@ -248,7 +249,8 @@ MeteredRun::Next MeteredRun::on_signal() {
 
 // Translations may have used these, and whether they did must not show.
 void MeteredRun::clear_ignored_flags() {
-  if (BasicBlock block; block.decode(space_, registers_.rip) && block.ignores_flags()) {
+  if (BasicBlock block;
+      !translations_->running_code->is_faithful() && block.decode(space_, registers_.rip) && block.ignores_flags()) {
     registers_.rflags &= ~kStatusFlags;
   }
 }

@@ -17,7 +17,7 @@ namespace simclock::machine::translation {
 // exist or on how they are linked.
 class MeteredRun {
  public:
-  enum class End : uint8_t { kSyscall, kClockRead, kBudgetUsed, kFault, kTelltale };
+  enum class End : uint8_t { kSyscall, kClockRead, kBudgetUsed, kFault, kTelltale, kInStub };
 
   // Subtracts what has run from the budget when it is destroyed.
   MeteredRun(AddressSpace& space, Context& context, Work& budget, Observer* observer);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/translation/emitter.h"
 #include "guest/machine/translation/file_identity.h"
@@ -22,7 +23,9 @@ uint64_t key_of(const AddressSpace& space) { return mix64(reinterpret_cast<uint6
 
 uint64_t hash_of(Range range) { return hash64({range.data(), range.size()}); }
 
-bool is_runnable(const Region* region) { return region != nullptr && (region->protection & PROT_EXEC) != 0; }
+bool is_runnable(const Region* region) {
+  return region != nullptr && (region->protection & PROT_EXEC) != 0 && region->kind != RegionKind::kStubs;
+}
 
 bool takes_stores_from_elsewhere(const Region& region) {
   return region.shared || (region.file && region.file->is_mapped_for_writing());
@@ -38,6 +41,7 @@ bool holds_only_file(const Region& region) {
 SpaceCode::SpaceCode(Translations& translations, const AddressSpace& space)
     : attachments_(&translations.pool),
       suspects_(&translations.pool),
+      is_faithful_(Machine::current().runs_code_in_place()),
       translations_(translations),
       space_(space),
       pages_(&translations.pool) {}
@@ -171,10 +175,10 @@ Module* SpaceCode::attach_file(const Region& region) {
   // Translations can reach low memory directly, which is worth having a module for each address there.
   const auto fixed_base = kLowMemory.contains(region.range.start) ? std::optional(region.range.start) : std::nullopt;
   // A module has one base, so a second mapping of the same bytes gets another module.
-  for (uint64_t key = mix64(*identity ^ fixed_base.value_or(0));; key = mix64(key + 1)) {
+  for (uint64_t key = mix64(*identity ^ fixed_base.value_or(0) ^ (is_faithful_ ? 1 : 0));; key = mix64(key + 1)) {
     Module*& module = translations_.file_modules[key];
     if (module == nullptr) {
-      module = &translations_.add_module();
+      module = &translations_.add_module(is_faithful_);
       module->size = region.range.size() - kLongestInstruction;
       module->fixed_base = fixed_base;
     }
@@ -191,7 +195,7 @@ Module& SpaceCode::window_at(uint64_t address) {
       return *translations_.modules[attachment.module];
     }
   }
-  Module& module = translations_.add_module();
+  Module& module = translations_.add_module(is_faithful_);
   module.is_changeable = true;
   module.size = kWindowBytes;
   module.fixed_base = base;
@@ -226,7 +230,7 @@ void SpaceCode::begin_watch(uint64_t address, Page& page) {
   Page::State state = Page::State::kSelfChecking;
   if (!takes_stores_from_elsewhere(region) && (region.protection & PROT_WRITE) == 0) {
     state = Page::State::kSteady;
-  } else if (!takes_stores_from_elsewhere(region) && page.quick_stores < kMostQuickStores &&
+  } else if (!takes_stores_from_elsewhere(region) && !is_faithful_ && page.quick_stores < kMostQuickStores &&
              mprotect(range.data(), range.size(), PROT_READ | PROT_EXEC) == 0) {
     state = Page::State::kProtected;
   }

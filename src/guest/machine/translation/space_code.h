@@ -34,6 +34,7 @@ class SpaceCode {
 
   SpaceCode(Translations& translations, const AddressSpace& space);
 
+  [[nodiscard]] bool is_faithful() const { return is_faithful_; }
   // Null if the address cannot be run.
   Module* module_at(uint64_t address);
   // For a new block of a changeable module.
@@ -78,6 +79,7 @@ class SpaceCode {
   std::pmr::vector<Attachment> attachments_;
   std::pmr::vector<uint64_t> suspects_;
   uint32_t seed_ = 0;
+  bool is_faithful_;
   Translations& translations_;
   const AddressSpace& space_;
   std::pmr::map<uint64_t, Page> pages_;

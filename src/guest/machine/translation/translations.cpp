@@ -39,14 +39,14 @@ uint64_t huge_page_ceil(uint64_t address) { return (address + kHugePageSize - 1)
 void Translations::prepare() {
   static_assert(sizeof(Tables) <= kTables.size());
   const FileDescriptor file(memfd_create("simclock-translations", MFD_CLOEXEC));
-  if (!file || ftruncate(file.get(), kTranslationSpace.size() + kHeapBytes) != 0) {
+  if (!file || ftruncate(file.get(), kTranslations.size() + kHeapBytes) != 0) {
     throw_errno("making room for translated code");
   }
-  map_shared(kTranslationSpace, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_FIXED_NOREPLACE, file.get(), 0);
+  map_shared(kTranslations, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_FIXED_NOREPLACE, file.get(), 0);
   const void* room = host_memory::allocate(kHeapBytes + kHugePageSize, MAP_PRIVATE | MAP_NORESERVE);
   heap.start = huge_page_ceil(reinterpret_cast<uint64_t>(room));
   heap.end = heap.start + kHeapBytes;
-  map_shared(heap, PROT_READ | PROT_WRITE, MAP_FIXED, file.get(), kTranslationSpace.size());
+  map_shared(heap, PROT_READ | PROT_WRITE, MAP_FIXED, file.get(), kTranslations.size());
   instance_ = reinterpret_cast<Translations**>(heap.data());
 }
 
@@ -102,9 +102,10 @@ void Translations::prepare_pages() {
   }
 }
 
-Module& Translations::add_module() {
-  Module* module = make<Module>(
-      Module{.number = static_cast<uint16_t>(modules.size()), .blocks = SharedMap<uint64_t, Block*>(&pool)});
+Module& Translations::add_module(bool is_faithful) {
+  Module* module = make<Module>(Module{.number = static_cast<uint16_t>(modules.size()),
+                                       .is_faithful = is_faithful,
+                                       .blocks = SharedMap<uint64_t, Block*>(&pool)});
   tables().bases[module->number] = {0, Tables::kAbsent};
   return *modules.emplace_back(module);
 }

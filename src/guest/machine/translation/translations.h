@@ -111,6 +111,8 @@ struct Module {
 
   uint16_t number = 0;
   bool is_changeable = false;
+  // For guests that mostly run in place, and must not be able to tell: no flag is used, and no dead stack differs.
+  bool is_faithful = false;
   uint32_t size = 0;
   std::optional<uint64_t> fixed_base;  // If it is the same for all that use it.
   SharedMap<uint64_t, Block*> blocks;
@@ -189,10 +191,10 @@ struct OpenEnd {
 // No checkpoint holds any of it, and no result depends on what it holds.
 class Translations {
  public:
-  static constexpr Range kTables{kTranslationSpace.start, kTranslationSpace.start + kHugePageSize};
-  static constexpr Range kHotCode{kTables.end, kTables.end + 128 * kMiB};
-  static constexpr Range kColdCode{kHotCode.end, kHotCode.end + 20 * kMiB};
-  static constexpr Range kDepartureCode{kColdCode.end, kTranslationSpace.end};
+  static constexpr Range kTables{kTranslations.start, kTranslations.start + kHugePageSize};
+  static constexpr Range kHotCode{kTables.end, kTables.end + 160 * kMiB};
+  static constexpr Range kColdCode{kHotCode.end, kHotCode.end + 32 * kMiB};
+  static constexpr Range kDepartureCode{kColdCode.end, kTranslations.end};
   static constexpr uint32_t kDepartureBytes = 16;
 
   // Before the worker has any host process.
@@ -211,7 +213,7 @@ class Translations {
   T* make(Arguments&&... arguments) {
     return new (pool.allocate(sizeof(T), alignof(T))) T{std::forward<Arguments>(arguments)...};
   }
-  Module& add_module();
+  Module& add_module(bool is_faithful);
   [[nodiscard]] const Origin& origin_of(HostAddress code) const;
   void add_landing(Lookup lookup, uint64_t target, HostAddress landing);
 
