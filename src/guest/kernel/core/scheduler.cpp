@@ -30,7 +30,7 @@ void catch_up(Core& core, Instant now) {
   core.reached = now;
 }
 
-bool preempts(const RunQueueEntry& woken, const RunQueueEntry& running) {
+bool preempts(const RunQueueEntry& woken, const RunQueueEntry& running, Duration lead) {
   const SchedulingSettings& ours = woken.settings();
   const SchedulingSettings& theirs = running.settings();
   if (ours.priority != theirs.priority) {
@@ -39,13 +39,13 @@ bool preempts(const RunQueueEntry& woken, const RunQueueEntry& running) {
   if (theirs.policy == SCHED_IDLE && ours.policy != SCHED_IDLE) {
     return true;
   }
-  return ours.policy != SCHED_BATCH && ours.policy != SCHED_IDLE &&
-         running.runtime - woken.runtime > woken.weigh(Scheduler::kPreemptingLead);
+  return ours.policy != SCHED_BATCH && ours.policy != SCHED_IDLE && running.runtime - woken.runtime > woken.weigh(lead);
 }
 
 }  // namespace
 
-void Scheduler::set_up(size_t cores, Random random) {
+void Scheduler::set_up(size_t cores, const Turns& turns, Random random) {
+  turns_ = turns;
   cores_.resize(cores);
   random_ = random;
 }
@@ -54,7 +54,7 @@ void Scheduler::add(RunQueueEntry& entry) {
   // A child waits out its parent's turn, so that making threads gains nobody a larger share.
   if (std::exchange(entry.state, State::kWoken) == State::kNew) {
     raise_least_runtime();
-    entry.runtime = least_runtime_ + entry.weigh(kShortestSlice);
+    entry.runtime = least_runtime_ + entry.weigh(turns_.shortest);
   }
   ++runnable_;
   woken_.push_back(&entry);
@@ -144,7 +144,7 @@ void Scheduler::dispatch(Instant now, Duration kernel_work) {
     place_woken(now, ready);
   }
   if (std::exchange(yielding_, false) && stepping_->current == stepper_) {
-    end_slice(*stepping_, now, RunQueueEntry::weigh_at_nice_0(2 * kPeriod));
+    end_slice(*stepping_, now, RunQueueEntry::weigh_at_nice_0(2 * turns_.period));
   }
   if (has_vacancy_) {
     fill_idle_cores(now, now);
@@ -248,7 +248,10 @@ Core* Scheduler::core_to_preempt(const RunQueueEntry& entry, Instant now) {
     if (entry.may_use(index_of(core))) {
       catch_up(core, now);
       keep_in_range(*core.current);
-      best = preempts(entry, *core.current) && (best == nullptr || *best->current < *core.current) ? &core : best;
+      best =
+          preempts(entry, *core.current, turns_.preempting_lead) && (best == nullptr || *best->current < *core.current)
+              ? &core
+              : best;
     }
   }
   return best;
@@ -270,8 +273,8 @@ RunQueueEntry* Scheduler::first_waiting_for(const Core& core) {
 }
 
 Instant Scheduler::slice_end(const Core& core) const {
-  const Duration share = kPeriod * cores_.size() / (cores_.size() + queue_.size());
-  return std::min(core.slice_began + std::max(share, kShortestSlice), core.batch_ends);
+  const Duration share = turns_.period * cores_.size() / (cores_.size() + queue_.size());
+  return std::min(core.slice_began + std::max(share, turns_.shortest), core.batch_ends);
 }
 
 void Scheduler::end_slice(Core& core, Instant now, VirtualRuntime tolerated_lead) {
@@ -318,8 +321,9 @@ void Scheduler::enqueue(RunQueueEntry& entry) {
 
 // A long sleep is no claim to a long turn. Nor is time on a core that nobody else wanted, or could use, a debt.
 void Scheduler::keep_in_range(RunQueueEntry& entry) const {
-  entry.runtime = std::clamp(entry.runtime, least_runtime_ - RunQueueEntry::weigh_at_nice_0(kSleeperCredit),
-                             least_runtime_ + RunQueueEntry::weigh_at_nice_0(kPeriod) + entry.weigh(kPeriod));
+  entry.runtime =
+      std::clamp(entry.runtime, least_runtime_ - RunQueueEntry::weigh_at_nice_0(turns_.sleeper_credit()),
+                 least_runtime_ + RunQueueEntry::weigh_at_nice_0(turns_.period) + entry.weigh(turns_.period));
 }
 
 void Scheduler::raise_least_runtime() {

@@ -37,13 +37,17 @@ struct Core {
 // its core at any instant, and pay the rest later.
 class Scheduler {
  public:
-  // How soon each of a few busy threads has had a turn, and the shortest turn when there are many.
-  static constexpr Duration kPeriod = 6ms;
-  static constexpr Duration kShortestSlice = 750us;
-  // A woken thread takes the core of one that has had this much more.
-  static constexpr Duration kPreemptingLead = 1ms;
-  // However long a thread sleeps, it is owed no more than this.
-  static constexpr Duration kSleeperCredit = kPeriod / 2;
+  struct Turns {
+    Duration period;           // How soon each of a few busy threads has had a turn.
+    Duration shortest;         // When there are many.
+    Duration preempting_lead;  // A woken thread takes the core of one that has had this much more.
+
+    // However long a thread sleeps, it is owed no more than this.
+    [[nodiscard]] Duration sleeper_credit() const { return period / 2; }
+  };
+  static constexpr Turns kLinuxTurns{6ms, 750us, 1ms};
+  // Where only calls take time, Linux's would be thousands of calls, and a JIT's compiler would seldom get a core.
+  static constexpr Turns kShortTurns{100us, 50us, 16us};
 
   // Changing process takes much real time. So a thread that feeds another process may keep its core for this long in
   // all, before a wake-up takes it. One wake-up in several takes it at once, or a waiter might never find a lock free.
@@ -58,9 +62,10 @@ class Scheduler {
     Duration core_wake{};
   };
 
-  void set_up(size_t cores, Random random);
+  void set_up(size_t cores, const Turns& turns, Random random);
   void set_costs(const Costs& costs) { costs_ = costs; }
 
+  [[nodiscard]] const Turns& turns() const { return turns_; }
   [[nodiscard]] std::span<const Core> cores() const { return {cores_.data(), cores_.size()}; }
   [[nodiscard]] uint64_t all_cores() const { return ~uint64_t{0} >> (64 - cores_.size()); }
   [[nodiscard]] size_t runnable_count() const { return runnable_; }
@@ -97,7 +102,7 @@ class Scheduler {
   // The current thread has run its code until `now`.
   void note_run(Instant now);
   // The current thread spins, and would have used up its slice. So whoever it wakes next takes its core.
-  void forfeit_slice() { stepper_->runtime += stepper_->weigh(kPeriod / 2); }
+  void forfeit_slice() { stepper_->runtime += stepper_->weigh(turns_.period / 2); }
   // The current thread, which has rested from a spin, would have used this much of an idle core.
   void note_spin(size_t core, Duration span);
   // Ends a step or an event, in which the kernel did that much work. Woken threads start after it.
@@ -138,6 +143,7 @@ class Scheduler {
   bool yielding_ = false;
   bool has_vacancy_ = false;
   VirtualRuntime least_runtime_ = 0;  // Of the runnable threads, but it never goes back.
+  Turns turns_ = kLinuxTurns;
   Costs costs_;
   Duration switch_work_{};
   uint64_t context_switches_ = 0;

@@ -77,7 +77,7 @@ Cpu::Cpu(Kernel& kernel)
       clock_(kernel.machine().clock()),
       speed_(kernel.spec().cpu.speed_thousandths),
       computing_(computing_for(kernel)) {
-  kernel.scheduler().set_up(kernel.spec().cpu.cores,
+  kernel.scheduler().set_up(kernel.spec().cpu.cores, is_free() ? Scheduler::kShortTurns : Scheduler::kLinuxTurns,
                             Random(guest::world().scenario().seed, "cores " + kernel.spec().name));
   clock_.cores = kernel.spec().cpu.cores;
   follow(kernel.spec().cpu.speed_thousandths);

@@ -175,7 +175,7 @@ SyscallResult sys_sched_priority_bound(Thread&, int policy) {
 
 SyscallResult sys_sched_rr_get_interval(Thread& thread, int pid, UserPtr<timespec> result) {
   const bool is_fifo = TRY(find_target_of_policy(thread, pid)).settings().policy == SCHED_FIFO;
-  return result.write(to_timespec(is_fifo ? 0ns : Scheduler::kPeriod / 2));
+  return result.write(to_timespec(is_fifo ? 0ns : thread.kernel().scheduler().turns().period / 2));
 }
 
 Result<std::vector<Target>> select_for_priority(Thread& thread, int kind, int id) {
