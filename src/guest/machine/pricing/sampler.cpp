@@ -20,6 +20,7 @@ constexpr Work kCostOfASample = 128'000'000;
 constexpr Work kLongestGap = 2 * kCostOfASample;
 constexpr Work kMostSaved = 12 * kCostOfASample;
 constexpr int32_t kSamplesInTheAverage = 16;
+constexpr int32_t kSamplesOfANewLevel = 3;
 constexpr int64_t kSurprisingRatio = 3;
 
 bool are_far_apart(int64_t one, int64_t other) {
@@ -63,8 +64,22 @@ struct Sampler::Samples final : Observer {
     if (!is_regular) {
       return factor;
     }
+    if (const int64_t level = new_level(sampled, factor); level != 0) {
+      count = kSamplesOfANewLevel;
+      return static_cast<int32_t>(level);
+    }
     count = std::min(count + 1, kSamplesInTheAverage);
     return static_cast<int32_t>(factor + (sampled - factor) / (count + 1));
+  }
+
+  // A smaller change shows as several regular samples that lie close together, and all to one side. 0 if there is none.
+  int64_t new_level(int64_t sampled, int64_t factor) {
+    std::shift_left(latest.begin(), latest.end(), 1);
+    latest.back() = sampled;
+    const auto [least, most] = std::ranges::minmax(latest);
+    const auto is_well_above = [](int64_t one, int64_t other) { return 4 * one > 5 * other; };
+    const bool has_moved = !is_well_above(most, least) && (is_well_above(least, factor) || is_well_above(factor, most));
+    return has_moved ? (least + most) / 2 : 0;
   }
 
   Pipeline pipeline;
@@ -74,6 +89,7 @@ struct Sampler::Samples final : Observer {
   Pipeline::Totals warmed;
   int32_t count = 0;     // Of those that the factor is an average of.
   int64_t surprise = 0;  // The last sample, if it was far from the factor.
+  std::array<int64_t, kSamplesOfANewLevel> latest{};
   Work saved = kMostSaved;
   Work since_regular = 0;
   Work gap = kFirstGap;  // What `until_next_` was last set to.
