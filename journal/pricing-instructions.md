@@ -52,6 +52,9 @@ One instruction in 20,000 is sampled, so a faithful cache or predictor would alw
   at one instruction bring a sample at once. That failed too while "one place" meant 256 bytes, since the loop that fills
   the array lay beside it. And then the first two samples disagreed, as the first had only filled the model's cache.
 - BLAKE2 came out at 2.5 because its blocks are longer than a sample, so none ended and the price was taken as nil.
+- We thought that an average of 16 samples would follow any change that was not a surprise. A Python loop then kept the
+  factor of the interpreter's cold start for over 100 ms: 12.2, 9.9 and 7.2 ns an element, where 4.8 was right. Three
+  regular samples that agree now set a new level, which gave 7.8, 4.8 and 4.8.
 
 ## What is left
 

@@ -21,7 +21,7 @@ FITTED = {
     "xz": f"xz -T1 -3 < {BINARY}",
     "blake2": "head -c 200M /dev/zero | b2sum",
     "python": "/usr/bin/python3 -c 'd={}\nfor i in range(2000000): d[i%50000]=str(i)+\"x\"'",
-    "awk": "awk 'BEGIN{for(i=0;i<3000000;i++) s+=i%7*1.5; print s}'",
+    "awk": "mawk 'BEGIN{for(i=0;i<3000000;i++) s+=i%7*1.5; print s}'",
     "sort": f"cat {HEADERS}/*.h {HEADERS}/*.h {HEADERS}/*.h | sort --parallel=1",
     "g++": "echo '#include <regex>' | g++ -fsyntax-only -xc++ -",
     "chase, 16 KB": f"{LOOPS} chase 2048 200000000",

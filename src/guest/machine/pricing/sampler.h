@@ -49,14 +49,18 @@ class Sampler {
     until_next_ -= scaled / kNoCorrection;
     return scaled / kNoCorrection;
   }
-  // The price of what would come to that much.
-  [[nodiscard]] Work price_within(Work corrected) const { return corrected * kNoCorrection / factor_; }
+  // The price of what would come to that much. A stretch ends soon after its sample, whose finding then counts.
+  [[nodiscard]] Work price_within(Work corrected) const {
+    const Work price = corrected * kNoCorrection / factor_;
+    return observer_ != nullptr && price > kPriceOfASample ? kPriceOfASample : price;
+  }
 
  private:
   struct Samples;
 
   // A tight loop can cost a hundred times its price, so it is sampled as soon as it shows.
   static constexpr uint32_t kStopsOfATightLoop = 2;
+  static constexpr Work kPriceOfASample = 8192;
   // About 0.1 ms. A process that computes less is not worth the models' memory.
   static constexpr Work kFirstGap = 4'000'000;
 
