@@ -1,8 +1,10 @@
 #include "records/recorder.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
+#include "base/content_id.h"
 #include "base/error.h"
 #include "base/prefetch.h"
 #include "records/format/packet_encoder.h"
@@ -103,6 +105,14 @@ struct Recorder::State final : guest::FileSink {
     ++stretch.file_steps;
   }
   void begin(std::string_view path, uint32_t mode) override { file_step(FileStep::Kind::kBegin, mode, as_view(path)); }
+  bool end_by_reference(const ContentId& id, bool is_sent) override {
+    if (!is_sent && files_recorded.insert(id).second) {
+      return false;
+    }
+    file_step(is_sent ? FileStep::Kind::kAsSent : FileStep::Kind::kAsEarlier, id.size, bytes_of(std::array{id.low, id.high}));
+    header.version = kVersionWithReferences;
+    return true;
+  }
   void contents(uint64_t offset, ByteView bytes) override { file_step(FileStep::Kind::kContents, offset, bytes); }
   void end(uint64_t size) override { file_step(FileStep::Kind::kEnd, size, {}); }
 
@@ -113,6 +123,7 @@ struct Recorder::State final : guest::FileSink {
   PacketEncoder packets;
   SegmentPacker packer;
   uint32_t file_owner = 0;
+  std::set<ContentId> files_recorded;
   bool carried_early = false;
 
   // The open interval.

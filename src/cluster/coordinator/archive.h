@@ -37,6 +37,9 @@ class Archive {
  public:
   Archive(const std::filesystem::path& folder, const scenario::Scenario& scenario);
 
+  // Call it before the end is published, if guests may have left one of the scenario's large files.
+  void take_sent_files_from(records::CopySentFile copy_sent) { copy_sent_ = std::move(copy_sent); }
+
   // Why the folder cannot take the records of this history, if it cannot: they would not go on from those that it has.
   [[nodiscard]] std::optional<std::string> conflict_with(const Ledger& ledger) const;
   // The highest that the folder had records of when it was opened.
@@ -73,6 +76,7 @@ class Archive {
   bool repeatable_;
   std::mutex mutex_;
   records::ResultsWriter writer_;
+  records::CopySentFile copy_sent_;
   records::Manifest found_;  // What the folder held when it was opened.
   TapeOrigins origins_;
   records::BlockIndex blocks_;

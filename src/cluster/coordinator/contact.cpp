@@ -7,12 +7,15 @@
 #include "base/disk_reserve.h"
 #include "base/parallel.h"
 #include "cluster/store/disk.h"
+#include "cluster/transport/file_stream.h"
 #include "cluster/transport/wire.h"
 #include "scenario/units.h"
 
 namespace simclock::cluster {
 namespace {
 
+// A host that is writing large files cannot say that it is well.
+constexpr int kTimeoutsToWriteFiles = 3;
 constexpr uint64_t kLeastFreeDisk = 16 << 20;
 static_assert(kLeastFreeDisk < kDiskReserve, "what a checkpoint leaves behind must not keep a host out");
 // For the agent itself; and for each other host, its link and the copying of files both ways.
@@ -39,10 +42,21 @@ std::optional<std::string> differing_file(const Facts& facts, const Setup& setup
   return std::nullopt;
 }
 
+void send_lacking(Contact& contact, const SentSources& sent, size_t source, const Patience& patience) {
+  Channel& channel = *contact.channel;
+  channel.compress_with(std::make_shared<Compressor>());
+  for (const ContentId& id : contact.joined.lacking) {
+    send_file(
+        channel, [&](const OnData& on_data) { sent.read(source, id, on_data, patience.stop); }, patience);
+  }
+  channel.compress_with(nullptr);
+  contact.joined = hear<Joined>(channel, patience);
+}
+
 }  // namespace
 
-SetupFile::SetupFile(Setup contents)
-    : setup(std::move(contents)), bytes(encode_setup(setup)), checksum(setup_checksum(bytes).value_or(0)) {}
+SetupFile::SetupFile(Setup contents, const Directory& directory)
+    : setup(std::move(contents)), bytes(encode_setup(setup)), checksum(setup_checksum(bytes).value_or(0)), sent(setup, directory) {}
 
 std::vector<std::string> SetupFile::fingerprinted_files() const {
   std::vector<std::string> files;
@@ -139,6 +153,12 @@ void enlist(Contact& contact, Join join, const SetupFile& setup, const std::stop
       contact.channel->send_and_wait(as_view(std::string_view(setup.bytes).substr(sent, kChunkBytes)), patience);
     }
     contact.joined = hear<Joined>(*contact.channel, patience);
+    for (size_t source = 0; !contact.joined.lacking.empty(); ++source) {
+      if (source == setup.sent.count()) {
+        return contact.reject(setup.sent.describe_lost(contact.joined.lacking.front()));
+      }
+      send_lacking(contact, setup.sent, source, {kTimeoutsToWriteFiles * join.host_timeout, stop});
+    }
   } catch (const NetworkError& error) {
     return contact.reject(error.what());
   }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/coordinator/sent_sources.h"
 #include "cluster/store/setup.h"
 #include "cluster/transport/directory.h"
 
@@ -26,11 +27,12 @@ struct Contact {
 
 // A run's setup, and the same as hosts store it.
 struct SetupFile {
-  explicit SetupFile(Setup contents);
+  SetupFile(Setup contents, const Directory& directory);
 
   Setup setup;
   std::string bytes;
   uint64_t checksum = 0;
+  SentSources sent;
 
   [[nodiscard]] std::vector<std::string> fingerprinted_files() const;
 };
@@ -46,7 +48,8 @@ Fingerprints usual_fingerprints(const std::vector<Contact>& contacts);
 // Why a host with these facts must not run this setup, if so.
 std::optional<std::string> objection(const Facts& facts, const Setup& setup);
 
-// Checks a host that has answered an inquiry, and sends it the setup if it lacks it. Rejects the contact on failure.
+// Checks a host that has answered an inquiry, and sends it the setup and the files that it lacks. Rejects the contact
+// on failure.
 void enlist(Contact& contact, Join join, const SetupFile& setup, const std::stop_token& stop = {});
 
 // "host1 (rack1-b:7400): ..." for each host with a problem, one a line.

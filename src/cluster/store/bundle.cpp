@@ -5,9 +5,11 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/parallel.h"
 #include "cluster/store/checksum.h"
 #include "cluster/store/disk.h"
 #include "guest/bundle_time.h"
@@ -21,19 +23,30 @@ namespace fs = std::filesystem;
 // it stays the same when unrelated packages are installed.
 constexpr size_t kLoaderCacheStep = 1 << 20;
 
-BundleEntry pack(const scenario::BundledFile& file) {
+// Smaller files travel in the setup, for as long as it stays small.
+constexpr uint64_t kLargestInSetup = 256 << 10;
+constexpr uint64_t kMostBytesInSetup = 4 << 20;
+constexpr size_t kReadersAtOnce = 8;
+
+BundleEntry pack(const scenario::BundledFile& file, bool in_setup) {
   const fs::file_status status = fs::status(file.source);
   if (fs::is_directory(status)) {
     return {file.name, BundleEntry::Kind::kFolder};
   }
   const bool runnable = (status.permissions() & fs::perms::owner_exec) != fs::perms::none;
-  return {file.name, runnable ? BundleEntry::Kind::kProgram : BundleEntry::Kind::kFile, read_file(file.source)};
+  BundleEntry entry{file.name, runnable ? BundleEntry::Kind::kProgram : BundleEntry::Kind::kFile};
+  if (in_setup) {
+    entry.contents = read_file(file.source);
+  } else {
+    entry.sent_as = content_id_of(FileDescriptor::open(file.source, O_RDONLY), fs::file_size(file.source));
+  }
+  return entry;
 }
 
 uint32_t mode_of(const BundleEntry& entry) { return entry.kind == BundleEntry::Kind::kProgram ? 0755 : 0644; }
 
 uint64_t size_of(const BundleEntry& entry) {
-  const uint64_t size = entry.contents.size();
+  const uint64_t size = entry.sent_as ? entry.sent_as->size : entry.contents.size();
   return entry.name == scenario::kBundledLoaderCache ? (size / kLoaderCacheStep + 1) * kLoaderCacheStep : size;
 }
 
@@ -49,25 +62,51 @@ void make_folder(const fs::path& folder) {
 }  // namespace
 
 std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario) {
-  std::vector<BundleEntry> bundle;
+  std::vector<bool> in_setup;
+  uint64_t room = kMostBytesInSetup;
   for (const scenario::BundledFile& file : scenario.bundle) {
-    try {
-      bundle.push_back(pack(file));
-    } catch (const std::system_error& error) {
-      throw InputError(fmt::format("cannot read {}: {}", file.source, error.code().message()));
-    }
+    const uint64_t size = stamp_of(file.source).value_or(FileStamp{}).size;
+    in_setup.push_back(size <= std::clamp<uint64_t>(room, kSummedBytes, kLargestInSetup));
+    room -= in_setup.back() ? std::min(room, size) : 0;
   }
+  std::vector<BundleEntry> bundle(scenario.bundle.size());
+  in_parallel(bundle.size(), kReadersAtOnce, [&](size_t item, size_t) {
+    try {
+      bundle[item] = pack(scenario.bundle[item], in_setup[item]);
+    } catch (const std::system_error& error) {
+      throw InputError(fmt::format("cannot read {}: {}", scenario.bundle[item].source, error.code().message()));
+    }
+  });
   if (std::string cache = read_if_there("/etc/ld.so.cache"); !cache.empty()) {
     bundle.push_back({scenario::kBundledLoaderCache, BundleEntry::Kind::kFile, std::move(cache)});
   }
   return bundle;
 }
 
-std::vector<fs::path> unpack_bundle(const std::vector<BundleEntry>& bundle, const fs::path& folder) {
+std::vector<ContentId> sent_apart(const std::vector<BundleEntry>& bundle) {
+  std::set<ContentId> ids;
+  for (const BundleEntry& entry : bundle) {
+    if (entry.sent_as) {
+      ids.insert(*entry.sent_as);
+    }
+  }
+  return {ids.begin(), ids.end()};
+}
+
+std::vector<fs::path> unpack_bundle(const std::vector<BundleEntry>& bundle, const fs::path& folder, const SentStore& store) {
   make_folder(folder);
   std::vector<fs::path> made{folder};
   for (const BundleEntry& entry : bundle) {
-    const fs::path path = made.emplace_back(path_inside(folder, entry.name));
+    const fs::path path = path_inside(folder, entry.name);
+    if (entry.sent_as) {
+      if (!store.holds(*entry.sent_as)) {
+        throw std::runtime_error(fmt::format("its copy of the scenario's {} is gone or damaged", entry.name));
+      }
+      make_folder(path.parent_path());
+      fs::create_hard_link(store.path_of(*entry.sent_as), path);
+      continue;
+    }
+    made.push_back(path);
     if (entry.kind == BundleEntry::Kind::kFolder) {
       make_folder(path);
       continue;
@@ -93,11 +132,15 @@ std::vector<guest::Sighting> describe_bundle(const std::vector<BundleEntry>& bun
       add(guest::Sighting::Kind::kStatus, guest::HostFileStatus{.mode = S_IFDIR | 0755});
       continue;
     }
+    add(guest::Sighting::Kind::kStatus,
+        guest::HostFileStatus{.mode = S_IFREG | mode_of(entry), .size = size_of(entry)});
+    if (entry.sent_as) {
+      add(guest::Sighting::Kind::kSentAs, *entry.sent_as);
+      continue;
+    }
     Checksum checksum;
     checksum.add(as_view(entry.contents));
     checksum.add(Bytes(size_of(entry) - entry.contents.size()));
-    add(guest::Sighting::Kind::kStatus,
-        guest::HostFileStatus{.mode = S_IFREG | mode_of(entry), .size = size_of(entry)});
     add(guest::Sighting::Kind::kContents, checksum.value());
   }
   return facts;

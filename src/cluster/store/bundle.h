@@ -3,10 +3,13 @@
 // The scenario's own files, as they travel to the hosts.
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/content_id.h"
 #include "base/fields.h"
+#include "cluster/store/sent_store.h"
 #include "guest/sightings.h"
 #include "scenario/scenario.h"
 
@@ -17,14 +20,18 @@ struct BundleEntry {
   std::string name;
   Kind kind = Kind::kFile;
   std::string contents;
-  SIMCLOCK_FIELDS(name, kind, contents)
+  std::optional<ContentId> sent_as;  // In place of the contents, for a large file.
+  SIMCLOCK_FIELDS(name, kind, contents, SinceFormat(3, sent_as))
 };
 
 // Throws InputError if a file cannot be read.
 std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario);
-// Returns the paths that it made.
+// Each of the large files, once.
+std::vector<ContentId> sent_apart(const std::vector<BundleEntry>& bundle);
+
+// Returns the paths that it made, but for links to the store's files.
 std::vector<std::filesystem::path> unpack_bundle(const std::vector<BundleEntry>& bundle,
-                                                 const std::filesystem::path& folder);
+                                                 const std::filesystem::path& folder, const SentStore& store);
 
 // What a worker must find there.
 std::vector<guest::Sighting> describe_bundle(const std::vector<BundleEntry>& bundle,

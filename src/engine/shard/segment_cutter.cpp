@@ -17,6 +17,7 @@ class SegmentCutter::FileFeeder final : public guest::FileSink {
   FileFeeder(SegmentCutter& cutter, guest::FileSink& records) : cutter_(cutter), records_(records) {}
 
   void begin(std::string_view relative_path, uint32_t mode) override { records_.begin(relative_path, mode); }
+  bool end_by_reference(const ContentId& id, bool is_sent) override { return records_.end_by_reference(id, is_sent); }
   void contents(uint64_t offset, ByteView bytes) override {
     records_.contents(offset, bytes);
     cutter_.cut_if_large();

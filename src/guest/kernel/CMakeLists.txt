@@ -1,7 +1,4 @@
 simclock_library(kernel RECURSE LINKS simclock_guest simclock_machine simclock_tcp)
-# Every byte of a guest's files is hashed, and a worker has checked for AVX2 before it starts a guest.
-set_source_files_properties(files/storage/block_sums.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
-
 # The names of the system calls, from Linux's own header.
 find_file(SYSCALL_NUMBERS asm/unistd_64.h REQUIRED)
 file(STRINGS ${SYSCALL_NUMBERS} names REGEX "^#define __NR_")

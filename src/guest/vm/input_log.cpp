@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "base/hash.h"
 #include "guest/kernel/files/storage/host_io.h"
 #include "guest/kernel/files/storage/host_room.h"
 
@@ -18,38 +19,31 @@ struct EntryHeader {
 }  // namespace
 
 InputLog::InputLog(std::filesystem::path file)
-    : path_(std::move(file)), file_(FileDescriptor::open(path_, O_WRONLY | O_CREAT | O_TRUNC)) {
-  XXH3_64bits_reset(&written_);
-}
+    : path_(std::move(file)), file_(FileDescriptor::open(path_, O_RDWR | O_CREAT | O_TRUNC)) {}
 
 void InputLog::add(Instant due, ByteView packet) {
   append(unwritten_, bytes_of(EntryHeader{due, packet.size()}));
   append(unwritten_, packet);
-  if (unwritten_.size() >= kBatchBytes) {
-    flush();
+  while (unwritten_.size() >= kBatchBytes) {
+    const ByteView batch = ByteView(unwritten_).first(kBatchBytes);
+    kernel::take_host_room(batch.size());
+    file_.write_all(batch);
+    sums_.push_back(hash64(batch));
+    unwritten_.erase(unwritten_.begin(), unwritten_.begin() + kBatchBytes);
   }
-}
-
-void InputLog::flush() {
-  kernel::take_host_room(unwritten_.size());
-  XXH3_64bits_update(&written_, unwritten_.data(), unwritten_.size());
-  file_.write_all(unwritten_);
-  unwritten_.clear();
 }
 
 void InputLog::save(ByteSink& image) {
-  flush();
-  const FileDescriptor file = FileDescriptor::open(path_, O_RDONLY);
   Bytes batch(kBatchBytes);
-  XXH3_state_t found{};
-  XXH3_64bits_reset(&found);
-  while (const size_t size = file.read_fully(batch)) {
-    XXH3_64bits_update(&found, batch.data(), size);
-    image.write(ByteView(batch).first(size));
+  for (size_t index = 0; index < sums_.size(); ++index) {
+    image.write_named(sums_[index], [&] {
+      if (!kernel::read_exactly(file_.get(), index * kBatchBytes, batch) || hash64(batch) != sums_[index]) {
+        kernel::end_worker("this host's disk has changed " + path_.native() + ", which holds a VM's packets");
+      }
+      image.write(batch);
+    });
   }
-  if (XXH3_64bits_digest(&found) != XXH3_64bits_digest(&written_)) {
-    kernel::end_worker("this host's disk has changed " + path_.native() + ", which holds a VM's packets");
-  }
+  image.write(unwritten_);
   image.write(bytes_of(EntryHeader{}));
 }
 

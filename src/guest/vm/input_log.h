@@ -2,9 +2,9 @@
 
 #include <filesystem>
 #include <functional>
+#include <vector>
 
 #include "base/file_descriptor.h"
-#include "base/hash.h"
 #include "base/time.h"
 
 namespace simclock::vm {
@@ -19,12 +19,10 @@ class InputLog {
   static void read(ByteSource& image, const std::function<void(Instant due, ByteView packet)>& take);
 
  private:
-  void flush();
-
   std::filesystem::path path_;
   FileDescriptor file_;
+  std::vector<uint64_t> sums_;  // Of each batch in the file.
   Bytes unwritten_;
-  XXH3_state_t written_{};
 };
 
 }  // namespace simclock::vm

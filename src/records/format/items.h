@@ -36,11 +36,11 @@ struct PortSample {
 
 // One call of a guest::FileSink.
 struct FileStep {
-  enum class Kind : uint8_t { kBegin, kContents, kEnd };
+  enum class Kind : uint8_t { kBegin, kContents, kEnd, kAsEarlier, kAsSent };
   uint32_t local = 0;
   Kind kind = Kind::kBegin;
   uint64_t number = 0;  // The mode, the offset or the size.
-  ByteView bytes;       // The path or the contents.
+  ByteView bytes;       // The path, the contents, or the 16 bytes of a ContentId's hash.
 };
 
 // Use a new one for each segment.

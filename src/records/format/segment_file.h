@@ -14,6 +14,8 @@ struct ZSTD_CCtx_s;
 namespace simclock::records {
 
 inline constexpr uint32_t kFormatVersion = 1;
+// Only of a segment that ends a file by reference.
+inline constexpr uint32_t kVersionWithReferences = 2;
 
 struct SegmentHeader {
   static constexpr std::array<char, 8> kMagic = {'S', 'I', 'M', 'C', 'L', 'O', 'C', 'K'};

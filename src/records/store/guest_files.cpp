@@ -1,12 +1,10 @@
 #include "records/store/guest_files.h"
 
-#include <fcntl.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <set>
 
-#include "base/error.h"
+#include "base/content_id.h"
 #include "records/format/directory.h"
 #include "records/format/items.h"
 #include "records/store/shares.h"
@@ -32,8 +30,12 @@ class FilePlayer {
     require(sink_ != nullptr, "a file's contents come before its name");
     if (step.kind == FileStep::Kind::kContents) {
       sink_->contents(step.number, step.bytes);
-    } else {
+    } else if (step.kind == FileStep::Kind::kEnd) {
       std::exchange(sink_, nullptr)->end(step.number);
+    } else {
+      require(step.bytes.size() == 2 * sizeof(uint64_t), "a file's reference is damaged");
+      const auto [low, high] = load<std::array<uint64_t, 2>>(step.bytes.data());
+      std::exchange(sink_, nullptr)->end_by_reference({step.number, low, high}, step.kind == FileStep::Kind::kAsSent);
     }
   }
 
@@ -78,37 +80,6 @@ void replay_files(const fs::path& results, const Manifest& manifest, size_t gues
       }
     }
   }
-}
-
-void FileUnpacker::begin(std::string_view relative_path, uint32_t mode) {
-  path_ = root_ / relative_path;
-  mode_ = mode;
-  link_target_.clear();
-  // The owner must be able to read and remove the results, whatever the guest allowed.
-  if (S_ISDIR(mode) && mkdir(path_.c_str(), (mode & ACCESSPERMS) | S_IRWXU) != 0) {
-    throw_errno("cannot make " + path_.string());
-  }
-  if (S_ISREG(mode)) {
-    file_ = FileDescriptor::open(path_, O_WRONLY | O_CREAT | O_EXCL, (mode & ACCESSPERMS) | S_IRUSR);
-  }
-}
-
-void FileUnpacker::contents(uint64_t offset, ByteView bytes) {
-  if (S_ISLNK(mode_)) {
-    link_target_ += as_text(bytes);
-  } else if (S_ISREG(mode_)) {
-    file_.seek(offset);
-    file_.write_all(bytes);
-  }
-}
-
-void FileUnpacker::end(uint64_t size) {
-  if (S_ISLNK(mode_)) {
-    fs::create_symlink(link_target_, path_);
-  } else if (S_ISREG(mode_) && ftruncate(file_.get(), static_cast<off_t>(size)) != 0) {
-    throw_errno("cannot set the size of " + path_.string());
-  }
-  file_ = {};
 }
 
 }  // namespace simclock::records

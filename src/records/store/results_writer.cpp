@@ -145,7 +145,7 @@ struct ResultsWriter::State final : RecordVisitor {
 
   // The manifest takes its room on the disk first and its name last, so that guests/ and it move on together or not at
   // all. After a power loss it names only records that are there.
-  void show(Instant saved_until, bool with_files = false) {
+  void show(Instant saved_until, const CopySentFile* with_files = nullptr) {
     if (failure) {
       std::rethrow_exception(failure);
     }
@@ -161,8 +161,8 @@ struct ResultsWriter::State final : RecordVisitor {
           unsynced.clear();
         }
         write_output();
-        if (with_files) {
-          unpack_files();
+        if (with_files != nullptr) {
+          unpack_files(*with_files);
         }
         fs::rename(next, path);
       });
@@ -184,7 +184,7 @@ struct ResultsWriter::State final : RecordVisitor {
   }
 
   // Aside at first, so that a full disk leaves no guest with half its files, and takes none that it had.
-  void unpack_files() const {
+  void unpack_files(const CopySentFile& copy_sent) const {
     const auto aside = [this](GuestId guest) { return guest_folder(folder, guests[guest]) / "files.next"; };
     const auto clear = [&] {
       std::error_code ignored;
@@ -197,11 +197,12 @@ struct ResultsWriter::State final : RecordVisitor {
     for (GuestId guest = 0; guest < guests.size(); ++guest) {
       fs::create_directory(aside(guest));
     }
-    FileUnpacker unpacker;
+    FileUnpacker unpacker(copy_sent);
     replay_files(folder, manifest, guests.size(), [&](GuestId guest) -> guest::FileSink& {
       unpacker.use_root(aside(guest));
       return unpacker;
     });
+    unpacker.make_copies();
     for (GuestId guest = 0; guest < guests.size(); ++guest) {
       const fs::path files = aside(guest).replace_extension();
       fs::remove_all(files);
@@ -271,7 +272,7 @@ Instant ResultsWriter::publish(Instant saved_until) {
   return state_->shown_until;
 }
 
-void ResultsWriter::finish(Instant end) {
+void ResultsWriter::finish(Instant end, const CopySentFile& copy_sent) {
   state_->manifest.run_end = std::min(state_->manifest.run_end, end);
   state_->deck.follow(state_->manifest);
   for (GuestId guest = 0; guest < state_->guests.size(); ++guest) {
@@ -280,7 +281,7 @@ void ResultsWriter::finish(Instant end) {
     }
   }
   state_->manifest.complete = true;
-  state_->show(kNever, true);
+  state_->show(kNever, &copy_sent);
 }
 
 void ResultsWriter::close() {

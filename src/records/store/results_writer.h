@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "records/format/damaged_records.h"
+#include "records/store/file_unpacker.h"
 #include "records/store/manifest.h"
 #include "records/store/totals.h"
 #include "scenario/scenario.h"
@@ -36,7 +37,7 @@ class ResultsWriter {
 
   // The run reached its end, and every worker's last segment has been added. Shows the rest, with the guests' files.
   // Throws DamagedRecords if segments are missing.
-  void finish(Instant end);
+  void finish(Instant end, const CopySentFile& copy_sent = {});
 
   // Leaves in guests/ just what is shown, and flushes all to disk. Call it last, whether or not the run reached its
   // end.

@@ -15,11 +15,29 @@ void in_worker(Call call) {
   call();
 }
 
+// Returns whether the sink has no need of the contents.
+bool refer_to(const Contents& contents, guest::FileSink& sink) {
+  if (contents.size() <= guest::FileSink::kLargestUnshared) {
+    return false;
+  }
+  const std::optional<ContentId> sent = contents.original() != nullptr ? contents.original()->sent_as() : std::nullopt;
+  ContentSummer summer;
+  if (!sent) {
+    contents.for_each_chunk([&](uint64_t offset, ByteView bytes) { summer.add(offset, bytes); });
+  }
+  const ContentId id = sent.value_or(summer.finish(contents.size()));
+  const machine::Machine::WorkerScope scope;
+  return sink.end_by_reference(id, sent.has_value());
+}
+
 void export_node(const Node& node, const std::string& path, guest::FileSink& sink) {
   const auto hand_over = [&](uint64_t offset, ByteView bytes) { in_worker([&] { sink.contents(offset, bytes); }); };
   uint64_t size = 0;
   in_worker([&] { sink.begin(path, node.attributes().mode); });
   if (const auto* file = dynamic_cast<const RegularFile*>(&node)) {
+    if (refer_to(file->contents(), sink)) {
+      return;
+    }
     file->contents().for_each_chunk(hand_over);
     size = file->size();
   } else if (const auto* link = dynamic_cast<const Symlink*>(&node)) {

@@ -6,6 +6,9 @@
 #include <tbb/parallel_for.h>
 #include <unistd.h>
 
+#include <map>
+
+#include "base/content_id.h"
 #include "records/analysis/summary.h"
 #include "records/store/guest_files.h"
 #include "records/store/guest_output.h"
@@ -45,33 +48,48 @@ class FileChecker final : public guest::FileSink {
     link_target_.clear();
     const bool is_unpacked = S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode);
     good_ = !is_unpacked || (lstat(path_.c_str(), &status_) == 0 && (status_.st_mode & S_IFMT) == (mode & S_IFMT));
-    file_ = good_ && S_ISREG(mode) ? FileDescriptor::open(path_, O_RDONLY) : FileDescriptor();
+  }
+
+  bool end_by_reference(const ContentId& id, bool /*is_sent*/) override {
+    if (!good_ || (S_ISREG(mode_) && !is_file_of(id)) ||
+        (S_ISLNK(mode_) && fs::read_symlink(path_).native() != link_target_)) {
+      findings_.fail(Check::kGuestFolders, path_.string() + " is missing or changed");
+    }
+    return true;
   }
 
   void contents(uint64_t offset, ByteView bytes) override {
     if (S_ISLNK(mode_)) {
       link_target_ += as_text(bytes);
-    } else if (good_ && S_ISREG(mode_)) {
-      Bytes found(bytes.size());
-      file_.seek(offset);
-      good_ = file_.read_fully(found) == found.size() && std::ranges::equal(found, bytes);
+    } else {
+      summer_.add(offset, bytes);
     }
   }
 
-  void end(uint64_t size) override {
-    if (!good_ || (S_ISREG(mode_) && static_cast<uint64_t>(status_.st_size) != size) ||
-        (S_ISLNK(mode_) && fs::read_symlink(path_).native() != link_target_)) {
-      findings_.fail(Check::kGuestFolders, path_.string() + " is missing or changed");
-    }
-  }
+  void end(uint64_t size) override { end_by_reference(summer_.finish(size), false); }
 
  private:
+  bool is_file_of(const ContentId& id) {
+    if (static_cast<uint64_t>(status_.st_size) != id.size) {
+      return false;
+    }
+    const std::pair inode{status_.st_dev, status_.st_ino};
+    const auto known = linked_.find(inode);
+    const ContentId found =
+        known != linked_.end() ? known->second : content_id_of(FileDescriptor::open(path_, O_RDONLY), id.size);
+    if (status_.st_nlink > 1) {
+      linked_.emplace(inode, found);
+    }
+    return found == id;
+  }
+
   Findings& findings_;
   fs::path root_;
   fs::path path_;
   uint32_t mode_ = 0;
   struct stat status_ {};
-  FileDescriptor file_;
+  ContentSummer summer_;
+  std::map<std::pair<dev_t, ino_t>, ContentId> linked_;
   std::string link_target_;
   bool good_ = true;
 };

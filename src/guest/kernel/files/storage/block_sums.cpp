@@ -1,7 +1,5 @@
 #include "guest/kernel/files/storage/block_sums.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
 namespace simclock::kernel {
@@ -19,11 +17,6 @@ std::array<CachedBlock, 32> cache;
 CachedBlock& place_for(uint64_t sum) { return cache[sum % cache.size()]; }
 
 }  // namespace
-
-uint64_t block_sum(ByteView block) {
-  static const uint64_t of_zeros = XXH3_64bits(kZeros.data(), kSummedBytes);
-  return XXH3_64bits(block.data(), kSummedBytes) ^ of_zeros;
-}
 
 uint64_t sum_and_cache(const SummedBlock& block) {
   const uint64_t sum = block_sum(block);

@@ -8,16 +8,13 @@
 #include <map>
 #include <optional>
 
-#include "base/bytes.h"
+#include "base/block_sum.h"
 
 namespace simclock::kernel {
 
-inline constexpr size_t kSummedBytes = 4096;
 using SummedBlock = std::array<uint8_t, kSummedBytes>;
 
-// Of exactly kSummedBytes. It is 0 for zeros, so a hole needs no sum. A file counts as followed by zeros.
-uint64_t block_sum(ByteView block);
-// The same, for a block that is likely to be read or changed again soon, as the end of a log is.
+// The sum of a block that is likely to be read or changed again soon, as the end of a log is.
 uint64_t sum_and_cache(const SummedBlock& block);
 
 // A file whose blocks have sums.

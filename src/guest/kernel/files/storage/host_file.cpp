@@ -11,6 +11,7 @@
 #include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/storage/host_io.h"
 #include "guest/kernel/files/storage/mapped_copy.h"
+#include "guest/sent_file.h"
 #include "guest/world.h"
 
 namespace simclock::kernel {
@@ -39,7 +40,8 @@ Result<HostFile> HostFile::open(std::string path, bool bundled, const std::funct
   HostFile file(std::move(path));
   std::optional<std::string_view> known = guest::sightings::recall(Sighting::Kind::kBlockSums, file.path_);
   if (!known) {
-    const std::string answer = file.survey(TRY(told_size()), bundled);
+    const std::optional<ContentId> sent = sent_as(file.path_);
+    const std::string answer = sent ? file.read_sent_sums(*sent) : file.survey(TRY(told_size()), bundled);
     known = guest::sightings::remember(Sighting::Kind::kBlockSums, file.path_, answer, false);
   }
   if (*known == Sighting::kClosed) {
@@ -48,6 +50,29 @@ Result<HostFile> HostFile::open(std::string path, bool bundled, const std::funct
   file.summary_ = load<Summary>(as_view(*known).data());
   file.sums_ = as_view(*known).subspan(sizeof(Summary));
   return file;
+}
+
+std::optional<ContentId> HostFile::sent_as(std::string_view path) {
+  const auto answer = guest::sightings::recall(Sighting::Kind::kSentAs, path);
+  return answer ? std::optional(load<ContentId>(as_view(*answer).data())) : std::nullopt;
+}
+
+std::string HostFile::read_sent_sums(const ContentId& id) const {
+  std::string answer(as_text(bytes_of(Summary{.size = id.size, .checksum = id.low})));
+  answer.resize(sizeof(Summary) + guest::blocks_in(id) * sizeof(uint64_t));
+  const MutableByteView sums(reinterpret_cast<uint8_t*>(answer.data()) + sizeof(Summary), answer.size() - sizeof(Summary));
+  const int descriptor = try_to_open();
+  if (descriptor < 0 || !read_exactly(descriptor, guest::sums_offset_in(id), sums)) {
+    host_failed("read", path_);
+  }
+  ContentSummer summer;
+  for (uint64_t block = 0; block < guest::blocks_in(id); ++block) {
+    summer.add_sum(block, load<uint64_t>(sums.data() + block * sizeof(uint64_t)));
+  }
+  if (summer.finish(id.size) != id) {
+    has_changed();
+  }
+  return answer;
 }
 
 int HostFile::try_to_open() const {
@@ -158,6 +183,12 @@ int HostFile::descriptor_for_mapping() const {
   return copy;
 }
 
-void HostFile::has_changed() const { end_worker(path_ + " is not the version that the run has used"); }
+void HostFile::has_changed() const {
+  // Its agent then asks for it again.
+  if (sent_as(path_) && truncate(path_.c_str(), 0) != 0) {
+    host_failed("discard the damaged", path_);
+  }
+  end_worker(path_ + " is not the version that the run has used");
+}
 
 }  // namespace simclock::kernel

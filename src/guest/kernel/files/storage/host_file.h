@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 
+#include "base/content_id.h"
 #include "base/result.h"
 #include "base/time.h"
 #include "guest/kernel/files/storage/block_sums.h"
@@ -16,12 +18,15 @@ namespace simclock::kernel {
 Duration host_file_time();
 
 // The bytes of a regular file of the host, as they were when this worker first opened it. That reads the whole file,
-// for its checksum and the sums of its blocks. It points into the worker's memory, so a guest may not keep it.
+// for its checksum and the sums of its blocks, unless it was sent with them. It points into the worker's memory, so a guest may not keep it.
 class HostFile final : private SummedFile {
  public:
   // `told_size` gives the size that guests have been told. The checksum of a bundled file is not logged, but must be
   // the one that the agent gave.
   static Result<HostFile> open(std::string path, bool bundled, const std::function<Result<uint64_t>()>& told_size);
+
+  // If it is one of the scenario's large files.
+  static std::optional<ContentId> sent_as(std::string_view path);
 
   void read(uint64_t offset, MutableByteView bytes) const;
   [[nodiscard]] uint64_t checksum() const { return summary_.checksum; }
@@ -44,6 +49,7 @@ class HostFile final : private SummedFile {
   [[nodiscard]] bool is_current_bytecode() const;
   // Returns the kBlockSums answer, and notes the kContents one.
   std::string survey(uint64_t size, bool bundled);
+  [[nodiscard]] std::string read_sent_sums(const ContentId& id) const;
   void note_contents(std::string_view answer, bool bundled) const;
   [[noreturn]] void has_changed() const;
 

@@ -41,6 +41,8 @@ class HostPath {
   [[nodiscard]] Result<std::vector<NameAndType>> list() const;
   [[nodiscard]] Status check_readable() const;
 
+  [[nodiscard]] std::optional<ContentId> sent_as() const { return HostFile::sent_as(on_this_host()); }
+
   // For a file that has been found readable before, on whichever host.
   void read(uint64_t offset, MutableByteView bytes) const;
   [[nodiscard]] uint64_t checksum() const { return readable_contents().checksum(); }

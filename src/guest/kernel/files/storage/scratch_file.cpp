@@ -8,7 +8,9 @@
 #include <array>
 #include <utility>
 
+#include "base/content_id.h"
 #include "base/error.h"
+#include "base/hash.h"
 #include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/storage/host_io.h"
 #include "guest/kernel/files/storage/host_room.h"
@@ -22,6 +24,8 @@ constexpr size_t kLargestGatheredWrite = 2 << 10;
 // Of the files that are kept in memory with no mapping. The latest is kept whatever its size.
 constexpr size_t kMostLatelyMapped = 8;
 constexpr uint64_t kMostLatelyMappedBytes = 256 << 20;
+// A checkpoint reads a stretch only if it has changed.
+constexpr uint64_t kStretchBytes = 1 << 20;
 constexpr SummedBlock kZeros{};
 
 // In a checkpoint, this comes before each chunk of a file. An empty one ends the file.
@@ -212,7 +216,7 @@ void ScratchFile::for_each_chunk(uint64_t start, uint64_t end, const ChunkVisito
     at = data - (data - start) % kChunkBytes;
     const auto bytes = std::span(chunk).first(std::min(kChunkBytes, end - at));
     read(at, bytes);
-    if (bytes.front() != 0 || !std::equal(bytes.begin() + 1, bytes.end(), bytes.begin())) {
+    if (!is_all_zeros(bytes)) {
       visit(at, bytes);
     }
   }
@@ -228,6 +232,34 @@ uint64_t ScratchFile::next_data(uint64_t offset) const {
     host_failed("find the data in", path());
   }
   return found < 0 ? size_ : found;
+}
+
+uint64_t ScratchFile::name_of(uint64_t start, uint64_t end) const {
+  std::array<uint64_t, kStretchBytes / kSummedBytes> sums{};
+  for (uint64_t at = start; at < end; at += kSummedBytes) {
+    sums[(at - start) / kSummedBytes] = sums_.at(at / kSummedBytes);
+  }
+  return hash64(bytes_of(sums), mix64(start) + end);
+}
+
+void ScratchFile::save(ByteSink& image) const {
+  catch_up();
+  for (uint64_t at = next_data(0); at < size_; at = next_data(at)) {
+    const uint64_t start = at / kStretchBytes * kStretchBytes;
+    at = std::min(start + kStretchBytes, size_);
+    const auto write_stretch = [&] {
+      for_each_chunk(start, at, [&](uint64_t offset, ByteView bytes) {
+        image.write(bytes_of(ChunkHeader{offset, bytes.size()}));
+        image.write(bytes);
+      });
+    };
+    if (is_in_memory()) {
+      write_stretch();
+    } else {
+      image.write_named(name_of(start, at), write_stretch);
+    }
+  }
+  image.write(bytes_of(ChunkHeader{}));
 }
 
 void ScratchFile::add_mapping() {
@@ -301,11 +333,7 @@ void ScratchFolder::close_descriptors() const {
 
 void ScratchFolder::save(ByteSink& image) const {
   for (const ScratchFile& file : files_) {
-    file.for_each_chunk(0, file.size(), [&](uint64_t offset, ByteView bytes) {
-      image.write(bytes_of(ChunkHeader{offset, bytes.size()}));
-      image.write(bytes);
-    });
-    image.write(bytes_of(ChunkHeader{}));
+    file.save(image);
   }
 }
 

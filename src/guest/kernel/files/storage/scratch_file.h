@@ -47,6 +47,10 @@ class ScratchFile final
   [[nodiscard]] uint64_t sum_of(uint64_t block) const override { return sums_.at(block); }
   void read_unchecked(uint64_t offset, MutableByteView bytes) const override;
 
+  void save(ByteSink& image) const;
+  // It differs whenever the bytes of that stretch do. For a file on disk.
+  [[nodiscard]] uint64_t name_of(uint64_t start, uint64_t end) const;
+
   [[nodiscard]] bool is_in_memory() const { return memory_.number >= 0; }
   [[nodiscard]] std::string path() const;
   [[nodiscard]] int descriptor() const;

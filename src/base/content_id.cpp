@@ -1,0 +1,103 @@
+#include "base/content_id.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <optional>
+
+
+namespace simclock {
+namespace {
+
+constexpr uint64_t kBytesAtOnce = 256 << 10;
+
+}  // namespace
+
+std::string ContentId::name() const { return fmt::format("{:016x}{:016x}-{}", high, low, size); }
+
+struct ContentSummer::State {
+  XXH3_state_t hash{};
+  OnSum on_sum;
+  std::optional<uint64_t> open_block;  // Of which `bytes` holds what has come.
+  std::array<uint8_t, kSummedBytes> bytes{};
+};
+
+ContentSummer::ContentSummer(OnSum on_sum) : state_(std::make_unique<State>()) {
+  state_->on_sum = std::move(on_sum);
+  XXH3_128bits_reset(&state_->hash);
+}
+
+ContentSummer::~ContentSummer() = default;
+
+void ContentSummer::add(uint64_t offset, ByteView bytes) {
+  while (!bytes.empty()) {
+    const uint64_t block = offset / kSummedBytes;
+    const size_t length = std::min(bytes.size(), kSummedBytes - offset % kSummedBytes);
+    if (state_->open_block != block) {
+      close_block();
+    }
+    if (length == kSummedBytes) {
+      add_sum(block, block_sum(bytes));
+    } else {
+      state_->open_block = block;
+      copy_bytes(bytes.first(length), state_->bytes.data() + offset % kSummedBytes);
+    }
+    offset += length;
+    bytes = bytes.subspan(length);
+  }
+}
+
+void ContentSummer::close_block() {
+  if (const auto block = std::exchange(state_->open_block, std::nullopt)) {
+    add_sum(*block, block_sum(state_->bytes));
+    state_->bytes = {};
+  }
+}
+
+void ContentSummer::add_sum(uint64_t block, uint64_t sum) {
+  if (sum == 0) {
+    return;
+  }
+  const std::array words{block, sum};
+  XXH3_128bits_update(&state_->hash, words.data(), sizeof words);
+  if (state_->on_sum) {
+    state_->on_sum(block, sum);
+  }
+}
+
+ContentId ContentSummer::finish(uint64_t size) {
+  close_block();
+  const XXH128_hash_t hash = XXH3_128bits_digest(&state_->hash);
+  XXH3_128bits_reset(&state_->hash);
+  return {size, hash.low64, hash.high64};
+}
+
+bool is_all_zeros(ByteView bytes) {
+  return bytes.empty() || (bytes.front() == 0 && std::equal(bytes.begin() + 1, bytes.end(), bytes.begin()));
+}
+
+void for_each_data(const FileDescriptor& file, uint64_t size, const OnData& on_data) {
+  Bytes buffer(std::min(size, kBytesAtOnce));
+  for (uint64_t at = 0; at < size; at += buffer.size()) {
+    const off_t data = lseek(file.get(), static_cast<off_t>(at), SEEK_DATA);
+    if (data < 0 ? errno == ENXIO : static_cast<uint64_t>(data) >= size) {
+      return;
+    }
+    at = data < 0 ? at : data;
+    file.seek(at);
+    const auto bytes = std::span(buffer).first(std::min(buffer.size(), size - at));
+    if (const ByteView found = bytes.first(file.read_fully(bytes)); !is_all_zeros(found)) {
+      on_data(at, found);
+    }
+  }
+}
+
+ContentId content_id_of(const FileDescriptor& file, uint64_t size) {
+  ContentSummer summer;
+  for_each_data(file, size, [&](uint64_t offset, ByteView bytes) { summer.add(offset, bytes); });
+  return summer.finish(size);
+}
+
+}  // namespace simclock

@@ -1,0 +1,74 @@
+#include "cluster/agent/sent_intake.h"
+
+#include <fmt/format.h>
+
+#include <mutex>
+#include <optional>
+
+#include "cluster/store/sent_store.h"
+#include "cluster/transport/file_stream.h"
+#include "cluster/transport/reassurer.h"
+#include "cluster/transport/wire.h"
+#include "scenario/units.h"
+
+namespace simclock::cluster {
+namespace {
+
+// Less than a coordinator waits for an answer.
+constexpr Duration kTimeToAwaitOtherRun = 45s;
+// The coordinator may be trying hosts that do not answer.
+constexpr Duration kTimeToSend = 10min;
+
+// The coordinator sends them all before it listens, so a failure is kept until then.
+void receive_all(Channel& channel, const SentStore& store, const std::vector<ContentId>& ids, const Patience& patience) {
+  std::optional<std::string> failure;
+  for (const ContentId& id : ids) {
+    bool is_read = false;
+    try {
+      if (!failure) {
+        store.receive(id, [&](const OnData& on_data) {
+          receive_file(channel, on_data, patience);
+          is_read = true;
+        });
+      }
+    } catch (const std::system_error& error) {
+      failure = fmt::format("it cannot keep a file of the scenario, of {}: {}", scenario::format_bytes(id.size),
+                            error.what());
+    }
+    if (!is_read) {
+      receive_file(
+          channel, [](uint64_t, ByteView) {}, patience);
+    }
+  }
+  if (failure) {
+    throw std::runtime_error(*failure);
+  }
+}
+
+}  // namespace
+
+void take_in_sent_files(Channel& channel, const Setup& setup, const std::filesystem::path& run_folder,
+                        Duration callers_patience) {
+  if (sent_apart(setup.bundle).empty()) {
+    return;
+  }
+  const SentStore store(run_folder);
+  std::optional<Reassurer> reassurer(std::in_place, channel, callers_patience);
+  const std::vector<ContentId> wanted = store.lacking(sent_apart(setup.bundle));
+  store.borrow(wanted, run_folder.parent_path());
+  if (!store.lacking(wanted).empty()) {
+    // The runs of a study start together, and most often want the same files.
+    static std::timed_mutex receiving;
+    const std::unique_lock turn(receiving, kTimeToAwaitOtherRun);
+    store.borrow(wanted, run_folder.parent_path());
+    for (std::vector<ContentId> lacking; !(lacking = store.lacking(wanted)).empty();) {
+      reassurer.reset();
+      say(channel, Joined{.lacking = lacking}, {kTimeToSend});
+      receive_all(channel, store, lacking, {kTimeToSend});
+      reassurer.emplace(channel, callers_patience);
+    }
+  }
+  store.sync(wanted);
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,75 @@
+#include "cluster/coordinator/sent_sources.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "base/error.h"
+#include "cluster/store/disk.h"
+#include "cluster/store/sent_store.h"
+
+namespace simclock::cluster {
+
+SentSources::SentSources(const Setup& setup, const Directory& directory) : directory_(directory) {
+  // The bundle has the scenario's files first, in their order.
+  for (size_t file = 0; file < std::min(setup.scenario.bundle.size(), setup.bundle.size()); ++file) {
+    if (const auto& id = setup.bundle[file].sent_as) {
+      paths_.emplace(*id, setup.scenario.bundle[file].source);
+    }
+  }
+}
+
+void SentSources::read(size_t source, const ContentId& id, const OnData& on_data, const std::stop_token& stop) const {
+  const auto path = paths_.find(id);
+  if (path == paths_.end()) {
+    return;
+  }
+  // A source that fails has given too little, which the taker finds out. The taker's own failure is passed on.
+  bool is_taking = false;
+  const auto hand_over = [&](uint64_t offset, ByteView bytes) {
+    is_taking = true;
+    on_data(offset, bytes);
+    is_taking = false;
+  };
+  try {
+    if (source > 0) {
+      uint64_t offset = 0;
+      RemoteFiles(directory_).read(
+          source - 1, {sent_file_name(id), 0, id.size},
+          [&](ByteView chunk) { hand_over(std::exchange(offset, offset + chunk.size()), chunk); }, stop);
+    } else if (stamp_of(path->second).value_or(FileStamp{}).size == id.size) {
+      for_each_data(FileDescriptor::open(path->second, O_RDONLY), id.size, hand_over);
+    }
+  } catch (const std::runtime_error&) {
+    if (is_taking) {
+      throw;
+    }
+  }
+}
+
+void SentSources::copy(const ContentId& id, const FileDescriptor& into) const {
+  for (size_t source = 0; source < count(); ++source) {
+    check_call(ftruncate(into.get(), 0), "cannot empty a guest's file");
+    check_call(ftruncate(into.get(), static_cast<off_t>(id.size)), "cannot set the size of a guest's file");
+    ContentSummer summer;
+    read(source, id, [&](uint64_t offset, ByteView bytes) {
+      if (!is_all_zeros(bytes)) {
+        summer.add(offset, bytes);
+        into.seek(offset);
+        into.write_all(bytes);
+      }
+    });
+    if (summer.finish(id.size) == id) {
+      return;
+    }
+  }
+  throw std::runtime_error(describe_lost(id));
+}
+
+std::string SentSources::describe_lost(const ContentId& id) const {
+  const auto path = paths_.find(id);
+  return fmt::format("{} has changed or gone since the run began, and no host that answers has a sound copy",
+                     path == paths_.end() ? sent_file_name(id) : path->second);
+}
+
+}  // namespace simclock::cluster

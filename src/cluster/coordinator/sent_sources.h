@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+#include <stop_token>
+#include <string>
+
+#include "base/content_id.h"
+#include "cluster/store/setup.h"
+#include "cluster/transport/directory.h"
+
+namespace simclock::cluster {
+
+// Where a coordinator finds the scenario's large files: first where the scenario named them, then on each host. Any of
+// those may have changed or gone, so whoever takes a file checks it. Any thread may call it.
+class SentSources {
+ public:
+  SentSources(const Setup& setup, const Directory& directory);
+
+  [[nodiscard]] size_t count() const { return 1 + directory_.addresses.size(); }
+  // Hands over what this source has for the file, if anything.
+  void read(size_t source, const ContentId& id, const OnData& on_data, const std::stop_token& stop = {}) const;
+  // Throws std::runtime_error, with this text, if no source has it.
+  void copy(const ContentId& id, const FileDescriptor& into) const;
+  [[nodiscard]] std::string describe_lost(const ContentId& id) const;
+
+ private:
+  const Directory& directory_;
+  std::map<ContentId, std::string> paths_;
+};
+
+}  // namespace simclock::cluster

@@ -1,0 +1,132 @@
+#include "cluster/store/sent_store.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/on_exit.h"
+#include "base/parallel.h"
+#include "cluster/store/disk.h"
+#include "guest/sent_file.h"
+
+namespace simclock::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kSentFolder = "sent";
+constexpr size_t kSyncsAtOnce = 16;
+constexpr uint64_t kBytesBetweenFlushes = 8 << 20;
+
+// Writes a file and its sums, which lie far apart.
+class Intake {
+ public:
+  Intake(const fs::path& path, const ContentId& id)
+      : id_(id), file_(FileDescriptor::open(path, O_WRONLY | O_CREAT | O_EXCL)) {
+    fs::resize_file(path, guest::kept_size_of(id));
+  }
+
+  void add(uint64_t offset, ByteView bytes) {
+    is_orderly_ = is_orderly_ && offset >= end_ && offset <= id_.size && bytes.size() <= id_.size - offset;
+    if (!is_orderly_) {
+      return;
+    }
+    file_.seek(offset);
+    file_.write_all(bytes);
+    summer_.add(offset, bytes);
+    end_ = offset + bytes.size();
+    // The last sync then has little to wait for, and other files keep their place in the page cache.
+    if (end_ - flushed_ >= kBytesBetweenFlushes) {
+      write_sums();
+      sync_file_range(file_.get(), 0, static_cast<off_t>(end_), SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE);
+      flushed_ = end_;
+    }
+  }
+
+  bool finish() {
+    const bool is_whole = summer_.finish(id_.size) == id_ && is_orderly_;
+    write_sums();
+    return is_whole;
+  }
+
+ private:
+  void add_sum(uint64_t block, uint64_t sum) {
+    if (block != first_block_ + sums_.size() / sizeof sum) {
+      write_sums();
+      first_block_ = block;
+    }
+    append(sums_, bytes_of(sum));
+  }
+
+  void write_sums() {
+    file_.seek(guest::sums_offset_in(id_) + first_block_ * sizeof(uint64_t));
+    file_.write_all(sums_);
+    first_block_ += sums_.size() / sizeof(uint64_t);
+    sums_.clear();
+  }
+
+  ContentId id_;
+  FileDescriptor file_;
+  ContentSummer summer_{[this](uint64_t block, uint64_t sum) { add_sum(block, sum); }};
+  uint64_t end_ = 0;
+  uint64_t flushed_ = 0;
+  uint64_t first_block_ = 0;
+  Bytes sums_;
+  bool is_orderly_ = true;
+};
+
+}  // namespace
+
+std::string sent_file_name(const ContentId& id) { return fs::path(kSentFolder) / id.name(); }
+
+bool SentStore::holds(const ContentId& id) const {
+  const auto stamp = stamp_of(path_of(id));
+  return stamp && stamp->size == guest::kept_size_of(id);
+}
+
+std::vector<ContentId> SentStore::lacking(std::vector<ContentId> wanted) const {
+  std::erase_if(wanted, [this](const ContentId& id) { return holds(id); });
+  return wanted;
+}
+
+void SentStore::borrow(const std::vector<ContentId>& wanted, const fs::path& runs_folder) const {
+  std::vector<ContentId> missing = lacking(wanted);
+  std::error_code error;
+  for (fs::directory_iterator run(runs_folder, error); !error && !missing.empty() && run != fs::directory_iterator();
+       run.increment(error)) {
+    const SentStore other(run->path());
+    std::erase_if(missing, [&](const ContentId& id) {
+      if (!other.holds(id)) {
+        return false;
+      }
+      std::error_code not_linked;
+      fs::create_directories(run_folder_ / kSentFolder);
+      fs::remove(path_of(id));
+      fs::create_hard_link(other.path_of(id), path_of(id), not_linked);
+      return !not_linked;
+    });
+  }
+}
+
+void SentStore::receive(const ContentId& id, const std::function<void(const OnData&)>& source) const {
+  // A coordinator that has been replaced may still be sending. Then one of the two is asked to send again.
+  const fs::path part = path_of(id) += ".part";
+  fs::create_directories(part.parent_path());
+  fs::remove(part);
+  const OnExit tidy([&] { unlink(part.c_str()); });
+  Intake intake(part, id);
+  const auto made = stamp_of(part);
+  source([&](uint64_t offset, ByteView bytes) { intake.add(offset, bytes); });
+  if (intake.finish() && made && stamp_of(part).value_or(FileStamp{}).inode == made->inode) {
+    fs::rename(part, path_of(id));
+  }
+}
+
+void SentStore::sync(const std::vector<ContentId>& ids) const {
+  if (!ids.empty()) {
+    in_parallel(ids.size(), kSyncsAtOnce, [&](size_t item, size_t) { sync_or_forget(path_of(ids[item])); });
+    sync_path(run_folder_ / kSentFolder);
+    sync_path(run_folder_);
+  }
+}
+
+}  // namespace simclock::cluster

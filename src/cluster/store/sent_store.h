@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/content_id.h"
+
+namespace simclock::cluster {
+
+// Relative to a host's folder for a run.
+std::string sent_file_name(const ContentId& id);
+
+// The scenario's large files on one host, each under the name of its contents. Runs share a file by having a hard link
+// each, so removing a run's folder frees just what no other run needs, and there is nothing to clean up after a crash.
+// Workers check every block that they read, and empty a file that is damaged. Disk errors throw std::system_error.
+class SentStore {
+ public:
+  explicit SentStore(std::filesystem::path run_folder) : run_folder_(std::move(run_folder)) {}
+
+  [[nodiscard]] std::filesystem::path path_of(const ContentId& id) const { return run_folder_ / sent_file_name(id); }
+  [[nodiscard]] bool holds(const ContentId& id) const;
+  [[nodiscard]] std::vector<ContentId> lacking(std::vector<ContentId> wanted) const;
+
+  // Takes those that any run in this folder of runs holds.
+  void borrow(const std::vector<ContentId>& wanted, const std::filesystem::path& runs_folder) const;
+  // Keeps what `source` hands over, if that is the file.
+  void receive(const ContentId& id, const std::function<void(const OnData&)>& source) const;
+  void sync(const std::vector<ContentId>& ids) const;
+
+ private:
+  std::filesystem::path run_folder_;
+};
+
+}  // namespace simclock::cluster
