@@ -12,6 +12,10 @@
 #include "base/fields.h"
 #include "base/time.h"
 
+namespace simclock {
+struct ContentId;
+}
+
 namespace simclock::guest {
 
 // CLOCK_MONOTONIC at the start of the run. A VM boots before that, on time that nobody else sees.
@@ -49,6 +53,10 @@ class FileSink {
   virtual ~FileSink() = default;
   // `mode` is as in stat. What follows is a regular file's contents, or a link's target.
   virtual void begin(std::string_view relative_path, uint32_t mode) = 0;
+  // May come next, for a regular file of more than kLargestUnshared bytes. True if that has ended the file: the sink has
+  // had the same contents, or can get them since they were sent with the scenario.
+  static constexpr uint64_t kLargestUnshared = 4096;
+  virtual bool end_by_reference(const ContentId& /*id*/, bool /*is_sent*/) { return false; }
   virtual void contents(uint64_t offset, ByteView bytes) = 0;
   virtual void end(uint64_t size) = 0;
 };

@@ -90,7 +90,7 @@ engine::HostJob Runner::prepare_job() {
                       .counted_sites = start_.counted_sites};
   job.plan.details = decompress(job.plan.details);
   fs::create_directories(job.scratch_folder);
-  log_.rely_on(unpack_bundle(setup.bundle, job.bundle_folder));
+  log_.rely_on(unpack_bundle(setup.bundle, job.bundle_folder, SentStore(store_.folder())));
   job.known_answers = describe_bundle(setup.bundle, job.bundle_folder);
   for (const auto& [file, checksum] : start_.files_read) {
     job.known_answers.push_back({guest::Sighting::Kind::kContents, file, std::string(as_text(bytes_of(checksum)))});

@@ -203,7 +203,7 @@ Shown Archive::publish(const Ledger& ledger) {
   if (!ledger.outcome) {
     shown_.until = writer_.publish(ledger.shown_until);
   } else if (!finished_) {
-    writer_.finish(ledger.outcome->end);
+    writer_.finish(ledger.outcome->end, copy_sent_);
     finished_ = true;
     shown_.until = ledger.outcome->end;
   }
