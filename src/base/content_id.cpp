@@ -5,20 +5,28 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <optional>
-
+#include <vector>
 
 namespace simclock {
 namespace {
 
 constexpr uint64_t kBytesAtOnce = 256 << 10;
+constexpr size_t kWordsAtOnce = 512;
 
 }  // namespace
 
 std::string ContentId::name() const { return fmt::format("{:016x}{:016x}-{}", high, low, size); }
 
 struct ContentSummer::State {
+  void catch_up() {
+    XXH3_128bits_update(&hash, unhashed.data(), unhashed.size() * sizeof(uint64_t));
+    unhashed.clear();
+  }
+
   XXH3_state_t hash{};
+  std::vector<uint64_t> unhashed;
   OnSum on_sum;
   std::optional<uint64_t> open_block;  // Of which `bytes` holds what has come.
   std::array<uint8_t, kSummedBytes> bytes{};
@@ -60,8 +68,10 @@ void ContentSummer::add_sum(uint64_t block, uint64_t sum) {
   if (sum == 0) {
     return;
   }
-  const std::array words{block, sum};
-  XXH3_128bits_update(&state_->hash, words.data(), sizeof words);
+  state_->unhashed.insert(state_->unhashed.end(), {block, sum});
+  if (state_->unhashed.size() >= kWordsAtOnce) {
+    state_->catch_up();
+  }
   if (state_->on_sum) {
     state_->on_sum(block, sum);
   }
@@ -69,6 +79,7 @@ void ContentSummer::add_sum(uint64_t block, uint64_t sum) {
 
 ContentId ContentSummer::finish(uint64_t size) {
   close_block();
+  state_->catch_up();
   const XXH128_hash_t hash = XXH3_128bits_digest(&state_->hash);
   XXH3_128bits_reset(&state_->hash);
   return {size, hash.low64, hash.high64};

@@ -3,7 +3,6 @@
 // Names a file by what it holds. The name is made of block sums, so holes cost nothing, and whoever has the name and
 // the sums can check any block without reading the rest.
 
-#include <array>
 #include <compare>
 #include <cstdint>
 #include <functional>

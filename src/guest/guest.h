@@ -53,8 +53,8 @@ class FileSink {
   virtual ~FileSink() = default;
   // `mode` is as in stat. What follows is a regular file's contents, or a link's target.
   virtual void begin(std::string_view relative_path, uint32_t mode) = 0;
-  // May come next, for a regular file of more than kLargestUnshared bytes. True if that has ended the file: the sink has
-  // had the same contents, or can get them since they were sent with the scenario.
+  // May come next, for a regular file of more than kLargestUnshared bytes. True if that has ended the file: the sink
+  // has had the same contents, or can get them since they were sent with the scenario.
   static constexpr uint64_t kLargestUnshared = 4096;
   virtual bool end_by_reference(const ContentId& /*id*/, bool /*is_sent*/) { return false; }
   virtual void contents(uint64_t offset, ByteView bytes) = 0;

@@ -17,10 +17,10 @@ namespace simclock::guest {
 struct Sighting {
   // Logs hold these numbers.
   enum class Kind : uint8_t {
-    kStatus = 0,     // A HostFileStatus.
-    kLink = 1,       // The target.
-    kListing = 2,    // For each entry, by name: a DT_ byte, the name and a zero. kClosed if it may not be listed.
-    kContents = 3,   // The 8 bytes of its checksum, or kClosed.
+    kStatus = 0,    // A HostFileStatus.
+    kLink = 1,      // The target.
+    kListing = 2,   // For each entry, by name: a DT_ byte, the name and a zero. kClosed if it may not be listed.
+    kContents = 3,  // The 8 bytes of its checksum, or kClosed.
     // These two are never logged.
     kBlockSums = 4,
     kSentAs = 5,  // The ContentId of a large file of the scenario.

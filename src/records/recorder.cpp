@@ -109,7 +109,8 @@ struct Recorder::State final : guest::FileSink {
     if (!is_sent && files_recorded.insert(id).second) {
       return false;
     }
-    file_step(is_sent ? FileStep::Kind::kAsSent : FileStep::Kind::kAsEarlier, id.size, bytes_of(std::array{id.low, id.high}));
+    file_step(is_sent ? FileStep::Kind::kAsSent : FileStep::Kind::kAsEarlier, id.size,
+              bytes_of(std::array{id.low, id.high}));
     header.version = kVersionWithReferences;
     return true;
   }

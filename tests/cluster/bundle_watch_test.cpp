@@ -16,7 +16,8 @@ namespace fs = std::filesystem;
 class BundleWatchTest : public testing::Test {
  protected:
   BundleWatchTest() {
-    watch.watch(unpack_bundle({{"program", BundleEntry::Kind::kProgram, "before"}}, folder.path / "bundle", SentStore(folder.path)));
+    watch.watch(unpack_bundle({{"program", BundleEntry::Kind::kProgram, "before"}}, folder.path / "bundle",
+                              SentStore(folder.path)));
     // Stamps move in ticks of the kernel's clock.
     std::this_thread::sleep_for(20ms);
   }

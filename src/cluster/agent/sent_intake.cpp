@@ -20,7 +20,8 @@ constexpr Duration kTimeToAwaitOtherRun = 45s;
 constexpr Duration kTimeToSend = 10min;
 
 // The coordinator sends them all before it listens, so a failure is kept until then.
-void receive_all(Channel& channel, const SentStore& store, const std::vector<ContentId>& ids, const Patience& patience) {
+void receive_all(Channel& channel, const SentStore& store, const std::vector<ContentId>& ids,
+                 const Patience& patience) {
   std::optional<std::string> failure;
   for (const ContentId& id : ids) {
     bool is_read = false;

@@ -56,7 +56,10 @@ void send_lacking(Contact& contact, const SentSources& sent, size_t source, cons
 }  // namespace
 
 SetupFile::SetupFile(Setup contents, const Directory& directory)
-    : setup(std::move(contents)), bytes(encode_setup(setup)), checksum(setup_checksum(bytes).value_or(0)), sent(setup, directory) {}
+    : setup(std::move(contents)),
+      bytes(encode_setup(setup)),
+      checksum(setup_checksum(bytes).value_or(0)),
+      sent(setup, directory) {}
 
 std::vector<std::string> SetupFile::fingerprinted_files() const {
   std::vector<std::string> files;

@@ -34,9 +34,10 @@ void SentSources::read(size_t source, const ContentId& id, const OnData& on_data
   try {
     if (source > 0) {
       uint64_t offset = 0;
-      RemoteFiles(directory_).read(
-          source - 1, {sent_file_name(id), 0, id.size},
-          [&](ByteView chunk) { hand_over(std::exchange(offset, offset + chunk.size()), chunk); }, stop);
+      RemoteFiles(directory_)
+          .read(
+              source - 1, {sent_file_name(id), 0, id.size},
+              [&](ByteView chunk) { hand_over(std::exchange(offset, offset + chunk.size()), chunk); }, stop);
     } else if (stamp_of(path->second).value_or(FileStamp{}).size == id.size) {
       for_each_data(FileDescriptor::open(path->second, O_RDONLY), id.size, hand_over);
     }

@@ -93,7 +93,8 @@ std::vector<ContentId> sent_apart(const std::vector<BundleEntry>& bundle) {
   return {ids.begin(), ids.end()};
 }
 
-std::vector<fs::path> unpack_bundle(const std::vector<BundleEntry>& bundle, const fs::path& folder, const SentStore& store) {
+std::vector<fs::path> unpack_bundle(const std::vector<BundleEntry>& bundle, const fs::path& folder,
+                                    const SentStore& store) {
   make_folder(folder);
   std::vector<fs::path> made{folder};
   for (const BundleEntry& entry : bundle) {

@@ -9,8 +9,7 @@
 
 namespace simclock::cluster {
 
-void send_file(Channel& channel, const std::function<void(const OnData&)>& source,
-               const Patience& patience);
+void send_file(Channel& channel, const std::function<void(const OnData&)>& source, const Patience& patience);
 void receive_file(Channel& channel, const OnData& on_data, const Patience& patience);
 
 }  // namespace simclock::cluster

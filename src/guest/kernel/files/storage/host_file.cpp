@@ -60,7 +60,8 @@ std::optional<ContentId> HostFile::sent_as(std::string_view path) {
 std::string HostFile::read_sent_sums(const ContentId& id) const {
   std::string answer(as_text(bytes_of(Summary{.size = id.size, .checksum = id.low})));
   answer.resize(sizeof(Summary) + guest::blocks_in(id) * sizeof(uint64_t));
-  const MutableByteView sums(reinterpret_cast<uint8_t*>(answer.data()) + sizeof(Summary), answer.size() - sizeof(Summary));
+  const MutableByteView sums(reinterpret_cast<uint8_t*>(answer.data()) + sizeof(Summary),
+                             answer.size() - sizeof(Summary));
   const int descriptor = try_to_open();
   if (descriptor < 0 || !read_exactly(descriptor, guest::sums_offset_in(id), sums)) {
     host_failed("read", path_);

@@ -18,7 +18,8 @@ namespace simclock::kernel {
 Duration host_file_time();
 
 // The bytes of a regular file of the host, as they were when this worker first opened it. That reads the whole file,
-// for its checksum and the sums of its blocks, unless it was sent with them. It points into the worker's memory, so a guest may not keep it.
+// for its checksum and the sums of its blocks, unless it was sent with them. It points into the worker's memory, so a
+// guest may not keep it.
 class HostFile final : private SummedFile {
  public:
   // `told_size` gives the size that guests have been told. The checksum of a bundled file is not logged, but must be
