@@ -9,6 +9,7 @@
 #include "base/on_exit.h"
 #include "cluster/agent/hosted_run.h"
 #include "cluster/agent/machine.h"
+#include "cluster/agent/sent_intake.h"
 #include "cluster/agent/stall_watch.h"
 #include "cluster/agent/timing.h"
 #include "cluster/transport/reassurer.h"
@@ -175,6 +176,7 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
       session.setup = run->join(join, setup_file);
       return run->vote();
     });
+    take_in_sent_files(*channel, *session.setup, folder, patience);
   } catch (const std::exception& error) {
     return say(*channel, Joined{.refusal = error.what()}, {kTimeToJoin});
   }

@@ -11,6 +11,7 @@
 #include "cluster/coordinator/coordinator.h"
 #include "cluster/coordinator/history_choice.h"
 #include "cluster/coordinator/site.h"
+#include "cluster/coordinator/study_sharing.h"
 #include "cluster/protocol/lineage.h"
 #include "records/analysis/shadow_layout.h"
 #include "scenario/limits.h"
@@ -42,6 +43,7 @@ Summary coordinate(const Invocation& invocation, ResultsFolder& folder, Site& si
   summary.build = build_text(setup.setup.build);
   Reporter reporter(folder, setup.setup.scenario, std::move(summary), site.host_entries(), invocation.observer,
                     invocation.began);
+  archive.take_sent_files_from(std::bind_front(&SentSources::copy, &setup.sent));
   Coordinator coordinator(site.directory(), setup, placer, archive, reporter);
   summary = coordinator.run(std::move(beginning), [&] {
     site.reap();
@@ -58,9 +60,12 @@ Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std:
   placer.start_planner();
   auto [setup, contacts] = site.survey_for_new_run(scenario, settings);
   const fs::path& cluster_file = invocation.cluster_file;
+  if (cluster_file.empty()) {
+    share_sent_files_in_study(folder.path(), setup, site.directory());
+  }
   History founding = founding_history(setup.hosts);
   Archive archive(folder.path(), scenario);
-  return coordinate(invocation, folder, site, SetupFile(std::move(setup)), placer, archive,
+  return coordinate(invocation, folder, site, SetupFile(std::move(setup), site.directory()), placer, archive,
                     {.run = id, .cluster_file = cluster_file.empty() ? "" : fs::absolute(cluster_file)},
                     {.contacts = std::move(contacts), .seed = std::move(founding), .is_new_run = true});
 }
@@ -142,7 +147,7 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
     throw InputError("this is a different build of simclock from the one that began the run, and could not repeat it");
   }
   resumption.adjust(stored.settings);
-  const SetupFile setup(std::move(stored));
+  const SetupFile setup(std::move(stored), site.directory());
   Coordinator::Beginning beginning;
   if (resumption.as_new_run) {
     // The folder keeps the old id until the new run has shown that it can go on.
@@ -269,6 +274,7 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
     throw std::runtime_error("no host that answers has saved anything of run " + summary.run);
   }
   Archive archive(folder.path(), setup.scenario);
+  archive.take_sent_files_from(std::bind_front(&SentSources::copy, SentSources(setup, site.directory())));
   Ledger ledger = choose_history(votes, archive).value_or(History{}).ledger;
   const auto conflict = archive.conflict_with(ledger);
   // The folder then has all that these hosts do, and more.

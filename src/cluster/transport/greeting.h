@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/content_id.h"
 #include "cluster/protocol/vote.h"
 #include "cluster/transport/socket.h"
 
@@ -103,7 +104,9 @@ struct Join {
 struct Joined {
   std::optional<std::string> refusal;
   Vote vote;
-  SIMCLOCK_FIELDS(refusal, vote)
+  // Of the scenario's large files. If there are any, each is then sent in turn, and the agent answers again.
+  std::vector<ContentId> lacking;
+  SIMCLOCK_FIELDS(refusal, vote, lacking)
 };
 
 // Answered with the bytes, in chunks. An empty chunk ends the answer early: the agent does not have them all.

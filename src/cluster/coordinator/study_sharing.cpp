@@ -1,0 +1,48 @@
+#include "cluster/coordinator/study_sharing.h"
+
+#include <fcntl.h>
+
+#include "base/parallel.h"
+#include "cluster/agent/agent.h"
+#include "cluster/coordinator/local_agents.h"
+#include "cluster/coordinator/sent_sources.h"
+
+namespace simclock::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kTimeToAwaitOtherRun = 10min;
+
+}  // namespace
+
+void share_sent_files_in_study(const fs::path& results, const Setup& setup, const Directory& directory) try {
+  const fs::path study = fs::absolute(results).parent_path();
+  const std::vector<ContentId> wanted = sent_apart(setup.bundle);
+  if (wanted.empty() || !fs::exists(study / "study.json")) {
+    return;
+  }
+  // Runs start together, so the first puts the files in place itself while the others wait.
+  const auto turn = FileDescriptor::open(study / "study.json", O_RDONLY);
+  if (!lock_within(turn, kTimeToAwaitOtherRun)) {
+    return;
+  }
+  const SentSources sources(setup, directory);
+  in_parallel(setup.hosts, setup.hosts, [&](size_t host, size_t) {
+    const auto folder_in = [&](const fs::path& run) {
+      return run_folder(LocalAgents::data_folder(run, host), directory.run);
+    };
+    const SentStore store(folder_in(results));
+    for (const fs::path& other : fs::directory_iterator(study)) {
+      store.borrow(wanted, folder_in(other).parent_path());
+    }
+    for (const ContentId& id : store.lacking(wanted)) {
+      store.receive(id, [&](const OnData& on_data) { sources.read(0, id, on_data); });
+    }
+    store.sync(wanted);
+  });
+} catch (const std::system_error&) {
+  // The agents ask for what they lack, and say what is wrong.
+}
+
+}  // namespace simclock::cluster
