@@ -1,4 +1,6 @@
 add_executable(flow flow.cpp)
 target_link_libraries(flow PRIVATE simclock_base)
+add_executable(load load.cpp requests.cpp)
+target_link_libraries(load PRIVATE simclock_base ssl crypto)
 add_executable(loops loops.c)
-set_target_properties(flow loops PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmarks)
+set_target_properties(flow load loops PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/benchmarks)
