@@ -11,6 +11,11 @@
 #   // guest-only: REASON        for what Linux does not promise, or what needs several guests
 
 function(conformance_directive source name result)
+  # The formatter joins a directive to a comment above it, and a program that is not for the host would then run there.
+  file(STRINGS ${source} swallowed REGEX "^//.+ ${name}: ")
+  if(swallowed)
+    message(FATAL_ERROR "${source}: `${name}:` has to begin its line")
+  endif()
   file(STRINGS ${source} value REGEX "^// ${name}: ")
   string(REPLACE "// ${name}: " "" value "${value}")
   separate_arguments(value)

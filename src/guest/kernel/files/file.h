@@ -66,13 +66,13 @@ class File {
   [[nodiscard]] virtual InodeFacts inode_facts() const { return {}; }
   // Where /proc/self/fd/N points: "socket:[12]", "anon_inode:[eventfd]" or a path.
   [[nodiscard]] virtual std::string link_text() const = 0;
-  // The lines that its kind adds to /proc/self/fdinfo/N.
-  [[nodiscard]] virtual std::string details() const { return {}; }
 
   // Opening /proc/self/fd/N (and so /dev/stdout) when the file has no place in the tree.
   virtual Result<std::shared_ptr<File>> reopen(int /*flags*/) { return Errno{ENXIO}; }
   // The fcntl commands that only some files know, such as F_GETPIPE_SZ.
   virtual SyscallResult fcntl(Thread&, int /*command*/, uint64_t /*argument*/) { return Errno{EINVAL}; }
+  // Whether pread and its like mean anything to it.
+  bool has_offsets() { return node() != nullptr && !can_signal(); }
 
   // For files that have a position.
   virtual Result<int64_t> seek(int64_t offset, int whence);

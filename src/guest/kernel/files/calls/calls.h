@@ -77,6 +77,13 @@ inline bool takes_direct_io(const Node& node) {
   return node.type() == S_IFREG && node.mount() != Mount::kProc && node.mount() != Mount::kSys;
 }
 
+// Whether splice and sendfile can use it, which they cannot a folder, or an eventfd and its like.
+inline bool takes_splices(File& file) {
+  struct stat status {};
+  file.describe(status);
+  return (status.st_mode & S_IFMT) != 0 && !S_ISDIR(status.st_mode);
+}
+
 inline bool is_fifo(File& file) {
   struct stat status {};
   file.describe(status);

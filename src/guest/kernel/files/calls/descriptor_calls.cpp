@@ -136,6 +136,11 @@ SyscallResult control_open_file(Thread& thread, int fd, int command, uint64_t ar
       }
       SignalOwner::of(file, thread.kernel()).signal = number;
       return 0;
+    case F_GETPIPE_SZ:
+    case F_SETPIPE_SZ:
+      return is_fifo(file) ? file.fcntl(thread, command, argument) : Errno{EBADF};
+    case F_ADD_SEALS:
+      return file.open_for_writing() ? file.fcntl(thread, command, argument) : Errno{EPERM};
     case F_GETLEASE:
       return F_UNLCK;
     case F_SETLEASE:
@@ -204,10 +209,11 @@ SyscallResult sys_ioctl(Thread& thread, int fd, uint32_t request, uint64_t argum
     }
     case FIOSETOWN:
     case SIOCSPGRP:
-      return set_signal_target(thread, file, TRY(number.read()));
+      return file.as_socket() != nullptr ? set_signal_target(thread, file, TRY(number.read())) : Errno{ENOTTY};
     case FIOGETOWN:
     case SIOCGPGRP:
-      return number.write(SignalOwner::of(file, thread.kernel()).target());
+      return file.as_socket() != nullptr ? number.write(SignalOwner::of(file, thread.kernel()).target())
+                                         : Errno{ENOTTY};
     default:
       return file.ioctl(thread, request, argument);
   }

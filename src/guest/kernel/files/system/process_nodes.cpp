@@ -70,10 +70,9 @@ class DescriptorInfoFolder final : public PerDescriptorFolder {
                                   bool closes_on_exec) override {
     const Node& node = *node_of(volume(), file);
     const Result<int64_t> position = file->seek(0, SEEK_CUR);
-    const std::string text = format("pos:\t%ld\nflags:\t0%o\nmnt_id:\t%d\nino:\t%lu\n", position ? *position : 0,
-                                    file->status_flags | (closes_on_exec ? O_CLOEXEC : 0),
-                                    static_cast<int>(node.mount()) + 1, node.inode()) +
-                             file->details();
+    const std::string text =
+        format("pos:\t%ld\nflags:\t0%o\nmnt_id:\t%d\nino:\t%lu\n", position ? *position : 0,
+               file->status_flags | (closes_on_exec ? O_CLOEXEC : 0), static_cast<int>(node.mount()) + 1, node.inode());
     return make_child<RegularFile>(name, S_IFREG | 0444, as_view(text));
   }
 };

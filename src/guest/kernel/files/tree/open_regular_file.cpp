@@ -140,10 +140,10 @@ Result<std::shared_ptr<machine::Mappable>> OpenRegularFile::mappable(int protect
   if (!open_for_reading() || (writes && !open_for_writing())) {
     return Errno{EACCES};
   }
-  if (writes && (file().seals & (F_SEAL_WRITE | F_SEAL_FUTURE_WRITE)) != 0) {
+  if (writes && file().is_sealed_against_writes()) {
     return Errno{EPERM};
   }
-  return file().map(shared && open_for_writing(), writes);
+  return file().map(shared && open_for_writing() && !file().is_sealed_against_writes(), writes);
 }
 
 }  // namespace simclock::kernel

@@ -26,13 +26,15 @@ Result<size_t> count_or(size_t count, Errno error) { return count > 0 ? Result<s
 // A mapping of the host's file stays one if the guest later changes the file, and so does its restored copy.
 class RegularFile::Mapping final : public machine::Mappable {
  public:
-  Mapping(std::shared_ptr<RegularFile> file, bool may_write) : file_(std::move(file)) {
+  Mapping(std::shared_ptr<RegularFile> file, bool may_write) : file_(std::move(file)), may_write_(may_write) {
+    file_->mappings_that_may_write_ += may_write_ ? 1 : 0;
     if (const HostPath* original = file_->contents_.original(); original != nullptr && !may_write) {
       original_ = *original;
     }
   }
   ~Mapping() override {
     file_->writable_mappings_ -= writable_ ? 1 : 0;
+    file_->mappings_that_may_write_ -= may_write_ ? 1 : 0;
     if (scratch_ != nullptr) {
       scratch_->drop_mapping();
     }
@@ -72,6 +74,7 @@ class RegularFile::Mapping final : public machine::Mappable {
 
  private:
   std::shared_ptr<RegularFile> file_;
+  bool may_write_;
   std::optional<HostPath> original_;
   ScratchFile* scratch_ = nullptr;
   bool writable_ = false;
@@ -127,7 +130,12 @@ Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
   if (offset >= kLargestSize) {
     return Errno{EFBIG};
   }
-  const size_t wanted = std::min(buffer.remaining(), kLargestSize - offset);
+  size_t wanted = std::min(buffer.remaining(), kLargestSize - offset);
+  // Linux checks each page in turn, so the whole ones within the file are written.
+  if (const uint64_t whole = size() / kBlockBytes * kBlockBytes;
+      (seals & F_SEAL_GROW) != 0 && offset + wanted > size() && offset < whole) {
+    wanted = whole - offset;
+  }
   if ((seals & kWriteSeals) != 0 || ((seals & F_SEAL_GROW) != 0 && offset + wanted > size())) {
     return Errno{EPERM};
   }
@@ -201,7 +209,7 @@ Status RegularFile::add_seals(int more) {
   if ((seals & F_SEAL_SEAL) != 0) {
     return Errno{EPERM};
   }
-  if ((more & F_SEAL_WRITE) != 0 && writable_mappings_ > 0) {
+  if ((more & F_SEAL_WRITE) != 0 && mappings_that_may_write_ > 0) {
     return Errno{EBUSY};
   }
   seals |= more;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fcntl.h>
 #include <boost/intrusive/list.hpp>
 #include <cstdint>
 #include <memory>
@@ -56,6 +57,7 @@ class RegularFile final
   // F_SEAL_SEAL and the rest. Only memfd_create starts a file without that one.
   int seals;
   Status add_seals(int more);
+  [[nodiscard]] bool is_sealed_against_writes() const { return (seals & (F_SEAL_WRITE | F_SEAL_FUTURE_WRITE)) != 0; }
   // Made by O_TMPFILE, so it may be linked though it has no name.
   bool awaits_name = false;
 
@@ -72,6 +74,7 @@ class RegularFile final
   std::unique_ptr<UndoLog> undo_;  // Only in a guest that is yet to lose power.
   std::optional<FilePages> pages_;
   uint32_t writable_mappings_ = 0;
+  uint32_t mappings_that_may_write_ = 0;  // Those too that mprotect could make writable.
   bool discarded_since_sync_ = false;
   bool is_translated_ = false;
   bool stored_through_mapping_ = false;

@@ -273,7 +273,7 @@ Result<SocketAddress> DatagramSocket::peer_address() const {
 
 Events DatagramSocket::poll() {
   const bool has_room = finds_room(flow_.remote.host, kMtu);
-  return events_if(!datagrams_.empty(), kReadable) | events_if(has_room, kWritable) |
+  return events_if(!datagrams_.empty(), kReadable) | events_if(has_room, kWritableInAnyBand) |
          events_if(error_ != 0 || !errors_.empty(), EPOLLERR) | events_if(receive_shut_, kReadable | EPOLLRDHUP) |
          events_if(receive_shut_ && send_shut_, EPOLLHUP);
 }

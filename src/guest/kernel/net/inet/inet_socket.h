@@ -20,7 +20,7 @@ class InetSocket : public Socket {
   ~InetSocket() override;
 
   Status bind(Thread& thread, const SocketAddress& address) override;
-  [[nodiscard]] SocketAddress local_address() const final;
+  [[nodiscard]] SocketAddress local_address() const override;
   Status set_option(int level, int name, ByteView value) override;
   Result<Bytes> get_option(int level, int name) override;
 

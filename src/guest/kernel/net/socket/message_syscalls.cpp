@@ -67,6 +67,7 @@ Result<size_t> try_send(Thread& thread, Socket& socket, UserBuffer& buffer, Outg
 
 Result<size_t> receive_once(Thread& thread, Socket& socket, UserBuffer& buffer, Incoming& message) {
   const size_t room = buffer.remaining();
+  message.can_wait = socket.can_wait(thread, message.flags);
   const Result<size_t> received = socket.receive(buffer, message);
   thread.kernel().charge_for_copy(room - buffer.remaining());
   return received;

@@ -7,6 +7,7 @@
 
 #include "guest/kernel/core/clocks.h"
 #include "guest/kernel/core/kernel.h"
+#include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/signal_owner.h"
 #include "guest/kernel/net/socket/interface_ioctls.h"
@@ -16,8 +17,12 @@ namespace simclock::kernel {
 Socket::Socket(Kernel& kernel, SocketKind kind)
     : File(O_RDWR), kernel_(kernel), inode_(kernel.files().next_inode_number()), kind_(kind) {}
 
-Result<size_t> Socket::read(Thread&, UserBuffer& buffer) {
-  Incoming message;
+bool Socket::can_wait(const Thread& thread, int flags) const {
+  return (flags & MSG_DONTWAIT) == 0 && !nonblocking() && !thread.deadline_passed() && !thread.signal_pending();
+}
+
+Result<size_t> Socket::read(Thread& thread, UserBuffer& buffer) {
+  Incoming message{.can_wait = can_wait(thread, 0)};
   return buffer.remaining() == 0 ? size_t{0} : receive(buffer, message);
 }
 
@@ -31,8 +36,14 @@ SyscallResult Socket::ioctl(Thread&, uint32_t request, uint64_t argument) {
     case FIONREAD:
       return UserPtr<int>{argument}.write(static_cast<int>(TRY(unread_bytes())));
     case SIOCOUTQ:
+      if (is_listening() && kind_.family != AF_UNIX) {
+        return Errno{EINVAL};
+      }
       return UserPtr<int>{argument}.write(static_cast<int>(unsent_bytes()));
     case SIOCATMARK:
+      if (!is_stream()) {
+        return Errno{kind_.family == AF_UNIX ? EOPNOTSUPP : ENOTTY};
+      }
       return UserPtr<int>{argument}.write(0);
     default:
       return interface_ioctl(kernel_.spec().address, request, argument);

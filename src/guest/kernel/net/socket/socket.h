@@ -28,6 +28,7 @@ struct Incoming {
   int flags = 0;
   SocketAddress* source = nullptr;
   ControlWriter* controls = nullptr;
+  bool can_wait = false;  // The call would block on EAGAIN, and neither its time nor a signal has come.
   int result_flags = 0;
   bool carried_files = false;  // That ends even a MSG_WAITALL receive.
 
@@ -39,6 +40,9 @@ struct SocketKind {
   uint8_t type;
   uint8_t protocol;
 };
+
+// Unix sockets and datagram sockets add a band to the usual two events.
+inline constexpr Events kWritableInAnyBand = kWritable | EPOLLWRBAND;
 
 inline constexpr uint32_t kDefaultBufferBytes = 212992;  // net.core.rmem_default and wmem_default
 inline constexpr uint32_t kMaxBacklog = 4096;            // net.core.somaxconn
@@ -79,6 +83,7 @@ class Socket : public File {
   int signal_reason(Events happened) final;
   [[nodiscard]] std::string link_text() const final { return "socket:[" + std::to_string(inode_) + "]"; }
 
+  [[nodiscard]] bool can_wait(const Thread& thread, int flags) const;
   [[nodiscard]] SocketKind kind() const { return kind_; }
   [[nodiscard]] bool is_stream() const { return kind_.type == SOCK_STREAM; }
   [[nodiscard]] uint32_t inode() const { return inode_; }

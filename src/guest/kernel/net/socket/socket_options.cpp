@@ -53,7 +53,8 @@ Result<Bytes> Socket::get_option(int level, int name) {
   if (level == SOL_SOCKET) {
     return get_socket_option(name);
   }
-  return has_option_level(level) ? get_plain_option(level, name) : Errno{EOPNOTSUPP};
+  return has_option_level(level) ? get_plain_option(level, name)
+                                 : Errno{kind_.family == AF_INET6 ? ENOPROTOOPT : EOPNOTSUPP};
 }
 
 Status Socket::set_socket_option(int name, ByteView value) {

@@ -46,6 +46,7 @@ class TcpEndpoint final : private tcp::Output,
   [[nodiscard]] bool reuses_address() const { return reuses_address_; }
   [[nodiscard]] bool reuses_port() const { return reuses_port_; }
 
+  Instant data_came_at;
   Socket* socket = nullptr;       // While it has one.
   bool awaits_handshake = false;  // A listener made it, and it is not in the accept queue yet.
 

@@ -40,6 +40,9 @@ void TcpProtocol::receive(const IpPacket& packet) {
   ++ip_.counters.tcp_received;
   const Flow flow = reversed(flow_of_sender(packet));
   TcpEndpoint* endpoint = endpoints_.find(flow);
+  if (endpoint != nullptr && segment->payload_size() > 0) {
+    endpoint->data_came_at = now();
+  }
   if (endpoint == nullptr) {
     receive_unmatched(flow, *segment);
   } else if (endpoint->awaits_handshake) {

@@ -67,6 +67,11 @@ void TcpSocket::stop_listening() {
 }
 
 void TcpSocket::disconnect() {
+  if (endpoint_) {
+    error_ = connection().take_error();
+  }
+  last_port_ = flow_.local.port;
+  receive_shut_ = false;
   if (endpoint_ && !is_over(connection().state()) && connection().state() != tcp::State::kClosing &&
       connection().state() != tcp::State::kLastAck) {
     error_ = ECONNRESET;
@@ -78,10 +83,23 @@ void TcpSocket::disconnect() {
   waiters.notify();
 }
 
+// A connection that has ended has given its port back.
+Status TcpSocket::bind(Thread& thread, const SocketAddress& address) {
+  if (endpoint_ && is_over(connection().state())) {
+    disconnect();
+  }
+  return InetSocket::bind(thread, address);
+}
+
+SocketAddress TcpSocket::local_address() const {
+  return flow_.local.port == 0 && last_port_ != 0 ? name({flow_.local.host, last_port_}) : InetSocket::local_address();
+}
+
 Status TcpSocket::connect(Thread& thread, const SocketAddress& address) {
   if (thread.call.retried && !endpoint_) {
     return error_or(ECONNABORTED);  // Another thread has broken it off.
   }
+  TRY(address.as<sa_family_t>());
   if (address.has_family(AF_UNSPEC)) {
     disconnect();
     return {};
@@ -96,6 +114,7 @@ Status TcpSocket::connect(Thread& thread, const SocketAddress& address) {
   TRY(ip().check_reachable(flow.remote.host));
   attach(TRY(protocol().connect(flow, options_)));
   connecting_ = true;
+  receive_shut_ = false;
   error_ = 0;
   return Errno{EINPROGRESS};
 }
@@ -159,6 +178,8 @@ Status TcpSocket::shutdown(bool receiving, bool sending) {
     return {};
   }
   if (!endpoint_) {
+    receive_shut_ |= receiving;
+    waiters.notify();
     return Errno{ENOTCONN};
   }
   const bool was_over = is_over(connection().state());
@@ -206,25 +227,40 @@ Result<size_t> TcpSocket::receive(UserBuffer& buffer, Incoming& message) {
   if (message.has(MSG_ERRQUEUE)) {
     return Errno{EAGAIN};
   }
+  if (!endpoint_ && !listener_ && receive_shut_ && error_ == 0 && !message.has(MSG_OOB)) {
+    return size_t{0};
+  }
   if (!endpoint_ || message.has(MSG_OOB)) {
     return message.has(MSG_OOB) && !listener_ ? Errno{EINVAL} : error_or(ENOTCONN);
+  }
+  if (awaits_low_water(buffer, message)) [[unlikely]] {
+    return Errno{EAGAIN};
   }
   BufferSink sink(buffer, message.has(MSG_TRUNC));
   const Result<size_t> received = message.has(MSG_PEEK) ? connection().peek(sink, buffer.remaining())
                                                         : connection().receive(kernel_.now(), sink, buffer.remaining());
   endpoint_->settle();
   if (received && message.controls != nullptr) {
-    report_unread(message);
+    add_controls(*message.controls);
   }
   return received;
 }
 
-// TCP_INQ. The end of the stream counts as a byte, so that the program reads on and finds it.
-void TcpSocket::report_unread(Incoming& message) {
+// SO_RCVLOWAT holds back a read that can wait.
+bool TcpSocket::awaits_low_water(const UserBuffer& buffer, const Incoming& message) {
+  const size_t wanted = std::min<size_t>(connection().options().receive_low_water, buffer.remaining());
+  return wanted > 1 && message.can_wait && connection().unread_bytes() < wanted &&
+         (poll() & (EPOLLIN | kAlwaysPolled)) == 0;
+}
+
+void TcpSocket::add_controls(ControlWriter& controls) {
+  if (endpoint_->data_came_at != kStart) {
+    add_timestamp(kernel_.clocks().elapsed(endpoint_->data_came_at) + kernel_.clocks().realtime_offset, controls);
+  }
+  // For TCP_INQ the end of the stream counts as a byte, so that the program reads on and finds it.
   if (options_.has(option::kReportUnread)) {
     const int ended = (connection().poll() & EPOLLRDHUP) != 0 ? 1 : 0;
-    message.controls->add(SOL_TCP, TCP_CM_INQ,
-                          bytes_of(std::max(static_cast<int>(connection().unread_bytes()), int{ended})));
+    controls.add(SOL_TCP, TCP_CM_INQ, bytes_of(std::max(static_cast<int>(connection().unread_bytes()), int{ended})));
   }
 }
 
@@ -245,7 +281,8 @@ Events TcpSocket::poll() {
     return connection().poll();
   }
   return listener_ ? events_if(!listener_->queue.empty(), kReadable)
-                   : kWritable | EPOLLHUP | events_if(error_ != 0, EPOLLERR);
+                   : kWritable | EPOLLHUP | events_if(error_ != 0, EPOLLERR) |
+                         events_if(receive_shut_, kReadable | EPOLLRDHUP);
 }
 
 }  // namespace simclock::kernel

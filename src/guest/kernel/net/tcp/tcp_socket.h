@@ -17,6 +17,8 @@ class TcpSocket final : public InetSocket {
   Status connect(Thread& thread, const SocketAddress& address) override;
   Status listen(Thread& thread, uint32_t backlog) override;
   Result<std::shared_ptr<Socket>> accept(SocketAddress& peer) override;
+  Status bind(Thread& thread, const SocketAddress& address) override;
+  [[nodiscard]] SocketAddress local_address() const override;
   Status shutdown(bool receiving, bool sending) override;
   [[nodiscard]] Result<SocketAddress> peer_address() const override;
   Result<size_t> send(Thread& thread, UserBuffer& buffer, const Outgoing& message) override;
@@ -60,11 +62,14 @@ class TcpSocket final : public InetSocket {
   Status connect_outcome();
   // For a call that finds no connection.
   Errno error_or(int code) { return {error_ != 0 ? take_error() : code}; }
-  void report_unread(Incoming& message);
+  void add_controls(ControlWriter& controls);
+  [[nodiscard]] bool awaits_low_water(const UserBuffer& buffer, const Incoming& message);
   [[nodiscard]] Bytes info() const;
 
-  bool connecting_ = false;  // No connect() has reported the outcome yet.
-  uint8_t error_ = 0;        // Left by a connection that the program itself broke off.
+  bool connecting_ = false;    // No connect() has reported the outcome yet.
+  uint8_t error_ = 0;          // Left by a connection that the program itself broke off.
+  bool receive_shut_ = false;  // While it had no connection.
+  uint16_t last_port_ = 0;     // getsockname goes on showing a port that was given up.
   EndpointPtr endpoint_;
   std::unique_ptr<Listener> listener_;
 };

@@ -15,13 +15,26 @@ void UnixDatagramSocket::pair_with(const Process& creator, UnixSocket& other) {
   peer_credentials_ = peer.peer_credentials_ = credentials_of(creator);
 }
 
+// What the old peer sent goes with it.
+void UnixDatagramSocket::disconnect() {
+  peer_.reset();
+  if (std::exchange(connected_, false)) {
+    while (!queue_.empty()) {
+      drop_first();
+    }
+  }
+}
+
 Status UnixDatagramSocket::connect(Thread& thread, const SocketAddress& address) {
   if (address.has_family(AF_UNSPEC)) {
-    connected_ = false;
-    peer_.reset();
+    disconnect();
   } else {
     bind_if_passing_credentials(thread);
-    set_peer(*TRY(find_receiver(thread, &address)));
+    UnixDatagramSocket& peer = *TRY(find_receiver(thread, &address));
+    if (peer_.lock().get() != &peer) {
+      disconnect();
+    }
+    set_peer(peer);
   }
   return {};
 }
@@ -30,7 +43,9 @@ Result<UnixDatagramSocket*> UnixDatagramSocket::find_receiver(Thread& thread, co
   auto* receiver =
       address != nullptr ? static_cast<UnixDatagramSocket*>(TRY(look_up(thread, *address))) : peer_.lock().get();
   if (receiver == nullptr) {
-    return Errno{std::exchange(connected_, false) ? ECONNREFUSED : ENOTCONN};
+    const Errno error{connected_ ? ECONNREFUSED : ENOTCONN};
+    disconnect();
+    return error;
   }
   if (receiver->connected_ && receiver->peer_.lock().get() != this) {
     return Errno{EPERM};
@@ -67,8 +82,11 @@ Result<size_t> UnixDatagramSocket::send(Thread& thread, UserBuffer& buffer, cons
   if (size > largest_record()) {
     return Errno{EMSGSIZE};
   }
+  if (send_shut_) {
+    return Errno{EPIPE};
+  }
   UnixDatagramSocket& receiver = *TRY(find_receiver(thread, message.destination));
-  if (send_shut_ || receiver.receive_shut_) {
+  if (receiver.receive_shut_) {
     return Errno{EPIPE};
   }
   if (!finds_room_in(receiver)) {
@@ -89,7 +107,7 @@ Result<size_t> UnixDatagramSocket::receive(UserBuffer& buffer, Incoming& message
 
 Events UnixDatagramSocket::poll() {
   const std::shared_ptr<UnixDatagramSocket> peer = peer_.lock();
-  return common_events() | events_if(!peer || finds_room_in(*peer), kWritable);
+  return common_events() | events_if(!peer || finds_room_in(*peer), kWritableInAnyBand);
 }
 
 }  // namespace simclock::kernel

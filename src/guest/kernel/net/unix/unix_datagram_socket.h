@@ -22,6 +22,7 @@ class UnixDatagramSocket final : public UnixSocket, public std::enable_shared_fr
  private:
   void on_room() override { senders_.notify(); }
 
+  void disconnect();
   void set_peer(UnixDatagramSocket& peer);
   // The socket with that address, or else the peer, if it will take this one's messages.
   Result<UnixDatagramSocket*> find_receiver(Thread& thread, const SocketAddress* address);

@@ -117,6 +117,9 @@ Result<size_t> UnixStreamSocket::send(Thread& thread, UserBuffer& buffer, const 
   if (is_stream() && message.destination != nullptr && message.destination->size() > 0) {
     return Errno{connected_ ? EISCONN : EOPNOTSUPP};
   }
+  if (!is_stream() && error_ != 0) {
+    return Errno{take_error()};
+  }
   if (!connected_ || send_shut_) {
     return Errno{connected_ ? EPIPE : ENOTCONN};
   }
@@ -216,7 +219,7 @@ Events UnixStreamSocket::poll() {
   if (listener_) {
     return common_events() | events_if(!listener_->queue.empty(), kReadable);
   }
-  return common_events() | events_if(polls_writable(), kWritable) | events_if(!connected_, EPOLLHUP);
+  return common_events() | events_if(polls_writable(), kWritableInAnyBand) | events_if(!connected_, EPOLLHUP);
 }
 
 }  // namespace simclock::kernel
