@@ -9,10 +9,10 @@
 enum { kPage = 4096 };
 
 static void seals(void) {
-  static char bytes[kPage];
   const int fd = memfd_create("sealed", MFD_ALLOW_SEALING);
   CHECK_EQ(ftruncate(fd, kPage) | fcntl(fd, F_ADD_SEALS, F_SEAL_GROW), 0);
-  CHECK_EQ(pwrite(fd, bytes, kPage, kPage - 100), 100);
+  CHECK_EQ(pwrite(fd, "x", 1, kPage - 1), 1);
+  CHECK_ERRNO(pwrite(fd, "x", 1, kPage), EPERM);
   void* before = mmap(NULL, kPage, PROT_READ, MAP_SHARED, fd, 0);
   CHECK_ERRNO(fcntl(fd, F_ADD_SEALS, F_SEAL_WRITE), EBUSY);
   CHECK_EQ(fcntl(fd, F_ADD_SEALS, F_SEAL_FUTURE_WRITE), 0);

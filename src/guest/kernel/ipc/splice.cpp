@@ -23,12 +23,15 @@ struct Side {
 
   static Result<Side> find(Thread& thread, int fd, Events direction, UserPtr<int64_t> offset = {}) {
     File* file = TRY(thread.descriptors().get(fd));
-    if (direction == EPOLLIN ? !file->open_for_reading() : !file->open_for_writing()) {
-      return Errno{EBADF};
-    }
     const auto* end = dynamic_cast<PipeEnd*>(file);
     if (end != nullptr && offset) {
       return Errno{ESPIPE};
+    }
+    if (direction == EPOLLIN ? !file->open_for_reading() : !file->open_for_writing()) {
+      return Errno{EBADF};
+    }
+    if (offset && !file->has_offsets()) {
+      return Errno{EINVAL};
     }
     return Side{fd, file, end != nullptr ? end->pipe().get() : nullptr, direction, offset};
   }
@@ -105,6 +108,9 @@ SyscallResult sys_splice(Thread& thread, int in_fd, UserPtr<int64_t> in_offset, 
   TRY(check_flags(flags, kSpliceFlags));
   const Side in = TRY(Side::find(thread, in_fd, EPOLLIN, in_offset));
   const Side out = TRY(Side::find(thread, out_fd, EPOLLOUT, out_offset));
+  if (!takes_splices(*in.file) || !takes_splices(*out.file)) {
+    return Errno{EINVAL};
+  }
   if (in.pipe != nullptr) {
     return from_pipe(thread, in, out, size, flags, /*consume=*/true);
   }

@@ -9,6 +9,7 @@
 #include "guest/kernel/files/calls/disk_wait.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/file_system.h"
+#include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/syscall_groups.h"
 #include "guest/machine/address_space.h"
@@ -47,7 +48,9 @@ Status choose_backing(Thread& thread, int descriptor, machine::MapRequest& reque
   if ((request.flags & MAP_ANONYMOUS) == 0) {
     File* file = TRY(thread.descriptors().get(descriptor));
     request.file = TRY(file->mappable(request.protection, shared));
-    request.may_write = (file->status_flags & O_ACCMODE) == O_RDWR;
+    const auto* regular = dynamic_cast<const RegularFile*>(file->node());
+    request.may_write =
+        (file->status_flags & O_ACCMODE) == O_RDWR && (regular == nullptr || !regular->is_sealed_against_writes());
   }
   if (shared && !request.file && request.length > 0) {
     if (request.length > machine::kSlotBytes) {

@@ -94,7 +94,11 @@ SyscallResult sys_sendfile(Thread& thread, int out_fd, int in_fd, UserPtr<int64_
   if (!source.open_for_reading() || !target.open_for_writing()) {
     return Errno{EBADF};
   }
-  if (source.node() == nullptr || source.node()->is_folder() || (target.status_flags & O_APPEND) != 0) {
+  if (offset_variable && !source.has_offsets()) {
+    return Errno{ESPIPE};
+  }
+  if (count > SSIZE_MAX || !takes_splices(target) || source.node() == nullptr || source.node()->is_folder() ||
+      (target.status_flags & O_APPEND) != 0) {
     return Errno{EINVAL};
   }
   const Result<bool> waits = copy_in_pieces(thread, source, Cursor(source, offset_variable), target, count,

@@ -117,6 +117,9 @@ SyscallResult sys_at_offset(Thread& thread, int fd, UserBytes bytes, size_t size
   if (offset < 0) {
     return Errno{EINVAL};
   }
+  if (!TRY(file_of_call(thread, fd))->has_offsets()) {
+    return Errno{ESPIPE};
+  }
   UserBuffer buffer(bytes, size);
   return kMove(thread, {fd, offset}, buffer);
 }
@@ -126,6 +129,9 @@ SyscallResult sys_vector_with_flags(Thread& thread, int fd, UserPtr<iovec> parts
                                     uint64_t /*offset_high*/, int flags) {
   if (offset < kAtPosition) {
     return Errno{EINVAL};
+  }
+  if (offset != kAtPosition && !TRY(file_of_call(thread, fd))->has_offsets()) {
+    return Errno{ESPIPE};
   }
   if (!check_flags(flags, RWF_HIPRI | RWF_DSYNC | RWF_SYNC | RWF_NOWAIT | RWF_APPEND)) {
     return Errno{EOPNOTSUPP};

@@ -130,12 +130,7 @@ Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
   if (offset >= kLargestSize) {
     return Errno{EFBIG};
   }
-  size_t wanted = std::min(buffer.remaining(), kLargestSize - offset);
-  // Linux checks each page in turn, so the whole ones within the file are written.
-  if (const uint64_t whole = size() / kBlockBytes * kBlockBytes;
-      (seals & F_SEAL_GROW) != 0 && offset + wanted > size() && offset < whole) {
-    wanted = whole - offset;
-  }
+  const size_t wanted = std::min(buffer.remaining(), kLargestSize - offset);
   if ((seals & kWriteSeals) != 0 || ((seals & F_SEAL_GROW) != 0 && offset + wanted > size())) {
     return Errno{EPERM};
   }
