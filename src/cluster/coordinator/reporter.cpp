@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/coordinator/backtrace.h"
 #include "records/format/interval.h"
 #include "scenario/units.h"
 
@@ -11,6 +12,17 @@ namespace {
 constexpr double kSecondsBetweenLines = 0.1;
 // Running hosts are heard from every 100 ms.
 constexpr Duration kSilenceWorthNaming = 700ms;
+
+// Of the first guest that the reason names and that has any.
+void add_backtraces(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results) {
+  for (const scenario::Guest& guest : scenario.guests) {
+    const bool is_named = ("; " + summary.reason).find("; " + guest.name + ": ") != std::string::npos;
+    if (const std::string crashes = is_named ? describe_crashes(results, guest.name) : ""; !crashes.empty()) {
+      summary.reason += crashes;
+      return;
+    }
+  }
+}
 
 // Rethrows the task's failure.
 bool is_ready(std::future<void>& task) {
@@ -227,6 +239,7 @@ Summary Reporter::conclude(const Leader& leader, const Verdict& verdict, const S
   if (verdict.kind == Verdict::Kind::kEnded && outcome_) {
     describe_outcome(summary_, *outcome_, scenario_);
     describe_events(summary_, scenario_, folder_.path());
+    add_backtraces(summary_, scenario_, folder_.path());
     describe_metrics(summary_, scenario_, folder_.path());
   } else {
     summary_.status = verdict.kind == Verdict::Kind::kInterrupted ? "interrupted" : "failed";

@@ -19,7 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr auto kGuestKeys = std::to_array<std::string_view>(
     {"count", "at",  "access", "run",  "expect", "start",   "stop", "stop_signal", "env",    "files",  "tcp",
-     "disk",  "cpu", "clock",  "host", "user",   "isolate", "kind", "memory",      "sysctl", "members"});
+     "disk",  "cpu", "clock",  "host", "user",   "isolate", "kind", "core_at",     "memory", "sysctl", "members"});
 
 int64_t count_of(const Field& group) { return group.integer_or("count", 1, 0, kMaxGuests); }
 
@@ -90,6 +90,12 @@ void read_hosting(const Field& field, Guest& guest) {
   guest.isolate = field.boolean_or("isolate", false);
   if (const auto kind = field.find("kind")) {
     guest.kind = kind->choice<GuestKind>({{"process", GuestKind::kProcess}, {"vm", GuestKind::kVm}});
+  }
+  if (const auto core_at = field.find("core_at")) {
+    if (guest.kind == GuestKind::kVm) {
+      core_at->fail("core files are only for process guests");
+    }
+    guest.core_at = kStart + core_at->as(parse_duration);
   }
 }
 

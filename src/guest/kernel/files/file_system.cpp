@@ -2,6 +2,7 @@
 
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/process.h"
+#include "guest/kernel/crash/core_dumps.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/export.h"
 #include "guest/kernel/files/output_file.h"
@@ -12,7 +13,9 @@
 namespace simclock::kernel {
 
 FileSystem::FileSystem(Kernel& kernel)
-    : volume_(std::make_unique<Volume>(kernel)), layout_(std::make_unique<Layout>(*volume_)) {}
+    : volume_(std::make_unique<Volume>(kernel)),
+      layout_(std::make_unique<Layout>(*volume_)),
+      core_dumps_(std::make_unique<CoreDumps>(kernel, volume_->scratch())) {}
 
 FileSystem::~FileSystem() = default;
 
@@ -93,6 +96,9 @@ void FileSystem::save(ByteSink& image) { volume_->scratch().save(image); }
 
 void FileSystem::restore(ByteSource& image) { volume_->scratch().restore(image); }
 
-void FileSystem::export_files(guest::FileSink& sink) { export_folder(*layout_->working_folder(), sink); }
+void FileSystem::export_files(guest::FileSink& sink) {
+  export_folder(*layout_->working_folder(), sink);
+  core_dumps_->export_to(sink);
+}
 
 }  // namespace simclock::kernel

@@ -11,6 +11,7 @@
 
 namespace simclock::kernel {
 
+class CoreDumps;
 class Kernel;
 class Layout;
 class Process;
@@ -57,10 +58,12 @@ class FileSystem {
   void export_files(guest::FileSink& sink);
 
   Volume& volume() { return *volume_; }
+  CoreDumps& core_dumps() { return *core_dumps_; }
 
  private:
   std::unique_ptr<Volume> volume_;
   std::unique_ptr<Layout> layout_;
+  std::unique_ptr<CoreDumps> core_dumps_;
 };
 
 }  // namespace simclock::kernel

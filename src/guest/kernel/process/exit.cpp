@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "guest/kernel/core/process_table.h"
+#include "guest/kernel/crash/core_dumps.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/terminal/terminal.h"
@@ -130,6 +131,7 @@ void exit_thread(Thread& thread, int status) {
 }
 
 void exit_process(Process& process, int status) {
+  process.kernel().files().core_dumps().note_death(process, status);
   while (!process.zombie()) {
     remove_thread(*process.threads().front());
   }

@@ -34,11 +34,18 @@ Thread* choose_taker(Process& process, int signal) {
   return nullptr;
 }
 
+void die_of(Thread& taker, int signal) {
+  if (!taker.process().exit_status) {
+    taker.process().signalled_tid = taker.tid();
+  }
+  doom(taker.process(), signal);
+}
+
 void alert(Thread& taker, int signal) {
   Process& process = taker.process();
   const bool fatal = disposition_of(process, signal) == Disposition::kTerminate && !awaits(taker, signal);
   if (fatal && (!process.stopped || signal == SIGKILL)) {
-    doom(process, signal);
+    die_of(taker, signal);
   } else {
     taker.set_signal_pending(true);
     taker.wake();
@@ -91,7 +98,7 @@ void send_signal(Thread& thread, const siginfo_t& info) {
 
 void force_signal(Thread& thread, const siginfo_t& info) {
   if (blocks(thread, info.si_signo) || disposition_of(thread.process(), info.si_signo) != Disposition::kHandle) {
-    doom(thread.process(), info.si_signo);
+    die_of(thread, info.si_signo);
   } else {
     send_signal(thread, info);
   }
@@ -174,7 +181,7 @@ std::optional<siginfo_t> take_handled_signal(Thread& thread) {
         stop_process(process, info->si_signo);
         break;
       case Disposition::kTerminate:
-        doom(process, info->si_signo);
+        die_of(thread, info->si_signo);
         break;
     }
   }

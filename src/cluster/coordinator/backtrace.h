@@ -1,0 +1,12 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+namespace simclock::cluster {
+
+// For a run's message: the stack of each crashed process of this guest, from the core files among its files, and how to
+// open them. Empty if there is none. Libraries of the system are read from this machine.
+std::string describe_crashes(const std::filesystem::path& results, const std::string& guest);
+
+}  // namespace simclock::cluster

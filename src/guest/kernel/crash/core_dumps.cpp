@@ -1,0 +1,101 @@
+#include "guest/kernel/crash/core_dumps.h"
+
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include <set>
+
+#include "guest/core_folder.h"
+#include "guest/kernel/core/process_table.h"
+#include "guest/kernel/core/thread.h"
+#include "guest/kernel/crash/core_file.h"
+#include "guest/kernel/files/file_system.h"
+#include "guest/kernel/files/tree/path_walk.h"
+#include "guest/kernel/files/tree/regular_file.h"
+#include "guest/machine/address_space.h"
+#include "guest/machine/machine.h"
+
+namespace simclock::kernel {
+namespace {
+
+constexpr SignalSet kCoreSignals = signal_bit(SIGQUIT) | signal_bit(SIGILL) | signal_bit(SIGTRAP) |
+                                   signal_bit(SIGABRT) | signal_bit(SIGBUS) | signal_bit(SIGFPE) | signal_bit(SIGSEGV) |
+                                   signal_bit(SIGSYS);
+// A program may crash again and again. The first ones and the latest are kept.
+constexpr size_t kMostCrashes = 3;
+
+std::string name_in(const std::string& path) { return path.substr(path.rfind('/') + 1); }
+
+bool is_of_the_system(const std::string& path) { return path.starts_with("/usr/") || path.starts_with("/lib"); }
+
+}  // namespace
+
+CoreDumps::CoreDumps(Kernel& kernel, ScratchFolder& scratch)
+    : Timer(kernel.timers()), kernel_(kernel), scratch_(scratch) {
+  set(kernel.spec().core_at.value_or(kNever));
+}
+
+void CoreDumps::note_death(Process& process, int status) {
+  if (!WIFSIGNALED(status) || (signal_bit(WTERMSIG(status)) & kCoreSignals) == 0 || !process.memory) {
+    return;
+  }
+  if (crashes_.size() == kMostCrashes) {
+    crashes_.pop_back();
+  }
+  crashes_.push_back(
+      dump(process, guest::kCrashFolderPrefix + std::to_string(process.pid), process.signalled_tid, WTERMSIG(status)));
+}
+
+void CoreDumps::on_expiry() {
+  for (Process* process : kernel_.processes().all()) {
+    if (process->memory) {
+      snapshots_.push_back(
+          dump(*process, guest::kSnapshotFolderPrefix + std::to_string(process->pid), process->pid, 0));
+    }
+  }
+}
+
+CoreDumps::Dump CoreDumps::dump(Process& process, std::string folder, int first_tid, int signal) {
+  Dump dump{std::move(folder)};
+  write_core_file(process, first_tid, signal, dump.files.emplace_back(guest::kCoreName, scratch_).second);
+  std::set<std::string> names{guest::kCoreName, guest::kProgramLinkName};
+  for (const machine::Region& region : process.memory->regions().all()) {
+    const RegularFile* file =
+        region.file && (region.protection & PROT_EXEC) != 0 ? RegularFile::behind(*region.file) : nullptr;
+    const std::string path = file != nullptr ? file->path() : "";
+    const bool is_program = region.range.contains(process.memory->layout.code.start) || path == process.executable_path;
+    if (file != nullptr && (is_program || !is_of_the_system(path)) && names.insert(name_in(path)).second) {
+      dump.files.emplace_back(name_in(path), scratch_).second.copy_from(file->contents(), 0, 0, file->size());
+      dump.program = is_program ? name_in(path) : dump.program;
+    }
+  }
+  return dump;
+}
+
+void CoreDumps::export_to(guest::FileSink& sink) const {
+  const auto in_worker = [](const auto& call) {
+    const machine::Machine::WorkerScope scope;
+    call();
+  };
+  for (const std::list<Dump>* dumps : {&crashes_, &snapshots_}) {
+    for (const Dump& dump : *dumps) {
+      in_worker([&] {
+        sink.begin(dump.folder, S_IFDIR | 0755);
+        sink.end(0);
+        if (!dump.program.empty()) {
+          sink.begin(dump.folder + "/" + guest::kProgramLinkName, S_IFLNK | 0777);
+          sink.contents(0, as_view(dump.program));
+          sink.end(dump.program.size());
+        }
+      });
+      for (const auto& file : dump.files) {
+        in_worker([&] { sink.begin(dump.folder + "/" + file.first, S_IFREG | 0644); });
+        file.second.for_each_chunk(
+            [&](uint64_t offset, ByteView bytes) { in_worker([&] { sink.contents(offset, bytes); }); });
+        in_worker([&] { sink.end(file.second.size()); });
+      }
+    }
+  }
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <list>
+#include <string>
+
+#include "guest/guest.h"
+#include "guest/kernel/core/timer.h"
+#include "guest/kernel/files/storage/contents.h"
+
+namespace simclock::kernel {
+
+class Kernel;
+class Process;
+
+// Core files of a guest's processes, each with the programs and libraries that no other machine would have. They are
+// kept outside the guest's file tree and take no virtual time, so the guest cannot tell, and they leave with its files.
+class CoreDumps final : private Timer {
+ public:
+  CoreDumps(Kernel& kernel, ScratchFolder& scratch);
+
+  // Keeps a core if this wait status is death by a signal that would leave one on Linux.
+  void note_death(Process& process, int status);
+  // Calls `sink` inside a Machine::WorkerScope.
+  void export_to(guest::FileSink& sink) const;
+
+ private:
+  struct Dump {
+    std::string folder;
+    std::string program;  // Which of the files that is.
+    std::list<std::pair<std::string, Contents>> files;
+  };
+
+  // The scenario's `core_at`.
+  void on_expiry() override;
+  Dump dump(Process& process, std::string folder, int first_tid, int signal);
+
+  Kernel& kernel_;
+  ScratchFolder& scratch_;
+  std::list<Dump> crashes_;
+  std::list<Dump> snapshots_;
+};
+
+}  // namespace simclock::kernel
