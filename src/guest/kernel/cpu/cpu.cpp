@@ -168,7 +168,8 @@ void Cpu::resume(Thread& thread, Instant limit) {
 void Cpu::run_guest_code(Thread& thread, Instant limit) {
   Scheduler& scheduler = kernel_.scheduler();
   const Instant began = kernel_.now();
-  limit = std::min(limit, std::max(scheduler.undisturbed_until(), began + 1ns));
+  const Instant pages_due = is_free() ? kNever : pages_need_attention_at(thread.process(), began);
+  limit = std::min(limit, std::max(std::min(scheduler.undisturbed_until(), pages_due), began + 1ns));
   // A read that was stopped is repeated, and must answer with the present instant.
   clock_.now = to_ns(began) - (thread.step == Step::kClockRead ? clock_.read_cost : 0);
   clock_.limit = to_ns(limit);
@@ -182,7 +183,8 @@ void Cpu::run_guest_code(Thread& thread, Instant limit) {
   thread.step = Step::kRun;
   const CpuTime cost = on_stop(thread, stretch.stop) + CpuTime{.user = stretch.computed};
   thread.owe(cost);
-  // Under `cpu: free`, which clock reads stop depends on the grants.
+  // Which clock reads stop depends on the grants. So `cpu: free` leaves them all out, and the others take them all in.
+  thread.process().pages.ran += is_free() ? 0ns : last_read - began;
   if (!lost_ && (!is_free() || stretch.stop.kind != machine::Stop::Kind::kClockRead)) {
     note_stretch(thread, cost.total());
   }

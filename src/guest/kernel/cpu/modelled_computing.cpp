@@ -31,6 +31,13 @@ machine::MissPrices miss_prices(const scenario::Profile& profile) {
   return {work_of(profile.branch_miss), work_of(profile.cache_miss), work_of(profile.memory_miss)};
 }
 
+// Where work becomes time. A clock read does the same sum.
+Duration time_since_last_read(machine::ClockPage& clock, Work work) {
+  const __uint128_t time = static_cast<__uint128_t>(work) * clock.ns_per_work + clock.fraction;
+  clock.fraction = static_cast<uint32_t>(time);
+  return Duration{static_cast<int64_t>(time >> kFractionBits) - clock.computed};
+}
+
 }  // namespace
 
 ModelledComputing::ModelledComputing(Kernel& kernel)
@@ -45,30 +52,32 @@ void ModelledComputing::set_speed(uint32_t thousandths) {
 
 Stretch ModelledComputing::run(Thread& thread) {
   machine::Machine& machine = kernel_.machine();
+  machine::ClockPage& clock = machine.clock();
   machine::AddressSpace& memory = *thread.process().memory;
+  machine::Sampler& sampler = memory.sampler;
   uint32_t& in_a_row = thread.stretches_with_no_call;
-  stop_next_clock_read(machine.clock(), kernel_.now());
   if (thread.step != Step::kClockRead) {
-    memory.sampler.begin_stretch(miss_prices_, memory.slot(), in_a_row > 0 ? thread.context.registers.rip : 0);
+    sampler.begin_stretch(miss_prices_, memory.slot(), in_a_row > 0 ? thread.context.registers.rip : 0);
     const auto allowed = static_cast<Work>(allowance_for(thread).count() * __int128_t{work_per_ns_} >> kFractionBits);
-    thread.budget = std::max<Work>(memory.sampler.price_within(allowed), 1);
+    thread.budget = std::max<Work>(sampler.price_within(allowed), 1);
   }
-  const Work before = thread.budget;
-  const Stop stop = is_time_to_look(thread)
-                        ? run_looking_for_spin(thread)
-                        : machine.run_metered(memory, thread.context, thread.budget, memory.sampler.observer());
+  const bool looks = is_time_to_look(thread);
+  if (looks || sampler.observer() != nullptr) [[unlikely]] {
+    // An observer would see whether the horizon had stopped a read.
+    stop_next_clock_read(clock, kernel_.now());
+  }
+  clock.ns_per_work = ns_per_work_ * sampler.factor() / machine::Sampler::kNoCorrection;
+  clock.computed = 0;
+  const int64_t clock_before = clock.now;
+  const Work budget_before = thread.budget;
+  const Stop stop = looks ? run_looking_for_spin(thread)
+                          : machine.run_metered(memory, thread.context, thread.budget, sampler.observer());
   // After a rest it is looked at again at once.
   if (stop.kind != Stop::Kind::kSpin) {
-    in_a_row = stop.kind == Stop::Kind::kCounted ? in_a_row + 1 : 0;
+    in_a_row = stop.kind == Stop::Kind::kCounted ? (clock.now == clock_before ? in_a_row : 0) + 1 : 0;
   }
-  return {stop, time_of(memory.sampler.correct(before - thread.budget))};
-}
-
-// The one place where work becomes time.
-Duration ModelledComputing::time_of(Work work) {
-  const __uint128_t time = static_cast<__uint128_t>(work) * ns_per_work_ + fraction_;
-  fraction_ = static_cast<uint32_t>(time);
-  return Duration{static_cast<int64_t>(time >> kFractionBits)};
+  sampler.note_work(budget_before - thread.budget);
+  return {stop, time_since_last_read(clock, budget_before - thread.budget)};
 }
 
 Duration ModelledComputing::allowance_for(Thread& thread) {

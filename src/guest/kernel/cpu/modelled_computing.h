@@ -28,12 +28,10 @@ class ModelledComputing {
   Duration allowance_for(Thread& thread);
   [[nodiscard]] bool is_time_to_look(const Thread& thread) const;
   machine::Stop run_looking_for_spin(Thread& thread);
-  Duration time_of(machine::Work work);
 
   Kernel& kernel_;
-  uint64_t ns_per_work_ = 0;  // These three have 32 bits of fraction.
+  uint64_t ns_per_work_ = 0;  // These two have 32 bits of fraction.
   uint64_t work_per_ns_ = 0;
-  uint64_t fraction_ = 0;
   Random random_;
   machine::MissPrices miss_prices_;
 };

@@ -6,6 +6,7 @@
 // instants that follow from the guest's own history: soon after a new mapping, and otherwise ever more rarely while
 // nothing turns up. What is found is paid for over as long as it took to touch, so that no one request pays for many.
 
+#include <algorithm>
 #include <cstdint>
 
 #include "guest/kernel/core/thread.h"
@@ -14,7 +15,12 @@ namespace simclock::kernel {
 
 void attend_to_pages(Thread& thread, Duration stretch);
 
-// For each stop of a thread that comes at the same point on every run. It may doom the process.
+// A clock read from then on must stop the thread, so that a program which times its first touches sees their price.
+inline Instant pages_need_attention_at(const Process& process, Instant now) {
+  return std::min(now + (process.pages.next_attention - process.pages.ran), process.pages.overdue);
+}
+
+// For each stop of a thread, with what it has run since its last clock read. It may doom the process.
 inline void note_stretch(Thread& thread, Duration stretch) {
   PageAccount& account = thread.process().pages;
   account.ran += stretch;

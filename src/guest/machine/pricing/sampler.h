@@ -43,11 +43,10 @@ class Sampler {
   // It changes only in `begin_stretch`.
   [[nodiscard]] int32_t factor() const { return factor_; }
   // For all work that is run.
-  Work correct(Work priced) {
+  void note_work(Work priced) {
     const Work scaled = priced * factor_ + remainder_;
     remainder_ = static_cast<int32_t>(scaled % kNoCorrection);
     until_next_ -= scaled / kNoCorrection;
-    return scaled / kNoCorrection;
   }
   // The price of what would come to that much. A stretch ends soon after its sample, whose finding then counts.
   [[nodiscard]] Work price_within(Work corrected) const {
