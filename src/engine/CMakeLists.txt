@@ -1,5 +1,6 @@
-# plan/ decides who runs what; sync/ keeps shards in step; shard/ simulates one; host/ is the agent's side of the workers.
-file(GLOB sources CONFIGURE_DEPENDS plan/*.cpp sync/*.cpp shard/*.cpp host/*.cpp)
+# plan/ decides who runs what; sync/ keeps shards in step; shard/ simulates one; images/ stores its guests;
+# host/ is the agent's side of the workers.
+file(GLOB sources CONFIGURE_DEPENDS plan/*.cpp sync/*.cpp shard/*.cpp images/*.cpp host/*.cpp)
 add_library(simclock_engine STATIC ${sources})
 target_link_libraries(simclock_engine PUBLIC simclock_network simclock_guest simclock_records)
 

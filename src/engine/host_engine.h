@@ -10,10 +10,12 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
 
+#include "engine/images/pack.h"
 #include "engine/planner.h"
 #include "guest/guest.h"
 #include "guest/sightings.h"
@@ -35,16 +37,18 @@ class PeerLink {
   virtual void receive(const std::function<void(ByteView)>& on_message) = 0;
 };
 
-// A checkpoint is a set of files: one for each guest, and one for each worker's part of the network.
-// To restore, a host needs the pieces of its own guests and all the network pieces.
-std::string guest_piece_name(GuestId guest);
+// A checkpoint is a set of files, its pieces: one for each worker's part of the network, and packs of guests' state.
+// It shares packs with earlier checkpoints. To restore, a host needs its own guests' packs and all the network pieces.
 std::string network_piece_name(uint32_t shard);
+
+using PacksByGuest = std::map<GuestId, std::set<PackId>>;
 
 struct RestorePoint {
   Instant at;
   std::string folder;
   uint32_t network_pieces = 0;
-  SIMCLOCK_FIELDS(at, folder, network_pieces)
+  std::vector<std::string> packs;  // Their paths.
+  SIMCLOCK_FIELDS(at, folder, network_pieces, packs)
 };
 
 struct HostJob {
@@ -81,10 +85,11 @@ struct Holding {
 struct CheckpointWritten {
   uint32_t shard = 0;
   Instant at;
-  std::vector<std::string> pieces;
+  std::vector<std::string> pieces;  // Those that are new.
+  PacksByGuest packs;
   WallTime began;
   bool fits = true;  // If the disk lacked room, there are no pieces, and the worker goes on all the same.
-  SIMCLOCK_FIELDS(shard, at, pieces, began, fits)
+  SIMCLOCK_FIELDS(shard, at, pieces, packs, began, fits)
 };
 
 // Follows the worker's last segment. A hold or checkpoint that is still open will never be answered.
@@ -174,7 +179,8 @@ class HostEngine {
   // Every worker answers with Holding, then waits there for checkpoint or release.
   void request_hold();
   // `at` is the largest time that any worker of the run holds at. Workers run to it, write their pieces and go on.
-  void checkpoint(Instant at, const std::filesystem::path& folder);
+  // They rely on what the checkpoint at `committed` has, which is the last that they wrote or restored to count.
+  void checkpoint(Instant at, const std::filesystem::path& folder, Instant committed);
   void release();
 
   [[nodiscard]] HostProgress progress() const;

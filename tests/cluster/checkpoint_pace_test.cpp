@@ -8,19 +8,29 @@ namespace {
 Duration interval_after(Duration cost, Duration chosen = 0s) {
   CheckpointPace pace(chosen);
   pace.note_cost(cost);
+  pace.note_cost(cost);
   return pace.interval();
 }
 
-TEST(CheckpointPace, WaitsTheUsualTimeForTheFirst) { EXPECT_EQ(CheckpointPace(0s).interval(), 25s); }
+TEST(CheckpointPace, WaitsTheUsualTimeForTheFirst) { EXPECT_EQ(CheckpointPace(0s).interval(), 4s); }
 
-TEST(CheckpointPace, TakesCheapOnesOftenForUnderThreePercent) {
-  EXPECT_EQ(interval_after(1ms), 5s);
-  EXPECT_EQ(interval_after(400ms), 14s);
+TEST(CheckpointPace, TakesCheapOnesOftenForOnePercent) {
+  EXPECT_EQ(interval_after(1ms), 1s);
+  EXPECT_EQ(interval_after(30ms), 3s);
 }
 
-TEST(CheckpointPace, PaysMoreRatherThanWaitLongerThanUsual) { EXPECT_EQ(interval_after(2s), 25s); }
+TEST(CheckpointPace, PaysMoreRatherThanWaitLongerThanUsual) { EXPECT_EQ(interval_after(150ms), 4s); }
 
-TEST(CheckpointPace, NeverPaysOverATenth) { EXPECT_EQ(interval_after(40s), 400s); }
+TEST(CheckpointPace, NeverPaysOverATwentieth) { EXPECT_EQ(interval_after(40s), 800s); }
+
+TEST(CheckpointPace, IsNotPutOffByOneDearOne) {
+  CheckpointPace pace(0s);
+  pace.note_cost(600ms);
+  EXPECT_EQ(pace.interval(), 4s);
+  pace.note_cost(20ms);
+  pace.note_cost(3s);
+  EXPECT_EQ(pace.interval(), 2s);
+}
 
 TEST(CheckpointPace, KeepsToTheUsersChoice) {
   EXPECT_EQ(CheckpointPace(2s).interval(), 2s);

@@ -49,7 +49,11 @@ void Audit::on_published(const Ledger& ledger) {
   }
   if (ledger.checkpoint.epoch == ledger.version.epoch && !ledger.outcome) {
     for (GuestId guest = 0; guest < kGuests; ++guest) {
-      EXPECT_GE(copies({ledger.checkpoint.folder() + "/" + engine::guest_piece_name(guest), 1}), wanted);
+      for (const std::string& pack : hosts_.packs_needed.at(ledger.checkpoint).at(guest)) {
+        EXPECT_GE(copies({pack, 1}), wanted) << pack;
+        const bool is_newest = published_.empty() || published_.rbegin()->first < ledger.version;
+        EXPECT_FALSE(is_newest && hosts_.pruned.contains(pack)) << pack << " was removed while it was needed";
+      }
     }
   }
   const Reach reach = reach_of(ledger);

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/overloaded.h"
+#include "cluster/protocol/pruning.h"
 
 namespace simclock::cluster::model {
 
@@ -103,39 +104,55 @@ void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, cons
     return;
   }
   Work& mine = *work;
-  std::visit(Overloaded{[](const Prepare&) {},
-                        [&](const Commit& commit) {
-                          if (vote.accept(commit.ledger, commit.manifest)) {
-                            tell(host, Accepted{commit.ledger.version.sequence});
-                          }
-                        },
-                        [&](const Obtain& request) { later(host, [=, this] { obtain(host, request); }); },
-                        [&](const Start& begin) { start(host, begin); },
-                        [&](const Hold& hold) {
-                          mine.holding = hold.round;
-                          tell(host, Held{hold.round, mine.clock < kEnd ? mine.clock : kNever});
-                        },
-                        [&](const EndHold& end) {
-                          if (mine.holding == end.round) {
-                            mine.holding.reset();
-                            mine.checkpoint_at = end.at;
-                          }
-                        },
-                        [&](const Prune& prune) {
-                          prunes.push_back(prune.keep);
-                          std::erase_if(all[host].disk.files, [&](const auto& file) {
-                            return file.first.starts_with(kCheckpointsFolder) &&
-                                   !file.first.starts_with(prune.keep.folder()) &&
-                                   file.first < std::max(prune.keep, CheckpointId{order.epoch, kStart}).folder();
-                          });
-                        },
-                        [&](const Discard& discard) {
-                          discards.push_back(discard.checkpoint);
-                          std::erase_if(all[host].disk.files, [&](const auto& file) {
-                            return file.first.starts_with(discard.checkpoint.folder());
-                          });
-                        }},
-             order.body);
+  std::visit(
+      Overloaded{[](const Prepare&) {},
+                 [&](const Commit& commit) {
+                   if (vote.accept(commit.ledger, commit.manifest)) {
+                     tell(host, Accepted{commit.ledger.version.sequence});
+                   }
+                 },
+                 [&](const Obtain& request) { later(host, [=, this] { obtain(host, request); }); },
+                 [&](const Start& begin) { start(host, begin); },
+                 [&](const Hold& hold) {
+                   mine.holding = hold.round;
+                   tell(host, Held{hold.round, mine.clock < kEnd ? mine.clock : kNever});
+                 },
+                 [&](const EndHold& end) {
+                   if (mine.holding == end.round) {
+                     mine.holding.reset();
+                     mine.checkpoint_at = end.at;
+                     const CheckpointId restored = mine.start.value_or(Start{}).from;
+                     mine.builds_on = end.committed == restored.at ? restored : CheckpointId{mine.epoch, end.committed};
+                   }
+                 },
+                 [&](const Prune& request) { prune(host, order.epoch, request.keep); },
+                 [&](const Discard& discard) {
+                   discards.push_back(discard.checkpoint);
+                   std::erase_if(all[host].disk.files,
+                                 [&](const auto& file) { return file.first.starts_with(discard.checkpoint.folder()); });
+                 }},
+      order.body);
+}
+
+// Now and then it is cut short, as by a crash.
+void Hosts::prune(HostId host, Epoch epoch, const CheckpointId& keep) {
+  prunes.push_back(keep);
+  const auto& accepted = all[host].disk.vote.accepted;
+  if (!accepted || accepted->manifest.id != keep) {
+    return;
+  }
+  const Pruning pruning(accepted->manifest, epoch);
+  const double share = timeline_.random.chance(0.2) ? 0.5 : 1;
+  std::erase_if(all[host].disk.files, [&](const auto& file) {
+    const bool goes = pruning.removes(file.first) && timeline_.random.chance(share);
+    if (goes) {
+      pruned.insert(file.first);
+      if (auto& work = all[host].work) {
+        work->copies.erase(file.first);
+      }
+    }
+    return goes;
+  });
 }
 
 void Hosts::hang_up(HostId host, uint64_t connection) {
@@ -176,15 +193,18 @@ void Hosts::start(HostId host, const Start& order) {
   }
   std::vector<std::string> needed;
   for (uint32_t shard = 0; shard < order.network_pieces; ++shard) {
-    needed.push_back(engine::network_piece_name(shard));
+    needed.push_back(order.from.folder() + "/" + engine::network_piece_name(shard));
   }
   for (const engine::ShardSummary& shard : order.plan.shards) {
-    for (const GuestId guest : shard.host == host && order.from.at > kStart ? shard.guests : std::vector<GuestId>{}) {
-      needed.push_back(engine::guest_piece_name(guest));
+    for (const GuestId guest : shard.host == host ? shard.guests : std::vector<GuestId>{}) {
+      for (const std::string& pack : packs_needed[order.from][guest]) {
+        EXPECT_NE(std::ranges::find(order.packs, pack), order.packs.end());
+        needed.push_back(pack);
+      }
     }
   }
   for (const std::string& piece : needed) {
-    EXPECT_TRUE(ever_synced[order.from.folder() + "/" + piece].contains(host)) << "started without " << piece;
+    EXPECT_TRUE(ever_synced[piece].contains(host)) << "started without " << piece;
   }
   restores += needed.empty() ? 0 : 1;
   work->start = order;
@@ -262,7 +282,16 @@ void Hosts::write_checkpoint(HostId host) {
     if (shards[shard].host == host) {
       answer.pieces.push_back({folder + engine::network_piece_name(shard), 1});
       for (const GuestId guest : shards[shard].guests) {
-        answer.pieces.push_back({folder + engine::guest_piece_name(guest), 1});
+        std::set<std::string>& needed = packs_needed[{work.epoch, work.clock}][guest];
+        std::ranges::copy_if(packs_needed[work.builds_on][guest], std::inserter(needed, needed.end()),
+                             [this](const std::string&) { return timeline_.random.chance(0.7); });
+        if (needed.empty() || timeline_.random.chance(0.5)) {
+          answer.pieces.push_back({folder + engine::pack_name(timeline_.random.next()), 1});
+          needed.insert(answer.pieces.back().name);
+        }
+        for (const std::string& pack : needed) {
+          answer.packs[guest].insert(engine::pack_at(pack).value_or(0));
+        }
       }
     }
   }

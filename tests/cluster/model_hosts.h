@@ -59,6 +59,7 @@ class Hosts {
     std::optional<uint64_t> holding;
     std::optional<Instant> checkpoint_at;
     std::optional<WallTime> stopped_since;
+    CheckpointId builds_on;
     std::set<std::string> copies;  // That count in this epoch.
   };
 
@@ -96,6 +97,8 @@ class Hosts {
   std::vector<CheckpointId> prunes;
   std::vector<CheckpointId> discards;
   Version slow_after;  // Up to this ledger, syncs take no time.
+  std::map<CheckpointId, std::map<GuestId, std::set<std::string>>> packs_needed;
+  std::set<std::string> pruned;
   uint64_t restores = 0;
 
  private:
@@ -103,6 +106,7 @@ class Hosts {
   void carry_out(HostId host, uint64_t connection, const Order& order, const Reply& reply);
   bool store(HostId host, const StoredFile& file, bool synced);
   void later(HostId host, std::function<void()> action);
+  void prune(HostId host, Epoch epoch, const CheckpointId& keep);
   void obtain(HostId host, const Obtain& request);
   void start(HostId host, const Start& order);
   void step(HostId host);

@@ -63,8 +63,17 @@ TEST_F(FileStoreTest, PrunesOnlyOlderCheckpoints) {
   for (const CheckpointId& id : ids) {
     folder.write(id.folder() + "/piece", "x");
   }
-  store.prune(ids[2]);
+  store.prune(Pruning({ids[2]}, ids[2].epoch));
   EXPECT_THAT(store.inventory(), ElementsAre(Key(ids[2].folder() + "/piece"), Key(ids[3].folder() + "/piece")));
+}
+
+TEST_F(FileStoreTest, KeepsTheOlderPacksThatACheckpointNeeds) {
+  const std::string older = CheckpointId{{1, 1}, at_ns(100)}.folder();
+  for (const char* name : {"/pack-1", "/pack-2", "/pack-3.partial", "/manifest"}) {
+    folder.write(older + name, "x");
+  }
+  store.prune(Pruning({.id = {{1, 1}, at_ns(200)}, .pieces = {{older + "/pack-1"}, {older + "/pack-3"}}}, {2, 1}));
+  EXPECT_THAT(store.inventory(), ElementsAre(Key(older + "/pack-1"), Key(older + "/pack-3.partial")));
 }
 
 TEST_F(FileStoreTest, DropsOnlyRecordsThatCanNeverBeCommitted) {

@@ -248,8 +248,8 @@ HOST_FAULTS = [
 
 def until_checkpoint_is_being_written(trial):
     def writing():
-        folders = [folder for host in trial.unhurt for folder in trial.rig.data(host).glob("runs/*/checkpoints/*")]
-        return any(not (folder / "manifest").exists() for folder in folders)
+        folders = [sorted(trial.rig.data(host).glob("runs/*/checkpoints/*")) for host in trial.unhurt]
+        return any(not (its_own[-1] / "manifest").exists() for its_own in folders if its_own)
 
     def looking():
         try:

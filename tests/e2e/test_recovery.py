@@ -104,7 +104,7 @@ def test_a_change_to_the_scenarios_files_reaches_no_guest(simclock, name):
 
 def test_old_checkpoints_are_removed(simclock):
     run = until(simclock.start(BUSY, hosts=2, duration="1h", **OFTEN), lambda line: line["checkpoint_ns"] > 0)
-    [first, *_] = sorted(run.dir.glob("agents/host0/runs/*/checkpoints/*"))
+    [first, *_] = wait_for(lambda: sorted(run.dir.glob("agents/host0/runs/*/checkpoints/*/network-*")), "its pieces")
     wait_for(lambda: not first.exists(), "the first checkpoint to go")
     assert list(run.dir.glob("agents/host0/runs/*/checkpoints/*"))
 
@@ -136,7 +136,7 @@ def test_the_second_of_two_hosts_goes_on_only_by_hand_under_a_new_id(simclock, r
 
 def test_losing_both_copies_fails_the_run_and_says_so(simclock):
     run = crashed(simclock.start(BUSY, hosts=3, host_timeout="2s", **OFTEN))
-    for piece in run.dir.glob("agents/*/runs/*/checkpoints/*/guest*"):
+    for piece in run.dir.glob("agents/*/runs/*/checkpoints/*/pack*"):
         piece.write_bytes(bytes(piece.stat().st_size))
     assert "both copies of checkpoints/" in simclock.start_resume(run.dir).wait(status=1).said
     assert run.summary["status"] == "failed" and run.summary["saved_until_ns"] > 0

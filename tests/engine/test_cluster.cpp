@@ -63,7 +63,7 @@ uint64_t Outcome::packets() const {
 
 TestCluster::TestCluster(const scenario::Scenario& scenario, const Plan& plan,
                          const std::optional<RestorePoint>& restore)
-    : shard_count_(plan.shards.size()) {
+    : shard_count_(plan.shards.size()), restored_(restore.value_or(RestorePoint{})) {
   std::signal(SIGPIPE, SIG_IGN);
   std::map<uint32_t, std::map<uint32_t, std::unique_ptr<PeerLink>>> links;
   for (const auto& shard : plan.shards) {
@@ -144,12 +144,16 @@ std::optional<RestorePoint> TestCluster::checkpoint(Instant earliest, const std:
     at = std::max(at, holding.at);
   }
   for (const auto& host : hosts_) {
-    host->checkpoint(at, folder);
+    host->checkpoint(at, folder, restored_.at);
   }
-  if (await<CheckpointWritten>().empty()) {
-    return std::nullopt;
+  const std::vector<CheckpointWritten> written = await<CheckpointWritten>();
+  RestorePoint point{at, folder, static_cast<uint32_t>(shard_count_), restored_.packs};
+  for (const CheckpointWritten& share : written) {
+    for (const std::string& piece : share.pieces) {
+      point.packs.push_back(folder / piece);
+    }
   }
-  return RestorePoint{at, folder, static_cast<uint32_t>(shard_count_)};
+  return written.empty() ? std::nullopt : std::optional(point);
 }
 
 Outcome TestCluster::finish() {

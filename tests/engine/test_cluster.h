@@ -38,6 +38,7 @@ class TestCluster {
   std::vector<Event> await();
 
   size_t shard_count_;
+  RestorePoint restored_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::vector<EngineEvent> events_;

@@ -113,16 +113,16 @@ void Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFil
   throw Missing(file.name);
 }
 
-void Copier::seal_checkpoint(Instant at, std::vector<std::string> names, Duration cost) {
-  post([this, at, cost, names = std::move(names)](const std::stop_token&) {
-    Checkpointed answer{at, std::vector<StoredFile>(names.size()), cost};
+void Copier::seal_checkpoint(Checkpointed answer, std::vector<std::string> names) {
+  post([this, answer = std::move(answer), names = std::move(names)](const std::stop_token&) mutable {
+    answer.pieces.resize(names.size());
     in_parallel(names.size(), remotes_.size(),
                 [&](size_t item, size_t) { answer.pieces[item] = store_.admit(names[item]); });
     try {
-      store_.finish_checkpoint({assignment_.epoch, at});
+      store_.finish_checkpoint({assignment_.epoch, answer.at});
       store_.sync(names);
     } catch (const std::system_error& error) {
-      return is_lack_of_room(error) ? Checkpointed{.at = at, .cost = cost, .fits = false} : throw;
+      return is_lack_of_room(error) ? Checkpointed{.at = answer.at, .cost = answer.cost, .fits = false} : throw;
     }
     return answer;
   });

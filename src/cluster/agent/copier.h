@@ -14,8 +14,8 @@ class Copier {
   Copier(Assignment assignment, FileStore& store, size_t threads);
 
   void obtain(Obtain request);
-  // Takes the checksums of pieces that this host's workers wrote, and syncs them.
-  void seal_checkpoint(Instant at, std::vector<std::string> names, Duration cost);
+  // Takes the checksums of pieces that this host's workers wrote, syncs them, and adds them to the answer.
+  void seal_checkpoint(Checkpointed answer, std::vector<std::string> names);
 
  private:
   void post(std::function<decltype(Notice::body)(const std::stop_token&)> job);

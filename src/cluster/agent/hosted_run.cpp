@@ -121,8 +121,11 @@ void HostedRun::commit(Work& work, const Commit& order) {
 
 // The order shows that a ledger of this epoch is committed, which settles how much of the earlier logs counts.
 void HostedRun::prune(Epoch epoch, const Prune& order) {
-  janitor_.post([this, order, epoch](const auto&) { store_.prune(order.keep, epoch); });
   if (const auto& accepted = vote_file_.vote().accepted; accepted && accepted->ledger.version.epoch == epoch) {
+    // Otherwise a later one has been proposed, and its order will follow.
+    if (accepted->manifest.id == order.keep) {
+      janitor_.post([this, pruning = Pruning(accepted->manifest, epoch)](const auto&) { store_.prune(pruning); });
+    }
     janitor_.post([this, ledger = accepted->ledger](const auto&) { store_.drop_abandoned_records(ledger); });
   }
 }
@@ -152,7 +155,7 @@ void HostedRun::carry_out(Work& work, Order& order) {
 }
 
 void HostedRun::discard(const std::string& checkpoint_folder) {
-  janitor_.post([this, checkpoint_folder](const auto&) { store_.remove_checkpoint(checkpoint_folder); });
+  janitor_.post([this, checkpoint_folder](const auto&) { store_.remove(checkpoint_folder); });
 }
 
 void HostedRun::stop_work() {

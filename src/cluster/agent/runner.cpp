@@ -97,6 +97,9 @@ engine::HostJob Runner::prepare_job() {
   }
   if (start_.from.at > kStart) {
     job.restore = {start_.from.at, store_.folder() / start_.from.folder(), start_.network_pieces};
+    for (const std::string& pack : start_.packs) {
+      job.restore->packs.push_back(path_inside(store_.folder(), pack));
+    }
   }
   return job;
 }
@@ -231,7 +234,7 @@ void Runner::end_hold(EndHold order) {
       // Every worker must still go through with it.
       checkpoint_fits_ = is_lack_of_room(error) ? false : throw;
     }
-    engine_->checkpoint(*order.at, store_.folder() / checkpoint.folder());
+    engine_->checkpoint(*order.at, store_.folder() / checkpoint.folder(), order.committed);
   });
 }
 
@@ -248,11 +251,13 @@ void Runner::on_event(const engine::CheckpointWritten& event) {
   }
   writing_since_ = std::min(writing_since_, event.began);
   checkpoint_fits_ &= event.fits;
+  packs_.insert(event.packs.begin(), event.packs.end());
   if (++checkpointed_ % shards_ == 0) {
     const Duration cost = WallClock::now() - std::exchange(writing_since_, WallTime::max());
     std::vector<std::string> pieces = std::exchange(pieces_, {});
+    Checkpointed answer{.at = event.at, .cost = cost, .packs = std::exchange(packs_, {})};
     if (std::exchange(checkpoint_fits_, true)) {
-      copier_.seal_checkpoint(event.at, std::move(pieces), cost);
+      copier_.seal_checkpoint(std::move(answer), std::move(pieces));
     } else {
       assignment_.tell(Checkpointed{.at = event.at, .cost = cost, .fits = false});
     }

@@ -48,6 +48,7 @@ class Runner {
   std::optional<uint64_t> round_;  // While the workers hold.
   std::vector<Instant> holding_;
   std::vector<std::string> pieces_;
+  engine::PacksByGuest packs_;
   WallTime writing_since_ = WallTime::max();
   bool checkpoint_fits_ = true;
   size_t checkpointed_ = 0;

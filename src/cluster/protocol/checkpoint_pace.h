@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "base/time.h"
 
@@ -15,25 +16,29 @@ class CheckpointPace {
   explicit CheckpointPace(Duration chosen) : chosen_(chosen) {}
 
   // How long the last one kept the clock still.
-  void note_cost(Duration cost) { cost_ = cost; }
+  void note_cost(Duration cost) { cost_before_ = std::exchange(cost_, cost); }
 
   [[nodiscard]] Duration interval() const {
     if (chosen_ > 0s || !cost_) {
       return chosen_ > 0s ? chosen_ : kUsual;
     }
-    return std::max(std::clamp(*cost_ * kCostsInACheapInterval, kShortest, kUsual), *cost_ * kCostsInAnyInterval);
+    // One that takes much, as the first does, says little about the next.
+    const Duration cost = std::min(*cost_, cost_before_.value_or(*cost_ / kFirstCostsInALaterOne));
+    return std::max(std::clamp(cost * kCostsInACheapInterval, kShortest, kUsual), cost * kCostsInAnyInterval);
   }
 
  private:
-  // Fewer hosts repeat it more slowly, and a crash should still cost under 45 s.
-  static constexpr Duration kUsual = 25s;
-  // Noticing a crash takes this long anyway.
-  static constexpr Duration kShortest = 5s;
-  static constexpr int kCostsInACheapInterval = 35;
-  static constexpr int kCostsInAnyInterval = 10;
+  // With the time to notice a crash and to restore, one should cost under 8 s.
+  static constexpr Duration kUsual = 4s;
+  // Recovering takes this long anyway.
+  static constexpr Duration kShortest = 1s;
+  static constexpr int kFirstCostsInALaterOne = 3;
+  static constexpr int kCostsInACheapInterval = 100;
+  static constexpr int kCostsInAnyInterval = 20;
 
   Duration chosen_;
   std::optional<Duration> cost_;
+  std::optional<Duration> cost_before_;
 };
 
 }  // namespace simclock::cluster

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/error.h"
+
 namespace simclock::cluster {
 
-CheckpointRound::CheckpointRound(Team& team, Watermark& watermark, uint64_t number, Instant previous)
-    : team_(team), watermark_(watermark), standstill_(team, number), previous_(previous) {}
+CheckpointRound::CheckpointRound(Team& team, Watermark& watermark, uint64_t number, Instant previous, Instant committed)
+    : team_(team), watermark_(watermark), standstill_(team, number), previous_(previous), committed_(committed) {}
 
 void CheckpointRound::on_held(HostId host, const Held& answer) {
   standstill_.on_held(host, answer);
@@ -18,7 +20,7 @@ void CheckpointRound::on_held(HostId host, const Held& answer) {
     at_ = latest;
     watermark_.mark(*latest);
   }
-  standstill_.end(at_);
+  standstill_.end(at_, committed_);
 }
 
 void CheckpointRound::on_checkpointed(HostId host, const Checkpointed& answer) {
@@ -36,13 +38,15 @@ void CheckpointRound::on_checkpointed(HostId host, const Checkpointed& answer) {
   }
   Share& share = shares_[host];
   share.pieces = answer.pieces;
+  share.packs = answer.packs;
   share.delivery.send(team_, Obtain::Purpose::kNewCheckpoint, shipment);
 }
 
 std::optional<HostId> CheckpointRound::on_obtained(HostId host, const Obtained& answer) {
   for (auto& [owner, share] : shares_) {
-    if (share.delivery.take(host, answer)) {
-      lacks_room_ = answer.fits ? lacks_room_ : host;
+    // Once it is copied, a ledger may name it, and a doubled order's answer must not have it discarded.
+    if (const bool was_copied = share.delivery.done(); share.delivery.take(host, answer)) {
+      lacks_room_ = answer.fits || was_copied ? lacks_room_ : host;
       return owner;
     }
   }
@@ -55,14 +59,26 @@ bool CheckpointRound::copied() const {
 
 std::optional<HostId> CheckpointRound::lacks_room() const { return copied() ? lacks_room_ : std::nullopt; }
 
-std::optional<Manifest> CheckpointRound::manifest(uint32_t network_pieces) const {
+std::optional<Manifest> CheckpointRound::manifest(const Manifest& committed, uint32_t network_pieces) const {
   if (!at_ || watermark_.frontier() < *at_ || !copied() || lacks_room_) {
     return std::nullopt;
   }
   Manifest manifest{{team_.epoch, *at_}, watermark_.unresolved_at_cut(), {}, network_pieces};
   for (const auto& [owner, share] : shares_) {
     manifest.pieces.insert(manifest.pieces.end(), share.pieces.begin(), share.pieces.end());
+    manifest.packs.insert(share.packs.begin(), share.packs.end());
   }
+  std::set<engine::PackId> needed;
+  for (const auto& [guest, packs] : manifest.packs) {
+    needed.insert(packs.begin(), packs.end());
+  }
+  const auto supplies = [&](const StoredFile& piece) {
+    const auto pack = engine::pack_at(piece.name);
+    return pack && needed.erase(*pack) > 0;
+  };
+  std::ranges::for_each(manifest.pieces, supplies);
+  std::ranges::copy_if(committed.pieces, std::back_inserter(manifest.pieces), supplies);
+  ensure(needed.empty(), "a checkpoint builds on a pack that the last one does not have");
   return manifest;
 }
 

@@ -8,11 +8,12 @@
 
 namespace simclock::cluster {
 
-// One try at a checkpoint: hold every worker, name the instant, and wait until each piece is on two hosts.
+// One try at a checkpoint: hold every worker, name the instant, and wait until each new piece is on two hosts.
 class CheckpointRound {
  public:
-  // `previous` is the time of the last checkpoint: there is no use in another at the same instant.
-  CheckpointRound(Team& team, Watermark& watermark, uint64_t number, Instant previous);
+  // `previous` is the time of the last try: there is no use in another at the same instant. `committed` is that of the
+  // checkpoint that this one builds on.
+  CheckpointRound(Team& team, Watermark& watermark, uint64_t number, Instant previous, Instant committed);
 
   void on_held(HostId host, const Held& answer);
   void on_checkpointed(HostId host, const Checkpointed& answer);
@@ -27,13 +28,14 @@ class CheckpointRound {
   [[nodiscard]] CheckpointId id() const { return {team_.epoch, at_.value_or(kStart)}; }
   [[nodiscard]] Duration cost() const { return cost_; }
   // Once the pieces, and the records that lead up to them, are on two hosts.
-  [[nodiscard]] std::optional<Manifest> manifest(uint32_t network_pieces) const;
+  [[nodiscard]] std::optional<Manifest> manifest(const Manifest& committed, uint32_t network_pieces) const;
 
  private:
   [[nodiscard]] bool copied() const;
 
   struct Share {
     std::vector<StoredFile> pieces;
+    engine::PacksByGuest packs;
     Delivery delivery;
   };
 
@@ -42,6 +44,7 @@ class CheckpointRound {
   Standstill standstill_;
   bool holding_ = true;
   Instant previous_;
+  Instant committed_;
   std::optional<Instant> at_;
   std::map<HostId, Share> shares_;
   Duration cost_{};

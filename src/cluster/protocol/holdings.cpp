@@ -1,7 +1,6 @@
 #include "cluster/protocol/holdings.h"
 
 #include <algorithm>
-#include <filesystem>
 
 namespace simclock::cluster {
 namespace {
@@ -36,17 +35,21 @@ std::optional<std::string> Holdings::first_unclaimed(const History& history) con
 
 Shipment Holdings::to_restore(const Team& team, const Manifest& manifest, const engine::Plan& plan,
                               WallTime now) const {
-  std::map<std::string, HostId> guest_pieces;
+  std::map<engine::PackId, Hosts> readers;
   for (const engine::ShardSummary& shard : plan.shards) {
     for (const GuestId guest : shard.guests) {
-      guest_pieces[engine::guest_piece_name(guest)] = shard.host;
+      if (const auto packs = manifest.packs.find(guest); packs != manifest.packs.end()) {
+        for (const engine::PackId pack : packs->second) {
+          readers[pack].insert(shard.host);
+        }
+      }
     }
   }
   Shipment shipment;
   for (const StoredFile& piece : manifest.pieces) {
     const Wanted wanted{piece, holders(piece)};
-    const auto guest = guest_pieces.find(std::filesystem::path(piece.name).filename());
-    for (const HostId target : guest == guest_pieces.end() ? team.runners : Hosts{guest->second}) {
+    const auto pack = engine::pack_at(piece.name);
+    for (const HostId target : pack ? readers[*pack] : team.runners) {
       add_to(shipment, team, target, wanted, now);
     }
   }

@@ -87,10 +87,11 @@ std::string log_name(Epoch epoch, HostId host);
 struct Manifest {
   CheckpointId id;
   Unresolved unresolved;
-  std::vector<StoredFile> pieces;
+  std::vector<StoredFile> pieces;  // Packs may lie in the folders of earlier checkpoints.
   uint32_t network_pieces = 0;
   Fingerprints files_read;  // Some of those that guests have read from their hosts so far, as they saw them.
-  SIMCLOCK_FIELDS(id, unresolved, pieces, network_pieces, files_read)
+  std::map<GuestId, std::set<uint64_t>> packs;  // That each guest needs.
+  SIMCLOCK_FIELDS(id, unresolved, pieces, network_pieces, files_read, SinceFormat(3, packs))
 };
 
 // The records of one epoch. Unless it is the first, it repeats what earlier ones recorded after `from`.

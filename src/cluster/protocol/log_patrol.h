@@ -8,8 +8,9 @@
 
 namespace simclock::cluster {
 
-// Has the members read their copies of the logs again: from time to time, and once more before the run is called saved
-// to its end. Nothing else finds damage that leaves a file's size and times alone. A host that finds any reports
+// Has the members read their copies again: from time to time the logs and the packs, which may last as long, and
+// the logs once more before the run is called saved to its end.
+// Nothing else finds damage that leaves a file's size and times alone. A host that finds any reports
 // trouble, and the next epoch replaces the copy.
 class LogPatrol {
  public:
@@ -17,7 +18,7 @@ class LogPatrol {
       : team_(team), least_rest_(kTimeoutsBetweenRounds * host_timeout), due_(now + least_rest_) {}
 
   // `logs_are_whole`: they will grow no more.
-  void advance(bool logs_are_whole, WallTime now, const std::function<std::vector<StoredFile>()>& list_logs) {
+  void advance(bool logs_are_whole, WallTime now, const std::function<std::vector<StoredFile>()>& list_files) {
     if (round_.done() && !is_last_) {
       due_ = now + std::max(least_rest_, (now - began_) * kRestPerRound);
       round_ = {};
@@ -25,7 +26,7 @@ class LogPatrol {
     if (!is_last_ && (logs_are_whole || (!round_.sent() && now >= due_))) {
       is_last_ = logs_are_whole;
       began_ = now;
-      begin_round(list_logs());
+      begin_round(list_files());
     }
   }
 

@@ -48,7 +48,8 @@ struct Start {
   uint32_t network_pieces = 0;
   Fingerprints files_read;  // Guests may be given no other version of these.
   std::vector<uint64_t> counted_sites;
-  SIMCLOCK_FIELDS(plan, from, network_pieces, files_read, counted_sites)
+  std::vector<std::string> packs;
+  SIMCLOCK_FIELDS(plan, from, network_pieces, packs, files_read, counted_sites)
 };
 
 struct Hold {
@@ -60,10 +61,11 @@ struct Hold {
 struct EndHold {
   uint64_t round = 0;
   std::optional<Instant> at;
-  SIMCLOCK_FIELDS(round, at)
+  Instant committed;  // Of the checkpoint that it may build on.
+  SIMCLOCK_FIELDS(round, at, committed)
 };
 
-// This checkpoint has been committed. Remove those older, and all others of earlier epochs.
+// This checkpoint has been committed. Remove what it does not need of those older, and of all others of earlier epochs.
 struct Prune {
   CheckpointId keep;
   SIMCLOCK_FIELDS(keep)
@@ -116,13 +118,14 @@ struct Held {
   SIMCLOCK_FIELDS(round, at)
 };
 
-// The host's pieces are on its disk.
+// The host's new pieces are on its disk.
 struct Checkpointed {
   Instant at;
   std::vector<StoredFile> pieces;
   Duration cost{};   // How long its workers took to write them.
   bool fits = true;  // If not, there are no pieces.
-  SIMCLOCK_FIELDS(at, pieces, cost, fits)
+  engine::PacksByGuest packs;
+  SIMCLOCK_FIELDS(at, pieces, cost, fits, packs)
 };
 
 // All the host's workers have reached the end.

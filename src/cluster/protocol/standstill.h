@@ -25,7 +25,9 @@ class Standstill {
     return awaited_.empty() || latest_ == kNever ? std::optional(latest_) : std::nullopt;
   }
 
-  void end(std::optional<Instant> checkpoint_at) const { team_.send(team_.runners, EndHold{number_, checkpoint_at}); }
+  void end(std::optional<Instant> checkpoint_at, Instant committed = {}) const {
+    team_.send(team_.runners, EndHold{number_, checkpoint_at, committed});
+  }
 
  private:
   Team& team_;

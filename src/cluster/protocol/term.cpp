@@ -127,8 +127,14 @@ void Term::start_when_restored(const History& history, WallTime now) {
     return;
   }
   started_ = true;
-  team_.send(team_.runners, Start{plan_, history.manifest.id, history.manifest.network_pieces,
-                                  files_read_since(history.manifest), team_.counted_sites});
+  Start start{plan_, history.manifest.id, history.manifest.network_pieces, files_read_since(history.manifest),
+              team_.counted_sites};
+  for (const StoredFile& piece : history.manifest.pieces) {
+    if (engine::pack_at(piece.name)) {
+      start.packs.push_back(piece.name);
+    }
+  }
+  team_.send(team_.runners, std::move(start));
   next_checkpoint_ = std::min(next_checkpoint_, now + pace_.interval());
   repair_.send(team_, Obtain::Purpose::kKeep, holdings_.to_keep(team_, history, now));
 }
@@ -170,18 +176,20 @@ void Term::advance_checkpoint(WallTime now) {
       !proposal().ledger.outcome) {
     next_checkpoint_ = now + pace_.interval();
     round_began_ = now;
-    round_.emplace(team_, watermark_, ++holds_, std::max(proposal().ledger.checkpoint.at, discarded_at_));
+    const Instant committed = proposal().ledger.checkpoint.at;
+    round_.emplace(team_, watermark_, ++holds_, std::max(committed, discarded_at_), committed);
   }
 }
 
 void Term::advance_patrol(WallTime now) {
   if (repaired()) {
-    patrol_.advance(watermark_.frontier() == kNever, now, [this] {
-      Ledger ledger = proposal().ledger;
-      if (!ledger.outcome) {
-        ledger.stretches.back().logs = logs_.secured();
+    const bool logs_are_whole = watermark_.frontier() == kNever;
+    patrol_.advance(logs_are_whole, now, [&] {
+      History history = proposal();
+      if (!history.ledger.outcome) {
+        history.ledger.stretches.back().logs = logs_.secured();
       }
-      return ledger.logs();
+      return logs_are_whole ? history.ledger.logs() : history.files();
     });
   }
 }
@@ -220,7 +228,7 @@ void Term::commit_news(WallTime now, const std::vector<Recovery>& recoveries) {
     if (outcome) {
       manifest = Manifest{.id = {team_.epoch, kNever}};
     } else if (round_) {
-      manifest = round_->manifest(plan_.shards.size());
+      manifest = round_->manifest(proposal().manifest, plan_.shards.size());
     }
     if (manifest) {
       manifest->files_read = files_read_since(proposal().manifest);

@@ -124,8 +124,7 @@ void FileStore::sync(const std::vector<std::string>& names) {
     sync_path(folder_ / folder);
   }
   const std::scoped_lock lock(mutex_);
-  std::ranges::copy_if(names, std::inserter(copies_, copies_.end()),
-                       [](const std::string& name) { return name.starts_with(kLogsFolder); });
+  copies_.insert(names.begin(), names.end());
 }
 
 void FileStore::begin_epoch() {
@@ -141,7 +140,10 @@ bool FileStore::counts_as_copy(const std::string& name) {
 void FileStore::disown(const std::string& name) {
   const std::scoped_lock lock(mutex_);
   checked_.erase(name);
-  throw std::runtime_error(describe_spoilt_copy(name));
+  // Unless it has been pruned since it was asked for.
+  if (copies_.contains(name)) {
+    throw std::runtime_error(describe_spoilt_copy(name));
+  }
 }
 
 void FileStore::look_over_logs(const Ledger& ledger) {
@@ -157,24 +159,26 @@ void FileStore::look_over_logs(const Ledger& ledger) {
   }
 }
 
-void FileStore::reread(const StoredFile& log, const std::stop_token& stop) {
-  if (!counts_as_copy(log.name)) {
+void FileStore::reread(const StoredFile& file, const std::stop_token& stop) {
+  if (!counts_as_copy(file.name)) {
     return;
   }
-  const fs::path path = folder_ / log.name;
+  const fs::path path = folder_ / file.name;
   Checksum checksum;
-  for (bool readable = true; readable && checksum.length() < log.length;) {
+  for (bool readable = true; readable && checksum.length() < file.length;) {
     if (stop.stop_requested()) {
       return;
     }
-    readable = read_range(path, checksum.length(), std::min(log.length - checksum.length(), kBytesBetweenStops),
+    readable = read_range(path, checksum.length(), std::min(file.length - checksum.length(), kBytesBetweenStops),
                           [&](ByteView chunk) { checksum.add(chunk); });
   }
-  if (checksum.value() != log.checksum) {
-    disown(log.name);
+  if (checksum.value() != file.checksum) {
+    return disown(file.name);
   }
-  // So that the next reading is of the disk, and not of what Linux remembers.
-  posix_fadvise(FileDescriptor::open(path, O_RDONLY).get(), 0, static_cast<off_t>(log.length), POSIX_FADV_DONTNEED);
+  // So that the next reading is of the disk, and not of what Linux remembers. A restore is quicker if packs stay.
+  if (file.name.starts_with(kLogsFolder)) {
+    posix_fadvise(FileDescriptor::open(path, O_RDONLY).get(), 0, static_cast<off_t>(file.length), POSIX_FADV_DONTNEED);
+  }
 }
 
 void FileStore::begin_checkpoint(const CheckpointId& checkpoint) const {
@@ -198,21 +202,32 @@ std::vector<std::string> FileStore::unfinished_checkpoints() const {
   return folders;
 }
 
-void FileStore::remove_checkpoint(const std::string& folder) {
+void FileStore::remove(const std::string& name) {
+  {
+    const std::scoped_lock lock(mutex_);
+    const auto forget = [&](auto& names) {
+      names.erase(name);
+      names.erase(names.lower_bound(name + '/'), names.lower_bound(name + static_cast<char>('/' + 1)));
+    };
+    forget(checked_);
+    forget(copies_);
+  }
   std::error_code ignored;
-  fs::remove_all(folder_ / folder, ignored);
-  const std::scoped_lock lock(mutex_);
-  std::erase_if(checked_, [&](const auto& file) { return file.first.starts_with(folder); });
+  fs::remove_all(folder_ / name, ignored);
 }
 
-void FileStore::prune(const CheckpointId& keep, Epoch epoch) {
-  const std::string kept = keep.folder();
-  const std::string first_live = std::max(kept, CheckpointId{epoch, kStart}.folder());
-  std::error_code ignored;
-  for (const auto& entry : fs::directory_iterator(folder_ / kCheckpointsFolder, ignored)) {
-    if (const std::string name = entry.path().lexically_relative(folder_); name < first_live && name != kept) {
-      remove_checkpoint(name);
+void FileStore::prune(const Pruning& pruning) {
+  std::vector<std::string> obsolete;
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(folder_ / kCheckpointsFolder, error); !error && entry != end(entry);
+       entry.increment(error)) {
+    if (std::string name = entry->path().lexically_relative(folder_); pruning.removes(name)) {
+      obsolete.push_back(std::move(name));
+      entry.disable_recursion_pending();
     }
+  }
+  for (const std::string& name : obsolete) {
+    remove(name);
   }
 }
 

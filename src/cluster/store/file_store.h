@@ -8,7 +8,7 @@
 #include <set>
 #include <stop_token>
 
-#include "cluster/protocol/ledger.h"
+#include "cluster/protocol/pruning.h"
 #include "cluster/store/checksum.h"
 #include "cluster/store/disk.h"
 
@@ -35,10 +35,10 @@ class FileStore {
   void sync(const std::vector<std::string>& names);
   void begin_epoch();
 
-  // Both throw std::runtime_error if a log that counts as a copy is gone or damaged. The first reads only those that
+  // Both throw std::runtime_error if a file that counts as a copy is gone or damaged. The first reads only logs that
   // seem to have changed, and the second trusts nothing.
   void look_over_logs(const Ledger& ledger);
-  void reread(const StoredFile& log, const std::stop_token& stop);
+  void reread(const StoredFile& file, const std::stop_token& stop);
 
   // Makes the folder that this host's workers write their pieces to. Until finish_checkpoint, and a sync of the pieces,
   // no ledger can name the checkpoint, so whatever ends the epoch may remove it.
@@ -46,9 +46,9 @@ class FileStore {
   void finish_checkpoint(const CheckpointId& checkpoint) const;
   // The folders' names. No worker may be running.
   [[nodiscard]] std::vector<std::string> unfinished_checkpoints() const;
-  void remove_checkpoint(const std::string& folder);
-  // Removes the older ones, and all others from before `epoch`, which has committed `keep`.
-  void prune(const CheckpointId& keep, Epoch epoch = {});
+  // A file, or a folder with all in it.
+  void remove(const std::string& name);
+  void prune(const Pruning& pruning);
   // Cuts the logs of earlier epochs back to what the ledger has of them. One of its epoch must have been committed.
   void drop_abandoned_records(const Ledger& ledger);
   // Gives this run its own names for the logs and checkpoints in another run's folder.
@@ -64,7 +64,7 @@ class FileStore {
   Checksum recall(const std::string& name, uint64_t length);
   bool remember_if_sound(const StoredFile& file, const Checksum& checksum);
   bool counts_as_copy(const std::string& name);
-  [[noreturn]] void disown(const std::string& name);
+  void disown(const std::string& name);
   void cut_back(const std::string& name, uint64_t length);
   void make_folders_for(const std::string& name) const;
 

@@ -94,8 +94,8 @@ MemoryAddress HostEngine::memory_address() const {
 
 void HostEngine::request_hold() { state_->order({Order::Kind::kHold}); }
 
-void HostEngine::checkpoint(Instant at, const std::filesystem::path& folder) {
-  state_->order({Order::Kind::kCheckpoint, at, folder.string()});
+void HostEngine::checkpoint(Instant at, const std::filesystem::path& folder, Instant committed) {
+  state_->order({Order::Kind::kCheckpoint, at, folder.string(), committed});
 }
 
 void HostEngine::release() { state_->order({Order::Kind::kRelease}); }

@@ -11,7 +11,8 @@ struct Order {
   Kind kind = Kind::kHold;
   Instant at;
   std::string folder;
-  SIMCLOCK_FIELDS(kind, at, folder)
+  Instant committed;  // Of the last checkpoint that counts.
+  SIMCLOCK_FIELDS(kind, at, folder, committed)
 };
 
 // A worker's line to its agent. Both calls may block.

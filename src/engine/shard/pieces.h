@@ -1,10 +1,12 @@
 #pragma once
 
-// The files of a checkpoint. Each is one zstd stream with a checksum.
+// One worker's files in a checkpoint: its network piece, and the packs that hold its guests' images.
 
 #include <filesystem>
 #include <functional>
 
+#include "engine/images/image_writer.h"
+#include "engine/shard/agent_line.h"
 #include "engine/shard/forwarder.h"
 #include "engine/shard/guest_pool.h"
 
@@ -13,13 +15,14 @@ namespace simclock::engine {
 struct NetworkPiece {
   ForwarderState forwarder;
   std::vector<Ledger> ledgers;
-  SIMCLOCK_FIELDS(forwarder, ledgers)
+  std::map<GuestId, std::vector<ChunkSpan>> recipes;
+  SIMCLOCK_FIELDS(forwarder, ledgers, recipes)
 };
 
-void write_piece(const std::filesystem::path& path, const std::function<void(ByteSink&)>& write);
-void read_piece(const std::filesystem::path& path, const std::function<void(ByteSource&)>& read);
+// If the disk lacks room, it leaves no file and says so in its answer.
+CheckpointWritten write_pieces(const Order& order, uint32_t shard, Forwarder& forwarder, GuestPool& guests,
+                               ImageMemory& memory);
 
-void write_network_piece(const std::filesystem::path& path, const NetworkPiece& piece);
 NetworkPiece read_network_piece(const std::filesystem::path& path);
 
 }  // namespace simclock::engine

@@ -4,8 +4,8 @@
 
 #include "base/buffer.h"
 #include "base/coarse_clock.h"
-#include "base/disk_reserve.h"
 #include "base/error.h"
+#include "engine/images/image_reader.h"
 #include "engine/shard/pieces.h"
 
 namespace simclock::engine {
@@ -61,9 +61,11 @@ void Shard::start_guests(const GuestFactory& make_guest) {
 void Shard::restore(const RestorePoint& point, const GuestFactory& make_guest) {
   const std::filesystem::path folder = point.folder;
   std::vector<Ledger> ledgers(setup_.layout.order.guests.size());
+  decltype(NetworkPiece::recipes) recipes;
   for (uint32_t number = 0; number < point.network_pieces; ++number) {
     NetworkPiece piece = read_network_piece(folder / network_piece_name(number));
     clock_ = std::min(clock_, interval_start(forwarder_.restore(piece.forwarder)));
+    recipes.merge(piece.recipes);
     for (Ledger& ledger : piece.ledgers) {
       for (const auto& [pick, at] : ledger.watched.last_matches) {
         exchange_.publish_sighting(pick, events::Sighting::of(ledger.guest, at));
@@ -79,9 +81,10 @@ void Shard::restore(const RestorePoint& point, const GuestFactory& make_guest) {
     }
     exchange_.publish_news(shard, news_from(its_own));
   }
+  ImageReader images(images_.chunks, point.packs, point.at);
   for (const GuestId guest : setup_.plan.shards[setup_.id].guests) {
-    read_piece(folder / guest_piece_name(guest),
-               [&](ByteSource& image) { guests_.add(ledgers[guest], make_guest(guest, slot_of(guest), &image)); });
+    images.restore(guest, recipes.at(guest),
+                   [&](ByteSource& image) { guests_.add(ledgers[guest], make_guest(guest, slot_of(guest), &image)); });
   }
 }
 
@@ -227,32 +230,9 @@ void Shard::obey_orders() {
   }
 }
 
-void Shard::write_pieces(const std::filesystem::path& folder, std::vector<std::string>& names) {
-  std::filesystem::create_directories(folder);
-  const std::vector<Ledger> ledgers = guests_.ledgers();
-  write_network_piece(folder / names.emplace_back(network_piece_name(setup_.id)), {forwarder_.save(clock_), ledgers});
-  for (uint32_t local = 0; local < ledgers.size(); ++local) {
-    write_piece(folder / names.emplace_back(guest_piece_name(ledgers[local].guest)),
-                [&](ByteSink& image) { guests_.guest(local).save(image); });
-  }
-}
-
 void Shard::take_checkpoint(const Order& order) {
-  const std::filesystem::path folder = order.folder;
   segments_.cut();
-  CheckpointWritten written{.shard = setup_.id, .at = clock_, .began = coarse_wall_time()};
-  try {
-    write_pieces(folder, written.pieces);
-  } catch (const std::system_error& error) {
-    if (!is_lack_of_room(error)) {
-      throw;
-    }
-    written.fits = false;
-    for (const std::string& piece : std::exchange(written.pieces, {})) {
-      std::filesystem::remove(folder / piece);
-    }
-  }
-  agent_.report(written);
+  agent_.report(write_pieces(order, setup_.id, forwarder_, guests_, images_));
   odd_checkpoints_ = !odd_checkpoints_;
   hold_ = kNever;
   checkpoint_.reset();

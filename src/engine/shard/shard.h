@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "engine/images/image_writer.h"
 #include "engine/shard/agent_line.h"
 #include "engine/shard/forwarder.h"
 #include "engine/shard/guest_pool.h"
@@ -42,7 +43,6 @@ class Shard final : private Forwarder::Exits {
   void receive_packets();
   void read_news();
   void obey_orders();
-  void write_pieces(const std::filesystem::path& folder, std::vector<std::string>& names);
   void take_checkpoint(const Order& order);
   void finish();
 
@@ -76,6 +76,7 @@ class Shard final : private Forwarder::Exits {
 
   Instant hold_ = kNever;
   std::optional<Order> checkpoint_;
+  ImageMemory images_;
   uint32_t orders_seen_ = 0;
   bool odd_checkpoints_ = false;
 };

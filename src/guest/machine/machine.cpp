@@ -36,6 +36,14 @@ class WorkerSink : public ByteSink {
     const Machine::WorkerScope scope;
     sink_.write(bytes);
   }
+  void write_named(uint64_t name, const std::function<void()>& write_them) override {
+    Machine& machine = Machine::current();
+    const Machine::WorkerScope scope;
+    sink_.write_named(name, [&] {
+      const Machine::Scope guests_scope(machine);
+      write_them();
+    });
+  }
 
  private:
   ByteSink& sink_;

@@ -20,6 +20,9 @@ struct Parcel {
   size_t size;
   size_t wanted;  // By a child that reads. A checkpoint must not be read past its end.
   bool last;
+  // Where each write ends. A checkpoint finds unchanged pages only if they begin where they did.
+  size_t writes;
+  std::array<uint32_t, 256> write_ends;
   std::array<uint8_t, 256 * kKiB> bytes;
 };
 Parcel* parcel = nullptr;
@@ -33,19 +36,20 @@ class HostProcesses::Courier : public ByteSink, public ByteSource {
 
   void write(ByteView bytes) override {
     while (!bytes.empty()) {
-      if (parcel->size == parcel->bytes.size()) {
+      if (parcel->bytes.size() - parcel->size < kPageSize || parcel->writes == parcel->write_ends.size()) {
         send();
       }
-      const size_t size = std::min(bytes.size(), parcel->bytes.size() - parcel->size);
+      const size_t size = std::min(bytes.size(), (parcel->bytes.size() - parcel->size) / kPageSize * kPageSize);
       std::memcpy(&parcel->bytes[parcel->size], bytes.data(), size);
       parcel->size += size;
+      parcel->write_ends[parcel->writes++] = parcel->size;
       bytes = bytes.subspan(size);
     }
   }
 
   void send() {
     hosts_.pass_turn(other_end_);
-    parcel->size = 0;
+    parcel->size = parcel->writes = 0;
   }
 
   void read(MutableByteView bytes) override {
@@ -129,7 +133,9 @@ void HostProcesses::save_space(const AddressSpace& space, Family& family, ByteSi
   begin_errand({.run = send_space, .family = &family});
   while (!parcel->last) {
     pass_turn(*space.host_);
-    image.write({parcel->bytes.data(), parcel->size});
+    for (size_t write = 0, start = 0; write < parcel->writes; start = parcel->write_ends[write++]) {
+      image.write({&parcel->bytes[start], parcel->write_ends[write] - start});
+    }
   }
 }
 
@@ -162,7 +168,7 @@ void HostProcesses::copy_workers_space(HostProcess& to) {
 
 void HostProcesses::begin_errand(Errand errand) {
   errand_ = errand;
-  parcel->size = 0;
+  parcel->size = parcel->writes = 0;
   parcel->last = false;
 }
 

@@ -1,0 +1,158 @@
+#include "engine/images/chunk_index.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+
+namespace simclock::engine {
+namespace {
+
+constexpr size_t kShortestSharedChunk = 512;
+// With two copies, this leaves room for the next checkpoint within two and a half times the guests' state.
+constexpr double kMostStoredForEachByteUsed = 1.12;
+// Each checkpoint adds a pack or two, and every pack is a file to check, copy and list.
+constexpr uint64_t kSmallPackBytes = 8 << 20;
+constexpr size_t kMostSmallPacks = 12;
+
+}  // namespace
+
+void extend(std::vector<ChunkSpan>& spans, const ChunkSpan& span) {
+  if (!spans.empty() && spans.back().pack == span.pack && spans.back().first + spans.back().count == span.first) {
+    spans.back().count += span.count;
+  } else {
+    spans.push_back(span);
+  }
+}
+
+ChunkHash ChunkHash::of(ByteView chunk, GuestId guest) {
+  const XXH128_hash_t hash = XXH3_128bits(chunk.data(), chunk.size());
+  return {hash.low64 ^ (chunk.size() < kShortestSharedChunk ? mix64(guest) : 0), hash.high64};
+}
+
+void ChunkIndex::add_pack(PackId pack, Instant made_at) { packs_[pack] = {pack, made_at}; }
+
+void ChunkIndex::set_size(PackId pack, uint64_t stored_bytes, uint64_t plain_bytes) {
+  packs_.at(pack).stored_bytes = stored_bytes;
+  packs_.at(pack).plain_bytes = plain_bytes;
+}
+
+void ChunkIndex::add_chunk(PackId pack, uint32_t number, const ChunkHash& hash, size_t length) {
+  Pack& holder = packs_.at(pack);
+  if (number >= holder.chunks.size()) {
+    holder.chunks.resize(number + 1);
+  }
+  holder.chunks[number].hash = hash;
+  holder.chunks[number].length = length;
+  places_.insert_or_assign(hash.low, Place{&holder, number});
+  mark_used(holder, number);
+}
+
+void ChunkIndex::mark_used(Pack& pack, uint32_t number) const {
+  Chunk& chunk = pack.chunks[number];
+  pack.used_bytes += std::exchange(chunk.used_in, checkpoint_) == checkpoint_ ? 0 : chunk.length;
+}
+
+std::optional<ChunkIndex::Found> ChunkIndex::use(const ChunkHash& hash) {
+  // What has not changed comes in the order that it did before, and this saves a look into a table of megabytes.
+  Place place{last_found_.pack, last_found_.number + 1};
+  const auto is_there = [&] {
+    return place.number < place.pack->chunks.size() && place.pack->chunks[place.number].hash == hash;
+  };
+  if (place.pack == nullptr || place.pack->is_leaving || !is_there()) {
+    const auto listed = places_.find(hash.low);
+    if (listed == places_.end()) {
+      return std::nullopt;
+    }
+    if (place = listed->second; !is_there()) {
+      return std::nullopt;
+    }
+  }
+  last_found_ = place;
+  if (!place.pack->is_leaving) {
+    mark_used(*place.pack, place.number);
+  }
+  return Found{{place.pack->id, place.number, 1}, place.pack->is_leaving};
+}
+
+bool ChunkIndex::use(const std::vector<ChunkSpan>& spans) {
+  if (!std::ranges::all_of(spans, [this](const ChunkSpan& span) {
+        return packs_.contains(span.pack) && !packs_.at(span.pack).is_leaving;
+      })) {
+    return false;
+  }
+  for (const ChunkSpan& span : spans) {
+    Pack& pack = packs_.at(span.pack);
+    for (uint32_t number = span.first; number < span.first + span.count; ++number) {
+      mark_used(pack, number);
+    }
+  }
+  return true;
+}
+
+template <class Predicate>
+void ChunkIndex::forget_packs_if(Predicate predicate) {
+  last_found_ = {};
+  std::erase_if(packs_, [&](const auto& entry) {
+    const Pack& pack = entry.second;
+    if (!predicate(pack)) {
+      return false;
+    }
+    for (const Chunk& chunk : pack.chunks) {
+      if (const auto place = places_.find(chunk.hash.low); place != places_.end() && place->second.pack == &pack) {
+        places_.erase(place);
+      }
+    }
+    return true;
+  });
+}
+
+void ChunkIndex::begin_checkpoint(Instant committed) {
+  forget_packs_if([&](const Pack& pack) { return pack.made_at > committed; });
+  ++checkpoint_;
+  for (auto& [id, pack] : packs_) {
+    pack.used_bytes = 0;
+  }
+}
+
+void ChunkIndex::end_checkpoint() {
+  forget_packs_if([](const Pack& pack) { return pack.used_bytes == 0; });
+  std::vector<Pack*> packs;
+  for (auto& [id, pack] : packs_) {
+    packs.push_back(&pack);
+  }
+  empty_wasteful(packs);
+  merge_small(packs);
+}
+
+// Below half, emptying a pack writes less than has changed in it. Above, it is done only for lack of space.
+void ChunkIndex::empty_wasteful(std::vector<Pack*> packs) {
+  const auto share_used = [](const Pack* pack) { return static_cast<double>(pack->used_bytes) / pack->plain_bytes; };
+  std::ranges::sort(packs, {}, share_used);
+  double excess = 0;
+  for (const Pack* pack : packs) {
+    excess += pack->stored_bytes - kMostStoredForEachByteUsed * pack->used_bytes;
+  }
+  for (Pack* pack : packs) {
+    pack->is_leaving = share_used(pack) < (excess > 0 ? 1 / kMostStoredForEachByteUsed : 0.5);
+    excess -= pack->is_leaving ? pack->stored_bytes * (1 - share_used(pack)) : 0;
+  }
+}
+
+// A pack joins the smaller ones only if they double it, so that no chunk is moved many times.
+void ChunkIndex::merge_small(std::vector<Pack*> packs) {
+  std::erase_if(packs, [](const Pack* pack) { return pack->is_leaving || pack->stored_bytes >= kSmallPackBytes; });
+  if (packs.size() <= kMostSmallPacks) {
+    return;
+  }
+  std::ranges::sort(packs, {}, &Pack::used_bytes);
+  size_t merged = 0;
+  uint64_t smaller = 0;
+  for (size_t at = 0; at < packs.size(); smaller += packs[at++]->used_bytes) {
+    merged = packs[at]->used_bytes <= smaller ? at + 1 : merged;
+  }
+  for (Pack* pack : std::span(packs).first(merged)) {
+    pack->is_leaving = true;
+  }
+}
+
+}  // namespace simclock::engine

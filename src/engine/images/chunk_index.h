@@ -1,0 +1,92 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "base/packet.h"
+#include "base/time.h"
+#include "engine/images/pack.h"
+
+namespace simclock::engine {
+
+// Chunks that follow each other in a pack.
+struct ChunkSpan {
+  PackId pack = 0;
+  uint32_t first = 0;
+  uint32_t count = 0;
+  SIMCLOCK_FIELDS(pack, first, count)
+};
+
+// Appends `span`, or lengthens the last one if it goes on from there.
+void extend(std::vector<ChunkSpan>& spans, const ChunkSpan& span);
+
+struct ChunkHash {
+  uint64_t low = 0;
+  uint64_t high = 0;
+
+  // A short chunk is its guest's alone, so that no guest needs another's pack for the sake of a few bytes.
+  static ChunkHash of(ByteView chunk, GuestId guest);
+  bool operator==(const ChunkHash&) const = default;
+};
+
+// What one worker knows of the packs that its last checkpoint needs: where a chunk is, by its contents, and how much of
+// each pack is still in use. No I/O.
+class ChunkIndex {
+ public:
+  struct Found {
+    ChunkSpan place;
+    bool is_leaving = false;  // Its pack is being emptied, so the chunk must be written again.
+  };
+
+  // `made_at` is the instant of the checkpoint that wrote it, or of one that is committed and needs it.
+  void add_pack(PackId pack, Instant made_at);
+  void set_size(PackId pack, uint64_t stored_bytes, uint64_t plain_bytes);
+  // The chunk is in use.
+  void add_chunk(PackId pack, uint32_t number, const ChunkHash& hash, size_t length);
+
+  // Both count what they find as in use, unless it is leaving. The second returns whether all of it may stay.
+  std::optional<Found> use(const ChunkHash& hash);
+  bool use(const std::vector<ChunkSpan>& spans);
+
+  // Forgets packs that were made after the last checkpoint to be committed.
+  void begin_checkpoint(Instant committed);
+  // Forgets the packs that it does not use, since the hosts will remove them, and chooses those that the next
+  // checkpoint is to empty.
+  void end_checkpoint();
+
+ private:
+  struct Chunk {
+    ChunkHash hash;
+    uint32_t length = 0;
+    uint32_t used_in = 0;  // The number of a checkpoint.
+  };
+  struct Pack {
+    PackId id = 0;
+    Instant made_at;
+    std::vector<Chunk> chunks;
+    uint64_t stored_bytes = 0;
+    uint64_t plain_bytes = 0;
+    uint64_t used_bytes = 0;
+    bool is_leaving = false;
+  };
+  struct Place {
+    Pack* pack = nullptr;
+    uint32_t number = 0;
+  };
+
+  void mark_used(Pack& pack, uint32_t number) const;
+  static void empty_wasteful(std::vector<Pack*> packs);
+  static void merge_small(std::vector<Pack*> packs);
+  template <class Predicate>
+  void forget_packs_if(Predicate predicate);
+
+  std::map<PackId, Pack> packs_;
+  std::unordered_map<uint64_t, Place> places_;  // By the low half of the hash.
+  Place last_found_;
+  uint32_t checkpoint_ = 1;
+};
+
+}  // namespace simclock::engine

@@ -1,0 +1,213 @@
+// Guests' images through a row of checkpoints, with the files removed that the hosts would remove.
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "base/hash.h"
+#include "base/random.h"
+#include "engine/images/image_reader.h"
+#include "engine/images/image_writer.h"
+#include "support/scratch_folder.h"
+
+namespace simclock::engine {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kPage = kLongestChunk;
+
+class Images : public testing::Test {
+ protected:
+  void scramble(GuestId guest, size_t page) {
+    for (size_t at = 0; at < kPage; at += sizeof(uint64_t)) {
+      copy_bytes(bytes_of(random_.next()), &guests_[guest][page * kPage + at]);
+    }
+  }
+
+  void add_guest(GuestId guest, size_t pages) {
+    guests_[guest].resize(pages * kPage);
+    for (size_t page = 0; page < pages; ++page) {
+      scramble(guest, page);
+    }
+  }
+
+  // Returns the bytes that it wrote.
+  uint64_t checkpoint(bool commits = true) {
+    now_ += 1s;
+    const fs::path folder = disk_.path / std::to_string(to_ns(now_));
+    fs::create_directory(folder);
+    const uint64_t before = stored();
+    ImageWriter writer(memory_, folder, 0, now_, committed_at_);
+    std::map<GuestId, StoredImage> images;
+    for (const auto& [guest, state] : guests_) {
+      images[guest] = writer.add(guest, [&, &state = state](ByteSink& sink) { save(state, sink); });
+    }
+    writer.finish();
+    const uint64_t written = stored() - before;
+    if (commits) {
+      committed_at_ = now_;
+      committed_ = std::move(images);
+      committed_guests_ = guests_;
+    }
+    for (const std::string& file : files()) {
+      if (std::ranges::none_of(
+              committed_, [&](const auto& image) { return image.second.packs.contains(pack_at(file).value_or(0)); })) {
+        fs::remove(file);
+      }
+    }
+    return written;
+  }
+
+  void save(const Bytes& state, ByteSink& sink) {
+    sink.write(bytes_of(state.size()));
+    const auto write_state = [&] {
+      ++reads_;
+      sink.write(state);
+    };
+    names_state_ ? sink.write_named(hash64(state), write_state) : write_state();
+  }
+
+  // As a new worker, from the last checkpoint that was committed.
+  void restore() {
+    memory_ = {};
+    ImageReader reader(memory_.chunks, files(), committed_at_);
+    guests_.clear();
+    for (const auto& [guest, image] : committed_) {
+      Bytes& state = guests_[guest];
+      reader.restore(guest, image.recipe, [&](ByteSource& source) {
+        size_t size = 0;
+        source.read(mutable_bytes_of(size));
+        state.resize(size);
+        source.read(state);
+      });
+    }
+    EXPECT_TRUE(guests_ == committed_guests_);
+  }
+
+  [[nodiscard]] std::vector<std::string> files() const {
+    std::vector<std::string> paths;
+    for (const auto& entry : fs::recursive_directory_iterator(disk_.path)) {
+      if (entry.is_regular_file()) {
+        paths.push_back(entry.path());
+      }
+    }
+    return paths;
+  }
+
+  [[nodiscard]] uint64_t stored() const {
+    uint64_t bytes = 0;
+    for (const std::string& file : files()) {
+      bytes += fs::file_size(file);
+    }
+    return bytes;
+  }
+
+  Random random_{1, "images"};
+  ScratchFolder disk_;
+  ImageMemory memory_;
+  Instant now_;
+  Instant committed_at_;
+  std::map<GuestId, Bytes> guests_;
+  std::map<GuestId, Bytes> committed_guests_;
+  std::map<GuestId, StoredImage> committed_;
+  bool names_state_ = false;
+  uint64_t reads_ = 0;
+};
+
+TEST_F(Images, TakeOnlyWhatHasChangedAlsoAfterARestore) {
+  add_guest(0, 1000);
+  EXPECT_GT(checkpoint(), 1000 * kPage);
+  EXPECT_EQ(checkpoint(), 0U);
+  scramble(0, 7);
+  EXPECT_LT(checkpoint(), kPage + 500);
+  restore();
+  scramble(0, 900);
+  EXPECT_LT(checkpoint(), kPage + 500);
+  restore();
+}
+
+TEST_F(Images, HoldEqualPagesOnce) {
+  add_guest(0, 100);
+  for (GuestId guest = 1; guest < 50; ++guest) {
+    guests_[guest] = guests_[0];
+  }
+  EXPECT_LT(checkpoint(), 102 * kPage);
+  restore();
+}
+
+TEST_F(Images, DoNotAskAgainForNamedBytes) {
+  names_state_ = true;
+  add_guest(0, 10);
+  for (int times = 0; times < 3; ++times) {
+    checkpoint();
+  }
+  EXPECT_EQ(reads_, 1U);
+  scramble(0, 3);
+  checkpoint(false);
+  checkpoint();
+  restore();
+}
+
+TEST_F(Images, OfAHotTenthCostLittleMoreThanThat) {
+  constexpr size_t kPages = 2000;
+  add_guest(0, kPages);
+  checkpoint();
+  uint64_t written = 0;
+  for (int times = 0; times < 20; ++times) {
+    for (size_t page = 0; page < kPages; page += 10) {
+      scramble(0, page);
+    }
+    written += checkpoint();
+  }
+  EXPECT_LT(written, 2 * 20 * kPages / 10 * kPage);
+  EXPECT_LT(stored(), 1.15 * kPages * kPage);
+  restore();
+}
+
+TEST_F(Images, ThatOnlyGrowStayInFewPacks) {
+  for (GuestId guest = 0; guest < 100; ++guest) {
+    add_guest(guest, 2);
+    checkpoint();
+    EXPECT_LT(files().size(), 20U);
+  }
+  restore();
+}
+
+TEST_F(Images, ComeBackWholeThroughAnyChangesAndAbandonedCheckpoints) {
+  for (GuestId guest = 0; guest < 4; ++guest) {
+    add_guest(guest, 50);
+  }
+  checkpoint();
+  for (int step = 0; step < 300 && !HasFailure(); ++step) {
+    names_state_ = random_.chance(0.7);
+    for (uint64_t changes = random_.below(60); changes > 0; --changes) {
+      scramble(random_.below(3), random_.below(50));
+    }
+    if (random_.chance(0.1)) {
+      guests_[random_.below(4)] = committed_guests_[random_.below(4)];
+    }
+    checkpoint(random_.chance(0.7));
+    if (random_.chance(0.2)) {
+      restore();
+    }
+  }
+}
+
+TEST_F(Images, AreCheckedWhenRead) {
+  add_guest(0, 40);
+  checkpoint();
+  const std::string file = files().front();
+  const std::string sound = read_file(file);
+  for (size_t at = 9; at < sound.size(); at += at + 200 < sound.size() ? 7001 : 11) {
+    std::string damaged = sound;
+    damaged[at] ^= 4;
+    replace_file(file, as_view(damaged));
+    EXPECT_ANY_THROW(restore()) << at;
+    replace_file(file, as_view(sound.substr(0, at)));
+    EXPECT_ANY_THROW(restore()) << at;
+  }
+}
+
+}  // namespace
+}  // namespace simclock::engine
