@@ -216,6 +216,10 @@ IN_EVIDENCE = {
         "records_match_what_guests_saw",
         lambda it: change_a_datagram(it, lambda packet: [packet._replace(arrival=None, delivered=None)]),
     ),
+    "a guest that is off is delivered a packet": (
+        "guests_lose_what_their_events_say",
+        lambda it: it.run["guests"][1].update(events=[{"at_ns": 1, "kind": "kill"}]),
+    ),
     "a repeat differs": ("repeats_are_equal", repeat_differently),
     "output is shown before it is saved": ("saved_survives_any_one_host", show_what_one_host_has),
     "a packet's fate is not saved": ("saved_survives_any_one_host", save_without_a_packet_s_fate),

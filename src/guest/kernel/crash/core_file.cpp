@@ -123,7 +123,7 @@ Elf64_Phdr write_segment(const Region& region, uint64_t offset, machine::OwnPage
   const auto copy = [&](Range run) { copy_pages(run, offset + run.start - kept.start, file); };
   if (region.file || region.kind == machine::RegionKind::kVdso) {
     copy(kept);
-  } else if (kept.size() > 0) {
+  } else if (!kept.empty()) {
     own_pages.for_each(kept, copy);
   }
   const auto flag = [&](int protection, uint32_t bit) { return (region.protection & protection) != 0 ? bit : 0; };

@@ -1,8 +1,8 @@
 #include "guest/kernel/net/proc_net.h"
 
 #include <netinet/tcp.h>
+#include <boost/algorithm/string.hpp>
 #include <map>
-#include <ranges>
 
 #include <algorithm>
 #include <cinttypes>
@@ -47,8 +47,9 @@ std::string socket_table(const Subject& about, sa_family_t family, int protocol)
 std::string counter_lines(const std::string& heading, std::string_view names,
                           const std::map<std::string_view, int64_t>& values) {
   std::string numbers;
-  for (const auto name : std::views::split(names, ' ')) {
-    const auto found = values.find(std::string_view(name.begin(), name.end()));
+  std::vector<std::string> columns;
+  for (const std::string& name : boost::split(columns, names, boost::is_space())) {
+    const auto found = values.find(name);
     numbers += " " + std::to_string(found != values.end() ? found->second : 0);
   }
   return heading + ": " + std::string(names) + "\n" + heading + ":" + numbers + "\n";

@@ -2,7 +2,7 @@
 
 #include <sys/inotify.h>
 #include <sys/sysmacros.h>
-#include <ranges>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include <algorithm>
 
@@ -49,7 +49,7 @@ std::string Node::path() const {
     names.emplace_back(node->name_);
   }
   std::string path;
-  for (const std::string_view name : names | std::views::reverse) {
+  for (const std::string_view name : boost::adaptors::reverse(names)) {
     path.append("/").append(name);
   }
   return path.empty() ? "/" : path;
