@@ -39,7 +39,7 @@ We began with Linux's times for every model. Real CPU seconds on one core, two o
 | `dd bs=512` into `cat`, for each 500,000 blocks | 0.25 | 4 to 11 (not pinned) | 0.27 | 0.33 |
 | Java, filling tree maps with a call between | 1.7 to 2.0 | | 4.3 | 1.0 |
 
-- **Batches.** Every other write woke `cat` and gave it the core, as on Linux. But for us that is a change of host process.
+- **Batches.** Many writes woke `cat` and gave it the core, as on Linux. But for us that is a change of host process.
   Now a thread that wakes another process may finish 100 µs first. That brings starvation back for locks between processes,
   so every 32nd such wake-up is prompt.
 - **Short turns.** Under `free` a 3 ms slice is 6,000 calls, so the JVM's compiler hardly ran and the program stayed in the
@@ -69,7 +69,7 @@ core, as beside `ksoftirqd`.
 ## What stays of the old counting
 
 Under `modelled`, nothing goes back to a checkpoint, takes single steps or has a slow clock read. We had hoped to drop those
-for `free` too, by always running it from translations and ignoring the count. Real CPU seconds, medians of three:
+for `free` too, by always running it from translations and ignoring the count. Real CPU seconds, from two or three runs:
 
 | | `free`, natively | From translations |
 | --- | --- | --- |

@@ -4,6 +4,7 @@
 #   conformance.<area>.<behaviour>.free_guest   the same with `cpu: free`, unless its options choose a model
 # A line of the file may hold one of these:
 #   // guest-options: OPTIONS    for run-guests
+#   // also-on-cores: N          adds a test, .cores_guest, with that many cores
 #   // link-options: OPTIONS
 #   // beside: COMMAND           runs in guest0, which makes the program's guest guest1
 #   // native-wrapper: SCRIPT    from this folder, to run it on Linux
@@ -60,7 +61,7 @@ foreach(source ${sources})
   cmake_language(CALL build_${CMAKE_MATCH_3} ${target} ${source} ${program})
   add_dependencies(conformance ${target})
 
-  foreach(name guest-options beside native-wrapper guest-wrapper guest-only)
+  foreach(name guest-options also-on-cores beside native-wrapper guest-wrapper guest-only)
     string(REPLACE - _ variable ${name})
     conformance_directive(${source} ${name} ${variable})
   endforeach()
@@ -78,6 +79,11 @@ foreach(source ${sources})
     add_test(NAME ${target}.free_guest COMMAND ${guest_wrapper} $<TARGET_FILE:run-guests> --variations --cpu free
                                                ${guest_options} -- ${beside} ${program})
     set_tests_properties(${target}.free_guest PROPERTIES TIMEOUT 300)
+  endif()
+  if(also_on_cores)
+    add_test(NAME ${target}.cores_guest
+             COMMAND $<TARGET_FILE:run-guests> --variations --cores ${also_on_cores} ${guest_options} -- ${program})
+    set_tests_properties(${target}.cores_guest PROPERTIES TIMEOUT 300)
   endif()
   if(NOT guest_only)
     add_test(NAME ${target}.native COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/in-empty-folder ${native_wrapper} ${program})

@@ -1,5 +1,6 @@
 // guest-only: every clock that its threads, handlers and children read must be the same however the guest is run
 // guest-options: --copies 2 --drift-ppb 12345 --latency-us 3
+// also-on-cores: 3
 #include <arpa/inet.h>
 #include <poll.h>
 #include <pthread.h>

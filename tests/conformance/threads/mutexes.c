@@ -1,4 +1,5 @@
 // Plain, priority-inheritance and robust mutexes exclude, also between processes and past their owner's death.
+// also-on-cores: 3
 #include <pthread.h>
 #include <sched.h>
 #include <sys/mman.h>

@@ -1,4 +1,5 @@
 // A thread gets a mutex, a rwlock and a semaphore that another takes again as soon as it has let go.
+// also-on-cores: 3
 #include <pthread.h>
 #include <semaphore.h>
 #include <stdatomic.h>

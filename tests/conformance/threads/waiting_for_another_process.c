@@ -1,4 +1,5 @@
 // A process gets a shared mutex that another takes again as soon as it has let go.
+// also-on-cores: 3
 #include <pthread.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
