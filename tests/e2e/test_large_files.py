@@ -83,6 +83,17 @@ def test_equal_files_that_guests_wrote_are_recorded_once_and_keep_their_modes(si
     run.verify()
 
 
+@pytest.mark.parametrize("kind", ["process", "vm"])
+def test_copies_of_a_sent_file_are_not_recorded(simclock, data, kind):
+    simclock("build-vm-kernel")
+    scenario = holders("cat data >copy; echo short >note")
+    scenario["guests"]["a"]["kind"] = kind
+    run = simclock.run(scenario)
+    assert disk_used_by(run.dir / "records") < MIB
+    assert [(run.files("a2") / name).read_bytes() for name in ("data", "copy", "note")] == [DATA, DATA, b"short\n"]
+    run.verify()
+
+
 def test_verify_finds_bytes_in_what_was_a_hole(simclock):
     run = simclock.run({"duration": "1s", "guests": {"a": {"run": "truncate -s 1G sparse"}}})
     with (run.files("a") / "sparse").open("r+b") as file:

@@ -137,6 +137,7 @@ std::vector<guest::Sighting> describe_bundle(const std::vector<BundleEntry>& bun
         guest::HostFileStatus{.mode = S_IFREG | mode_of(entry), .size = size_of(entry)});
     if (entry.sent_as) {
       add(guest::Sighting::Kind::kSentAs, *entry.sent_as);
+      facts.push_back({guest::Sighting::Kind::kSentAs, entry.sent_as->name()});
       continue;
     }
     Checksum checksum;

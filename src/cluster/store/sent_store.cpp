@@ -1,6 +1,7 @@
 #include "cluster/store/sent_store.h"
 
 #include <fcntl.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include "base/on_exit.h"
@@ -16,6 +17,8 @@ namespace fs = std::filesystem;
 constexpr const char* kSentFolder = "sent";
 constexpr size_t kSyncsAtOnce = 16;
 constexpr uint64_t kBytesBetweenFlushes = 8 << 20;
+// Other runs' records need the last of the disk.
+constexpr uint64_t kLeastFreeBytes = 2 * kBytesBetweenFlushes;
 
 // Writes a file and its sums, which lie far apart.
 class Intake {
@@ -39,6 +42,9 @@ class Intake {
       write_sums();
       sync_file_range(file_.get(), 0, static_cast<off_t>(end_), SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE);
       flushed_ = end_;
+      if (struct statvfs disk{}; fstatvfs(file_.get(), &disk) == 0 && disk.f_bavail * disk.f_frsize < kLeastFreeBytes) {
+        throw std::system_error(ENOSPC, std::generic_category());
+      }
     }
   }
 

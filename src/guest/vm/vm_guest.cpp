@@ -6,6 +6,7 @@
 #include "events/timeline.h"
 #include "guest/guest.h"
 #include "guest/kernel/services.h"
+#include "guest/sent_file.h"
 #include "guest/vm/board.h"
 #include "guest/vm/input_log.h"
 #include "guest/vm/vm_folder.h"
@@ -273,10 +274,19 @@ class VmGuest final : public guest::Guest, private Board::Listener {
     }
     if (notice.kind == Notice::Kind::kFileBegin) {
       files_->begin(as_text(bytes), notice.value);
+      wants_contents_ = true;
+    } else if (notice.kind == Notice::Kind::kFileId && bytes.size() == sizeof(ContentId)) {
+      const auto id = load<ContentId>(bytes.data());
+      wants_contents_ =
+          id.size <= guest::FileSink::kLargestUnshared || !files_->end_by_reference(id, guest::was_sent(id));
     } else if (notice.kind == Notice::Kind::kFileContents) {
-      files_->contents(notice.value, bytes);
+      if (wants_contents_) {
+        files_->contents(notice.value, bytes);
+      }
     } else if (notice.kind == Notice::Kind::kFileEnd) {
-      files_->end(notice.value);
+      if (wants_contents_) {
+        files_->end(notice.value);
+      }
     } else {
       files_ = nullptr;
     }
@@ -301,6 +311,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   NoSink no_sink_;
   guest::Sink* sink_ = &no_sink_;
   guest::FileSink* files_ = nullptr;
+  bool wants_contents_ = false;  // Of the file that is being handed back.
   bool has_booted_ = false;
   bool is_paused_ = false;
   bool is_settled_ = false;

@@ -5,6 +5,7 @@
 #include "guest/kernel/files/tree/special_nodes.h"
 #include "guest/kernel/files/tree/stored_directory.h"
 #include "guest/machine/machine.h"
+#include "guest/sent_file.h"
 
 namespace simclock::kernel {
 namespace {
@@ -27,7 +28,7 @@ bool refer_to(const Contents& contents, guest::FileSink& sink) {
   }
   const ContentId id = sent.value_or(summer.finish(contents.size()));
   const machine::Machine::WorkerScope scope;
-  return sink.end_by_reference(id, sent.has_value());
+  return sink.end_by_reference(id, guest::was_sent(id));
 }
 
 void export_node(const Node& node, const std::string& path, guest::FileSink& sink) {

@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "base/file_descriptor.h"
+#include "base/content_id.h"
 #include "guest/vm/init/init.h"
 #include "guest/vm/linux/board/wire.h"
 
@@ -14,8 +14,9 @@ namespace {
 namespace fs = std::filesystem;
 
 // Holes are skipped.
-void export_contents(const fs::path& path) {
+void export_contents(const fs::path& path, uint64_t file_size) {
   const FileDescriptor file = FileDescriptor::open(path, O_RDONLY);
+  notify({Notice::Kind::kFileId}, bytes_of(content_id_of(file, file_size)));
   Bytes piece(SIMCLOCK_MAX_PAYLOAD - sizeof(Notice));
   for (off_t offset = 0; (offset = lseek(file.get(), offset, SEEK_DATA)) >= 0;) {
     const size_t size = file.read_fully(piece);
@@ -33,7 +34,7 @@ void export_entry(const fs::path& path) {
   const fs::path name = path.lexically_relative(scenario::kWorkingFolder);
   notify({.kind = Notice::Kind::kFileBegin, .value = status.st_mode}, as_view(name.native()));
   if (S_ISREG(status.st_mode)) {
-    export_contents(path);
+    export_contents(path, status.st_size);
   } else if (S_ISLNK(status.st_mode)) {
     notify({Notice::Kind::kFileContents}, as_view(fs::read_symlink(path).native()));
   }

@@ -39,6 +39,7 @@ struct Notice {
     kExited,        // `index` is the pid, and `value` the status.
     kTrouble,       // The bytes say why init cannot go on.
     kFileBegin,     // `value` is the mode, and the bytes are the path.
+    kFileId,        // The bytes are its ContentId, if it is a regular file.
     kFileContents,  // `value` is the offset.
     kFileEnd,       // `value` is the size.
     kFilesDone,
