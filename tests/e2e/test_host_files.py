@@ -276,7 +276,8 @@ def test_a_guests_file_that_the_host_spoils_is_made_again(simclock, use, change)
 
 
 def test_a_spoilt_file_enters_no_checkpoint(simclock):
-    scenario = {**owners("while sleep 0.1; do :; done"), "duration": FOR_EVER}
+    """Its guests go on changing its end, and never read its start."""
+    scenario = {**owners("while sleep 0.1; do echo >>own; done"), "duration": FOR_EVER}
     run = simclock.start(scenario, hosts=3, placement="spread", checkpoint_every="100ms")
     spoil_live_file(run, in_place)
     [recovery] = wait_for(lambda: run.summary["recoveries"], "a recovery")

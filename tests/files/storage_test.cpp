@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <filesystem>
+#include <set>
 
 #include "base/random.h"
 #include "guest/kernel/files/storage/descriptor_cache.h"
@@ -126,6 +127,31 @@ TEST_F(Storage, AFileKeepsItsBytesThroughEveryChangeAndMove) {
       copy_bytes(bytes, expected.data() + offset);
     }
   }
+}
+
+TEST_F(Storage, ACheckpointReadsOnlyTheStretchesThatHaveChanged) {
+  struct Remembering final : ByteSink {
+    void write(ByteView bytes) override { written += bytes.size(); }
+    void write_named(uint64_t name, const std::function<void()>& write_them) override {
+      if (names.insert(name).second) {
+        write_them();
+      }
+    }
+    std::set<uint64_t> names;
+    uint64_t written = 0;
+  } image;
+  const auto mebibytes_saved = [&] {
+    folder_.save(image);
+    return std::exchange(image.written, 0) >> 20;
+  };
+  ScratchFile file(folder_);
+  file.write(0, Bytes(8 << 20, 1));
+  EXPECT_EQ(mebibytes_saved(), 8);
+  EXPECT_EQ(mebibytes_saved(), 0);
+  file.write(3 << 20, as_view("gathered"));
+  EXPECT_EQ(mebibytes_saved(), 1);
+  file.fill_with_zeros(5 << 20, 1);
+  EXPECT_EQ(mebibytes_saved(), 1);
 }
 
 TEST_F(Storage, AHostThatCannotWriteEndsTheWorker) {
