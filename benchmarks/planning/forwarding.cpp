@@ -27,9 +27,9 @@ size_t bytes_in_use() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
 
 class Network final : public Forwarder::Exits {
  public:
-  Network(const scenario::Scenario& scenario, const Plan& plan, const Layout& layout) : plan_(plan) {
+  Network(const scenario::Scenario& scenario, const Plan& plan, const Layout& layout) : plan_(plan), picks_(scenario, {}) {
     for (ShardId shard = 0; shard < plan.shards.size(); ++shard) {
-      forwarders_.emplace_back(scenario, layout, shard, *this);
+      forwarders_.emplace_back(scenario, layout, shard, picks_, *this);
       for (const Lookahead& lookahead : layout.lookahead[shard]) {
         round_ = std::min(round_, lookahead.least());
       }
@@ -90,6 +90,7 @@ class Network final : public Forwarder::Exits {
   }
 
   const Plan& plan_;
+  events::Picks picks_;
   std::deque<Forwarder> forwarders_;
   size_t guests_ = 0;
   Duration round_ = kLongestRound;
