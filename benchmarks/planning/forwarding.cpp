@@ -27,7 +27,8 @@ size_t bytes_in_use() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
 
 class Network final : public Forwarder::Exits {
  public:
-  Network(const scenario::Scenario& scenario, const Plan& plan, const Layout& layout) : plan_(plan), picks_(scenario, {}) {
+  Network(const scenario::Scenario& scenario, const Plan& plan, const Layout& layout)
+      : plan_(plan), picks_(scenario, {}) {
     for (ShardId shard = 0; shard < plan.shards.size(); ++shard) {
       forwarders_.emplace_back(scenario, layout, shard, picks_, *this);
       for (const Lookahead& lookahead : layout.lookahead[shard]) {

@@ -13,6 +13,7 @@ guests:
   probe:
     count: "{{sites}}"
     at: "site{{index}}"
+    cpu: free      # it is the instrument, so its own computing may not blur what it measures
     run: "{{witness}} probe probe{{(index + 1) % count}}"
     expect: running
   server:

@@ -43,7 +43,7 @@ def test_a_full_uplink_blocks_and_never_drops(simclock, queue):
         print(taken, now() - start)
         out.send(b"end")
     """
-    source = python(script, "1s", access={"bandwidth": "10Mbps", "queue": queue})
+    source = python(script, "1s", access={"bandwidth": "10Mbps", "queue": queue}, cpu="free")
     result = run(simclock, source=source, sink=python(COUNT_DATAGRAMS))
     taken, seconds = result.stdout("source").split()
     assert int(taken) == 11
@@ -111,7 +111,9 @@ def test_a_closed_port_refuses_after_one_round_trip(simclock, kind):
         except ConnectionRefusedError:
             print(now() - start)
     """
-    result = run(simclock, near=python(script, "1s"), far=dict(IDLE, access={"latency": "250ms"}))
+    result = run(
+        simclock, near=python(script, "1s", cpu="free"), far=dict(IDLE, access={"latency": "250ms"}, cpu="free")
+    )
     assert 0.50002 <= float(result.stdout("near")) <= 0.50003
 
 

@@ -22,7 +22,7 @@ def times_printed(run, guest="a"):
 
 def test_guests_that_start_together_read_different_clocks_and_random_bytes(simclock):
     command = "sh -c 'date +%s%N; head -c 8 /dev/urandom | od -An -tx8'"
-    run = simclock.run(one_guest(count=3, run=[{"command": command, "start": "2s"}]))
+    run = simclock.run(one_guest(count=3, cpu="free", run=[{"command": command, "start": "2s"}]))
     clocks, randoms = zip(*(run.stdout(f"a{index}").split() for index in range(3)))
     assert len(set(clocks)) == len(set(randoms)) == 3
     assert all(0 < int(clock) - (EPOCH + 2) * 10**9 < 300_000 for clock in clocks)
@@ -70,7 +70,7 @@ def test_stop_sends_sigterm(simclock):
 def test_kill_and_start_run_the_programs_again_on_the_same_clock(simclock):
     events = [{"at": "1500ms", "kill": "a"}, {"at": "5s", "start": "a"}]
     processes = [{"command": BEATS, "expect": "running"}, {"command": "date +%s.%N", "start": "6500ms"}]
-    run = simclock.run(one_guest(events=events, run=processes))
+    run = simclock.run(one_guest(events=events, cpu="free", run=processes))
     assert times_printed(run) == pytest.approx([0, 1, 5, 6, 6.5], abs=0.002)
 
 
@@ -83,13 +83,13 @@ def test_a_pause_holds_back_threads_timers_and_starts_but_not_the_clock(simclock
     events = [{"at": "1500ms", "pause": "a", "for": "3s"}]
     processes = [{"command": BEATS}, {"command": "sh -c 'sleep 0.25; date +%s.%N'", "start": "2s"}]
     processes[0]["stop"] = "6s"
-    run = simclock.run(one_guest(events=events, run=processes))
+    run = simclock.run(one_guest(events=events, cpu="free", run=processes))
     assert times_printed(run) == pytest.approx([0, 1, 4.5, 4.75, 5.5], abs=0.002)
 
 
 def test_offset_and_drift_show_in_the_clock_and_in_sleeps(simclock):
     clock = {"offset": "5s", "drift": "1000ppm"}
-    run = simclock.run(one_guest("2000s", run="sh -c 'date +%s.%N; sleep 1001; date +%s.%N'", clock=clock))
+    run = simclock.run(one_guest("2000s", run="sh -c 'date +%s.%N; sleep 1001; date +%s.%N'", clock=clock, cpu="free"))
     assert times_printed(run) == pytest.approx([5, 1006], abs=0.001)
     assert run.summary["virtual_seconds"] == pytest.approx(1000.1, abs=0.001)
 

@@ -22,15 +22,15 @@ def link_time(ip_bytes, bits_per_second):
     return -(-(ip_bytes + 38) * 8 * S // bits_per_second)
 
 
-def two_sites(server, client, **more):
+def two_sites(server, client, cpu="modelled", **more):
     """Two hops between the guests' routers: 5 ms at 1 Gbit/s, then 250 µs at 100 Mbit/s."""
     links = [
         {"between": ["a", "b"], "latency": "5ms", "bandwidth": "1Gbps"},
         {"between": ["b", "c"], "latency": "250us", "bandwidth": "100Mbps"},
     ]
     guests = {
-        "server": {"at": "a", "run": python(server), "expect": "any"},
-        "client": {"at": "c", "run": python(client)},
+        "server": {"at": "a", "run": python(server), "expect": "any", "cpu": cpu},
+        "client": {"at": "c", "run": python(client), "cpu": cpu},
     }
     return {"duration": "20s", "network": {"routers": ["a", "b", "c"], "links": links}, "guests": guests, **more}
 
@@ -55,14 +55,15 @@ UDP_PINGS = """
 
 
 @pytest.mark.parametrize("window", [0, 100 * US, 10 * MS])
-def test_round_trips_match_the_topology(simclock, window):
-    run = simclock.run(two_sites(UDP_ECHO, UDP_PINGS), hosts=2, window=f"{window}ns")
+@pytest.mark.parametrize("cpu, overhead", [("free", 10 * US), ("modelled", 40 * US)])
+def test_round_trips_match_the_topology(simclock, window, cpu, overhead):
+    run = simclock.run(two_sites(UDP_ECHO, UDP_PINGS, cpu), hosts=2, window=f"{window}ns")
     lines = run.stdout("client").splitlines()
     assert len(lines) == 30
     for size, measured in (map(int, line.split()) for line in lines):
         speeds = (10**10, 10**9, 10**8, 10**10)
         one_way = 5 * MS + 250 * US + 2 * 10 * US + sum(link_time(size + 28, speed) for speed in speeds)
-        assert 0 <= measured - 2 * one_way <= 10 * US + 2 * window
+        assert 0 <= measured - 2 * one_way <= overhead + 2 * window
     lateness = [row["delivered_ns"] - row["arrival_ns"] for row in run.trace()]
     assert 0 <= min(lateness) and max(lateness) <= window
     assert all(row["delivered_ns"] % max(window, 1) == 0 for row in run.trace())
@@ -102,7 +103,7 @@ def with_stutter(run):
 
 def test_a_lost_segment_is_resent_on_the_virtual_clock(simclock):
     outage = {"at": "1999ms", "partition": [["client"], ["server"]], "for": "2ms"}
-    scenario = two_sites(TCP_TIMER, SEND_AT_TWO_SECONDS, events=[outage])
+    scenario = two_sites(TCP_TIMER, SEND_AT_TWO_SECONDS, "free", events=[outage])
     run = simclock.run(scenario, hosts=2)
     lost, resent = [row for row in run.trace() if row["src"] == "client" and 2 * S <= row["sent_ns"] < 3 * S][:2]
     assert (lost["fate"], resent["fate"]) == ("partition", "delivered")
@@ -115,7 +116,9 @@ def test_a_lost_segment_is_resent_on_the_virtual_clock(simclock):
     assert slowed.digest == run.digest
 
 
-def test_no_clock_passes_its_horizon(simclock):
+# Where computing takes time, so does the growing of the list.
+@pytest.mark.parametrize("cpu, longest_step", [("free", 1025), ("modelled", 1 * MS)])
+def test_no_clock_passes_its_horizon(simclock, cpu, longest_step):
     spin = """
         readings = [time.monotonic_ns()]
         while readings[-1] < readings[0] + 30_000_000:
@@ -123,7 +126,7 @@ def test_no_clock_passes_its_horizon(simclock):
         assert readings == sorted(set(readings))
         print(*(reading - 100 * 10**9 for reading in readings))
     """
-    run = simclock.run(two_sites(spin, spin, trace="full"), hosts=2)
+    run = simclock.run(two_sites(spin, spin, cpu, trace="full"), hosts=2)
     grants = run.trace(guest="client", format="grants")
     assert all(row["latest_read_ns"] <= row["horizon_ns"] for row in grants)
     # The server could send at any moment, so no grant may reach further than a packet of its would take.
@@ -134,7 +137,7 @@ def test_no_clock_passes_its_horizon(simclock):
     # Each grant is used to its end: it holds the very last reading before its horizon.
     for row in while_spinning:
         assert row["latest_read_ns"] == readings[bisect_left(readings, row["horizon_ns"]) - 1]
-    assert all(row["horizon_ns"] - row["latest_read_ns"] <= 1025 for row in while_spinning)
+    assert all(row["horizon_ns"] - row["latest_read_ns"] <= longest_step for row in while_spinning)
     run.verify()
 
 
