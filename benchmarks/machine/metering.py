@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""What the default CPU model costs, in CPU time: for computing, beside Linux; and for starting, beside `cpu: free`."""
+"""What the default CPU model costs in CPU time, beside guests whose code runs in place.
+
+For starting, those have `cpu: free`. For computing they have `cpu: measured`, since `free` counts long computations too.
+"""
 
 import statistics
 import subprocess
@@ -90,7 +93,13 @@ def comparisons(runner: str, folder: Path) -> Iterator[tuple[str, Command, Comma
         **{name: [*command, str(rounds[name])] for name, command in programs.items()},
     }
     for name, command in computations.items():
-        yield f"computing: {name}", [runner, "--cpu", "modelled", "--", *command], command
+        yield f"computing: {name}", [runner, "--cpu", "modelled", "--", *command], [
+            runner,
+            "--cpu",
+            "measured",
+            "--",
+            *command,
+        ]
     for name, command in {"C": ["sleep"], **programs}.items():
         for copies in 1, COPIES:
             guests = ["--copies", str(copies), "--", *command, "0"]
@@ -104,7 +113,7 @@ def comparisons(runner: str, folder: Path) -> Iterator[tuple[str, Command, Comma
 
 def main() -> None:
     arguments = start(__doc__)
-    print("| Workload | Metered, s | Otherwise, s | Ratio |\n| --- | --- | --- | --- |")
+    print("| Workload | Metered, s | In place, s | Ratio |\n| --- | --- | --- | --- |")
     # A guest has a /tmp of its own.
     with tempfile.TemporaryDirectory(dir=arguments.programs) as folder:
         Path(folder).chmod(0o755)

@@ -15,7 +15,7 @@ constexpr uint32_t kAutoDisarm = 1U << 31;             // SS_AUTODISARM
 constexpr uint64_t kHasRestorer = 0x04000000;          // SA_RESTORER
 constexpr uint64_t kContextFlags = 7;                  // UC_FP_XSTATE, UC_SIGCONTEXT_SS and UC_STRICT_RESTORE_SS
 constexpr uint64_t kFlagsClearedForHandler = 0x10500;  // RF, DF and TF
-constexpr uint64_t kFlagsThatReturn = 0x40cd5;         // AC, OF, DF, SF, ZF, AF, PF and CF
+constexpr uint64_t kFlagsThatReturn = 0x40dd5;         // AC, OF, DF, TF, SF, ZF, AF, PF and CF
 
 struct MachineContext {
   std::array<uint64_t, 18> registers;

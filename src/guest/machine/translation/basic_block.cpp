@@ -120,6 +120,18 @@ bool BasicBlock::ignores_flags() const {
   return false;
 }
 
+bool BasicBlock::is_relay() const {
+  const GuestInstruction& last = instructions.back();
+  return last.kind == Kind::kIndirectJump && last.is_rip_relative() &&
+         std::ranges::count(instructions, Kind::kIdle, &GuestInstruction::kind) + 1 == std::ssize(instructions);
+}
+
+void clear_ignored_flags(const AddressSpace& space, Registers& registers) {
+  if (BasicBlock block; block.decode(space, registers.rip) && block.ignores_flags()) {
+    registers.rflags &= ~kStatusFlags;
+  }
+}
+
 std::optional<Decoded> decode_again(const AddressSpace& space, uint64_t address) {
   const uint64_t limit = page_floor(address) + kPageSize;
   const bool may_go_on = limit - address < kLongestInstruction && !try_fetch(space, limit);

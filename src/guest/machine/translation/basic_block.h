@@ -27,6 +27,8 @@ struct BasicBlock {
   [[nodiscard]] Range range() const { return {instructions.front().address, instructions.back().end()}; }
   // Whether it sets every status flag before it reads that flag. They are then free to use on the way in.
   [[nodiscard]] bool ignores_flags() const;
+  // Whether it only jumps on through a variable, as a library call's stub does. No thread stops at one.
+  [[nodiscard]] bool is_relay() const;
 
   boost::container::static_vector<GuestInstruction, kLongest> instructions;
   Work price = 0;
@@ -34,6 +36,10 @@ struct BasicBlock {
   bool in_vdso = false;
   FetchFault fault;
 };
+
+// For a thread that has stopped where a signal's frame may show them: zeroes the status flags if the block at `rip`
+// ignores them. A translation may have used them, and whether one did must not show.
+void clear_ignored_flags(const AddressSpace& space, Registers& registers);
 
 // Nothing if the bytes there are no instruction. They must have been fetched before.
 std::optional<Decoded> decode_again(const AddressSpace& space, uint64_t address);

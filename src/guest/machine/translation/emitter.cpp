@@ -188,18 +188,19 @@ class Emitter::Elsewhere {
 };
 
 // One with no module may be made while another exists, since it writes only elsewhere.
-Emitter::Emitter(Translations& translations, const Module* module)
+Emitter::Emitter(Translations& translations, const Module* module, Lane* lane)
     : translations_(translations),
       module_(module),
+      lane_(lane),
       base_(module != nullptr ? Translations::tables().bases[module->number].address : 0) {
   if (module_ != nullptr) {
-    assembler().move_to(translations.hot_end);
+    assembler().move_to(lane->end);
   }
 }
 
 Emitter::~Emitter() {
   if (module_ != nullptr) {
-    translations_.hot_end = here();
+    lane_->end = here();
   }
 }
 
@@ -216,7 +217,7 @@ void Emitter::add_routines() {
   Assembler& a = assembler();
   Routines& routines = translations_.routines;
   Tables& tables = Translations::tables();
-  const Elsewhere hot(translations_.hot_end);
+  const Elsewhere hot(translations_.lanes[0].end);
   routines.leave = a.here();
   spill_rcx(a);
   leave(a);
@@ -344,15 +345,15 @@ void Emitter::note_origin(Origin origin) {
   origin.code = here();
   origin.module = module_->number;
   origin.given = given_;
-  if (!translations_.origins.empty()) {
-    const Origin& last = translations_.origins.back();
+  if (!lane_->origins.empty()) {
+    const Origin& last = lane_->origins.back();
     if (last.is_copy && origin.is_copy && last.module == origin.module && last.pending == origin.pending &&
         last.spare == origin.spare && last.given == origin.given &&
         origin.code - last.code == static_cast<uint32_t>(origin.offset - last.offset)) {
       return;
     }
   }
-  translations_.origins.push_back(origin);
+  lane_->origins.push_back(origin);
 }
 
 void Emitter::add_guard(Block& block, const BasicBlock& code) {
@@ -581,7 +582,7 @@ void Emitter::add_check_keeping_flags(const Block& block) {
     add_departure({.target = block.offset,
                    .pending = block.pending,
                    .may_stop = true,
-                   .flags_are_needed = !block.checks_itself || module_->is_faithful});
+                   .flags_are_needed = !module_->is_changeable});
   }
   r10_is_free ? void(a.mov(r10, rcx)) : spill_rcx(a);
   const bool in_memory = (given_ & kR11Given) != 0;

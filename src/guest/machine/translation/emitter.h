@@ -24,15 +24,15 @@ struct Call {
   int32_t pending = 0;
 };
 
-// Writes the pieces that translations are made of, at the end of the hot code. Each leaves the guest's registers, flags
+// Writes the pieces that translations are made of, at the end of a lane. Each leaves the guest's registers, flags
 // and memory as its own code would, but for flags that the guest is about to set.
 //
 // The guest's stack holds its own return addresses. So that the CPU can still pair calls with returns, ours are kept in
 // a table and put on the stack only for the instant of the `call` or `ret`.
 class Emitter {
  public:
-  // With a module for all that refers to guest code.
-  explicit Emitter(Translations& translations, const Module* module = nullptr);
+  // With a module and a lane for all that refers to guest code.
+  explicit Emitter(Translations& translations, const Module* module = nullptr, Lane* lane = nullptr);
   Emitter(const Emitter&) = delete;
   ~Emitter();
 
@@ -110,6 +110,7 @@ class Emitter {
 
   Translations& translations_;
   const Module* module_;
+  Lane* lane_;
   uint64_t base_;
   Given given_ = kNoneGiven;
   bool r10_holds_base_ = false;

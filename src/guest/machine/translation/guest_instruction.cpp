@@ -222,6 +222,10 @@ uint64_t key_of(uint64_t first_bytes, size_t head_size) {
 // Decoding and pricing take ten times as long as this, and a large program has only some thousands of forms.
 const InstructionForm* find_form(ByteView bytes, std::optional<InstructionForm>& room) {
   constexpr size_t kLongestHead = 7;
+  if (Translations::existing() == nullptr) [[unlikely]] {
+    room = form_of(bytes);
+    return room ? &*room : nullptr;
+  }
   InstructionForms& forms = Translations::existing()->forms;
   uint64_t first_bytes = 0;
   if (bytes.size() >= sizeof first_bytes) [[likely]] {

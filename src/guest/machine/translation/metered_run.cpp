@@ -118,17 +118,14 @@ MeteredRun::Next MeteredRun::on_arrival(const Departure& departure, uint32_t num
   if (stepping_) {
     return end_step();
   }
-  if (departure.may_stop && meter.count >= kMostPending && meter.count != meter.count_at_free_lookup) {
-    if (departure.flags_are_ignored) {
-      registers_.rflags &= ~kStatusFlags;
-    } else if (!departure.flags_are_needed) {
-      clear_ignored_flags();
-    }
+  if (departure.may_stop && meter.count >= kMostPending && meter.count != meter.count_at_free_lookup &&
+      stops_here(departure)) {
     return end(End::kBudgetUsed);
   }
   if ((departure.kind == Kind::kEdge || departure.kind == Kind::kCallee) && !make_room()) {
     Translator translator(*translations_, *translations_->running_code, space_,
-                          *translations_->modules[departure.module]);
+                          *translations_->modules[departure.module],
+                          Lane::holding(departure.site) + (departure.kind == Kind::kCallee ? 1 : 0));
     if (const Block* block = translator.link(number)) {
       return enter(*block);
     }
@@ -136,6 +133,19 @@ MeteredRun::Next MeteredRun::on_arrival(const Departure& departure, uint32_t num
   return departure.kind == Kind::kJumpMiss   ? arrive(kByJump)
          : departure.kind == Kind::kCallMiss ? arrive(kByCall)
                                              : arrive();
+}
+
+bool MeteredRun::stops_here(const Departure& departure) {
+  bool ignores_flags = departure.flags_are_ignored;
+  if (BasicBlock block; !ignores_flags && !departure.flags_are_needed && block.decode(space_, registers_.rip)) {
+    if (block.is_relay()) {
+      return false;
+    }
+    ignores_flags = block.ignores_flags();
+  }
+  // As clear_ignored_flags would, which is too slow for every stop.
+  registers_.rflags &= ignores_flags ? ~kStatusFlags : ~uint64_t{0};
+  return true;
 }
 
 MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed) {
@@ -153,7 +163,8 @@ MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed) {
   }
   const auto offset = static_cast<int64_t>(registers_.rip - base_of(module->number));
   const Mode mode = stepping_ ? Mode::kSingle : observer_ != nullptr ? Mode::kObserved : Mode::kLinked;
-  Translator translator(*translations_, *translations_->running_code, space_, *module);
+  Translator translator(*translations_, *translations_->running_code, space_, *module,
+                        translations_->last_lane + (missed == kByCall ? 1 : 0));
   const Block* block = missed ? translator.add_landing(*missed, offset) : translator.translate(offset, mode);
   return block != nullptr ? enter(*block) : fail_to_fetch();
 }
@@ -243,16 +254,7 @@ MeteredRun::Next MeteredRun::on_signal() {
   if (caught.signal == SIGILL || caught.signal == SIGFPE) {
     caught.address = registers_.rip;
   }
-  clear_ignored_flags();
   return fail(caught);
-}
-
-// Translations may have used these, and whether they did must not show.
-void MeteredRun::clear_ignored_flags() {
-  if (BasicBlock block;
-      !translations_->running_code->is_faithful() && block.decode(space_, registers_.rip) && block.ignores_flags()) {
-    registers_.rflags &= ~kStatusFlags;
-  }
 }
 
 MeteredRun::Next MeteredRun::end_step() { return fail({SIGTRAP, TRAP_TRACE, registers_.rip, 0, 1}); }

@@ -13,8 +13,8 @@ namespace simclock::machine::translation {
 // Runs a thread from translations, which add up the prices of its basic blocks.
 //
 // The *stopping points* are its calls, its indirect jumps, and the backward jumps that it takes. It stops after the
-// first at which its budget is used up. A block that faults is not charged. None of this depends on which translations
-// exist or on how they are linked.
+// first at which its budget is used up, unless that leads to a relay. A block that faults is not charged. None of this
+// depends on which translations exist or on how they are linked.
 class MeteredRun {
  public:
   enum class End : uint8_t { kSyscall, kClockRead, kBudgetUsed, kFault, kTelltale, kInStub };
@@ -37,6 +37,8 @@ class MeteredRun {
   Next start();
   Next on_departure();
   Next on_arrival(const Departure& departure, uint32_t number);
+  // At a stopping point, with the budget used up.
+  bool stops_here(const Departure& departure);
   Next on_signal();
   Next on_served();
   Next forget_x87_site();
@@ -49,7 +51,6 @@ class MeteredRun {
   Next end(End end);
   // Returns whether that took dropping every translation.
   bool make_room();
-  void clear_ignored_flags();
   // Between the guest's own values, in the Context, and what translated code keeps in r10 and r11.
   void take_registers(Given given);
   void restore_registers(Given given);

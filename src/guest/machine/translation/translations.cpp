@@ -18,7 +18,7 @@ constexpr uint64_t kHeapBytes = 8 * kGiB;
 constexpr uint64_t kRoomForCode = kMiB;
 constexpr uint64_t kRoomInHeap = kGiB;
 constexpr size_t kRoomForModules = 256;
-constexpr uint64_t kCodeWorthHugePages = 256 * kKiB;
+constexpr size_t kDeparturesWorthHugePages = 4000;
 
 constexpr size_t kMostDepartures = Translations::kDepartureCode.size() / Translations::kDepartureBytes;
 
@@ -62,15 +62,19 @@ Translations::Translations(Range heap)
     : pool((heap_.rest = heap, &heap_)),
       departures(&heap_),
       spaces(&pool),
+      lanes(&pool),
       spare_departures(&pool),
-      origins(&heap_),
       sightings(&pool),
       modules(&pool),
       file_modules(&pool),
       forms{SharedMap<uint64_t, const InstructionForm*>(&pool)} {
   // Pages that are never touched cost nothing.
   departures.reserve(kMostDepartures);
-  origins.reserve(kHotCode.size() / 2);
+  for (size_t lane = 0; lane < Lane::kCount; ++lane) {
+    const auto start = static_cast<HostAddress>(kHotCode.start + lane * Lane::kStretchBytes);
+    lanes.push_back({start, {}, std::pmr::vector<Origin>(&heap_)});
+    lanes.back().origins.reserve(kHotCode.size() / Lane::kCount / 2);
+  }
 }
 
 void* Translations::Heap::do_allocate(size_t size, size_t alignment) {
@@ -81,25 +85,33 @@ void* Translations::Heap::do_allocate(size_t size, size_t alignment) {
 }
 
 bool Translations::is_nearly_full() const {
-  return hot_end + kRoomForCode > kHotCode.end || cold_end + kRoomForCode > kColdCode.end ||
+  return hot_end + 2 * Lane::kCount * Lane::kStretchBytes > kHotCode.end || cold_end + kRoomForCode > kColdCode.end ||
          departures.size() + kMostDepartures / 4 > kMostDepartures || heap_.rest.size() < kRoomInHeap ||
          modules.size() + kRoomForModules > Tables::kMostModules;
 }
 
 void Translations::prepare_pages() {
-  if (hot_end < kHotCode.start + kCodeWorthHugePages) {
+  if (departures.size() < kDeparturesWorthHugePages) {
     return;
   }
-  const auto end_of = [](const auto& list) { return reinterpret_cast<uint64_t>(list.data() + list.size()); };
-  const std::array<uint64_t, 6> ends{
-      kTables.start + 1,  hot_end,        kDepartureCode.start + departures.size() * kDepartureBytes, heap_.rest.start,
-      end_of(departures), end_of(origins)};
+  const std::array<uint64_t, 5> ends{kTables.start + 1, hot_end,
+                                     kDepartureCode.start + departures.size() * kDepartureBytes, heap_.rest.start,
+                                     reinterpret_cast<uint64_t>(departures.data() + departures.size())};
   for (size_t part = 0; part < ends.size(); ++part) {
     if (ends[part] > prepared[part]) {
       host_memory::use_huge_pages({ends[part] - 1, ends[part]});
       prepared[part] = huge_page_ceil(ends[part]);
     }
   }
+}
+
+Lane& Translations::take_lane(size_t number) {
+  Lane& lane = lanes[last_lane = number % Lane::kCount];
+  if (!Lane::has_room_at(lane.end)) {
+    lane.end = (lane.end / Lane::kStretchBytes + Lane::kCount) * Lane::kStretchBytes;
+  }
+  hot_end = std::max(hot_end, lane.end + 1);
+  return lane;
 }
 
 Module& Translations::add_module(bool is_faithful) {
@@ -111,7 +123,7 @@ Module& Translations::add_module(bool is_faithful) {
 }
 
 const Origin& Translations::origin_of(HostAddress code) const {
-  return *std::prev(std::ranges::upper_bound(origins, code, {}, &Origin::code));
+  return *std::prev(std::ranges::upper_bound(lanes[Lane::holding(code)].origins, code, {}, &Origin::code));
 }
 
 [[gnu::target("sse4.2")]] void Translations::add_landing(Lookup lookup, uint64_t target, HostAddress landing) {

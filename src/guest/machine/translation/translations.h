@@ -72,7 +72,7 @@ struct Departure {
   Kind kind = Kind::kArrival;
   Given given : 2 = kNoneGiven;
   bool may_stop : 1 = false;  // It stands for one of the guest's stopping points.
-  // Whether the block there ignores the flags. If neither is set, its code must be read.
+  // The block there is known to be no relay, and to ignore or to need the flags. If neither is set, it must be read.
   bool flags_are_ignored : 1 = false;
   bool flags_are_needed : 1 = false;
 };
@@ -95,6 +95,7 @@ struct Block {
   Mode mode = Mode::kLinked;
   Given given = kNoneGiven;
   bool ignores_flags = false;
+  bool is_relay = false;
   bool checks_itself = false;
   bool retired = false;
   // Only for changeable code.
@@ -111,7 +112,7 @@ struct Module {
 
   uint16_t number = 0;
   bool is_changeable = false;
-  // For guests that mostly run in place, and must not be able to tell: no flag is used, and no dead stack differs.
+  // For guests that mostly run in place, and must not be able to tell: not even their dead stack differs.
   bool is_faithful = false;
   uint32_t size = 0;
   std::optional<uint64_t> fixed_base;  // If it is the same for all that use it.
@@ -187,6 +188,22 @@ struct OpenEnd {
   uint8_t condition = 0;
 };
 
+// A callee is translated in the lane after its caller's, so that the caller's code can go on where it left off. The
+// lanes take turns through the hot code, a stretch each.
+struct Lane {
+  static constexpr size_t kCount = 8;
+  static constexpr uint32_t kStretchBytes = 256 * kKiB;
+  // More than any one block can take.
+  static constexpr uint32_t kMargin = 12 * kKiB;
+
+  static size_t holding(HostAddress code) { return code / kStretchBytes % kCount; }
+  static bool has_room_at(HostAddress code) { return code % kStretchBytes < kStretchBytes - kMargin; }
+
+  HostAddress end = 0;
+  OpenEnd open_end;
+  std::pmr::vector<Origin> origins;
+};
+
 // All of a worker's translations, in memory that its host processes share. Only the one with the turn touches it.
 // No checkpoint holds any of it, and no result depends on what it holds.
 class Translations {
@@ -213,6 +230,8 @@ class Translations {
   T* make(Arguments&&... arguments) {
     return new (pool.allocate(sizeof(T), alignof(T))) T{std::forward<Arguments>(arguments)...};
   }
+  // With room for a block.
+  Lane& take_lane(size_t number);
   Module& add_module(bool is_faithful);
   [[nodiscard]] const Origin& origin_of(HostAddress code) const;
   void add_landing(Lookup lookup, uint64_t target, HostAddress landing);
@@ -245,12 +264,12 @@ class Translations {
   std::pmr::vector<Departure> departures;
   SharedMap<uint64_t, SpaceCode*> spaces;
 
-  HostAddress hot_end = kHotCode.start;
+  std::pmr::vector<Lane> lanes;
+  size_t last_lane = 0;
+  HostAddress hot_end = kHotCode.start;  // The furthest of the lanes.
   HostAddress cold_end = kColdCode.start;
-  std::array<uint64_t, 6> prepared{};
-  OpenEnd open_end;
+  std::array<uint64_t, 5> prepared{};
   std::pmr::vector<uint32_t> spare_departures;
-  std::pmr::vector<Origin> origins;
   std::pmr::vector<Sighting> sightings;
   std::pmr::vector<Module*> modules;
   SharedMap<uint64_t, Module*> file_modules;

@@ -46,13 +46,15 @@ Sighting sighting_of(const AddressSpace& space, const GuestInstruction& instruct
 
 }  // namespace
 
-Translator::Translator(Translations& translations, SpaceCode& code, const AddressSpace& space, Module& module)
+Translator::Translator(Translations& translations, SpaceCode& code, const AddressSpace& space, Module& module,
+                       size_t lane)
     : translations_(translations),
       code_(code),
       space_(space),
       module_(module),
       base_(Translations::tables().bases[module.number].address),
-      emitter_(translations, &module) {}
+      lane_(translations.take_lane(lane)),
+      emitter_(translations, &module, &lane_) {}
 
 Block* Translator::describe(int64_t offset, Mode mode, Given given) {
   const uint64_t key = Module::key(offset, mode, given);
@@ -71,7 +73,8 @@ Block* Translator::describe(int64_t offset, Mode mode, Given given) {
   if (module_.is_changeable) {
     code_.watch(*block, decoded_.range());
   }
-  block->ignores_flags = !block->checks_itself && !module_.is_faithful && decoded_.ignores_flags();
+  block->ignores_flags = !block->checks_itself && decoded_.ignores_flags();
+  block->is_relay = decoded_.is_relay();
   decoded_block_ = block;
   return module_.blocks[key] = block;
 }
@@ -89,7 +92,7 @@ Block* Translator::translate(int64_t offset, Mode mode) {
   Block* block = describe(offset, mode);
   if (block != nullptr && block->code == 0) {
     if (const std::optional<Edge> onward = add_block(*block)) {
-      follow(*onward);
+      Lane::has_room_at(emitter_.here()) ? follow(*onward) : add_open_end(departure_for(*onward));
     }
   }
   return block;
@@ -151,11 +154,11 @@ Block* Translator::link_callee(const Departure& departure) {
 }
 
 bool Translator::reopen(uint32_t departure_number) {
-  const OpenEnd end = translations_.open_end;
+  const OpenEnd end = lane_.open_end;
   if (end.end != emitter_.here() || (end.onward != departure_number && end.taken != departure_number)) {
     return false;
   }
-  translations_.open_end = {};
+  lane_.open_end = {};
   emitter_.rewind(end.start);
   if (end.taken) {
     const bool is_taken = *end.taken == departure_number;
@@ -167,12 +170,13 @@ bool Translator::reopen(uint32_t departure_number) {
 }
 
 void Translator::follow(Edge edge) {
-  for (int blocks = 0; blocks < kMostBlocksAtOnce; ++blocks) {
+  for (int blocks = 0; blocks == 0 || (blocks < kMostBlocksAtOnce && Lane::has_room_at(emitter_.here())); ++blocks) {
     Block* block = describe_if_near(edge.target, edge.given);
     if (block == nullptr) {
       emitter_.add_far_jump(edge);
       return;
     }
+    edge.may_stop &= !block->is_relay || module_.is_changeable;
     emitter_.add_edge(edge, *block);
     const std::optional<Edge> onward = block->code == 0 ? add_block(*block) : std::nullopt;
     if (!onward) {
@@ -281,7 +285,7 @@ void Translator::add_open_end(const Departure& onward, const Departure* taken, u
   }
   end.onward = emitter_.add_departure(onward);
   end.end = emitter_.here();
-  translations_.open_end = end;
+  lane_.open_end = end;
 }
 
 }  // namespace simclock::machine::translation

@@ -12,7 +12,7 @@ namespace simclock::machine::translation {
 // they first ran, and code that never runs takes no room.
 class Translator {
  public:
-  Translator(Translations& translations, SpaceCode& code, const AddressSpace& space, Module& module);
+  Translator(Translations& translations, SpaceCode& code, const AddressSpace& space, Module& module, size_t lane);
 
   // Each gives the block with its code, or null if that cannot be fetched.
   Block* translate(int64_t offset, Mode mode);
@@ -43,6 +43,7 @@ class Translator {
   const AddressSpace& space_;
   Module& module_;
   uint64_t base_;
+  Lane& lane_;
   Emitter emitter_;
   BasicBlock decoded_;
   const Block* decoded_block_ = nullptr;
