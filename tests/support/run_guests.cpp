@@ -185,7 +185,7 @@ class Runner {
 std::vector<Variation> variations_of(const RunState& plain) {
   const int64_t length = to_ns(plain.last_settled);
   return {{.name = "random cuts", .cut_seed = 1},
-          {.name = "isolate", .cut_seed = 2, .isolate = true},
+          {.name = "isolate, and short of room", .cut_seed = 2, .isolate = true, .host = {.forget_translations = true}},
           {.name = "no rewriting", .rewrite_calls = false},
           {.name = "with no nursery, and stepped", .host = {.use_nursery = false, .step_first_grants = true}},
           {.name = "counted", .count_all = true},

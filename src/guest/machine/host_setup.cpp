@@ -38,7 +38,7 @@ void ensure_fixed_layout(char** argv) {
 void prepare_host(const HostOptions& options, const std::function<void()>& shed) {
   Cpu::prepare();
   host_memory::prepare();
-  translation::Translations::prepare();
+  translation::Translations::prepare(options.forget_translations);
   HostProcesses::prepare();
   install_traps(options.use_cpuid_faulting);
   if (options.step_first_grants) {

@@ -76,8 +76,9 @@ void ensure_fixed_layout(char** argv);
 // For tests.
 struct HostOptions {
   bool use_nursery = true;  // False forks the worker itself for every host process, as is done for a large guest.
-  bool use_cpuid_faulting = true;  // False acts as a host that lacks it.
-  bool step_first_grants = false;  // Steps through the start of the first hundred, as if learning a working set.
+  bool use_cpuid_faulting = true;    // False acts as a host that lacks it.
+  bool step_first_grants = false;    // Steps through the start of the first hundred, as if learning a working set.
+  bool forget_translations = false;  // Drops them all a few times, as if they had filled their room.
 };
 
 // Installs the traps. Once for each worker; throws InputError if the host lacks a feature. Afterwards the worker may

@@ -60,13 +60,14 @@ asm(".pushsection .text; do_nothing: ret; .popsection");
   do {                                                                                                                 \
     greg_t address;                                                                                                    \
     CHECK_EQ(mprotect(guarded, kPage, PROT_READ | PROT_WRITE), 0);                                                     \
-    guarded[0] = (uint64_t)do_nothing; \
+    guarded[0] = (uint64_t)do_nothing;                                                                                 \
     CHECK_EQ(mprotect(guarded, kPage, PROT_NONE), 0);                                                                  \
-    asm volatile(BELOW_RED_ZONE("lea 1f(%%rip), %0; mov $1, %%ecx; mov $2, %%r10d; mov $3, %%r11d;"                    \
-                                "lea guarded(%%rip), %%rsi; lea words(%%rip), %%rdi; call do_nothing; 1: " instruction)        \
-                 : "=&d"(address)                                                                                      \
-                 :                                                                                                     \
-                 : "rcx", "rsi", "rdi", "r10", "r11", "cc", "memory");                                                 \
+    asm volatile(                                                                                                      \
+        BELOW_RED_ZONE("lea 1f(%%rip), %0; mov $1, %%ecx; mov $2, %%r10d; mov $3, %%r11d;"                             \
+                       "lea guarded(%%rip), %%rsi; lea words(%%rip), %%rdi; call do_nothing; 1: " instruction)         \
+        : "=&d"(address)                                                                                               \
+        :                                                                                                              \
+        : "rcx", "rsi", "rdi", "r10", "r11", "cc", "memory");                                                          \
     CHECK(at_fault[REG_RIP] == address && at_fault[REG_RCX] == 1 && at_fault[REG_R10] == 2 && at_fault[REG_R11] == 3); \
   } while (0)
 

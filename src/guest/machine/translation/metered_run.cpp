@@ -40,7 +40,8 @@ MeteredRun::MeteredRun(AddressSpace& space, Context& context, Work& budget, Obse
     translations_ = start_afresh();
   }
   SpaceCode::enter(*translations_, space_);
-  meter.first_count = meter.count = kMostPending - std::clamp(budget, -kLargestBudget, kLargestBudget);
+  meter.count = kMostPending - std::clamp(budget, -kLargestBudget, kLargestBudget);
+  meter.first_count = meter.count_at_free_lookup = meter.count;
 }
 
 MeteredRun::~MeteredRun() {

@@ -22,7 +22,10 @@ constexpr size_t kDeparturesWorthHugePages = 4000;
 
 constexpr size_t kMostDepartures = Translations::kDepartureCode.size() / Translations::kDepartureBytes;
 
+constexpr size_t kDeparturesOfAShortGeneration = 700;
+
 Range heap;
+uint32_t short_generations = 0;
 
 void map_shared(Range range, int protection, int flags, int file, uint64_t offset) {
   if (mmap(range.data(), range.size(), protection, MAP_SHARED | MAP_NORESERVE | flags, file,
@@ -36,7 +39,8 @@ uint64_t huge_page_ceil(uint64_t address) { return (address + kHugePageSize - 1)
 
 }  // namespace
 
-void Translations::prepare() {
+void Translations::prepare(bool fill_up_early) {
+  short_generations = fill_up_early ? 8 : 0;
   static_assert(sizeof(Tables) <= kTables.size());
   const FileDescriptor file(memfd_create("simclock-translations", MFD_CLOEXEC));
   if (!file || ftruncate(file.get(), kTranslations.size() + kHeapBytes) != 0) {
@@ -51,15 +55,18 @@ void Translations::prepare() {
 }
 
 Translations& Translations::start_afresh() {
-  if (existing() != nullptr) {
+  const uint32_t generation = existing() != nullptr ? existing()->generation_ + 1 : 0;
+  if (generation > 0) {
     madvise(heap.data(), heap.size(), MADV_REMOVE);
   }
   uint8_t* place = heap.data() + kCacheLine;
-  return *(*instance_ = new (place) Translations({heap.start + kCacheLine + sizeof(Translations), heap.end}));
+  return *(*instance_ =
+               new (place) Translations({heap.start + kCacheLine + sizeof(Translations), heap.end}, generation));
 }
 
-Translations::Translations(Range heap)
-    : pool((heap_.rest = heap, &heap_)),
+Translations::Translations(Range heap, uint32_t generation)
+    : generation_(generation),
+      pool((heap_.rest = heap, &heap_)),
       departures(&heap_),
       spaces(&pool),
       lanes(&pool),
@@ -87,7 +94,8 @@ void* Translations::Heap::do_allocate(size_t size, size_t alignment) {
 bool Translations::is_nearly_full() const {
   return hot_end + 2 * Lane::kCount * Lane::kStretchBytes > kHotCode.end || cold_end + kRoomForCode > kColdCode.end ||
          departures.size() + kMostDepartures / 4 > kMostDepartures || heap_.rest.size() < kRoomInHeap ||
-         modules.size() + kRoomForModules > Tables::kMostModules;
+         modules.size() + kRoomForModules > Tables::kMostModules ||
+         (generation_ < short_generations && departures.size() > kDeparturesOfAShortGeneration);
 }
 
 void Translations::prepare_pages() {

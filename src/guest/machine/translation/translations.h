@@ -214,8 +214,8 @@ class Translations {
   static constexpr Range kDepartureCode{kColdCode.end, kTranslations.end};
   static constexpr uint32_t kDepartureBytes = 16;
 
-  // Before the worker has any host process.
-  static void prepare();
+  // Before the worker has any host process. Tests can have the first few generations fill up early.
+  static void prepare(bool fill_up_early);
   // Null until some guest has run metered code.
   static Translations* existing() { return *instance_; }
   // Drops all that there is. The caller must make the routines.
@@ -248,11 +248,12 @@ class Translations {
     [[nodiscard]] bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
   };
 
-  explicit Translations(Range heap);
+  Translations(Range heap, uint32_t generation);
 
   static inline Translations* none_ = nullptr;
   static inline Translations** instance_ = &none_;
   Heap heap_;
+  uint32_t generation_;
 
  public:
   std::pmr::unsynchronized_pool_resource pool;

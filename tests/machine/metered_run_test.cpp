@@ -1,0 +1,147 @@
+#include <gmock/gmock.h>
+
+#include <cstring>
+#include <vector>
+
+#include "bare_machine.h"
+#include "base/random.h"
+#include "guest/machine/translation/observer.h"
+#include "guest/machine/user_memory.h"
+
+// An endless mixture of what translations treat differently: blocks that need the flags and that do not, uses of r10
+// and r11, each kind of call and return, a relay, a string, and stores to the code's own page.
+asm(R"(
+  .pushsection .rodata
+mixture_start:
+  lea 6f(%rip), %rax
+  mov %rax, 9f(%rip)
+1:
+  imul $1103515245, %ebx, %ebx
+  add $12345, %ebx
+  test $0x10000, %ebx
+  jz 2f
+  lea 1(%r10, %r11), %r11
+  call 4f
+2:
+  test $0x20000, %ebx
+  jz 3f
+  push %rbx
+  lea 5f(%rip), %r10
+  call *%r10
+3:
+  call 7f
+  bt $18, %ebx
+  jnc 1b
+  movzbl %bh, %ecx
+  lea -512(%rsp), %rdi
+  rep stosb
+  lea 8f(%rip), %rdx
+  jmp *%rdx
+4:
+  adc %ebx, %esi
+  ret
+5:
+  xor %esi, %ebp
+  ret $8
+6:
+  lea 3(%r8), %r8
+  ret
+7:
+  jmp *9f(%rip)
+8:
+  test $0xff0000, %ebx
+  jnz 1b
+  incq 9f+8(%rip)
+  jmp 1b
+  .p2align 3
+9:
+  .quad 0, 0
+mixture_end:
+  .popsection
+)");
+extern "C" const uint8_t mixture_start[], mixture_end[];
+
+namespace simclock::machine {
+namespace {
+
+constexpr int kStops = 20'000;
+
+struct CountingObserver final : Observer {
+  [[nodiscard]] bool wants_more() const override { return seen < wanted; }
+  void see(const Sighting&, const Registers&) override { ++seen; }
+
+  uint64_t seen = 0;
+  uint64_t wanted = 0;
+};
+
+struct Place {
+  std::array<uint64_t, sizeof(Registers) / sizeof(uint64_t)> registers;
+  Work budget;
+
+  bool operator==(const Place&) const = default;
+};
+
+class MeteredRunTest : public BareMachine {
+ protected:
+  void SetUp() override {
+    prepare_once();
+    machine_ = &Machine::create(kSlot, {.metered = true});
+    space_ = new_space().get();
+    code_ = map(*space_, kPageSize, PROT_READ | PROT_WRITE | PROT_EXEC);
+    stack_ = map(*space_, kPageSize);
+  }
+
+  // `most_observed` is how many instructions may be observed before each stop.
+  std::vector<Place> stops(uint64_t most_observed, int stops_between_restores = kStops) {
+    Context context;
+    context.registers.rip = reinterpret_cast<uint64_t>(code_);
+    context.registers.rsp = reinterpret_cast<uint64_t>(stack_) + kPageSize;
+    {
+      const Machine::Scope scope(*machine_);
+      EXPECT_TRUE(copy_to_user(context.registers.rip, {mixture_start, mixture_end}));
+    }
+    Random budgets(1, "budgets");
+    Random observations(1, "observations");
+    std::vector<Place> places(kStops);
+    for (int stop = 0; stop < kStops; ++stop) {
+      if (stop % stops_between_restores == stops_between_restores - 1) {
+        save_and_restore();
+      }
+      const Machine::Scope scope(*machine_);
+      CountingObserver observer;
+      observer.wanted = observations.below(most_observed + 1);
+      Work budget = 1 + static_cast<Work>(budgets.below(stop % 2 == 0 ? 200 : 10'000));
+      const Stop::Kind kind =
+          machine_->run_metered(*space_, context, budget, most_observed > 0 ? &observer : nullptr).kind;
+      EXPECT_TRUE(kind == Stop::Kind::kCounted && budget <= 0 && budget > -1000);
+      places[stop].budget = budget;
+      std::memcpy(places[stop].registers.data(), &context.registers, sizeof context.registers);
+      observed_ += observer.seen;
+    }
+    return places;
+  }
+
+  static ptrdiff_t stops_in_common(const std::vector<Place>& one, const std::vector<Place>& other) {
+    return std::ranges::mismatch(one, other).in1 - one.begin();
+  }
+
+  AddressSpace* space_ = nullptr;
+  uint8_t* code_ = nullptr;
+  uint8_t* stack_ = nullptr;
+  uint64_t observed_ = 0;
+};
+
+TEST_F(MeteredRunTest, StopsDoNotDependOnWhatHasBeenTranslated) {
+  const std::vector<Place> first = stops(0);
+  EXPECT_EQ(stops_in_common(first, stops(0)), kStops);
+  EXPECT_EQ(stops_in_common(first, stops(0, 501)), kStops);
+}
+
+TEST_F(MeteredRunTest, StopsDoNotDependOnAnObserver) {
+  const std::vector<Place> unobserved = stops(0);
+  EXPECT_EQ(stops_in_common(unobserved, stops(100)), kStops);
+  EXPECT_GT(observed_, 20 * kStops);
+}
+
+}  // namespace
+}  // namespace simclock::machine
