@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""What checkpoints cost a guest with a large heap that cannot be compressed: bytes written and disk held."""
+"""What checkpoints cost a guest with a large heap that cannot be compressed: bytes written, disk held and CPU time."""
 
 import argparse
 import contextlib
 import json
+import os
 import signal
 import subprocess
 import tempfile
@@ -27,12 +28,27 @@ for turn in range(10**9):
 """
 
 
+def read_if_there(file: Path) -> str:
+    with contextlib.suppress(OSError):
+        return file.read_text()
+    return ""
+
+
 def sizes(folder: Path) -> dict[Path, int]:
     found = {}
     with contextlib.suppress(OSError):  # Pruned while we looked.
         for file in folder.glob("agents/*/runs/*/checkpoints/*/*"):
             found[file.with_suffix("")] = file.stat().st_size
     return found
+
+
+def cpu_seconds(pid: int) -> float:
+    """Of the process and all below it."""
+    ticks = sum(map(int, Path(f"/proc/{pid}/stat").read_text().rsplit(")")[-1].split()[11:13]))
+    below = [
+        int(child) for file in Path(f"/proc/{pid}/task").glob("*/children") for child in read_if_there(file).split()
+    ]
+    return ticks / os.sysconf("SC_CLK_TCK") + sum(map(cpu_seconds, below))
 
 
 def measure(simclock: Path, heap: int, share: float, count: int, cpu: str) -> Figures:
@@ -43,7 +59,7 @@ def measure(simclock: Path, heap: int, share: float, count: int, cpu: str) -> Fi
         words = ["--hosts", "2", "--cores", "1", "--checkpoint-every", "200ms", "--host-timeout", "60s"]
         run = subprocess.Popen([simclock, "run", scenario, *words, "--out", folder], stderr=subprocess.DEVNULL)
         seen: dict[Path, int] = {}
-        marks: list[tuple[float, int]] = []
+        marks: list[tuple[float, int, float]] = []
         peak = 0
         while len(marks) <= count + 2 and run.poll() is None:
             now = sizes(folder)
@@ -51,14 +67,15 @@ def measure(simclock: Path, heap: int, share: float, count: int, cpu: str) -> Fi
             peak = max(peak, sum(now.values()))
             instant = ([{"checkpoint_ns": 0.0}] + read_progress(folder))[-1]["checkpoint_ns"]
             if sum(now.values()) > heap and (not marks or instant > marks[-1][0]):
-                marks.append((instant, sum(seen.values())))
+                marks.append((instant, sum(seen.values()), cpu_seconds(run.pid)))
             time.sleep(0.01)
         run.send_signal(signal.SIGKILL)
         run.wait()
         time.sleep(1)
     return {
         "MB written a checkpoint, each copy": (marks[-1][1] - marks[2][1]) / count / 2e6,
-        "peak / heap": peak / heap,
+        "peak disk / heap": peak / heap,
+        "CPU seconds a checkpoint, with the 0.1 s or more between": (marks[-1][2] - marks[2][2]) / count,
     }
 
 

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <array>
 #include <memory>
 #include <optional>
 #include <set>
@@ -71,13 +72,32 @@ void print_placement(const engine::Plan& plan, size_t hosts) {
   }
 }
 
-void print_costs(const engine::Plan& plan, size_t guests) {
+// A checkpoint that cannot be compressed, with what it no longer needs and the next one's changes; and the records,
+// which are in the results folder too.
+void print_disk(const scenario::Scenario& scenario, size_t hosts) {
+  constexpr double kStoredForEachByteOfState = 1.25;
+  // At each trace level.
+  constexpr std::array kBytesOfAPacket{0.1, 7.0, 300.0};
+  const size_t copies = std::min<size_t>(hosts, 2);
+  const double state = scenario.guests.size() * engine::cost::kAssumedGuestBytes;
+  const double records = scenario.guests.size() * engine::cost::kAssumedPacketsOfAGuest *
+                         kBytesOfAPacket.at(static_cast<size_t>(scenario.trace));
+  print_row("disk", fmt::format("up to {} for checkpoints on all hosts, and {} for each byte in guests' files",
+                                scenario::format_bytes(state * kStoredForEachByteOfState * copies),
+                                kStoredForEachByteOfState * copies));
+  print_row("", fmt::format("about {} of records for each virtual second, at the load below",
+                            scenario::format_bytes(records * (copies + 1))));
+}
+
+void print_costs(const engine::Plan& plan, const scenario::Scenario& scenario, size_t hosts) {
+  const size_t guests = scenario.guests.size();
   const auto lookahead = [](Duration least) { return least >= kForever ? "unlimited" : format_duration(least); };
   print_row("lookahead", fmt::format("{} between workers, {} between hosts", lookahead(plan.lookahead_between_workers),
                                      lookahead(plan.lookahead_between_hosts)));
   print_row("memory", fmt::format("about {}, if a guest takes {}",
                                   scenario::format_bytes(guests * engine::cost::kAssumedGuestBytes),
                                   scenario::format_bytes(engine::cost::kAssumedGuestBytes)));
+  print_disk(scenario, hosts);
   print_row("slowdown", fmt::format("about {}, if each guest sends {} packets a second",
                                     rounded(plan.predicted_slowdown), engine::cost::kAssumedPacketsOfAGuest));
 }
@@ -132,7 +152,7 @@ void check(const ScenarioOptions& scenario_options, const HostOptions& host_opti
   }
   print_scenario(scenario);
   print_placement(plan, request.hosts.size());
-  print_costs(plan, scenario.guests.size());
+  print_costs(plan, scenario, request.hosts.size());
   if (request.placement == engine::Placement::kSpread && hosts_used(plan) > 1) {
     print_fewer_hosts(planner, request, plan.predicted_slowdown);
   }

@@ -73,3 +73,9 @@ def test_an_old_pack_that_is_lost_is_copied_again_before_it_is_needed(simclock, 
     after_checkpoints(run, 2)
     assert sum(file.read_bytes() == sound for file in packs(run) if file.name == victim.name) >= 2
     assert heaps_are_whole(run)
+
+
+def test_check_estimates_disk_for_each_copy(simclock):
+    scenario = simclock.scenario_file({"duration": "1s", "guests": {"a": {"count": 10, "run": "true"}}})
+    for hosts, size in [(1, "150 MB"), (3, "300 MB")]:
+        assert f"up to {size} for checkpoints" in simclock("check", scenario, hosts=hosts).stdout

@@ -34,6 +34,7 @@ QUICK = [
     watched_faults.hosts_destroyed_in_turn,
     watched_faults.most_hosts_killed,
     watched_faults.earlier_logs_removed,
+    watched_faults.packs_damaged,
 ]
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("PROMISE_SEEDS", "0..0").split(".."))
 SEEDS = range(FIRST_SEED, LAST_SEED + 1)

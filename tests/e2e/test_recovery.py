@@ -278,7 +278,7 @@ while not time.sleep(1):
 
 def test_a_guest_that_repeats_differently_fails_the_run_and_is_named(simclock):
     (simclock.folder / "reader.py").write_text(UNREPEATABLE)
-    reader = {"files": ["reader.py"], "run": "/usr/bin/python3 reader.py"}
+    reader = {"files": ["reader.py"], "run": "/usr/bin/python3 reader.py", "cpu": "free"}
     scenario = {"duration": "1000h", "guests": {"reader": reader, "idle": {"count": 2, "run": "sleep 1000h"}}}
     run = until(simclock.start(scenario, hosts=3, checkpoint_every="1h"), lambda line: line["saved_until_ns"] > 2e9)
     before = run.stdout("reader").split()[0]
@@ -287,6 +287,16 @@ def test_a_guest_that_repeats_differently_fails_the_run_and_is_named(simclock):
     assert "guest reader repeated differently" in run.summary["reason"]
     assert set(run.stdout("reader").split()) == {before}
     run.verify()
+
+
+def test_a_measured_guest_excuses_no_other_from_repeating(simclock):
+    (simclock.folder / "reader.py").write_text(UNREPEATABLE)
+    reader = {"files": ["reader.py"], "run": "/usr/bin/python3 reader.py", "cpu": "free"}
+    scenario = {"duration": "1000h", "guests": {"reader": reader, "timed": {"run": "sleep 1000h", "cpu": "measured"}}}
+    run = simclock.start(scenario, hosts=3, checkpoint_every="1h")
+    until(run, lambda line: line["virtual_ns"] > 1000e9 and line["wall_seconds"] > 2)
+    os.kill(next(host["pid"] for host in run.hosts if host["guests"]), signal.SIGKILL)
+    assert "guest reader repeated differently" in run.wait(status=1).summary["reason"]
 
 
 def test_a_run_that_does_not_repeat_saves_only_up_to_checkpoints(simclock):

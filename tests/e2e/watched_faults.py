@@ -1,6 +1,7 @@
 """Faults for a WatchedRig, which must be told of damage to a disk, and which knows what has been synced."""
 
 import contextlib
+import contextlib
 import os
 import shutil
 import signal
@@ -64,6 +65,32 @@ def earlier_logs_removed(trial):
         with trial.rig.damaging(host):
             for log in trial.rig.data(host).glob("runs/*/records/000001-*"):
                 trial.random.choice([log.unlink, partial(os.truncate, log, 20), partial(zero_start, log)])()
+
+
+def after_checkpoints(trial, count):
+    for _ in range(count):
+        trial.until_progress(
+            "checkpoint_ns", max((line["checkpoint_ns"] for line in trial.run.progress), default=0) + 1
+        )
+
+
+def packs_damaged(trial):
+    """Old ones and new, on one host, just before they are needed."""
+    after_checkpoints(trial, 2)
+    for pack in sorted(trial.rig.data(trial.victim()).glob("runs/*/checkpoints/*/pack-*")):
+        with contextlib.suppress(OSError):  # Pruned meanwhile.
+            trial.random.choice([pack.unlink, partial(os.truncate, pack, 20), partial(zero_start, pack)])()
+    faults.worker_killed(trial)
+
+
+def power_lost_while_pruning(trial):
+    """As soon as a host has removed any of its last checkpoint. All must then go on from what is left."""
+    after_checkpoints(trial, 2)
+    pieces = [
+        piece for host in trial.rig.hosts for piece in trial.rig.data(host).glob("runs/*/checkpoints/*/network-*")
+    ]
+    trial.until(lambda: not all(piece.exists() for piece in pieces), "a host to prune")
+    power_lost_everywhere(trial)
 
 
 def scratch_removed(trial):
@@ -316,6 +343,8 @@ SURVIVABLE = [
     hosts_destroyed_in_turn,
     disks_lost_in_turn,
     earlier_logs_removed,
+    packs_damaged,
+    power_lost_while_pruning,
 ]
 # These may take both copies of something, or the majority, for a while.
 GRAVE = [
