@@ -1,7 +1,6 @@
 """Faults for a WatchedRig, which must be told of damage to a disk, and which knows what has been synced."""
 
 import contextlib
-import contextlib
 import os
 import shutil
 import signal

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <tsl/robin_map.h>
+
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
 #include "base/packet.h"
@@ -84,7 +85,7 @@ class ChunkIndex {
   void forget_packs_if(Predicate predicate);
 
   std::map<PackId, Pack> packs_;
-  std::unordered_map<uint64_t, Place> places_;  // By the low half of the hash.
+  tsl::robin_map<uint64_t, Place> places_;  // By the low half of the hash.
   Place last_found_;
   uint32_t checkpoint_ = 1;
 };
