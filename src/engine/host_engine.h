@@ -63,8 +63,9 @@ struct HostJob {
   std::vector<GuestId> traced_guests;
   std::vector<uint64_t> counted_sites;
   std::optional<RestorePoint> restore;
+  Instant hold_at = kNever;  // The workers wait there for release. It is the start of an interval.
   SIMCLOCK_FIELDS(scenario, plan, host, worker_program, bundle_folder, known_answers, scratch_folder, cpus,
-                  traced_guests, counted_sites, restore)
+                  traced_guests, counted_sites, restore, hold_at)
 };
 
 struct Recorded {

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/overloaded.h"
+#include "base/serialize.h"
 #include "cluster/protocol/pruning.h"
 
 namespace simclock::cluster::model {
@@ -97,8 +98,12 @@ void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, cons
       work->reply({order.epoch, Outbid{}});
     }
     vote.promise(order.epoch);
-    work = Work{order.epoch, connection, reply};
+    const auto rehearsal = std::exchange(all[host].rehearsal, std::nullopt);
+    work = rehearsal && work && rehearsal->epoch == order.epoch ? *rehearsal : Work{order.epoch, connection, reply};
     return tell(host, Promised{vote, all[host].disk.files});
+  }
+  if (auto& rehearsal = all[host].rehearsal; work && rehearsal && rehearsal->epoch == order.epoch) {
+    return rehearse(host, *rehearsal, order);
   }
   if (!work || work->epoch != order.epoch) {
     return;
@@ -126,6 +131,14 @@ void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, cons
                    }
                  },
                  [&](const Prune& request) { prune(host, order.epoch, request.keep); },
+                 [&](const Rehearse& request) {
+                   all[host].rehearsal.reset();
+                   if (request.next) {
+                     ++rehearsals_begun;
+                     all[host].rehearsal = Work{*request.next, connection, reply};
+                     reply({*request.next, Listed{all[host].disk.files}});
+                   }
+                 },
                  [&](const Discard& discard) {
                    discards.push_back(discard.checkpoint);
                    std::erase_if(all[host].disk.files,
@@ -186,10 +199,29 @@ void Hosts::obtain(HostId host, const Obtain& request) {
   tell(host, Obtained{request.id});
 }
 
+// Its files are left for the term to fetch, and its workers only remember what they were told.
+void Hosts::rehearse(HostId host, Work& rehearsal, const Order& order) {
+  if (const auto* request = std::get_if<Obtain>(&order.body)) {
+    const bool is_whole = all[host].disk.damaged.empty();
+    rehearsal.reply({order.epoch, Obtained{request->id, is_whole ? std::nullopt : std::optional("a piece")}});
+  } else if (const auto* start = std::get_if<Start>(&order.body); start != nullptr && start->hold_at) {
+    rehearsal.rehearsed = *start;
+  }
+}
+
 void Hosts::start(HostId host, const Start& order) {
   auto& work = all[host].work;
   if (!work || work->start) {
     return;
+  }
+  if (order.hold_at) {
+    work->rehearsed = order;
+    return;
+  }
+  if (work->rehearsed) {
+    EXPECT_EQ(work->rehearsed->from, order.from);
+    EXPECT_EQ(encode(work->rehearsed->plan), encode(order.plan));
+    ++rehearsals_taken_over;
   }
   std::vector<std::string> needed;
   for (uint32_t shard = 0; shard < order.network_pieces; ++shard) {

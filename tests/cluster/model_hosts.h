@@ -55,6 +55,7 @@ class Hosts {
     uint64_t connection = 0;
     Reply reply;
     std::optional<Start> start;
+    std::optional<Start> rehearsed;
     Instant clock;
     std::optional<uint64_t> holding;
     std::optional<Instant> checkpoint_at;
@@ -74,6 +75,7 @@ class Hosts {
     std::optional<WallTime> syncing_since;
     WallTime paused_until;
     std::optional<Work> work;
+    std::optional<Work> rehearsal;
   };
 
   Hosts(Timeline& timeline, size_t count);
@@ -100,6 +102,8 @@ class Hosts {
   std::map<CheckpointId, std::map<GuestId, std::set<std::string>>> packs_needed;
   std::set<std::string> pruned;
   uint64_t restores = 0;
+  uint64_t rehearsals_begun = 0;
+  uint64_t rehearsals_taken_over = 0;
 
  private:
   void tell(HostId host, decltype(Notice::body) body);
@@ -108,6 +112,7 @@ class Hosts {
   void later(HostId host, std::function<void()> action);
   void prune(HostId host, Epoch epoch, const CheckpointId& keep);
   void obtain(HostId host, const Obtain& request);
+  void rehearse(HostId host, Work& rehearsal, const Order& order);
   void start(HostId host, const Start& order);
   void step(HostId host);
   bool may_advance(HostId host);

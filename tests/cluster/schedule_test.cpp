@@ -257,6 +257,23 @@ TEST(Schedules, AStallCostsAboutOneTimeoutAndIsBlamedOnItsHost) {
   });
 }
 
+TEST(Schedules, ARecoveryIsRehearsedWhileAHostIsSilentAndAShortPauseCostsNone) {
+  uint64_t taken_over = 0;
+  uint64_t called_off = 0;
+  for_each_seed([&](uint64_t seed) {
+    Schedule schedule(seed, 3);
+    schedule.run_for(schedule.up_to(500ms));
+    const bool is_short = seed % 2 == 0;
+    schedule.hosts.all[schedule.any_host()].paused_until = schedule.timeline.now + (is_short ? 300ms : 3s);
+    expect_saved_to_the_end(schedule, schedule.coordinators.back());
+    EXPECT_EQ(schedule.coordinators.back().leader.recoveries().empty(), is_short);
+    (is_short ? called_off : taken_over) +=
+        (is_short ? schedule.hosts.rehearsals_begun : schedule.hosts.rehearsals_taken_over) > 0 ? 1 : 0;
+  });
+  EXPECT_GT(taken_over, kSchedules / 8);
+  EXPECT_GT(called_off, kSchedules / 8);
+}
+
 TEST(Schedules, SlowDisksCostAFewRecoveriesAtMost) {
   for_each_seed([](uint64_t seed) {
     Schedule schedule(seed, 1);

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from checker.evidence import recorded_until
-from harness import children_of, family_of, wait_for
+from harness import children_of, family_of, signal_family, wait_for
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 TIMEOUT = dict(host_timeout="3s")
@@ -93,6 +93,24 @@ def test_a_host_whose_syncs_hang_is_left_out(watched_rig, files):
     rig.sync_file(1, "hung").write_text(files)
     assert first_recovery(run)["cause"].startswith("host1: its disk has stood still for 3")
     saves_more(run)
+
+
+@pytest.mark.parametrize("comes_back", [False, True])
+def test_a_recovery_is_rehearsed_while_a_host_is_silent(simclock, comes_back):
+    scenario = Path(__file__).with_name("busy.yaml")
+    plain = simclock.start(scenario)
+    run = simclock.start(scenario, hosts=3, cores=1, checkpoint_every="300ms", host_timeout="11s")
+    until(run, lambda: run.progress[-1]["checkpoint_ns"] > 0, "a checkpoint")
+    survivor, silent = (host["pid"] for host in run.hosts[:2])
+    waiting = children_of(survivor)
+    signal_family(silent, signal.SIGSTOP)
+    wait_for(lambda: set(children_of(survivor)) - set(waiting), "a second worker")
+    assert run.progress[-1]["epoch"] == 1
+    if comes_back:
+        signal_family(silent, signal.SIGCONT)
+    assert run.wait().digest == plain.wait().digest
+    assert (run.summary["epoch"], len(run.summary["recoveries"])) == ((1, 0) if comes_back else (2, 1))
+    run.verify()
 
 
 def test_a_host_that_is_paused_while_it_joins_costs_one_timeout(make_rig):

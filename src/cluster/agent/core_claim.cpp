@@ -25,6 +25,11 @@ FileDescriptor open_lock_file() {
   return FileDescriptor(open(kLockFile, O_RDWR | O_NOFOLLOW | O_CLOEXEC));
 }
 
+bool set_lock(const FileDescriptor& file, int cpu, short type) {
+  const struct flock lock { .l_type = type, .l_whence = SEEK_SET, .l_start = cpu, .l_len = 1 };
+  return fcntl(file.get(), F_OFD_SETLK, &lock) == 0;
+}
+
 bool is_first_thread_of_core(int cpu) {
   const std::string siblings = read_if_there(fmt::format("/sys/devices/system/cpu/cpu{}/topology/core_cpus_list", cpu));
   return siblings.empty() || std::strtol(siblings.c_str(), nullptr, 10) == cpu;
@@ -32,12 +37,17 @@ bool is_first_thread_of_core(int cpu) {
 
 }  // namespace
 
+void CoreClaim::lend(bool lent) const {
+  for (const int cpu : cpus_) {
+    set_lock(locks_, cpu, lent ? F_UNLCK : F_WRLCK);
+  }
+}
+
 CoreClaim::CoreClaim(size_t wanted) : locks_(open_lock_file()) {
   std::vector<int> candidates = allowed_cpus();
   std::stable_partition(candidates.begin(), candidates.end(), is_first_thread_of_core);
   for (const int cpu : candidates) {
-    const struct flock lock { .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = cpu, .l_len = 1 };
-    if (cpus_.size() < wanted && fcntl(locks_.get(), F_OFD_SETLK, &lock) == 0) {
+    if (cpus_.size() < wanted && set_lock(locks_, cpu, F_WRLCK)) {
       cpus_.push_back(cpu);
     }
   }

@@ -12,6 +12,9 @@ class CoreClaim {
  public:
   explicit CoreClaim(size_t wanted);
 
+  // For workers that will be idle meanwhile. Another may have taken some by the time that they are wanted back.
+  void lend(bool lent) const;
+
   // Empty if there were not enough.
   [[nodiscard]] const std::vector<int>& cpus() const { return cpus_; }
 

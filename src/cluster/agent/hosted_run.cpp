@@ -1,7 +1,10 @@
 #include "cluster/agent/hosted_run.h"
 
+#include <numeric>
+
 #include "base/disk_wait.h"
 #include "base/overloaded.h"
+#include "cluster/agent/machine.h"
 
 namespace simclock::cluster {
 namespace {
@@ -76,6 +79,9 @@ void HostedRun::handle(const std::shared_ptr<const Session>& session, Order orde
       prepare(assignment);
     } else if (work_ && work_->assignment.epoch == order.epoch) {
       carry_out(*work_, order);
+    } else if (rehearsal_ && rehearsal_->assignment.epoch == order.epoch &&
+               (std::holds_alternative<Obtain>(order.body) || std::holds_alternative<Start>(order.body))) {
+      carry_out(*rehearsal_, order);
     }
   } catch (const std::exception& error) {
     assignment.tell(Trouble{Trouble::Kind::kDisk, error.what()});
@@ -86,12 +92,13 @@ void HostedRun::prepare(const Assignment& assignment) {
   if (work_ && work_->assignment.session != assignment.session) {
     work_->assignment.session->tell(assignment.epoch, Outbid{});
   }
-  stop_work();
+  stop_work(rehearsal_ && rehearsal_->assignment.session == assignment.session ? std::optional(assignment.epoch)
+                                                                               : std::nullopt);
   Vote vote = vote_file_.vote();
   vote.promise(assignment.epoch);
   save(assignment, vote);
   store_.begin_epoch();
-  work_.emplace(assignment, store_);
+  work_ = rehearsal_ ? std::move(rehearsal_) : std::make_unique<Work>(assignment, store_);
   assignment.tell(Promised{std::move(vote), store_.inventory()});
 }
 
@@ -145,11 +152,14 @@ void HostedRun::carry_out(Work& work, Order& order) {
                           if (!work.runner) {
                             work.runner.emplace(work.assignment, store_, work.bulk_copier, work.peers, std::move(start),
                                                 store_.folder() / kScratchFolder / order.epoch.name());
+                          } else if (!start.hold_at) {
+                            work.runner->go_on();
                           }
                         },
                         [&](const Hold& hold) { with_runner([&](Runner& runner) { runner.hold(hold); }); },
                         [&](const EndHold& end) { with_runner([&](Runner& runner) { runner.end_hold(end); }); },
                         [&](const Prune& request) { prune(order.epoch, request); },
+                        [&](const Rehearse& request) { rehearse(work, request); },
                         [&](const Discard& request) { discard(request.checkpoint.folder()); }},
              order.body);
 }
@@ -158,7 +168,43 @@ void HostedRun::discard(const std::string& checkpoint_folder) {
   janitor_.post([this, checkpoint_folder](const auto&) { store_.remove(checkpoint_folder); });
 }
 
-void HostedRun::stop_work() {
+void HostedRun::rehearse(Work& work, const Rehearse& order) {
+  end_rehearsal();
+  if (work.runner) {
+    work.runner->lend_cores(order.next.has_value());
+  }
+  if (!order.next) {
+    return;
+  }
+  const Assignment assignment{work.assignment.session, *order.next};
+  Inventory inventory = store_.inventory();
+  const uint64_t stored =
+      std::transform_reduce(inventory.begin(), inventory.end(), uint64_t{0}, std::plus{},
+                            [](const auto& file) { return file.first.starts_with(kLogsFolder) ? 0 : file.second; });
+  if (!has_room_for_twice(work.runner ? work.runner->memory_bytes() : 0, stored, store_.folder())) {
+    return assignment.tell(Trouble{Trouble::Kind::kHost, "it has no room to rehearse"});
+  }
+  rehearsal_ = std::make_unique<Work>(assignment, store_);
+  assignment.tell(Listed{std::move(inventory)});
+}
+
+void HostedRun::end_rehearsal() {
+  if (!rehearsal_) {
+    return;
+  }
+  const Assignment assignment = rehearsal_->assignment;
+  rehearsal_.reset();
+  janitor_.post([this, assignment](const auto&) {
+    std::error_code ignored;
+    fs::remove(store_.folder() / log_name(assignment.epoch, assignment.session->host), ignored);
+    fs::remove_all(store_.folder() / kScratchFolder / assignment.epoch.name(), ignored);
+  });
+}
+
+void HostedRun::stop_work(std::optional<Epoch> rehearsed) {
+  if (rehearsal_ && rehearsal_->assignment.epoch != rehearsed) {
+    end_rehearsal();
+  }
   work_.reset();
   for (const std::string& folder : store_.unfinished_checkpoints()) {
     discard(folder);
@@ -166,6 +212,9 @@ void HostedRun::stop_work() {
   // Also what a crash of this agent left behind.
   std::error_code ignored;
   for (const auto& entry : fs::directory_iterator(store_.folder() / kScratchFolder, ignored)) {
+    if (rehearsal_ && entry.path().filename() == rehearsal_->assignment.epoch.name()) {
+      continue;
+    }
     janitor_.post([folder = entry.path()](const auto&) {
       std::error_code also_ignored;
       fs::remove_all(folder, also_ignored);
@@ -185,8 +234,10 @@ void HostedRun::leave(const Session& session) {
 
 void HostedRun::add_peer(const PeerCall& call, std::unique_ptr<Channel> channel) {
   const std::scoped_lock lock(mutex_);
-  if (work_ && work_->assignment.epoch == call.epoch) {
-    work_->peers.add(call.from, std::move(channel));
+  for (Work* work : {work_.get(), rehearsal_.get()}) {
+    if (work != nullptr && work->assignment.epoch == call.epoch) {
+      return work->peers.add(call.from, std::move(channel));
+    }
   }
 }
 

@@ -50,14 +50,18 @@ class HostedRun {
   void carry_out(Work& work, Order& order);
   void save(const Assignment& assignment, Vote vote);
   void discard(const std::string& checkpoint_folder);
-  void stop_work();
+  void rehearse(Work& work, const Rehearse& order);
+  void end_rehearsal();
+  // But for that of `rehearsed`, if it has been.
+  void stop_work(std::optional<Epoch> rehearsed = {});
 
   std::mutex mutex_;
   FileStore store_;
   VoteFile vote_file_;
   std::future<void> storing_setup_;
   Lane janitor_;  // Removing gigabytes must not hold up a vote.
-  std::optional<Work> work_;
+  std::unique_ptr<Work> work_;
+  std::unique_ptr<Work> rehearsal_;  // Of an epoch that has not been promised. Only while there is work.
 };
 
 }  // namespace simclock::cluster

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "base/disk_reserve.h"
 #include "base/hash.h"
 #include "cluster/store/disk.h"
 #include "scenario/units.h"
@@ -78,6 +79,17 @@ Capacity measure_capacity(const fs::path& data_folder) {
                     .descriptors = descriptors.rlim_cur};
   apply_control_groups(capacity);
   return capacity;
+}
+
+bool has_room_for_twice(uint64_t held_bytes, uint64_t stored_bytes, const std::filesystem::path& data_folder) {
+  // It takes on a lost host's guests too, and so may other agents on the machine.
+  constexpr uint64_t kMargin = 3;
+  const Capacity free = measure_capacity(data_folder);
+  // Guests' own processes are not in `held_bytes`, but their pages are anonymous or shared.
+  const uint64_t in_use =
+      (number_in("/proc/meminfo", "AnonPages:").value_or(0) + number_in("/proc/meminfo", "Shmem:").value_or(0)) * 1024;
+  return free.memory_bytes > std::max(kMargin * held_bytes, in_use) &&
+         free.disk_bytes > kMargin * stored_bytes + 2 * kDiskReserve;
 }
 
 std::optional<std::string> find_memory_shortage(uint64_t held_bytes) {

@@ -9,7 +9,6 @@
 #include "base/disk_reserve.h"
 #include "base/on_exit.h"
 #include "base/overloaded.h"
-#include "cluster/agent/core_claim.h"
 #include "cluster/agent/machine.h"
 #include "records/format/interval.h"
 
@@ -88,6 +87,7 @@ engine::HostJob Runner::prepare_job() {
                       .scratch_folder = scratch_ / kWorkFolder,
                       .traced_guests = setup.settings.traced_guests,
                       .counted_sites = start_.counted_sites};
+  job.hold_at = start_.hold_at.value_or(kNever);
   job.plan.details = decompress(job.plan.details);
   fs::create_directories(job.scratch_folder);
   log_.rely_on(unpack_bundle(setup.bundle, job.bundle_folder, SentStore(store_.folder())));
@@ -169,6 +169,7 @@ void Runner::run(const std::stop_token& stop) {
     }
   }
   engine_ = &engine;
+  cores_ = &cores;
   report_until(stop);
 }
 
@@ -182,7 +183,8 @@ void Runner::report_until(const std::stop_token& stop) {
     const bool due = WallClock::now() >= measured_at + kTellEvery;
     if (due) {
       measured_at = WallClock::now();
-      if (const auto shortage = find_memory_shortage(watch_.measure().memory_bytes)) {
+      memory_bytes_ = watch_.measure().memory_bytes;
+      if (const auto shortage = find_memory_shortage(memory_bytes_)) {
         return assignment_.tell(Trouble{Trouble::Kind::kHost, *shortage});
       }
       report_holdups(progress);
@@ -206,6 +208,18 @@ void Runner::report_holdups(const engine::HostProgress& progress) {
       }
     }
   }
+}
+
+void Runner::go_on() {
+  mailbox_.post([this] {
+    if (std::exchange(start_.hold_at, std::nullopt)) {
+      engine_->release();
+    }
+  });
+}
+
+void Runner::lend_cores(bool lent) {
+  mailbox_.post([this, lent] { cores_->lend(lent); });
 }
 
 void Runner::hold(Hold order) {

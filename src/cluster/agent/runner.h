@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cluster/agent/copier.h"
+#include "cluster/agent/core_claim.h"
 #include "cluster/agent/log_writer.h"
 #include "cluster/agent/peer_links.h"
 #include "cluster/agent/stall_watch.h"
@@ -18,6 +19,10 @@ class Runner {
   Runner(Assignment assignment, FileStore& store, Copier& copier, PeerLinks& peers, Start start,
          std::filesystem::path scratch);
 
+  // From where its Start told it to wait, if it did.
+  void go_on();
+  void lend_cores(bool lent);
+  [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
   void hold(Hold order);
   void end_hold(EndHold order);
   void acknowledge(const Ledger& ledger) { log_.acknowledge(ledger); }
@@ -42,9 +47,11 @@ class Runner {
   std::filesystem::path scratch_;
   size_t shards_;
   LogWriter log_;
+  std::atomic<uint64_t> memory_bytes_{0};
 
   // Only the mailbox's tasks touch these.
   engine::HostEngine* engine_ = nullptr;
+  const CoreClaim* cores_ = nullptr;
   std::optional<uint64_t> round_;  // While the workers hold.
   std::vector<Instant> holding_;
   std::vector<std::string> pieces_;

@@ -177,12 +177,15 @@ void Coordinator::drop(HostId host, const std::string& cause, Duration rest) {
 }
 
 engine::Plan Coordinator::plan(const Hosts& members) {
-  readers_.clear();
   engine::Plan plan = while_reporting([&] { return placer_.plan(members); });
   plan.shares_memory = directory_.is_local && plan.neighbours.size() <= kMostHostsToShareMemory;
+  return plan;
+}
+
+void Coordinator::adopt(const Hosts& members, const engine::Plan& plan) {
+  readers_.clear();
   reporter_.on_plan(members, plan);
   balancer_.begin_epoch(plan);
-  return plan;
 }
 
 void Coordinator::gather(const Gather& request) {

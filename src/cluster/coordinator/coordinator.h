@@ -47,6 +47,7 @@ class Coordinator final : private World, private HostLink::Listener {
   void send(HostId host, const Order& order) override { links_[host].send(order); }
   void drop(HostId host, const std::string& cause, Duration rest) override;
   engine::Plan plan(const Hosts& members) override;
+  void adopt(const Hosts& members, const engine::Plan& plan) override;
   void gather(const Gather& request) override;
   void catch_up(const Ledger& ledger) override;
   [[nodiscard]] Fingerprints files_read() const override { return archive_.files_read(); }

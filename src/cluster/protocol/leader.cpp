@@ -117,7 +117,11 @@ void Leader::call_election() {
     term_.reset();
   }
   votes_at_start_.clear();
-  epoch_ = {++highest_epoch_, policy_.coordinator};
+  // A rehearsal has one chance of being elected. Any other epoch's Prepare ends it.
+  if (rehearsal_ && (rehearsal_->team().epoch == epoch_ || rehearsal_->team().epoch.number != highest_epoch_)) {
+    rehearsal_.reset();
+  }
+  epoch_ = rehearsal_ ? rehearsal_->team().epoch : Epoch{++highest_epoch_, policy_.coordinator};
   epoch_began_ = now_;
   election_.emplace();
   for (const HostId host : roster_.connected()) {
@@ -132,6 +136,9 @@ void Leader::on_notice(HostId host, const Notice& notice) {
   roster_.heard(host, now_);
   if (std::holds_alternative<Heartbeat>(notice.body)) {
     return;
+  }
+  if (rehearsal_ && notice.epoch == rehearsal_->team().epoch) {
+    rehearsal_->on_notice(host, notice, now_);
   }
   if (const auto* stall = std::get_if<Stall>(&notice.body)) {
     if (stall->part == Stall::Part::kAgent || (term_ && notice.epoch == epoch_)) {
@@ -177,7 +184,7 @@ void Leader::on_stall(HostId host, const Stall& stall) {
   const Duration patience = stalls_.patience_with(host, now_);
   const Duration last_resort = std::max(patience, kTimeoutsToSync * policy_.host_timeout);
   WallTime& needed_at = needed_at_[host];
-  needed_at = can_do_without(host) ? needed_at : now_;
+  needed_at = can_do_without({host}) ? needed_at : now_;
   // Of disks that are all slow, one is always the last.
   const bool is_alone = is_worker || now_ - needed_at >= policy_.host_timeout * 3 / 4;
   if (stall.lasting < (is_alone ? patience : last_resort)) {
@@ -194,12 +201,12 @@ void Leader::on_stall(HostId host, const Stall& stall) {
 }
 
 // If most disks are slow at once, leaving one out gains nothing.
-bool Leader::can_do_without(HostId host) const {
-  const Stall* its_stall = stall_of(host);
+bool Leader::can_do_without(const Hosts& hosts) const {
+  const Stall* its_stall = stall_of(*hosts.begin());
   const Duration as_slow = its_stall != nullptr ? its_stall->lasting / 2 : 0s;
   const auto is_sound = [&](HostId other) {
     const Stall* stall = stall_of(other);
-    return other != host && roster_.is_connected(other) &&
+    return !hosts.contains(other) && roster_.is_connected(other) &&
            (stall == nullptr || stall->part == Stall::Part::kWorker || stall->lasting < as_slow);
   };
   const History* history = term_ ? &term_->proposal() : latest_ ? &*latest_ : nullptr;
@@ -297,6 +304,9 @@ void Leader::remove_host(HostId host, const std::string& cause, Duration rest) {
   roster_.disconnect(host, is_silent(host), now_);
   world_.drop(host, cause, rest);
   votes_at_start_.erase(host);
+  if (rehearsal_ && rehearsal_->team().members.contains(host)) {
+    rehearsal_->spoil();
+  }
   const std::string full_cause = fmt::format("{}: {}", host_name(host), cause);
   if (election_) {
     election_->forget(host);
@@ -340,12 +350,18 @@ void Leader::tick(WallTime now) {
     }
   }
   give_up_on_last_voter();
+  if (gap > time_to_suspect() / 2) {
+    next_rehearsal_ = std::max(next_rehearsal_, now_ + time_to_suspect());
+  }
+  if (term_ && !verdict_) {
+    rehearsal_ ? review_rehearsal(*rehearsal_) : consider_rehearsing(*term_);
+  }
   advance();
 }
 
 void Leader::give_up_on_last_voter() {
   const auto late = last_to_vote();
-  if (!late || !can_do_without(late->first)) {
+  if (!late || !can_do_without({late->first})) {
     return;
   }
   if (late->first == restarting_ && late->second > stalls_.patience_with(late->first, now_) / 2) {
@@ -440,9 +456,15 @@ void Leader::await_missing_hosts(const std::string& obstacle) {
 void Leader::begin_term(const Election& election, History history) {
   Team team{world_, roster_, epoch_, voters_of(election.votes()), roster_.reachable_group(roster_.connected(), now_)};
   team.counted_sites = counted_sites_;
+  if (rehearsal_ && !rehearsal_->was_right(team, history)) {
+    return call_election();
+  }
   engine::Plan plan;
   try {
-    plan = history.ledger.outcome ? engine::Plan{} : world_.plan(team.members);
+    if (!history.ledger.outcome) {
+      plan = rehearsal_ ? rehearsal_->plan() : world_.plan(team.members);
+      world_.adopt(team.members, plan);
+    }
   } catch (const InputError& error) {
     return end({nothing_has_run() ? Verdict::Kind::kUnfit : Verdict::Kind::kFailed, error.what()});
   }
@@ -458,6 +480,12 @@ void Leader::begin_term(const Election& election, History history) {
   restarting_.reset();
   rounds_seen_ = 0;
   wants_new_plan_ = false;
+  if (rehearsal_) {
+    for (const auto& [host, notice] : rehearsal_->reports()) {
+      dispatch(host, notice);
+    }
+    rehearsal_.reset();
+  }
 }
 
 void Leader::advance_term(Term& term) {

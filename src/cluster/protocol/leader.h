@@ -5,6 +5,7 @@
 
 #include "cluster/protocol/election.h"
 #include "cluster/protocol/recovery_log.h"
+#include "cluster/protocol/rehearsal.h"
 #include "cluster/protocol/stall_judge.h"
 #include "cluster/protocol/term.h"
 
@@ -61,7 +62,7 @@ class Leader {
   void on_trouble(HostId host, const Trouble& trouble);
   void on_stall(HostId host, const Stall& stall);
   void give_up_on_last_voter();
-  [[nodiscard]] bool can_do_without(HostId host) const;
+  [[nodiscard]] bool can_do_without(const Hosts& hosts) const;
   void on_loss(const Term::Loss& loss);
   // For a fault that is likely to come again as soon as the host is back.
   void suspend(HostId host, const std::string& cause);
@@ -69,6 +70,9 @@ class Leader {
   void recover(const std::string& lost, const std::string& cause, WallTime since);
   [[nodiscard]] bool keeps_failing(uint32_t& count, uint32_t limit);
   void compare_histories(const Ledger& ledger, const std::map<HostId, Vote>& votes);
+  [[nodiscard]] Duration time_to_suspect() const;
+  void consider_rehearsing(const Term& term);
+  void review_rehearsal(const Rehearsal& rehearsal);
   void call_election();
   void advance();
   void advance_election(const Election& election);
@@ -101,6 +105,9 @@ class Leader {
   std::optional<History> latest_;  // The last that this coordinator proposed, or its seed.
   std::optional<Election> election_;
   std::optional<Term> term_;
+  std::optional<Rehearsal> rehearsal_;
+  Backoff suspicion_;  // It grows with each rehearsal that was not needed.
+  WallTime next_rehearsal_;
   uint64_t rounds_seen_ = 0;
   enum class Reading : uint8_t { kNotAsked, kAsked, kCaughtUp } reading_ = Reading::kNotAsked;
   bool is_new_run_ = false;

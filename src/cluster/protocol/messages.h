@@ -49,7 +49,8 @@ struct Start {
   Fingerprints files_read;  // Guests may be given no other version of these.
   std::vector<uint64_t> counted_sites;
   std::vector<std::string> packs;
-  SIMCLOCK_FIELDS(plan, from, network_pieces, packs, files_read, counted_sites)
+  std::optional<Instant> hold_at;  // In a rehearsal. The workers wait there for a Start without it.
+  SIMCLOCK_FIELDS(plan, from, network_pieces, packs, files_read, counted_sites, hold_at)
 };
 
 struct Hold {
@@ -77,9 +78,16 @@ struct Discard {
   SIMCLOCK_FIELDS(checkpoint)
 };
 
+// Begins a rehearsal of the `next` epoch, whose Obtain and Start are then carried out before its Prepare. Without
+// `next`, ends it. Answered, in that epoch, with Listed or Trouble.
+struct Rehearse {
+  std::optional<Epoch> next;
+  SIMCLOCK_FIELDS(next)
+};
+
 struct Order {
   Epoch epoch;
-  std::variant<Prepare, Commit, Obtain, Start, Hold, EndHold, Prune, Discard> body;
+  std::variant<Prepare, Commit, Obtain, Start, Hold, EndHold, Prune, Discard, Rehearse> body;
   SIMCLOCK_FIELDS(epoch, body)
 };
 
@@ -87,6 +95,11 @@ struct Promised {
   Vote vote;
   Inventory inventory;
   SIMCLOCK_FIELDS(vote, inventory)
+};
+
+struct Listed {
+  Inventory inventory;
+  SIMCLOCK_FIELDS(inventory)
 };
 
 // The agent has promised the later epoch that the notice names.
@@ -174,8 +187,8 @@ struct LastCalls {
 
 struct Notice {
   Epoch epoch;
-  std::variant<Promised, Outbid, Accepted, Obtained, Logged, Held, Checkpointed, Done, Trouble, Heartbeat, Stall,
-               LastCalls>
+  std::variant<Promised, Listed, Outbid, Accepted, Obtained, Logged, Held, Checkpointed, Done, Trouble, Heartbeat,
+               Stall, LastCalls>
       body;
   SIMCLOCK_FIELDS(epoch, body)
 };

@@ -122,19 +122,23 @@ void Term::advance(WallTime now, bool caught_up, const std::vector<Recovery>& re
   }
 }
 
-void Term::start_when_restored(const History& history, WallTime now) {
-  if (started_ || !restore_.done()) {
-    return;
-  }
-  started_ = true;
-  Start start{plan_, history.manifest.id, history.manifest.network_pieces, files_read_since(history.manifest),
+Start Term::start_order(const engine::Plan& plan, const History& history) const {
+  Start start{plan, history.manifest.id, history.manifest.network_pieces, files_read_since(history.manifest),
               team_.counted_sites};
   for (const StoredFile& piece : history.manifest.pieces) {
     if (engine::pack_at(piece.name)) {
       start.packs.push_back(piece.name);
     }
   }
-  team_.send(team_.runners, std::move(start));
+  return start;
+}
+
+void Term::start_when_restored(const History& history, WallTime now) {
+  if (started_ || !restore_.done()) {
+    return;
+  }
+  started_ = true;
+  team_.send(team_.runners, start_order(plan_, history));
   next_checkpoint_ = std::min(next_checkpoint_, now + pace_.interval());
   repair_.send(team_, Obtain::Purpose::kKeep, holdings_.to_keep(team_, history, now));
 }

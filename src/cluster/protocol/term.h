@@ -39,6 +39,7 @@ class Term {
   // Does nothing more if one is on its way.
   void checkpoint_soon() { next_checkpoint_ = {}; }
 
+  [[nodiscard]] Start start_order(const engine::Plan& plan, const History& history) const;
   [[nodiscard]] const Team& team() const { return team_; }
   [[nodiscard]] bool depends_on(HostId host) const { return committer_.involves(host); }
   [[nodiscard]] const History& proposal() const { return committer_.proposal(); }

@@ -41,7 +41,7 @@ class SocketLine final : public AgentLine {
     malloc_trim(0);
   });
   auto layout = decode<Layout>(std::exchange(job.plan.details, {}));
-  Shard shard({world, job.plan, layout, id, job.restore}, exchange, agent, make_guest);
+  Shard shard({world, job.plan, layout, id, job.restore, job.hold_at}, exchange, agent, make_guest);
   // The shard has compiled its share.
   layout.routes = {};
   malloc_trim(0);

@@ -21,6 +21,7 @@ class Shard final : private Forwarder::Exits {
     const Layout& layout;
     ShardId id;
     const std::optional<RestorePoint>& restore;
+    Instant hold_at;
   };
 
   Shard(const Setup& setup, Exchange& exchange, AgentLine& agent, const GuestFactory& make_guest);
@@ -74,7 +75,7 @@ class Shard final : private Forwarder::Exits {
   bool cut_short_by_failure_ = false;
   uint32_t news_seen_ = 0;
 
-  Instant hold_ = kNever;
+  Instant hold_ = setup_.hold_at;
   std::optional<Order> checkpoint_;
   ImageMemory images_;
   uint32_t orders_seen_ = 0;
