@@ -139,6 +139,7 @@ void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, cons
                      reply({*request.next, Listed{all[host].disk.files}});
                    }
                  },
+                 [&](const List&) { tell(host, Listed{all[host].disk.files}); },
                  [&](const Discard& discard) {
                    discards.push_back(discard.checkpoint);
                    std::erase_if(all[host].disk.files,

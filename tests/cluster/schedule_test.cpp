@@ -274,6 +274,30 @@ TEST(Schedules, ARecoveryIsRehearsedWhileAHostIsSilentAndAShortPauseCostsNone) {
   EXPECT_GT(called_off, kSchedules / 8);
 }
 
+TEST(Schedules, LosingAHostWithoutGuestsRepeatsNothing) {
+  uint64_t dismissals = 0;
+  for_each_seed([&](uint64_t seed) {
+    Schedule schedule(seed, 4);
+    schedule.run_for(schedule.up_to(500ms));
+    const Leader& leader = schedule.coordinators.back().leader;
+    const HostId host = schedule.any_host();
+    if (leader.term() == nullptr || !leader.term()->can_dismiss(host)) {
+      return;
+    }
+    schedule.crash(host);
+    const Instant saved_before = schedule.audit.saved_until();
+    schedule.run_until([&] { return leader.verdict() || schedule.audit.saved_until() > saved_before + 1s; });
+    EXPECT_EQ(leader.epoch().number, 1);
+    dismissals += leader.recoveries().size();
+    // The copies have been made again, so any other disk may go too.
+    const HostId second =
+        (host + 1 + schedule.random().below(schedule.hosts.all.size() - 1)) % schedule.hosts.all.size();
+    schedule.crash(second);
+    expect_saved_to_the_end(schedule, schedule.coordinators.back());
+  });
+  EXPECT_GT(dismissals, kSchedules / 4);
+}
+
 TEST(Schedules, SlowDisksCostAFewRecoveriesAtMost) {
   for_each_seed([](uint64_t seed) {
     Schedule schedule(seed, 1);

@@ -113,6 +113,21 @@ def test_a_recovery_is_rehearsed_while_a_host_is_silent(simclock, comes_back):
     run.verify()
 
 
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP])
+def test_losing_a_host_without_guests_repeats_nothing(simclock, how):
+    run = saves_more(simclock.start(ENDLESS, hosts=3, set="guests.a.host=0", checkpoint_every="300ms", **TIMEOUT))
+    until(run, lambda: run.progress[-1]["checkpoint_ns"] > 0, "a checkpoint")
+    workers = children_of(run.hosts[0]["pid"])
+    [copy] = run.dir.glob("agents/host[12]/runs/*/records/*host0.log")
+    partner = int(copy.relative_to(run.dir).parts[1][-1])
+    os.kill(run.hosts[partner]["pid"], how)
+    recovery = first_recovery(run)
+    assert (recovery["lost"], recovery["resumed_from_ns"]) == (f"host{partner}", recovery["at_ns"])
+    saved_until = saves_more(run).progress[-1]["saved_until_ns"]
+    assert children_of(run.hosts[0]["pid"]) == workers
+    assert recorded_until([run.dir / f"agents/host{3 - partner}"]) >= saved_until
+
+
 def test_a_host_that_is_paused_while_it_joins_costs_one_timeout(make_rig):
     rig = make_rig(3)
     run = saves_more(rig.start(ENDLESS, **TIMEOUT))

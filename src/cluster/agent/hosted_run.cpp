@@ -160,6 +160,7 @@ void HostedRun::carry_out(Work& work, Order& order) {
                         [&](const EndHold& end) { with_runner([&](Runner& runner) { runner.end_hold(end); }); },
                         [&](const Prune& request) { prune(order.epoch, request); },
                         [&](const Rehearse& request) { rehearse(work, request); },
+                        [&](const List&) { work.assignment.tell(Listed{store_.inventory()}); },
                         [&](const Discard& request) { discard(request.checkpoint.folder()); }},
              order.body);
 }

@@ -28,18 +28,29 @@ void CheckpointRound::on_checkpointed(HostId host, const Checkpointed& answer) {
     return;
   }
   cost_ = std::max(cost_, answer.cost);
-  Shipment shipment;
   lacks_room_ = answer.fits ? lacks_room_ : host;
-  if (team_.keeps_two_copies() && !lacks_room_) {
-    std::vector<Wanted>& files = shipment[team_.partner_of(host)];
-    for (const StoredFile& piece : answer.pieces) {
-      files.push_back({piece, {host}});
-    }
-  }
   Share& share = shares_[host];
   share.pieces = answer.pieces;
   share.packs = answer.packs;
+  copy(host, share);
+}
+
+void CheckpointRound::copy(HostId owner, Share& share) {
+  Shipment shipment;
+  if (team_.keeps_two_copies() && !lacks_room_) {
+    std::vector<Wanted>& files = shipment[team_.partner_of(owner)];
+    for (const StoredFile& piece : share.pieces) {
+      files.push_back({piece, {owner}});
+    }
+  }
+  share.delivery = {};
   share.delivery.send(team_, Obtain::Purpose::kNewCheckpoint, shipment);
+}
+
+void CheckpointRound::copy_again() {
+  for (auto& [owner, share] : shares_) {
+    copy(owner, share);
+  }
 }
 
 std::optional<HostId> CheckpointRound::on_obtained(HostId host, const Obtained& answer) {

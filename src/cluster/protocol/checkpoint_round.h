@@ -20,6 +20,9 @@ class CheckpointRound {
   // Returns the pieces' owner, if the answer is about this checkpoint.
   std::optional<HostId> on_obtained(HostId host, const Obtained& answer);
 
+  // After the members have changed. No ledger may name the checkpoint yet.
+  void copy_again();
+
   [[nodiscard]] bool holding() const { return holding_; }
   [[nodiscard]] bool written() const { return shares_.size() == team_.runners.size(); }
   [[nodiscard]] bool called_off() const { return !holding() && !at_; }
@@ -38,6 +41,8 @@ class CheckpointRound {
     engine::PacksByGuest packs;
     Delivery delivery;
   };
+
+  void copy(HostId owner, Share& share);
 
   Team& team_;
   Watermark& watermark_;

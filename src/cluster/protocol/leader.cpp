@@ -172,6 +172,7 @@ void Leader::dispatch(HostId host, const Notice& notice) {
                           }
                         },
                         [&](const Logged& logged) { term.on_logged(host, logged); },
+                        [&](const Listed& answer) { term.on_listed(host, answer, now_); },
                         [&](const Held& answer) { term.on_held(host, answer); },
                         [&](const Checkpointed& answer) { term.on_checkpointed(host, answer); },
                         [&](const Done& done) { term.on_done(host, done); }, [](const auto&) {}},
@@ -312,6 +313,11 @@ void Leader::remove_host(HostId host, const std::string& cause, Duration rest) {
     election_->forget(host);
     last_cause_ = full_cause;
     recoveries_.fault(host_name(host), full_cause, roster_.last_heard(host));
+  } else if (term_ && term_->can_dismiss(host)) {
+    last_cause_ = full_cause;
+    recoveries_.fault(host_name(host), full_cause, roster_.last_heard(host));
+    recoveries_.resumed_from(recoveries_.high_water());
+    term_->dismiss(host, now_);
   } else if (term_ && term_->depends_on(host)) {
     recover(host_name(host), full_cause, roster_.last_heard(host));
   }

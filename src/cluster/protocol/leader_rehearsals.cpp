@@ -37,8 +37,10 @@ void Leader::consider_rehearsing(const Term& term) {
   }
   const Hosts members = roster_.reachable_group(others, now_);
   const Team& present = term.team();
-  if (std::ranges::none_of(suspects, [&](HostId host) { return term.depends_on(host); }) || !can_do_without(suspects) ||
-      !std::ranges::includes(present.members, members)) {
+  if (std::ranges::none_of(
+          suspects,
+          [&](HostId host) { return term.depends_on(host) && (suspects.size() > 1 || !term.can_dismiss(host)); }) ||
+      !can_do_without(suspects) || !std::ranges::includes(present.members, members)) {
     return;
   }
   next_rehearsal_ = now_ + policy_.host_timeout;
@@ -62,7 +64,9 @@ void Leader::review_rehearsal(const Rehearsal& rehearsal) {
     suspicion_.strike(first_time_to_suspect(policy_), kTimeToForgetFalseAlarm, now_);
     next_rehearsal_ = now_;
   }
-  if (has_answered || rehearsal.is_spoilt()) {
+  const bool is_moot =
+      std::ranges::none_of(rehearsal.suspects(), [&](HostId host) { return roster_.is_connected(host); });
+  if (has_answered || is_moot || rehearsal.is_spoilt()) {
     rehearsal.call_off();
     rehearsal_.reset();
   }

@@ -1,5 +1,7 @@
 #include "cluster/protocol/live_logs.h"
 
+#include <algorithm>
+
 namespace simclock::cluster {
 
 void LiveLogs::on_logged(HostId owner, const StoredFile& log) {
@@ -44,8 +46,24 @@ void LiveLogs::copy(HostId owner, Log& log) {
   }
   if (!log.delivery.sent() && log.written.length > log.copied.length) {
     log.copying = log.written;
-    log.delivery.send(team_, Obtain::Purpose::kLiveLog, {{team_.partner_of(owner), {{log.copying, {owner}}}}});
+    const HostId partner = log.partner.emplace(log.partner.value_or(team_.partner_of(owner)));
+    log.delivery.send(team_, Obtain::Purpose::kLiveLog, {{partner, {{log.copying, {owner}}}}});
   }
+}
+
+void LiveLogs::replace_partner(HostId host) {
+  for (auto& [owner, log] : logs_) {
+    if (log.partner == host) {
+      log.partner.reset();
+      log.once_copied = std::max(log.once_copied, log.copied.length);
+      log.copied = {};
+      log.delivery = {};
+    }
+  }
+}
+
+bool LiveLogs::recopied() const {
+  return std::ranges::all_of(logs_, [](const auto& log) { return log.second.copied.length >= log.second.once_copied; });
 }
 
 std::vector<StoredFile> LiveLogs::secured() const {

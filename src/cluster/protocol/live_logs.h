@@ -21,11 +21,18 @@ class LiveLogs {
   // Asks for whatever step is due. Reading must wait until what came before this epoch has been read.
   void advance(bool may_gather);
 
+  // The host is no longer a member, so the logs that it copied need another partner.
+  void replace_partner(HostId host);
+  // Whether all that was ever on two hosts is on two members.
+  [[nodiscard]] bool recopied() const;
+
   [[nodiscard]] std::vector<StoredFile> secured() const;
 
  private:
   struct Log {
     StoredFile written;
+    std::optional<HostId> partner;
+    uint64_t once_copied = 0;  // By an earlier partner.
     StoredFile copying;
     Delivery delivery;
     StoredFile copied;

@@ -30,6 +30,12 @@ class LogPatrol {
     }
   }
 
+  // After the members have changed.
+  void start_over() {
+    round_ = {};
+    is_last_ = false;
+  }
+
   void on_obtained(HostId host, const Obtained& answer) { round_.take(host, answer); }
 
   [[nodiscard]] bool has_read_all() const { return is_last_ && round_.done(); }

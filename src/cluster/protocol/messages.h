@@ -85,9 +85,14 @@ struct Rehearse {
   SIMCLOCK_FIELDS(next)
 };
 
+// Answered with Listed.
+struct List {
+  SIMCLOCK_NO_FIELDS
+};
+
 struct Order {
   Epoch epoch;
-  std::variant<Prepare, Commit, Obtain, Start, Hold, EndHold, Prune, Discard, Rehearse> body;
+  std::variant<Prepare, Commit, Obtain, Start, Hold, EndHold, Prune, Discard, Rehearse, List> body;
   SIMCLOCK_FIELDS(epoch, body)
 };
 

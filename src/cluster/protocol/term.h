@@ -12,7 +12,7 @@
 namespace simclock::cluster {
 
 // The coordinator's work in one epoch, from the election on: restore, run, make copies, take checkpoints, commit.
-// It only goes forward. Any fault ends it, and the leader starts another.
+// It only goes forward. Any fault but the loss of a host without guests ends it, and the leader starts another.
 class Term {
  public:
   // A file that a host could not find a sound copy of.
@@ -29,6 +29,7 @@ class Term {
   void on_accepted(HostId host, const Accepted& answer);
   std::optional<Loss> on_obtained(HostId host, const Obtained& answer);
   void on_logged(HostId host, const Logged& notice) { logs_.on_logged(host, notice.log); }
+  void on_listed(HostId host, const Listed& answer, WallTime now);
   void on_held(HostId host, const Held& answer);
   void on_checkpointed(HostId host, const Checkpointed& answer);
   void on_done(HostId host, const Done& notice) { outcomes_.emplace(host, notice.outcome); }
@@ -36,6 +37,9 @@ class Term {
 
   // Takes whatever steps are due. `caught_up`: the records of earlier coordinators have been read.
   void advance(WallTime now, bool caught_up, const std::vector<Recovery>& recoveries);
+  // Whether the workers can go on as they are if this host is left out.
+  [[nodiscard]] bool can_dismiss(HostId host) const;
+  void dismiss(HostId host, WallTime now);
   // Does nothing more if one is on its way.
   void checkpoint_soon() { next_checkpoint_ = {}; }
 
@@ -46,7 +50,7 @@ class Term {
   [[nodiscard]] const Committer& committer() const { return committer_; }
   [[nodiscard]] bool has_committed() const { return has_committed_; }
   // Every file that it inherited has been checked, and is on as many members as it can be.
-  [[nodiscard]] bool repaired() const { return repair_.done(); }
+  [[nodiscard]] bool repaired() const { return repair_.done() && logs_.recopied(); }
   [[nodiscard]] bool running() const { return started_; }
   [[nodiscard]] bool holding() const { return round_ && round_->holding(); }
   [[nodiscard]] bool writing_checkpoint() const { return round_ && !round_->written(); }
@@ -79,6 +83,7 @@ class Term {
   LogPatrol patrol_;
   Delivery restore_;
   Delivery repair_;
+  Hosts unlisted_;  // Those whose files the next repair has yet to hear of.
   bool started_ = false;
   bool has_committed_ = false;
   std::optional<CheckpointId> pruned_to_;

@@ -1,0 +1,46 @@
+// The Term's part that leaves out a host without guests. The members change as they do between epochs, by a ledger that
+// names both sets, and the copies that the host had are made again before anything more counts as saved.
+
+#include "cluster/protocol/term.h"
+
+namespace simclock::cluster {
+
+bool Term::can_dismiss(HostId host) const {
+  const Ledger& ledger = proposal().ledger;
+  Electorate others = ledger.electorates.back();
+  return others.erase(host) > 0 && !team_.runners.contains(host) && others.size() > 1 && started_ && has_committed_ &&
+         repaired() && !ledger.outcome && ledger.electorates.size() == 1 && has_quorum(ledger.electorates, others);
+}
+
+void Term::dismiss(HostId host, WallTime now) {
+  team_.members.erase(host);
+  team_.voters.erase(host);
+  History next = proposal();
+  next.ledger.electorates.push_back(Electorate(next.ledger.electorates.back()));
+  next.ledger.electorates.back().erase(host);
+  if (round_ && round_->id() != next.ledger.checkpoint) {
+    round_->copy_again();
+  }
+  committer_.propose(std::move(next), now);
+  logs_.replace_partner(host);
+  patrol_.start_over();
+  repair_ = {};
+  holdings_ = {};
+  unlisted_ = team_.members;
+  team_.send(team_.members, List{});
+}
+
+void Term::on_listed(HostId host, const Listed& answer, WallTime now) {
+  if (unlisted_.erase(host) == 0) {
+    return;
+  }
+  holdings_.claim(host, answer.inventory);
+  if (unlisted_.empty()) {
+    History settled = proposal();
+    // The growing logs see to themselves.
+    settled.ledger.stretches.back().logs.clear();
+    repair_.send(team_, Obtain::Purpose::kKeep, holdings_.to_keep(team_, settled, now));
+  }
+}
+
+}  // namespace simclock::cluster
