@@ -69,6 +69,7 @@ class Coordinator final : private World {
   void send(HostId host, const Order& order) override;
   void drop(HostId host, const std::string& cause, Duration rest) override;
   engine::Plan plan(const cluster::Hosts& members) override;
+  void take_back_plan() override {}
   void adopt(const cluster::Hosts& /*members*/, const engine::Plan& /*plan*/) override {}
   void gather(const Gather& request) override;
   void catch_up(const Ledger& ledger) override;

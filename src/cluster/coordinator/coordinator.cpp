@@ -182,6 +182,10 @@ engine::Plan Coordinator::plan(const Hosts& members) {
   return plan;
 }
 
+void Coordinator::take_back_plan() {
+  while_reporting([&] { placer_.take_back_plan(); });
+}
+
 void Coordinator::adopt(const Hosts& members, const engine::Plan& plan) {
   readers_.clear();
   reporter_.on_plan(members, plan);

@@ -47,6 +47,7 @@ class Coordinator final : private World, private HostLink::Listener {
   void send(HostId host, const Order& order) override { links_[host].send(order); }
   void drop(HostId host, const std::string& cause, Duration rest) override;
   engine::Plan plan(const Hosts& members) override;
+  void take_back_plan() override;
   void adopt(const Hosts& members, const engine::Plan& plan) override;
   void gather(const Gather& request) override;
   void catch_up(const Ledger& ledger) override;

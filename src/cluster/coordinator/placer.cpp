@@ -115,8 +115,15 @@ void Placer::book(const Hosts& members) {
   }
 }
 
+void Placer::take_back_plan() {
+  if (booker_) {
+    taken_ = booker_->book(booked_ = booked_before_);
+  }
+}
+
 engine::Plan Placer::plan(const Hosts& members) {
   if (booker_) {
+    booked_before_ = booked_;
     book(members);
   }
   engine::Plan plan = planner_.get()->plan(request(members));

@@ -32,6 +32,8 @@ class Placer {
   // Both throw InputError if the guests cannot fit.
   [[nodiscard]] engine::PlanRequest request(const Hosts& members) const;
   [[nodiscard]] engine::Plan plan(const Hosts& members);
+  // Books the cores of the plan before the last again.
+  void take_back_plan();
   [[nodiscard]] engine::Plan sketch(const Hosts& members, const Measurements& measured) const;
 
  private:
@@ -48,7 +50,8 @@ class Placer {
   Measurements measured_;
   std::optional<Booker> booker_;
   std::map<HostId, uint32_t> booked_;  // Cores that this run has.
-  std::map<HostId, uint32_t> taken_;   // Cores that other runs have a better claim to.
+  std::map<HostId, uint32_t> booked_before_;
+  std::map<HostId, uint32_t> taken_;  // Cores that other runs have a better claim to.
 };
 
 }  // namespace simclock::cluster

@@ -67,7 +67,8 @@ void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
 
 // A mere promise to a rival proves nothing: it may have found no quorum.
 bool Leader::belongs_to_rival(const Vote& vote) const {
-  return latest_ && vote.accepted && vote.accepted->ledger.version > latest_->ledger.version &&
+  return latest_ && vote.accepted &&
+         vote.accepted->ledger.version > (term_ ? term_->proposal() : *latest_).ledger.version &&
          latest_->ledger.version.epoch.coordinator == policy_.coordinator;
 }
 

@@ -70,6 +70,9 @@ void Leader::review_rehearsal(const Rehearsal& rehearsal) {
     rehearsal.call_off();
     rehearsal_.reset();
   }
+  if (has_answered) {
+    world_.take_back_plan();
+  }
 }
 
 }  // namespace simclock::cluster

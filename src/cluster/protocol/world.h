@@ -49,6 +49,8 @@ class World {
   virtual void drop(HostId host, const std::string& cause, Duration rest) = 0;
   // Throws InputError if the guests cannot fit.
   virtual engine::Plan plan(const Hosts& members) = 0;
+  // The last plan will not be used after all, and the one before it stays.
+  virtual void take_back_plan() = 0;
   // An epoch begins under that plan.
   virtual void adopt(const Hosts& members, const engine::Plan& plan) = 0;
   // Answered by Leader::on_gathered, unless a later epoch begins first.
