@@ -9,7 +9,9 @@
 
 #include "base/error.h"
 #include "network/port_id.h"
+#include "records/analysis/journeys.h"
 #include "records/analysis/packet_order.h"
+#include "records/analysis/retransmissions.h"
 #include "records/analysis/text.h"
 
 namespace simclock::records {
@@ -73,6 +75,21 @@ std::vector<std::string> guest_fields(const SavedRun& run) {
   return fields;
 }
 
+bool was_dropped_by_a_link(const ShownPacket& packet) {
+  return packet.fate == Fate::kQueueFull || packet.fate == Fate::kLoss || packet.fate == Fate::kLinkDown;
+}
+
+std::string name_of_port(const scenario::Scenario& scenario, network::PortId port) {
+  const network::PortNumbering ports(scenario);
+  require(port < ports.count(), "a packet was dropped at a port that the network does not have");
+  return csv_field(ports.far_name(port ^ 1) + ">" + ports.far_name(port));
+}
+
+void add_ends_and_fate(const ShownPacket& packet, const std::vector<std::string>& names, Text& text) {
+  fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},{},{},{},{},"), names[packet.source], names[packet.destination],
+                 protocol_name(packet.protocol), packet.source_port, packet.destination_port, packet.size, name_of(packet.fate));
+}
+
 // The classic pcap format, with nanoseconds.
 struct PcapHeader {
   uint32_t magic = 0xa1b23c4d;
@@ -95,19 +112,54 @@ struct PcapRecord {
 void write_packets_csv(const SavedRun& run, const Filter& filter, ByteSink& out) {
   run.require_trace(TraceLevel::kHeaders, "packets");
   const std::vector<std::string> names = guest_fields(run);
-  const auto format = [&](const ShownPacket& packet, Text& text) {
-    if (packet.fate == Fate::kDelivered) {
-      fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},"), to_ns(packet.sent), to_ns(packet.arrival),
-                     to_ns(packet.delivered));
-    } else {
-      fmt::format_to(fmt::appender(text), FMT_COMPILE("{},,,"), to_ns(packet.sent));
+  std::optional<SavedRun> with_network;  // It may be large, and only drops need it.
+  Retransmissions retransmissions;
+  out.write(as_view("sent_ns,arrival_ns,delivered_ns,src,dst,protocol,src_port,dst_port,bytes,fate,dropped_on,retransmission\n"));
+  const Filter with_history{.guests = filter.guests, .until = filter.until, .ports = filter.ports};
+  for_each_packet_batch(run, {.filter = with_history, .with_bytes = true}, [&](std::span<const ShownPacket> packets) {
+    const std::vector<uint8_t>& is_retransmission = retransmissions.find(packets);
+    if (!with_network && std::ranges::any_of(packets, was_dropped_by_a_link)) {
+      with_network.emplace(run).load_network();
     }
-    fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},{},{},{},{}\n"), names[packet.source],
-                   names[packet.destination], protocol_name(packet.protocol), packet.source_port,
-                   packet.destination_port, packet.size, name_of(packet.fate));
-  };
-  out.write(as_view("sent_ns,arrival_ns,delivered_ns,src,dst,protocol,src_port,dst_port,bytes,fate\n"));
-  for_each_packet_batch(run, {filter}, [&](auto packets) { write_rows(packets, out, format); });
+    write_rows(packets, out, [&](const ShownPacket& packet, Text& text) {
+      if (!chooses(filter, packet)) {
+        return;
+      }
+      if (packet.fate == Fate::kDelivered) {
+        fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},"), to_ns(packet.sent), to_ns(packet.arrival), to_ns(packet.delivered));
+      } else {
+        fmt::format_to(fmt::appender(text), FMT_COMPILE("{},,,"), to_ns(packet.sent));
+      }
+      add_ends_and_fate(packet, names, text);
+      if (with_network && was_dropped_by_a_link(packet)) {
+        text.append(name_of_port(with_network->scenario, packet.dropped_at));
+      }
+      text.append(std::string_view(is_retransmission[&packet - packets.data()] != 0 ? ",1\n" : ",0\n"));
+    });
+  });
+}
+
+void write_hops_csv(const SavedRun& run, const Filter& filter, ByteSink& out) {
+  constexpr size_t kBytesInAWrite = 1 << 16;
+  run.require_trace(TraceLevel::kHeaders, "hops");
+  const std::vector<std::string> names = guest_fields(run);
+  const network::PortNumbering ports(run.scenario);
+  Text text;
+  text.append(std::string_view("sent_ns,src,dst,protocol,src_port,dst_port,bytes,fate,hop,from,to,joined_ns,queued_ns,arrived_ns,matches_trace\n"));
+  for_each_journey(run, filter, [&](const Journey& journey) {
+    for (size_t number = 0; const Journey::Hop& hop : journey.hops) {
+      fmt::format_to(fmt::appender(text), FMT_COMPILE("{},"), to_ns(journey.packet.sent));
+      add_ends_and_fate(journey.packet, names, text);
+      fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},{},{},{},{:d}\n"), number++, csv_field(ports.far_name(hop.port ^ 1)),
+                     csv_field(ports.far_name(hop.port)), to_ns(hop.joined), hop.queued.count(),
+                     hop.arrived == kNever ? "" : std::to_string(to_ns(hop.arrived)), journey.matches_trace);
+    }
+    if (text.size() >= kBytesInAWrite) {
+      out.write(as_view({text.data(), text.size()}));
+      text.clear();
+    }
+  });
+  out.write(as_view({text.data(), text.size()}));
 }
 
 void write_pcap(const SavedRun& run, const Filter& filter, ByteSink& out) {

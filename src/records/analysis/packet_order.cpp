@@ -37,6 +37,9 @@ class Collector final : public RecordVisitor {
     if (packet.dropped() ? packet.recorded_in >= manifest_.end_interval() : packet.delivered >= manifest_.limit()) {
       packet.fate = Fate::kInFlight;
     }
+    if (!chooses(query_.filter, packet)) {
+ return;
+}
     if (query_.as_captured && !query_.filter.has(packet.source)) {
       if (packet.fate != Fate::kDelivered) {
         return;
@@ -104,6 +107,13 @@ class Merger {
 };
 
 }  // namespace
+
+bool chooses(const Filter& filter, const ShownPacket& packet) {
+  const auto is_an_end = [&](uint16_t port) { return port == packet.source_port || port == packet.destination_port; };
+  return (filter.has(packet.destination) || filter.has(packet.source)) && filter.has(packet.sent) &&
+         (filter.ports.empty() || std::ranges::any_of(filter.ports, is_an_end)) &&
+         (filter.fates.empty() || std::ranges::count(filter.fates, packet.fate) > 0);
+}
 
 void for_each_packet_batch(const SavedRun& run, const PacketQuery& query,
                            const std::function<void(std::span<const ShownPacket>)>& take) {

@@ -17,8 +17,11 @@ struct ShownPacket : TracedPacket {
   uint64_t ordinal = 0;
 };
 
+// Packets from or to the filter's guests and ports, sent in its span of time, with one of its fates.
+bool chooses(const Filter& filter, const ShownPacket& packet);
+
 struct PacketQuery {
-  Filter filter;  // Packets from or to its guests, sent in its span of time.
+  Filter filter;
   bool with_bytes = false;
   // As a capture on the filter's guests would see them: what others sent is there only if delivered, and at that time.
   bool as_captured = false;

@@ -14,6 +14,9 @@ struct Filter {
   std::vector<bool> guests;  // Empty: all.
   Instant from;
   Instant until = kNever;
+  // For packets. Each is empty for all.
+  std::vector<uint16_t> ports;  // At either end.
+  std::vector<Fate> fates;
 
   [[nodiscard]] bool has(GuestId guest) const { return guests.empty() || guests[guest]; }
   [[nodiscard]] bool has(Instant at) const { return from <= at && at < until; }
