@@ -13,7 +13,8 @@ from typing import Any
 
 from cases import simclock
 
-KINDS = ("process", "vm")
+# The settings alone say nothing of computing, so the first is the one that is held to them.
+KINDS = {"cpu: free": {"cpu": "free"}, "cpu: modelled": {"cpu": "modelled"}, "kind: vm": {"kind": "vm"}}
 TOLERANCE = 0.1
 PAGE = 4096
 MEMORY = 256 << 20
@@ -53,7 +54,7 @@ class Job:
 
     def run(self, disk: Disk, kind: str) -> float:
         command = f"fio --name=job --output-format=json --group_reporting --thread --unlink=1 {self.options}"
-        guest = {"run": command, "kind": kind, "disk": disk.settings(), "memory": MEMORY}
+        guest = {"run": command, "disk": disk.settings(), "memory": MEMORY, **KINDS[kind]}
         with tempfile.TemporaryDirectory(prefix="simclock-accuracy-") as scratch:
             scenario, results = Path(scratch, "scenario.yaml"), Path(scratch, "results")
             scenario.write_text(json.dumps({"duration": "1h", "guests": {"fio": guest}}))
@@ -89,9 +90,17 @@ JOBS = [
     syncs("1 job", 1),
     syncs("32 jobs", 32),
     stream("Buffered writes of 1 GiB", "--rw=write --bs=1M --size=1G", 1 / (1 - DIRTY_SHARE)),
-    stream("Buffered writes of 16 MiB", "--rw=write --bs=1M --size=16M", None),
+    stream(
+        "Buffered writes within the cache",
+        "--rw=write --bs=1M --size=16M --invalidate=0 --runtime=30ms --time_based",
+        None,
+    ),
     stream("Cold reads in sequence", "--rw=read --bs=64K --size=128M"),
-    stream("Warm reads in sequence", "--rw=read --bs=64K --size=64M --invalidate=0 --pre_read=1", None),
+    stream(
+        "Warm reads in sequence",
+        "--rw=read --bs=64K --size=64M --invalidate=0 --pre_read=1 --runtime=30ms --time_based",
+        None,
+    ),
     Job("Cold random 4 KiB reads a second", "--rw=randread --size=32M", lambda disk: disk.requests_a_second(1)),
     Job("Warm random 4 KiB reads a second", "--rw=randread --size=64M --invalidate=0 --pre_read=1"),
 ]
@@ -116,7 +125,7 @@ def plot(kinds: list[str], found: Found, file: Path) -> None:
         depths = [2 ** (step / 8) for step in range(49)]
         by_settings = [min(depth * disk.requests_a_second(1), disk.iops) for depth in depths]
         axes.plot(depths, by_settings, color=colour, label=f"{name}: settings")
-        for kind, marker in zip(kinds, "ox"):
+        for kind, marker in zip(kinds, "o+x"):
             rates = [found[name, random_reads(depth).name, kind] for depth in DEPTHS]
             axes.plot(DEPTHS, rates, marker, color=colour, fillstyle="none", label=f"{name}: fio, {kind}")
     axes.set(xscale="log", yscale="log", xlabel="Requests in flight", ylabel="Random 4 KiB reads a second")
@@ -128,31 +137,31 @@ def plot(kinds: list[str], found: Found, file: Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--kinds", nargs="+", choices=KINDS, default=list(KINDS))
+    parser.add_argument("--no-vm", action="store_true", help="leave out the VM, which needs its kernel built")
     parser.add_argument("--jobs", type=int, default=4, help="runs at once")
     parser.add_argument("--plots", type=Path, help="a folder to draw the figure in")
     options = parser.parse_args()
-    if "vm" in options.kinds:
+    kinds = list(KINDS)[: 2 if options.no_vm else 3]
+    if not options.no_vm:
         simclock("build-vm-kernel")
     with ThreadPoolExecutor(options.jobs) as pool:
         runs = {
             (name, job.name, kind): pool.submit(job.run, disk, kind)
             for name, disk in DISKS.items()
             for job in JOBS
-            for kind in options.kinds
+            for kind in kinds
         }
     found = {key: run.result() for key, run in runs.items()}
     for name in DISKS:
-        print_table(name, JOBS, options.kinds, found)
+        print_table(name, JOBS, kinds, found)
     if options.plots:
-        plot(options.kinds, found, options.plots / "disk.svg")
-    # A VM adds ext4's own requests, so only process guests are held to the settings.
+        plot(kinds, found, options.plots / "disk.svg")
     apart = [
         f"{job.name} ({name})"
         for name, disk in DISKS.items()
         for job in JOBS
-        if job.expected and "process" in options.kinds
-        if abs(found[name, job.name, "process"] / job.expected(disk) - 1) > TOLERANCE
+        if job.expected
+        if abs(found[name, job.name, "cpu: free"] / job.expected(disk) - 1) > TOLERANCE
     ]
     if apart:
         sys.exit(f"more than {TOLERANCE:.0%} from the settings: {'; '.join(apart)}")

@@ -77,7 +77,8 @@ std::vector<Fate> fates_named(const std::vector<std::string>& names) {
   for (const std::string& name : names) {
     const size_t before = fates.size();
     std::vector<std::string_view> known{"dropped"};
-    for (auto fate = Fate::kDelivered; fate <= Fate::kGuestPaused; fate = static_cast<Fate>(static_cast<int>(fate) + 1)) {
+    for (auto fate = Fate::kDelivered; fate <= Fate::kGuestPaused;
+         fate = static_cast<Fate>(static_cast<int>(fate) + 1)) {
       known.push_back(name_of(fate));
       if (name == name_of(fate) || (name == "dropped" && fate > Fate::kInFlight)) {
         fates.push_back(fate);
@@ -99,7 +100,7 @@ void add_trace(CLI::App& app) {
   static const std::map<std::string, decltype(&records::write_pcap)> kWriters = {{"csv", records::write_packets_csv},
                                                                                  {"pcap", records::write_pcap},
                                                                                  {"hops", records::write_hops_csv},
-{"grants", records::write_grants_csv},
+                                                                                 {"grants", records::write_grants_csv},
                                                                                  {"links", records::write_links_csv}};
   const auto options = std::make_shared<Options>();
   CLI::App* command = app.add_subcommand("trace", "Write a run's trace to standard output");
@@ -107,19 +108,28 @@ void add_trace(CLI::App& app) {
   command->add_option("--guest", options->guests, "Only this guest's traffic. Wildcards work, and it may be repeated")
       ->type_name("NAME")
       ->allow_extra_args(false);
-  command->add_option("--format", options->format, "Packets as csv or pcap; their hops; grants; or link and queue figures")
+  command
+      ->add_option("--format", options->format, "Packets as csv or pcap; their hops; grants; or link and queue figures")
       ->check(CLI::IsMember(kWriters))
       ->capture_default_str();
   command->add_option("--port", options->ports, "Only packets from or to this port. It may be repeated")
-      ->type_name("N")->delimiter(',')->check(CLI::Range(0, 65535).description(""))->allow_extra_args(false);
-  command->add_option("--fate", options->fates, "Only packets with this fate, or `dropped` for any loss. It may be repeated")
-      ->type_name("FATE")->delimiter(',')->allow_extra_args(false);
+      ->type_name("N")
+      ->delimiter(',')
+      ->check(CLI::Range(0, 65535).description(""))
+      ->allow_extra_args(false);
+  command
+      ->add_option("--fate", options->fates,
+                   "Only packets with this fate, or `dropped` for any loss. It may be repeated")
+      ->type_name("FATE")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   command->callback([options] {
     SavedRun run(options->folder);
     records::Filter filter = options->filter(run);
     filter.ports = options->ports;
     filter.fates = fates_named(options->fates);
-    if ((options->format == "links" || options->format == "grants") && !(filter.ports.empty() && filter.fates.empty())) {
+    if ((options->format == "links" || options->format == "grants") &&
+        !(filter.ports.empty() && filter.fates.empty())) {
       throw InputError("--port and --fate choose packets, so they do not go with --format " + options->format);
     }
     if (options->format == "pcap" && isatty(STDOUT_FILENO) != 0) {

@@ -33,6 +33,9 @@ void apply(const scenario::SettingsChange& change, GuestSettings& to) {
     copy("access.ecn", (from.*link).ecn, (to.*link).ecn);
     copy("access.down", (from.*link).down, (to.*link).down);
   }
+  copy("access.reorder", from.downlink.reorder, to.downlink.reorder);
+  copy("access.reorder_delay", from.downlink.reorder_delay, to.downlink.reorder_delay);
+  copy("access.duplicate", from.downlink.duplicate, to.downlink.duplicate);
   copy("access.upload", from.uplink.bandwidth, to.uplink.bandwidth);
   copy("clock.offset", from.clock.offset, to.clock.offset);
   copy("clock.drift", from.clock.drift_ppb, to.clock.drift_ppb);

@@ -17,7 +17,8 @@ Background::Background(const BackgroundRates& rates) : rates_(rates) {
 // that distance squared.
 void Background::forget_distant_past(Instant now, const scenario::LinkSpec& link) {
   const auto length = static_cast<double>(link.queue.in_packets ? link.queue.amount : link.queue.amount / kMtu);
-  const double distance = std::max(std::abs(1 - static_cast<double>(peak_rate_) / static_cast<double>(link.bandwidth.bits_per_second)), 1e-6);
+  const double distance = std::max(
+      std::abs(1 - static_cast<double>(peak_rate_) / static_cast<double>(link.bandwidth.bits_per_second)), 1e-6);
   const double packets = std::min(2 * length / distance + 40 / (distance * distance), 40 * length + 1000);
   const double memory = packets * static_cast<double>(link_time(link.bandwidth, kMtu).count());
   if (static_cast<double>((now - drawn_until).count()) > memory) {

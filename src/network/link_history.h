@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "network/access_link.h"
+#include "network/background.h"
 #include "network/port_id.h"
 
 namespace simclock::network {
@@ -19,6 +20,8 @@ class LinkHistory {
   [[nodiscard]] const scenario::LinkSpec& first_spec(PortId port) const;
   // In time order.
   [[nodiscard]] std::span<const scenario::LinkChange> changes(PortId port) const;
+  // Null if it has none.
+  [[nodiscard]] const BackgroundRates* background(PortId port) const;
   // Null unless it is part of an access link that events change.
   [[nodiscard]] std::unique_ptr<AccessLink> changing_access(PortId port, const events::Picks& picks) const;
 
@@ -30,6 +33,7 @@ class LinkHistory {
   PortNumbering numbering_;
   std::vector<const scenario::LinkSpec*> access_specs_;
   std::unordered_map<scenario::LinkId, std::vector<scenario::LinkChange>> changes_;
+  std::unordered_map<PortId, BackgroundRates> background_;
 };
 
 }  // namespace simclock::network

@@ -25,7 +25,8 @@ bool is_simple(const scenario::LinkSpec& spec) {
   const uint64_t bits = spec.bandwidth.bits_per_second;
   const bool fits =
       bits % 1000 == 0 && std::in_range<uint32_t>(bits / 1000) && std::in_range<uint32_t>(spec.latency.count());
-  return fits && spec.loss == 0 && spec.jitter == 0ns && !spec.down && !(spec.ecn && spec.ecn->amount == 0);
+  return fits && spec.loss == 0 && spec.jitter == 0ns && !spec.down && spec.reorder == 0 && spec.duplicate == 0 &&
+         !(spec.ecn && spec.ecn->amount == 0);
 }
 
 }  // namespace
@@ -35,7 +36,8 @@ Port::Port(const scenario::Scenario& scenario, const LinkHistory& history, const
   const auto changes = history.changes(id);
   const scenario::LinkSpec& spec = history.first_spec(id);
   std::unique_ptr<AccessLink> access = history.changing_access(id, picks);
-  if (changes.empty() && !access && is_simple(spec)) {
+  const BackgroundRates* background = history.background(id);
+  if (changes.empty() && !access && background == nullptr && is_simple(spec)) {
     kilobits_a_second_ = spec.bandwidth.bits_per_second / 1000;
     latency_ns_ = spec.latency.count();
   } else {
@@ -45,34 +47,58 @@ Port::Port(const scenario::Scenario& scenario, const LinkHistory& history, const
     extras(history, id).random = Random(scenario.seed, name);
     extras_->changes = changes;
     extras_->access = std::move(access);
-    extras_->specs = &scenario.network.specs;
+    extras_->network = &scenario.network;
+    extras_->id = id;
+    if (background != nullptr) {
+      extras_->background.emplace(*background);
+    }
   }
 }
 
-Port::Outcome Port::send_slowly(Instant now, MutableByteView packet, Extras& queue) {
+[[gnu::always_inline]] inline Fate Port::join(Instant now, size_t size, uint64_t& backlog) {
+  Extras& queue = *extras_;
   const Instant start = std::max(now, busy_until_);
   follow_changes(now, start);
   if (spec().down) {
-    return {.fate = Fate::kLinkDown};
+    return Fate::kLinkDown;
   }
   while (!queue.waiting.empty() && queue.waiting.front().first <= now) {
     queue.waiting_bytes -= queue.waiting.front().second;
     queue.waiting.pop_front();
   }
   const bool waits = start > now;
-  if (waits && backlog_in(spec().queue) + (spec().queue.in_packets ? 1 : packet.size()) > spec().queue.amount) {
-    return {.fate = Fate::kQueueFull, .queued_bytes = static_cast<uint32_t>(queue.waiting_bytes)};
+  if (waits && backlog_in(spec().queue) + (spec().queue.in_packets ? 1 : size) > spec().queue.amount) {
+    return Fate::kQueueFull;
   }
-  if (spec().ecn && backlog_in(*spec().ecn) >= spec().ecn->amount) {
+  backlog = spec().ecn ? backlog_in(*spec().ecn) : 0;
+  if (waits) {
+    queue.waiting.emplace_back(start, size);
+    queue.waiting_bytes += size;
+  }
+  busy_until_ = start + link_time(spec().bandwidth, size);
+  return Fate::kDelivered;
+}
+
+Port::Outcome Port::send_slowly(Instant now, MutableByteView packet, Extras& queue) {
+  uint64_t backlog = 0;
+  if (queue.background) {
+    queue.background->forget_distant_past(now, spec());
+    while (const auto comes = queue.background->draw_until(now, queue.random)) {
+      join(*comes, kMtu, backlog);
+    }
+  }
+  if (const Fate fate = join(now, packet.size(), backlog); fate != Fate::kDelivered) {
+    return {.fate = fate, .queued_bytes = fate == Fate::kQueueFull ? static_cast<uint32_t>(queue.waiting_bytes) : 0};
+  }
+  if (spec().ecn && backlog >= spec().ecn->amount) {
     mark_congestion(packet);
   }
-  if (waits) {
-    queue.waiting.emplace_back(start, packet.size());
-    queue.waiting_bytes += packet.size();
-  }
-  busy_until_ = start + link_time(spec().bandwidth, packet.size());
   Outcome outcome = propagate(busy_until_);
   outcome.queued_bytes = static_cast<uint32_t>(queue.waiting_bytes);
+  if (spec().reorder > 0 && queue.random.chance(spec().reorder)) {
+    outcome.arrival += Duration{queue.random.below(spec().reorder_delay.count() + 1)};
+  }
+  outcome.arrives_twice = spec().duplicate > 0 && queue.random.chance(spec().duplicate);
   return outcome;
 }
 
@@ -104,7 +130,7 @@ void Port::follow_changes(Instant joined, Instant starts) {
   }
   auto& changes = extras_->changes;
   for (; !changes.empty() && changes.front().at <= starts; changes = changes.subspan(1)) {
-    extras_->spec = &(*extras_->specs)[changes.front().spec];
+    extras_->spec = &extras_->network->spec_towards(changes.front().spec, extras_->id);
   }
 }
 
@@ -123,6 +149,7 @@ Port::Extras& Port::extras(const LinkHistory& history, PortId id) {
 PortState Port::save(PortId id) const {
   PortState state{.id = id, .busy_until = busy_until_};
   if (extras_) {
+    state.background_until = extras_->background ? extras_->background->drawn_until : kStart;
     state.last_arrival = extras_->last_arrival;
     state.waiting.assign(extras_->waiting.begin(), extras_->waiting.end());
     state.random = std::bit_cast<decltype(state.random)>(extras_->random);
@@ -133,6 +160,9 @@ PortState Port::save(PortId id) const {
 void Port::restore(const PortState& state, const LinkHistory& history) {
   busy_until_ = state.busy_until;
   extras(history, state.id).last_arrival = state.last_arrival;
+  if (extras_->background) {
+    extras_->background->drawn_until = state.background_until;
+  }
   extras_->random = std::bit_cast<Random>(state.random);
   for (const auto& entry : state.waiting) {
     extras_->waiting.push_back(entry);

@@ -17,7 +17,8 @@ struct PortState {
   Instant last_arrival;
   std::vector<std::pair<Instant, uint32_t>> waiting;
   std::array<uint8_t, sizeof(Random)> random{};
-  SIMCLOCK_FIELDS(id, busy_until, last_arrival, waiting, random)
+  Instant background_until;
+  SIMCLOCK_FIELDS(id, busy_until, last_arrival, waiting, random, background_until)
 };
 
 // One direction of a link: a drop-tail queue, a transmitter and the wire. The queue is first in, first out, so a
@@ -27,6 +28,7 @@ class Port {
   struct Outcome {
     Instant arrival;  // At the far end, if it gets there.
     Fate fate = Fate::kDelivered;
+    bool arrives_twice = false;
     uint32_t queued_bytes = 0;  // Waiting once it had joined, itself included.
   };
 
@@ -41,6 +43,11 @@ class Port {
     }
     return send_slowly(now, packet, extras(history, id));
   }
+
+  // When the last bit of the last packet leaves.
+  [[nodiscard]] Instant busy_until() const { return busy_until_; }
+  // As of the last packet; null for a plain port that has never queued one.
+  [[nodiscard]] const scenario::LinkSpec* present_spec() const { return extras_ ? extras_->spec : nullptr; }
 
   // 0 unless the port is plain.
   [[nodiscard]] Duration plain_latency() const { return Duration{latency_ns_}; }
@@ -64,7 +71,9 @@ class Port {
     Random random;
     const scenario::LinkSpec* spec = nullptr;
     std::span<const scenario::LinkChange> changes;  // Still to come.
-    const std::vector<scenario::LinkSpec>* specs = nullptr;
+    const scenario::Network* network = nullptr;
+    PortId id = 0;
+    std::optional<Background> background;
     std::unique_ptr<AccessLink> access;
   };
 
@@ -73,6 +82,8 @@ class Port {
   [[nodiscard]] bool is_plain() const { return kilobits_a_second_ != 0; }
   [[nodiscard]] const scenario::LinkSpec& spec() const { return *extras_->spec; }
   Outcome send_slowly(Instant now, MutableByteView packet, Extras& queue);
+  // Takes the packet in, unless it gives a fate. `backlog` is then what the ECN threshold counts of those ahead.
+  Fate join(Instant now, size_t size, uint64_t& backlog);
   Outcome carry_slowly(Instant sent, Instant departed);
   Outcome propagate(Instant departed);
   void follow_changes(Instant joined, Instant starts);

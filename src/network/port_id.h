@@ -38,7 +38,8 @@ class PortNumbering {
     if (is_uplink(port)) {
       return scenario_.guests[guest_of(port)].uplink();
     }
-    return is_access(port) ? scenario_.guests[guest_of(port)].access : network.specs[network.links[port / 2].spec];
+    return is_access(port) ? scenario_.guests[guest_of(port)].access
+                           : network.spec_towards(network.links[port / 2].spec, port);
   }
 
   // The guest or router that a port sends to. Its sender is far_name(port ^ 1).

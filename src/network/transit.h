@@ -22,7 +22,8 @@ struct Transit {
   uint32_t flow = 0;
   StateId link_state = kAllLinksUp;  // Whose routes it follows.
   PortId dropped_at = 0;
-  uint16_t size = 0;
+  uint16_t size : 15 = 0;
+  uint16_t arrives_twice : 1 = 0;
   Fate fate = Fate::kDelivered;
   // Between shards: whether the sender has taken an odd number of checkpoints. Once received: whether it had taken one
   // that the receiver has yet to, so that the packet is no part of it.

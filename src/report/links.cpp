@@ -57,7 +57,9 @@ class Samples final : public records::RecordVisitor {
       : ports_(run.scenario), take_(std::move(take)), sampled_until_(ports_.count()) {
     const scenario::Network& network = run.scenario.network;
     for (const scenario::LinkChange& change : network.changes) {
-      bandwidths_[{change.link, change.at}] = network.specs[change.spec].bandwidth;
+      for (const PortId port : {2 * change.link, 2 * change.link + 1}) {
+        bandwidths_[{port, change.at}] = network.spec_towards(change.spec, port).bandwidth;
+      }
     }
   }
 
@@ -76,8 +78,8 @@ class Samples final : public records::RecordVisitor {
   }
 
   [[nodiscard]] Bandwidth bandwidth_at(PortId port, Instant at) const {
-    const auto later = bandwidths_.upper_bound({port / 2, at});
-    const bool changed = later != bandwidths_.begin() && std::prev(later)->first.first == port / 2;
+    const auto later = bandwidths_.upper_bound({port, at});
+    const bool changed = later != bandwidths_.begin() && std::prev(later)->first.first == port;
     return changed ? std::prev(later)->second : ports_.spec(port).bandwidth;
   }
 

@@ -51,10 +51,15 @@ struct LinkSpec {
   std::optional<QueueSize> ecn;
   bool down = false;
   Duration route_penalty{};  // Delays no packet, but makes routes with more such links lose.
+  // Only towards a guest: the chance that a packet is held back for up to `reorder_delay`, and that it comes twice.
+  double reorder = 0;
+  Duration reorder_delay = 1ms;
+  double duplicate = 0;
 
   [[nodiscard]] Duration route_cost() const { return latency + route_penalty; }
   bool operator==(const LinkSpec&) const = default;
-  SIMCLOCK_FIELDS(bandwidth, latency, jitter, loss, queue, ecn, down, SinceFormat(2, route_penalty))
+  SIMCLOCK_FIELDS(bandwidth, latency, jitter, loss, queue, ecn, down, SinceFormat(2, route_penalty),
+                  SinceFormat(3, reorder), SinceFormat(3, reorder_delay), SinceFormat(3, duplicate))
 };
 
 struct Link {
@@ -98,6 +103,15 @@ struct Partition {
   SIMCLOCK_FIELDS(from, until, sides, one_way, SinceFormat(3, picked))
 };
 
+// Traffic with no guests at one port. Link n has ports 2n, from a to b, and 2n + 1.
+struct BackgroundLoad {
+  uint32_t port = 0;
+  Instant from;
+  Instant until = kNever;
+  Bandwidth rate;
+  SIMCLOCK_FIELDS(port, from, until, rate)
+};
+
 struct Network {
   std::vector<std::string> routers;
   std::vector<LinkSpec> specs;
@@ -105,7 +119,17 @@ struct Network {
   std::vector<LinkChange> changes;  // In time order.
   std::vector<Partition> partitions;
   Duration reconverge = 50ms;
-  SIMCLOCK_FIELDS(routers, specs, links, changes, partitions, reconverge)
+  // For a spec that stands for a link whose directions differ: the specs from a to b, and back. That spec itself has
+  // the lesser latency, the greater bandwidth and the mean route cost, and is down if either is.
+  std::map<uint32_t, std::pair<uint32_t, uint32_t>> directions;
+  std::vector<BackgroundLoad> background;
+
+  [[nodiscard]] const LinkSpec& spec_towards(uint32_t spec, uint32_t port) const {
+    const auto found = directions.find(spec);
+    return specs[found == directions.end() ? spec : port % 2 == 0 ? found->second.first : found->second.second];
+  }
+  SIMCLOCK_FIELDS(routers, specs, links, changes, partitions, reconverge, SinceFormat(3, directions),
+                  SinceFormat(3, background))
 };
 
 struct Expectation {

@@ -48,7 +48,10 @@ def test_exports_are_as_they_were(simclock, release, run, words, expected):
     output = simclock.fresh_path("export")
     with output.open("wb") as out:
         assert simclock.spawn([*words.split(), release / run], stdout=out).wait() == 0
-    assert output.read_bytes() == (release / "expected" / expected).read_bytes()
+    exported = output.read_bytes()
+    if words == "trace":  # It has since gained two columns, at the end.
+        exported = b"".join(row.rsplit(b",", 2)[0] + b"\n" for row in exported.splitlines())
+    assert exported == (release / "expected" / expected).read_bytes()
 
 
 def test_the_report_has_the_runs_figures(simclock, release):

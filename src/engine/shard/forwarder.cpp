@@ -15,8 +15,12 @@ constexpr size_t kInboundLead = 4;
 constexpr size_t kPortsThatStayCached = 128;
 constexpr Duration kSoon = 200ns;
 
-bool may_be_picked(const scenario::Guest& guest) {
-  return std::ranges::any_of(guest.events, [](const auto& event) { return event.pick != scenario::kNoPick; });
+// What becomes of a packet may hang on a pick, which is not known ahead of the horizon; or a later one may overtake it.
+bool must_land_on_time(const scenario::Scenario& scenario, const scenario::Guest& guest) {
+  return guest.access.reorder > 0 || std::ranges::any_of(guest.events, [&](const scenario::GuestEvent& event) {
+           return event.pick != scenario::kNoPick || (event.kind == scenario::GuestEvent::Kind::kSet &&
+                                                      scenario.changes[event.value].sets("access.reorder"));
+         });
 }
 
 }  // namespace
@@ -36,8 +40,7 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const Layout& layout, S
     ++port_counts_[static_cast<size_t>(signpost.stage)];
     if (signpost.is_downlink) {
       is_own_guest_[numbering_.guest_of(id)] = true;
-      // What becomes of a packet may hang on a pick, so it may not run ahead of the horizon.
-      if (may_be_picked(scenario.guests[numbering_.guest_of(id)])) {
+      if (must_land_on_time(scenario, scenario.guests[numbering_.guest_of(id)])) {
         ports_.back().lands_on_time = 1;
         ports_.back().signpost.has_one_feeder = false;
       }
@@ -265,6 +268,9 @@ void Forwarder::travel(const Event& event, Instant until) {
   }
   if (outcome.fate == Fate::kDelivered) [[likely]] {
     packet.at = outcome.arrival;
+    if (outcome.arrives_twice) [[unlikely]] {
+      packet.arrives_twice = 1;
+    }
     ++port.packets;
     port.bytes += packet.size;
   }

@@ -126,6 +126,9 @@ void GuestPool::receive(network::Transit& packet) {
     const Instant due = grid_.point_from(packet.at);
     record.arrival = packet.at;
     record.delivered = members_[local].guest->deliver(due, packet.bytes());
+    if (packet.arrives_twice != 0) [[unlikely]] {
+      members_[local].guest->deliver(due, packet.bytes());
+    }
     ensure(record.delivered == due, "a guest's clock had passed a packet's arrival");
     if (due < wakeups_.at(local)) {
       wakeups_.set(local, due);

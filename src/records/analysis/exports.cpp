@@ -86,8 +86,9 @@ std::string name_of_port(const scenario::Scenario& scenario, network::PortId por
 }
 
 void add_ends_and_fate(const ShownPacket& packet, const std::vector<std::string>& names, Text& text) {
-  fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},{},{},{},{},"), names[packet.source], names[packet.destination],
-                 protocol_name(packet.protocol), packet.source_port, packet.destination_port, packet.size, name_of(packet.fate));
+  fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},{},{},{},{},"), names[packet.source],
+                 names[packet.destination], protocol_name(packet.protocol), packet.source_port, packet.destination_port,
+                 packet.size, name_of(packet.fate));
 }
 
 // The classic pcap format, with nanoseconds.
@@ -114,7 +115,8 @@ void write_packets_csv(const SavedRun& run, const Filter& filter, ByteSink& out)
   const std::vector<std::string> names = guest_fields(run);
   std::optional<SavedRun> with_network;  // It may be large, and only drops need it.
   Retransmissions retransmissions;
-  out.write(as_view("sent_ns,arrival_ns,delivered_ns,src,dst,protocol,src_port,dst_port,bytes,fate,dropped_on,retransmission\n"));
+  out.write(as_view(
+      "sent_ns,arrival_ns,delivered_ns,src,dst,protocol,src_port,dst_port,bytes,fate,dropped_on,retransmission\n"));
   const Filter with_history{.guests = filter.guests, .until = filter.until, .ports = filter.ports};
   for_each_packet_batch(run, {.filter = with_history, .with_bytes = true}, [&](std::span<const ShownPacket> packets) {
     const std::vector<uint8_t>& is_retransmission = retransmissions.find(packets);
@@ -126,7 +128,8 @@ void write_packets_csv(const SavedRun& run, const Filter& filter, ByteSink& out)
         return;
       }
       if (packet.fate == Fate::kDelivered) {
-        fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},"), to_ns(packet.sent), to_ns(packet.arrival), to_ns(packet.delivered));
+        fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},"), to_ns(packet.sent), to_ns(packet.arrival),
+                       to_ns(packet.delivered));
       } else {
         fmt::format_to(fmt::appender(text), FMT_COMPILE("{},,,"), to_ns(packet.sent));
       }
@@ -145,14 +148,17 @@ void write_hops_csv(const SavedRun& run, const Filter& filter, ByteSink& out) {
   const std::vector<std::string> names = guest_fields(run);
   const network::PortNumbering ports(run.scenario);
   Text text;
-  text.append(std::string_view("sent_ns,src,dst,protocol,src_port,dst_port,bytes,fate,hop,from,to,joined_ns,queued_ns,arrived_ns,matches_trace\n"));
+  text.append(
+      std::string_view("sent_ns,src,dst,protocol,src_port,dst_port,bytes,fate,hop,from,to,joined_ns,queued_ns,arrived_"
+                       "ns,matches_trace\n"));
   for_each_journey(run, filter, [&](const Journey& journey) {
     for (size_t number = 0; const Journey::Hop& hop : journey.hops) {
       fmt::format_to(fmt::appender(text), FMT_COMPILE("{},"), to_ns(journey.packet.sent));
       add_ends_and_fate(journey.packet, names, text);
-      fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},{},{},{},{:d}\n"), number++, csv_field(ports.far_name(hop.port ^ 1)),
-                     csv_field(ports.far_name(hop.port)), to_ns(hop.joined), hop.queued.count(),
-                     hop.arrived == kNever ? "" : std::to_string(to_ns(hop.arrived)), journey.matches_trace);
+      fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},{},{},{},{:d}\n"), number++,
+                     csv_field(ports.far_name(hop.port ^ 1)), csv_field(ports.far_name(hop.port)), to_ns(hop.joined),
+                     hop.queued.count(), hop.arrived == kNever ? "" : std::to_string(to_ns(hop.arrived)),
+                     journey.matches_trace);
     }
     if (text.size() >= kBytesInAWrite) {
       out.write(as_view({text.data(), text.size()}));

@@ -45,8 +45,10 @@ class Replay {
     std::vector<const ShownPacket*> burst;
     for (size_t next = 0; next < packets.size(); burst.clear()) {
       const ShownPacket& first = packets[next];
-      for (; next < packets.size() && packets[next].sent == first.sent && packets[next].source == first.source; ++next) {
-        require(packets[next].bytes.size() >= kIpHeaderBytes && packets[next].size <= kMtu, "a packet has an impossible size");
+      for (; next < packets.size() && packets[next].sent == first.sent && packets[next].source == first.source;
+           ++next) {
+        require(packets[next].bytes.size() >= kIpHeaderBytes && packets[next].size <= kMtu,
+                "a packet has an impossible size");
         burst.push_back(&packets[next]);
       }
       put_in_sending_order(burst);
@@ -86,7 +88,8 @@ class Replay {
 
     // As network::Transit::tie_order.
     bool operator>(const Moving& other) const {
-      return std::tie(at, came_from, source, departed) > std::tie(other.at, other.came_from, other.source, other.departed);
+      return std::tie(at, came_from, source, departed) >
+             std::tie(other.at, other.came_from, other.source, other.departed);
     }
   };
   struct Uplink {
@@ -108,9 +111,18 @@ class Replay {
       uplink.changing = history_.changing_access(id, picks_);
     }
     const Instant starts = std::max(sent.sent, uplink.idle_at);
-    uplink.idle_at = starts + link_time((uplink.changing ? uplink.changing->at(sent.sent) : numbering_.spec(id)).bandwidth, sent.size);
-    Moving packet{sent.sent, id, sent.source, uplink.idle_at, sent.destination, network::flow_hash(sent.bytes, scenario_.seed),
-                  states_.at(sent.sent), sent.size, nullptr};
+    uplink.idle_at =
+        starts +
+        link_time((uplink.changing ? uplink.changing->at(sent.sent) : numbering_.spec(id)).bandwidth, sent.size);
+    Moving packet{sent.sent,
+                  id,
+                  sent.source,
+                  uplink.idle_at,
+                  sent.destination,
+                  network::flow_hash(sent.bytes, scenario_.seed),
+                  states_.at(sent.sent),
+                  sent.size,
+                  nullptr};
     if (chooses(filter_, sent)) {
       packet.followed = &followed_.emplace_back(Followed{{sent}});
       packet.followed->journey.packet.bytes = {};
@@ -147,8 +159,8 @@ class Replay {
     } else if (packet.followed != nullptr) {
       const ShownPacket& traced = packet.followed->journey.packet;
       const bool end_is_untold = traced.fate == Fate::kInFlight || (arrived && traced.fate >= Fate::kGuestOff);
-      packet.followed->journey.matches_trace =
-          traced.arrival != kNever ? arrived && traced.arrival == outcome.arrival : end_is_untold || traced.fate == outcome.fate;
+      packet.followed->journey.matches_trace = traced.arrival != kNever ? arrived && traced.arrival == outcome.arrival
+                                                                        : end_is_untold || traced.fate == outcome.fate;
       packet.followed->has_ended = true;
     }
   }
@@ -176,7 +188,8 @@ void for_each_journey(const SavedRun& run, const Filter& filter, const std::func
   Replay replay(run, filter, take);
   // What is sent later can still get ahead of a chosen packet, for as long as any packet travels.
   const Instant until = std::min(start_of(filter.end_interval() + run.manifest.lag + 1), kNever);
-  for_each_packet_batch(run, {.filter = {.until = until}, .with_bytes = true}, [&](auto packets) { replay.send(packets); });
+  for_each_packet_batch(run, {.filter = {.until = until}, .with_bytes = true},
+                        [&](auto packets) { replay.send(packets); });
   replay.run_until(kNever);
 }
 

@@ -38,8 +38,8 @@ class Collector final : public RecordVisitor {
       packet.fate = Fate::kInFlight;
     }
     if (!chooses(query_.filter, packet)) {
- return;
-}
+      return;
+    }
     if (query_.as_captured && !query_.filter.has(packet.source)) {
       if (packet.fate != Fate::kDelivered) {
         return;

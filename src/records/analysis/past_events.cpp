@@ -102,11 +102,15 @@ void add_partitions(const Scenario& scenario, const events::Picks& picks, std::v
 void add_link_changes(const scenario::Network& network, std::vector<PastEvent>& past) {
   for (const auto& change : network.changes) {
     const scenario::Link& link = network.links[change.link];
-    const scenario::LinkSpec& spec = network.specs[change.spec];
-    const std::string state = spec.down ? "down"
-                                        : fmt::format("now {:g} Mbit/s, {}, {:g}% loss",
-                                                      static_cast<double>(spec.bandwidth.bits_per_second) / 1e6,
-                                                      scenario::format_duration(spec.latency), spec.loss * 100);
+    const auto describe_direction = [&](uint32_t port) {
+      const scenario::LinkSpec& spec = network.spec_towards(change.spec, port);
+      return spec.down ? "down"
+                       : fmt::format("now {:g} Mbit/s, {}, {:g}% loss",
+                                     static_cast<double>(spec.bandwidth.bits_per_second) / 1e6,
+                                     scenario::format_duration(spec.latency), spec.loss * 100);
+    };
+    const std::string state =
+        describe_direction(0) + (network.directions.contains(change.spec) ? "; back, " + describe_direction(1) : "");
     past.push_back({change.at,
                     "link",
                     {},

@@ -29,7 +29,8 @@ class Retransmissions {
   struct Sent {
     uint32_t first;
     uint32_t end;
-    // The packets of one instant are not listed in the order of their sending, so each is held against earlier instants.
+    // The packets of one instant are not listed in the order of their sending, so each is held against earlier
+    // instants.
     uint32_t end_before;
     Instant last_instant = kNever;
   };

@@ -30,12 +30,20 @@ uint32_t index_from(const Json& number, size_t count) {
 }
 
 Json to_json(const LinkSpec& spec) {
-  return {{"bits_per_second", spec.bandwidth.bits_per_second},
-          {"latency_ns", spec.latency.count()},
-          {"jitter_ns", spec.jitter.count()},
-          {"loss", spec.loss},
-          {spec.queue.in_packets ? "queue_packets" : "queue_bytes", spec.queue.amount},
-          {"down", spec.down}};
+  Json json{{"bits_per_second", spec.bandwidth.bits_per_second},
+            {"latency_ns", spec.latency.count()},
+            {"jitter_ns", spec.jitter.count()},
+            {"loss", spec.loss},
+            {spec.queue.in_packets ? "queue_packets" : "queue_bytes", spec.queue.amount},
+            {"down", spec.down}};
+  if (spec.route_penalty != 0ns) {
+    json["route_penalty_ns"] = spec.route_penalty.count();
+  }
+  if (spec.reorder != 0 || spec.duplicate != 0 || spec.reorder_delay != LinkSpec{}.reorder_delay) {
+    json.update(
+        {{"reorder", spec.reorder}, {"reorder_delay_ns", spec.reorder_delay.count()}, {"duplicate", spec.duplicate}});
+  }
+  return json;
 }
 
 LinkSpec spec_from(const Json& json) {
@@ -46,7 +54,11 @@ LinkSpec spec_from(const Json& json) {
           .jitter = duration_from(json.at("jitter_ns")),
           .loss = json.at("loss"),
           .queue = {json.at(in_packets ? "queue_packets" : "queue_bytes"), in_packets},
-          .down = json.at("down")};
+          .down = json.at("down"),
+          .route_penalty = duration_from(json.value("route_penalty_ns", Json(0))),
+          .reorder = json.value("reorder", 0.0),
+          .reorder_delay = duration_from(json.value("reorder_delay_ns", Json(LinkSpec{}.reorder_delay.count()))),
+          .duplicate = json.value("duplicate", 0.0)};
 }
 
 Json to_json(const scenario::Guest& guest) {
@@ -131,6 +143,18 @@ Json network_json(const Network& network) {
   json["links"] = links;
   json["changes"] = std::move(changes);
   json["partitions"] = std::move(partitions);
+  if (network.reconverge != Network{}.reconverge) {
+    json["reconverge_ns"] = network.reconverge.count();
+  }
+  for (const auto& [spec, both] : network.directions) {
+    json["directions"].push_back({spec, both.first, both.second});
+  }
+  for (const scenario::BackgroundLoad& load : network.background) {
+    json["background"].push_back({{"port", load.port},
+                                  {"from_ns", to_ns(load.from)},
+                                  {"until_ns", to_ns(load.until)},
+                                  {"bits_per_second", load.rate.bits_per_second}});
+  }
   return json;
 }
 
@@ -141,6 +165,17 @@ Network network_from(const Json& json, const Scenario& run) {
           "a guest's router is not there");
   for (const Json& spec : json.at("specs")) {
     network.specs.push_back(spec_from(spec));
+  }
+  network.reconverge = duration_from(json.value("reconverge_ns", Json(network.reconverge.count())));
+  for (const Json& entry : json.value("directions", Json::array())) {
+    const auto spec = [&](size_t place) { return index_from(entry.at(place), network.specs.size()); };
+    network.directions[spec(0)] = {spec(1), spec(2)};
+  }
+  for (const Json& load : json.value("background", Json::array())) {
+    network.background.push_back({load.at("port"),
+                                  instant_from(load.at("from_ns")),
+                                  instant_from(load.at("until_ns")),
+                                  {load.at("bits_per_second")}});
   }
   const Json& links = json.at("links");
   for (size_t at = 0; at < links.size(); at += 3) {
@@ -175,7 +210,10 @@ void add_picks_and_changes(const Scenario& scenario, Json& json) {
     json["picks"].push_back({{"at_ns", to_ns(pick.at)}, {"watch", pick.watch}});
   }
   for (const scenario::SettingsChange& change : scenario.changes) {
-    json["changes"].push_back(change.text);
+    json["changes"].push_back({{"text", change.text},
+                               {"keys", change.keys},
+                               {"downlink", to_json(change.values.downlink)},
+                               {"uplink", to_json(change.values.uplink)}});
   }
 }
 
@@ -189,8 +227,10 @@ void read_picks_and_changes(const Json& json, Scenario& run) {
   for (const Json& pick : json.value("picks", Json::array())) {
     run.picks.push_back({instant_from(pick.at("at_ns")), index_from(pick.at("watch"), run.watches.size())});
   }
-  for (const Json& text : json.value("changes", Json::array())) {
-    run.changes.push_back({.text = text});
+  for (const Json& change : json.value("changes", Json::array())) {
+    run.changes.push_back({change.at("keys"),
+                           {.downlink = spec_from(change.at("downlink")), .uplink = spec_from(change.at("uplink"))},
+                           change.at("text")});
   }
 }
 

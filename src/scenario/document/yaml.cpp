@@ -87,8 +87,12 @@ class YamlReader {
 
   [[nodiscard]] const char* advice_on_line(size_t number) const {
     std::string_view line = text_;
+    std::string_view from_previous = line;
     for (; number > 0; --number) {
-      line.remove_prefix(line.find('\n') + 1);
+      from_previous = std::exchange(line, line.substr(line.find('\n') + 1));
+    }
+    if (from_previous.substr(0, from_previous.size() - line.size()).find(":\u00a0") != std::string_view::npos) {
+      return "; the line before holds a no-break space, which YAML does not take for a space";
     }
     line = line.substr(0, line.find('\n'));
     if (line.substr(0, line.find_first_not_of(" \t")).find('\t') != std::string_view::npos) {

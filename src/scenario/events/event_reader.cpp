@@ -69,7 +69,7 @@ class EventReader {
       length->fail("it must be longer than 0");
     }
     const std::string& verb = action.key();
-    if (verb != "partition") {
+    if (verb != "partition" && verb != "link") {
       refuse_key(event, "one_way", action);
     }
     if (verb != "link" && verb != "guest") {
@@ -79,7 +79,7 @@ class EventReader {
       refuse_key(event, "with", action);
     }
     if (verb == "link") {
-      read_link_fault(action, event.require("set"), span);
+      read_link_fault(action, event.require("set"), event.boolean_or("one_way", false), span);
     } else if (verb == "partition") {
       read_partition(action, event.boolean_or("one_way", false), span);
     } else if (verb == "guest") {
@@ -135,12 +135,16 @@ class EventReader {
     topology_.network().partitions.push_back(std::move(partition));
   }
 
-  void read_link_fault(const Field& action, const Field& set, Span span) {
+  void read_link_fault(const Field& action, const Field& set, bool one_way, Span span) {
     const LinkPatch settings = read_link_patch(set, {"down"});
     for (const Path& path : read_paths(action)) {
       count_touched(action, path.hops);
       for (uint32_t hop = 0; hop < path.hops; ++hop) {
-        link_faults_.push_back({span.from, span.until, path.first + hop, settings.for_hop(hop, path.hops)});
+        link_faults_.push_back({span.from,
+                                span.until,
+                                path.first + hop,
+                                settings.for_hop(hop, path.hops),
+                                {!one_way || !path.is_backwards, !one_way || path.is_backwards}});
       }
     }
   }

@@ -6,7 +6,7 @@
 namespace simclock::scenario {
 namespace {
 
-// One link's state as time goes on.
+// One direction's state as time goes on.
 class LinkState {
  public:
   void begin(const LinkFault& fault) {
@@ -46,15 +46,20 @@ void apply_link_faults(const std::vector<LinkFault>& faults, Topology& topology)
     }
   }
   Network& network = topology.network();
-  std::map<LinkId, LinkState> states;
+  std::map<LinkId, std::array<LinkState, 2>> states;
   for (const auto& [moment, beginning] : moments) {
     const auto [now, link] = moment;
-    LinkState& state = states[link];
-    for (const LinkFault* fault : beginning) {
-      state.begin(*fault);
+    std::array<LinkSpec, 2> specs;
+    for (uint32_t direction = 0; direction < 2; ++direction) {
+      LinkState& state = states[link][direction];
+      for (const LinkFault* fault : beginning) {
+        if (fault->directions[direction]) {
+          state.begin(*fault);
+        }
+      }
+      specs[direction] = state.advance_to(now).applied_to(network.spec_towards(network.links[link].spec, direction));
     }
-    const LinkSpec spec = state.advance_to(now).applied_to(network.specs[network.links[link].spec]);
-    network.changes.push_back({now, link, topology.add_spec(spec)});
+    network.changes.push_back({now, link, topology.add_spec(specs[0], specs[1])});
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "scenario/network/topology.h"
@@ -11,6 +12,7 @@ struct LinkFault {
   Instant until = kNever;
   LinkId link = 0;
   LinkPatch settings;
+  std::array<bool, 2> directions{true, true};  // From the link's a to its b, and back.
 };
 
 // Fills in Network::changes. Where faults overlap, the one that started last decides each setting that it gives.

@@ -31,7 +31,7 @@ SettingsChange read_settings_change(const Field& set, bool is_temporary) {
     read_disk(*disk, values.disk);
   }
   if (const auto access = set.find("access")) {
-    values.downlink = values.uplink = read_link_patch(*access, {"upload", "down"}).applied_to({});
+    values.downlink = values.uplink = read_access_patch(*access, {"down"}).applied_to({});
     access->read("upload", values.uplink.bandwidth, parse_bandwidth);
   }
   if (const auto clock = set.find("clock")) {

@@ -142,7 +142,7 @@ void read_process_guest_settings(const Field& field, Guest& guest) {
 void read_access(const Field& field, const LinkPatch& link_defaults, Guest& guest) {
   guest.access = LinkPatch{.queue = link_defaults.queue, .ecn = link_defaults.ecn}.applied_to(guest.access);
   if (const auto access = field.find("access")) {
-    guest.access = read_link_patch(*access, {"upload"}).applied_to(guest.access);
+    guest.access = read_access_patch(*access).applied_to(guest.access);
     if (const auto upload = access->find("upload")) {
       guest.set_upload_bandwidth(upload->as(parse_bandwidth));
     }

@@ -4,6 +4,7 @@
 
 #include <boost/graph/compressed_sparse_row_graph.hpp>
 #include <boost/graph/dijkstra_shortest_paths_no_color_map.hpp>
+#include <boost/range/iterator_range.hpp>
 #include <map>
 
 #include "scenario/limits.h"
@@ -20,7 +21,8 @@ struct Hop {
   int64_t cost;
   uint32_t port;
 };
-using Graph = boost::compressed_sparse_row_graph<boost::directedS, boost::no_property, Hop, boost::no_property, uint32_t, uint32_t>;
+using Graph = boost::compressed_sparse_row_graph<boost::directedS, boost::no_property, Hop, boost::no_property,
+                                                 uint32_t, uint32_t>;
 
 Graph graph_of(const Network& network) {
   std::vector<std::pair<RouterId, RouterId>> ends;
@@ -33,15 +35,18 @@ Graph graph_of(const Network& network) {
       hops.insert(hops.end(), {{cost, 2 * id}, {cost, 2 * id + 1}});
     }
   }
-  return {boost::edges_are_unsorted_multi_pass, ends.begin(), ends.end(), hops.begin(), static_cast<uint32_t>(network.routers.size())};
+  return {boost::edges_are_unsorted_multi_pass, ends.begin(), ends.end(), hops.begin(),
+          static_cast<uint32_t>(network.routers.size())};
 }
 
 // Each router divides what it gets among its equal ports, and a port passes on no more than its bandwidth.
 void spread(const Graph& graph, RouterId from, RouterId to, BackgroundLoad load, Network& network) {
   std::vector<int64_t> distances(num_vertices(graph));
-  boost::dijkstra_shortest_paths_no_color_map(graph, to, boost::weight_map(get(&Hop::cost, graph)).distance_map(distances.data()));
+  boost::dijkstra_shortest_paths_no_color_map(graph, to,
+                                              boost::weight_map(get(&Hop::cost, graph)).distance_map(distances.data()));
   if (from == to || distances[from] == std::numeric_limits<int64_t>::max()) {
-    throw InputError(fmt::format("no link leads from '{}' to '{}' at the start", network.routers[from], network.routers[to]));
+    throw InputError(
+        fmt::format("no link leads from '{}' to '{}' at the start", network.routers[from], network.routers[to]));
   }
   std::map<std::pair<int64_t, RouterId>, uint64_t> arriving{{{distances[from], from}, load.rate.bits_per_second}};
   while (!arriving.empty()) {
@@ -57,7 +62,8 @@ void spread(const Graph& graph, RouterId from, RouterId to, BackgroundLoad load,
       load.port = graph[edge].port;
       load.rate = {furthest.mapped() / equal.size()};
       network.background.push_back(load);
-      const Bandwidth passed = std::min(load.rate, network.spec_towards(network.links[load.port / 2].spec, load.port).bandwidth);
+      const Bandwidth passed =
+          std::min(load.rate, network.spec_towards(network.links[load.port / 2].spec, load.port).bandwidth);
       arriving[{distances[target(edge, graph)], target(edge, graph)}] += passed.bits_per_second;
     }
   }
@@ -94,7 +100,8 @@ void read_copy(const Field& entry, const Graph& graph, Topology& topology) {
 void read_background(const Field& entry, Topology& topology) {
   entry.allow_keys({"between", "rate", "one_way", "start", "stop", "count"});
   const Graph graph = graph_of(topology.network());
-  for_each_copy(entry, entry.integer_or("count", 1, 0, kMaxEvents), [&](const Field& copy, int64_t /*index*/) { read_copy(copy, graph, topology); });
+  for_each_copy(entry, entry.integer_or("count", 1, 0, kMaxEvents),
+                [&](const Field& copy, int64_t /*index*/) { read_copy(copy, graph, topology); });
 }
 
 }  // namespace simclock::scenario

@@ -23,13 +23,17 @@ LinkSpec LinkPatch::applied_to(LinkSpec spec) const {
   return {bandwidth.value_or(spec.bandwidth), latency.value_or(spec.latency),
           jitter.value_or(spec.jitter),       loss.value_or(spec.loss),
           queue.value_or(spec.queue),         ecn.value_or(spec.ecn),
-          down.value_or(spec.down),           spec.route_penalty};
+          down.value_or(spec.down),           spec.route_penalty,
+          reorder.value_or(spec.reorder),     reorder_delay.value_or(spec.reorder_delay),
+          duplicate.value_or(spec.duplicate)};
 }
 
 LinkPatch LinkPatch::overridden_by(const LinkPatch& later) const {
   const auto pick = [&](auto setting) { return later.*setting ? later.*setting : this->*setting; };
-  return {pick(&LinkPatch::bandwidth), pick(&LinkPatch::latency), pick(&LinkPatch::jitter), pick(&LinkPatch::loss),
-          pick(&LinkPatch::queue),     pick(&LinkPatch::ecn),     pick(&LinkPatch::down)};
+  return {pick(&LinkPatch::bandwidth), pick(&LinkPatch::latency), pick(&LinkPatch::jitter),
+          pick(&LinkPatch::loss),      pick(&LinkPatch::queue),   pick(&LinkPatch::ecn),
+          pick(&LinkPatch::down),      pick(&LinkPatch::reorder), pick(&LinkPatch::reorder_delay),
+          pick(&LinkPatch::duplicate)};
 }
 
 LinkPatch LinkPatch::for_hop(uint32_t hop, uint32_t hops) const {
@@ -68,6 +72,15 @@ LinkPatch read_link_patch(const Field& field, std::vector<std::string_view> othe
   if (const auto down = field.find("down")) {
     patch.down = down->boolean();
   }
+  return patch;
+}
+
+LinkPatch read_access_patch(const Field& field, std::vector<std::string_view> other_keys) {
+  other_keys.insert(other_keys.end(), {"upload", "reorder", "reorder_delay", "duplicate"});
+  LinkPatch patch = read_link_patch(field, other_keys);
+  field.read("reorder", patch.reorder, parse_probability);
+  field.read("reorder_delay", patch.reorder_delay, parse_latency);
+  field.read("duplicate", patch.duplicate, parse_probability);
   return patch;
 }
 

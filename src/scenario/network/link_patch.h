@@ -18,6 +18,9 @@ struct LinkPatch {
   std::optional<QueueSize> queue;
   std::optional<std::optional<QueueSize>> ecn;  // The inner one is empty for `ecn: off`.
   std::optional<bool> down;
+  std::optional<double> reorder;
+  std::optional<Duration> reorder_delay;
+  std::optional<double> duplicate;
 
   bool operator==(const LinkPatch&) const = default;
   [[nodiscard]] LinkSpec applied_to(LinkSpec spec) const;
@@ -28,6 +31,9 @@ struct LinkPatch {
 
 // Refuses every key but a link's settings and `other_keys`.
 LinkPatch read_link_patch(const Field& field, std::vector<std::string_view> other_keys = {});
+
+// The same for a guest's link, which has more settings. The caller reads `upload`.
+LinkPatch read_access_patch(const Field& field, std::vector<std::string_view> other_keys = {});
 
 // The patch under `key`, or an empty one.
 LinkPatch read_link_patch_of(const Field& parent, std::string_view key);

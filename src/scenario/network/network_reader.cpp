@@ -4,6 +4,7 @@
 
 #include "scenario/document/input_file.h"
 #include "scenario/limits.h"
+#include "scenario/network/background_reader.h"
 #include "scenario/network/generated_fabrics.h"
 #include "scenario/network/imported_fabric.h"
 #include "scenario/units.h"
@@ -82,8 +83,9 @@ class NetworkReader {
 
   void read_link(const Field& link) {
     constexpr int64_t kMostParallelPaths = 1000;
-    const LinkPatch settings =
-        defaults_.overridden_by(read_link_patch(link, {"between", "count", "paths", "via", "down"}));
+    const LinkPatch forward = LinkPatch{.latency = LinkSpec{}.latency}.overridden_by(defaults_).overridden_by(
+        read_link_patch(link, {"between", "count", "paths", "via", "down", "reverse"}));
+    const LinkPatch back = forward.overridden_by(read_link_patch_of(link, "reverse"));
     const Field between = link.require("between");
     const auto ends = read_link_ends(between);
     const int64_t paths = link.integer_or("paths", 1, 1, kMostParallelPaths);
@@ -93,7 +95,7 @@ class NetworkReader {
       const RouterId b = topology_.link_end(ends.second);
       topology_.expect_growth(paths * via, paths * (via + 1));
       for (int64_t path = 0; path < paths; ++path) {
-        topology_.add_path(a, b, via, LinkPatch{.latency = LinkSpec{}.latency}.overridden_by(settings));
+        topology_.add_path(a, b, via, forward, back);
       }
     });
   }
@@ -116,7 +118,7 @@ std::pair<std::string, std::string> read_link_ends(const Field& ends) {
 
 LinkPatch read_network(const Field& network, const std::filesystem::path& scenario_file, Topology& topology,
                        std::vector<std::string>& warnings) {
-  network.allow_keys({"link", "routers", "fabrics", "links", "reconverge"});
+  network.allow_keys({"link", "routers", "fabrics", "links", "reconverge", "background"});
   network.read("reconverge", topology.network().reconverge, parse_duration);
   const LinkPatch defaults = read_link_patch_of(network, "link");
   NetworkReader reader(scenario_file, defaults, topology, warnings);
@@ -128,6 +130,9 @@ LinkPatch read_network(const Field& network, const std::filesystem::path& scenar
   }
   for (const Field& item : network.items_of("links")) {
     reader.read_links(item);
+  }
+  for (const Field& entry : network.items_of("background")) {
+    read_background(entry, topology);
   }
   if (topology.network().links.empty() && (defaults.loss.value_or(0) > 0 || defaults.jitter.value_or(0s) > 0s)) {
     warnings.push_back(network.require("link").located(

@@ -59,10 +59,27 @@ uint32_t Topology::add_spec(const LinkSpec& spec) {
   std::vector<LinkSpec>& specs = network_.specs;
   const auto found = std::find(specs.end() - std::min(specs.size(), kLookBack), specs.end(), spec);
   const auto number = static_cast<uint32_t>(found - specs.begin());
-  if (found == specs.end()) {
-    specs.push_back(spec);
+  if (found != specs.end() && !network_.directions.contains(number)) {
+    return number;
   }
-  return number;
+  specs.push_back(spec);
+  return specs.size() - 1;
+}
+
+uint32_t Topology::add_spec(const LinkSpec& forward, const LinkSpec& back) {
+  const uint32_t first = add_spec(forward);
+  if (forward == back) {
+    return first;
+  }
+  const uint32_t second = add_spec(back);
+  LinkSpec both = forward;
+  both.bandwidth = std::max(forward.bandwidth, back.bandwidth);
+  both.latency = std::min(forward.latency, back.latency);
+  both.route_penalty = (forward.route_cost() + back.route_cost()) / 2 - both.latency;
+  both.down = forward.down || back.down;
+  network_.directions[network_.specs.size()] = {first, second};
+  network_.specs.push_back(both);
+  return network_.specs.size() - 1;
 }
 
 void Topology::add_link(RouterId a, RouterId b, uint32_t spec) {
@@ -70,7 +87,7 @@ void Topology::add_link(RouterId a, RouterId b, uint32_t spec) {
   network_.links.push_back({a, b, spec});
 }
 
-void Topology::add_path(RouterId a, RouterId b, uint32_t via, const LinkPatch& settings) {
+void Topology::add_path(RouterId a, RouterId b, uint32_t via, const LinkPatch& forward, const LinkPatch& back) {
   if (a == b) {
     throw InputError(fmt::format("a link cannot join '{}' to itself", network_.routers[a]));
   }
@@ -82,7 +99,8 @@ void Topology::add_path(RouterId a, RouterId b, uint32_t via, const LinkPatch& s
   }
   for (uint32_t hop = 0; hop <= via; ++hop) {
     const RouterId next = hop == via ? b : add_router(prefix + std::to_string(hop));
-    add_link(std::exchange(a, next), next, add_spec(settings.for_hop(hop, via + 1).applied_to({})));
+    add_link(std::exchange(a, next), next,
+             add_spec(forward.for_hop(hop, via + 1).applied_to({}), back.for_hop(hop, via + 1).applied_to({})));
   }
 }
 
@@ -135,6 +153,11 @@ std::string Topology::only_place() const {
   return alone ? fabrics_.begin()->first : "";
 }
 
+RouterId Topology::named_end(const std::string& name) const {
+  const std::string border = name + std::string(kBorder);
+  return router(fabrics_.contains(name) && routers_.contains(border) ? border : name);
+}
+
 std::vector<Path> Topology::paths_between(const std::string& a, const std::string& b) {
   if (links_by_ends_.empty()) {
     for (const Link& link : network_.links) {
@@ -142,11 +165,7 @@ std::vector<Path> Topology::paths_between(const std::string& a, const std::strin
     }
     std::ranges::sort(links_by_ends_);
   }
-  const auto end = [&](const std::string& name) {
-    const std::string border = name + std::string(kBorder);
-    return router(fabrics_.contains(name) && routers_.contains(border) ? border : name);
-  };
-  const Ends ends = std::minmax({end(a), end(b)});
+  const Ends ends = std::minmax({named_end(a), named_end(b)});
   std::vector<Path> paths;
   for (auto next = std::ranges::lower_bound(links_by_ends_, std::pair(ends, LinkId{0}));
        next != links_by_ends_.end() && next->first == ends; ++next) {
@@ -154,6 +173,9 @@ std::vector<Path> Topology::paths_between(const std::string& a, const std::strin
   }
   for (auto [next, last] = long_paths_.equal_range(ends); next != last; ++next) {
     paths.push_back(next->second);
+  }
+  for (Path& path : paths) {
+    path.is_backwards = network_.links[path.first].a != named_end(a);
   }
   if (paths.empty()) {
     throw InputError(fmt::format("there is no link between '{}' and '{}'", a, b));

@@ -21,6 +21,7 @@ struct Fabric {
 struct Path {
   LinkId first = 0;
   uint32_t hops = 1;
+  bool is_backwards = false;  // It was named from its last router to its first.
 };
 
 // Builds a Network, and knows its parts by name. Every failure is an InputError that gives only the cause.
@@ -38,18 +39,21 @@ class Topology {
   void add_ambiguous_name(const std::string& name, std::string choices);
   void add_fabric(const std::string& name, Fabric fabric);
   uint32_t add_spec(const LinkSpec& spec);
+  uint32_t add_spec(const LinkSpec& forward, const LinkSpec& back);
   void add_link(RouterId a, RouterId b, uint32_t spec);
-  // Joins two routers through `via` new ones. `settings` describe the whole path.
-  void add_path(RouterId a, RouterId b, uint32_t via, const LinkPatch& settings);
+  // Joins two routers through `via` new ones. The settings describe the whole path.
+  void add_path(RouterId a, RouterId b, uint32_t via, const LinkPatch& forward, const LinkPatch& back);
 
   // A link's end: a router, or a generated fabric's border router, which is added when it is first named.
   RouterId link_end(const std::string& name);
 
   [[nodiscard]] RouterId router(const std::string& name) const;
+  // The same, where a fabric's name means the border router that it has.
+  [[nodiscard]] RouterId named_end(const std::string& name) const;
   [[nodiscard]] const Fabric* find_fabric(const std::string& name) const;
   // Where a guest goes if it does not say: the only router or fabric, or else an empty name.
   [[nodiscard]] std::string only_place() const;
-  // At least one. A fabric's name means its border router.
+  // At least one.
   std::vector<Path> paths_between(const std::string& a, const std::string& b);
   // For each router, a number that it shares with those that it can reach.
   [[nodiscard]] std::vector<RouterId> components() const;

@@ -1,7 +1,8 @@
 #include "guest/kernel/files/disk/disk_queue.h"
 
 #include <algorithm>
-#include <bit>
+
+#include "base/exponential.h"
 
 namespace simclock::kernel {
 
@@ -20,13 +21,9 @@ Instant DiskQueue::flush(Instant now) {
   return flush_end_;
 }
 
-// The part that is left to chance has a tail that halves step by step, like an exponential one. No logarithm is taken,
-// because the C library's last bit may differ between processors.
 Duration DiskQueue::draw_flush_time() {
-  constexpr double kMeanSteps = 1.5;
-  const int whole_steps = std::countr_zero(random_.next());
-  const double steps = whole_steps + static_cast<double>(random_.next() >> 11) * 0x1p-53;
-  const double change = static_cast<double>(settings_.fsync.count()) * settings_.spread * (steps / kMeanSteps - 1);
+  const double change =
+      static_cast<double>(settings_.fsync.count()) * settings_.spread * (draw_exponential(random_) - 1);
   return settings_.fsync + Duration{static_cast<int64_t>(change)};
 }
 
