@@ -77,7 +77,9 @@ def test_an_overload_fills_the_queue_for_a_while_on_any_hosts_and_across_a_crash
     scenario = two_routers(guests, {"bandwidth": "100Mbps", "queue": "10 packets"}, "500s", background=background)
     run = simclock.run(scenario)
     dropped = rows_of(simclock, run, "--fate", "dropped")
-    assert Counter((row["dropped_on"], int(row["sent_ns"]) // (20_000 * MS)) for row in dropped) == {("b>a", 5): approx(530, abs=70)}
+    assert Counter((row["dropped_on"], int(row["sent_ns"]) // (20_000 * MS)) for row in dropped) == {
+        ("b>a", 5): approx(530, abs=70)
+    }
     simclock.check_crash_changes_nothing(scenario, run)
 
 
@@ -103,10 +105,14 @@ def test_hops_and_retransmissions_explain_a_crowded_fabric(simclock):
     chosen = [
         row
         for row in rows_of(simclock, run)
-        if "5202" in (row["src_port"], row["dst_port"]) and row["fate"] in words and 1020 <= int(row["sent_ns"]) / MS < 1100
+        if "5202" in (row["src_port"], row["dst_port"])
+        and row["fate"] in words
+        and 1020 <= int(row["sent_ns"]) / MS < 1100
     ]
     assert rows_of(simclock, run, *words) == chosen != []
-    assert Counter(first["sent_ns"] for first, *_ in journeys_of(simclock, run, *words)) == Counter(row["sent_ns"] for row in chosen)
+    assert Counter(first["sent_ns"] for first, *_ in journeys_of(simclock, run, *words)) == Counter(
+        row["sent_ns"] for row in chosen
+    )
     assert "did you mean 'loss'" in simclock("trace", run.dir, fate="lose", status=2).stderr
 
 

@@ -48,9 +48,9 @@ Story three_packets() {
 TEST(Csv, HasEachFateInOrderOfSending) {
   EXPECT_EQ(ResultsFolder(three_packets()).csv(),
             "sent_ns,arrival_ns,delivered_ns,src,dst,protocol,src_port,dst_port,bytes,fate,dropped_on,retransmission\n"
-            "1000,,,g0,g1,tcp,40000,7000,57,loss\n"
-            "2000,50000,50000,g0,g2,tcp,40000,7000,57,delivered\n"
-            "1000000000,,,g1,g0,tcp,40000,7000,57,in_flight\n");
+            "1000,,,g0,g1,tcp,40000,7000,57,loss,b>a,0\n"
+            "2000,50000,50000,g0,g2,tcp,40000,7000,57,delivered,,0\n"
+            "1000000000,,,g1,g0,tcp,40000,7000,57,in_flight,,0\n");
 }
 
 TEST(Csv, FiltersGiveTheMatchingRowsOfTheWhole) {

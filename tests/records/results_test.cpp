@@ -133,7 +133,7 @@ TEST(Results, OfAFailedRunShowNothingPastTheWatermark) {
   const std::string csv = folder.csv();
   EXPECT_EQ(std::ranges::count(csv, '\n'), 601);
   uint64_t delivered = 0;
-  for (size_t at = 0; (at = csv.find(",delivered\n", at + 1)) != std::string::npos;) {
+  for (size_t at = 0; (at = csv.find(",delivered,", at + 1)) != std::string::npos;) {
     ++delivered;
   }
   EXPECT_EQ(delivered, folder.totals.delivered);
