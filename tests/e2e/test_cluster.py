@@ -168,7 +168,7 @@ def test_a_silent_host_stops_the_clock_and_is_named(simclock, pinned):
 def test_a_guest_that_never_gives_its_worker_back_is_named_and_fails_the_run(simclock):
     hog = {"duration": "5s", "guests": {"hog": {"run": ["bash", "-c", "while :; do :; done"], "cpu": "free"}}}
     run = simclock.run(hog, stuck_timeout="1s", status=1)
-    assert "guest hog on host0" in run.summary["reason"] and "cpu: measured" in run.summary["reason"]
+    assert "guest hog on host0" in run.summary["reason"] and "cpu: modelled" in run.summary["reason"]
     assert any(line["held_by_guest"] == "hog" for line in run.progress)
 
 

@@ -143,7 +143,7 @@ void Coordinator::watch_guests() {
                                          : fmt::format("computed for {} without its clock moving", lasting);
   leader_.end({Verdict::Kind::kFailed,
                fmt::format("guest {} on {} {}. If it is just slow, raise --stuck-timeout; if it waits in a loop, give "
-                           "it a `stop` time or `cpu: measured`",
+                           "it a `stop` time or `cpu: modelled`",
                            setup_.setup.scenario.guests.at(stuck->guest).name, host_name(stuck->host), deed)});
 }
 
