@@ -178,6 +178,23 @@ TEST(Planner, SpreadLeavesOutAStragglerOnlyOnceTheRunIsUnderWay) {
   EXPECT_EQ(hosts_used(planner.plan(request)), (std::set<uint32_t>{0, 1, 3, 4}));
 }
 
+TEST(Planner, SpreadLeavesNoHostWithTwiceTheOthersGuestsAfterALoss) {
+  const Sketch sketch = metro(20, 2);
+  const Planner planner(sketch.scenario);
+  PlanRequest request = hosts(20, 4);
+  request.host_round_trip = 1ms;
+  EXPECT_EQ(hosts_used(planner.plan(request)).size(), 20);
+  request.hosts[3].cores = 0;
+  const Plan plan = planner.plan(request);
+  std::map<uint32_t, size_t> guests;
+  for (const ShardSummary& shard : plan.shards) {
+    guests[shard.host] += shard.guests.size();
+  }
+  for (const auto& [host, count] : guests) {
+    EXPECT_LE(count * guests.size(), 1.5 * sketch.scenario.guests.size());
+  }
+}
+
 TEST(Planner, PredictsThatAWindowHelpsOnlyWhereCutsAreShort) {
   const auto gain = [](Sketch sketch) {
     const Planner planner(sketch.scenario);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "cluster/protocol/backoff.h"
@@ -36,6 +37,9 @@ class Roster {
   // share a rack, and on another machine if there is one.
   // `owner` itself if there is no other member.
   [[nodiscard]] HostId partner_of(HostId owner, const Hosts& members) const;
+  // A member on another machine that has no guests, if there is one for each of the `runners`. Copying then takes
+  // nothing from the hosts that set the pace.
+  [[nodiscard]] std::optional<HostId> idle_partner_of(HostId owner, const Hosts& runners, const Hosts& members) const;
 
  private:
   struct Entry {

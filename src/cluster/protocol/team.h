@@ -28,7 +28,9 @@ struct Team {
     }
   }
 
-  [[nodiscard]] HostId partner_of(HostId owner) const { return roster.partner_of(owner, members); }
+  [[nodiscard]] HostId partner_of(HostId owner) const {
+    return roster.idle_partner_of(owner, runners, members).value_or(roster.partner_of(owner, members));
+  }
   [[nodiscard]] bool keeps_two_copies() const { return members.size() > 1; }
 
   // Returns the id that the hosts will answer with.

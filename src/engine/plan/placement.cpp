@@ -39,10 +39,41 @@ class Placer {
 
   [[nodiscard]] std::vector<GuestPlacement> place() const {
     const size_t most = std::min(pool_.size(), std::max(order_.guests.size(), pool_.pinned_count()));
+    if (request_.placement == Placement::kSpread) {
+      std::vector<GuestPlacement> spread = place_on_each(counts_to_spread_on(most), most);
+      if (pool_.size() == request_.hosts.size() || !is_lopsided(spread.front())) {
+        return spread;
+      }
+    }
+    return place_on_each(counts_worth_trying(most), most);
+  }
+
+ private:
+  // Guests that were spread a group to a host no longer divide once a few hosts are lost. The host with two groups then
+  // sets the pace, and fewer hosts may well be faster.
+  [[nodiscard]] bool is_lopsided(const GuestPlacement& placement) const {
+    constexpr double kLopsided = 1.7;
+    double total_load = 0;
+    double total_cores = 0;
+    double worst = 0;
+    for (const GuestPlacement::Share& share : placement.shares) {
+      double load = 0;
+      for (uint32_t shard = share.first_shard; shard < share.end_shard; ++shard) {
+        for (const GuestId guest : placement.shards[shard].guests) {
+          load += workload_.of_guest(guest);
+        }
+      }
+      total_load += load;
+      total_cores += share.host.cores;
+      worst = std::max(worst, load / share.host.cores);
+    }
+    return worst * total_cores > kLopsided * total_load;
+  }
+
+  [[nodiscard]] std::vector<GuestPlacement> place_on_each(const std::set<size_t>& counts, size_t most) const {
     std::vector<GuestPlacement> placements;
     double best = kInfinite;
-    for (const size_t count :
-         request_.placement == Placement::kAuto ? counts_worth_trying(most) : counts_to_spread_on(most)) {
+    for (const size_t count : counts) {
       if (const Team team = pool_.best(count); have_memory(team.hosts, order_.guests.size())) {
         if (auto placement = place_on(team, best)) {
           best = std::min(best, placement->slowdown);
@@ -57,7 +88,6 @@ class Placer {
     return placements;
   }
 
- private:
   // Counts a quarter apart, and those among which the network's own groups of guests divide evenly.
   [[nodiscard]] std::set<size_t> counts_worth_trying(size_t most) const {
     std::set<size_t> counts = {most};
