@@ -35,7 +35,8 @@ struct PageAccount {
   Schedule everywhere{.due{}};
   Schedule in_new_mappings;
   boost::container::static_vector<machine::Range, 4> new_mappings;  // The latest comes last.
-  uint32_t idle_questions = 0;                                      // Since a page was last found.
+  uint32_t idle_questions = 0;                                      // Since its size last changed much, to this:
+  uint64_t bytes_at_news = 0;
 
   Duration debt{};
   Duration repaid_by{};

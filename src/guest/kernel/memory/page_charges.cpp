@@ -27,14 +27,15 @@ constexpr uint64_t kSmallestWatchedMapping = 64 * machine::kKiB;
 constexpr uint64_t kPagesThatRenewAWatch = 16;
 constexpr Duration kLongestWatchInterval = 256us;
 // Servers such as Redis ask for their size many times a second.
+// A count holds up every worker that waits for this one, so only growth by this share of the size is news.
 constexpr uint32_t kQuestionsForOneIdleCount = 16;
+constexpr uint64_t kNewsworthyShare = 16;
 
 // Takes in what counts have found, and returns its price.
 Duration collect(Process& process) {
   const uint64_t pages = std::exchange(process.memory->touched.pages_added, 0);
   if (pages > 0) {
     process.pages.own.faults += pages;
-    process.pages.idle_questions = 0;
     enforce_memory_limit(process.kernel());
   }
   return process.kernel().cost_of(&Profile::page_touched, pages);
@@ -90,6 +91,10 @@ void charge_for_changes(Process& process) {
 void attend_to_pages(Thread& thread, Duration stretch) {
   Process& process = thread.process();
   PageAccount& account = process.pages;
+  if (thread.kernel().spec().cpu.model == scenario::Cpu::Model::kFree && !has_memory_limit(thread.kernel())) {
+    account.next_attention = kForever;  // Nothing hangs on a count, until the program asks.
+    return;
+  }
   const bool whole_is_due = account.ran >= account.everywhere.due || thread.kernel().now() >= account.overdue;
   const bool part_is_due = account.ran >= account.in_new_mappings.due;
   if (part_is_due) {
@@ -150,6 +155,11 @@ PageUse count_page_use(Process& process) {
     return account.own;
   }
   const machine::TouchedPages& touched = process.memory->touched;
+  if (touched.bytes() > account.bytes_at_news + account.bytes_at_news / kNewsworthyShare ||
+      touched.bytes() < account.bytes_at_news / 2) {
+    account.bytes_at_news = touched.bytes();
+    account.idle_questions = 0;
+  }
   if (const uint32_t asked = account.idle_questions++;
       asked < kQuestionsForOneIdleCount || asked % kQuestionsForOneIdleCount == 0) {
     process.memory->count_pages();
