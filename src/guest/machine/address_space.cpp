@@ -290,13 +290,7 @@ std::vector<MappingInfo> AddressSpace::mappings() const {
   return list;
 }
 
-uint64_t AddressSpace::mapped_bytes() const {
-  uint64_t bytes = 0;
-  for (const Region& region : regions_.all()) {
-    bytes += region.kind != RegionKind::kStubs ? region.range.size() : 0;
-  }
-  return bytes;
-}
+uint64_t AddressSpace::mapped_bytes() const { return regions_.mapped_bytes(); }
 
 std::optional<SharedWord> AddressSpace::shared_word(uint64_t address) const {
   const Region* region = regions_.find(address);

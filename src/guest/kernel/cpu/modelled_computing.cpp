@@ -72,9 +72,9 @@ Stretch ModelledComputing::run(Thread& thread) {
   const Work budget_before = thread.budget;
   const Stop stop = looks ? run_looking_for_spin(thread)
                           : machine.run_metered(memory, thread.context, thread.budget, sampler.observer());
-  // After a rest it is looked at again at once.
+  // After a rest it is looked at again at once. A clock read ends a row, since the same loop may go on with other data.
   if (stop.kind != Stop::Kind::kSpin) {
-    in_a_row = stop.kind == Stop::Kind::kCounted ? (clock.now == clock_before ? in_a_row : 0) + 1 : 0;
+    in_a_row = stop.kind == Stop::Kind::kCounted && clock.now == clock_before ? in_a_row + 1 : 0;
   }
   sampler.note_work(budget_before - thread.budget);
   return {stop, time_since_last_read(clock, budget_before - thread.budget)};

@@ -78,6 +78,7 @@ void watch(PageAccount& account, Range mapping) {
     watched.push_back(mapping);
   }
   account.in_new_mappings = {.due = account.ran};
+  account.idle_questions = 0;
   account.next_attention = {};
 }
 

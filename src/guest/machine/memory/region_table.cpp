@@ -12,6 +12,8 @@ bool continues(const Region& first, const Region& second) {
          first.may_write == second.may_write;
 }
 
+uint64_t bytes_shown(const Region& region) { return region.kind != RegionKind::kStubs ? region.range.size() : 0; }
+
 }  // namespace
 
 Region Region::over(Range other) const {
@@ -47,6 +49,7 @@ void RegionTable::insert(Region region) {
   const Range range = region.range;
   remove_regions(range);
   gaps_.remove(range);
+  mapped_bytes_ += bytes_shown(region);
   regions_.emplace(range.end, std::move(region));
   merge_around(range);
 }
@@ -91,6 +94,9 @@ void RegionTable::merge_around(Range range) {
 void RegionTable::remove_regions(Range range) {
   split_at(range.start);
   split_at(range.end);
+  for (const Region& region : overlapping(range)) {
+    mapped_bytes_ -= bytes_shown(region);
+  }
   regions_.erase(regions_.upper_bound(range.start), regions_.upper_bound(range.end));
 }
 

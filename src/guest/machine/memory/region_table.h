@@ -55,11 +55,13 @@ class RegionTable {
     return gaps_.find_room(length, ceiling);
   }
   [[nodiscard]] size_t size() const { return regions_.size(); }
+  // What the program has mapped, so without our stubs.
+  [[nodiscard]] uint64_t mapped_bytes() const { return mapped_bytes_; }
 
   // Replaces whatever was there.
   void insert(Region region);
   void erase(Range range);
-  // Calls `change` on the part of each region that is inside the range.
+  // Calls `change` on the part of each region that is inside the range. It leaves the range and the kind alone.
   template <class Change>
   void update(Range range, Change change) {
     split_at(range.start);
@@ -81,6 +83,7 @@ class RegionTable {
   Range placeable_;
   Regions regions_;  // By their end.
   GapSet gaps_;
+  uint64_t mapped_bytes_ = 0;
 };
 
 }  // namespace simclock::machine
