@@ -4,3 +4,7 @@ foreach(name workloads growth switching first_touches)
   target_compile_definitions(machine-${name} PRIVATE _GNU_SOURCE)
   add_dependencies(machine-${name} run-guests)
 endforeach()
+
+add_executable(machine-changed_pages changed_pages.cpp)
+set_target_properties(machine-changed_pages PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+target_link_libraries(machine-changed_pages PRIVATE simclock_base)
