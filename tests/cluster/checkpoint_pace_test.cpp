@@ -12,7 +12,9 @@ Duration interval_after(Duration cost, Duration chosen = 0s) {
   return pace.interval();
 }
 
-TEST(CheckpointPace, WaitsTheUsualTimeForTheFirst) { EXPECT_EQ(CheckpointPace(0s).interval(), 4s); }
+TEST(CheckpointPace, WaitsTheUsualTimeForTheFirst) { EXPECT_EQ(CheckpointPace(0s).first_interval(false), 4s); }
+
+TEST(CheckpointPace, TakesOneSoonAfterARestore) { EXPECT_EQ(CheckpointPace(0s).first_interval(true), 1s); }
 
 TEST(CheckpointPace, TakesCheapOnesOftenForOnePercent) {
   EXPECT_EQ(interval_after(1ms), 1s);
@@ -33,7 +35,7 @@ TEST(CheckpointPace, IsNotPutOffByOneDearOne) {
 }
 
 TEST(CheckpointPace, KeepsToTheUsersChoice) {
-  EXPECT_EQ(CheckpointPace(2s).interval(), 2s);
+  EXPECT_EQ(CheckpointPace(2s).first_interval(true), 2s);
   EXPECT_EQ(interval_after(40s, 2s), 2s);
 }
 

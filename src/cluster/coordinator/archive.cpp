@@ -77,7 +77,7 @@ std::optional<std::string> Archive::conflict_with(const Ledger& ledger) const {
     if (is_another || (!repeatable_ && tape.until > common_until)) {
       return fmt::format(
           "the run has two histories: from {} on, {} has records that the hosts which answer did not go on from. Bring "
-          "back the hosts that have them, or name a new folder, with --cluster and --run",
+          "back the hosts that have them, or name a new folder, with --run and either --cluster or a copy of agents/",
           scenario::format_duration(common_until.time_since_epoch()), folder_.string());
     }
   }

@@ -18,6 +18,11 @@ class CheckpointPace {
   // How long the last one kept the clock still.
   void note_cost(Duration cost) { cost_before_ = std::exchange(cost_, cost); }
 
+  // Until an epoch's first. After a restore it is cheap, and spares a second fault from repeating the first one's work.
+  [[nodiscard]] Duration first_interval(bool restored) const {
+    return restored && chosen_ == 0s ? kShortest : interval();
+  }
+
   [[nodiscard]] Duration interval() const {
     if (chosen_ > 0s || !cost_) {
       return chosen_ > 0s ? chosen_ : kUsual;

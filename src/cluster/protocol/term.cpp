@@ -139,7 +139,7 @@ void Term::start_when_restored(const History& history, WallTime now) {
   }
   started_ = true;
   team_.send(team_.runners, start_order(plan_, history));
-  next_checkpoint_ = std::min(next_checkpoint_, now + pace_.interval());
+  next_checkpoint_ = std::min(next_checkpoint_, now + pace_.first_interval(history.manifest.id.at > kStart));
   repair_.send(team_, Obtain::Purpose::kKeep, holdings_.to_keep(team_, history, now));
 }
 
