@@ -9,6 +9,7 @@ guests:
   member:
     count: 3
     access: {latency: 1ms}
+    start: 0s..100ms
     run: >
       etcd --name {{name}}
       --listen-peer-urls http://0.0.0.0:2380 --initial-advertise-peer-urls http://{{name}}:2380

@@ -9,6 +9,7 @@ guests:
   node:
     count: 6
     access: {latency: 250us}
+    start: 0s..100ms
     run: redis-server --cluster-enabled yes --protected-mode no
     expect: running
   client:

@@ -9,6 +9,7 @@ guests:
   server:
     count: 3
     access: {latency: 500us}
+    start: 0s..100ms
     files: {zoo.cfg: zoo.cfg}
     # ZooKeeper never syncs its first snapshot, and relies on Linux to write it back in the end.
     disk: {writeback: 30s}

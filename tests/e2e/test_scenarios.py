@@ -3,6 +3,8 @@
 import json
 import re
 import shutil
+from functools import reduce
+from operator import getitem
 
 import jsonschema
 import pytest
@@ -105,14 +107,15 @@ def test_examples_fit_the_schema(file):
 def keyed_objects(schema, path=()):
     """Yields the path to each map with fixed keys, and those keys. In a path, 0 is an item and `x` a free name."""
     if "$ref" in schema:
-        if not (schema["$ref"].endswith("/targets") and "any" in path):
-            yield from keyed_objects(SCHEMA["$defs"][schema["$ref"].split("/")[-1]], path)
+        if not (schema["$ref"].endswith("/targets") and ("any" in path or path[-1] == "among")):
+            yield from keyed_objects(reduce(getitem, schema["$ref"].split("/")[1:], SCHEMA), path)
     for choice in schema.get("anyOf", []):
         yield from keyed_objects(choice, path)
     if "properties" in schema:
         yield path, sorted(schema["properties"])
     for key, inner in schema.get("properties", {}).items():
-        yield from keyed_objects(inner, (*path, key))
+        if not (key == "members" and key in path):
+            yield from keyed_objects(inner, (*path, key))
     for key, step in [("additionalProperties", "x"), ("items", 0)]:
         if isinstance(schema.get(key), dict):
             yield from keyed_objects(schema[key], (*path, step))
@@ -122,12 +125,15 @@ def test_the_schema_has_just_the_keys_that_the_reader_knows(simclock):
     (simclock.folder / "g.gml").write_text("graph [ node [ id 0 ] ]")
     # The least that must stand beside the unknown key for the reader to get that far.
     beside = {"units": {"file": "g.gml"}, "link": {"fat_tree": 2}, "set": {"link": ["a", "b"]}}
+    beside |= {"guest": {"set": {"cpu": {"speed": 1}}}, "signal": {"with": "HUP"}}
     objects = list(keyed_objects(SCHEMA))
     assert len(objects) > 25
     for path, keys in objects:
         value = {"qqqqqqqq": 1}
         for depth, step in reversed(list(enumerate(path))):
             neighbours = beside.get(step, {}) if depth > 1 or path[0] == "events" else {}
+            if step == "set" and (len(path) > depth + 1 or "disk" in keys):
+                neighbours = {"guest": "g"}
             value = [value, value] if step == 0 else {step: value, **neighbours}
             if step != 0 and depth == (2 if path[1:2] == (0,) else 1) and path[0] == "events":
                 value["at"] = "1s"
