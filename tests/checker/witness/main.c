@@ -78,6 +78,9 @@ struct Header receive_message(int socket) {
   return *header;
 }
 
+// It makes the program large enough to be sent apart, so that faults strike the hosts' copies of such files too.
+__attribute__((used)) static const char kBallast[300 << 10] = {1};
+
 int main(int count, char** words) {
   if (count == 3 && strcmp(words[1], "probe") == 0) {
     probe(words[2]);
