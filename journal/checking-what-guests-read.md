@@ -27,7 +27,8 @@ running checksum for each file, which would have been enough for logs.
 A mapping shows a change at once, with no call in which to check it. Checking at unmap or at each checkpoint cannot tell a
 guest's own stores from damage, and is too late for what was sent meanwhile. So a mapped file lives in a memfd: a guest's own
 file moves there, checked on the way, and a host's file is copied there and sealed. The price is memory. Workers share one
-copy through links to `/proc/PID/fd`, or 32 workers would hold 32 JVMs.
+copy through `/proc/PID/fd`, or 32 workers would hold 32 JVMs. They first found it by a symbolic link in `scratch/`, until the
+checker's power loss followed one and tried to truncate a process's open file. The path is now the text of a plain file.
 
 A memfd cannot be reopened by name. Our first version ("Check all that guests read from their host's disk, and log what they
 are told of its files") ended the worker when descriptors ran out, and failed the test that maps 500 segments under a limit

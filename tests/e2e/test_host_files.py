@@ -1,5 +1,6 @@
 """Guests meet one version of their hosts' files, and their own files survive what the host's disk does to them."""
 
+import contextlib
 import mmap
 import os
 import shutil
@@ -10,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import SIMCLOCK, wait_for
+from harness import SIMCLOCK, children_of, wait_for
 
 FOR_EVER = "1000h"
 SECOND = 10**9
@@ -273,6 +274,21 @@ def test_a_guests_file_that_the_host_spoils_is_made_again(simclock, use, change)
     run = simclock.start(owners(USES[use]), hosts=3, placement="spread", checkpoint_every="1h")
     spoil_live_file(run, change)
     check_recovers(run, simclock.run(owners(USES[use])))
+
+
+def test_a_hosts_workers_share_one_copy_of_a_mapped_file(simclock):
+    run = simclock.start(readers("while sleep 1; do :; done", count=4), hosts=2, cores=2, placement="spread")
+    until_saved(run, SECOND)
+    notes = list(run.dir.glob("agents/host0/runs/*/scratch/*/work/mapped-*"))
+    assert notes and not any(note.is_symlink() for note in notes)
+    workers = children_of(run.hosts[0]["pid"])
+    inodes = {}
+    for worker in workers:
+        for descriptor in Path(f"/proc/{worker}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                if "memfd:mapped-" in (name := os.readlink(descriptor)):
+                    inodes.setdefault(name, set()).add(descriptor.stat().st_ino)
+    assert inodes and all(len(each) == 1 for each in inodes.values())
 
 
 def test_a_spoilt_file_enters_no_checkpoint(simclock):

@@ -18,7 +18,7 @@ namespace {
 
 constexpr int kSeals = F_SEAL_SEAL | F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_WRITE;
 
-// A link may outlast the descriptor that it names, so only the name and the seals vouch for a copy.
+// A note may outlast the descriptor that it names, so only the name and the seals vouch for a copy.
 bool has_name(int descriptor, const std::string& name) {
   const std::string expected = "/memfd:" + name + " ";
   std::array<char, 64> shown{};
@@ -26,8 +26,12 @@ bool has_name(int descriptor, const std::string& name) {
          std::string_view(shown.data()).starts_with(expected);
 }
 
-int open_shared(const std::string& link, const std::string& name) {
-  const FileDescriptor found(open(link.c_str(), O_PATH | O_CLOEXEC));
+int open_shared(const FileDescriptor& note, const std::string& name) {
+  std::array<char, 64> path{};
+  if (pread(note.get(), path.data(), path.size() - 1, 0) <= 0) {
+    return -1;
+  }
+  const FileDescriptor found(open(path.data(), O_PATH | O_CLOEXEC));
   if (!found || !has_name(found.get(), name)) {
     return -1;
   }
@@ -43,12 +47,13 @@ int open_shared(const std::string& link, const std::string& name) {
 
 int open_mapped_copy(uint64_t checksum, const std::function<void(int descriptor)>& fill) {
   const std::string name = fmt::format("mapped-{:016x}", checksum);
-  const std::string link = guest::world().folders().scratch.native() + "/" + name;
-  // Workers start together. If the lock or the link fails, that only costs another copy.
-  const FileDescriptor lock(open((link + ".lock").c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
-  while (lock && flock(lock.get(), LOCK_EX) != 0 && errno == EINTR) {
+  // Not a symbolic link, which would lead a tool that tidies the folder into another process's files.
+  const std::string note_path = guest::world().folders().scratch.native() + "/" + name;
+  // Workers start together. If the note or its lock fails, that only costs another copy.
+  const FileDescriptor note(open(note_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  while (note && flock(note.get(), LOCK_EX) != 0 && errno == EINTR) {
   }
-  if (const int shared = open_shared(link, name); shared >= 0) {
+  if (const int shared = open_shared(note, name); shared >= 0) {
     return shared;
   }
   const int copy = memfd_create(name.c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING);
@@ -59,8 +64,8 @@ int open_mapped_copy(uint64_t checksum, const std::function<void(int descriptor)
   if (fcntl(copy, F_ADD_SEALS, kSeals) != 0) {
     host_failed("seal", "a copy in memory of a mapped file");
   }
-  unlink(link.c_str());
-  [[maybe_unused]] const int linked = symlink(descriptor_cache::path_for_others(copy).c_str(), link.c_str());
+  const std::string path = descriptor_cache::path_for_others(copy);
+  [[maybe_unused]] const ssize_t noted = pwrite(note.get(), path.c_str(), path.size() + 1, 0);
   return copy;
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 // A mapping shows at once whatever happens to its file on the host, so guests map a sealed copy in memory instead.
-// The workers of a host share one copy of each file, which they find through links in the scratch folder.
+// The workers of a host share one copy of each file, which they find through notes in the scratch folder.
 
 #include <cstdint>
 #include <functional>
