@@ -64,6 +64,9 @@ bytes with a fixed, scattered set of changing pages:
 | 1% | 12.6 | 2.06 | 0.39 | 1,260 MB; 4.0; 7.3 s |
 | 10% | 126 | 2.5 | 0.97 | 1,260 MB; 4.0; 7.3 s |
 
+With 1% changing and the default pace, killing the guest's host late between two checkpoints cost 4.6 s, and 27.1 s in
+release 0.2.0. The kill was noticed at once in both.
+
 ## What went wrong
 - A forked process's pages reach the worker through a buffer, which ran headers and pages together. Any new header would
   have shifted every later chunk. The buffer now keeps the ends of its writes.
