@@ -7,6 +7,7 @@
 
 #include "guest/machine/arena.h"
 #include "guest/machine/cpu/switch.h"
+#include "guest/machine/translation/meter.h"
 #include "scenario/scenario.h"
 
 // From the linker.
@@ -64,9 +65,11 @@ std::vector<std::string> find_stray_pointers(std::span<const uint32_t> slots) {
       scan(block, "an arena block", leaves_slot, found);
     }
   }
+  // These two hold a guest's registers.
   const Range switch_state{address_of(&simclock_switch), address_of(&simclock_switch + 1)};
+  const Range meter{address_of(&machine::translation::meter), address_of(&machine::translation::meter + 1)};
   const auto enters_arena = [&](uint64_t at, uint64_t word) {
-    return is_in_arena(word, slots) && !switch_state.contains(at);
+    return is_in_arena(word, slots) && !switch_state.contains(at) && !meter.contains(at);
   };
   scan({address_of(data_start), address_of(end)}, "the worker's data", enters_arena, found);
   return found;
