@@ -1,5 +1,7 @@
 # Stopping any loop at a place that repeats
 
+The translator that this describes was later replaced: see [Translating always](translating-always.md).
+
 ## The problem
 
 [Single steps](single-steps.md) end a loop only if it changes nothing. That left `while (!done) ++n;`, and also bare

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""What counting instructions costs programs that compute for long with no call.
+"""What counting instructions costs programs that compute for long with no call, under `cpu: free`.
 
 Each computation runs natively, and then in a guest beside a sleeping process: one that is alone is never counted.
 """
@@ -51,7 +51,7 @@ def main() -> None:
         for name, (command, in_a_second) in computations(arguments.programs, Path(classes)).items():
             for size in SECONDS if arguments.only in name else []:
                 work = [*command, str(int(size * in_a_second))]
-                guest = [runner, "--", "bash", "-c", f"sleep 1000 & {shlex.join(work)}"]
+                guest = [runner, "--cpu", "free", "--", "bash", "-c", f"sleep 1000 & {shlex.join(work)}"]
                 native, counted = (
                     statistics.median(cpu_seconds(each) for _ in range(arguments.repeats)) for each in (work, guest)
                 )

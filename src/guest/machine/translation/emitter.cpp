@@ -2,6 +2,7 @@
 
 #include <asmjit/x86.h>
 #include <cpuid.h>
+#include <nmmintrin.h>
 
 #include <algorithm>
 #include <bit>
@@ -56,14 +57,7 @@ class Assembler : public x86::Assembler, asmjit::ErrorHandler {
   asmjit::CodeHolder holder_;
 };
 
-Assembler& assembler() {
-  static union Lasting {
-    Lasting() : value() {}
-    ~Lasting() {}
-    Assembler value;
-  } lasting;
-  return lasting.value;
-}
+Assembler assembler;
 
 // Recent CPUs forward a store to a load in one cycle if they are rip-relative, and in seven if they are absolute.
 template <class T>
@@ -175,11 +169,11 @@ boost::container::static_vector<uint8_t, kLongestInstruction> based_on(const Gue
 // While one exists, code is written from `cursor` on.
 class Emitter::Elsewhere {
  public:
-  explicit Elsewhere(HostAddress& cursor) : cursor_(cursor), outer_(assembler().here()) { assembler().move_to(cursor); }
+  explicit Elsewhere(HostAddress& cursor) : cursor_(cursor), outer_(assembler.here()) { assembler.move_to(cursor); }
   Elsewhere(const Elsewhere&) = delete;
   ~Elsewhere() {
-    cursor_ = assembler().here();
-    assembler().move_to(outer_);
+    cursor_ = assembler.here();
+    assembler.move_to(outer_);
   }
 
  private:
@@ -194,7 +188,7 @@ Emitter::Emitter(Translations& translations, const Module* module, Lane* lane)
       lane_(lane),
       base_(module != nullptr ? Translations::tables().bases[module->number].address : 0) {
   if (module_ != nullptr) {
-    assembler().move_to(lane->end);
+    assembler.move_to(lane->end);
   }
 }
 
@@ -204,9 +198,9 @@ Emitter::~Emitter() {
   }
 }
 
-HostAddress Emitter::here() const { return assembler().here(); }
+HostAddress Emitter::here() const { return assembler.here(); }
 
-void Emitter::rewind(HostAddress address) { assembler().move_to(address); }
+void Emitter::rewind(HostAddress address) { assembler.move_to(address); }
 
 void Emitter::aim(HostAddress site, HostAddress target) {
   const auto distance = static_cast<int32_t>(target - site);
@@ -214,7 +208,7 @@ void Emitter::aim(HostAddress site, HostAddress target) {
 }
 
 void Emitter::add_routines() {
-  Assembler& a = assembler();
+  Assembler& a = assembler;
   Routines& routines = translations_.routines;
   Tables& tables = Translations::tables();
   const Elsewhere hot(translations_.lanes[0].end);
@@ -243,7 +237,7 @@ void Emitter::add_routines() {
 
 // Promotes the second table's landing and tries it. If that is the one that has just failed, it leaves.
 void Emitter::add_miss_routine(Lookup lookup) {
-  Assembler& a = assembler();
+  Assembler& a = assembler;
   const Tables& tables = Translations::tables();
   a.mov(at(meter.scratch), r10);
   a.mov(at(meter.spare), rax);
@@ -285,8 +279,8 @@ uint32_t Emitter::make_departure(Departure departure) {
   translations_.departures.push_back(departure);
   HostAddress code = code_of(number);
   const Elsewhere there(code);
-  assembler().mov(at(meter.departure), number);
-  assembler().jump(translations_.routines.leave);
+  assembler.mov(at(meter.departure), number);
+  assembler.jump(translations_.routines.leave);
   return number;
 }
 
@@ -294,7 +288,7 @@ uint32_t Emitter::add_departure(Departure departure) {
   departure.site = here() + kJumpBytes;
   departure.given = given_;
   const uint32_t number = make_departure(departure);
-  assembler().jump(code_of(number));
+  assembler.jump(code_of(number));
   return number;
 }
 
@@ -302,14 +296,14 @@ uint32_t Emitter::add_conditional_departure(uint8_t condition, Departure departu
   departure.site = here() + kConditionalJumpBytes;
   departure.given = given_;
   const uint32_t number = make_departure(departure);
-  assembler().jump_if(static_cast<x86::CondCode>(condition), code_of(number));
+  assembler.jump_if(static_cast<x86::CondCode>(condition), code_of(number));
   return number;
 }
 
 // These have only a short form.
 void Emitter::add_counter_jump(const GuestInstruction& jump, Departure taken, Departure onward) {
-  assembler().put(jump.bytes().first(jump.size - 1));
-  assembler().db(kJumpBytes);
+  assembler.put(jump.bytes().first(jump.size - 1));
+  assembler.db(kJumpBytes);
   add_departure(onward);
   add_departure(taken);
 }
@@ -334,7 +328,7 @@ void Emitter::retire(Block& block) {
     } else {
       HostAddress start = door->departure.site - kJumpBytes;
       const Elsewhere there(start);
-      assembler().jump(code);
+      assembler.jump(code);
     }
     block.doors = door->next;
     translations_.pool.deallocate(door, sizeof *door, alignof(Door));
@@ -376,15 +370,19 @@ void Emitter::add_guard(Block& block, const BasicBlock& code) {
     safe_bytes += instruction.size;
   }
   if (safe_bytes < kJumpBytes) {
-    assembler().nop(x86::dword_ptr(rax, rax, 0, 1));
+    assembler.nop(x86::dword_ptr(rax, rax, 0, 1));
   }
 }
 
-void Emitter::add_self_check(const Block& block, Range code) {
-  Assembler& a = assembler();
+// A CRC, since that needs no flags, and one instruction for each word.
+[[gnu::target("sse4.2")]] void Emitter::add_self_check(const Block& block, Range code) {
+  Assembler& a = assembler;
+  const bool borrows = (given_ & kR10Given) != 0;
   const auto restore = [&] {
     restore_rcx(a);
-    a.mov(rax, at(meter.spare));
+    if (borrows) {
+      a.mov(r10, at(meter.spare));
+    }
   };
   const HostAddress stale = translations_.cold_end;
   {
@@ -393,24 +391,29 @@ void Emitter::add_self_check(const Block& block, Range code) {
     add_departure({.target = block.offset, .pending = block.pending, .kind = Departure::Kind::kStale});
   }
   spill_rcx(a);
-  a.mov(at(meter.spare), rax);
-  note_origin({.offset = block.offset, .pending = block.pending, .spare = 0, .has_spilt_rcx = true});
-  // The pieces are aligned, in case the guest has turned on the alignment check.
-  for (uint64_t size = 0; !code.empty(); code.start += size) {
-    size = std::min(uint64_t{1} << std::countr_zero(code.start | 8), std::bit_floor(code.size()));
-    uint64_t bytes = 0;
-    std::memcpy(&bytes, code.data(), size);
-    a.mov(rax, code.start);
-    const x86::Mem piece = x86::ptr(rax, 0, size);
-    size < 4 ? a.movzx(x86::eax, piece) : a.mov(size == 4 ? x86::eax.as<x86::Gp>() : rax, piece);
-    a.mov(rcx, -bytes);
-    jump_unless_sum_is_zero(a, rax, 0, stale);
+  if (borrows) {
+    a.mov(at(meter.spare), r10);
   }
+  note_origin(
+      {.offset = block.offset, .pending = block.pending, .spare = borrows ? kR10 : kNoRegister, .has_spilt_rcx = true});
+  a.mov(r10, code.start);
+  a.mov(ecx, 0);
+  // The pieces are aligned, in case the guest has turned on the alignment check.
+  for (uint64_t start = code.start, size = 0; start < code.end; start += size) {
+    size = std::min(uint64_t{1} << std::countr_zero(start | 8), std::bit_floor(code.end - start));
+    a.crc32(size == 8 ? rcx : ecx.as<x86::Gp>(), x86::ptr(r10, static_cast<int32_t>(start - code.start), size));
+  }
+  uint32_t sum = 0;
+  for (const uint8_t byte : ByteView{code.data(), code.size()}) {
+    sum = _mm_crc32_u8(sum, byte);
+  }
+  a.mov(r10, -uint64_t{sum});
+  jump_unless_sum_is_zero(a, r10, 0, stale);
   restore();
 }
 
 void Emitter::give_back(uint16_t registers) {
-  Assembler& a = assembler();
+  Assembler& a = assembler;
   if ((registers >> kR10 & 1) != 0 && (given_ & kR10Given) == 0) {
     a.mov(r10, at(meter.r10));
     begin(given_ | kR10Given);
@@ -423,7 +426,7 @@ void Emitter::give_back(uint16_t registers) {
 }
 
 void Emitter::take_registers() {
-  Assembler& a = assembler();
+  Assembler& a = assembler;
   if ((given_ & kR10Given) != 0) {
     a.mov(at(meter.r10), r10);
   }
@@ -435,7 +438,7 @@ void Emitter::take_registers() {
 }
 
 void Emitter::load_address(uint8_t number, int64_t offset) {
-  Assembler& a = assembler();
+  Assembler& a = assembler;
   const x86::Gp to = x86::gpq(number);
   x86::Gp from = r10;
   if (module_->fixed_base) {
@@ -459,7 +462,7 @@ void Emitter::add_copy(const Block& block, const GuestInstruction& instruction, 
                .spare = spare,
                .is_copy = true});
   translations_.has_wide_code |= instruction.is_wide;
-  assembler().put(bytes);
+  assembler.put(bytes);
 }
 
 bool Emitter::add_copy_in_reach(const Block& block, const GuestInstruction& instruction) {
@@ -477,7 +480,7 @@ void Emitter::add_based_copy(const Block& block, const GuestInstruction& instruc
   const int64_t target = offset_of(instruction.target());
   const int32_t displacement = fits_32_bits(target) ? static_cast<int32_t>(target) : instruction.distance;
   if (is_saved) {
-    assembler().mov(at(meter.spare), x86::gpq(base));
+    assembler.mov(at(meter.spare), x86::gpq(base));
   }
   if (base != kR10 || !r10_holds_base_ || target != displacement) {
     load_address(base, target - displacement);
@@ -505,7 +508,7 @@ void Emitter::add_instruction(const Block& block, const GuestInstruction& instru
   } else {
     const uint8_t base = register_unused_by(instruction);
     add_based_copy(block, instruction, base, true);
-    assembler().mov(x86::gpq(base), at(meter.spare));
+    assembler.mov(x86::gpq(base), at(meter.spare));
   }
 }
 
@@ -519,7 +522,7 @@ void Emitter::add_string(const Block& block, const GuestInstruction& instruction
                                                       : price_of_compared_string(kElements);
   const int shift = std::countr_zero(rate) - kFractionBits;
 
-  Assembler& a = assembler();
+  Assembler& a = assembler;
   take_registers();
   begin(kNoneGiven);
   a.mov(r10, rcx);
@@ -539,7 +542,7 @@ void Emitter::add_pause(const GuestInstruction& instruction, uint32_t sighting) 
 }
 
 void Emitter::add_to_count(int32_t addend) {
-  Assembler& a = assembler();
+  Assembler& a = assembler;
   if (addend != 0 && (given_ & kR11Given) == 0) {
     a.lea(r11, x86::ptr(r11, addend));
   } else if (addend != 0) {
@@ -552,7 +555,7 @@ void Emitter::add_to_count(int32_t addend) {
 }
 
 void Emitter::add_to_count_setting_flags(int32_t addend) {
-  Assembler& a = assembler();
+  Assembler& a = assembler;
   if ((given_ & kR11Given) != 0) {
     addend != 0 ? a.add(at(meter.count), addend) : a.cmp(at(meter.count), 0);
   } else {
@@ -561,7 +564,7 @@ void Emitter::add_to_count_setting_flags(int32_t addend) {
 }
 
 HostAddress Emitter::add_exact_check(const Block& block, HostAddress go_on) {
-  Assembler& a = assembler();
+  Assembler& a = assembler;
   const HostAddress start = translations_.cold_end;
   const Elsewhere cold(translations_.cold_end);
   const int32_t limit = kMostPending - block.pending;
@@ -572,7 +575,7 @@ HostAddress Emitter::add_exact_check(const Block& block, HostAddress go_on) {
 }
 
 void Emitter::add_check_keeping_flags(const Block& block) {
-  Assembler& a = assembler();
+  Assembler& a = assembler;
   const bool r10_is_free = (given_ & kR10Given) == 0;
   const auto restore = [&] { r10_is_free ? void(a.mov(rcx, r10)) : restore_rcx(a); };
   const HostAddress stop = translations_.cold_end;
@@ -598,7 +601,7 @@ void Emitter::add_check_keeping_flags(const Block& block) {
 }
 
 void Emitter::add_edge(const Edge& edge, Block& to) {
-  Assembler& a = assembler();
+  Assembler& a = assembler;
   const bool follows = to.code == 0;
   if (follows) {
     to.pending = edge.may_stop || edge.pending > kMostPending ? 0 : edge.pending;
@@ -635,14 +638,14 @@ void Emitter::add_edge(const Edge& edge, Block& to) {
 
 // Goes on if r10 is this place of the module, in the space that is running.
 void Emitter::add_match(int64_t offset, HostAddress miss) {
-  Assembler& a = assembler();
+  Assembler& a = assembler;
   begin(kNoneGiven);
   a.mov(rcx, at(Translations::tables().bases[module_->number].negated));
   jump_unless_sum_is_zero(a, r10, static_cast<int32_t>(-offset), miss);
 }
 
 void Emitter::add_landing(Lookup lookup, const Block& block) {
-  Assembler& a = assembler();
+  Assembler& a = assembler;
   add_match(block.offset, translations_.routines.miss[lookup]);
   if (lookup == kByCall) {
     a.mov(rcx, at(meter.return_address));
@@ -652,7 +655,7 @@ void Emitter::add_landing(Lookup lookup, const Block& block) {
 }
 
 void Emitter::add_return_landing(int64_t offset, HostAddress noted_at) {
-  Assembler& a = assembler();
+  Assembler& a = assembler;
   const HostAddress landing = here();
   std::memcpy(reinterpret_cast<void*>(noted_at - sizeof landing), &landing, sizeof landing);
   add_match(offset, translations_.routines.return_miss);
@@ -662,7 +665,7 @@ void Emitter::add_return_landing(int64_t offset, HostAddress noted_at) {
 
 // The callee's entry puts r10 in the place of our return address.
 void Emitter::add_call(const Call& call, HostAddress entry) {
-  Assembler& a = assembler();
+  Assembler& a = assembler;
   take_registers();
   add_to_count(call.pending);
   const HostAddress noted_at = note_return(a, r10);
@@ -677,12 +680,12 @@ void Emitter::add_call(const Call& call, HostAddress entry) {
 
 void Emitter::add_call_entry() {
   begin(kNoneGiven);
-  assembler().mov(x86::ptr(rsp), r10);
+  assembler.mov(x86::ptr(rsp), r10);
 }
 
 // Into r10, with the registers taken and rcx spilt.
 void Emitter::load_pointer(const Block& block, const GuestInstruction& branch) {
-  Assembler& a = assembler();
+  Assembler& a = assembler;
   const GuestInstruction::Pointer& pointer = branch.pointer;
   give_back(branch.registers);
   spill_rcx(a);
@@ -720,14 +723,14 @@ void Emitter::load_pointer(const Block& block, const GuestInstruction& branch) {
 }
 
 void Emitter::add_indirect_jump(const Block& block, const GuestInstruction& jump, int32_t pending) {
-  Assembler& a = assembler();
+  Assembler& a = assembler;
   load_pointer(block, jump);
   add_to_count(pending);
   block.mode == Mode::kLinked ? a.jmp(landing_for_r10(a, kByJump)) : a.jmp(Imm(translations_.routines.leave_computed));
 }
 
 void Emitter::add_far_jump(const Edge& edge) {
-  Assembler& a = assembler();
+  Assembler& a = assembler;
   take_registers();
   spill_rcx(a);
   load_address(kR10, edge.target);
@@ -746,14 +749,14 @@ void Emitter::add_indirect_call(const Block& block, const GuestInstruction& call
 
 void Emitter::add_far_call(const Call& call, Mode mode) {
   take_registers();
-  spill_rcx(assembler());
+  spill_rcx(assembler);
   load_address(kR10, call.target);
   begin(kNoneGiven);
   add_call_to_r10(call, mode);
 }
 
 void Emitter::add_call_to_r10(const Call& call, Mode mode) {
-  Assembler& a = assembler();
+  Assembler& a = assembler;
   add_to_count(call.pending);
   load_address(kRcx, call.return_offset);
   note_origin({.offset = call.offset, .has_spilt_rcx = true});
@@ -770,7 +773,7 @@ void Emitter::add_call_to_r10(const Call& call, Mode mode) {
 
 // One that pops arguments returns from the place of the last, which is left holding the return address.
 void Emitter::add_return(const Block& block, const GuestInstruction& instruction, int32_t pending) {
-  Assembler& a = assembler();
+  Assembler& a = assembler;
   const int32_t popped = instruction.distance & 0xffff;
   take_registers();
   spill_rcx(a);

@@ -220,7 +220,7 @@ uint64_t key_of(uint64_t first_bytes, size_t head_size) {
 }
 
 // Decoding and pricing take ten times as long as this, and a large program has only some thousands of forms.
-const InstructionForm* find_form(ByteView bytes, std::optional<InstructionForm>& room) {
+const InstructionForm* find_form(ByteView bytes, std::optional<InstructionForm>& room, uint8_t& size) {
   constexpr size_t kLongestHead = 7;
   if (Translations::existing() == nullptr) [[unlikely]] {
     room = form_of(bytes);
@@ -237,7 +237,8 @@ const InstructionForm* find_form(ByteView bytes, std::optional<InstructionForm>&
   for (unsigned sizes = head_sizes; sizes != 0; sizes &= sizes - 1) {
     if (const auto found = forms.by_head.find(key_of(first_bytes, std::countr_zero(sizes)));
         found != forms.by_head.end()) {
-      return found->second;
+      size = found->second.size;
+      return &forms.all[found->second.number];
     }
   }
   room = form_of(bytes);
@@ -246,8 +247,10 @@ const InstructionForm* find_form(ByteView bytes, std::optional<InstructionForm>&
     for (size_t second = 0; room->head_size == 1 && second <= UINT8_MAX; ++second) {
       forms.head_sizes[second << 8 | bytes[0]] |= 1 << 1;
     }
-    const InstructionForm*& known = forms.by_head[key_of(first_bytes, room->head_size)];
-    known = known != nullptr ? known : Translations::existing()->make<InstructionForm>(*room);
+    const InstructionForms::Entry entry{static_cast<uint32_t>(forms.all.size()), room->instruction.size};
+    if (forms.by_head.try_emplace(key_of(first_bytes, room->head_size), entry).second) {
+      forms.all.push_back(*room);
+    }
   }
   return room ? &*room : nullptr;
 }
@@ -256,12 +259,15 @@ const InstructionForm* find_form(ByteView bytes, std::optional<InstructionForm>&
 
 bool GuestInstruction::decode(ByteView bytes, uint64_t at) {
   std::optional<InstructionForm> room;
-  const InstructionForm* form = find_form(bytes, room);
-  if (form == nullptr || form->instruction.size > bytes.size()) {
+  uint8_t length = 0;
+  const InstructionForm* form = find_form(bytes, room, length);
+  length = room ? room->instruction.size : length;
+  if (form == nullptr || length > bytes.size()) {
     return false;
   }
   *this = form->instruction;
   address = at;
+  size = length;
   if (bytes.size() == code.size()) [[likely]] {
     std::memcpy(code.data(), bytes.data(), code.size());
   } else {

@@ -74,9 +74,10 @@ Translations::Translations(Range heap, uint32_t generation)
       sightings(&pool),
       modules(&pool),
       file_modules(&pool),
-      forms{SharedMap<uint64_t, const InstructionForm*>(&pool)} {
+      forms{SharedMap<uint64_t, InstructionForms::Entry>(&pool), std::pmr::vector<InstructionForm>(&heap_)} {
   // Pages that are never touched cost nothing.
   departures.reserve(kMostDepartures);
+  forms.all.reserve(kMostDepartures);
   for (size_t lane = 0; lane < Lane::kCount; ++lane) {
     const auto start = static_cast<HostAddress>(kHotCode.start + lane * Lane::kStretchBytes);
     lanes.push_back({start, {}, std::pmr::vector<Origin>(&heap_)});

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <memory_resource>
 #include <optional>
 #include <vector>
@@ -106,8 +107,10 @@ struct Block {
 // Code whose translations link straight to each other. It is either a mapping of a file, which serves every guest that
 // maps those bytes, at whatever address; or one space's changeable code in one window of addresses.
 struct Module {
+  // Neighbours get neighbouring keys, since they are translated together and the table is too large for the cache.
   static uint64_t key(int64_t offset, Mode mode, Given given) {
-    return mix64(offset * 16 + static_cast<int>(mode) * 4 + given);
+    const uint64_t exact = offset * 16 + static_cast<int>(mode) * 4 + given;
+    return exact << 28 | ((mix64(offset >> 6) + (offset >> 4 & 3)) & ((1 << 28) - 1));
   }
 
   uint16_t number = 0;
@@ -165,7 +168,14 @@ struct InstructionForm {
 };
 
 struct InstructionForms {
-  SharedMap<uint64_t, const InstructionForm*> by_head;
+  // The size is here too, so that finding the next instruction need not wait for the rest.
+  struct Entry {
+    uint32_t number = 0;
+    uint8_t size = 0;
+  };
+
+  SharedMap<uint64_t, Entry> by_head;
+  std::pmr::vector<InstructionForm> all;
   // By an instruction's first two bytes: a bit for each size of head that has been met.
   std::array<uint8_t, 1 << 16> head_sizes{};
 };
@@ -271,7 +281,7 @@ class Translations {
   HostAddress cold_end = kColdCode.start;
   std::array<uint64_t, 5> prepared{};
   std::pmr::vector<uint32_t> spare_departures;
-  std::pmr::vector<Sighting> sightings;
+  std::pmr::deque<Sighting> sightings;
   std::pmr::vector<Module*> modules;
   SharedMap<uint64_t, Module*> file_modules;
   InstructionForms forms;
