@@ -16,11 +16,11 @@ int main(void) {
   const pid_t writer = fork();
   if (writer == 0) {
     sleep_ms(50);
-    put(client, "cd");
+    put(client, "cdef");  // Linux wakes a reader only for that many bytes that it has yet to take.
     _exit(0);
   }
   struct Message message;
-  CHECK_EQ(receive_message(server, &message, 0), 4);
+  CHECK_EQ(receive_message(server, &message, 0), 6);
   CHECK(!in_guest() || ((struct timeval*)control_in(&message, SOL_SOCKET, SCM_TIMESTAMP))->tv_sec == time(NULL));
   CHECK_EQ(wait_for(writer), 0);
 
