@@ -150,7 +150,7 @@ def scenario_of(case: Case, cpu: dict[str, str]) -> dict[str, Any]:
           "${{@:1:4}}" $((${{most%.*}} * share / 100)) "${{@:6}}"
         done"""
     wire = {"latency": "1us", "bandwidth": "100Gbps"}
-    server = {
+    server: dict[str, Any] = {
         "run": [
             {"command": ["bash", "-c", "exec >&2\n" + case.start], "expect": "running"},
             *({"command": sample, "start": f"{at - 0.1}s"} for at in (saturated_from, curve_from - 0.7)),
@@ -166,7 +166,7 @@ def scenario_of(case: Case, cpu: dict[str, str]) -> dict[str, Any]:
         {"command": ["bash", "-ec", script, "bash", *case.load("server", GUEST_PORT, 0, seconds)], "start": f"{at}s"}
         for script, seconds, at in scripts
     ]
-    guests = {
+    guests: dict[str, Any] = {
         "server": {**server, "access": wire, "cpu": cpu},
         "client": {"run": client, "access": wire, "cpu": "free"},
     }
