@@ -11,7 +11,7 @@ namespace {
 using Interval = boost::icl::right_open_interval<uint64_t>;
 using AddressSet = boost::icl::interval_set<uint64_t, std::less, Interval>;
 
-constexpr uint64_t kShortestRunWorthSkipping = kHugePageSize;
+constexpr uint64_t kShortestRunWorthSkipping = 128 * kKiB;
 
 auto overlapping(const AddressSet& set, Range range) {
   return boost::make_iterator_range(range.empty() ? std::pair{set.end(), set.end()}
