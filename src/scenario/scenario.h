@@ -250,7 +250,7 @@ struct Guest {
   bool isolate = false;
   std::optional<Instant> core_at;  // When to take a core file of each of its processes.
   bool captured = false;           // Shadow's layout has a pcap file of its traffic.
-  uint64_t vm_memory_bytes = 0;    // For a process guest, 0 is no limit.
+  uint64_t memory_bytes = 0;       // For a process guest, 0 is no limit.
   std::map<std::string, std::string> sysctl;
 
   [[nodiscard]] const LinkSpec& uplink() const { return unequal_uplink ? *unequal_uplink : access; }
@@ -261,7 +261,7 @@ struct Guest {
   }
   SIMCLOCK_FIELDS(name, address, router, access, unequal_uplink, processes, SinceFormat(2, working_folder), files,
                   events, kind, cpu, congestion, disk, clock, host, root, isolate, SinceFormat(2, captured),
-                  vm_memory_bytes, sysctl, SinceFormat(3, fastest_access), SinceFormat(3, core_at))
+                  memory_bytes, sysctl, SinceFormat(3, fastest_access), SinceFormat(3, core_at))
 };
 
 // One file that is sent to the hosts. A folder is listed too, before what it holds.

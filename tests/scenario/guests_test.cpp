@@ -96,7 +96,7 @@ TEST(Guests, CpuTakesAModelCoresAndASpeed) {
 TEST(Guests, VirtualMachinesHaveMemoryAndSettings) {
   const std::string vm = "guests: {g: {run: sleep 1, kind: vm, memory: 64MiB, sysctl: {net.ipv4.tcp_sack: 0}}}";
   const Guest guest = Folder().load(kHeader + vm).guests.at(0);
-  EXPECT_EQ(std::tuple(guest.kind, guest.vm_memory_bytes), std::tuple(GuestKind::kVm, 64U << 20));
+  EXPECT_EQ(std::tuple(guest.kind, guest.memory_bytes), std::tuple(GuestKind::kVm, 64U << 20));
   EXPECT_THAT(Folder().error(kHeader + vm, {.assignments = {"guests.g.cpu=measured"}}),
               HasSubstr("guests.g.cpu: a guest of kind: vm cannot"));
   EXPECT_EQ(guest.sysctl.at("net.ipv4.tcp_sack"), "0");

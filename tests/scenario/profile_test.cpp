@@ -52,8 +52,8 @@ TEST(Profile, FaultsAreNamed) {
 
 TEST(Memory, OfAProcessGuestIsUnlimitedUnlessGiven) {
   const auto guest = [](const std::string& keys) { return kHeader + "guests: {g: {run: sleep 1, " + keys + "}}\n"; };
-  EXPECT_EQ(Folder().load(kHeader + kOneGuest).guests[0].vm_memory_bytes, 0U);
-  EXPECT_EQ(Folder().load(guest("memory: 2GiB")).guests[0].vm_memory_bytes, uint64_t{2} << 30);
+  EXPECT_EQ(Folder().load(kHeader + kOneGuest).guests[0].memory_bytes, 0U);
+  EXPECT_EQ(Folder().load(guest("memory: 2GiB")).guests[0].memory_bytes, uint64_t{2} << 30);
   EXPECT_THAT(Folder().error(guest("memory: 512")), HasSubstr("must be from 1MiB"));
 }
 

@@ -44,7 +44,7 @@ std::vector<std::string> command_line(const scenario::Guest& guest, uint64_t see
   const Duration real_time_at_boot =
       std::chrono::seconds(guest::world().scenario().epoch_seconds) + guest.clock.offset - guest::kUptimeAtStart;
   return {"linux",
-          fmt::format("mem={}K", guest.vm_memory_bytes / 1024),
+          fmt::format("mem={}K", guest.memory_bytes / 1024),
           fmt::format("seed={}", seed),
           "time-travel=inf-cpu",
           fmt::format("time-travel-start={}", std::max(real_time_at_boot, Duration::zero()).count()),

@@ -102,9 +102,9 @@ void read_hosting(const Field& field, Guest& guest) {
 void read_vm_settings(const Field& field, Guest& guest) {
   constexpr uint64_t kLeastMemory = uint64_t{64} << 20;
   constexpr uint64_t kLeastDisk = uint64_t{128} << 20;
-  guest.vm_memory_bytes = uint64_t{512} << 20;
-  field.read("memory", guest.vm_memory_bytes, parse_bytes);
-  if (guest.vm_memory_bytes < kLeastMemory) {
+  guest.memory_bytes = uint64_t{512} << 20;
+  field.read("memory", guest.memory_bytes, parse_bytes);
+  if (guest.memory_bytes < kLeastMemory) {
     field.require("memory").fail("a virtual machine needs at least 64MiB");
   }
   if (guest.disk.size < kLeastDisk) {
@@ -128,8 +128,8 @@ void read_process_guest_settings(const Field& field, Guest& guest) {
   constexpr uint64_t kLeastMemory = uint64_t{1} << 20;
   constexpr uint64_t kMostMemory = uint64_t{1} << 44;
   if (const auto memory = field.find("memory")) {
-    guest.vm_memory_bytes = memory->as(parse_bytes);
-    if (guest.vm_memory_bytes < kLeastMemory || guest.vm_memory_bytes > kMostMemory) {
+    guest.memory_bytes = memory->as(parse_bytes);
+    if (guest.memory_bytes < kLeastMemory || guest.memory_bytes > kMostMemory) {
       memory->fail("a guest's memory must be from 1MiB to 16TiB, such as 2GiB; leave the key out for no limit");
     }
   }

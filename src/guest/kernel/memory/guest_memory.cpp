@@ -15,7 +15,7 @@ namespace {
 
 using machine::TouchedPages;
 
-uint64_t limit_of(const Kernel& kernel) { return kernel.spec().vm_memory_bytes; }
+uint64_t limit_of(const Kernel& kernel) { return kernel.spec().memory_bytes; }
 
 // One that is bound to exit is about to give its memory back.
 std::vector<Process*> holders_of_memory(Kernel& kernel) {

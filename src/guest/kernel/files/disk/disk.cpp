@@ -16,7 +16,7 @@ constexpr Pages kAllPages{0, ~uint64_t{0}};
 
 // An eighth of the memory is left to the kernel and the programs.
 uint64_t cache_capacity(const scenario::Guest& guest) {
-  return (guest.vm_memory_bytes != 0 ? guest.vm_memory_bytes : kGuestMemoryBytes) / 8 * 7 / Pages::kBytesEach;
+  return (guest.memory_bytes != 0 ? guest.memory_bytes : kGuestMemoryBytes) / 8 * 7 / Pages::kBytesEach;
 }
 
 void fail(DiskWork& work) { work = {.failed = true, .answered = work.answered}; }
