@@ -32,7 +32,7 @@ constexpr Duration kRestOfABusyHost = 1s;
 constexpr Duration kRestOfALostHost = 20s;
 // What a run's coordinator takes on this machine.
 constexpr uint64_t kCoordinatorBytes = 30'000'000;
-constexpr uint64_t kCoordinatorBytesForAGuest = 300'000;
+constexpr uint64_t kCoordinatorBytesForAGuest = 100'000;
 
 struct Host {
   cluster::Capacity capacity;  // Its share of its machine's. It has no cores if it did not answer at first.
