@@ -53,6 +53,7 @@ Java gained nothing, since its compiler prefers just those two registers. A vect
 | Huge pages, a shorter test of the budget, `loop` in place of a taken `jrcxz` on AMD, and no hash for jumps | Python 2.0 to 1.8, SQLite 2.3 to 2.1. `loop` alone was about half of Python's gain, and noise elsewhere. | Yes |
 | Describe each form of instruction once | Zydis fell from 17% of a JVM's start to 2%. Half of that came back as cache misses in the table. | Yes |
 | Callees in another lane, so that a caller goes on in line; with it, no test of the budget in a library's stub | The lanes took Perl from 1.8 to 1.55 and SQLite from 2.3 to 2.1; the others were within the noise. The stubs were not timed alone. | Yes |
+| Code that is mapped twice, as Erlang's is, is write-protected in its other mapping, where each block had checked a CRC of itself | An Erlang sort went from 4.3 to 1.45, with the same digest. | Yes |
 | Drop everything after a warm-up, to lay out only what still runs | No gain for one guest, and Go and Java lost 10%. | No |
 | Stop at a call only if the callee ignores the flags | About 1% to gain, by the profile, and the rule would have had to follow changing code. | No |
 
@@ -71,9 +72,9 @@ A stop may not show the shape of translations. Three things nearly let it.
 ## What it replaced
 
 The first translator and Capstone are gone. `cpu: free` still runs in place, with rewritten call sites, single steps and the return to a checkpoint: translating would cost it 14% on Corvid, and
-twice the time to start. Its long loops now use this translator, reading the file's original bytes. A bare counting loop takes about three times as long to find as it did, since the old translator unrolled it.
+twice the time to start. Its long loops now use this translator, reading the file's original bytes. Long computations there got cheaper (Python 5.6 s from 10.5, Java 21 from 37), but a bare counting loop takes about three times as long to find, since the old translator unrolled it.
 
 ## What is left
 
-Translations are for one worker, not one host, and are not kept between runs. Code in shared mappings checks itself at every entry, where protecting its
-other mappings would do. Fixed-address programs still need a host process each; `gs` is left free for that. Nothing is inlined, and a call and its return cost 18 more instructions.
+Translations are for one worker, not one host, and are not kept between runs.
+Fixed-address programs still need a host process each; `gs` is left free for that. Nothing is inlined, and a call and its return cost 18 more instructions.

@@ -100,17 +100,27 @@ void AddressSpace::guard(const Region& region) const {
     telltale_rewriter_.on_mapped(region);
   }
   StoreWatch::on_mapped(region);
+  expect_stores(region, region.range);
+}
+
+void AddressSpace::expect_stores(const Region& region, Range part) const {
+  if (region.stores_to_file() && region.file->is_translated()) [[unlikely]] {
+    hosts_.forget_changed_code(region.file->inode_number(), region.offsets_of(part));
+  }
 }
 
 bool AddressSpace::lift_guard(uint64_t address, bool is_fetch) {
   const Region* region = regions_.find(address);
-  if (region != nullptr && !is_fetch && store_watch_.on_fault(*region, address)) {
+  if (region == nullptr) {
+    return false;
+  }
+  const bool in_place = Machine::current().runs_code_in_place();
+  if ((!in_place && SpaceCode::on_store_fault(*this, *region, address)) ||
+      (!is_fetch && store_watch_.on_fault(*region, address))) {
     hosts_.note_more_mappings();
     return true;
   }
-  return region != nullptr &&
-         (Machine::current().runs_code_in_place() ? telltale_rewriter_.on_fault(*region, address, is_fetch)
-                                                  : SpaceCode::on_store_fault(*this, *region, address));
+  return in_place && telltale_rewriter_.on_fault(*region, address, is_fetch);
 }
 
 Status AddressSpace::unmap(uint64_t address, uint64_t length) {
@@ -225,6 +235,7 @@ Status AddressSpace::punch_hole(Range range) {
     }
     region.file->on_writable();
     store_watch_.open(region, region.range.within(range));
+    expect_stores(region, region.range.within(range));
   }
   if (madvise(range.data(), range.size(), MADV_REMOVE) != 0) {
     fail_on_host("punch a hole in a guest's file");
@@ -256,6 +267,7 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
   count_pages();
   touched.share_with(child->touched);
   for (const Region& region : regions_.all()) {
+    expect_stores(region, region.range);
     if (region.on_fork != OnFork::kCopy) {
       child->touched.remove(region.range);
     }

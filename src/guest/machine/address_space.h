@@ -130,6 +130,9 @@ class AddressSpace {
   void guard(const Region& region) const;
   // For a page fault. Returns whether `guard` was the cause, so that the access should be tried again.
   bool lift_guard(uint64_t address, bool is_fetch);
+  // The host is letting stores through there, and they may change code that another mapping runs.
+  void expect_stores(const Region& region, Range part) const;
+  [[nodiscard]] std::vector<AddressSpace*> spaces_of_guest() const { return hosts_.spaces(); }
   // Maps a region with no check of whose addresses they are.
   Status install(Region region);
   // Counts a trap at a call site, roughly, and says when it has earned a rewrite.

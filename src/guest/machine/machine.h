@@ -162,7 +162,7 @@ class Machine {
 
   // A file that watches stores has to hear of them afresh, from every space.
   void watch_stores_again() { hosts_.watch_stores_again(); }
-  void forget_changed_code(uint64_t inode_number) { hosts_.forget_changed_code(inode_number); }
+  void forget_changed_code(uint64_t inode_number, Range part) { hosts_.forget_changed_code(inode_number, part); }
 
   // Null if the host process that has the turn holds none.
   [[nodiscard]] AddressSpace* space_with_turn() const { return hosts_.space_with_turn(); }

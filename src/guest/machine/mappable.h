@@ -22,9 +22,12 @@ class Mappable {
 
   // Only for a file that can never change.
   [[nodiscard]] virtual std::optional<uint64_t> checksum() const { return std::nullopt; }
-  // From now on it must call Machine::forget_changed_code when it is written to, or is mapped to be written to.
-  virtual void on_translated() {}
+  // Once it is marked, it must call Machine::forget_changed_code when it is written to, or is mapped to be written to.
+  virtual void mark_as_translated() {}
+  [[nodiscard]] virtual bool is_translated() const { return false; }
   [[nodiscard]] virtual bool is_mapped_for_writing() const { return false; }
+  // If so, it never watches stores.
+  [[nodiscard]] virtual bool is_in_memory() const { return false; }
 
   // mprotect is about to make a shared mapping of it writable.
   virtual void on_writable() {}

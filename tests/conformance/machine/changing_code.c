@@ -1,4 +1,5 @@
 // Code that is written over, replaced or withdrawn runs as it now is, however often it ran before.
+#include <fcntl.h>
 #include <setjmp.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
@@ -89,6 +90,34 @@ static void let_the_kernel_write(uint8_t* page) {
   }
 }
 
+static void change_from_a_fork(uint8_t* written, uint8_t* executed) {
+  for (int round = 0; round < 6; round += 2) {
+    write_constant_function(written, round);
+    CHECK_EQ(run(executed), round);
+    if (fork() == 0) {
+      usleep(1000);
+      write_constant_function(written, round + 1);
+      _exit(0);
+    }
+    run(executed);
+    CHECK(wait(NULL) > 0 && run(executed) == round + 1);
+  }
+}
+
+static void change_through_the_file(int fd) {
+  CHECK_EQ(ftruncate(fd, 2 * kPage), 0);
+  uint8_t* executed = mmap(NULL, 2 * kPage, PROT_READ | PROT_EXEC, MAP_SHARED, fd, 0);
+  for (int round = 0; round < 6; round += 2) {
+    uint8_t* written = mmap(NULL, kPage, PROT_READ | PROT_WRITE, MAP_SHARED, fd, kPage);
+    write_constant_function(written + 100, round);
+    CHECK_EQ(run(executed + kPage + 100), round);
+    CHECK_EQ(munmap(written, kPage), 0);
+    CHECK_EQ(pwrite(fd, &(uint8_t){round + 1}, 1, kPage + 101), 1);
+    CHECK_EQ(run(executed + kPage + 100), round + 1);
+  }
+  change_from_a_fork(mmap(NULL, kPage, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0), executed);
+}
+
 static void change_in_a_fork(uint8_t* page) {
   write_constant_function(page, 1);
   CHECK_EQ(run(page), 1);
@@ -107,6 +136,11 @@ int main(void) {
   let_code_store_into_its_page(new_page());
   let_the_kernel_write(new_page());
   change_in_a_fork(new_page());
+  change_through_the_file(memfd_create("code", 0));
+  change_through_the_file(open("code", O_RDWR | O_CREAT, 0700));
+  uint8_t* shared = mmap(NULL, kPage, kAll, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  let_code_store_into_its_page(shared);
+  change_from_a_fork(shared, shared);
   uint8_t* page = new_page();
   write_over(page, page, 0);
   write_over(page, page, kLongDelay);

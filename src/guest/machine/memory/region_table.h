@@ -33,6 +33,15 @@ struct Region {
 
   // The same mapping over another range, which may reach past its end.
   [[nodiscard]] Region over(Range other) const;
+  // Between its addresses and its file's offsets. The first is empty where it maps none of the part.
+  [[nodiscard]] Range addresses_of(Range part) const {
+    part = part.within({offset, offset + range.size()});
+    return part.empty() ? Range{} : Range{range.start + part.start - offset, range.start + part.end - offset};
+  }
+  [[nodiscard]] Range offsets_of(Range addresses) const {
+    return {offset + addresses.start - range.start, offset + addresses.end - range.start};
+  }
+  [[nodiscard]] bool stores_to_file() const { return shared && (protection & PROT_WRITE) != 0; }
 };
 
 // What is mapped where. It is only a record: it makes no system call.

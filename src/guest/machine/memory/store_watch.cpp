@@ -15,18 +15,16 @@ constexpr uint64_t kFirstStretch = 64 * kKiB;
 constexpr size_t kOpeningsForEachDoubling = 128;
 constexpr size_t kMostDoublings = 20;
 
-bool takes_stores(const Region& region) { return region.shared && (region.protection & PROT_WRITE) != 0; }
-
 }  // namespace
 
 void StoreWatch::on_mapped(const Region& region) {
-  if (takes_stores(region) && region.file->watches_stores()) {
+  if (region.stores_to_file() && region.file->watches_stores()) {
     host_memory::protect(region.range, (region.protection & ~PROT_WRITE) | PROT_READ);
   }
 }
 
 bool StoreWatch::on_fault(const Region& region, uint64_t address) {
-  if (!takes_stores(region)) {
+  if (!region.stores_to_file()) {
     return false;
   }
   const uint64_t size = kFirstStretch << std::min(opened_ / kOpeningsForEachDoubling, kMostDoublings);

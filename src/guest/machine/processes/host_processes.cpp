@@ -110,11 +110,11 @@ void HostProcesses::watch_stores_again() {
   catch_up_store_watch();
 }
 
-void HostProcesses::forget_changed_code(uint64_t inode_number) const {
+void HostProcesses::forget_changed_code(uint64_t inode_number, Range part) const {
   for (const AddressSpace* space : spaces()) {
     for (const Region& region : space->regions().all()) {
       if (region.file && region.file->inode_number() == inode_number) {
-        translation::SpaceCode::forget(*space, region.range);
+        translation::SpaceCode::forget(*space, region.shared ? region.addresses_of(part) : region.range);
       }
     }
   }

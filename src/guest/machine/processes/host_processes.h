@@ -45,7 +45,9 @@ class HostProcesses {
   void note_reach() const;
   void note_more_mappings() { needs_housekeeping_ = true; }
   void watch_stores_again();
-  void forget_changed_code(uint64_t inode_number) const;
+  // For that part of a file, and for all its private mappings.
+  void forget_changed_code(uint64_t inode_number, Range part) const;
+  [[nodiscard]] std::vector<AddressSpace*> spaces() const;
   // Gives the space the turn for the length of `work`. `context` has to be in the arena.
   static void visit(AddressSpace& space, void (*work)(void*), void* context);
 
@@ -83,7 +85,6 @@ class HostProcesses {
 
   void bind(AddressSpace& space, HostProcess& host);
   void join_worker();
-  [[nodiscard]] std::vector<AddressSpace*> spaces() const;
   [[nodiscard]] static uint64_t most_bytes_copied_for_a_fork();
   [[nodiscard]] bool worker_can_house(const AddressSpace& space) const;
   [[nodiscard]] bool can_use_nursery() const;

@@ -31,6 +31,10 @@ bool takes_stores_from_elsewhere(const Region& region) {
   return region.shared || (region.file && region.file->is_mapped_for_writing());
 }
 
+bool withhold_stores(const Region& region, Range page) {
+  return mprotect(page.data(), page.size(), (region.protection & ~PROT_WRITE) | PROT_READ) == 0;
+}
+
 bool holds_only_file(const Region& region) {
   return (region.kind == RegionKind::kVdso || region.file) && !takes_stores_from_elsewhere(region) &&
          !region.ever_writable && region.range.size() <= kWindowBytes;
@@ -84,7 +88,7 @@ void SpaceCode::show(const Attachment& attachment, bool present) const {
 }
 
 void SpaceCode::forget(const AddressSpace& space, Range range) {
-  SpaceCode* code = find(space);
+  SpaceCode* code = range.empty() ? nullptr : find(space);
   if (code == nullptr) {
     return;
   }
@@ -96,8 +100,8 @@ void SpaceCode::forget(const AddressSpace& space, Range range) {
     }
     return goes;
   });
-  for (auto page = code->pages_.lower_bound(range.start); page != code->pages_.end() && page->first < range.end;
-       ++page) {
+  for (auto page = code->pages_.lower_bound(page_floor(range.start));
+       page != code->pages_.end() && page->first < range.end; ++page) {
     code->suspect(page->first, page->second);
   }
 }
@@ -119,18 +123,14 @@ void SpaceCode::forget(const AddressSpace& space) {
 
 // The protection may be a fork's inheritance, or older than the translations, so it is lifted even with no record.
 bool SpaceCode::on_store_fault(const AddressSpace& space, const Region& region, uint64_t address) {
-  constexpr int kWritableCode = PROT_WRITE | PROT_EXEC;
-  if (region.shared || (region.protection & kWritableCode) != kWritableCode) {
+  const bool may_be_watched = region.shared ? region.file->is_in_memory() : (region.protection & PROT_EXEC) != 0;
+  if (!may_be_watched || (region.protection & PROT_WRITE) == 0) {
     return false;
   }
-  address = page_floor(address);
-  host_memory::protect({address, address + kPageSize}, region.protection);
-  if (SpaceCode* code = find(space); code != nullptr && code->pages_.contains(address)) {
-    Page& page = code->pages_.at(address);
-    const Work now = code->translations_.work_done + meter.used();
-    page.quick_stores = now - std::exchange(page.last_store, now) < kQuickStore ? page.quick_stores + 1 : 0;
-    code->suspect(address, page);
-  }
+  const Range page{page_floor(address), page_floor(address) + kPageSize};
+  host_memory::protect(page, region.protection);
+  space.expect_stores(region, page);
+  forget(space, page);
   return true;
 }
 
@@ -170,7 +170,7 @@ Module* SpaceCode::attach_file(const Region& region) {
     return nullptr;
   }
   if (region.file) {
-    region.file->on_translated();
+    region.file->mark_as_translated();
   }
   // Translations can reach low memory directly, which is worth having a module for each address there.
   const auto fixed_base = kLowMemory.contains(region.range.start) ? std::optional(region.range.start) : std::nullopt;
@@ -224,18 +224,37 @@ void SpaceCode::watch(Block& block, Range code) {
 void SpaceCode::begin_watch(uint64_t address, Page& page) {
   const Region& region = *space_.regions().find(address);
   const Range range{address, address + kPageSize};
-  if (region.file && !region.shared) {
-    region.file->on_translated();
+  if (region.file) {
+    region.file->mark_as_translated();
   }
-  Page::State state = Page::State::kSelfChecking;
-  if (!takes_stores_from_elsewhere(region) && (region.protection & PROT_WRITE) == 0) {
-    state = Page::State::kSteady;
-  } else if (!takes_stores_from_elsewhere(region) && !is_faithful_ && page.quick_stores < kMostQuickStores &&
-             mprotect(range.data(), range.size(), PROT_READ | PROT_EXEC) == 0) {
-    state = Page::State::kProtected;
-  }
+  const bool is_steady = !takes_stores_from_elsewhere(region) && (region.protection & PROT_WRITE) == 0;
   page.hash = hash_of(range);
-  set_state(address, page, state);
+  if (is_steady) {
+    set_state(address, page, Page::State::kSteady);
+  } else {
+    const bool is_protected = !is_faithful_ && page.quick_stores < kMostQuickStores && protect(region, range);
+    set_state(address, page, is_protected ? Page::State::kProtected : Page::State::kSelfChecking);
+  }
+}
+
+// A compiler may write its code through one mapping, and run it through another.
+bool SpaceCode::protect(const Region& region, Range page) const {
+  if (!region.shared) {
+    return !takes_stores_from_elsewhere(region) && withhold_stores(region, page);
+  }
+  if (!region.file->is_in_memory()) {
+    return false;
+  }
+  for (const AddressSpace* space : space_.spaces_of_guest()) {
+    for (const Region& other : space->regions().all()) {
+      const Range alias = other.stores_to_file() ? other.addresses_of(region.offsets_of(page)) : Range{};
+      if (!alias.empty() && other.file->inode_number() == region.file->inode_number() &&
+          (space != &space_ || !withhold_stores(other, alias))) {
+        return false;
+      }
+    }
+  }
+  return true;
 }
 
 void SpaceCode::set_state(uint64_t address, Page& page, Page::State state) {
@@ -255,6 +274,10 @@ void SpaceCode::suspect(uint64_t address, Page& page) {
     retire_all(page);
     page.state = Page::State::kUnwatched;
   } else if (page.state == Page::State::kSteady || page.state == Page::State::kProtected) {
+    if (page.state == Page::State::kProtected) {
+      const Work now = translations_.work_done + meter.used();
+      page.quick_stores = now - std::exchange(page.last_store, now) < kQuickStore ? page.quick_stores + 1 : 0;
+    }
     set_state(address, page, Page::State::kSuspect);
     suspects_.push_back(address);
     if (suspects_.size() == 1) {

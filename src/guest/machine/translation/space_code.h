@@ -12,9 +12,10 @@ namespace simclock::machine::translation {
 
 // Which modules one space's code belongs to, and the watch on the code that can change.
 //
-// A writable page that has translations is write-protected. A store to it, or a change of its mapping, makes it
-// *suspect*, and shuts the space's changeable modules. When the thread next wants one of them, the suspect pages are
-// compared with what was translated. Where that cannot work, or happens too often, each block checks itself instead.
+// A page that has translations is write-protected, in every mapping of it. A store to it, or a change of its mapping,
+// makes it *suspect*, and shuts the space's changeable modules. When the thread next wants one of them, the suspect
+// pages are compared with what was translated. Where that cannot work, or happens too often, each block checks itself
+// instead.
 class SpaceCode {
  public:
   // Makes it the space whose modules translated code finds.
@@ -70,6 +71,8 @@ class SpaceCode {
   Module& window_at(uint64_t address);
 
   void begin_watch(uint64_t address, Page& page);
+  // Returns whether every store to the page will now fault.
+  [[nodiscard]] bool protect(const Region& region, Range page) const;
   void set_state(uint64_t address, Page& page, Page::State state);
   void suspect(uint64_t address, Page& page);
   void settle_suspects();

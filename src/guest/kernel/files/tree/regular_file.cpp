@@ -58,7 +58,9 @@ class RegularFile::Mapping final : public machine::Mappable {
   [[nodiscard]] std::optional<uint64_t> checksum() const override {
     return original_ ? std::optional(original_->checksum()) : std::nullopt;
   }
-  void on_translated() override { file_->is_translated_ |= !original_; }
+  void mark_as_translated() override { file_->is_translated_ |= !original_; }
+  [[nodiscard]] bool is_translated() const override { return file_->is_translated_; }
+  [[nodiscard]] bool is_in_memory() const override { return !original_ && file_->mount() != Mount::kDisk; }
   [[nodiscard]] bool is_mapped_for_writing() const override { return !original_ && file_->writable_mappings_ > 0; }
 
   void on_writable() override {
@@ -212,7 +214,9 @@ Status RegularFile::add_seals(int more) {
 }
 
 void RegularFile::before_change(uint64_t start, uint64_t end) {
-  forget_translations();
+  if (is_translated_) [[unlikely]] {
+    volume().kernel().machine().forget_changed_code(inode(), {std::min(start, end), std::max(start, end)});
+  }
   if (mount() != Mount::kDisk) {
     return;
   }
@@ -228,12 +232,6 @@ void RegularFile::before_change(uint64_t start, uint64_t end) {
     undo_ = std::make_unique<UndoLog>(volume().scratch(), size());
   }
   undo_->preserve(contents_, start, end);
-}
-
-void RegularFile::forget_translations() {
-  if (std::exchange(is_translated_, false)) [[unlikely]] {
-    volume().kernel().machine().forget_changed_code(inode());
-  }
 }
 
 void RegularFile::after_change() {

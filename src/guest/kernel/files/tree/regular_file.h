@@ -65,7 +65,6 @@ class RegularFile final
   class Mapping;
 
   void before_change(uint64_t start, uint64_t end);
-  void forget_translations();
   void after_change();
   void before_discard(uint64_t offset, uint64_t length);
   void on_gone() override;
