@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <utility>
@@ -49,9 +50,10 @@ class Sampler {
     until_next_ -= scaled / kNoCorrection;
   }
   // The price of what would come to that much. A stretch ends soon after its sample, whose finding then counts.
+  // It also ends where the next is due, or samples would all be of the code that follows calls.
   [[nodiscard]] Work price_within(Work corrected) const {
-    const Work price = corrected * kNoCorrection / factor_;
-    return observer_ != nullptr && price > kPriceOfASample ? kPriceOfASample : price;
+    return observer_ != nullptr ? std::min(corrected * kNoCorrection / factor_, kPriceOfASample)
+                                : std::min(corrected, until_next_) * kNoCorrection / factor_;
   }
 
  private:
