@@ -64,8 +64,17 @@ bytes with a fixed, scattered set of changing pages:
 | 1% | 12.6 | 2.06 | 0.39 | 1,260 MB; 4.0; 7.3 s |
 | 10% | 126 | 2.5 | 0.97 | 1,260 MB; 4.0; 7.3 s |
 
-With 1% changing and the default pace, killing the guest's host late between two checkpoints cost 4.6 s, and 27.1 s in
+With 1% changing and checkpoints 4 s apart, killing the guest's host late between two checkpoints cost 4.6 s, and 27.1 s in
 release 0.2.0. The kill was noticed at once in both.
+
+## The pace
+The first pace counted only the time for which the clock stood still, and took the cheaper of the last two checkpoints as
+its guide. On a real machine with eight cores, corvid-wan's loaded slowdown was then 4.05 to 4.74, against 3.54 without
+checkpoints. Workers keep in step, so every moment for which an agent
+takes one worker's core stops them all; and a cheap checkpoint during start-up says nothing of the loaded phase. Copying
+now counts, as twice its wall time but at most 5 ns a byte, so that a slow disk alone does not make checkpoints rare. That
+figure is an estimate. Each checkpoint is followed by twenty times its cost, though one dear one alone by at most 25 s.
+Where both cannot be had, a run without faults comes before a quick recovery.
 
 ## What went wrong
 - A forked process's pages reach the worker through a buffer, which ran headers and pages together. Any new header would

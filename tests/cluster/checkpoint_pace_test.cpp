@@ -7,8 +7,8 @@ namespace {
 
 Duration interval_after(Duration cost, Duration chosen = 0s) {
   CheckpointPace pace(chosen);
-  pace.note_cost(cost);
-  pace.note_cost(cost);
+  pace.note_cost({cost});
+  pace.note_cost({cost});
   return pace.interval();
 }
 
@@ -25,12 +25,21 @@ TEST(CheckpointPace, PaysMoreRatherThanWaitLongerThanUsual) { EXPECT_EQ(interval
 
 TEST(CheckpointPace, NeverPaysOverATwentieth) { EXPECT_EQ(interval_after(40s), 800s); }
 
-TEST(CheckpointPace, IsNotPutOffByOneDearOne) {
+TEST(CheckpointPace, IsPutOffByOneDearOneOnlySoFar) {
   CheckpointPace pace(0s);
-  pace.note_cost(600ms);
-  EXPECT_EQ(pace.interval(), 4s);
-  pace.note_cost(20ms);
-  pace.note_cost(3s);
+  pace.note_cost({600ms});
+  EXPECT_EQ(pace.interval(), 12s);
+  pace.note_cost({20ms});
+  EXPECT_EQ(pace.interval(), 2s);
+  pace.note_cost({8s});
+  EXPECT_EQ(pace.interval(), 25s);
+}
+
+TEST(CheckpointPace, CountsCopyingButNotWaitingForASlowDisk) {
+  CheckpointPace pace(0s);
+  pace.note_cost({100ms, 200ms, 200'000'000});
+  EXPECT_EQ(pace.interval(), 10s);
+  pace.note_cost({10ms, 3s, 2'000'000});
   EXPECT_EQ(pace.interval(), 2s);
 }
 

@@ -15,8 +15,18 @@ class CheckpointPace {
   // Zero if the user has not.
   explicit CheckpointPace(Duration chosen) : chosen_(chosen) {}
 
-  // How long the last one kept the clock still.
-  void note_cost(Duration cost) { cost_before_ = std::exchange(cost_, cost); }
+  struct Cost {
+    Duration standstill{};  // For which it kept the clock still.
+    Duration copying{};     // From then until it counted.
+    uint64_t bytes = 0;     // The most that any host wrote.
+  };
+
+  // Workers keep in step, so while an agent takes the core of one to check, send or sync packs, all of them wait. Not
+  // all of the time that copying takes is computing, but syncing before it took about as long again.
+  void note_cost(const Cost& cost) {
+    const Duration computing = cost.bytes * kCopyingForEachByte;
+    cost_before_ = std::exchange(cost_, cost.standstill + std::min(2 * cost.copying, computing));
+  }
 
   // Until an epoch's first. After a restore it is cheap, and spares a second fault from repeating the first one's work.
   [[nodiscard]] Duration first_interval(bool restored) const {
@@ -27,9 +37,10 @@ class CheckpointPace {
     if (chosen_ > 0s || !cost_) {
       return chosen_ > 0s ? chosen_ : kUsual;
     }
-    // One that takes much, as the first does, says little about the next.
-    const Duration cost = std::min(*cost_, cost_before_.value_or(*cost_ / kFirstCostsInALaterOne));
-    return std::max(std::clamp(cost * kCostsInACheapInterval, kShortest, kUsual), cost * kCostsInAnyInterval);
+    // A single dear one, such as the first of a large guest, says little about the next. It is paid for, up to a limit.
+    const Duration usual_cost = std::min(*cost_, cost_before_.value_or(0s));
+    return std::max({std::clamp(*cost_ * kCostsInACheapInterval, kShortest, kUsual), usual_cost * kCostsInAnyInterval,
+                     std::min(*cost_ * kCostsInAnyInterval, kLongestAfterOneDear)});
   }
 
  private:
@@ -37,7 +48,9 @@ class CheckpointPace {
   static constexpr Duration kUsual = 4s;
   // Recovering takes this long anyway.
   static constexpr Duration kShortest = 1s;
-  static constexpr int kFirstCostsInALaterOne = 3;
+  static constexpr Duration kLongestAfterOneDear = 25s;
+  // A checksum, TLS and the page cache, at both ends.
+  static constexpr Duration kCopyingForEachByte = 5ns;
   static constexpr int kCostsInACheapInterval = 100;
   static constexpr int kCostsInAnyInterval = 20;
 

@@ -64,6 +64,18 @@ std::optional<HostId> CheckpointRound::on_obtained(HostId host, const Obtained& 
   return std::nullopt;
 }
 
+CheckpointPace::Cost CheckpointRound::cost(WallTime ended) const {
+  CheckpointPace::Cost cost{cost_, ended - std::min(written_at_, ended)};
+  for (const auto& [owner, share] : shares_) {
+    uint64_t bytes = 0;
+    for (const StoredFile& piece : share.pieces) {
+      bytes += piece.length;
+    }
+    cost.bytes = std::max(cost.bytes, bytes);
+  }
+  return cost;
+}
+
 bool CheckpointRound::copied() const {
   return written() && std::ranges::all_of(shares_, [](const auto& share) { return share.second.delivery.done(); });
 }

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "cluster/protocol/checkpoint_pace.h"
 #include "cluster/protocol/standstill.h"
 #include "cluster/protocol/watermark.h"
 
@@ -29,7 +30,9 @@ class CheckpointRound {
   // A host whose disk has no room for it, once no host is still writing any of it.
   [[nodiscard]] std::optional<HostId> lacks_room() const;
   [[nodiscard]] CheckpointId id() const { return {team_.epoch, at_.value_or(kStart)}; }
-  [[nodiscard]] Duration cost() const { return cost_; }
+  // Call it whenever time has passed.
+  void tick(WallTime now) { written_at_ = written() ? std::min(written_at_, now) : written_at_; }
+  [[nodiscard]] CheckpointPace::Cost cost(WallTime ended) const;
   // Once the pieces, and the records that lead up to them, are on two hosts.
   [[nodiscard]] std::optional<Manifest> manifest(const Manifest& committed, uint32_t network_pieces) const;
 
@@ -53,6 +56,7 @@ class CheckpointRound {
   std::optional<Instant> at_;
   std::map<HostId, Share> shares_;
   Duration cost_{};
+  WallTime written_at_ = WallTime::max();
   std::optional<HostId> lacks_room_;
 };
 

@@ -63,12 +63,12 @@ void Term::on_accepted(HostId host, const Accepted& answer) {
   if (std::exchange(pruned_to_, ledger.checkpoint) != ledger.checkpoint) {
     team_.send(team_.members, Prune{ledger.checkpoint});
     if (round_ && ledger.checkpoint.epoch == team_.epoch) {
-      end_round(round_->cost(), committer_.proposed_at());
+      end_round(round_->cost(committer_.proposed_at()), committer_.proposed_at());
     }
   }
 }
 
-void Term::end_round(Duration cost, WallTime ended) {
+void Term::end_round(const CheckpointPace::Cost& cost, WallTime ended) {
   pace_.note_cost(cost);
   lacked_room_ = false;
   round_.reset();
@@ -164,12 +164,15 @@ void Term::advance_pause(WallTime now) {
 }
 
 void Term::advance_checkpoint(WallTime now) {
+  if (round_) {
+    round_->tick(now);
+  }
   if (const auto host = round_ ? round_->lacks_room() : std::nullopt; host && round_) {
     discarded_at_ = round_->id().at;
     team_.send(team_.members, Discard{round_->id()});
     team_.world.warn(fmt::format(
         "a checkpoint did not fit on {}'s disk, so a fault or `resume` goes back to an older one", host_name(*host)));
-    end_round(round_->cost(), now);
+    end_round(round_->cost(now), now);
     lacked_room_ = true;
   }
   if (round_ && round_->called_off()) {

@@ -68,7 +68,7 @@ class Term {
   void advance_pause(WallTime now);
   void advance_patrol(WallTime now);
   void advance_checkpoint(WallTime now);
-  void end_round(Duration cost, WallTime ended);
+  void end_round(const CheckpointPace::Cost& cost, WallTime ended);
   void commit_news(WallTime now, const std::vector<Recovery>& recoveries);
   [[nodiscard]] std::optional<Outcome> joint_outcome() const;
   [[nodiscard]] Instant final_until(const Ledger& ledger, const Manifest& manifest) const;
