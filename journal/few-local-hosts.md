@@ -18,6 +18,8 @@ Four guests ping each other 100 times a second for 20 s, on two cores. Single ru
 We had blamed the spinning alone, and it is a factor of five: a relay spun although it had no core of its own, and a
 worker spun on the core that the relay needed. But a message that sleeps still costs 80 µs, which leaves a factor of six.
 
+Of six later pairs of runs, on two and on six cores, five took 1.1 to 1.5 times as long on two hosts as on one, and one 2.5 times.
+
 ## Decision
 Both. On any host, the relay spins, and workers spin for another host, only if a core is left for the relay. And up to four
 agents that one command has started put all their workers in one shared memory, as if they were one host's. Their

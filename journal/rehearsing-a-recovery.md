@@ -13,6 +13,16 @@ another. The other hosts did nothing during the first 5 s.
 
 These are by arithmetic. Only the last was built, since only it leaves short pauses as cheap as they were.
 
+corvid-wan ran on four local hosts, one of which was stopped late in the time between two checkpoints. The machine was
+shared with other work that changed from run to run, and checkpoints became cheaper in the same release. So the rows
+show that it works, and are no ratio.
+
+| build | load on the 32 cores | wall time lost |
+| --- | --- | --- |
+| 0.2.0 | about 130 | 40 s |
+| With rehearsals | about 130 | 10.6 s |
+| With rehearsals | about 50 | 6.4 s |
+
 ## How it stays safe
 A rehearsal runs under the next epoch's name before anyone has promised it. That needed no new rule: nothing counts
 before a commit, and workers already started before their epoch's first. If the election then gives other members or
