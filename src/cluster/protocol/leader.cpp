@@ -12,25 +12,9 @@
 namespace simclock::cluster {
 namespace {
 
-// Faults of one kind, with no progress between them, after which the run is given up.
-constexpr uint32_t kMostWorkerDeaths = 4;
-constexpr uint32_t kMostCuts = 16;
-constexpr uint32_t kMostLosses = 64;
-// A host that is needed must be called as soon as it may be back, however often it has gone.
-constexpr Duration kRestAfterLoss = 250ms;
-// A host that has just failed in a way that it reports itself is likely to do so again.
-constexpr Duration kRestAfterTrouble = 2s;
-constexpr Duration kTimeToForgetTrouble = 1min;
-// Long enough, in host timeouts, for the next cuts of the same partition to show.
-constexpr int kTimeoutsToBelieveCut = 12;
-// A partition or a reboot often ends within this many host timeouts.
-constexpr int kTimeoutsToAwaitSilent = 12;
-// For a host that the run cannot do without, and for one that is late with its vote and does not know why.
-constexpr int kTimeoutsToSync = 24;
 // A guest that never makes a call keeps its worker from holding for a checkpoint.
 constexpr Duration kPatienceAfterInterrupt = 5s;
 
-constexpr const char* kResumeAdvice = "; if lost hosts come back, `simclock resume` can go on";
 const Verdict kSuperseded{Verdict::Kind::kSuperseded, "another coordinator has taken over the run"};
 
 std::string left_out(const Ledger& ledger, const Hosts& members) {
@@ -180,156 +164,6 @@ void Leader::dispatch(HostId host, const Notice& notice) {
              notice.body);
 }
 
-void Leader::on_stall(HostId host, const Stall& stall) {
-  stalls_.note(host, stall, now_);
-  const bool is_worker = stall.part == Stall::Part::kWorker;
-  const Duration patience = stalls_.patience_with(host, now_);
-  const Duration last_resort = std::max(patience, kTimeoutsToSync * policy_.host_timeout);
-  WallTime& needed_at = needed_at_[host];
-  needed_at = can_do_without({host}) ? needed_at : now_;
-  // Of disks that are all slow, one is always the last.
-  const bool is_alone = is_worker || now_ - needed_at >= policy_.host_timeout * 3 / 4;
-  if (stall.lasting < (is_alone ? patience : last_resort)) {
-    return;
-  }
-  stalls_.convict(host, now_);
-  recoveries_.fault_began(now_ - stall.lasting);
-  if (is_worker) {
-    restarting_ = host;
-    on_trouble(host, {Trouble::Kind::kWorker, stall.describe()});
-  } else {
-    remove_host(host, stall.describe(), kRestAfterLoss);
-  }
-}
-
-// If most disks are slow at once, leaving one out gains nothing.
-bool Leader::can_do_without(const Hosts& hosts) const {
-  const Stall* its_stall = stall_of(*hosts.begin());
-  const Duration as_slow = its_stall != nullptr ? its_stall->lasting / 2 : 0s;
-  const auto is_sound = [&](HostId other) {
-    const Stall* stall = stall_of(other);
-    return !hosts.contains(other) && roster_.is_connected(other) &&
-           (stall == nullptr || stall->part == Stall::Part::kWorker || stall->lasting < as_slow);
-  };
-  const History* history = term_ ? &term_->proposal() : latest_ ? &*latest_ : nullptr;
-  if (history == nullptr || history->ledger.electorates.empty()) {
-    return 2 * std::ranges::count_if(roster_.connected(), is_sound) > std::ssize(roster_.connected());
-  }
-  Electorate sound;
-  for (const Electorate& electorate : history->ledger.electorates) {
-    for (const auto& [member, disk] : electorate) {
-      if (is_sound(member)) {
-        sound[member] = disk;
-      }
-    }
-  }
-  return has_quorum(history->ledger.electorates, sound);
-}
-
-const Stall* Leader::stall_of(HostId host) const {
-  return roster_.is_connected(host) ? stalls_.stall_of(host, now_) : nullptr;
-}
-
-void Leader::on_loss(const Term::Loss& loss) {
-  if (loss.owner) {
-    suspend(*loss.owner, describe_spoilt_copy(loss.file));
-  } else {
-    end({Verdict::Kind::kFailed, describe_lost_file(loss.file)});
-  }
-}
-
-void Leader::on_trouble(HostId host, const Trouble& trouble) {
-  const std::string cause = fmt::format("{}: {}", host_name(host), trouble.reason);
-  switch (trouble.kind) {
-    case Trouble::Kind::kCountingNeeded:
-      counted_sites_.push_back(trouble.site);
-      return call_election();
-    case Trouble::Kind::kHost:
-      if (nothing_has_run()) {
-        return end({Verdict::Kind::kUnfit, cause});
-      }
-      [[fallthrough]];
-    case Trouble::Kind::kDisk:
-      return suspend(host, trouble.reason);
-    case Trouble::Kind::kWorker:
-      if (keeps_failing(worker_deaths_, kMostWorkerDeaths)) {
-        return end({Verdict::Kind::kFailed, "workers keep dying, last on " + cause});
-      }
-      // The last try is without the host, in case the fault is its own.
-      if (worker_deaths_ + 1 == kMostWorkerDeaths && roster_.connected().size() > 2) {
-        return suspend(host, trouble.reason);
-      }
-      return recover(host_name(host), cause, now_);
-    case Trouble::Kind::kPeer:
-      if (keeps_failing(cuts_, kMostCuts)) {
-        // A host that is no member is only ever called for a file that no member has.
-        const bool for_last_copy = term_ && !term_->team().members.contains(trouble.peer);
-        return end({Verdict::Kind::kFailed,
-                    for_last_copy
-                        ? fmt::format("both copies of a file are gone or out of reach ({}){}", cause, kResumeAdvice)
-                        : "hosts keep losing each other, last " + cause});
-      }
-      roster_.report_cut(host, trouble.peer, now_, kTimeoutsToBelieveCut * policy_.host_timeout);
-      // Both ends may still answer us, so only the clock shows when the cut began.
-      return recover(host_name(trouble.peer), cause, recoveries_.clock_moved_at().value_or(now_));
-  }
-}
-
-bool Leader::keeps_failing(uint32_t& count, uint32_t limit) {
-  if (term_ && term_->proposal().ledger.shown_until > counted_since_) {
-    counted_since_ = term_->proposal().ledger.shown_until;
-    worker_deaths_ = cuts_ = losses_ = 0;
-  }
-  return ++count >= limit;
-}
-
-void Leader::lose(HostId host, const std::string& cause) {
-  if (term_ && term_->depends_on(host) && keeps_failing(losses_, kMostLosses)) {
-    end({Verdict::Kind::kFailed,
-         fmt::format("hosts keep failing, last {}: {}{}", host_name(host), cause, kResumeAdvice)});
-  }
-  if (!verdict_) {
-    remove_host(host, cause, kRestAfterLoss);
-    advance();
-  }
-}
-
-void Leader::suspend(HostId host, const std::string& cause) {
-  remove_host(host, cause,
-              std::max(kRestAfterTrouble, suspensions_[host].strike(kRestAfterLoss, kTimeToForgetTrouble, now_)));
-}
-
-void Leader::remove_host(HostId host, const std::string& cause, Duration rest) {
-  if (!roster_.is_connected(host)) {
-    return;
-  }
-  roster_.disconnect(host, is_silent(host), now_);
-  world_.drop(host, cause, rest);
-  votes_at_start_.erase(host);
-  if (rehearsal_ && rehearsal_->team().members.contains(host)) {
-    rehearsal_->spoil();
-  }
-  const std::string full_cause = fmt::format("{}: {}", host_name(host), cause);
-  if (election_) {
-    election_->forget(host);
-    last_cause_ = full_cause;
-    recoveries_.fault(host_name(host), full_cause, roster_.last_heard(host));
-  } else if (term_ && term_->can_dismiss(host)) {
-    last_cause_ = full_cause;
-    recoveries_.fault(host_name(host), full_cause, roster_.last_heard(host));
-    recoveries_.resumed_from(recoveries_.high_water());
-    term_->dismiss(host, now_);
-  } else if (term_ && term_->depends_on(host)) {
-    recover(host_name(host), full_cause, roster_.last_heard(host));
-  }
-}
-
-void Leader::recover(const std::string& lost, const std::string& cause, WallTime since) {
-  last_cause_ = cause;
-  recoveries_.fault(lost, cause, since);
-  call_election();
-}
-
 void Leader::on_gathered(const Gathered& gathered) {
   if (term_ && gathered.epoch == epoch_) {
     term_->on_gathered(gathered);
@@ -364,19 +198,6 @@ void Leader::tick(WallTime now) {
     rehearsal_ ? review_rehearsal(*rehearsal_) : consider_rehearsing(*term_);
   }
   advance();
-}
-
-void Leader::give_up_on_last_voter() {
-  const auto late = last_to_vote();
-  if (!late || !can_do_without({late->first})) {
-    return;
-  }
-  if (late->first == restarting_ && late->second > stalls_.patience_with(late->first, now_) / 2) {
-    lose(late->first, "its workers cannot be ended");
-  } else if (late->second >
-             std::max(kTimeoutsToSync * policy_.host_timeout, stalls_.patience_with(late->first, now_))) {
-    lose(late->first, "its disk does not answer");
-  }
 }
 
 std::optional<std::pair<HostId, Duration>> Leader::last_to_vote() const {
@@ -448,15 +269,6 @@ void Leader::advance_election(const Election& election) {
     begin_term(election, std::move(*history));
   } else if (obstacle) {
     await_missing_hosts(*obstacle);
-  }
-}
-
-void Leader::await_missing_hosts(const std::string& obstacle) {
-  awaiting_ = obstacle;
-  const Duration patience = policy_.host_timeout * (roster_.any_silent() ? kTimeoutsToAwaitSilent : 1);
-  if (now_ >= std::max(epoch_began_, back_at_) + patience) {
-    end({Verdict::Kind::kFailed,
-         fmt::format("{}{}{}", obstacle, last_cause_.empty() ? "" : " (" + last_cause_ + ")", kResumeAdvice)});
   }
 }
 

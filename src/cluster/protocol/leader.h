@@ -6,6 +6,7 @@
 #include "cluster/protocol/election.h"
 #include "cluster/protocol/recovery_log.h"
 #include "cluster/protocol/rehearsal.h"
+#include "cluster/protocol/retry_policy.h"
 #include "cluster/protocol/stall_judge.h"
 #include "cluster/protocol/term.h"
 
@@ -68,7 +69,7 @@ class Leader {
   void suspend(HostId host, const std::string& cause);
   void remove_host(HostId host, const std::string& cause, Duration rest);
   void recover(const std::string& lost, const std::string& cause, WallTime since);
-  [[nodiscard]] bool keeps_failing(uint32_t& count, uint32_t limit);
+  [[nodiscard]] bool keeps_failing(RetryPolicy::Fault fault);
   void compare_histories(const Ledger& ledger, const std::map<HostId, Vote>& votes);
   [[nodiscard]] Duration time_to_suspect() const;
   void consider_rehearsing(const Term& term);
@@ -93,7 +94,7 @@ class Leader {
   StallJudge stalls_{policy_.host_timeout};
   std::optional<HostId> restarting_;      // Its worker stalled, and may be past killing.
   std::map<HostId, WallTime> needed_at_;  // When the run last could not do without a stalled host.
-  std::map<HostId, Backoff> suspensions_;
+  RetryPolicy retries_;
   RecoveryLog recoveries_;
   std::vector<uint64_t> counted_sites_;  // They need not be stored: a later coordinator would be told again.
   std::optional<Verdict> verdict_;
@@ -118,11 +119,6 @@ class Leader {
 
   std::string last_cause_;
   std::string awaiting_;
-  // Faults since shown_until last moved.
-  Instant counted_since_;
-  uint32_t worker_deaths_ = 0;
-  uint32_t cuts_ = 0;
-  uint32_t losses_ = 0;
 };
 
 }  // namespace simclock::cluster

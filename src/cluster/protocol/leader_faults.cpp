@@ -1,0 +1,190 @@
+// The Leader's part that answers faults: who is to blame, whether to go on without them, and what users are told.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/protocol/leader.h"
+
+namespace simclock::cluster {
+namespace {
+
+// Long enough, in host timeouts, for the next cuts of the same partition to show.
+constexpr int kTimeoutsToBelieveCut = 12;
+// A partition or a reboot often ends within this many host timeouts.
+constexpr int kTimeoutsToAwaitSilent = 12;
+// For a host that the run cannot do without, and for one that is late with its vote and does not know why.
+constexpr int kTimeoutsToSync = 24;
+
+constexpr const char* kResumeAdvice = "; if lost hosts come back, `simclock resume` can go on";
+
+}  // namespace
+
+bool Leader::keeps_failing(RetryPolicy::Fault fault) {
+  return !retries_.allows(fault, term_ ? term_->proposal().ledger.shown_until : kStart);
+}
+
+void Leader::on_trouble(HostId host, const Trouble& trouble) {
+  const std::string cause = fmt::format("{}: {}", host_name(host), trouble.reason);
+  switch (trouble.kind) {
+    case Trouble::Kind::kCountingNeeded:
+      counted_sites_.push_back(trouble.site);
+      return call_election();
+    case Trouble::Kind::kHost:
+      if (nothing_has_run()) {
+        return end({Verdict::Kind::kUnfit, cause});
+      }
+      [[fallthrough]];
+    case Trouble::Kind::kDisk:
+      return suspend(host, trouble.reason);
+    case Trouble::Kind::kWorker:
+      if (keeps_failing(RetryPolicy::Fault::kWorkerDeath)) {
+        return end({Verdict::Kind::kFailed, "workers keep dying, last on " + cause});
+      }
+      // The last try is without the host, in case the fault is its own.
+      if (retries_.is_last_try(RetryPolicy::Fault::kWorkerDeath) && roster_.connected().size() > 2) {
+        return suspend(host, trouble.reason);
+      }
+      return recover(host_name(host), cause, now_);
+    case Trouble::Kind::kPeer:
+      if (keeps_failing(RetryPolicy::Fault::kCut)) {
+        // A host that is no member is only ever called for a file that no member has.
+        const bool for_last_copy = term_ && !term_->team().members.contains(trouble.peer);
+        return end({Verdict::Kind::kFailed,
+                    for_last_copy
+                        ? fmt::format("both copies of a file are gone or out of reach ({}){}", cause, kResumeAdvice)
+                        : "hosts keep losing each other, last " + cause});
+      }
+      roster_.report_cut(host, trouble.peer, now_, kTimeoutsToBelieveCut * policy_.host_timeout);
+      // Both ends may still answer us, so only the clock shows when the cut began.
+      return recover(host_name(trouble.peer), cause, recoveries_.clock_moved_at().value_or(now_));
+  }
+}
+
+void Leader::on_loss(const Term::Loss& loss) {
+  if (loss.owner) {
+    suspend(*loss.owner, describe_spoilt_copy(loss.file));
+  } else {
+    end({Verdict::Kind::kFailed, describe_lost_file(loss.file)});
+  }
+}
+
+void Leader::on_stall(HostId host, const Stall& stall) {
+  stalls_.note(host, stall, now_);
+  const bool is_worker = stall.part == Stall::Part::kWorker;
+  const Duration patience = stalls_.patience_with(host, now_);
+  const Duration last_resort = std::max(patience, kTimeoutsToSync * policy_.host_timeout);
+  WallTime& needed_at = needed_at_[host];
+  needed_at = can_do_without({host}) ? needed_at : now_;
+  // Of disks that are all slow, one is always the last.
+  const bool is_alone = is_worker || now_ - needed_at >= policy_.host_timeout * 3 / 4;
+  if (stall.lasting < (is_alone ? patience : last_resort)) {
+    return;
+  }
+  stalls_.convict(host, now_);
+  recoveries_.fault_began(now_ - stall.lasting);
+  if (is_worker) {
+    restarting_ = host;
+    on_trouble(host, {Trouble::Kind::kWorker, stall.describe()});
+  } else {
+    remove_host(host, stall.describe(), RetryPolicy::kRestAfterLoss);
+  }
+}
+
+// If most disks are slow at once, leaving one out gains nothing.
+bool Leader::can_do_without(const Hosts& hosts) const {
+  const Stall* its_stall = stall_of(*hosts.begin());
+  const Duration as_slow = its_stall != nullptr ? its_stall->lasting / 2 : 0s;
+  const auto is_sound = [&](HostId other) {
+    const Stall* stall = stall_of(other);
+    return !hosts.contains(other) && roster_.is_connected(other) &&
+           (stall == nullptr || stall->part == Stall::Part::kWorker || stall->lasting < as_slow);
+  };
+  const History* history = term_ ? &term_->proposal() : latest_ ? &*latest_ : nullptr;
+  if (history == nullptr || history->ledger.electorates.empty()) {
+    return 2 * std::ranges::count_if(roster_.connected(), is_sound) > std::ssize(roster_.connected());
+  }
+  Electorate sound;
+  for (const Electorate& electorate : history->ledger.electorates) {
+    for (const auto& [member, disk] : electorate) {
+      if (is_sound(member)) {
+        sound[member] = disk;
+      }
+    }
+  }
+  return has_quorum(history->ledger.electorates, sound);
+}
+
+const Stall* Leader::stall_of(HostId host) const {
+  return roster_.is_connected(host) ? stalls_.stall_of(host, now_) : nullptr;
+}
+
+void Leader::give_up_on_last_voter() {
+  const auto late = last_to_vote();
+  if (!late || !can_do_without({late->first})) {
+    return;
+  }
+  if (late->first == restarting_ && late->second > stalls_.patience_with(late->first, now_) / 2) {
+    lose(late->first, "its workers cannot be ended");
+  } else if (late->second >
+             std::max(kTimeoutsToSync * policy_.host_timeout, stalls_.patience_with(late->first, now_))) {
+    lose(late->first, "its disk does not answer");
+  }
+}
+
+void Leader::lose(HostId host, const std::string& cause) {
+  if (term_ && term_->depends_on(host) && keeps_failing(RetryPolicy::Fault::kLoss)) {
+    end({Verdict::Kind::kFailed,
+         fmt::format("hosts keep failing, last {}: {}{}", host_name(host), cause, kResumeAdvice)});
+  }
+  if (!verdict_) {
+    remove_host(host, cause, RetryPolicy::kRestAfterLoss);
+    advance();
+  }
+}
+
+void Leader::suspend(HostId host, const std::string& cause) {
+  remove_host(host, cause, retries_.rest_after_trouble(host, now_));
+}
+
+void Leader::remove_host(HostId host, const std::string& cause, Duration rest) {
+  if (!roster_.is_connected(host)) {
+    return;
+  }
+  roster_.disconnect(host, is_silent(host), now_);
+  world_.drop(host, cause, rest);
+  votes_at_start_.erase(host);
+  if (rehearsal_ && rehearsal_->team().members.contains(host)) {
+    rehearsal_->spoil();
+  }
+  const std::string full_cause = fmt::format("{}: {}", host_name(host), cause);
+  if (election_) {
+    election_->forget(host);
+    last_cause_ = full_cause;
+    recoveries_.fault(host_name(host), full_cause, roster_.last_heard(host));
+  } else if (term_ && term_->can_dismiss(host)) {
+    last_cause_ = full_cause;
+    recoveries_.fault(host_name(host), full_cause, roster_.last_heard(host));
+    recoveries_.resumed_from(recoveries_.high_water());
+    term_->dismiss(host, now_);
+  } else if (term_ && term_->depends_on(host)) {
+    recover(host_name(host), full_cause, roster_.last_heard(host));
+  }
+}
+
+void Leader::recover(const std::string& lost, const std::string& cause, WallTime since) {
+  last_cause_ = cause;
+  recoveries_.fault(lost, cause, since);
+  call_election();
+}
+
+void Leader::await_missing_hosts(const std::string& obstacle) {
+  awaiting_ = obstacle;
+  const Duration patience = policy_.host_timeout * (roster_.any_silent() ? kTimeoutsToAwaitSilent : 1);
+  if (now_ >= std::max(epoch_began_, back_at_) + patience) {
+    end({Verdict::Kind::kFailed,
+         fmt::format("{}{}{}", obstacle, last_cause_.empty() ? "" : " (" + last_cause_ + ")", kResumeAdvice)});
+  }
+}
+
+}  // namespace simclock::cluster
