@@ -15,6 +15,9 @@ A worker that hears of a skip shows the start of that interval as its clock at o
 to do before it. No worker runs more than 100 ms past a clock that it has been shown. It must be the start of an interval,
 not the skip's own instant: with a window, a clock vouches for guests up to the next point of the grid.
 
+The last skip, to "never", is shown as just that. At first it too was rounded down. A worker that saw that clock before it saw
+the skip ran to the very last interval, and crashed as it closed its records: one run in eight on two crowded hosts.
+
 ## Cost
 Two local hosts on a crowded machine, three runs each. One guest wakes; the other host is idle.
 

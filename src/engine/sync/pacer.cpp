@@ -63,7 +63,9 @@ Instant Pacer::horizon() {
 // Nothing is left to do before `idle_until`, so the clock may show that at once. The shard itself follows only when all
 // have. A clock vouches for guests up to the grid's next point, and the start of an interval is one.
 void Pacer::agree_to_skip(Instant idle_until) {
-  if (const Instant skipped = interval_start(idle_until); skipped > published_ && !peers_.empty()) {
+  // A peer may see this clock before it sees the skip. Given a horizon just short of kNever, it would run to there.
+  const Instant skipped = idle_until >= kNever ? kNever : interval_start(idle_until);
+  if (skipped > published_ && !peers_.empty()) {
     publish(skipped);
     call_relay();
   }
