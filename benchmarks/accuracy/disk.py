@@ -74,11 +74,13 @@ def syncs(name: str, jobs: int) -> Job:
     return Job(f"4 KiB writes synced a second, {name}", options, lambda disk: disk.syncs_a_second(jobs))
 
 
-def stream(name: str, options: str, share_of_bandwidth: float | None = 1) -> Job:
-    share = share_of_bandwidth
-    return Job(
-        f"{name}, MB/s", options, None if share is None else lambda disk: share * disk.bandwidth / 1e6, "bw_bytes"
-    )
+def stream(name: str, options: str, share_of_bandwidth: float = 1) -> Job:
+    """A share of 0 is for what never reaches the disk."""
+
+    def expected(disk: Disk) -> float:
+        return share_of_bandwidth * disk.bandwidth / 1e6
+
+    return Job(f"{name}, MB/s", options, expected if share_of_bandwidth > 0 else None, "bw_bytes")
 
 
 # Writing ends with the cache still holding its limit of dirty pages.
@@ -93,13 +95,13 @@ JOBS = [
     stream(
         "Buffered writes within the cache",
         "--rw=write --bs=1M --size=16M --invalidate=0 --runtime=30ms --time_based",
-        None,
+        0,
     ),
     stream("Cold reads in sequence", "--rw=read --bs=64K --size=128M"),
     stream(
         "Warm reads in sequence",
         "--rw=read --bs=64K --size=64M --invalidate=0 --pre_read=1 --runtime=30ms --time_based",
-        None,
+        0,
     ),
     Job("Cold random 4 KiB reads a second", "--rw=randread --size=32M", lambda disk: disk.requests_a_second(1)),
     Job("Warm random 4 KiB reads a second", "--rw=randread --size=64M --invalidate=0 --pre_read=1"),
