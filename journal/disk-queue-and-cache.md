@@ -47,4 +47,4 @@ left out.
 The VM's driver had its own copy of the arithmetic, and answered one request at a time. It now asks the worker, which uses
 the same class as for process guests, and completes requests from timers. That also gave us a referee: Linux's own page
 cache and read-ahead, over the same queue. Random reads, direct transfers and cold reads agree with process guests within 2%.
-Buffered writes of 1 GiB are 19% slower in the VM on the fast disk, and 2% on the slow one.
+Buffered writes of 1 GiB are 17% slower in the VM on the fast disk, and 2% on the slow one.

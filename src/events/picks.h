@@ -17,7 +17,7 @@ struct Sighting {
   uint64_t guest_plus_one = 0;  // So that zeros stand for no line.
 
   static Sighting of(GuestId guest, Instant at) { return {to_ns(at), uint64_t{guest} + 1}; }
-  auto operator<=>(const Sighting&) const = default;
+  auto operator<=>(const Sighting&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
 };
 
 // Whom each `last_printed` has picked. Ask only about a pick whose instant has come.

@@ -58,6 +58,11 @@ def test_memory_bounds_the_cache_and_dirty_pages(simclock):
     assert figures["misses"] == approx(1 - cache / 120, abs=0.05)
 
 
+def test_the_cache_makes_way_for_a_large_heap(simclock):
+    [figures] = figures_of(simclock, "large_heap", disk=SLOW, memory="128MiB")
+    assert figures["before"] < CACHED and figures["after"] > 2 * SECONDS_PER_MB
+
+
 def test_syncs_vary_and_share_flushes(simclock):
     [figures] = figures_of(simclock, "syncs", disk={"fsync": "2ms"})
     assert figures["one"]["rate"] == approx(500, rel=0.06)

@@ -58,6 +58,7 @@ TEST(Events, TheFaultSeedDrawsTheEventsAndNothingElse) {
 }
 
 TEST(Events, MisuseIsNamed) {
+  const std::string start = kHeader + "guests: {g: {run: sleep 1}, v: {kind: vm, run: sleep 1}}\nevents:\n- ";
   for (const auto& [event, cause] : std::vector<std::pair<std::string, std::string>>{
            {"{at: 1s, kill: {last_printed: '(', among: g}}", "not a regular expression"},
            {"{at: 1s, kill: {last_printed: x}}", "'among' is missing"},
@@ -74,12 +75,10 @@ TEST(Events, MisuseIsNamed) {
            {"{at: 1s, guest: g, set: {cpu: {cores: 2}}}", "unknown key 'cores'"},
            {"{at: 1s, guest: g, set: {clock: {offset: 1s}}, for: 1s}", "cannot have a 'for'"},
            {"{at: 1s, guest: g, set: {clock: {offset: -1s}}}", "move g's clock back"},
-           {"{at: 2s, guest: g, set: {clock: {offset: 1s}}}, {at: 1s, guest: g, set: {clock: {offset: 2s}}}",
+           {"{at: 2s, guest: g, set: {clock: {offset: 1s}}}\n- {at: 1s, guest: g, set: {clock: {offset: 2s}}}",
             "clock back"},
            {"{at: 1s, guest: v, set: {disk: {size: 1GB}}}", "disk.size cannot change"}}) {
-    EXPECT_THAT(
-        Folder().error(kHeader + "guests: {g: {run: sleep 1}, v: {kind: vm, run: sleep 1}}\nevents: [" + event + "]"),
-        testing::HasSubstr(cause));
+    EXPECT_THAT(Folder().error(start + event), testing::HasSubstr(cause));
   }
 }
 

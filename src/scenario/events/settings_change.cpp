@@ -13,12 +13,10 @@ namespace simclock::scenario {
 namespace {
 
 Duration furthest_clock_offset(const Scenario& scenario, const Guest& guest) {
-  for (auto event = guest.events.rbegin(); event != guest.events.rend(); ++event) {
-    if (event->kind == GuestEvent::Kind::kSet && scenario.changes[event->value].sets("clock.offset")) {
-      return scenario.changes[event->value].values.clock.offset;
-    }
-  }
-  return guest.clock.offset;
+  const auto last_step = std::find_if(guest.events.rbegin(), guest.events.rend(), [&](const GuestEvent& event) {
+    return event.kind == GuestEvent::Kind::kSet && scenario.changes[event.value].sets("clock.offset");
+  });
+  return last_step == guest.events.rend() ? guest.clock.offset : scenario.changes[last_step->value].values.clock.offset;
 }
 
 }  // namespace
@@ -72,11 +70,10 @@ void admit_change(const SettingsChange& change, const Scenario& scenario, Guest&
   }
   if (std::ranges::any_of(change.keys, [](const std::string& key) { return key.starts_with("access."); })) {
     LinkSpec best = guest.fastest_access.value_or(guest.access);
-    best.bandwidth = std::max(best.bandwidth, guest.uplink().bandwidth);
     best.latency = change.sets("access.latency") ? std::min(best.latency, values.downlink.latency) : best.latency;
-    best.bandwidth =
-        change.sets("access.bandwidth") ? std::max(best.bandwidth, values.downlink.bandwidth) : best.bandwidth;
-    best.bandwidth = change.sets("access.upload") ? std::max(best.bandwidth, values.uplink.bandwidth) : best.bandwidth;
+    best.bandwidth = {std::max({best.bandwidth.bits_per_second, guest.uplink().bandwidth.bits_per_second,
+                                change.sets("access.bandwidth") ? values.downlink.bandwidth.bits_per_second : 0,
+                                change.sets("access.upload") ? values.uplink.bandwidth.bits_per_second : 0})};
     guest.fastest_access = best;
   }
 }

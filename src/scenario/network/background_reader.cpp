@@ -15,7 +15,7 @@ namespace simclock::scenario {
 namespace {
 
 // So that packets are some nanoseconds apart.
-constexpr Bandwidth kMostRate{1'000'000'000'000};
+constexpr uint64_t kMostBitsPerSecond = 1'000'000'000'000;
 
 struct Hop {
   int64_t cost;
@@ -62,9 +62,9 @@ void spread(const Graph& graph, RouterId from, RouterId to, BackgroundLoad load,
       load.port = graph[edge].port;
       load.rate = {furthest.mapped() / equal.size()};
       network.background.push_back(load);
-      const Bandwidth passed =
-          std::min(load.rate, network.spec_towards(network.links[load.port / 2].spec, load.port).bandwidth);
-      arriving[{distances[target(edge, graph)], target(edge, graph)}] += passed.bits_per_second;
+      const Bandwidth most = network.spec_towards(network.links[load.port / 2].spec, load.port).bandwidth;
+      arriving[{distances[target(edge, graph)], target(edge, graph)}] +=
+          std::min(load.rate.bits_per_second, most.bits_per_second);
     }
   }
   if (std::ssize(network.background) > kMaxEventTargets) {
@@ -74,7 +74,7 @@ void spread(const Graph& graph, RouterId from, RouterId to, BackgroundLoad load,
 
 void read_copy(const Field& entry, const Graph& graph, Topology& topology) {
   BackgroundLoad load{.rate = entry.require("rate").as(parse_bandwidth)};
-  if (load.rate > kMostRate) {
+  if (load.rate.bits_per_second > kMostBitsPerSecond) {
     entry.require("rate").fail("background traffic may be at most 1Tbps");
   }
   entry.read("start", load.from, parse_duration);

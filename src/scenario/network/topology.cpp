@@ -73,7 +73,7 @@ uint32_t Topology::add_spec(const LinkSpec& forward, const LinkSpec& back) {
   }
   const uint32_t second = add_spec(back);
   LinkSpec both = forward;
-  both.bandwidth = std::max(forward.bandwidth, back.bandwidth);
+  both.bandwidth = {std::max(forward.bandwidth.bits_per_second, back.bandwidth.bits_per_second)};
   both.latency = std::min(forward.latency, back.latency);
   both.route_penalty = (forward.route_cost() + back.route_cost()) / 2 - both.latency;
   both.down = forward.down || back.down;

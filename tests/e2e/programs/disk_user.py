@@ -103,6 +103,14 @@ def small_memory():
     return figures
 
 
+def large_heap():
+    fill("data", 30)
+    figures = {"before": timed(scan, "data")}
+    heap = bytearray(b"x") * (100 * MB)
+    time.sleep(0.1)
+    return figures | {"after": timed(scan, "data"), "heap": len(heap)}
+
+
 def syncs():
     def commit(fd, times):
         for _ in range(200):

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "guest/kernel/core/kernel.h"
+#include "guest/kernel/memory/guest_memory.h"
 #include "guest/world.h"
 
 namespace simclock::kernel {
@@ -14,9 +15,12 @@ constexpr Duration kTurn = 1ms;
 constexpr Duration kWriteBackAge = 30s;
 constexpr Pages kAllPages{0, ~uint64_t{0}};
 
-// An eighth of the memory is left to the kernel and the programs.
-uint64_t cache_capacity(const scenario::Guest& guest) {
-  return (guest.memory_bytes != 0 ? guest.memory_bytes : kGuestMemoryBytes) / 8 * 7 / Pages::kBytesEach;
+// How often the cache makes way for what the processes hold.
+constexpr Duration kBetweenLooksAtMemory = 10ms;
+
+// An eighth of the memory is always left to the kernel and the programs, and the cache always has a little.
+uint64_t cache_capacity(uint64_t memory, uint64_t held_by_processes) {
+  return std::max(memory - std::max(held_by_processes, memory / 8), memory / 32) / Pages::kBytesEach;
 }
 
 void fail(DiskWork& work) { work = {.failed = true, .answered = work.answered}; }
@@ -25,11 +29,19 @@ void fail(DiskWork& work) { work = {.failed = true, .answered = work.answered}; 
 
 Disk::Disk(Kernel& kernel)
     : Timer(kernel.timers()),
-      cache(cache_capacity(kernel.spec())),
+      cache(cache_capacity(total_memory(kernel), 0)),
       kernel_(kernel),
       queue_(kernel.spec().disk, Random(guest::world().scenario().seed, "disk " + kernel.spec().name)) {}
 
+void Disk::make_way_for_processes() {
+  if (kernel_.now() >= next_look_at_memory_) {
+    next_look_at_memory_ = has_memory_limit(kernel_) ? kernel_.now() + kBetweenLooksAtMemory : kNever;
+    cache.resize(cache_capacity(total_memory(kernel_), has_memory_limit(kernel_) ? used_memory(kernel_) : 0));
+  }
+}
+
 Instant Disk::advance(DiskWork& work) {
+  make_way_for_processes();
   const Instant turn_ends = std::max(kernel_.now(), queue_.drained_at()) + kTurn;
   while (work.has_transfers()) {
     if (queue_.drained_at() >= turn_ends) {

@@ -50,6 +50,7 @@ class Disk final : private Timer {
   };
 
   void on_expiry() override;
+  void make_way_for_processes();
   void start_background();
   void submit_one(DiskWork& work);
   // These two return false if the request fails.
@@ -67,6 +68,7 @@ class Disk final : private Timer {
   uint64_t backlog_cursor_ = 0;
   uint64_t next_file_number_ = 0;
   Instant dirty_since_;
+  Instant next_look_at_memory_;
   uint32_t power_losses_ = 0;
   bool background_runs_ = false;
 };

@@ -19,6 +19,11 @@ class PageCache {
   [[nodiscard]] const PageSet& dirty() const { return dirty_; }
   [[nodiscard]] bool has_overflowed() const { return has_overflowed_; }
 
+  void resize(uint64_t capacity) {
+    capacity_ = capacity;
+    shrink_to_capacity();
+  }
+
   // The first run of them that is absent, within one group; empty if none is. Those before it count as used.
   Pages use_until_absent(Pages pages);
   // Gives how many are new.
