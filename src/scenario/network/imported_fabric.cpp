@@ -181,7 +181,7 @@ std::vector<size_t> link_edges(const Graph& graph, const ImportSettings& setting
   }
   if (unequal > 0) {
     warnings.push_back(
-        fmt::format("links are the same in both directions, so where an edge and its reverse differ "
+        fmt::format("a graph's links are the same in both directions, so where an edge and its reverse differ "
                     "({} pairs) the first one is used",
                     unequal));
   }
