@@ -2,6 +2,7 @@
 //
 // Offers a server Poisson arrivals at RATE a second, or with 0 all that it takes. Prints the requests done a second,
 // and the median and 99th percentile of their latency in microseconds. That includes any wait for a free connection.
+// With LOAD_SPINS set it never sleeps, so that a server on the same machine does not pay for waking it.
 
 #include <fmt/format.h>
 #include <poll.h>
@@ -54,7 +55,7 @@ class Load {
   }
 
   void wait_for_replies(WallTime until) {
-    const Duration left = std::max<Duration>(until - WallClock::now(), 0ns);
+    const Duration left = spins_ ? 0ns : std::max<Duration>(until - WallClock::now(), 0ns);
     const timespec timeout{left / 1s, (left % 1s).count()};
     ppoll(watched_.data(), watched_.size(), &timeout, nullptr);
     for (size_t index = 0; index < watched_.size(); ++index) {
@@ -69,6 +70,7 @@ class Load {
   std::vector<pollfd> watched_;
   std::vector<WallTime> arrivals_;
   double rate_;
+  bool spins_ = std::getenv("LOAD_SPINS") != nullptr;
   WallTime next_arrival_ = WallClock::now();
   WallTime last_all_busy_;
   std::mt19937_64 random_;  // NOLINT(cert-msc51-cpp): the same arrivals on every run.

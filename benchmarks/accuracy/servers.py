@@ -110,7 +110,7 @@ def run_natively(case: Case, core: int) -> Outcome:
     def load(rate: float, seconds: float) -> str:
         others = ",".join(map(str, os.sched_getaffinity(0) - {core}))
         return subprocess.check_output(
-            ["taskset", "-c", others, *case.load("127.0.0.1", port, rate, seconds)], text=True
+            ["env", "LOAD_SPINS=1", "taskset", "-c", others, *case.load("127.0.0.1", port, rate, seconds)], text=True
         )
 
     with tempfile.TemporaryDirectory() as folder:

@@ -9,6 +9,33 @@
 
 namespace simclock::machine {
 
+// Holds pieces of memory, with the least recently used going first.
+template <size_t kCount>
+class Pieces {
+ public:
+  enum class Finding : uint8_t { kHeld, kRoom, kNoRoom };
+
+  Finding see(uint64_t piece) {
+    const uint64_t hash = mix64(piece);
+    auto& set = sets_[hash % sets_.size()];
+    const auto tag = static_cast<uint16_t>(hash >> 48 | 1);
+    auto* found = std::find(set.begin(), set.end() - 1, tag);
+    const Finding finding = *found == tag ? Finding::kHeld : *found == 0 ? Finding::kRoom : Finding::kNoRoom;
+    std::copy_backward(set.begin(), found, found + 1);
+    set.front() = tag;
+    return finding;
+  }
+  // That data is new to the samples does not make it new to the program, so only what finds no room is a miss.
+  bool displaces(uint64_t piece) { return see(piece) == Finding::kNoRoom; }
+  // Hot code is small enough for the first samples to bring in.
+  bool lacks(uint64_t piece) { return see(piece) != Finding::kHeld; }
+
+ private:
+  static constexpr size_t kWays = 8;
+
+  std::array<std::array<uint16_t, kWays>, kCount / kWays> sets_{};
+};
+
 // Where a load would find its data. Samples could never fill a cache of real size line by line, so the outer levels
 // hold much larger pieces: they show how widely a program's accesses are spread.
 class CacheModel {
@@ -31,6 +58,15 @@ class CacheModel {
                                   : Level::kMemory;
   }
 
+  // The same for an instruction. Code that is spread over more pages than the TLB holds is also more than the
+  // predictors and the second cache keep, beside the kernel's and other processes'.
+  Level fetch(uint64_t address) {
+    if (!code_lines_.lacks(address >> kLineBits)) {
+      return Level::kFirst;
+    }
+    return code_pages_.lacks(address >> kPageBits) ? Level::kLast : Level::kSecond;
+  }
+
  private:
   static constexpr int kLineBits = 6, kPageBits = 12, kSpanBits = 16;
 
@@ -43,30 +79,16 @@ class CacheModel {
     uint32_t last_step = 0;
   };
 
-  // 512 pieces, with the least recently used going first. That a piece is new to the samples does not make it new to
-  // the program, so only one that finds no room counts as a miss.
-  struct Pieces {
-    bool displaces(uint64_t piece) {
-      const uint64_t hash = mix64(piece);
-      auto& set = sets[hash % sets.size()];
-      const auto tag = static_cast<uint16_t>(hash >> 48 | 1);
-      auto* found = std::find(set.begin(), set.end() - 1, tag);
-      const bool displaced = *found != tag && *found != 0;
-      std::copy_backward(set.begin(), found, found + 1);
-      set.front() = tag;
-      return displaced;
-    }
-    std::array<std::array<uint16_t, 8>, 64> sets{};
-  };
-
   [[nodiscard]] bool holds_line(uint64_t line) const {
     return lines_[line % lines_.size()] == static_cast<uint32_t>(line);
   }
 
   std::array<uint32_t, 512> lines_{};
   std::array<Stride, 128> strides_{};
-  Pieces pages_;  // 2 MiB.
-  Pieces spans_;  // 32 MiB.
+  Pieces<512> pages_;  // 2 MiB.
+  Pieces<512> spans_;  // 32 MiB.
+  Pieces<512> code_lines_;
+  Pieces<64> code_pages_;
 };
 
 }  // namespace simclock::machine

@@ -8,6 +8,7 @@ namespace {
 
 // Code that is seldom run is not in the first caches of instructions and of branch targets.
 constexpr int32_t kUnfamiliarBranch = 2 * kWorkPerCycle;
+constexpr int32_t kCodeFromSecondCache = 3 * kWorkPerCycle;
 constexpr int32_t kSecondCacheLatency = 10 * kWorkPerCycle;
 constexpr int32_t kForwardingLatency = kWorkPerCycle;
 // So that a run's times fit their 32 bits, whatever a profile says.
@@ -23,6 +24,7 @@ void Pipeline::add(uint64_t address, const Operation& operation, std::span<const
   if (run_.last_branch != Operation::Branch::kNone || run_.block.is_full()) {
     end_block(address);
   }
+  run_.issued += time_to_fetch(address);
   int32_t& oldest = run_.retirements[run_.count++ % kReorderBuffer];
   run_.issued = std::max(run_.issued, oldest) + operation.issue;
 
@@ -64,6 +66,18 @@ void Pipeline::end_block(uint64_t next) {
     case BranchModel::Verdict::kMispredicted:
       run_.issued = run_.last_done + bounded(prices_.branch);
       break;
+  }
+}
+
+// Fetching runs ahead, which hides part of each miss.
+int32_t Pipeline::time_to_fetch(uint64_t address) {
+  switch (caches_.fetch(address)) {
+    case CacheModel::Level::kFirst:
+      return 0;
+    case CacheModel::Level::kSecond:
+      return kCodeFromSecondCache;
+    default:
+      return bounded(prices_.last_cache) / 2;
   }
 }
 

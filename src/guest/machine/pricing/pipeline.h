@@ -55,6 +55,7 @@ class Pipeline {
   };
 
   void end_block(uint64_t next);
+  int32_t time_to_fetch(uint64_t address);
   int32_t loaded_at(uint64_t instruction, uint64_t address, int32_t begun);
   Store& store_to(uint64_t address) { return run_.stores[address / sizeof(uint64_t) % run_.stores.size()]; }
 
