@@ -57,7 +57,8 @@ Java gained nothing, since its compiler prefers just those two registers. A vect
 | Drop everything after a warm-up, to lay out only what still runs | No gain for one guest, and Go and Java lost 10%. | No |
 | Stop at a call only if the callee ignores the flags | About 1% to gain, by the profile, and the rule would have had to follow changing code. | No |
 
-Corvid, cut down to 21 servers and 21 clients on one core, took 1.14 times the samples of `cpu: free`.
+Corvid, cut down to 21 servers and 21 clients on one core, took 1.13 and 1.14 times the profile samples of `cpu: free`. Seven alternated pairs gave a median of 1.10
+in CPU time, ranging from 0.98 to 1.76. Five shorter pairs, run beside a hundred starting JVMs, gave 1.4.
 
 ## Keeping stops repeatable
 

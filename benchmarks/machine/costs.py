@@ -21,7 +21,7 @@ class Cost:
 
 def all_costs(programs: Path) -> list[Cost]:
     def guests(*options: object) -> Command:
-        return [str(programs / "run-guests"), *map(str, options), "--"]
+        return [str(programs / "run-guests"), "--cpu", "free", *map(str, options), "--"]
 
     def counted(name: str, count: int, command: Callable[[int], Command]) -> Cost:
         return Cost(name, count, command(count), command(0))

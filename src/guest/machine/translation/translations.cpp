@@ -47,8 +47,7 @@ void Translations::prepare(bool fill_up_early) {
     throw_errno("making room for translated code");
   }
   map_shared(kTranslations, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_FIXED_NOREPLACE, file.get(), 0);
-  const void* room = host_memory::allocate(kHeapBytes + kHugePageSize, MAP_PRIVATE | MAP_NORESERVE);
-  heap.start = huge_page_ceil(reinterpret_cast<uint64_t>(room));
+  heap.start = reinterpret_cast<uint64_t>(host_memory::allocate(kHeapBytes, MAP_PRIVATE | MAP_NORESERVE));
   heap.end = heap.start + kHeapBytes;
   map_shared(heap, PROT_READ | PROT_WRITE, MAP_FIXED, file.get(), kTranslations.size());
   instance_ = reinterpret_cast<Translations**>(heap.data());
@@ -92,6 +91,13 @@ void* Translations::Heap::do_allocate(size_t size, size_t alignment) {
   return reinterpret_cast<void*>(start);
 }
 
+void Translations::Heap::do_deallocate(void* memory, size_t size, size_t) {
+  const auto start = reinterpret_cast<uint64_t>(memory);
+  if (const Range pages{page_ceil(start), page_floor(start + size)}; !pages.empty()) {
+    madvise(pages.data(), pages.size(), MADV_REMOVE);
+  }
+}
+
 bool Translations::is_nearly_full() const {
   return hot_end + 2 * Lane::kCount * Lane::kStretchBytes > kHotCode.end || cold_end + kRoomForCode > kColdCode.end ||
          departures.size() + kMostDepartures / 4 > kMostDepartures || heap_.rest.size() < kRoomInHeap ||
@@ -100,17 +106,9 @@ bool Translations::is_nearly_full() const {
 }
 
 void Translations::prepare_pages() {
-  if (departures.size() < kDeparturesWorthHugePages) {
-    return;
-  }
-  const std::array<uint64_t, 5> ends{kTables.start + 1, hot_end,
-                                     kDepartureCode.start + departures.size() * kDepartureBytes, heap_.rest.start,
-                                     reinterpret_cast<uint64_t>(departures.data() + departures.size())};
-  for (size_t part = 0; part < ends.size(); ++part) {
-    if (ends[part] > prepared[part]) {
-      host_memory::use_huge_pages({ends[part] - 1, ends[part]});
-      prepared[part] = huge_page_ceil(ends[part]);
-    }
+  if (hot_end > on_huge_pages_up_to_ && departures.size() >= kDeparturesWorthHugePages) {
+    host_memory::use_huge_pages({on_huge_pages_up_to_, hot_end});
+    on_huge_pages_up_to_ = huge_page_ceil(hot_end);
   }
 }
 

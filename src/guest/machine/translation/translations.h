@@ -233,7 +233,7 @@ class Translations {
   static Tables& tables() { return *reinterpret_cast<Tables*>(kTables.data()); }
 
   [[nodiscard]] bool is_nearly_full() const;
-  // Puts what is about to be filled on huge pages, once there is enough to be worth it.
+  // Puts the tables and the hot code on huge pages, once there is enough to be worth it.
   void prepare_pages();
 
   template <class T, class... Arguments>
@@ -247,14 +247,14 @@ class Translations {
   void add_landing(Lookup lookup, uint64_t target, HostAddress landing);
 
  private:
-  // Hands out the shared heap, and takes nothing back.
+  // Hands out the shared heap, and never the same address twice.
   class Heap : public std::pmr::memory_resource {
    public:
     Range rest;
 
    private:
     void* do_allocate(size_t size, size_t alignment) override;
-    void do_deallocate(void*, size_t, size_t) override {}
+    void do_deallocate(void* memory, size_t size, size_t) override;
     [[nodiscard]] bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
   };
 
@@ -264,6 +264,7 @@ class Translations {
   static inline Translations** instance_ = &none_;
   Heap heap_;
   uint32_t generation_;
+  uint64_t on_huge_pages_up_to_ = kTables.start;
 
  public:
   std::pmr::unsynchronized_pool_resource pool;
@@ -279,7 +280,6 @@ class Translations {
   size_t last_lane = 0;
   HostAddress hot_end = kHotCode.start;  // The furthest of the lanes.
   HostAddress cold_end = kColdCode.start;
-  std::array<uint64_t, 5> prepared{};
   std::pmr::vector<uint32_t> spare_departures;
   std::pmr::deque<Sighting> sightings;
   std::pmr::vector<Module*> modules;
