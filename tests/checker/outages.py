@@ -1,30 +1,48 @@
 """The promise about packets that come to a guest that the scenario has killed or paused."""
 
-from collections import Counter, namedtuple
+import re
+from collections import Counter, defaultdict, namedtuple
 
-from .tapes import NEVER
+from .tapes import INTERVAL, NEVER
 
 RING = 1024
+UNDOES = {"start": "kill", "resume": "pause"}
 # `kind` is the fate of what it loses. `resumed` says whether the guest went on from it with what its NIC held.
 Outage = namedtuple("Outage", "kind start end resumed")
 
 
+def last_to_print(evidence, pick):
+    """The guest that a `last_printed` stands for, worked out from what the guests printed."""
+    watch, matches = evidence.run["watches"][pick["watch"]], []
+    for guest in watch["among"]:
+        unended = defaultdict(bytes)
+        for output in evidence.outputs[evidence.names[guest]]:
+            *lines, unended[output.stream] = (unended[output.stream] + output.text).split(b"\n")
+            if output.time < pick["at_ns"] - INTERVAL and any(re.search(watch["pattern"].encode(), it) for it in lines):
+                matches.append((output.time, guest))
+    return max(matches)[1] if matches else None
+
+
 def outages_of(events):
-    outages, kind, start = [], None, 0
+    outages, kind, start, holds = [], None, 0, Counter()
     for event in events:
-        changes = {
-            None: {"kill": "guest_off", "pause": "guest_paused"},
-            "guest_paused": {"kill": "guest_off", "resume": None},
-            "guest_off": {"start": None},
-        }[kind]
-        if event["kind"] in changes:
+        if event["kind"] in UNDOES:
+            hold = UNDOES[event["kind"]]
+            holds[hold] = max(holds[hold] - 1, 0) if event.get("ends_one") else 0
+        else:
+            holds[event["kind"]] += 1
+        if (now := "guest_off" if holds["kill"] else "guest_paused" if holds["pause"] else None) != kind:
             outages += [Outage(kind, start, event["at_ns"], event["kind"] == "resume")] if kind else []
-            kind, start = changes[event["kind"]], event["at_ns"]
+            kind, start = now, event["at_ns"]
     return outages + ([Outage(kind, start, NEVER, False)] if kind else [])
 
 
 def guests_lose_what_their_events_say(evidence):
-    outages = [outages_of(guest["events"]) for guest in evidence.run["guests"]]
+    picked = [last_to_print(evidence, pick) for pick in evidence.run.get("picks", [])]
+    outages = [
+        outages_of(event for event in guest["events"] if "pick" not in event or picked[event["pick"]] == number)
+        for number, guest in enumerate(evidence.run["guests"])
+    ]
     if evidence.run["trace"] == "off" or not (any(outages) or evidence.is_witness):
         return
     chapters = evidence.versions if evidence.is_witness else evidence.library.chapters(with_packets=True)

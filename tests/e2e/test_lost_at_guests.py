@@ -58,3 +58,16 @@ def test_the_outside_checker_sees_a_delivery_to_a_dead_guest(simclock):
     problems = "\n".join(guests_lose_what_their_events_say(evidence))
     assert "was delivered to a guest that was off" in problems
     assert "no pause" in problems
+
+
+def test_the_outside_checker_follows_picks_and_overlapping_kills(simclock):
+    pinger = ["sh", "-c", "sleep 0.{{index}}; echo ready; exec ping -q -i 0.01 g{{(index + 1) % 3}}"]
+    pick = {"last_printed": "^ready", "among": "g"}
+    events = [{"at": "250ms", "kill": pick, "for": "300ms"}, {"at": "450ms", "kill": "g1", "for": "300ms"}]
+    guests = {"g": {"count": 3, "run": pinger, "expect": "running"}}
+    run = simclock.run({"duration": "1s", "guests": guests, "events": events})
+    assert {row["dst"] for row in run.trace() if row["fate"] == "guest_off"} == {"g1"}
+    evidence = Evidence(run.dir)
+    assert list(guests_lose_what_their_events_say(evidence)) == []
+    evidence.run["watches"][0]["among"].remove(1)
+    assert "was delivered to a guest that was off" in "\n".join(guests_lose_what_their_events_say(evidence))
