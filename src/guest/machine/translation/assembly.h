@@ -1,0 +1,139 @@
+#pragma once
+
+// What the Emitter's parts share: the assembler, and its commonest phrases.
+
+#include <asmjit/x86.h>
+#include <cpuid.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "base/error.h"
+#include "guest/machine/cpu/switch.h"
+#include "guest/machine/cpu_model.h"
+#include "guest/machine/translation/emitter.h"
+
+namespace simclock::machine::translation {
+
+namespace x86 = asmjit::x86;
+using asmjit::Imm;
+using x86::ecx;
+using x86::r10;
+using x86::r10d;
+using x86::r11;
+using x86::rax;
+using x86::rcx;
+using x86::rsp;
+
+inline constexpr uint8_t kRcx = 1, kR10 = 10, kR11 = 11;
+inline constexpr uint32_t kJumpBytes = 5, kConditionalJumpBytes = 6, kShortJumpBytes = 2;
+
+// One assembler spans all translated code, and writes straight into it.
+class CodeWriter : public x86::Assembler, asmjit::ErrorHandler {
+ public:
+  CodeWriter() {
+    holder_.init(asmjit::Environment::host(), kTranslations.start);
+    holder_.setErrorHandler(this);
+    holder_.textSection()->buffer() = {kTranslations.data(), kTranslations.size(), kTranslations.size(),
+                                       asmjit::CodeBufferFlags::kIsExternal | asmjit::CodeBufferFlags::kIsFixed};
+    holder_.attach(this);
+  }
+
+  [[nodiscard]] HostAddress here() const { return kTranslations.start + offset(); }
+  void move_to(HostAddress address) { _bufferPtr = reinterpret_cast<uint8_t*>(uint64_t{address}); }
+  void put(ByteView bytes) { _bufferPtr = std::copy(bytes.begin(), bytes.end(), _bufferPtr); }
+  // Each of these has a 32-bit distance, so that it can be aimed elsewhere.
+  void jump(HostAddress target) { long_().jmp(Imm(target)); }
+  void jump_if(x86::CondCode condition, HostAddress target) { long_().j(condition, Imm(target)); }
+
+ private:
+  void handleError(asmjit::Error, const char* message, BaseEmitter*) override {
+    fatal(std::string("a translation could not be assembled: ") + message);
+  }
+
+  asmjit::CodeHolder holder_;
+};
+
+inline CodeWriter assembler;
+
+// Recent CPUs forward a store to a load in one cycle if they are rip-relative, and in seven if they are absolute.
+template <class T>
+x86::Mem at(const T& variable) {
+  return x86::ptr_rel(reinterpret_cast<uint64_t>(&variable), sizeof variable);
+}
+
+template <class T, size_t size>
+x86::Mem entry_of(const std::array<T, size>& table, const x86::Gp& index, int skipped = 0) {
+  return x86::ptr_abs(reinterpret_cast<uint64_t>(table.data() + skipped), index, std::countr_zero(sizeof(T)),
+                      sizeof(T));
+}
+
+inline bool fits_32_bits(int64_t value) { return value == static_cast<int32_t>(value); }
+
+inline void spill_rcx(CodeWriter& a) { a.mov(at(simclock_switch.guest_rcx), rcx); }
+inline void restore_rcx(CodeWriter& a) { a.mov(rcx, at(simclock_switch.guest_rcx)); }
+
+// With rcx spilt.
+inline void leave(CodeWriter& a) {
+  a.mov(at(simclock_switch.guest_r11), r11);
+  a.jmp(Imm(simclock_intact_entry));
+}
+
+// Unlike other arithmetic, crc32 leaves the flags alone.
+inline void hash_r10(CodeWriter& a) {
+  a.mov(ecx, at(Translations::tables().seed));
+  a.crc32(ecx, r10d);
+}
+
+// Functions are aligned, so their low bits would collide. The cases of a switch are not, and are often mispredicted.
+inline void index_first_table(CodeWriter& a, Lookup lookup) {
+  if (lookup == kByCall) {
+    hash_r10(a);
+  }
+  a.movzx(ecx, lookup == kByCall ? x86::cx : x86::r10w);
+}
+
+inline x86::Mem landing_for_r10(CodeWriter& a, Lookup lookup) {
+  index_first_table(a, lookup);
+  return entry_of(Translations::tables().first[lookup], rcx);
+}
+
+// The branches that test rcx, and not the flags, are all short. This gives them a way on that costs the straight path
+// only a no-op, in whose operand it lies.
+inline HostAddress add_hidden_jump(CodeWriter& a, HostAddress target) {
+  constexpr std::array<uint8_t, 3> kStartOfLongNop{0x0f, 0x1f, 0x84};
+  a.put(kStartOfLongNop);
+  a.jump(target);
+  return a.here() - kJumpBytes;
+}
+
+// Jumps unless rcx + other + addend is zero. `loop` does it without a taken branch, but is quick only on AMD's CPUs.
+inline void jump_unless_sum_is_zero(CodeWriter& a, const x86::Gp& other, int32_t addend, HostAddress target) {
+  static const bool loop_is_quick = host_cpuid(0, 0).ebx == signature_AMD_ebx;
+  if (loop_is_quick) {
+    const HostAddress way = add_hidden_jump(a, target);
+    a.lea(rcx, x86::ptr(rcx, other, 0, addend + 1));
+    a.loop(rcx, Imm(way));
+  } else {
+    a.lea(rcx, x86::ptr(rcx, other, 0, addend));
+    a.jecxz(rcx, Imm(a.here() + kShortJumpBytes + kJumpBytes));
+    a.jump(target);
+  }
+}
+
+// While one exists, code is written from `cursor` on.
+class Emitter::Elsewhere {
+ public:
+  explicit Elsewhere(HostAddress& cursor) : cursor_(cursor), outer_(assembler.here()) { assembler.move_to(cursor); }
+  Elsewhere(const Elsewhere&) = delete;
+  ~Elsewhere() {
+    cursor_ = assembler.here();
+    assembler.move_to(outer_);
+  }
+
+ private:
+  HostAddress& cursor_;
+  HostAddress outer_;
+};
+
+}  // namespace simclock::machine::translation

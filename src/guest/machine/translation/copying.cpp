@@ -1,0 +1,193 @@
+// Emitter's part that copies the instructions inside a block.
+
+#include <nmmintrin.h>
+
+#include <cstring>
+#include <utility>
+
+#include "guest/machine/pricing/block_price.h"
+#include "guest/machine/translation/assembly.h"
+
+namespace simclock::machine::translation {
+namespace {
+
+using Kind = GuestInstruction::Kind;
+
+bool can_be_base(uint8_t number) { return number != kNoRegister && number % 8 != 4; }
+
+// One that needs no prefix.
+uint8_t register_unused_by(const GuestInstruction& instruction) {
+  return std::bit_width(0b1110'1111U & ~instruction.registers) - 1;
+}
+
+// The instruction with a register in the place of rip. No encoder is needed, so it stays the very same instruction.
+boost::container::static_vector<uint8_t, kLongestInstruction> based_on(const GuestInstruction& instruction,
+                                                                       uint8_t base, int32_t displacement) {
+  constexpr uint8_t kRegisterField = 0x38, kLongDisplacement = 0x80;
+  constexpr uint8_t kRexWithBaseBit = 0x41, kLongVex = 0xc4, kTopBit = 0x80, kFirstMapWithNoIndex = 0x41,
+                    kInvertedBaseBit = 0x20;
+  boost::container::static_vector<uint8_t, kLongestInstruction> code(instruction.bytes().begin(),
+                                                                     instruction.bytes().end());
+  code[instruction.modrm_at] = (code[instruction.modrm_at] & kRegisterField) | kLongDisplacement | base % 8;
+  std::memcpy(&code[instruction.modrm_at + 1], &displacement, sizeof displacement);
+  const auto prefix = code.begin() + instruction.prefix_at;
+  using enum GuestInstruction::Prefix;
+  if (instruction.prefix == kRex) {
+    prefix[0] = (prefix[0] & ~1) | base / 8;
+  } else if (instruction.prefix == kLong) {
+    prefix[1] = (prefix[1] & ~kInvertedBaseBit) | (base < 8 ? kInvertedBaseBit : 0);
+  } else if (base >= 8 && instruction.prefix == kNone) {
+    code.insert(prefix, kRexWithBaseBit);
+  } else if (base >= 8) {
+    const uint8_t fields = std::exchange(prefix[1], prefix[1] & ~kTopBit);
+    prefix[0] = kLongVex;
+    code.insert(prefix + 1, (fields & kTopBit) | kFirstMapWithNoIndex);
+  }
+  return code;
+}
+
+}  // namespace
+
+void Emitter::add_guard(Block& block, const BasicBlock& code) {
+  if (block.mode == Mode::kLinked) {
+    add_door(
+        block,
+        {.target = block.offset, .site = here() + kJumpBytes, .pending = block.pending, .kind = Departure::Kind::kEdge},
+        false);
+  }
+  if (block.checks_itself) {
+    add_self_check(block, code.range());
+    return;
+  }
+  // The door's jump may cover no branch that could yet be aimed, and no store that could be in the middle of its fault.
+  uint32_t safe_bytes = 0;
+  for (const GuestInstruction& instruction : code.instructions) {
+    if (instruction.kind != Kind::kPlain || instruction.operation.stores) {
+      break;
+    }
+    safe_bytes += instruction.size;
+  }
+  if (safe_bytes < kJumpBytes) {
+    assembler.nop(x86::dword_ptr(rax, rax, 0, 1));
+  }
+}
+
+// A CRC, since that needs no flags, and one instruction for each word.
+[[gnu::target("sse4.2")]] void Emitter::add_self_check(const Block& block, Range code) {
+  CodeWriter& a = assembler;
+  const bool borrows = (given_ & kR10Given) != 0;
+  const auto restore = [&] {
+    restore_rcx(a);
+    if (borrows) {
+      a.mov(r10, at(meter.spare));
+    }
+  };
+  const HostAddress stale = translations_.cold_end;
+  {
+    const Elsewhere cold(translations_.cold_end);
+    restore();
+    add_departure({.target = block.offset, .pending = block.pending, .kind = Departure::Kind::kStale});
+  }
+  spill_rcx(a);
+  if (borrows) {
+    a.mov(at(meter.spare), r10);
+  }
+  note_origin(
+      {.offset = block.offset, .pending = block.pending, .spare = borrows ? kR10 : kNoRegister, .has_spilt_rcx = true});
+  a.mov(r10, code.start);
+  a.mov(ecx, 0);
+  // The pieces are aligned, in case the guest has turned on the alignment check.
+  for (uint64_t start = code.start, size = 0; start < code.end; start += size) {
+    size = std::min(uint64_t{1} << std::countr_zero(start | 8), std::bit_floor(code.end - start));
+    a.crc32(size == 8 ? rcx : ecx.as<x86::Gp>(), x86::ptr(r10, static_cast<int32_t>(start - code.start), size));
+  }
+  uint32_t sum = 0;
+  for (const uint8_t byte : ByteView{code.data(), code.size()}) {
+    sum = _mm_crc32_u8(sum, byte);
+  }
+  a.mov(r10, -uint64_t{sum});
+  jump_unless_sum_is_zero(a, r10, 0, stale);
+  restore();
+}
+
+void Emitter::add_copy(const Block& block, const GuestInstruction& instruction, ByteView bytes, uint8_t spare) {
+  note_origin({.offset = static_cast<int32_t>(offset_of(instruction.address)),
+               .pending = block.pending,
+               .spare = spare,
+               .is_copy = true});
+  translations_.has_wide_code |= instruction.is_wide;
+  assembler.put(bytes);
+}
+
+bool Emitter::add_copy_in_reach(const Block& block, const GuestInstruction& instruction) {
+  const auto distance = static_cast<int64_t>(instruction.target() - (here() + instruction.size));
+  if (!module_->fixed_base || !fits_32_bits(distance)) {
+    return false;
+  }
+  auto code = instruction.code;
+  std::memcpy(&code[instruction.modrm_at + 1], &distance, sizeof(int32_t));
+  add_copy(block, instruction, {code.data(), instruction.size});
+  return true;
+}
+
+void Emitter::add_based_copy(const Block& block, const GuestInstruction& instruction, uint8_t base, bool is_saved) {
+  const int64_t target = offset_of(instruction.target());
+  const int32_t displacement = fits_32_bits(target) ? static_cast<int32_t>(target) : instruction.distance;
+  if (is_saved) {
+    assembler.mov(at(meter.spare), x86::gpq(base));
+  }
+  if (base != kR10 || !r10_holds_base_ || target != displacement) {
+    load_address(base, target - displacement);
+  }
+  const auto code = based_on(instruction, base, displacement);
+  add_copy(block, instruction, {code.data(), code.size()}, is_saved ? base : kNoRegister);
+}
+
+void Emitter::add_instruction(const Block& block, const GuestInstruction& instruction) {
+  if (instruction.kind == Kind::kIdle) {
+    return;
+  }
+  give_back(instruction.registers);
+  if (instruction.kind == Kind::kString) {
+    add_string(block, instruction);
+  } else if (!instruction.is_rip_relative()) {
+    add_copy(block, instruction, instruction.bytes());
+  } else if (add_copy_in_reach(block, instruction)) {
+    return;
+  } else if ((given_ & kR10Given) == 0 && instruction.prefix != GuestInstruction::Prefix::kForbidden) {
+    add_based_copy(block, instruction, kR10, false);
+  } else if (can_be_base(instruction.overwritten)) {
+    // A fault must show the register as it was.
+    add_based_copy(block, instruction, instruction.overwritten, !instruction.only_computes_address);
+  } else {
+    const uint8_t base = register_unused_by(instruction);
+    add_based_copy(block, instruction, base, true);
+    assembler.mov(x86::gpq(base), at(meter.spare));
+  }
+}
+
+void Emitter::add_string(const Block& block, const GuestInstruction& instruction) {
+  // The price of an element, in sixteenths.
+  constexpr int kFractionBits = 4;
+  constexpr uint64_t kElements = 1 << kFractionBits;
+  static_assert(std::has_single_bit<uint64_t>(price_of_copied_string(kElements)) &&
+                std::has_single_bit<uint64_t>(price_of_compared_string(kElements)));
+  const uint64_t rate = instruction.copied_bytes != 0 ? price_of_copied_string(kElements) * instruction.copied_bytes
+                                                      : price_of_compared_string(kElements);
+  const int shift = std::countr_zero(rate) - kFractionBits;
+
+  CodeWriter& a = assembler;
+  take_registers();
+  begin(kNoneGiven);
+  a.mov(r10, rcx);
+  add_copy(block, instruction, instruction.bytes());
+  spill_rcx(a);
+  a.not_(rcx);
+  a.lea(instruction.pointer.narrow ? r10d.as<x86::Gp>() : r10, x86::ptr(r10, rcx, 0, 1));
+  a.mov(ecx, std::abs(shift));
+  shift < 0 ? a.shrx(r10, r10, rcx) : a.shlx(r10, r10, rcx);
+  a.lea(r11, x86::ptr(r11, r10));
+  restore_rcx(a);
+}
+
+}  // namespace simclock::machine::translation
