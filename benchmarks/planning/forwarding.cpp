@@ -9,7 +9,7 @@
 #include <deque>
 
 #include "base/random.h"
-#include "engine/shard/forwarder.h"
+#include "engine/worker/forwarder.h"
 #include "scenario/units.h"
 
 namespace simclock::engine {
@@ -27,11 +27,11 @@ size_t bytes_in_use() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
 
 class Network final : public Forwarder::Exits {
  public:
-  Network(const scenario::Scenario& scenario, const Plan& plan, const Layout& layout)
+  Network(const scenario::Scenario& scenario, const Plan& plan, const PlanLayout& layout)
       : plan_(plan), picks_(scenario, {}) {
-    for (ShardId shard = 0; shard < plan.shards.size(); ++shard) {
-      forwarders_.emplace_back(scenario, layout, shard, picks_, *this);
-      for (const Lookahead& lookahead : layout.lookahead[shard]) {
+    for (WorkerId worker = 0; worker < plan.workers.size(); ++worker) {
+      forwarders_.emplace_back(scenario, layout, worker, picks_, *this);
+      for (const Lookahead& lookahead : layout.lookahead[worker]) {
         round_ = std::min(round_, lookahead.least());
       }
     }
@@ -43,11 +43,11 @@ class Network final : public Forwarder::Exits {
     random_ = Random(1, "forwarding");
     launched_ = delivered_ = crossings_ = 0;
     for (; delivered_ < kPackets; now_ += round_) {
-      for (ShardId shard = 0; shard < forwarders_.size(); ++shard) {
-        forwarders_[shard].run_inbound(now_ + round_, now_ + round_);
-        launch(shard);
-        forwarders_[shard].run_outbound(now_ + round_);
-        forwarders_[shard].run_shared(now_ + round_);
+      for (WorkerId worker = 0; worker < forwarders_.size(); ++worker) {
+        forwarders_[worker].run_inbound(now_ + round_, now_ + round_);
+        launch(worker);
+        forwarders_[worker].run_outbound(now_ + round_);
+        forwarders_[worker].run_shared(now_ + round_);
       }
     }
   }
@@ -68,16 +68,16 @@ class Network final : public Forwarder::Exits {
     fmt::print("the busiest worker has {:.2f} times its share\n", most_hops * forwarders_.size() / all_hops);
   }
 
-  void to_shard(ShardId shard, Instant /*due*/, network::Transit& packet) override {
+  void to_worker(WorkerId worker, Instant /*due*/, network::Transit& packet) override {
     ++crossings_;
-    forwarders_[shard].enqueue(network::copy_first_transit(packet.with_bytes()));
+    forwarders_[worker].enqueue(network::copy_first_transit(packet.with_bytes()));
   }
   void expect(Instant /*due*/, network::Transit& /*packet*/) override {}
   void to_guest(network::Transit& /*packet*/) override { ++delivered_; }
 
  private:
-  void launch(ShardId shard) {
-    const std::vector<GuestId>& guests = plan_.shards[shard].guests;
+  void launch(WorkerId worker) {
+    const std::vector<GuestId>& guests = plan_.workers[worker].guests;
     const Duration between = kBetweenAGuestsPackets / guests.size();
     for (Instant at = now_ + Duration{random_.below(between.count())}; at < now_ + round_ && launched_ < kPackets;
          at += between, ++launched_) {
@@ -86,7 +86,7 @@ class Network final : public Forwarder::Exits {
       const GuestId destination = (source + 1 + peer % (guests_ - 1)) % guests_;
       const iphdr header{.ihl = sizeof(iphdr) / 4, .saddr = source, .daddr = destination};
       std::memcpy(packet_.data(), &header, sizeof header);
-      forwarders_[shard].launch(source, destination, at, at + 1us, packet_);
+      forwarders_[worker].launch(source, destination, at, at + 1us, packet_);
     }
   }
 
@@ -105,7 +105,7 @@ class Network final : public Forwarder::Exits {
 
 }  // namespace
 
-void time_forwarding(const scenario::Scenario& scenario, const Plan& plan, const Layout& layout) {
+void time_forwarding(const scenario::Scenario& scenario, const Plan& plan, const PlanLayout& layout) {
   const size_t bytes_before = bytes_in_use();
   Network network(scenario, plan, layout);
   network.run();  // Whatever is made on first use is not timed.

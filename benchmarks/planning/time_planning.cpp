@@ -8,7 +8,7 @@
 
 #include "base/serialize.h"
 #include "engine/planner.h"
-#include "engine/shard/signposts.h"
+#include "engine/worker/forwarding_table.h"
 #include "forwarding.h"
 #include "scenario/load.h"
 #include "scenario/units.h"
@@ -30,11 +30,11 @@ auto timed(std::string_view name, Step step) {
 
 void print_plan(const Plan& plan) {
   std::set<uint32_t> hosts;
-  std::ranges::transform(plan.shards, std::inserter(hosts, hosts.end()), &ShardSummary::host);
-  const auto guests = std::ranges::minmax(plan.shards, {}, [](const auto& shard) { return shard.guests.size(); });
-  const auto ports = std::ranges::minmax(plan.shards, {}, &ShardSummary::ports);
+  std::ranges::transform(plan.workers, std::inserter(hosts, hosts.end()), &WorkerSummary::host);
+  const auto guests = std::ranges::minmax(plan.workers, {}, [](const auto& worker) { return worker.guests.size(); });
+  const auto ports = std::ranges::minmax(plan.workers, {}, &WorkerSummary::ports);
   fmt::print("{}\n{} workers on {} hosts, each with {} to {} guests and {} to {} ports; ",
-             scenario::format_bytes(plan.details.size()), plan.shards.size(), hosts.size(), guests.min.guests.size(),
+             scenario::format_bytes(plan.details.size()), plan.workers.size(), hosts.size(), guests.min.guests.size(),
              guests.max.guests.size(), ports.min.ports, ports.max.ports);
   const auto lookahead = [](Duration least) { return least >= kForever ? "unlimited" : format_duration(least); };
   fmt::print("lookahead {} and {}; slowdown {:.3g}\n", lookahead(plan.lookahead_between_workers),
@@ -52,8 +52,8 @@ void time_planning(const std::vector<std::string>& arguments) {
   const auto planner = timed("routes", [&] { return std::make_unique<Planner>(scenario); });
   timed("sketch", [&] { return planner->sketch(request); });
   const Plan plan = timed("plan", [&] { return planner->plan(request); });
-  const auto layout = timed("decode", [&] { return decode<Layout>(plan.details); });
-  timed("compile", [&] { return Signposts(scenario, layout, 0); });
+  const auto layout = timed("decode", [&] { return decode<PlanLayout>(plan.details); });
+  timed("compile", [&] { return ForwardingTable(scenario, layout, 0); });
   print_plan(plan);
   time_forwarding(scenario, plan, layout);
 }

@@ -47,7 +47,7 @@ void print_scenario(const scenario::Scenario& scenario) {
 
 size_t hosts_used(const engine::Plan& plan) {
   std::set<uint32_t> hosts;
-  std::ranges::transform(plan.shards, std::inserter(hosts, hosts.end()), &engine::ShardSummary::host);
+  std::ranges::transform(plan.workers, std::inserter(hosts, hosts.end()), &engine::WorkerSummary::host);
   return hosts.size();
 }
 
@@ -58,11 +58,11 @@ void print_placement(const engine::Plan& plan, size_t hosts) {
     size_t ports = 0;
   };
   std::vector<Share> shares(hosts);
-  for (const engine::ShardSummary& shard : plan.shards) {
-    Share& share = shares[shard.host];
-    share = {share.guests + shard.guests.size(), share.workers + 1, share.ports + shard.ports};
+  for (const engine::WorkerSummary& worker : plan.workers) {
+    Share& share = shares[worker.host];
+    share = {share.guests + worker.guests.size(), share.workers + 1, share.ports + worker.ports};
   }
-  print_row("placement", fmt::format("{} on {} of {}", counted(plan.shards.size(), "worker"), hosts_used(plan),
+  print_row("placement", fmt::format("{} on {} of {}", counted(plan.workers.size(), "worker"), hosts_used(plan),
                                      counted(hosts, "host")));
   for (size_t host = 0; host < hosts; ++host) {
     if (const Share& share = shares[host]; share.workers > 0) {
@@ -139,7 +139,7 @@ void print_larger_windows(scenario::Scenario& scenario, const engine::Planner& p
   }
 }
 
-void check(const ScenarioOptions& scenario_options, const HostOptions& host_options) {
+void check(const ScenarioOptions& scenario_options, const ClusterOptions& host_options) {
   scenario::Scenario scenario = scenario_options.load(host_options);
   const engine::PlanRequest request = cluster::preflight(
       scenario,
@@ -162,7 +162,7 @@ void check(const ScenarioOptions& scenario_options, const HostOptions& host_opti
 }  // namespace
 
 void add_check_command(CLI::App& app) {
-  const auto options = std::make_shared<std::pair<ScenarioOptions, HostOptions>>();
+  const auto options = std::make_shared<std::pair<ScenarioOptions, ClusterOptions>>();
   CLI::App* command = app.add_subcommand("check", "Validate a scenario and print its plan, without running it");
   add_scenario_options(*command, options->first);
   add_host_options(*command, options->second);

@@ -59,7 +59,7 @@ void add_period_option(CLI::App& command, const std::string& name, Duration& val
   }
 }
 
-scenario::Scenario ScenarioOptions::load(const HostOptions& hosts) const {
+scenario::Scenario ScenarioOptions::load(const ClusterOptions& hosts) const {
   scenario::Overrides all = overrides;
   all.hosts = hosts.cluster_file.empty() ? hosts.hosts : scenario::load_cluster_file(hosts.cluster_file).hosts.size();
   if (!shadow_template.empty()) {
@@ -71,7 +71,7 @@ scenario::Scenario ScenarioOptions::load(const HostOptions& hosts) const {
   return loaded;
 }
 
-std::vector<uint32_t> HostOptions::spares() const {
+std::vector<uint32_t> ClusterOptions::spares() const {
   const auto cluster = cluster_file.empty() ? scenario::ClusterFile{} : scenario::load_cluster_file(cluster_file);
   std::vector<uint32_t> numbers(cluster.spares);
   std::iota(numbers.begin(), numbers.end(), cluster.hosts.size() - cluster.spares);
@@ -96,7 +96,7 @@ void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
       ->type_name("DIR");
 }
 
-void add_host_options(CLI::App& command, HostOptions& options) {
+void add_host_options(CLI::App& command, ClusterOptions& options) {
   CLI::Option* hosts = add_count_option(command, "--hosts", options.hosts, scenario::kMaxHosts,
                                         "Host agents on this machine (default 1)");
   command.add_option("--cluster", options.cluster_file, "A cluster file that lists agents which are already running")

@@ -19,20 +19,20 @@ class Option;
 
 namespace simclock::cli {
 
-struct HostOptions;
+struct ClusterOptions;
 
 struct ScenarioOptions {
   std::filesystem::path file;
   scenario::Overrides overrides;
   std::filesystem::path shadow_template;
 
-  [[nodiscard]] scenario::Scenario load(const HostOptions& hosts) const;
+  [[nodiscard]] scenario::Scenario load(const ClusterOptions& hosts) const;
 };
 
 // SCENARIO, --seed, --duration, --window, --set and --template-directory.
 void add_scenario_options(CLI::App& command, ScenarioOptions& options);
 
-struct HostOptions {
+struct ClusterOptions {
   uint32_t hosts = 1;
   uint32_t cores = 0;                  // 0 if not given.
   std::filesystem::path cluster_file;  // Empty if not given.
@@ -45,7 +45,7 @@ struct HostOptions {
 };
 
 // --hosts, --cluster, --cores and --placement.
-void add_host_options(CLI::App& command, HostOptions& options);
+void add_host_options(CLI::App& command, ClusterOptions& options);
 
 // A flag whose value `store` parses. The flag is named in any InputError.
 CLI::Option* add_parsed_option(CLI::App& command, const std::string& name,

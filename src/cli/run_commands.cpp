@@ -85,7 +85,7 @@ void follow(const fs::path& results, const fs::path& cluster_file,
 
 struct RunOptions {
   ScenarioOptions scenario;
-  HostOptions hosts;
+  ClusterOptions hosts;
   fs::path out;
   Timings timings{cluster::RunSettings{}.checkpoint_every, cluster::RunSettings{}.host_timeout,
                   cluster::RunSettings{}.stuck_timeout};

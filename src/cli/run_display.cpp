@@ -114,7 +114,7 @@ void print_summary(const cluster::Summary& summary, const std::filesystem::path&
 
 RunDisplay::RunDisplay() : is_terminal_(isatty(STDERR_FILENO) != 0) {}
 
-cluster::Observer RunDisplay::observer() {
+cluster::RunObserver RunDisplay::observer() {
   return {[this](const auto& line, const auto& summary) { show(line, summary); },
           [this](const std::string& news) {
             clear();

@@ -30,7 +30,7 @@ class RunDisplay {
   RunDisplay(const RunDisplay&) = delete;
   ~RunDisplay() { clear(); }
 
-  cluster::Observer observer();
+  cluster::RunObserver observer();
   void clear();
 
  private:

@@ -133,7 +133,7 @@ ScenarioOptions at_first_point(ScenarioOptions options, const std::vector<Axis>&
   return options;
 }
 
-Study plan_study(const CLI::App& run_command, const ScenarioOptions& options, const HostOptions& hosts,
+Study plan_study(const CLI::App& run_command, const ScenarioOptions& options, const ClusterOptions& hosts,
                  const std::vector<Axis>& axes) {
   if (!fs::is_regular_file(options.file)) {
     throw InputError("a study needs the scenario in a file, since each run reads it");

@@ -25,7 +25,7 @@ struct StudyOptions {
 ScenarioOptions at_first_point(ScenarioOptions options, const std::vector<study::Axis>& axes);
 
 // Each run is given the flags that `run_command` was. Throws InputError if any value would be refused.
-study::Study plan_study(const CLI::App& run_command, const ScenarioOptions& options, const HostOptions& hosts,
+study::Study plan_study(const CLI::App& run_command, const ScenarioOptions& options, const ClusterOptions& hosts,
                         const std::vector<study::Axis>& axes);
 
 // Both throw CommandFailed unless every run that they were about completed.

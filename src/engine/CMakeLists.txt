@@ -1,9 +1,9 @@
-# plan/ decides who runs what; sync/ keeps shards in step; shard/ simulates one; images/ stores its guests;
+# plan/ decides who runs what; sync/ keeps workers in step; worker/ is what one does; images/ stores its guests;
 # host/ is the agent's side of the workers.
-file(GLOB sources CONFIGURE_DEPENDS plan/*.cpp sync/*.cpp shard/*.cpp images/*.cpp host/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS plan/*.cpp sync/*.cpp worker/*.cpp images/*.cpp host/*.cpp)
 add_library(simclock_engine STATIC ${sources})
 target_link_libraries(simclock_engine PUBLIC simclock_network simclock_guest simclock_records)
 
-add_executable(simclock-worker worker/main.cpp)
+add_executable(simclock-worker main.cpp)
 target_link_libraries(simclock-worker PRIVATE simclock_engine simclock_kernel simclock_vm)
 simclock_program(simclock-worker bin)

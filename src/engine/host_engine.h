@@ -39,7 +39,7 @@ class PeerLink {
 
 // A checkpoint is a set of files, its pieces: one for each worker's part of the network, and packs of guests' state.
 // It shares packs with earlier checkpoints. To restore, a host needs its own guests' packs and all the network pieces.
-std::string network_piece_name(uint32_t shard);
+std::string network_piece_name(uint32_t worker);
 
 using PacksByGuest = std::map<GuestId, std::set<PackId>>;
 
@@ -69,37 +69,37 @@ struct HostJob {
 };
 
 struct Recorded {
-  uint32_t shard = 0;
+  uint32_t worker = 0;
   records::Segment segment;
   std::vector<guest::Sighting> sightings;  // That the worker has not reported before.
-  SIMCLOCK_FIELDS(shard, segment, sightings)
+  SIMCLOCK_FIELDS(worker, segment, sightings)
 };
 
 // The answer to request_hold: the worker will not pass `at`, a multiple of records::kInterval.
 struct Holding {
-  uint32_t shard = 0;
+  uint32_t worker = 0;
   Instant at;
-  SIMCLOCK_FIELDS(shard, at)
+  SIMCLOCK_FIELDS(worker, at)
 };
 
 // The pieces are written but not synced, and the worker's segments up to `at` came before this.
 struct CheckpointWritten {
-  uint32_t shard = 0;
+  uint32_t worker = 0;
   Instant at;
   std::vector<std::string> pieces;  // Those that are new.
   PacksByGuest packs;
   WallTime began;
   bool fits = true;  // If the disk lacked room, there are no pieces, and the worker goes on all the same.
-  SIMCLOCK_FIELDS(shard, at, pieces, packs, began, fits)
+  SIMCLOCK_FIELDS(worker, at, pieces, packs, began, fits)
 };
 
 // Follows the worker's last segment. A hold or checkpoint that is still open will never be answered.
 struct Finished {
-  uint32_t shard = 0;
+  uint32_t worker = 0;
   Instant end;                        // The same on every worker.
   std::vector<std::string> failures;  // Why its guests fail the run, if they do.
   std::map<GuestId, guest::Report> reports;
-  SIMCLOCK_FIELDS(shard, end, failures, reports)
+  SIMCLOCK_FIELDS(worker, end, failures, reports)
 };
 
 struct Broken {
@@ -118,19 +118,19 @@ struct Broken {
 
 using EngineEvent = std::variant<Recorded, Holding, CheckpointWritten, Finished, Broken>;
 
-struct ShardProgress {
-  uint32_t shard = 0;
+struct WorkerProgress {
+  uint32_t worker = 0;
   Instant clock;
   uint64_t packets_sent = 0;            // By its guests, since the start of the run.
-  Duration waited{};                    // Wall time spent waiting for other shards, in this epoch.
+  Duration waited{};                    // Wall time spent waiting for other workers, in this epoch.
   Duration spun{};                      // The part of that in which it did not sleep.
-  std::optional<uint32_t> waiting_for;  // The shard that holds it back now.
+  std::optional<uint32_t> waiting_for;  // The worker that holds it back now.
   std::optional<GuestId> running;       // The guest that is inside a grant now.
   uint64_t grants = 0;                  // While this and `running` stand still, that guest is computing.
   uint64_t pulse = 0;                   // While this does too, so does the guest's clock.
   std::optional<GuestId> creeping;      // A guest that spins, and whose clock hardly moves.
   Duration crept_for{};                 // Wall time in which it has held its worker.
-  SIMCLOCK_FIELDS(shard, clock, packets_sent, waited, spun, waiting_for, running, grants, pulse, creeping, crept_for)
+  SIMCLOCK_FIELDS(worker, clock, packets_sent, waited, spun, waiting_for, running, grants, pulse, creeping, crept_for)
 };
 
 // A line of strace.
@@ -141,14 +141,14 @@ struct TracedCall {
 };
 
 struct HostProgress {
-  std::vector<ShardProgress> shards;
+  std::vector<WorkerProgress> workers;
   uint64_t messages_sent = 0;  // To other hosts, in this epoch.
-  SIMCLOCK_FIELDS(shards, messages_sent)
+  SIMCLOCK_FIELDS(workers, messages_sent)
 };
 
 // A worker or the relay. While its count stands still it is in one long piece of work, or something has stopped it.
 struct Pulse {
-  std::optional<uint32_t> shard;  // Nothing for the relay.
+  std::optional<uint32_t> worker;  // Nothing for the relay.
   pid_t thread = 0;
   uint64_t count = 0;
 };
@@ -166,7 +166,7 @@ struct MemoryAddress {
 class HostEngine {
  public:
   // Starts the workers, which die with this process. `peers` has a link to each of peers_of().
-  // `on_event` is called from several threads, in order for each shard. While it blocks, that worker's clock soon
+  // `on_event` is called from several threads, in order for each worker. While it blocks, that worker's clock soon
   // stops.
   // If the plan shares memory there are no `peers`. One host makes the memory, with cores for all, and the others
   // are given its address as `shared`.
@@ -189,7 +189,7 @@ class HostEngine {
   // waiting, are left out.
   std::vector<Pulse> take_pulses();
   // Of a traced guest on this host, even if they are in no segment yet.
-  [[nodiscard]] std::vector<TracedCall> last_calls(uint32_t shard, GuestId guest) const;
+  [[nodiscard]] std::vector<TracedCall> last_calls(uint32_t worker, GuestId guest) const;
 
  private:
   struct State;

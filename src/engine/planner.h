@@ -32,7 +32,7 @@ struct PlanRequest {
   std::vector<double> guest_load;   // Measured core-seconds for each simulated second; empty before the first start.
 };
 
-struct ShardSummary {
+struct WorkerSummary {
   uint32_t host = 0;  // A position in PlanRequest::hosts.
   std::vector<GuestId> guests;
   uint32_t ports = 0;
@@ -42,16 +42,16 @@ struct ShardSummary {
 
 // Who runs what. Any plan gives the same result, and a checkpoint can be restored under any plan.
 struct Plan {
-  std::vector<ShardSummary> shards;
+  std::vector<WorkerSummary> workers;
   Duration lookahead_between_workers = kForever;  // The least; kForever if there is no such pair.
   Duration lookahead_between_hosts = kForever;
   double predicted_slowdown = 0;
   std::string details;  // Routes, offsets and lookaheads, encoded for the workers.
-  // For each host with shards, those that it passes packets to or from.
+  // For each host with workers, those that it passes packets to or from.
   std::map<uint32_t, std::set<uint32_t>> neighbours;
   // The hosts are agents of one user on one machine, and all their workers keep step in one shared memory.
   bool shares_memory = false;
-  SIMCLOCK_FIELDS(shards, lookahead_between_workers, lookahead_between_hosts, predicted_slowdown, details, neighbours,
+  SIMCLOCK_FIELDS(workers, lookahead_between_workers, lookahead_between_hosts, predicted_slowdown, details, neighbours,
                   shares_memory)
 };
 

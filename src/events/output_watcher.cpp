@@ -27,7 +27,7 @@ OutputWatcher::OutputWatcher(const scenario::Scenario& scenario)
 OutputWatcher::~OutputWatcher() = default;
 
 void OutputWatcher::read(GuestId guest, Instant at, bool is_error_stream, ByteView text, WatchedOutput& so_far,
-                         const std::function<void(PickId, Sighting)>& on_match) const {
+                         const std::function<void(PickId, LineSighting)>& on_match) const {
   std::string& line = so_far.open_lines[is_error_stream ? 1 : 0];
   for (std::string_view rest = as_text(text);;) {
     const size_t end = rest.find('\n');
@@ -42,7 +42,7 @@ void OutputWatcher::read(GuestId guest, Instant at, bool is_error_stream, ByteVi
       if (pick != picks_[watch].end() && RE2::PartialMatch(line, *patterns_[watch])) {
         Instant& last = so_far.last_matches[*pick];
         last = std::max(last, at);
-        on_match(*pick, Sighting::of(guest, at));
+        on_match(*pick, LineSighting::of(guest, at));
       }
     }
     line.clear();

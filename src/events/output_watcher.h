@@ -32,7 +32,7 @@ class OutputWatcher {
   [[nodiscard]] bool watches(GuestId guest) const { return !watches_of_.empty() && !watches_of_[guest].empty(); }
   // Calls `on_match` with the first pick that each matching line counts for.
   void read(GuestId guest, Instant at, bool is_error_stream, ByteView text, WatchedOutput& so_far,
-            const std::function<void(PickId, Sighting)>& on_match) const;
+            const std::function<void(PickId, LineSighting)>& on_match) const;
 
  private:
   const scenario::Scenario& scenario_;

@@ -28,15 +28,15 @@ Picks::Picks(const scenario::Scenario& scenario, LastSighting last_sighting)
 
 std::optional<GuestId> Picks::guest_of(PickId pick) const {
   if (!decided_[pick]) {
-    Sighting last;
+    LineSighting last;
     PickId next = pick;
-    for (; next != scenario::kNoPick && !decided_[next] && last == Sighting{}; next = earlier_[next]) {
+    for (; next != scenario::kNoPick && !decided_[next] && last == LineSighting{}; next = earlier_[next]) {
       last = last_sighting_(next);
     }
-    decided_[pick] = last == Sighting{} && next != scenario::kNoPick ? decided_[next] : last;
+    decided_[pick] = last == LineSighting{} && next != scenario::kNoPick ? decided_[next] : last;
   }
-  const Sighting last = decided_[pick].value_or(Sighting{});
-  return last == Sighting{} ? std::nullopt : std::optional(static_cast<GuestId>(last.guest_plus_one - 1));
+  const LineSighting last = decided_[pick].value_or(LineSighting{});
+  return last == LineSighting{} ? std::nullopt : std::optional(static_cast<GuestId>(last.guest_plus_one - 1));
 }
 
 }  // namespace simclock::events

@@ -11,7 +11,7 @@ namespace simclock::network {
 using Rank = uint32_t;
 
 // The guests in a row, such that those that are close in latency stand together (the leaves of a single-linkage tree).
-// A stretch of the row is a good shard, and a router sends a stretch of the row the same way.
+// A stretch of the row is a good worker, and a router sends a stretch of the row the same way.
 struct GuestOrder {
   std::vector<GuestId> guests;  // By rank.
   std::vector<Rank> ranks;      // By guest.

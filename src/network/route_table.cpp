@@ -17,16 +17,16 @@ constexpr size_t kRoutersWorthAThread = 2'000;
 
 // Part of a block's stretches.
 struct Search {
-  const Block* block;
+  const NetworkBlock* block;
   size_t first;
   size_t end;
   BlockRoutes found;
 };
 
-std::vector<Search> search_blocks(const std::vector<Block>& blocks, Rank guest_count) {
+std::vector<Search> search_blocks(const std::vector<NetworkBlock>& blocks, Rank guest_count) {
   std::vector<Search> searches;
   size_t all_work = 0;
-  for (const Block& block : blocks) {
+  for (const NetworkBlock& block : blocks) {
     const size_t stretches = block.stretches.size();
     const size_t work = stretches * (block.links.size() + block.steps.size());
     const size_t parts = std::min({1 + work / kLinksWorthAThread, stretches, core_count()});
@@ -45,11 +45,11 @@ std::vector<Search> search_blocks(const std::vector<Block>& blocks, Rank guest_c
 // One search's patches for one router, and how to put them in the whole network's numbering.
 struct Finding {
   std::vector<Patch> patches;
-  const Block* block;
+  const NetworkBlock* block;
   const std::vector<Choices>* set_names;
 };
 
-PortId port_id(const Block& block, PortId port) { return 2 * block.link_ids[port / 2] + port % 2; }
+PortId port_id(const NetworkBlock& block, PortId port) { return 2 * block.link_ids[port / 2] + port % 2; }
 
 std::vector<Choices> name_sets(const Search& search, ChoiceSets& sets) {
   std::vector<Choices> names;
@@ -120,7 +120,7 @@ std::vector<RouteTable::Version> versions_from(std::vector<Patch>& patches, Rank
 RouteTable::RouteTable(const scenario::Scenario& scenario, const GuestOrder& order, const LinkStates& states)
     : versions_(scenario.network.routers.size()) {
   const Rank guest_count = order.guests.size();
-  const std::vector<Block> blocks = find_blocks(scenario, order, states);
+  const std::vector<NetworkBlock> blocks = find_blocks(scenario, order, states);
   std::vector<Search> searches = search_blocks(blocks, guest_count);
 
   std::vector<std::vector<Choices>> set_names(searches.size());

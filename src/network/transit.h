@@ -9,7 +9,7 @@
 
 namespace simclock::network {
 
-// A packet on its way. Its bytes follow it in memory, and the two are copied as one between shards and into
+// A packet on its way. Its bytes follow it in memory, and the two are copied as one between workers and into
 // checkpoints.
 struct Transit {
   Instant at;  // When it reaches `port`.
@@ -25,7 +25,7 @@ struct Transit {
   uint16_t size : 15 = 0;
   uint16_t arrives_twice : 1 = 0;
   Fate fate = Fate::kDelivered;
-  // Between shards: whether the sender has taken an odd number of checkpoints. Once received: whether it had taken one
+  // Between workers: whether the sender has taken an odd number of checkpoints. Once received: whether it had taken one
   // that the receiver has yet to, so that the packet is no part of it.
   bool overtook_checkpoint = false;
 

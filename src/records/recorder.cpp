@@ -51,7 +51,7 @@ struct Recorder::State final : guest::FileSink {
       }
       if (level != TraceLevel::kOff) {
         packets.write(local, run, columns);
-        ++stretch.packet_runs;
+        ++section.packet_runs;
       }
     });
   }
@@ -73,36 +73,36 @@ struct Recorder::State final : guest::FileSink {
 
   void close_guest(uint32_t local) {
     OpenGuest& guest = guests[local];
-    const Instant limit = std::min(directory.run_end, start_of(stretch.interval + 1));
+    const Instant limit = std::min(directory.run_end, start_of(section.interval + 1));
     std::erase_if(guest.packets.overhang, [&](Instant delivered) { return delivered < limit; });
     const auto [count, hash] = std::exchange(sends[local], {});
     Block sent{.stream = Stream::kSends, .count = count, .hash = hash};
     if (count > 0) {
-      directory.unresolved[stretch.interval] += static_cast<int64_t>(count);
+      directory.unresolved[section.interval] += static_cast<int64_t>(count);
     }
     for (Block* block : {&guest.packets, &sent, &guest.standard_output, &guest.standard_error}) {
       if (block->count > 0) {
         block->local = local;
-        stretch.blocks.push_back(*block);
+        section.blocks.push_back(*block);
         *block = Block{.stream = block->stream};
       }
     }
   }
 
-  void close_stretch() {
-    if (!stretch.blocks.empty() ||
-        stretch.packet_runs + stretch.outputs + stretch.grants + stretch.port_samples + stretch.file_steps > 0 ||
+  void close_section() {
+    if (!section.blocks.empty() ||
+        section.packet_runs + section.outputs + section.grants + section.port_samples + section.file_steps > 0 ||
         // Records that an earlier segment carried are waiting to learn their interval.
-        (stretch.interval != kNoInterval && carried_early)) {
-      carried_early = stretch.interval == kNoInterval;
-      directory.stretches.push_back(std::move(stretch));
+        (section.interval != kNoInterval && carried_early)) {
+      carried_early = section.interval == kNoInterval;
+      directory.sections.push_back(std::move(section));
     }
-    stretch = {};
+    section = {};
   }
 
   void file_step(FileStep::Kind kind, uint64_t number, ByteView bytes) {
     ItemCoder::write(FileStep{file_owner, kind, number, bytes}, columns);
-    ++stretch.file_steps;
+    ++section.file_steps;
   }
   void begin(std::string_view path, uint32_t mode) override { file_step(FileStep::Kind::kBegin, mode, as_view(path)); }
   bool end_by_reference(const ContentId& id, bool is_sent) override {
@@ -128,12 +128,12 @@ struct Recorder::State final : guest::FileSink {
   bool carried_early = false;
 
   // The open interval.
-  Stretch stretch;
+  Section section;
   std::vector<std::pair<int64_t, int64_t>> fates;  // How many, by the interval in which the packets were sent.
 
   // The next segment.
   SegmentHeader header;
-  Directory directory;
+  SegmentDirectory directory;
   ItemCoder items;
   ColumnWriters columns;
 };
@@ -175,20 +175,20 @@ void Recorder::output(uint32_t local, Instant at, guest::OutputStream stream, By
     add_output(stream == guest::OutputStream::kStdout ? guest.standard_output : guest.standard_error, at, text);
   }
   state_->items.write(Output{local, stream, at, text}, state_->columns);
-  ++state_->stretch.outputs;
+  ++state_->section.outputs;
 }
 
 void Recorder::grant(uint32_t local, Instant horizon, Instant latest_read) {
   if (state_->level == TraceLevel::kFull) {
     state_->items.write(Grant{local, horizon, latest_read}, state_->columns);
-    ++state_->stretch.grants;
+    ++state_->section.grants;
   }
 }
 
 void Recorder::port(const PortSample& sample) {
   if (state_->level != TraceLevel::kOff) {
     state_->items.write(sample, state_->columns);
-    ++state_->stretch.port_samples;
+    ++state_->section.port_samples;
   }
 }
 
@@ -203,10 +203,10 @@ void Recorder::close_interval(Instant start) {
   State& state = *state_;
   const int64_t interval = interval_of(start);
   ensure(start >= state.header.from &&
-             (state.directory.stretches.empty() || interval > state.directory.stretches.back().interval),
+             (state.directory.sections.empty() || interval > state.directory.sections.back().interval),
          "intervals were closed out of order");
   state.drain_log();
-  state.stretch.interval = interval;
+  state.section.interval = interval;
   for (uint32_t local = 0; local < state.guests.size(); ++local) {
     state.close_guest(local);
   }
@@ -214,7 +214,7 @@ void Recorder::close_interval(Instant start) {
     state.directory.unresolved[sent_in] -= count;
     state.header.lag = std::max(state.header.lag, interval - sent_in);
   }
-  state.close_stretch();
+  state.close_section();
 }
 
 size_t Recorder::pending_bytes() const {
@@ -222,20 +222,20 @@ size_t Recorder::pending_bytes() const {
   for (const ColumnWriter& column : state_->columns) {
     bytes += column.view().size();
   }
-  for (const Stretch& stretch : state_->directory.stretches) {
-    bytes += stretch.blocks.size() * sizeof(Block);
+  for (const Section& section : state_->directory.sections) {
+    bytes += section.blocks.size() * sizeof(Block);
   }
   return bytes;
 }
 
 Segment Recorder::take_segment(Instant until) {
   State& state = *state_;
-  auto& stretches = state.directory.stretches;
-  ensure(until >= state.header.from && (stretches.empty() || stretches.back().interval < interval_of(until)),
+  auto& sections = state.directory.sections;
+  ensure(until >= state.header.from && (sections.empty() || sections.back().interval < interval_of(until)),
          "a segment ends before its last interval");
-  state.close_stretch();
+  state.close_section();
   state.header.until = until;
-  state.header.first_interval = stretches.empty() ? kNoInterval : stretches.front().interval;
+  state.header.first_interval = sections.empty() ? kNoInterval : sections.front().interval;
   write_directory(state.directory, state.columns);
   Segment segment{
       .summary = {state.header.from, until, std::exchange(state.directory.unresolved, {}), state.header.sequence},
@@ -245,7 +245,7 @@ Segment Recorder::take_segment(Instant until) {
                   .sequence = state.header.sequence + 1,
                   .previous_checksum = state.header.checksum,
                   .from = until};
-  stretches.clear();
+  sections.clear();
   state.items = {};
   for (ColumnWriter& column : state.columns) {
     column.clear();

@@ -1,6 +1,6 @@
 #include "records/segment.h"
 
-#include "records/format/directory.h"
+#include "records/format/segment_directory.h"
 
 namespace simclock::records {
 

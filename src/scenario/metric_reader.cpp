@@ -5,13 +5,13 @@
 namespace simclock::scenario {
 namespace {
 
-Metric read_metric(const Field& entry, const Roster& roster) {
+Metric read_metric(const Field& entry, const GuestList& guest_list) {
   using enum Metric::Reduction;
   entry.allow_keys({"from", "match", "reduce"});
   const Field match = entry.require("match");
   Metric metric{.name = entry.key(), .pattern = match.text()};
   for (const Field& source : entry.items_of("from")) {
-    const std::vector<GuestId> guests = source.as([&](const std::string& name) { return roster.named(name); });
+    const std::vector<GuestId> guests = source.as([&](const std::string& name) { return guest_list.named(name); });
     metric.from.insert(metric.from.end(), guests.begin(), guests.end());
     metric.from_all = false;
   }
@@ -35,11 +35,11 @@ Metric read_metric(const Field& entry, const Roster& roster) {
 
 }  // namespace
 
-std::vector<Metric> read_metrics(const std::vector<Field>& entries, const Roster& roster) {
+std::vector<Metric> read_metrics(const std::vector<Field>& entries, const GuestList& guest_list) {
   std::vector<Metric> metrics;
   metrics.reserve(entries.size());
   for (const Field& entry : entries) {
-    metrics.push_back(read_metric(entry, roster));
+    metrics.push_back(read_metric(entry, guest_list));
   }
   return metrics;
 }

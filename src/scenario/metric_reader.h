@@ -3,10 +3,10 @@
 #include <vector>
 
 #include "scenario/document/field.h"
-#include "scenario/guests/roster.h"
+#include "scenario/guests/guest_list.h"
 
 namespace simclock::scenario {
 
-std::vector<Metric> read_metrics(const std::vector<Field>& entries, const Roster& roster);
+std::vector<Metric> read_metrics(const std::vector<Field>& entries, const GuestList& guest_list);
 
 }  // namespace simclock::scenario

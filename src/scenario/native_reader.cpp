@@ -98,17 +98,17 @@ Scenario read_native_scenario(const Document& document, const std::filesystem::p
   }
 
   Bundle bundle(file, scenario.bundle);
-  Roster roster(scenario.guests);
+  GuestList guest_list(scenario.guests);
   ProfileFiles profiles(file, scenario.profiles);
-  read_guests(guests, topology, link_defaults, bundle, profiles, scenario.seed, roster);
-  roster.check_connected(topology);
+  read_guests(guests, topology, link_defaults, bundle, profiles, scenario.seed, guest_list);
+  guest_list.check_connected(topology);
   if (overrides.hosts) {
-    roster.check_hosts(*overrides.hosts);
+    guest_list.check_hosts(*overrides.hosts);
   }
   uint64_t fault_seed = scenario.seed;
   root.read("fault_seed", fault_seed, parse_seed);
-  read_events(root.items_of("events"), fault_seed, roster, topology, scenario);
-  scenario.metrics = read_metrics(root.entries_of("metrics"), roster);
+  read_events(root.items_of("events"), fault_seed, guest_list, topology, scenario);
+  scenario.metrics = read_metrics(root.entries_of("metrics"), guest_list);
   return scenario;
 }
 

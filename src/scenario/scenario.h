@@ -31,7 +31,7 @@ inline constexpr const char* kBundledLoaderCache = ".ld.so.cache";
 inline constexpr Duration kNewsDelay = 100ms;
 // A run ends this long after the exit that decides it.
 inline constexpr Duration kEndDelay = kNewsDelay;
-// News of an exit must cross every shard within kEndDelay, and a window uses up part of that.
+// News of an exit must cross every worker within kEndDelay, and a window uses up part of that.
 inline constexpr Duration kMaxWindow = 50ms;
 
 struct QueueSize {

@@ -34,7 +34,7 @@ constexpr Duration kRestOfALostHost = 20s;
 constexpr uint64_t kCoordinatorBytes = 30'000'000;
 constexpr uint64_t kCoordinatorBytesForAGuest = 100'000;
 
-struct Host {
+struct StudyHost {
   cluster::Capacity capacity;  // Its share of its machine's. It has no cores if it did not answer at first.
   uint32_t lane_cores = 0;
   uint32_t used_cores = 0;  // By this study.
@@ -50,8 +50,8 @@ struct Host {
 
 class BookedLane final : public Lane {
  public:
-  BookedLane(std::vector<Host>& hosts, const cluster::Directory& directory, Cores cores)
-      : hosts_(hosts), booker_(directory), cores_(std::move(cores)) {
+  BookedLane(std::vector<StudyHost>& hosts, const cluster::AddressBook& address_book, Cores cores)
+      : hosts_(hosts), booker_(address_book), cores_(std::move(cores)) {
     for (const auto& [host, cores] : cores_) {
       hosts_[host].used_cores += cores;
     }
@@ -66,7 +66,7 @@ class BookedLane final : public Lane {
   void book() {
     const Cores taken = booker_.book(cores_);
     for (const auto& [number, cores] : cores_) {
-      Host& host = hosts_[number];
+      StudyHost& host = hosts_[number];
       if (!taken.contains(number)) {
         host.lost_until = WallClock::now() + kRestOfALostHost;
       } else if (cores > 0 && taken.at(number) + cores > host.capacity.cores) {
@@ -85,7 +85,7 @@ class BookedLane final : public Lane {
   }
 
  private:
-  std::vector<Host>& hosts_;
+  std::vector<StudyHost>& hosts_;
   cluster::Booker booker_;
   Cores cores_;
   bool is_crowded_ = false;
@@ -95,13 +95,14 @@ class ClusterLanes final : public Lanes {
  public:
   ClusterLanes(const Study& study, size_t runs)
       : file_(scenario::load_cluster_file(study.cluster_file)),
-        directory_{cluster::Key::load(file_.key_file), cluster::new_run_id(), file_.hosts, kTimeToAnswer},
+        address_book_{cluster::Key::load(file_.key_file), cluster::new_run_id(), file_.hosts, kTimeToAnswer},
         bytes_of_a_run_(study.guests * engine::cost::kAssumedGuestBytes) {
     survey();
-    const size_t answering = std::ranges::count_if(hosts_, &Host::answers);
+    const size_t answering = std::ranges::count_if(hosts_, &StudyHost::answers);
     uint64_t lanes = 0;
     uint64_t memory = 0;
-    for (Host& host : hosts_ | std::views::take(hosts_.size() - file_.spares) | std::views::filter(&Host::answers)) {
+    for (StudyHost& host :
+         hosts_ | std::views::take(hosts_.size() - file_.spares) | std::views::filter(&StudyHost::answers)) {
       const uint64_t wanted = std::min(host.capacity.memory_bytes / bytes_of_a_run_, (runs - 1) / answering + 1);
       const uint32_t cores = study.cores > 0 ? study.cores : host.capacity.cores / std::max<uint64_t>(wanted, 1);
       host.lane_cores = std::clamp(cores, 1U, host.capacity.cores);
@@ -115,27 +116,27 @@ class ClusterLanes final : public Lanes {
 
   std::unique_ptr<Lane> open(const fs::path& results, size_t waiting) override {
     const fs::path file = fs::absolute(results) += ".cluster.yaml";
-    cluster::Directory directory = directory_;
+    cluster::AddressBook address_book = address_book_;
     if (const auto begun = cluster::ResultsFolder(results).summary(); begun && fs::exists(file)) {
-      directory.run = begun->run;
-      auto lane = std::make_unique<BookedLane>(hosts_, directory, cores_named_in(file));
+      address_book.run = begun->run;
+      auto lane = std::make_unique<BookedLane>(hosts_, address_book, cores_named_in(file));
       lane->book();
       return lane;
     }
-    for (directory.run = cluster::new_run_id();;) {
+    for (address_book.run = cluster::new_run_id();;) {
       Cores cores = choose(waiting, false);
       // Other commands may keep the hosts for ever, so one run at a time shares with them.
-      const bool shares = cores.empty() && std::ranges::none_of(hosts_, &Host::used_cores);
+      const bool shares = cores.empty() && std::ranges::none_of(hosts_, &StudyHost::used_cores);
       cores = shares ? choose(waiting, true) : cores;
       if (cores.empty()) {
         return shares ? throw InputError("no host of the cluster answers") : nullptr;
       }
       add_spares(cores);
-      auto lane = std::make_unique<BookedLane>(hosts_, directory, cores);
+      auto lane = std::make_unique<BookedLane>(hosts_, address_book, cores);
       lane->book();
       if (lane->is_whole() && (shares || !lane->is_crowded())) {
         write_cluster_file(file, cores);
-        lane->arguments = {"--cluster=" + file.string(), "--id=" + directory.run,
+        lane->arguments = {"--cluster=" + file.string(), "--id=" + address_book.run,
                            fmt::format("--cores={}", std::ranges::max(std::views::values(cores)))};
         return lane;
       }
@@ -146,7 +147,7 @@ class ClusterLanes final : public Lanes {
 
  private:
   void survey() {
-    std::vector<cluster::Contact> contacts = cluster::survey(directory_, {});
+    std::vector<cluster::Contact> contacts = cluster::survey(address_book_, {});
     std::map<uint64_t, uint32_t> agents_by_machine;
     for (cluster::Contact& contact : contacts) {
       if (const auto why = contact.channel ? objection(contact.facts, {.build = cluster::build_id()}) : std::nullopt) {
@@ -162,8 +163,8 @@ class ClusterLanes final : public Lanes {
         capacity.memory_bytes /= agents_by_machine[capacity.machine];
       }
     }
-    const std::string problems = list_problems(directory_, contacts);
-    if (std::ranges::count_if(hosts_, &Host::answers) < std::min<ptrdiff_t>(std::ssize(hosts_), kLeastMembers)) {
+    const std::string problems = list_problems(address_book_, contacts);
+    if (std::ranges::count_if(hosts_, &StudyHost::answers) < std::min<ptrdiff_t>(std::ssize(hosts_), kLeastMembers)) {
       throw InputError(problems);
     }
     if (!problems.empty()) {
@@ -227,9 +228,9 @@ class ClusterLanes final : public Lanes {
   }
 
   scenario::ClusterFile file_;
-  cluster::Directory directory_;
+  cluster::AddressBook address_book_;
   uint64_t bytes_of_a_run_;
-  std::vector<Host> hosts_;
+  std::vector<StudyHost> hosts_;
   size_t most_at_once_ = 1;
 };
 

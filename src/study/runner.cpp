@@ -70,9 +70,9 @@ class InputWatch {
   std::map<fs::path, fs::file_time_type> written_at_;
 };
 
-class Runner {
+class StudyRunner {
  public:
-  Runner(const Study& study, std::span<const Point> points, const fs::path& folder)
+  StudyRunner(const Study& study, std::span<const Point> points, const fs::path& folder)
       : study_(study), folder_(folder), inputs_(study), lanes_(lanes_for(study, points.size(), folder)) {
     for (const Point& point : points) {
       waiting_.push_back(&point);
@@ -191,7 +191,7 @@ class Runner {
 
 void run_points(const Study& study, const std::vector<Point>& points, const fs::path& folder,
                 const std::function<int()>& interrupts) {
-  Runner(study, points, folder).run(interrupts);
+  StudyRunner(study, points, folder).run(interrupts);
 }
 
 }  // namespace simclock::study

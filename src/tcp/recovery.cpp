@@ -2,17 +2,17 @@
 
 namespace simclock::tcp {
 
-uint32_t Recovery::in_flight() const {
+uint32_t LossRecovery::in_flight() const {
   const uint32_t in_flight = flight_.board.in_flight();
   return in_flight - std::min(duplicates_, in_flight);
 }
 
-void Recovery::on_sent_new() {
+void LossRecovery::on_sent_new() {
   ++sent_while_reducing_;
   owes_reduction_notice_ = false;
 }
 
-void Recovery::on_resent(Instant now, Scoreboard::Number number) {
+void LossRecovery::on_resent(Instant now, Scoreboard::Number number) {
   ++sent_while_reducing_;
   first_resent_at_ = std::min(first_resent_at_, now);
   if (undo_) {
@@ -23,7 +23,7 @@ void Recovery::on_resent(Instant now, Scoreboard::Number number) {
   }
 }
 
-void Recovery::on_delivered(Instant now, const SentSegment& segment) {
+void LossRecovery::on_delivered(Instant now, const SentSegment& segment) {
   rack_.on_delivered(now, segment, flight_.round_trip);
   const bool fills_hole = highest_delivered_ && segment.range.end < *highest_delivered_;
   if (!fills_hole) {
@@ -37,7 +37,7 @@ void Recovery::on_delivered(Instant now, const SentSegment& segment) {
   }
 }
 
-void Recovery::on_ack(Instant now, const AckReport& ack, uint32_t segment_size) {
+void LossRecovery::on_ack(Instant now, const AckReport& ack, uint32_t segment_size) {
   prefers_new_data_ = false;
   note_needless_copies(ack, segment_size);
   judge_probe(ack);
@@ -76,7 +76,7 @@ void Recovery::on_ack(Instant now, const AckReport& ack, uint32_t segment_size) 
   }
 }
 
-void Recovery::note_needless_copies(const AckReport& ack, uint32_t segment_size) {
+void LossRecovery::note_needless_copies(const AckReport& ack, uint32_t segment_size) {
   const Range block = ack.duplicate_block;
   if (block.empty()) {
     return;
@@ -92,7 +92,7 @@ void Recovery::note_needless_copies(const AckReport& ack, uint32_t segment_size)
 }
 
 // A probe that was a copy either repaired a loss, which calls for a smaller window, or drew a duplicate.
-void Recovery::judge_probe(const AckReport& ack) {
+void LossRecovery::judge_probe(const AckReport& ack) {
   if (!probe_ || flight_.outstanding.begin < probe_->end) {
     return;
   }
@@ -105,7 +105,7 @@ void Recovery::judge_probe(const AckReport& ack) {
   }
 }
 
-void Recovery::count_duplicates(const AckReport& ack) {
+void LossRecovery::count_duplicates(const AckReport& ack) {
   if (has_sack_) {
     return;
   }
@@ -117,7 +117,7 @@ void Recovery::count_duplicates(const AckReport& ack) {
   }
 }
 
-void Recovery::finish_episode(const AckReport& ack) {
+void LossRecovery::finish_episode(const AckReport& ack) {
   const Sequence acknowledged = flight_.outstanding.begin;
   // The segment that carries CWR lies just past the end, and marks are echoed until it arrives.
   if (phase_ == Phase::kReducing && acknowledged > episode_end_) {
@@ -135,7 +135,7 @@ void Recovery::finish_episode(const AckReport& ack) {
 }
 
 // False while the hole has proved to be reordering, but copies are still out.
-bool Recovery::continue_recovering(const AckReport& ack) {
+bool LossRecovery::continue_recovering(const AckReport& ack) {
   if (ack.advanced && was_only_delayed(ack)) {
     rack_.on_reordering();
     if (flight_.board.resent() != 0) {
@@ -152,7 +152,7 @@ bool Recovery::continue_recovering(const AckReport& ack) {
 }
 
 // F-RTO (RFC 5682): a timeout was false if a segment that was sent only once, before it, arrives.
-void Recovery::continue_timed_out(const AckReport& ack) {
+void LossRecovery::continue_timed_out(const AckReport& ack) {
   const bool is_false_alarm = (ack.advanced && (were_all_copies_needless() || was_only_delayed(ack))) ||
                               (doubts_timeout_ && original_arrived_ && undo_);
   if (is_false_alarm) {
@@ -169,7 +169,7 @@ void Recovery::continue_timed_out(const AckReport& ack) {
   }
 }
 
-void Recovery::detect_losses(Instant now, bool advanced) {
+void LossRecovery::detect_losses(Instant now, bool advanced) {
   Scoreboard& board = flight_.board;
   if (has_sack_) {
     suspects_due_ = rack_.detect_losses(now, board, flight_.round_trip, phase_ >= Phase::kRecovering);
@@ -182,7 +182,7 @@ void Recovery::detect_losses(Instant now, bool advanced) {
   }
 }
 
-void Recovery::on_suspects_due(Instant now) {
+void LossRecovery::on_suspects_due(Instant now) {
   const uint32_t before = in_flight();
   detect_losses(now, false);
   if (in_flight() != before && phase_ != Phase::kRecovering) {
@@ -191,7 +191,7 @@ void Recovery::on_suspects_due(Instant now) {
   }
 }
 
-void Recovery::on_timeout(Instant now, bool is_repeated) {
+void LossRecovery::on_timeout(Instant now, bool is_repeated) {
   Scoreboard& board = flight_.board;
   if (board[board.first()].is_sacked()) {
     board.forget_sacks();  // The peer has thrown away what it reported.
@@ -219,12 +219,12 @@ void Recovery::on_timeout(Instant now, bool is_repeated) {
   probe_.reset();
 }
 
-bool Recovery::has_copies_out() const {
+bool LossRecovery::has_copies_out() const {
   const Scoreboard& board = flight_.board;
   return board.resent() != 0 || (!board.empty() && board[board.first()].ever_resent);
 }
 
-void Recovery::settle() {
+void LossRecovery::settle() {
   if (!has_copies_out()) {
     first_resent_at_ = kNever;
   }
@@ -232,7 +232,7 @@ void Recovery::settle() {
   phase_ = has_holes || has_copies_out() ? Phase::kDisorder : Phase::kOpen;
 }
 
-void Recovery::start_recovering(bool marked) {
+void LossRecovery::start_recovering(bool marked) {
   prepare_undo(is_reducing() || marked ? 0 : flight_.window.proven_threshold());
   if (!is_reducing()) {
     start_reducing(Signal::kLoss);
@@ -243,7 +243,7 @@ void Recovery::start_recovering(bool marked) {
   phase_ = Phase::kRecovering;
 }
 
-void Recovery::start_reducing(Signal signal) {
+void LossRecovery::start_reducing(Signal signal) {
   phase_ = Phase::kReducing;
   episode_end_ = flight_.outstanding.end;
   probe_.reset();
@@ -254,7 +254,7 @@ void Recovery::start_reducing(Signal signal) {
 }
 
 // Proportional rate reduction (RFC 6937) spreads the reduction over a round trip.
-void Recovery::reduce_in_proportion(uint32_t delivered, bool may_grow) {
+void LossRecovery::reduce_in_proportion(uint32_t delivered, bool may_grow) {
   if (delivered == 0) {
     return;
   }
@@ -272,20 +272,20 @@ void Recovery::reduce_in_proportion(uint32_t delivered, bool may_grow) {
   flight_.window.set_size(std::max<int64_t>(in_flight() + allowed, 1));
 }
 
-void Recovery::prepare_undo(uint32_t threshold) {
+void LossRecovery::prepare_undo(uint32_t threshold) {
   undo_ = {.from = flight_.outstanding.begin, .threshold = threshold, .copies = flight_.board.resent()};
 }
 
-bool Recovery::were_all_copies_needless() const {
+bool LossRecovery::were_all_copies_needless() const {
   return undo_ && undo_->copies != 0 && undo_->needless_copies >= undo_->copies;
 }
 
 // The Eifel test (RFC 3522): the peer echoes a timestamp from before the first copy.
-bool Recovery::was_only_delayed(const AckReport& ack) const {
+bool LossRecovery::was_only_delayed(const AckReport& ack) const {
   return undo_ && (first_resent_at_ == kNever || ack.echoed_at < to_timestamp_tick(first_resent_at_));
 }
 
-void Recovery::undo() {
+void LossRecovery::undo() {
   CongestionWindow& window = flight_.window;
   if (undo_ && undo_->threshold != 0) {
     window.set_size(std::max(window.size(), window_before_));

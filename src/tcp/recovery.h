@@ -12,9 +12,9 @@ enum class Phase : uint8_t { kOpen, kDisorder, kReducing, kRecovering, kTimedOut
 
 // A sender's answer to loss, reordering and congestion marks, and the undoing of it when the alarm was false.
 // A connection that has met none of these has no such object.
-class Recovery {
+class LossRecovery {
  public:
-  Recovery(Flight& flight, bool has_sack) : flight_(flight), has_sack_(has_sack) {}
+  LossRecovery(Flight& flight, bool has_sack) : flight_(flight), has_sack_(has_sack) {}
 
   [[nodiscard]] Phase phase() const { return phase_; }
   [[nodiscard]] bool is_reducing() const { return phase_ == Phase::kReducing || phase_ == Phase::kRecovering; }

@@ -31,9 +31,9 @@ void Sender::discard() {
   set_alarm(Alarm::kNone, kNever);
 }
 
-Recovery& Sender::recovery() {
+LossRecovery& Sender::recovery() {
   if (!recovery_) {
-    recovery_ = std::make_unique<Recovery>(flight_, bool{has_sack_});
+    recovery_ = std::make_unique<LossRecovery>(flight_, bool{has_sack_});
   }
   return *recovery_;
 }

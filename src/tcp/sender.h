@@ -89,7 +89,7 @@ class Sender {
   [[nodiscard]] bool holds_short_segment(const Options& options) const;
   void on_sent_new(Instant now, Range range);
   void tune_capacity();
-  Recovery& recovery();
+  LossRecovery& recovery();
 
   bool update_peer_window(const Segment& segment, uint8_t scale);
   void apply_sacks(Instant now, const Segment& segment, AckReport& ack);
@@ -110,7 +110,7 @@ class Sender {
   Instant deadline_ = kNever;
   Instant last_sent_at_;
   ByteRing buffer_;  // Starts at the first unacknowledged byte.
-  std::unique_ptr<Recovery> recovery_;
+  std::unique_ptr<LossRecovery> recovery_;
   uint32_t peer_window_ = 0;
   uint32_t largest_peer_window_ = 0;
   Sequence peer_window_from_;

@@ -19,9 +19,9 @@ DROPS = {2: "queue_full", 3: "loss", 4: "link_down", 5: "no_route", 6: "partitio
 
 # A dropped packet has no arrival and no delivery, and any other has no drop. `ends` are its addresses and ports.
 Packet = namedtuple("Packet", "sent source destination protocol ends size arrival delivered drop")
-Directory = namedtuple("Directory", "guests window payloads stretches")
+Directory = namedtuple("Directory", "guests window payloads sections")
 # `counts` are of packet runs, outputs and grants. Each block is its guest and what it adds to the digest.
-Stretch = namedtuple("Stretch", "interval counts blocks")
+Section = namedtuple("Section", "interval counts blocks")
 Output = namedtuple("Output", "time stream text")
 Grant = namedtuple("Grant", "horizon latest_read")
 
@@ -74,15 +74,15 @@ class Segment:
         return Cursor(data if plain == len(data) else zstandard.decompress(data, plain))
 
     def directory(self):
-        cursor, hashes, stretches = self.column("directory"), self.column("hashes"), []
+        cursor, hashes, sections = self.column("directory"), self.column("hashes"), []
         guests = read_guests(cursor)
         _, window, payloads = cursor.number(), cursor.number(), cursor.number()
         for _ in range(2 * cursor.number()):
             cursor.number()
         for _ in range(cursor.number()):
             interval, *counts = [cursor.number() for _ in range(6)]
-            stretches.append(Stretch(interval, counts[:3], list(read_blocks(cursor, hashes, interval, guests))))
-        return Directory(guests, window, payloads, stretches)
+            sections.append(Section(interval, counts[:3], list(read_blocks(cursor, hashes, interval, guests))))
+        return Directory(guests, window, payloads, sections)
 
 
 def read_guests(cursor):
@@ -202,13 +202,13 @@ class Library:
         for segment in self.readable(self.segments):
             histories, open_records = after[segment.previous]
             histories, open_records = {} if segment.fresh else dict(histories), list(open_records)
-            _, window, _, stretches = segment.directory()
+            _, window, _, sections = segment.directory()
             readers = {
                 "packets": read_packets(segment, window, histories),
                 "outputs": read_outputs(segment),
                 "grants": read_grants(segment),
             }
-            for interval, counts, _ in stretches:
+            for interval, counts, _ in sections:
                 for (kind, reader), count in zip(readers.items(), counts):
                     if with_packets or kind == "outputs":
                         open_records += [(kind, *next(reader)) for _ in range(count)]

@@ -146,6 +146,6 @@ def time_stops_while_a_host_is_silent(evidence):
         first, last = (
             max((segments[one].until for one in held), default=0) for held in (silence.first_held, silence.last_held)
         )
-        # A shard may lead the silent one by an interval, and its last segment may have been on its way.
+        # A worker may lead the silent one by an interval, and its last segment may have been on its way.
         if last > max(first, silence.last["virtual_ns"]) + 3 * INTERVAL:
             yield f"the other hosts recorded from {first} to {last} while {silence.host} was silent"

@@ -45,9 +45,9 @@ std::vector<std::string> orders_for(Epoch epoch) {
   const Ledger ledger{{epoch, 1}, {{{0, 1}, {1, 2}}},    {},           {},
                       checkpoint, {{1, kStart, {file}}}, {{"a", "b"}}, Outcome{}};
   const std::vector<decltype(Order::body)> bodies{Prepare{},
-                                                  Commit{ledger, Manifest{checkpoint, {{1, 2}}, {file}}},
+                                                  Commit{ledger, CheckpointManifest{checkpoint, {{1, 2}}, {file}}},
                                                   Obtain{1, Obtain::Purpose::kKeep, {{file, {1, 2}}}},
-                                                  Start{{.shards = {{0, {0, 1}}, {1, {2}}}}, checkpoint, 2},
+                                                  Start{{.workers = {{0, {0, 1}}, {1, {2}}}}, checkpoint, 2},
                                                   Hold{1},
                                                   EndHold{1, kStart + 2s},
                                                   Prune{checkpoint}};
@@ -165,7 +165,7 @@ TEST(WireFuzz, DamagedMessagesDecodeOrAreRefused) {
     EXPECT_GT(count_refused<Order>(order, random), 0U);
   }
   Promised promised{.inventory = {{"a", 1}}};
-  promised.vote.accept({}, Manifest{});
+  promised.vote.accept({}, CheckpointManifest{});
   EXPECT_GT(count_refused<Notice>(to_wire(Notice{{}, promised}), random), 0U);
   EXPECT_GT(
       count_refused<Greeting>(to_wire(Greeting{.run = "r", .purpose = Inquiry{{"a"}, HostAddress{"h", 1}}}), random),

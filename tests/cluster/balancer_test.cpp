@@ -12,7 +12,7 @@ class BalancerTest : public testing::Test {
  protected:
   BalancerTest() {
     for (HostId host = 0; host < 4; ++host) {
-      plan.shards.push_back({host, {3 * host, 3 * host + 1, 3 * host + 2}});
+      plan.workers.push_back({host, {3 * host, 3 * host + 1, 3 * host + 2}});
     }
     balancer.begin_epoch(plan);
   }
@@ -24,10 +24,10 @@ class BalancerTest : public testing::Test {
       const auto simulated = std::chrono::duration_cast<Duration>(kStep * share);
       for (HostId host = 0; host < 4; ++host) {
         Heartbeat& heartbeat = heartbeats[host];
-        heartbeat.progress.shards.resize(1, {.shard = host});
-        heartbeat.progress.shards[0].clock += simulated;
+        heartbeat.progress.workers.resize(1, {.worker = host});
+        heartbeat.progress.workers[0].clock += simulated;
         heartbeat.usage.running += simulated;
-        (host == 0 && !stands_still ? heartbeat.usage.queued : heartbeat.progress.shards[0].waited) +=
+        (host == 0 && !stands_still ? heartbeat.usage.queued : heartbeat.progress.workers[0].waited) +=
             kStep - simulated;
         heartbeat.usage.absent += host == 0 && stands_still ? kStep - simulated : 0s;
         balancer.update(host, heartbeat, now);
@@ -39,7 +39,7 @@ class BalancerTest : public testing::Test {
 
   static constexpr Duration kStep = 100ms;
   engine::Plan plan;
-  engine::Plan alternative{.shards = {{1, {0, 1, 2, 3}}, {2, {4, 5, 6, 7}}, {3, {8, 9, 10, 11}}},
+  engine::Plan alternative{.workers = {{1, {0, 1, 2, 3}}, {2, {4, 5, 6, 7}}, {3, {8, 9, 10, 11}}},
                            .predicted_slowdown = 1.4};
   bool stands_still = false;  // Then host 0 loses its time while it seems to be waiting for the others.
   Balancer balancer;

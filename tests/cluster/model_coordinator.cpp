@@ -18,22 +18,22 @@ size_t Audit::copies(const StoredFile& file) const {
 // Worked out from the segments themselves: each stretch must take up where those before it reach.
 Audit::Reach Audit::reach_of(const Ledger& ledger) const {
   Reach reach;
-  for (const Stretch& stretch : ledger.stretches) {
-    std::map<uint32_t, Instant> shards;
-    for (const StoredFile& log : stretch.logs) {
-      for (const ShardSegment& segment : std::span(hosts_.log_contents.at(log.name)).first(log.length)) {
-        shards[segment.shard] = segment.summary.until;
+  for (const EpochLogs& epoch_logs : ledger.logs_by_epoch) {
+    std::map<uint32_t, Instant> workers;
+    for (const StoredFile& log : epoch_logs.logs) {
+      for (const WorkerSegment& segment : std::span(hosts_.log_contents.at(log.name)).first(log.length)) {
+        workers[segment.worker] = segment.summary.until;
       }
     }
-    EXPECT_LE(stretch.from, reach.records);
-    const size_t count = stretch.logs.empty() ? 1 : hosts_.shards_in_epoch_of.at(stretch.logs.front().name);
-    // The last shard records the fates, an interval late.
-    if (shards.contains(count - 1)) {
-      reach.fates = std::max(reach.fates, shards[count - 1] - records::kInterval);
+    EXPECT_LE(epoch_logs.from, reach.records);
+    const size_t count = epoch_logs.logs.empty() ? 1 : hosts_.workers_in_epoch_of.at(epoch_logs.logs.front().name);
+    // The last worker records the fates, an interval late.
+    if (workers.contains(count - 1)) {
+      reach.fates = std::max(reach.fates, workers[count - 1] - records::kInterval);
     }
-    if (shards.size() == count) {
+    if (workers.size() == count) {
       reach.records =
-          std::max(reach.records, std::ranges::min_element(shards, {}, [](auto each) { return each.second; })->second);
+          std::max(reach.records, std::ranges::min_element(workers, {}, [](auto each) { return each.second; })->second);
     }
   }
   return reach;
@@ -42,8 +42,8 @@ Audit::Reach Audit::reach_of(const Ledger& ledger) const {
 void Audit::on_published(const Ledger& ledger) {
   const size_t wanted = std::min<size_t>(ledger.electorates.back().size(), 2);
   const bool saves_more = ledger.saved_until > saved_until_;
-  for (const Stretch& stretch : ledger.stretches) {
-    for (const StoredFile& log : stretch.logs) {
+  for (const EpochLogs& epoch_logs : ledger.logs_by_epoch) {
+    for (const StoredFile& log : epoch_logs.logs) {
       EXPECT_GE(copies(log), saves_more && ledger.version.sequence > 1 ? 2 : 1) << log.name;
     }
   }
@@ -191,12 +191,12 @@ void Coordinator::drop(HostId host, const std::string&, Duration rest) {
 engine::Plan Coordinator::plan(const cluster::Hosts& members) {
   const std::vector<HostId> hosts(members.begin(), members.end());
   engine::Plan plan;
-  plan.shards.resize(1 + timeline_.random.below(kGuests));
+  plan.workers.resize(1 + timeline_.random.below(kGuests));
   for (GuestId guest = 0; guest < kGuests; ++guest) {
-    plan.shards[guest % plan.shards.size()].guests.push_back(guest);
+    plan.workers[guest % plan.workers.size()].guests.push_back(guest);
   }
-  for (engine::ShardSummary& shard : plan.shards) {
-    shard.host = hosts[timeline_.random.below(hosts.size())];
+  for (engine::WorkerSummary& worker : plan.workers) {
+    worker.host = hosts[timeline_.random.below(hosts.size())];
   }
   return plan;
 }
@@ -209,7 +209,7 @@ void Coordinator::gather(const Gather& request) {
     if (!hosts_.has(request.owner, request.log)) {
       return leader.lose(request.owner, "its log is damaged");
     }
-    const std::vector<ShardSegment>& log = hosts_.log_contents.at(request.log.name);
+    const std::vector<WorkerSegment>& log = hosts_.log_contents.at(request.log.name);
     leader.on_gathered(
         {request.epoch, request.owner, request.log, {log.begin() + request.from, log.begin() + request.log.length}});
   });

@@ -40,7 +40,7 @@ struct Network {
 };
 
 // A real Leader, with modelled connections.
-class Coordinator final : private World {
+class Coordinator final : private ProtocolIo {
  public:
   Coordinator(Timeline& timeline, Hosts& hosts, Network& network, Audit& audit, const Policy& policy, bool founds);
 

@@ -200,7 +200,7 @@ void Hosts::obtain(HostId host, const Obtain& request) {
   tell(host, Obtained{request.id});
 }
 
-// Its files are left for the term to fetch, and its workers only remember what they were told.
+// Its files are left for the epoch to fetch, and its workers only remember what they were told.
 void Hosts::rehearse(HostId host, Work& rehearsal, const Order& order) {
   if (const auto* request = std::get_if<Obtain>(&order.body)) {
     const bool is_whole = all[host].disk.damaged.empty();
@@ -225,11 +225,11 @@ void Hosts::start(HostId host, const Start& order) {
     ++rehearsals_taken_over;
   }
   std::vector<std::string> needed;
-  for (uint32_t shard = 0; shard < order.network_pieces; ++shard) {
-    needed.push_back(order.from.folder() + "/" + engine::network_piece_name(shard));
+  for (uint32_t worker = 0; worker < order.network_pieces; ++worker) {
+    needed.push_back(order.from.folder() + "/" + engine::network_piece_name(worker));
   }
-  for (const engine::ShardSummary& shard : order.plan.shards) {
-    for (const GuestId guest : shard.host == host ? shard.guests : std::vector<GuestId>{}) {
+  for (const engine::WorkerSummary& worker : order.plan.workers) {
+    for (const GuestId guest : worker.host == host ? worker.guests : std::vector<GuestId>{}) {
       for (const std::string& pack : packs_needed[order.from][guest]) {
         EXPECT_NE(std::ranges::find(order.packs, pack), order.packs.end());
         needed.push_back(pack);
@@ -266,10 +266,10 @@ void Hosts::step(HostId host) {
 // No worker leads another by more than an interval.
 bool Hosts::may_advance(HostId host) {
   const Work mine = all[host].work.value_or(Work{});
-  for (const engine::ShardSummary& shard : mine.start.value_or(Start{}).plan.shards) {
-    const auto& other = all[shard.host].work;
-    if (cuts.contains(std::minmax(host, shard.host)) || !all[shard.host].up) {
-      report(host, Trouble::Kind::kPeer, shard.host);
+  for (const engine::WorkerSummary& worker : mine.start.value_or(Start{}).plan.workers) {
+    const auto& other = all[worker.host].work;
+    if (cuts.contains(std::minmax(host, worker.host)) || !all[worker.host].up) {
+      report(host, Trouble::Kind::kPeer, worker.host);
       return false;
     }
     if (!other || other->epoch != mine.epoch || !other->start || other->clock < mine.clock) {
@@ -284,18 +284,18 @@ void Hosts::record_interval(HostId host) {
   if (!work || !work->start) {
     return;
   }
-  const std::vector<engine::ShardSummary>& shards = work->start->plan.shards;
+  const std::vector<engine::WorkerSummary>& workers = work->start->plan.workers;
   const std::string name = log_name(work->epoch, host);
-  shards_in_epoch_of[name] = shards.size();
+  workers_in_epoch_of[name] = workers.size();
   const int64_t interval = work->clock.time_since_epoch() / records::kInterval;
   const Instant from = std::exchange(work->clock, work->clock + records::kInterval);
   const bool last = work->clock == kEnd;
-  for (uint32_t shard = 0; shard < shards.size(); ++shard) {
+  for (uint32_t worker = 0; worker < workers.size(); ++worker) {
     records::SegmentSummary summary{from, last ? kNever : work->clock};
-    summary.unresolved[interval] += shard == 0 && !last ? 1 : 0;
-    summary.unresolved[interval - 1] -= shard + 1 == shards.size() && interval > 0 ? 1 : 0;
-    if (shards[shard].host == host) {
-      log_contents[name].push_back({shard, summary});
+    summary.unresolved[interval] += worker == 0 && !last ? 1 : 0;
+    summary.unresolved[interval - 1] -= worker + 1 == workers.size() && interval > 0 ? 1 : 0;
+    if (workers[worker].host == host) {
+      log_contents[name].push_back({worker, summary});
     }
   }
   if (const StoredFile log{name, log_contents[name].size()}; store(host, log, true)) {
@@ -308,13 +308,13 @@ void Hosts::record_interval(HostId host) {
 
 void Hosts::write_checkpoint(HostId host) {
   const Work work = all[host].work.value_or(Work{});
-  const std::vector<engine::ShardSummary> shards = work.start.value_or(Start{}).plan.shards;
+  const std::vector<engine::WorkerSummary> workers = work.start.value_or(Start{}).plan.workers;
   const std::string folder = CheckpointId{work.epoch, work.clock}.folder() + "/";
   Checkpointed answer{work.clock};
-  for (uint32_t shard = 0; shard < shards.size(); ++shard) {
-    if (shards[shard].host == host) {
-      answer.pieces.push_back({folder + engine::network_piece_name(shard), 1});
-      for (const GuestId guest : shards[shard].guests) {
+  for (uint32_t worker = 0; worker < workers.size(); ++worker) {
+    if (workers[worker].host == host) {
+      answer.pieces.push_back({folder + engine::network_piece_name(worker), 1});
+      for (const GuestId guest : workers[worker].guests) {
         std::set<std::string>& needed = packs_needed[{work.epoch, work.clock}][guest];
         std::ranges::copy_if(packs_needed[work.builds_on][guest], std::inserter(needed, needed.end()),
                              [this](const std::string&) { return timeline_.random.chance(0.7); });

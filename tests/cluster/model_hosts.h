@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/random.h"
-#include "cluster/protocol/world.h"
+#include "cluster/protocol/protocol_io.h"
 
 namespace simclock::cluster::model {
 
@@ -93,9 +93,9 @@ class Hosts {
   std::vector<Host> all;
   std::set<std::pair<HostId, HostId>> cuts;
   // What the test knows and the protocol does not.
-  std::map<std::string, std::vector<ShardSegment>> log_contents;
+  std::map<std::string, std::vector<WorkerSegment>> log_contents;
   std::map<std::string, std::map<HostId, uint64_t>> ever_synced;
-  std::map<std::string, size_t> shards_in_epoch_of;  // By log.
+  std::map<std::string, size_t> workers_in_epoch_of;  // By log.
   std::vector<CheckpointId> prunes;
   std::vector<CheckpointId> discards;
   Version slow_after;  // Up to this ledger, syncs take no time.

@@ -281,7 +281,7 @@ TEST(Schedules, LosingAHostWithoutGuestsRepeatsNothing) {
     schedule.run_for(schedule.up_to(500ms));
     const Leader& leader = schedule.coordinators.back().leader;
     const HostId host = schedule.any_host();
-    if (leader.term() == nullptr || !leader.term()->can_dismiss(host)) {
+    if (leader.driver() == nullptr || !leader.driver()->can_dismiss(host)) {
       return;
     }
     schedule.crash(host);
@@ -303,7 +303,7 @@ TEST(Schedules, SlowDisksCostAFewRecoveriesAtMost) {
     Schedule schedule(seed, 1);
     const Duration sync_time = 1s + schedule.up_to(6s);
     // Some hosts may have synced the present ledger already.
-    schedule.hosts.slow_after = schedule.coordinators.back().leader.term()->proposal().ledger.version;
+    schedule.hosts.slow_after = schedule.coordinators.back().leader.driver()->proposal().ledger.version;
     const bool all_are_slow = seed % 2 == 0;
     const HostId victim = schedule.any_host();
     for (HostId host = 0; host < schedule.hosts.all.size(); ++host) {
@@ -343,7 +343,7 @@ TEST(Schedules, AHostThatIsNeededMayRestartAgainAndAgain) {
       schedule.run_for(350ms);
       schedule.run_until([&] {
         return !coordinator.alive() ||
-               (coordinator.leader.epoch().number > epoch && coordinator.leader.term() != nullptr);
+               (coordinator.leader.epoch().number > epoch && coordinator.leader.driver() != nullptr);
       });
     }
     const Verdict verdict = schedule.finish(coordinator);
@@ -482,7 +482,7 @@ TEST(Schedules, ARunEndsWithTwoSoundCopiesOfLogsThatRottedUnseen) {
     }
     Coordinator& coordinator = schedule.coordinators.back();
     expect_saved_to_the_end(schedule, coordinator);
-    for (const StoredFile& log : coordinator.leader.term()->proposal().ledger.logs()) {
+    for (const StoredFile& log : coordinator.leader.driver()->proposal().ledger.logs()) {
       size_t copies = 0;
       for (HostId host = 0; host < schedule.hosts.all.size(); ++host) {
         copies += schedule.hosts.has(host, log) ? 1 : 0;
@@ -511,7 +511,7 @@ TEST(Schedules, AHostThatKnowsBetterExposesRolledBackDisks) {
     Coordinator& second = schedule.add_coordinator();
     second.unreachable.insert(witness);
     schedule.run_until(
-        [&] { return !second.alive() || (second.leader.term() && second.leader.term()->has_committed()); });
+        [&] { return !second.alive() || (second.leader.driver() && second.leader.driver()->has_committed()); });
     second.unreachable.clear();
     // It returns to the running coordinator, or is there when the next one starts.
     if (seed % 2 == 0) {

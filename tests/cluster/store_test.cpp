@@ -89,7 +89,7 @@ TEST_F(FileStoreTest, DropsOnlyRecordsThatCanNeverBeCommitted) {
   std::filesystem::remove(other_run.path / cut);
   store.drop_abandoned_records(
       {.version = {{3, 7}, 1},
-       .stretches = {{1, kStart, {stored(cut, "ab"), stored(shared, "ab")}}, {3, kStart, {stored(live, "a")}}}});
+       .logs_by_epoch = {{1, kStart, {stored(cut, "ab"), stored(shared, "ab")}}, {3, kStart, {stored(live, "a")}}}});
   EXPECT_EQ(store.inventory(), (Inventory{{cut, 2}, {shared, 4}, {live, 4}, {later, 4}}));
   EXPECT_TRUE(store.holds(stored(cut, "ab")));
 }
@@ -105,7 +105,7 @@ class VoteFileTest : public testing::Test {
   VoteFileTest() {
     vote = file.vote();
     vote.promise(checkpoint.epoch);
-    vote.accept({.version = {checkpoint.epoch, 1}, .checkpoint = checkpoint}, Manifest{checkpoint, {{3, 4}}});
+    vote.accept({.version = {checkpoint.epoch, 1}, .checkpoint = checkpoint}, CheckpointManifest{checkpoint, {{3, 4}}});
     file.save(7, vote);
   }
 
@@ -151,13 +151,13 @@ TEST_F(VoteFileTest, ARollBackUnderTheAgentCostsTheVoteForGood) {
 
 TEST(LogParser, GivesTheSameSegmentsHoweverTheBytesAreCutAndStopsAtDamage) {
   Bytes log;
-  for (const auto& [shard, text] : {std::pair{3U, "first"}, {0U, "the second"}}) {
-    append(log, bytes_of(LogFrame::of(shard, std::strlen(text))));
+  for (const auto& [worker, text] : {std::pair{3U, "first"}, {0U, "the second"}}) {
+    append(log, bytes_of(LogFrame::of(worker, std::strlen(text))));
     append(log, as_view(text));
   }
   std::vector<std::string> seen;
-  const auto on_segment = [&](uint32_t shard, ByteView bytes) {
-    seen.push_back(std::to_string(shard).append(as_text(bytes)));
+  const auto on_segment = [&](uint32_t worker, ByteView bytes) {
+    seen.push_back(std::to_string(worker).append(as_text(bytes)));
   };
   LogParser parser(100);
   for (const uint8_t byte : log) {
@@ -167,7 +167,7 @@ TEST(LogParser, GivesTheSameSegmentsHoweverTheBytesAreCutAndStopsAtDamage) {
   EXPECT_EQ(parser.rewind(), 100 + log.size());
 
   const size_t second = sizeof(LogFrame) + 5;
-  log[second + offsetof(LogFrame, shard)] = 1;
+  log[second + offsetof(LogFrame, worker)] = 1;
   LogParser other(0);
   EXPECT_THROW(other.feed(log, on_segment), records::DamagedRecords);
   EXPECT_EQ(other.rewind(), second);

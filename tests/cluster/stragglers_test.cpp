@@ -38,8 +38,8 @@ class ModelCluster {
   void run(Duration span) {
     for (const WallTime end = now_ + span; now_ < end; now_ += kStep) {
       const Duration simulated = scaled(kStep, 1 / slowdown());
-      for (const engine::ShardSummary& shard : plan_.shards) {
-        report(shard, simulated);
+      for (const engine::WorkerSummary& worker : plan_.workers) {
+        report(worker, simulated);
       }
       if (const auto measured = balancer_.review(now_, [this](const Measurements& so) { return plan_by(so); })) {
         ++moves;
@@ -50,16 +50,16 @@ class ModelCluster {
 
   [[nodiscard]] double slowdown() const {
     double worst = 0;
-    for (const engine::ShardSummary& shard : plan_.shards) {
-      worst = std::max(worst, load_of(shard) / speed[shard.host]);
+    for (const engine::WorkerSummary& worker : plan_.workers) {
+      worst = std::max(worst, load_of(worker) / speed[worker.host]);
     }
     return worst;
   }
 
   [[nodiscard]] const std::vector<GuestId>& guests_of(HostId host) const {
     static const std::vector<GuestId> kNone;
-    const auto shard = std::ranges::find(plan_.shards, host, &engine::ShardSummary::host);
-    return shard == plan_.shards.end() ? kNone : shard->guests;
+    const auto worker = std::ranges::find(plan_.workers, host, &engine::WorkerSummary::host);
+    return worker == plan_.workers.end() ? kNone : worker->guests;
   }
 
   [[nodiscard]] bool keeps_sites_whole() const { return plan_.lookahead_between_hosts >= 1ms; }
@@ -74,8 +74,8 @@ class ModelCluster {
 
   static Duration scaled(Duration span, double factor) { return std::chrono::duration_cast<Duration>(span * factor); }
 
-  [[nodiscard]] double load_of(const engine::ShardSummary& shard) const {
-    return std::accumulate(shard.guests.begin(), shard.guests.end(), 0.0,
+  [[nodiscard]] double load_of(const engine::WorkerSummary& worker) const {
+    return std::accumulate(worker.guests.begin(), worker.guests.end(), 0.0,
                            [this](double sum, GuestId guest) { return sum + load[guest]; });
   }
 
@@ -93,24 +93,24 @@ class ModelCluster {
     heartbeats_.clear();
   }
 
-  void report(const engine::ShardSummary& shard, Duration simulated) {
-    Heartbeat& heartbeat = heartbeats_[shard.host];
-    heartbeat.progress.shards.resize(1, {.shard = static_cast<uint32_t>(&shard - plan_.shards.data())});
-    const Duration running = scaled(simulated, load_of(shard));
-    const Duration busy = scaled(running, 1 / speed[shard.host]);
-    heartbeat.progress.shards[0].clock += simulated;
-    heartbeat.progress.shards[0].waited += kStep - busy;
+  void report(const engine::WorkerSummary& worker, Duration simulated) {
+    Heartbeat& heartbeat = heartbeats_[worker.host];
+    heartbeat.progress.workers.resize(1, {.worker = static_cast<uint32_t>(&worker - plan_.workers.data())});
+    const Duration running = scaled(simulated, load_of(worker));
+    const Duration busy = scaled(running, 1 / speed[worker.host]);
+    heartbeat.progress.workers[0].clock += simulated;
+    heartbeat.progress.workers[0].waited += kStep - busy;
     heartbeat.usage.running += running;
     heartbeat.usage.queued += busy - running;
     heartbeat.seen_running.clear();
-    for (const GuestId guest : shard.guests) {
+    for (const GuestId guest : worker.guests) {
       for (int look = 0; look < kLooksInAStep; ++look) {
-        if (random_.chance(load[guest] / speed[shard.host] / slowdown_of_step(simulated))) {
+        if (random_.chance(load[guest] / speed[worker.host] / slowdown_of_step(simulated))) {
           heartbeat.seen_running.push_back(guest);
         }
       }
     }
-    balancer_.update(shard.host, heartbeat, now_);
+    balancer_.update(worker.host, heartbeat, now_);
   }
 
   static double slowdown_of_step(Duration simulated) { return in_seconds(kStep) / in_seconds(simulated); }

@@ -180,10 +180,10 @@ TEST_P(StoppedIdleWorker, StopsTheOthersWithinAnInterval) {
     guest.processes[0].arguments.emplace_back("mute");
   }
   const Plan plan = plan_for(sketch.scenario, hosts, 2 / hosts);
-  ASSERT_EQ(plan.shards.size(), 2);
-  ASSERT_EQ(plan.shards[1].guests, std::vector<GuestId>{1});
+  ASSERT_EQ(plan.workers.size(), 2);
+  ASSERT_EQ(plan.workers[1].guests, std::vector<GuestId>{1});
   TestCluster cluster(sketch.scenario, plan);
-  HostEngine& host = cluster.host(plan.shards[1].host);
+  HostEngine& host = cluster.host(plan.workers[1].host);
   const auto run_past = [&](Instant instant) {
     while (cluster.recorded_until() <= instant) {
       std::this_thread::sleep_for(1ms);
@@ -192,7 +192,7 @@ TEST_P(StoppedIdleWorker, StopsTheOthersWithinAnInterval) {
   const pid_t idle = [&] {
     for (run_past(kStart);;) {
       const std::vector<Pulse> pulses = host.take_pulses();
-      if (const auto found = std::ranges::find(pulses, std::optional(1U), &Pulse::shard); found != pulses.end()) {
+      if (const auto found = std::ranges::find(pulses, std::optional(1U), &Pulse::worker); found != pulses.end()) {
         return found->thread;
       }
     }
@@ -201,7 +201,7 @@ TEST_P(StoppedIdleWorker, StopsTheOthersWithinAnInterval) {
   // Longer than records are held back.
   std::this_thread::sleep_for(600ms);
   const Instant recorded_until = cluster.recorded_until();
-  EXPECT_LE(recorded_until, host.progress().shards.back().clock + 100ms);
+  EXPECT_LE(recorded_until, host.progress().workers.back().clock + 100ms);
   kill(idle, SIGCONT);
   run_past(recorded_until);
 }

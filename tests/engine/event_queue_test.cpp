@@ -1,4 +1,4 @@
-#include "engine/shard/event_queue.h"
+#include "engine/worker/event_queue.h"
 
 #include <gtest/gtest.h>
 
@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/random.h"
-#include "engine/shard/stage_queue.h"
+#include "engine/worker/stage_queue.h"
 
 namespace simclock::engine {
 namespace {

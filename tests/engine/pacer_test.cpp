@@ -6,10 +6,10 @@ namespace simclock::engine {
 namespace {
 
 TEST(Pacer, ThatAgreesToTheLastSkipLeavesAPeerNoHorizonShortOfNever) {
-  const Plan plan{.shards = {{.host = 0}, {.host = 1}}};
-  const Layout layout{.lookahead = Lookaheads(2, std::vector(2, Lookahead{.from_guests = 20us}))};
-  const auto first_memory = Exchange::create(plan, 0, {}, Rota::Sharing::kByTheHost);
-  const auto second_memory = Exchange::create(plan, 1, {}, Rota::Sharing::kByTheHost);
+  const Plan plan{.workers = {{.host = 0}, {.host = 1}}};
+  const PlanLayout layout{.lookahead = Lookaheads(2, std::vector(2, Lookahead{.from_guests = 20us}))};
+  const auto first_memory = Exchange::create(plan, 0, {}, CoreScheduler::Sharing::kByTheHost);
+  const auto second_memory = Exchange::create(plan, 1, {}, CoreScheduler::Sharing::kByTheHost);
   Exchange first(plan, 0, first_memory);
   Exchange second(plan, 1, second_memory);
   first.raise_idle_until(kNever);

@@ -25,8 +25,8 @@ PlanRequest hosts(uint32_t count, uint32_t cores) {
 
 std::set<uint32_t> hosts_used(const Plan& plan) {
   std::set<uint32_t> used;
-  for (const auto& shard : plan.shards) {
-    used.insert(shard.host);
+  for (const auto& worker : plan.workers) {
+    used.insert(worker.host);
   }
   return used;
 }
@@ -53,7 +53,7 @@ TEST(Planner, GivesAFatTreesWholePathToTheCut) {
     sketch.guest(edge);
   }
   const Plan plan = Planner(sketch.scenario).plan(hosts(4, 1));
-  EXPECT_EQ(plan.shards.size(), 4);
+  EXPECT_EQ(plan.workers.size(), 4);
   EXPECT_GE(plan.lookahead_between_hosts, 24us);
 }
 
@@ -151,8 +151,8 @@ TEST(Planner, GivesAHostNoMoreGuestsThanItHasMemoryFor) {
   request.hosts[0].memory_bytes = 150 * cost::kAssumedGuestBytes;
   request.hosts[1].memory_bytes = 1000 * cost::kAssumedGuestBytes;
   size_t on_the_small_host = 0;
-  for (const auto& shard : Planner(sketch.scenario).plan(request).shards) {
-    on_the_small_host += shard.host == 0 ? shard.guests.size() : 0;
+  for (const auto& worker : Planner(sketch.scenario).plan(request).workers) {
+    on_the_small_host += worker.host == 0 ? worker.guests.size() : 0;
   }
   EXPECT_EQ(on_the_small_host, 150);
 }
@@ -163,8 +163,8 @@ TEST(Planner, GivesTheBusiestMetroTheFastestHost) {
   request.hosts[3].speed = 1.4;
   request.guest_load.assign(sketch.scenario.guests.size(), 0.025);
   std::fill_n(request.guest_load.begin(), 150, 0.035);
-  for (const auto& shard : Planner(sketch.scenario).plan(request).shards) {
-    EXPECT_EQ(shard.host == 3, shard.guests.front() < 150);
+  for (const auto& worker : Planner(sketch.scenario).plan(request).workers) {
+    EXPECT_EQ(worker.host == 3, worker.guests.front() < 150);
   }
 }
 
@@ -187,8 +187,8 @@ TEST(Planner, SpreadLeavesNoHostWithTwiceTheOthersGuestsAfterALoss) {
   request.hosts[3].cores = 0;
   const Plan plan = planner.plan(request);
   std::map<uint32_t, size_t> guests;
-  for (const ShardSummary& shard : plan.shards) {
-    guests[shard.host] += shard.guests.size();
+  for (const WorkerSummary& worker : plan.workers) {
+    guests[worker.host] += worker.guests.size();
   }
   for (const auto& [host, count] : guests) {
     EXPECT_LE(count * guests.size(), 1.5 * sketch.scenario.guests.size());
@@ -215,8 +215,8 @@ TEST(Planner, GivesASlowHostFewerGuests) {
   PlanRequest request = hosts(2, 1);
   request.hosts[0].speed = 0.2;
   const Plan plan = Planner(sketch.scenario).plan(request);
-  EXPECT_EQ(plan.shards.at(0).guests.size(), 16);
-  EXPECT_EQ(plan.shards.at(1).guests.size(), 80);
+  EXPECT_EQ(plan.workers.at(0).guests.size(), 16);
+  EXPECT_EQ(plan.workers.at(1).guests.size(), 80);
 }
 
 // Its guests are `gap` links apart.
@@ -235,13 +235,13 @@ Sketch mesh(Duration shortest, uint32_t gap = 10) {
 
 double largest_share_of_ports(const Plan& plan) {
   double all = 0;
-  std::ranges::for_each(plan.shards, [&](const ShardSummary& shard) { all += shard.ports; });
-  return std::ranges::max(plan.shards, {}, &ShardSummary::ports).ports / all;
+  std::ranges::for_each(plan.workers, [&](const WorkerSummary& worker) { all += worker.ports; });
+  return std::ranges::max(plan.workers, {}, &WorkerSummary::ports).ports / all;
 }
 
 void expect_spread_over_four_workers(const Plan& plan) {
-  ASSERT_GE(plan.shards.size(), 4);
-  const auto [least, most] = std::ranges::minmax(plan.shards, {}, &ShardSummary::ports);
+  ASSERT_GE(plan.workers.size(), 4);
+  const auto [least, most] = std::ranges::minmax(plan.workers, {}, &WorkerSummary::ports);
   EXPECT_LT(most.ports, 3 * least.ports);
   EXPECT_GE(plan.lookahead_between_workers, 8us);
 }
@@ -277,13 +277,13 @@ TEST(Planner, HonoursPinsAndNeverPutsOneSlotTwiceInAWorker) {
   for (auto& guest : sketch.scenario.guests) {
     guest.host = guest.host.value_or(0);
   }
-  for (const auto& shard : Planner(sketch.scenario).plan(hosts(2, 1)).shards) {
+  for (const auto& worker : Planner(sketch.scenario).plan(hosts(2, 1)).workers) {
     std::set<uint32_t> slots;
-    for (const GuestId guest : shard.guests) {
-      EXPECT_EQ(sketch.scenario.guests[guest].host, shard.host);
+    for (const GuestId guest : worker.guests) {
+      EXPECT_EQ(sketch.scenario.guests[guest].host, worker.host);
       EXPECT_TRUE(slots.insert(order.ranks[guest] % guest::kSlotCount).second);
     }
-    EXPECT_LE(shard.guests.size(), 450);
+    EXPECT_LE(worker.guests.size(), 450);
   }
 }
 

@@ -63,11 +63,11 @@ uint64_t Outcome::packets() const {
 
 TestCluster::TestCluster(const scenario::Scenario& scenario, const Plan& plan,
                          const std::optional<RestorePoint>& restore)
-    : shard_count_(plan.shards.size()), restored_(restore.value_or(RestorePoint{})) {
+    : worker_count_(plan.workers.size()), restored_(restore.value_or(RestorePoint{})) {
   std::signal(SIGPIPE, SIG_IGN);
   std::map<uint32_t, std::map<uint32_t, std::unique_ptr<PeerLink>>> links;
-  for (const auto& shard : plan.shards) {
-    links[shard.host];
+  for (const auto& worker : plan.workers) {
+    links[worker.host];
   }
   for (auto a = links.begin(); a != links.end(); ++a) {
     for (auto b = std::next(a); b != links.end(); ++b) {
@@ -83,7 +83,7 @@ TestCluster::TestCluster(const scenario::Scenario& scenario, const Plan& plan,
   for (auto& [host, peers] : links) {
     // Every other host's workers take turns on one core.
     const auto cpus =
-        host % 2 == 1 && plan.shards.size() > links.size() ? std::vector{sched_getcpu()} : std::vector<int>{};
+        host % 2 == 1 && plan.workers.size() > links.size() ? std::vector{sched_getcpu()} : std::vector<int>{};
     const HostJob job{.scenario = scenario,
                       .plan = plan,
                       .host = host,
@@ -127,7 +127,7 @@ std::vector<Event> TestCluster::await() {
         return {};
       }
     }
-    if (found.size() == shard_count_) {
+    if (found.size() == worker_count_) {
       std::erase_if(events_, [](const EngineEvent& event) { return std::holds_alternative<Event>(event); });
       return found;
     }
@@ -147,7 +147,7 @@ std::optional<RestorePoint> TestCluster::checkpoint(Instant earliest, const std:
     host->checkpoint(at, folder, restored_.at);
   }
   const std::vector<CheckpointWritten> written = await<CheckpointWritten>();
-  RestorePoint point{at, folder, static_cast<uint32_t>(shard_count_), restored_.packs};
+  RestorePoint point{at, folder, static_cast<uint32_t>(worker_count_), restored_.packs};
   for (const CheckpointWritten& share : written) {
     for (const std::string& piece : share.pieces) {
       point.packs.push_back(folder / piece);
@@ -167,7 +167,7 @@ Outcome TestCluster::finish() {
     }
   }
   if (ends.size() != 1) {
-    throw std::runtime_error("the shards ended at different instants");
+    throw std::runtime_error("the workers ended at different instants");
   }
   outcome.end = *ends.begin();
   std::ranges::sort(outcome.failures);

@@ -28,16 +28,16 @@ class TestCluster {
   Outcome finish();
   [[nodiscard]] uint64_t messages() const;
   HostEngine& host(uint32_t number) { return *hosts_.at(number); }
-  // How far the records of any shard go.
+  // How far the records of any worker go.
   Instant recorded_until();
 
  private:
   void on_event(EngineEvent event);
-  // Waits until every shard has given an event of this kind, or any has finished.
+  // Waits until every worker has given an event of this kind, or any has finished.
   template <class Event>
   std::vector<Event> await();
 
-  size_t shard_count_;
+  size_t worker_count_;
   RestorePoint restored_;
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -66,9 +66,9 @@ namespace {
 
 constexpr int kStops = 20'000;
 
-struct CountingObserver final : Observer {
+struct CountingObserver final : InstructionObserver {
   [[nodiscard]] bool wants_more() const override { return seen < wanted; }
-  void see(const Sighting&, const Registers&) override { ++seen; }
+  void see(const SeenInstruction&, const Registers&) override { ++seen; }
 
   uint64_t seen = 0;
   uint64_t wanted = 0;

@@ -120,7 +120,7 @@ TEST(Logs, JoinPiecesIntoLinesAndMergeByTime) {
                    {0, kStart + 2ms, "one\n\ntwo\n", guest::OutputStream::kStderr},
                    {0, kStart + 3ms, "getpid()\n", guest::OutputStream::kStrace},
                    {2, kStart + 250ms, " a line\nno newline"}};
-  const ResultsFolder folder(story, {.shards = {{2, 3}, {0, 1}}});
+  const ResultsFolder folder(story, {.workers = {{2, 3}, {0, 1}}});
   EXPECT_EQ(logs_of(folder),
             "   0.002000000 g0 stderr one\n"
             "   0.002000000 g0 stderr \n"
@@ -151,7 +151,7 @@ TEST(Logs, FollowARunThroughARecoveryToItsEnd) {
   const auto started = sink.started.get_future();
   auto follower = std::async(std::launch::async, [&] { write_logs(SavedRun(folder.path), {}, false, true, sink); });
   started.wait();
-  add_all(writer, record(story, {.number = 1, .shards = {{0, 1}, {2, 3}}, .from = kStart + 200ms}));
+  add_all(writer, record(story, {.number = 1, .workers = {{0, 1}, {2, 3}}, .from = kStart + 200ms}));
   writer.finish(story.end);
   follower.get();
   EXPECT_EQ(sink.text, logs_of(ResultsFolder(story)));
@@ -159,7 +159,7 @@ TEST(Logs, FollowARunThroughARecoveryToItsEnd) {
 
 std::string diff_of(const Story& a, const Story& b) {
   const ResultsFolder first(a);
-  const ResultsFolder second(b, {.shards = {{0, 3}, {1, 2}}});
+  const ResultsFolder second(b, {.workers = {{0, 3}, {1, 2}}});
   const Comparison comparison = compare_runs(SavedRun(first.path), SavedRun(second.path));
   EXPECT_EQ(comparison.same, first.totals.digest == second.totals.digest);
   return comparison.text;

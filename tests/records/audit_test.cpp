@@ -10,7 +10,7 @@ namespace {
 namespace fs = std::filesystem;
 using testing::HasSubstr;
 
-const Epoch kTwoWorkers{.shards = {{0, 1}, {2, 3}}};
+const Epoch kTwoWorkers{.workers = {{0, 1}, {2, 3}}};
 
 Audit audit_of(const ResultsFolder& folder) {
   SavedRun run(folder.path);
@@ -69,7 +69,7 @@ TEST(Audit, FailsOnAMissingSegment) {
 
 TEST(Audit, FailsOnATapeThatTheManifestLeavesOut) {
   const ResultsFolder folder(make_story(), kTwoWorkers);
-  Manifest manifest = read_manifest(folder.path);
+  RecordsManifest manifest = read_manifest(folder.path);
   manifest.tapes.erase({0, 1});
   write_manifest(folder.path, manifest);
   const Audit result = audit_of(folder);

@@ -100,7 +100,7 @@ TEST(Format, SteadyTrafficTakesUnderTwelveBytesAPacket) {
 
 TEST(Segment, CarriesItsSummary) {
   std::map<int64_t, int64_t> unresolved;
-  for (const auto& [tape, segment] : record(make_story(), {.shards = {{0, 2}, {1, 3}}, .early_segments = true})) {
+  for (const auto& [tape, segment] : record(make_story(), {.workers = {{0, 2}, {1, 3}}, .early_segments = true})) {
     const SegmentSummary summary = check_segment(segment.file);
     EXPECT_EQ(
         std::tie(summary.from, summary.until, summary.unresolved, summary.sequence),

@@ -114,7 +114,7 @@ TEST(Fuzz, ReadersRefuseOrReadSpoiltSegments) {
       files.push_back(repack(each.segment.file, previous, files.size() == victim, random));
       tape += as_text(files.back());
     }
-    Manifest manifest = read_manifest(sound.path);
+    RecordsManifest manifest = read_manifest(sound.path);
     manifest.tapes.at({}).bytes = tape.size();
     manifest.tapes.at({}).files_at = 0;
     write_manifest(folder.path, manifest);
@@ -130,7 +130,7 @@ TEST(Fuzz, ReadersRefuseOrReadSpoiltSegments) {
 TEST(Fuzz, ReadersRefuseOrReadASpoiltManifest) {
   const Story story = make_story("trace: full", 100);
   const ResultsFolder sound(story);
-  const ResultsFolder folder(story, {.shards = {{0, 1}, {2, 3}}});
+  const ResultsFolder folder(story, {.workers = {{0, 1}, {2, 3}}});
   const std::string manifest = folder.read("records/manifest.json");
   Random random(1, "manifest");
   int refused = 0;

@@ -51,7 +51,7 @@ TEST(Results, HoldOutputFilesAndTotals) {
 TEST(Results, DoNotDependOnPlacementOrCuts) {
   const Story story = make_story();
   const ResultsFolder reference(story);
-  expect_same_results(ResultsFolder(story, {.shards = {{3}, {1, 0}, {}, {2}}, .intervals_in_segment = 1}), reference);
+  expect_same_results(ResultsFolder(story, {.workers = {{3}, {1, 0}, {}, {2}}, .intervals_in_segment = 1}), reference);
   expect_same_results(ResultsFolder(story, {.intervals_in_segment = 50, .early_segments = true}), reference);
 }
 
@@ -122,7 +122,7 @@ TEST(Results, OfAFailedRunShowNothingPastTheWatermark) {
   const Instant saved = kStart + 300ms;
   ResultsFolder folder;
   ResultsWriter writer(folder.path, story.scenario);
-  add_all(writer, record(story, {.shards = {{0, 1}, {2, 3}}, .until = kStart + 600ms}));
+  add_all(writer, record(story, {.workers = {{0, 1}, {2, 3}}, .until = kStart + 600ms}));
   EXPECT_EQ(writer.publish(saved), saved);
   folder.write_summary("failed", saved, writer.totals());
 
@@ -158,7 +158,7 @@ TEST(Results, GoOnFromAnOldFolderWhoseTapeWasTorn) {
   EXPECT_EQ(writer.segments_held({0, 0}), 2);
   EXPECT_EQ(folder.read("guests/g1/stdout"), "tick 1\ntick 5\ntick 9\n");
   add_all(writer, first_epoch);
-  add_all(writer, record(story, {.number = 1, .shards = {{0, 1}, {2, 3}}, .from = kStart + 500ms}));
+  add_all(writer, record(story, {.number = 1, .workers = {{0, 1}, {2, 3}}, .from = kStart + 500ms}));
   writer.finish(story.end);
   folder.write_summary("completed", story.end, writer.totals());
   expect_same_results(folder, ResultsFolder(story));
@@ -245,7 +245,7 @@ TEST(Results, KeepFilesInsideTheirGuestsFolder) {
 
 std::optional<Divergence> repeat(const Story& first, const Story& second, Instant checkpoint = kStart) {
   BlockIndex index(first.scenario);
-  for (const auto& each : record(first, {.shards = {{0, 1}, {2, 3}}, .until = kStart + 700ms})) {
+  for (const auto& each : record(first, {.workers = {{0, 1}, {2, 3}}, .until = kStart + 700ms})) {
     EXPECT_FALSE(index.add(each.segment.file));
   }
   index.forget_before(checkpoint);

@@ -140,10 +140,10 @@ guests: {g: {count: 4, at: [a, b], run: /bin/true}}
 std::vector<TapeSegment> record(const Story& story, const Epoch& epoch) {
   std::vector<TapeSegment> segments;
   const Instant drained = std::max(story.end, story.packets.empty() ? kStart : story.packets.back().arrival + 1ns);
-  for (uint32_t shard = 0; shard < epoch.shards.size(); ++shard) {
-    const std::vector<GuestId>& guests = epoch.shards[shard];
+  for (uint32_t worker = 0; worker < epoch.workers.size(); ++worker) {
+    const std::vector<GuestId>& guests = epoch.workers[worker];
     Recorder recorder(story.scenario, guests, epoch.from);
-    const auto cut = [&](Instant until) { segments.push_back({{epoch.number, shard}, recorder.take_segment(until)}); };
+    const auto cut = [&](Instant until) { segments.push_back({{epoch.number, worker}, recorder.take_segment(until)}); };
     Instant start = epoch.from;
     for (int count = 1; start < std::min(drained, epoch.until); start += kInterval, ++count) {
       play(story, guests, start, start + kInterval / 2, recorder);
@@ -151,7 +151,7 @@ std::vector<TapeSegment> record(const Story& story, const Epoch& epoch) {
         cut(start);
       }
       play(story, guests, start + kInterval / 2, start + kInterval, recorder);
-      recorder.port({.port = shard, .packets = 1, .bytes = 100});
+      recorder.port({.port = worker, .packets = 1, .bytes = 100});
       if (start + kInterval > story.end) {
         recorder.ends_at(story.end);
       }

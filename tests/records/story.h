@@ -70,7 +70,7 @@ Bytes tcp_packet(Ipv4Address source, Ipv4Address destination, const TcpFields& f
 
 struct Epoch {
   uint64_t number = 0;
-  std::vector<std::vector<GuestId>> shards = {{0, 1, 2, 3}};
+  std::vector<std::vector<GuestId>> workers = {{0, 1, 2, 3}};
   Instant from;
   Instant until = kNever;
   int intervals_in_segment = 2;

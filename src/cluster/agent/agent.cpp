@@ -50,7 +50,7 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, const std::sha
   // Orders wait for the disk, and the coordinator must hear from a host whose disk is only slow.
   const std::jthread pulse([&](const std::stop_token& stop) {
     StallWatch watch(folder);
-    while (sleep_for(std::min(session->directory.host_timeout / 20, 2 * StallWatch::kLookEvery), stop)) {
+    while (sleep_for(std::min(session->address_book.host_timeout / 20, 2 * StallWatch::kLookEvery), stop)) {
       if (auto stall = watch.look_at_disk_waits(WallClock::now())) {
         session->tell({}, std::move(*stall));
       } else {
@@ -58,7 +58,7 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, const std::sha
       }
     }
   });
-  Lane orders;
+  MailboxThread orders;
   std::string cause;
   try {
     session->link->listen([&](const std::string& message) {
@@ -169,7 +169,7 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   const auto join = hear<Join>(*channel, {kTimeToJoin});
   const std::string setup_file = receive_setup(*channel, join.setup_bytes);
   Session session{.host = join.host,
-                  .directory = {key_, id, join.addresses, std::clamp<Duration>(join.host_timeout, 20ms, 24h)}};
+                  .address_book = {key_, id, join.addresses, std::clamp<Duration>(join.host_timeout, 20ms, 24h)}};
   Joined joined;
   try {
     joined.vote = while_reassuring(*channel, patience, folder, [&] {
@@ -182,7 +182,7 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   }
 
   say(*channel, joined, {kTimeToJoin});
-  break_when_cut_off(channel->descriptor(), kTimeoutsToKeepWorking * session.directory.host_timeout);
+  break_when_cut_off(channel->descriptor(), kTimeoutsToKeepWorking * session.address_book.host_timeout);
   session.link = std::make_shared<Duplex>(std::move(channel));
   log_(fmt::format("joined run {} as {}", id, host_name(join.host)));
   const std::string cause = follow_orders(*run, folder, std::make_shared<const Session>(std::move(session)));

@@ -4,7 +4,7 @@
 
 #include "cluster/protocol/messages.h"
 #include "cluster/store/setup.h"
-#include "cluster/transport/directory.h"
+#include "cluster/transport/address_book.h"
 #include "cluster/transport/duplex.h"
 #include "cluster/transport/wire.h"
 
@@ -14,7 +14,7 @@ namespace simclock::cluster {
 struct Session {
   std::shared_ptr<Duplex> link;
   HostId host = 0;
-  Directory directory;
+  AddressBook address_book;
   std::shared_ptr<const Setup> setup;
 
   void tell(Epoch epoch, decltype(Notice::body) body) const {

@@ -24,7 +24,7 @@ struct Unreachable : std::runtime_error {
 Copier::Copier(Assignment assignment, FileStore& store, size_t threads)
     : assignment_(std::move(assignment)), store_(store) {
   for (size_t thread = 0; thread < threads; ++thread) {
-    remotes_.emplace_back(assignment_.session->directory);
+    remotes_.emplace_back(assignment_.session->address_book);
   }
 }
 

@@ -25,7 +25,7 @@ class Copier {
   Assignment assignment_;
   FileStore& store_;
   std::vector<RemoteFiles> remotes_;  // One for each thread.
-  Lane lane_;
+  MailboxThread lane_;
 };
 
 }  // namespace simclock::cluster

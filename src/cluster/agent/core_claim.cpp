@@ -55,7 +55,7 @@ CoreClaim::CoreClaim(size_t wanted) : locks_(open_lock_file()) {
     cpus_.clear();
     locks_ = {};
   }
-  // Neighbouring shards talk most, and neighbouring cores share a cache.
+  // Neighbouring workers talk most, and neighbouring cores share a cache.
   std::ranges::sort(cpus_);
 }
 

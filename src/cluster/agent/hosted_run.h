@@ -59,7 +59,7 @@ class HostedRun {
   FileStore store_;
   VoteFile vote_file_;
   std::future<void> storing_setup_;
-  Lane janitor_;  // Removing gigabytes must not hold up a vote.
+  MailboxThread janitor_;  // Removing gigabytes must not hold up a vote.
   std::unique_ptr<Work> work_;
   std::unique_ptr<Work> rehearsal_;  // Of an epoch that has not been promised. Only while there is work.
 };

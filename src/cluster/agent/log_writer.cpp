@@ -29,7 +29,7 @@ void LogWriter::append(engine::Recorded segment, const std::stop_token& stop) {
   if (!segment.sightings.empty()) {
     frames.push_back({kSightingsFrame, encode_sightings({assignment_.session->host, std::move(segment.sightings)})});
   }
-  frames.push_back({segment.shard, std::move(segment.segment.file)});
+  frames.push_back({segment.worker, std::move(segment.segment.file)});
   std::unique_lock lock(mutex_);
   changed_.wait(lock, stop, [this] { return appended_ - acknowledged_ < kMostUncommitted; });
   for (Frame& frame : frames) {
@@ -41,8 +41,8 @@ void LogWriter::append(engine::Recorded segment, const std::stop_token& stop) {
 
 void LogWriter::acknowledge(const Ledger& ledger) {
   const std::scoped_lock lock(mutex_);
-  for (const Stretch& stretch : ledger.stretches) {
-    for (const StoredFile& log : stretch.logs) {
+  for (const EpochLogs& epoch_logs : ledger.logs_by_epoch) {
+    for (const StoredFile& log : epoch_logs.logs) {
       acknowledged_ = log.name == name_ ? log.length : acknowledged_;
     }
   }
@@ -68,8 +68,8 @@ void LogWriter::write_until(const std::stop_token& stop) {
       throw std::runtime_error(path.string() + " was removed or changed");
     }
     bundle_.check();
-    for (const auto& [shard, bytes] : batch) {
-      const LogFrame frame = LogFrame::of(shard, bytes.size());
+    for (const auto& [worker, bytes] : batch) {
+      const LogFrame frame = LogFrame::of(worker, bytes.size());
       for (const ByteView part : {bytes_of(frame), ByteView(bytes)}) {
         log.write_all(part);
         checksum.add(part);

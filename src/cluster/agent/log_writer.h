@@ -25,7 +25,7 @@ class LogWriter {
 
  private:
   struct Frame {
-    uint32_t shard = 0;
+    uint32_t worker = 0;
     Bytes bytes;
   };
 

@@ -17,7 +17,7 @@ constexpr Duration kRoundTripWorthCompressing = 300us;
 
 void PeerLinks::add(HostId peer, std::unique_ptr<Channel> channel) {
   // A stalled run sends nothing, so only the kernel's probes can tell a cut from a wait.
-  break_when_cut_off(channel->descriptor(), assignment_.session->directory.host_timeout);
+  break_when_cut_off(channel->descriptor(), assignment_.session->address_book.host_timeout);
   if (least_round_trip(channel->descriptor()) >= kRoundTripWorthCompressing) {
     channel->compress_with(compressor_);
   }
@@ -29,7 +29,7 @@ void PeerLinks::add(HostId peer, std::unique_ptr<Channel> channel) {
 void PeerLinks::call(HostId peer, const std::stop_token& stop) {
   const Session& session = *assignment_.session;
   try {
-    add(peer, session.directory.call(peer, PeerCall{assignment_.epoch, session.host}, stop));
+    add(peer, session.address_book.call(peer, PeerCall{assignment_.epoch, session.host}, stop));
   } catch (const NetworkError& error) {
     if (!stop.stop_requested()) {
       assignment_.tell(

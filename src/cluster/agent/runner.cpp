@@ -24,8 +24,8 @@ constexpr Duration kTellEvery = 100ms;
 
 int64_t slowest_interval(const engine::HostProgress& progress) {
   Instant slowest = kNever;
-  for (const engine::ShardProgress& shard : progress.shards) {
-    slowest = std::min(slowest, shard.clock);
+  for (const engine::WorkerProgress& worker : progress.workers) {
+    slowest = std::min(slowest, worker.clock);
   }
   return records::interval_of(slowest);
 }
@@ -66,7 +66,7 @@ Runner::Runner(Assignment assignment, FileStore& store, Copier& copier, PeerLink
       peers_(peers),
       start_(std::move(start)),
       scratch_(std::move(scratch)),
-      shards_(std::ranges::count(start_.plan.shards, assignment_.session->host, &engine::ShardSummary::host)),
+      workers_(std::ranges::count(start_.plan.workers, assignment_.session->host, &engine::WorkerSummary::host)),
       log_(assignment_, store),
       thread_([this](const std::stop_token& stop) {
         try {
@@ -105,7 +105,7 @@ engine::HostJob Runner::prepare_job() {
 }
 
 size_t Runner::cores_wanted(const engine::Plan& plan) const {
-  const size_t workers = plan.shares_memory ? plan.shards.size() : shards_;
+  const size_t workers = plan.shares_memory ? plan.workers.size() : workers_;
   const size_t limit =
       assignment_.session->setup->settings.core_limit * (plan.shares_memory ? plan.neighbours.size() : 1);
   return std::min({workers, allowed_cpus().size(), limit == 0 ? workers : limit});
@@ -200,10 +200,10 @@ void Runner::report_holdups(const engine::HostProgress& progress) {
   if (auto stall = stall_watch_.look_at(engine_->take_pulses(), WallClock::now())) {
     assignment_.tell(std::move(*stall));
   }
-  for (const engine::ShardProgress& shard : progress.shards) {
-    const bool same_grant = std::exchange(grants_seen_[shard.shard], shard.grants) == shard.grants;
-    if (const auto guest = same_grant && shard.running ? shard.running : shard.creeping) {
-      if (LastCalls last{*guest, engine_->last_calls(shard.shard, *guest)}; !last.calls.empty()) {
+  for (const engine::WorkerProgress& worker : progress.workers) {
+    const bool same_grant = std::exchange(grants_seen_[worker.worker], worker.grants) == worker.grants;
+    if (const auto guest = same_grant && worker.running ? worker.running : worker.creeping) {
+      if (LastCalls last{*guest, engine_->last_calls(worker.worker, *guest)}; !last.calls.empty()) {
         assignment_.tell(std::move(last));
       }
     }
@@ -254,7 +254,7 @@ void Runner::end_hold(EndHold order) {
 
 void Runner::on_event(engine::Holding event) {
   holding_.push_back(event.at);
-  if (round_ && holding_.size() == shards_) {
+  if (round_ && holding_.size() == workers_) {
     assignment_.tell(Held{*round_, std::ranges::max(holding_)});
   }
 }
@@ -266,7 +266,7 @@ void Runner::on_event(const engine::CheckpointWritten& event) {
   writing_since_ = std::min(writing_since_, event.began);
   checkpoint_fits_ &= event.fits;
   packs_.insert(event.packs.begin(), event.packs.end());
-  if (++checkpointed_ % shards_ == 0) {
+  if (++checkpointed_ % workers_ == 0) {
     const Duration cost = WallClock::now() - std::exchange(writing_since_, WallTime::max());
     std::vector<std::string> pieces = std::exchange(pieces_, {});
     Checkpointed answer{.at = event.at, .cost = cost, .packs = std::exchange(packs_, {})};
@@ -285,7 +285,7 @@ void Runner::on_event(engine::Finished event) {
   outcome_.end = event.end;
   outcome_.failures.insert(outcome_.failures.end(), event.failures.begin(), event.failures.end());
   outcome_.reports.merge(event.reports);
-  if (++finished_ == shards_) {
+  if (++finished_ == workers_) {
     assignment_.tell(watch_.next_heartbeat(engine_->progress()));
     assignment_.tell(Done{std::move(outcome_)});
   }

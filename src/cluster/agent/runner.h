@@ -45,7 +45,7 @@ class Runner {
   PeerLinks& peers_;
   Start start_;
   std::filesystem::path scratch_;
-  size_t shards_;
+  size_t workers_;
   LogWriter log_;
   std::atomic<uint64_t> memory_bytes_{0};
 
@@ -63,7 +63,7 @@ class Runner {
   Outcome outcome_;
   WorkerWatch watch_;
   StallWatch stall_watch_{store_.folder()};
-  std::map<uint32_t, uint64_t> grants_seen_;  // By shard.
+  std::map<uint32_t, uint64_t> grants_seen_;  // By worker.
 
   Mailbox mailbox_;
   std::jthread thread_;

@@ -74,8 +74,8 @@ std::optional<Stall> StallWatch::look_at(const std::vector<engine::Pulse>& pulse
   std::vector<Subject> subjects;
   subjects.reserve(pulses.size());
   for (const engine::Pulse& pulse : pulses) {
-    subjects.push_back({pulse.shard ? Stall{Stall::Part::kWorker, fmt::format("worker {}", *pulse.shard)}
-                                    : Stall{Stall::Part::kAgent, "its relay"},
+    subjects.push_back({pulse.worker ? Stall{Stall::Part::kWorker, fmt::format("worker {}", *pulse.worker)}
+                                     : Stall{Stall::Part::kAgent, "its relay"},
                         pulse.thread, pulse.count});
   }
   return look(std::move(subjects), now);

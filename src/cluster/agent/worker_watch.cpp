@@ -33,9 +33,9 @@ void WorkerWatch::glance(const engine::HostProgress& progress, WallTime now) {
   if (const Duration gap = now - std::exchange(glanced_at_, now); gap > kGapThatIsAnAbsence) {
     usage_.absent += gap;
   }
-  for (const engine::ShardProgress& shard : progress.shards) {
-    if (shard.running) {
-      seen_running_.push_back(*shard.running);
+  for (const engine::WorkerProgress& worker : progress.workers) {
+    if (worker.running) {
+      seen_running_.push_back(*worker.running);
     }
   }
 }

@@ -2,7 +2,7 @@
 
 // How what a run has agreed on and shown goes into summary.json and usage.json.
 
-#include "cluster/coordinator/archive.h"
+#include "cluster/coordinator/record_gatherer.h"
 #include "cluster/results/documents.h"
 
 namespace simclock::cluster {

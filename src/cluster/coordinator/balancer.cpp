@@ -15,19 +15,19 @@ constexpr double kMovedBytesPerSecond = 5e8;
 
 // The slowdown if keeping step cost nothing: that of the busiest worker, or of the busiest host's cores together.
 // And while a host stands still all do, however few guests it has.
-double bottleneck_of(const std::vector<engine::ShardSummary>& shards, const LoadMeter::Reading& reading) {
+double bottleneck_of(const std::vector<engine::WorkerSummary>& workers, const LoadMeter::Reading& reading) {
   const Measurements& measured = reading.measured;
   double worst = 0;
   std::map<HostId, double> load_on_a_core;
-  for (const engine::ShardSummary& shard : shards) {
+  for (const engine::WorkerSummary& worker : workers) {
     double load = 0;
-    for (const GuestId guest : shard.guests) {
+    for (const GuestId guest : worker.guests) {
       load += measured.guest_load[guest];
     }
-    const auto speed = measured.speed.find(shard.host);
+    const auto speed = measured.speed.find(worker.host);
     load /= speed == measured.speed.end() ? 1 : speed->second;
-    worst = std::max({worst, load, load_on_a_core[shard.host] += load / shard.host_cores});
-    if (const auto absence = reading.absence.find(shard.host); absence != reading.absence.end()) {
+    worst = std::max({worst, load, load_on_a_core[worker.host] += load / worker.host_cores});
+    if (const auto absence = reading.absence.find(worker.host); absence != reading.absence.end()) {
       worst = std::max(worst, absence->second * reading.slowdown);
     }
   }
@@ -38,7 +38,7 @@ double bottleneck_of(const std::vector<engine::ShardSummary>& shards, const Load
 
 void Balancer::begin_epoch(const engine::Plan& plan) {
   meter_.begin_epoch(plan);
-  shards_ = plan.shards;
+  workers_ = plan.workers;
   seconds_lost_ = 0;
   has_asked_ = false;
 }
@@ -50,8 +50,8 @@ void Balancer::look_away(WallTime now) {
 
 // Both must agree: the first leaves out the cost of keeping in step, and the second is only a model of it.
 double Balancer::gain_from(const engine::Plan& plan, const LoadMeter::Reading& reading) const {
-  const double bottleneck = bottleneck_of(shards_, reading);
-  const double relief = bottleneck - bottleneck_of(plan.shards, reading);
+  const double bottleneck = bottleneck_of(workers_, reading);
+  const double relief = bottleneck - bottleneck_of(plan.workers, reading);
   // Where the bottleneck is most of the slowdown, the waits that it causes go with it.
   const double waits_too = bottleneck > reading.slowdown / 2 ? std::max(reading.slowdown / bottleneck, 1.0) : 1;
   return std::min(relief * waits_too, reading.slowdown - plan.predicted_slowdown);

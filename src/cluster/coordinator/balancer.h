@@ -31,7 +31,7 @@ class Balancer {
   [[nodiscard]] double seconds_to_move() const;
 
   LoadMeter meter_;
-  std::vector<engine::ShardSummary> shards_;
+  std::vector<engine::WorkerSummary> workers_;
   Measurements in_force_;
   std::optional<BeforeMove> before_move_;  // Until the move has been seen to do no harm.
   WallTime reviewed_at_;

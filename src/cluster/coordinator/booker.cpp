@@ -9,8 +9,9 @@
 namespace simclock::cluster {
 
 // A missed booking costs only speed, so it must not hold up a recovery for long.
-Booker::Booker(Directory directory) : directory_(std::move(directory)), channels_(directory_.addresses.size()) {
-  directory_.host_timeout = std::min<Duration>(directory_.host_timeout, 2s);
+Booker::Booker(AddressBook address_book)
+    : address_book_(std::move(address_book)), channels_(address_book_.addresses.size()) {
+  address_book_.host_timeout = std::min<Duration>(address_book_.host_timeout, 2s);
 }
 
 std::map<HostId, uint32_t> Booker::book(const std::map<HostId, uint32_t>& cores) {
@@ -22,9 +23,9 @@ std::map<HostId, uint32_t> Booker::book(const std::map<HostId, uint32_t>& cores)
       return;
     }
     try {
-      channel = channel ? std::move(channel) : directory_.call(host, BookingCall{}, {});
-      say(*channel, BookingRequest{wanted->second}, {directory_.host_timeout});
-      const auto others = hear<BookedByOthers>(*channel, {directory_.host_timeout});
+      channel = channel ? std::move(channel) : address_book_.call(host, BookingCall{}, {});
+      say(*channel, BookingRequest{wanted->second}, {address_book_.host_timeout});
+      const auto others = hear<BookedByOthers>(*channel, {address_book_.host_timeout});
       taken[host] = wanted->second > 0 ? others.earlier : others.all;
       channels_[host] = std::move(channel);
     } catch (const NetworkError&) {

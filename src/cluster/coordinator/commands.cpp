@@ -35,16 +35,17 @@ void tidy_local_hosts(const ResultsFolder& folder, const Summary& summary) {
 }
 
 Summary coordinate(const Invocation& invocation, ResultsFolder& folder, Site& site, const SetupFile& setup,
-                   Placer& placer, Archive& archive, Summary summary, Coordinator::Beginning beginning) {
-  site.directory().host_timeout = setup.setup.settings.host_timeout;
+                   PlanSource& plan_source, RecordGatherer& gatherer, Summary summary,
+                   Coordinator::Beginning beginning) {
+  site.address_book().host_timeout = setup.setup.settings.host_timeout;
   if (!summary.cluster_file.empty()) {
-    placer.share_hosts(site.directory());
+    plan_source.share_hosts(site.address_book());
   }
   summary.build = build_text(setup.setup.build);
   Reporter reporter(folder, setup.setup.scenario, std::move(summary), site.host_entries(), invocation.observer,
                     invocation.began);
-  archive.take_sent_files_from(std::bind_front(&SentSources::copy, &setup.sent));
-  Coordinator coordinator(site.directory(), setup, placer, archive, reporter);
+  gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, &setup.sent));
+  Coordinator coordinator(site.address_book(), setup, plan_source, gatherer, reporter);
   summary = coordinator.run(std::move(beginning), [&] {
     site.reap();
     return invocation.interrupts();
@@ -56,16 +57,16 @@ Summary coordinate(const Invocation& invocation, ResultsFolder& folder, Site& si
 Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std::string& id,
                  const scenario::Scenario& scenario, const RunSettings& settings, uint32_t local_hosts) {
   Site site(invocation.cluster_file, folder.path(), local_hosts, id);
-  Placer placer(scenario, settings);
-  placer.start_planner();
+  PlanSource plan_source(scenario, settings);
+  plan_source.start_planner();
   auto [setup, contacts] = site.survey_for_new_run(scenario, settings);
   const fs::path& cluster_file = invocation.cluster_file;
   if (cluster_file.empty()) {
-    share_sent_files_in_study(folder.path(), setup, site.directory());
+    share_sent_files_in_study(folder.path(), setup, site.address_book());
   }
   History founding = founding_history(setup.hosts);
-  Archive archive(folder.path(), scenario);
-  return coordinate(invocation, folder, site, SetupFile(std::move(setup), site.directory()), placer, archive,
+  RecordGatherer gatherer(folder.path(), scenario);
+  return coordinate(invocation, folder, site, SetupFile(std::move(setup), site.address_book()), plan_source, gatherer,
                     {.run = id, .cluster_file = cluster_file.empty() ? "" : fs::absolute(cluster_file)},
                     {.contacts = std::move(contacts), .seed = std::move(founding), .is_new_run = true});
 }
@@ -113,19 +114,20 @@ Setup fetch_known_setup(const ResultsFolder& folder, const Site& site, const std
 
 // Returns what to found the run on, unless it goes on from the hosts' own ledgers. Throws CannotResume.
 std::optional<History> choose_seed(const Resumption& resumption, const Setup& setup,
-                                   const std::map<HostId, Vote>& votes, const Archive& archive, Summary& summary) {
-  std::optional<History> history = resumption.as_new_run ? choose_history(votes, archive) : newest_history(votes);
+                                   const std::map<HostId, Vote>& votes, const RecordGatherer& gatherer,
+                                   Summary& summary) {
+  std::optional<History> history = resumption.as_new_run ? choose_history(votes, gatherer) : newest_history(votes);
   if (!history && !resumption.as_new_run) {
     // The first coordinator was stopped before its first commit, unless the folder knows better.
     History founding = founding_history(setup.hosts);
-    const bool may_found = archive.last_epoch() == 0 && summary.virtual_seconds == 0 && summary.saved_until_ns == 0;
+    const bool may_found = gatherer.last_epoch() == 0 && summary.virtual_seconds == 0 && summary.saved_until_ns == 0;
     return may_found && !lacking_quorum(founding.ledger, votes) ? std::optional(std::move(founding)) : std::nullopt;
   }
   History chosen = std::move(history).value_or(History{});
   if (!resumption.as_new_run && lacking_quorum(chosen.ledger, votes)) {
     return std::nullopt;  // The leader says which hosts are missing.
   }
-  if (const auto conflict = archive.conflict_with(chosen.ledger)) {
+  if (const auto conflict = gatherer.conflict_with(chosen.ledger)) {
     throw CannotResume(*conflict);
   }
   if (const auto forgotten = find_forgotten_records(chosen.ledger, summary)) {
@@ -147,28 +149,28 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
     throw InputError("this is a different build of simclock from the one that began the run, and could not repeat it");
   }
   resumption.adjust(stored.settings);
-  const SetupFile setup(std::move(stored), site.directory());
+  const SetupFile setup(std::move(stored), site.address_book());
   Coordinator::Beginning beginning;
   if (resumption.as_new_run) {
     // The folder keeps the old id until the new run has shown that it can go on.
-    beginning.adopts = std::exchange(site.directory().run, new_run_id());
+    beginning.adopts = std::exchange(site.address_book().run, new_run_id());
   }
-  Placer placer(setup.setup.scenario, setup.setup.settings);
-  placer.start_planner();
+  PlanSource plan_source(setup.setup.scenario, setup.setup.settings);
+  plan_source.start_planner();
   beginning.contacts.resize(surveyed.size());
   in_parallel(surveyed.size(), surveyed.size(), [&](size_t host, size_t) {
-    beginning.contacts[host] = surveyed[host].channel ? inquire(site.directory(), host, setup.fingerprinted_files())
+    beginning.contacts[host] = surveyed[host].channel ? inquire(site.address_book(), host, setup.fingerprinted_files())
                                                       : Contact{.problem = surveyed[host].problem};
   });
-  Archive archive(folder.path(), setup.setup.scenario);
+  RecordGatherer gatherer(folder.path(), setup.setup.scenario);
   try {
-    beginning.seed = choose_seed(resumption, setup.setup, votes_of(surveyed), archive, summary);
+    beginning.seed = choose_seed(resumption, setup.setup, votes_of(surveyed), gatherer, summary);
   } catch (const CannotResume&) {
-    archive.close();
-    describe_shown(summary, archive.shown());
+    gatherer.close();
+    describe_shown(summary, gatherer.shown());
     throw;
   }
-  return coordinate(invocation, folder, site, setup, placer, archive, summary, std::move(beginning));
+  return coordinate(invocation, folder, site, setup, plan_source, gatherer, summary, std::move(beginning));
 }
 
 void describe_collected(Summary& summary, const Ledger& ledger, const scenario::Scenario& scenario, bool whole) {
@@ -187,18 +189,18 @@ void describe_collected(Summary& summary, const Ledger& ledger, const scenario::
 }
 
 // Returns what is wrong, if saved records are lost.
-std::optional<std::string> gather_saved(Archive& archive, Ledger ledger, Site& site,
+std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger, Site& site,
                                         const std::map<HostId, Vote>& votes, const scenario::Scenario& scenario,
                                         Summary& summary) {
   std::string loss;
   try {
-    archive.catch_up(ledger, site.directory(), hosts_of(voters_of(votes)), {});
+    gatherer.catch_up(ledger, site.address_book(), hosts_of(voters_of(votes)), {});
   } catch (const LogUnavailable& error) {
     loss = fmt::format(": {}", error.what());
     ledger.outcome.reset();
   }
-  const Shown shown = archive.publish(ledger);
-  archive.close();
+  const Shown shown = gatherer.publish(ledger);
+  gatherer.close();
   const Instant promised = std::min(std::max(at_ns(summary.saved_until_ns), ledger.shown_until), shown.run_end);
   describe_shown(summary, shown);
   describe_collected(summary, ledger, scenario, loss.empty());
@@ -273,21 +275,21 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
   if (!newest_history(votes)) {
     throw std::runtime_error("no host that answers has saved anything of run " + summary.run);
   }
-  Archive archive(folder.path(), setup.scenario);
-  archive.take_sent_files_from(std::bind_front(&SentSources::copy, SentSources(setup, site.directory())));
-  Ledger ledger = choose_history(votes, archive).value_or(History{}).ledger;
-  const auto conflict = archive.conflict_with(ledger);
+  RecordGatherer gatherer(folder.path(), setup.scenario);
+  gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, SentSources(setup, site.address_book())));
+  Ledger ledger = choose_history(votes, gatherer).value_or(History{}).ledger;
+  const auto conflict = gatherer.conflict_with(ledger);
   // The folder then has all that these hosts do, and more.
   if (const auto forgotten = find_forgotten_records(ledger, summary); conflict || forgotten) {
     add_warning(summary, conflict.value_or(forgotten.value_or("")));
-    if (conflict || archive.shown().until >= at_ns(summary.saved_until_ns)) {
+    if (conflict || gatherer.shown().until >= at_ns(summary.saved_until_ns)) {
       folder.write(summary);
       throw std::runtime_error(conflict.value_or(forgotten.value_or("")));
     }
   }
   summary.hosts = std::max<uint64_t>(summary.hosts, setup.hosts);
   summary.build = build_text(setup.build);
-  std::optional<std::string> failure = gather_saved(archive, ledger, site, votes, setup.scenario, summary);
+  std::optional<std::string> failure = gather_saved(gatherer, ledger, site, votes, setup.scenario, summary);
   describe_events(summary, setup.scenario, folder.path());
   describe_metrics(summary, setup.scenario, folder.path());
   if (const auto single_copy = find_single_copy(ledger, inventories_of(contacts))) {

@@ -14,7 +14,7 @@ namespace simclock::cluster {
 struct Invocation {
   std::filesystem::path results;
   std::filesystem::path cluster_file;  // Empty for local agents; for a run that exists, for those that it had.
-  Observer observer;
+  RunObserver observer;
   std::function<int()> interrupts;  // How often the user has asked to stop.
   WallTime began;
 };

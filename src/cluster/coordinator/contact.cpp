@@ -55,11 +55,11 @@ void send_lacking(Contact& contact, const SentSources& sent, size_t source, cons
 
 }  // namespace
 
-SetupFile::SetupFile(Setup contents, const Directory& directory)
+SetupFile::SetupFile(Setup contents, const AddressBook& address_book)
     : setup(std::move(contents)),
       bytes(encode_setup(setup)),
       checksum(setup_checksum(bytes).value_or(0)),
-      sent(setup, directory) {}
+      sent(setup, address_book) {}
 
 std::vector<std::string> SetupFile::fingerprinted_files() const {
   std::vector<std::string> files;
@@ -69,34 +69,35 @@ std::vector<std::string> SetupFile::fingerprinted_files() const {
   return files;
 }
 
-Contact inquire(const Directory& directory, HostId host, const std::vector<std::string>& files,
+Contact inquire(const AddressBook& address_book, HostId host, const std::vector<std::string>& files,
                 const std::stop_token& stop) {
   Inquiry inquiry{files};
-  if (const HostId next = (host + 1) % directory.addresses.size();
-      next != host && !directory.addresses[next].host.empty()) {
-    inquiry.neighbour = directory.addresses[next];
-    inquiry.time_cores = std::ranges::any_of(
-        directory.addresses, [&](const HostAddress& other) { return other.host != directory.addresses[host].host; });
+  if (const HostId next = (host + 1) % address_book.addresses.size();
+      next != host && !address_book.addresses[next].host.empty()) {
+    inquiry.neighbour = address_book.addresses[next];
+    inquiry.time_cores = std::ranges::any_of(address_book.addresses, [&](const HostAddress& other) {
+      return other.host != address_book.addresses[host].host;
+    });
   }
   Contact contact;
   try {
-    contact.channel = directory.call(host, inquiry, stop);
-    contact.facts = hear<Facts>(*contact.channel, {directory.host_timeout, stop});
+    contact.channel = address_book.call(host, inquiry, stop);
+    contact.facts = hear<Facts>(*contact.channel, {address_book.host_timeout, stop});
   } catch (const NetworkError& error) {
     contact.reject(error.what());
   }
   return contact;
 }
 
-std::vector<Contact> survey(const Directory& directory, const std::vector<std::string>& files) {
-  std::vector<Contact> contacts(directory.addresses.size());
+std::vector<Contact> survey(const AddressBook& address_book, const std::vector<std::string>& files) {
+  std::vector<Contact> contacts(address_book.addresses.size());
   in_parallel(contacts.size(), contacts.size(),
-              [&](size_t host, size_t) { contacts[host] = inquire(directory, host, files); });
+              [&](size_t host, size_t) { contacts[host] = inquire(address_book, host, files); });
   std::map<uint64_t, HostId> first_with;
   for (HostId host = 0; host < contacts.size(); ++host) {
     const HostId first = first_with.emplace(contacts[host].facts.instance, host).first->second;
     if (first != host && contacts[host].facts.instance != 0) {
-      contacts[host] = {.problem = "it is the same agent as " + directory.addresses[first].text()};
+      contacts[host] = {.problem = "it is the same agent as " + address_book.addresses[first].text()};
     }
   }
   return contacts;
@@ -170,12 +171,12 @@ void enlist(Contact& contact, Join join, const SetupFile& setup, const std::stop
   }
 }
 
-std::string list_problems(const Directory& directory, const std::vector<Contact>& contacts) {
+std::string list_problems(const AddressBook& address_book, const std::vector<Contact>& contacts) {
   std::vector<std::string> lines;
   for (HostId host = 0; host < contacts.size(); ++host) {
     if (!contacts[host].channel) {
       lines.push_back(
-          fmt::format("{} ({}): {}", host_name(host), directory.addresses[host].text(), contacts[host].problem));
+          fmt::format("{} ({}): {}", host_name(host), address_book.addresses[host].text(), contacts[host].problem));
     }
   }
   return fmt::format("{}", fmt::join(lines, "\n"));

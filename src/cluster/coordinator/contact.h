@@ -9,7 +9,7 @@
 
 #include "cluster/coordinator/sent_sources.h"
 #include "cluster/store/setup.h"
-#include "cluster/transport/directory.h"
+#include "cluster/transport/address_book.h"
 
 namespace simclock::cluster {
 
@@ -27,7 +27,7 @@ struct Contact {
 
 // A run's setup, and the same as hosts store it.
 struct SetupFile {
-  SetupFile(Setup contents, const Directory& directory);
+  SetupFile(Setup contents, const AddressBook& address_book);
 
   Setup setup;
   std::string bytes;
@@ -37,10 +37,10 @@ struct SetupFile {
   [[nodiscard]] std::vector<std::string> fingerprinted_files() const;
 };
 
-Contact inquire(const Directory& directory, HostId host, const std::vector<std::string>& files,
+Contact inquire(const AddressBook& address_book, HostId host, const std::vector<std::string>& files,
                 const std::stop_token& stop = {});
 // Of all hosts at once.
-std::vector<Contact> survey(const Directory& directory, const std::vector<std::string>& files);
+std::vector<Contact> survey(const AddressBook& address_book, const std::vector<std::string>& files);
 
 // What most of the hosts have, so that it is the odd one out that gets named.
 Fingerprints usual_fingerprints(const std::vector<Contact>& contacts);
@@ -53,6 +53,6 @@ std::optional<std::string> objection(const Facts& facts, const Setup& setup);
 void enlist(Contact& contact, Join join, const SetupFile& setup, const std::stop_token& stop = {});
 
 // "host1 (rack1-b:7400): ..." for each host with a problem, one a line.
-std::string list_problems(const Directory& directory, const std::vector<Contact>& contacts);
+std::string list_problems(const AddressBook& address_book, const std::vector<Contact>& contacts);
 
 }  // namespace simclock::cluster

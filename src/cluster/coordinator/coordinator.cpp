@@ -17,24 +17,24 @@ constexpr size_t kReaders = 16;
 // A few local hosts are there for a second copy. More are there to try out a cluster, and talk as its hosts would.
 constexpr size_t kMostHostsToShareMemory = 4;
 
-Policy policy_for(const Setup& setup, const Archive& archive) {
+Policy policy_for(const Setup& setup, const RecordGatherer& gatherer) {
   return {.coordinator = static_cast<uint32_t>(random_id()),
           .repeatable = is_repeatable(setup.scenario),
-          .epochs_used = archive.last_epoch(),
+          .epochs_used = gatherer.last_epoch(),
           .checkpoint_every = setup.settings.checkpoint_every,
           .host_timeout = setup.settings.host_timeout};
 }
 
 }  // namespace
 
-Coordinator::Coordinator(const Directory& directory, const SetupFile& setup, Placer& placer, Archive& archive,
-                         Reporter& reporter)
-    : directory_(directory),
+Coordinator::Coordinator(const AddressBook& address_book, const SetupFile& setup, PlanSource& plan_source,
+                         RecordGatherer& gatherer, Reporter& reporter)
+    : address_book_(address_book),
       setup_(setup),
-      placer_(placer),
-      archive_(archive),
+      plan_source_(plan_source),
+      gatherer_(gatherer),
       reporter_(reporter),
-      leader_(policy_for(setup.setup, archive), *this, WallClock::now()) {}
+      leader_(policy_for(setup.setup, gatherer), *this, WallClock::now()) {}
 
 template <class Work>
 auto Coordinator::while_reporting(Work work) {
@@ -71,34 +71,35 @@ Summary Coordinator::run(Beginning beginning, const std::function<int()>& interr
   };
   attempt([this] { while_reporting([this] { publisher_.reset(); }); });
   if (committed_ && caught_up_) {
-    attempt(
-        [this] { reporter_.on_shown(*committed_, while_reporting([this] { return archive_.publish(*committed_); })); });
+    attempt([this] {
+      reporter_.on_shown(*committed_, while_reporting([this] { return gatherer_.publish(*committed_); }));
+    });
   }
-  attempt([this] { while_reporting([this] { archive_.close(); }); });
+  attempt([this] { while_reporting([this] { gatherer_.close(); }); });
   if (stuck_guest_) {
-    attempt([this, guest = *stuck_guest_] { archive_.add_unsaved_calls(guest, last_calls_[guest]); });
+    attempt([this, guest = *stuck_guest_] { gatherer_.add_unsaved_calls(guest, last_calls_[guest]); });
   }
-  return reporter_.conclude(leader_, verdict, archive_.shown());
+  return reporter_.conclude(leader_, verdict, gatherer_.shown());
 }
 
 void Coordinator::connect(Beginning& beginning) {
   std::vector<Contact>& contacts = beginning.contacts;
   const auto join_of = [&](HostId host) {
-    return Join{host, directory_.addresses, directory_.host_timeout, 0, beginning.adopts};
+    return Join{host, address_book_.addresses, address_book_.host_timeout, 0, beginning.adopts};
   };
   in_parallel(contacts.size(), contacts.size(),
               [&](size_t host, size_t) { enlist(contacts[host], join_of(host), setup_); });
   // The hosts have passed their checks, so one that fails now is left out, as it would be later.
   if (beginning.is_new_run &&
       std::ranges::none_of(contacts, [](const Contact& each) { return each.channel != nullptr; })) {
-    throw InputError(list_problems(directory_, contacts));
+    throw InputError(list_problems(address_book_, contacts));
   }
   leader_.tick(WallClock::now());
   for (HostId host = 0; host < contacts.size(); ++host) {
     if (!contacts[host].channel) {
       on_rejected(host, contacts[host].problem);
     }
-    links_.emplace_back(directory_, setup_, join_of(host), std::move(contacts[host]), mailbox_,
+    links_.emplace_back(address_book_, setup_, join_of(host), std::move(contacts[host]), mailbox_,
                         static_cast<Listener&>(*this));
   }
 }
@@ -133,7 +134,7 @@ void Coordinator::interrupt() {
 }
 
 void Coordinator::watch_guests() {
-  const auto stuck = leader_.term() != nullptr ? reporter_.board().stuck_guest() : std::nullopt;
+  const auto stuck = leader_.driver() != nullptr ? reporter_.board().stuck_guest() : std::nullopt;
   if (!stuck || stuck->lasting <= setup_.setup.settings.stuck_timeout) {
     return;
   }
@@ -148,18 +149,18 @@ void Coordinator::watch_guests() {
 }
 
 void Coordinator::watch_balance(WallTime now) {
-  const Term* term = leader_.term();
-  if (term != nullptr && term->writing_checkpoint()) {
+  const EpochDriver* driver = leader_.driver();
+  if (driver != nullptr && driver->writing_checkpoint()) {
     return balancer_.look_away(now);
   }
-  if (term == nullptr || now < next_review_) {
+  if (driver == nullptr || now < next_review_) {
     return;
   }
   const auto sketch = [&](const Measurements& measured) {
-    return while_reporting([&] { return placer_.sketch(term->team().members, measured); });
+    return while_reporting([&] { return plan_source_.sketch(driver->team().members, measured); });
   };
   if (auto measured = balancer_.review(now, sketch)) {
-    placer_.note_measurements(std::move(*measured));
+    plan_source_.note_measurements(std::move(*measured));
     reporter_.on_move();
     leader_.replan();
   }
@@ -177,13 +178,13 @@ void Coordinator::drop(HostId host, const std::string& cause, Duration rest) {
 }
 
 engine::Plan Coordinator::plan(const Hosts& members) {
-  engine::Plan plan = while_reporting([&] { return placer_.plan(members); });
-  plan.shares_memory = directory_.is_local && plan.neighbours.size() <= kMostHostsToShareMemory;
+  engine::Plan plan = while_reporting([&] { return plan_source_.plan(members); });
+  plan.shares_memory = address_book_.is_local && plan.neighbours.size() <= kMostHostsToShareMemory;
   return plan;
 }
 
 void Coordinator::take_back_plan() {
-  while_reporting([&] { placer_.take_back_plan(); });
+  while_reporting([&] { plan_source_.take_back_plan(); });
 }
 
 void Coordinator::adopt(const Hosts& members, const engine::Plan& plan) {
@@ -193,11 +194,11 @@ void Coordinator::adopt(const Hosts& members, const engine::Plan& plan) {
 }
 
 void Coordinator::gather(const Gather& request) {
-  Reader& reader = readers_.try_emplace(request.owner % kReaders, directory_).first->second;
+  Reader& reader = readers_.try_emplace(request.owner % kReaders, address_book_).first->second;
   reader.lane.post([this, &reader, request](const std::stop_token& stop) {
     try {
       mailbox_.post(
-          [this, gathered = archive_.gather(request, reader.remote, stop)] { leader_.on_gathered(gathered); });
+          [this, gathered = gatherer_.gather(request, reader.remote, stop)] { leader_.on_gathered(gathered); });
     } catch (const LogUnavailable& error) {
       mailbox_.post([this, request, cause = std::string(error.what())] {
         if (request.epoch == leader_.epoch()) {
@@ -211,13 +212,13 @@ void Coordinator::gather(const Gather& request) {
 }
 
 void Coordinator::catch_up(const Ledger& ledger) {
-  const Hosts sources = hosts_of(leader_.term()->team().voters);
+  const Hosts sources = hosts_of(leader_.driver()->team().voters);
   publisher_->post([this, ledger, sources](const std::stop_token& stop) {
     try {
-      archive_.catch_up(ledger, directory_, sources, stop);
+      gatherer_.catch_up(ledger, address_book_, sources, stop);
       mailbox_.post([this] {
         if (adopts_) {
-          reporter_.on_new_id(directory_.run);
+          reporter_.on_new_id(address_book_.run);
         }
         caught_up_ = true;
         publish(Ledger(*committed_));
@@ -236,7 +237,7 @@ void Coordinator::publish(const Ledger& ledger) {
   }
   publisher_->post([this, ledger](const std::stop_token&) {
     try {
-      mailbox_.post([this, ledger, shown = archive_.publish(ledger)] { reporter_.on_shown(ledger, shown); });
+      mailbox_.post([this, ledger, shown = gatherer_.publish(ledger)] { reporter_.on_shown(ledger, shown); });
     } catch (const std::exception& error) {
       fail_later(error.what());
     }
@@ -244,16 +245,16 @@ void Coordinator::publish(const Ledger& ledger) {
 }
 
 void Coordinator::on_joined(HostId host, const Contact& contact) {
-  placer_.note_host(host, contact.facts);
+  plan_source_.note_host(host, contact.facts);
   reporter_.on_joined(host, contact.facts);
-  leader_.on_connected(host, placer_.machine_of(host), contact.joined.vote);
+  leader_.on_connected(host, plan_source_.machine_of(host), contact.joined.vote);
 }
 
 void Coordinator::on_rejected(HostId host, const std::string& problem) { reporter_.on_rejected(host, problem); }
 
 void Coordinator::on_notice(HostId host, const Notice& notice) {
   const auto* heartbeat = std::get_if<Heartbeat>(&notice.body);
-  if (heartbeat != nullptr && notice.epoch == leader_.epoch() && leader_.term() != nullptr) {
+  if (heartbeat != nullptr && notice.epoch == leader_.epoch() && leader_.driver() != nullptr) {
     reporter_.on_heartbeat(host, *heartbeat, leader_.stall_of(host) != nullptr);
     balancer_.update(host, *heartbeat, WallClock::now());
     if (const auto clock = reporter_.board().clock()) {

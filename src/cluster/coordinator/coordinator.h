@@ -5,13 +5,13 @@
 #include <optional>
 
 #include "cluster/coordinator/host_link.h"
-#include "cluster/coordinator/placer.h"
+#include "cluster/coordinator/plan_source.h"
 #include "cluster/coordinator/reporter.h"
 
 namespace simclock::cluster {
 
 // Gives the protocol its sockets, disk and clock. All decisions are made on the thread that calls run.
-class Coordinator final : private World, private HostLink::Listener {
+class Coordinator final : private ProtocolIo, private HostLink::Listener {
  public:
   struct Beginning {
     std::vector<Contact> contacts;  // That have answered an inquiry, or say why not.
@@ -20,7 +20,8 @@ class Coordinator final : private World, private HostLink::Listener {
     bool is_new_run = false;
   };
 
-  Coordinator(const Directory& directory, const SetupFile& setup, Placer& placer, Archive& archive, Reporter& reporter);
+  Coordinator(const AddressBook& address_book, const SetupFile& setup, PlanSource& plan_source,
+              RecordGatherer& gatherer, Reporter& reporter);
 
   // `interrupts` counts the times that the user has asked to stop, and is called often.
   // Throws InputError if nothing could be started.
@@ -29,9 +30,9 @@ class Coordinator final : private World, private HostLink::Listener {
  private:
   // Reads the live logs of some of the hosts.
   struct Reader {
-    explicit Reader(const Directory& directory) : remote(directory) {}
+    explicit Reader(const AddressBook& address_book) : remote(address_book) {}
     RemoteFiles remote;
-    Lane lane;
+    MailboxThread lane;
   };
 
   // Does slow work on another thread, so that progress.jsonl has no gap.
@@ -51,7 +52,7 @@ class Coordinator final : private World, private HostLink::Listener {
   void adopt(const Hosts& members, const engine::Plan& plan) override;
   void gather(const Gather& request) override;
   void catch_up(const Ledger& ledger) override;
-  [[nodiscard]] Fingerprints files_read() const override { return archive_.files_read(); }
+  [[nodiscard]] Fingerprints files_read() const override { return gatherer_.files_read(); }
   void publish(const Ledger& ledger) override;
   void warn(const std::string& warning) override { reporter_.warn_at_once(warning); }
 
@@ -60,10 +61,10 @@ class Coordinator final : private World, private HostLink::Listener {
   void on_notice(HostId host, const Notice& notice) override;
   void on_broken(HostId host, const std::string& cause) override { leader_.lose(host, cause); }
 
-  const Directory& directory_;
+  const AddressBook& address_book_;
   const SetupFile& setup_;
-  Placer& placer_;
-  Archive& archive_;
+  PlanSource& plan_source_;
+  RecordGatherer& gatherer_;
   Reporter& reporter_;
   Mailbox mailbox_;
   Leader leader_;
@@ -76,7 +77,7 @@ class Coordinator final : private World, private HostLink::Listener {
   std::map<GuestId, std::vector<engine::TracedCall>> last_calls_;
   std::deque<HostLink> links_;
   std::map<size_t, Reader> readers_;
-  std::optional<Lane> publisher_{std::in_place};
+  std::optional<MailboxThread> publisher_{std::in_place};
 };
 
 }  // namespace simclock::cluster

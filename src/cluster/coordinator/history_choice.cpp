@@ -9,10 +9,10 @@
 
 namespace simclock::cluster {
 
-std::optional<History> choose_history(const std::map<HostId, Vote>& votes, const Archive& archive) {
+std::optional<History> choose_history(const std::map<HostId, Vote>& votes, const RecordGatherer& gatherer) {
   std::map<HostId, Vote> fitting = votes;
   std::erase_if(fitting, [&](const auto& each) {
-    return !each.second.accepted || archive.conflict_with(each.second.accepted->ledger);
+    return !each.second.accepted || gatherer.conflict_with(each.second.accepted->ledger);
   });
   return newest_history(fitting.empty() ? votes : fitting);
 }

@@ -6,13 +6,13 @@
 #include <optional>
 #include <string>
 
-#include "cluster/coordinator/archive.h"
+#include "cluster/coordinator/record_gatherer.h"
 #include "cluster/results/documents.h"
 
 namespace simclock::cluster {
 
 // The newest that goes on from the folder's records; failing that, the newest.
-std::optional<History> choose_history(const std::map<HostId, Vote>& votes, const Archive& archive);
+std::optional<History> choose_history(const std::map<HostId, Vote>& votes, const RecordGatherer& gatherer);
 
 // Says so if the folder was once told of saved records that the ledger lacks.
 std::optional<std::string> find_forgotten_records(const Ledger& ledger, const Summary& summary);

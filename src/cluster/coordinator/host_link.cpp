@@ -9,9 +9,9 @@ constexpr Duration kRedialEvery = 250ms;
 
 }  // namespace
 
-HostLink::HostLink(const Directory& directory, const SetupFile& setup, Join join, Contact contact, Mailbox& mailbox,
-                   Listener& listener)
-    : directory_(directory), setup_(setup), join_(std::move(join)), mailbox_(mailbox), listener_(listener) {
+HostLink::HostLink(const AddressBook& address_book, const SetupFile& setup, Join join, Contact contact,
+                   Mailbox& mailbox, Listener& listener)
+    : address_book_(address_book), setup_(setup), join_(std::move(join)), mailbox_(mailbox), listener_(listener) {
   if (contact.channel) {
     take_up(std::move(contact));
   } else {
@@ -40,7 +40,8 @@ void HostLink::drop(Duration rest) {
 
 void HostLink::redial(Duration rest, const std::stop_token& stop) {
   for (; sleep_for(rest, stop); rest = kRedialEvery) {
-    const auto contact = std::make_shared<Contact>(inquire(directory_, join_.host, setup_.fingerprinted_files(), stop));
+    const auto contact =
+        std::make_shared<Contact>(inquire(address_book_, join_.host, setup_.fingerprinted_files(), stop));
     if (!contact->channel) {
       continue;
     }

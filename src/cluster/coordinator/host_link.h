@@ -27,7 +27,7 @@ class HostLink {
   };
 
   // `contact` is how the first try to enlist the host went.
-  HostLink(const Directory& directory, const SetupFile& setup, Join join, Contact contact, Mailbox& mailbox,
+  HostLink(const AddressBook& address_book, const SetupFile& setup, Join join, Contact contact, Mailbox& mailbox,
            Listener& listener);
 
   // Does nothing while the host is not connected.
@@ -40,13 +40,13 @@ class HostLink {
   void redial(Duration rest, const std::stop_token& stop);
   void listen(const std::shared_ptr<Duplex>& connection, const std::stop_token& stop);
 
-  const Directory& directory_;
+  const AddressBook& address_book_;
   const SetupFile& setup_;
   Join join_;
   Mailbox& mailbox_;
   Listener& listener_;
   std::shared_ptr<Duplex> connection_;
-  Lane lane_;
+  MailboxThread lane_;
 };
 
 }  // namespace simclock::cluster

@@ -22,10 +22,10 @@ double speed_between(const WorkerUsage& before, const WorkerUsage& after, double
 }  // namespace
 
 void LoadMeter::begin_epoch(const engine::Plan& plan) {
-  shards_ = plan.shards;
+  workers_ = plan.workers;
   sightings_.clear();
-  for (const engine::ShardSummary& shard : shards_) {
-    sightings_.resize(sightings_.size() + shard.guests.size());
+  for (const engine::WorkerSummary& worker : workers_) {
+    sightings_.resize(sightings_.size() + worker.guests.size());
   }
   began_at_.clear();
   first_.clear();
@@ -34,8 +34,8 @@ void LoadMeter::begin_epoch(const engine::Plan& plan) {
 
 void LoadMeter::update(HostId host, const Heartbeat& heartbeat, WallTime now) {
   // A worker that is still restoring its guests would make the new plan look slow.
-  const auto& shards = heartbeat.progress.shards;
-  if (shards.empty() || shards[0].clock == began_at_.try_emplace(host, shards[0].clock).first->second) {
+  const auto& workers = heartbeat.progress.workers;
+  if (workers.empty() || workers[0].clock == began_at_.try_emplace(host, workers[0].clock).first->second) {
     return;
   }
   last_[host] = {now, heartbeat};
@@ -74,12 +74,12 @@ uint64_t LoadMeter::most_bytes() const {
 bool LoadMeter::has_every_clock_moved() const {
   size_t moved = 0;
   for (const auto& [host, sample] : first_) {
-    const auto& before = sample.heartbeat.progress.shards;
+    const auto& before = sample.heartbeat.progress.workers;
     for (size_t index = 0; index < before.size(); ++index) {
-      moved += last_.at(host).heartbeat.progress.shards.at(index).clock > before[index].clock ? 1 : 0;
+      moved += last_.at(host).heartbeat.progress.workers.at(index).clock > before[index].clock ? 1 : 0;
     }
   }
-  return moved == shards_.size() && moved > 0;
+  return moved == workers_.size() && moved > 0;
 }
 
 void LoadMeter::read_speed(HostId host, Reading& reading) {
@@ -97,32 +97,32 @@ void LoadMeter::read_loads(HostId host, Reading& reading) const {
   const Heartbeat& before = first_.at(host).heartbeat;
   const Heartbeat& after = last_.at(host).heartbeat;
   const double wall = in_seconds(last_.at(host).at - first_.at(host).at);
-  const auto change_in = [&](size_t index, auto engine::ShardProgress::*field) {
-    return in_seconds(after.progress.shards[index].*field - before.progress.shards[index].*field);
+  const auto change_in = [&](size_t index, auto engine::WorkerProgress::*field) {
+    return in_seconds(after.progress.workers[index].*field - before.progress.workers[index].*field);
   };
   const auto busy = [&](size_t index) {
-    return std::max(wall - change_in(index, &engine::ShardProgress::waited), 0.0);
+    return std::max(wall - change_in(index, &engine::WorkerProgress::waited), 0.0);
   };
   double all_busy = 0;
   double computing = in_seconds(after.usage.running - before.usage.running);
-  for (size_t index = 0; index < before.progress.shards.size(); ++index) {
+  for (size_t index = 0; index < before.progress.workers.size(); ++index) {
     all_busy += busy(index);
-    computing -= change_in(index, &engine::ShardProgress::spun);
+    computing -= change_in(index, &engine::WorkerProgress::spun);
   }
   // Either figure can only be too low. Busy time leaves out a woken worker's wait for its core, and CPU time leaves out
   // the guests that have processes of their own.
   const double work_in_a_busy_second = all_busy > 0 ? std::max(speed_.at(host), computing / all_busy) : 0;
-  for (size_t index = 0; index < before.progress.shards.size(); ++index) {
-    const double simulated = change_in(index, &engine::ShardProgress::clock);
-    share_among_guests(before.progress.shards[index].shard, busy(index) * work_in_a_busy_second / simulated, reading);
+  for (size_t index = 0; index < before.progress.workers.size(); ++index) {
+    const double simulated = change_in(index, &engine::WorkerProgress::clock);
+    share_among_guests(before.progress.workers[index].worker, busy(index) * work_in_a_busy_second / simulated, reading);
     reading.slowdown = std::max(reading.slowdown, wall / simulated);
     reading.simulated = std::min(reading.simulated, simulated);
   }
 }
 
 // By how often each was seen running. All count as seen once more, since sightings may be few.
-void LoadMeter::share_among_guests(uint32_t shard, double load, Reading& reading) const {
-  const std::vector<GuestId>& guests = shards_.at(shard).guests;
+void LoadMeter::share_among_guests(uint32_t worker, double load, Reading& reading) const {
+  const std::vector<GuestId>& guests = workers_.at(worker).guests;
   double all_sightings = 0;
   for (const GuestId guest : guests) {
     all_sightings += sightings_[guest] + 1;

@@ -43,9 +43,9 @@ class LoadMeter {
   [[nodiscard]] bool has_every_clock_moved() const;
   void read_speed(HostId host, Reading& reading);
   void read_loads(HostId host, Reading& reading) const;
-  void share_among_guests(uint32_t shard, double load, Reading& reading) const;
+  void share_among_guests(uint32_t worker, double load, Reading& reading) const;
 
-  std::vector<engine::ShardSummary> shards_;
+  std::vector<engine::WorkerSummary> workers_;
   std::map<HostId, Instant> began_at_;
   std::map<HostId, Sample> first_;
   std::map<HostId, Sample> last_;

@@ -15,27 +15,27 @@ void ProgressBoard::begin_epoch(const engine::Plan& plan) {
   earlier_messages_ = messages_between_hosts();
   earlier_waits_ = waited();
   messages_.clear();
-  shards_.clear();
-  for (const engine::ShardSummary& shard : plan.shards) {
-    shards_.push_back({shard.host});
+  workers_.clear();
+  for (const engine::WorkerSummary& worker : plan.workers) {
+    workers_.push_back({worker.host});
   }
 }
 
 void ProgressBoard::update(HostId host, const engine::HostProgress& progress, bool stalled, WallTime now) {
   messages_[host] = progress.messages_sent;
-  for (const engine::ShardProgress& news : progress.shards) {
-    Shard& shard = shards_.at(news.shard);
+  for (const engine::WorkerProgress& news : progress.workers) {
+    Worker& worker = workers_.at(news.worker);
     const bool same_grant =
-        shard.last && news.running && news.running == shard.last->running && news.grants == shard.last->grants;
-    const Duration gap = stalled ? 0s : std::min<Duration>(now - shard.heard, kLongestGap);
-    shard.computing_for = same_grant ? shard.computing_for + gap : 0s;
-    shard.clock_still_for = same_grant && news.pulse == shard.last->pulse ? shard.clock_still_for + gap : 0s;
-    shard.last = news;
-    shard.heard = now;
+        worker.last && news.running && news.running == worker.last->running && news.grants == worker.last->grants;
+    const Duration gap = stalled ? 0s : std::min<Duration>(now - worker.heard, kLongestGap);
+    worker.computing_for = same_grant ? worker.computing_for + gap : 0s;
+    worker.clock_still_for = same_grant && news.pulse == worker.last->pulse ? worker.clock_still_for + gap : 0s;
+    worker.last = news;
+    worker.heard = now;
   }
   uint64_t packets = 0;
-  for (const Shard& shard : shards_) {
-    packets += shard.last ? shard.last->packets_sent : 0;
+  for (const Worker& worker : workers_) {
+    packets += worker.last ? worker.last->packets_sent : 0;
   }
   packets_ = std::max(packets_, packets);
   high_water_ = std::max(high_water_, clock().value_or(kStart));
@@ -43,11 +43,11 @@ void ProgressBoard::update(HostId host, const engine::HostProgress& progress, bo
 
 std::optional<Instant> ProgressBoard::clock() const {
   std::optional<Instant> slowest;
-  for (const Shard& shard : shards_) {
-    if (!shard.last) {
+  for (const Worker& worker : workers_) {
+    if (!worker.last) {
       return std::nullopt;
     }
-    slowest = std::min(slowest.value_or(kNever), shard.last->clock);
+    slowest = std::min(slowest.value_or(kNever), worker.last->clock);
   }
   return slowest;
 }
@@ -64,18 +64,18 @@ std::optional<Holdup> ProgressBoard::holdup() const {
   if (!clock()) {
     return std::nullopt;
   }
-  const auto number = [&](auto shard) { return static_cast<uint32_t>(shard - shards_.begin()); };
-  const auto stuck = std::ranges::max_element(shards_, {}, &Shard::computing_for);
+  const auto number = [&](auto worker) { return static_cast<uint32_t>(worker - workers_.begin()); };
+  const auto stuck = std::ranges::max_element(workers_, {}, &Worker::computing_for);
   if (stuck->computing_for >= kWorthNaming) {
     return Holdup{stuck->host, number(stuck), stuck->last->running, stuck->computing_for};
   }
   // Heartbeats are taken at different moments, so the chain of waiting may be a circle.
-  uint32_t shard = number(std::ranges::min_element(shards_, {}, [](const Shard& each) { return each.last->clock; }));
-  for (size_t step = 0; step < shards_.size(); ++step) {
-    const uint32_t awaited = shards_[shard].last.value_or(engine::ShardProgress{}).waiting_for.value_or(shard);
-    shard = awaited < shards_.size() ? awaited : shard;
+  uint32_t worker = number(std::ranges::min_element(workers_, {}, [](const Worker& each) { return each.last->clock; }));
+  for (size_t step = 0; step < workers_.size(); ++step) {
+    const uint32_t awaited = workers_[worker].last.value_or(engine::WorkerProgress{}).waiting_for.value_or(worker);
+    worker = awaited < workers_.size() ? awaited : worker;
   }
-  return Holdup{shards_[shard].host, shard};
+  return Holdup{workers_[worker].host, worker};
 }
 
 std::optional<StuckGuest> ProgressBoard::stuck_guest() const {
@@ -85,10 +85,10 @@ std::optional<StuckGuest> ProgressBoard::stuck_guest() const {
       worst = {host, *guest, lasting, creeps};
     }
   };
-  for (const Shard& shard : shards_) {
-    if (shard.last) {
-      consider(shard.host, shard.last->running, shard.clock_still_for, false);
-      consider(shard.host, shard.last->creeping, shard.last->crept_for, true);
+  for (const Worker& worker : workers_) {
+    if (worker.last) {
+      consider(worker.host, worker.last->running, worker.clock_still_for, false);
+      consider(worker.host, worker.last->creeping, worker.last->crept_for, true);
     }
   }
   return worst;
@@ -96,8 +96,8 @@ std::optional<StuckGuest> ProgressBoard::stuck_guest() const {
 
 std::map<HostId, Duration> ProgressBoard::waited() const {
   std::map<HostId, Duration> waits = earlier_waits_;
-  for (const Shard& shard : shards_) {
-    waits[shard.host] += shard.last ? shard.last->waited : 0s;
+  for (const Worker& worker : workers_) {
+    waits[worker.host] += worker.last ? worker.last->waited : 0s;
   }
   return waits;
 }

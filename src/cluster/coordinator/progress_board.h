@@ -11,7 +11,7 @@ namespace simclock::cluster {
 // The worker that the others are waiting for.
 struct Holdup {
   HostId host = 0;
-  uint32_t shard = 0;
+  uint32_t worker = 0;
   std::optional<GuestId> guest;  // If that guest has been computing for long, without giving its worker back.
   Duration computing_for{};
 };
@@ -48,15 +48,15 @@ class ProgressBoard {
   [[nodiscard]] std::map<HostId, Duration> waited() const;
 
  private:
-  struct Shard {
+  struct Worker {
     HostId host = 0;
-    std::optional<engine::ShardProgress> last;
+    std::optional<engine::WorkerProgress> last;
     WallTime heard;
     Duration clock_still_for{};
     Duration computing_for{};
   };
 
-  std::vector<Shard> shards_;
+  std::vector<Worker> workers_;
   std::map<HostId, uint64_t> messages_;
   Instant high_water_;
   uint64_t packets_;

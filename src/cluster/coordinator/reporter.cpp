@@ -35,7 +35,7 @@ bool is_ready(std::future<void>& task) {
 }  // namespace
 
 Reporter::Reporter(ResultsFolder& folder, const scenario::Scenario& scenario, Summary summary,
-                   std::vector<HostEntry> hosts, Observer observer, WallTime began)
+                   std::vector<HostEntry> hosts, RunObserver observer, WallTime began)
     : folder_(folder),
       scenario_(scenario),
       summary_(std::move(summary)),
@@ -111,9 +111,9 @@ void Reporter::on_plan(const Hosts& members, const engine::Plan& plan) {
     entry.guests = entry.workers = 0;
     entry.state = members.contains(host) ? "member" : entry.state == "member" ? "waiting" : entry.state;
   }
-  for (const engine::ShardSummary& shard : plan.shards) {
-    hosts_[shard.host].guests += shard.guests.size();
-    ++hosts_[shard.host].workers;
+  for (const engine::WorkerSummary& worker : plan.workers) {
+    hosts_[worker.host].guests += worker.guests.size();
+    ++hosts_[worker.host].workers;
   }
   folder_.write(hosts_);
 }
@@ -178,7 +178,7 @@ ProgressLine Reporter::describe_now(const Leader& leader) const {
                     .epoch = leader.epoch().number};
   if (outcome_) {
     line.activity = "finishing";
-  } else if (leader.term() == nullptr || !board_.clock() || *board_.clock() < board_.high_water()) {
+  } else if (leader.driver() == nullptr || !board_.clock() || *board_.clock() < board_.high_water()) {
     line.activity = line.epoch <= 1 ? "starting" : "recovering";
   } else {
     line.activity = "running";

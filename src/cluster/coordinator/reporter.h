@@ -12,7 +12,7 @@
 namespace simclock::cluster {
 
 // How a command follows a run. Both are called on the command's own thread.
-struct Observer {
+struct RunObserver {
   std::function<void(const ProgressLine&, const Summary&)> on_progress;
   std::function<void(const std::string&)> on_news;  // A host lost or back, say.
 };
@@ -22,7 +22,7 @@ class Reporter {
  public:
   // `summary` is the last one of an earlier coordinator, or a new one. `began` is when this command did.
   Reporter(ResultsFolder& folder, const scenario::Scenario& scenario, Summary summary, std::vector<HostEntry> hosts,
-           Observer observer, WallTime began);
+           RunObserver observer, WallTime began);
 
   [[nodiscard]] const ProgressBoard& board() const { return board_; }
 
@@ -58,7 +58,7 @@ class Reporter {
   const scenario::Scenario& scenario_;
   Summary summary_;
   std::vector<HostEntry> hosts_;
-  Observer observer_;
+  RunObserver observer_;
   WallTime began_;
   ProgressLine earlier_;  // The last of earlier coordinators.
   uint64_t earlier_messages_;

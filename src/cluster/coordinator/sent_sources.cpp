@@ -10,7 +10,7 @@
 
 namespace simclock::cluster {
 
-SentSources::SentSources(const Setup& setup, const Directory& directory) : directory_(directory) {
+SentSources::SentSources(const Setup& setup, const AddressBook& address_book) : address_book_(address_book) {
   // The bundle has the scenario's files first, in their order.
   for (size_t file = 0; file < std::min(setup.scenario.bundle.size(), setup.bundle.size()); ++file) {
     if (const auto& id = setup.bundle[file].sent_as) {
@@ -34,7 +34,7 @@ void SentSources::read(size_t source, const ContentId& id, const OnData& on_data
   try {
     if (source > 0) {
       uint64_t offset = 0;
-      RemoteFiles(directory_)
+      RemoteFiles(address_book_)
           .read(
               source - 1, {sent_file_name(id), 0, id.size},
               [&](ByteView chunk) { hand_over(std::exchange(offset, offset + chunk.size()), chunk); }, stop);

@@ -6,7 +6,7 @@
 
 #include "base/content_id.h"
 #include "cluster/store/setup.h"
-#include "cluster/transport/directory.h"
+#include "cluster/transport/address_book.h"
 
 namespace simclock::cluster {
 
@@ -14,9 +14,9 @@ namespace simclock::cluster {
 // those may have changed or gone, so whoever takes a file checks it. Any thread may call it.
 class SentSources {
  public:
-  SentSources(const Setup& setup, const Directory& directory);
+  SentSources(const Setup& setup, const AddressBook& address_book);
 
-  [[nodiscard]] size_t count() const { return 1 + directory_.addresses.size(); }
+  [[nodiscard]] size_t count() const { return 1 + address_book_.addresses.size(); }
   // Hands over what this source has for the file, if anything.
   void read(size_t source, const ContentId& id, const OnData& on_data, const std::stop_token& stop = {}) const;
   // Throws std::runtime_error, with this text, if no source has it.
@@ -24,7 +24,7 @@ class SentSources {
   [[nodiscard]] std::string describe_lost(const ContentId& id) const;
 
  private:
-  const Directory& directory_;
+  const AddressBook& address_book_;
   std::map<ContentId, std::string> paths_;
 };
 

@@ -19,7 +19,7 @@ namespace fs = std::filesystem;
 constexpr Duration kTimeToReachLocal = 60s;
 constexpr Duration kTimeToReachRemote = 5s;
 
-Directory directory_of(const fs::path& cluster_file, std::string run) {
+AddressBook directory_of(const fs::path& cluster_file, std::string run) {
   scenario::ClusterFile cluster = scenario::load_cluster_file(cluster_file);
   return {Key::load(cluster.key_file), std::move(run), std::move(cluster.hosts), kTimeToReachRemote};
 }
@@ -53,15 +53,15 @@ std::vector<HostId> assign_numbers(const std::vector<Contact>& contacts) {
 Site::Site(const fs::path& cluster_file, const fs::path& results, uint32_t local_hosts, std::string run)
     : results_(results),
       local_(cluster_file.empty() ? std::make_optional<LocalAgents>(results, local_hosts) : std::nullopt),
-      directory_(local_ ? Directory{local_->key(), std::move(run), local_->addresses(), kTimeToReachLocal, true}
-                        : directory_of(cluster_file, std::move(run))) {
+      address_book_(local_ ? AddressBook{local_->key(), std::move(run), local_->addresses(), kTimeToReachLocal, true}
+                           : directory_of(cluster_file, std::move(run))) {
   raise_descriptor_limit();
 }
 
 std::vector<HostEntry> Site::host_entries() const {
   std::vector<HostEntry> entries;
-  for (HostId host = 0; host < directory_.addresses.size(); ++host) {
-    const HostAddress& address = directory_.addresses[host];
+  for (HostId host = 0; host < address_book_.addresses.size(); ++host) {
+    const HostAddress& address = address_book_.addresses[host];
     entries.push_back({.name = host_name(host),
                        .address = address.host.empty() ? "" : address.text(),
                        .data_dir = local_ ? LocalAgents::data_folder(results_, host).string() : "",
@@ -79,10 +79,11 @@ void Site::reap() {
 
 std::pair<Setup, std::vector<Contact>> Site::survey_for_new_run(const scenario::Scenario& scenario,
                                                                 const RunSettings& settings) const {
-  const uint32_t hosts = directory_.addresses.size();
-  Directory directory = directory_;
-  directory.host_timeout = std::max(directory.host_timeout, settings.host_timeout);
-  auto contacts = std::async(std::launch::async, [&] { return survey(directory, files_taken_from_hosts(scenario)); });
+  const uint32_t hosts = address_book_.addresses.size();
+  AddressBook address_book = address_book_;
+  address_book.host_timeout = std::max(address_book.host_timeout, settings.host_timeout);
+  auto contacts =
+      std::async(std::launch::async, [&] { return survey(address_book, files_taken_from_hosts(scenario)); });
   Channel::warm_up();
   std::pair result{Setup{scenario, settings, hosts, build_id(), {}, pack_bundle(scenario)}, contacts.get()};
   result.first.fingerprints = usual_fingerprints(result.second);
@@ -91,14 +92,14 @@ std::pair<Setup, std::vector<Contact>> Site::survey_for_new_run(const scenario::
       contact.reject(*why);
     }
   }
-  if (const std::string problems = list_problems(directory_, result.second); !problems.empty()) {
+  if (const std::string problems = list_problems(address_book_, result.second); !problems.empty()) {
     throw InputError(problems);
   }
   return result;
 }
 
 std::vector<Contact> Site::survey_run() {
-  std::vector<Contact> contacts = survey(directory_, {});
+  std::vector<Contact> contacts = survey(address_book_, {});
   if (local_) {
     return contacts;
   }
@@ -107,14 +108,14 @@ std::vector<Contact> Site::survey_run() {
   std::vector<HostAddress> addresses(by_number.size());
   for (size_t position = 0; position < contacts.size(); ++position) {
     by_number[numbers[position]] = std::move(contacts[position]);
-    addresses[numbers[position]] = directory_.addresses[position];
+    addresses[numbers[position]] = address_book_.addresses[position];
   }
-  directory_.addresses = std::move(addresses);
+  address_book_.addresses = std::move(addresses);
   return by_number;
 }
 
 Setup Site::fetch_setup(const std::vector<Contact>& contacts) const {
-  RemoteFiles remote(directory_);
+  RemoteFiles remote(address_book_);
   for (HostId host = 0; host < contacts.size(); ++host) {
     const Facts& facts = contacts[host].facts;
     if (facts.setup_checksum == 0 || !facts.inventory.contains(kSetupFile)) {
@@ -131,8 +132,8 @@ Setup Site::fetch_setup(const std::vector<Contact>& contacts) const {
       return std::move(*setup);
     }
   }
-  const std::string problems = list_problems(directory_, contacts);
-  throw RunNotFound(fmt::format("no majority: no host that answers has the data of run {}{}{}", directory_.run,
+  const std::string problems = list_problems(address_book_, contacts);
+  throw RunNotFound(fmt::format("no majority: no host that answers has the data of run {}{}{}", address_book_.run,
                                 problems.empty() ? "" : "\n", problems));
 }
 

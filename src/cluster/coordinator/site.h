@@ -29,7 +29,7 @@ class Site {
   Site(const std::filesystem::path& cluster_file, const std::filesystem::path& results, uint32_t local_hosts,
        std::string run);
 
-  Directory& directory() { return directory_; }
+  AddressBook& address_book() { return address_book_; }
   [[nodiscard]] std::vector<HostEntry> host_entries() const;
   void reap();
 
@@ -46,7 +46,7 @@ class Site {
  private:
   std::filesystem::path results_;
   std::optional<LocalAgents> local_;
-  Directory directory_;
+  AddressBook address_book_;
 };
 
 std::map<HostId, Vote> votes_of(const std::vector<Contact>& contacts);

@@ -16,7 +16,7 @@ constexpr Duration kTimeToAwaitOtherRun = 10min;
 
 }  // namespace
 
-void share_sent_files_in_study(const fs::path& results, const Setup& setup, const Directory& directory) try {
+void share_sent_files_in_study(const fs::path& results, const Setup& setup, const AddressBook& address_book) try {
   const fs::path study = fs::absolute(results).parent_path();
   const std::vector<ContentId> wanted = sent_apart(setup.bundle);
   if (wanted.empty() || !fs::exists(study / "study.json")) {
@@ -27,10 +27,10 @@ void share_sent_files_in_study(const fs::path& results, const Setup& setup, cons
   if (!lock_within(turn, kTimeToAwaitOtherRun)) {
     return;
   }
-  const SentSources sources(setup, directory);
+  const SentSources sources(setup, address_book);
   in_parallel(setup.hosts, setup.hosts, [&](size_t host, size_t) {
     const auto folder_in = [&](const fs::path& run) {
-      return run_folder(LocalAgents::data_folder(run, host), directory.run);
+      return run_folder(LocalAgents::data_folder(run, host), address_book.run);
     };
     const SentStore store(folder_in(results));
     for (const fs::path& other : fs::directory_iterator(study)) {

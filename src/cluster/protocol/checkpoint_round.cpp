@@ -82,11 +82,12 @@ bool CheckpointRound::copied() const {
 
 std::optional<HostId> CheckpointRound::lacks_room() const { return copied() ? lacks_room_ : std::nullopt; }
 
-std::optional<Manifest> CheckpointRound::manifest(const Manifest& committed, uint32_t network_pieces) const {
+std::optional<CheckpointManifest> CheckpointRound::manifest(const CheckpointManifest& committed,
+                                                            uint32_t network_pieces) const {
   if (!at_ || watermark_.frontier() < *at_ || !copied() || lacks_room_) {
     return std::nullopt;
   }
-  Manifest manifest{{team_.epoch, *at_}, watermark_.unresolved_at_cut(), {}, network_pieces};
+  CheckpointManifest manifest{{team_.epoch, *at_}, watermark_.unresolved_at_cut(), {}, network_pieces};
   for (const auto& [owner, share] : shares_) {
     manifest.pieces.insert(manifest.pieces.end(), share.pieces.begin(), share.pieces.end());
     manifest.packs.insert(share.packs.begin(), share.packs.end());

@@ -34,7 +34,8 @@ class CheckpointRound {
   void tick(WallTime now) { written_at_ = written() ? std::min(written_at_, now) : written_at_; }
   [[nodiscard]] CheckpointPace::Cost cost(WallTime ended) const;
   // Once the pieces, and the records that lead up to them, are on two hosts.
-  [[nodiscard]] std::optional<Manifest> manifest(const Manifest& committed, uint32_t network_pieces) const;
+  [[nodiscard]] std::optional<CheckpointManifest> manifest(const CheckpointManifest& committed,
+                                                           uint32_t network_pieces) const;
 
  private:
   [[nodiscard]] bool copied() const;

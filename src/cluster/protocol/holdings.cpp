@@ -33,14 +33,14 @@ std::optional<std::string> Holdings::first_unclaimed(const History& history) con
   return std::nullopt;
 }
 
-Shipment Holdings::to_restore(const Team& team, const Manifest& manifest, const engine::Plan& plan,
+Shipment Holdings::to_restore(const Team& team, const CheckpointManifest& manifest, const engine::Plan& plan,
                               WallTime now) const {
   std::map<engine::PackId, Hosts> readers;
-  for (const engine::ShardSummary& shard : plan.shards) {
-    for (const GuestId guest : shard.guests) {
+  for (const engine::WorkerSummary& worker : plan.workers) {
+    for (const GuestId guest : worker.guests) {
       if (const auto packs = manifest.packs.find(guest); packs != manifest.packs.end()) {
         for (const engine::PackId pack : packs->second) {
-          readers[pack].insert(shard.host);
+          readers[pack].insert(worker.host);
         }
       }
     }

@@ -18,7 +18,7 @@ class Holdings {
   [[nodiscard]] std::optional<std::string> first_unclaimed(const History& history) const;
 
   // What each host must have before its workers can restore `manifest` under `plan`.
-  [[nodiscard]] Shipment to_restore(const Team& team, const Manifest& manifest, const engine::Plan& plan,
+  [[nodiscard]] Shipment to_restore(const Team& team, const CheckpointManifest& manifest, const engine::Plan& plan,
                                     WallTime now) const;
   // What each member must check or fetch for every file of `history` to be on two of them.
   [[nodiscard]] Shipment to_keep(const Team& team, const History& history, WallTime now) const;

@@ -33,42 +33,42 @@ void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
   roster_.connect(host, machine, now_);
   highest_epoch_ = std::max(highest_epoch_, vote.promised.number);
   if (latest_) {
-    compare_histories((term_ ? term_->proposal() : *latest_).ledger, {{host, vote}});
+    compare_histories((driver_ ? driver_->proposal() : *latest_).ledger, {{host, vote}});
   }
   if (verdict_) {
     return;
   }
-  if (!election_ && !term_) {
+  if (!election_ && !driver_) {
     votes_at_start_[host] = vote;
   } else if (belongs_to_rival(vote)) {
     end(kSuperseded);
   } else if (election_ && vote.promised > epoch_) {
     call_election();
   } else if (election_) {
-    world_.send(host, {epoch_, Prepare{}});
+    io_.send(host, {epoch_, Prepare{}});
   }
 }
 
 // A mere promise to a rival proves nothing: it may have found no quorum.
 bool Leader::belongs_to_rival(const Vote& vote) const {
   return latest_ && vote.accepted &&
-         vote.accepted->ledger.version > (term_ ? term_->proposal() : *latest_).ledger.version &&
+         vote.accepted->ledger.version > (driver_ ? driver_->proposal() : *latest_).ledger.version &&
          latest_->ledger.version.epoch.coordinator == policy_.coordinator;
 }
 
 // If the run goes on, the other history's hosts become members, and drop what they have of it.
 void Leader::compare_histories(const Ledger& ledger, const std::map<HostId, Vote>& votes) {
   if (const auto finding = find_other_history(ledger, votes, policy_.repeatable)) {
-    policy_.repeatable ? world_.warn(*finding) : end({Verdict::Kind::kFailed, *finding});
+    policy_.repeatable ? io_.warn(*finding) : end({Verdict::Kind::kFailed, *finding});
   }
 }
 
 bool Leader::nothing_has_run() const {
-  return is_new_run_ && epoch_.number == 1 && (!term_ || term_->proposal().files().empty());
+  return is_new_run_ && epoch_.number == 1 && (!driver_ || driver_->proposal().files().empty());
 }
 
 void Leader::found(History seed) {
-  is_new_run_ = seed.ledger.stretches.empty();
+  is_new_run_ = seed.ledger.logs_by_epoch.empty();
   adopts_ = !is_new_run_;
   recoveries_.inherit(seed.ledger.recoveries);
   latest_ = std::move(seed);
@@ -97,9 +97,9 @@ void Leader::resume(Instant reached) {
 }
 
 void Leader::call_election() {
-  if (term_) {
-    latest_ = term_->proposal();
-    term_.reset();
+  if (driver_) {
+    latest_ = driver_->proposal();
+    driver_.reset();
   }
   votes_at_start_.clear();
   // A rehearsal has one chance of being elected. Any other epoch's Prepare ends it.
@@ -110,7 +110,7 @@ void Leader::call_election() {
   epoch_began_ = now_;
   election_.emplace();
   for (const HostId host : roster_.connected()) {
-    world_.send(host, {epoch_, Prepare{}});
+    io_.send(host, {epoch_, Prepare{}});
   }
 }
 
@@ -126,11 +126,11 @@ void Leader::on_notice(HostId host, const Notice& notice) {
     rehearsal_->on_notice(host, notice, now_);
   }
   if (const auto* stall = std::get_if<Stall>(&notice.body)) {
-    if (stall->part == Stall::Part::kAgent || (term_ && notice.epoch == epoch_)) {
+    if (stall->part == Stall::Part::kAgent || (driver_ && notice.epoch == epoch_)) {
       on_stall(host, *stall);
     }
   } else if (std::holds_alternative<Outbid>(notice.body)) {
-    if (notice.epoch > epoch_ && (election_ || (term_ && term_->depends_on(host)))) {
+    if (notice.epoch > epoch_ && (election_ || (driver_ && driver_->depends_on(host)))) {
       end(kSuperseded);
     }
   } else if (notice.epoch == epoch_) {
@@ -146,27 +146,27 @@ void Leader::dispatch(HostId host, const Notice& notice) {
   if (const auto* promise = std::get_if<Promised>(&notice.body); promise != nullptr && election_) {
     return election_->on_promised(host, *promise);
   }
-  if (!term_) {
+  if (!driver_) {
     return;
   }
-  Term& term = *term_;
-  std::visit(Overloaded{[&](const Accepted& answer) { term.on_accepted(host, answer); },
+  EpochDriver& driver = *driver_;
+  std::visit(Overloaded{[&](const Accepted& answer) { driver.on_accepted(host, answer); },
                         [&](const Obtained& answer) {
-                          if (const auto loss = term.on_obtained(host, answer)) {
+                          if (const auto loss = driver.on_obtained(host, answer)) {
                             on_loss(*loss);
                           }
                         },
-                        [&](const Logged& logged) { term.on_logged(host, logged); },
-                        [&](const Listed& answer) { term.on_listed(host, answer, now_); },
-                        [&](const Held& answer) { term.on_held(host, answer); },
-                        [&](const Checkpointed& answer) { term.on_checkpointed(host, answer); },
-                        [&](const Done& done) { term.on_done(host, done); }, [](const auto&) {}},
+                        [&](const Logged& logged) { driver.on_logged(host, logged); },
+                        [&](const Listed& answer) { driver.on_listed(host, answer, now_); },
+                        [&](const Held& answer) { driver.on_held(host, answer); },
+                        [&](const Checkpointed& answer) { driver.on_checkpointed(host, answer); },
+                        [&](const Done& done) { driver.on_done(host, done); }, [](const auto&) {}},
              notice.body);
 }
 
 void Leader::on_gathered(const Gathered& gathered) {
-  if (term_ && gathered.epoch == epoch_) {
-    term_->on_gathered(gathered);
+  if (driver_ && gathered.epoch == epoch_) {
+    driver_->on_gathered(gathered);
     advance();
   }
 }
@@ -194,18 +194,18 @@ void Leader::tick(WallTime now) {
   if (gap > time_to_suspect() / 2) {
     next_rehearsal_ = std::max(next_rehearsal_, now_ + time_to_suspect());
   }
-  if (term_ && !verdict_) {
-    rehearsal_ ? review_rehearsal(*rehearsal_) : consider_rehearsing(*term_);
+  if (driver_ && !verdict_) {
+    rehearsal_ ? review_rehearsal(*rehearsal_) : consider_rehearsing(*driver_);
   }
   advance();
 }
 
 std::optional<std::pair<HostId, Duration>> Leader::last_to_vote() const {
-  Hosts awaited = term_ ? term_->committer().awaited() : roster_.connected();
+  Hosts awaited = driver_ ? driver_->committer().awaited() : roster_.connected();
   if (election_) {
     std::erase_if(awaited, [&, &votes = election_->votes()](HostId host) { return votes.contains(host); });
   }
-  const WallTime asked = std::max(term_ ? term_->committer().proposed_at() : epoch_began_, back_at_);
+  const WallTime asked = std::max(driver_ ? driver_->committer().proposed_at() : epoch_began_, back_at_);
   return awaited.size() == 1 ? std::optional(std::pair(*awaited.begin(), now_ - asked)) : std::nullopt;
 }
 
@@ -225,8 +225,8 @@ void Leader::interrupt() {
 
 void Leader::replan() {
   wants_new_plan_ = true;
-  if (term_) {
-    term_->checkpoint_soon();
+  if (driver_) {
+    driver_->checkpoint_soon();
   }
   advance();
 }
@@ -239,14 +239,14 @@ void Leader::end(Verdict verdict) {
 
 void Leader::advance() {
   if (!verdict_ && interrupted_at_ &&
-      (!term_ || !term_->running() || (term_->holding() && now_ > *interrupted_at_ + kPatienceAfterInterrupt))) {
+      (!driver_ || !driver_->running() || (driver_->holding() && now_ > *interrupted_at_ + kPatienceAfterInterrupt))) {
     end({Verdict::Kind::kInterrupted, "interrupted, and no last checkpoint could be taken"});
   }
   if (!verdict_ && election_) {
     advance_election(*election_);
   }
-  if (!verdict_ && term_) {
-    advance_term(*term_);
+  if (!verdict_ && driver_) {
+    advance_driver(*driver_);
   }
 }
 
@@ -266,14 +266,14 @@ void Leader::advance_election(const Election& election) {
     highest_epoch_ = history->ledger.version.epoch.number;
     call_election();
   } else if (history && !obstacle) {
-    begin_term(election, std::move(*history));
+    start_driver(election, std::move(*history));
   } else if (obstacle) {
     await_missing_hosts(*obstacle);
   }
 }
 
-void Leader::begin_term(const Election& election, History history) {
-  Team team{world_, roster_, epoch_, voters_of(election.votes()), roster_.reachable_group(roster_.connected(), now_)};
+void Leader::start_driver(const Election& election, History history) {
+  Team team{io_, roster_, epoch_, voters_of(election.votes()), roster_.reachable_group(roster_.connected(), now_)};
   team.counted_sites = counted_sites_;
   if (rehearsal_ && !rehearsal_->was_right(team, history)) {
     return call_election();
@@ -281,8 +281,8 @@ void Leader::begin_term(const Election& election, History history) {
   engine::Plan plan;
   try {
     if (!history.ledger.outcome) {
-      plan = rehearsal_ ? rehearsal_->plan() : world_.plan(team.members);
-      world_.adopt(team.members, plan);
+      plan = rehearsal_ ? rehearsal_->plan() : io_.plan(team.members);
+      io_.adopt(team.members, plan);
     }
   } catch (const InputError& error) {
     return end({nothing_has_run() ? Verdict::Kind::kUnfit : Verdict::Kind::kFailed, error.what()});
@@ -292,7 +292,7 @@ void Leader::begin_term(const Election& election, History history) {
   }
   recoveries_.note_left_out(left_out(history.ledger, team.members));
   history.ledger.recoveries = recoveries_.entries();
-  latest_ = term_.emplace(std::move(team), policy_, std::move(history), std::move(plan), election.holdings(), now_)
+  latest_ = driver_.emplace(std::move(team), policy_, std::move(history), std::move(plan), election.holdings(), now_)
                 .proposal();
   election_.reset();
   awaiting_.clear();
@@ -307,37 +307,38 @@ void Leader::begin_term(const Election& election, History history) {
   }
 }
 
-void Leader::advance_term(Term& term) {
+void Leader::advance_driver(EpochDriver& driver) {
   // Only a commit settles which of the earlier ledgers this coordinator goes on from. Another run's results become
   // this one's only once it is sure to have all that it needs.
-  if (reading_ == Reading::kNotAsked && term.has_committed() && (!adopts_ || term.repaired())) {
+  if (reading_ == Reading::kNotAsked && driver.has_committed() && (!adopts_ || driver.repaired())) {
     reading_ = Reading::kAsked;
-    world_.catch_up(term.proposal().ledger);
+    io_.catch_up(driver.proposal().ledger);
   }
-  if (term.running()) {
-    const Ledger& ledger = term.proposal().ledger;
+  if (driver.running()) {
+    const Ledger& ledger = driver.proposal().ledger;
     recoveries_.resumed_from(ledger.outcome ? ledger.outcome->end : ledger.checkpoint.at);
   }
-  term.advance(now_, reading_ == Reading::kCaughtUp, recoveries_.entries());
-  if (term.complete() && reading_ == Reading::kCaughtUp) {
+  driver.advance(now_, reading_ == Reading::kCaughtUp, recoveries_.entries());
+  if (driver.complete() && reading_ == Reading::kCaughtUp) {
     end({Verdict::Kind::kEnded, ""});
-  } else if (std::exchange(rounds_seen_, term.rounds_over()) != term.rounds_over() && !term.proposal().ledger.outcome) {
-    after_checkpoint(term);
+  } else if (std::exchange(rounds_seen_, driver.rounds_over()) != driver.rounds_over() &&
+             !driver.proposal().ledger.outcome) {
+    after_checkpoint(driver);
   }
 }
 
-bool Leader::has_hosts_to_add(const Term& term) const {
+bool Leader::has_hosts_to_add(const EpochDriver& driver) const {
   Hosts candidates = roster_.trusted(now_);
-  candidates.insert(term.team().members.begin(), term.team().members.end());
-  return roster_.reachable_group(candidates, now_).size() > term.team().members.size();
+  candidates.insert(driver.team().members.begin(), driver.team().members.end());
+  return roster_.reachable_group(candidates, now_).size() > driver.team().members.size();
 }
 
 // This is the moment when a new epoch costs least.
-void Leader::after_checkpoint(const Term& term) {
+void Leader::after_checkpoint(const EpochDriver& driver) {
   if (interrupted_at_) {
     end({Verdict::Kind::kInterrupted,
-         term.lacked_room() ? "interrupted, and a last checkpoint did not fit on the disk" : "interrupted"});
-  } else if (term.proposal().ledger.checkpoint.epoch == epoch_ && (wants_new_plan_ || has_hosts_to_add(term))) {
+         driver.lacked_room() ? "interrupted, and a last checkpoint did not fit on the disk" : "interrupted"});
+  } else if (driver.proposal().ledger.checkpoint.epoch == epoch_ && (wants_new_plan_ || has_hosts_to_add(driver))) {
     call_election();
   }
 }

@@ -4,19 +4,19 @@
 #include <string>
 
 #include "cluster/protocol/election.h"
+#include "cluster/protocol/epoch_driver.h"
 #include "cluster/protocol/recovery_log.h"
 #include "cluster/protocol/rehearsal.h"
 #include "cluster/protocol/retry_policy.h"
 #include "cluster/protocol/stall_judge.h"
-#include "cluster/protocol/term.h"
 
 namespace simclock::cluster {
 
-// A coordinator's side of the protocol, without I/O: it answers every fault with an election and a new term.
+// A coordinator's side of the protocol, without I/O: it answers every fault with an election and a new epoch.
 // After any call, look at verdict().
 class Leader {
  public:
-  Leader(const Policy& policy, World& world, WallTime now) : policy_(policy), world_(world), now_(now) {}
+  Leader(const Policy& policy, ProtocolIo& io, WallTime now) : policy_(policy), io_(io), now_(now) {}
 
   // `vote` is what the host had on its disk when it was reached.
   void on_connected(HostId host, uint32_t machine, const Vote& vote);
@@ -56,7 +56,7 @@ class Leader {
   // Why the run cannot go on until a lost host returns; or empty.
   [[nodiscard]] const std::string& awaiting() const { return awaiting_; }
   // Null during an election.
-  [[nodiscard]] const Term* term() const { return term_ ? &*term_ : nullptr; }
+  [[nodiscard]] const EpochDriver* driver() const { return driver_ ? &*driver_ : nullptr; }
 
  private:
   void dispatch(HostId host, const Notice& notice);
@@ -64,7 +64,7 @@ class Leader {
   void on_stall(HostId host, const Stall& stall);
   void give_up_on_last_voter();
   [[nodiscard]] bool can_do_without(const Hosts& hosts) const;
-  void on_loss(const Term::Loss& loss);
+  void on_loss(const EpochDriver::Loss& loss);
   // For a fault that is likely to come again as soon as the host is back.
   void suspend(HostId host, const std::string& cause);
   void remove_host(HostId host, const std::string& cause, Duration rest);
@@ -72,22 +72,22 @@ class Leader {
   [[nodiscard]] bool keeps_failing(RetryPolicy::Fault fault);
   void compare_histories(const Ledger& ledger, const std::map<HostId, Vote>& votes);
   [[nodiscard]] Duration time_to_suspect() const;
-  void consider_rehearsing(const Term& term);
+  void consider_rehearsing(const EpochDriver& driver);
   void review_rehearsal(const Rehearsal& rehearsal);
   void call_election();
   void advance();
   void advance_election(const Election& election);
   void await_missing_hosts(const std::string& obstacle);
-  void begin_term(const Election& election, History history);
-  void advance_term(Term& term);
-  [[nodiscard]] bool has_hosts_to_add(const Term& term) const;
-  void after_checkpoint(const Term& term);
+  void start_driver(const Election& election, History history);
+  void advance_driver(EpochDriver& driver);
+  [[nodiscard]] bool has_hosts_to_add(const EpochDriver& driver) const;
+  void after_checkpoint(const EpochDriver& driver);
   [[nodiscard]] bool nothing_has_run() const;
   [[nodiscard]] bool is_silent(HostId host) const;
   [[nodiscard]] bool belongs_to_rival(const Vote& vote) const;
 
   Policy policy_;
-  World& world_;
+  ProtocolIo& io_;
   WallTime now_;
   WallTime back_at_;  // When this coordinator last woke from being stopped.
   Roster roster_;
@@ -105,7 +105,7 @@ class Leader {
   WallTime epoch_began_;
   std::optional<History> latest_;  // The last that this coordinator proposed, or its seed.
   std::optional<Election> election_;
-  std::optional<Term> term_;
+  std::optional<EpochDriver> driver_;
   std::optional<Rehearsal> rehearsal_;
   Backoff suspicion_;  // It grows with each rehearsal that was not needed.
   WallTime next_rehearsal_;

@@ -21,7 +21,7 @@ constexpr const char* kResumeAdvice = "; if lost hosts come back, `simclock resu
 }  // namespace
 
 bool Leader::keeps_failing(RetryPolicy::Fault fault) {
-  return !retries_.allows(fault, term_ ? term_->proposal().ledger.shown_until : kStart);
+  return !retries_.allows(fault, driver_ ? driver_->proposal().ledger.shown_until : kStart);
 }
 
 void Leader::on_trouble(HostId host, const Trouble& trouble) {
@@ -49,7 +49,7 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
     case Trouble::Kind::kPeer:
       if (keeps_failing(RetryPolicy::Fault::kCut)) {
         // A host that is no member is only ever called for a file that no member has.
-        const bool for_last_copy = term_ && !term_->team().members.contains(trouble.peer);
+        const bool for_last_copy = driver_ && !driver_->team().members.contains(trouble.peer);
         return end({Verdict::Kind::kFailed,
                     for_last_copy
                         ? fmt::format("both copies of a file are gone or out of reach ({}){}", cause, kResumeAdvice)
@@ -61,7 +61,7 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
   }
 }
 
-void Leader::on_loss(const Term::Loss& loss) {
+void Leader::on_loss(const EpochDriver::Loss& loss) {
   if (loss.owner) {
     suspend(*loss.owner, describe_spoilt_copy(loss.file));
   } else {
@@ -100,7 +100,7 @@ bool Leader::can_do_without(const Hosts& hosts) const {
     return !hosts.contains(other) && roster_.is_connected(other) &&
            (stall == nullptr || stall->part == Stall::Part::kWorker || stall->lasting < as_slow);
   };
-  const History* history = term_ ? &term_->proposal() : latest_ ? &*latest_ : nullptr;
+  const History* history = driver_ ? &driver_->proposal() : latest_ ? &*latest_ : nullptr;
   if (history == nullptr || history->ledger.electorates.empty()) {
     return 2 * std::ranges::count_if(roster_.connected(), is_sound) > std::ssize(roster_.connected());
   }
@@ -133,7 +133,7 @@ void Leader::give_up_on_last_voter() {
 }
 
 void Leader::lose(HostId host, const std::string& cause) {
-  if (term_ && term_->depends_on(host) && keeps_failing(RetryPolicy::Fault::kLoss)) {
+  if (driver_ && driver_->depends_on(host) && keeps_failing(RetryPolicy::Fault::kLoss)) {
     end({Verdict::Kind::kFailed,
          fmt::format("hosts keep failing, last {}: {}{}", host_name(host), cause, kResumeAdvice)});
   }
@@ -152,7 +152,7 @@ void Leader::remove_host(HostId host, const std::string& cause, Duration rest) {
     return;
   }
   roster_.disconnect(host, is_silent(host), now_);
-  world_.drop(host, cause, rest);
+  io_.drop(host, cause, rest);
   votes_at_start_.erase(host);
   if (rehearsal_ && rehearsal_->team().members.contains(host)) {
     rehearsal_->spoil();
@@ -162,12 +162,12 @@ void Leader::remove_host(HostId host, const std::string& cause, Duration rest) {
     election_->forget(host);
     last_cause_ = full_cause;
     recoveries_.fault(host_name(host), full_cause, roster_.last_heard(host));
-  } else if (term_ && term_->can_dismiss(host)) {
+  } else if (driver_ && driver_->can_dismiss(host)) {
     last_cause_ = full_cause;
     recoveries_.fault(host_name(host), full_cause, roster_.last_heard(host));
     recoveries_.resumed_from(recoveries_.high_water());
-    term_->dismiss(host, now_);
-  } else if (term_ && term_->depends_on(host)) {
+    driver_->dismiss(host, now_);
+  } else if (driver_ && driver_->depends_on(host)) {
     recover(host_name(host), full_cause, roster_.last_heard(host));
   }
 }

@@ -23,11 +23,11 @@ Duration first_time_to_suspect(const Policy& policy) {
 
 Duration Leader::time_to_suspect() const { return suspicion_.span(first_time_to_suspect(policy_), now_); }
 
-void Leader::consider_rehearsing(const Term& term) {
+void Leader::consider_rehearsing(const EpochDriver& driver) {
   const auto longest = longest_silent();
   // Repairs may be fetching the very files that a rehearsal would.
   if (!longest || longest->second < time_to_suspect() || now_ < next_rehearsal_ || interrupted_at_ ||
-      !term.has_committed() || !term.repaired() || term.proposal().ledger.outcome) {
+      !driver.has_committed() || !driver.repaired() || driver.proposal().ledger.outcome) {
     return;
   }
   Hosts suspects;
@@ -36,21 +36,21 @@ void Leader::consider_rehearsing(const Term& term) {
     (now_ - roster_.last_heard(host) > longest->second / 2 ? suspects : others).insert(host);
   }
   const Hosts members = roster_.reachable_group(others, now_);
-  const Team& present = term.team();
+  const Team& present = driver.team();
   if (std::ranges::none_of(
           suspects,
-          [&](HostId host) { return term.depends_on(host) && (suspects.size() > 1 || !term.can_dismiss(host)); }) ||
+          [&](HostId host) { return driver.depends_on(host) && (suspects.size() > 1 || !driver.can_dismiss(host)); }) ||
       !can_do_without(suspects) || !std::ranges::includes(present.members, members)) {
     return;
   }
   next_rehearsal_ = now_ + policy_.host_timeout;
   try {
-    Start start = term.start_order(world_.plan(members), term.proposal());
+    Start start = driver.start_order(io_.plan(members), driver.proposal());
     // Virtual time stays where the silent hosts have stopped it.
     start.hold_at =
         std::max(kStart + records::kInterval * records::interval_of(recoveries_.high_water()), start.from.at);
-    rehearsal_.emplace(Team{world_, roster_, {++highest_epoch_, policy_.coordinator}, {}, members}, epoch_,
-                       std::move(suspects), term.proposal().manifest, std::move(start));
+    rehearsal_.emplace(Team{io_, roster_, {++highest_epoch_, policy_.coordinator}, {}, members}, epoch_,
+                       std::move(suspects), driver.proposal().manifest, std::move(start));
   } catch (const InputError&) {
     // The guests do not fit without those hosts, which the recovery will say if it comes to one.
   }
@@ -71,7 +71,7 @@ void Leader::review_rehearsal(const Rehearsal& rehearsal) {
     rehearsal_.reset();
   }
   if (has_answered) {
-    world_.take_back_plan();
+    io_.take_back_plan();
   }
 }
 

@@ -26,8 +26,8 @@ std::string log_name(Epoch epoch, HostId host) {
 
 std::vector<StoredFile> Ledger::logs() const {
   std::vector<StoredFile> all;
-  for (const Stretch& stretch : stretches) {
-    all.insert(all.end(), stretch.logs.begin(), stretch.logs.end());
+  for (const EpochLogs& epoch_logs : logs_by_epoch) {
+    all.insert(all.end(), epoch_logs.logs.begin(), epoch_logs.logs.end());
   }
   return all;
 }

@@ -84,7 +84,7 @@ inline constexpr const char* kLogsFolder = "records";
 // The file that `host` appends its workers' segments to during `epoch`.
 std::string log_name(Epoch epoch, HostId host);
 
-struct Manifest {
+struct CheckpointManifest {
   CheckpointId id;
   Unresolved unresolved;
   std::vector<StoredFile> pieces;  // Packs may lie in the folders of earlier checkpoints.
@@ -95,12 +95,12 @@ struct Manifest {
 };
 
 // The records of one epoch. Unless it is the first, it repeats what earlier ones recorded after `from`.
-struct Stretch {
+struct EpochLogs {
   uint32_t epoch = 0;  // Its number.
   Instant from;
   std::vector<StoredFile> logs;
 
-  bool operator==(const Stretch&) const = default;
+  bool operator==(const EpochLogs&) const = default;
   SIMCLOCK_FIELDS(epoch, from, logs)
 };
 
@@ -129,19 +129,19 @@ struct Ledger {
   Instant shown_until;  // Results before this are final. It passes saved_until only while the run has a single host.
   Instant saved_until;
   CheckpointId checkpoint;
-  std::vector<Stretch> stretches;
+  std::vector<EpochLogs> logs_by_epoch;
   std::vector<Recovery> recoveries;
   std::optional<Outcome> outcome;
   std::vector<Version> ancestors;  // The ledger that each epoch went on from, oldest first.
 
   [[nodiscard]] std::vector<StoredFile> logs() const;
-  SIMCLOCK_FIELDS(version, electorates, shown_until, saved_until, checkpoint, stretches, recoveries, outcome,
+  SIMCLOCK_FIELDS(version, electorates, shown_until, saved_until, checkpoint, logs_by_epoch, recoveries, outcome,
                   SinceFormat(3, ancestors))
 };
 
 struct History {
   Ledger ledger;
-  Manifest manifest;  // Of the ledger's checkpoint.
+  CheckpointManifest manifest;  // Of the ledger's checkpoint.
 
   // All that must be kept: the checkpoint's pieces and the logs.
   [[nodiscard]] std::vector<StoredFile> files() const;

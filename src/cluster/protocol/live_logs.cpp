@@ -30,7 +30,7 @@ void LiveLogs::advance(bool may_gather) {
     copy(owner, log);
     if (may_gather && !log.gathering && log.copied.length > log.gathered.length) {
       log.gathering = true;
-      team_.world.gather({team_.epoch, owner, log.gathered.length, log.copied});
+      team_.io.gather({team_.epoch, owner, log.gathered.length, log.copied});
     }
   }
 }

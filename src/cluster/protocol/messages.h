@@ -18,7 +18,7 @@ struct Prepare {
 
 struct Commit {
   Ledger ledger;
-  std::optional<Manifest> manifest;
+  std::optional<CheckpointManifest> manifest;
   SIMCLOCK_FIELDS(ledger, manifest)
 };
 

@@ -12,7 +12,7 @@ namespace simclock::cluster {
 // its packs and their own, so it is safe at any later time too, and so is any part of it.
 class Pruning {
  public:
-  Pruning(const Manifest& kept, Epoch epoch)
+  Pruning(const CheckpointManifest& kept, Epoch epoch)
       : kept_folder_(kept.id.folder()), first_live_(std::max(kept.id, CheckpointId{epoch, kStart}).folder()) {
     for (const StoredFile& piece : kept.pieces) {
       pieces_.insert(piece.name);

@@ -2,24 +2,24 @@
 
 namespace simclock::cluster {
 
-Rehearsal::Rehearsal(Team team, Epoch present, Hosts suspects, Manifest manifest, Start start)
+Rehearsal::Rehearsal(Team team, Epoch present, Hosts suspects, CheckpointManifest manifest, Start start)
     : team_(std::move(team)),
       present_(present),
       suspects_(std::move(suspects)),
       manifest_(std::move(manifest)),
       start_(std::move(start)),
       unlisted_(team_.members) {
-  for (const engine::ShardSummary& shard : start_.plan.shards) {
-    team_.runners.insert(shard.host);
+  for (const engine::WorkerSummary& worker : start_.plan.workers) {
+    team_.runners.insert(worker.host);
   }
-  // The term will number its own from 1, in the same epoch.
+  // The epoch will number its own from 1, in the same epoch.
   team_.last_shipment = uint64_t{1} << 62;
   tell(Rehearse{team_.epoch});
 }
 
 void Rehearsal::tell(const Rehearse& order) const {
   for (const HostId host : team_.members) {
-    team_.world.send(host, {present_, order});
+    team_.io.send(host, {present_, order});
   }
 }
 

@@ -14,7 +14,7 @@ namespace simclock::cluster {
 class Rehearsal {
  public:
   // `team` is of the next epoch, and `start` is what it would be sent. Its hosts are now in the `present` one.
-  Rehearsal(Team team, Epoch present, Hosts suspects, Manifest manifest, Start start);
+  Rehearsal(Team team, Epoch present, Hosts suspects, CheckpointManifest manifest, Start start);
 
   // Of its own epoch.
   void on_notice(HostId host, const Notice& notice, WallTime now);
@@ -26,7 +26,7 @@ class Rehearsal {
   [[nodiscard]] const engine::Plan& plan() const { return start_.plan; }
   [[nodiscard]] bool is_spoilt() const { return spoilt_; }
   [[nodiscard]] bool was_right(const Team& elected, const History& history) const;
-  // What its workers have reported, for the term that takes them over.
+  // What its workers have reported, for the epoch that takes them over.
   [[nodiscard]] const std::vector<std::pair<HostId, Notice>>& reports() const { return reports_; }
 
  private:
@@ -35,7 +35,7 @@ class Rehearsal {
   Team team_;
   Epoch present_;
   Hosts suspects_;
-  Manifest manifest_;
+  CheckpointManifest manifest_;
   Start start_;
   Hosts unlisted_;
   Holdings holdings_;

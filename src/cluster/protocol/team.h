@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "cluster/protocol/protocol_io.h"
 #include "cluster/protocol/roster.h"
-#include "cluster/protocol/world.h"
 
 namespace simclock::cluster {
 
@@ -11,7 +11,7 @@ using Shipment = std::map<HostId, std::vector<Wanted>>;
 
 // The hosts of one epoch, and the way to them.
 struct Team {
-  World& world;
+  ProtocolIo& io;
   const Roster& roster;
   Epoch epoch;
   Electorate voters;  // All who promised, members or not.
@@ -19,12 +19,12 @@ struct Team {
   Hosts runners;  // The members that have guests.
   std::vector<uint64_t> counted_sites;
 
-  void send(HostId host, decltype(Order::body) body) const { world.send(host, {epoch, std::move(body)}); }
+  void send(HostId host, decltype(Order::body) body) const { io.send(host, {epoch, std::move(body)}); }
 
   void send(const Hosts& hosts, decltype(Order::body) body) const {
     const Order order{epoch, std::move(body)};
     for (const HostId host : hosts) {
-      world.send(host, order);
+      io.send(host, order);
     }
   }
 

@@ -1,18 +1,18 @@
-// The Term's part that leaves out a host without guests. The members change as they do between epochs, by a ledger that
-// names both sets, and the copies that the host had are made again before anything more counts as saved.
+// The EpochDriver's part that leaves out a host without guests. The members change as they do between epochs, by a
+// ledger that names both sets, and the copies that the host had are made again before anything more counts as saved.
 
-#include "cluster/protocol/term.h"
+#include "cluster/protocol/epoch_driver.h"
 
 namespace simclock::cluster {
 
-bool Term::can_dismiss(HostId host) const {
+bool EpochDriver::can_dismiss(HostId host) const {
   const Ledger& ledger = proposal().ledger;
   Electorate others = ledger.electorates.back();
   return others.erase(host) > 0 && !team_.runners.contains(host) && others.size() > 1 && started_ && has_committed_ &&
          repaired() && !ledger.outcome && ledger.electorates.size() == 1 && has_quorum(ledger.electorates, others);
 }
 
-void Term::dismiss(HostId host, WallTime now) {
+void EpochDriver::dismiss(HostId host, WallTime now) {
   team_.members.erase(host);
   team_.voters.erase(host);
   History next = proposal();
@@ -30,7 +30,7 @@ void Term::dismiss(HostId host, WallTime now) {
   team_.send(team_.members, List{});
 }
 
-void Term::on_listed(HostId host, const Listed& answer, WallTime now) {
+void EpochDriver::on_listed(HostId host, const Listed& answer, WallTime now) {
   if (unlisted_.erase(host) == 0) {
     return;
   }
@@ -38,7 +38,7 @@ void Term::on_listed(HostId host, const Listed& answer, WallTime now) {
   if (unlisted_.empty()) {
     History settled = proposal();
     // The growing logs see to themselves.
-    settled.ledger.stretches.back().logs.clear();
+    settled.ledger.logs_by_epoch.back().logs.clear();
     repair_.send(team_, Obtain::Purpose::kKeep, holdings_.to_keep(team_, settled, now));
   }
 }

@@ -9,7 +9,7 @@ bool Vote::promise(Epoch epoch) {
   return promised == epoch;
 }
 
-bool Vote::accept(const Ledger& ledger, const std::optional<Manifest>& manifest) {
+bool Vote::accept(const Ledger& ledger, const std::optional<CheckpointManifest>& manifest) {
   if (ledger.version.epoch != promised || (accepted && ledger.version < accepted->ledger.version)) {
     return false;
   }

@@ -19,11 +19,11 @@ Instant settled_until(Instant frontier, const Unresolved& unresolved) {
   return unresolved.empty() ? frontier : std::min(frontier, kStart + unresolved.begin()->first * records::kInterval);
 }
 
-Watermark::Watermark(const Manifest& restored, size_t shards)
-    : reached_(shards, restored.id.at), unresolved_(restored.unresolved) {}
+Watermark::Watermark(const CheckpointManifest& restored, size_t workers)
+    : reached_(workers, restored.id.at), unresolved_(restored.unresolved) {}
 
-void Watermark::add(uint32_t shard, const records::SegmentSummary& segment) {
-  reached_.at(shard) = segment.until;
+void Watermark::add(uint32_t worker, const records::SegmentSummary& segment) {
+  reached_.at(worker) = segment.until;
   add_to(unresolved_, segment.unresolved);
   if (segment.from < cut_) {
     add_to(unresolved_at_cut_, segment.unresolved);

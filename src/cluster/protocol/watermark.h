@@ -13,16 +13,16 @@ Instant settled_until(Instant frontier, const Unresolved& unresolved);
 // Works out how far one epoch's segments reach.
 class Watermark {
  public:
-  Watermark(const Manifest& restored, size_t shards);
+  Watermark(const CheckpointManifest& restored, size_t workers);
 
-  // Each shard's segments come in order.
-  void add(uint32_t shard, const records::SegmentSummary& segment);
+  // Each worker's segments come in order.
+  void add(uint32_t worker, const records::SegmentSummary& segment);
 
-  // Every shard's records before this have been added. kNever once all have finished.
+  // Every worker's records before this have been added. kNever once all have finished.
   [[nodiscard]] Instant frontier() const;
   [[nodiscard]] Instant settled() const { return settled_until(frontier(), unresolved_); }
 
-  // Starts to work out what is unresolved at `cut`, which no shard has passed yet.
+  // Starts to work out what is unresolved at `cut`, which no worker has passed yet.
   void mark(Instant cut);
   // Complete once the frontier has reached the cut.
   [[nodiscard]] const Unresolved& unresolved_at_cut() const { return unresolved_at_cut_; }

@@ -147,10 +147,10 @@ void FileStore::disown(const std::string& name) {
 }
 
 void FileStore::look_over_logs(const Ledger& ledger) {
-  for (const Stretch& stretch : ledger.stretches) {
+  for (const EpochLogs& epoch_logs : ledger.logs_by_epoch) {
     // The stamp of a growing log says nothing here. Whoever extends it looks at that first.
-    const bool grows = stretch.epoch == ledger.version.epoch.number;
-    for (const StoredFile& log : stretch.logs) {
+    const bool grows = epoch_logs.epoch == ledger.version.epoch.number;
+    for (const StoredFile& log : epoch_logs.logs) {
       if (counts_as_copy(log.name) &&
           !(grows ? stamp_of(folder_ / log.name).value_or(FileStamp{}).size >= log.length : holds(log))) {
         disown(log.name);

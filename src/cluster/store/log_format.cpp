@@ -8,8 +8,8 @@
 
 namespace simclock::cluster {
 
-LogFrame LogFrame::of(uint32_t shard, uint64_t length) {
-  LogFrame frame{length, shard};
+LogFrame LogFrame::of(uint32_t worker, uint64_t length) {
+  LogFrame frame{length, worker};
   frame.check = static_cast<uint32_t>(hash64(bytes_of(frame).first(offsetof(LogFrame, check))));
   return frame;
 }
@@ -34,13 +34,13 @@ void LogParser::feed(ByteView bytes, const OnSegment& on_segment) {
   ByteView rest = pending_;
   while (rest.size() >= sizeof(LogFrame)) {
     const auto frame = load<LogFrame>(rest.data());
-    if (frame.check != LogFrame::of(frame.shard, frame.length).check) {
+    if (frame.check != LogFrame::of(frame.worker, frame.length).check) {
       throw records::DamagedRecords("a log's frame is damaged");
     }
     if (rest.size() - sizeof frame < frame.length) {
       break;
     }
-    on_segment(frame.shard, rest.subspan(sizeof frame, frame.length));
+    on_segment(frame.worker, rest.subspan(sizeof frame, frame.length));
     rest = rest.subspan(sizeof frame + frame.length);
     offset_ += sizeof frame + frame.length;
   }

@@ -12,10 +12,10 @@ namespace simclock::cluster {
 
 struct LogFrame {
   uint64_t length = 0;  // Of the segment.
-  uint32_t shard = 0;
+  uint32_t worker = 0;
   uint32_t check = 0;  // The low half of hash64 of the 12 bytes above. The segment has its own checksum and version.
 
-  static LogFrame of(uint32_t shard, uint64_t length);
+  static LogFrame of(uint32_t worker, uint64_t length);
 };
 
 // In place of a worker's number.
@@ -34,7 +34,7 @@ LoggedSightings decode_sightings(ByteView bytes);
 // Cuts a log into its segments, as its bytes arrive.
 class LogParser {
  public:
-  using OnSegment = std::function<void(uint32_t shard, ByteView segment)>;
+  using OnSegment = std::function<void(uint32_t worker, ByteView segment)>;
 
   // `offset` is where a frame begins.
   explicit LogParser(uint64_t offset) : offset_(offset) {}

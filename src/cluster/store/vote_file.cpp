@@ -30,16 +30,17 @@ fs::path manifest_path(const fs::path& folder, const CheckpointId& checkpoint) {
   return folder / checkpoint.folder() / "manifest";
 }
 
-std::optional<Manifest> load_manifest(const fs::path& folder, const CheckpointId& checkpoint) {
+std::optional<CheckpointManifest> load_manifest(const fs::path& folder, const CheckpointId& checkpoint) {
   if (!has_manifest(checkpoint)) {
-    return Manifest{.id = checkpoint};
+    return CheckpointManifest{.id = checkpoint};
   }
   const std::string file = read_if_there(manifest_path(folder, checkpoint));
   const auto opened = unseal(kManifestKind, file);
-  return opened ? std::optional(decode_stored<Manifest>(std::string(opened->payload), opened->format)) : std::nullopt;
+  return opened ? std::optional(decode_stored<CheckpointManifest>(std::string(opened->payload), opened->format))
+                : std::nullopt;
 }
 
-void save_manifest(const fs::path& folder, const Manifest& manifest) {
+void save_manifest(const fs::path& folder, const CheckpointManifest& manifest) {
   fs::create_directory(folder / kCheckpointsFolder);
   fs::create_directory(folder / manifest.id.folder());
   write_file_durably(manifest_path(folder, manifest.id), as_view(seal(kManifestKind, encode(manifest))));
@@ -69,7 +70,7 @@ void VoteFile::save(HostId host, Vote vote) {
   StoredVote stored{host, vote.disk, vote.promised};
   if (vote.accepted) {
     stored.ledger = vote.accepted->ledger;
-    const Manifest& manifest = vote.accepted->manifest;
+    const CheckpointManifest& manifest = vote.accepted->manifest;
     if (has_manifest(manifest.id) && (!vote_.accepted || vote_.accepted->manifest.id != manifest.id)) {
       save_manifest(folder_, manifest);
     }

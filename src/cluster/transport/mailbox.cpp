@@ -4,7 +4,7 @@
 
 namespace simclock::cluster {
 
-void Lane::drain() {
+void MailboxThread::drain() {
   const auto reached = std::make_shared<std::promise<void>>();
   std::future<void> done = reached->get_future();
   mailbox_.post([reached] { reached->set_value(); });

@@ -42,7 +42,7 @@ class Mailbox {
 };
 
 // A mailbox with its own thread. Destroying it asks the running task to stop, and drops the rest.
-class Lane {
+class MailboxThread {
  public:
   // `task` must not throw.
   void post(std::function<void(const std::stop_token&)> task) {

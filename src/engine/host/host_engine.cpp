@@ -16,21 +16,22 @@
 namespace simclock::engine {
 namespace {
 
-Rota::Sharing sharing_for(const HostJob& job) {
-  const ptrdiff_t workers = job.plan.shares_memory ? std::ssize(job.plan.shards)
-                                                   : std::ranges::count(job.plan.shards, job.host, &ShardSummary::host);
-  if (workers <= std::ssize(job.cpus)) {
-    return Rota::Sharing::kOneEach;
+CoreScheduler::Sharing sharing_for(const HostJob& job) {
+  const ptrdiff_t processes = job.plan.shares_memory
+                                  ? std::ssize(job.plan.workers)
+                                  : std::ranges::count(job.plan.workers, job.host, &WorkerSummary::host);
+  if (processes <= std::ssize(job.cpus)) {
+    return CoreScheduler::Sharing::kOneEach;
   }
   // Taking turns moves a worker from core to core, and a VM's processes would be left behind.
   const bool has_vms = std::ranges::count(job.scenario.guests, scenario::GuestKind::kVm, &scenario::Guest::kind) > 0;
-  return job.cpus.empty() || has_vms ? Rota::Sharing::kByTheHost : Rota::Sharing::kInTurn;
+  return job.cpus.empty() || has_vms ? CoreScheduler::Sharing::kByTheHost : CoreScheduler::Sharing::kInTurn;
 }
 
 }  // namespace
 
 std::set<uint32_t> peers_of(const Plan& plan, uint32_t host) {
-  std::set<uint32_t> peers = Grapevine::branches_of(plan, host);
+  std::set<uint32_t> peers = HostTree::branches_of(plan, host);
   peers.merge(std::set(plan.neighbours.at(host)));
   return peers;
 }
@@ -43,13 +44,13 @@ struct HostEngine::State {
                            : Exchange::create(job.plan, job.host, job.cpus, sharing_for(job))),
         exchange(job.plan, job.host, descriptors) {}
 
-  void order(const Order& order) {
+  void order(const WorkerCommand& order) {
     const std::lock_guard lock(ordering);
-    for (WorkerProcess& worker : workers) {
-      const Party party = exchange.party_of(worker.shard());
-      worker.send(order);
-      ++exchange.desk(party).orders;
-      exchange.call(party);
+    for (WorkerProcess& process : processes) {
+      const LocalIndex local_index = exchange.local_index_of(process.worker());
+      process.send(order);
+      ++exchange.desk(local_index).orders;
+      exchange.call(local_index);
     }
   }
 
@@ -58,7 +59,7 @@ struct HostEngine::State {
   Exchange::Descriptors descriptors;
   Exchange exchange;
   std::mutex ordering;
-  std::list<WorkerProcess> workers;
+  std::list<WorkerProcess> processes;
   std::optional<RelayThread> relay;
 };
 
@@ -70,19 +71,19 @@ HostEngine::HostEngine(const HostJob& job, std::map<uint32_t, std::unique_ptr<Pe
     throw_errno("cannot hand the job to the workers");
   }
   job_file.write_all(as_view(encode(job)));
-  for (const ShardId shard : state_->exchange.local_shards()) {
-    if (job.plan.shards[shard].host == job.host) {
-      state_->workers.emplace_back(job.worker_program, shard, job_file, state_->descriptors, state_->on_event);
+  for (const WorkerId worker : state_->exchange.local_workers()) {
+    if (job.plan.workers[worker].host == job.host) {
+      state_->processes.emplace_back(job.worker_program, worker, job_file, state_->descriptors, state_->on_event);
     }
   }
-  if (!peers.empty() && !state_->workers.empty()) {
+  if (!peers.empty() && !state_->processes.empty()) {
     state_->relay.emplace(job, state_->exchange, state_->descriptors.relay_bell, std::move(peers), state_->on_event);
   }
 }
 
 HostEngine::~HostEngine() {
-  for (WorkerProcess& worker : state_->workers) {
-    worker.kill();
+  for (WorkerProcess& process : state_->processes) {
+    process.kill();
   }
 }
 
@@ -92,20 +93,21 @@ MemoryAddress HostEngine::memory_address() const {
   return {getpid(), state_->descriptors.memory.get(), status.st_ino};
 }
 
-void HostEngine::request_hold() { state_->order({Order::Kind::kHold}); }
+void HostEngine::request_hold() { state_->order({WorkerCommand::Kind::kHold}); }
 
 void HostEngine::checkpoint(Instant at, const std::filesystem::path& folder, Instant committed) {
-  state_->order({Order::Kind::kCheckpoint, at, folder.string(), committed});
+  state_->order({WorkerCommand::Kind::kCheckpoint, at, folder.string(), committed});
 }
 
-void HostEngine::release() { state_->order({Order::Kind::kRelease}); }
+void HostEngine::release() { state_->order({WorkerCommand::Kind::kRelease}); }
 
 std::vector<Pulse> HostEngine::take_pulses() {
   Exchange& exchange = state_->exchange;
   std::vector<Pulse> pulses;
-  for (const WorkerProcess& worker : state_->workers) {
-    if (worker.is_listened_to()) {
-      pulses.push_back({worker.shard(), worker.pid(), exchange.desk(exchange.party_of(worker.shard())).pulse.load()});
+  for (const WorkerProcess& process : state_->processes) {
+    if (process.is_listened_to()) {
+      pulses.push_back(
+          {process.worker(), process.pid(), exchange.desk(exchange.local_index_of(process.worker())).pulse.load()});
     }
   }
   if (state_->relay && state_->relay->thread_id() != 0) {
@@ -115,29 +117,29 @@ std::vector<Pulse> HostEngine::take_pulses() {
   return pulses;
 }
 
-std::vector<TracedCall> HostEngine::last_calls(uint32_t shard, GuestId guest) const {
-  return state_->exchange.call_ring(state_->exchange.party_of(shard)).of(guest);
+std::vector<TracedCall> HostEngine::last_calls(uint32_t worker, GuestId guest) const {
+  return state_->exchange.call_ring(state_->exchange.local_index_of(worker)).of(guest);
 }
 
 HostProgress HostEngine::progress() const {
   Exchange& exchange = state_->exchange;
   HostProgress progress{.messages_sent = state_->relay ? state_->relay->messages_sent() : 0};
-  const bool tells_other_hosts = exchange.local_shards().size() > state_->workers.size();
-  for (const WorkerProcess& worker : state_->workers) {
-    const ShardId shard = worker.shard();
-    const Desk& desk = exchange.desk(exchange.party_of(shard));
+  const bool tells_other_hosts = exchange.local_workers().size() > state_->processes.size();
+  for (const WorkerProcess& process : state_->processes) {
+    const WorkerId worker = process.worker();
+    const Desk& desk = exchange.desk(exchange.local_index_of(worker));
     progress.messages_sent += tells_other_hosts ? desk.stops.load() : 0;
-    const Instant clock = std::max(exchange.board(shard).clock.load(), state_->began_at);
-    const ShardId waiting_for = desk.waiting_for.load();
+    const Instant clock = std::max(exchange.board(worker).clock.load(), state_->began_at);
+    const WorkerId waiting_for = desk.waiting_for.load();
     const GuestId running = desk.running.load();
     const GuestId creeping = desk.creeping.load();
-    progress.shards.push_back({
-        .shard = shard,
+    progress.workers.push_back({
+        .worker = worker,
         .clock = std::min(clock, desk.end.load()),
         .packets_sent = desk.packets_sent.load(),
         .waited = desk.waited.load(),
         .spun = desk.spun.load(),
-        .waiting_for = waiting_for == kNoShard || waiting_for == shard ? std::nullopt : std::optional(waiting_for),
+        .waiting_for = waiting_for == kNoWorker || waiting_for == worker ? std::nullopt : std::optional(waiting_for),
         .running = running == Desk::kNoGuest ? std::nullopt : std::optional(running),
         .grants = desk.grants.load(),
         .pulse = desk.pulse.load(),

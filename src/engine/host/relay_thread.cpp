@@ -33,7 +33,7 @@ RelayThread::RelayThread(const HostJob& job, Exchange& exchange, const FileDescr
       bell_(bell),
       links_(std::move(links)),
       on_event_(on_event),
-      layout_(decode<Layout>(job.plan.details)),
+      layout_(decode<PlanLayout>(job.plan.details)),
       relay_(exchange, job.plan, job.host, layout_, Grid(job.scenario.window),
              [this] {
                if (stopping_) {

@@ -37,7 +37,7 @@ class RelayThread {
   const FileDescriptor& bell_;
   Links links_;
   const std::function<void(EngineEvent)>& on_event_;
-  Layout layout_;
+  PlanLayout layout_;
   Relay relay_;
   FileDescriptor epoll_;
   bool may_spin_;

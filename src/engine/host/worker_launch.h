@@ -1,6 +1,6 @@
 #pragma once
 
-// How an agent starts a worker: `simclock-worker SHARD`, with these descriptors open.
+// How an agent starts a worker: `simclock-worker NUMBER`, with these descriptors open.
 
 #include <string>
 

@@ -7,7 +7,7 @@
 #include "base/error.h"
 #include "base/serialize.h"
 #include "engine/host/worker_launch.h"
-#include "engine/shard/shard.h"
+#include "engine/worker/worker.h"
 
 namespace simclock::engine {
 namespace {
@@ -15,17 +15,17 @@ namespace {
 class SocketLine final : public AgentLine {
  public:
   void report(const EngineEvent& event) override { write_frame(socket_, encode(event)); }
-  Order next_order() override { return decode<Order>(read_frame(socket_)); }
+  WorkerCommand next_order() override { return decode<WorkerCommand>(read_frame(socket_)); }
 
  private:
   FileDescriptor socket_{kAgentSocket};
 };
 
-[[noreturn]] void run_shard(ShardId id, AgentLine& agent, const PrepareGuests& prepare_guests) {
+[[noreturn]] void simulate(WorkerId id, AgentLine& agent, const PrepareGuests& prepare_guests) {
   auto job = decode<HostJob>(read_file(fmt::format("/proc/self/fd/{}", kJobFile)));
   const Exchange::Descriptors descriptors{FileDescriptor(kExchangeMemory), FileDescriptor(kRelayBell)};
   Exchange exchange(job.plan, job.host, descriptors);
-  exchange.rota().join(exchange.party_of(id));
+  exchange.core_scheduler().join(exchange.local_index_of(id));
   raise_descriptor_limit();
 
   guest::World world(std::move(job.scenario), {job.bundle_folder, job.scratch_folder}, job.traced_guests,
@@ -40,13 +40,13 @@ class SocketLine final : public AgentLine {
     world.forget_network();
     malloc_trim(0);
   });
-  auto layout = decode<Layout>(std::exchange(job.plan.details, {}));
-  Shard shard({world, job.plan, layout, id, job.restore, job.hold_at}, exchange, agent, make_guest);
-  // The shard has compiled its share.
+  auto layout = decode<PlanLayout>(std::exchange(job.plan.details, {}));
+  Worker worker({world, job.plan, layout, id, job.restore, job.hold_at}, exchange, agent, make_guest);
+  // The worker has compiled its share.
   layout.routes = {};
   malloc_trim(0);
-  shard.run();
-  exchange.rota().leave(exchange.party_of(id));
+  worker.run();
+  exchange.core_scheduler().leave(exchange.local_index_of(id));
   // Taking the guests apart would only keep the user waiting.
   _exit(0);
 }
@@ -60,7 +60,7 @@ void run_worker(int argument_count, char** arguments, const PrepareGuests& prepa
   }
   SocketLine agent;
   try {
-    run_shard(std::stoul(arguments[1]), agent, prepare_guests);
+    simulate(std::stoul(arguments[1]), agent, prepare_guests);
   } catch (const guest::CountingNeeded& need) {
     agent.report(Broken{.cause = Broken::Cause::kCountingNeeded, .reason = need.what(), .site = need.site});
   } catch (const InputError& error) {

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "engine/shard/guest_pool.h"
+#include "engine/worker/guest_pool.h"
 
 namespace simclock::engine {
 

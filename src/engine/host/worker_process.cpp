@@ -16,9 +16,9 @@
 
 namespace simclock::engine {
 
-WorkerProcess::WorkerProcess(const std::string& program, ShardId shard, const FileDescriptor& job,
+WorkerProcess::WorkerProcess(const std::string& program, WorkerId worker, const FileDescriptor& job,
                              const Exchange::Descriptors& exchange, const std::function<void(EngineEvent)>& on_event)
-    : shard_(shard), last_words_(memfd_create("simclock-worker-errors", MFD_CLOEXEC)) {
+    : worker_(worker), last_words_(memfd_create("simclock-worker-errors", MFD_CLOEXEC)) {
   std::array<int, 2> pair{};
   if (!last_words_ || socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair.data()) != 0) {
     throw_errno("cannot make a line to a worker");
@@ -26,7 +26,7 @@ WorkerProcess::WorkerProcess(const std::string& program, ShardId shard, const Fi
   socket_ = FileDescriptor(pair[0]);
   const FileDescriptor far_end(pair[1]);
   const auto nothing = FileDescriptor::open("/dev/null", O_RDONLY);
-  pid_ = start_child({{program, std::to_string(shard)},
+  pid_ = start_child({{program, std::to_string(worker)},
                       {nothing.get(), last_words_.get(), last_words_.get(), far_end.get(), job.get(),
                        exchange.memory.get(), exchange.relay_bell.get()}});
   listener_ = std::thread([this, &on_event] { listen(on_event); });
@@ -44,7 +44,7 @@ void WorkerProcess::kill() {
   shutdown(socket_.get(), SHUT_RDWR);
 }
 
-void WorkerProcess::send(const Order& order) {
+void WorkerProcess::send(const WorkerCommand& order) {
   try {
     write_frame(socket_, encode(order));
   } catch (const std::system_error&) {
@@ -76,7 +76,7 @@ std::string WorkerProcess::cause_of_death() const {
   waitid(P_PID, pid_, &death, WEXITED | WNOWAIT);
   std::string said = read_file(fmt::format("/proc/self/fd/{}", last_words_.get()));
   said.erase(said.find_last_not_of('\n') + 1);
-  return fmt::format("worker {} {}{}{}", shard_,
+  return fmt::format("worker {} {}{}{}", worker_,
                      death.si_code == CLD_EXITED ? fmt::format("exited with status {}", death.si_status)
                                                  : fmt::format("was killed by SIG{}", sigabbrev_np(death.si_status)),
                      said.empty() ? "" : ": ", said);

@@ -6,23 +6,23 @@
 #include <functional>
 #include <thread>
 
-#include "engine/shard/agent_line.h"
 #include "engine/sync/exchange.h"
+#include "engine/worker/agent_line.h"
 
 namespace simclock::engine {
 
 // The agent's handle on one worker. The worker dies with it, or with the thread that made it.
 class WorkerProcess {
  public:
-  WorkerProcess(const std::string& program, ShardId shard, const FileDescriptor& job,
+  WorkerProcess(const std::string& program, WorkerId worker, const FileDescriptor& job,
                 const Exchange::Descriptors& exchange, const std::function<void(EngineEvent)>& on_event);
   ~WorkerProcess();
 
-  void send(const Order& order);
+  void send(const WorkerCommand& order);
   // Returns at once, so that many workers can die side by side.
   void kill();
 
-  [[nodiscard]] ShardId shard() const { return shard_; }
+  [[nodiscard]] WorkerId worker() const { return worker_; }
   [[nodiscard]] pid_t pid() const { return pid_; }
   // If not, it has ended, or may be waiting for its last event to be taken.
   [[nodiscard]] bool is_listened_to() const { return listening_; }
@@ -31,7 +31,7 @@ class WorkerProcess {
   void listen(const std::function<void(EngineEvent)>& on_event);
   [[nodiscard]] std::string cause_of_death() const;
 
-  ShardId shard_;
+  WorkerId worker_;
   FileDescriptor socket_;
   FileDescriptor last_words_;  // Its standard error.
   pid_t pid_ = 0;

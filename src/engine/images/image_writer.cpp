@@ -12,9 +12,9 @@ constexpr uint64_t kFullPackBytes = 32 << 20;
 
 }  // namespace
 
-ImageWriter::ImageWriter(ImageMemory& memory, std::filesystem::path folder, uint32_t shard, Instant at,
+ImageWriter::ImageWriter(ImageMemory& memory, std::filesystem::path folder, uint32_t worker, Instant at,
                          Instant committed)
-    : memory_(memory), folder_(std::move(folder)), shard_(shard), at_(at) {
+    : memory_(memory), folder_(std::move(folder)), worker_(worker), at_(at) {
   memory_.chunks.begin_checkpoint(committed);
 }
 
@@ -66,7 +66,7 @@ void ImageWriter::write_named(uint64_t name, const std::function<void()>& write_
 ChunkSpan ImageWriter::store(std::optional<OpenPack>& pack, const ChunkHash& hash, ByteView chunk) {
   if (!pack) {
     // The folder's name has the epoch and the instant.
-    const PackId id = hash64(as_view(folder_.filename().native()), uint64_t{shard_} << 32 | new_packs_.size());
+    const PackId id = hash64(as_view(folder_.filename().native()), uint64_t{worker_} << 32 | new_packs_.size());
     pack.emplace(OpenPack{id, PackWriter(folder_ / new_packs_.emplace_back(pack_name(id)))});
     memory_.chunks.add_pack(id, at_);
   }

@@ -28,7 +28,7 @@ struct StoredImage {
 class ImageWriter final : private ByteSink {
  public:
   // `folder` is the checkpoint's, and `committed` the instant of the last that the hosts are sure to keep.
-  ImageWriter(ImageMemory& memory, std::filesystem::path folder, uint32_t shard, Instant at, Instant committed);
+  ImageWriter(ImageMemory& memory, std::filesystem::path folder, uint32_t worker, Instant at, Instant committed);
 
   StoredImage add(GuestId guest, const std::function<void(ByteSink&)>& save);
   void finish();
@@ -51,7 +51,7 @@ class ImageWriter final : private ByteSink {
   ImageMemory& memory_;
   decltype(ImageMemory::named) named_;
   std::filesystem::path folder_;
-  uint32_t shard_;
+  uint32_t worker_;
   Instant at_;
   // What has outlived its pack is likely to last, so it is kept apart from what has just changed.
   std::optional<OpenPack> changed_;

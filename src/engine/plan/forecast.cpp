@@ -28,43 +28,43 @@ cost::Coupling coupling_among(size_t count, Between between) {
 
 }  // namespace
 
-std::vector<double> loads_by_shard(const PlanBasis& basis, const std::vector<PortPlace>& ports) {
-  std::vector<double> loads(basis.guests.shards.size());
-  for (ShardId shard = 0; shard < loads.size(); ++shard) {
-    for (const GuestId guest : basis.guests.shards[shard].guests) {
-      loads[shard] += basis.workload.of_guest_alone(guest);
+std::vector<double> loads_by_worker(const PlanBasis& basis, const std::vector<PortPlace>& ports) {
+  std::vector<double> loads(basis.guests.workers.size());
+  for (WorkerId worker = 0; worker < loads.size(); ++worker) {
+    for (const GuestId guest : basis.guests.workers[worker].guests) {
+      loads[worker] += basis.workload.of_guest_alone(guest);
     }
   }
   for (const PortId port : basis.turns.used_ports()) {
-    if (ports[port].shard != kNoShard) {
-      loads[ports[port].shard] += basis.workload.of_port(port);
+    if (ports[port].worker != kNoWorker) {
+      loads[ports[port].worker] += basis.workload.of_port(port);
     }
   }
   return loads;
 }
 
 double forecast(const PlanBasis& basis, const std::vector<PortPlace>& ports, const Lookaheads& lookaheads) {
-  const auto between_shards = [&](ShardId from, ShardId to) {
+  const auto between_workers = [&](WorkerId from, WorkerId to) {
     return std::min(lookaheads[from][to].from_guests + basis.scenario.window, lookaheads[from][to].from_shared);
   };
   const std::vector<Share>& shares = basis.guests.shares;
-  const std::vector<double> loads = loads_by_shard(basis, ports);
+  const std::vector<double> loads = loads_by_worker(basis, ports);
   double slowest = 0;
   for (const Share& share : shares) {
     cost::Crew crew = share.crew();
-    for (ShardId shard = share.first_shard; shard < share.end_shard; ++shard) {
-      crew.add_worker(loads[shard]);
+    for (WorkerId worker = share.first_worker; worker < share.end_worker; ++worker) {
+      crew.add_worker(loads[worker]);
     }
     const cost::Coupling workers = coupling_among(crew.workers, [&](size_t from, size_t to) {
-      return between_shards(share.first_shard + from, share.first_shard + to);
+      return between_workers(share.first_worker + from, share.first_worker + to);
     });
     slowest = std::max(slowest, cost::on_one_host(crew, workers) / share.host.speed);
   }
   const cost::Coupling hosts = coupling_among(shares.size(), [&](size_t sender, size_t receiver) {
     Duration least = kForever;
-    for (ShardId from = shares[sender].first_shard; from < shares[sender].end_shard; ++from) {
-      for (ShardId to = shares[receiver].first_shard; to < shares[receiver].end_shard; ++to) {
-        least = std::min(least, between_shards(from, to));
+    for (WorkerId from = shares[sender].first_worker; from < shares[sender].end_worker; ++from) {
+      for (WorkerId to = shares[receiver].first_worker; to < shares[receiver].end_worker; ++to) {
+        least = std::min(least, between_workers(from, to));
       }
     }
     return least;

@@ -12,23 +12,23 @@ namespace {
 
 constexpr double kSpeedOfAStraggler = 0.5;
 
-uint64_t memory_of(const std::vector<Host>& hosts) {
+uint64_t memory_of(const std::vector<ChosenHost>& hosts) {
   uint64_t total = 0;
-  std::ranges::for_each(hosts, [&](const Host& host) { total += host.memory_bytes; });
+  std::ranges::for_each(hosts, [&](const ChosenHost& host) { total += host.memory_bytes; });
   return total;
 }
 
 }  // namespace
 
-bool have_memory(const std::vector<Host>& hosts, size_t guests) {
+bool have_memory(const std::vector<ChosenHost>& hosts, size_t guests) {
   const uint64_t total = memory_of(hosts);
   return total == 0 || total >= guests * cost::kAssumedGuestBytes;
 }
 
 // Those with the least memory for their strength go first, and the rest share what they leave.
-std::vector<double> fair_shares(const std::vector<Host>& hosts, size_t guests) {
+std::vector<double> fair_shares(const std::vector<ChosenHost>& hosts, size_t guests) {
   std::vector<double> shares(hosts.size());
-  std::ranges::transform(hosts, shares.begin(), [](const Host& host) { return host.cores * host.speed; });
+  std::ranges::transform(hosts, shares.begin(), [](const ChosenHost& host) { return host.cores * host.speed; });
   const double needed = static_cast<double>(guests * cost::kAssumedGuestBytes);
   if (static_cast<double>(memory_of(hosts)) < needed) {
     return shares;
@@ -91,14 +91,14 @@ size_t HostPool::near_count() const {
   return std::ranges::find_if(by_preference_, is_far) - by_preference_.begin();
 }
 
-Team HostPool::best(size_t count) const {
+HostSelection HostPool::best(size_t count) const {
   std::vector<uint32_t> chosen(by_preference_.begin(), by_preference_.begin() + count);
   std::ranges::sort(chosen);
   std::map<uint32_t, uint32_t> sharing;
   for (const uint32_t host : chosen) {
     ++sharing[request_.hosts[host].machine];
   }
-  std::vector<Host> hosts;
+  std::vector<ChosenHost> hosts;
   for (const uint32_t host : chosen) {
     const HostOffer& offer = request_.hosts[host];
     const uint32_t ways = sharing[offer.machine];

@@ -9,22 +9,22 @@
 namespace simclock::engine {
 
 // A host that is to have guests, with its share of its machine.
-struct Host {
+struct ChosenHost {
   uint32_t index = 0;  // In PlanRequest::hosts.
   uint32_t cores = 1;
   double speed = 1;
   uint64_t memory_bytes = 0;
 };
 
-struct Team {
-  std::vector<Host> hosts;  // In the order in which they are to take stretches of the row of guests.
+struct HostSelection {
+  std::vector<ChosenHost> hosts;  // In the order in which they are to take stretches of the row of guests.
   Duration round_trip{};
 };
 
 // Whether they have room for the guests between them. Hosts whose memory is not known have.
-bool have_memory(const std::vector<Host>& hosts, size_t guests);
+bool have_memory(const std::vector<ChosenHost>& hosts, size_t guests);
 // Each host's share of the load: by its cores and speed, as far as its memory allows.
-std::vector<double> fair_shares(const std::vector<Host>& hosts, size_t guests);
+std::vector<double> fair_shares(const std::vector<ChosenHost>& hosts, size_t guests);
 
 // The hosts that may be given guests.
 class HostPool {
@@ -41,7 +41,7 @@ class HostPool {
   [[nodiscard]] std::optional<uint32_t> pin_of(const scenario::Guest& guest) const;
 
   // The pinned ones, and then the strongest of the strongest site.
-  [[nodiscard]] Team best(size_t count) const;
+  [[nodiscard]] HostSelection best(size_t count) const;
   // The most of those that are all at one site.
   [[nodiscard]] size_t near_count() const;
 

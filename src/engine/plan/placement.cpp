@@ -19,10 +19,10 @@ constexpr size_t kMostWaysToDivide = 5;
 using Seating = std::vector<uint32_t>;
 constexpr uint32_t kFree = ~uint32_t{0};
 
-class Placer {
+class GuestPlacer {
  public:
-  Placer(const scenario::Scenario& scenario, const network::GuestOrder& order, const Workload& workload,
-         const PlanRequest& request)
+  GuestPlacer(const scenario::Scenario& scenario, const network::GuestOrder& order, const Workload& workload,
+              const PlanRequest& request)
       : scenario_(scenario), order_(order), request_(request), workload_(workload), pool_(scenario, request) {
     Duration gap{};
     for (network::Rank rank = 0; rank < order.guests.size(); ++rank) {
@@ -58,8 +58,8 @@ class Placer {
     double worst = 0;
     for (const GuestPlacement::Share& share : placement.shares) {
       double load = 0;
-      for (uint32_t shard = share.first_shard; shard < share.end_shard; ++shard) {
-        for (const GuestId guest : placement.shards[shard].guests) {
+      for (uint32_t worker = share.first_worker; worker < share.end_worker; ++worker) {
+        for (const GuestId guest : placement.workers[worker].guests) {
           load += workload_.of_guest(guest);
         }
       }
@@ -74,8 +74,8 @@ class Placer {
     std::vector<GuestPlacement> placements;
     double best = kInfinite;
     for (const size_t count : counts) {
-      if (const Team team = pool_.best(count); have_memory(team.hosts, order_.guests.size())) {
-        if (auto placement = place_on(team, best)) {
+      if (const HostSelection selection = pool_.best(count); have_memory(selection.hosts, order_.guests.size())) {
+        if (auto placement = place_on(selection, best)) {
           best = std::min(best, placement->slowdown);
           placements.push_back(std::move(*placement));
         }
@@ -110,11 +110,11 @@ class Placer {
     return {most, std::clamp(pool_.size() - stragglers, pool_.pinned_count(), most)};
   }
 
-  [[nodiscard]] Seating seat_pinned_guests(const std::vector<Host>& hosts) const {
+  [[nodiscard]] Seating seat_pinned_guests(const std::vector<ChosenHost>& hosts) const {
     Seating seating;
     for (const GuestId guest : order_.guests) {
       const auto pin = pool_.pin_of(scenario_.guests[guest]);
-      seating.push_back(pin ? std::ranges::find(hosts, *pin, &Host::index) - hosts.begin() : kFree);
+      seating.push_back(pin ? std::ranges::find(hosts, *pin, &ChosenHost::index) - hosts.begin() : kFree);
     }
     return seating;
   }
@@ -131,13 +131,13 @@ class Placer {
   }
 
   // None if waiting for other hosts would by itself cost more than `to_beat`.
-  [[nodiscard]] std::optional<GuestPlacement> place_on(const Team& team, double to_beat) const {
-    Seating seating = seat_pinned_guests(team.hosts);
+  [[nodiscard]] std::optional<GuestPlacement> place_on(const HostSelection& selection, double to_beat) const {
+    Seating seating = seat_pinned_guests(selection.hosts);
     if (free_seats_.empty()) {
-      return finish(team, seating, scenario_.window);
+      return finish(selection, seating, scenario_.window);
     }
-    const std::vector<uint32_t> takers = takers_of_free_guests(team.hosts.size(), seating);
-    const std::vector<double> shares = fair_shares(team.hosts, order_.guests.size());
+    const std::vector<uint32_t> takers = takers_of_free_guests(selection.hosts.size(), seating);
+    const std::vector<double> shares = fair_shares(selection.hosts, order_.guests.size());
     std::vector<double> capacities(takers.size());
     std::ranges::transform(takers, capacities.begin(), [&](uint32_t at) { return shares[at]; });
 
@@ -152,9 +152,9 @@ class Placer {
         std::ranges::for_each(parts[part++], [&](const Seat& seat) { seating[seat.rank] = takers[taker]; });
       }
       const cost::Coupling coupling = coupling_of(parts);
-      if (seating != best && waiting(team, coupling, parts.size(), 0ns) < least_slowdown &&
-          waiting(team, coupling, parts.size(), scenario_.window) < to_beat) {
-        if (const double slowdown = finish(team, seating, 0ns).slowdown; slowdown < least_slowdown) {
+      if (seating != best && waiting(selection, coupling, parts.size(), 0ns) < least_slowdown &&
+          waiting(selection, coupling, parts.size(), scenario_.window) < to_beat) {
+        if (const double slowdown = finish(selection, seating, 0ns).slowdown; slowdown < least_slowdown) {
           least_slowdown = slowdown;
           best = seating;
         }
@@ -163,12 +163,12 @@ class Placer {
         break;
       }
     }
-    return best.empty() ? std::nullopt : std::optional(finish(team, best, scenario_.window));
+    return best.empty() ? std::nullopt : std::optional(finish(selection, best, scenario_.window));
   }
 
-  static double waiting(const Team& team, cost::Coupling near, size_t hosts, Duration window) {
+  static double waiting(const HostSelection& selection, cost::Coupling near, size_t hosts, Duration window) {
     near.lookahead += window;
-    return cost::between_hosts(near, hosts, team.round_trip);
+    return cost::between_hosts(near, hosts, selection.round_trip);
   }
 
   // Each host's guests. A seat's gap is the widest between it and the host's seat before.
@@ -195,11 +195,11 @@ class Placer {
     return coupling;
   }
 
-  [[nodiscard]] GuestPlacement finish(const Team& team, const Seating& seating, Duration window) const {
-    const std::vector<Host>& hosts = team.hosts;
+  [[nodiscard]] GuestPlacement finish(const HostSelection& selection, const Seating& seating, Duration window) const {
+    const std::vector<ChosenHost>& hosts = selection.hosts;
     const auto rows = rows_of(seating, hosts.size());
     const size_t busy_hosts = std::ranges::count_if(rows, [](Row row) { return !row.empty(); });
-    GuestPlacement placement{.host_round_trip = team.round_trip};
+    GuestPlacement placement{.host_round_trip = selection.round_trip};
     for (size_t host = 0; host < hosts.size(); ++host) {
       if (!rows[host].empty()) {
         add_share({hosts[host], workload_.of_relay(rows[host].size(), busy_hosts)}, rows[host], window, placement);
@@ -208,23 +208,24 @@ class Placer {
     const cost::Coupling coupling = coupling_of_hosts(seating, busy_hosts);
     placement.host_gap = coupling.lookahead;
     placement.worker_gap = std::min(placement.worker_gap, placement.host_gap);
-    placement.slowdown += waiting(team, coupling, busy_hosts, window);
+    placement.slowdown += waiting(selection, coupling, busy_hosts, window);
     return placement;
   }
 
   void add_share(GuestPlacement::Share share, Row row, Duration window, GuestPlacement& placement) const {
-    const std::vector<Row> workers = split_among_workers(row, share.crew());
-    placement.slowdown = std::max(placement.slowdown, slowdown_of(workers, share.crew(), window) / share.host.speed);
-    placement.worker_gap = std::min(placement.worker_gap, coupling_of(workers).lookahead);
-    share.first_shard = placement.shards.size();
-    for (const Row worker : workers) {
-      auto& shard =
-          placement.shards.emplace_back(ShardSummary{.host = share.host.index, .host_cores = share.host.cores});
-      for (const Seat& seat : worker) {
-        shard.guests.push_back(order_.guests[seat.rank]);
+    const std::vector<Row> worker_rows = split_among_workers(row, share.crew());
+    placement.slowdown =
+        std::max(placement.slowdown, slowdown_of(worker_rows, share.crew(), window) / share.host.speed);
+    placement.worker_gap = std::min(placement.worker_gap, coupling_of(worker_rows).lookahead);
+    share.first_worker = placement.workers.size();
+    for (const Row worker_row : worker_rows) {
+      auto& worker =
+          placement.workers.emplace_back(WorkerSummary{.host = share.host.index, .host_cores = share.host.cores});
+      for (const Seat& seat : worker_row) {
+        worker.guests.push_back(order_.guests[seat.rank]);
       }
     }
-    share.end_shard = placement.shards.size();
+    share.end_worker = placement.workers.size();
     placement.shares.push_back(share);
   }
 
@@ -241,7 +242,7 @@ class Placer {
 
 std::vector<GuestPlacement> place_guests(const scenario::Scenario& scenario, const network::GuestOrder& order,
                                          const Workload& workload, const PlanRequest& request) {
-  return Placer(scenario, order, workload, request).place();
+  return GuestPlacer(scenario, order, workload, request).place();
 }
 
 }  // namespace simclock::engine

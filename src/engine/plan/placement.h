@@ -9,18 +9,18 @@
 namespace simclock::engine {
 
 struct GuestPlacement {
-  // A host that has guests. Its shards stand together.
+  // A host that has guests. Its workers stand together.
   struct Share {
-    Host host;
+    ChosenHost host;
     double relay_load = 0;
-    uint32_t first_shard = 0;
-    uint32_t end_shard = 0;
+    uint32_t first_worker = 0;
+    uint32_t end_worker = 0;
 
     // With no workers yet.
     [[nodiscard]] cost::Crew crew() const { return {.cores = host.cores, .relay_load = relay_load}; }
   };
 
-  std::vector<ShardSummary> shards;
+  std::vector<WorkerSummary> workers;
   std::vector<Share> shares;
   // The least latency between guests of different workers, and of different hosts.
   Duration worker_gap = kForever;

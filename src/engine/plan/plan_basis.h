@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "engine/plan/layout.h"
 #include "engine/plan/placement.h"
+#include "engine/plan/plan_layout.h"
 #include "engine/plan/turn_graph.h"
 
 namespace simclock::engine {

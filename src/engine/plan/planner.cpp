@@ -39,20 +39,20 @@ Cuts cut_network(const PlanBasis& basis) {
 }
 
 Plan summary_of(const GuestPlacement& guests, const Cuts& cuts) {
-  Plan plan{.shards = guests.shards, .predicted_slowdown = cuts.slowdown};
+  Plan plan{.workers = guests.workers, .predicted_slowdown = cuts.slowdown};
   for (const PortPlace& port : cuts.ports) {
-    if (port.shard != kNoShard) {
-      ++plan.shards[port.shard].ports;
+    if (port.worker != kNoWorker) {
+      ++plan.workers[port.worker].ports;
     }
   }
-  for (ShardId from = 0; from < plan.shards.size(); ++from) {
-    std::set<uint32_t>& neighbours = plan.neighbours[plan.shards[from].host];
-    for (ShardId to = 0; to < plan.shards.size(); ++to) {
-      const bool on_one_host = plan.shards[from].host == plan.shards[to].host;
+  for (WorkerId from = 0; from < plan.workers.size(); ++from) {
+    std::set<uint32_t>& neighbours = plan.neighbours[plan.workers[from].host];
+    for (WorkerId to = 0; to < plan.workers.size(); ++to) {
+      const bool on_one_host = plan.workers[from].host == plan.workers[to].host;
       Duration& least = on_one_host ? plan.lookahead_between_workers : plan.lookahead_between_hosts;
       least = from == to ? least : std::min(least, cuts.lookahead[from][to].least());
       if (!on_one_host && (cuts.lookahead[from][to].carries_packets || cuts.lookahead[to][from].carries_packets)) {
-        neighbours.insert(plan.shards[to].host);
+        neighbours.insert(plan.workers[to].host);
       }
     }
   }
@@ -91,7 +91,7 @@ Planner::~Planner() = default;
 Plan Planner::sketch(const PlanRequest& request) const {
   const Workload workload(state_->traffic, state_->order.guests.size(), request.guest_load);
   GuestPlacement guests = std::move(place_guests(state_->scenario, state_->order, workload, request).front());
-  return {.shards = std::move(guests.shards), .predicted_slowdown = guests.slowdown};
+  return {.workers = std::move(guests.workers), .predicted_slowdown = guests.slowdown};
 }
 
 // The ports may not divide among the hosts as well as the guests did. Fewer hosts are then worth another look.
@@ -114,7 +114,7 @@ Plan Planner::plan(const PlanRequest& request) const {
     }
   }
   Plan plan = summary_of(*best, cuts);
-  plan.details = encode(Layout{order, link_states, routes, std::move(cuts.ports), std::move(cuts.lookahead)});
+  plan.details = encode(PlanLayout{order, link_states, routes, std::move(cuts.ports), std::move(cuts.lookahead)});
   return plan;
 }
 

@@ -14,36 +14,36 @@ namespace {
 // Sharing a port among one host's workers is cheap, so it takes at most this fraction of the gap between hosts.
 constexpr int kLocalCutDivisor = 10;
 
-struct ShardRange {
-  ShardId first = kNoShard;
-  ShardId last = 0;
+struct WorkerRange {
+  WorkerId first = kNoWorker;
+  WorkerId last = 0;
 
   [[nodiscard]] bool is_on_one_host(const GuestPlacement& guests) const {
-    return guests.shards[first].host == guests.shards[last].host;
+    return guests.workers[first].host == guests.workers[last].host;
   }
 
-  bool include(ShardRange other) {
-    const ShardRange before = *this;
+  bool include(WorkerRange other) {
+    const WorkerRange before = *this;
     first = std::min(first, other.first);
     last = std::max(last, other.last);
     return first != before.first || last != before.last;
   }
 };
 
-void spread_ranges(const TurnGraph& turns, std::vector<ShardRange>& senders, std::vector<ShardRange>& receivers) {
+void spread_ranges(const TurnGraph& turns, std::vector<WorkerRange>& senders, std::vector<WorkerRange>& receivers) {
   turns.flow_downstream([&](PortId port, PortId next) { return senders[next].include(senders[port]); });
   turns.flow_upstream([&](PortId port, PortId next) { return receivers[port].include(receivers[next]); });
 }
 
-// Gives each port its stage and offset, and all but the shared ones their shards.
+// Gives each port its stage and offset, and all but the shared ones their workers.
 std::vector<PortPlace> classify_ports(const PlanBasis& basis, Duration first_cut) {
   const auto& [scenario, turns, workload, guests] = basis;
   const network::PortNumbering numbering(scenario);
-  std::vector<ShardRange> senders(turns.port_count());
-  std::vector<ShardRange> receivers(turns.port_count());
-  for (ShardId shard = 0; shard < guests.shards.size(); ++shard) {
-    for (const GuestId guest : guests.shards[shard].guests) {
-      senders[numbering.uplink(guest)] = receivers[numbering.downlink(guest)] = {shard, shard};
+  std::vector<WorkerRange> senders(turns.port_count());
+  std::vector<WorkerRange> receivers(turns.port_count());
+  for (WorkerId worker = 0; worker < guests.workers.size(); ++worker) {
+    for (const GuestId guest : guests.workers[worker].guests) {
+      senders[numbering.uplink(guest)] = receivers[numbering.downlink(guest)] = {worker, worker};
     }
   }
   spread_ranges(turns, senders, receivers);
@@ -51,8 +51,8 @@ std::vector<PortPlace> classify_ports(const PlanBasis& basis, Duration first_cut
   const Duration local_cut = std::min({guests.worker_gap / 2, guests.host_gap / kLocalCutDivisor, first_cut});
   std::vector<PortPlace> ports(turns.port_count());
   for (const PortId port : turns.used_ports()) {
-    const ShardRange from = senders[port];
-    const ShardRange to = receivers[port];
+    const WorkerRange from = senders[port];
+    const WorkerRange to = receivers[port];
     const Duration unspent = turns.from_guests(port);
     const Duration spent = -turns.to_guests(port);
     const Duration halfway = spent + (unspent - spent) / 2;
@@ -81,19 +81,19 @@ std::vector<PortPlace> place_ports(const PlanBasis& basis, Duration first_cut) {
 
 Lookaheads find_lookaheads(const PlanBasis& basis, const std::vector<PortPlace>& ports) {
   const TurnGraph& turns = basis.turns;
-  const size_t shard_count = basis.guests.shards.size();
-  // News of an exit must reach every shard before the end that it brings, even where no packet goes. The shard that
+  const size_t worker_count = basis.guests.workers.size();
+  // News of an exit must reach every worker before the end that it brings, even where no packet goes. The worker that
   // hears it may have let its own guests run a window ahead.
   const Lookahead news{.from_guests = scenario::kEndDelay - basis.scenario.window};
-  Lookaheads lookaheads(shard_count, std::vector(shard_count, news));
+  Lookaheads lookaheads(worker_count, std::vector(worker_count, news));
   for (const PortId port : turns.used_ports()) {
     const PortPlace& from = ports[port];
     for (const PortId next : turns.after(port)) {
       const PortPlace& to = ports[next];
       const Duration hop = slack(turns, ports, port, next);
       ensure(hop > 0ns, "retiming left a hop that takes no time");
-      if (from.shard != to.shard || (from.stage != Stage::kInbound && to.stage == Stage::kInbound)) {
-        Lookahead& lookahead = lookaheads[from.shard][to.shard];
+      if (from.worker != to.worker || (from.stage != Stage::kInbound && to.stage == Stage::kInbound)) {
+        Lookahead& lookahead = lookaheads[from.worker][to.worker];
         Duration& least = from.stage == Stage::kOutbound ? lookahead.from_guests : lookahead.from_shared;
         least = std::min(least, hop);
         lookahead.carries_packets = true;

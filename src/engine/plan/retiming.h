@@ -6,7 +6,7 @@
 
 namespace simclock::engine {
 
-// Gives each port on a route a shard, a stage and an offset. A path that crosses several cuts spends at most
+// Gives each port on a route a worker, a stage and an offset. A path that crosses several cuts spends at most
 // `first_cut` of its latency on reaching the first widely shared port.
 std::vector<PortPlace> place_ports(const PlanBasis& basis, Duration first_cut);
 

@@ -17,34 +17,34 @@ namespace simclock::engine {
 
 namespace {
 
-bool is_local(const Plan& plan, const ShardSummary& shard, uint32_t host) {
-  return plan.shares_memory || shard.host == host;
+bool is_local(const Plan& plan, const WorkerSummary& worker, uint32_t host) {
+  return plan.shares_memory || worker.host == host;
 }
 
 }  // namespace
 
-size_t Exchange::memory_size(size_t shards, size_t parties) {
-  return sizeof(Header) + shards * sizeof(Board) + sizeof(Rota::Cores) +
-         parties * (sizeof(Desk) + sizeof(Rota::Place) + sizeof(CallRing)) +
-         parties * parties * (sizeof(Ring::Positions) + Ring::kBytes);
+size_t Exchange::memory_size(size_t workers, size_t local_count) {
+  return sizeof(Header) + workers * sizeof(ClockBoard) + sizeof(CoreScheduler::Cores) +
+         local_count * (sizeof(Desk) + sizeof(CoreScheduler::Place) + sizeof(CallRing)) +
+         local_count * local_count * (sizeof(Ring::Positions) + Ring::kBytes);
 }
 
 Exchange::Descriptors Exchange::create(const Plan& plan, uint32_t host, std::span<const int> cpus,
-                                       Rota::Sharing sharing) {
+                                       CoreScheduler::Sharing sharing) {
   Descriptors descriptors{FileDescriptor(memfd_create("simclock-exchange", MFD_CLOEXEC)),
                           FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))};
-  const size_t parties =
-      std::ranges::count_if(plan.shards, [&](const auto& shard) { return is_local(plan, shard, host); }) + 1;
+  const size_t local_count =
+      std::ranges::count_if(plan.workers, [&](const auto& worker) { return is_local(plan, worker, host); }) + 1;
   if (!descriptors.memory || !descriptors.relay_bell ||
-      ftruncate(descriptors.memory.get(), memory_size(plan.shards.size(), parties)) != 0) {
+      ftruncate(descriptors.memory.get(), memory_size(plan.workers.size(), local_count)) != 0) {
     throw_errno("cannot make the workers' shared memory");
   }
   const Exchange view(plan, host, descriptors);
   std::construct_at(view.header_);
-  std::uninitialized_default_construct_n(view.boards_, plan.shards.size());
-  std::uninitialized_default_construct_n(view.desks_, parties);
+  std::uninitialized_default_construct_n(view.boards_, plan.workers.size());
+  std::uninitialized_default_construct_n(view.desks_, local_count);
   std::construct_at(view.cores_, cpus, sharing);
-  std::uninitialized_default_construct_n(view.places_, parties);
+  std::uninitialized_default_construct_n(view.places_, local_count);
   return descriptors;
 }
 
@@ -59,48 +59,48 @@ Exchange::Descriptors Exchange::open(const MemoryAddress& address) {
 
 Exchange::Exchange(const Plan& plan, uint32_t host, const Descriptors& descriptors)
     : relay_bell_(descriptors.relay_bell.get()) {
-  for (ShardId shard = 0; shard < plan.shards.size(); ++shard) {
-    if (is_local(plan, plan.shards[shard], host)) {
-      local_shards_.push_back(shard);
-      relay_has_core_ = local_shards_.size() < plan.shards[shard].host_cores;
+  for (WorkerId worker = 0; worker < plan.workers.size(); ++worker) {
+    if (is_local(plan, plan.workers[worker], host)) {
+      local_workers_.push_back(worker);
+      relay_has_core_ = local_workers_.size() < plan.workers[worker].host_cores;
     }
   }
-  party_by_shard_.assign(plan.shards.size(), relay());
-  for (Party party = 0; party < relay(); ++party) {
-    party_by_shard_[local_shards_[party]] = party;
+  local_index_by_worker_.assign(plan.workers.size(), relay());
+  for (LocalIndex local_index = 0; local_index < relay(); ++local_index) {
+    local_index_by_worker_[local_workers_[local_index]] = local_index;
   }
-  const size_t size = memory_size(shard_count(), relay() + 1);
+  const size_t size = memory_size(worker_count(), relay() + 1);
   void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptors.memory.get(), 0);
   if (memory == MAP_FAILED || madvise(memory, size, MADV_DONTFORK) != 0) {
     throw_errno("cannot map the workers' shared memory");
   }
   header_ = static_cast<Header*>(memory);
-  boards_ = reinterpret_cast<Board*>(header_ + 1);
-  desks_ = reinterpret_cast<Desk*>(boards_ + shard_count());
-  const size_t parties = relay() + 1;
-  cores_ = reinterpret_cast<Rota::Cores*>(desks_ + parties);
-  places_ = reinterpret_cast<Rota::Place*>(cores_ + 1);
-  call_rings_ = reinterpret_cast<CallRing*>(places_ + parties);
-  ring_positions_ = reinterpret_cast<Ring::Positions*>(call_rings_ + parties);
-  ring_bytes_ = reinterpret_cast<uint8_t*>(ring_positions_ + parties * parties);
+  boards_ = reinterpret_cast<ClockBoard*>(header_ + 1);
+  desks_ = reinterpret_cast<Desk*>(boards_ + worker_count());
+  const size_t local_count = relay() + 1;
+  cores_ = reinterpret_cast<CoreScheduler::Cores*>(desks_ + local_count);
+  places_ = reinterpret_cast<CoreScheduler::Place*>(cores_ + 1);
+  call_rings_ = reinterpret_cast<CallRing*>(places_ + local_count);
+  ring_positions_ = reinterpret_cast<Ring::Positions*>(call_rings_ + local_count);
+  ring_bytes_ = reinterpret_cast<uint8_t*>(ring_positions_ + local_count * local_count);
 }
 
-Exchange::~Exchange() { munmap(header_, memory_size(shard_count(), relay() + 1)); }
+Exchange::~Exchange() { munmap(header_, memory_size(worker_count(), relay() + 1)); }
 
-void Exchange::publish_clock(ShardId shard, Instant clock) {
-  boards_[shard].clock.store(clock);
-  if (boards_[shard].sleepers.load() == 0) {
+void Exchange::publish_clock(WorkerId worker, Instant clock) {
+  boards_[worker].clock.store(clock);
+  if (boards_[worker].sleepers.load() == 0) {
     return;
   }
-  for (Party worker = 0; worker < relay(); ++worker) {
-    if (desks_[worker].asleep_on.load() == shard && desks_[worker].wake_at.load() <= clock) {
-      rota().wake(worker);
+  for (LocalIndex local = 0; local < relay(); ++local) {
+    if (desks_[local].asleep_on.load() == worker && desks_[local].wake_at.load() <= clock) {
+      core_scheduler().wake(local);
     }
   }
 }
 
-void Exchange::publish_news(ShardId shard, const News& news) {
-  Board& board = boards_[shard];
+void Exchange::publish_news(WorkerId worker, const News& news) {
+  ClockBoard& board = boards_[worker];
   const News before = board.news();
   if (news.settled < before.settled || news.failed < before.failed) {
     board.settled.store(std::min(news.settled, before.settled));
@@ -114,8 +114,8 @@ void Exchange::raise_idle_until(Instant until) {
   while (before < until && !header_->idle_until.compare_exchange_weak(before, until)) {
   }
   if (before < until) {
-    for (Party party = 0; party <= relay(); ++party) {
-      call(party);
+    for (LocalIndex local_index = 0; local_index <= relay(); ++local_index) {
+      call(local_index);
     }
   }
 }
@@ -125,8 +125,8 @@ void Exchange::raise_idle_until(Instant until) {
 // since, or ever will, stems from the events that they list.
 void Exchange::skip_idle_time(Instant worthwhile) {
   Outlook all{kNever, kNotStarted, kNever};
-  for (ShardId shard = 0; shard < shard_count(); ++shard) {
-    all.include(boards_[shard].outlook());
+  for (WorkerId worker = 0; worker < worker_count(); ++worker) {
+    all.include(boards_[worker].outlook());
     if (all.next_event <= worthwhile || all.sent_until > all.clock) {
       return;
     }
@@ -134,33 +134,33 @@ void Exchange::skip_idle_time(Instant worthwhile) {
   raise_idle_until(all.next_event);
 }
 
-void Exchange::call(Party party) {
-  Desk& desk = desks_[party];
+void Exchange::call(LocalIndex local_index) {
+  Desk& desk = desks_[local_index];
   ++desk.calls;
-  if (party != relay()) {
-    rota().wake(party);
+  if (local_index != relay()) {
+    core_scheduler().wake(local_index);
   } else if (desk.asleep.load() && desk.asleep.exchange(false)) {
     eventfd_write(relay_bell_, 1);
   }
 }
 
-void Exchange::call_urgently(Party party) {
-  call(party);
-  if (party != relay()) {
-    rota().rouse(party);
+void Exchange::call_urgently(LocalIndex local_index) {
+  call(local_index);
+  if (local_index != relay()) {
+    core_scheduler().rouse(local_index);
   }
 }
 
-void Exchange::sleep(Party worker, uint32_t seen, ShardId shard, Instant wake_at) {
-  Desk& desk = desks_[worker];
+void Exchange::sleep(LocalIndex local, uint32_t seen, WorkerId worker, Instant wake_at) {
+  Desk& desk = desks_[local];
   desk.wake_at.store(wake_at);
-  desk.asleep_on.store(shard);
-  ++boards_[shard].sleepers;
-  rota().sleep(
-      worker, boards_[local_shards_[worker]].clock.load(),
-      [&] { return boards_[shard].clock.load() >= wake_at || desk.calls.load() != seen; }, [&] { desk.beat(); });
-  --boards_[shard].sleepers;
-  desk.asleep_on.store(kNoShard, std::memory_order_relaxed);
+  desk.asleep_on.store(worker);
+  ++boards_[worker].sleepers;
+  core_scheduler().sleep(
+      local, boards_[local_workers_[local]].clock.load(),
+      [&] { return boards_[worker].clock.load() >= wake_at || desk.calls.load() != seen; }, [&] { desk.beat(); });
+  --boards_[worker].sleepers;
+  desk.asleep_on.store(kNoWorker, std::memory_order_relaxed);
 }
 
 void Exchange::back_off(uint32_t attempt) {

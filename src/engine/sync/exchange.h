@@ -5,12 +5,12 @@
 #include <vector>
 
 #include "base/file_descriptor.h"
-#include "engine/plan/layout.h"
+#include "engine/plan/plan_layout.h"
 #include "engine/planner.h"
-#include "engine/sync/board.h"
 #include "engine/sync/call_ring.h"
+#include "engine/sync/clock_board.h"
+#include "engine/sync/core_scheduler.h"
 #include "engine/sync/ring.h"
-#include "engine/sync/rota.h"
 #include "engine/sync/sighting_board.h"
 
 namespace simclock::engine {
@@ -20,8 +20,8 @@ struct Desk {
   alignas(kCacheLine) std::atomic<uint32_t> calls{0};  // It changes whenever there is a reason to look around.
   std::atomic<uint32_t> orders{0};                     // How many the agent has sent.
   std::atomic<bool> asleep{false};                     // The relay alone, which waits for its bell.
-  std::atomic<ShardId> asleep_on{kNoShard};
-  std::atomic<Instant> wake_at{kNever};  // The clock of that shard.
+  std::atomic<WorkerId> asleep_on{kNoWorker};
+  std::atomic<Instant> wake_at{kNever};  // The clock of that worker.
 
   static constexpr GuestId kNoGuest = ~GuestId{0};
   alignas(kCacheLine) std::atomic<uint64_t> packets_sent{0};
@@ -29,7 +29,7 @@ struct Desk {
   std::atomic<uint64_t> pulse{0};
   std::atomic<uint64_t> stops{0};  // At each, it tells the others its outlook.
   std::atomic<GuestId> running{kNoGuest};
-  std::atomic<ShardId> waiting_for{kNoShard};
+  std::atomic<WorkerId> waiting_for{kNoWorker};
   std::atomic<Duration> waited{0ns};
   std::atomic<Duration> spun{0ns};
   std::atomic<Instant> end{kNever};
@@ -52,7 +52,7 @@ class Exchange {
     FileDescriptor relay_bell;
   };
 
-  static Descriptors create(const Plan& plan, uint32_t host, std::span<const int> cpus, Rota::Sharing sharing);
+  static Descriptors create(const Plan& plan, uint32_t host, std::span<const int> cpus, CoreScheduler::Sharing sharing);
   // Of another process. Throws if it is gone.
   static Descriptors open(const MemoryAddress& address);
   Exchange(const Plan& plan, uint32_t host, const Descriptors& descriptors);
@@ -60,29 +60,29 @@ class Exchange {
   Exchange& operator=(const Exchange&) = delete;
   ~Exchange();
 
-  [[nodiscard]] size_t shard_count() const { return party_by_shard_.size(); }
-  // By party.
-  [[nodiscard]] const std::vector<ShardId>& local_shards() const { return local_shards_; }
-  [[nodiscard]] Party relay() const { return local_shards_.size(); }
-  // The relay, for a shard on another host.
-  [[nodiscard]] Party party_of(ShardId shard) const { return party_by_shard_[shard]; }
+  [[nodiscard]] size_t worker_count() const { return local_index_by_worker_.size(); }
+  // By local index.
+  [[nodiscard]] const std::vector<WorkerId>& local_workers() const { return local_workers_; }
+  [[nodiscard]] LocalIndex relay() const { return local_workers_.size(); }
+  // The relay, for a worker on another host.
+  [[nodiscard]] LocalIndex local_index_of(WorkerId worker) const { return local_index_by_worker_[worker]; }
 
-  // If not, whoever spins for a shard on another host may be keeping the relay from its core.
+  // If not, whoever spins for a worker on another host may be keeping the relay from its core.
   [[nodiscard]] bool relay_has_core() const { return relay_has_core_; }
 
-  Board& board(ShardId shard) { return boards_[shard]; }
-  Desk& desk(Party party) { return desks_[party]; }
-  CallRing& call_ring(Party party) { return call_rings_[party]; }
-  Rota rota() { return {*cores_, {places_, relay()}}; }
-  Ring ring(Party from, Party to) {
+  ClockBoard& board(WorkerId worker) { return boards_[worker]; }
+  Desk& desk(LocalIndex local_index) { return desks_[local_index]; }
+  CallRing& call_ring(LocalIndex local_index) { return call_rings_[local_index]; }
+  CoreScheduler core_scheduler() { return {*cores_, {places_, relay()}}; }
+  Ring ring(LocalIndex from, LocalIndex to) {
     const size_t index = to * (relay() + 1) + from;
     return {ring_positions_[index], ring_bytes_ + index * Ring::kBytes};
   }
 
   // Moves a board's clock on, and wakes the workers that were waiting for that.
-  void publish_clock(ShardId shard, Instant clock);
-  void publish_news(ShardId shard, const News& news);
-  void publish_sighting(scenario::PickId pick, events::Sighting sighting) {
+  void publish_clock(WorkerId worker, Instant clock);
+  void publish_news(WorkerId worker, const News& news);
+  void publish_sighting(scenario::PickId pick, events::LineSighting sighting) {
     header_->news_version += header_->sightings.post(pick, sighting) ? 1 : 0;
   }
   SightingBoard& sightings() { return header_->sightings; }
@@ -94,14 +94,14 @@ class Exchange {
   // Raises idle_until() if the outlooks allow it to pass `worthwhile`.
   void skip_idle_time(Instant worthwhile);
 
-  void call(Party party);
-  // Returns once the desk's `calls` is not `seen`, after a while, or once `shard`'s clock reaches `wake_at`.
-  void sleep(Party worker, uint32_t seen, ShardId shard, Instant wake_at);
+  void call(LocalIndex local_index);
+  // Returns once the desk's `calls` is not `seen`, after a while, or once `worker`'s clock reaches `wake_at`.
+  void sleep(LocalIndex local, uint32_t seen, WorkerId worker, Instant wake_at);
 
   // Sends a packet, calling `while_full` for as long as there is no room. That must empty the sender's own rings, or
   // two senders could wait for each other.
   template <class WhileFull>
-  void send(Party from, Party to, ByteView packet, WhileFull while_full) {
+  void send(LocalIndex from, LocalIndex to, ByteView packet, WhileFull while_full) {
     for (uint32_t attempt = 0; !ring(from, to).try_push(packet); ++attempt) {
       desks_[from].beat();
       call_urgently(to);
@@ -111,11 +111,11 @@ class Exchange {
   }
 
   template <class Take>
-  void receive(Party to, Take take) {
-    for (Party from = 0; from <= relay(); ++from) {
+  void receive(LocalIndex to, Take take) {
+    for (LocalIndex from = 0; from <= relay(); ++from) {
       ring(from, to).prefetch_state();
     }
-    for (Party from = 0; from <= relay(); ++from) {
+    for (LocalIndex from = 0; from <= relay(); ++from) {
       ring(from, to).drain(take);
     }
   }
@@ -127,20 +127,20 @@ class Exchange {
     SightingBoard sightings;
   };
 
-  static size_t memory_size(size_t shards, size_t parties);
+  static size_t memory_size(size_t workers, size_t local_count);
   // The sender may hold the only core.
-  void call_urgently(Party party);
+  void call_urgently(LocalIndex local_index);
   static void back_off(uint32_t attempt);
 
-  std::vector<ShardId> local_shards_;
-  std::vector<Party> party_by_shard_;
+  std::vector<WorkerId> local_workers_;
+  std::vector<LocalIndex> local_index_by_worker_;
   int relay_bell_;
   bool relay_has_core_ = false;
   Header* header_;
-  Board* boards_;
+  ClockBoard* boards_;
   Desk* desks_;
-  Rota::Cores* cores_;
-  Rota::Place* places_;
+  CoreScheduler::Cores* cores_;
+  CoreScheduler::Place* places_;
   CallRing* call_rings_;
   Ring::Positions* ring_positions_;
   uint8_t* ring_bytes_;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "engine/plan/layout.h"
+#include "engine/plan/plan_layout.h"
 #include "records/segment.h"
 
 namespace simclock::engine {
@@ -14,8 +14,8 @@ constexpr Instant interval_start(Instant instant) {
 
 constexpr Instant interval_boundary_from(Instant instant) { return interval_start(instant - 1ns) + records::kInterval; }
 
-// No shard runs further than this past the clock that another has shown, however long that one has said it will be
-// idle. So a shard that falls silent stops them all.
+// No worker runs further than this past the clock that another has shown, however long that one has said it will be
+// idle. So a worker that falls silent stops them all.
 inline constexpr Duration kLongestLead = records::kInterval;
 
 // The instants at which packets are delivered: all of them with no window, otherwise one every window. The grid starts
@@ -33,7 +33,7 @@ class Grid {
     return start + std::min<Duration>((instant - start + window_ - 1ns) / window_ * window_, records::kInterval);
   }
 
-  // A shard whose clock reads `clock` sends nothing, over hops with this lookahead, that is due before the result.
+  // A worker whose clock reads `clock` sends nothing, over hops with this lookahead, that is due before the result.
   [[nodiscard]] Instant promise(Instant clock, const Lookahead& lookahead) const {
     return std::min({point_from(clock) + lookahead.from_guests, clock + lookahead.from_shared, kNever});
   }

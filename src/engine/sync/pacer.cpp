@@ -18,24 +18,24 @@ void add_time_since(WallTime began, std::atomic<Duration>& total) {
 
 }  // namespace
 
-Pacer::Pacer(Exchange& exchange, const Layout& layout, ShardId shard, Grid grid)
+Pacer::Pacer(Exchange& exchange, const PlanLayout& layout, WorkerId worker, Grid grid)
     : exchange_(exchange),
-      shard_(shard),
-      party_(exchange.party_of(shard)),
-      desk_(exchange.desk(party_)),
-      rota_(exchange.rota()),
+      worker_(worker),
+      local_index_(exchange.local_index_of(worker)),
+      desk_(exchange.desk(local_index_)),
+      core_scheduler_(exchange.core_scheduler()),
       grid_(grid) {
   // Progress is read from the clock too, even with nobody else to tell.
   Duration least_outbound = 10ms;
-  for (ShardId other = 0; other < exchange.shard_count(); ++other) {
-    if (other == shard) {
+  for (WorkerId other = 0; other < exchange.worker_count(); ++other) {
+    if (other == worker) {
       continue;
     }
-    peers_.push_back({other, layout.lookahead[other][shard]});
+    peers_.push_back({other, layout.lookahead[other][worker]});
     least_inbound_ = std::min(least_inbound_, peers_.back().lookahead.least());
-    const Duration outbound = layout.lookahead[shard][other].least();
+    const Duration outbound = layout.lookahead[worker][other].least();
     least_outbound = std::min(least_outbound, outbound);
-    if (exchange.party_of(other) == exchange.relay()) {
+    if (exchange.local_index_of(other) == exchange.relay()) {
       least_to_other_hosts_ = std::min(least_to_other_hosts_, outbound);
     }
   }
@@ -48,7 +48,7 @@ Instant Pacer::horizon() {
   agree_to_skip(idle_until);
   Instant horizon = kNever;
   for (const Peer& peer : peers_) {
-    const Instant clock = exchange_.board(peer.shard).clock.load(std::memory_order_acquire);
+    const Instant clock = exchange_.board(peer.worker).clock.load(std::memory_order_acquire);
     const Instant after_skip = std::min(idle_until + peer.lookahead.least(), clock + kLongestLead);
     const Instant promise = std::max(grid_.promise(clock, peer.lookahead), after_skip);
     if (promise < horizon) {
@@ -60,8 +60,8 @@ Instant Pacer::horizon() {
   return horizon;
 }
 
-// Nothing is left to do before `idle_until`, so the clock may show that at once. The shard itself follows only when all
-// have. A clock vouches for guests up to the grid's next point, and the start of an interval is one.
+// Nothing is left to do before `idle_until`, so the clock may show that at once. The worker itself follows only when
+// all have. A clock vouches for guests up to the grid's next point, and the start of an interval is one.
 void Pacer::agree_to_skip(Instant idle_until) {
   // A peer may see this clock before it sees the skip. Given a horizon just short of kNever, it would run to there.
   const Instant skipped = idle_until >= kNever ? kNever : interval_start(idle_until);
@@ -77,7 +77,7 @@ void Pacer::publish(Instant clock) {
   }
   published_ = clock;
   next_publication_ = clock + stride_;
-  exchange_.publish_clock(shard_, clock);
+  exchange_.publish_clock(worker_, clock);
   if (clock >= next_relay_call_) {
     call_relay();
   }
@@ -96,11 +96,11 @@ void Pacer::stopped(const Outlook& outlook) {
   }
   shown_ = outlook;
   Desk::add_to(desk_.stops, 1);
-  exchange_.board(shard_).set_outlook(outlook);
+  exchange_.board(worker_).set_outlook(outlook);
   if (outlook.clock != published_) {
     publish(outlook.clock);
   }
-  // Skipping is of no use to a shard that its next round will find work for.
+  // Skipping is of no use to a worker that its next round will find work for.
   if (outlook.next_event > outlook.clock + least_inbound_) {
     std::atomic_thread_fence(std::memory_order_seq_cst);
     exchange_.skip_idle_time(std::max(outlook.clock, exchange_.idle_until()));
@@ -112,10 +112,10 @@ void Pacer::stopped(const Outlook& outlook) {
 
 void Pacer::wait_for_horizon() {
   // Waking costs, so it waits for a fair stride. A relay already holds small steps back, and may keep the rest.
-  const bool is_local = exchange_.party_of(slowest_->shard) != exchange_.relay();
+  const bool is_local = exchange_.local_index_of(slowest_->worker) != exchange_.relay();
   const Duration stride = is_local ? std::max(slowest_->lookahead.least() / 4, 1ns) : 1ns;
   const Instant fair = std::min(slowest_clock_ + stride, interval_boundary_from(slowest_clock_ + 1ns));
-  wait(slowest_->shard, slowest_clock_ + 1ns, fair);
+  wait(slowest_->worker, slowest_clock_ + 1ns, fair);
 }
 
 bool Pacer::wait_for_all(Instant instant) {
@@ -123,35 +123,35 @@ bool Pacer::wait_for_all(Instant instant) {
     return true;
   }
   for (const Peer& peer : peers_) {
-    if (exchange_.board(peer.shard).clock.load() < instant) {
-      wait(peer.shard, instant, instant);
+    if (exchange_.board(peer.worker).clock.load() < instant) {
+      wait(peer.worker, instant, instant);
       return false;
     }
   }
   return true;
 }
 
-void Pacer::wait_for_call() { wait(shard_, kNever, kNever); }
+void Pacer::wait_for_call() { wait(worker_, kNever, kNever); }
 
-void Pacer::wait(ShardId shard, Instant spin_until, Instant sleep_until) {
+void Pacer::wait(WorkerId worker, Instant spin_until, Instant sleep_until) {
   if (relayed_ != shown_) {
     relayed_ = shown_;
     call_relay();
   }
   // Most waits are far shorter than the coarse clock's tick, but the ticks that fall in them add up to the right total.
   const WallTime began = coarse_wall_time();
-  desk_.waiting_for.store(shard, std::memory_order_relaxed);
-  const auto& clock = exchange_.board(shard).clock;
+  desk_.waiting_for.store(worker, std::memory_order_relaxed);
+  const auto& clock = exchange_.board(worker).clock;
   const auto over = [&] { return clock.load() >= spin_until || desk_.calls.load() != calls_seen_; };
-  const int spins = exchange_.party_of(shard) != exchange_.relay() || exchange_.relay_has_core() ? kSpins : 0;
-  for (int spin = 0; spin < spins && rota_.may_spin(party_) && !over(); ++spin) {
+  const int spins = exchange_.local_index_of(worker) != exchange_.relay() || exchange_.relay_has_core() ? kSpins : 0;
+  for (int spin = 0; spin < spins && core_scheduler_.may_spin(local_index_) && !over(); ++spin) {
     _mm_pause();
   }
   add_time_since(began, desk_.spun);
   if (!over()) {
-    exchange_.sleep(party_, calls_seen_, shard, sleep_until);
+    exchange_.sleep(local_index_, calls_seen_, worker, sleep_until);
   }
-  desk_.waiting_for.store(kNoShard, std::memory_order_relaxed);
+  desk_.waiting_for.store(kNoWorker, std::memory_order_relaxed);
   add_time_since(began, desk_.waited);
 }
 

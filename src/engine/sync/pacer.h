@@ -7,12 +7,12 @@
 
 namespace simclock::engine {
 
-// One shard's dealings with the others' clocks: how far it may go, telling them how far it has gone, and waiting.
+// One worker's dealings with the others' clocks: how far it may go, telling them how far it has gone, and waiting.
 class Pacer {
  public:
-  Pacer(Exchange& exchange, const Layout& layout, ShardId shard, Grid grid);
+  Pacer(Exchange& exchange, const PlanLayout& layout, WorkerId worker, Grid grid);
 
-  // No packet that is not yet in this shard's rings is due before the result. Read the rings after this.
+  // No packet that is not yet in this worker's rings is due before the result. Read the rings after this.
   Instant horizon();
 
   void publish(Instant clock);
@@ -20,7 +20,7 @@ class Pacer {
   void passed(Instant clock) {
     if (clock >= next_publication_) {
       publish(clock);
-      rota_.queue_if_floating(party_, clock);
+      core_scheduler_.queue_if_floating(local_index_, clock);
     }
   }
 
@@ -30,32 +30,32 @@ class Pacer {
     return start >= next_publication_ ? start : start + stride_;
   }
 
-  // The shard has reached the horizon that it knew, or a hold.
+  // The worker has reached the horizon that it knew, or a hold.
   void stopped(const Outlook& outlook);
 
   // Whether it would spin if it had to wait.
-  [[nodiscard]] bool has_time_to_spare() const { return rota_.may_spin(party_); }
+  [[nodiscard]] bool has_time_to_spare() const { return core_scheduler_.may_spin(local_index_); }
   // Waits until horizon() may have grown, or somebody calls. It may return early.
   void wait_for_horizon();
-  // Waits until every shard has reached `instant`, or somebody calls, and tells whether they have.
+  // Waits until every worker has reached `instant`, or somebody calls, and tells whether they have.
   bool wait_for_all(Instant instant);
   void wait_for_call();
 
  private:
   struct Peer {
-    ShardId shard;
+    WorkerId worker;
     Lookahead lookahead;
   };
 
   void agree_to_skip(Instant idle_until);
   void call_relay();
-  void wait(ShardId shard, Instant spin_until, Instant sleep_until);
+  void wait(WorkerId worker, Instant spin_until, Instant sleep_until);
 
   Exchange& exchange_;
-  ShardId shard_;
-  Party party_;
+  WorkerId worker_;
+  LocalIndex local_index_;
   Desk& desk_;
-  Rota rota_;
+  CoreScheduler core_scheduler_;
   Grid grid_;
   std::vector<Peer> peers_;
   Duration least_inbound_ = kForever;

@@ -1,5 +1,5 @@
-// A message is a Header, a ShardState for each of the sender's shards if it is a neighbour, packets, SightingItems and
-// NewsItems.
+// A message is a Header, a WorkerState for each of the sender's workers if it is a neighbour, packets, SightingItems
+// and NewsItems.
 
 #include "engine/sync/relay.h"
 
@@ -11,19 +11,19 @@ namespace {
 
 struct Header {
   Instant idle_until;
-  ShardState side;  // For a branch of the grapevine.
+  WorkerState side;  // For a branch of the host tree.
   uint64_t packet_bytes;
   uint64_t sightings;
 };
 
 struct SightingItem {
   uint64_t pick;
-  events::Sighting sighting;
+  events::LineSighting sighting;
 };
 
 // News is passed on for third parties too, so that it is never overtaken by an idle_until that came by another way.
 struct NewsItem {
-  uint64_t shard;
+  uint64_t worker;
   News news;
 };
 
@@ -42,32 +42,32 @@ ByteView take(ByteView& message, size_t size) {
 
 }  // namespace
 
-Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const Layout& layout, Grid grid,
+Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const PlanLayout& layout, Grid grid,
              std::function<void()> while_stuck)
     : exchange_(exchange),
       layout_(layout),
       grid_(grid),
       while_stuck_(std::move(while_stuck)),
-      grapevine_(exchange, plan, own_host),
-      peer_by_shard_(plan.shards.size()),
-      local_(exchange.local_shards().size()) {
-  std::map<uint32_t, std::vector<ShardId>> shards_by_host;
-  for (ShardId shard = 0; shard < plan.shards.size(); ++shard) {
-    if (const uint32_t host = plan.shards[shard].host; plan.neighbours.at(own_host).contains(host)) {
-      shards_by_host[host].push_back(shard);
-    } else if (grapevine_.is_branch(host)) {
-      shards_by_host[host];
+      host_tree_(exchange, plan, own_host),
+      peer_by_worker_(plan.workers.size()),
+      local_(exchange.local_workers().size()) {
+  std::map<uint32_t, std::vector<WorkerId>> workers_by_host;
+  for (WorkerId worker = 0; worker < plan.workers.size(); ++worker) {
+    if (const uint32_t host = plan.workers[worker].host; plan.neighbours.at(own_host).contains(host)) {
+      workers_by_host[host].push_back(worker);
+    } else if (host_tree_.is_branch(host)) {
+      workers_by_host[host];
     }
   }
-  for (const auto& [host, shards] : shards_by_host) {
-    Peer peer{.host = host, .shards = shards, .news = std::vector<News>(plan.shards.size())};
+  for (const auto& [host, workers] : workers_by_host) {
+    Peer peer{.host = host, .workers = workers, .news = std::vector<News>(plan.workers.size())};
     peer.message.resize(preamble_size(peer));
-    for (const ShardId from : exchange.local_shards()) {
+    for (const WorkerId from : exchange.local_workers()) {
       Lookahead& nearest = peer.lookaheads.emplace_back();
-      for (const ShardId to : shards) {
+      for (const WorkerId to : workers) {
         nearest.from_guests = std::min(nearest.from_guests, layout.lookahead[from][to].from_guests);
         nearest.from_shared = std::min(nearest.from_shared, layout.lookahead[from][to].from_shared);
-        peer_by_shard_[to] = peers_.size();
+        peer_by_worker_[to] = peers_.size();
       }
       peer.least_lookahead = std::min(peer.least_lookahead, nearest.least());
     }
@@ -77,7 +77,7 @@ Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const Layo
 }
 
 size_t Relay::preamble_size(const Peer& peer) const {
-  return sizeof(Header) + (peer.shards.empty() ? 0 : local_.size() * sizeof(ShardState));
+  return sizeof(Header) + (peer.workers.empty() ? 0 : local_.size() * sizeof(WorkerState));
 }
 
 void Relay::tell_peers(const Send& send) {
@@ -93,12 +93,12 @@ void Relay::tell_peers(const Send& send) {
 
 Relay::Snapshot Relay::take_snapshot() {
   Snapshot now{exchange_.idle_until(), kNever, {kNever, kNotStarted, kNever}, true};
-  for (Party worker = 0; worker < local_.size(); ++worker) {
-    const Board& board = exchange_.board(exchange_.local_shards()[worker]);
-    local_[worker] = {board.clock.load(), board.outlook()};
-    now.clock = std::min(now.clock, local_[worker].clock);
-    now.outlook.include(local_[worker].outlook);
-    now.all_waiting &= local_[worker].outlook.clock == local_[worker].clock;
+  for (LocalIndex local = 0; local < local_.size(); ++local) {
+    const ClockBoard& board = exchange_.board(exchange_.local_workers()[local]);
+    local_[local] = {board.clock.load(), board.outlook()};
+    now.clock = std::min(now.clock, local_[local].clock);
+    now.outlook.include(local_[local].outlook);
+    now.all_waiting &= local_[local].outlook.clock == local_[local].clock;
   }
   now.looks_idle = now.outlook.next_event - now.clock > least_lookahead_ * kRoundsWorthSkipping;
   return now;
@@ -106,15 +106,15 @@ Relay::Snapshot Relay::take_snapshot() {
 
 void Relay::collect_packets() {
   exchange_.receive(exchange_.relay(), [&](ByteView packet) {
-    const ShardId shard = layout_.ports[load<network::Transit>(packet.data()).port].shard;
-    append(peers_[peer_by_shard_[shard]].message, packet);
+    const WorkerId worker = layout_.ports[load<network::Transit>(packet.data()).port].worker;
+    append(peers_[peer_by_worker_[worker]].message, packet);
   });
 }
 
 Instant Relay::promise_to(const Peer& peer, const Snapshot& now) const {
   Instant promise = kNever;
-  for (Party worker = 0; worker < local_.size(); ++worker) {
-    promise = std::min(promise, grid_.promise(local_[worker].clock, peer.lookaheads[worker]));
+  for (LocalIndex local = 0; local < local_.size(); ++local) {
+    promise = std::min(promise, grid_.promise(local_[local].clock, peer.lookaheads[local]));
   }
   // A long skip is of no use to the peer until the workers here have agreed to it, and then one message says both.
   return now.idle_until < now.clock + kLongestLead ? std::max(promise, now.idle_until + peer.least_lookahead) : promise;
@@ -122,11 +122,11 @@ Instant Relay::promise_to(const Peer& peer, const Snapshot& now) const {
 
 bool Relay::is_due(const Peer& peer, const Snapshot& now) const {
   const Instant sent_until = std::max(now.outlook.sent_until, remote_sent_until_);
-  if (grapevine_.is_branch(peer.host) &&
-      grapevine_.is_due(peer.host, grapevine_.state_for(peer.host, {now.clock, now.outlook}), sent_until)) {
+  if (host_tree_.is_branch(peer.host) &&
+      host_tree_.is_due(peer.host, host_tree_.state_for(peer.host, {now.clock, now.outlook}), sent_until)) {
     return true;
   }
-  if (peer.shards.empty()) {
+  if (peer.workers.empty()) {
     return false;
   }
   // Any stride up to the lookahead keeps the run moving. Near peers set the pace, so they hear more often.
@@ -137,7 +137,7 @@ bool Relay::is_due(const Peer& peer, const Snapshot& now) const {
   if (promise_to(peer, now) - peer.promise >= std::max(stride, 1ns)) {
     return true;
   }
-  // A checkpoint or a long skip waits to hear that every shard has reached the start of an interval.
+  // A checkpoint or a long skip waits to hear that every worker has reached the start of an interval.
   if (interval_start(now.clock) > peer.interval || peer.message.size() > kMostBytesHeldBack) {
     return true;
   }
@@ -159,16 +159,16 @@ uint64_t Relay::add_sightings(Peer& peer) {
 
 void Relay::tell(Peer& peer, const Snapshot& now, const Send& send) {
   Header header{.idle_until = now.idle_until, .packet_bytes = peer.message.size() - preamble_size(peer)};
-  if (grapevine_.is_branch(peer.host)) {
-    header.side = grapevine_.state_for(peer.host, {now.clock, now.outlook});
-    grapevine_.told(peer.host, header.side);
+  if (host_tree_.is_branch(peer.host)) {
+    header.side = host_tree_.state_for(peer.host, {now.clock, now.outlook});
+    host_tree_.told(peer.host, header.side);
   }
   if (const uint32_t version = exchange_.news_version(); version != peer.news_version) {
     peer.news_version = version;
     header.sightings = add_sightings(peer);
-    for (ShardId shard = 0; shard < peer.news.size(); ++shard) {
-      if (const NewsItem item{shard, exchange_.board(shard).news()}; item.news != peer.news[shard]) {
-        peer.news[shard] = item.news;
+    for (WorkerId worker = 0; worker < peer.news.size(); ++worker) {
+      if (const NewsItem item{worker, exchange_.board(worker).news()}; item.news != peer.news[worker]) {
+        peer.news[worker] = item.news;
         append(peer.message, bytes_of(item));
       }
     }
@@ -185,7 +185,7 @@ void Relay::tell(Peer& peer, const Snapshot& now, const Send& send) {
 void Relay::hear(uint32_t host, ByteView message) {
   const Peer& peer = *std::ranges::find(peers_, host, &Peer::host);
   const auto header = load<Header>(take(message, sizeof(Header)).data());
-  ByteView states = take(message, peer.shards.size() * sizeof(ShardState));
+  ByteView states = take(message, peer.workers.size() * sizeof(WorkerState));
   pass_on(take(message, header.packet_bytes));
   for (uint64_t left = header.sightings; left > 0; --left) {
     const auto item = load<SightingItem>(take(message, sizeof(SightingItem)).data());
@@ -195,18 +195,18 @@ void Relay::hear(uint32_t host, ByteView message) {
   }
   while (!message.empty()) {
     const auto item = load<NewsItem>(take(message, sizeof(NewsItem)).data());
-    if (item.shard < exchange_.shard_count() && exchange_.party_of(item.shard) == exchange_.relay()) {
-      exchange_.publish_news(item.shard, item.news);
+    if (item.worker < exchange_.worker_count() && exchange_.local_index_of(item.worker) == exchange_.relay()) {
+      exchange_.publish_news(item.worker, item.news);
     }
   }
-  for (const ShardId shard : peer.shards) {
-    const auto state = load<ShardState>(take(states, sizeof(ShardState)).data());
-    exchange_.board(shard).set_outlook(state.outlook);
-    exchange_.publish_clock(shard, state.clock);
+  for (const WorkerId worker : peer.workers) {
+    const auto state = load<WorkerState>(take(states, sizeof(WorkerState)).data());
+    exchange_.board(worker).set_outlook(state.outlook);
+    exchange_.publish_clock(worker, state.clock);
     note_sent_until(state.outlook);
   }
-  if (grapevine_.is_branch(host)) {
-    grapevine_.hear(host, header.side);
+  if (host_tree_.is_branch(host)) {
+    host_tree_.hear(host, header.side);
     note_sent_until(header.side.outlook);
   }
   exchange_.raise_idle_until(header.idle_until);
@@ -222,14 +222,15 @@ void Relay::pass_on(ByteView packets) {
   while (!packets.empty()) {
     ByteView rest = packets;
     const auto header = load<network::Transit>(take(rest, sizeof(network::Transit)).data());
-    const ShardId shard = header.port < layout_.ports.size() ? layout_.ports[header.port].shard : kNoShard;
-    if (shard == kNoShard || exchange_.party_of(shard) == exchange_.relay() || header.size > kMtu) {
+    const WorkerId worker = header.port < layout_.ports.size() ? layout_.ports[header.port].worker : kNoWorker;
+    if (worker == kNoWorker || exchange_.local_index_of(worker) == exchange_.relay() || header.size > kMtu) {
       throw std::runtime_error("another host sent a packet that does not belong here");
     }
-    exchange_.send(exchange_.relay(), exchange_.party_of(shard), take(packets, sizeof header + header.size), [&] {
-      while_stuck_();
-      collect_packets();
-    });
+    exchange_.send(exchange_.relay(), exchange_.local_index_of(worker), take(packets, sizeof header + header.size),
+                   [&] {
+                     while_stuck_();
+                     collect_packets();
+                   });
   }
 }
 

@@ -5,19 +5,19 @@
 #include <vector>
 
 #include "engine/sync/exchange.h"
-#include "engine/sync/grapevine.h"
 #include "engine/sync/grid.h"
+#include "engine/sync/host_tree.h"
 
 namespace simclock::engine {
 
-// Stands in for the other hosts' shards on this host. It gathers this host's packets and clocks into messages, and
+// Stands in for the other hosts' workers on this host. It gathers this host's packets and clocks into messages, and
 // decides when each peer is worth one. No I/O.
 class Relay {
  public:
   using Send = std::function<void(uint32_t host, ByteView message)>;
 
   // `while_stuck` is called while a worker's ring is full. It may throw to give up.
-  Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const Layout& layout, Grid grid,
+  Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const PlanLayout& layout, Grid grid,
         std::function<void()> while_stuck);
 
   // Sends whatever is due.
@@ -30,17 +30,17 @@ class Relay {
  private:
   struct Peer {
     uint32_t host = 0;
-    std::vector<ShardId> shards;        // None, unless it is a neighbour.
-    std::vector<Lookahead> lookaheads;  // From each local shard to the nearest of `shards`.
+    std::vector<WorkerId> workers;      // None, unless it is a neighbour.
+    std::vector<Lookahead> lookaheads;  // From each local worker to the nearest of `workers`.
     Duration least_lookahead = kForever;
-    Bytes message;  // Room for the header and shard states, then the packets so far.
+    Bytes message;  // Room for the header and worker states, then the packets so far.
 
     // As last told.
     Instant promise = kNotStarted;
     Instant interval = kNotStarted;
     Outlook outlook;
     std::vector<News> news;
-    std::vector<events::Sighting> sightings;
+    std::vector<events::LineSighting> sightings;
     uint32_t news_version = 0;
   };
   struct Snapshot {
@@ -63,14 +63,14 @@ class Relay {
   void pass_on(ByteView packets);
 
   Exchange& exchange_;
-  const Layout& layout_;
+  const PlanLayout& layout_;
   Grid grid_;
   std::function<void()> while_stuck_;
-  Grapevine grapevine_;
+  HostTree host_tree_;
   std::vector<Peer> peers_;
-  std::vector<uint32_t> peer_by_shard_;
+  std::vector<uint32_t> peer_by_worker_;
   Duration least_lookahead_ = kForever;
-  std::vector<ShardState> local_;
+  std::vector<WorkerState> local_;
   Instant remote_sent_until_ = kNotStarted;
 };
 

@@ -5,22 +5,22 @@
 namespace simclock::engine {
 namespace {
 
-using events::Sighting;
+using events::LineSighting;
 
 // std::atomic would take a lock of this process's own for 16 bytes. Gives what was there.
-[[gnu::target("cx16")]] Sighting exchange_if(__uint128_t& entry, Sighting expected, Sighting wanted) {
-  return std::bit_cast<Sighting>(
+[[gnu::target("cx16")]] LineSighting exchange_if(__uint128_t& entry, LineSighting expected, LineSighting wanted) {
+  return std::bit_cast<LineSighting>(
       __sync_val_compare_and_swap(&entry, std::bit_cast<__uint128_t>(expected), std::bit_cast<__uint128_t>(wanted)));
 }
 
 }  // namespace
 
-Sighting SightingBoard::read(scenario::PickId pick) { return exchange_if(entries_.at(pick), {}, {}); }
+LineSighting SightingBoard::read(scenario::PickId pick) { return exchange_if(entries_.at(pick), {}, {}); }
 
-bool SightingBoard::post(scenario::PickId pick, Sighting sighting) {
+bool SightingBoard::post(scenario::PickId pick, LineSighting sighting) {
   for (scenario::PickId end = end_.load(); end <= pick && !end_.compare_exchange_weak(end, pick + 1);) {
   }
-  for (Sighting before = read(pick); before < sighting; before = read(pick)) {
+  for (LineSighting before = read(pick); before < sighting; before = read(pick)) {
     if (exchange_if(entries_[pick], before, sighting) == before) {
       return true;
     }

@@ -9,12 +9,12 @@
 namespace simclock::engine {
 
 // For each pick, the last line that a host has heard of, in shared memory. An entry only grows, so workers and the
-// relay may post in any order, and like all news it is final by the time that any shard may reach the pick.
+// relay may post in any order, and like all news it is final by the time that any worker may reach the pick.
 class SightingBoard {
  public:
   // Returns whether it was news.
-  bool post(scenario::PickId pick, events::Sighting sighting);
-  events::Sighting read(scenario::PickId pick);
+  bool post(scenario::PickId pick, events::LineSighting sighting);
+  events::LineSighting read(scenario::PickId pick);
   // No pick from this one on has an entry.
   [[nodiscard]] scenario::PickId end() const { return end_.load(); }
 

@@ -61,7 +61,7 @@ class Context {
   }
 
  private:
-  friend class Cpu;
+  friend class HostCpu;
   friend class SpinWatch;
 
   // Gives unused components their initial values, and decides `extended_`.

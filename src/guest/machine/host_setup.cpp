@@ -8,7 +8,7 @@
 #include <filesystem>
 
 #include "base/error.h"
-#include "guest/machine/cpu/cpu.h"
+#include "guest/machine/cpu/host_cpu.h"
 #include "guest/machine/cpu/traps.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
@@ -36,7 +36,7 @@ void ensure_fixed_layout(char** argv) {
 }
 
 void prepare_host(const HostOptions& options, const std::function<void()>& shed) {
-  Cpu::prepare();
+  HostCpu::prepare();
   host_memory::prepare();
   translation::Translations::prepare(options.forget_translations);
   HostProcesses::prepare();

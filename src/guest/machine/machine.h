@@ -18,7 +18,7 @@
 namespace simclock::machine {
 
 class Arena;
-class Observer;
+class InstructionObserver;
 struct Decoded;
 enum class Exit : uint32_t;
 namespace translation {
@@ -158,7 +158,7 @@ class Machine {
   // For a metered guest. Runs its code, and subtracts the price from `budget`, which may go negative. It stops as `run`
   // does, but never as kSpin or kBusy; or as kCounted, after the first call, indirect jump or backward jump that finds
   // the budget used up. Where it stops and what it charges follow from the guest's own execution alone.
-  Stop run_metered(AddressSpace& space, Context& context, Work& budget, Observer* observer = nullptr);
+  Stop run_metered(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer = nullptr);
 
   // A file that watches stores has to hear of them afresh, from every space.
   void watch_stores_again() { hosts_.watch_stores_again(); }

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "guest/machine/cpu/cpu.h"
+#include "guest/machine/cpu/host_cpu.h"
 #include "guest/machine/cpu/traps.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
@@ -72,7 +72,7 @@ std::optional<Exit> resume(const AddressSpace& space, Context& context, bool tra
       return exit;
     }
   }
-  return traced ? working_set::trace(space, context) : Cpu::resume(context);
+  return traced ? working_set::trace(space, context) : HostCpu::resume(context);
 }
 
 }  // namespace
@@ -109,12 +109,12 @@ Stop Machine::run_counted(AddressSpace& space, Context& context, Work budget, si
   }
   // As in place, where only a signal saves them.
   if (stop->kind == Stop::Kind::kSyscall || stop->kind == Stop::Kind::kClockRead) {
-    Cpu::drop_wide_state(context);
+    HostCpu::drop_wide_state(context);
   }
   return *stop;
 }
 
-Stop Machine::run_metered(AddressSpace& space, Context& context, Work& budget, Observer* observer) {
+Stop Machine::run_metered(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer) {
   working_set::Tracer tracer(space);
   translation::MeteredRun run(space, context, budget, observer == nullptr && traced_ ? &tracer : observer);
   for (;;) {
@@ -138,7 +138,7 @@ std::optional<Stop> Machine::run_on(translation::MeteredRun& run, AddressSpace& 
     case End::kTelltale:
       return answer_telltale(space, context, run.telltale());
     case End::kInStub: {
-      const std::optional<Exit> exit = Cpu::step(context);
+      const std::optional<Exit> exit = HostCpu::step(context);
       return exit ? handle_exit(space, context, *exit) : std::nullopt;
     }
     case End::kFault:
@@ -176,7 +176,7 @@ std::optional<Stop> Machine::run_on(translation::MeteredRun& run, AddressSpace& 
 }
 
 std::optional<Stop> Machine::handle_signal(AddressSpace& space, Context& context) {
-  const int signal = Cpu::caught().signal;
+  const int signal = HostCpu::caught().signal;
   if (signal == kTickSignal) {
     ++ticks_;
     SpinWatch::note_tick(context);
@@ -185,7 +185,8 @@ std::optional<Stop> Machine::handle_signal(AddressSpace& space, Context& context
   SpinWatch::note_progress(context);
   // At SIGSYS the host has already returned from the vsyscall page, and names the entry where a fault has its address.
   Registers& registers = context.registers;
-  if (const auto stand_in = vsyscall_stand_in(space.slot(), signal == SIGSYS ? Cpu::caught().address : registers.rip)) {
+  if (const auto stand_in =
+          vsyscall_stand_in(space.slot(), signal == SIGSYS ? HostCpu::caught().address : registers.rip)) {
     registers.rsp -= signal == SIGSYS ? sizeof registers.rip : 0;
     registers.rax = 0;
     registers.rip = *stand_in;
@@ -208,7 +209,7 @@ Stop Machine::handle_trapped_call(AddressSpace& space, Context& context) const {
 
 std::optional<Stop> Machine::handle_fault(AddressSpace& space, Context& context) {
   Registers& registers = context.registers;
-  const CaughtSignal& caught = Cpu::caught();
+  const CaughtSignal& caught = HostCpu::caught();
   if (caught.signal == SIGSEGV && caught.trap == kPageTrap &&
       space.lift_guard(caught.address, (caught.error & kFetchError) != 0)) {
     return std::nullopt;

@@ -77,8 +77,8 @@ void Board::serve() {
         disk_.on_report(request, payload);
         break;
       case SIMCLOCK_CONTROL:
-        if (payload.size() >= sizeof(Notice)) {
-          listener_.on_notice(now(), load<Notice>(payload.data()), payload.subspan(sizeof(Notice)));
+        if (payload.size() >= sizeof(InitNotice)) {
+          listener_.on_notice(now(), load<InitNotice>(payload.data()), payload.subspan(sizeof(InitNotice)));
         }
         break;
       default:

@@ -18,7 +18,7 @@ class Board {
    public:
     virtual void on_packet(Instant sent, Instant departed, ByteView packet) = 0;
     virtual void on_output(Instant at, guest::OutputStream stream, ByteView text) = 0;
-    virtual void on_notice(Instant at, const Notice& notice, ByteView bytes) = 0;
+    virtual void on_notice(Instant at, const InitNotice& notice, ByteView bytes) = 0;
 
    protected:
     ~Listener() = default;

@@ -247,18 +247,18 @@ class VmGuest final : public guest::Guest, private Board::Listener {
     sink_->output(std::max(at, now_), stream, text);
   }
 
-  void on_notice(Instant at, const Notice& notice, ByteView bytes) override {
+  void on_notice(Instant at, const InitNotice& notice, ByteView bytes) override {
     switch (notice.kind) {
-      case Notice::Kind::kTrouble:
+      case InitNotice::Kind::kTrouble:
         throw VmFailure(std::string(as_text(bytes)));
-      case Notice::Kind::kCannotStart:
+      case InitNotice::Kind::kCannotStart:
         throw VmFailure(kernel::describe_failed_start(spec_.processes.at(notice.index), notice.value));
-      case Notice::Kind::kStarted:
+      case InitNotice::Kind::kStarted:
         services_.on_started(notice.index, notice.value);
         return review(at);
-      case Notice::Kind::kToldToStop:
+      case InitNotice::Kind::kToldToStop:
         return services_.on_told_to_stop(notice.index);
-      case Notice::Kind::kExited:
+      case InitNotice::Kind::kExited:
         if (const auto failure = services_.on_exit(spec_, notice.index, notice.value)) {
           sink_->failed(at, *failure);
         }
@@ -268,22 +268,22 @@ class VmGuest final : public guest::Guest, private Board::Listener {
     }
   }
 
-  void on_file_notice(const Notice& notice, ByteView bytes) {
+  void on_file_notice(const InitNotice& notice, ByteView bytes) {
     if (files_ == nullptr) {
       throw VmFailure("a program wrote to /dev/simclock/control");
     }
-    if (notice.kind == Notice::Kind::kFileBegin) {
+    if (notice.kind == InitNotice::Kind::kFileBegin) {
       files_->begin(as_text(bytes), notice.value);
       wants_contents_ = true;
-    } else if (notice.kind == Notice::Kind::kFileId && bytes.size() == sizeof(ContentId)) {
+    } else if (notice.kind == InitNotice::Kind::kFileId && bytes.size() == sizeof(ContentId)) {
       const auto id = load<ContentId>(bytes.data());
       wants_contents_ =
           id.size <= guest::FileSink::kLargestUnshared || !files_->end_by_reference(id, guest::was_sent(id));
-    } else if (notice.kind == Notice::Kind::kFileContents) {
+    } else if (notice.kind == InitNotice::Kind::kFileContents) {
       if (wants_contents_) {
         files_->contents(notice.value, bytes);
       }
-    } else if (notice.kind == Notice::Kind::kFileEnd) {
+    } else if (notice.kind == InitNotice::Kind::kFileEnd) {
       if (wants_contents_) {
         files_->end(notice.value);
       }

@@ -15,7 +15,7 @@ constexpr Choices kNone = ChoiceSets::kNone;
 
 // A link that is down counts as longer than any path of links that are up. Distances then always exist, and a route
 // that takes such a link is never used, since LinkStates tells the sender that there is none.
-Duration latency_when_down(const Block& block) {
+Duration latency_when_down(const NetworkBlock& block) {
   std::vector<Duration> longest = block.latencies;
   for (const auto& step : block.steps) {
     for (const auto& [link, latency] : step.changes) {
@@ -28,7 +28,7 @@ Duration latency_when_down(const Block& block) {
 // Keeps the choices of just those routers that some gate's packets cross, and notes each change as a patch.
 class BlockSearch {
  public:
-  explicit BlockSearch(const Block& block)
+  explicit BlockSearch(const NetworkBlock& block)
       : block_(block),
         down_(latency_when_down(block)),
         distances_({block.router_ids.size(), block.links, block.latencies}),
@@ -39,7 +39,7 @@ class BlockSearch {
     }
   }
 
-  void add_stretch(Block::Stretch stretch, Rank end) {
+  void add_stretch(NetworkBlock::GatedRanks stretch, Rank end) {
     if (block_.contraction) {
       distances_.aim_at(stretch.gate, *block_.contraction);
     } else {
@@ -142,7 +142,7 @@ class BlockSearch {
     return port % 2 == 0 ? block_.links[port / 2].b : block_.links[port / 2].a;
   }
 
-  const Block& block_;
+  const NetworkBlock& block_;
   Duration down_;
   Distances distances_;
   std::vector<Router> routers_;
@@ -154,7 +154,7 @@ class BlockSearch {
 
 }  // namespace
 
-BlockRoutes search_block(const Block& block, size_t first, size_t end, Rank guest_count) {
+BlockRoutes search_block(const NetworkBlock& block, size_t first, size_t end, Rank guest_count) {
   const auto rank_at = [&](size_t stretch) {
     return stretch < block.stretches.size() ? block.stretches[stretch].first : guest_count;
   };

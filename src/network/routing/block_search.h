@@ -22,6 +22,6 @@ struct BlockRoutes {
 };
 
 // Routes through a block, in every state, towards its stretches in [first, end).
-BlockRoutes search_block(const Block& block, size_t first, size_t end, Rank guest_count);
+BlockRoutes search_block(const NetworkBlock& block, size_t first, size_t end, Rank guest_count);
 
 }  // namespace simclock::network

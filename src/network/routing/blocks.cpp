@@ -40,7 +40,7 @@ class BlockTree {
 
   void add_change(StateId state, const LinkStates::Change& change) {
     if (const uint32_t home = home_of(change.link); home != kNone) {
-      Block& block = blocks_[home];
+      NetworkBlock& block = blocks_[home];
       if (block.steps.empty() || block.steps.back().state != state) {
         block.steps.push_back({state});
       }
@@ -49,7 +49,7 @@ class BlockTree {
     }
   }
 
-  std::vector<Block> take_blocks() { return std::move(blocks_); }
+  std::vector<NetworkBlock> take_blocks() { return std::move(blocks_); }
 
  private:
   struct Router {
@@ -123,11 +123,11 @@ class BlockTree {
   const scenario::Network& network_;
   std::vector<Duration> latencies_;
   std::vector<Router> routers_;
-  std::vector<Block> blocks_;
+  std::vector<NetworkBlock> blocks_;
 };
 
 // A fat tree does not shrink, and needs no fresh searches, as its distances hardly change from one target to the next.
-void contract_if_sparse(Block& block) {
+void contract_if_sparse(NetworkBlock& block) {
   const size_t routers = block.router_ids.size();
   if (routers >= kRoutersWorthContracting && block.stretches.size() >= kTargetsWorthContracting) {
     if (Contraction contraction({routers, block.links, block.latencies}); contraction.core_size() * 2 < routers) {
@@ -138,7 +138,8 @@ void contract_if_sparse(Block& block) {
 
 }  // namespace
 
-std::vector<Block> find_blocks(const scenario::Scenario& scenario, const GuestOrder& order, const LinkStates& states) {
+std::vector<NetworkBlock> find_blocks(const scenario::Scenario& scenario, const GuestOrder& order,
+                                      const LinkStates& states) {
   if (order.guests.empty()) {
     return {};
   }
@@ -152,8 +153,8 @@ std::vector<Block> find_blocks(const scenario::Scenario& scenario, const GuestOr
       tree.add_change(state, change);
     }
   }
-  std::vector<Block> blocks = tree.take_blocks();
-  std::erase_if(blocks, [](const Block& block) { return block.stretches.size() == 1; });
+  std::vector<NetworkBlock> blocks = tree.take_blocks();
+  std::erase_if(blocks, [](const NetworkBlock& block) { return block.stretches.size() == 1; });
   std::ranges::for_each(blocks, contract_if_sparse);
   return blocks;
 }

@@ -28,7 +28,7 @@ LogMerger::LogMerger(const SavedRun& run, Filter filter, bool with_strace, Take 
       take_(std::move(take)),
       open_(run.guest_count() * kStreams) {}
 
-void LogMerger::advance(const Manifest& manifest) {
+void LogMerger::advance(const RecordsManifest& manifest) {
   deck_.follow(manifest);
   const int64_t end = std::min(manifest.end_interval(), filter_.end_interval());
   for (int64_t interval = next_interval(deck_); interval < end; interval = next_interval(deck_)) {
@@ -109,7 +109,7 @@ void write_logs(const SavedRun& run, const Filter& filter, bool with_strace, boo
   for (bool more = true; more;) {
     // The status is read first: once it is final, so is the manifest.
     more = follow && is_running(run.folder) && !is_abandoned(run.folder);
-    const Manifest manifest = read_manifest(run.folder);
+    const RecordsManifest manifest = read_manifest(run.folder);
     merger.advance(manifest);
     more = more && !manifest.complete && manifest.saved_until < filter.until;
     if (more) {

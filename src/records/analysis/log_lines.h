@@ -40,7 +40,7 @@ class LogMerger : private RecordVisitor {
   LogMerger(const SavedRun& run, Filter filter, bool with_strace, Take take);
 
   // Hands over the lines that `manifest` shows and that are new.
-  void advance(const Manifest& manifest);
+  void advance(const RecordsManifest& manifest);
   // Hands over the lines that have no newline yet.
   void finish();
 

@@ -18,7 +18,7 @@ class Collector final : public RecordVisitor {
     std::pmr::monotonic_buffer_resource bytes;
   };
 
-  Collector(const Manifest& manifest, const PacketQuery& query) : manifest_(manifest), query_(query) {}
+  Collector(const RecordsManifest& manifest, const PacketQuery& query) : manifest_(manifest), query_(query) {}
 
   void packets(GuestId destination, int64_t interval, std::span<const TracedPacket> packets) override {
     const Filter& filter = query_.filter;
@@ -55,7 +55,7 @@ class Collector final : public RecordVisitor {
     bucket.packets.push_back(packet);
   }
 
-  const Manifest& manifest_;
+  const RecordsManifest& manifest_;
   const PacketQuery& query_;
   uint64_t ordinal_ = 0;
 };

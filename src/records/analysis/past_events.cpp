@@ -28,11 +28,11 @@ class SightingCollector final : public RecordVisitor {
     if (output.stream != guest::OutputStream::kStrace && watcher_.watches(guest)) {
       watcher_.read(
           guest, output.at, output.stream == guest::OutputStream::kStderr, output.text, so_far_[guest],
-          [&](scenario::PickId pick, events::Sighting seen) { sightings[pick] = std::max(sightings[pick], seen); });
+          [&](scenario::PickId pick, events::LineSighting seen) { sightings[pick] = std::max(sightings[pick], seen); });
     }
   }
 
-  std::vector<events::Sighting> sightings;
+  std::vector<events::LineSighting> sightings;
 
  private:
   events::OutputWatcher watcher_;

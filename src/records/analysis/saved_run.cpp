@@ -50,7 +50,7 @@ void SavedRun::require_trace(scenario::TraceLevel level, std::string_view what) 
   }
 }
 
-TapeDeck SavedRun::open_tapes(Wanted wanted, Instant from) const {
+TapeDeck SavedRun::open_tapes(ToDecode wanted, Instant from) const {
   TapeDeck deck(folder, guest_count(), wanted);
   deck.follow(manifest);
   if (from > kStart) {

@@ -41,10 +41,10 @@ struct SavedRun {
   void require_trace(scenario::TraceLevel level, std::string_view what) const;
 
   // Readers that stand at or before `from`.
-  [[nodiscard]] TapeDeck open_tapes(Wanted wanted, Instant from = kStart) const;
+  [[nodiscard]] TapeDeck open_tapes(ToDecode wanted, Instant from = kStart) const;
 
   std::filesystem::path folder;
-  Manifest manifest;
+  RecordsManifest manifest;
   scenario::Scenario scenario;  // Only what records/ keeps of it.
 };
 

@@ -7,11 +7,11 @@
 
 namespace simclock::records {
 
-Summary read_summary(const std::filesystem::path& results) {
+RecordsSummary read_summary(const std::filesystem::path& results) {
   const auto path = results / "summary.json";
   try {
     const Json json = Json::parse(read_file(path));
-    Summary summary{json.at("status"), at_ns(json.value("saved_until_ns", int64_t{0}))};
+    RecordsSummary summary{json.at("status"), at_ns(json.value("saved_until_ns", int64_t{0}))};
     if (summary.status != "running") {
       const Json& packets = json.at("packets");
       const Json& lateness = json.at("lateness_ns");

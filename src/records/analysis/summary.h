@@ -9,14 +9,14 @@
 
 namespace simclock::records {
 
-struct Summary {
+struct RecordsSummary {
   std::string status;
   Instant saved_until;
   Totals totals;  // Not read while the run is going on.
 };
 
 // Throws DamagedRecords.
-Summary read_summary(const std::filesystem::path& results);
+RecordsSummary read_summary(const std::filesystem::path& results);
 
 // As far as the folder shows. A run that is just starting has no summary yet.
 bool is_running(const std::filesystem::path& results);

@@ -46,7 +46,7 @@ std::array<uint32_t, HeaderHistory::kEchoGuesses> HeaderHistory::guess_echo(uint
 
 void HeaderHistory::learn(const Skeleton& skeleton, const HeaderFields& fields, uint32_t now_ms, size_t size) {
   next_id_ = fields.id + 1;
-  next_sequence_ = fields.sequence + (skeleton.layout == Layout::kTcp ? sequence_space(skeleton, size) : 0);
+  next_sequence_ = fields.sequence + (skeleton.layout == HeaderLayout::kTcp ? sequence_space(skeleton, size) : 0);
   ack_ = fields.ack;
   window_ = fields.window;
   clock_offset_ = fields.clock - now_ms;

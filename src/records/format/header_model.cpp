@@ -66,18 +66,18 @@ bool can_be_left_out(const Head& head, size_t checksum_at, uint16_t error) {
   return error == 0 && load<uint16_t>(&head[checksum_at]) != 0xffff;
 }
 
-Layout layout_of(const Head& head, size_t length) {
+HeaderLayout layout_of(const Head& head, size_t length) {
   if (length < kIpHeaderBytes || head[0] != 0x45 || !can_be_left_out(head, kIpChecksum, ip_checksum(head))) {
-    return Layout::kOpaque;
+    return HeaderLayout::kOpaque;
   }
   const uint8_t protocol = head[kIpProtocol];
   if (protocol == IPPROTO_TCP && length >= kIpHeaderBytes + kTcpBytes) {
-    return Layout::kTcp;
+    return HeaderLayout::kTcp;
   }
   if (protocol == IPPROTO_TCP || length < kIpHeaderBytes + kShortTransportBytes) {
-    return Layout::kIp;
+    return HeaderLayout::kIp;
   }
-  return protocol == IPPROTO_UDP ? Layout::kUdp : Layout::kIcmp;
+  return protocol == IPPROTO_UDP ? HeaderLayout::kUdp : HeaderLayout::kIcmp;
 }
 
 // Linux puts the option after two NOPs, or in a SYN after the MSS and two more bytes.
@@ -133,7 +133,7 @@ size_t header_length(ByteView packet) {
   return std::min(length, packet.size());
 }
 
-bool Skeleton::is_sane() const { return layout <= Layout::kTcp && timestamps_at <= kHeadBytes - 8; }
+bool Skeleton::is_sane() const { return layout <= HeaderLayout::kTcp && timestamps_at <= kHeadBytes - 8; }
 
 FlowKey flow_of(GuestId source, const Head& head, size_t header_length) {
   FlowKey flow{.source = source, .protocol = head[kIpProtocol]};
@@ -150,25 +150,25 @@ HeaderFields take_apart(const Head& head, size_t header_length, size_t packet_si
   Head& bytes = skeleton.bytes;
   HeaderFields fields;
   switch (skeleton.layout) {
-    case Layout::kOpaque:
+    case HeaderLayout::kOpaque:
       return fields;
-    case Layout::kIp:
+    case HeaderLayout::kIp:
       break;
-    case Layout::kIcmp:
+    case HeaderLayout::kIcmp:
       skeleton.checksum_stored = 1;
       fields.checksum = take<uint16_t>(bytes, kIcmpChecksum);
       fields.sequence = be32toh(take<uint32_t>(bytes, kSequence));
       break;
-    case Layout::kUdp:
+    case HeaderLayout::kUdp:
       skeleton.checksum_stored = 1;
       fields.checksum = take<uint16_t>(bytes, kUdpChecksum);
       toggle(bytes, kUdpLength, htobe16(packet_size - kIpHeaderBytes));
       break;
-    case Layout::kTcp:
+    case HeaderLayout::kTcp:
       take_tcp_apart(head, packet_size, skeleton, fields);
       break;
   }
-  if (skeleton.layout >= Layout::kUdp) {
+  if (skeleton.layout >= HeaderLayout::kUdp) {
     put(bytes, kPorts, uint32_t{0});
   }
   put(bytes, kIpChecksum, uint16_t{0});
@@ -180,23 +180,23 @@ HeaderFields take_apart(const Head& head, size_t header_length, size_t packet_si
 
 Head put_together(const Skeleton& skeleton, const FlowKey& flow, const HeaderFields& fields, size_t packet_size) {
   Head head = skeleton.bytes;
-  if (skeleton.layout == Layout::kOpaque) {
+  if (skeleton.layout == HeaderLayout::kOpaque) {
     return head;
   }
   put(head, kAddresses, flow.addresses);
   put(head, kIpId, htobe16(fields.id));
   toggle(head, kIpLength, htobe16(packet_size));
   put(head, kIpChecksum, ip_checksum(head));
-  if (skeleton.layout >= Layout::kUdp) {
+  if (skeleton.layout >= HeaderLayout::kUdp) {
     put(head, kPorts, flow.ports);
   }
-  if (skeleton.layout == Layout::kIcmp) {
+  if (skeleton.layout == HeaderLayout::kIcmp) {
     put(head, kIcmpChecksum, fields.checksum);
     put(head, kSequence, htobe32(fields.sequence));
-  } else if (skeleton.layout == Layout::kUdp) {
+  } else if (skeleton.layout == HeaderLayout::kUdp) {
     put(head, kUdpChecksum, fields.checksum);
     toggle(head, kUdpLength, htobe16(packet_size - kIpHeaderBytes));
-  } else if (skeleton.layout == Layout::kTcp) {
+  } else if (skeleton.layout == HeaderLayout::kTcp) {
     put_tcp_together(skeleton, fields, packet_size, head);
   }
   return head;

@@ -28,12 +28,12 @@ struct FlowKey {
   bool operator==(const FlowKey&) const = default;
 };
 
-enum class Layout : uint8_t { kOpaque, kIp, kIcmp, kUdp, kTcp };
+enum class HeaderLayout : uint8_t { kOpaque, kIp, kIcmp, kUdp, kTcp };
 
 struct Skeleton {
   Head bytes{};
   uint8_t length = 0;  // Of all the headers.
-  Layout layout = Layout::kOpaque;
+  HeaderLayout layout = HeaderLayout::kOpaque;
   uint8_t timestamps_at = 0;  // Where a TCP timestamp option's values are; 0 if nowhere.
   uint8_t checksum_stored = 0;
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 namespace simclock::records {
-PacketDecoder::PacketDecoder(const Directory& directory, size_t guests_in_run, bool with_bytes)
+PacketDecoder::PacketDecoder(const SegmentDirectory& directory, size_t guests_in_run, bool with_bytes)
     : window_(directory.window),
       payloads_(directory.payloads),
       with_bytes_(with_bytes),

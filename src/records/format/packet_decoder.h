@@ -5,10 +5,10 @@
 #include <span>
 #include <vector>
 
-#include "records/format/directory.h"
 #include "records/format/flow_history.h"
 #include "records/format/packet_coding.h"
 #include "records/format/packet_event.h"
+#include "records/format/segment_directory.h"
 
 namespace simclock::records {
 
@@ -29,7 +29,7 @@ class PacketDecoder {
   };
 
   // Without `with_bytes` it needs only the columns from kRuns to kMishaps, and is several times as quick.
-  PacketDecoder(const Directory& directory, size_t guests_in_run, bool with_bytes);
+  PacketDecoder(const SegmentDirectory& directory, size_t guests_in_run, bool with_bytes);
 
   Run read(ColumnReaders& columns);
 

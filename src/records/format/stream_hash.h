@@ -7,8 +7,8 @@
 #include <cstdint>
 
 #include "base/hash.h"
-#include "records/format/directory.h"
 #include "records/format/packet_event.h"
+#include "records/format/segment_directory.h"
 
 namespace simclock::records {
 

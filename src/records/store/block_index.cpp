@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "records/format/directory.h"
+#include "records/format/segment_directory.h"
 
 namespace simclock::records {
 
@@ -60,7 +60,7 @@ BlockIndex::BlockIndex(const scenario::Scenario& scenario) {
 BlockIndex::Contents BlockIndex::read(ByteView segment_file) const {
   static_assert(std::tuple_size_v<Hashes> == kStreamCount);
   SegmentFile file(segment_file);
-  const Directory directory = read_directory(file);
+  const SegmentDirectory directory = read_directory(file);
   // A measured guest may end the run at another time, which cuts every guest's last interval short.
   const Instant until = std::min(file.header().until, measured_.empty() ? kNever : directory.run_end);
   Contents contents{std::max(first_kept_, interval_of(file.header().from)), interval_of(until)};
@@ -69,11 +69,11 @@ BlockIndex::Contents BlockIndex::read(ByteView segment_file) const {
       contents.guests.try_emplace(guest);
     }
   }
-  for (const Stretch& stretch : directory.stretches) {
-    for (const Block& block : stretch.blocks) {
+  for (const Section& section : directory.sections) {
+    for (const Block& block : section.blocks) {
       const auto guest = contents.guests.find(directory.guests[block.local]);
-      if (guest != contents.guests.end() && stretch.interval < contents.end) {
-        guest->second[stretch.interval][static_cast<size_t>(block.stream)] = block.fingerprint(stretch.interval);
+      if (guest != contents.guests.end() && section.interval < contents.end) {
+        guest->second[section.interval][static_cast<size_t>(block.stream)] = block.fingerprint(section.interval);
       }
     }
   }

@@ -5,8 +5,8 @@
 #include <set>
 
 #include "base/content_id.h"
-#include "records/format/directory.h"
 #include "records/format/items.h"
+#include "records/format/segment_directory.h"
 #include "records/store/shares.h"
 #include "records/store/tape_file.h"
 
@@ -57,7 +57,7 @@ class FilePlayer {
 
 }  // namespace
 
-void replay_files(const fs::path& results, const Manifest& manifest, size_t guests,
+void replay_files(const fs::path& results, const RecordsManifest& manifest, size_t guests,
                   const std::function<guest::FileSink&(GuestId)>& sink_for) {
   const Shares shares = share_out(manifest, guests);
   Bytes bytes;

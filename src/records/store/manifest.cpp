@@ -12,13 +12,13 @@ namespace {
 std::string hex(uint64_t value) { return fmt::format("{:016x}", value); }
 uint64_t from_hex(const Json& text) { return std::stoull(text.get<std::string>(), nullptr, 16); }
 
-Manifest interpret(const Json& json) {
-  Manifest manifest{.saved_until = instant_from(json.at("saved_until_ns")),
-                    .run_end = instant_from(json.at("end_ns")),
-                    .complete = json.at("complete"),
-                    .lag = json.at("lag"),
-                    .run_checksum = from_hex(json.at("run_checksum")),
-                    .network_checksum = from_hex(json.at("network_checksum"))};
+RecordsManifest interpret(const Json& json) {
+  RecordsManifest manifest{.saved_until = instant_from(json.at("saved_until_ns")),
+                           .run_end = instant_from(json.at("end_ns")),
+                           .complete = json.at("complete"),
+                           .lag = json.at("lag"),
+                           .run_checksum = from_hex(json.at("run_checksum")),
+                           .network_checksum = from_hex(json.at("network_checksum"))};
   require(manifest.lag >= 0 && manifest.lag < kNoInterval, "its lag is out of range");
   for (const Json& tape : json.at("tapes")) {
     TapeInfo& info = manifest.tapes[{tape.at("epoch"), tape.at("shard")}];
@@ -32,7 +32,7 @@ Manifest interpret(const Json& json) {
 
 }  // namespace
 
-std::string TapeId::file_name() const { return fmt::format("e{}-w{}.tape", epoch, shard); }
+std::string TapeId::file_name() const { return fmt::format("e{}-w{}.tape", epoch, worker); }
 
 std::optional<TapeId> TapeId::from_file_name(const std::string& name) {
   std::smatch parts;
@@ -42,11 +42,11 @@ std::optional<TapeId> TapeId::from_file_name(const std::string& name) {
   return TapeId{std::stoull(parts[1]), static_cast<uint32_t>(std::stoul(parts[2]))};
 }
 
-void write_manifest(const std::filesystem::path& results, const Manifest& manifest, const FileWriter& write) {
+void write_manifest(const std::filesystem::path& results, const RecordsManifest& manifest, const FileWriter& write) {
   Json tapes = Json::array();
   for (const auto& [id, tape] : manifest.tapes) {
     tapes.push_back({{"epoch", id.epoch},
-                     {"shard", id.shard},
+                     {"shard", id.worker},
                      {"guests", tape.guests},
                      {"from_ns", to_ns(tape.from)},
                      {"until_ns", to_ns(tape.until)},
@@ -66,7 +66,7 @@ void write_manifest(const std::filesystem::path& results, const Manifest& manife
                   write);
 }
 
-Manifest read_manifest(const std::filesystem::path& results) {
+RecordsManifest read_manifest(const std::filesystem::path& results) {
   if (!std::filesystem::exists(records_folder(results)) && !std::filesystem::exists(results / "summary.json")) {
     throw InputError(
         fmt::format("{} is not a results folder: it has no records/ and no summary.json", results.string()));

@@ -21,7 +21,7 @@ namespace simclock::records {
 // A tape is the segments of one worker in one epoch, end to end in one file. Later epochs have larger numbers.
 struct TapeId {
   uint64_t epoch = 0;
-  uint32_t shard = 0;
+  uint32_t worker = 0;
 
   [[nodiscard]] std::string file_name() const;
   static std::optional<TapeId> from_file_name(const std::string& name);
@@ -36,7 +36,7 @@ struct TapeInfo {
   std::optional<uint64_t> files_at;  // The offset of the first segment that has guests' files.
 };
 
-struct Manifest {
+struct RecordsManifest {
   Instant saved_until;  // A multiple of kInterval, or kNever.
   Instant run_end = kNever;
   bool complete = false;
@@ -58,9 +58,9 @@ inline std::filesystem::path manifest_path(const std::filesystem::path& results)
 
 using FileWriter = std::function<void(const std::filesystem::path&, ByteView contents)>;
 
-void write_manifest(const std::filesystem::path& results, const Manifest& manifest,
+void write_manifest(const std::filesystem::path& results, const RecordsManifest& manifest,
                     const FileWriter& write = replace_file);
 // Throws InputError if `results` has no records, and DamagedRecords.
-Manifest read_manifest(const std::filesystem::path& results);
+RecordsManifest read_manifest(const std::filesystem::path& results);
 
 }  // namespace simclock::records

@@ -31,9 +31,9 @@ std::vector<std::string> guest_names(const scenario::Scenario& scenario) {
 }
 
 // If it is damaged, the hosts will say what is saved.
-Manifest manifest_before(const fs::path& folder) {
+RecordsManifest manifest_before(const fs::path& folder) {
   try {
-    return fs::exists(manifest_path(folder)) ? read_manifest(folder) : Manifest{};
+    return fs::exists(manifest_path(folder)) ? read_manifest(folder) : RecordsManifest{};
   } catch (const DamagedRecords&) {
     return {};
   }
@@ -74,7 +74,7 @@ struct ResultsWriter::State final : RecordVisitor {
   template <class Store>
   void admit(TapeId id, SegmentFile& file, Store store) {
     const SegmentHeader& header = file.header();
-    const Directory directory = read_directory(file);
+    const SegmentDirectory directory = read_directory(file);
     std::optional<SegmentHeader>& last = tapes[id].last;
     if (last) {
       require_succession(*last, header);
@@ -212,7 +212,7 @@ struct ResultsWriter::State final : RecordVisitor {
 
   fs::path folder;
   std::vector<std::string> guests;
-  Manifest manifest;
+  RecordsManifest manifest;
   std::map<TapeId, Tape> tapes;
   TapeDeck deck;
   OutputAppender outputs;
@@ -237,7 +237,7 @@ ResultsWriter::ResultsWriter(const fs::path& folder, const scenario::Scenario& s
       state_->unsynced.insert(entry.path());
     }
   }
-  const Manifest before = manifest_before(folder);
+  const RecordsManifest before = manifest_before(folder);
   state_->manifest.run_end = std::min(state_->manifest.run_end, before.run_end);
   state_->advance(before.saved_until);
   state_->manifest.complete = before.complete && state_->manifest.saved_until == kNever;
@@ -299,7 +299,7 @@ void ResultsWriter::close() {
   sync_all(paths);
 }
 
-const Manifest& ResultsWriter::manifest() const { return state_->manifest; }
+const RecordsManifest& ResultsWriter::manifest() const { return state_->manifest; }
 
 Instant ResultsWriter::shown_until() const { return state_->shown_until; }
 

@@ -43,7 +43,7 @@ class ResultsWriter {
   // end.
   void close();
 
-  [[nodiscard]] const Manifest& manifest() const;
+  [[nodiscard]] const RecordsManifest& manifest() const;
   [[nodiscard]] Instant shown_until() const;
 
   // Of what is shown.

@@ -243,7 +243,7 @@ void write_if_changed(const std::filesystem::path& path, ByteView contents) {
 
 }  // namespace
 
-void describe_run(const std::filesystem::path& results, const Scenario& scenario, Manifest& manifest) {
+void describe_run(const std::filesystem::path& results, const Scenario& scenario, RecordsManifest& manifest) {
   Json run{{"duration_ns", scenario.duration.count()}, {"seed", scenario.seed},
            {"window_ns", scenario.window.count()},     {"trace", kTraceLevels.at(static_cast<size_t>(scenario.trace))},
            {"epoch_seconds", scenario.epoch_seconds},  {"guests", array_of(scenario.guests)}};
@@ -253,7 +253,7 @@ void describe_run(const std::filesystem::path& results, const Scenario& scenario
       write_json_file(records_folder(results) / "network.json", network_json(scenario.network), write_if_changed);
 }
 
-Scenario read_run(const std::filesystem::path& results, const Manifest& manifest) {
+Scenario read_run(const std::filesystem::path& results, const RecordsManifest& manifest) {
   return read_json_file(records_folder(results) / "run.json", manifest.run_checksum, [](const Json& json) {
     Scenario run{.duration = duration_from(json.at("duration_ns")),
                  .seed = json.at("seed"),
@@ -268,7 +268,7 @@ Scenario read_run(const std::filesystem::path& results, const Manifest& manifest
   });
 }
 
-void read_network(const std::filesystem::path& results, const Manifest& manifest, Scenario& run) {
+void read_network(const std::filesystem::path& results, const RecordsManifest& manifest, Scenario& run) {
   run.network = read_json_file(records_folder(results) / "network.json", manifest.network_checksum,
                                [&](const Json& json) { return network_from(json, run); });
 }

@@ -15,12 +15,12 @@ namespace simclock::records {
 inline constexpr std::array kGuestEventNames = {"kill", "start", "pause", "resume", "signal", "set", "unset"};
 
 // Writes both files, and puts their checksums in `manifest`.
-void describe_run(const std::filesystem::path& results, const scenario::Scenario& scenario, Manifest& manifest);
+void describe_run(const std::filesystem::path& results, const scenario::Scenario& scenario, RecordsManifest& manifest);
 
 // The run's settings, and each guest's name, address, access link and events. The network is left empty.
-scenario::Scenario read_run(const std::filesystem::path& results, const Manifest& manifest);
+scenario::Scenario read_run(const std::filesystem::path& results, const RecordsManifest& manifest);
 
 // Adds the network to what read_run returned.
-void read_network(const std::filesystem::path& results, const Manifest& manifest, scenario::Scenario& run);
+void read_network(const std::filesystem::path& results, const RecordsManifest& manifest, scenario::Scenario& run);
 
 }  // namespace simclock::records

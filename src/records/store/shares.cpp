@@ -8,7 +8,7 @@
 namespace simclock::records {
 namespace {
 
-void share_out_ports(const Manifest& manifest, size_t guests, Shares& shares) {
+void share_out_ports(const RecordsManifest& manifest, size_t guests, Shares& shares) {
   struct Epoch {
     size_t guests = 0;
     int64_t first = 0;
@@ -32,7 +32,7 @@ void share_out_ports(const Manifest& manifest, size_t guests, Shares& shares) {
 
 }  // namespace
 
-Shares share_out(const Manifest& manifest, size_t guests) {
+Shares share_out(const RecordsManifest& manifest, size_t guests) {
   Shares shares{.covered_until = std::vector<Instant>(guests)};
   std::vector<std::optional<uint64_t>> last_epoch(guests);
   for (const auto& [id, tape] : manifest.tapes) {

@@ -24,6 +24,6 @@ struct Shares {
   std::vector<Instant> covered_until;  // For each guest, from the start and without a gap.
 };
 
-Shares share_out(const Manifest& manifest, size_t guests);
+Shares share_out(const RecordsManifest& manifest, size_t guests);
 
 }  // namespace simclock::records

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "records/format/directory.h"
+#include "records/format/segment_directory.h"
 #include "records/store/totals.h"
 
 namespace simclock::records {
@@ -13,7 +13,7 @@ class Tally {
  public:
   explicit Tally(size_t guests) : guest_digests_(guests) {}
 
-  // `limit` is Manifest::limit(), which may only grow from call to call.
+  // `limit` is RecordsManifest::limit(), which may only grow from call to call.
   void add(GuestId guest, int64_t interval, const Block& block, Instant limit);
   void merge(const Tally& other);
   void land_before(Instant limit);

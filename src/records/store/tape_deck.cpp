@@ -2,7 +2,7 @@
 
 namespace simclock::records {
 
-void TapeDeck::follow(const Manifest& manifest) {
+void TapeDeck::follow(const RecordsManifest& manifest) {
   Shares shares = share_out(manifest, guests_);
   in_order_.clear();
   epochs_.clear();

@@ -11,11 +11,11 @@ namespace simclock::records {
 // A reader for each tape of a run.
 class TapeDeck {
  public:
-  TapeDeck(std::filesystem::path results, size_t guests, Wanted wanted)
+  TapeDeck(std::filesystem::path results, size_t guests, ToDecode wanted)
       : results_(std::move(results)), guests_(guests), wanted_(wanted) {}
 
   // Call it before reading, and again when the run has recorded more.
-  void follow(const Manifest& manifest);
+  void follow(const RecordsManifest& manifest);
 
   // Earlier epochs first: read in this order, each guest's records come in theirs.
   [[nodiscard]] const std::vector<TapeReader*>& tapes() const { return in_order_; }
@@ -27,7 +27,7 @@ class TapeDeck {
  private:
   std::filesystem::path results_;
   size_t guests_;
-  Wanted wanted_;
+  ToDecode wanted_;
   std::map<TapeId, TapeReader> readers_;
   std::vector<TapeReader*> in_order_;
   std::map<uint64_t, std::vector<TapeReader*>> epochs_;

@@ -7,7 +7,7 @@
 namespace simclock::records {
 namespace {
 
-bool is_wanted(Column column, const Wanted& wanted) {
+bool is_wanted(Column column, const ToDecode& wanted) {
   return (wanted.packets && column >= kRuns && column <= kMishaps) ||
          (wanted.packet_bytes && column >= kSkeletonSlots && column <= kTails) ||
          (wanted.outputs && column >= kOutputs && column <= kOutputText) || (wanted.grants && column == kGrants) ||
@@ -16,7 +16,7 @@ bool is_wanted(Column column, const Wanted& wanted) {
 
 }  // namespace
 
-TapeReader::TapeReader(std::filesystem::path path, size_t guests_in_run, Wanted wanted)
+TapeReader::TapeReader(std::filesystem::path path, size_t guests_in_run, ToDecode wanted)
     : path_(std::move(path)), guests_in_run_(guests_in_run), wanted_(wanted) {}
 
 void TapeReader::extend(const TapeInfo& info, const Share& share) {
@@ -57,24 +57,24 @@ int64_t TapeReader::next_interval() {
 void TapeReader::read(int64_t first, int64_t end, RecordVisitor& visitor) {
   naming_the_tape([&] {
     for (int64_t interval = find_next_interval(); interval < end; interval = find_next_interval()) {
-      read_stretch(interval, interval >= first, visitor);
+      read_section(interval, interval >= first, visitor);
     }
   });
 }
 
 int64_t TapeReader::find_next_interval() {
-  while (!segment_ || segment_->next_stretch == segment_->directory.stretches.size()) {
+  while (!segment_ || segment_->next_section == segment_->directory.sections.size()) {
     segment_.reset();
     if (next_offset_ >= info_.bytes) {
       return kNoInterval;
     }
     open_next_segment();
   }
-  const int64_t interval = segment_->directory.stretches[segment_->next_stretch].interval;
-  return interval != kNoInterval ? interval : interval_of_open_stretch();
+  const int64_t interval = segment_->directory.sections[segment_->next_section].interval;
+  return interval != kNoInterval ? interval : interval_of_open_section();
 }
 
-int64_t TapeReader::interval_of_open_stretch() const {
+int64_t TapeReader::interval_of_open_section() const {
   const TapeFile tape(path_);
   for (uint64_t offset = next_offset_; offset < info_.bytes;) {
     const SegmentHeader header = tape.header_at(offset);
@@ -113,35 +113,35 @@ void TapeReader::open_next_segment() {
   segment_ = std::move(segment);
 }
 
-void TapeReader::read_stretch(int64_t interval, bool shown, RecordVisitor& visitor) {
-  const Stretch& stretch = segment_->directory.stretches[segment_->next_stretch++];
+void TapeReader::read_section(int64_t interval, bool shown, RecordVisitor& visitor) {
+  const Section& section = segment_->directory.sections[segment_->next_section++];
   ColumnReaders& columns = segment_->columns;
   ItemCoder& items = segment_->items;
   const std::vector<GuestId>& guests = info_.guests;
   const auto shows = [&](uint32_t local) { return shown && interval >= share_.first_intervals[local]; };
 
-  for (uint64_t i = 0; wanted_.packets && i < stretch.packet_runs; ++i) {
+  for (uint64_t i = 0; wanted_.packets && i < section.packet_runs; ++i) {
     if (const auto run = packets_->read(columns); shows(run.local)) {
       visitor.packets(guests[run.local], interval, run.packets);
     }
   }
-  for (uint64_t i = 0; wanted_.outputs && i < stretch.outputs; ++i) {
+  for (uint64_t i = 0; wanted_.outputs && i < section.outputs; ++i) {
     if (const Output output = items.read_output(guests.size(), columns); shows(output.local)) {
       visitor.output(guests[output.local], interval, output);
     }
   }
-  for (uint64_t i = 0; wanted_.grants && i < stretch.grants; ++i) {
+  for (uint64_t i = 0; wanted_.grants && i < section.grants; ++i) {
     if (const Grant grant = items.read_grant(guests.size(), columns); shows(grant.local)) {
       visitor.grant(guests[grant.local], grant);
     }
   }
   const bool shows_ports = shown && interval >= share_.first_port_interval && interval < share_.end_port_interval;
-  for (uint64_t i = 0; wanted_.ports && i < stretch.port_samples; ++i) {
+  for (uint64_t i = 0; wanted_.ports && i < section.port_samples; ++i) {
     if (const PortSample sample = items.read_port_sample(columns); shows_ports) {
       visitor.port(interval, sample);
     }
   }
-  for (const Block& block : stretch.blocks) {
+  for (const Block& block : section.blocks) {
     if (shows(block.local)) {
       visitor.block(guests[block.local], interval, block);
     }

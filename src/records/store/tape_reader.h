@@ -13,7 +13,7 @@
 namespace simclock::records {
 
 // What to decode, beyond the blocks' counts and hashes.
-struct Wanted {
+struct ToDecode {
   bool packets = false;
   bool packet_bytes = false;
   bool outputs = false;
@@ -35,7 +35,7 @@ class RecordVisitor {
 // Streams one tape's share of the records, holding one segment at a time. Throws DamagedRecords, naming the tape.
 class TapeReader {
  public:
-  TapeReader(std::filesystem::path path, size_t guests_in_run, Wanted wanted);
+  TapeReader(std::filesystem::path path, size_t guests_in_run, ToDecode wanted);
 
   // Call it before reading, and again when the tape has grown.
   void extend(const TapeInfo& info, const Share& share);
@@ -54,22 +54,22 @@ class TapeReader {
   struct OpenSegment {
     Bytes bytes;
     std::optional<SegmentFile> file;
-    Directory directory;
+    SegmentDirectory directory;
     ColumnReaders columns;
     ItemCoder items;
-    size_t next_stretch = 0;
+    size_t next_section = 0;
   };
 
   template <class Action>
   auto naming_the_tape(Action action);
   int64_t find_next_interval();
   void open_next_segment();
-  [[nodiscard]] int64_t interval_of_open_stretch() const;
-  void read_stretch(int64_t interval, bool shown, RecordVisitor& visitor);
+  [[nodiscard]] int64_t interval_of_open_section() const;
+  void read_section(int64_t interval, bool shown, RecordVisitor& visitor);
 
   std::filesystem::path path_;
   size_t guests_in_run_;
-  Wanted wanted_;
+  ToDecode wanted_;
   TapeInfo info_;
   Share share_;
 

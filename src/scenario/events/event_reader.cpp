@@ -33,8 +33,8 @@ void refuse_key(const Field& event, std::string_view key, const Field& action) {
 
 class EventReader {
  public:
-  EventReader(Roster& roster, Topology& topology, Scenario& scenario)
-      : roster_(roster), topology_(topology), scenario_(scenario) {}
+  EventReader(GuestList& guest_list, Topology& topology, Scenario& scenario)
+      : guest_list_(guest_list), topology_(topology), scenario_(scenario) {}
 
   void read(const Field& event, Random random) {
     event.allow_keys({"at", "for", "count", "every", "kill", "start", "pause", "resume", "partition", "one_way", "link",
@@ -112,7 +112,7 @@ class EventReader {
     if (sides.size() < 2) {
       action.fail("a partition has at least two sides, such as [[db0], [db1, db2]]");
     }
-    std::vector<bool> placed(roster_.guests().size());
+    std::vector<bool> placed(guest_list_.guests().size());
     bool drawn = false;
     for (const Field& side : sides) {
       const uint64_t draws_before = draws_;
@@ -124,7 +124,7 @@ class EventReader {
       for (const GuestId guest : targets.guests) {
         drawn = drawn || draws_ != draws_before;
         if (placed[guest] && !drawn) {
-          side.fail(roster_.guests()[guest].name + " is on two sides of the partition");
+          side.fail(guest_list_.guests()[guest].name + " is on two sides of the partition");
         }
         if (!placed[guest]) {
           members.push_back(guest);
@@ -168,7 +168,7 @@ class EventReader {
         continue;
       }
       const auto more =
-          item.is_map() ? draw_guests(item) : item.as([&](const std::string& name) { return roster_.named(name); });
+          item.is_map() ? draw_guests(item) : item.as([&](const std::string& name) { return guest_list_.named(name); });
       count_touched(item, std::ssize(more));
       guests.insert(guests.end(), more.begin(), more.end());
     }
@@ -224,7 +224,7 @@ class EventReader {
     }
   }
 
-  Roster& roster_;
+  GuestList& guest_list_;
   Topology& topology_;
   Scenario& scenario_;
   std::map<std::pair<std::string, std::vector<GuestId>>, uint32_t> watches_;
@@ -237,9 +237,9 @@ class EventReader {
 
 }  // namespace
 
-void read_events(const std::vector<Field>& events, uint64_t seed, Roster& roster, Topology& topology,
+void read_events(const std::vector<Field>& events, uint64_t seed, GuestList& guest_list, Topology& topology,
                  Scenario& scenario) {
-  EventReader reader(roster, topology, scenario);
+  EventReader reader(guest_list, topology, scenario);
   for (size_t i = 0; i < events.size(); ++i) {
     reader.read(events[i], Random(seed, fmt::format("event {}", i)));
   }

@@ -3,13 +3,13 @@
 #include <vector>
 
 #include "scenario/document/field.h"
-#include "scenario/guests/roster.h"
+#include "scenario/guests/guest_list.h"
 #include "scenario/network/topology.h"
 
 namespace simclock::scenario {
 
 // Reads a scenario's `events` into its guests and network. `seed` decides whatever they leave to chance.
-void read_events(const std::vector<Field>& events, uint64_t seed, Roster& roster, Topology& topology,
+void read_events(const std::vector<Field>& events, uint64_t seed, GuestList& guest_list, Topology& topology,
                  Scenario& scenario);
 
 }  // namespace simclock::scenario

@@ -7,8 +7,8 @@
 #include "scenario/guests/cpu_reader.h"
 #include "scenario/guests/disk_reader.h"
 #include "scenario/guests/members.h"
-#include "scenario/guests/placer.h"
 #include "scenario/guests/process_reader.h"
+#include "scenario/guests/router_picker.h"
 #include "scenario/limits.h"
 #include "scenario/units.h"
 
@@ -172,22 +172,22 @@ void define_group_counts(const Field& guests, Scope& scope) {
 }
 
 void read_guests(const Field& guests, const Topology& topology, const LinkPatch& link_defaults, Bundle& bundle,
-                 ProfileFiles& profiles, uint64_t seed, Roster& roster) {
-  Placer placer(topology);
+                 ProfileFiles& profiles, uint64_t seed, GuestList& guest_list) {
+  RouterPicker router_picker(topology);
   Programs programs(bundle);
   for (const Field& group : guests.entries()) {
     const int64_t count = count_of(group);
-    const std::vector<RouterId> routers = placer.place(group, count);
+    const std::vector<RouterId> routers = router_picker.place(group, count);
     const Members members(group, count);
-    roster.add_group(group.key());
+    guest_list.add_group(group.key());
     for (int64_t index = 0; index < count; ++index) {
-      Guest guest{.name = name_of_copy(group, index), .address = roster.next_address(), .router = routers[index]};
+      Guest guest{.name = name_of_copy(group, index), .address = guest_list.next_address(), .router = routers[index]};
       Scope scope(group.scope(), index, count);
       scope.define("name", guest.name);
       scope.define("ip", guest.address.text());
       const Field field = members.settings_of(index).within(scope);
       if (members.has_own(index, "at")) {
-        guest.router = placer.place(field, count)[index];
+        guest.router = router_picker.place(field, count)[index];
       }
       read_access(field, link_defaults, guest);
       guest.files = read_files(field, bundle);
@@ -199,7 +199,7 @@ void read_guests(const Field& guests, const Topology& topology, const LinkPatch&
       } else {
         read_process_guest_settings(field, guest);
       }
-      roster.add(std::move(guest), group);
+      guest_list.add(std::move(guest), group);
     }
   }
 }

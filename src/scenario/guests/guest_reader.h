@@ -2,7 +2,7 @@
 
 #include "scenario/document/field.h"
 #include "scenario/guests/bundle.h"
-#include "scenario/guests/roster.h"
+#include "scenario/guests/guest_list.h"
 #include "scenario/network/topology.h"
 #include "scenario/profile_file.h"
 
@@ -11,8 +11,8 @@ namespace simclock::scenario {
 // Defines GROUP.count for each group in `guests`.
 void define_group_counts(const Field& guests, Scope& scope);
 
-// Reads a scenario's `guests` into `roster`.
+// Reads a scenario's `guests` into `guest_list`.
 void read_guests(const Field& guests, const Topology& topology, const LinkPatch& link_defaults, Bundle& bundle,
-                 ProfileFiles& profiles, uint64_t seed, Roster& roster);
+                 ProfileFiles& profiles, uint64_t seed, GuestList& guest_list);
 
 }  // namespace simclock::scenario

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "scenario/document/input_file.h"
-#include "scenario/guests/roster.h"
+#include "scenario/guests/guest_list.h"
 #include "scenario/limits.h"
 #include "scenario/shadow/graph_model.h"
 #include "scenario/shadow/host_programs.h"
@@ -33,7 +33,7 @@ Ipv4Address parse_address(const std::string& text) {
   return {value};
 }
 
-struct Host {
+struct ShadowHost {
   std::string name;
   Field field;
   size_t node = 0;
@@ -134,12 +134,12 @@ class ConfigReader {
   }
 
   // In order of name, as Shadow numbers them.
-  std::vector<Host> list_hosts(const Field& field) {
+  std::vector<ShadowHost> list_hosts(const Field& field) {
     std::map<std::string_view, size_t> nodes;
     for (const std::string& id : graph_.node_ids) {
       nodes.emplace(id, nodes.size());
     }
-    std::vector<Host> hosts;
+    std::vector<ShadowHost> hosts;
     for (const Field& entry : field.entries()) {
       sort_keys(
           entry, "hosts.*.",
@@ -158,14 +158,14 @@ class ConfigReader {
     if (hosts.empty()) {
       field.fail("there are no hosts");
     }
-    std::ranges::stable_sort(hosts, {}, &Host::name);
+    std::ranges::stable_sort(hosts, {}, &ShadowHost::name);
     return hosts;
   }
 
   void read_hosts(const Field& field, const Field& general, const Field& graph) {
-    const std::vector<Host> hosts = list_hosts(field);
+    const std::vector<ShadowHost> hosts = list_hosts(field);
     std::vector<size_t> nodes;
-    std::ranges::transform(hosts, std::back_inserter(nodes), &Host::node);
+    std::ranges::transform(hosts, std::back_inserter(nodes), &ShadowHost::node);
     Topology topology(scenario_.network);
     const std::vector<Attachment> attachments =
         graph.blame([&] { return model_shadow_graph(graph_, nodes, direct_, topology, scenario_.warnings); });
@@ -176,7 +176,7 @@ class ConfigReader {
     Surroundings surroundings =
         general.blame([&] { return Surroundings(bundle, scenario_.shadow_folder, template_folder); });
     HostPrograms programs(bundle, surroundings);
-    Roster roster(scenario_.guests);
+    GuestList guest_list(scenario_.guests);
     for (size_t i = 0; i < hosts.size(); ++i) {
       Guest guest{.name = hosts[i].name,
                   .address = addresses[i],
@@ -190,11 +190,11 @@ class ConfigReader {
         scenario_.trace = TraceLevel::kFull;
       }
       programs.read(hosts[i].field, guest);
-      roster.add(std::move(guest), hosts[i].field);
+      guest_list.add(std::move(guest), hosts[i].field);
     }
     field.blame([&] { surroundings.add_named_in_files(); });
     surroundings.fill_tmp(scenario_.guests);
-    roster.check_connected(topology);
+    guest_list.check_connected(topology);
   }
 
   [[nodiscard]] std::optional<std::string> read_template_folder(const Field& general) const {
@@ -207,7 +207,7 @@ class ConfigReader {
   }
 
   // Those that are not given count up from 11.0.0.1, leaving out any that end in .0 or .255.
-  static std::vector<Ipv4Address> assign_addresses(const std::vector<Host>& hosts) {
+  static std::vector<Ipv4Address> assign_addresses(const std::vector<ShadowHost>& hosts) {
     std::vector<Ipv4Address> addresses(hosts.size());
     std::set<uint32_t> given;
     for (size_t i = 0; i < hosts.size(); ++i) {
@@ -224,7 +224,7 @@ class ConfigReader {
     return addresses;
   }
 
-  [[nodiscard]] Bandwidth read_bandwidth(const Host& host, const std::string& key) const {
+  [[nodiscard]] Bandwidth read_bandwidth(const ShadowHost& host, const std::string& key) const {
     if (const auto own = host.field.find(key)) {
       return own->as(parse_shadow_bandwidth);
     }

@@ -20,7 +20,7 @@ struct PageUse {
 };
 
 // When a process's touched pages are next counted, and what it owes for them: see memory/page_charges.h.
-// The times are on a clock of its own, `ran`, which adds up the process's stretches.
+// The times are on a clock of its own, `ran`, which adds up the process's bursts.
 struct PageAccount {
   struct Schedule {
     Duration due = kForever;

@@ -24,7 +24,7 @@ namespace simclock::kernel {
 
 class DescriptorTable;
 class File;
-struct DiskWait;
+struct GuestDiskWait;
 
 // What a signal with a handler does to a blocked call.
 enum class OnSignal : uint8_t {
@@ -37,13 +37,13 @@ enum class OnSignal : uint8_t {
 // What a call keeps between attempts. It starts cleared.
 struct CallState {
   bool retried = false;
-  Instant deadline = kNever;               // Set it on the first attempt: the thread is woken then.
-  bool deadline_follows_realtime = false;  // As for a Timer.
-  int64_t progress = 0;                    // If a signal ends the call and this is positive, it is the result.
-  uint32_t stage = 0;                      // The handler's own.
-  std::shared_ptr<File> file;              // Holds the file open while the call waits, as Linux does.
-  std::shared_ptr<DiskWait> disk_wait;     // See files/calls/disk_wait.h.
-  std::optional<SignalSet> saved_mask;     // See use_signal_mask_for_call.
+  Instant deadline = kNever;                 // Set it on the first attempt: the thread is woken then.
+  bool deadline_follows_realtime = false;    // As for a Timer.
+  int64_t progress = 0;                      // If a signal ends the call and this is positive, it is the result.
+  uint32_t stage = 0;                        // The handler's own.
+  std::shared_ptr<File> file;                // Holds the file open while the call waits, as Linux does.
+  std::shared_ptr<GuestDiskWait> disk_wait;  // See files/calls/disk_wait.h.
+  std::optional<SignalSet> saved_mask;       // See use_signal_mask_for_call.
 };
 
 // What a thread does when it next has the core.
@@ -176,8 +176,8 @@ class Thread {
   CallState call;
   CpuTime cpu_time;
   uint32_t calls = 0;
-  uint32_t stretches_with_no_call = 0;  // In a row, that ran until their count was used up.
-  machine::Work budget = 0;             // What is left of its stretch.
+  uint32_t bursts_with_no_call = 0;  // In a row, that ran until their count was used up.
+  machine::Work budget = 0;          // What is left of its burst.
   machine::Context context;
 
   ThreadSignals signals;

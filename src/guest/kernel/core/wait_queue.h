@@ -45,9 +45,9 @@ class WaitQueue {
 };
 
 // Passes on to another queue whatever it hears.
-class Relay final : public Waiter {
+class WakeForwarder final : public Waiter {
  public:
-  explicit Relay(WaitQueue& onward) : onward_(onward) {}
+  explicit WakeForwarder(WaitQueue& onward) : onward_(onward) {}
   void on_events(Events events) override { onward_.notify(events); }
 
  private:

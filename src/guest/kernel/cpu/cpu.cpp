@@ -174,19 +174,19 @@ void Cpu::run_guest_code(Thread& thread, Instant limit) {
   clock_.now = to_ns(began) - (thread.step == Step::kClockRead ? clock_.read_cost : 0);
   clock_.limit = to_ns(limit);
   clock_.core = thread.core();
-  const Stretch stretch = std::visit([&](auto& computing) { return computing.run(thread); }, computing_);
+  const Burst burst = std::visit([&](auto& computing) { return computing.run(thread); }, computing_);
 
   const Instant last_read = std::max(at_ns(clock_.now), began);
   ensure(last_read < limit, "a guest's clock passed its horizon");
   kernel_.advance_to(last_read);
   scheduler.note_run(last_read);
   thread.step = Step::kRun;
-  const CpuTime cost = on_stop(thread, stretch.stop) + CpuTime{.user = stretch.computed};
+  const CpuTime cost = on_stop(thread, burst.stop) + CpuTime{.user = burst.computed};
   thread.owe(cost);
   // Which clock reads stop depends on the grants. So `cpu: free` leaves them all out, and the others take them all in.
   thread.process().pages.ran += is_free() ? 0ns : last_read - began;
-  if (!lost_ && (!is_free() || stretch.stop.kind != machine::Stop::Kind::kClockRead)) {
-    note_stretch(thread, cost.total());
+  if (!lost_ && (!is_free() || burst.stop.kind != machine::Stop::Kind::kClockRead)) {
+    note_burst(thread, cost.total());
   }
 }
 

@@ -21,7 +21,7 @@ using machine::Stop;
 
 // Eight a cycle at 8 GHz.
 constexpr int64_t kMostInstructionsInANanosecond = 64;
-// The time before a stretch's first tick goes unmeasured, and so does that after its last.
+// The time before a burst's first tick goes unmeasured, and so does that after its last.
 constexpr Duration kBetweenTicks = 12ms;
 constexpr int64_t kUncountedInstructions = FreeComputing::kFreeInstructions / 2;
 constexpr Duration kUncountedTime =
@@ -62,7 +62,7 @@ bool FreeComputing::follows_counted_site(Thread& thread) const {
   return counted.all || (std::ranges::count(counted.listed, site_of(thread)) > 0 && !is_alone());
 }
 
-// If so, letting time pass could not end a loop, and the stretch can only be a computation or hang on Linux too.
+// If so, letting time pass could not end a loop, and the burst can only be a computation or hang on Linux too.
 bool FreeComputing::is_alone() const {
   if (kernel_.processes().init->may_interrupt() || kernel_.scheduler().runnable_count() > 1) {
     return false;
@@ -130,7 +130,7 @@ Stop FreeComputing::run_counted(Thread& thread) {
 }
 
 Stop FreeComputing::run_slice(Thread& thread) {
-  uint32_t& slices = thread.stretches_with_no_call;
+  uint32_t& slices = thread.bursts_with_no_call;
   const bool look_is_due = slices > 0 && slices % kSlicesBetweenLooks == 0;
   const Stop stop =
       count(thread, kInstructionsInASlice, look_is_due ? SpinWatch::steps_for_look(slices / kSlicesBetweenLooks) : 0);
@@ -163,7 +163,7 @@ Stop FreeComputing::count(Thread& thread, int32_t instructions, size_t look_step
 }
 
 // Such a thread is probably waiting for another.
-Stretch FreeComputing::charge_if_sliced(const Stop& stop) {
+Burst FreeComputing::charge_if_sliced(const Stop& stop) {
   if (stop.kind != Stop::Kind::kCounted) {
     return {stop};
   }

@@ -5,19 +5,19 @@
 
 #include "base/time.h"
 #include "guest/kernel/core/thread.h"
+#include "guest/kernel/cpu/burst.h"
 #include "guest/kernel/cpu/hidden_load.h"
 #include "guest/kernel/cpu/speed.h"
-#include "guest/kernel/cpu/stretch.h"
 
 namespace simclock::kernel {
 
 // `cpu: free`: code takes no time. This decides when a thread that makes no call must give up the core.
 //
-// A stretch is what a thread runs from one call, clock read or fault to the next. It takes no time, unless it passes
-// kFreeInstructions while something else in the guest could happen. Its process is then sliced: its stretches are
+// A burst is what a thread runs from one call, clock read or fault to the next. It takes no time, unless it passes
+// kFreeInstructions while something else in the guest could happen. Its process is then sliced: its bursts are
 // counted, and stop after each kSliceCost's worth.
 //
-// That rule is about instructions alone, but counting them is slow, so a stretch starts uncounted. Real time shows
+// That rule is about instructions alone, but counting them is slow, so a burst starts uncounted. Real time shows
 // only that it is still well short of the limit. If it may have reached it, the run must be repeated from its
 // checkpoint, counting what follows that call from the start.
 class FreeComputing {
@@ -34,7 +34,7 @@ class FreeComputing {
 
   // kBusy means that the guest cannot go on: see `site_to_count`.
   void set_speed(uint32_t thousandths) { speed_ = Speed(thousandths); }
-  Stretch run(Thread& thread) {
+  Burst run(Thread& thread) {
     if (thread.process().sliced_calls_left > 0 || (has_counted_sites_ && follows_counted_site(thread))) [[unlikely]] {
       return charge_if_sliced(run_counted(thread));
     }
@@ -63,10 +63,10 @@ class FreeComputing {
   machine::Stop run_to_its_end(Thread& thread);
   machine::Stop run_counted(Thread& thread);
   machine::Stop run_slice(Thread& thread);
-  // Nothing if the stretch is still going after that many.
+  // Nothing if the burst is still going after that many.
   std::optional<machine::Stop> run_for(Thread& thread, int64_t instructions);
   machine::Stop count(Thread& thread, int32_t instructions, size_t look_steps);
-  Stretch charge_if_sliced(const machine::Stop& stop);
+  Burst charge_if_sliced(const machine::Stop& stop);
   void sample_real_cpu();
   void note_hidden_work(Duration work);
   // For time that was charged, or spent in finding a spin.

@@ -33,9 +33,9 @@ Duration host_cpu_time() {
 MeasuredComputing::MeasuredComputing(Kernel& kernel)
     : kernel_(kernel), speed_(kernel.spec().cpu.speed_thousandths), overhead_(cost_of_timing()) {}
 
-Stretch MeasuredComputing::run(Thread& thread) {
+Burst MeasuredComputing::run(Thread& thread) {
   if (thread.step == Step::kClockRead && clock_reads_++ % kReadsBetweenTimings == 0) {
-    time_an_empty_stretch(thread);
+    time_an_empty_burst(thread);
   }
   // A read must include the computing before it.
   stop_next_clock_read(kernel_.machine().clock(), kernel_.now());
@@ -47,7 +47,7 @@ Stretch MeasuredComputing::run(Thread& thread) {
 }
 
 // The thread is about to repeat a clock read. If that stops again, it has done nothing.
-void MeasuredComputing::time_an_empty_stretch(Thread& thread) {
+void MeasuredComputing::time_an_empty_burst(Thread& thread) {
   machine::ClockPage& clock = kernel_.machine().clock();
   const int64_t limit = std::exchange(clock.limit, clock.now);
   const Duration began = host_cpu_time();

@@ -3,8 +3,8 @@
 #include <cstdint>
 
 #include "guest/kernel/core/thread.h"
+#include "guest/kernel/cpu/burst.h"
 #include "guest/kernel/cpu/speed.h"
-#include "guest/kernel/cpu/stretch.h"
 
 namespace simclock::kernel {
 
@@ -13,16 +13,16 @@ class MeasuredComputing {
  public:
   explicit MeasuredComputing(Kernel& kernel);
 
-  Stretch run(Thread& thread);
+  Burst run(Thread& thread);
   void set_speed(uint32_t thousandths) { speed_ = Speed(thousandths); }
 
  private:
-  void time_an_empty_stretch(Thread& thread);
+  void time_an_empty_burst(Thread& thread);
 
   Kernel& kernel_;
   Speed speed_;
   Duration overhead_;
-  Duration undercharged_{};  // Noise makes some stretches seem to take less than nothing.
+  Duration undercharged_{};  // Noise makes some bursts seem to take less than nothing.
   uint32_t clock_reads_ = 0;
 };
 

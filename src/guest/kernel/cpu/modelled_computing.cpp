@@ -16,8 +16,8 @@ using machine::Work;
 constexpr int kFractionBits = 32;
 constexpr uint64_t kPicosecondsInANanosecond = 1000;
 // Looks for a spin come ever more seldom, and take in ever more instructions. A computation loses about 1% to them.
-constexpr uint32_t kStretchesBeforeFirstLook = 16;
-constexpr size_t kStepsForEachStretch = 2;
+constexpr uint32_t kBurstsBeforeFirstLook = 16;
+constexpr size_t kStepsForEachBurst = 2;
 constexpr size_t kLongestLook = 1 << 14;
 
 uint64_t ns_per_work(const Kernel& kernel, uint32_t speed_thousandths) {
@@ -50,14 +50,14 @@ void ModelledComputing::set_speed(uint32_t thousandths) {
   work_per_ns_ = ~uint64_t{0} / ns_per_work_;
 }
 
-Stretch ModelledComputing::run(Thread& thread) {
+Burst ModelledComputing::run(Thread& thread) {
   machine::Machine& machine = kernel_.machine();
   machine::ClockPage& clock = machine.clock();
   machine::AddressSpace& memory = *thread.process().memory;
   machine::Sampler& sampler = memory.sampler;
-  uint32_t& in_a_row = thread.stretches_with_no_call;
+  uint32_t& in_a_row = thread.bursts_with_no_call;
   if (thread.step != Step::kClockRead) {
-    sampler.begin_stretch(miss_prices_, memory.slot(), in_a_row > 0 ? thread.context.registers.rip : 0);
+    sampler.begin_burst(miss_prices_, memory.slot(), in_a_row > 0 ? thread.context.registers.rip : 0);
     const auto allowed = static_cast<Work>(allowance_for(thread).count() * __int128_t{work_per_ns_} >> kFractionBits);
     thread.budget = std::max<Work>(sampler.price_within(allowed), 1);
   }
@@ -81,7 +81,7 @@ Stretch ModelledComputing::run(Thread& thread) {
 }
 
 Duration ModelledComputing::allowance_for(Thread& thread) {
-  Instant end = std::min(kernel_.now() + kLongestStretch, kernel_.timers().next_deadline());
+  Instant end = std::min(kernel_.now() + kLongestBurst, kernel_.timers().next_deadline());
   bool shared = false;
   for (const Core& core : kernel_.scheduler().cores()) {
     if (core.current != nullptr && &core.current->thread != &thread) {
@@ -90,19 +90,19 @@ Duration ModelledComputing::allowance_for(Thread& thread) {
       end = core.just_woken ? std::min(end, core.next_step) : end;
     }
   }
-  // At random, so that stretches do not all end at the same point of a loop.
-  return std::min(end - kernel_.now(), shared ? Duration{random_.below(2 * kSharedStretch.count())} : kLongestStretch);
+  // At random, so that bursts do not all end at the same point of a loop.
+  return std::min(end - kernel_.now(), shared ? Duration{random_.below(2 * kSharedBurst.count())} : kLongestBurst);
 }
 
 // With others running, a spin would be woken too often for a rest to save anything.
 bool ModelledComputing::is_time_to_look(const Thread& thread) const {
-  return thread.stretches_with_no_call >= kStretchesBeforeFirstLook &&
-         std::has_single_bit(thread.stretches_with_no_call) && kernel_.scheduler().runnable_count() == 1;
+  return thread.bursts_with_no_call >= kBurstsBeforeFirstLook && std::has_single_bit(thread.bursts_with_no_call) &&
+         kernel_.scheduler().runnable_count() == 1;
 }
 
 Stop ModelledComputing::run_looking_for_spin(Thread& thread) {
   machine::SpinFinder finder(thread.context,
-                             std::min(size_t{thread.stretches_with_no_call} * kStepsForEachStretch, kLongestLook));
+                             std::min(size_t{thread.bursts_with_no_call} * kStepsForEachBurst, kLongestLook));
   const Stop stop = kernel_.machine().run_metered(*thread.process().memory, thread.context, thread.budget, &finder);
   return stop.kind == Stop::Kind::kCounted && finder.found_spin() ? Stop{Stop::Kind::kSpin} : stop;
 }

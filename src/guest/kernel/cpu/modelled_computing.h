@@ -4,24 +4,24 @@
 
 #include "base/random.h"
 #include "guest/kernel/core/thread.h"
-#include "guest/kernel/cpu/stretch.h"
+#include "guest/kernel/cpu/burst.h"
 #include "guest/machine/pricing/sampler.h"
 
 namespace simclock::kernel {
 
 // `cpu: modelled`: code takes the time that its instructions are priced at.
 //
-// A stretch's writes are all there at its start, and a signal waits for its end, so it has a budget. That follows from
+// A burst's writes are all there at its start, and a signal waits for its end, so it has a budget. That follows from
 // the guest's own state, and lasts through clock reads, so it does not show whether the horizon has stopped one.
 class ModelledComputing {
  public:
-  static constexpr Duration kLongestStretch = 50us;
+  static constexpr Duration kLongestBurst = 50us;
   // On average, while another core runs a thread of the same process.
-  static constexpr Duration kSharedStretch = 2us;
+  static constexpr Duration kSharedBurst = 2us;
 
   explicit ModelledComputing(Kernel& kernel);
 
-  Stretch run(Thread& thread);
+  Burst run(Thread& thread);
   void set_speed(uint32_t thousandths);
 
  private:

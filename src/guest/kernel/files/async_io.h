@@ -20,7 +20,7 @@ class AsyncIoContext {
  public:
   struct Request {
     io_event event{};
-    DiskWait wait;
+    GuestDiskWait wait;
     std::shared_ptr<EventFd> doorbell;
   };
 

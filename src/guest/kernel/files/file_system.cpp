@@ -6,7 +6,7 @@
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/export.h"
 #include "guest/kernel/files/output_file.h"
-#include "guest/kernel/files/system/layout.h"
+#include "guest/kernel/files/system/tree_layout.h"
 #include "guest/kernel/files/tree/names.h"
 #include "guest/kernel/files/tree/volume.h"
 
@@ -14,7 +14,7 @@ namespace simclock::kernel {
 
 FileSystem::FileSystem(Kernel& kernel)
     : volume_(std::make_unique<Volume>(kernel)),
-      layout_(std::make_unique<Layout>(*volume_)),
+      layout_(std::make_unique<TreeLayout>(*volume_)),
       core_dumps_(std::make_unique<CoreDumps>(kernel, volume_->scratch())) {}
 
 FileSystem::~FileSystem() = default;

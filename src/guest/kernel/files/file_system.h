@@ -13,7 +13,7 @@ namespace simclock::kernel {
 
 class CoreDumps;
 class Kernel;
-class Layout;
+class TreeLayout;
 class Process;
 class Thread;
 class Volume;
@@ -62,7 +62,7 @@ class FileSystem {
 
  private:
   std::unique_ptr<Volume> volume_;
-  std::unique_ptr<Layout> layout_;
+  std::unique_ptr<TreeLayout> layout_;
   std::unique_ptr<CoreDumps> core_dumps_;
 };
 

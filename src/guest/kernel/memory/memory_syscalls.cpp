@@ -184,7 +184,7 @@ bool waits_to_sync(Thread& thread, Range range) {
     }
   }
   for (int64_t& next = thread.call.progress; next < std::ssize(files);) {
-    if (waits_for_disk(thread, DiskWait::for_sync(*files[next++]), kStored)) {
+    if (waits_for_disk(thread, GuestDiskWait::for_sync(*files[next++]), kStored)) {
       return true;
     }
   }

@@ -21,7 +21,7 @@ inline Instant pages_need_attention_at(const Process& process, Instant now) {
 }
 
 // For each stop of a thread, with what it has run since its last clock read. It may doom the process.
-inline void note_stretch(Thread& thread, Duration stretch) {
+inline void note_burst(Thread& thread, Duration stretch) {
   PageAccount& account = thread.process().pages;
   account.ran += stretch;
   if (account.ran >= account.next_attention || thread.kernel().now() >= account.overdue) [[unlikely]] {

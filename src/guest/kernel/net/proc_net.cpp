@@ -70,7 +70,7 @@ std::string proc_net_dev(const Subject& about) {
       "Inter-|   Receive                                                |  Transmit\n"
       " face |bytes    packets errs drop fifo frame compressed multicast|"
       "bytes    packets errs drop fifo colls carrier compressed\n";
-  const auto add = [&text](const char* name, Traffic in, Traffic out) {
+  const auto add = [&text](const char* name, InterfaceTraffic in, InterfaceTraffic out) {
     text += format("%6s: %" PRIu64 " %" PRIu64 " 0 0 0 0 0 0 %" PRIu64 " %" PRIu64 " 0 0 0 0 0 0\n", name, in.bytes,
                    in.packets, out.bytes, out.packets);
   };
@@ -141,7 +141,7 @@ std::string proc_net_snmp(const Subject& about) {
 std::string proc_net_netstat(const Subject& about) {
   NetworkStack& network = about.kernel.network();
   const IpLayer& ip = network.ip();
-  const auto ip_bytes = [&](const Traffic& traffic) { return traffic.ip_bytes() + ip.looped.ip_bytes(); };
+  const auto ip_bytes = [&](const InterfaceTraffic& traffic) { return traffic.ip_bytes() + ip.looped.ip_bytes(); };
   return counter_lines("TcpExt",
                        "SyncookiesSent SyncookiesRecv SyncookiesFailed ListenOverflows ListenDrops TCPTimeouts",
                        {{"ListenOverflows", ip.counters.tcp_listen_overflows},

@@ -14,7 +14,7 @@ namespace {
 class PidFile final : public File {
  public:
   PidFile(Process& process, int flags) : File(O_RDWR | flags), kernel_(process.kernel()), pid_(process.pid) {
-    process.exit_waiters.add(relay_);
+    process.exit_waiters.add(wake_forwarder_);
   }
 
   [[nodiscard]] int pid() const { return pid_; }
@@ -29,7 +29,7 @@ class PidFile final : public File {
  private:
   Kernel& kernel_;
   int pid_;
-  Relay relay_{waiters};
+  WakeForwarder wake_forwarder_{waiters};
 };
 
 SyscallResult sys_pidfd_open(Thread& thread, int pid, int flags) {

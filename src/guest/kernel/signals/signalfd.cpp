@@ -43,7 +43,7 @@ signalfd_siginfo to_record(const siginfo_t& info) {
 class SignalFile final : public File {
  public:
   SignalFile(Kernel& kernel, int flags, SignalSet wanted) : File(flags), kernel_(kernel), wanted_(wanted) {
-    kernel.processes().signal_arrivals.add(relay_);
+    kernel.processes().signal_arrivals.add(wake_forwarder_);
   }
 
   void set_wanted(SignalSet wanted) {
@@ -76,7 +76,7 @@ class SignalFile final : public File {
  private:
   Kernel& kernel_;
   SignalSet wanted_;
-  Relay relay_{waiters};
+  WakeForwarder wake_forwarder_{waiters};
 };
 
 SyscallResult sys_signalfd4(Thread& thread, int fd, UserPtr<SignalSet> set, size_t set_size, int flags) {

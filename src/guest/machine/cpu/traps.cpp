@@ -13,7 +13,7 @@
 #include <utility>
 
 #include "base/error.h"
-#include "guest/machine/cpu/cpu.h"
+#include "guest/machine/cpu/host_cpu.h"
 #include "guest/machine/cpu_model.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
@@ -89,7 +89,7 @@ bool recover_in_worker(const siginfo_t& info, greg_t* registers, bool on_guests_
     simclock_leave(Exit::kUnresumable);
   }
   if (info.si_signo == SIGTRAP && on_guests_behalf) {  // A guest stepped itself through a stub.
-    registers[REG_EFL] &= ~static_cast<greg_t>(Cpu::kTrapFlag);
+    registers[REG_EFL] &= ~static_cast<greg_t>(HostCpu::kTrapFlag);
     return true;
   }
   return info.si_signo == SIGSEGV && info.si_code == SI_KERNEL && emulate_for_worker(registers);
@@ -131,7 +131,7 @@ void handle_signal(int signal, const siginfo_t* info, ucontext_t* frame, bool gu
     return;
   }
   if (in_guest && (signal == kTickSignal || !sent_from_outside)) {
-    Cpu::leave_by_signal(*info, *frame);
+    HostCpu::leave_by_signal(*info, *frame);
   }
   const int saved_errno = errno;
   if (sent_from_outside || !recover_in_worker(*info, registers, guest_has_cpu)) {

@@ -29,18 +29,18 @@ bool are_far_apart(int64_t one, int64_t other) {
 
 }  // namespace
 
-struct Sampler::Samples final : Observer {
+struct Sampler::Samples final : InstructionObserver {
   Samples(const MissPrices& prices, Range vdso) : pipeline(prices), vdso(vdso) {}
 
   [[nodiscard]] bool wants_more() const override { return left > 0; }
 
-  void see(const Sighting& sighting, const Registers& registers) override {
+  void see(const SeenInstruction& sighting, const Registers& registers) override {
     // A clock read that meets the horizon is run twice.
     if (left == 0 || vdso.contains(registers.rip)) {
       return;
     }
     boost::container::static_vector<Pipeline::Access, 2> accesses;
-    for (const Sighting::Access& access : sighting.accesses) {
+    for (const SeenInstruction::Access& access : sighting.accesses) {
       accesses.push_back({access.place.address(registers), access.stores});
     }
     pipeline.add(registers.rip, sighting.operation, {accesses.data(), accesses.size()});

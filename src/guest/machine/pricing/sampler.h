@@ -9,7 +9,7 @@
 
 namespace simclock::machine {
 
-class Observer;
+class InstructionObserver;
 class Slot;
 
 // What the misses of a profile's machine cost.
@@ -29,9 +29,9 @@ class Sampler {
   Sampler();
   ~Sampler();
 
-  // Before each stretch, but not between the parts of one, since a grant's end may make those. `interrupted_at` is
-  // where the thread's last stretch used up its budget, or 0 if it ended in a call.
-  void begin_stretch(const MissPrices& prices, const Slot& slot, uint64_t interrupted_at) {
+  // Before each burst, but not between the parts of one, since a grant's end may make those. `interrupted_at` is
+  // where the thread's last burst used up its budget, or 0 if it ended in a call.
+  void begin_burst(const MissPrices& prices, const Slot& slot, uint64_t interrupted_at) {
     const auto place = static_cast<uint32_t>(interrupted_at);
     stops_in_place_ = std::exchange(last_place_, place) == place && place != 0 ? stops_in_place_ + 1 : 0;
     if (until_next_ <= 0 || stops_in_place_ == kStopsOfATightLoop) [[unlikely]] {
@@ -39,9 +39,9 @@ class Sampler {
     }
   }
   // Null unless a sample is being taken.
-  [[nodiscard]] Observer* observer() const { return observer_; }
+  [[nodiscard]] InstructionObserver* observer() const { return observer_; }
 
-  // It changes only in `begin_stretch`.
+  // It changes only in `begin_burst`.
   [[nodiscard]] int32_t factor() const { return factor_; }
   // For all work that is run.
   void note_work(Work priced) {
@@ -49,7 +49,7 @@ class Sampler {
     remainder_ = static_cast<int32_t>(scaled % kNoCorrection);
     until_next_ -= scaled / kNoCorrection;
   }
-  // The price of what would come to that much. A stretch ends soon after its sample, whose finding then counts.
+  // The price of what would come to that much. A burst ends soon after its sample, whose finding then counts.
   // It also ends where the next is due, or samples would all be of the code that follows calls.
   [[nodiscard]] Work price_within(Work corrected) const {
     return observer_ != nullptr ? std::min(corrected * kNoCorrection / factor_, kPriceOfASample)
@@ -72,7 +72,7 @@ class Sampler {
   uint32_t last_place_ = 0;
   uint32_t stops_in_place_ = 0;
   Work until_next_ = kFirstGap;
-  Observer* observer_ = nullptr;
+  InstructionObserver* observer_ = nullptr;
   std::unique_ptr<Samples> samples_;
 };
 

@@ -22,7 +22,7 @@ constexpr size_t kStackBytes = 8 * kMiB;
 constexpr timespec kPatience{0, 100'000'000};
 
 // Shared by the worker and the nursery.
-struct Order {
+struct SpawnRequest {
   static constexpr int kFilled = 0, kPlaced = 1;
 
   std::atomic<int> state;
@@ -32,7 +32,7 @@ struct Order {
 
 int worker = 0;
 int nursery = 0;
-Order* order = nullptr;
+SpawnRequest* order = nullptr;
 // Every new process starts at the top of its own copy, so that stacks do not deepen from generation to generation.
 uint8_t* stack = nullptr;
 
@@ -60,9 +60,9 @@ int checked(int pid) {
 void fill_orders(void* shed, void*) {
   (*static_cast<std::function<void()>*>(shed))();
   for (;;) {
-    await(order->state, Order::kPlaced, true);
+    await(order->state, SpawnRequest::kPlaced, true);
     order->result = clone_self(order->task);
-    post(order->state, Order::kFilled);
+    post(order->state, SpawnRequest::kFilled);
   }
 }
 
@@ -71,7 +71,7 @@ void fill_orders(void* shed, void*) {
 void prepare() {
   worker = getpid();
   stack = static_cast<uint8_t*>(host_memory::allocate(kStackBytes, MAP_PRIVATE | MAP_STACK));
-  order = static_cast<Order*>(host_memory::allocate(sizeof(Order), MAP_SHARED));
+  order = static_cast<SpawnRequest*>(host_memory::allocate(sizeof(SpawnRequest), MAP_SHARED));
 }
 
 int worker_pid() { return worker; }
@@ -85,8 +85,8 @@ bool has_nursery() { return nursery != 0; }
 int fork_nursery(Task task) {
   share_cores_with(nursery);
   order->task = task;
-  post(order->state, Order::kPlaced);
-  while (!await(order->state, Order::kFilled, false)) {
+  post(order->state, SpawnRequest::kPlaced);
+  while (!await(order->state, SpawnRequest::kFilled, false)) {
     if (has_died(nursery)) {
       fail_for_death_of(nursery);
     }

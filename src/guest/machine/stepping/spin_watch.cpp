@@ -107,14 +107,14 @@ class SpinWatch::Search {
   std::vector<Step> steps_;
 };
 
-void SpinFinder::see(const Sighting& sighting, const Registers& registers) {
+void SpinFinder::see(const SeenInstruction& sighting, const Registers& registers) {
   if (!wants_more()) {
     return;
   }
   Registers portable = registers;
   portable.rflags &= ~kArithmeticFlags;
   std::optional<uint64_t> inputs = hash64(bytes_of(portable));
-  for (const Sighting::Access& access : sighting.accesses) {
+  for (const SeenInstruction::Access& access : sighting.accesses) {
     const uint64_t address = access.place.address(registers);
     inputs = inputs ? hash_memory({address, address + access.bytes}, *inputs) : inputs;
   }

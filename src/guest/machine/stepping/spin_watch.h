@@ -49,13 +49,13 @@ struct SpinStep {
 };
 
 // The same look for a metered thread, as it runs. That is the same on every run, so the thread can stop anywhere.
-class SpinFinder final : public Observer {
+class SpinFinder final : public InstructionObserver {
  public:
   SpinFinder(const Context& context, size_t most_steps) : context_(context), most_steps_(most_steps) {}
 
   [[nodiscard]] bool found_spin() const { return found_; }
   [[nodiscard]] bool wants_more() const override { return !found_ && steps_.size() < most_steps_; }
-  void see(const Sighting& sighting, const Registers& registers) override;
+  void see(const SeenInstruction& sighting, const Registers& registers) override;
 
  private:
   const Context& context_;

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "guest/machine/cpu/cpu.h"
+#include "guest/machine/cpu/host_cpu.h"
 #include "guest/machine/cpu/traps.h"
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/rewriting/assembler.h"
@@ -50,9 +50,9 @@ Stepper::~Stepper() {
 }
 
 const Instruction* Stepper::peek() {
-  Cpu::settle_rip(context_);
+  HostCpu::settle_rip(context_);
   const Registers& registers = context_.registers;
-  if ((registers.rflags & Cpu::kTrappingFlags) != 0 || Cpu::has_zmm_top_halves(context_)) {
+  if ((registers.rflags & HostCpu::kTrappingFlags) != 0 || HostCpu::has_zmm_top_halves(context_)) {
     return nullptr;
   }
   const Instruction* next = Instruction::at(space_, registers.rip);
@@ -103,7 +103,7 @@ bool Stepper::run_copy(const Instruction& instruction) {
   std::memcpy(scratch_.data(), copy.code().data(), copy.code().size());
 
   registers.rip = scratch_.start;
-  const bool ran = Cpu::resume_keeping_wide_state(context_) == Exit::kIntact;
+  const bool ran = HostCpu::resume_keeping_wide_state(context_) == Exit::kIntact;
   // If it faulted, it will again at its own address.
   registers.rip = ran ? address + instruction.size : address;
   return ran;
@@ -111,7 +111,7 @@ bool Stepper::run_copy(const Instruction& instruction) {
 
 bool Stepper::run_in_place() {
   cost_ += kCostOfATrap;
-  stop_ = Cpu::step(context_);
+  stop_ = HostCpu::step(context_);
   return !stop_;
 }
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
-#include "guest/machine/cpu/cpu.h"
+#include "guest/machine/cpu/host_cpu.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/stepping/stepper.h"
 
@@ -183,10 +183,10 @@ bool Tracer::wants_more() const {
 }
 
 // The guest's own code is never fetched.
-void Tracer::see(const Sighting& sighting, const Registers& registers) {
+void Tracer::see(const SeenInstruction& sighting, const Registers& registers) {
   Lesson& lesson = *program_of(space_).lesson;
   ++lesson.steps;
-  for (const Sighting::Access& access : sighting.accesses) {
+  for (const SeenInstruction::Access& access : sighting.accesses) {
     lesson.note(space_.slot(), access.place.address(registers));
   }
 }
@@ -211,7 +211,7 @@ Exit trace(const AddressSpace& space, Context& context) {
     lesson->steps += stepper.cost() - cost_before;
   }
   const std::optional<Exit> stop = stepper.stop();
-  return stop ? *stop : Cpu::resume(context);
+  return stop ? *stop : HostCpu::resume(context);
 }
 
 }  // namespace simclock::machine::working_set

@@ -25,17 +25,17 @@ void prefetch_known(uint64_t program_key, Slot slot);
 void trace_first_wakes();
 
 // For a metered guest, in the place of `trace`.
-class Tracer final : public Observer {
+class Tracer final : public InstructionObserver {
  public:
   explicit Tracer(const AddressSpace& space) : space_(space) {}
   [[nodiscard]] bool wants_more() const override;
-  void see(const Sighting& sighting, const Registers& registers) override;
+  void see(const SeenInstruction& sighting, const Registers& registers) override;
 
  private:
   const AddressSpace& space_;
 };
 
-// Stands in for Cpu::resume.
+// Stands in for HostCpu::resume.
 Exit trace(const AddressSpace& space, Context& context);
 
 }  // namespace simclock::machine::working_set

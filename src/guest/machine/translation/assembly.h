@@ -39,12 +39,12 @@ class CodeWriter : public x86::Assembler, asmjit::ErrorHandler {
     holder_.attach(this);
   }
 
-  [[nodiscard]] HostAddress here() const { return kTranslations.start + offset(); }
-  void move_to(HostAddress address) { _bufferPtr = reinterpret_cast<uint8_t*>(uint64_t{address}); }
+  [[nodiscard]] CodeAddress here() const { return kTranslations.start + offset(); }
+  void move_to(CodeAddress address) { _bufferPtr = reinterpret_cast<uint8_t*>(uint64_t{address}); }
   void put(ByteView bytes) { _bufferPtr = std::copy(bytes.begin(), bytes.end(), _bufferPtr); }
   // Each of these has a 32-bit distance, so that it can be aimed elsewhere.
-  void jump(HostAddress target) { long_().jmp(Imm(target)); }
-  void jump_if(x86::CondCode condition, HostAddress target) { long_().j(condition, Imm(target)); }
+  void jump(CodeAddress target) { long_().jmp(Imm(target)); }
+  void jump_if(x86::CondCode condition, CodeAddress target) { long_().j(condition, Imm(target)); }
 
  private:
   void handleError(asmjit::Error, const char* message, BaseEmitter*) override {
@@ -100,7 +100,7 @@ inline x86::Mem landing_for_r10(CodeWriter& a, Lookup lookup) {
 
 // The branches that test rcx, and not the flags, are all short. This gives them a way on that costs the straight path
 // only a no-op, in whose operand it lies.
-inline HostAddress add_hidden_jump(CodeWriter& a, HostAddress target) {
+inline CodeAddress add_hidden_jump(CodeWriter& a, CodeAddress target) {
   constexpr std::array<uint8_t, 3> kStartOfLongNop{0x0f, 0x1f, 0x84};
   a.put(kStartOfLongNop);
   a.jump(target);
@@ -108,10 +108,10 @@ inline HostAddress add_hidden_jump(CodeWriter& a, HostAddress target) {
 }
 
 // Jumps unless rcx + other + addend is zero. `loop` does it without a taken branch, but is quick only on AMD's CPUs.
-inline void jump_unless_sum_is_zero(CodeWriter& a, const x86::Gp& other, int32_t addend, HostAddress target) {
+inline void jump_unless_sum_is_zero(CodeWriter& a, const x86::Gp& other, int32_t addend, CodeAddress target) {
   static const bool loop_is_quick = host_cpuid(0, 0).ebx == signature_AMD_ebx;
   if (loop_is_quick) {
-    const HostAddress way = add_hidden_jump(a, target);
+    const CodeAddress way = add_hidden_jump(a, target);
     a.lea(rcx, x86::ptr(rcx, other, 0, addend + 1));
     a.loop(rcx, Imm(way));
   } else {
@@ -124,7 +124,7 @@ inline void jump_unless_sum_is_zero(CodeWriter& a, const x86::Gp& other, int32_t
 // While one exists, code is written from `cursor` on.
 class Emitter::Elsewhere {
  public:
-  explicit Elsewhere(HostAddress& cursor) : cursor_(cursor), outer_(assembler.here()) { assembler.move_to(cursor); }
+  explicit Elsewhere(CodeAddress& cursor) : cursor_(cursor), outer_(assembler.here()) { assembler.move_to(cursor); }
   Elsewhere(const Elsewhere&) = delete;
   ~Elsewhere() {
     cursor_ = assembler.here();
@@ -132,8 +132,8 @@ class Emitter::Elsewhere {
   }
 
  private:
-  HostAddress& cursor_;
-  HostAddress outer_;
+  CodeAddress& cursor_;
+  CodeAddress outer_;
 };
 
 }  // namespace simclock::machine::translation

@@ -48,7 +48,7 @@ boost::container::static_vector<uint8_t, kLongestInstruction> based_on(const Gue
 
 }  // namespace
 
-void Emitter::add_guard(Block& block, const BasicBlock& code) {
+void Emitter::add_guard(TranslatedBlock& block, const BasicBlock& code) {
   if (block.mode == Mode::kLinked) {
     add_door(
         block,
@@ -73,7 +73,7 @@ void Emitter::add_guard(Block& block, const BasicBlock& code) {
 }
 
 // A CRC, since that needs no flags, and one instruction for each word.
-[[gnu::target("sse4.2")]] void Emitter::add_self_check(const Block& block, Range code) {
+[[gnu::target("sse4.2")]] void Emitter::add_self_check(const TranslatedBlock& block, Range code) {
   CodeWriter& a = assembler;
   const bool borrows = (given_ & kR10Given) != 0;
   const auto restore = [&] {
@@ -82,7 +82,7 @@ void Emitter::add_guard(Block& block, const BasicBlock& code) {
       a.mov(r10, at(meter.spare));
     }
   };
-  const HostAddress stale = translations_.cold_end;
+  const CodeAddress stale = translations_.cold_end;
   {
     const Elsewhere cold(translations_.cold_end);
     restore();
@@ -110,7 +110,8 @@ void Emitter::add_guard(Block& block, const BasicBlock& code) {
   restore();
 }
 
-void Emitter::add_copy(const Block& block, const GuestInstruction& instruction, ByteView bytes, uint8_t spare) {
+void Emitter::add_copy(const TranslatedBlock& block, const GuestInstruction& instruction, ByteView bytes,
+                       uint8_t spare) {
   note_origin({.offset = static_cast<int32_t>(offset_of(instruction.address)),
                .pending = block.pending,
                .spare = spare,
@@ -119,7 +120,7 @@ void Emitter::add_copy(const Block& block, const GuestInstruction& instruction, 
   assembler.put(bytes);
 }
 
-bool Emitter::add_copy_in_reach(const Block& block, const GuestInstruction& instruction) {
+bool Emitter::add_copy_in_reach(const TranslatedBlock& block, const GuestInstruction& instruction) {
   const auto distance = static_cast<int64_t>(instruction.target() - (here() + instruction.size));
   if (!module_->fixed_base || !fits_32_bits(distance)) {
     return false;
@@ -130,7 +131,8 @@ bool Emitter::add_copy_in_reach(const Block& block, const GuestInstruction& inst
   return true;
 }
 
-void Emitter::add_based_copy(const Block& block, const GuestInstruction& instruction, uint8_t base, bool is_saved) {
+void Emitter::add_based_copy(const TranslatedBlock& block, const GuestInstruction& instruction, uint8_t base,
+                             bool is_saved) {
   const int64_t target = offset_of(instruction.target());
   const int32_t displacement = fits_32_bits(target) ? static_cast<int32_t>(target) : instruction.distance;
   if (is_saved) {
@@ -143,7 +145,7 @@ void Emitter::add_based_copy(const Block& block, const GuestInstruction& instruc
   add_copy(block, instruction, {code.data(), code.size()}, is_saved ? base : kNoRegister);
 }
 
-void Emitter::add_instruction(const Block& block, const GuestInstruction& instruction) {
+void Emitter::add_instruction(const TranslatedBlock& block, const GuestInstruction& instruction) {
   if (instruction.kind == Kind::kIdle) {
     return;
   }
@@ -166,7 +168,7 @@ void Emitter::add_instruction(const Block& block, const GuestInstruction& instru
   }
 }
 
-void Emitter::add_string(const Block& block, const GuestInstruction& instruction) {
+void Emitter::add_string(const TranslatedBlock& block, const GuestInstruction& instruction) {
   // The price of an element, in sixteenths.
   constexpr int kFractionBits = 4;
   constexpr uint64_t kElements = 1 << kFractionBits;

@@ -24,11 +24,11 @@ Emitter::~Emitter() {
   }
 }
 
-HostAddress Emitter::here() const { return assembler.here(); }
+CodeAddress Emitter::here() const { return assembler.here(); }
 
-void Emitter::rewind(HostAddress address) { assembler.move_to(address); }
+void Emitter::rewind(CodeAddress address) { assembler.move_to(address); }
 
-void Emitter::aim(HostAddress site, HostAddress target) {
+void Emitter::aim(CodeAddress site, CodeAddress target) {
   const auto distance = static_cast<int32_t>(target - site);
   std::memcpy(reinterpret_cast<void*>(site - sizeof distance), &distance, sizeof distance);
 }
@@ -103,7 +103,7 @@ uint32_t Emitter::make_departure(Departure departure) {
   }
   const auto number = static_cast<uint32_t>(translations_.departures.size());
   translations_.departures.push_back(departure);
-  HostAddress code = code_of(number);
+  CodeAddress code = code_of(number);
   const Elsewhere there(code);
   assembler.mov(at(meter.departure), number);
   assembler.jump(translations_.routines.leave);
@@ -134,7 +134,7 @@ void Emitter::add_counter_jump(const GuestInstruction& jump, Departure taken, De
   add_departure(taken);
 }
 
-void Emitter::add_door(Block& block, const Departure& departure, bool is_branch) {
+void Emitter::add_door(TranslatedBlock& block, const Departure& departure, bool is_branch) {
   if (module_->is_changeable) {
     block.doors = translations_.make<Door>(departure, is_branch, block.doors);
     block.doors->departure.module = block.module;
@@ -142,17 +142,17 @@ void Emitter::add_door(Block& block, const Departure& departure, bool is_branch)
   }
 }
 
-void Emitter::retire(Block& block) {
+void Emitter::retire(TranslatedBlock& block) {
   if (std::exchange(block.retired, true)) {
     return;
   }
   translations_.modules[block.module]->blocks.erase(Module::key(block.offset, block.mode, block.given));
   while (Door* door = block.doors) {
-    const HostAddress code = code_of(make_departure(door->departure));
+    const CodeAddress code = code_of(make_departure(door->departure));
     if (door->is_branch) {
       aim(door->departure.site, code);
     } else {
-      HostAddress start = door->departure.site - kJumpBytes;
+      CodeAddress start = door->departure.site - kJumpBytes;
       const Elsewhere there(start);
       assembler.jump(code);
     }
@@ -161,12 +161,12 @@ void Emitter::retire(Block& block) {
   }
 }
 
-void Emitter::note_origin(Origin origin) {
+void Emitter::note_origin(FaultOrigin origin) {
   origin.code = here();
   origin.module = module_->number;
   origin.given = given_;
   if (!lane_->origins.empty()) {
-    const Origin& last = lane_->origins.back();
+    const FaultOrigin& last = lane_->origins.back();
     if (last.is_copy && origin.is_copy && last.module == origin.module && last.pending == origin.pending &&
         last.spare == origin.spare && last.given == origin.given &&
         origin.code - last.code == static_cast<uint32_t>(origin.offset - last.offset)) {
@@ -247,9 +247,9 @@ void Emitter::add_to_count_setting_flags(int32_t addend) {
   }
 }
 
-HostAddress Emitter::add_exact_check(const Block& block, HostAddress go_on) {
+CodeAddress Emitter::add_exact_check(const TranslatedBlock& block, CodeAddress go_on) {
   CodeWriter& a = assembler;
-  const HostAddress start = translations_.cold_end;
+  const CodeAddress start = translations_.cold_end;
   const Elsewhere cold(translations_.cold_end);
   const int32_t limit = kMostPending - block.pending;
   (given_ & kR11Given) != 0 ? a.cmp(at(meter.count), limit) : a.cmp(r11, limit);
@@ -258,11 +258,11 @@ HostAddress Emitter::add_exact_check(const Block& block, HostAddress go_on) {
   return start;
 }
 
-void Emitter::add_check_keeping_flags(const Block& block) {
+void Emitter::add_check_keeping_flags(const TranslatedBlock& block) {
   CodeWriter& a = assembler;
   const bool r10_is_free = (given_ & kR10Given) == 0;
   const auto restore = [&] { r10_is_free ? void(a.mov(rcx, r10)) : restore_rcx(a); };
-  const HostAddress stop = translations_.cold_end;
+  const CodeAddress stop = translations_.cold_end;
   {
     const Elsewhere cold(translations_.cold_end);
     restore();
@@ -284,7 +284,7 @@ void Emitter::add_check_keeping_flags(const Block& block) {
   restore();
 }
 
-void Emitter::add_edge(const Edge& edge, Block& to) {
+void Emitter::add_edge(const Edge& edge, TranslatedBlock& to) {
   CodeWriter& a = assembler;
   const bool follows = to.code == 0;
   if (follows) {
@@ -298,7 +298,7 @@ void Emitter::add_edge(const Edge& edge, Block& to) {
       add_check_keeping_flags(to);
     }
   } else {
-    const HostAddress door_end = here() + kJumpBytes;
+    const CodeAddress door_end = here() + kJumpBytes;
     add_door(to,
              {.target = edge.target,
               .site = door_end,

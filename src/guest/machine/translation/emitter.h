@@ -36,9 +36,9 @@ class Emitter {
   Emitter(const Emitter&) = delete;
   ~Emitter();
 
-  [[nodiscard]] HostAddress here() const;
+  [[nodiscard]] CodeAddress here() const;
   // Takes back the code from there on.
-  void rewind(HostAddress address);
+  void rewind(CodeAddress address);
   void add_routines();
   [[nodiscard]] Given given() const { return given_; }
   // For code that is jumped to.
@@ -48,65 +48,66 @@ class Emitter {
   }
 
   // What starts a block of changeable code.
-  void add_guard(Block& block, const BasicBlock& code);
+  void add_guard(TranslatedBlock& block, const BasicBlock& code);
   // For an observed block: leaves before the instruction.
   void add_pause(const GuestInstruction& instruction, uint32_t sighting);
-  void add_instruction(const Block& block, const GuestInstruction& instruction);
+  void add_instruction(const TranslatedBlock& block, const GuestInstruction& instruction);
 
   // These end a block. `pending` includes its price.
   uint32_t add_departure(Departure departure);
   uint32_t add_conditional_departure(uint8_t condition, Departure departure);
   void add_counter_jump(const GuestInstruction& jump, Departure taken, Departure onward);
-  void add_return(const Block& block, const GuestInstruction& instruction, int32_t pending);
-  void add_indirect_jump(const Block& block, const GuestInstruction& jump, int32_t pending);
+  void add_return(const TranslatedBlock& block, const GuestInstruction& instruction, int32_t pending);
+  void add_indirect_jump(const TranslatedBlock& block, const GuestInstruction& jump, int32_t pending);
   // To another module, perhaps.
   void add_far_jump(const Edge& edge);
   // The thread comes back to what follows these three, with nothing pending.
-  void add_indirect_call(const Block& block, const GuestInstruction& call, int32_t pending);
+  void add_indirect_call(const TranslatedBlock& block, const GuestInstruction& call, int32_t pending);
   void add_far_call(const Call& call, Mode mode);
   // The entry is 0 if the callee has none yet.
-  void add_call(const Call& call, HostAddress entry);
+  void add_call(const Call& call, CodeAddress entry);
 
   // If the block has no code yet, that must follow, and this decides what is pending there.
-  void add_edge(const Edge& edge, Block& to);
+  void add_edge(const Edge& edge, TranslatedBlock& to);
   // An edge must follow each of these.
-  void add_landing(Lookup lookup, const Block& block);
+  void add_landing(Lookup lookup, const TranslatedBlock& block);
   void add_call_entry();
 
   // Makes the branch that ends at `site` lead elsewhere.
-  static void aim(HostAddress site, HostAddress target);
-  static HostAddress code_of(uint32_t departure) {
+  static void aim(CodeAddress site, CodeAddress target);
+  static CodeAddress code_of(uint32_t departure) {
     return Translations::kDepartureCode.start + departure * Translations::kDepartureBytes;
   }
   // For changeable code: the departure will be taken at its site again once the block is retired.
-  void add_door(Block& block, const Departure& departure, bool is_branch);
+  void add_door(TranslatedBlock& block, const Departure& departure, bool is_branch);
   // Shuts every way into it. Its code stays, since a thread may be inside.
-  void retire(Block& block);
+  void retire(TranslatedBlock& block);
 
  private:
   class Elsewhere;
 
   [[nodiscard]] int64_t offset_of(uint64_t address) const { return static_cast<int64_t>(address - base_); }
   uint32_t make_departure(Departure departure);
-  void note_origin(Origin origin);
+  void note_origin(FaultOrigin origin);
   void add_miss_routine(Lookup lookup);
-  void add_self_check(const Block& block, Range code);
+  void add_self_check(const TranslatedBlock& block, Range code);
   void give_back(uint16_t registers);
   void take_registers();
-  void add_copy(const Block& block, const GuestInstruction& instruction, ByteView bytes, uint8_t spare = kNoRegister);
-  bool add_copy_in_reach(const Block& block, const GuestInstruction& instruction);
-  void add_based_copy(const Block& block, const GuestInstruction& instruction, uint8_t base, bool is_saved);
-  void add_string(const Block& block, const GuestInstruction& instruction);
+  void add_copy(const TranslatedBlock& block, const GuestInstruction& instruction, ByteView bytes,
+                uint8_t spare = kNoRegister);
+  bool add_copy_in_reach(const TranslatedBlock& block, const GuestInstruction& instruction);
+  void add_based_copy(const TranslatedBlock& block, const GuestInstruction& instruction, uint8_t base, bool is_saved);
+  void add_string(const TranslatedBlock& block, const GuestInstruction& instruction);
   void load_address(uint8_t number, int64_t offset);
-  void load_pointer(const Block& block, const GuestInstruction& branch);
+  void load_pointer(const TranslatedBlock& block, const GuestInstruction& branch);
   void add_call_to_r10(const Call& call, Mode mode);
-  void add_return_landing(int64_t offset, HostAddress noted_at);
-  void add_match(int64_t offset, HostAddress miss);
+  void add_return_landing(int64_t offset, CodeAddress noted_at);
+  void add_match(int64_t offset, CodeAddress miss);
   void add_to_count(int32_t addend);
   void add_to_count_setting_flags(int32_t addend);
   // Returns cold code for a count that is not negative: it stops if the budget is really used up.
-  HostAddress add_exact_check(const Block& block, HostAddress go_on);
-  void add_check_keeping_flags(const Block& block);
+  CodeAddress add_exact_check(const TranslatedBlock& block, CodeAddress go_on);
+  void add_check_keeping_flags(const TranslatedBlock& block);
 
   Translations& translations_;
   const Module* module_;

@@ -29,7 +29,7 @@ uint64_t base_of(uint16_t module) { return Translations::tables().bases[module].
 
 }  // namespace
 
-MeteredRun::MeteredRun(AddressSpace& space, Context& context, Work& budget, Observer* observer)
+MeteredRun::MeteredRun(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer)
     : space_(space),
       context_(context),
       registers_(context.registers),
@@ -52,19 +52,19 @@ MeteredRun::~MeteredRun() {
 
 MeteredRun::End MeteredRun::resume() {
   for (Next next = start(); next != 0;) {
-    const Exit exit = Cpu::resume_at(context_, next, translations_->has_wide_code);
+    const Exit exit = HostCpu::resume_at(context_, next, translations_->has_wide_code);
     if (exit == Exit::kIntact) [[likely]] {
       next = on_departure();
     } else {
       next = exit == Exit::kSignal ? on_signal() : fail(protection_fault());
     }
   }
-  registers_.rflags |= std::exchange(stepping_, false) ? Cpu::kTrapFlag : 0;
+  registers_.rflags |= std::exchange(stepping_, false) ? HostCpu::kTrapFlag : 0;
   return end_;
 }
 
 MeteredRun::Next MeteredRun::start() {
-  if (observer_ != nullptr || (registers_.rflags & Cpu::kTrapFlag) != 0) [[unlikely]] {
+  if (observer_ != nullptr || (registers_.rflags & HostCpu::kTrapFlag) != 0) [[unlikely]] {
     return arrive();
   }
   simclock_switch.guest_rcx = registers_.rcx;
@@ -127,7 +127,7 @@ MeteredRun::Next MeteredRun::on_arrival(const Departure& departure, uint32_t num
     Translator translator(*translations_, *translations_->running_code, space_,
                           *translations_->modules[departure.module],
                           Lane::holding(departure.site) + (departure.kind == Kind::kCallee ? 1 : 0));
-    if (const Block* block = translator.link(number)) {
+    if (const TranslatedBlock* block = translator.link(number)) {
       return enter(*block);
     }
   }
@@ -155,8 +155,8 @@ MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed) {
   if (observer_ != nullptr && !observer_->wants_more()) {
     observer_ = nullptr;
   }
-  stepping_ |= (registers_.rflags & Cpu::kTrapFlag) != 0;
-  registers_.rflags &= ~Cpu::kTrapFlag;
+  stepping_ |= (registers_.rflags & HostCpu::kTrapFlag) != 0;
+  registers_.rflags &= ~HostCpu::kTrapFlag;
   Module* module = translations_->running_code->module_at(registers_.rip);
   if (module == nullptr) {
     return translations_->running_code->is_faithful() && is_stub(space_.slot(), registers_.rip) ? end(End::kInStub)
@@ -166,11 +166,11 @@ MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed) {
   const Mode mode = stepping_ ? Mode::kSingle : observer_ != nullptr ? Mode::kObserved : Mode::kLinked;
   Translator translator(*translations_, *translations_->running_code, space_, *module,
                         translations_->last_lane + (missed == kByCall ? 1 : 0));
-  const Block* block = missed ? translator.add_landing(*missed, offset) : translator.translate(offset, mode);
+  const TranslatedBlock* block = missed ? translator.add_landing(*missed, offset) : translator.translate(offset, mode);
   return block != nullptr ? enter(*block) : fail_to_fetch();
 }
 
-MeteredRun::Next MeteredRun::enter(const Block& block) {
+MeteredRun::Next MeteredRun::enter(const TranslatedBlock& block) {
   meter.count -= block.pending;
   take_registers(block.given);
   return block.code;
@@ -234,9 +234,9 @@ MeteredRun::Next MeteredRun::forget_x87_site() {
 
 MeteredRun::Next MeteredRun::on_signal() {
   constexpr uint64_t kPageTrap = 14;
-  CaughtSignal caught = Cpu::caught();
-  const auto code = static_cast<HostAddress>(registers_.rip);
-  const Origin& origin = translations_->origin_of(code);
+  CaughtSignal caught = HostCpu::caught();
+  const auto code = static_cast<CodeAddress>(registers_.rip);
+  const FaultOrigin& origin = translations_->origin_of(code);
   if (caught.signal == SIGSEGV && caught.trap == kPageTrap && space_.lift_guard(caught.address, false)) {
     if (translations_->modules[origin.module]->is_changeable) {
       translations_->running_code->retire_suspects();

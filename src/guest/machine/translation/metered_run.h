@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "guest/machine/address_space.h"
-#include "guest/machine/cpu/cpu.h"
+#include "guest/machine/cpu/host_cpu.h"
 #include "guest/machine/translation/observer.h"
 #include "guest/machine/translation/translations.h"
 
@@ -20,7 +20,7 @@ class MeteredRun {
   enum class End : uint8_t { kSyscall, kClockRead, kBudgetUsed, kFault, kTelltale, kInStub };
 
   // Subtracts what has run from the budget when it is destroyed.
-  MeteredRun(AddressSpace& space, Context& context, Work& budget, Observer* observer);
+  MeteredRun(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer);
   MeteredRun(const MeteredRun&) = delete;
   ~MeteredRun();
 
@@ -32,7 +32,7 @@ class MeteredRun {
 
  private:
   // Where translated code goes on, or 0 if the run has come to its `end_`.
-  using Next = HostAddress;
+  using Next = CodeAddress;
 
   Next start();
   Next on_departure();
@@ -44,7 +44,7 @@ class MeteredRun {
   Next forget_x87_site();
   // For a thread that is between blocks.
   Next arrive(std::optional<Lookup> missed = std::nullopt);
-  Next enter(const Block& block);
+  Next enter(const TranslatedBlock& block);
   Next end_step();
   Next fail_to_fetch();
   Next fail(const CaughtSignal& fault);
@@ -59,7 +59,7 @@ class MeteredRun {
   Context& context_;
   Registers& registers_;
   Work& budget_;
-  Observer* observer_;
+  InstructionObserver* observer_;
   Translations* translations_;
   bool stepping_ = false;  // The guest's trap flag is set, but not the CPU's.
   End end_ = End::kSyscall;

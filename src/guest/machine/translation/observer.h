@@ -8,7 +8,7 @@
 namespace simclock::machine {
 
 // What is known of an observed instruction, wherever it lies.
-struct Sighting {
+struct SeenInstruction {
   struct Access {
     MemoryPlace place;
     uint16_t bytes;
@@ -23,15 +23,15 @@ struct Sighting {
 
 // Sees each instruction that a metered thread runs, at about 70 ns each. Where the thread stops and what it is charged
 // are the same with an observer as without.
-class Observer {
+class InstructionObserver {
  public:
   // It is asked before each basic block. After a no it is not asked again in that run.
   [[nodiscard]] virtual bool wants_more() const = 0;
   // The instruction at `rip` is about to run. Status flags that the code will not read may hold anything.
-  virtual void see(const Sighting& sighting, const Registers& registers) = 0;
+  virtual void see(const SeenInstruction& sighting, const Registers& registers) = 0;
 
  protected:
-  ~Observer() = default;
+  ~InstructionObserver() = default;
 };
 
 }  // namespace simclock::machine

@@ -59,7 +59,7 @@ std::optional<CaughtSignal> pop_flags(Registers& registers, size_t size) {
   if (!copy_from_user(mutable_bytes_of(flags).first(size), registers.rsp)) {
     return page_fault(registers.rsp, false);
   }
-  registers.rflags = Cpu::as_guest_flags(flags);
+  registers.rflags = HostCpu::as_guest_flags(flags);
   registers.rsp += size;
   return std::nullopt;
 }
@@ -73,7 +73,7 @@ std::optional<CaughtSignal> return_from_interrupt(Registers& registers) {
     return page_fault(registers.rsp, false);
   }
   registers.rip = frame->rip;
-  registers.rflags = Cpu::as_guest_flags(frame->rflags);
+  registers.rflags = HostCpu::as_guest_flags(frame->rflags);
   registers.rsp = frame->rsp;
   return std::nullopt;
 }

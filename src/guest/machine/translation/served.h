@@ -5,7 +5,7 @@
 
 #include <optional>
 
-#include "guest/machine/cpu/cpu.h"
+#include "guest/machine/cpu/host_cpu.h"
 #include "guest/machine/decoded.h"
 #include "guest/machine/layout.h"
 

@@ -202,15 +202,16 @@ Module& SpaceCode::window_at(uint64_t address) {
   return attach(base, module);
 }
 
-void SpaceCode::watch(Block& block, Range code) {
+void SpaceCode::watch(TranslatedBlock& block, Range code) {
   block.hash = hash_of(code);
   for (uint64_t address = page_floor(code.start); address < code.end; address += kPageSize) {
-    Page& page = pages_.try_emplace(address, Page{std::pmr::vector<Block*>(&translations_.pool)}).first->second;
+    Page& page =
+        pages_.try_emplace(address, Page{std::pmr::vector<TranslatedBlock*>(&translations_.pool)}).first->second;
     if (page.state == Page::State::kUnwatched) {
       begin_watch(address, page);
     }
     if (page.blocks.size() == page.blocks.capacity()) {
-      std::erase_if(page.blocks, [](const Block* old) { return old->retired; });
+      std::erase_if(page.blocks, [](const TranslatedBlock* old) { return old->retired; });
     }
     page.blocks.push_back(&block);
     block.checks_itself |= page.state == Page::State::kSelfChecking;
@@ -306,7 +307,7 @@ void SpaceCode::retire_changed_blocks(uint64_t address, Page& page) {
   if (page.state == Page::State::kUnwatched || page.state == Page::State::kSelfChecking) {
     retire_all(page);
   } else if (page.hash != old_hash) {
-    std::erase_if(page.blocks, [&](Block* block) {
+    std::erase_if(page.blocks, [&](TranslatedBlock* block) {
       const uint64_t start = *translations_.modules[block->module]->fixed_base + block->offset;
       const Range code{start, start + block->size};
       if (!Range{address, address + kPageSize}.contains(start, code.size()) || hash_of(code) != block->hash) {
@@ -328,7 +329,7 @@ void SpaceCode::retire_suspects() {
 }
 
 void SpaceCode::retire_all(Page& page) {
-  for (Block* block : page.blocks) {
+  for (TranslatedBlock* block : page.blocks) {
     Emitter(translations_).retire(*block);
   }
   page.blocks.clear();

@@ -39,7 +39,7 @@ class SpaceCode {
   // Null if the address cannot be run.
   Module* module_at(uint64_t address);
   // For a new block of a changeable module.
-  void watch(Block& block, Range code);
+  void watch(TranslatedBlock& block, Range code);
   // For a store that changeable code itself is making, so that there will be no chance to compare.
   void retire_suspects();
 
@@ -54,7 +54,7 @@ class SpaceCode {
   struct Page {
     enum class State : uint8_t { kUnwatched, kSteady, kProtected, kSuspect, kSelfChecking };
 
-    std::pmr::vector<Block*> blocks;
+    std::pmr::vector<TranslatedBlock*> blocks;
     uint64_t hash = 0;
     Work last_store = 0;
     uint32_t quick_stores = 0;

@@ -8,7 +8,7 @@ namespace simclock::machine::translation {
 namespace {
 
 // Returns the end of the address that is stored, which is not yet known.
-HostAddress note_return(CodeWriter& a, const x86::Gp& scratch) {
+CodeAddress note_return(CodeWriter& a, const x86::Gp& scratch) {
   a.movzx(scratch.r32(), x86::sp);
   a.mov(entry_of(Translations::tables().returns, scratch), 0);
   return a.here();
@@ -17,14 +17,14 @@ HostAddress note_return(CodeWriter& a, const x86::Gp& scratch) {
 }  // namespace
 
 // Goes on if r10 is this place of the module, in the space that is running.
-void Emitter::add_match(int64_t offset, HostAddress miss) {
+void Emitter::add_match(int64_t offset, CodeAddress miss) {
   CodeWriter& a = assembler;
   begin(kNoneGiven);
   a.mov(rcx, at(Translations::tables().bases[module_->number].negated));
   jump_unless_sum_is_zero(a, r10, static_cast<int32_t>(-offset), miss);
 }
 
-void Emitter::add_landing(Lookup lookup, const Block& block) {
+void Emitter::add_landing(Lookup lookup, const TranslatedBlock& block) {
   CodeWriter& a = assembler;
   add_match(block.offset, translations_.routines.miss[lookup]);
   if (lookup == kByCall) {
@@ -34,9 +34,9 @@ void Emitter::add_landing(Lookup lookup, const Block& block) {
   restore_rcx(a);
 }
 
-void Emitter::add_return_landing(int64_t offset, HostAddress noted_at) {
+void Emitter::add_return_landing(int64_t offset, CodeAddress noted_at) {
   CodeWriter& a = assembler;
-  const HostAddress landing = here();
+  const CodeAddress landing = here();
   std::memcpy(reinterpret_cast<void*>(noted_at - sizeof landing), &landing, sizeof landing);
   add_match(offset, translations_.routines.return_miss);
   a.mov(x86::ptr(rsp, -8), r10);
@@ -44,11 +44,11 @@ void Emitter::add_return_landing(int64_t offset, HostAddress noted_at) {
 }
 
 // The callee's entry puts r10 in the place of our return address.
-void Emitter::add_call(const Call& call, HostAddress entry) {
+void Emitter::add_call(const Call& call, CodeAddress entry) {
   CodeWriter& a = assembler;
   take_registers();
   add_to_count(call.pending);
-  const HostAddress noted_at = note_return(a, r10);
+  const CodeAddress noted_at = note_return(a, r10);
   begin(kNoneGiven);
   load_address(kR10, call.return_offset);
   note_origin({.offset = call.offset});
@@ -64,7 +64,7 @@ void Emitter::add_call_entry() {
 }
 
 // Into r10, with the registers taken and rcx spilt.
-void Emitter::load_pointer(const Block& block, const GuestInstruction& branch) {
+void Emitter::load_pointer(const TranslatedBlock& block, const GuestInstruction& branch) {
   CodeWriter& a = assembler;
   const GuestInstruction::Pointer& pointer = branch.pointer;
   give_back(branch.registers);
@@ -102,7 +102,7 @@ void Emitter::load_pointer(const Block& block, const GuestInstruction& branch) {
   }
 }
 
-void Emitter::add_indirect_jump(const Block& block, const GuestInstruction& jump, int32_t pending) {
+void Emitter::add_indirect_jump(const TranslatedBlock& block, const GuestInstruction& jump, int32_t pending) {
   CodeWriter& a = assembler;
   load_pointer(block, jump);
   add_to_count(pending);
@@ -121,7 +121,7 @@ void Emitter::add_far_jump(const Edge& edge) {
   a.jmp(landing_for_r10(a, kByJump));
 }
 
-void Emitter::add_indirect_call(const Block& block, const GuestInstruction& call, int32_t pending) {
+void Emitter::add_indirect_call(const TranslatedBlock& block, const GuestInstruction& call, int32_t pending) {
   load_pointer(block, call);
   const auto offset = static_cast<int32_t>(offset_of(call.address));
   add_call_to_r10({.offset = offset, .return_offset = offset + call.size, .pending = pending}, block.mode);
@@ -146,13 +146,13 @@ void Emitter::add_call_to_r10(const Call& call, Mode mode) {
     return;
   }
   a.mov(at(meter.return_address), rcx);
-  const HostAddress noted_at = note_return(a, rcx);
+  const CodeAddress noted_at = note_return(a, rcx);
   a.call(landing_for_r10(a, kByCall));
   add_return_landing(call.return_offset, noted_at);
 }
 
 // One that pops arguments returns from the place of the last, which is left holding the return address.
-void Emitter::add_return(const Block& block, const GuestInstruction& instruction, int32_t pending) {
+void Emitter::add_return(const TranslatedBlock& block, const GuestInstruction& instruction, int32_t pending) {
   CodeWriter& a = assembler;
   const int32_t popped = instruction.distance & 0xffff;
   take_registers();

@@ -78,8 +78,8 @@ Translations::Translations(Range heap, uint32_t generation)
   departures.reserve(kMostDepartures);
   forms.all.reserve(kMostDepartures);
   for (size_t lane = 0; lane < Lane::kCount; ++lane) {
-    const auto start = static_cast<HostAddress>(kHotCode.start + lane * Lane::kStretchBytes);
-    lanes.push_back({start, {}, std::pmr::vector<Origin>(&heap_)});
+    const auto start = static_cast<CodeAddress>(kHotCode.start + lane * Lane::kStretchBytes);
+    lanes.push_back({start, {}, std::pmr::vector<FaultOrigin>(&heap_)});
     lanes.back().origins.reserve(kHotCode.size() / Lane::kCount / 2);
   }
 }
@@ -124,16 +124,16 @@ Lane& Translations::take_lane(size_t number) {
 Module& Translations::add_module(bool is_faithful) {
   Module* module = make<Module>(Module{.number = static_cast<uint16_t>(modules.size()),
                                        .is_faithful = is_faithful,
-                                       .blocks = SharedMap<uint64_t, Block*>(&pool)});
+                                       .blocks = SharedMap<uint64_t, TranslatedBlock*>(&pool)});
   tables().bases[module->number] = {0, Tables::kAbsent};
   return *modules.emplace_back(module);
 }
 
-const Origin& Translations::origin_of(HostAddress code) const {
-  return *std::prev(std::ranges::upper_bound(lanes[Lane::holding(code)].origins, code, {}, &Origin::code));
+const FaultOrigin& Translations::origin_of(CodeAddress code) const {
+  return *std::prev(std::ranges::upper_bound(lanes[Lane::holding(code)].origins, code, {}, &FaultOrigin::code));
 }
 
-[[gnu::target("sse4.2")]] void Translations::add_landing(Lookup lookup, uint64_t target, HostAddress landing) {
+[[gnu::target("sse4.2")]] void Translations::add_landing(Lookup lookup, uint64_t target, CodeAddress landing) {
   const uint32_t hash = _mm_crc32_u32(tables().seed, target);
   tables().first[lookup][(lookup == kByCall ? hash : target) % Tables::kEntries] = landing;
   tables().second[lookup][hash / Tables::kEntries] = landing;

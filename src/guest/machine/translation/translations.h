@@ -24,7 +24,7 @@ namespace simclock::machine::translation {
 class SpaceCode;
 
 // An address in translated code. All of it lies below 2 GiB.
-using HostAddress = uint32_t;
+using CodeAddress = uint32_t;
 
 template <class Key, class Value>
 using SharedMap = tsl::robin_map<Key, Value, std::hash<Key>, std::equal_to<Key>,
@@ -66,7 +66,7 @@ struct Departure {
   };
 
   int64_t target = 0;    // From its module's base.
-  HostAddress site = 0;  // The end of the branch that leads here.
+  CodeAddress site = 0;  // The end of the branch that leads here.
   int32_t pending = 0;
   uint32_t sighting = 0;
   uint16_t module = 0;
@@ -85,11 +85,11 @@ struct Door {
   Door* next = nullptr;
 };
 
-struct Block {
+struct TranslatedBlock {
   int32_t offset = 0;
-  HostAddress code = 0;  // 0 until it is translated.
-  HostAddress call_entry = 0;
-  std::array<HostAddress, 2> landings{};  // By Lookup.
+  CodeAddress code = 0;  // 0 until it is translated.
+  CodeAddress call_entry = 0;
+  std::array<CodeAddress, 2> landings{};  // By Lookup.
   int32_t pending = 0;                    // At `code`.
   uint16_t module = 0;
   uint16_t size = 0;
@@ -119,13 +119,13 @@ struct Module {
   bool is_faithful = false;
   uint32_t size = 0;
   std::optional<uint64_t> fixed_base;  // If it is the same for all that use it.
-  SharedMap<uint64_t, Block*> blocks;
+  SharedMap<uint64_t, TranslatedBlock*> blocks;
 };
 
 // From here on, a fault in translated code belongs to this instruction of the guest's or, in code that was copied, to
 // one that follows it.
-struct Origin {
-  HostAddress code = 0;
+struct FaultOrigin {
+  CodeAddress code = 0;
   int32_t offset = 0;
   int32_t pending = 0;
   uint16_t module = 0;
@@ -153,10 +153,10 @@ struct Tables {
   alignas(64) uint32_t seed;
   std::array<Base, kMostModules> bases;
   // By the low bits of the stack pointer before a call.
-  std::array<HostAddress, kEntries + 16> returns;
+  std::array<CodeAddress, kEntries + 16> returns;
   // Landings, by two hashes of the target.
   std::array<std::array<uint64_t, kEntries>, 2> first;
-  std::array<std::array<HostAddress, kEntries>, 2> second;
+  std::array<std::array<CodeAddress, kEntries>, 2> second;
 };
 
 // Instructions that differ only in their displacements and immediates.
@@ -182,17 +182,17 @@ struct InstructionForms {
 
 // Code that all translations use.
 struct Routines {
-  HostAddress leave = 0;
-  HostAddress leave_computed = 0;
-  HostAddress look_up = 0;  // Goes on at r10. The guest's rcx is in the SwitchState.
-  HostAddress return_miss = 0;
-  std::array<HostAddress, 2> miss{};
+  CodeAddress leave = 0;
+  CodeAddress leave_computed = 0;
+  CodeAddress look_up = 0;  // Goes on at r10. The guest's rcx is in the SwitchState.
+  CodeAddress return_miss = 0;
+  std::array<CodeAddress, 2> miss{};
 };
 
 // The jumps with which the newest code ends. While they do, the one that is taken first can become a fall-through.
 struct OpenEnd {
-  HostAddress start = 0;
-  HostAddress end = 0;
+  CodeAddress start = 0;
+  CodeAddress end = 0;
   uint32_t onward = 0;  // Departures.
   std::optional<uint32_t> taken;
   uint8_t condition = 0;
@@ -206,12 +206,12 @@ struct Lane {
   // More than any one block can take.
   static constexpr uint32_t kMargin = 12 * kKiB;
 
-  static size_t holding(HostAddress code) { return code / kStretchBytes % kCount; }
-  static bool has_room_at(HostAddress code) { return code % kStretchBytes < kStretchBytes - kMargin; }
+  static size_t holding(CodeAddress code) { return code / kStretchBytes % kCount; }
+  static bool has_room_at(CodeAddress code) { return code % kStretchBytes < kStretchBytes - kMargin; }
 
-  HostAddress end = 0;
+  CodeAddress end = 0;
   OpenEnd open_end;
-  std::pmr::vector<Origin> origins;
+  std::pmr::vector<FaultOrigin> origins;
 };
 
 // All of a worker's translations, in memory that its host processes share. Only the one with the turn touches it.
@@ -243,8 +243,8 @@ class Translations {
   // With room for a block.
   Lane& take_lane(size_t number);
   Module& add_module(bool is_faithful);
-  [[nodiscard]] const Origin& origin_of(HostAddress code) const;
-  void add_landing(Lookup lookup, uint64_t target, HostAddress landing);
+  [[nodiscard]] const FaultOrigin& origin_of(CodeAddress code) const;
+  void add_landing(Lookup lookup, uint64_t target, CodeAddress landing);
 
  private:
   // Hands out the shared heap, and never the same address twice.
@@ -278,10 +278,10 @@ class Translations {
 
   std::pmr::vector<Lane> lanes;
   size_t last_lane = 0;
-  HostAddress hot_end = kHotCode.start;  // The furthest of the lanes.
-  HostAddress cold_end = kColdCode.start;
+  CodeAddress hot_end = kHotCode.start;  // The furthest of the lanes.
+  CodeAddress cold_end = kColdCode.start;
   std::pmr::vector<uint32_t> spare_departures;
-  std::pmr::deque<Sighting> sightings;
+  std::pmr::deque<SeenInstruction> sightings;
   std::pmr::vector<Module*> modules;
   SharedMap<uint64_t, Module*> file_modules;
   InstructionForms forms;

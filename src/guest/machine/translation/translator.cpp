@@ -18,8 +18,8 @@ Departure departure_for(const Edge& edge, Mode mode = Mode::kLinked) {
           .may_stop = edge.may_stop};
 }
 
-Sighting sighting_of(const AddressSpace& space, const GuestInstruction& instruction) {
-  Sighting sighting{instruction.operation, instruction.size, instruction.kind == Kind::kString};
+SeenInstruction sighting_of(const AddressSpace& space, const GuestInstruction& instruction) {
+  SeenInstruction sighting{instruction.operation, instruction.size, instruction.kind == Kind::kString};
   const std::optional<Decoded> decoded = decode_again(space, instruction.address);
   if (!decoded || (!instruction.operation.loads && !instruction.operation.stores)) {
     return sighting;
@@ -32,8 +32,8 @@ Sighting sighting_of(const AddressSpace& space, const GuestInstruction& instruct
       sighting.reaches_other_memory = true;
       continue;
     }
-    Sighting::Access access{MemoryPlace(decoded->instruction, operand), static_cast<uint16_t>(operand.size / 8),
-                            (operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0};
+    SeenInstruction::Access access{MemoryPlace(decoded->instruction, operand), static_cast<uint16_t>(operand.size / 8),
+                                   (operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0};
     // Zydis names the stack pointer as it is after a push.
     if (access.stores && operand.visibility == ZYDIS_OPERAND_VISIBILITY_HIDDEN &&
         access.place.base == &Registers::rsp) {
@@ -56,7 +56,7 @@ Translator::Translator(Translations& translations, SpaceCode& code, const Addres
       lane_(translations.take_lane(lane)),
       emitter_(translations, &module, &lane_) {}
 
-Block* Translator::describe(int64_t offset, Mode mode, Given given) {
+TranslatedBlock* Translator::describe(int64_t offset, Mode mode, Given given) {
   const uint64_t key = Module::key(offset, mode, given);
   if (const auto found = module_.blocks.find(key); found != module_.blocks.end()) {
     return found->second;
@@ -65,11 +65,12 @@ Block* Translator::describe(int64_t offset, Mode mode, Given given) {
   if (!decoded_.decode(space_, base_ + offset, longest_in(mode))) {
     return nullptr;
   }
-  Block* block = translations_.make<Block>(Block{.offset = static_cast<int32_t>(offset),
-                                                 .module = module_.number,
-                                                 .size = static_cast<uint16_t>(decoded_.range().size()),
-                                                 .mode = mode,
-                                                 .given = given});
+  TranslatedBlock* block =
+      translations_.make<TranslatedBlock>(TranslatedBlock{.offset = static_cast<int32_t>(offset),
+                                                          .module = module_.number,
+                                                          .size = static_cast<uint16_t>(decoded_.range().size()),
+                                                          .mode = mode,
+                                                          .given = given});
   if (module_.is_changeable) {
     code_.watch(*block, decoded_.range());
   }
@@ -84,12 +85,12 @@ bool Translator::is_near(int64_t offset) {
          (!module_.is_changeable || code_.module_at(base_ + offset) == &module_);
 }
 
-Block* Translator::describe_if_near(int64_t offset, Given given) {
+TranslatedBlock* Translator::describe_if_near(int64_t offset, Given given) {
   return is_near(offset) ? describe(offset, Mode::kLinked, given) : nullptr;
 }
 
-Block* Translator::translate(int64_t offset, Mode mode) {
-  Block* block = describe(offset, mode);
+TranslatedBlock* Translator::translate(int64_t offset, Mode mode) {
+  TranslatedBlock* block = describe(offset, mode);
   if (block != nullptr && block->code == 0) {
     if (const std::optional<Edge> onward = add_block(*block)) {
       Lane::has_room_at(emitter_.here()) ? follow(*onward) : add_open_end(departure_for(*onward));
@@ -98,8 +99,8 @@ Block* Translator::translate(int64_t offset, Mode mode) {
   return block;
 }
 
-Block* Translator::add_landing(Lookup lookup, int64_t offset) {
-  Block* block = describe(offset);
+TranslatedBlock* Translator::add_landing(Lookup lookup, int64_t offset) {
+  TranslatedBlock* block = describe(offset);
   if (block != nullptr) {
     if (block->landings[lookup] == 0) {
       block->landings[lookup] = emitter_.here();
@@ -111,18 +112,18 @@ Block* Translator::add_landing(Lookup lookup, int64_t offset) {
   return block;
 }
 
-Block* Translator::link(uint32_t departure_number) {
+TranslatedBlock* Translator::link(uint32_t departure_number) {
   const Departure departure = translations_.departures[departure_number];
   const bool is_edge = departure.kind == Departure::Kind::kEdge;
-  Block* block = is_edge ? link_edge(departure_number, departure) : link_callee(departure);
+  TranslatedBlock* block = is_edge ? link_edge(departure_number, departure) : link_callee(departure);
   if (is_edge || block != nullptr) {
     translations_.spare_departures.push_back(departure_number);
   }
   return block;
 }
 
-Block* Translator::link_edge(uint32_t departure_number, const Departure& departure) {
-  Block* block = describe_if_near(departure.target, departure.given);
+TranslatedBlock* Translator::link_edge(uint32_t departure_number, const Departure& departure) {
+  TranslatedBlock* block = describe_if_near(departure.target, departure.given);
   emitter_.begin(departure.given);
   if (!reopen(departure_number)) {
     const bool is_bare =
@@ -139,8 +140,8 @@ Block* Translator::link_edge(uint32_t departure_number, const Departure& departu
   return block;
 }
 
-Block* Translator::link_callee(const Departure& departure) {
-  Block* block = describe_if_near(departure.target, kNoneGiven);
+TranslatedBlock* Translator::link_callee(const Departure& departure) {
+  TranslatedBlock* block = describe_if_near(departure.target, kNoneGiven);
   if (block != nullptr) {
     if (block->call_entry == 0) {
       block->call_entry = emitter_.here();
@@ -171,7 +172,7 @@ bool Translator::reopen(uint32_t departure_number) {
 
 void Translator::follow(Edge edge) {
   for (int blocks = 0; blocks == 0 || (blocks < kMostBlocksAtOnce && Lane::has_room_at(emitter_.here())); ++blocks) {
-    Block* block = describe_if_near(edge.target, edge.given);
+    TranslatedBlock* block = describe_if_near(edge.target, edge.given);
     if (block == nullptr) {
       emitter_.add_far_jump(edge);
       return;
@@ -187,7 +188,7 @@ void Translator::follow(Edge edge) {
   add_open_end(departure_for(edge));
 }
 
-std::optional<Edge> Translator::add_block(Block& block) {
+std::optional<Edge> Translator::add_block(TranslatedBlock& block) {
   if (std::exchange(decoded_block_, nullptr) != &block) {
     decoded_.decode(space_, base_ + block.offset, longest_in(block.mode));
   }
@@ -206,7 +207,7 @@ std::optional<Edge> Translator::add_block(Block& block) {
   return onward;
 }
 
-void Translator::add_body(const Block& block) {
+void Translator::add_body(const TranslatedBlock& block) {
   for (const GuestInstruction& instruction : decoded_.instructions) {
     if (block.mode == Mode::kObserved) {
       emitter_.add_pause(instruction, translations_.sightings.size());
@@ -218,7 +219,8 @@ void Translator::add_body(const Block& block) {
   }
 }
 
-std::optional<Edge> Translator::add_ending(const Block& block, const GuestInstruction& last, int32_t pending) {
+std::optional<Edge> Translator::add_ending(const TranslatedBlock& block, const GuestInstruction& last,
+                                           int32_t pending) {
   const auto offset = static_cast<int64_t>(last.address - base_);
   const Edge next{offset + last.size, pending, false, emitter_.given()};
   const Edge taken{next.target + last.distance, pending, last.distance < 0 && !decoded_.in_vdso, emitter_.given()};

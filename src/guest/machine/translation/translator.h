@@ -15,26 +15,26 @@ class Translator {
   Translator(Translations& translations, SpaceCode& code, const AddressSpace& space, Module& module, size_t lane);
 
   // Each gives the block with its code, or null if that cannot be fetched.
-  Block* translate(int64_t offset, Mode mode);
-  Block* add_landing(Lookup lookup, int64_t offset);
+  TranslatedBlock* translate(int64_t offset, Mode mode);
+  TranslatedBlock* add_landing(Lookup lookup, int64_t offset);
   // For a kEdge or a kCallee. An edge that leaves the module is linked too, but gives null.
-  Block* link(uint32_t departure_number);
+  TranslatedBlock* link(uint32_t departure_number);
 
  private:
-  Block* describe(int64_t offset, Mode mode = Mode::kLinked, Given given = kNoneGiven);
+  TranslatedBlock* describe(int64_t offset, Mode mode = Mode::kLinked, Given given = kNoneGiven);
   [[nodiscard]] bool is_near(int64_t offset);
   // Null if that is in another module, or cannot be fetched.
-  Block* describe_if_near(int64_t offset, Given given);
-  Block* link_edge(uint32_t departure_number, const Departure& departure);
-  Block* link_callee(const Departure& departure);
+  TranslatedBlock* describe_if_near(int64_t offset, Given given);
+  TranslatedBlock* link_edge(uint32_t departure_number, const Departure& departure);
+  TranslatedBlock* link_callee(const Departure& departure);
   // Returns whether the departure was at the open end, which has then been taken back.
   bool reopen(uint32_t departure_number);
 
   // Adds the edge, then its block if that has no code, and so on for as long as the way on is certain.
   void follow(Edge edge);
-  std::optional<Edge> add_block(Block& block);
-  void add_body(const Block& block);
-  std::optional<Edge> add_ending(const Block& block, const GuestInstruction& last, int32_t pending);
+  std::optional<Edge> add_block(TranslatedBlock& block);
+  void add_body(const TranslatedBlock& block);
+  std::optional<Edge> add_ending(const TranslatedBlock& block, const GuestInstruction& last, int32_t pending);
   void add_call(const Call& call, Mode mode);
   void add_open_end(const Departure& onward, const Departure* taken = nullptr, uint8_t condition = 0);
 
@@ -46,7 +46,7 @@ class Translator {
   Lane& lane_;
   Emitter emitter_;
   BasicBlock decoded_;
-  const Block* decoded_block_ = nullptr;
+  const TranslatedBlock* decoded_block_ = nullptr;
 };
 
 }  // namespace simclock::machine::translation

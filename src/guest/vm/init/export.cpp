@@ -16,11 +16,12 @@ namespace fs = std::filesystem;
 // Holes are skipped.
 void export_contents(const fs::path& path, uint64_t file_size) {
   const FileDescriptor file = FileDescriptor::open(path, O_RDONLY);
-  notify({Notice::Kind::kFileId}, bytes_of(content_id_of(file, file_size)));
-  Bytes piece(SIMCLOCK_MAX_PAYLOAD - sizeof(Notice));
+  notify({InitNotice::Kind::kFileId}, bytes_of(content_id_of(file, file_size)));
+  Bytes piece(SIMCLOCK_MAX_PAYLOAD - sizeof(InitNotice));
   for (off_t offset = 0; (offset = lseek(file.get(), offset, SEEK_DATA)) >= 0;) {
     const size_t size = file.read_fully(piece);
-    notify({.kind = Notice::Kind::kFileContents, .value = static_cast<uint64_t>(offset)}, ByteView(piece).first(size));
+    notify({.kind = InitNotice::Kind::kFileContents, .value = static_cast<uint64_t>(offset)},
+           ByteView(piece).first(size));
     offset += size;
   }
 }
@@ -32,14 +33,14 @@ void export_entry(const fs::path& path) {
     return;
   }
   const fs::path name = path.lexically_relative(scenario::kWorkingFolder);
-  notify({.kind = Notice::Kind::kFileBegin, .value = status.st_mode}, as_view(name.native()));
+  notify({.kind = InitNotice::Kind::kFileBegin, .value = status.st_mode}, as_view(name.native()));
   if (S_ISREG(status.st_mode)) {
     export_contents(path, status.st_size);
   } else if (S_ISLNK(status.st_mode)) {
-    notify({Notice::Kind::kFileContents}, as_view(fs::read_symlink(path).native()));
+    notify({InitNotice::Kind::kFileContents}, as_view(fs::read_symlink(path).native()));
   }
-  notify(
-      {.kind = Notice::Kind::kFileEnd, .value = S_ISDIR(status.st_mode) ? 0 : static_cast<uint64_t>(status.st_size)});
+  notify({.kind = InitNotice::Kind::kFileEnd,
+          .value = S_ISDIR(status.st_mode) ? 0 : static_cast<uint64_t>(status.st_size)});
 }
 
 }  // namespace
@@ -48,7 +49,7 @@ void export_working_folder() {
   for (const fs::path& path : fs::recursive_directory_iterator(scenario::kWorkingFolder)) {
     export_entry(path);
   }
-  notify({Notice::Kind::kFilesDone});
+  notify({InitNotice::Kind::kFilesDone});
 }
 
 }  // namespace simclock::vm

@@ -7,7 +7,7 @@ namespace simclock::vm {
 
 inline constexpr unsigned kGuestUser = 1000;
 
-void notify(const Notice& notice, ByteView bytes = {});
+void notify(const InitNotice& notice, ByteView bytes = {});
 
 // Leaves this process in the root that programs see.
 void set_up_files(const BootPlan& plan);

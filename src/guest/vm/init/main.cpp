@@ -33,7 +33,7 @@ void run() {
 
 }  // namespace
 
-void notify(const Notice& notice, ByteView bytes) {
+void notify(const InitNotice& notice, ByteView bytes) {
   Bytes message;
   append(message, bytes_of(notice));
   append(message, bytes);
@@ -48,7 +48,7 @@ int main() {
   try {
     run();
   } catch (const std::exception& error) {
-    notify({Notice::Kind::kTrouble}, simclock::as_view(error.what()));
+    notify({InitNotice::Kind::kTrouble}, simclock::as_view(error.what()));
   }
   while (true) {
     pause();

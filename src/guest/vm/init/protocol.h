@@ -31,7 +31,7 @@ inline int64_t order_to_signal(uint32_t signal) { return -int64_t{signal}; }
 inline int64_t order_to_step(Duration step) { return step.count(); }
 
 // One write to the control device: this, then any bytes.
-struct Notice {
+struct InitNotice {
   enum class Kind : uint32_t {
     kStarted,       // `value` is the pid.
     kCannotStart,   // `value` is the errno.

@@ -31,7 +31,7 @@ Instant now() { return kStart + WallClock::now().time_since_epoch() - guest::kUp
   if (is_root || (setgid(kGuestUser) == 0 && setuid(kGuestUser) == 0)) {
     execve(process.program.c_str(), pointers_to(process.arguments).data(), pointers_to(process.environment).data());
   }
-  notify({Notice::Kind::kCannotStart, index, static_cast<uint64_t>(errno)});
+  notify({InitNotice::Kind::kCannotStart, index, static_cast<uint64_t>(errno)});
   _exit(1);
 }
 
@@ -62,7 +62,7 @@ class Supervisor {
     for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
       if (const auto service = std::ranges::find(pids_, pid); service != pids_.end()) {
         *service = 0;
-        notify({Notice::Kind::kExited, static_cast<uint32_t>(pid), static_cast<uint64_t>(status)});
+        notify({InitNotice::Kind::kExited, static_cast<uint32_t>(pid), static_cast<uint64_t>(status)});
       }
     }
   }
@@ -86,13 +86,13 @@ class Supervisor {
     if (pids_[index] == 0) {
       become(processes_[index], index, is_root_);
     }
-    notify({Notice::Kind::kStarted, index, static_cast<uint64_t>(pids_[index])});
+    notify({InitNotice::Kind::kStarted, index, static_cast<uint64_t>(pids_[index])});
   }
 
   void stop(uint32_t index) {
     processes_[index].stop.reset();
     if (pids_[index] != 0) {
-      notify({Notice::Kind::kToldToStop, index});
+      notify({InitNotice::Kind::kToldToStop, index});
       kill(pids_[index], processes_[index].stop_signal);
     }
   }

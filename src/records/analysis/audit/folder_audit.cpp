@@ -111,8 +111,8 @@ void compare_totals(const Totals& claimed, const Totals& recorded, Findings& fin
 }  // namespace
 
 void check_summary(const SavedRun& run, const Totals& recorded, Findings& findings) {
-  const Summary summary = read_summary(run.folder);
-  const Manifest now = read_manifest(run.folder);
+  const RecordsSummary summary = read_summary(run.folder);
+  const RecordsManifest now = read_manifest(run.folder);
   const bool went_on = now.saved_until != run.manifest.saved_until || now.complete != run.manifest.complete;
   if (summary.status == "running" || went_on) {
     findings.skip(Check::kSummary, "the run is still going on, or its coordinator died");

@@ -49,7 +49,7 @@ SyscallResult sys_io_destroy(Thread& thread, aio_context_t id) {
   return thread.process().memory->unmap(id, machine::kPageSize);
 }
 
-Result<DiskWait> start_transfer(Thread& thread, File& file, const iocb& block, io_event& event) {
+Result<GuestDiskWait> start_transfer(Thread& thread, File& file, const iocb& block, io_event& event) {
   const bool writes = block.aio_lio_opcode == IOCB_CMD_PWRITE || block.aio_lio_opcode == IOCB_CMD_PWRITEV;
   const bool vectored = block.aio_lio_opcode == IOCB_CMD_PREADV || block.aio_lio_opcode == IOCB_CMD_PWRITEV;
   if (!(writes ? file.open_for_writing() : file.open_for_reading())) {
@@ -67,12 +67,13 @@ Result<DiskWait> start_transfer(Thread& thread, File& file, const iocb& block, i
   thread.kernel().charge_for_copy(count ? *count : 0);
   OpenRegularFile* open = on_disk(file);
   if (open == nullptr || !count) {
-    return DiskWait{};
+    return GuestDiskWait{};
   }
-  return writes ? DiskWait::after_write(*open, block.aio_rw_flags) : DiskWait{open->begin_read(block.aio_offset, size)};
+  return writes ? GuestDiskWait::after_write(*open, block.aio_rw_flags)
+                : GuestDiskWait{open->begin_read(block.aio_offset, size)};
 }
 
-Result<DiskWait> start(Thread& thread, File& file, const iocb& block, io_event& event) {
+Result<GuestDiskWait> start(Thread& thread, File& file, const iocb& block, io_event& event) {
   switch (block.aio_lio_opcode) {
     case IOCB_CMD_PREAD:
     case IOCB_CMD_PWRITE:
@@ -82,7 +83,7 @@ Result<DiskWait> start(Thread& thread, File& file, const iocb& block, io_event& 
     case IOCB_CMD_FSYNC:
     case IOCB_CMD_FDSYNC:
       if (Node* node = node_to_sync(file)) {
-        return DiskWait::for_sync(*node);
+        return GuestDiskWait::for_sync(*node);
       }
       return Errno{EINVAL};
     case IOCB_CMD_POLL:

@@ -9,7 +9,7 @@
 
 namespace simclock::kernel {
 
-DiskWait DiskWait::for_sync(Node& node) {
+GuestDiskWait GuestDiskWait::for_sync(Node& node) {
   if (node.mount() != Mount::kDisk) {
     return {};
   }
@@ -18,13 +18,13 @@ DiskWait DiskWait::for_sync(Node& node) {
   return {{.to_write = pages != nullptr ? pages->all() : Pages{}, .flush = true}, node.shared_from_this()};
 }
 
-DiskWait DiskWait::after_write(OpenRegularFile& file, int flags) {
+GuestDiskWait GuestDiskWait::after_write(OpenRegularFile& file, int flags) {
   const bool syncs = (file.status_flags & O_DSYNC) != 0 || (flags & (RWF_DSYNC | RWF_SYNC)) != 0;
   const DiskWork work = file.take_work_of_writes(syncs);
   return {work, work.flush ? file.node()->shared_from_this() : nullptr};
 }
 
-Instant DiskWait::advance(Kernel& kernel) {
+Instant GuestDiskWait::advance(Kernel& kernel) {
   const Instant next = kernel.files().volume().disk().advance(work);
   if (next <= kernel.now() && synced && !work.failed) {
     std::exchange(synced, nullptr)->finish_sync();
@@ -32,14 +32,14 @@ Instant DiskWait::advance(Kernel& kernel) {
   return next;
 }
 
-bool waits_for_disk(Thread& thread, DiskWait wait, DiskStage stage) {
+bool waits_for_disk(Thread& thread, GuestDiskWait wait, DiskStage stage) {
   const Instant next = wait.advance(thread.kernel());
   if (next <= thread.kernel().now() && !wait.work.failed) {
     return false;
   }
   CallState& call = thread.call;
   wait.call_deadline = std::exchange(call.deadline, next);
-  call.disk_wait = std::make_shared<DiskWait>(std::move(wait));
+  call.disk_wait = std::make_shared<GuestDiskWait>(std::move(wait));
   call.stage = stage;
   return true;
 }

@@ -12,15 +12,15 @@ namespace simclock::kernel {
 
 enum DiskStage : uint32_t { kNotAtDisk, kFetched, kStored };
 
-struct DiskWait {
+struct GuestDiskWait {
   DiskWork work;
   std::shared_ptr<Node> synced;  // Nothing of it is safe until the work is done.
   Instant call_deadline = kNever;
 
   // The work of fsync.
-  static DiskWait for_sync(Node& node);
+  static GuestDiskWait for_sync(Node& node);
   // What the writes that have just been made leave to wait for. `flags` are those of pwritev2.
-  static DiskWait after_write(OpenRegularFile& file, int flags);
+  static GuestDiskWait after_write(OpenRegularFile& file, int flags);
   // As Disk::advance.
   Instant advance(Kernel& kernel);
 };
@@ -31,7 +31,7 @@ inline OpenRegularFile* on_disk(File& file) {
   return node != nullptr && node->mount() == Mount::kDisk ? dynamic_cast<OpenRegularFile*>(&file) : nullptr;
 }
 
-bool waits_for_disk(Thread& thread, DiskWait wait, DiskStage stage);
+bool waits_for_disk(Thread& thread, GuestDiskWait wait, DiskStage stage);
 bool go_on_at_disk(Thread& thread);
 inline bool still_waits_for_disk(Thread& thread) { return thread.call.disk_wait && go_on_at_disk(thread); }
 // Blocks, or gives EIO once the disk has failed the work.
@@ -42,7 +42,7 @@ SyscallResult block_or_fail(Thread& thread);
 bool waits_to_fetch(Thread& thread, File& file, int64_t offset, size_t count);
 inline bool waits_after_write(Thread& thread, File& file, int flags = 0) {
   OpenRegularFile* open = on_disk(file);
-  return open != nullptr && waits_for_disk(thread, DiskWait::after_write(*open, flags), kStored);
+  return open != nullptr && waits_for_disk(thread, GuestDiskWait::after_write(*open, flags), kStored);
 }
 // For mmap. Which pages a program touches cannot be seen, so it reads them all at once.
 bool waits_to_map(Thread& thread, int fd, uint64_t offset, uint64_t length);

@@ -32,7 +32,9 @@ class Queue final : public Node {
 
 class OpenQueue final : public NodeFile {
  public:
-  OpenQueue(std::shared_ptr<Node> node, int flags) : NodeFile(std::move(node), flags) { queue().changes.add(relay_); }
+  OpenQueue(std::shared_ptr<Node> node, int flags) : NodeFile(std::move(node), flags) {
+    queue().changes.add(wake_forwarder_);
+  }
 
   Queue& queue() { return static_cast<Queue&>(*node()); }
   [[nodiscard]] bool pollable() const override { return true; }
@@ -41,7 +43,7 @@ class OpenQueue final : public NodeFile {
   }
 
  private:
-  Relay relay_{waiters};
+  WakeForwarder wake_forwarder_{waiters};
 };
 
 Result<std::shared_ptr<File>> Queue::open(Process& /*process*/, int flags) {

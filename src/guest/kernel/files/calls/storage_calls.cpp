@@ -82,7 +82,7 @@ SyscallResult sys_fsync(Thread& thread, int fd) {
     return Errno{EINVAL};
   }
   hold_file(thread, fd);
-  return zero_unless(waits_for_disk(thread, DiskWait::for_sync(*node), kStored), thread);
+  return zero_unless(waits_for_disk(thread, GuestDiskWait::for_sync(*node), kStored), thread);
 }
 
 SyscallResult sys_sync(Thread& thread) {

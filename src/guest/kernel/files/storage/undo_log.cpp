@@ -21,7 +21,7 @@ void UndoLog::preserve(const Contents& file, uint64_t start, uint64_t end) {
 void UndoLog::save(const Contents& file, uint64_t start, uint64_t end) {
   if (start < end) {
     saved_bytes_.copy_from(file, start, saved_size_, end - start);
-    stretches_.emplace(start, Stretch{end, saved_size_});
+    stretches_.emplace(start, SavedRange{end, saved_size_});
     saved_size_ += end - start;
   }
 }

@@ -20,14 +20,14 @@ class UndoLog {
   void roll_back(Contents& file);
 
  private:
-  struct Stretch {
+  struct SavedRange {
     uint64_t end;
     uint64_t saved_at;
   };
 
   void save(const Contents& file, uint64_t start, uint64_t end);
 
-  std::map<uint64_t, Stretch> stretches_;  // By their start in the file. None overlap.
+  std::map<uint64_t, SavedRange> stretches_;  // By their start in the file. None overlap.
   Contents saved_bytes_;
   uint64_t saved_size_ = 0;
   uint64_t synced_size_;

@@ -21,7 +21,7 @@ std::string hardware_address(const Subject& about) {
   return format("%02x:%02x:%02x:%02x:%02x:%02x\n", bytes[0], bytes[1], bytes[2], bytes[3], bytes[4], bytes[5]);
 }
 
-template <Traffic IpLayer::*kDirection, uint64_t Traffic::*kUnit>
+template <InterfaceTraffic IpLayer::*kDirection, uint64_t InterfaceTraffic::*kUnit>
 std::string counter(const Subject& about) {
   return format("%lu\n", about.kernel.network().ip().*kDirection.*kUnit);
 }
@@ -46,18 +46,18 @@ constexpr TableEntry kTable[] = {
     {"class/net/eth0/mtu", "1500\n"},
     {"class/net/eth0/operstate", "up\n"},
     {"class/net/eth0/speed", link_speed},
-    {"class/net/eth0/statistics/rx_bytes", counter<&IpLayer::received, &Traffic::bytes>},
-    {"class/net/eth0/statistics/rx_packets", counter<&IpLayer::received, &Traffic::packets>},
-    {"class/net/eth0/statistics/tx_bytes", counter<&IpLayer::sent, &Traffic::bytes>},
-    {"class/net/eth0/statistics/tx_packets", counter<&IpLayer::sent, &Traffic::packets>},
+    {"class/net/eth0/statistics/rx_bytes", counter<&IpLayer::received, &InterfaceTraffic::bytes>},
+    {"class/net/eth0/statistics/rx_packets", counter<&IpLayer::received, &InterfaceTraffic::packets>},
+    {"class/net/eth0/statistics/tx_bytes", counter<&IpLayer::sent, &InterfaceTraffic::bytes>},
+    {"class/net/eth0/statistics/tx_packets", counter<&IpLayer::sent, &InterfaceTraffic::packets>},
     {"class/net/lo/address", "00:00:00:00:00:00\n"},
     {"class/net/lo/ifindex", "1\n"},
     {"class/net/lo/mtu", "65536\n"},
     {"class/net/lo/operstate", "unknown\n"},
-    {"class/net/lo/statistics/rx_bytes", counter<&IpLayer::looped, &Traffic::bytes>},
-    {"class/net/lo/statistics/rx_packets", counter<&IpLayer::looped, &Traffic::packets>},
-    {"class/net/lo/statistics/tx_bytes", counter<&IpLayer::looped, &Traffic::bytes>},
-    {"class/net/lo/statistics/tx_packets", counter<&IpLayer::looped, &Traffic::packets>},
+    {"class/net/lo/statistics/rx_bytes", counter<&IpLayer::looped, &InterfaceTraffic::bytes>},
+    {"class/net/lo/statistics/rx_packets", counter<&IpLayer::looped, &InterfaceTraffic::packets>},
+    {"class/net/lo/statistics/tx_bytes", counter<&IpLayer::looped, &InterfaceTraffic::bytes>},
+    {"class/net/lo/statistics/tx_packets", counter<&IpLayer::looped, &InterfaceTraffic::packets>},
     {"devices/system/clocksource/clocksource0/available_clocksource", "tsc\n"},
     {"devices/system/clocksource/clocksource0/current_clocksource", "tsc\n"},
     {"devices/system/cpu/cpu#/topology/core_cpus", mask_of_this_core},

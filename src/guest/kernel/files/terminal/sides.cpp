@@ -32,7 +32,7 @@ class Slave final : public TerminalFile {
  public:
   Slave(std::shared_ptr<Node> node, int flags, std::shared_ptr<Terminal> terminal)
       : TerminalFile(std::move(node), flags, std::move(terminal)) {
-    terminal_->slave_waiters.add(relay_);
+    terminal_->slave_waiters.add(wake_forwarder_);
     ++terminal_->open_slaves;
     terminal_->slave_closed = false;
   }
@@ -139,7 +139,7 @@ class Master final : public TerminalFile {
       : TerminalFile(std::move(node), flags, std::move(terminal)),
         slave_(std::move(slave)),
         folder_(std::move(folder)) {
-    terminal_->master_waiters.add(relay_);
+    terminal_->master_waiters.add(wake_forwarder_);
     folder_->set_entry(std::to_string(terminal_->number), slave_);
   }
 

@@ -21,7 +21,7 @@ class TerminalFile : public NodeFile {
   [[nodiscard]] virtual bool is_master() const = 0;
 
   std::shared_ptr<Terminal> terminal_;
-  Relay relay_{waiters};
+  WakeForwarder wake_forwarder_{waiters};
 
  private:
   SyscallResult change(Thread& thread, uint32_t request, uint64_t argument);

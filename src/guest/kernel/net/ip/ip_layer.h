@@ -13,7 +13,7 @@
 
 namespace simclock::kernel {
 
-struct Traffic {
+struct InterfaceTraffic {
   uint64_t packets = 0;
   uint64_t bytes = 0;
 
@@ -81,9 +81,9 @@ class IpLayer {
   [[nodiscard]] bool powered() const { return powered_; }
   void set_powered(bool powered) { powered_ = powered; }
 
-  Traffic looped;
-  Traffic received;
-  Traffic sent;
+  InterfaceTraffic looped;
+  InterfaceTraffic received;
+  InterfaceTraffic sent;
   ProtocolCounters counters;
 
  private:

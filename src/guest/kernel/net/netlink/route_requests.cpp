@@ -29,8 +29,8 @@ void add_link(Reply& reply, const IpLayer& ip, const Interface& interface) {
   reply.attribute(IFLA_MTU, bytes_of(interface.mtu));
   reply.attribute(IFLA_ADDRESS, interface.hardware_address);
   reply.attribute(IFLA_BROADCAST, broadcast);
-  const Traffic in = interface.is_loopback() ? ip.looped : ip.received;
-  const Traffic out = interface.is_loopback() ? ip.looped : ip.sent;
+  const InterfaceTraffic in = interface.is_loopback() ? ip.looped : ip.received;
+  const InterfaceTraffic out = interface.is_loopback() ? ip.looped : ip.sent;
   reply.attribute(IFLA_STATS64, bytes_of(rtnl_link_stats64{in.packets, out.packets, in.bytes, out.bytes}));
 }
 

@@ -1,0 +1,140 @@
+#include "cluster/coordinator/plan_source.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/compression.h"
+#include "base/error.h"
+#include "scenario/units.h"
+
+namespace simclock::cluster {
+namespace {
+
+// No program runs in less, so a run that is refused for this could not have worked.
+constexpr uint64_t kLeastBytesPerGuest = 500'000;
+
+void apply(const Measurements& measured, engine::PlanRequest& request) {
+  request.guest_load = measured.guest_load;
+  for (const auto& [host, speed] : measured.speed) {
+    request.hosts[host].speed = speed;
+  }
+}
+
+void leave_to_others(engine::HostOffer& offer, uint32_t taken) {
+  if (taken < offer.cores) {
+    offer.cores -= taken;
+  } else if (offer.cores > 0) {
+    // Well under its fair share, since workers that share cores also wait for each other's turns.
+    offer.speed = std::min(offer.speed, offer.cores / (2.0 * (offer.cores + taken)));
+  }
+}
+
+void check_memory(const scenario::Scenario& scenario, const std::map<uint32_t, uint64_t>& free_by_machine) {
+  uint64_t free = 0;
+  for (const auto& [machine, bytes] : free_by_machine) {
+    free += bytes;
+  }
+  if (const uint64_t needed = scenario.guests.size() * kLeastBytesPerGuest; free < needed) {
+    throw InputError(fmt::format("the hosts have {} of memory free, and {} guests need at least {}",
+                                 scenario::format_bytes(free), scenario.guests.size(), scenario::format_bytes(needed)));
+  }
+}
+
+}  // namespace
+
+void PlanSource::start_planner() {
+  planner_ = std::async(std::launch::async, [this] { return std::make_shared<const engine::Planner>(scenario_); });
+}
+
+void PlanSource::note_host(HostId host, const Facts& facts) {
+  const Capacity& capacity = facts.capacity;
+  const uint32_t machine = machines_.try_emplace(capacity.machine, machines_.size()).first->second;
+  memory_[machine] = std::max(memory_[machine], capacity.memory_bytes);
+  offers_.resize(std::max<size_t>(offers_.size(), host + 1));
+  offers_[host] = {.cores = capacity.cores,
+                   .machine = machine,
+                   .core_limit = settings_.core_limit,
+                   .core_time = core_times_.try_emplace(machine, facts.core_time.value_or(0s)).first->second,
+                   .round_trip_to_next = facts.round_trip.value_or(0s)};
+  if (facts.round_trip) {
+    round_trips_.insert(std::ranges::upper_bound(round_trips_, *facts.round_trip), *facts.round_trip);
+  }
+}
+
+engine::PlanRequest PlanSource::request(const Hosts& members) const {
+  engine::PlanRequest request{.hosts = offers_, .placement = settings_.placement};
+  const auto is_spare = [&](HostId host) { return std::ranges::count(settings_.spares, host) > 0; };
+  // Spares are numbered last.
+  const bool needs_spares =
+      !settings_.spares.empty() &&
+      std::distance(members.begin(), members.lower_bound(settings_.spares.front())) < settings_.spares.front();
+  std::map<uint32_t, uint64_t> usable_memory;
+  for (HostId host = 0; host < request.hosts.size(); ++host) {
+    engine::HostOffer& offer = request.hosts[host];
+    if (members.contains(host) && (needs_spares || !is_spare(host))) {
+      offer.memory_bytes = usable_memory[offer.machine] = memory_.at(offer.machine);
+    } else {
+      offer.cores = 0;
+    }
+  }
+  check_memory(scenario_, usable_memory);
+  if (!round_trips_.empty()) {
+    request.host_round_trip = std::max(request.host_round_trip, round_trips_[round_trips_.size() / 2]);
+  }
+  apply(measured_, request);
+  for (const auto& [host, cores] : taken_) {
+    leave_to_others(request.hosts[host], cores);
+  }
+  return request;
+}
+
+// Commands that start together choose the same hosts. Each host goes to the one that books it first, and the others
+// choose again.
+void PlanSource::book(const Hosts& members) {
+  constexpr int kMostRounds = 16;
+  for (const HostId host : members) {
+    booked_.try_emplace(host, 0);
+  }
+  std::erase_if(booked_, [&](const auto& booking) { return !members.contains(booking.first); });
+  taken_ = booker_->book(booked_);
+  for (int round = 0; round < kMostRounds; ++round) {
+    std::ranges::fill(std::views::values(booked_), 0);
+    for (const engine::WorkerSummary& worker : planner_.get()->sketch(request(members)).workers) {
+      booked_[worker.host] = std::min(booked_[worker.host] + 1, worker.host_cores);
+    }
+    const auto expected = std::exchange(taken_, booker_->book(booked_));
+    const auto was_beaten = [&](const auto& taken) {
+      return booked_[taken.first] > 0 && expected.contains(taken.first) && taken.second > expected.at(taken.first);
+    };
+    if (std::ranges::none_of(taken_, was_beaten)) {
+      taken_ = expected;
+      return;
+    }
+  }
+}
+
+void PlanSource::take_back_plan() {
+  if (booker_) {
+    taken_ = booker_->book(booked_ = booked_before_);
+  }
+}
+
+engine::Plan PlanSource::plan(const Hosts& members) {
+  if (booker_) {
+    booked_before_ = booked_;
+    book(members);
+  }
+  engine::Plan plan = planner_.get()->plan(request(members));
+  plan.details = compress(plan.details);
+  return plan;
+}
+
+engine::Plan PlanSource::sketch(const Hosts& members, const Measurements& measured) const {
+  engine::PlanRequest what_if = request(members);
+  apply(measured, what_if);
+  return planner_.get()->sketch(what_if);
+}
+
+}  // namespace simclock::cluster

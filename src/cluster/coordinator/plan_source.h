@@ -1,0 +1,57 @@
+#pragma once
+
+#include <future>
+#include <map>
+#include <memory>
+
+#include "cluster/coordinator/balancer.h"
+#include "cluster/coordinator/booker.h"
+#include "cluster/store/setup.h"
+#include "engine/planner.h"
+
+namespace simclock::cluster {
+
+// Tells the planner what is known of the hosts and the guests.
+class PlanSource {
+ public:
+  // `scenario` must outlive it.
+  PlanSource(const scenario::Scenario& scenario, RunSettings settings)
+      : scenario_(scenario), settings_(std::move(settings)) {}
+
+  // Starts to work out routes in the background. It must be called before a plan is asked for.
+  void start_planner();
+
+  // From now on, plans keep clear of other runs on these hosts, and book the cores that they use.
+  void share_hosts(const AddressBook& address_book) { booker_.emplace(address_book); }
+
+  void note_host(HostId host, const Facts& facts);
+  void note_measurements(Measurements measured) { measured_ = std::move(measured); }
+  // A small number that hosts on one machine share.
+  [[nodiscard]] uint32_t machine_of(HostId host) const { return offers_.at(host).machine; }
+
+  // Both throw InputError if the guests cannot fit.
+  [[nodiscard]] engine::PlanRequest request(const Hosts& members) const;
+  [[nodiscard]] engine::Plan plan(const Hosts& members);
+  // Books the cores of the plan before the last again.
+  void take_back_plan();
+  [[nodiscard]] engine::Plan sketch(const Hosts& members, const Measurements& measured) const;
+
+ private:
+  void book(const Hosts& members);
+
+  const scenario::Scenario& scenario_;
+  RunSettings settings_;
+  std::shared_future<std::shared_ptr<const engine::Planner>> planner_;
+  std::vector<engine::HostOffer> offers_;
+  std::map<uint64_t, uint32_t> machines_;
+  std::map<uint32_t, uint64_t> memory_;      // The most that each machine has had free, since our own guests take some.
+  std::map<uint32_t, Duration> core_times_;  // The first of each machine, for the same reason.
+  std::vector<Duration> round_trips_;        // In order.
+  Measurements measured_;
+  std::optional<Booker> booker_;
+  std::map<HostId, uint32_t> booked_;  // Cores that this run has.
+  std::map<HostId, uint32_t> booked_before_;
+  std::map<HostId, uint32_t> taken_;  // Cores that other runs have a better claim to.
+};
+
+}  // namespace simclock::cluster

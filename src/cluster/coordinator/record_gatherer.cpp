@@ -1,0 +1,241 @@
+#include "cluster/coordinator/record_gatherer.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/file_descriptor.h"
+#include "base/parallel.h"
+#include "cluster/protocol/election.h"
+#include "cluster/store/log_format.h"
+#include "records/store/guest_output.h"
+#include "records/store/tape_file.h"
+#include "scenario/units.h"
+
+namespace simclock::cluster {
+namespace {
+
+constexpr size_t kLogsAtOnce = 8;
+
+struct RepeatedDifferently : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Reads on from where the parser stands.
+void read_log(RemoteFiles& remote, HostId host, const StoredFile& log, LogParser& parser,
+              SightingComparison& host_files, const LogParser::OnSegment& on_segment, const std::stop_token& stop) {
+  const auto on_frame = [&](uint32_t worker, ByteView bytes) {
+    if (worker != kSightingsFrame) {
+      return on_segment(worker, bytes);
+    }
+    const LoggedSightings logged = decode_sightings(bytes);
+    host_files.add(logged.host, logged.sightings);
+  };
+  try {
+    const uint64_t from = parser.rewind();
+    remote.read(
+        host, {log.name, from, log.length - from}, [&](ByteView chunk) { parser.feed(chunk, on_frame); }, stop);
+  } catch (const NetworkError& error) {
+    throw LogUnavailable(error.what());
+  } catch (const records::DamagedRecords&) {
+    // Reported below, like a copy that is cut short.
+  }
+  if (parser.rewind() != log.length) {
+    throw LogUnavailable(describe_spoilt_copy(log.name));
+  }
+}
+
+// The later epochs went back to this instant.
+Instant final_before(const Ledger& ledger, const EpochLogs& epoch_logs) {
+  return &epoch_logs == &ledger.logs_by_epoch.back() ? ledger.checkpoint.at : std::next(&epoch_logs)->from;
+}
+
+}  // namespace
+
+bool is_repeatable(const scenario::Scenario& scenario) {
+  return std::ranges::none_of(scenario.guests, [](const auto& guest) { return !guest.cpu.repeats(); });
+}
+
+RecordGatherer::RecordGatherer(const std::filesystem::path& folder, const scenario::Scenario& scenario)
+    : folder_(folder),
+      scenario_(scenario),
+      repeatable_(is_repeatable(scenario)),
+      writer_(folder, scenario),
+      found_(writer_.manifest()),
+      origins_(folder),
+      blocks_(scenario),
+      shown_{.until = writer_.shown_until(), .totals = writer_.totals()} {}
+
+std::optional<std::string> RecordGatherer::conflict_with(const Ledger& ledger) const {
+  for (const auto& [id, tape] : found_.tapes) {
+    const auto epoch_logs = std::ranges::find(ledger.logs_by_epoch, id.epoch, &EpochLogs::epoch);
+    const bool is_listed = epoch_logs != ledger.logs_by_epoch.end() && !epoch_logs->logs.empty();
+    const bool is_another = is_listed && !origins_.agree_with(epoch_logs->epoch, epoch_logs->logs.front());
+    // What the hosts lack of a run that repeats can be recorded again.
+    const Instant common_until = is_listed && !is_another ? final_before(ledger, *epoch_logs) : tape.from;
+    if (is_another || (!repeatable_ && tape.until > common_until)) {
+      return fmt::format(
+          "the run has two histories: from {} on, {} has records that the hosts which answer did not go on from. Bring "
+          "back the hosts that have them, or name a new folder, with --run and either --cluster or a copy of agents/",
+          scenario::format_duration(common_until.time_since_epoch()), folder_.string());
+    }
+  }
+  return std::nullopt;
+}
+
+void RecordGatherer::fail_if(const std::optional<records::Divergence>& difference) const {
+  if (difference) {
+    throw RepeatedDifferently(fmt::format(
+        "guest {} repeated differently after a recovery: its {} in the {} from {} are not as recorded before; "
+        "something that it reads from its host has changed",
+        scenario_.guests.at(difference->guest).name, difference->what, scenario::format_duration(records::kInterval),
+        scenario::format_duration(difference->from.time_since_epoch())));
+  }
+}
+
+void RecordGatherer::remember_repeatable_tail(const Ledger& ledger) {
+  const auto unseen = std::ranges::find_if(ledger.logs_by_epoch, [this](const EpochLogs& epoch_logs) {
+    return std::ranges::none_of(found_.tapes, [&](const auto& tape) { return tape.first.epoch == epoch_logs.epoch; });
+  });
+  const Instant from = unseen == ledger.logs_by_epoch.end() ? ledger.checkpoint.at : unseen->from;
+  for (const auto& [id, tape] : found_.tapes) {
+    records::TapeFile(records::records_folder(folder_) / id.file_name())
+        .read_between(from, kNever, tape.bytes, [this](ByteView segment) { fail_if(found_blocks_.add(segment)); });
+  }
+}
+
+records::SegmentSummary RecordGatherer::take(records::TapeId tape, ByteView segment, Instant final_before) {
+  records::SegmentSummary summary = records::check_segment(segment);
+  const std::scoped_lock lock(mutex_);
+  fail_if(found_blocks_.compare(segment));
+  // In a run that does not repeat, what an epoch recorded is of another history once a later one has a checkpoint.
+  if (repeatable_ || tape.epoch >= checkpoints_epoch_) {
+    fail_if(blocks_.add(segment));
+  }
+  if (repeatable_ || summary.from < final_before) {
+    writer_.add(tape, segment);
+  } else {
+    withheld_.push_back({tape, summary.from, Bytes(segment.begin(), segment.end())});
+  }
+  return summary;
+}
+
+Gathered RecordGatherer::gather(const Gather& request, RemoteFiles& remote, const std::stop_token& stop) {
+  Gathered gathered{request.epoch, request.owner, request.log};
+  if (request.from == 0) {
+    const std::scoped_lock lock(mutex_);
+    origins_.note(request.epoch.number, request.log);
+  }
+  LogParser parser(request.from);
+  const auto on_segment = [&](uint32_t worker, ByteView segment) {
+    try {
+      gathered.segments.push_back({worker, take({request.epoch.number, worker}, segment, kStart)});
+    } catch (const RepeatedDifferently&) {
+      host_files_.await_difference();
+      throw;
+    }
+  };
+  read_log(remote, request.owner, request.log, parser, host_files_, on_segment, stop);
+  return gathered;
+}
+
+void RecordGatherer::read_old_log(const StoredFile& log, uint32_t epoch, Instant final_before, RemoteFiles& remote,
+                                  const Hosts& sources, const std::stop_token& stop) {
+  LogParser parser(0);
+  const auto on_segment = [&](uint32_t worker, ByteView segment) { take({epoch, worker}, segment, final_before); };
+  // Each copy may be damaged in a different place, so go round for as long as any of them gets further.
+  for (uint64_t before = -1; std::exchange(before, parser.rewind()) != parser.rewind();) {
+    for (const HostId source : sources) {
+      try {
+        return read_log(remote, source, log, parser, host_files_, on_segment, stop);
+      } catch (const LogUnavailable&) {
+        continue;
+      }
+    }
+  }
+  throw LogUnavailable(describe_lost_file(log.name));
+}
+
+void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_book, const Hosts& sources,
+                              const std::stop_token& stop) {
+  if (const auto conflict = conflict_with(ledger)) {
+    throw std::runtime_error(*conflict);
+  }
+  if (repeatable_) {
+    remember_repeatable_tail(ledger);
+  }
+  checkpoints_epoch_ = ledger.checkpoint.epoch.number;
+  blocks_.forget_before(ledger.checkpoint.at);
+  std::vector<RemoteFiles> remotes;
+  std::generate_n(std::back_inserter(remotes), kLogsAtOnce, [&] { return RemoteFiles(address_book); });
+  std::optional<LogUnavailable> lost;
+  for (const EpochLogs& epoch_logs : ledger.logs_by_epoch) {
+    if (!epoch_logs.logs.empty()) {
+      origins_.note(epoch_logs.epoch, epoch_logs.logs.front());
+    }
+    in_parallel(epoch_logs.logs.size(), remotes.size(), [&](size_t item, size_t thread) {
+      try {
+        read_old_log(epoch_logs.logs[item], epoch_logs.epoch, final_before(ledger, epoch_logs), remotes[thread],
+                     sources, stop);
+      } catch (const LogUnavailable& error) {
+        const std::scoped_lock lock(mutex_);
+        lost = error;
+      }
+    });
+  }
+  withheld_.clear();
+  if (lost) {
+    throw LogUnavailable(*lost);
+  }
+}
+
+Shown RecordGatherer::publish(const Ledger& ledger) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(withheld_, [&](const Withheld& each) {
+    const bool is_final = each.tape.epoch == ledger.checkpoint.epoch.number && each.from < ledger.checkpoint.at;
+    if (is_final) {
+      writer_.add(each.tape, each.segment);
+    }
+    return is_final || each.tape.epoch < ledger.version.epoch.number;
+  });
+  blocks_.forget_before(ledger.checkpoint.at);
+  found_blocks_.forget_before(ledger.checkpoint.at);
+  if (!ledger.outcome) {
+    shown_.until = writer_.publish(ledger.shown_until);
+  } else if (!finished_) {
+    writer_.finish(ledger.outcome->end, copy_sent_);
+    finished_ = true;
+    shown_.until = ledger.outcome->end;
+  }
+  shown_.saved_until = std::min(ledger.saved_until, shown_.until);
+  shown_.run_end = writer_.manifest().run_end;
+  shown_.totals = writer_.totals();
+  return shown_;
+}
+
+void RecordGatherer::close() {
+  const std::scoped_lock lock(mutex_);
+  writer_.close();
+}
+
+void RecordGatherer::add_unsaved_calls(GuestId guest, const std::vector<engine::TracedCall>& calls) {
+  const Instant shown_until = shown().until;
+  std::string text;
+  for (const engine::TracedCall& call : calls) {
+    text += call.at >= shown_until ? call.text : "";
+  }
+  if (!text.empty()) {
+    const auto path = records::guest_folder(folder_, scenario_.guests.at(guest).name) /
+                      records::name_of(guest::OutputStream::kStrace);
+    FileDescriptor::open(path, O_WRONLY | O_CREAT | O_APPEND)
+        .write_all(as_view("--- the guest is stuck; its last calls, which are not saved, follow ---\n" + text));
+  }
+}
+
+Shown RecordGatherer::shown() {
+  const std::scoped_lock lock(mutex_);
+  return shown_;
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <deque>
+#include <filesystem>
+#include <mutex>
+#include <stdexcept>
+
+#include "cluster/coordinator/sighting_comparison.h"
+#include "cluster/protocol/protocol_io.h"
+#include "cluster/results/tape_origins.h"
+#include "cluster/transport/address_book.h"
+#include "records/store/block_index.h"
+#include "records/store/results_writer.h"
+
+namespace simclock::cluster {
+
+// Whether a repeat of any stretch of the scenario must come out the same.
+bool is_repeatable(const scenario::Scenario& scenario);
+
+// A host cannot give a sound copy of a log.
+class LogUnavailable : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+struct Shown {
+  Instant until;
+  Instant saved_until;
+  Instant run_end = kNever;  // As far as is known.
+  records::Totals totals;
+};
+
+// Brings records from the hosts' logs into the results folder, and checks that what is repeated comes out as before
+// and that guests have met one version of their hosts' files.
+// Any thread may call it. A difference, like a failure of the folder's disk, throws std::runtime_error.
+class RecordGatherer {
+ public:
+  RecordGatherer(const std::filesystem::path& folder, const scenario::Scenario& scenario);
+
+  // Call it before the end is published, if guests may have left one of the scenario's large files.
+  void take_sent_files_from(records::CopySentFile copy_sent) { copy_sent_ = std::move(copy_sent); }
+
+  // Why the folder cannot take the records of this history, if it cannot: they would not go on from those that it has.
+  [[nodiscard]] std::optional<std::string> conflict_with(const Ledger& ledger) const;
+  // The highest that the folder had records of when it was opened.
+  [[nodiscard]] uint32_t last_epoch() const { return found_.tapes.empty() ? 0 : found_.tapes.rbegin()->first.epoch; }
+
+  // Both throw LogUnavailable; catch_up only after it has read all else.
+  Gathered gather(const Gather& request, RemoteFiles& remote, const std::stop_token& stop);
+  void catch_up(const Ledger& ledger, const AddressBook& address_book, const Hosts& sources,
+                const std::stop_token& stop);
+
+  // The ledger's logs must all have been read.
+  Shown publish(const Ledger& ledger);
+  // Call it last.
+  void close();
+  // After that, for a guest that failed the run by getting stuck: its strace would lack just the calls that say why.
+  void add_unsaved_calls(GuestId guest, const std::vector<engine::TracedCall>& calls);
+  [[nodiscard]] Shown shown();
+  [[nodiscard]] Fingerprints files_read() const { return host_files_.files_read(); }
+
+ private:
+  struct Withheld {
+    records::TapeId tape;
+    Instant from;
+    Bytes segment;
+  };
+
+  void remember_repeatable_tail(const Ledger& ledger);
+  void fail_if(const std::optional<records::Divergence>& difference) const;
+  records::SegmentSummary take(records::TapeId tape, ByteView segment, Instant final_before);
+  void read_old_log(const StoredFile& log, uint32_t epoch, Instant final_before, RemoteFiles& remote,
+                    const Hosts& sources, const std::stop_token& stop);
+
+  std::filesystem::path folder_;
+  const scenario::Scenario& scenario_;
+  bool repeatable_;
+  std::mutex mutex_;
+  records::ResultsWriter writer_;
+  records::CopySentFile copy_sent_;
+  records::RecordsManifest found_;  // What the folder held when it was opened.
+  TapeOrigins origins_;
+  records::BlockIndex blocks_;
+  SightingComparison host_files_;
+  // The folder may have records that the hosts' ledger lacks, and readers prefer them to their repeats.
+  records::BlockIndex found_blocks_;
+  // In a run that does not repeat, what follows the last checkpoint may yet be replaced.
+  std::deque<Withheld> withheld_;
+  Shown shown_;
+  uint32_t checkpoints_epoch_ = 0;
+  bool finished_ = false;
+};
+
+}  // namespace simclock::cluster

@@ -1,0 +1,277 @@
+#include "cluster/protocol/epoch_driver.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace simclock::cluster {
+namespace {
+
+// A ledger lists every member and every log, and goes to every member. So a longer one is sent less often.
+Duration commit_gap(const Ledger& ledger, const Policy& policy) {
+  constexpr Duration kForEachEntry = 5ms;
+  size_t entries = ledger.electorates.back().size();
+  for (const EpochLogs& epoch_logs : ledger.logs_by_epoch) {
+    entries += epoch_logs.logs.size();
+  }
+  return std::max(policy.commit_gap, std::min<Duration>(kForEachEntry * entries, policy.host_timeout / 2));
+}
+
+}  // namespace
+
+EpochDriver::EpochDriver(Team team, const Policy& policy, History inherited, engine::Plan plan, Holdings holdings,
+                         WallTime now)
+    : team_(std::move(team)),
+      policy_(policy),
+      plan_(std::move(plan)),
+      holdings_(std::move(holdings)),
+      watermark_(inherited.manifest, plan_.workers.size()),
+      patrol_(team_, policy.host_timeout, now) {
+  for (const engine::WorkerSummary& worker : plan_.workers) {
+    team_.runners.insert(worker.host);
+  }
+  // Nothing is shown before a commit, so the workers need not wait for this epoch's first.
+  restore_.send(team_, Obtain::Purpose::kRestore, holdings_.to_restore(team_, inherited.manifest, plan_, now));
+  start_when_restored(inherited, now);
+  propose_members(std::move(inherited), now);
+}
+
+void EpochDriver::propose_members(History inherited, WallTime now) {
+  Ledger& ledger = inherited.ledger;
+  Electorate members = team_.voters;
+  std::erase_if(members, [&](const auto& seat) { return !team_.members.contains(seat.first); });
+  std::erase_if(ledger.electorates, [&](const Electorate& last) {
+    return last.size() == members.size() &&
+           std::ranges::all_of(last, [&](const auto& seat) { return fills_seat(members, seat); });
+  });
+  ledger.ancestors.push_back(ledger.version);
+  ledger.electorates.push_back(members);
+  if (!ledger.outcome) {
+    std::erase_if(ledger.logs_by_epoch, [](const EpochLogs& epoch_logs) { return epoch_logs.logs.empty(); });
+    ledger.logs_by_epoch.push_back({team_.epoch.number, ledger.checkpoint.at, {}});
+  }
+  committer_.propose(std::move(inherited), now);
+}
+
+void EpochDriver::on_accepted(HostId host, const Accepted& answer) {
+  if (!committer_.on_accepted(host, answer)) {
+    return;
+  }
+  has_committed_ = true;
+  const Ledger& ledger = proposal().ledger;
+  team_.io.publish(ledger);
+  if (std::exchange(pruned_to_, ledger.checkpoint) != ledger.checkpoint) {
+    team_.send(team_.members, Prune{ledger.checkpoint});
+    if (round_ && ledger.checkpoint.epoch == team_.epoch) {
+      end_round(round_->cost(committer_.proposed_at()), committer_.proposed_at());
+    }
+  }
+}
+
+void EpochDriver::end_round(const CheckpointPace::Cost& cost, WallTime ended) {
+  pace_.note_cost(cost);
+  lacked_room_ = false;
+  round_.reset();
+  ++rounds_over_;
+  // However long checkpoints take, the run gets some time to itself between them.
+  next_checkpoint_ = std::max(round_began_ + pace_.interval(), ended + pace_.interval() / 2);
+}
+
+std::optional<EpochDriver::Loss> EpochDriver::on_obtained(HostId host, const Obtained& answer) {
+  patrol_.on_obtained(host, answer);
+  std::optional<HostId> owner = logs_.on_obtained(host, answer);
+  if (!owner && round_) {
+    owner = round_->on_obtained(host, answer);
+  }
+  if ((owner || restore_.take(host, answer) || repair_.take(host, answer)) && answer.missing) {
+    return Loss{*answer.missing, owner};
+  }
+  return std::nullopt;
+}
+
+void EpochDriver::on_held(HostId host, const Held& answer) {
+  if (pause_) {
+    pause_->on_held(host, answer);
+  }
+  if (round_) {
+    round_->on_held(host, answer);
+  }
+}
+
+void EpochDriver::on_checkpointed(HostId host, const Checkpointed& answer) {
+  if (round_) {
+    round_->on_checkpointed(host, answer);
+  }
+}
+
+void EpochDriver::on_gathered(const Gathered& gathered) {
+  logs_.on_gathered(gathered);
+  for (const WorkerSegment& segment : gathered.segments) {
+    watermark_.add(segment.worker, segment.summary);
+  }
+}
+
+void EpochDriver::advance(WallTime now, bool caught_up, const std::vector<Recovery>& recoveries) {
+  start_when_restored(proposal(), now);
+  logs_.advance(caught_up);
+  advance_pause(now);
+  advance_checkpoint(now);
+  advance_patrol(now);
+  if (!committer_.busy()) {
+    commit_news(now, recoveries);
+  }
+}
+
+Start EpochDriver::start_order(const engine::Plan& plan, const History& history) const {
+  Start start{plan, history.manifest.id, history.manifest.network_pieces, files_read_since(history.manifest),
+              team_.counted_sites};
+  for (const StoredFile& piece : history.manifest.pieces) {
+    if (engine::pack_at(piece.name)) {
+      start.packs.push_back(piece.name);
+    }
+  }
+  return start;
+}
+
+void EpochDriver::start_when_restored(const History& history, WallTime now) {
+  if (started_ || !restore_.done()) {
+    return;
+  }
+  started_ = true;
+  team_.send(team_.runners, start_order(plan_, history));
+  next_checkpoint_ = std::min(next_checkpoint_, now + pace_.first_interval(history.manifest.id.at > kStart));
+  repair_.send(team_, Obtain::Purpose::kKeep, holdings_.to_keep(team_, history, now));
+}
+
+Fingerprints EpochDriver::files_read_since(const CheckpointManifest& manifest) const {
+  Fingerprints files_read = manifest.files_read;
+  files_read.merge(team_.io.files_read());
+  return files_read;
+}
+
+// Workers wait for a silent host by themselves only if it has guests.
+void EpochDriver::advance_pause(WallTime now) {
+  const bool silence = std::ranges::any_of(team_.members, [&](HostId member) {
+    return !team_.runners.contains(member) && now - team_.roster.last_heard(member) > policy_.host_timeout / 5;
+  });
+  if (!pause_ && silence && started_ && outcomes_.empty() && (!round_ || round_->written())) {
+    pause_.emplace(team_, ++holds_);
+  }
+  if (pause_ && (pause_->latest() == kNever || (pause_->latest() && !silence))) {
+    pause_->end(std::nullopt);
+    pause_.reset();
+  }
+}
+
+void EpochDriver::advance_checkpoint(WallTime now) {
+  if (round_) {
+    round_->tick(now);
+  }
+  if (const auto host = round_ ? round_->lacks_room() : std::nullopt; host && round_) {
+    discarded_at_ = round_->id().at;
+    team_.send(team_.members, Discard{round_->id()});
+    team_.io.warn(fmt::format("a checkpoint did not fit on {}'s disk, so a fault or `resume` goes back to an older one",
+                              host_name(*host)));
+    end_round(round_->cost(now), now);
+    lacked_room_ = true;
+  }
+  if (round_ && round_->called_off()) {
+    round_.reset();
+    ++rounds_over_;
+  }
+  if (!round_ && !pause_ && started_ && has_committed_ && now >= next_checkpoint_ && outcomes_.empty() &&
+      !proposal().ledger.outcome) {
+    next_checkpoint_ = now + pace_.interval();
+    round_began_ = now;
+    const Instant committed = proposal().ledger.checkpoint.at;
+    round_.emplace(team_, watermark_, ++holds_, std::max(committed, discarded_at_), committed);
+  }
+}
+
+void EpochDriver::advance_patrol(WallTime now) {
+  if (repaired()) {
+    const bool logs_are_whole = watermark_.frontier() == kNever;
+    patrol_.advance(logs_are_whole, now, [&] {
+      History history = proposal();
+      if (!history.ledger.outcome) {
+        history.ledger.logs_by_epoch.back().logs = logs_.secured();
+      }
+      return logs_are_whole ? history.ledger.logs() : history.files();
+    });
+  }
+}
+
+std::optional<Outcome> EpochDriver::joint_outcome() const {
+  if (outcomes_.size() < team_.runners.size() || !patrol_.has_read_all()) {
+    return std::nullopt;
+  }
+  Outcome joint;
+  for (const auto& [host, outcome] : outcomes_) {
+    joint.end = outcome.end;
+    joint.failures.insert(joint.failures.end(), outcome.failures.begin(), outcome.failures.end());
+    joint.reports.insert(outcome.reports.begin(), outcome.reports.end());
+  }
+  return joint;
+}
+
+Instant EpochDriver::final_until(const Ledger& ledger, const CheckpointManifest& manifest) const {
+  if (ledger.outcome) {
+    return ledger.outcome->end;
+  }
+  if (!policy_.repeatable) {
+    // Whatever follows the checkpoint may yet come out differently.
+    return settled_until(manifest.id.at, manifest.unresolved);
+  }
+  return watermark_.frontier() == kNever ? ledger.shown_until : std::max(ledger.shown_until, watermark_.settled());
+}
+
+void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recoveries) {
+  const Ledger& last = proposal().ledger;
+  // Until the old files have two copies again, nothing new may rest on them, and none may be pruned.
+  std::optional<Outcome> outcome;
+  std::optional<CheckpointManifest> manifest;
+  if (repaired() && !last.outcome) {
+    outcome = joint_outcome();
+    if (outcome) {
+      manifest = CheckpointManifest{.id = {team_.epoch, kNever}};
+    } else if (round_) {
+      manifest = round_->manifest(proposal().manifest, plan_.workers.size());
+    }
+    if (manifest) {
+      manifest->files_read = files_read_since(proposal().manifest);
+    }
+  }
+  const bool urgent = last.electorates.size() > 1 || manifest;
+  if (!urgent && now < committer_.proposed_at() + commit_gap(last, policy_)) {
+    return;
+  }
+
+  Ledger next = last;
+  next.electorates = {last.electorates.back()};
+  next.recoveries = recoveries;
+  if (!last.outcome) {
+    next.logs_by_epoch.back().logs = logs_.secured();
+    next.outcome = std::move(outcome);
+  }
+  const CheckpointManifest& next_manifest = manifest ? *manifest : proposal().manifest;
+  next.checkpoint = next_manifest.id;
+  if (repaired()) {
+    next.shown_until = final_until(next, next_manifest);
+    next.saved_until = team_.keeps_two_copies() ? next.shown_until : next.saved_until;
+  }
+  // A commit with no news still shows whether every disk is there and answering.
+  const bool overdue = !complete() && now >= committer_.proposed_at() + policy_.host_timeout;
+  if (urgent || overdue || next.logs_by_epoch != last.logs_by_epoch || next.shown_until != last.shown_until ||
+      next.saved_until != last.saved_until) {
+    committer_.propose({std::move(next), next_manifest}, now);
+  }
+}
+
+bool EpochDriver::complete() const {
+  const Ledger& ledger = proposal().ledger;
+  return ledger.outcome && !committer_.busy() && patrol_.has_read_all() && ledger.electorates.size() == 1 &&
+         (!team_.keeps_two_copies() || ledger.saved_until == ledger.outcome->end);
+}
+
+}  // namespace simclock::cluster

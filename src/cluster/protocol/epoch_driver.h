@@ -1,0 +1,102 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/protocol/checkpoint_pace.h"
+#include "cluster/protocol/checkpoint_round.h"
+#include "cluster/protocol/committer.h"
+#include "cluster/protocol/holdings.h"
+#include "cluster/protocol/live_logs.h"
+#include "cluster/protocol/log_patrol.h"
+
+namespace simclock::cluster {
+
+// The coordinator's work in one epoch, from the election on: restore, run, make copies, take checkpoints, commit.
+// It only goes forward. Any fault but the loss of a host without guests ends it, and the leader starts another.
+class EpochDriver {
+ public:
+  // A file that a host could not find a sound copy of.
+  struct Loss {
+    std::string file;
+    // If the file is not in a ledger yet, the host whose disk failed it. Otherwise it is gone for good.
+    std::optional<HostId> owner;
+  };
+
+  // `plan` is empty if the history already has an outcome.
+  EpochDriver(Team team, const Policy& policy, History inherited, engine::Plan plan, Holdings holdings, WallTime now);
+  EpochDriver(const EpochDriver&) = delete;
+
+  void on_accepted(HostId host, const Accepted& answer);
+  std::optional<Loss> on_obtained(HostId host, const Obtained& answer);
+  void on_logged(HostId host, const Logged& notice) { logs_.on_logged(host, notice.log); }
+  void on_listed(HostId host, const Listed& answer, WallTime now);
+  void on_held(HostId host, const Held& answer);
+  void on_checkpointed(HostId host, const Checkpointed& answer);
+  void on_done(HostId host, const Done& notice) { outcomes_.emplace(host, notice.outcome); }
+  void on_gathered(const Gathered& gathered);
+
+  // Takes whatever steps are due. `caught_up`: the records of earlier coordinators have been read.
+  void advance(WallTime now, bool caught_up, const std::vector<Recovery>& recoveries);
+  // Whether the workers can go on as they are if this host is left out.
+  [[nodiscard]] bool can_dismiss(HostId host) const;
+  void dismiss(HostId host, WallTime now);
+  // Does nothing more if one is on its way.
+  void checkpoint_soon() { next_checkpoint_ = {}; }
+
+  [[nodiscard]] Start start_order(const engine::Plan& plan, const History& history) const;
+  [[nodiscard]] const Team& team() const { return team_; }
+  [[nodiscard]] bool depends_on(HostId host) const { return committer_.involves(host); }
+  [[nodiscard]] const History& proposal() const { return committer_.proposal(); }
+  [[nodiscard]] const Committer& committer() const { return committer_; }
+  [[nodiscard]] bool has_committed() const { return has_committed_; }
+  // Every file that it inherited has been checked, and is on as many members as it can be.
+  [[nodiscard]] bool repaired() const { return repair_.done() && logs_.recopied(); }
+  [[nodiscard]] bool running() const { return started_; }
+  [[nodiscard]] bool holding() const { return round_ && round_->holding(); }
+  [[nodiscard]] bool writing_checkpoint() const { return round_ && !round_->written(); }
+  // Checkpoints that were committed or called off.
+  [[nodiscard]] uint64_t rounds_over() const { return rounds_over_; }
+  // For the last of them.
+  [[nodiscard]] bool lacked_room() const { return lacked_room_; }
+  // The outcome is committed, and every record is on as many hosts as it can be.
+  [[nodiscard]] bool complete() const;
+
+ private:
+  void propose_members(History inherited, WallTime now);
+  void start_when_restored(const History& history, WallTime now);
+  [[nodiscard]] Fingerprints files_read_since(const CheckpointManifest& manifest) const;
+  void advance_pause(WallTime now);
+  void advance_patrol(WallTime now);
+  void advance_checkpoint(WallTime now);
+  void end_round(const CheckpointPace::Cost& cost, WallTime ended);
+  void commit_news(WallTime now, const std::vector<Recovery>& recoveries);
+  [[nodiscard]] std::optional<Outcome> joint_outcome() const;
+  [[nodiscard]] Instant final_until(const Ledger& ledger, const CheckpointManifest& manifest) const;
+
+  Team team_;
+  Policy policy_;
+  engine::Plan plan_;
+  Holdings holdings_;
+  Committer committer_{team_};
+  LiveLogs logs_{team_};
+  Watermark watermark_;
+  LogPatrol patrol_;
+  Delivery restore_;
+  Delivery repair_;
+  Hosts unlisted_;  // Those whose files the next repair has yet to hear of.
+  bool started_ = false;
+  bool has_committed_ = false;
+  std::optional<CheckpointId> pruned_to_;
+  CheckpointPace pace_{policy_.checkpoint_every};
+  WallTime next_checkpoint_ = WallTime::max();
+  uint64_t holds_ = 0;
+  std::optional<Standstill> pause_;
+  std::optional<CheckpointRound> round_;
+  WallTime round_began_;
+  uint64_t rounds_over_ = 0;
+  bool lacked_room_ = false;
+  Instant discarded_at_;  // Another at that instant would have the same name, and could be removed in its place.
+  std::map<HostId, Outcome> outcomes_;
+};
+
+}  // namespace simclock::cluster

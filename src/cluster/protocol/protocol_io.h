@@ -1,0 +1,79 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/protocol/messages.h"
+
+namespace simclock::cluster {
+
+// Part of a log of the current epoch, for the coordinator to read and compare with what it has read before.
+struct Gather {
+  Epoch epoch;
+  HostId owner = 0;
+  uint64_t from = 0;
+  StoredFile log;
+};
+
+struct WorkerSegment {
+  uint32_t worker = 0;
+  records::SegmentSummary summary;
+};
+
+struct Gathered {
+  Epoch epoch;
+  HostId owner = 0;
+  StoredFile log;
+  std::vector<WorkerSegment> segments;
+};
+
+struct Verdict {
+  enum class Kind : uint8_t {
+    kEnded,  // The ledger has the experiment's outcome.
+    kInterrupted,
+    kFailed,
+    kUnfit,       // A host cannot run it, and nothing was started.
+    kSuperseded,  // Another coordinator has the run now.
+  };
+  Kind kind = Kind::kFailed;
+  std::string reason;
+};
+
+// All that the protocol does to the outside. No call may call back into it.
+class ProtocolIo {
+ public:
+  virtual ~ProtocolIo() = default;
+
+  virtual void send(HostId host, const Order& order) = 0;
+  // Closes the connection, and leaves the host alone for `rest` before trying it again.
+  virtual void drop(HostId host, const std::string& cause, Duration rest) = 0;
+  // Throws InputError if the guests cannot fit.
+  virtual engine::Plan plan(const Hosts& members) = 0;
+  // The last plan will not be used after all, and the one before it stays.
+  virtual void take_back_plan() = 0;
+  // An epoch begins under that plan.
+  virtual void adopt(const Hosts& members, const engine::Plan& plan) = 0;
+  // Answered by Leader::on_gathered, unless a later epoch begins first.
+  virtual void gather(const Gather& request) = 0;
+  // Reads the records of earlier coordinators. Answered by Leader::on_caught_up.
+  virtual void catch_up(const Ledger& ledger) = 0;
+  // Checksums of the hosts' files that guests have been seen to read.
+  [[nodiscard]] virtual Fingerprints files_read() const = 0;
+  // The ledger is committed, so users may see it.
+  virtual void publish(const Ledger& ledger) = 0;
+  // For the user, and the summary. The same warning may come again.
+  virtual void warn(const std::string& warning) = 0;
+};
+
+struct Policy {
+  uint32_t coordinator = 0;
+  bool repeatable = true;
+  // The results folder knows records by their epoch's number, and may remember epochs that the hosts have forgotten.
+  uint32_t epochs_used = 0;
+  Duration checkpoint_every{};  // As for CheckpointPace.
+  Duration host_timeout = 5s;
+  // Each commit costs every host a sync.
+  Duration commit_gap = 100ms;
+};
+
+}  // namespace simclock::cluster

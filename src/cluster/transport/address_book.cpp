@@ -1,0 +1,44 @@
+#include "cluster/transport/address_book.h"
+
+#include "cluster/transport/wire.h"
+
+namespace simclock::cluster {
+
+std::unique_ptr<Channel> AddressBook::call(HostId host, decltype(Greeting::purpose) purpose,
+                                           const std::stop_token& stop) const {
+  if (host >= addresses.size() || addresses[host].host.empty()) {
+    throw NetworkError("it is not in the cluster file");
+  }
+  const Patience patience{host_timeout, stop};
+  auto channel = Channel::dial(addresses[host], key, patience);
+  say(*channel, Greeting{.run = run, .purpose = std::move(purpose), .patience = host_timeout}, patience);
+  return channel;
+}
+
+bool RemoteFiles::read(HostId host, const ReadRequest& request, const std::function<void(ByteView)>& on_chunk,
+                       const std::stop_token& stop) {
+  // A connection that is left in the middle of an answer is of no more use, so it is put back only at the end.
+  std::unique_ptr<Channel> channel = std::move(idle_[host]);
+  if (!channel) {
+    channel = address_book_.call(host, FileCall{}, stop);
+  }
+  break_when_cut_off(channel->descriptor(), address_book_.host_timeout);
+  const Patience patience{address_book_.host_timeout, stop};
+  say(*channel, request, patience);
+  uint64_t left = request.length;
+  while (left > 0) {
+    const ByteView chunk = channel->await_message(patience);
+    if (chunk.size() > left || stop.stop_requested()) {
+      throw NetworkError("the transfer was abandoned");
+    }
+    if (chunk.empty()) {
+      break;
+    }
+    on_chunk(chunk);
+    left -= chunk.size();
+  }
+  idle_[host] = std::move(channel);
+  return left == 0;
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "cluster/transport/channel.h"
+#include "cluster/transport/greeting.h"
+
+namespace simclock::cluster {
+
+// How to reach the hosts of one run.
+struct AddressBook {
+  Key key;
+  std::string run;
+  std::vector<HostAddress> addresses;
+  Duration host_timeout{};
+  bool is_local = false;  // The command started the agents itself.
+
+  // Connects and greets.
+  [[nodiscard]] std::unique_ptr<Channel> call(HostId host, decltype(Greeting::purpose) purpose,
+                                              const std::stop_token& stop) const;
+};
+
+// Reads from the hosts' folders for the run, and keeps its connections open. For one thread at a time.
+class RemoteFiles {
+ public:
+  explicit RemoteFiles(AddressBook address_book) : address_book_(std::move(address_book)) {}
+
+  // Returns false if the host lacks some of the bytes. Throws NetworkError if it cannot be reached.
+  bool read(HostId host, const ReadRequest& request, const std::function<void(ByteView)>& on_chunk,
+            const std::stop_token& stop);
+
+ private:
+  AddressBook address_book_;
+  std::map<HostId, std::unique_ptr<Channel>> idle_;
+};
+
+}  // namespace simclock::cluster

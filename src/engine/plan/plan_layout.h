@@ -1,0 +1,56 @@
+#pragma once
+
+// The part of a plan that only workers and relays read.
+//
+// Workers keep step in *shifted* time: an event at a port at true time t has shifted time t - offset. Guests have
+// offset 0. Offsets move each path's latency out of the hops inside a worker and into the hops between workers, where
+// it is lookahead. A port still sees its own events in true order, so results do not depend on the offsets.
+
+#include <vector>
+
+#include "base/fields.h"
+#include "network/guest_order.h"
+#include "network/packed_routes.h"
+
+namespace simclock::engine {
+
+using WorkerId = uint32_t;
+inline constexpr WorkerId kNoWorker = ~WorkerId{0};
+
+// A round runs the inbound ports, the guests, the outbound ports and the shared ports, in that order.
+enum class Stage : uint8_t {
+  kInbound,   // Everything after it leads to this worker's guests alone.
+  kOutbound,  // Everything before it comes from this worker's guests alone.
+  kShared,
+};
+
+struct PortPlace {
+  Duration offset{};
+  WorkerId worker = kNoWorker;
+  Stage stage = Stage::kShared;
+  SIMCLOCK_FIELDS(offset, worker, stage)
+};
+
+// The least shifted time that a packet takes from one worker to another; or, within a worker, back to its inbound
+// ports.
+struct Lookahead {
+  Duration from_guests = kForever;  // From guests and outbound ports, which run ahead to the window's next grid point.
+  Duration from_shared = kForever;
+  bool carries_packets = false;  // If not, it is only the time within which news must come.
+
+  [[nodiscard]] Duration least() const { return std::min(from_guests, from_shared); }
+  SIMCLOCK_FIELDS(from_guests, from_shared, carries_packets)
+};
+
+using Lookaheads = std::vector<std::vector<Lookahead>>;  // [from][to]
+
+struct PlanLayout {
+  network::GuestOrder order;
+  network::LinkStates link_states;
+  network::PackedRoutes routes;
+  std::vector<PortPlace> ports;
+  Lookaheads lookahead;
+  SIMCLOCK_FIELDS(order, link_states, routes, ports, lookahead)
+};
+
+}  // namespace simclock::engine

@@ -1,0 +1,292 @@
+#include "engine/worker/forwarder.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace simclock::engine {
+namespace {
+
+using network::OwnedTransit;
+using network::Transit;
+
+constexpr size_t kBatch = StageQueue::kMostDrawn;
+// What an inbound packet touches in its guest takes several grants to fetch.
+constexpr size_t kInboundLead = 4;
+constexpr size_t kPortsThatStayCached = 128;
+constexpr Duration kSoon = 200ns;
+
+// What becomes of a packet may hang on a pick, which is not known ahead of the horizon; or a later one may overtake it.
+bool must_land_on_time(const scenario::Scenario& scenario, const scenario::Guest& guest) {
+  return guest.access.reorder > 0 || std::ranges::any_of(guest.events, [&](const scenario::GuestEvent& event) {
+           return event.pick != scenario::kNoPick || (event.kind == scenario::GuestEvent::Kind::kSet &&
+                                                      scenario.changes[event.value].sets("access.reorder"));
+         });
+}
+
+}  // namespace
+
+Forwarder::Forwarder(const scenario::Scenario& scenario, const PlanLayout& layout, WorkerId worker,
+                     const events::Picks& picks, Exits& exits)
+    : scenario_(scenario),
+      layout_(layout),
+      exits_(exits),
+      numbering_(scenario),
+      history_(scenario),
+      partitions_(scenario, picks),
+      forwarding_table_(scenario, layout, worker),
+      is_own_guest_(scenario.guests.size()) {
+  for (const auto& [id, table_entry] : forwarding_table_.take_ports()) {
+    ports_.push_back({{scenario, history_, picks, id}, layout.ports[id].offset, table_entry, id});
+    ++port_counts_[static_cast<size_t>(table_entry.stage)];
+    if (table_entry.is_downlink) {
+      is_own_guest_[numbering_.guest_of(id)] = true;
+      if (must_land_on_time(scenario, scenario.guests[numbering_.guest_of(id)])) {
+        ports_.back().lands_on_time = 1;
+        ports_.back().table_entry.has_one_feeder = false;
+      }
+    }
+  }
+  troubles_.resize(ports_.size());
+}
+
+Forwarder::~Forwarder() {
+  for (const auto& queue : queues_) {
+    queue.for_each([](const Event& event) { network::FreeTransit{}(event.packet); });
+  }
+}
+
+void Forwarder::launch(GuestId source, GuestId destination, Instant sent, Instant departed, ByteView bytes) {
+  const network::PortId uplink = numbering_.uplink(source);
+  const uint32_t local = forwarding_table_.index_of(uplink);
+  OwnedTransit packet = network::make_transit({.at = sent,
+                                               .sent = sent,
+                                               .departed = departed,
+                                               .port = uplink,
+                                               .source = source,
+                                               .destination = layout_.order.ranks[destination],
+                                               .flow = network::flow_hash(bytes, scenario_.seed)},
+                                              bytes);
+  choose_routes(*packet, destination);
+  launched_.push_back({sent, packet.release(), local});
+  is_outbound_urgent_ = is_outbound_urgent_ || is_own_guest_[destination] || launched_.size() >= 2 * kBatch;
+}
+
+void Forwarder::choose_routes(Transit& packet, GuestId destination) const {
+  const network::StateId state = layout_.link_states.at(packet.sent);
+  if (!layout_.link_states.connects(state, packet.source, destination)) {
+    packet.fate = Fate::kNoRoute;
+    return;
+  }
+  packet.link_state = state;
+  if (partitions_.separate(packet.source, destination, packet.sent)) {
+    packet.fate = Fate::kPartition;
+  }
+}
+
+void Forwarder::set_off() {
+  for (size_t next = 0; next < launched_.size(); ++next) {
+    if (next % kBatch == 0 && !queue_of(Stage::kOutbound).is_crowded()) {
+      fetch_ways(Stage::kOutbound, std::span(launched_).subspan(next, std::min(kBatch, launched_.size() - next)));
+    }
+    OwnedTransit packet(launched_[next].packet);
+    const uint32_t uplink = launched_[next].local;
+    // Having no way to go counts before being lost on the uplink.
+    const Fate fate = packet->fate;
+    apply(ports_[uplink].port.carry(packet->sent, packet->departed), uplink, *packet);
+    packet->fate = fate == Fate::kDelivered ? packet->fate : fate;
+    if (const auto local = turn(uplink, *packet)) {
+      wait_at(*local, std::move(packet));
+    }
+  }
+  launched_.clear();
+}
+
+// It may wait long enough to leave the cache, and is often copied out again after its first hop.
+Instant Forwarder::enqueue(OwnedTransit packet) {
+  const PortPlace& place = layout_.ports[packet->port];
+  const Event event{.due = due_of(*packet),
+                    .packet = packet.get(),
+                    .local = forwarding_table_.index_of(packet->port),
+                    .came_from = packet->came_from,
+                    .bytes_to_fetch = static_cast<uint32_t>(packet.release()->with_bytes().size())};
+  queue_of(place.stage).push(event);
+  return event.due;
+}
+
+void Forwarder::wait_at(uint32_t local, OwnedTransit packet) {
+  const Instant due = packet->at - ports_[local].offset;
+  const network::PortId came_from = packet->came_from;
+  queue_of(ports_[local].table_entry.stage).push({due, packet.release(), local, came_from, sizeof(Transit)});
+}
+
+void Forwarder::land(uint32_t downlink, OwnedTransit packet) {
+  packet->came_from = packet->port;
+  const Instant due = packet->at;
+  queue_of(Stage::kInbound).push({due, packet.release(), downlink, ports_[downlink].id, sizeof(Transit)});
+}
+
+bool Forwarder::has_cold_ports(Stage stage) const {
+  return port_counts_[static_cast<size_t>(stage)] > kPortsThatStayCached;
+}
+
+void Forwarder::run_outbound(Instant until) {
+  set_off();
+  run_due(Stage::kOutbound, until, Instant::min());  // Their ways were fetched as they set off.
+  is_outbound_urgent_ = is_outbound_urgent_ && next_in(Stage::kOutbound) != kNever;
+}
+
+void Forwarder::run_due(Stage stage, Instant until, Instant draw_until) {
+  StageQueue& queue = queue_of(stage);
+  const size_t lead = stage == Stage::kInbound ? kInboundLead : 0;
+  for (;;) {
+    // A crowd keeps its ports warm, unless it is all the packets in a mesh.
+    if (queue.drawn() <= lead && (!queue.is_crowded() || (stage == Stage::kShared && has_cold_ports(stage)))) {
+      draw(stage, draw_until);
+    }
+    if (queue.next_due() >= until) {
+      return;
+    }
+    const Event event = queue.pop();
+    travel(event, std::min(until, queue.next_due()));
+  }
+}
+
+void Forwarder::draw(Stage stage, Instant until) {
+  const std::span<const Event> events = queue_of(stage).draw(until);
+  if (events.empty()) {
+    return;
+  }
+  fetch_ways(stage, events);
+  if (stage == Stage::kInbound) {
+    for (const Event& event : events) {
+      exits_.expect(event.due, *event.packet);
+    }
+  }
+}
+
+void Forwarder::fetch_way(const Transit& packet) const {
+  const LocalPort* port = &ports_[forwarding_table_.index_of(packet.port)];
+  while (!port->table_entry.is_downlink) {
+    port = &ports_[forwarding_table_.next(port->table_entry, packet).index];
+  }
+  prefetch(*port);
+}
+
+// One packet's ports can only be found one after another, so the packets take a step each in turn, and their cache
+// misses overlap.
+void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {
+  struct Walker {
+    const Transit* packet;
+    uint32_t local;
+    Instant at;
+  };
+  std::array<Walker, kBatch> walkers;
+  size_t walking = 0;
+  for (const Event& event : events) {
+    prefetch(ports_[event.local]);
+    walkers[walking++] = {event.packet, event.local, event.packet->at};
+  }
+  // In a mesh a packet waits at most of the shared ports where ways meet, and the rest of its way can wait too.
+  const auto stops = [&, soon = events.back().due + kSoon](const Walker& walker) {
+    const LocalPort& port = ports_[walker.local];
+    return port.table_entry.stage != stage || port.table_entry.is_downlink ||
+           (stage == Stage::kShared && !port.table_entry.has_one_feeder && walker.at - port.offset > soon);
+  };
+  while (walking > 1 && has_cold_ports(stage)) {
+    // Only in a mesh do the routers' rules differ too much to stay cached.
+    for (const Walker& walker : std::span(walkers).first(stage == Stage::kShared ? walking : 0)) {
+      if (!stops(walker)) {
+        forwarding_table_.prefetch_rule(ports_[walker.local].table_entry, *walker.packet);
+      }
+    }
+    for (const Walker walker : std::span(walkers).first(std::exchange(walking, 0))) {
+      if (stops(walker)) {
+        continue;
+      }
+      const LocalPort& port = ports_[walker.local];
+      if (const ForwardingTable::Hop hop = forwarding_table_.next(port.table_entry, *walker.packet); hop.is_exit) {
+        prefetch(forwarding_table_.exit(hop));
+      } else {
+        prefetch(ports_[hop.index]);
+        walkers[walking++] = {walker.packet, hop.index, walker.at + port.port.plain_latency()};
+      }
+    }
+  }
+}
+
+// Retiming leaves the hops of one stage only their serialisation apart, so a packet usually crosses them all before any
+// other is due, and never meets the heap. Nor need it wait at a port with one feeder, since a link never reorders.
+void Forwarder::travel(const Event& event, Instant until) {
+  OwnedTransit packet(event.packet);
+  if (packet->is_landing()) [[unlikely]] {
+    return exits_.to_guest(*packet);
+  }
+  const Stage stage = ports_[event.local].table_entry.stage;
+  const auto must_wait = [&](const LocalPort& port) {
+    return port.table_entry.stage != stage || (!port.table_entry.has_one_feeder && packet->at - port.offset >= until);
+  };
+  for (std::optional<uint32_t> local = event.local; local;) {
+    cross(*local, *packet);
+    if (ports_[*local].table_entry.is_downlink) {
+      return ports_[*local].lands_on_time && !packet->dropped() ? land(*local, std::move(packet))
+                                                                : exits_.to_guest(*packet);
+    }
+    local = turn(*local, *packet);
+    if (local && must_wait(ports_[*local])) {
+      wait_at(*local, std::move(packet));
+      return;
+    }
+  }
+}
+
+[[gnu::always_inline]] inline std::optional<uint32_t> Forwarder::turn(uint32_t local, Transit& packet) {
+  const ForwardingTable::Hop hop = forwarding_table_.next(ports_[local].table_entry, packet);
+  packet.came_from = packet.port;
+  if (hop.is_exit) {
+    const ForwardingTable::Exit& exit = forwarding_table_.exit(hop);
+    packet.port = exit.port;
+    exits_.to_worker(exit.worker, packet.at - exit.offset, packet);
+    return std::nullopt;
+  }
+  packet.port = ports_[hop.index].id;
+  return uint32_t{hop.index};
+}
+
+[[gnu::always_inline]] inline void Forwarder::cross(uint32_t local, Transit& packet) {
+  if (packet.dropped()) [[unlikely]] {
+    packet.at += history_.least_delay(packet.port);
+  } else {
+    apply(ports_[local].port.send(packet.at, packet.bytes(), history_, ports_[local].id), local, packet);
+  }
+}
+
+[[gnu::always_inline]] inline void Forwarder::apply(const network::Port::Outcome& outcome, uint32_t local,
+                                                    Transit& packet) {
+  LocalPort& port = ports_[local];
+  if (!port.is_touched || outcome.queued_bytes > 0 || outcome.fate != Fate::kDelivered) [[unlikely]] {
+    note_trouble(outcome, local, packet);
+  }
+  if (outcome.fate == Fate::kDelivered) [[likely]] {
+    packet.at = outcome.arrival;
+    if (outcome.arrives_twice) [[unlikely]] {
+      packet.arrives_twice = 1;
+    }
+    ++port.packets;
+    port.bytes += packet.size;
+  }
+}
+
+void Forwarder::note_trouble(network::Port::Outcome outcome, uint32_t local, Transit& packet) {
+  touch(ports_[local]);
+  if (outcome.queued_bytes > 0) {
+    troubles_[local].peak_queue_bytes = std::max(troubles_[local].peak_queue_bytes, outcome.queued_bytes);
+  }
+  if (outcome.fate != Fate::kDelivered) {
+    ++troubles_[local].drops;
+    packet.fate = outcome.fate;
+    packet.dropped_at = packet.port;
+    packet.at += history_.least_delay(packet.port);
+  }
+}
+
+}  // namespace simclock::engine

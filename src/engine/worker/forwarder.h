@@ -1,0 +1,132 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "base/prefetch.h"
+#include "engine/worker/forwarding_table.h"
+#include "engine/worker/stage_queue.h"
+#include "network/partitions.h"
+#include "network/port.h"
+#include "network/transit.h"
+#include "records/recorder.h"
+
+namespace simclock::engine {
+
+// What a checkpoint keeps of one worker's ports, and of the packets on their way to them.
+struct ForwarderState {
+  std::vector<network::PortState> ports;
+  std::vector<std::array<uint8_t, sizeof(records::PortSample)>> unsampled;
+  std::string packets;
+  SIMCLOCK_FIELDS(ports, unsampled, packets)
+};
+
+// One worker's part of the network: its ports, and the packets that are due at them, in shifted time.
+class Forwarder {
+ public:
+  class Exits {
+   public:
+    virtual void to_worker(WorkerId worker, Instant due, network::Transit& packet) = 0;
+    // A hint: to_guest will soon be called, in about this order.
+    virtual void expect(Instant due, network::Transit& packet) = 0;
+    // The packet has passed its destination's downlink, or was dropped. `packet.at` is its arrival.
+    virtual void to_guest(network::Transit& packet) = 0;
+
+   protected:
+    ~Exits() = default;
+  };
+
+  Forwarder(const scenario::Scenario& scenario, const PlanLayout& layout, WorkerId worker, const events::Picks& picks,
+            Exits& exits);
+  Forwarder(const Forwarder&) = delete;
+  Forwarder& operator=(const Forwarder&) = delete;
+  ~Forwarder();
+
+  // A packet leaves one of this worker's guests. It sets off with others, at the next call of run_outbound().
+  void launch(GuestId source, GuestId destination, Instant sent, Instant departed, ByteView bytes);
+  // Queues a packet for its next port, which is this worker's. Returns when it is due there.
+  Instant enqueue(network::OwnedTransit packet);
+
+  [[nodiscard]] Instant next_event() const {
+    return std::min({next_in(Stage::kInbound), next_in(Stage::kOutbound), next_in(Stage::kShared)});
+  }
+  [[nodiscard]] Instant next_in(Stage stage) const { return queues_[static_cast<size_t>(stage)].next_due(); }
+
+  // Other workers will send nothing more that is due before `known_until`.
+  void run_inbound(Instant until, Instant known_until) { run_due(Stage::kInbound, until, known_until); }
+  void run_outbound(Instant until);
+  void run_shared(Instant until) { run_due(Stage::kShared, until, until); }
+  // Packets cost less in batches, so the outbound stage may lag: but not with one for this worker's own guests.
+  [[nodiscard]] bool is_outbound_urgent() const { return is_outbound_urgent_; }
+
+  // Brings the ports that a packet has yet to cross into the cache. It must be queued for an inbound one.
+  void fetch_way(const network::Transit& packet) const;
+
+  // Quiet ports are passed over unless `all`, and their counts carry on.
+  void sample_ports(records::Recorder& recorder, bool all);
+
+  // At shifted time `at`. Packets that overtook the checkpoint are left out.
+  [[nodiscard]] ForwarderState save(Instant at);
+  // Takes this worker's share of what a worker of any plan saved. Returns when the first of all its packets is due.
+  Instant restore(const ForwarderState& state);
+
+ private:
+  // All that a hop reads and writes, in one cache line.
+  struct alignas(kCacheLine) LocalPort {
+    network::Port port;
+    Duration offset;
+    ForwardingTable::ForwardingEntry table_entry;
+    network::PortId id = 0;
+    uint32_t is_touched : 1 = 0;
+    uint32_t lands_on_time : 1 = 0;  // A downlink whose packets reach the guest only once they are due there.
+    uint32_t packets : 30 = 0;       // Since its last sample, like `bytes`.
+    uint64_t bytes = 0;
+  };
+  static_assert(sizeof(LocalPort) == kCacheLine);
+  struct Trouble {
+    uint32_t drops = 0;
+    uint32_t peak_queue_bytes = 0;
+  };
+  using Event = PortEvent;
+
+  StageQueue& queue_of(Stage stage) { return queues_[static_cast<size_t>(stage)]; }
+
+  [[nodiscard]] Instant due_of(const network::Transit& packet) const {
+    return packet.is_landing() ? packet.at : packet.at - layout_.ports[packet.port].offset;
+  }
+  void land(uint32_t downlink, network::OwnedTransit packet);
+  [[nodiscard]] bool has_cold_ports(Stage stage) const;
+  void choose_routes(network::Transit& packet, GuestId destination) const;
+  void set_off();
+  void run_due(Stage stage, Instant until, Instant draw_until);
+  void draw(Stage stage, Instant until);
+  void fetch_ways(Stage stage, std::span<const Event> events) const;
+  void travel(const Event& event, Instant until);
+  // Moves a packet on from the port that it has crossed. Returns the next, unless that is another worker's.
+  std::optional<uint32_t> turn(uint32_t local, network::Transit& packet);
+  void wait_at(uint32_t local, network::OwnedTransit packet);
+  void cross(uint32_t local, network::Transit& packet);
+  void apply(const network::Port::Outcome& outcome, uint32_t local, network::Transit& packet);
+  void note_trouble(network::Port::Outcome outcome, uint32_t local, network::Transit& packet);
+  void touch(LocalPort& port);
+  [[nodiscard]] records::PortSample sample_of(uint32_t local) const;
+
+  const scenario::Scenario& scenario_;
+  const PlanLayout& layout_;
+  Exits& exits_;
+  network::PortNumbering numbering_;
+  network::LinkHistory history_;
+  network::Partitions partitions_;
+  ForwardingTable forwarding_table_;
+  std::vector<bool> is_own_guest_;
+  std::vector<LocalPort> ports_;
+  std::vector<Trouble> troubles_;
+  std::vector<network::PortId> touched_;  // Since the last sampling, so that idle ports cost it nothing.
+  std::vector<Event> launched_;           // At their uplinks.
+  std::array<StageQueue, 3> queues_;      // By stage.
+  std::array<size_t, 3> port_counts_{};
+  bool is_outbound_urgent_ = false;
+};
+
+}  // namespace simclock::engine

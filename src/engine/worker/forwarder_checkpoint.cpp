@@ -1,0 +1,58 @@
+// Forwarder's part that saves and restores its ports and packets.
+
+#include <algorithm>
+#include <bit>
+
+#include "engine/worker/forwarder.h"
+
+namespace simclock::engine {
+
+ForwarderState Forwarder::save(Instant at) {
+  ForwarderState state;
+  for (uint32_t local = 0; local < ports_.size(); ++local) {
+    if (ports_[local].port.worth_saving(at + ports_[local].offset)) {
+      state.ports.push_back(ports_[local].port.save(ports_[local].id));
+    }
+    if (const records::PortSample sample = sample_of(local); sample.packets > 0) {
+      state.unsampled.push_back(std::bit_cast<decltype(state.unsampled)::value_type>(sample));
+    }
+  }
+  for (const auto& queue : queues_) {
+    queue.for_each([&](const Event& event) {
+      if (!event.packet->overtook_checkpoint) {
+        state.packets += as_text(event.packet->with_bytes());
+      }
+      event.packet->overtook_checkpoint = false;
+    });
+  }
+  return state;
+}
+
+Instant Forwarder::restore(const ForwarderState& state) {
+  for (const network::PortState& port : state.ports) {
+    if (const uint32_t local = forwarding_table_.index_of(port.id); local != ForwardingTable::kElsewhere) {
+      ports_[local].port.restore(port, history_);
+    }
+  }
+  for (const auto& bytes : state.unsampled) {
+    const auto sample = std::bit_cast<records::PortSample>(bytes);
+    if (const uint32_t local = forwarding_table_.index_of(sample.port); local != ForwardingTable::kElsewhere) {
+      touch(ports_[local]);
+      ports_[local].packets = sample.packets;
+      ports_[local].bytes = sample.bytes;
+      troubles_[local] = {sample.drops, sample.peak_queue_bytes};
+    }
+  }
+  Instant first_due = kNever;
+  for (ByteView rest = as_view(state.packets); !rest.empty(); rest = rest.subspan(network::first_transit_size(rest))) {
+    const auto header = load<network::Transit>(rest.data());
+    first_due = std::min(first_due, due_of(header));
+    if (const uint32_t local = forwarding_table_.index_of(header.port); local != ForwardingTable::kElsewhere) {
+      ports_[local].table_entry.has_one_feeder = false;  // The checkpoint is a second.
+      enqueue(network::copy_first_transit(rest));
+    }
+  }
+  return first_due;
+}
+
+}  // namespace simclock::engine

@@ -1,0 +1,228 @@
+#include "engine/worker/forwarding_table.h"
+
+#include <algorithm>
+#include <limits>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <unordered_map>
+#include <utility>
+
+namespace simclock::engine {
+namespace {
+
+using network::PortId;
+using network::RouteTable;
+using scenario::RouterId;
+
+constexpr size_t kRulesWorthAnIndex = 8;
+constexpr size_t kMostGrowthForAnIndex = 8;
+
+// Appends each distinct row of items once.
+template <class T>
+class Rows {
+ public:
+  explicit Rows(std::vector<T>& items) : items_(items) {}
+
+  uint32_t start_of(const std::vector<T>& row) {
+    static_assert(std::has_unique_object_representations_v<T>);
+    const std::string bytes(reinterpret_cast<const char*>(row.data()), row.size() * sizeof(T));
+    const auto [found, is_new] = starts_.try_emplace(bytes, items_.size());
+    if (is_new) {
+      items_.insert(items_.end(), row.begin(), row.end());
+    }
+    return found->second;
+  }
+
+ private:
+  std::vector<T>& items_;
+  std::unordered_map<std::string, uint32_t> starts_;
+};
+
+// By router: whether one of the worker's ports leads to it.
+std::vector<bool> routers_after(const scenario::Scenario& scenario, const PlanLayout& layout, WorkerId worker) {
+  const network::PortNumbering numbering(scenario);
+  std::vector<bool> routers(scenario.network.routers.size());
+  for (PortId id = 0; id < layout.ports.size(); ++id) {
+    if (layout.ports[id].worker == worker && !numbering.is_downlink(id)) {
+      routers[numbering.far_router(id)] = true;
+    }
+  }
+  return routers;
+}
+
+}  // namespace
+
+class ForwardingTable::Compiler {
+ public:
+  Compiler(const scenario::Scenario& scenario, const PlanLayout& layout, WorkerId worker, ForwardingTable& out)
+      : numbering_(scenario),
+        layout_(layout),
+        routes_(layout.routes.unpack(routers_after(scenario, layout, worker))),
+        out_(out),
+        versions_(out.versions_),
+        rules_(out.rules_),
+        rule_numbers_(out.rule_numbers_),
+        lists_(out.lists_),
+        exit_indexes_(layout.ports.size(), kElsewhere) {}
+
+  void compile(WorkerId worker) {
+    number_ports(worker);
+    const std::vector<uint32_t> inputs = count_inputs();
+    std::unordered_map<RouterId, ForwardingEntry> by_router;
+    for (const PortId id : ids_) {
+      ForwardingEntry table_entry{.is_downlink = true};
+      if (!numbering_.is_downlink(id)) {
+        const auto [found, is_new] = by_router.try_emplace(numbering_.far_router(id));
+        table_entry = is_new ? found->second = compile_router(found->first) : found->second;
+      }
+      table_entry.stage = layout_.ports[id].stage;
+      // No route goes back over the link that it came by.
+      table_entry.has_one_feeder = !numbering_.is_access(id) && inputs[owner_of(id)] - (is_used(id ^ 1) ? 1 : 0) == 1;
+      if (const std::optional<uint32_t> next = only_way_after(id)) {
+        table_entry.has_one_way = true;
+        table_entry.first_port = *next;
+      }
+      out_.ports_.emplace_back(id, table_entry);
+    }
+  }
+
+ private:
+  // An uplink counts as its router's, next to the downlink.
+  [[nodiscard]] RouterId owner_of(PortId port) const { return numbering_.far_router(port ^ 1); }
+
+  [[nodiscard]] bool is_used(PortId port) const { return layout_.ports[port].worker != kNoWorker; }
+
+  // By router: the ports of any worker that lead to it.
+  [[nodiscard]] std::vector<uint32_t> count_inputs() const {
+    std::vector<uint32_t> inputs(routes_.router_count());
+    for (PortId id = 0; id < layout_.ports.size(); ++id) {
+      if (is_used(id) && !numbering_.is_downlink(id)) {
+        ++inputs[numbering_.far_router(id)];
+      }
+    }
+    return inputs;
+  }
+
+  // A router's equal ports mostly share a stage, and so come to stand in a row.
+  void number_ports(WorkerId worker) {
+    for (PortId id = 0; id < layout_.ports.size(); ++id) {
+      if (layout_.ports[id].worker == worker) {
+        ids_.push_back(id);
+      }
+    }
+    std::ranges::sort(ids_, {}, [&](PortId id) {
+      return std::tuple{owner_of(id), numbering_.is_access(id), layout_.ports[id].stage, id};
+    });
+    out_.indexes_.assign(layout_.ports.size(), kElsewhere);
+    for (uint32_t index = 0; index < ids_.size(); ++index) {
+      out_.indexes_[ids_[index]] = index;
+    }
+  }
+
+  [[nodiscard]] std::optional<uint32_t> only_way_after(PortId port) const {
+    if (numbering_.is_downlink(port)) {
+      return std::nullopt;
+    }
+    std::optional<PortId> way;
+    for (const RouteTable::Version& version : routes_.versions(numbering_.far_router(port))) {
+      for (const RouteTable::Entry& entry : version.entries) {
+        for (const PortId next : routes_.ports(entry)) {
+          if (next != (port ^ 1) && std::exchange(way, next).value_or(next) != next) {
+            return std::nullopt;
+          }
+        }
+      }
+    }
+    return way && out_.indexes_[*way] != kElsewhere ? std::optional{out_.indexes_[*way]} : std::nullopt;
+  }
+
+  ForwardingEntry compile_router(RouterId router) {
+    const auto row = std::ranges::lower_bound(ids_, router, {}, [&](PortId id) { return owner_of(id); });
+    ForwardingEntry table_entry{router, static_cast<uint32_t>(row - ids_.begin()),
+                                static_cast<uint32_t>(out_.exits_.size())};
+    std::vector<Version> versions;
+    for (const RouteTable::Version& version : routes_.versions(router)) {
+      std::vector<Rule> rules;
+      for (const RouteTable::Entry& entry : version.entries) {
+        rules.push_back(rule_for(entry.first, routes_.ports(entry), table_entry));
+      }
+      versions.push_back(version_of(version.first, rules));
+    }
+    versions.front().count = versions.size();
+    table_entry.first_version = versions_.start_of(versions);
+    return table_entry;
+  }
+
+  Version version_of(network::StateId first, const std::vector<Rule>& rules) {
+    const size_t guests = layout_.order.guests.size();
+    if (rules.size() >= kRulesWorthAnIndex && guests <= kMostGrowthForAnIndex * rules.size() * sizeof(Rule)) {
+      if (const std::optional<Version> indexed = indexed_version_of(first, rules)) {
+        return *indexed;
+      }
+    }
+    return {first, rules_.start_of(rules), static_cast<uint32_t>(rules.size())};
+  }
+
+  // None if a byte cannot number the distinct rules. They are put in order, so that many routers have the same.
+  std::optional<Version> indexed_version_of(network::StateId first, const std::vector<Rule>& rules) {
+    const auto way = [](const Rule& rule) {
+      return std::tuple<uint32_t, uint32_t, uint32_t, uint32_t>{rule.hop.index, rule.hop.is_exit, rule.count,
+                                                                rule.is_listed};
+    };
+    std::vector<Rule> distinct = rules;
+    std::ranges::for_each(distinct, [](Rule& rule) { rule.first = 0; });
+    std::ranges::sort(distinct, {}, way);
+    const auto same = [&](const Rule& a, const Rule& b) { return way(a) == way(b); };
+    distinct.erase(std::unique(distinct.begin(), distinct.end(), same), distinct.end());
+    if (distinct.size() > std::numeric_limits<uint8_t>::max()) {
+      return std::nullopt;
+    }
+    std::vector<uint8_t> numbers;
+    for (size_t at = 0; at < rules.size(); ++at) {
+      const size_t end = at + 1 < rules.size() ? rules[at + 1].first : layout_.order.guests.size();
+      numbers.resize(end, std::ranges::lower_bound(distinct, way(rules[at]), {}, way) - distinct.begin());
+    }
+    return Version{first, rules_.start_of(distinct), rule_numbers_.start_of(numbers), 0, true};
+  }
+
+  Rule rule_for(network::Rank first, std::span<const PortId> ports, const ForwardingEntry& table_entry) {
+    hops_.clear();
+    for (const PortId port : ports) {
+      hops_.push_back(hop_to(port, table_entry));
+    }
+    const auto apart = [](Hop a, Hop b) { return b != Hop{a.index + 1U, a.is_exit}; };
+    const bool is_listed = std::ranges::adjacent_find(hops_, apart) != hops_.end();
+    return {first, is_listed ? Hop{lists_.start_of(hops_)} : hops_.front(), static_cast<uint32_t>(hops_.size()),
+            is_listed};
+  }
+
+  Hop hop_to(PortId port, const ForwardingEntry& table_entry) {
+    if (out_.indexes_[port] != kElsewhere) {
+      return {out_.indexes_[port] - table_entry.first_port, false};
+    }
+    if (exit_indexes_[port] == kElsewhere) {
+      exit_indexes_[port] = out_.exits_.size();
+      out_.exits_.push_back({layout_.ports[port].offset, port, layout_.ports[port].worker});
+    }
+    return {exit_indexes_[port] - table_entry.first_exit, true};
+  }
+
+  network::PortNumbering numbering_;
+  const PlanLayout& layout_;
+  RouteTable routes_;
+  ForwardingTable& out_;
+  Rows<Version> versions_;
+  Rows<Rule> rules_;
+  Rows<uint8_t> rule_numbers_;
+  Rows<Hop> lists_;
+  std::vector<PortId> ids_;
+  std::vector<uint32_t> exit_indexes_;  // By port.
+  std::vector<Hop> hops_;
+};
+
+ForwardingTable::ForwardingTable(const scenario::Scenario& scenario, const PlanLayout& layout, WorkerId worker) {
+  Compiler(scenario, layout, worker, *this).compile(worker);
+}
+
+}  // namespace simclock::engine

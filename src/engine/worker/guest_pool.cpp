@@ -1,0 +1,192 @@
+#include "engine/worker/guest_pool.h"
+
+#include <netinet/ip.h>
+
+#include <numeric>
+#include <utility>
+
+#include "base/coarse_clock.h"
+#include "base/error.h"
+#include "base/prefetch.h"
+
+namespace simclock::engine {
+
+News news_from(std::span<const GuestStatus> statuses) {
+  News news{.settled = kStart};
+  for (const GuestStatus& status : statuses) {
+    news = {std::max(news.settled, status.settled), std::min(news.failed, status.failed)};
+  }
+  return news;
+}
+
+GuestPool::GuestPool(const guest::World& world, const PlanLayout& layout, WorkerId worker, size_t guest_count,
+                     Exchange& exchange, const events::Picks& picks, Forwarder& forwarder, records::Recorder& recorder)
+    : world_(world),
+      layout_(layout),
+      worker_(worker),
+      exchange_(exchange),
+      desk_(exchange.desk(exchange.local_index_of(worker))),
+      picks_(picks),
+      forwarder_(forwarder),
+      recorder_(recorder),
+      grid_(world.scenario().window),
+      records_grants_(world.scenario().trace == scenario::TraceLevel::kFull),
+      creep_watches_(guest_count),
+      local_by_rank_(layout.order.guests.size()),
+      outages_(guest_count),
+      watcher_(world.scenario()),
+      picks_to_come_(world.scenario().picks.size()),
+      wakeups_(guest_count) {
+  std::iota(picks_to_come_.begin(), picks_to_come_.end(), 0);
+  std::ranges::sort(picks_to_come_, std::greater{},
+                    [&](scenario::PickId pick) { return world.scenario().picks[pick].at; });
+}
+
+void GuestPool::add(GuestStatus status, std::unique_ptr<guest::Guest> guest) {
+  running_ = members_.size();
+  local_by_rank_[layout_.order.ranks[status.guest]] = running_;
+  Desk::add_to(desk_.packets_sent, status.packets_sent);
+  members_.push_back(
+      {std::move(guest), status.packets_sent, status.guest, !world_.scenario().guests[status.guest].events.empty()});
+  statuses_.push_back(std::move(status));
+  wakeups_.set(running_, members_.back().guest->run(kStart, *this).next_wakeup);
+}
+
+std::vector<GuestStatus> GuestPool::statuses() const {
+  std::vector<GuestStatus> statuses = statuses_;
+  for (size_t local = 0; local < statuses.size(); ++local) {
+    statuses[local].packets_sent = members_[local].packets_sent;
+  }
+  return statuses;
+}
+
+void GuestPool::expect(Instant due, network::Transit& packet) {
+  prefetcher_.expect(*members_[local_by_rank_[packet.destination]].guest, due, packet.bytes());
+}
+
+void GuestPool::warm_for(network::Transit& packet) {
+  members_[local_by_rank_[packet.destination]].guest->warm_up_fully(packet.bytes());
+}
+
+bool GuestPool::warm_next_to_wake(Instant soon) {
+  for (const WakeQueue::Entry& next : {wakeups_.first(), wakeups_.first_but(wakeups_.first().guest)}) {
+    if (next.at < soon && std::exchange(members_[next.guest].warmed_for, next.at) != next.at) {
+      members_[next.guest].guest->warm_up_fully({});
+      return true;
+    }
+  }
+  return false;
+}
+
+void GuestPool::tell_the_picked(Instant horizon) {
+  for (; !picks_to_come_.empty(); picks_to_come_.pop_back()) {
+    next_pick_at_ = world_.scenario().picks[picks_to_come_.back()].at;
+    if (next_pick_at_ >= horizon) {
+      return;
+    }
+    if (const auto picked = picks_.guest_of(picks_to_come_.back())) {
+      if (const auto member = std::ranges::find(members_, *picked, &Member::id); member != members_.end()) {
+        member->guest->note_picked(picks_to_come_.back());
+      }
+    }
+  }
+  next_pick_at_ = Instant::max();
+}
+
+void GuestPool::grant(uint32_t local, Instant horizon) {
+  running_ = local;
+  recorder_.prefetch_guest(local);
+  prefetcher_.advance(horizon);
+  heard_at_ = coarse_wall_time();
+  desk_.running.store(members_[local].id, std::memory_order_relaxed);
+  const guest::GrantResult result = members_[local].guest->run(horizon, *this);
+  desk_.running.store(Desk::kNoGuest, std::memory_order_relaxed);
+  Desk::add_to(desk_.grants, 1);
+  ensure(result.latest_read <= horizon && result.next_wakeup >= horizon, "a guest did not stop at its horizon");
+  wakeups_.set(local, std::min(result.next_wakeup, kNever));
+  if (records_grants_) {
+    recorder_.grant(local, horizon, result.latest_read);
+  }
+}
+
+void GuestPool::receive(network::Transit& packet) {
+  const uint32_t local = local_by_rank_[packet.destination];
+  records::PacketRecord record{.source = packet.source,
+                               .fate = packet.fate,
+                               .sent = packet.sent,
+                               .dropped_at = packet.dropped_at,
+                               .bytes = packet.bytes()};
+  if (members_[local].has_events && !packet.dropped()) [[unlikely]] {
+    const scenario::Scenario& scenario = world_.scenario();
+    const Instant due = grid_.point_from(packet.at);
+    record.fate = statuses_[local].reception.admit(outages_[local].at(due, scenario, members_[local].id, picks_),
+                                                   kStart + scenario.duration, due);
+  }
+  if (record.fate == Fate::kDelivered) {
+    const Instant due = grid_.point_from(packet.at);
+    record.arrival = packet.at;
+    record.delivered = members_[local].guest->deliver(due, packet.bytes());
+    if (packet.arrives_twice != 0) [[unlikely]] {
+      members_[local].guest->deliver(due, packet.bytes());
+    }
+    ensure(record.delivered == due, "a guest's clock had passed a packet's arrival");
+    if (due < wakeups_.at(local)) {
+      wakeups_.set(local, due);
+    }
+  }
+  recorder_.packet(local, record);
+}
+
+void GuestPool::transmit(Instant sent, Instant departed, ByteView packet) {
+  ensure(packet.size() >= kIpHeaderBytes && packet.size() <= kMtu, "a guest sent a packet of an impossible size");
+  Member& sender = members_[running_];
+  const auto destination = world_.find(Ipv4Address{ntohl(load<iphdr>(packet.data()).daddr)});
+  ensure(destination && *destination != sender.id, "a guest sent a packet that is for no other guest");
+  ++sender.packets_sent;
+  Desk::add_to(desk_.packets_sent, 1);
+  recorder_.sent(running_, sent, *destination);
+  forwarder_.launch(sender.id, *destination, sent, departed, packet);
+}
+
+void GuestPool::output(Instant at, guest::OutputStream stream, ByteView text) {
+  recorder_.output(running_, at, stream, text);
+  if (stream != guest::OutputStream::kStrace && watcher_.watches(members_[running_].id)) {
+    watcher_.read(members_[running_].id, at, stream == guest::OutputStream::kStderr, text, statuses_[running_].watched,
+                  [&](scenario::PickId pick, events::LineSighting seen) { exchange_.publish_sighting(pick, seen); });
+  }
+  if (stream == guest::OutputStream::kStrace) {
+    exchange_.call_ring(exchange_.local_index_of(worker_)).add(members_[running_].id, at, text);
+  } else {
+    creep_watches_[running_].note_output();
+  }
+}
+
+void GuestPool::still_running(Instant clock, bool has_spun) {
+  constexpr Duration kLongestSpin = 500ms;  // More than this is the host's doing.
+  const WallTime now = coarse_wall_time();
+  const Duration held_for = std::min<Duration>(now - std::exchange(heard_at_, now), kLongestSpin);
+  const Member& member = members_[running_];
+  CreepWatch& watch = creep_watches_[running_];
+  if (watch.note(clock, held_for, has_spun, member.packets_sent)) {
+    desk_.beat();
+  }
+  if (watch.crept_for() > desk_.crept_for.load() || desk_.creeping.load() == member.id) {
+    desk_.creeping.store(watch.crept_for() > 0ns ? member.id : Desk::kNoGuest);
+    desk_.crept_for.store(watch.crept_for());
+  }
+}
+
+void GuestPool::settled(Instant at) {
+  statuses_[running_].settled = at;
+  exchange_.publish_news(worker_, news_from(statuses_));
+}
+
+void GuestPool::failed(Instant at, std::string_view reason) {
+  if (GuestStatus& status = statuses_[running_]; at < status.failed) {
+    status.failed = at;
+    status.failure = reason;
+    exchange_.publish_news(worker_, news_from(statuses_));
+  }
+}
+
+}  // namespace simclock::engine

@@ -1,0 +1,111 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "engine/host_engine.h"
+#include "engine/sync/exchange.h"
+#include "engine/sync/grid.h"
+#include "engine/worker/creep_watch.h"
+#include "engine/worker/delivery_prefetcher.h"
+#include "engine/worker/forwarder.h"
+#include "engine/worker/wake_queue.h"
+#include "events/output_watcher.h"
+#include "events/timeline.h"
+#include "guest/reception.h"
+#include "guest/world.h"
+
+namespace simclock::engine {
+
+// What a worker itself knows of a guest. It moves with the guest, in a checkpoint.
+struct GuestStatus {
+  GuestId guest = 0;
+  uint64_t packets_sent = 0;
+  Instant settled = kNever;
+  Instant failed = kNever;
+  std::string failure;
+  guest::Reception reception;
+  events::WatchedOutput watched;
+  SIMCLOCK_FIELDS(guest, packets_sent, settled, failed, failure, reception, watched)
+};
+
+News news_from(std::span<const GuestStatus> statuses);
+
+// Starts a guest, or restores it if there is an image.
+using GuestFactory = std::function<std::unique_ptr<guest::Guest>(GuestId id, uint32_t slot, ByteSource* image)>;
+
+// One worker's guests: grants them time, and carries what they send and print to the network and the records.
+class GuestPool final : private guest::Sink {
+ public:
+  GuestPool(const guest::World& world, const PlanLayout& layout, WorkerId worker, size_t guest_count,
+            Exchange& exchange, const events::Picks& picks, Forwarder& forwarder, records::Recorder& recorder);
+
+  void add(GuestStatus status, std::unique_ptr<guest::Guest> guest);
+
+  [[nodiscard]] Instant next_wakeup() const { return wakeups_.first().at; }
+  // Grants every guest that has anything to do the time up to `horizon`.
+  void run(Instant horizon) {
+    if (next_pick_at_ < horizon) [[unlikely]] {
+      tell_the_picked(horizon);
+    }
+    while (next_wakeup() < horizon) {
+      grant(wakeups_.first().guest, horizon);
+    }
+  }
+  // Starts to fetch what receive will need.
+  void expect(Instant due, network::Transit& packet);
+  void receive(network::Transit& packet);
+  // For spare time. The second returns false if the next guests to wake before `soon` are warm already.
+  void warm_for(network::Transit& packet);
+  bool warm_next_to_wake(Instant soon);
+
+  [[nodiscard]] size_t size() const { return members_.size(); }
+  [[nodiscard]] std::vector<GuestStatus> statuses() const;
+  guest::Guest& guest(uint32_t local) { return *members_[local].guest; }
+
+ private:
+  // What every wake-up touches.
+  struct Member {
+    std::unique_ptr<guest::Guest> guest;
+    uint64_t packets_sent;
+    GuestId id;
+    bool has_events;
+    Instant warmed_for = kNever;  // A wake-up.
+  };
+
+  void tell_the_picked(Instant horizon);
+  void grant(uint32_t local, Instant horizon);
+
+  void transmit(Instant sent, Instant departed, ByteView packet) override;
+  void output(Instant at, guest::OutputStream stream, ByteView text) override;
+  void settled(Instant at) override;
+  void failed(Instant at, std::string_view reason) override;
+  void still_running(Instant clock, bool has_spun) override;
+
+  const guest::World& world_;
+  const PlanLayout& layout_;
+  WorkerId worker_;
+  Exchange& exchange_;
+  Desk& desk_;
+  const events::Picks& picks_;
+  Forwarder& forwarder_;
+  records::Recorder& recorder_;
+  Grid grid_;
+  bool records_grants_;
+
+  std::vector<Member> members_;
+  std::vector<GuestStatus> statuses_;  // But for packets_sent.
+  std::vector<CreepWatch> creep_watches_;
+  std::vector<uint32_t> local_by_rank_;
+  std::vector<events::ForeseenOutages> outages_;
+  events::OutputWatcher watcher_;
+  std::vector<scenario::PickId> picks_to_come_;  // The first is last.
+  Instant next_pick_at_ = Instant::min();
+  WakeQueue wakeups_;
+  uint32_t running_ = 0;
+  WallTime heard_at_;  // When the running guest began its grant, or last gave a sign of life.
+  DeliveryPrefetcher prefetcher_;
+};
+
+}  // namespace simclock::engine

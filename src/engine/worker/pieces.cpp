@@ -1,0 +1,64 @@
+#include "engine/worker/pieces.h"
+
+#include "base/coarse_clock.h"
+#include "base/disk_reserve.h"
+#include "base/serialize.h"
+
+namespace simclock::engine {
+namespace {
+
+namespace fs = std::filesystem;
+
+// It has the form of a pack, for the compression and the checksums.
+void write_network_piece(const fs::path& path, const NetworkPiece& piece) {
+  const std::string encoded = encode(piece);
+  PackWriter file(path);
+  for (size_t at = 0; at < encoded.size(); at += kLongestChunk) {
+    file.add(as_view(std::string_view(encoded).substr(at, kLongestChunk)));
+  }
+  file.finish();
+}
+
+}  // namespace
+
+std::string network_piece_name(uint32_t worker) { return "network-" + std::to_string(worker); }
+
+CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forwarder& forwarder, GuestPool& guests,
+                               ImageMemory& memory) {
+  const fs::path folder = order.folder;
+  CheckpointWritten written{.worker = worker, .at = order.at, .began = coarse_wall_time()};
+  ImageWriter images(memory, folder, worker, order.at, order.committed);
+  NetworkPiece piece{forwarder.save(order.at), guests.statuses()};
+  try {
+    fs::create_directories(folder);
+    for (uint32_t local = 0; local < guests.size(); ++local) {
+      const GuestId guest = piece.statuses[local].guest;
+      StoredImage image = images.add(guest, [&](ByteSink& sink) { guests.guest(local).save(sink); });
+      piece.recipes[guest] = std::move(image.recipe);
+      written.packs[guest] = std::move(image.packs);
+    }
+    images.finish();
+    write_network_piece(folder / network_piece_name(worker), piece);
+  } catch (const std::system_error& error) {
+    written.fits = is_lack_of_room(error) ? false : throw;
+  }
+  written.pieces = images.new_packs();
+  written.pieces.push_back(network_piece_name(worker));
+  if (!written.fits) {
+    for (const std::string& name : std::exchange(written.pieces, {})) {
+      fs::remove(folder / name);
+    }
+  }
+  return written;
+}
+
+NetworkPiece read_network_piece(const fs::path& path) {
+  const PackReader file(path);
+  std::string encoded;
+  for (uint32_t frame = 0; frame < file.table().frames.size(); ++frame) {
+    encoded += file.read_frame(frame);
+  }
+  return decode<NetworkPiece>(std::move(encoded));
+}
+
+}  // namespace simclock::engine

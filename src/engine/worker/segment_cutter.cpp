@@ -1,0 +1,80 @@
+#include "engine/worker/segment_cutter.h"
+
+#include "base/coarse_clock.h"
+
+namespace simclock::engine {
+namespace {
+
+// Each segment costs two hosts an fsync.
+constexpr auto kWallTimeBetweenSegments = 250ms;
+constexpr size_t kMostPendingBytes = 16 << 20;
+
+}  // namespace
+
+// Keeps memory bounded however large the files are.
+class SegmentCutter::FileFeeder final : public guest::FileSink {
+ public:
+  FileFeeder(SegmentCutter& cutter, guest::FileSink& records) : cutter_(cutter), records_(records) {}
+
+  void begin(std::string_view relative_path, uint32_t mode) override { records_.begin(relative_path, mode); }
+  bool end_by_reference(const ContentId& id, bool is_sent) override { return records_.end_by_reference(id, is_sent); }
+  void contents(uint64_t offset, ByteView bytes) override {
+    records_.contents(offset, bytes);
+    cutter_.cut_if_large();
+  }
+  void end(uint64_t size) override { records_.end(size); }
+
+ private:
+  SegmentCutter& cutter_;
+  guest::FileSink& records_;
+};
+
+SegmentCutter::SegmentCutter(WorkerId worker, Instant from, records::Recorder& recorder, Forwarder& forwarder,
+                             AgentLine& agent)
+    : worker_(worker),
+      recorder_(recorder),
+      forwarder_(forwarder),
+      agent_(agent),
+      interval_(from),
+      cut_until_(from),
+      cut_at_(coarse_wall_time()) {}
+
+void SegmentCutter::close_interval() {
+  forwarder_.sample_ports(recorder_, false);
+  recorder_.close_interval(interval_);
+  interval_ += records::kInterval;
+  entered_ = false;
+  cut_if_old();
+}
+
+void SegmentCutter::cut_if_large() {
+  if (recorder_.pending_bytes() > kMostPendingBytes) {
+    cut();
+  }
+}
+
+void SegmentCutter::cut_if_old() {
+  if (interval_ > cut_until_ && coarse_wall_time() - cut_at_ >= kWallTimeBetweenSegments) {
+    cut();
+  }
+}
+
+void SegmentCutter::cut() {
+  agent_.report(Recorded{worker_, recorder_.take_segment(interval_), guest::sightings::take_new()});
+  cut_until_ = interval_;
+  cut_at_ = coarse_wall_time();
+}
+
+void SegmentCutter::finish(GuestPool& guests) {
+  forwarder_.sample_ports(recorder_, true);
+  recorder_.close_interval(interval_);
+  interval_ += records::kInterval;
+  for (uint32_t local = 0; local < guests.size(); ++local) {
+    FileFeeder feeder(*this, recorder_.files(local));
+    guests.guest(local).export_files(feeder);
+  }
+  interval_ = kNever;
+  cut();
+}
+
+}  // namespace simclock::engine

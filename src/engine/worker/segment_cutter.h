@@ -1,0 +1,48 @@
+#pragma once
+
+#include "engine/worker/agent_line.h"
+#include "engine/worker/forwarder.h"
+#include "engine/worker/guest_pool.h"
+#include "records/recorder.h"
+
+namespace simclock::engine {
+
+// Closes a worker's intervals as its clock leaves them, and hands its records to the agent in segments of a fair size.
+class SegmentCutter {
+ public:
+  SegmentCutter(WorkerId worker, Instant from, records::Recorder& recorder, Forwarder& forwarder, AgentLine& agent);
+
+  [[nodiscard]] Instant interval_end() const { return interval_ + records::kInterval; }
+
+  // The end of the interval, if a round has run in it. Those in which none has can be leapt.
+  [[nodiscard]] Instant must_stop_at() const { return entered_ ? interval_end() : kNever; }
+  // A round is about to start at `start`, which is not past must_stop_at().
+  void enter(Instant start) {
+    if (!entered_) {
+      interval_ = std::max(interval_, interval_start(start));
+      entered_ = true;
+    }
+  }
+  // The clock has reached interval_end().
+  void close_interval();
+
+  void cut_if_large();
+  void cut_if_old();
+  void cut();
+  // Records what the guests left in their folders, and cuts the last segment.
+  void finish(GuestPool& guests);
+
+ private:
+  class FileFeeder;
+
+  WorkerId worker_;
+  records::Recorder& recorder_;
+  Forwarder& forwarder_;
+  AgentLine& agent_;
+  Instant interval_;
+  bool entered_ = false;
+  Instant cut_until_;
+  WallTime cut_at_;
+};
+
+}  // namespace simclock::engine

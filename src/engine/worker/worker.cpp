@@ -1,0 +1,271 @@
+#include "engine/worker/worker.h"
+
+#include <utility>
+
+#include "base/buffer.h"
+#include "base/coarse_clock.h"
+#include "base/error.h"
+#include "engine/images/image_reader.h"
+#include "engine/worker/pieces.h"
+
+namespace simclock::engine {
+namespace {
+
+constexpr uint32_t kRoundsBetweenChores = 16;
+
+bool awaits_a_process(const scenario::Scenario& scenario) {
+  return std::ranges::any_of(scenario.guests, [](const scenario::Guest& guest) {
+    return std::ranges::any_of(guest.processes, [](const auto& process) { return process.expect.awaited(); });
+  });
+}
+
+}  // namespace
+
+Worker::Worker(const Setup& setup, Exchange& exchange, AgentLine& agent, const GuestFactory& make_guest)
+    : setup_(setup),
+      exchange_(exchange),
+      agent_(agent),
+      local_index_(exchange.local_index_of(setup.id)),
+      desk_(exchange.desk(local_index_)),
+      grid_(setup.world.scenario().window),
+      own_lookahead_(setup.layout.lookahead[setup.id][setup.id]),
+      began_at_(setup.restore ? setup.restore->at : kStart),
+      recorder_(setup.world.scenario(), setup.plan.workers[setup.id].guests, began_at_),
+      picks_(setup.world.scenario(), [&exchange](scenario::PickId pick) { return exchange.sightings().read(pick); }),
+      forwarder_(setup.world.scenario(), setup.layout, setup.id, picks_, *this),
+      guests_(setup.world, setup.layout, setup.id, setup.plan.workers[setup.id].guests.size(), exchange, picks_,
+              forwarder_, recorder_),
+      segments_(setup.id, began_at_, recorder_, forwarder_, agent),
+      pacer_(exchange, setup.layout, setup.id, grid_),
+      clock_(began_at_),
+      end_(kStart + setup.world.scenario().duration),
+      ends_when_settled_(setup.world.scenario().ends_early && awaits_a_process(setup.world.scenario())) {
+  desk_.end.store(end_);
+  if (setup.restore) {
+    restore(*setup.restore, make_guest);
+  } else {
+    start_guests(make_guest);
+  }
+}
+
+uint32_t Worker::slot_of(GuestId guest) const { return setup_.layout.order.ranks[guest] % guest::kSlotCount; }
+
+void Worker::start_guests(const GuestFactory& make_guest) {
+  for (const GuestId guest : setup_.plan.workers[setup_.id].guests) {
+    guests_.add({.guest = guest}, make_guest(guest, slot_of(guest), nullptr));
+  }
+}
+
+// A checkpoint is a cut in the old plan's shifted time. Under this plan's offsets some of its packets are due earlier,
+// so every worker starts from the first of them. None can reach a guest before the cut.
+void Worker::restore(const RestorePoint& point, const GuestFactory& make_guest) {
+  const std::filesystem::path folder = point.folder;
+  std::vector<GuestStatus> statuses(setup_.layout.order.guests.size());
+  decltype(NetworkPiece::recipes) recipes;
+  for (uint32_t number = 0; number < point.network_pieces; ++number) {
+    NetworkPiece piece = read_network_piece(folder / network_piece_name(number));
+    clock_ = std::min(clock_, interval_start(forwarder_.restore(piece.forwarder)));
+    recipes.merge(piece.recipes);
+    for (GuestStatus& status : piece.statuses) {
+      for (const auto& [pick, at] : status.watched.last_matches) {
+        exchange_.publish_sighting(pick, events::LineSighting::of(status.guest, at));
+      }
+      statuses[status.guest] = std::move(status);
+    }
+  }
+  // The end may be closer than news could now travel, so each worker works out everyone's.
+  for (WorkerId worker = 0; worker < setup_.plan.workers.size(); ++worker) {
+    std::vector<GuestStatus> its_own;
+    for (const GuestId guest : setup_.plan.workers[worker].guests) {
+      its_own.push_back(statuses[guest]);
+    }
+    exchange_.publish_news(worker, news_from(its_own));
+  }
+  ImageReader images(images_.chunks, point.packs, point.at);
+  for (const GuestId guest : setup_.plan.workers[setup_.id].guests) {
+    images.restore(guest, recipes.at(guest),
+                   [&](ByteSource& image) { guests_.add(statuses[guest], make_guest(guest, slot_of(guest), &image)); });
+  }
+}
+
+void Worker::run() {
+  for (uint32_t round = 1;; ++round) {
+    desk_.beat();
+    read_news();
+    if (desk_.orders.load(std::memory_order_relaxed) != orders_seen_) {
+      obey_orders();
+    }
+    const Instant limit = std::min(horizon_, hold_);
+    if (clock_ < limit && std::min(limit, next_event()) < kNever) {
+      run_round(limit);
+    } else if (!get_more_time()) {
+      break;
+    }
+    if (round % kRoundsBetweenChores == 0) {
+      segments_.cut_if_large();
+    }
+  }
+  finish();
+}
+
+Instant Worker::next_wakeup() const { return guests_.next_wakeup() < end_ ? guests_.next_wakeup() : kNever; }
+
+Instant Worker::next_event() const { return std::min(forwarder_.next_event(), next_wakeup()); }
+
+void Worker::run_round(Instant limit) {
+  const Instant start = std::clamp(next_event(), clock_, std::min(limit, segments_.must_stop_at()));
+  segments_.enter(start);
+  // What the shared ports send to this worker's inbound ports must not be due within the round.
+  const Instant until =
+      std::min({limit, segments_.interval_end(), pacer_.next_showing(start), start + own_lookahead_.from_shared});
+  run_guests(start, until, limit);
+  forwarder_.run_outbound(grid_.point_from(until));
+  forwarder_.run_shared(until);
+  clock_ = until;
+  if (clock_ < segments_.interval_end()) {
+    pacer_.passed(clock_);
+  } else {
+    // Closing takes a while. Told first, the others close theirs at the same time instead of in turn.
+    pacer_.publish(clock_);
+    segments_.close_interval();
+    BufferPool::shrink();
+  }
+}
+
+// In steps so short that what the guests send each other is not due within one.
+void Worker::run_guests(Instant start, Instant until, Instant known_until) {
+  for (Instant reached = clock_;;) {
+    reached = std::min(until, std::max(start, grid_.point_from(reached)) + own_lookahead_.from_guests);
+    forwarder_.run_inbound(reached, known_until);
+    guests_.run(std::min(grid_.point_from(reached), end_));
+    if (reached == until) {
+      return;
+    }
+    if (forwarder_.is_outbound_urgent()) {
+      forwarder_.run_outbound(grid_.point_from(reached));
+    }
+    const Instant outbound = forwarder_.is_outbound_urgent() ? forwarder_.next_in(Stage::kOutbound) : kNever;
+    start = std::clamp(std::min({forwarder_.next_in(Stage::kInbound), next_wakeup(), outbound}), reached, until);
+  }
+}
+
+bool Worker::get_more_time() {
+  pacer_.stopped({clock_, sent_until_, next_event()});
+  look_around();
+  if (horizon_ >= kNever && next_event() >= kNever) {
+    return false;
+  }
+  if (desk_.orders.load() != orders_seen_ && !checkpoint_) {
+    return true;
+  }
+  if (clock_ < hold_) {
+    if (clock_ >= horizon_ && !(pacer_.has_time_to_spare() && warmer_.warm_next(clock_))) {
+      pacer_.stopped({clock_, sent_until_, next_event()});
+      pacer_.wait_for_horizon();
+    }
+  } else if (!checkpoint_) {
+    pacer_.wait_for_call();
+  } else if (pacer_.wait_for_all(hold_)) {
+    look_around();
+    take_checkpoint(*checkpoint_);
+  }
+  segments_.cut_if_old();
+  return true;
+}
+
+void Worker::look_around() {
+  horizon_ = std::max(horizon_, pacer_.horizon());
+  receive_packets();
+  read_news();
+}
+
+void Worker::receive_packets() {
+  exchange_.receive(local_index_, [&](ByteView bytes) {
+    network::OwnedTransit packet = network::copy_first_transit(bytes);
+    packet->overtook_checkpoint = packet->overtook_checkpoint != odd_checkpoints_;
+    network::Transit& queued = *packet;
+    const Instant due = forwarder_.enqueue(std::move(packet));
+    ensure(due >= clock_, "a packet came from another worker too late");
+    if (setup_.layout.ports[queued.port].stage == Stage::kInbound) {
+      warmer_.expect(clock_, due, queued);
+    }
+  });
+}
+
+void Worker::read_news() {
+  const uint32_t version = exchange_.news_version();
+  if (std::exchange(news_seen_, version) == version) {
+    return;
+  }
+  News all{.settled = ends_when_settled_ ? kStart : kNever};
+  for (WorkerId worker = 0; worker < exchange_.worker_count(); ++worker) {
+    const News news = exchange_.board(worker).news();
+    all = {std::max(all.settled, news.settled), std::min(all.failed, news.failed)};
+  }
+  cut_short_by_failure_ = all.failed != kNever;
+  if (const Instant end = std::min(all.settled, all.failed) + scenario::kEndDelay; end < end_) {
+    end_ = end;
+    desk_.end.store(end);
+    recorder_.ends_at(end);
+  }
+}
+
+void Worker::obey_orders() {
+  while (!checkpoint_ && orders_seen_ != desk_.orders.load()) {
+    ++orders_seen_;
+    WorkerCommand order = agent_.next_order();
+    switch (order.kind) {
+      case WorkerCommand::Kind::kHold:
+        hold_ = interval_boundary_from(std::max(clock_, began_at_));
+        agent_.report(Holding{setup_.id, hold_});
+        break;
+      case WorkerCommand::Kind::kCheckpoint:
+        hold_ = order.at;
+        checkpoint_ = std::move(order);
+        break;
+      case WorkerCommand::Kind::kRelease:
+        hold_ = kNever;
+        break;
+    }
+  }
+}
+
+void Worker::take_checkpoint(const WorkerCommand& order) {
+  segments_.cut();
+  agent_.report(write_pieces(order, setup_.id, forwarder_, guests_, images_));
+  odd_checkpoints_ = !odd_checkpoints_;
+  hold_ = kNever;
+  checkpoint_.reset();
+}
+
+void Worker::finish() {
+  pacer_.stopped({kNever, sent_until_, kNever});
+  segments_.finish(guests_);
+  const std::vector<GuestStatus> statuses = guests_.statuses();
+  Finished finished{.worker = setup_.id, .end = end_};
+  for (uint32_t local = 0; local < statuses.size(); ++local) {
+    const GuestStatus& status = statuses[local];
+    const guest::Report& report = finished.reports[status.guest] = guests_.guest(local).report();
+    const auto blame = [&](const std::string& reason) {
+      finished.failures.push_back(setup_.world.scenario().guests[status.guest].name + ": " + reason);
+    };
+    if (status.failed != kNever) {
+      blame(status.failure);
+    }
+    // Processes that another's failure cut short are not to blame.
+    if (!cut_short_by_failure_) {
+      std::ranges::for_each(report.unmet_expectations, blame);
+    }
+  }
+  agent_.report(finished);
+}
+
+void Worker::to_worker(WorkerId worker, Instant due, network::Transit& packet) {
+  sent_until_ = std::max(sent_until_, due + 1ns);
+  packet.overtook_checkpoint = odd_checkpoints_;
+  exchange_.send(local_index_, exchange_.local_index_of(worker), packet.with_bytes(), [&] { receive_packets(); });
+}
+
+void Worker::to_guest(network::Transit& packet) { guests_.receive(packet); }
+
+}  // namespace simclock::engine

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <optional>
+
+#include "engine/images/image_writer.h"
+#include "engine/sync/pacer.h"
+#include "engine/worker/agent_line.h"
+#include "engine/worker/cache_warmer.h"
+#include "engine/worker/forwarder.h"
+#include "engine/worker/guest_pool.h"
+#include "engine/worker/segment_cutter.h"
+
+namespace simclock::engine {
+
+// One worker's whole job: its ports and guests, run in rounds up to the horizon that the other workers allow.
+class Worker final : private Forwarder::Exits {
+ public:
+  struct Setup {
+    const guest::World& world;
+    const Plan& plan;
+    const PlanLayout& layout;
+    WorkerId id;
+    const std::optional<RestorePoint>& restore;
+    Instant hold_at;
+  };
+
+  Worker(const Setup& setup, Exchange& exchange, AgentLine& agent, const GuestFactory& make_guest);
+
+  // Returns once it has reported Finished.
+  void run();
+
+ private:
+  void start_guests(const GuestFactory& make_guest);
+  void restore(const RestorePoint& point, const GuestFactory& make_guest);
+  [[nodiscard]] uint32_t slot_of(GuestId guest) const;
+
+  [[nodiscard]] Instant next_wakeup() const;
+  [[nodiscard]] Instant next_event() const;
+  void run_round(Instant limit);
+  void run_guests(Instant start, Instant until, Instant known_until);
+  // Returns false once nothing is left to happen anywhere.
+  bool get_more_time();
+  void look_around();
+  void receive_packets();
+  void read_news();
+  void obey_orders();
+  void take_checkpoint(const WorkerCommand& order);
+  void finish();
+
+  void to_worker(WorkerId worker, Instant due, network::Transit& packet) override;
+  void expect(Instant due, network::Transit& packet) override { guests_.expect(due, packet); }
+  void to_guest(network::Transit& packet) override;
+
+  Setup setup_;
+  Exchange& exchange_;
+  AgentLine& agent_;
+  LocalIndex local_index_;
+  Desk& desk_;
+  Grid grid_;
+  Lookahead own_lookahead_;
+  Instant began_at_;
+  records::Recorder recorder_;
+  events::Picks picks_;
+  Forwarder forwarder_;
+  GuestPool guests_;
+  SegmentCutter segments_;
+  Pacer pacer_;
+  CacheWarmer warmer_{forwarder_, guests_};
+
+  Instant clock_;                  // Everything before this shifted time is done.
+  Instant horizon_ = kNotStarted;  // Every packet that is due before this is here.
+  Instant sent_until_ = kNotStarted;
+  Instant end_;  // For guests. The network goes on until it is empty.
+  bool ends_when_settled_;
+  bool cut_short_by_failure_ = false;
+  uint32_t news_seen_ = 0;
+
+  Instant hold_ = setup_.hold_at;
+  std::optional<WorkerCommand> checkpoint_;
+  ImageMemory images_;
+  uint32_t orders_seen_ = 0;
+  bool odd_checkpoints_ = false;
+};
+
+}  // namespace simclock::engine

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <signal.h>
+#include <ucontext.h>
+
+#include <cstdint>
+#include <optional>
+
+#include "guest/machine/context.h"
+#include "guest/machine/cpu/switch.h"
+
+namespace simclock::machine {
+
+struct CaughtSignal {
+  int signal = 0;
+  int code = 0;
+  uint64_t address = 0;
+  uint64_t error = 0;
+  uint64_t trap = 0;
+};
+
+// The real CPU, lent to one guest thread at a time.
+class HostCpu {
+ public:
+  static constexpr uint64_t kTrapFlag = 0x100;
+  static constexpr uint64_t kTrappingFlags = kTrapFlag | 0x40000;  // With the alignment check.
+
+  // Throws InputError if the CPU cannot do all that guests are told it can.
+  static void prepare();
+
+  // Makes `rip` the address at which the thread will really go on, which may be in a stub.
+  static void settle_rip(Context& context) {
+    context.registers.rip = resume_address(context);
+    context.stopped_at_ = context.resume_at_ = 0;
+  }
+
+  // Only a signal saves AVX-512 registers. This carries them over other code that is known to leave them alone, which
+  // AVX code does if the top halves of zmm0 to zmm15 are zero.
+  static Exit resume_keeping_wide_state(Context& context);
+  static bool has_zmm_top_halves(const Context& context);
+
+  // Runs the thread until it leaves by a stub, the vDSO or a signal.
+  static Exit resume(Context& context) {
+    if (context.extended_ || context.has_wide_state_ || context.registers.gs_base != simclock_switch.gs_base)
+        [[unlikely]] {
+      return finish(context, resume_unusual(context));
+    }
+    return finish(context, simclock_enter(&context, resume_address(context), nullptr, 0));
+  }
+
+  // For translated code, which leaves at any point. So the AVX-512 registers must be kept if any such code uses them.
+  static Exit resume_at(Context& context, uint64_t address, bool keep_wide_state) {
+    context.registers.rip = address;
+    const Exit exit = keep_wide_state || context.has_wide_state_ ? resume_saving_wide_state(context) : resume(context);
+    context.stopped_at_ = context.resume_at_ = 0;
+    return exit;
+  }
+
+  // Runs one instruction under the trap flag. Nothing means that it ran, and the thread is still in its code.
+  static std::optional<Exit> step(Context& context);
+  // What of these a program can set.
+  static uint64_t as_guest_flags(uint64_t flags);
+  static void drop_wide_state(Context& context) { context.has_wide_state_ = false; }
+
+  // In a handler that interrupted guest code: stores the thread's state and makes `resume` return kSignal.
+  // It skips sigreturn, which is a large part of a signal's cost.
+  [[noreturn]] static void leave_by_signal(const siginfo_t& info, const ucontext_t& frame);
+  static const CaughtSignal& caught();
+
+ private:
+  static uint64_t resume_address(const Context& context) {
+    return context.registers.rip == context.stopped_at_ ? context.resume_at_ : context.registers.rip;
+  }
+  static Exit finish(Context& context, Exit exit) {
+    if (exit == Exit::kIntact) {
+      context.registers.rcx = simclock_switch.guest_rcx;
+      context.registers.r11 = simclock_switch.guest_r11;
+    }
+    if (exit == Exit::kSignal || context.extended_) [[unlikely]] {
+      finish_unusual(context, exit);
+    }
+    return exit;
+  }
+  static Exit resume_saving_wide_state(Context& context);
+  static Exit resume_unusual(Context& context);
+  static void finish_unusual(Context& context, Exit exit);
+};
+
+}  // namespace simclock::machine

@@ -1,0 +1,110 @@
+#include "engine/sync/core_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <mutex>
+#include <thread>
+#include <vector>
+
+namespace simclock::engine {
+namespace {
+
+using State = CoreScheduler::Place::State;
+
+// Four workers, as threads, with one core among them. Nobody runs out of patience.
+class CoreSchedulerTest : public testing::Test {
+ protected:
+  static constexpr LocalIndex kWorkers = 4;
+
+  template <class Work>
+  void start(LocalIndex worker, Work work) {
+    threads.emplace_back([this, worker, work] {
+      core_scheduler.join(worker);
+      work();
+      core_scheduler.leave(worker);
+    });
+  }
+
+  void await_state(LocalIndex worker, State state) const {
+    while (places[worker].state != state) {
+      std::this_thread::yield();
+    }
+  }
+
+  // Worker 0 takes the core, and keeps it until `released`.
+  void occupy_the_core() {
+    start(0, [this] {
+      occupied.test_and_set();
+      occupied.notify_all();
+      released.wait(false);
+    });
+    occupied.wait(false);
+  }
+
+  void release_the_core() {
+    released.test_and_set();
+    released.notify_all();
+  }
+
+  const std::array<int, 1> core{sched_getcpu()};
+  CoreScheduler::Cores cores{core, CoreScheduler::Sharing::kInTurn};
+  std::array<CoreScheduler::Place, kWorkers> places;
+  CoreScheduler core_scheduler{cores, places, 1h};
+  std::atomic_flag occupied;
+  std::atomic_flag released;
+  std::vector<std::jthread> threads;
+};
+
+TEST_F(CoreSchedulerTest, GivesTheCoreToWhoeverIsFurthestBehind) {
+  occupy_the_core();
+  std::vector<LocalIndex> order;
+  for (const auto& sleeper : {std::pair{1U, 20ms}, {2U, 30ms}, {3U, 10ms}}) {
+    start(sleeper.first, [this, sleeper, &order] {
+      core_scheduler.sleep(sleeper.first, kStart + sleeper.second, [] { return false; });
+      EXPECT_EQ(sched_getcpu(), core[0]);
+      order.push_back(sleeper.first);
+    });
+    await_state(sleeper.first, State::kAsleep);
+    core_scheduler.wake(sleeper.first);
+  }
+  EXPECT_FALSE(core_scheduler.may_spin(0));
+  release_the_core();
+  threads.clear();
+  EXPECT_EQ(order, (std::vector<LocalIndex>{3, 1, 2}));
+}
+
+TEST_F(CoreSchedulerTest, RunsARousedWorkerWithoutACore) {
+  occupy_the_core();
+  start(1, [this] {
+    core_scheduler.sleep(1, kStart, [] { return true; });
+    EXPECT_EQ(places[1].core, CoreScheduler::kNoCore);
+  });
+  await_state(1, State::kQueued);
+  core_scheduler.rouse(1);
+  threads.back().join();
+  EXPECT_TRUE(core_scheduler.may_spin(0));
+  release_the_core();
+}
+
+TEST_F(CoreSchedulerTest, LosesNoWakeUpAndNoCore) {
+  constexpr uint32_t kTurns = 2000;
+  std::atomic<uint32_t> turn = 0;
+  for (LocalIndex worker = 0; worker < kWorkers; ++worker) {
+    start(worker, [this, worker, &turn] {
+      for (uint32_t mine = worker; mine < kTurns; mine += kWorkers) {
+        while (turn != mine) {
+          core_scheduler.sleep(worker, kStart, [&] { return turn == mine; });
+        }
+        ++turn;
+        core_scheduler.wake((worker + 1) % kWorkers);
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(turn, kTurns);
+  EXPECT_EQ(cores.queued, 0);
+  EXPECT_EQ(cores.free[core[0] / 64], uint64_t{1} << core[0] % 64);
+}
+
+}  // namespace
+}  // namespace simclock::engine
