@@ -48,7 +48,7 @@ struct StudyHost {
   [[nodiscard]] uint64_t lane_memory() const { return capacity.memory_bytes / (capacity.cores / lane_cores); }
 };
 
-class BookedLane final : public Lane {
+class BookedLane final : public StudyLane {
  public:
   BookedLane(std::vector<StudyHost>& hosts, const cluster::AddressBook& address_book, Cores cores)
       : hosts_(hosts), booker_(address_book), cores_(std::move(cores)) {
@@ -114,7 +114,7 @@ class ClusterLanes final : public Lanes {
     most_at_once_ = std::max<uint64_t>(std::min({runs, lanes, memory / bytes_of_a_run_, coordinators}), 1);
   }
 
-  std::unique_ptr<Lane> open(const fs::path& results, size_t waiting) override {
+  std::unique_ptr<StudyLane> open(const fs::path& results, size_t waiting) override {
     const fs::path file = fs::absolute(results) += ".cluster.yaml";
     cluster::AddressBook address_book = address_book_;
     if (const auto begun = cluster::ResultsFolder(results).summary(); begun && fs::exists(file)) {

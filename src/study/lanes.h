@@ -13,9 +13,9 @@
 namespace simclock::study {
 
 // The cores that one run has to itself, for as long as this object lives.
-class Lane {
+class StudyLane {
  public:
-  virtual ~Lane() = default;
+  virtual ~StudyLane() = default;
 
   // Whether a run that was refused may have been so only because a host has failed since.
   virtual bool has_lost_a_host() { return false; }
@@ -31,7 +31,7 @@ class Lanes {
 
   // Null if there is no room now; never so while no lane is open. `waiting` counts the runs that are yet to start, this
   // one included.
-  virtual std::unique_ptr<Lane> open(const std::filesystem::path& results, size_t waiting) = 0;
+  virtual std::unique_ptr<StudyLane> open(const std::filesystem::path& results, size_t waiting) = 0;
   [[nodiscard]] virtual size_t most_at_once() const = 0;
 };
 

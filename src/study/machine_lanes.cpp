@@ -27,7 +27,7 @@ class MachineLanes final : public Lanes {
     }
   }
 
-  std::unique_ptr<Lane> open(const std::filesystem::path&, size_t) override {
+  std::unique_ptr<StudyLane> open(const std::filesystem::path&, size_t) override {
     if (free_.empty()) {
       return nullptr;
     }
@@ -38,7 +38,7 @@ class MachineLanes final : public Lanes {
   [[nodiscard]] size_t most_at_once() const override { return count_; }
 
  private:
-  class Share final : public Lane {
+  class Share final : public StudyLane {
    public:
     explicit Share(std::vector<cpu_set_t>& free) : free_(free), taken_(free.back()) {
       cpus = taken_;

@@ -30,7 +30,7 @@ constexpr int kExitOfARefusal = 2;
 // A `simclock` command that is under way.
 struct Launch {
   const Point* point = nullptr;
-  std::unique_ptr<Lane> lane;
+  std::unique_ptr<StudyLane> lane;
   pid_t pid = 0;
 };
 
@@ -102,7 +102,7 @@ class StudyRunner {
   [[nodiscard]] fs::path results_of(const Point& point) const { return folder_ / study_.name_of(point); }
   [[nodiscard]] fs::path log_of(const Point& point) const { return results_of(point) += ".log"; }
 
-  [[nodiscard]] std::vector<std::string> command_for(const Point& point, const Lane& lane) const {
+  [[nodiscard]] std::vector<std::string> command_for(const Point& point, const StudyLane& lane) const {
     const std::string results = fs::absolute(results_of(point));
     if (fs::exists(results_of(point) / "summary.json")) {
       return {fs::read_symlink("/proc/self/exe"), "resume", results};
@@ -137,7 +137,7 @@ class StudyRunner {
       return false;
     }
     clear_if_barely_begun(results_of(point));
-    std::unique_ptr<Lane> lane = lanes_->open(results_of(point), waiting_.size());
+    std::unique_ptr<StudyLane> lane = lanes_->open(results_of(point), waiting_.size());
     if (!lane) {
       return false;
     }

@@ -20,7 +20,7 @@ class Document {
   [[nodiscard]] Field root(const Scope* scope = nullptr) const { return {root_, scope}; }
 
  private:
-  Node root_;
+  DocumentNode root_;
 };
 
 }  // namespace simclock::scenario

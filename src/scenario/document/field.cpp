@@ -10,9 +10,9 @@
 namespace simclock::scenario {
 namespace {
 
-using Kind = Node::Kind;
+using Kind = DocumentNode::Kind;
 
-std::string path_of(const Node& node) {
+std::string path_of(const DocumentNode& node) {
   if (node.parent == nullptr) {
     return "";
   }
@@ -43,7 +43,7 @@ void Field::expect_map() const {
 
 void Field::allow_keys(std::span<const std::string_view> keys) const {
   expect_map();
-  for (const Node& entry : node_->children) {
+  for (const DocumentNode& entry : node_->children) {
     if (std::ranges::find(keys, entry.key) == keys.end()) {
       Field(entry, scope_).fail(unknown_name("key", entry.key, keys));
     }
@@ -51,7 +51,7 @@ void Field::allow_keys(std::span<const std::string_view> keys) const {
 }
 
 std::optional<Field> Field::find(std::string_view key) const {
-  const Node* found = node_->find(key);
+  const DocumentNode* found = node_->find(key);
   return found == nullptr || found->kind == Kind::kNull ? std::nullopt : std::optional(Field(*found, scope_));
 }
 
@@ -82,7 +82,7 @@ Field Field::require_one_of(std::initializer_list<std::string_view> keys) const 
 std::vector<Field> Field::children() const {
   std::vector<Field> fields;
   fields.reserve(node_->children.size());
-  for (const Node& child : node_->children) {
+  for (const DocumentNode& child : node_->children) {
     fields.emplace_back(child, scope_);
   }
   return fields;

@@ -21,14 +21,14 @@ namespace simclock::scenario {
 // InputError that names its file, line and key.
 class Field {
  public:
-  Field(const Node& node, const Scope* scope) : node_(&node), scope_(scope) {}
+  Field(const DocumentNode& node, const Scope* scope) : node_(&node), scope_(scope) {}
 
   [[nodiscard]] Field within(const Scope& scope) const { return {*node_, &scope}; }
-  [[nodiscard]] const Node& node() const { return *node_; }
+  [[nodiscard]] const DocumentNode& node() const { return *node_; }
   [[nodiscard]] const Scope* scope() const { return scope_; }
 
-  [[nodiscard]] bool is_map() const { return node_->kind == Node::Kind::kMap; }
-  [[nodiscard]] bool is_list() const { return node_->kind == Node::Kind::kList; }
+  [[nodiscard]] bool is_map() const { return node_->kind == DocumentNode::Kind::kMap; }
+  [[nodiscard]] bool is_list() const { return node_->kind == DocumentNode::Kind::kList; }
   [[nodiscard]] bool is_anchored() const { return node_->anchored; }
   [[nodiscard]] bool is_from_flag() const { return node_->origin.line == 0; }
   [[nodiscard]] const std::string& key() const { return node_->key; }
@@ -100,7 +100,7 @@ class Field {
   [[nodiscard]] std::vector<Field> children() const;
   void expect_map() const;
 
-  const Node* node_;
+  const DocumentNode* node_;
   const Scope* scope_;
 };
 

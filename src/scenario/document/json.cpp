@@ -8,13 +8,13 @@ namespace simclock::scenario {
 namespace {
 
 using Json = nlohmann::json;
-using Kind = Node::Kind;
+using Kind = DocumentNode::Kind;
 
 class JsonReader final : public Json::json_sax_t {
  public:
   JsonReader(const std::string& text, const Origin& start) : stream_(text), origin_(start) {}
 
-  Node read() && {
+  DocumentNode read() && {
     Json::sax_parse(stream_, this);
     return std::move(open_.front().children.front());
   }
@@ -50,8 +50,8 @@ class JsonReader final : public Json::json_sax_t {
     return origin_;
   }
 
-  Node make(Kind kind, const std::string& text) {
-    Node node = std::exchange(next_, {});
+  DocumentNode make(Kind kind, const std::string& text) {
+    DocumentNode node = std::exchange(next_, {});
     node.kind = kind;
     node.text = text;
     node.origin = open_.back().kind == Kind::kMap ? node.origin : here();
@@ -81,13 +81,13 @@ class JsonReader final : public Json::json_sax_t {
   Origin origin_;
   size_t counted_ = 0;
   uint64_t bytes_ = 0;
-  Node next_;
-  std::vector<Node> open_{1};  // The first only holds the root.
+  DocumentNode next_;
+  std::vector<DocumentNode> open_{1};  // The first only holds the root.
 };
 
 }  // namespace
 
-std::optional<Node> parse_json(const std::string& text, const Origin& start) {
+std::optional<DocumentNode> parse_json(const std::string& text, const Origin& start) {
   return Json::accept(text) ? std::optional(JsonReader(text, start).read()) : std::nullopt;
 }
 

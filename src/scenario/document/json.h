@@ -8,6 +8,6 @@
 namespace simclock::scenario {
 
 // Empty if the text is not JSON. YAML reads most JSON, but not surrogate pairs, long keys or some raw characters.
-std::optional<Node> parse_json(const std::string& text, const Origin& start);
+std::optional<DocumentNode> parse_json(const std::string& text, const Origin& start);
 
 }  // namespace simclock::scenario

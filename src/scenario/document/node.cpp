@@ -16,14 +16,14 @@ void Origin::fail(std::string_view cause) const { throw InputError(fmt::format("
 
 std::string Origin::text() const { return line == 0 ? *source : fmt::format("{}:{}", *source, line); }
 
-const Node* Node::find(std::string_view child_key) const {
-  const auto found = std::ranges::find(children, child_key, &Node::key);
+const DocumentNode* DocumentNode::find(std::string_view child_key) const {
+  const auto found = std::ranges::find(children, child_key, &DocumentNode::key);
   return kind == Kind::kMap && found != children.end() ? &*found : nullptr;
 }
 
-void resolve_keys(Node& map) {
+void resolve_keys(DocumentNode& map) {
   std::unordered_map<std::string, uint32_t> lines;
-  for (const Node& entry : map.children) {
+  for (const DocumentNode& entry : map.children) {
     const auto [first, fresh] = lines.emplace(entry.key, entry.origin.line);
     if (!fresh && entry.key != "<<") {
       entry.origin.fail(fmt::format("duplicate key '{}'; it is also on line {}", entry.key, first->second));
@@ -32,17 +32,18 @@ void resolve_keys(Node& map) {
   if (!lines.contains("<<")) {
     return;
   }
-  for (Node& entry : std::exchange(map.children, {})) {
+  for (DocumentNode& entry : std::exchange(map.children, {})) {
     if (entry.key != "<<") {
       map.children.push_back(std::move(entry));
       continue;
     }
-    for (Node& merged : entry.kind == Node::Kind::kList ? std::span(entry.children) : std::span(&entry, 1)) {
-      if (merged.kind != Node::Kind::kMap) {
+    for (DocumentNode& merged :
+         entry.kind == DocumentNode::Kind::kList ? std::span(entry.children) : std::span(&entry, 1)) {
+      if (merged.kind != DocumentNode::Kind::kMap) {
         entry.origin.fail("<< takes a map, or a list of maps");
       }
       std::ranges::copy_if(merged.children, std::back_inserter(map.children),
-                           [&](const Node& offered) { return lines.emplace(offered.key, 0).second; });
+                           [&](const DocumentNode& offered) { return lines.emplace(offered.key, 0).second; });
     }
   }
 }

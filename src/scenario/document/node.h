@@ -19,23 +19,23 @@ struct Origin {
 };
 
 // A YAML value with its aliases and merge keys resolved.
-struct Node {
+struct DocumentNode {
   enum class Kind : uint8_t { kNull, kScalar, kList, kMap };
 
   Kind kind = Kind::kNull;
   bool anchored = false;
   std::string key;  // If the parent is a map.
   std::string text;
-  std::vector<Node> children;
+  std::vector<DocumentNode> children;
   Origin origin;
-  const Node* parent = nullptr;  // Set by Document.
+  const DocumentNode* parent = nullptr;  // Set by Document.
 
-  [[nodiscard]] const Node* find(std::string_view child_key) const;
+  [[nodiscard]] const DocumentNode* find(std::string_view child_key) const;
 };
 
 // What every reader of a document does. Each throws InputError.
 // Refuses repeated keys, and replaces each `<<` by those entries of its maps that nothing overrides.
-void resolve_keys(Node& map);
+void resolve_keys(DocumentNode& map);
 void check_text(const Origin& origin, std::string_view text);
 void check_size(const Origin& origin, size_t depth, uint64_t bytes_so_far);
 

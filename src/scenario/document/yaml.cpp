@@ -13,7 +13,7 @@
 namespace simclock::scenario {
 namespace {
 
-using Kind = Node::Kind;
+using Kind = DocumentNode::Kind;
 
 std::string_view view_of(const yaml_char_t* text) { return text == nullptr ? "" : reinterpret_cast<const char*>(text); }
 
@@ -22,7 +22,7 @@ bool spells_null(std::string_view text) {
 }
 
 // To YAML, an unquoted {{x}} is a map whose one key is the map {x}.
-bool is_bare_template(const Node& key, const Node& value) {
+bool is_bare_template(const DocumentNode& key, const DocumentNode& value) {
   return key.kind == Kind::kMap && key.children.size() == 1 && key.children[0].kind == Kind::kNull &&
          value.kind == Kind::kNull;
 }
@@ -41,12 +41,12 @@ class YamlReader {
     yaml_parser_delete(&parser_);
   }
 
-  Node read_stream() {
-    Node root{.origin = start_};
+  DocumentNode read_stream() {
+    DocumentNode root{.origin = start_};
     advance();
     while (advance() != YAML_STREAM_END_EVENT) {
       advance();
-      Node document = read_value(0);
+      DocumentNode document = read_value(0);
       advance();
       if (document.kind == Kind::kNull) {
         continue;
@@ -104,8 +104,8 @@ class YamlReader {
     return line.find("{{") == std::string_view::npos ? "" : "; try quotes around the value that holds {{...}}";
   }
 
-  Node read_value(int depth) {
-    Node node{.origin = origin_at(event_.start_mark.line)};
+  DocumentNode read_value(int depth) {
+    DocumentNode node{.origin = origin_at(event_.start_mark.line)};
     count(node, depth);
     std::string anchor;
     switch (event_.type) {
@@ -131,26 +131,26 @@ class YamlReader {
     return node;
   }
 
-  void read_scalar(Node& node) const {
+  void read_scalar(DocumentNode& node) const {
     const auto& scalar = event_.data.scalar;
     node.text.assign(reinterpret_cast<const char*>(scalar.value), scalar.length);
     node.kind = scalar.plain_implicit != 0 && spells_null(node.text) ? Kind::kNull : Kind::kScalar;
     check_text(node.origin, node.text);
   }
 
-  void read_list(Node& list, int depth) {
+  void read_list(DocumentNode& list, int depth) {
     list.kind = Kind::kList;
     while (advance() != YAML_SEQUENCE_END_EVENT) {
       list.children.push_back(read_value(depth + 1));
     }
   }
 
-  void read_map(Node& map, int depth) {
+  void read_map(DocumentNode& map, int depth) {
     map.kind = Kind::kMap;
     while (advance() != YAML_MAPPING_END_EVENT) {
-      Node key = read_value(depth + 1);
+      DocumentNode key = read_value(depth + 1);
       advance();
-      Node value = read_value(depth + 1);
+      DocumentNode value = read_value(depth + 1);
       if (is_bare_template(key, value) && map.children.empty() && advance() == YAML_MAPPING_END_EVENT) {
         map.kind = Kind::kScalar;
         map.text = "{{" + key.children[0].key + "}}";
@@ -166,7 +166,7 @@ class YamlReader {
     resolve_keys(map);
   }
 
-  Node copy_of_anchor(const Origin& use, int depth) {
+  DocumentNode copy_of_anchor(const Origin& use, int depth) {
     const std::string name(view_of(event_.data.alias.anchor));
     const auto found = anchors_.find(name);
     if (found == anchors_.end()) {
@@ -177,14 +177,14 @@ class YamlReader {
   }
 
   // Aliases let a small file describe a huge tree, so copies are counted before they are made.
-  void count(const Node& node, int depth) {
+  void count(const DocumentNode& node, int depth) {
     bytes_ += sizeof node + node.key.size() + node.text.size();
     check_size(origin_at(event_.start_mark.line), depth, bytes_);
   }
 
-  void count_all(const Node& node, int depth) {
+  void count_all(const DocumentNode& node, int depth) {
     count(node, depth);
-    for (const Node& child : node.children) {
+    for (const DocumentNode& child : node.children) {
       count_all(child, depth + 1);
     }
   }
@@ -193,14 +193,14 @@ class YamlReader {
   Origin start_;
   yaml_parser_t parser_{};
   yaml_event_t event_{};
-  std::map<std::string, Node> anchors_;
+  std::map<std::string, DocumentNode> anchors_;
   uint64_t bytes_ = 0;
 };
 
 }  // namespace
 
-Node parse_yaml(const std::string& text, const Origin& start) {
-  std::optional<Node> json = parse_json(text, start);
+DocumentNode parse_yaml(const std::string& text, const Origin& start) {
+  std::optional<DocumentNode> json = parse_json(text, start);
   return json ? std::move(*json) : YamlReader(text, start).read_stream();
 }
 

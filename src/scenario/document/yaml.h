@@ -7,6 +7,6 @@
 namespace simclock::scenario {
 
 // Parses one YAML document whose first line is at `start`. Throws InputError.
-Node parse_yaml(const std::string& text, const Origin& start);
+DocumentNode parse_yaml(const std::string& text, const Origin& start);
 
 }  // namespace simclock::scenario

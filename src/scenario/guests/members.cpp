@@ -8,12 +8,12 @@ namespace simclock::scenario {
 namespace {
 
 // Maps are merged key by key, and anything else is replaced.
-void lay_over(Node& base, const Node& own) {
-  for (const Node& entry : own.children) {
-    const auto found = std::ranges::find(base.children, entry.key, &Node::key);
+void lay_over(DocumentNode& base, const DocumentNode& own) {
+  for (const DocumentNode& entry : own.children) {
+    const auto found = std::ranges::find(base.children, entry.key, &DocumentNode::key);
     if (found == base.children.end()) {
       base.children.push_back(entry);
-    } else if (found->kind == Node::Kind::kMap && entry.kind == Node::Kind::kMap) {
+    } else if (found->kind == DocumentNode::Kind::kMap && entry.kind == DocumentNode::Kind::kMap) {
       lay_over(*found, entry);
     } else {
       *found = entry;
@@ -21,18 +21,18 @@ void lay_over(Node& base, const Node& own) {
   }
 }
 
-void link_children(Node& node) {
-  for (Node& child : node.children) {
+void link_children(DocumentNode& node) {
+  for (DocumentNode& child : node.children) {
     child.parent = &node;
     link_children(child);
   }
 }
 
 // The copy's own entries keep their first parents, so errors say whether the group or the member gave a key.
-Node merged(const Node& group, const Node& member) {
-  Node settings{.kind = group.kind, .key = group.key, .origin = group.origin, .parent = group.parent};
+DocumentNode merged(const DocumentNode& group, const DocumentNode& member) {
+  DocumentNode settings{.kind = group.kind, .key = group.key, .origin = group.origin, .parent = group.parent};
   std::ranges::copy_if(group.children, std::back_inserter(settings.children),
-                       [](const Node& entry) { return entry.key != "members"; });
+                       [](const DocumentNode& entry) { return entry.key != "members"; });
   lay_over(settings, member);
   std::ranges::for_each(settings.children, link_children);
   return settings;

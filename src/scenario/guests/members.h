@@ -17,7 +17,7 @@ class Members {
 
  private:
   Field group_;
-  std::map<int64_t, Node> merged_;
+  std::map<int64_t, DocumentNode> merged_;
 };
 
 }  // namespace simclock::scenario
