@@ -70,6 +70,9 @@ A stop may not show the shape of translations. Three things nearly let it.
   They note the count, and a stop at just that count is passed over. We forgot to clear the note between runs, and a JVM on four cores then missed a stop when it was observed.
 - Faults of our own, on protected code. The thread goes on in the middle of the same translation, so the block is priced as one.
 
+A fourth got through. A block ends before an instruction that crosses a page or cannot be decoded, but only the block's own bytes were watched. When that instruction was
+rewritten, the short block lived on, while a restored run made a longer one at another price. A program that rewrites code at a page's end, resumed forty times, showed it.
+
 ## What it replaced
 
 The first translator and Capstone are gone. `cpu: free` still runs in place, with rewritten call sites, single steps and the return to a checkpoint: translating would cost it 14% on Corvid, and

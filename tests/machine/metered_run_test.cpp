@@ -143,5 +143,32 @@ TEST_F(MeteredRunTest, StopsDoNotDependOnAnObserver) {
   EXPECT_GT(observed_, 20 * kStops);
 }
 
+TEST_F(MeteredRunTest, ABlockThatWasCutShortGrowsWhenWhatFollowsItChanges) {
+  const uint64_t end =
+      reinterpret_cast<uint64_t>(map(*space_, 2 * kPageSize, PROT_READ | PROT_WRITE | PROT_EXEC)) + kPageSize;
+  // Three multiplications and then the ending. A chain costs more than its parts, so a cut in it shows.
+  const auto price_with = [&](Bytes ending) {
+    const Machine::Scope scope(*machine_);
+    Bytes code{0x0f, 0xaf, 0xc0, 0x0f, 0xaf, 0xc0, 0x0f, 0xaf, 0xc0};
+    Context context;
+    context.registers.rip = end - code.size() - 4;
+    append(code, ending);
+    append(code, Bytes{0x0f, 0x05});  // syscall
+    EXPECT_TRUE(copy_to_user(context.registers.rip, code));
+    Work budget = 1000;
+    machine_->run_metered(*space_, context, budget);
+    return 1000 - budget;
+  };
+  const Bytes within_page{0xf7, 0xe0, 0xf7, 0xe0};  // mul, mul
+  const Bytes across_pages{0xb8, 0, 0, 0, 0};
+  const Bytes undecodable{0x06};
+  const Work whole = price_with(within_page);
+  for (const Bytes& cutting : {across_pages, undecodable}) {
+    save_and_restore();
+    price_with(cutting);
+    EXPECT_EQ(price_with(within_page), whole);
+  }
+}
+
 }  // namespace
 }  // namespace simclock::machine

@@ -88,6 +88,7 @@ bool BasicBlock::decode(const AddressSpace& space, uint64_t address, size_t most
     if (!next.decode(code, address)) {
       if (instructions.size() > 1) {
         instructions.pop_back();
+        examined_end = address + code.size();
         break;
       }
       next = {.address = address, .size = static_cast<uint8_t>(code.size()), .kind = Kind::kServed, .is_free = true};
@@ -98,7 +99,7 @@ bool BasicBlock::decode(const AddressSpace& space, uint64_t address, size_t most
     } else if (!next.is_free) {
       total.add(next.operation);
     }
-    address = next.end();
+    examined_end = address = next.end();
   } while (!instructions.back().ends_block() && instructions.size() < most && address < limit);
   if (GuestInstruction& last = instructions.back(); in_vdso && last.kind == Kind::kIndirectJump) {
     last.kind = last.target() + sizeof(uint64_t) == space.slot().vdso().end ? Kind::kVdsoClockRead : Kind::kVdsoCall;

@@ -24,13 +24,15 @@ struct BasicBlock {
   // Returns false, and sets `fault`, if not even the first instruction can be fetched.
   bool decode(const AddressSpace& space, uint64_t address, size_t most = kLongest);
 
-  [[nodiscard]] Range range() const { return {instructions.front().address, instructions.back().end()}; }
+  // The bytes that it follows from. They include those of an instruction that was left to the next block.
+  [[nodiscard]] Range range() const { return {instructions.front().address, examined_end}; }
   // Whether it sets every status flag before it reads that flag. They are then free to use on the way in.
   [[nodiscard]] bool ignores_flags() const;
   // Whether it only jumps on through a variable, as a library call's stub does. No thread stops at one.
   [[nodiscard]] bool is_relay() const;
 
   boost::container::static_vector<GuestInstruction, kLongest> instructions;
+  uint64_t examined_end = 0;
   Work price = 0;
   // The vDSO costs no work and has no stopping points, so that a clock read can be repeated.
   bool in_vdso = false;
