@@ -1,6 +1,11 @@
 """A guest's `memory`, and the cap on its processes."""
 
+import json
+import signal
+
 import pytest
+
+from harness import wait_for
 
 GROW = """
 import os, time
@@ -21,6 +26,13 @@ for _ in range(4):
         time.sleep(1)
         os._exit(0)
 print(sorted(os.wait()[1] for _ in range(4)))
+"""
+MAP = """
+import mmap, os, time
+pages = mmap.mmap(os.open("data", os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+assert all(pages[::4096])
+while True:
+    time.sleep(0.01)
 """
 
 
@@ -72,3 +84,15 @@ def test_a_guest_that_forks_without_end_is_capped_and_named(simclock):
     assert run.stdout("g").split()[-1] == "2047"
     assert "Cannot fork" in run.stderr("g")
     assert any("dash reached the limit of 2048 processes" in warning for warning in run.warnings)
+
+
+def test_a_file_that_many_guests_map_counts_once_in_their_hosts_memory(simclock):
+    size = 32 << 20
+    (simclock.folder / "data").write_bytes(b"x" * size)
+    guests = {"g": python(MAP, files=["data"], count=8, cpu="free")}
+    run = simclock.start({"duration": "10000h", "guests": guests})
+    wait_for(lambda: len([line for line in run.progress if line["virtual_ns"] > 1e9]) >= 3, "reports of memory")
+    run.process.send_signal(signal.SIGINT)
+    run.wait(None)
+    (host,) = json.loads((run.dir / "usage.json").read_text())["hosts"]
+    assert size < host["peak_memory_bytes"] < 6 * size

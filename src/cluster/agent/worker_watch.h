@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/agent/worker_memory.h"
 #include "cluster/protocol/messages.h"
 
 namespace simclock::cluster {
@@ -17,6 +18,7 @@ class WorkerWatch {
 
  private:
   WorkerUsage usage_;
+  WorkerMemory memory_;
   std::vector<GuestId> seen_running_;
   WallTime glanced_at_ = WallClock::now();
 };

@@ -42,7 +42,8 @@ uint64_t huge_page_ceil(uint64_t address) { return (address + kHugePageSize - 1)
 void Translations::prepare(bool fill_up_early) {
   short_generations = fill_up_early ? 8 : 0;
   static_assert(sizeof(Tables) <= kTables.size());
-  const FileDescriptor file(memfd_create("simclock-translations", MFD_CLOEXEC));
+  // It stays open, since that is how the agent finds a worker's shared memory.
+  static const FileDescriptor file(memfd_create("simclock-translations", MFD_CLOEXEC));
   if (!file || ftruncate(file.get(), kTranslations.size() + kHeapBytes) != 0) {
     throw_errno("making room for translated code");
   }

@@ -1,0 +1,60 @@
+#include "cluster/agent/worker_memory.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "cluster/agent/machine.h"
+#include "cluster/store/disk.h"
+
+namespace simclock::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A worker may have thousands of descriptors, so they are listed again only after a change by this share of its size.
+constexpr uint64_t kShareThatIsNews = 32;
+
+uint64_t resident_bytes(pid_t worker, const char* kind) {
+  return number_in(fmt::format("/proc/{}/status", worker), kind).value_or(0) * 1024;
+}
+
+}  // namespace
+
+WorkerMemory::Listing WorkerMemory::list_memory_files(pid_t worker, uint64_t mapped_bytes) {
+  Listing listing{.mapped_bytes = mapped_bytes};
+  std::error_code gone;
+  for (fs::directory_iterator entry(fmt::format("/proc/{}/fd", worker), gone); entry != fs::directory_iterator();
+       entry.increment(gone)) {
+    struct stat status {};
+    if (fs::read_symlink(*entry, gone).native().starts_with("/memfd:") && stat(entry->path().c_str(), &status) == 0) {
+      listing.files[status.st_ino] = status.st_blocks * S_BLKSIZE;
+      listing.file_bytes += status.st_blocks * S_BLKSIZE;
+    }
+  }
+  return listing;
+}
+
+uint64_t WorkerMemory::measure(std::span<const pid_t> workers) {
+  uint64_t bytes = 0;
+  std::map<ino_t, uint64_t> files;
+  for (const pid_t worker : workers) {
+    const uint64_t own = resident_bytes(worker, "RssAnon:");
+    const uint64_t mapped = resident_bytes(worker, "RssShmem:");
+    Listing& listing = listings_[worker];
+    const uint64_t change = std::max(mapped, listing.mapped_bytes) - std::min(mapped, listing.mapped_bytes);
+    if (change > (own + listing.file_bytes) / kShareThatIsNews) {
+      listing = list_memory_files(worker, mapped);
+    }
+    bytes += own;
+    files.insert(listing.files.begin(), listing.files.end());
+  }
+  for (const auto& [file, size] : files) {
+    bytes += size;
+  }
+  return bytes;
+}
+
+}  // namespace simclock::cluster
