@@ -11,7 +11,6 @@
 #include "network/port_id.h"
 #include "records/analysis/journeys.h"
 #include "records/analysis/packet_order.h"
-#include "records/analysis/retransmissions.h"
 #include "records/analysis/text.h"
 
 namespace simclock::records {
@@ -114,32 +113,27 @@ void write_packets_csv(const SavedRun& run, const Filter& filter, ByteSink& out)
   run.require_trace(TraceLevel::kHeaders, "packets");
   const std::vector<std::string> names = guest_fields(run);
   std::optional<SavedRun> with_network;  // It may be large, and only drops need it.
-  Retransmissions retransmissions;
   out.write(as_view(
       "sent_ns,arrival_ns,delivered_ns,src,dst,protocol,src_port,dst_port,bytes,fate,dropped_on,retransmission\n"));
-  const Filter with_history{.guests = filter.guests, .until = filter.until, .ports = filter.ports};
-  for_each_packet_batch(run, {.filter = with_history, .with_bytes = true}, [&](std::span<const ShownPacket> packets) {
-    const std::vector<uint8_t>& is_retransmission = retransmissions.find(packets);
-    if (!with_network && std::ranges::any_of(packets, was_dropped_by_a_link)) {
-      with_network.emplace(run).load_network();
-    }
-    write_rows(packets, out, [&](const ShownPacket& packet, Text& text) {
-      if (!chooses(filter, packet)) {
-        return;
-      }
-      if (packet.fate == Fate::kDelivered) {
-        fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},"), to_ns(packet.sent), to_ns(packet.arrival),
-                       to_ns(packet.delivered));
-      } else {
-        fmt::format_to(fmt::appender(text), FMT_COMPILE("{},,,"), to_ns(packet.sent));
-      }
-      add_ends_and_fate(packet, names, text);
-      if (with_network && was_dropped_by_a_link(packet)) {
-        text.append(name_of_port(with_network->scenario, packet.dropped_at));
-      }
-      text.append(std::string_view(is_retransmission[&packet - packets.data()] != 0 ? ",1\n" : ",0\n"));
-    });
-  });
+  for_each_packet_batch(run, {.filter = filter, .with_retransmissions = true},
+                        [&](std::span<const ShownPacket> packets) {
+                          if (!with_network && std::ranges::any_of(packets, was_dropped_by_a_link)) {
+                            with_network.emplace(run).load_network();
+                          }
+                          write_rows(packets, out, [&](const ShownPacket& packet, Text& text) {
+                            if (packet.fate == Fate::kDelivered) {
+                              fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},"), to_ns(packet.sent),
+                                             to_ns(packet.arrival), to_ns(packet.delivered));
+                            } else {
+                              fmt::format_to(fmt::appender(text), FMT_COMPILE("{},,,"), to_ns(packet.sent));
+                            }
+                            add_ends_and_fate(packet, names, text);
+                            if (with_network && was_dropped_by_a_link(packet)) {
+                              text.append(name_of_port(with_network->scenario, packet.dropped_at));
+                            }
+                            text.append(std::string_view(packet.is_retransmission ? ",1\n" : ",0\n"));
+                          });
+                        });
 }
 
 void write_hops_csv(const SavedRun& run, const Filter& filter, ByteSink& out) {

@@ -7,14 +7,22 @@
 #include <memory_resource>
 #include <tuple>
 
+#include "records/analysis/retransmissions.h"
+
 namespace simclock::records {
 namespace {
+
+bool has_port(const Filter& filter, const TracedPacket& packet) {
+  const auto is_an_end = [&](uint16_t port) { return port == packet.source_port || port == packet.destination_port; };
+  return filter.ports.empty() || std::ranges::any_of(filter.ports, is_an_end);
+}
 
 // Sorts one tape's packets into the intervals in which they are to be shown.
 class Collector final : public RecordVisitor {
  public:
   struct Bucket {
     std::vector<ShownPacket> packets;
+    std::vector<std::pair<SequenceSpan, std::optional<uint32_t>>> spans;  // With its place in `packets`, if it has one.
     std::pmr::monotonic_buffer_resource bytes;
   };
 
@@ -23,9 +31,16 @@ class Collector final : public RecordVisitor {
   void packets(GuestId destination, int64_t interval, std::span<const TracedPacket> packets) override {
     const Filter& filter = query_.filter;
     for (const TracedPacket& packet : packets) {
-      if ((filter.has(destination) || filter.has(packet.source)) && filter.has(packet.sent) &&
-          packet.sent < manifest_.saved_until) {
-        collect({packet, destination, packet.sent, interval, ++ordinal_});
+      if (!(filter.has(destination) || filter.has(packet.source)) || !has_port(filter, packet) ||
+          packet.sent >= std::min(filter.until, manifest_.saved_until)) {
+        continue;
+      }
+      const bool shown =
+          packet.sent >= filter.from && collect({packet, destination, false, packet.sent, interval, ++ordinal_});
+      if (const auto span =
+              query_.with_retransmissions ? SequenceSpan::of(packet, destination, interval) : std::nullopt) {
+        Bucket& bucket = buckets[interval_of(packet.sent)];
+        bucket.spans.emplace_back(*span, shown ? std::optional<uint32_t>(bucket.packets.size() - 1) : std::nullopt);
       }
     }
   }
@@ -33,26 +48,30 @@ class Collector final : public RecordVisitor {
   std::map<int64_t, Bucket> buckets;
 
  private:
-  void collect(ShownPacket packet) {
+  // False if it is not to be shown.
+  bool collect(ShownPacket packet) {
     if (packet.dropped() ? packet.recorded_in >= manifest_.end_interval() : packet.delivered >= manifest_.limit()) {
       packet.fate = Fate::kInFlight;
     }
     if (!chooses(query_.filter, packet)) {
-      return;
+      return false;
     }
     if (query_.as_captured && !query_.filter.has(packet.source)) {
       if (packet.fate != Fate::kDelivered) {
-        return;
+        return false;
       }
       packet.at = packet.delivered;
     }
     Bucket& bucket = buckets[interval_of(packet.at)];
-    if (!packet.bytes.empty()) {
+    if (!query_.with_bytes) {
+      packet.bytes = {};
+    } else if (!packet.bytes.empty()) {
       auto* const copy = static_cast<uint8_t*>(bucket.bytes.allocate(packet.bytes.size(), 1));
       copy_bytes(packet.bytes, copy);
       packet.bytes = {copy, packet.bytes.size()};
     }
     bucket.packets.push_back(packet);
+    return true;
   }
 
   const RecordsManifest& manifest_;
@@ -62,7 +81,7 @@ class Collector final : public RecordVisitor {
 
 class Merger {
  public:
-  Merger(const SavedRun& run, const PacketQuery& query, size_t tapes) {
+  Merger(const SavedRun& run, const PacketQuery& query, size_t tapes) : retransmissions_(run.guest_count()) {
     while (collectors_.size() < tapes) {
       collectors_.push_back(std::make_unique<Collector>(run.manifest, query));
     }
@@ -72,12 +91,15 @@ class Merger {
 
   void release_before(int64_t end, const std::function<void(std::span<const ShownPacket>)>& take) {
     for (int64_t interval = earliest(); interval < end; interval = earliest()) {
+      mark_retransmissions(interval);
       gather(interval);
       tbb::parallel_sort(batch_, [](const ShownPacket& a, const ShownPacket& b) {
         return std::tie(a.at, a.source, a.destination, a.recorded_in, a.ordinal) <
                std::tie(b.at, b.source, b.destination, b.recorded_in, b.ordinal);
       });
-      take(batch_);
+      if (!batch_.empty()) {
+        take(batch_);
+      }
       for (const auto& collector : collectors_) {
         collector->buckets.erase(interval);
       }
@@ -93,6 +115,17 @@ class Merger {
     return interval;
   }
 
+  void mark_retransmissions(int64_t interval) {
+    for (const auto& collector : collectors_) {
+      if (const auto bucket = collector->buckets.find(interval); bucket != collector->buckets.end()) {
+        for (const auto& [span, place] : bucket->second.spans) {
+          retransmissions_.add(span, place ? &bucket->second.packets[*place].is_retransmission : nullptr);
+        }
+      }
+    }
+    retransmissions_.judge();
+  }
+
   void gather(int64_t interval) {
     batch_.clear();
     for (const auto& collector : collectors_) {
@@ -104,27 +137,28 @@ class Merger {
 
   std::vector<std::unique_ptr<Collector>> collectors_;
   std::vector<ShownPacket> batch_;
+  Retransmissions retransmissions_;
 };
 
 }  // namespace
 
 bool chooses(const Filter& filter, const ShownPacket& packet) {
-  const auto is_an_end = [&](uint16_t port) { return port == packet.source_port || port == packet.destination_port; };
   return (filter.has(packet.destination) || filter.has(packet.source)) && filter.has(packet.sent) &&
-         (filter.ports.empty() || std::ranges::any_of(filter.ports, is_an_end)) &&
-         (filter.fates.empty() || std::ranges::count(filter.fates, packet.fate) > 0);
+         has_port(filter, packet) && (filter.fates.empty() || std::ranges::count(filter.fates, packet.fate) > 0);
 }
 
 void for_each_packet_batch(const SavedRun& run, const PacketQuery& query,
                            const std::function<void(std::span<const ShownPacket>)>& take) {
-  const TapeDeck deck = run.open_tapes({.packets = true, .packet_bytes = query.with_bytes}, query.filter.from);
+  const Instant from = query.with_retransmissions ? kStart : query.filter.from;
+  const TapeDeck deck =
+      run.open_tapes({.packets = true, .packet_bytes = query.with_bytes || query.with_retransmissions}, from);
   const int64_t lag = run.manifest.lag;
   const int64_t end = std::min(std::min(run.manifest.end_interval(), query.filter.end_interval()) + lag, kNoInterval);
   Merger merger(run, query, deck.tapes().size());
   for (int64_t interval = next_interval(deck); interval < end; interval = next_interval(deck)) {
     merger.release_before(interval - lag, take);
     tbb::parallel_for(size_t{0}, deck.tapes().size(), [&](size_t tape) {
-      deck.tapes()[tape]->read(interval_of(query.filter.from), interval + 1, merger.collector(tape));
+      deck.tapes()[tape]->read(interval_of(from), interval + 1, merger.collector(tape));
     });
   }
   merger.release_before(kNoInterval, take);

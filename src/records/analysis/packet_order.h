@@ -12,8 +12,9 @@ namespace simclock::records {
 // As users see it: `fate` is kInFlight if the records end before the packet's journey does.
 struct ShownPacket : TracedPacket {
   GuestId destination = 0;
-  Instant at;               // What it is ordered by.
-  int64_t recorded_in = 0;  // With `ordinal`, its place in its destination's stream.
+  bool is_retransmission = false;  // If that was asked for.
+  Instant at;                      // What it is ordered by.
+  int64_t recorded_in = 0;         // With `ordinal`, its place in its destination's stream.
   uint64_t ordinal = 0;
 };
 
@@ -23,6 +24,8 @@ bool chooses(const Filter& filter, const ShownPacket& packet);
 struct PacketQuery {
   Filter filter;
   bool with_bytes = false;
+  // For these the trace is read from its start, whatever the filter. Not for a capture.
+  bool with_retransmissions = false;
   // As a capture on the filter's guests would see them: what others sent is there only if delivered, and at that time.
   bool as_captured = false;
 };

@@ -2,30 +2,38 @@
 
 #include <tsl/robin_map.h>
 
-#include <array>
-#include <span>
+#include <optional>
 #include <vector>
 
 #include "base/hash.h"
-#include "records/analysis/packet_order.h"
+#include "records/format/packet_decoder.h"
 
 namespace simclock::records {
+
+// The sequence numbers that a TCP segment carries.
+struct SequenceSpan {
+  // Nothing for a packet that carries none. It needs the packet's bytes.
+  static std::optional<SequenceSpan> of(const TracedPacket& packet, GuestId destination, int64_t recorded_in);
+
+  Instant sent;
+  int64_t recorded_in;
+  uint64_t flow;  // The sender and both ports.
+  GuestId destination;
+  uint32_t start;
+  uint32_t end;
+  bool syn;
+};
 
 // Finds the TCP segments that carry sequence numbers which their sender had sent before.
 class Retransmissions {
  public:
-  // For each batch in turn, from the start of the run, with the packets' bytes. Gives 1 for each that is one.
-  const std::vector<uint8_t>& find(std::span<const ShownPacket> packets);
+  explicit Retransmissions(size_t guests) : receivers_(guests) {}
+
+  // Each interval's segments are added, from the start of the run, and then judged. `verdict` may be null.
+  void add(const SequenceSpan& span, bool* verdict);
+  void judge();
 
  private:
-  struct Flow {
-    uint64_t guests;
-    uint32_t ports;
-    bool operator==(const Flow&) const = default;
-  };
-  struct HashOfFlow {
-    size_t operator()(const Flow& flow) const { return mix64(flow.guests + mix64(flow.ports)); }
-  };
   struct Sent {
     uint32_t first;
     uint32_t end;
@@ -34,12 +42,19 @@ class Retransmissions {
     uint32_t end_before;
     Instant last_instant = kNever;
   };
-  using Flows = tsl::robin_map<Flow, Sent, HashOfFlow>;
+  struct HashOfFlow {
+    size_t operator()(uint64_t flow) const { return mix64(flow); }
+  };
+  // One guest's flows fit in a core's cache, where all of them together do not.
+  struct Receiver {
+    bool is_repeat(const SequenceSpan& span);
 
-  static bool is_one(const ShownPacket& packet, Flows& flows);
+    std::vector<std::pair<SequenceSpan, bool*>> unjudged;
+    tsl::robin_map<uint64_t, Sent, HashOfFlow> flows;
+  };
 
-  std::array<Flows, 16> flows_;  // By the sender's number, so that cores can share the work.
-  std::vector<uint8_t> found_;
+  std::vector<Receiver> receivers_;
+  std::vector<Receiver*> with_unjudged_;
 };
 
 }  // namespace simclock::records
