@@ -2,6 +2,7 @@
 """Loads each server of servers.yaml on one core, natively and as a guest, and compares service times and latencies."""
 
 import argparse
+import itertools
 import json
 import os
 import signal
@@ -173,11 +174,11 @@ def scenario_of(case: Case, cpu: dict[str, str]) -> dict[str, Any]:
     return {"duration": "10min", "trace": "off", "guests": guests}
 
 
-def run_as_guest(case: Case, cpu: dict[str, str]) -> Outcome:
+def run_as_guest(case: Case, cpu: dict[str, str], core: int) -> Outcome:
     with tempfile.TemporaryDirectory() as folder:
         scenario, results = Path(folder, "servers.json"), Path(folder, "results")
         scenario.write_text(json.dumps(scenario_of(case, cpu)))
-        command = [str(BUILD / "bin/simclock"), "run", str(scenario), "--out", str(results), "--cores", "1"]
+        command = ["taskset", "-c", str(core), str(BUILD / "bin/simclock"), "run", str(scenario), "--out", str(results)]
         if (done := subprocess.run(command, capture_output=True, text=True)).returncode != 0:
             sys.exit(f"{case.name} failed:\n{done.stdout}{done.stderr}")
         before, after = (line.split()[1:] for line in (results / "guests/server/stdout").read_text().splitlines())
@@ -241,7 +242,8 @@ def main() -> None:
         natives = {case.name: outcome for case, outcome in zip(cases, pool.map(native, range(len(cases)), cases))}
         if options.native:
             options.native.write_text(json.dumps(kept | {name: asdict(outcome) for name, outcome in natives.items()}))
-        pairs = dict(zip(natives, zip(natives.values(), pool.map(run_as_guest, cases, [cpu] * len(cases)))))
+        guests = pool.map(run_as_guest, cases, itertools.repeat(cpu), itertools.cycle(reversed(cores)))
+        pairs = dict(zip(natives, zip(natives.values(), guests)))
     print_table(pairs)
     if options.plot:
         plot(pairs, options.plot)
