@@ -61,3 +61,27 @@ One instruction in 20,000 is sampled, so a faithful cache or predictor would alw
 Samples are noisy: small changes to the constants moved Python between 1.33 and 1.69. That noise is the same on every run
 of a scenario. A process has one factor, so two kinds of short request in one server differ only by their blocks' prices.
 Memory bandwidth, the TLB and other guests' use of a shared cache are not modelled.
+
+## Later: fetching code
+
+Real servers showed what small programs had not. etcd's user time came out at 0.62 of native and TPC-B's at 0.22, while
+Redis's Lua loop was at 0.84. Both run far more code than the first cache holds, and the model had no cache for code.
+
+It now has 512 lines and 64 pages of code. A new line costs 3 cycles, or half a miss to the last cache if its page is new too.
+
+| User time | g++, over native | etcd, µs (natively 81) | TPC-B, µs (natively 190) |
+| --- | --- | --- | --- |
+| No cache for code; samples begin after calls | 0.79 | 53 | 49 |
+| 4 cycles, or a whole miss, for code that finds no room | 1.33 | 83 | 59 |
+| 8 cycles, or two | 2.29 | 120 | 59 |
+| 4 cycles, or half, with samples beginning anywhere | 1.25 | 94 | 78 |
+| 3 cycles, or half, for any code that is not held | 1.29 | 87 | 105 |
+
+We took the rule for data, that only a piece with no room is a miss, to suit code too. But TPC-B hardly moved with the price:
+each of its backends is a young process with too few samples to fill the table. The cost is that ZooKeeper's service time
+went from 1.1 to 1.3 or 1.5 times native.
+
+TPC-B's system time is still a third of native. A sixth of all its native time was the server waking our sleeping client over
+the loopback, which a remote client would not cost it, so the native client now spins. That took it only from 175 to 145 µs,
+against our 48. In a profile, sends and sleeps cost two to four times what they do in `calibrate`'s loops. The next thing to try
+is to scale the kernel's prices by how much code the process has run since it last entered.

@@ -1,4 +1,4 @@
-# Servers and their requests, for servers.py. The profile was fitted to none of them.
+# Servers and their requests, for servers.py.
 #
 # `start` is a bash script that serves on $ADDRESS and $PORT, and may use the next port too. Nothing is synced, so that the
 # processor is the limit. A request is the last arguments of `load`.
