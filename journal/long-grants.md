@@ -28,8 +28,10 @@ Afterwards, of a million grants under `free`:
 | 50 to 100 µs | 7,600 | 6% |
 | Longer: four in ten have the four calls of that read | 3,100 | 8% |
 
-Scanning only at every 64th idle question would shorten the last row, but a program would see a stale size for longer. We
-left it at 16.
+We first left idle questions at one scan in 16, to keep sizes fresh, and thought that 2% of CPU time could not matter. On 32 quiet
+threads corvid-dc was then 1.36 times as slow as in 0.2.0, and corvid-wan 1.17. The scans came to 0.8 CPU seconds for each
+simulated second, and with 24 µs of lookahead nearly all of that stops every worker. Now a process that shows no growth is
+scanned at its first 4 questions, the 16th, the 64th and every 256th.
 
 ## What we did not build
 

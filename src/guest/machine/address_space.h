@@ -75,6 +75,10 @@ struct Lineage {
 // One process's memory. It lives in the worker's own address space if it can, and otherwise in a host process of its
 // own; a guest cannot tell which. Except where noted, it may be used only while it has the turn (see Machine).
 class AddressSpace {
+  // Every wake-up reads these and the first public members, so they share two cache lines.
+  HostProcesses& hosts_;
+  HostProcess* host_ = nullptr;
+
  public:
   // Only for Machine::new_address_space and fork.
   AddressSpace(HostProcesses& hosts, bool fixed_address);
@@ -159,8 +163,6 @@ class AddressSpace {
   void finish_fork();
   Result<uint64_t> move_mapping(const Region& source, const RemapRequest& request);
 
-  HostProcesses& hosts_;
-  HostProcess* host_ = nullptr;
   bool has_low_memory_;
   bool roams_ = false;
   RegionTable regions_;

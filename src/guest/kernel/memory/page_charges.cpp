@@ -28,8 +28,15 @@ constexpr uint64_t kPagesThatRenewAWatch = 16;
 constexpr Duration kLongestWatchInterval = 256us;
 // Servers such as Redis ask for their size many times a second.
 // A count holds up every worker that waits for this one, so only growth by this share of the size is news.
-constexpr uint32_t kQuestionsForOneIdleCount = 16;
+constexpr uint32_t kPromptQuestions = 4;
+constexpr uint32_t kMostQuestionsForOneCount = 256;
 constexpr uint64_t kNewsworthyShare = 16;
+
+// For a question that follows so many with no news: the first few, then the 16th, the 64th and every 256th.
+bool earns_a_count(uint32_t idle_questions) {
+  return idle_questions < kPromptQuestions || idle_questions == 16 || idle_questions == 64 ||
+         idle_questions % kMostQuestionsForOneCount == 0;
+}
 
 // Takes in what counts have found, and returns its price.
 Duration collect(Process& process) {
@@ -161,8 +168,7 @@ PageUse count_page_use(Process& process) {
     account.bytes_at_news = touched.bytes();
     account.idle_questions = 0;
   }
-  if (const uint32_t asked = account.idle_questions++;
-      asked < kQuestionsForOneIdleCount || asked % kQuestionsForOneIdleCount == 0) {
+  if (earns_a_count(account.idle_questions++)) {
     process.memory->count_pages();
     if (touched.pages_added > 0) {
       account.next_attention = account.everywhere.due = {};
