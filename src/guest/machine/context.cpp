@@ -69,6 +69,27 @@ void Context::reset_vector_state() {
   has_wide_state_ = false;
 }
 
+void Context::set_wide_state_aside(uint64_t frame) {
+  // A handler that jumps out never takes its state back.
+  constexpr size_t kMostAside = 16;
+  std::erase_if(wide_states_aside_, [frame](const auto& aside) { return aside.first == frame; });
+  if (has_wide_state_) {
+    if (wide_states_aside_.size() == kMostAside) {
+      wide_states_aside_.erase(wide_states_aside_.begin());
+    }
+    wide_states_aside_.emplace_back(frame, wide_state_);
+  }
+}
+
+void Context::take_back_wide_state(uint64_t frame) {
+  const auto aside = std::ranges::find(wide_states_aside_, frame, &std::pair<uint64_t, Bytes>::first);
+  if (aside != wide_states_aside_.end()) {
+    wide_state_ = std::move(aside->second);
+    has_wide_state_ = true;
+    wide_states_aside_.erase(aside);
+  }
+}
+
 void Context::settle_vector_state() {
   keep_components(vector_, vector_.components);
   vector_.components = VectorState::kSse | (x87_is_initial(vector_) ? 0 : VectorState::kX87) |

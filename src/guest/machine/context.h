@@ -2,6 +2,8 @@
 
 #include <array>
 #include <cstdint>
+#include <utility>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/footprint.h"
@@ -52,6 +54,9 @@ class Context {
   void write_frame_state(MutableByteView to) const;
   void read_frame_state(ByteView from);
   void reset_vector_state();
+  // A frame has no room for AVX-512's registers, which guests are not told of, so they wait here under its address.
+  void set_wide_state_aside(uint64_t frame);
+  void take_back_wide_state(uint64_t frame);
   [[nodiscard]] VectorState portable_vector_state() const;
 
   // Adds what an ordinary switch touches.
@@ -77,6 +82,7 @@ class Context {
   uint64_t last_call_ = 0;
   VectorState vector_;
   Bytes wide_state_;  // AVX-512 registers, for a program that uses them without asking.
+  std::vector<std::pair<uint64_t, Bytes>> wide_states_aside_;  // The oldest first.
 };
 
 }  // namespace simclock::machine

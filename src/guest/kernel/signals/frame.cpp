@@ -79,6 +79,7 @@ Result<uint64_t> push_frame(Thread& thread, const SignalAction& action, const si
     return Errno{EFAULT};
   }
   thread.context.write_frame_state(vector_state);
+  thread.context.set_wide_state_aside(state_address);
   TRY(machine::copy_to_user(state_address, vector_state));
   TRY(UserPtr<Frame>{address}.write({action.restorer, capture(thread, mask, state_address), info}));
   return address;
@@ -92,6 +93,7 @@ Status restore_vector_state(Thread& thread, uint64_t address) {
   Bytes state(machine::Context::frame_state_size());
   TRY(machine::copy_from_user(state, address));
   thread.context.read_frame_state(state);
+  thread.context.take_back_wide_state(address);
   return {};
 }
 
