@@ -12,7 +12,7 @@ from pathlib import Path
 from checker.evidence import Evidence, Glimpse, Silence, read_disk, read_progress
 from checker.tapes import NEVER, Library
 from harness import BUILD, ROOT
-from rig import Rig
+from rig import PORT, Rig
 
 WITNESS = ROOT / "tests/checker/witness.yaml"
 WITNESS_PROGRAM = f"vars.witness={BUILD}/tests/checker/witness"
@@ -22,7 +22,8 @@ EXIT_PATIENCE = 60
 
 # Nothing beyond `frontier` had been recorded when it happened. It need not be noticed before `epoch`.
 Harm = namedtuple("Harm", "frontier epoch")
-Moment = namedtuple("Moment", "time folder line glimpse")
+# `left_out` has the addresses of hosts without guests that were not members: the run goes on without those in one epoch.
+Moment = namedtuple("Moment", "time folder line glimpse left_out")
 
 
 class WatchedRig(Rig):
@@ -158,7 +159,9 @@ class WatchedRig(Rig):
             claim = NEVER if summary["status"] == "completed" else saved_until
             shown = {name: (len(text), hash(text)) for name, text in texts.items()}
             glimpse = Glimpse(f"at {line['wall_seconds']:.2f} s", claim, self._disks(saved_until, line["epoch"]), shown)
-            self.moments.append(Moment(started, folder, line, glimpse))
+            hosts = json.loads((folder / "hosts.json").read_text()) if (folder / "hosts.json").exists() else []
+            left_out = {host["address"] for host in hosts if host["state"] != "member" and not host["guests"]}
+            self.moments.append(Moment(started, folder, line, glimpse, left_out))
 
     def _watch(self):
         """Looks as soon as there is a new line of progress."""
@@ -182,6 +185,7 @@ class WatchedRig(Rig):
             quiet = [
                 it for it in moments if start + SETTLING_SECONDS < it.time < end - 0.2 and it.line["epoch"] == epoch
             ]
+            quiet = [it for it in quiet if f"{self.address(host)}:{PORT}" not in it.left_out]
             if len(quiet) >= 2:
                 held = [set().union(*moment.glimpse.disks.values()) for moment in (quiet[0], quiet[-1])]
                 yield Silence(f"host{host}", quiet[0].line, quiet[-1].line, *held)
