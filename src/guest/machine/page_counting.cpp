@@ -40,7 +40,8 @@ void AddressSpace::for_each_uncounted(Range range, const std::function<void(Rang
     for (Range rest = is_counted(region) ? region.range.within(range) : Range{}; !rest.empty();) {
       const Range part = touched.first_open_part(rest);
       if (!part.empty()) {
-        (pages ? *pages : pages.emplace(has_turn() ? 0 : host_->pid)).for_each_unshared(part, visit);
+        (pages ? *pages : pages.emplace(has_turn() ? 0 : host_->pid))
+            .for_each_unshared(part, visit, OwnPages::backing_of(region));
       }
       rest.start = part.end;
     }

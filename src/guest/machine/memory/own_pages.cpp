@@ -61,29 +61,30 @@ OwnPages::OwnPages(int pid, Method method) : can_scan_(method == Method::kBest) 
   }
 }
 
-void OwnPages::for_each(Range range, const Visit& visit) {
-  can_scan_ = can_scan_ && scan(range, visit);
+void OwnPages::for_each(Range range, const Visit& visit, Backing backing) {
+  can_scan_ = can_scan_ && scan(range, visit, backing);
   if (!can_scan_) {
     read_entries(range, entry_is_own, visit);
   }
 }
 
-void OwnPages::for_each_unshared(Range range, const Visit& visit) {
-  can_scan_ = can_scan_ && scan(range, visit);
+void OwnPages::for_each_unshared(Range range, const Visit& visit, Backing backing) {
+  can_scan_ = can_scan_ && scan(range, visit, backing);
   if (!can_scan_) {
     read_entries(range, entry_is_unshared, visit);
   }
 }
 
-bool OwnPages::scan(Range range, const Visit& visit) {
+bool OwnPages::scan(Range range, const Visit& visit, Backing backing) {
   std::array<ScannedRun, 256> runs;
+  const uint64_t unwanted = backing == Backing::kAnonymous ? kIsZeroPage : kIsFile | kIsZeroPage;
   ScanRequest request{.size = sizeof request,
                       .start = range.start,
                       .end = range.end,
                       .runs = reinterpret_cast<uint64_t>(runs.data()),
                       .run_capacity = runs.size(),
-                      .inverted = kIsFile | kIsZeroPage,
-                      .all_of = kIsFile | kIsZeroPage,
+                      .inverted = unwanted,
+                      .all_of = unwanted,
                       .any_of = kIsPresent | kIsSwapped};
   for (; request.start < range.end; request.start = request.walk_end) {
     const int count = ioctl(pagemap_, kPagemapScan, &request);

@@ -4,6 +4,7 @@
 
 #include "base/file_descriptor.h"
 #include "guest/machine/layout.h"
+#include "guest/machine/memory/region_table.h"
 
 namespace simclock::machine {
 
@@ -12,18 +13,23 @@ class OwnPages {
  public:
   using Visit = std::function<void(Range)>;
   enum class Method : uint8_t { kBest, kReadEntries };
+  // To tell a file's page from the process's own, the host must fetch its record of each page, which is slow.
+  enum class Backing : uint8_t { kAny, kAnonymous };
+  static Backing backing_of(const Region& region) {
+    return region.is_anonymous() ? Backing::kAnonymous : Backing::kAny;
+  }
 
   // 0 is the calling process.
   explicit OwnPages(int pid = 0, Method method = Method::kBest);
 
   // Visits runs of them, in order. Before Linux 6.7, pages that have only been read come too.
-  void for_each(Range range, const Visit& visit);
+  void for_each(Range range, const Visit& visit, Backing backing = Backing::kAny);
   // The same, with no page that has only been read. It may leave out those that are shared with another process.
-  void for_each_unshared(Range range, const Visit& visit);
+  void for_each_unshared(Range range, const Visit& visit, Backing backing = Backing::kAny);
 
  private:
   // PAGEMAP_SCAN skips empty page tables, but needs Linux 6.7. Returns false if the host lacks it.
-  bool scan(Range range, const Visit& visit);
+  bool scan(Range range, const Visit& visit, Backing backing);
   void read_entries(Range range, bool (*wanted)(uint64_t entry), const Visit& visit);
 
   FileDescriptor opened_;

@@ -41,6 +41,7 @@ struct Region {
   [[nodiscard]] Range offsets_of(Range addresses) const {
     return {offset + addresses.start - range.start, offset + addresses.end - range.start};
   }
+  [[nodiscard]] bool is_anonymous() const { return !file && kind != RegionKind::kVdso; }
   [[nodiscard]] bool stores_to_file() const { return shared && (protection & PROT_WRITE) != 0; }
 };
 

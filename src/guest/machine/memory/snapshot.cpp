@@ -23,19 +23,20 @@ bool may_have_own_pages(const Region& region) {
 void save_region(const Region& region, OwnPages& pages, const std::function<PageKind(uint64_t)>& kind_of,
                  ByteSink& image) {
   const bool unreadable = region.protection == PROT_NONE;
-  pages.for_each(region.range, [&](Range run) {
-    if (unreadable) {
-      host_memory::protect(run, PROT_READ);
-    }
-    write_runs(run, kind_of, image);
-    if (unreadable) {
-      host_memory::protect(run, PROT_NONE);
-    }
-  });
+  pages.for_each(
+      region.range,
+      [&](Range run) {
+        if (unreadable) {
+          host_memory::protect(run, PROT_READ);
+        }
+        write_runs(run, kind_of, image);
+        if (unreadable) {
+          host_memory::protect(run, PROT_NONE);
+        }
+      },
+      OwnPages::backing_of(region));
   end_runs(image);
 }
-
-bool is_anonymous(const Region& region) { return !region.file && region.kind != RegionKind::kVdso; }
 
 void map_afresh(const Region& region) {
   if (const Status mapped = region.range.empty() ? Status{} : host_memory::map(region); !mapped) {
@@ -49,7 +50,7 @@ void map_afresh(const Region& region) {
 void map_over_head(const Region& region, const AddressSpace& head) {
   uint64_t reached = region.range.start;
   for (const Region& old : head.regions().overlapping(region.range)) {
-    if (is_anonymous(old)) {
+    if (old.is_anonymous()) {
       map_afresh(region.over({reached, old.range.start}));
       reached = old.range.end;
     }
@@ -122,7 +123,8 @@ bool has_more_own_bytes_than(const AddressSpace& space, uint64_t limit) {
   uint64_t bytes = 0;
   return std::ranges::any_of(space.regions().all(), [&](const Region& region) {
     if (may_have_own_pages(region)) {
-      pages.for_each(region.range, [&](Range run) { bytes += run.size(); });
+      pages.for_each(
+          region.range, [&](Range run) { bytes += run.size(); }, OwnPages::backing_of(region));
     }
     return bytes > limit;
   });
@@ -134,7 +136,7 @@ void save_private_pages(const AddressSpace& space, Family* family, ByteSink& ima
     TouchedPages recent;
     space.for_each_uncounted(region.range, [&](Range run) { recent.add(run); });
     const auto kind_of = [&](uint64_t page) {
-      if (!is_anonymous(region)) {
+      if (!region.is_anonymous()) {
         return PageKind::kWritten;
       }
       // The next count must still find it, so it has to come back, and as this process's alone.
@@ -154,7 +156,7 @@ void restore_mappings(const AddressSpace& space, const AddressSpace* head, ByteS
     unmap_what_only_head_has(space, *head);
   }
   for (const Region& region : space.regions().all()) {
-    const bool has_heads_pages = head != nullptr && is_anonymous(region);
+    const bool has_heads_pages = head != nullptr && region.is_anonymous();
     if (has_heads_pages) {
       map_over_head(region, *head);
     } else {
