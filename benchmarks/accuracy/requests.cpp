@@ -177,6 +177,7 @@ Protocol postgresql(const std::vector<std::string>& statements) {
     static Random random(1, "statements");
     const std::string number = std::to_string(random.below(100'000));
     std::vector<std::string> queries;
+    queries.reserve(statements.size());
     for (const std::string& statement : statements) {
       queries.push_back("Q" + framed(boost::replace_all_copy(statement, "#", number) + '\0'));
     }
