@@ -82,6 +82,6 @@ each of its backends is a young process with too few samples to fill the table. 
 went from 1.1 to 1.3 or 1.5 times native.
 
 TPC-B's system time is still a third of native. A sixth of all its native time was the server waking our sleeping client over
-the loopback, which a remote client would not cost it, so the native client now spins. That took it only from 175 to 145 µs,
+the loopback, which a remote client would not cost it, so the native client now spins. That took it only from 175 to 132 µs,
 against our 48. In a profile, sends and sleeps cost two to four times what they do in `calibrate`'s loops. The next thing to try
 is to scale the kernel's prices by how much code the process has run since it last entered.
