@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <numeric>
-#include <ranges>
+#include <span>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
@@ -77,7 +77,7 @@ class BookedLane final : public StudyLane {
   }
   [[nodiscard]] bool is_crowded() const { return is_crowded_; }
   [[nodiscard]] bool is_whole() const {
-    return std::ranges::all_of(std::views::keys(cores_), [&](HostId host) { return hosts_[host].answers(); });
+    return std::ranges::all_of(cores_, [&](const auto& each) { return hosts_[each.first].answers(); });
   }
   bool has_lost_a_host() override {
     book();
@@ -101,8 +101,10 @@ class ClusterLanes final : public Lanes {
     const size_t answering = std::ranges::count_if(hosts_, &StudyHost::answers);
     uint64_t lanes = 0;
     uint64_t memory = 0;
-    for (StudyHost& host :
-         hosts_ | std::views::take(hosts_.size() - file_.spares) | std::views::filter(&StudyHost::answers)) {
+    for (StudyHost& host : std::span(hosts_).first(hosts_.size() - file_.spares)) {
+      if (!host.answers()) {
+        continue;
+      }
       const uint64_t wanted = std::min(host.capacity.memory_bytes / bytes_of_a_run_, (runs - 1) / answering + 1);
       const uint32_t cores = study.cores > 0 ? study.cores : host.capacity.cores / std::max<uint64_t>(wanted, 1);
       host.lane_cores = std::clamp(cores, 1U, host.capacity.cores);
@@ -136,8 +138,9 @@ class ClusterLanes final : public Lanes {
       lane->book();
       if (lane->is_whole() && (shares || !lane->is_crowded())) {
         write_cluster_file(file, cores);
-        lane->arguments = {"--cluster=" + file.string(), "--id=" + address_book.run,
-                           fmt::format("--cores={}", std::ranges::max(std::views::values(cores)))};
+        lane->arguments = {
+            "--cluster=" + file.string(), "--id=" + address_book.run,
+            fmt::format("--cores={}", std::ranges::max_element(cores, {}, &Cores::value_type::second)->second)};
         return lane;
       }
     }

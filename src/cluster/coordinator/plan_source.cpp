@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/compression.h"
 #include "base/error.h"
@@ -100,7 +99,9 @@ void PlanSource::book(const Hosts& members) {
   std::erase_if(booked_, [&](const auto& booking) { return !members.contains(booking.first); });
   taken_ = booker_->book(booked_);
   for (int round = 0; round < kMostRounds; ++round) {
-    std::ranges::fill(std::views::values(booked_), 0);
+    for (auto& [host, cores] : booked_) {
+      cores = 0;
+    }
     for (const engine::WorkerSummary& worker : planner_.get()->sketch(request(members)).workers) {
       booked_[worker.host] = std::min(booked_[worker.host] + 1, worker.host_cores);
     }
