@@ -85,3 +85,6 @@ TPC-B's system time is still a third of native. A sixth of all its native time w
 the loopback, which a remote client would not cost it, so the native client now spins. That took it only from 175 to 132 µs,
 against our 48. In a profile, sends and sleeps cost two to four times what they do in `calibrate`'s loops. The next thing to try
 is to scale the kernel's prices by how much code the process has run since it last entered.
+
+For now, a core that changes process pays 384 misses to the last cache, or 5 µs. We chose that with TPC-B in view, where a
+backend's sleep took 7 µs natively against our 1.7. Its system time went from 48 to 88 µs, and its ratio from 0.51 to 0.62.

@@ -29,6 +29,7 @@ CASES = [
     ("connection", "connection", 1),
     ("thread", "thread", 1),
     ("bare_fork", "fork", 1),
+    ("turns_with_a_child", "cache_miss", 20 * 384),
     ("pages_touched_twice", "page_touched", 20_000),
     ("pages_freed", "page_freed", 20_000),
     ("pages_forked", "page_forked", 20_000),
@@ -41,7 +42,7 @@ PRICES = """
 
 
 def unit_of(price):
-    return 1000 if "byte" in price or price.startswith("page_") else 50_000_000
+    return 1000 if "byte" in price or price.startswith(("page_", "cache_")) else 50_000_000
 
 
 def priced_guests(simclock, model):

@@ -88,6 +88,20 @@ def bare_fork():
     return timed(fork)
 
 
+def turns_with_a_child():
+    one, other = socket.socketpair()
+    if os.fork() == 0:
+        while True:
+            other.send(other.recv(1))
+
+    def exchange():
+        one.send(b"x")
+        one.recv(1)
+
+    exchange()
+    return times(10, exchange)
+
+
 def pages_touched_twice():
     memory = untouched(20_000)
     return times(2, touch, memory)

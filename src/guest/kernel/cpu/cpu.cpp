@@ -19,6 +19,9 @@ namespace {
 using scenario::Profile;
 
 constexpr uint64_t kSyscallInstructionBytes = 2;
+// To bring back a process's stack, buffers, page tables and kernel objects. Samples of its instructions cannot see
+// these.
+constexpr uint64_t kMissesAfterAnotherProcess = 384;
 // How long a spinning thread rests if no other makes a call. It doubles while the thread stays in the same loop, since
 // finding it there again takes milliseconds of real time.
 constexpr Duration kFirstSpinRest = 1us;
@@ -119,8 +122,12 @@ machine::AddressSpace* Cpu::step(Instant limit) {
   if (kernel_.machine().needs_warming() && process.memory) {
     kernel_.machine().warm_up(*process.memory, kernel_.now());
   }
+  const bool refills_caches = !is_free() && std::exchange(last_pids_[thread.core()], process.pid) != process.pid;
+  if (refills_caches) {
+    kernel_.charge(&Profile::cache_miss, kMissesAfterAnotherProcess);
+  }
   // A woken call is attempted before the switch has passed, which saves a step.
-  if (kernel_.scheduler().pay_for_switch() && thread.step != Step::kCall) {
+  if ((kernel_.scheduler().pay_for_switch() || refills_caches) && thread.step != Step::kCall) {
     return nullptr;
   }
   switch (thread.step) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <variant>
 
 #include "base/time.h"
@@ -68,6 +69,7 @@ class Cpu {
   bool traced_ = false;
   bool lost_ = false;
   Computing computing_;
+  std::array<int, scenario::Cpu::kMaxCores> last_pids_{};  // For each core.
 };
 
 }  // namespace simclock::kernel
