@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/on_exit.h"
+#include "base/parallel.h"
 #include "cluster/agent/hosted_run.h"
 #include "cluster/agent/machine.h"
 #include "cluster/agent/sent_intake.h"
@@ -20,6 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kMostStrangers = 1024;
+constexpr size_t kFingerprintsAtOnce = 4;
 // An agent that was killed in the middle of a sync keeps its folder until the disk answers.
 constexpr Duration kTimeToDie = 5s;
 constexpr Duration kTimeToGreet = 30s;
@@ -147,8 +149,11 @@ Facts Agent::gather_facts(HostedRun& run, const Inquiry& inquiry) const {
               .data_folder = data_folder_,
               .capacity = measure_capacity(data_folder_),
               .defect = find_defect()};
-  for (const std::string& file : inquiry.files) {
-    facts.fingerprints[file] = fingerprint_of(file);
+  std::vector<uint64_t> fingerprints(inquiry.files.size());
+  compute_in_parallel(fingerprints.size(), kFingerprintsAtOnce,
+                      [&](size_t index) { fingerprints[index] = fingerprint_of(inquiry.files[index]); });
+  for (size_t index = 0; index < fingerprints.size(); ++index) {
+    facts.fingerprints[inquiry.files[index]] = fingerprints[index];
   }
   facts.round_trip = inquiry.neighbour ? time_round_trip(*inquiry.neighbour) : std::nullopt;
   facts.core_time = inquiry.time_cores ? std::optional(time_cores()) : std::nullopt;

@@ -13,6 +13,12 @@ namespace fs = std::filesystem;
 
 constexpr size_t kBulkThreads = 4;
 
+// Guests are held to these from the start, and their copies can be made early. 0 is for a file that no host can read.
+void add_programs(const Setup& setup, Fingerprints& files) {
+  std::ranges::copy_if(setup.fingerprints, std::inserter(files, files.end()),
+                       [](const auto& file) { return file.second != 0; });
+}
+
 }  // namespace
 
 HostedRun::Work::Work(const Assignment& assignment, FileStore& store)
@@ -150,6 +156,7 @@ void HostedRun::carry_out(Work& work, Order& order) {
                         },
                         [&](Start& start) {
                           if (!work.runner) {
+                            add_programs(*work.assignment.session->setup, start.files_read);
                             work.runner.emplace(work.assignment, store_, work.bulk_copier, work.peers, std::move(start),
                                                 store_.folder() / kScratchFolder / order.epoch.name());
                           } else if (!start.hold_at) {

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/serialize.h"
+#include "engine/host/program_copier.h"
 #include "engine/host/relay_thread.h"
 #include "engine/host/worker_process.h"
 
@@ -59,6 +60,7 @@ struct HostEngine::State {
   Exchange::Descriptors descriptors;
   Exchange exchange;
   std::mutex ordering;
+  std::optional<ProgramCopier> copier;
   std::list<WorkerProcess> processes;
   std::optional<RelayThread> relay;
 };
@@ -71,6 +73,9 @@ HostEngine::HostEngine(const HostJob& job, std::map<uint32_t, std::unique_ptr<Pe
     throw_errno("cannot hand the job to the workers");
   }
   job_file.write_all(as_view(encode(job)));
+  if (std::ranges::count(job.scenario.guests, scenario::GuestKind::kProcess, &scenario::Guest::kind) > 0) {
+    state_->copier.emplace(job);
+  }
   for (const WorkerId worker : state_->exchange.local_workers()) {
     if (job.plan.workers[worker].host == job.host) {
       state_->processes.emplace_back(job.worker_program, worker, job_file, state_->descriptors, state_->on_event);

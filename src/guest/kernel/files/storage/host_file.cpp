@@ -10,7 +10,7 @@
 #include "base/hash.h"
 #include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/storage/host_io.h"
-#include "guest/kernel/files/storage/mapped_copy.h"
+#include "guest/mapped_copy.h"
 #include "guest/sent_file.h"
 #include "guest/world.h"
 
@@ -169,16 +169,22 @@ int HostFile::descriptor_for_mapping() const {
   const descriptor_cache::Key key{kCopyOwner, summary_.checksum};
   int copy = descriptor_cache::find(key);
   if (copy < 0) {
-    copy = open_mapped_copy(summary_.checksum, [this](int empty) {
+    const auto fill = [this](int empty) {
       std::array<uint8_t, kChunkBytes> chunk;
       for (uint64_t at = 0; at < summary_.size; at += chunk.size()) {
         const auto bytes = std::span(chunk).first(std::min(chunk.size(), summary_.size - at));
         read(at, bytes);
         if (!write_exactly(empty, at, bytes)) {
-          host_failed("find memory to map", path_);
+          return false;
         }
       }
-    });
+      return true;
+    };
+    copy = guest::open_mapped_copy(guest::world().folders().scratch, summary_.checksum,
+                                   descriptor_cache::path_for_others, fill);
+    if (copy < 0) {
+      host_failed("find memory to map", path_);
+    }
     descriptor_cache::insert(key, copy);
   }
   return copy;

@@ -1,4 +1,4 @@
-#include "guest/kernel/files/storage/mapped_copy.h"
+#include "guest/mapped_copy.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -9,11 +9,8 @@
 #include <array>
 
 #include "base/file_descriptor.h"
-#include "guest/kernel/files/storage/descriptor_cache.h"
-#include "guest/kernel/files/storage/host_io.h"
-#include "guest/world.h"
 
-namespace simclock::kernel {
+namespace simclock::guest {
 namespace {
 
 constexpr int kSeals = F_SEAL_SEAL | F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_WRITE;
@@ -45,10 +42,11 @@ int open_shared(const FileDescriptor& note, const std::string& name) {
 
 }  // namespace
 
-int open_mapped_copy(uint64_t checksum, const std::function<void(int descriptor)>& fill) {
+int open_mapped_copy(const std::filesystem::path& scratch, uint64_t checksum, std::string (*path_for_others)(int),
+                     const std::function<bool(int descriptor)>& fill) {
   const std::string name = fmt::format("mapped-{:016x}", checksum);
   // Not a symbolic link, which would lead a tool that tidies the folder into another process's files.
-  const std::string note_path = guest::world().folders().scratch.native() + "/" + name;
+  const std::string note_path = scratch.native() + "/" + name;
   // Workers start together. If the note or its lock fails, that only costs another copy.
   const FileDescriptor note(open(note_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   while (note && flock(note.get(), LOCK_EX) != 0 && errno == EINTR) {
@@ -58,15 +56,15 @@ int open_mapped_copy(uint64_t checksum, const std::function<void(int descriptor)
   }
   const int copy = memfd_create(name.c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING);
   if (copy < 0) {
-    host_failed("make", "a copy in memory of a mapped file");
+    return -1;
   }
-  fill(copy);
-  if (fcntl(copy, F_ADD_SEALS, kSeals) != 0) {
-    host_failed("seal", "a copy in memory of a mapped file");
+  if (!fill(copy) || fcntl(copy, F_ADD_SEALS, kSeals) != 0) {
+    close(copy);
+    return -1;
   }
-  const std::string path = descriptor_cache::path_for_others(copy);
+  const std::string path = path_for_others(copy);
   [[maybe_unused]] const ssize_t noted = pwrite(note.get(), path.c_str(), path.size() + 1, 0);
   return copy;
 }
 
-}  // namespace simclock::kernel
+}  // namespace simclock::guest

@@ -1,0 +1,18 @@
+#pragma once
+
+// A mapping shows at once whatever happens to its file on the host, so guests map a sealed copy in memory instead.
+// A host's agent and workers share one copy of each file, which they find through notes in the scratch folder.
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <string>
+
+namespace simclock::guest {
+
+// A descriptor for the copy that has this checksum, or -1. If there is none, `fill` writes it, or returns false.
+// `path_for_others` gives the name by which another process can open one of the caller's descriptors.
+int open_mapped_copy(const std::filesystem::path& scratch, uint64_t checksum, std::string (*path_for_others)(int),
+                     const std::function<bool(int descriptor)>& fill);
+
+}  // namespace simclock::guest
