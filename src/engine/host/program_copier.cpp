@@ -42,9 +42,11 @@ std::vector<Program> find_programs(const std::vector<guest::Sighting>& answers, 
     struct stat status {};
     std::array<char, SELFMAG> magic{};
     if (fstat(file.get(), &status) == 0 && static_cast<uint64_t>(status.st_size) <= room &&
-        pread(file.get(), magic.data(), magic.size(), 0) == SELFMAG && std::string_view(magic.data(), SELFMAG) == ELFMAG) {
+        pread(file.get(), magic.data(), magic.size(), 0) == SELFMAG &&
+        std::string_view(magic.data(), SELFMAG) == ELFMAG) {
       room -= status.st_size;
-      programs.push_back({std::move(file), static_cast<uint64_t>(status.st_size), load<uint64_t>(as_view(answer).data())});
+      programs.push_back(
+          {std::move(file), static_cast<uint64_t>(status.st_size), load<uint64_t>(as_view(answer).data())});
     }
   }
   std::ranges::sort(programs, std::greater{}, &Program::size);
