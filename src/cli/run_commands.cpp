@@ -92,6 +92,8 @@ struct RunOptions {
   std::vector<std::string> traced;
   StudyOptions study;
   std::string id;
+  Duration stop_at{};  // Zero if not given.
+  fs::path warm_up;
 };
 
 void run(const RunOptions& options, const CLI::App& command) {
@@ -102,6 +104,7 @@ void run(const RunOptions& options, const CLI::App& command) {
                                 .traced_guests = find_guests(scenario, options.traced),
                                 .spares = options.hosts.spares()};
   options.timings.apply(settings);
+  settings.stop_at = options.stop_at > 0s ? kStart + options.stop_at : kNever;
   const std::string id = options.id.empty() ? cluster::new_run_id() : options.id;
   const fs::path usual_out =
       scenario.shadow_folder.empty() ? fs::path("results") / id : fs::path(scenario.shadow_folder);
@@ -116,8 +119,10 @@ void run(const RunOptions& options, const CLI::App& command) {
   if (!axes.empty()) {
     return start_study(plan_study(command, options.scenario, options.hosts, axes), out, catch_interrupts());
   }
-  follow(out, options.hosts.cluster_file,
-         [&](const auto& invocation) { return start_run(invocation, id, scenario, settings, options.hosts.hosts); });
+  follow(out, options.hosts.cluster_file, [&](cluster::Invocation invocation) {
+    invocation.warm_up = options.warm_up;
+    return start_run(invocation, id, scenario, settings, options.hosts.hosts);
+  });
 }
 
 void add_run(CLI::App& app) {
@@ -133,6 +138,9 @@ void add_run(CLI::App& app) {
   options->study.add_to(command);
   // For a study, which books hosts under its runs' ids.
   command.add_option("--id", options->id)->group("");
+  // For its warm-ups, and the runs that go on from one.
+  add_duration_option(command, "--stop-at", options->stop_at, "")->group("");
+  command.add_option("--warm-up", options->warm_up)->group("");
   command.callback([options, &command] { run(*options, command); });
 }
 

@@ -15,6 +15,7 @@
 #include "cluster/results/results_folder.h"
 #include "study/runner.h"
 #include "study/table.h"
+#include "study/warm_ups.h"
 
 namespace simclock::cli {
 namespace {
@@ -52,6 +53,11 @@ void note_scenario(Study& study, const scenario::Scenario& scenario) {
       study.metrics.push_back(metric.name);
     }
   }
+}
+
+bool has_events(const scenario::Scenario& scenario) {
+  return !scenario.network.changes.empty() || !scenario.network.partitions.empty() ||
+         std::ranges::any_of(scenario.guests, [](const auto& guest) { return !guest.events.empty(); });
 }
 
 void note_arguments(Study& study, const CLI::App& command) {
@@ -148,7 +154,8 @@ Study plan_study(const CLI::App& run_command, const ScenarioOptions& options, co
               .needs_whole_cluster = hosts.placement() == engine::Placement::kSpread};
   note_arguments(study, run_command);
   const ScenarioOptions first = at_first_point(options, axes);
-  note_scenario(study, first.load(hosts));
+  const scenario::Scenario first_scenario = first.load(hosts);
+  note_scenario(study, first_scenario);
   for (const Axis& axis : axes) {
     study.keys.push_back(axis.key);
     const scenario::Overrides& fixed = options.overrides;
@@ -161,6 +168,15 @@ Study plan_study(const CLI::App& run_command, const ScenarioOptions& options, co
         note_scenario(study, with_value(first, axis, axis.values[index]).load(hosts));
       }
     }
+  }
+  if (study.cluster_file.empty() && !study.varies_only_the_seed() && has_events(first_scenario)) {
+    study.warm_ups = study::plan_warm_ups(study.points, [&](const Point& point) {
+      ScenarioOptions at_point = options;
+      for (size_t axis = 0; axis < axes.size(); ++axis) {
+        at_point = with_value(std::move(at_point), axes[axis], point[axis]);
+      }
+      return at_point.load(hosts);
+    });
   }
   return study;
 }

@@ -17,6 +17,7 @@
 #include "base/file_descriptor.h"
 #include "cluster/agent/machine.h"
 #include "cluster/results/results_folder.h"
+#include "scenario/units.h"
 #include "study/lanes.h"
 #include "study/table.h"
 
@@ -27,11 +28,23 @@ namespace fs = std::filesystem;
 
 constexpr int kExitOfARefusal = 2;
 
+// A warm-up, for as long as runs need it.
+struct SharedPast {
+  enum class State : uint8_t { kWanted, kRunning, kOver };
+
+  const Point* first = nullptr;
+  Duration until{};
+  fs::path results;
+  size_t runs_left = 0;
+  State state = State::kWanted;
+};
+
 // A `simclock` command that is under way.
 struct Launch {
   const Point* point = nullptr;
   std::unique_ptr<StudyLane> lane;
   pid_t pid = 0;
+  SharedPast* warms = nullptr;  // If it is no run, but a warm-up.
 };
 
 std::unique_ptr<Lanes> lanes_for(const Study& study, size_t runs, const fs::path& folder) {
@@ -77,6 +90,7 @@ class StudyRunner {
     for (const Point& point : points) {
       waiting_.push_back(&point);
     }
+    find_shared_pasts();
   }
 
   void run(const std::function<int()>& interrupts) {
@@ -92,6 +106,9 @@ class StudyRunner {
       }
       std::this_thread::sleep_for(5ms);
     }
+    if (!is_stopping_) {
+      std::ranges::for_each(study_.warm_ups, [this](const WarmUp& each) { fs::remove_all(results_of(each)); });
+    }
     if (!refusal_.empty() && completed_ == 0) {
       throw InputError(refusal_);
     }
@@ -102,9 +119,43 @@ class StudyRunner {
   [[nodiscard]] fs::path results_of(const Point& point) const { return folder_ / study_.name_of(point); }
   [[nodiscard]] fs::path log_of(const Point& point) const { return results_of(point) += ".log"; }
 
-  [[nodiscard]] std::vector<std::string> command_for(const Point& point, const StudyLane& lane) const {
-    const std::string results = fs::absolute(results_of(point));
-    if (fs::exists(results_of(point) / "summary.json")) {
+  [[nodiscard]] fs::path results_of(const WarmUp& warm_up) const {
+    return folder_ / ("warm-up." + (warm_up.points.empty() ? "" : study_.name_of(warm_up.points.front())));
+  }
+
+  // A new warm-up gains nothing for a single run, or if all runs go at once anyway.
+  void find_shared_pasts() {
+    std::map<Point, const Point*> unbegun;
+    for (const Point* point : waiting_) {
+      clear_if_barely_begun(results_of(*point));
+      if (!fs::exists(results_of(*point))) {
+        unbegun[*point] = point;
+      }
+    }
+    const bool must_take_turns = waiting_.size() > lanes_->most_at_once();
+    for (const WarmUp& warm_up : study_.warm_ups) {
+      std::vector<const Point*> runs;
+      for (const Point& point : warm_up.points) {
+        if (const auto found = unbegun.extract(point)) {
+          runs.push_back(found.mapped());
+        }
+      }
+      if (fs::exists(results_of(warm_up)) ? !runs.empty() : runs.size() > 1 && must_take_turns) {
+        pasts_.push_back({&warm_up.points.front(), Duration(warm_up.until_ns), results_of(warm_up), runs.size()});
+        std::ranges::for_each(runs, [this](const Point* point) { past_by_run_[point] = &pasts_.back(); });
+      }
+    }
+  }
+
+  [[nodiscard]] SharedPast* past_of(const Point* point) const {
+    const auto found = past_by_run_.find(point);
+    return found == past_by_run_.end() ? nullptr : found->second;
+  }
+
+  [[nodiscard]] std::vector<std::string> command_for(const Point& point, const fs::path& folder,
+                                                     const StudyLane& lane) const {
+    const std::string results = fs::absolute(folder);
+    if (fs::exists(folder / "summary.json")) {
       return {fs::read_symlink("/proc/self/exe"), "resume", results};
     }
     std::vector<std::string> command{fs::read_symlink("/proc/self/exe"), "run", "--out=" + results};
@@ -129,25 +180,44 @@ class StudyRunner {
     if (waiting_.empty() || launches_.size() >= lanes_->most_at_once()) {
       return false;
     }
-    const Point& point = *waiting_.front();
+    const auto next = std::ranges::find_if(waiting_, [this](const Point* point) {
+      return past_of(point) == nullptr || past_of(point)->state != SharedPast::State::kRunning;
+    });
+    if (next == waiting_.end()) {
+      return false;
+    }
+    const Point& point = **next;
     if (const auto changed = inputs_.find_changed()) {
       fmt::print(stderr, "simclock: {} has changed, so no run from {} on is started\n", changed->string(),
                  study_.describe(point));
       waiting_.clear();
       return false;
     }
-    clear_if_barely_begun(results_of(point));
-    std::unique_ptr<StudyLane> lane = lanes_->open(results_of(point), waiting_.size());
+    SharedPast* const past = past_of(&point);
+    SharedPast* const warms = past != nullptr && past->state == SharedPast::State::kWanted ? past : nullptr;
+    const fs::path results = warms != nullptr ? warms->results : results_of(point);
+    clear_if_barely_begun(results);
+    std::unique_ptr<StudyLane> lane = lanes_->open(results, waiting_.size());
     if (!lane) {
       return false;
     }
-    waiting_.pop_front();
-    const auto log = FileDescriptor::open(log_of(point), O_WRONLY | O_CREAT | O_APPEND);
-    const pid_t pid = start_child({.arguments = command_for(point, *lane),
+    if (warms != nullptr) {
+      warms->state = SharedPast::State::kRunning;
+      lane->arguments.push_back(fmt::format("--stop-at={}ns", warms->until.count()));
+      fmt::print(stderr, "{} runs share their first {}\n", warms->runs_left, scenario::format_duration(warms->until));
+    } else {
+      waiting_.erase(next);
+      if (past != nullptr) {
+        lane->arguments.push_back("--warm-up=" + fs::absolute(past->results).string());
+      }
+    }
+    const fs::path log_path = warms != nullptr ? fs::path("/dev/null") : log_of(point);
+    const auto log = FileDescriptor::open(log_path, O_WRONLY | O_CREAT | O_APPEND);
+    const pid_t pid = start_child({.arguments = command_for(warms != nullptr ? *warms->first : point, results, *lane),
                                    .descriptors = {STDIN_FILENO, log.get(), log.get()},
                                    .cpus = lane->cpus,
                                    .folder = study_.working_folder});
-    launches_.push_back({&point, std::move(lane), pid});
+    launches_.push_back({&point, std::move(lane), pid, warms});
     return true;
   }
 
@@ -156,6 +226,11 @@ class StudyRunner {
     int status = 0;
     if (waitpid(launch.pid, &status, WNOHANG) == 0) {
       return false;
+    }
+    if (launch.warms != nullptr) {
+      // If it has failed, its runs begin at the start, and show why.
+      launch.warms->state = SharedPast::State::kOver;
+      return true;
     }
     const Point& point = *launch.point;
     if (WIFEXITED(status) && WEXITSTATUS(status) == kExitOfARefusal) {
@@ -166,6 +241,9 @@ class StudyRunner {
       refusal_ = fmt::format("{} was refused:\n{}", study_.describe(point), read_file(log_of(point)));
       waiting_.clear();
       return true;
+    }
+    if (SharedPast* past = past_of(&point); past != nullptr && !is_stopping_ && --past->runs_left == 0) {
+      fs::remove_all(past->results);
     }
     // So that even a run that died before it made its folder has a row.
     fs::create_directories(results_of(point));
@@ -181,6 +259,8 @@ class StudyRunner {
   InputWatch inputs_;
   std::unique_ptr<Lanes> lanes_;
   std::deque<const Point*> waiting_;
+  std::list<SharedPast> pasts_;
+  std::map<const Point*, SharedPast*> past_by_run_;
   std::list<Launch> launches_;
   bool is_stopping_ = false;
   size_t completed_ = 0;

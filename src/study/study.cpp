@@ -14,8 +14,9 @@
 
 namespace simclock::study {
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WarmUp, until_ns, points)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Study, build, working_folder, arguments, scenario_arguments, inputs, keys, metrics,
-                                   points, guests, local_hosts, cores, cluster_file, needs_whole_cluster)
+                                   points, warm_ups, guests, local_hosts, cores, cluster_file, needs_whole_cluster)
 
 namespace {
 
@@ -47,8 +48,13 @@ std::optional<Study> Study::read(const fs::path& folder) {
     return std::nullopt;
   }
   try {
-    auto study = nlohmann::json::parse(read_file(folder / kFileName)).get<Study>();
-    if (std::ranges::any_of(study.points, [&](const Point& point) { return point.size() != study.keys.size(); })) {
+    auto json = nlohmann::json::parse(read_file(folder / kFileName));
+    json.emplace("warm_ups", nlohmann::json::array());
+    auto study = json.get<Study>();
+    const auto misfits = [&](const Point& point) { return point.size() != study.keys.size(); };
+    if (std::ranges::any_of(study.points, misfits) || std::ranges::any_of(study.warm_ups, [&](const WarmUp& each) {
+          return std::ranges::any_of(each.points, misfits);
+        })) {
       throw InputError(fmt::format("{} is damaged: its points do not fit its keys", (folder / kFileName).string()));
     }
     return study;
@@ -85,6 +91,7 @@ void Study::join(const fs::path& folder) {
   if (earlier) {
     const std::set<Point> known(earlier->points.begin(), earlier->points.end());
     std::erase_if(points, [&](const Point& point) { return known.contains(point); });
+    warm_ups.insert(warm_ups.begin(), earlier->warm_ups.begin(), earlier->warm_ups.end());
     points.insert(points.begin(), earlier->points.begin(), earlier->points.end());
   }
 }

@@ -13,6 +13,12 @@
 
 namespace simclock::study {
 
+// The past that some runs have in common. It is run once, from the scenario of the first.
+struct WarmUp {
+  int64_t until_ns = 0;
+  std::vector<Point> points;
+};
+
 // study.json: all that is needed to go on with the study, or to add to it.
 struct Study {
   // Nothing if the folder holds no study. Throws InputError if its file is damaged.
@@ -36,6 +42,7 @@ struct Study {
   std::vector<std::string> keys;
   std::vector<std::string> metrics;
   std::vector<Point> points;
+  std::vector<WarmUp> warm_ups;
 
   // What a run needs.
   uint64_t guests = 0;

@@ -87,6 +87,7 @@ engine::HostJob Runner::prepare_job() {
                       .scratch_folder = scratch_ / kWorkFolder,
                       .traced_guests = setup.settings.traced_guests,
                       .counted_sites = start_.counted_sites};
+  job.stop_at = setup.settings.stop_at;
   job.hold_at = start_.hold_at.value_or(kNever);
   job.plan.details = decompress(job.plan.details);
   fs::create_directories(job.scratch_folder);

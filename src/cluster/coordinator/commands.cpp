@@ -12,6 +12,7 @@
 #include "cluster/coordinator/history_choice.h"
 #include "cluster/coordinator/site.h"
 #include "cluster/coordinator/study_sharing.h"
+#include "cluster/coordinator/warm_up.h"
 #include "cluster/protocol/lineage.h"
 #include "records/analysis/shadow_layout.h"
 #include "scenario/limits.h"
@@ -65,6 +66,12 @@ Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std:
     share_sent_files_in_study(folder.path(), setup, site.address_book());
   }
   History founding = founding_history(setup.hosts);
+  if (auto past =
+          invocation.warm_up.empty() ? std::nullopt : adopt_warm_up(invocation.warm_up, folder.path(), id, setup)) {
+    founding = std::move(*past);
+    invocation.observer.on_news("this run goes on from the study's warm-up, at " +
+                                scenario::format_duration(founding.ledger.checkpoint.at - kStart));
+  }
   RecordGatherer gatherer(folder.path(), scenario);
   return coordinate(invocation, folder, site, SetupFile(std::move(setup), site.address_book()), plan_source, gatherer,
                     {.run = id, .cluster_file = cluster_file.empty() ? "" : fs::absolute(cluster_file)},

@@ -17,6 +17,7 @@ struct Invocation {
   RunObserver observer;
   std::function<int()> interrupts;  // How often the user has asked to stop.
   WallTime began;
+  std::filesystem::path warm_up;  // If not empty, a new run on local agents goes on from it if it can.
 };
 
 // As summary.json gives a build's id.

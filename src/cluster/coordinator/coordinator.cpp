@@ -113,6 +113,7 @@ void Coordinator::loop(const std::function<int()>& interrupts) {
       if (const WallTime now = WallClock::now(); now >= ticked_at + kTickEvery) {
         leader_.tick(ticked_at = now);
         watch_guests();
+        stop_if_there();
         watch_balance(now);
         for (const int asked = interrupts(); interrupts_seen < asked; ++interrupts_seen) {
           interrupt();
@@ -131,6 +132,16 @@ void Coordinator::interrupt() {
     leader_.end({Verdict::Kind::kInterrupted, "interrupted"});
   }
   leader_.interrupt();
+}
+
+// A checkpoint that is already under way may be of an earlier instant.
+void Coordinator::stop_if_there() {
+  const EpochDriver* driver = leader_.driver();
+  const Instant clock = reporter_.board().clock().value_or(kStart);
+  if (clock < kNever && clock >= setup_.setup.settings.stop_at && driver != nullptr && !driver->checkpointing() &&
+      !std::exchange(is_stopping_, true)) {
+    leader_.interrupt();
+  }
 }
 
 void Coordinator::watch_guests() {

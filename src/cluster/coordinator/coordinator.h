@@ -42,6 +42,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   void loop(const std::function<int()>& interrupts);
   void interrupt();
   void watch_guests();
+  void stop_if_there();
   void watch_balance(WallTime now);
   void fail_later(const std::string& reason);
 
@@ -71,6 +72,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   Balancer balancer_;
   WallTime next_review_;
   bool adopts_ = false;
+  bool is_stopping_ = false;
   std::optional<Ledger> committed_;
   bool caught_up_ = false;
   std::optional<GuestId> stuck_guest_;

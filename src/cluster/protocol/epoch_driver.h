@@ -53,6 +53,7 @@ class EpochDriver {
   [[nodiscard]] bool repaired() const { return repair_.done() && logs_.recopied(); }
   [[nodiscard]] bool running() const { return started_; }
   [[nodiscard]] bool holding() const { return round_ && round_->holding(); }
+  [[nodiscard]] bool checkpointing() const { return round_.has_value(); }
   [[nodiscard]] bool writing_checkpoint() const { return round_ && !round_->written(); }
   // Checkpoints that were committed or called off.
   [[nodiscard]] uint64_t rounds_over() const { return rounds_over_; }

@@ -22,8 +22,9 @@ struct RunSettings {
   Duration stuck_timeout = 2min;
   std::vector<GuestId> traced_guests;
   std::vector<HostId> spares;  // They get guests only while another host is lost.
+  Instant stop_at = kNever;    // A study's warm-up takes a checkpoint there, and never goes further.
   SIMCLOCK_FIELDS(placement, core_limit, checkpoint_every, host_timeout, stuck_timeout, traced_guests,
-                  SinceFormat(3, spares))
+                  SinceFormat(3, spares), SinceFormat(3, stop_at))
 };
 
 // All that a run starts from: its checkpoint at time 0. Every host keeps it, so any of them can tell a new coordinator.

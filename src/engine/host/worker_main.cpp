@@ -41,7 +41,7 @@ class SocketLine final : public AgentLine {
     malloc_trim(0);
   });
   auto layout = decode<PlanLayout>(std::exchange(job.plan.details, {}));
-  Worker worker({world, job.plan, layout, id, job.restore, job.hold_at}, exchange, agent, make_guest);
+  Worker worker({world, job.plan, layout, id, job.restore, job.hold_at, job.stop_at}, exchange, agent, make_guest);
   // The worker has compiled its share.
   layout.routes = {};
   malloc_trim(0);

@@ -152,7 +152,7 @@ void Worker::run_guests(Instant start, Instant until, Instant known_until) {
 bool Worker::get_more_time() {
   pacer_.stopped({clock_, sent_until_, next_event()});
   look_around();
-  if (horizon_ >= kNever && next_event() >= kNever) {
+  if (horizon_ >= kNever && next_event() >= kNever && setup_.stop_at == kNever) {
     return false;
   }
   if (desk_.orders.load() != orders_seen_ && !checkpoint_) {
@@ -224,7 +224,7 @@ void Worker::obey_orders() {
         checkpoint_ = std::move(order);
         break;
       case WorkerCommand::Kind::kRelease:
-        hold_ = kNever;
+        hold_ = setup_.stop_at;
         break;
     }
   }
@@ -234,7 +234,7 @@ void Worker::take_checkpoint(const WorkerCommand& order) {
   segments_.cut();
   agent_.report(write_pieces(order, setup_.id, forwarder_, guests_, images_));
   odd_checkpoints_ = !odd_checkpoints_;
-  hold_ = kNever;
+  hold_ = setup_.stop_at;
   checkpoint_.reset();
 }
 

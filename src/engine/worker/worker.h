@@ -22,6 +22,7 @@ class Worker final : private Forwarder::Exits {
     WorkerId id;
     const std::optional<RestorePoint>& restore;
     Instant hold_at;
+    Instant stop_at = kNever;
   };
 
   Worker(const Setup& setup, Exchange& exchange, AgentLine& agent, const GuestFactory& make_guest);
@@ -75,7 +76,7 @@ class Worker final : private Forwarder::Exits {
   bool cut_short_by_failure_ = false;
   uint32_t news_seen_ = 0;
 
-  Instant hold_ = setup_.hold_at;
+  Instant hold_ = std::min(setup_.hold_at, setup_.stop_at);
   std::optional<WorkerCommand> checkpoint_;
   ImageMemory images_;
   uint32_t orders_seen_ = 0;

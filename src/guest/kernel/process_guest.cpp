@@ -156,6 +156,11 @@ std::unique_ptr<Guest> start_process_guest(GuestId id, uint32_t slot) {
 std::unique_ptr<Guest> restore_process_guest(GuestId id, uint32_t slot, ByteSource& image) {
   Machine& machine = Machine::restore(
       slot, image, [](Machine& restored, ByteSource& rest) { loop_of(restored).kernel().files().restore(rest); });
+  {
+    const Machine::Scope scope(machine);
+    loop_of(machine).supervisor().foresee();
+    loop_of(machine).kernel().files().volume().foresee_power_losses();
+  }
   return std::make_unique<ProcessGuest>(id, machine);
 }
 

@@ -124,6 +124,10 @@ void Supervisor::review() {
     settled_ = true;
     kernel_.outbox().add_settled(kernel_.now());
   }
+  foresee();
+}
+
+void Supervisor::foresee() {
   next_action_ = timeline_.next_at(kernel_.spec());
   for (const Services::Service& service : services_.all()) {
     next_action_ = paused_ ? next_action_ : std::min({next_action_, service.start, service.stop});

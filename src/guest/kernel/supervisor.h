@@ -23,6 +23,8 @@ class Supervisor final : private InitProcess {
   // When it next has something to do.
   [[nodiscard]] Instant next_action() const { return next_action_; }
   void act();
+  // A checkpoint may be restored under other events to come than it was taken under.
+  void foresee();
 
   // While so, no thread runs and no timer fires.
   [[nodiscard]] bool paused() const { return paused_; }

@@ -10,11 +10,7 @@ Volume::Volume(Kernel& kernel)
       scratch_(kernel.id()),
       disk_(std::make_unique<Disk>(kernel)),
       write_back_(kernel.timers(), *this) {
-  for (const scenario::GuestEvent& event : kernel.spec().events) {
-    if (event.kind == scenario::GuestEvent::Kind::kKill) {
-      last_power_loss_ = event.at;
-    }
-  }
+  foresee_power_losses();
   const Duration time = host_file_time();
   const NodeInfo info{*this, Mount::kDisk, next_inode_number(), {S_IFDIR | 0755, 0, 0, time, time, time}, true};
   root_ = std::make_shared<HostDirectory>(info, HostPath::root());
@@ -49,6 +45,14 @@ void Volume::finish_sync_of_all() {
   FileList synced = std::move(unsynced_);
   while (!synced.empty()) {
     synced.front().finish_sync();
+  }
+}
+
+void Volume::foresee_power_losses() {
+  for (const scenario::GuestEvent& event : kernel_.spec().events) {
+    if (event.kind == scenario::GuestEvent::Kind::kKill) {
+      last_power_loss_ = event.at;
+    }
   }
 }
 

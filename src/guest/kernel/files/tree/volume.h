@@ -46,6 +46,8 @@ class Volume {
 
   // The scenario says so in advance. A guest that will not keeps nothing for undoing.
   [[nodiscard]] bool will_lose_power() const;
+  // A checkpoint may be restored under other times for the kills to come.
+  void foresee_power_losses();
   void note_unsynced(RegularFile& file);
   // With the scenario's `writeback`, everything is saved that long after the oldest unsynced change.
   void schedule_write_back();
