@@ -64,7 +64,7 @@ struct HostJob {
   std::vector<uint64_t> counted_sites;
   std::optional<RestorePoint> restore;
   Instant hold_at = kNever;  // The workers wait there for release. It is the start of an interval.
-  Instant stop_at = kNever;  // The same, but no release takes them past it, and they never finish.
+  Instant stop_at = kNever;  // The same, but no release takes them past it.
   SIMCLOCK_FIELDS(scenario, plan, host, worker_program, bundle_folder, known_answers, scratch_folder, cpus,
                   traced_guests, counted_sites, restore, hold_at, stop_at)
 };

@@ -203,6 +203,9 @@ class StudyRunner {
     }
     if (warms != nullptr) {
       warms->state = SharedPast::State::kRunning;
+      if (launches_.empty() && warms->runs_left == waiting_.size()) {
+        lane->cpus.reset();  // Nothing else can run meanwhile.
+      }
       lane->arguments.push_back(fmt::format("--stop-at={}ns", warms->until.count()));
       fmt::print(stderr, "{} runs share their first {}\n", warms->runs_left, scenario::format_duration(warms->until));
     } else {

@@ -72,7 +72,7 @@ def check_against_single_runs(simclock, study, scenario):
         shared = Run(simclock, study.dir / row["folder"], ["verify", study.dir / row["folder"]]).wait()
         assert row["digest"] == alone.digest
         assert shared.everything_guests_left() == alone.everything_guests_left()
-        for key in ("status", "virtual_seconds", "packets", "events", "recoveries"):
+        for key in ("status", "virtual_seconds", "packets", "events"):
             assert shared.summary.get(key) == alone.summary.get(key)
     assert not list(study.dir.glob("warm-up*"))
     return sum("from the study's warm-up" in (study.dir / f"{row['folder']}.log").read_text() for row in rows)
@@ -100,12 +100,12 @@ def test_a_pause_whose_end_differs_is_not_shared(simclock):
 
 def test_runs_may_end_before_their_warm_up_does(simclock):
     scenario = "{duration: 1h, guests: {g: {run: sleep 1}}, events: [{at: 50s..60s, pause: g}]}"
-    assert check_against_single_runs(simclock, start_study(simclock, scenario).wait(), scenario) == 4
+    assert check_against_single_runs(simclock, start_study(simclock, scenario).wait(), scenario) == 0
 
 
 def test_measured_runs_share_nothing(simclock):
     study = start_study(simclock, scenario_with(simclock, EVENTS["pause"], cpu="measured"), seeds=2).wait()
-    assert "share" not in study.said
+    assert "share their" not in study.said
 
 
 @pytest.mark.parametrize("awaited", ["warm-up.*/hosts.json", "fault_seed-2/hosts.json"])

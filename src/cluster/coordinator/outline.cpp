@@ -220,8 +220,8 @@ class Outliner {
     std::map<scenario::LinkId, Duration> least_latencies;
     for (const scenario::LinkChange& change : network.changes) {
       happenings_.push_back({change.at, hash_of(change.link, hash_spec(change.spec)), nullptr, &change});
-      Duration& least =
-          least_latencies.try_emplace(change.link, network.specs[network.links[change.link].spec].latency).first->second;
+      Duration& least = least_latencies.try_emplace(change.link, network.specs[network.links[change.link].spec].latency)
+                            .first->second;
       least = std::min(least, network.specs[change.spec].latency);
     }
     const network::LinkHistory history(scenario_);
@@ -274,8 +274,11 @@ ScenarioOutline::ScenarioOutline(const Scenario& scenario) {
 
 Instant ScenarioOutline::common_until(const ScenarioOutline& other) const {
   Instant until = kStart;
-  for (size_t next = 1; next <= std::min(steps_.size(), other.steps_.size()) && steps_[next - 1] == other.steps_[next - 1]; ++next) {
-    const auto next_in = [next](const std::vector<Step>& steps) { return next < steps.size() ? steps[next].at : kNever; };
+  for (size_t next = 1;
+       next <= std::min(steps_.size(), other.steps_.size()) && steps_[next - 1] == other.steps_[next - 1]; ++next) {
+    const auto next_in = [next](const std::vector<Step>& steps) {
+      return next < steps.size() ? steps[next].at : kNever;
+    };
     // Equal scenarios share no more than comes before their last event, since they may end long before `duration`.
     if (const Instant parting = std::min(next_in(steps_), next_in(other.steps_)); parting != kNever) {
       until = std::max(until, parting - steps_[next - 1].foresight - 1ns);

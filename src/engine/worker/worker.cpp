@@ -95,7 +95,7 @@ void Worker::run() {
     if (desk_.orders.load(std::memory_order_relaxed) != orders_seen_) {
       obey_orders();
     }
-    const Instant limit = std::min(horizon_, hold_);
+    const Instant limit = std::min({horizon_, hold_, stop_at()});
     if (clock_ < limit && std::min(limit, next_event()) < kNever) {
       run_round(limit);
     } else if (!get_more_time()) {
@@ -152,13 +152,13 @@ void Worker::run_guests(Instant start, Instant until, Instant known_until) {
 bool Worker::get_more_time() {
   pacer_.stopped({clock_, sent_until_, next_event()});
   look_around();
-  if (horizon_ >= kNever && next_event() >= kNever && setup_.stop_at == kNever) {
+  if (horizon_ >= kNever && next_event() >= kNever && stop_at() == kNever) {
     return false;
   }
   if (desk_.orders.load() != orders_seen_ && !checkpoint_) {
     return true;
   }
-  if (clock_ < hold_) {
+  if (clock_ < std::min(hold_, stop_at())) {
     if (clock_ >= horizon_ && !(pacer_.has_time_to_spare() && warmer_.warm_next(clock_))) {
       pacer_.stopped({clock_, sent_until_, next_event()});
       pacer_.wait_for_horizon();
@@ -224,7 +224,7 @@ void Worker::obey_orders() {
         checkpoint_ = std::move(order);
         break;
       case WorkerCommand::Kind::kRelease:
-        hold_ = setup_.stop_at;
+        hold_ = kNever;
         break;
     }
   }
@@ -234,7 +234,7 @@ void Worker::take_checkpoint(const WorkerCommand& order) {
   segments_.cut();
   agent_.report(write_pieces(order, setup_.id, forwarder_, guests_, images_));
   odd_checkpoints_ = !odd_checkpoints_;
-  hold_ = setup_.stop_at;
+  hold_ = kNever;
   checkpoint_.reset();
 }
 

@@ -35,6 +35,8 @@ class Worker final : private Forwarder::Exits {
   void restore(const RestorePoint& point, const GuestFactory& make_guest);
   [[nodiscard]] uint32_t slot_of(GuestId guest) const;
 
+  // A run that ends before its `stop_at` finishes as any other.
+  [[nodiscard]] Instant stop_at() const { return end_ < setup_.stop_at ? kNever : setup_.stop_at; }
   [[nodiscard]] Instant next_wakeup() const;
   [[nodiscard]] Instant next_event() const;
   void run_round(Instant limit);
@@ -76,7 +78,7 @@ class Worker final : private Forwarder::Exits {
   bool cut_short_by_failure_ = false;
   uint32_t news_seen_ = 0;
 
-  Instant hold_ = std::min(setup_.hold_at, setup_.stop_at);
+  Instant hold_ = setup_.hold_at;
   std::optional<WorkerCommand> checkpoint_;
   ImageMemory images_;
   uint32_t orders_seen_ = 0;
