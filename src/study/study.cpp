@@ -5,7 +5,6 @@
 
 #include <fstream>
 #include <nlohmann/json.hpp>
-#include <ranges>
 #include <set>
 
 #include "base/error.h"
@@ -27,8 +26,11 @@ constexpr const char* kCannotJoin = "so these runs cannot join its table; choose
 
 // The files may have moved since.
 std::set<uint64_t> contents_of(const Study& study) {
-  const auto hashes = std::views::values(study.inputs);
-  return {hashes.begin(), hashes.end()};
+  std::set<uint64_t> hashes;
+  for (const auto& [path, hash] : study.inputs) {
+    hashes.insert(hash);
+  }
+  return hashes;
 }
 
 std::string difference_between(const Study& earlier, const Study& later) {

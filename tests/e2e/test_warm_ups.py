@@ -98,6 +98,11 @@ def test_a_pause_whose_end_differs_is_not_shared(simclock):
     assert check_against_single_runs(simclock, study, scenario) >= 3
 
 
+def test_a_warm_up_ends_before_any_packet_that_a_kill_may_meet_is_sent(simclock):
+    scenario = scenario_with(simclock, EVENTS["kill for good"], access={"latency": "250ms"})
+    assert check_against_single_runs(simclock, start_study(simclock, scenario).wait(), scenario) >= 3
+
+
 def test_runs_may_end_before_their_warm_up_does(simclock):
     scenario = "{duration: 1h, guests: {g: {run: sleep 1}}, events: [{at: 50s..60s, pause: g}]}"
     assert check_against_single_runs(simclock, start_study(simclock, scenario).wait(), scenario) == 0
