@@ -159,7 +159,9 @@ class WatchedRig(Rig):
             claim = NEVER if summary["status"] == "completed" else saved_until
             shown = {name: (len(text), hash(text)) for name, text in texts.items()}
             glimpse = Glimpse(f"at {line['wall_seconds']:.2f} s", claim, self._disks(saved_until, line["epoch"]), shown)
-            hosts = json.loads((folder / "hosts.json").read_text()) if (folder / "hosts.json").exists() else []
+            # It is not synced, so a loss of power empties it until the next plan.
+            listing = folder / "hosts.json"
+            hosts = json.loads(listing.exists() and listing.read_text() or "[]")
             left_out = {host["address"] for host in hosts if host["state"] != "member" and not host["guests"]}
             self.moments.append(Moment(started, folder, line, glimpse, left_out))
 
