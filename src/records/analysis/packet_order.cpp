@@ -39,15 +39,35 @@ class Collector final : public RecordVisitor {
           packet.sent >= filter.from && collect({packet, destination, false, packet.sent, interval, ++ordinal_});
       if (const auto span =
               query_.with_retransmissions ? SequenceSpan::of(packet, destination, interval) : std::nullopt) {
-        Bucket& bucket = buckets[interval_of(packet.sent)];
+        Bucket& bucket = bucket_for(packet.sent);
         bucket.spans.emplace_back(*span, shown ? std::optional<uint32_t>(bucket.packets.size() - 1) : std::nullopt);
       }
+    }
+  }
+
+  // Its memory is used again, since fresh pages cost more than filling them.
+  void retire(int64_t interval) {
+    if (auto node = buckets.extract(interval)) {
+      node.mapped().packets.clear();
+      node.mapped().spans.clear();
+      node.mapped().bytes.release();
+      retired_.push_back(std::move(node));
     }
   }
 
   std::map<int64_t, Bucket> buckets;
 
  private:
+  Bucket& bucket_for(Instant at) {
+    const int64_t interval = interval_of(at);
+    if (!retired_.empty() && !buckets.contains(interval)) {
+      retired_.back().key() = interval;
+      buckets.insert(std::move(retired_.back()));
+      retired_.pop_back();
+    }
+    return buckets[interval];
+  }
+
   // False if it is not to be shown.
   bool collect(ShownPacket packet) {
     if (packet.dropped() ? packet.recorded_in >= manifest_.end_interval() : packet.delivered >= manifest_.limit()) {
@@ -62,7 +82,7 @@ class Collector final : public RecordVisitor {
       }
       packet.at = packet.delivered;
     }
-    Bucket& bucket = buckets[interval_of(packet.at)];
+    Bucket& bucket = bucket_for(packet.at);
     if (!query_.with_bytes) {
       packet.bytes = {};
     } else if (!packet.bytes.empty()) {
@@ -77,6 +97,7 @@ class Collector final : public RecordVisitor {
   const RecordsManifest& manifest_;
   const PacketQuery& query_;
   uint64_t ordinal_ = 0;
+  std::vector<decltype(buckets)::node_type> retired_;
 };
 
 class Merger {
@@ -101,7 +122,7 @@ class Merger {
         take(batch_);
       }
       for (const auto& collector : collectors_) {
-        collector->buckets.erase(interval);
+        collector->retire(interval);
       }
     }
   }
