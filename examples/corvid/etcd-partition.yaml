@@ -28,6 +28,7 @@ guests:
     count: "{{groups * 3}}"
     cpu: "{{cpu}}"
     at: "site{{index / 75 * 5 + index % 5}}"
+    start: 0s..100ms   # members that start together time out together, and split their votes
     run: >-
       etcd --name m{{index % 3}} --data-dir /tmp/etcd
       --listen-peer-urls http://{{ip}}:2380 --initial-advertise-peer-urls http://{{name}}:2380
