@@ -30,6 +30,7 @@ struct PlanRequest {
   Placement placement = Placement::kSpread;
   Duration host_round_trip = 40us;  // Measured, typical of two hosts.
   std::vector<double> guest_load;   // Measured core-seconds for each simulated second; empty before the first start.
+  uint64_t guests_bytes = 0;        // The room that all guests need together; 0 to assume that they are small.
 };
 
 struct WorkerSummary {

@@ -157,6 +157,20 @@ TEST(Planner, GivesAHostNoMoreGuestsThanItHasMemoryFor) {
   EXPECT_EQ(on_the_small_host, 150);
 }
 
+TEST(Planner, KeepsLargeGuestsOnEnoughHosts) {
+  const Sketch sketch = ring_of_metros(4);
+  const Planner planner(sketch.scenario);
+  PlanRequest request = hosts(8, 4);
+  request.placement = Placement::kAuto;
+  request.host_round_trip = 1s;
+  for (HostOffer& host : request.hosts) {
+    host.memory_bytes = 16'000'000'000;
+  }
+  EXPECT_EQ(hosts_used(planner.plan(request)).size(), 1);
+  request.guests_bytes = 60'000'000'000;
+  EXPECT_GE(hosts_used(planner.plan(request)).size(), 4);
+}
+
 TEST(Planner, GivesTheBusiestMetroTheFastestHost) {
   const Sketch sketch = ring_of_metros(4);
   PlanRequest request = distant_hosts(4);

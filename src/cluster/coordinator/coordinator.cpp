@@ -268,6 +268,7 @@ void Coordinator::on_notice(HostId host, const Notice& notice) {
   if (heartbeat != nullptr && notice.epoch == leader_.epoch() && leader_.driver() != nullptr) {
     reporter_.on_heartbeat(host, *heartbeat, leader_.stall_of(host) != nullptr);
     balancer_.update(host, *heartbeat, WallClock::now());
+    plan_source_.note_memory(host, heartbeat->usage.memory_bytes);
     if (const auto clock = reporter_.board().clock()) {
       leader_.on_progress(*clock);
     }

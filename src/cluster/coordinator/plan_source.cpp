@@ -6,6 +6,7 @@
 
 #include "base/compression.h"
 #include "base/error.h"
+#include "engine/plan/cost_model.h"
 #include "scenario/units.h"
 
 namespace simclock::cluster {
@@ -51,6 +52,7 @@ void PlanSource::note_host(HostId host, const Facts& facts) {
   const Capacity& capacity = facts.capacity;
   const uint32_t machine = machines_.try_emplace(capacity.machine, machines_.size()).first->second;
   memory_[machine] = std::max(memory_[machine], capacity.memory_bytes);
+  disks_[host] = std::max(disks_[host], capacity.disk_bytes);
   offers_.resize(std::max<size_t>(offers_.size(), host + 1));
   offers_[host] = {.cores = capacity.cores,
                    .machine = machine,
@@ -59,6 +61,29 @@ void PlanSource::note_host(HostId host, const Facts& facts) {
                    .round_trip_to_next = facts.round_trip.value_or(0s)};
   if (facts.round_trip) {
     round_trips_.insert(std::ranges::upper_bound(round_trips_, *facts.round_trip), *facts.round_trip);
+  }
+}
+
+void PlanSource::note_memory(HostId host, uint64_t bytes) {
+  held_[host] = bytes;
+  uint64_t total = 0;
+  for (const auto& [holder, held] : held_) {
+    total += held;
+  }
+  most_held_ = std::max(most_held_, total);
+}
+
+// Guests that have turned out large need room to grow. On disk they take their live files, two copies of a checkpoint,
+// and after a move those of the last one too.
+void PlanSource::make_room_for_large_guests(engine::PlanRequest& request) const {
+  constexpr uint64_t kRoomForAByte = 2;
+  constexpr uint64_t kDiskForAByteOfRoom = 4;
+  if (kRoomForAByte * most_held_ > scenario_.guests.size() * engine::cost::kAssumedGuestBytes) {
+    request.guests_bytes = kRoomForAByte * most_held_;
+    for (const auto& [host, disk] : disks_) {
+      uint64_t& room = request.hosts[host].memory_bytes;
+      room = std::min(room, disk / kDiskForAByteOfRoom + 1);
+    }
   }
 }
 
@@ -79,6 +104,7 @@ engine::PlanRequest PlanSource::request(const Hosts& members) const {
     }
   }
   check_memory(scenario_, usable_memory);
+  make_room_for_large_guests(request);
   if (!round_trips_.empty()) {
     request.host_round_trip = std::max(request.host_round_trip, round_trips_[round_trips_.size() / 2]);
   }
@@ -123,6 +149,7 @@ void PlanSource::take_back_plan() {
 }
 
 engine::Plan PlanSource::plan(const Hosts& members) {
+  held_.clear();
   if (booker_) {
     booked_before_ = booked_;
     book(members);

@@ -26,6 +26,8 @@ class PlanSource {
 
   void note_host(HostId host, const Facts& facts);
   void note_measurements(Measurements measured) { measured_ = std::move(measured); }
+  // What a host's workers hold under the present plan.
+  void note_memory(HostId host, uint64_t bytes);
   // A small number that hosts on one machine share.
   [[nodiscard]] uint32_t machine_of(HostId host) const { return offers_.at(host).machine; }
 
@@ -38,6 +40,7 @@ class PlanSource {
 
  private:
   void book(const Hosts& members);
+  void make_room_for_large_guests(engine::PlanRequest& request) const;
 
   const scenario::Scenario& scenario_;
   RunSettings settings_;
@@ -46,7 +49,10 @@ class PlanSource {
   std::map<uint64_t, uint32_t> machines_;
   std::map<uint32_t, uint64_t> memory_;      // The most that each machine has had free, since our own guests take some.
   std::map<uint32_t, Duration> core_times_;  // The first of each machine, for the same reason.
-  std::vector<Duration> round_trips_;        // In order.
+  std::map<HostId, uint64_t> disks_;         // Likewise the most.
+  std::map<HostId, uint64_t> held_;
+  uint64_t most_held_ = 0;             // By all workers together.
+  std::vector<Duration> round_trips_;  // In order.
   Measurements measured_;
   std::optional<Booker> booker_;
   std::map<HostId, uint32_t> booked_;  // Cores that this run has.

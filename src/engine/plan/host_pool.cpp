@@ -5,7 +5,6 @@
 #include <numeric>
 
 #include "base/error.h"
-#include "engine/plan/cost_model.h"
 
 namespace simclock::engine {
 namespace {
@@ -20,16 +19,16 @@ uint64_t memory_of(const std::vector<ChosenHost>& hosts) {
 
 }  // namespace
 
-bool have_memory(const std::vector<ChosenHost>& hosts, size_t guests) {
+bool have_memory(const std::vector<ChosenHost>& hosts, uint64_t guests_bytes) {
   const uint64_t total = memory_of(hosts);
-  return total == 0 || total >= guests * cost::kAssumedGuestBytes;
+  return total == 0 || total >= guests_bytes;
 }
 
 // Those with the least memory for their strength go first, and the rest share what they leave.
-std::vector<double> fair_shares(const std::vector<ChosenHost>& hosts, size_t guests) {
+std::vector<double> fair_shares(const std::vector<ChosenHost>& hosts, uint64_t guests_bytes) {
   std::vector<double> shares(hosts.size());
   std::ranges::transform(hosts, shares.begin(), [](const ChosenHost& host) { return host.cores * host.speed; });
-  const double needed = static_cast<double>(guests * cost::kAssumedGuestBytes);
+  const double needed = static_cast<double>(guests_bytes);
   if (static_cast<double>(memory_of(hosts)) < needed) {
     return shares;
   }

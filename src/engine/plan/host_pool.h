@@ -22,9 +22,9 @@ struct HostSelection {
 };
 
 // Whether they have room for the guests between them. Hosts whose memory is not known have.
-bool have_memory(const std::vector<ChosenHost>& hosts, size_t guests);
+bool have_memory(const std::vector<ChosenHost>& hosts, uint64_t guests_bytes);
 // Each host's share of the load: by its cores and speed, as far as its memory allows.
-std::vector<double> fair_shares(const std::vector<ChosenHost>& hosts, size_t guests);
+std::vector<double> fair_shares(const std::vector<ChosenHost>& hosts, uint64_t guests_bytes);
 
 // The hosts that may be given guests.
 class HostPool {

@@ -49,6 +49,10 @@ class GuestPlacer {
   }
 
  private:
+  [[nodiscard]] uint64_t guests_bytes() const {
+    return std::max(request_.guests_bytes, order_.guests.size() * cost::kAssumedGuestBytes);
+  }
+
   // Guests that were spread a group to a host no longer divide once a few hosts are lost. The host with two groups then
   // sets the pace, and fewer hosts may well be faster.
   [[nodiscard]] bool is_lopsided(const GuestPlacement& placement) const {
@@ -74,7 +78,7 @@ class GuestPlacer {
     std::vector<GuestPlacement> placements;
     double best = kInfinite;
     for (const size_t count : counts) {
-      if (const HostSelection selection = pool_.best(count); have_memory(selection.hosts, order_.guests.size())) {
+      if (const HostSelection selection = pool_.best(count); have_memory(selection.hosts, guests_bytes())) {
         if (auto placement = place_on(selection, best)) {
           best = std::min(best, placement->slowdown);
           placements.push_back(std::move(*placement));
@@ -137,7 +141,7 @@ class GuestPlacer {
       return finish(selection, seating, scenario_.window);
     }
     const std::vector<uint32_t> takers = takers_of_free_guests(selection.hosts.size(), seating);
-    const std::vector<double> shares = fair_shares(selection.hosts, order_.guests.size());
+    const std::vector<double> shares = fair_shares(selection.hosts, guests_bytes());
     std::vector<double> capacities(takers.size());
     std::ranges::transform(takers, capacities.begin(), [&](uint32_t at) { return shares[at]; });
 
