@@ -200,9 +200,9 @@ class ClusterLanes final : public Lanes {
     std::vector<HostId> next(hosts_.size());
     std::iota(next.begin(), next.end(), 0);
     const HostId last = cores.rbegin()->first;
-    std::ranges::rotate(next, next.begin() + last);
-    std::ranges::stable_partition(
-        next, [&](HostId host) { return hosts_[host].capacity.machine != hosts_[last].capacity.machine; });
+    std::rotate(next.begin(), next.begin() + last, next.end());
+    std::stable_partition(next.begin(), next.end(),
+                          [&](HostId host) { return hosts_[host].capacity.machine != hosts_[last].capacity.machine; });
     const size_t members = std::max(cores.size() + 1, kLeastMembers);
     for (const HostId host : next) {
       if (cores.size() < members && hosts_[host].answers()) {
