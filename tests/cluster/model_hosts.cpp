@@ -133,7 +133,10 @@ void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, cons
                  [&](const Prune& request) { prune(host, order.epoch, request.keep); },
                  [&](const Rehearse& request) {
                    all[host].rehearsal.reset();
-                   if (request.next) {
+                   if (request.next && all[host].refuses_rehearsals) {
+                     ++rehearsals_begun;
+                     reply({*request.next, Trouble{Trouble::Kind::kHost, "it has no room to rehearse"}});
+                   } else if (request.next) {
                      ++rehearsals_begun;
                      all[host].rehearsal = Work{*request.next, connection, reply};
                      reply({*request.next, Listed{all[host].disk.files}});

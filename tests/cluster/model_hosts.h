@@ -71,7 +71,8 @@ class Hosts {
     bool disk_hangs = false;
     bool notices_hang = true;
     bool lacks_room = false;  // For checkpoints.
-    Duration sync_time{};     // Of a vote.
+    bool refuses_rehearsals = false;
+    Duration sync_time{};  // Of a vote.
     std::optional<WallTime> syncing_since;
     WallTime paused_until;
     std::optional<Work> work;

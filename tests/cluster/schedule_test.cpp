@@ -274,6 +274,28 @@ TEST(Schedules, ARecoveryIsRehearsedWhileAHostIsSilentAndAShortPauseCostsNone) {
   EXPECT_GT(called_off, kSchedules / 8);
 }
 
+TEST(Schedules, ARefusalToRehearseThatArrivesDuringTheElectionCostsNoHost) {
+  uint64_t refused = 0;
+  for_each_seed([&](uint64_t seed) {
+    Schedule schedule(seed, 3);
+    schedule.run_for(schedule.up_to(500ms));
+    for (Hosts::Host& host : schedule.hosts.all) {
+      host.refuses_rehearsals = true;
+    }
+    const HostId victim = schedule.any_host();
+    schedule.hosts.all[victim].paused_until = schedule.timeline.now + 1h;
+    const Coordinator& coordinator = schedule.coordinators.back();
+    schedule.run_until([&] { return schedule.hosts.rehearsals_begun > 0 || !coordinator.alive(); });
+    refused += schedule.hosts.rehearsals_begun > 0 ? 1 : 0;
+    schedule.crash(victim);
+    expect_saved_to_the_end(schedule, schedule.coordinators.back());
+    for (const auto& recovery : coordinator.leader.recoveries()) {
+      EXPECT_THAT(recovery.cause, testing::Not(ContainsRegex("rehearse")));
+    }
+  });
+  EXPECT_GT(refused, kSchedules / 8);
+}
+
 TEST(Schedules, LosingAHostWithoutGuestsRepeatsNothing) {
   uint64_t dismissals = 0;
   for_each_seed([&](uint64_t seed) {

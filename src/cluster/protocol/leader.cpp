@@ -124,6 +124,11 @@ void Leader::on_notice(HostId host, const Notice& notice) {
   }
   if (rehearsal_ && notice.epoch == rehearsal_->team().epoch) {
     rehearsal_->on_notice(host, notice, now_);
+    // What spoils a rehearsal need not be the host's fault. If it is, it shows again in an epoch of its own.
+    if (notice.epoch == epoch_ && std::holds_alternative<Trouble>(notice.body)) {
+      call_election();
+      return advance();
+    }
   }
   if (const auto* stall = std::get_if<Stall>(&notice.body)) {
     if (stall->part == Stall::Part::kAgent || (driver_ && notice.epoch == epoch_)) {
