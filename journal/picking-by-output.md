@@ -20,8 +20,11 @@ count their holds as they go.
 We assumed that nothing looks past the horizon. Two things do. A downlink works out a packet's arrival when the packet joins
 its queue, and that may be far ahead. And the fate of a packet for a paused guest depends on whether the pause ends in a
 kill. Either would have made a fate depend on how early some worker heard the news. So packets for a guest that may be
-picked wait in the forwarder until they are due, and their fate goes by the picks up to that instant. A packet that a paused
-guest's NIC holds therefore counts as delivered if a later pick kills the guest.
+picked wait in the forwarder until they are due, and their fate goes by the picks up to that instant. At first, a packet that a
+paused guest's NIC held therefore counted as delivered if a later pick killed the guest, which the audit rightly called a
+wrong fate. Saved records cannot be amended, and refusing such scenarios would fail random schedules on some seeds. So an
+open pick is now assumed to hit, and the NIC really drops those packets. The record is then always true. The price is that a
+paused candidate that is spared loses up to 1,024 packets that it would have kept.
 
 ## Not recorded
 Who was picked is not in the records. It follows from the output, which is, and the summary, the report and `verify` work it

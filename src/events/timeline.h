@@ -44,7 +44,8 @@ class Timeline {
 std::vector<scenario::GuestEvent> events_that_happen(const scenario::Scenario& scenario, GuestId guest,
                                                      const Picks& picks, Instant known_until);
 
-// A guest's kills, starts, pauses and resumes, as they can be foreseen at an instant.
+// A guest's kills, starts, pauses and resumes, as they can be foreseen at an instant. Kills and pauses whose picks are
+// still open count as its own, so that no packet is called delivered which one of them might yet destroy.
 class ForeseenOutages {
  public:
   // `now` never decreases.

@@ -71,3 +71,16 @@ def test_the_outside_checker_follows_picks_and_overlapping_kills(simclock):
     assert list(guests_lose_what_their_events_say(evidence)) == []
     evidence.run["watches"][0]["among"].remove(1)
     assert "was delivered to a guest that was off" in "\n".join(guests_lose_what_their_events_say(evidence))
+
+
+@pytest.mark.parametrize("leader", ["a", "c"])
+def test_a_paused_guest_that_a_pick_may_kill_gets_the_packets_that_are_called_delivered(simclock, leader):
+    guests = {name: {"run": ["sh", "-c", f"echo {name}; sleep 9"], "expect": "any"} for name in "ac"}
+    guests["b"] = {"run": "ping -q -i 0.01 -c 250 -W 1 a", "expect": "any"}
+    pick = {"last_printed": f"^{leader}", "among": ["a", "c"]}
+    events = [{"at": "1s", "pause": "a", "for": "1500ms"}, {"at": "2s", "kill": pick}]
+    run = simclock.run({"duration": "3s", "guests": guests, "events": events})
+    delivered = Counter(row["dst"] for row in run.trace() if row["fate"] == "delivered")
+    assert delivered["a"] == delivered["b"] > 50
+    assert any(row["fate"] == "guest_paused" for row in run.trace())
+    assert list(guests_lose_what_their_events_say(Evidence(run.dir))) == []
