@@ -91,5 +91,7 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [corvid-client](corvid-client.md): the reference experiment's load generator.
 - [picking-by-output](picking-by-output.md): killing whichever guest is the leader.
 - [sharing-a-cluster](sharing-a-cluster.md): bookings, spares, and a study's runs side by side.
+- [shared-warm-ups](shared-warm-ups.md): running the past that a study's runs have in common only once.
+- [winning-back-speed](winning-back-speed.md): what counting and checking cost against 0.2.0, and what was won back.
 - [one-name-each](one-name-each.md): the names that had two meanings.
 - [release-0.2.0-figures](release-0.2.0-figures.md): that release's speed and memory, beside its baselines.

@@ -65,3 +65,19 @@ two more flaws.
   came with it. Where the bottleneck is over half of the slowdown, the gain is now scaled up to the whole.
 
 Three other seeds then took 10.8, 15.8 and 24.8 s, and ended at 1.8 to 1.9.
+
+## Large guests, which is not solved
+
+Corvid's store with 40 MB a replica holds about 70 GB. On 40 real hosts with 24 GB of free disk each, it ran to its end in
+267 s without faults. It did not get through a pause, a power loss, a partition and a destroyed host, in either of two tries.
+
+- **First try.** The new plan took eight hosts, since the planner assumed 12 MB a guest. Their disks filled, and the run
+  failed with that cause. Recoveries took 31 to 128 s. Plans now go by the memory that workers report.
+- **Second try.** The balancer moved the guests twice while they were loading their data, on readings of a few tenths of a
+  simulated second. Five sound hosts were dropped because their refusals to rehearse came after the election had begun, which
+  is mended. Then, on 20 hosts, one disk after another filled during the restore. We stopped the run after 490 s, with the
+  clock still at 3.2 s.
+
+Two causes remain, as far as we can tell. The balancer reckons that a move goes at 500 MB/s a host, and these took tens of
+seconds for about 2 GB. And a plan evens out load, not bytes: the hosts' folders ranged from 2 to 24 GB. Each guest's size
+should be an input of the plan, and a move's cost should come from the last restore.

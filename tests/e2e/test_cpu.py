@@ -31,14 +31,15 @@ def python(code, start="0s", **guest):
 
 def test_speed_divides_the_time_that_computing_takes(simclock):
     speeds = {"usual": 1, "fast": 2, "slow": 0.25}
+    # A core for each process: on a shared one they would take turns more often at a lower speed, and each turn costs.
     guests = {
-        name: {"run": [{"command": ["bash", "-c", TIMED_HASH]}], "cpu": {"speed": speed}}
+        name: {"run": [{"command": ["bash", "-c", TIMED_HASH]}], "cpu": {"speed": speed, "cores": 2}}
         for name, speed in speeds.items()
     }
     run = simclock.run({"duration": "10s", "guests": guests})
     usual = float(run.stderr("usual"))
     assert usual > 0.05
-    assert [float(run.stderr(name)) * speed for name, speed in speeds.items()] == pytest.approx([usual] * 3, rel=0.1)
+    assert [float(run.stderr(name)) * speed for name, speed in speeds.items()] == pytest.approx([usual] * 3, rel=0.03)
 
 
 def test_a_threaded_server_serves_more_on_more_cores_and_repeats(simclock):
