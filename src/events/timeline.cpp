@@ -1,6 +1,7 @@
 #include "events/timeline.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace simclock::events {
 namespace {
@@ -66,6 +67,9 @@ void Timeline::note_picked(PickId pick) {
 }
 
 std::optional<GuestEvent> Timeline::take(const scenario::Guest& guest) {
+  if (std::exchange(owes_pause_, false)) {
+    return GuestEvent{.at = guest.events[next_ - 1].at, .kind = Kind::kPause};
+  }
   const GuestEvent& event = guest.events[next_++];
   const bool is_ours = event.pick == scenario::kNoPick || std::ranges::binary_search(picked_by_, event.pick);
   return is_ours && has_effect(event) ? std::optional(event) : std::nullopt;
@@ -73,7 +77,7 @@ std::optional<GuestEvent> Timeline::take(const scenario::Guest& guest) {
 
 std::optional<GuestEvent> Timeline::take(const scenario::Scenario& scenario, GuestId guest, const Picks& picks,
                                          Instant known_until) {
-  const PickId pick = scenario.guests[guest].events[next_].pick;
+  const PickId pick = owes_pause_ ? scenario::kNoPick : scenario.guests[guest].events[next_].pick;
   if (pick != scenario::kNoPick && scenario.picks[pick].at <= known_until && picks.guest_of(pick) == guest) {
     note_picked(pick);
   }
@@ -92,6 +96,7 @@ bool Timeline::has_effect(const GuestEvent& event) {
         return false;
       }
       holds = event.ends_one ? holds - 1 : 0;
+      owes_pause_ = event.kind == Kind::kStart && holds == 0 && pauses_ > 0;
       return holds == 0;
     case Kind::kSet:
       changes_.push_back(event.value);

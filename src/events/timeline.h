@@ -13,7 +13,7 @@ namespace simclock::events {
 class Timeline {
  public:
   [[nodiscard]] Instant next_at(const scenario::Guest& guest) const {
-    return next_ < guest.events.size() ? guest.events[next_].at : kNever;
+    return owes_pause_ ? guest.events[next_ - 1].at : next_ < guest.events.size() ? guest.events[next_].at : kNever;
   }
   [[nodiscard]] bool may_start_again(const scenario::Guest& guest) const;
 
@@ -36,6 +36,7 @@ class Timeline {
   size_t next_ = 0;
   uint32_t kills_ = 0;
   uint32_t pauses_ = 0;
+  bool owes_pause_ = false;        // A guest starts unpaused, so a pause that still holds is given again.
   std::vector<PickId> picked_by_;  // Sorted.
   std::vector<uint32_t> changes_;  // In Scenario::changes, oldest first.
 };

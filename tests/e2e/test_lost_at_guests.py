@@ -84,3 +84,17 @@ def test_a_paused_guest_that_a_pick_may_kill_gets_the_packets_that_are_called_de
     assert delivered["a"] == delivered["b"] > 50
     assert any(row["fate"] == "guest_paused" for row in run.trace())
     assert list(guests_lose_what_their_events_say(Evidence(run.dir))) == []
+
+
+@pytest.mark.parametrize("paused_at", ["500ms", "1100ms"])
+def test_a_pause_outlasts_a_kill_and_a_start(simclock, paused_at):
+    guests = {"a": {"run": "sleep 9", "expect": "any"}, "b": {"run": "ping -q -i 0.01 -c 250 -W 1 a", "expect": "any"}}
+    events = [
+        {"at": paused_at, "pause": "a"},
+        {"at": "1s", "kill": "a", "for": "200ms"},
+        {"at": "2s", "resume": "a"},
+    ]
+    run = simclock.run({"duration": "3s", "guests": guests, "events": events})
+    replies = [int(row["sent_ns"]) for row in run.trace() if row["src"] == "a"]
+    assert 2_000_000_000 <= min(sent for sent in replies if sent > 1_000_000_000) < 2_001_000_000
+    assert list(guests_lose_what_their_events_say(Evidence(run.dir))) == []
