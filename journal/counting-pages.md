@@ -28,6 +28,10 @@ took the page tables, and made them repeat:
 We first meant to scan into a hidden set before each checkpoint. The arena is saved before the processes are visited, so
 blanks were simpler.
 
+Blanks were at first lost when a process that forks often moved out of its worker. The space was already bound to its new,
+empty host process, so that was the one scanned. Moves come at times that a restore changes, and so one page of zeros changed
+a digest. It took the audit's random memory churn about 700 trials to show it.
+
 ## When to look
 The plan was to look at every call, and skip the scan if the host's count of faults had not moved. Asking for that count takes
 650 ns, where a whole call takes us 143. It also covers the whole worker, so one growing guest would set off scans in forty.

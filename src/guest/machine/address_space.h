@@ -142,7 +142,8 @@ class AddressSpace {
   // Counts a trap at a call site, roughly, and says when it has earned a rewrite.
   bool count_trap(uint64_t address);
   // Visits runs that hold every written page that `touched` lacks. They may hold some that it has, too.
-  void for_each_uncounted(Range range, const std::function<void(Range)>& visit) const;
+  // `holder` is the host process that has its pages, or 0 for this one.
+  void for_each_uncounted(Range range, int holder, const std::function<void(Range)>& visit) const;
 
  private:
   friend class HostProcesses;

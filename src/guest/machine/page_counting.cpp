@@ -30,7 +30,7 @@ int64_t faults_of_this_process() {
 
 }  // namespace
 
-void AddressSpace::for_each_uncounted(Range range, const std::function<void(Range)>& visit) const {
+void AddressSpace::for_each_uncounted(Range range, int holder, const std::function<void(Range)>& visit) const {
   // A child that has yet to run still has pages that its fork leaves out.
   if (host_->newly_forked) {
     return;
@@ -40,8 +40,7 @@ void AddressSpace::for_each_uncounted(Range range, const std::function<void(Rang
     for (Range rest = is_counted(region) ? region.range.within(range) : Range{}; !rest.empty();) {
       const Range part = touched.first_open_part(rest);
       if (!part.empty()) {
-        (pages ? *pages : pages.emplace(has_turn() ? 0 : host_->pid))
-            .for_each_unshared(part, visit, OwnPages::backing_of(region));
+        (pages ? *pages : pages.emplace(holder)).for_each_unshared(part, visit, OwnPages::backing_of(region));
       }
       rest.start = part.end;
     }
@@ -49,7 +48,7 @@ void AddressSpace::for_each_uncounted(Range range, const std::function<void(Rang
 }
 
 void AddressSpace::count_pages(Range range) {
-  for_each_uncounted(range, [this](Range run) { touched.add(run); });
+  for_each_uncounted(range, has_turn() ? 0 : host_->pid, [this](Range run) { touched.add(run); });
 }
 
 void AddressSpace::count_pages() {

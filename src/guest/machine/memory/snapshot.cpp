@@ -134,7 +134,8 @@ void save_private_pages(const AddressSpace& space, Family* family, ByteSink& ima
   OwnPages pages;
   for (const Region& region : space.regions().all()) {
     TouchedPages recent;
-    space.for_each_uncounted(region.range, [&](Range run) { recent.add(run); });
+    // The pages are here, even if the space is already bound to the process that it is moving to.
+    space.for_each_uncounted(region.range, 0, [&](Range run) { recent.add(run); });
     const auto kind_of = [&](uint64_t page) {
       if (!region.is_anonymous()) {
         return PageKind::kWritten;
