@@ -42,6 +42,7 @@ class PeerLink {
 std::string network_piece_name(uint32_t worker);
 
 using PacksByGuest = std::map<GuestId, std::set<PackId>>;
+using BytesByGuest = std::map<GuestId, uint64_t>;
 
 struct RestorePoint {
   Instant at;
@@ -87,11 +88,12 @@ struct Holding {
 struct CheckpointWritten {
   uint32_t worker = 0;
   Instant at;
-  std::vector<std::string> pieces;  // Those that are new.
+  std::vector<WrittenPack> pieces;  // Those that are new.
   PacksByGuest packs;
-  WallTime began;
-  bool fits = true;  // If the disk lacked room, there are no pieces, and the worker goes on all the same.
-  SIMCLOCK_FIELDS(worker, at, pieces, packs, began, fits)
+  Duration standstill{};  // For how long it kept the worker from its guests, time to spare aside.
+  bool fits = true;       // If the disk lacked room, there are no pieces, and the worker goes on all the same.
+  BytesByGuest image_bytes;
+  SIMCLOCK_FIELDS(worker, at, pieces, packs, standstill, fits, image_bytes)
 };
 
 // Follows the worker's last segment. A hold or checkpoint that is still open will never be answered.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <thread>
 
@@ -54,9 +55,10 @@ class Runner {
   const CoreClaim* cores_ = nullptr;
   std::optional<uint64_t> round_;  // While the workers hold.
   std::vector<Instant> holding_;
-  std::vector<std::string> pieces_;
+  std::vector<StoredFile> pieces_;
   engine::PacksByGuest packs_;
-  WallTime writing_since_ = WallTime::max();
+  engine::BytesByGuest image_bytes_;
+  Duration standstill_{};
   bool checkpoint_fits_ = true;
   size_t checkpointed_ = 0;
   size_t finished_ = 0;
@@ -67,6 +69,8 @@ class Runner {
 
   Mailbox mailbox_;
   std::jthread thread_;
+  std::stop_callback<std::function<void()>> on_hang_up_{assignment_.session->hung_up,
+                                                        [this] { thread_.request_stop(); }};
 };
 
 }  // namespace simclock::cluster

@@ -11,7 +11,7 @@
 
 #include "base/disk_wait.h"
 #include "base/file_descriptor.h"
-#include "cluster/store/checksum.h"
+#include "base/stream_hash.h"
 
 namespace simclock::cluster {
 
@@ -65,7 +65,7 @@ uint64_t fingerprint_of(const fs::path& file) {
   if (const std::scoped_lock lock(mutex); known[file].first == *stamp) {
     return known[file].second;
   }
-  Checksum checksum;
+  StreamHash checksum;
   if (!read_range(file, 0, stamp->size, [&](ByteView chunk) { checksum.add(chunk); })) {
     return 0;
   }

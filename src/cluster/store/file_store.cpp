@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/on_exit.h"
 #include "base/parallel.h"
 #include "cluster/protocol/election.h"
 
@@ -39,15 +40,15 @@ Inventory list_files(const fs::path& folder) {
 
 Inventory FileStore::inventory() const { return list_files(folder_); }
 
-Checksum FileStore::recall(const std::string& name, uint64_t length) {
+StreamHash FileStore::recall(const std::string& name, uint64_t length) {
   const auto stamp = stamp_of(path_inside(folder_, name));
   const std::scoped_lock lock(mutex_);
   const auto checked = checked_.find(name);
   const bool usable = checked != checked_.end() && checked->second.stamp == stamp;
-  return usable && checked->second.prefix.length() <= length ? checked->second.prefix : Checksum{};
+  return usable && checked->second.prefix.length() <= length ? checked->second.prefix : StreamHash{};
 }
 
-bool FileStore::remember_if_sound(const StoredFile& file, const Checksum& checksum) {
+bool FileStore::remember_if_sound(const StoredFile& file, const StreamHash& checksum) {
   const auto stamp = stamp_of(folder_ / file.name);
   if (!stamp || checksum.length() != file.length || checksum.value() != file.checksum) {
     return false;
@@ -57,23 +58,12 @@ bool FileStore::remember_if_sound(const StoredFile& file, const Checksum& checks
   return true;
 }
 
-StoredFile FileStore::admit(const std::string& name) {
-  const fs::path path = path_inside(folder_, name);
-  Checksum checksum;
-  if (!read_range(path, 0, fs::file_size(path), [&](ByteView chunk) { checksum.add(chunk); })) {
-    throw_errno("cannot read " + path.string());
-  }
-  StoredFile file{name, checksum.length(), checksum.value()};
-  remember_if_sound(file, checksum);
-  return file;
-}
-
 bool FileStore::holds(const StoredFile& file) {
   const fs::path path = path_inside(folder_, file.name);
   if (stamp_of(path).value_or(FileStamp{}).size < file.length) {
     return false;
   }
-  Checksum checksum = recall(file.name, file.length);
+  StreamHash checksum = recall(file.name, file.length);
   read_range(path, checksum.length(), file.length - checksum.length(), [&](ByteView chunk) { checksum.add(chunk); });
   return remember_if_sound(file, checksum);
 }
@@ -88,11 +78,17 @@ void FileStore::make_folders_for(const std::string& name) const {
 
 bool FileStore::fetch(const StoredFile& file, const Source& source) {
   const fs::path path = path_inside(folder_, file.name);
-  Checksum checksum = recall(file.name, file.length);
+  StreamHash checksum = recall(file.name, file.length);
   const bool extends = checksum.length() > 0;
   const fs::path target = extends ? path : fs::path(path.string() + ".partial");
   make_folders_for(file.name);
   const auto output = FileDescriptor::open(target, O_WRONLY | (extends ? 0 : O_CREAT | O_TRUNC));
+  const OnExit leave_no_part([&] {
+    std::error_code ignored;
+    if (!extends) {
+      fs::remove(target, ignored);
+    }
+  });
   output.seek(checksum.length());
   source(checksum.length(), [&](ByteView chunk) {
     output.write_all(chunk);
@@ -100,8 +96,6 @@ bool FileStore::fetch(const StoredFile& file, const Source& source) {
   });
   if (!extends && checksum.value() == file.checksum) {
     fs::rename(target, path);
-  } else if (!extends) {
-    fs::remove(target);
   }
   return remember_if_sound(file, checksum);
 }
@@ -164,7 +158,7 @@ void FileStore::reread(const StoredFile& file, const std::stop_token& stop) {
     return;
   }
   const fs::path path = folder_ / file.name;
-  Checksum checksum;
+  StreamHash checksum;
   for (bool readable = true; readable && checksum.length() < file.length;) {
     if (stop.stop_requested()) {
       return;
@@ -173,11 +167,15 @@ void FileStore::reread(const StoredFile& file, const std::stop_token& stop) {
                           [&](ByteView chunk) { checksum.add(chunk); });
   }
   if (checksum.value() != file.checksum) {
-    return disown(file.name);
+    disown(file.name);
   }
-  // So that the next reading is of the disk, and not of what Linux remembers. A restore is quicker if packs stay.
+}
+
+// A restore is quicker if packs stay.
+void FileStore::drop_from_cache(const StoredFile& file) const {
   if (file.name.starts_with(kLogsFolder)) {
-    posix_fadvise(FileDescriptor::open(path, O_RDONLY).get(), 0, static_cast<off_t>(file.length), POSIX_FADV_DONTNEED);
+    const FileDescriptor log(open((folder_ / file.name).c_str(), O_RDONLY | O_CLOEXEC));
+    posix_fadvise(log.get(), 0, static_cast<off_t>(file.length), POSIX_FADV_DONTNEED);
   }
 }
 
@@ -214,6 +212,12 @@ void FileStore::remove(const std::string& name) {
   }
   std::error_code ignored;
   fs::remove_all(folder_ / name, ignored);
+}
+
+void FileStore::shed(const std::string& name) {
+  if (!counts_as_copy(name)) {
+    remove(path_inside(folder_, name).lexically_relative(folder_));
+  }
 }
 
 void FileStore::prune(const Pruning& pruning) {

@@ -16,6 +16,7 @@ Duplex::Duplex(std::unique_ptr<Channel> channel)
   if (!has_unsent_) {
     throw_errno("cannot make an eventfd");
   }
+  channel_->send_differences();
 }
 
 void Duplex::send(ByteView message) {

@@ -5,6 +5,7 @@
 #include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/guest_loop.h"
+#include "guest/kernel/kernel_footprint.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/net/tcp/tcp_protocol.h"
 #include "guest/machine/machine.h"
@@ -45,9 +46,9 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
   }
 
   GrantResult run(Instant horizon, Sink& sink) override {
-    warm_up();
+    warm_up_for_timer();
     is_warm_ = false;
-    loop_.set_horizon(horizon);
+    loop_.begin_grant(horizon);
     do {
       {
         const Machine::Scope scope(machine_);
@@ -62,7 +63,7 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
       }
     } while (loop_.next_wakeup() < horizon);
     may_borrow_ = machine_.may_borrow();
-    loop_.trace_footprint(footprint_);
+    footprint_.trace();
     return {.next_wakeup = loop_.next_wakeup(), .latest_read = loop_.kernel().now()};
   }
 
@@ -86,7 +87,7 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
   }
 
   void warm_up_fully(ByteView packet) override {
-    warm_up();
+    packet.empty() ? warm_up_for_timer() : warm_up();
     for (int step = 0; step < kFetchSteps && !packet.empty(); ++step) {
       fetch_for(packet, step);
     }
@@ -121,12 +122,20 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
   }
 
  private:
+  // A packet would have warmed it already.
+  void warm_up_for_timer() {
+    if (!is_warm_) {
+      footprint_.prefetch_first_timer();
+      warm_up();
+    }
+  }
+
   Machine& machine_;
   GuestLoop& loop_;
   bool may_borrow_ = false;  // The machine's answer, which a delivery would have to fetch.
   const kernel::EndpointTable& endpoints_;
   bool is_warm_ = false;
-  Footprint footprint_;
+  kernel::KernelFootprint footprint_{loop_};
 };
 
 }  // namespace

@@ -38,7 +38,7 @@ struct MemoryPlace {
   uint64_t Registers::*base;
   uint64_t Registers::*index;
   int64_t displacement;
-  uint8_t scale;
+  uint64_t scale;  // So wide that there is no padding for a stale pointer to hide in.
 };
 
 }  // namespace simclock::machine

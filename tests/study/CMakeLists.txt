@@ -1,0 +1,1 @@
+simclock_unit_tests(study LINKS simclock_study)
