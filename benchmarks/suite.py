@@ -9,12 +9,11 @@ import statistics
 import tempfile
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from pathlib import Path
 
 from experiment import LOADED_FROM, ROOT, Figures, Options, Results, experiment, setting
 from irregular_graph import write_irregular_graph
-from memory import Sample, children_of, sample_until
+from memory import Sample, sample_until
 from stragglers import crowded_host, hot_servers, straggler
 
 
@@ -96,39 +95,22 @@ def checkpoint_cost(options: Options) -> Figures:
     return {"cost of checkpoints, %": (long_slowdown(options, seconds) / without - 1) * 100}
 
 
-def lose_a_host(options: Options, fault: Callable[[int], None]) -> Figures:
-    """Gives `fault` an agent that has just written its third checkpoint, when there is most to repeat."""
+def crash(options: Options) -> Figures:
+    """Kills a host as the third checkpoint is being written, when there is most to repeat."""
 
-    def await_the_moment(folder: Path) -> None:
-        begun: set[Path] = set()
+    def kill_a_host(folder: Path) -> None:
+        begun: set[str] = set()
         deadline = time.monotonic() + 300
-        while len(begun) < 3 or (max(begun) / "unfinished").exists():
+        while len(begun) < 3:
             if time.monotonic() > deadline:
                 raise SystemExit("the run has not come to a third checkpoint")
-            begun |= set(folder.glob("agents/host1/runs/*/checkpoints/*"))
-            time.sleep(0.01)
-        fault(json.loads((folder / "hosts.json").read_text())[1]["pid"])
+            begun |= {path.name for path in folder.glob("agents/host1/runs/*/checkpoints/*")}
+            time.sleep(0.02)
+        os.kill(json.loads((folder / "hosts.json").read_text())[1]["pid"], signal.SIGKILL)
 
     longer = ["--set", "vars.seconds=120", "--duration", "135s"]
-    with experiment("corvid/wan.yaml", [*hosts(options, ["--hosts", "4"]), *longer], await_the_moment) as results:
+    with experiment("corvid/wan.yaml", [*hosts(options, ["--hosts", "4"]), *longer], kill_a_host) as results:
         return {"wall time lost, s": results.summary["recoveries"][0]["wall_seconds"]}
-
-
-def crash(options: Options) -> Figures:
-    return lose_a_host(options, lambda agent: os.kill(agent, signal.SIGKILL))
-
-
-def silence(options: Options) -> Figures:
-    """A crash that closes no connection, so the time to notice it counts too."""
-
-    def stop_until_given_up(agent: int) -> None:
-        for process in [agent, *children_of(agent)]:
-            os.kill(process, signal.SIGSTOP)
-        time.sleep(10)
-        with suppress(ProcessLookupError):
-            os.kill(agent, signal.SIGKILL)
-
-    return lose_a_host(options, stop_until_given_up)
 
 
 def median_get_microseconds(results: Results) -> float:
@@ -228,7 +210,7 @@ def hour(options: Options) -> Figures:
         return figures
 
 
-TARGETS = (hello, wan, dc, store, incast, trace_cost, checkpoint_cost, crash, silence, straggler)
+TARGETS = (hello, wan, dc, store, incast, trace_cost, checkpoint_cost, crash, straggler)
 BREADTH = (crowded_host, hot_servers, wan_windows, dc_windows, ten_cells, irregular, link_failures, idle, bulk, hour)
 BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
     benchmark.__name__: benchmark for benchmark in (*TARGETS, *BREADTH)

@@ -16,7 +16,3 @@ if(CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
   set(CMAKE_C_COMPILER_LAUNCHER ${CCACHE})
 endif()
-
-# See simclock_optimise_whole. Other programs link the plain code in the same objects, which is much quicker.
-option(SIMCLOCK_LTO "Optimise the worker as a whole when it is linked" ON)
-add_link_options($<$<NOT:$<BOOL:$<TARGET_PROPERTY:OPTIMISED_WHOLE>>>:-fno-lto>)

@@ -25,10 +25,7 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [skipping-past-a-silent-host](skipping-past-a-silent-host.md): why a long skip waits for every worker.
 - [few-local-hosts](few-local-hosts.md): why up to four local hosts share memory, and when a relay may spin.
 - [grapevine](grapevine.md): a tree in place of messages from every host to every other.
-- [long-grants](long-grants.md): chores that stop every worker, and ways to lengthen the lookahead that we did not build.
-- [pools-of-cores](pools-of-cores.md): letting an idle core take a busy one's guests, why it lost, and what was kept.
-- [cost-of-a-packet](cost-of-a-packet.md): link-time optimisation, many ideas that gained nothing, and what each prefetch buys.
-- [turns-and-caches](turns-and-caches.md): how many workers a small host gets, with and without a relay.
+- [long-grants](long-grants.md): chores that stop every worker, and the ways to keep cores busy that are still open.
 
 ## 3. Each guest has its own kernel, called as a function
 
@@ -47,7 +44,6 @@ The design rests on seven decisions. The first entry under each explains it, and
 
 - [one-address-space](one-address-space.md): slots and arenas, measured against a process for each guest.
 - [passing-the-turn](passing-the-turn.md): what host processes cost etcd and PostgreSQL, and what helped.
-- [sharing-low-addresses](sharing-low-addresses.md): how fixed-address programs share a worker, and why that did little for etcd.
 - [growing-with-the-work](growing-with-the-work.md): real programs against Linux, and costs that grew too fast.
 - [roaming-processes](roaming-processes.md): programs that choose their own addresses.
 - [waking-a-cold-guest](waking-a-cold-guest.md): prefetching a guest's kernel.
@@ -63,7 +59,6 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [file-overlay](file-overlay.md): the host's files without the host's metadata.
 - [power-loss](power-loss.md): what a killed guest loses.
 - [packets-lost-at-guests](packets-lost-at-guests.md): the fate of a packet that a paused or dead guest loses.
-- [pauses-and-restarts](pauses-and-restarts.md): why a pause outlasts a kill and a start.
 - [background-and-hops](background-and-hops.md): traffic with no guests, and hops with no records.
 
 ## 6. Records are committed on two hosts, and recovery is repetition
@@ -71,14 +66,12 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [commit-and-recovery](commit-and-recovery.md): what the hosts agree on, and why the whole run is restored.
 - [hosts-that-differ](hosts-that-differ.md): finding programs and libraries that would change a result.
 - [moving-guests](moving-guests.md): when an uneven load is worth a new plan.
-- [placing-large-guests](placing-large-guests.md): who takes a lost host's gigabytes, where second copies go, and how full is too full.
 - [trace-encoding](trace-encoding.md): coding packets against their flow's history.
 - [auditing-records](auditing-records.md): what `verify` trusts.
 - [checking-from-outside](checking-from-outside.md): judging claims at the moment that they are made.
 - [two-histories](two-histories.md): finding forks after disks are rolled back.
 - [checking-what-guests-read](checking-what-guests-read.md): block sums, mapped files in memory, and the hosts' answers in the log.
 - [checkpoints-of-what-changed](checkpoints-of-what-changed.md): chunks and packs, and hashing against write protection.
-- [cheaper-checkpoints](cheaper-checkpoints.md): patches, the codec, writing while workers wait, watching large heaps, and the pace.
 - [files-by-content](files-by-content.md): streaming the scenario's files, and naming what guests leave.
 - [stalls](stalls.md): telling a hang from a slow step, and checkpoints that do not fit.
 - [rehearsing-a-recovery](rehearsing-a-recovery.md): recovering while a silent host may yet answer.

@@ -28,12 +28,6 @@ On corvid-wan from eight workers, a quarter of the time each went to two look-up
 core's cache. Decoding a run's flow numbers first and prefetching cut the CPU time from 3.5 s to 1.9 s. On corvid-dc, 45%
 of the time is the shortest paths over 256,000 links, which does not grow with the length of the run.
 
-Most of those searches were the same. Routers with the same links to the same neighbours are equally far from all others, so one
-stands for them all, both as a start and in the graph. That keeps the bound exact, and owes nothing to the simulator's routes.
-`verify` of 4.6 million packets of corvid-wan fell from 0.91 s of CPU to 0.52, where 0.2.0 takes 0.77 to 0.87. We thought of
-landmarks, since any path that is no longer than the packet's time clears it. But the slack is a few nanoseconds a hop, so a
-landmark would have to lie on the very path.
-
 Timing every command on five other shapes of run (bulk TCP, much output, many files, 6,000 guests, a long idle one) found
 one real gap. With 8 million lines of output, `logs` took 7.6 s of CPU, more than the run's own 2.5 s of wall time, and
 `report` 4.2 s. Each line had been a string of its own, sorted and formatted by itself, though a buffered program writes a
@@ -60,7 +54,3 @@ interval's capacity, so each sample looked like a burst. Small samples are now s
 The map groups routers until a few hundred dots are left: chains of pass-through routers become lines, then pods or fabrics
 become dots, and a graph with neither is cut into 80 regions. Distances on the page follow hops, not latency, since 1 µs
 links beside 5 ms ones would put a whole site on one pixel.
-
-Boost's spring layout was fine on the networks that we had tried. A leaf-spine fabric of 198 routers then took it 9 s, and 520
-dots had not ended after 100 s. igraph's has the same model, updates its forces after each move, and was linked in already.
-With it those reports take 0.12 s and 0.6 s.

@@ -75,29 +75,3 @@ So the relay stays, on TCP, and the other ways exist only in the benchmark. simc
 On 40 hosts whose floor was 2.5 to 3.1, `auto` had 1.43 to 1.55, against 3.5 to 4.7 for the baseline commit. That includes
 the cheaper packets of the same release. Spread had 3.8, 4.1 and 7.2, against 4.9 to 6.1. We do not know what slowed the third run;
 on these hosts the same build and seed have given 3.3 and 5.6 a minute apart.
-
-## A second look at the idle hosts
-[Three workers](turns-and-caches.md) and a core for the relay gained a quarter. The 32 idle hosts still hold only copies.
-
-| idea | result |
-| --- | --- |
-| Two hosts for each metro, so that every site has a core | 2.06, against 1.30 on eight of the same hosts. |
-| Ten cells' 80 metros cut evenly over the hosts, through 1 ms links; tried with 16 metros on 7 hosts | 5.0 to 5.8, against 3.8 to 4.3 with whole metros on 6. |
-| The ring's ports on idle hosts | Not built. They now lie with the worker that has one site, and the relay has a core, so neither sets the pace. |
-
-**A better probe.** With 80 metros on 38 hosts, four hosts must take three, and it matters which. We compared six probes
-with the slowdown of a whole run on each of 39 hosts. A run's own slowdown foretold the next on its host with a correlation of
-0.74.
-
-| probe, on four cores at once | correlation, in two tries |
-| --- | --- |
-| Mixing lines picked from 16 MB, as before | 0.73, 0.78 |
-| Chasing through 2 MB; 4 MB; 8 MB | 0.53, 0.68; 0.67, 0.77; 0.74, 0.80 |
-| Chasing through 32 MB | 0.81, 0.86 |
-
-The sixth was arithmetic, on which nearly all hosts were alike. A run's time went as the 1.3th power of the last probe's.
-So that probe now counts as a host's speed, within a factor of 1.3, until loads have been measured.
-
-Ten cells on 38 hosts, before that change and with checkpoints, had 4.5 with a worker for each site, against 4.84 for
-release 0.2.0. It was the same on 27 hosts as on all 38, since the hosts with three metros were any four. The change itself
-has not been timed on real hosts.

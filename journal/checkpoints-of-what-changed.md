@@ -6,8 +6,6 @@ each copy every time, and the disks peaked at four times the heap. So checkpoint
 that much again. All figures below are from a shared machine with a load of 80 to 170 on 32 cores, so they are CPU time or
 bytes, from single runs.
 
-Patches, write protection and a new pace [came later](cheaper-checkpoints.md).
-
 ## What Corvid changes
 We hashed every image of corvid-wan at four grains, and counted what no earlier checkpoint had. Checkpoints were about
 0.65 virtual seconds apart, in the loaded phase.

@@ -38,11 +38,6 @@ The last is 7 MB a guest, where we may have 1 MB. So only the arenas are on them
 side, three guests to a page, and go huge once a third is used (`6a3d269`). That costs 0.3 GB. The worker's own heap alone
 gained nothing, and the host refused huge pages for its code.
 
-Each guest at first asked for its own page. `MADV_COLLAPSE` begins by making every core empty its lists of pages, under one lock for
-the machine, so Corvid's 1,500 requests queued up while most cores idled. A worker now gathers them for 20,000 grants, and asks
-once for each run of pages. corvid-wan reached its second second after 2.6, 2.3 and 3.6 s, against 3.4, 3.2 and 3.8; about 0.1 s of
-that was [other work](winning-back-speed.md#around-the-run).
-
 ## Tried
 | change | CPU | kept |
 | --- | --- | --- |

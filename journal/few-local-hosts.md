@@ -19,7 +19,6 @@ We had blamed the spinning alone, and it is a factor of five: a relay spun altho
 worker spun on the core that the relay needed. But a message that sleeps still costs 80 µs, which leaves a factor of six.
 
 Of six later pairs of runs, on two and on six cores, five took 1.1 to 1.5 times as long on two hosts as on one, and one 2.5 times.
-Of 18 pairs at top priority on 2, 4 and 6 cores, half of them with `corvid/small.yaml`, none took over 1.28 times as long.
 
 ## Decision
 Both. On any host, the relay spins, and workers spin for another host, only if a core is left for the relay. And up to four

@@ -33,10 +33,3 @@ default folders. So the run carries the coordinator's cache, padded to 1 MiB.
 
 Hashing `simclock` and `simclock-worker` whole reads 62 MB in the coordinator and in every agent. The linker has already
 hashed each, and its note is in the first page, so we hash that page and the size.
-
-## Two CPU models, and one cache
-Six examples under the default model all had different digests on an EPYC of family 25 and one of family 26, though Corvid under
-`free` agreed. The CPU was not the cause. The machines had different libraries installed, and the loader's search of `ld.so.cache`
-now takes virtual time. With one cache, Corvid, etcd, nginx, ZooKeeper and PostgreSQL's power loss agreed. The replica example did
-not, since Debian starts its clients through Perl, and the two had different builds of that; without the wrapper it agreed too.
-One run's hosts always share a cache. A cache made of only what the scenario uses would let separate machines agree; we have not built it.

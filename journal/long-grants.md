@@ -42,4 +42,4 @@ These are arguments, not measurements.
 | A busy guest sends nothing before its next step | A guest's next wake-up is already that step, and a round starts at the next event. |
 | The kernel's cost of receiving and sending, as lookahead | An acknowledgement leaves at the instant that its segment arrives. Delaying it would change results, and under `free` there is no such cost. |
 | Showing the clock before a grant's chores | Showing it before every event [gained nothing](waiting-for-each-other.md), and the chores are small beside a request. |
-| Any core runs any of a pool's guests | It is the one that should pay, since the second row is the rest of the loss. It needs workers to share an address space. We [built it later](pools-of-cores.md), and it did not pay. |
+| Any core runs any of a pool's guests | It is the one that should pay, since the second row is the rest of the loss. It needs workers to share an address space, and the machine's switch, arenas and translations each assume one thread. It is still open. |

@@ -66,21 +66,7 @@ two more flaws.
 
 Three other seeds then took 10.8, 15.8 and 24.8 s, and ended at 1.8 to 1.9.
 
-## Blinded by cheap checkpoints
-
-Four guests that each ran `gzip` on one router stayed in one worker for 23 s, with three cores idle. With `--checkpoint-every 24h`
-they were moved after 6 s. A reading had needed a whole second without a checkpoint, and cheap checkpoints had since come to be
-taken every second. The same would have kept a straggler from being shed. No test had both at their defaults.
-
-Shorter readings would only have moved the limit. A reading now skips the heartbeats that overlap a checkpoint, and adds up the
-rest. It also counts a checkpoint only from when the clock reaches its instant: at a slowdown of 10, getting there takes a second
-by itself. The run above now moves, and takes 14 s.
-
-We also tried giving each guest of a small scenario a worker from the start. On a busy machine the `gzip` run fell from 6.4 s to
-3.6, but a Redis pair rose from 1.25 s to 1.45 with three times the CPU time, and six examples did not change. So the first plan
-still keeps near guests together.
-
-## Large guests, in release 0.3.0
+## Large guests, which is not solved
 
 Corvid's store with 40 MB a replica holds about 70 GB. On 40 real hosts with 24 GB of free disk each, it ran to its end in
 267 s without faults. It did not get through a pause, a power loss, a partition and a destroyed host, in either of two tries.
@@ -92,7 +78,6 @@ Corvid's store with 40 MB a replica holds about 70 GB. On 40 real hosts with 24 
   is mended. Then, on 20 hosts, one disk after another filled during the restore. We stopped the run after 490 s, with the
   clock still at 3.2 s.
 
-Two causes remained, as far as we could tell. The balancer reckons that a move goes at 500 MB/s a host, and these took tens of
+Two causes remain, as far as we can tell. The balancer reckons that a move goes at 500 MB/s a host, and these took tens of
 seconds for about 2 GB. And a plan evens out load, not bytes: the hosts' folders ranged from 2 to 24 GB. Each guest's size
 should be an input of the plan, and a move's cost should come from the last restore.
-[placing-large-guests](placing-large-guests.md) goes on from here.

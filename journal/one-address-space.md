@@ -22,8 +22,8 @@ reserve many gigabytes each, and a forked child needs its parent's addresses in 
 has the same 55 GiB, and only one is in the worker. Addresses then cannot depend on where a process lives, and a restore
 may house them differently.
 
-The price was paid by fixed-address programs, since a worker could hold only one. The others spent a third of their
-time on [passing the turn](passing-the-turn.md), until we [displaced their low memory](sharing-low-addresses.md).
+The price is paid by fixed-address programs, since a worker can hold only one. The others spend a third of their
+time on [passing the turn](passing-the-turn.md).
 
 ## Forking a crowded worker
 We expected `MADV_DONTFORK` on the other slots to make a fork cheap. It does not: Linux copies the whole tree of

@@ -38,7 +38,7 @@ passes came within 64 µs of that member's last. That looked like a case for let
 in its worker has anything to do. But only 15% of passes followed one to the same member: all members start together,
 so they tick together. That bounds the gain at 5% of the run, and we left the grants alone.
 
-So this cost stayed, until [translated code learnt to do without the process](sharing-low-addresses.md).
+So this cost stays. The run is still five times as fast as real time, and a position-independent build avoids it.
 
 ## PostgreSQL: passes that were not needed
 Counting what a thread did with the turn told another story. With 90 pgbench clients, 138,000 of 183,000 passes were to

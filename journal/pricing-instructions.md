@@ -88,70 +88,3 @@ is to scale the kernel's prices by how much code the process has run since it la
 
 For now, a core that changes process pays 384 misses to the last cache, or 5 µs. We chose that with TPC-B in view, where a
 backend's sleep took 7 µs natively against our 1.7. Its system time went from 48 to 88 µs, and its ratio from 0.51 to 0.62.
-
-## Later still: two errors that hid each other
-
-Servers came out at 0.58 to 1.52 of native, and we had put the spread down to noisy natives. Measuring again on three idle
-machines, as the best of 15 windows, made it worse: ZooKeeper's writes were 1.94.
-
-That one was the benchmark's fault. The guest had one window and the native server its best, and in the first window after new
-connections a JVM compiles again: most of the samples lay in the compiler. With the best of three as a guest it was 1.28.
-
-The rest had a pattern. Whatever is bound by a chain, which the model knows exactly, was at 0.60 to 0.67: MD5, a chase in the first
-cache, division. Interpreters were at 1.2 to 1.5. The cycle of 0.21 ns had been fitted to make the mean right, but the clock ran at
-3.4 GHz at best. So the model was counting up to twice too many cycles for branchy code, and the short cycle spread that error over all.
-
-We saved the samples of 25 programs and 9 servers, set the cycle to 0.28 ns, and replayed them through variants of the model, at a
-second each. The error is the root mean square of the logarithm of user time over native; the first row still has ZooKeeper's bad window.
-
-| Model | Error |
-| --- | --- |
-| As it was, with the true cycle | 0.49 |
-| The same without ZooKeeper and the longest chase | 0.28 |
-| And a path of 64 branches, which overrules that of 16 | 0.26 |
-| And 16 constants fitted | 0.19 |
-| Paths of 4, 16 and 64, and a limit on misses at once, with 10 constants fitted | 0.17 |
-| The same with round constants, and no note of which sample an entry came from (kept) | 0.19 |
-
-The fit wanted next to nothing for a branch that is merely unfamiliar, for one that goes against its usual way, and for one that
-surprises on a known path of 64. All three are mostly signs that samples are rare, and not that a real predictor would fail. It wanted
-more for the second cache, 24 cycles against 14, which we take to be the TLB.
-
-Six requests to memcached, nginx, MariaDB and node were chosen beforehand, and first run as guests once these constants were fixed.
-Five came out between 0.71 and 1.03. The sixth, nginx compressing one page over and over, was 2.19.
-
-### The page that a predictor learns by heart
-
-Natively, zlib takes 195 µs for that page again and again, and 361 µs if other pages come between. The real predictor remembers most of its
-23,000 surprising branches. In seven seconds our samples see the request less than once.
-
-| Tried, on the replay | The page | etcd |
-| --- | --- | --- |
-| Nothing | 2.40 | 1.05 |
-| Remember 4,096 surprises | 2.33 | 0.99 |
-| Scale how often they recur up to a predictor of 8,192 | 2.20 | 0.79 |
-| The same for 32,768 | 1.72 | not noted |
-
-A small set that recurs often looks at first like a large one that recurs always. We kept none of them.
-
-What worked uses no samples. The count between two calls is in effect a hash of the path, and we have it for nothing. If a long stretch has just the price of
-a recent one, it took the same path, and the share of work in such stretches now scales the misses down. The page went from 2.11 to 0.96, and no other server
-moved by more than 0.05. A server that mixes such requests with others gets the discount on both.
-
-That case was then no longer held out, so we added two more. Caddy compressing one page with zstd came out at 0.90, and a Python server at 0.64, both against natives on a busy machine.
-
-### Strings, and the average
-
-The factor had multiplied the price of a `rep` string too, though samples do not time those. After a chase through memory, filling a buffer
-cost a hundred times too much. [An incast](tcp-against-linux.md#the-default-model) showed it. A string's price is now divided by the factor as it is counted.
-
-With the new constants two tests failed that had passed by luck. In one, the average crept towards a steady loop's factor too slowly; three samples
-within 3% of each other now set it. In the other, a second of cache misses was priced at 2 ms, and fell between two samples. Halving the growth of the gaps
-mended that, but spent the samples that are saved for surprises, and gave the cold first ones more weight: gzip fell from 0.96 to 0.76. Now each sample weighs
-as much as the work that it stands for, and the gap is half of what has been averaged. Programs of under half a second still move by 20% with any such change.
-
-### Calibrating beside a busy hyperthread
-
-Nine calibrations on three idle virtual machines gave cycles from 0.21 to 0.41 ns. All rounds ran on one core within a few seconds, which is about how long
-a neighbour stays. And each workload was so short as a guest that it was charged at the factor of the one before. With twelve rounds on core after core, and 150 ms
-of warming for each workload, four runs at a load of 65 gave 0.278 to 0.301. The old way beside them gave 0.229 to 0.258, and was further off on each workload.

@@ -32,36 +32,6 @@ so virtual time stands still while the host is silent.
 It costs a run with no fault nothing. A false alarm costs idle cores some work, and doubles the time to the next
 suspicion. It needs room for two sets of guests, and a host without that declines, which leaves the recovery as it was.
 
-## A twin on idle hosts
-With `--placement auto`, corvid-wan leaves most of a large cluster idle. A twin there needs no input from the run, since runs
-repeat: it is a rehearsal with no suspect, which follows the clock. Ours began afresh from each checkpoint, so that its log stayed
-short and an election could take it over like any rehearsal. It is the commit "Keep a twin of the run on idle hosts, if asked, to
-try what it saves".
-
-corvid-wan ran on 8 of 18 real four-core hosts. One was stopped as it finished writing its third checkpoint, with checkpoints
-4 s apart. These are single runs, all with the right digest.
-
-| design | timeout | wall time lost | a run with no fault |
-| --- | --- | --- | --- |
-| Release 0.2.0, at its second checkpoint | 5 s | 29.9 s | |
-| A rehearsal | 5 s | 8.3 s, 9.2 s | Nothing |
-| A twin | 5 s | 5.3 s | Eight more hosts, fully busy. Loaded slowdown 1.50, against 1.47 and 1.62 without |
-| A twin | 2 s | 3.3 s, 3.3 s | The same, and a pause of over 2 s costs a recovery |
-
-The twin never caught up, since it is no faster than the run: it stayed behind by the time to commit and restore a checkpoint. So
-it missed 3 s even with a short timeout. It would allow rarer checkpoints. But it doubles what every run takes from a cluster that
-studies and other users share, copies all of a large state without end, and helps neither one machine nor a full cluster. We
-removed it.
-
-We did not build the third design, in which survivors stay frozen and only the lost guests are repeated from logged input. Their
-host would repeat them little faster than the run had gone, and every packet between hosts would have to be kept.
-
-## Where a rehearsal's time goes
-On those hosts: 0.63 s to suspect, 0.1 s to plan, 0.1 to 1.1 s to fetch packs, 1.2 to 2.3 s to restore, and then the lost work.
-The first virtual second of that took 2.4 s rather than 1.4. Workers moved their guests' arenas onto huge pages at different
-moments, and each held up all the others. Restored workers now do it together, at their first grant. The checkpoint that
-follows a recovery also waits until the lost work is done.
-
 ## A host without guests
 Such a loss needs no restore, so the term itself goes on without the host. It changes members as an election does, by a ledger
 that names both sets. Each growing log keeps its partner unless that is the lost host: a former partner would go on checking a

@@ -40,40 +40,3 @@ That is 4.6 times, where we wanted 6. We had reckoned on a slowdown of 3.5 on fo
 took 74 to 148 s by their host, and the last wave waits for the slowest.
 
 We guessed 400 MB for each run's coordinator. It takes 55 MB and under 5 CPU seconds, so one machine serves all 40.
-
-## The last runs
-
-[Longer turns](turns-and-caches.md) made a run a quarter shorter. What was left was the tail: on eight hosts that were sold
-as alike, runs took 56 to 123 s, and a study ends with its slowest host's second run.
-
-| Option | Verdict |
-| --- | --- |
-| Move a late run to hosts that have come free | It has 7 GB to save and restore, which takes as long as it would gain. Not built. |
-| Spread every run, so that all hosts end together | A metro costs twice the CPU time on a host of its own. Not built. |
-| Leave a slow host idle if a fast one would end the run sooner | Built. |
-| Also let hosts that each have time for part of a run take one together | Chosen. |
-
-The study finds the earliest deadline by which its lanes can do the waiting runs, and starts only what that timetable starts
-now. The first run to end shows how a run's time is spread over its virtual seconds, so the others' ends can be foreseen.
-The planner says what spreading gains, so a scenario like corvid-dc never waits for a team. These lengths are from a
-model of 40 hosts whose runs take 60 to 130 s, each a tenth more or less than foreseen:
-
-| runs | if runs could be split at will | idle slow hosts | and teams |
-| --- | --- | --- | --- |
-| 45 | 100 | 150 | 122 |
-| 60 | 137 | 189 | 167 |
-| 80 | 185 | 231 | 223 |
-| 100 | 225 | 271 | 253 |
-
-So teams gain least at two runs for each host, which is the benchmark's case.
-
-We were wrong that one machine serves all 40 coordinators at no cost. They take 3 CPU seconds each, and their records cross
-the network. On 40 real hosts, the run that shared their machine took 201 s where the median was 98. Worse, it starved them:
-the other runs' guests began after 8 to 15 s, not 4, and the study itself took 14 s to give a free host its next run. That
-study took 239 s. The coordinators' machine now gets no guests if they need over half of it.
-That has not been timed on 40 hosts since, nor has a team been seen to form in a real study.
-
-## A host that refuses
-A run needs all its hosts to start, so one full disk stopped a whole study. The study now rests any host that a refusal
-blames, for twice as long each time, and so still ends if all refuse. It reads the run's own words, since only the run knows
-how much room it needs. A host whose programs differ is not rested: the study might then mix two versions unnoticed.

@@ -82,10 +82,3 @@ The second column includes sampling, which `free` would not need, but it is far 
 reasons in [counting-instructions](counting-instructions.md) still rule out any other repeatable stop in code that was not
 counted from its start. So going back to a checkpoint stays, for `free` alone. The slow seventh read of
 [timing-free-work](timing-free-work.md) went: a program that times its computing should use the default.
-
-## A batch is an amount of work
-
-`head | md5sum` on one core took 12% longer at `cpu.speed: 0.25` than the speed alone explains. We first took that for Linux's slices, which are times
-and so come round more often for each byte, and moved the test to two cores. But the excess was the same at 0.5 and at 0.1, and nothing at 1 and above.
-The switches doubled, from 3,254 to 6,395, just where hashing a pipeful came to take longer than the batch of 100 µs. The batch is our own device, so it now
-follows the speed, and speeds from 0.1 to 4 agree within 1%.

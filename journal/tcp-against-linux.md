@@ -73,29 +73,3 @@ Both came from printing one flow's acknowledgements beside Linux's.
 
 The same two changes brought the 64 KB incast from -5.0% to -0.9%, and DCTCP's mean from -3.2% to -0.4%. The packet count
 had been 5% off all along, with hardly any noise, and would have told us sooner than the times did.
-
-## The default model
-
-Once computing was charged, the same row fell to 126 ms against Linux's 142, and stayed at 139 under `cpu: free`. We wrote that the gap was the
-time that computing takes, which VMs do not pay. That was a guess, and wrong. Each row here has 32 to 48 seeds, and a standard error of about 3.
-
-| Senders | Last finisher (ms) |
-| --- | --- |
-| `free`, with a modelled sink | 146 |
-| Modelled, with no price for waking a core; for pages; for packets; for bytes | 120; 123; 128; 126 |
-| Modelled, with no price for any of the kernel's work | 127 |
-| `free`, ten times as fast; five times as slow | 139; 139 |
-| `free`, waiting 37 µs before the first write, as modelled ones did | 136 |
-| `free`, starting up to 4 ns apart, as modelled ones did | 142 |
-| Starting up to 1 µs apart: `free`; modelled; Linux | 140; 142; 140 |
-
-The last row tempted us to change the experiment, since it passes. But the row above it said that the order of starting was not the cause. Counting timeouts
-by round found it: the first twelve rounds were like Linux's, and the last eight were not. Each sender clears 128 KB between connecting and writing. From the eighth
-round on that took each a different time, since each has a sampled factor of its own, and it multiplied the price of that `rep stos`. So identical senders began up to 12 µs
-apart, where they had been within about 5. The program that started them apart had passed, we suppose, because its samples fell elsewhere.
-
-With [strings priced apart from the factor](pricing-instructions.md#strings-and-the-average), the unchanged experiment gave 135.8 ± 2.4 over 64 seeds, and with the
-new averaging too, 140.9 ± 1.9 over 96.
-
-One thing seen on the way is left. Jitter delivers acknowledgements in clumps, and ties at a port go by input link, so under `free` the last senders time out
-many times as often as the first.

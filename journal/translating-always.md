@@ -78,44 +78,7 @@ rewritten, the short block lived on, while a restored run made a longer one at a
 The first translator and Capstone are gone. `cpu: free` still runs in place, with rewritten call sites, single steps and the return to a checkpoint: translating would cost it 14% on Corvid, and
 twice the time to start. Its long loops now use this translator, reading the file's original bytes. Long computations there got cheaper (Python 5.6 s from 10.5, Java 21 from 37), but a bare counting loop takes about three times as long to find, since the old translator unrolled it.
 
-## Later: returns as jumps
-
-Alternated runs had become useless, since a neighbour on the same physical core changes a time by up to twice. So all builds now run at once on one core, and
-take turns every few milliseconds. Two copies of one build then agree within 1%. Ratios are to the same guest run in place.
-
-Leaving things out, with wrong results, showed where SQLite's 1.65 went: 0.11 to sampling and looking for spins, 0.02 to checking a return's address, 0.1 to 0.2 to the
-stores and loads around `ret`, and 0.01 to testing the budget at calls and lookups. A call and its return made six stores, where the guest's made one.
-
-| Design | SQLite | Go | Perl | g++ | Corvid, 45 guests |
-| --- | --- | --- | --- | --- | --- |
-| Paired `call` and `ret` | 1.65 | 1.46 | 1.54 | 1.69 | 1.15, 1.26 |
-| Push and jump; a return looks up its address ("Translate calls and returns as jumps…") | 1.50 | 1.35 | 1.37 | 1.86 | 1.12, 1.23 |
-| The same, but the call notes the landing by the stack pointer ("Have each call note…") | 1.52 | 1.37 | 1.39 | 1.69 | 1% over the second |
-| The second, with a prefetch of the entry at the call (kept) | 1% over the second | | | 8% under it | 1% under it |
-
-We expected to lose everywhere without the CPU's stack of returns, and lost only in g++. We then blamed the predictor's size, but the third design has the same
-jumps and won it all back: the cost was missing the cache in the table. That design lost on servers, whose threads overwrite each other's entries:
-
-| CPU time over the second design's, one run | PostgreSQL | etcd | ZooKeeper | Redis |
-| --- | --- | --- | --- | --- |
-| By the stack pointer | 0.94 | 1.01 | 1.05 | 1.07 |
-| With the prefetch | 0.95 | 0.91 | 0.96 | 1.02 |
-
-With jumps the lanes, the table of returns and two differences from a real CPU went too.
-
-| Also tried | Result | Kept |
-| --- | --- | --- |
-| Index blocks by page, in place of a hash table | 5% off starting Python, and off g++ | Yes |
-| Change the count before a branch to a known block, so that it needs no detour | Within 1%, and starting Python lost 3% | No |
-| Translate what follows a call at once | Nothing if the callee has code, and 3 to 7% worse if not | No |
-| Drop everything once Corvid is under load, to lay out only its hot code | 1 to 3% worse | No |
-| Huge pages for the translator's own tables | Nothing for g++, and up to 7% worse for starting | No |
-| Use the flags in a landing whose block ignores them | Not built: a landing that is tried in error would spoil the flags of the right one | |
-| Keep translations on disk | Not built. A second g++ in the same worker cost 1.26 where the first cost 1.56, with paired returns, which bounds the gain. Starting Python would save at most 0.14 s. | |
-
-Starting Python translates 36,000 blocks. A seventh of that time is cache misses in the table of instructions' forms, and as much again is faults on fresh memory.
-
 ## What is left
 
 Translations are for one worker, not one host, and are not kept between runs.
-Nothing is inlined, and a call and its return cost 16 more instructions.
+Fixed-address programs still need a host process each; `gs` is left free for that. Nothing is inlined, and a call and its return cost 18 more instructions.

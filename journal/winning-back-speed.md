@@ -34,16 +34,8 @@ copying and summing fell from about 65 ms to 30. No CPU time is saved, so one co
 Our first version gained nothing at all. It looked for programs among the checksums that workers are told, and in a first
 epoch there were none. They are now told the programs' from the start, which is also the stricter rule.
 
-Each worker then still read and summed each library itself, so as to notice a change to the host's file. But a guest that reads
-only the sealed copy has the run's version whatever the host's file does, so there is nothing to notice, and no sums are needed.
-
-That change at first gained half of what we expected, and the profile still showed the summing. The run knew a library as
-`/lib/...`, where a worker, which follows links itself, knows it as `/usr/lib/...`. So the stricter rule above had never applied
-to a file behind a link, and a program that was replaced before its first start ran as replaced. The agent now gives true paths.
-
-Smaller things went too: the worker's second `exec`, a table that was filled in full for one instruction, and the search for
-telltales, which decoded each instruction up to 15 times. Five guests took 249 ms, against 282 before and 223 for 0.2.0 (medians
-of 21 on a busy machine). The rest is the copies themselves, and syncing the results, and we would give up neither.
+Each worker still reads and sums each library itself. It could take the sums from the sealed copy, but would then not notice
+that the host's file had changed.
 
 ## Counting pages
 Redis asks for its size ten times a second, and the scan behind that was the largest new item in corvid-dc's profile. To say
@@ -62,50 +54,7 @@ the bytes are at hand, and judged for each receiver in turn. Packets before `--f
 
 Using the buckets' memory again took off another tenth. The trace is still read from its start.
 
-On many cores, half of the wall time was then one thread copying packets of 88 bytes into one growing array, for a parallel sort
-that moved them again. Keys of 16 bytes are now dealt into slices of time and sorted there, the threads that read the tapes hand
-sequence numbers straight to their receivers, and a row makes room once instead of at each character.
-
-| 6.6 million packets, medians of three | 0.2.0 | 0.3.0 | Now |
-| --- | --- | --- | --- |
-| Wall seconds | 1.27 | 1.31 | 1.10 |
-| CPU seconds | 5.1 | 6.3 | 5.1 |
-
-## Around the run
-We laid a whole corvid-wan command out in steps of 100 ms. Before the first guest ran and after the last, one thread was busy.
-
-| Step | Was | Change |
-| --- | --- | --- |
-| Sampling routes for the planner | 0.1 s | Eight parts, each with its own seed |
-| Making 1,200 guests' folders, putting their files in place, listing them to sync | 0.1 s each | Eight threads. The folder's lock and the syncs remain. |
-| Dropping the logs from the page cache, after the last reread | 0.3 s | After the answer, not before |
-| Removing the last checkpoint | 0.5 s | What the agents leave goes side by side |
-
-The largest gain was [asking for huge pages in batches](fetching-ahead.md#huge-pages). In three alternated pairs on a busy machine,
-virtual second 2 now came after 3.4 to 3.8 s, against 4.0 to 5.5 for 0.2.0. The end still takes 1.0 to 1.7 s against 0.55 to 0.8:
-0.2.0 had no checkpoint to remove in so short a run.
-
-Loading the keys touches 1.6 GB of buffers, of which at most 0.86 GB are in use at once, since a ring that doubles leaves its old
-block behind. Compacting between rounds would save about 0.5 GB of first touches, but by our arithmetic spend half of the gain on
-moving, so we did not build it.
-
-## Long lists
-Scenarios that nobody had tuned to found three costs that grew with the number of events. Each has 600,000 packets and 5,000 events,
-and is timed in CPU seconds; with no events it takes 1.2.
-
-| Events | What went through them all | Before | After |
-| --- | --- | --- | --- |
-| A link's loss changes | Each dropped packet, for the link's least delay | 14.0 | 0.9 |
-| An access link is set, and never set back | Each event, to apply all before it again | 6.5 | 1.6 |
-| Partitions | Each packet. A run of pings spent a tenth of its time there. | | 1.4 |
-
-Nine other shapes (short processes, big files, many files, bulk TCP, floods, an irregular graph, idle days, much output, a crowd) were
-run against 0.2.0 too. All but the crowd were also interrupted and resumed on two hosts, under both CPU models, and kept their digests and files.
-A folder of 20,000 files for three guests took 13.6 s against 9.4, largely for syncing 60,000 results. Small files are now
-unpacked on several threads, on the hosts and in the results. With all three builds at once on a very busy machine, that made it
-13.8 s against 17.0 before and 16.3 for 0.2.0, for a tenth more CPU time. It still takes 1.6 times the CPU time of 0.2.0.
-
-## What was left in 0.3.0
+## What is left
 Ratios of CPU time to 0.2.0, on one core, medians of three pairs.
 
 | Case | `free` | Default model |

@@ -189,33 +189,6 @@ Protocol postgresql(const std::vector<std::string>& statements) {
           .is_success = [](std::string_view reply) { return reply[0] != 'E'; }};
 }
 
-Protocol text(const std::string& request, const std::string& end_of_reply) {
-  return {.messages = always(request),
-          .is_whole = [=](std::string_view reply) { return reply.ends_with(end_of_reply); },
-          .is_success = [](std::string_view) { return true; }};
-}
-
-Protocol mariadb(const std::string& query) {
-  const auto framed = [](const std::string& body, uint32_t sequence) {
-    return std::string(as_text(bytes_of(static_cast<uint32_t>(body.size() | sequence << 24)))) + body;
-  };
-  const auto messages = [=] {
-    static Random random(1, "statements");
-    return std::vector{framed('\3' + boost::replace_all_copy(query, "#", std::to_string(random.below(100'000))), 0)};
-  };
-  const auto is_error = [](std::string_view reply) { return reply[4] == '\xff'; };
-  const auto is_whole = [=](std::string_view reply) {
-    constexpr size_t kEndOfRowsBytes = 5;
-    return is_error(reply) || reply.ends_with("\7\0\0\2\0\0\0\2\0\0\0"s) ||
-           reply.substr(reply.size() - kEndOfRowsBytes).starts_with("\xfe\0\0"s);
-  };
-  // Version 4.1 of the protocol, and no password.
-  return {.greeting = framed("\0\x82\0\0\0\0\0\1\x08"s + std::string(23, '\0') + "root\0\0"s, 1),
-          .messages = messages,
-          .is_whole = is_whole,
-          .is_success = std::not_fn(is_error)};
-}
-
 Protocol zookeeper(bool sets) {
   constexpr uint32_t kGetData = 4, kSetData = 5, kSessionMilliseconds = 30'000;
   constexpr size_t kErrorOffset = 16;
@@ -247,12 +220,6 @@ std::unique_ptr<Requester> make_requester(const std::string& host, const std::st
   }
   if (name == "postgresql") {
     return std::make_unique<Conversation>(server, postgresql({words.begin() + 1, words.end()}));
-  }
-  if (name == "text") {
-    return std::make_unique<Conversation>(server, text(words.at(1), words.at(2)));
-  }
-  if (name == "mariadb") {
-    return std::make_unique<Conversation>(server, mariadb(words.at(1)));
   }
   if (name == "zookeeper") {
     return std::make_unique<Conversation>(server, zookeeper(words.at(1) == "set"));

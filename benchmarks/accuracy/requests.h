@@ -24,8 +24,6 @@ class Requester {
 //   tls                              a new connection, with one PING to Redis
 //   http PATH BODY                   a POST
 //   postgresql STATEMENT...          each in a round trip of its own; a # stands for a random number below 100,000
-//   mariadb QUERY                    the same
-//   text REQUEST END_OF_REPLY
 //   zookeeper get|set                of the root node
 std::unique_ptr<Requester> make_requester(const std::string& host, const std::string& port,
                                           const std::vector<std::string>& words);

@@ -5,14 +5,12 @@ import argparse
 import itertools
 import json
 import os
-import random
 import signal
 import socket
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import asdict, dataclass
@@ -28,15 +26,11 @@ TOLERANCE = 1.7
 SHARES = (0.1, 0.3, 0.5, 0.7, 0.85)
 SECONDS_AT_A_RATE = 1
 SECONDS_SATURATED = 2
-# The quickest counts, as natively. In the first a JIT may still be compiling what new connections have shown it.
-GUEST_SATURATIONS = 3
 SECONDS_TO_START = 12
 PATIENCE = 60
 GUEST_PORT = 7000
 TICKS = os.sysconf("SC_CLK_TCK")
 PATH = "/usr/local/bin:/usr/bin:/bin"
-
-Ticks = tuple[int, int]  # User and system.
 
 
 @dataclass
@@ -72,18 +66,10 @@ def read_cases() -> list[Case]:
     ]
 
 
-def figures_of(line: str) -> list[float]:
-    return list(map(float, line.split()))
-
-
-def outcome_of(saturated: str, before: Ticks, after: Ticks) -> Outcome:
-    rate = figures_of(saturated)[0]
-    user, system = ((new - old) * 1e6 / TICKS / (rate * SECONDS_SATURATED) for old, new in zip(before, after))
-    return Outcome(rate, user, system, [])
-
-
-def quickest(outcomes: Iterable[Outcome]) -> Outcome:
-    return min(outcomes, key=lambda outcome: outcome.service_us)
+def outcome_of(lines: list[str], user_ticks: int, system_ticks: int) -> Outcome:
+    saturated, *curve = [list(map(float, line.split())) for line in lines]
+    each = 1e6 / TICKS / (saturated[0] * SECONDS_SATURATED)
+    return Outcome(saturated[0], user_ticks * each, system_ticks * each, curve)
 
 
 def family_of(pid: int) -> list[int]:
@@ -94,8 +80,8 @@ def family_of(pid: int) -> list[int]:
     return family
 
 
-def ticks_used(pid: int) -> Ticks:
-    """With those of all its descendants, living or not."""
+def ticks_used(pid: int) -> tuple[int, int]:
+    """User and system, with those of all its descendants, living or not."""
     user = system = 0
     for member in family_of(pid):
         with suppress(OSError):
@@ -105,13 +91,9 @@ def ticks_used(pid: int) -> Ticks:
 
 
 def free_port() -> int:
-    """The next is free too. Both are below those that clients get, which linger after a flood of connections."""
-    while True:
-        port = random.randrange(10_000, 30_000)
-        with suppress(OSError), socket.create_server(("127.0.0.1", port)), socket.create_server(
-            ("127.0.0.1", port + 1)
-        ):
-            return port
+    """The system hands out odd ports for this, so the next is likely to be free too."""
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        return int(probe.getsockname()[1])
 
 
 def await_answer(case: Case, port: int) -> None:
@@ -123,7 +105,7 @@ def await_answer(case: Case, port: int) -> None:
     time.sleep(2)  # For the rest of its script.
 
 
-def run_natively(case: Case, core: int, repeats: int) -> Outcome:
+def run_natively(case: Case, core: int) -> Outcome:
     port = free_port()
 
     def load(rate: float, seconds: float) -> str:
@@ -131,12 +113,6 @@ def run_natively(case: Case, core: int, repeats: int) -> Outcome:
         return subprocess.check_output(
             ["env", "LOAD_SPINS=1", "taskset", "-c", others, *case.load("127.0.0.1", port, rate, seconds)], text=True
         )
-
-    def saturate() -> Outcome:
-        before = ticks_used(server.pid)
-        line = load(0, SECONDS_SATURATED)
-        time.sleep(0.1)  # A child's time shows in its parent's only once it has been waited for.
-        return outcome_of(line, before, ticks_used(server.pid))
 
     with tempfile.TemporaryDirectory() as folder:
         os.chmod(folder, 0o777)
@@ -151,8 +127,10 @@ def run_natively(case: Case, core: int, repeats: int) -> Outcome:
         try:
             await_answer(case, port)
             load(0, case.warm_up)
-            outcome = quickest(saturate() for _ in range(repeats))
-            outcome.curve = [figures_of(load(share * outcome.saturation, SECONDS_AT_A_RATE)) for share in SHARES]
+            before = ticks_used(server.pid)
+            lines = [load(0, SECONDS_SATURATED)]
+            after = ticks_used(server.pid)
+            lines += [load(share * float(lines[0].split()[0]), SECONDS_AT_A_RATE) for share in SHARES]
         finally:
             for member in family_of(server.pid):
                 with suppress(ProcessLookupError):
@@ -160,15 +138,15 @@ def run_natively(case: Case, core: int, repeats: int) -> Outcome:
             server.kill()
             server.wait()
             time.sleep(0.5)
-    return outcome
+    return outcome_of(lines, after[0] - before[0], after[1] - before[1])
 
 
 def scenario_of(case: Case, cpu: dict[str, str]) -> dict[str, Any]:
-    first = SECONDS_TO_START + case.warm_up + 1
-    *saturations, curve_from = (first + number * (SECONDS_SATURATED + 1) for number in range(GUEST_SATURATIONS + 1))
+    saturated_from = SECONDS_TO_START + case.warm_up + 1
+    curve_from = saturated_from + SECONDS_SATURATED + 1
     sample = "head -n 1 /proc/stat"
     at_shares = f"""
-        cat saturated; read most _ < <(sort -rn saturated)
+        cat saturated; read most _ <saturated
         for share in {" ".join(f"{share * 100:.0f}" for share in SHARES)}; do
           "${{@:1:4}}" $((${{most%.*}} * share / 100)) "${{@:6}}"
         done"""
@@ -176,13 +154,13 @@ def scenario_of(case: Case, cpu: dict[str, str]) -> dict[str, Any]:
     server: dict[str, Any] = {
         "run": [
             {"command": ["bash", "-c", "exec >&2\n" + case.start], "expect": "running"},
-            *({"command": sample, "start": f"{at - 0.1}s"} for at in (*saturations, curve_from)),
+            *({"command": sample, "start": f"{at - 0.1}s"} for at in (saturated_from, curve_from - 0.7)),
         ],
         "env": {"ADDRESS": "0.0.0.0", "PORT": GUEST_PORT},
     }
     scripts = [
         ('"$@" >&2', case.warm_up, SECONDS_TO_START),
-        *(('"$@" >>saturated', SECONDS_SATURATED, at) for at in saturations),
+        ('"$@" >saturated', SECONDS_SATURATED, saturated_from),
         (at_shares, SECONDS_AT_A_RATE, curve_from),
     ]
     client = [
@@ -196,11 +174,6 @@ def scenario_of(case: Case, cpu: dict[str, str]) -> dict[str, Any]:
     return {"duration": "10min", "trace": "off", "guests": guests}
 
 
-def busy_ticks(line_of_proc_stat: str) -> Ticks:
-    user, _nice, system, _idle, _wait, _irq, softirq, *_ = map(int, line_of_proc_stat.split()[1:])
-    return user, system + softirq
-
-
 def run_as_guest(case: Case, cpu: dict[str, str], core: int) -> Outcome:
     with tempfile.TemporaryDirectory() as folder:
         scenario, results = Path(folder, "servers.json"), Path(folder, "results")
@@ -208,11 +181,9 @@ def run_as_guest(case: Case, cpu: dict[str, str], core: int) -> Outcome:
         command = ["taskset", "-c", str(core), str(BUILD / "bin/simclock"), "run", str(scenario), "--out", str(results)]
         if (done := subprocess.run(command, capture_output=True, text=True)).returncode != 0:
             sys.exit(f"{case.name} failed:\n{done.stdout}{done.stderr}")
-        ticks = [busy_ticks(line) for line in (results / "guests/server/stdout").read_text().splitlines()]
-        lines = (results / "guests/client/stdout").read_text().splitlines()
-    outcome = quickest(map(outcome_of, lines, ticks, ticks[1:]))
-    outcome.curve = list(map(figures_of, lines[GUEST_SATURATIONS:]))
-    return outcome
+        before, after = (line.split()[1:] for line in (results / "guests/server/stdout").read_text().splitlines())
+        user, _nice, system, _idle, _wait, _irq, softirq, *_ = (int(new) - int(old) for old, new in zip(before, after))
+        return outcome_of((results / "guests/client/stdout").read_text().splitlines(), user, system + softirq)
 
 
 def print_table(pairs: dict[str, tuple[Outcome, Outcome]]) -> None:
@@ -232,7 +203,7 @@ def plot(pairs: dict[str, tuple[Outcome, Outcome]], file: Path) -> None:
     import matplotlib.figure
 
     matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "simclock", "font.size": 8})
-    picture = matplotlib.figure.Figure(figsize=(9, 14), layout="constrained")
+    picture = matplotlib.figure.Figure(figsize=(9, 7.5), layout="constrained")
     for place, (name, pair) in enumerate(pairs.items(), 1):
         axes = picture.add_subplot(-(-len(pairs) // 3), 3, place)
         for outcome, label, colour in zip(pair, ("natively", "as a guest"), ("C0", "C1")):
@@ -251,7 +222,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("only", nargs="*", help="run only the cases whose names contain one of these")
     parser.add_argument("--profile", type=Path, help="instead of the built-in one")
-    parser.add_argument("--repeats", type=int, default=5, help="native saturations, of which the quickest counts")
+    parser.add_argument("--repeats", type=int, default=3, help="native runs of each case, of which the quickest counts")
     parser.add_argument("--jobs", type=int, default=1, help="runs at once")
     parser.add_argument("--native", type=Path, help="a file that keeps the native figures from one run for the next")
     parser.add_argument("--plot", type=Path, help="a file to draw the curves in")
@@ -263,7 +234,8 @@ def main() -> None:
     def native(number: int, case: Case) -> Outcome:
         if case.name in kept:
             return Outcome(**kept[case.name])
-        return run_natively(case, cores[2 * number % len(cores)], options.repeats)
+        runs = [run_natively(case, cores[(2 * number + repeat) % len(cores)]) for repeat in range(options.repeats)]
+        return min(runs, key=lambda run: run.service_us)
 
     cpu = {"profile": str(options.profile.resolve())} if options.profile else {"model": "modelled"}
     with ThreadPoolExecutor(options.jobs) as pool:

@@ -2,14 +2,12 @@
 """What the default CPU model costs in CPU time, beside guests whose code runs in place.
 
 For starting, those have `cpu: free`. For computing they have `cpu: measured`, since `free` counts long computations too.
-The two take turns on one core, so that whatever else the machine does slows both alike.
 """
 
 import statistics
 import subprocess
 import tempfile
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from timing import Command, cpu_seconds, start
@@ -65,11 +63,6 @@ for round in range(int(sys.argv[1])):
 PERL = (
     'for $r (1..$ARGV[0]) { my %c; $c{"word" . $_ * $r % 997}++ for 1..5000; @s = sort { $c{$a} <=> $c{$b} } keys %c }'
 )
-SQLITE = (
-    "create table t as select value a, hex(value * 7919 % 10003) b from generate_series(1, 20000); create index i on t(b);"
-    + "select count(*), sum(x.a) from t x, t y where x.b = y.b; select b, count(*) from t group by a % 1000 limit 1;"
-    * 100
-)
 LIBC = "/usr/lib/x86_64-linux-gnu/libc.so.6"
 COPIES = 40
 
@@ -96,7 +89,6 @@ def comparisons(runner: str, folder: Path) -> Iterator[tuple[str, Command, Comma
     rounds = {"Go": 600, "Python": 1000, "Perl": 1500, "Java": 12000, "node": 4000}
     computations = {
         "xz": ["sh", "-c", f"xz -T1 -c {LIBC} {LIBC} >/dev/null"],
-        "SQLite": ["sqlite3", ":memory:", SQLITE],
         "C++ compiler": ["g++", "-O1", "-S", "-o", "/dev/null", str(folder / "regex.cpp")],
         **{name: [*command, str(rounds[name])] for name, command in programs.items()},
     }
@@ -119,19 +111,6 @@ def comparisons(runner: str, folder: Path) -> Iterator[tuple[str, Command, Comma
             ]
 
 
-def side_by_side(commands: list[Command], repeats: int) -> list[float]:
-    """The mean CPU time of each. All go on until the slowest has had its runs."""
-    times: list[list[float]] = [[] for _ in commands]
-
-    def repeat(command: Command, own: list[float]) -> float:
-        while min(map(len, times)) < repeats:
-            own.append(cpu_seconds(command))
-        return statistics.mean(own)
-
-    with ThreadPoolExecutor(len(commands)) as pool:
-        return list(pool.map(repeat, commands, times))
-
-
 def main() -> None:
     arguments = start(__doc__)
     print("| Workload | Metered, s | In place, s | Ratio |\n| --- | --- | --- | --- |")
@@ -140,8 +119,9 @@ def main() -> None:
         Path(folder).chmod(0o755)
         for name, metered, other in comparisons(str(arguments.programs / "run-guests"), Path(folder)):
             if arguments.only in name:
-                times = side_by_side([metered, other], arguments.repeats)
-                ratio = times[0] / times[1]
+                pairs = [(cpu_seconds(metered), cpu_seconds(other)) for _ in range(arguments.repeats)]
+                times = [statistics.median(column) for column in zip(*pairs)]
+                ratio = statistics.median(first / second for first, second in pairs)
                 print(f"| {name} | {times[0]:.3f} | {times[1]:.3f} | {ratio:.2f} |", flush=True)
 
 

@@ -31,8 +31,7 @@ class Network final : public Forwarder::Exits {
       : plan_(plan), picks_(scenario, {}) {
     for (WorkerId worker = 0; worker < plan.workers.size(); ++worker) {
       forwarders_.emplace_back(scenario, layout, worker, picks_, *this);
-      round_ = std::min(round_, layout.lookahead[worker].of_news.least());
-      for (const auto& [to, lookahead] : layout.lookahead[worker].of_packets) {
+      for (const Lookahead& lookahead : layout.lookahead[worker]) {
         round_ = std::min(round_, lookahead.least());
       }
     }

@@ -109,10 +109,6 @@ void BufferPool::prepare() {
 }
 
 void BufferPool::recall(const std::function<bool(const void*)>& is_chosen) {
-  // A checkpoint recalls each guest's in turn, and must not pass over the gaps that the others left each time.
-  if (cut_bytes() > 2 * stock.lent_bytes) {
-    close_gaps();
-  }
   stock.for_each_lent([&](Block& block) {
     if (Buffer& buffer = *block.borrower; is_chosen(&buffer)) {
       buffer.data_ = new uint8_t[buffer.size()];
@@ -128,11 +124,6 @@ void BufferPool::shrink() {
   if (cut_bytes() <= std::max(HugePages::kPageBytes, kSpareFactor * stock.lent_bytes)) {
     return;
   }
-  close_gaps();
-  pages().discard_beyond(std::max(cut_bytes(), HugePages::kPageBytes));
-}
-
-void BufferPool::close_gaps() {
   uint8_t* top = stock.start;
   stock.for_each_lent([&](Block& block) {
     const size_t footprint = Block::footprint(block.order);
@@ -142,6 +133,7 @@ void BufferPool::close_gaps() {
   });
   stock.top = top;
   stock.spare = {};
+  pages().discard_beyond(std::max(cut_bytes(), HugePages::kPageBytes));
 }
 
 size_t BufferPool::cut_bytes() { return stock.top - stock.start; }

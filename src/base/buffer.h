@@ -62,7 +62,7 @@ class BufferPool {
 
   // Once for each worker. Until then it has nothing to lend.
   static void prepare();
-  // Moves the bytes of each Buffer whose own address is chosen into memory from `new`. Others may move too.
+  // Moves the bytes of each Buffer whose own address is chosen into memory from `new`.
   static void recall(const std::function<bool(const void*)>& is_chosen);
   // If most of the pool is spare, moves the loans to its start and gives the rest back to the host.
   static void shrink();
@@ -71,8 +71,6 @@ class BufferPool {
 
  private:
   friend class Buffer;
-
-  static void close_gaps();
 
   static inline bool is_lending_ = false;
 };

@@ -45,10 +45,6 @@ class ByteSink {
  public:
   virtual ~ByteSink() = default;
   virtual void write(ByteView bytes) = 0;
-  // Whole pages of memory, with the address that their program knows them by. A sink may store how they have changed.
-  // With kNone, they have not since it was last given these very bytes, so it need not read them.
-  enum class Change : uint8_t { kUnknown, kNone };
-  virtual void write_pages(uint64_t /*address*/, ByteView pages, Change /*change*/) { write(pages); }
   // For bytes that are dear to fetch and seldom change. `name` is a hash that differs whenever they do, and
   // `write_them` writes them to this sink. A sink that still has what was written under that name need not call it.
   virtual void write_named(uint64_t /*name*/, const std::function<void()>& write_them) { write_them(); }

@@ -10,7 +10,7 @@ HugePages::HugePages(size_t size) {
   void* start =
       mmap(nullptr, size + kPageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (start == MAP_FAILED) {
-    throw_errno("cannot reserve memory");
+    throw_errno("cannot reserve memory for packets");
   }
   mapping_ = {static_cast<uint8_t*>(start), size + kPageBytes};
   bytes_ = mapping_.subspan(-reinterpret_cast<uintptr_t>(start) % kPageBytes, size);
@@ -24,8 +24,6 @@ void HugePages::discard_beyond(size_t kept) const {
   const MutableByteView rest = bytes_.subspan(kept + -kept % kPageBytes);
   madvise(rest.data(), rest.size(), MADV_DONTNEED);
 }
-
-void HugePages::offer_back() const { madvise(bytes_.data(), bytes_.size(), MADV_FREE); }
 
 HugePages::~HugePages() { munmap(mapping_.data(), mapping_.size()); }
 

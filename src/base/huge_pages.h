@@ -18,8 +18,6 @@ class HugePages {
   [[nodiscard]] MutableByteView bytes() const { return bytes_; }
   // Gives back the whole pages after the first `kept` bytes.
   void discard_beyond(size_t kept) const;
-  // The host may take its pages back if it runs short, until they are next written.
-  void offer_back() const;
 
  private:
   MutableByteView mapping_;

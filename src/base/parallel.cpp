@@ -39,14 +39,4 @@ void compute_in_parallel(size_t count, size_t threads, const std::function<void(
   in_parallel(count, std::min(threads, core_count()), [&](size_t item, size_t) { work(item); });
 }
 
-void file_work_in_parallel(size_t count, const std::function<void(size_t item)>& work) {
-  constexpr size_t kNeighbours = 128;
-  constexpr size_t kMostThreads = 8;
-  compute_in_parallel((count + kNeighbours - 1) / kNeighbours, kMostThreads, [&](size_t part) {
-    for (size_t item = part * kNeighbours; item < std::min(count, (part + 1) * kNeighbours); ++item) {
-      work(item);
-    }
-  });
-}
-
 }  // namespace simclock

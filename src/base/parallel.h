@@ -14,8 +14,4 @@ void in_parallel(size_t count, size_t threads, const std::function<void(size_t i
 // The same for work that only computes, and so gains nothing from more threads than cores.
 void compute_in_parallel(size_t count, size_t threads, const std::function<void(size_t item)>& work);
 
-// The same for a few calls to the file system about each item. Neighbours go to one thread, as they may share a
-// folder's lock.
-void file_work_in_parallel(size_t count, const std::function<void(size_t item)>& work);
-
 }  // namespace simclock

@@ -1,7 +1,7 @@
 #include "calibration/calibration.h"
 
 #include <algorithm>
-#include <vector>
+#include <array>
 
 #include "calibration/pinning.h"
 
@@ -11,28 +11,18 @@ namespace {
 using scenario::Picoseconds;
 using scenario::Profile;
 
-// A neighbour on the same physical core can halve the speed for seconds on end. So there are many rounds, each on
-// another core.
-constexpr size_t kRounds = 12;
+constexpr size_t kRounds = 5;
 
-// Each round keeps to its core, so that no price but the last takes in another's sleep.
-template <class Round>
-void on_core_after_core(Round round) {
-  int core = sched_getcpu();
-  for (size_t number = 0; number < kRounds; ++number) {
-    const Pinning pinning(core);
-    core = pinning.core_after(core);
-    round(core);
-  }
-}
-
-Profile measure_once(int other_core) {
+// On one core, so that no price but the last takes in another's sleep.
+Profile measure_once() {
+  const int core = sched_getcpu();
+  const Pinning pinning(core);
   Profile profile;
   for (const auto measure :
        {measure_processor, measure_calls, measure_network, measure_buffering, measure_threads, measure_processes}) {
     measure(profile);
   }
-  measure_core_wake(profile, other_core);
+  measure_core_wake(profile, pinning.core_after(core));
   return profile;
 }
 
@@ -53,27 +43,16 @@ Picoseconds to_three_digits(Picoseconds price) {
 }  // namespace
 
 Profile measure_machine() {
-  std::vector<Profile> rounds;
-  on_core_after_core([&](int next_core) { rounds.push_back(measure_once(next_core)); });
+  std::array<Profile, kRounds> rounds;
+  std::ranges::generate(rounds, measure_once);
   Profile profile;
   for (const scenario::PriceEntry& entry : scenario::kPrices) {
     std::ranges::sort(rounds, {}, entry.price);
-    // Most are differences, and the least of those may be one whose other term was disturbed.
-    const Profile& chosen = rounds[suffers_from_other_cores(entry.price) ? 0 : kRounds / 6];
+    const Profile& chosen = rounds[suffers_from_other_cores(entry.price) ? 0 : kRounds / 2];
     // A price that is a difference can come out below nothing.
     profile.*entry.price = to_three_digits(std::max(chosen.*entry.price, Picoseconds{0}));
   }
   return profile;
-}
-
-std::vector<WorkloadTime> measure_workloads() {
-  std::vector<WorkloadTime> least = time_workloads();
-  on_core_after_core([&](int) {
-    std::ranges::transform(least, time_workloads(), least.begin(), [](const auto& one, const auto& other) {
-      return std::ranges::min(one, other, {}, &WorkloadTime::time);
-    });
-  });
-  return least;
 }
 
 }  // namespace simclock::calibration

@@ -1,14 +1,11 @@
 #pragma once
 
-#include "calibration/workloads.h"
 #include "scenario/profile.h"
 
 namespace simclock::calibration {
 
 // Times this machine's processor and kernel, in a few seconds. The cycle is that of its clock.
 scenario::Profile measure_machine();
-// The least time that each takes here.
-std::vector<WorkloadTime> measure_workloads();
 
 // Each sets its own prices, and may take out of them those that the ones above it have set.
 void measure_processor(scenario::Profile& profile);

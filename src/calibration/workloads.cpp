@@ -46,7 +46,7 @@ size_t count_matches(const std::vector<std::string>& lines) {
 
 }  // namespace
 
-std::vector<WorkloadTime> time_workloads(Picoseconds warm_up) {
+std::vector<WorkloadTime> time_workloads() {
   const std::vector<std::string> lines = make_lines();
   const std::string text = fmt::to_string(fmt::join(lines, ""));
   std::vector<WorkloadTime> times;
@@ -55,9 +55,6 @@ std::vector<WorkloadTime> time_workloads(Picoseconds warm_up) {
       size_t result = work();
       hide(result);
     };
-    for (const Picoseconds end = cpu_time() + warm_up; cpu_time() < end;) {
-      run();
-    }
     times.push_back({name, undisturbed<5>([&] { return time_once(run); })});
   };
   add("formatting", [] { return make_lines().size(); });

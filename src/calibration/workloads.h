@@ -13,8 +13,8 @@ struct WorkloadTime {
   scenario::Picoseconds time{};
 };
 
-// Runs a few small programs of unlike kinds, which make next to no calls. Each first runs for `warm_up`.
-std::vector<WorkloadTime> time_workloads(scenario::Picoseconds warm_up = {});
+// Runs a few small programs of unlike kinds, which make next to no calls.
+std::vector<WorkloadTime> time_workloads();
 
 // A line for each, so that a guest can report them.
 std::string format_times(const std::vector<WorkloadTime>& times);

@@ -19,9 +19,6 @@ namespace {
 namespace fs = std::filesystem;
 using calibration::WorkloadTime;
 
-// For the model's samples to follow each change of workload.
-constexpr Duration kTimeToSample = 150ms;
-
 constexpr std::string_view kScenario = R"(duration: 1h
 trace: off
 guests:
@@ -46,12 +43,13 @@ std::vector<WorkloadTime> time_workloads_in_a_guest(const scenario::Profile& pro
 
 // An instruction's price is in cycles of a reference core, and this core may do more or less in each of its own.
 std::string fit_cycle(scenario::Profile& profile) {
-  const std::vector<WorkloadTime> native = calibration::measure_workloads();
+  std::vector<WorkloadTime> native = calibration::time_workloads();
   const std::vector<WorkloadTime> modelled = time_workloads_in_a_guest(profile);
+  const std::vector<WorkloadTime> again = calibration::time_workloads();
   std::vector<double> ratios;
   double factor = 1;
   for (size_t index = 0; index < native.size(); ++index) {
-    const std::chrono::duration<double> least = native[index].time;
+    const std::chrono::duration<double> least = std::min(native[index].time, again[index].time);
     factor *= std::pow(ratios.emplace_back(least / modelled.at(index).time), 1.0 / static_cast<double>(native.size()));
   }
   std::string notes = fmt::format(
@@ -79,7 +77,7 @@ void add_calibrate_command(CLI::App& app) {
   const CLI::Option* workloads = command->add_flag("--workloads")->group("");
   command->callback([workloads] {
     if (*workloads) {
-      fmt::print("{}", calibration::format_times(calibration::time_workloads(kTimeToSample)));
+      fmt::print("{}", calibration::format_times(calibration::time_workloads()));
     } else {
       calibrate();
     }

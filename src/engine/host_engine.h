@@ -42,7 +42,6 @@ class PeerLink {
 std::string network_piece_name(uint32_t worker);
 
 using PacksByGuest = std::map<GuestId, std::set<PackId>>;
-using BytesByGuest = std::map<GuestId, uint64_t>;
 
 struct RestorePoint {
   Instant at;
@@ -88,12 +87,11 @@ struct Holding {
 struct CheckpointWritten {
   uint32_t worker = 0;
   Instant at;
-  std::vector<WrittenPack> pieces;  // Those that are new.
+  std::vector<std::string> pieces;  // Those that are new.
   PacksByGuest packs;
-  Duration standstill{};  // For how long it kept the worker from its guests, time to spare aside.
-  bool fits = true;       // If the disk lacked room, there are no pieces, and the worker goes on all the same.
-  BytesByGuest image_bytes;
-  SIMCLOCK_FIELDS(worker, at, pieces, packs, standstill, fits, image_bytes)
+  WallTime began;
+  bool fits = true;  // If the disk lacked room, there are no pieces, and the worker goes on all the same.
+  SIMCLOCK_FIELDS(worker, at, pieces, packs, began, fits)
 };
 
 // Follows the worker's last segment. A hold or checkpoint that is still open will never be answered.

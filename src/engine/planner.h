@@ -2,7 +2,6 @@
 
 #include <map>
 #include <memory>
-#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -22,23 +21,8 @@ struct HostOffer {
   uint32_t machine = 0;
   uint32_t core_limit = 0;        // --cores; 0 if not given.
   double speed = 1;               // Relative to the others, where that has been measured.
-  Duration core_time{};           // For a short job, the same on every host. It stands in until loads are measured.
+  Duration core_time{};           // For a short job, the same on every host. It is good only for ranking equal hosts.
   Duration round_trip_to_next{};  // In the list, where that has been measured. The first host follows the last.
-  uint64_t disk_bytes = 0;        // For its guests in the long run; 0 if not known.
-  // What the packs that it has now leave free. None of them can go before a restore is over.
-  uint64_t free_disk_bytes = 0;
-};
-
-// The bytes of one guest, or of several together.
-struct Bulk {
-  uint64_t memory_bytes = 0;
-  uint64_t disk_bytes = 0;                 // Live files, and what checkpoints may come to take.
-  uint64_t image_bytes = 0;                // What a restore must unpack.
-  uint64_t stored_bytes = 0;               // The packs that it reads.
-  std::map<uint32_t, uint64_t> stored_on;  // How much of those each host has.
-  std::optional<uint32_t> last_host;
-
-  Bulk& operator+=(const Bulk& other);
 };
 
 struct PlanRequest {
@@ -46,10 +30,7 @@ struct PlanRequest {
   Placement placement = Placement::kSpread;
   Duration host_round_trip = 40us;  // Measured, typical of two hosts.
   std::vector<double> guest_load;   // Measured core-seconds for each simulated second; empty before the first start.
-  std::vector<Bulk> guest_bulk;     // Empty to assume that they are small.
-  // The guests are running, and the caller weighs a move's cost itself. Otherwise the plan should be quick to restore,
-  // and must not fill a host, which may be why the last one ended.
-  bool is_move = false;
+  uint64_t guests_bytes = 0;        // The room that all guests need together; 0 to assume that they are small.
 };
 
 struct WorkerSummary {
@@ -71,10 +52,8 @@ struct Plan {
   std::map<uint32_t, std::set<uint32_t>> neighbours;
   // The hosts are agents of one user on one machine, and all their workers keep step in one shared memory.
   bool shares_memory = false;
-  double fullest = 0;  // The largest part of a host's memory or disk that its guests need.
-  double seconds_to_restore = 0;
   SIMCLOCK_FIELDS(workers, lookahead_between_workers, lookahead_between_hosts, predicted_slowdown, details, neighbours,
-                  shares_memory, fullest, seconds_to_restore)
+                  shares_memory)
 };
 
 // Works out routes once; plans are then cheap enough to make again after a fault. `scenario` must outlive it.
@@ -87,8 +66,6 @@ class Planner {
   [[nodiscard]] Plan plan(const PlanRequest& request) const;
   // Just the guests and the slowdown of that plan, which is much quicker. It reads the window afresh.
   [[nodiscard]] Plan sketch(const PlanRequest& request) const;
-  // Plan::fullest, for workers that were planned earlier.
-  [[nodiscard]] double fullest(const PlanRequest& request, const std::vector<WorkerSummary>& workers) const;
 
  private:
   struct State;

@@ -85,30 +85,36 @@ std::optional<GuestEvent> Timeline::take(const scenario::Scenario& scenario, Gue
 }
 
 bool Timeline::has_effect(const GuestEvent& event) {
-  if (event.is_outage()) {
-    const bool changes_state = holds_.apply(event);
-    owes_pause_ = changes_state && event.kind == Kind::kStart && holds_.pauses > 0;
-    return changes_state;
+  uint32_t& holds = event.kind == Kind::kKill || event.kind == Kind::kStart ? kills_ : pauses_;
+  switch (event.kind) {
+    case Kind::kKill:
+    case Kind::kPause:
+      return ++holds == 1;
+    case Kind::kStart:
+    case Kind::kResume:
+      if (holds == 0) {
+        return false;
+      }
+      holds = event.ends_one ? holds - 1 : 0;
+      owes_pause_ = event.kind == Kind::kStart && holds == 0 && pauses_ > 0;
+      return holds == 0;
+    case Kind::kSet:
+      changes_.push_back(event.value);
+      return true;
+    case Kind::kUnset:
+      return std::erase(changes_, event.value) > 0;
+    case Kind::kSignal:
+      break;
   }
-  if (event.kind == Kind::kSet) {
-    changes_.push_back(event.value);
-    return true;
-  }
-  if (event.kind == Kind::kUnset) {
-    applied_ = 0;
-    return std::erase(changes_, event.value) > 0;
-  }
-  return holds_.kills == 0;
+  return kills_ == 0;
 }
 
-const GuestSettings& Timeline::settings(const scenario::Scenario& scenario, GuestId guest) {
-  if (applied_ == 0) {
-    settings_ = scenario.guests[guest].first_settings();
+GuestSettings Timeline::settings(const scenario::Scenario& scenario, GuestId guest) const {
+  GuestSettings settings = scenario.guests[guest].first_settings();
+  for (const uint32_t change : changes_) {
+    apply(scenario.changes[change], settings);
   }
-  for (; applied_ < changes_.size(); ++applied_) {
-    apply(scenario.changes[changes_[applied_]], settings_);
-  }
-  return settings_;
+  return settings;
 }
 
 std::vector<GuestEvent> events_that_happen(const scenario::Scenario& scenario, GuestId guest, const Picks& picks,

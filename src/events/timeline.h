@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "events/picks.h"
-#include "scenario/events/holds.h"
 
 namespace simclock::events {
 
@@ -29,19 +28,17 @@ class Timeline {
                                            Instant known_until);
 
   // The guest's own, under the `set` events that hold now.
-  [[nodiscard]] const scenario::GuestSettings& settings(const scenario::Scenario& scenario, GuestId guest);
+  [[nodiscard]] scenario::GuestSettings settings(const scenario::Scenario& scenario, GuestId guest) const;
 
  private:
   bool has_effect(const scenario::GuestEvent& event);
 
   size_t next_ = 0;
-  scenario::Holds holds_;
+  uint32_t kills_ = 0;
+  uint32_t pauses_ = 0;
   bool owes_pause_ = false;        // A guest starts unpaused, so a pause that still holds is given again.
   std::vector<PickId> picked_by_;  // Sorted.
   std::vector<uint32_t> changes_;  // In Scenario::changes, oldest first.
-  // Under the first `applied_` of them. A link that follows a recording has thousands, which are never undone.
-  scenario::GuestSettings settings_;
-  size_t applied_ = 0;
 };
 
 // The events that happen to a guest, as far as the picks up to `known_until` tell.

@@ -1,6 +1,5 @@
 #include "guest/mapped_copy.h"
 
-#include <elf.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
@@ -10,7 +9,6 @@
 #include <array>
 
 #include "base/file_descriptor.h"
-#include "base/hash.h"
 
 namespace simclock::guest {
 namespace {
@@ -67,30 +65,6 @@ int open_mapped_copy(const std::filesystem::path& scratch, uint64_t checksum, st
   const std::string path = path_for_others(copy);
   [[maybe_unused]] const ssize_t noted = pwrite(note.get(), path.c_str(), path.size() + 1, 0);
   return copy;
-}
-
-bool is_elf(int descriptor) {
-  std::array<char, SELFMAG> magic{};
-  return pread(descriptor, magic.data(), magic.size(), 0) == SELFMAG &&
-         std::string_view(magic.data(), SELFMAG) == ELFMAG;
-}
-
-std::optional<uint64_t> copy_and_sum(int from, uint64_t size, int to) {
-  XXH3_state_t whole;
-  XXH3_64bits_reset(&whole);
-  std::array<uint8_t, 64 << 10> chunk;
-  while (whole.totalLen < size) {
-    const ssize_t got = pread(from, chunk.data(), std::min<uint64_t>(chunk.size(), size - whole.totalLen),
-                              static_cast<off_t>(whole.totalLen));
-    if (got <= 0) {
-      break;
-    }
-    if (write(to, chunk.data(), got) != got) {
-      return std::nullopt;
-    }
-    XXH3_64bits_update(&whole, chunk.data(), got);
-  }
-  return XXH3_64bits_digest(&whole);
 }
 
 }  // namespace simclock::guest

@@ -6,7 +6,6 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
-#include <optional>
 #include <string>
 
 namespace simclock::guest {
@@ -15,10 +14,5 @@ namespace simclock::guest {
 // `path_for_others` gives the name by which another process can open one of the caller's descriptors.
 int open_mapped_copy(const std::filesystem::path& scratch, uint64_t checksum, std::string (*path_for_others)(int),
                      const std::function<bool(int descriptor)>& fill);
-
-// Whether a file is a program or a library, and so is likely to be mapped.
-bool is_elf(int descriptor);
-// Copies up to `size` bytes, and returns the checksum of those that it found. Nothing if it could not write them.
-std::optional<uint64_t> copy_and_sum(int from, uint64_t size, int to);
 
 }  // namespace simclock::guest

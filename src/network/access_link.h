@@ -24,7 +24,7 @@ class AccessLink {
 
  private:
   void review() {
-    const scenario::GuestSettings& settings = timeline_.settings(scenario_, guest_);
+    const scenario::GuestSettings settings = timeline_.settings(scenario_, guest_);
     spec_ = is_uplink_ ? settings.uplink : settings.downlink;
   }
 

@@ -12,10 +12,6 @@ Duration least_delay_of(const scenario::LinkSpec& spec) {
 LinkHistory::LinkHistory(const scenario::Scenario& scenario) : scenario_(scenario), numbering_(scenario) {
   for (const auto& change : scenario.network.changes) {
     changes_[change.link].push_back(change);
-    for (const PortId port : {2 * change.link, 2 * change.link + 1}) {
-      Duration& least = least_delays_.try_emplace(port, least_delay_of(numbering_.spec(port))).first->second;
-      least = std::min(least, least_delay_of(scenario.network.spec_towards(change.spec, port)));
-    }
   }
   for (const scenario::BackgroundLoad& load : scenario.network.background) {
     background_[load.port][load.from] += static_cast<int64_t>(load.rate.bits_per_second);
@@ -59,8 +55,11 @@ Duration LinkHistory::least_delay(PortId port) const {
   if (numbering_.is_access(port)) {
     return least_delay_of(scenario_.guests[numbering_.guest_of(port)].fastest_access.value_or(numbering_.spec(port)));
   }
-  const auto found = least_delays_.find(port);
-  return found == least_delays_.end() ? least_delay_of(numbering_.spec(port)) : found->second;
+  Duration least = least_delay_of(numbering_.spec(port));
+  for (const auto& change : changes(port)) {
+    least = std::min(least, least_delay_of(scenario_.network.spec_towards(change.spec, port)));
+  }
+  return least;
 }
 
 }  // namespace simclock::network

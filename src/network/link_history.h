@@ -33,7 +33,6 @@ class LinkHistory {
   PortNumbering numbering_;
   std::vector<const scenario::LinkSpec*> access_specs_;
   std::unordered_map<scenario::LinkId, std::vector<scenario::LinkChange>> changes_;
-  std::unordered_map<PortId, Duration> least_delays_;  // Of the links that change, since each drop asks.
   std::unordered_map<PortId, BackgroundRates> background_;
 };
 

@@ -22,12 +22,10 @@ class Partitions {
     const scenario::Partition* partition;
     uint32_t side;
     scenario::PickId pick;
-    Instant all_healed_by;  // This partition, and those before it in the list.
   };
 
   const events::Picks& picks_;
-  // In the order in which the partitions begin. Of one partition, those by a pick come first.
-  std::vector<std::vector<Membership>> by_guest_;
+  std::vector<std::vector<Membership>> by_guest_;  // Of one partition, those by a pick come first.
 };
 
 }  // namespace simclock::network

@@ -1,9 +1,10 @@
 #include "network/transit.h"
 
 #include <array>
+#include <memory_resource>
 #include <vector>
 
-#include "base/huge_page_pool.h"
+#include "base/huge_pages.h"
 #include "base/prefetch.h"
 
 namespace simclock::network {
@@ -15,7 +16,8 @@ constexpr size_t lines_for(size_t packet_size) { return (sizeof(Transit) + packe
 
 // Unlike malloc, it touches no neighbouring block, and hands out first whatever is likeliest to be in the cache.
 struct Pool {
-  HugePagePool pages{size_t{4} << 30};
+  HugePages pages{size_t{4} << 30};  // Beyond these, it goes on in the heap.
+  std::pmr::monotonic_buffer_resource memory{pages.bytes().data(), pages.bytes().size()};
   std::array<std::vector<void*>, lines_for(kMtu) + 1> spare;
 };
 thread_local Pool pool;
@@ -28,7 +30,7 @@ OwnedTransit make_transit(const Transit& header, ByteView bytes) {
   const size_t lines = lines_for(bytes.size());
   auto& spare = pool.spare[lines];
   if (spare.empty()) {
-    spare.push_back(pool.pages.memory.allocate(lines * kCacheLine, kCacheLine));
+    spare.push_back(pool.memory.allocate(lines * kCacheLine, kCacheLine));
   }
   OwnedTransit transit(new (spare.back()) Transit(header));
   spare.pop_back();

@@ -1,12 +1,13 @@
 #include "report/topology_map.h"
 
-#include <igraph/igraph.h>
-
-#include <array>
+#include <boost/graph/adjacency_list.hpp>
+#include <boost/graph/circle_layout.hpp>
+#include <boost/graph/connected_components.hpp>
+#include <boost/graph/kamada_kawai_spring_layout.hpp>
+#include <boost/graph/topology.hpp>
 #include <map>
 #include <nlohmann/json.hpp>
 
-#include "base/error.h"
 #include "network/port_id.h"
 #include "report/router_groups.h"
 #include "report/time_axis.h"
@@ -16,6 +17,7 @@ namespace {
 
 using Json = nlohmann::json;
 using GroupPair = std::pair<uint32_t, uint32_t>;
+using Plane = boost::square_topology<>;
 
 constexpr size_t kGuestsNamed = 4;
 
@@ -32,28 +34,33 @@ struct Edge {
 };
 
 // Distances on the page follow hop counts, which opens rings and stars out better than latencies would.
-std::vector<std::array<double, 2>> lay_out(size_t nodes, const std::map<GroupPair, Edge>& edges) {
-  constexpr igraph_integer_t kMovesPerNode = 100;
-  std::vector<igraph_integer_t> ends;
-  for (const auto& [pair, edge] : edges) {
-    ends.insert(ends.end(), {pair.first, pair.second});
+std::vector<Plane::point_type> lay_out(size_t nodes, const std::map<GroupPair, Edge>& edges) {
+  constexpr double kLengthBetweenIslands = 2;
+  constexpr size_t kMovesPerNode = 400;
+  boost::adjacency_list<boost::vecS, boost::vecS, boost::undirectedS, boost::no_property,
+                        boost::property<boost::edge_weight_t, double>>
+      graph(nodes);
+  for (const auto& [ends, edge] : edges) {
+    add_edge(ends.first, ends.second, 1.0, graph);
   }
-  const auto count = static_cast<igraph_integer_t>(nodes);
-  igraph_vector_int_t view;
-  igraph_t graph;
-  igraph_matrix_t matrix;
-  ensure(igraph_create(&graph, igraph_vector_int_view(&view, ends.data(), std::ssize(ends)), count, false) ==
-                 IGRAPH_SUCCESS &&
-             igraph_matrix_init(&matrix, count, 2) == IGRAPH_SUCCESS &&
-             igraph_layout_kamada_kawai(&graph, &matrix, false, kMovesPerNode * count, 0, static_cast<double>(count),
-                                        nullptr, nullptr, nullptr, nullptr, nullptr) == IGRAPH_SUCCESS,
-         "there is no memory to lay the map out");
-  std::vector<std::array<double, 2>> places;
-  for (igraph_integer_t node = 0; node < count; ++node) {
-    places.push_back({MATRIX(matrix, node, 0), MATRIX(matrix, node, 1)});
+  std::vector<size_t> islands(nodes);
+  connected_components(graph, islands.data());
+  for (size_t node = 0, joined = 1; node < nodes; ++node) {
+    if (islands[node] == joined) {
+      add_edge(0, node, kLengthBetweenIslands, graph);
+      ++joined;
+    }
   }
-  igraph_matrix_destroy(&matrix);
-  igraph_destroy(&graph);
+  std::vector<Plane::point_type> places(nodes);
+  circle_graph_layout(graph, places.data(), 1.0);
+  if (nodes > 2) {
+    // The library's own test of convergence can fail to end, so moves are counted as well.
+    const auto done = [moves = size_t{0}, nodes](double force, size_t, const auto&, bool whole_graph) mutable {
+      return ++moves > kMovesPerNode * nodes || !(force > 1e-5) || (!whole_graph && moves % 8 == 0);
+    };
+    kamada_kawai_spring_layout(graph, places.data(), get(boost::edge_weight, graph), Plane(), boost::side_length(2.0),
+                               done);
+  }
   return places;
 }
 

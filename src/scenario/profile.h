@@ -18,10 +18,10 @@ struct Profile {
   // The most segments in a train, which is what segmentation offload sends at once and GRO puts together: 64 KiB.
   static constexpr int kSegmentsInATrain = 44;
 
-  Picoseconds cycle{280};
-  Picoseconds branch_miss{7500};
-  Picoseconds cache_miss = 16ns;
-  Picoseconds memory_miss = 190ns;
+  Picoseconds cycle{210};
+  Picoseconds branch_miss{7300};
+  Picoseconds cache_miss = 13ns;
+  Picoseconds memory_miss = 170ns;
 
   Picoseconds clock_read = 23ns;
   Picoseconds call = 156ns;

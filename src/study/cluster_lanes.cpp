@@ -15,8 +15,6 @@
 #include "cluster/coordinator/contact.h"
 #include "cluster/results/results_folder.h"
 #include "engine/plan/cost_model.h"
-#include "scenario/units.h"
-#include "study/host_forecast.h"
 #include "study/lanes.h"
 
 namespace simclock::study {
@@ -32,8 +30,7 @@ constexpr size_t kLeastMembers = 3;
 constexpr Duration kTimeToAnswer = 5s;
 constexpr Duration kRestOfABusyHost = 1s;
 constexpr Duration kRestOfALostHost = 20s;
-// What a run's coordinator takes on this machine, with the records that it fetches.
-constexpr uint64_t kCoordinatorsOnACore = 10;
+// What a run's coordinator takes on this machine.
 constexpr uint64_t kCoordinatorBytes = 30'000'000;
 constexpr uint64_t kCoordinatorBytesForAGuest = 100'000;
 
@@ -43,7 +40,6 @@ struct StudyHost {
   uint32_t used_cores = 0;  // By this study.
   WallTime busy_until;      // With other commands' runs.
   WallTime lost_until;
-  Duration next_rest = kRestOfALostHost;  // If it refuses a run. It doubles, so that a study that all refuse ends.
 
   [[nodiscard]] bool answers() const { return capacity.cores > 0 && WallClock::now() >= lost_until; }
   [[nodiscard]] uint32_t free_lanes() const {
@@ -64,24 +60,11 @@ class BookedLane final : public StudyLane {
     for (const auto& [host, cores] : cores_) {
       hosts_[host].used_cores -= cores;
     }
-    if (run_ != nullptr) {
-      run_->has_ended = true;
-    }
-  }
-
-  void give_to(const fs::path& results, HostForecast& forecast) {
-    std::vector<HostId> runners;
-    for (const auto& [host, cores] : cores_) {
-      if (cores > 0) {
-        runners.push_back(host);
-      }
-    }
-    run_ = &forecast.follow(results, std::move(runners));
   }
 
   // Marks the hosts that are lost, and those whose cores another run has booked first.
   void book() {
-    const Cores& taken = answering_ = booker_.book(cores_);
+    const Cores taken = booker_.book(cores_);
     for (const auto& [number, cores] : cores_) {
       StudyHost& host = hosts_[number];
       if (!taken.contains(number)) {
@@ -96,62 +79,30 @@ class BookedLane final : public StudyLane {
   [[nodiscard]] bool is_whole() const {
     return std::ranges::all_of(cores_, [&](const auto& each) { return hosts_[each.first].answers(); });
   }
-  bool has_lost_a_host(std::string_view refusal) override {
+  bool has_lost_a_host() override {
     book();
-    if (std::ranges::any_of(cores_, [&](const auto& each) { return !answering_.contains(each.first); })) {
-      return true;
-    }
-    // A run that goes on has no choice of hosts.
-    return !arguments.empty() && rest_the_unfit(refusal) && std::ranges::count_if(hosts_, &StudyHost::answers) > 1 &&
-           std::ranges::any_of(hosts_, [](const StudyHost& host) { return host.answers() && host.lane_cores > 0; });
+    return !is_whole();
   }
 
  private:
-  // Returns whether the refusal blames any. The run numbers its spares last.
-  bool rest_the_unfit(std::string_view refusal) {
-    std::vector<std::pair<HostId, uint32_t>> members(cores_.begin(), cores_.end());
-    std::stable_partition(members.begin(), members.end(), [](const auto& each) { return each.second > 0; });
-    bool blames = false;
-    for (HostId number = 0; number < members.size(); ++number) {
-      StudyHost& host = hosts_[members[number].first];
-      const bool is_unfit = cluster::is_unfit_by(refusal, number);
-      if (is_unfit && host.answers()) {
-        fmt::print(stderr, "The study leaves out {} for {}, after this refusal:\n{}",
-                   cluster::host_name(members[number].first), scenario::format_duration(host.next_rest), refusal);
-        host.lost_until = WallClock::now() + std::exchange(host.next_rest, 2 * host.next_rest);
-      }
-      blames |= is_unfit;
-    }
-    return blames;
-  }
-
   std::vector<StudyHost>& hosts_;
   cluster::Booker booker_;
   Cores cores_;
-  Cores answering_;  // At the last booking, with the cores that others had taken.
-  HostForecast::Run* run_ = nullptr;
   bool is_crowded_ = false;
 };
 
 class ClusterLanes final : public Lanes {
  public:
-  ClusterLanes(const Study& study, size_t runs, bool has_begun)
+  ClusterLanes(const Study& study, size_t runs)
       : file_(scenario::load_cluster_file(study.cluster_file)),
         address_book_{cluster::Key::load(file_.key_file), cluster::new_run_id(), file_.hosts, kTimeToAnswer},
         bytes_of_a_run_(study.guests * engine::cost::kAssumedGuestBytes) {
-    engine::PlanRequest team{.placement = engine::Placement::kAuto};
-    team.host_round_trip = std::max(team.host_round_trip, survey(has_begun ? kLeastMembers - 1 : kLeastMembers));
+    survey();
     const size_t answering = std::ranges::count_if(hosts_, &StudyHost::answers);
-    const cluster::Capacity own = cluster::measure_capacity({});
-    // Guests here would hold up every run's start, and all its commits.
-    const size_t elsewhere = std::ranges::count_if(
-        std::span(hosts_).first(hosts_.size() - file_.spares),
-        [&](const StudyHost& host) { return host.answers() && host.capacity.machine != own.machine; });
-    const bool is_needed_here = 2 * std::min(runs, elsewhere) > kCoordinatorsOnACore * own.cores;
     uint64_t lanes = 0;
     uint64_t memory = 0;
     for (StudyHost& host : std::span(hosts_).first(hosts_.size() - file_.spares)) {
-      if (!host.answers() || (is_needed_here && host.capacity.machine == own.machine)) {
+      if (!host.answers()) {
         continue;
       }
       const uint64_t wanted = std::min(host.capacity.memory_bytes / bytes_of_a_run_, (runs - 1) / answering + 1);
@@ -159,12 +110,9 @@ class ClusterLanes final : public Lanes {
       host.lane_cores = std::clamp(cores, 1U, host.capacity.cores);
       lanes += host.free_lanes();
       memory += host.capacity.memory_bytes;
-      if (host.free_lanes() == 1) {
-        team.hosts.push_back({.cores = host.lane_cores, .machine = static_cast<uint32_t>(team.hosts.size())});
-      }
     }
-    forecast_ = std::make_unique<HostForecast>(study.varies_only_the_seed(), std::move(team));
-    const uint64_t coordinators = own.memory_bytes / (kCoordinatorBytes + study.guests * kCoordinatorBytesForAGuest);
+    const uint64_t coordinators =
+        cluster::measure_capacity({}).memory_bytes / (kCoordinatorBytes + study.guests * kCoordinatorBytesForAGuest);
     most_at_once_ = std::max<uint64_t>(std::min({runs, lanes, memory / bytes_of_a_run_, coordinators}), 1);
   }
 
@@ -175,11 +123,7 @@ class ClusterLanes final : public Lanes {
       address_book.run = begun->run;
       auto lane = std::make_unique<BookedLane>(hosts_, address_book, cores_named_in(file));
       lane->book();
-      lane->give_to(results, *forecast_);
       return lane;
-    }
-    if (!forecast_->update()) {
-      return nullptr;
     }
     for (address_book.run = cluster::new_run_id();;) {
       Cores cores = choose(waiting, false);
@@ -194,7 +138,6 @@ class ClusterLanes final : public Lanes {
       lane->book();
       if (lane->is_whole() && (shares || !lane->is_crowded())) {
         write_cluster_file(file, cores);
-        lane->give_to(results, *forecast_);
         lane->arguments = {
             "--cluster=" + file.string(), "--id=" + address_book.run,
             fmt::format("--cores={}", std::ranges::max_element(cores, {}, &Cores::value_type::second)->second)};
@@ -206,8 +149,7 @@ class ClusterLanes final : public Lanes {
   [[nodiscard]] size_t most_at_once() const override { return most_at_once_; }
 
  private:
-  // Returns the median round trip.
-  Duration survey(size_t least_hosts) {
+  void survey() {
     std::vector<cluster::Contact> contacts = cluster::survey(address_book_, {});
     std::map<uint64_t, uint32_t> agents_by_machine;
     for (cluster::Contact& contact : contacts) {
@@ -216,9 +158,7 @@ class ClusterLanes final : public Lanes {
       }
       agents_by_machine[contact.facts.capacity.machine] += contact.channel ? 1 : 0;
     }
-    std::vector<Duration> round_trips;
     for (const cluster::Contact& contact : contacts) {
-      round_trips.push_back(contact.facts.round_trip.value_or(0s));
       cluster::Capacity& capacity = hosts_.emplace_back().capacity;
       if (contact.channel) {
         capacity = contact.facts.capacity;
@@ -227,47 +167,29 @@ class ClusterLanes final : public Lanes {
       }
     }
     const std::string problems = list_problems(address_book_, contacts);
-    if (std::ranges::count_if(hosts_, &StudyHost::answers) < std::min<ptrdiff_t>(std::ssize(hosts_), least_hosts)) {
+    if (std::ranges::count_if(hosts_, &StudyHost::answers) < std::min<ptrdiff_t>(std::ssize(hosts_), kLeastMembers)) {
       throw InputError(problems);
     }
     if (!problems.empty()) {
       fmt::print(stderr, "simclock: the study goes on without these hosts:\n{}\n", problems);
     }
-    std::ranges::sort(round_trips);
-    return round_trips[round_trips.size() / 2];
   }
 
-  // A host once for each of its free lanes, those of the least used hosts first.
-  [[nodiscard]] std::vector<HostId> free_lanes(bool even_if_busy) const {
-    std::multimap<uint32_t, HostId> by_use;
-    for (HostId number = 0; number < hosts_.size(); ++number) {
-      const StudyHost& host = hosts_[number];
-      for (uint32_t lane = 0; lane < host.free_lanes() && (even_if_busy || WallClock::now() >= host.busy_until);
-           ++lane) {
-        by_use.emplace(host.used_cores + lane * host.lane_cores, number);
+  // As few hosts as have the memory. Where hosts would be left over, the last runs may spread.
+  [[nodiscard]] Cores choose(size_t waiting, bool even_if_busy) const {
+    std::vector<HostId> free;
+    for (HostId host = 0; host < hosts_.size(); ++host) {
+      if (hosts_[host].free_lanes() > 0 && (even_if_busy || WallClock::now() >= hosts_[host].busy_until)) {
+        free.push_back(host);
       }
     }
-    std::vector<HostId> lanes(by_use.size());
-    std::ranges::transform(by_use, lanes.begin(), [](const auto& lane) { return lane.second; });
-    return lanes;
-  }
-
-  // The hosts with which the study ends soonest, and as many more as the run needs for its memory.
-  [[nodiscard]] Cores choose(size_t waiting, bool even_if_busy) const {
-    const std::vector<HostId> free = free_lanes(even_if_busy);
-    if (free.empty()) {
-      return {};
-    }
+    std::ranges::stable_sort(free, {}, [&](HostId host) { return hosts_[host].used_cores; });
     Cores cores;
     uint64_t memory = 0;
-    const auto add = [&](HostId host) {
-      memory += cores.try_emplace(host, hosts_[host].lane_cores).second ? hosts_[host].lane_memory() : 0;
-    };
-    const size_t lanes_of_a_run = bytes_of_a_run_ / (hosts_[free.front()].lane_memory() + 1) + 1;
-    std::ranges::for_each(forecast_->next_team(free, waiting * lanes_of_a_run), add);
     for (const HostId host : free) {
-      if (!cores.empty() && memory < bytes_of_a_run_) {
-        add(host);
+      if (memory < bytes_of_a_run_ || (hosts_[host].used_cores == 0 && cores.size() < free.size() / waiting)) {
+        cores[host] = hosts_[host].lane_cores;
+        memory += hosts_[host].lane_memory();
       }
     }
     return memory >= bytes_of_a_run_ || even_if_busy ? cores : Cores{};
@@ -312,14 +234,13 @@ class ClusterLanes final : public Lanes {
   cluster::AddressBook address_book_;
   uint64_t bytes_of_a_run_;
   std::vector<StudyHost> hosts_;
-  std::unique_ptr<HostForecast> forecast_;
   size_t most_at_once_ = 1;
 };
 
 }  // namespace
 
-std::unique_ptr<Lanes> lanes_on_the_cluster(const Study& study, size_t runs, bool has_begun) {
-  return std::make_unique<ClusterLanes>(study, runs, has_begun);
+std::unique_ptr<Lanes> lanes_on_the_cluster(const Study& study, size_t runs) {
+  return std::make_unique<ClusterLanes>(study, runs);
 }
 
 }  // namespace simclock::study

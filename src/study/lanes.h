@@ -17,8 +17,8 @@ class StudyLane {
  public:
   virtual ~StudyLane() = default;
 
-  // Whether a run that was refused with these words may have been so only because a host has failed since.
-  virtual bool has_lost_a_host(std::string_view /*refusal*/) { return false; }
+  // Whether a run that was refused may have been so only because a host has failed since.
+  virtual bool has_lost_a_host() { return false; }
 
   std::optional<cpu_set_t> cpus;       // Of this machine.
   std::vector<std::string> arguments;  // For a new run.
@@ -37,7 +37,7 @@ class Lanes {
 
 // `runs` is how many there are to be. A study that needs its whole cluster has one lane here.
 std::unique_ptr<Lanes> lanes_on_this_machine(const Study& study, size_t runs, const std::filesystem::path& folder);
-// Throws InputError if too few hosts answer. A study that has begun may have lost one.
-std::unique_ptr<Lanes> lanes_on_the_cluster(const Study& study, size_t runs, bool has_begun);
+// Throws InputError if too few hosts answer.
+std::unique_ptr<Lanes> lanes_on_the_cluster(const Study& study, size_t runs);
 
 }  // namespace simclock::study

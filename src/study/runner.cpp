@@ -45,14 +45,11 @@ struct Launch {
   std::unique_ptr<StudyLane> lane;
   pid_t pid = 0;
   SharedPast* warms = nullptr;  // If it is no run, but a warm-up.
-  off_t log_begins = 0;
 };
 
 std::unique_ptr<Lanes> lanes_for(const Study& study, size_t runs, const fs::path& folder) {
-  const bool has_begun =
-      std::ranges::any_of(study.points, [&](const Point& point) { return fs::exists(folder / study.name_of(point)); });
   return study.cluster_file.empty() || study.needs_whole_cluster ? lanes_on_this_machine(study, runs, folder)
-                                                                 : lanes_on_the_cluster(study, runs, has_begun);
+                                                                 : lanes_on_the_cluster(study, runs);
 }
 
 // One that was stopped before it had saved anything may be unknown to its hosts, and has nothing to lose.
@@ -219,12 +216,11 @@ class StudyRunner {
     }
     const fs::path log_path = warms != nullptr ? fs::path("/dev/null") : log_of(point);
     const auto log = FileDescriptor::open(log_path, O_WRONLY | O_CREAT | O_APPEND);
-    const off_t log_begins = lseek(log.get(), 0, SEEK_END);
     const pid_t pid = start_child({.arguments = command_for(warms != nullptr ? *warms->first : point, results, *lane),
                                    .descriptors = {STDIN_FILENO, log.get(), log.get()},
                                    .cpus = lane->cpus,
                                    .folder = study_.working_folder});
-    launches_.push_back({&point, std::move(lane), pid, warms, log_begins});
+    launches_.push_back({&point, std::move(lane), pid, warms});
     return true;
   }
 
@@ -241,13 +237,11 @@ class StudyRunner {
     }
     const Point& point = *launch.point;
     if (WIFEXITED(status) && WEXITSTATUS(status) == kExitOfARefusal) {
-      const std::string log = read_file(log_of(point));
-      const std::string words = log.substr(std::min<size_t>(launch.log_begins, log.size()));
-      if (!is_stopping_ && launch.lane->has_lost_a_host(words)) {
+      if (!is_stopping_ && launch.lane->has_lost_a_host()) {
         waiting_.push_front(&point);
         return true;
       }
-      refusal_ = fmt::format("{} was refused:\n{}", study_.describe(point), words);
+      refusal_ = fmt::format("{} was refused:\n{}", study_.describe(point), read_file(log_of(point)));
       waiting_.clear();
       return true;
     }

@@ -83,61 +83,16 @@ TEST_F(BalancerTest, SitsOutSlowSpellsThatCostLessThanAMove) {
 TEST_F(BalancerTest, TakesNoAccountOfTheTimeThatItLookedAway) {
   EXPECT_FALSE(run(5s, 1));
   for (int step = 0; step < 300; ++step) {
-    balancer.look_away(now);
     EXPECT_FALSE(run(kStep, 0.2));
+    balancer.look_away(now);
   }
   EXPECT_FALSE(run(5s, 1));
-}
-
-TEST_F(BalancerTest, SeesASlowHostBetweenFrequentCheckpoints) {
-  while (!measured && now < WallTime(20s)) {
-    run(4 * kStep, 0.2);
-    balancer.look_away(now);
-    run(kStep, 0);
-  }
-  EXPECT_NEAR(measured.value_or(Measurements{.speed = {{0, 1}}}).speed.at(0), 0.2, 0.01);
 }
 
 TEST_F(BalancerTest, WaitsLongerWhenThereIsMoreToMove) {
   heartbeats[1].usage.memory_bytes = 6'000'000'000;
   EXPECT_FALSE(run(20s, 0.2));
   EXPECT_TRUE(run(30s, 0.2));
-}
-
-TEST_F(BalancerTest, WaitsLongerWhenTheLastRestoreWasSlowerThanExpected) {
-  plan.seconds_to_restore = alternative.seconds_to_restore = 3;
-  balancer.begin_epoch(plan);
-  EXPECT_FALSE(run(30s, 0));
-  EXPECT_FALSE(run(30s, 0.2));
-  EXPECT_TRUE(run(30s, 0.2));
-}
-
-TEST_F(BalancerTest, MovesGuestsThatAreLoadingTheirDataOnlyForALargeGain) {
-  for (int second = 0; second < 60; ++second) {
-    heartbeats[1].usage.memory_bytes += 40'000'000;
-    EXPECT_FALSE(run(1s, 0.45));
-  }
-  for (int second = 0; second < 20; ++second) {
-    heartbeats[1].usage.memory_bytes += 40'000'000;
-    run(1s, 0.2);
-  }
-  EXPECT_TRUE(measured);
-}
-
-TEST_F(BalancerTest, CountsTheLastCheckpointsLengthInTheCostOfAMove) {
-  for (const WallTime end = now + 30s; now < end; now += kStep) {
-    balancer.look_away(now);
-  }
-  EXPECT_FALSE(run(30s, 0.2));
-  EXPECT_TRUE(run(30s, 0.2));
-}
-
-TEST_F(BalancerTest, MovesGuestsThatOutgrowTheirHostAtOnce) {
-  alternative.fullest = 0.4;
-  balancer.note_fill(0.6);
-  EXPECT_FALSE(run(10s, 1));
-  balancer.note_fill(0.8);
-  EXPECT_TRUE(run(2s, 1));
 }
 
 TEST_F(BalancerTest, TakesBackAMoveThatDidHarm) {

@@ -12,7 +12,7 @@ Duration interval_after(Duration cost, Duration chosen = 0s) {
   return pace.interval();
 }
 
-TEST(CheckpointPace, WaitsLongestForTheFirst) { EXPECT_EQ(CheckpointPace(0s).first_interval(false), 4500ms); }
+TEST(CheckpointPace, WaitsTheUsualTimeForTheFirst) { EXPECT_EQ(CheckpointPace(0s).first_interval(false), 4s); }
 
 TEST(CheckpointPace, TakesOneSoonAfterARestore) { EXPECT_EQ(CheckpointPace(0s).first_interval(true), 1s); }
 
@@ -21,40 +21,24 @@ TEST(CheckpointPace, TakesCheapOnesOftenForOnePercent) {
   EXPECT_EQ(interval_after(30ms), 3s);
 }
 
-TEST(CheckpointPace, PaysMoreRatherThanWaitLongerThanUsual) { EXPECT_EQ(interval_after(150ms), 3500ms); }
+TEST(CheckpointPace, PaysMoreRatherThanWaitLongerThanUsual) { EXPECT_EQ(interval_after(150ms), 4s); }
 
-TEST(CheckpointPace, NeverPaysOverAFifteenth) { EXPECT_EQ(interval_after(40s), 600s); }
+TEST(CheckpointPace, NeverPaysOverATwentieth) { EXPECT_EQ(interval_after(40s), 800s); }
 
 TEST(CheckpointPace, IsPutOffByOneDearOneOnlySoFar) {
   CheckpointPace pace(0s);
-  pace.note_cost({900ms});
-  EXPECT_EQ(pace.interval(), 9s);
+  pace.note_cost({600ms});
+  EXPECT_EQ(pace.interval(), 12s);
   pace.note_cost({20ms});
   EXPECT_EQ(pace.interval(), 2s);
   pace.note_cost({8s});
-  EXPECT_EQ(pace.interval(), 24s);
-  pace.note_cost({20ms});
-  EXPECT_EQ(pace.interval(), 2s);
-}
-
-TEST(CheckpointPace, PaysForADearOneWithWhatCheapOnesHaveSaved) {
-  CheckpointPace pace(0s);
-  Duration waited{};
-  Duration paid{};
-  for (int count = 0; count < 20; ++count) {
-    const Duration cost = count % 4 == 3 ? 500ms : 100ms;
-    waited += pace.interval();
-    paid += cost;
-    pace.note_cost({cost});
-    EXPECT_EQ(pace.interval(), 3500ms);
-  }
-  EXPECT_LT(paid, waited / 15);
+  EXPECT_EQ(pace.interval(), 25s);
 }
 
 TEST(CheckpointPace, CountsCopyingButNotWaitingForASlowDisk) {
   CheckpointPace pace(0s);
-  pace.note_cost({10ms, 20ms, 200'000'000});
-  EXPECT_EQ(pace.interval(), 3s);
+  pace.note_cost({100ms, 200ms, 200'000'000});
+  EXPECT_EQ(pace.interval(), 10s);
   pace.note_cost({10ms, 3s, 2'000'000});
   EXPECT_EQ(pace.interval(), 2s);
 }

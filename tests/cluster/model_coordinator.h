@@ -68,9 +68,6 @@ class Coordinator final : private ProtocolIo {
 
   void send(HostId host, const Order& order) override;
   void drop(HostId host, const std::string& cause, Duration rest) override;
-  // So small that partners often change.
-  [[nodiscard]] uint64_t disk_bytes(HostId host) const override { return 40 + 100 * (host % 3); }
-  void note_checkpoint(BulkByGuest /*stored*/) override {}
   engine::Plan plan(const cluster::Hosts& members) override;
   void take_back_plan() override {}
   void adopt(const cluster::Hosts& /*members*/, const engine::Plan& /*plan*/) override {}

@@ -170,31 +170,11 @@ void Hosts::prune(HostId host, Epoch epoch, const CheckpointId& keep) {
     }
     return goes;
   });
-  if (share < 1 && on_clean_up_cut_short) {
-    timeline_.after(0s, [=, this] { on_clean_up_cut_short(host); });
-  }
 }
 
 void Hosts::hang_up(HostId host, uint64_t connection) {
   if (auto& work = all[host].work; work && work->connection == connection) {
     work.reset();
-  }
-}
-
-// It too may be cut short. Whatever has become of them since, two others must have synced the file.
-void Hosts::shed(HostId host, const Obtain& request) {
-  const double share = timeline_.random.chance(0.2) ? 0.5 : 1;
-  for (const Wanted& wanted : request.files) {
-    const std::string& name = wanted.file.name;
-    if (!all[host].work.value_or(Work{}).copies.contains(name) && timeline_.random.chance(share)) {
-      all[host].disk.files.erase(name);
-      ever_synced[name].erase(host);
-      EXPECT_GE(std::ranges::count_if(ever_synced[name], [](auto copy) { return copy.second > 0; }), 2) << name;
-      ++copies_shed;
-    }
-  }
-  if (share < 1 && on_clean_up_cut_short) {
-    timeline_.after(0s, [=, this] { on_clean_up_cut_short(host); });
   }
 }
 
@@ -207,9 +187,6 @@ void Hosts::obtain(HostId host, const Obtain& request) {
     const bool sound = std::ranges::all_of(
         request.files, [&](const Wanted& log) { return !copies.contains(log.file.name) || has(host, log.file); });
     return sound ? tell(host, Obtained{request.id}) : report(host, Trouble::Kind::kDisk);
-  }
-  if (request.purpose == Obtain::Purpose::kShed) {
-    return shed(host, request);
   }
   for (const Wanted& wanted : request.files) {
     const auto reachable = [&](HostId source) { return all[source].up && !cuts.contains(std::minmax(host, source)); };

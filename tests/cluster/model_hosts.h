@@ -102,9 +102,7 @@ class Hosts {
   Version slow_after;  // Up to this ledger, syncs take no time.
   std::map<CheckpointId, std::map<GuestId, std::set<std::string>>> packs_needed;
   std::set<std::string> pruned;
-  std::function<void(HostId)> on_clean_up_cut_short;  // Once it has removed some of its files, but not all.
   uint64_t restores = 0;
-  uint64_t copies_shed = 0;
   uint64_t rehearsals_begun = 0;
   uint64_t rehearsals_taken_over = 0;
 
@@ -114,7 +112,6 @@ class Hosts {
   bool store(HostId host, const StoredFile& file, bool synced);
   void later(HostId host, std::function<void()> action);
   void prune(HostId host, Epoch epoch, const CheckpointId& keep);
-  void shed(HostId host, const Obtain& request);
   void obtain(HostId host, const Obtain& request);
   void rehearse(HostId host, Work& rehearsal, const Order& order);
   void start(HostId host, const Start& order);

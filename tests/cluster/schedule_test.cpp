@@ -64,11 +64,6 @@ class Schedule {
   }
   [[nodiscard]] bool repeatable() const { return policy_.repeatable; }
 
-  // For coordinators that are added later.
-  void use_default_pace(Duration host_timeout) {
-    policy_ = {.repeatable = policy_.repeatable, .host_timeout = host_timeout};
-  }
-
   Random& random() { return timeline.random; }
   Duration up_to(Duration most) { return Duration(random().below(most.count())); }
   HostId any_host() { return random().below(hosts.all.size()); }
@@ -301,63 +296,6 @@ TEST(Schedules, ARefusalToRehearseThatArrivesDuringTheElectionCostsNoHost) {
   EXPECT_GT(refused, kSchedules / 8);
 }
 
-TEST(Schedules, TheCheckpointAfterARecoveryWaitsForTheLostWorkUnlessItIsAskedFor) {
-  std::array<uint64_t, 3> taken{};
-  for_each_seed([&](uint64_t seed) {
-    Schedule schedule(seed, 3);
-    schedule.run_for(schedule.up_to(700ms));
-    schedule.heal();
-    schedule.use_default_pace(5s);
-    Coordinator& coordinator = schedule.add_coordinator();
-    Leader& leader = coordinator.leader;
-    const auto is_over = [&] { return !coordinator.alive() || leader.driver() == nullptr; };
-    schedule.run_until([&] { return !coordinator.alive() || (!is_over() && leader.driver()->running()); });
-    const WallTime began = schedule.timeline.now;
-    // Or the run would be over within a second.
-    schedule.run_for(50ms);
-    schedule.inflict(Fault::kWorkerStops, schedule.any_host());
-    if (seed % 3 == 1) {
-      leader.on_progress(kEnd);
-    } else if (seed % 3 == 2) {
-      leader.replan();
-    }
-    schedule.run_until([&] { return is_over() || leader.driver()->checkpointing(); });
-    taken[seed % 3] += !is_over() && schedule.timeline.now < began + 3s ? 1 : 0;
-    expect_saved_to_the_end(schedule, coordinator);
-  });
-  EXPECT_EQ(taken[0], 0U) << "while the clock is not back where it was";
-  EXPECT_GT(taken[1], kSchedules / 50) << "once it is";
-  EXPECT_GT(taken[2], kSchedules / 6) << "for a move";
-}
-
-TEST(Schedules, AnInterruptDoesNotAwaitACheckpointThatAGuestKeepsFromBeingWritten) {
-  uint64_t given_up = 0;
-  for_each_seed([&](uint64_t seed) {
-    Schedule schedule(seed, 3);
-    schedule.heal();
-    schedule.use_default_pace(1min);
-    Coordinator& coordinator = schedule.add_coordinator();
-    Leader& leader = coordinator.leader;
-    schedule.run_until([&] { return leader.driver() != nullptr && leader.driver()->running(); });
-    schedule.run_for(100ms);
-    leader.interrupt();
-    schedule.run_until(
-        [&] { return !coordinator.alive() || (leader.driver()->checkpointing() && !leader.driver()->holding()); });
-    schedule.inflict(Fault::kWorkerStops, schedule.any_host());
-    schedule.run_for(6s);
-    if (coordinator.alive()) {
-      leader.on_worker_kept(1s);
-      EXPECT_TRUE(coordinator.alive());
-      leader.on_worker_kept(6s);
-      EXPECT_THAT(leader.verdict().value_or(Verdict{}).reason, ContainsRegex("no last checkpoint"));
-      ++given_up;
-    }
-    schedule.heal();
-    expect_saved_to_the_end(schedule, schedule.add_coordinator());
-  });
-  EXPECT_GT(given_up, kSchedules / 8);
-}
-
 TEST(Schedules, LosingAHostWithoutGuestsRepeatsNothing) {
   uint64_t dismissals = 0;
   for_each_seed([&](uint64_t seed) {
@@ -574,74 +512,6 @@ TEST(Schedules, ARunEndsWithTwoSoundCopiesOfLogsThatRottedUnseen) {
       EXPECT_GE(copies, 2U) << log.name;
     }
   });
-}
-
-// Runs until an epoch after the present one has checked its copies. Returns whether the run is still going then.
-bool await_repair(Schedule& schedule) {
-  const Coordinator& coordinator = schedule.coordinators.back();
-  const Leader& leader = coordinator.leader;
-  const Epoch before = leader.epoch();
-  schedule.run_until([&] {
-    return !coordinator.alive() || (leader.epoch() > before && leader.driver() != nullptr &&
-                                    leader.driver()->repaired() && leader.driver()->has_committed());
-  });
-  return coordinator.alive();
-}
-
-TEST(Schedules, PiecesThatAreDamagedOrMissingOnOneHostAreCopiedAgain) {
-  uint64_t harmed = 0;
-  for_each_seed([&](uint64_t seed) {
-    Schedule schedule(seed, 4);
-    schedule.run_for(300ms + schedule.up_to(700ms));
-    Disk& disk = schedule.hosts.all[schedule.any_host()].disk;
-    for (const auto& [name, length] : Inventory(disk.files)) {
-      if (name.starts_with(kCheckpointsFolder) && schedule.random().chance(0.6)) {
-        schedule.random().chance(0.5) ? disk.files.erase(name) : disk.damaged.insert(name).second;
-        ++harmed;
-      }
-    }
-    schedule.inflict(Fault::kWorkerDies, schedule.any_host());
-    if (await_repair(schedule)) {
-      for (const StoredFile& piece : schedule.coordinators.back().leader.driver()->proposal().manifest.pieces) {
-        size_t copies = 0;
-        for (HostId host = 0; host < schedule.hosts.all.size(); ++host) {
-          copies += schedule.hosts.has(host, piece) ? 1 : 0;
-        }
-        EXPECT_GE(copies, 2U) << piece.name;
-      }
-      schedule.crash(schedule.any_host());
-    }
-    expect_saved_to_the_end(schedule, schedule.coordinators.back());
-  });
-  EXPECT_GT(harmed, kSchedules);
-}
-
-// Each restore is under a new plan, and so leaves copies to shed.
-TEST(Schedules, APowerCutDuringACleanUpLeavesEnoughToDoWithoutAnyHost) {
-  uint64_t cuts = 0;
-  uint64_t copies_shed = 0;
-  for_each_seed([&](uint64_t seed) {
-    Schedule schedule(seed, 4);
-    schedule.run_for(300ms + schedule.up_to(700ms));
-    schedule.inflict(Fault::kWorkerDies, schedule.any_host());
-    if (!await_repair(schedule)) {
-      return;
-    }
-    bool is_cut_short = false;
-    schedule.hosts.on_clean_up_cut_short = [&](HostId) { is_cut_short = true; };
-    schedule.run_until([&] { return is_cut_short || !schedule.coordinators.back().alive(); });
-    cuts += is_cut_short ? 1 : 0;
-    copies_shed += schedule.hosts.copies_shed;
-    schedule.coordinators.back().kill();
-    for (HostId host = 0; host < schedule.hosts.all.size(); ++host) {
-      schedule.crash(host);
-    }
-    schedule.heal();
-    schedule.crash(schedule.any_host());
-    expect_saved_to_the_end(schedule, schedule.add_coordinator());
-  });
-  EXPECT_GT(cuts, kSchedules / 2);
-  EXPECT_GT(copies_shed, kSchedules / 2);
 }
 
 // All disks but the last host's go back, and a second coordinator goes on from them. Then that host is seen again.

@@ -57,25 +57,6 @@ TEST_F(FileStoreTest, ADamagedSourceSpoilsNothing) {
   EXPECT_THAT(store.inventory(), ElementsAre(Key("records/a")));
 }
 
-TEST_F(FileStoreTest, AFetchThatBreaksOffLeavesNothing) {
-  const auto break_off = [](uint64_t, const auto& on_chunk) -> bool {
-    on_chunk(as_view(std::string_view("one")));
-    throw std::runtime_error("the disk is full");
-  };
-  EXPECT_THROW(store.fetch(stored("checkpoints/a/pack-1", "one two"), break_off), std::runtime_error);
-  EXPECT_THAT(store.inventory(), ElementsAre());
-}
-
-TEST_F(FileStoreTest, ShedsNoFileThatCountsAsACopy) {
-  for (const char* name : {"checkpoints/a/pack-1", "checkpoints/a/pack-2"}) {
-    store.fetch(stored(name, "one"), source_of("one"));
-  }
-  store.sync({"checkpoints/a/pack-1"});
-  store.shed("checkpoints/a/pack-1");
-  store.shed("checkpoints/a/pack-2");
-  EXPECT_THAT(store.inventory(), ElementsAre(Key("checkpoints/a/pack-1")));
-}
-
 TEST_F(FileStoreTest, PrunesOnlyOlderCheckpoints) {
   const std::vector<CheckpointId> ids{
       {{1, 0xf0}, at_ns(900)}, {{2, 1}, at_ns(80)}, {{2, 1}, at_ns(700)}, {{10, 0}, at_ns(1)}};

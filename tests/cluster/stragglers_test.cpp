@@ -159,18 +159,6 @@ TEST(Stragglers, SixtyBusyGuestsArePartedWhereOtherHostsHaveRoom) {
   EXPECT_TRUE(cluster.keeps_sites_whole());
 }
 
-TEST(Stragglers, NothingMovesWhileTheBusiestHostKeepsChanging) {
-  ModelCluster cluster(40);
-  for (HostId second = 0; second < 60; ++second) {
-    std::ranges::fill(cluster.load, 0.025);
-    for (const GuestId guest : cluster.guests_of(second * 3 % kHosts)) {
-      cluster.load[guest] = 0.06;
-    }
-    cluster.run(1s);
-  }
-  EXPECT_EQ(cluster.moves, 0);
-}
-
 TEST(Stragglers, OneMoveTakesAHotServersNeighboursAway) {
   ModelCluster cluster(40);
   const GuestId hot = cluster.guests_of(4).at(70);

@@ -8,7 +8,6 @@
 
 #include "base/random.h"
 #include "cluster/transport/reassurer.h"
-#include "cluster/transport/recent_messages.h"
 #include "cluster/transport/wire.h"
 
 namespace simclock::cluster {
@@ -49,11 +48,9 @@ TEST_F(ChannelTest, CarriesCompressedMessagesAmongPlainOnes) {
   caller->compress_with(std::make_shared<Compressor>());
   Bytes noise(10'000);
   Random(1, "noise").fill(noise);
-  for (int way = 0; way < 2; ++way, caller->send_differences()) {
-    for (const Bytes& message : {Bytes(10'000, 'a'), Bytes(10, 'b'), noise, Bytes(20'000, 'c'), Bytes(), noise}) {
-      caller->send_and_wait(message, kPatience);
-      EXPECT_EQ(as_text(callee->await_message(kPatience)), as_text(message));
-    }
+  for (const Bytes& message : {Bytes(10'000, 'a'), Bytes(10, 'b'), noise, Bytes(20'000, 'c'), Bytes()}) {
+    caller->send_and_wait(message, kPatience);
+    EXPECT_EQ(as_text(callee->await_message(kPatience)), as_text(message));
   }
 }
 
@@ -88,30 +85,6 @@ TEST_F(ChannelTest, ACallerOutwaitsItsPatienceOnlyWhileItIsReassured) {
   });
   EXPECT_EQ(as_text(caller->await_message({1s})), "at last");
   EXPECT_THROW(caller->await_message({300ms}), NetworkError);
-}
-
-TEST(RecentMessages, SendsLittleMoreThanWhatHasChanged) {
-  Random random(1, "noise");
-  std::array kinds{Bytes(20'000), Bytes(30'000)};
-  RecentMessages sender;
-  RecentMessages receiver;
-  const auto bytes_to_send = [&](const Bytes& message) {
-    const std::string sent = sender.shrink(message).value_or("");
-    EXPECT_EQ(receiver.expand(as_view(sent)), as_text(message));
-    return sent.size();
-  };
-  for (Bytes& message : kinds) {
-    random.fill(message);
-    bytes_to_send(message);
-  }
-  for (int round = 0; round < 5; ++round) {
-    for (Bytes& message : kinds) {
-      ++message[random.below(message.size())];
-      EXPECT_LT(bytes_to_send(message), 100);
-      EXPECT_FALSE(sender.shrink(Bytes(round)));
-    }
-  }
-  EXPECT_THROW(receiver.expand(as_view("nonsense")), std::runtime_error);
 }
 
 TEST(Compressor, ShrinksOnlyLongMessagesThatItCan) {

@@ -92,8 +92,10 @@ def test_the_disk_fills_and_gives_room_back(simclock, events):
     }
 
 
-@pytest.mark.parametrize("kind", ["process", "vm"])
-@pytest.mark.parametrize("depth, iops", [(1, 1 / 504.1e-6), (4, 4 / 504.1e-6), (64, 20_000)])
+@pytest.mark.parametrize(
+    "kind, depth, iops",
+    [("process", 1, 1 / 504.1e-6), ("process", 64, 20_000), ("process", 4, 4 / 504.1e-6), ("vm", 4, 4 / 504.1e-6)],
+)
 def test_fio_finds_the_latency_and_the_iops(simclock, kind, depth, iops):
     if kind == "vm":
         subprocess.run([SIMCLOCK, "build-vm-kernel"], check=True, stdout=subprocess.DEVNULL)

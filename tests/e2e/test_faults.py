@@ -4,8 +4,6 @@ FAULT_SEEDS=100..109 tries each kind of fault with those ten seeds, also with mo
 CRAMPED_DURATION=20s makes those slower runs longer.
 """
 
-import contextlib
-import glob
 import os
 import random
 import signal
@@ -115,33 +113,3 @@ def test_nor_with_microseconds_of_lookahead(make_rig, cramped_reference, fault, 
     chance = random.Random(f"{fault.__name__} {seed}")
     hosts = 4 if fault is two_resumes_across_even_split else 5
     check_fault(make_rig(hosts), cramped_scenario(), cramped_reference, fault, chance)
-
-
-def test_a_pack_that_one_disk_damages_as_it_is_written_is_never_relied_on(simclock, make_rig):
-    fill = "import os, time\nwhile True: heap = os.urandom(40 << 20); print(heap[-4:].hex(), flush=True); time.sleep(1)"
-    scenario = {
-        "duration": "20s",
-        "network": {
-            "routers": {"r": {"count": 3}, "hub": {}},
-            "links": [{"count": 3, "between": ["r{{index}}", "hub"], "latency": "5ms"}],
-        },
-        "guests": {"g": {"count": 3, "at": "r{{index}}", "expect": "running", "run": ["python3", "-c", fill]}},
-    }
-    rig = make_rig(3)
-    trial = Trial(rig, rig.start(scenario, checkpoint_every="300ms"), random.Random(1))
-    damaged = []
-
-    def damage_a_new_pack():
-        for pack in glob.glob(f"{rig.data(0)}/runs/*/checkpoints/*/pack-*"):
-            with contextlib.suppress(OSError), open(pack, "r+b") as file:
-                if 5000 < os.path.getsize(pack) < 16 << 20 and Path(pack).with_name("unfinished").exists():
-                    os.pwrite(file.fileno(), b"spoilt!!", 2000)
-                    damaged.append(int(Path(pack).parent.name.rsplit("-", 1)[1]))
-        return damaged
-
-    while not damage_a_new_pack():
-        assert trial.run.status is None, "no pack was caught as it was written"
-    trial.until_progress("checkpoint_ns", damaged[0])
-    trial.unhurt = [1]
-    faults.worker_killed(trial)
-    assert trial.run.wait().digest == simclock.run(scenario).digest

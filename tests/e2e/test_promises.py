@@ -35,8 +35,6 @@ QUICK = [
     watched_faults.most_hosts_killed,
     watched_faults.earlier_logs_removed,
     watched_faults.packs_damaged,
-    watched_faults.power_lost_while_pruning,
-    watched_faults.power_lost_while_shedding,
 ]
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("PROMISE_SEEDS", "0..0").split(".."))
 SEEDS = range(FIRST_SEED, LAST_SEED + 1)
@@ -46,7 +44,6 @@ AT_THE_START = [
     (watched_faults.scratch_removed, 33),
     (watched_faults.scratch_removed, 43),
     (watched_faults.disk_emptied, 23),
-    (watched_faults.syncs_hang, 3003),
 ]
 TRIALS = [(fault, seed) for fault in FAULTS for seed in SEEDS] + ([] if "PROMISE_SEEDS" in os.environ else AT_THE_START)
 

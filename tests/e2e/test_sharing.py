@@ -5,7 +5,6 @@ import json
 import os
 import signal
 
-import pytest
 
 from harness import wait_for
 from rig import PORT
@@ -67,9 +66,8 @@ def test_a_study_fills_the_hosts_that_others_leave(make_rig):
     assert "3 running, 6 waiting" in rig.tool("status", study.dir).stdout
 
 
-@pytest.mark.parametrize("hosts", [3, 4])
-def test_a_study_survives_a_lost_host_and_an_interruption(simclock, make_rig, hosts):
-    rig = one_core_hosts(make_rig, hosts)
+def test_a_study_survives_a_lost_host_and_an_interruption(simclock, make_rig):
+    rig = one_core_hosts(make_rig, 4)
     study = rig.start(COUNTING, placement=None, cores=None, seeds="1..10", host_timeout="2s")
     wait_for(lambda: busy_addresses(study.dir / "seed-2"), "the second run")
     rig.kill_agent(1)
@@ -83,23 +81,3 @@ def test_a_study_survives_a_lost_host_and_an_interruption(simclock, make_rig, ho
     for row in rows_of(study):
         assert json.loads((study.dir / row["folder"] / "summary.json").read_text())["copies"] == 2
         simclock("verify", study.dir / row["folder"])
-
-
-@pytest.mark.parametrize("host", [0, 2])
-def test_a_study_outlives_one_full_disk(make_rig, host):
-    rig = one_core_hosts(make_rig, 4)
-    study = rig.start(COUNTING.replace("600", "100"), placement=None, cores=None, seeds="1..12", host_timeout="3s")
-    wait_for(lambda: list(study.dir.glob("seed-*/summary.json")), "a run")
-    rig.fill_disk(host)
-    study.wait()
-    assert [row["status"] for row in rows_of(study)] == ["completed"] * 12
-
-
-def test_a_study_that_every_host_refuses_ends_with_the_cause(make_rig):
-    rig = one_core_hosts(make_rig, 4)
-    study = rig.start(COUNTING, placement=None, cores=None, seeds="1..1000", host_timeout="3s")
-    wait_for(lambda: list(study.dir.glob("seed-*/summary.json")), "a run")
-    for host in rig.hosts:
-        rig.fill_disk(host)
-    assert study.wait(status=None).status in (1, 2)
-    assert "host" in study.said.partition(" was refused:")[2]

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <latch>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -85,26 +84,6 @@ TEST_F(CoreSchedulerTest, RunsARousedWorkerWithoutACore) {
   threads.back().join();
   EXPECT_TRUE(core_scheduler.may_spin(0));
   release_the_core();
-}
-
-TEST_F(CoreSchedulerTest, WakesAllThatWereQueuedAfterOneDeal) {
-  std::construct_at(&cores, std::array{0, 1, 2, 3}, CoreScheduler::Sharing::kInTurn);
-  // None leaves before all are awake, since leaving deals too.
-  std::latch all_awake(kWorkers);
-  for (LocalIndex worker = 0; worker < kWorkers; ++worker) {
-    start(worker, [this, worker, &all_awake] {
-      core_scheduler.sleep(worker, kStart, [] { return false; });
-      EXPECT_NE(places[worker].core, CoreScheduler::kNoCore);
-      all_awake.arrive_and_wait();
-    });
-    await_state(worker, State::kAsleep);
-  }
-  for (LocalIndex worker = 0; worker < kWorkers; ++worker) {
-    core_scheduler.queue(worker);
-  }
-  core_scheduler.deal_one_core();
-  threads.clear();
-  EXPECT_EQ(cores.queued, 0);
 }
 
 TEST_F(CoreSchedulerTest, LosesNoWakeUpAndNoCore) {

@@ -7,7 +7,7 @@ namespace {
 
 TEST(Pacer, ThatAgreesToTheLastSkipLeavesAPeerNoHorizonShortOfNever) {
   const Plan plan{.workers = {{.host = 0}, {.host = 1}}};
-  const PlanLayout layout{.lookahead = Lookaheads(2, {.of_news = {.from_guests = 20us}})};
+  const PlanLayout layout{.lookahead = Lookaheads(2, std::vector(2, Lookahead{.from_guests = 20us}))};
   const auto first_memory = Exchange::create(plan, 0, {}, CoreScheduler::Sharing::kByTheHost);
   const auto second_memory = Exchange::create(plan, 1, {}, CoreScheduler::Sharing::kByTheHost);
   Exchange first(plan, 0, first_memory);

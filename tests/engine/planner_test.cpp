@@ -128,42 +128,6 @@ TEST(Planner, AutoPrefersHostsThatDidAShortJobSooner) {
   EXPECT_EQ(hosts_used(Planner(sketch.scenario).plan(request)), (std::set<uint32_t>{3, 8, 13, 18}));
 }
 
-TEST(Planner, GivesEachMetroALongTurnOnAHostWithFewCores) {
-  const Sketch sketch = ring_of_metros(8);
-  const Planner planner(sketch.scenario);
-  for (const uint32_t cores : {1, 2, 4}) {
-    const Plan plan = planner.plan(hosts(1, cores));
-    EXPECT_EQ(plan.workers.size(), 8) << cores;
-    EXPECT_GE(plan.lookahead_between_workers, 5ms) << cores;
-  }
-}
-
-TEST(Planner, LeavesTheRelayACoreUnlessManyWorkersCanTakeTurns) {
-  const auto workers_on_a_host = [](uint32_t metros_a_host) {
-    PlanRequest request = distant_hosts(4);
-    request.placement = Placement::kSpread;
-    return Planner(ring_of_metros(4 * metros_a_host).scenario).plan(request).workers.size() / 4;
-  };
-  EXPECT_EQ(workers_on_a_host(1), 3);
-  EXPECT_EQ(workers_on_a_host(2), 10);
-  EXPECT_EQ(workers_on_a_host(3), 15);
-}
-
-TEST(Planner, AutoGivesTheMetrosThatAreLeftOverToTheQuickestHosts) {
-  const Sketch sketch = ring_of_metros(22);
-  PlanRequest request = distant_hosts(10);
-  for (uint32_t host = 0; host < request.hosts.size(); ++host) {
-    request.hosts[host].core_time = host % 5 == 3 ? 24ms : 28ms + host * 500us;
-  }
-  std::map<uint32_t, size_t> guests;
-  for (const WorkerSummary& worker : Planner(sketch.scenario).plan(request).workers) {
-    guests[worker.host] += worker.guests.size();
-  }
-  for (uint32_t host = 0; host < request.hosts.size(); ++host) {
-    EXPECT_EQ(guests[host], host % 5 == 3 ? 450 : 300) << host;
-  }
-}
-
 TEST(Planner, AutoFindsTheCountThatFitsAmongManyHosts) {
   const Sketch sketch = ring_of_metros(77);
   EXPECT_EQ(hosts_used(Planner(sketch.scenario).plan(distant_hosts(200))).size(), 77);
@@ -203,100 +167,8 @@ TEST(Planner, KeepsLargeGuestsOnEnoughHosts) {
     host.memory_bytes = 16'000'000'000;
   }
   EXPECT_EQ(hosts_used(planner.plan(request)).size(), 1);
-  request.guest_bulk.assign(sketch.scenario.guests.size(), {.memory_bytes = 50'000'000});
+  request.guests_bytes = 60'000'000'000;
   EXPECT_GE(hosts_used(planner.plan(request)).size(), 4);
-}
-
-constexpr uint64_t kGigabyte = 1'000'000'000;
-
-std::map<GuestId, uint32_t> hosts_by_guest(const Plan& plan) {
-  std::map<GuestId, uint32_t> found;
-  for (const WorkerSummary& worker : plan.workers) {
-    std::ranges::for_each(worker.guests, [&](GuestId guest) { found[guest] = worker.host; });
-  }
-  return found;
-}
-
-// Each guest's packs are on its host under `plan`, and on the one half way round the list.
-void store_guests(PlanRequest& request, const Plan& plan, uint64_t bytes) {
-  request.guest_bulk.clear();
-  for (const auto& [guest, host] : hosts_by_guest(plan)) {
-    const uint32_t partner = (host + request.hosts.size() / 2) % request.hosts.size();
-    request.guest_bulk.push_back({bytes / 2, 3 * bytes, bytes, bytes, {{host, bytes}, {partner, bytes}}, host});
-  }
-  for (HostOffer& host : request.hosts) {
-    host.memory_bytes = 15 * kGigabyte;
-    host.disk_bytes = 24 * kGigabyte;
-  }
-}
-
-TEST(Planner, LeavesLargeGuestsWhereTheirPacksAreAfterALoss) {
-  const Sketch sketch = ring_of_metros(8);
-  const Planner planner(sketch.scenario);
-  for (const Placement placement : {Placement::kSpread, Placement::kAuto}) {
-    PlanRequest request = distant_hosts(40);
-    request.placement = placement;
-    request.guest_load.assign(sketch.scenario.guests.size(), placement == Placement::kSpread ? 0.3 : 0.02);
-    const Plan first = planner.plan(request);
-    store_guests(request, first, placement == Placement::kSpread ? 90'000'000 : 20'000'000);
-    const uint32_t lost = first.workers[5].host;
-    request.hosts[lost].cores = 0;
-    const Plan second = planner.plan(request);
-    const auto before = hosts_by_guest(first);
-    for (const auto& [guest, host] : hosts_by_guest(second)) {
-      ASSERT_EQ(host, before.at(guest) == lost ? (lost + 20) % 40 : before.at(guest));
-    }
-    EXPECT_GE(second.lookahead_between_hosts, first.lookahead_between_hosts / 2);
-  }
-}
-
-TEST(Planner, GivesAHostThatHasComeBackOnlyWhatAnotherHadTooMuchOf) {
-  const Sketch sketch = ring_of_metros(4);
-  const Planner planner(sketch.scenario);
-  PlanRequest request = hosts(20, 4);
-  request.guest_load.assign(sketch.scenario.guests.size(), 0.3);
-  store_guests(request, planner.plan(request), 90'000'000);
-  request.hosts[3].cores = 0;
-  const Plan without = planner.plan(request);
-  store_guests(request, without, 90'000'000);
-  request.hosts[3].cores = 4;
-  const auto before = hosts_by_guest(without);
-  const Plan with = planner.plan(request);
-  EXPECT_EQ(hosts_used(with).size(), 20);
-  EXPECT_EQ(
-      std::ranges::count_if(hosts_by_guest(with), [&](auto seat) { return seat.second != before.at(seat.first); }), 30);
-}
-
-TEST(Planner, LeavesAFullHostAtAnyPriceOnlyAfterAFault) {
-  const Sketch sketch = ring_of_metros(4);
-  const Planner planner(sketch.scenario);
-  PlanRequest request = distant_hosts(4);
-  for (HostOffer& host : request.hosts) {
-    host.disk_bytes = 20 * kGigabyte;
-  }
-  request.guest_bulk.assign(sketch.scenario.guests.size(), {.disk_bytes = 30'000'000});
-  request.host_round_trip = 50ms;
-  request.is_move = true;
-  EXPECT_GT(hosts_used(planner.plan(request)).size(), 1);
-  request.host_round_trip = 100s;
-  EXPECT_EQ(hosts_used(planner.plan(request)).size(), 1);
-  request.is_move = false;
-  EXPECT_GT(hosts_used(planner.plan(request)).size(), 1);
-}
-
-TEST(Planner, EvensOutBytesWhereEvenLoadsWouldFillADisk) {
-  const Sketch sketch = metro(16, 1);
-  PlanRequest request = hosts(4, 4);
-  for (HostOffer& host : request.hosts) {
-    host.disk_bytes = 20 * kGigabyte;
-  }
-  // The first quarter of the guests have all the bytes.
-  request.guest_bulk.resize(sketch.scenario.guests.size());
-  std::fill_n(request.guest_bulk.begin(), 32, Bulk{.disk_bytes = kGigabyte});
-  std::map<uint32_t, uint64_t> bytes;
-  for (const auto& [guest, host] : hosts_by_guest(Planner(sketch.scenario).plan(request))) {
-    EXPECT_LE(bytes[host] += request.guest_bulk[guest].disk_bytes, 10 * kGigabyte);
-  }
 }
 
 TEST(Planner, GivesTheBusiestMetroTheFastestHost) {

@@ -149,7 +149,7 @@ std::optional<RestorePoint> TestCluster::checkpoint(Instant earliest, const std:
   const std::vector<CheckpointWritten> written = await<CheckpointWritten>();
   RestorePoint point{at, folder, static_cast<uint32_t>(worker_count_), restored_.packs};
   for (const CheckpointWritten& share : written) {
-    for (const auto& [piece, length, checksum] : share.pieces) {
+    for (const std::string& piece : share.pieces) {
       point.packs.push_back(folder / piece);
     }
   }

@@ -2,7 +2,6 @@
 #include <unistd.h>
 
 #include "bare_machine.h"
-#include "guest/machine/user_memory.h"
 
 namespace simclock::machine {
 namespace {
@@ -56,58 +55,6 @@ TEST_F(HostProcessesTest, AGuestThatKeepsForkingMovesOutOfTheWorker) {
   EXPECT_NE(visit(parent, own_pid), getpid());
   EXPECT_EQ(visit(parent, increment_byte, reinterpret_cast<uint64_t>(byte)), 6);
   EXPECT_FALSE(is_mapped(reinterpret_cast<uint64_t>(byte)));
-}
-
-class SharedLowAddressesTest : public BareMachine {
- protected:
-  static constexpr uint64_t kVariable = 0x400000;
-
-  void SetUp() override {
-    BareMachine::SetUp();
-    for (Machine* machine : machines_ = {machine_, &Machine::create(kSlot + 1, {})}) {
-      const Machine::Scope scope(*machine);
-      AddressSpace& space = **new std::shared_ptr<AddressSpace>(*machine->new_address_space({.fixed_address = true}));
-      ASSERT_TRUE(space.map({kVariable, kPageSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED}));
-      spaces_[machine == machine_ ? 0 : 1] = &space;
-    }
-  }
-  void TearDown() override {
-    std::ranges::for_each(machines_, [](Machine* each) { Machine::destroy(*each); });
-  }
-
-  uint64_t visit_guest(size_t guest, uint64_t (*work)(uint64_t)) {
-    machine_ = machines_[guest];
-    return visit(*spaces_[guest], work, kVariable);
-  }
-  static uint64_t increment_by_copies(uint64_t address) {
-    const UserPtr<uint8_t> byte{address};
-    return byte.write(*byte.read() + 1) ? *byte.read() : 0;
-  }
-  static uint64_t increment_in_place(uint64_t address) {
-    Machine::current().space_with_turn()->put_in_place();
-    return increment_byte(address);
-  }
-
-  std::vector<Machine*> machines_;
-  std::array<AddressSpace*, 2> spaces_{};
-};
-
-TEST_F(SharedLowAddressesTest, EachGuestStaysInTheWorkerWithMemoryOfItsOwn) {
-  for (uint64_t count = 0; count < 20; count += 2) {
-    for (const size_t guest : {0, 1}) {
-      EXPECT_EQ(visit_guest(guest, increment_by_copies), count + 1);
-      EXPECT_EQ(visit_guest(guest, increment_in_place), count + 2);
-      EXPECT_EQ(visit_guest(guest, own_pid), getpid());
-    }
-  }
-}
-
-TEST_F(SharedLowAddressesTest, AGuestThatKeepsNeedingThemMovesOutOfTheWorker) {
-  for (uint64_t count = 1; count < 5000; ++count) {
-    ASSERT_EQ(visit_guest(0, increment_in_place), count % 256);
-    ASSERT_EQ(visit_guest(1, increment_in_place), count % 256);
-  }
-  EXPECT_NE(visit_guest(0, own_pid), getpid());
 }
 
 // These run a whole worker in a child of the test. Their name puts them first, before this process becomes one.

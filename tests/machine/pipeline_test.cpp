@@ -59,13 +59,13 @@ TEST(BlockPrice, AChainCostsMoreThanTheSameInstructionsApart) {
 
 TEST(Pipeline, ALoadCostsMoreTheWiderItsDataIsSpread) {
   EXPECT_NEAR(cycles_of_loads(kChainedLoad, anywhere_in(16 << 10)), 4, 0.5);
-  EXPECT_NEAR(cycles_of_loads(kChainedLoad, anywhere_in(1 << 20)), 24, 2);
+  EXPECT_NEAR(cycles_of_loads(kChainedLoad, anywhere_in(1 << 20)), 14, 2);
   EXPECT_NEAR(cycles_of_loads(kChainedLoad, anywhere_in(12 << 20)), 50, 10);
   EXPECT_NEAR(cycles_of_loads(kChainedLoad, anywhere_in(1 << 30)), 600, 30);
 }
 
-TEST(Pipeline, ADozenMissesOverlapUnlessEachWaitsForTheLast) {
-  EXPECT_NEAR(cycles_of_loads(kFreeLoad, anywhere_in(1 << 30)), 50, 5);
+TEST(Pipeline, MissesOverlapUnlessEachWaitsForTheLast) {
+  EXPECT_LT(cycles_of_loads(kFreeLoad, anywhere_in(1 << 30)), 30);
 }
 
 TEST(Pipeline, AnEvenStrideIsPrefetched) {
@@ -80,7 +80,6 @@ TEST(Pipeline, OnlyABranchWithNoPatternIsMispredicted) {
     });
   };
   EXPECT_LT(cycles_of_branches([](uint64_t number) { return number % 5 < 2; }), 1);
-  EXPECT_LT(cycles_of_branches([](uint64_t number) { return number % 40 == 0 || number % 40 == 19; }), 0.7);
   EXPECT_GT(cycles_of_branches([](uint64_t number) { return mix64(number) % 2 == 0; }), 5);
 }
 

@@ -271,24 +271,5 @@ TEST(Partitions, SeparateOnlyDifferentSidesWhileInForce) {
   EXPECT_FALSE(partitions.separate(1, 0, at_ns(30)));
 }
 
-TEST(Partitions, AreFoundHoweverTheyOverlapAndAreListed) {
-  scenario::Scenario scenario{.guests = std::vector<scenario::Guest>(3)};
-  Random random(1, "partitions");
-  for (int count = 0; count < 40; ++count) {
-    const Instant from = at_ns(static_cast<int64_t>(random.below(300)));
-    const auto other = static_cast<GuestId>(1 + random.below(2));
-    scenario.network.partitions.push_back(
-        {from, from + Duration(random.below(count % 10 == 0 ? 60 : 6)), {{0}, {other}}});
-  }
-  const events::Picks picks(scenario, {});
-  const Partitions partitions(scenario, picks);
-  for (Instant sent = kStart; sent < at_ns(400); sent += 1ns) {
-    const auto cuts_off_guest_1 = [&](const scenario::Partition& each) {
-      return each.from <= sent && sent < each.until && each.sides[1][0] == 1;
-    };
-    EXPECT_EQ(partitions.separate(0, 1, sent), std::ranges::any_of(scenario.network.partitions, cuts_off_guest_1));
-  }
-}
-
 }  // namespace
 }  // namespace simclock::network

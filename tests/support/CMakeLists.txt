@@ -1,4 +1,3 @@
 add_executable(run-guests pointer_scan.cpp run_guests.cpp testbed.cpp)
 target_link_libraries(run-guests PRIVATE simclock_kernel)
-simclock_optimise_whole(run-guests)
 set_target_properties(run-guests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)

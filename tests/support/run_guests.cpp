@@ -184,9 +184,9 @@ class Runner {
 
 std::vector<Variation> variations_of(const RunState& plain) {
   const int64_t length = to_ns(plain.last_settled);
-  return {{.name = "random cuts, and displaced", .cut_seed = 1, .host = {.displace_always = true}},
+  return {{.name = "random cuts", .cut_seed = 1},
           {.name = "isolate, and short of room", .cut_seed = 2, .isolate = true, .host = {.forget_translations = true}},
-          {.name = "no rewriting, and displaced", .rewrite_calls = false, .host = {.displace_always = true}},
+          {.name = "no rewriting", .rewrite_calls = false},
           {.name = "with no nursery, and stepped", .host = {.use_nursery = false, .step_first_grants = true}},
           {.name = "counted", .count_all = true},
           {.name = "restored", .restores_ns = {length / 4, length / 2, length * 7 / 8}}};
@@ -231,7 +231,6 @@ void add_options(CLI::App& app, Request& request) {
   app.add_flag("!--no-rewrite", request.variation.rewrite_calls);
   app.add_flag("!--no-cpuid-faulting", request.variation.host.use_cpuid_faulting, "Act as a host that lacks it");
   app.add_flag("--stepped", request.variation.host.step_first_grants, "Single-step the start of the first grants");
-  app.add_flag("--displaced", request.variation.host.displace_always, "Keep moving low memory out of its place");
   app.add_flag("--counted", request.variation.count_all, "Run all code from translations that count instructions");
   app.add_option("--restore-at-ns", request.variation.restores_ns, "Save there, and go on in a new process");
 }

@@ -48,10 +48,7 @@ auto while_reassuring(Channel& channel, Duration patience, const fs::path& folde
 }
 
 // Returns why the connection ended.
-std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined) {
-  std::stop_source hanging_up;
-  joined.hung_up = hanging_up.get_token();
-  const auto session = std::make_shared<const Session>(std::move(joined));
+std::string follow_orders(HostedRun& run, const fs::path& folder, const std::shared_ptr<const Session>& session) {
   // Orders wait for the disk, and the coordinator must hear from a host whose disk is only slow.
   const std::jthread pulse([&](const std::stop_token& stop) {
     StallWatch watch(folder);
@@ -73,8 +70,6 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined
     cause = error.what();
     session->link->close();
   }
-  // An order may wait for ever for a disk that has hung, and the workers must not wait with it.
-  hanging_up.request_stop();
   orders.drain();
   run.leave(*session);
   return cause;
@@ -195,7 +190,7 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   break_when_cut_off(channel->descriptor(), kTimeoutsToKeepWorking * session.address_book.host_timeout);
   session.link = std::make_shared<Duplex>(std::move(channel));
   log_(fmt::format("joined run {} as {}", id, host_name(join.host)));
-  const std::string cause = follow_orders(*run, folder, std::move(session));
+  const std::string cause = follow_orders(*run, folder, std::make_shared<const Session>(std::move(session)));
   log_(fmt::format("left run {}: {}", id, cause));
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <stop_token>
 
 #include "cluster/protocol/messages.h"
 #include "cluster/store/setup.h"
@@ -17,7 +16,6 @@ struct Session {
   HostId host = 0;
   AddressBook address_book;
   std::shared_ptr<const Setup> setup;
-  std::stop_token hung_up;
 
   void tell(Epoch epoch, decltype(Notice::body) body) const {
     link->send(as_view(to_wire(Notice{epoch, std::move(body)})));

@@ -61,33 +61,14 @@ Obtained Copier::obtain_all(const Obtain& request, const std::stop_token& stop) 
     for (const Wanted& wanted : request.files) {
       store_.reread(wanted.file, stop);
     }
-    // After the answer, since it takes longer than the reading and the end of a run waits for that.
-    lane_.post([this, files = request.files](const std::stop_token&) {
-      std::ranges::for_each(files, [this](const Wanted& wanted) { store_.drop_from_cache(wanted.file); });
-    });
     return Obtained{request.id};
   }
-  if (request.purpose == Obtain::Purpose::kShed) {
-    for (size_t item = 0; item < request.files.size() && !stop.stop_requested(); ++item) {
-      store_.shed(request.files[item].file.name);
-    }
-    return Obtained{request.id};
-  }
-  std::vector<uint8_t> fetched(request.files.size());
   try {
     in_parallel(request.files.size(), remotes_.size(), [&](size_t item, size_t thread) {
-      fetched[item] = obtain_one(request.files[item], request.purpose, remotes_[thread], stop) ? 1 : 0;
+      obtain_one(request.files[item], request.purpose, remotes_[thread], stop);
     });
   } catch (const Missing& missing) {
     return Obtained{request.id, missing.what()};
-  } catch (const std::system_error&) {
-    // The host will be left out, and can come back only if its disk has room for a vote.
-    for (size_t item = 0; item < fetched.size(); ++item) {
-      if (const std::string& name = request.files[item].file.name; fetched[item] != 0 && engine::pack_at(name)) {
-        store_.shed(name);
-      }
-    }
-    throw;
   }
   if (request.purpose != Obtain::Purpose::kRestore) {
     std::vector<std::string> names;
@@ -99,11 +80,11 @@ Obtained Copier::obtain_all(const Obtain& request, const std::stop_token& stop) 
   return Obtained{request.id};
 }
 
-bool Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFiles& remote,
+void Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFiles& remote,
                         const std::stop_token& stop) {
   const StoredFile& file = wanted.file;
   if (!stop.stop_requested() && store_.holds(file)) {
-    return false;
+    return;
   }
   std::optional<Unreachable> unreachable;
   for (const HostId source : wanted.sources) {
@@ -117,7 +98,7 @@ bool Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFil
             };
             return remote.read(source, {file.name, offset, file.length - offset}, take, stop);
           })) {
-        return true;
+        return;
       }
     } catch (const NetworkError& error) {
       // Sources behind cuts that the coordinator knows of come last, and naming one would teach it nothing.
@@ -132,16 +113,11 @@ bool Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFil
   throw Missing(file.name);
 }
 
-void Copier::seal_checkpoint(Checkpointed answer, std::vector<StoredFile> pieces) {
-  answer.pieces = std::move(pieces);
-  post([this, answer = std::move(answer)](const std::stop_token&) {
-    std::vector<std::string> names(answer.pieces.size());
-    in_parallel(names.size(), remotes_.size(), [&](size_t item, size_t) {
-      names[item] = answer.pieces[item].name;
-      if (!store_.holds(answer.pieces[item])) {
-        throw std::runtime_error(names[item] + " was damaged as it was written");
-      }
-    });
+void Copier::seal_checkpoint(Checkpointed answer, std::vector<std::string> names) {
+  post([this, answer = std::move(answer), names = std::move(names)](const std::stop_token&) mutable {
+    answer.pieces.resize(names.size());
+    in_parallel(names.size(), remotes_.size(),
+                [&](size_t item, size_t) { answer.pieces[item] = store_.admit(names[item]); });
     try {
       store_.finish_checkpoint({assignment_.epoch, answer.at});
       store_.sync(names);

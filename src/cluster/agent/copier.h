@@ -14,14 +14,13 @@ class Copier {
   Copier(Assignment assignment, FileStore& store, size_t threads);
 
   void obtain(Obtain request);
-  // Checks that the disk has the pieces as this host's workers wrote them, syncs them, and adds them to the answer.
-  void seal_checkpoint(Checkpointed answer, std::vector<StoredFile> pieces);
+  // Takes the checksums of pieces that this host's workers wrote, syncs them, and adds them to the answer.
+  void seal_checkpoint(Checkpointed answer, std::vector<std::string> names);
 
  private:
   void post(std::function<decltype(Notice::body)(const std::stop_token&)> job);
   Obtained obtain_all(const Obtain& request, const std::stop_token& stop);
-  // Returns whether it had to fetch the file.
-  bool obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFiles& remote, const std::stop_token& stop);
+  void obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFiles& remote, const std::stop_token& stop);
 
   Assignment assignment_;
   FileStore& store_;

@@ -11,19 +11,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Workers keep in step, so all of them wait for as long as copying takes the core of any. It had better take many,
-// briefly.
-size_t bulk_threads() { return std::clamp<size_t>(allowed_cpus().size() / 2, 4, 16); }
+constexpr size_t kBulkThreads = 4;
 
 // Guests are held to these from the start, and their copies can be made early. 0 is for a file that no host can read.
 void add_programs(const Setup& setup, Fingerprints& files) {
-  for (const auto& [file, fingerprint] : setup.fingerprints) {
-    // Guests follow links themselves, so a worker knows a file only by its true path.
-    std::error_code gone;
-    if (const fs::path true_path = fs::canonical(file, gone); fingerprint != 0 && !gone) {
-      files.emplace(true_path, fingerprint);
-    }
-  }
+  std::ranges::copy_if(setup.fingerprints, std::inserter(files, files.end()),
+                       [](const auto& file) { return file.second != 0; });
 }
 
 }  // namespace
@@ -32,7 +25,7 @@ HostedRun::Work::Work(const Assignment& assignment, FileStore& store)
     : assignment(assignment),
       peers(assignment),
       log_copier(assignment, store, 1),
-      bulk_copier(assignment, store, bulk_threads()),
+      bulk_copier(assignment, store, kBulkThreads),
       rereader(assignment, store, 1) {}
 
 Copier& HostedRun::Work::copier_for(Obtain::Purpose purpose) {
@@ -196,7 +189,7 @@ void HostedRun::rehearse(Work& work, const Rehearse& order) {
   const uint64_t stored =
       std::transform_reduce(inventory.begin(), inventory.end(), uint64_t{0}, std::plus{},
                             [](const auto& file) { return file.first.starts_with(kLogsFolder) ? 0 : file.second; });
-  if (!has_room_for_twice(work.runner ? work.runner->memory_bytes() : 0, stored, store_.folder() / kScratchFolder)) {
+  if (!has_room_for_twice(work.runner ? work.runner->memory_bytes() : 0, stored, store_.folder())) {
     return assignment.tell(Trouble{Trouble::Kind::kHost, "it has no room to rehearse"});
   }
   rehearsal_ = std::make_unique<Work>(assignment, store_);

@@ -61,7 +61,7 @@ void LogWriter::write_until(const std::stop_token& stop) {
   const auto log = FileDescriptor::open(path, O_WRONLY | O_CREAT | O_EXCL);
   store_.sync({name_});
   std::optional<FileStamp> as_left = stamp_of(path);
-  StreamHash checksum;
+  Checksum checksum;
   for (auto batch = await_batch(stop); !batch.empty(); batch = await_batch(stop)) {
     // Writing to a file that has been removed would succeed.
     if (!as_left || stamp_of(path) != as_left) {

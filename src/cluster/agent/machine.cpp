@@ -4,7 +4,6 @@
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -42,16 +41,6 @@ void apply_control_groups(Capacity& capacity) {
       capacity.cores = std::clamp<uint64_t>(quota / period, 1, capacity.cores);
     }
   }
-}
-
-uint64_t disk_used_by(const fs::path& folder) {
-  uint64_t bytes = 0;
-  std::error_code error;
-  for (fs::recursive_directory_iterator entry(folder, error); !error && entry != end(entry); entry.increment(error)) {
-    struct stat status {};
-    bytes += lstat(entry->path().c_str(), &status) == 0 ? status.st_blocks * S_BLKSIZE : 0;
-  }
-  return bytes;
 }
 
 // The first page holds the linker's hash of the whole program, and reading all 60 MB would double a small run's time.
@@ -92,15 +81,15 @@ Capacity measure_capacity(const fs::path& data_folder) {
   return capacity;
 }
 
-bool has_room_for_twice(uint64_t held_bytes, uint64_t stored_bytes, const std::filesystem::path& scratch) {
+bool has_room_for_twice(uint64_t held_bytes, uint64_t stored_bytes, const std::filesystem::path& data_folder) {
   // It takes on a lost host's guests too, and so may other agents on the machine.
   constexpr uint64_t kMargin = 3;
-  const Capacity free = measure_capacity(scratch.parent_path());
+  const Capacity free = measure_capacity(data_folder);
   // Guests' own processes are not in `held_bytes`, but their pages are anonymous or shared.
   const uint64_t in_use =
       (number_in("/proc/meminfo", "AnonPages:").value_or(0) + number_in("/proc/meminfo", "Shmem:").value_or(0)) * 1024;
   return free.memory_bytes > std::max(kMargin * held_bytes, in_use) &&
-         free.disk_bytes > 2 * disk_used_by(scratch) + stored_bytes + 2 * kDiskReserve;
+         free.disk_bytes > kMargin * stored_bytes + 2 * kDiskReserve;
 }
 
 std::optional<std::string> find_memory_shortage(uint64_t held_bytes) {

@@ -21,9 +21,8 @@ Capacity measure_capacity(const std::filesystem::path& data_folder);
 // is no reason.
 std::optional<std::string> find_memory_shortage(uint64_t held_bytes);
 
-// Whether a second set of workers is sure to fit beside one that holds this much memory and has its guests' files in
-// `scratch`, if it fetches as much again as is stored here.
-bool has_room_for_twice(uint64_t held_bytes, uint64_t stored_bytes, const std::filesystem::path& scratch);
+// Whether a second set of workers is sure to fit beside one that holds this much memory and has this much stored.
+bool has_room_for_twice(uint64_t held_bytes, uint64_t stored_bytes, const std::filesystem::path& data_folder);
 
 // Why no guest could run here, if so.
 std::optional<std::string> find_defect();

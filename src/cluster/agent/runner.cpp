@@ -261,21 +261,16 @@ void Runner::on_event(engine::Holding event) {
 }
 
 void Runner::on_event(const engine::CheckpointWritten& event) {
-  for (const auto& [name, length, checksum] : event.pieces) {
-    const fs::path folder = CheckpointId{assignment_.epoch, event.at}.folder();
-    pieces_.push_back({folder / fs::path(name).filename(), length, checksum});
+  for (const std::string& piece : event.pieces) {
+    pieces_.push_back(fs::path(CheckpointId{assignment_.epoch, event.at}.folder()) / fs::path(piece).filename());
   }
-  standstill_ = std::max(standstill_, event.standstill);
+  writing_since_ = std::min(writing_since_, event.began);
   checkpoint_fits_ &= event.fits;
   packs_.insert(event.packs.begin(), event.packs.end());
-  image_bytes_.insert(event.image_bytes.begin(), event.image_bytes.end());
   if (++checkpointed_ % workers_ == 0) {
-    const Duration cost = std::exchange(standstill_, {});
-    std::vector<StoredFile> pieces = std::exchange(pieces_, {});
-    Checkpointed answer{.at = event.at,
-                        .cost = cost,
-                        .packs = std::exchange(packs_, {}),
-                        .image_bytes = std::exchange(image_bytes_, {})};
+    const Duration cost = WallClock::now() - std::exchange(writing_since_, WallTime::max());
+    std::vector<std::string> pieces = std::exchange(pieces_, {});
+    Checkpointed answer{.at = event.at, .cost = cost, .packs = std::exchange(packs_, {})};
     if (std::exchange(checkpoint_fits_, true)) {
       copier_.seal_checkpoint(std::move(answer), std::move(pieces));
     } else {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <optional>
 #include <thread>
 
@@ -55,10 +54,9 @@ class Runner {
   const CoreClaim* cores_ = nullptr;
   std::optional<uint64_t> round_;  // While the workers hold.
   std::vector<Instant> holding_;
-  std::vector<StoredFile> pieces_;
+  std::vector<std::string> pieces_;
   engine::PacksByGuest packs_;
-  engine::BytesByGuest image_bytes_;
-  Duration standstill_{};
+  WallTime writing_since_ = WallTime::max();
   bool checkpoint_fits_ = true;
   size_t checkpointed_ = 0;
   size_t finished_ = 0;
@@ -69,8 +67,6 @@ class Runner {
 
   Mailbox mailbox_;
   std::jthread thread_;
-  std::stop_callback<std::function<void()>> on_hang_up_{assignment_.session->hung_up,
-                                                        [this] { thread_.request_stop(); }};
 };
 
 }  // namespace simclock::cluster

@@ -20,7 +20,7 @@ constexpr Duration kTimeToAwaitOtherRun = 45s;
 constexpr Duration kTimeToSend = 10min;
 
 // The coordinator sends them all before it listens, so a failure is kept until then.
-void receive_all(Channel& channel, const Setup& setup, const SentStore& store, const std::vector<ContentId>& ids,
+void receive_all(Channel& channel, const SentStore& store, const std::vector<ContentId>& ids,
                  const Patience& patience) {
   std::optional<std::string> failure;
   for (const ContentId& id : ids) {
@@ -33,8 +33,8 @@ void receive_all(Channel& channel, const Setup& setup, const SentStore& store, c
         });
       }
     } catch (const std::system_error& error) {
-      failure = fmt::format("it cannot keep its copy of {} ({}): {}", sources_of_sent_files(setup)[id],
-                            scenario::format_bytes(id.size), error.code().message());
+      failure = fmt::format("it cannot keep a file of the scenario, of {}: {}", scenario::format_bytes(id.size),
+                            error.what());
     }
     if (!is_read) {
       receive_file(
@@ -65,7 +65,7 @@ void take_in_sent_files(Channel& channel, const Setup& setup, const std::filesys
     for (std::vector<ContentId> lacking; !(lacking = store.lacking(wanted)).empty();) {
       reassurer.reset();
       say(channel, Joined{.lacking = lacking}, {kTimeToSend});
-      receive_all(channel, setup, store, lacking, {kTimeToSend});
+      receive_all(channel, store, lacking, {kTimeToSend});
       reassurer.emplace(channel, callers_patience);
     }
   }

@@ -6,25 +6,28 @@
 #include <numeric>
 #include <vector>
 
+#include "base/hash.h"
 #include "base/parallel.h"
 
 namespace simclock::cluster {
 namespace {
 
 constexpr size_t kMostCoresTimed = 4;
-constexpr size_t kLines = 1 << 19;
-constexpr int kVisits = 150'000;
+constexpr size_t kLines = 1 << 18;
+constexpr int kVisits = 100'000;
 constexpr Duration kGoodFor = 10s;
 
-// Guests wake cold, so what tells hosts apart is how soon a core gets a line that is not in its own caches.
 Duration time_one_core() {
-  constexpr uint64_t kSpreader = 0x9e3779b97f4a7c15;
   std::vector<std::array<uint64_t, 8>> lines(kLines);
   const WallTime began = WallClock::now();
   // Each visit decides the next, so none can be fetched ahead.
   volatile uint64_t trail = 1;
   for (int visit = 0; visit < kVisits; ++visit) {
-    trail = (trail + lines[(trail >> 20) % kLines][0]++ + visit) * kSpreader;
+    uint64_t mixed = trail;
+    for (uint64_t& word : lines[mixed % kLines]) {
+      mixed ^= word = mix64(word + mixed);
+    }
+    trail = mixed;
   }
   return WallClock::now() - began;
 }

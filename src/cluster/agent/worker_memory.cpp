@@ -16,7 +16,6 @@ namespace fs = std::filesystem;
 
 // A worker may have thousands of descriptors, so they are listed again only after a change by this share of its size.
 constexpr uint64_t kShareThatIsNews = 32;
-constexpr int kRestPerListing = 30;
 
 uint64_t resident_bytes(pid_t worker, const char* kind) {
   return number_in(fmt::format("/proc/{}/status", worker), kind).value_or(0) * 1024;
@@ -25,7 +24,6 @@ uint64_t resident_bytes(pid_t worker, const char* kind) {
 }  // namespace
 
 WorkerMemory::Listing WorkerMemory::list_memory_files(pid_t worker, uint64_t mapped_bytes) {
-  const WallTime began = WallClock::now();
   Listing listing{.mapped_bytes = mapped_bytes};
   std::error_code gone;
   for (fs::directory_iterator entry(fmt::format("/proc/{}/fd", worker), gone); entry != fs::directory_iterator();
@@ -36,7 +34,6 @@ WorkerMemory::Listing WorkerMemory::list_memory_files(pid_t worker, uint64_t map
       listing.file_bytes += status.st_blocks * S_BLKSIZE;
     }
   }
-  listing.rest_until = began + kRestPerListing * (WallClock::now() - began);
   return listing;
 }
 
@@ -48,7 +45,7 @@ uint64_t WorkerMemory::measure(std::span<const pid_t> workers) {
     const uint64_t mapped = resident_bytes(worker, "RssShmem:");
     Listing& listing = listings_[worker];
     const uint64_t change = std::max(mapped, listing.mapped_bytes) - std::min(mapped, listing.mapped_bytes);
-    if (change > (own + listing.file_bytes) / kShareThatIsNews && WallClock::now() >= listing.rest_until) {
+    if (change > (own + listing.file_bytes) / kShareThatIsNews) {
       listing = list_memory_files(worker, mapped);
     }
     bytes += own;

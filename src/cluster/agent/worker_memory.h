@@ -6,8 +6,6 @@
 #include <map>
 #include <span>
 
-#include "base/time.h"
-
 namespace simclock::cluster {
 
 // What workers hold in memory. Linux counts a shared page once for each mapping of it, and every guest maps the same
@@ -22,7 +20,6 @@ class WorkerMemory {
     uint64_t mapped_bytes = 0;  // As Linux counted them then.
     uint64_t file_bytes = 0;
     std::map<ino_t, uint64_t> files;
-    WallTime rest_until;
   };
 
   static Listing list_memory_files(pid_t worker, uint64_t mapped_bytes);

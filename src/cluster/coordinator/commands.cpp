@@ -2,7 +2,6 @@
 
 #include <fmt/chrono.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include "base/error.h"
 #include "base/parallel.h"
@@ -15,7 +14,6 @@
 #include "cluster/coordinator/study_sharing.h"
 #include "cluster/coordinator/warm_up.h"
 #include "cluster/protocol/lineage.h"
-#include "cluster/store/disk.h"
 #include "records/analysis/shadow_layout.h"
 #include "scenario/limits.h"
 #include "scenario/units.h"
@@ -25,36 +23,16 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Linux takes about half a second to forget each gigabyte that it has cached, so large files go side by side.
-void remove_folders(const std::vector<fs::path>& folders) {
-  constexpr uint64_t kLargeBytes = 1 << 20;
-  constexpr size_t kFilesAtOnce = 8;
-  std::vector<fs::path> large;
-  std::error_code ignored;
-  for (const fs::path& folder : folders) {
-    for (fs::recursive_directory_iterator entry(folder, ignored); entry != end(entry); entry.increment(ignored)) {
-      if (stamp_of(entry->path()).value_or(FileStamp{}).size >= kLargeBytes) {
-        large.push_back(entry->path());
-      }
-    }
-  }
-  compute_in_parallel(large.size(), kFilesAtOnce, [&](size_t item) { unlink(large[item].c_str()); });
-  for (const fs::path& folder : folders) {
-    fs::remove_all(folder, ignored);
-  }
-}
-
 // Local agents are killed rather than waited for, so what they would have removed is removed here.
 void tidy_local_hosts(const ResultsFolder& folder, const Summary& summary) {
-  std::vector<fs::path> folders;
+  std::error_code ignored;
   for (HostId host = 0; summary.cluster_file.empty() && host < summary.hosts; ++host) {
     const fs::path run = run_folder(LocalAgents::data_folder(folder.path(), host), summary.run);
-    folders.push_back(run / kScratchFolder);
+    fs::remove_all(run / kScratchFolder, ignored);
     if (summary.ended) {
-      folders.push_back(run / kCheckpointsFolder);
+      fs::remove_all(run / kCheckpointsFolder, ignored);
     }
   }
-  remove_folders(folders);
 }
 
 Summary coordinate(const Invocation& invocation, ResultsFolder& folder, Site& site, const SetupFile& setup,

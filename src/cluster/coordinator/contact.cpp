@@ -22,23 +22,20 @@ static_assert(kLeastFreeDisk < kDiskReserve, "what a checkpoint leaves behind mu
 constexpr uint64_t kOwnDescriptors = 192;
 constexpr uint64_t kDescriptorsPerHost = 4;
 
-constexpr std::string_view kLacksAFile = "it has no";
-constexpr std::string_view kHasAnotherFile = "differs from the one that the run uses";
-
 std::optional<std::string> differing_file(const Facts& facts, const Setup& setup) {
   for (const auto& [file, expected] : setup.fingerprints) {
     const auto found = facts.fingerprints.find(file);
     if (found == facts.fingerprints.end() || found->second == expected) {
       continue;
     }
-    return found->second == 0 ? fmt::format("{} {}", kLacksAFile, file)
-                              : fmt::format("its {} {}", file, kHasAnotherFile);
+    return found->second == 0 ? fmt::format("it has no {}", file)
+                              : fmt::format("its {} differs from the one that the run uses", file);
   }
   for (const scenario::Guest& guest : setup.scenario.guests) {
     for (const scenario::Process& process : guest.processes) {
       if (const auto found = facts.fingerprints.find(process.program);
           found != facts.fingerprints.end() && found->second == 0) {
-        return fmt::format("{} {}, which {} runs", kLacksAFile, process.program, guest.name);
+        return fmt::format("it has no {}, which {} runs", process.program, guest.name);
       }
     }
   }
@@ -172,11 +169,6 @@ void enlist(Contact& contact, Join join, const SetupFile& setup, const std::stop
   if (contact.joined.refusal) {
     contact.reject(*contact.joined.refusal);
   }
-}
-
-bool is_unfit_by(std::string_view refusal, HostId host) {
-  const auto says = [&](std::string_view text) { return refusal.find(text) != std::string_view::npos; };
-  return (says(host_name(host) + " (") || says(host_name(host) + ": ")) && !says(kLacksAFile) && !says(kHasAnotherFile);
 }
 
 std::string list_problems(const AddressBook& address_book, const std::vector<Contact>& contacts) {

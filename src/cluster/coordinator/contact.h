@@ -52,10 +52,6 @@ std::optional<std::string> objection(const Facts& facts, const Setup& setup);
 // on failure.
 void enlist(Contact& contact, Join join, const SetupFile& setup, const std::stop_token& stop = {});
 
-// Whether a run's refusal blames the host, and another would do. Hosts whose programs differ are for the user to sort
-// out.
-bool is_unfit_by(std::string_view refusal, HostId host);
-
 // "host1 (rack1-b:7400): ..." for each host with a problem, one a line.
 std::string list_problems(const AddressBook& address_book, const std::vector<Contact>& contacts);
 

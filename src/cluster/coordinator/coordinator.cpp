@@ -146,9 +146,6 @@ void Coordinator::stop_if_there() {
 
 void Coordinator::watch_guests() {
   const auto stuck = leader_.driver() != nullptr ? reporter_.board().stuck_guest() : std::nullopt;
-  if (stuck && !stuck->creeps) {
-    leader_.on_worker_kept(stuck->lasting);
-  }
   if (!stuck || stuck->lasting <= setup_.setup.settings.stuck_timeout) {
     return;
   }
@@ -164,17 +161,13 @@ void Coordinator::watch_guests() {
 
 void Coordinator::watch_balance(WallTime now) {
   const EpochDriver* driver = leader_.driver();
-  // Agents that copy gigabytes take their workers' cores, and would pass for slow hosts.
-  if (driver != nullptr && (driver->is_writing_checkpoint(reporter_.board().clock().value_or(kNever)) ||
-                            (plan_source_.bulk().is_large() && (driver->checkpointing() || !driver->repaired())))) {
+  if (driver != nullptr && driver->writing_checkpoint()) {
     return balancer_.look_away(now);
   }
   if (driver == nullptr || now < next_review_) {
     return;
   }
   const auto sketch = [&](const Measurements& measured) {
-    plan_source_.note_loads(measured.guest_load);
-    balancer_.note_fill(plan_source_.fullest(driver->team().members, balancer_.workers()));
     return while_reporting([&] { return plan_source_.sketch(driver->team().members, measured); });
   };
   if (auto measured = balancer_.review(now, sketch)) {
@@ -209,7 +202,6 @@ void Coordinator::adopt(const Hosts& members, const engine::Plan& plan) {
   readers_.clear();
   reporter_.on_plan(members, plan);
   balancer_.begin_epoch(plan);
-  plan_source_.bulk().begin_epoch(plan);
 }
 
 void Coordinator::gather(const Gather& request) {
@@ -276,7 +268,7 @@ void Coordinator::on_notice(HostId host, const Notice& notice) {
   if (heartbeat != nullptr && notice.epoch == leader_.epoch() && leader_.driver() != nullptr) {
     reporter_.on_heartbeat(host, *heartbeat, leader_.stall_of(host) != nullptr);
     balancer_.update(host, *heartbeat, WallClock::now());
-    plan_source_.bulk().note_memory(host, heartbeat->usage.memory_bytes);
+    plan_source_.note_memory(host, heartbeat->usage.memory_bytes);
     if (const auto clock = reporter_.board().clock()) {
       leader_.on_progress(*clock);
     }

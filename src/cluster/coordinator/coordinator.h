@@ -48,8 +48,6 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
 
   void send(HostId host, const Order& order) override { links_[host].send(order); }
   void drop(HostId host, const std::string& cause, Duration rest) override;
-  [[nodiscard]] uint64_t disk_bytes(HostId host) const override { return plan_source_.disk_bytes(host); }
-  void note_checkpoint(BulkByGuest stored) override { plan_source_.bulk().note_checkpoint(std::move(stored)); }
   engine::Plan plan(const Hosts& members) override;
   void take_back_plan() override;
   void adopt(const Hosts& members, const engine::Plan& plan) override;

@@ -1,7 +1,6 @@
 #include "cluster/coordinator/load_meter.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace simclock::cluster {
 namespace {
@@ -31,7 +30,6 @@ void LoadMeter::begin_epoch(const engine::Plan& plan) {
   began_at_.clear();
   first_.clear();
   last_.clear();
-  left_out_.clear();
 }
 
 void LoadMeter::update(HostId host, const Heartbeat& heartbeat, WallTime now) {
@@ -40,10 +38,7 @@ void LoadMeter::update(HostId host, const Heartbeat& heartbeat, WallTime now) {
   if (workers.empty() || workers[0].clock == began_at_.try_emplace(host, workers[0].clock).first->second) {
     return;
   }
-  const Sample before = std::exchange(last_[host], {now, heartbeat});
-  if (const auto first = first_.find(host); left_out_.erase(host) > 0 && first != first_.end()) {
-    return first->second.skip(before, last_[host]);
-  }
+  last_[host] = {now, heartbeat};
   for (const GuestId guest : heartbeat.seen_running) {
     ++sightings_.at(guest);
   }
@@ -59,34 +54,13 @@ std::optional<LoadMeter::Reading> LoadMeter::take_reading() {
     }
     reading->measured.speed = speed_;
   }
-  first_ = last_;
-  std::ranges::fill(sightings_, 0);
+  start_reading();
   return reading;
 }
 
-void LoadMeter::Sample::skip(const Sample& from, const Sample& to) {
-  at += to.at - from.at;
-  for (const auto field : {&WorkerUsage::running, &WorkerUsage::queued, &WorkerUsage::absent}) {
-    heartbeat.usage.*field += to.heartbeat.usage.*field - from.heartbeat.usage.*field;
-  }
-  for (size_t index = 0; engine::WorkerProgress & worker : heartbeat.progress.workers) {
-    const engine::WorkerProgress& before = from.heartbeat.progress.workers.at(index);
-    const engine::WorkerProgress& after = to.heartbeat.progress.workers.at(index++);
-    worker.clock += after.clock - before.clock;
-    worker.waited += after.waited - before.waited;
-    worker.spun += after.spun - before.spun;
-  }
-}
-
-void LoadMeter::leave_out_now() {
-  for (const auto& [host, sample] : last_) {
-    left_out_.insert(host);
-  }
-}
-
-bool LoadMeter::has_watched_less_than(Duration span) const {
-  return std::ranges::any_of(first_,
-                             [&](const auto& first) { return last_.at(first.first).at - first.second.at < span; });
+void LoadMeter::start_reading() {
+  first_ = last_;
+  std::ranges::fill(sightings_, 0);
 }
 
 uint64_t LoadMeter::most_bytes() const {

@@ -29,9 +29,8 @@ class LoadMeter {
 
   // Of the time since the last call. Nothing unless every worker's clock has moved in it.
   std::optional<Reading> take_reading();
-  // The reading skips the time from each host's last heartbeat to its next.
-  void leave_out_now();
-  [[nodiscard]] bool has_watched_less_than(Duration span) const;
+  // Forgets what has been seen since the last.
+  void start_reading();
   // The memory of the fullest host's workers.
   [[nodiscard]] uint64_t most_bytes() const;
 
@@ -39,9 +38,6 @@ class LoadMeter {
   struct Sample {
     WallTime at;
     Heartbeat heartbeat;
-
-    // As if nothing had happened between the two.
-    void skip(const Sample& from, const Sample& to);
   };
 
   [[nodiscard]] bool has_every_clock_moved() const;
@@ -53,7 +49,6 @@ class LoadMeter {
   std::map<HostId, Instant> began_at_;
   std::map<HostId, Sample> first_;
   std::map<HostId, Sample> last_;
-  Hosts left_out_;
   std::vector<uint32_t> sightings_;  // By guest, since `first_`.
   std::map<HostId, double> speed_;   // A host that has no guests now keeps the speed that it last showed.
 };

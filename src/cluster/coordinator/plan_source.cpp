@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/compression.h"
 #include "base/error.h"
+#include "engine/plan/cost_model.h"
 #include "scenario/units.h"
 
 namespace simclock::cluster {
@@ -31,30 +31,6 @@ void leave_to_others(engine::HostOffer& offer, uint32_t taken) {
   }
 }
 
-// A host's guests' files must also leave an eighth of its disk free, or 2 GiB.
-void note_free_disk(engine::PlanRequest& request) {
-  std::vector<uint64_t> held(request.hosts.size());
-  for (const engine::Bulk& guest : request.guest_bulk) {
-    for (const auto& [host, bytes] : guest.stored_on) {
-      held.at(host) += bytes;
-    }
-  }
-  for (HostId host = 0; host < held.size(); ++host) {
-    if (const uint64_t disk = request.hosts[host].disk_bytes; disk > 0) {
-      const uint64_t taken = held[host] + std::min(disk / 8, uint64_t{2} << 30);
-      request.hosts[host].free_disk_bytes = disk - std::min(taken, disk - 1);
-    }
-  }
-}
-
-// Each member is taken to keep second copies in proportion to its disk.
-void leave_room_for_second_copies(uint64_t bytes, const Hosts& members, engine::PlanRequest& request) {
-  double all_disks = 1;
-  std::ranges::for_each(members, [&](HostId host) { all_disks += request.hosts[host].disk_bytes; });
-  const double share_left = members.size() > 1 ? std::max(1 - bytes / all_disks, 0.01) : 1;
-  std::ranges::for_each(members, [&](HostId host) { request.hosts[host].disk_bytes *= share_left; });
-}
-
 void check_memory(const scenario::Scenario& scenario, const std::map<uint32_t, uint64_t>& free_by_machine) {
   uint64_t free = 0;
   for (const auto& [machine, bytes] : free_by_machine) {
@@ -76,34 +52,38 @@ void PlanSource::note_host(HostId host, const Facts& facts) {
   const Capacity& capacity = facts.capacity;
   const uint32_t machine = machines_.try_emplace(capacity.machine, machines_.size()).first->second;
   memory_[machine] = std::max(memory_[machine], capacity.memory_bytes);
-  uint64_t disk_bytes = capacity.disk_bytes;
-  for (const auto& [name, length] : facts.inventory) {
-    disk_bytes += length;
-  }
+  disks_[host] = std::max(disks_[host], capacity.disk_bytes);
   offers_.resize(std::max<size_t>(offers_.size(), host + 1));
   offers_[host] = {.cores = capacity.cores,
                    .machine = machine,
                    .core_limit = settings_.core_limit,
                    .core_time = core_times_.try_emplace(machine, facts.core_time.value_or(0s)).first->second,
-                   .round_trip_to_next = facts.round_trip.value_or(0s),
-                   .disk_bytes = disk_bytes};
+                   .round_trip_to_next = facts.round_trip.value_or(0s)};
   if (facts.round_trip) {
     round_trips_.insert(std::ranges::upper_bound(round_trips_, *facts.round_trip), *facts.round_trip);
   }
 }
 
-void PlanSource::note_measurements(Measurements measured) {
-  measured_ = std::move(measured);
-  is_moving_ = true;
+void PlanSource::note_memory(HostId host, uint64_t bytes) {
+  held_[host] = bytes;
+  uint64_t total = 0;
+  for (const auto& [holder, held] : held_) {
+    total += held;
+  }
+  most_held_ = std::max(most_held_, total);
 }
 
-void PlanSource::note_loads(const std::vector<double>& guest_load) {
-  constexpr double kWeightOfTheLatest = 0.25;
-  if (recent_loads_.empty()) {
-    recent_loads_ = guest_load;
-  }
-  for (size_t guest = 0; guest < guest_load.size(); ++guest) {
-    recent_loads_[guest] = std::lerp(recent_loads_[guest], guest_load[guest], kWeightOfTheLatest);
+// Guests that have turned out large need room to grow. On disk they take their live files, two copies of a checkpoint,
+// and after a move those of the last one too.
+void PlanSource::make_room_for_large_guests(engine::PlanRequest& request) const {
+  constexpr uint64_t kRoomForAByte = 2;
+  constexpr uint64_t kDiskForAByteOfRoom = 4;
+  if (kRoomForAByte * most_held_ > scenario_.guests.size() * engine::cost::kAssumedGuestBytes) {
+    request.guests_bytes = kRoomForAByte * most_held_;
+    for (const auto& [host, disk] : disks_) {
+      uint64_t& room = request.hosts[host].memory_bytes;
+      room = std::min(room, disk / kDiskForAByteOfRoom + 1);
+    }
   }
 }
 
@@ -124,18 +104,11 @@ engine::PlanRequest PlanSource::request(const Hosts& members) const {
     }
   }
   check_memory(scenario_, usable_memory);
-  request.guest_bulk = bulk_.estimate();
-  note_free_disk(request);
-  leave_room_for_second_copies(bulk_.stored_bytes(), members, request);
-  request.is_move = is_moving_;
+  make_room_for_large_guests(request);
   if (!round_trips_.empty()) {
     request.host_round_trip = std::max(request.host_round_trip, round_trips_[round_trips_.size() / 2]);
   }
   apply(measured_, request);
-  // A plan for small guests is soon mended if it is wrong, and the assumed loads suit most phases of a run.
-  if (!is_moving_ && bulk_.is_large() && !recent_loads_.empty()) {
-    request.guest_load = recent_loads_;
-  }
   for (const auto& [host, cores] : taken_) {
     leave_to_others(request.hosts[host], cores);
   }
@@ -176,12 +149,12 @@ void PlanSource::take_back_plan() {
 }
 
 engine::Plan PlanSource::plan(const Hosts& members) {
+  held_.clear();
   if (booker_) {
     booked_before_ = booked_;
     book(members);
   }
   engine::Plan plan = planner_.get()->plan(request(members));
-  is_moving_ = false;
   plan.details = compress(plan.details);
   return plan;
 }
@@ -189,12 +162,7 @@ engine::Plan PlanSource::plan(const Hosts& members) {
 engine::Plan PlanSource::sketch(const Hosts& members, const Measurements& measured) const {
   engine::PlanRequest what_if = request(members);
   apply(measured, what_if);
-  what_if.is_move = true;
   return planner_.get()->sketch(what_if);
-}
-
-double PlanSource::fullest(const Hosts& members, const std::vector<engine::WorkerSummary>& workers) const {
-  return bulk_.has_checkpoint() ? planner_.get()->fullest(request(members), workers) : 0;
 }
 
 }  // namespace simclock::cluster

@@ -6,7 +6,6 @@
 
 #include "cluster/coordinator/balancer.h"
 #include "cluster/coordinator/booker.h"
-#include "cluster/coordinator/bulk_meter.h"
 #include "cluster/store/setup.h"
 #include "engine/planner.h"
 
@@ -17,7 +16,7 @@ class PlanSource {
  public:
   // `scenario` must outlive it.
   PlanSource(const scenario::Scenario& scenario, RunSettings settings)
-      : scenario_(scenario), settings_(std::move(settings)), bulk_(scenario.guests.size()) {}
+      : scenario_(scenario), settings_(std::move(settings)) {}
 
   // Starts to work out routes in the background. It must be called before a plan is asked for.
   void start_planner();
@@ -26,12 +25,9 @@ class PlanSource {
   void share_hosts(const AddressBook& address_book) { booker_.emplace(address_book); }
 
   void note_host(HostId host, const Facts& facts);
-  // The next plan is that of a move, as sketched.
-  void note_measurements(Measurements measured);
-  // Those of the last second or so.
-  void note_loads(const std::vector<double>& guest_load);
-  BulkMeter& bulk() { return bulk_; }
-  [[nodiscard]] uint64_t disk_bytes(HostId host) const { return offers_.at(host).disk_bytes; }
+  void note_measurements(Measurements measured) { measured_ = std::move(measured); }
+  // What a host's workers hold under the present plan.
+  void note_memory(HostId host, uint64_t bytes);
   // A small number that hosts on one machine share.
   [[nodiscard]] uint32_t machine_of(HostId host) const { return offers_.at(host).machine; }
 
@@ -41,24 +37,23 @@ class PlanSource {
   // Books the cores of the plan before the last again.
   void take_back_plan();
   [[nodiscard]] engine::Plan sketch(const Hosts& members, const Measurements& measured) const;
-  // The largest part of a host's memory or disk that these workers' guests need now; 0 before the first checkpoint.
-  [[nodiscard]] double fullest(const Hosts& members, const std::vector<engine::WorkerSummary>& workers) const;
 
  private:
   void book(const Hosts& members);
+  void make_room_for_large_guests(engine::PlanRequest& request) const;
 
   const scenario::Scenario& scenario_;
   RunSettings settings_;
-  BulkMeter bulk_;
   std::shared_future<std::shared_ptr<const engine::Planner>> planner_;
   std::vector<engine::HostOffer> offers_;
   std::map<uint64_t, uint32_t> machines_;
   std::map<uint32_t, uint64_t> memory_;      // The most that each machine has had free, since our own guests take some.
   std::map<uint32_t, Duration> core_times_;  // The first of each machine, for the same reason.
-  std::vector<Duration> round_trips_;        // In order.
+  std::map<HostId, uint64_t> disks_;         // Likewise the most.
+  std::map<HostId, uint64_t> held_;
+  uint64_t most_held_ = 0;             // By all workers together.
+  std::vector<Duration> round_trips_;  // In order.
   Measurements measured_;
-  std::vector<double> recent_loads_;
-  bool is_moving_ = false;
   std::optional<Booker> booker_;
   std::map<HostId, uint32_t> booked_;  // Cores that this run has.
   std::map<HostId, uint32_t> booked_before_;

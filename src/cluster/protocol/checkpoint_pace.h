@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "base/time.h"
@@ -17,18 +18,14 @@ class CheckpointPace {
   struct Cost {
     Duration standstill{};  // For which it kept the clock still.
     Duration copying{};     // From then until it counted.
-    uint64_t bytes = 0;     // The most that any host wrote, for each of its workers.
+    uint64_t bytes = 0;     // The most that any host wrote.
   };
 
-  // To check, send and sync packs, an agent takes its workers' cores for part of the time that copying lasts.
+  // Workers keep in step, so while an agent takes the core of one to check, send or sync packs, all of them wait. Not
+  // all of the time that copying takes is computing, but syncing before it took about as long again.
   void note_cost(const Cost& cost) {
     const Duration computing = cost.bytes * kCopyingForEachByte;
-    const Duration total = cost.standstill + std::min(cost.copying, computing);
-    const Duration usual_cost = std::min(total, std::exchange(last_cost_, total));
-    credit_ = std::min(credit_ + interval_ / kCostsInAnyInterval, kMostCredit) - total;
-    // A single dear one, such as the first of a large guest, says little about the next. It is paid for, up to a limit.
-    credit_ = std::max(credit_, -std::max(usual_cost, kLongestAfterOneDear / kCostsInAnyInterval));
-    interval_ = std::max(std::clamp(total * kCostsInACheapInterval, kShortest, kUsual), -credit_ * kCostsInAnyInterval);
+    cost_before_ = std::exchange(cost_, cost.standstill + std::min(2 * cost.copying, computing));
   }
 
   // Until an epoch's first. After a restore it is cheap, and spares a second fault from repeating the first one's work.
@@ -36,26 +33,30 @@ class CheckpointPace {
     return restored && chosen_ == 0s ? kShortest : interval();
   }
 
-  [[nodiscard]] Duration interval() const { return chosen_ > 0s ? chosen_ : interval_; }
+  [[nodiscard]] Duration interval() const {
+    if (chosen_ > 0s || !cost_) {
+      return chosen_ > 0s ? chosen_ : kUsual;
+    }
+    // A single dear one, such as the first of a large guest, says little about the next. It is paid for, up to a limit.
+    const Duration usual_cost = std::min(*cost_, cost_before_.value_or(0s));
+    return std::max({std::clamp(*cost_ * kCostsInACheapInterval, kShortest, kUsual), usual_cost * kCostsInAnyInterval,
+                     std::min(*cost_ * kCostsInAnyInterval, kLongestAfterOneDear)});
+  }
 
  private:
-  // With the time to notice a crash, to restore, and to copy the checkpoint that it spoils, one should cost under 8 s.
-  static constexpr Duration kUsual = 3500ms;
-  // Going back to time 0 restores nothing, and the first checkpoint is the dearest.
-  static constexpr Duration kFirst = 4500ms;
+  // With the time to notice a crash and to restore, one should cost under 8 s.
+  static constexpr Duration kUsual = 4s;
   // Recovering takes this long anyway.
   static constexpr Duration kShortest = 1s;
-  static constexpr Duration kLongestAfterOneDear = 24s;
-  static constexpr Duration kMostCredit = 500ms;
+  static constexpr Duration kLongestAfterOneDear = 25s;
   // A checksum, TLS and the page cache, at both ends.
   static constexpr Duration kCopyingForEachByte = 5ns;
   static constexpr int kCostsInACheapInterval = 100;
-  static constexpr int kCostsInAnyInterval = 15;
+  static constexpr int kCostsInAnyInterval = 20;
 
   Duration chosen_;
-  Duration interval_ = kFirst;
-  Duration last_cost_{};
-  Duration credit_{};  // By how much they have cost less than their share of the time so far.
+  std::optional<Duration> cost_;
+  std::optional<Duration> cost_before_;
 };
 
 }  // namespace simclock::cluster

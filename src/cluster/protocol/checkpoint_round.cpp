@@ -7,14 +7,8 @@
 
 namespace simclock::cluster {
 
-CheckpointRound::CheckpointRound(Team& team, Keepers& keepers, Watermark& watermark, uint64_t number, Instant previous,
-                                 Instant committed)
-    : team_(team),
-      keepers_(keepers),
-      watermark_(watermark),
-      standstill_(team, number),
-      previous_(previous),
-      committed_(committed) {}
+CheckpointRound::CheckpointRound(Team& team, Watermark& watermark, uint64_t number, Instant previous, Instant committed)
+    : team_(team), watermark_(watermark), standstill_(team, number), previous_(previous), committed_(committed) {}
 
 void CheckpointRound::on_held(HostId host, const Held& answer) {
   standstill_.on_held(host, answer);
@@ -38,14 +32,19 @@ void CheckpointRound::on_checkpointed(HostId host, const Checkpointed& answer) {
   Share& share = shares_[host];
   share.pieces = answer.pieces;
   share.packs = answer.packs;
-  share.image_bytes = answer.image_bytes;
   copy(host, share);
 }
 
 void CheckpointRound::copy(HostId owner, Share& share) {
+  Shipment shipment;
+  if (team_.keeps_two_copies() && !lacks_room_) {
+    std::vector<Wanted>& files = shipment[team_.partner_of(owner)];
+    for (const StoredFile& piece : share.pieces) {
+      files.push_back({piece, {owner}});
+    }
+  }
   share.delivery = {};
-  share.delivery.send(team_, Obtain::Purpose::kNewCheckpoint,
-                      lacks_room_ ? Shipment{} : keepers_.copy(owner, share.pieces));
+  share.delivery.send(team_, Obtain::Purpose::kNewCheckpoint, shipment);
 }
 
 void CheckpointRound::copy_again() {
@@ -69,12 +68,10 @@ CheckpointPace::Cost CheckpointRound::cost(WallTime ended) const {
   CheckpointPace::Cost cost{cost_, ended - std::min(written_at_, ended)};
   for (const auto& [owner, share] : shares_) {
     uint64_t bytes = 0;
-    uint64_t workers = 0;  // Each has one piece that is no pack.
     for (const StoredFile& piece : share.pieces) {
       bytes += piece.length;
-      workers += engine::pack_at(piece.name) ? 0 : 1;
     }
-    cost.bytes = std::max(cost.bytes, bytes / std::max<uint64_t>(workers, 1));
+    cost.bytes = std::max(cost.bytes, bytes);
   }
   return cost;
 }
@@ -94,7 +91,6 @@ std::optional<CheckpointManifest> CheckpointRound::manifest(const CheckpointMani
   for (const auto& [owner, share] : shares_) {
     manifest.pieces.insert(manifest.pieces.end(), share.pieces.begin(), share.pieces.end());
     manifest.packs.insert(share.packs.begin(), share.packs.end());
-    manifest.image_bytes.insert(share.image_bytes.begin(), share.image_bytes.end());
   }
   std::set<engine::PackId> needed;
   for (const auto& [guest, packs] : manifest.packs) {

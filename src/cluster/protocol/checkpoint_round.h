@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "cluster/protocol/checkpoint_pace.h"
-#include "cluster/protocol/keepers.h"
 #include "cluster/protocol/standstill.h"
 #include "cluster/protocol/watermark.h"
 
@@ -15,8 +14,7 @@ class CheckpointRound {
  public:
   // `previous` is the time of the last try: there is no use in another at the same instant. `committed` is that of the
   // checkpoint that this one builds on.
-  CheckpointRound(Team& team, Keepers& keepers, Watermark& watermark, uint64_t number, Instant previous,
-                  Instant committed);
+  CheckpointRound(Team& team, Watermark& watermark, uint64_t number, Instant previous, Instant committed);
 
   void on_held(HostId host, const Held& answer);
   void on_checkpointed(HostId host, const Checkpointed& answer);
@@ -45,14 +43,12 @@ class CheckpointRound {
   struct Share {
     std::vector<StoredFile> pieces;
     engine::PacksByGuest packs;
-    engine::BytesByGuest image_bytes;
     Delivery delivery;
   };
 
   void copy(HostId owner, Share& share);
 
   Team& team_;
-  Keepers& keepers_;
   Watermark& watermark_;
   Standstill standstill_;
   bool holding_ = true;

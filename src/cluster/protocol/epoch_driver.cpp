@@ -32,9 +32,7 @@ EpochDriver::EpochDriver(Team team, const Policy& policy, History inherited, eng
     team_.runners.insert(worker.host);
   }
   // Nothing is shown before a commit, so the workers need not wait for this epoch's first.
-  const Shipment to_restore = holdings_.to_restore(team_, inherited.manifest, plan_, now);
-  restore_.send(team_, Obtain::Purpose::kRestore, to_restore);
-  holdings_.claim(to_restore);
+  restore_.send(team_, Obtain::Purpose::kRestore, holdings_.to_restore(team_, inherited.manifest, plan_, now));
   start_when_restored(inherited, now);
   propose_members(std::move(inherited), now);
 }
@@ -66,8 +64,6 @@ void EpochDriver::on_accepted(HostId host, const Accepted& answer) {
   if (std::exchange(pruned_to_, ledger.checkpoint) != ledger.checkpoint) {
     team_.send(team_.members, Prune{ledger.checkpoint});
     if (round_ && ledger.checkpoint.epoch == team_.epoch) {
-      holdings_.forget_all_but(proposal().files());
-      team_.io.note_checkpoint(holdings_.bulk_in(proposal().manifest));
       end_round(round_->cost(committer_.proposed_at()), committer_.proposed_at());
     }
   }
@@ -118,9 +114,6 @@ void EpochDriver::on_gathered(const Gathered& gathered) {
 
 void EpochDriver::advance(WallTime now, bool caught_up, const std::vector<Recovery>& recoveries) {
   start_when_restored(proposal(), now);
-  if (!surplus_.empty() && repair_.done() && has_committed_) {
-    team_.ship(Obtain::Purpose::kShed, std::exchange(surplus_, {}));
-  }
   logs_.advance(caught_up);
   advance_pause(now);
   advance_checkpoint(now);
@@ -146,17 +139,9 @@ void EpochDriver::start_when_restored(const History& history, WallTime now) {
     return;
   }
   started_ = true;
-  round_began_ = now;
   team_.send(team_.runners, start_order(plan_, history));
   next_checkpoint_ = std::min(next_checkpoint_, now + pace_.first_interval(history.manifest.id.at > kStart));
-  begin_repair(history, now);
-}
-
-void EpochDriver::begin_repair(const History& history, WallTime now) {
-  Keepers::Repair repair = keepers_.repair(history, plan_, now);
-  repair_.send(team_, Obtain::Purpose::kKeep, repair.kept);
-  surplus_ = std::move(repair.surplus);
-  team_.io.note_checkpoint(holdings_.bulk_in(history.manifest));
+  repair_.send(team_, Obtain::Purpose::kKeep, holdings_.to_keep(team_, history, now));
 }
 
 Fingerprints EpochDriver::files_read_since(const CheckpointManifest& manifest) const {
@@ -176,13 +161,6 @@ void EpochDriver::advance_pause(WallTime now) {
   if (pause_ && (pause_->latest() == kNever || (pause_->latest() && !silence))) {
     pause_->end(std::nullopt);
     pause_.reset();
-  }
-}
-
-void EpochDriver::put_off_early_checkpoint(WallTime now) {
-  constexpr Duration kUntilNextLook = 100ms;
-  if (started_ && next_checkpoint_ != WallTime{}) {
-    next_checkpoint_ = std::max(next_checkpoint_, std::min(now + kUntilNextLook, round_began_ + pace_.interval()));
   }
 }
 
@@ -207,7 +185,7 @@ void EpochDriver::advance_checkpoint(WallTime now) {
     next_checkpoint_ = now + pace_.interval();
     round_began_ = now;
     const Instant committed = proposal().ledger.checkpoint.at;
-    round_.emplace(team_, keepers_, watermark_, ++holds_, std::max(committed, discarded_at_), committed);
+    round_.emplace(team_, watermark_, ++holds_, std::max(committed, discarded_at_), committed);
   }
 }
 

@@ -5,7 +5,7 @@
 #include "cluster/protocol/checkpoint_pace.h"
 #include "cluster/protocol/checkpoint_round.h"
 #include "cluster/protocol/committer.h"
-#include "cluster/protocol/keepers.h"
+#include "cluster/protocol/holdings.h"
 #include "cluster/protocol/live_logs.h"
 #include "cluster/protocol/log_patrol.h"
 
@@ -42,8 +42,6 @@ class EpochDriver {
   void dismiss(HostId host, WallTime now);
   // Does nothing more if one is on its way.
   void checkpoint_soon() { next_checkpoint_ = {}; }
-  // While lost work is repeated, an early checkpoint would only add to the loss.
-  void put_off_early_checkpoint(WallTime now);
 
   [[nodiscard]] Start start_order(const engine::Plan& plan, const History& history) const;
   [[nodiscard]] const Team& team() const { return team_; }
@@ -55,12 +53,8 @@ class EpochDriver {
   [[nodiscard]] bool repaired() const { return repair_.done() && logs_.recopied(); }
   [[nodiscard]] bool running() const { return started_; }
   [[nodiscard]] bool holding() const { return round_ && round_->holding(); }
-  [[nodiscard]] bool awaits_pieces() const { return round_ && !round_->written(); }
   [[nodiscard]] bool checkpointing() const { return round_.has_value(); }
-  // In a slow run, workers go on for a good while before they come to the checkpoint's instant.
-  [[nodiscard]] bool is_writing_checkpoint(Instant clock) const {
-    return round_ && !round_->holding() && !round_->written() && clock >= round_->id().at;
-  }
+  [[nodiscard]] bool writing_checkpoint() const { return round_ && !round_->written(); }
   // Checkpoints that were committed or called off.
   [[nodiscard]] uint64_t rounds_over() const { return rounds_over_; }
   // For the last of them.
@@ -71,7 +65,6 @@ class EpochDriver {
  private:
   void propose_members(History inherited, WallTime now);
   void start_when_restored(const History& history, WallTime now);
-  void begin_repair(const History& history, WallTime now);
   [[nodiscard]] Fingerprints files_read_since(const CheckpointManifest& manifest) const;
   void advance_pause(WallTime now);
   void advance_patrol(WallTime now);
@@ -85,15 +78,13 @@ class EpochDriver {
   Policy policy_;
   engine::Plan plan_;
   Holdings holdings_;
-  Keepers keepers_{team_, holdings_};
   Committer committer_{team_};
   LiveLogs logs_{team_};
   Watermark watermark_;
   LogPatrol patrol_;
   Delivery restore_;
   Delivery repair_;
-  Shipment surplus_;  // Until the repair is done.
-  Hosts unlisted_;    // Those whose files the next repair has yet to hear of.
+  Hosts unlisted_;  // Those whose files the next repair has yet to hear of.
   bool started_ = false;
   bool has_committed_ = false;
   std::optional<CheckpointId> pruned_to_;
@@ -102,7 +93,7 @@ class EpochDriver {
   uint64_t holds_ = 0;
   std::optional<Standstill> pause_;
   std::optional<CheckpointRound> round_;
-  WallTime round_began_;  // Before the first, when the workers did.
+  WallTime round_began_;
   uint64_t rounds_over_ = 0;
   bool lacked_room_ = false;
   Instant discarded_at_;  // Another at that instant would have the same name, and could be removed in its place.

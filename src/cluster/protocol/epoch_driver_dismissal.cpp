@@ -25,7 +25,6 @@ void EpochDriver::dismiss(HostId host, WallTime now) {
   logs_.replace_partner(host);
   patrol_.start_over();
   repair_ = {};
-  surplus_.clear();
   holdings_ = {};
   unlisted_ = team_.members;
   team_.send(team_.members, List{});
@@ -40,7 +39,7 @@ void EpochDriver::on_listed(HostId host, const Listed& answer, WallTime now) {
     History settled = proposal();
     // The growing logs see to themselves.
     settled.ledger.logs_by_epoch.back().logs.clear();
-    begin_repair(settled, now);
+    repair_.send(team_, Obtain::Purpose::kKeep, holdings_.to_keep(team_, settled, now));
   }
 }
 

@@ -15,8 +15,6 @@ namespace {
 // A guest that never makes a call keeps its worker from holding for a checkpoint.
 constexpr Duration kPatienceAfterInterrupt = 5s;
 
-const Verdict kInterruptedWithoutCheckpoint{Verdict::Kind::kInterrupted,
-                                            "interrupted, and no last checkpoint could be taken"};
 const Verdict kSuperseded{Verdict::Kind::kSuperseded, "another coordinator has taken over the run"};
 
 std::string left_out(const Ledger& ledger, const Hosts& members) {
@@ -230,14 +228,6 @@ void Leader::interrupt() {
   replan();
 }
 
-// Its worker may have gone on with the checkpoint still to be written.
-void Leader::on_worker_kept(Duration lasting) {
-  if (interrupted_at_ && driver_ && driver_->awaits_pieces() &&
-      std::min<Duration>(lasting, now_ - *interrupted_at_) > kPatienceAfterInterrupt) {
-    end(kInterruptedWithoutCheckpoint);
-  }
-}
-
 void Leader::replan() {
   wants_new_plan_ = true;
   if (driver_) {
@@ -255,7 +245,7 @@ void Leader::end(Verdict verdict) {
 void Leader::advance() {
   if (!verdict_ && interrupted_at_ &&
       (!driver_ || !driver_->running() || (driver_->holding() && now_ > *interrupted_at_ + kPatienceAfterInterrupt))) {
-    end(kInterruptedWithoutCheckpoint);
+    end({Verdict::Kind::kInterrupted, "interrupted, and no last checkpoint could be taken"});
   }
   if (!verdict_ && election_) {
     advance_election(*election_);
@@ -296,7 +286,6 @@ void Leader::start_driver(const Election& election, History history) {
   engine::Plan plan;
   try {
     if (!history.ledger.outcome) {
-      io_.note_checkpoint(election.holdings().bulk_in(history.manifest));
       plan = rehearsal_ ? rehearsal_->plan() : io_.plan(team.members);
       io_.adopt(team.members, plan);
     }
@@ -333,9 +322,6 @@ void Leader::advance_driver(EpochDriver& driver) {
   if (driver.running()) {
     const Ledger& ledger = driver.proposal().ledger;
     recoveries_.resumed_from(ledger.outcome ? ledger.outcome->end : ledger.checkpoint.at);
-  }
-  if (recoveries_.is_repeating()) {
-    driver.put_off_early_checkpoint(now_);
   }
   driver.advance(now_, reading_ == Reading::kCaughtUp, recoveries_.entries());
   if (driver.complete() && reading_ == Reading::kCaughtUp) {

@@ -32,8 +32,6 @@ class Leader {
   void on_caught_up();
   // The clock of the slowest worker of the present epoch.
   void on_progress(Instant clock) { recoveries_.reached(clock, now_); }
-  // A guest has kept its worker from all else for this long, and still does.
-  void on_worker_kept(Duration lasting);
   // Call it many times in each host timeout.
   void tick(WallTime now);
 

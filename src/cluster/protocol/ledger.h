@@ -91,9 +91,7 @@ struct CheckpointManifest {
   uint32_t network_pieces = 0;
   Fingerprints files_read;  // Some of those that guests have read from their hosts so far, as they saw them.
   std::map<GuestId, std::set<uint64_t>> packs;  // That each guest needs.
-  std::map<GuestId, uint64_t> image_bytes;      // Of each guest's memory and files, uncompressed.
-  SIMCLOCK_FIELDS(id, unresolved, pieces, network_pieces, files_read, SinceFormat(3, packs),
-                  SinceFormat(4, image_bytes))
+  SIMCLOCK_FIELDS(id, unresolved, pieces, network_pieces, files_read, SinceFormat(3, packs))
 };
 
 // The records of one epoch. Unless it is the first, it repeats what earlier ones recorded after `from`.

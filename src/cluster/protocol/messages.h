@@ -35,7 +35,6 @@ struct Obtain {
     kNewCheckpoint,  // The same, but the run can go on without it if the disk lacks room.
     kRestore,        // For the workers to read.
     kReread,         // Fetch nothing, but read again whichever of the files the host counts as a copy of.
-    kShed,           // Fetch nothing, but remove whichever it does not: two others have them.
   };
   uint64_t id = 0;
   Purpose purpose = Purpose::kKeep;
@@ -144,8 +143,7 @@ struct Checkpointed {
   Duration cost{};   // How long its workers took to write them.
   bool fits = true;  // If not, there are no pieces.
   engine::PacksByGuest packs;
-  engine::BytesByGuest image_bytes;
-  SIMCLOCK_FIELDS(at, pieces, cost, fits, packs, image_bytes)
+  SIMCLOCK_FIELDS(at, pieces, cost, fits, packs)
 };
 
 // All the host's workers have reached the end.

@@ -39,8 +39,6 @@ struct Verdict {
   std::string reason;
 };
 
-using BulkByGuest = std::map<GuestId, engine::Bulk>;
-
 // All that the protocol does to the outside. No call may call back into it.
 class ProtocolIo {
  public:
@@ -49,10 +47,6 @@ class ProtocolIo {
   virtual void send(HostId host, const Order& order) = 0;
   // Closes the connection, and leaves the host alone for `rest` before trying it again.
   virtual void drop(HostId host, const std::string& cause, Duration rest) = 0;
-  // What the run may use on a host that has connected.
-  [[nodiscard]] virtual uint64_t disk_bytes(HostId host) const = 0;
-  // The checkpoint that later plans will be restored from.
-  virtual void note_checkpoint(BulkByGuest stored) = 0;
   // Throws InputError if the guests cannot fit.
   virtual engine::Plan plan(const Hosts& members) = 0;
   // The last plan will not be used after all, and the one before it stays.

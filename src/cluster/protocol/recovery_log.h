@@ -60,8 +60,6 @@ class RecoveryLog {
     }
   }
 
-  // The workers run, and the clock is not yet back where the last fault found it.
-  [[nodiscard]] bool is_repeating() const { return since_ && !pending_; }
   [[nodiscard]] Instant high_water() const { return high_water_; }
   [[nodiscard]] std::optional<WallTime> clock_moved_at() const { return clock_moved_at_; }
   [[nodiscard]] const std::vector<Recovery>& entries() const { return entries_; }

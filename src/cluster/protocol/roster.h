@@ -22,9 +22,6 @@ class Roster {
   [[nodiscard]] const Hosts& connected() const { return connected_; }
   // Those that are worth a new epoch. A host that is lost again and again has to wait longer and longer for that.
   [[nodiscard]] Hosts trusted(WallTime now) const;
-  [[nodiscard]] bool share_a_machine(HostId one, HostId other) const {
-    return entries_.at(one).machine == entries_.at(other).machine;
-  }
   [[nodiscard]] WallTime last_heard(HostId host) const { return entries_.at(host).last_heard; }
 
   // Nothing but trying shows that a cut has healed, so it is believed for a time, and for longer when it comes again.

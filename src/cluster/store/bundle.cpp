@@ -10,7 +10,7 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/parallel.h"
-#include "base/stream_hash.h"
+#include "cluster/store/checksum.h"
 #include "cluster/store/disk.h"
 #include "guest/bundle_time.h"
 
@@ -97,7 +97,6 @@ std::vector<fs::path> unpack_bundle(const std::vector<BundleEntry>& bundle, cons
                                     const SentStore& store) {
   make_folder(folder);
   std::vector<fs::path> made{folder};
-  std::vector<const BundleEntry*> files;
   for (const BundleEntry& entry : bundle) {
     const fs::path path = path_inside(folder, entry.name);
     if (entry.sent_as) {
@@ -114,18 +113,11 @@ std::vector<fs::path> unpack_bundle(const std::vector<BundleEntry>& bundle, cons
       continue;
     }
     make_folder(path.parent_path());
-    files.push_back(&entry);
-  }
-  file_work_in_parallel(files.size(), [&](size_t item) {
-    const BundleEntry& entry = *files[item];
-    const fs::path path = folder / entry.name;
     const auto file = FileDescriptor::open(path, O_WRONLY | O_CREAT | O_TRUNC);
     file.write_all(as_view(entry.contents));
-    if (size_of(entry) != entry.contents.size()) {
-      fs::resize_file(path, size_of(entry));
-    }
+    fs::resize_file(path, size_of(entry));
     fchmod(file.get(), mode_of(entry));
-  });
+  }
   // Each folder comes before what it holds, so a removal either fails this or moves the folder's time again.
   std::ranges::for_each(made, guest::give_bundle_time);
   return made;
@@ -148,7 +140,7 @@ std::vector<guest::Sighting> describe_bundle(const std::vector<BundleEntry>& bun
       facts.push_back({guest::Sighting::Kind::kSentAs, entry.sent_as->name()});
       continue;
     }
-    StreamHash checksum;
+    Checksum checksum;
     checksum.add(as_view(entry.contents));
     checksum.add(Bytes(size_of(entry) - entry.contents.size()));
     add(guest::Sighting::Kind::kContents, checksum.value());

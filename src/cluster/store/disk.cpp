@@ -11,7 +11,7 @@
 
 #include "base/disk_wait.h"
 #include "base/file_descriptor.h"
-#include "base/stream_hash.h"
+#include "cluster/store/checksum.h"
 
 namespace simclock::cluster {
 
@@ -65,7 +65,7 @@ uint64_t fingerprint_of(const fs::path& file) {
   if (const std::scoped_lock lock(mutex); known[file].first == *stamp) {
     return known[file].second;
   }
-  StreamHash checksum;
+  Checksum checksum;
   if (!read_range(file, 0, stamp->size, [&](ByteView chunk) { checksum.add(chunk); })) {
     return 0;
   }

@@ -7,7 +7,6 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
-#include "base/on_exit.h"
 #include "base/parallel.h"
 #include "cluster/protocol/election.h"
 
@@ -40,15 +39,15 @@ Inventory list_files(const fs::path& folder) {
 
 Inventory FileStore::inventory() const { return list_files(folder_); }
 
-StreamHash FileStore::recall(const std::string& name, uint64_t length) {
+Checksum FileStore::recall(const std::string& name, uint64_t length) {
   const auto stamp = stamp_of(path_inside(folder_, name));
   const std::scoped_lock lock(mutex_);
   const auto checked = checked_.find(name);
   const bool usable = checked != checked_.end() && checked->second.stamp == stamp;
-  return usable && checked->second.prefix.length() <= length ? checked->second.prefix : StreamHash{};
+  return usable && checked->second.prefix.length() <= length ? checked->second.prefix : Checksum{};
 }
 
-bool FileStore::remember_if_sound(const StoredFile& file, const StreamHash& checksum) {
+bool FileStore::remember_if_sound(const StoredFile& file, const Checksum& checksum) {
   const auto stamp = stamp_of(folder_ / file.name);
   if (!stamp || checksum.length() != file.length || checksum.value() != file.checksum) {
     return false;
@@ -58,12 +57,23 @@ bool FileStore::remember_if_sound(const StoredFile& file, const StreamHash& chec
   return true;
 }
 
+StoredFile FileStore::admit(const std::string& name) {
+  const fs::path path = path_inside(folder_, name);
+  Checksum checksum;
+  if (!read_range(path, 0, fs::file_size(path), [&](ByteView chunk) { checksum.add(chunk); })) {
+    throw_errno("cannot read " + path.string());
+  }
+  StoredFile file{name, checksum.length(), checksum.value()};
+  remember_if_sound(file, checksum);
+  return file;
+}
+
 bool FileStore::holds(const StoredFile& file) {
   const fs::path path = path_inside(folder_, file.name);
   if (stamp_of(path).value_or(FileStamp{}).size < file.length) {
     return false;
   }
-  StreamHash checksum = recall(file.name, file.length);
+  Checksum checksum = recall(file.name, file.length);
   read_range(path, checksum.length(), file.length - checksum.length(), [&](ByteView chunk) { checksum.add(chunk); });
   return remember_if_sound(file, checksum);
 }
@@ -78,17 +88,11 @@ void FileStore::make_folders_for(const std::string& name) const {
 
 bool FileStore::fetch(const StoredFile& file, const Source& source) {
   const fs::path path = path_inside(folder_, file.name);
-  StreamHash checksum = recall(file.name, file.length);
+  Checksum checksum = recall(file.name, file.length);
   const bool extends = checksum.length() > 0;
   const fs::path target = extends ? path : fs::path(path.string() + ".partial");
   make_folders_for(file.name);
   const auto output = FileDescriptor::open(target, O_WRONLY | (extends ? 0 : O_CREAT | O_TRUNC));
-  const OnExit leave_no_part([&] {
-    std::error_code ignored;
-    if (!extends) {
-      fs::remove(target, ignored);
-    }
-  });
   output.seek(checksum.length());
   source(checksum.length(), [&](ByteView chunk) {
     output.write_all(chunk);
@@ -96,6 +100,8 @@ bool FileStore::fetch(const StoredFile& file, const Source& source) {
   });
   if (!extends && checksum.value() == file.checksum) {
     fs::rename(target, path);
+  } else if (!extends) {
+    fs::remove(target);
   }
   return remember_if_sound(file, checksum);
 }
@@ -158,7 +164,7 @@ void FileStore::reread(const StoredFile& file, const std::stop_token& stop) {
     return;
   }
   const fs::path path = folder_ / file.name;
-  StreamHash checksum;
+  Checksum checksum;
   for (bool readable = true; readable && checksum.length() < file.length;) {
     if (stop.stop_requested()) {
       return;
@@ -167,15 +173,11 @@ void FileStore::reread(const StoredFile& file, const std::stop_token& stop) {
                           [&](ByteView chunk) { checksum.add(chunk); });
   }
   if (checksum.value() != file.checksum) {
-    disown(file.name);
+    return disown(file.name);
   }
-}
-
-// A restore is quicker if packs stay.
-void FileStore::drop_from_cache(const StoredFile& file) const {
+  // So that the next reading is of the disk, and not of what Linux remembers. A restore is quicker if packs stay.
   if (file.name.starts_with(kLogsFolder)) {
-    const FileDescriptor log(open((folder_ / file.name).c_str(), O_RDONLY | O_CLOEXEC));
-    posix_fadvise(log.get(), 0, static_cast<off_t>(file.length), POSIX_FADV_DONTNEED);
+    posix_fadvise(FileDescriptor::open(path, O_RDONLY).get(), 0, static_cast<off_t>(file.length), POSIX_FADV_DONTNEED);
   }
 }
 
@@ -212,12 +214,6 @@ void FileStore::remove(const std::string& name) {
   }
   std::error_code ignored;
   fs::remove_all(folder_ / name, ignored);
-}
-
-void FileStore::shed(const std::string& name) {
-  if (!counts_as_copy(name)) {
-    remove(path_inside(folder_, name).lexically_relative(folder_));
-  }
 }
 
 void FileStore::prune(const Pruning& pruning) {

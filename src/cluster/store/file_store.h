@@ -8,8 +8,8 @@
 #include <set>
 #include <stop_token>
 
-#include "base/stream_hash.h"
 #include "cluster/protocol/pruning.h"
+#include "cluster/store/checksum.h"
 #include "cluster/store/disk.h"
 
 namespace simclock::cluster {
@@ -26,6 +26,8 @@ class FileStore {
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
   [[nodiscard]] Inventory inventory() const;
 
+  // Takes the checksum of a file that was written here.
+  StoredFile admit(const std::string& name);
   bool holds(const StoredFile& file);
   // Extends a sound beginning of the file if there is one, and otherwise replaces it. Returns whether it now holds it.
   bool fetch(const StoredFile& file, const Source& source);
@@ -37,8 +39,6 @@ class FileStore {
   // seem to have changed, and the second trusts nothing.
   void look_over_logs(const Ledger& ledger);
   void reread(const StoredFile& file, const std::stop_token& stop);
-  // So that the next reading is of the disk, and not of what Linux remembers.
-  void drop_from_cache(const StoredFile& file) const;
 
   // Makes the folder that this host's workers write their pieces to. Until finish_checkpoint, and a sync of the pieces,
   // no ledger can name the checkpoint, so whatever ends the epoch may remove it.
@@ -48,8 +48,6 @@ class FileStore {
   [[nodiscard]] std::vector<std::string> unfinished_checkpoints() const;
   // A file, or a folder with all in it.
   void remove(const std::string& name);
-  // Removes the file unless it counts as a copy.
-  void shed(const std::string& name);
   void prune(const Pruning& pruning);
   // Cuts the logs of earlier epochs back to what the ledger has of them. One of its epoch must have been committed.
   void drop_abandoned_records(const Ledger& ledger);
@@ -59,12 +57,12 @@ class FileStore {
  private:
   struct Checked {
     FileStamp stamp;
-    StreamHash prefix;
+    Checksum prefix;
   };
 
   // The longest checked beginning of the file that is no longer than `length`.
-  StreamHash recall(const std::string& name, uint64_t length);
-  bool remember_if_sound(const StoredFile& file, const StreamHash& checksum);
+  Checksum recall(const std::string& name, uint64_t length);
+  bool remember_if_sound(const StoredFile& file, const Checksum& checksum);
   bool counts_as_copy(const std::string& name);
   void disown(const std::string& name);
   void cut_back(const std::string& name, uint64_t length);

@@ -13,9 +13,8 @@ namespace simclock::cluster {
 namespace {
 
 using Length = uint32_t;
+constexpr Length kLongestMessage = 1U << 30;
 constexpr Length kCompressedFlag = 1U << 31;
-constexpr Length kDifferenceFlag = 1U << 30;  // Only with that.
-constexpr Length kLongestMessage = kDifferenceFlag - 1;
 constexpr Length kReassurance = kCompressedFlag;  // No compressed message is empty.
 constexpr size_t kLongestRecord = SSL3_RT_MAX_PLAIN_LENGTH;
 // Lets one system call fetch several records.
@@ -133,12 +132,9 @@ short Channel::blocked_on(int result) {
 void Channel::send(ByteView message) {
   ensure(message.size() <= kLongestMessage, "a message is too long for a channel");
   const bool socket_is_full = !unsent_.empty();
-  const auto shrunk = sends_differences_ ? recently_sent_.shrink(message)
-                      : compressor_      ? compressor_->shrink(message)
-                                         : std::nullopt;
-  const Length flags = shrunk ? kCompressedFlag | (sends_differences_ ? kDifferenceFlag : 0) : 0;
+  const auto shrunk = compressor_ ? compressor_->shrink(message) : std::nullopt;
   const ByteView body = shrunk ? as_view(*shrunk) : message;
-  append(unsent_, bytes_of(static_cast<Length>(body.size() | flags)));
+  append(unsent_, bytes_of(static_cast<Length>(body.size() | (shrunk ? kCompressedFlag : 0))));
   append(unsent_, body);
   if (!socket_is_full) {
     flush();
@@ -195,8 +191,8 @@ std::optional<ByteView> Channel::next_message() {
     return std::nullopt;
   }
   const auto header = load<Length>(unread.data());
-  const Length length = header & kLongestMessage;
-  if (header - length == kDifferenceFlag) {
+  const Length length = header & ~kCompressedFlag;
+  if (length > kLongestMessage) {
     throw NetworkError("it sent a message that is too long");
   }
   if (unread.size() < sizeof(Length) + length) {
@@ -204,13 +200,12 @@ std::optional<ByteView> Channel::next_message() {
   }
   received_from_ += sizeof(Length) + length;
   const ByteView body = unread.subspan(sizeof(Length), length);
-  return (header & kCompressedFlag) != 0 ? expand(body, (header & kDifferenceFlag) != 0) : body;
+  return (header & kCompressedFlag) != 0 ? expand(body) : body;
 }
 
-ByteView Channel::expand(ByteView compressed, bool is_difference) {
+ByteView Channel::expand(ByteView compressed) {
   try {
-    decompressed_ =
-        is_difference ? recently_received_.expand(compressed) : decompress(as_text(compressed), Compressor::kLongest);
+    decompressed_ = decompress(as_text(compressed), Compressor::kLongest);
   } catch (const std::runtime_error& error) {
     throw NetworkError(error.what());
   }

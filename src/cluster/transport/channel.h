@@ -6,7 +6,6 @@
 
 #include "cluster/transport/compressor.h"
 #include "cluster/transport/key.h"
-#include "cluster/transport/recent_messages.h"
 #include "cluster/transport/socket.h"
 #include "engine/host_engine.h"
 
@@ -29,8 +28,6 @@ class Channel final : public engine::PeerLink {
 
   // For what is sent from now on. Channels of one thread share it.
   void compress_with(std::shared_ptr<Compressor> compressor) { compressor_ = std::move(compressor); }
-  // Instead, for a channel whose long messages are much alike.
-  void send_differences() { sends_differences_ = true; }
 
   [[nodiscard]] int descriptor() const override { return socket_.get(); }
   void send(ByteView message) override;
@@ -50,16 +47,13 @@ class Channel final : public engine::PeerLink {
   short blocked_on(int result);
   bool read_more();
   std::optional<ByteView> next_message();
-  ByteView expand(ByteView compressed, bool is_difference);
+  ByteView expand(ByteView compressed);
 
   FileDescriptor socket_;
   Key key_;
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> tls_;
   std::string broken_;
   std::shared_ptr<Compressor> compressor_;
-  bool sends_differences_ = false;
-  RecentMessages recently_sent_;
-  RecentMessages recently_received_;
   std::string decompressed_;
   Bytes unsent_;
   size_t unsent_from_ = 0;

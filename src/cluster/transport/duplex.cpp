@@ -16,7 +16,6 @@ Duplex::Duplex(std::unique_ptr<Channel> channel)
   if (!has_unsent_) {
     throw_errno("cannot make an eventfd");
   }
-  channel_->send_differences();
 }
 
 void Duplex::send(ByteView message) {

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/mman.h>
-#include <sys/personality.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -27,11 +26,9 @@ WorkerProcess::WorkerProcess(const std::string& program, WorkerId worker, const 
   socket_ = FileDescriptor(pair[0]);
   const FileDescriptor far_end(pair[1]);
   const auto nothing = FileDescriptor::open("/dev/null", O_RDONLY);
-  pid_ = start_child({.arguments = {program, std::to_string(worker)},
-                      .descriptors = {nothing.get(), last_words_.get(), last_words_.get(), far_end.get(), job.get(),
-                                      exchange.memory.get(), exchange.relay_bell.get()},
-                      // Or it would have to start again, for the sake of its fixed layout.
-                      .prepare = [] { personality(personality(0xffffffff) | ADDR_NO_RANDOMIZE); }});
+  pid_ = start_child({{program, std::to_string(worker)},
+                      {nothing.get(), last_words_.get(), last_words_.get(), far_end.get(), job.get(),
+                       exchange.memory.get(), exchange.relay_bell.get()}});
   listener_ = std::thread([this, &on_event] { listen(on_event); });
 }
 

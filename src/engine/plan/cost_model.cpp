@@ -27,15 +27,6 @@ double unevenness(const Crew& crew, Coupling workers) {
   return drift * in_turn / (drift + in_turn);
 }
 
-// How long the cores take for the work, if threads outnumber them. Workers whose cores are taken at random times end
-// each round one after another, so the last leaves the other cores idle; that counts for less among many cores.
-double in_turns(const Crew& crew) {
-  constexpr double kCoresDisturbed = 4;
-  const double even_share = (crew.total + crew.relay_load) / crew.cores;
-  const double idle_part = (1 - 1.0 / crew.cores) * std::min(kCoresDisturbed / crew.cores, 1.0);
-  return std::max(even_share * kCrowdingFactor, crew.has_far_peers ? even_share + idle_part * crew.busiest : 0);
-}
-
 }  // namespace
 
 void Crew::add_worker(double load) {
@@ -47,7 +38,7 @@ void Crew::add_worker(double load) {
 double on_one_host(const Crew& crew, Coupling workers) {
   const double threads_a_core = static_cast<double>(crew.workers + (crew.relay_load > 0 ? 1 : 0)) / crew.cores;
   const bool crowded = threads_a_core > 1 && crew.workers > 1;
-  const double even_share = crowded ? in_turns(crew) : (crew.total + crew.relay_load) / crew.cores;
+  const double even_share = (crew.total + crew.relay_load) / crew.cores * (crowded ? kCrowdingFactor : 1);
   const double work = std::max({crew.busiest, crew.relay_load, even_share});
   if (crew.workers <= 1) {
     return work;

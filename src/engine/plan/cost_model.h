@@ -34,7 +34,6 @@ inline constexpr int kNearFactor = 2;
 struct Crew {
   uint32_t cores = 1;
   double relay_load = 0;
-  bool has_far_peers = false;  // On other machines, so that its relay and the network's interrupts keep wanting a core.
   size_t workers = 0;
   double busiest = 0;
   double total = 0;

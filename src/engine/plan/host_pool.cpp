@@ -17,23 +17,6 @@ uint64_t memory_of(const std::vector<ChosenHost>& hosts) {
   return total;
 }
 
-// Against the median host, by the short job. That is too rough to be believed far, and measured loads already show it.
-std::vector<double> quickness_of(const PlanRequest& request) {
-  constexpr double kMostBelieved = 1.3;
-  std::vector<Duration> times(request.hosts.size());
-  std::ranges::transform(request.hosts, times.begin(), &HostOffer::core_time);
-  std::erase(times, 0s);
-  std::ranges::sort(times);
-  std::vector<double> quickness(request.hosts.size(), 1);
-  for (size_t host = 0; host < quickness.size() && request.guest_load.empty(); ++host) {
-    if (const Duration time = request.hosts[host].core_time; time > 0s) {
-      quickness[host] =
-          std::clamp(in_seconds(times[times.size() / 2]) / in_seconds(time), 1 / kMostBelieved, kMostBelieved);
-    }
-  }
-  return quickness;
-}
-
 }  // namespace
 
 bool have_memory(const std::vector<ChosenHost>& hosts, uint64_t guests_bytes) {
@@ -64,7 +47,7 @@ std::vector<double> fair_shares(const std::vector<ChosenHost>& hosts, uint64_t g
 }
 
 HostPool::HostPool(const scenario::Scenario& scenario, const PlanRequest& request)
-    : request_(request), sites_(request), quickness_(quickness_of(request)) {
+    : request_(request), sites_(request) {
   std::vector<bool> pinned(request.hosts.size());
   for (const auto& guest : scenario.guests) {
     if (const auto host = pin_of(guest)) {
@@ -110,10 +93,6 @@ size_t HostPool::near_count() const {
 HostSelection HostPool::best(size_t count) const {
   std::vector<uint32_t> chosen(by_preference_.begin(), by_preference_.begin() + count);
   std::ranges::sort(chosen);
-  return select(chosen);
-}
-
-HostSelection HostPool::select(const std::vector<uint32_t>& chosen) const {
   std::map<uint32_t, uint32_t> sharing;
   for (const uint32_t host : chosen) {
     ++sharing[request_.hosts[host].machine];
@@ -126,8 +105,7 @@ HostSelection HostPool::select(const std::vector<uint32_t>& chosen) const {
         std::max(offer.core_limit > 0 ? std::min(offer.core_limit, offer.cores) : offer.cores / ways, 1U);
     const double share_of_a_core = static_cast<double>(offer.cores) / (ways * cores);
     const double speed = share_of_a_core < 1 ? std::min(offer.speed, share_of_a_core) : offer.speed;
-    hosts.push_back(
-        {host, cores, speed * quickness_[host], offer.memory_bytes / ways, offer.disk_bytes, offer.free_disk_bytes});
+    hosts.push_back({host, cores, speed, offer.memory_bytes / ways});
   }
   return {std::move(hosts), sites_.round_trip_among(chosen)};
 }

@@ -14,8 +14,6 @@ struct ChosenHost {
   uint32_t cores = 1;
   double speed = 1;
   uint64_t memory_bytes = 0;
-  uint64_t disk_bytes = 0;
-  uint64_t free_disk_bytes = 0;
 };
 
 struct HostSelection {
@@ -44,15 +42,12 @@ class HostPool {
 
   // The pinned ones, and then the strongest of the strongest site.
   [[nodiscard]] HostSelection best(size_t count) const;
-  // `chosen` are positions in the request, in order.
-  [[nodiscard]] HostSelection select(const std::vector<uint32_t>& chosen) const;
-  // The most of the best that are all at one site.
+  // The most of those that are all at one site.
   [[nodiscard]] size_t near_count() const;
 
  private:
   const PlanRequest& request_;
   HostSites sites_;
-  std::vector<double> quickness_;
   std::vector<uint32_t> by_preference_;
   size_t pinned_count_ = 0;
 };

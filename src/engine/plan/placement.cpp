@@ -6,8 +6,6 @@
 #include <set>
 #include <utility>
 
-#include "engine/plan/bulk.h"
-#include "engine/plan/reseating.h"
 #include "engine/plan/worker_split.h"
 
 namespace simclock::engine {
@@ -16,8 +14,6 @@ namespace {
 constexpr double kInfinite = std::numeric_limits<double>::infinity();
 // Hosts to a group of guests, or groups to a host, up to which the counts that divide evenly are tried.
 constexpr size_t kMostWaysToDivide = 5;
-// A shorter fetch is not worth the time to look for a plan without it.
-constexpr double kNoticeableFetchSeconds = 0.3;
 
 // By rank, a position among the chosen hosts.
 using Seating = std::vector<uint32_t>;
@@ -42,26 +38,6 @@ class GuestPlacer {
   }
 
   [[nodiscard]] std::vector<GuestPlacement> place() const {
-    std::vector<GuestPlacement> placements = place_afresh();
-    if (const GuestPlacement& fresh = placements.front();
-        !free_seats_.empty() &&
-        (fresh.seconds_to_fetch > kNoticeableFetchSeconds || fresh.fullest > kComfortableFill)) {
-      add_reseated(parts_of(fresh), placements);
-      for (const auto& groups : free_groupings_) {
-        add_reseated(ranks_of(groups), placements);
-        if (divide_evenly(groups, pool_.size())) {
-          break;
-        }
-      }
-      std::ranges::stable_sort(placements, {}, &GuestPlacement::rating);
-    }
-    return placements;
-  }
-
- private:
-  using Ranks = std::vector<network::Rank>;
-
-  [[nodiscard]] std::vector<GuestPlacement> place_afresh() const {
     const size_t most = std::min(pool_.size(), std::max(order_.guests.size(), pool_.pinned_count()));
     if (request_.placement == Placement::kSpread) {
       std::vector<GuestPlacement> spread = place_on_each(counts_to_spread_on(most), most);
@@ -72,78 +48,9 @@ class GuestPlacer {
     return place_on_each(counts_worth_trying(most), most);
   }
 
-  // The wall time within which a faster plan must win back what it takes longer to restore.
-  [[nodiscard]] double seconds_to_pay_back() const {
-    constexpr double kAfterAFault = 30;
-    constexpr double kInTheLongRun = 300;
-    return request_.is_move ? kInTheLongRun : kAfterAFault;
-  }
-
-  // The memory that all guests need together, with room to grow.
+ private:
   [[nodiscard]] uint64_t guests_bytes() const {
-    uint64_t bytes = 0;
-    std::ranges::for_each(request_.guest_bulk, [&](const Bulk& guest) { bytes += guest.memory_bytes; });
-    return std::max<uint64_t>(bytes / kComfortableFill, order_.guests.size() * cost::kAssumedGuestBytes);
-  }
-
-  static std::vector<Ranks> ranks_of(const std::vector<Row>& groups) {
-    std::vector<Ranks> ranks;
-    for (const Row group : groups) {
-      std::ranges::transform(group, std::back_inserter(ranks.emplace_back()), &Seat::rank);
-    }
-    return ranks;
-  }
-
-  // Each host's guests that are not pinned.
-  [[nodiscard]] std::vector<Ranks> parts_of(const GuestPlacement& placement) const {
-    std::vector<Ranks> parts(request_.hosts.size());
-    for (const WorkerSummary& worker : placement.workers) {
-      for (const GuestId guest : worker.guests) {
-        if (!pool_.pin_of(scenario_.guests[guest])) {
-          parts[worker.host].push_back(order_.ranks[guest]);
-        }
-      }
-    }
-    std::erase(parts, Ranks{});
-    return parts;
-  }
-
-  void join(Party& party, network::Rank rank) const {
-    party.load += workload_.of_guest(order_.guests[rank]);
-    if (!request_.guest_bulk.empty()) {
-      party.bulk += request_.guest_bulk[order_.guests[rank]];
-    }
-  }
-
-  void add_reseated(const std::vector<Ranks>& groups, std::vector<GuestPlacement>& placements) const {
-    const std::vector<ChosenHost> hosts = pool_.best(pool_.size()).hosts;
-    std::vector<Party> parties(groups.size());
-    for (size_t party = 0; party < groups.size(); ++party) {
-      std::ranges::for_each(groups[party], [&](network::Rank rank) { join(parties[party], rank); });
-    }
-    Seating seating = seat_pinned_guests(hosts);
-    std::vector<Party> pinned(hosts.size());
-    for (network::Rank rank = 0; rank < seating.size(); ++rank) {
-      if (seating[rank] != kFree) {
-        join(pinned[seating[rank]], rank);
-      }
-    }
-    for (const std::vector<uint32_t>& seats : reseat(parties, hosts, pinned)) {
-      for (size_t party = 0; party < groups.size(); ++party) {
-        std::ranges::for_each(groups[party], [&](network::Rank rank) { seating[rank] = seats[party]; });
-      }
-      placements.push_back(finish_on_those_used(hosts, seating));
-    }
-  }
-
-  // Hosts without guests take no share of their machine, and add no round trip.
-  [[nodiscard]] GuestPlacement finish_on_those_used(const std::vector<ChosenHost>& hosts, Seating seating) const {
-    std::set<uint32_t> used;
-    std::ranges::for_each(seating, [&](uint32_t& seat) { used.insert(seat = hosts[seat].index); });
-    const std::vector<uint32_t> chosen(used.begin(), used.end());
-    std::ranges::for_each(seating,
-                          [&](uint32_t& seat) { seat = std::ranges::lower_bound(chosen, seat) - chosen.begin(); });
-    return finish(pool_.select(chosen), seating, scenario_.window);
+    return std::max(request_.guests_bytes, order_.guests.size() * cost::kAssumedGuestBytes);
   }
 
   // Guests that were spread a group to a host no longer divide once a few hosts are lost. The host with two groups then
@@ -173,7 +80,7 @@ class GuestPlacer {
     for (const size_t count : counts) {
       if (const HostSelection selection = pool_.best(count); have_memory(selection.hosts, guests_bytes())) {
         if (auto placement = place_on(selection, best)) {
-          best = std::min(best, placement->slowdown * placement->surcharge);
+          best = std::min(best, placement->slowdown);
           placements.push_back(std::move(*placement));
         }
       }
@@ -296,22 +203,16 @@ class GuestPlacer {
     const std::vector<ChosenHost>& hosts = selection.hosts;
     const auto rows = rows_of(seating, hosts.size());
     const size_t busy_hosts = std::ranges::count_if(rows, [](Row row) { return !row.empty(); });
-    const auto machine_of = [&](const ChosenHost& host) { return request_.hosts[host.index].machine; };
-    const bool has_far_peers =
-        busy_hosts > 1 && std::ranges::adjacent_find(hosts, std::not_equal_to{}, machine_of) != hosts.end();
     GuestPlacement placement{.host_round_trip = selection.round_trip};
     for (size_t host = 0; host < hosts.size(); ++host) {
       if (!rows[host].empty()) {
-        add_share({hosts[host], workload_.of_relay(rows[host].size(), busy_hosts), has_far_peers}, rows[host], window,
-                  placement);
+        add_share({hosts[host], workload_.of_relay(rows[host].size(), busy_hosts)}, rows[host], window, placement);
       }
     }
     const cost::Coupling coupling = coupling_of_hosts(seating, busy_hosts);
     placement.host_gap = coupling.lookahead;
     placement.worker_gap = std::min(placement.worker_gap, placement.host_gap);
     placement.slowdown += waiting(selection, coupling, busy_hosts, window);
-    placement.surcharge = surcharge_for_fill(placement.fullest, !request_.is_move) *
-                          (1 + placement.seconds_to_restore / seconds_to_pay_back());
     return placement;
   }
 
@@ -330,16 +231,6 @@ class GuestPlacer {
     }
     share.end_worker = placement.workers.size();
     placement.shares.push_back(share);
-    add_bulk(share.host, row, worker_rows.size(), placement);
-  }
-
-  void add_bulk(const ChosenHost& host, Row row, size_t workers, GuestPlacement& placement) const {
-    Party all;
-    std::ranges::for_each(row, [&](const Seat& seat) { join(all, seat.rank); });
-    placement.fullest = std::max(placement.fullest, fill_of(host, {&all.bulk}));
-    placement.seconds_to_fetch = std::max(placement.seconds_to_fetch, seconds_to_fetch(all.bulk, host.index));
-    placement.seconds_to_restore = std::max(
-        placement.seconds_to_restore, seconds_to_restore(all.bulk, host.index, std::min<size_t>(workers, host.cores)));
   }
 
   const scenario::Scenario& scenario_;

@@ -13,14 +13,11 @@ struct GuestPlacement {
   struct Share {
     ChosenHost host;
     double relay_load = 0;
-    bool has_far_peers = false;
     uint32_t first_worker = 0;
     uint32_t end_worker = 0;
 
     // With no workers yet.
-    [[nodiscard]] cost::Crew crew() const {
-      return {.cores = host.cores, .relay_load = relay_load, .has_far_peers = has_far_peers};
-    }
+    [[nodiscard]] cost::Crew crew() const { return {.cores = host.cores, .relay_load = relay_load}; }
   };
 
   std::vector<WorkerSummary> workers;
@@ -30,20 +27,12 @@ struct GuestPlacement {
   Duration host_gap = kForever;
   Duration host_round_trip{};
   double slowdown = 0;  // If the ports divide as well as the guests do.
-  double fullest = 0;
-  double seconds_to_fetch = 0;
-  double seconds_to_restore = 0;  // With that.
-  double surcharge = 1;           // The factor that the guests' bytes add to its rating.
 
-  [[nodiscard]] double rating_at(double its_slowdown) const {
-    return cost::rating(its_slowdown, shares.size()) * surcharge;
-  }
-  [[nodiscard]] double rating() const { return rating_at(slowdown); }
+  [[nodiscard]] double rating() const { return cost::rating(slowdown, shares.size()); }
 };
 
 // Keeps guests that are close in latency on one host, then on one worker, balanced by load. There is a placement for
-// each number of hosts that the request allows and that is worth trying. If guests are large, there are also some that
-// leave them where their packs are, and even out their bytes. The best rated is first.
+// each number of hosts that the request allows and that is worth trying, the best rated first.
 std::vector<GuestPlacement> place_guests(const scenario::Scenario& scenario, const network::GuestOrder& order,
                                          const Workload& workload, const PlanRequest& request);
 

@@ -6,7 +6,6 @@
 // offset 0. Offsets move each path's latency out of the hops inside a worker and into the hops between workers, where
 // it is lookahead. A port still sees its own events in true order, so results do not depend on the offsets.
 
-#include <map>
 #include <vector>
 
 #include "base/fields.h"
@@ -37,24 +36,13 @@ struct PortPlace {
 struct Lookahead {
   Duration from_guests = kForever;  // From guests and outbound ports, which run ahead to the window's next grid point.
   Duration from_shared = kForever;
+  bool carries_packets = false;  // If not, it is only the time within which news must come.
 
   [[nodiscard]] Duration least() const { return std::min(from_guests, from_shared); }
-  SIMCLOCK_FIELDS(from_guests, from_shared)
+  SIMCLOCK_FIELDS(from_guests, from_shared, carries_packets)
 };
 
-// From one worker to each. In a large run, it passes packets to few of them.
-struct LookaheadRow {
-  std::map<WorkerId, Lookahead> of_packets;
-  Lookahead of_news;  // The time within which news must come, where no packet goes.
-
-  const Lookahead& operator[](WorkerId to) const {
-    const auto found = of_packets.find(to);
-    return found == of_packets.end() ? of_news : found->second;
-  }
-  SIMCLOCK_FIELDS(of_packets, of_news)
-};
-
-using Lookaheads = std::vector<LookaheadRow>;  // [from][to]
+using Lookaheads = std::vector<std::vector<Lookahead>>;  // [from][to]
 
 struct PlanLayout {
   network::GuestOrder order;

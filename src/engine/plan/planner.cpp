@@ -3,7 +3,6 @@
 #include <malloc.h>
 
 #include "base/serialize.h"
-#include "engine/plan/bulk.h"
 #include "engine/plan/forecast.h"
 #include "engine/plan/retiming.h"
 
@@ -27,35 +26,20 @@ Cuts cut_network(const PlanBasis& basis, Duration first_cut) {
 }
 
 // The way to a shared port needs the lookahead of a cut between workers if its senders are on one host, and that of a
-// cut between hosts if not. It needs next to none if they are one worker's, whose turns on a core are then longest.
-// Which it is shows only once the ports are placed.
+// cut between hosts if not. Which it is shows only once the ports are placed.
 Cuts cut_network(const PlanBasis& basis) {
-  constexpr int kShortCutDivisor = 10;
-  const GuestPlacement& guests = basis.guests;
-  Cuts best = cut_network(basis, guests.host_gap);
-  if (std::ranges::none_of(basis.turns.used_ports(),
-                           [&](PortId port) { return best.ports[port].stage == Stage::kShared; })) {
-    return best;
-  }
-  const auto consider = [&](Duration first_cut) {
-    if (Cuts other = cut_network(basis, first_cut); other.slowdown < best.slowdown) {
-      best = std::move(other);
+  Cuts cuts = cut_network(basis, basis.guests.host_gap);
+  const auto is_shared = [&](PortId port) { return cuts.ports[port].stage == Stage::kShared; };
+  if (basis.guests.worker_gap < basis.guests.host_gap && std::ranges::any_of(basis.turns.used_ports(), is_shared)) {
+    if (Cuts other = cut_network(basis, basis.guests.worker_gap); other.slowdown < cuts.slowdown) {
+      return other;
     }
-  };
-  if (guests.worker_gap < guests.host_gap) {
-    consider(guests.worker_gap);
   }
-  if (guests.shares.size() == 1 && guests.workers.size() > guests.shares.front().host.cores) {
-    consider(guests.worker_gap / kShortCutDivisor);
-  }
-  return best;
+  return cuts;
 }
 
 Plan summary_of(const GuestPlacement& guests, const Cuts& cuts) {
-  Plan plan{.workers = guests.workers,
-            .predicted_slowdown = cuts.slowdown,
-            .fullest = guests.fullest,
-            .seconds_to_restore = guests.seconds_to_restore};
+  Plan plan{.workers = guests.workers, .predicted_slowdown = cuts.slowdown};
   for (const PortPlace& port : cuts.ports) {
     if (port.worker != kNoWorker) {
       ++plan.workers[port.worker].ports;
@@ -67,8 +51,7 @@ Plan summary_of(const GuestPlacement& guests, const Cuts& cuts) {
       const bool on_one_host = plan.workers[from].host == plan.workers[to].host;
       Duration& least = on_one_host ? plan.lookahead_between_workers : plan.lookahead_between_hosts;
       least = from == to ? least : std::min(least, cuts.lookahead[from][to].least());
-      if (!on_one_host &&
-          (cuts.lookahead[from].of_packets.contains(to) || cuts.lookahead[to].of_packets.contains(from))) {
+      if (!on_one_host && (cuts.lookahead[from][to].carries_packets || cuts.lookahead[to][from].carries_packets)) {
         neighbours.insert(plan.workers[to].host);
       }
     }
@@ -108,24 +91,7 @@ Planner::~Planner() = default;
 Plan Planner::sketch(const PlanRequest& request) const {
   const Workload workload(state_->traffic, state_->order.guests.size(), request.guest_load);
   GuestPlacement guests = std::move(place_guests(state_->scenario, state_->order, workload, request).front());
-  return {.workers = std::move(guests.workers),
-          .predicted_slowdown = guests.slowdown,
-          .fullest = guests.fullest,
-          .seconds_to_restore = guests.seconds_to_restore};
-}
-
-double Planner::fullest(const PlanRequest& request, const std::vector<WorkerSummary>& workers) const {
-  std::map<uint32_t, Bulk> by_host;
-  for (const WorkerSummary& worker : workers) {
-    std::ranges::for_each(worker.guests, [&](GuestId guest) { by_host[worker.host] += request.guest_bulk.at(guest); });
-  }
-  std::vector<uint32_t> used;
-  std::ranges::transform(by_host, std::back_inserter(used), [](const auto& each) { return each.first; });
-  double fullest = 0;
-  for (const ChosenHost& host : HostPool(state_->scenario, request).select(used).hosts) {
-    fullest = std::max(fullest, fill_of(host, {&by_host[host.index]}));
-  }
-  return fullest;
+  return {.workers = std::move(guests.workers), .predicted_slowdown = guests.slowdown};
 }
 
 // The ports may not divide among the hosts as well as the guests did. Fewer hosts are then worth another look.
@@ -137,10 +103,11 @@ Plan Planner::plan(const PlanRequest& request) const {
   Cuts cuts = cut_network({scenario, turns, workload, *best});
   size_t fewest_tried = best->shares.size();
   for (const GuestPlacement& other : placements) {
-    const double to_beat = best->rating_at(cuts.slowdown);
+    const double to_beat = cost::rating(cuts.slowdown, best->shares.size());
     if (other.shares.size() * 2 <= fewest_tried && other.rating() < to_beat * kWorthTrying) {
       fewest_tried = other.shares.size();
-      if (Cuts its = cut_network({scenario, turns, workload, other}); other.rating_at(its.slowdown) < to_beat) {
+      if (Cuts its = cut_network({scenario, turns, workload, other});
+          cost::rating(its.slowdown, fewest_tried) < to_beat) {
         cuts = std::move(its);
         best = &other;
       }

@@ -85,7 +85,7 @@ Lookaheads find_lookaheads(const PlanBasis& basis, const std::vector<PortPlace>&
   // News of an exit must reach every worker before the end that it brings, even where no packet goes. The worker that
   // hears it may have let its own guests run a window ahead.
   const Lookahead news{.from_guests = scenario::kEndDelay - basis.scenario.window};
-  Lookaheads lookaheads(worker_count, LookaheadRow{.of_news = news});
+  Lookaheads lookaheads(worker_count, std::vector(worker_count, news));
   for (const PortId port : turns.used_ports()) {
     const PortPlace& from = ports[port];
     for (const PortId next : turns.after(port)) {
@@ -93,9 +93,10 @@ Lookaheads find_lookaheads(const PlanBasis& basis, const std::vector<PortPlace>&
       const Duration hop = slack(turns, ports, port, next);
       ensure(hop > 0ns, "retiming left a hop that takes no time");
       if (from.worker != to.worker || (from.stage != Stage::kInbound && to.stage == Stage::kInbound)) {
-        Lookahead& lookahead = lookaheads[from.worker].of_packets.try_emplace(to.worker, news).first->second;
+        Lookahead& lookahead = lookaheads[from.worker][to.worker];
         Duration& least = from.stage == Stage::kOutbound ? lookahead.from_guests : lookahead.from_shared;
         least = std::min(least, hop);
+        lookahead.carries_packets = true;
       }
     }
   }

@@ -1,9 +1,5 @@
 #include "engine/plan/traffic.h"
 
-#include <array>
-#include <atomic>
-
-#include "base/parallel.h"
 #include "base/random.h"
 #include "engine/plan/cost_model.h"
 
@@ -17,10 +13,6 @@ constexpr size_t kMostHopsSampled = 1'000'000;
 // Spread over all ports, so that those which the sample missed, or which only a failure brings into use, count too.
 constexpr double kUnforeseenShare = 0.05;
 
-// A fixed number, so that the plan does not depend on the cores of the machine that makes it.
-constexpr size_t kPartsOfTheSample = 8;
-constexpr size_t kGuestsWorthAThread = 100;
-
 struct Sample {
   size_t packets = 0;
   std::vector<uint32_t> hops;  // By port.
@@ -30,29 +22,17 @@ Sample sample_routes(const scenario::Scenario& scenario, const network::GuestOrd
                      const network::RouteTable& routes) {
   const network::PortNumbering numbering(scenario);
   const size_t guests = order.guests.size();
-  std::atomic<size_t> packets = 0;
-  std::array<std::vector<PortId>, kPartsOfTheSample> parts;
-  compute_in_parallel(parts.size(), guests / kGuestsWorthAThread, [&](size_t part) {
-    Random random(part, "traffic");
-    std::vector<PortId> crossed;
-    size_t sent = 0;
-    for (; sent < guests * kSamplesOfAGuest / parts.size() && crossed.size() < kMostHopsSampled / parts.size();
-         ++sent) {
-      const network::Rank source = random.below(guests);
-      const network::Rank step = 1 + random.below(std::min(guests, kMostPeers) / 2);
-      const network::Rank destination = (source + (random.chance(0.5) ? step : guests - step)) % guests;
-      crossed.push_back(numbering.uplink(order.guests[source]));
-      while (!numbering.is_downlink(crossed.back())) {
-        const auto equal = routes.choices(numbering.far_router(crossed.back()), network::kAllLinksUp, destination);
-        crossed.push_back(equal[random.below(equal.size())]);
-      }
+  Random random(0, "traffic");
+  Sample sample{.hops = std::vector<uint32_t>(numbering.count())};
+  for (size_t hops = 0; sample.packets < guests * kSamplesOfAGuest && hops < kMostHopsSampled; ++sample.packets) {
+    const network::Rank source = random.below(guests);
+    const network::Rank step = 1 + random.below(std::min(guests, kMostPeers) / 2);
+    const network::Rank destination = (source + (random.chance(0.5) ? step : guests - step)) % guests;
+    PortId port = numbering.uplink(order.guests[source]);
+    for (++sample.hops[port]; !numbering.is_downlink(port); ++sample.hops[port], ++hops) {
+      const auto equal = routes.choices(numbering.far_router(port), network::kAllLinksUp, destination);
+      port = equal[random.below(equal.size())];
     }
-    packets += sent;
-    parts[part] = std::move(crossed);
-  });
-  Sample sample{packets, std::vector<uint32_t>(numbering.count())};
-  for (const std::vector<PortId>& crossed : parts) {
-    std::ranges::for_each(crossed, [&](PortId port) { ++sample.hops[port]; });
   }
   return sample;
 }

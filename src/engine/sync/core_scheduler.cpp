@@ -73,16 +73,16 @@ void CoreScheduler::await_waking(LocalIndex worker, const std::function<void()>&
       rouse(worker);
     }
   }
-  deal_free_cores();
 }
 
-void CoreScheduler::queue(LocalIndex worker) {
+void CoreScheduler::wake(LocalIndex worker) {
   if (cores_.sharing != Sharing::kInTurn) {
     return rouse(worker);
   }
   auto& state = places_[worker].state;
   if (State asleep = State::kAsleep; state.load() == asleep && state.compare_exchange_strong(asleep, State::kQueued)) {
     ++cores_.queued;
+    deal_free_cores();
   }
 }
 
@@ -92,26 +92,20 @@ void CoreScheduler::rouse(LocalIndex worker) {
   }
 }
 
-// Whoever frees a core or queues a worker deals afterwards, so one of the two sees the other.
+// Whoever frees a core or queues a worker calls this afterwards, so one of the two sees the other.
 void CoreScheduler::deal_free_cores() {
-  while (deal_one_core()) {
-  }
-}
-
-bool CoreScheduler::deal_one_core() {
   while (cores_.queued.load() != 0) {
     Place* place = furthest_behind_in_queue();
     const int core = place != nullptr ? take_core(place->pinned_to) : kNoCore;
     if (core == kNoCore) {
-      return false;
+      return;
     }
     if (begin_waking(*place, State::kQueued)) {
       finish_waking(*place, core);
-      return true;
+    } else {
+      free_core(core);
     }
-    free_core(core);
   }
-  return false;
 }
 
 CoreScheduler::Place* CoreScheduler::furthest_behind_in_queue() const {

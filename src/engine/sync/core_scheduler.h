@@ -79,14 +79,7 @@ class CoreScheduler {
   }
 
   // If the worker is asleep, it runs as soon as it can have a core.
-  void wake(LocalIndex worker) {
-    queue(worker);
-    deal_one_core();
-  }
-  // The same for several: queue each, and then deal once. The first to wake deals to the rest, which spares the caller,
-  // who is the one that they were all waiting for.
-  void queue(LocalIndex worker);
-  bool deal_one_core();
+  void wake(LocalIndex worker);
   // If it is asleep or queued, it runs now, with a core or without.
   void rouse(LocalIndex worker);
 

@@ -94,10 +94,9 @@ void Exchange::publish_clock(WorkerId worker, Instant clock) {
   }
   for (LocalIndex local = 0; local < relay(); ++local) {
     if (desks_[local].asleep_on.load() == worker && desks_[local].wake_at.load() <= clock) {
-      core_scheduler().queue(local);
+      core_scheduler().wake(local);
     }
   }
-  core_scheduler().deal_one_core();
 }
 
 void Exchange::publish_news(WorkerId worker, const News& news) {

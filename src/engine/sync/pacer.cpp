@@ -113,7 +113,7 @@ void Pacer::stopped(const Outlook& outlook) {
 void Pacer::wait_for_horizon() {
   // Waking costs, so it waits for a fair stride. A relay already holds small steps back, and may keep the rest.
   const bool is_local = exchange_.local_index_of(slowest_->worker) != exchange_.relay();
-  const Duration stride = is_local ? std::max(slowest_->lookahead.least() / 2, 1ns) : 1ns;
+  const Duration stride = is_local ? std::max(slowest_->lookahead.least() / 4, 1ns) : 1ns;
   const Instant fair = std::min(slowest_clock_ + stride, interval_boundary_from(slowest_clock_ + 1ns));
   wait(slowest_->worker, slowest_clock_ + 1ns, fair);
 }
@@ -133,15 +133,11 @@ bool Pacer::wait_for_all(Instant instant) {
 
 void Pacer::wait_for_call() { wait(worker_, kNever, kNever); }
 
-void Pacer::tell_relay() {
+void Pacer::wait(WorkerId worker, Instant spin_until, Instant sleep_until) {
   if (relayed_ != shown_) {
     relayed_ = shown_;
     call_relay();
   }
-}
-
-void Pacer::wait(WorkerId worker, Instant spin_until, Instant sleep_until) {
-  tell_relay();
   // Most waits are far shorter than the coarse clock's tick, but the ticks that fall in them add up to the right total.
   const WallTime began = coarse_wall_time();
   desk_.waiting_for.store(worker, std::memory_order_relaxed);

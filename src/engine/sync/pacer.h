@@ -33,9 +33,6 @@ class Pacer {
   // The worker has reached the horizon that it knew, or a hold.
   void stopped(const Outlook& outlook);
 
-  // Waiting does this too. For a worker that has stopped, and has something else to do first.
-  void tell_relay();
-
   // Whether it would spin if it had to wait.
   [[nodiscard]] bool has_time_to_spare() const { return core_scheduler_.may_spin(local_index_); }
   // Waits until horizon() may have grown, or somebody calls. It may return early.

@@ -19,7 +19,7 @@ uint32_t later_of(uint32_t count, uint32_t other) { return is_before(count, othe
 
 void DeliveryPrefetcher::expect(guest::Guest& guest, Instant arrival, ByteView packet) {
   if (added_ - arrived_ < kCapacity && packet.size() >= guest::Guest::kTellingBytes) {
-    prefetch_lines<1>(&guest);
+    prefetch(&guest, 1);
     at(added_++) = {&guest, arrival, load<decltype(Expected::head)>(packet.data())};
   }
 }

@@ -13,7 +13,6 @@ constexpr size_t kBatch = StageQueue::kMostDrawn;
 // What an inbound packet touches in its guest takes several grants to fetch.
 constexpr size_t kInboundLead = 4;
 constexpr size_t kPortsThatStayCached = 128;
-constexpr ptrdiff_t kPortsWorthHugePages = 4096;
 constexpr Duration kSoon = 200ns;
 
 // What becomes of a packet may hang on a pick, which is not known ahead of the horizon; or a later one may overtake it.
@@ -22,12 +21,6 @@ bool must_land_on_time(const scenario::Scenario& scenario, const scenario::Guest
            return event.pick != scenario::kNoPick || (event.kind == scenario::GuestEvent::Kind::kSet &&
                                                       scenario.changes[event.value].sets("access.reorder"));
          });
-}
-
-// In a large mesh nearly every hop would otherwise begin with a page walk.
-std::unique_ptr<HugePagePool> pages_for_tables(const PlanLayout& layout, WorkerId worker) {
-  const bool are_large = std::ranges::count(layout.ports, worker, &PortPlace::worker) >= kPortsWorthHugePages;
-  return are_large ? std::make_unique<HugePagePool>(size_t{1} << 30) : nullptr;
 }
 
 }  // namespace
@@ -40,13 +33,9 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const PlanLayout& layou
       numbering_(scenario),
       history_(scenario),
       partitions_(scenario, picks),
-      table_pages_(pages_for_tables(layout, worker)),
-      forwarding_table_(scenario, layout, worker, table_memory()),
-      is_own_guest_(scenario.guests.size()),
-      ports_(table_memory()) {
-  const auto entries = forwarding_table_.take_ports();
-  ports_.reserve(entries.size());
-  for (const auto& [id, table_entry] : entries) {
+      forwarding_table_(scenario, layout, worker),
+      is_own_guest_(scenario.guests.size()) {
+  for (const auto& [id, table_entry] : forwarding_table_.take_ports()) {
     ports_.push_back({{scenario, history_, picks, id}, layout.ports[id].offset, table_entry, id});
     ++port_counts_[static_cast<size_t>(table_entry.stage)];
     if (table_entry.is_downlink) {
@@ -114,13 +103,13 @@ void Forwarder::set_off() {
 
 // It may wait long enough to leave the cache, and is often copied out again after its first hop.
 Instant Forwarder::enqueue(OwnedTransit packet) {
-  const uint32_t local = forwarding_table_.index_of(packet->port);
-  const Event event{.due = packet->is_landing() ? packet->at : packet->at - ports_[local].offset,
+  const PortPlace& place = layout_.ports[packet->port];
+  const Event event{.due = due_of(*packet),
                     .packet = packet.get(),
-                    .local = local,
+                    .local = forwarding_table_.index_of(packet->port),
                     .came_from = packet->came_from,
                     .bytes_to_fetch = static_cast<uint32_t>(packet.release()->with_bytes().size())};
-  queue_of(ports_[local].table_entry.stage).push(event);
+  queue_of(place.stage).push(event);
   return event.due;
 }
 

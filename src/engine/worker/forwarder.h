@@ -4,7 +4,6 @@
 #include <optional>
 #include <vector>
 
-#include "base/huge_page_pool.h"
 #include "base/prefetch.h"
 #include "engine/worker/forwarding_table.h"
 #include "engine/worker/stage_queue.h"
@@ -22,21 +21,6 @@ struct ForwarderState {
   std::string packets;
   SIMCLOCK_FIELDS(ports, unsampled, packets)
 };
-
-// Enough of that for a worker of any plan to tell when the packets are due, and whether any of it is its own.
-struct ForwarderOutline {
-  struct Port {
-    network::PortId id = 0;
-    Instant first_arrival = kNever;
-    SIMCLOCK_FIELDS(id, first_arrival)
-  };
-
-  std::vector<Port> ports;
-  Instant first_landing = kNever;
-  SIMCLOCK_FIELDS(ports, first_landing)
-};
-
-ForwarderOutline outline_of(const ForwarderState& state);
 
 // One worker's part of the network: its ports, and the packets that are due at them, in shifted time.
 class Forwarder {
@@ -64,11 +48,6 @@ class Forwarder {
   // Queues a packet for its next port, which is this worker's. Returns when it is due there.
   Instant enqueue(network::OwnedTransit packet);
 
-  // Of one of this worker's ports.
-  [[nodiscard]] Stage stage_of(network::PortId port) const {
-    return ports_[forwarding_table_.index_of(port)].table_entry.stage;
-  }
-
   [[nodiscard]] Instant next_event() const {
     return std::min({next_in(Stage::kInbound), next_in(Stage::kOutbound), next_in(Stage::kShared)});
   }
@@ -89,10 +68,8 @@ class Forwarder {
 
   // At shifted time `at`. Packets that overtook the checkpoint are left out.
   [[nodiscard]] ForwarderState save(Instant at);
-  [[nodiscard]] Instant first_due(const ForwarderOutline& saved) const;
-  [[nodiscard]] bool has_share_of(const ForwarderOutline& saved) const;
-  // Takes this worker's share of what a worker of any plan saved.
-  void restore(const ForwarderState& state);
+  // Takes this worker's share of what a worker of any plan saved. Returns when the first of all its packets is due.
+  Instant restore(const ForwarderState& state);
 
  private:
   // All that a hop reads and writes, in one cache line.
@@ -113,11 +90,11 @@ class Forwarder {
   };
   using Event = PortEvent;
 
-  [[nodiscard]] std::pmr::memory_resource* table_memory() const {
-    return table_pages_ ? &table_pages_->memory : std::pmr::get_default_resource();
-  }
   StageQueue& queue_of(Stage stage) { return queues_[static_cast<size_t>(stage)]; }
 
+  [[nodiscard]] Instant due_of(const network::Transit& packet) const {
+    return packet.is_landing() ? packet.at : packet.at - layout_.ports[packet.port].offset;
+  }
   void land(uint32_t downlink, network::OwnedTransit packet);
   [[nodiscard]] bool has_cold_ports(Stage stage) const;
   void choose_routes(network::Transit& packet, GuestId destination) const;
@@ -141,10 +118,9 @@ class Forwarder {
   network::PortNumbering numbering_;
   network::LinkHistory history_;
   network::Partitions partitions_;
-  std::unique_ptr<HugePagePool> table_pages_;  // Null for small tables.
   ForwardingTable forwarding_table_;
   std::vector<bool> is_own_guest_;
-  std::pmr::vector<LocalPort> ports_;
+  std::vector<LocalPort> ports_;
   std::vector<Trouble> troubles_;
   std::vector<network::PortId> touched_;  // Since the last sampling, so that idle ports cost it nothing.
   std::vector<Event> launched_;           // At their uplinks.

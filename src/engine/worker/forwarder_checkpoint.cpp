@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <map>
 
 #include "engine/worker/forwarder.h"
 
@@ -29,42 +28,7 @@ ForwarderState Forwarder::save(Instant at) {
   return state;
 }
 
-ForwarderOutline outline_of(const ForwarderState& state) {
-  ForwarderOutline outline;
-  std::map<network::PortId, Instant> first_arrivals;
-  for (const network::PortState& port : state.ports) {
-    first_arrivals.emplace(port.id, kNever);
-  }
-  for (const auto& bytes : state.unsampled) {
-    first_arrivals.emplace(std::bit_cast<records::PortSample>(bytes).port, kNever);
-  }
-  for (ByteView rest = as_view(state.packets); !rest.empty(); rest = rest.subspan(network::first_transit_size(rest))) {
-    const auto header = load<network::Transit>(rest.data());
-    Instant& first_arrival = first_arrivals.try_emplace(header.port, kNever).first->second;
-    Instant& first = header.is_landing() ? outline.first_landing : first_arrival;
-    first = std::min(first, header.at);
-  }
-  for (const auto& [id, first_arrival] : first_arrivals) {
-    outline.ports.push_back({id, first_arrival});
-  }
-  return outline;
-}
-
-Instant Forwarder::first_due(const ForwarderOutline& saved) const {
-  Instant first = saved.first_landing;
-  for (const auto& [id, first_arrival] : saved.ports) {
-    first = first_arrival == kNever ? first : std::min(first, first_arrival - layout_.ports[id].offset);
-  }
-  return first;
-}
-
-bool Forwarder::has_share_of(const ForwarderOutline& saved) const {
-  return std::ranges::any_of(saved.ports, [this](const ForwarderOutline::Port& port) {
-    return forwarding_table_.index_of(port.id) != ForwardingTable::kElsewhere;
-  });
-}
-
-void Forwarder::restore(const ForwarderState& state) {
+Instant Forwarder::restore(const ForwarderState& state) {
   for (const network::PortState& port : state.ports) {
     if (const uint32_t local = forwarding_table_.index_of(port.id); local != ForwardingTable::kElsewhere) {
       ports_[local].port.restore(port, history_);
@@ -79,13 +43,16 @@ void Forwarder::restore(const ForwarderState& state) {
       troubles_[local] = {sample.drops, sample.peak_queue_bytes};
     }
   }
+  Instant first_due = kNever;
   for (ByteView rest = as_view(state.packets); !rest.empty(); rest = rest.subspan(network::first_transit_size(rest))) {
     const auto header = load<network::Transit>(rest.data());
+    first_due = std::min(first_due, due_of(header));
     if (const uint32_t local = forwarding_table_.index_of(header.port); local != ForwardingTable::kElsewhere) {
       ports_[local].table_entry.has_one_feeder = false;  // The checkpoint is a second.
       enqueue(network::copy_first_transit(rest));
     }
   }
+  return first_due;
 }
 
 }  // namespace simclock::engine

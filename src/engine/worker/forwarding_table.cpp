@@ -22,7 +22,7 @@ constexpr size_t kMostGrowthForAnIndex = 8;
 template <class T>
 class Rows {
  public:
-  explicit Rows(std::pmr::vector<T>& items) : items_(items) {}
+  explicit Rows(std::vector<T>& items) : items_(items) {}
 
   uint32_t start_of(const std::vector<T>& row) {
     static_assert(std::has_unique_object_representations_v<T>);
@@ -35,7 +35,7 @@ class Rows {
   }
 
  private:
-  std::pmr::vector<T>& items_;
+  std::vector<T>& items_;
   std::unordered_map<std::string, uint32_t> starts_;
 };
 
@@ -221,9 +221,7 @@ class ForwardingTable::Compiler {
   std::vector<Hop> hops_;
 };
 
-ForwardingTable::ForwardingTable(const scenario::Scenario& scenario, const PlanLayout& layout, WorkerId worker,
-                                 std::pmr::memory_resource* memory)
-    : indexes_(memory), exits_(memory), versions_(memory), rules_(memory), rule_numbers_(memory), lists_(memory) {
+ForwardingTable::ForwardingTable(const scenario::Scenario& scenario, const PlanLayout& layout, WorkerId worker) {
   Compiler(scenario, layout, worker, *this).compile(worker);
 }
 

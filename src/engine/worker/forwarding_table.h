@@ -1,6 +1,5 @@
 #pragma once
 
-#include <memory_resource>
 #include <span>
 #include <vector>
 
@@ -42,8 +41,7 @@ class ForwardingTable {
 
   static constexpr uint32_t kElsewhere = ~uint32_t{0};
 
-  ForwardingTable(const scenario::Scenario& scenario, const PlanLayout& layout, WorkerId worker,
-                  std::pmr::memory_resource* memory = std::pmr::get_default_resource());
+  ForwardingTable(const scenario::Scenario& scenario, const PlanLayout& layout, WorkerId worker);
 
   // The worker's ports, in the order in which it numbers them. Each is to keep its own forwarding entry.
   [[nodiscard]] std::vector<std::pair<network::PortId, ForwardingEntry>> take_ports() { return std::move(ports_); }
@@ -114,12 +112,12 @@ class ForwardingTable {
   }
 
   std::vector<std::pair<network::PortId, ForwardingEntry>> ports_;
-  std::pmr::vector<uint32_t> indexes_;  // By port.
-  std::pmr::vector<Exit> exits_;
-  std::pmr::vector<Version> versions_;
-  std::pmr::vector<Rule> rules_;
-  std::pmr::vector<uint8_t> rule_numbers_;
-  std::pmr::vector<Hop> lists_;
+  std::vector<uint32_t> indexes_;  // By port.
+  std::vector<Exit> exits_;
+  std::vector<Version> versions_;
+  std::vector<Rule> rules_;
+  std::vector<uint8_t> rule_numbers_;
+  std::vector<Hop> lists_;
 };
 
 }  // namespace simclock::engine

@@ -44,12 +44,12 @@ class GuestPool final : private guest::Sink {
   void add(GuestStatus status, std::unique_ptr<guest::Guest> guest);
 
   [[nodiscard]] Instant next_wakeup() const { return wakeups_.first().at; }
-  // Grants every guest that has anything to do before `until` the time up to `horizon`.
-  void run(Instant until, Instant horizon) {
+  // Grants every guest that has anything to do the time up to `horizon`.
+  void run(Instant horizon) {
     if (next_pick_at_ < horizon) [[unlikely]] {
       tell_the_picked(horizon);
     }
-    while (next_wakeup() < until) {
+    while (next_wakeup() < horizon) {
       grant(wakeups_.first().guest, horizon);
     }
   }

@@ -1,77 +1,64 @@
 #include "engine/worker/pieces.h"
 
+#include "base/coarse_clock.h"
 #include "base/disk_reserve.h"
+#include "base/serialize.h"
 
 namespace simclock::engine {
 namespace {
 
 namespace fs = std::filesystem;
 
-// Writing takes about as long as the standstill, and a fault meanwhile goes back to the checkpoint before.
-constexpr int kStandstillsToWrite = 8;
-constexpr Duration kLongestWriting = 400ms;
+// It has the form of a pack, for the compression and the checksums.
+void write_network_piece(const fs::path& path, const NetworkPiece& piece) {
+  const std::string encoded = encode(piece);
+  PackWriter file(path);
+  for (size_t at = 0; at < encoded.size(); at += kLongestChunk) {
+    file.add(as_view(std::string_view(encoded).substr(at, kLongestChunk)));
+  }
+  file.finish();
+}
 
 }  // namespace
 
 std::string network_piece_name(uint32_t worker) { return "network-" + std::to_string(worker); }
 
-template <class Step>
-void PieceWriter::while_it_fits(Step step) {
+CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forwarder& forwarder, GuestPool& guests,
+                               ImageMemory& memory) {
+  const fs::path folder = order.folder;
+  CheckpointWritten written{.worker = worker, .at = order.at, .began = coarse_wall_time()};
+  ImageWriter images(memory, folder, worker, order.at, order.committed);
+  NetworkPiece piece{forwarder.save(order.at), guests.statuses()};
   try {
-    if (written_.fits) {
-      step();
-    }
-  } catch (const std::system_error& error) {
-    written_.fits = is_lack_of_room(error) ? false : throw;
-  }
-}
-
-PieceWriter::PieceWriter(const WorkerCommand& order, uint32_t worker, Forwarder& forwarder, GuestPool& guests,
-                         ImageMemory& memory)
-    : folder_(order.folder),
-      written_{.worker = worker, .at = order.at},
-      images_(memory, folder_, worker, order.at, order.committed),
-      statuses_(guests.statuses()),
-      network_{forwarder.save(order.at)} {
-  while_it_fits([&] {
-    fs::create_directories(folder_);
+    fs::create_directories(folder);
     for (uint32_t local = 0; local < guests.size(); ++local) {
-      const GuestId guest = statuses_[local].guest;
-      StoredImage image = images_.add(guest, [&](ByteSink& sink) { guests.guest(local).save(sink); });
-      network_.recipes[guest] = std::move(image.recipe);
-      written_.image_bytes[guest] = image.bytes;
-      written_.packs[guest] = std::move(image.packs);
+      const GuestId guest = piece.statuses[local].guest;
+      StoredImage image = images.add(guest, [&](ByteSink& sink) { guests.guest(local).save(sink); });
+      piece.recipes[guest] = std::move(image.recipe);
+      written.packs[guest] = std::move(image.packs);
     }
-  });
-  const WallTime now = coarse_wall_time();
-  written_.standstill = now - began_;
-  due_ = now + std::min(kStandstillsToWrite * written_.standstill, kLongestWriting);
-}
-
-bool PieceWriter::write_some() {
-  bool wrote = false;
-  while_it_fits([&] { wrote = images_.write_some(); });
-  return wrote;
-}
-
-bool PieceWriter::is_overdue() const { return coarse_wall_time() >= due_; }
-
-CheckpointWritten PieceWriter::finish() {
-  const WallTime began = coarse_wall_time();
-  const std::string network_name = network_piece_name(written_.worker);
-  while_it_fits([&] {
-    written_.pieces = images_.finish();
-    written_.pieces.push_back(write_network_piece(folder_ / network_name, std::move(statuses_), network_));
-  });
-  if (!written_.fits) {
-    written_.pieces.clear();
-    fs::remove(folder_ / network_name);
-    for (const std::string& name : images_.new_packs()) {
-      fs::remove(folder_ / name);
+    images.finish();
+    write_network_piece(folder / network_piece_name(worker), piece);
+  } catch (const std::system_error& error) {
+    written.fits = is_lack_of_room(error) ? false : throw;
+  }
+  written.pieces = images.new_packs();
+  written.pieces.push_back(network_piece_name(worker));
+  if (!written.fits) {
+    for (const std::string& name : std::exchange(written.pieces, {})) {
+      fs::remove(folder / name);
     }
   }
-  written_.standstill += coarse_wall_time() - began;
-  return std::move(written_);
+  return written;
+}
+
+NetworkPiece read_network_piece(const fs::path& path) {
+  const PackReader file(path);
+  std::string encoded;
+  for (uint32_t frame = 0; frame < file.table().frames.size(); ++frame) {
+    encoded += file.read_frame(frame);
+  }
+  return decode<NetworkPiece>(std::move(encoded));
 }
 
 }  // namespace simclock::engine

@@ -3,39 +3,26 @@
 // One worker's files in a checkpoint: its network piece, and the packs that hold its guests' images.
 
 #include <filesystem>
+#include <functional>
 
-#include "base/coarse_clock.h"
 #include "engine/images/image_writer.h"
 #include "engine/worker/agent_line.h"
-#include "engine/worker/network_piece.h"
+#include "engine/worker/forwarder.h"
+#include "engine/worker/guest_pool.h"
 
 namespace simclock::engine {
 
-// It takes what it needs of the worker's state when it is made. The worker may then run on, and have the files written
-// in the time that it would spend waiting for others.
-class PieceWriter {
- public:
-  PieceWriter(const WorkerCommand& order, uint32_t worker, Forwarder& forwarder, GuestPool& guests,
-              ImageMemory& memory);
-
-  // Returns false once only finish is left to do.
-  bool write_some();
-  // The checkpoint may wait no longer for the worker to have time.
-  [[nodiscard]] bool is_overdue() const;
-  // If the disk lacks room, it leaves no file and says so in its answer.
-  CheckpointWritten finish();
-
- private:
-  template <class Step>
-  void while_it_fits(Step step);
-
-  WallTime began_ = coarse_wall_time();
-  WallTime due_;
-  std::filesystem::path folder_;
-  CheckpointWritten written_;
-  ImageWriter images_;
-  std::vector<GuestStatus> statuses_;
-  PieceBody network_;
+struct NetworkPiece {
+  ForwarderState forwarder;
+  std::vector<GuestStatus> statuses;
+  std::map<GuestId, std::vector<ChunkSpan>> recipes;
+  SIMCLOCK_FIELDS(forwarder, statuses, recipes)
 };
+
+// If the disk lacks room, it leaves no file and says so in its answer.
+CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forwarder& forwarder, GuestPool& guests,
+                               ImageMemory& memory);
+
+NetworkPiece read_network_piece(const std::filesystem::path& path);
 
 }  // namespace simclock::engine

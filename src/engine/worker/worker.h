@@ -2,12 +2,12 @@
 
 #include <optional>
 
+#include "engine/images/image_writer.h"
 #include "engine/sync/pacer.h"
 #include "engine/worker/agent_line.h"
 #include "engine/worker/cache_warmer.h"
 #include "engine/worker/forwarder.h"
 #include "engine/worker/guest_pool.h"
-#include "engine/worker/pieces.h"
 #include "engine/worker/segment_cutter.h"
 
 namespace simclock::engine {
@@ -31,13 +31,6 @@ class Worker final : private Forwarder::Exits {
   void run();
 
  private:
-  struct Round {
-    Instant start;        // Its first event.
-    Instant until;        // It does everything before this.
-    Instant furthest;     // No guest is granted more.
-    Instant known_until;  // Other workers will send nothing more that is due before this.
-  };
-
   void start_guests(const GuestFactory& make_guest);
   void restore(const RestorePoint& point, const GuestFactory& make_guest);
   [[nodiscard]] uint32_t slot_of(GuestId guest) const;
@@ -47,7 +40,7 @@ class Worker final : private Forwarder::Exits {
   [[nodiscard]] Instant next_wakeup() const;
   [[nodiscard]] Instant next_event() const;
   void run_round(Instant limit);
-  void run_guests(const Round& round);
+  void run_guests(Instant start, Instant until, Instant known_until);
   // Returns false once nothing is left to happen anywhere.
   bool get_more_time();
   void look_around();
@@ -55,7 +48,6 @@ class Worker final : private Forwarder::Exits {
   void read_news();
   void obey_orders();
   void take_checkpoint(const WorkerCommand& order);
-  void finish_pieces();
   void finish();
 
   void to_worker(WorkerId worker, Instant due, network::Transit& packet) override;
@@ -89,7 +81,6 @@ class Worker final : private Forwarder::Exits {
   Instant hold_ = setup_.hold_at;
   std::optional<WorkerCommand> checkpoint_;
   ImageMemory images_;
-  std::optional<PieceWriter> pieces_;
   uint32_t orders_seen_ = 0;
   bool odd_checkpoints_ = false;
 };

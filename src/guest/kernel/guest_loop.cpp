@@ -24,7 +24,6 @@ machine::AddressSpace* GuestLoop::advance() {
       next_wakeup_ = next;
       return nullptr;
     }
-    ++steps_in_grant_;
     kernel_.advance_to(next);
     if (event <= next) {
       handle_event();
@@ -43,6 +42,17 @@ machine::AddressSpace* GuestLoop::advance() {
 void GuestLoop::give_sign_of_life(guest::Sink& sink) {
   last_sign_of_life_ = coarse_wall_time();
   sink.still_running(kernel_.now(), std::exchange(has_spun_, false));
+}
+
+void GuestLoop::trace_footprint(Footprint& footprint) {
+  footprint.clear();
+  footprint.add(*this);
+  kernel_.network().trace_footprint(footprint);
+  if (const Thread* thread = kernel_.scheduler().last_sleeper) {
+    thread->trace_footprint(footprint);
+  }
+  kernel_.timers().trace_footprint(footprint);
+  kernel_.machine().trace_footprint(footprint);
 }
 
 void GuestLoop::handle_event() {

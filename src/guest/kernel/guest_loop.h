@@ -21,22 +21,21 @@ class GuestLoop {
   // As Guest::deliver.
   Instant deliver(Instant due, ByteView packet);
 
-  void begin_grant(Instant horizon) {
-    horizon_ = horizon;
-    steps_in_grant_ = 0;
-  }
+  void set_horizon(Instant horizon) { horizon_ = horizon; }
   // Returns an address space that needs the turn, or null at the horizon, when the outbox is full, or when a sign of
   // life is due.
   machine::AddressSpace* advance();
   // Once advance has returned null: when the next thing is due.
   [[nodiscard]] Instant next_wakeup() const { return next_wakeup_; }
 
-  // Samples of CPU time would not do here: they miss the kernel's own work. The end of a short grant is sign enough.
+  // Samples of CPU time would not do here: they miss the kernel's own work.
   [[nodiscard]] bool owes_sign_of_life() const {
-    return (steps_in_grant_ > kStepsInAShortGrant || has_spun_) &&
-           std::chrono::abs(coarse_wall_time() - last_sign_of_life_) >= kBetweenSignsOfLife;
+    return std::chrono::abs(coarse_wall_time() - last_sign_of_life_) >= kBetweenSignsOfLife;
   }
   void give_sign_of_life(guest::Sink& sink);
+
+  // Lists the memory that the next grant is likely to touch.
+  void trace_footprint(Footprint& footprint);
 
   Kernel& kernel() { return kernel_; }
   Cpu& cpu() { return cpu_; }
@@ -48,10 +47,8 @@ class GuestLoop {
   void receive_packet();
 
   static constexpr Duration kBetweenSignsOfLife = 40ms;
-  static constexpr uint64_t kStepsInAShortGrant = 16;
 
   Instant horizon_;
-  uint64_t steps_in_grant_ = 0;
   WallTime last_sign_of_life_;             // After a restore, by another host's clock.
   bool has_spun_ = false;                  // Since the last.
   const Waiter* first_spinner_ = nullptr;  // Only ever compared.

@@ -5,7 +5,6 @@
 #include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/guest_loop.h"
-#include "guest/kernel/kernel_footprint.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/net/tcp/tcp_protocol.h"
 #include "guest/machine/machine.h"
@@ -46,9 +45,9 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
   }
 
   GrantResult run(Instant horizon, Sink& sink) override {
-    warm_up_for_timer();
+    warm_up();
     is_warm_ = false;
-    loop_.begin_grant(horizon);
+    loop_.set_horizon(horizon);
     do {
       {
         const Machine::Scope scope(machine_);
@@ -63,7 +62,7 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
       }
     } while (loop_.next_wakeup() < horizon);
     may_borrow_ = machine_.may_borrow();
-    footprint_.trace();
+    loop_.trace_footprint(footprint_);
     return {.next_wakeup = loop_.next_wakeup(), .latest_read = loop_.kernel().now()};
   }
 
@@ -87,7 +86,7 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
   }
 
   void warm_up_fully(ByteView packet) override {
-    packet.empty() ? warm_up_for_timer() : warm_up();
+    warm_up();
     for (int step = 0; step < kFetchSteps && !packet.empty(); ++step) {
       fetch_for(packet, step);
     }
@@ -122,20 +121,12 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
   }
 
  private:
-  // A packet would have warmed it already.
-  void warm_up_for_timer() {
-    if (!is_warm_) {
-      footprint_.prefetch_first_timer();
-      warm_up();
-    }
-  }
-
   Machine& machine_;
   GuestLoop& loop_;
   bool may_borrow_ = false;  // The machine's answer, which a delivery would have to fetch.
   const kernel::EndpointTable& endpoints_;
   bool is_warm_ = false;
-  kernel::KernelFootprint footprint_{loop_};
+  Footprint footprint_;
 };
 
 }  // namespace

@@ -68,7 +68,7 @@ void Supervisor::signal_services(int signal) {
 }
 
 void Supervisor::follow_settings() {
-  const scenario::GuestSettings& settings = timeline_.settings(guest::world().scenario(), kernel_.id());
+  const scenario::GuestSettings settings = timeline_.settings(guest::world().scenario(), kernel_.id());
   kernel_.set_clock_error(settings.clock);
   kernel_.files().volume().disk().change(settings.disk);
   kernel_.network().ip().change_uplink(settings.uplink);

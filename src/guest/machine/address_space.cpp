@@ -84,12 +84,10 @@ Status AddressSpace::install(Region region) {
   if (kLowMemory.contains(region.range.start) && regions_.is_free(kLowStubs)) {
     TRY(install({.range = kLowStubs, .protection = kCodeProtection, .kind = RegionKind::kStubs}));
   }
-  put_in_place(region.range);
   release_pages(region.range);
   SpaceCode::forget(*this, region.range);
   TRY(host_memory::map(region));
   region.ever_code |= (region.protection & PROT_EXEC) != 0;
-  has_generated_code_ |= region.is_generated_code();
   region.ever_writable |= (region.protection & PROT_WRITE) != 0;
   guard(region);
   regions_.insert(std::move(region));
@@ -181,7 +179,6 @@ Status AddressSpace::change_protection(Range range, int protection) {
       region.file->on_writable();
     }
   }
-  put_in_place(range);
   if (!writable || (protection & PROT_EXEC) != 0) {
     count_pages(range);
   }
@@ -193,7 +190,6 @@ Status AddressSpace::change_protection(Range range, int protection) {
     region.ever_writable |= writable || (region.protection & PROT_EXEC) != 0;
     region.ever_code |= (protection & PROT_EXEC) != 0;
     region.protection = protection;
-    has_generated_code_ |= region.is_generated_code();
     guard(region);
   });
   return {};
@@ -218,7 +214,6 @@ Status AddressSpace::discard(Range range) {
   if (!owns(range.start, range.size())) {
     return Errno{ENOMEM};
   }
-  put_in_place(range);
   release_pages(range);
   madvise(range.data(), range.size(), MADV_DONTNEED);
   SpaceCode::forget(*this, range);
@@ -234,7 +229,6 @@ Status AddressSpace::punch_hole(Range range) {
   if (!owns(range.start, range.size()) || !is_mapped(range)) {
     return Errno{ENOMEM};
   }
-  put_in_place(range);
   for (const Region& region : regions_.overlapping(range)) {
     if (!region.shared || !region.may_write) {
       return Errno{region.file ? EACCES : EINVAL};
@@ -264,7 +258,6 @@ Status AddressSpace::set_on_fork(Range range, OnFork behaviour) {
 Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
   auto child = std::make_shared<AddressSpace>(hosts_, has_low_memory_);
   child->roams_ = roams_;
-  child->has_generated_code_ = has_generated_code_;
   child->layout = layout;
   child->lineage_.founder = lineage_.founder;
   ++lineage_.forks;
@@ -336,7 +329,6 @@ bool AddressSpace::cannot_split_for(Range range) const {
 void AddressSpace::remove(Range range) {
   // What lies outside the slot may be another guest's, so the table is asked first.
   if (!regions_.is_free(range)) {
-    put_in_place(range);
     release_pages(range);
     SpaceCode::forget(*this, range);
     host_memory::unmap(range);

@@ -20,8 +20,6 @@
 
 namespace simclock::machine {
 
-class OwnPages;
-
 struct MapRequest {
   uint64_t address = 0;
   uint64_t length = 0;
@@ -107,13 +105,6 @@ class AddressSpace {
   void roam();
   void leave_worker_if_crowded() { hosts_.move_out_if_crowded(*this); }
 
-  // If any of the range is low. Only the kernel's copies and translated code can follow a displacement.
-  void put_in_place(Range range = kLowMemory) const {
-    if (is_displaced() && range.start < kLowMemoryAndStubs.end) [[unlikely]] {
-      hosts_.put_in_place();
-    }
-  }
-
   // The child does not have the turn.
   Result<std::shared_ptr<AddressSpace>> fork();
 
@@ -148,19 +139,11 @@ class AddressSpace {
   [[nodiscard]] std::vector<AddressSpace*> spaces_of_guest() const { return hosts_.spaces(); }
   // Maps a region with no check of whose addresses they are.
   Status install(Region region);
-  [[nodiscard]] bool is_displaced() const { return hosts_.is_displaced(*host_); }
-  [[nodiscard]] Displacement displacement() const { return {is_displaced() ? slot().annex().start : 0}; }
-  [[nodiscard]] bool has_generated_code() const { return has_generated_code_; }
-  // Before translated code runs, which must fault there.
-  void clear_low_addresses_if_displaced() const {
-    if (is_displaced()) {
-      hosts_.displace_owner();
-    }
-  }
   // Counts a trap at a call site, roughly, and says when it has earned a rewrite.
   bool count_trap(uint64_t address);
   // Visits runs that hold every written page that `touched` lacks. They may hold some that it has, too.
-  void for_each_uncounted(Range range, OwnPages& pages, const std::function<void(Range)>& visit) const;
+  // `holder` is the host process that has its pages, or 0 for this one.
+  void for_each_uncounted(Range range, int holder, const std::function<void(Range)>& visit) const;
 
  private:
   friend class HostProcesses;
@@ -183,7 +166,6 @@ class AddressSpace {
 
   bool has_low_memory_;
   bool roams_ = false;
-  bool has_generated_code_ = false;
   RegionTable regions_;
   Lineage lineage_;
   int64_t faults_at_last_count_ = kUnknownFaults;  // Those of its host process.

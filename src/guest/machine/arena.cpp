@@ -73,10 +73,12 @@ void* Arena::allocate(size_t size) {
   }
   const uint32_t size_class = class_for(size);
   void* block = free_[size_class];
+  recent_classes_ |= size_class < kFineClasses ? uint64_t{1} << size_class : 0;
   if (size_class >= kFirstLargeClass) [[unlikely]] {
     block = allocate_large(size_class);
   } else if (block != nullptr) {
     free_[size_class] = free_[size_class]->next;
+    __builtin_prefetch(free_[size_class]);
   } else {
     block = cut_block(size_class);
   }
@@ -106,6 +108,16 @@ void Arena::release(void* memory) {
     // A busy guest may keep spare blocks in proportion, or bulk transfers would fault their buffers in over and over.
     if (untrimmed_bytes_ > kUntrimmedAllowance + 2 * bytes_in_use_) {
       trim();
+    }
+  }
+}
+
+void Arena::trace_footprint(Footprint& footprint) {
+  footprint.add(this, offsetof(Arena, free_) + std::bit_width(recent_classes_) * sizeof(void*));
+  for (; recent_classes_ != 0; recent_classes_ &= recent_classes_ - 1) {
+    const uint32_t size_class = std::countr_zero(recent_classes_);
+    if (free_[size_class] != nullptr) {
+      footprint.add(&header_of(free_[size_class]), sizeof(Header) + sizeof(FreeBlock));
     }
   }
 }

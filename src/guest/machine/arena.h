@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/footprint.h"
 #include "guest/machine/layout.h"
 
 namespace simclock::machine {
@@ -23,6 +24,9 @@ class Arena {
 
   // Gives the pages of freed large blocks back to the host.
   void trim();
+
+  // Adds the next free block of each small size that was asked for since the last time.
+  void trace_footprint(Footprint& footprint);
 
   [[nodiscard]] uint64_t bytes_in_use() const { return bytes_in_use_; }
   // All that was ever used of each.
@@ -54,6 +58,7 @@ class Arena {
   Space packed_;
   uint64_t bytes_in_use_ = 0;
   uint64_t untrimmed_bytes_ = 0;
+  uint64_t recent_classes_ = 0;  // A bit for each.
   std::array<FreeBlock*, kClassCount> free_{};
   std::array<FreeBlock*, kClassCount> trimmed_{};
   Space other_;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/prefetch.h"
+#include "base/footprint.h"
 
 namespace simclock::machine {
 
@@ -59,10 +59,10 @@ class Context {
   void take_back_wide_state(uint64_t frame);
   [[nodiscard]] VectorState portable_vector_state() const;
 
-  // What an ordinary switch touches: up to `mxcsr`, and `xmm`.
-  void prefetch() const {
-    prefetch_lines<sizeof(Registers) / kCacheLine + 2>(this);
-    simclock::prefetch(vector_.xmm);
+  // Adds what an ordinary switch touches.
+  void trace_footprint(Footprint& footprint) const {
+    footprint.add(this, reinterpret_cast<const char*>(&vector_.mxcsr + 1) - reinterpret_cast<const char*>(this));
+    footprint.add(vector_.xmm);
   }
 
  private:

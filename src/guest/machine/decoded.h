@@ -38,7 +38,7 @@ struct MemoryPlace {
   uint64_t Registers::*base;
   uint64_t Registers::*index;
   int64_t displacement;
-  uint64_t scale;  // So wide that there is no padding for a stale pointer to hide in.
+  uint8_t scale;
 };
 
 }  // namespace simclock::machine

@@ -44,9 +44,6 @@ void prepare_host(const HostOptions& options, const std::function<void()>& shed)
   if (options.step_first_grants) {
     working_set::trace_first_wakes();
   }
-  if (options.displace_always) {
-    HostProcesses::displace_always();
-  }
   if (options.use_nursery) {
     spawning::open_nursery(shed);
   }

@@ -6,8 +6,7 @@
 //   0x60200000   translated code
 //   0x70000000   the worker's code, data and heap
 //   below 4 TiB  the packed arenas
-//   4 TiB        the slots, unevenly spaced. In each: the break, mappings, the stack, stubs, the vDSO, the arena and
-//                the annex
+//   4 TiB        the slots, unevenly spaced. In each: the break, mappings, the stack, stubs, the vDSO, the arena
 //   124 TiB      the worker's own mappings and stack
 
 #include <array>
@@ -55,7 +54,7 @@ struct Range {
 
 inline constexpr uint64_t kSlotBytes = 64 * kGiB;
 inline constexpr Range kAllSlots{4096 * kGiB, 124 * (1024 * kGiB)};
-inline constexpr uint64_t kArenaBytes = 6 * kGiB + 512 * kMiB;
+inline constexpr uint64_t kArenaBytes = 8 * kGiB;
 // A guest's kernel starts in a small arena that lies next to other guests', so that a few huge pages hold a worker's
 // all. The odd size keeps their like objects out of the same sets of the cache.
 inline constexpr uint64_t kPackedArenaBytes = 644 * kKiB;
@@ -69,16 +68,6 @@ inline constexpr Range kLowMemory{0x10000, 0x60000000};
 inline constexpr Range kLowStubs{kLowMemory.end, kLowMemory.end + kStubBytes};
 inline constexpr Range kLowMemoryAndStubs{kLowMemory.start, kLowStubs.end};
 inline constexpr Range kTranslations{0x60200000, 0x70000000};
-
-// How far a space's low memory lies from the addresses that its program uses.
-struct Displacement {
-  uint64_t bytes = 0;
-
-  [[nodiscard]] constexpr uint64_t of(uint64_t address) const {
-    return address < kLowMemoryAndStubs.end ? address + bytes : address;
-  }
-  [[nodiscard]] constexpr Range of(Range range) const { return {of(range.start), of(range.start) + range.size()}; }
-};
 
 class Slot {
  public:
@@ -102,8 +91,6 @@ class Slot {
   [[nodiscard]] constexpr Range user() const { return {base_, stubs().start - kPageSize}; }
   // All that belongs to one process.
   [[nodiscard]] constexpr Range process() const { return {base_, arena().start}; }
-  // Where its low memory lies while the worker has lent those addresses to another guest.
-  [[nodiscard]] constexpr Range annex() const { return {whole().end - kAnnexBytes, whole().end}; }
   // Where the other slots would be, in a host process that has none of them.
   [[nodiscard]] constexpr std::array<Range, 2> surroundings() const {
     return {{{whole().end, kAllSlots.end}, {kAllSlots.start, base_}}};
@@ -127,13 +114,11 @@ class Slot {
 
   // Off the round number, so that the top of the stack and the start of the arena share their page tables.
   static constexpr uint64_t kArenaOffset = 55 * kGiB + 960 * kMiB + 512 * kKiB;
-  static constexpr uint64_t kAnnexBytes = kTranslations.start;
 
   uint64_t base_;
 };
 
 static_assert(Slot(guest::kSlotCount - 1).whole().end <= kAllSlots.end);
-static_assert(Slot(0).arena().end < Slot(0).annex().start);
 
 // The stubs that a 32-bit jump from this code can hope to reach.
 constexpr Range stubs_near(Slot slot, uint64_t code) { return code < kLowStubs.end ? kLowStubs : slot.stubs(); }

@@ -6,7 +6,6 @@
 #include "base/error.h"
 #include "guest/machine/arena.h"
 #include "guest/machine/memory/host_memory.h"
-#include "guest/machine/memory/huge_arenas.h"
 #include "guest/machine/memory/snapshot.h"
 
 namespace simclock::machine {
@@ -18,7 +17,6 @@ constexpr uint64_t kMachineOffset = (sizeof(Arena) + kCacheLine - 1) / kCacheLin
 // After this many grants to others, little of a guest is left in the core's caches.
 constexpr uint32_t kGrantsUntilCold = 4;
 uint32_t grants_in_worker = 0;
-constinit HugeArenas huge_arenas;
 
 Machine* machine_in(Slot slot) { return reinterpret_cast<Machine*>(slot.packed_arena().start + kMachineOffset); }
 
@@ -37,10 +35,6 @@ class WorkerSink : public ByteSink {
   void write(ByteView bytes) override {
     const Machine::WorkerScope scope;
     sink_.write(bytes);
-  }
-  void write_pages(uint64_t address, ByteView pages, Change change) override {
-    const Machine::WorkerScope scope;
-    sink_.write_pages(address, pages, change);
   }
   void write_named(uint64_t name, const std::function<void()>& write_them) override {
     Machine& machine = Machine::current();
@@ -104,10 +98,7 @@ Machine& Machine::restore(uint32_t slot_number, ByteSource& image, void (*reopen
   WorkerSource source(image);
   restore_arena(slot, source);
   Machine& machine = *machine_in(slot);
-  if (machine.on_huge_pages_) {
-    huge_arenas.add(slot);
-    huge_arenas.hurry();
-  }
+  machine.on_huge_pages_ = false;
   const Scope scope(machine);
   reopen_files(machine, source);
   machine.hosts_.restore_spaces(source);
@@ -131,15 +122,19 @@ void Machine::take_turns(AddressSpace* (*loop)(Machine&)) {
   // A huge page is all resident, so it waits until it will be well filled.
   if (!on_huge_pages_ && cold_ && Arena::current->packed_part().size() > kPackedArenaBytes / 3) [[unlikely]] {
     on_huge_pages_ = true;
-    huge_arenas.add(hosts_.slot());
+    host_memory::use_huge_pages(hosts_.slot().packed_arena());
   }
-  huge_arenas.on_grant();
 }
 
 Result<std::shared_ptr<AddressSpace>> Machine::new_address_space(const ElfInfo& program) {
   auto space = std::make_shared<AddressSpace>(hosts_, program.fixed_address);
   hosts_.house(*space);
   return space;
+}
+
+void Machine::trace_footprint(Footprint& footprint) {
+  footprint.add(this, 2 * kCacheLine);
+  arena_of(hosts_.slot()).trace_footprint(footprint);
 }
 
 uint64_t Machine::arena_bytes() const { return kMachineOffset + arena_of(hosts_.slot()).bytes_in_use(); }

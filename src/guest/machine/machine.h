@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/footprint.h"
 #include "base/time.h"
 #include "guest/machine/address_space.h"
 #include "guest/machine/context.h"
@@ -78,7 +79,6 @@ struct HostOptions {
   bool use_cpuid_faulting = true;    // False acts as a host that lacks it.
   bool step_first_grants = false;    // Steps through the start of the first hundred, as if learning a working set.
   bool forget_translations = false;  // Drops them all a few times, as if they had filled their room.
-  bool displace_always = false;      // Acts as if another fixed-address program ran between any two calls.
 };
 
 // Installs the traps. Once for each worker; throws InputError if the host lacks a feature. Afterwards the worker may
@@ -168,6 +168,8 @@ class Machine {
   [[nodiscard]] AddressSpace* space_with_turn() const { return hosts_.space_with_turn(); }
   [[nodiscard]] bool runs_code_in_place() const { return !options_.metered; }
   ClockPage& clock() { return clock_; }
+  // Adds what any grant touches of the machine.
+  void trace_footprint(Footprint& footprint);
   // Of the program that last woke.
   void prefetch_working_set() const;
   [[nodiscard]] uint64_t arena_bytes() const;
@@ -180,9 +182,6 @@ class Machine {
  private:
   Machine(Slot slot, const Options& options, ClockPage& clock);
 
-  // Nothing means that the thread goes on, with low memory in place.
-  std::optional<Stop> run_displaced(AddressSpace& space, Context& context);
-  Stop run_as_in_place(translation::MeteredRun& run, AddressSpace& space, Context& context);
   // Deals with what the kernel need not see. Nothing means that the thread goes on.
   std::optional<Stop> handle_exit(AddressSpace& space, Context& context, Exit exit);
   std::optional<Stop> run_on(translation::MeteredRun& run, AddressSpace& space, Context& context);

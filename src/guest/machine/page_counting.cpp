@@ -30,19 +30,17 @@ int64_t faults_of_this_process() {
 
 }  // namespace
 
-void AddressSpace::for_each_uncounted(Range range, OwnPages& pages, const std::function<void(Range)>& visit) const {
+void AddressSpace::for_each_uncounted(Range range, int holder, const std::function<void(Range)>& visit) const {
   // A child that has yet to run still has pages that its fork leaves out.
   if (host_->newly_forked) {
     return;
   }
+  std::optional<OwnPages> pages;
   for (const Region& region : regions_.overlapping(range)) {
     for (Range rest = is_counted(region) ? region.range.within(range) : Range{}; !rest.empty();) {
       const Range part = touched.first_open_part(rest);
       if (!part.empty()) {
-        const Range there = displacement().of(part);
-        const uint64_t distance = there.start - part.start;
-        const auto visit_moved_back = [&](Range run) { visit({run.start - distance, run.end - distance}); };
-        pages.for_each_unshared(there, std::cref(visit_moved_back), OwnPages::backing_of(region));
+        (pages ? *pages : pages.emplace(holder)).for_each_unshared(part, visit, OwnPages::backing_of(region));
       }
       rest.start = part.end;
     }
@@ -50,8 +48,7 @@ void AddressSpace::for_each_uncounted(Range range, OwnPages& pages, const std::f
 }
 
 void AddressSpace::count_pages(Range range) {
-  OwnPages pages(has_turn() ? 0 : host_->pid);
-  for_each_uncounted(range, pages, [this](Range run) { touched.add(run); });
+  for_each_uncounted(range, has_turn() ? 0 : host_->pid, [this](Range run) { touched.add(run); });
 }
 
 void AddressSpace::count_pages() {

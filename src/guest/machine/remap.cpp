@@ -64,7 +64,6 @@ Result<uint64_t> AddressSpace::move_mapping(const Region& source, const RemapReq
   TRY(install(target));
   if (!source.range.empty()) {
     const Range moved = source.range.within({0, source.range.start + request.new_length});
-    put_in_place(moved);
     count_pages(moved);
     host_memory::move(moved, start);
     touched.move(moved, start);

@@ -36,14 +36,6 @@ Stop call_stop(Context& context, Stop::Kind kind) {
   return {kind};
 }
 
-// In place, only a signal saves the AVX-512 registers.
-Stop leave_as_in_place(Context& context, const Stop& stop) {
-  if (stop.kind == Stop::Kind::kSyscall || stop.kind == Stop::Kind::kClockRead) {
-    HostCpu::drop_wide_state(context);
-  }
-  return stop;
-}
-
 // As much of an instruction's worth as can be read.
 Bytes code_at(uint64_t address) {
   Bytes code(kLongestInstruction);
@@ -94,10 +86,6 @@ void Machine::warm_up(const AddressSpace& space, Instant now) {
 void Machine::prefetch_working_set() const { working_set::prefetch_known(last_program_key_, hosts_.slot()); }
 
 Stop Machine::run(AddressSpace& space, Context& context) {
-  hosts_.displace_if_asked();
-  if (const std::optional<Stop> stop = space.is_displaced() ? run_displaced(space, context) : std::nullopt) {
-    return *stop;
-  }
   for (;;) {
     const std::optional<Exit> exit = resume(space, context, traced_);
     if (!exit) [[unlikely]] {
@@ -109,50 +97,24 @@ Stop Machine::run(AddressSpace& space, Context& context) {
   }
 }
 
-// Translated code is slower, so after a while it pays to put low memory in place.
-std::optional<Stop> Machine::run_displaced(AddressSpace& space, Context& context) {
-  if (space.has_generated_code()) {
-    // Its translations would have to check their own bytes, which costs more than passing the turn.
-    hosts_.stop_sharing();
-  } else if (hosts_.displaced_work_left() > 0 && !SpinWatch::is_due(context)) {
-    working_set::Tracer tracer(space);
-    translation::MeteredRun run(space, context, hosts_.displaced_work_left(), traced_ ? &tracer : nullptr);
-    run.hand_over_oddities();
-    const Stop stop = run_as_in_place(run, space, context);
-    if (stop.kind != Stop::Kind::kCounted) {
-      return stop;
-    }
-  }
-  space.put_in_place();
-  return std::nullopt;
-}
-
 Stop Machine::run_counted(AddressSpace& space, Context& context, Work budget, size_t look_steps) {
-  if (look_steps > 0) {
-    space.put_in_place();
-    const auto [spins, exit] = SpinWatch::look(space, context, look_steps);
-    if (spins) {
-      return {Stop::Kind::kSpin};
-    }
-    if (const auto stop = exit ? handle_exit(space, context, *exit) : std::nullopt;
-        stop && stop->kind != Stop::Kind::kBusy) {
-      return leave_as_in_place(context, *stop);
-    }
+  const auto [spins, exit] = look_steps > 0 ? SpinWatch::look(space, context, look_steps) : SpinWatch::Finding{};
+  if (spins) {
+    return {Stop::Kind::kSpin};
   }
+  std::optional<Stop> stop = exit ? handle_exit(space, context, *exit) : std::nullopt;
   translation::MeteredRun run(space, context, budget, nullptr);
-  return run_as_in_place(run, space, context);
-}
-
-Stop Machine::run_as_in_place(translation::MeteredRun& run, AddressSpace& space, Context& context) {
-  std::optional<Stop> stop;
   while (!stop || stop->kind == Stop::Kind::kBusy) {
     stop = run_on(run, space, context);
   }
-  return leave_as_in_place(context, *stop);
+  // As in place, where only a signal saves them.
+  if (stop->kind == Stop::Kind::kSyscall || stop->kind == Stop::Kind::kClockRead) {
+    HostCpu::drop_wide_state(context);
+  }
+  return *stop;
 }
 
 Stop Machine::run_metered(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer) {
-  hosts_.displace_if_asked();
   working_set::Tracer tracer(space);
   translation::MeteredRun run(space, context, budget, observer == nullptr && traced_ ? &tracer : observer);
   for (;;) {
@@ -172,12 +134,10 @@ std::optional<Stop> Machine::run_on(translation::MeteredRun& run, AddressSpace& 
     case End::kClockRead:
       return call_stop(context, Stop::Kind::kClockRead);
     case End::kBudgetUsed:
-    case End::kHandedOver:
       return Stop{Stop::Kind::kCounted};
     case End::kTelltale:
       return answer_telltale(space, context, run.telltale());
-    case End::kNeedsStep: {
-      space.put_in_place();
+    case End::kInStub: {
       const std::optional<Exit> exit = HostCpu::step(context);
       return exit ? handle_exit(space, context, *exit) : std::nullopt;
     }
@@ -185,12 +145,11 @@ std::optional<Stop> Machine::run_on(translation::MeteredRun& run, AddressSpace& 
       break;
   }
   const bool bad_instruction = run.fault().signal == SIGILL || run.fault().trap == kProtectionTrap;
-  if (bad_instruction && runs_code_in_place()) {
-    space.put_in_place();
-    if (const std::optional<uint64_t> moved = find_moved_follower(space, context.registers.rip)) {
-      context.registers.rip = *moved;
-      return std::nullopt;
-    }
+  if (const auto displaced = bad_instruction && runs_code_in_place()
+                                 ? find_displaced_instruction(space, context.registers.rip)
+                                 : std::nullopt) {
+    context.registers.rip = *displaced;
+    return std::nullopt;
   }
   return describe_fault(space, context.registers, run.fault());
 }
@@ -259,8 +218,8 @@ std::optional<Stop> Machine::handle_fault(AddressSpace& space, Context& context)
   if (!bad_instruction || space.regions().find(registers.rip) == nullptr) {
     return describe_fault(space, registers, caught);
   }
-  if (const std::optional<uint64_t> moved = find_moved_follower(space, registers.rip)) {
-    registers.rip = *moved;
+  if (const std::optional<uint64_t> displaced = find_displaced_instruction(space, registers.rip)) {
+    registers.rip = *displaced;
     return std::nullopt;
   }
   const std::optional<Decoded> telltale = decode_telltale(code_at(registers.rip));

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <optional>
 
 #include "guest/machine/arena.h"
 #include "guest/machine/cpu/switch.h"
@@ -12,57 +11,43 @@
 namespace simclock::machine {
 namespace {
 
-// Where the host has them, if they may be the guest's. An annex is empty unless low memory is displaced.
-std::optional<uint64_t> locate(uint64_t address, size_t size) {
+bool is_reachable(uint64_t address, size_t size) {
   const Slot slot = Slot::holding(reinterpret_cast<uint64_t>(Arena::current));
-  if (slot.user().contains(address, size) || slot.vdso().contains(address, size) ||
-      (HostProcesses::holds_roamer() && slot.is_surrounded_by(address, size)) || size == 0) {
-    return address;
-  }
-  if (kLowMemory.contains(address, size)) {
-    return HostProcesses::has_low_memory(slot) ? address : slot.annex().start + address;
-  }
-  return std::nullopt;
+  return slot.user().contains(address, size) || slot.vdso().contains(address, size) ||
+         (kLowMemory.contains(address, size) && HostProcesses::has_low_memory(slot)) ||
+         (HostProcesses::holds_roamer() && slot.is_surrounded_by(address, size)) || size == 0;
 }
 
 bool cure_fault() {
   const uint64_t address = simclock_switch.copy_fault_address;
   AddressSpace* space = Machine::current().space_with_turn();
-  if (space == nullptr) {
-    return false;
-  }
-  if (space->is_displaced() && space->slot().annex().contains(address)) {
-    space->put_in_place();
-    return true;
-  }
-  if (simclock_switch.copy_fault_signal == SIGBUS) {
+  if (space != nullptr && simclock_switch.copy_fault_signal == SIGBUS) {
     host_memory::check_bus_error(space->regions().find(address), address);
     return false;
   }
-  return space->lift_guard(address, false);
+  return space != nullptr && space->lift_guard(address, false);
 }
 
-template <class Copy>
-Status reach(uint64_t address, size_t size, Copy copy) {
-  while (const std::optional<uint64_t> place = locate(address, size)) {
-    if (copy(reinterpret_cast<void*>(*place))) [[likely]] {
-      return {};
-    }
-    if (!cure_fault()) {
-      break;
-    }
+Status copy(void* to, const void* from, size_t size, uint64_t user_address) {
+  if (!is_reachable(user_address, size)) [[unlikely]] {
+    return Errno{EFAULT};
   }
-  return Errno{EFAULT};
+  while (!simclock_copy(to, from, size)) [[unlikely]] {
+      if (!cure_fault()) {
+        return Errno{EFAULT};
+      }
+    }
+  return {};
 }
 
 }  // namespace
 
 Status copy_from_user(MutableByteView to, uint64_t from) {
-  return reach(from, to.size(), [&](const void* place) { return simclock_copy(to.data(), place, to.size()); });
+  return copy(to.data(), reinterpret_cast<const void*>(from), to.size(), from);
 }
 
 Status copy_to_user(uint64_t to, ByteView from) {
-  return reach(to, from.size(), [&](void* place) { return simclock_copy(place, from.data(), from.size()); });
+  return copy(reinterpret_cast<void*>(to), from.data(), from.size(), to);
 }
 
 Result<std::string> read_user_string(uint64_t from, size_t limit) {

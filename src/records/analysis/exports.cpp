@@ -19,29 +19,10 @@ namespace {
 using scenario::TraceLevel;
 using Text = fmt::memory_buffer;
 
-char* put_field(char* at, std::string_view field) { return std::copy(field.begin(), field.end(), at); }
-char* put_field(char* at, std::integral auto field) { return fmt::format_to(at, FMT_COMPILE("{}"), field); }
-size_t room_for(std::string_view field) { return field.size(); }
-size_t room_for(std::integral auto /*field*/) { return std::numeric_limits<uint64_t>::digits10 + 1; }
-
-// Each with a comma after it. Making room once takes half the time of asking for it at each character.
-void add_fields(Text& text, const auto&... fields) {
-  text.reserve(text.size() + ((room_for(fields) + 1) + ...));
-  char* at = text.end();
-  ((at = put_field(at, fields), *at++ = ','), ...);
-  text.resize(at - text.data());
-}
-
-void end_row(Text& text, const auto&... last_fields) {
-  add_fields(text, last_fields...);
-  text[text.size() - 1] = '\n';
-}
-
 // Formats rows on all cores, and writes them in order.
 template <class Row, class Format>
 void write_rows(std::span<const Row> rows, ByteSink& out, Format format) {
   constexpr size_t kRowsInPiece = 2048;
-  constexpr size_t kUsualRowBytes = 96;
   constexpr size_t kPiecesAtOnce = 64;
   const auto cut = [&](tbb::flow_control& flow) {
     if (rows.empty()) {
@@ -53,7 +34,6 @@ void write_rows(std::span<const Row> rows, ByteSink& out, Format format) {
   };
   const auto format_piece = [&](std::span<const Row> piece) {
     Text text;
-    text.reserve(piece.size() * kUsualRowBytes);
     for (const Row& row : piece) {
       format(row, text);
     }
@@ -105,8 +85,9 @@ std::string name_of_port(const scenario::Scenario& scenario, network::PortId por
 }
 
 void add_ends_and_fate(const ShownPacket& packet, const std::vector<std::string>& names, Text& text) {
-  add_fields(text, names[packet.source], names[packet.destination], protocol_name(packet.protocol), packet.source_port,
-             packet.destination_port, packet.size, name_of(packet.fate));
+  fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},{},{},{},{},"), names[packet.source],
+                 names[packet.destination], protocol_name(packet.protocol), packet.source_port, packet.destination_port,
+                 packet.size, name_of(packet.fate));
 }
 
 // The classic pcap format, with nanoseconds.
@@ -134,22 +115,25 @@ void write_packets_csv(const SavedRun& run, const Filter& filter, ByteSink& out)
   std::optional<SavedRun> with_network;  // It may be large, and only drops need it.
   out.write(as_view(
       "sent_ns,arrival_ns,delivered_ns,src,dst,protocol,src_port,dst_port,bytes,fate,dropped_on,retransmission\n"));
-  const auto format = [&](const ShownPacket& packet, Text& text) {
-    if (packet.fate == Fate::kDelivered) {
-      add_fields(text, to_ns(packet.sent), to_ns(packet.arrival), to_ns(packet.delivered));
-    } else {
-      add_fields(text, to_ns(packet.sent), "", "");
-    }
-    add_ends_and_fate(packet, names, text);
-    end_row(text, was_dropped_by_a_link(packet) ? name_of_port(with_network->scenario, packet.dropped_at) : "",
-            int{packet.is_retransmission});
-  };
-  for_each_packet_batch(run, {.filter = filter, .with_retransmissions = true}, [&](auto packets) {
-    if (!with_network && std::ranges::any_of(packets, was_dropped_by_a_link)) {
-      with_network.emplace(run).load_network();
-    }
-    write_rows(packets, out, format);
-  });
+  for_each_packet_batch(run, {.filter = filter, .with_retransmissions = true},
+                        [&](std::span<const ShownPacket> packets) {
+                          if (!with_network && std::ranges::any_of(packets, was_dropped_by_a_link)) {
+                            with_network.emplace(run).load_network();
+                          }
+                          write_rows(packets, out, [&](const ShownPacket& packet, Text& text) {
+                            if (packet.fate == Fate::kDelivered) {
+                              fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},"), to_ns(packet.sent),
+                                             to_ns(packet.arrival), to_ns(packet.delivered));
+                            } else {
+                              fmt::format_to(fmt::appender(text), FMT_COMPILE("{},,,"), to_ns(packet.sent));
+                            }
+                            add_ends_and_fate(packet, names, text);
+                            if (with_network && was_dropped_by_a_link(packet)) {
+                              text.append(name_of_port(with_network->scenario, packet.dropped_at));
+                            }
+                            text.append(std::string_view(packet.is_retransmission ? ",1\n" : ",0\n"));
+                          });
+                        });
 }
 
 void write_hops_csv(const SavedRun& run, const Filter& filter, ByteSink& out) {
@@ -163,11 +147,12 @@ void write_hops_csv(const SavedRun& run, const Filter& filter, ByteSink& out) {
                        "ns,matches_trace\n"));
   for_each_journey(run, filter, [&](const Journey& journey) {
     for (size_t number = 0; const Journey::Hop& hop : journey.hops) {
-      add_fields(text, to_ns(journey.packet.sent));
+      fmt::format_to(fmt::appender(text), FMT_COMPILE("{},"), to_ns(journey.packet.sent));
       add_ends_and_fate(journey.packet, names, text);
-      end_row(text, number++, csv_field(ports.far_name(hop.port ^ 1)), csv_field(ports.far_name(hop.port)),
-              to_ns(hop.joined), hop.queued.count(), hop.arrived == kNever ? "" : std::to_string(to_ns(hop.arrived)),
-              int{journey.matches_trace});
+      fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},{},{},{},{:d}\n"), number++,
+                     csv_field(ports.far_name(hop.port ^ 1)), csv_field(ports.far_name(hop.port)), to_ns(hop.joined),
+                     hop.queued.count(), hop.arrived == kNever ? "" : std::to_string(to_ns(hop.arrived)),
+                     journey.matches_trace);
     }
     if (text.size() >= kBytesInAWrite) {
       out.write(as_view({text.data(), text.size()}));
@@ -209,7 +194,8 @@ void write_grants_csv(const SavedRun& run, const Filter& filter, ByteSink& out) 
   const auto format = [&](const Row& row, Text& text) {
     const auto& [guest, grant] = row;
     if (filter.has(guest) && filter.has(std::max(grant.horizon - 1ns, kStart))) {
-      end_row(text, names[guest], to_ns(grant.horizon), to_ns(grant.latest_read));
+      fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{}\n"), names[guest], to_ns(grant.horizon),
+                     to_ns(grant.latest_read));
     }
   };
   out.write(as_view("guest,horizon_ns,latest_read_ns\n"));
@@ -229,9 +215,9 @@ void write_links_csv(const SavedRun& run, const Filter& filter, ByteSink& out) {
     write_rows(samples, out, [&](const PortSample& sample, Text& text) {
       require(sample.port < ports.count(), "a sample is of a port that the network does not have");
       if (filter.guests.empty() || (ports.is_access(sample.port) && filter.has(ports.guest_of(sample.port)))) {
-        end_row(text, to_ns(start_of(interval)), sample.port, csv_field(ports.far_name(sample.port ^ 1)),
-                csv_field(ports.far_name(sample.port)), sample.packets, sample.bytes, sample.drops,
-                sample.peak_queue_bytes);
+        fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},{},{},{},{},{}\n"), to_ns(start_of(interval)),
+                       sample.port, csv_field(ports.far_name(sample.port ^ 1)), csv_field(ports.far_name(sample.port)),
+                       sample.packets, sample.bytes, sample.drops, sample.peak_queue_bytes);
       }
     });
   };

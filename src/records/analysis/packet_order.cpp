@@ -5,7 +5,6 @@
 
 #include <map>
 #include <memory_resource>
-#include <numeric>
 #include <tuple>
 
 #include "records/analysis/retransmissions.h"
@@ -23,11 +22,11 @@ class Collector final : public RecordVisitor {
  public:
   struct Bucket {
     std::vector<ShownPacket> packets;
+    std::vector<std::pair<SequenceSpan, std::optional<uint32_t>>> spans;  // With its place in `packets`, if it has one.
     std::pmr::monotonic_buffer_resource bytes;
   };
 
-  Collector(const RecordsManifest& manifest, const PacketQuery& query, Retransmissions& retransmissions)
-      : manifest_(manifest), query_(query), retransmissions_(retransmissions) {}
+  Collector(const RecordsManifest& manifest, const PacketQuery& query) : manifest_(manifest), query_(query) {}
 
   void packets(GuestId destination, int64_t interval, std::span<const TracedPacket> packets) override {
     const Filter& filter = query_.filter;
@@ -36,11 +35,12 @@ class Collector final : public RecordVisitor {
           packet.sent >= std::min(filter.until, manifest_.saved_until)) {
         continue;
       }
-      const Retransmissions::Place place =
-          packet.sent >= filter.from ? collect({packet, destination, false, packet.sent, interval, ++ordinal_})
-                                     : Retransmissions::Place{};
-      if (query_.with_retransmissions) {
-        retransmissions_.add(packet, destination, place);
+      const bool shown =
+          packet.sent >= filter.from && collect({packet, destination, false, packet.sent, interval, ++ordinal_});
+      if (const auto span =
+              query_.with_retransmissions ? SequenceSpan::of(packet, destination, interval) : std::nullopt) {
+        Bucket& bucket = bucket_for(packet.sent);
+        bucket.spans.emplace_back(*span, shown ? std::optional<uint32_t>(bucket.packets.size() - 1) : std::nullopt);
       }
     }
   }
@@ -49,6 +49,7 @@ class Collector final : public RecordVisitor {
   void retire(int64_t interval) {
     if (auto node = buckets.extract(interval)) {
       node.mapped().packets.clear();
+      node.mapped().spans.clear();
       node.mapped().bytes.release();
       retired_.push_back(std::move(node));
     }
@@ -67,17 +68,17 @@ class Collector final : public RecordVisitor {
     return buckets[interval];
   }
 
-  // Keeps it if it is to be shown.
-  Retransmissions::Place collect(ShownPacket packet) {
+  // False if it is not to be shown.
+  bool collect(ShownPacket packet) {
     if (packet.dropped() ? packet.recorded_in >= manifest_.end_interval() : packet.delivered >= manifest_.limit()) {
       packet.fate = Fate::kInFlight;
     }
     if (!chooses(query_.filter, packet)) {
-      return {};
+      return false;
     }
     if (query_.as_captured && !query_.filter.has(packet.source)) {
       if (packet.fate != Fate::kDelivered) {
-        return {};
+        return false;
       }
       packet.at = packet.delivered;
     }
@@ -90,73 +91,36 @@ class Collector final : public RecordVisitor {
       packet.bytes = {copy, packet.bytes.size()};
     }
     bucket.packets.push_back(packet);
-    return {&bucket.packets, static_cast<uint32_t>(bucket.packets.size() - 1)};
+    return true;
   }
 
   const RecordsManifest& manifest_;
   const PacketQuery& query_;
-  Retransmissions& retransmissions_;
   uint64_t ordinal_ = 0;
   std::vector<decltype(buckets)::node_type> retired_;
 };
 
-// Most packets can be put in order by this alone, which is far quicker to move.
-struct SortKey {
-  explicit SortKey(const ShownPacket& of)
-      : time_and_source(static_cast<uint64_t>((of.at - start_of(interval_of(of.at))).count()) << 32 | of.source),
-        packet(&of) {}
-  SortKey() = default;
-
-  bool operator<(const SortKey& other) const {
-    const auto rest = [](const ShownPacket& of) { return std::tie(of.destination, of.recorded_in, of.ordinal); };
-    return time_and_source != other.time_and_source ? time_and_source < other.time_and_source
-                                                    : rest(*packet) < rest(*other.packet);
-  }
-
-  uint64_t time_and_source = 0;
-  const ShownPacket* packet = nullptr;
-};
-static_assert(kInterval.count() <= UINT32_MAX);
-
-// Packets are mostly spread evenly over time, so dealing them out leaves little to compare.
-void sort_by_slices_of_time(std::span<const SortKey> keys, std::vector<SortKey>& sorted) {
-  constexpr size_t kKeysInASlice = 16;
-  constexpr size_t kSlicesInATask = 64;
-  std::vector<size_t> bounds(keys.size() / kKeysInASlice + 2);
-  const auto slice_of = [slices = bounds.size() - 1](const SortKey& key) {
-    return (key.time_and_source >> 32) * slices / kInterval.count();
-  };
-  for (const SortKey& key : keys) {
-    ++bounds[slice_of(key)];
-  }
-  std::partial_sum(bounds.begin(), bounds.end(), bounds.begin());
-  sorted.resize(keys.size());
-  for (const SortKey& key : keys) {
-    sorted[--bounds[slice_of(key)]] = key;
-  }
-  tbb::parallel_for(tbb::blocked_range<size_t>(0, bounds.size() - 1, kSlicesInATask), [&](const auto& slices) {
-    for (size_t slice = slices.begin(); slice < slices.end(); ++slice) {
-      tbb::parallel_sort(sorted.data() + bounds[slice], sorted.data() + bounds[slice + 1]);
-    }
-  });
-}
-
 class Merger {
  public:
-  Merger(const SavedRun& run, const PacketQuery& query, size_t tapes)
-      : retransmissions_(query.with_retransmissions ? run.guest_count() : 0) {
+  Merger(const SavedRun& run, const PacketQuery& query, size_t tapes) : retransmissions_(run.guest_count()) {
     while (collectors_.size() < tapes) {
-      collectors_.push_back(std::make_unique<Collector>(run.manifest, query, retransmissions_));
+      collectors_.push_back(std::make_unique<Collector>(run.manifest, query));
     }
   }
 
   RecordVisitor& collector(size_t tape) { return *collectors_[tape]; }
 
   void release_before(int64_t end, const std::function<void(std::span<const ShownPacket>)>& take) {
-    retransmissions_.judge_before(end);
     for (int64_t interval = earliest(); interval < end; interval = earliest()) {
-      sort_keys(interval);
-      hand_over(take);
+      mark_retransmissions(interval);
+      gather(interval);
+      tbb::parallel_sort(batch_, [](const ShownPacket& a, const ShownPacket& b) {
+        return std::tie(a.at, a.source, a.destination, a.recorded_in, a.ordinal) <
+               std::tie(b.at, b.source, b.destination, b.recorded_in, b.ordinal);
+      });
+      if (!batch_.empty()) {
+        take(batch_);
+      }
       for (const auto& collector : collectors_) {
         collector->retire(interval);
       }
@@ -164,9 +128,6 @@ class Merger {
   }
 
  private:
-  static constexpr size_t kPacketsInABatch = 1 << 17;
-  static constexpr size_t kPacketsInATask = 2048;
-
   [[nodiscard]] int64_t earliest() const {
     int64_t interval = kNoInterval;
     for (const auto& collector : collectors_) {
@@ -175,41 +136,29 @@ class Merger {
     return interval;
   }
 
-  void sort_keys(int64_t interval) {
-    std::vector<std::pair<std::span<const ShownPacket>, size_t>> parts;  // With the place of its first key.
-    size_t count = 0;
+  void mark_retransmissions(int64_t interval) {
     for (const auto& collector : collectors_) {
       if (const auto bucket = collector->buckets.find(interval); bucket != collector->buckets.end()) {
-        parts.emplace_back(bucket->second.packets, count);
-        count += bucket->second.packets.size();
+        for (const auto& [span, place] : bucket->second.spans) {
+          retransmissions_.add(span, place ? &bucket->second.packets[*place].is_retransmission : nullptr);
+        }
       }
     }
-    keys_.resize(count);
-    tbb::parallel_for(size_t{0}, parts.size(), [&](size_t part) {
-      std::ranges::transform(parts[part].first, keys_.data() + parts[part].second,
-                             [](const ShownPacket& packet) { return SortKey(packet); });
-    });
-    sort_by_slices_of_time(keys_, sorted_);
+    retransmissions_.judge();
   }
 
-  void hand_over(const std::function<void(std::span<const ShownPacket>)>& take) {
-    for (std::span<const SortKey> rest = sorted_; !rest.empty(); rest = rest.subspan(batch_.size())) {
-      const uint64_t last = rest[std::min(rest.size(), kPacketsInABatch) - 1].time_and_source;
-      batch_.resize(std::ranges::upper_bound(rest, last, {}, &SortKey::time_and_source) - rest.begin());
-      tbb::parallel_for(tbb::blocked_range<size_t>(0, batch_.size(), kPacketsInATask), [&](const auto& some) {
-        for (size_t index = some.begin(); index < some.end(); ++index) {
-          batch_[index] = *rest[index].packet;
-        }
-      });
-      take(batch_);
+  void gather(int64_t interval) {
+    batch_.clear();
+    for (const auto& collector : collectors_) {
+      if (const auto bucket = collector->buckets.find(interval); bucket != collector->buckets.end()) {
+        batch_.insert(batch_.end(), bucket->second.packets.begin(), bucket->second.packets.end());
+      }
     }
   }
 
-  Retransmissions retransmissions_;
   std::vector<std::unique_ptr<Collector>> collectors_;
-  std::vector<SortKey> keys_;
-  std::vector<SortKey> sorted_;
   std::vector<ShownPacket> batch_;
+  Retransmissions retransmissions_;
 };
 
 }  // namespace

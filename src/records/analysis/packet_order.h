@@ -30,8 +30,8 @@ struct PacketQuery {
   bool as_captured = false;
 };
 
-// Calls `take` with all the packets in order. What one guest sent at one instant comes in one batch. It holds only as
-// many intervals as a packet can take to reach its destination.
+// Calls `take` with the packets of each interval in turn, sorted. It holds only as many intervals as a packet can take
+// to reach its destination.
 void for_each_packet_batch(const SavedRun& run, const PacketQuery& query,
                            const std::function<void(std::span<const ShownPacket>)>& take);
 

@@ -9,52 +9,53 @@
 
 namespace simclock::records {
 
-void Retransmissions::add(const TracedPacket& packet, GuestId destination, Place place) {
+std::optional<SequenceSpan> SequenceSpan::of(const TracedPacket& packet, GuestId destination, int64_t recorded_in) {
   if (packet.protocol != IPPROTO_TCP || packet.bytes.size() < sizeof(iphdr)) {
-    return;
+    return std::nullopt;
   }
   const auto ip = load<iphdr>(packet.bytes.data());
   const size_t ip_bytes = size_t{4} * ip.ihl;
   if (packet.bytes.size() < ip_bytes + sizeof(tcphdr) || (ntohs(ip.frag_off) & IP_OFFMASK) != 0) {
-    return;
+    return std::nullopt;
   }
   const auto tcp = load<tcphdr>(packet.bytes.data() + ip_bytes);
   const int length = packet.size - static_cast<int>(ip_bytes) - 4 * tcp.doff + tcp.syn + tcp.fin;
   if (length <= 0 || tcp.rst != 0) {
-    return;
+    return std::nullopt;
   }
-  Receiver& receiver = receivers_[destination];
-  std::vector<Span>& spans = receiver.unjudged[interval_of(packet.sent)];
-  if (spans.empty()) {
-    const std::scoped_lock lock(mutex_);
-    with_unjudged_[interval_of(packet.sent)].push_back(&receiver);
-  }
-  spans.push_back({.sent = packet.sent,
-                   .flow = uint64_t{packet.source} << 32 | uint32_t{tcp.source} << 16 | tcp.dest,
-                   .start = ntohl(tcp.seq),
-                   .end = ntohl(tcp.seq) + length,
-                   .syn = tcp.syn != 0,
-                   .place = place});
+  return SequenceSpan{.sent = packet.sent,
+                      .recorded_in = recorded_in,
+                      .flow = uint64_t{packet.source} << 32 | uint32_t{tcp.source} << 16 | tcp.dest,
+                      .destination = destination,
+                      .start = ntohl(tcp.seq),
+                      .end = ntohl(tcp.seq) + length,
+                      .syn = tcp.syn != 0};
 }
 
-void Retransmissions::judge_before(int64_t interval) {
-  while (!with_unjudged_.empty() && with_unjudged_.begin()->first < interval) {
-    const std::vector<Receiver*> due = std::move(with_unjudged_.extract(with_unjudged_.begin()).mapped());
-    tbb::parallel_for(size_t{0}, due.size(), [&](size_t index) { due[index]->judge_earliest(); });
+void Retransmissions::add(const SequenceSpan& span, bool* verdict) {
+  Receiver& receiver = receivers_[span.destination];
+  if (receiver.unjudged.empty()) {
+    with_unjudged_.push_back(&receiver);
   }
+  receiver.unjudged.emplace_back(span, verdict);
 }
 
-void Retransmissions::Receiver::judge_earliest() {
-  std::vector<Span> spans = std::move(unjudged.extract(unjudged.begin()).mapped());
-  std::ranges::stable_sort(spans, {}, &Span::sent);
-  for (const Span& span : spans) {
-    if (is_repeat(span) && span.place.packets != nullptr) {
-      (*span.place.packets)[span.place.index].is_retransmission = true;
+void Retransmissions::judge() {
+  tbb::parallel_for(size_t{0}, with_unjudged_.size(), [&](size_t index) {
+    Receiver& receiver = *with_unjudged_[index];
+    std::ranges::stable_sort(receiver.unjudged, {},
+                             [](const auto& each) { return std::pair(each.first.sent, each.first.recorded_in); });
+    for (const auto& [span, verdict] : receiver.unjudged) {
+      if (receiver.is_repeat(span) && verdict != nullptr) {
+        *verdict = true;
+      }
     }
-  }
+    receiver.unjudged.clear();
+  });
+  with_unjudged_.clear();
 }
 
-bool Retransmissions::Receiver::is_repeat(const Span& span) {
+bool Retransmissions::Receiver::is_repeat(const SequenceSpan& span) {
   const Sent fresh{span.start, span.start, span.start};
   Sent& sent = flows.try_emplace(span.flow, fresh).first.value();
   if (span.syn && span.start != sent.first) {

@@ -2,42 +2,38 @@
 
 #include <tsl/robin_map.h>
 
-#include <map>
-#include <mutex>
+#include <optional>
 #include <vector>
 
 #include "base/hash.h"
-#include "records/analysis/packet_order.h"
+#include "records/format/packet_decoder.h"
 
 namespace simclock::records {
+
+// The sequence numbers that a TCP segment carries.
+struct SequenceSpan {
+  // Nothing for a packet that carries none. It needs the packet's bytes.
+  static std::optional<SequenceSpan> of(const TracedPacket& packet, GuestId destination, int64_t recorded_in);
+
+  Instant sent;
+  int64_t recorded_in;
+  uint64_t flow;  // The sender and both ports.
+  GuestId destination;
+  uint32_t start;
+  uint32_t end;
+  bool syn;
+};
 
 // Finds the TCP segments that carry sequence numbers which their sender had sent before.
 class Retransmissions {
  public:
-  // Where a packet is kept, if it is.
-  struct Place {
-    std::vector<ShownPacket>* packets = nullptr;
-    uint32_t index = 0;
-  };
-
   explicit Retransmissions(size_t guests) : receivers_(guests) {}
 
-  // For every packet from the start of the run, in the order of its destination's stream, with its bytes. Threads may
-  // add packets for different destinations at once.
-  void add(const TracedPacket& packet, GuestId destination, Place place);
-  // Marks those that were sent before this interval, which must all have been added.
-  void judge_before(int64_t interval);
+  // Each interval's segments are added, from the start of the run, and then judged. `verdict` may be null.
+  void add(const SequenceSpan& span, bool* verdict);
+  void judge();
 
  private:
-  // The sequence numbers that a segment carries.
-  struct Span {
-    Instant sent;
-    uint64_t flow;  // The sender and both ports.
-    uint32_t start;
-    uint32_t end;
-    bool syn;
-    Place place;
-  };
   struct Sent {
     uint32_t first;
     uint32_t end;
@@ -50,17 +46,15 @@ class Retransmissions {
     size_t operator()(uint64_t flow) const { return mix64(flow); }
   };
   // One guest's flows fit in a core's cache, where all of them together do not.
-  struct alignas(64) Receiver {
-    void judge_earliest();
-    bool is_repeat(const Span& span);
+  struct Receiver {
+    bool is_repeat(const SequenceSpan& span);
 
-    std::map<int64_t, std::vector<Span>> unjudged;  // By the interval of sending.
+    std::vector<std::pair<SequenceSpan, bool*>> unjudged;
     tsl::robin_map<uint64_t, Sent, HashOfFlow> flows;
   };
 
   std::vector<Receiver> receivers_;
-  std::mutex mutex_;
-  std::map<int64_t, std::vector<Receiver*>> with_unjudged_;
+  std::vector<Receiver*> with_unjudged_;
 };
 
 }  // namespace simclock::records

@@ -21,7 +21,7 @@ PacketLog::PacketLog(size_t guests, bool keep_payloads)
 }
 
 void PacketLog::add(uint32_t local, const PacketEvent& event, ByteView packet) {
-  prefetch_lines<sizeof(Entry) / kCacheLine>(entries_.data() + entries_.size() + kEntriesAhead);
+  prefetch(entries_.data() + entries_.size() + kEntriesAhead, sizeof(Entry));
   __builtin_prefetch(locals_.data() + locals_.size() + kEntriesAhead);
   const uint64_t hash = hash64(packet);
   const size_t length = header_length(packet);

@@ -7,7 +7,6 @@
 #include <unistd.h>
 
 #include "base/error.h"
-#include "base/parallel.h"
 #include "records/format/damaged_records.h"
 
 namespace simclock::records {
@@ -17,7 +16,6 @@ namespace fs = std::filesystem;
 
 // A change to one hard link changes them all, so copies that take no more than this together are real ones.
 constexpr uint64_t kMostCopiedBytes = 8 << 20;
-constexpr size_t kMostWaitingFiles = 4096;
 constexpr uint32_t kWriteBits = S_IWUSR | S_IWGRP | S_IWOTH;
 
 void set_size(const FileDescriptor& file, uint64_t size, const fs::path& path) {
@@ -34,28 +32,18 @@ FileDescriptor FileUnpacker::create(const Place& place) {
 void FileUnpacker::begin(std::string_view relative_path, uint32_t mode) {
   place_ = {root_ / relative_path, mode};
   link_target_.clear();
-  small_contents_.clear();
-  file_ = {};
   if (S_ISDIR(mode) && mkdir(place_.path.c_str(), (mode & ACCESSPERMS) | S_IRWXU) != 0) {
     throw_errno("cannot make " + place_.path.string());
   }
-}
-
-const FileDescriptor& FileUnpacker::opened() {
-  if (!file_) {
-    file_ = create(place_);
-    file_.write_all(small_contents_);
-  }
-  return file_;
+  // Even one that becomes a copy takes its name now, so that nothing else can.
+  file_ = S_ISREG(mode) ? create(place_) : FileDescriptor();
 }
 
 bool FileUnpacker::end_by_reference(const ContentId& id, bool is_sent) {
   require(S_ISREG(place_.mode) && (places_.contains(id) || (is_sent && copy_sent_)),
           "a file refers to contents that are not there");
-  // Even one that becomes a copy takes its name now, so that nothing else can.
-  const FileDescriptor& file = opened();
   if (!places_.contains(id)) {
-    copy_sent_(id, file);
+    copy_sent_(id, file_);
   }
   places_[id].push_back(place_);
   file_ = {};
@@ -66,12 +54,8 @@ void FileUnpacker::contents(uint64_t offset, ByteView bytes) {
   if (S_ISLNK(place_.mode)) {
     link_target_ += as_text(bytes);
   } else if (S_ISREG(place_.mode)) {
-    if (!file_ && offset == small_contents_.size() && offset + bytes.size() <= kLargestUnshared) {
-      append(small_contents_, bytes);
-    } else {
-      opened().seek(offset);
-      file_.write_all(bytes);
-    }
+    file_.seek(offset);
+    file_.write_all(bytes);
     summer_.add(offset, bytes);
   }
 }
@@ -80,13 +64,8 @@ void FileUnpacker::end(uint64_t size) {
   const ContentId id = summer_.finish(size);
   if (S_ISLNK(place_.mode)) {
     fs::create_symlink(link_target_, place_.path);
-  } else if (S_ISREG(place_.mode) && !file_ && size == small_contents_.size()) {
-    small_files_.push_back({place_, std::move(small_contents_)});
-    if (small_files_.size() == kMostWaitingFiles) {
-      make_small_files();
-    }
   } else if (S_ISREG(place_.mode)) {
-    set_size(opened(), places_.contains(id) ? 0 : size, place_.path);
+    set_size(file_, places_.contains(id) ? 0 : size, place_.path);
     if (size > kLargestUnshared) {
       places_[id].push_back(place_);
     }
@@ -94,15 +73,7 @@ void FileUnpacker::end(uint64_t size) {
   file_ = {};
 }
 
-void FileUnpacker::make_small_files() {
-  file_work_in_parallel(small_files_.size(), [this](size_t item) {
-    create(small_files_[item].place).write_all(small_files_[item].contents);
-  });
-  small_files_.clear();
-}
-
-void FileUnpacker::finish() {
-  make_small_files();
+void FileUnpacker::make_copies() const {
   for (const auto& [id, places] : places_) {
     if (places.size() > 1) {
       make_copies(id, places);

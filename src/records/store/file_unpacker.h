@@ -25,8 +25,8 @@ class FileUnpacker final : public guest::FileSink {
   void contents(uint64_t offset, ByteView bytes) override;
   void end(uint64_t size) override;
 
-  // Call it last. Until then small files may be waiting, and of equal large ones only the first has been made.
-  void finish();
+  // Call it last. Of equal files, only the first has been made until then.
+  void make_copies() const;
 
  private:
   struct Place {
@@ -34,24 +34,13 @@ class FileUnpacker final : public guest::FileSink {
     uint32_t mode = 0;
   };
 
-  // They wait so that several threads can make them.
-  struct SmallFile {
-    Place place;
-    Bytes contents;
-  };
-
   static FileDescriptor create(const Place& place);
   static void make_copies(const ContentId& id, const std::vector<Place>& places);
-  // For a file that has turned out large.
-  const FileDescriptor& opened();
-  void make_small_files();
 
   CopySentFile copy_sent_;
   std::filesystem::path root_;
   Place place_;
   FileDescriptor file_;
-  Bytes small_contents_;
-  std::vector<SmallFile> small_files_;
   std::string link_target_;
   ContentSummer summer_;
   std::map<ContentId, std::vector<Place>> places_;

@@ -4,10 +4,8 @@
 
 #include <algorithm>
 #include <array>
-#include <mutex>
 
 #include "base/file_descriptor.h"
-#include "base/parallel.h"
 
 namespace simclock::records {
 namespace {
@@ -26,20 +24,17 @@ std::string_view name_of(OutputStream stream) {
 
 OutputAppender::OutputAppender(fs::path results, std::vector<std::string> guests)
     : results_(std::move(results)), guests_(std::move(guests)) {
-  fs::create_directories(results_ / "guests");
-  std::mutex mutex;
-  file_work_in_parallel(guests_.size(), [&](GuestId guest) {
-    const bool is_new = fs::create_directory(guest_folder(results_, guests_[guest]));
+  for (GuestId guest = 0; guest < guests_.size(); ++guest) {
+    const bool is_new = fs::create_directories(guest_folder(results_, guests_[guest]));
     for (const OutputStream stream : {OutputStream::kStdout, OutputStream::kStderr, OutputStream::kStrace}) {
       const fs::path path = path_of({guest, stream});
       if (!is_new && fs::exists(path)) {
-        const std::scoped_lock lock(mutex);
         lengths_[{guest, stream}].found = fs::file_size(path);
       } else if (stream != OutputStream::kStrace) {
         FileDescriptor::open(path, O_WRONLY | O_CREAT);
       }
     }
-  });
+  }
 }
 
 fs::path OutputAppender::path_of(const Owner& owner) const {

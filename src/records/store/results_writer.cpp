@@ -39,30 +39,14 @@ RecordsManifest manifest_before(const fs::path& folder) {
   }
 }
 
-// Its name is all that there is of a link, or of an empty file or folder.
-void list_to_sync(const fs::path& folder, std::vector<fs::path>& paths) {
-  bool is_empty = true;
-  for (const auto& entry : fs::directory_iterator(folder)) {
-    is_empty = false;
-    if (!entry.is_symlink() && entry.is_directory()) {
-      list_to_sync(entry.path(), paths);
-    } else if (!entry.is_symlink() && entry.is_regular_file() && entry.file_size() > 0) {
-      paths.push_back(entry.path());
-    }
-  }
-  if (!is_empty) {
-    paths.push_back(folder);
-  }
-}
-
 void sync_all(const std::vector<fs::path>& paths) {
   // Syncs that wait together share one flush of the disk.
   constexpr size_t kSyncsAtOnce = 32;
   if (paths.size() > kSyncsAtOnce) {
     // Then one commit of the file system's journal serves them all.
-    file_work_in_parallel(paths.size(), [&](size_t item) {
-      sync_file_range(FileDescriptor::open(paths[item], O_RDONLY).get(), 0, 0, SYNC_FILE_RANGE_WRITE);
-    });
+    for (const fs::path& path : paths) {
+      sync_file_range(FileDescriptor::open(path, O_RDONLY).get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    }
   }
   in_parallel(paths.size(), kSyncsAtOnce, [&](size_t item, size_t) { sync_path(paths[item]); });
 }
@@ -202,32 +186,28 @@ struct ResultsWriter::State final : RecordVisitor {
   // Aside at first, so that a full disk leaves no guest with half its files, and takes none that it had.
   void unpack_files(const CopySentFile& copy_sent) const {
     const auto aside = [this](GuestId guest) { return guest_folder(folder, guests[guest]) / "files.next"; };
-    const auto clear = [&](GuestId guest) {
+    const auto clear = [&] {
       std::error_code ignored;
-      fs::remove_all(aside(guest), ignored);
-    };
-    bool are_in_place = false;
-    const OnExit tidy([&] {
-      for (GuestId guest = 0; !are_in_place && guest < guests.size(); ++guest) {
-        clear(guest);
+      for (GuestId guest = 0; guest < guests.size(); ++guest) {
+        fs::remove_all(aside(guest), ignored);
       }
-    });
-    file_work_in_parallel(guests.size(), [&](GuestId guest) {
-      clear(guest);
+    };
+    const OnExit tidy(clear);
+    clear();
+    for (GuestId guest = 0; guest < guests.size(); ++guest) {
       fs::create_directory(aside(guest));
-    });
+    }
     FileUnpacker unpacker(copy_sent);
     replay_files(folder, manifest, guests.size(), [&](GuestId guest) -> guest::FileSink& {
       unpacker.use_root(aside(guest));
       return unpacker;
     });
-    unpacker.finish();
-    file_work_in_parallel(guests.size(), [&](GuestId guest) {
+    unpacker.make_copies();
+    for (GuestId guest = 0; guest < guests.size(); ++guest) {
       const fs::path files = aside(guest).replace_extension();
       fs::remove_all(files);
       fs::rename(aside(guest), files);
-    });
-    are_in_place = true;
+    }
   }
 
   fs::path folder;
@@ -306,16 +286,15 @@ void ResultsWriter::finish(Instant end, const CopySentFile& copy_sent) {
 
 void ResultsWriter::close() {
   state_->outputs.trim();
-  std::vector<std::vector<fs::path>> by_guest(state_->guests.size());
-  file_work_in_parallel(by_guest.size(), [&](GuestId guest) {
-    if (const fs::path its = guest_folder(state_->folder, state_->guests[guest]); fs::exists(its)) {
-      list_to_sync(its, by_guest[guest]);
+  std::vector<fs::path> paths{state_->folder};
+  for (const fs::path& top : {records_folder(state_->folder), state_->folder / "guests"}) {
+    paths.push_back(top);
+    for (const auto& entry : fs::recursive_directory_iterator(top)) {
+      // Its name is all that there is of a link, or of an empty file or folder.
+      if (!entry.is_symlink() && (entry.is_directory() || entry.is_regular_file()) && !fs::is_empty(entry.path())) {
+        paths.push_back(entry.path());
+      }
     }
-  });
-  std::vector<fs::path> paths{state_->folder, state_->folder / "guests"};
-  list_to_sync(records_folder(state_->folder), paths);
-  for (std::vector<fs::path>& its : by_guest) {
-    std::ranges::move(its, std::back_inserter(paths));
   }
   sync_all(paths);
 }

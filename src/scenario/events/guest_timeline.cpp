@@ -2,13 +2,31 @@
 
 #include <algorithm>
 
-#include "scenario/events/holds.h"
 #include "scenario/events/settings_change.h"
 
 namespace simclock::scenario {
 namespace {
 
 using Kind = GuestEvent::Kind;
+
+// How many kills and pauses hold a guest now.
+struct Holds {
+  int kills = 0;
+  int pauses = 0;
+
+  // Returns whether the guest's state changes.
+  bool apply(const GuestEvent& event) {
+    int& holds = event.kind == Kind::kKill || event.kind == Kind::kStart ? kills : pauses;
+    if (event.kind == Kind::kKill || event.kind == Kind::kPause) {
+      return ++holds == 1;
+    }
+    if (holds == 0) {
+      return false;
+    }
+    holds = event.ends_one ? holds - 1 : 0;
+    return holds == 0;
+  }
+};
 
 template <class Visit>
 void for_each_candidate(const GuestAction& action, const Scenario& scenario, Visit visit) {

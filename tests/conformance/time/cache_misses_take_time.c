@@ -1,5 +1,4 @@
 // The same instructions take far longer when their data misses the caches, and no longer once it stops missing.
-// A string instruction takes the same time among either.
 // guest-only: a busy host's caches are not the program's alone
 // guest-options: --cpu modelled
 
@@ -22,28 +21,12 @@ __attribute__((noinline)) static int64_t time_chase(const volatile uint64_t* wor
   return now_ns() - began;
 }
 
-static int64_t time_fill(void) {
-  static char bytes[1 << 20];
-  int64_t least = INT64_MAX;
-  for (int trial = 0; trial < 3; ++trial) {
-    char* next = bytes;
-    size_t left = sizeof bytes;
-    const int64_t began = now_ns();
-    __asm__ volatile("rep stosb" : "+D"(next), "+c"(left) : "a"(0) : "memory");
-    const int64_t took = now_ns() - began;
-    least = took < least ? took : least;
-  }
-  return least;
-}
-
 int main(void) {
   static uint64_t near[1024], far[kWords];
   link_up(near, 1024);
   link_up(far, kWords);
   const int64_t hits = time_chase(near, 20000000) / 20;
-  const int64_t fill = time_fill();
   const int64_t misses = time_chase(far, 1000000);
-  CHECK(time_fill() < fill + fill / 4);
   CHECK(misses > 30 * hits);
   CHECK(time_chase(near, 20000000) / 20 < 2 * hits);
   return 0;

@@ -224,11 +224,11 @@ void Scheduler::place_woken(Instant now, Instant ready) {
 }
 
 bool Scheduler::waits_for_batch(RunQueueEntry& entry, Core& core, Instant now) {
-  if (stepper_ == nullptr || core.current != stepper_ || now >= core.slice_began + costs_.batch ||
+  if (stepper_ == nullptr || core.current != stepper_ || now >= core.slice_began + kBatch ||
       &entry.thread.process() == &stepper_->thread.process() || ++entry.batches_awaited % kWakeUpsForAPromptOne == 0) {
     return false;
   }
-  core.batch_ends = core.slice_began + costs_.batch;
+  core.batch_ends = core.slice_began + kBatch;
   return true;
 }
 

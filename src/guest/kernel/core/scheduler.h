@@ -60,7 +60,6 @@ class Scheduler {
     Duration wake_up{};
     Duration context_switch{};
     Duration core_wake{};
-    Duration batch = kBatch;  // It stands for an amount of work, so it follows the speed as the others do.
   };
 
   void set_up(size_t cores, const Turns& turns, Random random);

@@ -1,6 +1,6 @@
 #include "guest/kernel/core/thread.h"
 
-#include "guest/kernel/files/file.h"
+#include "guest/kernel/files/descriptor_table.h"
 #include "guest/machine/loader.h"
 
 namespace simclock::kernel {
@@ -23,6 +23,17 @@ void Thread::wait_on(WaitQueue& queue, Events events) {
   Wait& wait = first_wait_.is_linked() ? more_waits_.emplace_front(*this) : first_wait_;
   wait.events = events | EPOLLERR | EPOLLHUP | kFileGone;
   queue.add(wait);
+}
+
+void Thread::trace_footprint(Footprint& footprint) const {
+  footprint.add(this, reinterpret_cast<const char*>(&context) - reinterpret_cast<const char*>(this));
+  context.trace_footprint(footprint);
+  footprint.add(&process_, 2 * kCacheLine);
+  footprint.add(process_.memory.get(), 2 * kCacheLine);
+  if (process_.descriptors) {
+    process_.descriptors->trace_footprint(footprint);
+  }
+  footprint.add(call.file.get(), 2 * kCacheLine);
 }
 
 void Thread::sleep() {

@@ -138,16 +138,11 @@ class Thread {
   }
   [[nodiscard]] OnSignal on_signal() const { return on_signal_; }
   void set_signal_pending(bool pending) { signal_pending_ = pending; }
-  // What waking it touches: all before its context, and part of that.
-  void prefetch() const {
-    prefetch_lines<kLinesBeforeContext>(this);
-    context.prefetch();
-  }
+  // Adds what waking it touches in the kernel.
+  void trace_footprint(Footprint& footprint) const;
 
  private:
   friend class ProcessTable;
-
-  static constexpr size_t kLinesBeforeContext = 6;
 
   struct Wait final : Waiter {
     explicit Wait(Thread& owner) : thread(owner) {}

@@ -42,6 +42,16 @@ void TimerQueue::retime(const std::function<Instant(Instant, bool)>& moved) {
   }
 }
 
+void TimerQueue::trace_footprint(Footprint& footprint) const {
+  if (!heap_.empty()) {
+    // The top of the heap, its first timer, and the end where timers join.
+    footprint.add(heap_.data(), (1 + kArity) * sizeof(Entry));
+    footprint.add(*heap_.front().timer);
+    footprint.add(&heap_.back(), 2 * sizeof(Entry));
+    footprint.add(&positions_[heap_.front().handle], sizeof(uint32_t));
+  }
+}
+
 uint32_t TimerQueue::add() {
   if (free_handle_ == kNoHandle) {
     free_handle_ = positions_.size();

@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "base/footprint.h"
 #include "base/time.h"
 
 namespace simclock::kernel {
@@ -45,11 +46,9 @@ class TimerQueue {
  public:
   [[nodiscard]] Instant next_deadline() const { return next_deadline_; }
   void fire_next();
-  // Only to prefetch, while any is set.
-  [[nodiscard]] const void* heap_top() const { return heap_.data(); }
-  [[nodiscard]] const Timer* first() const { return heap_.front().timer; }
   // Gives each timer a new deadline.
   void retime(const std::function<Instant(Instant deadline, bool follows_realtime)>& moved);
+  void trace_footprint(Footprint& footprint) const;
 
  private:
   friend class Timer;

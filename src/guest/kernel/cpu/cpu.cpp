@@ -91,8 +91,8 @@ void Cpu::follow(uint32_t speed_thousandths) {
   std::visit([&](auto& computing) { computing.set_speed(speed_thousandths); }, computing_);
   const auto cost_of = [&](scenario::Price price) { return speed_.scale(kernel_.cost_of(price)); };
   if (!is_free()) {
-    kernel_.scheduler().set_costs({cost_of(&Profile::wake_up), cost_of(&Profile::context_switch),
-                                   cost_of(&Profile::core_wake), speed_.scale(Scheduler::kBatch)});
+    kernel_.scheduler().set_costs(
+        {cost_of(&Profile::wake_up), cost_of(&Profile::context_switch), cost_of(&Profile::core_wake)});
   }
   // A loop on the clock must let time pass.
   clock_.read_cost =

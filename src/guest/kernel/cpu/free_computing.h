@@ -39,14 +39,7 @@ class FreeComputing {
       return charge_if_sliced(run_counted(thread));
     }
     const machine::Stop stop = machine_.run(*thread.process().memory, thread.context);
-    if (stop.kind == machine::Stop::Kind::kBusy) [[unlikely]] {
-      return {run_while_short(thread)};
-    }
-    // A displaced guest runs translations, which a tick does not stop.
-    if (thread.process().memory->is_displaced()) {
-      sample_real_cpu();
-    }
-    return {stop};
+    return {stop.kind != machine::Stop::Kind::kBusy ? stop : run_while_short(thread)};
   }
 
   // What the profile would have charged.

@@ -34,8 +34,6 @@ MeasuredComputing::MeasuredComputing(Kernel& kernel)
     : kernel_(kernel), speed_(kernel.spec().cpu.speed_thousandths), overhead_(cost_of_timing()) {}
 
 Burst MeasuredComputing::run(Thread& thread) {
-  // Otherwise it would be timed in translations.
-  thread.process().memory->put_in_place();
   if (thread.step == Step::kClockRead && clock_reads_++ % kReadsBetweenTimings == 0) {
     time_an_empty_burst(thread);
   }

@@ -77,9 +77,6 @@ Burst ModelledComputing::run(Thread& thread) {
     in_a_row = stop.kind == Stop::Kind::kCounted && clock.now == clock_before ? in_a_row + 1 : 0;
   }
   sampler.note_work(budget_before - thread.budget);
-  if (stop.kind == Stop::Kind::kSyscall) {
-    sampler.note_call();
-  }
   return {stop, time_since_last_read(clock, budget_before - thread.budget)};
 }
 

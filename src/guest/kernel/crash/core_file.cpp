@@ -165,7 +165,6 @@ void write_with_turn(void* context) {
                                    .e_phnum = segments}));
   append(head, bytes_of(Elf64_Phdr{.p_type = PT_NOTE, .p_offset = notes_at, .p_filesz = notes.size(), .p_align = 4}));
   uint64_t end = machine::page_ceil(notes_at + notes.size());
-  space.put_in_place();
   machine::OwnPages own_pages;
   for (const Region* region : regions) {
     const Elf64_Phdr segment = write_segment(*region, end, own_pages, file);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/footprint.h"
 #include "base/prefetch.h"
 #include "base/result.h"
 #include "guest/kernel/files/file.h"
@@ -32,7 +33,10 @@ class DescriptorTable {
   [[nodiscard]] Result<std::shared_ptr<File>> share_any(int descriptor) const;
 
   // The first few descriptors are the ones that a program waits on: its epoll set, its timers.
-  [[nodiscard]] const void* first_entries() const { return files_.data(); }
+  void trace_footprint(Footprint& footprint) const {
+    footprint.add(this, 1);
+    footprint.add(files_.data(), 8 * sizeof files_[0]);
+  }
   // The descriptor is about to be used.
   void prefetch(int descriptor) const {
     if (descriptor < end()) {

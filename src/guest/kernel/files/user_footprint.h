@@ -15,23 +15,25 @@ class UserFootprint {
  public:
   void note_read(const machine::Registers& registers) {
     // An allocator's record, or a string's length, lies just before the buffer.
-    lines_ = {line_of(registers.rsi - 1), line_of(registers.rbx), line_of(registers.rbp), line_of(registers.r12),
-              line_of(registers.r13),     line_of(registers.r14), line_of(registers.r15), lines_.back()};
+    read_ = {line_of(registers.rsi - 1), line_of(registers.rbx), line_of(registers.rbp), line_of(registers.r12),
+             line_of(registers.r13),     line_of(registers.r14), line_of(registers.r15)};
   }
-  void note_write(const machine::Registers& registers) { lines_.back() = line_of(registers.rsi); }
+  void note_write(const machine::Registers& registers) { written_ = line_of(registers.rsi); }
 
-  // Three lines at each. A missing one gives way to this object, which costs less than a branch.
   void prefetch() const {
-    const uint64_t here = reinterpret_cast<uint64_t>(this);
-    const uint64_t slot_from_here = own_slot().start - here;
-#pragma GCC unroll 8
-    for (const uint32_t line : lines_) {
-      const uint64_t start = here + (slot_from_here + line * kCacheLine) * static_cast<uint64_t>(line != 0);
-      prefetch_lines<3>(reinterpret_cast<const void*>(start));
+    const uint8_t* slot = own_slot().data();
+    const auto fetch = [slot](uint32_t line) {
+      simclock::prefetch(slot + line * kCacheLine, line != 0 ? kBytesOfEach : 0);
+    };
+    for (const uint32_t line : read_) {
+      fetch(line);
     }
+    fetch(written_);
   }
 
  private:
+  static constexpr size_t kBytesOfEach = 3 * kCacheLine;
+
   [[nodiscard]] machine::Range own_slot() const {
     return machine::Slot::holding(reinterpret_cast<uint64_t>(this)).whole();
   }
@@ -41,7 +43,8 @@ class UserFootprint {
     return slot.contains(word) ? (word - slot.start) / kCacheLine : 0;
   }
 
-  std::array<uint32_t, 8> lines_{};  // From the last read, and one from the last write.
+  std::array<uint32_t, 7> read_{};
+  uint32_t written_ = 0;
 };
 
 }  // namespace simclock::kernel

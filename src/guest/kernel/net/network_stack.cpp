@@ -32,6 +32,11 @@ struct NetworkStack::Parts {
 NetworkStack::NetworkStack(Kernel& kernel) : parts_(std::make_unique<Parts>(kernel)) {}
 NetworkStack::~NetworkStack() = default;
 
+void NetworkStack::trace_footprint(Footprint& footprint) const {
+  footprint.add(*this);
+  footprint.add(parts_.get(), sizeof parts_->ip + sizeof parts_->tcp + kCacheLine);
+}
+
 void NetworkStack::receive(ByteView packet) {
   if (!parts_->ip.powered()) {
     return;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "base/footprint.h"
 
 namespace simclock::kernel {
 
@@ -23,6 +24,8 @@ class NetworkStack {
 
   // The NIC has got a packet, at the kernel's present instant.
   void receive(ByteView packet);
+  // Adds what any packet touches.
+  void trace_footprint(Footprint& footprint) const;
 
   // While off, it sends nothing and ignores what comes. Power goes off before the processes' sockets are destroyed,
   // and no connection outlives that.

@@ -13,7 +13,6 @@
 #include "base/error.h"
 #include "guest/machine/arena.h"
 #include "guest/machine/cpu/switch.h"
-#include "guest/machine/memory/own_pages.h"
 #include "guest/machine/translation/meter.h"
 
 extern "C" const uint8_t simclock_vdso_start[], simclock_vdso_end[];
@@ -117,8 +116,9 @@ void unmap_other_packed_arenas(Slot slot) {
 void use_huge_pages(Range range) {
   constexpr int kCollapse =
       25;  // MADV_COLLAPSE, since Linux 6.1. It works even where shared memory gets none by itself.
-  const Range pages{range.start / kHugePageSize * kHugePageSize, range.end + -range.end % kHugePageSize};
-  madvise(pages.data(), pages.size(), kCollapse);
+  for (uint64_t page = range.start / kHugePageSize * kHugePageSize; page < range.end; page += kHugePageSize) {
+    madvise(reinterpret_cast<void*>(page), kHugePageSize, kCollapse);
+  }
 }
 
 void drop_arena(Slot slot) {
@@ -167,7 +167,6 @@ void protect(Range range, int protection) {
 }
 
 void move(Range from, uint64_t to) {
-  OwnPages::stop_watching(from);
   if (mremap(from.data(), from.size(), from.size(), MREMAP_MAYMOVE | MREMAP_FIXED, to) != MAP_FAILED) {
     return;
   }

@@ -20,31 +20,21 @@ class OwnPages {
   }
 
   // 0 is the calling process.
-  explicit OwnPages(int pid = 0, Method method = Method::kBest) : pid_(pid), can_scan_(method == Method::kBest) {}
+  explicit OwnPages(int pid = 0, Method method = Method::kBest);
 
   // Visits runs of them, in order. Before Linux 6.7, pages that have only been read come too.
   void for_each(Range range, const Visit& visit, Backing backing = Backing::kAny);
   // The same, with no page that has only been read. It may leave out those that are shared with another process.
   void for_each_unshared(Range range, const Visit& visit, Backing backing = Backing::kAny);
 
-  // Has the host note which of these anonymous pages are written from now on, at the price of a fault for each. It does
-  // nothing outside the worker's own process, before Linux 6.7, or where userfaultfd is forbidden.
-  void watch_writes(Range range);
-  // The host cannot move a mapping that is partly watched.
-  static void stop_watching(Range range);
-  // As for_each, but pages that have been watched and not written since go to `visit_unchanged`.
-  void for_each(Range range, const Visit& visit, const Visit& visit_unchanged, Backing backing);
-
  private:
-  int pagemap();
   // PAGEMAP_SCAN skips empty page tables, but needs Linux 6.7. Returns false if the host lacks it.
-  bool scan(Range range, const Visit& visit, const Visit& visit_unchanged, Backing backing, uint64_t flags = 0);
+  bool scan(Range range, const Visit& visit, Backing backing);
   void read_entries(Range range, bool (*wanted)(uint64_t entry), const Visit& visit);
 
-  int pid_;
-  bool can_scan_;
   FileDescriptor opened_;
-  int pagemap_ = -1;
+  int pagemap_;
+  bool can_scan_;
 };
 
 }  // namespace simclock::machine

@@ -16,7 +16,7 @@ void write_run(const Run& run, ByteSink& image) {
     image.write(bytes_of(run));
   }
   if (run.kind == PageKind::kWritten) {
-    image.write_pages(run.pages.start, {run.pages.data(), run.pages.size()}, ByteSink::Change::kUnknown);
+    image.write({run.pages.data(), run.pages.size()});
   }
 }
 
@@ -38,11 +38,6 @@ void write_runs(Range pages, const std::function<PageKind(uint64_t)>& kind_of, B
     run.pages.end = page + kPageSize;
   }
   write_run(run, image);
-}
-
-void write_unchanged_run(Range pages, ByteSink& image) {
-  image.write(bytes_of(Run{pages, PageKind::kWritten}));
-  image.write_pages(pages.start, {pages.data(), pages.size()}, ByteSink::Change::kNone);
 }
 
 void end_runs(ByteSink& image) { image.write(bytes_of(Run{})); }

@@ -26,8 +26,6 @@ struct Run {
 PageKind kind_by_contents(uint64_t page);
 
 void write_runs(Range pages, const std::function<PageKind(uint64_t page)>& kind_of, ByteSink& image);
-// The pages are as they were when they were last saved.
-void write_unchanged_run(Range pages, ByteSink& image);
 void end_runs(ByteSink& image);
 // Calls `prepare` with each run, before it is filled. Throws if one lies outside `allowed`.
 void read_runs(Range allowed, ByteSource& image, const std::function<void(const Run&)>& prepare);

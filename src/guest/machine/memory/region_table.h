@@ -42,9 +42,6 @@ struct Region {
     return {offset + addresses.start - range.start, offset + addresses.end - range.start};
   }
   [[nodiscard]] bool is_anonymous() const { return !file && kind != RegionKind::kVdso; }
-  [[nodiscard]] bool is_generated_code() const {
-    return !file && kind == RegionKind::kPlain && (protection & PROT_EXEC) != 0;
-  }
   [[nodiscard]] bool stores_to_file() const { return shared && (protection & PROT_WRITE) != 0; }
 };
 

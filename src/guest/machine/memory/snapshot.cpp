@@ -16,38 +16,26 @@
 namespace simclock::machine {
 namespace {
 
-// A fault costs as much as hashing three pages, so watching pays only if most stay the same, as in a large heap.
-constexpr uint64_t kLeastWatchedBytes = 16 * kMiB;
-
 bool may_have_own_pages(const Region& region) {
   return !region.shared && (region.ever_writable || (region.protection & PROT_EXEC) != 0);
 }
 
 void save_region(const Region& region, OwnPages& pages, const std::function<PageKind(uint64_t)>& kind_of,
-                 bool may_watch, ByteSink& image) {
+                 ByteSink& image) {
   const bool unreadable = region.protection == PROT_NONE;
-  uint64_t bytes = 0;
-  const auto save_run = [&](Range run) {
-    if (unreadable) {
-      host_memory::protect(run, PROT_READ);
-    }
-    write_runs(run, kind_of, image);
-    if (unreadable) {
-      host_memory::protect(run, PROT_NONE);
-    }
-    bytes += run.size();
-  };
-  const auto save_unchanged_run = [&](Range run) {
-    write_unchanged_run(run, image);
-    bytes += run.size();
-  };
-  may_watch = may_watch && region.is_anonymous() && !unreadable && kAllSlots.contains(region.range.start);
-  pages.for_each(region.range, save_run, may_watch ? save_unchanged_run : OwnPages::Visit{},
-                 OwnPages::backing_of(region));
+  pages.for_each(
+      region.range,
+      [&](Range run) {
+        if (unreadable) {
+          host_memory::protect(run, PROT_READ);
+        }
+        write_runs(run, kind_of, image);
+        if (unreadable) {
+          host_memory::protect(run, PROT_NONE);
+        }
+      },
+      OwnPages::backing_of(region));
   end_runs(image);
-  if (may_watch && bytes >= kLeastWatchedBytes) {
-    pages.watch_writes(region.range);
-  }
 }
 
 void map_afresh(const Region& region) {
@@ -146,7 +134,8 @@ void save_private_pages(const AddressSpace& space, Family* family, ByteSink& ima
   OwnPages pages;
   for (const Region& region : space.regions().all()) {
     TouchedPages recent;
-    space.for_each_uncounted(region.range, pages, [&](Range run) { recent.add(run); });
+    // The pages are here, even if the space is already bound to the process that it is moving to.
+    space.for_each_uncounted(region.range, 0, [&](Range run) { recent.add(run); });
     const auto kind_of = [&](uint64_t page) {
       if (!region.is_anonymous()) {
         return PageKind::kWritten;
@@ -158,7 +147,7 @@ void save_private_pages(const AddressSpace& space, Family* family, ByteSink& ima
       return family != nullptr ? family->classify(space, page) : kind_by_contents(page);
     };
     if (may_have_own_pages(region)) {
-      save_region(region, pages, std::cref(kind_of), family != nullptr && family->members().size() == 1, image);
+      save_region(region, pages, std::cref(kind_of), image);
     }
   }
 }

@@ -39,11 +39,9 @@ void StoreWatch::open(const Region& region, Range part) {
   ++opened_;
 }
 
-void StoreWatch::catch_up(const RegionTable& regions, uint64_t round, Displacement displacement) {
+void StoreWatch::catch_up(const RegionTable& regions, uint64_t round) {
   if (std::exchange(round_, round) != round && std::exchange(opened_, 0) > 0) {
-    for (const Region& region : regions.all()) {
-      on_mapped(region.over(displacement.of(region.range)));
-    }
+    std::ranges::for_each(regions.all(), on_mapped);
   }
 }
 

@@ -18,7 +18,7 @@ class StoreWatch {
   // Announces stores to this part of a shared region, and lets them through.
   void open(const Region& region, Range part);
   // If `round` is new, what was opened must fault again.
-  void catch_up(const RegionTable& regions, uint64_t round, Displacement displacement);
+  void catch_up(const RegionTable& regions, uint64_t round);
 
   // The most mappings that it can have added to the host's.
   [[nodiscard]] size_t host_mappings() const { return 2 * opened_; }

@@ -8,33 +8,31 @@
 namespace simclock::machine {
 
 // Which branches a real predictor would miss. It sees too few of them to learn as one does, so it asks only whether a
-// branch went another way than it did the last times that the same path led to it. The longest known path decides.
+// branch went another way than it did the last times that the same path led to it.
 class BranchModel {
  public:
-  static constexpr int kSureMiss = 8;
+  enum class Verdict : uint8_t {
+    kPredicted,
+    kUnfamiliar,  // The branch itself has not been seen lately.
+    kDoubtful,    // The path to it has not, and it did not go its usual way.
+    kMispredicted,
+  };
 
-  // How likely it was to be missed, up to kSureMiss.
-  int see(uint64_t address, uint64_t next) {
+  Verdict see(uint64_t address, uint64_t next) {
     const uint64_t way = mix64(next);
-    int verdict = 0;
-    for (size_t index = 0; index < kPaths.size(); ++index) {
-      uint64_t& path = paths_[index];
-      if (const Guess guess = guess_in(tables_[index], address ^ mix64(path), way); guess != Guess::kNone) {
-        verdict = guess == Guess::kWrong ? kPaths[index].miss : 0;
-      }
-      path = path << 64 / kPaths[index].branches ^ way >> 56;
+    const Guess by_path = guess(by_path_, address ^ mix64(path_), way);
+    const Guess by_address = guess(by_address_, address, way);
+    path_ = path_ << kBitsOfEachBranch ^ way >> (64 - kBitsOfEachBranch);
+    if (by_path != Guess::kNone) {
+      return by_path == Guess::kRight ? Verdict::kPredicted : Verdict::kMispredicted;
     }
-    return verdict;
+    return by_address == Guess::kNone    ? Verdict::kUnfamiliar
+           : by_address == Guess::kWrong ? Verdict::kDoubtful
+                                         : Verdict::kPredicted;
   }
 
  private:
-  struct Path {
-    int branches;
-    int miss;
-  };
-  // A short path says little. A long one recurs only in code so regular that a real predictor has mostly learnt the
-  // surprise too, from the branches that no sample saw.
-  static constexpr std::array<Path, 3> kPaths{{{4, kSureMiss / 2}, {16, kSureMiss}, {64, kSureMiss / 8}}};
+  static constexpr int kBitsOfEachBranch = 4;
 
   enum class Guess : uint8_t { kNone, kRight, kWrong };
   struct Entry {
@@ -43,19 +41,19 @@ class BranchModel {
     bool is_sure = false;
   };
 
-  using Table = std::array<Entry, 4096>;
-
-  static Guess guess_in(Table& table, uint64_t key, uint8_t way) {
+  template <size_t kSize>
+  static Guess guess(std::array<Entry, kSize>& table, uint64_t key, uint8_t way) {
     const uint64_t hash = mix64(key);
     const auto tag = static_cast<uint16_t>(hash >> 48);
-    Entry& entry = table[hash % table.size()];
+    Entry& entry = table[hash % kSize];
     const Guess result = entry.tag != tag ? Guess::kNone : entry.way == way ? Guess::kRight : Guess::kWrong;
     entry = {tag, result == Guess::kWrong && entry.is_sure ? entry.way : way, result == Guess::kRight};
     return result;
   }
 
-  std::array<uint64_t, kPaths.size()> paths_{};
-  std::array<Table, kPaths.size()> tables_{};
+  uint64_t path_ = 0;  // The last 16 branches.
+  std::array<Entry, 4096> by_path_{};
+  std::array<Entry, 2048> by_address_{};
 };
 
 }  // namespace simclock::machine

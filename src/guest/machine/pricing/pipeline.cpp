@@ -6,11 +6,11 @@
 namespace simclock::machine {
 namespace {
 
-constexpr int32_t kCodeFromSecondCache = kWorkPerCycle;
-// Such a load mostly misses the first TLB too.
-constexpr int32_t kSecondCacheLatency = 20 * kWorkPerCycle;
-constexpr int32_t kForwardingLatency = 2 * kWorkPerCycle;
-constexpr int32_t kMemoryMissesAtOnce = 12;
+// Code that is seldom run is not in the first caches of instructions and of branch targets.
+constexpr int32_t kUnfamiliarBranch = 2 * kWorkPerCycle;
+constexpr int32_t kCodeFromSecondCache = 3 * kWorkPerCycle;
+constexpr int32_t kSecondCacheLatency = 10 * kWorkPerCycle;
+constexpr int32_t kForwardingLatency = kWorkPerCycle;
 // So that a run's times fit their 32 bits, whatever a profile says.
 constexpr Work kLongestMiss = 1 << 18;
 
@@ -54,10 +54,19 @@ void Pipeline::end_block(uint64_t next) {
   if (run_.last_branch != Operation::Branch::kConditional && run_.last_branch != Operation::Branch::kIndirect) {
     return;
   }
-  const int32_t delay = std::max(run_.last_done - run_.issued, 0) + bounded(prices_.branch);
-  const int64_t likely = delay / BranchModel::kSureMiss * branches_.see(run_.last_address, next);
-  // Even what has been learnt is missed one time in eight.
-  run_.issued += static_cast<int32_t>(likely - likely * share_learnt_ / Repetition::kWhole * 7 / 8);
+  switch (branches_.see(run_.last_address, next)) {
+    case BranchModel::Verdict::kPredicted:
+      break;
+    case BranchModel::Verdict::kUnfamiliar:
+      run_.issued += kUnfamiliarBranch;
+      break;
+    case BranchModel::Verdict::kDoubtful:
+      run_.issued += bounded(prices_.branch) / 2;
+      break;
+    case BranchModel::Verdict::kMispredicted:
+      run_.issued = run_.last_done + bounded(prices_.branch);
+      break;
+  }
 }
 
 // Fetching runs ahead, which hides part of each miss.
@@ -85,8 +94,7 @@ int32_t Pipeline::loaded_at(uint64_t instruction, uint64_t address, int32_t begu
     case CacheModel::Level::kLast:
       return begun + bounded(prices_.last_cache);
     case CacheModel::Level::kMemory:
-      run_.last_miss = std::max(begun, run_.last_miss + bounded(prices_.memory) / kMemoryMissesAtOnce);
-      return run_.last_miss + bounded(prices_.memory);
+      return begun + bounded(prices_.memory);
   }
   return begun + Operation::kLoadLatency;
 }

@@ -26,8 +26,6 @@ class Pipeline {
 
   explicit Pipeline(const MissPrices& prices) : prices_(prices) {}
 
-  // Out of Repetition::kWhole.
-  void set_share_learnt(int32_t share) { share_learnt_ = share; }
   // The next instruction does not follow from the last.
   void begin_run() { run_ = {}; }
   void add(uint64_t address, const Operation& operation, std::span<const Access> accesses);
@@ -50,7 +48,6 @@ class Pipeline {
     uint64_t last_address = 0;
     Operation::Branch last_branch = Operation::Branch::kNone;
     int32_t last_done = 0;
-    int32_t last_miss = 0;  // When it left for memory.
     BlockPrice block;
     ReadyTimes ready;
     std::array<int32_t, kReorderBuffer> retirements{};
@@ -63,7 +60,6 @@ class Pipeline {
   Store& store_to(uint64_t address) { return run_.stores[address / sizeof(uint64_t) % run_.stores.size()]; }
 
   MissPrices prices_;
-  int32_t share_learnt_ = 0;
   BranchModel branches_;
   CacheModel caches_;
   Run run_;

@@ -18,8 +18,8 @@ constexpr int32_t kWarmingInstructions = 512;
 // the rest is saved for when the process changes.
 constexpr Work kCostOfASample = 128'000'000;
 constexpr Work kLongestGap = 2 * kCostOfASample;
-constexpr Work kMostSaved = 16 * kCostOfASample;
-constexpr Work kLongestAverage = 16 * kLongestGap;
+constexpr Work kMostSaved = 12 * kCostOfASample;
+constexpr int32_t kSamplesInTheAverage = 16;
 constexpr int32_t kSamplesOfANewLevel = 3;
 constexpr int64_t kSurprisingRatio = 3;
 
@@ -56,7 +56,7 @@ struct Sampler::Samples final : InstructionObserver {
     const int64_t sampled =
         std::max<int64_t>((totals.timed - warmed.timed) * kNoCorrection / priced, kNoCorrection / 4);
     if (surprise != 0 && !are_far_apart(sampled, surprise)) {
-      averaged = kLongestGap / 4;
+      count = 1;
       return static_cast<int32_t>((sampled + std::exchange(surprise, 0)) / 2);
     }
     surprise = are_far_apart(sampled, factor) ? sampled : 0;
@@ -65,35 +65,30 @@ struct Sampler::Samples final : InstructionObserver {
       return factor;
     }
     if (const int64_t level = new_level(sampled, factor); level != 0) {
-      averaged = std::min(averaged, kSamplesOfANewLevel * stood_for);
+      count = kSamplesOfANewLevel;
       return static_cast<int32_t>(level);
     }
-    averaged = std::min(averaged + stood_for, kLongestAverage);
-    return static_cast<int32_t>(factor + (sampled - factor) * stood_for / averaged);
+    count = std::min(count + 1, kSamplesInTheAverage);
+    return static_cast<int32_t>(factor + (sampled - factor) / (count + 1));
   }
 
-  // A smaller change shows as several regular samples that lie close together, and all to one side. The closer
-  // they lie, the smaller it may be. 0 if there is none.
+  // A smaller change shows as several regular samples that lie close together, and all to one side. 0 if there is none.
   int64_t new_level(int64_t sampled, int64_t factor) {
     std::shift_left(latest.begin(), latest.end(), 1);
     latest.back() = sampled;
     const auto [least, most] = std::ranges::minmax(latest);
-    const auto has_moved = [&, least = least, most = most](int64_t parts) {
-      const auto is_above = [&](int64_t one, int64_t other) { return one > other + other / parts; };
-      return !is_above(most, least) && (is_above(least, factor) || is_above(factor, most));
-    };
-    return has_moved(4) || has_moved(32) ? (least + most) / 2 : 0;
+    const auto is_well_above = [](int64_t one, int64_t other) { return 4 * one > 5 * other; };
+    const bool has_moved = !is_well_above(most, least) && (is_well_above(least, factor) || is_well_above(factor, most));
+    return has_moved ? (least + most) / 2 : 0;
   }
 
   Pipeline pipeline;
-  Repetition repetition;
   Range vdso;
   int32_t left = 0;  // Instructions of the sample that is being taken.
   bool is_regular = false;
   Pipeline::Totals warmed;
-  Work stood_for = 0;         // By the latest regular sample.
-  Work averaged = kFirstGap;  // What the factor is an average over.
-  int64_t surprise = 0;       // The last sample, if it was far from the factor.
+  int32_t count = 0;     // Of those that the factor is an average of.
+  int64_t surprise = 0;  // The last sample, if it was far from the factor.
   std::array<int64_t, kSamplesOfANewLevel> latest{};
   Work saved = kMostSaved;
   Work since_regular = 0;
@@ -102,12 +97,6 @@ struct Sampler::Samples final : InstructionObserver {
 
 Sampler::Sampler() = default;
 Sampler::~Sampler() = default;
-
-void Sampler::note_long_stretch(Work price) {
-  if (samples_) {
-    samples_->repetition.see_stretch(price, priced_);
-  }
-}
 
 void Sampler::attend(const MissPrices& prices, const Slot& slot) {
   if (!samples_) {
@@ -124,18 +113,14 @@ void Sampler::attend(const MissPrices& prices, const Slot& slot) {
   if (has_sampled) {
     factor_ = samples.next_factor(factor_);
   }
-  // While the average is young they come more often, since a phase that falls between two is not seen.
-  const Work regular_gap = std::clamp(samples.averaged / 2, kFirstGap, kLongestGap);
-  const Work until_regular = regular_gap - samples.since_regular;
+  // While there are few samples, they come more often.
+  const Work until_regular = std::min(kFirstGap << samples.count, kLongestGap) - samples.since_regular;
   samples.is_regular = !has_sampled && until_regular <= 0;
   // Extra ones leave enough for the next regular one.
   const Work needed = samples.is_regular ? kCostOfASample : 2 * kCostOfASample;
   if ((!has_sampled || samples.surprise != 0) && samples.saved >= needed) {
     samples.saved -= kCostOfASample;
-    if (samples.is_regular) {
-      samples.stood_for = std::min(std::exchange(samples.since_regular, 0), kLongestGap);
-      samples.pipeline.set_share_learnt(samples.repetition.share_learnt(priced_));
-    }
+    samples.since_regular = samples.is_regular ? 0 : samples.since_regular;
     samples.left = kInstructionsInASample;
     samples.pipeline.begin_run();
     observer_ = &samples;

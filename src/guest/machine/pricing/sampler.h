@@ -5,7 +5,6 @@
 #include <memory>
 #include <utility>
 
-#include "guest/machine/pricing/repetition.h"
 #include "guest/machine/pricing/work.h"
 
 namespace simclock::machine {
@@ -49,13 +48,6 @@ class Sampler {
     const Work scaled = priced * factor_ + remainder_;
     remainder_ = static_cast<int32_t>(scaled % kNoCorrection);
     until_next_ -= scaled / kNoCorrection;
-    priced_ += priced;
-  }
-  void note_call() {
-    if (const Work stretch = priced_ - std::exchange(priced_at_call_, priced_);
-        stretch >= Repetition::kShortestStretch) {
-      note_long_stretch(stretch);
-    }
   }
   // The price of what would come to that much. A burst ends soon after its sample, whose finding then counts.
   // It also ends where the next is due, or samples would all be of the code that follows calls.
@@ -74,15 +66,12 @@ class Sampler {
   static constexpr Work kFirstGap = 4'000'000;
 
   void attend(const MissPrices& prices, const Slot& slot);
-  void note_long_stretch(Work price);
 
   int32_t factor_ = kNoCorrection;
   int32_t remainder_ = 0;
   uint32_t last_place_ = 0;
   uint32_t stops_in_place_ = 0;
   Work until_next_ = kFirstGap;
-  Work priced_ = 0;
-  Work priced_at_call_ = 0;
   InstructionObserver* observer_ = nullptr;
   std::unique_ptr<Samples> samples_;
 };

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
-#include <optional>
 
 #include "guest/machine/address_space.h"
 #include "guest/machine/memory/family.h"
@@ -21,12 +20,9 @@ struct Parcel {
   size_t size;
   size_t wanted;  // By a child that reads. A checkpoint must not be read past its end.
   bool last;
-  struct Write {
-    uint32_t end;                     // A checkpoint finds unchanged pages only if they begin where they did.
-    std::optional<uint64_t> address;  // Of pages.
-  };
+  // Where each write ends. A checkpoint finds unchanged pages only if they begin where they did.
   size_t writes;
-  std::array<Write, 256> written;
+  std::array<uint32_t, 256> write_ends;
   std::array<uint8_t, 256 * kKiB> bytes;
 };
 Parcel* parcel = nullptr;
@@ -38,21 +34,15 @@ class HostProcesses::Courier : public ByteSink, public ByteSource {
  public:
   Courier(HostProcesses& hosts, HostProcess& other_end) : hosts_(hosts), other_end_(other_end) {}
 
-  void write(ByteView bytes) override { pack(bytes, std::nullopt); }
-  void write_pages(uint64_t address, ByteView pages, Change /*change*/) override { pack(pages, address); }
-
-  void pack(ByteView bytes, std::optional<uint64_t> address) {
+  void write(ByteView bytes) override {
     while (!bytes.empty()) {
-      if (parcel->bytes.size() - parcel->size < kPageSize || parcel->writes == parcel->written.size()) {
+      if (parcel->bytes.size() - parcel->size < kPageSize || parcel->writes == parcel->write_ends.size()) {
         send();
       }
       const size_t size = std::min(bytes.size(), (parcel->bytes.size() - parcel->size) / kPageSize * kPageSize);
       std::memcpy(&parcel->bytes[parcel->size], bytes.data(), size);
       parcel->size += size;
-      parcel->written[parcel->writes++] = {static_cast<uint32_t>(parcel->size), address};
-      if (address) {
-        *address += size;
-      }
+      parcel->write_ends[parcel->writes++] = parcel->size;
       bytes = bytes.subspan(size);
     }
   }
@@ -109,7 +99,6 @@ void HostProcesses::restore_spaces(ByteSource& image) {
   join_worker();
   worker_.space = nullptr;
   holder_ = &worker_;
-  is_displaced_ = false;
   const uint32_t starts = empty_starts_;
   for (const Family& family : families) {
     house(family.head());
@@ -125,17 +114,15 @@ void HostProcesses::restore_spaces(ByteSource& image) {
 
 void HostProcesses::fork_from(const AddressSpace& head, AddressSpace& member) {
   if (head.has_turn()) {
-    bind(member, copy_holder(most_bytes_copied_for_a_fork()));
+    house_copy(member, most_bytes_copied_for_a_fork());
     return;
   }
-  begin_errand({.run = [](HostProcesses& hosts) { hosts.bind(*hosts.errand_.member, hosts.copy_holder(0)); },
-                .member = &member});
+  begin_errand({.run = [](HostProcesses& hosts) { hosts.house_copy(*hosts.errand_.member, 0); }, .member = &member});
   pass_turn(*head.host_);
 }
 
 void HostProcesses::save_space(const AddressSpace& space, Family& family, ByteSink& image) {
   if (space.has_turn()) {
-    space.put_in_place();
     save_private_pages(space, &family, image);
     return;
   }
@@ -146,10 +133,8 @@ void HostProcesses::save_space(const AddressSpace& space, Family& family, ByteSi
   begin_errand({.run = send_space, .family = &family});
   while (!parcel->last) {
     pass_turn(*space.host_);
-    for (size_t start = 0; const auto& [end, address] : std::span(parcel->written).first(parcel->writes)) {
-      const ByteView bytes(&parcel->bytes[start], end - start);
-      address ? image.write_pages(*address, bytes, ByteSink::Change::kUnknown) : image.write(bytes);
-      start = end;
+    for (size_t write = 0, start = 0; write < parcel->writes; start = parcel->write_ends[write++]) {
+      image.write({&parcel->bytes[start], parcel->write_ends[write] - start});
     }
   }
 }

@@ -69,9 +69,6 @@ void HostProcesses::join_worker() {
 
 void HostProcesses::house(AddressSpace& space) {
   if (worker_can_house(space)) {
-    if (space.has_low_memory()) {
-      displace_owner();
-    }
     bind(space, worker_);
   } else if (holder_ != &worker_ && holder_->space == nullptr) {
     bind(space, *holder_);
@@ -90,7 +87,7 @@ void HostProcesses::house_fork(AddressSpace& child) {
     quick_forks_ = std::exchange(grants_since_fork_, 0) < kGrantsBetweenQuickForks ? quick_forks_ + 1 : 1;
     needs_housekeeping_ = true;
   }
-  bind(child, copy_holder(most_bytes_copied_for_a_fork()));
+  house_copy(child, most_bytes_copied_for_a_fork());
   child.host_->newly_forked = true;
 }
 
@@ -137,10 +134,10 @@ void HostProcesses::end_all() {
 }
 
 bool HostProcesses::worker_can_house(const AddressSpace& space) const {
-  // Only the worker's own process can clear its low addresses.
+  // Only the worker's own process knows whether its low memory is free.
   return !isolate_ && !space.roams() && worker_.space == nullptr &&
          mappings_in_worker + space.regions().size() <= most_mappings_in_worker &&
-         (!space.has_low_memory() || holder_ == &worker_);
+         (!space.has_low_memory() || (holder_ == &worker_ && low_memory_owner_ == kNoOwner));
 }
 
 std::vector<AddressSpace*> HostProcesses::spaces() const {
@@ -160,15 +157,14 @@ void HostProcesses::bind(AddressSpace& space, HostProcess& host) {
   space.faults_at_last_count_ = AddressSpace::kUnknownFaults;
 }
 
-HostProcess& HostProcesses::copy_holder(uint64_t most_bytes_to_copy) {
-  holder_->space->put_in_place();
-  if (!can_use_nursery() || has_more_own_bytes_than(*holder_->space, most_bytes_to_copy)) {
-    return fork_holder(true);
+void HostProcesses::house_copy(AddressSpace& copy, uint64_t most_bytes_to_copy) {
+  const AddressSpace& original = *holder_->space;
+  if (can_use_nursery() && !has_more_own_bytes_than(original, most_bytes_to_copy)) {
+    bind(copy, start_empty_process());
+    copy_workers_space(*copy.host_);
+  } else {
+    bind(copy, fork_holder(true));
   }
-  HostProcess& copy = start_empty_process();
-  copy.space = holder_->space;  // Until it is bound, so that it knows which addresses beyond the slot it has mapped.
-  copy_workers_space(copy);
-  return copy;
 }
 
 uint64_t HostProcesses::most_bytes_copied_for_a_fork() { return guests_in_worker * kCopyPerGuest + kMiB; }
@@ -227,7 +223,7 @@ void HostProcesses::keep_house() {
   }
   count_mappings();
   if (worker_.space != nullptr &&
-      (quick_forks_ >= kQuickForksBeforeMoving || loses_by_sharing() || mappings_in_worker > most_mappings_in_worker)) {
+      (quick_forks_ >= kQuickForksBeforeMoving || mappings_in_worker > most_mappings_in_worker)) {
     move_out_of_worker(*worker_.space);
     count_mappings();
   }
@@ -258,12 +254,11 @@ void HostProcesses::move_out_of_worker(AddressSpace& space) {
   if (&space != worker_.space) {
     return;
   }
-  bind(space, copy_holder(kMostCopiedToMoveOut));
+  house_copy(space, kMostCopiedToMoveOut);
   worker_.space = nullptr;
   worker_.has_leftovers = true;
   tidy();
   quick_forks_ = 0;
-  lost_by_sharing_ = {};
 }
 
 void HostProcesses::tidy() {
@@ -271,10 +266,6 @@ void HostProcesses::tidy() {
   if (std::exchange(self.has_leftovers, false)) {
     host_memory::unmap(slot_.process());
     for_each_outlying_range(slot_, host_memory::unmap);
-    if (is_displaced(self)) {
-      host_memory::unmap(slot_.annex());
-      is_displaced_ = false;
-    }
   }
   note_reach();
   if (std::exchange(self.newly_forked, false)) {
@@ -285,13 +276,13 @@ void HostProcesses::tidy() {
 // A space that lacks the turn stores nothing, so it can wait until it is about to run.
 void HostProcesses::catch_up_store_watch() const {
   if (AddressSpace* space = holder_->space; space != nullptr && store_watch_round_ > 0) {
-    space->store_watch_.catch_up(space->regions(), store_watch_round_, space->displacement());
+    space->store_watch_.catch_up(space->regions(), store_watch_round_);
   }
 }
 
 void HostProcesses::note_reach() const {
   holds_roamer_ = holder_->space != nullptr && holder_->space->roams();
-  if (holder_->space != nullptr && holder_->space->has_low_memory() && !is_displaced(*holder_)) {
+  if (holder_->space != nullptr && holder_->space->has_low_memory()) {
     low_memory_owner_ = slot_.number();
   } else if (has_low_memory(slot_)) {
     low_memory_owner_ = kNoOwner;

@@ -4,9 +4,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/time.h"
 #include "guest/machine/layout.h"
-#include "guest/machine/pricing/work.h"
 #include "guest/machine/processes/child_pool.h"
 
 namespace simclock::machine {
@@ -34,25 +32,6 @@ class HostProcesses {
   [[nodiscard]] AddressSpace* space_with_turn() const { return holder_->space; }
   [[nodiscard]] size_t child_count() const { return children_.size(); }
   uint64_t number_space() { return ++spaces_made_; }
-
-  // Many spaces in the worker can have low memory, but only one at its own addresses. The others' is *displaced*, to
-  // their slots' annexes.
-  [[nodiscard]] bool is_displaced(const HostProcess& host) const { return is_displaced_ && &host == &worker_; }
-  // For the displaced space, which has the turn.
-  void put_in_place();
-  // In the worker's process. Leaves nothing at the low addresses.
-  void displace_owner();
-  // A guest that would run its code in place runs translations while it is displaced, for this much more in this grant.
-  Work& displaced_work_left() { return displaced_work_left_; }
-  // The space moves out of the worker at the end of the grant.
-  void stop_sharing();
-  // For tests: from now on, low memory is displaced whenever its space is about to run.
-  static void displace_always() { displaces_always_ = true; }
-  void displace_if_asked() {
-    if (displaces_always_ && holder_ == &worker_) [[unlikely]] {
-      displace_owner();
-    }
-  }
 
   // Finds a home for a space that has no mappings yet.
   void house(AddressSpace& space);
@@ -101,28 +80,21 @@ class HostProcesses {
     HostProcess* visitor = nullptr;
   };
   static constexpr uint32_t kNoOwner = guest::kSlotCount;
-  // What translations lose on this much would pay for moving low memory into place and out again.
-  static constexpr Work kMostDisplacedWork = 1'000'000 * kWorkPerCycle;
   static inline uint32_t low_memory_owner_ = kNoOwner;
   static inline bool holds_roamer_ = false;
-  static inline bool displaces_always_ = false;
 
   void bind(AddressSpace& space, HostProcess& host);
   void join_worker();
   [[nodiscard]] static uint64_t most_bytes_copied_for_a_fork();
   [[nodiscard]] bool worker_can_house(const AddressSpace& space) const;
   [[nodiscard]] bool can_use_nursery() const;
-  // A new process with the memory of the one that has the turn. Past the limit it is forked, not copied.
-  HostProcess& copy_holder(uint64_t most_bytes_to_copy);
+  // Gives `copy` a new process, with the memory of the one that has the turn. Past the limit it is forked, not copied.
+  void house_copy(AddressSpace& copy, uint64_t most_bytes_to_copy);
   HostProcess& start_empty_process();
   HostProcess& fork_holder(bool with_space);
   HostProcess& add_child();
   void end_idle_children();
   void keep_house();
-  // A guest moves out if sharing low addresses costs it more time than passing the turn would.
-  void note_cost_of_sharing(Duration cost);
-  void note_displaced_work();
-  [[nodiscard]] bool loses_by_sharing() const;
   void count_mappings();
 
   static void prepare_courier();
@@ -150,10 +122,7 @@ class HostProcesses {
   bool isolate_;
   bool finished_ = false;
   bool has_children_ = false;
-  bool is_displaced_ = false;
   uint32_t grants_since_fork_ = 0;
-  uint32_t grants_since_cost_ = 0;
-  Work displaced_work_left_ = kMostDisplacedWork;
   HostProcess worker_;
 
   // What a child does with the turn: the errand if there is one, or else the loop.
@@ -168,7 +137,6 @@ class HostProcesses {
   uint32_t empty_starts_ = 0;
   uint32_t quick_forks_ = 0;
   size_t counted_mappings_ = 0;
-  Duration lost_by_sharing_{};
 };
 
 }  // namespace simclock::machine

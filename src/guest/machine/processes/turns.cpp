@@ -23,7 +23,6 @@ constexpr size_t kMostUnreaped = 32;
 void HostProcesses::take_turns(Machine& machine, Loop loop) {
   const BufferPool::Lending lending(may_borrow());
   ++grants_since_fork_;
-  ++grants_since_cost_;
   simclock_clean_x87();
   while (AddressSpace* next = loop(machine)) {
     machine_ = &machine;
@@ -35,9 +34,6 @@ void HostProcesses::take_turns(Machine& machine, Loop loop) {
       break;
     }
     keep_house();
-  }
-  if (displaced_work_left_ != kMostDisplacedWork) {
-    note_displaced_work();
   }
   keep_house();
 }

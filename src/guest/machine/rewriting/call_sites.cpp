@@ -137,7 +137,7 @@ void rewrite_rdtsc_site(AddressSpace& space, uint64_t site) {
   }
 }
 
-std::optional<uint64_t> find_moved_follower(const AddressSpace& space, uint64_t address) {
+std::optional<uint64_t> find_displaced_instruction(const AddressSpace& space, uint64_t address) {
   const uint64_t site = address - kSiteSize;
   const Region* region = space.regions().find(address);
   if (region == nullptr || (region->protection & PROT_EXEC) == 0 || !region->range.contains(site, kJumpSize)) {

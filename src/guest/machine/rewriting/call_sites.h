@@ -15,6 +15,6 @@ void rewrite_rdtsc_site(AddressSpace& space, uint64_t site);
 
 // A rewrite may cover the instruction after the site, and then leaves a byte there that faults. Given the address of
 // a fault, this returns where that instruction is now.
-std::optional<uint64_t> find_moved_follower(const AddressSpace& space, uint64_t address);
+std::optional<uint64_t> find_displaced_instruction(const AddressSpace& space, uint64_t address);
 
 }  // namespace simclock::machine

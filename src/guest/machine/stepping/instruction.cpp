@@ -108,13 +108,11 @@ bool cannot_fault(const Decoded& decoded) {
          std::ranges::all_of(operands_of(decoded), is_safe);
 }
 
-// In place, since a copy would bring the stack's old pointers along in its unused operands.
-void describe(const Instruction::Code& code, Instruction& instruction) {
-  instruction.code = code;
-  instruction.size = 1;
+Instruction describe(const Instruction::Code& code) {
+  Instruction instruction{.code = code, .size = 1};
   const std::optional<Decoded> decoded = Decoded::from(code);
   if (!decoded) {
-    return;
+    return instruction;
   }
   instruction.size = decoded->instruction.length;
   for (const ZydisDecodedOperand& operand : operands_of(*decoded)) {
@@ -124,17 +122,17 @@ void describe(const Instruction::Code& code, Instruction& instruction) {
   }
   instruction.kind = classify(instruction, *decoded);
   instruction.is_harmless = instruction.kind == Kind::kMovable && cannot_fault(*decoded);
+  return instruction;
 }
 
 const Instruction& remember(const Instruction::Code& code) {
   const Machine::WorkerScope scope;
-  // All zeros at first, so only the pages that are used take time and memory.
-  static constinit std::array<std::optional<Instruction>, kRememberedInstructions> remembered;
-  std::optional<Instruction>& entry = remembered[hash64(code) % remembered.size()];
-  if (!entry || entry->code != code) {
-    describe(code, entry.emplace());
+  static std::vector<Instruction> remembered(kRememberedInstructions);
+  Instruction& entry = remembered[hash64(code) % remembered.size()];
+  if (entry.size == 0 || entry.code != code) {
+    entry = describe(code);
   }
-  return *entry;
+  return entry;
 }
 
 }  // namespace

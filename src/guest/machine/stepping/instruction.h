@@ -26,7 +26,7 @@ struct Instruction {
 
   struct Operand {
     MemoryPlace start;
-    uint64_t size = 0;
+    uint16_t size = 0;
 
     [[nodiscard]] Range place(const Registers& registers) const {
       return {start.address(registers), start.address(registers) + size};

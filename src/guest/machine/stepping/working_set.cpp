@@ -14,7 +14,6 @@ namespace simclock::machine::working_set {
 namespace {
 
 constexpr size_t kTracesInALesson = 8;
-constexpr size_t kTracesInACheck = 3;
 constexpr int kTracesToKeepALine = 2;
 constexpr size_t kMostStepsInATrace = 10'000;
 constexpr size_t kMostLines = 600;
@@ -23,10 +22,10 @@ constexpr uint32_t kLinesInAPage = kPageSize / kCacheLine;
 constexpr uint32_t kLinesBehindALineOfEntries = 8 * kLinesInAPage;
 constexpr uint32_t kLinesBehindAPageOfEntries = kHugePageSize / kCacheLine;
 constexpr size_t kForcedTraces = 100;
-// With a check costing about as much as that many wake-ups, and lessons growing rarer.
-constexpr uint64_t kWakesToEarnALesson = 2000;
+// With a lesson costing about as much as a thousand wake-ups, and lessons growing rarer.
+constexpr uint64_t kWakesToEarnALesson = 2500;
 constexpr uint64_t kLongestTerm = uint64_t{1} << 34;
-// After a check that found little new.
+// After a lesson that taught little.
 constexpr int64_t kLongestRest = int64_t{1} << 36;
 
 // Workers keep in step, so a lesson in one holds up all. They therefore take theirs at the same virtual instants: two
@@ -51,7 +50,7 @@ std::vector<uint32_t> walks_first(std::vector<uint32_t> lines) {
 
 class Lesson {
  public:
-  [[nodiscard]] size_t traces() const { return trace_; }
+  [[nodiscard]] bool over() const { return trace_ == kTracesInALesson; }
   void next_trace() {
     ++trace_;
     steps = 0;
@@ -110,11 +109,9 @@ struct Program {
   std::vector<uint32_t> lines;  // Counted from the start of the slot.
   std::unique_ptr<Lesson> lesson;
 
-  // The fewer instructions each line takes, the more page walks a core has under way at once.
   void prefetch_in(Slot slot) const {
-#pragma GCC unroll 8
     for (const uint32_t line : lines) {
-      prefetch_lines<1>(slot.whole().data() + line * kCacheLine);
+      prefetch(slot.whole().data() + line * kCacheLine, 1);
     }
   }
 };
@@ -134,11 +131,11 @@ Program& program_of(const AddressSpace& space) {
   return programs.emplace_back(Program{.key = space.layout.program_key});
 }
 
-bool mostly_covers(std::vector<uint32_t> before, const std::vector<uint32_t>& after) {
+bool mostly_agree(std::vector<uint32_t> before, const std::vector<uint32_t>& after) {
   std::ranges::sort(before);
   const size_t known =
       std::ranges::count_if(after, [&](uint32_t line) { return std::ranges::binary_search(before, line); });
-  return 4 * known > 3 * after.size();
+  return 3 * known >= 2 * after.size();
 }
 
 void advance_lessons(Program& program, int64_t virtual_ns) {
@@ -146,19 +143,14 @@ void advance_lessons(Program& program, int64_t virtual_ns) {
   if (!program.lesson) {
     program.next_lesson_ns = next_lesson_after(virtual_ns);
     program.lesson = program.wakes >= kWakesToEarnALesson || forced_traces > 0 ? std::make_unique<Lesson>() : nullptr;
-    return;
+  } else if (program.lesson->next_trace(); program.lesson->over()) {
+    const std::vector<uint32_t> before = std::exchange(program.lines, walks_first(program.lesson->recurring_lines()));
+    if (mostly_agree(before, program.lines)) {
+      program.next_lesson_ns = next_lesson_after(virtual_ns + std::min<int64_t>(3 * virtual_ns, kLongestRest));
+    }
+    program.lesson.reset();
+    program.wakes = 0;
   }
-  program.lesson->next_trace();
-  if (program.lesson->traces() == kTracesInALesson) {
-    program.lines = walks_first(program.lesson->recurring_lines());
-  } else if (program.lesson->traces() == kTracesInACheck &&
-             mostly_covers(program.lines, program.lesson->recurring_lines())) {
-    program.next_lesson_ns = next_lesson_after(virtual_ns + std::min<int64_t>(3 * virtual_ns, kLongestRest));
-  } else {
-    return;
-  }
-  program.lesson.reset();
-  program.wakes = 0;
 }
 
 }  // namespace
@@ -195,7 +187,7 @@ void Tracer::see(const SeenInstruction& sighting, const Registers& registers) {
   Lesson& lesson = *program_of(space_).lesson;
   ++lesson.steps;
   for (const SeenInstruction::Access& access : sighting.accesses) {
-    lesson.note(space_.slot(), space_.displacement().of(access.place.address(registers)));
+    lesson.note(space_.slot(), access.place.address(registers));
   }
 }
 

@@ -17,7 +17,6 @@ namespace {
 
 constexpr size_t kGeneratedCodeWindow = 2 * kPageSize;
 constexpr size_t kRunUp = 64;
-constexpr size_t kSectionAlignment = 16;
 constexpr size_t kInstructionsAfter = 24;
 // The opcodes' second bytes.
 constexpr uint8_t kCpuid = 0xa2, kXgetbvGroup = 0x01, kXsaveGroup = 0xae, kRdrandGroup = 0xc7;
@@ -57,62 +56,30 @@ std::optional<Decoded> decode_plausible(ByteView code) {
 
 // A linker fills the gap before a section with zeros.
 size_t skip_padding(ByteView code, size_t start) {
-  const size_t aligned = std::min(start + -start % kSectionAlignment, code.size());
+  constexpr size_t kAlignment = 16;
+  const size_t aligned = std::min(start + -start % kAlignment, code.size());
   return std::all_of(&code[start], code.data() + aligned, std::logical_not{}) ? aligned : start;
 }
 
-// The ways in to a site. They soon meet, so each instruction is decoded once for all.
-class RunUp {
- public:
-  RunUp(ByteView code, size_t site) : code_(code), site_(site), first_(site - std::min(site, kRunUp)) {}
-
-  [[nodiscard]] size_t first() const { return first_; }
-
-  // Where the telltale whose opcode is at the site ends, or the site if this way in finds no telltale there. Nothing if
-  // decoding from `start` meets something that is not code.
-  std::optional<size_t> approach(size_t start) {
-    for (bool leaf_set = false;;) {
-      start = skip_padding(code_, start);
-      const Step& step = step_at(start);
-      if (step.length == 0) {
-        return std::nullopt;
-      }
-      const size_t end = start + step.length;
-      if (end > site_) {
-        const bool lands = step.kind != Telltale::kNone && start + step.prefixes == site_;
-        return !lands                                      ? std::optional{site_}
-               : step.kind != Telltale::kCpuid || leaf_set ? std::optional{end}
-                                                           : std::nullopt;
-      }
-      leaf_set |= step.sets_leaf;
-      start = end;
+// Where the telltale whose opcode is at `site` ends, or `site` if this way in finds no telltale there. Nothing if
+// decoding from `start` meets something that is not code.
+std::optional<size_t> approach(ByteView code, size_t start, size_t site) {
+  for (bool leaf_set = false;;) {
+    start = skip_padding(code, start);
+    const std::optional<Decoded> decoded = decode_plausible(code.subspan(start));
+    if (!decoded) {
+      return std::nullopt;
     }
-  }
-
- private:
-  struct Step {
-    uint8_t length = 0;  // Zero if it is not code.
-    uint8_t prefixes = 0;
-    bool sets_leaf = false;
-    Telltale kind = Telltale::kNone;
-  };
-
-  const Step& step_at(size_t start) {
-    std::optional<Step>& step = steps_.at(start - first_);
-    if (!step) {
-      const std::optional<Decoded> decoded = decode_plausible(code_.subspan(start));
-      step = decoded ? Step{decoded->instruction.length, decoded->instruction.raw.prefix_count, sets_leaf(*decoded),
-                            telltale_of(decoded->instruction)}
-                     : Step{};
+    const size_t end = start + decoded->instruction.length;
+    if (end > site) {
+      const Telltale kind = telltale_of(decoded->instruction);
+      const bool lands = kind != Telltale::kNone && start + decoded->instruction.raw.prefix_count == site;
+      return !lands ? std::optional{site} : kind != Telltale::kCpuid || leaf_set ? std::optional{end} : std::nullopt;
     }
-    return *step;
+    leaf_set |= sets_leaf(*decoded);
+    start = end;
   }
-
-  ByteView code_;
-  size_t site_;
-  size_t first_;
-  std::array<std::optional<Step>, kRunUp + kSectionAlignment> steps_;
-};
+}
 
 bool code_follows(ByteView code, size_t start) {
   for (size_t count = 0; count < kInstructionsAfter && start < code.size(); ++count) {
@@ -130,9 +97,9 @@ bool code_follows(ByteView code, size_t start) {
 bool is_telltale(ByteView code, size_t site) {
   int votes = 0;
   size_t end = site;
-  RunUp run_up(code, site);
-  for (size_t start = run_up.first(); start < std::min(run_up.first() + kLongestInstruction, site + 1); ++start) {
-    if (const std::optional<size_t> found = run_up.approach(start)) {
+  const size_t first = site - std::min(site, kRunUp);
+  for (size_t start = first; start < std::min(first + kLongestInstruction, site + 1); ++start) {
+    if (const std::optional<size_t> found = approach(code, start, site)) {
       votes += *found > site ? 1 : -1;
       end = std::max(end, *found);
     }
@@ -196,6 +163,10 @@ std::vector<size_t> sites_in_file(const Region& region, int descriptor) {
   return sites;
 }
 
+bool is_generated_code(const Region& region) {
+  return !region.file && region.kind == RegionKind::kPlain && (region.protection & PROT_EXEC) != 0;
+}
+
 void put_stand_in(const Region& region, uint64_t address) {
   if (*reinterpret_cast<const uint8_t*>(address) == kOpcodeEscape) {
     host_memory::overwrite(address, bytes_of(kTelltaleStandIn), region.protection);
@@ -233,7 +204,7 @@ void prepare_telltale_rewriting(bool with_cpuid) {
 }
 
 bool TelltaleRewriter::on_fault(const Region& region, uint64_t address, bool is_fetch) {
-  if (!region.is_generated_code() || (!is_fetch && (region.protection & PROT_WRITE) == 0)) {
+  if (!is_generated_code(region) || (!is_fetch && (region.protection & PROT_WRITE) == 0)) {
     return false;
   }
   if (is_fetch && changes_left_ > 0) {
@@ -246,7 +217,7 @@ bool TelltaleRewriter::on_fault(const Region& region, uint64_t address, bool is_
 }
 
 void TelltaleRewriter::on_mapped(const Region& region) const {
-  if (region.is_generated_code() && changes_left_ > 0) {
+  if (is_generated_code(region) && changes_left_ > 0) {
     host_memory::protect(region.range, (region.protection & ~PROT_EXEC) | PROT_READ);
   }
   if ((region.protection & PROT_EXEC) == 0 || !region.file || region.shared) {

@@ -68,19 +68,6 @@ x86::Mem entry_of(const std::array<T, size>& table, const x86::Gp& index, int sk
                       sizeof(T));
 }
 
-inline x86::Mem operand_for(const GuestInstruction::Pointer& pointer, int32_t displacement) {
-  const auto named = [&](uint8_t number) { return pointer.narrow ? x86::gpd(number).as<x86::Gp>() : x86::gpq(number); };
-  x86::Mem place = pointer.base != kNoRegister ? x86::ptr(named(pointer.base), displacement)
-                                               : x86::ptr_abs(static_cast<int64_t>(displacement));
-  if (pointer.index != kNoRegister) {
-    place.setIndex(named(pointer.index), std::countr_zero(pointer.scale));
-  }
-  if (pointer.segment != 0) {
-    place.setSegment(pointer.segment == 'f' ? x86::fs : x86::gs);
-  }
-  return place;
-}
-
 inline bool fits_32_bits(int64_t value) { return value == static_cast<int32_t>(value); }
 
 inline void spill_rcx(CodeWriter& a) { a.mov(at(simclock_switch.guest_rcx), rcx); }
@@ -106,10 +93,9 @@ inline void index_first_table(CodeWriter& a, Lookup lookup) {
   a.movzx(ecx, lookup == kByCall ? x86::cx : x86::r10w);
 }
 
-inline void jump_to_landing(CodeWriter& a, Lookup lookup) {
+inline x86::Mem landing_for_r10(CodeWriter& a, Lookup lookup) {
   index_first_table(a, lookup);
-  a.mov(ecx, entry_of(Translations::tables().first[lookup], rcx));
-  a.jmp(rcx);
+  return entry_of(Translations::tables().first[lookup], rcx);
 }
 
 // The branches that test rcx, and not the flags, are all short. This gives them a way on that costs the straight path
@@ -121,17 +107,17 @@ inline CodeAddress add_hidden_jump(CodeWriter& a, CodeAddress target) {
   return a.here() - kJumpBytes;
 }
 
-// Jumps a short way unless rcx + other + addend is zero. `loop` does it without a taken branch, but is quick only on
-// AMD's CPUs.
+// Jumps unless rcx + other + addend is zero. `loop` does it without a taken branch, but is quick only on AMD's CPUs.
 inline void jump_unless_sum_is_zero(CodeWriter& a, const x86::Gp& other, int32_t addend, CodeAddress target) {
   static const bool loop_is_quick = host_cpuid(0, 0).ebx == signature_AMD_ebx;
   if (loop_is_quick) {
+    const CodeAddress way = add_hidden_jump(a, target);
     a.lea(rcx, x86::ptr(rcx, other, 0, addend + 1));
-    a.loop(rcx, Imm(target));
+    a.loop(rcx, Imm(way));
   } else {
     a.lea(rcx, x86::ptr(rcx, other, 0, addend));
-    a.jecxz(rcx, Imm(a.here() + 2 * kShortJumpBytes));
-    a.short_().jmp(Imm(target));
+    a.jecxz(rcx, Imm(a.here() + kShortJumpBytes + kJumpBytes));
+    a.jump(target);
   }
 }
 

@@ -30,13 +30,13 @@ std::optional<BasicBlock::FetchFault> try_fetch(const AddressSpace& space, uint6
 // Some of a guest's code as it was before we rewrote any of it, which we do only for guests that run it in place.
 class OriginalCode {
  public:
-  OriginalCode(const AddressSpace& space, Range range) : range_(range), bytes_(space.displacement().of(range).data()) {
+  OriginalCode(const AddressSpace& space, Range range) : range_(range), bytes_(range.data()) {
     const Region* region = Machine::current().runs_code_in_place() ? space.regions().find(range.start) : nullptr;
     if (region == nullptr || !region->file || region->shared || region->ever_writable) {
       return;
     }
     const Range part = range.within({0, std::min(region->range.end, range.start + copy_.size())});
-    std::copy_n(bytes_, std::min(range.size(), copy_.size()), copy_.data());
+    std::copy_n(range.data(), std::min(range.size(), copy_.size()), copy_.data());
     const Result<int> descriptor = region->file->host_descriptor(false);
     if (!descriptor ||
         pread(*descriptor, copy_.data(), part.size(), static_cast<off_t>(region->over(part).offset)) < 0) {

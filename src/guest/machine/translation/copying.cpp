@@ -15,6 +15,11 @@ using Kind = GuestInstruction::Kind;
 
 bool can_be_base(uint8_t number) { return number != kNoRegister && number % 8 != 4; }
 
+// One that needs no prefix.
+uint8_t register_unused_by(const GuestInstruction& instruction) {
+  return std::bit_width(0b1110'1111U & ~instruction.registers) - 1;
+}
+
 // The instruction with a register in the place of rip. No encoder is needed, so it stays the very same instruction.
 boost::container::static_vector<uint8_t, kLongestInstruction> based_on(const GuestInstruction& instruction,
                                                                        uint8_t base, int32_t displacement) {
@@ -97,11 +102,11 @@ void Emitter::add_guard(TranslatedBlock& block, const BasicBlock& code) {
     a.crc32(size == 8 ? rcx : ecx.as<x86::Gp>(), x86::ptr(r10, static_cast<int32_t>(start - code.start), size));
   }
   uint32_t sum = 0;
-  for (const uint8_t byte : ByteView{displacement_.of(code).data(), code.size()}) {
+  for (const uint8_t byte : ByteView{code.data(), code.size()}) {
     sum = _mm_crc32_u8(sum, byte);
   }
   a.mov(r10, -uint64_t{sum});
-  jump_unless_sum_is_zero(a, r10, 0, add_hidden_jump(a, stale));
+  jump_unless_sum_is_zero(a, r10, 0, stale);
   restore();
 }
 
@@ -140,17 +145,6 @@ void Emitter::add_based_copy(const TranslatedBlock& block, const GuestInstructio
   add_copy(block, instruction, {code.data(), code.size()}, is_saved ? base : kNoRegister);
 }
 
-void Emitter::add_tripwire(const TranslatedBlock& block, const GuestInstruction& instruction) {
-  CodeWriter& a = assembler;
-  spill_rcx(a);
-  note_origin({.offset = static_cast<int32_t>(offset_of(instruction.address)),
-               .pending = block.pending,
-               .has_spilt_rcx = true});
-  a.mov(rcx, at(meter.tripwire));
-  a.mov(x86::cl, x86::ptr(rcx));
-  restore_rcx(a);
-}
-
 void Emitter::add_instruction(const TranslatedBlock& block, const GuestInstruction& instruction) {
   if (instruction.kind == Kind::kIdle) {
     return;
@@ -158,23 +152,17 @@ void Emitter::add_instruction(const TranslatedBlock& block, const GuestInstructi
   give_back(instruction.registers);
   if (instruction.kind == Kind::kString) {
     add_string(block, instruction);
-  } else if (!redirects(instruction) || !add_redirected(block, instruction)) {
-    instruction.is_rip_relative() ? add_rip_relative(block, instruction)
-                                  : add_copy(block, instruction, instruction.bytes());
-  }
-}
-
-void Emitter::add_rip_relative(const TranslatedBlock& block, const GuestInstruction& instruction) {
-  if (add_copy_in_reach(block, instruction)) {
+  } else if (!instruction.is_rip_relative()) {
+    add_copy(block, instruction, instruction.bytes());
+  } else if (add_copy_in_reach(block, instruction)) {
     return;
-  }
-  if ((given_ & kR10Given) == 0 && instruction.prefix != GuestInstruction::Prefix::kForbidden) {
+  } else if ((given_ & kR10Given) == 0 && instruction.prefix != GuestInstruction::Prefix::kForbidden) {
     add_based_copy(block, instruction, kR10, false);
   } else if (can_be_base(instruction.overwritten)) {
     // A fault must show the register as it was.
     add_based_copy(block, instruction, instruction.overwritten, !instruction.only_computes_address);
   } else {
-    const uint8_t base = instruction.unused_register();
+    const uint8_t base = register_unused_by(instruction);
     add_based_copy(block, instruction, base, true);
     assembler.mov(x86::gpq(base), at(meter.spare));
   }
@@ -194,17 +182,12 @@ void Emitter::add_string(const TranslatedBlock& block, const GuestInstruction& i
   take_registers();
   begin(kNoneGiven);
   a.mov(r10, rcx);
-  if (!redirects(instruction) || !add_redirected(block, instruction)) {
-    add_copy(block, instruction, instruction.bytes());
-  }
+  add_copy(block, instruction, instruction.bytes());
   spill_rcx(a);
   a.not_(rcx);
   a.lea(instruction.pointer.narrow ? r10d.as<x86::Gp>() : r10, x86::ptr(r10, rcx, 0, 1));
-  a.rorx(r10, r10, Meter::kScaleBits - shift);
-  a.mov(rcx, x86::rdx);
-  a.mov(x86::rdx, at(meter.string_scale));
-  a.mulx(r10, r10, r10, x86::rdx);
-  a.mov(x86::rdx, rcx);
+  a.mov(ecx, std::abs(shift));
+  shift < 0 ? a.shrx(r10, r10, rcx) : a.shlx(r10, r10, rcx);
   a.lea(r11, x86::ptr(r11, r10));
   restore_rcx(a);
 }

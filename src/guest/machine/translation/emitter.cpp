@@ -8,19 +8,19 @@
 namespace simclock::machine::translation {
 
 // One with no module may be made while another exists, since it writes only elsewhere.
-Emitter::Emitter(Translations& translations, const Module* module, Displacement displacement)
+Emitter::Emitter(Translations& translations, const Module* module, Lane* lane)
     : translations_(translations),
       module_(module),
-      base_(module != nullptr ? Translations::tables().bases[module->number].address : 0),
-      displacement_(displacement) {
+      lane_(lane),
+      base_(module != nullptr ? Translations::tables().bases[module->number].address : 0) {
   if (module_ != nullptr) {
-    assembler.move_to(translations.hot_end);
+    assembler.move_to(lane->end);
   }
 }
 
 Emitter::~Emitter() {
   if (module_ != nullptr) {
-    translations_.hot_end = here();
+    lane_->end = here();
   }
 }
 
@@ -37,43 +37,43 @@ void Emitter::add_routines() {
   CodeWriter& a = assembler;
   Routines& routines = translations_.routines;
   Tables& tables = Translations::tables();
-  const Elsewhere hot(translations_.hot_end);
+  const Elsewhere hot(translations_.lanes[0].end);
   routines.leave = a.here();
   spill_rcx(a);
   leave(a);
 
+  routines.leave_computed = a.here();
+  a.mov(at(meter.departure), make_departure({.kind = Departure::Kind::kComputed, .may_stop = true}));
+  leave(a);
+
+  routines.return_miss = a.here();
+  a.mov(x86::ptr(rsp, -8), r10);
+  a.mov(at(meter.count_at_free_lookup), r11);
   routines.look_up = a.here();
-  jump_to_landing(a, kByReturn);
+  a.jmp(landing_for_r10(a, kByJump));
 
-  for (const Lookup lookup : {kByJump, kByCall, kByReturn}) {
-    const bool may_stop = lookup != kByReturn;
-    routines.leave_computed[lookup] = a.here();
-    a.mov(at(meter.departure), make_departure({.kind = Departure::Kind::kComputed, .may_stop = may_stop}));
-    leave(a);
-
+  tables.returns.fill(routines.return_miss);
+  for (const Lookup lookup : {kByJump, kByCall}) {
     routines.miss[lookup] = a.here();
-    add_second_try(lookup);
-    a.mov(at(meter.departure),
-          make_departure({.target = lookup, .kind = Departure::Kind::kMiss, .may_stop = may_stop}));
-    leave(a);
+    add_miss_routine(lookup);
     tables.first[lookup].fill(routines.miss[lookup]);
     tables.second[lookup].fill(routines.miss[lookup]);
   }
 }
 
-// Promotes the second table's landing and tries it. If that is the one that has just failed, it goes on.
-void Emitter::add_second_try(Lookup lookup) {
+// Promotes the second table's landing and tries it. If that is the one that has just failed, it leaves.
+void Emitter::add_miss_routine(Lookup lookup) {
   CodeWriter& a = assembler;
   const Tables& tables = Translations::tables();
   a.mov(at(meter.scratch), r10);
   a.mov(at(meter.spare), rax);
   hash_r10(a);
-  a.rorx(rax, rcx, 32 - Tables::kSecondBits);
-  a.mov(x86::eax, x86::eax);
+  a.rorx(x86::eax, ecx, 16);
+  a.movzx(x86::eax, x86::ax);
   a.mov(x86::eax, entry_of(tables.second[lookup], rax));
   index_first_table(a, lookup);
-  a.mov(r10d, entry_of(tables.first[lookup], rcx));
-  a.mov(entry_of(tables.first[lookup], rcx), x86::eax);
+  a.mov(r10, entry_of(tables.first[lookup], rcx));
+  a.mov(entry_of(tables.first[lookup], rcx), rax);
   a.mov(at(meter.landing), rax);
   a.not_(r10);
   a.lea(rcx, x86::ptr(rax, r10, 0, 1));
@@ -82,6 +82,13 @@ void Emitter::add_second_try(Lookup lookup) {
   constexpr uint32_t kIndirectJumpBytes = 6;
   a.jecxz(rcx, Imm(a.here() + kShortJumpBytes + kIndirectJumpBytes));
   a.jmp(at(meter.landing));
+  if (lookup == kByCall) {
+    a.mov(rcx, at(meter.return_address));
+    a.mov(x86::ptr(rsp), rcx);
+  }
+  const auto kind = lookup == kByCall ? Departure::Kind::kCallMiss : Departure::Kind::kJumpMiss;
+  a.mov(at(meter.departure), make_departure({.kind = kind, .may_stop = true}));
+  leave(a);
 }
 
 uint32_t Emitter::make_departure(Departure departure) {
@@ -139,7 +146,7 @@ void Emitter::retire(TranslatedBlock& block) {
   if (std::exchange(block.retired, true)) {
     return;
   }
-  translations_.modules[block.module]->blocks.remove(block);
+  translations_.modules[block.module]->blocks.erase(Module::key(block.offset, block.mode, block.given));
   while (Door* door = block.doors) {
     const CodeAddress code = code_of(make_departure(door->departure));
     if (door->is_branch) {
@@ -158,15 +165,15 @@ void Emitter::note_origin(FaultOrigin origin) {
   origin.code = here();
   origin.module = module_->number;
   origin.given = given_;
-  if (!translations_.origins.empty()) {
-    const FaultOrigin& last = translations_.origins.back();
+  if (!lane_->origins.empty()) {
+    const FaultOrigin& last = lane_->origins.back();
     if (last.is_copy && origin.is_copy && last.module == origin.module && last.pending == origin.pending &&
         last.spare == origin.spare && last.given == origin.given &&
         origin.code - last.code == static_cast<uint32_t>(origin.offset - last.offset)) {
       return;
     }
   }
-  translations_.origins.push_back(origin);
+  lane_->origins.push_back(origin);
 }
 
 void Emitter::give_back(uint16_t registers) {

@@ -15,15 +15,24 @@ struct Edge {
   int32_t pending = 0;
   bool may_stop = false;
   Given given = kNoneGiven;
-  bool is_call = false;
 };
 
-// Writes the pieces that translations are made of, at the end of the hot code. Each leaves the guest's registers, flags
+struct Call {
+  int32_t offset = 0;
+  int32_t return_offset = 0;
+  int64_t target = 0;
+  int32_t pending = 0;
+};
+
+// Writes the pieces that translations are made of, at the end of a lane. Each leaves the guest's registers, flags
 // and memory as its own code would, but for flags that the guest is about to set.
+//
+// The guest's stack holds its own return addresses. So that the CPU can still pair calls with returns, ours are kept in
+// a table and put on the stack only for the instant of the `call` or `ret`.
 class Emitter {
  public:
-  // With a module for all that refers to guest code.
-  explicit Emitter(Translations& translations, const Module* module = nullptr, Displacement displacement = {});
+  // With a module and a lane for all that refers to guest code.
+  explicit Emitter(Translations& translations, const Module* module = nullptr, Lane* lane = nullptr);
   Emitter(const Emitter&) = delete;
   ~Emitter();
 
@@ -42,7 +51,6 @@ class Emitter {
   void add_guard(TranslatedBlock& block, const BasicBlock& code);
   // For an observed block: leaves before the instruction.
   void add_pause(const GuestInstruction& instruction, uint32_t sighting);
-  void add_tripwire(const TranslatedBlock& block, const GuestInstruction& instruction);
   void add_instruction(const TranslatedBlock& block, const GuestInstruction& instruction);
 
   // These end a block. `pending` includes its price.
@@ -53,20 +61,17 @@ class Emitter {
   void add_indirect_jump(const TranslatedBlock& block, const GuestInstruction& jump, int32_t pending);
   // To another module, perhaps.
   void add_far_jump(const Edge& edge);
+  // The thread comes back to what follows these three, with nothing pending.
   void add_indirect_call(const TranslatedBlock& block, const GuestInstruction& call, int32_t pending);
-  // Only pushes the return address. An edge must follow.
-  void add_call(const GuestInstruction& call, int32_t pending);
+  void add_far_call(const Call& call, Mode mode);
+  // The entry is 0 if the callee has none yet.
+  void add_call(const Call& call, CodeAddress entry);
 
   // If the block has no code yet, that must follow, and this decides what is pending there.
   void add_edge(const Edge& edge, TranslatedBlock& to);
-  // The same, but all calls of a block share one test of the budget.
-  void add_call_edge(Edge edge, TranslatedBlock& to);
-  // An edge must follow. Returns the way in.
-  CodeAddress add_landing(Lookup lookup, const TranslatedBlock& block);
-
-  // At the end of a block, so that its code can be replaced if it reaches displaced memory.
-  void leave_room_for_jump(const TranslatedBlock& block, const BasicBlock& code);
-  static void replace_code(const TranslatedBlock& block, CodeAddress code);
+  // An edge must follow each of these.
+  void add_landing(Lookup lookup, const TranslatedBlock& block);
+  void add_call_entry();
 
   // Makes the branch that ends at `site` lead elsewhere.
   static void aim(CodeAddress site, CodeAddress target);
@@ -84,28 +89,20 @@ class Emitter {
   [[nodiscard]] int64_t offset_of(uint64_t address) const { return static_cast<int64_t>(address - base_); }
   uint32_t make_departure(Departure departure);
   void note_origin(FaultOrigin origin);
-  void add_second_try(Lookup lookup);
+  void add_miss_routine(Lookup lookup);
   void add_self_check(const TranslatedBlock& block, Range code);
   void give_back(uint16_t registers);
   void take_registers();
   void add_copy(const TranslatedBlock& block, const GuestInstruction& instruction, ByteView bytes,
                 uint8_t spare = kNoRegister);
-  void add_rip_relative(const TranslatedBlock& block, const GuestInstruction& instruction);
   bool add_copy_in_reach(const TranslatedBlock& block, const GuestInstruction& instruction);
   void add_based_copy(const TranslatedBlock& block, const GuestInstruction& instruction, uint8_t base, bool is_saved);
   void add_string(const TranslatedBlock& block, const GuestInstruction& instruction);
-  [[nodiscard]] bool redirects(const GuestInstruction& instruction) const;
-  // Returns false, and adds nothing, if it cannot be done. For a branch, it spills rcx and only loads the target.
-  bool add_redirected(const TranslatedBlock& block, const GuestInstruction& instruction,
-                      uint8_t load_into = kNoRegister);
-  void add_redirected_string(const TranslatedBlock& block, const GuestInstruction& instruction);
   void load_address(uint8_t number, int64_t offset);
-  // Faults unless the address in r10 is one that a program can have. With the registers taken and rcx spilt.
-  void check_target(const TranslatedBlock& block, const GuestInstruction& branch);
   void load_pointer(const TranslatedBlock& block, const GuestInstruction& branch);
-  void push_return_address(const GuestInstruction& call, int32_t pending, uint8_t scratch);
-  // Goes on at r10, with rcx spilt.
-  void add_lookup(Lookup lookup, Mode mode, int32_t pending);
+  void add_call_to_r10(const Call& call, Mode mode);
+  void add_return_landing(int64_t offset, CodeAddress noted_at);
+  void add_match(int64_t offset, CodeAddress miss);
   void add_to_count(int32_t addend);
   void add_to_count_setting_flags(int32_t addend);
   // Returns cold code for a count that is not negative: it stops if the budget is really used up.
@@ -114,8 +111,8 @@ class Emitter {
 
   Translations& translations_;
   const Module* module_;
+  Lane* lane_;
   uint64_t base_;
-  Displacement displacement_;
   Given given_ = kNoneGiven;
   bool r10_holds_base_ = false;
 };

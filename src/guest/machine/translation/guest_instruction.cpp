@@ -148,14 +148,17 @@ void note_operands(GuestInstruction& result, const Decoded& decoded) {
   result.is_wide = decoded.uses_avx512();
 }
 
-bool runs_differently(const ZydisDecodedInstruction& instruction) {
-  constexpr std::array kX87Controls{ZYDIS_MNEMONIC_FNSTCW, ZYDIS_MNEMONIC_FLDCW, ZYDIS_MNEMONIC_FNSTSW};
-  const bool is_x87 = instruction.meta.category == ZYDIS_CATEGORY_X87_ALU ||
-                      instruction.meta.category == ZYDIS_CATEGORY_FCMOV || !x87_site_in(instruction).empty();
-  const bool is_narrow_branch = instruction.meta.branch_type != ZYDIS_BRANCH_TYPE_NONE &&
-                                (instruction.attributes & ZYDIS_ATTRIB_HAS_OPERANDSIZE) != 0 &&
-                                instruction.raw.rex.W == 0;
-  return (is_x87 && std::ranges::count(kX87Controls, instruction.mnemonic) == 0) || is_narrow_branch;
+void note_pointer(GuestInstruction& result, const ZydisDecodedOperand& operand) {
+  GuestInstruction::Pointer& pointer = result.pointer;
+  if (operand.type == ZYDIS_OPERAND_TYPE_REGISTER) {
+    pointer.base = number_of(operand.reg.value);
+    return;
+  }
+  pointer.in_memory = true;
+  pointer.segment = operand.mem.segment == ZYDIS_REGISTER_FS ? 'f' : operand.mem.segment == ZYDIS_REGISTER_GS ? 'g' : 0;
+  pointer.base = number_of(operand.mem.base);
+  pointer.index = number_of(operand.mem.index);
+  pointer.scale = std::max<uint8_t>(operand.mem.scale, 1);
 }
 
 void describe(GuestInstruction& result, const Decoded& decoded) {
@@ -164,10 +167,10 @@ void describe(GuestInstruction& result, const Decoded& decoded) {
   result.kind = kind_of(decoded);
   result.operation = Operation::of(instruction, decoded.operands.data());
   result.flags_read = instruction.cpu_flags != nullptr ? instruction.cpu_flags->tested & kStatusFlags : 0;
-  result.runs_differently = runs_differently(instruction);
   result.flags_set = flags_surely_set(instruction.mnemonic);
   const Telltale telltale = telltale_of(instruction);
   result.is_free = telltale == Telltale::kRdtsc || telltale == Telltale::kRdtscp;
+  result.pointer.narrow = instruction.address_width == 32;
   note_operands(result, decoded);
   switch (result.kind) {
     case Kind::kString:
@@ -178,12 +181,11 @@ void describe(GuestInstruction& result, const Decoded& decoded) {
       break;
     case Kind::kIndirectJump:
     case Kind::kIndirectCall:
-      result.pointer = GuestInstruction::Pointer::of(decoded.operands[0]);
+      note_pointer(result, decoded.operands[0]);
       break;
     default:
       break;
   }
-  result.pointer.narrow = instruction.address_width == 32;
 }
 
 // The bytes before any displacement or immediate. They decide the rest, unless an immediate names a register.
@@ -254,20 +256,6 @@ const InstructionForm* find_form(ByteView bytes, std::optional<InstructionForm>&
 }
 
 }  // namespace
-
-GuestInstruction::Pointer GuestInstruction::Pointer::of(const ZydisDecodedOperand& operand) {
-  if (operand.type == ZYDIS_OPERAND_TYPE_REGISTER) {
-    return {.base = number_of(operand.reg.value)};
-  }
-  const ZydisRegister segment = operand.mem.segment;
-  return {.in_memory = true,
-          .segment = static_cast<uint8_t>(segment == ZYDIS_REGISTER_FS   ? 'f'
-                                          : segment == ZYDIS_REGISTER_GS ? 'g'
-                                                                         : 0),
-          .base = number_of(operand.mem.base),
-          .index = number_of(operand.mem.index),
-          .scale = std::max<uint8_t>(operand.mem.scale, 1)};
-}
 
 bool GuestInstruction::decode(ByteView bytes, uint64_t at) {
   std::optional<InstructionForm> room;

@@ -1,9 +1,6 @@
 #pragma once
 
-#include <Zydis/Zydis.h>
-
 #include <array>
-#include <bit>
 #include <cstdint>
 
 #include "base/bytes.h"
@@ -41,10 +38,8 @@ struct GuestInstruction {
   // A long one is of three bytes or more: VEX, EVEX or XOP.
   enum class Prefix : uint8_t { kNone, kRex, kShortVex, kLong, kForbidden };
 
-  // An operand, such as the register or memory that holds an indirect branch's target.
+  // The register or memory that holds an indirect branch's target.
   struct Pointer {
-    static Pointer of(const ZydisDecodedOperand& operand);
-
     bool in_memory = false;
     bool narrow = false;  // Its address has 32 bits.
     uint8_t segment = 0;  // 0, or 'f' or 'g'.
@@ -60,8 +55,6 @@ struct GuestInstruction {
   [[nodiscard]] ByteView bytes() const { return {code.data(), size}; }
   [[nodiscard]] bool ends_block() const { return kind >= Kind::kServed; }
   [[nodiscard]] bool is_rip_relative() const { return modrm_at != 0; }
-  // One that needs no prefix.
-  [[nodiscard]] uint8_t unused_register() const { return std::bit_width(0b1110'1111U & ~registers) - 1; }
   // Of a direct branch, or of a rip-relative operand.
   [[nodiscard]] uint64_t target() const { return end() + distance; }
 
@@ -71,8 +64,6 @@ struct GuestInstruction {
   Kind kind = Kind::kPlain;
   uint8_t condition = 0;
   bool is_wide = false;  // It uses AVX-512's registers.
-  // A translation would leave its own address in the x87 unit, or CPUs disagree on what it means.
-  bool runs_differently = false;
   Pointer pointer;
   int32_t distance = 0;  // Or a pointer's displacement, or the bytes that a return pops.
   uint16_t registers = 0;

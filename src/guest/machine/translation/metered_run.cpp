@@ -39,12 +39,9 @@ MeteredRun::MeteredRun(AddressSpace& space, Context& context, Work& budget, Inst
   if (translations_ == nullptr) [[unlikely]] {
     translations_ = start_afresh();
   }
-  space_.clear_low_addresses_if_displaced();
   SpaceCode::enter(*translations_, space_);
   meter.count = kMostPending - std::clamp(budget, -kLargestBudget, kLargestBudget);
-  meter.first_count = meter.count;
-  meter.tripwire = &meter;
-  meter.string_scale = (uint64_t{Sampler::kNoCorrection} << Meter::kScaleBits) / space.sampler.factor();
+  meter.first_count = meter.count_at_free_lookup = meter.count;
 }
 
 MeteredRun::~MeteredRun() {
@@ -53,14 +50,8 @@ MeteredRun::~MeteredRun() {
   meter.first_count = meter.count;
 }
 
-void MeteredRun::hand_over_oddities() {
-  hands_over_ = true;
-  meter.tripwire = nullptr;
-}
-
 MeteredRun::End MeteredRun::resume() {
   for (Next next = start(); next != 0;) {
-    redirection.addends[0] = space_.displacement().bytes;
     const Exit exit = HostCpu::resume_at(context_, next, translations_->has_wide_code);
     if (exit == Exit::kIntact) [[likely]] {
       next = on_departure();
@@ -79,6 +70,7 @@ MeteredRun::Next MeteredRun::start() {
   simclock_switch.guest_rcx = registers_.rcx;
   take_registers(kNoneGiven);
   registers_.r10 = registers_.rip;
+  meter.count_at_free_lookup = meter.count;
   return translations_->routines.look_up;
 }
 
@@ -108,12 +100,16 @@ MeteredRun::Next MeteredRun::on_departure() {
     case Kind::kStale: {
       Module& module = *translations_->modules[departure.module];
       for (const Mode mode : {Mode::kLinked, Mode::kObserved, Mode::kSingle}) {
-        if (TranslatedBlock* block = module.blocks.find(departure.target, mode, departure.given)) {
-          Emitter(*translations_).retire(*block);
+        if (const auto found = module.blocks.find(Module::key(departure.target, mode, departure.given));
+            found != module.blocks.end()) {
+          Emitter(*translations_).retire(*found->second);
         }
       }
       return arrive();
     }
+    case Kind::kCallee:
+      *reinterpret_cast<uint64_t*>(registers_.rsp) = r10;
+      [[fallthrough]];
     default:
       return on_arrival(departure, number);
   }
@@ -123,17 +119,21 @@ MeteredRun::Next MeteredRun::on_arrival(const Departure& departure, uint32_t num
   if (stepping_) {
     return end_step();
   }
-  if (departure.may_stop && meter.count >= kMostPending && stops_here(departure)) {
+  if (departure.may_stop && meter.count >= kMostPending && meter.count != meter.count_at_free_lookup &&
+      stops_here(departure)) {
     return end(End::kBudgetUsed);
   }
-  if (departure.kind == Kind::kEdge && !make_room()) {
+  if ((departure.kind == Kind::kEdge || departure.kind == Kind::kCallee) && !make_room()) {
     Translator translator(*translations_, *translations_->running_code, space_,
-                          *translations_->modules[departure.module]);
+                          *translations_->modules[departure.module],
+                          Lane::holding(departure.site) + (departure.kind == Kind::kCallee ? 1 : 0));
     if (const TranslatedBlock* block = translator.link(number)) {
       return enter(*block);
     }
   }
-  return departure.kind == Kind::kMiss ? arrive(static_cast<Lookup>(departure.target)) : arrive();
+  return departure.kind == Kind::kJumpMiss   ? arrive(kByJump)
+         : departure.kind == Kind::kCallMiss ? arrive(kByCall)
+                                             : arrive();
 }
 
 bool MeteredRun::stops_here(const Departure& departure) {
@@ -151,9 +151,6 @@ bool MeteredRun::stops_here(const Departure& departure) {
 
 MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed) {
   make_room();
-  if (hands_over_ && (registers_.rflags & HostCpu::kTrapFlag) != 0) {
-    return end(End::kHandedOver);
-  }
   registers_.rip = vsyscall_stand_in(space_.slot(), registers_.rip).value_or(registers_.rip);
   if (observer_ != nullptr && !observer_->wants_more()) {
     observer_ = nullptr;
@@ -161,16 +158,14 @@ MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed) {
   stepping_ |= (registers_.rflags & HostCpu::kTrapFlag) != 0;
   registers_.rflags &= ~HostCpu::kTrapFlag;
   Module* module = translations_->running_code->module_at(registers_.rip);
-  if (hands_over_ && (module == nullptr || module->is_changeable)) {
-    return end(End::kHandedOver);
-  }
   if (module == nullptr) {
-    return translations_->running_code->is_faithful() && is_stub(space_.slot(), registers_.rip) ? end(End::kNeedsStep)
+    return translations_->running_code->is_faithful() && is_stub(space_.slot(), registers_.rip) ? end(End::kInStub)
                                                                                                 : fail_to_fetch();
   }
   const auto offset = static_cast<int64_t>(registers_.rip - base_of(module->number));
   const Mode mode = stepping_ ? Mode::kSingle : observer_ != nullptr ? Mode::kObserved : Mode::kLinked;
-  Translator translator(*translations_, *translations_->running_code, space_, *module);
+  Translator translator(*translations_, *translations_->running_code, space_, *module,
+                        translations_->last_lane + (missed == kByCall ? 1 : 0));
   const TranslatedBlock* block = missed ? translator.add_landing(*missed, offset) : translator.translate(offset, mode);
   return block != nullptr ? enter(*block) : fail_to_fetch();
 }
@@ -209,12 +204,7 @@ bool MeteredRun::make_room() {
 
 MeteredRun::Next MeteredRun::on_served() {
   served_ = decode_again(space_, registers_.rip);
-  const Telltale telltale = served_ ? telltale_of(served_->instruction) : Telltale::kNone;
-  // Only these trap wherever they are.
-  if (hands_over_ && telltale != Telltale::kRdtsc && telltale != Telltale::kRdtscp) {
-    return end(End::kHandedOver);
-  }
-  if (telltale != Telltale::kNone) {
+  if (served_ && telltale_of(served_->instruction) != Telltale::kNone) {
     return end(End::kTelltale);
   }
   // The block may have rewritten its own end.
@@ -247,10 +237,6 @@ MeteredRun::Next MeteredRun::on_signal() {
   CaughtSignal caught = HostCpu::caught();
   const auto code = static_cast<CodeAddress>(registers_.rip);
   const FaultOrigin& origin = translations_->origin_of(code);
-  if (const Next next =
-          caught.trap == kPageTrap && space_.is_displaced() ? follow_displacement(origin, caught.address) : 0) {
-    return next;
-  }
   if (caught.signal == SIGSEGV && caught.trap == kPageTrap && space_.lift_guard(caught.address, false)) {
     if (translations_->modules[origin.module]->is_changeable) {
       translations_->running_code->retire_suspects();
@@ -258,57 +244,18 @@ MeteredRun::Next MeteredRun::on_signal() {
     return code;
   }
   registers_.rip = base_of(origin.module) + origin.offset + (origin.is_copy ? code - origin.code : 0);
-  take_back_borrowed(origin);
-  restore_registers(origin.given);
-  meter.count += origin.pending;
-  if (origin.checks_target && !hands_over_) {
-    return end(End::kNeedsStep);
-  }
-  if (caught.signal == SIGILL || caught.signal == SIGFPE) {
-    caught.address = registers_.rip;
-  }
-  return fail(caught);
-}
-
-// What cannot be redirected, and whatever faults even so, is tried again with low memory in place.
-MeteredRun::Next MeteredRun::follow_displacement(const FaultOrigin& origin, uint64_t address) {
-  const auto code = static_cast<CodeAddress>(registers_.rip);
-  const bool is_low = kLowMemory.contains(address) && space_.regions().find(address) != nullptr;
-  if (origin.is_redirected) {
-    if (!is_low && (address - space_.displacement().bytes) >> Redirection::kLowBits != 0) {
-      return 0;
-    }
-    space_.put_in_place();
-    take_back_borrowed(origin);
-    return origin.code;
-  }
-  if (!is_low) {
-    return 0;
-  }
-  const TranslatedBlock& block = translations_->block_holding(code);
-  if (!block.retired && !block.checks_itself && registers_.rsp > kLowMemory.end && !translations_->is_nearly_full()) {
-    const auto offset = static_cast<int32_t>(origin.offset + (origin.is_copy ? code - origin.code : 0));
-    Translator translator(*translations_, *translations_->running_code, space_, *translations_->modules[block.module]);
-    if (const CodeAddress site = translator.redirect(block, offset)) {
-      take_back_borrowed(origin);
-      return site;
-    }
-  }
-  space_.put_in_place();
-  return code;
-}
-
-void MeteredRun::take_back_borrowed(const FaultOrigin& origin) {
   if (origin.spare != kNoRegister) {
     registers_.*word_of(static_cast<ZydisRegister>(ZYDIS_REGISTER_RAX + origin.spare)) = meter.spare;
   }
   if (origin.has_spilt_rcx) {
     registers_.rcx = simclock_switch.guest_rcx;
   }
-  if (origin.has_moved_pointers) {
-    registers_.rsi -= redirection.added[0];
-    registers_.rdi -= redirection.added[1];
+  restore_registers(origin.given);
+  meter.count += origin.pending;
+  if (caught.signal == SIGILL || caught.signal == SIGFPE) {
+    caught.address = registers_.rip;
   }
+  return fail(caught);
 }
 
 MeteredRun::Next MeteredRun::end_step() { return fail({SIGTRAP, TRAP_TRACE, registers_.rip, 0, 1}); }
@@ -326,7 +273,7 @@ MeteredRun::Next MeteredRun::fail_to_fetch() {
 
 MeteredRun::Next MeteredRun::fail(const CaughtSignal& fault) {
   fault_ = fault;
-  return end(hands_over_ ? End::kHandedOver : End::kFault);
+  return end(End::kFault);
 }
 
 MeteredRun::Next MeteredRun::end(End end) {

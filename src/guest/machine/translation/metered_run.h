@@ -17,16 +17,13 @@ namespace simclock::machine::translation {
 // depends on which translations exist or on how they are linked.
 class MeteredRun {
  public:
-  // After kNeedsStep and kHandedOver, the instruction at `rip` has to run in place.
-  enum class End : uint8_t { kSyscall, kClockRead, kBudgetUsed, kFault, kTelltale, kNeedsStep, kHandedOver };
+  enum class End : uint8_t { kSyscall, kClockRead, kBudgetUsed, kFault, kTelltale, kInStub };
 
   // Subtracts what has run from the budget when it is destroyed.
   MeteredRun(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer);
   MeteredRun(const MeteredRun&) = delete;
   ~MeteredRun();
 
-  // From now on it ends before any fault, and before anything that would be emulated or could differ in place.
-  void hand_over_oddities();
   // It may be called again, for the same budget.
   End resume();
   [[nodiscard]] const CaughtSignal& fault() const { return fault_; }
@@ -43,10 +40,6 @@ class MeteredRun {
   // At a stopping point, with the budget used up.
   bool stops_here(const Departure& departure);
   Next on_signal();
-  // For a page fault while the space is displaced. Returns 0 if that is not the cause.
-  Next follow_displacement(const FaultOrigin& origin, uint64_t address);
-  // Gives back the registers that the faulting instruction had borrowed.
-  void take_back_borrowed(const FaultOrigin& origin);
   Next on_served();
   Next forget_x87_site();
   // For a thread that is between blocks.
@@ -69,7 +62,6 @@ class MeteredRun {
   InstructionObserver* observer_;
   Translations* translations_;
   bool stepping_ = false;  // The guest's trap flag is set, but not the CPU's.
-  bool hands_over_ = false;
   End end_ = End::kSyscall;
   CaughtSignal fault_;
   std::optional<Decoded> served_;

@@ -21,9 +21,7 @@ constexpr Work kQuickStore = 40'000 * kWorkPerCycle;
 
 uint64_t key_of(const AddressSpace& space) { return mix64(reinterpret_cast<uint64_t>(&space)); }
 
-uint64_t hash_of(const AddressSpace& space, Range range) {
-  return hash64({space.displacement().of(range).data(), range.size()});
-}
+uint64_t hash_of(Range range) { return hash64({range.data(), range.size()}); }
 
 bool is_runnable(const Region* region) {
   return region != nullptr && (region->protection & PROT_EXEC) != 0 && region->kind != RegionKind::kStubs;
@@ -205,7 +203,7 @@ Module& SpaceCode::window_at(uint64_t address) {
 }
 
 void SpaceCode::watch(TranslatedBlock& block, Range code) {
-  block.hash = hash_of(space_, code);
+  block.hash = hash_of(code);
   for (uint64_t address = page_floor(code.start); address < code.end; address += kPageSize) {
     Page& page =
         pages_.try_emplace(address, Page{std::pmr::vector<TranslatedBlock*>(&translations_.pool)}).first->second;
@@ -231,7 +229,7 @@ void SpaceCode::begin_watch(uint64_t address, Page& page) {
     region.file->mark_as_translated();
   }
   const bool is_steady = !takes_stores_from_elsewhere(region) && (region.protection & PROT_WRITE) == 0;
-  page.hash = hash_of(space_, range);
+  page.hash = hash_of(range);
   if (is_steady) {
     set_state(address, page, Page::State::kSteady);
   } else {
@@ -312,7 +310,7 @@ void SpaceCode::retire_changed_blocks(uint64_t address, Page& page) {
     std::erase_if(page.blocks, [&](TranslatedBlock* block) {
       const uint64_t start = *translations_.modules[block->module]->fixed_base + block->offset;
       const Range code{start, start + block->size};
-      if (!Range{address, address + kPageSize}.contains(start, code.size()) || hash_of(space_, code) != block->hash) {
+      if (!Range{address, address + kPageSize}.contains(start, code.size()) || hash_of(code) != block->hash) {
         Emitter(translations_).retire(*block);
       }
       return block->retired;

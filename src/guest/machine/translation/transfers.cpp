@@ -1,146 +1,182 @@
 // Emitter's part for calls, returns and indirect jumps.
 
-#include <utility>
+#include <cstring>
 
 #include "guest/machine/translation/assembly.h"
 
 namespace simclock::machine::translation {
+namespace {
 
-// It goes on if r10 is this place of the module, in the space that is running.
-CodeAddress Emitter::add_landing(Lookup lookup, const TranslatedBlock& block) {
+// Returns the end of the address that is stored, which is not yet known.
+CodeAddress note_return(CodeWriter& a, const x86::Gp& scratch) {
+  a.movzx(scratch.r32(), x86::sp);
+  a.mov(entry_of(Translations::tables().returns, scratch), 0);
+  return a.here();
+}
+
+}  // namespace
+
+// Goes on if r10 is this place of the module, in the space that is running.
+void Emitter::add_match(int64_t offset, CodeAddress miss) {
   CodeWriter& a = assembler;
   begin(kNoneGiven);
-  const CodeAddress miss = here();
-  a.jump(translations_.routines.miss[lookup]);
-  const CodeAddress landing = here();
   a.mov(rcx, at(Translations::tables().bases[module_->number].negated));
-  jump_unless_sum_is_zero(a, r10, -block.offset, miss);
-  restore_rcx(a);
-  return landing;
+  jump_unless_sum_is_zero(a, r10, static_cast<int32_t>(-offset), miss);
 }
 
-// With the registers taken.
-void Emitter::push_return_address(const GuestInstruction& call, int32_t pending, uint8_t scratch) {
-  const bool is_short = module_->fixed_base && call.end() <= INT32_MAX;
-  if (!is_short) {
-    load_address(scratch, offset_of(call.end()));
-  }
-  note_origin(
-      {.offset = static_cast<int32_t>(offset_of(call.address)), .pending = pending, .has_spilt_rcx = scratch == kRcx});
-  is_short ? assembler.push(call.end()) : assembler.push(x86::gpq(scratch));
-
-  // A large program has too many places to return to for their entries to stay in the cache.
-  const auto& landings = Translations::tables().first[kByReturn];
-  if (is_short) {
-    assembler.prefetcht0(at(landings[call.end() % landings.size()]));
-  } else {
-    assembler.movzx(x86::gpd(scratch), x86::gpw(scratch));
-    assembler.prefetcht0(entry_of(landings, x86::gpq(scratch)));
-  }
-}
-
-void Emitter::add_call(const GuestInstruction& call, int32_t pending) {
-  take_registers();
-  push_return_address(call, pending, kR10);
-}
-
-void Emitter::add_call_edge(Edge edge, TranslatedBlock& to) {
-  add_to_count(std::exchange(edge.pending, 0));
-  if (to.call_entry != 0) {
-    assembler.jmp(Imm(to.call_entry));
-    return;
-  }
-  to.call_entry = here();
-  add_edge(edge, to);
-}
-
-void Emitter::add_lookup(Lookup lookup, Mode mode, int32_t pending) {
-  add_to_count(pending);
-  if (mode == Mode::kLinked) {
-    jump_to_landing(assembler, lookup);
-  } else {
-    assembler.jmp(Imm(translations_.routines.leave_computed[lookup]));
-  }
-}
-
-void Emitter::check_target(const TranslatedBlock& block, const GuestInstruction& branch) {
+void Emitter::add_landing(Lookup lookup, const TranslatedBlock& block) {
   CodeWriter& a = assembler;
-  note_origin({.offset = static_cast<int32_t>(offset_of(branch.address)),
-               .pending = block.pending,
-               .has_spilt_rcx = true,
-               .checks_target = true});
-  a.mov(x86::cl, std::bit_width(kUserAddressLimit));
-  a.shrx(rcx, r10, rcx);
-  a.bswap(rcx);
-  a.mov(x86::cl, x86::ptr(rcx, static_cast<int32_t>(reinterpret_cast<uint64_t>(&meter))));
+  add_match(block.offset, translations_.routines.miss[lookup]);
+  if (lookup == kByCall) {
+    a.mov(rcx, at(meter.return_address));
+    a.mov(x86::ptr(rsp), rcx);
+  }
+  restore_rcx(a);
+}
+
+void Emitter::add_return_landing(int64_t offset, CodeAddress noted_at) {
+  CodeWriter& a = assembler;
+  const CodeAddress landing = here();
+  std::memcpy(reinterpret_cast<void*>(noted_at - sizeof landing), &landing, sizeof landing);
+  add_match(offset, translations_.routines.return_miss);
+  a.mov(x86::ptr(rsp, -8), r10);
+  restore_rcx(a);
+}
+
+// The callee's entry puts r10 in the place of our return address.
+void Emitter::add_call(const Call& call, CodeAddress entry) {
+  CodeWriter& a = assembler;
+  take_registers();
+  add_to_count(call.pending);
+  const CodeAddress noted_at = note_return(a, r10);
+  begin(kNoneGiven);
+  load_address(kR10, call.return_offset);
+  note_origin({.offset = call.offset});
+  const Departure callee{
+      .target = call.target, .site = here() + kJumpBytes, .kind = Departure::Kind::kCallee, .may_stop = true};
+  a.call(Imm(entry != 0 ? entry : code_of(make_departure(callee))));
+  add_return_landing(call.return_offset, noted_at);
+}
+
+void Emitter::add_call_entry() {
+  begin(kNoneGiven);
+  assembler.mov(x86::ptr(rsp), r10);
 }
 
 // Into r10, with the registers taken and rcx spilt.
 void Emitter::load_pointer(const TranslatedBlock& block, const GuestInstruction& branch) {
   CodeWriter& a = assembler;
-  GuestInstruction::Pointer pointer = branch.pointer;
+  const GuestInstruction::Pointer& pointer = branch.pointer;
   give_back(branch.registers);
+  spill_rcx(a);
   const uint8_t into = (given_ & kR10Given) == 0 ? kR10 : kRcx;
   if (!pointer.in_memory) {
-    spill_rcx(a);
     a.mov(x86::gpq(into), x86::gpq(pointer.base));
-  } else if (!redirects(branch) || !add_redirected(block, branch, into)) {
-    spill_rcx(a);
-    int32_t displacement = branch.distance;
+  } else {
+    const auto named = [&](uint8_t number) {
+      return pointer.narrow ? x86::gpd(number).as<x86::Gp>() : x86::gpq(number);
+    };
+    x86::Mem place = x86::ptr_abs(static_cast<int64_t>(branch.distance));
     if (branch.is_rip_relative()) {
       const int64_t offset = offset_of(branch.target());
-      displacement = fits_32_bits(offset) ? static_cast<int32_t>(offset) : 0;
-      load_address(pointer.base = into, offset - displacement);
+      const int32_t displacement = fits_32_bits(offset) ? static_cast<int32_t>(offset) : 0;
+      load_address(into, offset - displacement);
+      place = x86::ptr(named(into), displacement);
+    } else if (pointer.base != kNoRegister) {
+      place = x86::ptr(named(pointer.base), branch.distance);
+    }
+    if (pointer.index != kNoRegister) {
+      place.setIndex(named(pointer.index), std::countr_zero(pointer.scale));
+    }
+    if (pointer.segment != 0) {
+      place.setSegment(pointer.segment == 'f' ? x86::fs : x86::gs);
     }
     note_origin(
         {.offset = static_cast<int32_t>(offset_of(branch.address)), .pending = block.pending, .has_spilt_rcx = true});
-    a.mov(x86::gpq(into), operand_for(pointer, displacement));
+    a.mov(x86::gpq(into), place);
   }
   take_registers();
   begin(kNoneGiven);
   if (into != kR10) {
     a.mov(r10, rcx);
   }
-  if (module_->is_faithful) {
-    check_target(block, branch);
-  }
 }
 
 void Emitter::add_indirect_jump(const TranslatedBlock& block, const GuestInstruction& jump, int32_t pending) {
+  CodeWriter& a = assembler;
   load_pointer(block, jump);
-  add_lookup(kByJump, block.mode, pending);
+  add_to_count(pending);
+  block.mode == Mode::kLinked ? a.jmp(landing_for_r10(a, kByJump)) : a.jmp(Imm(translations_.routines.leave_computed));
 }
 
 void Emitter::add_far_jump(const Edge& edge) {
+  CodeWriter& a = assembler;
   take_registers();
-  spill_rcx(assembler);
+  spill_rcx(a);
   load_address(kR10, edge.target);
-  add_lookup(edge.may_stop ? kByJump : kByReturn, Mode::kLinked, edge.pending);
+  add_to_count(edge.pending);
+  if (!edge.may_stop) {
+    a.mov(at(meter.count_at_free_lookup), r11);
+  }
+  a.jmp(landing_for_r10(a, kByJump));
 }
 
 void Emitter::add_indirect_call(const TranslatedBlock& block, const GuestInstruction& call, int32_t pending) {
   load_pointer(block, call);
-  push_return_address(call, pending, kRcx);
-  add_lookup(kByCall, block.mode, pending);
+  const auto offset = static_cast<int32_t>(offset_of(call.address));
+  add_call_to_r10({.offset = offset, .return_offset = offset + call.size, .pending = pending}, block.mode);
 }
 
+void Emitter::add_far_call(const Call& call, Mode mode) {
+  take_registers();
+  spill_rcx(assembler);
+  load_address(kR10, call.target);
+  begin(kNoneGiven);
+  add_call_to_r10(call, mode);
+}
+
+void Emitter::add_call_to_r10(const Call& call, Mode mode) {
+  CodeWriter& a = assembler;
+  add_to_count(call.pending);
+  load_address(kRcx, call.return_offset);
+  note_origin({.offset = call.offset, .has_spilt_rcx = true});
+  if (mode != Mode::kLinked) {
+    a.push(rcx);
+    a.jmp(Imm(translations_.routines.leave_computed));
+    return;
+  }
+  a.mov(at(meter.return_address), rcx);
+  const CodeAddress noted_at = note_return(a, rcx);
+  a.call(landing_for_r10(a, kByCall));
+  add_return_landing(call.return_offset, noted_at);
+}
+
+// One that pops arguments returns from the place of the last, which is left holding the return address.
 void Emitter::add_return(const TranslatedBlock& block, const GuestInstruction& instruction, int32_t pending) {
   CodeWriter& a = assembler;
+  const int32_t popped = instruction.distance & 0xffff;
   take_registers();
-  note_origin({.offset = static_cast<int32_t>(offset_of(instruction.address)), .pending = block.pending});
-  if (module_->is_faithful) {
-    a.mov(r10, x86::ptr(rsp));
-    spill_rcx(a);
-    check_target(block, instruction);
+  spill_rcx(a);
+  note_origin({.offset = static_cast<int32_t>(offset_of(instruction.address)),
+               .pending = block.pending,
+               .has_spilt_rcx = true});
+  a.mov(r10, x86::ptr(rsp));
+  if (block.mode != Mode::kLinked || (module_->is_faithful && popped != 0)) {
+    a.mov(x86::ptr(rsp, module_->is_faithful ? 0 : popped), r10);
+    a.lea(rsp, x86::ptr(rsp, popped + 8));
+    add_to_count(pending);
+    a.mov(at(meter.count_at_free_lookup), r11);
+    a.jmp(Imm(block.mode == Mode::kLinked ? translations_.routines.look_up : translations_.routines.leave_computed));
+    return;
   }
-  a.pop(r10);
-  if (const int32_t popped = instruction.distance & 0xffff; popped != 0) {
+  a.movzx(ecx, x86::sp);
+  a.mov(ecx, entry_of(Translations::tables().returns, rcx, 8));
+  a.mov(x86::ptr(rsp, popped), rcx);
+  if (popped != 0) {
     a.lea(rsp, x86::ptr(rsp, popped));
   }
-  if (!module_->is_faithful) {
-    spill_rcx(a);
-  }
-  add_lookup(kByReturn, block.mode, pending);
+  add_to_count(pending);
+  a.ret();
 }
 
 }  // namespace simclock::machine::translation

@@ -39,30 +39,6 @@ uint64_t huge_page_ceil(uint64_t address) { return (address + kHugePageSize - 1)
 
 }  // namespace
 
-TranslatedBlock* BlockIndex::find(int64_t offset, Mode mode, Given given) {
-  TranslatedBlock* block = first_near(offset);
-  while (block != nullptr && (block->offset != offset || block->mode != mode || block->given != given)) {
-    block = block->neighbour;
-  }
-  return block;
-}
-
-void BlockIndex::remove(const TranslatedBlock& block) {
-  TranslatedBlock** link = &first_near(block.offset);
-  while (*link != &block) {
-    link = &(*link)->neighbour;
-  }
-  *link = block.neighbour;
-}
-
-TranslatedBlock*& BlockIndex::first_near(uint64_t offset) {
-  Page*& page = pages_[mix64(offset / kPageSize)];
-  if (page == nullptr) {
-    page = pages_.get_allocator().new_object<Page>();
-  }
-  return (*page)[offset % kPageSize / kBytesOfAChain];
-}
-
 void Translations::prepare(bool fill_up_early) {
   short_generations = fill_up_early ? 8 : 0;
   static_assert(sizeof(Tables) <= kTables.size());
@@ -93,8 +69,7 @@ Translations::Translations(Range heap, uint32_t generation)
       pool((heap_.rest = heap, &heap_)),
       departures(&heap_),
       spaces(&pool),
-      origins(&heap_),
-      block_starts(&heap_),
+      lanes(&pool),
       spare_departures(&pool),
       sightings(&pool),
       modules(&pool),
@@ -103,8 +78,11 @@ Translations::Translations(Range heap, uint32_t generation)
   // Pages that are never touched cost nothing.
   departures.reserve(kMostDepartures);
   forms.all.reserve(kMostDepartures);
-  origins.reserve(kHotCode.size() / 2);
-  block_starts.reserve(kHotCode.size() / 8);
+  for (size_t lane = 0; lane < Lane::kCount; ++lane) {
+    const auto start = static_cast<CodeAddress>(kHotCode.start + lane * Lane::kStretchBytes);
+    lanes.push_back({start, {}, std::pmr::vector<FaultOrigin>(&heap_)});
+    lanes.back().origins.reserve(kHotCode.size() / Lane::kCount / 2);
+  }
 }
 
 void* Translations::Heap::do_allocate(size_t size, size_t alignment) {
@@ -122,7 +100,7 @@ void Translations::Heap::do_deallocate(void* memory, size_t size, size_t) {
 }
 
 bool Translations::is_nearly_full() const {
-  return hot_end + kRoomForCode > kHotCode.end || cold_end + kRoomForCode > kColdCode.end ||
+  return hot_end + 2 * Lane::kCount * Lane::kStretchBytes > kHotCode.end || cold_end + kRoomForCode > kColdCode.end ||
          departures.size() + kMostDepartures / 4 > kMostDepartures || heap_.rest.size() < kRoomInHeap ||
          modules.size() + kRoomForModules > Tables::kMostModules ||
          (generation_ < short_generations && departures.size() > kDeparturesOfAShortGeneration);
@@ -135,27 +113,31 @@ void Translations::prepare_pages() {
   }
 }
 
+Lane& Translations::take_lane(size_t number) {
+  Lane& lane = lanes[last_lane = number % Lane::kCount];
+  if (!Lane::has_room_at(lane.end)) {
+    lane.end = (lane.end / Lane::kStretchBytes + Lane::kCount) * Lane::kStretchBytes;
+  }
+  hot_end = std::max(hot_end, lane.end + 1);
+  return lane;
+}
+
 Module& Translations::add_module(bool is_faithful) {
   Module* module = make<Module>(Module{.number = static_cast<uint16_t>(modules.size()),
                                        .is_faithful = is_faithful,
-                                       .blocks = BlockIndex(&pool),
-                                       .low_sites = std::pmr::unordered_set<int64_t>(&pool)});
+                                       .blocks = SharedMap<uint64_t, TranslatedBlock*>(&pool)});
   tables().bases[module->number] = {0, Tables::kAbsent};
   return *modules.emplace_back(module);
 }
 
 const FaultOrigin& Translations::origin_of(CodeAddress code) const {
-  return *std::prev(std::ranges::upper_bound(origins, code, {}, &FaultOrigin::code));
-}
-
-const TranslatedBlock& Translations::block_holding(CodeAddress code) const {
-  return *std::prev(std::ranges::upper_bound(block_starts, code, {}, &BlockStart::code))->block;
+  return *std::prev(std::ranges::upper_bound(lanes[Lane::holding(code)].origins, code, {}, &FaultOrigin::code));
 }
 
 [[gnu::target("sse4.2")]] void Translations::add_landing(Lookup lookup, uint64_t target, CodeAddress landing) {
   const uint32_t hash = _mm_crc32_u32(tables().seed, target);
   tables().first[lookup][(lookup == kByCall ? hash : target) % Tables::kEntries] = landing;
-  tables().second[lookup][hash >> (32 - Tables::kSecondBits)] = landing;
+  tables().second[lookup][hash / Tables::kEntries] = landing;
 }
 
 }  // namespace simclock::machine::translation

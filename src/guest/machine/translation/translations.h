@@ -7,8 +7,6 @@
 #include <deque>
 #include <memory_resource>
 #include <optional>
-#include <unordered_set>
-#include <utility>
 #include <vector>
 
 #include "base/hash.h"
@@ -48,16 +46,12 @@ enum class Mode : uint8_t {
   kSingle,    // One instruction, for the trap flag.
 };
 
-// The ways to an address that is known only as the code runs. A return stands for all that are no stopping points.
-enum Lookup : uint8_t { kByJump, kByCall, kByReturn };
-template <class T>
-using ByLookup = std::array<T, 3>;
-
 // Why, and where to, translated code leaves for the worker.
 struct Departure {
   enum class Kind : uint8_t {
     kArrival,  // The thread has come to `target`.
     kEdge,     // The same, by a jump that can be linked to it.
+    kCallee,   // The same by a call, which has yet to store its return address.
     kStale,    // The block at `target` is not what it was.
     kPause,    // An observed instruction is next, which `sighting` describes.
     kServed,
@@ -67,7 +61,8 @@ struct Departure {
     kVdsoClockRead,
     // The rest have their target in r10.
     kComputed,
-    kMiss,  // `target` is the Lookup.
+    kJumpMiss,
+    kCallMiss,
   };
 
   int64_t target = 0;    // From its module's base.
@@ -94,8 +89,8 @@ struct TranslatedBlock {
   int32_t offset = 0;
   CodeAddress code = 0;  // 0 until it is translated.
   CodeAddress call_entry = 0;
-  ByLookup<CodeAddress> landings{};
-  int32_t pending = 0;  // At `code`.
+  std::array<CodeAddress, 2> landings{};  // By Lookup.
+  int32_t pending = 0;                    // At `code`.
   uint16_t module = 0;
   uint16_t size = 0;
   Mode mode = Mode::kLinked;
@@ -107,40 +102,24 @@ struct TranslatedBlock {
   // Only for changeable code.
   uint64_t hash = 0;
   Door* doors = nullptr;
-  TranslatedBlock* neighbour = nullptr;  // For the BlockIndex.
-};
-
-// A module's blocks, by their place. Neighbours are translated together, so it keeps them together: a hash table would
-// miss the cache at each look.
-class BlockIndex {
- public:
-  explicit BlockIndex(std::pmr::memory_resource* memory) : pages_(memory) {}
-
-  [[nodiscard]] TranslatedBlock* find(int64_t offset, Mode mode, Given given);
-  void add(TranslatedBlock& block) { block.neighbour = std::exchange(first_near(block.offset), &block); }
-  void remove(const TranslatedBlock& block);
-
- private:
-  static constexpr size_t kBytesOfAChain = 32;
-  using Page = std::array<TranslatedBlock*, kPageSize / kBytesOfAChain>;
-
-  TranslatedBlock*& first_near(uint64_t offset);
-
-  SharedMap<uint64_t, Page*> pages_;
 };
 
 // Code whose translations link straight to each other. It is either a mapping of a file, which serves every guest that
 // maps those bytes, at whatever address; or one space's changeable code in one window of addresses.
 struct Module {
+  // Neighbours get neighbouring keys, since they are translated together and the table is too large for the cache.
+  static uint64_t key(int64_t offset, Mode mode, Given given) {
+    const uint64_t exact = offset * 16 + static_cast<int>(mode) * 4 + given;
+    return exact << 28 | ((mix64(offset >> 6) + (offset >> 4 & 3)) & ((1 << 28) - 1));
+  }
+
   uint16_t number = 0;
   bool is_changeable = false;
-  // For guests that mostly run in place, and must not be able to tell.
+  // For guests that mostly run in place, and must not be able to tell: not even their dead stack differs.
   bool is_faithful = false;
   uint32_t size = 0;
   std::optional<uint64_t> fixed_base;  // If it is the same for all that use it.
-  BlockIndex blocks;
-  // The offsets of instructions that have reached for displaced memory through a register.
-  std::pmr::unordered_set<int64_t> low_sites;
+  SharedMap<uint64_t, TranslatedBlock*> blocks;
 };
 
 // From here on, a fault in translated code belongs to this instruction of the guest's or, in code that was copied, to
@@ -153,23 +132,14 @@ struct FaultOrigin {
   uint8_t spare = 0xff;  // A register whose value is in Meter::spare.
   bool is_copy : 1 = false;
   bool has_spilt_rcx : 1 = false;  // To the SwitchState.
-  bool checks_target : 1 = false;  // Of a branch, which the CPU itself would refuse to take.
-  // It adds the displacement to a low address, and can be tried again from `code`.
-  bool is_redirected : 1 = false;
-  bool has_moved_pointers : 1 = false;  // By Redirection::added.
   Given given : 2 = kNoneGiven;
 };
 
-struct BlockStart {
-  CodeAddress code = 0;
-  const TranslatedBlock* block = nullptr;
-};
+enum Lookup : uint8_t { kByJump, kByCall };
 
 // What translated code looks things up in. No entry is trusted: the code that it leads to checks that it is wanted.
 struct Tables {
   static constexpr size_t kEntries = 1 << 16;
-  // Copies of a program generate code at like addresses, so only the second table can hold all their landings.
-  static constexpr int kSecondBits = 18;
   static constexpr size_t kMostModules = 15000;
   // No address that can be run is this far from its negation.
   static constexpr uint64_t kAbsent = uint64_t{1} << 63;
@@ -182,9 +152,11 @@ struct Tables {
 
   alignas(64) uint32_t seed;
   std::array<Base, kMostModules> bases;
+  // By the low bits of the stack pointer before a call.
+  std::array<CodeAddress, kEntries + 16> returns;
   // Landings, by two hashes of the target.
-  ByLookup<std::array<CodeAddress, kEntries>> first;
-  ByLookup<std::array<CodeAddress, 1 << kSecondBits>> second;
+  std::array<std::array<uint64_t, kEntries>, 2> first;
+  std::array<std::array<CodeAddress, kEntries>, 2> second;
 };
 
 // Instructions that differ only in their displacements and immediates.
@@ -211,9 +183,10 @@ struct InstructionForms {
 // Code that all translations use.
 struct Routines {
   CodeAddress leave = 0;
-  ByLookup<CodeAddress> leave_computed{};
+  CodeAddress leave_computed = 0;
   CodeAddress look_up = 0;  // Goes on at r10. The guest's rcx is in the SwitchState.
-  ByLookup<CodeAddress> miss{};
+  CodeAddress return_miss = 0;
+  std::array<CodeAddress, 2> miss{};
 };
 
 // The jumps with which the newest code ends. While they do, the one that is taken first can become a fall-through.
@@ -225,11 +198,27 @@ struct OpenEnd {
   uint8_t condition = 0;
 };
 
+// A callee is translated in the lane after its caller's, so that the caller's code can go on where it left off. The
+// lanes take turns through the hot code, a stretch each.
+struct Lane {
+  static constexpr size_t kCount = 8;
+  static constexpr uint32_t kStretchBytes = 256 * kKiB;
+  // More than any one block can take.
+  static constexpr uint32_t kMargin = 12 * kKiB;
+
+  static size_t holding(CodeAddress code) { return code / kStretchBytes % kCount; }
+  static bool has_room_at(CodeAddress code) { return code % kStretchBytes < kStretchBytes - kMargin; }
+
+  CodeAddress end = 0;
+  OpenEnd open_end;
+  std::pmr::vector<FaultOrigin> origins;
+};
+
 // All of a worker's translations, in memory that its host processes share. Only the one with the turn touches it.
 // No checkpoint holds any of it, and no result depends on what it holds.
 class Translations {
  public:
-  static constexpr Range kTables{kTranslations.start, kTranslations.start + 2 * kHugePageSize};
+  static constexpr Range kTables{kTranslations.start, kTranslations.start + kHugePageSize};
   static constexpr Range kHotCode{kTables.end, kTables.end + 160 * kMiB};
   static constexpr Range kColdCode{kHotCode.end, kHotCode.end + 32 * kMiB};
   static constexpr Range kDepartureCode{kColdCode.end, kTranslations.end};
@@ -251,9 +240,10 @@ class Translations {
   T* make(Arguments&&... arguments) {
     return new (pool.allocate(sizeof(T), alignof(T))) T{std::forward<Arguments>(arguments)...};
   }
+  // With room for a block.
+  Lane& take_lane(size_t number);
   Module& add_module(bool is_faithful);
   [[nodiscard]] const FaultOrigin& origin_of(CodeAddress code) const;
-  [[nodiscard]] const TranslatedBlock& block_holding(CodeAddress code) const;
   void add_landing(Lookup lookup, uint64_t target, CodeAddress landing);
 
  private:
@@ -286,10 +276,9 @@ class Translations {
   std::pmr::vector<Departure> departures;
   SharedMap<uint64_t, SpaceCode*> spaces;
 
-  CodeAddress hot_end = kHotCode.start;
-  OpenEnd open_end;
-  std::pmr::vector<FaultOrigin> origins;
-  std::pmr::vector<BlockStart> block_starts;
+  std::pmr::vector<Lane> lanes;
+  size_t last_lane = 0;
+  CodeAddress hot_end = kHotCode.start;  // The furthest of the lanes.
   CodeAddress cold_end = kColdCode.start;
   std::pmr::vector<uint32_t> spare_departures;
   std::pmr::deque<SeenInstruction> sightings;

@@ -20,9 +20,8 @@ Departure departure_for(const Edge& edge, Mode mode = Mode::kLinked) {
 
 SeenInstruction sighting_of(const AddressSpace& space, const GuestInstruction& instruction) {
   SeenInstruction sighting{instruction.operation, instruction.size, instruction.kind == Kind::kString};
-  const bool reaches_memory = instruction.operation.loads || instruction.operation.stores;
-  const std::optional<Decoded> decoded = reaches_memory ? decode_again(space, instruction.address) : std::nullopt;
-  if (!decoded) {
+  const std::optional<Decoded> decoded = decode_again(space, instruction.address);
+  if (!decoded || (!instruction.operation.loads && !instruction.operation.stores)) {
     return sighting;
   }
   for (const ZydisDecodedOperand& operand : std::span(decoded->operands.data(), decoded->instruction.operand_count)) {
@@ -47,17 +46,20 @@ SeenInstruction sighting_of(const AddressSpace& space, const GuestInstruction& i
 
 }  // namespace
 
-Translator::Translator(Translations& translations, SpaceCode& code, const AddressSpace& space, Module& module)
+Translator::Translator(Translations& translations, SpaceCode& code, const AddressSpace& space, Module& module,
+                       size_t lane)
     : translations_(translations),
       code_(code),
       space_(space),
       module_(module),
       base_(Translations::tables().bases[module.number].address),
-      emitter_(translations, &module, space.displacement()) {}
+      lane_(translations.take_lane(lane)),
+      emitter_(translations, &module, &lane_) {}
 
 TranslatedBlock* Translator::describe(int64_t offset, Mode mode, Given given) {
-  if (TranslatedBlock* found = module_.blocks.find(offset, mode, given)) {
-    return found;
+  const uint64_t key = Module::key(offset, mode, given);
+  if (const auto found = module_.blocks.find(key); found != module_.blocks.end()) {
+    return found->second;
   }
   decoded_block_ = nullptr;
   if (!decoded_.decode(space_, base_ + offset, longest_in(mode))) {
@@ -75,8 +77,7 @@ TranslatedBlock* Translator::describe(int64_t offset, Mode mode, Given given) {
   block->ignores_flags = !block->checks_itself && decoded_.ignores_flags();
   block->is_relay = decoded_.is_relay();
   decoded_block_ = block;
-  module_.blocks.add(*block);
-  return block;
+  return module_.blocks[key] = block;
 }
 
 bool Translator::is_near(int64_t offset) {
@@ -92,40 +93,19 @@ TranslatedBlock* Translator::translate(int64_t offset, Mode mode) {
   TranslatedBlock* block = describe(offset, mode);
   if (block != nullptr && block->code == 0) {
     if (const std::optional<Edge> onward = add_block(*block)) {
-      follow(*onward);
+      Lane::has_room_at(emitter_.here()) ? follow(*onward) : add_open_end(departure_for(*onward));
     }
   }
   return block;
-}
-
-// Every way into the block still leads to its first code, which then jumps to the newest.
-CodeAddress Translator::redirect(const TranslatedBlock& block, int32_t offset) {
-  module_.low_sites.insert(offset);
-  decoded_.decode(space_, base_ + block.offset, longest_in(block.mode));
-  const CodeAddress start = emitter_.here();
-  const size_t first_origin = translations_.origins.size();
-  translations_.block_starts.push_back({start, &block});
-  emitter_.begin(block.given);
-  const std::optional<Edge> onward = add_code(block);
-  const std::span origins = std::span(translations_.origins).subspan(first_origin);
-  const auto found = std::ranges::find_if(
-      origins, [&](const FaultOrigin& origin) { return origin.is_redirected && origin.offset == offset; });
-  const CodeAddress site = found != origins.end() ? found->code : 0;
-  if (onward) {
-    follow(*onward);
-  }
-  if (site != 0) {
-    Emitter::replace_code(block, start);
-  }
-  return site;
 }
 
 TranslatedBlock* Translator::add_landing(Lookup lookup, int64_t offset) {
   TranslatedBlock* block = describe(offset);
   if (block != nullptr) {
     if (block->landings[lookup] == 0) {
-      block->landings[lookup] = emitter_.add_landing(lookup, *block);
-      follow({offset, 0, lookup != kByReturn});
+      block->landings[lookup] = emitter_.here();
+      emitter_.add_landing(lookup, *block);
+      follow({offset, 0, true});
     }
     translations_.add_landing(lookup, base_ + offset, block->landings[lookup]);
   }
@@ -133,8 +113,12 @@ TranslatedBlock* Translator::add_landing(Lookup lookup, int64_t offset) {
 }
 
 TranslatedBlock* Translator::link(uint32_t departure_number) {
-  TranslatedBlock* block = link_edge(departure_number, Departure{translations_.departures[departure_number]});
-  translations_.spare_departures.push_back(departure_number);
+  const Departure departure = translations_.departures[departure_number];
+  const bool is_edge = departure.kind == Departure::Kind::kEdge;
+  TranslatedBlock* block = is_edge ? link_edge(departure_number, departure) : link_callee(departure);
+  if (is_edge || block != nullptr) {
+    translations_.spare_departures.push_back(departure_number);
+  }
   return block;
 }
 
@@ -156,12 +140,26 @@ TranslatedBlock* Translator::link_edge(uint32_t departure_number, const Departur
   return block;
 }
 
+TranslatedBlock* Translator::link_callee(const Departure& departure) {
+  TranslatedBlock* block = describe_if_near(departure.target, kNoneGiven);
+  if (block != nullptr) {
+    if (block->call_entry == 0) {
+      block->call_entry = emitter_.here();
+      emitter_.add_call_entry();
+      follow({departure.target, 0, true});
+    }
+    Emitter::aim(departure.site, block->call_entry);
+    emitter_.add_door(*block, departure, true);
+  }
+  return block;
+}
+
 bool Translator::reopen(uint32_t departure_number) {
-  const OpenEnd end = translations_.open_end;
+  const OpenEnd end = lane_.open_end;
   if (end.end != emitter_.here() || (end.onward != departure_number && end.taken != departure_number)) {
     return false;
   }
-  translations_.open_end = {};
+  lane_.open_end = {};
   emitter_.rewind(end.start);
   if (end.taken) {
     const bool is_taken = *end.taken == departure_number;
@@ -173,14 +171,14 @@ bool Translator::reopen(uint32_t departure_number) {
 }
 
 void Translator::follow(Edge edge) {
-  for (int blocks = 0; blocks < kMostBlocksAtOnce; ++blocks) {
+  for (int blocks = 0; blocks == 0 || (blocks < kMostBlocksAtOnce && Lane::has_room_at(emitter_.here())); ++blocks) {
     TranslatedBlock* block = describe_if_near(edge.target, edge.given);
     if (block == nullptr) {
       emitter_.add_far_jump(edge);
       return;
     }
     edge.may_stop &= !block->is_relay || module_.is_changeable;
-    edge.is_call ? emitter_.add_call_edge(edge, *block) : emitter_.add_edge(edge, *block);
+    emitter_.add_edge(edge, *block);
     const std::optional<Edge> onward = block->code == 0 ? add_block(*block) : std::nullopt;
     if (!onward) {
       return;
@@ -199,20 +197,12 @@ std::optional<Edge> Translator::add_block(TranslatedBlock& block) {
   if (module_.is_changeable) {
     emitter_.add_guard(block, decoded_);
   }
-  translations_.block_starts.push_back({block.code, &block});
-  return add_code(block);
-}
-
-std::optional<Edge> Translator::add_code(const TranslatedBlock& block) {
   add_body(block);
   const GuestInstruction last = decoded_.instructions.back();
   const std::optional<Edge> onward = add_ending(block, last, block.pending + static_cast<int32_t>(decoded_.price));
   if (onward && block.mode != Mode::kLinked) {
     emitter_.add_departure(departure_for(*onward, block.mode));
     return std::nullopt;
-  }
-  if (onward) {
-    emitter_.leave_room_for_jump(block, decoded_);
   }
   return onward;
 }
@@ -222,9 +212,6 @@ void Translator::add_body(const TranslatedBlock& block) {
     if (block.mode == Mode::kObserved) {
       emitter_.add_pause(instruction, translations_.sightings.size());
       translations_.sightings.push_back(sighting_of(space_, instruction));
-    }
-    if (module_.is_faithful && instruction.runs_differently) {
-      emitter_.add_tripwire(block, instruction);
     }
     if (!instruction.ends_block()) {
       emitter_.add_instruction(block, instruction);
@@ -268,11 +255,11 @@ std::optional<Edge> Translator::add_ending(const TranslatedBlock& block, const G
       emitter_.add_counter_jump(last, departure_for(taken, block.mode), departure_for(next, block.mode));
       return std::nullopt;
     case Kind::kCall:
-      emitter_.add_call(last, pending);
-      return Edge{.target = taken.target, .pending = pending, .may_stop = true, .is_call = true};
+      add_call({static_cast<int32_t>(offset), static_cast<int32_t>(next.target), taken.target, pending}, block.mode);
+      return block.mode == Mode::kLinked ? std::optional(Edge{next.target}) : std::nullopt;
     case Kind::kIndirectCall:
       emitter_.add_indirect_call(block, last, pending);
-      return std::nullopt;
+      return block.mode == Mode::kLinked ? std::optional(Edge{next.target}) : std::nullopt;
     case Kind::kIndirectJump:
       emitter_.add_indirect_jump(block, last, pending);
       return std::nullopt;
@@ -283,6 +270,16 @@ std::optional<Edge> Translator::add_ending(const TranslatedBlock& block, const G
   return std::nullopt;
 }
 
+void Translator::add_call(const Call& call, Mode mode) {
+  if (mode != Mode::kLinked || !is_near(call.target)) {
+    emitter_.add_far_call(call, mode);
+    return;
+  }
+  // A call into changeable code goes through a departure first, which becomes its door.
+  const auto callee = module_.blocks.find(Module::key(call.target, mode, kNoneGiven));
+  emitter_.add_call(call, callee != module_.blocks.end() && !module_.is_changeable ? callee->second->call_entry : 0);
+}
+
 void Translator::add_open_end(const Departure& onward, const Departure* taken, uint8_t condition) {
   OpenEnd end{.start = emitter_.here(), .condition = condition};
   if (taken != nullptr) {
@@ -290,7 +287,7 @@ void Translator::add_open_end(const Departure& onward, const Departure* taken, u
   }
   end.onward = emitter_.add_departure(onward);
   end.end = emitter_.here();
-  translations_.open_end = end;
+  lane_.open_end = end;
 }
 
 }  // namespace simclock::machine::translation

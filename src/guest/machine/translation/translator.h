@@ -12,16 +12,13 @@ namespace simclock::machine::translation {
 // they first ran, and code that never runs takes no room.
 class Translator {
  public:
-  Translator(Translations& translations, SpaceCode& code, const AddressSpace& space, Module& module);
+  Translator(Translations& translations, SpaceCode& code, const AddressSpace& space, Module& module, size_t lane);
 
   // Each gives the block with its code, or null if that cannot be fetched.
   TranslatedBlock* translate(int64_t offset, Mode mode);
   TranslatedBlock* add_landing(Lookup lookup, int64_t offset);
-  // For a kEdge. One that leaves the module is linked too, but gives null.
+  // For a kEdge or a kCallee. An edge that leaves the module is linked too, but gives null.
   TranslatedBlock* link(uint32_t departure_number);
-  // Translates the block again, with the instruction at `offset` redirected. Returns where that begins, or 0 if it
-  // cannot be redirected.
-  CodeAddress redirect(const TranslatedBlock& block, int32_t offset);
 
  private:
   TranslatedBlock* describe(int64_t offset, Mode mode = Mode::kLinked, Given given = kNoneGiven);
@@ -29,16 +26,16 @@ class Translator {
   // Null if that is in another module, or cannot be fetched.
   TranslatedBlock* describe_if_near(int64_t offset, Given given);
   TranslatedBlock* link_edge(uint32_t departure_number, const Departure& departure);
+  TranslatedBlock* link_callee(const Departure& departure);
   // Returns whether the departure was at the open end, which has then been taken back.
   bool reopen(uint32_t departure_number);
 
   // Adds the edge, then its block if that has no code, and so on for as long as the way on is certain.
   void follow(Edge edge);
   std::optional<Edge> add_block(TranslatedBlock& block);
-  // The decoded block's instructions, and its ending.
-  std::optional<Edge> add_code(const TranslatedBlock& block);
   void add_body(const TranslatedBlock& block);
   std::optional<Edge> add_ending(const TranslatedBlock& block, const GuestInstruction& last, int32_t pending);
+  void add_call(const Call& call, Mode mode);
   void add_open_end(const Departure& onward, const Departure* taken = nullptr, uint8_t condition = 0);
 
   Translations& translations_;
@@ -46,6 +43,7 @@ class Translator {
   const AddressSpace& space_;
   Module& module_;
   uint64_t base_;
+  Lane& lane_;
   Emitter emitter_;
   BasicBlock decoded_;
   const TranslatedBlock* decoded_block_ = nullptr;

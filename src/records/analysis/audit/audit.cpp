@@ -93,11 +93,11 @@ class Auditor {
       findings_.skip(Check::kNotEarly, "packets' times are not recorded with `trace: off`");
     } else {
       check_fates();
+      check_least_latency(run_, quickest, findings_);
     }
-    tbb::parallel_invoke([&] { check_least_latency(run_, quickest, findings_); },
-                         [&] { noting_damage([&] { check_repeats(run_, findings_); }); },
-                         [&] { noting_damage([&] { check_summary(run_, totals, findings_); }, Check::kSummary); },
-                         [&] { noting_damage([&] { check_guest_folders(run_, guests_, findings_); }); });
+    noting_damage([&] { check_repeats(run_, findings_); });
+    noting_damage([&] { check_summary(run_, totals, findings_); }, Check::kSummary);
+    noting_damage([&] { check_guest_folders(run_, guests_, findings_); });
   }
 
   [[nodiscard]] SendBalance balance_of(GuestId guest) const {

@@ -21,71 +21,31 @@ struct Hop {
 using Graph = boost::compressed_sparse_row_graph<boost::directedS, boost::no_property, Hop, boost::no_property,
                                                  uint32_t, uint32_t>;
 
-using Neighbours = std::vector<std::pair<RouterId, int64_t>>;
-
-// By router. Each link at the best that it ever is, for the smallest packet.
-std::vector<Neighbours> best_case_neighbours(const scenario::Network& network) {
+// Each link at the best that it ever is, for the smallest packet.
+Graph best_case_graph(const scenario::Network& network) {
   const auto crossing = [&](uint32_t spec) {
     return (network.specs[spec].latency + link_time(network.specs[spec].bandwidth, kIpHeaderBytes)).count();
   };
-  std::vector<int64_t> crossings;
+  std::vector<std::pair<RouterId, RouterId>> ends;
+  std::vector<Hop> hops;
   for (const auto& link : network.links) {
-    crossings.push_back(crossing(link.spec));
+    ends.insert(ends.end(), {{link.a, link.b}, {link.b, link.a}});
+    hops.insert(hops.end(), 2, {crossing(link.spec)});
   }
   for (const auto& change : network.changes) {
-    crossings[change.link] = std::min(crossings[change.link], crossing(change.spec));
+    const size_t forward = size_t{2} * change.link;
+    hops[forward] = hops[forward + 1] = {std::min(hops[forward].nanoseconds, crossing(change.spec))};
   }
-  std::vector<Neighbours> neighbours(network.routers.size());
-  for (size_t link = 0; link < crossings.size(); ++link) {
-    neighbours[network.links[link].a].emplace_back(network.links[link].b, crossings[link]);
-    neighbours[network.links[link].b].emplace_back(network.links[link].a, crossings[link]);
-  }
-  return neighbours;
+  return {boost::edges_are_unsorted_multi_pass, ends.begin(), ends.end(), hops.begin(),
+          static_cast<uint32_t>(network.routers.size())};
 }
 
-// Twins are routers with the same links to the same neighbours, as a fabric has many. They are equally far from every
-// other router, so the first of them stands for all.
-class BestCasePaths {
- public:
-  explicit BestCasePaths(const scenario::Network& network) : neighbours_(best_case_neighbours(network)) {
-    std::map<std::reference_wrapper<const Neighbours>, RouterId, std::less<Neighbours>> first_with;
-    for (Neighbours& its : neighbours_) {
-      std::ranges::sort(its);
-      first_twins_.push_back(first_with.try_emplace(its, first_twins_.size()).first->second);
-    }
-    std::vector<std::pair<RouterId, RouterId>> ends;
-    std::vector<Hop> hops;
-    for (RouterId router = 0; router < neighbours_.size(); ++router) {
-      for (const auto& [neighbour, nanoseconds] : neighbours_[router]) {
-        if (first_twin(router) == router && first_twin(neighbour) == neighbour) {
-          ends.emplace_back(router, neighbour);
-          hops.push_back({nanoseconds});
-        }
-      }
-    }
-    graph_ = {boost::edges_are_sorted, ends.begin(), ends.end(), hops.begin(),
-              static_cast<uint32_t>(neighbours_.size())};
-  }
-
-  [[nodiscard]] RouterId first_twin(RouterId router) const { return first_twins_[router]; }
-
-  // From a first twin to each of the others. Its own place holds the distance between two of its twins.
-  [[nodiscard]] std::vector<int64_t> distances_from(RouterId router) const {
-    std::vector<int64_t> distances(num_vertices(graph_));
-    boost::dijkstra_shortest_paths_no_color_map(
-        graph_, router, boost::weight_map(get(&Hop::nanoseconds, graph_)).distance_map(distances.data()));
-    distances[router] = kForever.count();
-    for (const auto& [neighbour, nanoseconds] : neighbours_[router]) {
-      distances[router] = std::min(distances[router], 2 * nanoseconds);
-    }
-    return distances;
-  }
-
- private:
-  std::vector<Neighbours> neighbours_;
-  std::vector<RouterId> first_twins_;
-  Graph graph_;
-};
+std::vector<int64_t> distances_from(const Graph& graph, RouterId router) {
+  std::vector<int64_t> distances(num_vertices(graph));
+  boost::dijkstra_shortest_paths_no_color_map(
+      graph, router, boost::weight_map(get(&Hop::nanoseconds, graph)).distance_map(distances.data()));
+  return distances;
+}
 
 }  // namespace
 
@@ -113,10 +73,10 @@ const std::vector<QuickestPackets::Entry>& QuickestPackets::finish() {
 
 void check_least_latency(const SavedRun& run, const std::vector<QuickestPackets*>& quickest, Findings& findings) {
   const auto& guests = run.scenario.guests;
-  const BestCasePaths paths(run.scenario.network);
+  const Graph graph = best_case_graph(run.scenario.network);
   std::map<RouterId, std::vector<GuestId>> guests_at;
   for (GuestId guest = 0; guest < guests.size(); ++guest) {
-    guests_at[paths.first_twin(guests[guest].router)].push_back(guest);
+    guests_at[guests[guest].router].push_back(guest);
   }
   const std::vector<std::pair<RouterId, std::vector<GuestId>>> routers(guests_at.begin(), guests_at.end());
   tbb::parallel_for_each(routers, [&](const auto& router) {
@@ -124,11 +84,9 @@ void check_least_latency(const SavedRun& run, const std::vector<QuickestPackets*
     for (const GuestId destination : router.second) {
       for (const auto& packet : quickest[destination]->finish()) {
         if (distances.empty()) {
-          distances = paths.distances_from(router.first);
+          distances = distances_from(graph, router.first);
         }
-        const RouterId from = guests[packet.source].router;
-        const int64_t least =
-            from == guests[destination].router ? 0 : std::min(distances[paths.first_twin(from)], kForever.count());
+        const int64_t least = std::min(distances[guests[packet.source].router], kForever.count());
         if (packet.between_routers.count() < least) {
           findings.fail(Check::kNotEarly,
                         fmt::format("the packet that {} sent to {} at {} s arrived {} ns sooner than any path allows",

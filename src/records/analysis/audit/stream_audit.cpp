@@ -42,7 +42,6 @@ void StreamAudit::packets(GuestId destination, int64_t interval, std::span<const
   Block& open = guests_[destination].open[static_cast<size_t>(Stream::kPackets)];
   const Instant earliest = start_of(interval - run_.manifest.lag);
   const Instant latest = std::min(start_of(interval + 1), run_.manifest.run_end);
-  const bool has_events = !run_.scenario.guests[destination].events.empty();
   for (const TracedPacket& packet : packets) {
     guests_[destination].quickest.prefetch(packet.flow);
   }
@@ -58,9 +57,7 @@ void StreamAudit::packets(GuestId destination, int64_t interval, std::span<const
     if (packet.sent < earliest || packet.sent >= latest) [[unlikely]] {
       fail(Check::kOrder, destination, packet, "is recorded at " + seconds_text(start_of(interval)) + " s");
     }
-    if (has_events || packet.dropped()) {
-      check_reception(destination, packet);
-    }
+    check_reception(destination, packet);
     if (!packet.dropped()) {
       check_delivery(destination, packet);
       if (packet.delivered >= latest) {

@@ -92,10 +92,6 @@ std::string HostFile::survey(uint64_t size, bool bundled) {
     note_contents(Sighting::kClosed, bundled);
     return std::string(Sighting::kClosed);
   }
-  if (take_from_copy(size)) {
-    note_contents(as_text(bytes_of(summary_.checksum)), bundled);
-    return std::string(as_text(bytes_of(summary_)));
-  }
   struct stat before {};
   if (descriptor < 0 || fstat(descriptor, &before) != 0) {
     host_failed("open", path_);
@@ -122,20 +118,6 @@ std::string HostFile::survey(uint64_t size, bool bundled) {
   summary_.checksum = XXH3_64bits_digest(&whole);
   note_contents(as_text(bytes_of(summary_.checksum)), bundled);
   return answer.replace(0, sizeof(Summary), as_text(bytes_of(summary_)));
-}
-
-bool HostFile::take_from_copy(uint64_t size) {
-  // A larger one may well be only read.
-  constexpr uint64_t kMostBytes = 256 << 20;
-  const auto known = guest::sightings::recall(Sighting::Kind::kContents, path_);
-  if (!known || known->size() != sizeof summary_.checksum || size > kMostBytes || !guest::is_elf(try_to_open())) {
-    return false;
-  }
-  summary_ = {.size = size, .checksum = load<uint64_t>(as_view(*known).data()), .is_read_from_copy = true};
-  if (struct stat copy{}; fstat(descriptor_for_mapping(), &copy) != 0 || static_cast<uint64_t>(copy.st_size) != size) {
-    has_changed();
-  }
-  return true;
 }
 
 void HostFile::note_contents(std::string_view answer, bool bundled) const {
@@ -178,38 +160,28 @@ void HostFile::read_unchecked(uint64_t offset, MutableByteView bytes) const {
 }
 
 void HostFile::read(uint64_t offset, MutableByteView bytes) const {
-  if (offset + bytes.size() > summary_.size ||
-      !(summary_.is_read_from_copy ? read_exactly(descriptor_for_mapping(), offset, bytes)
-                                   : read_checked(offset, bytes))) {
+  if (offset + bytes.size() > summary_.size || !read_checked(offset, bytes)) {
     has_changed();
   }
-}
-
-bool HostFile::fill_copy(int empty) const {
-  if (summary_.is_read_from_copy) {
-    const std::optional<uint64_t> found = guest::copy_and_sum(try_to_open(), summary_.size, empty);
-    if (found.value_or(summary_.checksum) != summary_.checksum) {
-      has_changed();
-    }
-    return found.has_value();
-  }
-  std::array<uint8_t, kChunkBytes> chunk;
-  for (uint64_t at = 0; at < summary_.size; at += chunk.size()) {
-    const auto bytes = std::span(chunk).first(std::min(chunk.size(), summary_.size - at));
-    read(at, bytes);
-    if (!write_exactly(empty, at, bytes)) {
-      return false;
-    }
-  }
-  return true;
 }
 
 int HostFile::descriptor_for_mapping() const {
   const descriptor_cache::Key key{kCopyOwner, summary_.checksum};
   int copy = descriptor_cache::find(key);
   if (copy < 0) {
+    const auto fill = [this](int empty) {
+      std::array<uint8_t, kChunkBytes> chunk;
+      for (uint64_t at = 0; at < summary_.size; at += chunk.size()) {
+        const auto bytes = std::span(chunk).first(std::min(chunk.size(), summary_.size - at));
+        read(at, bytes);
+        if (!write_exactly(empty, at, bytes)) {
+          return false;
+        }
+      }
+      return true;
+    };
     copy = guest::open_mapped_copy(guest::world().folders().scratch, summary_.checksum,
-                                   descriptor_cache::path_for_others, [this](int empty) { return fill_copy(empty); });
+                                   descriptor_cache::path_for_others, fill);
     if (copy < 0) {
       host_failed("find memory to map", path_);
     }

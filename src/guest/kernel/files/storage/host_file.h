@@ -18,8 +18,8 @@ namespace simclock::kernel {
 Duration host_file_time();
 
 // The bytes of a regular file of the host, as they were when this worker first opened it. That reads the whole file,
-// for its checksum and the sums of its blocks, unless it was sent with them, or is a program whose checksum the run
-// knows. It points into the worker's memory, so a guest may not keep it.
+// for its checksum and the sums of its blocks, unless it was sent with them. It points into the worker's memory, so a
+// guest may not keep it.
 class HostFile final : private SummedFile {
  public:
   // `told_size` gives the size that guests have been told. The checksum of a bundled file is not logged, but must be
@@ -40,7 +40,6 @@ class HostFile final : private SummedFile {
     uint64_t size = 0;
     uint64_t checksum = 0;
     bool is_restamped = false;
-    bool is_read_from_copy = false;  // The sealed one, which cannot change and so needs no sums.
   };
 
   explicit HostFile(std::string path) : path_(std::move(path)) {}
@@ -51,9 +50,6 @@ class HostFile final : private SummedFile {
   [[nodiscard]] bool is_current_bytecode() const;
   // Returns the kBlockSums answer, and notes the kContents one.
   std::string survey(uint64_t size, bool bundled);
-  // False unless it is a program or library whose checksum the run knows.
-  bool take_from_copy(uint64_t size);
-  [[nodiscard]] bool fill_copy(int empty) const;
   [[nodiscard]] std::string read_sent_sums(const ContentId& id) const;
   void note_contents(std::string_view answer, bool bundled) const;
   [[noreturn]] void has_changed() const;

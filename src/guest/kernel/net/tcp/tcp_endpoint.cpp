@@ -97,11 +97,12 @@ void TcpEndpoint::set_alarms() {
 }
 
 void TcpEndpoint::prefetch_neighbours() const {
+  constexpr size_t kEpollEntryBytes = 80;
   if (socket != nullptr) {
-    prefetch(*static_cast<const TcpSocket*>(socket));
+    prefetch(socket, sizeof(TcpSocket));
   }
   if (last_waiter_ != nullptr) {
-    prefetch_lines<2>(last_waiter_);
+    prefetch(last_waiter_, kEpollEntryBytes);
   }
   connection_.prefetch_buffers();
 }

@@ -2,12 +2,12 @@
 
 #include "base/hash.h"
 
-namespace simclock {
+namespace simclock::cluster {
 
 // hash64 of a stream, so far.
-class StreamHash {
+class Checksum {
  public:
-  StreamHash() { XXH3_64bits_reset(&state_); }
+  Checksum() { XXH3_64bits_reset(&state_); }
 
   void add(ByteView bytes) { XXH3_64bits_update(&state_, bytes.data(), bytes.size()); }
 
@@ -18,4 +18,4 @@ class StreamHash {
   XXH3_state_t state_{};
 };
 
-}  // namespace simclock
+}  // namespace simclock::cluster

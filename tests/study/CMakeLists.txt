@@ -1,1 +1,0 @@
-simclock_unit_tests(study LINKS simclock_study)
