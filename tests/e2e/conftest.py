@@ -15,7 +15,8 @@ FAILED = pytest.StashKey[bool]()
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item):
     report = (yield).get_result()
-    if report.skipped and os.environ.get("CI"):
+    # pytest reports an expected failure as skipped too.
+    if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("CI"):
         report.outcome, report.longrepr = "failed", f"CI must run every test: {report.longrepr}"
     if report.failed:
         item.stash[FAILED] = True
