@@ -1,9 +1,9 @@
 """Results folders that earlier releases wrote still open whole.
 
-Each folder of `released/` has the results of its scenario as one release saved them: `format-1` is from 0.1.0, and
-`format-1-agents-2` from 0.2.0. `full` has `trace: full`, and `recovered` has headers only and a host crash. `expected` is
-what that release printed from them. `uncollected` has two runs as the hosts' disks held them, without the guests'
-checkpoints. Never write them again.
+Each folder of `released/` has the results of its scenario as one release saved them: `format-1` is from 0.1.0,
+`format-1-agents-2` from 0.2.0 and `format-1-agents-3` from 0.3.0. `full` has `trace: full`, and `recovered` has headers
+only and a host crash. `expected` is what that release printed from them. `uncollected` has two runs as the hosts' disks
+held them, without the guests' checkpoints. Never write them again.
 """
 
 import csv
@@ -48,10 +48,10 @@ def test_exports_are_as_they_were(simclock, release, run, words, expected):
     output = simclock.fresh_path("export")
     with output.open("wb") as out:
         assert simclock.spawn([*words.split(), release / run], stdout=out).wait() == 0
-    exported = output.read_bytes()
-    if words == "trace":  # It has since gained two columns, at the end.
+    exported, printed = output.read_bytes(), (release / "expected" / expected).read_bytes()
+    if words == "trace" and printed.partition(b"\n")[0].endswith(b",fate"):  # It has since gained two columns.
         exported = b"".join(row.rsplit(b",", 2)[0] + b"\n" for row in exported.splitlines())
-    assert exported == (release / "expected" / expected).read_bytes()
+    assert exported == printed
 
 
 def test_the_report_has_the_runs_figures(simclock, release):
