@@ -1,9 +1,13 @@
 #include "records/analysis/shadow_layout.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
 
+#include "base/error.h"
 #include "base/file_descriptor.h"
 #include "records/analysis/exports.h"
+#include "records/store/folder_tree.h"
 #include "scenario/shadow/output_names.h"
 
 namespace simclock::records {
@@ -11,12 +15,24 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Whatever else is in `theirs` stays, since the user may have put it there.
+void link_files(const fs::path& ours, const fs::path& theirs) {
+  FolderCursor cursor(theirs);
+  walk_tree(ours, [&](const std::string& path, const EntryAt& from, const struct stat& status) {
+    const EntryAt to = cursor.locate(path);
+    const bool is_folder = unlinkat(to.folder, to.name.c_str(), 0) != 0 && errno == EISDIR;
+    if (!S_ISDIR(status.st_mode)) {
+      check_call(linkat(from.folder, from.name.c_str(), to.folder, to.name.c_str(), 0), "cannot link " + to.name);
+    } else if (!is_folder) {
+      check_call(mkdirat(to.folder, to.name.c_str(), status.st_mode & ACCESSPERMS), "cannot make " + to.name);
+    }
+  });
+}
+
 void link_guest(const scenario::Guest& guest, const fs::path& ours, const fs::path& theirs) {
-  fs::remove_all(theirs);
   fs::create_directories(theirs);
   if (fs::exists(ours / "files")) {
-    fs::copy(ours / "files", theirs,
-             fs::copy_options::recursive | fs::copy_options::create_hard_links | fs::copy_options::copy_symlinks);
+    link_files(ours / "files", theirs);
   }
   for (const char* stream : {"stdout", "stderr"}) {
     if (!guest.processes.empty() && fs::exists(ours / stream)) {
@@ -36,6 +52,13 @@ void write_capture(const SavedRun& run, const std::string& guest, const fs::path
 
 }  // namespace
 
+void require_room_for_shadow_layout(const scenario::Scenario& scenario, const fs::path& results) {
+  if (!scenario.shadow_folder.empty() && fs::exists(fs::symlink_status(results / "hosts"))) {
+    throw InputError(
+        fmt::format("{} already has hosts/, which this run would replace; choose another folder", results.string()));
+  }
+}
+
 void add_shadow_layout(const scenario::Scenario& scenario, const fs::path& results) {
   // A run that failed as it started has nothing to lay out.
   if (scenario.shadow_folder.empty() || !fs::exists(results / "guests")) {
@@ -49,6 +72,8 @@ void add_shadow_layout(const scenario::Scenario& scenario, const fs::path& resul
       write_capture(run ? *run : run.emplace(results), guest.name, theirs / "eth0.pcap");
     }
   }
+  sync_trees({results / "hosts"});
+  sync_path(results);
 }
 
 }  // namespace simclock::records

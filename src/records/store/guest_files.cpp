@@ -1,10 +1,14 @@
 #include "records/store/guest_files.h"
 
+#include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <climits>
+#include <map>
 #include <set>
 
 #include "base/content_id.h"
+#include "base/hash.h"
 #include "records/format/items.h"
 #include "records/format/segment_directory.h"
 #include "records/store/shares.h"
@@ -22,9 +26,9 @@ class FilePlayer {
 
   void play(GuestId guest, const FileStep& step) {
     if (step.kind == FileStep::Kind::kBegin) {
-      check_path(guest, as_text(step.bytes), S_ISDIR(step.number));
+      const std::string path = place(guest, as_text(step.bytes), S_ISDIR(step.number));
       sink_ = &sink_for_(guest);
-      sink_->begin(as_text(step.bytes), step.number);
+      sink_->begin(path, step.number);
       return;
     }
     require(sink_ != nullptr, "a file's contents come before its name");
@@ -40,19 +44,33 @@ class FilePlayer {
   }
 
  private:
-  void check_path(GuestId guest, const fs::path& path, bool is_folder) {
-    const fs::path name = path.filename();
-    require(!name.empty() && name != "." && name != ".." && name.native().find('\0') == std::string::npos &&
-                (path == name || folders_.contains({guest, path.parent_path()})),
+  // The paths of a deep tree would fill our memory.
+  static uint64_t key_of(GuestId guest, std::string_view path) { return hash64(as_view(path), guest); }
+
+  // The recorded path, unless one of its names is taken or is none that a file can have.
+  std::string place(GuestId guest, std::string_view recorded, bool is_folder) {
+    const size_t name_at = recorded.rfind('/') + 1;
+    const std::string_view name = recorded.substr(name_at);
+    const auto parent = folders_.find(key_of(guest, recorded.substr(0, name_at)));
+    require(recorded.find('\0') == std::string_view::npos && (name_at == 0 || parent != folders_.end()),
             "a file lies outside its guest's folder");
-    if (is_folder) {
-      folders_.emplace(guest, path);
+    const std::string folder(name_at == 0 || parent->second.empty() ? recorded.substr(0, name_at) : parent->second);
+    std::string path = folder + std::string(name);
+    bool is_name = !name.empty() && name != "." && name != ".." && name.size() <= NAME_MAX;
+    for (size_t number = 2; !is_name || !taken_.insert(key_of(guest, path)).second; ++number, is_name = true) {
+      const std::string mark = fmt::format("~{}", number);
+      path = fmt::format("{}{}{}", folder, name.substr(0, NAME_MAX - mark.size()), mark);
     }
+    if (is_folder) {
+      folders_[key_of(guest, std::string(recorded) + '/')] = path == recorded ? "" : path + '/';
+    }
+    return path;
   }
 
   const std::function<guest::FileSink&(GuestId)>& sink_for_;
   guest::FileSink* sink_ = nullptr;
-  std::set<std::pair<GuestId, fs::path>> folders_;
+  std::map<uint64_t, std::string> folders_;  // By recorded path: where it is, if that is elsewhere.
+  std::set<uint64_t> taken_;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/error.h"
 #include "base/file_descriptor.h"
 
 namespace simclock::records {
@@ -51,6 +52,15 @@ void OutputAppender::append(GuestId guest, const Output& output) {
 
 void OutputAppender::flush() {
   waiting_bytes_ = 0;
+  for (const auto& [owner, text] : waiting_) {
+    const auto file = FileDescriptor::open(path_of(owner), O_WRONLY | O_CREAT | O_NOFOLLOW);
+    const Lengths& lengths = lengths_[owner];
+    const auto more = static_cast<off_t>(lengths.flushed + text.size() - std::max(lengths.found, lengths.flushed));
+    if (more > 0 && fallocate(file.get(), FALLOC_FL_KEEP_SIZE, lseek(file.get(), 0, SEEK_END), more) != 0 &&
+        (errno == ENOSPC || errno == EDQUOT)) {
+      throw_errno("cannot write");
+    }
+  }
   for (const auto& [owner, text] : std::exchange(waiting_, {})) {
     write(owner, text);
   }
@@ -58,33 +68,25 @@ void OutputAppender::flush() {
 
 void OutputAppender::write(const Owner& owner, ByteView text) {
   Lengths& lengths = lengths_[owner];
-  const auto file = FileDescriptor::open(path_of(owner), O_RDWR | O_CREAT);
+  const auto file = FileDescriptor::open(path_of(owner), O_RDWR | O_NOFOLLOW);
   size_t same = 0;
   if (lengths.flushed < lengths.found) {
     Bytes found(text.size());
     file.seek(lengths.flushed);
     found.resize(file.read_fully(found));
     same = std::ranges::mismatch(found, text).in1 - found.begin();
-    if (same < found.size()) {
-      fs::resize_file(path_of(owner), lengths.found = lengths.flushed + same);
-    }
+    lengths.has_differed |= same < found.size();
   }
   file.seek(lengths.flushed + same);
   file.write_all(text.subspan(same));
   lengths.flushed += text.size();
 }
 
-void OutputAppender::keep() {
+void OutputAppender::cut_strays(bool is_complete) {
   for (auto& [owner, lengths] : lengths_) {
-    lengths.kept = lengths.flushed;
-  }
-}
-
-void OutputAppender::trim() const {
-  for (const auto& [owner, lengths] : lengths_) {
-    std::error_code gone;
-    if (fs::file_size(path_of(owner), gone) > lengths.kept && !gone) {
-      fs::resize_file(path_of(owner), lengths.kept);
+    if (lengths.found > lengths.flushed && (is_complete || lengths.has_differed)) {
+      fs::resize_file(path_of(owner), lengths.flushed);
+      lengths.found = lengths.flushed;
     }
   }
 }

@@ -20,26 +20,27 @@ inline std::filesystem::path guest_folder(const std::filesystem::path& results, 
 }
 
 // Writes the files in large pieces, and holds no descriptor between them. Every guest's output is given from its start,
-// but what a file already has is left as it is, unless it is wrong: someone may be following it.
+// but what a file already has is left as it is, unless it is known to be wrong: someone may be following it, and it may
+// be the last copy.
 class OutputAppender {
  public:
   OutputAppender(std::filesystem::path results, std::vector<std::string> guests);
 
   void append(GuestId guest, const Output& output);
+  // Takes the room for all that is waiting first, so that a full disk shows none of it.
   void flush();
 
-  // All that has been flushed is shown for good.
-  void keep();
-  // Removes from the files whatever has not been kept, and needs no free space to do so.
-  void trim() const;
+  // For when all that was ever shown has been given. Where a file differed from that, it ends there. If the run's
+  // output is complete, all do.
+  void cut_strays(bool is_complete);
 
  private:
   using Owner = std::pair<GuestId, guest::OutputStream>;
 
   struct Lengths {
-    uint64_t found = 0;  // In the file from an earlier time, and not yet known to be wrong.
+    uint64_t found = 0;  // In the file from an earlier time.
     uint64_t flushed = 0;
-    uint64_t kept = 0;
+    bool has_differed = false;
   };
 
   [[nodiscard]] std::filesystem::path path_of(const Owner& owner) const;

@@ -9,7 +9,7 @@
 
 #include "base/error.h"
 #include "base/on_exit.h"
-#include "base/parallel.h"
+#include "records/store/folder_tree.h"
 #include "records/store/guest_files.h"
 #include "records/store/guest_output.h"
 #include "records/store/run_description.h"
@@ -30,25 +30,13 @@ std::vector<std::string> guest_names(const scenario::Scenario& scenario) {
   return names;
 }
 
-// If it is damaged, the hosts will say what is saved.
-RecordsManifest manifest_before(const fs::path& folder) {
+// If it is missing or damaged, the hosts will say what is saved.
+std::optional<RecordsManifest> manifest_before(const fs::path& folder) {
   try {
-    return fs::exists(manifest_path(folder)) ? read_manifest(folder) : RecordsManifest{};
+    return read_manifest(folder);
   } catch (const DamagedRecords&) {
-    return {};
+    return std::nullopt;
   }
-}
-
-void sync_all(const std::vector<fs::path>& paths) {
-  // Syncs that wait together share one flush of the disk.
-  constexpr size_t kSyncsAtOnce = 32;
-  if (paths.size() > kSyncsAtOnce) {
-    // Then one commit of the file system's journal serves them all.
-    for (const fs::path& path : paths) {
-      sync_file_range(FileDescriptor::open(path, O_RDONLY).get(), 0, 0, SYNC_FILE_RANGE_WRITE);
-    }
-  }
-  in_parallel(paths.size(), kSyncsAtOnce, [&](size_t item, size_t) { sync_path(paths[item]); });
 }
 
 }  // namespace
@@ -108,7 +96,8 @@ struct ResultsWriter::State final : RecordVisitor {
     });
   }
 
-  // Keeps an existing tape up to its first damage. The rest will be added again.
+  // Takes an existing tape up to its first damage. The rest stays in the file until it is added again, since it may be
+  // the last copy.
   void adopt(TapeId id) {
     const TapeFile tape(path_of(id));
     const uint64_t size = fs::file_size(path_of(id));
@@ -120,7 +109,7 @@ struct ResultsWriter::State final : RecordVisitor {
         admit(id, segment, [](uint64_t) {});
       }
     } catch (const DamagedRecords&) {
-      fs::resize_file(path_of(id), offset);
+      return;
     }
   }
 
@@ -141,10 +130,13 @@ struct ResultsWriter::State final : RecordVisitor {
       tape->read(first, first_unread, *this);
     }
     outputs.flush();
+    if (manifest.saved_until >= once_shown_until) {
+      outputs.cut_strays(manifest.saved_until == kNever);
+    }
   }
 
-  // The manifest takes its room on the disk first and its name last, so that guests/ and it move on together or not at
-  // all. After a power loss it names only records that are there.
+  // Whatever needs room on the disk takes it before anything shows, so that guests/ and the manifest move on together.
+  // After a power loss the manifest names only records that are there.
   void show(Instant saved_until, const CopySentFile* with_files = nullptr) {
     if (failure) {
       std::rethrow_exception(failure);
@@ -160,13 +152,18 @@ struct ResultsWriter::State final : RecordVisitor {
           sync_all({unsynced.begin(), unsynced.end()});
           unsynced.clear();
         }
+        const OnExit tidy([&] {
+          if (with_files != nullptr) {
+            clear_asides();
+          }
+        });
+        const std::set<fs::path> incomplete = with_files != nullptr ? unpack_aside(*with_files) : std::set<fs::path>{};
         write_output();
         if (with_files != nullptr) {
-          unpack_files(*with_files);
+          put_files_in_place(incomplete);
         }
         fs::rename(next, path);
       });
-      outputs.keep();
       shown_until = until;
       totals = tally.totals();
       if (durably) {
@@ -183,18 +180,23 @@ struct ResultsWriter::State final : RecordVisitor {
     tally.add(guest, interval, block, manifest.limit());
   }
 
-  // Aside at first, so that a full disk leaves no guest with half its files, and takes none that it had.
-  void unpack_files(const CopySentFile& copy_sent) const {
-    const auto aside = [this](GuestId guest) { return guest_folder(folder, guests[guest]) / "files.next"; };
-    const auto clear = [&] {
-      std::error_code ignored;
-      for (GuestId guest = 0; guest < guests.size(); ++guest) {
-        fs::remove_all(aside(guest), ignored);
-      }
-    };
-    const OnExit tidy(clear);
-    clear();
+  [[nodiscard]] fs::path aside(GuestId guest) const { return guest_folder(folder, guests[guest]) / "files.next"; }
+
+  void clear_asides() const {
     for (GuestId guest = 0; guest < guests.size(); ++guest) {
+      try {
+        remove_tree(aside(guest));
+      } catch (const std::system_error&) {
+        continue;  // It only takes up room.
+      }
+    }
+  }
+
+  // Aside at first, so that a full disk leaves no guest with half its files, and takes none that it had. Returns the
+  // folders that lack something.
+  std::set<fs::path> unpack_aside(const CopySentFile& copy_sent) {
+    for (GuestId guest = 0; guest < guests.size(); ++guest) {
+      remove_tree(aside(guest));
       fs::create_directory(aside(guest));
     }
     FileUnpacker unpacker(copy_sent);
@@ -203,10 +205,31 @@ struct ResultsWriter::State final : RecordVisitor {
       return unpacker;
     });
     unpacker.make_copies();
+    std::set<fs::path> incomplete;
+    missing_files.clear();
+    for (const FileUnpacker::Missing& missing : unpacker.missing()) {
+      incomplete.insert(missing.root);
+      missing_files.push_back(fmt::format("guests/{}/files/{} could not be written: {}",
+                                          missing.root.parent_path().filename().string(), missing.path, missing.why));
+    }
+    return incomplete;
+  }
+
+  // Files from an earlier time give way only to a whole set that is on disk.
+  void put_files_in_place(const std::set<fs::path>& incomplete) const {
+    std::vector<fs::path> replacements;
     for (GuestId guest = 0; guest < guests.size(); ++guest) {
-      const fs::path files = aside(guest).replace_extension();
-      fs::remove_all(files);
-      fs::rename(aside(guest), files);
+      if (const fs::path files = aside(guest).replace_extension(); !fs::exists(fs::symlink_status(files))) {
+        fs::rename(aside(guest), files);
+      } else if (!incomplete.contains(aside(guest))) {
+        replacements.push_back(aside(guest));
+      }
+    }
+    sync_trees(replacements);
+    for (const fs::path& replacement : replacements) {
+      const fs::path files = fs::path(replacement).replace_extension();
+      remove_tree(files);
+      fs::rename(replacement, files);
     }
   }
 
@@ -219,7 +242,9 @@ struct ResultsWriter::State final : RecordVisitor {
   Tally tally;
   int64_t first_unread = 0;
   Instant shown_until;
+  Instant once_shown_until;  // By an earlier writer; kNever if that is not known.
   Totals totals;
+  std::vector<std::string> missing_files;
   std::set<fs::path> unsynced;  // Of what a manifest rests on.
   std::exception_ptr failure;
 };
@@ -237,7 +262,9 @@ ResultsWriter::ResultsWriter(const fs::path& folder, const scenario::Scenario& s
       state_->unsynced.insert(entry.path());
     }
   }
-  const RecordsManifest before = manifest_before(folder);
+  const std::optional<RecordsManifest> found = manifest_before(folder);
+  const RecordsManifest before = found.value_or(RecordsManifest{});
+  state_->once_shown_until = found ? before.saved_until : kNever;
   state_->manifest.run_end = std::min(state_->manifest.run_end, before.run_end);
   state_->advance(before.saved_until);
   state_->manifest.complete = before.complete && state_->manifest.saved_until == kNever;
@@ -285,23 +312,15 @@ void ResultsWriter::finish(Instant end, const CopySentFile& copy_sent) {
 }
 
 void ResultsWriter::close() {
-  state_->outputs.trim();
-  std::vector<fs::path> paths{state_->folder};
-  for (const fs::path& top : {records_folder(state_->folder), state_->folder / "guests"}) {
-    paths.push_back(top);
-    for (const auto& entry : fs::recursive_directory_iterator(top)) {
-      // Its name is all that there is of a link, or of an empty file or folder.
-      if (!entry.is_symlink() && (entry.is_directory() || entry.is_regular_file()) && !fs::is_empty(entry.path())) {
-        paths.push_back(entry.path());
-      }
-    }
-  }
-  sync_all(paths);
+  sync_trees({records_folder(state_->folder), state_->folder / "guests"});
+  sync_path(state_->folder);
 }
 
 const RecordsManifest& ResultsWriter::manifest() const { return state_->manifest; }
 
 Instant ResultsWriter::shown_until() const { return state_->shown_until; }
+
+const std::vector<std::string>& ResultsWriter::missing_files() const { return state_->missing_files; }
 
 Totals ResultsWriter::totals() const { return state_->totals; }
 

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "records/format/damaged_records.h"
 #include "records/store/file_unpacker.h"
@@ -18,7 +20,7 @@ namespace simclock::records {
 class ResultsWriter {
  public:
   // If `folder` already has records (of this run: the caller checks), it keeps those that are whole and shows again
-  // what they showed.
+  // what they showed. It removes nothing that it cannot replace.
   ResultsWriter(const std::filesystem::path& folder, const scenario::Scenario& scenario);
   ~ResultsWriter();
 
@@ -39,8 +41,10 @@ class ResultsWriter {
   // Throws DamagedRecords if segments are missing.
   void finish(Instant end, const CopySentFile& copy_sent = {});
 
-  // Leaves in guests/ just what is shown, and flushes all to disk. Call it last, whether or not the run reached its
-  // end.
+  // After finish: a sentence for each of the guests' files that could not be had, or that the file system cannot hold.
+  [[nodiscard]] const std::vector<std::string>& missing_files() const;
+
+  // Flushes all to disk. Call it last, whether or not the run reached its end.
   void close();
 
   [[nodiscard]] const RecordsManifest& manifest() const;

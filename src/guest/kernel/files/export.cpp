@@ -1,6 +1,7 @@
 #include "guest/kernel/files/export.h"
 
-#include <climits>
+#include <deque>
+
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/files/tree/special_nodes.h"
 #include "guest/kernel/files/tree/stored_directory.h"
@@ -9,6 +10,12 @@
 
 namespace simclock::kernel {
 namespace {
+
+// Each entry is recorded with its whole path, so the records of a tree grow with the square of its depth. A folder past
+// either limit begins anew at the top, and a link in its place gives its new name.
+constexpr size_t kMostLevels = 4096;
+constexpr size_t kLongestPath = 64 << 10;
+constexpr const char* kDeepFolderPrefix = "simclock-deep.";
 
 template <class Call>
 void in_worker(Call call) {
@@ -48,25 +55,80 @@ void export_node(const Node& node, const std::string& path, guest::FileSink& sin
   in_worker([&] { sink.end(size); });
 }
 
-void export_below(StoredDirectory& folder, const std::string& prefix, guest::FileSink& sink) {
-  const auto entries = folder.entries();
-  if (!entries || prefix.size() >= PATH_MAX) {  // The host could not name anything deeper.
-    return;
-  }
-  for (const DirectoryEntry& entry : *entries) {
-    const auto node = folder.entry(entry.name);
-    if (!node || !(S_ISDIR(entry.type) || S_ISREG(entry.type) || S_ISLNK(entry.type))) {
-      continue;
-    }
-    export_node(**node, prefix + entry.name, sink);
-    if (auto* subfolder = dynamic_cast<StoredDirectory*>(node->get())) {
-      export_below(*subfolder, prefix + entry.name + "/", sink);
+// With no recursion, since a guest chooses the depth.
+class TreeExport {
+ public:
+  TreeExport(StoredDirectory& top, guest::FileSink& sink) : top_(top), sink_(sink) {}
+
+  void run() {
+    export_below(top_, "");
+    for (; !too_deep_.empty(); too_deep_.pop_front()) {
+      const auto& [name, folder] = too_deep_.front();
+      export_node(*folder, name, sink_);
+      export_below(*folder, name + "/");
     }
   }
-}
+
+ private:
+  struct Level {
+    StoredDirectory* folder = nullptr;
+    size_t prefix_size = 0;
+    std::vector<DirectoryEntry> entries;
+    size_t next = 0;
+  };
+
+  static Level level_of(StoredDirectory& folder, size_t prefix_size) {
+    auto entries = folder.entries();
+    return {&folder, prefix_size, entries ? std::move(*entries) : std::vector<DirectoryEntry>{}};
+  }
+
+  void export_below(StoredDirectory& root, std::string path) {
+    for (std::vector<Level> levels{level_of(root, path.size())}; !levels.empty();) {
+      Level& level = levels.back();
+      if (level.next == level.entries.size()) {
+        levels.pop_back();
+        continue;
+      }
+      const DirectoryEntry& entry = level.entries[level.next++];
+      const auto node = level.folder->entry(entry.name);
+      if (!node || !(S_ISDIR(entry.type) || S_ISREG(entry.type) || S_ISLNK(entry.type))) {
+        continue;
+      }
+      path.resize(level.prefix_size);
+      path += entry.name;
+      auto* subfolder = dynamic_cast<StoredDirectory*>(node->get());
+      if (subfolder != nullptr && (levels.size() > kMostLevels || path.size() > kLongestPath)) {
+        move_to_top(*subfolder, path);
+        continue;
+      }
+      export_node(**node, path, sink_);
+      if (subfolder != nullptr) {
+        levels.push_back(level_of(*subfolder, (path += '/').size()));
+      }
+    }
+  }
+
+  void move_to_top(StoredDirectory& folder, const std::string& path) {
+    std::string name;
+    do {
+      name = kDeepFolderPrefix + std::to_string(++moved_);
+    } while (top_.entry(name));
+    in_worker([&] {
+      sink_.begin(path, S_IFLNK | 0777);
+      sink_.contents(0, as_view(name));
+      sink_.end(name.size());
+    });
+    too_deep_.emplace_back(name, &folder);
+  }
+
+  StoredDirectory& top_;
+  guest::FileSink& sink_;
+  std::deque<std::pair<std::string, StoredDirectory*>> too_deep_;
+  size_t moved_ = 0;
+};
 
 }  // namespace
 
-void export_folder(StoredDirectory& folder, guest::FileSink& sink) { export_below(folder, "", sink); }
+void export_folder(StoredDirectory& folder, guest::FileSink& sink) { TreeExport(folder, sink).run(); }
 
 }  // namespace simclock::kernel

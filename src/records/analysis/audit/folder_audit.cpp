@@ -6,10 +6,14 @@
 #include <tbb/parallel_for.h>
 #include <unistd.h>
 
+#include <array>
+#include <climits>
 #include <map>
+#include <optional>
 
 #include "base/content_id.h"
 #include "records/analysis/summary.h"
+#include "records/store/folder_tree.h"
 #include "records/store/guest_files.h"
 #include "records/store/guest_output.h"
 
@@ -40,20 +44,21 @@ class FileChecker final : public guest::FileSink {
  public:
   explicit FileChecker(Findings& findings) : findings_(findings) {}
 
-  void use_root(fs::path root) { root_ = std::move(root); }
+  void use_root(const fs::path& root) {
+    if (!cursor_ || cursor_->root().native() != root.native()) {
+      cursor_.emplace(root);
+    }
+  }
 
   void begin(std::string_view relative_path, uint32_t mode) override {
-    path_ = root_ / relative_path;
+    path_ = relative_path;
     mode_ = mode;
     link_target_.clear();
-    const bool is_unpacked = S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode);
-    good_ = !is_unpacked || (lstat(path_.c_str(), &status_) == 0 && (status_.st_mode & S_IFMT) == (mode & S_IFMT));
   }
 
   bool end_by_reference(const ContentId& id, bool /*is_sent*/) override {
-    if (!good_ || (S_ISREG(mode_) && !is_file_of(id)) ||
-        (S_ISLNK(mode_) && fs::read_symlink(path_).native() != link_target_)) {
-      findings_.fail(Check::kGuestFolders, path_.string() + " is missing or changed");
+    if (cursor_ && (S_ISREG(mode_) || S_ISDIR(mode_) || S_ISLNK(mode_)) && !is_as_recorded(*cursor_, id)) {
+      findings_.fail(Check::kGuestFolders, fmt::format("{}/{} is missing or changed", cursor_->root().string(), path_));
     }
     return true;
   }
@@ -69,14 +74,32 @@ class FileChecker final : public guest::FileSink {
   void end(uint64_t size) override { end_by_reference(summer_.finish(size), false); }
 
  private:
-  bool is_file_of(const ContentId& id) {
+  bool is_as_recorded(FolderCursor& cursor, const ContentId& id) try {
+    const EntryAt entry = cursor.locate(path_);
+    if (fstatat(entry.folder, entry.name.c_str(), &status_, AT_SYMLINK_NOFOLLOW) != 0 ||
+        (status_.st_mode & S_IFMT) != (mode_ & S_IFMT)) {
+      return false;
+    }
+    if (S_ISLNK(mode_)) {
+      std::array<char, PATH_MAX> target;
+      const ssize_t size = readlinkat(entry.folder, entry.name.c_str(), target.data(), target.size());
+      return size >= 0 && std::string_view(target.data(), size) == link_target_;
+    }
+    return S_ISDIR(mode_) || is_file_of(entry, id);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::not_a_directory) {
+      throw;
+    }
+    return false;
+  }
+
+  bool is_file_of(const EntryAt& entry, const ContentId& id) {
     if (static_cast<uint64_t>(status_.st_size) != id.size) {
       return false;
     }
     const std::pair inode{status_.st_dev, status_.st_ino};
     const auto known = linked_.find(inode);
-    const ContentId found =
-        known != linked_.end() ? known->second : content_id_of(FileDescriptor::open(path_, O_RDONLY), id.size);
+    const ContentId found = known != linked_.end() ? known->second : content_id_of(entry.open(O_RDONLY), id.size);
     if (status_.st_nlink > 1) {
       linked_.emplace(inode, found);
     }
@@ -84,14 +107,13 @@ class FileChecker final : public guest::FileSink {
   }
 
   Findings& findings_;
-  fs::path root_;
-  fs::path path_;
+  std::optional<FolderCursor> cursor_;
+  std::string path_;
   uint32_t mode_ = 0;
   struct stat status_ {};
   ContentSummer summer_;
   std::map<std::pair<dev_t, ino_t>, ContentId> linked_;
   std::string link_target_;
-  bool good_ = true;
 };
 
 void compare_totals(const Totals& claimed, const Totals& recorded, Findings& findings) {

@@ -1,0 +1,134 @@
+#include "records/store/folder_tree.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+
+#include "base/error.h"
+#include "base/parallel.h"
+
+namespace simclock::records {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<std::string> names_in(const EntryAt& folder) {
+  const FileDescriptor opened = folder.open(O_RDONLY | O_DIRECTORY);
+  std::vector<std::string> names;
+  alignas(dirent64) std::array<char, 1 << 15> buffer;
+  while (const ssize_t size =
+             check_call(getdents64(opened.get(), buffer.data(), buffer.size()), "cannot list " + folder.name)) {
+    for (ssize_t at = 0; at < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(&buffer[at]);
+      if (const std::string_view name = entry->d_name; name != "." && name != "..") {
+        names.emplace_back(name);
+      }
+      at += entry->d_reclen;
+    }
+  }
+  return names;
+}
+
+}  // namespace
+
+FileDescriptor EntryAt::open(int flags, unsigned mode) const {
+  FileDescriptor file(openat(folder, name.c_str(), flags | O_NOFOLLOW | O_CLOEXEC, mode));
+  if (!file) {
+    throw_errno("cannot open " + name);
+  }
+  return file;
+}
+
+void FolderCursor::step(const std::string& name) { folder_ = EntryAt{folder_.get(), name}.open(O_PATH | O_DIRECTORY); }
+
+EntryAt FolderCursor::locate(std::string_view path) {
+  if (!folder_) {
+    folder_ = FileDescriptor::open(root_, O_PATH | O_DIRECTORY | O_NOFOLLOW);
+  }
+  while (!path.starts_with(path_)) {
+    step("..");
+    path_.resize(path_.rfind('/', path_.size() - 2) + 1);
+  }
+  for (size_t slash = 0; (slash = path.find('/', path_.size())) != std::string_view::npos;) {
+    const std::string name(path.substr(path_.size(), slash - path_.size()));
+    step(name);
+    path_.append(name) += '/';
+  }
+  return {folder_.get(), std::string(path.substr(path_.size()))};
+}
+
+void walk_tree(const fs::path& root, const VisitEntry& before, const VisitEntry& after) {
+  struct Level {
+    size_t path_size = 0;
+    struct stat status {};
+    std::vector<std::string> names_left;
+  };
+  FolderCursor cursor(root);
+  std::string path;
+  for (std::vector<Level> levels{{.names_left = names_in(cursor.locate("."))}}; !levels.empty();) {
+    Level& level = levels.back();
+    path.resize(level.path_size);
+    if (level.names_left.empty()) {
+      if (after && !path.empty()) {
+        after(path, cursor.locate(path), level.status);
+      }
+      levels.pop_back();
+      continue;
+    }
+    path += (path.empty() ? "" : "/") + level.names_left.back();
+    level.names_left.pop_back();
+    const EntryAt entry = cursor.locate(path);
+    struct stat status {};
+    check_call(fstatat(entry.folder, entry.name.c_str(), &status, AT_SYMLINK_NOFOLLOW), "cannot look at " + entry.name);
+    if (before) {
+      before(path, entry, status);
+    }
+    levels.push_back({path.size(), status, S_ISDIR(status.st_mode) ? names_in(entry) : std::vector<std::string>{}});
+  }
+}
+
+void remove_tree(const fs::path& path) {
+  if (fs::is_directory(fs::symlink_status(path))) {
+    walk_tree(path, {}, [](const std::string&, const EntryAt& entry, const struct stat& status) {
+      check_call(unlinkat(entry.folder, entry.name.c_str(), S_ISDIR(status.st_mode) ? AT_REMOVEDIR : 0),
+                 "cannot remove " + entry.name);
+    });
+  }
+  fs::remove(path);
+}
+
+void sync_all(const std::vector<fs::path>& paths) {
+  // Syncs that wait together share one flush of the disk.
+  constexpr size_t kSyncsAtOnce = 32;
+  if (paths.size() > kSyncsAtOnce) {
+    // Then one commit of the file system's journal serves them all.
+    for (const fs::path& path : paths) {
+      sync_file_range(FileDescriptor::open(path, O_RDONLY).get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    }
+  }
+  in_parallel(paths.size(), kSyncsAtOnce, [&](size_t item, size_t) { sync_path(paths[item]); });
+}
+
+void sync_trees(const std::vector<fs::path>& roots) {
+  std::vector<fs::path> paths = roots;
+  for (const fs::path& root : roots) {
+    bool has_entries = false;
+    const auto on_entering = [&](const std::string&, const EntryAt&, const struct stat&) { has_entries = false; };
+    walk_tree(root, on_entering, [&](const std::string& path, const EntryAt& entry, const struct stat& status) {
+      // Its name is all that there is of a link, or of an empty file or folder.
+      const bool has_contents = S_ISDIR(status.st_mode) ? has_entries : S_ISREG(status.st_mode) && status.st_size > 0;
+      has_entries = true;
+      if (has_contents && root.native().size() + 1 + path.size() < PATH_MAX) {
+        paths.push_back(root / path);
+      } else if (has_contents) {
+        check_call(fsync(entry.open(O_RDONLY).get()), "cannot sync " + entry.name);
+      }
+    });
+  }
+  sync_all(paths);
+}
+
+}  // namespace simclock::records

@@ -1,0 +1,56 @@
+#pragma once
+
+// Work on trees of folders whose paths may be too long for a system call. Nothing here follows a symbolic link below
+// the root, or holds a descriptor for each level. Failures throw std::system_error.
+
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/file_descriptor.h"
+
+namespace simclock::records {
+
+// A name in an open folder, as the *at calls take it.
+struct EntryAt {
+  int folder = -1;
+  std::string name;
+
+  [[nodiscard]] FileDescriptor open(int flags, unsigned mode = 0) const;
+};
+
+// Stands in one folder of a tree, so that going to a near one is cheap.
+class FolderCursor {
+ public:
+  explicit FolderCursor(std::filesystem::path root) : root_(std::move(root)) {}
+
+  // The path is relative to the root. What it returns lasts until the next call.
+  EntryAt locate(std::string_view path);
+  [[nodiscard]] const std::filesystem::path& root() const { return root_; }
+
+ private:
+  void step(const std::string& name);
+
+  std::filesystem::path root_;
+  std::string path_;  // Empty, or it ends with a slash.
+  FileDescriptor folder_;
+};
+
+using VisitEntry = std::function<void(const std::string& path, const EntryAt& entry, const struct stat& status)>;
+
+// Visits everything below `root`: with `before` ahead of what a folder holds, and with `after` behind it.
+void walk_tree(const std::filesystem::path& root, const VisitEntry& before, const VisitEntry& after = {});
+
+// Removes a file, a link or a whole folder, if it is there.
+void remove_tree(const std::filesystem::path& path);
+
+// Flushes these files and folders to disk.
+void sync_all(const std::vector<std::filesystem::path>& paths);
+// The same for these folders with all that is in them.
+void sync_trees(const std::vector<std::filesystem::path>& roots);
+
+}  // namespace simclock::records
