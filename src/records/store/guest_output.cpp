@@ -1,6 +1,7 @@
 #include "records/store/guest_output.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
