@@ -13,6 +13,27 @@ namespace simclock::engine {
 
 enum class Placement : uint8_t { kSpread, kAuto };
 
+struct GuestSize {
+  uint64_t memory_bytes = 0;
+  uint64_t file_bytes = 0;  // On its host's disk, while it runs.
+
+  GuestSize& operator+=(const GuestSize& other) {
+    memory_bytes += other.memory_bytes;
+    file_bytes += other.file_bytes;
+    return *this;
+  }
+  SIMCLOCK_FIELDS(memory_bytes, file_bytes)
+};
+
+// Of the checkpoint that is to be restored.
+struct StoredPack {
+  uint64_t bytes = 0;
+  std::set<uint32_t> holders;
+};
+
+// The share of a host's room beyond which guests do not fit. They are stopped a little above it.
+inline constexpr double kFullHost = 0.9;
+
 struct HostOffer {
   uint32_t cores = 1;  // 0: the host may not be given guests.
   uint64_t memory_bytes = 0;
@@ -23,22 +44,30 @@ struct HostOffer {
   double speed = 1;               // Relative to the others, where that has been measured.
   Duration core_time{};           // For a short job, the same on every host. It is good only for ranking equal hosts.
   Duration round_trip_to_next{};  // In the list, where that has been measured. The first host follows the last.
+  uint32_t disk = 0;              // Hosts with the same number share it.
+  uint64_t disk_bytes = 0;        // Free for guests' files and fetched packs; 0 if that is not known.
+  uint64_t disk_size_bytes = 0;
 };
 
 struct PlanRequest {
   std::vector<HostOffer> hosts;
   Placement placement = Placement::kSpread;
-  Duration host_round_trip = 40us;  // Measured, typical of two hosts.
-  std::vector<double> guest_load;   // Measured core-seconds for each simulated second; empty before the first start.
-  uint64_t guests_bytes = 0;        // The room that all guests need together; 0 to assume that they are small.
+  Duration host_round_trip = 40us;     // Measured, typical of two hosts.
+  std::vector<double> guest_load;      // Measured core-seconds for each simulated second; empty before the first start.
+  uint64_t guests_bytes = 0;           // The room that all guests need together; 0 to assume that they are small.
+  std::vector<GuestSize> guest_sizes;  // Empty until they are known.
+  std::vector<StoredPack> packs;
+  std::vector<std::vector<uint32_t>> guest_packs;  // Positions in `packs`.
+  double most_fill = kFullHost;  // No host gets more than this share of its room, unless no plan can keep to that.
 };
 
 struct WorkerSummary {
   uint32_t host = 0;  // A position in PlanRequest::hosts.
   std::vector<GuestId> guests;
   uint32_t ports = 0;
-  uint32_t host_cores = 1;  // That its host was reckoned to have.
-  SIMCLOCK_FIELDS(host, guests, ports, host_cores)
+  uint32_t host_cores = 1;       // That its host was reckoned to have.
+  std::vector<GuestSize> sizes;  // That its guests were reckoned to have, if they were known.
+  SIMCLOCK_FIELDS(host, guests, ports, host_cores, sizes)
 };
 
 // Who runs what. Any plan gives the same result, and a checkpoint can be restored under any plan.
@@ -52,8 +81,9 @@ struct Plan {
   std::map<uint32_t, std::set<uint32_t>> neighbours;
   // The hosts are agents of one user on one machine, and all their workers keep step in one shared memory.
   bool shares_memory = false;
+  double fill = 0;  // Of the fullest memory or disk: the share of its room that the guests are reckoned to need.
   SIMCLOCK_FIELDS(workers, lookahead_between_workers, lookahead_between_hosts, predicted_slowdown, details, neighbours,
-                  shares_memory)
+                  shares_memory, fill)
 };
 
 // Works out routes once; plans are then cheap enough to make again after a fault. `scenario` must outlive it.
@@ -62,7 +92,8 @@ class Planner {
   explicit Planner(const scenario::Scenario& scenario);
   ~Planner();
 
-  // A guest whose `host` has no cores is placed like any other. Throws InputError if the guests cannot fit.
+  // A guest whose `host` has no cores is placed like any other, and so is one that does not fit there. Sizes are only
+  // estimates, so if no plan fits, this is about the least overfull. Throws InputError if no host has a core.
   [[nodiscard]] Plan plan(const PlanRequest& request) const;
   // Just the guests and the slowdown of that plan, which is much quicker. It reads the window afresh.
   [[nodiscard]] Plan sketch(const PlanRequest& request) const;

@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "engine/plan/dealing.h"
 #include "engine/plan/worker_split.h"
 
 namespace simclock::engine {
@@ -14,6 +15,9 @@ namespace {
 constexpr double kInfinite = std::numeric_limits<double>::infinity();
 // Hosts to a group of guests, or groups to a host, up to which the counts that divide evenly are tried.
 constexpr size_t kMostWaysToDivide = 5;
+// Where no plan fits, one this much fuller than the least full is as good.
+constexpr double kAboutAsFull = 1.1;
+constexpr double kUnevenLoad = 1.25;
 
 // By rank, a position among the chosen hosts.
 using Seating = std::vector<uint32_t>;
@@ -38,6 +42,20 @@ class GuestPlacer {
   }
 
   [[nodiscard]] std::vector<GuestPlacement> place() const {
+    std::vector<GuestPlacement> placements = place_by_load();
+    if (placements.front().surcharge > 1) {
+      place_by_bytes(placements);
+    }
+    const double least = std::ranges::min_element(placements, {}, &GuestPlacement::fill)->fill;
+    const double nearly_least = least <= kFullHost ? std::min(least * kAboutAsFull, kFullHost) : least;
+    const double limit = least <= request_.most_fill ? request_.most_fill : nearly_least;
+    std::erase_if(placements, [&](const GuestPlacement& placement) { return placement.fill > limit; });
+    std::ranges::stable_sort(placements, {}, &GuestPlacement::rating);
+    return placements;
+  }
+
+ private:
+  [[nodiscard]] std::vector<GuestPlacement> place_by_load() const {
     const size_t most = std::min(pool_.size(), std::max(order_.guests.size(), pool_.pinned_count()));
     if (request_.placement == Placement::kSpread) {
       std::vector<GuestPlacement> spread = place_on_each(counts_to_spread_on(most), most);
@@ -48,7 +66,68 @@ class GuestPlacer {
     return place_on_each(counts_worth_trying(most), most);
   }
 
- private:
+  // On all the hosts, in ever smaller groups until there is plenty of room.
+  void place_by_bytes(std::vector<GuestPlacement>& placements) const {
+    const HostSelection selection = pool_.best(pool_.size());
+    const Seating pins = seat_pinned_guests(selection.hosts);
+    std::set<Seating> tried;
+    for (const auto& grouping : free_groupings_.empty() ? std::vector<std::vector<Row>>(1) : free_groupings_) {
+      std::vector<std::vector<network::Rank>> ranks;
+      const std::vector<Group> groups = groups_of(grouping, pins, ranks);
+      bool has_plenty = false;
+      for (const DealingLimits limits : {DealingLimits{kComfortableFill, kUnevenLoad},
+                                         {kComfortableFill, kInfinite},
+                                         {kFullHost, kUnevenLoad},
+                                         {kFullHost, kInfinite},
+                                         {}}) {
+        Seating seating = pins;
+        for (size_t group = 0; const uint32_t host : deal(groups, selection.hosts, request_, limits)) {
+          std::ranges::for_each(ranks[group++], [&](network::Rank rank) { seating[rank] = host; });
+        }
+        if (tried.insert(seating).second) {
+          has_plenty |= placements.emplace_back(weighed(finish(selection, seating, scenario_.window))).surcharge == 1;
+        }
+      }
+      if (has_plenty) {
+        return;
+      }
+    }
+  }
+
+  // The rows, and each pinned guest by itself.
+  [[nodiscard]] std::vector<Group> groups_of(const std::vector<Row>& rows, const Seating& pins,
+                                             std::vector<std::vector<network::Rank>>& ranks) const {
+    for (const Row row : rows) {
+      std::ranges::transform(row, std::back_inserter(ranks.emplace_back()), &Seat::rank);
+    }
+    for (network::Rank rank = 0; rank < pins.size(); ++rank) {
+      if (pins[rank] != kFree) {
+        ranks.push_back({rank});
+      }
+    }
+    const Room room(request_);
+    std::vector<Group> groups;
+    for (const std::vector<network::Rank>& members : ranks) {
+      std::vector<GuestId> guests;
+      double load = 0;
+      for (const network::Rank rank : members) {
+        load += workload_.of_guest(guests.emplace_back(order_.guests[rank]));
+      }
+      const uint32_t pin = pins[members.front()];
+      groups.push_back({room.party_of(guests), load, pin == kFree ? std::nullopt : std::optional(pin)});
+    }
+    return groups;
+  }
+
+  [[nodiscard]] GuestPlacement weighed(GuestPlacement placement) const {
+    if (!request_.guest_sizes.empty() || !request_.packs.empty()) {
+      const Room room(request_, placement.workers);
+      placement.fill = room.fill();
+      placement.surcharge = room.surcharge();
+    }
+    return placement;
+  }
+
   [[nodiscard]] uint64_t guests_bytes() const {
     return std::max(request_.guests_bytes, order_.guests.size() * cost::kAssumedGuestBytes);
   }
@@ -80,13 +159,13 @@ class GuestPlacer {
     for (const size_t count : counts) {
       if (const HostSelection selection = pool_.best(count); have_memory(selection.hosts, guests_bytes())) {
         if (auto placement = place_on(selection, best)) {
-          best = std::min(best, placement->slowdown);
-          placements.push_back(std::move(*placement));
+          const GuestPlacement& its = placements.emplace_back(weighed(std::move(*placement)));
+          best = its.fill <= request_.most_fill ? std::min(best, its.slowdown * its.surcharge) : best;
         }
       }
     }
     if (placements.empty()) {
-      placements.push_back(place_on(pool_.best(most), kInfinite).value_or(GuestPlacement{}));
+      placements.push_back(weighed(place_on(pool_.best(most), kInfinite).value_or(GuestPlacement{})));
     }
     std::ranges::stable_sort(placements, {}, &GuestPlacement::rating);
     return placements;

@@ -27,12 +27,18 @@ struct GuestPlacement {
   Duration host_gap = kForever;
   Duration host_round_trip{};
   double slowdown = 0;  // If the ports divide as well as the guests do.
+  double fill = 0;
+  double surcharge = 1;  // As for Room.
 
-  [[nodiscard]] double rating() const { return cost::rating(slowdown, shares.size()); }
+  [[nodiscard]] double rating_at(double its_slowdown) const {
+    return surcharge * cost::rating(its_slowdown, shares.size());
+  }
+  [[nodiscard]] double rating() const { return rating_at(slowdown); }
 };
 
 // Keeps guests that are close in latency on one host, then on one worker, balanced by load. There is a placement for
-// each number of hosts that the request allows and that is worth trying, the best rated first.
+// each number of hosts that the request allows and that is worth trying, the best rated first. Those that
+// overfill a host are left out, unless all do.
 std::vector<GuestPlacement> place_guests(const scenario::Scenario& scenario, const network::GuestOrder& order,
                                          const Workload& workload, const PlanRequest& request);
 

@@ -39,7 +39,7 @@ Cuts cut_network(const PlanBasis& basis) {
 }
 
 Plan summary_of(const GuestPlacement& guests, const Cuts& cuts) {
-  Plan plan{.workers = guests.workers, .predicted_slowdown = cuts.slowdown};
+  Plan plan{.workers = guests.workers, .predicted_slowdown = cuts.slowdown, .fill = guests.fill};
   for (const PortPlace& port : cuts.ports) {
     if (port.worker != kNoWorker) {
       ++plan.workers[port.worker].ports;
@@ -91,7 +91,7 @@ Planner::~Planner() = default;
 Plan Planner::sketch(const PlanRequest& request) const {
   const Workload workload(state_->traffic, state_->order.guests.size(), request.guest_load);
   GuestPlacement guests = std::move(place_guests(state_->scenario, state_->order, workload, request).front());
-  return {.workers = std::move(guests.workers), .predicted_slowdown = guests.slowdown};
+  return {.workers = std::move(guests.workers), .predicted_slowdown = guests.slowdown, .fill = guests.fill};
 }
 
 // The ports may not divide among the hosts as well as the guests did. Fewer hosts are then worth another look.
@@ -103,17 +103,21 @@ Plan Planner::plan(const PlanRequest& request) const {
   Cuts cuts = cut_network({scenario, turns, workload, *best});
   size_t fewest_tried = best->shares.size();
   for (const GuestPlacement& other : placements) {
-    const double to_beat = cost::rating(cuts.slowdown, best->shares.size());
+    const double to_beat = best->rating_at(cuts.slowdown);
     if (other.shares.size() * 2 <= fewest_tried && other.rating() < to_beat * kWorthTrying) {
       fewest_tried = other.shares.size();
-      if (Cuts its = cut_network({scenario, turns, workload, other});
-          cost::rating(its.slowdown, fewest_tried) < to_beat) {
+      if (Cuts its = cut_network({scenario, turns, workload, other}); other.rating_at(its.slowdown) < to_beat) {
         cuts = std::move(its);
         best = &other;
       }
     }
   }
   Plan plan = summary_of(*best, cuts);
+  for (WorkerSummary& worker : plan.workers) {
+    for (const GuestId guest : request.guest_sizes.empty() ? std::vector<GuestId>{} : worker.guests) {
+      worker.sizes.push_back(request.guest_sizes.at(guest));
+    }
+  }
   plan.details = encode(PlanLayout{order, link_states, routes, std::move(cuts.ports), std::move(cuts.lookahead)});
   return plan;
 }

@@ -1,0 +1,29 @@
+#include "base/disk_reserve.h"
+
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+namespace simclock {
+
+namespace fs = std::filesystem;
+
+DiskSpace disk_space(const fs::path& place) {
+  struct statvfs disk {};
+  if (statvfs(place.c_str(), &disk) != 0 || disk.f_blocks == 0) {
+    return {};
+  }
+  return {disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize};
+}
+
+uint64_t bytes_taken_by(const fs::path& folder) {
+  uint64_t bytes = 0;
+  std::error_code error;
+  for (fs::directory_iterator file(folder, error); !error && file != fs::directory_iterator(); file.increment(error)) {
+    if (struct stat status{}; lstat(file->path().c_str(), &status) == 0) {
+      bytes += S_ISDIR(status.st_mode) ? bytes_taken_by(file->path()) : status.st_blocks * S_BLKSIZE;
+    }
+  }
+  return bytes;
+}
+
+}  // namespace simclock

@@ -1,0 +1,85 @@
+#include "engine/plan/room.h"
+
+#include <algorithm>
+
+#include "base/disk_reserve.h"
+
+namespace simclock::engine {
+namespace {
+
+double share_of(uint64_t bytes, uint64_t room) { return room == 0 ? 0 : static_cast<double>(bytes) / room; }
+
+}  // namespace
+
+Room::Room(const PlanRequest& request) : request_(request), fetched_(request.hosts.size()) {
+  for (const StoredPack& pack : request.packs) {
+    for (const uint32_t host : pack.holders) {
+      disks_[request.hosts.at(host).disk].packs_there += pack.bytes;
+    }
+  }
+}
+
+Room::Room(const PlanRequest& request, const std::vector<WorkerSummary>& workers) : Room(request) {
+  for (const WorkerSummary& worker : workers) {
+    seat(worker.host, party_of(worker.guests));
+  }
+}
+
+Room::Party Room::party_of(std::span<const GuestId> guests) const {
+  Party party;
+  std::set<uint32_t> packs;
+  for (const GuestId guest : guests) {
+    party.size += guest < request_.guest_sizes.size() ? request_.guest_sizes[guest] : GuestSize{};
+    if (guest < request_.guest_packs.size()) {
+      packs.insert(request_.guest_packs[guest].begin(), request_.guest_packs[guest].end());
+    }
+  }
+  party.packs.assign(packs.begin(), packs.end());
+  return party;
+}
+
+uint64_t Room::bytes_to_fetch(uint32_t host, const Party& party) const {
+  uint64_t bytes = 0;
+  for (const uint32_t pack : party.packs) {
+    const StoredPack& stored = request_.packs[pack];
+    bytes += stored.holders.contains(host) || fetched_[host].contains(pack) ? 0 : stored.bytes;
+  }
+  return bytes;
+}
+
+double Room::fill_with(uint32_t host, const Party& party) const {
+  const HostOffer& offer = request_.hosts[host];
+  const auto held = memory_.find(offer.machine);
+  const auto used = disks_.find(offer.disk);
+  const DiskUse use = used == disks_.end() ? DiskUse{} : used->second;
+  const uint64_t files = use.guests.file_bytes + party.size.file_bytes;
+  const uint64_t on_disk =
+      files + use.fetched + bytes_to_fetch(host, party) + kept_from_recoveries(offer.disk_size_bytes, files);
+  return std::max(share_of((held == memory_.end() ? 0 : held->second) + party.size.memory_bytes, offer.memory_bytes),
+                  share_of(on_disk, offer.disk_bytes));
+}
+
+void Room::seat(uint32_t host, const Party& party) {
+  const HostOffer& offer = request_.hosts[host];
+  fill_ = std::max(fill_, fill_with(host, party));
+  memory_[offer.machine] += party.size.memory_bytes;
+  disks_[offer.disk].guests += party.size;
+  disks_[offer.disk].fetched += bytes_to_fetch(host, party);
+  fetched_[host].insert(party.packs.begin(), party.packs.end());
+}
+
+// It stays small, since parting guests that belong together can slow a run a thousand times.
+double Room::surcharge() const {
+  double fill = fill_;
+  for (const HostOffer& offer : request_.hosts) {
+    if (const auto use = disks_.find(offer.disk); use != disks_.end() && offer.disk_bytes > 0) {
+      // The live files, and a checkpoint of them and of the memory.
+      const GuestSize& guests = use->second.guests;
+      fill = std::max(
+          fill, share_of(2 * guests.file_bytes + guests.memory_bytes, offer.disk_bytes + use->second.packs_there));
+    }
+  }
+  return (1 - kComfortableFill) / (1 - std::clamp(fill, kComfortableFill, kFullHost));
+}
+
+}  // namespace simclock::engine

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "engine/planner.h"
+
+namespace simclock::engine {
+
+// The hosts' memory and disks, as guests are seated on them. A host needs its guests' memory, their live files, and
+// every pack of theirs that it does not have. A *fill* is what is needed, as a share of the room that there is.
+class Room {
+ public:
+  // `request` must outlive it.
+  explicit Room(const PlanRequest& request);
+  Room(const PlanRequest& request, const std::vector<WorkerSummary>& workers);
+
+  // Guests that are seated together.
+  struct Party {
+    GuestSize size;
+    std::vector<uint32_t> packs;
+  };
+  [[nodiscard]] Party party_of(std::span<const GuestId> guests) const;
+
+  [[nodiscard]] uint64_t bytes_to_fetch(uint32_t host, const Party& party) const;
+  // Of the host's memory or disk, whichever would be fuller.
+  [[nodiscard]] double fill_with(uint32_t host, const Party& party) const;
+  void seat(uint32_t host, const Party& party);
+
+  // Of the fullest host that has guests.
+  [[nodiscard]] double fill() const { return fill_; }
+  // On the slowdown, for leaving little room to grow or to write checkpoints. 1 if there is plenty.
+  [[nodiscard]] double surcharge() const;
+
+ private:
+  struct DiskUse {
+    GuestSize guests;
+    uint64_t fetched = 0;
+    uint64_t packs_there = 0;
+  };
+
+  const PlanRequest& request_;
+  std::map<uint32_t, uint64_t> memory_;  // By machine.
+  std::map<uint32_t, DiskUse> disks_;
+  std::vector<std::set<uint32_t>> fetched_;  // By host.
+  double fill_ = 0;
+};
+
+// Guests are taken to be comfortable on a host where they could double.
+inline constexpr double kComfortableFill = 0.5;
+
+}  // namespace simclock::engine
