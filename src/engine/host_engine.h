@@ -87,7 +87,7 @@ struct Holding {
 struct CheckpointWritten {
   uint32_t worker = 0;
   Instant at;
-  std::vector<std::string> pieces;  // Those that are new.
+  std::vector<WrittenPack> pieces;  // Those that are new.
   PacksByGuest packs;
   WallTime began;
   bool fits = true;  // If the disk lacked room, there are no pieces, and the worker goes on all the same.

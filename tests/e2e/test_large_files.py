@@ -173,5 +173,5 @@ def test_a_file_that_does_not_fit_is_refused_and_leaves_nothing(simclock, data):
     wrapper = ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c", script, "sh"]
     words = ["run", simclock.scenario_file(holders("true")), "--out", "disk/out"]
     said = simclock.spawn(words, wrapper, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).communicate()[0]
-    assert "cannot keep a file of the scenario" in said and "No space left" in said
+    assert f"cannot keep its copy of {simclock.folder}/data" in said and "No space left" in said
     assert said.splitlines()[-1] == "2"

@@ -149,8 +149,8 @@ std::optional<RestorePoint> TestCluster::checkpoint(Instant earliest, const std:
   const std::vector<CheckpointWritten> written = await<CheckpointWritten>();
   RestorePoint point{at, folder, static_cast<uint32_t>(worker_count_), restored_.packs};
   for (const CheckpointWritten& share : written) {
-    for (const std::string& piece : share.pieces) {
-      point.packs.push_back(folder / piece);
+    for (const WrittenPack& piece : share.pieces) {
+      point.packs.push_back(folder / piece.name);
     }
   }
   return written.empty() ? std::nullopt : std::optional(point);

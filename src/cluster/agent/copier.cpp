@@ -4,6 +4,7 @@
 
 #include "base/disk_reserve.h"
 #include "base/parallel.h"
+#include "cluster/agent/rereading.h"
 
 namespace simclock::cluster {
 namespace {
@@ -58,10 +59,7 @@ void Copier::obtain(Obtain request) {
 
 Obtained Copier::obtain_all(const Obtain& request, const std::stop_token& stop) {
   if (request.purpose == Obtain::Purpose::kReread) {
-    for (const Wanted& wanted : request.files) {
-      store_.reread(wanted.file, stop);
-    }
-    return Obtained{request.id};
+    return reread(request, store_, *assignment_.session->setup, stop);
   }
   try {
     in_parallel(request.files.size(), remotes_.size(), [&](size_t item, size_t thread) {
@@ -113,11 +111,15 @@ void Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFil
   throw Missing(file.name);
 }
 
-void Copier::seal_checkpoint(Checkpointed answer, std::vector<std::string> names) {
-  post([this, answer = std::move(answer), names = std::move(names)](const std::stop_token&) mutable {
-    answer.pieces.resize(names.size());
-    in_parallel(names.size(), remotes_.size(),
-                [&](size_t item, size_t) { answer.pieces[item] = store_.admit(names[item]); });
+void Copier::seal_checkpoint(Checkpointed answer) {
+  post([this, answer = std::move(answer)](const std::stop_token&) {
+    std::vector<std::string> names(answer.pieces.size());
+    in_parallel(names.size(), remotes_.size(), [&](size_t item, size_t) {
+      names[item] = answer.pieces[item].name;
+      if (!store_.holds(answer.pieces[item])) {
+        throw std::runtime_error(names[item] + " was damaged as it was written");
+      }
+    });
     try {
       store_.finish_checkpoint({assignment_.epoch, answer.at});
       store_.sync(names);

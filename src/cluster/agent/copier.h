@@ -14,8 +14,8 @@ class Copier {
   Copier(Assignment assignment, FileStore& store, size_t threads);
 
   void obtain(Obtain request);
-  // Takes the checksums of pieces that this host's workers wrote, syncs them, and adds them to the answer.
-  void seal_checkpoint(Checkpointed answer, std::vector<std::string> names);
+  // Checks and syncs the pieces that this host's workers wrote, and then gives the answer.
+  void seal_checkpoint(Checkpointed answer);
 
  private:
   void post(std::function<decltype(Notice::body)(const std::stop_token&)> job);

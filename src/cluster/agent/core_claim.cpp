@@ -31,7 +31,8 @@ bool set_lock(const FileDescriptor& file, int cpu, short type) {
 }
 
 bool is_first_thread_of_core(int cpu) {
-  const std::string siblings = read_if_there(fmt::format("/sys/devices/system/cpu/cpu{}/topology/core_cpus_list", cpu));
+  const std::string siblings =
+      read_if_offered(fmt::format("/sys/devices/system/cpu/cpu{}/topology/core_cpus_list", cpu));
   return siblings.empty() || std::strtol(siblings.c_str(), nullptr, 10) == cpu;
 }
 

@@ -1,7 +1,6 @@
 #include "cluster/agent/log_writer.h"
 
-#include <fcntl.h>
-
+#include "base/disk_wait.h"
 #include "cluster/store/log_format.h"
 
 namespace simclock::cluster {
@@ -57,11 +56,10 @@ std::vector<LogWriter::Frame> LogWriter::await_batch(const std::stop_token& stop
 
 void LogWriter::write_until(const std::stop_token& stop) {
   const std::filesystem::path path = store_.folder() / name_;
-  std::filesystem::create_directory(path.parent_path());
-  const auto log = FileDescriptor::open(path, O_WRONLY | O_CREAT | O_EXCL);
+  const FileDescriptor log = store_.begin_log(name_);
   store_.sync({name_});
   std::optional<FileStamp> as_left = stamp_of(path);
-  Checksum checksum;
+  StreamHash checksum;
   for (auto batch = await_batch(stop); !batch.empty(); batch = await_batch(stop)) {
     // Writing to a file that has been removed would succeed.
     if (!as_left || stamp_of(path) != as_left) {
@@ -69,6 +67,7 @@ void LogWriter::write_until(const std::stop_token& stop) {
     }
     bundle_.check();
     for (const auto& [worker, bytes] : batch) {
+      const DiskWait waiting(path);
       const LogFrame frame = LogFrame::of(worker, bytes.size());
       for (const ByteView part : {bytes_of(frame), ByteView(bytes)}) {
         log.write_all(part);

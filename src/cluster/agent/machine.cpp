@@ -22,7 +22,7 @@ namespace fs = std::filesystem;
 constexpr const char* kThisProgram = "/proc/self/exe";
 
 void apply_control_groups(Capacity& capacity) {
-  const std::string groups = read_if_there("/proc/self/cgroup");
+  const std::string groups = read_if_offered("/proc/self/cgroup");
   const size_t unified = groups.find("0::/");
   if (unified == std::string::npos) {
     return;
@@ -37,7 +37,7 @@ void apply_control_groups(Capacity& capacity) {
     }
     uint64_t quota = 0;
     uint64_t period = 0;
-    if (std::istringstream(read_if_there(group / "cpu.max")) >> quota >> period && period > 0) {
+    if (std::istringstream(read_if_offered(group / "cpu.max")) >> quota >> period && period > 0) {
       capacity.cores = std::clamp<uint64_t>(quota / period, 1, capacity.cores);
     }
   }
@@ -67,7 +67,7 @@ std::vector<int> allowed_cpus() {
 Capacity measure_capacity(const fs::path& data_folder) {
   // Machines that were cloned while running share a boot id.
   const std::string identity =
-      read_if_there("/proc/sys/kernel/random/boot_id") + read_if_there("/proc/sys/kernel/hostname");
+      read_if_offered("/proc/sys/kernel/random/boot_id") + read_if_offered("/proc/sys/kernel/hostname");
   rlimit descriptors{};
   getrlimit(RLIMIT_NOFILE, &descriptors);
   std::error_code error;
@@ -119,7 +119,7 @@ fs::path worker_program() { return fs::read_symlink(kThisProgram).parent_path() 
 uint64_t build_id() { return mix64(build_of(kThisProgram)) ^ build_of(worker_program()); }
 
 std::optional<uint64_t> number_in(const fs::path& file, const std::string& label) {
-  const std::string text = read_if_there(file);
+  const std::string text = read_if_offered(file);
   const size_t found = text.find(label);
   uint64_t number = 0;
   if (found == std::string::npos || !(std::istringstream(text.substr(found + label.size())) >> number)) {

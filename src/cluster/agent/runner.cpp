@@ -7,6 +7,7 @@
 
 #include "base/compression.h"
 #include "base/disk_reserve.h"
+#include "base/disk_wait.h"
 #include "base/on_exit.h"
 #include "base/overloaded.h"
 #include "cluster/agent/machine.h"
@@ -78,6 +79,8 @@ Runner::Runner(Assignment assignment, FileStore& store, Copier& copier, PeerLink
 
 engine::HostJob Runner::prepare_job() {
   const Setup& setup = *assignment_.session->setup;
+  // The programs may lie on another disk, which can hang too.
+  const DiskWait waiting(store_.folder());
   check_unchanged(setup, start_.files_read);
   engine::HostJob job{.scenario = setup.scenario,
                       .plan = start_.plan,
@@ -261,18 +264,19 @@ void Runner::on_event(engine::Holding event) {
 }
 
 void Runner::on_event(const engine::CheckpointWritten& event) {
-  for (const std::string& piece : event.pieces) {
-    pieces_.push_back(fs::path(CheckpointId{assignment_.epoch, event.at}.folder()) / fs::path(piece).filename());
+  for (const auto& [name, length, checksum] : event.pieces) {
+    const fs::path folder = CheckpointId{assignment_.epoch, event.at}.folder();
+    pieces_.push_back({folder / fs::path(name).filename(), length, checksum});
   }
   writing_since_ = std::min(writing_since_, event.began);
   checkpoint_fits_ &= event.fits;
   packs_.insert(event.packs.begin(), event.packs.end());
   if (++checkpointed_ % workers_ == 0) {
     const Duration cost = WallClock::now() - std::exchange(writing_since_, WallTime::max());
-    std::vector<std::string> pieces = std::exchange(pieces_, {});
-    Checkpointed answer{.at = event.at, .cost = cost, .packs = std::exchange(packs_, {})};
+    Checkpointed answer{
+        .at = event.at, .pieces = std::exchange(pieces_, {}), .cost = cost, .packs = std::exchange(packs_, {})};
     if (std::exchange(checkpoint_fits_, true)) {
-      copier_.seal_checkpoint(std::move(answer), std::move(pieces));
+      copier_.seal_checkpoint(std::move(answer));
     } else {
       assignment_.tell(Checkpointed{.at = event.at, .cost = cost, .fits = false});
     }

@@ -54,7 +54,7 @@ class Runner {
   const CoreClaim* cores_ = nullptr;
   std::optional<uint64_t> round_;  // While the workers hold.
   std::vector<Instant> holding_;
-  std::vector<std::string> pieces_;
+  std::vector<StoredFile> pieces_;
   engine::PacksByGuest packs_;
   WallTime writing_since_ = WallTime::max();
   bool checkpoint_fits_ = true;

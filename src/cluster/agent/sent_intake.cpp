@@ -5,6 +5,7 @@
 #include <mutex>
 #include <optional>
 
+#include "cluster/agent/stall_watch.h"
 #include "cluster/store/sent_store.h"
 #include "cluster/transport/file_stream.h"
 #include "cluster/transport/reassurer.h"
@@ -20,7 +21,7 @@ constexpr Duration kTimeToAwaitOtherRun = 45s;
 constexpr Duration kTimeToSend = 10min;
 
 // The coordinator sends them all before it listens, so a failure is kept until then.
-void receive_all(Channel& channel, const SentStore& store, const std::vector<ContentId>& ids,
+void receive_all(Channel& channel, const Setup& setup, const SentStore& store, const std::vector<ContentId>& ids,
                  const Patience& patience) {
   std::optional<std::string> failure;
   for (const ContentId& id : ids) {
@@ -33,8 +34,8 @@ void receive_all(Channel& channel, const SentStore& store, const std::vector<Con
         });
       }
     } catch (const std::system_error& error) {
-      failure = fmt::format("it cannot keep a file of the scenario, of {}: {}", scenario::format_bytes(id.size),
-                            error.what());
+      failure = fmt::format("it cannot keep its copy of {} ({}): {}", sources_of_sent_files(setup)[id],
+                            scenario::format_bytes(id.size), error.code().message());
     }
     if (!is_read) {
       receive_file(
@@ -50,12 +51,15 @@ void receive_all(Channel& channel, const SentStore& store, const std::vector<Con
 
 void take_in_sent_files(Channel& channel, const Setup& setup, const std::filesystem::path& run_folder,
                         Duration callers_patience) {
-  if (sent_apart(setup.bundle).empty()) {
+  const std::vector<ContentId> all = sent_apart(setup.bundle);
+  if (all.empty()) {
     return;
   }
-  const SentStore store(run_folder);
-  std::optional<Reassurer> reassurer(std::in_place, channel, callers_patience);
-  const std::vector<ContentId> wanted = store.lacking(sent_apart(setup.bundle));
+  StallWatch watch(run_folder);
+  const auto is_well = [&] { return !watch.look_at_disk_waits(WallClock::now()); };
+  std::optional<Reassurer> reassurer(std::in_place, channel, callers_patience, is_well);
+  const SentStore store(run_folder, [&] { reassurer->note_progress(); });
+  const std::vector<ContentId> wanted = store.lacking(all);
   store.borrow(wanted, run_folder.parent_path());
   if (!store.lacking(wanted).empty()) {
     // The runs of a study start together, and most often want the same files.
@@ -65,11 +69,12 @@ void take_in_sent_files(Channel& channel, const Setup& setup, const std::filesys
     for (std::vector<ContentId> lacking; !(lacking = store.lacking(wanted)).empty();) {
       reassurer.reset();
       say(channel, Joined{.lacking = lacking}, {kTimeToSend});
-      receive_all(channel, store, lacking, {kTimeToSend});
-      reassurer.emplace(channel, callers_patience);
+      receive_all(channel, setup, store, lacking, {kTimeToSend});
+      reassurer.emplace(channel, callers_patience, is_well);
     }
   }
-  store.sync(wanted);
+  // Also those that were here, since an earlier sync may have failed or been cut short.
+  store.sync(all);
 }
 
 }  // namespace simclock::cluster

@@ -32,10 +32,10 @@ struct ThreadState {
 
 ThreadState state_of(pid_t thread) {
   const std::string folder = fmt::format("/proc/{0}/task/{0}/", thread);
-  const std::string stat = read_if_there(folder + "stat");
+  const std::string stat = read_if_offered(folder + "stat");
   const size_t name_end = stat.rfind(") ");
   int64_t cpu_time = 0;
-  std::istringstream(read_if_there(folder + "schedstat")) >> cpu_time;
+  std::istringstream(read_if_offered(folder + "schedstat")) >> cpu_time;
   return {name_end == std::string::npos ? '\0' : stat[name_end + 2], Duration(cpu_time)};
 }
 
@@ -46,7 +46,7 @@ std::vector<pid_t> threads_of_family(pid_t head) {
     fs::directory_iterator task(fmt::format("/proc/{}/task", processes.back()), ended);
     for (processes.pop_back(); !ended && task != end(task); task.increment(ended)) {
       threads.push_back(std::stoi(task->path().filename()));
-      std::istringstream children(read_if_there(task->path() / "children"));
+      std::istringstream children(read_if_offered(task->path() / "children"));
       for (pid_t child = 0; children >> child;) {
         processes.push_back(child);
       }
@@ -60,7 +60,7 @@ uint64_t completed_requests(const fs::path& folder) {
   struct stat status {};
   stat(folder.c_str(), &status);
   std::istringstream counters(
-      read_if_there(fmt::format("/sys/dev/block/{}:{}/stat", major(status.st_dev), minor(status.st_dev))));
+      read_if_offered(fmt::format("/sys/dev/block/{}:{}/stat", major(status.st_dev), minor(status.st_dev))));
   std::array<uint64_t, 5> first{};
   for (uint64_t& counter : first) {
     counters >> counter;
@@ -119,7 +119,7 @@ std::optional<Stall> StallWatch::look(std::vector<Subject> subjects, WallTime no
   return longest;
 }
 
-StallWatch::Finding StallWatch::examine(Subject& subject, Duration gap) {
+StallWatch::Finding StallWatch::examine(Subject& subject, Duration gap) try {
   const auto examine_one = [&](pid_t thread) {
     const ThreadState state = state_of(thread);
     Duration& known = subject.cpu_times.try_emplace(thread, state.cpu_time).first->second;
@@ -146,6 +146,9 @@ StallWatch::Finding StallWatch::examine(Subject& subject, Duration gap) {
     }
   }
   return best;
+} catch (const std::system_error&) {
+  // Without a descriptor nothing is learnt, so the time counts neither way.
+  return Finding::kWaitsForCore;
 }
 
 bool StallWatch::disk_has_worked() {

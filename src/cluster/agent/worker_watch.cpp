@@ -30,13 +30,13 @@ void WorkerWatch::glance(const engine::HostProgress& progress, WallTime now) {
 
 const WorkerUsage& WorkerWatch::measure() {
   usage_ = {.absent = usage_.absent};
-  std::istringstream children(read_if_there(fmt::format("/proc/self/task/{}/children", gettid())));
+  std::istringstream children(read_if_offered(fmt::format("/proc/self/task/{}/children", gettid())));
   std::vector<pid_t> workers;
   for (pid_t worker = 0; children >> worker;) {
     workers.push_back(worker);
     int64_t running = 0;
     int64_t queued = 0;
-    std::istringstream(read_if_there(fmt::format("/proc/{}/schedstat", worker))) >> running >> queued;
+    std::istringstream(read_if_offered(fmt::format("/proc/{}/schedstat", worker))) >> running >> queued;
     usage_.running += Duration(running);
     usage_.queued += Duration(queued);
   }

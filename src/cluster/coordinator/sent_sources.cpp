@@ -10,14 +10,8 @@
 
 namespace simclock::cluster {
 
-SentSources::SentSources(const Setup& setup, const AddressBook& address_book) : address_book_(address_book) {
-  // The bundle has the scenario's files first, in their order.
-  for (size_t file = 0; file < std::min(setup.scenario.bundle.size(), setup.bundle.size()); ++file) {
-    if (const auto& id = setup.bundle[file].sent_as) {
-      paths_.emplace(*id, setup.scenario.bundle[file].source);
-    }
-  }
-}
+SentSources::SentSources(const Setup& setup, const AddressBook& address_book)
+    : address_book_(address_book), paths_(sources_of_sent_files(setup)) {}
 
 void SentSources::read(size_t source, const ContentId& id, const OnData& on_data, const std::stop_token& stop) const {
   const auto path = paths_.find(id);

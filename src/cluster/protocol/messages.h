@@ -121,7 +121,9 @@ struct Obtained {
   uint64_t id = 0;
   std::optional<std::string> missing;  // A file that no source has a sound copy of.
   bool fits = true;
-  SIMCLOCK_FIELDS(id, missing, fits)
+  // For kReread: the synced copies that it has found sound. kSetupFile stands for the files sent apart too.
+  std::vector<std::string> read;
+  SIMCLOCK_FIELDS(id, missing, fits, read)
 };
 
 // This much of the agent's own log is on its disk.

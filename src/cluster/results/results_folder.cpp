@@ -26,8 +26,13 @@ constexpr std::array kNamesOfRun{kSummary, kHosts, kProgress, kUsage, kReserve, 
 
 std::string tail_of(const fs::path& file, uint64_t bytes) {
   const uint64_t size = stamp_of(file).value_or(FileStamp{}).size;
-  return read_part(file, size - std::min(size, bytes), bytes);
+  std::string tail;
+  read_range(file, size - std::min(size, bytes), bytes, [&](ByteView chunk) { tail += as_text(chunk); });
+  return tail;
 }
+
+// A power loss can leave blocks of zeros in a file that was not synced.
+bool has_zeros(std::string_view text) { return text.find('\0') != std::string_view::npos; }
 
 }  // namespace
 
@@ -84,7 +89,16 @@ std::optional<Summary> ResultsFolder::summary() const {
 
 std::vector<HostEntry> ResultsFolder::hosts() const {
   const std::string text = read_if_there(path_ / kHosts);
-  return text.empty() ? std::vector<HostEntry>{} : from_json_text<std::vector<HostEntry>>(text, path_ / kHosts);
+  return text.empty() || has_zeros(text) ? std::vector<HostEntry>{}
+                                         : from_json_text<std::vector<HostEntry>>(text, path_ / kHosts);
+}
+
+Usage ResultsFolder::usage() const {
+  try {
+    return from_json_text<Usage>(read_if_there(path_ / kUsage), path_ / kUsage);
+  } catch (const InputError&) {
+    return {};
+  }
 }
 
 ProgressLine ResultsFolder::last_progress() const {
@@ -96,8 +110,12 @@ std::vector<ProgressLine> ResultsFolder::recent_progress(uint64_t bytes) const {
   std::vector<ProgressLine> lines;
   std::istringstream tail(tail_of(path_ / kProgress, bytes));
   for (std::string line; std::getline(tail, line);) {
-    if (line.starts_with("{\"") && line.ends_with('}')) {
-      lines.push_back(from_json_text<ProgressLine>(line, path_ / kProgress));
+    try {
+      if (line.starts_with("{\"") && !has_zeros(line)) {
+        lines.push_back(from_json_text<ProgressLine>(line, path_ / kProgress));
+      }
+    } catch (const InputError&) {
+      // It is being written, or a crash has torn it. No result rests on it.
     }
   }
   return lines;
@@ -109,7 +127,16 @@ void ResultsFolder::reserve_space() const {
 
 void ResultsFolder::release_reserve() const { unlink((path_ / kReserve).c_str()); }
 
-void ResultsFolder::write(const Summary& summary) const {
+void ResultsFolder::write(Summary summary) const {
+  try {
+    for (const char* name : {kHosts, kProgress, kUsage}) {
+      if (summary.status != "running" && stamp_of(path_ / name)) {
+        sync_or_forget(path_ / name);
+      }
+    }
+  } catch (const std::system_error& error) {
+    summary.warnings.emplace_back(error.what());
+  }
   write_file_durably(path_ / kSummary, as_view(to_json_text(summary)));
 }
 
@@ -119,12 +146,25 @@ void ResultsFolder::write(const std::vector<HostEntry>& hosts) const {
 
 void ResultsFolder::write(const Usage& usage) const { replace_file(path_ / kUsage, as_view(to_json_text(usage))); }
 
+void ResultsFolder::mend_progress() const {
+  const std::string found = read_if_there(path_ / kProgress);
+  std::string whole;
+  std::istringstream lines(found);
+  for (std::string line; std::getline(lines, line) && !lines.eof();) {
+    whole += has_zeros(line) ? "" : line + '\n';
+  }
+  if (whole == found) {
+    return;
+  }
+  // Cutting it needs no room.
+  found.starts_with(whole) ? fs::resize_file(path_ / kProgress, whole.size())
+                           : write_file_durably(path_ / kProgress, as_view(whole));
+}
+
 void ResultsFolder::append(const ProgressLine& line) {
   if (!progress_) {
-    // A crash may have left half a line.
-    const std::string tail = tail_of(path_ / kProgress, 1 << 16);
+    mend_progress();
     progress_ = FileDescriptor::open(path_ / kProgress, O_WRONLY | O_CREAT | O_APPEND);
-    fs::resize_file(path_ / kProgress, fs::file_size(path_ / kProgress) - (tail.size() - (tail.rfind('\n') + 1)));
   }
   progress_.write_all(as_view(to_json_text(line, -1)));
 }

@@ -30,6 +30,8 @@ class ResultsFolder {
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] std::optional<Summary> summary() const;
   [[nodiscard]] std::vector<HostEntry> hosts() const;
+  // Empty if it is absent or damaged.
+  [[nodiscard]] Usage usage() const;
   // Up to `bytes` from the end of progress.jsonl, in whole lines.
   [[nodiscard]] std::vector<ProgressLine> recent_progress(uint64_t bytes) const;
   [[nodiscard]] ProgressLine last_progress() const;
@@ -38,10 +40,13 @@ class ResultsFolder {
   void reserve_space() const;
   void release_reserve() const;
 
-  // Readers see the old file or the new one. For the summary, that holds after a power loss too.
-  void write(const Summary& summary) const;
+  // Readers see the old file or the new one. For the summary, that holds after a power loss too, and the
+  // others are synced before one that does not say "running".
+  void write(Summary summary) const;
   void write(const std::vector<HostEntry>& hosts) const;
   void write(const Usage& usage) const;
+  // Takes out of progress.jsonl the lines that a crash or a power loss has spoilt.
+  void mend_progress() const;
   void append(const ProgressLine& line);
 
  private:

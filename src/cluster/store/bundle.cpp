@@ -7,10 +7,11 @@
 #include <algorithm>
 #include <set>
 
+#include "base/disk_wait.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/parallel.h"
-#include "cluster/store/checksum.h"
+#include "base/stream_hash.h"
 #include "cluster/store/disk.h"
 #include "guest/bundle_time.h"
 
@@ -43,6 +44,13 @@ BundleEntry pack(const scenario::BundledFile& file, bool in_setup) {
   return entry;
 }
 
+template <class Read>
+auto reading(const scenario::BundledFile& file, Read read) try {
+  return read();
+} catch (const std::system_error& error) {
+  throw InputError(fmt::format("cannot read {}: {}", file.source, error.code().message()));
+}
+
 uint32_t mode_of(const BundleEntry& entry) { return entry.kind == BundleEntry::Kind::kProgram ? 0755 : 0644; }
 
 uint64_t size_of(const BundleEntry& entry) {
@@ -65,19 +73,15 @@ std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario) {
   std::vector<bool> in_setup;
   uint64_t room = kMostBytesInSetup;
   for (const scenario::BundledFile& file : scenario.bundle) {
-    const uint64_t size = stamp_of(file.source).value_or(FileStamp{}).size;
+    const uint64_t size = reading(file, [&] { return stamp_of(file.source).value_or(FileStamp{}).size; });
     in_setup.push_back(size <= std::clamp<uint64_t>(room, kSummedBytes, kLargestInSetup));
     room -= in_setup.back() ? std::min(room, size) : 0;
   }
   std::vector<BundleEntry> bundle(scenario.bundle.size());
   in_parallel(bundle.size(), kReadersAtOnce, [&](size_t item, size_t) {
-    try {
-      bundle[item] = pack(scenario.bundle[item], in_setup[item]);
-    } catch (const std::system_error& error) {
-      throw InputError(fmt::format("cannot read {}: {}", scenario.bundle[item].source, error.code().message()));
-    }
+    bundle[item] = reading(scenario.bundle[item], [&] { return pack(scenario.bundle[item], in_setup[item]); });
   });
-  if (std::string cache = read_if_there("/etc/ld.so.cache"); !cache.empty()) {
+  if (std::string cache = read_if_offered("/etc/ld.so.cache"); !cache.empty()) {
     bundle.push_back({scenario::kBundledLoaderCache, BundleEntry::Kind::kFile, std::move(cache)});
   }
   return bundle;
@@ -99,12 +103,13 @@ std::vector<fs::path> unpack_bundle(const std::vector<BundleEntry>& bundle, cons
   std::vector<fs::path> made{folder};
   for (const BundleEntry& entry : bundle) {
     const fs::path path = path_inside(folder, entry.name);
+    const DiskWait waiting(path);
     if (entry.sent_as) {
-      if (!store.holds(*entry.sent_as)) {
+      if (!store.seems_to_hold(*entry.sent_as)) {
         throw std::runtime_error(fmt::format("its copy of the scenario's {} is gone or damaged", entry.name));
       }
       make_folder(path.parent_path());
-      fs::create_hard_link(store.path_of(*entry.sent_as), path);
+      share_file(store.path_of(*entry.sent_as), path);
       continue;
     }
     made.push_back(path);
@@ -140,7 +145,7 @@ std::vector<guest::Sighting> describe_bundle(const std::vector<BundleEntry>& bun
       facts.push_back({guest::Sighting::Kind::kSentAs, entry.sent_as->name()});
       continue;
     }
-    Checksum checksum;
+    StreamHash checksum;
     checksum.add(as_view(entry.contents));
     checksum.add(Bytes(size_of(entry) - entry.contents.size()));
     add(guest::Sighting::Kind::kContents, checksum.value());

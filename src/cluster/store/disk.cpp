@@ -10,52 +10,43 @@
 #include <mutex>
 
 #include "base/disk_wait.h"
+#include "base/error.h"
 #include "base/file_descriptor.h"
-#include "cluster/store/checksum.h"
+#include "base/on_exit.h"
+#include "base/stream_hash.h"
 
 namespace simclock::cluster {
 
+namespace {
+
 namespace fs = std::filesystem;
 
-std::optional<FileStamp> stamp_of(const fs::path& file) {
-  struct stat status {};
-  if (stat(file.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) {
-    return std::nullopt;
-  }
-  return FileStamp{status.st_ino, static_cast<uint64_t>(status.st_size),
-                   status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec};
+bool is_absence(int error) { return error == ENOENT || error == ENOTDIR; }
+
+// Asking again would give the same answer.
+bool is_refusal(int error) {
+  return is_absence(error) || error == EACCES || error == EPERM || error == ELOOP || error == ENAMETOOLONG ||
+         error == EISDIR || error == ESRCH || error == ENODEV || error == EOPNOTSUPP;
 }
 
-std::string read_if_there(const fs::path& file) {
+bool is_bad_medium(int error) { return error == EIO || error == EBADMSG || error == EUCLEAN; }
+
+// What `read` returns, or an empty value if it fails in a way that `is_tolerated` accepts.
+template <class Read>
+auto tolerating(bool (*is_tolerated)(int), Read read) -> decltype(read()) {
   try {
-    return read_file(file);
-  } catch (const std::system_error&) {
-    return {};
+    return read();
+  } catch (const std::system_error& error) {
+    return is_tolerated(error.code().value()) ? decltype(read()){} : throw;
   }
 }
 
-bool read_range(const fs::path& file, uint64_t offset, uint64_t length, const std::function<void(ByteView)>& on_chunk) {
-  const FileDescriptor input(open(file.c_str(), O_RDONLY | O_CLOEXEC));
-  Bytes chunk(std::min<uint64_t>(length, kChunkBytes));
-  while (input && length > 0) {
-    const ssize_t got = pread(input.get(), chunk.data(), std::min<uint64_t>(length, chunk.size()), offset);
-    if (got <= 0) {
-      return false;
-    }
-    on_chunk(ByteView(chunk).first(got));
-    offset += got;
-    length -= got;
-  }
-  return static_cast<bool>(input);
+FileDescriptor open_if_there(const fs::path& file) {
+  const DiskWait waiting(file);
+  return tolerating(is_absence, [&] { return FileDescriptor::open(file, O_RDONLY); });
 }
 
-std::string read_part(const fs::path& file, uint64_t offset, uint64_t length) {
-  std::string part;
-  read_range(file, offset, length, [&](ByteView chunk) { part += as_text(chunk); });
-  return part;
-}
-
-uint64_t fingerprint_of(const fs::path& file) {
+uint64_t fingerprint_of_readable(const fs::path& file) {
   static std::mutex mutex;
   static std::map<fs::path, std::pair<FileStamp, uint64_t>> known;
   const auto stamp = stamp_of(file);
@@ -65,7 +56,7 @@ uint64_t fingerprint_of(const fs::path& file) {
   if (const std::scoped_lock lock(mutex); known[file].first == *stamp) {
     return known[file].second;
   }
-  Checksum checksum;
+  StreamHash checksum;
   if (!read_range(file, 0, stamp->size, [&](ByteView chunk) { checksum.add(chunk); })) {
     return 0;
   }
@@ -73,6 +64,107 @@ uint64_t fingerprint_of(const fs::path& file) {
   known[file] = {*stamp, checksum.value()};
   return known[file].second;
 }
+
+}  // namespace
+
+std::optional<FileStamp> stamp_of(const fs::path& file) {
+  const DiskWait waiting(file);
+  struct stat status {};
+  if (stat(file.c_str(), &status) != 0 && !is_absence(errno)) {
+    throw_errno("cannot look at " + file.string());
+  }
+  if (!S_ISREG(status.st_mode)) {
+    return std::nullopt;
+  }
+  return FileStamp{status.st_ino, static_cast<uint64_t>(status.st_size),
+                   status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec};
+}
+
+std::string read_if_there(const fs::path& file) {
+  const DiskWait waiting(file);
+  return tolerating(is_absence, [&] { return read_file(file); });
+}
+
+std::string read_if_offered(const fs::path& file) {
+  return tolerating(is_refusal, [&] { return read_file(file); });
+}
+
+bool read_range(const fs::path& file, uint64_t offset, uint64_t length, const std::function<void(ByteView)>& on_chunk) {
+  const FileDescriptor input = open_if_there(file);
+  Bytes chunk(std::min<uint64_t>(length, kChunkBytes));
+  const auto read_chunk = [&] {
+    const DiskWait waiting(file);
+    return check_call(
+        TEMP_FAILURE_RETRY(pread(input.get(), chunk.data(), std::min<uint64_t>(length, chunk.size()), offset)),
+        "cannot read " + file.string());
+  };
+  while (input && length > 0) {
+    const ssize_t got = read_chunk();
+    if (got == 0) {
+      return false;
+    }
+    on_chunk(ByteView(chunk).first(got));
+    offset += got;
+    length -= got;
+  }
+  return static_cast<bool>(input);
+}
+
+bool read_copy(const fs::path& file, uint64_t offset, uint64_t length, const std::function<void(ByteView)>& on_chunk) {
+  const uint64_t end = offset + length;
+  for (std::optional<uint64_t> failed_at;; failed_at = offset) {
+    bool is_taking = false;
+    try {
+      return read_range(file, offset, end - offset, [&](ByteView chunk) {
+        is_taking = true;
+        on_chunk(chunk);
+        is_taking = false;
+        offset += chunk.size();
+      });
+    } catch (const std::system_error& error) {
+      if (is_taking || !is_bad_medium(error.code().value())) {
+        throw;
+      }
+    }
+    if (failed_at == offset) {
+      return false;
+    }
+  }
+}
+
+std::string read_part(const fs::path& file, uint64_t offset, uint64_t length) {
+  return tolerating(is_refusal, [&] {
+    std::string part;
+    read_range(file, offset, length, [&](ByteView chunk) { part += as_text(chunk); });
+    return part;
+  });
+}
+
+uint64_t fingerprint_of(const fs::path& file) {
+  return tolerating(is_refusal, [&] { return fingerprint_of_readable(file); });
+}
+
+// Not by std::filesystem's recursion, which gives up when a folder goes while it looks.
+std::vector<fs::path> list_folder(const fs::path& folder) {
+  const DiskWait waiting(folder);
+  return tolerating(is_absence, [&] { return std::vector<fs::path>(fs::directory_iterator(folder), {}); });
+}
+
+void share_file(const fs::path& file, const fs::path& as) {
+  const DiskWait waiting(as);
+  if (link(file.c_str(), as.c_str()) == 0) {
+    return;
+  }
+  if (errno != EPERM && errno != EOPNOTSUPP && errno != ENOSYS && errno != EMLINK && errno != EXDEV) {
+    throw_errno("cannot link " + as.string());
+  }
+  const fs::path partial = as.string() + ".partial";
+  const OnExit tidy([&] { unlink(partial.c_str()); });
+  fs::copy_file(file, partial, fs::copy_options::overwrite_existing);
+  fs::rename(partial, as);
+}
+
+void drop_from_cache(const fs::path& file) { posix_fadvise(open_if_there(file).get(), 0, 0, POSIX_FADV_DONTNEED); }
 
 void sync_or_forget(const fs::path& path) {
   const DiskWait waiting(path);

@@ -1,10 +1,14 @@
 #pragma once
 
+// An error is never taken for a file that is absent or empty: what is not said to be tolerated throws
+// std::system_error. Every wait for the disk is a DiskWait.
+
 #include <compare>
 #include <filesystem>
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 
@@ -22,21 +26,38 @@ struct FileStamp {
   auto operator<=>(const FileStamp&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
 };
 
-// Nothing unless it is a regular file.
+// Nothing if it is absent, or no regular file.
 std::optional<FileStamp> stamp_of(const std::filesystem::path& file);
 
-// Empty if it cannot be read.
+// Empty if it is absent.
 std::string read_if_there(const std::filesystem::path& file);
 
-// Hands over `length` bytes from `offset` in chunks. Returns false if the file cannot give them all.
+// For the system's own files. Empty if it is absent or closed to this user, or its process has ended.
+std::string read_if_offered(const std::filesystem::path& file);
+
+// Hands over `length` bytes from `offset` in chunks. Returns false if the file is absent or ends before.
 bool read_range(const std::filesystem::path& file, uint64_t offset, uint64_t length,
                 const std::function<void(ByteView)>& on_chunk);
 
-// As many of those bytes as the file has.
+// The same for a file of which others have copies. It ends where the disk keeps failing to read it, so that it counts
+// as damaged and is replaced.
+bool read_copy(const std::filesystem::path& file, uint64_t offset, uint64_t length,
+               const std::function<void(ByteView)>& on_chunk);
+
+// As many of those bytes as the file has. None if it is closed to this user.
 std::string read_part(const std::filesystem::path& file, uint64_t offset, uint64_t length);
 
-// Of a whole file, and remembered for as long as its stamp stays the same. 0 if it cannot be read.
+// Of a whole file, and remembered for as long as its stamp stays the same. 0 if it is absent or closed to this user.
 uint64_t fingerprint_of(const std::filesystem::path& file);
+
+// What a folder holds; nothing if it is absent.
+std::vector<std::filesystem::path> list_folder(const std::filesystem::path& folder);
+
+// Gives a file a second name, or makes a copy where the file system has no hard links.
+void share_file(const std::filesystem::path& file, const std::filesystem::path& as);
+
+// So that the next reading is of the disk, and not of what Linux remembers.
+void drop_from_cache(const std::filesystem::path& file);
 
 // Like sync_path. After a failure Linux keeps showing what it could not write, and the next sync succeeds, so this
 // drops the file from memory before it throws.

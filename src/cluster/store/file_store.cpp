@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/disk_wait.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/parallel.h"
@@ -20,18 +21,21 @@ constexpr size_t kSyncThreads = 8;
 constexpr const char* kUnfinishedMark = "unfinished";
 constexpr uint64_t kBytesBetweenStops = 16 << 20;
 
-Inventory list_files(const fs::path& folder) {
-  Inventory files;
-  std::error_code error;
-  for (fs::recursive_directory_iterator entry(folder, error); !error && entry != end(entry); entry.increment(error)) {
-    if (entry.depth() == 0 && entry->path().filename() != kLogsFolder &&
-        entry->path().filename() != kCheckpointsFolder) {
-      entry.disable_recursion_pending();
-    }
-    if (const auto stamp = stamp_of(entry->path())) {
-      files.emplace(entry->path().lexically_relative(folder), stamp->size);
+// Folders may be pruned meanwhile.
+void add_files(Inventory& files, const fs::path& folder, const fs::path& inner) {
+  for (const fs::path& entry : list_folder(folder / inner)) {
+    const fs::path name = inner / entry.filename();
+    if (const auto stamp = stamp_of(entry)) {
+      files.emplace(name, stamp->size);
+    } else if (name == kLogsFolder || name == kCheckpointsFolder || inner == kCheckpointsFolder) {
+      add_files(files, folder, name);
     }
   }
+}
+
+Inventory list_files(const fs::path& folder) {
+  Inventory files;
+  add_files(files, folder, {});
   return files;
 }
 
@@ -39,15 +43,15 @@ Inventory list_files(const fs::path& folder) {
 
 Inventory FileStore::inventory() const { return list_files(folder_); }
 
-Checksum FileStore::recall(const std::string& name, uint64_t length) {
+StreamHash FileStore::recall(const std::string& name, uint64_t length) {
   const auto stamp = stamp_of(path_inside(folder_, name));
   const std::scoped_lock lock(mutex_);
   const auto checked = checked_.find(name);
   const bool usable = checked != checked_.end() && checked->second.stamp == stamp;
-  return usable && checked->second.prefix.length() <= length ? checked->second.prefix : Checksum{};
+  return usable && checked->second.prefix.length() <= length ? checked->second.prefix : StreamHash{};
 }
 
-bool FileStore::remember_if_sound(const StoredFile& file, const Checksum& checksum) {
+bool FileStore::remember_if_sound(const StoredFile& file, const StreamHash& checksum) {
   const auto stamp = stamp_of(folder_ / file.name);
   if (!stamp || checksum.length() != file.length || checksum.value() != file.checksum) {
     return false;
@@ -57,24 +61,13 @@ bool FileStore::remember_if_sound(const StoredFile& file, const Checksum& checks
   return true;
 }
 
-StoredFile FileStore::admit(const std::string& name) {
-  const fs::path path = path_inside(folder_, name);
-  Checksum checksum;
-  if (!read_range(path, 0, fs::file_size(path), [&](ByteView chunk) { checksum.add(chunk); })) {
-    throw_errno("cannot read " + path.string());
-  }
-  StoredFile file{name, checksum.length(), checksum.value()};
-  remember_if_sound(file, checksum);
-  return file;
-}
-
 bool FileStore::holds(const StoredFile& file) {
   const fs::path path = path_inside(folder_, file.name);
   if (stamp_of(path).value_or(FileStamp{}).size < file.length) {
     return false;
   }
-  Checksum checksum = recall(file.name, file.length);
-  read_range(path, checksum.length(), file.length - checksum.length(), [&](ByteView chunk) { checksum.add(chunk); });
+  StreamHash checksum = recall(file.name, file.length);
+  read_copy(path, checksum.length(), file.length - checksum.length(), [&](ByteView chunk) { checksum.add(chunk); });
   return remember_if_sound(file, checksum);
 }
 
@@ -88,16 +81,20 @@ void FileStore::make_folders_for(const std::string& name) const {
 
 bool FileStore::fetch(const StoredFile& file, const Source& source) {
   const fs::path path = path_inside(folder_, file.name);
-  Checksum checksum = recall(file.name, file.length);
+  StreamHash checksum = recall(file.name, file.length);
   const bool extends = checksum.length() > 0;
   const fs::path target = extends ? path : fs::path(path.string() + ".partial");
+  std::optional<DiskWait> waiting(target);
   make_folders_for(file.name);
   const auto output = FileDescriptor::open(target, O_WRONLY | (extends ? 0 : O_CREAT | O_TRUNC));
+  waiting.reset();
   output.seek(checksum.length());
   source(checksum.length(), [&](ByteView chunk) {
+    const DiskWait writing(target);
     output.write_all(chunk);
     checksum.add(chunk);
   });
+  waiting.emplace(target);
   if (!extends && checksum.value() == file.checksum) {
     fs::rename(target, path);
   } else if (!extends) {
@@ -127,9 +124,17 @@ void FileStore::sync(const std::vector<std::string>& names) {
   copies_.insert(names.begin(), names.end());
 }
 
+FileDescriptor FileStore::begin_log(const std::string& name) const {
+  const DiskWait waiting(folder_ / name);
+  make_folders_for(name);
+  return FileDescriptor::open(folder_ / name, O_WRONLY | O_CREAT | O_EXCL);
+}
+
 void FileStore::begin_epoch() {
   const std::scoped_lock lock(mutex_);
   copies_.clear();
+  // The epoch before may have ended since a worker met rot in one of them, which changes no stamp.
+  std::erase_if(checked_, [](const auto& file) { return file.first.starts_with(kCheckpointsFolder); });
 }
 
 bool FileStore::counts_as_copy(const std::string& name) {
@@ -159,35 +164,39 @@ void FileStore::look_over_logs(const Ledger& ledger) {
   }
 }
 
-void FileStore::reread(const StoredFile& file, const std::stop_token& stop) {
+bool FileStore::reread(const StoredFile& file, const std::stop_token& stop) {
   if (!counts_as_copy(file.name)) {
-    return;
+    return false;
   }
   const fs::path path = folder_ / file.name;
-  Checksum checksum;
+  StreamHash checksum;
   for (bool readable = true; readable && checksum.length() < file.length;) {
     if (stop.stop_requested()) {
-      return;
+      return false;
     }
-    readable = read_range(path, checksum.length(), std::min(file.length - checksum.length(), kBytesBetweenStops),
-                          [&](ByteView chunk) { checksum.add(chunk); });
+    readable = read_copy(path, checksum.length(), std::min(file.length - checksum.length(), kBytesBetweenStops),
+                         [&](ByteView chunk) { checksum.add(chunk); });
   }
   if (checksum.value() != file.checksum) {
-    return disown(file.name);
+    disown(file.name);
+    return false;
   }
-  // So that the next reading is of the disk, and not of what Linux remembers. A restore is quicker if packs stay.
+  // A restore is quicker if packs stay.
   if (file.name.starts_with(kLogsFolder)) {
-    posix_fadvise(FileDescriptor::open(path, O_RDONLY).get(), 0, static_cast<off_t>(file.length), POSIX_FADV_DONTNEED);
+    drop_from_cache(path);
   }
+  return true;
 }
 
 void FileStore::begin_checkpoint(const CheckpointId& checkpoint) const {
   const fs::path mark = fs::path(checkpoint.folder()) / kUnfinishedMark;
+  const DiskWait waiting(folder_ / mark);
   make_folders_for(mark);
   FileDescriptor::open(folder_ / mark, O_WRONLY | O_CREAT);
 }
 
 void FileStore::finish_checkpoint(const CheckpointId& checkpoint) const {
+  const DiskWait waiting(folder_);
   fs::remove(folder_ / checkpoint.folder() / kUnfinishedMark);
 }
 
@@ -243,15 +252,14 @@ void FileStore::cut_back(const std::string& name, uint64_t length) {
   }
 }
 
-void FileStore::drop_abandoned_records(const Ledger& ledger) {
+void FileStore::drop_abandoned_records(const Ledger& ledger) try {
   Inventory committed;
   for (const StoredFile& log : ledger.logs()) {
     committed[log.name] = log.length;
   }
   const std::string first_live = fs::path(kLogsFolder) / ledger.version.epoch.name();
   std::error_code ignored;
-  for (fs::directory_iterator log(folder_ / kLogsFolder, ignored); log != end(log); log.increment(ignored)) {
-    const fs::path& path = log->path();
+  for (const fs::path& path : list_folder(folder_ / kLogsFolder)) {
     const std::string name = path.lexically_relative(folder_);
     if (path.extension() != ".log" || name >= first_live) {
       continue;
@@ -263,13 +271,15 @@ void FileStore::drop_abandoned_records(const Ledger& ledger) {
       cut_back(name, committed[name]);
     }
   }
+} catch (const std::system_error&) {
+  // What stays only takes room, until the next checkpoint.
 }
 
 void FileStore::adopt(const fs::path& other) {
   for (const auto& [name, length] : list_files(other)) {
     if (fs::path(name).has_parent_path() && !fs::exists(folder_ / name)) {
       make_folders_for(name);
-      fs::create_hard_link(other / name, folder_ / name);
+      share_file(other / name, folder_ / name);
     }
   }
 }

@@ -8,8 +8,9 @@
 #include <set>
 #include <stop_token>
 
+#include "base/file_descriptor.h"
+#include "base/stream_hash.h"
 #include "cluster/protocol/pruning.h"
-#include "cluster/store/checksum.h"
 #include "cluster/store/disk.h"
 
 namespace simclock::cluster {
@@ -26,19 +27,19 @@ class FileStore {
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
   [[nodiscard]] Inventory inventory() const;
 
-  // Takes the checksum of a file that was written here.
-  StoredFile admit(const std::string& name);
   bool holds(const StoredFile& file);
   // Extends a sound beginning of the file if there is one, and otherwise replaces it. Returns whether it now holds it.
   bool fetch(const StoredFile& file, const Source& source);
   // Puts the files, and the folders that lead to them, on disk. They then count as copies, until the next epoch.
   void sync(const std::vector<std::string>& names);
+  // Makes the log that this host's workers append to.
+  [[nodiscard]] FileDescriptor begin_log(const std::string& name) const;
   void begin_epoch();
 
   // Both throw std::runtime_error if a file that counts as a copy is gone or damaged. The first reads only logs that
-  // seem to have changed, and the second trusts nothing.
+  // seem to have changed, and the second trusts nothing. It returns whether it has read a sound copy that counts.
   void look_over_logs(const Ledger& ledger);
-  void reread(const StoredFile& file, const std::stop_token& stop);
+  bool reread(const StoredFile& file, const std::stop_token& stop);
 
   // Makes the folder that this host's workers write their pieces to. Until finish_checkpoint, and a sync of the pieces,
   // no ledger can name the checkpoint, so whatever ends the epoch may remove it.
@@ -57,12 +58,12 @@ class FileStore {
  private:
   struct Checked {
     FileStamp stamp;
-    Checksum prefix;
+    StreamHash prefix;
   };
 
   // The longest checked beginning of the file that is no longer than `length`.
-  Checksum recall(const std::string& name, uint64_t length);
-  bool remember_if_sound(const StoredFile& file, const Checksum& checksum);
+  StreamHash recall(const std::string& name, uint64_t length);
+  bool remember_if_sound(const StoredFile& file, const StreamHash& checksum);
   bool counts_as_copy(const std::string& name);
   void disown(const std::string& name);
   void cut_back(const std::string& name, uint64_t length);

@@ -4,6 +4,8 @@
 #include <sys/statvfs.h>
 #include <unistd.h>
 
+#include "base/disk_wait.h"
+#include "base/error.h"
 #include "base/on_exit.h"
 #include "base/parallel.h"
 #include "cluster/store/disk.h"
@@ -17,6 +19,7 @@ namespace fs = std::filesystem;
 constexpr const char* kSentFolder = "sent";
 constexpr size_t kSyncsAtOnce = 16;
 constexpr uint64_t kBytesBetweenFlushes = 8 << 20;
+constexpr uint64_t kBytesBetweenSeeks = 1 << 20;
 // Other runs' records need the last of the disk.
 constexpr uint64_t kLeastFreeBytes = 2 * kBytesBetweenFlushes;
 
@@ -40,7 +43,10 @@ class Intake {
     // The last sync then has little to wait for, and other files keep their place in the page cache.
     if (end_ - flushed_ >= kBytesBetweenFlushes) {
       write_sums();
-      sync_file_range(file_.get(), 0, static_cast<off_t>(end_), SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE);
+      // Linux reports a failed write once, so the last sync would not.
+      check_call(sync_file_range(file_.get(), 0, static_cast<off_t>(end_),
+                                 SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE),
+                 "cannot write");
       flushed_ = end_;
       if (struct statvfs disk{}; fstatvfs(file_.get(), &disk) == 0 && disk.f_bavail * disk.f_frsize < kLeastFreeBytes) {
         throw std::system_error(ENOSPC, std::generic_category());
@@ -80,13 +86,53 @@ class Intake {
   bool is_orderly_ = true;
 };
 
+// Leaves out holes, of which a file may have terabytes.
+bool read_data(const fs::path& path, uint64_t from, uint64_t end, const OnData& on_data) {
+  std::optional<DiskWait> waiting(path);
+  const auto file = FileDescriptor::open(path, O_RDONLY);
+  for (uint64_t at = from; at < end;) {
+    waiting.emplace(path);
+    const off_t data = lseek(file.get(), static_cast<off_t>(at), SEEK_DATA);
+    if (data < 0 && errno == ENXIO) {
+      break;
+    }
+    waiting.reset();
+    at = std::min<uint64_t>(data < 0 ? at : data, end);
+    if (!read_copy(path, at, std::min(end - at, kBytesBetweenSeeks),
+                   [&](ByteView chunk) { on_data(std::exchange(at, at + chunk.size()) - from, chunk); })) {
+      return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 std::string sent_file_name(const ContentId& id) { return fs::path(kSentFolder) / id.name(); }
 
-bool SentStore::holds(const ContentId& id) const {
+bool SentStore::seems_to_hold(const ContentId& id) const {
   const auto stamp = stamp_of(path_of(id));
   return stamp && stamp->size == guest::kept_size_of(id);
+}
+
+bool SentStore::holds(const ContentId& id) const {
+  if (checked_.contains(id)) {
+    return true;
+  }
+  ContentSummer summer;
+  const auto add_bytes = [&](uint64_t offset, ByteView bytes) {
+    summer.add(offset, bytes);
+    on_progress_();
+  };
+  const auto add_sums = [&](uint64_t offset, ByteView sums) {
+    for (size_t at = 0; at + sizeof(uint64_t) <= sums.size(); at += sizeof(uint64_t)) {
+      summer.add_sum((offset + at) / sizeof(uint64_t), load<uint64_t>(sums.data() + at));
+    }
+  };
+  const uint64_t sums_offset = guest::sums_offset_in(id);
+  return seems_to_hold(id) && read_data(path_of(id), 0, sums_offset, add_bytes) && summer.finish(id.size) == id &&
+         read_data(path_of(id), sums_offset, guest::kept_size_of(id), add_sums) && summer.finish(id.size) == id &&
+         checked_.insert(id).second;
 }
 
 std::vector<ContentId> SentStore::lacking(std::vector<ContentId> wanted) const {
@@ -99,16 +145,20 @@ void SentStore::borrow(const std::vector<ContentId>& wanted, const fs::path& run
   std::error_code error;
   for (fs::directory_iterator run(runs_folder, error); !error && !missing.empty() && run != fs::directory_iterator();
        run.increment(error)) {
-    const SentStore other(run->path());
+    const SentStore other(run->path(), on_progress_);
     std::erase_if(missing, [&](const ContentId& id) {
-      if (!other.holds(id)) {
+      try {
+        if (run->path() == run_folder_ || !other.holds(id)) {
+          return false;
+        }
+        fs::create_directories(run_folder_ / kSentFolder);
+        fs::remove(path_of(id));
+        fs::create_hard_link(other.path_of(id), path_of(id));
+      } catch (const std::system_error&) {
+        // That run is being removed, or the file system has no links. The file is then sent.
         return false;
       }
-      std::error_code not_linked;
-      fs::create_directories(run_folder_ / kSentFolder);
-      fs::remove(path_of(id));
-      fs::create_hard_link(other.path_of(id), path_of(id), not_linked);
-      return !not_linked;
+      return checked_.insert(id).second;
     });
   }
 }
@@ -124,6 +174,7 @@ void SentStore::receive(const ContentId& id, const std::function<void(const OnDa
   source([&](uint64_t offset, ByteView bytes) { intake.add(offset, bytes); });
   if (intake.finish() && made && stamp_of(part).value_or(FileStamp{}).inode == made->inode) {
     fs::rename(part, path_of(id));
+    checked_.insert(id);
   }
 }
 

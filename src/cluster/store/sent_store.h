@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,12 +15,19 @@ std::string sent_file_name(const ContentId& id);
 
 // The scenario's large files on one host, each under the name of its contents. Runs share a file by having a hard link
 // each, so removing a run's folder frees just what no other run needs, and there is nothing to clean up after a crash.
-// Workers check every block that they read, and empty a file that is damaged. Disk errors throw std::system_error.
+// Workers check every block that they read, and empty a file that is damaged. One object checks each file once. Disk
+// errors throw std::system_error.
 class SentStore {
  public:
-  explicit SentStore(std::filesystem::path run_folder) : run_folder_(std::move(run_folder)) {}
+  // `on_progress` is called for each piece that is checked, and may throw.
+  explicit SentStore(
+      std::filesystem::path run_folder, std::function<void()> on_progress = [] {})
+      : run_folder_(std::move(run_folder)), on_progress_(std::move(on_progress)) {}
 
   [[nodiscard]] std::filesystem::path path_of(const ContentId& id) const { return run_folder_ / sent_file_name(id); }
+  // Goes by its size alone.
+  [[nodiscard]] bool seems_to_hold(const ContentId& id) const;
+  // Both read every byte.
   [[nodiscard]] bool holds(const ContentId& id) const;
   [[nodiscard]] std::vector<ContentId> lacking(std::vector<ContentId> wanted) const;
 
@@ -31,6 +39,8 @@ class SentStore {
 
  private:
   std::filesystem::path run_folder_;
+  std::function<void()> on_progress_;
+  mutable std::set<ContentId> checked_;
 };
 
 }  // namespace simclock::cluster

@@ -12,6 +12,17 @@ constexpr std::string_view kKind = "SCSETUP\n";
 
 }  // namespace
 
+std::map<ContentId, std::string> sources_of_sent_files(const Setup& setup) {
+  std::map<ContentId, std::string> sources;
+  // The bundle has the scenario's files first, in their order.
+  for (size_t file = 0; file < std::min(setup.scenario.bundle.size(), setup.bundle.size()); ++file) {
+    if (const auto& id = setup.bundle[file].sent_as) {
+      sources.emplace(*id, setup.scenario.bundle[file].source);
+    }
+  }
+  return sources;
+}
+
 std::string encode_setup(const Setup& setup) { return seal(kKind, compress(encode(setup))); }
 
 std::optional<Setup> decode_setup(std::string_view file) {

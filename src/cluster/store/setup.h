@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -37,6 +38,9 @@ struct Setup {
   std::vector<BundleEntry> bundle;
   SIMCLOCK_FIELDS(scenario, settings, hosts, build, fingerprints, bundle)
 };
+
+// Where the scenario named each of its large files.
+std::map<ContentId, std::string> sources_of_sent_files(const Setup& setup);
 
 std::string encode_setup(const Setup& setup);
 // Both return nothing if the file is damaged.

@@ -1,5 +1,8 @@
 #include "cluster/store/vote_file.h"
 
+#include <fmt/format.h>
+
+#include "base/disk_wait.h"
 #include "base/file_descriptor.h"
 #include "base/serialize.h"
 #include "cluster/store/disk.h"
@@ -12,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kVoteFile = "vote";
+constexpr const char* kSetAsidePrefix = "vote-set-aside-";
 constexpr std::string_view kVoteKind = "SCVOTE\n\n";
 constexpr std::string_view kManifestKind = "SCMANIF\n";
 
@@ -22,6 +26,11 @@ struct StoredVote {
   std::optional<Ledger> ledger;
   SIMCLOCK_FIELDS(host, disk, promised, ledger)
 };
+
+std::optional<StoredVote> decode_vote(const std::string& file) {
+  const auto opened = unseal(kVoteKind, file);
+  return opened ? std::optional(decode_stored<StoredVote>(std::string(opened->payload), opened->format)) : std::nullopt;
+}
 
 // The start and the end of a run have no pieces.
 bool has_manifest(const CheckpointId& checkpoint) { return kStart < checkpoint.at && checkpoint.at < kNever; }
@@ -51,44 +60,96 @@ void save_manifest(const fs::path& folder, const CheckpointManifest& manifest) {
 
 VoteFile::VoteFile(fs::path folder)
     : folder_(std::move(folder)), vote_{.disk = random_id()}, on_disk_(read_if_there(folder_ / kVoteFile)) {
-  const auto opened = unseal(kVoteKind, on_disk_);
-  if (!opened) {
+  const auto stored = decode_vote(on_disk_);
+  if (!stored) {
+    is_suspect_ = stamp_of(folder_ / kVoteFile).has_value();
     return;
   }
-  const auto stored = decode_stored<StoredVote>(std::string(opened->payload), opened->format);
-  host_ = stored.host;
-  vote_.promised = stored.promised;
-  if (!stored.ledger) {
-    vote_.disk = stored.disk;
-  } else if (const auto manifest = load_manifest(folder_, stored.ledger->checkpoint)) {
-    vote_.disk = stored.disk;
-    vote_.accepted = History{*stored.ledger, *manifest};
+  host_ = stored->host;
+  vote_.promised = stored->promised;
+  if (!stored->ledger) {
+    vote_.disk = stored->disk;
+  } else if (const auto manifest = load_manifest(folder_, stored->ledger->checkpoint)) {
+    vote_.disk = stored->disk;
+    vote_.accepted = History{*stored->ledger, *manifest};
+    manifest_stamp_ = stamp_of(manifest_path(folder_, manifest->id));
+  } else {
+    is_suspect_ = true;
   }
+}
+
+std::vector<fs::path> VoteFile::lost_votes() const {
+  std::vector<fs::path> files = list_folder(folder_);
+  std::erase_if(files, [this](const fs::path& file) {
+    return !file.filename().native().starts_with(kSetAsidePrefix) && !(is_suspect_ && file.filename() == kVoteFile);
+  });
+  return files;
+}
+
+// A host votes before it records anything.
+bool VoteFile::has_lost_one() const {
+  return !lost_votes().empty() || (on_disk_.empty() && !list_folder(folder_ / kLogsFolder).empty());
+}
+
+std::optional<Ledger> VoteFile::lost_ledger() const {
+  std::optional<Ledger> newest;
+  for (const fs::path& file : lost_votes()) {
+    if (auto stored = decode_vote(read_if_there(file));
+        stored && stored->ledger && (!newest || stored->ledger->version > newest->version)) {
+      newest = std::move(stored->ledger);
+    }
+  }
+  return newest;
+}
+
+void VoteFile::set_aside() {
+  const DiskWait waiting(folder_);
+  if (fs::exists(folder_ / kVoteFile)) {
+    fs::rename(folder_ / kVoteFile, folder_ / fmt::format("{}{:016x}", kSetAsidePrefix, random_id()));
+  }
+  on_disk_.clear();
+  is_suspect_ = false;
 }
 
 void VoteFile::save(HostId host, Vote vote) {
   StoredVote stored{host, vote.disk, vote.promised};
+  std::optional<FileStamp> manifest_stamp;
   if (vote.accepted) {
     stored.ledger = vote.accepted->ledger;
     const CheckpointManifest& manifest = vote.accepted->manifest;
-    if (has_manifest(manifest.id) && (!vote_.accepted || vote_.accepted->manifest.id != manifest.id)) {
+    const fs::path path = manifest_path(folder_, manifest.id);
+    // Without it the vote would not outlive the agent. Rot changes no stamp, so each promise reads it again.
+    if (has_manifest(manifest.id) &&
+        (!vote_.accepted || vote_.accepted->manifest.id != manifest.id || stamp_of(path) != manifest_stamp_ ||
+         (vote.promised != vote_.promised && !load_manifest(folder_, manifest.id)))) {
       save_manifest(folder_, manifest);
     }
+    manifest_stamp = stamp_of(path);
+  }
+  if (is_suspect_) {
+    set_aside();
   }
   std::string file = seal(kVoteKind, encode(stored));
+  unconfirmed_ = file;
   write_file_durably(folder_ / kVoteFile, as_view(file));
+  unconfirmed_.reset();
+  manifest_stamp_ = manifest_stamp;
   on_disk_ = std::move(file);
   vote_ = std::move(vote);
   host_ = host;
 }
 
 bool VoteFile::void_if_tampered() {
-  if (read_if_there(folder_ / kVoteFile) == on_disk_) {
+  const std::string found = read_if_there(folder_ / kVoteFile);
+  if (found == unconfirmed_) {
+    // A save failed after its rename, as when the folder could not be opened to sync it. That is a crash's outcome too.
+    sync_path(folder_);
+    *this = VoteFile(folder_);
+  }
+  if (found == on_disk_) {
     return false;
   }
-  std::error_code ignored;
-  fs::remove(folder_ / kVoteFile, ignored);
-  on_disk_ = read_if_there(folder_ / kVoteFile);
+  set_aside();
   vote_ = {.disk = random_id(), .promised = vote_.promised};
   return true;
 }

@@ -3,22 +3,29 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "cluster/protocol/vote.h"
+#include "cluster/store/disk.h"
 
 namespace simclock::cluster {
 
 // An agent's vote in one run, on disk. The manifest lies with its checkpoint, since it is large and seldom changes.
 class VoteFile {
  public:
-  // A vote that is missing or damaged gives an empty one with a new disk id.
+  // A vote that is missing or damaged, or whose manifest is, gives an empty one with a new disk id. Such a file is set
+  // aside and never deleted. Any failure to read or write throws std::system_error, and changes nothing.
   explicit VoteFile(std::filesystem::path folder);
 
   [[nodiscard]] const Vote& vote() const { return vote_; }
   // Which of the run's hosts this is, once it has voted.
   [[nodiscard]] std::optional<HostId> host() const { return host_; }
+  // Whether the host has had a vote in this run that does not count any more.
+  [[nodiscard]] bool has_lost_one() const;
+  // The newest ledger of those. It has no say in an election, but still tells what was saved.
+  [[nodiscard]] std::optional<Ledger> lost_ledger() const;
 
-  // Returns once the vote is on disk. Throws std::system_error.
+  // Returns once the vote is on disk.
   void save(HostId host, Vote vote);
 
   // If the file is not as this object left it, the folder was removed or rolled back: gives up the vote for good, and
@@ -26,10 +33,16 @@ class VoteFile {
   bool void_if_tampered();
 
  private:
+  [[nodiscard]] std::vector<std::filesystem::path> lost_votes() const;
+  void set_aside();
+
   std::filesystem::path folder_;
   Vote vote_;
   std::optional<HostId> host_;
   std::string on_disk_;
+  std::optional<std::string> unconfirmed_;   // What a save that failed may have left instead.
+  bool is_suspect_ = false;                  // There is a file, and the vote is not from it.
+  std::optional<FileStamp> manifest_stamp_;  // As this object left it.
 };
 
 }  // namespace simclock::cluster

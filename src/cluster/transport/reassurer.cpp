@@ -23,6 +23,11 @@ Reassurer::Reassurer(Channel& channel, Duration patience, std::function<bool()> 
         }
       }) {}
 
+void Reassurer::note_progress() {
+  const std::scoped_lock lock(mutex_);
+  sent_at_ = WallClock::now();
+}
+
 void Reassurer::send_and_wait(ByteView message) {
   const std::scoped_lock lock(mutex_);
   channel_.send_and_wait(message, {});

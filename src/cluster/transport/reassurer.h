@@ -17,6 +17,8 @@ class Reassurer {
 
   // Sends part of the answer.
   void send_and_wait(ByteView message);
+  // The answer may then take as long again.
+  void note_progress();
 
  private:
   Channel& channel_;

@@ -81,17 +81,18 @@ ChunkSpan ImageWriter::store(std::optional<OpenPack>& pack, const ChunkHash& has
 
 void ImageWriter::close(std::optional<OpenPack>& pack) {
   if (pack) {
-    pack->writer.finish();
+    written_.push_back(pack->writer.finish());
     memory_.chunks.set_size(pack->id, pack->writer.stored_bytes(), pack->plain_bytes);
     pack.reset();
   }
 }
 
-void ImageWriter::finish() {
+std::vector<WrittenPack> ImageWriter::finish() {
   close(changed_);
   close(lasting_);
   memory_.chunks.end_checkpoint();
   memory_.named = std::move(named_);
+  return std::move(written_);
 }
 
 }  // namespace simclock::engine

@@ -31,7 +31,8 @@ class ImageWriter final : private ByteSink {
   ImageWriter(ImageMemory& memory, std::filesystem::path folder, uint32_t worker, Instant at, Instant committed);
 
   StoredImage add(GuestId guest, const std::function<void(ByteSink&)>& save);
-  void finish();
+  // Returns the new packs.
+  std::vector<WrittenPack> finish();
 
   // Their names. If anything has thrown, some are not whole.
   [[nodiscard]] const std::vector<std::string>& new_packs() const { return new_packs_; }
@@ -57,6 +58,7 @@ class ImageWriter final : private ByteSink {
   std::optional<OpenPack> changed_;
   std::optional<OpenPack> lasting_;
   std::vector<std::string> new_packs_;
+  std::vector<WrittenPack> written_;
   std::exception_ptr failure_;  // A guest that is to go on must not be thrown out of saving itself.
   GuestId guest_ = 0;
   std::vector<ChunkSpan> spans_;

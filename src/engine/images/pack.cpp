@@ -77,14 +77,20 @@ void PackWriter::flush() {
   if (!fits_beside_reserve(path_, waiting_)) {
     throw_no_room();
   }
-  file_.write_all(ByteView(unwritten_).first(std::exchange(waiting_, 0)));
+  write(ByteView(unwritten_).first(std::exchange(waiting_, 0)));
 }
 
-void PackWriter::finish() {
+void PackWriter::write(ByteView bytes) {
+  written_.add(bytes);
+  file_.write_all(bytes);
+}
+
+WrittenPack PackWriter::finish() {
   end_frame();
   const uint64_t table_bytes = compress(as_view(encode(table_)));
   flush();
-  file_.write_all(bytes_of(table_bytes));
+  write(bytes_of(table_bytes));
+  return {path_.filename(), written_.length(), written_.value()};
 }
 
 PackReader::PackReader(std::filesystem::path file)

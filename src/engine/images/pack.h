@@ -12,6 +12,7 @@
 
 #include "base/fields.h"
 #include "base/file_descriptor.h"
+#include "base/stream_hash.h"
 
 struct ZSTD_CCtx_s;
 
@@ -39,6 +40,14 @@ struct PackTable {
   SIMCLOCK_FIELDS(frames, chunk_lengths)
 };
 
+// As its writer meant it to be, whatever the disk has made of it.
+struct WrittenPack {
+  std::string name;
+  uint64_t length = 0;
+  uint64_t checksum = 0;
+  SIMCLOCK_FIELDS(name, length, checksum)
+};
+
 // Disk errors throw std::system_error, and so does reaching the disk's reserve.
 class PackWriter {
  public:
@@ -47,7 +56,7 @@ class PackWriter {
   // Returns the chunk's number.
   uint32_t add(ByteView chunk);
   // The file is then whole, but not synced.
-  void finish();
+  WrittenPack finish();
 
   [[nodiscard]] uint64_t stored_bytes() const { return stored_bytes_; }
 
@@ -55,9 +64,11 @@ class PackWriter {
   uint32_t compress(ByteView plain);
   void end_frame();
   void flush();
+  void write(ByteView bytes);
 
   std::filesystem::path path_;
   FileDescriptor file_;
+  StreamHash written_;
   std::shared_ptr<ZSTD_CCtx_s> compressor_;
   PackTable table_;
   uint32_t first_open_chunk_ = 0;

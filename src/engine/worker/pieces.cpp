@@ -10,13 +10,13 @@ namespace {
 namespace fs = std::filesystem;
 
 // It has the form of a pack, for the compression and the checksums.
-void write_network_piece(const fs::path& path, const NetworkPiece& piece) {
+WrittenPack write_network_piece(const fs::path& path, const NetworkPiece& piece) {
   const std::string encoded = encode(piece);
   PackWriter file(path);
   for (size_t at = 0; at < encoded.size(); at += kLongestChunk) {
     file.add(as_view(std::string_view(encoded).substr(at, kLongestChunk)));
   }
-  file.finish();
+  return file.finish();
 }
 
 }  // namespace
@@ -37,15 +37,15 @@ CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forw
       piece.recipes[guest] = std::move(image.recipe);
       written.packs[guest] = std::move(image.packs);
     }
-    images.finish();
-    write_network_piece(folder / network_piece_name(worker), piece);
+    written.pieces = images.finish();
+    written.pieces.push_back(write_network_piece(folder / network_piece_name(worker), piece));
   } catch (const std::system_error& error) {
     written.fits = is_lack_of_room(error) ? false : throw;
   }
-  written.pieces = images.new_packs();
-  written.pieces.push_back(network_piece_name(worker));
   if (!written.fits) {
-    for (const std::string& name : std::exchange(written.pieces, {})) {
+    written.pieces.clear();
+    fs::remove(folder / network_piece_name(worker));
+    for (const std::string& name : images.new_packs()) {
       fs::remove(folder / name);
     }
   }

@@ -2,12 +2,12 @@
 
 #include "base/hash.h"
 
-namespace simclock::cluster {
+namespace simclock {
 
 // hash64 of a stream, so far.
-class Checksum {
+class StreamHash {
  public:
-  Checksum() { XXH3_64bits_reset(&state_); }
+  StreamHash() { XXH3_64bits_reset(&state_); }
 
   void add(ByteView bytes) { XXH3_64bits_update(&state_, bytes.data(), bytes.size()); }
 
@@ -18,4 +18,4 @@ class Checksum {
   XXH3_state_t state_{};
 };
 
-}  // namespace simclock::cluster
+}  // namespace simclock

@@ -1,0 +1,112 @@
+"""A call on a host's disk that fails or hangs loses nothing, and is taken for nothing else."""
+
+import errno
+import os
+import signal
+
+import pytest
+
+from disk_faults import DiskFault
+from harness import Run, wait_for
+
+
+def talkers(seconds=4, **guest):
+    run = ["sh", "-c", "while sleep 0.05; do date +%s.%N; done"]
+    guests = {f"g{host}": {"host": host, "run": run, "expect": "running", **guest} for host in range(2)}
+    return {"duration": f"{seconds}s", "guests": guests}
+
+
+def await_saved(run, key="saved_until_ns"):
+    wait_for(lambda: run.status is not None or any(line[key] > 0 for line in run.progress), key)
+    assert run.status is None, run.said
+
+
+@pytest.mark.parametrize("call, error", [("open", errno.EMFILE), ("read", errno.EIO)])
+def test_a_failure_to_read_the_vote_on_every_host_loses_nothing(simclock, make_rig, call, error):
+    rig = make_rig(3)
+    faults = [DiskFault(simclock).restart_agent(rig, host) for host in rig.hosts]
+    done = rig.start(talkers(1)).wait()
+    for fault in faults:
+        fault.begin(call, "*/vote", error)
+    words = dict(run=done.summary["run"])
+    refused = rig.collect(simclock.fresh_path("results"), **words).wait(None)
+    assert refused.status != 0 and all(fault.has_struck for fault in faults)
+    for fault in faults:
+        fault.end()
+    assert rig.collect(simclock.fresh_path("results"), **words).wait().digest == done.digest
+
+
+def test_a_summary_that_cannot_be_looked_at_is_not_replaced(simclock):
+    done = simclock.run(talkers(1), hosts=2)
+    before = done.summary
+    fault = DiskFault(simclock).begin("stat", "*/summary.json", errno.EIO)
+    resumed = Run(simclock, done.dir, ["resume", done.dir, "--run", before["run"]], fault.wrapper).wait(1)
+    assert "Input/output error" in resumed.said and done.summary == before
+
+
+@pytest.mark.parametrize(
+    "host, call, pattern", [(2, "read", "*.log"), (2, "write", "*.log*"), (1, "write", "*-host1.log")]
+)
+def test_a_host_whose_reads_or_writes_hang_is_left_out(simclock, make_rig, host, call, pattern):
+    rig = make_rig(3)
+    scenario = talkers()
+    scenario["guests"]["g1"].pop("host") if host == 1 else None
+    fault = DiskFault(simclock).restart_agent(rig, host).begin(call, pattern)
+    run = rig.start(scenario, host_timeout="1s").wait(timeout=120)
+    assert fault.has_struck and run.summary["copies"] == 2
+    assert any(f"host{host}: its disk" in each["cause"] for each in run.summary["recoveries"])
+
+
+def test_a_sent_file_whose_sync_failed_is_synced_before_it_counts(simclock, make_rig):
+    (simclock.folder / "data").write_bytes(os.urandom(1 << 20))
+    rig = make_rig(3)
+    fault = DiskFault(simclock).restart_agent(rig, 2).begin("sync", "*/sent/*", errno.EIO, times=1)
+    with simclock.held_at(2):
+        run = rig.start(talkers(files=["data"]), host_timeout="1s")
+        wait_for(lambda: fault.has_struck and "host2 is back" in run.said or run.status is not None, "host2")
+        assert [what for what, _ in fault.calls] == ["hit", "passed"]
+    run.wait()
+
+
+def test_a_data_folder_needs_no_hard_links(simclock, make_rig):
+    data = os.urandom(1 << 20)
+    (simclock.folder / "data").write_bytes(data)
+    rig = make_rig(2)
+    faults = [DiskFault(simclock).restart_agent(rig, host).begin("link", "*", errno.EPERM) for host in rig.hosts]
+    scenario = {"duration": "1s", "guests": {"a": {"count": 2, "files": ["data"], "run": "cp data copy"}}}
+    for _ in range(2):
+        assert (rig.start(scenario).wait().files("a0") / "copy").read_bytes() == data
+    assert all(fault.has_struck for fault in faults)
+
+
+def test_a_disk_that_fills_while_a_file_is_sent_names_the_file(simclock, make_rig):
+    (simclock.folder / "big.bin").write_bytes(os.urandom(1 << 20))
+    rig = make_rig(1)
+    DiskFault(simclock).restart_agent(rig, 0).begin("write", "*/sent/*", errno.ENOSPC)
+    run = rig.start({"duration": "1s", "guests": {"a": {"files": ["big.bin"], "run": "true"}}}).wait(None)
+    assert run.status != 0 and "big.bin" in run.said and "No space left" in run.said
+
+
+def test_every_file_of_the_results_is_synced_before_the_last_summary(simclock):
+    fault = DiskFault(simclock).begin("sync", "*.json*", errno.EIO, times=0)
+    out = simclock.fresh_path("results")
+    Run(simclock, out, ["run", simclock.scenario_file(talkers(1)), "--hosts", "2", "--out", out], fault.wrapper).wait()
+    names = [os.path.basename(path).removesuffix(".partial") for _, path in fault.calls]
+    assert names[-1] == "summary.json" and {"hosts.json", "progress.jsonl", "usage.json"} <= set(names)
+
+
+def test_zeros_from_a_power_loss_bar_no_command(simclock):
+    with simclock.held_at(2):
+        run = simclock.start(talkers(), hosts=2)
+        await_saved(run)
+        wait_for(lambda: len(run.progress) > 8, "some lines")
+        run.process.send_signal(signal.SIGINT)
+        run.wait(None)
+    with (run.dir / "progress.jsonl").open("r+b") as file:
+        file.seek(20)
+        file.write(bytes(500))
+    (run.dir / "hosts.json").write_bytes(bytes(300))
+    simclock("status", run.dir, status=None).stdout.index("interrupted")
+    simclock("collect", run.dir)
+    assert simclock.start_resume(run.dir).wait().summary["status"] == "completed"
+    assert b"\0" not in (run.dir / "progress.jsonl").read_bytes()
