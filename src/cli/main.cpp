@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <span>
@@ -17,6 +19,15 @@ constexpr const char* kFooter = R"(Examples:
 
 `simclock COMMAND --help` lists a command's flags.
 Exit status: 0 completed, 1 the run or audit failed or was interrupted, 2 bad input.)";
+
+// Otherwise the first files and connections that are opened take their numbers, and get what is printed.
+void fill_closed_standard_streams() {
+  for (int stream = STDIN_FILENO; stream <= STDERR_FILENO; ++stream) {
+    if (fcntl(stream, F_GETFD) < 0) {
+      check_call(open("/dev/null", O_RDWR), "cannot open /dev/null");
+    }
+  }
+}
 
 void check_command_name(const CLI::App& app, std::string_view name) {
   std::vector<std::string_view> known;
@@ -92,6 +103,7 @@ int complain(const std::exception& error, int status) {
 int main(int argc, char** argv) {
   using namespace simclock::cli;
   try {
+    fill_closed_standard_streams();
     return run_command(argc, argv);
   } catch (const CommandFailed&) {
     return kExitFailed;

@@ -40,7 +40,7 @@ Audit::Reach Audit::reach_of(const Ledger& ledger) const {
 }
 
 void Audit::on_published(const Ledger& ledger) {
-  const size_t wanted = std::min<size_t>(ledger.electorates.back().size(), 2);
+  const size_t wanted = std::min<size_t>(ledger.members().size(), 2);
   const bool saves_more = ledger.saved_until > saved_until_;
   for (const EpochLogs& epoch_logs : ledger.logs_by_epoch) {
     for (const StoredFile& log : epoch_logs.logs) {
@@ -125,6 +125,7 @@ void Coordinator::dial() {
     if (connection.id == 0 && timeline_.now >= connection.rest_until && hosts_.awake(host) &&
         !unreachable.contains(host) && !hosts_.all[host].disk_full) {
       connection.id = ++network_.connections;
+      connection.caller = hosts_.all[host].callers.join();
       leader.on_connected(host, host / 2, hosts_.all[host].disk.vote);
     }
   }
@@ -175,17 +176,42 @@ void Coordinator::tell(HostId host, uint64_t connection, const Notice& notice) {
 
 void Coordinator::send(HostId host, const Order& order) {
   const uint64_t connection = connections_[host].id;
+  const uint64_t caller = connections_[host].caller;
+  if (network_.delivers_late && connection != 0 && unreachable.contains(host)) {
+    connections_[host].unsent.push_back(order);
+  }
   carry(host, connections_[host].last_order, [=, this] {
     if (hosts_.all[host].up && (connection == connections_[host].id || network_.wild)) {
-      hosts_.handle(host, connection, order, [=, this](const Notice& notice) { tell(host, connection, notice); });
+      deliver(host, connection, caller, order);
+    }
+  });
+}
+
+void Coordinator::deliver(HostId host, uint64_t connection, uint64_t caller, const Order& order) {
+  const bool begins_epoch =
+      std::holds_alternative<Prepare>(order.body) && order.epoch >= hosts_.all[host].disk.vote.promised;
+  if (!begins_epoch || hosts_.all[host].callers.take_turn(caller)) {
+    return hosts_.handle(host, caller, order, [=, this](const Notice& notice) { tell(host, connection, notice); });
+  }
+  timeline_.after(timeline_.delay(), [=, this] {
+    if (connections_[host].id == connection) {
+      disconnect(host);
     }
   });
 }
 
 void Coordinator::drop(HostId host, const std::string&, Duration rest) {
   connections_[host].rest_until = timeline_.now + rest;
-  timeline_.after(timeline_.delay(),
-                  [this, host, id = std::exchange(connections_[host].id, 0)] { hosts_.hang_up(host, id); });
+  const Connection old = connections_[host];
+  connections_[host].id = 0;
+  connections_[host].unsent.clear();
+  timeline_.after(timeline_.delay() * (old.unsent.empty() ? 1 : 200), [this, host, old] {
+    for (const Order& order : hosts_.all[host].up ? old.unsent : std::vector<Order>{}) {
+      ++network_.late_orders;
+      deliver(host, old.id, old.caller, order);
+    }
+    hosts_.hang_up(host, old.caller);
+  });
 }
 
 engine::Plan Coordinator::plan(const cluster::Hosts& members) {

@@ -36,6 +36,9 @@ class Audit {
 struct Network {
   // Each message may be lost, doubled or overtaken. Otherwise a connection keeps its order, as TCP does.
   bool wild = false;
+  // What is sent into a cut stays in the sender's kernel, and may arrive after its connection has been given up.
+  bool delivers_late = false;
+  uint64_t late_orders = 0;
   uint64_t connections = 0;
 };
 
@@ -55,7 +58,9 @@ class Coordinator final : private ProtocolIo {
 
  private:
   struct Connection {
-    uint64_t id = 0;  // 0: there is none.
+    uint64_t id = 0;      // 0: there is none.
+    uint64_t caller = 0;  // The host's number for it.
+    std::vector<Order> unsent;
     WallTime last_order;
     WallTime last_notice;
     WallTime rest_until;
@@ -64,6 +69,7 @@ class Coordinator final : private ProtocolIo {
   void tick();
   void dial();
   void carry(HostId host, WallTime& last, const std::function<void()>& deliver);
+  void deliver(HostId host, uint64_t connection, uint64_t caller, const Order& order);
   void tell(HostId host, uint64_t connection, const Notice& notice);
 
   void send(HostId host, const Order& order) override;
@@ -73,7 +79,7 @@ class Coordinator final : private ProtocolIo {
   void adopt(const cluster::Hosts& /*members*/, const engine::Plan& /*plan*/) override {}
   void gather(const Gather& request) override;
   void catch_up(const Ledger& ledger) override;
-  [[nodiscard]] Fingerprints files_read() const override { return {}; }
+  [[nodiscard]] Fingerprints files_read(Instant /*before*/) const override { return {}; }
   void publish(const Ledger& ledger) override { audit_.on_published(ledger); }
   void warn(const std::string& warning) override { warnings.insert(warning); }
 

@@ -105,7 +105,7 @@ void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, cons
   if (auto& rehearsal = all[host].rehearsal; work && rehearsal && rehearsal->epoch == order.epoch) {
     return rehearse(host, *rehearsal, order);
   }
-  if (!work || work->epoch != order.epoch) {
+  if (!work || work->epoch != order.epoch || work->connection != connection) {
     return;
   }
   Work& mine = *work;
@@ -173,6 +173,7 @@ void Hosts::prune(HostId host, Epoch epoch, const CheckpointId& keep) {
 }
 
 void Hosts::hang_up(HostId host, uint64_t connection) {
+  all[host].callers.leave(connection);
   if (auto& work = all[host].work; work && work->connection == connection) {
     work.reset();
   }

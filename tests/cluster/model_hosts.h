@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "cluster/protocol/callers.h"
 #include "cluster/protocol/protocol_io.h"
 
 namespace simclock::cluster::model {
@@ -66,6 +67,7 @@ class Hosts {
 
   struct Host {
     Disk disk;
+    Callers callers;
     bool up = true;
     bool disk_full = false;
     bool disk_hangs = false;

@@ -20,7 +20,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kMostStrangers = 1024;
 constexpr size_t kFingerprintsAtOnce = 4;
 // An agent that was killed in the middle of a sync keeps its folder until the disk answers.
 constexpr Duration kTimeToDie = 5s;
@@ -48,7 +47,10 @@ auto while_reassuring(Channel& channel, Duration patience, const fs::path& folde
 }
 
 // Returns why the connection ended.
-std::string follow_orders(HostedRun& run, const fs::path& folder, const std::shared_ptr<const Session>& session) {
+std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined) {
+  std::stop_source hanging_up;
+  joined.hung_up = hanging_up.get_token();
+  const auto session = std::make_shared<const Session>(std::move(joined));
   // Orders wait for the disk, and the coordinator must hear from a host whose disk is only slow.
   const std::jthread pulse([&](const std::stop_token& stop) {
     StallWatch watch(folder);
@@ -70,6 +72,8 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, const std::sha
     cause = error.what();
     session->link->close();
   }
+  // An order may wait for ever for a disk that has hung, and the workers must not wait with it.
+  hanging_up.request_stop();
   orders.drain();
   run.leave(*session);
   return cause;
@@ -100,9 +104,8 @@ void Agent::serve(const FileDescriptor& listener) {
   while (true) {
     try {
       FileDescriptor socket = accept_from(listener);
-      if (strangers_ < kMostStrangers) {
-        std::thread(&Agent::serve_connection, this, std::move(socket)).detach();
-      }
+      auto visit = std::make_unique<Strangers::Visit>(strangers_, socket);
+      std::thread(&Agent::serve_connection, this, std::move(socket), std::move(visit)).detach();
     } catch (const std::exception&) {
       // Out of descriptors or threads, until some connection ends.
       std::this_thread::sleep_for(10ms);
@@ -110,15 +113,10 @@ void Agent::serve(const FileDescriptor& listener) {
   }
 }
 
-std::unique_ptr<Channel> Agent::authenticate(FileDescriptor socket) {
-  ++strangers_;
-  const OnExit known([this] { --strangers_; });
-  return Channel::answer(std::move(socket), key_, {kTimeToGreet});
-}
-
-void Agent::serve_connection(FileDescriptor socket) {
+void Agent::serve_connection(FileDescriptor socket, std::unique_ptr<Strangers::Visit> visit) {
   try {
-    std::unique_ptr<Channel> channel = authenticate(std::move(socket));
+    std::unique_ptr<Channel> channel = Channel::answer(std::move(socket), key_, {kTimeToGreet});
+    visit.reset();
     const ByteView greeting_bytes = channel->await_message({kTimeToGreet});
     if (greeting_bytes.size() >= sizeof kWireVersion && load<uint32_t>(greeting_bytes.data()) != kWireVersion) {
       return say(*channel, Facts{}, {kTimeToGreet});
@@ -175,6 +173,8 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   const std::string setup_file = receive_setup(*channel, join.setup_bytes);
   Session session{.host = join.host,
                   .address_book = {key_, id, join.addresses, std::clamp<Duration>(join.host_timeout, 20ms, 24h)}};
+  session.caller = run->pick_up();
+  const OnExit hang_up([&, caller = session.caller] { run->hang_up(caller); });
   Joined joined;
   try {
     joined.vote = while_reassuring(*channel, patience, folder, [&] {
@@ -190,7 +190,7 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   break_when_cut_off(channel->descriptor(), kTimeoutsToKeepWorking * session.address_book.host_timeout);
   session.link = std::make_shared<Duplex>(std::move(channel));
   log_(fmt::format("joined run {} as {}", id, host_name(join.host)));
-  const std::string cause = follow_orders(*run, folder, std::make_shared<const Session>(std::move(session)));
+  const std::string cause = follow_orders(*run, folder, std::move(session));
   log_(fmt::format("left run {}: {}", id, cause));
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -8,6 +7,7 @@
 #include <mutex>
 
 #include "cluster/agent/bookings.h"
+#include "cluster/agent/strangers.h"
 #include "cluster/transport/channel.h"
 #include "cluster/transport/greeting.h"
 
@@ -31,8 +31,7 @@ class Agent {
   [[noreturn]] void serve(const FileDescriptor& listener);
 
  private:
-  std::unique_ptr<Channel> authenticate(FileDescriptor socket);
-  void serve_connection(FileDescriptor socket);
+  void serve_connection(FileDescriptor socket, std::unique_ptr<Strangers::Visit> visit);
   void serve_coordinator(std::unique_ptr<Channel> channel, const std::string& id, const Inquiry& inquiry,
                          Duration patience);
   Facts gather_facts(HostedRun& run, const Inquiry& inquiry) const;
@@ -44,7 +43,7 @@ class Agent {
   Log log_;
   uint64_t instance_ = random_id();
   FileDescriptor folder_lock_;
-  std::atomic<int> strangers_ = 0;  // Connections that have yet to show the key.
+  Strangers strangers_;
   Bookings bookings_;
   std::mutex mutex_;
   std::map<std::string, std::weak_ptr<HostedRun>> runs_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <stop_token>
 
 #include "cluster/protocol/messages.h"
 #include "cluster/store/setup.h"
@@ -16,6 +17,8 @@ struct Session {
   HostId host = 0;
   AddressBook address_book;
   std::shared_ptr<const Setup> setup;
+  uint64_t caller = 0;  // Its number among the run's Callers.
+  std::stop_token hung_up;
 
   void tell(Epoch epoch, decltype(Notice::body) body) const {
     link->send(as_view(to_wire(Notice{epoch, std::move(body)})));

@@ -15,8 +15,13 @@ constexpr size_t kBulkThreads = 4;
 
 // Guests are held to these from the start, and their copies can be made early. 0 is for a file that no host can read.
 void add_programs(const Setup& setup, Fingerprints& files) {
-  std::ranges::copy_if(setup.fingerprints, std::inserter(files, files.end()),
-                       [](const auto& file) { return file.second != 0; });
+  for (const auto& [file, fingerprint] : setup.fingerprints) {
+    // Guests follow links themselves, so a worker knows a file only by its true path.
+    std::error_code gone;
+    if (const fs::path true_path = fs::canonical(file, gone); fingerprint != 0 && !gone) {
+      files.emplace(true_path, fingerprint);
+    }
+  }
 }
 
 }  // namespace
@@ -75,6 +80,21 @@ std::shared_ptr<const Setup> HostedRun::join(const Join& join, const std::string
   return std::make_shared<const Setup>(std::move(*setup));
 }
 
+uint64_t HostedRun::pick_up() {
+  const std::scoped_lock lock(callers_mutex_);
+  return callers_.join();
+}
+
+void HostedRun::hang_up(uint64_t caller) {
+  const std::scoped_lock lock(callers_mutex_);
+  callers_.leave(caller);
+}
+
+bool HostedRun::take_turn(const Session& session) {
+  const std::scoped_lock lock(callers_mutex_);
+  return callers_.take_turn(session.caller);
+}
+
 void HostedRun::handle(const std::shared_ptr<const Session>& session, Order order) {
   const std::scoped_lock lock(mutex_);
   const Assignment assignment{session, order.epoch};
@@ -82,8 +102,10 @@ void HostedRun::handle(const std::shared_ptr<const Session>& session, Order orde
     if (order.epoch < vote_file_.vote().promised) {
       session->tell(vote_file_.vote().promised, Outbid{});
     } else if (std::holds_alternative<Prepare>(order.body)) {
-      prepare(assignment);
-    } else if (work_ && work_->assignment.epoch == order.epoch) {
+      take_turn(*session) ? prepare(assignment) : session->link->close();
+    } else if (!work_ || work_->assignment.session != session) {
+      return;
+    } else if (work_->assignment.epoch == order.epoch) {
       carry_out(*work_, order);
     } else if (rehearsal_ && rehearsal_->assignment.epoch == order.epoch &&
                (std::holds_alternative<Obtain>(order.body) || std::holds_alternative<Start>(order.body))) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "cluster/agent/runner.h"
+#include "cluster/protocol/callers.h"
 #include "cluster/store/vote_file.h"
 
 namespace simclock::cluster {
@@ -23,6 +24,10 @@ class HostedRun {
   // Stores `setup_file`, unless it is empty because the host has it. Throws if the host cannot take part.
   std::shared_ptr<const Setup> join(const Join& join, const std::string& setup_file);
   [[nodiscard]] Vote vote();
+
+  // Numbers a connection that is about to join. Call hang_up when it has ended.
+  uint64_t pick_up();
+  void hang_up(uint64_t caller);
 
   void handle(const std::shared_ptr<const Session>& session, Order order);
   // The session's connection has closed, so its workers stop.
@@ -55,6 +60,10 @@ class HostedRun {
   // But for that of `rehearsed`, if it has been.
   void stop_work(std::optional<Epoch> rehearsed = {});
 
+  bool take_turn(const Session& session);
+
+  std::mutex callers_mutex_;  // Unlike the other, it is never held while waiting for the disk.
+  Callers callers_;
   std::mutex mutex_;
   FileStore store_;
   VoteFile vote_file_;

@@ -46,8 +46,10 @@ void report_mapped_files(Dwfl* session, ByteView list, const fs::path& folder) {
     const fs::path path = paths.substr(0, paths.find('\0'));
     paths.remove_prefix(path.native().size() + 1);
     const fs::path copy = folder / path.filename();
-    const fs::path file = fs::exists(copy) ? copy : path;
-    if (word(4 + 3 * index) == 0 && fs::is_regular_file(file) && seen.insert(path).second) {
+    // The path is the guest's, and may be closed to us on the host. The frames in that file then have no names.
+    std::error_code unreadable;
+    const fs::path file = fs::exists(copy, unreadable) ? copy : path;
+    if (word(4 + 3 * index) == 0 && fs::is_regular_file(file, unreadable) && seen.insert(path).second) {
       dwfl_report_elf(session, path.filename().c_str(), file.c_str(), -1, word(2 + 3 * index), false);
     }
   }

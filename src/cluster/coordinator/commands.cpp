@@ -185,7 +185,7 @@ void describe_collected(Summary& summary, const Ledger& ledger, const scenario::
   if (summary.recoveries.empty()) {
     describe_recoveries(summary, ledger.recoveries);
   }
-  summary.copies = std::min<size_t>(ledger.electorates.back().size(), 2);
+  summary.copies = std::min<size_t>(ledger.members().size(), 2);
   if (ledger.outcome && whole) {
     describe_outcome(summary, *ledger.outcome, scenario);
   } else if (summary.status == "running") {
@@ -284,7 +284,7 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
   }
   RecordGatherer gatherer(folder.path(), setup.scenario);
   gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, SentSources(setup, site.address_book())));
-  Ledger ledger = choose_history(votes, gatherer).value_or(History{}).ledger;
+  Ledger ledger = choose_saved_ledger(votes, gatherer, summary);
   const auto conflict = gatherer.conflict_with(ledger);
   // The folder then has all that these hosts do, and more.
   if (const auto forgotten = find_forgotten_records(ledger, summary); conflict || forgotten) {

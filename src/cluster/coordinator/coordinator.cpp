@@ -87,6 +87,11 @@ void Coordinator::connect(Beginning& beginning) {
   const auto join_of = [&](HostId host) {
     return Join{host, address_book_.addresses, address_book_.host_timeout, 0, beginning.adopts};
   };
+  for (HostId host = 0; host < contacts.size(); ++host) {
+    if (contacts[host].channel) {
+      numbers_.assign(host, contacts[host].facts);
+    }
+  }
   in_parallel(contacts.size(), contacts.size(),
               [&](size_t host, size_t) { enlist(contacts[host], join_of(host), setup_); });
   // The hosts have passed their checks, so one that fails now is left out, as it would be later.
@@ -99,7 +104,7 @@ void Coordinator::connect(Beginning& beginning) {
     if (!contacts[host].channel) {
       on_rejected(host, contacts[host].problem);
     }
-    links_.emplace_back(address_book_, setup_, join_of(host), std::move(contacts[host]), mailbox_,
+    links_.emplace_back(address_book_, setup_, join_of(host), std::move(contacts[host]), numbers_, mailbox_,
                         static_cast<Listener&>(*this));
   }
 }

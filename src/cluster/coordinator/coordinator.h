@@ -53,7 +53,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   void adopt(const Hosts& members, const engine::Plan& plan) override;
   void gather(const Gather& request) override;
   void catch_up(const Ledger& ledger) override;
-  [[nodiscard]] Fingerprints files_read() const override { return gatherer_.files_read(); }
+  [[nodiscard]] Fingerprints files_read(Instant /*before*/) const override { return gatherer_.files_read(); }
   void publish(const Ledger& ledger) override;
   void warn(const std::string& warning) override { reporter_.warn_at_once(warning); }
 
@@ -77,6 +77,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   bool caught_up_ = false;
   std::optional<GuestId> stuck_guest_;
   std::map<GuestId, std::vector<engine::TracedCall>> last_calls_;
+  HostNumbers numbers_;
   std::deque<HostLink> links_;
   std::map<size_t, Reader> readers_;
   std::optional<MailboxThread> publisher_{std::in_place};

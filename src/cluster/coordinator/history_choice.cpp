@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/protocol/holdings.h"
+#include "cluster/protocol/lineage.h"
 #include "scenario/units.h"
 
 namespace simclock::cluster {
@@ -15,6 +16,23 @@ std::optional<History> choose_history(const std::map<HostId, Vote>& votes, const
     return !each.second.accepted || gatherer.conflict_with(each.second.accepted->ledger);
   });
   return newest_history(fitting.empty() ? votes : fitting);
+}
+
+Ledger choose_saved_ledger(const std::map<HostId, Vote>& votes, const RecordGatherer& gatherer,
+                           const Summary& summary) {
+  Ledger ledger = choose_history(votes, gatherer).value_or(History{}).ledger;
+  for (auto older = votes; was_never_committed(ledger, votes);) {
+    std::erase_if(older, [&](const auto& each) {
+      return !each.second.accepted || each.second.accepted->ledger.version >= ledger.version;
+    });
+    Ledger before = choose_history(older, gatherer).value_or(History{}).ledger;
+    // The folder may know that it was committed after all, and that the other disks were rolled back.
+    if (have_parted(before, ledger) || gatherer.conflict_with(before) || find_forgotten_records(before, summary)) {
+      break;
+    }
+    ledger = std::move(before);
+  }
+  return ledger;
 }
 
 std::optional<std::string> find_forgotten_records(const Ledger& ledger, const Summary& summary) {
@@ -29,7 +47,7 @@ std::optional<std::string> find_forgotten_records(const Ledger& ledger, const Su
 }
 
 std::optional<std::string> find_single_copy(const Ledger& ledger, const std::map<HostId, Inventory>& inventories) {
-  const Hosts members = hosts_of(ledger.electorates.back());
+  const Hosts members = ledger.members();
   if (members.size() < 2 || !std::ranges::all_of(members, [&](HostId host) { return inventories.contains(host); })) {
     return std::nullopt;
   }

@@ -14,6 +14,9 @@ namespace simclock::cluster {
 // The newest that goes on from the folder's records; failing that, the newest.
 std::optional<History> choose_history(const std::map<HostId, Vote>& votes, const RecordGatherer& gatherer);
 
+// The same, for a command that commits nothing itself: it passes over ledgers that were only proposed.
+Ledger choose_saved_ledger(const std::map<HostId, Vote>& votes, const RecordGatherer& gatherer, const Summary& summary);
+
 // Says so if the folder was once told of saved records that the ledger lacks.
 std::optional<std::string> find_forgotten_records(const Ledger& ledger, const Summary& summary);
 

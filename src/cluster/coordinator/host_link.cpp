@@ -10,8 +10,13 @@ constexpr Duration kRedialEvery = 250ms;
 }  // namespace
 
 HostLink::HostLink(const AddressBook& address_book, const SetupFile& setup, Join join, Contact contact,
-                   Mailbox& mailbox, Listener& listener)
-    : address_book_(address_book), setup_(setup), join_(std::move(join)), mailbox_(mailbox), listener_(listener) {
+                   HostNumbers& numbers, Mailbox& mailbox, Listener& listener)
+    : address_book_(address_book),
+      setup_(setup),
+      join_(std::move(join)),
+      numbers_(numbers),
+      mailbox_(mailbox),
+      listener_(listener) {
   if (contact.channel) {
     take_up(std::move(contact));
   } else {
@@ -44,6 +49,9 @@ void HostLink::redial(Duration rest, const std::stop_token& stop) {
         std::make_shared<Contact>(inquire(address_book_, join_.host, setup_.fingerprinted_files(), stop));
     if (!contact->channel) {
       continue;
+    }
+    if (const auto problem = numbers_.claim(join_.host, contact->facts)) {
+      contact->reject(*problem);
     }
     enlist(*contact, join_, setup_, stop);
     if (contact->channel) {

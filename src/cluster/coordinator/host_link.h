@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cluster/coordinator/contact.h"
+#include "cluster/coordinator/host_numbers.h"
 #include "cluster/protocol/messages.h"
 #include "cluster/transport/duplex.h"
 #include "cluster/transport/mailbox.h"
@@ -27,8 +28,8 @@ class HostLink {
   };
 
   // `contact` is how the first try to enlist the host went.
-  HostLink(const AddressBook& address_book, const SetupFile& setup, Join join, Contact contact, Mailbox& mailbox,
-           Listener& listener);
+  HostLink(const AddressBook& address_book, const SetupFile& setup, Join join, Contact contact, HostNumbers& numbers,
+           Mailbox& mailbox, Listener& listener);
 
   // Does nothing while the host is not connected.
   void send(const Order& order);
@@ -43,6 +44,7 @@ class HostLink {
   const AddressBook& address_book_;
   const SetupFile& setup_;
   Join join_;
+  HostNumbers& numbers_;
   Mailbox& mailbox_;
   Listener& listener_;
   std::shared_ptr<Duplex> connection_;

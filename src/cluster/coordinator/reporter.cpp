@@ -126,7 +126,7 @@ void Reporter::on_heartbeat(HostId host, const Heartbeat& heartbeat, bool stalle
 
 void Reporter::on_shown(const Ledger& ledger, const Shown& shown) {
   describe_shown(summary_, shown);
-  summary_.copies = std::min<size_t>(ledger.electorates.back().size(), 2);
+  summary_.copies = std::min<size_t>(ledger.members().size(), 2);
   summary_.checkpoint_ns = ledger.outcome ? summary_.checkpoint_ns : to_ns(ledger.checkpoint.at);
   outcome_ = ledger.outcome;
   summary_is_stale_ = !outcome_;

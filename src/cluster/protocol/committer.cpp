@@ -6,6 +6,8 @@ namespace simclock::cluster {
 
 void Committer::propose(History history, WallTime now) {
   const bool manifest_is_news = sequence_ == 0 || history.manifest.id != proposal_.manifest.id;
+  history.ledger.last_commit =
+      sequence_ > 0 && !busy_ ? proposal_.ledger.version : history.ledger.last_commit.value_or(Version{});
   proposal_ = std::move(history);
   proposal_.ledger.version = {team_.epoch, ++sequence_};
   proposed_at_ = now;
@@ -33,8 +35,7 @@ bool Committer::on_accepted(HostId host, const Accepted& answer) {
     return false;
   }
   accepted_by_.emplace(host, team_.voters.at(host));
-  busy_ = !std::ranges::all_of(team_.members, [&](HostId member) { return accepted_by_.contains(member); }) ||
-          !has_quorum(proposal_.ledger.electorates, accepted_by_);
+  busy_ = !std::ranges::includes(accepted_by_, team_.voters) || !has_quorum(proposal_.ledger.electorates, accepted_by_);
   return !busy_;
 }
 

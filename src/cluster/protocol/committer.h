@@ -6,8 +6,8 @@
 
 namespace simclock::cluster {
 
-// Commits one ledger at a time. That takes a quorum of every electorate that it names, and all the members too: a
-// silent member stops the run anyway, and this way one rolled-back disk cannot hide a commit from a later quorum.
+// Commits one ledger at a time. That takes a quorum of every electorate that it names, and all the voters too: a
+// silent one stops the run anyway, and this way one rolled-back disk cannot hide a commit from a later quorum.
 class Committer {
  public:
   explicit Committer(Team& team) : team_(team) {}

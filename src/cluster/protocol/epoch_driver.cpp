@@ -39,17 +39,20 @@ EpochDriver::EpochDriver(Team team, const Policy& policy, History inherited, eng
 
 void EpochDriver::propose_members(History inherited, WallTime now) {
   Ledger& ledger = inherited.ledger;
-  Electorate members = team_.voters;
-  std::erase_if(members, [&](const auto& seat) { return !team_.members.contains(seat.first); });
+  // Of two hosts that are cut off from each other, the one that stays a member may be the one that is failing. So the
+  // other keeps its vote.
+  const Electorate& voters = team_.voters;
+  ledger.witnesses = hosts_of(voters);
+  std::erase_if(ledger.witnesses, [this](HostId host) { return team_.members.contains(host); });
   std::erase_if(ledger.electorates, [&](const Electorate& last) {
-    return last.size() == members.size() &&
-           std::ranges::all_of(last, [&](const auto& seat) { return fills_seat(members, seat); });
+    return last.size() == voters.size() &&
+           std::ranges::all_of(last, [&](const auto& seat) { return fills_seat(voters, seat); });
   });
   ledger.ancestors.push_back(ledger.version);
-  ledger.electorates.push_back(members);
+  ledger.electorates.push_back(voters);
   if (!ledger.outcome) {
     std::erase_if(ledger.logs_by_epoch, [](const EpochLogs& epoch_logs) { return epoch_logs.logs.empty(); });
-    ledger.logs_by_epoch.push_back({team_.epoch.number, ledger.checkpoint.at, {}});
+    ledger.logs_by_epoch.push_back({team_.epoch.number, ledger.checkpoint.at, {}, ledger.final_until()});
   }
   committer_.propose(std::move(inherited), now);
 }
@@ -124,7 +127,7 @@ void EpochDriver::advance(WallTime now, bool caught_up, const std::vector<Recove
 }
 
 Start EpochDriver::start_order(const engine::Plan& plan, const History& history) const {
-  Start start{plan, history.manifest.id, history.manifest.network_pieces, files_read_since(history.manifest),
+  Start start{plan, history.manifest.id, history.manifest.network_pieces, files_read_since(history.manifest, kNever),
               team_.counted_sites};
   for (const StoredFile& piece : history.manifest.pieces) {
     if (engine::pack_at(piece.name)) {
@@ -144,16 +147,16 @@ void EpochDriver::start_when_restored(const History& history, WallTime now) {
   repair_.send(team_, Obtain::Purpose::kKeep, holdings_.to_keep(team_, history, now));
 }
 
-Fingerprints EpochDriver::files_read_since(const CheckpointManifest& manifest) const {
+Fingerprints EpochDriver::files_read_since(const CheckpointManifest& manifest, Instant before) const {
   Fingerprints files_read = manifest.files_read;
-  files_read.merge(team_.io.files_read());
+  files_read.merge(team_.io.files_read(before));
   return files_read;
 }
 
 // Workers wait for a silent host by themselves only if it has guests.
 void EpochDriver::advance_pause(WallTime now) {
-  const bool silence = std::ranges::any_of(team_.members, [&](HostId member) {
-    return !team_.runners.contains(member) && now - team_.roster.last_heard(member) > policy_.host_timeout / 5;
+  const bool silence = std::ranges::any_of(hosts_of(team_.voters), [&](HostId host) {
+    return !team_.runners.contains(host) && now - team_.roster.last_heard(host) > policy_.host_timeout / 5;
   });
   if (!pause_ && silence && started_ && outcomes_.empty() && (!round_ || round_->written())) {
     pause_.emplace(team_, ++holds_);
@@ -239,7 +242,7 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
       manifest = round_->manifest(proposal().manifest, plan_.workers.size());
     }
     if (manifest) {
-      manifest->files_read = files_read_since(proposal().manifest);
+      manifest->files_read = files_read_since(proposal().manifest, manifest->id.at);
     }
   }
   const bool urgent = last.electorates.size() > 1 || manifest;

@@ -65,7 +65,7 @@ class EpochDriver {
  private:
   void propose_members(History inherited, WallTime now);
   void start_when_restored(const History& history, WallTime now);
-  [[nodiscard]] Fingerprints files_read_since(const CheckpointManifest& manifest) const;
+  [[nodiscard]] Fingerprints files_read_since(const CheckpointManifest& manifest, Instant before) const;
   void advance_pause(WallTime now);
   void advance_patrol(WallTime now);
   void advance_checkpoint(WallTime now);

@@ -8,8 +8,9 @@ namespace simclock::cluster {
 bool EpochDriver::can_dismiss(HostId host) const {
   const Ledger& ledger = proposal().ledger;
   Electorate others = ledger.electorates.back();
-  return others.erase(host) > 0 && !team_.runners.contains(host) && others.size() > 1 && started_ && has_committed_ &&
-         repaired() && !ledger.outcome && ledger.electorates.size() == 1 && has_quorum(ledger.electorates, others);
+  return others.erase(host) > 0 && !team_.runners.contains(host) &&
+         team_.members.size() - team_.members.count(host) > 1 && started_ && has_committed_ && repaired() &&
+         !ledger.outcome && ledger.electorates.size() == 1 && has_quorum(ledger.electorates, others);
 }
 
 void EpochDriver::dismiss(HostId host, WallTime now) {
@@ -18,6 +19,7 @@ void EpochDriver::dismiss(HostId host, WallTime now) {
   History next = proposal();
   next.ledger.electorates.push_back(Electorate(next.ledger.electorates.back()));
   next.ledger.electorates.back().erase(host);
+  next.ledger.witnesses.erase(host);
   if (round_ && round_->id() != next.ledger.checkpoint) {
     round_->copy_again();
   }

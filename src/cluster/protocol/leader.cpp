@@ -19,7 +19,7 @@ const Verdict kSuperseded{Verdict::Kind::kSuperseded, "another coordinator has t
 
 std::string left_out(const Ledger& ledger, const Hosts& members) {
   std::vector<std::string> names;
-  for (const auto& [host, disk] : ledger.electorates.empty() ? Electorate{} : ledger.electorates.back()) {
+  for (const HostId host : ledger.members()) {
     if (!members.contains(host)) {
       names.push_back(host_name(host));
     }
@@ -195,7 +195,7 @@ void Leader::tick(WallTime now) {
       lose(host, fmt::format("silent for {:.3g} s", in_seconds(policy_.host_timeout)));
     }
   }
-  give_up_on_last_voter();
+  give_up_on_late_voters();
   if (gap > time_to_suspect() / 2) {
     next_rehearsal_ = std::max(next_rehearsal_, now_ + time_to_suspect());
   }
@@ -205,13 +205,18 @@ void Leader::tick(WallTime now) {
   advance();
 }
 
-std::optional<std::pair<HostId, Duration>> Leader::last_to_vote() const {
-  Hosts awaited = driver_ ? driver_->committer().awaited() : roster_.connected();
+std::pair<Hosts, Duration> Leader::awaited_voters() const {
+  Hosts awaited = driver_ ? driver_->committer().awaited() : election_ ? roster_.connected() : Hosts{};
   if (election_) {
     std::erase_if(awaited, [&, &votes = election_->votes()](HostId host) { return votes.contains(host); });
   }
   const WallTime asked = std::max(driver_ ? driver_->committer().proposed_at() : epoch_began_, back_at_);
-  return awaited.size() == 1 ? std::optional(std::pair(*awaited.begin(), now_ - asked)) : std::nullopt;
+  return {std::move(awaited), now_ - asked};
+}
+
+std::optional<std::pair<HostId, Duration>> Leader::last_to_vote() const {
+  const auto [awaited, waited] = awaited_voters();
+  return awaited.size() == 1 ? std::optional(std::pair(*awaited.begin(), waited)) : std::nullopt;
 }
 
 std::optional<std::pair<HostId, Duration>> Leader::longest_silent() const {

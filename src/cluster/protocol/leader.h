@@ -62,11 +62,14 @@ class Leader {
   void dispatch(HostId host, const Notice& notice);
   void on_trouble(HostId host, const Trouble& trouble);
   void on_stall(HostId host, const Stall& stall);
-  void give_up_on_last_voter();
+  // And for how long they have been.
+  [[nodiscard]] std::pair<Hosts, Duration> awaited_voters() const;
+  void give_up_on_late_voters();
   [[nodiscard]] bool can_do_without(const Hosts& hosts) const;
   void on_loss(const EpochDriver::Loss& loss);
   // For a fault that is likely to come again as soon as the host is back.
   void suspend(HostId host, const std::string& cause);
+  // Ends the run instead, if too many have been lost since it last got anywhere.
   void remove_host(HostId host, const std::string& cause, Duration rest);
   void recover(const std::string& lost, const std::string& cause, WallTime since);
   [[nodiscard]] bool keeps_failing(RetryPolicy::Fault fault);

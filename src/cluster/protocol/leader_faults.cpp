@@ -15,6 +15,8 @@ constexpr int kTimeoutsToBelieveCut = 12;
 constexpr int kTimeoutsToAwaitSilent = 12;
 // For a host that the run cannot do without, and for one that is late with its vote and does not know why.
 constexpr int kTimeoutsToSync = 24;
+// For any vote at all, from a host that reports no stall.
+constexpr int kTimeoutsToVote = 4 * kTimeoutsToSync;
 
 constexpr const char* kResumeAdvice = "; if lost hosts come back, `simclock resume` can go on";
 
@@ -28,7 +30,11 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
   const std::string cause = fmt::format("{}: {}", host_name(host), trouble.reason);
   switch (trouble.kind) {
     case Trouble::Kind::kCountingNeeded:
-      counted_sites_.push_back(trouble.site);
+      if (std::ranges::find(counted_sites_, trouble.site) == counted_sites_.end()) {
+        counted_sites_.push_back(trouble.site);
+      } else if (keeps_failing(RetryPolicy::Fault::kWorkerDeath)) {
+        return end({Verdict::Kind::kFailed, "workers keep dying, last on " + cause});
+      }
       return call_election();
     case Trouble::Kind::kHost:
       if (nothing_has_run()) {
@@ -119,7 +125,14 @@ const Stall* Leader::stall_of(HostId host) const {
   return roster_.is_connected(host) ? stalls_.stall_of(host, now_) : nullptr;
 }
 
-void Leader::give_up_on_last_voter() {
+void Leader::give_up_on_late_voters() {
+  if (const auto [awaited, waited] = awaited_voters(); waited > kTimeoutsToVote * policy_.host_timeout) {
+    for (const HostId host : awaited) {
+      if (roster_.is_connected(host) && stall_of(host) == nullptr) {
+        lose(host, "it does not vote");
+      }
+    }
+  }
   const auto late = last_to_vote();
   if (!late || !can_do_without({late->first})) {
     return;
@@ -133,10 +146,6 @@ void Leader::give_up_on_last_voter() {
 }
 
 void Leader::lose(HostId host, const std::string& cause) {
-  if (driver_ && driver_->depends_on(host) && keeps_failing(RetryPolicy::Fault::kLoss)) {
-    end({Verdict::Kind::kFailed,
-         fmt::format("hosts keep failing, last {}: {}{}", host_name(host), cause, kResumeAdvice)});
-  }
   if (!verdict_) {
     remove_host(host, cause, RetryPolicy::kRestAfterLoss);
     advance();
@@ -150,6 +159,10 @@ void Leader::suspend(HostId host, const std::string& cause) {
 void Leader::remove_host(HostId host, const std::string& cause, Duration rest) {
   if (!roster_.is_connected(host)) {
     return;
+  }
+  if (driver_ && driver_->depends_on(host) && keeps_failing(RetryPolicy::Fault::kLoss)) {
+    return end({Verdict::Kind::kFailed,
+                fmt::format("hosts keep failing, last {}: {}{}", host_name(host), cause, kResumeAdvice)});
   }
   roster_.disconnect(host, is_silent(host), now_);
   io_.drop(host, cause, rest);

@@ -32,6 +32,12 @@ std::vector<StoredFile> Ledger::logs() const {
   return all;
 }
 
+Hosts Ledger::members() const {
+  Hosts hosts = electorates.empty() ? Hosts{} : hosts_of(electorates.back());
+  std::erase_if(hosts, [this](HostId host) { return witnesses.contains(host); });
+  return hosts;
+}
+
 std::vector<StoredFile> History::files() const {
   std::vector<StoredFile> all = ledger.logs();
   all.insert(all.begin(), manifest.pieces.begin(), manifest.pieces.end());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 // What a run's hosts agree on. Everything else that a coordinator knows can be worked out again from these.
 
 #include <cstdint>
@@ -99,9 +100,11 @@ struct EpochLogs {
   uint32_t epoch = 0;  // Its number.
   Instant from;
   std::vector<StoredFile> logs;
+  // How far the run was final when this epoch began. What earlier ones recorded from there on counts for nothing.
+  Instant takes_over_at = kNever;
 
   bool operator==(const EpochLogs&) const = default;
-  SIMCLOCK_FIELDS(epoch, from, logs)
+  SIMCLOCK_FIELDS(epoch, from, logs, SinceFormat(4, takes_over_at))
 };
 
 struct Recovery {
@@ -123,7 +126,7 @@ struct Outcome {
 
 struct Ledger {
   Version version;
-  // The last is this epoch's members. While a change of members is not known to be committed, those before it count
+  // The last is this epoch's voters. While a change of voters is not known to be committed, those before it count
   // too.
   std::vector<Electorate> electorates;
   Instant shown_until;  // Results before this are final. It passes saved_until only while the run has a single host.
@@ -133,10 +136,16 @@ struct Ledger {
   std::vector<Recovery> recoveries;
   std::optional<Outcome> outcome;
   std::vector<Version> ancestors;  // The ledger that each epoch went on from, oldest first.
+  Hosts witnesses;                 // Voters that are cut off from a member, and so get no guests and no copies.
+  // The newest ledger that was known to be committed when this one was proposed. Formats before the fourth lack it.
+  std::optional<Version> last_commit;
 
   [[nodiscard]] std::vector<StoredFile> logs() const;
+  [[nodiscard]] Hosts members() const;
+  // Something that is shown, or the checkpoint, rests on all that was recorded before this.
+  [[nodiscard]] Instant final_until() const { return std::max(shown_until, checkpoint.at); }
   SIMCLOCK_FIELDS(version, electorates, shown_until, saved_until, checkpoint, logs_by_epoch, recoveries, outcome,
-                  SinceFormat(3, ancestors))
+                  SinceFormat(3, ancestors), SinceFormat(4, witnesses), SinceFormat(4, last_commit))
 };
 
 struct History {

@@ -13,9 +13,13 @@ std::vector<Version> lineage_of(const Ledger& ledger) {
   return versions;
 }
 
-// That a host accepted a ledger does not show that it was committed. It does show that the one before it in its epoch
-// was, since they are proposed one at a time.
+}  // namespace
+
 std::optional<Version> last_proven_commit(const Ledger& ledger) {
+  if (ledger.last_commit) {
+    return ledger.last_commit == Version{} ? std::nullopt : ledger.last_commit;
+  }
+  // In earlier formats there is only the rule that ledgers are proposed one at a time.
   std::optional<Version> proven;
   for (const Version& version : lineage_of(ledger)) {
     proven = version.sequence > 1 ? Version{version.epoch, version.sequence - 1} : proven;
@@ -23,7 +27,21 @@ std::optional<Version> last_proven_commit(const Ledger& ledger) {
   return proven;
 }
 
-}  // namespace
+bool was_never_committed(const Ledger& ledger, const std::map<HostId, Vote>& votes) {
+  const Electorate voters = voters_of(votes);
+  const Version proven = last_proven_commit(ledger).value_or(Version{});
+  size_t have_it = 0;
+  bool one_is_a_step_behind = false;
+  for (const auto& seat : ledger.electorates.back()) {
+    if (fills_seat(voters, seat) && votes.at(seat.first).accepted) {
+      const Version its = votes.at(seat.first).accepted.value_or(History{}).ledger.version;
+      have_it += its >= ledger.version ? 1 : 0;
+      // One that is further behind has been rolled back, and proves nothing.
+      one_is_a_step_behind |= proven <= its && its < ledger.version;
+    }
+  }
+  return one_is_a_step_behind && 2 * have_it <= ledger.electorates.back().size();
+}
 
 History founding_history(uint32_t hosts) {
   History history;

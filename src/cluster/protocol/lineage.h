@@ -11,6 +11,13 @@
 
 namespace simclock::cluster {
 
+// That a host accepted a ledger does not show that it was committed. This is the newest that it does show to be.
+std::optional<Version> last_proven_commit(const Ledger& ledger);
+
+// Whether the votes show that a run could go on without `ledger`: a voter has only the one before it, and no majority
+// has this one. Without such a voter, the ledger may have been committed and announced.
+bool was_never_committed(const Ledger& ledger, const std::map<HostId, Vote>& votes);
+
 // What a run of so many hosts starts from. Its first ledger needs a quorum of them, as any other does of the last.
 History founding_history(uint32_t hosts);
 

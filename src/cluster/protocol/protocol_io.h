@@ -58,7 +58,7 @@ class ProtocolIo {
   // Reads the records of earlier coordinators. Answered by Leader::on_caught_up.
   virtual void catch_up(const Ledger& ledger) = 0;
   // Checksums of the hosts' files that guests have been seen to read.
-  [[nodiscard]] virtual Fingerprints files_read() const = 0;
+  [[nodiscard]] virtual Fingerprints files_read(Instant before) const = 0;
   // The ledger is committed, so users may see it.
   virtual void publish(const Ledger& ledger) = 0;
   // For the user, and the summary. The same warning may come again.

@@ -15,7 +15,7 @@
 namespace simclock::cluster {
 
 // Comes first in a greeting, and changes whenever any message does.
-inline constexpr uint32_t kWireVersion = 3;
+inline constexpr uint32_t kWireVersion = 4;
 
 // Answered with Facts. The caller may then hang up, or send Join.
 struct Inquiry {

@@ -76,10 +76,13 @@ std::string WorkerProcess::cause_of_death() const {
   waitid(P_PID, pid_, &death, WEXITED | WNOWAIT);
   std::string said = read_file(fmt::format("/proc/self/fd/{}", last_words_.get()));
   said.erase(said.find_last_not_of('\n') + 1);
-  return fmt::format("worker {} {}{}{}", worker_,
-                     death.si_code == CLD_EXITED ? fmt::format("exited with status {}", death.si_status)
-                                                 : fmt::format("was killed by SIG{}", sigabbrev_np(death.si_status)),
-                     said.empty() ? "" : ": ", said);
+  // Real-time signals have no names.
+  const char* name = sigabbrev_np(death.si_status);
+  const std::string signal = name != nullptr ? fmt::format("SIG{}", name) : fmt::format("signal {}", death.si_status);
+  return fmt::format(
+      "worker {} {}{}{}", worker_,
+      death.si_code == CLD_EXITED ? fmt::format("exited with status {}", death.si_status) : "was killed by " + signal,
+      said.empty() ? "" : ": ", said);
 }
 
 }  // namespace simclock::engine

@@ -1,0 +1,150 @@
+// Seeded schedules of cuts, of what arrives after they heal, and of faults that never cease.
+
+#include "cluster/protocol/lineage.h"
+#include "cluster/schedule.h"
+
+namespace simclock::cluster::model {
+namespace {
+
+using testing::StartsWith;
+
+void cut_off(Coordinator& coordinator, HostId first, HostId end) {
+  for (HostId host = first; host < end; ++host) {
+    coordinator.unreachable.insert(host);
+  }
+}
+
+TEST(Schedules, ACoordinatorsOwnLateOrdersDeafenNoHost) {
+  uint64_t late = 0;
+  for_each_seed([&](uint64_t seed) {
+    Schedule schedule(seed, 3);
+    schedule.network.delivers_late = true;
+    schedule.run_for(schedule.up_to(300ms));
+    Coordinator& coordinator = schedule.coordinators.back();
+    cut_off(coordinator, 0, schedule.hosts.all.size());
+    schedule.run_until([&] { return !coordinator.alive() || !coordinator.leader.longest_silent(); });
+    coordinator.unreachable.clear();
+    const WallTime healed = schedule.timeline.now;
+    expect_saved_to_the_end(schedule, coordinator);
+    EXPECT_LT(schedule.timeline.now - healed, 20s);
+    late += schedule.network.late_orders;
+  });
+  EXPECT_GT(late, kSchedules);
+}
+
+TEST(Schedules, ADeadCoordinatorsLateOrdersDoNotEndItsSuccessor) {
+  uint64_t late = 0;
+  for_each_seed([&](uint64_t seed) {
+    Schedule schedule(seed, 3);
+    schedule.network.delivers_late = true;
+    schedule.run_for(schedule.up_to(300ms));
+    Coordinator& first = schedule.coordinators.back();
+    cut_off(first, 0, schedule.hosts.all.size());
+    schedule.run_for(900ms + schedule.up_to(400ms));
+    first.kill();
+    expect_saved_to_the_end(schedule, schedule.add_coordinator());
+    late += schedule.network.late_orders;
+  });
+  EXPECT_GT(late, kSchedules);
+}
+
+TEST(Schedules, AnyStormWithLateOrdersCanBeResumed) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 2);
+    schedule.network.delivers_late = true;
+    schedule.storm(Fault::kWipe);
+    schedule.heal();
+    expect_saved_to_the_end(schedule, schedule.add_coordinator());
+  });
+}
+
+// The first coordinator may have proposed to go on without a host while its last ledger was still uncommitted.
+TEST(Schedules, AHostThatWasCutOffWithItsCoordinatorHoldsNoOtherHistory) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 3);
+    schedule.run_for(schedule.up_to(500ms));
+    Coordinator& first = schedule.coordinators.back();
+    cut_off(first, 1, schedule.hosts.all.size());
+    schedule.run_for(1500ms);
+    first.kill();
+    Coordinator& second = schedule.add_coordinator();
+    second.unreachable.insert(0);
+    schedule.run_until(
+        [&] { return !second.alive() || (second.leader.driver() && second.leader.driver()->has_committed()); });
+    second.unreachable.clear();
+    expect_saved_to_the_end(schedule, second);
+  });
+}
+
+TEST(Schedules, AHostMayLoseOnePeerBeforeItCrashes) {
+  uint64_t left_out = 0;
+  for_each_seed([&](uint64_t seed) {
+    Schedule schedule(seed, 3);
+    Coordinator& coordinator = schedule.coordinators.back();
+    const HostId failing = schedule.any_host();
+    schedule.hosts.cuts.insert(std::minmax<HostId>(failing, (failing + 1) % schedule.hosts.all.size()));
+    schedule.run_for(schedule.up_to(1500ms));
+    const EpochDriver* driver = coordinator.leader.driver();
+    left_out += driver != nullptr && driver->team().members.size() < schedule.hosts.all.size() ? 1 : 0;
+    schedule.crash(failing);
+    expect_saved_to_the_end(schedule, coordinator);
+  });
+  EXPECT_GT(left_out, kSchedules / 8);
+}
+
+TEST(Schedules, AFaultThatEachHostReportsInTurnEndsTheRun) {
+  for (uint64_t seed = 0; seed < 5; ++seed) {
+    Schedule schedule(seed, 40);
+    Coordinator& coordinator = schedule.coordinators.back();
+    schedule.run_until([&] { return schedule.audit.saved_until() > kStart; });
+    const uint32_t before = coordinator.leader.epoch().number;
+    while (coordinator.alive() && coordinator.leader.epoch().number < before + 100) {
+      for (Hosts::Host& host : schedule.hosts.all) {
+        if (host.work) {
+          host.work->stopped_since = schedule.timeline.now;
+        }
+      }
+      if (const EpochDriver* driver = coordinator.leader.driver(); driver != nullptr && driver->repaired()) {
+        schedule.hosts.report(*driver->team().runners.begin(), Trouble::Kind::kDisk);
+      }
+      schedule.run_for(10ms);
+    }
+    EXPECT_THAT(coordinator.leader.verdict().value_or(Verdict{}).reason, StartsWith("hosts keep failing")) << seed;
+  }
+}
+
+TEST(Schedules, HostsThatAnswerButNeverVoteAreNotAwaitedForEver) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Schedule schedule(seed, 5);
+    for (const HostId host : {1, 2}) {
+      schedule.hosts.all[host].disk_hangs = true;
+      schedule.hosts.all[host].notices_hang = false;
+    }
+    EXPECT_NE(schedule.finish(schedule.coordinators.back()).reason, "it hangs") << seed;
+  }
+}
+
+TEST(Schedules, OnlyALedgerThatAVoterLacksIsTakenForUncommitted) {
+  uint64_t uncommitted = 0;
+  for_each_seed([&](uint64_t seed) {
+    Schedule schedule(seed, 2);
+    const WallTime end = schedule.timeline.now + 1s;
+    schedule.run_until([&] {
+      std::map<HostId, Vote> votes;
+      for (HostId host = 0; host < schedule.hosts.all.size(); ++host) {
+        votes[host] = schedule.hosts.all[host].disk.vote;
+      }
+      const Ledger newest = newest_history(votes).value_or(History{}).ledger;
+      const auto holders = std::ranges::count_if(votes, [&](const auto& vote) {
+        return vote.second.accepted.value_or(History{}).ledger.version == newest.version;
+      });
+      EXPECT_EQ(was_never_committed(newest, votes), 2 * holders <= std::ssize(votes));
+      uncommitted += holders == 1 ? 1 : 0;
+      return seed % 50 != 0 || schedule.timeline.now > end;
+    });
+  });
+  EXPECT_GT(uncommitted, 0U);
+}
+
+}  // namespace
+}  // namespace simclock::cluster::model
