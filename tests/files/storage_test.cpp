@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 #include <signal.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -152,6 +153,35 @@ TEST_F(Storage, ACheckpointReadsOnlyTheStretchesThatHaveChanged) {
   EXPECT_EQ(mebibytes_saved(), 1);
   file.fill_with_zeros(5 << 20, 1);
   EXPECT_EQ(mebibytes_saved(), 1);
+}
+
+TEST_F(Storage, ARestoreKeepsWhatAMappingStoredPastTheEnd) {
+  struct Image final : ByteSink, ByteSource {
+    void write(ByteView bytes) override { held.insert(held.end(), bytes.begin(), bytes.end()); }
+    void read(MutableByteView bytes) override {
+      std::copy_n(held.begin(), bytes.size(), bytes.begin());
+      held.erase(held.begin(), held.begin() + std::ssize(bytes));
+    }
+    std::deque<uint8_t> held;
+  } image;
+  for (const size_t size : {1, 100, 4095, 4097, 70'000}) {
+    ScratchFile file(folder_);
+    file.resize(size);
+    file.add_mapping();
+    Bytes stored((size / kSummedBytes + 1) * kSummedBytes);
+    Random(size, "tail").fill(stored);
+    void* view = mmap(nullptr, stored.size(), PROT_WRITE, MAP_SHARED, file.descriptor_for_mapping(), 0);
+    ASSERT_NE(view, MAP_FAILED);
+    copy_bytes(stored, static_cast<uint8_t*>(view));
+    munmap(view, stored.size());
+    folder_.save(image);
+    folder_.close_descriptors();
+    folder_.restore(image);
+    Bytes restored(stored.size());
+    file.resize(stored.size());
+    file.read(0, restored);
+    EXPECT_EQ(restored, stored) << "size " << size;
+  }
 }
 
 TEST_F(Storage, AHostThatCannotWriteEndsTheWorker) {

@@ -1,6 +1,7 @@
 #include "guest/kernel/files/storage/scratch_file.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -259,7 +260,32 @@ void ScratchFile::save(ByteSink& image) const {
       image.write_named(name_of(start, at), write_stretch);
     }
   }
+  if (is_in_memory() && size_ % kSummedBytes != 0) {
+    visit_tail([&](MutableByteView tail) {
+      if (!is_all_zeros(tail)) {
+        image.write(bytes_of(ChunkHeader{size_, tail.size()}));
+        image.write(tail);
+      }
+    });
+  }
   image.write(bytes_of(ChunkHeader{}));
+}
+
+void ScratchFile::visit_tail(const std::function<void(MutableByteView)>& visit) const {
+  const uint64_t within = size_ % kSummedBytes;
+  void* page =
+      mmap(nullptr, kSummedBytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor(), static_cast<off_t>(size_ - within));
+  if (page == MAP_FAILED) {
+    host_failed("map the end of", path());
+  }
+  visit(MutableByteView(static_cast<uint8_t*>(page), kSummedBytes).subspan(within));
+  munmap(page, kSummedBytes);
+}
+
+void ScratchFile::clear_tail() const {
+  if (is_in_memory() && size_ % kSummedBytes != 0) {
+    visit_tail([](MutableByteView tail) { std::ranges::fill(tail, 0); });
+  }
 }
 
 void ScratchFile::add_mapping() {
@@ -351,7 +377,14 @@ void ScratchFolder::restore(ByteSource& image) {
       ensure(header.size <= chunk.size(), "a checkpoint holds a chunk of a file that is too long");
       const auto bytes = std::span(chunk).first(header.size);
       image.read(bytes);
-      file.write_through(header.offset, bytes);
+      if (header.offset < file.size()) {
+        file.write_through(header.offset, bytes);
+      } else {
+        file.visit_tail([&](MutableByteView tail) {
+          ensure(tail.size() == bytes.size(), "a checkpoint holds bytes past the end of a file");
+          copy_bytes(bytes, tail.data());
+        });
+      }
     }
   }
 }

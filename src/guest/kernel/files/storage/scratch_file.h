@@ -38,6 +38,9 @@ class ScratchFile final
   // Within the file's size.
   void fill_with_zeros(uint64_t offset, uint64_t length);
 
+  // Its tail is the rest of its last page. A mapping can store there, and the bytes join the file if it grows.
+  void clear_tail() const;
+
   // Visits [start, end) in order, leaving out chunks of zeros. Where the host keeps holes does not show.
   using ChunkVisitor = std::function<void(uint64_t offset, ByteView bytes)>;
   void for_each_chunk(uint64_t start, uint64_t end, const ChunkVisitor& visit) const;
@@ -48,6 +51,8 @@ class ScratchFile final
   void read_unchecked(uint64_t offset, MutableByteView bytes) const override;
 
   void save(ByteSink& image) const;
+  // For a file in memory that ends within a page. Only a mapping reaches those bytes.
+  void visit_tail(const std::function<void(MutableByteView)>& visit) const;
   // It differs whenever the bytes of that stretch do. For a file on disk.
   [[nodiscard]] uint64_t name_of(uint64_t start, uint64_t end) const;
 
