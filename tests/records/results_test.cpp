@@ -112,7 +112,8 @@ TEST(Results, ShowEachRecordOnceAfterRecoveriesInAnyOrder) {
     TextSink links;
     SavedRun run(folder.path);
     run.load_network();
-    write_links_csv(run, {.from = kStart + 200ms, .until = kStart + 400ms}, links);
+    // The first epoch's three workers up to the checkpoint, and the last epoch's two from there.
+    write_links_csv(run, {.from = kStart + 100ms, .until = kStart + 300ms}, links);
     EXPECT_EQ(std::ranges::count(links.text, '\n'), 1 + 3 + 2);
   }
 }

@@ -8,6 +8,8 @@
 namespace simclock::records {
 namespace {
 
+// A checkpoint holds what the ports had carried since their last samples. So one epoch's samples join another's only at
+// the checkpoint from which the later began, however much further the earlier one went.
 void share_out_ports(const RecordsManifest& manifest, size_t guests, Shares& shares) {
   struct Epoch {
     size_t guests = 0;
@@ -16,17 +18,26 @@ void share_out_ports(const RecordsManifest& manifest, size_t guests, Shares& sha
   };
   std::map<uint64_t, Epoch> epochs;
   for (const auto& [id, tape] : manifest.tapes) {
-    epochs[id.epoch].guests += tape.guests.size();
-    epochs[id.epoch].end = std::min(epochs[id.epoch].end, interval_of(tape.until));
+    Epoch& epoch = epochs[id.epoch];
+    epoch = {epoch.guests + tape.guests.size(), interval_of(tape.from), std::min(epoch.end, interval_of(tape.until))};
   }
-  int64_t taken = 0;
-  for (auto& [number, epoch] : epochs) {
-    epoch.first = taken;
-    taken = epoch.end = epoch.guests == guests ? std::max(taken, epoch.end) : taken;
-  }
-  for (auto& [id, share] : shares.tapes) {
-    share.first_port_interval = epochs[id.epoch].first;
-    share.end_port_interval = epochs[id.epoch].end;
+  std::erase_if(epochs, [&](const auto& each) { return each.second.guests != guests; });
+  for (int64_t end = kNoInterval; end > 0;) {
+    // Of those that begin before `end`, the latest that comes closest to it.
+    const auto reach = [&](const auto& each) {
+      return std::pair(each.second.first < end ? std::min(each.second.end, end) : 0, each.first);
+    };
+    const auto best = std::ranges::max_element(epochs, {}, reach);
+    if (best == epochs.end() || reach(*best).first == 0) {
+      return;
+    }
+    for (auto& [id, share] : shares.tapes) {
+      if (id.epoch == best->first) {
+        share.first_port_interval = best->second.first;
+        share.end_port_interval = reach(*best).first;
+      }
+    }
+    end = best->second.first;
   }
 }
 
