@@ -6,40 +6,42 @@
 #include "base/exponential.h"
 
 namespace simclock::network {
+namespace {
 
-Background::Background(const BackgroundRates& rates) : rates_(rates) {
-  for (const auto& [from, rate] : rates) {
-    peak_rate_ = std::max(peak_rate_, rate);
-  }
+// After how many packets' times a queue is the same, however full it began. It fills or drains in its length over the
+// distance from full load, and settles in one over that distance squared. Near full load it wanders from end to end in
+// its length squared. One more length is added, since a change of the link acts on packets that long before it comes.
+double packets_remembered(double load, const scenario::QueueSize& queue) {
+  const double length = static_cast<double>(queue.in_packets ? queue.amount : queue.amount / kMtu) + 2;
+  const double distance = std::max(std::abs(1 - load), 1e-9);
+  return std::min(2 * length / distance + 40 / (distance * distance), 2 * length * length + 1000) + length;
 }
 
-// In packets' times: a queue fills or drains in its length over the distance from full load, and settles in one over
-// that distance squared.
-void Background::forget_distant_past(Instant now, const scenario::LinkSpec& link) {
-  const auto length = static_cast<double>(link.queue.in_packets ? link.queue.amount : link.queue.amount / kMtu);
-  const double distance = std::max(
-      std::abs(1 - static_cast<double>(peak_rate_) / static_cast<double>(link.bandwidth.bits_per_second)), 1e-6);
-  const double packets = std::min(2 * length / distance + 40 / (distance * distance), 40 * length + 1000);
-  const double memory = packets * static_cast<double>(link_time(link.bandwidth, kMtu).count());
-  if (static_cast<double>((now - drawn_until).count()) > memory) {
-    drawn_until = now - Duration{static_cast<int64_t>(memory)};
+}  // namespace
+
+void Background::begin_stretch(Instant emptied, Instant latest, const scenario::LinkSpec& link, Random& random) {
+  const auto later = rates_.upper_bound(drawn_until);
+  stretch_end_ = later == rates_.end() ? latest : std::min(latest, later->first);
+  rate_ = later == rates_.begin() ? 0 : std::prev(later)->second;
+  const double load = static_cast<double>(rate_) / static_cast<double>(link.bandwidth.bits_per_second);
+  const Duration packet_time = link_time(link.bandwidth, kMtu);
+  const double memory = packets_remembered(load, link.queue) * static_cast<double>(packet_time.count());
+  if (rate_ > 0 && static_cast<double>((stretch_end_ - emptied - packet_time).count()) > memory) {
+    // A link that is never idle keeps the beat of its first packet, which must not be tied to the guest's.
+    drawn_until = stretch_end_ - Duration{static_cast<int64_t>(memory)} - Duration{random.below(packet_time.count())};
   }
 }
 
 // The wait for the next has no memory, so a draw that goes past the end of a stretch is thrown away.
-std::optional<Instant> Background::draw_until(Instant now, Random& random) {
-  const auto bit_nanoseconds = static_cast<double>(link_time({1}, kMtu).count());
-  while (drawn_until < now) {
-    const auto later = rates_.upper_bound(drawn_until);
-    const Instant end = later == rates_.end() ? now : std::min(now, later->first);
-    if (const int64_t rate = later == rates_.begin() ? 0 : std::prev(later)->second; rate > 0) {
-      const double gap = draw_exponential(random) * bit_nanoseconds / static_cast<double>(rate);
-      if (gap < static_cast<double>((end - drawn_until).count())) {
-        return drawn_until += Duration{std::llround(gap)};
-      }
+std::optional<Instant> Background::draw(Random& random) {
+  if (rate_ > 0) {
+    const auto bit_nanoseconds = static_cast<double>(link_time({1}, kMtu).count());
+    const double gap = draw_exponential(random) * bit_nanoseconds / static_cast<double>(rate_);
+    if (gap < static_cast<double>((stretch_end_ - drawn_until).count())) {
+      return drawn_until += Duration{std::llround(gap)};
     }
-    drawn_until = end;
   }
+  drawn_until = stretch_end_;
   return std::nullopt;
 }
 

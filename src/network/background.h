@@ -15,18 +15,20 @@ using BackgroundRates = std::map<Instant, int64_t>;
 // and only as far back as the queue could remember.
 class Background {
  public:
-  explicit Background(const BackgroundRates& rates);
+  explicit Background(const BackgroundRates& rates) : rates_(rates) {}
 
-  // Call it before drawing up to `now`.
-  void forget_distant_past(Instant now, const scenario::LinkSpec& link);
-  // When the next comes, unless that is after `now`.
-  std::optional<Instant> draw_until(Instant now, Random& random);
+  // The stretch begins at `drawn_until`, and lasts until `latest` or the next change of rate. The link stays as it is
+  // that long, and has sent all that it holds now by `emptied`. Skips what the queue will have forgotten by the end.
+  void begin_stretch(Instant emptied, Instant latest, const scenario::LinkSpec& link, Random& random);
+  // When the next comes, unless the stretch is over.
+  std::optional<Instant> draw(Random& random);
 
   Instant drawn_until = kStart;
 
  private:
   const BackgroundRates& rates_;
-  int64_t peak_rate_ = 0;
+  Instant stretch_end_;
+  int64_t rate_ = 0;
 };
 
 }  // namespace simclock::network

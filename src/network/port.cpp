@@ -55,6 +55,17 @@ Port::Port(const scenario::Scenario& scenario, const LinkHistory& history, const
   }
 }
 
+void Port::Extras::forget_started(Instant now) {
+  for (; !waiting.empty() && waiting.front().first <= now; waiting.pop_front()) {
+    waiting_bytes -= waiting.front().second;
+  }
+}
+
+void Port::Extras::add_waiting(Instant starts, uint32_t size) {
+  waiting.emplace_back(starts, size);
+  waiting_bytes += size;
+}
+
 [[gnu::always_inline]] inline Fate Port::join(Instant now, size_t size, uint64_t& backlog) {
   Extras& queue = *extras_;
   const Instant start = std::max(now, busy_until_);
@@ -62,31 +73,39 @@ Port::Port(const scenario::Scenario& scenario, const LinkHistory& history, const
   if (spec().down) {
     return Fate::kLinkDown;
   }
-  while (!queue.waiting.empty() && queue.waiting.front().first <= now) {
-    queue.waiting_bytes -= queue.waiting.front().second;
-    queue.waiting.pop_front();
-  }
+  queue.forget_started(now);
   const bool waits = start > now;
   if (waits && backlog_in(spec().queue) + (spec().queue.in_packets ? 1 : size) > spec().queue.amount) {
     return Fate::kQueueFull;
   }
   backlog = spec().ecn ? backlog_in(*spec().ecn) : 0;
   if (waits) {
-    queue.waiting.emplace_back(start, size);
-    queue.waiting_bytes += size;
+    queue.add_waiting(start, size);
   }
   busy_until_ = start + link_time(spec().bandwidth, size);
   return Fate::kDelivered;
 }
 
-Port::Outcome Port::send_slowly(Instant now, MutableByteView packet, Extras& queue) {
-  uint64_t backlog = 0;
-  if (queue.background) {
-    queue.background->forget_distant_past(now, spec());
-    while (const auto comes = queue.background->draw_until(now, queue.random)) {
+// A stretch at a time, in each of which the rate and the link stay the same.
+void Port::draw_background(Instant now, Extras& queue) {
+  Background& background = *queue.background;
+  while (background.drawn_until < now) {
+    const Instant emptied = std::max(background.drawn_until, busy_until_);
+    follow_changes(background.drawn_until, emptied);
+    background.begin_stretch(emptied, queue.changes.empty() ? now : std::min(now, queue.changes.front().at), spec(),
+                             queue.random);
+    while (const auto comes = background.draw(queue.random)) {
+      uint64_t backlog = 0;
       join(*comes, kMtu, backlog);
     }
   }
+}
+
+Port::Outcome Port::send_slowly(Instant now, MutableByteView packet, Extras& queue) {
+  if (queue.background) {
+    draw_background(now, queue);
+  }
+  uint64_t backlog = 0;
   if (const Fate fate = join(now, packet.size(), backlog); fate != Fate::kDelivered) {
     return {.fate = fate, .queued_bytes = fate == Fate::kQueueFull ? static_cast<uint32_t>(queue.waiting_bytes) : 0};
   }
@@ -102,9 +121,16 @@ Port::Outcome Port::send_slowly(Instant now, MutableByteView packet, Extras& que
   return outcome;
 }
 
-Port::Outcome Port::carry_slowly(Instant sent, Instant departed) {
+Port::Outcome Port::carry_slowly(Instant sent, Instant departed, size_t size, Extras& queue) {
   follow_changes(sent, departed);
-  return spec().down ? Outcome{.fate = Fate::kLinkDown} : propagate(departed);
+  queue.forget_started(sent);
+  if (busy_until_ > sent) {
+    queue.add_waiting(busy_until_, size);
+  }
+  busy_until_ = departed;
+  Outcome outcome = spec().down ? Outcome{.fate = Fate::kLinkDown} : propagate(departed);
+  outcome.queued_bytes = static_cast<uint32_t>(queue.waiting_bytes);
+  return outcome;
 }
 
 Port::Outcome Port::propagate(Instant departed) {
@@ -164,9 +190,8 @@ void Port::restore(const PortState& state, const LinkHistory& history) {
     extras_->background->drawn_until = state.background_until;
   }
   extras_->random = std::bit_cast<Random>(state.random);
-  for (const auto& entry : state.waiting) {
-    extras_->waiting.push_back(entry);
-    extras_->waiting_bytes += entry.second;
+  for (const auto& [starts, size] : state.waiting) {
+    extras_->add_waiting(starts, size);
   }
 }
 

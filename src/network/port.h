@@ -46,15 +46,21 @@ class Port {
 
   // When the last bit of the last packet leaves.
   [[nodiscard]] Instant busy_until() const { return busy_until_; }
-  // As of the last packet; null for a plain port that has never queued one.
-  [[nodiscard]] const scenario::LinkSpec* present_spec() const { return extras_ ? extras_->spec : nullptr; }
+  // As of the last packet since the port was made or restored.
+  [[nodiscard]] const scenario::LinkSpec& present_spec(const LinkHistory& history, PortId id) const {
+    return extras_ ? spec() : history.first_spec(id);
+  }
 
   // 0 unless the port is plain.
   [[nodiscard]] Duration plain_latency() const { return Duration{latency_ns_}; }
 
-  // The wire alone, for a guest's uplink, whose queue and transmitter are the guest's.
-  Outcome carry(Instant sent, Instant departed) {
-    return is_plain() ? Outcome{departed + plain_latency()} : carry_slowly(sent, departed);
+  // The wire alone, for a guest's uplink, whose queue and transmitter are the guest's. That queue is only measured.
+  Outcome carry(Instant sent, Instant departed, size_t size, const LinkHistory& history, PortId id) {
+    if (sent >= busy_until_ && is_plain()) [[likely]] {
+      busy_until_ = departed;
+      return {departed + plain_latency()};
+    }
+    return carry_slowly(sent, departed, size, extras(history, id));
   }
 
   // Whether it differs from a new port for packets that come at `earliest` or later.
@@ -75,6 +81,9 @@ class Port {
     PortId id = 0;
     std::optional<Background> background;
     std::unique_ptr<AccessLink> access;
+
+    void forget_started(Instant now);
+    void add_waiting(Instant starts, uint32_t size);
   };
 
   // Always up and the same, with no loss, no jitter and no marking of an empty queue; and its figures fit here, so that
@@ -84,7 +93,8 @@ class Port {
   Outcome send_slowly(Instant now, MutableByteView packet, Extras& queue);
   // Takes the packet in, unless it gives a fate. `backlog` is then what the ECN threshold counts of those ahead.
   Fate join(Instant now, size_t size, uint64_t& backlog);
-  Outcome carry_slowly(Instant sent, Instant departed);
+  Outcome carry_slowly(Instant sent, Instant departed, size_t size, Extras& queue);
+  void draw_background(Instant now, Extras& queue);
   Outcome propagate(Instant departed);
   void follow_changes(Instant joined, Instant starts);
   [[nodiscard]] uint64_t backlog_in(const scenario::QueueSize& unit) const;

@@ -8,7 +8,9 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "network/access_link.h"
 #include "network/port_id.h"
+#include "records/analysis/past_events.h"
 #include "records/analysis/text.h"
 #include "report/time_axis.h"
 
@@ -23,10 +25,11 @@ using records::SavedRun;
 constexpr size_t kPortsInTable = 12;
 constexpr size_t kPortsInChart = 5;
 
-double use_of(Bandwidth bandwidth, uint64_t packets, uint64_t bytes, Duration over) {
+// `capacity` is in bits.
+double use_of(double capacity, uint64_t packets, uint64_t bytes) {
   const auto bits = static_cast<double>(8 * (bytes + packets * kLinkOverheadBytes));
   // A packet counts in the interval in which it joins the queue, so the sum can pass what the link could send.
-  return std::min(bits / (static_cast<double>(bandwidth.bits_per_second) * in_seconds(over)), 1.0);
+  return std::min(bits / capacity, 1.0);
 }
 
 // A quiet port is sampled only when its bytes add up to 1% of what an interval can carry. A sample below this may
@@ -61,6 +64,23 @@ class Samples final : public records::RecordVisitor {
         bandwidths_[{port, change.at}] = network.spec_towards(change.spec, port).bandwidth;
       }
     }
+    const events::Picks picks = records::picks_of(run);
+    for (GuestId guest = 0; guest < run.guest_count(); ++guest) {
+      if (run.scenario.guests[guest].fastest_access) {
+        follow_access_link(run, picks, guest);
+      }
+    }
+  }
+
+  void follow_access_link(const SavedRun& run, const events::Picks& picks, GuestId guest) {
+    for (const PortId port : {ports_.uplink(guest), ports_.downlink(guest)}) {
+      network::AccessLink link(run.scenario, picks, guest, port == ports_.uplink(guest));
+      for (const scenario::GuestEvent& event : run.scenario.guests[guest].events) {
+        if (event.at < run.manifest.limit()) {
+          bandwidths_[{port, event.at}] = link.at(event.at).bandwidth;
+        }
+      }
+    }
   }
 
   void port(int64_t interval, const records::PortSample& sample) override {
@@ -68,8 +88,9 @@ class Samples final : public records::RecordVisitor {
     const Instant start = records::start_of(interval);
     const Instant end = start + records::kInterval;
     const Instant previous = std::min(start, std::exchange(sampled_until_[sample.port], end));
-    const Bandwidth bandwidth = bandwidth_at(sample.port, start);
-    const auto use_since = [&](Instant from) { return use_of(bandwidth, sample.packets, sample.bytes, end - from); };
+    const auto use_since = [&](Instant from) {
+      return use_of(capacity(sample.port, from, end), sample.packets, sample.bytes);
+    };
     const Instant from = use_since(start) < kUseOfASampleThatGathered ? previous : start;
     take_({sample.port,
            from,
@@ -77,16 +98,27 @@ class Samples final : public records::RecordVisitor {
            {sample.packets, sample.bytes, sample.drops, sample.peak_queue_bytes, use_since(from)}});
   }
 
-  [[nodiscard]] Bandwidth bandwidth_at(PortId port, Instant at) const {
-    const auto later = bandwidths_.upper_bound({port, at});
+  // The bits that it could have sent.
+  [[nodiscard]] double capacity(PortId port, Instant from, Instant until) const {
+    auto later = bandwidths_.upper_bound({port, from});
     const bool changed = later != bandwidths_.begin() && std::prev(later)->first.first == port;
-    return changed ? std::prev(later)->second : ports_.spec(port).bandwidth;
+    Bandwidth bandwidth = changed ? std::prev(later)->second : ports_.spec(port).bandwidth;
+    double bits = 0;
+    const auto go_on_to = [&](Instant at) {
+      bits += static_cast<double>(bandwidth.bits_per_second) * in_seconds(at - std::exchange(from, at));
+    };
+    for (; later != bandwidths_.end() && later->first < std::pair(port, until); ++later) {
+      go_on_to(later->first.second);
+      bandwidth = later->second;
+    }
+    go_on_to(until);
+    return bits;
   }
 
   PortNumbering ports_;
   Take take_;
   std::vector<Instant> sampled_until_;
-  std::map<std::pair<scenario::LinkId, Instant>, Bandwidth> bandwidths_;  // From each change on.
+  std::map<std::pair<PortId, Instant>, Bandwidth> bandwidths_;  // From each change on.
 };
 
 // Ports whose `worth` is zero are left out.

@@ -27,5 +27,6 @@ inline constexpr uint64_t kMaxBitsPerSecond = 100'000'000'000'000;
 inline constexpr uint64_t kMaxQueueBytes = 4'000'000'000;
 inline constexpr Duration kMaxDuration = std::chrono::days{3650};
 inline constexpr Duration kMaxLatency = 1h;
+inline constexpr std::chrono::years kMaxJourney{60};  // With kMaxDuration, it must stay short of kForever.
 
 }  // namespace simclock::scenario

@@ -1,6 +1,7 @@
 #include "scenario/load.h"
 
 #include "scenario/document/input_file.h"
+#include "scenario/longest_journey.h"
 #include "scenario/native_reader.h"
 #include "scenario/shadow/config_reader.h"
 
@@ -17,6 +18,7 @@ Scenario parse_scenario(const std::string& text, const std::filesystem::path& fi
   scenario.seed = overrides.seed.value_or(scenario.seed);
   scenario.duration = overrides.duration.value_or(scenario.duration);
   scenario.window = overrides.window.value_or(scenario.window);
+  document.root().blame([&] { check_longest_journey(scenario); });
   return scenario;
 }
 

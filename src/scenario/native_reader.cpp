@@ -8,6 +8,7 @@
 #include "scenario/events/event_reader.h"
 #include "scenario/guests/guest_reader.h"
 #include "scenario/metric_reader.h"
+#include "scenario/network/background_reader.h"
 #include "scenario/network/network_reader.h"
 #include "scenario/units.h"
 
@@ -108,6 +109,9 @@ Scenario read_native_scenario(const Document& document, const std::filesystem::p
   uint64_t fault_seed = scenario.seed;
   root.read("fault_seed", fault_seed, parse_seed);
   read_events(root.items_of("events"), fault_seed, guest_list, topology, scenario);
+  if (const auto background = network ? network->find("background") : std::nullopt) {
+    read_background(*background, topology);
+  }
   scenario.metrics = read_metrics(root.entries_of("metrics"), guest_list);
   return scenario;
 }

@@ -13,19 +13,6 @@ namespace {
 
 using testing::Sketch;
 
-void chatter(scenario::Guest& guest, Duration mean_gap, Duration until) {
-  guest.processes = {{.arguments = {std::to_string(mean_gap.count()), std::to_string(until.count())}}};
-}
-
-// A heavy load makes the planner use every core that it is offered.
-Plan plan_for(const scenario::Scenario& scenario, uint32_t hosts, uint32_t cores) {
-  PlanRequest request{.guest_load = std::vector<double>(scenario.guests.size(), 10)};
-  for (uint32_t host = 0; host < hosts; ++host) {
-    request.hosts.push_back({.cores = cores, .machine = host});
-  }
-  return Planner(scenario).plan(request);
-}
-
 scenario::LinkSpec random_link(Random& random) {
   return {.bandwidth = {random.chance(0.3) ? 20'000'000U : 1'000'000'000U},
           .latency = Duration{random.chance(0.1) ? 0 : int64_t{100'000} << random.below(8)},

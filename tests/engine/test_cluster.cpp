@@ -53,6 +53,18 @@ class SocketLink final : public PeerLink {
 
 }  // namespace
 
+void chatter(scenario::Guest& guest, Duration mean_gap, Duration until) {
+  guest.processes = {{.arguments = {std::to_string(mean_gap.count()), std::to_string(until.count())}}};
+}
+
+Plan plan_for(const scenario::Scenario& scenario, uint32_t hosts, uint32_t cores) {
+  PlanRequest request{.guest_load = std::vector<double>(scenario.guests.size(), 10)};
+  for (uint32_t host = 0; host < hosts; ++host) {
+    request.hosts.push_back({.cores = cores, .machine = host});
+  }
+  return Planner(scenario).plan(request);
+}
+
 uint64_t Outcome::packets() const {
   uint64_t total = 0;
   for (const auto& [guest, seen] : received) {
@@ -62,7 +74,7 @@ uint64_t Outcome::packets() const {
 }
 
 TestCluster::TestCluster(const scenario::Scenario& scenario, const Plan& plan,
-                         const std::optional<RestorePoint>& restore)
+                         const std::optional<RestorePoint>& restore, Instant hold_at)
     : worker_count_(plan.workers.size()), restored_(restore.value_or(RestorePoint{})) {
   std::signal(SIGPIPE, SIG_IGN);
   std::map<uint32_t, std::map<uint32_t, std::unique_ptr<PeerLink>>> links;
@@ -89,7 +101,8 @@ TestCluster::TestCluster(const scenario::Scenario& scenario, const Plan& plan,
                       .host = host,
                       .worker_program = CHATTER_WORKER,
                       .cpus = cpus,
-                      .restore = restore};
+                      .restore = restore,
+                      .hold_at = hold_at};
     const auto shared =
         plan.shares_memory && !hosts_.empty() ? std::optional(hosts_[0]->memory_address()) : std::nullopt;
     hosts_.push_back(std::make_unique<HostEngine>(

@@ -18,10 +18,17 @@ struct Outcome {
   [[nodiscard]] uint64_t packets() const;
 };
 
+// A heavy load makes the planner use every core that it is offered.
+Plan plan_for(const scenario::Scenario& scenario, uint32_t hosts, uint32_t cores);
+
+// Makes it send a packet every `mean_gap`, on average.
+void chatter(scenario::Guest& guest, Duration mean_gap, Duration until);
+
 // Several hosts' engines in this process, joined by socket pairs, with chatter workers.
 class TestCluster {
  public:
-  TestCluster(const scenario::Scenario& scenario, const Plan& plan, const std::optional<RestorePoint>& restore = {});
+  TestCluster(const scenario::Scenario& scenario, const Plan& plan, const std::optional<RestorePoint>& restore = {},
+              Instant hold_at = kNever);
 
   // At `earliest`, or the first boundary that it can after that. Nothing if the run ended first.
   std::optional<RestorePoint> checkpoint(Instant earliest, const std::filesystem::path& folder);

@@ -4,18 +4,19 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/hash.h"
 #include "base/serialize.h"
 #include "events/picks.h"
 #include "network/link_history.h"
 #include "records/format/interval.h"
+#include "scenario/longest_journey.h"
 
 namespace simclock::cluster {
 namespace {
 
 using scenario::GuestEvent;
-using scenario::LinkSpec;
 using scenario::Scenario;
 using Kind = GuestEvent::Kind;
 using Step = ScenarioOutline::Step;
@@ -25,68 +26,10 @@ uint64_t hash_of(const Parts&... parts) {
   return hash64(as_view((encode(parts) + ...)));
 }
 
-// The worst of all the states that some links have been in.
-class SlowestLink {
- public:
-  void add(const LinkSpec& spec) {
-    latency_ = std::max(latency_, spec.latency + spec.jitter);
-    reorder_delay_ = std::max(reorder_delay_, spec.reorder_delay);
-    bytes_ = std::max(bytes_, static_cast<double>(spec.queue.amount) * (spec.queue.in_packets ? kMtu : 1) + 2 * kMtu);
-    bits_a_second_ = std::min(bits_a_second_, spec.bandwidth.bits_per_second);
-  }
-
-  // From joining a full queue to arriving.
-  [[nodiscard]] double seconds() const {
-    return in_seconds(latency_ + reorder_delay_) + 8 * bytes_ / static_cast<double>(std::max(bits_a_second_, 1UL));
-  }
-
- private:
-  Duration latency_{};
-  Duration reorder_delay_{};
-  double bytes_ = 0;
-  uint64_t bits_a_second_ = UINT64_MAX;
-};
-
-// A packet's whole way, and its fate at a guest that is off or paused, may be worked out as soon as it is sent.
-class LongestJourney {
- public:
-  explicit LongestJourney(const Scenario& scenario) : network_(scenario.network), links_(network_.links.size()) {
-    for (const scenario::Guest& guest : scenario.guests) {
-      add(guest.first_settings());
-    }
-    for (scenario::LinkId link = 0; link < links_.size(); ++link) {
-      add(link, network_.links[link].spec);
-    }
-  }
-
-  void add(const scenario::GuestSettings& settings) {
-    access_.add(settings.downlink);
-    access_.add(settings.uplink);
-  }
-
-  void add(scenario::LinkId link, uint32_t spec) {
-    all_links_ -= links_[link].seconds();
-    links_[link].add(network_.spec_towards(spec, 0));
-    links_[link].add(network_.spec_towards(spec, 1));
-    all_links_ += links_[link].seconds();
-    slowest_ = std::max(slowest_, links_[link].seconds());
-  }
-
-  [[nodiscard]] Duration time() const {
-    constexpr double kLongerThanAnyRun = 1e9;
-    const double fabric = std::min(all_links_, slowest_ * static_cast<double>(network_.routers.size()));
-    // The uplink counts twice, since a guest's own queue comes before it.
-    const std::chrono::duration<double> seconds(std::min(3 * access_.seconds() + fabric, kLongerThanAnyRun));
-    return std::chrono::ceil<Duration>(seconds);
-  }
-
- private:
-  const scenario::Network& network_;
-  SlowestLink access_;
-  std::vector<SlowestLink> links_;
-  double all_links_ = 0;
-  double slowest_ = 0;
-};
+// Guests run, and get packets, up to a window late. A line counts for a pick only if it is old enough.
+Duration slack_of(const Scenario& scenario) {
+  return 2 * scenario.window + (scenario.picks.empty() ? 0ns : scenario::kNewsDelay);
+}
 
 // What a guest's state shows of its events to come.
 struct Prospects {
@@ -131,19 +74,20 @@ class Outliner {
     add_picks();
     add_partitions();
     add_link_changes();
+    add_background();
     add_all_but_events();
     std::ranges::stable_sort(happenings_, {}, &Happening::at);
 
-    LongestJourney journey(scenario_);
-    // Guests run, and get packets, up to a window late. A line counts for a pick only if it is old enough.
-    const Duration slack = 2 * scenario_.window + (scenario_.picks.empty() ? 0ns : scenario::kNewsDelay);
+    // A packet's whole way, and its fate at a guest that is off or paused, may be worked out as soon as it is sent.
+    scenario::LongestJourney journey(scenario_);
+    const Duration slack = slack_of(scenario_);
     std::vector<Step> steps{{kStart, from_the_start_, journey.time() + slack}};
     for (const Happening& happening : happenings_) {
       if (happening.settings != nullptr) {
-        journey.add(*happening.settings);
+        journey.add(happening.guest, *happening.settings);
       }
       if (happening.link_change != nullptr) {
-        journey.add(happening.link_change->link, happening.link_change->spec);
+        journey.add(*happening.link_change);
       }
       steps.push_back({happening.at, happening.hash, journey.time() + slack});
     }
@@ -156,6 +100,7 @@ class Outliner {
     uint64_t hash = 0;
     const scenario::GuestSettings* settings = nullptr;
     const scenario::LinkChange* link_change = nullptr;
+    GuestId guest = 0;  // Whose settings they are.
   };
 
   template <class... Parts>
@@ -183,6 +128,7 @@ class Outliner {
         const scenario::SettingsChange& change = scenario_.changes[event.value];
         happening.hash = hash_of(happening.hash, change);
         happening.settings = &change.values;
+        happening.guest = id;
         lands_on_time |= change.sets("access.reorder");
       }
       lands_on_time |= event.pick != scenario::kNoPick;
@@ -230,6 +176,19 @@ class Outliner {
     }
   }
 
+  // An event on one link changes the background traffic that gets through to the next.
+  void add_background() {
+    std::set<uint32_t> ports;
+    for (const scenario::BackgroundLoad& load : scenario_.network.background) {
+      ports.insert(load.port);
+      happenings_.push_back({load.from, hash_of(load.port, load.rate, true)});
+      if (load.until != kNever) {
+        happenings_.push_back({load.until, hash_of(load.port, load.rate, false)});
+      }
+    }
+    add_from_the_start(ports);
+  }
+
   // By leaving out, so that a new field counts unless it is named here.
   void add_all_but_events() {
     Scenario rest = scenario_;
@@ -247,6 +206,7 @@ class Outliner {
     rest.network.directions.clear();
     rest.network.changes.clear();
     rest.network.partitions.clear();
+    rest.network.background.clear();
     rest.picks.clear();
     rest.changes.clear();
     rest.warnings.clear();
@@ -260,7 +220,7 @@ class Outliner {
 
 }  // namespace
 
-ScenarioOutline::ScenarioOutline(const Scenario& scenario) {
+ScenarioOutline::ScenarioOutline(const Scenario& scenario) : slack_(slack_of(scenario)) {
   // A VM is restored by running it again, which would save nothing.
   if (std::ranges::all_of(scenario.guests, [](const scenario::Guest& guest) {
         return guest.kind == scenario::GuestKind::kProcess && guest.cpu.repeats();
@@ -285,6 +245,13 @@ Instant ScenarioOutline::common_until(const ScenarioOutline& other) const {
     }
   }
   return records::start_of(records::interval_of(until));
+}
+
+bool ScenarioOutline::agrees_until(const ScenarioOutline& other, Instant foreseen_until) const {
+  const auto [own, others] = std::ranges::mismatch(steps_, other.steps_);
+  const Instant parting =
+      std::min(own == steps_.end() ? kNever : own->at, others == other.steps_.end() ? kNever : others->at);
+  return foreseen_until + slack_ < parting;
 }
 
 }  // namespace simclock::cluster

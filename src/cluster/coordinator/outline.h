@@ -14,8 +14,11 @@ class ScenarioOutline {
  public:
   explicit ScenarioOutline(const scenario::Scenario& scenario);
 
-  // The last instant at which a checkpoint of either run would serve the other too, or kStart.
+  // The last instant at which a checkpoint of either run should serve the other too, however full the queues, or
+  // kStart.
   [[nodiscard]] Instant common_until(const ScenarioOutline& other) const;
+  // Whether a checkpoint that has been taken does, given how far ahead it had followed its packets.
+  [[nodiscard]] bool agrees_until(const ScenarioOutline& other, Instant foreseen_until) const;
 
   auto operator<=>(const ScenarioOutline&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
 
@@ -30,6 +33,7 @@ class ScenarioOutline {
  private:
   // In time order. The first stands for all that counts from the start. Empty if the run can share nothing.
   std::vector<Step> steps_;
+  Duration slack_;
 };
 
 }  // namespace simclock::cluster

@@ -10,6 +10,7 @@
 #include "cluster/results/results_folder.h"
 #include "cluster/store/file_store.h"
 #include "cluster/store/vote_file.h"
+#include "engine/worker/pieces.h"
 
 namespace simclock::cluster {
 namespace {
@@ -28,6 +29,13 @@ bool is_past_of(const Setup& warm_up, const Setup& run) {
          ((its == own && is_repeatable(run.scenario)) || warm_up.settings.stop_at <= its.common_until(own));
 }
 
+// The outline only predicts how far ahead of a checkpoint packets will have been followed. The checkpoint knows.
+bool looked_past_parting(const Setup& warm_up, const Setup& run, Instant foreseen_until) {
+  const ScenarioOutline its(warm_up.scenario);
+  const ScenarioOutline own(run.scenario);
+  return its != own && !its.agrees_until(own, foreseen_until);
+}
+
 std::optional<History> find_history(const fs::path& warm_up, const std::string& id, const Setup& setup) {
   const auto its_setup = decode_setup(read_if_there(host_folder(warm_up, 0, id) / kSetupFile));
   if (!its_setup || !is_past_of(*its_setup, setup)) {
@@ -41,11 +49,19 @@ std::optional<History> find_history(const fs::path& warm_up, const std::string& 
   if (!history || history->ledger.checkpoint.at != its_setup->settings.stop_at) {
     return std::nullopt;
   }
-  const auto is_sound = [&](const StoredFile& file) {
-    return std::ranges::any_of(
+  Instant foreseen_until = history->ledger.checkpoint.at;
+  for (const StoredFile& file : history->files()) {
+    const auto holder = std::ranges::find_if(
         votes, [&](const auto& vote) { return FileStore(host_folder(warm_up, vote.first, id)).holds(file); });
-  };
-  return std::ranges::all_of(history->files(), is_sound) ? history : std::nullopt;
+    if (holder == votes.end()) {
+      return std::nullopt;
+    }
+    if (engine::is_network_piece(file.name)) {
+      foreseen_until =
+          std::max(foreseen_until, engine::foreseen_until(host_folder(warm_up, holder->first, id) / file.name));
+    }
+  }
+  return looked_past_parting(*its_setup, setup, foreseen_until) ? std::nullopt : history;
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ inline constexpr Instant kNotStarted{-kForever / 2};
 // What a worker knew at one moment. Idle time is skipped from these alone: see Exchange::skip_idle_time.
 struct Outlook {
   Instant clock = kNotStarted;
-  Instant sent_until = kNever;  // Every packet that it had sent to another worker was due before this.
+  Instant sent_until = kNever;  // Every packet that it had sent away was due before this, or is in `next_event`.
   Instant next_event = kNotStarted;
 
   bool operator==(const Outlook&) const = default;

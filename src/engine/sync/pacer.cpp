@@ -118,10 +118,8 @@ void Pacer::wait_for_horizon() {
   wait(slowest_->worker, slowest_clock_ + 1ns, fair);
 }
 
+// A skip past the instant is not enough: only a worker's clock vouches that all the packets that it has sent are here.
 bool Pacer::wait_for_all(Instant instant) {
-  if (exchange_.idle_until() >= instant) {
-    return true;
-  }
   for (const Peer& peer : peers_) {
     if (exchange_.board(peer.worker).clock.load() < instant) {
       wait(peer.worker, instant, instant);

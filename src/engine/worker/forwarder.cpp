@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/error.h"
+
 namespace simclock::engine {
 namespace {
 
@@ -47,6 +49,7 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const PlanLayout& layou
     }
   }
   troubles_.resize(ports_.size());
+  last_joined_.resize(ports_.size());
 }
 
 Forwarder::~Forwarder() {
@@ -92,7 +95,8 @@ void Forwarder::set_off() {
     const uint32_t uplink = launched_[next].local;
     // Having no way to go counts before being lost on the uplink.
     const Fate fate = packet->fate;
-    apply(ports_[uplink].port.carry(packet->sent, packet->departed), uplink, *packet);
+    apply(ports_[uplink].port.carry(packet->sent, packet->departed, packet->size, history_, ports_[uplink].id), uplink,
+          *packet);
     packet->fate = fate == Fate::kDelivered ? packet->fate : fate;
     if (const auto local = turn(uplink, *packet)) {
       wait_at(*local, std::move(packet));
@@ -123,6 +127,13 @@ void Forwarder::land(uint32_t downlink, OwnedTransit packet) {
   packet->came_from = packet->port;
   const Instant due = packet->at;
   queue_of(Stage::kInbound).push({due, packet.release(), downlink, ports_[downlink].id, sizeof(Transit)});
+}
+
+void Forwarder::hand_over(Transit& packet) {
+  if (!packet.dropped()) {
+    foreseen_until_ = std::max(foreseen_until_, packet.at);
+  }
+  exits_.to_guest(packet);
 }
 
 bool Forwarder::has_cold_ports(Stage stage) const {
@@ -219,7 +230,7 @@ void Forwarder::fetch_ways(Stage stage, std::span<const Event> events) const {
 void Forwarder::travel(const Event& event, Instant until) {
   OwnedTransit packet(event.packet);
   if (packet->is_landing()) [[unlikely]] {
-    return exits_.to_guest(*packet);
+    return hand_over(*packet);
   }
   const Stage stage = ports_[event.local].table_entry.stage;
   const auto must_wait = [&](const LocalPort& port) {
@@ -228,8 +239,7 @@ void Forwarder::travel(const Event& event, Instant until) {
   for (std::optional<uint32_t> local = event.local; local;) {
     cross(*local, *packet);
     if (ports_[*local].table_entry.is_downlink) {
-      return ports_[*local].lands_on_time && !packet->dropped() ? land(*local, std::move(packet))
-                                                                : exits_.to_guest(*packet);
+      return ports_[*local].lands_on_time && !packet->dropped() ? land(*local, std::move(packet)) : hand_over(*packet);
     }
     local = turn(*local, *packet);
     if (local && must_wait(ports_[*local])) {
@@ -256,7 +266,11 @@ void Forwarder::travel(const Event& event, Instant until) {
   if (packet.dropped()) [[unlikely]] {
     packet.at += history_.least_delay(packet.port);
   } else {
-    apply(ports_[local].port.send(packet.at, packet.bytes(), history_, ports_[local].id), local, packet);
+    ensure(std::exchange(last_joined_[local], packet.at) <= packet.at, "time went back at a port");
+    network::Port& port = ports_[local].port;
+    const Instant joined = packet.at;
+    apply(port.send(packet.at, packet.bytes(), history_, ports_[local].id), local, packet);
+    foreseen_until_ = std::max({foreseen_until_, joined, port.busy_until()});
   }
 }
 

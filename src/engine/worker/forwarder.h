@@ -19,7 +19,8 @@ struct ForwarderState {
   std::vector<network::PortState> ports;
   std::vector<std::array<uint8_t, sizeof(records::PortSample)>> unsampled;
   std::string packets;
-  SIMCLOCK_FIELDS(ports, unsampled, packets)
+  Instant foreseen_until;  // No event of the scenario that comes later has been applied to a packet.
+  SIMCLOCK_FIELDS(ports, unsampled, packets, foreseen_until)
 };
 
 // One worker's part of the network: its ports, and the packets that are due at them, in shifted time.
@@ -96,6 +97,7 @@ class Forwarder {
     return packet.is_landing() ? packet.at : packet.at - layout_.ports[packet.port].offset;
   }
   void land(uint32_t downlink, network::OwnedTransit packet);
+  void hand_over(network::Transit& packet);
   [[nodiscard]] bool has_cold_ports(Stage stage) const;
   void choose_routes(network::Transit& packet, GuestId destination) const;
   void set_off();
@@ -122,11 +124,13 @@ class Forwarder {
   std::vector<bool> is_own_guest_;
   std::vector<LocalPort> ports_;
   std::vector<Trouble> troubles_;
+  std::vector<Instant> last_joined_;      // By port.
   std::vector<network::PortId> touched_;  // Since the last sampling, so that idle ports cost it nothing.
   std::vector<Event> launched_;           // At their uplinks.
   std::array<StageQueue, 3> queues_;      // By stage.
   std::array<size_t, 3> port_counts_{};
   bool is_outbound_urgent_ = false;
+  Instant foreseen_until_;
 };
 
 }  // namespace simclock::engine

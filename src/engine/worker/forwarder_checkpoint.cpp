@@ -8,7 +8,7 @@
 namespace simclock::engine {
 
 ForwarderState Forwarder::save(Instant at) {
-  ForwarderState state;
+  ForwarderState state{.foreseen_until = foreseen_until_};
   for (uint32_t local = 0; local < ports_.size(); ++local) {
     if (ports_[local].port.worth_saving(at + ports_[local].offset)) {
       state.ports.push_back(ports_[local].port.save(ports_[local].id));
@@ -37,7 +37,6 @@ Instant Forwarder::restore(const ForwarderState& state) {
   for (const auto& bytes : state.unsampled) {
     const auto sample = std::bit_cast<records::PortSample>(bytes);
     if (const uint32_t local = forwarding_table_.index_of(sample.port); local != ForwardingTable::kElsewhere) {
-      touch(ports_[local]);
       ports_[local].packets = sample.packets;
       ports_[local].bytes = sample.bytes;
       troubles_[local] = {sample.drops, sample.peak_queue_bytes};
@@ -52,6 +51,9 @@ Instant Forwarder::restore(const ForwarderState& state) {
       enqueue(network::copy_first_transit(rest));
     }
   }
+  // Any of them may be for one of this worker's own guests.
+  is_outbound_urgent_ = next_in(Stage::kOutbound) != kNever;
+  foreseen_until_ = std::max(foreseen_until_, state.foreseen_until);
   return first_due;
 }
 

@@ -35,8 +35,8 @@ void Forwarder::sample_ports(records::Recorder& recorder, bool all) {
     const uint32_t local = forwarding_table_.index_of(id);
     ports_[local].is_touched = 0;
     const records::PortSample sample = sample_of(local);
-    const auto busy_bytes = numbering_.spec(sample.port).bandwidth.bits_per_second / 8 / (1s / records::kInterval) /
-                            kShareOfAnIntervalWorthASample;
+    const auto busy_bytes = ports_[local].port.present_spec(history_, id).bandwidth.bits_per_second / 8 /
+                            (1s / records::kInterval) / kShareOfAnIntervalWorthASample;
     if (all || sample.drops > 0 || sample.peak_queue_bytes >= kQueueWorthASample || sample.bytes >= busy_bytes) {
       recorder.port(sample);
       ports_[local].packets = 0;

@@ -20,7 +20,8 @@ News news_from(std::span<const GuestStatus> statuses) {
 }
 
 GuestPool::GuestPool(const guest::World& world, const PlanLayout& layout, WorkerId worker, size_t guest_count,
-                     Exchange& exchange, const events::Picks& picks, Forwarder& forwarder, records::Recorder& recorder)
+                     Exchange& exchange, const events::Picks& picks, Forwarder& forwarder, records::Recorder& recorder,
+                     std::function<void()> relieve_recorder)
     : world_(world),
       layout_(layout),
       worker_(worker),
@@ -29,6 +30,7 @@ GuestPool::GuestPool(const guest::World& world, const PlanLayout& layout, Worker
       picks_(picks),
       forwarder_(forwarder),
       recorder_(recorder),
+      relieve_recorder_(std::move(relieve_recorder)),
       grid_(world.scenario().window),
       records_grants_(world.scenario().trace == scenario::TraceLevel::kFull),
       creep_watches_(guest_count),
@@ -106,6 +108,17 @@ void GuestPool::grant(uint32_t local, Instant horizon) {
   wakeups_.set(local, std::min(result.next_wakeup, kNever));
   if (records_grants_) {
     recorder_.grant(local, horizon, result.latest_read);
+    count_recorded(0);
+  }
+}
+
+void GuestPool::count_recorded(size_t bytes) {
+  constexpr size_t kBytesOfARecord = 32;
+  constexpr size_t kBytesBetweenReliefs = 4 << 20;
+  recorded_since_relief_ += kBytesOfARecord + bytes;
+  if (recorded_since_relief_ > kBytesBetweenReliefs) [[unlikely]] {
+    recorded_since_relief_ = 0;
+    relieve_recorder_();
   }
 }
 
@@ -135,6 +148,7 @@ void GuestPool::receive(network::Transit& packet) {
     }
   }
   recorder_.packet(local, record);
+  count_recorded(record.bytes.size());
 }
 
 void GuestPool::transmit(Instant sent, Instant departed, ByteView packet) {
@@ -150,6 +164,7 @@ void GuestPool::transmit(Instant sent, Instant departed, ByteView packet) {
 
 void GuestPool::output(Instant at, guest::OutputStream stream, ByteView text) {
   recorder_.output(running_, at, stream, text);
+  count_recorded(text.size());
   if (stream != guest::OutputStream::kStrace && watcher_.watches(members_[running_].id)) {
     watcher_.read(members_[running_].id, at, stream == guest::OutputStream::kStderr, text, statuses_[running_].watched,
                   [&](scenario::PickId pick, events::LineSighting seen) { exchange_.publish_sighting(pick, seen); });

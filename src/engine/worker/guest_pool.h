@@ -39,7 +39,8 @@ using GuestFactory = std::function<std::unique_ptr<guest::Guest>(GuestId id, uin
 class GuestPool final : private guest::Sink {
  public:
   GuestPool(const guest::World& world, const PlanLayout& layout, WorkerId worker, size_t guest_count,
-            Exchange& exchange, const events::Picks& picks, Forwarder& forwarder, records::Recorder& recorder);
+            Exchange& exchange, const events::Picks& picks, Forwarder& forwarder, records::Recorder& recorder,
+            std::function<void()> relieve_recorder);
 
   void add(GuestStatus status, std::unique_ptr<guest::Guest> guest);
 
@@ -76,6 +77,7 @@ class GuestPool final : private guest::Sink {
 
   void tell_the_picked(Instant horizon);
   void grant(uint32_t local, Instant horizon);
+  void count_recorded(size_t bytes);
 
   void transmit(Instant sent, Instant departed, ByteView packet) override;
   void output(Instant at, guest::OutputStream stream, ByteView text) override;
@@ -91,6 +93,8 @@ class GuestPool final : private guest::Sink {
   const events::Picks& picks_;
   Forwarder& forwarder_;
   records::Recorder& recorder_;
+  std::function<void()> relieve_recorder_;  // Called often enough that no round can make a segment too large.
+  size_t recorded_since_relief_ = 0;
   Grid grid_;
   bool records_grants_;
 

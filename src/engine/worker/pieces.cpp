@@ -9,6 +9,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kNetworkPiecePrefix = "network-";
+
 // It has the form of a pack, for the compression and the checksums.
 WrittenPack write_network_piece(const fs::path& path, const NetworkPiece& piece) {
   const std::string encoded = encode(piece);
@@ -21,7 +23,9 @@ WrittenPack write_network_piece(const fs::path& path, const NetworkPiece& piece)
 
 }  // namespace
 
-std::string network_piece_name(uint32_t worker) { return "network-" + std::to_string(worker); }
+std::string network_piece_name(uint32_t worker) { return kNetworkPiecePrefix + std::to_string(worker); }
+
+bool is_network_piece(const fs::path& path) { return path.filename().string().starts_with(kNetworkPiecePrefix); }
 
 CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forwarder& forwarder, GuestPool& guests,
                                ImageMemory& memory) {

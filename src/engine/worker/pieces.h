@@ -25,4 +25,10 @@ CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forw
 
 NetworkPiece read_network_piece(const std::filesystem::path& path);
 
+bool is_network_piece(const std::filesystem::path& path);
+// No event of the scenario that comes after this has been applied to any packet of the worker that wrote the piece.
+inline Instant foreseen_until(const std::filesystem::path& network_piece) {
+  return read_network_piece(network_piece).forwarder.foreseen_until;
+}
+
 }  // namespace simclock::engine

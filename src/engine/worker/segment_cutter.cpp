@@ -39,10 +39,23 @@ SegmentCutter::SegmentCutter(WorkerId worker, Instant from, records::Recorder& r
       cut_until_(from),
       cut_at_(coarse_wall_time()) {}
 
-void SegmentCutter::close_interval() {
-  forwarder_.sample_ports(recorder_, false);
+void SegmentCutter::leap_to(Instant interval) {
+  if (interval_ <= last_interval_ && last_interval_ < interval) {
+    interval_ = last_interval_;
+    record_interval();
+  }
+  interval_ = std::max(interval_, interval);
+}
+
+// How far a worker's clock gets after its last event is a matter of chance, so no port's last sample may wait for that.
+void SegmentCutter::record_interval() {
+  forwarder_.sample_ports(recorder_, interval_ >= last_interval_);
   recorder_.close_interval(interval_);
   interval_ += records::kInterval;
+}
+
+void SegmentCutter::close_interval() {
+  record_interval();
   entered_ = false;
   cut_if_old();
 }
@@ -66,9 +79,10 @@ void SegmentCutter::cut() {
 }
 
 void SegmentCutter::finish(GuestPool& guests) {
-  forwarder_.sample_ports(recorder_, true);
-  recorder_.close_interval(interval_);
-  interval_ += records::kInterval;
+  if (entered_) {
+    record_interval();
+  }
+  leap_to(last_interval_ + records::kInterval);
   for (uint32_t local = 0; local < guests.size(); ++local) {
     FileFeeder feeder(*this, recorder_.files(local));
     guests.guest(local).export_files(feeder);

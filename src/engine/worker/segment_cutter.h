@@ -19,10 +19,12 @@ class SegmentCutter {
   // A round is about to start at `start`, which is not past must_stop_at().
   void enter(Instant start) {
     if (!entered_) {
-      interval_ = std::max(interval_, interval_start(start));
+      leap_to(interval_start(start));
       entered_ = true;
     }
   }
+  // Say so before the clock passes it.
+  void ends_at(Instant end) { last_interval_ = interval_start(end); }
   // The clock has reached interval_end().
   void close_interval();
 
@@ -35,11 +37,15 @@ class SegmentCutter {
  private:
   class FileFeeder;
 
+  void leap_to(Instant interval);
+  void record_interval();
+
   WorkerId worker_;
   records::Recorder& recorder_;
   Forwarder& forwarder_;
   AgentLine& agent_;
   Instant interval_;
+  Instant last_interval_ = kNever;  // Of the guests. The network goes on until it is empty.
   bool entered_ = false;
   Instant cut_until_;
   WallTime cut_at_;

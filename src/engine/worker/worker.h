@@ -4,6 +4,7 @@
 
 #include "engine/images/image_writer.h"
 #include "engine/sync/pacer.h"
+#include "engine/sync/sent_packets.h"
 #include "engine/worker/agent_line.h"
 #include "engine/worker/cache_warmer.h"
 #include "engine/worker/forwarder.h"
@@ -68,12 +69,12 @@ class Worker final : private Forwarder::Exits {
   GuestPool guests_;
   SegmentCutter segments_;
   Pacer pacer_;
+  SentPackets sent_packets_;
   CacheWarmer warmer_{forwarder_, guests_};
 
   Instant clock_;                  // Everything before this shifted time is done.
   Instant horizon_ = kNotStarted;  // Every packet that is due before this is here.
-  Instant sent_until_ = kNotStarted;
-  Instant end_;  // For guests. The network goes on until it is empty.
+  Instant end_;                    // For guests. The network goes on until it is empty.
   bool ends_when_settled_;
   bool cut_short_by_failure_ = false;
   uint32_t news_seen_ = 0;

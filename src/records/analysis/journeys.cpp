@@ -127,7 +127,7 @@ class Replay {
       packet.followed = &followed_.emplace_back(Followed{{sent}});
       packet.followed->journey.packet.bytes = {};
     }
-    network::Port::Outcome outcome = port(id).carry(sent.sent, uplink.idle_at);
+    network::Port::Outcome outcome = port(id).carry(sent.sent, uplink.idle_at, sent.size, history_, id);
     if (!states_.connects(packet.state, sent.source, sent.destination)) {
       outcome.fate = Fate::kNoRoute;
     } else if (partitions_.separate(sent.source, sent.destination, sent.sent)) {
@@ -143,7 +143,7 @@ class Replay {
     network::Port& next = port(id);
     const network::Port::Outcome outcome = next.send(packet.at, std::span(blank_).first(packet.size), history_, id);
     const bool was_sent = outcome.fate == Fate::kDelivered || outcome.fate == Fate::kLoss;
-    const scenario::LinkSpec& spec = next.present_spec() != nullptr ? *next.present_spec() : history_.first_spec(id);
+    const scenario::LinkSpec& spec = next.present_spec(history_, id);
     go_on(packet, id, was_sent ? next.busy_until() - link_time(spec.bandwidth, packet.size) : packet.at, outcome);
   }
 

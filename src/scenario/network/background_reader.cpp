@@ -5,9 +5,11 @@
 #include <boost/graph/compressed_sparse_row_graph.hpp>
 #include <boost/graph/dijkstra_shortest_paths_no_color_map.hpp>
 #include <boost/range/iterator_range.hpp>
-#include <map>
+#include <set>
+#include <span>
 
 #include "scenario/limits.h"
+#include "scenario/network/background_loads.h"
 #include "scenario/network/network_reader.h"
 #include "scenario/units.h"
 
@@ -39,8 +41,8 @@ Graph graph_of(const Network& network) {
           static_cast<uint32_t>(network.routers.size())};
 }
 
-// Each router divides what it gets among its equal ports, and a port passes on no more than its bandwidth.
-void spread(const Graph& graph, RouterId from, RouterId to, BackgroundLoad load, Network& network) {
+// Each router divides what it gets among its equal ports.
+std::vector<BackgroundFlow::Step> route(const Graph& graph, RouterId from, RouterId to, const Network& network) {
   std::vector<int64_t> distances(num_vertices(graph));
   boost::dijkstra_shortest_paths_no_color_map(graph, to,
                                               boost::weight_map(get(&Hop::cost, graph)).distance_map(distances.data()));
@@ -48,60 +50,62 @@ void spread(const Graph& graph, RouterId from, RouterId to, BackgroundLoad load,
     throw InputError(
         fmt::format("no link leads from '{}' to '{}' at the start", network.routers[from], network.routers[to]));
   }
-  std::map<std::pair<int64_t, RouterId>, uint64_t> arriving{{{distances[from], from}, load.rate.bits_per_second}};
-  while (!arriving.empty()) {
-    const auto furthest = arriving.extract(std::prev(arriving.end()));
-    const auto [distance, router] = furthest.key();
-    std::vector<Graph::edge_descriptor> equal;
+  std::vector<BackgroundFlow::Step> steps;
+  for (std::set<std::pair<int64_t, RouterId>> reached{{distances[from], from}}; !reached.empty();) {
+    const auto [distance, router] = reached.extract(std::prev(reached.end())).value();
+    const size_t first = steps.size();
     for (const auto edge : boost::make_iterator_range(out_edges(router, graph))) {
-      if (distances[target(edge, graph)] + graph[edge].cost == distance) {
-        equal.push_back(edge);
+      if (const RouterId next = target(edge, graph); distances[next] + graph[edge].cost == distance) {
+        steps.push_back({graph[edge].port, router, next});
+        reached.emplace(distances[next], next);
       }
     }
-    for (const auto edge : equal) {
-      load.port = graph[edge].port;
-      load.rate = {furthest.mapped() / equal.size()};
-      network.background.push_back(load);
-      const Bandwidth most = network.spec_towards(network.links[load.port / 2].spec, load.port).bandwidth;
-      arriving[{distances[target(edge, graph)], target(edge, graph)}] +=
-          std::min(load.rate.bits_per_second, most.bits_per_second);
+    for (BackgroundFlow::Step& step : std::span(steps).subspan(first)) {
+      step.ways = steps.size() - first;
     }
   }
-  if (std::ssize(network.background) > kMaxEventTargets) {
-    throw InputError(fmt::format("background traffic crosses more links than the limit of {}", kMaxEventTargets));
-  }
+  return steps;
 }
 
-void read_copy(const Field& entry, const Graph& graph, Topology& topology) {
-  BackgroundLoad load{.rate = entry.require("rate").as(parse_bandwidth)};
-  if (load.rate.bits_per_second > kMostBitsPerSecond) {
+void read_copy(const Field& entry, const Graph& graph, const Topology& topology, std::vector<BackgroundFlow>& flows,
+               int64_t& steps) {
+  BackgroundFlow flow{.rate = entry.require("rate").as(parse_bandwidth)};
+  if (flow.rate.bits_per_second > kMostBitsPerSecond) {
     entry.require("rate").fail("background traffic may be at most 1Tbps");
   }
-  entry.read("start", load.from, parse_duration);
-  entry.read("stop", load.until, parse_duration);
-  if (load.until <= load.from) {
+  entry.read("start", flow.from, parse_duration);
+  entry.read("stop", flow.until, parse_duration);
+  if (flow.until <= flow.from) {
     entry.fail("it would stop before it starts");
   }
   const Field between = entry.require("between");
   const auto ends = read_link_ends(between);
   const bool one_way = entry.boolean_or("one_way", false);
+  const auto add = [&](const std::string& from, const std::string& to) {
+    flow.steps = route(graph, topology.named_end(from), topology.named_end(to), topology.network());
+    check_background_size(steps += std::ssize(flow.steps));
+    flows.push_back(flow);
+  };
   between.blame([&] {
-    const RouterId a = topology.named_end(ends.first);
-    const RouterId b = topology.named_end(ends.second);
-    spread(graph, a, b, load, topology.network());
+    add(ends.first, ends.second);
     if (!one_way) {
-      spread(graph, b, a, load, topology.network());
+      add(ends.second, ends.first);
     }
   });
 }
 
 }  // namespace
 
-void read_background(const Field& entry, Topology& topology) {
-  entry.allow_keys({"between", "rate", "one_way", "start", "stop", "count"});
+void read_background(const Field& entries, Topology& topology) {
   const Graph graph = graph_of(topology.network());
-  for_each_copy(entry, entry.integer_or("count", 1, 0, kMaxEvents),
-                [&](const Field& copy, int64_t /*index*/) { read_copy(copy, graph, topology); });
+  std::vector<BackgroundFlow> flows;
+  int64_t steps = 0;
+  for (const Field& entry : entries.items()) {
+    entry.allow_keys({"between", "rate", "one_way", "start", "stop", "count"});
+    for_each_copy(entry, entry.integer_or("count", 1, 0, kMaxEvents),
+                  [&](const Field& copy, int64_t /*index*/) { read_copy(copy, graph, topology, flows, steps); });
+  }
+  entries.blame([&] { add_background_loads(flows, topology.network()); });
 }
 
 }  // namespace simclock::scenario

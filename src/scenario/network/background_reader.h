@@ -5,7 +5,7 @@
 
 namespace simclock::scenario {
 
-// One entry of `network.background`: adds its load to each port on its routes. All links must have been added.
-void read_background(const Field& entry, Topology& topology);
+// `network.background`: adds its load to each port on its routes. All links and their events must have been added.
+void read_background(const Field& entries, Topology& topology);
 
 }  // namespace simclock::scenario

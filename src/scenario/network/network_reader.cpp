@@ -4,7 +4,6 @@
 
 #include "scenario/document/input_file.h"
 #include "scenario/limits.h"
-#include "scenario/network/background_reader.h"
 #include "scenario/network/generated_fabrics.h"
 #include "scenario/network/imported_fabric.h"
 #include "scenario/units.h"
@@ -130,9 +129,6 @@ LinkPatch read_network(const Field& network, const std::filesystem::path& scenar
   }
   for (const Field& item : network.items_of("links")) {
     reader.read_links(item);
-  }
-  for (const Field& entry : network.items_of("background")) {
-    read_background(entry, topology);
   }
   if (topology.network().links.empty() && (defaults.loss.value_or(0) > 0 || defaults.jitter.value_or(0s) > 0s)) {
     warnings.push_back(network.require("link").located(

@@ -1,7 +1,7 @@
 // A worker whose guests are a few lines of C++, to test the engine alone. Each sends packets to random guests, answers
 // some that it gets, and keeps a hash of everything that it has seen. Its first process's arguments are: the mean
-// nanoseconds between its packets, when it stops sending, and optionally "fail" to make it fail then, or
-// "mute" to make it only wake when it would send.
+// nanoseconds between its packets, when it stops sending, and optionally "fail" to make it fail then,
+// "mute" to make it only wake when it would send, or "small" for only the smallest packets.
 
 #include <netinet/ip.h>
 
@@ -21,6 +21,7 @@ class Chatter final : public guest::Guest {
     stop_at_ = at_ns(std::stoll(arguments.at(1)));
     fails_ = arguments.back() == "fail";
     is_mute_ = arguments.back() == "mute";
+    is_terse_ = arguments.back() == "small";
     state_.random = Random(guest::world().scenario().seed, spec_.name);
     state_.next_send = std::min(at_ns(state_.random.below(2 * mean_gap_)), stop_at_);
     if (image != nullptr) {
@@ -89,7 +90,7 @@ class Chatter final : public guest::Guest {
     if (is_mute_) {
       return;
     }
-    Bytes packet(28 + (state_.random.chance(0.5) ? 0 : state_.random.below(kMtu - 27)));
+    Bytes packet(28 + (is_terse_ || state_.random.chance(0.5) ? 0 : state_.random.below(kMtu - 27)));
     const iphdr header{.ihl = 5,
                        .version = 4,
                        .tos = IPTOS_ECN_ECT0,
@@ -109,6 +110,7 @@ class Chatter final : public guest::Guest {
   Instant stop_at_;
   bool fails_;
   bool is_mute_;
+  bool is_terse_;
   struct {
     Random random;
     Instant next_send;

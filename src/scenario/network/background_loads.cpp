@@ -1,0 +1,191 @@
+#include "scenario/network/background_loads.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <map>
+#include <set>
+
+#include "base/error.h"
+#include "scenario/limits.h"
+
+namespace simclock::scenario {
+namespace {
+
+using Step = BackgroundFlow::Step;
+
+// Bits a second, or shares of them, by port.
+using ByPort = std::map<uint32_t, double>;
+
+class Spreader {
+ public:
+  explicit Spreader(Network& network) : network_(network), at_router_(network.routers.size()) {}
+
+  // The ports that may ever pass on less than they are offered, to a further link.
+  std::set<uint32_t> find_narrow_ports(std::span<const BackgroundFlow> flows) {
+    ByPort most;
+    std::set<uint32_t> feeders;
+    for (const BackgroundFlow& flow : flows) {
+      offer(flow, {}, most);
+      for (const Step& step : flow.steps) {
+        if (step.to != flow.steps.back().to) {
+          feeders.insert(step.port);
+        }
+      }
+    }
+    std::set<uint32_t> narrow;
+    const auto consider = [&](uint32_t port, uint32_t spec) {
+      if (feeders.contains(port) && share_through(network_.spec_towards(spec, port), most[port]) < 1) {
+        narrow.insert(port);
+      }
+    };
+    for (const uint32_t port : feeders) {
+      consider(port, network_.links[port / 2].spec);
+    }
+    for (const LinkChange& change : network_.changes) {
+      consider(2 * change.link, change.spec);
+      consider(2 * change.link + 1, change.spec);
+    }
+    return narrow;
+  }
+
+  // For a flow that nothing holds back.
+  void add_whole(const BackgroundFlow& flow) {
+    ByPort offered;
+    offer(flow, {}, offered);
+    for (const auto& [port, rate] : offered) {
+      add({port, flow.from, flow.until, rounded(rate)});
+    }
+  }
+
+  // For flows that share narrow ports: anew whenever one begins or ends, or such a port changes.
+  void add_together(const std::vector<const BackgroundFlow*>& flows, const std::set<uint32_t>& narrow) {
+    std::map<Instant, Moment> moments;
+    for (const BackgroundFlow* flow : flows) {
+      moments[flow->from].beginning.push_back(flow);
+      moments[flow->until];
+    }
+    for (const LinkChange& change : network_.changes) {
+      if (narrow.contains(2 * change.link) || narrow.contains(2 * change.link + 1)) {
+        moments[change.at].changes.push_back(&change);
+      }
+    }
+    moments.erase(kNever);
+    std::vector<const BackgroundFlow*> flowing;
+    for (const auto& [now, moment] : moments) {
+      std::erase_if(flowing, [until = now](const BackgroundFlow* flow) { return flow->until <= until; });
+      flowing.insert(flowing.end(), moment.beginning.begin(), moment.beginning.end());
+      for (const LinkChange* change : moment.changes) {
+        changed_specs_[change->link] = change->spec;
+      }
+      set_loads(now, settle(flowing));
+    }
+  }
+
+ private:
+  struct Moment {
+    std::vector<const BackgroundFlow*> beginning;
+    std::vector<const LinkChange*> changes;
+  };
+
+  static Bandwidth rounded(double rate) { return {static_cast<uint64_t>(std::llround(rate))}; }
+
+  static double share_through(const LinkSpec& link, double offered) {
+    const auto bandwidth = static_cast<double>(link.bandwidth.bits_per_second);
+    return link.down ? 0 : (1 - link.loss) * bandwidth / std::max(bandwidth, offered);
+  }
+
+  // `through` is the share of what each port is offered that it passes on; all of it, for a port that is left out.
+  void offer(const BackgroundFlow& flow, const ByPort& through, ByPort& offered) {
+    constexpr int64_t kMostSteps = 300'000'000;
+    if ((steps_ += std::ssize(flow.steps)) > kMostSteps) {
+      throw InputError("too many entries overlap at a bottleneck; join some into one with the sum of their rates");
+    }
+    for (const Step& step : flow.steps) {
+      at_router_[step.to] = 0;
+    }
+    at_router_[flow.steps.front().from] = static_cast<double>(flow.rate.bits_per_second);
+    for (const Step& step : flow.steps) {
+      const double rate = at_router_[step.from] / step.ways;
+      const auto share = through.find(step.port);
+      offered[step.port] += rate;
+      at_router_[step.to] += share == through.end() ? rate : rate * share->second;
+    }
+  }
+
+  // Each round gets one more bottleneck in a row right. Flows in a ring hold each other back without end, so later
+  // rounds go only half way, lest they swing.
+  ByPort settle(const std::vector<const BackgroundFlow*>& flows) {
+    constexpr int kWholeRounds = 8;
+    constexpr int kMostRounds = 200;
+    constexpr double kSettled = 1e-12;
+    ByPort through;
+    for (int round = 0;; ++round) {
+      ByPort offered;
+      for (const BackgroundFlow* flow : flows) {
+        offer(*flow, through, offered);
+      }
+      double moved = 0;
+      for (const auto& [port, rate] : offered) {
+        const auto changed = changed_specs_.find(port / 2);
+        const uint32_t spec = changed == changed_specs_.end() ? network_.links[port / 2].spec : changed->second;
+        const double due = share_through(network_.spec_towards(spec, port), rate);
+        double& share = through.try_emplace(port, 1).first->second;
+        moved = std::max(moved, std::abs(due - share));
+        share = round < kWholeRounds ? due : (share + due) / 2;
+      }
+      if (moved < kSettled || round == kMostRounds) {
+        return offered;
+      }
+    }
+  }
+
+  void set_loads(Instant now, const ByPort& offered) {
+    for (auto open = open_loads_.begin(); open != open_loads_.end();) {
+      BackgroundLoad& load = network_.background[open->second];
+      const bool goes_on = offered.contains(load.port) && rounded(offered.at(load.port)) == load.rate;
+      load.until = goes_on ? kNever : now;
+      open = goes_on ? std::next(open) : open_loads_.erase(open);
+    }
+    for (const auto& [port, rate] : offered) {
+      if (open_loads_.try_emplace(port, network_.background.size()).second) {
+        add({port, now, kNever, rounded(rate)});
+      }
+    }
+  }
+
+  void add(const BackgroundLoad& load) {
+    network_.background.push_back(load);
+    check_background_size(std::ssize(network_.background));
+  }
+
+  Network& network_;
+  std::vector<double> at_router_;  // Of one flow.
+  std::map<LinkId, uint32_t> changed_specs_;
+  std::map<uint32_t, size_t> open_loads_;  // By port, the place in Network::background.
+  int64_t steps_ = 0;
+};
+
+}  // namespace
+
+void add_background_loads(std::span<const BackgroundFlow> flows, Network& network) {
+  Spreader spreader(network);
+  const std::set<uint32_t> narrow = spreader.find_narrow_ports(flows);
+  std::vector<const BackgroundFlow*> held_back;
+  for (const BackgroundFlow& flow : flows) {
+    if (std::ranges::any_of(flow.steps, [&](const Step& step) { return narrow.contains(step.port); })) {
+      held_back.push_back(&flow);
+    } else {
+      spreader.add_whole(flow);
+    }
+  }
+  spreader.add_together(held_back, narrow);
+}
+
+void check_background_size(int64_t loads) {
+  if (loads > kMaxEventTargets) {
+    throw InputError(fmt::format("background traffic crosses more links than the limit of {}", kMaxEventTargets));
+  }
+}
+
+}  // namespace simclock::scenario
