@@ -91,7 +91,8 @@ struct CheckpointWritten {
   PacksByGuest packs;
   WallTime began;
   bool fits = true;  // If the disk lacked room, there are no pieces, and the worker goes on all the same.
-  SIMCLOCK_FIELDS(worker, at, pieces, packs, began, fits)
+  std::map<GuestId, uint64_t> memory_bytes;  // In each guest's image, which is all of it but the files.
+  SIMCLOCK_FIELDS(worker, at, pieces, packs, began, fits, memory_bytes)
 };
 
 // Follows the worker's last segment. A hold or checkpoint that is still open will never be answered.

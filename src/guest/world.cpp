@@ -33,9 +33,7 @@ World::World(scenario::Scenario scenario, Folders folders, std::vector<GuestId> 
   }
 }
 
-std::string World::scratch_folder_of(GuestId guest) const {
-  return folders_.scratch.native() + "/guest" + std::to_string(guest);
-}
+std::string World::scratch_folder_of(GuestId guest) const { return scratch_folder_in(folders_.scratch, guest); }
 
 std::optional<GuestId> World::find(std::string_view name) const { return look_up(by_name_, lower_case(name)); }
 

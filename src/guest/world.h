@@ -17,6 +17,10 @@ struct CountedSites {
   bool all = false;  // For tests.
 };
 
+inline std::string scratch_folder_in(const std::filesystem::path& scratch, GuestId guest) {
+  return scratch.native() + "/guest" + std::to_string(guest);
+}
+
 // What is the same for every guest of a worker. It lives on the worker's heap and never changes, so a guest's kernel
 // may read it at any time but may keep no pointer into it: a restored guest meets a new one.
 class World {

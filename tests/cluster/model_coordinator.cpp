@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "cluster/coordinator/room_request.h"
 #include "cluster/protocol/lineage.h"
+#include "engine/plan/dealing.h"
 
 namespace simclock::cluster::model {
 
@@ -47,7 +49,7 @@ void Audit::on_published(const Ledger& ledger) {
       EXPECT_GE(copies(log), saves_more && ledger.version.sequence > 1 ? 2 : 1) << log.name;
     }
   }
-  if (ledger.checkpoint.epoch == ledger.version.epoch && !ledger.outcome) {
+  if (ledger.checkpoint.epoch == ledger.version.epoch && ledger.checkpoint.at > kStart && !ledger.outcome) {
     for (GuestId guest = 0; guest < kGuests; ++guest) {
       for (const std::string& pack : hosts_.packs_needed.at(ledger.checkpoint).at(guest)) {
         EXPECT_GE(copies({pack, 1}), wanted) << pack;
@@ -214,7 +216,8 @@ void Coordinator::drop(HostId host, const std::string&, Duration rest) {
   });
 }
 
-engine::Plan Coordinator::plan(const cluster::Hosts& members) {
+// At random, unless that does not fit.
+engine::Plan Coordinator::plan(const cluster::Hosts& members, const CheckpointManifest& from) {
   const std::vector<HostId> hosts(members.begin(), members.end());
   engine::Plan plan;
   plan.workers.resize(1 + timeline_.random.below(kGuests));
@@ -224,6 +227,24 @@ engine::Plan Coordinator::plan(const cluster::Hosts& members) {
   for (engine::WorkerSummary& worker : plan.workers) {
     worker.host = hosts[timeline_.random.below(hosts.size())];
   }
+  engine::PlanRequest request{.hosts = std::vector<engine::HostOffer>(hosts_.all.size())};
+  describe_room(request, members, leader.stocks(), from, kGuests);
+  for (engine::HostOffer& offer : request.hosts) {
+    offer.memory_bytes = 0;
+  }
+  if (engine::Room(request, plan.workers).fill() > engine::kFullHost) {
+    std::vector<engine::ChosenHost> chosen;
+    std::ranges::transform(hosts, std::back_inserter(chosen), [](HostId host) { return engine::ChosenHost{host}; });
+    std::vector<engine::Group> groups;
+    for (GuestId guest = 0; guest < kGuests; ++guest) {
+      groups.push_back({engine::Room(request).party_of({&guest, 1})});
+    }
+    plan.workers.clear();
+    for (GuestId guest = 0; const uint32_t seat : engine::deal(groups, chosen, request, {engine::kFullHost})) {
+      plan.workers.push_back({hosts[seat], {guest++}});
+    }
+  }
+  plan.fill = engine::Room(request, plan.workers).fill();
   return plan;
 }
 

@@ -74,7 +74,14 @@ class Coordinator final : private ProtocolIo {
 
   void send(HostId host, const Order& order) override;
   void drop(HostId host, const std::string& cause, Duration rest) override;
-  engine::Plan plan(const cluster::Hosts& members) override;
+  engine::Plan plan(const cluster::Hosts& members, const CheckpointManifest& from) override;
+  double least_fill(const cluster::Hosts& members, const CheckpointManifest& from) override {
+    return plan(members, from).fill;
+  }
+  bool has_room_to_rehearse(const cluster::Hosts& /*members*/, const CheckpointManifest& /*from*/,
+                            const engine::Plan& /*plan*/) override {
+    return true;
+  }
   void take_back_plan() override {}
   void adopt(const cluster::Hosts& /*members*/, const engine::Plan& /*plan*/) override {}
   void gather(const Gather& request) override;

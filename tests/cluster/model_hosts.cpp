@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/disk_reserve.h"
 #include "base/overloaded.h"
 #include "base/serialize.h"
 #include "cluster/protocol/pruning.h"
@@ -28,6 +29,30 @@ void Hosts::report(HostId host, Trouble::Kind kind, HostId peer) { tell(host, Tr
 bool Hosts::has(HostId host, const StoredFile& file) const {
   const Disk& disk = all[host].disk;
   return disk.files.contains(file.name) && disk.files.at(file.name) >= file.length && !disk.damaged.contains(file.name);
+}
+
+uint64_t Hosts::used_bytes(HostId host) const {
+  uint64_t bytes = 0;
+  for (const auto& [name, length] : all[host].disk.files) {
+    bytes += length;
+  }
+  return bytes;
+}
+
+Stock Hosts::stock(HostId host) const {
+  const Host& state = all[host];
+  return {.inventory = state.disk.files,
+          .disk = host,
+          .disk_size_bytes = state.capacity,
+          .disk_free_bytes = state.capacity - std::min(state.capacity, used_bytes(host))};
+}
+
+bool Hosts::fits(HostId host, const std::vector<StoredFile>& files, uint64_t reserve) const {
+  uint64_t more = 0;
+  for (const StoredFile& file : files) {
+    more += has(host, file) ? 0 : file.length;
+  }
+  return more == 0 || used_bytes(host) + more + reserve <= all[host].capacity;
 }
 
 bool Hosts::store(HostId host, const StoredFile& file, bool synced) {
@@ -100,6 +125,7 @@ void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, cons
     vote.promise(order.epoch);
     const auto rehearsal = std::exchange(all[host].rehearsal, std::nullopt);
     work = rehearsal && work && rehearsal->epoch == order.epoch ? *rehearsal : Work{order.epoch, connection, reply};
+    tell(host, stock(host));
     return tell(host, Promised{vote, all[host].disk.files});
   }
   if (auto& rehearsal = all[host].rehearsal; work && rehearsal && rehearsal->epoch == order.epoch) {
@@ -142,7 +168,10 @@ void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, cons
                      reply({*request.next, Listed{all[host].disk.files}});
                    }
                  },
-                 [&](const List&) { tell(host, Listed{all[host].disk.files}); },
+                 [&](const List&) {
+                   tell(host, stock(host));
+                   tell(host, Listed{all[host].disk.files});
+                 },
                  [&](const Discard& discard) {
                    discards.push_back(discard.checkpoint);
                    std::erase_if(all[host].disk.files,
@@ -189,7 +218,21 @@ void Hosts::obtain(HostId host, const Obtain& request) {
         request.files, [&](const Wanted& log) { return !copies.contains(log.file.name) || has(host, log.file); });
     return sound ? tell(host, Obtained{request.id}) : report(host, Trouble::Kind::kDisk);
   }
+  if (request.purpose == Obtain::Purpose::kShed) {
+    for (const Wanted& wanted : request.files) {
+      if (!all[host].work.value_or(Work{}).copies.contains(wanted.file.name)) {
+        files_shed += all[host].disk.files.erase(wanted.file.name);
+      }
+    }
+    return tell(host, Obtained{request.id});
+  }
   for (const Wanted& wanted : request.files) {
+    const bool is_new = request.purpose == Obtain::Purpose::kNewCheckpoint;
+    if (request.purpose != Obtain::Purpose::kLiveLog &&
+        !fits(host, {wanted.file}, is_new ? kDiskReserve : kLastDiskReserve)) {
+      refusals += is_new ? 0 : 1;
+      return tell(host, Obtained{.id = request.id, .fits = false});
+    }
     const auto reachable = [&](HostId source) { return all[source].up && !cuts.contains(std::minmax(host, source)); };
     if (!has(host, wanted.file) &&
         std::ranges::none_of(wanted.sources, [&](HostId each) { return reachable(each) && has(each, wanted.file); })) {
@@ -323,7 +366,7 @@ void Hosts::write_checkpoint(HostId host) {
         std::ranges::copy_if(packs_needed[work.builds_on][guest], std::inserter(needed, needed.end()),
                              [this](const std::string&) { return timeline_.random.chance(0.7); });
         if (needed.empty() || timeline_.random.chance(0.5)) {
-          answer.pieces.push_back({folder + engine::pack_name(timeline_.random.next()), 1});
+          answer.pieces.push_back({folder + engine::pack_name(timeline_.random.next()), pack_bytes});
           needed.insert(answer.pieces.back().name);
         }
         for (const std::string& pack : needed) {
@@ -333,7 +376,7 @@ void Hosts::write_checkpoint(HostId host) {
     }
   }
   later(host, [this, host, answer] {
-    if (all[host].lacks_room) {
+    if (all[host].lacks_room || !fits(host, answer.pieces, kDiskReserve)) {
       tell(host, Checkpointed{.at = answer.at, .fits = false});
     } else if (std::ranges::all_of(answer.pieces, [&](const StoredFile& piece) { return store(host, piece, true); })) {
       tell(host, answer);

@@ -74,6 +74,7 @@ class Hosts {
     bool notices_hang = true;
     bool lacks_room = false;  // For checkpoints.
     bool refuses_rehearsals = false;
+    uint64_t capacity = uint64_t{1} << 40;
     Duration sync_time{};  // Of a vote.
     std::optional<WallTime> syncing_since;
     WallTime paused_until;
@@ -88,6 +89,8 @@ class Hosts {
   void wipe(HostId host) { all[host].disk = {.vote = {.disk = timeline_.random.next()}}; }
   void report(HostId host, Trouble::Kind kind, HostId peer = 0);
 
+  [[nodiscard]] uint64_t used_bytes(HostId host) const;
+  [[nodiscard]] Stock stock(HostId host) const;
   // What the host says several times a second.
   [[nodiscard]] Notice pulse(HostId host) const;
   [[nodiscard]] bool has(HostId host, const StoredFile& file) const;
@@ -104,6 +107,9 @@ class Hosts {
   Version slow_after;  // Up to this ledger, syncs take no time.
   std::map<CheckpointId, std::map<GuestId, std::set<std::string>>> packs_needed;
   std::set<std::string> pruned;
+  uint64_t pack_bytes = 1;
+  uint64_t refusals = 0;  // Of files that a recovery needs.
+  uint64_t files_shed = 0;
   uint64_t restores = 0;
   uint64_t rehearsals_begun = 0;
   uint64_t rehearsals_taken_over = 0;
@@ -112,6 +118,7 @@ class Hosts {
   void tell(HostId host, decltype(Notice::body) body);
   void carry_out(HostId host, uint64_t connection, const Order& order, const Reply& reply);
   bool store(HostId host, const StoredFile& file, bool synced);
+  [[nodiscard]] bool fits(HostId host, const std::vector<StoredFile>& files, uint64_t reserve) const;
   void later(HostId host, std::function<void()> action);
   void prune(HostId host, Epoch epoch, const CheckpointId& keep);
   void obtain(HostId host, const Obtain& request);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/disk_reserve.h"
+#include "base/on_exit.h"
 #include "base/parallel.h"
 #include "cluster/agent/rereading.h"
 
@@ -13,6 +14,8 @@ struct Missing : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+struct NoRoom : std::exception {};
+
 struct Unreachable : std::runtime_error {
   Unreachable(HostId host, const std::string& file, const NetworkError& error)
       : std::runtime_error(fmt::format("cannot reach {} for {}: {}", host_name(host), file, error.what())),
@@ -22,8 +25,9 @@ struct Unreachable : std::runtime_error {
 
 }  // namespace
 
-Copier::Copier(Assignment assignment, FileStore& store, size_t threads)
-    : assignment_(std::move(assignment)), store_(store) {
+Copier::Copier(Assignment assignment, FileStore& store, const Stocktaker& stocktaker, MailboxThread& janitor,
+               size_t threads)
+    : assignment_(std::move(assignment)), store_(store), stocktaker_(stocktaker), janitor_(janitor) {
   for (size_t thread = 0; thread < threads; ++thread) {
     remotes_.emplace_back(assignment_.session->address_book);
   }
@@ -49,6 +53,8 @@ void Copier::obtain(Obtain request) {
   post([this, request = std::move(request)](const std::stop_token& stop) {
     try {
       return obtain_all(request, stop);
+    } catch (const NoRoom&) {
+      return Obtained{.id = request.id, .fits = false};
     } catch (const std::system_error& error) {
       return request.purpose == Obtain::Purpose::kNewCheckpoint && is_lack_of_room(error)
                  ? Obtained{.id = request.id, .fits = false}
@@ -60,6 +66,10 @@ void Copier::obtain(Obtain request) {
 Obtained Copier::obtain_all(const Obtain& request, const std::stop_token& stop) {
   if (request.purpose == Obtain::Purpose::kReread) {
     return reread(request, store_, *assignment_.session->setup, stop);
+  }
+  if (request.purpose == Obtain::Purpose::kShed) {
+    shed(request.files);
+    return Obtained{request.id};
   }
   try {
     in_parallel(request.files.size(), remotes_.size(), [&](size_t item, size_t thread) {
@@ -78,22 +88,51 @@ Obtained Copier::obtain_all(const Obtain& request, const std::stop_token& stop) 
   return Obtained{request.id};
 }
 
+// A late or doubled order does no harm, since what has become a copy meanwhile stays.
+void Copier::shed(const std::vector<Wanted>& files) {
+  for (const Wanted& wanted : files) {
+    const std::string& name = wanted.file.name;
+    if (!store_.counts_as_copy(name) && stamp_of(path_inside(store_.folder(), name))) {
+      store_.remove(name);
+    }
+  }
+  janitor_.drain();
+}
+
+void Copier::demand_room(Obtain::Purpose purpose, uint64_t bytes) {
+  const auto fits = [&] {
+    const DiskSpace space = disk_space(store_.folder());
+    const auto kept = purpose == Obtain::Purpose::kNewCheckpoint ? kept_from_checkpoints : kept_from_recoveries;
+    return space.free_bytes >= bytes + kept(space.size_bytes, stocktaker_.file_bytes());
+  };
+  if (purpose == Obtain::Purpose::kLiveLog || fits()) {
+    return;
+  }
+  janitor_.drain();
+  if (!fits()) {
+    throw NoRoom();
+  }
+}
+
 void Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFiles& remote,
                         const std::stop_token& stop) {
   const StoredFile& file = wanted.file;
   if (!stop.stop_requested() && store_.holds(file)) {
     return;
   }
+  const OnExit leave_no_part([&] {
+    std::error_code ignored;
+    std::filesystem::remove(store_.folder() / (file.name + kPartialSuffix), ignored);
+  });
   std::optional<Unreachable> unreachable;
   for (const HostId source : wanted.sources) {
     try {
       if (!stop.stop_requested() && store_.fetch(file, [&](uint64_t offset, const auto& on_chunk) {
             const auto take = [&](ByteView chunk) {
-              if (purpose == Obtain::Purpose::kNewCheckpoint && !fits_beside_reserve(store_.folder(), chunk.size())) {
-                throw_no_room();
-              }
+              demand_room(purpose, chunk.size());
               on_chunk(chunk);
             };
+            demand_room(purpose, file.length - offset);
             return remote.read(source, {file.name, offset, file.length - offset}, take, stop);
           })) {
         return;

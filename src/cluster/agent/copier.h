@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "cluster/agent/assignment.h"
+#include "cluster/agent/stocktaker.h"
 #include "cluster/store/file_store.h"
 #include "cluster/transport/mailbox.h"
 
@@ -11,7 +11,8 @@ namespace simclock::cluster {
 // Checks, fetches and syncs files in the background, one request after another, and tells the coordinator.
 class Copier {
  public:
-  Copier(Assignment assignment, FileStore& store, size_t threads);
+  // `janitor` is where files are removed in the background.
+  Copier(Assignment assignment, FileStore& store, const Stocktaker& stocktaker, MailboxThread& janitor, size_t threads);
 
   void obtain(Obtain request);
   // Checks and syncs the pieces that this host's workers wrote, and then gives the answer.
@@ -21,9 +22,13 @@ class Copier {
   void post(std::function<decltype(Notice::body)(const std::stop_token&)> job);
   Obtained obtain_all(const Obtain& request, const std::stop_token& stop);
   void obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFiles& remote, const std::stop_token& stop);
+  void demand_room(Obtain::Purpose purpose, uint64_t bytes);
+  void shed(const std::vector<Wanted>& files);
 
   Assignment assignment_;
   FileStore& store_;
+  const Stocktaker& stocktaker_;
+  MailboxThread& janitor_;
   std::vector<RemoteFiles> remotes_;  // One for each thread.
   MailboxThread lane_;
 };

@@ -26,12 +26,13 @@ void add_programs(const Setup& setup, Fingerprints& files) {
 
 }  // namespace
 
-HostedRun::Work::Work(const Assignment& assignment, FileStore& store)
+HostedRun::Work::Work(const Assignment& assignment, FileStore& store, MailboxThread& janitor)
     : assignment(assignment),
+      stocktaker(assignment, store),
       peers(assignment),
-      log_copier(assignment, store, 1),
-      bulk_copier(assignment, store, kBulkThreads),
-      rereader(assignment, store, 1) {}
+      log_copier(assignment, store, stocktaker, janitor, 1),
+      bulk_copier(assignment, store, stocktaker, janitor, kBulkThreads),
+      rereader(assignment, store, stocktaker, janitor, 1) {}
 
 Copier& HostedRun::Work::copier_for(Obtain::Purpose purpose) {
   return purpose == Obtain::Purpose::kLiveLog  ? log_copier
@@ -42,6 +43,12 @@ Copier& HostedRun::Work::copier_for(Obtain::Purpose purpose) {
 HostedRun::HostedRun(const fs::path& folder) : store_(folder), vote_file_(folder) {}
 
 void HostedRun::describe(Facts& facts) {
+  if (std::unique_lock lock(mutex_); !work_) {
+    remove_leftovers();
+    lock.unlock();
+    janitor_.drain();
+    facts.capacity.disk_bytes = measure_capacity(facts.data_folder).disk_bytes;
+  }
   facts.setup_checksum = setup_checksum(read_if_there(store_.folder() / kSetupFile)).value_or(0);
   facts.vote = vote();
   facts.inventory = store_.inventory();
@@ -106,6 +113,7 @@ void HostedRun::handle(const std::shared_ptr<const Session>& session, Order orde
     } else if (!work_ || work_->assignment.session != session) {
       return;
     } else if (work_->assignment.epoch == order.epoch) {
+      work_->stocktaker.keep_telling();
       carry_out(*work_, order);
     } else if (rehearsal_ && rehearsal_->assignment.epoch == order.epoch &&
                (std::holds_alternative<Obtain>(order.body) || std::holds_alternative<Start>(order.body))) {
@@ -120,13 +128,19 @@ void HostedRun::prepare(const Assignment& assignment) {
   if (work_ && work_->assignment.session != assignment.session) {
     work_->assignment.session->tell(assignment.epoch, Outbid{});
   }
+  // Guests are measured while they are there, and room that is about to be freed before any of it is.
+  if (work_) {
+    work_->stocktaker.tell(assignment);
+  } else {
+    Stocktaker(assignment, store_).tell();
+  }
   stop_work(rehearsal_ && rehearsal_->assignment.session == assignment.session ? std::optional(assignment.epoch)
                                                                                : std::nullopt);
   Vote vote = vote_file_.vote();
   vote.promise(assignment.epoch);
   save(assignment, vote);
   store_.begin_epoch();
-  work_ = rehearsal_ ? std::move(rehearsal_) : std::make_unique<Work>(assignment, store_);
+  work_ = rehearsal_ ? std::move(rehearsal_) : std::make_unique<Work>(assignment, store_, janitor_);
   assignment.tell(Promised{std::move(vote), store_.inventory()});
 }
 
@@ -173,13 +187,20 @@ void HostedRun::carry_out(Work& work, Order& order) {
   };
   std::visit(Overloaded{[](const Prepare&) {}, [&](const Commit& proposal) { commit(work, proposal); },
                         [&](Obtain& request) {
+                          if (&work == rehearsal_.get()) {
+                            std::ranges::copy_if(request.files, std::back_inserter(work.fetched),
+                                                 [this](const Wanted& wanted) {
+                                                   return !stamp_of(path_inside(store_.folder(), wanted.file.name));
+                                                 });
+                          }
                           Copier& copier = work.copier_for(request.purpose);
                           copier.obtain(std::move(request));
                         },
                         [&](Start& start) {
                           if (!work.runner) {
                             add_programs(*work.assignment.session->setup, start.files_read);
-                            work.runner.emplace(work.assignment, store_, work.bulk_copier, work.peers, std::move(start),
+                            work.runner.emplace(work.assignment, store_, work.bulk_copier, work.stocktaker, work.peers,
+                                                std::move(start),
                                                 store_.folder() / kScratchFolder / order.epoch.name());
                           } else if (!start.hold_at) {
                             work.runner->go_on();
@@ -189,7 +210,10 @@ void HostedRun::carry_out(Work& work, Order& order) {
                         [&](const EndHold& end) { with_runner([&](Runner& runner) { runner.end_hold(end); }); },
                         [&](const Prune& request) { prune(order.epoch, request); },
                         [&](const Rehearse& request) { rehearse(work, request); },
-                        [&](const List&) { work.assignment.tell(Listed{store_.inventory()}); },
+                        [&](const List&) {
+                          work.stocktaker.tell();
+                          work.assignment.tell(Listed{store_.inventory()});
+                        },
                         [&](const Discard& request) { discard(request.checkpoint.folder()); }},
              order.body);
 }
@@ -199,7 +223,11 @@ void HostedRun::discard(const std::string& checkpoint_folder) {
 }
 
 void HostedRun::rehearse(Work& work, const Rehearse& order) {
-  end_rehearsal();
+  if (rehearsal_) {
+    Obtain undoing{.purpose = Obtain::Purpose::kShed, .files = std::move(rehearsal_->fetched)};
+    end_rehearsal();
+    work.bulk_copier.obtain(std::move(undoing));
+  }
   if (work.runner) {
     work.runner->lend_cores(order.next.has_value());
   }
@@ -214,7 +242,7 @@ void HostedRun::rehearse(Work& work, const Rehearse& order) {
   if (!has_room_for_twice(work.runner ? work.runner->memory_bytes() : 0, stored, store_.folder())) {
     return assignment.tell(Trouble{Trouble::Kind::kHost, "it has no room to rehearse"});
   }
-  rehearsal_ = std::make_unique<Work>(assignment, store_);
+  rehearsal_ = std::make_unique<Work>(assignment, store_, janitor_);
   assignment.tell(Listed{std::move(inventory)});
 }
 
@@ -236,10 +264,20 @@ void HostedRun::stop_work(std::optional<Epoch> rehearsed) {
     end_rehearsal();
   }
   work_.reset();
+  remove_leftovers();
+}
+
+// Also those of a crash of this agent. There must be no work but a rehearsal.
+void HostedRun::remove_leftovers() {
+  for (const auto& [name, length] : rehearsal_ ? Inventory{} : store_.inventory()) {
+    // The setup has that suffix too, while it is being stored in the background.
+    if (name.ends_with(kPartialSuffix) && !name.starts_with(kSetupFile)) {
+      store_.remove(name);
+    }
+  }
   for (const std::string& folder : store_.unfinished_checkpoints()) {
     discard(folder);
   }
-  // Also what a crash of this agent left behind.
   std::error_code ignored;
   for (const auto& entry : fs::directory_iterator(store_.folder() / kScratchFolder, ignored)) {
     if (rehearsal_ && entry.path().filename() == rehearsal_->assignment.epoch.name()) {

@@ -11,8 +11,6 @@
 
 namespace simclock::cluster {
 
-inline constexpr const char* kScratchFolder = "scratch";
-
 // An agent's part in one run. Several coordinators may be connected at once; it works for the one that it last
 // promised. Any thread may call it.
 class HostedRun {
@@ -37,16 +35,18 @@ class HostedRun {
  private:
   // Everything that stops when its epoch ends.
   struct Work {
-    Work(const Assignment& assignment, FileStore& store);
+    Work(const Assignment& assignment, FileStore& store, MailboxThread& janitor);
 
     Copier& copier_for(Obtain::Purpose purpose);
 
     Assignment assignment;
+    Stocktaker stocktaker;
     PeerLinks peers;
     Copier log_copier;
     Copier bulk_copier;
     Copier rereader;
     std::optional<Runner> runner;
+    std::vector<Wanted> fetched;  // In a rehearsal: what the host did not have before.
   };
 
   void prepare(const Assignment& assignment);
@@ -57,6 +57,7 @@ class HostedRun {
   void discard(const std::string& checkpoint_folder);
   void rehearse(Work& work, const Rehearse& order);
   void end_rehearsal();
+  void remove_leftovers();
   // But for that of `rehearsed`, if it has been.
   void stop_work(std::optional<Epoch> rehearsed = {});
 

@@ -23,12 +23,12 @@ constexpr const char* kWorkFolder = "work";
 constexpr Duration kLookEvery = 4ms;
 constexpr Duration kTellEvery = 100ms;
 
-int64_t slowest_interval(const engine::HostProgress& progress) {
+Instant slowest_clock(const engine::HostProgress& progress) {
   Instant slowest = kNever;
   for (const engine::WorkerProgress& worker : progress.workers) {
     slowest = std::min(slowest, worker.clock);
   }
-  return records::interval_of(slowest);
+  return slowest;
 }
 
 bool is_program_or_library(const std::string& file) { return read_part(file, 0, SELFMAG) == ELFMAG; }
@@ -60,10 +60,12 @@ Hosts partners_in_memory(const engine::Plan& plan, HostId host) {
 
 }  // namespace
 
-Runner::Runner(Assignment assignment, FileStore& store, Copier& copier, PeerLinks& peers, Start start, fs::path scratch)
+Runner::Runner(Assignment assignment, FileStore& store, Copier& copier, Stocktaker& stocktaker, PeerLinks& peers,
+               Start start, fs::path scratch)
     : assignment_(std::move(assignment)),
       store_(store),
       copier_(copier),
+      stocktaker_(stocktaker),
       peers_(peers),
       start_(std::move(start)),
       scratch_(std::move(scratch)),
@@ -131,6 +133,7 @@ std::optional<engine::MemoryAddress> Runner::await_memory(Channel& link, HostId 
 void Runner::run(const std::stop_token& stop) {
   engine::HostJob job = prepare_job();
   const engine::Plan& plan = job.plan;
+  stocktaker_.note_guests(plan, job.scratch_folder);
   auto links =
       peers_.connect(plan.shares_memory ? partners_in_memory(plan, job.host) : engine::peers_of(plan, job.host), stop);
   if (!links) {
@@ -166,7 +169,10 @@ void Runner::run(const std::stop_token& stop) {
         }
       },
       shared);
-  const OnExit let_go([&] { leaving.request_stop(); });
+  const OnExit let_go([&] {
+    leaving.request_stop();
+    stocktaker_.note_workers_gone();
+  });
   for (const auto& [peer, link] : *links) {
     if (job.host == maker) {
       link->send(bytes_of(engine.memory_address()));
@@ -188,12 +194,14 @@ void Runner::report_until(const std::stop_token& stop) {
     if (due) {
       measured_at = WallClock::now();
       memory_bytes_ = watch_.measure().memory_bytes;
+      stocktaker_.note_workers(memory_bytes_, slowest_clock(progress));
       if (const auto shortage = find_memory_shortage(memory_bytes_)) {
-        return assignment_.tell(Trouble{Trouble::Kind::kHost, *shortage});
+        stocktaker_.tell();
+        return assignment_.tell(Trouble{Trouble::Kind::kShortOfMemory, *shortage});
       }
       report_holdups(progress);
     }
-    if (const int64_t interval = slowest_interval(progress);
+    if (const int64_t interval = records::interval_of(slowest_clock(progress));
         std::exchange(told_interval, interval) != interval || due) {
       assignment_.tell(watch_.next_heartbeat(std::move(progress)));
     }
@@ -271,7 +279,9 @@ void Runner::on_event(const engine::CheckpointWritten& event) {
   writing_since_ = std::min(writing_since_, event.began);
   checkpoint_fits_ &= event.fits;
   packs_.insert(event.packs.begin(), event.packs.end());
+  stocktaker_.note_images(event.memory_bytes);
   if (++checkpointed_ % workers_ == 0) {
+    stocktaker_.tell();
     const Duration cost = WallClock::now() - std::exchange(writing_since_, WallTime::max());
     Checkpointed answer{
         .at = event.at, .pieces = std::exchange(pieces_, {}), .cost = cost, .packs = std::exchange(packs_, {})};
@@ -300,6 +310,10 @@ void Runner::on_event(const engine::Broken& event) const {
   using Cause = engine::Broken::Cause;
   switch (event.cause) {
     case Cause::kWorkerDied:
+      if (event.reason.find(kFillsItsDisk) != std::string::npos) {
+        stocktaker_.tell();
+        return assignment_.tell(Trouble{Trouble::Kind::kShortOfDisk, event.reason});
+      }
       return assignment_.tell(Trouble{Trouble::Kind::kWorker, event.reason});
     case Cause::kHostUnfit:
       return assignment_.tell(Trouble{Trouble::Kind::kHost, event.reason});

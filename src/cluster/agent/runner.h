@@ -16,7 +16,7 @@ namespace simclock::cluster {
 // Runs this host's workers for one epoch, on a thread of its own, and turns their events into the host's notices.
 class Runner {
  public:
-  Runner(Assignment assignment, FileStore& store, Copier& copier, PeerLinks& peers, Start start,
+  Runner(Assignment assignment, FileStore& store, Copier& copier, Stocktaker& stocktaker, PeerLinks& peers, Start start,
          std::filesystem::path scratch);
 
   // From where its Start told it to wait, if it did.
@@ -42,6 +42,7 @@ class Runner {
   Assignment assignment_;
   FileStore& store_;
   Copier& copier_;
+  Stocktaker& stocktaker_;
   PeerLinks& peers_;
   Start start_;
   std::filesystem::path scratch_;

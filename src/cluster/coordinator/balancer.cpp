@@ -50,6 +50,9 @@ void Balancer::look_away(WallTime now) {
 
 // Both must agree: the first leaves out the cost of keeping in step, and the second is only a model of it.
 double Balancer::gain_from(const engine::Plan& plan, const LoadMeter::Reading& reading) const {
+  if (plan.fill > engine::kFullHost) {
+    return 0;
+  }
   const double bottleneck = bottleneck_of(workers_, reading);
   const double relief = bottleneck - bottleneck_of(plan.workers, reading);
   // Where the bottleneck is most of the slowdown, the waits that it causes go with it.

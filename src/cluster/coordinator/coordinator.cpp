@@ -173,7 +173,9 @@ void Coordinator::watch_balance(WallTime now) {
     return;
   }
   const auto sketch = [&](const Measurements& measured) {
-    return while_reporting([&] { return plan_source_.sketch(driver->team().members, measured); });
+    return while_reporting([&] {
+      return plan_source_.sketch({driver->team().members, leader_.stocks(), driver->proposal().manifest}, measured);
+    });
   };
   if (auto measured = balancer_.review(now, sketch)) {
     plan_source_.note_measurements(std::move(*measured));
@@ -193,8 +195,12 @@ void Coordinator::drop(HostId host, const std::string& cause, Duration rest) {
   reporter_.on_lost(host, cause);
 }
 
-engine::Plan Coordinator::plan(const Hosts& members) {
-  engine::Plan plan = while_reporting([&] { return plan_source_.plan(members); });
+double Coordinator::least_fill(const Hosts& members, const CheckpointManifest& from) {
+  return while_reporting([&] { return plan_source_.sketch({members, leader_.stocks(), from}).fill; });
+}
+
+engine::Plan Coordinator::plan(const Hosts& members, const CheckpointManifest& from) {
+  engine::Plan plan = while_reporting([&] { return plan_source_.plan({members, leader_.stocks(), from}); });
   plan.shares_memory = address_book_.is_local && plan.neighbours.size() <= kMostHostsToShareMemory;
   return plan;
 }
@@ -273,7 +279,6 @@ void Coordinator::on_notice(HostId host, const Notice& notice) {
   if (heartbeat != nullptr && notice.epoch == leader_.epoch() && leader_.driver() != nullptr) {
     reporter_.on_heartbeat(host, *heartbeat, leader_.stall_of(host) != nullptr);
     balancer_.update(host, *heartbeat, WallClock::now());
-    plan_source_.note_memory(host, heartbeat->usage.memory_bytes);
     if (const auto clock = reporter_.board().clock()) {
       leader_.on_progress(*clock);
     }

@@ -48,7 +48,11 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
 
   void send(HostId host, const Order& order) override { links_[host].send(order); }
   void drop(HostId host, const std::string& cause, Duration rest) override;
-  engine::Plan plan(const Hosts& members) override;
+  engine::Plan plan(const Hosts& members, const CheckpointManifest& from) override;
+  double least_fill(const Hosts& members, const CheckpointManifest& from) override;
+  bool has_room_to_rehearse(const Hosts& members, const CheckpointManifest& from, const engine::Plan& plan) override {
+    return plan_source_.has_room_to_rehearse({members, leader_.stocks(), from}, plan);
+  }
   void take_back_plan() override;
   void adopt(const Hosts& members, const engine::Plan& plan) override;
   void gather(const Gather& request) override;

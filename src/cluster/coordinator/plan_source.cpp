@@ -6,7 +6,8 @@
 
 #include "base/compression.h"
 #include "base/error.h"
-#include "engine/plan/cost_model.h"
+#include "cluster/coordinator/room_request.h"
+#include "engine/plan/room.h"
 #include "scenario/units.h"
 
 namespace simclock::cluster {
@@ -52,7 +53,6 @@ void PlanSource::note_host(HostId host, const Facts& facts) {
   const Capacity& capacity = facts.capacity;
   const uint32_t machine = machines_.try_emplace(capacity.machine, machines_.size()).first->second;
   memory_[machine] = std::max(memory_[machine], capacity.memory_bytes);
-  disks_[host] = std::max(disks_[host], capacity.disk_bytes);
   offers_.resize(std::max<size_t>(offers_.size(), host + 1));
   offers_[host] = {.cores = capacity.cores,
                    .machine = machine,
@@ -61,29 +61,6 @@ void PlanSource::note_host(HostId host, const Facts& facts) {
                    .round_trip_to_next = facts.round_trip.value_or(0s)};
   if (facts.round_trip) {
     round_trips_.insert(std::ranges::upper_bound(round_trips_, *facts.round_trip), *facts.round_trip);
-  }
-}
-
-void PlanSource::note_memory(HostId host, uint64_t bytes) {
-  held_[host] = bytes;
-  uint64_t total = 0;
-  for (const auto& [holder, held] : held_) {
-    total += held;
-  }
-  most_held_ = std::max(most_held_, total);
-}
-
-// Guests that have turned out large need room to grow. On disk they take their live files, two copies of a checkpoint,
-// and after a move those of the last one too.
-void PlanSource::make_room_for_large_guests(engine::PlanRequest& request) const {
-  constexpr uint64_t kRoomForAByte = 2;
-  constexpr uint64_t kDiskForAByteOfRoom = 4;
-  if (kRoomForAByte * most_held_ > scenario_.guests.size() * engine::cost::kAssumedGuestBytes) {
-    request.guests_bytes = kRoomForAByte * most_held_;
-    for (const auto& [host, disk] : disks_) {
-      uint64_t& room = request.hosts[host].memory_bytes;
-      room = std::min(room, disk / kDiskForAByteOfRoom + 1);
-    }
   }
 }
 
@@ -104,7 +81,6 @@ engine::PlanRequest PlanSource::request(const Hosts& members) const {
     }
   }
   check_memory(scenario_, usable_memory);
-  make_room_for_large_guests(request);
   if (!round_trips_.empty()) {
     request.host_round_trip = std::max(request.host_round_trip, round_trips_[round_trips_.size() / 2]);
   }
@@ -115,9 +91,23 @@ engine::PlanRequest PlanSource::request(const Hosts& members) const {
   return request;
 }
 
+engine::PlanRequest PlanSource::request(const Situation& situation) const {
+  engine::PlanRequest with_room = request(situation.members);
+  describe_room(with_room, situation.members, situation.stocks, situation.from, scenario_.guests.size());
+  return with_room;
+}
+
+bool PlanSource::has_room_to_rehearse(const Situation& situation, const engine::Plan& plan) const {
+  engine::PlanRequest beside = request(situation.members);
+  describe_room(beside, situation.members, situation.stocks, situation.from, scenario_.guests.size(),
+                PresentGuests::kStay);
+  return engine::Room(beside, plan.workers).fill() <= engine::kFullHost;
+}
+
 // Commands that start together choose the same hosts. Each host goes to the one that books it first, and the others
 // choose again.
-void PlanSource::book(const Hosts& members) {
+void PlanSource::book(const Situation& situation) {
+  const Hosts& members = situation.members;
   constexpr int kMostRounds = 16;
   for (const HostId host : members) {
     booked_.try_emplace(host, 0);
@@ -128,7 +118,7 @@ void PlanSource::book(const Hosts& members) {
     for (auto& [host, cores] : booked_) {
       cores = 0;
     }
-    for (const engine::WorkerSummary& worker : planner_.get()->sketch(request(members)).workers) {
+    for (const engine::WorkerSummary& worker : planner_.get()->sketch(request(situation)).workers) {
       booked_[worker.host] = std::min(booked_[worker.host] + 1, worker.host_cores);
     }
     const auto expected = std::exchange(taken_, booker_->book(booked_));
@@ -148,20 +138,19 @@ void PlanSource::take_back_plan() {
   }
 }
 
-engine::Plan PlanSource::plan(const Hosts& members) {
-  held_.clear();
+engine::Plan PlanSource::plan(const Situation& situation) {
   if (booker_) {
     booked_before_ = booked_;
-    book(members);
+    book(situation);
   }
-  engine::Plan plan = planner_.get()->plan(request(members));
+  engine::Plan plan = planner_.get()->plan(request(situation));
   plan.details = compress(plan.details);
   return plan;
 }
 
-engine::Plan PlanSource::sketch(const Hosts& members, const Measurements& measured) const {
-  engine::PlanRequest what_if = request(members);
-  apply(measured, what_if);
+engine::Plan PlanSource::sketch(const Situation& situation, const std::optional<Measurements>& measured) const {
+  engine::PlanRequest what_if = request(situation);
+  apply(measured.value_or(measured_), what_if);
   return planner_.get()->sketch(what_if);
 }
 

@@ -6,6 +6,7 @@
 
 #include "cluster/coordinator/balancer.h"
 #include "cluster/coordinator/booker.h"
+#include "cluster/protocol/stock_book.h"
 #include "cluster/store/setup.h"
 #include "engine/planner.h"
 
@@ -14,6 +15,13 @@ namespace simclock::cluster {
 // Tells the planner what is known of the hosts and the guests.
 class PlanSource {
  public:
+  // What a plan is to start from.
+  struct Situation {
+    const Hosts& members;
+    const StockBook& stocks;
+    const CheckpointManifest& from;
+  };
+
   // `scenario` must outlive it.
   PlanSource(const scenario::Scenario& scenario, RunSettings settings)
       : scenario_(scenario), settings_(std::move(settings)) {}
@@ -26,21 +34,20 @@ class PlanSource {
 
   void note_host(HostId host, const Facts& facts);
   void note_measurements(Measurements measured) { measured_ = std::move(measured); }
-  // What a host's workers hold under the present plan.
-  void note_memory(HostId host, uint64_t bytes);
   // A small number that hosts on one machine share.
   [[nodiscard]] uint32_t machine_of(HostId host) const { return offers_.at(host).machine; }
 
   // Both throw InputError if the guests cannot fit.
   [[nodiscard]] engine::PlanRequest request(const Hosts& members) const;
-  [[nodiscard]] engine::Plan plan(const Hosts& members);
+  [[nodiscard]] engine::Plan plan(const Situation& situation);
   // Books the cores of the plan before the last again.
   void take_back_plan();
-  [[nodiscard]] engine::Plan sketch(const Hosts& members, const Measurements& measured) const;
+  [[nodiscard]] engine::Plan sketch(const Situation& situation, const std::optional<Measurements>& measured = {}) const;
+  [[nodiscard]] bool has_room_to_rehearse(const Situation& situation, const engine::Plan& plan) const;
 
  private:
-  void book(const Hosts& members);
-  void make_room_for_large_guests(engine::PlanRequest& request) const;
+  [[nodiscard]] engine::PlanRequest request(const Situation& situation) const;
+  void book(const Situation& situation);
 
   const scenario::Scenario& scenario_;
   RunSettings settings_;
@@ -49,10 +56,7 @@ class PlanSource {
   std::map<uint64_t, uint32_t> machines_;
   std::map<uint32_t, uint64_t> memory_;      // The most that each machine has had free, since our own guests take some.
   std::map<uint32_t, Duration> core_times_;  // The first of each machine, for the same reason.
-  std::map<HostId, uint64_t> disks_;         // Likewise the most.
-  std::map<HostId, uint64_t> held_;
-  uint64_t most_held_ = 0;             // By all workers together.
-  std::vector<Duration> round_trips_;  // In order.
+  std::vector<Duration> round_trips_;        // In order.
   Measurements measured_;
   std::optional<Booker> booker_;
   std::map<HostId, uint32_t> booked_;  // Cores that this run has.

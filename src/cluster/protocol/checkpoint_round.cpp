@@ -56,7 +56,7 @@ void CheckpointRound::copy_again() {
 std::optional<HostId> CheckpointRound::on_obtained(HostId host, const Obtained& answer) {
   for (auto& [owner, share] : shares_) {
     // Once it is copied, a ledger may name it, and a doubled order's answer must not have it discarded.
-    if (const bool was_copied = share.delivery.done(); share.delivery.take(host, answer)) {
+    if (const bool was_copied = share.delivery.answered(); share.delivery.take(host, answer)) {
       lacks_room_ = answer.fits || was_copied ? lacks_room_ : host;
       return owner;
     }
@@ -77,7 +77,7 @@ CheckpointPace::Cost CheckpointRound::cost(WallTime ended) const {
 }
 
 bool CheckpointRound::copied() const {
-  return written() && std::ranges::all_of(shares_, [](const auto& share) { return share.second.delivery.done(); });
+  return written() && std::ranges::all_of(shares_, [](const auto& share) { return share.second.delivery.answered(); });
 }
 
 std::optional<HostId> CheckpointRound::lacks_room() const { return copied() ? lacks_room_ : std::nullopt; }
@@ -92,6 +92,7 @@ std::optional<CheckpointManifest> CheckpointRound::manifest(const CheckpointMani
     manifest.pieces.insert(manifest.pieces.end(), share.pieces.begin(), share.pieces.end());
     manifest.packs.insert(share.packs.begin(), share.packs.end());
   }
+  manifest.sizes = team_.roster.stocks().sizes();
   std::set<engine::PackId> needed;
   for (const auto& [guest, packs] : manifest.packs) {
     needed.insert(packs.begin(), packs.end());

@@ -1,6 +1,7 @@
 #include "cluster/protocol/committer.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace simclock::cluster {
 
@@ -21,11 +22,21 @@ void Committer::propose(History history, WallTime now) {
       }
     }
   }
-  team_.send(audience_, Commit{proposal_.ledger, manifest_is_news ? std::optional(proposal_.manifest) : std::nullopt});
+  if (!is_withheld_) {
+    team_.send(audience_,
+               Commit{proposal_.ledger, manifest_is_news ? std::optional(proposal_.manifest) : std::nullopt});
+  }
+}
+
+void Committer::release(WallTime now) {
+  if (std::exchange(is_withheld_, false)) {
+    proposed_at_ = now;
+    team_.send(audience_, Commit{proposal_.ledger, proposal_.manifest});
+  }
 }
 
 Hosts Committer::awaited() const {
-  Hosts hosts = busy_ ? audience_ : Hosts{};
+  Hosts hosts = busy_ && !is_withheld_ ? audience_ : Hosts{};
   std::erase_if(hosts, [this](HostId host) { return accepted_by_.contains(host); });
   return hosts;
 }

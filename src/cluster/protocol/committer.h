@@ -14,6 +14,9 @@ class Committer {
 
   // Fills in the version.
   void propose(History history, WallTime now);
+  // No host hears of the first proposal until release is called.
+  void withhold() { is_withheld_ = true; }
+  void release(WallTime now);
   // Returns whether this answer committed the proposal.
   bool on_accepted(HostId host, const Accepted& answer);
 
@@ -30,6 +33,7 @@ class Committer {
   WallTime proposed_at_;
   uint64_t sequence_ = 0;
   bool busy_ = false;
+  bool is_withheld_ = false;
   Hosts audience_;
   Electorate accepted_by_;
 };

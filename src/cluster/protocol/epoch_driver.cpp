@@ -39,6 +39,11 @@ EpochDriver::EpochDriver(Team team, const Policy& policy, History inherited, eng
 
 void EpochDriver::propose_members(History inherited, WallTime now) {
   Ledger& ledger = inherited.ledger;
+  // A host that returns to a lone one may have the only other copy of all that was saved. It would give that up with
+  // its own ledger, so it must first have what the new one names.
+  if (team_.keeps_two_copies() && (ledger.members().size() == 1 || ledger.saved_until < ledger.shown_until)) {
+    committer_.withhold();
+  }
   // Of two hosts that are cut off from each other, the one that stays a member may be the one that is failing. So the
   // other keeps its vote.
   const Electorate& voters = team_.voters;
@@ -87,7 +92,9 @@ std::optional<EpochDriver::Loss> EpochDriver::on_obtained(HostId host, const Obt
   if (!owner && round_) {
     owner = round_->on_obtained(host, answer);
   }
-  if ((owner || restore_.take(host, answer) || repair_.take(host, answer)) && answer.missing) {
+  if ((owner || restore_.take(host, answer) || repair_.take(host, answer) ||
+       (tidying_ && tidying_->on_obtained(host, answer))) &&
+      answer.missing) {
     return Loss{*answer.missing, owner};
   }
   return std::nullopt;
@@ -118,6 +125,7 @@ void EpochDriver::on_gathered(const Gathered& gathered) {
 void EpochDriver::advance(WallTime now, bool caught_up, const std::vector<Recovery>& recoveries) {
   start_when_restored(proposal(), now);
   logs_.advance(caught_up);
+  advance_room(now);
   advance_pause(now);
   advance_checkpoint(now);
   advance_patrol(now);
@@ -138,13 +146,14 @@ Start EpochDriver::start_order(const engine::Plan& plan, const History& history)
 }
 
 void EpochDriver::start_when_restored(const History& history, WallTime now) {
-  if (started_ || !restore_.done()) {
+  if (started_ || is_cramped_ || !restore_.done()) {
     return;
   }
   started_ = true;
   team_.send(team_.runners, start_order(plan_, history));
   next_checkpoint_ = std::min(next_checkpoint_, now + pace_.first_interval(history.manifest.id.at > kStart));
-  repair_.send(team_, Obtain::Purpose::kKeep, holdings_.to_keep(team_, history, now));
+  holdings_.claim(holdings_.to_restore(team_, history.manifest, plan_, now));
+  begin_repair(history, now);
 }
 
 Fingerprints EpochDriver::files_read_since(const CheckpointManifest& manifest, Instant before) const {
@@ -183,7 +192,9 @@ void EpochDriver::advance_checkpoint(WallTime now) {
     round_.reset();
     ++rounds_over_;
   }
-  if (!round_ && !pause_ && started_ && has_committed_ && now >= next_checkpoint_ && outcomes_.empty() &&
+  const bool is_due = next_checkpoint_ == WallTime{} ||
+                      (now >= next_checkpoint_ && watermark_.frontier() >= policy_.no_checkpoint_before);
+  if (!round_ && !pause_ && started_ && has_committed_ && !is_cramped_ && is_due && outcomes_.empty() &&
       !proposal().ledger.outcome) {
     next_checkpoint_ = now + pace_.interval();
     round_began_ = now;

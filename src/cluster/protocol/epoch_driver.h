@@ -8,6 +8,8 @@
 #include "cluster/protocol/holdings.h"
 #include "cluster/protocol/live_logs.h"
 #include "cluster/protocol/log_patrol.h"
+#include "cluster/protocol/shortages.h"
+#include "cluster/protocol/tidying.h"
 
 namespace simclock::cluster {
 
@@ -43,6 +45,13 @@ class EpochDriver {
   // Does nothing more if one is on its way.
   void checkpoint_soon() { next_checkpoint_ = {}; }
 
+  // A host's refusal of files that the epoch cannot do without.
+  [[nodiscard]] std::optional<Shortage> refusal() const;
+  // After a shortage of disk. The epoch does nothing more but free what it can for the next.
+  void make_room() { is_cramped_ = true; }
+  [[nodiscard]] bool is_cramped() const { return is_cramped_; }
+  [[nodiscard]] bool has_made_room() const { return tidying_ && tidying_->done(); }
+
   [[nodiscard]] Start start_order(const engine::Plan& plan, const History& history) const;
   [[nodiscard]] const Team& team() const { return team_; }
   [[nodiscard]] bool depends_on(HostId host) const { return committer_.involves(host); }
@@ -66,6 +75,8 @@ class EpochDriver {
   void propose_members(History inherited, WallTime now);
   void start_when_restored(const History& history, WallTime now);
   [[nodiscard]] Fingerprints files_read_since(const CheckpointManifest& manifest, Instant before) const;
+  void begin_repair(const History& history, WallTime now);
+  void advance_room(WallTime now);
   void advance_pause(WallTime now);
   void advance_patrol(WallTime now);
   void advance_checkpoint(WallTime now);
@@ -84,6 +95,9 @@ class EpochDriver {
   LogPatrol patrol_;
   Delivery restore_;
   Delivery repair_;
+  Shipment surplus_;  // To be shed once the repair is done.
+  bool is_cramped_ = false;
+  std::optional<Tidying> tidying_;
   Hosts unlisted_;  // Those whose files the next repair has yet to hear of.
   bool started_ = false;
   bool has_committed_ = false;

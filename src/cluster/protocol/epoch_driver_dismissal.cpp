@@ -8,7 +8,7 @@ namespace simclock::cluster {
 bool EpochDriver::can_dismiss(HostId host) const {
   const Ledger& ledger = proposal().ledger;
   Electorate others = ledger.electorates.back();
-  return others.erase(host) > 0 && !team_.runners.contains(host) &&
+  return others.erase(host) > 0 && !is_cramped_ && !team_.runners.contains(host) &&
          team_.members.size() - team_.members.count(host) > 1 && started_ && has_committed_ && repaired() &&
          !ledger.outcome && ledger.electorates.size() == 1 && has_quorum(ledger.electorates, others);
 }
@@ -27,12 +27,16 @@ void EpochDriver::dismiss(HostId host, WallTime now) {
   logs_.replace_partner(host);
   patrol_.start_over();
   repair_ = {};
+  surplus_.clear();
   holdings_ = {};
   unlisted_ = team_.members;
   team_.send(team_.members, List{});
 }
 
 void EpochDriver::on_listed(HostId host, const Listed& answer, WallTime now) {
+  if (tidying_) {
+    return tidying_->on_listed(host, answer, now);
+  }
   if (unlisted_.erase(host) == 0) {
     return;
   }
@@ -41,7 +45,7 @@ void EpochDriver::on_listed(HostId host, const Listed& answer, WallTime now) {
     History settled = proposal();
     // The growing logs see to themselves.
     settled.ledger.logs_by_epoch.back().logs.clear();
-    repair_.send(team_, Obtain::Purpose::kKeep, holdings_.to_keep(team_, settled, now));
+    begin_repair(settled, now);
   }
 }
 

@@ -7,11 +7,15 @@
 
 namespace simclock::cluster {
 
+// The hosts that need each pack to restore `manifest` under `plan`.
+std::map<engine::PackId, Hosts> readers_of_packs(const CheckpointManifest& manifest, const engine::Plan& plan);
+
 // Who says that they have which file, at the start of an epoch. A claim only tells others where to look: a copy counts
 // once its host has checked it against the checksum.
 class Holdings {
  public:
   void claim(HostId host, Inventory inventory) { inventories_[host] = std::move(inventory); }
+  void claim(const Shipment& delivered);
   void forget(HostId host) { inventories_.erase(host); }
 
   [[nodiscard]] std::vector<HostId> holders(const StoredFile& file) const;
@@ -20,8 +24,8 @@ class Holdings {
   // What each host must have before its workers can restore `manifest` under `plan`.
   [[nodiscard]] Shipment to_restore(const Team& team, const CheckpointManifest& manifest, const engine::Plan& plan,
                                     WallTime now) const;
-  // What each member must check or fetch for every file of `history` to be on two of them.
-  [[nodiscard]] Shipment to_keep(const Team& team, const History& history, WallTime now) const;
+  // Has `target` check the file, or fetch it from the others that claim it.
+  void add_to(Shipment& shipment, const Team& team, HostId target, const StoredFile& file, WallTime now) const;
 
  private:
   std::map<HostId, Inventory> inventories_;

@@ -122,6 +122,9 @@ void Leader::on_notice(HostId host, const Notice& notice) {
   if (std::holds_alternative<Heartbeat>(notice.body)) {
     return;
   }
+  if (const auto* stock = std::get_if<Stock>(&notice.body)) {
+    return roster_.stocks().note(host, *stock);
+  }
   if (rehearsal_ && notice.epoch == rehearsal_->team().epoch) {
     rehearsal_->on_notice(host, notice, now_);
     // What spoils a rehearsal need not be the host's fault. If it is, it shows again in an epoch of its own.
@@ -285,13 +288,15 @@ void Leader::advance_election(const Election& election) {
 void Leader::start_driver(const Election& election, History history) {
   Team team{io_, roster_, epoch_, voters_of(election.votes()), roster_.reachable_group(roster_.connected(), now_)};
   team.counted_sites = counted_sites_;
+  roster_.stocks().recall(history.manifest);
+  give_up_checkpoint(history);
   if (rehearsal_ && !rehearsal_->was_right(team, history)) {
     return call_election();
   }
   engine::Plan plan;
   try {
     if (!history.ledger.outcome) {
-      plan = rehearsal_ ? rehearsal_->plan() : io_.plan(team.members);
+      plan = rehearsal_ ? rehearsal_->plan() : io_.plan(team.members, history.manifest);
       io_.adopt(team.members, plan);
     }
   } catch (const InputError& error) {
@@ -300,6 +305,7 @@ void Leader::start_driver(const Election& election, History history) {
   if (!latest_) {
     recoveries_.inherit(history.ledger.recoveries);
   }
+  shortages_.begin_epoch(plan);
   recoveries_.note_left_out(left_out(history.ledger, team.members));
   history.ledger.recoveries = recoveries_.entries();
   latest_ = driver_.emplace(std::move(team), policy_, std::move(history), std::move(plan), election.holdings(), now_)
@@ -318,13 +324,20 @@ void Leader::start_driver(const Election& election, History history) {
 }
 
 void Leader::advance_driver(EpochDriver& driver) {
+  if (driver.has_made_room()) {
+    return call_election();
+  }
+  if (const auto refusal = driver.refusal(); refusal && !driver.is_cramped()) {
+    on_shortage(*refusal);
+    return advance();
+  }
   // Only a commit settles which of the earlier ledgers this coordinator goes on from. Another run's results become
   // this one's only once it is sure to have all that it needs.
   if (reading_ == Reading::kNotAsked && driver.has_committed() && (!adopts_ || driver.repaired())) {
     reading_ = Reading::kAsked;
     io_.catch_up(driver.proposal().ledger);
   }
-  if (driver.running()) {
+  if (driver.running() && !driver.is_cramped()) {
     const Ledger& ledger = driver.proposal().ledger;
     recoveries_.resumed_from(ledger.outcome ? ledger.outcome->end : ledger.checkpoint.at);
   }

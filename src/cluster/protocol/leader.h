@@ -44,6 +44,7 @@ class Leader {
 
   [[nodiscard]] const std::optional<Verdict>& verdict() const { return verdict_; }
   [[nodiscard]] const std::vector<Recovery>& recoveries() const { return recoveries_.entries(); }
+  [[nodiscard]] const StockBook& stocks() const { return roster_.stocks(); }
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   // Whether it has ever won an election, and so knows the run's history.
   [[nodiscard]] bool has_led() const { return latest_.has_value(); }
@@ -61,6 +62,9 @@ class Leader {
  private:
   void dispatch(HostId host, const Notice& notice);
   void on_trouble(HostId host, const Trouble& trouble);
+  void on_shortage(const Shortage& shortage);
+  [[nodiscard]] bool would_fit_without_checkpoint(const EpochDriver& driver, const Shortage& shortage);
+  void give_up_checkpoint(History& history);
   void on_stall(HostId host, const Stall& stall);
   // And for how long they have been.
   [[nodiscard]] std::pair<Hosts, Duration> awaited_voters() const;
@@ -98,6 +102,8 @@ class Leader {
   std::optional<HostId> restarting_;      // Its worker stalled, and may be past killing.
   std::map<HostId, WallTime> needed_at_;  // When the run last could not do without a stalled host.
   RetryPolicy retries_;
+  Shortages shortages_;
+  bool gives_up_checkpoint_ = false;  // In the next epoch.
   RecoveryLog recoveries_;
   std::vector<uint64_t> counted_sites_;  // They need not be stored: a later coordinator would be told again.
   std::optional<Verdict> verdict_;

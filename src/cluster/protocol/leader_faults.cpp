@@ -36,6 +36,10 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
         return end({Verdict::Kind::kFailed, "workers keep dying, last on " + cause});
       }
       return call_election();
+    case Trouble::Kind::kShortOfMemory:
+      return on_shortage({host, Shortage::Of::kMemory, trouble.reason});
+    case Trouble::Kind::kShortOfDisk:
+      return on_shortage({host, Shortage::Of::kDisk, trouble.reason});
     case Trouble::Kind::kHost:
       if (nothing_has_run()) {
         return end({Verdict::Kind::kUnfit, cause});

@@ -27,7 +27,7 @@ void Leader::consider_rehearsing(const EpochDriver& driver) {
   const auto longest = longest_silent();
   // Repairs may be fetching the very files that a rehearsal would.
   if (!longest || longest->second < time_to_suspect() || now_ < next_rehearsal_ || interrupted_at_ ||
-      !driver.has_committed() || !driver.repaired() || driver.proposal().ledger.outcome) {
+      !driver.has_committed() || driver.is_cramped() || !driver.repaired() || driver.proposal().ledger.outcome) {
     return;
   }
   Hosts suspects;
@@ -45,12 +45,16 @@ void Leader::consider_rehearsing(const EpochDriver& driver) {
   }
   next_rehearsal_ = now_ + policy_.host_timeout;
   try {
-    Start start = driver.start_order(io_.plan(members), driver.proposal());
+    const CheckpointManifest& manifest = driver.proposal().manifest;
+    Start start = driver.start_order(io_.plan(members, manifest), driver.proposal());
+    if (!io_.has_room_to_rehearse(members, manifest, start.plan)) {
+      return io_.take_back_plan();
+    }
     // Virtual time stays where the silent hosts have stopped it.
     start.hold_at =
         std::max(kStart + records::kInterval * records::interval_of(recoveries_.high_water()), start.from.at);
     rehearsal_.emplace(Team{io_, roster_, {++highest_epoch_, policy_.coordinator}, {}, members}, epoch_,
-                       std::move(suspects), driver.proposal().manifest, std::move(start));
+                       std::move(suspects), manifest, std::move(start));
   } catch (const InputError&) {
     // The guests do not fit without those hosts, which the recovery will say if it comes to one.
   }

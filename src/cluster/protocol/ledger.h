@@ -13,6 +13,7 @@
 #include "base/fields.h"
 #include "base/packet.h"
 #include "base/time.h"
+#include "engine/planner.h"
 #include "guest/guest.h"
 
 namespace simclock::cluster {
@@ -92,7 +93,8 @@ struct CheckpointManifest {
   uint32_t network_pieces = 0;
   Fingerprints files_read;  // Some of those that guests have read from their hosts so far, as they saw them.
   std::map<GuestId, std::set<uint64_t>> packs;  // That each guest needs.
-  SIMCLOCK_FIELDS(id, unresolved, pieces, network_pieces, files_read, SinceFormat(3, packs))
+  std::map<GuestId, engine::GuestSize> sizes;   // As last measured, for a coordinator that has not seen them run.
+  SIMCLOCK_FIELDS(id, unresolved, pieces, network_pieces, files_read, SinceFormat(3, packs), SinceFormat(4, sizes))
 };
 
 // The records of one epoch. Unless it is the first, it repeats what earlier ones recorded after `from`.

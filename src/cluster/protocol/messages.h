@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "cluster/protocol/stall.h"
+#include "cluster/protocol/stock.h"
 #include "cluster/protocol/vote.h"
 #include "engine/host_engine.h"
 
@@ -35,6 +36,7 @@ struct Obtain {
     kNewCheckpoint,  // The same, but the run can go on without it if the disk lacks room.
     kRestore,        // For the workers to read.
     kReread,         // Fetch nothing, but read again whichever of the files the host counts as a copy of.
+    kShed,           // Fetch nothing, but remove whichever of them it does not.
   };
   uint64_t id = 0;
   Purpose purpose = Purpose::kKeep;
@@ -161,6 +163,8 @@ struct Trouble {
     kDisk,            // Its disk is full or failing, or its data folder changed under it.
     kPeer,            // It cannot reach `peer`.
     kCountingNeeded,  // No fault: see guest::CountingNeeded.
+    kShortOfMemory,   // No fault either: the plan gave it more than it has room for.
+    kShortOfDisk,
   };
   Kind kind = Kind::kWorker;
   std::string reason;
@@ -195,7 +199,7 @@ struct LastCalls {
 struct Notice {
   Epoch epoch;
   std::variant<Promised, Listed, Outbid, Accepted, Obtained, Logged, Held, Checkpointed, Done, Trouble, Heartbeat,
-               Stall, LastCalls>
+               Stall, Stock, LastCalls>
       body;
   SIMCLOCK_FIELDS(epoch, body)
 };

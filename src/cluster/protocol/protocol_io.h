@@ -47,8 +47,12 @@ class ProtocolIo {
   virtual void send(HostId host, const Order& order) = 0;
   // Closes the connection, and leaves the host alone for `rest` before trying it again.
   virtual void drop(HostId host, const std::string& cause, Duration rest) = 0;
-  // Throws InputError if the guests cannot fit.
-  virtual engine::Plan plan(const Hosts& members) = 0;
+  // For restoring `from`. Throws InputError if the guests cannot fit, however small they are.
+  virtual engine::Plan plan(const Hosts& members, const CheckpointManifest& from) = 0;
+  // The fill that such a plan would have.
+  virtual double least_fill(const Hosts& members, const CheckpointManifest& from) = 0;
+  // Whether the hosts have room for its guests beside those that they have now.
+  virtual bool has_room_to_rehearse(const Hosts& members, const CheckpointManifest& from, const engine::Plan& plan) = 0;
   // The last plan will not be used after all, and the one before it stays.
   virtual void take_back_plan() = 0;
   // An epoch begins under that plan.
@@ -70,7 +74,8 @@ struct Policy {
   bool repeatable = true;
   // The results folder knows records by their epoch's number, and may remember epochs that the hosts have forgotten.
   uint32_t epochs_used = 0;
-  Duration checkpoint_every{};  // As for CheckpointPace.
+  Duration checkpoint_every{};   // As for CheckpointPace.
+  Instant no_checkpoint_before;  // Unless one is asked for.
   Duration host_timeout = 5s;
   // Each commit costs every host a sync.
   Duration commit_gap = 100ms;

@@ -30,7 +30,7 @@ void Rehearsal::on_notice(HostId host, const Notice& notice, WallTime now) {
       restore_.send(team_, Obtain::Purpose::kRestore, holdings_.to_restore(team_, manifest_, start_.plan, now));
     }
   } else if (const auto* obtained = std::get_if<Obtained>(&notice.body)) {
-    spoilt_ |= restore_.take(host, *obtained) && obtained->missing;
+    spoilt_ |= restore_.take(host, *obtained) && (obtained->missing || !obtained->fits);
   } else if (std::holds_alternative<Trouble>(notice.body)) {
     spoilt_ = true;
   } else if (std::holds_alternative<Logged>(notice.body) || std::holds_alternative<Done>(notice.body)) {

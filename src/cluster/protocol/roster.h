@@ -6,10 +6,11 @@
 
 #include "cluster/protocol/backoff.h"
 #include "cluster/protocol/ledger.h"
+#include "cluster/protocol/stock_book.h"
 
 namespace simclock::cluster {
 
-// The coordinator's view of the hosts: which answer it, and which cannot reach each other.
+// The coordinator's view of the hosts: which answer it, which cannot reach each other, and what room they have.
 class Roster {
  public:
   void connect(HostId host, uint32_t machine, WallTime now);
@@ -32,6 +33,12 @@ class Roster {
 
   // `candidates`, less as few as it takes for all the rest to reach each other.
   [[nodiscard]] Hosts reachable_group(Hosts candidates, WallTime now) const;
+
+  [[nodiscard]] StockBook& stocks() { return stocks_; }
+  [[nodiscard]] const StockBook& stocks() const { return stocks_; }
+  [[nodiscard]] bool share_a_machine(HostId one, HostId other) const {
+    return entries_.at(one).machine == entries_.at(other).machine;
+  }
 
   // Who keeps the second copy of what `owner` holds: the member half way round the list, since neighbours often
   // share a rack, and on another machine if there is one.
@@ -57,6 +64,7 @@ class Roster {
   Hosts silent_;
   std::map<HostId, Entry> entries_;
   std::map<std::pair<HostId, HostId>, Cut> cuts_;
+  StockBook stocks_;
 };
 
 }  // namespace simclock::cluster

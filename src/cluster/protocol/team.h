@@ -28,8 +28,16 @@ struct Team {
     }
   }
 
+  // One whose disk has room, unless that would put both copies on one machine.
   [[nodiscard]] HostId partner_of(HostId owner) const {
-    return roster.idle_partner_of(owner, runners, members).value_or(roster.partner_of(owner, members));
+    const auto among = [&](const Hosts& hosts) {
+      return roster.idle_partner_of(owner, runners, hosts).value_or(roster.partner_of(owner, hosts));
+    };
+    const HostId usual = among(members);
+    const Hosts roomy = roster.stocks().roomy_among(members);
+    const HostId other = roomy.contains(usual) ? usual : among(roomy);
+    return other == owner || roster.share_a_machine(other, owner) > roster.share_a_machine(usual, owner) ? usual
+                                                                                                         : other;
   }
   [[nodiscard]] bool keeps_two_copies() const { return members.size() > 1; }
 
@@ -58,17 +66,21 @@ class Delivery {
   // Returns whether the answer is to this delivery.
   bool take(HostId host, const Obtained& answer) {
     if (answer.id == id_ && !answer.missing) {
-      awaited_.erase(host);
+      refused_by_ = awaited_.erase(host) > 0 && !answer.fits ? host : refused_by_;
     }
     return answer.id == id_;
   }
 
   [[nodiscard]] bool sent() const { return id_.has_value(); }
-  [[nodiscard]] bool done() const { return sent() && awaited_.empty(); }
+  [[nodiscard]] bool answered() const { return sent() && awaited_.empty(); }
+  [[nodiscard]] bool done() const { return answered() && !refused_by_; }
+  // A host that had no room for its files.
+  [[nodiscard]] std::optional<HostId> refused_by() const { return refused_by_; }
 
  private:
   std::optional<uint64_t> id_;
   Hosts awaited_;
+  std::optional<HostId> refused_by_;
 };
 
 }  // namespace simclock::cluster

@@ -83,7 +83,7 @@ bool FileStore::fetch(const StoredFile& file, const Source& source) {
   const fs::path path = path_inside(folder_, file.name);
   StreamHash checksum = recall(file.name, file.length);
   const bool extends = checksum.length() > 0;
-  const fs::path target = extends ? path : fs::path(path.string() + ".partial");
+  const fs::path target = extends ? path : fs::path(path.string() + kPartialSuffix);
   std::optional<DiskWait> waiting(target);
   make_folders_for(file.name);
   const auto output = FileDescriptor::open(target, O_WRONLY | (extends ? 0 : O_CREAT | O_TRUNC));

@@ -15,6 +15,9 @@
 
 namespace simclock::cluster {
 
+// Of a file that is being fetched.
+inline constexpr const char* kPartialSuffix = ".partial";
+
 // The logs and checkpoints in a host's folder for one run. It trusts no file that it has not checked since the file
 // last changed. Threads may work on different files at once. Disk errors throw std::system_error.
 class FileStore {
@@ -35,6 +38,7 @@ class FileStore {
   // Makes the log that this host's workers append to.
   [[nodiscard]] FileDescriptor begin_log(const std::string& name) const;
   void begin_epoch();
+  bool counts_as_copy(const std::string& name);
 
   // Both throw std::runtime_error if a file that counts as a copy is gone or damaged. The first reads only logs that
   // seem to have changed, and the second trusts nothing. It returns whether it has read a sound copy that counts.
@@ -64,7 +68,6 @@ class FileStore {
   // The longest checked beginning of the file that is no longer than `length`.
   StreamHash recall(const std::string& name, uint64_t length);
   bool remember_if_sound(const StoredFile& file, const StreamHash& checksum);
-  bool counts_as_copy(const std::string& name);
   void disown(const std::string& name);
   void cut_back(const std::string& name, uint64_t length);
   void make_folders_for(const std::string& name) const;

@@ -3,6 +3,7 @@
 #include "base/coarse_clock.h"
 #include "base/disk_reserve.h"
 #include "base/serialize.h"
+#include "guest/world.h"
 
 namespace simclock::engine {
 namespace {
@@ -21,6 +22,35 @@ WrittenPack write_network_piece(const fs::path& path, const NetworkPiece& piece)
   return file.finish();
 }
 
+// Counts what passes through, less the named stretches, which are of files.
+class MemoryCounter final : public ByteSink {
+ public:
+  MemoryCounter(ByteSink& sink, uint64_t& bytes) : sink_(sink), bytes_(bytes) {}
+
+  void write(ByteView bytes) override {
+    bytes_ += bytes.size();
+    sink_.write(bytes);
+  }
+  void write_named(uint64_t name, const std::function<void()>& write_them) override {
+    const uint64_t before = bytes_;
+    sink_.write_named(name, write_them);
+    bytes_ = before;
+  }
+
+ private:
+  ByteSink& sink_;
+  uint64_t& bytes_;
+};
+
+// Otherwise the next write of a guest would end its worker.
+void demand_room_for_files(const fs::path& scratch) {
+  const DiskSpace space = disk_space(scratch);
+  if (space.free_bytes < kept_from_checkpoints(space.size_bytes, DiskSpace::kNoLimit) &&
+      space.free_bytes < kept_from_checkpoints(space.size_bytes, bytes_taken_by(scratch))) {
+    throw_no_room();
+  }
+}
+
 }  // namespace
 
 std::string network_piece_name(uint32_t worker) { return kNetworkPiecePrefix + std::to_string(worker); }
@@ -37,12 +67,16 @@ CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forw
     fs::create_directories(folder);
     for (uint32_t local = 0; local < guests.size(); ++local) {
       const GuestId guest = piece.statuses[local].guest;
-      StoredImage image = images.add(guest, [&](ByteSink& sink) { guests.guest(local).save(sink); });
+      StoredImage image = images.add(guest, [&](ByteSink& sink) {
+        MemoryCounter counter(sink, written.memory_bytes[guest]);
+        guests.guest(local).save(counter);
+      });
       piece.recipes[guest] = std::move(image.recipe);
       written.packs[guest] = std::move(image.packs);
     }
     written.pieces = images.finish();
     written.pieces.push_back(write_network_piece(folder / network_piece_name(worker), piece));
+    demand_room_for_files(guest::world().folders().scratch);
   } catch (const std::system_error& error) {
     written.fits = is_lack_of_room(error) ? false : throw;
   }

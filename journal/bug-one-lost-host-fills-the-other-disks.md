@@ -1,0 +1,26 @@
+# One lost host filled the survivors' disks in turn, and the run failed for good
+
+**How it showed.** Six hosts with half-empty disks lost one. The next host's disk filled during the restore, it was left out,
+and so on. `resume` then refused the full hosts. A pause shorter than the timeout did the same through its rehearsal.
+
+**Causes.** Nothing in a recovery knew of room.
+
+| cause | fix |
+| --- | --- |
+| Plans ignored who held which packs | A plan counts what each host must fetch. If cutting the row by load leaves a host crowded, guests are dealt to their packs. |
+| Second copies went to a fixed partner | They go by room once that partner is much fuller than the emptiest member. |
+| Third copies stayed for as long as the pack was needed | They are shed after the repair and a commit. A host ignores the order for a file that counts as a copy there, so a late one is harmless. |
+| Restores and repairs wrote until the disk was full, which counted as the host's fault | They refuse what does not fit. The epoch then prunes and sheds, and the next is planned from what the hosts say then. |
+| Half-fetched files and a crashed agent's `scratch/` stayed, and kept the host out | A failed fetch removes its part, and an agent clears both when it is next called. A host that the run itself has filled needs only 1 MiB to vote. |
+| A rehearsal kept what it fetched | It is not begun unless its plan fits beside the present guests, and what it fetched is shed when it is called off. |
+
+Hosts send a `Stock` before each promise and twice a second. Only choices rest on it, never safety.
+
+**Why estimates end no run.** Refusing a plan that seems too large would fail runs that fit. The planner gives the least
+overfull one instead, and the run fails only when a real shortage follows a plan that already knew of the last.
+
+**Tests.** `RoomSchedules.*` give the modelled disks a size. `Room.GuestsGoToTheirPacksWhenNothingElseFits`, and in
+`tests/e2e/test_room.py`, `test_half_full_disks_survive_a_lost_host` and `test_what_a_crash_left_on_full_disks_does_not_bar_resume`.
+
+**Cost.** A plan that is dealt by bytes may be uneven or cut short links, and so be slow. Each refusal costs a recovery.
+Third copies, which sometimes saved a run from two losses, are gone.

@@ -1,0 +1,105 @@
+#include "cluster/agent/stocktaker.h"
+
+#include <sys/stat.h>
+
+#include "base/disk_reserve.h"
+#include "base/hash.h"
+#include "cluster/agent/machine.h"
+#include "cluster/transport/mailbox.h"
+#include "guest/world.h"
+
+namespace simclock::cluster {
+namespace {
+
+constexpr Duration kLeastRest = 500ms;
+// Guests may have very many files.
+constexpr int kRestPerLook = 50;
+
+}  // namespace
+
+void Stocktaker::note_guests(const engine::Plan& plan, std::filesystem::path scratch) {
+  const std::scoped_lock lock(mutex_);
+  seen_.scratch = std::move(scratch);
+  for (const engine::WorkerSummary& worker : plan.workers) {
+    for (size_t at = 0; worker.host == assignment_.session->host && at < worker.guests.size(); ++at) {
+      seen_.weights[worker.guests[at]] = 1 + (at < worker.sizes.size() ? worker.sizes[at].memory_bytes : 0);
+    }
+  }
+}
+
+void Stocktaker::note_images(const std::map<GuestId, uint64_t>& memory_bytes) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [guest, bytes] : memory_bytes) {
+    seen_.weights[guest] = 1 + bytes;
+    seen_.images[guest] = bytes;
+  }
+}
+
+void Stocktaker::note_workers(uint64_t memory_bytes, Instant clock) {
+  const std::scoped_lock lock(mutex_);
+  seen_.memory_bytes = memory_bytes;
+  seen_.clock = clock;
+}
+
+void Stocktaker::note_workers_gone() {
+  const std::scoped_lock lock(mutex_);
+  seen_.are_gone = true;
+}
+
+Stock Stocktaker::take_stock() {
+  Seen seen = [this] {
+    const std::scoped_lock lock(mutex_);
+    return seen_;
+  }();
+  const Capacity capacity = measure_capacity(store_.folder());
+  const DiskSpace space = disk_space(store_.folder());
+  struct stat folder {};
+  stat(store_.folder().c_str(), &folder);
+  Stock stock{.inventory = store_.inventory(),
+              .disk = mix64(capacity.machine) ^ folder.st_dev,
+              .disk_size_bytes = space.size_bytes,
+              .disk_free_bytes = space.free_bytes,
+              .passing_bytes = bytes_taken_by(store_.folder() / kScratchFolder),
+              .memory_free_bytes = capacity.memory_bytes,
+              .memory_held_bytes = seen.are_gone ? 0 : seen.memory_bytes,
+              .clock = seen.clock};
+  for (const std::string& checkpoint : store_.unfinished_checkpoints()) {
+    stock.passing_bytes += bytes_taken_by(store_.folder() / checkpoint);
+  }
+  double all_weights = 0;
+  for (const auto& [guest, weight] : seen.weights) {
+    all_weights += weight;
+  }
+  uint64_t file_bytes = 0;
+  for (const auto& [guest, weight] : seen.weights) {
+    // An image also has the memory of the guest's own processes, which the workers' does not.
+    const uint64_t memory = std::max<uint64_t>(seen.memory_bytes * (weight / all_weights), seen.images[guest]);
+    stock.guests[guest] = {memory, bytes_taken_by(guest::scratch_folder_in(seen.scratch, guest))};
+    file_bytes += stock.guests[guest].file_bytes;
+  }
+  file_bytes_ = file_bytes;
+  return stock;
+}
+
+void Stocktaker::tell(const Assignment& listener) {
+  try {
+    listener.tell(take_stock());
+  } catch (const std::system_error&) {
+    // The coordinator goes by the last one. A failing disk is reported by those who cannot do without it.
+  }
+}
+
+void Stocktaker::keep_telling() {
+  if (thread_.joinable()) {
+    return;
+  }
+  thread_ = std::jthread([this](const std::stop_token& stop) {
+    for (Duration rest = kLeastRest; sleep_for(rest, stop);) {
+      const WallTime began = WallClock::now();
+      tell();
+      rest = std::max<Duration>(kLeastRest, kRestPerLook * (WallClock::now() - began));
+    }
+  });
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+#include <thread>
+
+#include "cluster/agent/assignment.h"
+#include "cluster/store/file_store.h"
+
+namespace simclock::cluster {
+
+inline constexpr const char* kScratchFolder = "scratch";
+
+// Measures what room a host has, and how much of it each guest of one epoch takes. Any thread may call it.
+class Stocktaker {
+ public:
+  Stocktaker(Assignment assignment, const FileStore& store) : assignment_(std::move(assignment)), store_(store) {}
+
+  // `scratch` is the folder of the workers' guests.
+  void note_guests(const engine::Plan& plan, std::filesystem::path scratch);
+  // How much memory each had in a checkpoint, which is all that tells the guests of a host apart.
+  void note_images(const std::map<GuestId, uint64_t>& memory_bytes);
+  void note_workers(uint64_t memory_bytes, Instant clock);
+  void note_workers_gone();
+
+  // Tells the coordinator, who may be that of a later epoch.
+  void tell(const Assignment& listener);
+  void tell() { tell(assignment_); }
+  // And goes on doing so. Only one thread may call it.
+  void keep_telling();
+
+  // Of all its guests, when last measured.
+  [[nodiscard]] uint64_t file_bytes() const { return file_bytes_; }
+
+ private:
+  struct Seen {
+    std::filesystem::path scratch;
+    std::map<GuestId, uint64_t> weights;
+    std::map<GuestId, uint64_t> images;
+    uint64_t memory_bytes = 0;
+    Instant clock;
+    bool are_gone = false;
+  };
+
+  Stock take_stock();
+
+  Assignment assignment_;
+  const FileStore& store_;
+  std::mutex mutex_;
+  Seen seen_;
+  std::atomic<uint64_t> file_bytes_{0};
+  std::jthread thread_;
+};
+
+}  // namespace simclock::cluster

@@ -1,0 +1,76 @@
+// The Leader's part that answers a lack of memory or disk: with another plan, and at worst without the checkpoint.
+
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "cluster/protocol/leader.h"
+
+namespace simclock::cluster {
+namespace {
+
+uint64_t bytes_of(const std::vector<StoredFile>& files) {
+  return std::transform_reduce(files.begin(), files.end(), uint64_t{0}, std::plus{},
+                               [](const StoredFile& file) { return file.length; });
+}
+
+}  // namespace
+
+void Leader::on_shortage(const Shortage& shortage) {
+  if (!driver_ || driver_->is_cramped()) {
+    return;
+  }
+  EpochDriver& driver = *driver_;
+  const bool of_memory = shortage.of == Shortage::Of::kMemory;
+  of_memory ? roster_.stocks().note_lack_of_memory(shortage.host) : roster_.stocks().note_lack_of_disk();
+  const std::string cause = fmt::format("{}: {}", host_name(shortage.host), shortage.reason);
+  if (shortages_.is_hopeless(shortage, driver.proposal().ledger.shown_until)) {
+    const size_t members = driver.team().members.size();
+    if (shortage.of == Shortage::Of::kCopies && roster_.stocks().is_filled_by_others(shortage.host)) {
+      return suspend(shortage.host, shortage.reason);
+    }
+    if (of_memory || !would_fit_without_checkpoint(driver, shortage)) {
+      return end({Verdict::Kind::kFailed,
+                  fmt::format("the run does not fit on {} host{} ({}); once there is room, `simclock resume` can go on",
+                              members, members == 1 ? "" : "s", cause)});
+    }
+    gives_up_checkpoint_ = true;
+    shortages_.start_over();
+  }
+  if (of_memory) {
+    return recover(host_name(shortage.host), cause, now_);
+  }
+  last_cause_ = cause;
+  recoveries_.fault(host_name(shortage.host), cause, now_);
+  driver.make_room();
+}
+
+// What was saved of a run that does not repeat rests on its checkpoint.
+bool Leader::would_fit_without_checkpoint(const EpochDriver& driver, const Shortage& shortage) {
+  const History& history = driver.proposal();
+  const Hosts& members = driver.team().members;
+  if (!policy_.repeatable || history.manifest.pieces.empty()) {
+    return false;
+  }
+  // At most one host's logs lack a copy.
+  return shortage.of == Shortage::Of::kCopies
+             ? bytes_of(history.manifest.pieces) * members.size() >= bytes_of(history.ledger.logs())
+             : io_.least_fill(members, {}) <= engine::kFullHost;
+}
+
+// Time 0 is always a checkpoint. The next waits until the run is twice as far, so that no more than half of all work
+// is ever repeated for this.
+void Leader::give_up_checkpoint(History& history) {
+  if (!std::exchange(gives_up_checkpoint_, false) || history.ledger.outcome) {
+    return;
+  }
+  history.manifest = {.id = {epoch_, kStart}, .files_read = history.manifest.files_read};
+  history.ledger.checkpoint = history.manifest.id;
+  const Instant reached = std::max(recoveries_.high_water(), history.ledger.shown_until);
+  policy_.no_checkpoint_before = reached + std::min(reached - kStart, kNever - reached);
+  io_.warn(
+      "the disks had no room for the checkpoint beside the guests' files and the records, so it was given up and "
+      "the run repeated from its start");
+}
+
+}  // namespace simclock::cluster

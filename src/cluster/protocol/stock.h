@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/protocol/ledger.h"
+#include "engine/planner.h"
+
+namespace simclock::cluster {
+
+using GuestSizes = std::map<GuestId, engine::GuestSize>;
+
+// What a host has room for, and what takes that room. It says so before it promises or lists, and every so often.
+// Only choices of place rest on it: a host still refuses what does not fit.
+struct Stock {
+  Inventory inventory;
+  uint64_t disk = 0;  // The same for agents whose data folders share a file system.
+  uint64_t disk_size_bytes = 0;
+  uint64_t disk_free_bytes = 0;
+  uint64_t passing_bytes = 0;  // Of guests' files and unfinished checkpoints, which go with their epoch.
+  uint64_t memory_free_bytes = 0;
+  uint64_t memory_held_bytes = 0;  // By its workers.
+  Instant clock;
+  GuestSizes guests;
+
+  SIMCLOCK_FIELDS(inventory, disk, disk_size_bytes, disk_free_bytes, passing_bytes, memory_free_bytes,
+                  memory_held_bytes, clock, guests)
+};
+
+}  // namespace simclock::cluster

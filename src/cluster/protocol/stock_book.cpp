@@ -1,0 +1,82 @@
+#include "cluster/protocol/stock_book.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace simclock::cluster {
+
+// Guests that are being restored, or are repeating what they did, will be as large again as they have been seen.
+void StockBook::note(HostId host, Stock stock) {
+  uint64_t memory_now = 0;
+  uint64_t memory_known = 0;
+  bool is_later = true;
+  for (const auto& [guest, size] : stock.guests) {
+    memory_now += size.memory_bytes;
+    memory_known += sizes_[guest].memory_bytes;
+    is_later &= stock.clock > sized_at_[guest];
+  }
+  for (const auto& [guest, size] : stock.guests) {
+    engine::GuestSize& known = sizes_[guest];
+    // Only the sum is measured, so the shares of two measurements must not be mixed.
+    known.memory_bytes = is_later || memory_now > memory_known ? size.memory_bytes : known.memory_bytes;
+    known.file_bytes = std::max(size.file_bytes, is_later ? 0 : known.file_bytes);
+    sized_at_[guest] = std::max(sized_at_[guest], stock.clock);
+  }
+  most_memory_[host] = std::max(most_memory_[host], stock.memory_free_bytes);
+  stocks_[host] = std::move(stock);
+}
+
+void StockBook::recall(const CheckpointManifest& manifest) {
+  for (const auto& [guest, size] : manifest.sizes) {
+    if (sizes_.emplace(guest, size).second) {
+      sized_at_[guest] = manifest.id.at;
+    }
+  }
+}
+
+void StockBook::note_lack_of_memory(HostId host) {
+  has_run_short_ = true;
+  const Stock* stock = of(host);
+  if (stock == nullptr) {
+    return;
+  }
+  uint64_t unexplained = most_memory_[host] - stock->memory_free_bytes;
+  for (const auto& [guest, size] : stock->guests) {
+    unexplained -= std::min(unexplained, sizes_[guest].memory_bytes);
+  }
+  for (const auto& [guest, size] : stock->guests) {
+    sizes_[guest].memory_bytes += unexplained / stock->guests.size();
+  }
+}
+
+const Stock* StockBook::of(HostId host) const {
+  const auto stock = stocks_.find(host);
+  return stock == stocks_.end() ? nullptr : &stock->second;
+}
+
+Hosts StockBook::roomy_among(const Hosts& hosts) const {
+  std::vector<uint64_t> free;
+  for (const HostId host : hosts) {
+    free.push_back(of(host) != nullptr ? of(host)->disk_free_bytes : 0);
+  }
+  std::ranges::sort(free);
+  Hosts roomy = hosts;
+  std::erase_if(
+      roomy, [&](HostId host) { return of(host) != nullptr && of(host)->disk_free_bytes < free[free.size() / 2] / 2; });
+  return roomy;
+}
+
+bool StockBook::is_filled_by_others(HostId host) const {
+  constexpr uint64_t kSmallPart = 4;
+  const Stock* stock = of(host);
+  if (stock == nullptr) {
+    return false;
+  }
+  uint64_t ours = stock->disk_free_bytes + stock->passing_bytes;
+  for (const auto& [name, length] : stock->inventory) {
+    ours += length;
+  }
+  return ours < stock->disk_size_bytes / kSmallPart;
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/protocol/stock.h"
+
+namespace simclock::cluster {
+
+// What a coordinator knows of hosts' room and guests' sizes. A host that has said nothing has no limits.
+class StockBook {
+ public:
+  void note(HostId host, Stock stock);
+  // For a coordinator that has not seen the guests run.
+  void recall(const CheckpointManifest& manifest);
+  // Whatever memory the host once had and now lacks is put down to its guests, since not all of theirs can be seen.
+  void note_lack_of_memory(HostId host);
+  void note_lack_of_disk() { has_run_short_ = true; }
+
+  [[nodiscard]] const Stock* of(HostId host) const;
+  [[nodiscard]] const GuestSizes& sizes() const { return sizes_; }
+  [[nodiscard]] bool has_run_short() const { return has_run_short_; }
+  // Those whose disks have at least half as much free as is typical.
+  [[nodiscard]] Hosts roomy_among(const Hosts& hosts) const;
+  // The run has or could have only a small part of the host's disk.
+  [[nodiscard]] bool is_filled_by_others(HostId host) const;
+
+ private:
+  std::map<HostId, Stock> stocks_;
+  std::map<HostId, uint64_t> most_memory_;
+  GuestSizes sizes_;
+  std::map<GuestId, Instant> sized_at_;
+  bool has_run_short_ = false;
+};
+
+}  // namespace simclock::cluster

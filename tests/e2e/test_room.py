@@ -1,0 +1,138 @@
+"""Guests that are large for their hosts' memory and disks."""
+
+import contextlib
+import subprocess
+
+import pytest
+
+from harness import ROOT, live_glob, wait_for
+
+
+@pytest.fixture
+def hoarders(simclock):
+    """hoarders(6, memory=20) is a scenario of six guests on a ring of routers. Sizes are in MiB."""
+    source = ROOT / "tests/e2e/programs/hoarder.c"
+    subprocess.run(["gcc", "-O2", source, "-o", simclock.folder / "hoarder"], check=True)
+
+    def scenario(count, memory=0, files=0, later=0, **settings):
+        ring = {"count": count + 1, "between": ["r{{index}}", "r{{(index + 1) % count}}"], "latency": "2ms"}
+        guests = {"count": count, "at": "r{{index}}", "run": f"./hoarder {memory} {files} {later}", "cpu": "free"}
+        network = {"routers": [{"r": {"count": count + 1}}], "links": [ring]}
+        return {"duration": "100s", "network": network, "guests": {"g": {**guests, **settings}}}
+
+    return scenario
+
+
+def small_disks(make_rig, hosts, size):
+    rig = make_rig(hosts)
+    for host in rig.hosts:
+        rig.resize_disk(host, size)
+    return rig
+
+
+@contextlib.contextmanager
+def checkpointed(simclock, rig, scenario):
+    """A run that has a checkpoint of its guests at their first size, and waits for the block to end."""
+    with simclock.held_at(5):
+        run = rig.start(scenario, checkpoint_every="300ms", host_timeout="20s")
+        wait_for(lambda: run.status is not None or any(line["checkpoint_ns"] > 2e9 for line in run.progress), "it")
+        assert run.status is None, run.said
+        yield run
+
+
+def mock_memory(rig, host):
+    """Makes the host a machine of its own. Returns a function that sets how many kilobytes it has free."""
+    meminfo = rig.tool.fresh_path("meminfo")
+    meminfo.write_text("MemAvailable: 9000000 kB\n")
+    script = f'hostname machine{host} && mount --bind {meminfo} /proc/meminfo && exec "$@"'
+    rig.kill_agent(host)
+    rig.start_agent(host, ["unshare", "--uts", "--mount", "sh", "-c", script, "sh"])
+
+    def show_free(kilobytes):
+        with meminfo.open("r+") as file:
+            file.write(f"MemAvailable: {kilobytes:7} kB\n")
+
+    return show_free
+
+
+def states(run):
+    return [host["state"] for host in run.hosts]
+
+
+def test_half_full_disks_survive_a_lost_host(simclock, make_rig, hoarders):
+    scenario = hoarders(30, memory=20)
+    rig = small_disks(make_rig, 6, "400m")
+    with checkpointed(simclock, rig, scenario) as run:
+        rig.kill_agent(2)
+    assert run.wait().digest == simclock.run(scenario).digest
+    assert [recovery["resumed_from_ns"] > 0 for recovery in run.summary["recoveries"]] == [True]
+    assert states(run).count("member") == 5 and run.summary["copies"] == 2
+
+
+def test_guests_whose_files_outgrow_a_disk_are_spread_and_no_host_is_left_out(simclock, make_rig, hoarders):
+    scenario = hoarders(8, files=40)
+    scenario["network"]["links"][0]["latency"] = "5us"
+    run = small_disks(make_rig, 4, "200m").start(scenario, placement="auto", checkpoint_every="1h").wait()
+    assert "is filling its host's disk" in run.summary["recoveries"][0]["cause"]
+    assert states(run) == ["member"] * 4
+    assert run.digest == simclock.run(scenario).digest
+
+
+def test_a_guest_that_outgrows_its_hosts_memory_at_once_moves_and_the_host_stays(simclock, make_rig, hoarders):
+    rig = make_rig(2)
+    mock_memory(rig, 0)(5000)
+    scenario = hoarders(1, memory=200, host=0)
+    with simclock.held_at(5):
+        run = rig.start(scenario)
+        wait_for(lambda: run.status is not None or (run.progress and run.summary["recoveries"]), "the shortage")
+    assert "do not fit in its memory" in run.wait().summary["recoveries"][0]["cause"]
+    assert states(run) == ["member"] * 2 and len(run.summary["recoveries"]) == 1
+
+
+def test_a_checkpoint_gives_way_to_files(simclock, make_rig, hoarders):
+    scenario = hoarders(1, files=60, later=60)
+    with checkpointed(simclock, small_disks(make_rig, 1, "170m"), scenario) as run:
+        pass
+    assert run.wait().digest == simclock.run(scenario).digest
+    assert any("it was given up" in warning for warning in run.warnings)
+    run.verify()
+
+
+def test_survivors_that_cannot_hold_the_run_say_so_and_keep_it_for_resume(simclock, make_rig, hoarders):
+    scenario = hoarders(3, memory=100)
+    rig = make_rig(3)
+    mocks = [mock_memory(rig, host) for host in rig.hosts]
+
+    def show_free(kilobytes):
+        for mock in mocks:
+            mock(kilobytes)
+
+    with checkpointed(simclock, rig, scenario) as run:
+        # Enough to spare beside one guest, but not beside two.
+        show_free(8000)
+        rig.kill_agent(2)
+        reason = run.wait(status=1).summary["reason"]
+    assert "does not fit on 2 hosts" in reason and "its memory" in reason
+    assert states(run).count("member") == 2
+    show_free(9000000)
+    resumed = rig.resume(run.dir).wait()
+    assert resumed.digest == simclock.run(scenario).digest
+    assert resumed.summary["recoveries"][-1]["resumed_from_ns"] > 0
+
+
+@pytest.mark.parametrize("leftover", ["checkpoints/*/", "scratch/"])
+def test_what_a_crash_left_on_full_disks_does_not_bar_resume(simclock, make_rig, hoarders, leftover):
+    scenario = hoarders(2, memory=5)
+    rig = small_disks(make_rig, 2, "100m")
+    with checkpointed(simclock, rig, scenario) as run:
+        for host in rig.hosts:
+            rig.pause(host)
+        run.process.kill()
+        run.wait(status=None)
+        for host in rig.hosts:
+            rig.kill_agent(host)
+    for host in rig.hosts:
+        folder = live_glob(rig.data(host), "runs/*/" + leftover)[0]
+        subprocess.run(["dd", "if=/dev/zero", f"of={folder}/pack-0.partial", "bs=1M"], capture_output=True)
+        rig.start_agent(host)
+    assert rig.resume(run.dir).wait().digest == simclock.run(scenario).digest
