@@ -53,8 +53,8 @@ void Scheduler::set_up(size_t cores, const Turns& turns, Random random) {
 void Scheduler::add(RunQueueEntry& entry) {
   // A child waits out its parent's turn, so that making threads gains nobody a larger share.
   if (std::exchange(entry.state, State::kWoken) == State::kNew) {
-    raise_least_runtime();
-    entry.runtime = least_runtime_ + entry.weigh(turns_.shortest);
+    raise_least_runtimes();
+    entry.runtime = least_runtime_for(entry) + entry.weigh(turns_.shortest);
   }
   ++runnable_;
   woken_.push_back(&entry);
@@ -64,7 +64,7 @@ void Scheduler::remove(RunQueueEntry& entry, Instant now) {
   if (entry.state == State::kRunning) [[likely]] {
     Core& core = cores_[entry.core];
     catch_up(core, now);
-    raise_least_runtime();
+    raise_least_runtime(core);
     core.current = nullptr;
     has_vacancy_ = true;
   } else if (entry.state == State::kQueued) {
@@ -165,7 +165,6 @@ Instant Scheduler::do_kernel_work(Instant now, Duration work) {
     stepping_->used.system += work;
   }
   stepping_->reached += work;
-  stepping_->flood_began = stepping_->reached;
   return stepping_->reached;
 }
 
@@ -173,13 +172,16 @@ Instant Scheduler::do_kernel_work(Instant now, Duration work) {
 Instant Scheduler::do_interrupt(Instant now, Duration work) {
   Core& core = core_for_interrupt();
   const Duration waking = time_to_wake(core, now);
-  core.flood_began = core.reached < now ? now : core.flood_began;
+  const bool was_idle = core.current == nullptr && core.reached < now;
   catch_up(core, now);
   if (now >= core.deaf_until) {
-    core.reached += waking + work;
+    const Duration gap = std::min(core.reached - core.interrupt_ended, kLongestFlood);
+    core.flood = (was_idle ? 0ns : std::max(core.flood - kFloodForAGap * gap, 0ns)) + work;
+    core.interrupt_ended = core.reached += waking + work;
     core.interrupts += work;
-    if (core.reached - core.flood_began > kLongestFlood) [[unlikely]] {
-      core.flood_began = core.deaf_until = core.reached + kLongestFlood;
+    if (core.flood > kLongestFlood) [[unlikely]] {
+      core.deaf_until = core.reached + kLongestFlood;
+      core.flood = 0ns;
     }
   }
   return core.reached;
@@ -204,10 +206,10 @@ Core& Scheduler::core_for_interrupt() {
 }
 
 void Scheduler::place_woken(Instant now, Instant ready) {
-  raise_least_runtime();
+  raise_least_runtimes();
   for (RunQueueEntry* entry : woken_) {
-    keep_in_range(*entry);
-    Core* core = queue_.empty() ? idle_core_for(*entry) : nullptr;
+    keep_in_range(*entry, least_runtime_for(*entry));
+    Core* core = queue_.empty() ? idle_core_for(*entry, ready) : nullptr;
     if (core == nullptr) {
       enqueue(*entry);
       fill_idle_cores(now, ready);
@@ -232,13 +234,18 @@ bool Scheduler::waits_for_batch(RunQueueEntry& entry, Core& core, Instant now) {
   return true;
 }
 
-Core* Scheduler::idle_core_for(const RunQueueEntry& entry) {
-  if (cores_[entry.core].current == nullptr && entry.may_use(entry.core)) {
-    return &cores_[entry.core];
+// A core without a thread may still be at the kernel's work. Among those that are free in time, its last comes first.
+Core* Scheduler::idle_core_for(const RunQueueEntry& entry, Instant ready) {
+  const auto rank = [&](const Core& core) {
+    return std::pair(std::max(core.reached, ready + costs_.core_wake), index_of(core) != entry.core);
+  };
+  Core* best = nullptr;
+  for (Core& core : cores_) {
+    if (core.current == nullptr && entry.may_use(index_of(core)) && (best == nullptr || rank(core) < rank(*best))) {
+      best = &core;
+    }
   }
-  const auto found = std::ranges::find_if(
-      cores_, [&](const Core& core) { return core.current == nullptr && entry.may_use(index_of(core)); });
-  return found != cores_.end() ? &*found : nullptr;
+  return best;
 }
 
 // No core that it may use is idle.
@@ -247,7 +254,7 @@ Core* Scheduler::core_to_preempt(const RunQueueEntry& entry, Instant now) {
   for (Core& core : cores_) {
     if (entry.may_use(index_of(core))) {
       catch_up(core, now);
-      keep_in_range(*core.current);
+      keep_in_range(*core.current, core.least_runtime);
       best =
           preempts(entry, *core.current, turns_.preempting_lead) && (best == nullptr || *best->current < *core.current)
               ? &core
@@ -259,9 +266,12 @@ Core* Scheduler::core_to_preempt(const RunQueueEntry& entry, Instant now) {
 
 void Scheduler::fill_idle_cores(Instant now, Instant ready) {
   has_vacancy_ = false;
-  for (auto core = cores_.begin(); !queue_.empty() && core != cores_.end(); ++core) {
-    if (RunQueueEntry* next = core->current == nullptr ? first_waiting_for(*core) : nullptr) {
-      give(*core, *next, now, ready);
+  auto idle = std::ranges::count(cores_, nullptr, &Core::current);
+  for (auto next = queue_.begin(); idle > 0 && next != queue_.end();) {
+    RunQueueEntry& entry = *next++;
+    if (Core* core = idle_core_for(entry, ready)) {
+      give(*core, entry, now, ready);
+      --idle;
     }
   }
 }
@@ -278,9 +288,13 @@ Instant Scheduler::slice_end(const Core& core) const {
 }
 
 void Scheduler::end_slice(Core& core, Instant now, VirtualRuntime tolerated_lead) {
-  raise_least_runtime();
-  keep_in_range(*core.current);
   RunQueueEntry* next = first_waiting_for(core);
+  if (next != nullptr) {
+    // A thread whose weight is worth more than a core falls behind for as long as it has one. That is no claim either.
+    core.current->runtime = std::max(core.current->runtime, next->runtime - longest_lead(*next));
+  }
+  raise_least_runtime(core);
+  keep_in_range(*core.current, core.least_runtime);
   if (next != nullptr && next->runtime - core.current->runtime <= tolerated_lead) {
     give(core, *next, now, now);
   } else {
@@ -304,6 +318,8 @@ void Scheduler::give(Core& core, RunQueueEntry& entry, Instant now, Instant read
     enqueue(*displaced);
     has_vacancy_ = true;  // It may be allowed a core that this one was not.
   }
+  // Where it comes from, runtimes may be far lower.
+  entry.runtime = std::max(entry.runtime, core.least_runtime - RunQueueEntry::weigh_at_nice_0(turns_.sleeper_credit()));
   entry.state = State::kRunning;
   entry.core = index_of(core);
   core.slice_began = core.reached = std::max(core.reached, ready + waking);
@@ -319,21 +335,38 @@ void Scheduler::enqueue(RunQueueEntry& entry) {
   queue_.insert(entry);
 }
 
-// A long sleep is no claim to a long turn. Nor is time on a core that nobody else wanted, or could use, a debt.
-void Scheduler::keep_in_range(RunQueueEntry& entry) const {
-  entry.runtime =
-      std::clamp(entry.runtime, least_runtime_ - RunQueueEntry::weigh_at_nice_0(turns_.sleeper_credit()),
-                 least_runtime_ + RunQueueEntry::weigh_at_nice_0(turns_.period) + entry.weigh(turns_.period));
+// Taking turns never puts it further ahead of another than this.
+VirtualRuntime Scheduler::longest_lead(const RunQueueEntry& entry) const {
+  return RunQueueEntry::weigh_at_nice_0(turns_.period) + entry.weigh(turns_.period);
 }
 
-void Scheduler::raise_least_runtime() {
-  const RunQueueEntry* least = queue_.empty() ? nullptr : &*queue_.begin();
-  for (const Core& core : cores_) {
-    least = core.current != nullptr && (least == nullptr || *core.current < *least) ? core.current : least;
-  }
+// A long sleep is no claim to a long turn. Nor is time on a core that nobody else wanted, or could use, a debt.
+void Scheduler::keep_in_range(RunQueueEntry& entry, VirtualRuntime least) const {
+  entry.runtime = std::clamp(entry.runtime, least - RunQueueEntry::weigh_at_nice_0(turns_.sleeper_credit()),
+                             least + longest_lead(entry));
+}
+
+void Scheduler::raise_least_runtime(Core& core) {
+  const RunQueueEntry* least = first_waiting_for(core);
+  least = core.current != nullptr && (least == nullptr || *core.current < *least) ? core.current : least;
   if (least != nullptr) {
-    least_runtime_ = std::max(least_runtime_, least->runtime);
+    core.least_runtime = std::max(core.least_runtime, least->runtime);
   }
+}
+
+void Scheduler::raise_least_runtimes() {
+  for (Core& core : cores_) {
+    raise_least_runtime(core);
+  }
+}
+
+// That of the core where it would get the most time.
+VirtualRuntime Scheduler::least_runtime_for(const RunQueueEntry& entry) const {
+  VirtualRuntime least = 0;
+  for (const Core& core : cores_) {
+    least = entry.may_use(index_of(core)) ? std::max(least, core.least_runtime) : least;
+  }
+  return least;
 }
 
 // At one instant a woken thread goes first, so that it can take a lock before its waker takes it again.

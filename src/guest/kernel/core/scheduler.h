@@ -20,8 +20,12 @@ struct Core {
   Instant batch_ends = kNever;  // Its slice ends by then: see kBatch.
   CpuTime used;
   Duration interrupts{};
-  Instant flood_began;       // Since when it has done nothing but interrupts.
-  Instant deaf_until;        // After a flood.
+  Duration flood{};  // Its recent interrupts, less what the gaps between them make up for.
+  Instant interrupt_ended;
+  Instant deaf_until;  // After a flood.
+  // Of its thread and those that wait for it, but it never goes back. Each core has its own, since a thread with a core
+  // to itself may lag far behind those that share one, or run far ahead of them.
+  VirtualRuntime least_runtime = 0;
   bool owes_switch = false;  // Its thread has yet to pay for getting it.
   bool just_woken = false;   // Its thread has run no code since it slept.
 
@@ -55,6 +59,8 @@ class Scheduler {
   static constexpr uint8_t kWakeUpsForAPromptOne = 32;
   // Interrupts may keep a core for this long on end. Then threads get as long, as beside Linux's ksoftirqd.
   static constexpr Duration kLongestFlood = 2ms;
+  // A gap in which a thread runs makes up for this many times its length of flood. So threads keep a fifth of a core.
+  static constexpr int kFloodForAGap = 4;
 
   struct Costs {
     Duration wake_up{};
@@ -117,7 +123,7 @@ class Scheduler {
   [[nodiscard]] size_t index_of(const Core& core) const { return &core - cores_.data(); }
   [[nodiscard]] Instant slice_end(const Core& core) const;
   RunQueueEntry* first_waiting_for(const Core& core);
-  Core* idle_core_for(const RunQueueEntry& entry);
+  Core* idle_core_for(const RunQueueEntry& entry, Instant ready);
   Core* core_to_preempt(const RunQueueEntry& entry, Instant now);
   bool waits_for_batch(RunQueueEntry& entry, Core& core, Instant now);
   Core& core_for_interrupt();
@@ -130,8 +136,11 @@ class Scheduler {
   void end_slice(Core& core, Instant now, VirtualRuntime tolerated_lead);
   void give(Core& core, RunQueueEntry& entry, Instant now, Instant ready);
   void enqueue(RunQueueEntry& entry);
-  void keep_in_range(RunQueueEntry& entry) const;
-  void raise_least_runtime();
+  [[nodiscard]] VirtualRuntime longest_lead(const RunQueueEntry& entry) const;
+  void keep_in_range(RunQueueEntry& entry, VirtualRuntime least) const;
+  void raise_least_runtime(Core& core);
+  void raise_least_runtimes();
+  [[nodiscard]] VirtualRuntime least_runtime_for(const RunQueueEntry& entry) const;
   void find_next_step();
 
   Instant next_step_ = kNever;
@@ -142,7 +151,6 @@ class Scheduler {
   uint8_t last_interrupted_ = 0;
   bool yielding_ = false;
   bool has_vacancy_ = false;
-  VirtualRuntime least_runtime_ = 0;  // Of the runnable threads, but it never goes back.
   Turns turns_ = kLinuxTurns;
   Costs costs_;
   Duration switch_work_{};
