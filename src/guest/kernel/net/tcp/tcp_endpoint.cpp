@@ -44,6 +44,7 @@ TcpEndpoint::TcpEndpoint(TcpProtocol& protocol, const Flow& flow, const tcp::Ide
                          const OptionStore& options)
     : protocol_(protocol),
       flow_(flow),
+      memory_(protocol.memory()),
       near_alarm_(protocol.kernel().timers(), *this),
       distant_alarm_(protocol.distant_timers().queue(), *this),
       connection_(*this, identity, to_connection_options(options, protocol)) {
@@ -64,8 +65,24 @@ void TcpEndpoint::set_options(const OptionStore& options) {
   settle();
 }
 
+uint64_t TcpEndpoint::memory_to_send() const {
+  // One that is over has an error to give.
+  return tcp::is_over(connection_.state()) ? UINT64_MAX : memory_.room_to_send(connection_.unacknowledged_bytes());
+}
+
+bool TcpEndpoint::has_memory_to_receive() const {
+  const size_t unread = connection_.unread_bytes();
+  return unread < connection_.options().receive_low_water || memory_.may_receive(unread);
+}
+
 void TcpEndpoint::settle() {
-  if (const uint8_t events = connection_.take_events(); events != 0 && socket != nullptr) {
+  memory_.set(connection_.unacknowledged_bytes() + connection_.unread_bytes());
+  uint8_t events = connection_.take_events();
+  if (awaits_memory_ && memory_to_send() > 0) [[unlikely]] {
+    awaits_memory_ = false;
+    events |= tcp::kWritable;
+  }
+  if (events != 0 && socket != nullptr) {
     last_waiter_ = socket->waiters.first();
     socket->waiters.notify(to_poll_events(events));
   }

@@ -8,6 +8,7 @@
 #include "guest/kernel/core/wait_queue.h"
 #include "guest/kernel/net/inet/inet_address.h"
 #include "guest/kernel/net/ip/ip_header.h"
+#include "guest/kernel/net/tcp/tcp_memory.h"
 #include "tcp/connection.h"
 
 namespace simclock::kernel {
@@ -38,6 +39,12 @@ class TcpEndpoint final : private tcp::Output,
   // Stops it without a word to the peer.
   void cut_off();
 
+  // How much the guest's limit on all buffers lets it send.
+  [[nodiscard]] uint64_t memory_to_send() const;
+  // Its socket is told once that is more than nothing.
+  void await_memory() { awaits_memory_ = true; }
+  [[nodiscard]] bool has_memory_to_receive() const;
+
   // Asks the cache for what a segment reaches through this endpoint.
   void prefetch_neighbours() const;
 
@@ -67,10 +74,12 @@ class TcpEndpoint final : private tcp::Output,
   tcp::State last_state_ = tcp::State::kSynSent;  // As of the last settle().
   bool reuses_address_ = false;
   bool reuses_port_ = false;
+  bool awaits_memory_ = false;
   IpMarks marks_;
   TcpProtocol& protocol_;
   const void* last_waiter_ = nullptr;  // Only to prefetch: it is usually an epoll entry, and may be gone.
   Flow flow_;
+  TcpMemory::Share memory_;
   Alarm near_alarm_;
   Alarm distant_alarm_;
   tcp::Connection connection_;

@@ -36,6 +36,7 @@ class TcpProtocol final : public PortTable {
   Kernel& kernel() { return kernel_; }
   DistantTimers& distant_timers() { return distant_timers_; }
   IpLayer& ip() { return ip_; }
+  TcpMemory& memory() { return memory_; }
   [[nodiscard]] Instant now() const { return kernel_.now(); }
   [[nodiscard]] tcp::Congestion congestion_for(const OptionStore& options) const;
   void emit(const Flow& flow, const tcp::Segment& segment, IpMarks marks = {});
@@ -54,6 +55,7 @@ class TcpProtocol final : public PortTable {
   Kernel& kernel_;
   IpLayer& ip_;
   DistantTimers distant_timers_;
+  TcpMemory memory_{kernel_};
   EndpointTable endpoints_;
   uint64_t secret_;
   uint64_t retransmits_ = 0;

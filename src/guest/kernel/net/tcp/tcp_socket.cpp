@@ -218,9 +218,14 @@ Result<size_t> TcpSocket::send(Thread& thread, UserBuffer& buffer, const Outgoin
   prefetch(*endpoint_);
   BufferSource source(buffer);
   const bool more = (message.flags & MSG_MORE) != 0;
-  const Result<size_t> sent = connection().send(kernel_.now(), source, buffer.remaining(), more);
+  const size_t size = std::min<uint64_t>(buffer.remaining(), endpoint_->memory_to_send());
+  const bool lacks_memory = size < buffer.remaining();
+  if (lacks_memory) [[unlikely]] {
+    endpoint_->await_memory();
+  }
+  const Result<size_t> sent = connection().send(kernel_.now(), source, size, more);
   endpoint_->settle();
-  return sent;
+  return lacks_memory && sent && *sent == 0 ? Errno{EAGAIN} : sent;
 }
 
 Result<size_t> TcpSocket::receive(UserBuffer& buffer, Incoming& message) {
@@ -278,7 +283,12 @@ Duration TcpSocket::linger() {
 
 Events TcpSocket::poll() {
   if (endpoint_) {
-    return connection().poll();
+    const Events ready = connection().poll();
+    if ((ready & EPOLLOUT) != 0 && endpoint_->memory_to_send() == 0) [[unlikely]] {
+      endpoint_->await_memory();
+      return ready & ~kWritable;
+    }
+    return ready;
   }
   return listener_ ? events_if(!listener_->queue.empty(), kReadable)
                    : kWritable | EPOLLHUP | events_if(error_ != 0, EPOLLERR) |

@@ -1,0 +1,15 @@
+# Stalled connections exhausted a guest's kernel and aborted its worker
+
+**How it showed.** A server wrote to 2,600 clients that had stopped reading, and the worker aborted on every retry.
+
+**Cause.** Each connection could buffer 4 MiB, and nothing limited all of them together.
+
+**Fix.** `TcpMemory` counts all buffers against Linux's default `tcp_mem`. Past it a connection keeps an equal part and
+always 4 KiB, and polls as writable only when it may send.
+
+**Test.** `test_all_tcp_buffers_together_keep_to_a_part_of_the_guests_memory` in `test_guest_kernel_limits.py`.
+
+**Failed tries and cost.** The first try also dropped received data at that limit. The one live connection then paid a
+timeout for every few kilobytes, and did not move 4 MiB in 600 s. Data is now dropped only past 3 GiB, which no test
+reaches. A guest with little `memory` and many bulk flows has smaller send buffers than before. Pipes and Unix sockets
+have no common limit, as on Linux, so about 40,000 full ones still end the run with a message.
