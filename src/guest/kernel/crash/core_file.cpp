@@ -3,9 +3,11 @@
 #include <elf.h>
 #include <sys/procfs.h>
 #include <sys/user.h>
+#include <unistd.h>
 
 #include <cstring>
 
+#include "base/error.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/machine/address_space.h"
 #include "guest/machine/memory/own_pages.h"
@@ -118,13 +120,34 @@ void copy_pages(Range range, uint64_t offset, Contents& file) {
   }
 }
 
+// Visits the parts of `kept` where the region's file has data. Reading a hole would make the host supply a page for it.
+void for_each_run_of_data(const Region& region, Range kept, const machine::OwnPages::Visit& visit) {
+  const Result<int> descriptor = region.file->host_descriptor(false);
+  ensure(static_cast<bool>(descriptor), "a mapped file has no descriptor");
+  const auto next = [&](uint64_t address, int kind) {
+    const off_t found = lseek(*descriptor, static_cast<off_t>(region.offset + address - kept.start), kind);
+    ensure(found >= 0 || errno == ENXIO, "the host cannot find the data in a mapped file");
+    return found < 0 ? kept.end : std::min(kept.end, kept.start + found - region.offset);
+  };
+  for (uint64_t start = next(kept.start, SEEK_DATA); start < kept.end;) {
+    const uint64_t end = machine::page_ceil(next(start, SEEK_HOLE));
+    visit({machine::page_floor(start), end});
+    start = next(end, SEEK_DATA);
+  }
+}
+
 Elf64_Phdr write_segment(const Region& region, uint64_t offset, machine::OwnPages& own_pages, Contents& file) {
   const Range kept{region.range.start, region.range.start + bytes_to_keep(region)};
   const auto copy = [&](Range run) { copy_pages(run, offset + run.start - kept.start, file); };
-  if (region.file || region.kind == machine::RegionKind::kVdso) {
+  if (region.kind == machine::RegionKind::kVdso) {
     copy(kept);
   } else if (!kept.empty()) {
-    own_pages.for_each(kept, copy);
+    if (region.file) {
+      for_each_run_of_data(region, kept, copy);
+    }
+    if (!region.shared) {
+      own_pages.for_each(kept, copy);
+    }
   }
   const auto flag = [&](int protection, uint32_t bit) { return (region.protection & protection) != 0 ? bit : 0; };
   return {PT_LOAD,
