@@ -1,5 +1,5 @@
 // Sending and receiving. An attempt fails with EAGAIN when the call has to wait; `done` counts the bytes of the present
-// message that earlier attempts have moved.
+// message that earlier attempts have moved. A message that can wait no longer ends with those.
 
 #include <sys/syscall.h>
 
@@ -52,7 +52,7 @@ Result<size_t> try_send(Thread& thread, Socket& socket, UserBuffer& buffer, Outg
       if (sent.is(EPIPE) && done == 0 && socket.is_stream() && (message.flags & MSG_NOSIGNAL) == 0) {
         thread.raise(SIGPIPE);
       }
-      return done == 0 || sent.is(EAGAIN) ? sent : Result<size_t>(done);
+      return done == 0 || (sent.is(EAGAIN) && socket.can_wait(thread, message.flags)) ? sent : Result<size_t>(done);
     }
     thread.kernel().charge_for_copy(*sent);
     done += *sent;
@@ -86,17 +86,27 @@ Result<size_t> try_receive(Thread& thread, Socket& socket, UserBuffer& buffer, I
   buffer.skip(done);
   // Bytes that came before an error are returned first, and the error is kept for the next call.
   while (done == 0 || (socket.poll() & EPOLLERR) == 0) {
-    const size_t received = TRY(receive_once(thread, socket, buffer, message));
-    done += received;
-    if (received == 0 || buffer.remaining() == 0 || message.carried_files) {
+    const Result<size_t> received = receive_once(thread, socket, buffer, message);
+    if (!received) {
+      return done == 0 || (received.is(EAGAIN) && message.can_wait) ? received : Result<size_t>(done);
+    }
+    done += *received;
+    if (*received == 0 || buffer.remaining() == 0 || message.carried_files) {
       break;
     }
   }
   return done;
 }
 
-Result<size_t> try_send_message(Thread& thread, Socket& socket, UserPtr<MessageHeader> place, int flags,
-                                int64_t& done) {
+struct Moved {
+  size_t bytes = 0;
+  bool ends_batch = false;
+};
+
+Result<size_t> size_of(const Result<Moved>& moved) { return moved ? Result<size_t>(moved->bytes) : moved.error(); }
+
+// The next message of a batch may not follow a part of this one.
+Result<Moved> try_send_message(Thread& thread, Socket& socket, UserPtr<MessageHeader> place, int flags, int64_t& done) {
   const MessageHeader header = TRY(place.read());
   TRY(check_sizes(header));
   Outgoing message{.flags = flags};
@@ -111,11 +121,13 @@ Result<size_t> try_send_message(Thread& thread, Socket& socket, UserPtr<MessageH
     message.controls = &controls;
   }
   UserBuffer buffer = TRY(UserBuffer::from_iovec(header.parts, header.part_count));
-  return try_send(thread, socket, buffer, message, done);
+  const size_t whole = buffer.remaining();
+  const size_t sent = TRY(try_send(thread, socket, buffer, message, done));
+  return Moved{sent, sent < whole};
 }
 
-Result<size_t> try_receive_message(Thread& thread, Socket& socket, UserPtr<MessageHeader> place, int flags,
-                                   int64_t& done) {
+Result<Moved> try_receive_message(Thread& thread, Socket& socket, UserPtr<MessageHeader> place, int flags,
+                                  int64_t& done) {
   const MessageHeader header = TRY(place.read());
   TRY(check_sizes(header));
   UserBuffer buffer = TRY(UserBuffer::from_iovec(header.parts, header.part_count));
@@ -132,7 +144,7 @@ Result<size_t> try_receive_message(Thread& thread, Socket& socket, UserPtr<Messa
   TRY(UserPtr<size_t>{field(offsetof(MessageHeader, controls_size))}.write(controls.bytes().size()));
   const int result_flags = message.result_flags | (controls.truncated() ? MSG_CTRUNC : 0) | (flags & MSG_CMSG_CLOEXEC);
   TRY(UserPtr<int>{field(offsetof(MessageHeader, flags))}.write(result_flags));
-  return size;
+  return Moved{size};
 }
 
 // The error queue is never waited for.
@@ -169,13 +181,13 @@ SyscallResult sys_recvfrom(Thread& thread, int fd, UserBytes data, size_t size, 
 
 SyscallResult sys_sendmsg(Thread& thread, int fd, UserPtr<MessageHeader> header, int flags) {
   Socket& socket = *TRY(find_socket(thread, fd));
-  const Result<size_t> sent = try_send_message(thread, socket, header, flags, thread.call.progress);
+  const Result<size_t> sent = size_of(try_send_message(thread, socket, header, flags, thread.call.progress));
   return finish(thread, fd, socket, EPOLLOUT, flags, sent);
 }
 
 SyscallResult sys_recvmsg(Thread& thread, int fd, UserPtr<MessageHeader> header, int flags) {
   Socket& socket = *TRY(find_socket(thread, fd));
-  const Result<size_t> received = try_receive_message(thread, socket, header, flags, thread.call.progress);
+  const Result<size_t> received = size_of(try_receive_message(thread, socket, header, flags, thread.call.progress));
   return finish(thread, fd, socket, EPOLLIN, flags, received);
 }
 
@@ -185,13 +197,16 @@ Result<size_t> try_batch(CallState& call, UserPtr<BatchEntry> entries, uint32_t 
   while (call.progress < std::min(count, kMaxBatch)) {
     const UserPtr<BatchEntry> entry = entries + call.progress;
     int64_t done = call.stage;
-    const Result<size_t> size = attempt(entry.as<MessageHeader>(), done);
-    call.stage = size ? 0 : done;
-    if (!size) {
-      return call.progress == 0 || size.is(EAGAIN) ? size : Result<size_t>(call.progress);
+    const Result<Moved> moved = attempt(entry.as<MessageHeader>(), done);
+    call.stage = moved ? 0 : done;
+    if (!moved) {
+      return call.progress == 0 || moved.is(EAGAIN) ? moved.error() : Result<size_t>(call.progress);
     }
-    TRY(UserPtr<uint32_t>{entry.address + offsetof(BatchEntry, size)}.write(*size));
+    TRY(UserPtr<uint32_t>{entry.address + offsetof(BatchEntry, size)}.write(moved->bytes));
     ++call.progress;
+    if (moved->ends_batch) {
+      break;
+    }
   }
   return call.progress;
 }
