@@ -11,7 +11,7 @@
 #include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/ip/reassembler.h"
 #include "guest/kernel/net/tcp/tcp_protocol.h"
-#include "guest/kernel/net/unix/unix_names.h"
+#include "guest/kernel/net/unix/passed_files.h"
 
 namespace simclock::kernel {
 
@@ -25,6 +25,7 @@ struct NetworkStack::Parts {
   UdpProtocol udp;
   IcmpProtocol icmp;
   UnixNames unix_names;
+  PassedFiles passed_files{kernel, unix_names.all_sockets()};
   Reassembler reassembler;
   std::vector<Bytes> receive_ring;  // Fills only during a pause.
 };
@@ -86,7 +87,7 @@ void NetworkStack::set_powered(bool powered) {
   parts_->ip.set_powered(powered);
   if (!powered) {
     tcp().drop_connections();
-    parts_->unix_names.clear();
+    parts_->passed_files.close_all();
     parts_->reassembler = {};
     parts_->receive_ring = {};
   }
@@ -106,6 +107,7 @@ IpLayer& NetworkStack::ip() { return parts_->ip; }
 TcpProtocol& NetworkStack::tcp() { return parts_->tcp; }
 UdpProtocol& NetworkStack::udp() { return parts_->udp; }
 IcmpProtocol& NetworkStack::icmp() { return parts_->icmp; }
+PassedFiles& NetworkStack::passed_files() { return parts_->passed_files; }
 UnixNames& NetworkStack::unix_names() { return parts_->unix_names; }
 
 }  // namespace simclock::kernel

@@ -14,6 +14,7 @@ class Kernel;
 class TcpProtocol;
 class UdpProtocol;
 class UnixNames;
+class PassedFiles;
 struct IpPacket;
 
 // A guest's interfaces, IPv4, and the protocols and sockets above it.
@@ -42,6 +43,7 @@ class NetworkStack {
   UdpProtocol& udp();
   IcmpProtocol& icmp();
   UnixNames& unix_names();
+  PassedFiles& passed_files();
 
  private:
   struct Parts;

@@ -1,5 +1,7 @@
 #include "guest/kernel/net/unix/unix_datagram_socket.h"
 
+#include <algorithm>
+
 namespace simclock::kernel {
 
 void UnixDatagramSocket::set_peer(UnixDatagramSocket& peer) {
@@ -30,11 +32,12 @@ Status UnixDatagramSocket::connect(Thread& thread, const SocketAddress& address)
     disconnect();
   } else {
     bind_if_passing_credentials(thread);
-    UnixDatagramSocket& peer = *TRY(find_receiver(thread, &address));
-    if (peer_.lock().get() != &peer) {
+    // A message that is about to be dropped may be all that keeps the new peer open.
+    const std::shared_ptr<UnixDatagramSocket> peer = TRY(find_receiver(thread, &address))->shared_from_this();
+    if (peer_.lock() != peer) {
       disconnect();
     }
-    set_peer(peer);
+    set_peer(*peer);
   }
   return {};
 }
@@ -69,7 +72,14 @@ bool UnixDatagramSocket::finds_room_in(UnixDatagramSocket& receiver) {
   if (receiver.queued_cost_ < buffer_size(option::kSendBuffer)) {
     return true;
   }
-  room_.wait_on(receiver.senders_);
+  const auto is_free = [](const AwaitedRoom& room) { return !room.relay.is_linked(); };
+  if (std::ranges::none_of(awaited_,
+                           [&](const AwaitedRoom& room) { return !is_free(room) && room.receiver == &receiver; })) {
+    const auto free = std::ranges::find_if(awaited_, is_free);
+    AwaitedRoom& room = free != awaited_.end() ? *free : awaited_.emplace_front(*this);
+    room.receiver = &receiver;
+    room.relay.wait_on(receiver.senders_);
+  }
   return false;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <forward_list>
 #include <memory>
 
 #include "guest/kernel/net/unix/unix_socket.h"
@@ -29,11 +30,18 @@ class UnixDatagramSocket final : public UnixSocket, public std::enable_shared_fr
   // If there is none, this socket's waiters are told when there may be.
   bool finds_room_in(UnixDatagramSocket& receiver);
 
+  // Threads that share the socket may each wait for another receiver.
+  struct AwaitedRoom {
+    explicit AwaitedRoom(File& sender) : relay(sender) {}
+    RoomRelay relay;
+    const UnixDatagramSocket* receiver = nullptr;  // Only compared, and only while the relay waits.
+  };
+
   bool connected_ = false;
   std::weak_ptr<UnixDatagramSocket> peer_;
   std::string peer_name_;
   WaitQueue senders_;
-  RoomRelay room_{*this};
+  std::forward_list<AwaitedRoom> awaited_;
 };
 
 }  // namespace simclock::kernel

@@ -5,7 +5,7 @@
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/net/network_stack.h"
-#include "guest/kernel/net/unix/unix_names.h"
+#include "guest/kernel/net/unix/passed_files.h"
 
 namespace simclock::kernel {
 namespace {
@@ -33,8 +33,25 @@ UnixSocket::~UnixSocket() {
   if (key_ && names.find(*key_) == this) {
     names.remove(*key_);
   }
+  FileList unreceived;
+  give_up_files(unreceived);
+  kernel_.network().passed_files().close(std::move(unreceived));
+  kernel_.network().passed_files().note_socket_gone();
+}
+
+void UnixSocket::visit_held_sockets(const HeldSocketVisitor& visit) const {
+  for (const Message& message : queue_) {
+    for (const std::shared_ptr<File>& file : message.files) {
+      if (const auto* socket = dynamic_cast<const UnixSocket*>(file.get())) {
+        visit(*socket, file.use_count());
+      }
+    }
+  }
+}
+
+void UnixSocket::give_up_files(FileList& files) {
   for (Message& message : queue_) {
-    names.close_unreceived(std::move(message.files));
+    std::ranges::move(std::exchange(message.files, {}), std::back_inserter(files));
   }
 }
 
@@ -156,6 +173,7 @@ void UnixSocket::move_peek_offset(const Incoming& incoming, size_t count) {
 }
 
 void UnixSocket::enqueue(Message message) {
+  kernel_.network().passed_files().note_sent(message.files);
   queued_cost_ += buffer_cost(message.bytes.size());
   queue_.push_back(std::move(message));
   waiters.notify(kReadable);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <optional>
 #include <string>
@@ -25,6 +26,12 @@ class UnixSocket : public Socket,
   [[nodiscard]] SocketAddress local_address() const final { return address_of(name_); }
   Result<Bytes> get_option(int level, int name) final;
   [[nodiscard]] const std::string& name() const { return name_; }
+
+  // Visits each reference that this socket has to a Unix socket, with the number of all references to that one.
+  using HeldSocketVisitor = std::function<void(const UnixSocket& held, long holders)>;
+  virtual void visit_held_sockets(const HeldSocketVisitor& visit) const;
+  // Moves out the files of all queued messages.
+  void give_up_files(FileList& files);
 
  protected:
   struct Message {

@@ -215,6 +215,15 @@ void UnixStreamSocket::on_room() {
   }
 }
 
+void UnixStreamSocket::visit_held_sockets(const HeldSocketVisitor& visit) const {
+  UnixSocket::visit_held_sockets(visit);
+  if (listener_) {
+    for (const std::shared_ptr<UnixStreamSocket>& unaccepted : listener_->queue) {
+      visit(*unaccepted, unaccepted.use_count());
+    }
+  }
+}
+
 Events UnixStreamSocket::poll() {
   if (listener_) {
     return common_events() | events_if(!listener_->queue.empty(), kReadable);

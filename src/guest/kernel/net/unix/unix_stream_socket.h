@@ -22,6 +22,7 @@ class UnixStreamSocket final : public UnixSocket {
   Result<size_t> send(Thread& thread, UserBuffer& buffer, const Outgoing& message) override;
   Result<size_t> receive(UserBuffer& buffer, Incoming& message) override;
   Events poll() override;
+  void visit_held_sockets(const HeldSocketVisitor& visit) const override;
   [[nodiscard]] bool is_listening() const override { return listener_ != nullptr; }
 
  private:
