@@ -38,9 +38,32 @@ SyscallResult sys_msgget(Thread& thread, key_t key, int flags) {
   return queues_of(thread).get(thread, key, flags, [&] { return create_queue(thread, key, flags); });
 }
 
+// Whether a waiting call still cannot go on. It reads the call's arguments from the thread's registers.
+using IsHeldUp = bool (*)(MessageQueue& queue, const machine::Registers& arguments);
+
+template <IsHeldUp is_held_up, int kAccess>
+bool wait_again(Thread& thread) {
+  const machine::Registers& arguments = thread.context.registers;
+  const Result<MessageQueue*> queue = find_queue(thread, static_cast<int>(arguments.rdi), kAccess);
+  const bool must_wait = queue && is_held_up(**queue, arguments);
+  if (must_wait) {
+    thread.wait_on((*queue)->changes);
+  }
+  return must_wait;
+}
+
+template <IsHeldUp is_held_up, int kAccess>
 SyscallResult wait_for_change(Thread& thread, MessageQueue& queue) {
   thread.wait_on(queue.changes);
-  return thread.block(OnSignal::kInterrupt);
+  return thread.block(OnSignal::kInterrupt, wait_again<is_held_up, kAccess>);
+}
+
+bool lacks_room(const msqid_ds& status, size_t size) {
+  return status.msg_cbytes + size > status.msg_qbytes || status.msg_qnum >= status.msg_qbytes;
+}
+
+bool holds_up_sender(MessageQueue& queue, const machine::Registers& arguments) {
+  return lacks_room(queue.status, arguments.rdx);
 }
 
 // A message is its type, and then its text.
@@ -51,8 +74,8 @@ SyscallResult sys_msgsnd(Thread& thread, int id, UserPtr<int64_t> buffer, size_t
   }
   MessageQueue& queue = *TRY(find_queue(thread, id, kIpcWrite));
   msqid_ds& status = queue.status;
-  if (status.msg_cbytes + size > status.msg_qbytes || status.msg_qnum >= status.msg_qbytes) {
-    return (flags & IPC_NOWAIT) != 0 ? Errno{EAGAIN} : wait_for_change(thread, queue);
+  if (lacks_room(status, size)) {
+    return (flags & IPC_NOWAIT) != 0 ? Errno{EAGAIN} : wait_for_change<holds_up_sender, kIpcWrite>(thread, queue);
   }
   Bytes text(size);
   TRY(machine::copy_from_user(text, (buffer + 1).address));
@@ -75,6 +98,11 @@ std::deque<Message>::iterator choose_message(std::deque<Message>& messages, int6
                               [&](const Message& held) { return type == 0 || (held.type == type) != except; });
 }
 
+bool holds_up_receiver(MessageQueue& queue, const machine::Registers& arguments) {
+  const auto type = static_cast<int64_t>(arguments.r10);
+  return choose_message(queue.messages, type, (arguments.r8 & MSG_EXCEPT) != 0) == queue.messages.end();
+}
+
 SyscallResult sys_msgrcv(Thread& thread, int id, UserPtr<int64_t> buffer, int64_t room, int64_t type, int flags) {
   // MSG_COPY takes `type` for a place in the queue, and leaves the message there.
   const bool copies = (flags & MSG_COPY) != 0;
@@ -86,7 +114,7 @@ SyscallResult sys_msgrcv(Thread& thread, int id, UserPtr<int64_t> buffer, int64_
       copies ? queue.messages.begin() + static_cast<int64_t>(std::min<uint64_t>(type, queue.messages.size()))
              : choose_message(queue.messages, type, (flags & MSG_EXCEPT) != 0);
   if (chosen == queue.messages.end()) {
-    return (flags & IPC_NOWAIT) != 0 ? Errno{ENOMSG} : wait_for_change(thread, queue);
+    return (flags & IPC_NOWAIT) != 0 ? Errno{ENOMSG} : wait_for_change<holds_up_receiver, kIpcRead>(thread, queue);
   }
   if (std::ssize(chosen->text) > room && (flags & MSG_NOERROR) == 0) {
     return Errno{E2BIG};

@@ -11,7 +11,7 @@
 namespace simclock::kernel {
 namespace {
 
-// What a thread holds in place of the file while it waits for a record lock, so that others can see what it waits for.
+// What a thread holds in place of the file while it waits for a lock, so that others can see what it waits for.
 class LockRequest final : public File {
  public:
   LockRequest(std::shared_ptr<File> locked_file, LockSet& lock_set, const Lock& wanted)
@@ -78,25 +78,36 @@ void describe_blocker(const Lock* blocker, struct flock& answer) {
   }
 }
 
-SyscallResult wait_for_lock(Thread& thread, int fd, LockRequest& request) {
+// Adds the reason to wake, unless the lock is free or waiting for it would be a deadlock.
+bool await_release(Thread& thread) {
+  auto& request = static_cast<LockRequest&>(*thread.call.file);
   const int pid = request.lock.owner.pid;
   const Lock* blocker = request.locks.conflict(request.lock);
-  if (blocker == nullptr) {
+  if (std::set<int> seen;
+      blocker == nullptr || (pid > 0 && waits_for(thread.kernel().processes(), blocker->owner.pid, pid, seen))) {
+    return false;
+  }
+  thread.wait_on(request.locks.waiters);
+  return true;
+}
+
+SyscallResult wait_for_lock(Thread& thread, int fd) {
+  auto& request = static_cast<LockRequest&>(*thread.call.file);
+  if (request.locks.conflict(request.lock) == nullptr) {
     // A process's locks go when it closes the file, so one that was closed meanwhile may not take any.
-    if (pid > 0 && thread.descriptors().find(fd) != request.file.get()) {
+    if (request.lock.owner.pid > 0 && thread.descriptors().find(fd) != request.file.get()) {
       return Errno{EBADF};
     }
     request.locks.set(request.lock);
     return 0;
   }
-  if (std::set<int> seen; pid > 0 && waits_for(thread.kernel().processes(), blocker->owner.pid, pid, seen)) {
-    return Errno{EDEADLK};
-  }
-  thread.wait_on(request.locks.waiters);
-  return thread.block();
+  return await_release(thread) ? SyscallResult(thread.block(OnSignal::kRestart, await_release)) : Errno{EDEADLK};
 }
 
 SyscallResult sys_flock(Thread& thread, int fd, int operation) {
+  if (thread.call.file) {
+    return wait_for_lock(thread, fd);
+  }
   if ((operation & LOCK_MAND) != 0) {
     return 0;  // Linux has dropped mandatory locks, and ignores the request.
   }
@@ -104,10 +115,9 @@ SyscallResult sys_flock(Thread& thread, int fd, int operation) {
   if (kind != LOCK_SH && kind != LOCK_EX && kind != LOCK_UN) {
     return Errno{EINVAL};
   }
-  File& file = *TRY(file_of_call(thread, fd));
-  LockSet& locks =
-      (thread.call.file ? file.backing_node() : TRY(node_of_open_file(thread, fd)))->extras().whole_file_locks;
-  const Lock lock{{.file = &file}, kind == LOCK_SH ? F_RDLCK : kind == LOCK_EX ? F_WRLCK : F_UNLCK};
+  std::shared_ptr<File> file = TRY(thread.descriptors().share(fd));
+  LockSet& locks = TRY(node_of_open_file(thread, fd))->extras().whole_file_locks;
+  const Lock lock{{.file = file.get()}, kind == LOCK_SH ? F_RDLCK : kind == LOCK_EX ? F_WRLCK : F_UNLCK};
   if (locks.conflict(lock) == nullptr) {
     locks.set(lock);
     return 0;
@@ -116,16 +126,15 @@ SyscallResult sys_flock(Thread& thread, int fd, int operation) {
   if ((operation & LOCK_NB) != 0) {
     return Errno{EWOULDBLOCK};
   }
-  hold_file(thread, fd);
-  thread.wait_on(locks.waiters);
-  return thread.block();
+  thread.call.file = std::make_shared<LockRequest>(std::move(file), locks, lock);
+  return wait_for_lock(thread, fd);
 }
 
 }  // namespace
 
 SyscallResult control_record_lock(Thread& thread, int fd, int command, UserPtr<struct flock> argument) {
   if (thread.call.file) {
-    return wait_for_lock(thread, fd, static_cast<LockRequest&>(*thread.call.file));
+    return wait_for_lock(thread, fd);
   }
   std::shared_ptr<File> file = TRY(thread.descriptors().share(fd));
   struct flock asked = TRY(argument.read());
@@ -147,9 +156,8 @@ SyscallResult control_record_lock(Thread& thread, int fd, int command, UserPtr<s
   if (command == F_SETLK || command == F_OFD_SETLK) {
     return Errno{EAGAIN};
   }
-  const auto request = std::make_shared<LockRequest>(std::move(file), locks, lock);
-  thread.call.file = request;
-  return wait_for_lock(thread, fd, *request);
+  thread.call.file = std::make_shared<LockRequest>(std::move(file), locks, lock);
+  return wait_for_lock(thread, fd);
 }
 
 void add_lock_calls(SyscallTable& table) { table.add<sys_flock>(SYS_flock); }

@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "guest/kernel/files/calls/calls.h"
+#include "guest/kernel/files/calls/waiting.h"
 #include "guest/kernel/files/tree/names.h"
 #include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/poll/events.h"
@@ -94,6 +94,7 @@ Result<OpenQueue*> find_open_queue(Thread& thread, int fd) {
   return file != nullptr ? Result<OpenQueue*>(file) : Errno{EBADF};
 }
 
+template <Events kDirection>
 SyscallResult wait_for_change(Thread& thread, int fd, OpenQueue& file, UserPtr<timespec> deadline) {
   if (file.nonblocking()) {
     return Errno{EAGAIN};
@@ -106,8 +107,8 @@ SyscallResult wait_for_change(Thread& thread, int fd, OpenQueue& file, UserPtr<t
     return Errno{ETIMEDOUT};
   }
   hold_file(thread, fd);
-  thread.wait_on(file.waiters);
-  return thread.block();
+  thread.wait_on(file.waiters, kDirection);
+  return thread.block(OnSignal::kRestart, wait_again_until<kDirection>);
 }
 
 SyscallResult sys_mq_timedsend(Thread& thread, int fd, UserBytes text, size_t size, uint32_t priority,
@@ -121,7 +122,7 @@ SyscallResult sys_mq_timedsend(Thread& thread, int fd, UserBytes text, size_t si
     return Errno{EMSGSIZE};
   }
   if (queue.full()) {
-    return wait_for_change(thread, fd, file, deadline);
+    return wait_for_change<EPOLLOUT>(thread, fd, file, deadline);
   }
   Bytes message(size);
   TRY(machine::copy_from_user(message, text.address));
@@ -138,7 +139,7 @@ SyscallResult sys_mq_timedreceive(Thread& thread, int fd, UserBytes text, size_t
     return Errno{file.open_for_reading() ? EMSGSIZE : EBADF};
   }
   if (queue.messages.empty()) {
-    return wait_for_change(thread, fd, file, deadline);
+    return wait_for_change<EPOLLIN>(thread, fd, file, deadline);
   }
   const auto message = queue.messages.extract(queue.messages.begin());
   queue.changes.notify(kWritable);

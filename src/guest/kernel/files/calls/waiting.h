@@ -10,13 +10,15 @@ namespace simclock::kernel {
 
 inline constexpr Events kEndsAnyWait = EPOLLERR | EPOLLHUP | EPOLLRDHUP;
 
-inline bool wait_again_for_input(Thread& thread) {
+// For Thread::block, in a call that can go on just when its file polls as ready.
+template <Events kDirection>
+bool wait_again_until(Thread& thread) {
   File& file = *thread.call.file;
-  const bool has_none = !file.nonblocking() && (file.poll() & (EPOLLIN | kEndsAnyWait)) == 0;
-  if (has_none) {
-    thread.wait_on(file.waiters, EPOLLIN | kEndsAnyWait);
+  const bool must_wait = !file.nonblocking() && (file.poll() & (kDirection | kEndsAnyWait)) == 0;
+  if (must_wait) {
+    thread.wait_on(file.waiters, kDirection | kEndsAnyWait);
   }
-  return has_none;
+  return must_wait;
 }
 
 // After a read (EPOLLIN) or write (EPOLLOUT) that could not finish: waits, or ends the call with its progress so far.
@@ -36,9 +38,12 @@ inline SyscallResult wait_until_ready(Thread& thread, int fd, File& file, Events
   }
   thread.wait_on(file.waiters, direction | kEndsAnyWait);
   // A terminal, the one such file with a node, may end a read with less than would make it readable.
-  const bool follows_poll = direction == EPOLLIN && &file == call.file.get() && file.node() == nullptr;
+  // A socket takes a write with less room than would make it writable.
+  const bool follows_poll =
+      &file == call.file.get() && file.node() == nullptr && (direction == EPOLLIN || file.as_socket() == nullptr);
+  const auto wait_again = direction == EPOLLIN ? wait_again_until<EPOLLIN> : wait_again_until<EPOLLOUT>;
   return thread.block(call.deadline == kNever ? OnSignal::kRestart : OnSignal::kInterrupt,
-                      follows_poll ? wait_again_for_input : nullptr);
+                      follows_poll ? wait_again : nullptr);
 }
 
 // Ends a write that met an error. One that has made progress leaves the error for the next, though a pipe still raises
