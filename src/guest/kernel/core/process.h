@@ -25,6 +25,7 @@ namespace simclock::kernel {
 
 class DescriptorTable;
 class Kernel;
+class Node;
 class ProcessTimers;
 class Terminal;
 class Thread;
@@ -74,6 +75,7 @@ class Process {
   uint32_t sliced_calls_left = 0;  // Unless 0, it is sliced: see FreeComputing.
   PageAccount pages;
   std::shared_ptr<PathContext> paths;
+  std::shared_ptr<Node> executable;
   std::shared_ptr<Terminal> terminal;         // See controlling_terminal.
   std::shared_ptr<AsyncIoContexts> async_io;  // Null until io_setup.
 
@@ -82,7 +84,6 @@ class Process {
   int group = 0;
   int session = 0;
   std::string name;  // As in /proc/self/comm.
-  std::string executable_path;
   Credentials credentials;
   ProcessSettings settings;
   std::array<rlimit, RLIM_NLIMITS> limits{};

@@ -33,7 +33,6 @@ Process& ProcessTable::init_process() {
     Process& process = *init_process_;
     process.group = process.session = kInitPid;
     process.name = "init";
-    process.executable_path = "/sbin/init";
     process.credentials = {0, 0, 0, 0, 0, 0, 0, 0};
     process.limits.fill({RLIM_INFINITY, RLIM_INFINITY});
     process.started = kStart;

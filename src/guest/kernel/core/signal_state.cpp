@@ -39,6 +39,14 @@ void PendingSignals::discard(SignalSet signals) {
   set_ &= ~signals;
 }
 
+void PendingSignals::discard_those_of_timers() {
+  std::erase_if(queue_, [](const siginfo_t& info) { return info.si_code == SI_TIMER; });
+  set_ = 0;
+  for (const siginfo_t& info : queue_) {
+    set_ |= signal_bit(info.si_signo);
+  }
+}
+
 void ProcessSignals::forget_handlers() const {
   for (SignalAction& action : *actions) {
     action = {.handler = action.handler == SignalAction::kIgnore ? SignalAction::kIgnore : SignalAction::kDefault};

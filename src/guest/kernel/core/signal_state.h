@@ -50,6 +50,7 @@ class PendingSignals {
   // Faults first, then the lowest number, then the oldest.
   std::optional<siginfo_t> take(SignalSet wanted);
   void discard(SignalSet signals);
+  void discard_those_of_timers();
 
  private:
   SignalSet set_ = 0;

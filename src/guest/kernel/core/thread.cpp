@@ -59,6 +59,7 @@ bool Thread::sleep_again() {
 
 void Thread::end_call() {
   drop_waits();
+  futex.unlink();
   alarm_.cancel();
   call = {};
 }

@@ -57,7 +57,7 @@ Result<FileSystem::Executable> FileSystem::open_executable(Process& process, int
   for (const uint32_t event : {IN_OPEN, IN_ACCESS, IN_CLOSE_NOWRITE}) {
     file->announce_use(event);
   }
-  return Executable{file->map(false), file->shown_path(), std::string(as_text(head))};
+  return Executable{file->map(false), node, std::string(as_text(head))};
 }
 
 Result<std::shared_ptr<machine::Mappable>> FileSystem::create_shared_memory(uint64_t size, std::string name) {

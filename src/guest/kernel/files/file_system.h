@@ -13,6 +13,7 @@ namespace simclock::kernel {
 
 class CoreDumps;
 class Kernel;
+class Node;
 class TreeLayout;
 class Process;
 class Thread;
@@ -33,7 +34,7 @@ class FileSystem {
 
   struct Executable {
     std::shared_ptr<machine::Mappable> contents;
-    std::string path;  // Absolute, with links resolved.
+    std::shared_ptr<Node> node;
     std::string head;  // Its first 256 bytes, for a #! line.
   };
   // `folder` and `flags` are as for execveat.

@@ -33,6 +33,9 @@ class Futex {
   FutexKey key_;
 };
 
+// Takes a waiting thread off its queue without waking it. Its next attempt looks at the word afresh.
+void leave_futex_queue(Thread& thread);
+
 // As a thread leaves its address space: releases the robust locks that it holds, and wakes whoever joins it.
 void release_futexes(Thread& thread);
 

@@ -15,6 +15,7 @@ constexpr uint32_t kQueued = 1;
 constexpr uint32_t kLockingAfterRequeue = 2;
 
 bool is_queued(const Thread& thread) { return (thread.call.stage & kQueued) != 0; }
+bool is_locking_after_requeue(const Thread& thread) { return (thread.call.stage & kLockingAfterRequeue) != 0; }
 
 // Waits for the thread to be taken off its futex's queue.
 SyscallResult await_wake(Thread& thread, OnSignal on_signal) {
@@ -26,9 +27,7 @@ SyscallResult await_wake(Thread& thread, OnSignal on_signal) {
     return Errno{ETIMEDOUT};
   }
   if (thread.signal_pending()) {
-    // If no handler runs after all, the next attempt looks at the word afresh.
-    thread.futex.unlink();
-    thread.call.stage &= ~kQueued;
+    leave_futex_queue(thread);
   }
   return thread.block(on_signal);
 }
@@ -37,54 +36,38 @@ SyscallResult wait(Thread& thread, const Futex& futex, uint32_t expected, uint32
   if (bitset == 0) {
     return Errno{EINVAL};
   }
-  if (!is_queued(thread)) {
-    if (TRY(futex.word().read()) != expected) {
-      return Errno{EAGAIN};
-    }
-    futex.enqueue(bitset, false);
-    thread.call.stage |= kQueued;
+  if (TRY(futex.word().read()) != expected) {
+    return Errno{EAGAIN};
   }
+  futex.enqueue(bitset, false);
+  thread.call.stage |= kQueued;
   return await_wake(thread, thread.call.deadline == kNever ? OnSignal::kRestart : OnSignal::kInterrupt);
 }
 
 SyscallResult lock(Thread& thread, const Futex& futex, bool may_wait) {
-  if (!is_queued(thread)) {
-    const uint32_t value = TRY(futex.word().read());
-    const int holder = static_cast<int>(value & FUTEX_TID_MASK);
-    if (holder == 0) {
-      return futex.word().write(thread.tid() | (value & FUTEX_OWNER_DIED));
-    }
-    if (holder == thread.tid()) {
-      return Errno{EDEADLK};
-    }
-    if (thread.kernel().processes().find_thread(holder) == nullptr) {
-      return Errno{ESRCH};
-    }
-    if (!may_wait) {
-      return Errno{EAGAIN};
-    }
-    TRY(futex.word().write(value | FUTEX_WAITERS));
-    futex.enqueue(FUTEX_BITSET_MATCH_ANY, true);
-    thread.call.stage |= kQueued;
+  const uint32_t value = TRY(futex.word().read());
+  const int holder = static_cast<int>(value & FUTEX_TID_MASK);
+  if (holder == 0) {
+    return futex.word().write(thread.tid() | (value & FUTEX_OWNER_DIED));
   }
+  if (holder == thread.tid()) {
+    return Errno{EDEADLK};
+  }
+  if (thread.kernel().processes().find_thread(holder) == nullptr) {
+    return Errno{ESRCH};
+  }
+  if (!may_wait) {
+    return Errno{EAGAIN};
+  }
+  TRY(futex.word().write(value | FUTEX_WAITERS));
+  futex.enqueue(FUTEX_BITSET_MATCH_ANY, true);
+  thread.call.stage |= kQueued;
   return await_wake(thread, OnSignal::kAlwaysRestart);
 }
 
 SyscallResult unlock(Thread& thread, const Futex& futex) {
   const uint32_t holder = TRY(futex.word().read()) & FUTEX_TID_MASK;
   return holder == static_cast<uint32_t>(thread.tid()) ? futex.hand_over(0) : Errno{EPERM};
-}
-
-// The waiter moves itself to the lock once it is woken, which no program can tell from being moved by its waker.
-SyscallResult wait_then_lock(Thread& thread, const Futex& futex, uint32_t expected, const Futex& target) {
-  if ((thread.call.stage & kLockingAfterRequeue) == 0) {
-    const SyscallResult waited = wait(thread, futex, expected, FUTEX_BITSET_MATCH_ANY);
-    if (waited.blocked() || waited.value() != 0) {
-      return waited;
-    }
-    thread.call.stage = kLockingAfterRequeue;
-  }
-  return lock(thread, target, true);
 }
 
 SyscallResult requeue(const Futex& futex, const Futex& target, int wakes, int moves) {
@@ -135,7 +118,8 @@ SyscallResult use_two_futexes(Thread& thread, int command, const Futex& first, u
     case FUTEX_WAKE_OP:
       return wake_and_operate(first, at_least_one(value), second, at_least_one(value2), value3);
     case FUTEX_WAIT_REQUEUE_PI:
-      return wait_then_lock(thread, first, value, second);
+      return is_locking_after_requeue(thread) ? lock(thread, second, true)
+                                              : wait(thread, first, value, FUTEX_BITSET_MATCH_ANY);
     case FUTEX_CMP_REQUEUE_PI:
       return first.wake(static_cast<int>(std::min<uint64_t>(static_cast<uint32_t>(value2) + uint64_t{1}, INT_MAX)));
     default:
@@ -168,6 +152,16 @@ SyscallResult sys_futex(Thread& thread, UserPtr<uint32_t> word, int operation, u
   if ((operation & FUTEX_CLOCK_REALTIME) != 0 && command != FUTEX_WAIT_BITSET && command != FUTEX_WAIT_REQUEUE_PI &&
       command != FUTEX_LOCK_PI2) {
     return Errno{ENOSYS};
+  }
+  // A thread that is on a queue no longer needs the word, which may have been unmapped.
+  if (is_queued(thread)) {
+    const SyscallResult waited = await_wake(thread, thread.on_signal());
+    if (command != FUTEX_WAIT_REQUEUE_PI || is_locking_after_requeue(thread) || waited.blocked() ||
+        waited.value() != 0) {
+      return waited;
+    }
+    // The waiter moves itself to the lock, which no program can tell from being moved by its waker.
+    thread.call.stage = kLockingAfterRequeue;
   }
   const Futex futex = TRY(Futex::at(thread, word, is_private));
   switch (command) {
@@ -220,6 +214,13 @@ SyscallResult sys_set_tid_address(Thread& thread, UserPtr<int32_t> address) {
 }
 
 }  // namespace
+
+void leave_futex_queue(Thread& thread) {
+  if (thread.futex.is_linked()) {
+    thread.futex.unlink();
+    thread.call.stage &= ~kQueued;
+  }
+}
 
 void add_futex_syscalls(SyscallTable& table) {
   table.add<sys_futex>(SYS_futex);

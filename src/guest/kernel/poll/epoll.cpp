@@ -26,7 +26,7 @@ void Epoll::Entry::on_events(Events events) {
     if (file.waiters.claimed) {
       return;
     }
-    file.waiters.claimed = set.has_sleeper_ && !set.waiters.empty();
+    file.waiters.claimed = set.has_sleeper_ && !set.sleepers_.empty();
   }
   set.mark_ready(*this);
 }
@@ -123,6 +123,7 @@ void Epoll::mark_ready(Entry& entry) {
     ready_.push_back(entry);
   }
   has_sleeper_ = false;
+  sleepers_.notify(EPOLLIN);
   waiters.notify(EPOLLIN);
 }
 
@@ -154,7 +155,7 @@ Result<int> Epoll::collect(const DescriptorTable& descriptors, UserPtr<epoll_eve
 }
 
 void Epoll::add_sleeper(Thread& thread) {
-  thread.wait_on(waiters);
+  thread.wait_on(sleepers_);
   has_sleeper_ = true;
 }
 

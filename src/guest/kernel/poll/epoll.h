@@ -55,6 +55,7 @@ class Epoll final : public File {
   [[nodiscard]] int depth() const;
   [[nodiscard]] bool cannot_nest_in(const Epoll& outer, int depth) const;
 
+  WaitQueue sleepers_;        // Threads in epoll_wait. Those that only poll the set are among `waiters`.
   bool has_sleeper_ = false;  // One that no event has woken yet.
   ReadyList ready_;
   std::vector<std::unique_ptr<Entry>> by_descriptor_;

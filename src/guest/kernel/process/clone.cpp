@@ -69,7 +69,7 @@ void inherit_identity(const Process& parent, Process& child) {
   child.kernel().processes().set_group(child, parent.group);
   child.session = parent.session;
   child.terminal = parent.terminal;
-  child.executable_path = parent.executable_path;
+  child.executable = parent.executable;
   child.credentials = parent.credentials;
   child.settings = parent.settings;
   child.limits = parent.limits;

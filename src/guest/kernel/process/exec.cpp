@@ -29,7 +29,7 @@ constexpr std::string_view kBlanks = " \t";
 struct Image {
   machine::Program program;
   machine::ElfInfo elf;
-  std::string resolved_path;
+  std::shared_ptr<Node> file;
 };
 
 std::string_view trim(std::string_view text) {
@@ -96,7 +96,7 @@ Result<Image> find_image(Process& process, ExecRequest request) {
       return Errno{ELIBBAD};
     }
   }
-  image.resolved_path = std::move(file.path);
+  image.file = std::move(file.node);
   program.executable = std::move(file.contents);
   program.arguments = std::move(request.arguments);
   program.environment = std::move(request.environment);
@@ -123,6 +123,9 @@ void shed_old_program(Thread& thread) {
   if (process.timers) {
     process.timers->created.clear();
   }
+  process.signals.pending.discard_those_of_timers();
+  thread.signals.pending.discard_those_of_timers();
+  refresh_signal_pending(thread);
   release_parent(process);
 }
 
@@ -130,7 +133,7 @@ void take_identity(Thread& thread, const Image& image) {
   Process& process = thread.process();
   const std::string& path = image.program.path;
   process.name = thread.name = path.substr(path.rfind('/') + 1, kNameLength);
-  process.executable_path = image.resolved_path;
+  process.executable = image.file;
   process.credentials.saved_uid = process.credentials.file_uid = process.credentials.effective_uid;
   process.credentials.saved_gid = process.credentials.file_gid = process.credentials.effective_gid;
   process.credentials.keeps_permitted = process.credentials.raised_to_set_ids = false;

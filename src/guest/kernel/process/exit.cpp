@@ -31,6 +31,7 @@ void release_resources(Process& process) {
   process.kernel().files().release_process(process);
   process.descriptors.reset();
   process.paths.reset();
+  process.executable.reset();
   process.memory.reset();
 }
 
@@ -106,9 +107,7 @@ void become_zombie(Process& process, int status) {
 
 void remove_thread(Thread& thread) {
   release_futexes(thread);
-  for (auto& [id, set] : thread.kernel().system_v().semaphore_sets.by_id) {
-    set.remove_sleeper(thread);
-  }
+  thread.kernel().system_v().remove_sleeper(thread);
   pass_on_signals(thread, ~SignalSet{0});
   thread.kernel().processes().remove(thread);
 }

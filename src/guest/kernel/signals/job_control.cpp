@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "guest/kernel/core/process_table.h"
+#include "guest/kernel/futex/futex.h"
 #include "guest/kernel/signals/signals.h"
+#include "guest/kernel/sysv/system_v.h"
 
 namespace simclock::kernel {
 namespace {
@@ -22,12 +24,23 @@ void report_change(Process& process, int status) {
   processes.note_change(process);
 }
 
+// It would take wake-ups that are meant for one waiter, and do nothing with them. Its call waits afresh when it goes
+// on.
+void leave_waits(Thread& thread) {
+  thread.drop_waits();
+  leave_futex_queue(thread);
+  thread.kernel().system_v().remove_sleeper(thread);
+}
+
 }  // namespace
 
 void stop_process(Process& process, int signal) {
   if (signal == SIGSTOP || !is_orphaned_group(process.kernel().processes(), process.group)) {
     // Each thread leaves the core when it next gets it.
     process.stopped = true;
+    for (Thread* thread : process.threads()) {
+      leave_waits(*thread);
+    }
     report_change(process, W_STOPCODE(signal));
   }
 }

@@ -12,6 +12,9 @@ struct SystemV {
   ObjectTable<MessageQueue> queues;
   ObjectTable<SemaphoreSet> semaphore_sets;
   ObjectTable<SharedSegment> segments;
+
+  // From whichever set of semaphores it waits for.
+  void remove_sleeper(const Thread& thread);
 };
 
 }  // namespace simclock::kernel

@@ -20,6 +20,8 @@ namespace simclock::kernel {
 namespace {
 
 using Kind = TableEntry::Kind;
+
+constexpr const char* kInitProgram = "/sbin/init";
 using machine::MappingInfo;
 
 std::vector<MappingInfo> mappings_of(const Process& process) {
@@ -207,7 +209,7 @@ std::string text_in(const Process& process, machine::Range range) {
 std::string command_line(const Subject& about) {
   const Process& process = about.process;
   if (!process.memory) {
-    return process.pid == kInitPid ? process.executable_path + '\0' : "";
+    return process.pid == kInitPid ? std::string(kInitProgram) + '\0' : "";
   }
   const machine::ProgramLayout& layout = process.memory->layout;
   std::string text = text_in(process, layout.arguments);
@@ -294,9 +296,9 @@ std::string command_name(const Subject& about) { return name_of(about) + "\n"; }
 std::string schedule_statistics(const Subject& about) {
   return format("%ld 0 0\n", cpu_time_of(about).total().count());
 }
-std::string executable(const Subject& about) { return about.process.executable_path; }
-std::string working_folder(const Subject& about) {
-  return about.process.paths ? about.process.paths->working->shown_path() : "";
+std::shared_ptr<Node> executable(const Subject& about) { return about.process.executable; }
+std::shared_ptr<Node> working_folder(const Subject& about) {
+  return about.process.paths ? about.process.paths->working : nullptr;
 }
 
 constexpr TableEntry kTable[] = {
@@ -306,9 +308,9 @@ constexpr TableEntry kTable[] = {
     {"cmdline", command_line},
     {"comm", command_name, Kind::kSetting},
     {"coredump_filter", "00000033\n", Kind::kSetting},
-    {"cwd", working_folder, Kind::kLink},
+    {"cwd", working_folder, "/"},
     {"environ", environment},
-    {"exe", executable, Kind::kLink},
+    {"exe", executable, kInitProgram},
     {"io", "rchar: 0\nwchar: 0\nsyscr: 0\nsyscw: 0\nread_bytes: 0\nwrite_bytes: 0\ncancelled_write_bytes: 0\n"},
     {"limits", limits},
     {"loginuid", "4294967295"},

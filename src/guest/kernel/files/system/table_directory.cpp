@@ -142,7 +142,9 @@ Result<std::shared_ptr<Node>> TableDirectory::find(const Process& asker, std::st
       return make_child<TableDirectory>(name, mode, table_, subject_, prefix_ + std::string(name) + "/");
     }
     if (child->kind == Kind::kLink) {
-      return make_child<Symlink>(name, mode, text_of(entry, about));
+      const std::shared_ptr<Node> node = entry.find_destination != nullptr ? entry.find_destination(about) : nullptr;
+      const bool is_gone = entry.find_destination != nullptr && about.process.exit_status;
+      return make_child<Symlink>(name, mode, node ? node->shown_path() : is_gone ? "" : text_of(entry, about), node);
     }
     return make_child<TableFile>(name, mode, entry, subject_);
   }

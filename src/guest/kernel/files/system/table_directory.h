@@ -30,15 +30,20 @@ struct TableEntry {
     kFolder,  // Needed only for an empty one.
   };
   using Generate = std::string (*)(const Subject&);
+  using FindNode = std::shared_ptr<Node> (*)(const Subject&);
 
   constexpr TableEntry(std::string_view entry_path, const char* entry_text, Kind entry_kind = Kind::kFile)
       : path(entry_path), text(entry_text), kind(entry_kind) {}
   constexpr TableEntry(std::string_view entry_path, Generate generator, Kind entry_kind = Kind::kFile)
       : path(entry_path), generate(generator), kind(entry_kind) {}
+  // A link that leads to a node even once that has been replaced or deleted. The text is for pid 1, which has none.
+  constexpr TableEntry(std::string_view entry_path, FindNode finder, const char* entry_text)
+      : path(entry_path), text(entry_text), find_destination(finder), kind(Kind::kLink) {}
 
   std::string_view path;  // With the folders that lead to it. A # at the end of one's name is each core's number.
   const char* text = nullptr;
   Generate generate = nullptr;
+  FindNode find_destination = nullptr;
   Kind kind;
 };
 
