@@ -13,6 +13,7 @@ namespace {
 struct AgentOptions {
   std::string listen;
   int listen_fd = -1;
+  bool is_local = false;
   std::filesystem::path data;
   std::filesystem::path key_file;
 };
@@ -44,13 +45,17 @@ void add_agent_commands(CLI::App& app) {
   agent.add_option("--listen-fd", options->listen_fd, "Use this inherited listening socket instead")->excludes(listen);
   agent.add_option("--data", options->data, "Where to keep records and checkpoints")->type_name("DIR")->required();
   agent.add_option("--key-file", options->key_file, "The cluster's shared key")->type_name("FILE")->required();
+  agent.add_flag("--local", options->is_local, "One of the agents that --hosts starts")->group("");
   agent.callback([options] {
-    cluster::Agent host(options->data, cluster::Key::load(options->key_file), [&](const std::string& line) {
-      // A local agent shares its terminal with the run's progress line.
-      if (options->listen_fd < 0) {
-        std::fputs((line + '\n').c_str(), stderr);
-      }
-    });
+    cluster::Agent host(
+        options->data, cluster::Key::load(options->key_file),
+        [&](const std::string& line) {
+          // A local agent shares its terminal with the run's progress line.
+          if (!options->is_local) {
+            std::fputs((line + '\n').c_str(), stderr);
+          }
+        },
+        options->is_local ? cluster::FolderUse::kInResults : cluster::FolderUse::kOwn);
     host.serve(open_listener(*options));
   });
 

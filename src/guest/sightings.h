@@ -21,9 +21,10 @@ struct Sighting {
     kLink = 1,      // The target.
     kListing = 2,   // For each entry, by name: a DT_ byte, the name and a zero. kClosed if it may not be listed.
     kContents = 3,  // The 8 bytes of its checksum, or kClosed.
-    // These two are never logged.
+    // These are never logged.
     kBlockSums = 4,
     kSentAs = 5,  // The ContentId of a large file of the scenario.
+    kSecret = 6,  // The SecretMark of the cluster's key, under an empty path.
   };
   static constexpr std::string_view kClosed = "/";
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/disk_wait.h"
 #include "base/error.h"
 #include "base/on_exit.h"
 #include "base/parallel.h"
@@ -82,14 +83,14 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined
 }  // namespace
 
 fs::path run_folder(const fs::path& data_folder, const std::string& run) {
-  return path_inside(data_folder / "runs", run);
+  return path_inside(data_folder / kRunsFolder, run);
 }
 
-Agent::Agent(const fs::path& data_folder, const Key& key, Log log)
-    : data_folder_(fs::absolute(data_folder)), key_(key), log_(std::move(log)) {
+Agent::Agent(const fs::path& data_folder, const Key& key, Log log, FolderUse use)
+    : data_folder_(fs::absolute(data_folder)), use_(use), key_(key), log_(std::move(log)) {
   raise_descriptor_limit();
   try {
-    create_folders_durably(data_folder_ / "runs");
+    claim_data_folder(data_folder_, use_);
     folder_lock_ = FileDescriptor::open(data_folder_, O_RDONLY | O_DIRECTORY);
   } catch (const std::system_error& error) {
     throw InputError(fmt::format("cannot use {} as a data folder: {}", data_folder.string(), error.code().message()));
@@ -136,11 +137,12 @@ void Agent::serve_connection(FileDescriptor socket, std::unique_ptr<Strangers::V
   }
 }
 
-Facts Agent::gather_facts(HostedRun& run, const Inquiry& inquiry) const {
+Facts Agent::gather_facts(HostedRun& run, const fs::path& folder, const Inquiry& inquiry) const {
   try {
-    create_folders_durably(data_folder_);
+    // It may have been removed, and made again by anyone.
+    claim_data_folder(data_folder_, use_);
   } catch (const std::system_error&) {
-    // It then has no free space, which the coordinator reports.
+    // What it has can still be read, and a join is refused.
   }
   Facts facts{.build = build_id(),
               .instance = instance_,
@@ -148,14 +150,21 @@ Facts Agent::gather_facts(HostedRun& run, const Inquiry& inquiry) const {
               .capacity = measure_capacity(data_folder_),
               .defect = find_defect()};
   std::vector<uint64_t> fingerprints(inquiry.files.size());
-  compute_in_parallel(fingerprints.size(), kFingerprintsAtOnce,
-                      [&](size_t index) { fingerprints[index] = fingerprint_of(inquiry.files[index]); });
+  compute_in_parallel(fingerprints.size(), kFingerprintsAtOnce, [&](size_t index) {
+    const DiskWait waiting(folder);
+    fingerprints[index] = fingerprint_of(inquiry.files[index]);
+  });
   for (size_t index = 0; index < fingerprints.size(); ++index) {
     facts.fingerprints[inquiry.files[index]] = fingerprints[index];
   }
   facts.round_trip = inquiry.neighbour ? time_round_trip(*inquiry.neighbour) : std::nullopt;
   facts.core_time = inquiry.time_cores ? std::optional(time_cores()) : std::nullopt;
   run.describe(facts);
+  if (!facts.vote.accepted) {
+    const VoteFile on_disk(folder);
+    facts.has_lost_vote = on_disk.has_lost_one();
+    facts.lost_ledger = on_disk.lost_ledger();
+  }
   return facts;
 }
 
@@ -164,9 +173,16 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   const fs::path folder = run_folder(data_folder_, id);
   std::shared_ptr<HostedRun> run;
   const Facts facts = while_reassuring(*channel, patience, folder, [&] {
-    run = find_run(id);
-    return gather_facts(*run, inquiry);
+    try {
+      run = find_run(id);
+      return gather_facts(*run, folder, inquiry);
+    } catch (const std::runtime_error& error) {
+      return Facts{.failure = error.what()};
+    }
   });
+  if (facts.failure) {
+    return;
+  }
   say(*channel, facts, {kTimeToJoin});
 
   const auto join = hear<Join>(*channel, {kTimeToJoin});
@@ -178,6 +194,7 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   Joined joined;
   try {
     joined.vote = while_reassuring(*channel, patience, folder, [&] {
+      claim_data_folder(data_folder_, use_);
       session.setup = run->join(join, setup_file);
       return run->vote();
     });
@@ -199,9 +216,10 @@ void Agent::serve_files(Channel& channel, const std::string& id, Duration patien
   break_when_cut_off(channel.descriptor(), kTimeToJoin);
   while (true) {
     const auto request = hear<ReadRequest>(channel, {});
-    Reassurer answer(channel, patience);
-    if (!read_range(path_inside(folder, request.name), request.offset, request.length,
-                    [&](ByteView chunk) { answer.send_and_wait(chunk); }) &&
+    StallWatch watch(folder);
+    Reassurer answer(channel, patience, [&] { return !watch.look_at_disk_waits(WallClock::now()); });
+    if (!read_copy(path_inside(folder, request.name), request.offset, request.length,
+                   [&](ByteView chunk) { answer.send_and_wait(chunk); }) &&
         request.length > 0) {
       answer.send_and_wait({});
     }

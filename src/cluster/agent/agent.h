@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "cluster/agent/bookings.h"
+#include "cluster/agent/data_folder.h"
 #include "cluster/agent/strangers.h"
 #include "cluster/transport/channel.h"
 #include "cluster/transport/greeting.h"
@@ -24,9 +25,10 @@ class Agent {
   // Takes a line for the operator, from any thread.
   using Log = std::function<void(const std::string&)>;
 
-  // Throws InputError if the folder cannot be written, or another agent is using it.
+  // Throws InputError if the folder cannot be written, other users control it, or another agent is using it.
   Agent(
-      const std::filesystem::path& data_folder, const Key& key, Log log = [](const std::string&) {});
+      const std::filesystem::path& data_folder, const Key& key, Log log = [](const std::string&) {},
+      FolderUse use = FolderUse::kOwn);
 
   [[noreturn]] void serve(const FileDescriptor& listener);
 
@@ -34,11 +36,12 @@ class Agent {
   void serve_connection(FileDescriptor socket, std::unique_ptr<Strangers::Visit> visit);
   void serve_coordinator(std::unique_ptr<Channel> channel, const std::string& id, const Inquiry& inquiry,
                          Duration patience);
-  Facts gather_facts(HostedRun& run, const Inquiry& inquiry) const;
+  Facts gather_facts(HostedRun& run, const std::filesystem::path& folder, const Inquiry& inquiry) const;
   void serve_files(Channel& channel, const std::string& id, Duration patience) const;
   std::shared_ptr<HostedRun> find_run(const std::string& id);
 
   std::filesystem::path data_folder_;
+  FolderUse use_;
   Key key_;
   Log log_;
   uint64_t instance_ = random_id();

@@ -119,11 +119,27 @@ Setup fetch_known_setup(const ResultsFolder& folder, const Site& site, const std
   }
 }
 
+// Before anything else is put in a new folder, or a command that is cut short would leave one that the next refuses.
+void name_run_in(const ResultsFolder& folder, const Summary& summary) {
+  if (!folder.summary()) {
+    folder.write(summary);
+  }
+}
+
 // Returns what to found the run on, unless it goes on from the hosts' own ledgers. Throws CannotResume.
 std::optional<History> choose_seed(const Resumption& resumption, const Setup& setup,
-                                   const std::map<HostId, Vote>& votes, const RecordGatherer& gatherer,
+                                   const std::vector<Contact>& contacts, const RecordGatherer& gatherer,
                                    Summary& summary) {
+  const std::map<HostId, Vote> votes = votes_of(contacts);
   std::optional<History> history = resumption.as_new_run ? choose_history(votes, gatherer) : newest_history(votes);
+  if (const auto orphans = history ? std::nullopt : find_orphaned_records(contacts)) {
+    if (!resumption.as_new_run) {
+      throw CannotResume(
+          "no majority: " + *orphans +
+          ". `collect` gathers what a vote still names, and `resume --as-new-run` starts again beside them");
+    }
+    add_warning(summary, *orphans + ". The new run starts from time 0");
+  }
   if (!history && !resumption.as_new_run) {
     // The first coordinator was stopped before its first commit, unless the folder knows better.
     History founding = founding_history(setup.hosts);
@@ -169,9 +185,10 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
     beginning.contacts[host] = surveyed[host].channel ? inquire(site.address_book(), host, setup.fingerprinted_files())
                                                       : Contact{.problem = surveyed[host].problem};
   });
+  name_run_in(folder, summary);
   RecordGatherer gatherer(folder.path(), setup.setup.scenario);
   try {
-    beginning.seed = choose_seed(resumption, setup.setup, votes_of(surveyed), gatherer, summary);
+    beginning.seed = choose_seed(resumption, setup.setup, surveyed, gatherer, summary);
   } catch (const CannotResume&) {
     gatherer.close();
     describe_shown(summary, gatherer.shown());
@@ -219,6 +236,19 @@ std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger,
                                scenario::format_duration(promised.time_since_epoch()),
                                scenario::format_duration(shown.until.time_since_epoch()), loss);
   return summary.reason;
+}
+
+// What only a coordinator measures stays as it wrote it, or else at 0.
+void complete_usage(const ResultsFolder& folder, const Ledger& ledger, const scenario::Scenario& scenario,
+                    uint64_t hosts) {
+  Usage usage = folder.usage();
+  if (ledger.outcome) {
+    usage.guests = guest_usage(*ledger.outcome, scenario);
+  }
+  while (usage.hosts.size() < hosts) {
+    usage.hosts.push_back({.name = host_name(usage.hosts.size())});
+  }
+  folder.write(usage);
 }
 
 std::map<HostId, Inventory> inventories_of(const std::vector<Contact>& contacts) {
@@ -278,10 +308,13 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
   Site site(summary.cluster_file, folder.path(), summary.hosts, summary.run);
   const std::vector<Contact> contacts = site.survey_run();
   const Setup setup = fetch_known_setup(folder, site, contacts);
-  const std::map<HostId, Vote> votes = votes_of(contacts);
+  const std::map<HostId, Vote> votes = testimonies_of(contacts);
   if (!newest_history(votes)) {
-    throw std::runtime_error("no host that answers has saved anything of run " + summary.run);
+    throw std::runtime_error(
+        find_orphaned_records(contacts).value_or("no host that answers has saved anything of run " + summary.run));
   }
+  summary.hosts = std::max<uint64_t>(summary.hosts, setup.hosts);
+  name_run_in(folder, summary);
   RecordGatherer gatherer(folder.path(), setup.scenario);
   gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, SentSources(setup, site.address_book())));
   Ledger ledger = choose_saved_ledger(votes, gatherer, summary);
@@ -294,7 +327,6 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
       throw std::runtime_error(conflict.value_or(forgotten.value_or("")));
     }
   }
-  summary.hosts = std::max<uint64_t>(summary.hosts, setup.hosts);
   summary.build = build_text(setup.build);
   std::optional<std::string> failure = gather_saved(gatherer, ledger, site, votes, setup.scenario, summary);
   describe_events(summary, setup.scenario, folder.path());
@@ -307,6 +339,8 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
     add_warning(summary, *other);
     failure = failure || is_repeatable(setup.scenario) ? failure : other;
   }
+  complete_usage(folder, ledger, setup.scenario, summary.hosts);
+  folder.mend_progress();
   folder.write(summary);
   records::add_shadow_layout(setup.scenario, folder.path());
   if (failure) {

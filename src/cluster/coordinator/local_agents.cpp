@@ -38,7 +38,7 @@ void LocalAgents::start(const fs::path& data_folder) {
   std::exchange(key.writer, {}).write_all(as_view(key_text_));
   // Ctrl-C does not reach it, so it is still there to take the last checkpoint.
   const pid_t pid = start_child({{fs::read_symlink("/proc/self/exe"), "agent", "--listen-fd", "3", "--data",
-                                  data_folder, "--key-file", "/dev/stdin"},
+                                  data_folder, "--key-file", "/dev/stdin", "--local"},
                                  {key.reader.get(), STDOUT_FILENO, STDERR_FILENO, listener.get()}});
   agents_.push_back({pid});
 }

@@ -85,7 +85,8 @@ std::pair<Setup, std::vector<Contact>> Site::survey_for_new_run(const scenario::
   auto contacts =
       std::async(std::launch::async, [&] { return survey(address_book, files_taken_from_hosts(scenario)); });
   Channel::warm_up();
-  std::pair result{Setup{scenario, settings, hosts, build_id(), {}, pack_bundle(scenario)}, contacts.get()};
+  std::pair result{Setup{scenario, settings, hosts, build_id(), {}, pack_bundle(scenario, address_book_.key.mark())},
+                   contacts.get()};
   result.first.fingerprints = usual_fingerprints(result.second);
   for (Contact& contact : result.second) {
     if (const auto why = contact.channel ? objection(contact.facts, result.first) : std::nullopt) {
@@ -145,6 +146,32 @@ std::map<HostId, Vote> votes_of(const std::vector<Contact>& contacts) {
     }
   }
   return votes;
+}
+
+std::map<HostId, Vote> testimonies_of(const std::vector<Contact>& contacts) {
+  std::map<HostId, Vote> votes = votes_of(contacts);
+  for (auto& [host, vote] : votes) {
+    if (const auto& ledger = contacts[host].facts.lost_ledger) {
+      vote.accepted = History{*ledger, {.id = ledger->checkpoint}};
+    }
+  }
+  return votes;
+}
+
+std::optional<std::string> find_orphaned_records(const std::vector<Contact>& contacts) {
+  const auto is_log = [](const auto& file) { return file.first.starts_with(kLogsFolder) && file.second > 0; };
+  std::vector<std::string> names;
+  for (HostId host = 0; host < contacts.size(); ++host) {
+    if (const Facts& facts = contacts[host].facts;
+        facts.has_lost_vote && std::ranges::any_of(facts.inventory, is_log)) {
+      names.push_back(host_name(host));
+    }
+  }
+  if (names.empty()) {
+    return std::nullopt;
+  }
+  return fmt::format("the run has records on {}, but the vote or the checkpoint's manifest there is gone or damaged",
+                     fmt::join(names, ", "));
 }
 
 }  // namespace simclock::cluster

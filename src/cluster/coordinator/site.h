@@ -50,5 +50,9 @@ class Site {
 };
 
 std::map<HostId, Vote> votes_of(const std::vector<Contact>& contacts);
+// With the ledgers of votes that were lost. They tell what was saved, but have no manifest and must not be counted.
+std::map<HostId, Vote> testimonies_of(const std::vector<Contact>& contacts);
+// Names the hosts that have records of the run but have lost their votes, if there are any.
+std::optional<std::string> find_orphaned_records(const std::vector<Contact>& contacts);
 
 }  // namespace simclock::cluster

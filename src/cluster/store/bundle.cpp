@@ -29,10 +29,15 @@ constexpr uint64_t kLargestInSetup = 256 << 10;
 constexpr uint64_t kMostBytesInSetup = 4 << 20;
 constexpr size_t kReadersAtOnce = 8;
 
-BundleEntry pack(const scenario::BundledFile& file, bool in_setup) {
+BundleEntry pack(const scenario::BundledFile& file, bool in_setup, const SecretMark& key) {
   const fs::file_status status = fs::status(file.source);
   if (fs::is_directory(status)) {
     return {file.name, BundleEntry::Kind::kFolder};
+  }
+  if (key.begins_file(FileDescriptor::open(file.source, O_RDONLY).get())) {
+    throw InputError(fmt::format(
+        "{} holds the cluster's key, which would reach the guests and the results; move it out of the scenario's files",
+        file.source));
   }
   const bool runnable = (status.permissions() & fs::perms::owner_exec) != fs::perms::none;
   BundleEntry entry{file.name, runnable ? BundleEntry::Kind::kProgram : BundleEntry::Kind::kFile};
@@ -69,7 +74,7 @@ void make_folder(const fs::path& folder) {
 
 }  // namespace
 
-std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario) {
+std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario, const SecretMark& key) {
   std::vector<bool> in_setup;
   uint64_t room = kMostBytesInSetup;
   for (const scenario::BundledFile& file : scenario.bundle) {
@@ -79,7 +84,7 @@ std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario) {
   }
   std::vector<BundleEntry> bundle(scenario.bundle.size());
   in_parallel(bundle.size(), kReadersAtOnce, [&](size_t item, size_t) {
-    bundle[item] = reading(scenario.bundle[item], [&] { return pack(scenario.bundle[item], in_setup[item]); });
+    bundle[item] = reading(scenario.bundle[item], [&] { return pack(scenario.bundle[item], in_setup[item], key); });
   });
   if (std::string cache = read_if_offered("/etc/ld.so.cache"); !cache.empty()) {
     bundle.push_back({scenario::kBundledLoaderCache, BundleEntry::Kind::kFile, std::move(cache)});

@@ -9,6 +9,7 @@
 
 #include "base/content_id.h"
 #include "base/fields.h"
+#include "base/secrets.h"
 #include "cluster/store/sent_store.h"
 #include "guest/sightings.h"
 #include "scenario/scenario.h"
@@ -25,7 +26,7 @@ struct BundleEntry {
 };
 
 // Throws InputError if a file cannot be read.
-std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario);
+std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario, const SecretMark& key);
 // Each of the large files, once.
 std::vector<ContentId> sent_apart(const std::vector<BundleEntry>& bundle);
 

@@ -21,6 +21,7 @@ Key::Key(std::string_view text) {
   // An editor or a copy may change the line ending.
   const ByteView secret = as_view(text.substr(0, text.find_last_not_of(" \t\r\n") + 1));
   SHA256(secret.data(), secret.size(), bytes_.data());
+  mark_ = SecretMark::of(as_text(secret));
 }
 
 Key Key::load(const std::filesystem::path& file) {

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "base/secrets.h"
 
 namespace simclock::cluster {
 
@@ -19,9 +20,11 @@ class Key {
   static Key load(const std::filesystem::path& file);
 
   [[nodiscard]] ByteView bytes() const { return bytes_; }
+  [[nodiscard]] const SecretMark& mark() const { return mark_; }
 
  private:
   std::array<uint8_t, 32> bytes_{};
+  SecretMark mark_;
 };
 
 // The text of a fresh key file.

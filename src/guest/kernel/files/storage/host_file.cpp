@@ -8,6 +8,7 @@
 #include <array>
 
 #include "base/hash.h"
+#include "base/secrets.h"
 #include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/storage/host_io.h"
 #include "guest/mapped_copy.h"
@@ -29,6 +30,14 @@ struct BytecodeHeader {
   uint32_t flags;
   uint32_t source_time;
 };
+
+bool is_key(int descriptor, const std::string& path) try {
+  const auto mark = guest::sightings::recall(Sighting::Kind::kSecret, "");
+  return mark && load<SecretMark>(as_view(*mark).data()).begins_file(descriptor);
+} catch (const std::system_error& error) {
+  errno = error.code().value();
+  host_failed("read", path);
+}
 
 }  // namespace
 
@@ -88,7 +97,7 @@ int HostFile::try_to_open() const {
 
 std::string HostFile::survey(uint64_t size, bool bundled) {
   const int descriptor = try_to_open();
-  if (descriptor < 0 && !bundled && (errno == EACCES || errno == EPERM)) {
+  if (!bundled && (descriptor < 0 ? errno == EACCES || errno == EPERM : is_key(descriptor, path_))) {
     note_contents(Sighting::kClosed, bundled);
     return std::string(Sighting::kClosed);
   }

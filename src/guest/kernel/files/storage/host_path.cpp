@@ -10,6 +10,7 @@
 #include <climits>
 
 #include "base/file_descriptor.h"
+#include "base/secrets.h"
 #include "guest/bundle_time.h"
 #include "guest/kernel/files/storage/host_io.h"
 #include "guest/world.h"
@@ -18,6 +19,19 @@ namespace simclock::kernel {
 namespace {
 
 using guest::Sighting;
+
+bool holds_agents_runs(const std::string& path) {
+  const size_t name = path.rfind('/') + 1;
+  if (std::string_view(path).substr(name) != kRunsFolder) {
+    return false;
+  }
+  struct stat mark {};
+  const bool is_marked = lstat(path.substr(0, name).append(kRunsFolderMark).c_str(), &mark) == 0;
+  if (!is_marked && errno != ENOENT && errno != ENOTDIR && errno != EACCES && errno != ENAMETOOLONG) {
+    host_failed("look at", path);
+  }
+  return is_marked;
+}
 
 }  // namespace
 
@@ -82,7 +96,7 @@ guest::HostFileStatus HostPath::look_up() const {
     return {.error = errno == EACCES && !bundled_ ? ENOENT : refusal("look at").code};
   }
   check_as_unpacked();
-  if (!shows(status.st_mode)) {
+  if (!shows(status.st_mode) || (!bundled_ && S_ISDIR(status.st_mode) && holds_agents_runs(path_))) {
     return {.error = ENOENT};
   }
   return {.mode = status.st_mode, .size = S_ISDIR(status.st_mode) ? 0 : static_cast<uint64_t>(status.st_size)};
@@ -131,7 +145,7 @@ std::string HostPath::read_listing() const {
         continue;
       }
       const uint32_t type = entry.d_type == DT_UNKNOWN ? (*this / name).look_up().mode & S_IFMT : DTTOIF(entry.d_type);
-      if (shows(type)) {
+      if (shows(type) && (bundled_ || !S_ISDIR(type) || !holds_agents_runs((*this / name).path_))) {
         names.push_back({std::string(name), type});
       }
     }

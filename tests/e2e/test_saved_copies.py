@@ -1,0 +1,122 @@
+"""What is called saved has two sound copies of all that it needs, and is found again from whatever is left."""
+
+import json
+import os
+import shutil
+import signal
+
+import pytest
+
+from disk_faults import DiskFault, rot
+from harness import Run, live_glob, wait_for
+from test_disk_errors import await_saved, talkers
+
+
+def folder_of(rig, host, run):
+    return rig.data(host) / "runs" / run.summary["run"]
+
+
+def check_any_host_may_be_lost(rig, run, hosts):
+    assert run.summary["copies"] == 2
+    for lost in hosts:
+        others = rig.cluster_file([host for host in hosts if host != lost])
+        again = rig.collect(rig.tool.fresh_path("results"), cluster=others, run=run.summary["run"]).wait()
+        assert again.digest == run.digest and again.everything_guests_left() == run.everything_guests_left()
+
+
+@pytest.mark.parametrize("name", ["checkpoints", "vote"])
+def test_logs_outlive_the_manifests_and_the_votes(simclock, make_rig, name):
+    rig = make_rig(3)
+    with simclock.held_at(2):
+        run = rig.start(talkers(cpu="measured"), checkpoint_every="50ms")
+        await_saved(run)
+        run.process.send_signal(signal.SIGINT)
+        run.wait(None)
+    for host in rig.hosts:
+        rig.kill_agent(host)
+        gone = folder_of(rig, host, run) / name
+        shutil.rmtree(gone) if gone.is_dir() else gone.unlink()
+        rig.start_agent(host)
+    logs = [log for host in rig.hosts for log in folder_of(rig, host, run).glob("records/*")]
+    resumed = rig.resume(simclock.fresh_path("results"), run=run.summary["run"]).wait(1)
+    assert "is gone or damaged" in resumed.summary["reason"] and all(log.exists() for log in logs)
+    if name == "checkpoints":
+        collected = rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait()
+        assert collected.summary["saved_until_ns"] >= run.summary["saved_until_ns"] > 0
+        assert collected.stdout("g0").startswith(run.stdout("g0"))
+
+
+def test_a_damaged_file_of_an_earlier_run_is_not_borrowed(simclock, make_rig):
+    (simclock.folder / "data").write_bytes(os.urandom(1 << 20))
+    scenario = {"duration": "1s", "guests": {"a": {"host": 0, "files": ["data"], "run": "true"}}}
+    rig = make_rig(2)
+    rot(*folder_of(rig, 1, rig.start(scenario).wait()).glob("sent/*"), 0)
+    run = rig.start(scenario).wait()
+    (simclock.folder / "data").unlink()
+    check_any_host_may_be_lost(rig, run, rig.hosts)
+
+
+@pytest.mark.parametrize("pattern", ["sent/*", "setup"])
+def test_rot_in_the_scenarios_files_is_found_before_the_end_is_saved(simclock, make_rig, pattern):
+    (simclock.folder / "data").write_bytes(os.urandom(1 << 20))
+    rig = make_rig(3)
+    with simclock.held_at(2):
+        run = rig.start(talkers(files=["data"]))
+        await_saved(run)
+        rot(*folder_of(rig, 2, run).glob(pattern), 100)
+    (simclock.folder / "data").unlink()
+    assert "is gone or damaged" in run.wait().summary["recoveries"][0]["cause"]
+    check_any_host_may_be_lost(rig, run, [0, 1])
+
+
+def test_a_pack_that_rots_on_one_of_two_hosts_is_taken_from_the_other(simclock, make_rig):
+    rig = make_rig(2)
+    hold = "import os, time; kept = os.urandom(8 << 20); time.sleep(3); print(hash(kept))"
+    scenario = talkers()
+    scenario["guests"]["big"] = {"host": 0, "run": ["python3", "-c", hold]}
+    with simclock.held_at(2):
+        # No patrol comes first.
+        run = rig.start(scenario, checkpoint_every="50ms", host_timeout="200s")
+        wait_for(lambda: any(line["checkpoint_ns"] == 2e9 for line in run.progress), "a checkpoint at the gate")
+        pack = max(live_glob(folder_of(rig, 0, run), "checkpoints/*/pack-*"), key=size_of)
+        rot(pack, size_of(pack) // 2)
+        os.kill(rig.workers(1)[0], signal.SIGKILL)
+    assert len(run.wait().summary["recoveries"]) == 1 and run.summary["copies"] == 2
+
+
+def size_of(file):
+    try:
+        return file.stat().st_size
+    except FileNotFoundError:  # It has been pruned.
+        return 0
+
+
+def test_a_pack_that_is_damaged_before_its_agent_reads_it_is_not_committed(simclock, make_rig):
+    rig = make_rig(3)
+    scenario = talkers()
+    for guest in scenario["guests"].values():
+        del guest["host"]
+    scenario["guests"]["g2"] = scenario["guests"]["g0"]
+    fault = DiskFault(simclock).restart_agent(rig, 1).begin("read", "*/pack-*")
+    with simclock.held_at(2):
+        run = rig.start(scenario, checkpoint_every="50ms", host_timeout="200s")
+        [(_, own), *_] = wait_for(lambda: fault.calls, "a pack to be read")
+        rot(rig.data(1) / own.split("/data/")[1], 50)
+        fault.end()
+        wait_for(lambda: "lost host1" in run.said, "host1 to be left out", patience=60)
+    assert "was damaged as it was written" in run.wait().summary["recoveries"][0]["cause"]
+
+
+def test_a_collect_that_was_cut_short_is_finished_by_the_next(simclock, make_rig):
+    rig = make_rig(2)
+    run = rig.start(talkers(1)).wait()
+    out = simclock.fresh_path("results")
+    fault = DiskFault(simclock).begin("write", "*.tape")
+    words = ["collect", out, "--cluster", rig.file, "--run", run.summary["run"]]
+    first = Run(simclock, out, words, [*rig._inside(0), *fault.wrapper])
+    wait_for(lambda: fault.has_struck or first.status is not None, "a tape")
+    first.process.kill()
+    first.wait(-signal.SIGKILL)
+    assert rig.collect(out, run=run.summary["run"]).wait().digest == run.digest
+    guests = [json.loads((folder / "usage.json").read_text())["guests"] for folder in (out, run.dir)]
+    assert guests[0] == guests[1] != []

@@ -1,0 +1,67 @@
+"""The cluster's key and the agents' data reach neither guests, nor results, nor other users."""
+
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness import flags
+
+
+@pytest.fixture
+def project():
+    """A folder that guests can see, which /tmp is not."""
+    folder = Path(tempfile.mkdtemp(dir=Path.home()))
+    yield folder
+    shutil.rmtree(folder, ignore_errors=True)
+
+
+def start_agent(simclock, data, key):
+    words = ["agent", *flags(dict(listen="127.0.0.1:0", data=data, key_file=key))]
+    return simclock.spawn(words, stdout=subprocess.PIPE, stderr=subprocess.PIPE, umask=0)
+
+
+def start_cluster(simclock, folder, hosts=1):
+    simclock("keygen", folder / "key")
+    agents = [start_agent(simclock, folder / f"data{host}", folder / "key") for host in range(hosts)]
+    addresses = [agent.stdout.readline().split()[-1].decode() for agent in agents]
+    return simclock.scenario_file({"key_file": str(folder / "key"), "hosts": addresses})
+
+
+@pytest.mark.parametrize("padding", [0, 1 << 20])
+def test_the_key_is_not_sent_as_a_file_of_the_scenario(simclock, padding):
+    cluster = start_cluster(simclock, simclock.folder)
+    (simclock.folder / "app").mkdir()
+    (simclock.folder / "app/copy").write_bytes((simclock.folder / "key").read_bytes() + b"\n" * padding)
+    run = simclock.run({"duration": "1s", "guests": {"a": {"run": "true", "files": ["app"]}}}, 2, cluster=cluster)
+    assert "app/copy holds the cluster's key" in run.said
+
+
+def test_runs_are_closed_to_other_users(simclock):
+    scenario = {"duration": "1s", "guests": {"a": {"run": "true"}}}
+    (simclock.folder / "data1/runs").mkdir(0o755, parents=True)  # As an earlier release left it.
+    simclock.run(scenario, cluster=start_cluster(simclock, simclock.folder, hosts=2))
+    local = simclock.run(scenario)
+    for data in [simclock.folder / "data0", simclock.folder / "data1", local.dir / "agents/host0"]:
+        assert (data / "runs").stat().st_mode & 0o777 == 0o700
+
+
+def test_an_agent_refuses_a_folder_that_others_control(simclock):
+    simclock("keygen", "key")
+    folders = {name: simclock.folder / name for name in ["open", "theirs", "their-runs", "their-link"]}
+    for name in ["open", "theirs", "their-runs"]:
+        (folders[name] / "runs").mkdir(parents=True)
+    folders["open"].chmod(0o777)
+    folders["their-link"].symlink_to(simclock.folder)
+    complaints = {"open": "other users may write"}
+    if os.geteuid() == 0:  # Nobody else can give a file away.
+        for path in [folders["theirs"], folders["their-runs"] / "runs", folders["their-link"]]:
+            os.lchown(path, 65534, -1)
+        complaints |= dict.fromkeys(["theirs", "their-runs", "their-link"], "belongs to another user")
+    for name, complaint in complaints.items():
+        agent = start_agent(simclock, f"{name}/", "key")
+        assert agent.stdout.readline() == b"" and agent.wait() == 2
+        assert complaint in agent.stderr.read().decode()
