@@ -3,7 +3,7 @@
 duration: 80s      # a limit: the run ends when the last holder has finished
 
 vars:
-  cpu: modelled    # every guest's CPU model
+  cpu: default     # every guest's CPU model
   groups: 200      # at most 200; try --set vars.groups=5
   start: 10        # by this virtual second every group has a leader and every lease is held
   seconds: 60      # the holders watch for this long from then on

@@ -3,7 +3,7 @@
 duration: 15s      # a limit: the run ends when the last client has its replies
 
 vars:
-  cpu: modelled    # every guest's CPU model
+  cpu: default     # every guest's CPU model
   keys: 10000
   rate: 1000       # requests a second from each client
   skew: 0.99       # the Zipf exponent

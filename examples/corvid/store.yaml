@@ -9,7 +9,7 @@ vars:
   skew: 0.99       # the Zipf exponent
   start: 8         # the loaded phase begins at this virtual second
   seconds: 10      # and lasts this long
-  cpu: modelled    # every guest's CPU model
+  cpu: default     # every guest's CPU model
 
 network:
   link: {bandwidth: 100Gbps}

@@ -3,7 +3,7 @@
 duration: 25s      # a limit: the run ends when the last client has its replies
 
 vars:
-  cpu: modelled    # every guest's CPU model
+  cpu: default     # every guest's CPU model
   cells: 10
   groups: 200      # how many of a cell's groups hold keys; fewer make fewer connections
   keys: 1000000

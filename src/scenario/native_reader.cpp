@@ -101,7 +101,7 @@ Scenario read_native_scenario(const Document& document, const std::filesystem::p
   Bundle bundle(file, scenario.bundle);
   GuestList guest_list(scenario.guests);
   ProfileFiles profiles(file, scenario.profiles);
-  read_guests(guests, topology, link_defaults, bundle, profiles, scenario.seed, guest_list);
+  read_guests(guests, topology, link_defaults, bundle, profiles, scenario.seed, scenario.epoch_seconds, guest_list);
   guest_list.check_connected(topology);
   if (overrides.hosts) {
     guest_list.check_hosts(*overrides.hosts);

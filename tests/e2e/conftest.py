@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from harness import Simclock
+from harness import SIMCLOCK, Simclock
 from rig import Rig
 from watched_rig import WatchedRig
 
@@ -36,6 +36,11 @@ def simclock(tmp_path):
     tool = Simclock(tmp_path)
     yield tool
     tool.end_all()
+
+
+@pytest.fixture(scope="session")
+def vm_kernel():
+    subprocess.run([SIMCLOCK, "build-vm-kernel"], check=True, stdout=subprocess.DEVNULL)
 
 
 @pytest.fixture

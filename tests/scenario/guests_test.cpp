@@ -93,6 +93,20 @@ TEST(Guests, CpuTakesAModelCoresAndASpeed) {
   EXPECT_THAT(Folder().error(with("kind: vm, cpu: {speed: 2}")), HasSubstr("cpu.speed: a guest of kind: vm is not"));
 }
 
+TEST(Guests, VirtualMachinesRefuseWhatTheyCannotHonour) {
+  const auto vm = [](const std::string& keys, const std::string& top = "") {
+    return kHeader + top + "\nguests: {g: {run: sleep 1, kind: vm, " + keys + "}}";
+  };
+  EXPECT_THAT(Folder().error(vm("cpu: modelled")), HasSubstr("cannot have cpu: modelled"));
+  EXPECT_THAT(Folder().error(vm("cpu: {model: modelled}")), HasSubstr("cannot have cpu: modelled"));
+  EXPECT_THAT(Folder().error(vm("disk: {size: 2TiB}")), HasSubstr("at most 1TiB"));
+  EXPECT_THAT(Folder().error(vm("cpu: free", "epoch: 1970-01-01")), HasSubstr("cannot set its clock"));
+  EXPECT_THAT(Folder().error(vm("clock: {offset: -1ns}", "epoch: 1970-01-01T00:01:40Z")), HasSubstr("set its clock"));
+  EXPECT_EQ(Folder().load(vm("clock: {offset: 100s}", "epoch: 1970-01-01")).guests.size(), 1U);
+  EXPECT_EQ(Folder().load(vm("cpu: default")).guests.at(0).disk.size, uint64_t{16} << 30);
+  EXPECT_EQ(Folder().load(vm("cpu: {cores: 1}, disk: {size: 1TiB}")).guests.at(0).disk.size, uint64_t{1} << 40);
+}
+
 TEST(Guests, VirtualMachinesHaveMemoryAndSettings) {
   const std::string vm = "guests: {g: {run: sleep 1, kind: vm, memory: 64MiB, sysctl: {net.ipv4.tcp_sack: 0}}}";
   const Guest guest = Folder().load(kHeader + vm).guests.at(0);

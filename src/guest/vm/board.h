@@ -46,6 +46,10 @@ class Board {
   // Where the kernel's clock stands, and where it wants to move it.
   [[nodiscard]] Instant now() const;
   [[nodiscard]] Instant wanted() const;
+  [[nodiscard]] bool takes_packets() const { return latest_.is_nic_full == 0; }
+  [[nodiscard]] uint64_t system_calls() const { return latest_.system_calls; }
+  // The real time that its programs have spent in their own code. No guest may learn of it.
+  [[nodiscard]] Duration computed() const { return Duration(latest_.computed_ns); }
   void add_counts_to(guest::Report& report) const;
 
  private:

@@ -15,9 +15,9 @@ constexpr std::array<uint8_t, 512> kBlankSector{};
 
 }  // namespace
 
-DiskFile::DiskFile(std::filesystem::path path)
+DiskFile::DiskFile(std::filesystem::path path, uint64_t bytes)
     : path_(std::move(path)), file_(FileDescriptor::open(path_, O_RDWR | O_CREAT | O_TRUNC)) {
-  std::filesystem::resize_file(path_, kBytes);
+  std::filesystem::resize_file(path_, bytes);
 }
 
 void DiskFile::on_report(const simclock_request& request, ByteView sums) {

@@ -11,9 +11,7 @@ namespace simclock::vm {
 // The host file that is a VM's disk. The kernel reads and writes it, and tells the sum of each sector that it moves.
 class DiskFile {
  public:
-  static constexpr uint64_t kBytes = uint64_t{16} << 30;
-
-  explicit DiskFile(std::filesystem::path path);
+  DiskFile(std::filesystem::path path, uint64_t bytes);
 
   [[nodiscard]] const FileDescriptor& descriptor() const { return file_; }
   // For the SIMCLOCK_DISK_ requests. It ends the worker if the host has failed, or has changed what was written.

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 #include <filesystem>
 
 #include "base/serialize.h"
@@ -14,6 +15,12 @@ namespace simclock::vm {
 namespace {
 
 using kernel::HostPath;
+
+// These describe the host, and a VM mounts its own over them. What runs before that finds them empty.
+bool is_about_the_host(const HostPath& place) {
+  constexpr std::array<std::string_view, 4> kFolders = {"/dev", "/proc", "/run", "/sys"};
+  return !place.bundled() && std::ranges::count(kFolders, place.text()) > 0;
+}
 
 Bytes copy_of(ByteView bytes) { return {bytes.begin(), bytes.end()}; }
 
@@ -46,10 +53,19 @@ Result<FileServer::Place> FileServer::find(std::string_view path) const {
     if (*name == ".." || (!place.bundled() && place.text() == "/etc" && etc_files_.contains(*name))) {
       return Errno{ENOENT};
     }
-    place = name->empty() || *name == "." ? place : place / name->native();
+    if (name->empty() || *name == ".") {
+      continue;
+    }
+    if (is_about_the_host(place)) {
+      return Errno{ENOENT};
+    }
+    place = place / name->native();
   }
   if (is_boot) {
     return find_in_boot_folder(std::string_view(place.text()).substr(place.text().empty() ? 0 : 1));
+  }
+  if (is_about_the_host(place)) {
+    return Place{};
   }
   const HostPath loader_cache = HostPath::bundle() / scenario::kBundledLoaderCache;
   return Place{!place.bundled() && place.text() == "/etc/ld.so.cache" ? loader_cache : place};
@@ -91,8 +107,9 @@ Result<FileServer::Answer> FileServer::answer_about(const simclock_request& requ
   if (request.kind == SIMCLOCK_FILE_LINK && S_ISLNK(facts.mode) && place.host) {
     return Answer{0, copy_of(as_view(TRY(place.host->link_target())))};
   }
-  if (request.kind == SIMCLOCK_FILE_LIST && S_ISDIR(facts.mode) && place.host) {
-    return Answer{0, entries_from(request.time, TRY(place.host->list()))};
+  if (request.kind == SIMCLOCK_FILE_LIST && S_ISDIR(facts.mode)) {
+    return Answer{
+        0, entries_from(request.time, place.host ? TRY(place.host->list()) : std::vector<kernel::NameAndType>{})};
   }
   // A folder is opened before it is listed, and never read.
   return request.kind == SIMCLOCK_FILE_OPEN ? open(path, {}) : Errno{EINVAL};

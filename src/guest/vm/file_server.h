@@ -27,7 +27,7 @@ class FileServer {
   Answer answer(const simclock_request& request, ByteView payload);
 
  private:
-  // One of the two, for a file or a folder of the boot folder.
+  // With neither, it is an empty folder.
   struct Place {
     std::optional<kernel::HostPath> host;
     std::optional<ByteView> boot_file;

@@ -11,17 +11,18 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstring>
 
 #include "base/child_process.h"
 #include "base/error.h"
+#include "guest/kernel/files/storage/host_io.h"
 
 namespace simclock::vm {
 namespace {
 
 void prepare_to_be_kernel() {
   prctl(PR_SET_TSC, PR_TSC_ENABLE);
-  // User-mode Linux adds the random gap below its heap to the guest's memory.
-  personality(ADDR_NO_RANDOMIZE);
+  personality(ADDR_NO_RANDOMIZE);  // The kernel checks that it took.
   const rlimit no_core{};
   setrlimit(RLIMIT_CORE, &no_core);
   signal(SIGCHLD, SIG_DFL);
@@ -41,6 +42,8 @@ KernelProcess::KernelProcess(const std::filesystem::path& kernel, const std::vec
 
   const FileDescriptor nothing = FileDescriptor::open("/dev/null", O_RDWR);
   const FileDescriptor console = FileDescriptor::open(console_, O_WRONLY | O_CREAT | O_TRUNC);
+  // A dead kernel's programs count against the host's limit on processes until someone waits for them.
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
   pid_ = start_child({
       .arguments = arguments,
       .descriptors = {nothing.get(), nothing.get(), console.get(), far_end.get(), disk.get()},
@@ -52,22 +55,41 @@ KernelProcess::KernelProcess(const std::filesystem::path& kernel, const std::vec
   });
 }
 
-KernelProcess::~KernelProcess() {
+KernelProcess::~KernelProcess() { end_processes(); }
+
+void KernelProcess::end_processes() const {
   kill(-pid_, SIGKILL);
-  while (waitpid(pid_, nullptr, 0) < 0 && errno == EINTR) {
+  while (waitpid(-pid_, nullptr, __WALL) > 0 || errno == EINTR) {
   }
+}
+
+void KernelProcess::end_worker(const std::string& cause) const {
+  end_processes();
+  kernel::end_worker(cause);
 }
 
 KernelProcess::Message KernelProcess::receive() {
   while (true) {
     const ssize_t size = recv(link_.get(), buffer_.data(), buffer_.size(), 0);
     if (size >= static_cast<ssize_t>(sizeof(simclock_request))) {
-      return {load<simclock_request>(buffer_.data()), ByteView(buffer_).first(size).subspan(sizeof(simclock_request))};
+      return unless_last(
+          {load<simclock_request>(buffer_.data()), ByteView(buffer_).first(size).subspan(sizeof(simclock_request))});
     }
     if (size >= 0 || errno != EINTR) {
-      throw VmFailure("its kernel stopped: " + last_words());
+      end_worker("a VM's kernel was ended on this host" + last_words());
     }
   }
+}
+
+KernelProcess::Message KernelProcess::unless_last(const Message& message) const {
+  if (message.request.kind == SIMCLOCK_STOPPED) {
+    throw VmFailure("its kernel stopped: " + std::string(as_text(message.payload)));
+  }
+  if (message.request.kind == SIMCLOCK_HOST_FAILED) {
+    const auto error = static_cast<int>(message.request.time);
+    end_worker(std::string(as_text(message.payload)) + (error != 0 ? ": " + std::string(std::strerror(error)) : ""));
+  }
+  return message;
 }
 
 void KernelProcess::reply(const simclock_reply& reply, ByteView payload) {
@@ -95,12 +117,10 @@ Duration KernelProcess::cpu_time() const {
 
 std::string KernelProcess::last_words() const {
   constexpr size_t kMostBytes = 300;
-  const std::string log = read_file(console_);
-  if (const size_t panic = log.find("Kernel panic"); panic != std::string::npos) {
-    return log.substr(panic, log.find('\n', panic) - panic);
-  }
-  return log.empty() ? "it said nothing (does this host allow ptrace?)"
-                     : log.substr(log.size() - std::min(log.size(), kMostBytes));
+  std::string log = read_file(console_);
+  log.erase(0, log.size() - std::min(log.size(), kMostBytes));
+  std::ranges::replace(log, '\n', ' ');
+  return log.empty() ? "" : ", after it said: " + log;
 }
 
 }  // namespace simclock::vm

@@ -14,7 +14,7 @@
 
 namespace simclock::vm {
 
-// The VM cannot go on. That fails the run, but not the worker.
+// The VM cannot go on, and would not on any host. That fails the run, but not the worker.
 class VmFailure : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
@@ -34,13 +34,16 @@ class KernelProcess {
   KernelProcess& operator=(const KernelProcess&) = delete;
   ~KernelProcess();
 
-  // Throws VmFailure if the kernel has ended.
+  // Throws VmFailure if the guest has stopped its kernel. If the host has, it ends the worker.
   Message receive();
   void reply(const simclock_reply& reply, ByteView payload = {});
   // Of the kernel, and of the programs that still run.
   [[nodiscard]] Duration cpu_time() const;
 
  private:
+  void end_processes() const;
+  [[noreturn]] void end_worker(const std::string& cause) const;
+  [[nodiscard]] Message unless_last(const Message& message) const;
   [[nodiscard]] std::string last_words() const;
 
   std::filesystem::path console_;

@@ -47,8 +47,8 @@ std::vector<std::string> command_line(const scenario::Guest& guest, uint64_t see
           fmt::format("mem={}K", guest.memory_bytes / 1024),
           fmt::format("seed={}", seed),
           "time-travel=inf-cpu",
-          fmt::format("time-travel-start={}", std::max(real_time_at_boot, Duration::zero()).count()),
-          fmt::format("disk_bytes={}", std::min(guest.disk.size, DiskFile::kBytes)),
+          fmt::format("time-travel-start={}", real_time_at_boot.count()),
+          fmt::format("disk_bytes={}", guest.disk.size),
           "root=/dev/root",
           "rootfstype=hostfs",
           fmt::format("rootflags={}", kHostBootFolder),
@@ -61,22 +61,35 @@ std::vector<std::string> command_line(const scenario::Guest& guest, uint64_t see
           "quiet"};
 }
 
+// The plan's size moves init's memory and its clock, so it holds nothing that later events could change.
+scenario::Guest what_init_needs(const scenario::Guest& guest) {
+  return {.name = guest.name,
+          .address = guest.address,
+          .processes = guest.processes,
+          .files = guest.files,
+          .congestion = guest.congestion,
+          .root = guest.root,
+          .sysctl = guest.sysctl};
+}
+
 }  // namespace
 
-VmFolder::VmFolder(GuestId id) : path_(empty_folder_for(id)), disk_(path_ / "disk") {}
+VmFolder::VmFolder(GuestId id)
+    : path_(empty_folder_for(id)), disk_(path_ / "disk", guest::world().scenario().guests[id].disk.size) {}
 
 VmFolder::~VmFolder() {
   std::error_code ignored;
   fs::remove_all(path_, ignored);
 }
 
-VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, uint64_t seed) {
+VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, uint64_t seed, Purpose purpose) {
   fs::remove_all(path_ / "running");
   const int kernel = (kernel::HostPath::bundle() / guest::kBundledVmKernel).descriptor_for_mapping();
   return {std::make_unique<KernelProcess>(kernel::descriptor_cache::path_for_others(kernel), command_line(guest, seed),
                                           path_, disk_.descriptor()),
-          FileServer({guest, etc_files(guest), std::exchange(is_disk_blank_, false)}), disk_,
-          kernel::DiskQueue(guest.disk, Random(seed, "disk"))};
+          FileServer({what_init_needs(guest), etc_files(guest), std::exchange(is_disk_blank_, false),
+                      purpose == Purpose::kExport}),
+          disk_, kernel::DiskQueue(scenario::Disk{}, Random(seed, "disk"))};
 }
 
 }  // namespace simclock::vm

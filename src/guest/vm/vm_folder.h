@@ -21,14 +21,16 @@ class VmFolder {
     kernel::DiskQueue disk_queue;
   };
 
+  enum class Purpose : uint8_t { kRun, kExport };
+
   explicit VmFolder(GuestId id);
   VmFolder(const VmFolder&) = delete;
   VmFolder& operator=(const VmFolder&) = delete;
   ~VmFolder();
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
-  // `guest` holds the processes' times for this boot.
-  Boot boot(const scenario::Guest& guest, uint64_t seed);
+  // `guest` holds the processes' times for this boot. The disk is a sound and quick one until it is changed.
+  Boot boot(const scenario::Guest& guest, uint64_t seed, Purpose purpose);
 
  private:
   std::filesystem::path path_;

@@ -1,13 +1,16 @@
 #include "guest/vm/vm_guest.h"
 
+#include <array>
 #include <deque>
+#include <functional>
 
 #include "base/hash.h"
 #include "events/timeline.h"
 #include "guest/guest.h"
+#include "guest/kernel/cpu/hidden_load.h"
 #include "guest/kernel/services.h"
-#include "guest/sent_file.h"
 #include "guest/vm/board.h"
+#include "guest/vm/file_intake.h"
 #include "guest/vm/input_log.h"
 #include "guest/vm/vm_folder.h"
 #include "guest/world.h"
@@ -17,6 +20,9 @@ namespace {
 
 using guest::OutputStream;
 using EventKind = scenario::GuestEvent::Kind;
+
+// A kernel that hands back nothing for this long, on a sound disk, never will.
+constexpr Duration kExportPatience = 1h;
 
 // For time that has been recorded already, or that lies past the end.
 class NoSink final : public guest::Sink {
@@ -64,7 +70,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   void note_picked(uint32_t pick) override { timeline_.note_picked(pick); }
 
   void save(ByteSink& image) override {
-    image.write(bytes_of(progress_));
+    image.write(bytes_of(Progress{progress_.horizon, fingerprint()}));
     image.write(bytes_of(timeline_.picked_by().size()));
     for (const scenario::PickId pick : timeline_.picked_by()) {
       image.write(bytes_of(pick));
@@ -86,29 +92,33 @@ class VmGuest final : public guest::Guest, private Board::Listener {
       deliver(due, packet);
     });
     run(saved.horizon, no_sink_);
-    if (progress_.digest != saved.digest) {
-      throw std::runtime_error(spec_.name + ": repeated from boot, this VM sent or printed something else than before");
+    if (fingerprint() != saved.digest) {
+      throw std::runtime_error(spec_.name + ": repeated from boot, this VM did something else than before");
     }
   }
 
-  // Ends the VM, since only its own kernel knows what its files hold.
+  // Ends the VM, since only its own kernel knows what its files hold. What that cannot give is read from the disk.
   void export_files(guest::FileSink& files) override {
-    if (has_failed_ || !has_booted_) {
+    if (!has_booted_) {
       return;
     }
     report_ = report();
     is_over_ = true;
     sink_ = &no_sink_;
-    files_ = &files;
-    if (!board_) {
-      boot();
+    FileIntake& intake = intake_.emplace(files);
+    if (board_) {
+      attempt_export(intake, [&] {
+        board_->change_disk({});
+        board_->finish(now_);
+      });
     }
-    board_->change_disk({});  // Its files are handed back whatever has befallen its disk.
-    board_->finish(now_);
-    while (files_ != nullptr) {
-      board_->advance(board_->wanted(), kNever);
+    if (!intake.has_all()) {
+      attempt_export(intake, [&] {
+        power_on(spec_, VmFolder::Purpose::kExport);
+        board_->boot_until(kStart - guest::kUptimeAtStart);
+      });
     }
-    board_.reset();
+    std::ranges::move(intake.warnings(), std::back_inserter(report_.warnings));
   }
 
   guest::Report report() override {
@@ -117,6 +127,9 @@ class VmGuest final : public guest::Guest, private Board::Listener {
       report.unmet_expectations = services_.unmet_expectations(spec_);
       if (board_) {
         board_->add_counts_to(report);
+      }
+      if (const auto warning = hidden_load_.warning()) {
+        report.warnings.push_back(*warning + " in a process guest");
       }
     }
     return report;
@@ -132,14 +145,22 @@ class VmGuest final : public guest::Guest, private Board::Listener {
     Bytes packet;
   };
 
+  // A VM that is silent may still have gone another way.
+  [[nodiscard]] uint64_t fingerprint() const {
+    const std::array<uint64_t, 3> state = {has_failed_ ? 1U : 0U, board_ ? board_->system_calls() : 0,
+                                           board_ ? static_cast<uint64_t>(to_ns(board_->now())) : 0};
+    return hash64(bytes_of(state), progress_.digest);
+  }
+
+  [[nodiscard]] bool has_packet_to_take() const { return !ring_.empty() && board_->takes_packets(); }
   [[nodiscard]] bool is_running() const { return board_ && !is_paused_; }
   [[nodiscard]] Instant next_event() const {
     return !has_booted_ ? kStart : has_failed_ ? kNever : timeline_.next_at(spec_);
   }
   [[nodiscard]] Instant next_input() const {
-    const Instant arrival = is_running() && !(ring_.empty() && orders_.empty()) ? now_
-                            : inbox_.empty()                                    ? kNever
-                                                                                : inbox_.front().due;
+    const Instant arrival = is_running() && (has_packet_to_take() || !orders_.empty()) ? now_
+                            : inbox_.empty()                                           ? kNever
+                                                                                       : inbox_.front().due;
     return std::min(arrival, next_event());
   }
   [[nodiscard]] Instant next_wakeup() const {
@@ -159,9 +180,10 @@ class VmGuest final : public guest::Guest, private Board::Listener {
       const int64_t order = orders_.front();
       orders_.pop_front();
       board_->order(now_, std::min(horizon, next_input()), order);
-    } else if (is_running() && !ring_.empty()) {
+    } else if (is_running() && has_packet_to_take()) {
       const Bytes packet = std::move(ring_.front());
       ring_.pop_front();
+      hidden_load_.note_packet();
       board_->deliver(now_, std::min(horizon, next_input()), packet);
     } else if (next_input() == now_) {
       if (board_) {
@@ -171,7 +193,11 @@ class VmGuest final : public guest::Guest, private Board::Listener {
     } else {
       board_->advance(now_, std::min(horizon, next_input()));
     }
-    now_ = board_ ? std::max(now_, board_->now()) : now_;
+    if (board_) {
+      now_ = std::max(now_, board_->now());
+      hidden_load_.add(now_, board_->computed() - computed_);
+      computed_ = board_->computed();
+    }
   }
 
   void apply(const scenario::GuestEvent& event) {
@@ -209,14 +235,43 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   void boot() {
     scenario::Guest timed = spec_;
     timed.clock = settings_.clock;
-    timed.disk.errors = 0;  // It boots on time that nobody sees.
     for (size_t index = 0; index < timed.processes.size(); ++index) {
       timed.processes[index].start = services_.all()[index].start;
       timed.processes[index].stop = services_.all()[index].stop;
     }
-    board_ = std::make_unique<Board>(folder_.boot(timed, random_.next()), id_, uplink_, static_cast<Listener&>(*this));
+    is_ready_ = false;
+    power_on(timed, VmFolder::Purpose::kRun);
     board_->boot_until(now_);
+    if (!is_ready_) {
+      throw VmFailure("it could not boot and copy its `files` in the time that it has before the run");
+    }
     board_->change_disk(settings_.disk);
+    computed_ = board_->computed();
+  }
+
+  void power_on(const scenario::Guest& guest, VmFolder::Purpose purpose) {
+    board_ = std::make_unique<Board>(folder_.boot(guest, random_.next(), purpose), id_, uplink_,
+                                     static_cast<Listener&>(*this));
+  }
+
+  void attempt_export(FileIntake& intake, const std::function<void()>& start) {
+    intake.begin_attempt();
+    try {
+      start();
+      for (Instant heard_at = board_->now(); !intake.is_attempt_over();) {
+        if (board_->wanted() > heard_at + kExportPatience) {
+          throw VmFailure("its kernel hangs");
+        }
+        const uint64_t notices = intake.notices();
+        board_->advance(board_->wanted(), kNever);
+        heard_at = intake.notices() > notices ? board_->now() : heard_at;
+      }
+    } catch (const VmFailure& failure) {
+      if (!intake.is_attempt_over()) {
+        intake.on_failure(failure.what());
+      }
+    }
+    board_.reset();
   }
 
   void power_off() {
@@ -252,7 +307,10 @@ class VmGuest final : public guest::Guest, private Board::Listener {
       case InitNotice::Kind::kTrouble:
         throw VmFailure(std::string(as_text(bytes)));
       case InitNotice::Kind::kCannotStart:
-        throw VmFailure(kernel::describe_failed_start(spec_.processes.at(notice.index), notice.value));
+        return sink_->failed(at, kernel::describe_failed_start(spec_.processes.at(notice.index), notice.value));
+      case InitNotice::Kind::kReady:
+        is_ready_ = true;
+        return;
       case InitNotice::Kind::kStarted:
         services_.on_started(notice.index, notice.value);
         return review(at);
@@ -264,31 +322,10 @@ class VmGuest final : public guest::Guest, private Board::Listener {
         }
         return review(at);
       default:
-        return on_file_notice(notice, bytes);
-    }
-  }
-
-  void on_file_notice(const InitNotice& notice, ByteView bytes) {
-    if (files_ == nullptr) {
-      throw VmFailure("a program wrote to /dev/simclock/control");
-    }
-    if (notice.kind == InitNotice::Kind::kFileBegin) {
-      files_->begin(as_text(bytes), notice.value);
-      wants_contents_ = true;
-    } else if (notice.kind == InitNotice::Kind::kFileId && bytes.size() == sizeof(ContentId)) {
-      const auto id = load<ContentId>(bytes.data());
-      wants_contents_ =
-          id.size <= guest::FileSink::kLargestUnshared || !files_->end_by_reference(id, guest::was_sent(id));
-    } else if (notice.kind == InitNotice::Kind::kFileContents) {
-      if (wants_contents_) {
-        files_->contents(notice.value, bytes);
-      }
-    } else if (notice.kind == InitNotice::Kind::kFileEnd) {
-      if (wants_contents_) {
-        files_->end(notice.value);
-      }
-    } else {
-      files_ = nullptr;
+        if (!intake_) {
+          throw VmFailure("a program wrote to /dev/simclock/control");
+        }
+        return intake_->on_notice(notice, bytes);
     }
   }
 
@@ -310,8 +347,10 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   guest::Report report_;        // Of earlier boots.
   NoSink no_sink_;
   guest::Sink* sink_ = &no_sink_;
-  guest::FileSink* files_ = nullptr;
-  bool wants_contents_ = false;  // Of the file that is being handed back.
+  std::optional<FileIntake> intake_;
+  kernel::HiddenLoad hidden_load_{1};
+  Duration computed_{};  // As much of this boot's as `hidden_load_` has.
+  bool is_ready_ = false;
   bool has_booted_ = false;
   bool is_paused_ = false;
   bool is_settled_ = false;

@@ -8,8 +8,10 @@ namespace simclock::scenario {
 namespace {
 
 Cpu::Model read_model(const Field& field) {
-  return field.choice<Cpu::Model>(
-      {{"modelled", Cpu::Model::kModelled}, {"free", Cpu::Model::kFree}, {"measured", Cpu::Model::kMeasured}});
+  return field.choice<Cpu::Model>({{"modelled", Cpu::Model::kModelled},
+                                   {"free", Cpu::Model::kFree},
+                                   {"measured", Cpu::Model::kMeasured},
+                                   {"default", Cpu{}.model}});
 }
 
 }  // namespace
@@ -46,6 +48,9 @@ Cpu read_cpu(const Field& field, ProfileFiles& profiles) {
 void check_cpu_of_vm(const Field& field, const Cpu& cpu) {
   if (cpu.model == Cpu::Model::kMeasured) {
     field.fail("a guest of kind: vm cannot have cpu: measured");
+  }
+  if (const auto model = field.is_map() ? field.find("model") : field; model && model->text() == "modelled") {
+    field.fail("a guest of kind: vm is not charged for computing, so it cannot have cpu: modelled; write cpu: free");
   }
   if (cpu.cores != 1) {
     field.require("cores").fail("a guest of kind: vm has one core");

@@ -99,16 +99,34 @@ void read_hosting(const Field& field, Guest& guest) {
   }
 }
 
-void read_vm_settings(const Field& field, Guest& guest) {
+// Linux's wall clock cannot be earlier than its uptime, which is 100 s when a run starts, nor be set past 2232.
+void check_clock_of_vm(const Field& field, int64_t epoch_seconds, const ClockError& clock) {
+  constexpr std::chrono::sys_days kLatest = std::chrono::January / 1 / 2232;
+  const auto start = std::chrono::seconds(epoch_seconds) + std::chrono::floor<std::chrono::seconds>(clock.offset);
+  if (start < 100s || start >= kLatest.time_since_epoch()) {
+    field.require("kind").fail(
+        "Linux cannot set its clock to this `epoch` plus `clock.offset`: for a guest of kind: vm, that must be from "
+        "1970-01-01T00:01:40Z to the end of 2231");
+  }
+  if (clock.drift_ppb != 0) {
+    field.require("clock").require("drift").fail("a guest of kind: vm cannot have a drifting clock");
+  }
+}
+
+void read_vm_settings(const Field& field, int64_t epoch_seconds, Guest& guest) {
   constexpr uint64_t kLeastMemory = uint64_t{64} << 20;
   constexpr uint64_t kLeastDisk = uint64_t{128} << 20;
+  constexpr uint64_t kUsualDisk = uint64_t{16} << 30;
+  constexpr uint64_t kMostDisk = uint64_t{1} << 40;
   guest.memory_bytes = uint64_t{512} << 20;
   field.read("memory", guest.memory_bytes, parse_bytes);
   if (guest.memory_bytes < kLeastMemory) {
     field.require("memory").fail("a virtual machine needs at least 64MiB");
   }
-  if (guest.disk.size < kLeastDisk) {
-    field.require("disk").require("size").fail("a virtual machine needs a disk of at least 128MiB");
+  if (const auto disk = field.find("disk"); !disk || !disk->find("size")) {
+    guest.disk.size = kUsualDisk;
+  } else if (guest.disk.size < kLeastDisk || guest.disk.size > kMostDisk) {
+    disk->require("size").fail("a virtual machine needs a disk of at least 128MiB and at most 1TiB");
   }
   for (const Field& setting : field.entries_of("sysctl")) {
     if (setting.key().find('/') != std::string::npos || setting.key().find("..") != std::string::npos) {
@@ -116,9 +134,7 @@ void read_vm_settings(const Field& field, Guest& guest) {
     }
     guest.sysctl[setting.key()] = setting.text();
   }
-  if (guest.clock.drift_ppb != 0) {
-    field.require("clock").require("drift").fail("a guest of kind: vm cannot have a drifting clock");
-  }
+  check_clock_of_vm(field, epoch_seconds, guest.clock);
   if (const auto cpu = field.find("cpu")) {
     check_cpu_of_vm(*cpu, guest.cpu);
   }
@@ -172,7 +188,7 @@ void define_group_counts(const Field& guests, Scope& scope) {
 }
 
 void read_guests(const Field& guests, const Topology& topology, const LinkPatch& link_defaults, Bundle& bundle,
-                 ProfileFiles& profiles, uint64_t seed, GuestList& guest_list) {
+                 ProfileFiles& profiles, uint64_t seed, int64_t epoch_seconds, GuestList& guest_list) {
   RouterPicker router_picker(topology);
   Programs programs(bundle);
   for (const Field& group : guests.entries()) {
@@ -195,7 +211,7 @@ void read_guests(const Field& guests, const Topology& topology, const LinkPatch&
       read_models(field, profiles, guest);
       read_hosting(field, guest);
       if (guest.kind == GuestKind::kVm) {
-        read_vm_settings(field, guest);
+        read_vm_settings(field, epoch_seconds, guest);
       } else {
         read_process_guest_settings(field, guest);
       }

@@ -13,6 +13,6 @@ void define_group_counts(const Field& guests, Scope& scope);
 
 // Reads a scenario's `guests` into `guest_list`.
 void read_guests(const Field& guests, const Topology& topology, const LinkPatch& link_defaults, Bundle& bundle,
-                 ProfileFiles& profiles, uint64_t seed, GuestList& guest_list);
+                 ProfileFiles& profiles, uint64_t seed, int64_t epoch_seconds, GuestList& guest_list);
 
 }  // namespace simclock::scenario

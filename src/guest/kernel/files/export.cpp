@@ -11,12 +11,6 @@
 namespace simclock::kernel {
 namespace {
 
-// Each entry is recorded with its whole path, so the records of a tree grow with the square of its depth. A folder past
-// either limit begins anew at the top, and a link in its place gives its new name.
-constexpr size_t kMostLevels = 4096;
-constexpr size_t kLongestPath = 64 << 10;
-constexpr const char* kDeepFolderPrefix = "simclock-deep.";
-
 template <class Call>
 void in_worker(Call call) {
   const machine::Machine::WorkerScope scope;
@@ -97,7 +91,7 @@ class TreeExport {
       path.resize(level.prefix_size);
       path += entry.name;
       auto* subfolder = dynamic_cast<StoredDirectory*>(node->get());
-      if (subfolder != nullptr && (levels.size() > kMostLevels || path.size() > kLongestPath)) {
+      if (subfolder != nullptr && (levels.size() > kMostExportedLevels || path.size() > kLongestExportedPath)) {
         move_to_top(*subfolder, path);
         continue;
       }

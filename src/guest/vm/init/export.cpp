@@ -1,10 +1,13 @@
+// Hands back a folder's files. It goes from folder to folder, since a guest chooses the length of their paths.
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <deque>
 #include <filesystem>
 
 #include "base/content_id.h"
+#include "guest/kernel/files/export.h"
 #include "guest/vm/init/init.h"
 #include "guest/vm/linux/board/wire.h"
 
@@ -12,44 +15,127 @@ namespace simclock::vm {
 namespace {
 
 namespace fs = std::filesystem;
+using Kind = InitNotice::Kind;
 
 // Holes are skipped.
-void export_contents(const fs::path& path, uint64_t file_size) {
-  const FileDescriptor file = FileDescriptor::open(path, O_RDONLY);
-  notify({InitNotice::Kind::kFileId}, bytes_of(content_id_of(file, file_size)));
+void export_file(uint32_t depth, const std::string& name, const struct stat& status) {
+  const FileDescriptor file = FileDescriptor::open(name, O_RDONLY);
+  // This reads all of it, so a file that cannot be read is never begun.
+  const ContentId id = content_id_of(file, status.st_size);
+  notify({Kind::kFileBegin, depth, status.st_mode}, as_view(name));
+  notify({Kind::kFileId}, bytes_of(id));
   Bytes piece(SIMCLOCK_MAX_PAYLOAD - sizeof(InitNotice));
   for (off_t offset = 0; (offset = lseek(file.get(), offset, SEEK_DATA)) >= 0;) {
     const size_t size = file.read_fully(piece);
-    notify({.kind = InitNotice::Kind::kFileContents, .value = static_cast<uint64_t>(offset)},
-           ByteView(piece).first(size));
+    notify({.kind = Kind::kFileContents, .value = static_cast<uint64_t>(offset)}, ByteView(piece).first(size));
     offset += size;
   }
+  if (errno != ENXIO) {
+    throw_errno("seek");
+  }
+  notify({.kind = Kind::kFileEnd, .value = id.size});
 }
 
-void export_entry(const fs::path& path) {
-  struct stat status {};
-  check_call(lstat(path.c_str(), &status), "stat " + path.string());
-  if (!S_ISREG(status.st_mode) && !S_ISLNK(status.st_mode) && !S_ISDIR(status.st_mode)) {
-    return;
+// A folder, or a link with its target.
+void export_name(uint32_t depth, const std::string& name, mode_t mode, const std::string& target = "") {
+  notify({Kind::kFileBegin, depth, mode}, as_view(name));
+  if (S_ISLNK(mode)) {
+    notify({Kind::kFileContents}, as_view(target));
   }
-  const fs::path name = path.lexically_relative(scenario::kWorkingFolder);
-  notify({.kind = InitNotice::Kind::kFileBegin, .value = status.st_mode}, as_view(name.native()));
-  if (S_ISREG(status.st_mode)) {
-    export_contents(path, status.st_size);
-  } else if (S_ISLNK(status.st_mode)) {
-    notify({InitNotice::Kind::kFileContents}, as_view(fs::read_symlink(path).native()));
-  }
-  notify({.kind = InitNotice::Kind::kFileEnd,
-          .value = S_ISDIR(status.st_mode) ? 0 : static_cast<uint64_t>(status.st_size)});
+  notify({.kind = Kind::kFileEnd, .value = target.size()});
 }
+
+std::deque<std::string> names_in(const fs::path& folder) {
+  std::deque<std::string> names;
+  for (const fs::path& path : fs::directory_iterator(folder)) {
+    names.push_back(path.filename());
+  }
+  return names;
+}
+
+class TreeExport {
+ public:
+  void run() {
+    export_below(0, 0);
+    for (; !too_deep_.empty(); too_deep_.pop_front()) {
+      const Moved& moved = too_deep_.front();
+      export_name(0, moved.name, moved.mode);
+      check_call(fchdir(moved.folder.get()), "enter " + moved.name);
+      export_below(1, moved.name.size() + 1);
+    }
+  }
+
+ private:
+  struct Level {
+    std::deque<std::string> names;
+    uint32_t depth = 0;
+    size_t prefix_size = 0;
+  };
+  struct Moved {
+    std::string name;
+    mode_t mode = 0;
+    FileDescriptor folder;
+  };
+
+  void export_below(uint32_t depth, size_t prefix_size) {
+    for (levels_ = {{names_in("."), depth, prefix_size}}; !levels_.empty();) {
+      Level& level = levels_.back();
+      if (level.names.empty()) {
+        levels_.pop_back();
+        check_call(chdir(".."), "leave a folder");
+        continue;
+      }
+      const std::string name = std::move(level.names.front());
+      level.names.pop_front();
+      try {
+        export_entry(level, name);
+      } catch (const std::system_error& error) {
+        notify({Kind::kFileLost, level.depth, static_cast<uint64_t>(error.code().value())}, as_view(name));
+      }
+    }
+  }
+
+  void export_entry(const Level& level, const std::string& name) {
+    struct stat status {};
+    check_call(lstat(name.c_str(), &status), "stat");
+    const size_t path_size = level.prefix_size + name.size();
+    if (S_ISREG(status.st_mode)) {
+      export_file(level.depth, name, status);
+    } else if (S_ISLNK(status.st_mode)) {
+      export_name(level.depth, name, status.st_mode, fs::read_symlink(name));
+    } else if (!S_ISDIR(status.st_mode)) {
+      return;
+    } else if (levels_.size() > kernel::kMostExportedLevels || path_size > kernel::kLongestExportedPath) {
+      too_deep_.push_back({unused_name(), status.st_mode, FileDescriptor::open(name, O_PATH)});
+      export_name(level.depth, name, S_IFLNK | ACCESSPERMS, too_deep_.back().name);
+    } else {
+      export_name(level.depth, name, status.st_mode);
+      Level below{names_in(name), level.depth + 1, path_size + 1};
+      check_call(chdir(name.c_str()), "enter a folder");
+      levels_.push_back(std::move(below));
+    }
+  }
+
+  std::string unused_name() {
+    std::string name;
+    do {
+      name = kernel::kDeepFolderPrefix + std::to_string(++moved_);
+    } while (faccessat(top_.get(), name.c_str(), F_OK, AT_SYMLINK_NOFOLLOW) == 0);
+    return name;
+  }
+
+  FileDescriptor top_ = FileDescriptor::open(".", O_PATH);
+  std::deque<Level> levels_;
+  std::deque<Moved> too_deep_;
+  size_t moved_ = 0;
+};
 
 }  // namespace
 
-void export_working_folder() {
-  for (const fs::path& path : fs::recursive_directory_iterator(scenario::kWorkingFolder)) {
-    export_entry(path);
-  }
-  notify({InitNotice::Kind::kFilesDone});
+void export_folder(const std::string& path) {
+  fs::current_path(path);
+  TreeExport().run();
+  notify({Kind::kFilesDone});
 }
 
 }  // namespace simclock::vm

@@ -17,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kDisk = "/dev/sda";
+constexpr const char* kOwnFolders = "disk/own";
 
 void mount_on(const fs::path& target, const char* type, const char* source, const std::string& options = "",
               unsigned long flags = 0) {
@@ -32,7 +33,7 @@ void format_disk() {
   mount_on("host/dev", "devtmpfs", "dev");
   const pid_t child = check_call(fork(), "fork");
   if (child == 0) {
-    const std::array<const char*, 2> environment = {"MKE2FS_CONFIG=/dev/none", nullptr};
+    const std::array<const char*, 3> environment = {"MKE2FS_CONFIG=/dev/none", "EXT2FS_NO_MTAB_OK=1", nullptr};
     if (chroot("host") == 0) {
       execle("/sbin/mke2fs", "mke2fs", "-q", "-F", "-t", "ext4", "-m0", "-J", "size=32", "-O",
              "sparse_super2,^resize_inode", "-E", "lazy_itable_init=1,lazy_journal_init=1,nodiscard,num_backup_sb=0",
@@ -46,9 +47,40 @@ void format_disk() {
   }
 }
 
+void enter_staging_folder() {
+  mount_on(kStagingFolder, "tmpfs", "staging");
+  fs::current_path(kStagingFolder);
+}
+
+void mount_disk() { mount_on("disk", "ext4", kDisk, "noinit_itable,no_prefetch_block_bitmaps"); }
+
+// An overlay needs some blocks and inodes to mount, and turns read-only without them. So that a full disk has them, it
+// may use the blocks that ext4 holds back, and the inodes of some files that are kept only for this.
+void mount_overlay() {
+  constexpr int kSpareInodes = 8;
+  const fs::path held_back = "sys/fs/ext4/sda/reserved_clusters";
+  const auto hold_back = [&](const std::string& blocks) {
+    FileDescriptor::open(held_back, O_WRONLY).write_all(as_view(blocks));
+  };
+  mount_on("sys", "sysfs", "sys");
+  const std::string usual = read_file(held_back);
+  hold_back("0");
+  fs::remove_all("disk/spare");
+  sync();  // What was freed can be used once that is in the journal.
+  fs::create_directories("disk/upper");
+  fs::create_directories("disk/work");
+  mount_on("root", "overlay", "root", "lowerdir=host,upperdir=disk/upper,workdir=disk/work", MS_NOSUID);
+  mkdir("disk/spare", S_IRWXU);
+  for (int number = 0; number < kSpareInodes; ++number) {
+    mknod(("disk/spare/" + std::to_string(number)).c_str(), S_IFREG, 0);
+  }
+  sync();
+  hold_back(usual);
+}
+
 // A folder that starts empty, whatever the host has there.
 void mount_own(const std::string& path, mode_t mode, unsigned owner) {
-  const fs::path on_disk = "disk/own" + path;
+  const fs::path on_disk = kOwnFolders + path;
   fs::create_directories(on_disk);
   check_call(chmod(on_disk.c_str(), mode), "chmod " + path);
   check_call(chown(on_disk.c_str(), owner, owner), "chown " + path);
@@ -93,19 +125,22 @@ void write_etc_files(const BootPlan& plan) {
 
 }  // namespace
 
+std::string mount_only_the_disk() {
+  enter_staging_folder();
+  mount_disk();
+  return std::string(kOwnFolders) + scenario::kWorkingFolder;
+}
+
 void set_up_files(const BootPlan& plan) {
   const unsigned owner = plan.guest.root ? 0 : kGuestUser;
   umask(022);
-  mount_on(kStagingFolder, "tmpfs", "staging");
-  fs::current_path(kStagingFolder);
+  enter_staging_folder();
   mount_host("host", "/");
   if (plan.is_disk_blank) {
     format_disk();
   }
-  mount_on("disk", "ext4", kDisk, "noinit_itable,no_prefetch_block_bitmaps");
-  fs::create_directories("disk/upper");
-  fs::create_directories("disk/work");
-  mount_on("root", "overlay", "root", "lowerdir=host,upperdir=disk/upper,workdir=disk/work", MS_NOSUID);
+  mount_disk();
+  mount_overlay();
   mount_own(scenario::kWorkingFolder, 0755, owner);
   mount_own("/tmp", 01777, 0);
   mount_own("/var/tmp", 01777, 0);

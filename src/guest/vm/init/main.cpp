@@ -25,10 +25,14 @@ void open_streams() {
 
 void run() {
   const auto plan = decode<BootPlan>(read_file(kPlanFile));
+  if (plan.only_exports) {
+    return export_folder(mount_only_the_disk());
+  }
   set_up_files(plan);
   set_up_network(plan.guest);
+  notify({InitNotice::Kind::kReady});
   supervise(plan.guest);
-  export_working_folder();
+  export_folder(scenario::kWorkingFolder);
 }
 
 }  // namespace

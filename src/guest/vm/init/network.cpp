@@ -1,5 +1,7 @@
 #include <arpa/inet.h>
 #include <fcntl.h>
+#include <linux/pkt_sched.h>
+#include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <net/route.h>
 #include <sys/ioctl.h>
@@ -27,6 +29,8 @@ std::map<std::string, std::string> default_sysctls(const scenario::Guest& guest)
   constexpr std::array kCongestionNames = {"cubic", "reno", "dctcp"};
   return {{"kernel.hostname", guest.name},
           {"fs.file-max", "2097152"},
+          {"net.core.rmem_max", "4194304"},
+          {"net.core.wmem_max", "4194304"},
           {"net.ipv4.ip_unprivileged_port_start", "0"},
           {"net.ipv4.ping_group_range", "0 65535"},
           {"net.ipv4.tcp_allowed_congestion_control", "cubic reno dctcp bbr"},
@@ -50,6 +54,41 @@ void bring_up(std::string_view name, Ipv4Address address) {
   check_call(ioctl(socket.get(), SIOCSIFFLAGS, &request), "bring an interface up");
 }
 
+// Behind a full uplink, senders take turns and nothing is dropped, as in a process guest. In Linux's default FIFO, a
+// request would wait for 128 KB of each bulk flow as well.
+void let_flows_take_turns(const char* device) {
+  constexpr uint32_t kNeverUs = 1'000'000'000;  // CoDel drops what has waited for this long.
+  struct Setting {
+    rtattr header;
+    uint32_t value;
+  };
+  struct Request {
+    nlmsghdr header;
+    tcmsg queue;
+    rtattr kind_header;
+    std::array<char, 12> kind;
+    rtattr settings_header;
+    Setting target;
+  };
+  const Request request{{.nlmsg_len = sizeof request,
+                         .nlmsg_type = RTM_NEWQDISC,
+                         .nlmsg_flags = NLM_F_REQUEST | NLM_F_CREATE | NLM_F_ACK},
+                        {.tcm_ifindex = static_cast<int>(if_nametoindex(device)), .tcm_parent = TC_H_ROOT},
+                        {RTA_LENGTH(sizeof request.kind), TCA_KIND},
+                        {"fq_codel"},
+                        {RTA_LENGTH(sizeof request.target), TCA_OPTIONS},
+                        {{sizeof request.target, TCA_FQ_CODEL_TARGET}, kNeverUs}};
+  const FileDescriptor socket(check_call(::socket(AF_NETLINK, SOCK_RAW, NETLINK_ROUTE), "open a socket"));
+  socket.write_all(bytes_of(request));
+  struct {
+    nlmsghdr header;
+    nlmsgerr outcome;
+  } answer{};
+  check_call(read(socket.get(), &answer, sizeof answer), "read netlink's answer");
+  errno = -answer.outcome.error;
+  check_call(answer.outcome.error, "set the queueing discipline");
+}
+
 // Programs connect a UDP socket to any outside address to learn their own.
 void add_default_route(std::string device) {
   const FileDescriptor socket(check_call(::socket(AF_INET, SOCK_DGRAM, 0), "open a socket"));
@@ -66,6 +105,9 @@ void set_up_network(const scenario::Guest& guest) {
     }
   }
   bring_up("lo", {INADDR_LOOPBACK});
+  if (!guest.sysctl.contains("net.core.default_qdisc")) {
+    let_flows_take_turns("eth0");
+  }
   bring_up("eth0", guest.address);
   add_default_route("eth0");
 }

@@ -23,7 +23,8 @@ struct BootPlan {
   scenario::Guest guest;  // Its processes have the times of this boot, and kNever if they are not to start.
   std::map<std::string, std::string> etc_files;
   bool is_disk_blank = false;
-  SIMCLOCK_FIELDS(guest, etc_files, is_disk_blank)
+  bool only_exports = false;  // It hands back the files on the disk at once.
+  SIMCLOCK_FIELDS(guest, etc_files, is_disk_blank, only_exports)
 };
 
 // The value of SIMCLOCK_ORDER_SIGNAL: a signal for the scenario's processes, negated, or a step of CLOCK_REALTIME.
@@ -33,15 +34,17 @@ inline int64_t order_to_step(Duration step) { return step.count(); }
 // One write to the control device: this, then any bytes.
 struct InitNotice {
   enum class Kind : uint32_t {
+    kReady,         // Programs can start.
     kStarted,       // `value` is the pid.
     kCannotStart,   // `value` is the errno.
     kToldToStop,    //
     kExited,        // `index` is the pid, and `value` the status.
     kTrouble,       // The bytes say why init cannot go on.
-    kFileBegin,     // `value` is the mode, and the bytes are the path.
+    kFileBegin,     // `index` is the depth, `value` the mode, and the bytes are its name in its folder.
     kFileId,        // The bytes are its ContentId, if it is a regular file.
     kFileContents,  // `value` is the offset.
     kFileEnd,       // `value` is the size.
+    kFileLost,      // As kFileBegin, but `value` is an errno. It may take the place of kFileEnd.
     kFilesDone,
   };
   Kind kind = Kind::kTrouble;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <linux/simclock.h>
+#include <simclock_host.h>
 
 #include "wire.h"
 
@@ -15,6 +16,13 @@ void simclock_tell(enum simclock_request_kind kind, u64 time, const void* payloa
 // The answer lasts until the next call.
 const struct simclock_answer* simclock_ask(enum simclock_request_kind kind, u64 time, const void* payload, size_t size);
 
+void __noreturn simclock_exit(void);
+// The worker will be asked before the clock next moves.
+void simclock_end_grant(void);
 void simclock_nic_receive(u64 time, const void* packet, size_t size);
+bool simclock_nic_is_full(void);
+
+long syscall(long number, ...);  // The host's C library.
 
 extern u64 simclock_system_calls;
+extern u64 simclock_computed_ns;

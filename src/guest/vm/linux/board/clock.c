@@ -25,6 +25,8 @@ static void give_init_its_orders(struct time_travel_event* event) {
 
 static struct time_travel_event order = {.fn = give_init_its_orders};
 
+void simclock_end_grant(void) { free_until = 0; }
+
 u64 simclock_advance(u64 target) {
   const struct simclock_answer* answer;
 

@@ -2,22 +2,26 @@
 // What programs can learn from the CPU: what calls cost, the time stamp counter, its model, and random numbers.
 #include <asm/prctl.h>
 #include <asm/unistd.h>
+#include <linux/mm_types.h>
 #include <linux/prctl.h>
 #include <linux/ptrace.h>
+#include <linux/sched.h>
 #include <linux/siphash.h>
 #include <linux/time-internal.h>
 #include <linux/uaccess.h>
 
 #include <shared/init.h>
+#include <shared/skas/skas.h>
 
 #include "board.h"
 
 #define SYSTEM_CALL_NS 500
 #define TIME_STAMP_NS 25
-
-long syscall(long number, ...);  // The host's C library.
+#define VSYSCALL_PAGE 0xffffffffff600000
+#define VSYSCALL_SPACING 1024
 
 u64 simclock_system_calls;
+u64 simclock_computed_ns;
 static siphash_key_t seed;
 
 static int __init parse_seed(char* text, int* add_to_command_line) {
@@ -39,6 +43,34 @@ void simclock_random(void* to, size_t size) {
 void simclock_charge_system_call(void) {
   ++simclock_system_calls;
   time_travel_ndelay(SYSTEM_CALL_NS);
+}
+
+void simclock_note_computing(u64 ns) {
+  struct mm_id* process = &current->mm->context.id;
+
+  simclock_computed_ns += ns - process->computed_ns;
+  process->computed_ns = ns;
+}
+
+// A host with that page has returned from the entry before it raises SIGSYS. One without it faults on the entry.
+int simclock_emulate_vsyscall(struct uml_pt_regs* registers, unsigned long entry) {
+  static const int calls[] = {__NR_gettimeofday, __NR_time, __NR_getcpu};
+  const unsigned long index = (entry - VSYSCALL_PAGE) / VSYSCALL_SPACING;
+  unsigned long caller;
+
+  if (index >= ARRAY_SIZE(calls) || entry % VSYSCALL_SPACING != 0) {
+    return false;
+  }
+  if (UPT_IP(registers) == entry) {
+    if (copy_from_user(&caller, (void __user*)UPT_SP(registers), sizeof(caller))) {
+      return false;
+    }
+    UPT_IP(registers) = caller;
+    UPT_SP(registers) += sizeof(caller);
+  }
+  PT_SYSCALL_NR(registers->gp) = calls[index];
+  handle_syscall(registers);
+  return true;
 }
 
 static void read_time_stamp(struct uml_pt_regs* registers) {
@@ -88,10 +120,10 @@ static int __init trap_instructions(void) {
 
   asm("cpuid" : "+a"(leaf), "=b"(state_size), "+c"(subleaf) : : "edx");
   if (state_size > FP_SIZE * sizeof(long)) {
-    panic("this host's CPU has %u bytes of register state, more than User-mode Linux can save", state_size);
+    simclock_host_failed("run VMs: its CPU has more register state than User-mode Linux can save", 0);
   }
   if (syscall(__NR_prctl, PR_SET_TSC, PR_TSC_SIGSEGV, 0, 0, 0) != 0) {
-    panic("this host cannot trap rdtsc");
+    simclock_host_failed("trap rdtsc for a VM", 0);
   }
   syscall(__NR_arch_prctl, ARCH_SET_CPUID, 0);  // Not every host can.
   return 0;

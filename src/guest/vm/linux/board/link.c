@@ -14,8 +14,12 @@ static struct simclock_answer incoming;
 void simclock_tell(enum simclock_request_kind kind, u64 time, const void* payload, size_t size) {
   int result;
 
-  outgoing.request = (struct simclock_request){
-      .kind = kind, .time = time, .now = time_travel_now(), .system_calls = simclock_system_calls};
+  outgoing.request = (struct simclock_request){.kind = kind,
+                                               .time = time,
+                                               .now = time_travel_now(),
+                                               .system_calls = simclock_system_calls,
+                                               .computed_ns = simclock_computed_ns,
+                                               .is_nic_full = simclock_nic_is_full()};
   if (init_net.mib.tcp_statistics && init_net.mib.net_statistics) {
     outgoing.request.tcp_retransmits = snmp_fold_field(init_net.mib.tcp_statistics, TCP_MIB_RETRANSSEGS);
     outgoing.request.tcp_timeouts = snmp_fold_field(init_net.mib.net_statistics, LINUX_MIB_TCPTIMEOUTS);
@@ -25,7 +29,7 @@ void simclock_tell(enum simclock_request_kind kind, u64 time, const void* payloa
     result = os_write_file(SIMCLOCK_LINK_FD, &outgoing, sizeof(outgoing.request) + size);
   } while (result == -EINTR);
   if (result < 0) {
-    panic("the worker has gone");
+    simclock_exit();
   }
 }
 
@@ -38,7 +42,7 @@ const struct simclock_answer* simclock_ask(enum simclock_request_kind kind, u64 
     result = os_read_file(SIMCLOCK_LINK_FD, &incoming, sizeof(incoming.reply) + sizeof(incoming.payload));
   } while (result == -EINTR);
   if (result < (int)sizeof(incoming.reply)) {
-    panic("the worker has gone");
+    simclock_exit();
   }
   incoming.size = result - sizeof(incoming.reply);
   return &incoming;

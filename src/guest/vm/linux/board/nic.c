@@ -3,6 +3,7 @@
 #include <linux/if_arp.h>
 #include <linux/netdevice.h>
 #include <linux/time-internal.h>
+#include <linux/workqueue.h>
 
 #include "board.h"
 
@@ -16,17 +17,44 @@ static void on_room(struct time_travel_event* event) { netif_wake_queue(device);
 static struct time_travel_event arrival = {.fn = on_arrival};
 static struct time_travel_event room = {.fn = on_room};
 
-void simclock_nic_receive(u64 time, const void* packet, size_t size) {
-  struct sk_buff* buffer = netdev_alloc_skb(device, size);
+// A packet for which no memory was free. The worker keeps those behind it.
+static u8 held[SIMCLOCK_MAX_PAYLOAD];
+static size_t held_size;
+
+bool simclock_nic_is_full(void) { return held_size != 0; }
+
+static bool queue_arrival(const void* packet, size_t size, gfp_t how) {
+  struct sk_buff* buffer = __netdev_alloc_skb(device, size, how | __GFP_NOWARN);
 
   if (!buffer) {
-    panic("out of memory for an arriving packet");
+    return false;
   }
   skb_put_data(buffer, packet, size);
   skb_reset_mac_header(buffer);
   buffer->protocol = htons(ETH_P_IP);
   skb_queue_tail(&arrivals, buffer);
-  time_travel_add_event_rel(&arrival, time - time_travel_now());
+  return true;
+}
+
+static void find_memory(struct work_struct* work) {
+  queue_arrival(held, held_size, GFP_KERNEL | __GFP_NOFAIL);
+  held_size = 0;
+  simclock_end_grant();
+  time_travel_add_event_rel(&arrival, 0);
+}
+
+static DECLARE_WORK(search, find_memory);
+
+static void on_shortage(struct time_travel_event* event) { queue_work(system_highpri_wq, &search); }
+
+static struct time_travel_event shortage = {.fn = on_shortage};
+
+void simclock_nic_receive(u64 time, const void* packet, size_t size) {
+  if (!queue_arrival(packet, size, GFP_ATOMIC)) {
+    memcpy(held, packet, size);
+    held_size = size;
+  }
+  time_travel_add_event_rel(simclock_nic_is_full() ? &shortage : &arrival, time - time_travel_now());
 }
 
 static int poll_arrivals(struct napi_struct* napi, int budget) {

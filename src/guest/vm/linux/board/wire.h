@@ -35,6 +35,10 @@ enum simclock_request_kind {
   SIMCLOCK_DISK_WROTE,
   SIMCLOCK_DISK_READ,
   SIMCLOCK_DISK_FAILED,  // `time` is the host's errno, or 0 if it moved too few bytes.
+
+  // The kernel's last words. If it ends without any, the host has ended it.
+  SIMCLOCK_STOPPED,      // By the guest's own doing, which the payload describes.
+  SIMCLOCK_HOST_FAILED,  // The payload says how, and `time` is the host's errno or 0.
 };
 
 struct simclock_file_status {
@@ -50,6 +54,8 @@ struct simclock_request {
   __u64 system_calls;
   __u64 tcp_retransmits;
   __u64 tcp_timeouts;
+  __u64 computed_ns;  // The real time that programs have spent in their own code.
+  __u64 is_nic_full;  // It can take no packet until it has found memory for the last.
 };
 
 enum simclock_reply_kind {

@@ -1,0 +1,142 @@
+"""No failure, limit or device of a host reaches a VM's programs, and they never reach the host."""
+
+import contextlib
+import os
+import re
+import resource
+import signal
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import Run, children_of, family_of, signal_family, wait_for
+from vm_harness import compile_into, kernels_of, one_vm
+
+pytestmark = pytest.mark.usefixtures("vm_kernel")
+
+# It is silent until its end, and forks all the time.
+JOB = "perl -e 'for (1..40) { select undef, undef, undef, 0.1; system(q(true)) == 0 or die }'; echo $? | tee result"
+
+
+def status_of(pid, field):
+    return int(re.search(rf"^{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text(), re.MULTILINE)[1])
+
+
+def kernel_of(run):
+    """Programs are traced, and children of the kernel."""
+    processes = kernels_of(run)
+    for pid in processes:
+        with contextlib.suppress(OSError):
+            if status_of(pid, "PPid") not in processes and "time-travel" in Path(f"/proc/{pid}/cmdline").read_text():
+                return pid
+    return None
+
+
+def wait_until(run, seconds):
+    wait_for(lambda: any(line["virtual_ns"] >= seconds * 1e9 for line in run.progress), f"{seconds} s")
+
+
+@pytest.mark.parametrize("kind", ["vm", "process"])
+def test_programs_do_not_run_on_the_host_when_their_kernel_dies(simclock, tmp_path, kind):
+    compile_into(tmp_path, "folder_makers")
+    marker = tmp_path / "made-by-a-guest"
+    guest = {"kind": kind, "run": ["./folder_makers", str(marker)], "expect": "running"}
+    for _ in range(3):
+        with simclock.held_at(2):
+            run = simclock.start({"duration": "9s", "end_early": False, "guests": {"box": guest}}, cores=1)
+            wait_until(run, 2)
+            kernel = (
+                kernel_of(run)
+                if kind == "vm"
+                else max(family_of(run.process.pid), key=lambda pid: len(children_of(pid)))
+            )
+            programs = children_of(kernel)
+            assert len(programs) >= 200
+            for pid in programs:  # On the kernel's core, they would get no turn while it dies.
+                os.sched_setaffinity(pid, os.sched_getaffinity(0))
+            os.kill(kernel, signal.SIGKILL)
+            wait_for(lambda: not any(os.path.exists(f"/proc/{pid}/cwd") for pid in programs), "the programs to end")
+            assert not marker.exists()
+        assert run.wait().stdout("box") == "200\n"
+
+
+def send(number):
+    return lambda pid: os.kill(pid, number)
+
+
+def starve(pid):
+    for limit in resource.RLIMIT_NPROC, resource.RLIMIT_AS:  # Root is exempt from the first.
+        resource.prlimit(pid, limit, (1, 1))
+
+
+BLOWS = {name: send(signal.Signals[name]) for name in ("SIGKILL", "SIGTERM", "SIGSEGV", "SIGTRAP")} | {"limit": starve}
+
+
+@pytest.mark.parametrize("victim", ["kernel", "programs"])
+@pytest.mark.parametrize("blow", BLOWS)
+def test_what_the_host_does_to_a_vms_processes_is_recovered_from(simclock, victim, blow):
+    calm = simclock.run(one_vm(JOB), cores=1)
+    with simclock.held_at(2):
+        hurt = simclock.start(one_vm(JOB), cores=1)
+        wait_until(hurt, 2)
+        kernel = kernel_of(hurt)
+        for pid in [kernel] if victim == "kernel" else children_of(kernel):
+            BLOWS[blow](pid)
+    assert hurt.wait().digest == calm.digest
+    assert len(hurt.summary["recoveries"]) == 1
+    assert hurt.stdout("box") == (hurt.files("box") / "result").read_text() == "0\n"
+
+
+def test_a_vm_that_is_killed_while_it_is_repeated_is_repeated_again(simclock):
+    scenario = one_vm("perl -e 'select undef, undef, undef, 0.0001 for 1..100000'; echo done | tee result")
+    with simclock.held_at(13):
+        run = simclock.start(scenario, hosts=2, cores=1, checkpoint_every="50ms")
+        wait_for(lambda: any(line["checkpoint_ns"] >= 12e9 for line in run.progress), "a checkpoint")
+        first = kernel_of(run)
+        switches = status_of(first, "voluntary_ctxt_switches") + status_of(first, "nonvoluntary_ctxt_switches")
+        os.kill(status_of(first, "PPid"), signal.SIGKILL)
+        second = wait_for(lambda: (kernel := kernel_of(run)) != first and kernel, "the VM to boot again")
+        assert (
+            status_of(second, "voluntary_ctxt_switches") + status_of(second, "nonvoluntary_ctxt_switches")
+            < switches / 2
+        )
+        os.kill(second, signal.SIGKILL)
+    assert run.wait().stdout("box") == (run.files("box") / "result").read_text() == "done\n"
+
+
+def test_pauses_of_the_host_while_a_vm_boots_change_nothing(simclock):
+    restarts = [{"at": "100ms", "every": "100ms", "count": 40, "kill": "box", "for": "10ms"}]
+    scenario = one_vm("od -N8 /dev/urandom; sleep 99", restarts, memory="64MiB", expect="running")
+    calm = simclock.run(scenario, cores=1)
+    with simclock.held_at(4):
+        paused = simclock.start(scenario, cores=1)
+        pauses = 0
+        while paused.status is None and not any(line["virtual_ns"] >= 4e9 for line in paused.progress):
+            if kernel := kernel_of(paused):
+                pauses += 1
+                for _ in range(20):
+                    signal_family(kernel, signal.SIGSTOP)
+                    signal_family(kernel, signal.SIGCONT)
+                    time.sleep(0.0001)
+    assert paused.wait().digest == calm.digest
+    assert pauses > 0 and paused.summary["recoveries"] == []
+
+
+def test_a_program_may_scatter_more_pages_than_the_host_would_map(simclock, tmp_path):
+    compile_into(tmp_path, "scattered_memory")
+    run = simclock.run({"duration": "9s", "guests": {"box": {"kind": "vm", "run": "./scattered_memory"}}})
+    assert run.stdout("box") == "child 69999\nparent 70000\nprotected\n"
+
+
+def test_a_host_that_must_randomise_addresses_is_refused(simclock, tmp_path):
+    out = simclock.fresh_path("results")
+    words = ["run", simclock.scenario_file(one_vm("head -n 1 /proc/meminfo")), "--out", out, "--cores", "1"]
+    run = Run(simclock, out, words, [compile_into(tmp_path, "without_personality")]).wait(status=1)
+    assert "personality" in run.summary["reason"] and not run.summary["ended"]
+
+
+def test_the_tree_that_a_vm_is_formatted_from_shows_no_device_of_the_host(simclock):
+    script = "mkdir /host && mount -t hostfs -o /. none /host && cd /host && find dev proc run sys -maxdepth 1"
+    run = simclock.run(one_vm(script + " && ! test -e sys/dev/block", user="root"))
+    assert run.stdout("box").split() == ["dev", "proc", "run", "sys"]

@@ -1,0 +1,127 @@
+"""Programs in a VM get what Linux would give them, and what a process guest does."""
+
+import subprocess
+
+import pytest
+
+from vm_harness import PROGRAMS, one_vm, vm
+
+pytestmark = pytest.mark.usefixtures("vm_kernel")
+
+
+def python(script, kind="vm", **keys):
+    return {"kind": kind, "run": ["/usr/bin/python3", "-uc", "import os, socket, threading, time\n" + script], **keys}
+
+
+def test_registers_start_clean_and_survive_a_signal(simclock, tmp_path):
+    program = tmp_path / "cpu_state"
+    subprocess.run(["cc", "-O1", "-static", "-Wl,-e,entry", "-o", program, PROGRAMS / "cpu_state.c"], check=True)
+    run = simclock.run({"duration": "1s", "guests": {"box": {"kind": "vm", "run": "./cpu_state"}}})
+    assert run.stdout("box") == subprocess.run(program, capture_output=True, text=True, check=True).stdout
+    assert "at the start: 0\n" in run.stdout("box")
+
+
+def test_the_vsyscall_page_tells_simulated_time(simclock):
+    script = """
+import ctypes as c
+entry = lambda number: c.CFUNCTYPE(c.c_long, c.c_void_p, c.c_void_p)(0xFFFFFFFFFF600000 + 1024 * number)
+day, core = (c.c_long * 2)(), (c.c_int * 1)(9)
+print(entry(0)(day, None), day[0], entry(1)(None, None), entry(2)(core, None), core[0])
+"""
+    run = simclock.run({"duration": "1s", "epoch": "2001-09-09T01:46:40Z", "guests": {"box": python(script)}})
+    assert run.stdout("box") == "0 1000000000 1000000000 0 0\n"
+
+
+def test_random_bytes_do_not_depend_on_later_events(simclock):
+    script = "od -N16 /dev/urandom; sleep 70; od -N16 /dev/urandom; cat /proc/self/maps"
+    pauses = [{"at": "80s", "every": "10ms", "count": 900, "pause": "box", "for": "1ms"}]
+    plain, eventful = (simclock.run(one_vm(script, events) | {"duration": "99s"}) for events in ([], pauses))
+    assert plain.stdout("box") == eventful.stdout("box")
+
+
+@pytest.mark.parametrize("memory", ["64MiB", "128MiB"])
+@pytest.mark.parametrize(
+    "leak",
+    ["perl -e 'push @kept, q(x) x 1000 while 1'", "/usr/bin/python3 -c '[str(n) for n in range(10**9)]'"],
+    ids=["perl", "python"],
+)
+def test_a_program_that_leaks_is_killed(simclock, memory, leak):
+    assert simclock.run(one_vm(leak + "; echo $?", memory=memory), stuck_timeout="60s").stdout("box") == "137\n"
+
+
+def test_packets_kept_through_a_pause_all_arrive_though_no_page_is_free(simclock):
+    store = """
+end = socket.socket(type=socket.SOCK_DGRAM)
+end.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+end.bind(("", 9))
+os.system("dd if=/dev/zero of=/tmp/table bs=64k count=1500 conv=fsync")
+print([end.recv(2000)[:2] for _ in range(1000)] == [number.to_bytes(2) for number in range(1000)])
+"""
+    client = """
+time.sleep(2.5)
+end = socket.socket(type=socket.SOCK_DGRAM)
+for number in range(1000):
+    end.sendto(number.to_bytes(2) * 700, ("box", 9))
+"""
+    # So small a reserve is what a busy machine has left of it.
+    settings = {"vm.min_free_kbytes": 256, "net.ipv4.udp_mem": "9000 9000 9000", "net.core.rmem_max": 4 << 20}
+    guests = {"box": python(store, memory="64MiB", sysctl=settings), "client": python(client, "process")}
+    scenario = {"duration": "9s", "guests": guests, "events": [{"at": "2s", "pause": "box", "for": "2s"}]}
+    run = simclock.run(scenario)
+    assert run.stdout("box") == "True\n"
+    assert simclock.run(scenario, hosts=2).digest == run.digest
+
+
+def test_socket_buffers_may_be_as_large_as_a_process_guests(simclock):
+    script = """
+end = socket.socket()
+for option in socket.SO_SNDBUF, socket.SO_RCVBUF:
+    end.setsockopt(socket.SOL_SOCKET, option, 1 << 30)
+    print(end.getsockopt(socket.SOL_SOCKET, option))
+"""
+    run = simclock.run({"duration": "1s", "guests": {kind: python(script, kind) for kind in ("vm", "process")}})
+    assert run.stdout("vm") == run.stdout("process") == "8388608\n" * 2
+
+
+@pytest.mark.parametrize("flows", [2, 8])
+def test_a_request_beside_bulk_flows_waits_as_long_as_in_a_process_guest(simclock, flows):
+    server = """
+def serve(peer):
+    while data := peer.recv(1 << 17):
+        peer.sendall(data.strip(bytes(1)))
+listener = socket.create_server(("", 9))
+while True:
+    threading.Thread(target=serve, args=[listener.accept()[0]]).start()
+"""
+    client = f"""
+time.sleep(0.2)
+asker, *others = (socket.create_connection(("server", 9)) for _ in range({flows} + 1))
+for end in others:
+    threading.Thread(target=end.sendall, args=[bytes(40 << 20)], daemon=True).start()
+time.sleep(1.5)
+began = time.monotonic()
+for _ in range(20):
+    asker.send(b"?")
+    asker.recv(1)
+print(time.monotonic() - began)
+"""
+    waits = {}
+    for kind in "vm", "process":
+        guests = {
+            "server": python(server, "process", cpu="free", expect="running"),
+            "client": python(client, kind, cpu="free", access={"bandwidth": "100Mbps"}),
+        }
+        waits[kind] = float(simclock.run({"duration": "9s", "trace": "off", "guests": guests}).stdout("client"))
+    assert waits["vm"] == pytest.approx(waits["process"], rel=0.1)
+
+
+def test_load_that_a_vm_hides_is_named(simclock):
+    busy = "perl -e 'for (1..100) { $sum += $_ for 1..1200000; select undef, undef, undef, 0.001 }'"
+    run = simclock.run({"duration": "9s", "guests": {"busy": vm(busy), "idle": vm("sleep 1")}})
+    assert [warning.partition(":")[0] for warning in run.summary["warnings"] if "hid real load" in warning] == ["busy"]
+
+
+@pytest.mark.xfail(strict=True, reason="a VM's programs run natively, and nothing counts their instructions")
+def test_computing_in_a_vm_takes_time(simclock):
+    script = "began = time.monotonic(); sum(range(10**7)); print(time.monotonic() - began)"
+    assert float(simclock.run({"duration": "9s", "guests": {"box": python(script)}}).stdout("box")) > 0.01

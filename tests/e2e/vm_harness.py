@@ -1,0 +1,30 @@
+"""What the tests of VM guests share."""
+
+import contextlib
+import subprocess
+from pathlib import Path
+
+PROGRAMS = Path(__file__).with_name("programs")
+
+
+def vm(script, **keys):
+    return {"kind": "vm", "run": ["sh", "-c", script], **keys}
+
+
+def one_vm(script, events=(), **keys):
+    return {"duration": "60s", "guests": {"box": vm(script, **keys)}, "events": list(events)}
+
+
+def compile_into(folder, name):
+    subprocess.run(["cc", "-O1", "-o", folder / name, PROGRAMS / f"{name}.c"], check=True)
+    return folder / name
+
+
+def kernels_of(run):
+    """The host processes that are this run's guest kernels or their programs."""
+    found = []
+    for folder in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if (folder / "cwd").readlink().is_relative_to(run.dir):
+                found.append(int(folder.name))
+    return found
