@@ -72,7 +72,8 @@ struct HostJob {
 struct Recorded {
   uint32_t worker = 0;
   records::Segment segment;
-  std::vector<guest::Sighting> sightings;  // That the worker has not reported before.
+  // That the worker has not reported before, by the start of the interval in which they were made.
+  std::map<Instant, std::vector<guest::Sighting>> sightings;
   SIMCLOCK_FIELDS(worker, segment, sightings)
 };
 

@@ -25,8 +25,8 @@ LogWriter::LogWriter(Assignment assignment, FileStore& store)
 
 void LogWriter::append(engine::Recorded segment, const std::stop_token& stop) {
   std::vector<Frame> frames;
-  if (!segment.sightings.empty()) {
-    frames.push_back({kSightingsFrame, encode_sightings({assignment_.session->host, std::move(segment.sightings)})});
+  for (auto& [interval, sightings] : segment.sightings) {
+    frames.push_back({kSightingsFrame, encode_sightings({assignment_.session->host, std::move(sightings), interval})});
   }
   frames.push_back({segment.worker, std::move(segment.segment.file)});
   std::unique_lock lock(mutex_);

@@ -57,7 +57,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   void adopt(const Hosts& members, const engine::Plan& plan) override;
   void gather(const Gather& request) override;
   void catch_up(const Ledger& ledger) override;
-  [[nodiscard]] Fingerprints files_read(Instant /*before*/) const override { return gatherer_.files_read(); }
+  [[nodiscard]] Fingerprints files_read(Instant before) const override { return gatherer_.files_read(before); }
   void publish(const Ledger& ledger) override;
   void warn(const std::string& warning) override { reporter_.warn_at_once(warning); }
 

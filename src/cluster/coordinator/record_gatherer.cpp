@@ -24,13 +24,15 @@ struct RepeatedDifferently : std::runtime_error {
 
 // Reads on from where the parser stands.
 void read_log(RemoteFiles& remote, HostId host, const StoredFile& log, LogParser& parser,
-              SightingComparison& host_files, const LogParser::OnSegment& on_segment, const std::stop_token& stop) {
+              SightingComparison& host_files, Instant binding_until, const LogParser::OnSegment& on_segment,
+              const std::stop_token& stop) {
   const auto on_frame = [&](uint32_t worker, ByteView bytes) {
-    if (worker != kSightingsFrame) {
+    if (worker != kSightingsFrame && worker != kUndatedSightingsFrame) {
       return on_segment(worker, bytes);
     }
-    const LoggedSightings logged = decode_sightings(bytes);
-    host_files.add(logged.host, logged.sightings);
+    if (const LoggedSightings logged = decode_sightings(worker, bytes); logged.interval < binding_until) {
+      host_files.add(logged.host, logged.interval, logged.sightings);
+    }
   };
   try {
     const uint64_t from = parser.rewind();
@@ -94,26 +96,41 @@ void RecordGatherer::fail_if(const std::optional<records::Divergence>& differenc
   }
 }
 
+RecordGatherer::Bounds RecordGatherer::bounds_of(const Ledger& ledger, const EpochLogs& epoch_logs) {
+  const bool is_last = &epoch_logs == &ledger.logs_by_epoch.back();
+  return {final_before(ledger, epoch_logs), is_last ? ledger.final_until() : std::next(&epoch_logs)->takes_over_at};
+}
+
+void RecordGatherer::note_takeovers(const Ledger& ledger) {
+  std::map<uint64_t, Instant> takeovers;
+  for (const EpochLogs& epoch_logs : ledger.logs_by_epoch) {
+    takeovers[epoch_logs.epoch] = epoch_logs.takes_over_at;
+  }
+  writer_.note_takeovers(takeovers, ledger.final_until());
+}
+
 void RecordGatherer::remember_repeatable_tail(const Ledger& ledger) {
   const auto unseen = std::ranges::find_if(ledger.logs_by_epoch, [this](const EpochLogs& epoch_logs) {
     return std::ranges::none_of(found_.tapes, [&](const auto& tape) { return tape.first.epoch == epoch_logs.epoch; });
   });
   const Instant from = unseen == ledger.logs_by_epoch.end() ? ledger.checkpoint.at : unseen->from;
   for (const auto& [id, tape] : found_.tapes) {
+    const Instant until =
+        std::min(writer_.manifest().abandoned_from(id.epoch), std::max(found_.saved_until, ledger.final_until()));
     records::TapeFile(records::records_folder(folder_) / id.file_name())
-        .read_between(from, kNever, tape.bytes, [this](ByteView segment) { fail_if(found_blocks_.add(segment)); });
+        .read_between(from, kNever, tape.bytes, [&](ByteView segment) { fail_if(found_blocks_.add(segment, until)); });
   }
 }
 
-records::SegmentSummary RecordGatherer::take(records::TapeId tape, ByteView segment, Instant final_before) {
+records::SegmentSummary RecordGatherer::take(records::TapeId tape, ByteView segment, Bounds bounds) {
   records::SegmentSummary summary = records::check_segment(segment);
   const std::scoped_lock lock(mutex_);
-  fail_if(found_blocks_.compare(segment));
+  fail_if(found_blocks_.compare(segment, bounds.binding_until));
   // In a run that does not repeat, what an epoch recorded is of another history once a later one has a checkpoint.
   if (repeatable_ || tape.epoch >= checkpoints_epoch_) {
-    fail_if(blocks_.add(segment));
+    fail_if(blocks_.add(segment, bounds.binding_until));
   }
-  if (repeatable_ || summary.from < final_before) {
+  if (repeatable_ || summary.from < bounds.final_before) {
     writer_.add(tape, segment);
   } else {
     withheld_.push_back({tape, summary.from, Bytes(segment.begin(), segment.end())});
@@ -130,25 +147,29 @@ Gathered RecordGatherer::gather(const Gather& request, RemoteFiles& remote, cons
   LogParser parser(request.from);
   const auto on_segment = [&](uint32_t worker, ByteView segment) {
     try {
-      gathered.segments.push_back({worker, take({request.epoch.number, worker}, segment, kStart)});
+      gathered.segments.push_back({worker, take({request.epoch.number, worker}, segment, {})});
+      if (repeatable_ && gathered.segments.back().summary.until == kNever) {
+        const std::scoped_lock lock(mutex_);
+        fail_if(writer_.compare_ending(request.epoch.number));
+      }
     } catch (const RepeatedDifferently&) {
       host_files_.await_difference();
       throw;
     }
   };
-  read_log(remote, request.owner, request.log, parser, host_files_, on_segment, stop);
+  read_log(remote, request.owner, request.log, parser, host_files_, kNever, on_segment, stop);
   return gathered;
 }
 
-void RecordGatherer::read_old_log(const StoredFile& log, uint32_t epoch, Instant final_before, RemoteFiles& remote,
+void RecordGatherer::read_old_log(const StoredFile& log, uint32_t epoch, Bounds bounds, RemoteFiles& remote,
                                   const Hosts& sources, const std::stop_token& stop) {
   LogParser parser(0);
-  const auto on_segment = [&](uint32_t worker, ByteView segment) { take({epoch, worker}, segment, final_before); };
+  const auto on_segment = [&](uint32_t worker, ByteView segment) { take({epoch, worker}, segment, bounds); };
   // Each copy may be damaged in a different place, so go round for as long as any of them gets further.
   for (uint64_t before = -1; std::exchange(before, parser.rewind()) != parser.rewind();) {
     for (const HostId source : sources) {
       try {
-        return read_log(remote, source, log, parser, host_files_, on_segment, stop);
+        return read_log(remote, source, log, parser, host_files_, bounds.binding_until, on_segment, stop);
       } catch (const LogUnavailable&) {
         continue;
       }
@@ -162,6 +183,7 @@ void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_b
   if (const auto conflict = conflict_with(ledger)) {
     throw std::runtime_error(*conflict);
   }
+  note_takeovers(ledger);
   if (repeatable_) {
     remember_repeatable_tail(ledger);
   }
@@ -176,8 +198,8 @@ void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_b
     }
     in_parallel(epoch_logs.logs.size(), remotes.size(), [&](size_t item, size_t thread) {
       try {
-        read_old_log(epoch_logs.logs[item], epoch_logs.epoch, final_before(ledger, epoch_logs), remotes[thread],
-                     sources, stop);
+        read_old_log(epoch_logs.logs[item], epoch_logs.epoch, bounds_of(ledger, epoch_logs), remotes[thread], sources,
+                     stop);
       } catch (const LogUnavailable& error) {
         const std::scoped_lock lock(mutex_);
         lost = error;
@@ -201,6 +223,7 @@ Shown RecordGatherer::publish(const Ledger& ledger) {
   });
   blocks_.forget_before(ledger.checkpoint.at);
   found_blocks_.forget_before(ledger.checkpoint.at);
+  note_takeovers(ledger);
   if (!ledger.outcome) {
     shown_.until = writer_.publish(ledger.shown_until);
   } else if (!finished_) {

@@ -57,7 +57,7 @@ class RecordGatherer {
   // After that, for a guest that failed the run by getting stuck: its strace would lack just the calls that say why.
   void add_unsaved_calls(GuestId guest, const std::vector<engine::TracedCall>& calls);
   [[nodiscard]] Shown shown();
-  [[nodiscard]] Fingerprints files_read() const { return host_files_.files_read(); }
+  [[nodiscard]] Fingerprints files_read(Instant before) const { return host_files_.files_read(before); }
 
  private:
   struct Withheld {
@@ -66,11 +66,19 @@ class RecordGatherer {
     Bytes segment;
   };
 
+  // What an epoch's records count for.
+  struct Bounds {
+    Instant final_before;            // In a run that does not repeat, what follows is withheld.
+    Instant binding_until = kNever;  // What follows is compared with nothing, since it is abandoned.
+  };
+
+  static Bounds bounds_of(const Ledger& ledger, const EpochLogs& epoch_logs);
+  void note_takeovers(const Ledger& ledger);
   void remember_repeatable_tail(const Ledger& ledger);
   void fail_if(const std::optional<records::Divergence>& difference) const;
-  records::SegmentSummary take(records::TapeId tape, ByteView segment, Instant final_before);
-  void read_old_log(const StoredFile& log, uint32_t epoch, Instant final_before, RemoteFiles& remote,
-                    const Hosts& sources, const std::stop_token& stop);
+  records::SegmentSummary take(records::TapeId tape, ByteView segment, Bounds bounds);
+  void read_old_log(const StoredFile& log, uint32_t epoch, Bounds bounds, RemoteFiles& remote, const Hosts& sources,
+                    const std::stop_token& stop);
 
   std::filesystem::path folder_;
   const scenario::Scenario& scenario_;

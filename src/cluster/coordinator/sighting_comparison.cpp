@@ -59,10 +59,10 @@ std::string describe_status(std::string_view answer) {
 
 }  // namespace
 
-void SightingComparison::add(HostId host, const std::vector<Sighting>& sightings) {
+void SightingComparison::add(HostId host, Instant interval, const std::vector<Sighting>& sightings) {
   const std::scoped_lock lock(mutex_);
   try {
-    compare(host, sightings);
+    compare(host, interval, sightings);
   } catch (const std::runtime_error&) {
     difference_ = std::current_exception();
     found_difference_.notify_all();
@@ -77,11 +77,15 @@ void SightingComparison::await_difference() const {
   }
 }
 
-void SightingComparison::compare(HostId host, const std::vector<Sighting>& sightings) {
+void SightingComparison::compare(HostId host, Instant interval, const std::vector<Sighting>& sightings) {
   for (const Sighting& sighting : sightings) {
     const auto [first, is_new] = answers_[sighting.kind].try_emplace(sighting.path, First{host, sighting.answer});
     if (first->second.answer != sighting.answer) {
       refuse(sighting, first->second.answer, first->second.host, host);
+    }
+    if (const auto read = files_read_.find(sighting.path);
+        read != files_read_.end() && sighting.kind == Sighting::Kind::kContents) {
+      read->second.second = std::min(read->second.second, interval);
     }
     if (!is_new) {
       continue;
@@ -96,7 +100,7 @@ void SightingComparison::compare(HostId host, const std::vector<Sighting>& sight
       check_against_lookups(host, sighting);
     } else if (sighting.kind == Sighting::Kind::kContents && sighting.answer != Sighting::kClosed &&
                files_read_.size() < kMostFilesRead) {
-      files_read_[sighting.path] = unpack<uint64_t>(sighting.answer);
+      files_read_[sighting.path] = {unpack<uint64_t>(sighting.answer), interval};
     }
   }
 }
@@ -127,9 +131,15 @@ void SightingComparison::check_against_lookups(HostId host, const Sighting& list
   }
 }
 
-Fingerprints SightingComparison::files_read() const {
+Fingerprints SightingComparison::files_read(Instant before) const {
   const std::scoped_lock lock(mutex_);
-  return files_read_;
+  Fingerprints files;
+  for (const auto& [path, read] : files_read_) {
+    if (read.second < before) {
+      files.emplace(path, read.first);
+    }
+  }
+  return files;
 }
 
 }  // namespace simclock::cluster

@@ -16,14 +16,14 @@ namespace simclock::cluster {
 class SightingComparison {
  public:
   // Throws std::runtime_error, naming the file, if these do not fit what guests have been told before.
-  void add(HostId host, const std::vector<guest::Sighting>& sightings);
+  void add(HostId host, Instant interval, const std::vector<guest::Sighting>& sightings);
 
   // Throws what `add` has thrown, or throws soon. A changed file makes guests on other hosts repeat differently, and
   // their logs may be read before the one that names it.
   void await_difference() const;
 
   // The first few thousand, which is as many as a manifest should carry.
-  [[nodiscard]] Fingerprints files_read() const;
+  [[nodiscard]] Fingerprints files_read(Instant before) const;
 
  private:
   struct First {
@@ -32,7 +32,7 @@ class SightingComparison {
   };
   using Answers = std::map<std::string, First, std::less<>>;
 
-  void compare(HostId host, const std::vector<guest::Sighting>& sightings);
+  void compare(HostId host, Instant interval, const std::vector<guest::Sighting>& sightings);
   // A file that is in a folder's listing must be found there, and no other may be.
   void check_against_listing(HostId host, const guest::Sighting& status);
   void check_against_lookups(HostId host, const guest::Sighting& listing);
@@ -42,7 +42,7 @@ class SightingComparison {
   std::exception_ptr difference_;
   std::map<guest::Sighting::Kind, Answers> answers_;
   std::map<std::string, std::map<std::string_view, uint8_t>, std::less<>> types_in_folders_;
-  Fingerprints files_read_;
+  std::map<std::string, std::pair<uint64_t, Instant>> files_read_;  // Each checksum, and when it was first seen.
 };
 
 }  // namespace simclock::cluster

@@ -22,11 +22,12 @@ Bytes encode_sightings(const LoggedSightings& logged) {
   return bytes;
 }
 
-LoggedSightings decode_sightings(ByteView bytes) {
+LoggedSightings decode_sightings(uint32_t kind, ByteView bytes) {
   if (bytes.size() < sizeof(uint64_t) || load<uint64_t>(bytes.data()) != hash64(bytes.subspan(sizeof(uint64_t)))) {
     throw records::DamagedRecords("a log's list of the host's files is damaged");
   }
-  return decode<LoggedSightings>(std::string(as_text(bytes.subspan(sizeof(uint64_t)))));
+  return decode_stored<LoggedSightings>(std::string(as_text(bytes.subspan(sizeof(uint64_t)))),
+                                        {kind == kSightingsFrame ? 4U : 3U});
 }
 
 void LogParser::feed(ByteView bytes, const OnSegment& on_segment) {

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "guest/sightings.h"
 
 namespace simclock::cluster {
@@ -19,17 +20,19 @@ struct LogFrame {
 };
 
 // In place of a worker's number.
-inline constexpr uint32_t kSightingsFrame = ~uint32_t{0};
+inline constexpr uint32_t kSightingsFrame = ~uint32_t{1};
+inline constexpr uint32_t kUndatedSightingsFrame = ~uint32_t{0};  // Of formats before the fourth.
 
 struct LoggedSightings {
   uint32_t host = 0;
   std::vector<guest::Sighting> sightings;
-  SIMCLOCK_FIELDS(host, sightings)
+  Instant interval;  // Nothing that was recorded before it depends on them.
+  SIMCLOCK_FIELDS(host, sightings, SinceFormat(4, interval))
 };
 
 Bytes encode_sightings(const LoggedSightings& logged);
 // Throws records::DamagedRecords.
-LoggedSightings decode_sightings(ByteView bytes);
+LoggedSightings decode_sightings(uint32_t kind, ByteView bytes);
 
 // Cuts a log into its segments, as its bytes arrive.
 class LogParser {

@@ -51,6 +51,7 @@ void SegmentCutter::leap_to(Instant interval) {
 void SegmentCutter::record_interval() {
   forwarder_.sample_ports(recorder_, interval_ >= last_interval_);
   recorder_.close_interval(interval_);
+  date_sightings();
   interval_ += records::kInterval;
 }
 
@@ -72,8 +73,15 @@ void SegmentCutter::cut_if_old() {
   }
 }
 
+void SegmentCutter::date_sightings() {
+  for (guest::Sighting& sighting : guest::sightings::take_new()) {
+    sightings_[interval_].push_back(std::move(sighting));
+  }
+}
+
 void SegmentCutter::cut() {
-  agent_.report(Recorded{worker_, recorder_.take_segment(interval_), guest::sightings::take_new()});
+  date_sightings();
+  agent_.report(Recorded{worker_, recorder_.take_segment(interval_), std::exchange(sightings_, {})});
   cut_until_ = interval_;
   cut_at_ = coarse_wall_time();
 }
@@ -87,6 +95,7 @@ void SegmentCutter::finish(GuestPool& guests) {
     FileFeeder feeder(*this, recorder_.files(local));
     guests.guest(local).export_files(feeder);
   }
+  date_sightings();
   interval_ = kNever;
   cut();
 }

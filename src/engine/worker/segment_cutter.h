@@ -39,6 +39,7 @@ class SegmentCutter {
 
   void leap_to(Instant interval);
   void record_interval();
+  void date_sightings();
 
   WorkerId worker_;
   records::Recorder& recorder_;
@@ -47,6 +48,7 @@ class SegmentCutter {
   Instant interval_;
   Instant last_interval_ = kNever;  // Of the guests. The network goes on until it is empty.
   bool entered_ = false;
+  std::map<Instant, std::vector<guest::Sighting>> sightings_;
   Instant cut_until_;
   WallTime cut_at_;
 };

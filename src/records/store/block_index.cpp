@@ -57,12 +57,12 @@ BlockIndex::BlockIndex(const scenario::Scenario& scenario) {
   }
 }
 
-BlockIndex::Contents BlockIndex::read(ByteView segment_file) const {
+BlockIndex::Contents BlockIndex::read(ByteView segment_file, Instant until) const {
   static_assert(std::tuple_size_v<Hashes> == kStreamCount);
   SegmentFile file(segment_file);
   const SegmentDirectory directory = read_directory(file);
   // A measured guest may end the run at another time, which cuts every guest's last interval short.
-  const Instant until = std::min(file.header().until, measured_.empty() ? kNever : directory.run_end);
+  until = std::min({until, file.header().until, measured_.empty() ? kNever : directory.run_end});
   Contents contents{std::max(first_kept_, interval_of(file.header().from)), interval_of(until)};
   for (const GuestId guest : directory.guests) {
     if (contents.first < contents.end && !measured_.contains(guest)) {
@@ -104,12 +104,12 @@ std::optional<Divergence> BlockIndex::first_unexplained(const std::vector<Diverg
   return earliest;
 }
 
-std::optional<Divergence> BlockIndex::compare(ByteView segment_file) const {
-  return guests_.empty() ? std::nullopt : first_unexplained(differences(read(segment_file)));
+std::optional<Divergence> BlockIndex::compare(ByteView segment_file, Instant until) const {
+  return guests_.empty() ? std::nullopt : first_unexplained(differences(read(segment_file, until)));
 }
 
-std::optional<Divergence> BlockIndex::add(ByteView segment_file) {
-  Contents contents = read(segment_file);
+std::optional<Divergence> BlockIndex::add(ByteView segment_file, Instant until) {
+  Contents contents = read(segment_file, until);
   const std::vector<Divergence> divergences = differences(contents);
   if (auto unexplained = first_unexplained(divergences)) {
     return unexplained;

@@ -34,10 +34,10 @@ class BlockIndex {
 
   // Takes segments in any order, from any epoch and placement, and more than once. Where the segment covers a guest's
   // interval that an earlier one covered, both must have the same blocks. If not, it returns the earliest difference
-  // and remembers nothing of this segment. Throws DamagedRecords.
-  [[nodiscard]] std::optional<Divergence> add(ByteView segment_file);
+  // and remembers nothing of this segment. It ignores what the segment has from `until` on. Throws DamagedRecords.
+  [[nodiscard]] std::optional<Divergence> add(ByteView segment_file, Instant until = kNever);
   // The same, but it remembers nothing.
-  [[nodiscard]] std::optional<Divergence> compare(ByteView segment_file) const;
+  [[nodiscard]] std::optional<Divergence> compare(ByteView segment_file, Instant until = kNever) const;
 
   // Nothing before `checkpoint` will be repeated again. Calling this keeps memory flat.
   void forget_before(Instant checkpoint);
@@ -63,7 +63,7 @@ class BlockIndex {
     std::map<GuestId, Blocks> guests;
   };
 
-  [[nodiscard]] Contents read(ByteView segment_file) const;
+  [[nodiscard]] Contents read(ByteView segment_file, Instant until) const;
   [[nodiscard]] std::vector<Divergence> differences(const Contents& contents) const;
   [[nodiscard]] std::optional<Divergence> first_unexplained(const std::vector<Divergence>& divergences) const;
 

@@ -73,31 +73,73 @@ class FilePlayer {
   std::set<uint64_t> taken_;
 };
 
+class FileSummer final : public guest::FileSink {
+ public:
+  void add_to(uint64_t& sum) { sum_ = &sum; }
+
+  void begin(std::string_view path, uint32_t mode) override { entry_ = hash64(as_view(path), mode); }
+  void contents(uint64_t offset, ByteView bytes) override { contents_.add(offset, bytes); }
+  void end(uint64_t size) override { end_by_reference(contents_.finish(size), false); }
+  bool end_by_reference(const ContentId& id, bool /*is_sent*/) override {
+    *sum_ += hash64(bytes_of(id), entry_);
+    return true;
+  }
+
+ private:
+  uint64_t* sum_ = nullptr;
+  uint64_t entry_ = 0;
+  ContentSummer contents_;
+};
+
+// `is_wanted` takes a guest's position in the tape.
+void replay_tape(const fs::path& results, TapeId id, const TapeInfo& tape,
+                 const std::function<bool(uint32_t)>& is_wanted,
+                 const std::function<guest::FileSink&(GuestId)>& sink_for) {
+  FilePlayer player(sink_for);
+  const TapeFile file(records_folder(results) / id.file_name());
+  Bytes bytes;
+  for (uint64_t offset = tape.files_at.value_or(tape.bytes); offset < tape.bytes; offset += bytes.size()) {
+    file.read_segment(offset, bytes);
+    SegmentFile segment(bytes);
+    ColumnReaders columns;
+    columns[kFiles] = segment.unpack(kFiles);
+    while (!columns[kFiles].at_end()) {
+      const FileStep step = ItemCoder::read_file_step(tape.guests.size(), columns);
+      if (is_wanted(step.local)) {
+        player.play(tape.guests[step.local], step);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void replay_files(const fs::path& results, const RecordsManifest& manifest, size_t guests,
                   const std::function<guest::FileSink&(GuestId)>& sink_for) {
   const Shares shares = share_out(manifest, guests);
-  Bytes bytes;
   for (const auto& [id, tape] : manifest.tapes) {
-    if (tape.until != kNever || !tape.files_at) {
-      continue;
-    }
-    FilePlayer player(sink_for);
-    const TapeFile file(records_folder(results) / id.file_name());
-    for (uint64_t offset = *tape.files_at; offset < tape.bytes; offset += bytes.size()) {
-      file.read_segment(offset, bytes);
-      SegmentFile segment(bytes);
-      ColumnReaders columns;
-      columns[kFiles] = segment.unpack(kFiles);
-      while (!columns[kFiles].at_end()) {
-        const FileStep step = ItemCoder::read_file_step(tape.guests.size(), columns);
-        if (shares.tapes.at(id).first_intervals[step.local] != kNoInterval) {
-          player.play(tape.guests[step.local], step);
-        }
-      }
+    if (const Share& share = shares.tapes.at(id); tape.until == kNever && share.end_interval == kNoInterval) {
+      replay_tape(
+          results, id, tape, [&](uint32_t local) { return share.first_intervals[local] != kNoInterval; }, sink_for);
     }
   }
+}
+
+std::vector<uint64_t> sum_files(const fs::path& results, const RecordsManifest& manifest, size_t guests,
+                                uint64_t epoch) {
+  std::vector<uint64_t> sums(guests);
+  FileSummer summer;
+  for (const auto& [id, tape] : manifest.tapes) {
+    if (id.epoch == epoch) {
+      replay_tape(
+          results, id, tape, [](uint32_t) { return true; },
+          [&](GuestId guest) -> guest::FileSink& {
+            summer.add_to(sums[guest]);
+            return summer;
+          });
+    }
+  }
+  return sums;
 }
 
 }  // namespace simclock::records

@@ -27,10 +27,21 @@ RecordsManifest interpret(const Json& json) {
       info.files_at = tape.at("files_at");
     }
   }
+  for (const Json& takeover : json.value("takeovers", Json::array())) {
+    manifest.takeovers[takeover.at("epoch")] = instant_from(takeover.at("at_ns"));
+  }
   return manifest;
 }
 
 }  // namespace
+
+Instant RecordsManifest::abandoned_from(uint64_t epoch) const {
+  Instant earliest = kNever;
+  for (auto later = takeovers.upper_bound(epoch); later != takeovers.end(); ++later) {
+    earliest = std::min(earliest, later->second);
+  }
+  return earliest;
+}
 
 std::string TapeId::file_name() const { return fmt::format("e{}-w{}.tape", epoch, worker); }
 
@@ -55,6 +66,10 @@ void write_manifest(const std::filesystem::path& results, const RecordsManifest&
       tapes.back()["files_at"] = *tape.files_at;
     }
   }
+  Json takeovers = Json::array();
+  for (const auto& [epoch, at] : manifest.takeovers) {
+    takeovers.push_back({{"epoch", epoch}, {"at_ns", to_ns(at)}});
+  }
   write_json_file(manifest_path(results),
                   {{"saved_until_ns", to_ns(manifest.saved_until)},
                    {"end_ns", to_ns(manifest.run_end)},
@@ -62,7 +77,8 @@ void write_manifest(const std::filesystem::path& results, const RecordsManifest&
                    {"lag", manifest.lag},
                    {"run_checksum", hex(manifest.run_checksum)},
                    {"network_checksum", hex(manifest.network_checksum)},
-                   {"tapes", std::move(tapes)}},
+                   {"tapes", std::move(tapes)},
+                   {"takeovers", std::move(takeovers)}},
                   write);
 }
 

@@ -44,6 +44,12 @@ struct RecordsManifest {
   uint64_t run_checksum = 0;
   uint64_t network_checksum = 0;
   std::map<TapeId, TapeInfo> tapes;
+  // By epoch: the instant from which it replaces earlier ones. They had shown nothing of what follows, which may be of
+  // a history that was abandoned.
+  std::map<uint64_t, Instant> takeovers;
+
+  // Where the first later epoch takes over from this one, or kNever.
+  [[nodiscard]] Instant abandoned_from(uint64_t epoch) const;
 
   // The first interval that is not shown.
   [[nodiscard]] int64_t end_interval() const { return interval_of(saved_until); }

@@ -45,6 +45,7 @@ struct ResultsWriter::State final : RecordVisitor {
   struct Tape {
     std::optional<SegmentHeader> last;
     std::map<uint64_t, Bytes> early;  // By sequence number: segments that came before their turn.
+    Instant run_end = kNever;
 
     [[nodiscard]] uint64_t held() const { return last ? last->sequence + 1 : 0; }
   };
@@ -57,6 +58,10 @@ struct ResultsWriter::State final : RecordVisitor {
         tally(guests.size()) {}
 
   [[nodiscard]] fs::path path_of(TapeId id) const { return records_folder(folder) / id.file_name(); }
+
+  [[nodiscard]] bool has_tapes_between(uint64_t first_epoch, uint64_t end_epoch) const {
+    return manifest.tapes.lower_bound({first_epoch, 0}) != manifest.tapes.lower_bound({end_epoch, 0});
+  }
 
   // Enters a tape's next segment in the manifest, once it is checked and `store` has put it at the offset given.
   template <class Store>
@@ -79,7 +84,7 @@ struct ResultsWriter::State final : RecordVisitor {
     info.until = header.until;
     info.bytes += header.size;
     manifest.lag = std::max(manifest.lag, header.lag);
-    manifest.run_end = std::min(manifest.run_end, directory.run_end);
+    tapes[id].run_end = directory.run_end;
     last = header;
   }
 
@@ -113,13 +118,38 @@ struct ResultsWriter::State final : RecordVisitor {
     }
   }
 
+  // For each guest, how far its records would go if that much were shown.
+  [[nodiscard]] std::vector<Instant> covered_until(Instant saved_until) const {
+    RecordsManifest then = manifest;
+    then.saved_until = start_of(std::max(manifest.end_interval(), interval_of(saved_until)));
+    return share_out(then, guests.size()).covered_until;
+  }
+
+  // By epoch, for those in which every guest reached it.
+  [[nodiscard]] std::map<uint64_t, Instant> ends() const {
+    std::map<uint64_t, size_t> finished;
+    std::map<uint64_t, Instant> found;
+    for (const auto& [id, info] : manifest.tapes) {
+      if (info.until == kNever && (finished[id.epoch] += info.guests.size()) == guests.size()) {
+        found[id.epoch] = tapes.at(id).run_end;
+      }
+    }
+    return found;
+  }
+
   // Moves the manifest on, and returns how much it will show.
   Instant advance(Instant saved_until) {
-    deck.follow(manifest);
-    for (const Instant covered : deck.covered_until()) {
+    for (const Instant covered : covered_until(saved_until)) {
       saved_until = std::min(saved_until, covered);
     }
     manifest.saved_until = start_of(std::max(manifest.end_interval(), interval_of(saved_until)));
+    manifest.run_end = final_end;
+    for (const auto& [id, tape] : tapes) {
+      if (tape.run_end < manifest.abandoned_from(id.epoch)) {
+        manifest.run_end = std::min(manifest.run_end, tape.run_end);
+      }
+    }
+    deck.follow(manifest);
     return std::min(std::max({saved_until, manifest.saved_until, shown_until}), manifest.run_end);
   }
 
@@ -242,7 +272,8 @@ struct ResultsWriter::State final : RecordVisitor {
   Tally tally;
   int64_t first_unread = 0;
   Instant shown_until;
-  Instant once_shown_until;  // By an earlier writer; kNever if that is not known.
+  Instant final_end = kNever;  // The run's, once it has been shown or the run has an outcome.
+  Instant once_shown_until;    // By an earlier writer; kNever if that is not known.
   Totals totals;
   std::vector<std::string> missing_files;
   std::set<fs::path> unsynced;  // Of what a manifest rests on.
@@ -265,7 +296,12 @@ ResultsWriter::ResultsWriter(const fs::path& folder, const scenario::Scenario& s
   const std::optional<RecordsManifest> found = manifest_before(folder);
   const RecordsManifest before = found.value_or(RecordsManifest{});
   state_->once_shown_until = found ? before.saved_until : kNever;
-  state_->manifest.run_end = std::min(state_->manifest.run_end, before.run_end);
+  state_->final_end = before.run_end <= before.saved_until ? before.run_end : kNever;
+  state_->manifest.takeovers = before.takeovers;
+  // The number of an epoch that left no trace may be used again.
+  std::erase_if(state_->manifest.takeovers, [&](const auto& takeover) {
+    return takeover.second >= before.saved_until && !state_->has_tapes_between(takeover.first, takeover.first + 1);
+  });
   state_->advance(before.saved_until);
   state_->manifest.complete = before.complete && state_->manifest.saved_until == kNever;
   state_->show(before.saved_until);
@@ -292,6 +328,37 @@ uint64_t ResultsWriter::segments_held(TapeId tape) const {
   return found == state_->tapes.end() ? 0 : found->second.held();
 }
 
+void ResultsWriter::note_takeovers(const std::map<uint64_t, Instant>& takeovers, Instant final_until) {
+  RecordsManifest& manifest = state_->manifest;
+  // An epoch that is no part of this history must not cut short one that is.
+  for (auto& [epoch, at] : manifest.takeovers) {
+    if (const auto next = takeovers.upper_bound(epoch); !takeovers.contains(epoch)) {
+      at = std::max(at, next == takeovers.end() ? final_until : next->second);
+    }
+  }
+  for (const auto& [epoch, at] : takeovers) {
+    if (at < kNever && state_->has_tapes_between(0, epoch)) {
+      manifest.takeovers.try_emplace(epoch, std::max(at, manifest.saved_until));
+    }
+  }
+}
+
+std::optional<Divergence> ResultsWriter::compare_ending(uint64_t epoch) const {
+  const std::map<uint64_t, Instant> ends = state_->ends();
+  if (!ends.contains(epoch) || ends.begin()->first == epoch) {
+    return std::nullopt;
+  }
+  const auto [first, its_end] = *ends.begin();
+  const Instant last_interval = start_of(interval_of(std::min(its_end, ends.at(epoch))));
+  if (its_end != ends.at(epoch)) {
+    return Divergence{0, last_interval, "last instants"};
+  }
+  const auto before = sum_files(state_->folder, state_->manifest, state_->guests.size(), first);
+  const auto now = sum_files(state_->folder, state_->manifest, state_->guests.size(), epoch);
+  const GuestId guest = std::ranges::mismatch(before, now).in1 - before.begin();
+  return guest == before.size() ? std::nullopt : std::optional(Divergence{guest, last_interval, "files"});
+}
+
 Instant ResultsWriter::publish(Instant saved_until) {
   if (state_->failure || saved_until > state_->shown_until) {
     state_->show(saved_until);
@@ -300,13 +367,13 @@ Instant ResultsWriter::publish(Instant saved_until) {
 }
 
 void ResultsWriter::finish(Instant end, const CopySentFile& copy_sent) {
-  state_->manifest.run_end = std::min(state_->manifest.run_end, end);
-  state_->deck.follow(state_->manifest);
+  const std::vector<Instant> covered_until = state_->covered_until(kNever);
   for (GuestId guest = 0; guest < state_->guests.size(); ++guest) {
-    if (const Instant covered = state_->deck.covered_until()[guest]; covered != kNever) {
+    if (const Instant covered = covered_until[guest]; covered != kNever) {
       throw DamagedRecords(fmt::format("the records of {} stop at {} ns", state_->guests[guest], to_ns(covered)));
     }
   }
+  state_->final_end = std::min(state_->final_end, end);
   state_->manifest.complete = true;
   state_->show(kNever, &copy_sent);
 }

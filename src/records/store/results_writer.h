@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "records/format/damaged_records.h"
+#include "records/store/block_index.h"
 #include "records/store/file_unpacker.h"
 #include "records/store/manifest.h"
 #include "records/store/totals.h"
@@ -25,12 +26,21 @@ class ResultsWriter {
   ~ResultsWriter();
 
   // Takes segments in any order, and ignores one that it has. Shows nothing of it yet. Where epochs overlap, readers
-  // take each block once, from the earliest; so in a run that does not repeat, add nothing past the last checkpoint.
+  // take each block once: from the earliest, until a later one takes over. In a run that does not repeat, add nothing
+  // past the last checkpoint.
   // Throws DamagedRecords, and then keeps nothing of the segment.
   void add(TapeId tape, ByteView segment_file);
 
   // How many of a tape's segments it has, counting from the first and without a gap.
   [[nodiscard]] uint64_t segments_held(TapeId tape) const;
+
+  // Where each epoch of the run's history takes over from those before it, and how far that history is final. What
+  // has been shown is never replaced. Call it before publishing anything of those epochs.
+  void note_takeovers(const std::map<uint64_t, Instant>& takeovers, Instant final_until);
+
+  // If all of this epoch's workers have reached the end, and all of an earlier one's had: where its end or its guests'
+  // files differ from the first such.
+  [[nodiscard]] std::optional<Divergence> compare_ending(uint64_t epoch) const;
 
   // Shows everything before `saved_until`. Add first every segment that this watermark rests on, those with the fates
   // of its packets included. Returns how much is now shown: less only if segments are missing. It never goes back,

@@ -48,13 +48,18 @@ Shares share_out(const RecordsManifest& manifest, size_t guests) {
   std::vector<std::optional<uint64_t>> last_epoch(guests);
   for (const auto& [id, tape] : manifest.tapes) {
     Share& share = shares.tapes[id];
+    // Until more is shown than it had, a tape that was abandoned still has the only fates of some packets.
+    if (const Instant abandoned_from = manifest.abandoned_from(id.epoch); abandoned_from < manifest.saved_until) {
+      share.end_interval = interval_of(abandoned_from);
+    }
+    const Instant until = std::min(tape.until, start_of(share.end_interval));
     for (const GuestId guest : tape.guests) {
       require(guest < guests, "a tape has a guest that the run does not");
       require(std::exchange(last_epoch[guest], id.epoch) != id.epoch, "two tapes of one epoch have the same guest");
       Instant& covered = shares.covered_until[guest];
-      const bool extends = tape.from <= covered && covered < tape.until;
+      const bool extends = tape.from <= covered && covered < until;
       share.first_intervals.push_back(extends ? interval_of(covered) : kNoInterval);
-      covered = extends ? tape.until : covered;
+      covered = extends ? until : covered;
     }
   }
   share_out_ports(manifest, guests, shares);

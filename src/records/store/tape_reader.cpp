@@ -118,7 +118,9 @@ void TapeReader::read_section(int64_t interval, bool shown, RecordVisitor& visit
   ColumnReaders& columns = segment_->columns;
   ItemCoder& items = segment_->items;
   const std::vector<GuestId>& guests = info_.guests;
-  const auto shows = [&](uint32_t local) { return shown && interval >= share_.first_intervals[local]; };
+  const auto shows = [&](uint32_t local) {
+    return shown && interval >= share_.first_intervals[local] && interval < share_.end_interval;
+  };
 
   for (uint64_t i = 0; wanted_.packets && i < section.packet_runs; ++i) {
     if (const auto run = packets_->read(columns); shows(run.local)) {

@@ -23,9 +23,10 @@ void check_repeats(const SavedRun& run, Findings& findings) {
       if (id.epoch > epoch || span.first >= span.second || tape.until <= span.first) {
         continue;
       }
+      const Instant abandoned_from = run.manifest.abandoned_from(id.epoch);
       TapeFile(records_folder(run.folder) / id.file_name())
           .read_between(span.first, span.second, tape.bytes, [&](ByteView segment) {
-            if (const auto difference = blocks.add(segment)) {
+            if (const auto difference = blocks.add(segment, abandoned_from)) {
               findings.fail(Check::kWhole, fmt::format("two histories are joined: the {} of {} from {} s were recorded "
                                                        "in two different ways",
                                                        difference->what, run.name_of(difference->guest),
