@@ -57,13 +57,19 @@ def test_etcd_has_no_election_or_expiry_of_its_own(simclock):
 def test_a_cut_off_etcd_leader_is_replaced_and_its_lease_expires_on_time(simclock):
     run = simclock.run(CORVID / "etcd-partition.yaml", set=["vars.groups=2", "vars.seconds=25"])
 
-    def times(pattern):
-        lines = simclock("logs", run.dir, "member1", "member2", "holder1", "--from", "20s").stdout.splitlines()
+    def times(pattern, guests=("member1", "member2", "holder1")):
+        lines = simclock("logs", run.dir, *guests, "--from", "20s").stdout.splitlines()
         return [float(line.split()[0]) for line in lines if re.search(pattern, line)]
 
     # A follower waits 10 to 19 ticks of 100 ms, counted from the last heartbeat, which was up to a tick before the cut.
+    # Votes may split. Each later round then waits as long again, from the member's last change of role.
+    for member in ("member1", "member2"):
+        changes = times("became (follower|candidate)", [member])
+        for stood in times("became candidate", [member]):
+            since = max((change for change in changes if change < stood), default=None)
+            assert 20.8 <= stood <= 21.95 if since is None else 0.89 <= stood - since <= 1.95
     (elected,) = times("became leader")
-    assert 20.8 <= elected <= 21.95
+    assert 0 < elected - max(times("became candidate")) < 0.02
     # The leader looks for expired leases every 500 ms, and the holder looks as often as its --every says.
     (expired,) = times("expired, holder 0")
     assert 6 <= expired - elected <= 6.5 + 1.05
