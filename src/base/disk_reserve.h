@@ -30,7 +30,7 @@ struct DiskSpace {
 };
 
 DiskSpace disk_space(const std::filesystem::path& place);
-// By all that is in the folder. What goes meanwhile, or cannot be read, counts for nothing.
+// What removing all that is in the folder would free. What goes meanwhile, or cannot be read, counts for nothing.
 uint64_t bytes_taken_by(const std::filesystem::path& folder);
 
 // Guests' files stop their worker if less than this is free. A disk that other things have nearly filled may still have

@@ -6,8 +6,6 @@
 namespace simclock::cluster::model {
 namespace {
 
-using testing::ContainsRegex;
-
 size_t machines_with(const Schedule& schedule, const StoredFile& file) {
   std::set<HostId> machines;
   for (HostId host = 0; host < schedule.hosts.all.size(); ++host) {
@@ -72,6 +70,10 @@ void crowd(Schedule& schedule, const std::function<uint64_t(HostId)>& spare_pack
   }
 }
 
+uint64_t checkpoints_given_up(const Coordinator& coordinator) {
+  return std::ranges::count_if(coordinator.warnings, [](const std::string& text) { return text.ends_with("its start"); });
+}
+
 void expect_only_to_lose(const Schedule& schedule, HostId victim) {
   for (const Recovery& recovery : schedule.coordinators.back().leader.recoveries()) {
     EXPECT_TRUE(recovery.lost == host_name(victim) || recovery.cause.find("no room") != std::string::npos)
@@ -96,7 +98,7 @@ TEST(RoomSchedules, ALostHostsFilesGoWhereThereIsRoom) {
     schedule.crash(victim);
     expect_saved_to_the_end(schedule, schedule.coordinators.back());
     expect_only_to_lose(schedule, victim);
-    EXPECT_THAT(schedule.coordinators.back().warnings, testing::Not(testing::Contains(ContainsRegex("given up"))));
+    EXPECT_EQ(checkpoints_given_up(schedule.coordinators.back()), 0U);
     shed += schedule.hosts.files_shed;
   });
   EXPECT_GT(shed, kSchedules / 8);
@@ -113,8 +115,7 @@ TEST(RoomSchedules, DisksThatCannotHoldTheCheckpointCostItOrARunThatCanBeResumed
     Coordinator& first = schedule.coordinators.back();
     const Verdict verdict = schedule.finish(first);
     expect_only_to_lose(schedule, victim);
-    given_up +=
-        std::ranges::count_if(first.warnings, [](const std::string& text) { return text.ends_with("its start"); });
+    given_up += checkpoints_given_up(first);
     if (verdict.kind != Verdict::Kind::kEnded) {
       EXPECT_FALSE(schedule.repeatable()) << verdict.reason;
       EXPECT_THAT(verdict.reason, testing::StartsWith("the run does not fit on"));
@@ -128,6 +129,29 @@ TEST(RoomSchedules, DisksThatCannotHoldTheCheckpointCostItOrARunThatCanBeResumed
   });
   EXPECT_GT(given_up, kSchedules / 16);
   EXPECT_GT(failures, 0U);
+}
+
+TEST(RoomSchedules, RecordsThatNearTheEndOfADiskAreGivenRoomAndCostNoHost) {
+  uint64_t shortages = 0;
+  uint64_t given_up = 0;
+  for_each_seed([&](uint64_t seed) {
+    Schedule schedule(seed, 1);
+    crowd(schedule, [](HostId) { return 100; });
+    const HostId full = schedule.any_host();
+    schedule.hosts.all[full].capacity = schedule.hosts.used_bytes(full) + (2 << 20);
+    Coordinator& coordinator = schedule.coordinators.back();
+    for (int look = 0; look < 1000 && coordinator.alive(); ++look) {
+      coordinator.leader.on_notice(full, {coordinator.leader.epoch(), schedule.hosts.stock(full)});
+      schedule.run_for(50ms);
+    }
+    const Verdict verdict = schedule.finish(coordinator);
+    EXPECT_EQ(verdict.kind, Verdict::Kind::kEnded) << verdict.reason;
+    EXPECT_EQ(coordinator.leader.driver()->team().members.size(), schedule.hosts.all.size());
+    shortages += coordinator.leader.recoveries().empty() ? 0 : 1;
+    given_up += checkpoints_given_up(coordinator);
+  });
+  EXPECT_GT(shortages, kSchedules / 4);
+  EXPECT_GT(given_up, kSchedules / 32);
 }
 
 TEST(RoomSchedules, AStormOnCrowdedDisksCanBeResumedOnceThereIsRoom) {

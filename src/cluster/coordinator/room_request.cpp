@@ -26,14 +26,6 @@ class Pool {
   uint64_t seen_by_one_ = 0;
 };
 
-uint64_t checkpoint_bytes(const Inventory& inventory) {
-  uint64_t bytes = 0;
-  for (const auto& [name, length] : inventory) {
-    bytes += name.starts_with(kCheckpointsFolder) ? length : 0;
-  }
-  return bytes;
-}
-
 void describe_hosts(engine::PlanRequest& request, const Hosts& members, const StockBook& stocks, bool restores,
                     PresentGuests present) {
   std::map<uint32_t, Pool> memories;
@@ -46,7 +38,7 @@ void describe_hosts(engine::PlanRequest& request, const Hosts& members, const St
     offer.disk = stock == nullptr ? host : first_on_disk.emplace(stock->disk, host).first->second;
     if (stock != nullptr) {
       // A run that goes on from time 0 keeps no checkpoint.
-      const uint64_t freed = stock->passing_bytes + (restores ? 0 : checkpoint_bytes(stock->inventory));
+      const uint64_t freed = stock->passing_bytes + (restores ? 0 : bytes_of_checkpoints(*stock));
       memories[offer.machine].add(stock->memory_free_bytes, go ? stock->memory_held_bytes : 0);
       disks[offer.disk].add(stock->disk_free_bytes, go ? freed : 0);
       offer.disk_size_bytes = stock->disk_size_bytes;

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "base/disk_reserve.h"
 #include "cluster/protocol/leader.h"
 
 namespace simclock::cluster {
@@ -15,6 +16,19 @@ uint64_t bytes_of(const std::vector<StoredFile>& files) {
 }
 
 }  // namespace
+
+// Once a disk is full its host cannot vote, so records must not be left to find that out.
+void Leader::on_stock(HostId host, Epoch epoch, const Stock& stock) {
+  StockBook& stocks = roster_.stocks();
+  const bool runs_short = epoch == epoch_ && driver_ && !driver_->proposal().ledger.outcome &&
+                          !past_help_.contains(host) && stocks.records_run_short(host, stock, epoch);
+  stocks.note(host, stock);
+  if (runs_short) {
+    stocks.note_lack_of_room_for_records(host);
+    on_shortage({host, Shortage::Of::kRecords, "its disk has almost no room left for the records"});
+    advance();
+  }
+}
 
 void Leader::on_shortage(const Shortage& shortage) {
   if (!driver_ || driver_->is_cramped()) {
@@ -29,7 +43,13 @@ void Leader::on_shortage(const Shortage& shortage) {
     if (shortage.of == Shortage::Of::kCopies && roster_.stocks().is_filled_by_others(shortage.host)) {
       return suspend(shortage.host, shortage.reason);
     }
-    if (of_memory || !would_fit_without_checkpoint(driver, shortage)) {
+    const bool can_help = !of_memory && would_fit_without_checkpoint(driver, shortage);
+    if (!can_help && shortage.of == Shortage::Of::kRecords) {
+      // What is left may yet last to the end.
+      past_help_.insert(shortage.host);
+      return;
+    }
+    if (!can_help) {
       return end({Verdict::Kind::kFailed,
                   fmt::format("the run does not fit on {} host{} ({}); once there is room, `simclock resume` can go on",
                               members, members == 1 ? "" : "s", cause)});
@@ -51,6 +71,9 @@ bool Leader::would_fit_without_checkpoint(const EpochDriver& driver, const Short
   const Hosts& members = driver.team().members;
   if (!policy_.repeatable || history.manifest.pieces.empty()) {
     return false;
+  }
+  if (shortage.of == Shortage::Of::kRecords) {
+    return bytes_of_checkpoints(*roster_.stocks().of(shortage.host)) > kDiskReserve;
   }
   // At most one host's logs lack a copy.
   return shortage.of == Shortage::Of::kCopies

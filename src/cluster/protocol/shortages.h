@@ -14,7 +14,8 @@ struct Shortage {
   enum class Of : uint8_t {
     kMemory,
     kDisk,   // For its guests' files, or their packs.
-    kCopies  // For those that it was to keep.
+    kCopies,  // For those that it was to keep.
+    kRecords,  // For the logs that are growing.
   };
   HostId host = 0;
   Of of = Of::kDisk;
@@ -32,10 +33,11 @@ class Shortages {
   // Counts it. It is hopeless if the epoch was planned in full knowledge of the last one, and could not do better.
   bool is_hopeless(const Shortage& shortage, Instant shown_until) {
     count_ = shown_until > std::exchange(counted_since_, shown_until) ? 1 : count_ + 1;
-    in_this_epoch_ = shortage.of;
+    in_this_epoch_ = shortage;
+    const bool is_of_guests = shortage.of == Shortage::Of::kMemory || shortage.of == Shortage::Of::kDisk;
+    const auto& last = before_this_epoch_;
     return count_ >= kMostWithoutProgress ||
-           (shortage.of == Shortage::Of::kCopies ? before_this_epoch_ == shortage.of
-                                                 : before_this_epoch_ && is_overfull_);
+           (last && (is_of_guests ? is_overfull_ : last->of == shortage.of && last->host == shortage.host));
   }
 
   // Room has been made in another way.
@@ -44,8 +46,8 @@ class Shortages {
  private:
   static constexpr uint32_t kMostWithoutProgress = 16;
 
-  std::optional<Shortage::Of> in_this_epoch_;
-  std::optional<Shortage::Of> before_this_epoch_;
+  std::optional<Shortage> in_this_epoch_;
+  std::optional<Shortage> before_this_epoch_;
   bool is_overfull_ = false;
   Instant counted_since_;
   uint32_t count_ = 0;

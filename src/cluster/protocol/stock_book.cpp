@@ -4,6 +4,25 @@
 #include <vector>
 
 namespace simclock::cluster {
+namespace {
+
+// Less than a checkpoint leaves.
+constexpr uint64_t kLastRoomForRecords = 16 << 20;
+// With less, the host could not even take part in the next election.
+constexpr uint64_t kRoomForVotes = 1 << 20;
+constexpr uint64_t kStocksOfWarning = 8;
+
+uint64_t bytes_under(const Stock& stock, std::string_view prefix) {
+  uint64_t bytes = 0;
+  for (const auto& [name, length] : stock.inventory) {
+    bytes += name.starts_with(prefix) ? length : 0;
+  }
+  return bytes;
+}
+
+}  // namespace
+
+uint64_t bytes_of_checkpoints(const Stock& stock) { return bytes_under(stock, kCheckpointsFolder); }
 
 // Guests that are being restored, or are repeating what they did, will be as large again as they have been seen.
 void StockBook::note(HostId host, Stock stock) {
@@ -23,6 +42,7 @@ void StockBook::note(HostId host, Stock stock) {
     sized_at_[guest] = std::max(sized_at_[guest], stock.clock);
   }
   most_memory_[host] = std::max(most_memory_[host], stock.memory_free_bytes);
+  stock.disk_free_bytes -= full_of_records_.contains(host) ? std::min(stock.disk_free_bytes, kLastRoomForRecords) : 0;
   stocks_[host] = std::move(stock);
 }
 
@@ -49,6 +69,16 @@ void StockBook::note_lack_of_memory(HostId host) {
   }
 }
 
+void StockBook::note_lack_of_room_for_records(HostId host) { full_of_records_.insert(host); }
+
+bool StockBook::records_run_short(HostId host, const Stock& next, Epoch epoch) const {
+  const std::string live_logs = std::string(kLogsFolder) + "/" + epoch.name();
+  const uint64_t now = bytes_under(next, live_logs);
+  const uint64_t before = of(host) == nullptr ? now : bytes_under(*of(host), live_logs);
+  return now > before && next.disk_free_bytes > kRoomForVotes &&
+         next.disk_free_bytes < std::min(kLastRoomForRecords, 2 * kRoomForVotes + kStocksOfWarning * (now - before));
+}
+
 const Stock* StockBook::of(HostId host) const {
   const auto stock = stocks_.find(host);
   return stock == stocks_.end() ? nullptr : &stock->second;
@@ -72,11 +102,7 @@ bool StockBook::is_filled_by_others(HostId host) const {
   if (stock == nullptr) {
     return false;
   }
-  uint64_t ours = stock->disk_free_bytes + stock->passing_bytes;
-  for (const auto& [name, length] : stock->inventory) {
-    ours += length;
-  }
-  return ours < stock->disk_size_bytes / kSmallPart;
+  return stock->disk_free_bytes + stock->passing_bytes + bytes_under(*stock, "") < stock->disk_size_bytes / kSmallPart;
 }
 
 }  // namespace simclock::cluster

@@ -6,6 +6,8 @@
 
 namespace simclock::cluster {
 
+uint64_t bytes_of_checkpoints(const Stock& stock);
+
 // What a coordinator knows of hosts' room and guests' sizes. A host that has said nothing has no limits.
 class StockBook {
  public:
@@ -15,6 +17,10 @@ class StockBook {
   // Whatever memory the host once had and now lacks is put down to its guests, since not all of theirs can be seen.
   void note_lack_of_memory(HostId host);
   void note_lack_of_disk() { has_run_short_ = true; }
+  // What is left on its disk no longer counts as free, so that nothing more is placed there.
+  void note_lack_of_room_for_records(HostId host);
+  // Whether the logs of `epoch` are about to take the last of the host's disk, going by its last stock and `next`.
+  [[nodiscard]] bool records_run_short(HostId host, const Stock& next, Epoch epoch) const;
 
   [[nodiscard]] const Stock* of(HostId host) const;
   [[nodiscard]] const GuestSizes& sizes() const { return sizes_; }
@@ -27,6 +33,7 @@ class StockBook {
  private:
   std::map<HostId, Stock> stocks_;
   std::map<HostId, uint64_t> most_memory_;
+  Hosts full_of_records_;
   GuestSizes sizes_;
   std::map<GuestId, Instant> sized_at_;
   bool has_run_short_ = false;
