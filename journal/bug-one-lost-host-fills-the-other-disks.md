@@ -12,6 +12,8 @@ and so on. `resume` then refused the full hosts. A pause shorter than the timeou
 | Third copies stayed for as long as the pack was needed | They are shed after the repair and a commit. A host ignores the order for a file that counts as a copy there, so a late one is harmless. |
 | Restores and repairs wrote until the disk was full, which counted as the host's fault | They refuse what does not fit. The epoch then prunes and sheds, and the next is planned from what the hosts say then. |
 | Half-fetched files and a crashed agent's `scratch/` stayed, and kept the host out | A failed fetch removes its part, and an agent clears both when it is next called. A host that the run itself has filled needs only 1 MiB to vote. |
+| Growing logs could take the last of a disk, and a full host cannot vote | With at most 16 MiB left, the next epoch puts nothing there. If that does not help, the checkpoint goes. Logs that take those 16 MiB between two stocks still fill the disk. |
+| A host that missed the run's end kept its checkpoint and `scratch/` | An agent empties `scratch/` as it starts, and `collect` of an ended run releases the checkpoint. |
 | A rehearsal kept what it fetched | It is not begun unless its plan fits beside the present guests, and what it fetched is shed when it is called off. |
 
 Hosts send a `Stock` before each promise and twice a second. Only choices rest on it, never safety.
@@ -24,3 +26,8 @@ overfull one instead, and the run fails only when a real shortage follows a plan
 
 **Cost.** A plan that is dealt by bytes may be uneven or cut short links, and so be slow. Each refusal costs a recovery.
 Third copies, which sometimes saved a run from two losses, are gone.
+
+**On real programs.** `examples/corvid/store.yaml` with 40 groups of 4 MB and 25 requests a second a client (120 etcd members) ran on eight
+agents, whose disks were cut to 1,390 MiB when they held 560 to 760. In the loaded phase one host was killed for good, one wiped, one paused for
+15 s and one cut off for 15 s. It completed with the undisturbed digest and two copies, after four recoveries of 9 to 20 s. No other host was left
+out, one checkpoint was dropped, and no disk held over 1,300 MiB. It has not been tried with gigabytes on each host.

@@ -66,7 +66,7 @@ two more flaws.
 
 Three other seeds then took 10.8, 15.8 and 24.8 s, and ended at 1.8 to 1.9.
 
-## Large guests, which is not solved
+## Large guests
 
 Corvid's store with 40 MB a replica holds about 70 GB. On 40 real hosts with 24 GB of free disk each, it ran to its end in
 267 s without faults. It did not get through a pause, a power loss, a partition and a destroyed host, in either of two tries.
@@ -80,4 +80,5 @@ Corvid's store with 40 MB a replica holds about 70 GB. On 40 real hosts with 24 
 
 Two causes remain, as far as we can tell. The balancer reckons that a move goes at 500 MB/s a host, and these took tens of
 seconds for about 2 GB. And a plan evens out load, not bytes: the hosts' folders ranged from 2 to 24 GB. Each guest's size
-should be an input of the plan, and a move's cost should come from the last restore.
+should be an input of the plan, and a move's cost should come from the last restore. The first has since
+been [done](bug-one-lost-host-fills-the-other-disks.md).

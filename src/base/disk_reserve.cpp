@@ -19,7 +19,8 @@ uint64_t bytes_taken_by(const fs::path& folder) {
   uint64_t bytes = 0;
   std::error_code error;
   for (fs::directory_iterator file(folder, error); !error && file != fs::directory_iterator(); file.increment(error)) {
-    if (struct stat status{}; lstat(file->path().c_str(), &status) == 0 && (S_ISDIR(status.st_mode) || status.st_nlink == 1)) {
+    if (struct stat status{};
+        lstat(file->path().c_str(), &status) == 0 && (S_ISDIR(status.st_mode) || status.st_nlink == 1)) {
       bytes += S_ISDIR(status.st_mode) ? bytes_taken_by(file->path()) : status.st_blocks * S_BLKSIZE;
     }
   }

@@ -71,7 +71,8 @@ void crowd(Schedule& schedule, const std::function<uint64_t(HostId)>& spare_pack
 }
 
 uint64_t checkpoints_given_up(const Coordinator& coordinator) {
-  return std::ranges::count_if(coordinator.warnings, [](const std::string& text) { return text.ends_with("its start"); });
+  return std::ranges::count_if(coordinator.warnings,
+                               [](const std::string& text) { return text.ends_with("its start"); });
 }
 
 void expect_only_to_lose(const Schedule& schedule, HostId victim) {

@@ -136,3 +136,16 @@ def test_what_a_crash_left_on_full_disks_does_not_bar_resume(simclock, make_rig,
         subprocess.run(["dd", "if=/dev/zero", f"of={folder}/pack-0.partial", "bs=1M"], capture_output=True)
         rig.start_agent(host)
     assert rig.resume(run.dir).wait().digest == simclock.run(scenario).digest
+
+
+def test_a_host_that_missed_the_end_gives_its_room_back(simclock, make_rig, hoarders):
+    rig = make_rig(3)
+    with checkpointed(simclock, rig, hoarders(3, memory=5, files=5)) as run:
+        rig.kill_agent(2)
+    digest = run.wait().digest
+    assert live_glob(rig.data(2), "runs/*/scratch/*") and live_glob(rig.data(2), "runs/*/checkpoints/*/pack-*")
+    rig.start_agent(2)
+    assert not live_glob(rig.data(2), "runs/*/scratch/*")
+    for _ in range(2):
+        assert rig.collect(simclock.fresh_path("collected"), run=run.summary["run"]).wait().digest == digest
+        assert not live_glob(rig.data(2), "runs/*/checkpoints/*/pack-*")

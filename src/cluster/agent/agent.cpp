@@ -98,6 +98,11 @@ Agent::Agent(const fs::path& data_folder, const Key& key, Log log, FolderUse use
   if (!lock_within(folder_lock_, kTimeToDie)) {
     throw InputError(fmt::format("another agent is using {}", data_folder.string()));
   }
+  // The workers of the last agent died with it, and their run may never call again.
+  std::error_code ignored;
+  for (fs::directory_iterator run(data_folder_ / "runs", ignored); run != end(run); run.increment(ignored)) {
+    fs::remove_all(run->path() / kScratchFolder, ignored);
+  }
 }
 
 void Agent::serve(const FileDescriptor& listener) {
@@ -159,6 +164,9 @@ Facts Agent::gather_facts(HostedRun& run, const fs::path& folder, const Inquiry&
   }
   facts.round_trip = inquiry.neighbour ? time_round_trip(*inquiry.neighbour) : std::nullopt;
   facts.core_time = inquiry.time_cores ? std::optional(time_cores()) : std::nullopt;
+  if (inquiry.run_has_ended) {
+    run.remove_checkpoints();
+  }
   run.describe(facts);
   if (!facts.vote.accepted) {
     const VoteFile on_disk(folder);

@@ -1,5 +1,6 @@
 #include "cluster/agent/hosted_run.h"
 
+#include <limits>
 #include <numeric>
 
 #include "base/disk_wait.h"
@@ -54,6 +55,17 @@ void HostedRun::describe(Facts& facts) {
   facts.inventory = store_.inventory();
   const std::scoped_lock lock(mutex_);
   facts.host = vote_file_.host();
+}
+
+void HostedRun::remove_checkpoints() {
+  const std::scoped_lock lock(mutex_);
+  if (const auto& accepted = vote_file_.vote().accepted; accepted && !work_) {
+    const Pruning pruning({.id = accepted->manifest.id}, {std::numeric_limits<uint32_t>::max()});
+    janitor_.post([this, pruning, pieces = accepted->manifest.pieces](const auto&) {
+      store_.prune(pruning);
+      std::ranges::for_each(pieces, [this](const StoredFile& piece) { store_.remove(piece.name); });
+    });
+  }
 }
 
 Vote HostedRun::vote() {

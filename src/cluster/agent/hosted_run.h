@@ -22,6 +22,8 @@ class HostedRun {
   // Stores `setup_file`, unless it is empty because the host has it. Throws if the host cannot take part.
   std::shared_ptr<const Setup> join(const Join& join, const std::string& setup_file);
   [[nodiscard]] Vote vote();
+  // Of a run that ended while this host was left out. The manifest stays, as part of the vote.
+  void remove_checkpoints();
 
   // Numbers a connection that is about to join. Call hang_up when it has ended.
   uint64_t pick_up();

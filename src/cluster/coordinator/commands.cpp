@@ -346,6 +346,9 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
   if (failure) {
     throw std::runtime_error(*failure);
   }
+  if (summary.ended && summary.copies > 1) {
+    release_checkpoints(site.address_book(), contacts);
+  }
   return summary;
 }
 

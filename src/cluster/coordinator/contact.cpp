@@ -105,6 +105,18 @@ std::vector<Contact> survey(const AddressBook& address_book, const std::vector<s
   return contacts;
 }
 
+void release_checkpoints(const AddressBook& address_book, const std::vector<Contact>& contacts) {
+  in_parallel(contacts.size(), contacts.size(), [&](size_t host, size_t) {
+    if (const auto& accepted = contacts[host].facts.vote.accepted; accepted && !accepted->ledger.outcome) {
+      try {
+        hear<Facts>(*address_book.call(host, Inquiry{.run_has_ended = true}, {}), {address_book.host_timeout});
+      } catch (const NetworkError&) {
+        // The checkpoint only takes room.
+      }
+    }
+  });
+}
+
 Fingerprints usual_fingerprints(const std::vector<Contact>& contacts) {
   std::map<std::pair<std::string, uint64_t>, size_t> hosts_with;
   Fingerprints usual;

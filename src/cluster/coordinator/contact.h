@@ -42,6 +42,9 @@ Contact inquire(const AddressBook& address_book, HostId host, const std::vector<
 // Of all hosts at once.
 std::vector<Contact> survey(const AddressBook& address_book, const std::vector<std::string>& files);
 
+// Tells the hosts that missed the run's end, and can now be reached, that they may remove their checkpoints.
+void release_checkpoints(const AddressBook& address_book, const std::vector<Contact>& contacts);
+
 // What most of the hosts have, so that it is the odd one out that gets named.
 Fingerprints usual_fingerprints(const std::vector<Contact>& contacts);
 

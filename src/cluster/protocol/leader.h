@@ -104,7 +104,7 @@ class Leader {
   std::map<HostId, WallTime> needed_at_;  // When the run last could not do without a stalled host.
   RetryPolicy retries_;
   Shortages shortages_;
-  Hosts past_help_;  // Records are filling their disks, and nothing can be taken off them.
+  Hosts past_help_;                   // Records are filling their disks, and nothing can be taken off them.
   bool gives_up_checkpoint_ = false;  // In the next epoch.
   RecoveryLog recoveries_;
   std::vector<uint64_t> counted_sites_;  // They need not be stored: a later coordinator would be told again.

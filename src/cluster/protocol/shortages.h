@@ -13,8 +13,8 @@ namespace simclock::cluster {
 struct Shortage {
   enum class Of : uint8_t {
     kMemory,
-    kDisk,   // For its guests' files, or their packs.
-    kCopies,  // For those that it was to keep.
+    kDisk,     // For its guests' files, or their packs.
+    kCopies,   // For those that it was to keep.
     kRecords,  // For the logs that are growing.
   };
   HostId host = 0;

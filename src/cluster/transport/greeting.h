@@ -22,7 +22,8 @@ struct Inquiry {
   std::vector<std::string> files;        // To take fingerprints of.
   std::optional<HostAddress> neighbour;  // To measure the round trip to.
   bool time_cores = false;
-  SIMCLOCK_FIELDS(files, neighbour, time_cores)
+  bool run_has_ended = false;  // Its end is saved on two hosts, so no checkpoint is needed.
+  SIMCLOCK_FIELDS(files, neighbour, time_cores, run_has_ended)
 };
 
 // The connection is then one of the epoch's links between hosts.
