@@ -42,10 +42,15 @@ class Case:
     measure: Callable[[Path], Figures]
     congestion: str = "cubic"
     events: list[dict[str, Any]] = field(default_factory=list)
+    access: Link = field(default_factory=dict)
+    sinks_access: Link = field(default_factory=dict)
+    settings: dict[str, str] = field(default_factory=dict)
 
     def scenario(self, kind: str, seed: int) -> dict[str, Any]:
-        common: dict[str, Any] = {"kind": kind, "tcp": {"congestion": self.congestion}}
+        common: dict[str, Any] = {"kind": kind, "tcp": {"congestion": self.congestion}, "access": self.access}
+        common |= self.settings
         guests: dict[str, Any] = {"sink": {**common, "at": "far", "run": [str(FLOW), "sink"], "expect": "running"}}
+        guests["sink"]["access"] = self.access | self.sinks_access
         for name, group in self.senders.items():
             command = [str(word) for word in (FLOW, "send", "sink", group.size, group.transfers, group.period_ms)]
             run: list[dict[str, Any]] = [{"command": command, "start": group.start}]
@@ -89,6 +94,25 @@ def short_flows(kilobytes: int, loss: str, transfers: int) -> Case:
     return Case("short-flows", f"{kilobytes}KB {loss}", {**MIDDLE_PATH, "loss": loss}, senders, measure)
 
 
+def typical_time(name: str) -> Callable[[Path], Figures]:
+    """The median, as a rare timeout lasts as long as many transfers."""
+    return lambda results: {name: statistics.median(seconds_taken(results, "sender0")) * 1e3}
+
+
+def data_centre(round_trip_us: int, trouble: str, link: Link) -> Case:
+    name = f"{round_trip_us} µs, {trouble}"
+    link = {"bandwidth": "10Gbps", "latency": f"{round_trip_us // 2 - 4}us"} | link
+    senders = {"sender": Senders(20 * 10**6, 9)}
+    return Case("data-centre", name, link, senders, typical_time(name), access={"latency": "2us"})
+
+
+def reordering(round_trip_us: int, chance: str, kilobytes: int) -> Case:
+    name = f"{round_trip_us} µs, {kilobytes} KB, {chance} reordered"
+    link = {"bandwidth": "1Gbps", "latency": f"{round_trip_us // 2 - 20}us", "queue": "4MB"}
+    senders = {"sender": Senders(kilobytes * 1000, 15)}
+    return Case("reordering", name, link, senders, typical_time(name), sinks_access={"reorder": chance})
+
+
 def sharing(megabytes: int) -> Case:
     def measure(results: Path) -> Figures:
         return {f"{name} flow": megabytes * 8 / seconds_taken(results, f"{name}0")[0] for name in ("first", "second")}
@@ -110,7 +134,8 @@ def incast(kilobytes: int, congestion: str, rounds: int) -> Case:
 
     link = {"bandwidth": "10Gbps", "latency": "30us", "jitter": "5us", "ecn": "100KB"}
     senders = {"sender": Senders(kilobytes * 1000, rounds, 2000, count)}
-    return Case("incast", f"{kilobytes}KB {congestion}", link, senders, measure, congestion)
+    # Microseconds decide who loses a whole window, so both kinds must take the same time to compute.
+    return Case("incast", f"{kilobytes}KB {congestion}", link, senders, measure, congestion, settings={"cpu": "free"})
 
 
 def outage(name: str, begins: float) -> Case:
@@ -145,6 +170,13 @@ CASES = [
     short_flows(20, "1%", 1000),
     short_flows(100, "1%", 500),
     short_flows(1000, "1%", 50),
+    *(data_centre(round_trip, "0.1% loss", {"loss": "0.1%"}) for round_trip in (20, 60, 200)),
+    *(data_centre(round_trip, "30 KB queue", {"bandwidth": "5Gbps", "queue": "30KB"}) for round_trip in (20, 200)),
+    reordering(200, "1%", 5000),
+    reordering(200, "10%", 5000),
+    reordering(2000, "10%", 1000),
+    reordering(10_000, "1%", 1000),
+    reordering(10_000, "10%", 1000),
     sharing(100),
     incast(64, "cubic", 60),
     incast(1000, "cubic", 20),

@@ -17,6 +17,8 @@ TOLERANCE = 0.1
 UNITS = {
     "bulk": "Goodput (Mbit/s)",
     "short-flows": "Mean completion time (ms)",
+    "data-centre": "Median completion time (ms)",
+    "reordering": "Median completion time (ms)",
     "sharing": "Goodput (Mbit/s)",
     "incast": "Completion time (ms)",
     "outage": "Time of the retry (s)",

@@ -40,6 +40,7 @@ void describe(Instant now, const Sender& sender, tcp_info& info) {
   info.tcpi_rttvar = round_trip.deviation() / 1us;
   info.tcpi_min_rtt = round_trip.minimum() / 1us;
   info.tcpi_snd_mss = sender.segment_size();
+  info.tcpi_reordering = sender.reordering();
   info.tcpi_unacked = board.size();
   info.tcpi_sacked = board.sacked();
   info.tcpi_lost = board.lost();

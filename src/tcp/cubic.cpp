@@ -58,12 +58,17 @@ uint32_t Cubic::cost_of_growth(const Feedback& feedback, uint32_t window) {
   if (window == costed_window_ && feedback.now - costed_at_ <= 31ms) {
     return cost_;
   }
-  costed_window_ = window;
-  costed_at_ = feedback.now;
-  if (epoch_start_ == kNever) {
-    start_epoch(feedback, window);
+  // Linux consults the curve once a tick. Where a tick holds many round trips, Reno's pace then outlasts a change of
+  // the window, and the curve's far slower one is not held for those 31 ms.
+  if (epoch_start_ == kNever || to_timestamp_tick(feedback.now) != to_timestamp_tick(costed_at_)) {
+    costed_window_ = window;
+    costed_at_ = feedback.now;
+    if (epoch_start_ == kNever) {
+      start_epoch(feedback, window);
+    }
+    cost_ = cost_on_curve(feedback, window);
   }
-  cost_ = std::max(std::min(cost_on_curve(feedback, window), cost_for_reno(window)), 2U);
+  cost_ = std::max(std::min(cost_, cost_for_reno(window)), 2U);
   return cost_;
 }
 

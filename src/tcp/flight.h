@@ -23,6 +23,7 @@ struct AckReport {
   bool marked = false;        // ECN-Echo.
   bool can_send_new = false;
   bool covers_copy = false;
+  Sequence acknowledged_from;
   Range duplicate_block;  // DSACK.
   // When the segments that it covers were sent, leaving out any that was sent twice.
   Instant oldest_sent_at = kNever;

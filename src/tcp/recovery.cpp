@@ -32,9 +32,21 @@ void LossRecovery::on_delivered(Instant now, const SentSegment& segment) {
   if (!segment.ever_resent) {
     original_arrived_ |= has_sack_ && segment.range.end <= episode_end_;
     if (fills_hole) {
-      rack_.on_reordering();
+      note_reordering(segment.range.begin);
     }
   }
+}
+
+void LossRecovery::note_reordering(Sequence late) {
+  rack_.on_reordering();
+  if (highest_delivered_ && late < *highest_delivered_) {
+    farthest_reordering_ = std::max(farthest_reordering_, *highest_delivered_ - late);
+  }
+}
+
+uint32_t LossRecovery::reordering(uint32_t segment_size) const {
+  constexpr uint32_t kMost = 300;
+  return std::clamp((farthest_reordering_ + segment_size - 1) / segment_size, kDuplicateThreshold, kMost);
 }
 
 void LossRecovery::on_ack(Instant now, const AckReport& ack, uint32_t segment_size) {
@@ -137,7 +149,7 @@ void LossRecovery::finish_episode(const AckReport& ack) {
 // False while the hole has proved to be reordering, but copies are still out.
 bool LossRecovery::continue_recovering(const AckReport& ack) {
   if (ack.advanced && was_only_delayed(ack)) {
-    rack_.on_reordering();
+    note_reordering(ack.acknowledged_from);
     if (flight_.board.resent() != 0) {
       return false;
     }
@@ -195,6 +207,10 @@ void LossRecovery::on_timeout(Instant now, bool is_repeated) {
   Scoreboard& board = flight_.board;
   if (board[board.first()].is_sacked()) {
     board.forget_sacks();  // The peer has thrown away what it reported.
+  }
+  // So many segments overtook the first that it was lost, whatever the path's disorder was thought to be.
+  if (phase_ <= Phase::kDisorder && board.sacked() >= kDuplicateThreshold) {
+    farthest_reordering_ = 0;
   }
   const Duration patience = std::max(rack_.latest_sample(), flight_.round_trip.smoothed());
   for (auto number = board.first(); number < board.end(); ++number) {

@@ -28,6 +28,8 @@ class LossRecovery {
   [[nodiscard]] Instant first_resent_at() const { return first_resent_at_; }
   // Whether the next new segment should carry CWR.
   [[nodiscard]] bool owes_reduction_notice() const { return owes_reduction_notice_; }
+  // By how many segments one has been overtaken, and at least kDuplicateThreshold.
+  [[nodiscard]] uint32_t reordering(uint32_t segment_size) const;
 
   void on_sent_new();
   void on_resent(Instant now, Scoreboard::Number number);
@@ -49,6 +51,7 @@ class LossRecovery {
     uint32_t needless_copies = 0;
   };
 
+  void note_reordering(Sequence late);
   void note_needless_copies(const AckReport& ack, uint32_t segment_size);
   void judge_probe(const AckReport& ack);
   void count_duplicates(const AckReport& ack);
@@ -76,6 +79,7 @@ class LossRecovery {
   std::optional<Sequence> highest_delivered_;
   std::optional<Probe> probe_;
   std::optional<Undo> undo_;
+  uint32_t farthest_reordering_ = 0;  // In bytes.
   uint32_t window_before_ = 0;
   uint32_t delivered_while_reducing_ = 0;
   uint32_t sent_while_reducing_ = 0;

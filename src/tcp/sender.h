@@ -69,6 +69,9 @@ class Sender {
   [[nodiscard]] uint32_t peer_window() const { return peer_window_; }
   [[nodiscard]] uint32_t largest_peer_window() const { return largest_peer_window_; }
   [[nodiscard]] Phase phase() const { return recovery_ ? recovery_->phase() : Phase::kOpen; }
+  [[nodiscard]] uint32_t reordering() const {
+    return recovery_ ? recovery_->reordering(segment_size()) : kDuplicateThreshold;
+  }
   [[nodiscard]] Instant last_sent_at() const { return last_sent_at_; }
   [[nodiscard]] uint8_t timeouts() const { return timeouts_; }
   [[nodiscard]] uint8_t unanswered_probes() const { return unanswered_probes_; }

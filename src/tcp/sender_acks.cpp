@@ -27,6 +27,7 @@ void Sender::on_ack(Instant now, const Segment& segment, Instant echoed_at, cons
   }
 
   AckReport ack{.advanced = segment.acknowledgement > outstanding().begin, .echoed_at = echoed_at};
+  ack.acknowledged_from = outstanding().begin;
   ack.is_duplicate = is_current && !ack.advanced && !window_changed && segment.payload.empty();
   ack.marked = terms.ecn && is_current && segment.has(kEce);
   if (segment.sack_count != 0 || ack.marked || (ack.is_duplicate && !has_sack_)) {
@@ -46,7 +47,9 @@ void Sender::on_ack(Instant now, const Segment& segment, Instant echoed_at, cons
     ack.can_send_new = unsent() != 0 && window_left() != 0;
     recovery_->on_ack(now, ack, segment_size());
   }
-  if (ack.advanced && !(recovery_ && recovery_->is_reducing())) {
+  // Where the path reorders, most segments are first reported in a SACK, and they count too.
+  const bool grows = ack.advanced || (ack.sacked && reordering() > kDuplicateThreshold);
+  if (grows && !(recovery_ && recovery_->is_reducing())) {
     flight_.window.grow(feedback);
   }
   rearm_after_ack(now, ack);
