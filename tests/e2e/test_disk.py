@@ -35,7 +35,7 @@ def test_the_cache_starts_warm_and_is_cold_after_a_power_loss(simclock):
     events = [{"at": "5s", "kill": "a", "for": "1s"}]
     before, after = figures_of(simclock, "prepare", "after_power_loss", disk=SLOW, files=["given"], events=events)
     assert max(before["written"], before["given"], after.pop("again")) < CACHED
-    assert (before["used"], after.pop("used")) == (8, 14)
+    assert (before["used"], after.pop("used")) == (9, 15)
     sizes = {"data": 8, "given": 3, "deleted": 4, "truncated": 2, "mapped": 1}
     assert after == {name: at_bandwidth(size) for name, size in sizes.items()}
 

@@ -48,6 +48,7 @@ def test_a_power_loss_takes_exactly_what_was_not_synced(simclock):
         **dict.fromkeys(untouched, "old"),
         "appended": "old+synced",
         "big": "x" * 100_000,
+        "cut": "o",
         "mapped": "Sld",
         "never_synced": "",
         "o_sync": "new",

@@ -56,7 +56,8 @@ TEST(PageCache, AgreesWithPlainSetsWhileItHasRoom) {
     while (absent < pages.end && present.contains(absent)) {
       ++absent;
     }
-    const Pages found = cache.use_until_absent(pages);
+    const Pages found = cache.first_absent(pages);
+    cache.use(pages);
     ASSERT_EQ(found.first, absent);
     for (uint64_t page = found.first; page < found.end; ++page) {
       ASSERT_FALSE(present.contains(page));
@@ -98,11 +99,83 @@ TEST(PageCache, AScanSparesDirtyPagesAndThoseInUse) {
   cache.add_dirty({0, 10});
   cache.add({10, 64});
   for (uint64_t page = 64; page < 10'000; page += 16) {
-    ASSERT_TRUE(cache.use_until_absent({20, 21}).empty());
+    ASSERT_TRUE(cache.first_absent({20, 21}).empty());
+    cache.use({20, 21});
     cache.add({page, page + 16});
     ASSERT_LE(cache.count(), 1000U);
   }
-  EXPECT_EQ(cache.use_until_absent({0, 64}), (Pages{10, 20}));
+  EXPECT_EQ(cache.first_absent({0, 64}), (Pages{10, 20}));
+}
+
+// Gives how many were absent.
+uint64_t read_all(PageCache& cache, Pages pages) {
+  uint64_t missed = 0;
+  for (uint64_t page = pages.first; page < pages.end; ++page) {
+    missed += cache.add({page, page + 1});
+    cache.use({page, page + 1});
+  }
+  return missed;
+}
+
+TEST(PageCache, PagesThatWereUsedTwiceOutlastAScanAndALog) {
+  constexpr Pages kHot{0, 2000};
+  PageCache cache(10'000);
+  read_all(cache, kHot);
+  read_all(cache, kHot);
+  read_all(cache, {100'000, 200'000});
+  for (uint64_t page = 300'000; page < 400'000; ++page) {
+    for (int piece = 0; piece < 3; ++piece) {
+      cache.add_dirty({page, page + 1});
+      cache.mark_clean({page, page + 1});
+    }
+  }
+  EXPECT_EQ(read_all(cache, kHot), 0U);
+}
+
+TEST(PageCache, ANewWorkingSetDisplacesOneThatIsNoLongerUsed) {
+  constexpr Pages kNew{100'000, 108'000};
+  PageCache cache(10'000);
+  for (const Pages pages : {Pages{0, 9000}, Pages{0, 9000}, kNew, kNew, kNew, kNew}) {
+    read_all(cache, pages);
+  }
+  EXPECT_EQ(read_all(cache, kNew), 0U);
+}
+
+TEST(PageCache, StaysWithinItsCapacityAndKeepsDirtyPagesUnderAnyUse) {
+  Random random(1, "eviction");
+  PageCache cache(500);
+  for (int step = 0; step < 50'000; ++step) {
+    const uint64_t first = random.below(2000);
+    const Pages pages{first, first + random.below(80)};
+    const uint64_t action = random.below(20);
+    if (action == 0) {
+      cache.resize(1 + random.below(800));
+    } else if (action < 3) {
+      cache.add_dirty(pages);
+    } else if (action < 8) {
+      cache.drop(pages);
+    } else {
+      cache.add(pages);
+      cache.use(pages);
+    }
+    ASSERT_LE(cache.count(), std::max(cache.capacity(), cache.dirty().count()));
+    cache.dirty().for_each_in(pages, [&](Pages run) { ASSERT_TRUE(cache.first_absent(run).empty()); });
+  }
+}
+
+TEST(ReadAhead, StaysAheadOfSequencesThatTakeTurns) {
+  constexpr uint64_t kLength = 1000;
+  for (const uint64_t sequences : {2, 7, 50}) {
+    ReadAhead ahead;
+    PageSet fetched;
+    uint64_t missed = 0;
+    for (uint64_t step = 0; step < sequences * kLength; ++step) {
+      const uint64_t page = step % sequences * kLength + step / sequences;
+      missed += fetched.add({page, page + 1});
+      fetched.add(ahead.after({page, page + 1}, {0, sequences * kLength}));
+    }
+    EXPECT_LE(missed, 2 * sequences);
+  }
 }
 
 TEST(ReadAhead, GrowsWhileReadsAreInSequenceAndStopsWhenTheyAreNot) {

@@ -16,6 +16,8 @@
 namespace simclock::kernel {
 namespace {
 
+constexpr uint64_t kMostBytes = uint64_t{1} << 42;
+
 class Storage : public ::testing::Test {
  protected:
   static void SetUpTestSuite() { descriptor_cache::prepare(); }
@@ -42,10 +44,11 @@ TEST_F(Storage, RollingBackGivesWhatWasLastSynced) {
       const uint64_t offset = random.below(span);
       const uint64_t action = random.below(12);
       if (action == 0) {
-        undo.reset(file);
+        undo.finish(undo.begin({UndoLog::Kind::kResize, file.size(), kMostBytes}, file));
+        undo.finish(undo.begin({.end = kMostBytes}, file));
         synced = bytes_in(file);
       } else if (action == 1) {
-        undo.roll_back(file);
+        undo.roll_back(file, {});
         ASSERT_EQ(bytes_in(file), synced) << "span " << span << ", step " << step;
       } else if (action <= 3) {
         undo.preserve(file, offset, file.size());
@@ -60,6 +63,81 @@ TEST_F(Storage, RollingBackGivesWhatWasLastSynced) {
   }
 }
 
+// The model keeps a whole copy for each step, and the step from which each byte on its disk came.
+TEST_F(Storage, StepsThatOverlapSaveWhatEachSawAsItBeganAndNothingElse) {
+  constexpr uint64_t kSpan = 5 * kSummedBytes;
+  struct Begun {
+    UndoLog::Step step;
+    Bytes copy;
+  };
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Random random(seed, "steps");
+    Contents file(folder_);
+    UndoLog undo(folder_, 0);
+    std::map<UndoLog::Mark, Begun> syncs;
+    std::map<UndoLog::Mark, Begun> journal;
+    Bytes disk(2 * kSpan);
+    std::vector<UndoLog::Mark> from(disk.size());
+    uint64_t size = 0;
+    UndoLog::Mark sized_by = 0;
+    const auto begin = [&](auto& among, UndoLog::Step step) { among[undo.begin(step, file)] = {step, bytes_in(file)}; };
+    const auto finish = [&](UndoLog::Mark mark, const Begun& begun) {
+      undo.finish(mark);
+      const auto& [step, copy] = begun;
+      for (uint64_t at = step.start; at < std::min(step.end, disk.size()); ++at) {
+        disk[at] = mark < from[at] ? disk[at] : at < copy.size() ? copy[at] : 0;
+        from[at] = std::max(from[at], mark);
+      }
+      if (step.kind == UndoLog::Kind::kResize) {
+        size = copy.size();
+        sized_by = mark;
+      } else if (step.kind == UndoLog::Kind::kSync && mark > sized_by && step.start < copy.size()) {
+        size = std::max(size, std::min(step.end, copy.size()));
+      }
+    };
+    for (int turn = 0; turn < 1000; ++turn) {
+      const uint64_t offset = random.below(kSpan);
+      const uint64_t end = offset + 1 + random.below(random.below(2) == 0 ? 100 : kSpan);
+      const uint64_t action = random.below(40);
+      if (action < 3) {
+        begin(syncs, {.end = kMostBytes});
+      } else if (action < 7) {
+        begin(syncs, {.start = offset, .end = end});
+      } else if (action < 14 && !syncs.empty()) {
+        const auto sync = syncs.extract(std::next(syncs.begin(), static_cast<int>(random.below(syncs.size()))));
+        if (action == 7) {
+          undo.abandon(sync.key());
+          continue;
+        }
+        for (; !journal.empty() && journal.begin()->first < sync.key(); journal.erase(journal.begin())) {
+          finish(journal.begin()->first, journal.begin()->second);
+        }
+        finish(sync.key(), sync.mapped());
+      } else if (action == 14) {
+        undo.drop_unsynced_bytes(file);
+        undo.roll_back(file, {});
+        ASSERT_EQ(bytes_in(file), Bytes(disk.data(), disk.data() + size)) << "seed " << seed << ", turn " << turn;
+        syncs.clear();
+        journal.clear();
+      } else if (action < 18) {
+        const uint64_t cut_until = offset < file.size() ? kMostBytes : offset;
+        undo.preserve(file, offset, file.size());
+        file.resize(offset);
+        begin(journal, {UndoLog::Kind::kResize, offset, cut_until});
+      } else if (action < 20 && end <= file.size()) {
+        undo.preserve(file, offset, end);
+        file.fill_with_zeros(offset, end - offset);
+        begin(journal, {UndoLog::Kind::kHole, offset, end});
+      } else {
+        Bytes bytes(end - offset);
+        random.fill(bytes);
+        undo.preserve(file, offset, end);
+        file.write(offset, bytes);
+      }
+    }
+  }
+}
+
 TEST_F(Storage, UndoingTheTruncationOfASparseTerabyteCopiesOnlyItsData) {
   constexpr uint64_t kSize = uint64_t{1} << 40;
   Contents file(folder_);
@@ -68,7 +146,7 @@ TEST_F(Storage, UndoingTheTruncationOfASparseTerabyteCopiesOnlyItsData) {
   UndoLog undo(folder_, kSize);
   undo.preserve(file, 1, kSize);
   file.resize(1);
-  undo.roll_back(file);
+  undo.roll_back(file, {});
   Bytes middle(4);
   file.read(kSize / 2, middle);
   EXPECT_EQ(as_text(middle), "kept");

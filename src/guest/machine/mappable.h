@@ -29,6 +29,10 @@ class Mappable {
   // If so, it never watches stores.
   [[nodiscard]] virtual bool is_in_memory() const { return false; }
 
+  // Not 0 once its host descriptor is of another file than at first, and higher for each mappable to which that
+  // happens. Machine::watch_stores_again then has its shared mappings made again.
+  [[nodiscard]] virtual uint64_t replacement() const { return 0; }
+
   // mprotect is about to make a shared mapping of it writable.
   virtual void on_writable() {}
   // While the first holds, the second is called before any byte changes through a shared mapping. It is called again

@@ -36,7 +36,7 @@ def take_turns(mapping, file, chance, mine, theirs):
     for turn in range(6):
         os.read(mine, 1)
         if turn < 5:
-            mapping.flush(0, mmap.PAGESIZE)
+            mapping.flush(0, SIZE)
             print(checksum(file), flush=True)
         chance.setstate(places)
         for _ in range(400):

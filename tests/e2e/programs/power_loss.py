@@ -20,6 +20,7 @@ def change_files():
     for name in ["appended", "overwritten", "truncated", "deleted", "renamed", "replaced", "mapped", "chmodded", "big"]:
         write(name, "old")
     write("big", "x" * 100_000)
+    write("cut", "old")
     os.sync()
 
     write("appended", "+synced", os.O_APPEND, sync=True)
@@ -29,9 +30,8 @@ def change_files():
     write("o_sync", "new", os.O_SYNC)
     write("never_synced", "new")
     write("/dev/shm/in_memory", "new", sync=True)
-    os.truncate("truncated", 0)
-    os.truncate("big", 10)
-    write("big", "y" * 200_000)
+    os.truncate("cut", 1)
+    write("cut", "+lost", os.O_APPEND)
     mapping = mmap.mmap(write("mapped", ""), 0)
     mapping[0:1] = b"S"
     mapping.flush()
@@ -41,6 +41,9 @@ def change_files():
     os.fsync(os.open(".", os.O_RDONLY))
 
     # No sync ends after this.
+    os.truncate("truncated", 0)
+    os.truncate("big", 10)
+    write("big", "y" * 200_000)
     os.unlink("deleted")
     os.rename("renamed", "renamed_to")
     os.chmod("chmodded", 0o600)

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/error.h"
 #include "guest/machine/memory/host_memory.h"
 
 namespace simclock::machine {
@@ -40,8 +41,19 @@ void StoreWatch::open(const Region& region, Range part) {
 }
 
 void StoreWatch::catch_up(const RegionTable& regions, uint64_t round) {
-  if (std::exchange(round_, round) != round && std::exchange(opened_, 0) > 0) {
-    std::ranges::for_each(regions.all(), on_mapped);
+  if (std::exchange(round_, round) == round) {
+    return;
+  }
+  const bool has_opened = std::exchange(opened_, 0) > 0;
+  const uint64_t replacements_seen = last_replacement_;
+  for (const Region& region : regions.all()) {
+    if (region.shared && region.file->replacement() > replacements_seen) {
+      last_replacement_ = std::max(last_replacement_, region.file->replacement());
+      ensure(static_cast<bool>(host_memory::map(region)), "a guest's own file cannot be mapped");
+    }
+    if (has_opened) {
+      on_mapped(region);
+    }
   }
 }
 

@@ -17,7 +17,7 @@ class StoreWatch {
   bool on_fault(const Region& region, uint64_t address);
   // Announces stores to this part of a shared region, and lets them through.
   void open(const Region& region, Range part);
-  // If `round` is new, what was opened must fault again.
+  // If `round` is new, what was opened must fault again, and files that were replaced are mapped again.
   void catch_up(const RegionTable& regions, uint64_t round);
 
   // The most mappings that it can have added to the host's.
@@ -25,6 +25,7 @@ class StoreWatch {
 
  private:
   uint64_t round_ = 0;
+  uint64_t last_replacement_ = 0;
   size_t opened_ = 0;
 };
 

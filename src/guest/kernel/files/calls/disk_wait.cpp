@@ -9,25 +9,32 @@
 
 namespace simclock::kernel {
 
-GuestDiskWait GuestDiskWait::for_sync(Node& node) {
+GuestDiskWait GuestDiskWait::for_sync(Node& node, uint64_t offset, uint64_t length) {
   if (node.mount() != Mount::kDisk) {
     return {};
   }
-  auto* file = dynamic_cast<RegularFile*>(&node);
-  const FilePages* pages = file != nullptr ? file->pages_to_read() : nullptr;
-  return {{.to_write = pages != nullptr ? pages->all() : Pages{}, .flush = true}, node.shared_from_this()};
+  GuestDiskWait wait{{.flush = true}, std::make_shared<PendingSync>(node.volume().journal())};
+  if (auto* file = dynamic_cast<RegularFile*>(&node); file != nullptr && file->has_unsynced_changes()) {
+    wait.sync->cover(*file, offset, length);
+    wait.work.to_write = file->pages()->touched_by(offset, length);
+  }
+  return wait;
 }
 
 GuestDiskWait GuestDiskWait::after_write(OpenRegularFile& file, int flags) {
   const bool syncs = (file.status_flags & O_DSYNC) != 0 || (flags & (RWF_DSYNC | RWF_SYNC)) != 0;
-  const DiskWork work = file.take_work_of_writes(syncs);
-  return {work, work.flush ? file.node()->shared_from_this() : nullptr};
+  GuestDiskWait wait{file.take_work_of_writes(syncs)};
+  if (const Pages written = wait.work.to_write; wait.work.flush) {
+    const uint64_t offset = file.file().pages()->offset_of(written.first);
+    wait.sync = for_sync(file.file(), offset, written.count() * Pages::kBytesEach).sync;
+  }
+  return wait;
 }
 
 Instant GuestDiskWait::advance(Kernel& kernel) {
   const Instant next = kernel.files().volume().disk().advance(work);
-  if (next <= kernel.now() && synced && !work.failed) {
-    std::exchange(synced, nullptr)->finish_sync();
+  if (next <= kernel.now() && sync && !work.failed) {
+    std::exchange(sync, nullptr)->finish();
   }
   return next;
 }

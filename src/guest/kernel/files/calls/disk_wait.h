@@ -7,6 +7,7 @@
 
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/tree/open_regular_file.h"
+#include "guest/kernel/files/tree/pending_sync.h"
 
 namespace simclock::kernel {
 
@@ -14,11 +15,11 @@ enum DiskStage : uint32_t { kNotAtDisk, kFetched, kStored };
 
 struct GuestDiskWait {
   DiskWork work;
-  std::shared_ptr<Node> synced;  // Nothing of it is safe until the work is done.
+  std::shared_ptr<PendingSync> sync;  // Nothing of it is safe until the work is done.
   Instant call_deadline = kNever;
 
-  // The work of fsync.
-  static GuestDiskWait for_sync(Node& node);
+  // The work of fsync, or of a sync of some whole pages.
+  static GuestDiskWait for_sync(Node& node, uint64_t offset = 0, uint64_t length = RegularFile::kLargestSize);
   // What the writes that have just been made leave to wait for. `flags` are those of pwritev2.
   static GuestDiskWait after_write(OpenRegularFile& file, int flags);
   // As Disk::advance.

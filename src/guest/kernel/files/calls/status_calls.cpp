@@ -118,18 +118,19 @@ SyscallResult sys_getdents(Thread& thread, int fd, UserBytes bytes, uint32_t siz
   return folder->read_entries(thread.process(), buffer, kLayout);
 }
 
-// Only the disk counts what its files take.
 struct statfs describe_mount(const Node& node) {
   constexpr int kFlagsAreValid = 0x20;
   const MountFacts& facts = facts_of(node.mount());
   struct statfs status {};
   status.f_type = facts.magic;
   status.f_bsize = status.f_frsize = kBlockBytes;
-  status.f_blocks = facts.bytes / kBlockBytes;
-  status.f_bfree = status.f_bavail = status.f_blocks - status.f_blocks / 16;
   if (node.mount() == Mount::kDisk) {
     status.f_blocks = node.volume().disk().size_in_pages();
     status.f_bfree = status.f_bavail = node.volume().disk().free_pages();
+  } else if (facts.magic == TMPFS_MAGIC) {
+    const MemoryRoom& room = node.volume().memory_room(node.mount());
+    status.f_blocks = room.size;
+    status.f_bfree = status.f_bavail = room.free();
   }
   status.f_files = status.f_blocks / 4;
   status.f_ffree = status.f_bfree / 4;

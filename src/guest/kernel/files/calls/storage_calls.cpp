@@ -55,8 +55,8 @@ SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, in
   if (end > RegularFile::kLargestSize) {
     return Errno{EFBIG};
   }
-  FilePages* pages = (mode & FALLOC_FL_PUNCH_HOLE) == 0 ? file->pages() : nullptr;
-  if (pages != nullptr && pages->room_for(offset, length) < static_cast<uint64_t>(length)) {
+  const bool reserves = (mode & FALLOC_FL_PUNCH_HOLE) == 0;
+  if (reserves && file->room_for(offset, length) < static_cast<uint64_t>(length)) {
     return Errno{ENOSPC};
   }
   if (action != 0) {
@@ -65,8 +65,8 @@ SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, in
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0 && end > file->size()) {
     TRY(resize(thread, *file, static_cast<int64_t>(end)));
   }
-  if (pages != nullptr) {
-    pages->allocate(offset, length);
+  if (reserves) {
+    file->reserve(offset, length);
   }
   return 0;
 }
@@ -87,12 +87,10 @@ SyscallResult sys_fsync(Thread& thread, int fd) {
 
 SyscallResult sys_sync(Thread& thread) {
   Volume& volume = thread.kernel().files().volume();
-  if (thread.call.retried ? still_waits_for_disk(thread)
-                          : waits_for_disk(thread, {volume.disk().sync_of_all()}, kStored)) {
-    return block_or_fail(thread);
-  }
-  volume.finish_sync_of_all();
-  return 0;
+  return zero_unless(thread.call.retried
+                         ? still_waits_for_disk(thread)
+                         : waits_for_disk(thread, {Disk::sync_of_all(), volume.begin_sync_of_all()}, kStored),
+                     thread);
 }
 
 SyscallResult sys_syncfs(Thread& thread, int fd) {
@@ -103,28 +101,42 @@ SyscallResult sys_syncfs(Thread& thread, int fd) {
 }
 
 // A length of 0 means all the rest.
-uint64_t length_or_rest(int64_t length) { return length != 0 ? length : FilePages::kMostBytes; }
+uint64_t length_or_rest(int64_t length) {
+  return length != 0 ? std::min<uint64_t>(length, FilePages::kMostBytes) : FilePages::kMostBytes;
+}
 
 // It promises nothing about a power loss, but it gives the disk its work early, so that a later fsync is shorter.
 SyscallResult sys_sync_file_range(Thread& thread, int fd, int64_t offset, int64_t length, uint32_t flags) {
-  if (thread.call.retried) {
-    return zero_unless(still_waits_for_disk(thread), thread);
+  if (still_waits_for_disk(thread)) {
+    return block_or_fail(thread);
   }
-  File& file = *TRY(thread.descriptors().get(fd));
+  File& file = *TRY(file_of_call(thread, fd));
   TRY(check_flags(flags, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER));
   if (offset < 0 || length < 0 || file.node() == nullptr) {
     return Errno{file.node() == nullptr ? ESPIPE : EINVAL};
   }
   OpenRegularFile* open = on_disk(file);
-  if (open == nullptr || (flags & SYNC_FILE_RANGE_WRITE) == 0) {
+  if (open == nullptr) {
     return 0;
   }
-  const FilePages& pages = *open->file().pages();
-  const DiskWork work{.to_write = pages.touched_by(offset, length_or_rest(length))};
-  if ((flags & SYNC_FILE_RANGE_WAIT_AFTER) != 0) {
-    return zero_unless(waits_for_disk(thread, {work}, kStored), thread);
+  if (!thread.call.retried) {
+    hold_file(thread, fd);
   }
-  pages.disk().do_in_background(work);
+  Disk& disk = open->file().pages()->disk();
+  const Pages pages = open->file().pages()->touched_by(offset, length_or_rest(length));
+  // The flags are in the order of their work. The call's progress is the last that it has begun.
+  for (const uint32_t flag : {SYNC_FILE_RANGE_WAIT_BEFORE, SYNC_FILE_RANGE_WRITE, SYNC_FILE_RANGE_WAIT_AFTER}) {
+    if ((flags & flag) == 0 || flag <= thread.call.progress) {
+      continue;
+    }
+    thread.call.progress = flag;
+    if (flag == SYNC_FILE_RANGE_WRITE) {
+      open->file().find_stores(offset, length_or_rest(length));
+      disk.start_writing(pages);
+    } else if (waits_for_disk(thread, {disk.started_writes(pages)}, kStored)) {
+      return block_or_fail(thread);
+    }
+  }
   return 0;
 }
 
@@ -135,11 +147,11 @@ void follow_advice(OpenRegularFile& open, uint64_t offset, uint64_t length, int 
     const FilePages& pages = *file.pages();
     const uint64_t reach = offset + length >= file.size() ? FilePages::kMostBytes : length;
     pages.disk().cache.drop_clean(pages.covered_by(offset, reach));
-    pages.disk().do_in_background({.to_write = pages.touched_by(offset, length)});
+    pages.disk().start_writing(pages.touched_by(offset, length));
   } else if (advice == POSIX_FADV_WILLNEED) {
     if (const FilePages* pages = file.pages_to_read()) {
       const uint64_t most = pages->disk().cache.capacity() * Pages::kBytesEach;
-      pages->disk().do_in_background({.to_read = pages->touched_by(offset, std::min(length, most))});
+      pages->disk().start_reading(pages->touched_by(offset, std::min(length, most)));
     }
   } else if (advice != POSIX_FADV_NOREUSE) {
     const uint32_t windows = advice == POSIX_FADV_RANDOM ? 0 : advice == POSIX_FADV_SEQUENTIAL ? 2 : 1;

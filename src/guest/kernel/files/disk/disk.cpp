@@ -1,5 +1,6 @@
 #include "guest/kernel/files/disk/disk.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "guest/kernel/core/kernel.h"
@@ -25,7 +26,38 @@ uint64_t cache_capacity(uint64_t memory, uint64_t held_by_processes) {
 
 void fail(DiskWork& work) { work = {.failed = true, .answered = work.answered}; }
 
+// A sweep goes over all files and starts again, so that pages have time to be joined by their neighbours.
+Pages next_in_sweep(const PageSet& pages, uint64_t& cursor) {
+  const Pages ahead = pages.first_in({cursor, kAllPages.end});
+  const Pages run = ahead.empty() ? pages.first_in(kAllPages) : ahead;
+  if (run.empty()) {
+    return {};
+  }
+  cursor = run.in_first_group().end;
+  return run.in_first_group();
+}
+
+void take_runs_to_write(DiskWork& work, const PageSet& from, Pages pages) {
+  from.for_each_in(pages, [&](Pages run) { work.runs_to_write.push_back(run); });
+  std::ranges::reverse(work.runs_to_write);
+}
+
 }  // namespace
+
+void Disk::InFlight::add(Instant now, Pages pages, Instant answered) {
+  while (!requests_.empty() && requests_.front().second <= now) {
+    requests_.pop_front();
+  }
+  requests_.emplace_back(pages, answered);
+}
+
+Instant Disk::InFlight::last_answer_for(Pages pages) const {
+  Instant last = Instant::min();
+  for (const auto& [requested, answered] : requests_) {
+    last = pages.within(requested).empty() ? last : std::max(last, answered);
+  }
+  return last;
+}
 
 Disk::Disk(Kernel& kernel)
     : Timer(kernel.timers()),
@@ -42,6 +74,9 @@ void Disk::make_way_for_processes() {
 
 Instant Disk::advance(DiskWork& work) {
   make_way_for_processes();
+  if (!work.to_write.empty()) {
+    take_runs_to_write(work, cache.dirty(), std::exchange(work.to_write, {}));
+  }
   const Instant turn_ends = std::max(kernel_.now(), queue_.drained_at()) + kTurn;
   while (work.has_transfers()) {
     if (queue_.drained_at() >= turn_ends) {
@@ -57,10 +92,15 @@ Instant Disk::advance(DiskWork& work) {
 }
 
 void Disk::submit_one(DiskWork& work) {
-  if (!work.to_write.empty()) {
-    const Pages run = cache.dirty().first_in(work.to_write);
-    work.to_write.first = run.empty() ? work.to_write.end : run.in_first_group().end;
-    if (!write(work, run.in_first_group())) {
+  if (!work.runs_to_write.empty()) {
+    Pages& rest = work.runs_to_write.back();
+    const Pages dirty = cache.dirty().first_in(rest);
+    const Pages run = dirty.empty() ? dirty : dirty.in_first_group();
+    rest.first = run.end;
+    if (rest.empty()) {
+      work.runs_to_write.pop_back();
+    }
+    if (!write(work, run)) {
       fail(work);
     }
   } else if (work.backlog_pages > 0) {
@@ -76,62 +116,87 @@ void Disk::submit_one(DiskWork& work) {
   }
 }
 
-bool Disk::transfer(DiskWork& work, uint64_t bytes) {
-  work.answered = std::max(work.answered, queue_.transfer(kernel_.now(), bytes));
-  return !queue_.fails();
+std::optional<Instant> Disk::transfer(DiskWork& work, uint64_t bytes) {
+  const Instant answered = queue_.transfer(kernel_.now(), bytes);
+  work.answered = std::max(work.answered, answered);
+  return queue_.fails() ? std::nullopt : std::optional(answered);
 }
 
 // Pages that fail stay dirty, so a later sync that succeeds has really written them.
 bool Disk::write(DiskWork& work, Pages run) {
-  const bool written = run.empty() || transfer(work, run.count() * Pages::kBytesEach);
-  cache.mark_clean(written ? run : Pages{});
-  return written;
+  if (run.empty()) {
+    return true;
+  }
+  started_.remove(run);
+  const std::optional<Instant> answered = transfer(work, run.count() * Pages::kBytesEach);
+  if (answered) {
+    cache.mark_clean(run);
+    writes_.add(kernel_.now(), run, *answered);
+  }
+  return answered.has_value();
 }
 
-// It sweeps over all files and starts again, so that pages have time to be joined by their neighbours.
+// Nobody has asked for these pages, so a failure is not told.
 void Disk::write_backlog(DiskWork& work) {
-  const Pages ahead = cache.dirty().first_in({backlog_cursor_, kAllPages.end});
-  const Pages run = ahead.empty() ? cache.dirty().first_in(kAllPages) : ahead;
-  if (run.empty()) {
-    work.backlog_pages = 0;
-    return;
-  }
-  backlog_cursor_ = run.in_first_group().end;
-  work.backlog_pages -= std::min(work.backlog_pages, run.in_first_group().count());
-  // A writer that is only being held back has not asked for these pages.
-  if (!write(work, run.in_first_group()) && work.flush) {
-    fail(work);
+  const Pages run = next_in_sweep(cache.dirty(), backlog_cursor_);
+  work.backlog_pages -= run.empty() ? work.backlog_pages : std::min(work.backlog_pages, run.count());
+  write(work, run);
+}
+
+void Disk::write_started() {
+  const Instant turn_ends = std::max(kernel_.now(), queue_.drained_at()) + kTurn;
+  while (started_.count() > 0 && queue_.drained_at() < turn_ends) {
+    const Pages next = next_in_sweep(started_, started_cursor_);
+    const Pages run = cache.dirty().first_in(next);
+    started_.remove({next.first, run.end});
+    DiskWork unawaited;
+    write(unawaited, run);
   }
 }
 
 void Disk::read(DiskWork& work) {
-  while (!arrivals_.empty() && arrivals_.front().at <= kernel_.now()) {
-    arrivals_.pop_front();
-  }
   const Pages data = with_data.first_in(work.to_read);
-  const Pages absent = cache.use_until_absent(data);
+  const Pages absent = cache.first_absent(data);
   const Pages passed{work.to_read.first, data.empty() ? work.to_read.end : absent.empty() ? data.end : absent.end};
   work.to_read.first = passed.end;
-  for (const Arrival& arrival : arrivals_) {
-    work.answered = passed.within(arrival.pages).empty() ? work.answered : std::max(work.answered, arrival.at);
+  work.answered = std::max(work.answered, reads_.last_answer_for(passed));
+  if (!absent.empty()) {
+    const std::optional<Instant> answered = transfer(work, absent.count() * Pages::kBytesEach);
+    if (!answered) {
+      return fail(work);
+    }
+    reads_.add(kernel_.now(), absent, *answered);
+    cache.add(absent);
   }
-  if (absent.empty()) {
-    return;
-  }
-  if (!transfer(work, absent.count() * Pages::kBytesEach)) {
-    return fail(work);
-  }
-  arrivals_.push_back({absent, work.answered});
-  cache.add(absent);
+  cache.use(passed.within({work.first_used, kAllPages.end}));
 }
 
-void Disk::do_in_background(DiskWork work) {
-  advance(work);
-  if (work.has_transfers()) {
-    background_.push_back(work);
+void Disk::start_writing(Pages pages) {
+  cache.dirty().for_each_in(pages, [&](Pages run) { started_.add(run); });
+  if (queue_.drained_at() <= kernel_.now() + kTurn) {
+    write_started();
+  }
+  if (started_.count() > 0) {
     start_background();
   }
 }
+
+void Disk::start_reading(Pages pages) {
+  DiskWork work{.to_read = pages};
+  advance(work);
+  if (work.has_transfers()) {
+    background_.push_back(std::move(work));
+    start_background();
+  }
+}
+
+DiskWork Disk::started_writes(Pages pages) const {
+  DiskWork work{.answered = writes_.last_answer_for(pages)};
+  take_runs_to_write(work, started_, pages);
+  return work;
+}
+
+DiskWork Disk::sync_of_all() { return {.to_write = kAllPages, .flush = true}; }
 
 uint64_t Disk::add_dirty(Pages pages) {
   if (cache.dirty().count() == 0) {
@@ -154,6 +219,10 @@ void Disk::start_background() {
 }
 
 void Disk::on_expiry() {
+  if (background_.empty() && started_.count() > 0) {
+    write_started();
+    return set(std::max(kernel_.now(), queue_.drained_at()));
+  }
   const uint64_t dirty = cache.dirty().count();
   if (background_.empty() && dirty > 0 && kernel_.now() >= dirty_since_ + kWriteBackAge) {
     dirty_since_ = kernel_.now();
@@ -177,7 +246,8 @@ void Disk::lose_power() {
   cancel();
   cache.drop(kAllPages);
   queue_.lose_power();
-  arrivals_.clear();
+  reads_ = writes_ = {};
+  started_ = {};
   background_.clear();
   background_runs_ = false;
   ++power_losses_;

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <list>
+#include <optional>
+#include <utility>
 
 #include "guest/kernel/core/timer.h"
 #include "guest/kernel/files/disk/disk_queue.h"
@@ -23,11 +25,16 @@ class Disk final : private Timer {
   // Submits the next part. Call it again at the instant that it gives; once that is not ahead, the work is done.
   // Long work goes in parts so that others get their turns.
   Instant advance(DiskWork& work);
-  void do_in_background(DiskWork work);
+
+  // In the background. Pages stay dirty until the disk is nearly ready for them, so that their writer can be held back.
+  void start_writing(Pages pages);
+  void start_reading(Pages pages);
+  // The work of waiting for those of the pages that are on their way to the disk.
+  [[nodiscard]] DiskWork started_writes(Pages pages) const;
 
   // Gives how many dirty pages the writer must now see written, so that it cannot outrun the disk.
   uint64_t add_dirty(Pages pages);
-  [[nodiscard]] DiskWork sync_of_all() const { return {.backlog_pages = cache.dirty().count(), .flush = true}; }
+  static DiskWork sync_of_all();
 
   [[nodiscard]] uint64_t size_in_pages() const { return queue_.settings().size / Pages::kBytesEach; }
   [[nodiscard]] uint64_t free_pages() const {
@@ -44,18 +51,25 @@ class Disk final : private Timer {
   uint64_t released_pages = 0;  // Allocated to deleted files, which a power loss may yet bring back.
 
  private:
-  struct Arrival {
-    Pages pages;
-    Instant at;
+  // The requests that have not been answered.
+  class InFlight {
+   public:
+    void add(Instant now, Pages pages, Instant answered);
+    [[nodiscard]] Instant last_answer_for(Pages pages) const;
+
+   private:
+    std::list<std::pair<Pages, Instant>> requests_;
   };
 
   void on_expiry() override;
   void make_way_for_processes();
   void start_background();
   void submit_one(DiskWork& work);
-  // These two return false if the request fails.
-  bool transfer(DiskWork& work, uint64_t bytes);
+  // Gives the instant of the answer, unless the request fails.
+  std::optional<Instant> transfer(DiskWork& work, uint64_t bytes);
+  // False if the request fails.
   bool write(DiskWork& work, Pages run);
+  void write_started();
   void write_backlog(DiskWork& work);
   void read(DiskWork& work);
   [[nodiscard]] uint64_t background_limit() const { return cache.capacity() / 10; }
@@ -63,8 +77,11 @@ class Disk final : private Timer {
 
   Kernel& kernel_;
   DiskQueue queue_;
-  std::list<Arrival> arrivals_;  // Pages that are in the cache already, though their read has not been answered.
+  InFlight reads_;  // Their pages are in the cache already.
+  InFlight writes_;
   std::list<DiskWork> background_;
+  PageSet started_;  // To be written as soon as the disk has time.
+  uint64_t started_cursor_ = 0;
   uint64_t backlog_cursor_ = 0;
   uint64_t next_file_number_ = 0;
   Instant dirty_since_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "base/time.h"
 #include "guest/kernel/files/disk/pages.h"
@@ -9,16 +10,18 @@ namespace simclock::kernel {
 
 // What a call still needs of the disk, in the order in which it is done. Only time is at stake: bytes move at once.
 struct DiskWork {
-  Pages to_write;              // Those of them that are dirty.
-  uint64_t backlog_pages = 0;  // As many dirty pages of any files.
+  Pages to_write;                    // Those of them that are dirty when the work begins, which become `runs_to_write`.
+  std::vector<Pages> runs_to_write;  // The next is last.
+  uint64_t backlog_pages = 0;        // As many dirty pages of any files.
   uint64_t direct_bytes = 0;
-  Pages to_read;  // Those of them that hold data and are not cached.
+  Pages to_read;                       // Those of them that hold data and are not cached.
+  uint64_t first_used = ~uint64_t{0};  // From this page on, a program reads them, and so the cache favours them.
   bool flush = false;
   bool failed = false;                // Then nothing else is left to do.
   Instant answered = Instant::min();  // The last answer to what has been submitted.
 
   [[nodiscard]] bool has_transfers() const {
-    return !to_write.empty() || backlog_pages > 0 || direct_bytes > 0 || !to_read.empty();
+    return !to_write.empty() || !runs_to_write.empty() || backlog_pages > 0 || direct_bytes > 0 || !to_read.empty();
   }
 };
 

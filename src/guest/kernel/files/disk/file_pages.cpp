@@ -3,23 +3,20 @@
 #include <utility>
 
 #include "guest/kernel/files/disk/disk.h"
-#include "guest/kernel/files/storage/contents.h"
 
 namespace simclock::kernel {
 namespace {
 
 constexpr uint64_t kPage = Pages::kBytesEach;
 
-uint64_t end_of(uint64_t offset, uint64_t length) {
-  return std::min(offset + std::min(length, FilePages::kMostBytes), FilePages::kMostBytes);
+uint64_t cut_to_fit(uint64_t offset, uint64_t length) {
+  return std::min(length, FilePages::kMostBytes - std::min(offset, FilePages::kMostBytes));
 }
 
 }  // namespace
 
 FilePages::FilePages(Disk& disk, uint64_t given_bytes)
-    : disk_(disk),
-      first_page_(disk.next_file_number() * (kMostBytes / kPage)),
-      power_losses_seen_(disk.power_losses()) {
+    : disk_(disk), first_page_(disk.next_file_number() * (kMostBytes / kPage)) {
   const Pages given = touched_by(0, given_bytes);
   disk_.with_data.add(given);
   PageCache& cache = disk_.cache;
@@ -34,23 +31,17 @@ FilePages::~FilePages() {
 }
 
 Pages FilePages::touched_by(uint64_t offset, uint64_t length) const {
-  return length == 0 || offset >= kMostBytes
-             ? Pages{}
-             : Pages{first_page_ + offset / kPage, first_page_ + (end_of(offset, length) + kPage - 1) / kPage};
+  return on_disk(Pages::touched_by(offset, cut_to_fit(offset, length)));
 }
 
 Pages FilePages::covered_by(uint64_t offset, uint64_t length) const {
-  return {first_page_ + (offset + kPage - 1) / kPage, first_page_ + end_of(offset, length) / kPage};
+  return on_disk(Pages::covered_by(offset, cut_to_fit(offset, length)));
 }
 
 uint64_t FilePages::room_for(uint64_t offset, uint64_t length) const {
   const Pages wanted = touched_by(offset, length);
-  uint64_t end = wanted.first + disk_.free_pages();
-  if (end < wanted.end) {
-    // Pages that it has already need no room, so each run that is within reach lets it reach further.
-    disk_.allocated.for_each_in(wanted, [&](Pages run) { end += run.first <= end ? run.count() : 0; });
-  }
-  return end >= wanted.end ? length : std::max((end - first_page_) * kPage, offset) - offset;
+  const uint64_t end = disk_.allocated.reach(wanted, disk_.free_pages());
+  return end == wanted.end ? length : std::max(offset_of(end), offset) - offset;
 }
 
 void FilePages::allocate(uint64_t offset, uint64_t length) { disk_.allocated.add(touched_by(offset, length)); }
@@ -98,22 +89,28 @@ void FilePages::release() {
 
 void FilePages::revive() { disk_.released_pages -= std::exchange(released_, 0); }
 
-bool FilePages::is_first_use_since_power_loss() {
-  return std::exchange(power_losses_seen_, disk_.power_losses()) != disk_.power_losses();
+void FilePages::note_stores(uint64_t offset, uint64_t length) {
+  note_data(touched_by(offset, length));
+  disk_.add_dirty(touched_by(offset, length));
 }
 
-// It goes by the bytes, since which stretches the host leaves out as holes differs between hosts.
-void FilePages::survey(const Contents& contents) {
-  contents.for_each_chunk([&](uint64_t offset, ByteView bytes) {
-    while (!bytes.empty()) {
-      const ByteView part = bytes.first(std::min(bytes.size(), kPage - offset % kPage));
-      if (std::ranges::any_of(part, [](uint8_t byte) { return byte != 0; })) {
-        note_data(touched_by(offset, part.size()));
-      }
-      offset += part.size();
-      bytes = bytes.subspan(part.size());
-    }
-  });
+void FilePages::describe_room(uint64_t offset, uint64_t length, const RoomVisitor& visit) const {
+  for (Pages rest = touched_by(offset, length); !rest.empty();) {
+    const Pages data = disk_.with_data.first_in(rest);
+    const Pages allocated = disk_.allocated.first_in(rest);
+    const bool holds_data = data.first == rest.first;
+    const bool is_allocated = allocated.first == rest.first;
+    const uint64_t end = std::min(holds_data ? data.end : data.first, is_allocated ? allocated.end : allocated.first);
+    visit(offset_of(rest.first), offset_of(end), (holds_data ? kHoldsData : 0) | (is_allocated ? kAllocated : 0));
+    rest.first = end;
+  }
+}
+
+void FilePages::restore_room(uint64_t start, uint64_t end, uint8_t room) {
+  const Pages pages = touched_by(start, end - start);
+  discard(pages);
+  disk_.with_data.add((room & kHoldsData) != 0 ? pages : Pages{});
+  disk_.allocated.add((room & kAllocated) != 0 ? pages : Pages{});
 }
 
 }  // namespace simclock::kernel

@@ -3,10 +3,10 @@
 #include <cstdint>
 
 #include "guest/kernel/files/disk/disk_work.h"
+#include "guest/kernel/files/storage/undo_log.h"
 
 namespace simclock::kernel {
 
-class Contents;
 class Disk;
 
 // One file's share of the disk and of its cache.
@@ -24,6 +24,7 @@ class FilePages {
   [[nodiscard]] Pages touched_by(uint64_t offset, uint64_t length) const;
   [[nodiscard]] Pages covered_by(uint64_t offset, uint64_t length) const;
   [[nodiscard]] Pages all() const { return touched_by(0, kMostBytes); }
+  [[nodiscard]] uint64_t offset_of(uint64_t page) const { return (page - first_page_) * Pages::kBytesEach; }
 
   // How many of these bytes the disk has room for.
   [[nodiscard]] uint64_t room_for(uint64_t offset, uint64_t length) const;
@@ -33,22 +34,25 @@ class FilePages {
   // Each adds to `work` what the writer must wait for.
   void note_write(uint64_t offset, uint64_t length, DiskWork& work);
   void note_direct_write(uint64_t offset, uint64_t length, DiskWork& work);
+  void note_stores(uint64_t offset, uint64_t length);
   [[nodiscard]] DiskWork direct_read(uint64_t offset, uint64_t length) const;
 
   // A file that is deleted and closed takes no room, unless a power loss brings it back.
   void release();
   void revive();
-  bool is_first_use_since_power_loss();
-  // Finds data that has come by no write: through a mapping, or back after a power loss.
-  void survey(const Contents& contents);
+  // For an undo log.
+  void describe_room(uint64_t offset, uint64_t length, const RoomVisitor& visit) const;
+  void restore_room(uint64_t start, uint64_t end, uint8_t room);
 
  private:
+  [[nodiscard]] Pages on_disk(Pages own) const {
+    return own.empty() ? Pages{} : Pages{first_page_ + own.first, first_page_ + own.end};
+  }
   void note_data(Pages pages);
 
   Disk& disk_;
   uint64_t first_page_;
   uint32_t released_ = 0;
-  uint32_t power_losses_seen_;
 };
 
 }  // namespace simclock::kernel

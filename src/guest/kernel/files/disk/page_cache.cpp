@@ -1,6 +1,7 @@
 #include "guest/kernel/files/disk/page_cache.h"
 
 #include <bit>
+#include <cmath>
 #include <utility>
 
 namespace simclock::kernel {
@@ -17,15 +18,23 @@ Pages pages_of_group(uint64_t number) { return {number * Pages::kPerGroup, (numb
 
 }  // namespace
 
-Pages PageCache::use_until_absent(Pages pages) {
+template <class Visit>
+void PageCache::for_each_group(Pages pages, Visit visit) {
+  for (auto next = groups_.lower_bound(pages.first / Pages::kPerGroup);
+       !pages.empty() && next != groups_.end() && pages_of_group(next->first).first < pages.end;) {
+    Group& group = (next++)->second;
+    visit(group, mask_of(pages.within(pages_of_group(group.number))));
+  }
+}
+
+Pages PageCache::first_absent(Pages pages) const {
   for (; !pages.empty(); pages.first = pages.in_first_group().end) {
     const Pages part = pages.in_first_group();
     const auto found = groups_.find(part.first / Pages::kPerGroup);
     if (found == groups_.end()) {
       return part;
     }
-    Group& group = found->second;
-    group.used |= mask_of(part) & group.present;
+    const Group& group = found->second;
     if (const uint64_t absent = mask_of(part) & ~group.present; absent != 0) {
       const int skipped = std::countr_zero(absent);
       const uint64_t first = pages_of_group(group.number).first + skipped;
@@ -35,37 +44,68 @@ Pages PageCache::use_until_absent(Pages pages) {
   return pages;
 }
 
-uint64_t PageCache::add(Pages pages) {
+void PageCache::use(Pages pages) {
+  for_each_group(pages, [&](Group& group, uint64_t mask) {
+    set_active(group, group.active | (mask & group.used));
+    group.used |= mask & group.present;
+  });
+}
+
+void PageCache::set_active(Group& group, uint64_t active) {
+  age_ += std::popcount(active & ~group.active);
+  active_count_ += std::popcount(active) - std::popcount(std::exchange(group.active, active));
+  const auto keep_listed = [&](auto& list, Hook& hook, uint64_t pages) {
+    if (pages == 0) {
+      hook.unlink();
+    } else if (!hook.is_linked()) {
+      list.push_back(group);
+    }
+  };
+  keep_listed(active_, group.among_active, active);
+  keep_listed(inactive_, group.among_inactive, group.present & ~active);
+}
+
+uint64_t PageCache::add(Pages pages) { return insert(pages, true); }
+
+uint64_t PageCache::insert(Pages pages, bool is_read) {
   const uint64_t before = count_;
   for (; !pages.empty(); pages.first = pages.in_first_group().end) {
     Group& group = groups_[pages.first / Pages::kPerGroup];
-    if (!group.is_linked()) {
-      group.number = pages.first / Pages::kPerGroup;
-      eviction_order_.push_back(group);
-    }
-    const uint64_t mask = mask_of(pages.in_first_group());
-    count_ += std::popcount(mask & ~group.present);
-    group.used |= mask & group.present;
-    group.present |= mask;
+    group.number = pages.first / Pages::kPerGroup;
+    const uint64_t added = mask_of(pages.in_first_group()) & ~group.present;
+    const uint64_t wanted_again = take_lately_evicted(group.number, added);
+    count_ += std::popcount(added);
+    group.present |= added;
+    set_active(group, group.active | (is_read ? wanted_again : 0));
   }
   const uint64_t added = count_ - before;
   shrink_to_capacity();
   return added;
 }
 
+uint64_t PageCache::take_lately_evicted(uint64_t number, uint64_t mask) {
+  const auto found = evicted_.find(number);
+  if (found == evicted_.end()) {
+    return 0;
+  }
+  mask &= found->second.pages;
+  found->second.pages &= ~mask;
+  return age_ - found->second.age < active_count_ ? mask : 0;
+}
+
 uint64_t PageCache::add_dirty(Pages pages) {
   const uint64_t dirtied = dirty_.add(pages);
   if (dirtied > 0) {
-    add(pages);
+    insert(pages, false);
   }
   return dirtied;
 }
 
 void PageCache::drop_clean(Pages pages) {
-  for (auto next = groups_.lower_bound(pages.first / Pages::kPerGroup);
-       next != groups_.end() && pages_of_group(next->first).first < pages.end;) {
-    Group& group = (next++)->second;
-    evict(group, mask_of(pages.within(pages_of_group(group.number))));
+  for_each_group(pages, [&](Group& group, uint64_t mask) { remove(group, mask); });
+  if (!pages.empty()) {
+    evicted_.erase(evicted_.lower_bound(pages.first / Pages::kPerGroup),
+                   evicted_.lower_bound(pages.end / Pages::kPerGroup));
   }
 }
 
@@ -74,23 +114,56 @@ void PageCache::drop(Pages pages) {
   drop_clean(pages);
 }
 
-void PageCache::evict(Group& group, uint64_t mask) {
+uint64_t PageCache::remove(Group& group, uint64_t mask) {
+  mask &= group.present;
   dirty_.for_each_in(pages_of_group(group.number), [&](Pages run) { mask &= ~mask_of(run); });
-  count_ -= std::popcount(group.present & mask);
+  count_ -= std::popcount(mask);
   group.present &= ~mask;
   group.used &= ~mask;
+  set_active(group, group.active & ~mask);
   if (group.present == 0) {
     groups_.erase(uint64_t{group.number});
+  }
+  return mask;
+}
+
+// Linux lets the active pages be half of a small cache, and a share of a large one that grows with its root.
+bool PageCache::has_too_few_inactive() const {
+  constexpr uint64_t kPagesInAGibibyte = (1 << 30) / Pages::kBytesEach;
+  const uint64_t gibibytes = count_ / kPagesInAGibibyte;
+  const uint64_t ratio = std::max<uint64_t>(1, static_cast<uint64_t>(std::sqrt(10 * gibibytes)));
+  const uint64_t inactive = count_ - active_count_;
+  return inactive * ratio < active_count_ || inactive <= dirty_.count();
+}
+
+void PageCache::evict_oldest() {
+  Group& group = inactive_.front();
+  const uint64_t number = group.number;
+  inactive_.pop_front();
+  if (const uint64_t removed = remove(group, ~group.active); removed != 0) {
+    age_ += std::popcount(removed);
+    Evicted& evicted = evicted_[number];
+    evicted = {evicted.pages | removed, age_};
+    evictions_.emplace_back(age_, number);
+  }
+  for (; !evictions_.empty() && age_ - evictions_.front().first > capacity_; evictions_.pop_front()) {
+    if (const auto old = evicted_.find(evictions_.front().second);
+        old != evicted_.end() && old->second.age == evictions_.front().first) {
+      evicted_.erase(old);
+    }
   }
 }
 
 void PageCache::shrink_to_capacity() {
   while (count_ > std::max(capacity_, dirty_.count())) {
     has_overflowed_ = true;
-    Group& group = eviction_order_.front();
-    group.unlink();
-    eviction_order_.push_back(group);
-    evict(group, ~std::exchange(group.used, 0));
+    if (has_too_few_inactive()) {
+      Group& group = active_.front();
+      group.among_inactive.unlink();
+      set_active(group, 0);
+    } else {
+      evict_oldest();
+    }
   }
 }
 

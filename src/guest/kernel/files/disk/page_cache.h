@@ -2,14 +2,17 @@
 
 #include <boost/intrusive/list.hpp>
 #include <cstdint>
+#include <deque>
 #include <map>
+#include <utility>
 
 #include "guest/kernel/files/disk/page_set.h"
 
 namespace simclock::kernel {
 
 // Which pages count as being in the guest's memory, and which of those are dirty. It holds no bytes.
-// When it is full, clean pages that have not been used since it last looked at them go first.
+// As on Linux, a page becomes active when it is used a second time, or is wanted again soon after it was evicted. Only
+// inactive pages are evicted, so what is read or written once cannot push out what is in use.
 class PageCache {
  public:
   explicit PageCache(uint64_t capacity) : capacity_(capacity) {}
@@ -24,8 +27,9 @@ class PageCache {
     shrink_to_capacity();
   }
 
-  // The first run of them that is absent, within one group; empty if none is. Those before it count as used.
-  Pages use_until_absent(Pages pages);
+  // The first run of them that is absent, within one group; empty if none is.
+  [[nodiscard]] Pages first_absent(Pages pages) const;
+  void use(Pages pages);
   // Gives how many are new.
   uint64_t add(Pages pages);
   // Gives how many were clean or absent.
@@ -35,22 +39,47 @@ class PageCache {
   void drop(Pages pages);
 
  private:
-  // A bit for each page.
-  struct Group : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  using Hook = boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+  // A bit for each page. It is in each of the two lists for which it has a page.
+  struct Group {
+    Hook among_active;
+    Hook among_inactive;
     uint64_t number = 0;
     uint64_t present = 0;
     uint64_t used = 0;
+    uint64_t active = 0;
+  };
+  template <Hook Group::*kHook>
+  using List = boost::intrusive::list<Group, boost::intrusive::member_hook<Group, Hook, kHook>,
+                                      boost::intrusive::constant_time_size<false>>;
+  struct Evicted {
+    uint64_t pages = 0;
+    uint64_t age = 0;
   };
 
-  // Spares dirty pages. The group is gone if that leaves it empty.
-  void evict(Group& group, uint64_t mask);
+  template <class Visit>
+  void for_each_group(Pages pages, Visit visit);
+  uint64_t insert(Pages pages, bool is_read);
+  // The pages of the mask that would still be here, had the active ones made way for them.
+  uint64_t take_lately_evicted(uint64_t number, uint64_t mask);
+  // Also puts it in the lists in which it now belongs.
+  void set_active(Group& group, uint64_t active);
+  // Spares dirty pages, and gives the rest. The group is gone if that leaves it empty.
+  uint64_t remove(Group& group, uint64_t mask);
+  [[nodiscard]] bool has_too_few_inactive() const;
+  void evict_oldest();
   void shrink_to_capacity();
 
   uint64_t capacity_;
   uint64_t count_ = 0;
+  uint64_t active_count_ = 0;
+  uint64_t age_ = 0;  // How many pages have been evicted or made active.
   bool has_overflowed_ = false;
   std::map<uint64_t, Group> groups_;
-  boost::intrusive::list<Group, boost::intrusive::constant_time_size<false>> eviction_order_;
+  List<&Group::among_active> active_;  // The oldest are first.
+  List<&Group::among_inactive> inactive_;
+  std::map<uint64_t, Evicted> evicted_;
+  std::deque<std::pair<uint64_t, uint64_t>> evictions_;  // Each has the age and the group's number.
   PageSet dirty_;
 };
 

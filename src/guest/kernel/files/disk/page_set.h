@@ -31,6 +31,16 @@ class PageSet {
     }
   }
 
+  // Where `wanted` must end, if no more than `most` may be added.
+  [[nodiscard]] uint64_t reach(Pages wanted, uint64_t most) const {
+    uint64_t end = wanted.first + most;
+    if (end < wanted.end) {
+      // Each run that is within reach lets it reach further.
+      for_each_in(wanted, [&](Pages run) { end += run.first <= end ? run.count() : 0; });
+    }
+    return std::min(end, wanted.end);
+  }
+
   // Gives how many are new.
   uint64_t add(Pages pages) {
     const uint64_t added = pages.count() - count_in(pages);

@@ -14,6 +14,14 @@ struct Pages {
   uint64_t first = 0;
   uint64_t end = 0;
 
+  // Counted from a file's start: the pages that hold any of these bytes, and those that hold nothing else.
+  static Pages touched_by(uint64_t offset, uint64_t length) {
+    return length == 0 ? Pages{} : Pages{offset / kBytesEach, (offset + length + kBytesEach - 1) / kBytesEach};
+  }
+  static Pages covered_by(uint64_t offset, uint64_t length) {
+    return {(offset + kBytesEach - 1) / kBytesEach, (offset + length) / kBytesEach};
+  }
+
   [[nodiscard]] bool empty() const { return first >= end; }
   [[nodiscard]] uint64_t count() const { return empty() ? 0 : end - first; }
   [[nodiscard]] Pages within(Pages other) const { return {std::max(first, other.first), std::min(end, other.end)}; }

@@ -102,6 +102,12 @@ void Contents::for_each_chunk(const ScratchFile::ChunkVisitor& visit) const {
   }
 }
 
+void Contents::clear_tail() const {
+  if (const auto* scratch = std::get_if<Scratch>(&held_)) {
+    (*scratch)->clear_tail();
+  }
+}
+
 ScratchFile& Contents::scratch_file() {
   if (!std::holds_alternative<Scratch>(held_)) {
     auto scratch = std::make_unique<ScratchFile>(folder_);

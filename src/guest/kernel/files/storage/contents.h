@@ -31,6 +31,8 @@ class Contents {
   // May leave out stretches of zeros.
   void for_each_chunk(const ScratchFile::ChunkVisitor& visit) const;
 
+  // See ScratchFile::clear_tail.
+  void clear_tail() const;
   // Moves the bytes to a scratch file for good, so that they can be mapped.
   ScratchFile& scratch_file();
 

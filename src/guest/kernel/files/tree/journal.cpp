@@ -1,30 +1,72 @@
 #include "guest/kernel/files/tree/journal.h"
 
-#include "base/overloaded.h"
+#include "guest/kernel/files/tree/node_extras.h"
+#include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/files/tree/stored_directory.h"
-#include "guest/kernel/files/tree/volume.h"
 
 namespace simclock::kernel {
 
 void Journal::note_entry(StoredDirectory& folder, std::string_view name, std::shared_ptr<Node> before) {
-  if (folder.is_at_risk()) {
+  if (folder.is_at_risk() && entries_since_mark_.emplace(&folder, name).second) {
     changes_.emplace_back(EntryChange{folder.shared_as<StoredDirectory>(), std::string(name), std::move(before)});
-    folder.volume().schedule_write_back();
   }
 }
 
 void Journal::note_attributes(Node& node) {
+  if (node.is_at_risk() && std::exchange(node.journalled_after_mark, marks_) != marks_) {
+    changes_.emplace_back(AttributeChange{node.weak_from_this(), node.attributes()});
+  }
+}
+
+void Journal::note_extended_attribute(Node& node, const std::string& name) {
   if (node.is_at_risk()) {
-    changes_.emplace_back(AttributeChange{node.shared_from_this(), node.attributes()});
-    node.volume().schedule_write_back();
+    const auto& all = node.extras().extended_attributes;
+    const auto found = all.find(name);
+    changes_.emplace_back(ExtendedAttributeChange{node.weak_from_this(), name,
+                                                  found != all.end() ? std::optional(found->second) : std::nullopt});
+  }
+}
+
+void Journal::note_step(RegularFile& file, UndoLog::Mark step) {
+  changes_.emplace_back(FileStep{file.shared_as<RegularFile>(), step});
+}
+
+Journal::Position Journal::mark() {
+  ++marks_;
+  entries_since_mark_.clear();
+  return first_ + changes_.size();
+}
+
+void Journal::commit(Position until) {
+  for (; first_ < until; ++first_, changes_.pop_front()) {
+    if (const auto* step = std::get_if<FileStep>(&changes_.front())) {
+      if (const std::shared_ptr<RegularFile> file = step->file.lock()) {
+        file->finish_step(step->step);
+      }
+    }
+  }
+}
+
+void Journal::undo(const EntryChange& change) { change.folder->set_entry(change.name, change.before); }
+
+void Journal::undo(const AttributeChange& change) {
+  if (const std::shared_ptr<Node> node = change.node.lock()) {
+    node->restore_attributes(change.before);
+  }
+}
+
+void Journal::undo(const ExtendedAttributeChange& change) {
+  if (const std::shared_ptr<Node> node = change.node.lock(); node && change.before) {
+    node->extras().extended_attributes[change.name] = *change.before;
+  } else if (node) {
+    node->extras().extended_attributes.erase(change.name);
   }
 }
 
 void Journal::roll_back() {
+  first_ = mark();
   for (; !changes_.empty(); changes_.pop_back()) {
-    std::visit(Overloaded{[](EntryChange& change) { change.folder->set_entry(change.name, change.before); },
-                          [](AttributeChange& change) { change.node->restore_attributes(change.before); }},
-               changes_.back());
+    std::visit([](const auto& change) { undo(change); }, changes_.back());
   }
 }
 

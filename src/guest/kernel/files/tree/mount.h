@@ -16,19 +16,18 @@ struct MountFacts {
   const char* type;
   int64_t magic;
   uint32_t major, minor;
-  uint64_t bytes;
 };
 
 inline constexpr std::array<MountFacts, 9> kMounts{{
-    {"/dev/vda", "/", "ext4", EXT4_SUPER_MAGIC, 254, 0, uint64_t{1} << 40},
-    {"proc", "/proc", "proc", PROC_SUPER_MAGIC, 0, 20, 0},
-    {"sysfs", "/sys", "sysfs", SYSFS_MAGIC, 0, 21, 0},
-    {"udev", "/dev", "devtmpfs", TMPFS_MAGIC, 0, 5, uint64_t{8} << 30},
-    {"tmpfs", "/dev/shm", "tmpfs", TMPFS_MAGIC, 0, 22, uint64_t{8} << 30},
-    {"tmpfs", "/run", "tmpfs", TMPFS_MAGIC, 0, 23, uint64_t{8} << 30},
-    {"pipefs", nullptr, "pipefs", PIPEFS_MAGIC, 0, 13, 0},
-    {"sockfs", nullptr, "sockfs", SOCKFS_MAGIC, 0, 8, 0},
-    {"anon_inodefs", nullptr, "anon_inodefs", ANON_INODE_FS_MAGIC, 0, 14, 0},
+    {"/dev/vda", "/", "ext4", EXT4_SUPER_MAGIC, 254, 0},
+    {"proc", "/proc", "proc", PROC_SUPER_MAGIC, 0, 20},
+    {"sysfs", "/sys", "sysfs", SYSFS_MAGIC, 0, 21},
+    {"udev", "/dev", "devtmpfs", TMPFS_MAGIC, 0, 5},
+    {"tmpfs", "/dev/shm", "tmpfs", TMPFS_MAGIC, 0, 22},
+    {"tmpfs", "/run", "tmpfs", TMPFS_MAGIC, 0, 23},
+    {"pipefs", nullptr, "pipefs", PIPEFS_MAGIC, 0, 13},
+    {"sockfs", nullptr, "sockfs", SOCKFS_MAGIC, 0, 8},
+    {"anon_inodefs", nullptr, "anon_inodefs", ANON_INODE_FS_MAGIC, 0, 14},
 }};
 
 constexpr const MountFacts& facts_of(Mount mount) { return kMounts[static_cast<size_t>(mount)]; }

@@ -109,17 +109,15 @@ void Node::mark_modified() {
 }
 
 void Node::mark_changed() {
+  if (mount_ == Mount::kDisk) {
+    volume_.journal().note_attributes(*this);
+    volume_.write_back().note_change();
+  }
   attributes_.changed = volume_.kernel().realtime();
   pristine_ = false;
 }
 
 bool Node::is_at_risk() const { return mount_ == Mount::kDisk && volume_.will_lose_power(); }
-
-void Node::finish_sync() {
-  if (mount_ == Mount::kDisk) {
-    volume_.journal().commit();
-  }
-}
 
 NodeExtras& Node::extras() {
   if (!extras_) {
@@ -142,7 +140,7 @@ void Node::count_open_file(int change) {
 }
 
 void Node::announce_if_gone() {
-  if (deleted() && open_files_ == 0) {
+  if (is_gone()) {
     tell_watchers(IN_DELETE_SELF);
     on_gone();
   }

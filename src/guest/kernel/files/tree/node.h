@@ -87,8 +87,8 @@ class Node : public std::enable_shared_from_this<Node> {
 
   // Whether a power loss is yet to come that would undo its changes.
   [[nodiscard]] bool is_at_risk() const;
-  // The disk has done the work of an fsync.
-  virtual void finish_sync();
+  // For the journal.
+  uint64_t journalled_after_mark = 0;
 
   // Locks, watches and extended attributes, which few nodes have.
   NodeExtras& extras();
@@ -106,6 +106,9 @@ class Node : public std::enable_shared_from_this<Node> {
   std::shared_ptr<T> shared_as() {
     return std::static_pointer_cast<T>(shared_from_this());
   }
+
+ protected:
+  [[nodiscard]] bool is_gone() const { return deleted() && open_files_ == 0; }
 
  private:
   virtual void on_gone() {}

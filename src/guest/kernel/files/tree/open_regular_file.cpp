@@ -51,18 +51,15 @@ Result<size_t> OpenRegularFile::write_at(Thread& thread, UserBuffer& buffer, uin
   TRY(check_alignment(buffer, offset));
   TRY(check_size_limit(thread, offset + 1));
   buffer.limit(thread.process().limits[RLIMIT_FSIZE].rlim_cur - offset);
-  FilePages* pages = file().pages();
-  if (pages != nullptr) {
-    buffer.limit(pages->room_for(offset, buffer.remaining()));
-    if (buffer.remaining() == 0) {
-      return Errno{ENOSPC};
-    }
+  buffer.limit(file().room_for(offset, buffer.remaining()));
+  if (buffer.remaining() == 0) {
+    return Errno{ENOSPC};
   }
   const uint64_t old_end = machine::page_ceil(std::max(file().size(), machine::page_floor(offset)));
   const size_t written = TRY(file().write(offset, buffer));
   const uint64_t added = machine::page_ceil(file().size()) - old_end;
   thread.kernel().charge(&scenario::Profile::file_page, added / machine::kPageSize);
-  if (pages != nullptr) {
+  if (FilePages* pages = file().pages()) {
     note_write(*pages, offset, written);
   }
   return written;
@@ -98,9 +95,12 @@ DiskWork OpenRegularFile::begin_cached_read(int64_t offset, size_t count) {
     return {};
   }
   DiskWork work{.to_read = pages->touched_by(start, length)};
+  // Reading a page in several pieces is one use of it.
+  const bool goes_on_in_page = std::exchange(end_of_last_read_, start + length) == start && start % kBlockBytes != 0;
+  work.first_used = work.to_read.first + (goes_on_in_page ? 1 : 0);
   const Pages ahead = read_ahead.after(work.to_read, pages->touched_by(0, file().size()));
   pages->disk().advance(work);
-  pages->disk().do_in_background({.to_read = ahead});
+  pages->disk().start_reading(ahead);
   return work;
 }
 
@@ -143,7 +143,7 @@ Result<std::shared_ptr<machine::Mappable>> OpenRegularFile::mappable(int protect
   if (writes && file().is_sealed_against_writes()) {
     return Errno{EPERM};
   }
-  return file().map(shared && open_for_writing() && !file().is_sealed_against_writes(), writes);
+  return file().map(shared && open_for_writing() && !file().is_sealed_against_writes(), writes, shared);
 }
 
 }  // namespace simclock::kernel

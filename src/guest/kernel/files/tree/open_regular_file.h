@@ -40,6 +40,7 @@ class OpenRegularFile final : public SeekableFile {
   Status check_alignment(const UserBuffer& buffer, uint64_t offset);
 
   DiskWork work_of_writes_;
+  uint64_t end_of_last_read_ = 0;
 };
 
 // Holds a file of `size` bytes against RLIMIT_FSIZE, and raises SIGXFSZ if it is too large.

@@ -3,6 +3,7 @@
 #include <sys/inotify.h>
 
 #include <array>
+#include <functional>
 #include <optional>
 #include <utility>
 
@@ -21,34 +22,53 @@ constexpr int kWriteSeals = F_SEAL_WRITE | F_SEAL_FUTURE_WRITE;
 
 Result<size_t> count_or(size_t count, Errno error) { return count > 0 ? Result<size_t>(count) : error; }
 
+// To free a cached page takes Linux about a quarter of what it took to add it.
+void charge_for_freeing(Kernel& kernel, uint64_t pages) { kernel.charge(&scenario::Profile::file_page, pages / 4); }
+
 }  // namespace
 
-// A mapping of the host's file stays one if the guest later changes the file, and so does its restored copy.
+// A private mapping of the host's file stays one if the guest later changes the file, and so does its restored copy.
 class RegularFile::Mapping final : public machine::Mappable {
  public:
-  Mapping(std::shared_ptr<RegularFile> file, bool may_write) : file_(std::move(file)), may_write_(may_write) {
+  Mapping(std::shared_ptr<RegularFile> file, bool may_write, bool shared)
+      : file_(std::move(file)), may_write_(may_write), shared_(shared) {
+    ++file_->mappings_;
     file_->mappings_that_may_write_ += may_write_ ? 1 : 0;
     if (const HostPath* original = file_->contents_.original(); original != nullptr && !may_write) {
       original_ = *original;
+      if (shared) {
+        file_->shared_mappings_of_original_.push_back(this);
+      }
     }
   }
   ~Mapping() override {
+    --file_->mappings_;
     file_->writable_mappings_ -= writable_ ? 1 : 0;
     file_->mappings_that_may_write_ -= may_write_ ? 1 : 0;
+    std::erase(file_->shared_mappings_of_original_, this);
+    file_->drop_bytes_if_gone();
     if (scratch_ != nullptr) {
       scratch_->drop_mapping();
     }
   }
 
-  Result<int> host_descriptor(bool /*for_writing*/) override {
-    if (original_) {
-      return original_->descriptor_for_mapping();
-    }
+  void leave_original() {
+    original_.reset();
+    own_file();
+    replacement_ = file_->volume().next_replacement();
+  }
+  [[nodiscard]] uint64_t replacement() const override { return replacement_; }
+
+  ScratchFile& own_file() {
     if (scratch_ == nullptr) {
       scratch_ = &file_->contents_.scratch_file();
       scratch_->add_mapping();
     }
-    return scratch_->descriptor_for_mapping();
+    return *scratch_;
+  }
+
+  Result<int> host_descriptor(bool /*for_writing*/) override {
+    return original_ ? original_->descriptor_for_mapping() : own_file().descriptor_for_mapping();
   }
   [[nodiscard]] std::string guest_path() const override { return file_->shown_path(); }
   [[nodiscard]] uint64_t inode_number() const override { return file_->inode(); }
@@ -58,27 +78,28 @@ class RegularFile::Mapping final : public machine::Mappable {
   [[nodiscard]] std::optional<uint64_t> checksum() const override {
     return original_ ? std::optional(original_->checksum()) : std::nullopt;
   }
-  void mark_as_translated() override { file_->is_translated_ |= !original_; }
+  void mark_as_translated() override { file_->is_translated_ |= !original_ || shared_; }
   [[nodiscard]] bool is_translated() const override { return file_->is_translated_; }
   [[nodiscard]] bool is_in_memory() const override { return !original_ && file_->mount() != Mount::kDisk; }
-  [[nodiscard]] bool is_mapped_for_writing() const override { return !original_ && file_->writable_mappings_ > 0; }
+  [[nodiscard]] bool is_mapped_for_writing() const override { return !original_ && file_->is_mapped_for_writing(); }
 
   void on_writable() override {
     if (!std::exchange(writable_, true)) {
       ++file_->writable_mappings_;
-      file_->stored_through_mapping_ = true;
       file_->before_change(0, 0);
       file_->mark_modified();
     }
   }
-  [[nodiscard]] bool watches_stores() const override { return file_->is_at_risk(); }
-  void before_store(uint64_t offset, uint64_t length) override { file_->before_change(offset, offset + length); }
+  [[nodiscard]] bool watches_stores() const override { return file_->mount() == Mount::kDisk; }
+  void before_store(uint64_t offset, uint64_t length) override { file_->before_store(offset, length); }
 
  private:
   std::shared_ptr<RegularFile> file_;
   bool may_write_;
+  bool shared_;
   std::optional<HostPath> original_;
   ScratchFile* scratch_ = nullptr;
+  uint64_t replacement_ = 0;
   bool writable_ = false;
 };
 
@@ -97,9 +118,6 @@ void RegularFile::describe(struct stat& status) const {
 Result<std::shared_ptr<File>> RegularFile::open(Process& /*process*/, int flags) {
   if (pages_) {
     pages_->revive();
-    if (stored_through_mapping_ && pages_->is_first_use_since_power_loss()) {
-      pages_->survey(contents_);
-    }
   }
   return std::make_shared<OpenRegularFile>(shared_from_this(), flags);
 }
@@ -128,6 +146,18 @@ Result<size_t> RegularFile::read(uint64_t offset, UserBuffer& buffer) const {
   return wanted == 0 ? 0 : count_or(done, Errno{EFAULT});
 }
 
+template <class Change>
+void RegularFile::change(uint64_t start, uint64_t end, Change make) {
+  // Growing brings the rest of the last page into the file.
+  const uint64_t first = std::min(start, size());
+  before_change(start, end);
+  find_stores(first, end - first);
+  make();
+  if (stored_pages_) {
+    stored_pages_->find_changes(first, end, [](uint64_t /*start*/, uint64_t /*end*/) {});
+  }
+}
+
 Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
   if (offset >= kLargestSize) {
     return Errno{EFBIG};
@@ -144,9 +174,11 @@ Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
     if (bytes.empty()) {
       break;
     }
-    before_change(offset + done, offset + done + bytes.size());
-    contents_.write(offset + done, bytes);
+    change(offset + done, offset + done + bytes.size(), [&] { contents_.write(offset + done, bytes); });
     done += bytes.size();
+  }
+  if (MemoryPages* held = memory_pages()) {
+    held->allocate(offset, done);
   }
   if (done > 0) {
     after_change();
@@ -158,15 +190,18 @@ Status RegularFile::resize(uint64_t size) {
   if (size > kLargestSize) {
     return Errno{EFBIG};
   }
-  if (size != this->size()) {
+  if (const uint64_t old_size = this->size(); size != old_size) {
     if ((seals & (size > this->size() ? F_SEAL_GROW : F_SEAL_SHRINK)) != 0) {
       return Errno{EPERM};
     }
-    before_change(size, this->size());
-    if (size < this->size()) {
-      before_discard(size, kLargestSize);
-    }
-    contents_.resize(size);
+    change(size, std::max(size, this->size()), [&] {
+      if (size < this->size()) {
+        discard(size, kLargestSize - size);
+      }
+      contents_.resize(size);
+    });
+    // Growing leaves what is reserved past the new end.
+    note_step({UndoLog::Kind::kResize, size, size < old_size ? kLargestSize : size});
   }
   mark_modified();
   announce(IN_MODIFY);
@@ -177,22 +212,42 @@ Status RegularFile::fill_with_zeros(uint64_t offset, uint64_t length) {
   if ((seals & kWriteSeals) != 0) {
     return Errno{EPERM};
   }
-  before_discard(offset, length);
-  if (offset < size()) {
-    length = std::min(length, size() - offset);
-    before_change(offset, offset + length);
-    contents_.fill_with_zeros(offset, length);
-  }
+  const uint64_t start = std::min(offset, size());
+  const uint64_t end = std::min(offset + length, size());
+  change(start, end, [&] {
+    discard(offset, length);
+    contents_.fill_with_zeros(start, end - start);
+  });
+  note_step({UndoLog::Kind::kHole, offset, offset + length});
   after_change();
   return {};
 }
 
-std::shared_ptr<machine::Mappable> RegularFile::map(bool may_write, bool writes) {
+uint64_t RegularFile::room_for(uint64_t offset, uint64_t length) {
+  if (const MemoryPages* held = memory_pages()) {
+    return held->room_for(offset, length);
+  }
+  return pages() != nullptr ? pages()->room_for(offset, length) : length;
+}
+
+void RegularFile::reserve(uint64_t offset, uint64_t length) {
+  if (MemoryPages* held = memory_pages()) {
+    held->allocate(offset, length);
+  } else if (FilePages* own = pages()) {
+    before_change(0, 0);
+    preserve_room(offset, length);
+    own->allocate(offset, length);
+    note_step({UndoLog::Kind::kReservation, offset, offset + length});
+    mark_changed();
+  }
+}
+
+std::shared_ptr<machine::Mappable> RegularFile::map(bool may_write, bool writes, bool shared) {
   if (may_write && contents_.original() != nullptr) {
     mark_changed();
     pages();
   }
-  auto mapping = std::make_shared<Mapping>(shared_as<RegularFile>(), may_write);
+  auto mapping = std::make_shared<Mapping>(shared_as<RegularFile>(), may_write, shared);
   if (writes) {
     mapping->on_writable();
   }
@@ -214,13 +269,20 @@ Status RegularFile::add_seals(int more) {
 }
 
 void RegularFile::before_change(uint64_t start, uint64_t end) {
+  pages();  // While it is still known what came from the host.
+  if (!shared_mappings_of_original_.empty() && !is_gone()) [[unlikely]] {
+    for (Mapping* mapping : std::exchange(shared_mappings_of_original_, {})) {
+      mapping->leave_original();
+    }
+    volume().kernel().machine().watch_stores_again();
+  }
   if (is_translated_) [[unlikely]] {
-    volume().kernel().machine().forget_changed_code(inode(), {std::min(start, end), std::max(start, end)});
+    volume().kernel().machine().forget_changed_code(inode(), {std::min(start, size()), end});
   }
   if (mount() != Mount::kDisk) {
     return;
   }
-  pages();  // While it is still known what came from the host.
+  ++changes_;
   if (!is_linked()) {
     volume().note_unsynced(*this);
   }
@@ -232,6 +294,33 @@ void RegularFile::before_change(uint64_t start, uint64_t end) {
     undo_ = std::make_unique<UndoLog>(volume().scratch(), size());
   }
   undo_->preserve(contents_, start, end);
+  preserve_room(start, end - start);
+}
+
+void RegularFile::preserve_room(uint64_t offset, uint64_t length) {
+  if (undo_) {
+    pages()->describe_room(offset, length, std::bind_front(&UndoLog::preserve_room, undo_.get()));
+  }
+}
+
+// When this comes, and for how many bytes, differs after a restore. So nothing that a guest can see may follow from it.
+void RegularFile::before_store(uint64_t offset, uint64_t length) {
+  before_change(offset, offset + length);
+  if (mount() == Mount::kDisk) {
+    if (!stored_pages_) {
+      stored_pages_ = std::make_unique<StoredPages>(contents_.scratch_file());
+    }
+    stored_pages_->watch(offset, offset + length);
+  }
+}
+
+void RegularFile::find_stores(uint64_t offset, uint64_t length) {
+  if (stored_pages_) {
+    stored_pages_->find_changes(offset, offset + length, [&](uint64_t start, uint64_t end) {
+      preserve_room(start, end - start);
+      pages()->note_stores(start, end - start);
+    });
+  }
 }
 
 void RegularFile::after_change() {
@@ -239,18 +328,52 @@ void RegularFile::after_change() {
   announce_use(IN_MODIFY);
 }
 
-void RegularFile::before_discard(uint64_t offset, uint64_t length) {
-  if (FilePages* own = pages()) {
+void RegularFile::discard(uint64_t offset, uint64_t length) {
+  if (MemoryPages* held = memory_pages()) {
+    held->discard(offset, length);
+  } else if (FilePages* own = pages()) {
+    preserve_room(offset, length);
+    const uint64_t cached = own->disk().cache.count();
     own->discard(own->covered_by(offset, length));
-    discarded_since_sync_ = true;
+    charge_for_freeing(volume().kernel(), cached - own->disk().cache.count());
+  }
+}
+
+void RegularFile::note_step(UndoLog::Step step) {
+  if (undo_) {
+    volume().journal().note_step(*this, undo_->begin(step, contents_));
+    watch_stores_again();
+  }
+}
+
+void RegularFile::watch_stores_again() {
+  if (is_mapped_for_writing()) {
+    volume().kernel().machine().watch_stores_again();
   }
 }
 
 void RegularFile::on_gone() {
   if (pages_) {
+    const uint64_t cached = pages_->disk().cache.count();
     pages_->release();
+    charge_for_freeing(volume().kernel(), cached - pages_->disk().cache.count());
     before_change(0, 0);  // So that it hears of a power loss that brings it back.
+    drop_bytes_if_gone();
   }
+}
+
+void RegularFile::drop_bytes_if_gone() {
+  if (undo_ && is_gone() && mappings_ == 0) {
+    stored_pages_.reset();
+    undo_->drop_unsynced_bytes(contents_);
+  }
+}
+
+MemoryPages* RegularFile::memory_pages() {
+  if (!memory_pages_ && takes_room && facts_of(mount()).magic == TMPFS_MAGIC) {
+    memory_pages_ = std::make_unique<MemoryPages>(volume().memory_room(mount()));
+  }
+  return memory_pages_.get();
 }
 
 RegularFile* RegularFile::behind(machine::Mappable& mapping) {
@@ -278,32 +401,46 @@ bool RegularFile::is_installed() const {
          });
 }
 
-void RegularFile::finish_sync() {
-  Node::finish_sync();
-  unlink();
-  discarded_since_sync_ = false;
-  if (undo_) {
-    undo_->reset(contents_);
+RegularFile::Sync RegularFile::begin_sync(uint64_t offset, uint64_t length) {
+  find_stores(offset, length);
+  if (stored_pages_) {
+    stored_pages_->forget(offset, offset + length);
   }
-  if (writable_mappings_ > 0) {
-    before_change(0, 0);
-    if (is_at_risk()) {
-      volume().kernel().machine().watch_stores_again();
-    }
+  watch_stores_again();
+  return {.step = undo_ ? undo_->begin({UndoLog::Kind::kSync, offset, offset + length}, contents_) : 0,
+          .changes = length == kLargestSize ? std::optional(changes_) : std::nullopt};
+}
+
+void RegularFile::finish_sync(const Sync& sync) {
+  finish_step(sync.step);
+  if (sync.changes == changes_ && !is_mapped_for_writing()) {
+    unlink();
+  }
+  drop_bytes_if_gone();
+}
+
+void RegularFile::abandon_sync(const Sync& sync) {
+  if (undo_) {
+    undo_->abandon(sync.step);
+  }
+  drop_bytes_if_gone();
+}
+
+void RegularFile::finish_step(UndoLog::Mark step) {
+  if (undo_) {
+    undo_->finish(step);
   }
 }
 
 void RegularFile::lose_unsynced_changes() {
   unlink();
-  if (undo_) {
-    undo_->roll_back(contents_);
-  }
+  stored_pages_.reset();
   FilePages& own = *pages();
   own.revive();
-  own.discard(own.covered_by(size(), kLargestSize));
-  if (std::exchange(discarded_since_sync_, false)) {
-    own.survey(contents_);
+  if (undo_) {
+    undo_->roll_back(contents_, std::bind_front(&FilePages::restore_room, &own));
   }
+  contents_.clear_tail();
 }
 
 }  // namespace simclock::kernel

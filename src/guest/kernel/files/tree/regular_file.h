@@ -5,9 +5,12 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "guest/kernel/files/disk/file_pages.h"
+#include "guest/kernel/files/disk/memory_pages.h"
 #include "guest/kernel/files/storage/contents.h"
+#include "guest/kernel/files/storage/stored_pages.h"
 #include "guest/kernel/files/storage/undo_log.h"
 #include "guest/kernel/files/tree/node.h"
 #include "guest/kernel/files/user_buffer.h"
@@ -37,9 +40,15 @@ class RegularFile final
   Result<size_t> write(uint64_t offset, UserBuffer& buffer);
   Status resize(uint64_t size);
   Status fill_with_zeros(uint64_t offset, uint64_t length);
+  // How many of these bytes its mount has room for.
+  uint64_t room_for(uint64_t offset, uint64_t length);
+  void reserve(uint64_t offset, uint64_t length);
 
   // `may_write` is for a shared mapping of a file that is open for writing; `writes` if it starts with PROT_WRITE.
-  std::shared_ptr<machine::Mappable> map(bool may_write, bool writes = false);
+  std::shared_ptr<machine::Mappable> map(bool may_write, bool writes = false, bool shared = false);
+  [[nodiscard]] bool is_mapped_for_writing() const { return writable_mappings_ > 0; }
+  // Counts the pages there that have been changed through a mapping as dirty.
+  void find_stores(uint64_t offset, uint64_t length);
 
   // The file that was mapped; null if it is something else.
   static RegularFile* behind(machine::Mappable& mapping);
@@ -51,7 +60,16 @@ class RegularFile final
   // Whether it is an unchanged file of the host's packages, rather than data.
   [[nodiscard]] bool is_installed() const;
 
-  void finish_sync() override;
+  // For PendingSync and the journal.
+  struct Sync {
+    UndoLog::Mark step = 0;
+    std::optional<uint64_t> changes;  // How many it had seen, if it is of the whole file.
+  };
+  [[nodiscard]] bool has_unsynced_changes() const { return is_linked(); }
+  Sync begin_sync(uint64_t offset, uint64_t length);
+  void finish_sync(const Sync& sync);
+  void abandon_sync(const Sync& sync);
+  void finish_step(UndoLog::Mark step);
   void lose_unsynced_changes();
 
   // F_SEAL_SEAL and the rest. Only memfd_create starts a file without that one.
@@ -60,23 +78,39 @@ class RegularFile final
   [[nodiscard]] bool is_sealed_against_writes() const { return (seals & (F_SEAL_WRITE | F_SEAL_FUTURE_WRITE)) != 0; }
   // Made by O_TMPFILE, so it may be linked though it has no name.
   bool awaits_name = false;
+  // False for memory that lies in no mount, such as a memfd.
+  bool takes_room = true;
 
  private:
   class Mapping;
 
+  // For what a call does to the bytes.
+  template <class Change>
+  void change(uint64_t start, uint64_t end, Change make);
   void before_change(uint64_t start, uint64_t end);
+  void before_store(uint64_t offset, uint64_t length);
   void after_change();
-  void before_discard(uint64_t offset, uint64_t length);
+  void preserve_room(uint64_t offset, uint64_t length);
+  void discard(uint64_t offset, uint64_t length);
+  // After a change that the journal saves.
+  void note_step(UndoLog::Step step);
+  void watch_stores_again();
   void on_gone() override;
+  void drop_bytes_if_gone();
+  // Null unless it takes the room of a mount in memory.
+  MemoryPages* memory_pages();
 
   Contents contents_;
   std::unique_ptr<UndoLog> undo_;  // Only in a guest that is yet to lose power.
   std::optional<FilePages> pages_;
+  std::unique_ptr<MemoryPages> memory_pages_;
+  std::unique_ptr<StoredPages> stored_pages_;  // Once it has been stored to on the disk.
+  std::vector<Mapping*> shared_mappings_of_original_;
+  uint64_t changes_ = 0;
+  uint32_t mappings_ = 0;
   uint32_t writable_mappings_ = 0;
   uint32_t mappings_that_may_write_ = 0;  // Those too that mprotect could make writable.
-  bool discarded_since_sync_ = false;
   bool is_translated_ = false;
-  bool stored_through_mapping_ = false;
 };
 
 }  // namespace simclock::kernel

@@ -1,15 +1,16 @@
 #include "guest/kernel/files/tree/volume.h"
 
+#include <algorithm>
+
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/files/disk/disk.h"
+#include "guest/kernel/files/tree/pending_sync.h"
+#include "guest/kernel/memory/guest_memory.h"
 
 namespace simclock::kernel {
 
 Volume::Volume(Kernel& kernel)
-    : kernel_(kernel),
-      scratch_(kernel.id()),
-      disk_(std::make_unique<Disk>(kernel)),
-      write_back_(kernel.timers(), *this) {
+    : kernel_(kernel), scratch_(kernel.id()), disk_(std::make_unique<Disk>(kernel)), write_back_(*this) {
   foresee_power_losses();
   const Duration time = host_file_time();
   const NodeInfo info{*this, Mount::kDisk, next_inode_number(), {S_IFDIR | 0755, 0, 0, time, time, time}, true};
@@ -29,6 +30,7 @@ NodeInfo Volume::new_node(Mount mount, uint32_t mode, uint32_t uid, uint32_t gid
 std::shared_ptr<RegularFile> Volume::new_memory_file(std::string_view name, uint32_t uid, uint32_t gid) {
   auto file = std::make_shared<RegularFile>(new_node(Mount::kSharedMemory, S_IFREG | 0777, uid, gid));
   file->place(root_, name);
+  file->takes_room = false;
   return file;
 }
 
@@ -39,13 +41,21 @@ void Volume::drop_unused_nodes_if_many() {
   }
 }
 
-void Volume::finish_sync_of_all() {
-  journal_.commit();
-  // A file that is mapped for writing puts itself back on the list.
-  FileList synced = std::move(unsynced_);
-  while (!synced.empty()) {
-    synced.front().finish_sync();
+// As on Linux, each may take half of the memory.
+MemoryRoom& Volume::memory_room(Mount mount) {
+  return memory_rooms_.try_emplace(mount, MemoryRoom{total_memory(kernel_) / 2 / Pages::kBytesEach}).first->second;
+}
+
+std::unique_ptr<PendingSync> Volume::begin_sync_of_all() {
+  auto sync = std::make_unique<PendingSync>(journal_);
+  for (RegularFile& file : unsynced_) {
+    sync->cover(file);
   }
+  return sync;
+}
+
+bool Volume::has_writable_mappings() const {
+  return std::any_of(unsynced_.begin(), unsynced_.end(), std::mem_fn(&RegularFile::is_mapped_for_writing));
 }
 
 void Volume::foresee_power_losses() {
@@ -58,19 +68,8 @@ void Volume::foresee_power_losses() {
 
 bool Volume::will_lose_power() const { return kernel_.now() <= last_power_loss_; }
 
-void Volume::note_unsynced(RegularFile& file) {
-  unsynced_.push_back(file);
-  schedule_write_back();
-}
-
-void Volume::schedule_write_back() {
-  if (will_lose_power() && write_back_.deadline() == kNever && disk_->settings().writeback != kForever) {
-    write_back_.set(kernel_.now() + disk_->settings().writeback);
-  }
-}
-
 void Volume::lose_unsynced_changes() {
-  write_back_.cancel();
+  write_back_.lose_power();
   journal_.roll_back();
   while (!unsynced_.empty()) {
     unsynced_.front().lose_unsynced_changes();

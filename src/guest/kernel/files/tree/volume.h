@@ -2,20 +2,23 @@
 
 #include <boost/intrusive/list.hpp>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string_view>
 
-#include "guest/kernel/core/timer.h"
+#include "guest/kernel/files/disk/memory_pages.h"
 #include "guest/kernel/files/storage/scratch_file.h"
 #include "guest/kernel/files/tree/file_handles.h"
 #include "guest/kernel/files/tree/journal.h"
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/files/tree/stored_directory.h"
+#include "guest/kernel/files/tree/write_back.h"
 
 namespace simclock::kernel {
 
 class Disk;
 class Kernel;
+class PendingSync;
 
 // What all the nodes of one guest share: its root, its disk and what has yet to reach that.
 class Volume {
@@ -28,11 +31,16 @@ class Volume {
   ScratchFolder& scratch() { return scratch_; }
   Disk& disk() { return *disk_; }
   Journal& journal() { return journal_; }
+  WriteBack& write_back() { return write_back_; }
+  // For a mount that is held in memory.
+  MemoryRoom& memory_room(Mount mount);
   FileHandles& handles() { return handles_; }
   // The uid and gid with which the guest's programs start.
   [[nodiscard]] uint32_t user() const;
 
   uint64_t next_inode_number() { return next_inode_++; }
+  // See Mappable::replacement.
+  uint64_t next_replacement() { return ++replacements_; }
   // For a node that is made now.
   NodeInfo new_node(Mount mount, uint32_t mode, uint32_t uid, uint32_t gid);
   // A file in memory that is in no folder.
@@ -42,33 +50,28 @@ class Volume {
   void count_loaded_node() { ++loaded_nodes_; }
   void drop_unused_nodes_if_many();
 
-  void finish_sync_of_all();
+  std::unique_ptr<PendingSync> begin_sync_of_all();
+  [[nodiscard]] bool has_writable_mappings() const;
 
   // The scenario says so in advance. A guest that will not keeps nothing for undoing.
   [[nodiscard]] bool will_lose_power() const;
   // A checkpoint may be restored under other times for the kills to come.
   void foresee_power_losses();
-  void note_unsynced(RegularFile& file);
-  // With the scenario's `writeback`, everything is saved that long after the oldest unsynced change.
-  void schedule_write_back();
+  void note_unsynced(RegularFile& file) { unsynced_.push_back(file); }
   void lose_unsynced_changes();
 
  private:
   using FileList = boost::intrusive::list<RegularFile, boost::intrusive::constant_time_size<false>>;
   static constexpr size_t kLoadsBetweenDrops = 256;
 
-  struct WriteBack final : Timer {
-    WriteBack(TimerQueue& queue, Volume& owner) : Timer(queue), volume(owner) {}
-    void on_expiry() override { volume.finish_sync_of_all(); }
-    Volume& volume;
-  };
-
   Kernel& kernel_;
   ScratchFolder scratch_;
   std::unique_ptr<Disk> disk_;
+  std::map<Mount, MemoryRoom> memory_rooms_;
   WriteBack write_back_;
   Instant last_power_loss_ = Instant::min();
   uint64_t next_inode_ = 2;
+  uint64_t replacements_ = 0;
   size_t loaded_nodes_ = 0;
   size_t drop_after_ = kLoadsBetweenDrops;
   FileList unsynced_;

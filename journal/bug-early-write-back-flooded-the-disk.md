@@ -1,0 +1,14 @@
+# Early write-back flooded the disk, and waiting for it returned at once
+
+**How it showed.** Beside `sync_file_range`, a small read waited for seconds, and the writer was never held back.
+`SYNC_FILE_RANGE_WAIT_BEFORE` took no time.
+
+**Cause.** Each call put its pages in the device's queue at once, and they then counted as clean.
+
+**Fix.** Started pages stay dirty until the queue is nearly empty. The disk knows them and the writes in flight, and the two
+waiting flags wait for those.
+
+**Test.** `test_disk_waits.py`: `test_early_write_back_neither_floods_the_disk_nor_frees_the_writer` and
+`test_sync_file_range_waits_for_what_has_been_started`.
+
+**Cost.** None.

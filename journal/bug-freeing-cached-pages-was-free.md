@@ -1,0 +1,12 @@
+# Deleting or truncating a large cached file took no time
+
+**How it showed.** Unlinking 256 MiB cost one system call. Natively it took 8 to 13 ms of CPU time, and writing it 65 to 71
+ms.
+
+**Cause.** No price was charged for it.
+
+**Fix.** Each cached page that is freed costs a quarter of `file_page`.
+
+**Test.** `test_disk_waits.py`: `test_freeing_cached_pages_takes_time`.
+
+**Cost.** None.

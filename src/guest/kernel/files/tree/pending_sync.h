@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "guest/kernel/files/tree/journal.h"
+#include "guest/kernel/files/tree/regular_file.h"
+
+namespace simclock::kernel {
+
+// What a sync will save once the disk has done its work: the journal and some files' bytes, as they are when it is
+// made. If it is destroyed unfinished, it saves nothing.
+class PendingSync {
+ public:
+  explicit PendingSync(Journal& journal) : journal_(journal), position_(journal.mark()) {}
+  PendingSync(const PendingSync&) = delete;
+  ~PendingSync();
+
+  void cover(RegularFile& file, uint64_t offset = 0, uint64_t length = RegularFile::kLargestSize);
+  void finish();
+
+ private:
+  Journal& journal_;
+  Journal::Position position_;
+  std::vector<std::pair<std::shared_ptr<RegularFile>, RegularFile::Sync>> files_;
+};
+
+}  // namespace simclock::kernel
