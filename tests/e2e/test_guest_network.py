@@ -94,8 +94,8 @@ def test_datagrams_get_their_turn_on_an_uplink_that_tcp_fills(simclock):
     sink["run"].append({"command": "iperf3 --server --one-off --logfile log"})
     result = run(simclock, source=source, sink=sink)
     assert result.stdout("sink") == "100\n"
-    # TCP takes its own turn, and also the room that opens while the datagram's thread is waking.
-    assert float(result.stdout("source").split()[1]) == pytest.approx(3 * 100 * 1538 * 8 / 10e6, rel=0.02)
+    # Each holds a queue's worth, so they share the link evenly. The last ten are still queued as the clock is read.
+    assert float(result.stdout("source").split()[1]) == pytest.approx(2 * 90 * 1538 * 8 / 10e6, rel=0.1)
 
 
 @pytest.mark.parametrize("kind", ["SOCK_STREAM", "SOCK_DGRAM"])

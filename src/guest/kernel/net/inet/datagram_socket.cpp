@@ -169,7 +169,7 @@ Result<size_t> DatagramSocket::send(Thread&, UserBuffer& buffer, const Outgoing&
   if (!finds_room(draft.header.destination, total)) {
     return Errno{EAGAIN};
   }
-  room_.was_told = false;
+  draft.apart = !std::exchange(room_.was_told, false) && !ip().has_room(draft.header.destination, total);
   Draft extended = std::move(draft);
   corked_.reset();
   extended.bytes.resize(total);
@@ -182,9 +182,12 @@ Result<size_t> DatagramSocket::send(Thread&, UserBuffer& buffer, const Outgoing&
   return size;
 }
 
-// A socket whose turn has come keeps it until its thread has run, or TCP would always take the room first.
+// A socket whose turn has come keeps it until its thread has run, or TCP would always take the room first. As on Linux,
+// one that has little queued itself does not wait for the sake of others.
 bool DatagramSocket::finds_room(Ipv4Address destination, size_t size) {
-  if (room_.was_told || ip().has_room(destination, size)) {
+  if (room_.was_told || ip().has_room(destination, size) ||
+      unsent_.leave_room(kernel_.now(), std::min(kIpHeaderBytes + size, kMtu), buffer_size(option::kSendBuffer),
+                         ip().uplink())) {
     return true;
   }
   ip().wait_for_room(room_);
@@ -200,7 +203,8 @@ Status DatagramSocket::transmit_segments(const Draft& draft) {
   }
   while (!rest.empty()) {
     const ByteView piece = rest.first(std::min(rest.size(), draft.segment_size));
-    Draft segment{.flow = draft.flow, .header = draft.header, .bytes = Bytes(header_bytes_ + piece.size())};
+    Draft segment{
+        .flow = draft.flow, .header = draft.header, .bytes = Bytes(header_bytes_ + piece.size()), .apart = draft.apart};
     copy_bytes(piece, segment.bytes.data() + header_bytes_);
     TRY(transmit(std::move(segment)));
     rest = rest.subspan(piece.size());
@@ -223,7 +227,10 @@ Status DatagramSocket::transmit(Draft draft) {
   if (ip().is_group(draft.header.destination)) {
     send_to_group(draft);
   } else {
-    ip().send(draft.header, draft.bytes);
+    ip().send(draft.header, draft.bytes, draft.apart);
+    if (!ip().is_local(draft.header.destination)) {
+      unsent_.add(kernel_.now(), ip().uplink().idle_at(), kIpHeaderBytes + draft.bytes.size());
+    }
   }
   return {};
 }

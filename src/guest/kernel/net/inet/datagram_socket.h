@@ -5,6 +5,7 @@
 
 #include "guest/kernel/net/inet/icmp_error.h"
 #include "guest/kernel/net/inet/inet_socket.h"
+#include "guest/kernel/net/inet/unsent_datagrams.h"
 
 namespace simclock::kernel {
 
@@ -50,6 +51,7 @@ class DatagramSocket : public InetSocket {
     IpHeader header;
     size_t segment_size = 0;  // UDP_SEGMENT: it goes as datagrams with this much payload.
     Bytes bytes;
+    bool apart = false;  // Other sockets have filled the uplink's queue.
   };
 
   [[nodiscard]] Result<size_t> unread_bytes() const override;
@@ -78,6 +80,7 @@ class DatagramSocket : public InetSocket {
   bool receive_shut_ = false;
   bool send_shut_ = false;
   std::optional<Draft> corked_;
+  UnsentDatagrams unsent_;
   RoomRelay room_{*this};
 };
 

@@ -56,19 +56,19 @@ void IpLayer::serve_line() {
   room_alarm_.set(line_.empty() ? kNever : uplink_.room_at(kernel_.now(), kMtu));
 }
 
-void IpLayer::send(IpHeader header, ByteView payload) {
+void IpLayer::send(IpHeader header, ByteView payload, bool apart) {
   header.id = next_id_++;
   const size_t limit = mtu_to(header.destination) - kIpHeaderBytes;
   do {
     const ByteView piece = payload.first(std::min(payload.size(), limit));
     payload = payload.subspan(piece.size());
     header.more_fragments = !payload.empty();
-    copy_bytes(piece, emit(header, piece.size()).data());
+    copy_bytes(piece, emit(header, piece.size(), apart).data());
     header.fragment_offset += piece.size();
   } while (!payload.empty());
 }
 
-MutableByteView IpLayer::emit(IpHeader header, size_t payload_size) {
+MutableByteView IpLayer::emit(IpHeader header, size_t payload_size, bool apart) {
   const size_t size = kIpHeaderBytes + payload_size;
   charge(&scenario::Profile::packet_sent, header, size);
   MutableByteView packet;
@@ -79,7 +79,7 @@ MutableByteView IpLayer::emit(IpHeader header, size_t payload_size) {
       header.tos |= kEcnBits;
     }
     sent.count(size);
-    packet = kernel_.transmit(uplink_.add(kernel_.now(), size), size);
+    packet = kernel_.transmit(uplink_.add(kernel_.now(), size, apart), size);
   }
   write_ip_header(header, packet);
   return packet.subspan(kIpHeaderBytes);

@@ -66,12 +66,13 @@ class IpLayer {
   }
   // The waiter is taken out of the line and told, once.
   void wait_for_room(Waiter& waiter);
+  [[nodiscard]] const Uplink& uplink() const { return uplink_; }
   void change_uplink(const scenario::LinkSpec& link) { uplink_.change(link); }
 
   // Makes one packet, within the MTU, and gives its payload to be filled before the next call.
-  MutableByteView emit(IpHeader header, size_t payload_size);
-  // Gives the datagram an id, and fragments it if need be.
-  void send(IpHeader header, ByteView payload);
+  MutableByteView emit(IpHeader header, size_t payload_size, bool apart = false);
+  // Gives the datagram an id, and fragments it if need be. `apart` is as for Uplink::add.
+  void send(IpHeader header, ByteView payload, bool apart = false);
 
   // For a packet that has come from the link or the loopback.
   void charge_for_arrival(const IpHeader& header, size_t size) {

@@ -42,9 +42,9 @@ bool Uplink::is_congested(Instant now) {
   return idle_at_ > now && (ecn_->in_packets ? waiting_.size() : waiting_bytes_) >= ecn_->amount;
 }
 
-Instant Uplink::add(Instant now, size_t size) {
+Instant Uplink::add(Instant now, size_t size, bool apart) {
   forget_started(now);
-  if (idle_at_ > now) {
+  if (idle_at_ > now && !apart) {
     waiting_.push_back({idle_at_, size});
     waiting_bytes_ += size;
   }

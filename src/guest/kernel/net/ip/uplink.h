@@ -27,7 +27,12 @@ class Uplink {
   // Whether a packet that joins now is to be marked with ECN.
   bool is_congested(Instant now);
   // Adds a packet, room or not, and gives the instant at which its last bit leaves.
-  Instant add(Instant now, size_t size);
+  // One that is `apart` waits its turn like any other, but in its socket's buffer, and takes none of the queue's room.
+  Instant add(Instant now, size_t size, bool apart = false);
+  [[nodiscard]] Instant idle_at() const { return idle_at_; }
+  [[nodiscard]] bool fits(uint64_t packets, uint64_t bytes) const {
+    return (limit_.in_packets ? packets : bytes) <= limit_.amount;
+  }
 
  private:
   struct Waiting {
@@ -36,9 +41,6 @@ class Uplink {
   };
 
   void forget_started(Instant now);
-  [[nodiscard]] bool fits(uint64_t packets, uint64_t bytes) const {
-    return (limit_.in_packets ? packets : bytes) <= limit_.amount;
-  }
 
   Instant idle_at_;
   Bandwidth bandwidth_;

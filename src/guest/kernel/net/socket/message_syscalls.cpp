@@ -46,6 +46,7 @@ Result<size_t> try_send(Thread& thread, Socket& socket, UserBuffer& buffer, Outg
   while (true) {
     if (done > 0) {
       message.controls = nullptr;
+      message.has_begun = true;
     }
     const Result<size_t> sent = socket.send(thread, buffer, message);
     if (!sent) {

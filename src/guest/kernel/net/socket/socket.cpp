@@ -26,6 +26,10 @@ Result<size_t> Socket::read(Thread& thread, UserBuffer& buffer) {
   return buffer.remaining() == 0 ? size_t{0} : receive(buffer, message);
 }
 
+Result<size_t> Socket::write(Thread& thread, UserBuffer& buffer) {
+  return send(thread, buffer, {.has_begun = thread.call.progress > 0});
+}
+
 Duration Socket::timeout(Events direction) const {
   const int64_t microseconds = options_[direction == EPOLLIN ? option::kReceiveTimeoutUs : option::kSendTimeoutUs];
   return microseconds == 0 ? kForever : std::chrono::microseconds(std::max<int64_t>(microseconds, 0));

@@ -22,6 +22,7 @@ struct Outgoing {
   int flags = 0;
   const SocketAddress* destination = nullptr;
   const SendControls* controls = nullptr;
+  bool has_begun = false;  // The call has sent part of it, and so will return a count and no error.
 };
 
 struct Incoming {
@@ -74,7 +75,7 @@ class Socket : public File {
   virtual Result<Bytes> get_option(int level, int name);
 
   Result<size_t> read(Thread& thread, UserBuffer& buffer) override;
-  Result<size_t> write(Thread& thread, UserBuffer& buffer) override { return send(thread, buffer, {}); }
+  Result<size_t> write(Thread& thread, UserBuffer& buffer) override;
   [[nodiscard]] Duration timeout(Events direction) const final;
   SyscallResult ioctl(Thread& thread, uint32_t request, uint64_t argument) override;
   Socket* as_socket() final { return this; }

@@ -215,6 +215,9 @@ Result<size_t> TcpSocket::send(Thread& thread, UserBuffer& buffer, const Outgoin
       (poll() & (EPOLLOUT | kAlwaysPolled)) == 0) {
     return Errno{EAGAIN};
   }
+  if (message.has_begun && (poll() & EPOLLERR) != 0) {
+    return Errno{EPIPE};  // The error stays for the next call.
+  }
   prefetch(*endpoint_);
   BufferSource source(buffer);
   const bool more = (message.flags & MSG_MORE) != 0;

@@ -1,0 +1,15 @@
+# TCP was slower than Linux's on short paths with loss, and under reordering
+
+**How it showed.** With round trips under a millisecond and any loss, transfers took 1.5 to 4.5 times Linux's time. Under
+`access.reorder` they took 16 to 39% longer.
+
+**Cause.** CUBIC took its pace from the curve at every change of the window and held it for 31 ms, where Linux does so once a
+tick and otherwise follows Reno's estimate. And only cumulative acknowledgements grew the window. The comparison with Linux
+had no such paths.
+
+**Fix.** The curve is consulted once a millisecond. The sender measures how far a segment has been overtaken, and beyond
+three segments SACKs grow the window too, until a timeout shows a real loss. `TCP_INFO` gives that distance.
+
+**Test.** `test_tcp_on_short_paths.py`, and the groups `data-centre` and `reordering` of `benchmarks/accuracy/compare.py`.
+
+**Cost.** None in speed. Results of runs with loss or reordering change.
