@@ -1,0 +1,11 @@
+# A folder that was pruned meanwhile cut a host's inventory short
+
+**How it showed.** One of three hosts crashed, and the run failed with "both copies of ... are gone", though one was there.
+
+**Cause.** `recursive_directory_iterator` ends when it cannot enter a folder, and the error was dropped.
+
+**Fix.** Each folder is listed by itself. One that has gone is empty, and any other error is thrown.
+
+**Test.** `StoreErrors.AnInventoryIsWholeWhileFoldersArePruned`.
+
+**Cost.** None.

@@ -1,0 +1,18 @@
+# The cluster's key reached the results
+
+**How it showed.** A guest's `tar` of the project's folder, or `files: {app: .}`, put the key in a file of mode 644. Guests
+could read other runs' data too.
+
+**Cause.** Guests see all that the agent's user can.
+
+**Fix.** Workers get the key's length and hash, and a host's file that begins with it is closed to guests of both kinds. The
+coordinator refuses to send such a file. A `runs` folder beside an agent's mark is hidden.
+
+**Not taken.** Hiding by path. Two agents on one machine would then list a folder differently, which fails a run, and a copy of
+the key would stay open.
+
+**Wrong guess.** The mark first lay inside `runs`, where it broke whatever takes `runs/*` for runs.
+
+**Tests.** The first two of tests/e2e/test_secrets.py.
+
+**Cost.** One more read when a host's file is first opened. A key inside an archive, or another cluster's, is not recognised.

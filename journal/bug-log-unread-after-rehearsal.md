@@ -1,0 +1,14 @@
+# After a rehearsed recovery no host read its own log again
+
+**How it showed.** A bit rotted in such a log. The run ended with two copies, and `collect` failed without one host.
+
+**Cause.** The promise of an epoch cleared the set of files that count as copies, after the rehearsal had entered its log
+there. The coordinator took any answer to its order to read as proof of two copies.
+
+**Fix.** A promise keeps the files of its own epoch. Hosts answer with the names of what they have read, and the coordinator
+needs two readers for each log, each piece of the checkpoint, and the scenario's files. If it finds fewer, it begins a new
+epoch, which makes the copies. The end is not saved before that count.
+
+**Tests.** `test_a_log_that_a_rehearsal_began_is_read_again`, and `LogPatrolTest`. The seeded schedules count readers too.
+
+**Cost.** Each answer lists its files.
