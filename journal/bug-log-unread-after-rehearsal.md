@@ -9,6 +9,6 @@ there. The coordinator took any answer to its order to read as proof of two copi
 needs two readers for each log, each piece of the checkpoint, and the scenario's files. If it finds fewer, it begins a new
 epoch, which makes the copies. The end is not saved before that count.
 
-**Tests.** `test_a_log_that_a_rehearsal_began_is_read_again`, and `LogPatrolTest`. The seeded schedules count readers too.
+**Tests.** `test_a_log_that_a_rehearsal_began_is_read_again`, and `CopySchedules` in tests/cluster.
 
 **Cost.** Each answer lists its files.

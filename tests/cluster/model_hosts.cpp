@@ -216,7 +216,13 @@ void Hosts::obtain(HostId host, const Obtain& request) {
     const std::set<std::string> copies = all[host].work.value_or(Work{}).copies;
     const bool sound = std::ranges::all_of(
         request.files, [&](const Wanted& log) { return !copies.contains(log.file.name) || has(host, log.file); });
-    return sound ? tell(host, Obtained{request.id}) : report(host, Trouble::Kind::kDisk);
+    Obtained answer{.id = request.id, .read = {kScenarioFiles}};
+    for (const Wanted& wanted : request.files) {
+      if (copies.contains(wanted.file.name)) {
+        answer.read.push_back(wanted.file.name);
+      }
+    }
+    return sound ? tell(host, answer) : report(host, Trouble::Kind::kDisk);
   }
   if (request.purpose == Obtain::Purpose::kShed) {
     for (const Wanted& wanted : request.files) {

@@ -31,6 +31,7 @@ def test_a_failure_to_read_the_vote_on_every_host_loses_nothing(simclock, make_r
     words = dict(run=done.summary["run"])
     refused = rig.collect(simclock.fresh_path("results"), **words).wait(None)
     assert refused.status != 0 and all(fault.has_struck for fault in faults)
+    assert os.strerror(error) in refused.said
     for fault in faults:
         fault.end()
     assert rig.collect(simclock.fresh_path("results"), **words).wait().digest == done.digest

@@ -69,6 +69,24 @@ def test_rot_in_the_scenarios_files_is_found_before_the_end_is_saved(simclock, m
     check_any_host_may_be_lost(rig, run, [0, 1])
 
 
+def test_a_log_that_a_rehearsal_began_is_read_again(simclock, make_rig):
+    rig = make_rig(4)
+    scenario = talkers()
+    scenario["guests"] = {"g": {**scenario["guests"]["g0"], "count": 4}}
+    del scenario["guests"]["g"]["host"]
+    with simclock.held_at(2):
+        run = rig.start(scenario, host_timeout="3s", checkpoint_every="1h")
+        wait_for(lambda: any(line["saved_until_ns"] >= 1e9 for line in run.progress), "a second to be saved")
+        rig.pause(3)
+        pattern = "records/000002-*-host1.log"
+        [log] = wait_for(lambda: live_glob(folder_of(rig, 1, run), pattern), "a rehearsal")
+        wait_for(lambda: run.summary["epoch"] > 1 and log.stat().st_size > 200, "the recovery")
+        rig.kill_agent(3)
+        rot(log, 100)
+    assert any("host1: its copy of records/" in each["cause"] for each in run.wait().summary["recoveries"])
+    check_any_host_may_be_lost(rig, run, [0, 1, 2])
+
+
 def test_a_pack_that_rots_on_one_of_two_hosts_is_taken_from_the_other(simclock, make_rig):
     rig = make_rig(2)
     hold = "import os, time; kept = os.urandom(8 << 20); time.sleep(3); print(hash(kept))"

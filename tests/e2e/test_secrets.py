@@ -31,6 +31,20 @@ def start_cluster(simclock, folder, hosts=1):
     return simclock.scenario_file({"key_file": str(folder / "key"), "hosts": addresses})
 
 
+@pytest.mark.parametrize("kind", ["process", "vm"])
+def test_guests_read_neither_the_key_nor_any_agents_runs(simclock, project, kind):
+    cluster = start_cluster(simclock, project, hosts=2)
+    (project / "copy").write_bytes((project / "key").read_bytes() + b"# for rack 2\n")
+    (project / "runs").mkdir()
+    (project / "runs/own").write_text("no secret\n")
+    script = f"cd {project}; cat key copy runs/own; find . -type f ! -name '.*' | sort; ls data0/runs data1/runs"
+    guests = {f"g{host}": {"kind": kind, "host": host, "run": ["sh", "-c", script], "expect": "any"} for host in (0, 1)}
+    run = simclock.run({"duration": "5s", "guests": guests}, cluster=cluster)
+    for guest in guests:
+        assert run.stdout(guest) == "no secret\n./copy\n./key\n./runs/own\n"
+        assert run.stderr(guest).count("Permission denied") == 2 and run.stderr(guest).count("No such file") == 2
+
+
 @pytest.mark.parametrize("padding", [0, 1 << 20])
 def test_the_key_is_not_sent_as_a_file_of_the_scenario(simclock, padding):
     cluster = start_cluster(simclock, simclock.folder)

@@ -188,10 +188,10 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
       return Facts{.failure = error.what()};
     }
   });
+  say(*channel, facts, {kTimeToJoin});
   if (facts.failure) {
     return;
   }
-  say(*channel, facts, {kTimeToJoin});
 
   const auto join = hear<Join>(*channel, {kTimeToJoin});
   const std::string setup_file = receive_setup(*channel, join.setup_bytes);

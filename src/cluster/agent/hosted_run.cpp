@@ -79,16 +79,15 @@ Vote HostedRun::vote() {
 std::shared_ptr<const Setup> HostedRun::join(const Join& join, const std::string& setup_file) {
   const fs::path& folder = store_.folder();
   const std::scoped_lock lock(mutex_);
-  if (!setup_file.empty()) {
-    storing_setup_ = {};
-    fs::create_directories(folder / kLogsFolder);
-    // It need only be on disk by the first commit, and the workers can start meanwhile.
-    storing_setup_ = std::async(std::launch::async, [folder, setup_file] {
-      write_file_durably(folder / kSetupFile, as_view(setup_file));
-      sync_path(folder.parent_path());
-      sync_path(folder.parent_path().parent_path());
-    });
-  }
+  storing_setup_ = {};
+  fs::create_directories(folder / kLogsFolder);
+  // It need only be on disk by the first commit, and the workers can start meanwhile. One that is here already may be
+  // from a join whose syncs failed.
+  storing_setup_ = std::async(std::launch::async, [folder, setup_file] {
+    setup_file.empty() ? sync_path(folder) : write_file_durably(folder / kSetupFile, as_view(setup_file));
+    sync_path(folder.parent_path());
+    sync_path(folder.parent_path().parent_path());
+  });
   if (!join.adopts.empty()) {
     store_.adopt(path_inside(folder.parent_path(), join.adopts));
   }
@@ -151,7 +150,7 @@ void HostedRun::prepare(const Assignment& assignment) {
   Vote vote = vote_file_.vote();
   vote.promise(assignment.epoch);
   save(assignment, vote);
-  store_.begin_epoch();
+  store_.begin_epoch(assignment.epoch);
   work_ = rehearsal_ ? std::move(rehearsal_) : std::make_unique<Work>(assignment, store_, janitor_);
   assignment.tell(Promised{std::move(vote), store_.inventory()});
 }
@@ -204,6 +203,9 @@ void HostedRun::carry_out(Work& work, Order& order) {
                                                  [this](const Wanted& wanted) {
                                                    return !stamp_of(path_inside(store_.folder(), wanted.file.name));
                                                  });
+                          }
+                          if (request.purpose == Obtain::Purpose::kReread && storing_setup_.valid()) {
+                            storing_setup_.get();
                           }
                           Copier& copier = work.copier_for(request.purpose);
                           copier.obtain(std::move(request));

@@ -34,7 +34,7 @@ Obtained reread(const Obtain& request, FileStore& store, const Setup& setup, con
     }
   }
   reread_scenario(store.folder(), setup, stop);
-  answer.read.emplace_back(kSetupFile);
+  answer.read.emplace_back(kScenarioFiles);
   return answer;
 }
 

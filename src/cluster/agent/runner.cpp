@@ -98,6 +98,8 @@ engine::HostJob Runner::prepare_job() {
   fs::create_directories(job.scratch_folder);
   log_.rely_on(unpack_bundle(setup.bundle, job.bundle_folder, SentStore(store_.folder())));
   job.known_answers = describe_bundle(setup.bundle, job.bundle_folder);
+  const SecretMark& key = assignment_.session->address_book.key.mark();
+  job.known_answers.push_back({guest::Sighting::Kind::kSecret, "", std::string(as_text(bytes_of(key)))});
   for (const auto& [file, checksum] : start_.files_read) {
     job.known_answers.push_back({guest::Sighting::Kind::kContents, file, std::string(as_text(bytes_of(checksum)))});
   }

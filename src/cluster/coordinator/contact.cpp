@@ -85,6 +85,9 @@ Contact inquire(const AddressBook& address_book, HostId host, const std::vector<
   try {
     contact.channel = address_book.call(host, inquiry, stop);
     contact.facts = hear<Facts>(*contact.channel, {address_book.host_timeout, stop});
+    if (const auto failure = contact.facts.failure) {
+      contact.reject(*failure);
+    }
   } catch (const NetworkError& error) {
     contact.reject(error.what());
   }

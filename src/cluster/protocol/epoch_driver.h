@@ -60,6 +60,7 @@ class EpochDriver {
   [[nodiscard]] bool has_committed() const { return has_committed_; }
   // Every file that it inherited has been checked, and is on as many members as it can be.
   [[nodiscard]] bool repaired() const { return repair_.done() && logs_.recopied(); }
+  [[nodiscard]] const std::optional<std::string>& short_of_copies() const { return patrol_.short_of_copies(); }
   [[nodiscard]] bool running() const { return started_; }
   [[nodiscard]] bool holding() const { return round_ && round_->holding(); }
   [[nodiscard]] bool checkpointing() const { return round_.has_value(); }

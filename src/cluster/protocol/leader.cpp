@@ -342,7 +342,10 @@ void Leader::advance_driver(EpochDriver& driver) {
     recoveries_.resumed_from(ledger.outcome ? ledger.outcome->end : ledger.checkpoint.at);
   }
   driver.advance(now_, reading_ == Reading::kCaughtUp, recoveries_.entries());
-  if (driver.complete() && reading_ == Reading::kCaughtUp) {
+  if (const auto file = driver.short_of_copies()) {
+    const std::string cause = fmt::format("fewer than two hosts have read a sound copy of {}", *file);
+    keeps_failing(RetryPolicy::Fault::kLoss) ? end({Verdict::Kind::kFailed, cause}) : recover("", cause, now_);
+  } else if (driver.complete() && reading_ == Reading::kCaughtUp) {
     end({Verdict::Kind::kEnded, ""});
   } else if (std::exchange(rounds_seen_, driver.rounds_over()) != driver.rounds_over() &&
              !driver.proposal().ledger.outcome) {

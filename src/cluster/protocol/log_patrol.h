@@ -2,6 +2,10 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "cluster/protocol/team.h"
@@ -11,7 +15,7 @@ namespace simclock::cluster {
 // Has the members read their copies again: from time to time the logs and the packs, which may last as long, and
 // the logs once more before the run is called saved to its end.
 // Nothing else finds damage that leaves a file's size and times alone. A host that finds any reports
-// trouble, and the next epoch replaces the copy.
+// trouble, and the next epoch replaces the copy. Each host says what it has read, and every file needs two readers.
 class LogPatrol {
  public:
   LogPatrol(Team& team, Duration host_timeout, WallTime now)
@@ -19,6 +23,9 @@ class LogPatrol {
 
   // `logs_are_whole`: they will grow no more.
   void advance(bool logs_are_whole, WallTime now, const std::function<std::vector<StoredFile>()>& list_files) {
+    if (round_.done() && !std::exchange(is_counted_, true)) {
+      count_readers(list_files());
+    }
     if (round_.done() && !is_last_) {
       due_ = now + std::max(least_rest_, (now - began_) * kRestPerRound);
       round_ = {};
@@ -36,9 +43,21 @@ class LogPatrol {
     is_last_ = false;
   }
 
-  void on_obtained(HostId host, const Obtained& answer) { round_.take(host, answer); }
+  void on_obtained(HostId host, const Obtained& answer) {
+    if (round_.take(host, answer)) {
+      for (const std::string& name : answer.read) {
+        if (const auto asked = readers_.find(name); asked != readers_.end()) {
+          asked->second.insert(host);
+        }
+      }
+    }
+  }
 
-  [[nodiscard]] bool has_read_all() const { return is_last_ && round_.done(); }
+  [[nodiscard]] bool has_read_all() const {
+    return is_last_ && round_.done() && (is_counted_ || readers_.empty()) && !short_of_copies_;
+  }
+  // A file that fewer than two members have read. The epoch must then end, so that the next makes its copies.
+  [[nodiscard]] const std::optional<std::string>& short_of_copies() const { return short_of_copies_; }
 
  private:
   static constexpr int kTimeoutsBetweenRounds = 2;
@@ -52,8 +71,24 @@ class LogPatrol {
       std::ranges::transform(logs, std::back_inserter(shipment[member]),
                              [](const StoredFile& log) { return Wanted{log}; });
     }
+    readers_.clear();
+    if (team_.keeps_two_copies()) {
+      readers_[kScenarioFiles];
+      std::ranges::for_each(logs, [this](const StoredFile& log) { readers_[log.name]; });
+    }
+    is_counted_ = false;
     round_ = {};
     round_.send(team_, Obtain::Purpose::kReread, shipment);
+  }
+
+  // What a later checkpoint does not need may have been pruned during the round.
+  void count_readers(std::vector<StoredFile> needed) {
+    needed.push_back({kScenarioFiles});
+    for (const StoredFile& file : needed) {
+      if (const auto read = readers_.find(file.name); read != readers_.end() && read->second.size() < 2) {
+        short_of_copies_ = file.name;
+      }
+    }
   }
 
   Team& team_;
@@ -62,6 +97,9 @@ class LogPatrol {
   WallTime began_;
   Delivery round_;
   bool is_last_ = false;
+  std::map<std::string, Hosts> readers_;  // Of each file of the round.
+  bool is_counted_ = false;
+  std::optional<std::string> short_of_copies_;
 };
 
 }  // namespace simclock::cluster

@@ -119,11 +119,14 @@ struct Accepted {
   SIMCLOCK_FIELDS(sequence)
 };
 
+// The setup and the files sent apart, which every member has.
+inline constexpr const char* kScenarioFiles = "the scenario's files";
+
 struct Obtained {
   uint64_t id = 0;
   std::optional<std::string> missing;  // A file that no source has a sound copy of.
   bool fits = true;
-  // For kReread: the synced copies that it has found sound. kSetupFile stands for the files sent apart too.
+  // For kReread: the synced copies that it has found sound, and kScenarioFiles.
   std::vector<std::string> read;
   SIMCLOCK_FIELDS(id, missing, fits, read)
 };

@@ -130,9 +130,11 @@ FileDescriptor FileStore::begin_log(const std::string& name) const {
   return FileDescriptor::open(folder_ / name, O_WRONLY | O_CREAT | O_EXCL);
 }
 
-void FileStore::begin_epoch() {
+void FileStore::begin_epoch(Epoch epoch) {
   const std::scoped_lock lock(mutex_);
-  copies_.clear();
+  // The log that a rehearsal of this epoch began goes on as it is.
+  const std::string live = fs::path(kLogsFolder) / epoch.name();
+  std::erase_if(copies_, [&](const std::string& name) { return !name.starts_with(live); });
   // The epoch before may have ended since a worker met rot in one of them, which changes no stamp.
   std::erase_if(checked_, [](const auto& file) { return file.first.starts_with(kCheckpointsFolder); });
 }

@@ -37,7 +37,7 @@ class FileStore {
   void sync(const std::vector<std::string>& names);
   // Makes the log that this host's workers append to.
   [[nodiscard]] FileDescriptor begin_log(const std::string& name) const;
-  void begin_epoch();
+  void begin_epoch(Epoch epoch);
   bool counts_as_copy(const std::string& name);
 
   // Both throw std::runtime_error if a file that counts as a copy is gone or damaged. The first reads only logs that
