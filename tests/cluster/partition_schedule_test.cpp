@@ -92,6 +92,61 @@ TEST(Schedules, AHostMayLoseOnePeerBeforeItCrashes) {
   EXPECT_GT(left_out, kSchedules / 8);
 }
 
+TEST(Schedules, ALoneMemberLeavesTheOtherHostItsOldLedger) {
+  uint64_t alone = 0;
+  for_each_seed([&](uint64_t seed) {
+    Schedule schedule(seed, 2);
+    if (schedule.hosts.all.size() == 2) {
+      schedule.hosts.cuts.emplace(0, 1);
+      EXPECT_EQ(schedule.finish(schedule.coordinators.back()).kind, Verdict::Kind::kEnded);
+      EXPECT_FALSE(schedule.hosts.all[1].disk.vote.accepted.value_or(History{}).ledger.outcome);
+      ++alone;
+    }
+  });
+  EXPECT_GT(alone, 0U);
+}
+
+// The coordinator reaches both sides. Each file has a copy on each, unless an idle host was chosen to keep it.
+TEST(Schedules, AnEvenSplitOfManyHostsLeavesOneSideToGoOn) {
+  uint64_t ended = 0;
+  constexpr uint64_t kSplits = 40;
+  for (uint64_t seed = 0; seed < kSplits; ++seed) {
+    Schedule schedule(seed, 16);
+    schedule.run_for(schedule.up_to(1s));
+    const HostId count = schedule.hosts.all.size();
+    for (HostId one = 0; one < count / 2; ++one) {
+      for (HostId other = count / 2; other < count; ++other) {
+        schedule.hosts.cuts.emplace(one, other);
+      }
+    }
+    const Verdict verdict = schedule.finish(schedule.coordinators.back());
+    EXPECT_TRUE(verdict.kind == Verdict::Kind::kEnded || verdict.reason.starts_with("both copies")) << verdict.reason;
+    ended += verdict.kind == Verdict::Kind::kEnded ? 1 : 0;
+  }
+  EXPECT_GT(ended, kSplits / 4);
+}
+
+TEST(Schedules, DisksThatAreRolledBackUnderALiveCoordinatorHangNothing) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 3);
+    schedule.may_fork = true;
+    schedule.run_for(schedule.up_to(500ms));
+    const std::vector<Hosts::Host> backup = schedule.hosts.all;
+    schedule.run_for(schedule.up_to(1s));
+    for (HostId host = 0; host < backup.size(); ++host) {
+      if (schedule.random().chance(0.6)) {
+        schedule.crash(host);
+        schedule.timeline.after(schedule.up_to(900ms), [&victim = schedule.hosts.all[host], disk = backup[host].disk] {
+          victim.disk = disk;
+          victim.up = true;
+        });
+      }
+    }
+    const Verdict verdict = schedule.finish(schedule.coordinators.back());
+    EXPECT_THAT(verdict.reason, testing::ContainsRegex("^$|^no majority|^both copies|^the run has two histories"));
+  });
+}
+
 TEST(Schedules, AFaultThatEachHostReportsInTurnEndsTheRun) {
   for (uint64_t seed = 0; seed < 5; ++seed) {
     Schedule schedule(seed, 40);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <thread>
 
@@ -68,6 +69,8 @@ class Runner {
 
   Mailbox mailbox_;
   std::jthread thread_;
+  std::stop_callback<std::function<void()>> on_hang_up_{assignment_.session->hung_up,
+                                                        [this] { thread_.request_stop(); }};
 };
 
 }  // namespace simclock::cluster

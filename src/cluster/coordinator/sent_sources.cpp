@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/error.h"
+#include "base/on_exit.h"
 #include "cluster/store/disk.h"
 #include "cluster/store/sent_store.h"
 
@@ -12,6 +13,28 @@ namespace simclock::cluster {
 
 SentSources::SentSources(const Setup& setup, const AddressBook& address_book)
     : address_book_(address_book), paths_(sources_of_sent_files(setup)) {}
+
+void SentSources::read_from(HostId host, const ContentId& id, const OnData& on_data,
+                            const std::stop_token& stop) const {
+  constexpr int kRestPerWait = 20;
+  // The host is to blame only for the time in which it was awaited, and not for the taker's.
+  WallTime awaited_since = WallClock::now();
+  if (const std::scoped_lock lock(rests_->mutex); awaited_since < rests_->until[host]) {
+    return;
+  }
+  uint64_t offset = 0;
+  const auto on_chunk = [&](ByteView chunk) {
+    const OnExit taken([&] { awaited_since = WallClock::now(); });
+    on_data(std::exchange(offset, offset + chunk.size()), chunk);
+  };
+  try {
+    RemoteFiles(address_book_).read(host, {sent_file_name(id), 0, id.size}, on_chunk, stop);
+  } catch (const NetworkError&) {
+    const std::scoped_lock lock(rests_->mutex);
+    rests_->until[host] = WallClock::now() + kRestPerWait * (WallClock::now() - awaited_since);
+    throw;
+  }
+}
 
 void SentSources::read(size_t source, const ContentId& id, const OnData& on_data, const std::stop_token& stop) const {
   const auto path = paths_.find(id);
@@ -27,11 +50,7 @@ void SentSources::read(size_t source, const ContentId& id, const OnData& on_data
   };
   try {
     if (source > 0) {
-      uint64_t offset = 0;
-      RemoteFiles(address_book_)
-          .read(
-              source - 1, {sent_file_name(id), 0, id.size},
-              [&](ByteView chunk) { hand_over(std::exchange(offset, offset + chunk.size()), chunk); }, stop);
+      read_from(source - 1, id, hand_over, stop);
     } else if (stamp_of(path->second).value_or(FileStamp{}).size == id.size) {
       for_each_data(FileDescriptor::open(path->second, O_RDONLY), id.size, hand_over);
     }

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <memory>
+#include <mutex>
 #include <stop_token>
 #include <string>
 
@@ -24,8 +26,17 @@ class SentSources {
   [[nodiscard]] std::string describe_lost(const ContentId& id) const;
 
  private:
+  // Hosts that have kept a reader waiting, and until when they are passed over. Else each file would wait again.
+  struct Rests {
+    std::mutex mutex;
+    std::map<HostId, WallTime> until;
+  };
+
+  void read_from(HostId host, const ContentId& id, const OnData& on_data, const std::stop_token& stop) const;
+
   const AddressBook& address_book_;
   std::map<ContentId, std::string> paths_;
+  std::shared_ptr<Rests> rests_ = std::make_shared<Rests>();
 };
 
 }  // namespace simclock::cluster

@@ -46,7 +46,8 @@ bool Committer::on_accepted(HostId host, const Accepted& answer) {
     return false;
   }
   accepted_by_.emplace(host, team_.voters.at(host));
-  busy_ = !std::ranges::includes(accepted_by_, team_.voters) || !has_quorum(proposal_.ledger.electorates, accepted_by_);
+  busy_ = !std::ranges::includes(accepted_by_, proposal_.ledger.electorates.back()) ||
+          !has_quorum(proposal_.ledger.electorates, accepted_by_);
   return !busy_;
 }
 

@@ -8,6 +8,9 @@
 namespace simclock::cluster {
 namespace {
 
+// Three heartbeats. A needless hold costs only a round trip, and a fast run covers many virtual seconds in one second.
+constexpr Duration kLongestSilenceToRunThrough = 300ms;
+
 // A ledger lists every member and every log, and goes to every member. So a longer one is sent less often.
 Duration commit_gap(const Ledger& ledger, const Policy& policy) {
   constexpr Duration kForEachEntry = 5ms;
@@ -45,8 +48,10 @@ void EpochDriver::propose_members(History inherited, WallTime now) {
     committer_.withhold();
   }
   // Of two hosts that are cut off from each other, the one that stays a member may be the one that is failing. So the
-  // other keeps its vote.
-  const Electorate& voters = team_.voters;
+  // other keeps its vote; unless the member is alone, when the other's old ledger is the way to the second copy.
+  Electorate voters = team_.voters;
+  std::erase_if(voters,
+                [this](const auto& seat) { return !team_.keeps_two_copies() && !team_.members.contains(seat.first); });
   ledger.witnesses = hosts_of(voters);
   std::erase_if(ledger.witnesses, [this](HostId host) { return team_.members.contains(host); });
   std::erase_if(ledger.electorates, [&](const Electorate& last) {
@@ -164,8 +169,9 @@ Fingerprints EpochDriver::files_read_since(const CheckpointManifest& manifest, I
 
 // Workers wait for a silent host by themselves only if it has guests.
 void EpochDriver::advance_pause(WallTime now) {
-  const bool silence = std::ranges::any_of(hosts_of(team_.voters), [&](HostId host) {
-    return !team_.runners.contains(host) && now - team_.roster.last_heard(host) > policy_.host_timeout / 5;
+  const bool silence = std::ranges::any_of(hosts_of(proposal().ledger.electorates.back()), [&](HostId host) {
+    return !team_.runners.contains(host) &&
+           now - team_.roster.last_heard(host) > std::min(policy_.host_timeout / 5, kLongestSilenceToRunThrough);
   });
   if (!pause_ && silence && started_ && outcomes_.empty() && (!round_ || round_->written())) {
     pause_.emplace(team_, ++holds_);

@@ -57,13 +57,17 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
       }
       return recover(host_name(host), cause, now_);
     case Trouble::Kind::kPeer:
-      if (keeps_failing(RetryPolicy::Fault::kCut)) {
+      if (!retries_.allows_cut(host, trouble.peer, driver_ ? driver_->proposal().ledger.shown_until : kStart)) {
         // A host that is no member is only ever called for a file that no member has.
         const bool for_last_copy = driver_ && !driver_->team().members.contains(trouble.peer);
         return end({Verdict::Kind::kFailed,
                     for_last_copy
                         ? fmt::format("both copies of a file are gone or out of reach ({}){}", cause, kResumeAdvice)
                         : "hosts keep losing each other, last " + cause});
+      }
+      // The first cuts of a split must not be forgotten before the last are found.
+      for (const auto& [one, other] : retries_.cuts()) {
+        roster_.prolong_cut(one, other, now_, kTimeoutsToBelieveCut * policy_.host_timeout);
       }
       roster_.report_cut(host, trouble.peer, now_, kTimeoutsToBelieveCut * policy_.host_timeout);
       // Both ends may still answer us, so only the clock shows when the cut began.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "cluster/protocol/backoff.h"
 #include "cluster/protocol/ledger.h"
@@ -18,12 +19,18 @@ class RetryPolicy {
 
   // Counts the fault. Those from before `shown_until` last moved are forgotten.
   bool allows(Fault fault, Instant shown_until) {
-    if (shown_until > counted_since_) {
-      counted_since_ = shown_until;
-      counts_.clear();
-    }
+    forget_before(shown_until);
     return ++counts_[fault] < limit_of(fault);
   }
+
+  // A split shows one pair of hosts at a time, so a cut counts only if it has been found before.
+  bool allows_cut(HostId one, HostId other, Instant shown_until) {
+    forget_before(shown_until);
+    const bool is_news = cuts_.size() < kMostPairs && cuts_.insert(std::minmax(one, other)).second;
+    return is_news || allows(Fault::kCut, shown_until);
+  }
+
+  [[nodiscard]] const std::set<std::pair<HostId, HostId>>& cuts() const { return cuts_; }
 
   // Whether one more would end the run.
   [[nodiscard]] bool is_last_try(Fault fault) const {
@@ -36,12 +43,23 @@ class RetryPolicy {
   }
 
  private:
+  static constexpr size_t kMostPairs = 256;
+
+  void forget_before(Instant shown_until) {
+    if (shown_until > counted_since_) {
+      counted_since_ = shown_until;
+      counts_.clear();
+      cuts_.clear();
+    }
+  }
+
   static constexpr uint32_t limit_of(Fault fault) {
     return fault == Fault::kWorkerDeath ? 4 : fault == Fault::kCut ? 16 : 64;
   }
 
   Instant counted_since_;
   std::map<Fault, uint32_t> counts_;
+  std::set<std::pair<HostId, HostId>> cuts_;
   std::map<HostId, Backoff> troubles_;
 };
 

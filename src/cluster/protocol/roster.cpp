@@ -39,6 +39,13 @@ void Roster::report_cut(HostId one, HostId other, WallTime now, Duration believe
   cut.believed_until = now + cut.belief.strike(believed_for, kTimeToForgive, now);
 }
 
+void Roster::prolong_cut(HostId one, HostId other, WallTime now, Duration believed_for) {
+  if (is_cut(one, other, now)) {
+    WallTime& until = cuts_.at(std::minmax(one, other)).believed_until;
+    until = std::max(until, now + believed_for);
+  }
+}
+
 void Roster::forget_cuts(HostId host) {
   std::erase_if(cuts_, [&](const auto& cut) { return cut.first.first == host || cut.first.second == host; });
 }

@@ -27,6 +27,8 @@ class Roster {
 
   // Nothing but trying shows that a cut has healed, so it is believed for a time, and for longer when it comes again.
   void report_cut(HostId one, HostId other, WallTime now, Duration believed_for);
+  // Does nothing to one that is not believed.
+  void prolong_cut(HostId one, HostId other, WallTime now, Duration believed_for);
   // The host's own failure explains why others could not reach it.
   void forget_cuts(HostId host);
   [[nodiscard]] bool is_cut(HostId one, HostId other, WallTime now) const;

@@ -1,0 +1,4 @@
+# A host whose disk hung kept its workers after the run had left it
+
+Workers were stopped only after the last order had been carried out, and that one was waiting for the disk. The end of the
+connection stops them directly. Test: `test_a_host_whose_disk_hangs_ends_its_workers_once_it_is_left_out`.
