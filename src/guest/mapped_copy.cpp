@@ -23,6 +23,10 @@ bool has_name(int descriptor, const std::string& name) {
          std::string_view(shown.data()).starts_with(expected);
 }
 
+int open_for_reading(const FileDescriptor& file) {
+  return open(fmt::format("/proc/self/fd/{}", file.get()).c_str(), O_RDONLY | O_CLOEXEC);
+}
+
 int open_shared(const FileDescriptor& note, const std::string& name) {
   std::array<char, 64> path{};
   if (pread(note.get(), path.data(), path.size() - 1, 0) <= 0) {
@@ -32,7 +36,7 @@ int open_shared(const FileDescriptor& note, const std::string& name) {
   if (!found || !has_name(found.get(), name)) {
     return -1;
   }
-  const int copy = open(fmt::format("/proc/self/fd/{}", found.get()).c_str(), O_RDONLY | O_CLOEXEC);
+  const int copy = open_for_reading(found);
   if (copy >= 0 && (fcntl(copy, F_GET_SEALS) & kSeals) != kSeals) {
     close(copy);
     return -1;
@@ -54,12 +58,13 @@ int open_mapped_copy(const std::filesystem::path& scratch, uint64_t checksum, st
   if (const int shared = open_shared(note, name); shared >= 0) {
     return shared;
   }
-  const int copy = memfd_create(name.c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING);
-  if (copy < 0) {
+  const FileDescriptor made(memfd_create(name.c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!made || !fill(made.get()) || fcntl(made.get(), F_ADD_SEALS, kSeals) != 0) {
     return -1;
   }
-  if (!fill(copy) || fcntl(copy, F_ADD_SEALS, kSeals) != 0) {
-    close(copy);
+  // Before Linux 6.7, a sealed file cannot be mapped shared through a descriptor that is open for writing.
+  const int copy = open_for_reading(made);
+  if (copy < 0) {
     return -1;
   }
   const std::string path = path_for_others(copy);

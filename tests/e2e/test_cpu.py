@@ -29,11 +29,11 @@ def python(code, start="0s", **guest):
     return {"run": [{"command": ["/usr/bin/python3", "-c", code], "start": start}], **guest}
 
 
-def test_speed_divides_the_time_that_computing_takes(simclock):
+@pytest.mark.parametrize("cores", [1, 2])
+def test_speed_divides_the_time_that_computing_takes(simclock, cores):
     speeds = {"usual": 1, "fast": 2, "slow": 0.25}
-    # A core for each process: on a shared one they would take turns more often at a lower speed, and each turn costs.
     guests = {
-        name: {"run": [{"command": ["bash", "-c", TIMED_HASH]}], "cpu": {"speed": speed, "cores": 2}}
+        name: {"run": [{"command": ["bash", "-c", TIMED_HASH]}], "cpu": {"speed": speed, "cores": cores}}
         for name, speed in speeds.items()
     }
     run = simclock.run({"duration": "10s", "guests": guests})

@@ -25,7 +25,10 @@ TEST(Layout, EachEndOfASlotLeadsBackToIt) {
 TEST(Layout, NoAddressOfASlotIsAPowerOfTwoFromAnothersMemory) {
   std::vector<Range> others{kWorkersHeap, kPackedArenas, kWorkersMappings};
   for (uint32_t number = 0; number < guest::kSlotCount; ++number) {
-    const Range slot = Slot(number).whole();
+    others.push_back({Slot(number).vdso().start, Slot(number).arena().end});
+  }
+  for (uint32_t number = 0; number < guest::kSlotCount; ++number) {
+    const Range slot{Slot(number).user().start, Slot(number).stubs().end};
     for (const Range other : others) {
       for (uint64_t offset = 1; offset < kUserAddressLimit; offset *= 2) {
         ASSERT_TRUE(other.within({slot.start + offset, slot.end + offset}).empty()) << number << " + " << offset;
@@ -41,7 +44,7 @@ TEST(Layout, NoTwoCopiesOfAVariableAreARoundDistanceApart) {
     for (uint32_t low = 0; low < high; ++low) {
       const uint64_t distance = Slot(high).whole().start - Slot(low).whole().start;
       ASSERT_GT(distance >> std::countr_zero(distance), 31) << low << " and " << high;
-      ASSERT_TRUE(high - low >= 16 || distance % kSlotBytes != 0) << low << " and " << high;
+      ASSERT_TRUE(high - low >= 16 || distance % (64 * kGiB) != 0) << low << " and " << high;
     }
   }
 }

@@ -1,5 +1,7 @@
 #include "guest/kernel/guest_loop.h"
 
+#include "guest/kernel/crash/core_dumps.h"
+#include "guest/kernel/files/file_system.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/net/tcp/tcp_protocol.h"
 
@@ -12,6 +14,7 @@ Instant GuestLoop::deliver(Instant due, ByteView packet) {
 }
 
 machine::AddressSpace* GuestLoop::advance() {
+  CoreDumps& dumps = kernel_.files().core_dumps();
   for (;;) {
     Instant event = std::min(supervisor_.next_action(), inbox_.next_due());
     Instant step = kNever;
@@ -20,14 +23,18 @@ machine::AddressSpace* GuestLoop::advance() {
       step = kernel_.scheduler().next_step();
     }
     const Instant next = std::max(std::min(event, step), kernel_.now());
+    if (dumps.snapshot_due() <= next && dumps.snapshot_due() < horizon_) [[unlikely]] {
+      dumps.take_snapshot();
+    }
     if (next >= horizon_ || kernel_.outbox().full() || owes_sign_of_life()) {
-      next_wakeup_ = next;
+      next_wakeup_ = std::min(next, dumps.snapshot_due());
       return nullptr;
     }
     kernel_.advance_to(next);
+    cpu_.charge_resting_threads();
     if (event <= next) {
       handle_event();
-    } else if (machine::AddressSpace* space = cpu_.step(std::min(event, horizon_))) {
+    } else if (machine::AddressSpace* space = cpu_.step(std::min({event, horizon_, dumps.snapshot_due()}))) {
       return space;
     }
     const Waiter* spinner = kernel_.scheduler().spinners.first();

@@ -89,6 +89,7 @@ Status AddressSpace::install(Region region) {
   TRY(host_memory::map(region));
   region.ever_code |= (region.protection & PROT_EXEC) != 0;
   region.ever_writable |= (region.protection & PROT_WRITE) != 0;
+  has_shared_memory_ |= region.shared && region.may_write;
   guard(region);
   regions_.insert(std::move(region));
   hosts_.note_more_mappings();
@@ -243,21 +244,24 @@ Status AddressSpace::punch_hole(Range range) {
   return {};
 }
 
-Status AddressSpace::set_on_fork(Range range, OnFork behaviour) {
+Status AddressSpace::set_on_fork(Range range, OnFork behaviour, bool wanted) {
   if (!owns(range.start, range.size())) {
     return Errno{ENOMEM};
   }
   const auto has_file = [](const Region& region) { return region.file != nullptr; };
-  if (behaviour == OnFork::kWipe && std::ranges::any_of(regions_.overlapping(range), has_file)) {
+  if (behaviour == OnFork::kWipe && wanted && std::ranges::any_of(regions_.overlapping(range), has_file)) {
     return Errno{EINVAL};
   }
-  regions_.update(range, [&](Region& region) { region.on_fork = behaviour; });
+  regions_.update(range, [&](Region& region) {
+    (behaviour == OnFork::kOmit ? region.omitted_on_fork : region.wiped_on_fork) = wanted;
+  });
   return is_mapped(range) ? Status{} : Errno{ENOMEM};
 }
 
 Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
   auto child = std::make_shared<AddressSpace>(hosts_, has_low_memory_);
   child->roams_ = roams_;
+  child->has_shared_memory_ = has_shared_memory_;
   child->layout = layout;
   child->lineage_.founder = lineage_.founder;
   ++lineage_.forks;
@@ -268,7 +272,7 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
   touched.share_with(child->touched);
   for (const Region& region : regions_.all()) {
     expect_stores(region, region.range);
-    if (region.on_fork != OnFork::kCopy) {
+    if (region.omitted_on_fork || region.wiped_on_fork) {
       child->touched.remove(region.range);
     }
   }
@@ -279,9 +283,9 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
 void AddressSpace::finish_fork() {
   std::vector<Range> omitted;
   for (const Region& region : regions_.all()) {
-    if (region.on_fork == OnFork::kOmit) {
+    if (region.omitted_on_fork) {
       omitted.push_back(region.range);
-    } else if (region.on_fork == OnFork::kWipe) {
+    } else if (region.wiped_on_fork) {
       madvise(region.range.data(), region.range.size(), MADV_DONTNEED);
     }
   }
@@ -333,6 +337,7 @@ void AddressSpace::remove(Range range) {
     SpaceCode::forget(*this, range);
     host_memory::unmap(range);
     regions_.erase(range);
+    hosts_.note_more_mappings();
   }
 }
 

@@ -14,7 +14,6 @@
 #include "guest/machine/memory/region_table.h"
 #include "guest/machine/memory/store_watch.h"
 #include "guest/machine/memory/touched_pages.h"
-#include "guest/machine/pricing/sampler.h"
 #include "guest/machine/processes/host_processes.h"
 #include "guest/machine/telltales/sites.h"
 
@@ -95,7 +94,7 @@ class AddressSpace {
   // MADV_DONTNEED, and MADV_REMOVE.
   Status discard(Range range);
   Status punch_hole(Range range);
-  Status set_on_fork(Range range, OnFork behaviour);
+  Status set_on_fork(Range range, OnFork behaviour, bool wanted = true);
   // Its private, writable pages count as touched.
   void populate(Range range);
 
@@ -121,10 +120,11 @@ class AddressSpace {
   [[nodiscard]] bool is_mapped(Range range) const { return regions_.mapped_prefix(range).end == range.end; }
   [[nodiscard]] Slot slot() const { return hosts_.slot(); }
   [[nodiscard]] bool has_low_memory() const { return has_low_memory_; }
+  // Whether it has ever had a shared mapping that it could write to.
+  [[nodiscard]] bool has_shared_memory() const { return has_shared_memory_; }
   [[nodiscard]] const Lineage& lineage() const { return lineage_; }
   [[nodiscard]] bool roams() const { return roams_; }
 
-  Sampler sampler;
   ProgramLayout layout;
   TouchedPages touched;
   uint64_t largest_commitment = kGuestRamBytes;  // The most that one request may ask for.
@@ -162,10 +162,14 @@ class AddressSpace {
   void release_pages(Range range);
   // In a child's own process, before anything else.
   void finish_fork();
+  // The one at the start of the range, as far as Linux would have it as one mapping.
+  [[nodiscard]] Range extent_of_mapping(Range range) const;
+  void move_pages(const Region& source, Range moved, uint64_t to);
   Result<uint64_t> move_mapping(const Region& source, const RemapRequest& request);
 
   bool has_low_memory_;
   bool roams_ = false;
+  bool has_shared_memory_ = false;
   RegionTable regions_;
   Lineage lineage_;
   int64_t faults_at_last_count_ = kUnknownFaults;  // Those of its host process.

@@ -4,6 +4,9 @@
 #include <cstddef>
 #include <cstring>
 
+#include "base/hash.h"
+#include "guest/machine/user_memory.h"
+
 namespace simclock::machine {
 namespace {
 
@@ -14,6 +17,8 @@ constexpr uint64_t kAllComponents = VectorState::kX87 | VectorState::kSse | Vect
 constexpr uint32_t kFrameMagic = 0x46505853;
 constexpr uint32_t kFrameEndMagic = 0x46505845;
 constexpr size_t kFrameMagicIndex = 12;
+constexpr size_t kFrameSizeIndex = 13;
+constexpr size_t kNarrowFrameBytes = sizeof(VectorState) + sizeof kFrameEndMagic;
 
 bool x87_is_initial(const VectorState& state) {
   return std::memcmp(&state, &kInitial, offsetof(VectorState, mxcsr)) == 0 && state.x87_stack == kInitial.x87_stack;
@@ -40,7 +45,7 @@ Context::Context() {
   registers.rflags = 0x202;
 }
 
-size_t Context::frame_state_size() { return sizeof(VectorState) + sizeof kFrameEndMagic; }
+size_t Context::frame_state_size() const { return kNarrowFrameBytes + (has_wide_state_ ? kWideStateBytes : 0); }
 
 void Context::write_frame_state(MutableByteView to) const {
   VectorState state = portable_vector_state();
@@ -49,11 +54,15 @@ void Context::write_frame_state(MutableByteView to) const {
   std::ranges::copy(marks, &state.reserved[kFrameMagicIndex]);
   std::memcpy(to.data(), &state, sizeof state);
   std::memcpy(to.data() + sizeof state, &kFrameEndMagic, sizeof kFrameEndMagic);
+  if (has_wide_state_) {
+    std::ranges::copy(wide_state_, to.data() + kNarrowFrameBytes);
+  }
 }
 
-void Context::read_frame_state(ByteView from) {
+Status Context::read_frame_state(uint64_t address) {
+  const VectorState state = TRY(UserPtr<VectorState>{address}.read());
   reset_vector_state();
-  std::memcpy(static_cast<void*>(&vector_), from.data(), std::min(from.size(), sizeof vector_));
+  vector_ = state;
   if (vector_.reserved[kFrameMagicIndex] != kFrameMagic) {
     vector_.components = VectorState::kX87 | VectorState::kSse;
   }
@@ -61,6 +70,13 @@ void Context::read_frame_state(ByteView from) {
   vector_.mxcsr &= kInitial.mxcsr_mask;
   vector_.header = {};
   settle_vector_state();
+  if (state.reserved[kFrameMagicIndex] == kFrameMagic &&
+      state.reserved[kFrameSizeIndex] == kNarrowFrameBytes + kWideStateBytes) {
+    wide_state_.resize(kWideStateBytes);
+    TRY(copy_from_user(wide_state_, address + kNarrowFrameBytes));
+    has_wide_state_ = true;
+  }
+  return {};
 }
 
 void Context::reset_vector_state() {
@@ -69,25 +85,9 @@ void Context::reset_vector_state() {
   has_wide_state_ = false;
 }
 
-void Context::set_wide_state_aside(uint64_t frame) {
-  // A handler that jumps out never takes its state back.
-  constexpr size_t kMostAside = 16;
-  std::erase_if(wide_states_aside_, [frame](const auto& aside) { return aside.first == frame; });
-  if (has_wide_state_) {
-    if (wide_states_aside_.size() == kMostAside) {
-      wide_states_aside_.erase(wide_states_aside_.begin());
-    }
-    wide_states_aside_.emplace_back(frame, wide_state_);
-  }
-}
-
-void Context::take_back_wide_state(uint64_t frame) {
-  const auto aside = std::ranges::find(wide_states_aside_, frame, &std::pair<uint64_t, Bytes>::first);
-  if (aside != wide_states_aside_.end()) {
-    wide_state_ = std::move(aside->second);
-    has_wide_state_ = true;
-    wide_states_aside_.erase(aside);
-  }
+uint64_t Context::hash_vector_state(uint64_t seed) const {
+  const uint64_t narrow = hash64(bytes_of(portable_vector_state()), seed);
+  return has_wide_state_ ? hash64(wide_state_, narrow) : narrow;
 }
 
 void Context::settle_vector_state() {

@@ -2,11 +2,10 @@
 
 #include <array>
 #include <cstdint>
-#include <utility>
-#include <vector>
 
 #include "base/bytes.h"
 #include "base/footprint.h"
+#include "base/result.h"
 
 namespace simclock::machine {
 
@@ -40,6 +39,8 @@ struct alignas(64) VectorState {
 // After a system call `rip` is just past the guest's own `syscall` instruction, rewritten or not.
 class Context {
  public:
+  static constexpr size_t kWideStateBytes = 1600;
+
   Context();
 
   Registers registers{};
@@ -50,13 +51,14 @@ class Context {
 
   // The vector and x87 state as a signal frame holds it: the same bytes on every host, however the thread stopped.
   // It is an xsave area, so the frame aligns it to 64 bytes and sets UC_FP_XSTATE.
-  static size_t frame_state_size();
+  // AVX-512's registers, which guests are not told of, follow its end if the thread has anything in them.
+  [[nodiscard]] size_t frame_state_size() const;
   void write_frame_state(MutableByteView to) const;
-  void read_frame_state(ByteView from);
+  // From the guest's memory.
+  Status read_frame_state(uint64_t address);
   void reset_vector_state();
-  // A frame has no room for AVX-512's registers, which guests are not told of, so they wait here under its address.
-  void set_wide_state_aside(uint64_t frame);
-  void take_back_wide_state(uint64_t frame);
+  // Of all the vector and x87 registers.
+  [[nodiscard]] uint64_t hash_vector_state(uint64_t seed = 0) const;
   [[nodiscard]] VectorState portable_vector_state() const;
 
   // Adds what an ordinary switch touches.
@@ -82,7 +84,6 @@ class Context {
   uint64_t last_call_ = 0;
   VectorState vector_;
   Bytes wide_state_;  // AVX-512 registers, for a program that uses them without asking.
-  std::vector<std::pair<uint64_t, Bytes>> wide_states_aside_;  // The oldest first.
 };
 
 }  // namespace simclock::machine

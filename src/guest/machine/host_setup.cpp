@@ -14,7 +14,7 @@
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/processes/spawning.h"
 #include "guest/machine/stepping/working_set.h"
-#include "guest/machine/translation/translations.h"
+#include "guest/machine/translation/emitter.h"
 
 namespace simclock::machine {
 
@@ -38,7 +38,7 @@ void ensure_fixed_layout(char** argv) {
 void prepare_host(const HostOptions& options, const std::function<void()>& shed) {
   HostCpu::prepare();
   host_memory::prepare();
-  translation::Translations::prepare(options.forget_translations);
+  translation::Emitter::prepare(translation::Translations::prepare(options.forget_translations));
   HostProcesses::prepare();
   install_traps(options.use_cpuid_faulting);
   if (options.step_first_grants) {

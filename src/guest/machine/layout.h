@@ -6,7 +6,7 @@
 //   0x60200000   translated code
 //   0x70000000   the worker's code, data and heap
 //   below 4 TiB  the packed arenas
-//   4 TiB        the slots, unevenly spaced. In each: the break, mappings, the stack, stubs, the vDSO, the arena
+//   4 TiB        the slots, unevenly spaced. In each: the break, mappings, the stack, stubs, a gap, the vDSO, the arena
 //   124 TiB      the worker's own mappings and stack
 
 #include <array>
@@ -52,9 +52,9 @@ struct Range {
   [[nodiscard]] uint8_t* data() const { return reinterpret_cast<uint8_t*>(start); }
 };
 
-inline constexpr uint64_t kSlotBytes = 64 * kGiB;
+inline constexpr uint64_t kProgramBytes = 52 * kGiB;
 inline constexpr Range kAllSlots{4096 * kGiB, 124 * (1024 * kGiB)};
-inline constexpr uint64_t kArenaBytes = 8 * kGiB;
+inline constexpr uint64_t kArenaBytes = 8 * kGiB - 2 * kMiB;
 // A guest's kernel starts in a small arena that lies next to other guests', so that a few huge pages hold a worker's
 // all. The odd size keeps their like objects out of the same sets of the cache.
 inline constexpr uint64_t kPackedArenaBytes = 644 * kKiB;
@@ -72,21 +72,22 @@ inline constexpr Range kTranslations{0x60200000, 0x70000000};
 class Slot {
  public:
   explicit constexpr Slot(uint32_t number)
-      : base_(kFirstBase + number / kGroupSize * kGroupStride + number % kGroupSize * kStride) {}
+      : base_(kFirstBase + number / kGroupSize * kGroupStride + number % kGroupSize * kStride),
+        arena_(base_ + kArenaOffsets[number % kGroupSize] + kHugePageSize) {}
   // The address is in a slot, or in a packed arena.
   static constexpr Slot holding(uint64_t address) {
     return Slot(address < kAllSlots.start ? (address - kPackedArenas.start) / kPackedArenaBytes : number_at(address));
   }
 
   [[nodiscard]] constexpr uint32_t number() const { return number_at(base_); }
-  [[nodiscard]] constexpr Range whole() const { return {base_, base_ + kSlotBytes}; }
-  [[nodiscard]] constexpr Range arena() const { return {base_ + kArenaOffset, base_ + kArenaOffset + kArenaBytes}; }
+  [[nodiscard]] constexpr Range whole() const { return {base_, arena().end}; }
+  [[nodiscard]] constexpr Range arena() const { return {arena_, arena_ + kArenaBytes}; }
   [[nodiscard]] constexpr Range packed_arena() const {
     const uint64_t start = kPackedArenas.start + number() * kPackedArenaBytes;
     return {start, start + kPackedArenaBytes};
   }
   [[nodiscard]] constexpr Range vdso() const { return {arena().start - kVdsoBytes, arena().start}; }
-  [[nodiscard]] constexpr Range stubs() const { return {vdso().start - kStubBytes, vdso().start}; }
+  [[nodiscard]] constexpr Range stubs() const { return {base_ + kProgramBytes - kStubBytes, base_ + kProgramBytes}; }
   // What the guest may map and unmap.
   [[nodiscard]] constexpr Range user() const { return {base_, stubs().start - kPageSize}; }
   // All that belongs to one process.
@@ -112,10 +113,11 @@ class Slot {
     return (address - kFirstBase) / kGroupStride * kGroupSize + (address - kFirstBase) % kGroupStride / kStride;
   }
 
-  // Off the round number, so that the top of the stack and the start of the arena share their page tables.
-  static constexpr uint64_t kArenaOffset = 55 * kGiB + 960 * kMiB + 512 * kKiB;
+  // For each slot of a group, room after it that is no power of two from any program's addresses.
+  static constexpr std::array<uint64_t, kGroupSize> kArenaOffsets{188 * kGiB, 180 * kGiB, 312 * kGiB};
 
   uint64_t base_;
+  uint64_t arena_;
 };
 
 static_assert(Slot(guest::kSlotCount - 1).whole().end <= kAllSlots.end);

@@ -156,9 +156,12 @@ class Machine {
   // if `look_steps` is not 0.
   Stop run_counted(AddressSpace& space, Context& context, Work budget, size_t look_steps);
   // For a metered guest. Runs its code, and subtracts the price from `budget`, which may go negative. It stops as `run`
-  // does, but never as kSpin or kBusy; or as kCounted, after the first call, indirect jump or backward jump that finds
+  // does, but never as kSpin or kBusy; or as kCounted, at the first stopping point that finds
   // the budget used up. Where it stops and what it charges follow from the guest's own execution alone.
-  Stop run_metered(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer = nullptr);
+  // The caller will multiply the price by `correction`. That is not meant for strings' lengths, so those are divided by
+  // it.
+  Stop run_metered(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer = nullptr,
+                   int32_t correction = kNoCorrection);
 
   // A file that watches stores has to hear of them afresh, from every space.
   void watch_stores_again() { hosts_.watch_stores_again(); }

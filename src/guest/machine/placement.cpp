@@ -22,7 +22,7 @@ bool AddressSpace::must_roam_for(const MapRequest& request) const {
   }
   const bool large = request.length >= kGiB;
   return ((fixed || large) && slot().is_surrounded_by(request.address, request.length)) ||
-         (!fixed && large && !find_room(page_ceil(request.length), request.flags));
+         (!fixed && !find_room(page_ceil(request.length), request.flags));
 }
 
 void AddressSpace::roam() {

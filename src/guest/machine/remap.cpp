@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "guest/machine/address_space.h"
 #include "guest/machine/memory/host_memory.h"
@@ -11,6 +12,7 @@ namespace simclock::machine {
 namespace {
 
 constexpr int kChoosesPlace = MREMAP_FIXED | MREMAP_DONTUNMAP;
+constexpr uint64_t kMostCopiedToMove = 4 * kMiB;
 
 bool is_well_formed(const RemapRequest& request) {
   const bool may_move = (request.flags & MREMAP_MAYMOVE) != 0;
@@ -38,7 +40,7 @@ Result<uint64_t> AddressSpace::remap(const RemapRequest& unrounded) {
     remove({old.start + request.new_length, old.end});
     return old.start;
   }
-  if (!found->range.contains(old.start, std::min(old.size(), request.new_length))) {
+  if (!extent_of_mapping(old).contains(old.start, std::min(old.size(), request.new_length))) {
     return Errno{EFAULT};
   }
   if (old.empty() && !found->shared) {
@@ -53,6 +55,35 @@ Result<uint64_t> AddressSpace::remap(const RemapRequest& unrounded) {
   return (request.flags & MREMAP_MAYMOVE) != 0 ? move_mapping(source, request) : Errno{ENOMEM};
 }
 
+Range AddressSpace::extent_of_mapping(Range range) const {
+  const Region* last = regions_.find(range.start);
+  while (last->file && last->range.end < range.end) {
+    const Region* next = regions_.find(last->range.end);
+    if (next == nullptr || !next->file || next->file->inode_number() != last->file->inode_number() ||
+        !last->leads_into(*next)) {
+      break;
+    }
+    last = next;
+  }
+  return {range.start, last->range.end};
+}
+
+// The host keeps what it has moved as a mapping apart, and allows only so many. A copy joins its neighbours.
+void AddressSpace::move_pages(const Region& source, Range moved, uint64_t to) {
+  count_pages(moved);
+  if (source.is_anonymous() && source.protection == (PROT_READ | PROT_WRITE) && moved.size() <= kMostCopiedToMove) {
+    for (uint64_t page = moved.start; page < moved.end; page += kPageSize) {
+      if (touched.contains(page)) {
+        std::memcpy(reinterpret_cast<void*>(to + page - moved.start), reinterpret_cast<void*>(page), kPageSize);
+      }
+    }
+    madvise(moved.data(), moved.size(), MADV_DONTNEED);
+  } else {
+    host_memory::move(moved, to);
+  }
+  touched.move(moved, to);
+}
+
 Result<uint64_t> AddressSpace::move_mapping(const Region& source, const RemapRequest& request) {
   const bool fixed = (request.flags & MREMAP_FIXED) != 0;
   const uint64_t start = TRY(place(fixed ? request.new_address : 0, request.new_length, fixed ? MAP_FIXED : 0));
@@ -63,10 +94,7 @@ Result<uint64_t> AddressSpace::move_mapping(const Region& source, const RemapReq
   }
   TRY(install(target));
   if (!source.range.empty()) {
-    const Range moved = source.range.within({0, source.range.start + request.new_length});
-    count_pages(moved);
-    host_memory::move(moved, start);
-    touched.move(moved, start);
+    move_pages(source, source.range.within({0, source.range.start + request.new_length}), start);
   }
   if ((request.flags & MREMAP_DONTUNMAP) != 0) {
     TRY(install(source));

@@ -107,16 +107,13 @@ Stop Machine::run_counted(AddressSpace& space, Context& context, Work budget, si
   while (!stop || stop->kind == Stop::Kind::kBusy) {
     stop = run_on(run, space, context);
   }
-  // As in place, where only a signal saves them.
-  if (stop->kind == Stop::Kind::kSyscall || stop->kind == Stop::Kind::kClockRead) {
-    HostCpu::drop_wide_state(context);
-  }
   return *stop;
 }
 
-Stop Machine::run_metered(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer) {
+Stop Machine::run_metered(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer,
+                          int32_t correction) {
   working_set::Tracer tracer(space);
-  translation::MeteredRun run(space, context, budget, observer == nullptr && traced_ ? &tracer : observer);
+  translation::MeteredRun run(space, context, budget, observer == nullptr && traced_ ? &tracer : observer, correction);
   for (;;) {
     if (const std::optional<Stop> stop = run_on(run, space, context)) {
       return *stop;

@@ -31,6 +31,8 @@ struct PageAccount {
   Duration next_attention{};
   Instant overdue = kNever;  // Only in a guest whose memory is limited.
 
+  Instant last_burst;
+  bool is_growing = false;  // The last count of the whole found pages.
   Duration last_count{};
   Schedule everywhere{.due{}};
   Schedule in_new_mappings;
@@ -40,6 +42,7 @@ struct PageAccount {
 
   Duration debt{};
   Duration repaid_by{};
+  int leaver = 0;  // The thread that is paying to give the pages back, after which the process ends.
 
   PageUse own;        // Its peak is that of the address spaces that it has left.
   PageUse childrens;  // Of those that it has waited for.

@@ -123,12 +123,6 @@ void Scheduler::note_run(Instant now) {
   core.just_woken = false;
 }
 
-// Nobody else wanted that time, so it is not held against the thread.
-void Scheduler::note_spin(size_t core, Duration span) {
-  account(cores_[core], *stepper_, {.user = span});
-  stepper_->runtime -= stepper_->weigh(span);
-}
-
 void Scheduler::dispatch(Instant now, Duration kernel_work) {
   // Most steps are of a guest's only runnable thread, and change nothing here.
   if (stepper_ != nullptr && runnable_ == 1 && woken_.empty() && !has_vacancy_ && !yielding_ &&
@@ -226,11 +220,11 @@ void Scheduler::place_woken(Instant now, Instant ready) {
 }
 
 bool Scheduler::waits_for_batch(RunQueueEntry& entry, Core& core, Instant now) {
-  if (stepper_ == nullptr || core.current != stepper_ || now >= core.slice_began + kBatch ||
+  if (stepper_ == nullptr || core.current != stepper_ || now >= core.slice_began + costs_.batch ||
       &entry.thread.process() == &stepper_->thread.process() || ++entry.batches_awaited % kWakeUpsForAPromptOne == 0) {
     return false;
   }
-  core.batch_ends = core.slice_began + kBatch;
+  core.batch_ends = core.slice_began + costs_.batch;
   return true;
 }
 

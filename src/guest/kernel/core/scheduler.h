@@ -66,6 +66,7 @@ class Scheduler {
     Duration wake_up{};
     Duration context_switch{};
     Duration core_wake{};
+    Duration batch = kBatch;
   };
 
   void set_up(size_t cores, const Turns& turns, Random random);
@@ -109,8 +110,8 @@ class Scheduler {
   void note_run(Instant now);
   // The current thread spins, and would have used up its slice. So whoever it wakes next takes its core.
   void forfeit_slice() { stepper_->runtime += stepper_->weigh(turns_.period / 2); }
-  // The current thread, which has rested from a spin, would have used this much of an idle core.
-  void note_spin(size_t core, Duration span);
+  // A thread that rests from a spin would have used this much of an idle core.
+  void note_spin(size_t core, Duration span) { cores_[core].used.user += span; }
   // Ends a step or an event, in which the kernel did that much work. Woken threads start after it.
   void dispatch(Instant now, Duration kernel_work);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/intrusive/list_hook.hpp>
 #include <cstdint>
 #include <forward_list>
 #include <memory>
@@ -14,6 +15,7 @@
 #include "guest/kernel/core/syscall.h"
 #include "guest/kernel/core/wait_queue.h"
 #include "guest/machine/context.h"
+#include "guest/machine/pricing/sampler.h"
 #include "guest/machine/pricing/work.h"
 
 namespace simclock::machine {
@@ -58,11 +60,14 @@ enum class Step : uint8_t {
 };
 
 // The last time that the thread was found in a loop that changes nothing.
-struct SpinRecord {
+// It is linked while the thread rests from that loop: see cpu/resting_threads.h.
+struct SpinRecord : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  explicit SpinRecord(Thread& owner) : thread(owner) {}
+
+  Thread& thread;
   uint64_t fingerprint = 0;
   Duration rest{};
-  Duration idle_before{};  // Its core's idle time when the rest began.
-  uint8_t core = 0;
+  uint8_t core = 0;  // The one that it would be spinning on.
 };
 
 class Thread {
@@ -178,11 +183,12 @@ class Thread {
   uint32_t calls = 0;
   uint32_t bursts_with_no_call = 0;  // In a row, that ran until their count was used up.
   machine::Work budget = 0;          // What is left of its burst.
+  machine::Sampler sampler;
   machine::Context context;
 
   ThreadSignals signals;
   FutexWaiter futex{*this};
-  SpinRecord spin;
+  SpinRecord spin{*this};
   Duration sleep_target{};  // The clock reading that ends a nanosleep.
   std::string name;         // As in /proc/self/task/N/comm.
   UserPtr<int32_t> set_tid_at;

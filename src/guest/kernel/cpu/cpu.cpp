@@ -79,7 +79,8 @@ Cpu::Cpu(Kernel& kernel)
     : kernel_(kernel),
       clock_(kernel.machine().clock()),
       speed_(kernel.spec().cpu.speed_thousandths),
-      computing_(computing_for(kernel)) {
+      computing_(computing_for(kernel)),
+      resting_(kernel) {
   kernel.scheduler().set_up(kernel.spec().cpu.cores, is_free() ? Scheduler::kShortTurns : Scheduler::kLinuxTurns,
                             Random(guest::world().scenario().seed, "cores " + kernel.spec().name));
   clock_.cores = kernel.spec().cpu.cores;
@@ -91,8 +92,8 @@ void Cpu::follow(uint32_t speed_thousandths) {
   std::visit([&](auto& computing) { computing.set_speed(speed_thousandths); }, computing_);
   const auto cost_of = [&](scenario::Price price) { return speed_.scale(kernel_.cost_of(price)); };
   if (!is_free()) {
-    kernel_.scheduler().set_costs(
-        {cost_of(&Profile::wake_up), cost_of(&Profile::context_switch), cost_of(&Profile::core_wake)});
+    kernel_.scheduler().set_costs({cost_of(&Profile::wake_up), cost_of(&Profile::context_switch),
+                                   cost_of(&Profile::core_wake), speed_.scale(Scheduler::kBatch)});
   }
   // A loop on the clock must let time pass.
   clock_.read_cost =
@@ -109,6 +110,7 @@ machine::AddressSpace* Cpu::step(Instant limit) {
   }
   Thread& thread = *next;
   const Process& process = thread.process();
+  thread.spin.unlink();
   if (process.stopped) [[unlikely]] {
     thread.park();
     return nullptr;
@@ -139,7 +141,8 @@ machine::AddressSpace* Cpu::step(Instant limit) {
       attempt_call(thread);
       break;
     case Step::kSpun:
-      end_rest(thread);
+      thread.end_call();
+      thread.step = Step::kRun;
       break;
     case Step::kBegin:
       begin_thread(thread);
@@ -155,12 +158,25 @@ machine::AddressSpace* Cpu::step(Instant limit) {
 }
 
 void Cpu::dispatch() {
-  const Duration work = kernel_.take_charges();
+  Duration work = kernel_.take_charges();
+  if (work > kLongestUnbrokenWork && !kernel_.scheduler().idle()) [[unlikely]] {
+    owe_kernel_work(kernel_.scheduler().current(), work - kLongestUnbrokenWork);
+    work = kLongestUnbrokenWork;
+  }
   FreeComputing* const computing = free_computing();
   if (computing != nullptr) {
     computing->note_kernel_work(work);
   }
   kernel_.scheduler().dispatch(kernel_.now(), computing != nullptr ? 0ns : speed_.scale(work));
+}
+
+// Unlike a charge, this can be preempted.
+void Cpu::owe_kernel_work(Thread& thread, Duration work) {
+  if (FreeComputing* const computing = free_computing()) {
+    computing->note_kernel_work(work);
+  } else {
+    thread.owe({.system = speed_.scale(work)});
+  }
 }
 
 void Cpu::resume(Thread& thread, Instant limit) {
@@ -175,6 +191,9 @@ void Cpu::resume(Thread& thread, Instant limit) {
 void Cpu::run_guest_code(Thread& thread, Instant limit) {
   Scheduler& scheduler = kernel_.scheduler();
   const Instant began = kernel_.now();
+  if (!is_free() && thread.step != Step::kClockRead) {
+    settle_pages_after_wait(thread, speed_);
+  }
   const Instant pages_due = is_free() ? kNever : pages_need_attention_at(thread.process(), began);
   limit = std::min(limit, std::max(std::min(scheduler.undisturbed_until(), pages_due), began + 1ns));
   // A read that was stopped is repeated, and must answer with the present instant.
@@ -193,7 +212,7 @@ void Cpu::run_guest_code(Thread& thread, Instant limit) {
   // Which clock reads stop depends on the grants. So `cpu: free` leaves them all out, and the others take them all in.
   thread.process().pages.ran += is_free() ? 0ns : last_read - began;
   if (!lost_ && (!is_free() || burst.stop.kind != machine::Stop::Kind::kClockRead)) {
-    note_burst(thread, cost.total());
+    owe_kernel_work(thread, note_burst(thread, cost.total()));
   }
 }
 
@@ -257,23 +276,12 @@ void Cpu::rest_from_spin(Thread& thread) {
     spin.rest = kFirstSpinRest;
     scheduler.spinners.notify();
   }
-  spin.core = thread.core();
-  spin.idle_before = scheduler.cores()[spin.core].idle_until(kernel_.now());
+  resting_.add(thread);
   thread.step = Step::kSpun;
   thread.call.deadline = kernel_.now() + spin.rest;
   thread.wait_on(scheduler.spinners);
   scheduler.forfeit_slice();
   thread.sleep();
-}
-
-// The loop would have had whatever time its core was idle, and a timer on CPU time may be what ends it.
-void Cpu::end_rest(Thread& thread) {
-  Scheduler& scheduler = kernel_.scheduler();
-  const SpinRecord& spin = thread.spin;
-  scheduler.note_spin(spin.core,
-                      std::max(scheduler.cores()[spin.core].idle_until(kernel_.now()) - spin.idle_before, 0ns));
-  thread.end_call();
-  thread.step = Step::kRun;
 }
 
 void Cpu::attempt_call(Thread& thread) {
@@ -333,6 +341,9 @@ void Cpu::run_handler(Thread& thread, const siginfo_t& info, SignalSet mask_to_r
 
 void Cpu::exit(Thread& thread) {
   Process& process = thread.process();
+  if ((process.exit_status || process.threads().size() == 1) && !has_paid_to_leave(thread)) {
+    return;
+  }
   if (!process.exit_status) {
     exit_thread(thread, W_EXITCODE(thread.context.registers.rdi & 0xff, 0));
     return;
@@ -341,6 +352,21 @@ void Cpu::exit(Thread& thread) {
     trace_line(thread, "+++ " + describe_exit(*process.exit_status) + " +++");
   }
   exit_process(process, *process.exit_status);
+}
+
+// A process's pages go back in a step of their own, while it still has a thread that can owe for them.
+bool Cpu::has_paid_to_leave(Thread& thread) {
+  PageAccount& account = thread.process().pages;
+  if (is_free() || account.leaver == thread.tid()) {
+    return true;
+  }
+  if (account.leaver == 0) {
+    note_leaving(thread.process());
+    account.leaver = thread.tid();
+  } else {
+    thread.park();
+  }
+  return false;
 }
 
 }  // namespace simclock::kernel

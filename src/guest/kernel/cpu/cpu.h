@@ -8,6 +8,7 @@
 #include "guest/kernel/cpu/free_computing.h"
 #include "guest/kernel/cpu/measured_computing.h"
 #include "guest/kernel/cpu/modelled_computing.h"
+#include "guest/kernel/cpu/resting_threads.h"
 #include "guest/kernel/cpu/speed.h"
 #include "guest/machine/machine.h"
 
@@ -24,6 +25,9 @@ class Cpu {
   static constexpr Duration kFlatCallCost = 500ns;
   static constexpr Duration kFlatClockReadCost = 25ns;
 
+  // Linux's long calls look every so often for a thread that should have the core. This is at `cpu.speed` 1.
+  static constexpr Duration kLongestUnbrokenWork = 500us;
+
   explicit Cpu(Kernel& kernel);
   // Takes on this `cpu.speed`, and the kernel's clocks as they now are.
   void follow(uint32_t speed_thousandths);
@@ -33,6 +37,9 @@ class Cpu {
   machine::AddressSpace* step(Instant limit);
   // After each step or event: charges the kernel's work to a core, and finds cores for woken threads.
   void dispatch();
+
+  // Before each step or event, which may read a CPU clock.
+  void charge_resting_threads() { resting_.charge(); }
 
   // The guest cannot go on: see FreeComputing::site_to_count.
   [[nodiscard]] bool is_lost() const { return lost_; }
@@ -53,13 +60,14 @@ class Cpu {
   CpuTime on_stop(Thread& thread, const machine::Stop& stop);
   CpuTime cost_of_entering(scenario::Price price);
   void on_fault(Thread& thread, const machine::Stop& fault);
+  void owe_kernel_work(Thread& thread, Duration work);
   void rest_from_spin(Thread& thread);
-  void end_rest(Thread& thread);
 
   void attempt_call(Thread& thread);
   void interrupt_call(Thread& thread);
   void run_handler(Thread& thread, const siginfo_t& info, SignalSet mask_to_restore);
   void exit(Thread& thread);
+  bool has_paid_to_leave(Thread& thread);
 
   Kernel& kernel_;
   machine::ClockPage& clock_;
@@ -69,6 +77,7 @@ class Cpu {
   bool traced_ = false;
   bool lost_ = false;
   Computing computing_;
+  RestingThreads resting_;
   std::array<int, scenario::Cpu::kMaxCores> last_pids_{};  // For each core.
 };
 

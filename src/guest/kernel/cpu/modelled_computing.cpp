@@ -16,8 +16,8 @@ using machine::Work;
 constexpr int kFractionBits = 32;
 constexpr uint64_t kPicosecondsInANanosecond = 1000;
 // Looks for a spin come ever more seldom, and take in ever more instructions. A computation loses about 1% to them.
-constexpr uint32_t kBurstsBeforeFirstLook = 16;
-constexpr size_t kStepsForEachBurst = 2;
+constexpr uint32_t kBurstsBeforeFirstLook = 64;
+constexpr size_t kBurstsForEachStep = 2;
 constexpr size_t kLongestLook = 1 << 14;
 
 uint64_t ns_per_work(const Kernel& kernel, uint32_t speed_thousandths) {
@@ -29,6 +29,11 @@ uint64_t ns_per_work(const Kernel& kernel, uint32_t speed_thousandths) {
 machine::MissPrices miss_prices(const scenario::Profile& profile) {
   const auto work_of = [&](scenario::Picoseconds time) { return time * machine::kWorkPerCycle / profile.cycle; };
   return {work_of(profile.branch_miss), work_of(profile.cache_miss), work_of(profile.memory_miss)};
+}
+
+bool may_share_a_lock(const Process& one, const Process& other) {
+  return one.memory == other.memory ||
+         (one.memory && one.memory->has_shared_memory() && other.memory->has_shared_memory());
 }
 
 // Where work becomes time. A clock read does the same sum.
@@ -54,10 +59,10 @@ Burst ModelledComputing::run(Thread& thread) {
   machine::Machine& machine = kernel_.machine();
   machine::ClockPage& clock = machine.clock();
   machine::AddressSpace& memory = *thread.process().memory;
-  machine::Sampler& sampler = memory.sampler;
+  machine::Sampler& sampler = thread.sampler;
   uint32_t& in_a_row = thread.bursts_with_no_call;
   if (thread.step != Step::kClockRead) {
-    sampler.begin_burst(miss_prices_, memory.slot(), in_a_row > 0 ? thread.context.registers.rip : 0);
+    sampler.begin_burst(miss_prices_, memory.slot(), in_a_row > 0 ? thread.context.registers.rip : 0, kernel_.now());
     const auto allowed = static_cast<Work>(allowance_for(thread).count() * __int128_t{work_per_ns_} >> kFractionBits);
     thread.budget = std::max<Work>(sampler.price_within(allowed), 1);
   }
@@ -66,12 +71,13 @@ Burst ModelledComputing::run(Thread& thread) {
     // An observer would see whether the horizon had stopped a read.
     stop_next_clock_read(clock, kernel_.now());
   }
-  clock.ns_per_work = ns_per_work_ * sampler.factor() / machine::Sampler::kNoCorrection;
+  clock.ns_per_work = ns_per_work_ * sampler.factor() / machine::kNoCorrection;
   clock.computed = 0;
   const int64_t clock_before = clock.now;
   const Work budget_before = thread.budget;
-  const Stop stop = looks ? run_looking_for_spin(thread)
-                          : machine.run_metered(memory, thread.context, thread.budget, sampler.observer());
+  const Stop stop =
+      looks ? run_looking_for_spin(thread)
+            : machine.run_metered(memory, thread.context, thread.budget, sampler.observer(), sampler.factor());
   // After a rest it is looked at again at once. A clock read ends a row, since the same loop may go on with other data.
   if (stop.kind != Stop::Kind::kSpin) {
     in_a_row = stop.kind == Stop::Kind::kCounted && clock.now == clock_before ? in_a_row + 1 : 0;
@@ -85,7 +91,7 @@ Duration ModelledComputing::allowance_for(Thread& thread) {
   bool shared = false;
   for (const Core& core : kernel_.scheduler().cores()) {
     if (core.current != nullptr && &core.current->thread != &thread) {
-      shared = shared || core.current->thread.process().memory == thread.process().memory;
+      shared = shared || may_share_a_lock(core.current->thread.process(), thread.process());
       // It has probably come for a lock, and should find it as it is at that instant.
       end = core.just_woken ? std::min(end, core.next_step) : end;
     }
@@ -102,8 +108,9 @@ bool ModelledComputing::is_time_to_look(const Thread& thread) const {
 
 Stop ModelledComputing::run_looking_for_spin(Thread& thread) {
   machine::SpinFinder finder(thread.context,
-                             std::min(size_t{thread.bursts_with_no_call} * kStepsForEachBurst, kLongestLook));
-  const Stop stop = kernel_.machine().run_metered(*thread.process().memory, thread.context, thread.budget, &finder);
+                             std::min(size_t{thread.bursts_with_no_call} / kBurstsForEachStep, kLongestLook));
+  const Stop stop = kernel_.machine().run_metered(*thread.process().memory, thread.context, thread.budget, &finder,
+                                                  thread.sampler.factor());
   return stop.kind == Stop::Kind::kCounted && finder.found_spin() ? Stop{Stop::Kind::kSpin} : stop;
 }
 

@@ -16,7 +16,7 @@ namespace simclock::kernel {
 class ModelledComputing {
  public:
   static constexpr Duration kLongestBurst = 50us;
-  // On average, while another core runs a thread of the same process.
+  // On average, while another core runs a thread that may share memory with it.
   static constexpr Duration kSharedBurst = 2us;
 
   explicit ModelledComputing(Kernel& kernel);

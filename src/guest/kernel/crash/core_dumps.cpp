@@ -31,9 +31,7 @@ bool is_of_the_system(const std::string& path) { return path.starts_with("/usr/"
 }  // namespace
 
 CoreDumps::CoreDumps(Kernel& kernel, ScratchFolder& scratch)
-    : Timer(kernel.timers()), kernel_(kernel), scratch_(scratch) {
-  set(kernel.spec().core_at.value_or(kNever));
-}
+    : kernel_(kernel), scratch_(scratch), snapshot_due_(kernel.spec().core_at.value_or(kNever)) {}
 
 void CoreDumps::note_death(Process& process, int status) {
   if (!WIFSIGNALED(status) || (signal_bit(WTERMSIG(status)) & kCoreSignals) == 0 || !process.memory) {
@@ -46,7 +44,8 @@ void CoreDumps::note_death(Process& process, int status) {
       dump(process, guest::kCrashFolderPrefix + std::to_string(process.pid), process.signalled_tid, WTERMSIG(status)));
 }
 
-void CoreDumps::on_expiry() {
+void CoreDumps::take_snapshot() {
+  snapshot_due_ = kNever;
   for (Process* process : kernel_.processes().all()) {
     if (process->memory) {
       snapshots_.push_back(

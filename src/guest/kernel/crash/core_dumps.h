@@ -3,8 +3,8 @@
 #include <list>
 #include <string>
 
+#include "base/time.h"
 #include "guest/guest.h"
-#include "guest/kernel/core/timer.h"
 #include "guest/kernel/files/storage/contents.h"
 
 namespace simclock::kernel {
@@ -14,12 +14,15 @@ class Process;
 
 // Core files of a guest's processes, each with the programs and libraries that no other machine would have. They are
 // kept outside the guest's file tree and take no virtual time, so the guest cannot tell, and they leave with its files.
-class CoreDumps final : private Timer {
+class CoreDumps {
  public:
   CoreDumps(Kernel& kernel, ScratchFolder& scratch);
 
   // Keeps a core if this wait status is death by a signal that would leave one on Linux.
   void note_death(Process& process, int status);
+  // The scenario's `core_at`, until it has been taken. It is no timer, since the next of those ends a burst.
+  [[nodiscard]] Instant snapshot_due() const { return snapshot_due_; }
+  void take_snapshot();
   // Calls `sink` inside a Machine::WorkerScope.
   void export_to(guest::FileSink& sink) const;
 
@@ -30,12 +33,11 @@ class CoreDumps final : private Timer {
     std::list<std::pair<std::string, Contents>> files;
   };
 
-  // The scenario's `core_at`.
-  void on_expiry() override;
   Dump dump(Process& process, std::string folder, int first_tid, int signal);
 
   Kernel& kernel_;
   ScratchFolder& scratch_;
+  Instant snapshot_due_;
   std::list<Dump> crashes_;
   std::list<Dump> snapshots_;
 };

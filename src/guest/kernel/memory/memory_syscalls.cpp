@@ -24,6 +24,7 @@ using machine::Range;
 
 constexpr int kMadviseDontNeedLocked = 24;
 constexpr int kMadviseCollapse = 25;
+constexpr uint64_t kLargestSharedMemory = 64 * machine::kGiB;
 
 AddressSpace& memory_of(Thread& thread) { return *thread.process().memory; }
 
@@ -53,7 +54,7 @@ Status choose_backing(Thread& thread, int descriptor, machine::MapRequest& reque
         (file->status_flags & O_ACCMODE) == O_RDWR && (regular == nullptr || !regular->is_sealed_against_writes());
   }
   if (shared && !request.file && request.length > 0) {
-    if (request.length > machine::kSlotBytes) {
+    if (request.length > kLargestSharedMemory) {
       return Errno{ENOMEM};
     }
     request.file = TRY(thread.kernel().files().create_shared_memory(machine::page_ceil(request.length), "/dev/zero"));
@@ -167,8 +168,9 @@ SyscallResult sys_madvise(Thread& thread, uint64_t address, uint64_t length, int
     case MADV_WIPEONFORK:
       return memory.set_on_fork(range, OnFork::kWipe);
     case MADV_DOFORK:
+      return memory.set_on_fork(range, OnFork::kOmit, false);
     case MADV_KEEPONFORK:
-      return memory.set_on_fork(range, OnFork::kCopy);
+      return memory.set_on_fork(range, OnFork::kWipe, false);
     default:
       return is_only_a_hint(advice) ? require_mapped(thread, range) : Errno{EINVAL};
   }
@@ -206,8 +208,12 @@ SyscallResult sys_msync(Thread& thread, uint64_t address, uint64_t length, int f
 SyscallResult sys_mincore(Thread& thread, uint64_t address, uint64_t length, UserBytes residency) {
   const Range range = TRY(pages_from(address, length));
   TRY(require_mapped(thread, range));
-  const Bytes resident(range.size() / kPageSize, 1);
-  return machine::copy_to_user(residency.address, resident);
+  const uint64_t pages = range.size() / kPageSize;
+  const Bytes resident(std::min(pages, kPageSize), 1);
+  for (uint64_t done = 0; done < pages; done += resident.size()) {
+    TRY(machine::copy_to_user(residency.address + done, ByteView(resident).first(std::min(pages - done, kPageSize))));
+  }
+  return 0;
 }
 
 // A guest never waits for swap, so locking memory only touches it.

@@ -23,6 +23,10 @@ constexpr Duration kFirstInterval = 100us;
 // A limited guest's process that mostly waits is counted this often, too.
 constexpr Duration kLongestWaitUnderALimit = 10ms;
 
+// Up to this much for pages that are found after such a wait counts as having passed during it.
+constexpr Duration kLongWait = 100ms;
+constexpr Duration kMostSettledInAWait = 1ms;
+
 constexpr uint64_t kSmallestWatchedMapping = 64 * machine::kKiB;
 constexpr uint64_t kPagesThatRenewAWatch = 16;
 constexpr Duration kLongestWatchInterval = 256us;
@@ -56,6 +60,7 @@ void count_everywhere(Process& process) {
   const auto found = static_cast<int64_t>(memory.touched.pages_added);
   const Duration usual = kIntervalForARegion * static_cast<int64_t>(memory.regions().size()) +
                          kIntervalForARun * static_cast<int64_t>(memory.touched.run_count());
+  account.is_growing = found > 0;
   Duration& interval = account.everywhere.interval;
   interval = found > 0 || limited ? usual - kIntervalEarnedByAPage * found
                                   : std::clamp(2 * interval, usual, kLongestBackOff * usual);
@@ -96,12 +101,12 @@ void charge_for_changes(Process& process) {
 
 }  // namespace
 
-void attend_to_pages(Thread& thread, Duration stretch) {
+Duration attend_to_pages(Thread& thread, Duration stretch) {
   Process& process = thread.process();
   PageAccount& account = process.pages;
   if (thread.kernel().spec().cpu.model == scenario::Cpu::Model::kFree && !has_memory_limit(thread.kernel())) {
     account.next_attention = kForever;  // Nothing hangs on a count, until the program asks.
-    return;
+    return {};
   }
   const bool whole_is_due = account.ran >= account.everywhere.due || thread.kernel().now() >= account.overdue;
   const bool part_is_due = account.ran >= account.in_new_mappings.due;
@@ -124,8 +129,25 @@ void attend_to_pages(Thread& thread, Duration stretch) {
                                 ? static_cast<int64_t>(__int128{account.debt.count()} * stretch.count() / term.count())
                                 : account.debt.count()};
   account.debt -= instalment;
-  thread.kernel().charge(instalment);
   account.next_attention = account.debt > 0ns ? 0ns : std::min(account.everywhere.due, account.in_new_mappings.due);
+  return instalment;
+}
+
+void settle_pages_after_wait(Thread& thread, Speed& speed) {
+  Process& process = thread.process();
+  PageAccount& account = process.pages;
+  const Instant now = thread.kernel().now();
+  if (now - std::exchange(account.last_burst, now) < kLongWait || (!account.is_growing && account.debt == 0ns)) {
+    return;
+  }
+  count_everywhere(process);
+  account.debt += collect(process);
+  const Duration settled = std::min(account.debt, kMostSettledInAWait);
+  account.debt -= settled;
+  account.next_attention = {};
+  const CpuTime time{.system = speed.scale(settled)};
+  thread.cpu_time += time;
+  process.cpu_time += time;
 }
 
 void note_mapping_call(Process& process, Range opened) {
@@ -142,12 +164,15 @@ void note_fork(Process& parent) {
 
 void note_leaving(Process& process) {
   PageAccount& account = process.pages;
+  if (account.leaver != 0) {
+    return;
+  }
   // After vfork, the pages are still the parent's.
   if (process.memory.use_count() == 1) {
-    const machine::TouchedPages& touched = process.memory->touched;
+    machine::TouchedPages& touched = process.memory->touched;
     process.memory->count_pages();
     account.own = account.own.with({touched.pages_added, touched.peak_bytes()});
-    process.kernel().charge(&Profile::page_touched, touched.pages_added);
+    process.kernel().charge(&Profile::page_touched, std::exchange(touched.pages_added, 0));
     // A shared page is only unmapped, which takes about half of what forking it did.
     const uint64_t shared = touched.shared_bytes() / machine::kPageSize;
     process.kernel().charge(&Profile::page_forked, shared / 2);

@@ -10,10 +10,11 @@
 #include <cstdint>
 
 #include "guest/kernel/core/thread.h"
+#include "guest/kernel/cpu/speed.h"
 
 namespace simclock::kernel {
 
-void attend_to_pages(Thread& thread, Duration stretch);
+[[nodiscard]] Duration attend_to_pages(Thread& thread, Duration stretch);
 
 // A clock read from then on must stop the thread, so that a program which times its first touches sees their price.
 inline Instant pages_need_attention_at(const Process& process, Instant now) {
@@ -21,19 +22,24 @@ inline Instant pages_need_attention_at(const Process& process, Instant now) {
 }
 
 // For each stop of a thread, with what it has run since its last clock read. It may doom the process.
-inline void note_burst(Thread& thread, Duration stretch) {
+// Returns what the thread is to pay now for pages that have been found.
+[[nodiscard]] inline Duration note_burst(Thread& thread, Duration stretch) {
   PageAccount& account = thread.process().pages;
   account.ran += stretch;
   if (account.ran >= account.next_attention || thread.kernel().now() >= account.overdue) [[unlikely]] {
-    attend_to_pages(thread, stretch);
+    return attend_to_pages(thread, stretch);
   }
+  return {};
 }
+
+// Before each burst. What a process touched just before a long wait should not make its next work seem dearer.
+void settle_pages_after_wait(Thread& thread, Speed& speed);
 
 // After a call that has changed the process's mappings. `opened` is what it has made ready for first touches.
 void note_mapping_call(Process& process, machine::Range opened = {});
 // After the process's memory has been forked.
 void note_fork(Process& parent);
-// Before it leaves its address space, by exit or exec.
+// Before it leaves its address space, by exit or exec. It does nothing if the process has a `leaver`.
 void note_leaving(Process& process);
 
 // For a program that asks. It brings the process's `memory->touched` up to date, unless that has long been in vain.

@@ -71,7 +71,7 @@ Result<uint64_t> push_frame(Thread& thread, const SignalAction& action, const si
   const bool switches = (action.flags & SA_ONSTACK) != 0 && stack.size != 0 && !nested;
   const uint64_t top = switches ? stack.base + stack.size : thread.context.registers.rsp - kRedZoneBytes;
 
-  Bytes vector_state(machine::Context::frame_state_size());
+  Bytes vector_state(thread.context.frame_state_size());
   const uint64_t state_address = (top - vector_state.size()) & ~uint64_t{63};
   // A handler starts with its stack aligned as just after a call.
   const uint64_t address = ((state_address - sizeof(Frame)) & ~uint64_t{15}) - sizeof(uint64_t);
@@ -79,7 +79,6 @@ Result<uint64_t> push_frame(Thread& thread, const SignalAction& action, const si
     return Errno{EFAULT};
   }
   thread.context.write_frame_state(vector_state);
-  thread.context.set_wide_state_aside(state_address);
   TRY(machine::copy_to_user(state_address, vector_state));
   TRY(UserPtr<Frame>{address}.write({action.restorer, capture(thread, mask, state_address), info}));
   return address;
@@ -90,11 +89,7 @@ Status restore_vector_state(Thread& thread, uint64_t address) {
     thread.context.reset_vector_state();
     return {};
   }
-  Bytes state(machine::Context::frame_state_size());
-  TRY(machine::copy_from_user(state, address));
-  thread.context.read_frame_state(state);
-  thread.context.take_back_wide_state(address);
-  return {};
+  return thread.context.read_frame_state(address);
 }
 
 }  // namespace

@@ -27,8 +27,8 @@ constexpr uint64_t kConstantFlags = 0x202;
 
 // Where this host's xsave puts the three AVX-512 components. All empty if it has none.
 std::array<Range, 3> wide_parts;
-constexpr size_t kMaskBytes = 64, kTopHalvesBytes = 512, kHighRegistersBytes = 1024;
-using WideState = std::array<uint8_t, kMaskBytes + kTopHalvesBytes + kHighRegistersBytes>;
+constexpr size_t kMaskBytes = 64, kTopHalvesBytes = 512;
+using WideState = std::array<uint8_t, Context::kWideStateBytes>;
 
 constexpr WideState kInitialWideState{};
 
@@ -105,26 +105,18 @@ void HostCpu::leave_by_signal(const siginfo_t& info, const ucontext_t& frame) {
 
   const auto* image = reinterpret_cast<const uint8_t*>(frame.uc_mcontext.fpregs);
   std::memcpy(static_cast<void*>(&context.vector_), image, sizeof context.vector_);
-  caught_has_wide_state =
-      info.si_signo != SIGSYS && (context.vector_.components & kWideComponents) != 0 && catch_wide_state(image);
+  caught_has_wide_state = (context.vector_.components & kWideComponents) != 0 && catch_wide_state(image);
   caught_signal = {info.si_signo, info.si_code, reinterpret_cast<uint64_t>(info.si_addr),
                    static_cast<uint64_t>(saved[REG_ERR]), static_cast<uint64_t>(saved[REG_TRAPNO])};
   simclock_leave(Exit::kSignal);
 }
 
-Exit HostCpu::resume_keeping_wide_state(Context& context) {
-  const bool had_wide_state = context.has_wide_state_;
-  const Exit exit = resume(context);
-  context.has_wide_state_ |= had_wide_state;
-  return exit;
-}
-
-Exit HostCpu::resume_saving_wide_state(Context& context) {
+Exit HostCpu::resume(Context& context) {
   alignas(64) std::array<uint8_t, kPageSize> image{};
   simclock_switch.wide_image = simclock_switch.has_avx512 ? image.data() : nullptr;
-  const Exit exit = resume(context);
+  const Exit exit = enter(context);
   simclock_switch.wide_image = nullptr;
-  if (exit == Exit::kIntact && catch_wide_state(image.data())) {
+  if (exit != Exit::kSignal && exit != Exit::kUnresumable && catch_wide_state(image.data())) {
     context.wide_state_.assign(caught_wide_state.begin(), caught_wide_state.end());
     context.has_wide_state_ = true;
   }

@@ -34,24 +34,15 @@ class HostCpu {
     context.stopped_at_ = context.resume_at_ = 0;
   }
 
-  // Only a signal saves AVX-512 registers. This carries them over other code that is known to leave them alone, which
-  // AVX code does if the top halves of zmm0 to zmm15 are zero.
-  static Exit resume_keeping_wide_state(Context& context);
   static bool has_zmm_top_halves(const Context& context);
 
   // Runs the thread until it leaves by a stub, the vDSO or a signal.
-  static Exit resume(Context& context) {
-    if (context.extended_ || context.has_wide_state_ || context.registers.gs_base != simclock_switch.gs_base)
-        [[unlikely]] {
-      return finish(context, resume_unusual(context));
-    }
-    return finish(context, simclock_enter(&context, resume_address(context), nullptr, 0));
-  }
+  static Exit resume(Context& context);
 
-  // For translated code, which leaves at any point. So the AVX-512 registers must be kept if any such code uses them.
+  // For translated code. Keeping AVX-512's registers takes time, so it is done only if any such code uses them.
   static Exit resume_at(Context& context, uint64_t address, bool keep_wide_state) {
     context.registers.rip = address;
-    const Exit exit = keep_wide_state || context.has_wide_state_ ? resume_saving_wide_state(context) : resume(context);
+    const Exit exit = keep_wide_state || context.has_wide_state_ ? resume(context) : enter(context);
     context.stopped_at_ = context.resume_at_ = 0;
     return exit;
   }
@@ -60,7 +51,6 @@ class HostCpu {
   static std::optional<Exit> step(Context& context);
   // What of these a program can set.
   static uint64_t as_guest_flags(uint64_t flags);
-  static void drop_wide_state(Context& context) { context.has_wide_state_ = false; }
 
   // In a handler that interrupted guest code: stores the thread's state and makes `resume` return kSignal.
   // It skips sigreturn, which is a large part of a signal's cost.
@@ -81,7 +71,13 @@ class HostCpu {
     }
     return exit;
   }
-  static Exit resume_saving_wide_state(Context& context);
+  static Exit enter(Context& context) {
+    if (context.extended_ || context.has_wide_state_ || context.registers.gs_base != simclock_switch.gs_base)
+        [[unlikely]] {
+      return finish(context, resume_unusual(context));
+    }
+    return finish(context, simclock_enter(&context, resume_address(context), nullptr, 0));
+  }
   static Exit resume_unusual(Context& context);
   static void finish_unusual(Context& context, Exit exit);
 };

@@ -6,10 +6,7 @@ namespace simclock::machine {
 namespace {
 
 bool continues(const Region& first, const Region& second) {
-  return first.range.end == second.range.start && first.file == second.file &&
-         (!first.file || first.offset + first.range.size() == second.offset) && first.protection == second.protection &&
-         first.kind == second.kind && first.on_fork == second.on_fork && first.shared == second.shared &&
-         first.may_write == second.may_write;
+  return first.file == second.file && first.leads_into(second);
 }
 
 uint64_t bytes_shown(const Region& region) { return region.kind != RegionKind::kStubs ? region.range.size() : 0; }
@@ -23,6 +20,12 @@ Region Region::over(Range other) const {
     part.offset += other.start - range.start;
   }
   return part;
+}
+
+bool Region::leads_into(const Region& next) const {
+  return range.end == next.range.start && (!file || offset + range.size() == next.offset) &&
+         protection == next.protection && kind == next.kind && omitted_on_fork == next.omitted_on_fork &&
+         wiped_on_fork == next.wiped_on_fork && shared == next.shared && may_write == next.may_write;
 }
 
 RegionTable::RegionTable(Range placeable) : placeable_(placeable) { gaps_.add(placeable); }

@@ -17,7 +17,7 @@ namespace simclock::machine {
 inline constexpr uint8_t kCodeProtection = PROT_READ | PROT_EXEC;
 
 enum class RegionKind : uint8_t { kPlain, kHeap, kStack, kVdso, kStubs };
-enum class OnFork : uint8_t { kCopy, kOmit, kWipe };
+enum class OnFork : uint8_t { kOmit, kWipe };
 
 struct Region {
   Range range;
@@ -25,7 +25,8 @@ struct Region {
   uint64_t offset = 0;
   uint8_t protection = 0;
   RegionKind kind = RegionKind::kPlain;
-  OnFork on_fork = OnFork::kCopy;
+  bool omitted_on_fork = false;
+  bool wiped_on_fork = false;
   bool shared = false;
   bool may_write = true;
   bool ever_writable = false;  // If not, and it is not code, it has no pages of its own to save.
@@ -41,6 +42,8 @@ struct Region {
   [[nodiscard]] Range offsets_of(Range addresses) const {
     return {offset + addresses.start - range.start, offset + addresses.end - range.start};
   }
+  // Whether `next` goes on where this ends, and is alike in all but its Mappable.
+  [[nodiscard]] bool leads_into(const Region& next) const;
   [[nodiscard]] bool is_anonymous() const { return !file && kind != RegionKind::kVdso; }
   [[nodiscard]] bool stores_to_file() const { return shared && (protection & PROT_WRITE) != 0; }
 };

@@ -18,22 +18,39 @@ class Pieces {
   Finding see(uint64_t piece) {
     const uint64_t hash = mix64(piece);
     auto& set = sets_[hash % sets_.size()];
-    const auto tag = static_cast<uint16_t>(hash >> 48 | 1);
-    auto* found = std::find(set.begin(), set.end() - 1, tag);
-    const Finding finding = *found == tag ? Finding::kHeld : *found == 0 ? Finding::kRoom : Finding::kNoRoom;
+    const auto tag = static_cast<uint16_t>(hash >> 48 & ~kSightings);
+    const auto matches = [tag](uint16_t entry) { return entry != 0 && (entry & ~kSightings) == tag; };
+    auto* found = std::find_if(set.begin(), set.end() - 1, matches);
+    const Finding finding = matches(*found) ? Finding::kHeld : *found == 0 ? Finding::kRoom : Finding::kNoRoom;
+    const int sightings = finding == Finding::kHeld ? std::min((*found & kSightings) + 1, kSightings) : 1;
+    --by_sightings_[*found & kSightings];
+    ++by_sightings_[sightings];
     std::copy_backward(set.begin(), found, found + 1);
-    set.front() = tag;
+    set.front() = tag | sightings;
     return finding;
   }
-  // That data is new to the samples does not make it new to the program, so only what finds no room is a miss.
-  bool displaces(uint64_t piece) { return see(piece) == Finding::kNoRoom; }
+  // That data is new to the samples does not make it new to the program. So it is a miss only if it finds no room, or
+  // if the program's data evidently would not.
+  bool displaces(uint64_t piece) {
+    const Finding finding = see(piece);
+    return finding == Finding::kNoRoom || (finding == Finding::kRoom && unseen_pieces() > 2 * kCount);
+  }
   // Hot code is small enough for the first samples to bring in.
   bool lacks(uint64_t piece) { return see(piece) != Finding::kHeld; }
 
  private:
   static constexpr size_t kWays = 8;
 
+  // An entry's low bits count how often it has been seen, as far as they can.
+  static constexpr int kSightings = 3;
+
+  // Chao's estimate: the fewer that have been seen twice, beside those seen once, the more there must be.
+  [[nodiscard]] size_t unseen_pieces() const {
+    return by_sightings_[1] * by_sightings_[1] / (2 * (by_sightings_[2] + 1));
+  }
+
   std::array<std::array<uint16_t, kWays>, kCount / kWays> sets_{};
+  std::array<size_t, kSightings + 1> by_sightings_{kCount};
 };
 
 // Where a load would find its data. Samples could never fill a cache of real size line by line, so the outer levels
@@ -51,7 +68,7 @@ class CacheModel {
     }
     lines_[line % lines_.size()] = static_cast<uint32_t>(line);
     const bool misses_second = pages_.displaces(address >> kPageBits);
-    const bool misses_last = spans_.displaces(address >> kSpanBits);
+    const bool misses_last = spans_.displaces(address >> kSpanBits) && scattered_lines_.lacks(line);
     return is_near || is_foreseen ? Level::kFirst
            : !misses_second       ? Level::kSecond
            : !misses_last         ? Level::kLast
@@ -85,8 +102,9 @@ class CacheModel {
 
   std::array<uint32_t, 512> lines_{};
   std::array<Stride, 128> strides_{};
-  Pieces<512> pages_;  // 2 MiB.
-  Pieces<512> spans_;  // 32 MiB.
+  Pieces<512> pages_;             // 2 MiB.
+  Pieces<512> spans_;             // 32 MiB.
+  Pieces<4096> scattered_lines_;  // Few lines fit any cache, however many spans they lie in.
   Pieces<512> code_lines_;
   Pieces<64> code_pages_;
 };

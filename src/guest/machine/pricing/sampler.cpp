@@ -4,7 +4,9 @@
 #include <boost/container/static_vector.hpp>
 #include <utility>
 
+#include "base/hash.h"
 #include "guest/machine/layout.h"
+#include "guest/machine/pricing/correction.h"
 #include "guest/machine/pricing/pipeline.h"
 #include "guest/machine/translation/observer.h"
 
@@ -14,18 +16,16 @@ namespace {
 // The first of them only show the models what the program has at hand.
 constexpr int32_t kInstructionsInASample = 1536;
 constexpr int32_t kWarmingInstructions = 512;
-// A sample takes 0.15 ms of real time, and has to be earned with about 4 ms of work. The usual gap is twice that, and
-// the rest is saved for when the process changes.
-constexpr Work kCostOfASample = 128'000'000;
+// A sample takes 0.15 ms of real time, and has to be earned with about 1 ms of work, or by waiting. The usual gap is
+// twice that, and the rest is saved for when the work changes.
+constexpr Work kCostOfASample = 32'000'000;
+constexpr Duration kWaitThatEarnsASample = 50ms;
 constexpr Work kLongestGap = 2 * kCostOfASample;
-constexpr Work kMostSaved = 12 * kCostOfASample;
-constexpr int32_t kSamplesInTheAverage = 16;
-constexpr int32_t kSamplesOfANewLevel = 3;
-constexpr int64_t kSurprisingRatio = 3;
-
-bool are_far_apart(int64_t one, int64_t other) {
-  return std::max(one, other) > kSurprisingRatio * std::min(one, other);
-}
+constexpr Work kMostSaved = 48 * kCostOfASample;
+// Extra samples leave some savings for those that matter more.
+constexpr Work kSavedForGraveDoubt = 2 * kCostOfASample;
+constexpr Work kSavedForSlightDoubt = 8 * kCostOfASample;
+constexpr Work kSavedForNewStretch = 12 * kCostOfASample;
 
 }  // namespace
 
@@ -49,56 +49,30 @@ struct Sampler::Samples final : InstructionObserver {
     }
   }
 
-  // Two samples in a row that agree with each other and not with the past mean that the past no longer counts.
-  int32_t next_factor(int32_t factor) {
+  Correction::Doubt finish() {
     const Pipeline::Totals totals = pipeline.totals();
     const Work priced = std::max<Work>(totals.priced - warmed.priced, kInstructionsInASample - kWarmingInstructions);
-    const int64_t sampled =
-        std::max<int64_t>((totals.timed - warmed.timed) * kNoCorrection / priced, kNoCorrection / 4);
-    if (surprise != 0 && !are_far_apart(sampled, surprise)) {
-      count = 1;
-      return static_cast<int32_t>((sampled + std::exchange(surprise, 0)) / 2);
-    }
-    surprise = are_far_apart(sampled, factor) ? sampled : 0;
-    // The others are taken where something stands out, so they would tilt the average.
-    if (!is_regular) {
-      return factor;
-    }
-    if (const int64_t level = new_level(sampled, factor); level != 0) {
-      count = kSamplesOfANewLevel;
-      return static_cast<int32_t>(level);
-    }
-    count = std::min(count + 1, kSamplesInTheAverage);
-    return static_cast<int32_t>(factor + (sampled - factor) / (count + 1));
-  }
-
-  // A smaller change shows as several regular samples that lie close together, and all to one side. 0 if there is none.
-  int64_t new_level(int64_t sampled, int64_t factor) {
-    std::shift_left(latest.begin(), latest.end(), 1);
-    latest.back() = sampled;
-    const auto [least, most] = std::ranges::minmax(latest);
-    const auto is_well_above = [](int64_t one, int64_t other) { return 4 * one > 5 * other; };
-    const bool has_moved = !is_well_above(most, least) && (is_well_above(least, factor) || is_well_above(factor, most));
-    return has_moved ? (least + most) / 2 : 0;
+    sample.factor = std::max<int64_t>((totals.timed - warmed.timed) * kNoCorrection / priced, kNoCorrection / 4);
+    return correction.add(sample);
   }
 
   Pipeline pipeline;
   Range vdso;
   int32_t left = 0;  // Instructions of the sample that is being taken.
-  bool is_regular = false;
+  Correction::Sample sample;
   Pipeline::Totals warmed;
-  int32_t count = 0;     // Of those that the factor is an average of.
-  int64_t surprise = 0;  // The last sample, if it was far from the factor.
-  std::array<int64_t, kSamplesOfANewLevel> latest{};
+  Correction correction;
+  Instant last_attended;
   Work saved = kMostSaved;
   Work since_regular = 0;
+  uint64_t regular_count = 0;
   Work gap = kFirstGap;  // What `until_next_` was last set to.
 };
 
 Sampler::Sampler() = default;
 Sampler::~Sampler() = default;
 
-void Sampler::attend(const MissPrices& prices, const Slot& slot) {
+void Sampler::attend(const MissPrices& prices, const Slot& slot, Instant now, bool has_changed) {
   if (!samples_) {
     samples_ = std::make_unique<Samples>(prices, slot.vdso());
   }
@@ -107,20 +81,31 @@ void Sampler::attend(const MissPrices& prices, const Slot& slot) {
     return;
   }
   const Work passed = samples.gap - until_next_;
-  samples.saved = std::min(samples.saved + passed, kMostSaved);
+  const int64_t earned_by_waiting = (now - std::exchange(samples.last_attended, now)) / kWaitThatEarnsASample;
+  samples.saved = std::min(samples.saved + passed + earned_by_waiting * kCostOfASample, kMostSaved);
   samples.since_regular += passed;
-  const bool has_sampled = std::exchange(observer_, nullptr) != nullptr;
-  if (has_sampled) {
-    factor_ = samples.next_factor(factor_);
+  if (earned_by_waiting > 0 && is_in_long_stretch_) {
+    samples.correction.forget_spikes();
   }
-  // While there are few samples, they come more often.
-  const Work until_regular = std::min(kFirstGap << samples.count, kLongestGap) - samples.since_regular;
-  samples.is_regular = !has_sampled && until_regular <= 0;
-  // Extra ones leave enough for the next regular one.
-  const Work needed = samples.is_regular ? kCostOfASample : 2 * kCostOfASample;
-  if ((!has_sampled || samples.surprise != 0) && samples.saved >= needed) {
+  const bool has_sampled = std::exchange(observer_, nullptr) != nullptr;
+  samples.sample.is_of_long_stretch &= is_in_long_stretch_;
+  const Correction::Doubt doubt = has_sampled ? samples.finish() : Correction::Doubt::kNone;
+  factor_ = samples.correction.factor();
+  // While there are few samples, they come more often. Even gaps could meet a loop at the same point each time.
+  const Work usual_gap = std::min(kFirstGap << samples.correction.count(), kLongestGap);
+  const auto scatter = static_cast<Work>(mix64(samples.regular_count) % (usual_gap / 2));
+  const Work until_regular = usual_gap * 3 / 4 + scatter - samples.since_regular;
+  const bool is_regular = !has_sampled && until_regular <= 0;
+  const Work needed = is_regular                                                            ? kCostOfASample
+                      : (has_changed && !has_sampled) || doubt == Correction::Doubt::kGrave ? kSavedForGraveDoubt
+                      : has_sampled                                                         ? kSavedForSlightDoubt
+                                                                                            : kSavedForNewStretch;
+  if ((!has_sampled || doubt != Correction::Doubt::kNone) && samples.saved >= needed) {
     samples.saved -= kCostOfASample;
-    samples.since_regular = samples.is_regular ? 0 : samples.since_regular;
+    samples.since_regular = is_regular ? 0 : samples.since_regular;
+    samples.regular_count += is_regular ? 1 : 0;
+    samples.sample = {
+        .is_regular = is_regular, .follows_at_once = has_sampled, .is_of_long_stretch = is_in_long_stretch_};
     samples.left = kInstructionsInASample;
     samples.pipeline.begin_run();
     observer_ = &samples;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <utility>
 
+#include "base/time.h"
 #include "guest/machine/pricing/work.h"
 
 namespace simclock::machine {
@@ -19,23 +20,25 @@ struct MissPrices {
   Work memory = 0;
 };
 
-// Finds how far a process's real cost lies from its blocks' prices, which know nothing of its data. Now and then it
-// times a short run of its instructions on a Pipeline. When that is follows from the process's own execution.
+// Finds how far a thread's real cost lies from its blocks' prices, which know nothing of its data. Now and then it
+// times a short run of its instructions on a Pipeline. When that is follows from the thread's own execution.
 class Sampler {
  public:
-  // Prices are multiplied by the factor, and divided by this.
-  static constexpr int32_t kNoCorrection = 1024;
-
   Sampler();
   ~Sampler();
 
   // Before each burst, but not between the parts of one, since a grant's end may make those. `interrupted_at` is
-  // where the thread's last burst used up its budget, or 0 if it ended in a call.
-  void begin_burst(const MissPrices& prices, const Slot& slot, uint64_t interrupted_at) {
+  // where the thread's last burst used up its budget, or 0 if it ended in a call or read the clock.
+  void begin_burst(const MissPrices& prices, const Slot& slot, uint64_t interrupted_at, Instant now) {
     const auto place = static_cast<uint32_t>(interrupted_at);
-    stops_in_place_ = std::exchange(last_place_, place) == place && place != 0 ? stops_in_place_ + 1 : 0;
-    if (until_next_ <= 0 || stops_in_place_ == kStopsOfATightLoop) [[unlikely]] {
-      attend(prices, slot);
+    const bool stays = std::exchange(last_place_, place) == place && place != 0;
+    const bool leaves_loop = !stays && stops_in_place_ >= kStopsOfALongLoop;
+    stops_in_place_ = stays ? stops_in_place_ + 1 : 0;
+    const bool has_changed = leaves_loop || stops_in_place_ == kStopsOfATightLoop;
+    stretch_ = interrupted_at != 0 ? stretch_ : 0;
+    const bool was_long = std::exchange(is_in_long_stretch_, stretch_ >= kLongStretch);
+    if (until_next_ <= 0 || has_changed || (is_in_long_stretch_ && !was_long)) [[unlikely]] {
+      attend(prices, slot, now, has_changed);
     }
   }
   // Null unless a sample is being taken.
@@ -48,29 +51,41 @@ class Sampler {
     const Work scaled = priced * factor_ + remainder_;
     remainder_ = static_cast<int32_t>(scaled % kNoCorrection);
     until_next_ -= scaled / kNoCorrection;
+    stretch_ += scaled / kNoCorrection;
   }
   // The price of what would come to that much. A burst ends soon after its sample, whose finding then counts.
   // It also ends where the next is due, or samples would all be of the code that follows calls.
   [[nodiscard]] Work price_within(Work corrected) const {
-    return observer_ != nullptr ? std::min(corrected * kNoCorrection / factor_, kPriceOfASample)
-                                : std::min(corrected, until_next_) * kNoCorrection / factor_;
+    if (observer_ != nullptr) {
+      return std::min(corrected * kNoCorrection / factor_, kPriceOfASample);
+    }
+    const bool suspects_loop = stops_in_place_ > 0 && stops_in_place_ < kStopsOfATightLoop;
+    return std::min({corrected, until_next_, suspects_loop ? kBetweenStops / 8 : kBetweenStops}) * kNoCorrection /
+           factor_;
   }
 
  private:
   struct Samples;
 
-  // A tight loop can cost a hundred times its price, so it is sampled as soon as it shows.
-  static constexpr uint32_t kStopsOfATightLoop = 2;
+  // A tight loop can cost a hundred times its price, so it is sampled as soon as it shows, and so is what follows it.
+  // It shows in where the thread stops, which it does about every 10 us.
+  static constexpr Work kBetweenStops = 320'000;
+  static constexpr uint32_t kStopsOfATightLoop = 4;
+  static constexpr uint32_t kStopsOfALongLoop = 8;
   static constexpr Work kPriceOfASample = 8192;
-  // About 0.1 ms. A process that computes less is not worth the models' memory.
+  // About 0.1 ms. A thread that computes less is not worth the models' memory.
   static constexpr Work kFirstGap = 4'000'000;
+  // Computing that goes on for this long with no call is likely to be of one kind, and not of the kind before it.
+  static constexpr Work kLongStretch = 1'000'000;
 
-  void attend(const MissPrices& prices, const Slot& slot);
+  void attend(const MissPrices& prices, const Slot& slot, Instant now, bool has_changed);
 
   int32_t factor_ = kNoCorrection;
   int32_t remainder_ = 0;
   uint32_t last_place_ = 0;
   uint32_t stops_in_place_ = 0;
+  bool is_in_long_stretch_ = false;
+  Work stretch_ = 0;
   Work until_next_ = kFirstGap;
   InstructionObserver* observer_ = nullptr;
   std::unique_ptr<Samples> samples_;

@@ -8,5 +8,7 @@ namespace simclock::machine {
 using Work = int64_t;
 
 inline constexpr Work kWorkPerCycle = 8;
+// A correction of prices multiplies them, and they are then divided by this.
+inline constexpr int32_t kNoCorrection = 1024;
 
 }  // namespace simclock::machine

@@ -2,7 +2,9 @@
 
 #include "guest/machine/processes/host_processes.h"
 
+#include <algorithm>
 #include <fstream>
+#include <iterator>
 #include <utility>
 
 #include "base/buffer.h"
@@ -30,6 +32,24 @@ size_t guests_in_worker = 0;
 // The host limits a process's mappings. Past this many, a guest that maps more moves out and leaves room for others.
 size_t most_mappings_in_worker = 0;
 size_t mappings_in_worker = 0;
+// The host does not join all the mappings that our tables do, so now and then it is asked how many more it has.
+size_t unjoined_mappings = 0;
+size_t changes_since_asking = 0;
+
+bool is_crowded_with(size_t more) { return mappings_in_worker + unjoined_mappings + more > most_mappings_in_worker; }
+
+// A change adds at most two, so those since the last time take no more than a part of the room that is kept spare.
+void ask_host_if_due() {
+  if (changes_since_asking > most_mappings_in_worker / 32) {
+    std::ifstream maps("/proc/self/maps");
+    if (!maps) {
+      fail_on_host("list the worker's mappings");
+    }
+    const size_t count = std::count(std::istreambuf_iterator<char>(maps), {}, '\n');
+    unjoined_mappings = count - std::min(count, mappings_in_worker);
+    changes_since_asking = 0;
+  }
+}
 
 size_t host_mapping_limit() {
   size_t limit = 65530;
@@ -105,6 +125,11 @@ void HostProcesses::vacate(AddressSpace& space) {
   needs_housekeeping_ = true;
 }
 
+void HostProcesses::note_more_mappings() {
+  needs_housekeeping_ = true;
+  ++changes_since_asking;
+}
+
 void HostProcesses::watch_stores_again() {
   ++store_watch_round_;
   catch_up_store_watch();
@@ -134,10 +159,8 @@ void HostProcesses::end_all() {
 }
 
 bool HostProcesses::worker_can_house(const AddressSpace& space) const {
-  // Only the worker's own process knows whether its low memory is free.
-  return !isolate_ && !space.roams() && worker_.space == nullptr &&
-         mappings_in_worker + space.regions().size() <= most_mappings_in_worker &&
-         (!space.has_low_memory() || (holder_ == &worker_ && low_memory_owner_ == kNoOwner));
+  // Low memory is where any other guest's null arrays would lie.
+  return !isolate_ && !space.has_low_memory() && worker_.space == nullptr && !is_crowded_with(space.regions().size());
 }
 
 std::vector<AddressSpace*> HostProcesses::spaces() const {
@@ -222,8 +245,7 @@ void HostProcesses::keep_house() {
     return;
   }
   count_mappings();
-  if (worker_.space != nullptr &&
-      (quick_forks_ >= kQuickForksBeforeMoving || mappings_in_worker > most_mappings_in_worker)) {
+  if (worker_.space != nullptr && (quick_forks_ >= kQuickForksBeforeMoving || is_crowded_with(0))) {
     move_out_of_worker(*worker_.space);
     count_mappings();
   }
@@ -239,12 +261,13 @@ void HostProcesses::count_mappings() {
                                               translation::SpaceCode::host_mappings(*space)
                                         : 0;
   mappings_in_worker += count - std::exchange(counted_mappings_, count);
+  ask_host_if_due();
 }
 
 void HostProcesses::move_out_if_crowded(AddressSpace& space) {
   if (&space == worker_.space) {
     count_mappings();
-    if (mappings_in_worker > most_mappings_in_worker) {
+    if (is_crowded_with(0)) {
       move_out_of_worker(space);
     }
   }

@@ -43,7 +43,7 @@ class HostProcesses {
   void move_out_if_crowded(AddressSpace& space);
   // Records which addresses beyond the slot belong to the space that has the turn.
   void note_reach() const;
-  void note_more_mappings() { needs_housekeeping_ = true; }
+  void note_more_mappings();
   void watch_stores_again();
   // For that part of a file, and for all its private mappings.
   void forget_changed_code(uint64_t inode_number, Range part) const;

@@ -97,8 +97,7 @@ class SpinWatch::Search {
     if (!inputs) {
       return false;
     }
-    const VectorState vectors = context_.portable_vector_state();
-    steps_.push_back({registers.rip, *inputs, hash64(bytes_of(vectors), context_.registers.rflags)});
+    steps_.push_back({registers.rip, *inputs, context_.hash_vector_state(context_.registers.rflags)});
     return stepper_.step(*next);
   }
 
@@ -122,7 +121,7 @@ void SpinFinder::see(const SeenInstruction& sighting, const Registers& registers
     most_steps_ = 0;
     return;
   }
-  steps_.push_back({registers.rip, *inputs, hash64(bytes_of(context_.portable_vector_state()))});
+  steps_.push_back({registers.rip, *inputs, context_.hash_vector_state()});
   found_ = (steps_.size() == most_steps_ || std::has_single_bit(steps_.size())) && repeating_tail(steps_) > 0;
 }
 

@@ -103,7 +103,7 @@ bool Stepper::run_copy(const Instruction& instruction) {
   std::memcpy(scratch_.data(), copy.code().data(), copy.code().size());
 
   registers.rip = scratch_.start;
-  const bool ran = HostCpu::resume_keeping_wide_state(context_) == Exit::kIntact;
+  const bool ran = HostCpu::resume(context_) == Exit::kIntact;
   // If it faulted, it will again at its own address.
   registers.rip = ran ? address + instruction.size : address;
   return ran;

@@ -52,6 +52,14 @@ Status save_vector_state(const Context& context, const Decoded& xsave) {
   return store(true, offsetof(VectorState, components), offsetof(VectorState, header) + (compact ? 8 : 0));
 }
 
+Status save_legacy_state(const Context& context, const Decoded& fxsave) {
+  constexpr uint64_t kAlignment = 16;
+  const uint64_t area = MemoryPlace(fxsave.instruction, fxsave.operands[0]).address(context.registers);
+  const VectorState state = context.portable_vector_state();
+  return area % kAlignment == 0 ? copy_to_user(area, bytes_of(state).first(offsetof(VectorState, reserved)))
+                                : Errno{EFAULT};
+}
+
 }  // namespace
 
 bool Machine::answer_rdtsc(Registers& registers) {
@@ -90,7 +98,8 @@ std::optional<Stop> Machine::answer_telltale(const AddressSpace& space, Context&
       registers.rdx = 0;
       break;
     case Telltale::kXsave:
-      if (!save_vector_state(context, telltale)) {
+    case Telltale::kFxsave:
+      if (!(kind == Telltale::kXsave ? save_vector_state : save_legacy_state)(context, telltale)) {
         return kProtectionFault;
       }
       break;

@@ -23,6 +23,9 @@ Telltale telltale_of(const ZydisDecodedInstruction& instruction) {
     case ZYDIS_MNEMONIC_XSAVEC:
     case ZYDIS_MNEMONIC_XSAVEC64:
       return Telltale::kXsave;
+    case ZYDIS_MNEMONIC_FXSAVE:
+    case ZYDIS_MNEMONIC_FXSAVE64:
+      return Telltale::kFxsave;
     case ZYDIS_MNEMONIC_RDRAND:
     case ZYDIS_MNEMONIC_RDSEED:
       return Telltale::kRandom;

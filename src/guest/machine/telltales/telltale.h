@@ -16,6 +16,7 @@ enum class Telltale : uint8_t {
   kRdtscp,
   kXgetbv,
   kXsave,         // It would store every register that the host has.
+  kFxsave,        // It would store the host's mask for MXCSR.
   kRandom,        // `rdrand` and `rdseed`.
   kCoreNumber,    // `rdpid`.
   kSegmentLimit,  // `lsl`, through which Linux also gives the core's number.

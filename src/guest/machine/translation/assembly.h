@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 
 #include "base/error.h"
 #include "guest/machine/cpu/switch.h"
@@ -28,25 +29,28 @@ using x86::rsp;
 inline constexpr uint8_t kRcx = 1, kR10 = 10, kR11 = 11;
 inline constexpr uint32_t kJumpBytes = 5, kConditionalJumpBytes = 6, kShortJumpBytes = 2;
 
-// One assembler spans all translated code, and writes straight into it.
+// One assembler spans all translated code, and writes straight into it, through its writable mapping.
 class CodeWriter : public x86::Assembler, asmjit::ErrorHandler {
  public:
-  CodeWriter() {
+  void prepare(uint8_t* writable) {
     holder_.init(asmjit::Environment::host(), kTranslations.start);
     holder_.setErrorHandler(this);
-    holder_.textSection()->buffer() = {kTranslations.data(), kTranslations.size(), kTranslations.size(),
+    holder_.textSection()->buffer() = {writable, kTranslations.size(), kTranslations.size(),
                                        asmjit::CodeBufferFlags::kIsExternal | asmjit::CodeBufferFlags::kIsFixed};
     holder_.attach(this);
   }
 
   [[nodiscard]] CodeAddress here() const { return kTranslations.start + offset(); }
-  void move_to(CodeAddress address) { _bufferPtr = reinterpret_cast<uint8_t*>(uint64_t{address}); }
+  void move_to(CodeAddress address) { _bufferPtr = writable(address); }
+  // Replaces the four bytes that end there.
+  void patch(CodeAddress end, uint32_t word) { std::memcpy(writable(end) - sizeof word, &word, sizeof word); }
   void put(ByteView bytes) { _bufferPtr = std::copy(bytes.begin(), bytes.end(), _bufferPtr); }
   // Each of these has a 32-bit distance, so that it can be aimed elsewhere.
   void jump(CodeAddress target) { long_().jmp(Imm(target)); }
   void jump_if(x86::CondCode condition, CodeAddress target) { long_().j(condition, Imm(target)); }
 
  private:
+  [[nodiscard]] uint8_t* writable(CodeAddress address) const { return _bufferData + (address - kTranslations.start); }
   void handleError(asmjit::Error, const char* message, BaseEmitter*) override {
     fatal(std::string("a translation could not be assembled: ") + message);
   }

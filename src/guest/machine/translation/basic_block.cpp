@@ -81,6 +81,7 @@ bool BasicBlock::decode(const AddressSpace& space, uint64_t address, size_t most
   }
   in_vdso = space.slot().vdso().contains(address);
   const OriginalCode original(space, {address, limit});
+  const bool may_change_itself = ends_blocks_at_stores(*space.regions().find(address));
   BlockPrice total;
   do {
     const ByteView code = original.instruction_at(address);
@@ -100,6 +101,9 @@ bool BasicBlock::decode(const AddressSpace& space, uint64_t address, size_t most
       total.add(next.operation);
     }
     examined_end = address = next.end();
+    if (may_change_itself && next.operation.stores) {
+      break;
+    }
   } while (!instructions.back().ends_block() && instructions.size() < most && address < limit);
   if (GuestInstruction& last = instructions.back(); in_vdso && last.kind == Kind::kIndirectJump) {
     last.kind = last.target() + sizeof(uint64_t) == space.slot().vdso().end ? Kind::kVdsoClockRead : Kind::kVdsoCall;
@@ -119,12 +123,6 @@ bool BasicBlock::ignores_flags() const {
     }
   }
   return false;
-}
-
-bool BasicBlock::is_relay() const {
-  const GuestInstruction& last = instructions.back();
-  return last.kind == Kind::kIndirectJump && last.is_rip_relative() &&
-         std::ranges::count(instructions, Kind::kIdle, &GuestInstruction::kind) + 1 == std::ssize(instructions);
 }
 
 void clear_ignored_flags(const AddressSpace& space, Registers& registers) {

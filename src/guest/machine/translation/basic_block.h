@@ -11,7 +11,8 @@
 namespace simclock::machine::translation {
 
 // The unit that is priced: from wherever a thread enters it up to its first branch, to the end of its page, or for
-// kLongest instructions. So its extent follows from the guest's code alone.
+// kLongest instructions. Where code can be written to, a store ends it too, since that may change what follows. So
+// its extent follows from the guest's code and mappings alone.
 struct BasicBlock {
   static constexpr size_t kLongest = BlockPrice::kLongest;
 
@@ -28,8 +29,6 @@ struct BasicBlock {
   [[nodiscard]] Range range() const { return {instructions.front().address, examined_end}; }
   // Whether it sets every status flag before it reads that flag. They are then free to use on the way in.
   [[nodiscard]] bool ignores_flags() const;
-  // Whether it only jumps on through a variable, as a library call's stub does. No thread stops at one.
-  [[nodiscard]] bool is_relay() const;
 
   boost::container::static_vector<GuestInstruction, kLongest> instructions;
   uint64_t examined_end = 0;
@@ -38,6 +37,10 @@ struct BasicBlock {
   bool in_vdso = false;
   FetchFault fault;
 };
+
+inline bool ends_blocks_at_stores(const Region& region) {
+  return region.shared || (region.protection & PROT_WRITE) != 0;
+}
 
 // For a thread that has stopped where a signal's frame may show them: zeroes the status flags if the block at `rip`
 // ignores them. A translation may have used them, and whether one did must not show.

@@ -168,6 +168,23 @@ void Emitter::add_instruction(const TranslatedBlock& block, const GuestInstructi
   }
 }
 
+void Emitter::add_exit_for_long_string(const TranslatedBlock& block, const GuestInstruction& instruction) {
+  CodeWriter& a = assembler;
+  const CodeAddress exit = translations_.cold_end;
+  {
+    const Elsewhere cold(translations_.cold_end);
+    a.mov(rcx, r10);
+    add_departure(
+        {.target = offset_of(instruction.address), .pending = block.pending, .kind = Departure::Kind::kLongString});
+  }
+  a.mov(r10, rcx);
+  a.mov(ecx, Meter::kPieceBits + 1);
+  a.shrx(rcx, r10, rcx);
+  a.jecxz(rcx, Imm(a.here() + kShortJumpBytes + kJumpBytes));
+  a.jump(exit);
+  a.mov(rcx, r10);
+}
+
 void Emitter::add_string(const TranslatedBlock& block, const GuestInstruction& instruction) {
   // The price of an element, in sixteenths.
   constexpr int kFractionBits = 4;
@@ -181,13 +198,20 @@ void Emitter::add_string(const TranslatedBlock& block, const GuestInstruction& i
   CodeWriter& a = assembler;
   take_registers();
   begin(kNoneGiven);
+  if (!instruction.pointer.narrow) {
+    add_exit_for_long_string(block, instruction);
+  }
   a.mov(r10, rcx);
   add_copy(block, instruction, instruction.bytes());
   spill_rcx(a);
   a.not_(rcx);
   a.lea(instruction.pointer.narrow ? r10d.as<x86::Gp>() : r10, x86::ptr(r10, rcx, 0, 1));
-  a.mov(ecx, std::abs(shift));
-  shift < 0 ? a.shrx(r10, r10, rcx) : a.shlx(r10, r10, rcx);
+  a.mov(rcx, x86::rdx);
+  a.mov(x86::rdx, at(meter.string_scale));
+  a.mulx(x86::rdx, r10, r10, x86::rdx);
+  a.mov(x86::rdx, rcx);
+  a.mov(ecx, Meter::kScaleBits - shift);
+  a.shrx(r10, r10, rcx);
   a.lea(r11, x86::ptr(r11, r10));
   restore_rcx(a);
 }

@@ -1,6 +1,5 @@
 #include "guest/machine/translation/emitter.h"
 
-#include <cstring>
 #include <utility>
 
 #include "guest/machine/translation/assembly.h"
@@ -28,10 +27,9 @@ CodeAddress Emitter::here() const { return assembler.here(); }
 
 void Emitter::rewind(CodeAddress address) { assembler.move_to(address); }
 
-void Emitter::aim(CodeAddress site, CodeAddress target) {
-  const auto distance = static_cast<int32_t>(target - site);
-  std::memcpy(reinterpret_cast<void*>(site - sizeof distance), &distance, sizeof distance);
-}
+void Emitter::prepare(uint8_t* writable_code) { assembler.prepare(writable_code); }
+
+void Emitter::aim(CodeAddress site, CodeAddress target) { assembler.patch(site, target - site); }
 
 void Emitter::add_routines() {
   CodeWriter& a = assembler;
@@ -48,7 +46,6 @@ void Emitter::add_routines() {
 
   routines.return_miss = a.here();
   a.mov(x86::ptr(rsp, -8), r10);
-  a.mov(at(meter.count_at_free_lookup), r11);
   routines.look_up = a.here();
   a.jmp(landing_for_r10(a, kByJump));
 

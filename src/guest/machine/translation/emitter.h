@@ -31,6 +31,9 @@ struct Call {
 // a table and put on the stack only for the instant of the `call` or `ret`.
 class Emitter {
  public:
+  // Once for each worker, with what Translations::prepare has returned.
+  static void prepare(uint8_t* writable_code);
+
   // With a module and a lane for all that refers to guest code.
   explicit Emitter(Translations& translations, const Module* module = nullptr, Lane* lane = nullptr);
   Emitter(const Emitter&) = delete;
@@ -97,6 +100,7 @@ class Emitter {
                 uint8_t spare = kNoRegister);
   bool add_copy_in_reach(const TranslatedBlock& block, const GuestInstruction& instruction);
   void add_based_copy(const TranslatedBlock& block, const GuestInstruction& instruction, uint8_t base, bool is_saved);
+  void add_exit_for_long_string(const TranslatedBlock& block, const GuestInstruction& instruction);
   void add_string(const TranslatedBlock& block, const GuestInstruction& instruction);
   void load_address(uint8_t number, int64_t offset);
   void load_pointer(const TranslatedBlock& block, const GuestInstruction& branch);

@@ -23,9 +23,9 @@ uint8_t number_of(ZydisRegister name) {
 
 uint16_t bit_of(ZydisRegister name) { return number_of(name) == kNoRegister ? 0 : 1 << number_of(name); }
 
-// Others leave some flags undefined, and some CPUs then leave those as they were.
+// Others leave some flags undefined, and some CPUs then leave those as they were. One that sets only
+// some, as `inc` does, will not do either: a fault after it would show the rest as a translation had left them.
 uint16_t flags_surely_set(ZydisMnemonic mnemonic) {
-  constexpr uint16_t kCarryFlag = 1;
   switch (mnemonic) {
     case ZYDIS_MNEMONIC_ADD:
     case ZYDIS_MNEMONIC_ADC:
@@ -51,9 +51,6 @@ uint16_t flags_surely_set(ZydisMnemonic mnemonic) {
     case ZYDIS_MNEMONIC_VUCOMISS:
     case ZYDIS_MNEMONIC_VUCOMISD:
       return kStatusFlags;
-    case ZYDIS_MNEMONIC_INC:
-    case ZYDIS_MNEMONIC_DEC:
-      return kStatusFlags & ~kCarryFlag;
     default:
       return 0;
   }

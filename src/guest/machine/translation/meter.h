@@ -19,7 +19,12 @@ struct alignas(64) Meter {
   uint64_t return_address;  // Of an indirect call.
   uint64_t scratch;
   uint64_t landing;
+  uint64_t string_scale;  // Multiplies the price of a string's length.
   uint32_t departure;
+
+  static constexpr int kScaleBits = 20;
+  // A string with twice as many elements or more is run in pieces of this many.
+  static constexpr int kPieceBits = 16;
 
   [[nodiscard]] Work used() const { return count - first_count; }
 };

@@ -18,6 +18,7 @@ using Kind = Departure::Kind;
 
 // The count's top byte must give its sign.
 constexpr Work kLargestBudget = Work{1} << 54;
+constexpr uint64_t kPiece = uint64_t{1} << Meter::kPieceBits;
 
 Translations* start_afresh() {
   Translations& translations = Translations::start_afresh();
@@ -29,7 +30,8 @@ uint64_t base_of(uint16_t module) { return Translations::tables().bases[module].
 
 }  // namespace
 
-MeteredRun::MeteredRun(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer)
+MeteredRun::MeteredRun(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer,
+                       int32_t correction)
     : space_(space),
       context_(context),
       registers_(context.registers),
@@ -42,6 +44,7 @@ MeteredRun::MeteredRun(AddressSpace& space, Context& context, Work& budget, Inst
   SpaceCode::enter(*translations_, space_);
   meter.count = kMostPending - std::clamp(budget, -kLargestBudget, kLargestBudget);
   meter.first_count = meter.count_at_free_lookup = meter.count;
+  meter.string_scale = (uint32_t{kNoCorrection} << Meter::kScaleBits) / static_cast<uint32_t>(correction);
 }
 
 MeteredRun::~MeteredRun() {
@@ -93,6 +96,8 @@ MeteredRun::Next MeteredRun::on_departure() {
       observer_->see(translations_->sightings[departure.sighting], registers_);
       take_registers(departure.given);
       return departure.site;
+    case Kind::kLongString:
+      return begin_piece();
     case Kind::kServed:
       return on_served();
     case Kind::kStoredX87Site:
@@ -116,12 +121,14 @@ MeteredRun::Next MeteredRun::on_departure() {
 }
 
 MeteredRun::Next MeteredRun::on_arrival(const Departure& departure, uint32_t number) {
+  if (rest_of_string_ != 0) [[unlikely]] {
+    return end_piece();
+  }
   if (stepping_) {
     return end_step();
   }
-  if (departure.may_stop && meter.count >= kMostPending && meter.count != meter.count_at_free_lookup &&
-      stops_here(departure)) {
-    return end(End::kBudgetUsed);
+  if (departure.may_stop && meter.count >= kMostPending && meter.count != meter.count_at_free_lookup) {
+    return stop(departure);
   }
   if ((departure.kind == Kind::kEdge || departure.kind == Kind::kCallee) && !make_room()) {
     Translator translator(*translations_, *translations_->running_code, space_,
@@ -136,17 +143,42 @@ MeteredRun::Next MeteredRun::on_arrival(const Departure& departure, uint32_t num
                                              : arrive();
 }
 
-bool MeteredRun::stops_here(const Departure& departure) {
+MeteredRun::Next MeteredRun::stop(const Departure& departure) {
   bool ignores_flags = departure.flags_are_ignored;
   if (BasicBlock block; !ignores_flags && !departure.flags_are_needed && block.decode(space_, registers_.rip)) {
-    if (block.is_relay()) {
-      return false;
-    }
     ignores_flags = block.ignores_flags();
   }
   // As clear_ignored_flags would, which is too slow for every stop.
   registers_.rflags &= ignores_flags ? ~kStatusFlags : ~uint64_t{0};
-  return true;
+  return end(End::kBudgetUsed);
+}
+
+MeteredRun::Next MeteredRun::begin_piece() {
+  served_ = decode_again(space_, registers_.rip);
+  string_ = registers_.rip;
+  count_before_piece_ = meter.count;
+  rest_of_string_ = std::exchange(registers_.rcx, kPiece) - kPiece;
+  return arrive();
+}
+
+MeteredRun::Next MeteredRun::end_piece() {
+  constexpr uint64_t kZeroFlag = 0x40;
+  const ZydisDecodedInstruction& string = served_->instruction;
+  const bool found_equal = (registers_.rflags & kZeroFlag) != 0;
+  const bool seeks_equal = (string.attributes & ZYDIS_ATTRIB_HAS_REPNE) != 0;
+  const bool copies = string.cpu_flags->modified == 0;
+  // A piece costs only its length, since a correction could make much of a price for each start.
+  const uint64_t done = kPiece - registers_.rcx;
+  const Work price = copies ? price_of_copied_string(done * string.operand_width / 8) : price_of_compared_string(done);
+  meter.count = count_before_piece_ + static_cast<Work>(price * meter.string_scale >> Meter::kScaleBits);
+  registers_.rcx += std::exchange(rest_of_string_, 0);
+  if (copies || found_equal != seeks_equal) {
+    registers_.rip = string_;
+  }
+  if (stepping_) {
+    return end_step();
+  }
+  return meter.count >= kMostPending ? stop({}) : arrive();
 }
 
 MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed) {
@@ -163,7 +195,9 @@ MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed) {
                                                                                                 : fail_to_fetch();
   }
   const auto offset = static_cast<int64_t>(registers_.rip - base_of(module->number));
-  const Mode mode = stepping_ ? Mode::kSingle : observer_ != nullptr ? Mode::kObserved : Mode::kLinked;
+  const Mode mode = stepping_ || rest_of_string_ != 0 ? Mode::kSingle
+                    : observer_ != nullptr            ? Mode::kObserved
+                                                      : Mode::kLinked;
   Translator translator(*translations_, *translations_->running_code, space_, *module,
                         translations_->last_lane + (missed == kByCall ? 1 : 0));
   const TranslatedBlock* block = missed ? translator.add_landing(*missed, offset) : translator.translate(offset, mode);
@@ -272,6 +306,7 @@ MeteredRun::Next MeteredRun::fail_to_fetch() {
 }
 
 MeteredRun::Next MeteredRun::fail(const CaughtSignal& fault) {
+  registers_.rcx += std::exchange(rest_of_string_, 0);
   fault_ = fault;
   return end(End::kFault);
 }

@@ -12,15 +12,16 @@ namespace simclock::machine::translation {
 
 // Runs a thread from translations, which add up the prices of its basic blocks.
 //
-// The *stopping points* are its calls, its indirect jumps, and the backward jumps that it takes. It stops after the
-// first at which its budget is used up, unless that leads to a relay. A block that faults is not charged. None of this
-// depends on which translations exist or on how they are linked.
+// The *stopping points* are its calls, returns and indirect jumps, the backward jumps that it takes, and the pieces of
+// a long string. It stops after the first at which its budget is used up. A block that faults is not charged. None of
+// this depends on which translations exist or on how they are linked.
 class MeteredRun {
  public:
   enum class End : uint8_t { kSyscall, kClockRead, kBudgetUsed, kFault, kTelltale, kInStub };
 
-  // Subtracts what has run from the budget when it is destroyed.
-  MeteredRun(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer);
+  // Subtracts what has run from the budget when it is destroyed. `correction` is as for Machine::run_metered.
+  MeteredRun(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer,
+             int32_t correction = kNoCorrection);
   MeteredRun(const MeteredRun&) = delete;
   ~MeteredRun();
 
@@ -38,7 +39,9 @@ class MeteredRun {
   Next on_departure();
   Next on_arrival(const Departure& departure, uint32_t number);
   // At a stopping point, with the budget used up.
-  bool stops_here(const Departure& departure);
+  Next stop(const Departure& departure);
+  Next begin_piece();
+  Next end_piece();
   Next on_signal();
   Next on_served();
   Next forget_x87_site();
@@ -62,6 +65,10 @@ class MeteredRun {
   InstructionObserver* observer_;
   Translations* translations_;
   bool stepping_ = false;  // The guest's trap flag is set, but not the CPU's.
+  // While a piece of a long string is being run: the string's address, and its elements after that piece.
+  uint64_t string_ = 0;
+  uint64_t rest_of_string_ = 0;
+  Work count_before_piece_ = 0;
   End end_ = End::kSyscall;
   CaughtSignal fault_;
   std::optional<Decoded> served_;

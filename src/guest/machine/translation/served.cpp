@@ -149,9 +149,6 @@ std::optional<CaughtSignal> serve(Registers& registers, const Decoded* decoded) 
 
 Range x87_site_in(const ZydisDecodedInstruction& instruction) {
   switch (instruction.mnemonic) {
-    case ZYDIS_MNEMONIC_FXSAVE:
-    case ZYDIS_MNEMONIC_FXSAVE64:
-      return {offsetof(VectorState, x87_opcode), offsetof(VectorState, mxcsr)};
     case ZYDIS_MNEMONIC_FNSTENV:
     case ZYDIS_MNEMONIC_FNSAVE:
       return instruction.operand_width == 16 ? Range{6, 14} : Range{12, 26};

@@ -127,10 +127,13 @@ bool SpaceCode::on_store_fault(const AddressSpace& space, const Region& region, 
   if (!may_be_watched || (region.protection & PROT_WRITE) == 0) {
     return false;
   }
-  const Range page{page_floor(address), page_floor(address) + kPageSize};
-  host_memory::protect(page, region.protection);
-  space.expect_stores(region, page);
-  forget(space, page);
+  // Each page that is opened by itself may split one of the host's mappings.
+  const SpaceCode* code = find(space);
+  const bool is_fragmented = code == nullptr || code->protected_runs_ > 2 * code->most_protected_runs();
+  const Range opened = is_fragmented ? region.range : Range{page_floor(address), page_floor(address) + kPageSize};
+  host_memory::protect(opened, region.protection);
+  space.expect_stores(region, opened);
+  forget(space, opened);
   return true;
 }
 
@@ -222,6 +225,17 @@ void SpaceCode::watch(TranslatedBlock& block, Range code) {
   }
 }
 
+bool SpaceCode::is_protected(uint64_t address) const {
+  const auto found = pages_.find(address);
+  return found != pages_.end() && found->second.state == Page::State::kProtected;
+}
+
+// Each takes two of the host's mappings, and as many again in a second mapping of the code.
+size_t SpaceCode::most_protected_runs() const {
+  constexpr size_t kAlways = 64, kShareOfTheRoom = 32;
+  return kAlways + (kMaxRegions - std::min(space_.regions().size(), kMaxRegions)) / kShareOfTheRoom;
+}
+
 void SpaceCode::begin_watch(uint64_t address, Page& page) {
   const Region& region = *space_.regions().find(address);
   const Range range{address, address + kPageSize};
@@ -230,11 +244,14 @@ void SpaceCode::begin_watch(uint64_t address, Page& page) {
   }
   const bool is_steady = !takes_stores_from_elsewhere(region) && (region.protection & PROT_WRITE) == 0;
   page.hash = hash_of(range);
+  page.ends_blocks_at_stores = ends_blocks_at_stores(region);
   if (is_steady) {
     set_state(address, page, Page::State::kSteady);
   } else {
-    const bool is_protected = !is_faithful_ && page.quick_stores < kMostQuickStores && protect(region, range);
-    set_state(address, page, is_protected ? Page::State::kProtected : Page::State::kSelfChecking);
+    const bool has_room = protected_runs_ < most_protected_runs() || is_protected(address - kPageSize) ||
+                          is_protected(address + kPageSize);
+    const bool faults = !is_faithful_ && has_room && page.quick_stores < kMostQuickStores && protect(region, range);
+    set_state(address, page, faults ? Page::State::kProtected : Page::State::kSelfChecking);
   }
 }
 
@@ -259,13 +276,10 @@ bool SpaceCode::protect(const Region& region, Range page) const {
 }
 
 void SpaceCode::set_state(uint64_t address, Page& page, Page::State state) {
-  const auto is_protected = [this](uint64_t at) {
-    const auto found = pages_.find(at);
-    return static_cast<int>(found != pages_.end() && found->second.state == Page::State::kProtected);
-  };
   const int change = (state == Page::State::kProtected ? 1 : 0) - (page.state == Page::State::kProtected ? 1 : 0);
   if (change != 0) {
-    protected_runs_ += change * (1 - is_protected(address - kPageSize) - is_protected(address + kPageSize));
+    protected_runs_ +=
+        change * (1 - (is_protected(address - kPageSize) ? 1 : 0) - (is_protected(address + kPageSize) ? 1 : 0));
   }
   page.state = state;
 }
@@ -300,11 +314,13 @@ void SpaceCode::settle_suspects() {
 
 void SpaceCode::retire_changed_blocks(uint64_t address, Page& page) {
   const uint64_t old_hash = page.hash;
+  const bool ended_blocks = page.ends_blocks_at_stores;
   page.state = Page::State::kUnwatched;
   if (is_runnable(space_.regions().find(address)) && UserBytes{address}.read()) {
     begin_watch(address, page);
   }
-  if (page.state == Page::State::kUnwatched || page.state == Page::State::kSelfChecking) {
+  if (page.state == Page::State::kUnwatched || page.state == Page::State::kSelfChecking ||
+      page.ends_blocks_at_stores != ended_blocks) {
     retire_all(page);
   } else if (page.hash != old_hash) {
     std::erase_if(page.blocks, [&](TranslatedBlock* block) {

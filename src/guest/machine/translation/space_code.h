@@ -59,6 +59,7 @@ class SpaceCode {
     Work last_store = 0;
     uint32_t quick_stores = 0;
     State state = State::kUnwatched;
+    bool ends_blocks_at_stores = false;
   };
 
   static SpaceCode& switch_to(Translations& translations, const AddressSpace& space);
@@ -70,6 +71,8 @@ class SpaceCode {
   Module* attach_file(const Region& region);
   Module& window_at(uint64_t address);
 
+  [[nodiscard]] bool is_protected(uint64_t address) const;
+  [[nodiscard]] size_t most_protected_runs() const;
   void begin_watch(uint64_t address, Page& page);
   // Returns whether every store to the page will now fault.
   [[nodiscard]] bool protect(const Region& region, Range page) const;

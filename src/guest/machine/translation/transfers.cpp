@@ -1,7 +1,5 @@
 // Emitter's part for calls, returns and indirect jumps.
 
-#include <cstring>
-
 #include "guest/machine/translation/assembly.h"
 
 namespace simclock::machine::translation {
@@ -36,8 +34,7 @@ void Emitter::add_landing(Lookup lookup, const TranslatedBlock& block) {
 
 void Emitter::add_return_landing(int64_t offset, CodeAddress noted_at) {
   CodeWriter& a = assembler;
-  const CodeAddress landing = here();
-  std::memcpy(reinterpret_cast<void*>(noted_at - sizeof landing), &landing, sizeof landing);
+  a.patch(noted_at, here());
   add_match(offset, translations_.routines.return_miss);
   a.mov(x86::ptr(rsp, -8), r10);
   restore_rcx(a);
@@ -165,7 +162,6 @@ void Emitter::add_return(const TranslatedBlock& block, const GuestInstruction& i
     a.mov(x86::ptr(rsp, module_->is_faithful ? 0 : popped), r10);
     a.lea(rsp, x86::ptr(rsp, popped + 8));
     add_to_count(pending);
-    a.mov(at(meter.count_at_free_lookup), r11);
     a.jmp(Imm(block.mode == Mode::kLinked ? translations_.routines.look_up : translations_.routines.leave_computed));
     return;
   }

@@ -14,6 +14,7 @@ namespace simclock::machine::translation {
 namespace {
 
 constexpr uint64_t kHeapBytes = 8 * kGiB;
+constexpr uint64_t kFileBytes = kTranslations.size() + kHeapBytes;
 // More than one visit to the translator can use.
 constexpr uint64_t kRoomForCode = kMiB;
 constexpr uint64_t kRoomInHeap = kGiB;
@@ -39,19 +40,22 @@ uint64_t huge_page_ceil(uint64_t address) { return (address + kHugePageSize - 1)
 
 }  // namespace
 
-void Translations::prepare(bool fill_up_early) {
+uint8_t* Translations::prepare(bool fill_up_early) {
   short_generations = fill_up_early ? 8 : 0;
   static_assert(sizeof(Tables) <= kTables.size());
   // It stays open, since that is how the agent finds a worker's shared memory.
   static const FileDescriptor file(memfd_create("simclock-translations", MFD_CLOEXEC));
-  if (!file || ftruncate(file.get(), kTranslations.size() + kHeapBytes) != 0) {
+  if (!file || ftruncate(file.get(), kFileBytes) != 0) {
     throw_errno("making room for translated code");
   }
-  map_shared(kTranslations, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_FIXED_NOREPLACE, file.get(), 0);
-  heap.start = reinterpret_cast<uint64_t>(host_memory::allocate(kHeapBytes, MAP_PRIVATE | MAP_NORESERVE));
-  heap.end = heap.start + kHeapBytes;
-  map_shared(heap, PROT_READ | PROT_WRITE, MAP_FIXED, file.get(), kTranslations.size());
+  map_shared(kTranslations, PROT_READ | PROT_EXEC, MAP_FIXED_NOREPLACE, file.get(), 0);
+  host_memory::protect(kTables, PROT_READ | PROT_WRITE);
+  const auto room = reinterpret_cast<uint64_t>(host_memory::allocate(kFileBytes, MAP_PRIVATE | MAP_NORESERVE));
+  const Range writable{room, room + kFileBytes};
+  map_shared(writable, PROT_READ | PROT_WRITE, MAP_FIXED, file.get(), 0);
+  heap = {writable.end - kHeapBytes, writable.end};
   instance_ = reinterpret_cast<Translations**>(heap.data());
+  return writable.data();
 }
 
 Translations& Translations::start_afresh() {

@@ -49,11 +49,12 @@ enum class Mode : uint8_t {
 // Why, and where to, translated code leaves for the worker.
 struct Departure {
   enum class Kind : uint8_t {
-    kArrival,  // The thread has come to `target`.
-    kEdge,     // The same, by a jump that can be linked to it.
-    kCallee,   // The same by a call, which has yet to store its return address.
-    kStale,    // The block at `target` is not what it was.
-    kPause,    // An observed instruction is next, which `sighting` describes.
+    kArrival,     // The thread has come to `target`.
+    kEdge,        // The same, by a jump that can be linked to it.
+    kCallee,      // The same by a call, which has yet to store its return address.
+    kStale,       // The block at `target` is not what it was.
+    kPause,       // An observed instruction is next, which `sighting` describes.
+    kLongString,  // The one at `target` is to be run a piece at a time.
     kServed,
     kStoredX87Site,
     kSyscall,
@@ -73,7 +74,7 @@ struct Departure {
   Kind kind = Kind::kArrival;
   Given given : 2 = kNoneGiven;
   bool may_stop : 1 = false;  // It stands for one of the guest's stopping points.
-  // The block there is known to be no relay, and to ignore or to need the flags. If neither is set, it must be read.
+  // The block there is known to ignore or to need the flags. If neither is set, it must be read.
   bool flags_are_ignored : 1 = false;
   bool flags_are_needed : 1 = false;
 };
@@ -96,7 +97,6 @@ struct TranslatedBlock {
   Mode mode = Mode::kLinked;
   Given given = kNoneGiven;
   bool ignores_flags = false;
-  bool is_relay = false;
   bool checks_itself = false;
   bool retired = false;
   // Only for changeable code.
@@ -225,7 +225,8 @@ class Translations {
   static constexpr uint32_t kDepartureBytes = 16;
 
   // Before the worker has any host process. Tests can have the first few generations fill up early.
-  static void prepare(bool fill_up_early);
+  // Code cannot be written to where it runs, so this returns a second mapping, far from any guest's stray pointers.
+  static uint8_t* prepare(bool fill_up_early);
   // Null until some guest has run metered code.
   static Translations* existing() { return *instance_; }
   // Drops all that there is. The caller must make the routines.

@@ -75,7 +75,6 @@ TranslatedBlock* Translator::describe(int64_t offset, Mode mode, Given given) {
     code_.watch(*block, decoded_.range());
   }
   block->ignores_flags = !block->checks_itself && decoded_.ignores_flags();
-  block->is_relay = decoded_.is_relay();
   decoded_block_ = block;
   return module_.blocks[key] = block;
 }
@@ -115,6 +114,10 @@ TranslatedBlock* Translator::add_landing(Lookup lookup, int64_t offset) {
 TranslatedBlock* Translator::link(uint32_t departure_number) {
   const Departure departure = translations_.departures[departure_number];
   const bool is_edge = departure.kind == Departure::Kind::kEdge;
+  // It may be the door of a retired block, to which a lookup could lead straight back.
+  if (is_edge && module_.is_changeable && describe_if_near(departure.target, departure.given) == nullptr) {
+    return nullptr;
+  }
   TranslatedBlock* block = is_edge ? link_edge(departure_number, departure) : link_callee(departure);
   if (is_edge || block != nullptr) {
     translations_.spare_departures.push_back(departure_number);
@@ -177,7 +180,6 @@ void Translator::follow(Edge edge) {
       emitter_.add_far_jump(edge);
       return;
     }
-    edge.may_stop &= !block->is_relay || module_.is_changeable;
     emitter_.add_edge(edge, *block);
     const std::optional<Edge> onward = block->code == 0 ? add_block(*block) : std::nullopt;
     if (!onward) {
@@ -224,6 +226,7 @@ std::optional<Edge> Translator::add_ending(const TranslatedBlock& block, const G
   const auto offset = static_cast<int64_t>(last.address - base_);
   const Edge next{offset + last.size, pending, false, emitter_.given()};
   const Edge taken{next.target + last.distance, pending, last.distance < 0 && !decoded_.in_vdso, emitter_.given()};
+  const auto returned = block.mode == Mode::kLinked ? std::optional(Edge{next.target, 0, true}) : std::nullopt;
   const auto leave = [&](Departure::Kind kind, int64_t target) {
     emitter_.add_departure({.target = target, .pending = pending, .kind = kind});
     return std::nullopt;
@@ -256,10 +259,10 @@ std::optional<Edge> Translator::add_ending(const TranslatedBlock& block, const G
       return std::nullopt;
     case Kind::kCall:
       add_call({static_cast<int32_t>(offset), static_cast<int32_t>(next.target), taken.target, pending}, block.mode);
-      return block.mode == Mode::kLinked ? std::optional(Edge{next.target}) : std::nullopt;
+      return returned;
     case Kind::kIndirectCall:
       emitter_.add_indirect_call(block, last, pending);
-      return block.mode == Mode::kLinked ? std::optional(Edge{next.target}) : std::nullopt;
+      return returned;
     case Kind::kIndirectJump:
       emitter_.add_indirect_jump(block, last, pending);
       return std::nullopt;

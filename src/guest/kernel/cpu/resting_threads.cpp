@@ -1,0 +1,61 @@
+#include "guest/kernel/cpu/resting_threads.h"
+
+#include <algorithm>
+
+namespace simclock::kernel {
+namespace {
+
+// The core's account lacks what its thread has paid off since its last step.
+Duration idle_time(const Core& core, Instant now) {
+  const Duration owed = core.current != nullptr ? core.current->owed.total() : 0ns;
+  return core.idle_until(now) - std::clamp(now - core.reached, 0ns, owed);
+}
+
+}  // namespace
+
+void RestingThreads::add(Thread& thread) {
+  charge();
+  const std::span<const Core> cores = kernel_.scheduler().cores();
+  const Counts counts = count_by_core();
+  // A resting thread leaves its core, so the scheduler cannot keep two of them apart.
+  size_t best = thread.core();
+  for (size_t core = 0; core < cores.size(); ++core) {
+    const bool is_open = (thread.scheduling().affinity >> core & 1) != 0 && cores[core].current == nullptr;
+    best = is_open && counts[core] < counts[best] ? core : best;
+  }
+  if (counts[best] == 0) {
+    left_idle_[best] = idle_time(cores[best], kernel_.now());
+  }
+  thread.spin.core = best;
+  resting_.push_back(thread.spin);
+}
+
+RestingThreads::Counts RestingThreads::count_by_core() const {
+  Counts counts{};
+  for (const SpinRecord& spin : resting_) {
+    ++counts[spin.core];
+  }
+  return counts;
+}
+
+// Those on one core get its nanoseconds in turn.
+void RestingThreads::charge_all() {
+  Scheduler& scheduler = kernel_.scheduler();
+  const Counts counts = count_by_core();
+  const Counts given_before = given_ns_;
+  Counts places{};
+  for (SpinRecord& spin : resting_) {
+    const size_t core = spin.core;
+    const int64_t place = places[core]++;
+    if (place == 0) {
+      const Duration idle = std::max(idle_time(scheduler.cores()[core], kernel_.now()) - left_idle_[core], 0ns);
+      scheduler.note_spin(core, idle);
+      given_ns_[core] += idle.count();
+    }
+    const Duration share{(given_ns_[core] + place) / counts[core] - (given_before[core] + place) / counts[core]};
+    spin.thread.cpu_time.user += share;
+    spin.thread.process().cpu_time.user += share;
+  }
+}
+
+}  // namespace simclock::kernel

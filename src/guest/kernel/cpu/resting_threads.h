@@ -1,0 +1,39 @@
+#pragma once
+
+#include <array>
+#include <boost/intrusive/list.hpp>
+
+#include "guest/kernel/core/thread.h"
+
+namespace simclock::kernel {
+
+// Threads that rest from a loop that changes nothing. Such a loop would have had whatever time its core was idle, so
+// they are charged that. Nobody else wanted it, so the scheduler does not hold it against them.
+//
+// What each has been charged by an instant does not depend on how often `charge` was called on the way.
+class RestingThreads {
+ public:
+  explicit RestingThreads(Kernel& kernel) : kernel_(kernel) {}
+
+  // Until its `spin` is unlinked.
+  void add(Thread& thread);
+  void charge() {
+    if (!resting_.empty()) [[unlikely]] {
+      charge_all();
+    }
+  }
+
+ private:
+  using Counts = std::array<int64_t, scenario::Cpu::kMaxCores>;
+
+  [[nodiscard]] Counts count_by_core() const;
+  void charge_all();
+
+  Kernel& kernel_;
+  boost::intrusive::list<SpinRecord, boost::intrusive::constant_time_size<false>> resting_;
+  // For each core: its idle time that has been looked at and left idle, and all that it has given to such loops.
+  std::array<Duration, scenario::Cpu::kMaxCores> left_idle_{};
+  Counts given_ns_{};
+};
+
+}  // namespace simclock::kernel

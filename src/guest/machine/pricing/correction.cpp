@@ -1,0 +1,83 @@
+#include "guest/machine/pricing/correction.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace simclock::machine {
+namespace {
+
+constexpr int32_t kSamplesInTheAverage = 32;
+constexpr int32_t kMostInARow = 4;
+constexpr int32_t kMostBetweenSpikes = 128;
+constexpr int32_t kLeastPatienceForASpike = 32;
+
+bool are_far_apart(int64_t one, int64_t other) { return std::max(one, other) > 3 * std::min(one, other); }
+
+// Whether they differ by no more than one part in so many.
+bool agree(int64_t one, int64_t other, int64_t parts) {
+  return parts * std::max(one, other) <= (parts + 1) * std::min(one, other);
+}
+
+}  // namespace
+
+Correction::Doubt Correction::add(const Sample& sample) {
+  const int64_t sampled = sample.factor;
+  const int64_t before = latest_.back();
+  in_a_row_ = sample.follows_at_once ? in_a_row_ + 1 : 1;
+  if (sample.is_regular || sample.is_of_long_stretch) {
+    std::shift_left(latest_.begin(), latest_.end(), 1);
+    latest_.back() = sampled;
+  }
+  // Two samples in a row that agree with each other and not with the past mean that the past no longer counts.
+  const int64_t surprise = std::exchange(surprise_, 0);
+  const bool confirms = surprise != 0 && !are_far_apart(sampled, surprise);
+  if (!confirms || !begin_afresh((sampled + surprise) / 2, 1)) {
+    surprise_ = !confirms && are_far_apart(sampled, factor_) ? sampled : 0;
+    if (const int64_t level = agreed_level(sample); level != 0 && begin_afresh(level, kSamplesOfANewLevel)) {
+      surprise_ = 0;
+    } else if (sample.is_regular) {
+      note_regular(sampled);
+    }
+  }
+  if (surprise_ != 0) {
+    return Doubt::kGrave;
+  }
+  const bool may_agree = in_a_row_ < kSamplesOfANewLevel || (in_a_row_ < kMostInARow && agree(sampled, before, 8));
+  return sample.is_of_long_stretch && may_agree && !agree(sampled, factor_, 16) ? Doubt::kSlight : Doubt::kNone;
+}
+
+// A smaller change shows as several samples that lie close together, and all to one side. 0 if there is none.
+int64_t Correction::agreed_level(const Sample& sample) const {
+  const auto [least, most] = std::ranges::minmax(latest_);
+  const int64_t nearest = std::clamp(factor_, least, most);
+  const bool has_moved = sample.is_regular && agree(least, most, 4) && !agree(nearest, factor_, 4);
+  const bool is_steady = sample.is_of_long_stretch && agree(least, most, 8) && nearest != factor_;
+  return has_moved || is_steady ? (least + most) / 2 : 0;
+}
+
+// Misses that come in short spells are in few samples. While those keep coming, the samples between are no news.
+bool Correction::begin_afresh(int64_t level, int32_t count) {
+  const bool is_same_level = agree(std::exchange(level_, level), level, 4);
+  if (is_same_level && since_spike_ != 0 && since_spike_ < kLeastPatienceForASpike + 3 * between_spikes_) {
+    return false;
+  }
+  if (!is_same_level) {
+    forget_spikes();
+  }
+  factor_ = level;
+  count_ = count;
+  return true;
+}
+
+void Correction::note_regular(int64_t sampled) {
+  count_ = std::min(count_ + 1, kSamplesInTheAverage);
+  factor_ += (sampled - factor_) / (count_ + 1);
+  if (sampled > 2 * level_) {
+    between_spikes_ = between_spikes_ != 0 ? (3 * between_spikes_ + since_spike_ + 3) / 4 : since_spike_;
+    since_spike_ = 1;
+  } else if (since_spike_ != 0 && ++since_spike_ > kMostBetweenSpikes) {
+    forget_spikes();
+  }
+}
+
+}  // namespace simclock::machine

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "guest/machine/pricing/work.h"
+
+namespace simclock::machine {
+
+// Makes one factor of a thread's samples: their average, begun afresh when they show that the work has changed.
+class Correction {
+ public:
+  // How much another sample, taken at once, could tell.
+  enum class Doubt : uint8_t { kNone, kSlight, kGrave };
+
+  struct Sample {
+    int64_t factor = 0;
+    bool is_regular = false;  // The others are taken where something stands out, so they would tilt the average.
+    bool follows_at_once = false;
+    bool is_of_long_stretch = false;
+  };
+
+  Doubt add(const Sample& sample);
+  // What the thread does next need not be the mixture that it did before.
+  void forget_spikes() { since_spike_ = between_spikes_ = 0; }
+
+  [[nodiscard]] int32_t factor() const { return static_cast<int32_t>(factor_); }
+  // Of the samples that the factor is an average of.
+  [[nodiscard]] int32_t count() const { return count_; }
+
+ private:
+  static constexpr int32_t kSamplesOfANewLevel = 3;
+
+  [[nodiscard]] int64_t agreed_level(const Sample& sample) const;
+  bool begin_afresh(int64_t level, int32_t count);
+  void note_regular(int64_t sampled);
+
+  int64_t factor_ = kNoCorrection;
+  int32_t count_ = 0;
+  int32_t in_a_row_ = 0;
+  int64_t surprise_ = 0;  // The last sample, if it was far from the factor.
+  std::array<int64_t, kSamplesOfANewLevel> latest_{};
+  int64_t level_ = kNoCorrection;  // The last that samples have agreed on.
+  // In regular samples, and 0 until there is a spike to count from. A spike is a sample well above the level.
+  int32_t since_spike_ = 0;
+  int32_t between_spikes_ = 0;
+};
+
+}  // namespace simclock::machine
