@@ -14,6 +14,7 @@
 #include "cluster/agent/sent_intake.h"
 #include "cluster/agent/stall_watch.h"
 #include "cluster/agent/timing.h"
+#include "cluster/agent/traits.h"
 #include "cluster/transport/reassurer.h"
 
 namespace simclock::cluster {
@@ -55,7 +56,7 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined
   // Orders wait for the disk, and the coordinator must hear from a host whose disk is only slow.
   const std::jthread pulse([&](const std::stop_token& stop) {
     StallWatch watch(folder);
-    while (sleep_for(std::min(session->address_book.host_timeout / 20, 2 * StallWatch::kLookEvery), stop)) {
+    while (sleep_for(std::min(session->address_book.host_timeout / 20, StallWatch::kLookEvery), stop)) {
       if (auto stall = watch.look_at_disk_waits(WallClock::now())) {
         session->tell({}, std::move(*stall));
       } else {
@@ -162,6 +163,7 @@ Facts Agent::gather_facts(HostedRun& run, const fs::path& folder, const Inquiry&
   for (size_t index = 0; index < fingerprints.size(); ++index) {
     facts.fingerprints[inquiry.files[index]] = fingerprints[index];
   }
+  facts.traits = measure_traits();
   facts.round_trip = inquiry.neighbour ? time_round_trip(*inquiry.neighbour) : std::nullopt;
   facts.core_time = inquiry.time_cores ? std::optional(time_cores()) : std::nullopt;
   if (inquiry.run_has_ended) {

@@ -6,6 +6,7 @@
 
 #include "base/disk_reserve.h"
 #include "base/parallel.h"
+#include "cluster/agent/traits.h"
 #include "cluster/store/disk.h"
 #include "cluster/transport/file_stream.h"
 #include "cluster/transport/wire.h"
@@ -134,12 +135,26 @@ Fingerprints usual_fingerprints(const std::vector<Contact>& contacts) {
   return usual;
 }
 
+Traits usual_traits(const std::vector<Contact>& contacts) {
+  std::map<Traits, size_t> hosts_with;
+  Traits usual;
+  for (const Contact& contact : contacts) {
+    if (const Traits& its = contact.facts.traits; !its.empty() && ++hosts_with[its] > hosts_with[usual]) {
+      usual = its;
+    }
+  }
+  return usual;
+}
+
 std::optional<std::string> objection(const Facts& facts, const Setup& setup) {
   if (facts.defect) {
     return facts.defect;
   }
   if (facts.build != setup.build) {
     return "it runs a different build of simclock";
+  }
+  if (auto difference = compare_traits(facts.traits, setup.traits)) {
+    return difference;
   }
   if (const uint64_t needed = kOwnDescriptors + kDescriptorsPerHost * setup.hosts;
       facts.capacity.descriptors < needed) {

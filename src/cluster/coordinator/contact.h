@@ -47,6 +47,7 @@ void release_checkpoints(const AddressBook& address_book, const std::vector<Cont
 
 // What most of the hosts have, so that it is the odd one out that gets named.
 Fingerprints usual_fingerprints(const std::vector<Contact>& contacts);
+Traits usual_traits(const std::vector<Contact>& contacts);
 
 // Why a host with these facts must not run this setup, if so.
 std::optional<std::string> objection(const Facts& facts, const Setup& setup);

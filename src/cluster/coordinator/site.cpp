@@ -88,6 +88,7 @@ std::pair<Setup, std::vector<Contact>> Site::survey_for_new_run(const scenario::
   std::pair result{Setup{scenario, settings, hosts, build_id(), {}, pack_bundle(scenario, address_book_.key.mark())},
                    contacts.get()};
   result.first.fingerprints = usual_fingerprints(result.second);
+  result.first.traits = usual_traits(result.second);
   for (Contact& contact : result.second) {
     if (const auto why = contact.channel ? objection(contact.facts, result.first) : std::nullopt) {
       contact.reject(*why);

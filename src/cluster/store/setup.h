@@ -36,7 +36,8 @@ struct Setup {
   uint64_t build = 0;
   Fingerprints fingerprints;  // Of the programs and libraries that the guests take from their hosts.
   std::vector<BundleEntry> bundle;
-  SIMCLOCK_FIELDS(scenario, settings, hosts, build, fingerprints, bundle)
+  Traits traits;  // That every host must have.
+  SIMCLOCK_FIELDS(scenario, settings, hosts, build, fingerprints, bundle, SinceFormat(4, traits))
 };
 
 // Where the scenario named each of its large files.

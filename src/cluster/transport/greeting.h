@@ -72,6 +72,9 @@ struct Capacity {
   SIMCLOCK_FIELDS(machine, cores, memory_bytes, disk_bytes, descriptors)
 };
 
+// By a name for people: a checksum of how this host behaves in that respect. CPUs of several models may have the same.
+using Traits = std::map<std::string, uint64_t>;
+
 struct Facts {
   uint32_t wire_version = kWireVersion;
   uint64_t build = 0;
@@ -80,6 +83,7 @@ struct Facts {
   Capacity capacity;
   std::optional<std::string> defect;  // Why it cannot run guests at all.
   Fingerprints fingerprints;
+  Traits traits;
   std::optional<Duration> round_trip;
   std::optional<Duration> core_time;  // For a job that is the same on every host.
   // What it has of the run.
@@ -91,7 +95,7 @@ struct Facts {
   bool has_lost_vote = false;
   std::optional<Ledger> lost_ledger;
   std::optional<std::string> failure;  // Why it could not find out. Nothing else is then told.
-  SIMCLOCK_FIELDS(wire_version, build, instance, data_folder, capacity, defect, fingerprints, round_trip, core_time,
+  SIMCLOCK_FIELDS(wire_version, build, instance, data_folder, capacity, defect, fingerprints, traits, round_trip, core_time,
                   host, vote, inventory, setup_checksum, has_lost_vote, lost_ledger, failure)
 };
 

@@ -1,0 +1,18 @@
+#pragma once
+
+// Guests' instructions run on the real CPU, and are decoded by a shared library. Where those differ between hosts,
+// results would depend on placement.
+
+#include <optional>
+#include <string>
+
+#include "cluster/transport/greeting.h"
+
+namespace simclock::cluster {
+
+Traits measure_traits();
+
+// Why a host with these traits must not work on a run that began with the `expected` ones, if so.
+std::optional<std::string> compare_traits(const Traits& its, const Traits& expected);
+
+}  // namespace simclock::cluster
