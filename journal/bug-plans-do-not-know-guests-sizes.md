@@ -11,8 +11,10 @@ checkpoint. A guest that is repeating its past keeps the size that it was seen t
 which is new in format 4. No plan or move may fill more than 90% of a host's present room if any other does not, or more than half once
 the run has run short. A shortage is answered with a new plan, and the host stays a member.
 
-Forked processes and VMs hold memory that an agent does not count. So when memory runs out, all that the host has lost since it was emptiest is
-put down to its guests.
+Forked processes and VMs hold memory that an agent does not count. So when memory runs out, the agent kills its workers and sees how much comes back.
+
+**Failed tries.** At first it ended its whole engine and reported at once. Its memory had not come back yet, so the next plan heaped the guests on
+the others. And one run in ten, a peer reported the closed link first, and the sound host was left out as cut off. The links now stay open.
 
 **Tests.** `Room.*`, `StockBook.*`, and the tests of files and memory in `tests/e2e/test_room.py`.
 

@@ -177,6 +177,8 @@ class HostEngine {
              std::function<void(EngineEvent)> on_event, const std::optional<MemoryAddress>& shared = {});
   // Kills the workers and their guests. Keep the engine until every host has finished: its relay may still be needed.
   ~HostEngine();
+  // The links stay open, so that no other host takes this one to be cut off.
+  void kill_workers();
 
   [[nodiscard]] MemoryAddress memory_address() const;
 

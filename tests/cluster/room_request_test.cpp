@@ -33,12 +33,12 @@ TEST(StockBook, ACoordinatorThatResumesKnowsTheCheckpointsSizes) {
   EXPECT_EQ(book.sizes().at(0).file_bytes, 200U);
 }
 
-TEST(StockBook, MemoryThatRanOutUnseenIsPutDownToTheGuests) {
+TEST(RoomRequest, MemoryThatGuestsHoldUnseenComesBackWithThem) {
   StockBook book;
-  book.note(0, {.memory_free_bytes = 1000});
-  book.note(0, with_guests(kStart + 1s, 100, 100));
-  book.note_lack_of_memory(0);
-  EXPECT_EQ(book.sizes().at(0).memory_bytes + book.sizes().at(1).memory_bytes, 1000U);
+  book.note(0, {.memory_free_bytes = 100, .memory_held_bytes = 10, .memory_before_bytes = 1000});
+  engine::PlanRequest request{.hosts = {{}}};
+  describe_room(request, {0}, book, {}, 1);
+  EXPECT_EQ(request.hosts[0].memory_bytes, 1000U);
 }
 
 TEST(StockBook, RecordsRunShortSoonerTheFasterTheyGrow) {

@@ -171,10 +171,7 @@ void Runner::run(const std::stop_token& stop) {
         }
       },
       shared);
-  const OnExit let_go([&] {
-    leaving.request_stop();
-    stocktaker_.note_workers_gone();
-  });
+  const OnExit let_go([&] { leaving.request_stop(); });
   for (const auto& [peer, link] : *links) {
     if (job.host == maker) {
       link->send(bytes_of(engine.memory_address()));
@@ -198,8 +195,11 @@ void Runner::report_until(const std::stop_token& stop) {
       memory_bytes_ = watch_.measure().memory_bytes;
       stocktaker_.note_workers(memory_bytes_, slowest_clock(progress));
       if (const auto shortage = find_memory_shortage(memory_bytes_)) {
+        stocktaker_.weigh_by_ending([this] { engine_->kill_workers(); }, stop);
         stocktaker_.tell();
-        return assignment_.tell(Trouble{Trouble::Kind::kShortOfMemory, *shortage});
+        assignment_.tell(Trouble{Trouble::Kind::kShortOfMemory, *shortage});
+        sleep_for(kForever, stop);
+        return;
       }
       report_holdups(progress);
     }

@@ -14,11 +14,19 @@ namespace {
 constexpr Duration kLeastRest = 500ms;
 // Guests may have very many files.
 constexpr int kRestPerLook = 50;
+// Linux frees a killed process's memory in the background.
+constexpr Duration kTimeToFreeMemory = 150ms;
+constexpr int kMostLooksAtMemory = 40;
+constexpr uint64_t kShareThatIsNoise = 50;
+
+uint64_t free_memory() { return measure_capacity({}).memory_bytes; }
 
 }  // namespace
 
 void Stocktaker::note_guests(const engine::Plan& plan, std::filesystem::path scratch) {
+  const uint64_t free = free_memory();
   const std::scoped_lock lock(mutex_);
+  seen_.free_at_start = free;
   seen_.scratch = std::move(scratch);
   for (const engine::WorkerSummary& worker : plan.workers) {
     for (size_t at = 0; worker.host == assignment_.session->host && at < worker.guests.size(); ++at) {
@@ -41,8 +49,19 @@ void Stocktaker::note_workers(uint64_t memory_bytes, Instant clock) {
   seen_.clock = clock;
 }
 
-void Stocktaker::note_workers_gone() {
+void Stocktaker::weigh_by_ending(const std::function<void()>& end_workers, const std::stop_token& stop) {
+  const uint64_t before = free_memory();
+  end_workers();
+  uint64_t after = before;
+  for (int look = 0; look < kMostLooksAtMemory && sleep_for(kTimeToFreeMemory, stop); ++look) {
+    const uint64_t last = std::exchange(after, std::max(after, free_memory()));
+    if (look > 0 && after - last <= (after - before) / kShareThatIsNoise) {
+      break;
+    }
+  }
   const std::scoped_lock lock(mutex_);
+  seen_.memory_bytes = std::max(seen_.memory_bytes, after - before);
+  seen_.free_at_start = 0;
   seen_.are_gone = true;
 }
 
@@ -62,6 +81,7 @@ Stock Stocktaker::take_stock() {
               .passing_bytes = bytes_taken_by(store_.folder() / kScratchFolder),
               .memory_free_bytes = capacity.memory_bytes,
               .memory_held_bytes = seen.are_gone ? 0 : seen.memory_bytes,
+              .memory_before_bytes = seen.free_at_start,
               .clock = seen.clock};
   for (const std::string& checkpoint : store_.unfinished_checkpoints()) {
     stock.passing_bytes += bytes_taken_by(store_.folder() / checkpoint);

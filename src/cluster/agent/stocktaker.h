@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <thread>
 
@@ -21,7 +22,9 @@ class Stocktaker {
   // How much memory each had in a checkpoint, which is all that tells the guests of a host apart.
   void note_images(const std::map<GuestId, uint64_t>& memory_bytes);
   void note_workers(uint64_t memory_bytes, Instant clock);
-  void note_workers_gone();
+  // Guests' own processes and VMs hold memory that cannot be counted while they run. It shows once `end_workers` has
+  // given it back.
+  void weigh_by_ending(const std::function<void()>& end_workers, const std::stop_token& stop);
 
   // Tells the coordinator, who may be that of a later epoch.
   void tell(const Assignment& listener);
@@ -38,6 +41,7 @@ class Stocktaker {
     std::map<GuestId, uint64_t> weights;
     std::map<GuestId, uint64_t> images;
     uint64_t memory_bytes = 0;
+    uint64_t free_at_start = 0;
     Instant clock;
     bool are_gone = false;
   };

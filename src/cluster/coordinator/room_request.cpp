@@ -17,6 +17,7 @@ class Pool {
     to_be_freed_ += to_be_freed;
     seen_by_one_ = std::max(seen_by_one_, free + to_be_freed);
   }
+  void has_had(uint64_t free) { seen_by_one_ = std::max(seen_by_one_, free); }
   // Never 0, which would mean that it is not known.
   [[nodiscard]] uint64_t room() const { return std::max({least_free_ + to_be_freed_, seen_by_one_, uint64_t{1}}); }
 
@@ -40,6 +41,7 @@ void describe_hosts(engine::PlanRequest& request, const Hosts& members, const St
       // A run that goes on from time 0 keeps no checkpoint.
       const uint64_t freed = stock->passing_bytes + (restores ? 0 : bytes_of_checkpoints(*stock));
       memories[offer.machine].add(stock->memory_free_bytes, go ? stock->memory_held_bytes : 0);
+      memories[offer.machine].has_had(go ? stock->memory_before_bytes : 0);
       disks[offer.disk].add(stock->disk_free_bytes, go ? freed : 0);
       offer.disk_size_bytes = stock->disk_size_bytes;
     }

@@ -36,7 +36,9 @@ void Leader::on_shortage(const Shortage& shortage) {
   }
   EpochDriver& driver = *driver_;
   const bool of_memory = shortage.of == Shortage::Of::kMemory;
-  of_memory ? roster_.stocks().note_lack_of_memory(shortage.host) : roster_.stocks().note_lack_of_disk();
+  if (of_memory || shortage.of == Shortage::Of::kDisk) {
+    roster_.stocks().note_lack_of_room_for_guests();
+  }
   const std::string cause = fmt::format("{}: {}", host_name(shortage.host), shortage.reason);
   if (shortages_.is_hopeless(shortage, driver.proposal().ledger.shown_until)) {
     const size_t members = driver.team().members.size();

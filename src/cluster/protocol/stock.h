@@ -18,12 +18,13 @@ struct Stock {
   uint64_t disk_free_bytes = 0;
   uint64_t passing_bytes = 0;  // Of guests' files and unfinished checkpoints, which go with their epoch.
   uint64_t memory_free_bytes = 0;
-  uint64_t memory_held_bytes = 0;  // By its workers.
+  uint64_t memory_held_bytes = 0;    // By its workers, which leaves out their guests' own processes.
+  uint64_t memory_before_bytes = 0;  // That was free before those that are running began.
   Instant clock;
   GuestSizes guests;
 
   SIMCLOCK_FIELDS(inventory, disk, disk_size_bytes, disk_free_bytes, passing_bytes, memory_free_bytes,
-                  memory_held_bytes, clock, guests)
+                  memory_held_bytes, memory_before_bytes, clock, guests)
 };
 
 }  // namespace simclock::cluster

@@ -41,7 +41,6 @@ void StockBook::note(HostId host, Stock stock) {
     known.file_bytes = std::max(size.file_bytes, is_later ? 0 : known.file_bytes);
     sized_at_[guest] = std::max(sized_at_[guest], stock.clock);
   }
-  most_memory_[host] = std::max(most_memory_[host], stock.memory_free_bytes);
   stock.disk_free_bytes -= full_of_records_.contains(host) ? std::min(stock.disk_free_bytes, kLastRoomForRecords) : 0;
   stocks_[host] = std::move(stock);
 }
@@ -51,21 +50,6 @@ void StockBook::recall(const CheckpointManifest& manifest) {
     if (sizes_.emplace(guest, size).second) {
       sized_at_[guest] = manifest.id.at;
     }
-  }
-}
-
-void StockBook::note_lack_of_memory(HostId host) {
-  has_run_short_ = true;
-  const Stock* stock = of(host);
-  if (stock == nullptr) {
-    return;
-  }
-  uint64_t unexplained = most_memory_[host] - stock->memory_free_bytes;
-  for (const auto& [guest, size] : stock->guests) {
-    unexplained -= std::min(unexplained, sizes_[guest].memory_bytes);
-  }
-  for (const auto& [guest, size] : stock->guests) {
-    sizes_[guest].memory_bytes += unexplained / stock->guests.size();
   }
 }
 

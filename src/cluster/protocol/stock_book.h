@@ -14,9 +14,7 @@ class StockBook {
   void note(HostId host, Stock stock);
   // For a coordinator that has not seen the guests run.
   void recall(const CheckpointManifest& manifest);
-  // Whatever memory the host once had and now lacks is put down to its guests, since not all of theirs can be seen.
-  void note_lack_of_memory(HostId host);
-  void note_lack_of_disk() { has_run_short_ = true; }
+  void note_lack_of_room_for_guests() { has_run_short_ = true; }
   // What is left on its disk no longer counts as free, so that nothing more is placed there.
   void note_lack_of_room_for_records(HostId host);
   // Whether the logs of `epoch` are about to take the last of the host's disk, going by its last stock and `next`.
@@ -32,7 +30,6 @@ class StockBook {
 
  private:
   std::map<HostId, Stock> stocks_;
-  std::map<HostId, uint64_t> most_memory_;
   Hosts full_of_records_;
   GuestSizes sizes_;
   std::map<GuestId, Instant> sized_at_;

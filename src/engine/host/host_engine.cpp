@@ -86,7 +86,9 @@ HostEngine::HostEngine(const HostJob& job, std::map<uint32_t, std::unique_ptr<Pe
   }
 }
 
-HostEngine::~HostEngine() {
+HostEngine::~HostEngine() { kill_workers(); }
+
+void HostEngine::kill_workers() {
   for (WorkerProcess& process : state_->processes) {
     process.kill();
   }
