@@ -85,28 +85,16 @@ std::optional<GuestEvent> Timeline::take(const scenario::Scenario& scenario, Gue
 }
 
 bool Timeline::has_effect(const GuestEvent& event) {
-  uint32_t& holds = event.kind == Kind::kKill || event.kind == Kind::kStart ? kills_ : pauses_;
-  switch (event.kind) {
-    case Kind::kKill:
-    case Kind::kPause:
-      return ++holds == 1;
-    case Kind::kStart:
-    case Kind::kResume:
-      if (holds == 0) {
-        return false;
-      }
-      holds = event.ends_one ? holds - 1 : 0;
-      owes_pause_ = event.kind == Kind::kStart && holds == 0 && pauses_ > 0;
-      return holds == 0;
-    case Kind::kSet:
-      changes_.push_back(event.value);
-      return true;
-    case Kind::kUnset:
-      return std::erase(changes_, event.value) > 0;
-    case Kind::kSignal:
-      break;
+  if (event.is_outage()) {
+    const bool changes_state = holds_.apply(event);
+    owes_pause_ = changes_state && event.kind == Kind::kStart && holds_.is_paused();
+    return changes_state;
   }
-  return kills_ == 0;
+  if (event.kind == Kind::kSet) {
+    changes_.push_back(event.value);
+    return true;
+  }
+  return event.kind == Kind::kUnset ? std::erase(changes_, event.value) > 0 : !holds_.is_off();
 }
 
 GuestSettings Timeline::settings(const scenario::Scenario& scenario, GuestId guest) const {

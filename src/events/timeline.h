@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "events/picks.h"
+#include "scenario/events/holds.h"
 
 namespace simclock::events {
 
@@ -34,8 +35,7 @@ class Timeline {
   bool has_effect(const scenario::GuestEvent& event);
 
   size_t next_ = 0;
-  uint32_t kills_ = 0;
-  uint32_t pauses_ = 0;
+  scenario::Holds holds_;
   bool owes_pause_ = false;        // A guest starts unpaused, so a pause that still holds is given again.
   std::vector<PickId> picked_by_;  // Sorted.
   std::vector<uint32_t> changes_;  // In Scenario::changes, oldest first.

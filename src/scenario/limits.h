@@ -21,6 +21,7 @@ inline constexpr int64_t kMaxCores = 4096;
 inline constexpr int64_t kMaxBundledFiles = 100'000;
 inline constexpr uint64_t kMaxInputFileBytes = 256'000'000;
 inline constexpr uint64_t kMaxDocumentBytes = 1'000'000'000;  // In memory, with aliases expanded.
+inline constexpr uint64_t kMaxScenarioBytes = 2'000'000'000;  // All that is read and copied: see Budget.
 inline constexpr uint64_t kMaxValueBytes = 1'000'000;         // With templates expanded.
 inline constexpr uint64_t kMaxCommandBytes = 1'000'000'000;   // All guests' commands and environments together.
 inline constexpr uint64_t kMaxBitsPerSecond = 100'000'000'000'000;

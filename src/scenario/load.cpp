@@ -1,20 +1,39 @@
 #include "scenario/load.h"
 
+#include "scenario/document/budget.h"
 #include "scenario/document/input_file.h"
 #include "scenario/longest_journey.h"
 #include "scenario/native_reader.h"
 #include "scenario/shadow/config_reader.h"
 
 namespace simclock::scenario {
+namespace {
+
+void refuse_overridden_assignments(const Field& root, const Overrides& overrides) {
+  const auto refuse = [](bool is_overridden, const std::optional<Field>& field, const std::string& flag) {
+    if (is_overridden && field && field->is_from_flag()) {
+      field->fail(flag + " would override this; give only one of the two");
+    }
+  };
+  const auto general = root.find("general");
+  refuse(overrides.seed.has_value(), general.value_or(root).find("seed"), "--seed or --seeds");
+  refuse(overrides.duration.has_value(), general ? general->find("stop_time") : root.find("duration"), "--duration");
+  refuse(overrides.window.has_value(), root.find("window"), "--window");
+}
+
+}  // namespace
 
 Scenario load_scenario(const std::filesystem::path& file, const Overrides& overrides) {
   return parse_scenario(read_input_file(file == "-" ? "/dev/stdin" : file), file, overrides);
 }
 
 Scenario parse_scenario(const std::string& text, const std::filesystem::path& file, const Overrides& overrides) {
+  const Budget budget;
   const Document document(text, file, overrides.assignments);
   Scenario scenario =
       is_shadow_config(document) ? read_shadow_config(document, file) : read_native_scenario(document, file, overrides);
+  document.refuse_idle_assignments();
+  refuse_overridden_assignments(document.root(), overrides);
   scenario.seed = overrides.seed.value_or(scenario.seed);
   scenario.duration = overrides.duration.value_or(scenario.duration);
   scenario.window = overrides.window.value_or(scenario.window);

@@ -1,5 +1,6 @@
 #include "scenario/metric_reader.h"
 
+#include "scenario/document/budget.h"
 #include "scenario/patterns.h"
 
 namespace simclock::scenario {
@@ -12,9 +13,12 @@ Metric read_metric(const Field& entry, const GuestList& guest_list) {
   Metric metric{.name = entry.key(), .pattern = match.text()};
   for (const Field& source : entry.items_of("from")) {
     const std::vector<GuestId> guests = source.as([&](const std::string& name) { return guest_list.named(name); });
+    source.blame([&] { Budget::spend(2 * guests.size() * sizeof(GuestId)); });
     metric.from.insert(metric.from.end(), guests.begin(), guests.end());
     metric.from_all = false;
   }
+  std::ranges::sort(metric.from);
+  metric.from.erase(std::unique(metric.from.begin(), metric.from.end()), metric.from.end());
   if (const auto reduce = entry.find("reduce")) {
     metric.reduction = reduce->choice<Metric::Reduction>({{"last", kLast},
                                                           {"first", kFirst},

@@ -167,7 +167,7 @@ struct GuestEvent {
   Kind kind = Kind::kKill;
   bool ends_one = false;  // It is the end of one `for`, so other kills or pauses still hold the guest.
   PickId pick = kNoPick;  // If there is one, the event happens only to the guest that it picks.
-  uint32_t value = 0;     // The signal, or the place in Scenario::changes.
+  uint32_t value = 0;     // The signal, the place in Scenario::changes, or what a `for` shares with its end.
 
   [[nodiscard]] bool is_outage() const { return kind <= Kind::kResume; }
   SIMCLOCK_FIELDS(at, kind, SinceFormat(3, ends_one), SinceFormat(3, pick), SinceFormat(3, value))
@@ -231,6 +231,7 @@ struct SettingsChange {
 
 struct Guest {
   std::string name;
+  std::string group;    // Its key in the scenario. Empty if the run was saved without it.
   Ipv4Address address;  // Every guest is on one subnet, as far as it can tell.
   RouterId router = 0;
   LinkSpec access{.latency = 10us};
@@ -261,7 +262,7 @@ struct Guest {
   }
   SIMCLOCK_FIELDS(name, address, router, access, unequal_uplink, processes, SinceFormat(2, working_folder), files,
                   events, kind, cpu, congestion, disk, clock, host, root, isolate, SinceFormat(2, captured),
-                  memory_bytes, sysctl, SinceFormat(3, fastest_access), SinceFormat(3, core_at))
+                  memory_bytes, sysctl, SinceFormat(3, fastest_access), SinceFormat(3, core_at), SinceFormat(4, group))
 };
 
 // One file that is sent to the hosts. A folder is listed too, before what it holds.

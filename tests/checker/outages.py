@@ -24,13 +24,13 @@ def last_to_print(evidence, pick):
 
 
 def outages_of(events):
-    outages, kind, start, holds = [], None, 0, Counter()
+    outages, kind, start, holds = [], None, 0, {"kill": Counter(), "pause": Counter()}
     for event in events:
         if event["kind"] in UNDOES:
             hold = UNDOES[event["kind"]]
-            holds[hold] = max(holds[hold] - 1, 0) if event.get("ends_one") else 0
+            holds[hold] = holds[hold] - Counter([event.get("value")]) if event.get("ends_one") else Counter()
         else:
-            holds[event["kind"]] += 1
+            holds.setdefault(event["kind"], Counter())[event.get("value")] += 1
         if (now := "guest_off" if holds["kill"] else "guest_paused" if holds["pause"] else None) != kind:
             outages += [Outage(kind, start, event["at_ns"], event["kind"] == "resume")] if kind else []
             kind, start = now, event["at_ns"]

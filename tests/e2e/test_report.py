@@ -145,7 +145,7 @@ def test_a_studys_page_plots_any_metric_against_any_key_with_the_spread_over_see
     scenario = """
         duration: 1s
         vars: {n: 1, label: a}
-        guests: {g: {run: "echo {{n * 10 + seed}} {{n}}"}}
+        guests: {g: {run: "echo {{n * 10 + seed}} {{n}}", env: {LABEL: "{{label}}"}}}
         metrics: {sum: {match: '^(\\d+)'}, "<b>n</b>": {match: '(\\d+)$'}}
     """
     study = simclock.run(scenario, vary=["vars.n=1,3", "vars.label=</script>,b"], seeds="1,2,6", cores=1)

@@ -71,7 +71,7 @@ TEST_F(Shadow, HostsBecomeGuests) {
   EXPECT_EQ(std::tuple(processes.at(0).start, processes[0].stop, processes[0].stop_signal, processes[0].expect.value),
             std::tuple(kStart + 5s, kStart + 6s, 9, 9));
   EXPECT_THAT(processes.at(1).arguments, AllOf(Contains("echo.1001"), Contains("{{not a template}}")));
-  EXPECT_THAT(processes[1].environment, Contains("A=1"));
+  EXPECT_THAT(processes[1].arguments, Contains("A=1"));
   EXPECT_THAT(
       scenario.warnings,
       ElementsAre(HasSubstr("ignored: experimental.runahead, general.parallelism, hosts.*.host_options.log_level")));

@@ -11,15 +11,29 @@
 namespace simclock::records {
 namespace {
 
-bool select_matching(const std::vector<scenario::Guest>& guests, const std::string& pattern, int flags,
-                     std::vector<bool>& selected) {
-  bool matched = false;
-  for (GuestId guest = 0; guest < guests.size(); ++guest) {
-    if (fnmatch(pattern.c_str(), guests[guest].name.c_str(), flags) == 0) {
-      selected[guest] = matched = true;
+// Where the run does not say, a group is known by its members' names.
+bool is_in_group(const scenario::Guest& guest, const std::string& pattern) {
+  return guest.group.empty() ? fnmatch((pattern + "+([0-9])").c_str(), guest.name.c_str(), FNM_EXTMATCH) == 0
+                             : fnmatch(pattern.c_str(), guest.group.c_str(), 0) == 0;
+}
+
+// Guests of that name, or else those of that group.
+std::vector<GuestId> guests_called(const std::vector<scenario::Guest>& guests, const std::string& pattern) {
+  std::vector<GuestId> named;
+  std::vector<GuestId> grouped;
+  for (GuestId id = 0; id < guests.size(); ++id) {
+    if (fnmatch(pattern.c_str(), guests[id].name.c_str(), 0) == 0) {
+      named.push_back(id);
+    } else if (is_in_group(guests[id], pattern)) {
+      grouped.push_back(id);
     }
   }
-  return matched;
+  if (!named.empty() && !grouped.empty() && guests[grouped.front()].group == pattern) {
+    throw InputError(
+        fmt::format("'{0}' is both a group and a guest; name the group's members, or write '{1}[{2}]' for the guest",
+                    pattern, pattern.substr(0, pattern.size() - 1), pattern.back()));
+  }
+  return named.empty() ? grouped : named;
 }
 
 }  // namespace
@@ -32,9 +46,11 @@ void SavedRun::load_network() { read_network(folder, manifest, scenario); }
 std::vector<bool> SavedRun::select_guests(const std::vector<std::string>& patterns) const {
   std::vector<bool> selected(patterns.empty() ? 0 : guest_count());
   for (const std::string& pattern : patterns) {
-    const std::string group = pattern + "+([0-9])";
-    if (!select_matching(scenario.guests, pattern, 0, selected) &&
-        !select_matching(scenario.guests, group, FNM_EXTMATCH, selected)) {
+    const std::vector<GuestId> called = guests_called(scenario.guests, pattern);
+    for (const GuestId guest : called) {
+      selected[guest] = true;
+    }
+    if (called.empty()) {
       std::vector<std::string_view> known;
       std::ranges::transform(scenario.guests, std::back_inserter(known), &scenario::Guest::name);
       throw InputError(fmt::format("{}: {}", folder.string(), scenario::unknown_name("guest", pattern, known)));

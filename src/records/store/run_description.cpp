@@ -71,7 +71,7 @@ Json to_json(const scenario::Guest& guest) {
     if (event.pick != scenario::kNoPick) {
       events.back()["pick"] = event.pick;
     }
-    if (!event.is_outage()) {
+    if (!event.is_outage() || event.value != 0) {
       events.back()["value"] = event.value;
     }
   }
@@ -82,6 +82,9 @@ Json to_json(const scenario::Guest& guest) {
             {"uplink", to_json(guest.uplink())},
             {"measured_cpu", !guest.cpu.repeats()},
             {"events", std::move(events)}};
+  if (!guest.group.empty()) {
+    json["group"] = guest.group;
+  }
   if (guest.fastest_access) {
     json["fastest_access"] = to_json(*guest.fastest_access);
   }
@@ -91,6 +94,7 @@ Json to_json(const scenario::Guest& guest) {
 scenario::Guest guest_from(const Json& json, const Scenario& run) {
   scenario::Guest guest{
       .name = json.at("name"),
+      .group = json.value("group", ""),
       .address = {inet_network(json.at("address").get<std::string>().c_str())},
       .router = json.at("router"),
       .access = spec_from(json.at("downlink")),

@@ -1,10 +1,13 @@
 #include "scenario/document/document.h"
 
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
+#include <boost/range/adaptor/reversed.hpp>
 #include <charconv>
+#include <set>
 
 #include "scenario/document/spelling.h"
 #include "scenario/document/yaml.h"
@@ -13,11 +16,12 @@ namespace simclock::scenario {
 namespace {
 
 using Kind = DocumentNode::Kind;
+using Assignment = Document::Assignment;
 
 // Only brackets or quotes make the value YAML, so that a command with a colon or # in it stays one piece of text.
 DocumentNode assigned_value(const std::string& text, const Origin& origin) {
   const bool structured = text.find_first_of("[{\"'") == 0 && !text.starts_with("{{");
-  if (structured || text.empty() || text == "null") {
+  if (structured || text == "null") {
     return parse_yaml(text, origin);
   }
   return {.kind = Kind::kScalar, .text = text, .origin = origin};
@@ -62,26 +66,85 @@ DocumentNode& map_entry(DocumentNode& map, std::string_view step, const Origin& 
   return map.children.emplace_back(DocumentNode{.key = std::string(step), .origin = origin});
 }
 
-void assign(DocumentNode& root, const std::string& assignment) {
-  constexpr ptrdiff_t kMaxSteps = 32;
-  const Origin origin{std::make_shared<std::string>("--set " + assignment)};
-  const size_t equals = assignment.find('=');
-  std::string path = assignment.substr(0, equals);
-  boost::replace_all(path, "[", ".");
-  boost::replace_all(path, "]", "");
-  if (equals == std::string::npos || path.empty() || std::ranges::count(path, '.') > kMaxSteps) {
-    origin.fail("write KEY=VALUE, such as guests.db.count=30");
-  }
-  DocumentNode* node = &root;
-  for (std::string_view rest = path; !rest.empty();) {
-    const std::string_view step = first_step(*node, rest);
+// Below `top`, where `path` leads.
+void assign(DocumentNode& top, std::string_view path, const Assignment& assignment) {
+  const Origin& origin = assignment.origin;
+  DocumentNode* node = &top;
+  while (!path.empty()) {
+    const std::string_view step = first_step(*node, path);
     node = node->kind == Kind::kList ? &list_item(*node, step, origin) : &map_entry(*node, step, origin);
-    rest.remove_prefix(std::min(step.size() + 1, rest.size()));
+    path.remove_prefix(std::min(step.size() + 1, path.size()));
   }
-  DocumentNode value = assigned_value(assignment.substr(equals + 1), origin);
+  DocumentNode value = assigned_value(assignment.value, origin);
   value.key = node->key;
+  value.anchored = node->anchored;
   *node = std::move(value);
 }
+
+std::vector<Assignment> parse_assignments(const std::vector<std::string>& written) {
+  constexpr ptrdiff_t kMaxSteps = 32;
+  std::vector<Assignment> assignments;
+  for (const std::string& assignment : written) {
+    const Origin origin{std::make_shared<std::string>("--set " + assignment)};
+    const size_t equals = assignment.find('=');
+    std::string path = assignment.substr(0, equals);
+    boost::replace_all(path, "[", ".");
+    boost::replace_all(path, "]", "");
+    if (equals == std::string::npos || path.empty() || std::ranges::count(path, '.') > kMaxSteps) {
+      origin.fail("write KEY=VALUE, such as guests.db.count=30");
+    }
+    assignments.push_back({path, assignment.substr(equals + 1), origin});
+  }
+  return assignments;
+}
+
+// As if the file had been edited: what is changed under an anchor reaches its aliases.
+DocumentNode parse_with(const std::vector<Assignment>& assignments, const std::string& text, const Origin& start) {
+  DocumentNode root = parse_yaml(text, start, [&](std::span<const std::string> steps, DocumentNode& value) {
+    const std::string anchor = fmt::format("{}.", fmt::join(steps, "."));
+    for (const Assignment& assignment : assignments) {
+      if ((assignment.path + ".").starts_with(anchor)) {
+        assign(value, std::string_view(assignment.path).substr(std::min(anchor.size(), assignment.path.size())),
+               assignment);
+      }
+    }
+  });
+  if (root.kind == Kind::kNull) {
+    root.origin.fail("the file is empty");
+  }
+  for (const Assignment& assignment : assignments) {
+    assign(root, assignment.path, assignment);
+  }
+  return root;
+}
+
+// What some of a document's values are made of.
+struct Uses {
+  std::set<const std::string*> flags;  // Their origins' sources.
+  std::set<std::string> templates;
+
+  void add(const DocumentNode& node) {
+    flags.insert(node.origin.source.get());
+    add_templates(node.key);
+    add_templates(node.text);
+    for (const DocumentNode& child : node.children) {
+      add(child);
+    }
+  }
+
+  void add_templates(std::string_view text) {
+    for (size_t open = text.find("{{"); open != std::string_view::npos; open = text.find("{{")) {
+      const size_t close = std::min(text.find("}}", open), text.size());
+      templates.emplace(text.substr(open, close - open));
+      text.remove_prefix(close);
+    }
+  }
+
+  [[nodiscard]] bool mention(const std::string& variable) const {
+    const RE2 word("[^\\w.]" + RE2::QuoteMeta(variable) + "($|[^\\w.])");
+    return std::ranges::any_of(templates, [&](const std::string& text) { return RE2::PartialMatch(text, word); });
+  }
+};
 
 void link_parents(DocumentNode& node) {
   for (DocumentNode& child : node.children) {
@@ -94,14 +157,38 @@ void link_parents(DocumentNode& node) {
 
 Document::Document(const std::string& text, const std::filesystem::path& file,
                    const std::vector<std::string>& assignments)
-    : root_(parse_yaml(text, {std::make_shared<std::string>(file.string()), 1})) {
-  if (root_.kind == Kind::kNull) {
-    root_.origin.fail("the file is empty");
-  }
-  for (const std::string& assignment : assignments) {
-    assign(root_, assignment);
-  }
+    : assignments_(parse_assignments(assignments)),
+      root_(parse_with(assignments_, text, {std::make_shared<std::string>(file.string()), 1})) {
   link_parents(root_);
+}
+
+void Document::refuse_idle_assignments() const {
+  if (assignments_.empty()) {
+    return;
+  }
+  Uses uses;
+  for (const DocumentNode& entry : root_.children) {
+    const bool only_holds_anchors = !entry.was_sought && (entry.anchored || entry.key.starts_with("x-"));
+    if (entry.key != "vars" && !only_holds_anchors) {
+      uses.add(entry);
+    }
+  }
+  if (const DocumentNode* variables = root_.find("vars")) {
+    uses.flags.insert(variables->origin.source.get());
+    // A variable can use only those before it.
+    for (const DocumentNode& variable : boost::adaptors::reverse(variables->children)) {
+      if (uses.mention(variable.key)) {
+        uses.add(variable);
+      }
+    }
+  }
+  for (auto assignment = assignments_.begin(); assignment != assignments_.end(); ++assignment) {
+    const bool is_set_again =
+        std::ranges::count(assignment + 1, assignments_.end(), assignment->path, &Assignment::path) > 0;
+    if (!is_set_again && !uses.flags.contains(assignment->origin.source.get())) {
+      assignment->origin.fail("nothing in the scenario uses this value, so the flag would change nothing");
+    }
+  }
 }
 
 }  // namespace simclock::scenario

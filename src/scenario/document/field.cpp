@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "scenario/document/budget.h"
 #include "scenario/units.h"
 
 namespace simclock::scenario {
@@ -52,6 +53,9 @@ void Field::allow_keys(std::span<const std::string_view> keys) const {
 
 std::optional<Field> Field::find(std::string_view key) const {
   const DocumentNode* found = node_->find(key);
+  if (found != nullptr) {
+    found->was_sought = true;
+  }
   return found == nullptr || found->kind == Kind::kNull ? std::nullopt : std::optional(Field(*found, scope_));
 }
 
@@ -106,7 +110,11 @@ std::vector<Field> Field::items_of(std::string_view key) const {
 }
 
 std::string Field::expand(const std::string& written) const {
-  return scope_ == nullptr ? written : blame([&] { return scope_->expand(written); });
+  return blame([&] {
+    std::string expanded = scope_ == nullptr ? written : scope_->expand(written);
+    Budget::spend(expanded.capacity());
+    return expanded;
+  });
 }
 
 std::string Field::text() const {

@@ -24,7 +24,8 @@ struct DocumentNode {
 
   Kind kind = Kind::kNull;
   bool anchored = false;
-  std::string key;  // If the parent is a map.
+  mutable bool was_sought = false;  // By its key, through a Field.
+  std::string key;                  // If the parent is a map.
   std::string text;
   std::vector<DocumentNode> children;
   Origin origin;

@@ -29,7 +29,8 @@ bool is_bare_template(const DocumentNode& key, const DocumentNode& value) {
 
 class YamlReader {
  public:
-  YamlReader(const std::string& text, Origin start) : text_(text), start_(std::move(start)) {
+  YamlReader(const std::string& text, Origin start, const AnchorEditor& edit_anchor)
+      : text_(text), start_(std::move(start)), edit_anchor_(edit_anchor) {
     if (yaml_parser_initialize(&parser_) == 0) {
       throw std::bad_alloc();
     }
@@ -124,11 +125,21 @@ class YamlReader {
         read_scalar(node);
     }
     if (!anchor.empty()) {
+      if (edit_anchor_) {
+        edit_anchor_(path_, node);
+      }
       count_all(node, depth);
       anchors_[anchor] = node;
       node.anchored = true;
     }
     return node;
+  }
+
+  DocumentNode read_value_at(std::string step, int depth) {
+    path_.push_back(std::move(step));
+    DocumentNode value = read_value(depth);
+    path_.pop_back();
+    return value;
   }
 
   void read_scalar(DocumentNode& node) const {
@@ -141,7 +152,7 @@ class YamlReader {
   void read_list(DocumentNode& list, int depth) {
     list.kind = Kind::kList;
     while (advance() != YAML_SEQUENCE_END_EVENT) {
-      list.children.push_back(read_value(depth + 1));
+      list.children.push_back(read_value_at(std::to_string(list.children.size()), depth + 1));
     }
   }
 
@@ -150,7 +161,7 @@ class YamlReader {
     while (advance() != YAML_MAPPING_END_EVENT) {
       DocumentNode key = read_value(depth + 1);
       advance();
-      DocumentNode value = read_value(depth + 1);
+      DocumentNode value = read_value_at(key.text, depth + 1);
       if (is_bare_template(key, value) && map.children.empty() && advance() == YAML_MAPPING_END_EVENT) {
         map.kind = Kind::kScalar;
         map.text = "{{" + key.children[0].key + "}}";
@@ -160,7 +171,7 @@ class YamlReader {
         key.origin.fail("a key must be plain text");
       }
       value.key = std::move(key.text);
-      value.origin = key.origin;
+      value.origin = value.origin.source == key.origin.source ? key.origin : value.origin;  // A flag may have set it.
       map.children.push_back(std::move(value));
     }
     resolve_keys(map);
@@ -191,6 +202,8 @@ class YamlReader {
 
   const std::string& text_;
   Origin start_;
+  const AnchorEditor& edit_anchor_;
+  std::vector<std::string> path_;
   yaml_parser_t parser_{};
   yaml_event_t event_{};
   std::map<std::string, DocumentNode> anchors_;
@@ -199,9 +212,9 @@ class YamlReader {
 
 }  // namespace
 
-DocumentNode parse_yaml(const std::string& text, const Origin& start) {
+DocumentNode parse_yaml(const std::string& text, const Origin& start, const AnchorEditor& edit_anchor) {
   std::optional<DocumentNode> json = parse_json(text, start);
-  return json ? std::move(*json) : YamlReader(text, start).read_stream();
+  return json ? std::move(*json) : YamlReader(text, start, edit_anchor).read_stream();
 }
 
 }  // namespace simclock::scenario

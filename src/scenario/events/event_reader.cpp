@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/random.h"
+#include "scenario/document/budget.h"
 #include "scenario/events/guest_timeline.h"
 #include "scenario/events/link_timeline.h"
 #include "scenario/events/settings_change.h"
@@ -19,6 +21,8 @@ namespace simclock::scenario {
 namespace {
 
 using Kind = GuestEvent::Kind;
+
+constexpr uint64_t kBytesOfAnOccurrence = 2 * sizeof(GuestAction);
 
 struct Span {
   Instant from;
@@ -50,6 +54,7 @@ class EventReader {
       if (from > kStart + kMaxDuration) {
         copy.fail("this goes on past the limit of " + format_duration(kMaxDuration));
       }
+      copy.blame([] { Budget::spend(kBytesOfAnOccurrence); });
       read_occurrence(copy, from);
     });
   }
@@ -83,12 +88,14 @@ class EventReader {
     } else if (verb == "partition") {
       read_partition(action, event.boolean_or("one_way", false), span);
     } else if (verb == "guest") {
+      // A list that grows takes up to three times its size.
+      event.blame([] { Budget::spend(3 * sizeof(SettingsChange)); });
       scenario_.changes.push_back(read_settings_change(event.require("set"), length.has_value()));
       add_guest_action(action, span, Kind::kSet, Kind::kUnset, scenario_.changes.size() - 1);
     } else if (verb == "kill") {
-      add_guest_action(action, span, Kind::kKill, Kind::kStart);
+      add_guest_action(action, span, Kind::kKill, Kind::kStart, length ? ++temporary_holds_ : 0);
     } else if (verb == "pause") {
-      add_guest_action(action, span, Kind::kPause, Kind::kResume);
+      add_guest_action(action, span, Kind::kPause, Kind::kResume, length ? ++temporary_holds_ : 0);
     } else {
       refuse_key(event, "for", action);
       const Kind kind = verb == "signal" ? Kind::kSignal : verb == "start" ? Kind::kStart : Kind::kResume;
@@ -105,34 +112,57 @@ class EventReader {
     }
   }
 
-  // A guest that is named twice is refused, unless it was drawn by chance: then it leaves the later side.
+  // A draw that leaves another side empty would cut nobody off, so it is made again.
   void read_partition(const Field& action, bool one_way, Span span) {
-    Partition partition{.from = span.from, .until = span.until, .one_way = one_way};
-    const std::vector<Field> sides = action.items();
-    if (sides.size() < 2) {
+    constexpr int kMostDraws = 200;
+    if (action.items().size() < 2) {
       action.fail("a partition has at least two sides, such as [[db0], [db1, db2]]");
     }
-    std::vector<bool> placed(guest_list_.guests().size());
-    bool drawn = false;
-    for (const Field& side : sides) {
-      const uint64_t draws_before = draws_;
-      std::vector<GuestId>& members = partition.sides.emplace_back();
-      const Targets targets = read_targets(side, span.from);
-      for (const PickId pick : targets.picks) {
-        partition.picked.emplace_back(pick, partition.sides.size() - 1);
-      }
-      for (const GuestId guest : targets.guests) {
-        drawn = drawn || draws_ != draws_before;
-        if (placed[guest] && !drawn) {
-          side.fail(guest_list_.guests()[guest].name + " is on two sides of the partition");
-        }
-        if (!placed[guest]) {
-          members.push_back(guest);
-        }
-        placed[guest] = true;
+    const size_t picks_before = scenario_.picks.size();
+    for (int draw = 0; draw < kMostDraws; ++draw) {
+      scenario_.picks.resize(picks_before);
+      if (Partition partition{.from = span.from, .until = span.until, .one_way = one_way};
+          read_sides(action, partition)) {
+        topology_.network().partitions.push_back(std::move(partition));
+        return;
       }
     }
-    topology_.network().partitions.push_back(std::move(partition));
+    action.fail("the guests that are drawn leave another side empty; draw fewer");
+  }
+
+  // A guest that is named twice is refused, unless it was drawn by chance: then it leaves any side that names it.
+  // Returns false if that has emptied one.
+  bool read_sides(const Field& action, Partition& partition) {
+    const std::vector<Field> sides = action.items();
+    std::set<GuestId> drawn;
+    std::map<GuestId, size_t> drawn_for;
+    for (const Field& side : sides) {
+      side.blame([] { Budget::spend(3 * sizeof(std::vector<GuestId>)); });
+      Targets targets = read_targets(side, partition.from, &drawn);
+      for (const PickId pick : targets.picks) {
+        partition.picked.emplace_back(pick, partition.sides.size());
+      }
+      for (const GuestId guest : targets.guests) {
+        if (drawn.contains(guest)) {
+          drawn_for.try_emplace(guest, partition.sides.size());
+        }
+      }
+      partition.sides.push_back(std::move(targets.guests));
+    }
+    std::set<GuestId> placed;
+    for (size_t side = 0; side < sides.size(); ++side) {
+      std::vector<GuestId>& members = partition.sides[side];
+      const auto has_left = [&](GuestId guest) { return drawn.contains(guest) && drawn_for.at(guest) != side; };
+      if (std::erase_if(members, has_left) > 0 && members.empty()) {
+        return false;
+      }
+      for (const GuestId guest : members) {
+        if (!placed.insert(guest).second) {
+          sides[side].fail(guest_list_.guests()[guest].name + " is on two sides of the partition");
+        }
+      }
+    }
+    return true;
   }
 
   void read_link_fault(const Field& action, const Field& set, bool one_way, Span span) {
@@ -159,7 +189,9 @@ class EventReader {
   }
 
   // Guests, groups, draws such as {any: db}, and picks, which need the event's time. In order, and none twice.
-  Targets read_targets(const Field& field, std::optional<Instant> at) {
+  // Draws avoid the guests in `drawn`, and add theirs to it.
+  Targets read_targets(const Field& field, std::optional<Instant> at, std::set<GuestId>* drawn = nullptr) {
+    const std::set<GuestId> taken = drawn != nullptr ? *drawn : std::set<GuestId>{};
     Targets targets;
     std::vector<GuestId>& guests = targets.guests;
     for (const Field& item : field.items()) {
@@ -167,9 +199,12 @@ class EventReader {
         targets.picks.push_back(read_pick(item, at));
         continue;
       }
-      const auto more =
-          item.is_map() ? draw_guests(item) : item.as([&](const std::string& name) { return guest_list_.named(name); });
+      const auto more = item.is_map() ? draw_guests(item, taken)
+                                      : item.as([&](const std::string& name) { return guest_list_.named(name); });
       count_touched(item, std::ssize(more));
+      if (item.is_map() && drawn != nullptr) {
+        drawn->insert(more.begin(), more.end());
+      }
       guests.insert(guests.end(), more.begin(), more.end());
     }
     std::ranges::sort(guests);
@@ -199,17 +234,24 @@ class EventReader {
     return scenario_.picks.size() - 1;
   }
 
-  std::vector<GuestId> draw_guests(const Field& draw) {
+  std::vector<GuestId> draw_guests(const Field& draw, const std::set<GuestId>& taken) {
     draw.allow_keys({"any", "count", "last_printed", "among"});
     std::vector<GuestId> pool = read_targets(draw.require("any"), std::nullopt).guests;
     const auto count = static_cast<size_t>(draw.integer_or("count", 1, 0, kMaxGuests));
-    if (count > pool.size()) {
-      draw.fail(fmt::format("cannot draw {} from {} guests", count, pool.size()));
+    const size_t free = std::ranges::count_if(pool, [&](GuestId guest) { return !taken.contains(guest); });
+    if (count > free) {
+      draw.fail(fmt::format("cannot draw {} from {} guests{}", count, free,
+                            free < pool.size() ? " that no earlier side has drawn" : ""));
     }
-    for (size_t i = 0; i < count; ++i) {
+    for (size_t i = 0; i < count;) {
       std::swap(pool[i], pool[i + random_.below(pool.size() - i)]);
+      if (taken.contains(pool[i])) {
+        pool[i] = pool.back();
+        pool.pop_back();
+      } else {
+        ++i;
+      }
     }
-    ++draws_;
     return {pool.begin(), pool.begin() + count};
   }
 
@@ -229,7 +271,7 @@ class EventReader {
   Scenario& scenario_;
   std::map<std::pair<std::string, std::vector<GuestId>>, uint32_t> watches_;
   Random random_;
-  uint64_t draws_ = 0;
+  uint32_t temporary_holds_ = 0;
   int64_t touched_ = 0;
   std::vector<GuestAction> guest_actions_;
   std::vector<LinkFault> link_faults_;

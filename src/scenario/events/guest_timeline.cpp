@@ -1,7 +1,9 @@
 #include "scenario/events/guest_timeline.h"
 
 #include <algorithm>
+#include <map>
 
+#include "scenario/events/holds.h"
 #include "scenario/events/settings_change.h"
 
 namespace simclock::scenario {
@@ -9,24 +11,15 @@ namespace {
 
 using Kind = GuestEvent::Kind;
 
-// How many kills and pauses hold a guest now.
-struct Holds {
-  int kills = 0;
-  int pauses = 0;
-
-  // Returns whether the guest's state changes.
-  bool apply(const GuestEvent& event) {
-    int& holds = event.kind == Kind::kKill || event.kind == Kind::kStart ? kills : pauses;
-    if (event.kind == Kind::kKill || event.kind == Kind::kPause) {
-      return ++holds == 1;
+// In time order, so that runs which differ only later give their earlier ones the same numbers.
+void renumber_holds(std::vector<GuestAction>& actions) {
+  std::map<uint32_t, uint32_t> numbers;
+  for (GuestAction& action : actions) {
+    if (action.event.is_outage() && action.event.value != 0) {
+      action.event.value = numbers.try_emplace(action.event.value, numbers.size() + 1).first->second;
     }
-    if (holds == 0) {
-      return false;
-    }
-    holds = event.ends_one ? holds - 1 : 0;
-    return holds == 0;
   }
-};
+}
 
 template <class Visit>
 void for_each_candidate(const GuestAction& action, const Scenario& scenario, Visit visit) {
@@ -44,6 +37,7 @@ void for_each_candidate(const GuestAction& action, const Scenario& scenario, Vis
 
 void apply_guest_actions(std::vector<GuestAction> actions, Scenario& scenario) {
   std::ranges::stable_sort(actions, {}, [](const GuestAction& action) { return action.event.at; });
+  renumber_holds(actions);
   std::vector<bool> depends_on_picks(scenario.guests.size());
   for (const GuestAction& action : actions) {
     for_each_candidate(action, scenario, [&](GuestId guest, PickId pick) {
@@ -63,6 +57,8 @@ void apply_guest_actions(std::vector<GuestAction> actions, Scenario& scenario) {
       }
       named_any = true;
       if (!event.is_outage() || depends_on_picks[id] || holds[id].apply(event)) {
+        // What is left of merged kills or pauses never overlaps.
+        event.value = event.is_outage() && !depends_on_picks[id] ? 0 : event.value;
         guest.events.push_back(event);
         changed_any = true;
       }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "scenario/document/budget.h"
+#include "scenario/guests/process_reader.h"
 #include "scenario/limits.h"
 #include "scenario/units.h"
 
@@ -43,7 +45,8 @@ void GuestList::add(Guest guest, const Field& written) {
     written.fail(
         fmt::format("duplicate address: '{}' already has {}", guests_[other->second].name, guest.address.text()));
   }
-  groups_[written.key()].push_back(id);
+  guest.group = written.key();
+  groups_[guest.group].push_back(id);
   guests_.push_back(std::move(guest));
   written_.push_back(written);
 }
@@ -51,11 +54,7 @@ void GuestList::add(Guest guest, const Field& written) {
 void GuestList::count_size(const Guest& guest, const Field& written) {
   processes_ += std::ssize(guest.processes);
   for (const Process& process : guest.processes) {
-    for (const auto* words : {&process.arguments, &process.environment}) {
-      for (const std::string& word : *words) {
-        command_bytes_ += sizeof(std::string) + word.size();
-      }
-    }
+    command_bytes_ += bytes_in(process) - sizeof process;
   }
   command_bytes_ += guest.files.size() * sizeof(GuestFile);
   if (guests_.size() >= kMaxGuests || processes_ > kMaxProcesses || command_bytes_ > kMaxCommandBytes) {
@@ -65,10 +64,17 @@ void GuestList::count_size(const Guest& guest, const Field& written) {
 }
 
 std::vector<GuestId> GuestList::named(const std::string& name) const {
+  const auto group = groups_.find(name);
   if (const auto guest = ids_.find(boost::to_lower_copy(name)); guest != ids_.end()) {
+    if (const Guest& found = guests_[guest->second]; group != groups_.end() && found.group != name) {
+      throw InputError(
+          fmt::format("'{}' is both a group and a guest of the group '{}'; rename one of the two, such as to '{}-'",
+                      name, found.group, found.group));
+    }
     return {guest->second};
   }
-  if (const auto group = groups_.find(name); group != groups_.end()) {
+  if (group != groups_.end()) {
+    Budget::spend(group->second.size() * sizeof(GuestId));
     return group->second;
   }
   std::vector<std::string_view> known = keys_of(groups_);

@@ -4,8 +4,20 @@
 
 #include <algorithm>
 
+#include "scenario/document/budget.h"
+
 namespace simclock::scenario {
 namespace {
+
+// `cpu: free` is short for `cpu: {model: free}`.
+void spell_out_cpu(DocumentNode& settings) {
+  for (DocumentNode& entry : settings.children) {
+    if (entry.key == "cpu" && entry.kind == DocumentNode::Kind::kScalar) {
+      entry.children = {{.kind = entry.kind, .key = "model", .text = entry.text, .origin = entry.origin}};
+      entry.kind = DocumentNode::Kind::kMap;
+    }
+  }
+}
 
 // Maps are merged key by key, and anything else is replaced.
 void lay_over(DocumentNode& base, const DocumentNode& own) {
@@ -28,11 +40,26 @@ void link_children(DocumentNode& node) {
   }
 }
 
+uint64_t bytes_in(const DocumentNode& node) {
+  uint64_t bytes = sizeof node + node.key.size() + node.text.size();
+  for (const DocumentNode& child : node.children) {
+    bytes += bytes_in(child);
+  }
+  return bytes;
+}
+
 // The copy's own entries keep their first parents, so errors say whether the group or the member gave a key.
-DocumentNode merged(const DocumentNode& group, const DocumentNode& member) {
+DocumentNode merged(const DocumentNode& group, DocumentNode member) {
   DocumentNode settings{.kind = group.kind, .key = group.key, .origin = group.origin, .parent = group.parent};
   std::ranges::copy_if(group.children, std::back_inserter(settings.children),
                        [](const DocumentNode& entry) { return entry.key != "members"; });
+  const auto has_map_for_cpu = [](const DocumentNode& node) {
+    return node.find("cpu") != nullptr && node.find("cpu")->kind == DocumentNode::Kind::kMap;
+  };
+  if (has_map_for_cpu(settings) || has_map_for_cpu(member)) {
+    spell_out_cpu(settings);
+    spell_out_cpu(member);
+  }
   lay_over(settings, member);
   std::ranges::for_each(settings.children, link_children);
   return settings;
@@ -57,6 +84,7 @@ Members::Members(const Field& group, int64_t count) : group_(group) {
       }
     }
     merged_[index->second] = merged(group.node(), member.node());
+    member.blame([&] { Budget::spend(bytes_in(merged_[index->second])); });
   }
 }
 

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "scenario/document/budget.h"
 #include "scenario/guests/words.h"
 #include "scenario/units.h"
 
@@ -65,7 +66,11 @@ int parse_signal(std::string_view text) {
 
 std::vector<std::string> read_words(const Field& command) {
   if (!command.is_list()) {
-    return command.as(split_words);
+    return command.as([](std::string_view text) {
+      std::vector<std::string> words = split_words(text);
+      Budget::spend(words.capacity() * sizeof(std::string));
+      return words;
+    });
   }
   std::vector<std::string> words;
   std::ranges::transform(command.items(), std::back_inserter(words), &Field::text);
@@ -82,6 +87,16 @@ void read_environment(const std::vector<Field>& entries, Environment& environmen
   }
 }
 
+uint64_t bytes_in(const Process& process) {
+  uint64_t bytes = sizeof process;
+  for (const auto* words : {&process.arguments, &process.environment}) {
+    for (const std::string& word : *words) {
+      bytes += sizeof(std::string) + word.size();
+    }
+  }
+  return bytes;
+}
+
 void complete_process(Process& process, Environment given, const Field& command, const Guest& guest,
                       Programs& programs) {
   if (process.arguments.empty() || process.arguments.front().empty()) {
@@ -95,6 +110,7 @@ void complete_process(Process& process, Environment given, const Field& command,
   for (const auto& [name, value] : given) {
     process.environment.push_back(fmt::format("{}={}", name, value));
   }
+  command.blame([&] { Budget::spend(bytes_in(process)); });
   process.program = command.blame([&] { return programs.find(process.arguments.front(), given["PATH"], guest); });
   // Programs find themselves through argv[0], and the path as written does not lead to a copy in the bundle.
   std::string& name = process.arguments.front();

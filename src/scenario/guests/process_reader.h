@@ -30,4 +30,7 @@ std::vector<std::string> read_words(const Field& command);
 // SIGTERM, TERM or 15. Throws InputError.
 int parse_signal(std::string_view text);
 
+// The memory that it takes.
+uint64_t bytes_in(const Process& process);
+
 }  // namespace simclock::scenario

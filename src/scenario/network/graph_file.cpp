@@ -2,13 +2,16 @@
 
 #include <fmt/format.h>
 #include <igraph/igraph.h>
+#include <re2/re2.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <cmath>
 #include <cstdio>
 #include <memory>
+#include <set>
 
 #include "base/error.h"
+#include "scenario/document/budget.h"
 #include "scenario/network/graphml.h"
 
 namespace simclock::scenario {
@@ -82,7 +85,24 @@ Graph convert(const igraph_t& parsed) {
   return graph;
 }
 
+// igraph gives every node a value for each key that any node has, and the same for edges.
+uint64_t bytes_of_gml_attributes(std::string_view text) {
+  static const RE2 kToken(R"re("[^"]*"|#[^\n]*|[0-9.][\w.+-]*|(\[|[A-Za-z_]\w*))re", RE2::Latin1);
+  std::set<std::string> keys;
+  uint64_t lists = 0;
+  std::string token;
+  for (re2::StringPiece rest(text.data(), text.size()); RE2::FindAndConsume(&rest, kToken, &token);) {
+    if (token == "[") {
+      ++lists;
+    } else {
+      keys.insert(token);
+    }
+  }
+  return keys.size() * lists * sizeof(double);
+}
+
 Graph parse_gml(std::string source) {
+  Budget::spend(bytes_of_gml_attributes(source));
   igraph_set_attribute_table(&igraph_cattribute_table);
   igraph_set_error_handler(keep_complaint);
   igraph_set_warning_handler(igraph_warning_handler_ignore);
@@ -113,7 +133,9 @@ std::string_view GraphAttributes::get(size_t row, std::initializer_list<std::str
 
 void GraphAttributes::offer(size_t row, const std::string& name, std::string value) {
   std::vector<std::string>& column = columns[name];
-  column.resize(std::max(column.size(), row + 1));
+  const size_t rows = std::max(column.size(), row + 1);
+  Budget::spend((rows - column.size()) * sizeof(std::string) + value.size());
+  column.resize(rows);
   if (column[row].empty()) {
     column[row] = std::move(value);
   }

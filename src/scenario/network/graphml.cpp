@@ -52,6 +52,11 @@ class GraphMlReader {
       read_key(*key);
     }
     read_graphs_in(root);
+    for (const auto& [node, edge] : first_edges_) {
+      if (!declared_.contains(node)) {
+        fail(*edge, fmt::format("this edge names the node '{}', and no node has that id", graph_.node_ids[node]));
+      }
+    }
     return std::move(graph_);
   }
 
@@ -100,6 +105,9 @@ class GraphMlReader {
     const auto [entry, fresh] = numbers_.emplace(id, graph_.node_ids.size());
     if (fresh) {
       graph_.node_ids.push_back(id);
+      if (name_of(element) == "edge") {
+        first_edges_.emplace_back(entry->second, &element);
+      }
     }
     return entry->second;
   }
@@ -139,6 +147,7 @@ class GraphMlReader {
   std::vector<Fallback> fallbacks_;
   std::unordered_map<std::string, uint32_t> numbers_;
   std::unordered_set<uint32_t> declared_;
+  std::vector<std::pair<uint32_t, const xmlNode*>> first_edges_;  // Of the nodes that an edge named first.
 };
 
 }  // namespace

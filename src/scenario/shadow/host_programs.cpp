@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/split.hpp>
 #include <csignal>
 
+#include "scenario/document/budget.h"
 #include "scenario/guests/process_reader.h"
 #include "scenario/shadow/output_names.h"
 #include "scenario/shadow/quantities.h"
@@ -41,10 +42,16 @@ Environment read_shadow_environment(const std::optional<Field>& field) {
 }
 
 // Shadow keeps each process's output in files of its own, while a guest has one pair of streams. So every process
-// but the first is started by a shell that points its output at those files.
+// but the first is started by a shell that points its output at those files. A shell drops variables with odd names and
+// adds its own, so the environment goes past it, as arguments of env.
 void redirect_output(Process& process, size_t position) {
-  std::vector<std::string> arguments{"sh", "-c", R"(exec "$@" >"$0.stdout" 2>"$0.stderr")",
-                                     shadow_output_stem(process, position), process.program};
+  std::vector<std::string> arguments{"sh", "-c", R"(exec /usr/bin/env -i -- "$@" >"$0.stdout" 2>"$0.stderr")",
+                                     shadow_output_stem(process, position)};
+  std::ranges::move(std::exchange(process.environment, {}), std::back_inserter(arguments));
+  if (process.program.find('=') != std::string::npos) {
+    arguments.insert(arguments.end(), {"/usr/bin/nice", "-n0"});  // Or env would take the path for one more variable.
+  }
+  arguments.push_back(process.program);
   arguments.insert(arguments.end(), process.arguments.begin() + 1, process.arguments.end());
   process.arguments = std::move(arguments);
   process.wrapped_program = std::exchange(process.program, "/bin/sh");
@@ -57,7 +64,9 @@ void HostPrograms::read(const Field& host, Guest& guest) {
   surroundings_.settle(guest);
   for (const Field& field : host.require("processes").items()) {
     const Process process = read_process(field, guest);
-    guest.processes.insert(guest.processes.end(), field.integer_or("quantity", 1, 0, kMostCopies), process);
+    const int64_t copies = field.integer_or("quantity", 1, 0, kMostCopies);
+    field.blame([&] { Budget::spend(std::max<int64_t>(copies - 1, 0) * bytes_in(process)); });
+    guest.processes.insert(guest.processes.end(), copies, process);
   }
   for (size_t position = 1; position < guest.processes.size(); ++position) {
     redirect_output(guest.processes[position], position);
