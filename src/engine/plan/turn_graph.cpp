@@ -35,12 +35,11 @@ class TurnFinder {
         port_listed_for_(numbering_.count(), kNoPort),
         set_listed_for_(routes.sets().count(), kNoPort) {}
 
-  void add_uplink(GuestId guest, Rank own, Rank guest_count) {
-    add_port(numbering_.uplink(guest), {{0, own, 0, kAfterAllStates}, {own + 1, guest_count, 0, kAfterAllStates}});
-  }
-
-  void add_router(scenario::RouterId router) {
+  void add_router(scenario::RouterId router, std::span<const GuestId> guests) {
     std::map<PortId, std::vector<Carried>> carried;
+    for (const GuestId guest : guests) {
+      carried[numbering_.downlink(guest)];
+    }
     const auto versions = routes_.versions(router);
     for (size_t at = 0; at < versions.size(); ++at) {
       const StateId end = at + 1 < versions.size() ? versions[at + 1].first : kAfterAllStates;
@@ -50,6 +49,9 @@ class TurnFinder {
           carried[port].push_back({entries[entry].first, entries[entry + 1].first, versions[at].first, end});
         }
       }
+    }
+    if (!guests.empty()) {
+      add_uplinks(carried);
     }
     for (auto& [port, all] : carried) {
       if (!numbering_.is_downlink(port)) {
@@ -61,10 +63,8 @@ class TurnFinder {
   // The turns are moved to `storage`, and `after` is pointed at them.
   void finish(std::vector<PortId>& storage, std::vector<std::span<const PortId>>& after) && {
     storage = std::move(turns_);
-    size_t first = 0;
-    for (const auto& [port, end] : ends_) {
+    for (const auto& [port, first, end] : places_) {
       after[port] = std::span(storage).subspan(first, end - first);
-      first = end;
     }
   }
 
@@ -86,7 +86,24 @@ class TurnFinder {
     return joined;
   }
 
+  // An uplink leads to all of its router's ports but its own guest's. They are listed twice over, so that each uplink's
+  // are a stretch of that one list, and a router's guests do not take memory by the square of their number.
+  void add_uplinks(const std::map<PortId, std::vector<Carried>>& ports) {
+    const size_t first = turns_.size();
+    for (int round = 0; round < 2; ++round) {
+      for (const auto& each : ports) {
+        turns_.push_back(each.first);
+      }
+    }
+    for (size_t own = first; own < first + ports.size(); ++own) {
+      if (numbering_.is_downlink(turns_[own])) {
+        places_.emplace_back(numbering_.uplink(numbering_.guest_of(turns_[own])), own + 1, own + ports.size());
+      }
+    }
+  }
+
   void add_port(PortId port, const std::vector<Carried>& all) {
+    const size_t first = turns_.size();
     const auto versions = routes_.versions(numbering_.far_router(port));
     for (const Carried& carried : all) {
       for (const auto& version : network::holding_from(versions, carried.first_state)) {
@@ -99,7 +116,7 @@ class TurnFinder {
         }
       }
     }
-    ends_.emplace_back(port, turns_.size());
+    places_.emplace_back(port, first, turns_.size());
   }
 
   void add_turns(PortId port, const RouteTable::Entry& entry) {
@@ -118,7 +135,7 @@ class TurnFinder {
   std::vector<PortId> port_listed_for_;
   std::vector<PortId> set_listed_for_;
   std::vector<PortId> turns_;
-  std::vector<std::pair<PortId, size_t>> ends_;  // Of each port's turns.
+  std::vector<std::tuple<PortId, size_t, size_t>> places_;  // Where each port's turns begin and end.
 };
 
 bool lower(Duration& value, Duration offer) { return offer < value && (value = offer, true); }
@@ -137,17 +154,17 @@ void TurnGraph::find_turns(const scenario::Scenario& scenario, const network::Gu
                            const network::RouteTable& routes) {
   const size_t threads = std::min(1 + port_count() / kPortsWorthAThread, core_count());
   const size_t routers = scenario.network.routers.size();
-  const Rank guests = order.guests.size();
+  std::vector<std::vector<GuestId>> guests_by_router(routers);
+  for (const GuestId guest : order.guests) {
+    guests_by_router[scenario.guests[guest].router].push_back(guest);
+  }
   turns_.resize(threads * kGroupsAThread);
   after_.resize(port_count());
   compute_in_parallel(turns_.size(), threads, [&](size_t group) {
     const auto start = [&](size_t count, size_t of) { return count * of / turns_.size(); };
     TurnFinder finder(scenario, routes);
-    for (Rank rank = start(guests, group); rank < start(guests, group + 1); ++rank) {
-      finder.add_uplink(order.guests[rank], rank, guests);
-    }
     for (scenario::RouterId router = start(routers, group); router < start(routers, group + 1); ++router) {
-      finder.add_router(router);
+      finder.add_router(router, guests_by_router[router]);
     }
     std::move(finder).finish(turns_[group], after_);
   });
