@@ -43,17 +43,6 @@ void apply(const scenario::SettingsChange& change, GuestSettings& to) {
   copy("cpu.speed", from.speed_thousandths, to.speed_thousandths);
 }
 
-std::vector<GuestEvent> take_all(Timeline timeline, const scenario::Scenario& scenario, GuestId guest,
-                                 const Picks& picks, Instant known_until) {
-  std::vector<GuestEvent> events;
-  while (timeline.next_at(scenario.guests[guest]) != kNever) {
-    if (const auto event = timeline.take(scenario, guest, picks, known_until)) {
-      events.push_back(*event);
-    }
-  }
-  return events;
-}
-
 }  // namespace
 
 bool Timeline::may_start_again(const scenario::Guest& guest) const {
@@ -107,22 +96,27 @@ GuestSettings Timeline::settings(const scenario::Scenario& scenario, GuestId gue
 
 std::vector<GuestEvent> events_that_happen(const scenario::Scenario& scenario, GuestId guest, const Picks& picks,
                                            Instant known_until) {
-  return take_all({}, scenario, guest, picks, known_until);
+  std::vector<GuestEvent> events;
+  for (Timeline timeline; timeline.next_at(scenario.guests[guest]) != kNever;) {
+    if (const auto event = timeline.take(scenario, guest, picks, known_until)) {
+      events.push_back(*event);
+    }
+  }
+  return events;
 }
 
 void ForeseenOutages::foresee(Instant now, const scenario::Scenario& scenario, GuestId guest, const Picks& picks) {
-  Timeline at_worst;
   good_until_ = Instant::max();
   for (const GuestEvent& event : scenario.guests[guest].events) {
     if (event.pick != scenario::kNoPick && event.is_outage() && scenario.picks[event.pick].at > now) {
       good_until_ = std::min(good_until_, scenario.picks[event.pick].at);
-      if (event.kind == Kind::kKill || event.kind == Kind::kPause) {
-        at_worst.note_picked(event.pick);
-      }
     }
   }
-  events_ = take_all(std::move(at_worst), scenario, guest, picks, now);
-  std::erase_if(events_, std::not_fn(&GuestEvent::is_outage));
+  events_ = events_that_happen(scenario, guest, picks, now);
+  std::erase_if(events_, [&](const GuestEvent& event) { return !event.is_outage() || event.at >= good_until_; });
+  if (good_until_ != Instant::max()) {
+    events_.push_back({.at = good_until_, .kind = Kind::kResume});
+  }
 }
 
 }  // namespace simclock::events

@@ -45,8 +45,8 @@ class Timeline {
 std::vector<scenario::GuestEvent> events_that_happen(const scenario::Scenario& scenario, GuestId guest,
                                                      const Picks& picks, Instant known_until);
 
-// A guest's kills, starts, pauses and resumes, as they can be foreseen at an instant. Kills and pauses whose picks are
-// still open count as its own, so that no packet is called delivered which one of them might yet destroy.
+// A guest's kills, starts, pauses and resumes, as they can be foreseen at an instant. Nothing can be told past the
+// first of them whose pick is still open. A resume stands in its place, so that a paused guest keeps its packets.
 class ForeseenOutages {
  public:
   // `now` never decreases.

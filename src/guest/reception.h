@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <vector>
 
 #include "base/packet.h"
 #include "guest/guest.h"
@@ -10,7 +11,8 @@
 namespace simclock::guest {
 
 // Which packets a guest's kills and pauses cost it. That follows from the scenario and the times of delivery alone, so
-// a packet's fate is known when it is recorded, and is the same for every kind of guest.
+// it is the same for every kind of guest. A packet that a paused guest's NIC keeps counts as delivered here: see
+// Pauses.
 class Reception {
  public:
   using Events = std::span<const scenario::GuestEvent>;
@@ -34,6 +36,9 @@ class Reception {
     return Fate::kDelivered;
   }
 
+  // As of the last packet.
+  [[nodiscard]] bool is_paused() const { return state_ == State::kPaused; }
+
   // Whether the guest is at any time from `from` on in the state that this fate needs.
   static bool could_lose(Events events, Instant from, Fate fate) {
     const State needed = fate == Fate::kGuestOff ? State::kOff : State::kPaused;
@@ -47,6 +52,7 @@ class Reception {
   }
 
  private:
+  friend class Pauses;
   enum class State : uint8_t { kRunning, kPaused, kOff };
 
   // Takes in all the events of the next instant that has any. Returns whether the guest lost power in it.
@@ -83,6 +89,44 @@ class Reception {
 
  public:
   SIMCLOCK_FIELDS(next_event_, held_, state_)
+};
+
+// What becomes of the packets that a guest's NIC keeps. A pick or an early end may decide that long after they came.
+class Pauses {
+ public:
+  Pauses() = default;
+  explicit Pauses(Reception::Events events) {
+    for (Reception walk; walk.next_event_ < events.size();) {
+      const Instant at = events[walk.next_event_].at;
+      const bool was_paused = walk.is_paused();
+      const bool killed = walk.pass_instant(events);
+      if (was_paused && (killed || !walk.is_paused())) {
+        pauses_.back() = {pauses_.back().from, at, killed};
+      }
+      if (walk.is_paused() && (killed || !was_paused)) {
+        pauses_.push_back({at});
+      }
+    }
+  }
+
+  // Of a packet that Reception called delivered, going by what happened before `limit`. One that is still kept then is
+  // in flight.
+  [[nodiscard]] Fate fate_of(Instant due, Instant limit) const {
+    const auto pause = std::ranges::upper_bound(pauses_, due, {}, &Pause::until);
+    if (pause == pauses_.end() || pause->from > due) {
+      return Fate::kDelivered;
+    }
+    return pause->until >= limit ? Fate::kInFlight : pause->ends_in_kill ? Fate::kGuestPaused : Fate::kDelivered;
+  }
+
+ private:
+  struct Pause {
+    Instant from;
+    Instant until = kNever;
+    bool ends_in_kill = false;
+  };
+
+  std::vector<Pause> pauses_;
 };
 
 }  // namespace simclock::guest

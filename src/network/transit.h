@@ -14,7 +14,8 @@ namespace simclock::network {
 struct Transit {
   Instant at;  // When it reaches `port`.
   Instant sent;
-  Instant departed;  // From its guest, which sends one packet at a time: with `source`, this names it.
+  Instant departed;   // From its guest, which sends one packet at a time: with `source`, this names it.
+  uint64_t turn = 0;  // Among those that its guest sent at that instant. For the trace alone.
   PortId port = 0;
   PortId came_from = 0;
   GuestId source = 0;

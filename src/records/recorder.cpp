@@ -81,7 +81,7 @@ struct Recorder::State final : guest::FileSink {
       directory.unresolved[section.interval] += static_cast<int64_t>(count);
     }
     for (Block* block : {&guest.packets, &sent, &guest.standard_output, &guest.standard_error}) {
-      if (block->count > 0) {
+      if (!block->is_empty()) {
         block->local = local;
         section.blocks.push_back(*block);
         *block = Block{.stream = block->stream};
@@ -111,7 +111,6 @@ struct Recorder::State final : guest::FileSink {
     }
     file_step(is_sent ? FileStep::Kind::kAsSent : FileStep::Kind::kAsEarlier, id.size,
               bytes_of(std::array{id.low, id.high}));
-    header.version = kVersionWithReferences;
     return true;
   }
   void contents(uint64_t offset, ByteView bytes) override { file_step(FileStep::Kind::kContents, offset, bytes); }
@@ -157,6 +156,7 @@ void Recorder::packet(uint32_t local, const PacketRecord& record) {
                           .delivered = record.delivered,
                           .source = record.source,
                           .dropped_at = record.dropped_at,
+                          .turn = record.turn,
                           .size = static_cast<uint16_t>(record.bytes.size()),
                           // Readers work out what was in flight, since that depends on where the records end.
                           .fate = record.fate == Fate::kInFlight ? Fate::kDelivered : record.fate};
@@ -164,6 +164,14 @@ void Recorder::packet(uint32_t local, const PacketRecord& record) {
   if (state_->log.full()) {
     state_->drain_log();
   }
+}
+
+void Recorder::packet_kept(uint32_t local) { ++state_->guests[local].packets.more_kept; }
+
+void Recorder::kept_packet_gone(uint32_t local, bool is_lost) {
+  Block& block = state_->guests[local].packets;
+  --block.more_kept;
+  block.kept_and_lost += is_lost ? 1 : 0;
 }
 
 void Recorder::output(uint32_t local, Instant at, guest::OutputStream stream, ByteView text) {

@@ -22,6 +22,7 @@ struct PacketRecord {
   Instant delivered;        // If not dropped. The packet was in flight at the end if this is not before the end.
   uint32_t dropped_at = 0;  // If dropped by a port: its number (network/port_id.h).
   ByteView bytes;
+  uint32_t turn = 0;  // Among the packets that its source sent at that instant.
 };
 
 // Turns what happens on one worker into segments. No I/O, and no state that a checkpoint needs.
@@ -34,6 +35,10 @@ class Recorder {
   void prefetch_guest(uint32_t local) const;  // For `sent`.
   void sent(uint32_t local, Instant sent, GuestId destination);
   void packet(uint32_t local, const PacketRecord& record);
+  // A paused guest's NIC has taken in a packet that was recorded as delivered.
+  void packet_kept(uint32_t local);
+  // The pause is over, and the guest has got that packet or has been killed.
+  void kept_packet_gone(uint32_t local, bool is_lost);
   void output(uint32_t local, Instant at, guest::OutputStream stream, ByteView text);
   void grant(uint32_t local, Instant horizon, Instant latest_read);
   void port(const PortSample& sample);

@@ -37,6 +37,15 @@ def outages_of(events):
     return outages + ([Outage(kind, start, NEVER, False)] if kind else [])
 
 
+def was_open(evidence, packet, outage):
+    """Whether a pick that had yet to be made when the packet came could decide how its pause ends."""
+    return outage.kind == "guest_paused" and any(
+        packet.delivered < evidence.run["picks"][event["pick"]]["at_ns"] <= outage.end
+        for event in evidence.run["guests"][packet.destination]["events"]
+        if "pick" in event and event["kind"] in (*UNDOES, *UNDOES.values())
+    )
+
+
 def guests_lose_what_their_events_say(evidence):
     picked = [last_to_print(evidence, pick) for pick in evidence.run.get("picks", [])]
     outages = [
@@ -55,5 +64,6 @@ def guests_lose_what_their_events_say(evidence):
         elif packet.delivered is not None and packet.delivered < evidence.run["duration_ns"]:
             for outage in (outage for outage in own if outage.start <= packet.delivered < outage.end):
                 held[packet.destination, outage] += 1
-                if not outage.resumed or held[packet.destination, outage] > RING:
+                may_be_kept = outage.resumed or was_open(evidence, packet, outage)
+                if not may_be_kept or held[packet.destination, outage] > RING:
                     yield f"{packet} was delivered to a guest that was {outage.kind.removeprefix('guest_')}"

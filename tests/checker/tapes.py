@@ -63,7 +63,19 @@ class Cursor:
 
 class Segment:
     def __init__(self, data):
-        _, self.checksum, _, self.fresh, _, _, self.previous, self.start, self.until, _, _ = HEAD.unpack_from(data)
+        (
+            _,
+            self.checksum,
+            self.version,
+            self.fresh,
+            _,
+            _,
+            self.previous,
+            self.start,
+            self.until,
+            _,
+            _,
+        ) = HEAD.unpack_from(data)
         body = Cursor(data, HEAD.size)
         sizes = [(body.number(), body.number()) for _ in COLUMNS]
         self._columns = {name: (plain, body.take(stored)) for name, (plain, stored) in zip(COLUMNS, sizes)}
@@ -81,7 +93,9 @@ class Segment:
             cursor.number()
         for _ in range(cursor.number()):
             interval, *counts = [cursor.number() for _ in range(6)]
-            sections.append(Section(interval, counts[:3], list(read_blocks(cursor, hashes, interval, guests))))
+            sections.append(
+                Section(interval, counts[:3], list(read_blocks(cursor, hashes, interval, guests, self.version)))
+            )
         return Directory(guests, window, payloads, sections)
 
 
@@ -89,12 +103,14 @@ def read_guests(cursor):
     return list(accumulate(cursor.signed() for _ in range(cursor.number())))
 
 
-def read_blocks(cursor, hashes, interval, guests):
+def read_blocks(cursor, hashes, interval, guests, version):
     position = 0
     for _ in range(cursor.number()):
         step, stream = divmod(cursor.number(), 4)
         position += step
         count, block_hash, bytes_hash = cursor.number(), hashes.word(), hashes.word() if stream == 0 else 0
+        if stream == 0 and version >= 3:
+            cursor.signed(), cursor.number()
         if stream == 0 and cursor.number() < count:
             cursor.signed(), cursor.signed()
             for _ in range(cursor.number()):
@@ -127,7 +143,9 @@ def read_packets(segment, window, histories):
             if position < 0:
                 flows.append(((new.number(), destination, new.byte(), new.take(12)), 0, 0))
             flow, small, large = flows[position]
-            size, outcome = sizes.number(), outcomes.byte()
+            size, (has_turn, outcome) = sizes.number(), divmod(outcomes.byte(), 128)
+            if has_turn:
+                mishaps.number()
             if outcome in DROPS:
                 mishaps.number()
                 packets.append(Packet(arrival + mishaps.signed(), *flow, size, None, None, DROPS[outcome]))

@@ -82,8 +82,42 @@ def test_a_paused_guest_that_a_pick_may_kill_gets_the_packets_that_are_called_de
     run = simclock.run({"duration": "3s", "guests": guests, "events": events})
     delivered = Counter(row["dst"] for row in run.trace() if row["fate"] == "delivered")
     assert delivered["a"] == delivered["b"] > 50
-    assert any(row["fate"] == "guest_paused" for row in run.trace())
+    lost = sum(row["fate"] == "guest_paused" for row in run.trace())
+    assert (lost > 50) if leader == "a" else (lost == 0 and delivered["a"] == 250)
+    assert run.summary["packets"]["delivered"] == delivered.total()
+    assert run.summary["packets"]["dropped"] == run.summary["packets"]["sent"] - delivered.total()
+    run.verify()
     assert list(guests_lose_what_their_events_say(Evidence(run.dir))) == []
+
+
+@pytest.mark.parametrize("trace", ["headers", "off"])
+@pytest.mark.parametrize("kind", ["process", "vm"])
+def test_what_a_paused_guest_still_keeps_at_an_early_end_is_not_delivered(simclock, kind, trace):
+    guests = {
+        "server": {"run": "sleep 999", "expect": "running", "kind": kind},
+        "client": {"start": "2s", "run": "ping -q -c 10 -i 0.2 -W 1 server", "expect": 1},
+    }
+    events = [{"at": "1s", "pause": "server", "for": "60s"}]
+    run = simclock.run({"duration": "100s", "trace": trace, "guests": guests, "events": events})
+    assert run.summary["packets"] == {"sent": 10, "delivered": 0, "dropped": 0}
+    assert trace == "off" or [row["fate"] for row in run.trace()] == ["in_flight"] * 10
+    run.verify()
+
+
+def test_what_a_paused_guest_keeps_is_counted_once_across_a_crash(simclock):
+    guests = {name: {"run": ["sh", "-c", f"echo {name}; sleep 99"], "expect": "any"} for name in "ac"}
+    guests["b"] = {"run": "ping -q -i 0.01 a", "expect": "running"}
+    events = [
+        {"at": "1s", "pause": "a", "for": "8s"},
+        {"at": "8s", "kill": {"last_printed": "^a", "among": ["a", "c"]}},
+    ]
+    scenario = {"duration": "10s", "window": "3ms", "guests": guests, "events": events}
+    plain = simclock.run(scenario)
+    fates = Counter(row["fate"] for row in plain.trace())
+    assert fates["guest_paused"] > 300
+    assert plain.summary["packets"]["delivered"] == fates["delivered"]
+    crashed = simclock.check_crash_changes_nothing(scenario, plain)
+    assert crashed.summary["packets"] == plain.summary["packets"]
 
 
 @pytest.mark.parametrize("paused_at", ["500ms", "1100ms"])

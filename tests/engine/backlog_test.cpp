@@ -49,8 +49,9 @@ Sketch draw_sites(uint64_t seed) {
     }
     for (scenario::RouterId router = border; router < network.routers.size(); ++router) {
       scenario::Guest& guest = sketch.guest(router);
-      // Some send more than their link can take for a while, and are then silent until their backlog has drained.
-      const bool bursts = random.chance(0.5);
+      // Some send more than their link can take for a while, and are then silent while their backlog drains.
+      // The first never is, so that no run is over before its checkpoint.
+      const bool bursts = random.chance(0.5) && router > 0;
       guest.access = {.bandwidth = {bursts ? 2'000'000U : 1'000'000'000U}, .latency = 10us, .queue = {8, true}};
       chatter(guest, bursts ? 100us : 2ms, bursts ? 20ms + Duration{random.below(50'000'000)} : kLength);
     }

@@ -58,12 +58,14 @@ Forwarder::~Forwarder() {
   }
 }
 
-void Forwarder::launch(GuestId source, GuestId destination, Instant sent, Instant departed, ByteView bytes) {
+void Forwarder::launch(GuestId source, GuestId destination, Instant sent, Instant departed, uint32_t turn,
+                       ByteView bytes) {
   const network::PortId uplink = numbering_.uplink(source);
   const uint32_t local = forwarding_table_.index_of(uplink);
   OwnedTransit packet = network::make_transit({.at = sent,
                                                .sent = sent,
                                                .departed = departed,
+                                               .turn = turn,
                                                .port = uplink,
                                                .source = source,
                                                .destination = layout_.order.ranks[destination],

@@ -45,7 +45,7 @@ class Forwarder {
   ~Forwarder();
 
   // A packet leaves one of this worker's guests. It sets off with others, at the next call of run_outbound().
-  void launch(GuestId source, GuestId destination, Instant sent, Instant departed, ByteView bytes);
+  void launch(GuestId source, GuestId destination, Instant sent, Instant departed, uint32_t turn, ByteView bytes);
   // Queues a packet for its next port, which is this worker's. Returns when it is due there.
   Instant enqueue(network::OwnedTransit packet);
 

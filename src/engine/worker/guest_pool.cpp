@@ -47,9 +47,9 @@ GuestPool::GuestPool(const guest::World& world, const PlanLayout& layout, Worker
 void GuestPool::add(GuestStatus status, std::unique_ptr<guest::Guest> guest) {
   running_ = members_.size();
   local_by_rank_[layout_.order.ranks[status.guest]] = running_;
-  Desk::add_to(desk_.packets_sent, status.packets_sent);
+  Desk::add_to(desk_.packets_sent, status.sends.count);
   members_.push_back(
-      {std::move(guest), status.packets_sent, status.guest, !world_.scenario().guests[status.guest].events.empty()});
+      {std::move(guest), status.sends, status.guest, !world_.scenario().guests[status.guest].events.empty()});
   statuses_.push_back(std::move(status));
   wakeups_.set(running_, members_.back().guest->run(kStart, *this).next_wakeup);
 }
@@ -57,7 +57,7 @@ void GuestPool::add(GuestStatus status, std::unique_ptr<guest::Guest> guest) {
 std::vector<GuestStatus> GuestPool::statuses() const {
   std::vector<GuestStatus> statuses = statuses_;
   for (size_t local = 0; local < statuses.size(); ++local) {
-    statuses[local].packets_sent = members_[local].packets_sent;
+    statuses[local].sends = members_[local].sends;
   }
   return statuses;
 }
@@ -106,10 +106,33 @@ void GuestPool::grant(uint32_t local, Instant horizon) {
   Desk::add_to(desk_.grants, 1);
   ensure(result.latest_read <= horizon && result.next_wakeup >= horizon, "a guest did not stop at its horizon");
   wakeups_.set(local, std::min(result.next_wakeup, kNever));
+  if (members_[local].has_events && !statuses_[local].kept.empty()) [[unlikely]] {
+    follow_kept_packets(local, horizon);
+  }
   if (records_grants_) {
     recorder_.grant(local, horizon, result.latest_read);
     count_recorded(0);
   }
+}
+
+// A guest is granted time at each of its packets and events, so this falls in the same interval under any plan.
+void GuestPool::follow_kept_packets(uint32_t local, Instant horizon) {
+  GuestStatus& status = statuses_[local];
+  for (; status.kept_recorded < status.kept.size() && status.kept[status.kept_recorded] < horizon;
+       ++status.kept_recorded) {
+    recorder_.packet_kept(local);
+  }
+  const guest::Pauses pauses(outages_[local].at(horizon - 1ns, world_.scenario(), status.guest, picks_));
+  uint32_t gone = 0;
+  for (; gone < status.kept_recorded; ++gone) {
+    const Fate fate = pauses.fate_of(status.kept[gone], horizon);
+    if (fate == Fate::kInFlight) {
+      break;
+    }
+    recorder_.kept_packet_gone(local, fate != Fate::kDelivered);
+  }
+  status.kept.erase(status.kept.begin(), status.kept.begin() + gone);
+  status.kept_recorded -= gone;
 }
 
 void GuestPool::count_recorded(size_t bytes) {
@@ -128,12 +151,16 @@ void GuestPool::receive(network::Transit& packet) {
                                .fate = packet.fate,
                                .sent = packet.sent,
                                .dropped_at = packet.dropped_at,
-                               .bytes = packet.bytes()};
+                               .bytes = packet.bytes(),
+                               .turn = static_cast<uint32_t>(packet.turn)};
   if (members_[local].has_events && !packet.dropped()) [[unlikely]] {
     const scenario::Scenario& scenario = world_.scenario();
     const Instant due = grid_.point_from(packet.at);
     record.fate = statuses_[local].reception.admit(outages_[local].at(due, scenario, members_[local].id, picks_),
                                                    kStart + scenario.duration, due);
+    if (record.fate == Fate::kDelivered && statuses_[local].reception.is_paused() && due < kStart + scenario.duration) {
+      statuses_[local].kept.push_back(due);
+    }
   }
   if (record.fate == Fate::kDelivered) {
     const Instant due = grid_.point_from(packet.at);
@@ -156,10 +183,10 @@ void GuestPool::transmit(Instant sent, Instant departed, ByteView packet) {
   Member& sender = members_[running_];
   const auto destination = world_.find(Ipv4Address{ntohl(load<iphdr>(packet.data()).daddr)});
   ensure(destination && *destination != sender.id, "a guest sent a packet that is for no other guest");
-  ++sender.packets_sent;
+  sender.sends = {sender.sends.count + 1, sent, sent == sender.sends.last ? sender.sends.last_turn + 1 : 0};
   Desk::add_to(desk_.packets_sent, 1);
   recorder_.sent(running_, sent, *destination);
-  forwarder_.launch(sender.id, *destination, sent, departed, packet);
+  forwarder_.launch(sender.id, *destination, sent, departed, sender.sends.last_turn, packet);
 }
 
 void GuestPool::output(Instant at, guest::OutputStream stream, ByteView text) {
@@ -182,7 +209,7 @@ void GuestPool::still_running(Instant clock, bool has_spun) {
   const Duration held_for = std::min<Duration>(now - std::exchange(heard_at_, now), kLongestSpin);
   const Member& member = members_[running_];
   CreepWatch& watch = creep_watches_[running_];
-  if (watch.note(clock, held_for, has_spun, member.packets_sent)) {
+  if (watch.note(clock, held_for, has_spun, member.sends.count)) {
     desk_.beat();
   }
   if (watch.crept_for() > desk_.crept_for.load() || desk_.creeping.load() == member.id) {

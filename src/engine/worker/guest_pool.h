@@ -18,16 +18,26 @@
 
 namespace simclock::engine {
 
+// What a guest has sent so far.
+struct Sends {
+  uint64_t count = 0;
+  Instant last = kNever;
+  uint32_t last_turn = 0;  // How many it had sent before the last, at the same instant.
+  SIMCLOCK_FIELDS(count, last, last_turn)
+};
+
 // What a worker itself knows of a guest. It moves with the guest, in a checkpoint.
 struct GuestStatus {
   GuestId guest = 0;
-  uint64_t packets_sent = 0;
+  Sends sends;
   Instant settled = kNever;
   Instant failed = kNever;
   std::string failure;
   guest::Reception reception;
+  std::vector<Instant> kept;   // When each packet that its NIC keeps, or is about to, is due.
+  uint32_t kept_recorded = 0;  // How many of them the records have been told of.
   events::WatchedOutput watched;
-  SIMCLOCK_FIELDS(guest, packets_sent, settled, failed, failure, reception, watched)
+  SIMCLOCK_FIELDS(guest, sends, settled, failed, failure, reception, kept, kept_recorded, watched)
 };
 
 News news_from(std::span<const GuestStatus> statuses);
@@ -69,7 +79,7 @@ class GuestPool final : private guest::Sink {
   // What every wake-up touches.
   struct Member {
     std::unique_ptr<guest::Guest> guest;
-    uint64_t packets_sent;
+    Sends sends;
     GuestId id;
     bool has_events;
     Instant warmed_for = kNever;  // A wake-up.
@@ -77,6 +87,7 @@ class GuestPool final : private guest::Sink {
 
   void tell_the_picked(Instant horizon);
   void grant(uint32_t local, Instant horizon);
+  void follow_kept_packets(uint32_t local, Instant horizon);
   void count_recorded(size_t bytes);
 
   void transmit(Instant sent, Instant departed, ByteView packet) override;
@@ -99,7 +110,7 @@ class GuestPool final : private guest::Sink {
   bool records_grants_;
 
   std::vector<Member> members_;
-  std::vector<GuestStatus> statuses_;  // But for packets_sent.
+  std::vector<GuestStatus> statuses_;  // But for `sends`.
   std::vector<CreepWatch> creep_watches_;
   std::vector<uint32_t> local_by_rank_;
   std::vector<events::ForeseenOutages> outages_;

@@ -16,12 +16,13 @@ namespace {
 
 using network::PortId;
 
-// A guest numbers its packets, which tells the order of those that it sent at one instant.
+// Those that a guest sent at one instant. In records without turns, their IP ids tell the order within a connection.
 void put_in_sending_order(std::vector<const ShownPacket*>& burst) {
   const uint16_t first = ntohs(load<iphdr>(burst.front()->bytes.data()).id);
   std::ranges::stable_sort(burst, {}, [&](const ShownPacket* packet) {
     const auto header = load<iphdr>(packet->bytes.data());
-    return std::pair(static_cast<int16_t>(ntohs(header.id) - first), ntohs(header.frag_off) & IP_OFFMASK);
+    return std::tuple(packet->turn, static_cast<int16_t>(ntohs(header.id) - first),
+                      ntohs(header.frag_off) & IP_OFFMASK);
   });
 }
 

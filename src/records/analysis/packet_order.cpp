@@ -7,6 +7,9 @@
 #include <memory_resource>
 #include <tuple>
 
+#include "events/timeline.h"
+#include "guest/reception.h"
+#include "records/analysis/past_events.h"
 #include "records/analysis/retransmissions.h"
 
 namespace simclock::records {
@@ -15,6 +18,21 @@ namespace {
 bool has_port(const Filter& filter, const TracedPacket& packet) {
   const auto is_an_end = [&](uint16_t port) { return port == packet.source_port || port == packet.destination_port; };
   return filter.ports.empty() || std::ranges::any_of(filter.ports, is_an_end);
+}
+
+// By guest. Empty if none is ever paused.
+std::vector<guest::Pauses> pauses_of(const SavedRun& run) {
+  if (std::ranges::none_of(run.scenario.guests, [](const scenario::Guest& guest) {
+        return std::ranges::count(guest.events, scenario::GuestEvent::Kind::kPause, &scenario::GuestEvent::kind) > 0;
+      })) {
+    return {};
+  }
+  const events::Picks picks = picks_of(run);
+  std::vector<guest::Pauses> pauses;
+  for (GuestId guest = 0; guest < run.guest_count(); ++guest) {
+    pauses.emplace_back(events::ForeseenOutages().at(run.manifest.limit() - 1ns, run.scenario, guest, picks));
+  }
+  return pauses;
 }
 
 // Sorts one tape's packets into the intervals in which they are to be shown.
@@ -26,7 +44,8 @@ class Collector final : public RecordVisitor {
     std::pmr::monotonic_buffer_resource bytes;
   };
 
-  Collector(const RecordsManifest& manifest, const PacketQuery& query) : manifest_(manifest), query_(query) {}
+  Collector(const RecordsManifest& manifest, const PacketQuery& query, std::span<const guest::Pauses> pauses)
+      : manifest_(manifest), query_(query), pauses_(pauses) {}
 
   void packets(GuestId destination, int64_t interval, std::span<const TracedPacket> packets) override {
     const Filter& filter = query_.filter;
@@ -72,6 +91,11 @@ class Collector final : public RecordVisitor {
   bool collect(ShownPacket packet) {
     if (packet.dropped() ? packet.recorded_in >= manifest_.end_interval() : packet.delivered >= manifest_.limit()) {
       packet.fate = Fate::kInFlight;
+    } else if (!packet.dropped() && !pauses_.empty()) {
+      packet.fate = pauses_[packet.destination].fate_of(packet.delivered, manifest_.limit());
+      if (packet.dropped()) {
+        packet.arrival = packet.delivered = kNever;
+      }
     }
     if (!chooses(query_.filter, packet)) {
       return false;
@@ -96,15 +120,17 @@ class Collector final : public RecordVisitor {
 
   const RecordsManifest& manifest_;
   const PacketQuery& query_;
+  std::span<const guest::Pauses> pauses_;
   uint64_t ordinal_ = 0;
   std::vector<decltype(buckets)::node_type> retired_;
 };
 
 class Merger {
  public:
-  Merger(const SavedRun& run, const PacketQuery& query, size_t tapes) : retransmissions_(run.guest_count()) {
+  Merger(const SavedRun& run, const PacketQuery& query, size_t tapes)
+      : pauses_(pauses_of(run)), retransmissions_(run.guest_count()) {
     while (collectors_.size() < tapes) {
-      collectors_.push_back(std::make_unique<Collector>(run.manifest, query));
+      collectors_.push_back(std::make_unique<Collector>(run.manifest, query, pauses_));
     }
   }
 
@@ -156,6 +182,7 @@ class Merger {
     }
   }
 
+  std::vector<guest::Pauses> pauses_;
   std::vector<std::unique_ptr<Collector>> collectors_;
   std::vector<ShownPacket> batch_;
   Retransmissions retransmissions_;

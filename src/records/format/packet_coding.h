@@ -19,6 +19,8 @@ inline constexpr uint8_t kNewSkeleton = 255;
 inline constexpr uint8_t kOnTime = 0;
 inline constexpr uint8_t kOnTheGrid = 64;
 inline constexpr uint8_t kOffTheGrid = 65;
+// Added to the outcome of a packet whose turn is not 0, but comes first in kMishaps.
+inline constexpr uint8_t kHasTurn = 128;
 
 // The grid has a point every window, and starts afresh in each interval.
 inline Instant next_on_grid(Instant arrival, Duration window) {

@@ -50,7 +50,9 @@ uint32_t PacketDecoder::read_flow(GuestHistory& guest, ColumnReaders& columns) c
 
 void PacketDecoder::read_times(PacketEvent& event, GuestHistory& guest, Flow& flow, ColumnReaders& columns) const {
   event.size = columns[kSizes].number_below(1 << 16);
-  const uint8_t outcome = columns[kOutcomes].byte();
+  const uint8_t code = columns[kOutcomes].byte();
+  const uint8_t outcome = code % kHasTurn;
+  event.turn = code >= kHasTurn ? columns[kMishaps].number() : 0;
   if (outcome != kOnTime && outcome != kOnTheGrid && outcome != kOffTheGrid) {
     event.fate = static_cast<Fate>(outcome);
     require(event.dropped() && event.fate <= Fate::kGuestPaused, "a packet has an unknown fate");

@@ -94,8 +94,14 @@ PacketEncoder::Flow& PacketEncoder::write_flow(GuestHistory& guest, const FlowKe
 void PacketEncoder::write_times(const PacketEvent& event, GuestHistory& guest, Flow& flow,
                                 ColumnWriters& columns) const {
   columns[kSizes].number(event.size);
+  if (event.turn > 0) {
+    columns[kMishaps].number(event.turn);
+  }
+  const auto write_outcome = [&](uint8_t outcome) {
+    columns[kOutcomes].byte(outcome + (event.turn > 0 ? kHasTurn : 0));
+  };
   if (event.dropped()) {
-    columns[kOutcomes].byte(static_cast<uint8_t>(event.fate));
+    write_outcome(static_cast<uint8_t>(event.fate));
     columns[kMishaps].number(event.dropped_at);
     columns[kMishaps].signed_number((event.sent - guest.last_arrival).count());
     return;
@@ -106,11 +112,11 @@ void PacketEncoder::write_times(const PacketEvent& event, GuestHistory& guest, F
   columns[kGapHigh].number(gap >> 16);
   flow.latency.write(event.arrival - event.sent, event.size, columns);
   if (event.delivered == event.arrival) {
-    columns[kOutcomes].byte(kOnTime);
+    write_outcome(kOnTime);
   } else if (event.delivered == next_on_grid(event.arrival, window_)) {
-    columns[kOutcomes].byte(kOnTheGrid);
+    write_outcome(kOnTheGrid);
   } else {
-    columns[kOutcomes].byte(kOffTheGrid);
+    write_outcome(kOffTheGrid);
     columns[kMishaps].signed_number((event.delivered - event.arrival).count());
   }
 }

@@ -14,6 +14,7 @@ struct PacketEvent {
   Instant delivered;  // If not dropped.
   GuestId source = 0;
   uint32_t dropped_at = 0;
+  uint32_t turn = 0;  // How many packets its source had sent before it at the same instant.
   uint16_t size = 0;
   Fate fate = Fate::kDelivered;
 

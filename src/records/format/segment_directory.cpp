@@ -48,12 +48,14 @@ void write_section(const Section& section, ColumnWriter& out, ColumnWriter& hash
     hashes.fixed(block.hash);
     if (block.stream == Stream::kPackets) {
       hashes.fixed(block.bytes_hash);
+      out.signed_number(block.more_kept);
+      out.number(block.kept_and_lost);
       write_packet_figures(block, section.interval, out);
     }
   }
 }
 
-Section read_section(size_t guests, ColumnReader& in, ColumnReader& hashes) {
+Section read_section(uint32_t version, size_t guests, ColumnReader& in, ColumnReader& hashes) {
   Section section{.interval = static_cast<int64_t>(in.number_below(kNoInterval + 1))};
   for (uint64_t* count :
        {&section.packet_runs, &section.outputs, &section.grants, &section.port_samples, &section.file_steps}) {
@@ -69,6 +71,10 @@ Section read_section(size_t guests, ColumnReader& in, ColumnReader& hashes) {
                                                      .hash = hashes.fixed<uint64_t>()});
     if (block.stream == Stream::kPackets) {
       block.bytes_hash = hashes.fixed<uint64_t>();
+      if (version >= kSegmentVersion) {
+        block.more_kept = in.signed_number();
+        block.kept_and_lost = in.number();
+      }
       read_packet_figures(block, section.interval, in);
     }
   }
@@ -129,7 +135,8 @@ SegmentDirectory read_directory(SegmentFile& file) {
   int64_t earliest = interval_of(file.header().from);
   for (uint64_t left = in.number(); left > 0; --left) {
     const int64_t interval =
-        directory.sections.emplace_back(read_section(directory.guests.size(), in, hashes)).interval;
+        directory.sections.emplace_back(read_section(file.header().version, directory.guests.size(), in, hashes))
+            .interval;
     require(interval >= earliest && (interval < interval_of(file.header().until) || interval == kNoInterval),
             "a segment's intervals are out of order");
     earliest = interval + 1;

@@ -32,6 +32,12 @@ struct Block {
   // The delivery times that fall after the interval, or after the end of the run. They show which packets were in
   // flight at the end, even with no trace.
   std::vector<Instant> overhang;
+  // A packet that a paused guest's NIC keeps is recorded as delivered, though the guest may never get it. These are how
+  // many more it keeps after the interval than before, and how many of them a kill has destroyed in it.
+  int64_t more_kept = 0;
+  uint64_t kept_and_lost = 0;
+
+  [[nodiscard]] bool is_empty() const { return count == 0 && more_kept == 0 && kept_and_lost == 0; }
 
   // What the block adds to its guest's part of the digest.
   [[nodiscard]] uint64_t fingerprint(int64_t interval) const;

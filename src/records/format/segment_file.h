@@ -14,15 +14,16 @@ struct ZSTD_CCtx_s;
 namespace simclock::records {
 
 inline constexpr uint32_t kFormatVersion = 1;
-// Only of a segment that ends a file by reference.
-inline constexpr uint32_t kVersionWithReferences = 2;
+// Segments of version 2 may end a file by reference. From this one on, they also have packets' turns, and count the
+// packets that paused guests keep.
+inline constexpr uint32_t kSegmentVersion = 3;
 
 struct SegmentHeader {
   static constexpr std::array<char, 8> kMagic = {'S', 'I', 'M', 'C', 'L', 'O', 'C', 'K'};
 
   std::array<char, 8> magic = kMagic;
   uint64_t checksum = 0;  // Of all that follows it.
-  uint32_t version = kFormatVersion;
+  uint32_t version = kSegmentVersion;
   uint32_t fresh = 0;  // 1 if its packets can be decoded without earlier segments.
   uint64_t size = 0;   // Of the whole file.
   uint64_t sequence = 0;

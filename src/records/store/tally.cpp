@@ -15,6 +15,8 @@ void Tally::add(GuestId guest, int64_t interval, const Block& block, Instant lim
   } else if (block.stream == Stream::kPackets) {
     not_dropped_ += block.count - block.dropped;
     dropped_ += block.dropped;
+    kept_ += block.more_kept;
+    kept_and_lost_ += block.kept_and_lost;
     least_lateness_ = std::min(least_lateness_, block.least_lateness);
     most_lateness_ = std::max(most_lateness_, block.most_lateness);
     std::ranges::copy_if(block.overhang, std::back_inserter(in_flight_), [&](Instant due) { return due >= limit; });
@@ -26,6 +28,8 @@ void Tally::merge(const Tally& other) {
   sent_ += other.sent_;
   not_dropped_ += other.not_dropped_;
   dropped_ += other.dropped_;
+  kept_ += other.kept_;
+  kept_and_lost_ += other.kept_and_lost_;
   least_lateness_ = std::min(least_lateness_, other.least_lateness_);
   most_lateness_ = std::max(most_lateness_, other.most_lateness_);
   in_flight_.insert(in_flight_.end(), other.in_flight_.begin(), other.in_flight_.end());
@@ -39,8 +43,8 @@ Totals Tally::totals() const {
   const XXH128_hash_t digest = XXH3_128bits(guest_digests_.data(), guest_digests_.size() * sizeof(uint64_t));
   return {.digest = fmt::format("{:016x}{:016x}", digest.high64, digest.low64),
           .sent = sent_,
-          .delivered = not_dropped_ - in_flight_.size(),
-          .dropped = dropped_,
+          .delivered = not_dropped_ - in_flight_.size() - kept_ - kept_and_lost_,
+          .dropped = dropped_ + kept_and_lost_,
           .least_lateness = not_dropped_ > 0 ? least_lateness_ : 0ns,
           .most_lateness = not_dropped_ > 0 ? most_lateness_ : 0ns};
 }

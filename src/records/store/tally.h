@@ -26,6 +26,8 @@ class Tally {
   uint64_t sent_ = 0;
   uint64_t not_dropped_ = 0;
   uint64_t dropped_ = 0;
+  int64_t kept_ = 0;  // By paused guests. These two are among the `not_dropped_`.
+  uint64_t kept_and_lost_ = 0;
   Duration least_lateness_ = kForever;
   Duration most_lateness_ = -kForever;
   std::vector<Instant> in_flight_;  // When each is due.
