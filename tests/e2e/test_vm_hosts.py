@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness import Run, children_of, family_of, signal_family, wait_for
-from vm_harness import compile_into, kernels_of, one_vm
+from vm_harness import compile_into, kernels_of, one_vm, vm
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 
@@ -23,14 +23,30 @@ def status_of(pid, field):
     return int(re.search(rf"^{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text(), re.MULTILINE)[1])
 
 
-def kernel_of(run):
-    """Programs are traced, and children of the kernel."""
-    processes = kernels_of(run)
-    for pid in processes:
+def command_of(pid):
+    return Path(f"/proc/{pid}/cmdline").read_text()
+
+
+def switches_of(pid):
+    return status_of(pid, "voluntary_ctxt_switches") + status_of(pid, "nonvoluntary_ctxt_switches")
+
+
+def kernel_and_worker_of(run):
+    """Programs are children of the kernel, and the kernel is the worker's."""
+    for pid in kernels_of(run):
         with contextlib.suppress(OSError):
-            if status_of(pid, "PPid") not in processes and "time-travel" in Path(f"/proc/{pid}/cmdline").read_text():
-                return pid
-    return None
+            parent = status_of(pid, "PPid")
+            if "time-travel" in command_of(pid) and "simclock-worker" in command_of(parent):
+                return pid, parent
+    return None, None
+
+
+def kernel_of(run):
+    return kernel_and_worker_of(run)[0]
+
+
+def worker_of(run):
+    return kernel_and_worker_of(run)[1]
 
 
 def wait_until(run, seconds):
@@ -54,7 +70,9 @@ def test_programs_do_not_run_on_the_host_when_their_kernel_dies(simclock, tmp_pa
             programs = children_of(kernel)
             assert len(programs) >= 200
             for pid in programs:  # On the kernel's core, they would get no turn while it dies.
-                os.sched_setaffinity(pid, os.sched_getaffinity(0))
+                os.sched_setaffinity(
+                    pid, (os.sched_getaffinity(0) - os.sched_getaffinity(kernel)) or os.sched_getaffinity(0)
+                )
             os.kill(kernel, signal.SIGKILL)
             wait_for(lambda: not any(os.path.exists(f"/proc/{pid}/cwd") for pid in programs), "the programs to end")
             assert not marker.exists()
@@ -93,14 +111,11 @@ def test_a_vm_that_is_killed_while_it_is_repeated_is_repeated_again(simclock):
     with simclock.held_at(13):
         run = simclock.start(scenario, hosts=2, cores=1, checkpoint_every="50ms")
         wait_for(lambda: any(line["checkpoint_ns"] >= 12e9 for line in run.progress), "a checkpoint")
-        first = kernel_of(run)
-        switches = status_of(first, "voluntary_ctxt_switches") + status_of(first, "nonvoluntary_ctxt_switches")
-        os.kill(status_of(first, "PPid"), signal.SIGKILL)
+        first, worker = kernel_and_worker_of(run)
+        switches = switches_of(first)
+        os.kill(worker, signal.SIGKILL)
         second = wait_for(lambda: (kernel := kernel_of(run)) != first and kernel, "the VM to boot again")
-        assert (
-            status_of(second, "voluntary_ctxt_switches") + status_of(second, "nonvoluntary_ctxt_switches")
-            < switches / 2
-        )
+        assert switches_of(second) < switches / 2
         os.kill(second, signal.SIGKILL)
     assert run.wait().stdout("box") == (run.files("box") / "result").read_text() == "done\n"
 
@@ -111,14 +126,15 @@ def test_pauses_of_the_host_while_a_vm_boots_change_nothing(simclock):
     calm = simclock.run(scenario, cores=1)
     with simclock.held_at(4):
         paused = simclock.start(scenario, cores=1)
+        worker = wait_for(lambda: worker_of(paused), "a kernel")
         pauses = 0
         while paused.status is None and not any(line["virtual_ns"] >= 4e9 for line in paused.progress):
-            if kernel := kernel_of(paused):
-                pauses += 1
-                for _ in range(20):
+            for _ in range(50):
+                for kernel in children_of(worker):
                     signal_family(kernel, signal.SIGSTOP)
                     signal_family(kernel, signal.SIGCONT)
-                    time.sleep(0.0001)
+                    pauses += 1
+                time.sleep(0.0001)
     assert paused.wait().digest == calm.digest
     assert pauses > 0 and paused.summary["recoveries"] == []
 
@@ -140,3 +156,17 @@ def test_the_tree_that_a_vm_is_formatted_from_shows_no_device_of_the_host(simclo
     script = "mkdir /host && mount -t hostfs -o /. none /host && cd /host && find dev proc run sys -maxdepth 1"
     run = simclock.run(one_vm(script + " && ! test -e sys/dev/block", user="root"))
     assert run.stdout("box").split() == ["dev", "proc", "run", "sys"]
+
+
+def test_many_vms_on_a_cluster_survive_the_loss_of_a_host(simclock, make_rig):
+    talkers = vm("ping -q -c 20 -i 0.2 box0 | tee result", count=12, memory="64MiB")
+    scenario = {"duration": "9s", "guests": {"box": talkers}, "events": [{"at": "1s", "kill": "box5", "for": "1s"}]}
+    on_one_worker = simclock.run(scenario, cores=1)
+    rig = make_rig(3)
+    with simclock.held_at(3):
+        run = rig.start(scenario, cores=1, checkpoint_every="50ms", host_timeout="2s")
+        wait_for(lambda: any(line["checkpoint_ns"] >= 2e9 for line in run.progress), "a checkpoint")
+        rig.kill_agent(next(number for number, host in enumerate(run.hosts) if host["guests"]))
+    assert run.wait().digest == on_one_worker.digest
+    assert run.summary["recoveries"][0]["resumed_from_ns"] >= 2e9
+    assert run.everything_guests_left() == on_one_worker.everything_guests_left()

@@ -54,11 +54,14 @@ def test_packets_kept_through_a_pause_all_arrive_though_no_page_is_free(simclock
 end = socket.socket(type=socket.SOCK_DGRAM)
 end.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
 end.bind(("", 9))
-os.system("dd if=/dev/zero of=/tmp/table bs=64k count=1500 conv=fsync")
+table = os.open("/tmp/table", os.O_WRONLY | os.O_CREAT | os.O_SYNC)
+while int(open("/proc/meminfo").read().split()[4]) > 1400:  # Free kilobytes.
+    os.write(table, bytes(1 << 16))
+assert time.monotonic() < 120
 print([end.recv(2000)[:2] for _ in range(1000)] == [number.to_bytes(2) for number in range(1000)])
 """
     client = """
-time.sleep(2.5)
+time.sleep(20.5)
 end = socket.socket(type=socket.SOCK_DGRAM)
 for number in range(1000):
     end.sendto(number.to_bytes(2) * 700, ("box", 9))
@@ -66,7 +69,7 @@ for number in range(1000):
     # So small a reserve is what a busy machine has left of it.
     settings = {"vm.min_free_kbytes": 256, "net.ipv4.udp_mem": "9000 9000 9000", "net.core.rmem_max": 4 << 20}
     guests = {"box": python(store, memory="64MiB", sysctl=settings), "client": python(client, "process")}
-    scenario = {"duration": "9s", "guests": guests, "events": [{"at": "2s", "pause": "box", "for": "2s"}]}
+    scenario = {"duration": "30s", "guests": guests, "events": [{"at": "20s", "pause": "box", "for": "2s"}]}
     run = simclock.run(scenario)
     assert run.stdout("box") == "True\n"
     assert simclock.run(scenario, hosts=2).digest == run.digest

@@ -7,6 +7,9 @@
 enum { kMakers = 200 };
 
 int main(int count, char** words) {
+  if (count != 2) {
+    return 1;
+  }
   int made = 0;
   while (made < kMakers && fork() > 0) {
     ++made;
@@ -15,9 +18,8 @@ int main(int count, char** words) {
     printf("%d\n", made);
     fflush(stdout);
   }
-  while (count > 1) {
+  for (;;) {
+    mkdir(words[1], 0777);  // The first of these has faulted in all that the next will need.
     nanosleep(&(struct timespec){.tv_sec = 1000}, NULL);
-    mkdir(words[1], 0777);
   }
-  return 1;
 }
