@@ -145,6 +145,28 @@ def test_a_program_may_scatter_more_pages_than_the_host_would_map(simclock, tmp_
     assert run.stdout("box") == "child 69999\nparent 70000\nprotected\n"
 
 
+def test_mappings_that_the_host_drops_leave_no_trace(simclock):
+    script = """
+import os, resource, time
+time.sleep(3)
+table = bytearray(60 << 20)
+for turn in range(3):
+    if os.fork() == 0:
+        os._exit(sum(table[::4096]) % 256)
+    table[::4096] = bytes([turn + 1]) * (15 << 10)
+    print(os.wait(), sum(table[::4096]), time.monotonic_ns(), resource.getrusage(resource.RUSAGE_SELF), os.urandom(8))
+"""
+    scenario = {"duration": "9s", "guests": {"box": {"kind": "vm", "run": ["/usr/bin/python3", "-uc", script]}}}
+    roomy = simclock.run(scenario, cores=1)
+    with simclock.held_at(2):
+        cramped = simclock.start(scenario, cores=1)
+        wait_until(cramped, 2)
+        for pid in children_of(kernel_of(cramped)):  # The host refuses them as it does past its limit on mappings.
+            resource.prlimit(pid, resource.RLIMIT_AS, (32 << 20, 32 << 20))
+    assert cramped.wait().stdout("box") == roomy.stdout("box")
+    assert cramped.digest == roomy.digest and cramped.summary["recoveries"] == []
+
+
 def test_a_host_that_must_randomise_addresses_is_refused(simclock, tmp_path):
     out = simclock.fresh_path("results")
     words = ["run", simclock.scenario_file(one_vm("head -n 1 /proc/meminfo")), "--out", out, "--cores", "1"]

@@ -1,0 +1,10 @@
+# Packets kept during a pause panicked a VM's kernel
+
+**Cause:** up to 1,024 arrive at one instant, each needing memory that cannot be waited for. A kernel whose page cache
+is full has too little, and the NIC panicked.
+
+**Fix:** the NIC keeps the one packet and says that it is full. The worker holds the rest, in order, while a work item
+waits for memory.
+
+**Test:** `test_packets_kept_through_a_pause_all_arrive_though_no_page_is_free`. **Cost:** such packets reach the stack
+later than their delivery, by the time that reclaiming takes.

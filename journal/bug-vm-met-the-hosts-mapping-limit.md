@@ -1,0 +1,15 @@
+# A VM's program got SIGSEGV at the host's limit on mappings
+
+**Showed as:** a program with 256 MB of scattered memory, or Redis in `BGSAVE`, died in a run that completed.
+
+**Cause:** User-mode Linux maps each run of pages into the program's host process, and killed the program when that
+passed `vm.max_map_count`.
+
+**Fix:** those mappings are treated as a cache. When the host refuses one, all are dropped. A fault on a page that the
+guest's tables allow maps it again, and the guest's kernel is not entered, so no time passes and nothing is scheduled.
+Any other refusal ends the worker.
+
+**Test:** `test_a_program_may_scatter_more_pages_than_the_host_would_map`.
+`test_mappings_that_the_host_drops_leave_no_trace` compares digests, with a limit on address space as the refusal.
+
+**Cost:** real time: a program that keeps going over more pages than the limit takes a host fault for most of them.

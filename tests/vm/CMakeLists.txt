@@ -1,0 +1,1 @@
+simclock_unit_tests(vm LINKS simclock_vm)
