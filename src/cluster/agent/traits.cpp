@@ -55,15 +55,16 @@ std::array<uint64_t, 5> transcend(uint64_t bits) {
 }
 
 // The comparison gives every flag a known value first. The stack pointer steps over the red zone.
-#define FLAGS_AFTER(instruction, bits)                                                                       \
-  [](uint64_t first, uint64_t second) {                                                                      \
-    uint64_t flags = 0;                                                                                      \
-    asm("xor %%edx, %%edx; cmp %%rcx, %%rax;" instruction "; lea -128(%%rsp), %%rsp; pushfq; pop %%rdx;"     \
-        "lea 128(%%rsp), %%rsp"                                                                              \
-        : "=&d"(flags), "+a"(first), "+c"(second)                                                            \
-        :                                                                                                    \
-        : "cc");                                                                                             \
-    return flags & 0x8d5;                                                                                    \
+#define FLAGS_AFTER(instruction, bits)                    \
+  [](uint64_t first, uint64_t second) {                   \
+    uint64_t flags = 0;                                   \
+    asm("xor %%edx, %%edx; cmp %%rcx, %%rax;" instruction \
+        "; lea -128(%%rsp), %%rsp; pushfq; pop %%rdx;"    \
+        "lea 128(%%rsp), %%rsp"                           \
+        : "=&d"(flags), "+a"(first), "+c"(second)         \
+        :                                                 \
+        : "cc");                                          \
+    return flags & 0x8d5;                                 \
   }(bits, mix64(bits) | 1)
 
 std::array<uint64_t, 9> leave_flags_undefined(uint64_t bits) {
@@ -123,7 +124,8 @@ std::optional<std::string> compare_traits(const Traits& its, const Traits& expec
   if (names.empty()) {
     return std::nullopt;
   }
-  return fmt::format("it could give other results than the run's hosts, since it differs in {}", fmt::join(names, ", "));
+  return fmt::format("it could give other results than the run's hosts, since it differs in {}",
+                     fmt::join(names, ", "));
 }
 
 }  // namespace simclock::cluster

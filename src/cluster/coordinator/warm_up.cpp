@@ -25,7 +25,8 @@ bool is_past_of(const Setup& warm_up, const Setup& run) {
   const ScenarioOutline its(warm_up.scenario);
   const ScenarioOutline own(run.scenario);
   return warm_up.build == run.build && warm_up.hosts == run.hosts && warm_up.fingerprints == run.fingerprints &&
-         warm_up.traits == run.traits && warm_up.settings.traced_guests == run.settings.traced_guests && encode(warm_up.bundle) == encode(run.bundle) &&
+         warm_up.traits == run.traits && warm_up.settings.traced_guests == run.settings.traced_guests &&
+         encode(warm_up.bundle) == encode(run.bundle) &&
          ((its == own && is_repeatable(run.scenario)) || warm_up.settings.stop_at <= its.common_until(own));
 }
 

@@ -95,8 +95,8 @@ struct Facts {
   bool has_lost_vote = false;
   std::optional<Ledger> lost_ledger;
   std::optional<std::string> failure;  // Why it could not find out. Nothing else is then told.
-  SIMCLOCK_FIELDS(wire_version, build, instance, data_folder, capacity, defect, fingerprints, traits, round_trip, core_time,
-                  host, vote, inventory, setup_checksum, has_lost_vote, lost_ledger, failure)
+  SIMCLOCK_FIELDS(wire_version, build, instance, data_folder, capacity, defect, fingerprints, traits, round_trip,
+                  core_time, host, vote, inventory, setup_checksum, has_lost_vote, lost_ledger, failure)
 };
 
 // The run's setup follows in chunks, if `setup_bytes` is not 0. Answered with Joined; then orders and notices flow.
