@@ -7,6 +7,7 @@
 
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
+#include "guest/machine/telltales/sites.h"
 #include "guest/machine/translation/space_code.h"
 
 namespace simclock::machine {
@@ -98,7 +99,8 @@ Status AddressSpace::install(Region region) {
 
 void AddressSpace::guard(const Region& region) const {
   if (Machine::current().runs_code_in_place()) {
-    telltale_rewriter_.on_mapped(region);
+    rewrite_telltales(region);
+    generated_code_.on_mapped(region);
   }
   StoreWatch::on_mapped(region);
   expect_stores(region, region.range);
@@ -117,11 +119,12 @@ bool AddressSpace::lift_guard(uint64_t address, bool is_fetch) {
   }
   const bool in_place = Machine::current().runs_code_in_place();
   if ((!in_place && SpaceCode::on_store_fault(*this, *region, address)) ||
-      (!is_fetch && store_watch_.on_fault(*region, address))) {
+      (!is_fetch && store_watch_.on_fault(*region, address)) ||
+      (in_place && generated_code_.on_fault(*region, address, is_fetch))) {
     hosts_.note_more_mappings();
     return true;
   }
-  return in_place && telltale_rewriter_.on_fault(*region, address, is_fetch);
+  return false;
 }
 
 Status AddressSpace::unmap(uint64_t address, uint64_t length) {

@@ -15,7 +15,7 @@
 #include "guest/machine/memory/store_watch.h"
 #include "guest/machine/memory/touched_pages.h"
 #include "guest/machine/processes/host_processes.h"
-#include "guest/machine/telltales/sites.h"
+#include "guest/machine/telltales/generated_code.h"
 
 namespace simclock::machine {
 
@@ -173,7 +173,7 @@ class AddressSpace {
   RegionTable regions_;
   Lineage lineage_;
   int64_t faults_at_last_count_ = kUnknownFaults;  // Those of its host process.
-  TelltaleRewriter telltale_rewriter_;
+  GeneratedCodeWatch generated_code_;
   StoreWatch store_watch_;
   std::array<uint8_t, 256> trap_counts_{};
 };

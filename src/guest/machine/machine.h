@@ -170,6 +170,8 @@ class Machine {
   // Null if the host process that has the turn holds none.
   [[nodiscard]] AddressSpace* space_with_turn() const { return hosts_.space_with_turn(); }
   [[nodiscard]] bool runs_code_in_place() const { return !options_.metered; }
+  // Whether it is charged the real time that its code takes.
+  [[nodiscard]] bool is_timed() const { return !options_.learn_working_set; }
   ClockPage& clock() { return clock_; }
   // Adds what any grant touches of the machine.
   void trace_footprint(Footprint& footprint);
@@ -188,6 +190,8 @@ class Machine {
   // Deals with what the kernel need not see. Nothing means that the thread goes on.
   std::optional<Stop> handle_exit(AddressSpace& space, Context& context, Exit exit);
   std::optional<Stop> run_on(translation::MeteredRun& run, AddressSpace& space, Context& context);
+  std::optional<Stop> run_translated_for_a_while(AddressSpace& space, Context& context);
+  std::optional<Stop> on_tick(Context& context) const;
   std::optional<Stop> handle_signal(AddressSpace& space, Context& context);
   Stop handle_trapped_call(AddressSpace& space, Context& context) const;
   std::optional<Stop> handle_fault(AddressSpace& space, Context& context);

@@ -172,12 +172,34 @@ std::optional<Stop> Machine::run_on(translation::MeteredRun& run, AddressSpace& 
   }
 }
 
+std::optional<Stop> Machine::on_tick(Context& context) const {
+  SpinWatch::note_tick(context);
+  return options_.stop_when_busy ? std::optional{Stop{Stop::Kind::kBusy}} : std::nullopt;
+}
+
+std::optional<Stop> Machine::run_translated_for_a_while(AddressSpace& space, Context& context) {
+  constexpr Work kAWhile = 20'000 * kWorkPerCycle;
+  const int64_t ticks_before = ticks_;
+  const Stop stop = run_counted(space, context, kAWhile, 0);
+  if (stop.kind != Stop::Kind::kCounted) {
+    return stop;
+  }
+  return ticks_ != ticks_before ? on_tick(context) : std::nullopt;
+}
+
 std::optional<Stop> Machine::handle_signal(AddressSpace& space, Context& context) {
   const int signal = HostCpu::caught().signal;
   if (signal == kTickSignal) {
     ++ticks_;
-    SpinWatch::note_tick(context);
-    return options_.stop_when_busy ? std::optional{Stop{Stop::Kind::kBusy}} : std::nullopt;
+    return on_tick(context);
+  }
+  // Whether this happens does not repeat, so it must not hide a spin.
+  if (const CaughtSignal& caught = HostCpu::caught();
+      signal == SIGSEGV && caught.trap == kPageTrap && (caught.error & kFetchError) != 0) {
+    if (const Region* region = space.regions().find(caught.address);
+        region != nullptr && GeneratedCodeWatch::covers(*region)) {
+      return space.lift_guard(caught.address, true) ? std::nullopt : run_translated_for_a_while(space, context);
+    }
   }
   SpinWatch::note_progress(context);
   // At SIGSYS the host has already returned from the vsyscall page, and names the entry where a fault has its address.

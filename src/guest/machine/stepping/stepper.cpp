@@ -111,7 +111,18 @@ bool Stepper::run_copy(const Instruction& instruction) {
 
 bool Stepper::run_in_place() {
   cost_ += kCostOfATrap;
+  // Whether the host happens to let generated code run must not show in what a look finds.
+  const uint64_t address = context_.registers.rip;
+  const Region& region = *space_.regions().find(address);
+  const Region part = region.over(region.range.within({page_floor(address), page_ceil(address + kLongestInstruction)}));
+  const bool is_watched = GeneratedCodeWatch::covers(part);
+  if (is_watched) {
+    host_memory::protect(part.range, part.protection);
+  }
   stop_ = HostCpu::step(context_);
+  if (is_watched) {
+    space_.guard(part);
+  }
   return !stop_;
 }
 

@@ -15,7 +15,6 @@
 namespace simclock::machine {
 namespace {
 
-constexpr size_t kGeneratedCodeWindow = 2 * kPageSize;
 constexpr size_t kRunUp = 64;
 constexpr size_t kInstructionsAfter = 24;
 // The opcodes' second bytes.
@@ -163,20 +162,9 @@ std::vector<size_t> sites_in_file(const Region& region, int descriptor) {
   return sites;
 }
 
-bool is_generated_code(const Region& region) {
-  return !region.file && region.kind == RegionKind::kPlain && (region.protection & PROT_EXEC) != 0;
-}
-
 void put_stand_in(const Region& region, uint64_t address) {
   if (*reinterpret_cast<const uint8_t*>(address) == kOpcodeEscape) {
     host_memory::overwrite(address, bytes_of(kTelltaleStandIn), region.protection);
-  }
-}
-
-void rewrite_near(const Region& region, uint64_t address) {
-  const Range code = region.range.within({address, address + kGeneratedCodeWindow});
-  for (const size_t site : find_telltale_sites({code.data(), code.size()}, rewrites_cpuid)) {
-    put_stand_in(region, code.start + site);
   }
 }
 
@@ -203,23 +191,25 @@ void prepare_telltale_rewriting(bool with_cpuid) {
               kFindingWords};
 }
 
-bool TelltaleRewriter::on_fault(const Region& region, uint64_t address, bool is_fetch) {
-  if (!is_generated_code(region) || (!is_fetch && (region.protection & PROT_WRITE) == 0)) {
-    return false;
+bool may_hold_telltale(ByteView code, size_t starts) {
+  constexpr uint8_t kLoadSegmentLimit = 0x03, kFirstRegisterOperand = 0xc0;
+  for (size_t site = 0; site < starts && site + 1 < code.size(); ++site) {
+    if (code[site] != kOpcodeEscape) {
+      continue;
+    }
+    if (code[site + 1] == kLoadSegmentLimit && site + 2 < code.size() && code[site + 2] >= kFirstRegisterOperand) {
+      return true;
+    }
+    const bool is_candidate = (candidates_in(code.subspan(site), rewrites_cpuid) & 1) != 0;
+    if (const auto alone = is_candidate ? decode_telltale(code.subspan(site)) : std::nullopt;
+        alone && needs_stand_in(alone->instruction)) {
+      return true;
+    }
   }
-  if (is_fetch && changes_left_ > 0) {
-    rewrite_near(region, address);
-  }
-  changes_left_ -= changes_left_ > 0 ? 1 : 0;
-  const int withheld = changes_left_ == 0 ? 0 : is_fetch ? PROT_WRITE : PROT_EXEC;
-  host_memory::protect(region.range, (region.protection & ~withheld) | PROT_READ);
-  return true;
+  return false;
 }
 
-void TelltaleRewriter::on_mapped(const Region& region) const {
-  if (is_generated_code(region) && changes_left_ > 0) {
-    host_memory::protect(region.range, (region.protection & ~PROT_EXEC) | PROT_READ);
-  }
+void rewrite_telltales(const Region& region) {
   if ((region.protection & PROT_EXEC) == 0 || !region.file || region.shared) {
     return;
   }

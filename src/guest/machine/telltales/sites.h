@@ -1,6 +1,7 @@
 #pragma once
 
-// For code that runs in place: finds the telltales that the CPU cannot be made to trap, and puts stand-ins there.
+// For a file's code that runs in place: finds the telltales that the CPU cannot be made to trap, and puts stand-ins
+// there.
 
 #include <cstdint>
 #include <vector>
@@ -16,20 +17,10 @@ std::vector<size_t> find_telltale_sites(ByteView code, bool with_cpuid);
 // Once for each worker, before it has any host process.
 void prepare_telltale_rewriting(bool with_cpuid);
 
-// One for each address space.
-//
-// A file's code is rewritten as it is mapped. Code that a program makes for itself must be caught between its writing
-// and its running, so for the first few changes from one to the other, the host allows only one of the two. That is
-// enough for the JVM, which asks about the CPU in the second routine that it makes.
-class TelltaleRewriter {
- public:
-  // For a region that has just been mapped or given a new protection.
-  void on_mapped(const Region& region) const;
-  // For a page fault in the region. Returns whether it was of our making, so that the access should be tried again.
-  bool on_fault(const Region& region, uint64_t address, bool is_fetch);
+// For a region that has just been mapped or given a new protection. It does nothing unless that is a file's code.
+void rewrite_telltales(const Region& region);
 
- private:
-  uint8_t changes_left_ = 16;
-};
+// Whether any such opcode starts in the first `starts` bytes, as an instruction or not.
+bool may_hold_telltale(ByteView code, size_t starts);
 
 }  // namespace simclock::machine

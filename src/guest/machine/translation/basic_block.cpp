@@ -137,7 +137,7 @@ std::optional<Decoded> decode_again(const AddressSpace& space, uint64_t address)
   const OriginalCode original(space, {address, may_go_on ? limit + kPageSize : limit});
   const ByteView code = original.instruction_at(address);
   std::optional<Decoded> decoded = Decoded::from(code);
-  // Generated code keeps its stand-ins.
+  // A program may have copied a file's code, with its stand-ins.
   if (decoded && decoded->instruction.mnemonic == ZYDIS_MNEMONIC_HLT && Machine::current().runs_code_in_place()) {
     return decode_telltale(code).value_or(*decoded);
   }
