@@ -176,17 +176,18 @@ SyscallResult sys_madvise(Thread& thread, uint64_t address, uint64_t length, int
   }
 }
 
-// Syncs the shared files in turn. The call's progress is the number that it has begun.
+// Syncs the shared mappings in turn. The call's progress is the address up to which it has begun.
 bool waits_to_sync(Thread& thread, Range range) {
-  std::vector<RegularFile*> files;
+  int64_t& begun_until = thread.call.progress;
   for (const machine::Region& region : memory_of(thread).regions().overlapping(range)) {
     RegularFile* file = region.shared ? RegularFile::behind(*region.file) : nullptr;
-    if (file != nullptr && std::ranges::find(files, file) == files.end()) {
-      files.push_back(file);
+    const Range part = region.range.within({std::max<uint64_t>(range.start, begun_until), range.end});
+    if (file == nullptr || part.empty()) {
+      continue;
     }
-  }
-  for (int64_t& next = thread.call.progress; next < std::ssize(files);) {
-    if (waits_for_disk(thread, GuestDiskWait::for_sync(*files[next++]), kStored)) {
+    begun_until = static_cast<int64_t>(part.end);
+    const uint64_t offset = std::min(region.over(part).offset, RegularFile::kLargestSize);
+    if (waits_for_disk(thread, GuestDiskWait::for_sync(*file, offset, part.size()), kStored)) {
       return true;
     }
   }

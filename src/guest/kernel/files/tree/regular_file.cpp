@@ -150,7 +150,7 @@ template <class Change>
 void RegularFile::change(uint64_t start, uint64_t end, Change make) {
   // Growing brings the rest of the last page into the file.
   const uint64_t first = std::min(start, size());
-  before_change(start, end);
+  before_change(first, end);
   find_stores(first, end - first);
   make();
   if (stored_pages_) {
@@ -234,7 +234,7 @@ void RegularFile::reserve(uint64_t offset, uint64_t length) {
   if (MemoryPages* held = memory_pages()) {
     held->allocate(offset, length);
   } else if (FilePages* own = pages()) {
-    before_change(0, 0);
+    note_unsynced();
     preserve_room(offset, length);
     own->allocate(offset, length);
     note_step({UndoLog::Kind::kReservation, offset, offset + length});
@@ -270,31 +270,34 @@ Status RegularFile::add_seals(int more) {
 
 void RegularFile::before_change(uint64_t start, uint64_t end) {
   pages();  // While it is still known what came from the host.
-  if (!shared_mappings_of_original_.empty() && !is_gone()) [[unlikely]] {
+  if (!shared_mappings_of_original_.empty()) [[unlikely]] {
     for (Mapping* mapping : std::exchange(shared_mappings_of_original_, {})) {
       mapping->leave_original();
     }
     volume().kernel().machine().watch_stores_again();
   }
   if (is_translated_) [[unlikely]] {
-    volume().kernel().machine().forget_changed_code(inode(), {std::min(start, size()), end});
+    volume().kernel().machine().forget_changed_code(inode(), {start, end});
   }
-  if (mount() != Mount::kDisk) {
-    return;
+  if (mount() == Mount::kDisk) {
+    note_unsynced();
   }
+  if (undo_) {
+    undo_->preserve(contents_, start, end);
+    preserve_room(start, end - start);
+  }
+}
+
+void RegularFile::note_unsynced() {
   ++changes_;
   if (!is_linked()) {
     volume().note_unsynced(*this);
   }
   if (!volume().will_lose_power()) {
     undo_.reset();
-    return;
-  }
-  if (!undo_) {
+  } else if (!undo_) {
     undo_ = std::make_unique<UndoLog>(volume().scratch(), size());
   }
-  undo_->preserve(contents_, start, end);
-  preserve_room(start, end - start);
 }
 
 void RegularFile::preserve_room(uint64_t offset, uint64_t length) {
@@ -357,7 +360,7 @@ void RegularFile::on_gone() {
     const uint64_t cached = pages_->disk().cache.count();
     pages_->release();
     charge_for_freeing(volume().kernel(), cached - pages_->disk().cache.count());
-    before_change(0, 0);  // So that it hears of a power loss that brings it back.
+    note_unsynced();  // So that it hears of a power loss that brings it back.
     drop_bytes_if_gone();
   }
 }
@@ -408,7 +411,7 @@ RegularFile::Sync RegularFile::begin_sync(uint64_t offset, uint64_t length) {
   }
   watch_stores_again();
   return {.step = undo_ ? undo_->begin({UndoLog::Kind::kSync, offset, offset + length}, contents_) : 0,
-          .changes = length == kLargestSize ? std::optional(changes_) : std::nullopt};
+          .changes = offset == 0 && length >= kLargestSize ? std::optional(changes_) : std::nullopt};
 }
 
 void RegularFile::finish_sync(const Sync& sync) {

@@ -88,6 +88,7 @@ class RegularFile final
   template <class Change>
   void change(uint64_t start, uint64_t end, Change make);
   void before_change(uint64_t start, uint64_t end);
+  void note_unsynced();
   void before_store(uint64_t offset, uint64_t length);
   void after_change();
   void preserve_room(uint64_t offset, uint64_t length);

@@ -1,0 +1,209 @@
+"""What calls wait for at a guest's disk, and what its cache and its mounts hold."""
+
+import json
+import textwrap
+
+import pytest
+from pytest import approx
+
+MB = 1 << 20
+VOLUME = {"latency": "600us", "iops": 3000, "bandwidth": "125MBps", "fsync": "2ms"}
+PRELUDE = """
+import ctypes, json, mmap, os, random, threading, time
+MB = 1 << 20
+WAIT_BEFORE, WRITE, WAIT_AFTER = 1, 2, 4
+def timed(action, *arguments):
+    start = time.monotonic()
+    action(*arguments)
+    return time.monotonic() - start
+def new(name, megabytes=0):
+    '''It is on the disk, and not in the cache.'''
+    fd = os.open(name, os.O_RDWR | os.O_CREAT)
+    for _ in range(megabytes):
+        os.write(fd, b"x" * MB)
+    os.fsync(fd)
+    os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED)
+    return fd
+def sync_range(fd, offset, length, flags):
+    assert ctypes.CDLL(None).sync_file_range(fd, ctypes.c_long(offset), ctypes.c_long(length), flags) == 0
+def report(*figures):
+    print(json.dumps(figures), flush=True)
+"""
+
+
+def scenario_of(script, **settings):
+    guest = {"run": ["python3", "-c", PRELUDE + textwrap.dedent(script)], "cpu": "free", **settings}
+    return {"duration": "200s", "guests": {"a": guest}}
+
+
+def figures_of(simclock, script, **settings):
+    return json.loads(simclock.run(scenario_of(script, **settings)).stdout("a"))
+
+
+@pytest.mark.parametrize("sync", ["os.fdatasync(fd)", "os.sync()"])
+@pytest.mark.parametrize("reserved", [0, 64])
+def test_a_sync_waits_only_for_what_was_dirty_as_it_began(simclock, sync, reserved):
+    script = f"""
+        fd = new("log")
+        os.posix_fallocate(fd, 0, 1 + {reserved} * MB)
+        def append():
+            for _ in range(200):
+                os.write(fd, b"x" * 200_000)
+                time.sleep(0.01)
+        threading.Thread(target=append).start()
+        time.sleep(0.3)
+        report(os.lseek(fd, 0, os.SEEK_CUR), timed(lambda: {sync}))
+    """
+    dirty, took = figures_of(simclock, script, disk={"bandwidth": "10MBps"})
+    assert took == approx(dirty / 10e6, rel=0.05)
+
+
+def test_a_sync_writes_the_pages_that_stores_have_changed(simclock):
+    script = """
+        fd = new("store")
+        os.ftruncate(fd, 64 * MB)
+        view = mmap.mmap(fd, 0)
+        view[: 8 * MB] = b"z" * (8 * MB)
+        figures = [timed(view.flush, 0, 2 * MB), timed(view.flush), timed(view.flush)]
+        view[:: 64 << 10] = b"y" * 1024
+        view.close()
+        report(*figures, timed(os.fsync, fd))
+    """
+    figures = figures_of(simclock, script, disk={"bandwidth": "10MBps"})
+    assert figures == approx([megabytes * MB / 10e6 for megabytes in (2, 6, 0, 4)], abs=0.005)
+
+
+def test_the_time_of_syncs_of_a_mapping_is_the_same_after_a_restore(simclock):
+    script = """
+        fd = new("store")
+        os.ftruncate(fd, 64 * MB)
+        view, chance = mmap.mmap(fd, 0), random.Random(1)
+        for turn in range(1, 5):
+            for _ in range(300):
+                view[chance.randrange(64 * MB)] = turn
+                os.pwrite(fd, b"x", chance.randrange(64 * MB))
+                sync_range(fd, chance.randrange(64 * MB), MB, WRITE)
+                time.sleep(0.01)
+            report(timed(view.flush), os.statvfs(".").f_bfree)
+    """
+    scenario = scenario_of(script)
+    simclock.check_crash_changes_nothing(scenario, simclock.start(scenario))
+
+
+def test_early_write_back_neither_floods_the_disk_nor_frees_the_writer(simclock):
+    script = """
+        index, table = new("index", 8), new("table")
+        def write_all():
+            for offset in range(0, 100 * MB, MB // 4):
+                os.write(table, bytes(MB // 4))
+                sync_range(table, offset, MB // 4, WRITE)
+        times, reads = [], []
+        threading.Thread(target=lambda: times.append(timed(write_all))).start()
+        for page in random.Random(1).sample(range(2048), 60):
+            time.sleep(0.005)
+            reads.append(timed(os.pread, index, 4096, page * 4096))
+        time.sleep(2)
+        report(times[0], max(reads), timed(os.fsync, table))
+    """
+    writing, longest_read, last_sync = figures_of(simclock, script, disk=VOLUME, memory="128MiB")
+    assert writing > 70 * MB / 125e6 and longest_read < 0.015 and last_sync < 0.01
+
+
+def test_sync_file_range_waits_for_what_has_been_started(simclock):
+    script = """
+        fd, figures = new("table"), []
+        for flags in [WAIT_BEFORE, WAIT_AFTER, WAIT_BEFORE | WRITE, WRITE | WAIT_AFTER]:
+            os.pwrite(fd, bytes(16 * MB), 0)
+            sync_range(fd, 0, 8 * MB, WRITE)
+            figures += [timed(sync_range, fd, 0, 0, flags), time.sleep(1) or timed(os.fsync, fd)]
+        report(*figures)
+    """
+    expected = [megabytes * MB / 125e6 for megabytes in (8, 8, 8, 8, 8, 0, 16, 0)]
+    assert figures_of(simclock, script, disk=VOLUME) == approx(expected, abs=0.008)
+
+
+def test_a_scan_in_small_pieces_leaves_the_hot_pages_cached(simclock):
+    script = """
+        def scan(fd, step):
+            os.lseek(fd, 0, os.SEEK_SET)
+            while os.read(fd, step):
+                pass
+        hot, archive = new("hot", 8), new("archive", 80)
+        scan(hot, MB), scan(hot, MB)
+        scan(archive, 3000)
+        report(timed(scan, hot, MB))
+    """
+    assert figures_of(simclock, script, disk=VOLUME, memory="64MiB")[0] < 0.004
+
+
+def test_sequences_that_share_a_descriptor_are_read_at_the_disks_speed(simclock):
+    script = """
+        fd = new("log", 16)
+        places = [at + part * 4 * MB for at in range(0, 4 * MB, 4096) for part in range(4)]
+        report(timed(lambda: [os.pread(fd, 4096, at) for at in places]))
+    """
+    assert figures_of(simclock, script, disk=VOLUME) == approx([16 * MB / 125e6], rel=0.1)
+
+
+@pytest.mark.parametrize("freeing", ['os.unlink, "old"', 'os.truncate, "old", 0'])
+def test_freeing_cached_pages_takes_time(simclock, freeing):
+    script = f"""
+        fd = new("old")
+        writing = timed(lambda: [os.write(fd, block) for block in [bytes(MB)] * 32])
+        os.close(fd)
+        report(writing, timed({freeing}))
+    """
+    writing, freeing = figures_of(simclock, script, cpu="modelled")
+    assert writing / 10 < freeing < writing / 3
+
+
+@pytest.mark.parametrize("folder", ["/dev/shm", "/run"])
+def test_a_mount_in_memory_holds_half_of_it(simclock, folder):
+    script = f"""
+        def error_of(action, *arguments):
+            try:
+                action(*arguments)
+            except OSError as error:
+                return error.strerror
+        def free():
+            return os.statvfs("{folder}").f_bfree * 4096 / MB
+        os.write(os.memfd_create("apart"), bytes(MB))
+        figures = [free()]
+        pool, log = new("{folder}/pool"), new("{folder}/log")
+        os.posix_fallocate(pool, 0, 31 * MB)
+        figures += [error_of(os.posix_fallocate, pool, 0, 33 * MB), os.write(log, bytes(2 * MB)) / MB]
+        figures += [error_of(os.write, log, b"x"), error_of(os.write, pool, b"x")]
+        os.ftruncate(pool, MB)
+        os.unlink("{folder}/log")
+        report(*figures, free(), os.close(log) or free())
+    """
+    full = "No space left on device"
+    assert figures_of(simclock, script, memory="64MiB", user="root") == [32, full, 1, full, None, 30, 31]
+
+
+@pytest.mark.parametrize(
+    "change", ['os.pwrite(fd, b"new", 0)', 'mmap.mmap(fd, 0)[:3] = b"new"', 'os.ftruncate(fd, 0), os.write(fd, b"new")']
+)
+def test_a_shared_mapping_of_a_given_file_shows_later_changes_in_every_process(simclock, change):
+    (simclock.folder / "data").write_bytes(b"old".ljust(65536))
+    script = f"""
+        view = mmap.mmap(os.open("data", os.O_RDONLY), 0, mmap.MAP_SHARED, mmap.PROT_READ)
+        assert view[:3] == b"old"
+        if os.fork() == 0:
+            time.sleep(2)
+            os._exit(view[:3] == b"new")
+        time.sleep(1)
+        fd = os.open("data", os.O_RDWR)
+        {change}
+        report(view[:3].decode(), os.WEXITSTATUS(os.wait()[1]))
+    """
+    assert figures_of(simclock, script, files=["data"]) == ["new", 1]
+
+
+@pytest.mark.xfail(strict=True, reason="mmap reads a cold file at once, as which pages a program reads cannot be seen")
+def test_a_mapping_pays_for_the_pages_that_are_read(simclock):
+    script = """
+        fd = new("store", 32)
+        report(timed(lambda: mmap.mmap(fd, 0)[:: 16 * MB]))
+    """
+    assert figures_of(simclock, script, disk=VOLUME)[0] < 0.02

@@ -1,0 +1,162 @@
+"""What a `kill` leaves of a guest's files: all that a sync confirmed, and nothing else."""
+
+import json
+import shutil
+import textwrap
+
+import pytest
+
+from harness import ROOT, live_glob, wait_for
+
+PRELUDE = """
+import ctypes, mmap, os, time
+MB = 1 << 20
+def synced(name, data=b""):
+    fd = os.open(name, os.O_RDWR | os.O_CREAT)
+    os.write(fd, data)
+    os.fsync(fd)
+    return fd
+def used():
+    disk = os.statvfs(".")
+    return (disk.f_blocks - disk.f_bfree) * disk.f_frsize / MB
+"""
+
+
+def after_a_kill(simclock, before, after, events=(), **settings):
+    """What the second script prints, if the power goes at 4 s, once the first has ended."""
+    scripts = [textwrap.dedent(before) + "\nprint('ready', flush=True)\ntime.sleep(99)", textwrap.dedent(after)]
+    script = f"{PRELUDE}\nexec({scripts!r}[os.path.exists('/tmp/booted') or not synced('/tmp/booted')])"
+    guest = {"run": ["python3", "-c", script], "cpu": "free", **settings}
+    events = [*events, {"at": "4s", "kill": "a", "for": "1s"}]
+    ready, *lines = simclock.run({"duration": "20s", "guests": {"a": guest}, "events": events}).stdout("a").splitlines()
+    assert ready == "ready"
+    return lines
+
+
+def what_is_saved(log):
+    """Gives each file's pages, the label, and how many syncs a change overlapped."""
+    confirmed = {words[1] for words in log if words[0] == "synced"}
+    present = {"written": [], "mapped": [0] * 24}
+    saved = {name: list(pages) for name, pages in present.items()}
+    label = saved_label = overlapped = 0
+    sizes, open_syncs = [], set()
+
+    def resize(pages, size):
+        pages[:] = (pages + [0] * size)[:size]
+
+    for kind, version, *rest in log:
+        overlapped += kind == "write" and bool(open_syncs - {version})
+        if kind == "write":
+            name, page = rest
+            resize(present[name], max(len(present[name]), page + 1))
+            present[name][page] = version
+        elif kind == "truncate" and rest[1] != len(present["written"]):
+            resize(present["written"], rest[1])
+            sizes.append(rest[1])
+        elif kind == "label":
+            label = version
+        elif kind == "synced":
+            open_syncs.remove(version)
+        elif kind == "sync" and version in confirmed:
+            open_syncs.add(version)
+            saved_label = label
+            while sizes:
+                resize(saved["written"], sizes.pop(0))
+            names, first, end = rest
+            for name in names:
+                last = min(end, len(present[name]))
+                resize(saved[name], max(len(saved[name]), last))
+                saved[name][first:last] = present[name][first:last]
+    return saved, saved_label, overlapped
+
+
+def test_syncs_that_overlap_changes_save_what_they_began_with(simclock):
+    shutil.copy(ROOT / "tests/e2e/programs/overlapping_syncs.py", simclock.folder)
+    disk = {"fsync": "15ms", "bandwidth": "5MBps"}
+    guests = {"g": {"count": 24, "run": "./overlapping_syncs.py {{index}}", "cpu": "free", "disk": disk}}
+    run = simclock.run({"duration": "5s", "guests": guests, "events": [{"at": "1s", "kill": "g", "for": "1s"}]})
+    for index in range(24):
+        *log, (_, pages, label, pages_used) = map(json.loads, run.stdout(f"g{index}").splitlines())
+        saved, saved_label, overlapped = what_is_saved(log)
+        assert overlapped > 50
+        assert (pages, label) == (saved, saved_label), index
+        assert pages_used == sum(version != 0 for versions in saved.values() for version in versions), index
+
+
+def test_attributes_and_times_go_back_with_the_data(simclock):
+    before = """
+        fd = synced("object", b"old")
+        os.setxattr(fd, "user.version", b"1")
+        os.setxattr(fd, "user.owner", b"a")
+        synced("stamps", str([os.stat(name).st_mtime_ns for name in ("object", "/var/tmp")]).encode())
+        time.sleep(1)
+        os.pwrite(fd, b"new", 0)
+        os.setxattr(fd, "user.version", b"2")
+        os.setxattr(fd, "user.new", b"")
+        os.removexattr(fd, "user.owner")
+        os.mkdir("/var/tmp/folder")
+    """
+    after = """
+        print(open("object").read(), {key: os.getxattr("object", key) for key in os.listxattr("object")})
+        print(open("stamps").read() == str([os.stat(name).st_mtime_ns for name in ("object", "/var/tmp")]))
+    """
+    assert after_a_kill(simclock, before, after) == ["old {'user.owner': b'a', 'user.version': b'1'}", "True"]
+
+
+def test_room_is_as_it_was_synced(simclock):
+    before = """
+        def fallocate(fd, mode, offset, length):
+            assert ctypes.CDLL(None).fallocate(fd, mode, ctypes.c_long(offset), ctypes.c_long(length)) == 0
+        log, sparse, zeros = synced("log"), synced("sparse"), synced("zeros", bytes(4 * MB))
+        os.write(log, b"x" * MB)
+        fallocate(log, 1, 0, 10 * MB)
+        fallocate(zeros, 3, 0, MB)
+        os.ftruncate(sparse, 64 * MB)
+        synced("other")
+        os.write(log, b"y" * 20 * MB)
+        os.write(sparse, b"z" * 20 * MB)
+        fallocate(sparse, 0, 0, 40 * MB)
+        os.ftruncate(zeros, 0)
+    """
+    after = """
+        for name in ("log", "sparse", "zeros"):
+            size, before = os.stat(name).st_size // MB, used()
+            os.unlink(name)
+            print(name, size, before - used())
+    """
+    assert after_a_kill(simclock, before, after) == ["log 0 10.0", "sparse 64 0.0", "zeros 4 3.0"]
+
+
+@pytest.mark.parametrize(
+    "disk, outage, left",
+    [({}, "3500ms", "old"), ({}, "1500ms", "new"), ({"bandwidth": "1MBps"}, "1ms", "old")],
+    ids=["dead", "back in time", "too slow"],
+)
+def test_writeback_needs_the_disk(simclock, disk, outage, left):
+    before = """
+        fd = synced("file", b"old")
+        time.sleep(1.2)
+        os.pwrite(fd, b"new".ljust(4 * MB), 0)
+    """
+    events = [{"at": "1100ms", "guest": "a", "set": {"disk": {"errors": "100%"}}, "for": outage}]
+    assert after_a_kill(simclock, before, "print(open('file').read(3))", events, disk={"writeback": "1s", **disk}) == [
+        left
+    ]
+
+
+@pytest.mark.parametrize(
+    "churn",
+    ["cat seed > new$i; rm new$i", "cat seed >> old$i; rm old$i", "cat seed > same", "cat seed > new; mv new same"],
+)
+def test_the_host_keeps_no_bytes_that_a_kill_could_not_bring_back(simclock, churn):
+    script = f"""
+        yes | head -c 1M > seed; touch $(seq -f old%g 40); sync
+        for i in $(seq 40); do {churn}; done; echo done; sleep 99
+    """
+    guest = {"run": ["sh", "-ec", script], "cpu": "free", "expect": "any"}
+    with simclock.held_at(20):
+        run = simclock.start({"duration": "100s", "guests": {"a": guest}, "events": [{"at": "90s", "kill": "a"}]})
+        wait_for(lambda: any(line["virtual_ns"] > 10**10 for line in run.progress), "the guest to be done")
+        held = [file.stat().st_blocks * 512 for file in live_glob(run.dir, "agents/**/scratch*/**") if file.is_file()]
+    assert run.wait().stdout("a") == "done\n"
+    assert 1 << 20 <= sum(held) < 5 << 20
