@@ -10,8 +10,9 @@ the one that was written, which counted as tampering, and the file was removed.
 programs may also be closed to the user. A copy of a log or pack counts as damaged only if the disk fails twice at the same
 place (`read_copy`). A suspect vote is renamed to `vote-set-aside-*`. A vote whose rename succeeded and whose folder's
 sync failed is known as the agent's own. An agent that cannot read its data says why, and does not answer as an empty host.
+A failure to read `records/manifest.json` or `origins.json` is no longer taken for damage, after which they were written afresh.
 
-**Tests.** `StoreErrors` in tests/cluster/store_errors_test.cpp; the first two of tests/e2e/test_disk_errors.py.
+**Tests.** `StoreErrors` in tests/cluster/store_errors_test.cpp; the first three of tests/e2e/test_disk_errors.py.
 
 **Wrong guess.** Throwing on every read error would leave a host with one bad sector out for good, since it would never
 replace that copy.

@@ -7,6 +7,9 @@
 **Fix.** So are the store's reads, writes, look-ups and listings, and the unpacking of the scenario. An agent stops reassuring a
 caller whose file hangs.
 
-**Test.** `test_a_host_whose_reads_or_writes_hang_is_left_out`.
+**Tests.** `test_a_host_whose_reads_or_writes_hang_is_left_out`, `test_collect_passes_over_a_host_whose_reads_hang`.
+
+**Taken back.** Watching the sent files at a join in the same way. A disk that is only slow could then never join, so a join
+still gives up after 60 s without progress.
 
 **Cost.** A lock and a list entry for each such call.

@@ -45,13 +45,31 @@ def test_a_summary_that_cannot_be_looked_at_is_not_replaced(simclock):
     assert "Input/output error" in resumed.said and done.summary == before
 
 
+@pytest.mark.parametrize("name", ["manifest.json", "origins.json"])
+def test_a_list_of_records_that_cannot_be_read_is_not_taken_for_lost(simclock, name):
+    done = simclock.run(talkers(1), hosts=2)
+    fault = DiskFault(simclock).begin("read", f"*/records/{name}", errno.EIO, times=1)
+    said = Run(simclock, done.dir, ["collect", done.dir], fault.wrapper).wait(1).said
+    assert f"{name}: Input/output error" in said
+    done.verify()
+
+
+def test_collect_passes_over_a_host_whose_reads_hang(simclock, make_rig):
+    rig = make_rig(2)
+    done = rig.start(talkers(1)).wait()
+    fault = DiskFault(simclock).restart_agent(rig, 0).begin("read", "*.log")
+    again = rig.collect(simclock.fresh_path("results"), run=done.summary["run"]).wait(timeout=50)
+    assert fault.has_struck and again.digest == done.digest
+
+
 @pytest.mark.parametrize(
     "host, call, pattern", [(2, "read", "*.log"), (2, "write", "*.log*"), (1, "write", "*-host1.log")]
 )
 def test_a_host_whose_reads_or_writes_hang_is_left_out(simclock, make_rig, host, call, pattern):
     rig = make_rig(3)
     scenario = talkers()
-    scenario["guests"]["g1"].pop("host") if host == 1 else None
+    if host == 1:  # Its guest must be able to move.
+        del scenario["guests"]["g1"]["host"]
     fault = DiskFault(simclock).restart_agent(rig, host).begin(call, pattern)
     run = rig.start(scenario, host_timeout="1s").wait(timeout=120)
     assert fault.has_struck and run.summary["copies"] == 2
@@ -107,7 +125,7 @@ def test_zeros_from_a_power_loss_bar_no_command(simclock):
         file.seek(20)
         file.write(bytes(500))
     (run.dir / "hosts.json").write_bytes(bytes(300))
-    simclock("status", run.dir, status=None).stdout.index("interrupted")
+    assert "interrupted" in simclock("status", run.dir, status=None).stdout
     simclock("collect", run.dir)
     assert simclock.start_resume(run.dir).wait().summary["status"] == "completed"
     assert b"\0" not in (run.dir / "progress.jsonl").read_bytes()

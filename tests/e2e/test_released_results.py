@@ -2,7 +2,7 @@
 
 Each folder of `released/` has the results of its scenario as one release saved them: `format-1` is from 0.1.0,
 `format-1-agents-2` from 0.2.0 and `format-1-agents-3` from 0.3.0. `full` has `trace: full`, and `recovered` has headers
-only and a host crash. `expected` is what that release printed from them. `uncollected` has two runs as the hosts' disks
+only and a host crash. `expected` is what that release printed from them. `uncollected` has runs as the hosts' disks
 held them, without the guests' checkpoints. Never write them again.
 """
 
@@ -80,3 +80,12 @@ def test_what_was_left_on_the_hosts_can_be_collected(simclock, release, run):
     simclock("collect", folder)
     assert json.loads((folder / "summary.json").read_text())["packets"] == before["packets"]
     assert before["digest"] in simclock("verify", folder).stdout
+
+
+def test_a_large_file_that_was_left_on_a_host_can_be_collected(simclock, tmp_path):
+    """Only host1's copy is kept."""
+    folder = shutil.copytree(RELEASED / "format-1-agents-3/uncollected/large-file", tmp_path / "large-file")
+    digest = json.loads((folder / "summary.json").read_text())["digest"]
+    simclock("collect", folder)
+    assert (folder / "guests/a/files/large").read_bytes() == b"".join(b"%07d\n" % line for line in range(33000))
+    assert digest in simclock("verify", folder).stdout

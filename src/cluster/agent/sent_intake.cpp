@@ -5,7 +5,6 @@
 #include <mutex>
 #include <optional>
 
-#include "cluster/agent/stall_watch.h"
 #include "cluster/store/sent_store.h"
 #include "cluster/transport/file_stream.h"
 #include "cluster/transport/reassurer.h"
@@ -55,9 +54,7 @@ void take_in_sent_files(Channel& channel, const Setup& setup, const std::filesys
   if (all.empty()) {
     return;
   }
-  StallWatch watch(run_folder);
-  const auto is_well = [&] { return !watch.look_at_disk_waits(WallClock::now()); };
-  std::optional<Reassurer> reassurer(std::in_place, channel, callers_patience, is_well);
+  std::optional<Reassurer> reassurer(std::in_place, channel, callers_patience);
   const SentStore store(run_folder, [&] { reassurer->note_progress(); });
   const std::vector<ContentId> wanted = store.lacking(all);
   store.borrow(wanted, run_folder.parent_path());
@@ -70,7 +67,7 @@ void take_in_sent_files(Channel& channel, const Setup& setup, const std::filesys
       reassurer.reset();
       say(channel, Joined{.lacking = lacking}, {kTimeToSend});
       receive_all(channel, setup, store, lacking, {kTimeToSend});
-      reassurer.emplace(channel, callers_patience, is_well);
+      reassurer.emplace(channel, callers_patience);
     }
   }
   // Also those that were here, since an earlier sync may have failed or been cut short.

@@ -110,11 +110,12 @@ std::vector<fs::path> unpack_bundle(const std::vector<BundleEntry>& bundle, cons
     const fs::path path = path_inside(folder, entry.name);
     const DiskWait waiting(path);
     if (entry.sent_as) {
-      if (!store.seems_to_hold(*entry.sent_as)) {
+      make_folder(path.parent_path());
+      // A worker that meets damage empties the file, which through a copy would not reach the store's.
+      if (!store.seems_to_hold(*entry.sent_as) ||
+          (!share_file(store.path_of(*entry.sent_as), path) && !store.holds(*entry.sent_as))) {
         throw std::runtime_error(fmt::format("its copy of the scenario's {} is gone or damaged", entry.name));
       }
-      make_folder(path.parent_path());
-      share_file(store.path_of(*entry.sent_as), path);
       continue;
     }
     made.push_back(path);

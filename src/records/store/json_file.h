@@ -25,7 +25,8 @@ inline uint64_t write_json_file(const std::filesystem::path& path, Json json, co
   return hash64(as_view(text));
 }
 
-// Returns what `interpret` makes of the file. Whatever goes wrong is DamagedRecords, with the file's name.
+// Returns what `interpret` makes of the file. If it is absent or wrong, that is DamagedRecords, with the file's name.
+// A failure to read it says nothing about it, and is std::system_error.
 template <class Interpret>
 auto read_json_file(const std::filesystem::path& path, std::optional<uint64_t> checksum, Interpret interpret) {
   try {
@@ -34,6 +35,11 @@ auto read_json_file(const std::filesystem::path& path, std::optional<uint64_t> c
     const Json json = Json::parse(text);
     require(json.at("format") == kFormatVersion, "its format is later than this release reads");
     return interpret(json);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::not_a_directory) {
+      throw std::system_error(error.code(), "cannot read " + path.string());
+    }
+    throw DamagedRecords(fmt::format("{}: {}", path.string(), error.what()));
   } catch (const std::exception& error) {
     throw DamagedRecords(fmt::format("{}: {}", path.string(), error.what()));
   }
