@@ -1,13 +1,15 @@
-# The test of a cut-off etcd leader assumed one round of election
+# The example of a cut-off etcd leader, and its test, assumed one round of election
 
-**How it showed.** It passed or failed by which packages were installed, and its scenario failed it with 3 of 20 seeds.
+**How it showed.** The test passed or failed by which packages were installed, and the example failed with 3 of 20 seeds.
 
-**Cause.** The test, not the product. With 2 of 16 seeds both followers stood in the same term, and a second round
-began 13 and 19 ticks after the first. Raft allows that.
+**Cause.** In the two failures that were read, both followers stood in the same term, and a second round began 13 and 19
+ticks after the first. Raft allows that. The lease holder counted terms and wanted exactly one, and the test wanted the
+election within the first round's bounds.
 
-**Fix.** Each candidacy is held to its own 10 to 19 ticks, and the election to 20 ms after the last candidacy. With one
-round that is the old bound, applied to the candidacy.
+**Fix.** The holder wants exactly one new term that has a leader. Groups that are not cut still allow no new term. The test
+holds each candidacy to its own 10 to 19 ticks, and the election to 20 ms after the last candidacy.
 
-**Test.** `test_a_cut_off_etcd_leader_is_replaced_and_its_lease_expires_on_time`, tried with both of those seeds.
+**Test.** `test_a_cut_off_etcd_leader_is_replaced_and_its_lease_expires_on_time`. It passed with seeds 1 to 24, three of
+which had a second round.
 
-**Failed tries and cost.** None.
+**Failed tries and cost.** The first try changed only the test, and the same seeds went on failing in the holder.

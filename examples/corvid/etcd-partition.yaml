@@ -1,6 +1,7 @@
 # etcd.yaml, in which member0 is made its group's leader and is cut off from the other two at 20 s.
-# They elect a new leader after their election timeout, 1 to 2 s. It gives every lease its full 5 s and one election
-# timeout more, so holder0's lease expires 6 to 6.5 s after the election. Anything else fails the run.
+# They elect a new leader after their election timeout, 1 to 2 s, or again as long if their votes split. It gives every
+# lease its full 5 s and one election timeout more, so holder0's lease expires 6 to 6.5 s after the election.
+# Anything but one new leader and that one expiry fails the run.
 duration: 80s      # a limit: the run ends when the last holder has finished
 
 vars:

@@ -130,6 +130,12 @@ class Holder {
                        [&](const Json& lease) { return lease.at("ID") == lease_of(holder); });
   }
 
+  // In the term that was last seen. A term whose votes are split has none.
+  [[nodiscard]] bool knows_a_leader() const {
+    const auto status = call("/v3/maintenance/status");
+    return status && status->contains("leader") && status->at("raftTerm") == term_;
+  }
+
   // A member answers this from its own state, so it does so even while there is no leader.
   void watch() {
     const auto listing = call("/v3/lease/leases");
@@ -140,6 +146,11 @@ class Holder {
     if (const std::string before = std::exchange(term_, term); !before.empty() && before != term) {
       elections_ += std::stoul(term) - std::stoul(before);
       report("election, term " + term);
+      awaits_leader_ = true;
+    }
+    if (awaits_leader_ && knows_a_leader()) {
+      awaits_leader_ = false;
+      ++new_leaders_;
     }
     for (int64_t holder = first_of_group_; holder < first_of_group_ + kMembers; ++holder) {
       if (!lists(*listing, holder) && expired_.insert(holder).second) {
@@ -153,7 +164,7 @@ class Holder {
       return failed_renewals_ > 0;
     }
     if (options_.cut_off >= first_of_group_ && options_.cut_off < first_of_group_ + kMembers) {
-      return elections_ == 1 && expired_ == std::set{options_.cut_off};
+      return new_leaders_ == 1 && expired_ == std::set{options_.cut_off};
     }
     return elections_ == 0 && expired_.empty();
   }
@@ -166,6 +177,8 @@ class Holder {
   uint32_t renewals_ = 0;
   uint32_t failed_renewals_ = 0;
   uint32_t elections_ = 0;
+  uint32_t new_leaders_ = 0;
+  bool awaits_leader_ = false;
   std::set<int64_t> expired_;
 };
 
