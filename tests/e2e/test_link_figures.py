@@ -2,20 +2,21 @@
 
 import csv
 import os
+import signal
 import subprocess
 from collections import Counter
 
 from pytest import approx
 
 from checker.tapes import Segment, whole_segments
+from harness import wait_for
 
 SERVER = {"run": "sleep 999", "expect": "running"}
 LINE = {
     "routers": {"r": {"count": 3}},
     "links": [{"count": 2, "between": ["r{{index}}", "r{{index + 1}}"], "latency": "40ms", "bandwidth": "100Mbps"}],
 }
-# They are too quiet for their ports to be sampled in each interval.
-PINGERS = {"n": {"count": 3, "at": "r{{index}}", "run": "ping -q -i 0.01 n{{(index + 1) % 3}}", "expect": "running"}}
+PINGERS = {"count": 3, "at": "r{{index}}", "run": "ping -q -i 0.002 -s 1000 n{{(index + 1) % 3}}", "expect": "running"}
 FLOOD = """
 import socket
 out = socket.socket(type=socket.SOCK_DGRAM)
@@ -32,10 +33,14 @@ def packets_by_port(run):
     return sums
 
 
-def test_links_totals_are_the_same_after_a_crash(simclock):
-    scenario = {"duration": "20s", "network": LINE, "guests": PINGERS}
-    plain = simclock.run(scenario)
-    assert packets_by_port(simclock.check_crash_changes_nothing(scenario, plain)) == packets_by_port(plain)
+def test_links_totals_are_the_same_after_a_crash_long_past_the_checkpoint(simclock):
+    scenario = {"duration": "4s", "network": LINE, "guests": {"n": PINGERS}}
+    with simclock.held_at(2):
+        crashed = simclock.start(scenario, hosts=3, cores=1, checkpoint_every="1h")
+        wait_for(lambda: any(line["saved_until_ns"] for line in crashed.progress), "some records")
+        os.kill(crashed.hosts[-1]["pid"], signal.SIGKILL)
+    assert crashed.wait().summary["recoveries"]
+    assert packets_by_port(crashed) == packets_by_port(simclock.run(scenario))
 
 
 def test_quiet_links_are_sampled_as_the_guests_end_however_far_a_worker_gets(simclock):

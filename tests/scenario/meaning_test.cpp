@@ -20,7 +20,7 @@ x-wan: &wan {latency: 5ms, loss: 1%}
 x-spare: {latency: 1ms}
 slow: &slow 9ms
 network:
-  routers: [a, b, c, d]
+  &key routers: [a, b, c, d]
   links:
     - {between: [a, b], <<: *wan, loss: 2%}
     - {between: [b, c], latency: &near 1ms, jitter: *shared}

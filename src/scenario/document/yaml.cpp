@@ -159,7 +159,7 @@ class YamlReader {
   void read_map(DocumentNode& map, int depth) {
     map.kind = Kind::kMap;
     while (advance() != YAML_MAPPING_END_EVENT) {
-      DocumentNode key = read_value(depth + 1);
+      DocumentNode key = read_value_at("=", depth + 1);  // No flag's path has this step.
       advance();
       DocumentNode value = read_value_at(key.text, depth + 1);
       if (is_bare_template(key, value) && map.children.empty() && advance() == YAML_MAPPING_END_EVENT) {
