@@ -17,7 +17,9 @@ namespace {
 
 void write_then_rename(const std::filesystem::path& path, ByteView contents, bool sync) {
   const auto partial = path.string() + ".partial";
-  const auto file = FileDescriptor::open(partial, O_WRONLY | O_CREAT | O_TRUNC);
+  // What has that name may be a link to some other file.
+  unlink(partial.c_str());
+  const auto file = FileDescriptor::open(partial, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW);
   file.write_all(contents);
   if (sync && fsync(file.get()) != 0) {
     throw_errno("cannot sync " + path.string());

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "records/analysis/text.h"
 #include "scenario/document/spelling.h"
 
 namespace simclock::cli {
@@ -89,11 +90,17 @@ int run_command(int argc, char** argv) {
     }
     return app.exit(error) == 0 ? 0 : kExitBadInput;
   }
+  // What these print is only about their results, which are safe whether or not anyone reads it.
+  const bool prints_its_answer =
+      !app.got_subcommand("run") && !app.got_subcommand("resume") && !app.got_subcommand("collect");
+  if (prints_its_answer && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {
+    throw_errno("cannot write to standard output");
+  }
   return 0;
 }
 
 int complain(const std::exception& error, int status) {
-  fmt::print(stderr, "simclock: {}\n", error.what());
+  fmt::print(stderr, "simclock: {}\n", records::harmless(error.what()));
   return status;
 }
 

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "cli/vm_kernel.h"
 #include "scenario/cluster_file.h"
+#include "scenario/document/input_log.h"
 #include "scenario/limits.h"
 #include "scenario/units.h"
 
@@ -61,7 +62,7 @@ void add_period_option(CLI::App& command, const std::string& name, Duration& val
 
 scenario::Scenario ScenarioOptions::load(const ClusterOptions& hosts) const {
   scenario::Overrides all = overrides;
-  all.hosts = hosts.cluster_file.empty() ? hosts.hosts : scenario::load_cluster_file(hosts.cluster_file).hosts.size();
+  all.hosts = hosts.count();
   if (!shadow_template.empty()) {
     const std::string folder = std::filesystem::absolute(shadow_template);
     all.assignments.push_back("general.template_directory='" + boost::replace_all_copy(folder, "'", "''") + "'");
@@ -69,6 +70,11 @@ scenario::Scenario ScenarioOptions::load(const ClusterOptions& hosts) const {
   scenario::Scenario loaded = scenario::load_scenario(file, all);
   bundle_vm_kernel(loaded);
   return loaded;
+}
+
+uint32_t ClusterOptions::count() const {
+  const scenario::InputLog apart({});  // Where it runs is no part of an experiment.
+  return cluster_file.empty() ? hosts : scenario::load_cluster_file(cluster_file).hosts.size();
 }
 
 std::vector<uint32_t> ClusterOptions::spares() const {

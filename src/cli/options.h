@@ -41,6 +41,7 @@ struct ClusterOptions {
   [[nodiscard]] engine::Placement placement() const {
     return chosen_placement.value_or(cluster_file.empty() ? engine::Placement::kSpread : engine::Placement::kAuto);
   }
+  [[nodiscard]] uint32_t count() const;
   [[nodiscard]] std::vector<uint32_t> spares() const;
 };
 

@@ -18,6 +18,7 @@
 #include "records/analysis/exports.h"
 #include "records/analysis/log_lines.h"
 #include "records/analysis/summary.h"
+#include "records/analysis/text.h"
 #include "report/report.h"
 #include "scenario/document/spelling.h"
 #include "study/table.h"
@@ -32,6 +33,18 @@ DescriptorSink standard_output() {
   std::signal(SIGPIPE, SIG_DFL);
   return DescriptorSink(FileDescriptor(dup(STDOUT_FILENO)));
 }
+
+// A guest's text may not command the terminal. A file or a pipe gets it as it is.
+class TextOutput final : public ByteSink {
+ public:
+  void write(ByteView text) override {
+    is_terminal_ ? out_.write(as_view(records::harmless(as_text(text)))) : out_.write(text);
+  }
+
+ private:
+  DescriptorSink out_ = standard_output();
+  bool is_terminal_ = isatty(STDOUT_FILENO) != 0;
+};
 
 struct Selection {
   std::filesystem::path folder;
@@ -63,9 +76,12 @@ void add_verify(CLI::App& app) {
   CLI::App* command = app.add_subcommand("verify", "Audit a run's records against every promise");
   add_folder(*command, *folder);
   command->callback([folder] {
+    if (records::is_starting(*folder) && !study::Study::read(*folder)) {
+      return fmt::print("The run is starting, and has no records to audit yet.\n");
+    }
     SavedRun run(*folder);
     const records::Audit audit = records::audit(run);
-    fmt::print("{}", audit.text());
+    fmt::print("{}", records::harmless(audit.text()));
     if (!audit.passed()) {
       throw CommandFailed{};
     }
@@ -159,7 +175,7 @@ void add_logs(CLI::App& app) {
       records::wait_for_records(options->folder);
     }
     const SavedRun run(options->folder);
-    DescriptorSink out = standard_output();
+    TextOutput out;
     records::write_logs(run, options->filter(run), options->strace, options->follow, out);
     if (options->follow && records::is_abandoned(run.folder)) {
       throw std::runtime_error(
@@ -187,7 +203,7 @@ void add_diff(CLI::App& app) {
   add_folder(*command, folders->back(), "B");
   command->callback([folders] {
     const records::Comparison comparison = records::compare_runs(SavedRun(folders->front()), SavedRun(folders->back()));
-    fmt::print("{}", comparison.text);
+    fmt::print("{}", records::harmless(comparison.text));
     if (!comparison.same) {
       throw CommandFailed{};
     }

@@ -9,9 +9,12 @@
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cli/options.h"
+#include "cli/results_links.h"
 #include "cli/run_display.h"
 #include "cli/study_commands.h"
 #include "cluster/coordinator/commands.h"
+#include "records/analysis/shadow_layout.h"
+#include "scenario/document/input_log.h"
 #include "scenario/units.h"
 
 namespace simclock::cli {
@@ -94,11 +97,19 @@ struct RunOptions {
   std::string id;
   Duration stop_at{};  // Zero if not given.
   fs::path warm_up;
+  bool is_of_study = false;
 };
 
 void run(const RunOptions& options, const CLI::App& command) {
   const std::vector<study::Axis> axes = options.study.axes();
-  const scenario::Scenario scenario = at_first_point(options.scenario, axes).load(options.hosts);
+  const fs::path study_folder = options.is_of_study ? options.out.parent_path() : axes.empty() ? "" : options.out;
+  std::set<fs::path> inputs;
+  const scenario::Scenario scenario = [&] {
+    const scenario::InputLog log(study_folder);
+    scenario::Scenario loaded = at_first_point(options.scenario, axes).load(options.hosts);
+    inputs = log.paths();
+    return loaded;
+  }();
   cluster::RunSettings settings{.placement = options.hosts.placement(),
                                 .core_limit = options.hosts.cores,
                                 .traced_guests = find_guests(scenario, options.traced),
@@ -112,12 +123,14 @@ void run(const RunOptions& options, const CLI::App& command) {
     print_warning(warning);
   }
   const fs::path out = options.out.empty() ? usual_out : options.out;
-  if (!scenario.shadow_folder.empty() && fs::exists(out / "hosts")) {
-    throw InputError(
-        fmt::format("{} already has hosts/, which this run would replace; choose another --out", out.string()));
-  }
+  records::require_room_for_shadow_layout(scenario, out);
   if (!axes.empty()) {
-    return start_study(plan_study(command, options.scenario, options.hosts, axes), out, catch_interrupts());
+    return start_study(plan_study(command, options.scenario, options.hosts, axes, out), out, catch_interrupts());
+  }
+  if (options.is_of_study) {
+    enter_in_study(study_folder, options.scenario.file, inputs, {});
+  } else {
+    keep_out_of_studies(out);
   }
   follow(out, options.hosts.cluster_file, [&](cluster::Invocation invocation) {
     invocation.warm_up = options.warm_up;
@@ -138,6 +151,7 @@ void add_run(CLI::App& app) {
   options->study.add_to(command);
   // For a study, which books hosts under its runs' ids.
   command.add_option("--id", options->id)->group("");
+  command.add_flag("--of-study", options->is_of_study)->group("");
   // For its warm-ups, and the runs that go on from one.
   add_duration_option(command, "--stop-at", options->stop_at, "")->group("");
   command.add_option("--warm-up", options->warm_up)->group("");
@@ -175,6 +189,7 @@ void add_resume(CLI::App& app) {
       }
       return resume_study(*study, options->existing.results, catch_interrupts());
     }
+    refuse_links(options->existing.results);
     const cluster::Resumption resumption{options->existing.run, options->as_new_run,
                                          [&](cluster::RunSettings& settings) { options->timings.apply(settings); }};
     follow(options->existing.results, options->existing.cluster_file,
@@ -187,9 +202,14 @@ void add_collect(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("collect", "Gather a run's saved records from its hosts");
   options->add_to(command);
   command.callback([options] {
+    keep_out_of_studies(options->results);
+    refuse_links(options->results);
     const cluster::Summary summary = cluster::collect_run({options->results, options->cluster_file}, options->run);
     fmt::print("Collected {:.6g} s of run {} ({}) into {}\n", summary.virtual_seconds, summary.run, summary.status,
                options->results.string());
+    if (!summary.missing_files.empty()) {
+      throw std::runtime_error(summary.reason);
+    }
   });
 }
 

@@ -10,6 +10,7 @@
 #include <fstream>
 #include <set>
 
+#include "records/analysis/text.h"
 #include "records/store/guest_output.h"
 #include "scenario/units.h"
 
@@ -42,10 +43,7 @@ void print_last_errors(const std::string& guest, const std::filesystem::path& re
   stream.seekg(static_cast<std::streamoff>(size - std::min(size, kMostBytes)));
   tell(fmt::format("simclock: {} ends with:\n", file.string()));
   for (std::string line; std::getline(stream, line);) {
-    // A guest's text may not command the terminal.
-    std::ranges::replace_if(
-        line, [](unsigned char letter) { return std::iscntrl(letter) != 0; }, ' ');
-    tell(fmt::format("  {}\n", line));
+    tell(fmt::format("  {}\n", records::harmless(line)));
   }
 }
 
@@ -85,7 +83,7 @@ std::string describe_progress(const cluster::ProgressLine& line, const cluster::
 void print_warning(const std::string& warning) {
   static std::set<std::string> printed;
   if (printed.insert(warning).second) {
-    tell(fmt::format("simclock: warning: {}\n", warning));
+    tell(fmt::format("simclock: warning: {}\n", records::harmless(warning)));
   }
 }
 
@@ -104,7 +102,7 @@ void print_summary(const cluster::Summary& summary, const std::filesystem::path&
   fmt::print("Results of run {} are in {}\n", summary.run, results.string());
   std::fflush(stdout);
   if (!summary.reason.empty()) {
-    tell(fmt::format("simclock: {}\n", summary.reason));
+    tell(fmt::format("simclock: {}\n", records::harmless(summary.reason)));
     print_last_errors(summary.reason.substr(0, summary.reason.find(": ")), results);
   }
   if (summary.status == "interrupted") {
@@ -118,7 +116,7 @@ cluster::RunObserver RunDisplay::observer() {
   return {[this](const auto& line, const auto& summary) { show(line, summary); },
           [this](const std::string& news) {
             clear();
-            tell(fmt::format("simclock: {}\n", news));
+            tell(fmt::format("simclock: {}\n", records::harmless(news)));
           }};
 }
 

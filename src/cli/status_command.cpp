@@ -8,6 +8,7 @@
 #include "cli/study_commands.h"
 #include "cluster/results/results_folder.h"
 #include "records/analysis/summary.h"
+#include "records/analysis/text.h"
 #include "scenario/units.h"
 
 namespace simclock::cli {
@@ -45,7 +46,7 @@ void print_status(const std::filesystem::path& results) {
   fmt::print(
       "Run {}: {}{}\n", summary->run,
       abandoned ? "interrupted: its coordinator has gone, and `simclock resume` goes on with it" : summary->status,
-      summary->reason.empty() || summary->reason == summary->status ? "" : ": " + summary->reason);
+      summary->reason.empty() || summary->reason == summary->status ? "" : ": " + records::harmless(summary->reason));
   if (auto recent = folder.recent_progress(kRecentBytes); !recent.empty()) {
     const bool live = summary->status == "running" && !abandoned;
     if (!live) {

@@ -9,10 +9,14 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "cli/commands.h"
+#include "cli/results_links.h"
 #include "cli/run_display.h"
 #include "cluster/agent/machine.h"
 #include "cluster/coordinator/commands.h"
+#include "cluster/coordinator/host_files.h"
 #include "cluster/results/results_folder.h"
+#include "cluster/store/disk.h"
+#include "scenario/document/input_log.h"
 #include "study/runner.h"
 #include "study/table.h"
 #include "study/warm_ups.h"
@@ -43,11 +47,6 @@ void note_scenario(Study& study, const scenario::Scenario& scenario) {
   study.guests = std::max<uint64_t>(study.guests, scenario.guests.size());
   study.needs_whole_cluster |=
       std::ranges::any_of(scenario.guests, [](const auto& guest) { return guest.host.has_value(); });
-  for (const scenario::BundledFile& file : scenario.bundle) {
-    if (const std::string path = fs::absolute(file.source); !study.inputs.contains(path) && fs::is_regular_file(path)) {
-      study.inputs[path] = study::hash_of_input(path);
-    }
-  }
   for (const scenario::Metric& metric : scenario.metrics) {
     if (std::ranges::count(study.metrics, metric.name) == 0) {
       study.metrics.push_back(metric.name);
@@ -86,6 +85,24 @@ FileDescriptor lock_study(const fs::path& folder) {
   return lock;
 }
 
+// A study's folder may have come from anyone, and each run looks after what is inside its own.
+void refuse_linked_runs(const Study& study, const fs::path& folder) {
+  for (const Point& point : study.points) {
+    refuse_link(folder / study.name_of(point));
+    refuse_link(study::log_of(folder / study.name_of(point)));
+  }
+  for (const study::WarmUp& warm_up : study.warm_ups) {
+    refuse_link(folder / study.name_of(warm_up));
+  }
+}
+
+void require_known_inputs(const Study& study, const fs::path& folder) {
+  if (study.has_begun_in(folder) && !fs::exists(folder / study::kInputsFile)) {
+    throw InputError(fmt::format("{} is gone, so nothing shows that more runs would be of the same experiment",
+                                 (folder / study::kInputsFile).string()));
+  }
+}
+
 void run_and_tabulate(const Study& study, const std::vector<Point>& points, const fs::path& folder,
                       const std::function<int()>& interrupts) {
   study::run_points(study, points, folder, interrupts);
@@ -93,6 +110,10 @@ void run_and_tabulate(const Study& study, const std::vector<Point>& points, cons
   const fs::path page = study::write_tables(study, table, folder);
   fmt::print("{}\nThe runs and this table, as {}, are in {}\nThe plots are in {}\n", study::aligned(table),
              study.varies_only_the_seed() ? "seeds.csv" : "runs.csv", folder.string(), page.string());
+  if (const size_t missed = std::ranges::count_if(table.rows, [](const auto& row) { return row.back() != "0"; })) {
+    print_warning(fmt::format("in {}, an event picked nobody or came after the end; see the column {}",
+                              counted(missed, "run"), table.heading.back()));
+  }
   if (interrupts() > 0) {
     fmt::print("{} goes on with the study.\n", resume_command(folder));
   }
@@ -139,20 +160,21 @@ ScenarioOptions at_first_point(ScenarioOptions options, const std::vector<Axis>&
   return options;
 }
 
-Study plan_study(const CLI::App& run_command, const ScenarioOptions& options, const ClusterOptions& hosts,
-                 const std::vector<Axis>& axes) {
+PlannedStudy plan_study(const CLI::App& run_command, const ScenarioOptions& options, const ClusterOptions& hosts,
+                        const std::vector<Axis>& axes, const fs::path& folder) {
   if (!fs::is_regular_file(options.file)) {
     throw InputError("a study needs the scenario in a file, since each run reads it");
   }
   Study study{.build = this_build(),
               .working_folder = fs::current_path(),
-              .inputs = {{fs::absolute(options.file), study::hash_of_input(options.file)}},
+              .scenario_file = fs::absolute(options.file),
               .points = study::combinations(axes),
               .local_hosts = hosts.hosts,
               .cores = hosts.cores,
               .cluster_file = hosts.cluster_file.empty() ? "" : fs::absolute(hosts.cluster_file),
               .needs_whole_cluster = hosts.placement() == engine::Placement::kSpread};
   note_arguments(study, run_command);
+  const scenario::InputLog log(folder);
   const ScenarioOptions first = at_first_point(options, axes);
   const scenario::Scenario first_scenario = first.load(hosts);
   note_scenario(study, first_scenario);
@@ -178,10 +200,19 @@ Study plan_study(const CLI::App& run_command, const ScenarioOptions& options, co
       return at_point.load(hosts);
     });
   }
-  return study;
+  PlannedStudy planned{std::move(study), log.paths()};
+  if (hosts.cluster_file.empty()) {
+    for (const std::string& file : cluster::files_taken_from_hosts(first_scenario)) {
+      if (const uint64_t fingerprint = cluster::fingerprint_of(file); fingerprint != 0) {
+        planned.files_of_hosts[file] = fingerprint;
+      }
+    }
+  }
+  return planned;
 }
 
-void start_study(Study study, const fs::path& folder, const std::function<int()>& interrupts) {
+void start_study(PlannedStudy planned, const fs::path& folder, const std::function<int()>& interrupts) {
+  Study& study = planned.study;
   try {
     create_folders_durably(folder);
   } catch (const std::system_error& error) {
@@ -193,6 +224,18 @@ void start_study(Study study, const fs::path& folder, const std::function<int()>
   const FileDescriptor lock = lock_study(folder);
   const std::vector<Point> points = study.points;
   study.join(folder);
+  refuse_linked_runs(study, folder);
+  require_known_inputs(study, folder);
+  if (!fs::exists(folder / study::kStudyFile)) {
+    study.write(folder);
+  }
+  const study::InputBook book(folder, study.scenario_file);
+  if (const auto changed = book.enter({book.hash(planned.inputs), planned.files_of_hosts})) {
+    throw InputError(
+        fmt::format("the study in {} was run from another scenario, or with other files: {} differs. So "
+                    "these runs cannot join its table; choose another --out",
+                    folder.string(), changed->string()));
+  }
   study.write(folder);
   run_and_tabulate(study, points, folder, interrupts);
 }
@@ -201,16 +244,37 @@ void resume_study(const Study& study, const fs::path& folder, const std::functio
   if (study.build != this_build()) {
     throw InputError("this is a different build of simclock from the one that began the study");
   }
-  for (const auto& [path, hash] : study.inputs) {
-    if (!fs::exists(path) || study::hash_of_input(path) != hash) {
-      throw InputError(fmt::format("{} has changed since the study began", path));
-    }
+  refuse_linked_runs(study, folder);
+  require_known_inputs(study, folder);
+  if (const auto changed = study::InputBook(folder, study.scenario_file).find_changed(study.cluster_file.empty())) {
+    throw InputError(fmt::format("{} has changed since the study began", changed->string()));
   }
   const FileDescriptor lock = lock_study(folder);
   std::vector<Point> points = study.points;
   std::erase_if(points,
                 [&](const Point& point) { return study::status_of(folder / study.name_of(point)) == "completed"; });
   run_and_tabulate(study, points, folder, interrupts);
+}
+
+void keep_out_of_studies(const fs::path& results) {
+  if (fs::exists(results / study::kStudyFile)) {
+    throw InputError(
+        fmt::format("{} holds a study, which a single run would spoil; name another folder", results.string()));
+  }
+  const fs::path whole = (fs::absolute(results) / "").lexically_normal().parent_path();
+  const auto study = fs::exists(results / "summary.json") ? std::nullopt : Study::read(whole.parent_path());
+  if (study && std::ranges::any_of(study->points,
+                                   [&](const Point& point) { return study->name_of(point) == whole.filename(); })) {
+    throw InputError(fmt::format("{} is kept for a run of the study around it; name another folder", results.string()));
+  }
+}
+
+void enter_in_study(const fs::path& folder, const fs::path& scenario_file, const std::set<fs::path>& inputs,
+                    const study::Inputs::Hashes& files_of_hosts) {
+  const study::InputBook book(folder, fs::absolute(scenario_file));
+  if (const auto changed = book.enter({book.hash(inputs), files_of_hosts})) {
+    throw InputError(fmt::format("{} has changed since the study began", changed->string()));
+  }
 }
 
 void print_study_status(const Study& study, const fs::path& folder) {

@@ -4,9 +4,11 @@
 
 #include <filesystem>
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "cli/options.h"
+#include "study/inputs.h"
 #include "study/study.h"
 
 namespace simclock::cli {
@@ -24,15 +26,28 @@ struct StudyOptions {
 // The scenario's flags for the first run.
 ScenarioOptions at_first_point(ScenarioOptions options, const std::vector<study::Axis>& axes);
 
+struct PlannedStudy {
+  study::Study study;
+  std::set<std::filesystem::path> inputs;  // As far as they are known before each run has loaded its scenario.
+  study::Inputs::Hashes files_of_hosts;
+};
+
 // Each run is given the flags that `run_command` was. Throws InputError if any value would be refused.
-study::Study plan_study(const CLI::App& run_command, const ScenarioOptions& options, const ClusterOptions& hosts,
-                        const std::vector<study::Axis>& axes);
+PlannedStudy plan_study(const CLI::App& run_command, const ScenarioOptions& options, const ClusterOptions& hosts,
+                        const std::vector<study::Axis>& axes, const std::filesystem::path& folder);
 
 // Both throw CommandFailed unless every run that they were about completed.
 // `interrupts` is how often the user has asked to stop.
-void start_study(study::Study study, const std::filesystem::path& folder, const std::function<int()>& interrupts);
+void start_study(PlannedStudy planned, const std::filesystem::path& folder, const std::function<int()>& interrupts);
 void resume_study(const study::Study& study, const std::filesystem::path& folder,
                   const std::function<int()>& interrupts);
+
+// For a run that no study has started. Throws InputError if `results` is a study's folder, or that of one of its runs.
+void keep_out_of_studies(const std::filesystem::path& results);
+
+// For a run that a study has started. Throws InputError if another of its runs has found one of these to be different.
+void enter_in_study(const std::filesystem::path& folder, const std::filesystem::path& scenario_file,
+                    const std::set<std::filesystem::path>& inputs, const study::Inputs::Hashes& files_of_hosts);
 
 void print_study_status(const study::Study& study, const std::filesystem::path& folder);
 

@@ -54,8 +54,7 @@ Json output_tails(const records::SavedRun& run) {
   const size_t most = std::clamp<size_t>(kLinesInAll / std::max<size_t>(run.guest_count(), 1), 2, 40);
   std::vector<Tail> tails(run.guest_count(), Tail(most));
   records::LogMerger merger(run, {}, false, [&](const records::LogLines& lines) { tails[lines.guest].add(lines); });
-  merger.advance(run.manifest);
-  merger.finish();
+  merger.read_all();
   Json json = Json::array();
   for (const Tail& tail : tails) {
     json.push_back(tail.to_json());

@@ -6,7 +6,8 @@
 
 namespace simclock::report {
 
-// The columns are the varied keys, what every run has (its status first), the metrics, and the run's folder.
+// The columns are the varied keys, what every run has (its status first), the metrics, the run's folder, and how many
+// of its events did not happen.
 struct StudyTable {
   using Row = std::vector<std::string>;
 

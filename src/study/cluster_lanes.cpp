@@ -5,17 +5,16 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <numeric>
-#include <span>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "cluster/agent/machine.h"
 #include "cluster/coordinator/booker.h"
 #include "cluster/coordinator/commands.h"
-#include "cluster/coordinator/contact.h"
 #include "cluster/results/results_folder.h"
 #include "engine/plan/cost_model.h"
 #include "study/lanes.h"
+#include "study/study_hosts.h"
 
 namespace simclock::study {
 namespace {
@@ -27,31 +26,23 @@ using Cores = std::map<HostId, uint32_t>;
 
 // The fewest that can lose any one and go on.
 constexpr size_t kLeastMembers = 3;
+// The fewest that keep two copies.
+constexpr size_t kLeastKeepers = 2;
 constexpr Duration kTimeToAnswer = 5s;
 constexpr Duration kRestOfABusyHost = 1s;
-constexpr Duration kRestOfALostHost = 20s;
+// For a host to come back, before runs do without a third, and before the study stops for want of a second.
+constexpr Duration kTimeToAwaitMember = 10s;
+constexpr Duration kTimeToAwaitKeeper = 60s;
+// Beyond one for each host.
+constexpr size_t kMostRefusals = 5;
 // What a run's coordinator takes on this machine.
 constexpr uint64_t kCoordinatorBytes = 30'000'000;
 constexpr uint64_t kCoordinatorBytesForAGuest = 100'000;
 
-struct StudyHost {
-  cluster::Capacity capacity;  // Its share of its machine's. It has no cores if it did not answer at first.
-  uint32_t lane_cores = 0;
-  uint32_t used_cores = 0;  // By this study.
-  WallTime busy_until;      // With other commands' runs.
-  WallTime lost_until;
-
-  [[nodiscard]] bool answers() const { return capacity.cores > 0 && WallClock::now() >= lost_until; }
-  [[nodiscard]] uint32_t free_lanes() const {
-    return answers() && lane_cores > 0 ? (capacity.cores - std::min(used_cores, capacity.cores)) / lane_cores : 0;
-  }
-  [[nodiscard]] uint64_t lane_memory() const { return capacity.memory_bytes / (capacity.cores / lane_cores); }
-};
-
 class BookedLane final : public StudyLane {
  public:
-  BookedLane(std::vector<StudyHost>& hosts, const cluster::AddressBook& address_book, Cores cores)
-      : hosts_(hosts), booker_(address_book), cores_(std::move(cores)) {
+  BookedLane(StudyHosts& hosts, const cluster::AddressBook& address_book, Cores cores)
+      : hosts_(hosts), addresses_(address_book.addresses), booker_(address_book), cores_(std::move(cores)) {
     for (const auto& [host, cores] : cores_) {
       hosts_[host].used_cores += cores;
     }
@@ -68,7 +59,7 @@ class BookedLane final : public StudyLane {
     for (const auto& [number, cores] : cores_) {
       StudyHost& host = hosts_[number];
       if (!taken.contains(number)) {
-        host.lost_until = WallClock::now() + kRestOfALostHost;
+        host.lose("it does not answer");
       } else if (cores > 0 && taken.at(number) + cores > host.capacity.cores) {
         host.busy_until = WallClock::now() + kRestOfABusyHost;
         is_crowded_ = true;
@@ -77,15 +68,36 @@ class BookedLane final : public StudyLane {
   }
   [[nodiscard]] bool is_crowded() const { return is_crowded_; }
   [[nodiscard]] bool is_whole() const {
-    return std::ranges::all_of(cores_, [&](const auto& each) { return hosts_[each.first].answers(); });
+    return std::ranges::all_of(cores_, [&](const auto& each) { return hosts_[each.first].is_up; });
   }
-  bool has_lost_a_host() override {
+
+  bool is_worth_another_try(std::string_view refusal, size_t earlier_refusals) override {
+    // A run that goes on has no choice of hosts.
+    if (arguments.empty() || earlier_refusals >= hosts_.size() + kMostRefusals) {
+      return false;
+    }
     book();
+    std::map<HostId, std::string_view> blamed;
+    for (const auto& [host, cores] : cores_) {
+      const std::string mention = fmt::format("({}): ", addresses_[host].text());
+      if (const size_t at = refusal.find(mention); at != std::string_view::npos) {
+        const std::string_view rest = refusal.substr(at + mention.size());
+        blamed[host] = rest.substr(0, rest.find('\n'));
+      }
+    }
+    // If all are blamed, as when none has its program, the fault is likelier to be the run's.
+    if (blamed.size() == cores_.size() && is_whole()) {
+      return earlier_refusals == 0;
+    }
+    for (const auto& [host, why] : blamed) {
+      hosts_[host].rest(std::string(why));
+    }
     return !is_whole();
   }
 
  private:
-  std::vector<StudyHost>& hosts_;
+  StudyHosts& hosts_;
+  std::vector<scenario::HostAddress> addresses_;
   cluster::Booker booker_;
   Cores cores_;
   bool is_crowded_ = false;
@@ -93,92 +105,157 @@ class BookedLane final : public StudyLane {
 
 class ClusterLanes final : public Lanes {
  public:
-  ClusterLanes(const Study& study, size_t runs)
-      : file_(scenario::load_cluster_file(study.cluster_file)),
+  ClusterLanes(const Study& study, size_t runs, bool has_begun)
+      : whole_file_(study.cluster_file),
+        file_(scenario::load_cluster_file(study.cluster_file)),
         address_book_{cluster::Key::load(file_.key_file), cluster::new_run_id(), file_.hosts, kTimeToAnswer},
-        bytes_of_a_run_(study.guests * engine::cost::kAssumedGuestBytes) {
-    survey();
-    const size_t answering = std::ranges::count_if(hosts_, &StudyHost::answers);
+        bytes_of_a_run_(study.guests * engine::cost::kAssumedGuestBytes),
+        hosts_(address_book_, study.cores, std::max<size_t>(runs, 1), bytes_of_a_run_) {
+    if (!has_up(has_begun ? kLeastKeepers : kLeastMembers)) {
+      throw InputError(hosts_.problems());
+    }
+    if (hosts_.count_up() < hosts_.size()) {
+      fmt::print(stderr, "simclock: the study goes on without these hosts:\n{}\n", hosts_.problems());
+    }
     uint64_t lanes = 0;
     uint64_t memory = 0;
-    for (StudyHost& host : std::span(hosts_).first(hosts_.size() - file_.spares)) {
-      if (!host.answers()) {
-        continue;
-      }
-      const uint64_t wanted = std::min(host.capacity.memory_bytes / bytes_of_a_run_, (runs - 1) / answering + 1);
-      const uint32_t cores = study.cores > 0 ? study.cores : host.capacity.cores / std::max<uint64_t>(wanted, 1);
-      host.lane_cores = std::clamp(cores, 1U, host.capacity.cores);
-      lanes += host.free_lanes();
-      memory += host.capacity.memory_bytes;
+    for (const HostId host : runners()) {
+      lanes += hosts_[host].free_lanes();
+      memory += hosts_[host].capacity.memory_bytes;
     }
     const uint64_t coordinators =
         cluster::measure_capacity({}).memory_bytes / (kCoordinatorBytes + study.guests * kCoordinatorBytesForAGuest);
     most_at_once_ = std::max<uint64_t>(std::min({runs, lanes, memory / bytes_of_a_run_, coordinators}), 1);
+    if (!has_up(kLeastMembers)) {
+      lacks_member_since_ = WallClock::now() - kTimeToAwaitMember;
+    }
   }
 
   std::unique_ptr<StudyLane> open(const fs::path& results, size_t waiting) override {
-    const fs::path file = fs::absolute(results) += ".cluster.yaml";
-    cluster::AddressBook address_book = address_book_;
-    if (const auto begun = cluster::ResultsFolder(results).summary(); begun && fs::exists(file)) {
-      address_book.run = begun->run;
-      auto lane = std::make_unique<BookedLane>(hosts_, address_book, cores_named_in(file));
-      lane->book();
+    hosts_.refresh();
+    if (const std::optional<std::string> run = run_begun_in(results)) {
+      return reopen(results, *run);
+    }
+    if (!has_enough_hosts()) {
+      return nullptr;
+    }
+    std::unique_ptr<StudyLane> lane = try_to_book(results, choose(waiting, false), false);
+    if (lane || is_in_use()) {
       return lane;
     }
-    for (address_book.run = cluster::new_run_id();;) {
-      Cores cores = choose(waiting, false);
-      // Other commands may keep the hosts for ever, so one run at a time shares with them.
-      const bool shares = cores.empty() && std::ranges::none_of(hosts_, &StudyHost::used_cores);
-      cores = shares ? choose(waiting, true) : cores;
-      if (cores.empty()) {
-        return shares ? throw InputError("no host of the cluster answers") : nullptr;
-      }
-      add_spares(cores);
-      auto lane = std::make_unique<BookedLane>(hosts_, address_book, cores);
-      lane->book();
-      if (lane->is_whole() && (shares || !lane->is_crowded())) {
-        write_cluster_file(file, cores);
-        lane->arguments = {
-            "--cluster=" + file.string(), "--id=" + address_book.run,
-            fmt::format("--cores={}", std::ranges::max_element(cores, {}, &Cores::value_type::second)->second)};
-        return lane;
-      }
-    }
+    // Other commands may keep the hosts for ever, so one run at a time shares with them.
+    find_busy_hosts();
+    const Cores cores = choose(waiting, false);
+    return try_to_book(results, cores.empty() ? choose(waiting, true) : cores, true);
   }
 
   [[nodiscard]] size_t most_at_once() const override { return most_at_once_; }
 
+  [[nodiscard]] std::optional<std::string> dead_end() const override {
+    if (!lacks_keeper_since_ || WallClock::now() < *lacks_keeper_since_ + kTimeToAwaitKeeper) {
+      return std::nullopt;
+    }
+    return "too few hosts are left to keep two copies:\n" + hosts_.problems();
+  }
+
  private:
-  void survey() {
-    std::vector<cluster::Contact> contacts = cluster::survey(address_book_, {});
-    std::map<uint64_t, uint32_t> agents_by_machine;
-    for (cluster::Contact& contact : contacts) {
-      if (const auto why = contact.channel ? objection(contact.facts, {.build = cluster::build_id()}) : std::nullopt) {
-        contact.reject(*why);
-      }
-      agents_by_machine[contact.facts.capacity.machine] += contact.channel ? 1 : 0;
+  static std::optional<std::string> run_begun_in(const fs::path& results) try {
+    const auto summary = cluster::ResultsFolder(results).summary();
+    return summary ? std::optional(summary->run) : std::nullopt;
+  } catch (const std::runtime_error&) {
+    return cluster::new_run_id();  // `resume` will say what is wrong.
+  }
+
+  // The study may have been moved, so the run's summary cannot be left to name its hosts' file.
+  std::unique_ptr<StudyLane> reopen(const fs::path& results, const std::string& run) {
+    const fs::path own_file = cluster_file_of(fs::absolute(results));
+    const fs::path file = fs::exists(own_file) ? own_file : whole_file_;
+    cluster::AddressBook address_book = address_book_;
+    address_book.run = run;
+    auto lane = std::make_unique<BookedLane>(hosts_, address_book, cores_named_in(file));
+    lane->book();
+    lane->resume_arguments = {"--cluster=" + file.string()};
+    return lane;
+  }
+
+  // A cluster that is smaller than that needs all its hosts.
+  [[nodiscard]] bool has_up(size_t hosts) const { return hosts_.count_up() >= std::min(hosts, hosts_.size()); }
+
+  [[nodiscard]] bool is_in_use() const {
+    return std::ranges::any_of(all_hosts(), [this](HostId host) { return hosts_[host].used_cores > 0; });
+  }
+
+  [[nodiscard]] std::vector<HostId> all_hosts() const {
+    std::vector<HostId> all(hosts_.size());
+    std::iota(all.begin(), all.end(), 0);
+    return all;
+  }
+
+  bool has_enough_hosts() {
+    const WallTime now = WallClock::now();
+    lacks_member_since_ = has_up(kLeastMembers) ? std::nullopt : std::optional(lacks_member_since_.value_or(now));
+    lacks_keeper_since_ = has_up(kLeastKeepers) ? std::nullopt : std::optional(lacks_keeper_since_.value_or(now));
+    if (!lacks_member_since_) {
+      has_warned_ = false;
+      return true;
     }
-    for (const cluster::Contact& contact : contacts) {
-      cluster::Capacity& capacity = hosts_.emplace_back().capacity;
-      if (contact.channel) {
-        capacity = contact.facts.capacity;
-        capacity.cores = std::max(capacity.cores / agents_by_machine[capacity.machine], 1U);
-        capacity.memory_bytes /= agents_by_machine[capacity.machine];
-      }
+    if (lacks_keeper_since_ || now < *lacks_member_since_ + kTimeToAwaitMember) {
+      return false;
     }
-    const std::string problems = list_problems(address_book_, contacts);
-    if (std::ranges::count_if(hosts_, &StudyHost::answers) < std::min<ptrdiff_t>(std::ssize(hosts_), kLeastMembers)) {
-      throw InputError(problems);
+    if (!std::exchange(has_warned_, true)) {
+      fmt::print(
+          stderr,
+          "simclock: until a third host is back, new runs have two copies, but stop if either host is lost:\n{}\n",
+          hosts_.problems());
     }
-    if (!problems.empty()) {
-      fmt::print(stderr, "simclock: the study goes on without these hosts:\n{}\n", problems);
+    return true;
+  }
+
+  // Those that take guests: a spare stands in for each host that is lost.
+  [[nodiscard]] std::vector<HostId> runners() const {
+    std::vector<HostId> up = all_hosts();
+    std::erase_if(up, [this](HostId host) { return !hosts_[host].is_up; });
+    up.resize(std::min(up.size(), hosts_.size() - file_.spares));
+    return up;
+  }
+
+  // All at once, since the first answers would be stale before distant hosts had been asked in turn.
+  void find_busy_hosts() {
+    Cores none;
+    for (const HostId host : runners()) {
+      none[host] = 0;
     }
+    for (const auto& [number, taken] : cluster::Booker(address_book_).book(none)) {
+      StudyHost& host = hosts_[number];
+      host.busy_until =
+          taken + host.lane_cores > host.capacity.cores ? WallClock::now() + kRestOfABusyHost : WallTime{};
+    }
+  }
+
+  std::unique_ptr<StudyLane> try_to_book(const fs::path& results, Cores cores, bool even_if_crowded) {
+    if (cores.empty() || !has_enough_hosts()) {
+      return nullptr;
+    }
+    add_spares(cores);
+    cluster::AddressBook address_book = address_book_;
+    address_book.run = cluster::new_run_id();
+    auto lane = std::make_unique<BookedLane>(hosts_, address_book, cores);
+    lane->book();
+    if (!lane->is_whole() || (lane->is_crowded() && !even_if_crowded)) {
+      return nullptr;
+    }
+    const fs::path file = cluster_file_of(fs::absolute(results));
+    write_cluster_file(file, cores);
+    lane->arguments = {
+        "--cluster=" + file.string(), "--id=" + address_book.run,
+        fmt::format("--cores={}", std::ranges::max_element(cores, {}, &Cores::value_type::second)->second)};
+    return lane;
   }
 
   // As few hosts as have the memory. Where hosts would be left over, the last runs may spread.
   [[nodiscard]] Cores choose(size_t waiting, bool even_if_busy) const {
     std::vector<HostId> free;
-    for (HostId host = 0; host < hosts_.size(); ++host) {
+    for (const HostId host : runners()) {
       if (hosts_[host].free_lanes() > 0 && (even_if_busy || WallClock::now() >= hosts_[host].busy_until)) {
         free.push_back(host);
       }
@@ -197,15 +274,14 @@ class ClusterLanes final : public Lanes {
 
   // The next in the file, so that all hosts are spares equally often; on another machine where there is one.
   void add_spares(Cores& cores) const {
-    std::vector<HostId> next(hosts_.size());
-    std::iota(next.begin(), next.end(), 0);
+    std::vector<HostId> next = all_hosts();
     const HostId last = cores.rbegin()->first;
     std::rotate(next.begin(), next.begin() + last, next.end());
     std::stable_partition(next.begin(), next.end(),
                           [&](HostId host) { return hosts_[host].capacity.machine != hosts_[last].capacity.machine; });
     const size_t members = std::max(cores.size() + 1, kLeastMembers);
     for (const HostId host : next) {
-      if (cores.size() < members && hosts_[host].answers()) {
+      if (cores.size() < members && hosts_[host].is_up) {
         cores.try_emplace(host, 0);
       }
     }
@@ -223,24 +299,29 @@ class ClusterLanes final : public Lanes {
     const scenario::ClusterFile own = scenario::load_cluster_file(file);
     Cores cores;
     for (HostId host = 0; host < hosts_.size(); ++host) {
-      if (std::ranges::count(own.hosts.begin(), own.hosts.end() - own.spares, file_.hosts[host]) > 0) {
+      if (hosts_[host].is_up &&
+          std::ranges::count(own.hosts.begin(), own.hosts.end() - own.spares, file_.hosts[host]) > 0) {
         cores[host] = hosts_[host].lane_cores;
       }
     }
     return cores;
   }
 
+  fs::path whole_file_;
   scenario::ClusterFile file_;
   cluster::AddressBook address_book_;
   uint64_t bytes_of_a_run_;
-  std::vector<StudyHost> hosts_;
+  StudyHosts hosts_;
   size_t most_at_once_ = 1;
+  std::optional<WallTime> lacks_member_since_;
+  std::optional<WallTime> lacks_keeper_since_;
+  bool has_warned_ = false;
 };
 
 }  // namespace
 
-std::unique_ptr<Lanes> lanes_on_the_cluster(const Study& study, size_t runs) {
-  return std::make_unique<ClusterLanes>(study, runs);
+std::unique_ptr<Lanes> lanes_on_the_cluster(const Study& study, size_t runs, bool has_begun) {
+  return std::make_unique<ClusterLanes>(study, runs, has_begun);
 }
 
 }  // namespace simclock::study

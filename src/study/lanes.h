@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "study/study.h"
@@ -17,11 +18,13 @@ class StudyLane {
  public:
   virtual ~StudyLane() = default;
 
-  // Whether a run that was refused may have been so only because a host has failed since.
-  virtual bool has_lost_a_host() { return false; }
+  // Whether a run that was refused with these words, after so many earlier refusals, may fare better if it is tried
+  // again.
+  virtual bool is_worth_another_try(std::string_view refusal, size_t earlier_refusals) = 0;
 
   std::optional<cpu_set_t> cpus;       // Of this machine.
   std::vector<std::string> arguments;  // For a new run.
+  std::vector<std::string> resume_arguments;
 };
 
 // Where a study's runs go. Separate runs never wait for each other, so many narrow lanes beat a few wide ones.
@@ -29,15 +32,16 @@ class Lanes {
  public:
   virtual ~Lanes() = default;
 
-  // Null if there is no room now; never so while no lane is open. `waiting` counts the runs that are yet to start, this
-  // one included.
+  // Null if there is no room now. `waiting` counts the runs that are yet to start, this one included.
   virtual std::unique_ptr<StudyLane> open(const std::filesystem::path& results, size_t waiting) = 0;
   [[nodiscard]] virtual size_t most_at_once() const = 0;
+  // Why no more runs can be expected to start, if so.
+  [[nodiscard]] virtual std::optional<std::string> dead_end() const { return std::nullopt; }
 };
 
 // `runs` is how many there are to be. A study that needs its whole cluster has one lane here.
 std::unique_ptr<Lanes> lanes_on_this_machine(const Study& study, size_t runs, const std::filesystem::path& folder);
-// Throws InputError if too few hosts answer.
-std::unique_ptr<Lanes> lanes_on_the_cluster(const Study& study, size_t runs);
+// Throws InputError if too few hosts answer. A study that has begun makes do with two.
+std::unique_ptr<Lanes> lanes_on_the_cluster(const Study& study, size_t runs, bool has_begun);
 
 }  // namespace simclock::study

@@ -15,6 +15,7 @@ class MachineLanes final : public Lanes {
     const size_t by_memory =
         cluster::measure_capacity(folder).memory_bytes / (study.guests * engine::cost::kAssumedGuestBytes);
     count_ = study.cluster_file.empty() ? std::max<size_t>(std::min({runs, by_cores, by_memory}), 1) : 1;
+    is_on_cluster_ = !study.cluster_file.empty();
     free_.resize(count_);
     if (!study.cluster_file.empty()) {
       arguments_.push_back("--cluster=" + study.cluster_file);
@@ -31,7 +32,7 @@ class MachineLanes final : public Lanes {
     if (free_.empty()) {
       return nullptr;
     }
-    auto lane = std::make_unique<Share>(free_);
+    auto lane = std::make_unique<Share>(free_, is_on_cluster_);
     lane->arguments = arguments_;
     return lane;
   }
@@ -40,18 +41,26 @@ class MachineLanes final : public Lanes {
  private:
   class Share final : public StudyLane {
    public:
-    explicit Share(std::vector<cpu_set_t>& free) : free_(free), taken_(free.back()) {
+    Share(std::vector<cpu_set_t>& free, bool is_on_cluster)
+        : free_(free), taken_(free.back()), is_on_cluster_(is_on_cluster) {
       cpus = taken_;
       free_.pop_back();
     }
     ~Share() override { free_.push_back(taken_); }
 
+    // A host may have been away for a moment.
+    bool is_worth_another_try(std::string_view, size_t earlier_refusals) override {
+      return is_on_cluster_ && earlier_refusals < 2;
+    }
+
    private:
     std::vector<cpu_set_t>& free_;
     cpu_set_t taken_;
+    bool is_on_cluster_;
   };
 
   size_t count_ = 0;
+  bool is_on_cluster_ = false;
   std::vector<std::string> arguments_;
   std::vector<cpu_set_t> free_;
 };

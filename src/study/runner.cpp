@@ -16,8 +16,10 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "cluster/agent/machine.h"
-#include "cluster/results/results_folder.h"
+#include "records/store/folder_tree.h"
 #include "scenario/units.h"
+#include "study/false_starts.h"
+#include "study/inputs.h"
 #include "study/lanes.h"
 #include "study/table.h"
 
@@ -45,29 +47,20 @@ struct Launch {
   std::unique_ptr<StudyLane> lane;
   pid_t pid = 0;
   SharedPast* warms = nullptr;  // If it is no run, but a warm-up.
+  uint64_t log_begins = 0;
 };
 
 std::unique_ptr<Lanes> lanes_for(const Study& study, size_t runs, const fs::path& folder) {
-  return study.cluster_file.empty() || study.needs_whole_cluster ? lanes_on_this_machine(study, runs, folder)
-                                                                 : lanes_on_the_cluster(study, runs);
+  return study.cluster_file.empty() || study.needs_whole_cluster
+             ? lanes_on_this_machine(study, runs, folder)
+             : lanes_on_the_cluster(study, runs, study.has_begun_in(folder));
 }
 
-// One that was stopped before it had saved anything may be unknown to its hosts, and has nothing to lose.
-void clear_if_barely_begun(const fs::path& results) {
-  const auto summary = cluster::ResultsFolder(results).summary();
-  if ((!summary || (!summary->ended && summary->virtual_seconds == 0)) && status_of(results) != "running") {
-    fs::remove_all(results);
-  }
-}
-
-// Each run reads these, and simclock itself, afresh, so all would not be of one experiment if they changed.
-class InputWatch {
+// Each run starts simclock afresh, so all would not be of one build if it changed.
+class BuildWatch {
  public:
-  explicit InputWatch(const Study& study) {
+  BuildWatch() {
     for (const fs::path& path : {fs::read_symlink("/proc/self/exe"), cluster::worker_program()}) {
-      written_at_[path] = fs::last_write_time(path);
-    }
-    for (const auto& [path, hash] : study.inputs) {
       written_at_[path] = fs::last_write_time(path);
     }
   }
@@ -86,7 +79,7 @@ class InputWatch {
 class StudyRunner {
  public:
   StudyRunner(const Study& study, std::span<const Point> points, const fs::path& folder)
-      : study_(study), folder_(folder), inputs_(study), lanes_(lanes_for(study, points.size(), folder)) {
+      : study_(study), folder_(folder), lanes_(lanes_for(study, points.size(), folder)) {
     for (const Point& point : points) {
       waiting_.push_back(&point);
     }
@@ -104,30 +97,40 @@ class StudyRunner {
       launches_.remove_if([this](const Launch& launch) { return collect(launch); });
       while (interrupts() == passed_on && start_next()) {
       }
+      if (const auto why = waiting_.empty() || !launches_.empty() ? std::nullopt : lanes_->dead_end()) {
+        start_no_more(*why);
+      }
       std::this_thread::sleep_for(5ms);
     }
     if (!is_stopping_) {
-      std::ranges::for_each(study_.warm_ups, [this](const WarmUp& each) { fs::remove_all(results_of(each)); });
+      std::ranges::for_each(study_.warm_ups, [this](const WarmUp& each) { records::remove_tree(results_of(each)); });
     }
-    if (!refusal_.empty() && completed_ == 0) {
-      throw InputError(refusal_);
+    if (!first_refusal_.empty() && !study_.has_begun_in(folder_)) {
+      throw InputError(first_refusal_);
     }
-    fmt::print(stderr, "{}", refusal_);
+    // So that each has a row.
+    for (const auto& [point, refusals] : refusals_) {
+      if (refusals.is_final) {
+        fs::create_directories(results_of(*point));
+      }
+    }
+    fmt::print(stderr, "{}", first_refusal_);
   }
 
  private:
-  [[nodiscard]] fs::path results_of(const Point& point) const { return folder_ / study_.name_of(point); }
-  [[nodiscard]] fs::path log_of(const Point& point) const { return results_of(point) += ".log"; }
+  struct Refusals {
+    size_t count = 0;
+    bool is_final = false;
+  };
 
-  [[nodiscard]] fs::path results_of(const WarmUp& warm_up) const {
-    return folder_ / ("warm-up." + (warm_up.points.empty() ? "" : study_.name_of(warm_up.points.front())));
-  }
+  [[nodiscard]] fs::path results_of(const Point& point) const { return folder_ / study_.name_of(point); }
+  [[nodiscard]] fs::path results_of(const WarmUp& warm_up) const { return folder_ / study_.name_of(warm_up); }
 
   // A new warm-up gains nothing for a single run, or if all runs go at once anyway.
   void find_shared_pasts() {
     std::map<Point, const Point*> unbegun;
     for (const Point* point : waiting_) {
-      clear_if_barely_begun(results_of(*point));
+      clear_false_start(results_of(*point));
       if (!fs::exists(results_of(*point))) {
         unbegun[*point] = point;
       }
@@ -156,9 +159,11 @@ class StudyRunner {
                                                      const StudyLane& lane) const {
     const std::string results = fs::absolute(folder);
     if (fs::exists(folder / "summary.json")) {
-      return {fs::read_symlink("/proc/self/exe"), "resume", results};
+      std::vector<std::string> command{fs::read_symlink("/proc/self/exe"), "resume", results};
+      command.insert(command.end(), lane.resume_arguments.begin(), lane.resume_arguments.end());
+      return command;
     }
-    std::vector<std::string> command{fs::read_symlink("/proc/self/exe"), "run", "--out=" + results};
+    std::vector<std::string> command{fs::read_symlink("/proc/self/exe"), "run", "--out=" + results, "--of-study"};
     command.insert(command.end(), study_.arguments.begin(), study_.arguments.end());
     command.insert(command.end(), lane.arguments.begin(), lane.arguments.end());
     for (size_t axis = 0; axis < point.size(); ++axis) {
@@ -176,6 +181,13 @@ class StudyRunner {
     }
   }
 
+  void start_no_more(const std::string& why) {
+    if (!waiting_.empty()) {
+      fmt::print(stderr, "simclock: no run from {} on is started, since {}\n", study_.describe(*waiting_.front()), why);
+    }
+    waiting_.clear();
+  }
+
   bool start_next() {
     if (waiting_.empty() || launches_.size() >= lanes_->most_at_once()) {
       return false;
@@ -187,16 +199,14 @@ class StudyRunner {
       return false;
     }
     const Point& point = **next;
-    if (const auto changed = inputs_.find_changed()) {
-      fmt::print(stderr, "simclock: {} has changed, so no run from {} on is started\n", changed->string(),
-                 study_.describe(point));
-      waiting_.clear();
+    if (const auto changed = build_.find_changed()) {
+      start_no_more(changed->string() + " has changed");
       return false;
     }
     SharedPast* const past = past_of(&point);
     SharedPast* const warms = past != nullptr && past->state == SharedPast::State::kWanted ? past : nullptr;
     const fs::path results = warms != nullptr ? warms->results : results_of(point);
-    clear_if_barely_begun(results);
+    clear_false_start(results);
     std::unique_ptr<StudyLane> lane = lanes_->open(results, waiting_.size());
     if (!lane) {
       return false;
@@ -214,13 +224,39 @@ class StudyRunner {
         lane->arguments.push_back("--warm-up=" + fs::absolute(past->results).string());
       }
     }
-    const fs::path log_path = warms != nullptr ? fs::path("/dev/null") : log_of(point);
-    const auto log = FileDescriptor::open(log_path, O_WRONLY | O_CREAT | O_APPEND);
+    const fs::path log_path = warms != nullptr ? fs::path("/dev/null") : log_of(results);
+    const auto log = FileDescriptor::open(log_path, O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW);
+    const uint64_t log_begins = lseek(log.get(), 0, SEEK_END);
     const pid_t pid = start_child({.arguments = command_for(warms != nullptr ? *warms->first : point, results, *lane),
                                    .descriptors = {STDIN_FILENO, log.get(), log.get()},
                                    .cpus = lane->cpus,
                                    .folder = study_.working_folder});
-    launches_.push_back({&point, std::move(lane), pid, warms});
+    launches_.push_back({&point, std::move(lane), pid, warms, log_begins});
+    return true;
+  }
+
+  // Returns whether that is the end of the run. The others go on, unless they would all be of another experiment.
+  bool take_refusal(const Launch& launch) {
+    const Point& point = *launch.point;
+    const std::string log = read_file(log_of(results_of(point)));
+    const std::string words = log.substr(std::min(launch.log_begins, log.size()));
+    Refusals& refusals = refusals_[&point];
+    if (is_stopping_) {
+      return false;
+    }
+    if (const auto changed = InputBook(folder_, study_.scenario_file).find_changed(study_.cluster_file.empty())) {
+      waiting_.push_front(&point);
+      start_no_more(changed->string() + " has changed");
+      return false;
+    }
+    if (launch.lane->is_worth_another_try(words, refusals.count++)) {
+      waiting_.push_front(&point);
+      return false;
+    }
+    refusals.is_final = true;
+    if (first_refusal_.empty()) {
+      first_refusal_ = fmt::format("{} was refused:\n{}", study_.describe(point), words);
+    }
     return true;
   }
 
@@ -236,38 +272,34 @@ class StudyRunner {
       return true;
     }
     const Point& point = *launch.point;
-    if (WIFEXITED(status) && WEXITSTATUS(status) == kExitOfARefusal) {
-      if (!is_stopping_ && launch.lane->has_lost_a_host()) {
-        waiting_.push_front(&point);
-        return true;
-      }
-      refusal_ = fmt::format("{} was refused:\n{}", study_.describe(point), read_file(log_of(point)));
-      waiting_.clear();
+    const bool was_refused = WIFEXITED(status) && WEXITSTATUS(status) == kExitOfARefusal;
+    if (was_refused && !take_refusal(launch)) {
       return true;
     }
     if (SharedPast* past = past_of(&point); past != nullptr && !is_stopping_ && --past->runs_left == 0) {
-      fs::remove_all(past->results);
+      records::remove_tree(past->results);
     }
-    // So that even a run that died before it made its folder has a row.
-    fs::create_directories(results_of(point));
-    const std::string outcome = status_of(results_of(point));
-    completed_ += outcome == "completed" ? 1 : 0;
+    if (!was_refused) {
+      // So that even a run that died before it made its folder has a row.
+      fs::create_directories(results_of(point));
+    }
+    const std::string outcome = was_refused ? "refused" : status_of(results_of(point));
     fmt::print(stderr, "{}: {}{}\n", study_.describe(point), outcome,
-               outcome == "failed" ? "; see " + log_of(point).string() : "");
+               was_refused || outcome == "failed" ? "; see " + log_of(results_of(point)).string() : "");
     return true;
   }
 
   const Study& study_;
   const fs::path& folder_;
-  InputWatch inputs_;
+  BuildWatch build_;
   std::unique_ptr<Lanes> lanes_;
   std::deque<const Point*> waiting_;
   std::list<SharedPast> pasts_;
   std::map<const Point*, SharedPast*> past_by_run_;
   std::list<Launch> launches_;
   bool is_stopping_ = false;
-  size_t completed_ = 0;
-  std::string refusal_;
+  std::map<const Point*, Refusals> refusals_;
+  std::string first_refusal_;
 };
 
 }  // namespace

@@ -10,7 +10,7 @@ namespace simclock::study {
 
 // Runs these points side by side, each as a `simclock run` of its own, or as a `resume` if it has begun. It reports on
 // standard error. `interrupts` is how often the user has asked to stop.
-// Throws InputError if a run is refused before any has completed.
+// Throws InputError if every run is refused.
 void run_points(const Study& study, const std::vector<Point>& points, const std::filesystem::path& folder,
                 const std::function<int()>& interrupts);
 

@@ -1,6 +1,5 @@
 #include "study/study.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <fstream>
@@ -9,28 +8,28 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
-#include "base/hash.h"
+#include "study/inputs.h"
 
 namespace simclock::study {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WarmUp, until_ns, points)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Study, build, working_folder, arguments, scenario_arguments, inputs, keys, metrics,
-                                   points, warm_ups, guests, local_hosts, cores, cluster_file, needs_whole_cluster)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Study, build, working_folder, arguments, scenario_arguments, scenario_file, keys,
+                                   metrics, points, warm_ups, guests, local_hosts, cores, cluster_file,
+                                   needs_whole_cluster)
 
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kFileName = "study.json";
 constexpr const char* kCannotJoin = "so these runs cannot join its table; choose another --out";
 
-// The files may have moved since.
-std::set<uint64_t> contents_of(const Study& study) {
-  std::set<uint64_t> hashes;
-  for (const auto& [path, hash] : study.inputs) {
-    hashes.insert(hash);
+bool is_there(const fs::path& path) { return fs::exists(fs::symlink_status(path)); }
+
+void require_free(const fs::path& path) {
+  if (is_there(path)) {
+    throw InputError(
+        fmt::format("{} is there already, and the study would replace it; choose another --out", path.string()));
   }
-  return hashes;
 }
 
 std::string difference_between(const Study& earlier, const Study& later) {
@@ -40,34 +39,35 @@ std::string difference_between(const Study& earlier, const Study& later) {
   if (earlier.scenario_arguments != later.scenario_arguments) {
     return fmt::format("was run with other settings ({})", fmt::join(earlier.scenario_arguments, " "));
   }
-  return contents_of(earlier) != contents_of(later) ? "was run from another scenario, or with other files" : "";
+  return "";
 }
 
 }  // namespace
 
 std::optional<Study> Study::read(const fs::path& folder) {
-  if (!fs::exists(folder / kFileName)) {
+  if (!fs::exists(folder / kStudyFile)) {
     return std::nullopt;
   }
   try {
-    auto json = nlohmann::json::parse(read_file(folder / kFileName));
+    auto json = nlohmann::json::parse(read_file(folder / kStudyFile));
     json.emplace("warm_ups", nlohmann::json::array());
+    json.emplace("scenario_file", "");
     auto study = json.get<Study>();
     const auto misfits = [&](const Point& point) { return point.size() != study.keys.size(); };
     if (std::ranges::any_of(study.points, misfits) || std::ranges::any_of(study.warm_ups, [&](const WarmUp& each) {
           return std::ranges::any_of(each.points, misfits);
         })) {
-      throw InputError(fmt::format("{} is damaged: its points do not fit its keys", (folder / kFileName).string()));
+      throw InputError(fmt::format("{} is damaged: its points do not fit its keys", (folder / kStudyFile).string()));
     }
     return study;
   } catch (const nlohmann::json::exception& error) {
-    throw InputError(fmt::format("{} is damaged: {}", (folder / kFileName).string(), error.what()));
+    throw InputError(fmt::format("{} is damaged: {}", (folder / kStudyFile).string(), error.what()));
   }
 }
 
 void Study::write(const fs::path& folder) const {
   try {
-    write_file_durably(folder / kFileName, as_view(nlohmann::json(*this).dump() + '\n'));
+    write_file_durably(folder / kStudyFile, as_view(nlohmann::json(*this).dump() + '\n'));
   } catch (const nlohmann::json::type_error&) {
     throw InputError("a study's flags and file names must be UTF-8");
   }
@@ -75,7 +75,8 @@ void Study::write(const fs::path& folder) const {
 
 void Study::join(const fs::path& folder) {
   for (const Point& point : points) {
-    if (const fs::path run = folder / name_of(point); fs::exists(run)) {
+    if (const fs::path run = folder / name_of(point);
+        is_there(run) && !(fs::is_directory(fs::symlink_status(run)) && fs::is_empty(run))) {
       throw InputError(fmt::format("{} already holds a run; `simclock resume` goes on with a study", run.string()));
     }
   }
@@ -90,12 +91,37 @@ void Study::join(const fs::path& folder) {
   if (!difference.empty()) {
     throw InputError(fmt::format("the study in {} {}, {}", folder.string(), difference, kCannotJoin));
   }
+  if (!earlier) {
+    for (const char* name : {"runs.csv", "report.html", kInputsFile}) {
+      require_free(folder / name);
+    }
+  }
+  if (!earlier && varies_only_the_seed()) {
+    require_free(folder / "seeds.csv");
+  }
+  const std::set<Point> known = earlier ? std::set(earlier->points.begin(), earlier->points.end()) : std::set<Point>{};
+  for (const WarmUp& warm_up : warm_ups) {
+    if (!known.contains(warm_up.points.front())) {
+      require_free(folder / name_of(warm_up));
+    }
+  }
+  std::erase_if(points, [&](const Point& point) { return known.contains(point); });
+  for (const Point& point : points) {
+    require_free(log_of(folder / name_of(point)));
+    require_free(cluster_file_of(folder / name_of(point)));
+  }
   if (earlier) {
-    const std::set<Point> known(earlier->points.begin(), earlier->points.end());
-    std::erase_if(points, [&](const Point& point) { return known.contains(point); });
     warm_ups.insert(warm_ups.begin(), earlier->warm_ups.begin(), earlier->warm_ups.end());
     points.insert(points.begin(), earlier->points.begin(), earlier->points.end());
   }
+}
+
+std::string Study::name_of(const WarmUp& warm_up) const {
+  return "warm-up." + (warm_up.points.empty() ? "" : name_of(warm_up.points.front()));
+}
+
+bool Study::has_begun_in(const fs::path& folder) const {
+  return std::ranges::any_of(points, [&](const Point& point) { return is_there(folder / name_of(point)); });
 }
 
 std::string Study::describe(const Point& point) const {
@@ -105,16 +131,6 @@ std::string Study::describe(const Point& point) const {
     parts.push_back(keys[axis] + (varies_only_the_seed() ? " " : "=") + point[axis]);
   }
   return fmt::format("{}", fmt::join(parts, " "));
-}
-
-uint64_t hash_of_input(const fs::path& file) {
-  const auto input = FileDescriptor::open(file, O_RDONLY);
-  Bytes block(1 << 18);
-  uint64_t hash = 0;
-  while (const size_t size = input.read_fully(block)) {
-    hash = hash64({block.data(), size}, hash);
-  }
-  return hash;
 }
 
 }  // namespace simclock::study

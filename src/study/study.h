@@ -4,7 +4,6 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,6 +11,8 @@
 #include "study/axis.h"
 
 namespace simclock::study {
+
+inline constexpr const char* kStudyFile = "study.json";
 
 // The past that some runs have in common. It is run once, from the scenario of the first.
 struct WarmUp {
@@ -26,10 +27,12 @@ struct Study {
   void write(const std::filesystem::path& folder) const;
 
   // Takes in the runs that an earlier command left in the folder. Throws InputError if they are of another experiment,
-  // or if one of them is asked for again.
+  // if one of them is asked for again, or if the study would replace a file that is not its own.
   void join(const std::filesystem::path& folder);
 
   [[nodiscard]] std::string name_of(const Point& point) const { return folder_name(keys, point); }
+  [[nodiscard]] std::string name_of(const WarmUp& warm_up) const;
+  [[nodiscard]] bool has_begun_in(const std::filesystem::path& folder) const;
   // Such as "vars.timeout=500 seed=3", or "seed 3".
   [[nodiscard]] std::string describe(const Point& point) const;
   [[nodiscard]] bool varies_only_the_seed() const { return keys.size() == 1 && keys.front() == kSeedKey; }
@@ -38,7 +41,7 @@ struct Study {
   std::string working_folder;
   std::vector<std::string> arguments;           // Of `run`, for every run.
   std::vector<std::string> scenario_arguments;  // Those of them that change a result, but for the file's name.
-  std::map<std::string, uint64_t> inputs;       // A hash of the scenario's file and of each that it sends, by path.
+  std::string scenario_file;
   std::vector<std::string> keys;
   std::vector<std::string> metrics;
   std::vector<Point> points;
@@ -52,6 +55,8 @@ struct Study {
   bool needs_whole_cluster = false;  // It pins guests to hosts, or is to be spread over all.
 };
 
-uint64_t hash_of_input(const std::filesystem::path& file);
+// Beside a run's results folder.
+inline std::filesystem::path log_of(std::filesystem::path results) { return results += ".log"; }
+inline std::filesystem::path cluster_file_of(std::filesystem::path results) { return results += ".cluster.yaml"; }
 
 }  // namespace simclock::study

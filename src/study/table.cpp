@@ -32,6 +32,7 @@ constexpr auto kColumns = std::to_array<std::pair<const char*, const char*>>({
     {"digest", "/digest"},
 });
 constexpr const char* kFolderColumn = "folder";
+constexpr const char* kMissedColumn = "missed_events";
 
 std::string cell_for(const Json& value, int digits) {
   if (value.is_number_float()) {
@@ -49,6 +50,15 @@ Json summary_in(const fs::path& results) {
     summary["status"] = "failed";
   }
   return summary;
+}
+
+// Those that picked nobody, and those that the run ended before.
+uint64_t count_missed_events(Json& summary) {
+  const auto picked_nobody = [](const Json& event) { return event.contains("action") && event["action"] == "nobody"; };
+  const Json& events = summary["events"];
+  const uint64_t empty_picks = std::count_if(events.begin(), events.end(), picked_nobody);
+  return empty_picks +
+         (summary["events_after_end"].is_number_unsigned() ? summary["events_after_end"].get<uint64_t>() : 0);
 }
 
 std::optional<long double> as_number(std::string_view text) {
@@ -74,12 +84,12 @@ std::vector<Point> in_order(const Study& study) {
   return points;
 }
 
-// The last column is the folder's.
+// The last column but one is the folder's.
 std::vector<StudyTable::Row> without_folders(const StudyTable& table) {
   std::vector<StudyTable::Row> rows{table.heading};
   rows.insert(rows.end(), table.rows.begin(), table.rows.end());
   for (StudyTable::Row& row : rows) {
-    row.pop_back();
+    row.erase(row.end() - 2);
   }
   return rows;
 }
@@ -103,10 +113,11 @@ StudyTable tabulate(const Study& study, const fs::path& folder) {
     table.heading.emplace_back(name);
   }
   for (const std::string& metric : study.metrics) {
-    const bool is_taken = metric == kFolderColumn || std::ranges::count(table.heading, metric) > 0;
+    const bool is_taken =
+        metric == kFolderColumn || metric == kMissedColumn || std::ranges::count(table.heading, metric) > 0;
     table.heading.push_back(is_taken ? "metrics." + metric : metric);
   }
-  table.heading.emplace_back(kFolderColumn);
+  table.heading.insert(table.heading.end(), {kFolderColumn, kMissedColumn});
   for (const Point& point : in_order(study)) {
     if (!fs::exists(folder / study.name_of(point))) {
       continue;
@@ -120,6 +131,7 @@ StudyTable tabulate(const Study& study, const fs::path& folder) {
       row.push_back(cell_for(summary["metrics"][metric], 15));
     }
     row.push_back(study.name_of(point));
+    row.push_back(std::to_string(count_missed_events(summary)));
   }
   return table;
 }

@@ -77,7 +77,11 @@ TEST(GuestsFiles, OneThatCannotBeWrittenCostsOnlyItself) {
     ResultsWriter writer(folder.path, story.scenario);
     add_all(writer, record(story));
     writer.finish(story.end);
-    EXPECT_THAT(writer.missing_files(), ElementsAre(HasSubstr("guests/g3/files/bad could not be written")));
+    if (has_files_already) {
+      EXPECT_THAT(writer.missing_files(), ElementsAre());
+    } else {
+      EXPECT_THAT(writer.missing_files(), ElementsAre(HasSubstr("guests/g3/files/bad could not be written")));
+    }
     EXPECT_EQ(folder.read("guests/g3/files/good"), "kept");
     EXPECT_EQ(folder.read("guests/g2/files/data/result.txt"), "42\n");
     EXPECT_EQ(fs::exists(folder.path / "guests/g3/files/bad"), has_files_already);
@@ -102,6 +106,22 @@ TEST(DamagedFolder, LosesNothingMoreByBeingOpened) {
     add_all(writer, record(story));
     writer.finish(story.end);
     EXPECT_TRUE(passes_audit(folder));
+  }
+}
+
+TEST(Manifest, WithAnyBitFlippedIsRefusedOrReadsAsBefore) {
+  const ResultsFolder folder(make_story("", 10), {.workers = {{0, 1}, {2, 3}}});
+  const std::string sound = folder.read("records/manifest.json");
+  for (size_t bit = 0; bit < sound.size() * 8; ++bit) {
+    std::string text = sound;
+    text[bit / 8] = static_cast<char>(text[bit / 8] ^ (1 << bit % 8));
+    folder.write("records/manifest.json", text);
+    try {
+      write_manifest(folder.path, read_manifest(folder.path));
+    } catch (const DamagedRecords&) {
+      continue;
+    }
+    ASSERT_EQ(folder.read("records/manifest.json"), sound) << text;
   }
 }
 

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
+#include <array>
 
 #include "records/analysis/metrics.h"
 #include "records/analysis/past_events.h"
@@ -36,6 +36,22 @@ void add_guest_warnings(Summary& summary, const Outcome& outcome, const scenario
   }
 }
 
+// Starts, resumes and the like mostly end what an earlier event began, and a run need not wait for that.
+void note_events_after_end(Summary& summary, const std::vector<records::PastEvent>& events, Instant end) {
+  constexpr std::array kFaults{"kill", "pause", "signal", "set", "partition", "link", "nobody"};
+  const auto is_missed = [&](const records::PastEvent& event) {
+    return event.at >= end && std::ranges::count(kFaults, event.action) > 0;
+  };
+  summary.events_after_end = std::ranges::count_if(events, is_missed);
+  if (const auto first = std::ranges::find_if(events, is_missed); first != events.end()) {
+    add_warning(
+        summary,
+        fmt::format("the run ended at {:g} s, before the event at {:g} s{}; `end_early: false` lets it go on",
+                    in_seconds(end - kStart), in_seconds(first->at - kStart),
+                    summary.events_after_end > 1 ? fmt::format(" and {} more", summary.events_after_end - 1) : ""));
+  }
+}
+
 }  // namespace
 
 bool add_warning(Summary& summary, const std::string& warning) {
@@ -58,6 +74,7 @@ void describe_scenario(Summary& summary, const scenario::Scenario& scenario) {
 void describe_shown(Summary& summary, const Shown& shown) {
   const records::Totals& totals = shown.totals;
   summary.digest = totals.digest;
+  summary.missing_files = shown.missing_files;
   summary.packets = {totals.sent, totals.delivered, totals.dropped};
   summary.lateness_ns = {totals.least_lateness.count(), totals.most_lateness.count()};
   summary.virtual_seconds = in_seconds(shown.until.time_since_epoch());
@@ -80,6 +97,7 @@ void describe_wall_time(Summary& summary, double wall_seconds) {
 void describe_outcome(Summary& summary, const Outcome& outcome, const scenario::Scenario& scenario) {
   std::vector<std::string> failures = outcome.failures;
   std::ranges::sort(failures);
+  failures.insert(failures.end(), summary.missing_files.begin(), summary.missing_files.end());
   summary.status = failures.empty() ? "completed" : "failed";
   summary.reason = list_some(failures, "; ");
   summary.ended = true;
@@ -87,6 +105,11 @@ void describe_outcome(Summary& summary, const Outcome& outcome, const scenario::
   for (const auto& [guest, report] : outcome.reports) {
     summary.tcp.retransmits += report.tcp_retransmits;
     summary.tcp.timeouts += report.tcp_timeouts;
+    const bool was_awaited = std::ranges::all_of(scenario.guests.at(guest).processes,
+                                                 [](const auto& process) { return process.expect.awaited(); });
+    if (report.has_finished || (was_awaited && outcome.failures.empty())) {
+      summary.finished_guests.insert(guest);
+    }
   }
   add_guest_warnings(summary, outcome, scenario);
 }
@@ -96,11 +119,12 @@ void describe_metrics(Summary& summary, const scenario::Scenario& scenario, cons
     return;
   }
   try {
-    for (const auto& [name, value] : records::measure(scenario.metrics, results)) {
+    const records::Measurements measurements = records::measure(scenario.metrics, results, summary.finished_guests);
+    for (const auto& [name, value] : measurements.figures) {
       summary.metrics[name] = {value};
-      if (std::isnan(value)) {
-        add_warning(summary, fmt::format("no line of output gave a number for the metric {}", name));
-      }
+    }
+    for (const std::string& warning : measurements.warnings) {
+      add_warning(summary, warning);
     }
   } catch (const std::runtime_error& error) {
     add_warning(summary, fmt::format("the metrics could not be taken: {}", error.what()));
@@ -116,7 +140,12 @@ void describe_events(Summary& summary, const scenario::Scenario& scenario, const
   }
   const records::SavedRun run(results);
   summary.events.clear();
-  for (const records::PastEvent& event : records::past_events(scenario, records::picks_of(run), run.manifest.limit())) {
+  const events::Picks picks = records::picks_of(run);
+  if (run.manifest.complete) {
+    note_events_after_end(summary, records::past_events(scenario, picks, kStart + scenario.duration),
+                          run.manifest.limit());
+  }
+  for (const records::PastEvent& event : records::past_events(scenario, picks, run.manifest.limit())) {
     summary.events.push_back({to_ns(event.at), event.action, {}, event.text});
     for (const GuestId guest : event.guests) {
       summary.events.back().guests.push_back(scenario.guests[guest].name);

@@ -234,6 +234,7 @@ Shown RecordGatherer::publish(const Ledger& ledger) {
   shown_.saved_until = std::min(ledger.saved_until, shown_.until);
   shown_.run_end = writer_.manifest().run_end;
   shown_.totals = writer_.totals();
+  shown_.missing_files = writer_.missing_files();
   return shown_;
 }
 

@@ -28,6 +28,7 @@ struct Shown {
   Instant saved_until;
   Instant run_end = kNever;  // As far as is known.
   records::Totals totals;
+  std::vector<std::string> missing_files;  // A sentence for each of the guests' files that could not be written.
 };
 
 // Brings records from the hosts' logs into the results folder, and checks that what is repeated comes out as before

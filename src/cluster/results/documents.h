@@ -4,8 +4,11 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
+
+#include "base/packet.h"
 
 namespace simclock::cluster {
 
@@ -62,12 +65,17 @@ struct Summary {
   std::vector<std::string> warnings;
   std::map<std::string, Figure> metrics;
   std::vector<Event> events;
-  bool ended = false;  // The experiment reached its end, so there is nothing to resume.
+  uint64_t events_after_end = 0;  // That were due within the duration, but the run ended early.
+  bool ended = false;             // The experiment reached its end, so there is nothing to resume.
   int64_t duration_ns = 0;
   int64_t checkpoint_ns = 0;
   uint32_t epoch = 0;
   std::string build;         // Of simclock. Empty before release 0.3.0.
   std::string cluster_file;  // Empty if the agents are local.
+
+  // These are not written.
+  std::set<GuestId> finished_guests;
+  std::vector<std::string> missing_files;
 };
 
 // An entry of hosts.json.

@@ -117,7 +117,8 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
             .kernel_bytes = machine_.arena_bytes(),
             .real_cpu = Duration{machine_.real_cpu_ns()},
             .warnings = std::move(warnings),
-            .unmet_expectations = loop_.supervisor().unmet_expectations()};
+            .unmet_expectations = loop_.supervisor().unmet_expectations(),
+            .has_finished = loop_.supervisor().none_runs()};
   }
 
  private:

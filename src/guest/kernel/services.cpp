@@ -112,6 +112,8 @@ bool Services::is_settled(const scenario::Guest& spec) const {
   return true;
 }
 
+bool Services::none_runs() const { return std::ranges::none_of(services_, &Service::pid); }
+
 std::vector<std::string> Services::unmet_expectations(const scenario::Guest& spec) const {
   std::vector<std::string> unmet;
   for (size_t index = 0; index < services_.size(); ++index) {

@@ -37,6 +37,7 @@ class Services {
 
   [[nodiscard]] std::span<const Service> all() const { return services_; }
   [[nodiscard]] bool is_settled(const scenario::Guest& spec) const;
+  [[nodiscard]] bool none_runs() const;
   // If the run were to end now.
   [[nodiscard]] std::vector<std::string> unmet_expectations(const scenario::Guest& spec) const;
 

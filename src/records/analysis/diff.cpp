@@ -149,8 +149,7 @@ std::vector<LogLine> lines_in(const SavedRun& run, int64_t interval) {
                        lines.push_back({more.at, more.guest, more.stream, number, std::string(text)});
                      });
                    });
-  merger.advance(run.manifest);
-  merger.finish();
+  merger.read_all();
   std::ranges::sort(lines, {},
                     [](const LogLine& line) { return std::tie(line.at, line.guest, line.stream, line.number); });
   return lines;

@@ -3,8 +3,11 @@
 #include <fmt/compile.h>
 
 #include <algorithm>
+#include <set>
 #include <thread>
 
+#include "events/timeline.h"
+#include "records/analysis/past_events.h"
 #include "records/analysis/summary.h"
 #include "records/analysis/text.h"
 #include "records/store/guest_output.h"
@@ -17,16 +20,76 @@ constexpr size_t kLongestLine = 1 << 20;
 constexpr size_t kBytesInWrite = 1 << 16;
 constexpr size_t kStreams = 3;
 constexpr auto kPollPeriod = 100ms;
+// Every usual buffer's size is a multiple of this.
+constexpr size_t kLeastBuffer = 512;
+
+using Ending = LogLines::Ending;
+
+size_t index_of(GuestId guest, const Output& output) { return guest * kStreams + static_cast<size_t>(output.stream); }
 
 }  // namespace
 
+// Finds the places where a guest's output breaks off: before each kill, and at its end.
+class LogMerger::BreakFinder final : public RecordVisitor {
+ public:
+  explicit BreakFinder(LogMerger& merger) : merger_(merger), streams_(merger.open_.size()) {
+    const SavedRun& run = merger.run_;
+    const events::Picks picks = picks_of(run);
+    for (GuestId guest = 0; guest < run.guest_count(); ++guest) {
+      std::set<Instant>& kills = kills_.emplace_back();
+      for (const auto& event : events::events_that_happen(run.scenario, guest, picks, run.manifest.limit())) {
+        if (event.kind == scenario::GuestEvent::Kind::kKill && event.at < run.manifest.limit()) {
+          kills.insert(event.at);
+        }
+      }
+    }
+  }
+
+  void output(GuestId guest, int64_t /*interval*/, const Output& output) override {
+    if (!merger_.wants(guest, output)) {
+      return;
+    }
+    Stream& stream = streams_[index_of(guest, output)];
+    auto& breaks = merger_.open_[index_of(guest, output)].breaks;
+    if (output.at < stream.next_kill) {
+      breaks.erase(stream.bytes);
+    }
+    const auto kill = kills_[guest].upper_bound(output.at);
+    stream = {stream.bytes + output.text.size(), kill == kills_[guest].end() ? kNever : *kill};
+    if (!as_text(output.text).ends_with('\n')) {
+      const bool is_cut = stream.next_kill != kNever || output.text.size() % kLeastBuffer == 0;
+      breaks[stream.bytes] = is_cut ? Ending::kCut : Ending::kEndOfOutput;
+    }
+  }
+
+ private:
+  struct Stream {
+    uint64_t bytes = 0;
+    Instant next_kill = kNever;  // After its last write.
+  };
+
+  LogMerger& merger_;
+  std::vector<Stream> streams_;
+  std::vector<std::set<Instant>> kills_;  // By guest.
+};
+
 // Lines are counted and joined from the start of the run, whatever the filter: output is small beside packets.
 LogMerger::LogMerger(const SavedRun& run, Filter filter, bool with_strace, Take take)
-    : deck_(run.open_tapes({.outputs = true})),
+    : run_(run),
+      deck_(run.open_tapes({.outputs = true})),
       filter_(std::move(filter)),
       with_strace_(with_strace),
       take_(std::move(take)),
       open_(run.guest_count() * kStreams) {}
+
+void LogMerger::read_all() {
+  BreakFinder finder(*this);
+  const TapeDeck ahead = run_.open_tapes({.outputs = true});
+  for (TapeReader* tape : ahead.tapes()) {
+    tape->read(0, std::min(run_.manifest.end_interval(), filter_.end_interval()), finder);
+  }
+  advance(run_.manifest);
+}
 
 void LogMerger::advance(const RecordsManifest& manifest) {
   deck_.follow(manifest);
@@ -43,37 +106,45 @@ void LogMerger::advance(const RecordsManifest& manifest) {
 void LogMerger::finish() {
   for (OpenLine& line : open_) {
     if (!line.text.empty()) {
-      hold(line, "");
+      hold(line, "", Ending::kEndOfOutput);
     }
   }
   release();
 }
 
+bool LogMerger::wants(GuestId guest, const Output& output) const {
+  return filter_.has(guest) && output.at < filter_.until &&
+         (output.stream != guest::OutputStream::kStrace || with_strace_);
+}
+
 void LogMerger::output(GuestId guest, int64_t /*interval*/, const Output& output) {
-  if (!filter_.has(guest) || output.at >= filter_.until ||
-      (output.stream == guest::OutputStream::kStrace && !with_strace_)) {
+  if (!wants(guest, output)) {
     return;
   }
-  OpenLine& line = open_[guest * kStreams + static_cast<size_t>(output.stream)];
+  OpenLine& line = open_[index_of(guest, output)];
   line.place = {output.at, guest, output.stream, std::max<uint64_t>(line.place.first_number, 1)};
   std::string_view text = as_text(output.text);
   if (const size_t last = text.rfind('\n'); last != std::string_view::npos) {
-    hold(line, text.substr(0, last));
+    hold(line, text.substr(0, last), Ending::kNewline);
     LogLines{.text = text.substr(0, last)}.for_each([&](uint64_t, std::string_view) { ++line.place.first_number; });
     text.remove_prefix(last + 1);
   }
   line.text += text;
-  if (line.text.size() >= kLongestLine) {
-    hold(line, "");
+  line.bytes_so_far += output.text.size();
+  if (const auto found = line.breaks.find(line.bytes_so_far); found != line.breaks.end() && !line.text.empty()) {
+    hold(line, "", found->second);
+  } else if (line.text.size() >= kLongestLine) {
+    hold(line, "", Ending::kCut);
   }
 }
 
-void LogMerger::hold(OpenLine& line, std::string_view ending) {
+void LogMerger::hold(OpenLine& line, std::string_view rest, Ending ending) {
   if (filter_.has(line.place.at)) {
-    const size_t size = line.text.size() + ending.size();
+    const size_t size = line.text.size() + rest.size();
     auto* const copy = static_cast<uint8_t*>(finished_text_.allocate(std::max<size_t>(size, 1), 1));
-    copy_bytes(as_view(ending), copy_bytes(as_view(line.text), copy));
+    copy_bytes(as_view(rest), copy_bytes(as_view(line.text), copy));
     finished_.emplace_back(line.place).text = as_text({copy, size});
+    finished_.back().ending = ending;
   }
   line.text.clear();
 }
@@ -106,9 +177,13 @@ void write_logs(const SavedRun& run, const Filter& filter, bool with_strace, boo
       flush();
     }
   });
+  if (!follow || run.manifest.complete) {
+    merger.read_all();
+    return flush();
+  }
   for (bool more = true; more;) {
     // The status is read first: once it is final, so is the manifest.
-    more = follow && is_running(run.folder) && !is_abandoned(run.folder);
+    more = is_running(run.folder) && !is_abandoned(run.folder);
     const RecordsManifest manifest = read_manifest(run.folder);
     merger.advance(manifest);
     more = more && !manifest.complete && manifest.saved_until < filter.until;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <memory_resource>
 #include <string>
 #include <vector>
@@ -19,6 +20,12 @@ struct LogLines {
   guest::OutputStream stream = guest::OutputStream::kStdout;
   uint64_t first_number = 0;  // From 1, in its guest's stream.
   std::string_view text;      // With newlines between the lines, and none after the last.
+  // What ended the last of them.
+  enum class Ending : uint8_t {
+    kNewline,
+    kEndOfOutput,  // So it is whole only if its program had finished.
+    kCut           // A kill, a program's full buffer or its length.
+  } ending = Ending::kNewline;
 
   // Calls visit(number, line).
   template <class Visit>
@@ -39,7 +46,10 @@ class LogMerger : private RecordVisitor {
 
   LogMerger(const SavedRun& run, Filter filter, bool with_strace, Take take);
 
-  // Hands over the lines that `manifest` shows and that are new.
+  // Hands over all lines. One that no newline ends comes at the time of its last write.
+  void read_all();
+
+  // For a run that is followed instead. Hands over the lines that `manifest` shows and that are new.
   void advance(const RecordsManifest& manifest);
   // Hands over the lines that have no newline yet.
   void finish();
@@ -48,12 +58,17 @@ class LogMerger : private RecordVisitor {
   struct OpenLine {
     LogLines place;
     std::string text;
+    uint64_t bytes_so_far = 0;
+    std::map<uint64_t, LogLines::Ending> breaks;  // By the number of bytes before them.
   };
+  class BreakFinder;
 
   void output(GuestId guest, int64_t interval, const Output& output) override;
-  void hold(OpenLine& line, std::string_view ending);
+  void hold(OpenLine& line, std::string_view rest, LogLines::Ending ending);
+  [[nodiscard]] bool wants(GuestId guest, const Output& output) const;
   void release();
 
+  const SavedRun& run_;
   TapeDeck deck_;
   Filter filter_;
   bool with_strace_;

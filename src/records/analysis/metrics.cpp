@@ -1,17 +1,29 @@
 #include "records/analysis/metrics.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <limits>
 #include <numeric>
 
 #include "records/analysis/log_lines.h"
+#include "records/analysis/text.h"
 #include "scenario/patterns.h"
 
 namespace simclock::records {
 namespace {
 
 using scenario::Metric;
+
+constexpr double kNoNumber = std::numeric_limits<double>::quiet_NaN();
+
+// A full stop after it ends a sentence.
+double number_in(re2::StringPiece text) {
+  static const RE2 kNumber(R"(\s*(.*?)[.,\s]*)");
+  double value = 0;
+  return RE2::FullMatch(text, kNumber, &value) && std::isfinite(value) ? value : kNoNumber;
+}
 
 class Gauge {
  public:
@@ -22,26 +34,55 @@ class Gauge {
     }
   }
 
-  void read(const LogLines& lines) {
+  void read(const LogLines& lines, bool is_unfinished, const std::string& guest) {
     if (!reads_[lines.guest]) {
       return;
     }
-    lines.for_each([&](uint64_t, std::string_view text) {
-      const re2::StringPiece line(text.data(), text.size());
-      double value = 0;
-      if (metric_->reduction == Metric::Reduction::kCount
-              ? RE2::PartialMatch(line, *pattern_)
-              : RE2::PartialMatch(line, *pattern_, &value) && std::isfinite(value)) {
-        values_.push_back(value);
+    const std::string text = valid_utf8(lines.text);
+    LogLines{.text = text}.for_each([&](uint64_t, std::string_view whole) {
+      const re2::StringPiece line(whole.data(), whole.size());
+      re2::StringPiece group;
+      if (metric_->reduction == Metric::Reduction::kCount) {
+        values_.resize(values_.size() + (RE2::PartialMatch(line, *pattern_) ? 1 : 0));
+      } else if (!RE2::PartialMatch(line, *pattern_, &group) || group.empty()) {
+        return;
+      } else if (is_unfinished && may_go_on({group.end(), line.end()})) {
+        cut_line_of_ = guest;
+      } else if (std::isnan(values_.emplace_back(number_in(group))) &&
+                 (misread_.empty() || metric_->reduction == Metric::Reduction::kLast)) {
+        misread_ = fmt::format("'{:.40}', which {} printed at {} s,", harmless({group.data(), group.size()}), guest,
+                               seconds_text(lines.at));
       }
     });
+  }
+
+  void report(Measurements& measurements) {
+    const double figure = measurements.figures[metric_->name] = reduce();
+    if (!cut_line_of_.empty()) {
+      measurements.warnings.push_back(
+          fmt::format("the metric {} leaves out a line that {} never finished, whose number may be cut short",
+                      metric_->name, cut_line_of_));
+    }
+    if (std::isnan(figure)) {
+      measurements.warnings.push_back(
+          misread_.empty()
+              ? fmt::format("no line of output gave a number for the metric {}", metric_->name)
+              : fmt::format("the metric {} has no figure, since {} is not a number", metric_->name, misread_));
+    }
+  }
+
+ private:
+  // Given what follows a number until its line breaks off.
+  static bool may_go_on(std::string_view rest) {
+    return rest.find_first_not_of("0123456789.,eE+-") == std::string_view::npos;
   }
 
   double reduce() {
     using enum Metric::Reduction;
     const auto count = static_cast<double>(values_.size());
-    if (values_.empty() && metric_->reduction != kCount) {
-      return std::numeric_limits<double>::quiet_NaN();
+    const bool takes_all = metric_->reduction != kFirst && metric_->reduction != kLast;
+    if ((values_.empty() && metric_->reduction != kCount) || (takes_all && !misread_.empty())) {
+      return kNoNumber;
     }
     const double sum = std::accumulate(values_.begin(), values_.end(), 0.0);
     switch (metric_->reduction) {
@@ -69,7 +110,6 @@ class Gauge {
     return count;
   }
 
- private:
   // By nearest rank, so it is always a number that was printed.
   double percentile(size_t percent) {
     const size_t rank = std::max<size_t>((values_.size() * percent + 99) / 100, 1) - 1;
@@ -81,32 +121,37 @@ class Gauge {
   std::unique_ptr<RE2> pattern_;
   std::vector<bool> reads_;  // By guest.
   std::vector<double> values_;
+  std::string misread_;
+  std::string cut_line_of_;
 };
 
 }  // namespace
 
-std::map<std::string, double> measure(const std::vector<Metric>& metrics, const std::filesystem::path& results) {
+Measurements measure(const std::vector<Metric>& metrics, const std::filesystem::path& results,
+                     const std::set<GuestId>& finished) {
   if (metrics.empty()) {
     return {};
   }
   const SavedRun run(results);
+  require(run.manifest.complete, "the records stop before the end of the run");
   std::vector<Gauge> gauges;
   gauges.reserve(metrics.size());
   for (const Metric& metric : metrics) {
     gauges.emplace_back(metric, run.guest_count());
   }
   LogMerger merger(run, {}, false, [&](const LogLines& lines) {
+    const bool is_unfinished = lines.ending == LogLines::Ending::kCut ||
+                               (lines.ending == LogLines::Ending::kEndOfOutput && !finished.contains(lines.guest));
     for (Gauge& gauge : gauges) {
-      gauge.read(lines);
+      gauge.read(lines, is_unfinished, run.name_of(lines.guest));
     }
   });
-  merger.advance(run.manifest);
-  merger.finish();
-  std::map<std::string, double> figures;
-  for (size_t index = 0; index < metrics.size(); ++index) {
-    figures[metrics[index].name] = gauges[index].reduce();
+  merger.read_all();
+  Measurements measurements;
+  for (Gauge& gauge : gauges) {
+    gauge.report(measurements);
   }
-  return figures;
+  return measurements;
 }
 
 }  // namespace simclock::records

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -9,8 +10,14 @@
 
 namespace simclock::records {
 
-// The scenario's `metrics`, from the output that a results folder shows. One that no line gave a number for is NaN.
-std::map<std::string, double> measure(const std::vector<scenario::Metric>& metrics,
-                                      const std::filesystem::path& results);
+struct Measurements {
+  std::map<std::string, double> figures;  // NaN for one that cannot be had.
+  std::vector<std::string> warnings;
+};
+
+// The scenario's `metrics`, from the output that a results folder shows. Only the guests in `finished` may end their
+// last line with no newline: those of the others are unfinished.
+Measurements measure(const std::vector<scenario::Metric>& metrics, const std::filesystem::path& results,
+                     const std::set<GuestId>& finished);
 
 }  // namespace simclock::records

@@ -37,6 +37,11 @@ bool is_abandoned(const std::filesystem::path& results) {
   return !is_locked(results) && std::filesystem::exists(results / "summary.json") && is_running(results);
 }
 
+bool is_starting(const std::filesystem::path& results) {
+  return std::filesystem::is_directory(results) && is_locked(results) &&
+         !std::filesystem::exists(manifest_path(results));
+}
+
 void wait_for_records(const std::filesystem::path& results) {
   constexpr auto kTimeToStart = 10s;
   const WallTime deadline = WallClock::now() + kTimeToStart;

@@ -24,6 +24,9 @@ bool is_running(const std::filesystem::path& results);
 // Whether its coordinator has gone without saying how the run ended.
 bool is_abandoned(const std::filesystem::path& results);
 
+// Whether a command is at work on the run, and has not begun its records yet.
+bool is_starting(const std::filesystem::path& results);
+
 // Gives a run that has only just been started the time to begin its records.
 void wait_for_records(const std::filesystem::path& results);
 

@@ -13,6 +13,12 @@ std::string seconds_text(Instant at);
 // tcp, udp, icmp, or the number.
 std::string protocol_name(uint8_t protocol);
 
+// With U+FFFD for each byte that is not UTF-8.
+std::string valid_utf8(std::string_view text);
+
+// With \xNN for each byte that could command a terminal. Tabs and newlines stay.
+std::string harmless(std::string_view text);
+
 // Quoted where needed, and with an apostrophe before what a spreadsheet would take for a formula.
 std::string csv_field(std::string_view text);
 

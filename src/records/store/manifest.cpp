@@ -12,7 +12,16 @@ namespace {
 std::string hex(uint64_t value) { return fmt::format("{:016x}", value); }
 uint64_t from_hex(const Json& text) { return std::stoull(text.get<std::string>(), nullptr, 16); }
 
+// Of all but the two keys that say how to read it.
+std::string checksum_of(Json json) {
+  json.erase("checksum");
+  json.erase("format");
+  return hex(hash64(as_view(json.dump())));
+}
+
 RecordsManifest interpret(const Json& json) {
+  // Releases up to 0.3.0 wrote none.
+  require(!json.contains("checksum") || json.at("checksum") == checksum_of(json), "its checksum is wrong");
   RecordsManifest manifest{.saved_until = instant_from(json.at("saved_until_ns")),
                            .run_end = instant_from(json.at("end_ns")),
                            .complete = json.at("complete"),
@@ -70,16 +79,16 @@ void write_manifest(const std::filesystem::path& results, const RecordsManifest&
   for (const auto& [epoch, at] : manifest.takeovers) {
     takeovers.push_back({{"epoch", epoch}, {"at_ns", to_ns(at)}});
   }
-  write_json_file(manifest_path(results),
-                  {{"saved_until_ns", to_ns(manifest.saved_until)},
-                   {"end_ns", to_ns(manifest.run_end)},
-                   {"complete", manifest.complete},
-                   {"lag", manifest.lag},
-                   {"run_checksum", hex(manifest.run_checksum)},
-                   {"network_checksum", hex(manifest.network_checksum)},
-                   {"tapes", std::move(tapes)},
-                   {"takeovers", std::move(takeovers)}},
-                  write);
+  Json json{{"saved_until_ns", to_ns(manifest.saved_until)},
+            {"end_ns", to_ns(manifest.run_end)},
+            {"complete", manifest.complete},
+            {"lag", manifest.lag},
+            {"run_checksum", hex(manifest.run_checksum)},
+            {"network_checksum", hex(manifest.network_checksum)},
+            {"tapes", std::move(tapes)},
+            {"takeovers", std::move(takeovers)}};
+  json["checksum"] = checksum_of(json);
+  write_json_file(manifest_path(results), std::move(json), write);
 }
 
 RecordsManifest read_manifest(const std::filesystem::path& results) {

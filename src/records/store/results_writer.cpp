@@ -39,6 +39,17 @@ std::optional<RecordsManifest> manifest_before(const fs::path& folder) {
   }
 }
 
+// Gives the entry at `path` below one folder the same place below another. Returns 0 or an errno.
+int link_between(const fs::path& from_root, const fs::path& to_root, const std::string& path) try {
+  FolderCursor from_cursor(from_root);
+  FolderCursor to_cursor(to_root);
+  const EntryAt from = from_cursor.locate(path);
+  const EntryAt to = to_cursor.locate(path);
+  return linkat(from.folder, from.name.c_str(), to.folder, to.name.c_str(), 0) == 0 ? 0 : errno;
+} catch (const std::system_error& error) {
+  return error.code().value();
+}
+
 }  // namespace
 
 struct ResultsWriter::State final : RecordVisitor {
@@ -222,8 +233,8 @@ struct ResultsWriter::State final : RecordVisitor {
     }
   }
 
-  // Aside at first, so that a full disk leaves no guest with half its files, and takes none that it had. Returns the
-  // folders that lack something.
+  // Aside at first, so that a full disk leaves no guest with half its files, and takes none that it had. A file that
+  // cannot be made again is taken from those of an earlier time. Returns the folders that may lack one of those.
   std::set<fs::path> unpack_aside(const CopySentFile& copy_sent) {
     for (GuestId guest = 0; guest < guests.size(); ++guest) {
       remove_tree(aside(guest));
@@ -238,14 +249,21 @@ struct ResultsWriter::State final : RecordVisitor {
     std::set<fs::path> incomplete;
     missing_files.clear();
     for (const FileUnpacker::Missing& missing : unpacker.missing()) {
-      incomplete.insert(missing.root);
+      const fs::path earlier = fs::path(missing.root).replace_extension();
+      const int error = link_between(earlier, missing.root, missing.path);
+      if (error == 0) {
+        continue;
+      }
+      if (error != ENOENT) {
+        incomplete.insert(missing.root);
+      }
       missing_files.push_back(fmt::format("guests/{}/files/{} could not be written: {}",
                                           missing.root.parent_path().filename().string(), missing.path, missing.why));
     }
     return incomplete;
   }
 
-  // Files from an earlier time give way only to a whole set that is on disk.
+  // Files from an earlier time give way only to a set that has all that they do, and is on disk.
   void put_files_in_place(const std::set<fs::path>& incomplete) const {
     std::vector<fs::path> replacements;
     for (GuestId guest = 0; guest < guests.size(); ++guest) {

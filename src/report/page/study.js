@@ -4,8 +4,9 @@
 const columnsFrom = (first, count) => Array.from({ length: count }, (_, offset) => first + offset);
 const keyColumns = columnsFrom(0, data.keys);
 const statusColumn = data.keys;
-const metricColumns = columnsFrom(data.heading.length - 1 - data.metrics, data.metrics);
-const figureColumns = [...metricColumns, ...columnsFrom(statusColumn + 1, data.heading.length - data.keys - data.metrics - 3)];
+const [folderColumn, missedColumn] = columnsFrom(data.heading.length - 2, 2);
+const metricColumns = columnsFrom(folderColumn - data.metrics, data.metrics);
+const figureColumns = [...metricColumns, ...columnsFrom(statusColumn + 1, folderColumn - data.keys - data.metrics - 2)];
 const isSeed = (column) => ["seed", "fault_seed"].includes(data.heading[column]);
 const completed = data.rows.filter((row) => row[statusColumn] === "completed");
 const asFigure = (value) => Number(value.toPrecision(5)).toLocaleString("en", { maximumSignificantDigits: 5 });
@@ -25,13 +26,26 @@ function spreadOf(values) {
   return { values, least: sorted[0], median: (sorted[Math.floor(middle)] + sorted[Math.ceil(middle)]) / 2, most: sorted.at(-1) };
 }
 
-// A line for each combination of the other keys. Seeds only make the spread.
+const missedAnEvent = (row) => row[missedColumn] !== "0";
+const areNumbers = (values) => values.every((value) => Number.isFinite(Number(value)));
+
+// In their order along the axis.
+function valuesOf(key) {
+  const values = [...new Set(data.rows.map((row) => row[key]))];
+  return areNumbers(values) ? values.sort((a, b) => a - b) : values;
+}
+
+// A line for each combination of the other keys. Seeds only make the spread. Runs in which an event did not happen are
+// another experiment, and get lines of their own.
 function linesOf(figure, key) {
   const others = keyColumns.filter((column) => column !== key && !isSeed(column));
-  const nameOf = (row) => others.map((column) => `${data.heading[column]}=${row[column]}`).join(" ") || data.heading[figure];
+  const keysOf = (row) => others.map((column) => `${data.heading[column]}=${row[column]}`).join(" ") || data.heading[figure];
+  const nameOf = (row) => keysOf(row) + (missedAnEvent(row) ? ", missed an event" : "");
+  const places = valuesOf(key);
   return [...groupBy(completed.filter((row) => row[figure] !== ""), nameOf)].map(([label, rows]) => ({
     label,
-    spreads: [...groupBy(rows, (row) => row[key])].map(([at, runs]) => ({ at, ...spreadOf(runs.map((row) => Number(row[figure]))) })),
+    spreads: [...groupBy(rows, (row) => row[key])].map(([at, runs]) => ({ at, ...spreadOf(runs.map((row) => Number(row[figure]))) }))
+      .sort((a, b) => places.indexOf(a.at) - places.indexOf(b.at)),
   }));
 }
 
@@ -49,8 +63,8 @@ function datasetsOf({ label, spreads }, index, place) {
 }
 
 function drawPlot(canvas, lines, figure, key, log) {
-  const values = [...new Set(data.rows.map((row) => row[key]))];
-  const numeric = values.every((value) => Number.isFinite(Number(value)));
+  const values = valuesOf(key);
+  const numeric = areNumbers(values);
   Chart.getChart(canvas)?.destroy();
   new Chart(canvas, {
     type: "line",
@@ -83,8 +97,10 @@ function plotCards() {
     const lines = linesOf(figure, key);
     drawPlot(canvas, lines, figure, key, log);
     const leftOut = data.rows.length - completed.filter((row) => row[figure] !== "").length;
+    const missed = completed.filter(missedAnEvent).length;
     about.textContent = "A dot for each run, a line through the medians, and a band from the least to the most." +
-      (leftOut > 0 ? ` Left out: ${counted(leftOut, "run")} that did not complete, or gave no such figure.` : "");
+      (leftOut > 0 ? ` Left out: ${counted(leftOut, "run")} that did not complete, or gave no such figure.` : "") +
+      (missed > 0 ? ` In ${counted(missed, "run")}, an event picked nobody or came after the end.` : "");
     spreadTable.replaceChildren(table([
       ...(lines.length > 1 ? [["line", ({ label }) => label]] : []),
       [data.heading[key], ({ at }) => at], ["#runs", ({ values }) => asCount(values.length)],
@@ -106,7 +122,7 @@ function plotCards() {
 function runsCard() {
   const mostRows = 1000;
   const column = (index) => [(figureColumns.includes(index) ? "#" : "") + data.heading[index], (row) => row[index]];
-  const shown = [...keyColumns, statusColumn, ...metricColumns, statusColumn + 1, data.heading.length - 1];
+  const shown = [...keyColumns, statusColumn, ...metricColumns, statusColumn + 1, missedColumn, folderColumn];
   return card({ title: `${counted(data.rows.length, "run")}, of which ${asCount(completed.length)} completed`, wide: true },
     note(`runs.csv, beside this page, has every column${data.rows.length > mostRows ? `, and the rows past the first ${asCount(mostRows)}` : ""}.`),
     table(shown.map(column), data.rows.slice(0, mostRows)));

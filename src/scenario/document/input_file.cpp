@@ -10,12 +10,14 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "scenario/document/input_log.h"
 #include "scenario/limits.h"
 #include "scenario/units.h"
 
 namespace simclock::scenario {
 
 std::string read_input_file(const std::filesystem::path& file) try {
+  InputLog::note(file);
   const auto descriptor = FileDescriptor::open(file, O_RDONLY);
   std::string contents;
   Bytes block(1 << 16);

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "scenario/document/input_file.h"
+#include "scenario/document/input_log.h"
 #include "scenario/limits.h"
 
 namespace simclock::scenario {
@@ -63,12 +64,15 @@ void Bundle::add_tree(const fs::path& source, const fs::path& name) {
   if (!fs::is_regular_file(status) && !fs::is_directory(status)) {
     throw InputError(source.string() + " is neither a file nor a folder");
   }
+  InputLog::note(source);
   add_entry(source, name);
   whole_.insert(name);
   if (fs::is_directory(status)) {
     const std::set<fs::path> in_order(fs::directory_iterator(source), {});
     for (const fs::path& entry : in_order) {
-      add_tree(entry, name / entry.filename());
+      if (!InputLog::is_output(entry)) {
+        add_tree(entry, name / entry.filename());
+      }
     }
   }
 }

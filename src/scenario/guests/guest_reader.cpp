@@ -1,6 +1,7 @@
 #include "scenario/guests/guest_reader.h"
 
 #include <fmt/format.h>
+#include <linux/limits.h>
 
 #include <array>
 
@@ -50,6 +51,9 @@ std::vector<GuestFile> read_files(const Field& guest, Bundle& bundle) {
     const fs::path name = field->is_map() ? given : given.filename();
     if (name.empty() || name.is_absolute() || *name.begin() == ".." || name == ".") {
       entry.fail("a file needs a name inside the guest's working folder, such as conf/app.conf");
+    }
+    if (std::any_of(name.begin(), name.end(), [](const fs::path& step) { return step.native().size() > NAME_MAX; })) {
+      entry.fail(fmt::format("a file's name may have at most {} bytes", NAME_MAX));
     }
     if (std::ranges::find(files, name.string(), &GuestFile::name) != files.end()) {
       entry.fail(fmt::format("duplicate name: two files would be called '{}'", name.string()));

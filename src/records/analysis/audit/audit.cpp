@@ -74,6 +74,13 @@ class Auditor {
                        fmt::format("the records of {} stop at {} s", run_.name_of(guest), seconds_text(covered)));
       }
     }
+    for (GuestId guest = 0; guest < guests_.size(); ++guest) {
+      for (const scenario::GuestEvent& event : run_.scenario.guests[guest].events) {
+        if (event.pick != scenario::kNoPick && run_.scenario.picks.at(event.pick).at >= run_.manifest.saved_until) {
+          guests_[guest].unsettled_from = std::min(guests_[guest].unsettled_from, event.at);
+        }
+      }
+    }
     for (const auto& [epoch, tapes] : deck.epochs()) {
       tbb::parallel_for_each(
           tapes, [&](TapeReader* tape) { noting_damage([&] { tape->read(0, kNoInterval, streams_.local()); }); });

@@ -133,6 +133,10 @@ void compare_totals(const Totals& claimed, const Totals& recorded, Findings& fin
 }  // namespace
 
 void check_summary(const SavedRun& run, const Totals& recorded, Findings& findings) {
+  // A command that is at work writes the summary last.
+  if (is_locked(run.folder)) {
+    return findings.skip(Check::kSummary, "the run is still going on");
+  }
   const RecordsSummary summary = read_summary(run.folder);
   const RecordsManifest now = read_manifest(run.folder);
   const bool went_on = now.saved_until != run.manifest.saved_until || now.complete != run.manifest.complete;

@@ -74,11 +74,11 @@ void StreamAudit::check_reception(GuestId destination, const TracedPacket& packe
   const bool was_at_odds = guest.lost_some && guest.took_too_many;
   if (packet.fate == Fate::kGuestOff || packet.fate == Fate::kGuestPaused) {
     guest.lost_some = true;
-    if (!guest::Reception::could_lose(events, packet.sent, packet.fate)) {
+    if (guest.unsettled_from == kNever && !guest::Reception::could_lose(events, packet.sent, packet.fate)) {
       fail(Check::kFates, destination, packet,
            fmt::format("is called {}, but no event explains that", name_of(packet.fate)));
     }
-  } else if (!events.empty() && !packet.dropped()) {
+  } else if (!events.empty() && !packet.dropped() && packet.delivered < guest.unsettled_from) {
     guest.took_too_many |=
         guest.reception.admit(guest.foreseen_outages.at(packet.delivered, run_.scenario, destination, picks_),
                               kStart + run_.scenario.duration, packet.delivered) != Fate::kDelivered;

@@ -39,6 +39,8 @@ struct alignas(64) GuestAudit {
   guest::Reception reception;
   events::ForeseenOutages foreseen_outages;
   events::ForeseenOutages all_outages;
+  // The first pick that may be of it, and that rests on output which is not shown yet.
+  Instant unsettled_from = kNever;
   // Release 0.2.0 called every packet delivered that reached a guest, so one that should not have been is a fault only
   // in records that call some lost there.
   bool lost_some = false;

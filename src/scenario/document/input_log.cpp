@@ -1,0 +1,29 @@
+#include "scenario/document/input_log.h"
+
+#include <utility>
+
+namespace simclock::scenario {
+namespace {
+
+namespace fs = std::filesystem;
+
+thread_local InputLog* current_log = nullptr;
+
+}  // namespace
+
+InputLog::InputLog(fs::path output) : output_(std::move(output)), outer_(std::exchange(current_log, this)) {}
+
+InputLog::~InputLog() { current_log = outer_; }
+
+void InputLog::note(const fs::path& path) {
+  if (current_log != nullptr) {
+    current_log->paths_.insert(fs::absolute(path));
+  }
+}
+
+bool InputLog::is_output(const fs::path& path) {
+  std::error_code absent;
+  return current_log != nullptr && fs::equivalent(path, current_log->output_, absent);
+}
+
+}  // namespace simclock::scenario

@@ -1,0 +1,72 @@
+#include "study/false_starts.h"
+
+#include <fmt/format.h>
+
+#include "base/file_descriptor.h"
+#include "cluster/protocol/ledger.h"
+#include "cluster/results/results_folder.h"
+#include "study/study.h"
+
+namespace simclock::study {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool can_be_resumed(const cluster::ResultsFolder& folder) try {
+  const auto summary = folder.summary();
+  return summary && (summary->ended || summary->virtual_seconds > 0 || folder.last_progress().saved_until_ns > 0);
+} catch (const std::system_error&) {
+  return true;  // Nothing is known, and `resume` will say why.
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+// Also if it has Shadow's layout, which would bar a new run, or cannot be looked through.
+bool may_hold_records(const fs::path& results) try {
+  for (const char* part : {"records", "guests", "agents"}) {
+    if (!fs::exists(results / part)) {
+      continue;
+    }
+    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(results / part)) {
+      const bool is_of_a_record = std::string_view(part) == "guests" || entry.path().extension() == ".tape" ||
+                                  entry.path().parent_path().filename() == cluster::kLogsFolder;
+      if (is_of_a_record && entry.path().extension() != ".json" && entry.is_regular_file() && entry.file_size() > 0) {
+        return true;
+      }
+    }
+  }
+  return fs::exists(results / "hosts");
+} catch (const fs::filesystem_error&) {
+  return true;
+}
+
+void set_aside(const fs::path& results) {
+  fs::path aside;
+  for (size_t number = 1; aside.empty() || fs::exists(fs::symlink_status(aside)); ++number) {
+    aside = fmt::format("{}.set-aside-{}", results.string(), number);
+  }
+  if (fs::exists(cluster_file_of(results))) {
+    fs::rename(cluster_file_of(results), cluster_file_of(aside));
+  }
+  fs::rename(results, aside);
+  fmt::print(stderr, "simclock: {} cannot be resumed, so it begins again. What it held is in {}\n", results.string(),
+             aside.string());
+}
+
+}  // namespace
+
+void clear_false_start(const fs::path& results) {
+  cluster::ResultsFolder folder(results);
+  if (!fs::exists(results) || is_locked(results) || can_be_resumed(folder)) {
+    return;
+  }
+  if (may_hold_records(results)) {
+    return set_aside(results);
+  }
+  folder.remove_run();
+  if (fs::is_empty(results)) {
+    fs::remove(results);
+  }
+}
+
+}  // namespace simclock::study

@@ -1,0 +1,138 @@
+#include "study/inputs.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/content_id.h"
+#include "base/error.h"
+#include "base/file_descriptor.h"
+#include "base/hash.h"
+#include "cluster/store/disk.h"
+#include "study/study.h"
+
+namespace simclock::study {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, files, of_hosts)
+
+namespace {
+
+namespace fs = std::filesystem;
+
+// Another run may hold the lock while it copies large files.
+constexpr Duration kTimeToAwaitOtherRuns = 1h;
+
+// JSON holds only UTF-8, and a file's name may be any bytes.
+std::string escaped(std::string_view path) {
+  std::string text;
+  for (const unsigned char byte : path) {
+    text += byte == '%' || byte > '~' ? fmt::format("%{:02x}", byte) : std::string(1, static_cast<char>(byte));
+  }
+  return text;
+}
+
+std::string unescaped(std::string_view text) {
+  std::string path;
+  for (size_t at = 0; at < text.size(); at += text[at] == '%' ? 3 : 1) {
+    path += text[at] == '%' ? static_cast<char>(std::stoi(std::string(text.substr(at + 1, 2)), nullptr, 16)) : text[at];
+  }
+  return path;
+}
+
+Inputs with_keys(const Inputs& inputs, std::string (*convert)(std::string_view)) {
+  Inputs converted;
+  for (const auto part : {&Inputs::files, &Inputs::of_hosts}) {
+    for (const auto& [key, hash] : inputs.*part) {
+      (converted.*part)[convert(key)] = hash;
+    }
+  }
+  return converted;
+}
+
+}  // namespace
+
+InputBook::InputBook(fs::path study_folder, fs::path scenario_file)
+    : folder_(std::move(study_folder)), scenario_file_(std::move(scenario_file)) {}
+
+fs::path InputBook::path_of(const std::string& key) const {
+  return key.empty() ? scenario_file_ : scenario_file_.parent_path() / key;
+}
+
+// A folder counts by the names in it, and a file by its contents and whether it can be run.
+uint64_t InputBook::hash_of(const fs::path& path) const {
+  const fs::file_status status = fs::status(path);
+  if (fs::is_directory(status)) {
+    std::set<std::string> names;
+    for (const fs::path& entry : fs::directory_iterator(path)) {
+      if (std::error_code dangling; !fs::equivalent(entry, folder_, dangling)) {
+        names.insert(entry.filename());
+      }
+    }
+    return hash64(as_view(fmt::format("{}", fmt::join(names, "/"))));
+  }
+  if (!fs::is_regular_file(status)) {
+    return 0;
+  }
+  const ContentId id = content_id_of(FileDescriptor::open(path, O_RDONLY), fs::file_size(path));
+  const bool is_program = path != scenario_file_ && (status.permissions() & fs::perms::owner_exec) != fs::perms::none;
+  return hash64(bytes_of(id), is_program ? 1 : 0);
+}
+
+Inputs::Hashes InputBook::hash(const std::set<fs::path>& paths) const {
+  const std::string beside = scenario_file_.parent_path() / "";
+  Inputs::Hashes hashes;
+  for (const fs::path& path : paths) {
+    const std::string& text = path.native();
+    const bool is_beside = text.starts_with(beside) && text.size() > beside.size() && text[beside.size()] != '/';
+    hashes[path == scenario_file_ ? "" : text.substr(is_beside ? beside.size() : 0)] = hash_of(path);
+  }
+  return hashes;
+}
+
+Inputs InputBook::read() const try {
+  const fs::path file = folder_ / kInputsFile;
+  return fs::exists(file) ? with_keys(nlohmann::json::parse(read_file(file)).get<Inputs>(), unescaped) : Inputs{};
+} catch (const nlohmann::json::exception& error) {
+  throw InputError(fmt::format("{} is damaged: {}", (folder_ / kInputsFile).string(), error.what()));
+}
+
+std::optional<fs::path> InputBook::enter(const Inputs& inputs) const {
+  const FileDescriptor turn =
+      fs::exists(folder_ / kStudyFile) ? FileDescriptor::open(folder_ / kStudyFile, O_RDONLY) : FileDescriptor();
+  if (turn && !lock_within(turn, kTimeToAwaitOtherRuns)) {
+    throw std::runtime_error(fmt::format("another run keeps {} locked", (folder_ / kStudyFile).string()));
+  }
+  Inputs known = read();
+  bool has_grown = false;
+  for (const auto part : {&Inputs::files, &Inputs::of_hosts}) {
+    for (const auto& [key, hash] : inputs.*part) {
+      const auto [entry, is_new] = (known.*part).emplace(key, hash);
+      if (entry->second != hash) {
+        return path_of(key).lexically_normal();
+      }
+      has_grown |= is_new;
+    }
+  }
+  if (has_grown) {
+    write_file_durably(folder_ / kInputsFile, as_view(nlohmann::json(with_keys(known, escaped)).dump() + '\n'));
+  }
+  return std::nullopt;
+}
+
+std::optional<fs::path> InputBook::find_changed(bool is_host) const {
+  const Inputs known = read();
+  for (const auto& [key, hash] : known.files) {
+    if (hash_of(path_of(key)) != hash) {
+      return path_of(key).lexically_normal();
+    }
+  }
+  for (const auto& [file, fingerprint] : known.of_hosts) {
+    if (is_host && cluster::fingerprint_of(file) != fingerprint) {
+      return file;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace simclock::study

@@ -1,0 +1,49 @@
+#pragma once
+
+// inputs.json: what a study's runs have read. Each run enters what it reads, and is refused if an earlier one found
+// something else there, so that one table holds one experiment.
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+namespace simclock::study {
+
+inline constexpr const char* kInputsFile = "inputs.json";
+
+struct Inputs {
+  using Hashes = std::map<std::string, uint64_t>;
+
+  // By path; relative to the scenario's folder where the scenario gives it so, since the two may be moved together.
+  // The scenario itself has an empty one.
+  Hashes files;
+  // The programs and libraries that guests take from their hosts.
+  Hashes of_hosts;
+};
+
+class InputBook {
+ public:
+  InputBook(std::filesystem::path study_folder, std::filesystem::path scenario_file);
+
+  // Of these files and folders, as they are now.
+  [[nodiscard]] Inputs::Hashes hash(const std::set<std::filesystem::path>& paths) const;
+
+  // Adds them all, or returns the path of one that was found otherwise before.
+  [[nodiscard]] std::optional<std::filesystem::path> enter(const Inputs& inputs) const;
+
+  // One that is no longer as it was entered. Hosts' files are looked at if this machine is the host.
+  [[nodiscard]] std::optional<std::filesystem::path> find_changed(bool is_host) const;
+
+ private:
+  [[nodiscard]] Inputs read() const;
+  [[nodiscard]] std::filesystem::path path_of(const std::string& key) const;
+  [[nodiscard]] uint64_t hash_of(const std::filesystem::path& path) const;
+
+  std::filesystem::path folder_;
+  std::filesystem::path scenario_file_;
+};
+
+}  // namespace simclock::study

@@ -1,0 +1,92 @@
+"""A study on a cluster whose hosts come and go."""
+
+import json
+import signal
+
+from harness import wait_for
+from rig import PORT
+from test_sharing import one_core_hosts
+from test_studies import rows_of
+
+SLEEPER = "{duration: 99s, guests: {g: {run: [sh, -c, 'sleep {{seed}}; echo done']}}}"
+
+
+def start_study(rig, seeds, **options):
+    return rig.start(SLEEPER, placement=None, cores=None, seeds=seeds, host_timeout="2s", **options)
+
+
+def one_at_a_time(rig):
+    first, *spares = [f"{rig.address(host)}:{PORT}" for host in rig.hosts]
+    return rig.tool.scenario_file({"key_file": str(rig.key), "hosts": [first], "spares": spares})
+
+
+def summary_of(study, seed):
+    file = study.dir / f"seed-{seed}/summary.json"
+    return json.loads(file.read_text()) if file.exists() else {}
+
+
+def await_saving(study, seed):
+    wait_for(lambda: summary_of(study, seed).get("saved_until_ns"), f"seed {seed} to save something")
+
+
+def assert_all_have(study, seeds, hosts):
+    summaries = [summary_of(study, seed) for seed in seeds]
+    assert {(each["status"], each["hosts"], each["copies"]) for each in summaries} == {("completed", hosts, 2)}
+
+
+def test_spares_take_a_studys_runs_once_its_host_is_lost(simclock, make_rig):
+    rig = one_core_hosts(make_rig, 4)
+    with simclock.held_at(0.5):
+        study = start_study(rig, "1..3", cluster=one_at_a_time(rig))
+        await_saving(study, 1)
+        rig.kill_agent(0)
+    assert_all_have(study.wait(), [2, 3], hosts=3)
+
+
+def test_a_study_takes_back_a_host_that_was_away(simclock, make_rig):
+    rig = one_core_hosts(make_rig, 4)
+    rig.kill_agent(3)
+    with simclock.held_at(0.5):
+        study = start_study(rig, "1..3", cluster=one_at_a_time(rig))
+        await_saving(study, 1)
+        rig.kill_agent(2)
+        rig.start_agent(3)
+    assert_all_have(study.wait(), [2, 3], hosts=3)
+
+
+def test_a_study_goes_on_without_a_host_whose_disk_is_full(simclock, make_rig):
+    rig = one_core_hosts(make_rig, 4)
+    with simclock.held_at(0.5):
+        study = start_study(rig, "1..4", cluster=one_at_a_time(rig))
+        await_saving(study, 1)
+        rig.fill_disk(1)
+    assert_all_have(study.wait(), [2, 3, 4], hosts=3)
+    assert "free space" in (study.dir / "seed-2.log").read_text()
+
+
+def test_a_moved_study_is_resumed_by_two_of_its_three_hosts(simclock, make_rig):
+    rig = one_core_hosts(make_rig, 3)
+    with simclock.held_at(0.5):
+        study = start_study(rig, "1..2", cluster=one_at_a_time(rig))
+        await_saving(study, 1)
+        study.process.send_signal(signal.SIGINT)
+        study.wait(status=1)
+    begun = summary_of(study, 1)["run"]
+    rig.kill_agent(1)
+    moved = rig.resume(study.dir.rename(simclock.fresh_path("moved")), cluster=None).wait()
+    assert [row["status"] for row in rows_of(moved)] == ["completed"] * 2
+    assert summary_of(moved, 1)["run"] == begun
+    assert_all_have(moved, [2], hosts=2)
+    assert "stop if either host is lost" in moved.said
+
+
+def test_a_study_starts_no_run_on_the_only_host_that_is_left(simclock, make_rig):
+    rig = one_core_hosts(make_rig, 3)
+    with simclock.held_at(0.5):
+        study = start_study(rig, "1..2", cluster=one_at_a_time(rig))
+        await_saving(study, 1)
+        rig.kill_agent(1)
+        rig.kill_agent(2)
+    wait_for(lambda: "seed 1: failed" in study.said, "the first run to lose its majority")
+    rig.mend()
+    assert_all_have(study.wait(status=1), [2], hosts=3)

@@ -1,0 +1,120 @@
+"""All runs in a study's table are of one experiment, and the table says where one of them differs."""
+
+import shutil
+
+import pytest
+
+from harness import wait_for
+from test_studies import rows_of
+
+SCENARIO = """
+    duration: 10s
+    vars: {data: one}
+    network: {fabrics: {isp: {file: net.gml}}}
+    guests:
+      a: {at: isp.0, files: {conf: conf, link: link, data: "{{data}}"}, run: [sh, -c, "cat conf/* link data; sleep {{seed}}"]}
+      b: {at: isp.1, run: ./tool}
+"""
+GRAPH = 'graph [ node [ id 0 ] node [ id 1 ] edge [ source 0 target 1 latency "5ms" ] ]\n'
+
+
+def lay_out(folder):
+    (folder / "conf").mkdir()
+    for name in "conf/a", "conf/b", "one", "two":
+        (folder / name).write_text(name)
+    (folder / "net.gml").write_text(GRAPH)
+    (folder / "link").symlink_to("one")
+    shutil.copy("/bin/true", folder / "tool")
+
+
+def swap(folder):
+    (folder / "conf/a").write_text("conf/b")
+    (folder / "conf/b").write_text("conf/a")
+
+
+def point_elsewhere(folder):
+    (folder / "link").unlink()
+    (folder / "link").symlink_to("two")
+
+
+EDITS = {
+    "net.gml": lambda folder: (folder / "net.gml").write_text(GRAPH.replace("5ms", "6ms")),
+    "conf": lambda folder: (folder / "conf/c").write_text("more"),
+    "conf/a": swap,
+    "link": point_elsewhere,
+    "tool": lambda folder: shutil.copy("/bin/echo", folder / "tool"),
+}
+
+
+@pytest.mark.parametrize("name", EDITS)
+def test_no_run_joins_a_study_once_an_input_has_changed(simclock, name):
+    lay_out(simclock.folder)
+    changed = simclock.folder / name
+    with simclock.held_at(1.5):  # The first run ends before that.
+        study = simclock.start(SCENARIO, seeds="1..4", cores=4096)
+        wait_for((study.dir / "seed-2/progress.jsonl").exists, "the second run")
+        EDITS[name](simclock.folder)
+    assert f"{changed} has changed" in study.wait(status=1).said
+    assert f"{changed} has changed" in simclock("resume", study.dir, status=2).stderr
+    assert f"{changed} differs" in simclock.run(SCENARIO, seeds="5", out=study.dir, status=2).said
+    assert [row["seed"] for row in rows_of(study)] == ["1", "2"]
+
+
+def test_no_run_joins_a_study_once_a_program_of_its_host_has_changed(simclock):
+    scenario = "{duration: 1s, guests: {g: {run: /bin/true}}}"
+    study = simclock.run(scenario, seeds="1")
+    replaced = [
+        "unshare",
+        "--user",
+        "--map-root-user",
+        "--mount",
+        "sh",
+        "-c",
+        'mount --bind /bin/echo /bin/true && exec "$@"',
+        "-",
+    ]
+    more = ["run", simclock.scenario_file(scenario), "--seeds=2", "--out", study.dir]
+    assert simclock.spawn(more, replaced).wait() == 2
+    assert simclock.spawn(more).wait() == 0
+
+
+def test_a_value_that_names_another_file_joins_a_study(simclock):
+    lay_out(simclock.folder)
+    study = simclock.run(SCENARIO, vary="vars.data=one")
+    simclock.run(SCENARIO, vary="vars.data=two", out=study.dir)
+    assert [row["status"] for row in rows_of(study)] == ["completed"] * 2
+
+
+def test_a_study_is_not_sent_to_its_own_runs(simclock):
+    folder = simclock.fresh_path("app")
+    folder.mkdir()
+    (folder / "s.yaml").write_text("{duration: 1s, guests: {g: {files: {app: .}, run: ls app}}}")
+    study = simclock.run(folder / "s.yaml", seeds="1..3", cores=4096, out=folder / "study")
+    assert {path.read_text() for path in study.dir.glob("*/guests/g/stdout")} == {"s.yaml\n"}
+
+
+def test_a_combination_that_is_no_scenario_stops_no_other(simclock):
+    scenario = """
+        duration: 2s
+        vars: {size: 3, victim: 0}
+        guests: {db: {count: "{{size}}", run: sleep 1}}
+        events: [{at: 500ms, kill: "db{{victim}}"}]
+    """
+    study = simclock.run(scenario, vary=["vars.size=3,2,4", "vars.victim=0,2"], cores=4096, status=1)
+    assert "vars.size=2 vars.victim=2 was refused" in study.said
+    assert [row["status"] for row in rows_of(study)] == ["completed", "failed", *["completed"] * 4]
+
+
+def test_a_study_tells_of_runs_whose_event_did_not_happen(simclock):
+    scenario = """
+        duration: 10s
+        vars: {when: 1s}
+        guests:
+          db: {run: [sh, -c, "sleep 2; echo leading; sleep 99"], expect: running}
+          client: {run: sleep 5}
+        events: [{at: "{{when}}", kill: {last_printed: leading, among: db}}]
+    """
+    study = simclock.run(scenario, vary="vars.when=1s,3s,8s")
+    assert [(row["status"], row["missed_events"]) for row in rows_of(study)] == [("completed", n) for n in "101"]
+    assert "in 2 runs, an event picked nobody or came after the end" in study.said
+    assert "before the event at 8 s" in (study.dir / "when-8s/summary.json").read_text()

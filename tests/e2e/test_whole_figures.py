@@ -1,0 +1,114 @@
+"""Nothing that a command prints comes from part of its input, unless it says so."""
+
+import fcntl
+import os
+import pty
+import signal
+import subprocess
+
+import pytest
+
+from harness import wait_for
+
+
+def measured(simclock, guest, pattern="v=([0-9]+)", reduce="max", **more):
+    metrics = {"v": {"match": pattern, "reduce": reduce}}
+    run = simclock.run({"duration": "3s", "end_early": False, "guests": {"g": guest}, "metrics": metrics, **more})
+    return run.summary["metrics"]["v"], " ".join(run.warnings)
+
+
+def shell(script, **more):
+    return {"run": ["sh", "-c", script], **more}
+
+
+@pytest.mark.parametrize(
+    "script, expect, events",
+    [
+        ("printf 'v=500\\nv=5'; sleep 99", "running", []),
+        ("printf 'v=500\\nv=5'; sleep 99", "any", []),
+        (
+            "test -e ran && exec echo 1; touch ran; sync; printf 'v=500\\nv=5'; sleep 9",
+            "any",
+            [{"at": "1s", "kill": "g", "for": "1s"}],
+        ),
+        ("(echo v=500; printf '%4086s\\nv=500\\n' ''; sleep 9) | timeout 1 sed ''; true", "any", []),
+    ],
+    ids=["running", "any", "killed", "buffered"],
+)
+def test_a_metric_takes_no_number_that_was_cut_short(simclock, script, expect, events):
+    figure, warnings = measured(simclock, shell(script, expect=expect), reduce="min", events=events)
+    assert figure == 500 and "never finished" in warnings
+
+
+@pytest.mark.parametrize("kind", ["process", "vm"])
+def test_a_metric_takes_the_last_line_of_a_program_that_has_ended(simclock, kind):
+    assert measured(simclock, shell("printf v=7", expect="any", kind=kind)) == (7, "")
+
+
+def test_a_metric_drops_no_line_that_matches(simclock):
+    assert measured(simclock, shell("echo v=7; echo v=812.5."), "v=([0-9.]+)") == (812.5, "")
+    assert measured(simclock, shell("echo v=7; printf '\\377 v=9\\n'"), "^.*v=([0-9]+)") == (9, "")
+    assert measured(simclock, shell("echo v=1,250; echo v=7"), "v=([0-9,]+)", "last") == (7, "")
+    figure, warnings = measured(simclock, shell("echo v=1,250; echo v=7"), "v=([0-9,]+)")
+    assert figure is None and "'1,250', which g printed" in warnings
+
+
+def test_a_line_with_no_newline_comes_at_its_own_time(simclock):
+    guests = {"early": {"run": "printf v=1"}, "late": {"start": "2s", "run": "echo v=2"}}
+    run = simclock.run({"duration": "9s", "guests": guests, "metrics": {"v": {"match": "v=(.)"}}})
+    assert run.summary["metrics"] == {"v": 2}
+    assert [line.split()[-1] for line in simclock("logs", run.dir).stdout.splitlines()] == ["v=1", "v=2"]
+
+
+def test_logs_lets_no_guest_command_a_terminal(simclock):
+    run = simclock.run({"duration": "1s", "guests": {"g": shell("printf '\\033]0;title\\007 \\302\\233 é\\n'")}})
+    reader, terminal = pty.openpty()
+    assert simclock.spawn(["logs", run.dir], stdout=terminal).wait() == 0
+    os.close(terminal)
+    with os.fdopen(reader, "rb") as screen:
+        assert screen.readline().decode().endswith("\\x1b]0;title\\x07 \\xc2\\x9b é\r\n")
+    assert "\033]0;title" in simclock("logs", run.dir).stdout
+
+
+def test_a_command_whose_answer_cannot_be_written_fails(simclock):
+    scenario = simclock.scenario_file("{duration: 1s, guests: {g: {run: echo hello}}}")
+    folder = simclock.run(scenario).dir
+    for words in ["verify", folder], ["diff", folder, folder], ["status", folder], ["check", scenario]:
+        with open("/dev/full", "w") as full:
+            command = simclock.spawn(words, stdout=full, stderr=subprocess.PIPE)
+        assert b"No space left" in command.communicate()[1] and command.returncode == 1
+
+
+def test_verify_passes_a_run_that_is_starting(simclock):
+    folder = simclock.fresh_path("results")
+    folder.mkdir()
+    lock = os.open(folder, os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)  # As its coordinator does first of all.
+    assert "starting" in simclock("verify", folder).stdout
+    ended = simclock.run("{duration: 1s, guests: {g: {run: 'true'}}}")
+    for part in "records", "guests":
+        (ended.dir / part).rename(folder / part)
+    assert "still going on" in simclock("verify", folder).stdout
+    os.close(lock)
+    simclock("verify", folder, status=1)
+
+
+def test_verify_judges_no_packet_by_a_pick_that_is_not_saved_yet(simclock):
+    lead = "use Time::HiRes qw(time sleep); $| = 1; while (1) { print qq(leading\\n) if int(time * 2) % 3 == {{index}}; sleep 0.05 }"
+    guests = {
+        "member": {"count": 3, "run": ["perl", "-e", lead], "expect": "any"},
+        # Packets to it are a second on their way, so that much is recorded but not yet saved.
+        "far": {"access": {"latency": "1s"}, "run": "sleep 99", "expect": "any"},
+        "pinger": {
+            "run": [f"ping -q -i 0.02 {name}" for name in ("member0", "member1", "member2", "far")],
+            "expect": "any",
+        },
+    }
+    kills = {"at": "750ms", "every": "500ms", "count": 15, "for": "100ms"}
+    events = [{**kills, "kill": {"last_printed": "leading", "among": "member"}}]
+    with simclock.held_at(5):
+        run = simclock.start({"duration": "10s", "end_early": False, "guests": guests, "events": events}, hosts=2)
+        wait_for(lambda: run.progress and run.progress[-1]["saved_until_ns"] >= 3e9, "saved records")
+        run.process.send_signal(signal.SIGINT)
+        run.wait(status=1)
+    run.verify()
