@@ -12,7 +12,7 @@ and so on. `resume` then refused the full hosts. A pause shorter than the timeou
 | Third copies stayed for as long as the pack was needed | They are shed after the repair and a commit. A host ignores the order for a file that counts as a copy there, so a late one is harmless. |
 | Restores and repairs wrote until the disk was full, which counted as the host's fault | They refuse what does not fit. The epoch then prunes and sheds, and the next is planned from what the hosts say then. |
 | Half-fetched files and a crashed agent's `scratch/` stayed, and kept the host out | A failed fetch removes its part, and an agent clears both when it is next called. A host that the run itself has filled needs only 1 MiB to vote. |
-| Growing logs could take the last of a disk, and a full host cannot vote | With at most 16 MiB left, the next epoch puts nothing there. If that does not help, the checkpoint goes. Logs that take those 16 MiB between two stocks still fill the disk. |
+| Growing logs could take the last of a disk, and a full host cannot vote | Logs stop 3 MiB short, and the next epoch puts nothing there. If that does not help, the checkpoint goes. We first had the coordinator foresee it from the stocks, which fast logs outran. |
 | A host that missed the run's end kept its checkpoint and `scratch/` | An agent empties `scratch/` as it starts, and `collect` of an ended run releases the checkpoint. |
 | A rehearsal kept what it fetched | It is not begun unless its plan fits beside the present guests, and what it fetched is shed when it is called off. |
 

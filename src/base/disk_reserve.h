@@ -18,6 +18,11 @@ inline constexpr uint64_t kDiskReserve = 24 << 20;
 // And what a recovery needs must leave this much.
 inline constexpr uint64_t kLastDiskReserve = 8 << 20;
 
+// Records in turn must leave this much, so that the host can still vote.
+inline constexpr uint64_t kVotesDiskReserve = 3 << 20;
+// With less it cannot be relied on to.
+inline constexpr uint64_t kLeastDiskToVote = 1 << 20;
+
 // In the last words of a worker whose guests' files have too little room.
 inline constexpr std::string_view kFillsItsDisk = "is filling its host's disk";
 
@@ -54,6 +59,18 @@ inline bool fits_beside_reserve(const std::filesystem::path& place, uint64_t byt
 }
 
 [[noreturn]] inline void throw_no_room() { throw std::system_error(ENOSPC, std::generic_category()); }
+
+struct NoRoomForRecords : std::system_error {
+  NoRoomForRecords() : std::system_error(ENOSPC, std::generic_category(), "the records would fill its disk") {}
+};
+
+// A disk that is full already has been filled by something else, and the write is left to fail.
+inline void demand_room_for_records(const std::filesystem::path& place, uint64_t bytes) {
+  if (const uint64_t free = disk_space(place).free_bytes;
+      free >= kLeastDiskToVote && free < bytes + kVotesDiskReserve) {
+    throw NoRoomForRecords();
+  }
+}
 
 inline bool is_lack_of_room(const std::system_error& error) {
   return error.code().value() == ENOSPC || error.code().value() == EDQUOT;

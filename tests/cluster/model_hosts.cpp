@@ -60,6 +60,10 @@ bool Hosts::store(HostId host, const StoredFile& file, bool synced) {
     report(host, Trouble::Kind::kDisk);
     return false;
   }
+  if (file.name.starts_with(kLogsFolder) && !fits(host, {file}, kVotesDiskReserve)) {
+    report(host, Trouble::Kind::kShortForRecords);
+    return false;
+  }
   if (!has(host, file)) {
     all[host].disk.files[file.name] = file.length;
     all[host].disk.damaged.erase(file.name);

@@ -41,19 +41,6 @@ TEST(RoomRequest, MemoryThatGuestsHoldUnseenComesBackWithThem) {
   EXPECT_EQ(request.hosts[0].memory_bytes, 1000U);
 }
 
-TEST(StockBook, RecordsRunShortSoonerTheFasterTheyGrow) {
-  const Epoch epoch{2, 7};
-  const auto stock = [&](Epoch of_log, uint64_t logged, uint64_t free) {
-    return Stock{.inventory = {{log_name(of_log, 0), logged * kMegabyte}}, .disk_free_bytes = free * kMegabyte};
-  };
-  StockBook book;
-  book.note(0, stock(epoch, 100, 20));
-  EXPECT_FALSE(book.records_run_short(0, stock(epoch, 100, 2), epoch));
-  EXPECT_FALSE(book.records_run_short(0, stock(epoch, 101, 12), epoch));
-  EXPECT_TRUE(book.records_run_short(0, stock(epoch, 102, 12), epoch));
-  EXPECT_FALSE(book.records_run_short(0, stock({1, 7}, 200, 12), epoch));
-}
-
 TEST(RoomRequest, ARehearsalHasOnlyWhatThePresentGuestsLeave) {
   StockBook book;
   book.note(0, {.disk_size_bytes = 1000 * kMegabyte,

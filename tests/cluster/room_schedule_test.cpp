@@ -132,27 +132,20 @@ TEST(RoomSchedules, DisksThatCannotHoldTheCheckpointCostItOrARunThatCanBeResumed
   EXPECT_GT(failures, 0U);
 }
 
-TEST(RoomSchedules, RecordsThatNearTheEndOfADiskAreGivenRoomAndCostNoHost) {
+TEST(RoomSchedules, RecordsThatNearTheEndOfOneDiskGoElsewhereAndCostNoHost) {
   uint64_t shortages = 0;
-  uint64_t given_up = 0;
   for_each_seed([&](uint64_t seed) {
-    Schedule schedule(seed, 1);
+    Schedule schedule(seed, 4);
     crowd(schedule, [](HostId) { return 100; });
     const HostId full = schedule.any_host();
-    schedule.hosts.all[full].capacity = schedule.hosts.used_bytes(full) + (2 << 20);
+    schedule.hosts.all[full].capacity = schedule.hosts.used_bytes(full) + kVotesDiskReserve;
     Coordinator& coordinator = schedule.coordinators.back();
-    for (int look = 0; look < 1000 && coordinator.alive(); ++look) {
-      coordinator.leader.on_notice(full, {coordinator.leader.epoch(), schedule.hosts.stock(full)});
-      schedule.run_for(50ms);
-    }
-    const Verdict verdict = schedule.finish(coordinator);
-    EXPECT_EQ(verdict.kind, Verdict::Kind::kEnded) << verdict.reason;
+    expect_saved_to_the_end(schedule, coordinator);
     EXPECT_EQ(coordinator.leader.driver()->team().members.size(), schedule.hosts.all.size());
+    EXPECT_EQ(checkpoints_given_up(coordinator), 0U);
     shortages += coordinator.leader.recoveries().empty() ? 0 : 1;
-    given_up += checkpoints_given_up(coordinator);
   });
   EXPECT_GT(shortages, kSchedules / 4);
-  EXPECT_GT(given_up, kSchedules / 32);
 }
 
 TEST(RoomSchedules, AStormOnCrowdedDisksCanBeResumedOnceThereIsRoom) {

@@ -98,6 +98,17 @@ def test_a_checkpoint_gives_way_to_files(simclock, make_rig, hoarders):
     run.verify()
 
 
+def test_a_checkpoint_gives_way_to_records(simclock, make_rig, hoarders):
+    scenario = hoarders(1, memory=60)
+    script = "sleep 6; for n in $(seq 50); do head -c 1M /dev/urandom; sleep 0.1; done"
+    scenario["guests"]["talker"] = {"at": "r0", "run": ["sh", "-c", script], "cpu": "free"}
+    with checkpointed(simclock, small_disks(make_rig, 1, "110m"), scenario) as run:
+        pass
+    assert "the records would fill its disk" in run.wait().summary["recoveries"][0]["cause"]
+    assert any("it was given up" in warning for warning in run.warnings)
+    assert run.digest == simclock.run(scenario).digest
+
+
 def test_survivors_that_cannot_hold_the_run_say_so_and_keep_it_for_resume(simclock, make_rig, hoarders):
     scenario = hoarders(3, memory=100)
     rig = make_rig(3)

@@ -40,6 +40,8 @@ void Copier::post(std::function<decltype(Notice::body)(const std::stop_token&)> 
       answer = job(stop);
     } catch (const Unreachable& error) {
       answer = Trouble{Trouble::Kind::kPeer, error.what(), error.host};
+    } catch (const NoRoomForRecords& error) {
+      answer = Trouble{Trouble::Kind::kShortForRecords, error.what()};
     } catch (const std::exception& error) {
       answer = Trouble{Trouble::Kind::kDisk, error.what()};
     }
@@ -105,7 +107,10 @@ void Copier::demand_room(Obtain::Purpose purpose, uint64_t bytes) {
     const auto kept = purpose == Obtain::Purpose::kNewCheckpoint ? kept_from_checkpoints : kept_from_recoveries;
     return space.free_bytes >= bytes + kept(space.size_bytes, stocktaker_.file_bytes());
   };
-  if (purpose == Obtain::Purpose::kLiveLog || fits()) {
+  if (purpose == Obtain::Purpose::kLiveLog) {
+    return demand_room_for_records(store_.folder(), bytes);
+  }
+  if (fits()) {
     return;
   }
   janitor_.drain();

@@ -1,5 +1,6 @@
 #include "cluster/agent/log_writer.h"
 
+#include "base/disk_reserve.h"
 #include "base/disk_wait.h"
 #include "cluster/store/log_format.h"
 
@@ -18,6 +19,8 @@ LogWriter::LogWriter(Assignment assignment, FileStore& store)
       thread_([this](const std::stop_token& stop) {
         try {
           write_until(stop);
+        } catch (const NoRoomForRecords& error) {
+          assignment_.tell(Trouble{Trouble::Kind::kShortForRecords, error.what()});
         } catch (const std::exception& error) {
           assignment_.tell(Trouble{Trouble::Kind::kDisk, error.what()});
         }
@@ -68,6 +71,7 @@ void LogWriter::write_until(const std::stop_token& stop) {
     bundle_.check();
     for (const auto& [worker, bytes] : batch) {
       const DiskWait waiting(path);
+      demand_room_for_records(path, bytes.size());
       const LogFrame frame = LogFrame::of(worker, bytes.size());
       for (const ByteView part : {bytes_of(frame), ByteView(bytes)}) {
         log.write_all(part);

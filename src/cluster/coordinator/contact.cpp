@@ -18,8 +18,6 @@ namespace {
 // A host that is writing large files cannot say that it is well.
 constexpr int kTimeoutsToWriteFiles = 3;
 constexpr uint64_t kLeastFreeDisk = 16 << 20;
-constexpr uint64_t kLeastFreeDiskToVote = 1 << 20;
-static_assert(kLeastFreeDiskToVote < kLastDiskReserve, "what a recovery leaves behind must not keep a host out");
 static_assert(kLeastFreeDisk < kDiskReserve, "what a checkpoint leaves behind must not keep a host out");
 // For the agent itself; and for each other host, its link and the copying of files both ways.
 constexpr uint64_t kOwnDescriptors = 192;
@@ -166,7 +164,7 @@ std::optional<std::string> objection(const Facts& facts, const Setup& setup) {
   for (const auto& [name, length] : facts.inventory) {
     stored += length;
   }
-  uint64_t needed = stored < kLeastFreeDisk ? kLeastFreeDisk : kLeastFreeDiskToVote;
+  uint64_t needed = stored < kLeastFreeDisk ? kLeastFreeDisk : kLeastDiskToVote;
   for (const BundleEntry& entry : setup.bundle) {
     // Once in the setup, and once unpacked. A host that has the setup may still have both.
     needed += facts.setup_checksum == 0 ? 2 * entry.contents.size() : 0;

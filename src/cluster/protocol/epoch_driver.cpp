@@ -34,6 +34,7 @@ EpochDriver::EpochDriver(Team team, const Policy& policy, History inherited, eng
   for (const engine::WorkerSummary& worker : plan_.workers) {
     team_.runners.insert(worker.host);
   }
+  awaits_pruning_ = counts_on_pruning(inherited);
   // Nothing is shown before a commit, so the workers need not wait for this epoch's first.
   restore_.send(team_, Obtain::Purpose::kRestore, holdings_.to_restore(team_, inherited.manifest, plan_, now));
   start_when_restored(inherited, now);
@@ -93,6 +94,7 @@ void EpochDriver::end_round(const CheckpointPace::Cost& cost, WallTime ended) {
 
 std::optional<EpochDriver::Loss> EpochDriver::on_obtained(HostId host, const Obtained& answer) {
   patrol_.on_obtained(host, answer);
+  pruned_.take(host, answer);
   std::optional<HostId> owner = logs_.on_obtained(host, answer);
   if (!owner && round_) {
     owner = round_->on_obtained(host, answer);
@@ -151,7 +153,7 @@ Start EpochDriver::start_order(const engine::Plan& plan, const History& history)
 }
 
 void EpochDriver::start_when_restored(const History& history, WallTime now) {
-  if (started_ || is_cramped_ || !restore_.done()) {
+  if (started_ || is_cramped_ || (awaits_pruning_ && !pruned_.done()) || !restore_.done()) {
     return;
   }
   started_ = true;

@@ -77,6 +77,7 @@ class EpochDriver {
   void start_when_restored(const History& history, WallTime now);
   [[nodiscard]] Fingerprints files_read_since(const CheckpointManifest& manifest, Instant before) const;
   void begin_repair(const History& history, WallTime now);
+  [[nodiscard]] bool counts_on_pruning(const History& history) const;
   void advance_room(WallTime now);
   void advance_pause(WallTime now);
   void advance_patrol(WallTime now);
@@ -97,6 +98,8 @@ class EpochDriver {
   Delivery restore_;
   Delivery repair_;
   Shipment surplus_;  // To be shed once the repair is done.
+  bool awaits_pruning_ = false;
+  Delivery pruned_;
   bool is_cramped_ = false;
   std::optional<Tidying> tidying_;
   Hosts unlisted_;  // Those whose files the next repair has yet to hear of.

@@ -1,10 +1,16 @@
 // The EpochDriver's part that sees to where copies lie, and to disks that have too little room.
 
-#include <fmt/format.h>
+#include <algorithm>
 
 #include "cluster/protocol/epoch_driver.h"
 
 namespace simclock::cluster {
+namespace {
+
+// Of what is free.
+constexpr uint64_t kShareThatMatters = 10;
+
+}  // namespace
 
 void EpochDriver::begin_repair(const History& history, WallTime now) {
   Keeping keeping = choose_keepers(team_, holdings_, history, plan_, now);
@@ -23,13 +29,25 @@ std::optional<Shortage> EpochDriver::refusal() const {
   return std::nullopt;
 }
 
+// A plan that starts from time 0 takes the room of all checkpoints as free.
+bool EpochDriver::counts_on_pruning(const History& history) const {
+  return history.manifest.pieces.empty() && !history.ledger.outcome &&
+         std::ranges::any_of(team_.members, [this](HostId host) {
+           const Stock* stock = team_.roster.stocks().of(host);
+           return stock != nullptr && bytes_of_checkpoints(*stock) > stock->disk_free_bytes / kShareThatMatters;
+         });
+}
+
 void EpochDriver::advance_room(WallTime now) {
-  if (repaired() || is_cramped_) {
+  if (repaired() || is_cramped_ || awaits_pruning_) {
     committer_.release(now);
   }
   // Until a commit, the next coordinator may be elected by hosts that know nothing of these keepers.
   if (!has_committed_) {
     return;
+  }
+  if (awaits_pruning_ && !pruned_.sent()) {
+    shed(team_, {}, pruned_);
   }
   if (repair_.done() && !surplus_.empty()) {
     team_.ship(Obtain::Purpose::kShed, std::exchange(surplus_, {}));

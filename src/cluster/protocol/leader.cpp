@@ -123,7 +123,7 @@ void Leader::on_notice(HostId host, const Notice& notice) {
     return;
   }
   if (const auto* stock = std::get_if<Stock>(&notice.body)) {
-    return on_stock(host, notice.epoch, *stock);
+    return roster_.stocks().note(host, *stock);
   }
   if (rehearsal_ && notice.epoch == rehearsal_->team().epoch) {
     rehearsal_->on_notice(host, notice, now_);

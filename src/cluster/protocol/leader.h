@@ -62,7 +62,6 @@ class Leader {
  private:
   void dispatch(HostId host, const Notice& notice);
   void on_trouble(HostId host, const Trouble& trouble);
-  void on_stock(HostId host, Epoch epoch, const Stock& stock);
   void on_shortage(const Shortage& shortage);
   [[nodiscard]] bool would_fit_without_checkpoint(const EpochDriver& driver, const Shortage& shortage);
   void give_up_checkpoint(History& history);
@@ -104,7 +103,6 @@ class Leader {
   std::map<HostId, WallTime> needed_at_;  // When the run last could not do without a stalled host.
   RetryPolicy retries_;
   Shortages shortages_;
-  Hosts past_help_;                   // Records are filling their disks, and nothing can be taken off them.
   bool gives_up_checkpoint_ = false;  // In the next epoch.
   RecoveryLog recoveries_;
   std::vector<uint64_t> counted_sites_;  // They need not be stored: a later coordinator would be told again.

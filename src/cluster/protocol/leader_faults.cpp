@@ -40,6 +40,8 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
       return on_shortage({host, Shortage::Of::kMemory, trouble.reason});
     case Trouble::Kind::kShortOfDisk:
       return on_shortage({host, Shortage::Of::kDisk, trouble.reason});
+    case Trouble::Kind::kShortForRecords:
+      return on_shortage({host, Shortage::Of::kRecords, trouble.reason});
     case Trouble::Kind::kHost:
       if (nothing_has_run()) {
         return end({Verdict::Kind::kUnfit, cause});

@@ -17,19 +17,6 @@ uint64_t bytes_of(const std::vector<StoredFile>& files) {
 
 }  // namespace
 
-// Once a disk is full its host cannot vote, so records must not be left to find that out.
-void Leader::on_stock(HostId host, Epoch epoch, const Stock& stock) {
-  StockBook& stocks = roster_.stocks();
-  const bool runs_short = epoch == epoch_ && driver_ && !driver_->proposal().ledger.outcome &&
-                          !past_help_.contains(host) && stocks.records_run_short(host, stock, epoch);
-  stocks.note(host, stock);
-  if (runs_short) {
-    stocks.note_lack_of_room_for_records(host);
-    on_shortage({host, Shortage::Of::kRecords, "its disk has almost no room left for the records"});
-    advance();
-  }
-}
-
 void Leader::on_shortage(const Shortage& shortage) {
   if (!driver_ || driver_->is_cramped()) {
     return;
@@ -38,6 +25,8 @@ void Leader::on_shortage(const Shortage& shortage) {
   const bool of_memory = shortage.of == Shortage::Of::kMemory;
   if (of_memory || shortage.of == Shortage::Of::kDisk) {
     roster_.stocks().note_lack_of_room_for_guests();
+  } else if (shortage.of == Shortage::Of::kRecords) {
+    roster_.stocks().note_lack_of_room_for_records(shortage.host);
   }
   const std::string cause = fmt::format("{}: {}", host_name(shortage.host), shortage.reason);
   if (shortages_.is_hopeless(shortage, driver.proposal().ledger.shown_until)) {
@@ -46,10 +35,10 @@ void Leader::on_shortage(const Shortage& shortage) {
       return suspend(shortage.host, shortage.reason);
     }
     const bool can_help = !of_memory && would_fit_without_checkpoint(driver, shortage);
-    if (!can_help && shortage.of == Shortage::Of::kRecords) {
-      // What is left may yet last to the end.
-      past_help_.insert(shortage.host);
-      return;
+    // Its disk is much smaller or fuller than the others', which can go on without it.
+    if (!can_help && shortage.of == Shortage::Of::kRecords &&
+        !roster_.stocks().roomy_among(driver.team().members).contains(shortage.host)) {
+      return suspend(shortage.host, shortage.reason);
     }
     if (!can_help) {
       return end({Verdict::Kind::kFailed,
@@ -75,7 +64,8 @@ bool Leader::would_fit_without_checkpoint(const EpochDriver& driver, const Short
     return false;
   }
   if (shortage.of == Shortage::Of::kRecords) {
-    return bytes_of_checkpoints(*roster_.stocks().of(shortage.host)) > kDiskReserve;
+    const Stock* stock = roster_.stocks().of(shortage.host);
+    return stock != nullptr && bytes_of_checkpoints(*stock) > kDiskReserve;
   }
   // At most one host's logs lack a copy.
   return shortage.of == Shortage::Of::kCopies

@@ -168,6 +168,7 @@ struct Trouble {
     kCountingNeeded,  // No fault: see guest::CountingNeeded.
     kShortOfMemory,   // No fault either: the plan gave it more than it has room for.
     kShortOfDisk,
+    kShortForRecords,
   };
   Kind kind = Kind::kWorker;
   std::string reason;

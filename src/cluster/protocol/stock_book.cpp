@@ -1,16 +1,11 @@
 #include "cluster/protocol/stock_book.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 namespace simclock::cluster {
 namespace {
-
-// Less than a checkpoint leaves.
-constexpr uint64_t kLastRoomForRecords = 16 << 20;
-// With less, the host could not even take part in the next election.
-constexpr uint64_t kRoomForVotes = 1 << 20;
-constexpr uint64_t kStocksOfWarning = 8;
 
 uint64_t bytes_under(const Stock& stock, std::string_view prefix) {
   uint64_t bytes = 0;
@@ -41,7 +36,7 @@ void StockBook::note(HostId host, Stock stock) {
     known.file_bytes = std::max(size.file_bytes, is_later ? 0 : known.file_bytes);
     sized_at_[guest] = std::max(sized_at_[guest], stock.clock);
   }
-  stock.disk_free_bytes -= full_of_records_.contains(host) ? std::min(stock.disk_free_bytes, kLastRoomForRecords) : 0;
+  stock.disk_free_bytes -= std::min(stock.disk_free_bytes, too_little_[host]);
   stocks_[host] = std::move(stock);
 }
 
@@ -53,14 +48,10 @@ void StockBook::recall(const CheckpointManifest& manifest) {
   }
 }
 
-void StockBook::note_lack_of_room_for_records(HostId host) { full_of_records_.insert(host); }
-
-bool StockBook::records_run_short(HostId host, const Stock& next, Epoch epoch) const {
-  const std::string live_logs = std::string(kLogsFolder) + "/" + epoch.name();
-  const uint64_t now = bytes_under(next, live_logs);
-  const uint64_t before = of(host) == nullptr ? now : bytes_under(*of(host), live_logs);
-  return now > before && next.disk_free_bytes > kRoomForVotes &&
-         next.disk_free_bytes < std::min(kLastRoomForRecords, 2 * kRoomForVotes + kStocksOfWarning * (now - before));
+void StockBook::note_lack_of_room_for_records(HostId host) {
+  if (const auto stock = stocks_.find(host); stock != stocks_.end()) {
+    too_little_[host] += std::exchange(stock->second.disk_free_bytes, 0);
+  }
 }
 
 const Stock* StockBook::of(HostId host) const {

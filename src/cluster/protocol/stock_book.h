@@ -17,8 +17,6 @@ class StockBook {
   void note_lack_of_room_for_guests() { has_run_short_ = true; }
   // What is left on its disk no longer counts as free, so that nothing more is placed there.
   void note_lack_of_room_for_records(HostId host);
-  // Whether the logs of `epoch` are about to take the last of the host's disk, going by its last stock and `next`.
-  [[nodiscard]] bool records_run_short(HostId host, const Stock& next, Epoch epoch) const;
 
   [[nodiscard]] const Stock* of(HostId host) const;
   [[nodiscard]] const GuestSizes& sizes() const { return sizes_; }
@@ -30,7 +28,7 @@ class StockBook {
 
  private:
   std::map<HostId, Stock> stocks_;
-  Hosts full_of_records_;
+  std::map<HostId, uint64_t> too_little_;  // For records.
   GuestSizes sizes_;
   std::map<GuestId, Instant> sized_at_;
   bool has_run_short_ = false;

@@ -4,6 +4,14 @@
 
 namespace simclock::cluster {
 
+// Every member is asked, since its answer also shows that it has finished pruning.
+inline void shed(Team& team, Shipment surplus, Delivery& delivery) {
+  for (const HostId member : team.members) {
+    surplus.try_emplace(member);
+  }
+  delivery.send(team, Obtain::Purpose::kShed, surplus);
+}
+
 // Frees what the members' disks hold beyond two copies, in an epoch that has run short and is about to end.
 // Start it only once a ledger of the epoch is committed, and no fetch is under way.
 class Tidying {
@@ -36,12 +44,7 @@ class Tidying {
  private:
   void shed_when_checked() {
     if (check_.answered() && !shed_.sent()) {
-      Shipment surplus = check_.done() ? keeping_.surplus : Shipment{};
-      // An answer also shows that the host has finished pruning.
-      for (const HostId member : team_.members) {
-        surplus.try_emplace(member);
-      }
-      shed_.send(team_, Obtain::Purpose::kShed, surplus);
+      shed(team_, check_.done() ? keeping_.surplus : Shipment{}, shed_);
     }
   }
 
