@@ -161,3 +161,14 @@ def test_a_studys_page_plots_any_metric_against_any_key_with_the_spread_over_see
     assert "vars.n=3 b 3 3 3 3" in browser.text("#spread")
     assert "12 runs, of which 12 completed" in browser.text("#runs")
     assert browser.driver.get_log("browser") == []
+
+
+def test_a_studys_plot_joins_its_points_in_order_though_a_run_failed(simclock, browser):
+    scenario = """
+        duration: 1s
+        vars: {n: 1}
+        guests: {g: {run: [sh, -c, "echo {{n}}; test {{seed}}{{n}} != 12"]}}
+        metrics: {n: {match: '(.)'}}
+    """
+    browser.open_report(simclock.run(scenario, vary=["seed=1,2", "vars.n=1..3"], cores=1, status=1))
+    assert browser.chart("Plot")["n"] == [[1, 1], [2, 2], [3, 3]]

@@ -1,11 +1,18 @@
 """A study on a cluster whose hosts come and go."""
 
+import contextlib
 import json
+import os
+import re
 import signal
+import socket
+import subprocess
+import threading
+import time
 
-from harness import wait_for
+from harness import flags, wait_for
 from rig import PORT
-from test_sharing import one_core_hosts
+from test_sharing import ENDLESS, busy_addresses, one_core_hosts
 from test_studies import rows_of
 
 SLEEPER = "{duration: 99s, guests: {g: {run: [sh, -c, 'sleep {{seed}}; echo done']}}}"
@@ -90,3 +97,51 @@ def test_a_study_starts_no_run_on_the_only_host_that_is_left(simclock, make_rig)
     wait_for(lambda: "seed 1: failed" in study.said, "the first run to lose its majority")
     rig.mend()
     assert_all_have(study.wait(status=1), [2], hosts=3)
+
+
+def from_afar(address, closing):
+    """Another address of the same agent, a tenth of a second away."""
+    listener = closing.enter_context(socket.create_server(("127.0.0.1", 0)))
+    closing.callback(listener.shutdown, socket.SHUT_RDWR)
+
+    def carry(source, sink):
+        with contextlib.suppress(OSError), source:
+            while data := source.recv(1 << 20):
+                time.sleep(0.1)
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_RDWR)
+
+    def serve():
+        with contextlib.suppress(OSError):
+            while True:
+                ends = listener.accept()[0], socket.create_connection(address.split(":"))
+                for pair in ends, ends[::-1]:
+                    threading.Thread(target=carry, args=pair, daemon=True).start()
+
+    threading.Thread(target=serve, daemon=True).start()
+    return f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+def test_a_study_starts_a_run_on_distant_hosts_that_are_all_booked(simclock):
+    key = simclock.fresh_path("key")
+    simclock("keygen", key)
+    one_core = ["taskset", "--cpu-list", str(min(os.sched_getaffinity(0)))]
+    addresses = []
+    for _ in range(5):
+        options = dict(listen="127.0.0.1:0", data=simclock.fresh_path("data"), key_file=key)
+        agent = simclock.spawn(["agent", *flags(options)], one_core, stdout=subprocess.PIPE, text=True)
+        addresses.append(re.search(r"127.0.0.1:\d+", agent.stdout.readline())[0])
+
+    def cluster_of(hosts):
+        return simclock.scenario_file({"key_file": str(key), "hosts": hosts})
+
+    with simclock.held_at(0.5), contextlib.ExitStack() as closing:
+        other = simclock.start(
+            ENDLESS.replace("{run:", "{count: 5, run:"), cluster=cluster_of(addresses), placement="spread"
+        )
+        wait_for(lambda: len(busy_addresses(other.dir)) == 5, "every host to be taken")
+        distant = cluster_of([from_afar(address, closing) for address in addresses])
+        study = simclock.start(SLEEPER, cluster=distant, cores=None, seeds="1..20")
+        wait_for(lambda: summary_of(study, 1), "a run to start")
+        study.process.send_signal(signal.SIGINT)
+        study.wait(status=1)
