@@ -9,7 +9,7 @@ received, so a failed sync was not repeated. The error of `sync_file_range` was 
 patrol reads them and the setup, the last one included.
 
 **Tests.** `StoreErrors.DamageToAnyPartOfASentFileIsFoundAndIsNotBorrowed`, `test_a_sent_file_whose_sync_failed_is_synced_before_it_counts`,
-and two in tests/e2e/test_saved_copies.py. No test makes `sync_file_range` fail.
+and three in tests/e2e/test_saved_copies.py. No test makes `sync_file_range` fail.
 
 **Cost.** Each host reads each sent file when it joins, unless it has just received it, and again before the end is saved.
 That holds for every run of a study.

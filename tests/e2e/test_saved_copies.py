@@ -56,6 +56,19 @@ def test_a_damaged_file_of_an_earlier_run_is_not_borrowed(simclock, make_rig):
     check_any_host_may_be_lost(rig, run, rig.hosts)
 
 
+def test_collect_gives_all_the_rest_when_a_sent_file_is_lost(simclock, make_rig):
+    (simclock.folder / "data").write_bytes(os.urandom(1 << 20))
+    rig = make_rig(2)
+    run = rig.start({"duration": "1s", "guests": {"a": {"files": ["data"], "run": "sh -c 'echo kept | tee own'"}}})
+    run.wait()
+    (simclock.folder / "data").unlink()
+    for host in rig.hosts:
+        rot(*folder_of(rig, host, run).glob("sent/*"), 0)
+    again = rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait(1)
+    assert "data" in again.said and not (again.files("a") / "data").exists()
+    assert again.stdout("a") == (again.files("a") / "own").read_text() == "kept\n" and again.digest == run.digest
+
+
 @pytest.mark.parametrize("pattern", ["sent/*", "setup"])
 def test_rot_in_the_scenarios_files_is_found_before_the_end_is_saved(simclock, make_rig, pattern):
     (simclock.folder / "data").write_bytes(os.urandom(1 << 20))
