@@ -49,6 +49,13 @@ def test_a_program_that_leaks_is_killed(simclock, memory, leak):
     assert simclock.run(one_vm(leak + "; echo $?", memory=memory), stuck_timeout="60s").stdout("box") == "137\n"
 
 
+def test_a_kernel_that_waits_for_a_killed_programs_memory_lets_it_die(simclock):
+    script = "echo kept >file; sync; for place in /dev/shm /run/lock; do cat /dev/zero >$place/filler; done; sleep 99"
+    run = simclock.run(one_vm(script, memory="64MiB"), stuck_timeout="60s", status=1)
+    assert "box: sh was killed by SIGKILL" in run.summary["reason"]
+    assert (run.files("box") / "file").read_text() == "kept\n"
+
+
 def test_packets_kept_through_a_pause_all_arrive_though_no_page_is_free(simclock):
     store = """
 end = socket.socket(type=socket.SOCK_DGRAM)

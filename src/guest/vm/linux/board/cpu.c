@@ -2,6 +2,7 @@
 // What programs can learn from the CPU: what calls cost, the time stamp counter, its model, and random numbers.
 #include <asm/prctl.h>
 #include <asm/unistd.h>
+#include <linux/jiffies.h>
 #include <linux/mm_types.h>
 #include <linux/prctl.h>
 #include <linux/ptrace.h>
@@ -17,6 +18,7 @@
 
 #define SYSTEM_CALL_NS 500
 #define TIME_STAMP_NS 25
+#define LONG_LOOP_TURNS 100000
 #define VSYSCALL_PAGE 0xffffffffff600000
 #define VSYSCALL_SPACING 1024
 
@@ -43,6 +45,19 @@ void simclock_random(void* to, size_t size) {
 void simclock_charge_system_call(void) {
   ++simclock_system_calls;
   time_travel_ndelay(SYSTEM_CALL_NS);
+}
+
+// The kernel may loop until another task has run, such as one that was killed for its memory. Only a tick lets it.
+void simclock_charge_long_loop(void) {
+  static u64 instant, turns;
+
+  if (instant != time_travel_now()) {
+    instant = time_travel_now();
+    turns = 0;
+  }
+  if (++turns == LONG_LOOP_TURNS) {
+    time_travel_ndelay(TICK_NSEC);
+  }
 }
 
 void simclock_note_computing(u64 ns) {

@@ -1,0 +1,12 @@
+# A VM's kernel spun for ever, waiting for a program that it had killed
+
+**Showed as:** a program that filled memory through `/dev/shm` stopped the clock, and the run failed as stuck.
+
+**Cause:** the allocator had another process killed, and retried until that one had freed its memory. It offers the CPU
+on each turn, but gives it up only when a tick has ended its slice, and its own turns cost no time.
+
+**Fix:** for all such loops, and not only this one: when the kernel has offered the CPU 100,000 times at one instant, a
+tick's time passes.
+
+**Test:** `test_a_kernel_that_waits_for_a_killed_programs_memory_lets_it_die`. **Cost:** a single call that goes over
+some hundreds of megabytes may take a millisecond.
