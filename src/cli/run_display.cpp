@@ -43,6 +43,9 @@ void print_last_errors(const std::string& guest, const std::filesystem::path& re
   stream.seekg(static_cast<std::streamoff>(size - std::min(size, kMostBytes)));
   tell(fmt::format("simclock: {} ends with:\n", file.string()));
   for (std::string line; std::getline(stream, line);) {
+    // A guest's text may not command the terminal.
+    std::ranges::replace_if(
+        line, [](unsigned char letter) { return std::iscntrl(letter) != 0; }, ' ');
     tell(fmt::format("  {}\n", records::harmless(line)));
   }
 }
