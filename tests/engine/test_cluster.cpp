@@ -136,7 +136,8 @@ std::vector<Event> TestCluster::await() {
       }
       if (const auto* wanted = std::get_if<Event>(&event)) {
         found.push_back(*wanted);
-      } else if (std::holds_alternative<Finished>(event)) {
+      } else if (const auto* finished = std::get_if<Finished>(&event);
+                 finished != nullptr && std::ranges::count(found, finished->worker, &Event::worker) == 0) {
         return {};
       }
     }

@@ -40,7 +40,7 @@ class TestCluster {
 
  private:
   void on_event(EngineEvent event);
-  // Waits until every worker has given an event of this kind, or any has finished.
+  // Waits until every worker has given an event of this kind, or any has finished without one.
   template <class Event>
   std::vector<Event> await();
 
