@@ -21,8 +21,7 @@ Hosts send a `Stock` before each promise and twice a second. Only choices rest o
 **Why estimates end no run.** Refusing a plan that seems too large would fail runs that fit. The planner gives the least
 overfull one instead, and the run fails only when a real shortage follows a plan that already knew of the last.
 
-**Tests.** `RoomSchedules.*` give the modelled disks a size. `Room.GuestsGoToTheirPacksWhenNothingElseFits`, and in
-`tests/e2e/test_room.py`, `test_half_full_disks_survive_a_lost_host` and `test_what_a_crash_left_on_full_disks_does_not_bar_resume`.
+**Tests.** `RoomSchedules.*`, which give the modelled disks a size; `Room.GuestsGoToTheirPacksWhenNothingElseFits`; and `tests/e2e/test_room.py`.
 
 **Cost.** A plan that is dealt by bytes may be uneven or cut short links, and so be slow. Each refusal costs a recovery.
 Third copies, which sometimes saved a run from two losses, are gone.

@@ -160,3 +160,20 @@ def test_a_host_that_missed_the_end_gives_its_room_back(simclock, make_rig, hoar
     for _ in range(2):
         assert rig.collect(simclock.fresh_path("collected"), run=run.summary["run"]).wait().digest == digest
         assert not live_glob(rig.data(2), "runs/*/checkpoints/*/pack-*")
+
+
+def test_a_rehearsal_that_is_called_off_keeps_nothing_that_it_fetched(simclock, make_rig, hoarders):
+    rig = make_rig(4)
+    for host in rig.hosts:
+        mock_memory(rig, host)
+
+    def most_copies():
+        packs = [pack.name for host in rig.hosts for pack in live_glob(rig.data(host), "runs/*/checkpoints/*/pack-*")]
+        return max(map(packs.count, packs))
+
+    with checkpointed(simclock, rig, hoarders(8, memory=10)) as run:
+        rig.pause(1)
+        wait_for(lambda: most_copies() > 2, "a rehearsal to fetch a pack")
+        rig.unpause(1)
+        wait_for(lambda: most_copies() == 2, "the third copies to go", patience=60)
+    assert run.wait().summary["recoveries"] == []
