@@ -103,6 +103,15 @@ void require_known_inputs(const Study& study, const fs::path& folder) {
   }
 }
 
+bool is_kept_by_study(const fs::path& results) try {
+  const fs::path whole = (fs::absolute(results) / "").lexically_normal().parent_path();
+  const auto study = Study::read(whole.parent_path());
+  return study && std::ranges::any_of(study->points,
+                                      [&](const Point& point) { return study->name_of(point) == whole.filename(); });
+} catch (const InputError&) {
+  return false;  // A scenario may be called study.json too.
+}
+
 void run_and_tabulate(const Study& study, const std::vector<Point>& points, const fs::path& folder,
                       const std::function<int()>& interrupts) {
   study::run_points(study, points, folder, interrupts);
@@ -261,10 +270,7 @@ void keep_out_of_studies(const fs::path& results) {
     throw InputError(
         fmt::format("{} holds a study, which a single run would spoil; name another folder", results.string()));
   }
-  const fs::path whole = (fs::absolute(results) / "").lexically_normal().parent_path();
-  const auto study = fs::exists(results / "summary.json") ? std::nullopt : Study::read(whole.parent_path());
-  if (study && std::ranges::any_of(study->points,
-                                   [&](const Point& point) { return study->name_of(point) == whole.filename(); })) {
+  if (!fs::exists(results / "summary.json") && is_kept_by_study(results)) {
     throw InputError(fmt::format("{} is kept for a run of the study around it; name another folder", results.string()));
   }
 }

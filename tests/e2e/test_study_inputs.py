@@ -118,3 +118,9 @@ def test_a_study_tells_of_runs_whose_event_did_not_happen(simclock):
     assert [(row["status"], row["missed_events"]) for row in rows_of(study)] == [("completed", n) for n in "101"]
     assert "in 2 runs, an event picked nobody or came after the end" in study.said
     assert "before the event at 8 s" in (study.dir / "when-8s/summary.json").read_text()
+
+
+def test_a_scenario_that_is_called_study_json_makes_no_study_of_its_folder(simclock):
+    scenario = simclock.folder / "study.json"
+    scenario.write_text('{"duration": "1s", "guests": {"g": {"run": "true"}}}')
+    assert simclock.run(scenario).summary["status"] == "completed"

@@ -112,3 +112,13 @@ def test_verify_judges_no_packet_by_a_pick_that_is_not_saved_yet(simclock):
         run.process.send_signal(signal.SIGINT)
         run.wait(status=1)
     run.verify()
+
+
+def test_collect_leaves_a_metric_alone_if_the_hosts_have_lost_their_records(simclock):
+    run = simclock.run(
+        {"duration": "1s", "guests": {"g": {"run": "printf v=7"}}, "metrics": {"v": {"match": "v=(.)"}}}, hosts=2
+    )
+    for log in run.dir.glob("agents/*/runs/*/records/*"):
+        log.unlink()
+    simclock("collect", run.dir, status=1)
+    assert run.summary["metrics"] == {"v": 7}

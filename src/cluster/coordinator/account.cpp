@@ -102,24 +102,25 @@ void describe_outcome(Summary& summary, const Outcome& outcome, const scenario::
   summary.reason = list_some(failures, "; ");
   summary.ended = true;
   summary.tcp = {};
+  std::set<GuestId>& finished = summary.finished_guests.emplace();
   for (const auto& [guest, report] : outcome.reports) {
     summary.tcp.retransmits += report.tcp_retransmits;
     summary.tcp.timeouts += report.tcp_timeouts;
     const bool was_awaited = std::ranges::all_of(scenario.guests.at(guest).processes,
                                                  [](const auto& process) { return process.expect.awaited(); });
     if (report.has_finished || (was_awaited && outcome.failures.empty())) {
-      summary.finished_guests.insert(guest);
+      finished.insert(guest);
     }
   }
   add_guest_warnings(summary, outcome, scenario);
 }
 
 void describe_metrics(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results) {
-  if (!summary.ended) {
+  if (!summary.finished_guests) {
     return;
   }
   try {
-    const records::Measurements measurements = records::measure(scenario.metrics, results, summary.finished_guests);
+    const records::Measurements measurements = records::measure(scenario.metrics, results, *summary.finished_guests);
     for (const auto& [name, value] : measurements.figures) {
       summary.metrics[name] = {value};
     }

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -74,7 +75,7 @@ struct Summary {
   std::string cluster_file;  // Empty if the agents are local.
 
   // These are not written.
-  std::set<GuestId> finished_guests;
+  std::optional<std::set<GuestId>> finished_guests;  // Once the outcome is known.
   std::vector<std::string> missing_files;
 };
 
