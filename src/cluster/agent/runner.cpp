@@ -11,6 +11,7 @@
 #include "base/on_exit.h"
 #include "base/overloaded.h"
 #include "cluster/agent/machine.h"
+#include "cluster/agent/traits.h"
 #include "records/format/interval.h"
 
 namespace simclock::cluster {
@@ -38,6 +39,9 @@ bool is_program_or_library(const std::string& file) { return read_part(file, 0, 
 void check_unchanged(const Setup& setup, Fingerprints files) {
   if (build_id() != setup.build) {
     throw std::runtime_error("its build of simclock has changed since the run began");
+  }
+  if (const auto difference = compare_traits(measure_traits(), setup.traits)) {
+    throw std::runtime_error(*difference);
   }
   std::erase_if(files, [](const auto& file) { return !is_program_or_library(file.first); });
   files.insert(setup.fingerprints.begin(), setup.fingerprints.end());

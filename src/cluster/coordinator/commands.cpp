@@ -14,6 +14,7 @@
 #include "cluster/coordinator/study_sharing.h"
 #include "cluster/coordinator/warm_up.h"
 #include "cluster/protocol/lineage.h"
+#include "records/analysis/recount.h"
 #include "records/analysis/shadow_layout.h"
 #include "scenario/limits.h"
 #include "scenario/units.h"
@@ -197,6 +198,16 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
   return coordinate(invocation, folder, site, setup, plan_source, gatherer, summary, std::move(beginning));
 }
 
+// A summary lags behind the records if its coordinator died.
+void describe_folder(Summary& summary, const fs::path& results) try {
+  if (fs::exists(records::manifest_path(results))) {
+    const records::SavedRun run(results);
+    describe_shown(summary, {.until = run.manifest.limit(), .totals = records::recount(run)});
+  }
+} catch (const std::runtime_error& error) {
+  add_warning(summary, fmt::format("the records could not be counted: {}", error.what()));
+}
+
 void describe_collected(Summary& summary, const Ledger& ledger, const scenario::Scenario& scenario, bool whole) {
   describe_scenario(summary, scenario);
   if (summary.recoveries.empty()) {
@@ -294,6 +305,7 @@ Summary resume_run(const Invocation& invocation, const Resumption& resumption) {
   try {
     summary = resume_in(folder, invocation, resumption, summary);
   } catch (const CannotResume& error) {
+    describe_folder(summary, folder.path());
     summary.status = "failed";
     summary.reason = error.what();
     folder.write(summary);

@@ -1,0 +1,197 @@
+"""Mishaps round a run that must cost it little or nothing."""
+
+import json
+import os
+import re
+import resource
+import shutil
+import signal
+import socket
+import subprocess
+
+import pytest
+
+from disk_faults import DiskFault
+from harness import BUILD, Run, children_of, wait_for
+from rig import PORT
+
+TICKERS = {"a": {"count": 3, "run": ["sh", "-c", "while sleep 0.1; do date; done"], "expect": "running"}}
+SHORT = {"duration": "3s", "guests": TICKERS}
+ENDLESS = {"duration": "1000h", "guests": TICKERS}
+
+
+def saved(run):
+    wait_for(lambda: run.status is not None or any(line["saved_until_ns"] > 0 for line in run.progress), "saving")
+    assert run.status is None, run.said
+    return run
+
+
+def killed(run):
+    run.process.kill()
+    return run.wait(status=None)
+
+
+def test_an_agent_outlives_a_worker_that_a_real_time_signal_kills(simclock):
+    with simclock.held_at(2):
+        run = saved(simclock.start(SHORT, hosts=3, cores=1, placement="spread"))
+        os.kill(children_of(next(host["pid"] for host in run.hosts if host["guests"]))[0], signal.SIGRTMIN + 3)
+        wait_for(lambda: run.summary["recoveries"], "a recovery")
+    assert f"was killed by signal {signal.SIGRTMIN + 3}" in run.wait().summary["recoveries"][0]["cause"]
+
+
+def test_closed_standard_streams_are_given_to_no_file_or_connection(simclock):
+    out = simclock.fresh_path("results")
+    words = ["run", simclock.scenario_file(SHORT), "--hosts", "2", "--out", out]
+    with simclock.held_at(2):
+        run = saved(Run(simclock, out, words, ["sh", "-c", 'exec "$@" <&- >&- 2>&-', "sh"]))
+        assert {os.readlink(f"/proc/{run.process.pid}/fd/{stream}") for stream in range(3)} == {"/dev/null"}
+    assert run.wait().summary["recoveries"] == []
+
+
+def test_a_crash_is_reported_though_a_mapped_path_cannot_be_looked_up_on_the_host(simclock):
+    loop = simclock.folder / "loop"
+    loop.symlink_to("loop")
+    program = f"""
+import mmap, os
+os.makedirs("{loop}")
+file = open("{loop}/index", "w+b")
+file.truncate(8192)
+view = mmap.mmap(file.fileno(), 8192, access=mmap.ACCESS_COPY)
+os.abort()"""
+    run = simclock.run({"duration": "9s", "guests": {"a": {"run": ["/usr/bin/python3", "-Sc", program]}}}, status=1)
+    assert run.summary["ended"] and "SIGABRT" in run.summary["reason"] and "#0" in run.summary["reason"]
+
+
+def test_idle_strangers_do_not_shut_out_those_with_the_key(simclock):
+    simclock("keygen", "key")
+    words = ["agent", "--listen", "127.0.0.1:0", "--data", "data", "--key-file", "key"]
+    port = int(simclock.spawn(words, stdout=subprocess.PIPE).stdout.readline().rsplit(b":", 1)[1])
+    cluster = simclock.scenario_file({"key_file": "key", "hosts": [f"127.0.0.1:{port}"]})
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    idle = [socket.create_connection(("127.0.0.1", port)) for _ in range(1100)]
+    try:
+        simclock.run(SHORT, cluster=cluster)
+    finally:
+        for each in idle:
+            each.close()
+
+
+def test_an_agent_that_is_listed_twice_for_resume_stays_one_host(make_rig):
+    rig = make_rig(2)
+    with rig.tool.held_at(2):
+        run = killed(saved(rig.start(SHORT)))
+        rig.kill_agent(1)
+        names = [f"{rig.address(0)}:{PORT}", f"[::ffff:{rig.address(0)}]:{PORT}"]
+        calls = DiskFault(rig.tool).restart_agent(rig, 0).begin("open", "*/setup", times=0)
+        resumed = rig.resume(run.dir, cluster=rig.tool.scenario_file({"key_file": str(rig.key), "hosts": names}))
+        wait_for(lambda: resumed.status is not None or len(calls.calls) > 10 or "is back" in resumed.said, "calls")
+        assert "is back" not in resumed.said
+    assert resumed.wait().summary["copies"] == 1
+    assert any("host1" in warning and "left out" in warning for warning in resumed.warnings)
+
+
+def test_collect_shows_nothing_of_a_ledger_that_only_one_host_has(make_rig):
+    rig = make_rig(3)
+    faults = [DiskFault(rig.tool).restart_agent(rig, host) for host in (0, 1)]
+    scenario = {**ENDLESS, "guests": {"a": {**TICKERS["a"], "cpu": "measured"}}}
+    run = saved(rig.start(scenario, checkpoint_every="300ms", host_timeout="1h"))
+    name = run.summary["run"]
+    for fault in faults:
+        fault.begin("sync", "*/checkpoints/*/*manifest*")
+    wait_for(lambda: all(fault.has_struck for fault in faults), "a checkpoint's ledger")
+    instant = max(int(re.search(r"-(\d{19})/", fault.calls[-1][1])[1]) for fault in faults)
+    vote = rig.data(2) / "runs" / name / "vote"
+    wait_for(lambda: instant.to_bytes(8, "little") in vote.read_bytes(), "the third host to accept it")
+    killed(run)
+    for host in rig.hosts:
+        rig.kill_agent(host)
+    rig.mend()
+    with_all = rig.collect(run.dir).wait().summary["saved_until_ns"]
+    rig.kill_agent(2)
+    assert rig.collect(rig.tool.fresh_path("collected"), run=name).wait().summary["saved_until_ns"] == with_all
+
+
+def test_a_resume_that_reaches_no_host_leaves_a_folder_that_verifies(make_rig):
+    rig = make_rig(2)
+    with rig.tool.held_at(2):
+        run = saved(rig.start(SHORT))
+        killed(run)
+    # As its coordinator leaves it, if that dies before the first summary that has figures.
+    (run.dir / "summary.json").write_text(json.dumps({**run.summary, "digest": "", "saved_until_ns": 0}))
+    for host in rig.hosts:
+        rig.kill_agent(host)
+    assert "no majority" in rig.resume(run.dir).wait(status=1).said
+    run.verify()
+
+
+def test_a_host_whose_disk_hangs_ends_its_workers_once_it_is_left_out(make_rig):
+    rig = make_rig(3)
+    fault = DiskFault(rig.tool).restart_agent(rig, 1)
+    run = saved(rig.start({**ENDLESS, "guests": {"a": {**TICKERS["a"], "host": 1}}}, host_timeout="2s"))
+    assert rig.workers(1)
+    fault.begin("sync", "*/vote*")
+    wait_for(lambda: "lost host1" in run.said, "the host to be left out")
+    wait_for(lambda: not rig.workers(1), "its workers to end", patience=60)
+
+
+def with_a_silent_host_without_guests(rig):
+    """Returns where the clock stops, if the host falls silent at 2 s."""
+    with rig.tool.held_at(2):
+        run = saved(rig.start({**ENDLESS, "guests": {"a": {**TICKERS["a"], "host": 0}}}, host_timeout="1h"))
+        rig.pause(2)
+    lines = len(run.progress)
+
+    def stands_still():
+        clocks = [line["virtual_ns"] for line in run.progress[lines:][-10:]]
+        return len(clocks) == 10 and len(set(clocks)) == 1
+
+    wait_for(stands_still, "the clock to stop", patience=60)
+    return run.progress[-1]["virtual_ns"]
+
+
+def test_a_silent_host_without_guests_stops_the_clock_however_long_the_timeout(make_rig):
+    assert with_a_silent_host_without_guests(make_rig(3)) < 1000 * 3600e9
+
+
+@pytest.mark.xfail(strict=False, reason="workers go on for the 300 ms of wall time that it takes to miss the host")
+def test_a_silent_host_without_guests_stops_the_clock_at_once(make_rig):
+    assert with_a_silent_host_without_guests(make_rig(3)) <= 2.1e9
+
+
+def test_collect_waits_for_a_silent_host_once_and_not_for_each_file(make_rig):
+    rig = make_rig(3)
+    tables = rig.tool.folder / "tables"
+    tables.mkdir()
+    for index in range(60):
+        (tables / str(index)).write_bytes(os.urandom(300_000))
+    run = rig.start({"duration": "1s", "guests": {"a": {"files": ["tables"], "run": "true"}}}).wait()
+    shutil.rmtree(tables)
+    rig.pause(0)
+    # A wait for each would take 300 s.
+    collected = rig.collect(rig.tool.fresh_path("collected"), run=run.summary["run"]).wait(timeout=120)
+    assert collected.everything_guests_left() == run.everything_guests_left()
+
+
+@pytest.fixture
+def other_decoder(simclock):
+    """A wrapper for an agent whose libZydis is another file."""
+    libraries = subprocess.check_output(["ldd", BUILD / "bin/simclock-worker"], text=True)
+    name, path = re.search(r"(libZydis\S*) => (\S+)", libraries).groups()
+    folder = simclock.fresh_path("lib")
+    folder.mkdir()
+    with open(shutil.copy(path, folder / name), "ab") as copy:
+        copy.write(b"\0")
+    return ["env", f"LD_LIBRARY_PATH={folder}"]
+
+
+def test_a_host_that_could_give_other_results_never_joins_a_run(make_rig, other_decoder):
+    rig = make_rig(3)
+    with rig.tool.held_at(2):
+        run = killed(saved(rig.start(SHORT)))
+    rig.kill_agent(0)
+    rig.start_agent(0, other_decoder)
+    said = rig.start(SHORT).wait(status=2).said
+    assert re.findall(r"host\d", said) == ["host0"] and "libZydis" in said
+    resumed = rig.resume(run.dir).wait()
+    assert any("host0" in warning and "libZydis" in warning for warning in resumed.warnings)
+    assert resumed.hosts[0]["state"] == "lost"
