@@ -97,8 +97,11 @@ void RecordGatherer::fail_if(const std::optional<records::Divergence>& differenc
 }
 
 RecordGatherer::Bounds RecordGatherer::bounds_of(const Ledger& ledger, const EpochLogs& epoch_logs) {
-  const bool is_last = &epoch_logs == &ledger.logs_by_epoch.back();
-  return {final_before(ledger, epoch_logs), is_last ? ledger.final_until() : std::next(&epoch_logs)->takes_over_at};
+  Instant binding_until = ledger.final_until();
+  for (const EpochLogs& later : ledger.logs_by_epoch) {
+    binding_until = std::min(binding_until, later.epoch > epoch_logs.epoch ? later.takes_over_at : kNever);
+  }
+  return {final_before(ledger, epoch_logs), binding_until};
 }
 
 void RecordGatherer::note_takeovers(const Ledger& ledger) {

@@ -31,7 +31,9 @@ std::string left_out(const Ledger& ledger, const Hosts& members) {
 
 void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
   roster_.connect(host, machine, now_);
-  highest_epoch_ = std::max(highest_epoch_, vote.promised.number);
+  // A rehearsal's epoch that a host would refuse must not be put to the vote.
+  const bool outbids_rehearsal = rehearsal_ && vote.promised > rehearsal_->team().epoch;
+  highest_epoch_ = std::max(highest_epoch_, vote.promised.number + (outbids_rehearsal ? 1 : 0));
   if (latest_) {
     compare_histories((driver_ ? driver_->proposal() : *latest_).ledger, {{host, vote}});
   }
