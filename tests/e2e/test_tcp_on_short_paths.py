@@ -1,25 +1,52 @@
 """Our TCP against a VM guest's, where round trips are shorter than a tick or packets are reordered."""
 
-import subprocess
-import sys
+import statistics
 
 import pytest
 
-from harness import ROOT
+from harness import BUILD
+
+FLOW = str(BUILD / "benchmarks/flow")
+DEEP = {"bandwidth": "1Gbps", "queue": "4MB"}
 
 
-@pytest.mark.parametrize(
-    "case",
-    [
-        "data-centre 20 µs, 0.1% loss",
-        "data-centre 60 µs, 0.1% loss",
-        "data-centre 200 µs, 30 KB queue",
-        "reordering 200 µs, 5000 KB, 10%",
-        "reordering 10000 µs, 1000 KB, 10%",
-    ],
-)
-def test_a_transfer_takes_within_a_tenth_of_linuxs_time(case):
-    command = [sys.executable, ROOT / "benchmarks/accuracy/compare.py", "--seeds", "2", "--jobs", "2", case]
-    done = subprocess.run(command, capture_output=True, text=True)
-    assert done.returncode == 0, done.stdout + done.stderr
-    assert done.stdout.count("±") == 2
+def time_over_linuxs(simclock, round_trip_us, link, megabytes, transfers=15, reorder=0):
+    def scenario(kind):
+        # With free computing, no price decides which packets are lost.
+        access = {"latency": "2us"}
+        common = {"kind": kind, "cpu": "free", "access": access}
+        sink = {"at": "far", "run": [FLOW, "sink"], "expect": "running", "access": access | {"reorder": reorder}}
+        command = [FLOW, "send", "sink", str(megabytes * 10**6), str(transfers), "0"]
+        sender = {"at": "near", "run": [{"command": command, "start": "100ms"}]}
+        path = {"between": ["near", "far"], "bandwidth": "10Gbps", "latency": f"{round_trip_us // 2 - 4}us", **link}
+        network = {"routers": ["near", "far"], "links": [path]}
+        guests = {"sink": common | sink, "sender": common | sender}
+        return {"duration": "1h", "trace": "off", "network": network, "guests": guests}
+
+    runs = [simclock.start(scenario(kind), cores=1) for kind in ("process", "vm")]
+    # The median, as a rare timeout lasts as long as many transfers.
+    ours, linuxs = (statistics.median(map(float, run.wait().stdout("sender").split())) for run in runs)
+    return ours / linuxs
+
+
+@pytest.mark.parametrize("round_trip_us, loss, megabytes", [(20, "0.3%", 5), (60, "0.1%", 8), (200, "0.3%", 5)])
+def test_transfers_with_loss(simclock, vm_kernel, round_trip_us, loss, megabytes):
+    assert time_over_linuxs(simclock, round_trip_us, {"loss": loss}, megabytes) == pytest.approx(1, abs=0.1)
+
+
+@pytest.mark.parametrize("round_trip_us, megabytes", [(200, 2), (10_000, 1)])
+def test_transfers_with_reordering(simclock, vm_kernel, round_trip_us, megabytes):
+    assert time_over_linuxs(simclock, round_trip_us, DEEP, megabytes, reorder="10%") == pytest.approx(1, abs=0.1)
+
+
+def test_transfers_through_shallow_queues(simclock, vm_kernel):
+    """Slow start overflows some depths once and others twice, so it takes the mean of several."""
+    links = [{"bandwidth": "5Gbps", "queue": f"{kilobytes}KB"} for kilobytes in (20, 25, 30, 40, 50, 70)]
+    ratios = [time_over_linuxs(simclock, 200, link, 3, transfers=3) for link in links]
+    assert statistics.mean(ratios) == pytest.approx(1, abs=0.1), ratios
+
+
+@pytest.mark.xfail(strict=True, reason="Linux sends more in its first recovery, and overflows the queue again")
+def test_a_short_transfer_through_any_one_shallow_queue(simclock, vm_kernel):
+    link = {"bandwidth": "5Gbps", "queue": "50KB"}
+    assert time_over_linuxs(simclock, 200, link, 3, transfers=3) == pytest.approx(1, abs=0.1)

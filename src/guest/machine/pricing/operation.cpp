@@ -202,6 +202,10 @@ Operation Operation::of(const ZydisDecodedInstruction& instruction, const ZydisD
   const bool is_scarce = operation.stores || operation.branch != Branch::kNone;
   timing.issue = std::max(timing.issue, is_scarce ? kStoreOrBranchIssue : 0);
   operation.issue = static_cast<int32_t>(timing.issue * kWorkPerCycle);
+  if (operation.stores &&
+      std::string_view(ZydisMnemonicGetString(instruction.mnemonic)).find("movnt") != std::string_view::npos) {
+    operation.issue = static_cast<int32_t>(operands[0].size / 8 * kWorkPerStreamedByte);
+  }
   operation.latency = static_cast<int32_t>(timing.latency * kWorkPerCycle);
   return operation;
 }

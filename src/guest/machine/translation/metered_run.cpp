@@ -19,6 +19,8 @@ using Kind = Departure::Kind;
 // The count's top byte must give its sign.
 constexpr Work kLargestBudget = Work{1} << 54;
 constexpr uint64_t kPiece = uint64_t{1} << Meter::kPieceBits;
+// So much of a copy or a fill fits the caches, and the rest goes at the speed of memory.
+constexpr uint64_t kCachedStringBytes = 16 * kMiB;
 
 Translations* start_afresh() {
   Translations& translations = Translations::start_afresh();
@@ -169,7 +171,11 @@ MeteredRun::Next MeteredRun::end_piece() {
   const bool copies = string.cpu_flags->modified == 0;
   // A piece costs only its length, since a correction could make much of a price for each start.
   const uint64_t done = kPiece - registers_.rcx;
-  const Work price = copies ? price_of_copied_string(done * string.operand_width / 8) : price_of_compared_string(done);
+  const uint64_t width = string.operand_width / 8;
+  const Work price = !copies ? price_of_compared_string(done)
+                     : rest_of_string_ < kCachedStringBytes / width
+                         ? price_of_copied_string(done * width)
+                         : static_cast<Work>(done * width) * kWorkPerStreamedByte;
   meter.count = count_before_piece_ + static_cast<Work>(price * meter.string_scale >> Meter::kScaleBits);
   registers_.rcx += std::exchange(rest_of_string_, 0);
   if (copies || found_equal != seeks_equal) {
