@@ -12,7 +12,7 @@ namespace {
 void refuse_overridden_assignments(const Field& root, const Overrides& overrides) {
   const auto refuse = [](bool is_overridden, const std::optional<Field>& field, const std::string& flag) {
     if (is_overridden && field && field->is_from_flag()) {
-      field->fail(flag + " would override this; give only one of the two");
+      field->fail(flag + " would undo this; give only one of the two");
     }
   };
   const auto general = root.find("general");
