@@ -13,7 +13,7 @@ three segments SACKs grow the window too, until a timeout shows a real loss. `TC
 **Test.** `test_tcp_on_short_paths.py`, and the groups `data-centre` and `reordering` of `benchmarks/accuracy/compare.py`.
 
 **Tried.** The quick test first used the default CPU model and two seeds, and was 12% apart after a change of prices. It runs with
-`cpu: free`, so that no price deals its losses afresh. For 3 MB through one queue of 30 KB, Linux overflows the queue a second time and
-takes 8.9 ms for our 7.8. Why it sends more in its first recovery was not found. The test takes the mean of six depths.
+`cpu: free`, so that no price deals its losses afresh. Shallow queues are
+tested by the mean of six depths, as [single ones can differ](bug-short-transfers-through-shallow-queues.md).
 
 **Cost.** None in speed. Results of runs with loss or reordering change.

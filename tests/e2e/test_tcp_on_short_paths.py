@@ -46,7 +46,7 @@ def test_transfers_through_shallow_queues(simclock, vm_kernel):
     assert statistics.mean(ratios) == pytest.approx(1, abs=0.1), ratios
 
 
-@pytest.mark.xfail(strict=True, reason="Linux sends more in its first recovery, and overflows the queue again")
+@pytest.mark.xfail(strict=True, reason="Linux cuts its bursts at other places, and overflows the queue a second time")
 def test_a_short_transfer_through_any_one_shallow_queue(simclock, vm_kernel):
     link = {"bandwidth": "5Gbps", "queue": "50KB"}
     assert time_over_linuxs(simclock, 200, link, 3, transfers=3) == pytest.approx(1, abs=0.1)
