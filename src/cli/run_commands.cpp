@@ -127,13 +127,16 @@ void run(const RunOptions& options, const CLI::App& command) {
   if (!axes.empty()) {
     return start_study(plan_study(command, options.scenario, options.hosts, axes, out), out, catch_interrupts());
   }
-  if (options.is_of_study) {
-    enter_in_study(study_folder, options.scenario.file, inputs, {});
-  } else {
+  if (!options.is_of_study) {
     keep_out_of_studies(out);
   }
   follow(out, options.hosts.cluster_file, [&](cluster::Invocation invocation) {
     invocation.warm_up = options.warm_up;
+    if (options.is_of_study) {
+      invocation.approve = [&](const cluster::Setup& setup) {
+        enter_in_study(study_folder, options.scenario.file, inputs, setup.fingerprints);
+      };
+    }
     return start_run(invocation, id, scenario, settings, options.hosts.hosts);
   });
 }

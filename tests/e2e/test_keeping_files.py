@@ -69,6 +69,14 @@ def test_collect_removes_nothing_from_shadows_layout(simclock):
     simclock("collect", run.dir)
     assert (run.dir / "hosts/server/notes").read_text() == "mine"
 
+    shadows = simclock.fresh_path("shadow.data")
+    shutil.copytree(run.dir / "agents", shadows / "agents")
+    (shadows / "hosts/server").mkdir(parents=True)
+    (shadows / "hosts/server/echo.1000.stdout").write_text("from Shadow")
+    for command in "collect", "resume":
+        assert "already has hosts/" in simclock(command, shadows, run=run.summary["run"], status=2).stderr
+    assert (shadows / "hosts/server/echo.1000.stdout").read_text() == "from Shadow"
+
 
 def test_links_in_a_results_folder_reach_nothing_outside_it(simclock):
     with simclock.held_at(1):

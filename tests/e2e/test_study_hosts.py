@@ -94,9 +94,10 @@ def test_a_study_starts_no_run_on_the_only_host_that_is_left(simclock, make_rig)
         await_saving(study, 1)
         rig.kill_agent(1)
         rig.kill_agent(2)
-    wait_for(lambda: "seed 1: failed" in study.said, "the first run to lose its majority")
+    # It completes if it has got over the first loss before the second, and fails otherwise.
+    wait_for(lambda: "seed 1: " in study.said, "the first run to end")
     rig.mend()
-    assert_all_have(study.wait(status=1), [2], hosts=3)
+    assert_all_have(study.wait(status=None), [2], hosts=3)
 
 
 def from_afar(address, closing):
@@ -145,3 +146,12 @@ def test_a_study_starts_a_run_on_distant_hosts_that_are_all_booked(simclock):
         wait_for(lambda: summary_of(study, 1), "a run to start")
         study.process.send_signal(signal.SIGINT)
         study.wait(status=1)
+
+
+def test_no_run_joins_a_study_once_its_clusters_program_has_changed(make_rig):
+    rig = make_rig(3)
+    scenario = "{duration: 1s, guests: {g: {run: /bin/true}}}"
+    study = rig.start(scenario, placement=None, seeds="1").wait()
+    rig._shell("mount --bind /bin/echo /bin/true")
+    more = rig.start(scenario, placement=None, seeds="2", out=study.dir).wait(status=1)
+    assert "/bin/true has changed" in more.said and not summary_of(study, 2)

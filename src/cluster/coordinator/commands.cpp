@@ -62,6 +62,7 @@ Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std:
   PlanSource plan_source(scenario, settings);
   plan_source.start_planner();
   auto [setup, contacts] = site.survey_for_new_run(scenario, settings);
+  invocation.approve(setup);
   const fs::path& cluster_file = invocation.cluster_file;
   if (cluster_file.empty()) {
     share_sent_files_in_study(folder.path(), setup, site.address_book());
@@ -111,7 +112,11 @@ Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const 
 // A run that neither the hosts nor the folder know of is a mistake in the command.
 Setup fetch_known_setup(const ResultsFolder& folder, const Site& site, const std::vector<Contact>& contacts) {
   try {
-    return site.fetch_setup(contacts);
+    Setup setup = site.fetch_setup(contacts);
+    if (!folder.summary()) {
+      records::require_room_for_shadow_layout(setup.scenario, folder.path());
+    }
+    return setup;
   } catch (const RunNotFound& error) {
     if (folder.summary()) {
       throw;

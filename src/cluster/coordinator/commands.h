@@ -18,6 +18,8 @@ struct Invocation {
   std::function<int()> interrupts;  // How often the user has asked to stop.
   WallTime began;
   std::filesystem::path warm_up;  // If not empty, a new run on local agents goes on from it if it can.
+  // Sees what a new run is to be made of, before any host does. It may throw InputError.
+  std::function<void(const Setup&)> approve = [](const Setup&) {};
 };
 
 // As summary.json gives a build's id.
