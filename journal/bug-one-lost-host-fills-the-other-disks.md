@@ -30,3 +30,8 @@ Third copies, which sometimes saved a run from two losses, are gone.
 agents, whose disks were cut to 1,390 MiB when they held 560 to 760. In the loaded phase one host was killed for good, one wiped, one paused for
 15 s and one cut off for 15 s. It completed with the undisturbed digest and two copies, after four recoveries of 9 to 20 s. No other host was left
 out, one checkpoint was dropped, and no disk held over 1,300 MiB. It has not been tried with gigabytes on each host.
+
+A second run, on a far busier machine and with more state, lost two hosts' worth of room on disks that were by then four fifths full. It recovered from
+three shortages, left no sound host out, and gave up its checkpoint. We stopped it while it was repeating, slowly, with sites cut across hosts. It showed that
+shedding can kill a worker that is still restoring, which then counted as a fault, and that a returning host waited for the checkpoint that had been put off.
+Both are mended.

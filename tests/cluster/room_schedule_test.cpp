@@ -148,6 +148,20 @@ TEST(RoomSchedules, RecordsThatNearTheEndOfOneDiskGoElsewhereAndCostNoHost) {
   EXPECT_GT(shortages, kSchedules / 4);
 }
 
+TEST(RoomSchedules, WorkersThatDieWhileRoomIsMadeDoNotCutThatShort) {
+  for_each_seed([](uint64_t seed) {
+    Schedule schedule(seed, 3);
+    schedule.run_for(schedule.up_to(300ms));
+    Leader& leader = schedule.coordinators.back().leader;
+    const Epoch epoch = leader.epoch();
+    leader.on_notice(0, {epoch, Trouble{Trouble::Kind::kShortOfDisk, "short"}});
+    leader.on_notice(1, {epoch, Trouble{Trouble::Kind::kWorker, "its pack is gone"}});
+    expect_saved_to_the_end(schedule, schedule.coordinators.back());
+    ASSERT_EQ(leader.recoveries().size(), 1U);
+    EXPECT_EQ(leader.recoveries().front().cause, "host0: short");
+  });
+}
+
 TEST(RoomSchedules, AStormOnCrowdedDisksCanBeResumedOnceThereIsRoom) {
   uint64_t refusals = 0;
   for_each_seed([&](uint64_t seed) {

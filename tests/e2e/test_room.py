@@ -84,7 +84,7 @@ def test_a_guest_that_outgrows_its_hosts_memory_at_once_moves_and_the_host_stays
     scenario = hoarders(1, memory=200, host=0)
     with simclock.held_at(5):
         run = rig.start(scenario)
-        wait_for(lambda: run.status is not None or (run.progress and run.summary["recoveries"]), "the shortage")
+        wait_for(lambda: run.status is not None or any(line["epoch"] > 1 for line in run.progress), "the shortage")
     assert "do not fit in its memory" in run.wait().summary["recoveries"][0]["cause"]
     assert states(run) == ["member"] * 2 and len(run.summary["recoveries"]) == 1
 

@@ -339,6 +339,11 @@ void Leader::advance_driver(EpochDriver& driver) {
     reading_ = Reading::kAsked;
     io_.catch_up(driver.proposal().ledger);
   }
+  // A host joins at a checkpoint, and brings the room whose lack put those off.
+  if (policy_.no_checkpoint_before > kStart && has_hosts_to_add(driver)) {
+    policy_.no_checkpoint_before = kStart;
+    driver.checkpoint_soon();
+  }
   if (driver.running() && !driver.is_cramped()) {
     const Ledger& ledger = driver.proposal().ledger;
     recoveries_.resumed_from(ledger.outcome ? ledger.outcome->end : ledger.checkpoint.at);

@@ -50,6 +50,10 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
     case Trouble::Kind::kDisk:
       return suspend(host, trouble.reason);
     case Trouble::Kind::kWorker:
+      // The epoch is ending anyway, and may have shed the packs that this worker was restoring.
+      if (driver_ && driver_->is_cramped()) {
+        return;
+      }
       if (keeps_failing(RetryPolicy::Fault::kWorkerDeath)) {
         return end({Verdict::Kind::kFailed, "workers keep dying, last on " + cause});
       }
