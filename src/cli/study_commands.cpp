@@ -189,9 +189,7 @@ PlannedStudy plan_study(const CLI::App& run_command, const ScenarioOptions& opti
   note_scenario(study, first_scenario);
   for (const Axis& axis : axes) {
     study.keys.push_back(axis.key);
-    const scenario::Overrides& fixed = options.overrides;
-    if ((axis.key == study::kSeedKey && fixed.seed) || (axis.key == "duration" && fixed.duration) ||
-        (axis.key == "window" && fixed.window)) {
+    if (axis.key == study::kSeedKey && options.overrides.seed) {
       throw InputError(fmt::format("--{0} would undo --vary {0}", axis.key));
     }
     for (size_t index = 1; index < axis.values.size() && axis.key != study::kSeedKey; ++index) {
