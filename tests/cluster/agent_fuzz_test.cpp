@@ -116,6 +116,28 @@ class AgentFuzzTest : public testing::Test {
   pid_t agent_;
 };
 
+TEST_F(AgentFuzzTest, IgnoresAnOldConnectionsPrepareAndGoesOnForTheNewOne) {
+  const auto old = join("run");
+  const auto current = join("run");
+  const auto ask = [&](decltype(Order::body) body) {
+    say(*current, Order{{2, 1}, std::move(body)}, kPatience);
+    Notice notice;
+    do {
+      notice = hear<Notice>(*current, kPatience);
+    } while (notice.epoch == Epoch{} || std::holds_alternative<Stock>(notice.body));
+    return notice.body;
+  };
+  ASSERT_TRUE(std::holds_alternative<Promised>(ask(Prepare{})));
+  say(*old, Order{{2, 2}, Prepare{}}, kPatience);
+  // The agent hangs up of its own accord, once it has come to that order.
+  const auto listen = [&] {
+    while (!std::holds_alternative<Promised>(hear<Notice>(*old, kPatience).body)) {
+    }
+  };
+  EXPECT_THROW(listen(), NetworkError);
+  EXPECT_TRUE(std::holds_alternative<Listed>(ask(List{})));
+}
+
 TEST_F(AgentFuzzTest, SurvivesBadOrders) {
   for (uint64_t seed = 0; seed < rounds(); ++seed) {
     Random random(seed, "orders");
