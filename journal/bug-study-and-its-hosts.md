@@ -11,6 +11,7 @@ the whole study, and choosing hosts was a loop with no end.
 warning, and never starts on one. A refusal rests the hosts that it names, and the run is tried again a bounded number
 of times; a final one costs only that run. Each pass makes at most two bookings, and asks all hosts at once whether they
 are busy. A resumed run is told where its cluster file is.
+A study whose runs each need all hosts tries again every second, 15 times, and then stops.
 
 **Tests.** `test_study_hosts.py`, and `test_a_combination_that_is_no_scenario_stops_no_other`.
 

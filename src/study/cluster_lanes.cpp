@@ -79,10 +79,8 @@ class BookedLane final : public StudyLane {
     book();
     std::map<HostId, std::string_view> blamed;
     for (const auto& [host, cores] : cores_) {
-      const std::string mention = fmt::format("({}): ", addresses_[host].text());
-      if (const size_t at = refusal.find(mention); at != std::string_view::npos) {
-        const std::string_view rest = refusal.substr(at + mention.size());
-        blamed[host] = rest.substr(0, rest.find('\n'));
+      if (const auto why = blame_in(refusal, addresses_[host])) {
+        blamed[host] = *why;
       }
     }
     // If all are blamed, as when none has its program, the fault is likelier to be the run's.

@@ -3,9 +3,14 @@
 #include "cluster/agent/machine.h"
 #include "engine/plan/cost_model.h"
 #include "study/lanes.h"
+#include "study/study_hosts.h"
 
 namespace simclock::study {
 namespace {
+
+// For a host of a cluster that each run needs whole.
+constexpr Duration kTimeBetweenTries = 1s;
+constexpr size_t kMostTries = 15;
 
 class MachineLanes final : public Lanes {
  public:
@@ -15,9 +20,9 @@ class MachineLanes final : public Lanes {
     const size_t by_memory =
         cluster::measure_capacity(folder).memory_bytes / (study.guests * engine::cost::kAssumedGuestBytes);
     count_ = study.cluster_file.empty() ? std::max<size_t>(std::min({runs, by_cores, by_memory}), 1) : 1;
-    is_on_cluster_ = !study.cluster_file.empty();
     free_.resize(count_);
     if (!study.cluster_file.empty()) {
+      cluster_ = scenario::load_cluster_file(study.cluster_file).hosts;
       arguments_.push_back("--cluster=" + study.cluster_file);
     }
     if (study.cores > 0) {
@@ -29,38 +34,53 @@ class MachineLanes final : public Lanes {
   }
 
   std::unique_ptr<StudyLane> open(const std::filesystem::path&, size_t) override {
-    if (free_.empty()) {
+    if (free_.empty() || dead_end_ || WallClock::now() < next_try_) {
       return nullptr;
     }
-    auto lane = std::make_unique<Share>(free_, is_on_cluster_);
+    auto lane = std::make_unique<Share>(*this);
     lane->arguments = arguments_;
     return lane;
   }
   [[nodiscard]] size_t most_at_once() const override { return count_; }
 
+  [[nodiscard]] std::optional<std::string> dead_end() const override { return dead_end_; }
+
  private:
   class Share final : public StudyLane {
    public:
-    Share(std::vector<cpu_set_t>& free, bool is_on_cluster)
-        : free_(free), taken_(free.back()), is_on_cluster_(is_on_cluster) {
+    explicit Share(MachineLanes& lanes) : lanes_(lanes), taken_(lanes.free_.back()) {
       cpus = taken_;
-      free_.pop_back();
+      lanes_.free_.pop_back();
     }
-    ~Share() override { free_.push_back(taken_); }
+    ~Share() override { lanes_.free_.push_back(taken_); }
 
-    // A host may have been away for a moment.
-    bool is_worth_another_try(std::string_view, size_t earlier_refusals) override {
-      return is_on_cluster_ && earlier_refusals < 2;
+    bool is_worth_another_try(std::string_view refusal, size_t earlier_refusals) override {
+      return lanes_.take_refusal(refusal, earlier_refusals);
     }
 
    private:
-    std::vector<cpu_set_t>& free_;
+    MachineLanes& lanes_;
     cpu_set_t taken_;
-    bool is_on_cluster_;
   };
 
+  bool take_refusal(std::string_view refusal, size_t earlier_refusals) {
+    const size_t blamed =
+        std::ranges::count_if(cluster_, [&](const auto& host) { return blame_in(refusal, host).has_value(); });
+    // If all are blamed, the fault is likelier to be the run's.
+    if (blamed == 0 || blamed == cluster_.size()) {
+      return blamed > 0 && earlier_refusals == 0;
+    }
+    next_try_ = WallClock::now() + kTimeBetweenTries;
+    if (earlier_refusals >= kMostTries) {
+      dead_end_ = "each needs all hosts of the cluster";
+    }
+    return !dead_end_;
+  }
+
   size_t count_ = 0;
-  bool is_on_cluster_ = false;
+  std::vector<scenario::HostAddress> cluster_;
+  WallTime next_try_;
+  std::optional<std::string> dead_end_;
   std::vector<std::string> arguments_;
   std::vector<cpu_set_t> free_;
 };

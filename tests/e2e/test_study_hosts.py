@@ -155,3 +155,19 @@ def test_no_run_joins_a_study_once_its_clusters_program_has_changed(make_rig):
     rig._shell("mount --bind /bin/echo /bin/true")
     more = rig.start(scenario, placement=None, seeds="2", out=study.dir).wait(status=1)
     assert "/bin/true has changed" in more.said and not summary_of(study, 2)
+
+
+def test_a_study_that_needs_all_hosts_waits_for_one_that_is_restarted(simclock, make_rig):
+    rig = make_rig(3)
+    with simclock.held_at(0.5):
+        study = rig.start(SLEEPER, placement="spread", seeds="1..3", host_timeout="2s")
+        await_saving(study, 1)
+        rig.kill_agent(1)
+    log = study.dir / "seed-2.log"
+    wait_for(
+        lambda: log.exists() and log.read_text().count("host1 (") >= 4,
+        "the second run to be refused again and again",
+        60,
+    )
+    rig.start_agent(1)
+    assert_all_have(study.wait(), [2, 3], hosts=3)
