@@ -207,3 +207,22 @@ def test_a_mapping_pays_for_the_pages_that_are_read(simclock):
         report(timed(lambda: mmap.mmap(fd, 0)[:: 16 * MB]))
     """
     assert figures_of(simclock, script, disk=VOLUME)[0] < 0.02
+
+
+@pytest.mark.parametrize("restored_after", [2, 6], ids=["before the change", "after it"])
+def test_a_shared_mapping_of_a_given_file_follows_it_through_a_restore(simclock, restored_after):
+    (simclock.folder / "data").write_bytes(bytes(65536))
+    script = """
+        view = mmap.mmap(os.open("data", os.O_RDONLY), 0, mmap.MAP_SHARED, mmap.PROT_READ)
+        if os.fork() == 0:
+            time.sleep(9)
+            os._exit(view[0])
+        for turn in range(100):
+            time.sleep(0.1)
+            if turn >= 50:
+                os.pwrite(os.open("data", os.O_RDWR), bytes([turn]), 0)
+                assert view[0] == turn
+        assert os.WEXITSTATUS(os.wait()[1]) > 80
+    """
+    scenario = scenario_of(script, files=["data"])
+    simclock.check_crash_changes_nothing(scenario, simclock.start(scenario), after=restored_after)

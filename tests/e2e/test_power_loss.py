@@ -9,7 +9,7 @@ import pytest
 from harness import ROOT, live_glob, wait_for
 
 PRELUDE = """
-import ctypes, mmap, os, time
+import ctypes, glob, os, random, time, zlib
 MB = 1 << 20
 def synced(name, data=b""):
     fd = os.open(name, os.O_RDWR | os.O_CREAT)
@@ -160,3 +160,41 @@ def test_the_host_keeps_no_bytes_that_a_kill_could_not_bring_back(simclock, chur
         held = [file.stat().st_blocks * 512 for file in live_glob(run.dir, "agents/**/scratch*/**") if file.is_file()]
     assert run.wait().stdout("a") == "done\n"
     assert 1 << 20 <= sum(held) < 5 << 20
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_tree_that_is_shuffled_after_a_sync_comes_back_whole(simclock, seed):
+    describe = """
+        def describe():
+            found = [used()]
+            for path in sorted(glob.glob("/tmp/tree/**", recursive=True)):
+                status = os.stat(path)
+                data = zlib.crc32(open(path, "rb").read()) if os.path.isfile(path) else os.chdir(path) or os.getcwd()
+                found.append((path, *status[:7], status.st_mtime_ns, status.st_ctime_ns, data))
+            return found
+    """
+    before = f"""
+        chance = random.Random({seed})
+        def shuffle():
+            for _ in range(3000):
+                one, other = ("/".join(chance.choices("abcd", k=chance.randint(1, 3))) for _ in range(2))
+                try:
+                    chance.choice([
+                        lambda: os.mkdir(one), lambda: os.rmdir(one), lambda: os.rename(one, other),
+                        lambda: os.link(one, other), lambda: os.unlink(one), lambda: os.truncate(one, chance.randrange(9000)),
+                        lambda: open(one, chance.choice(["ab", "wb"])).write(chance.randbytes(chance.randrange(9000))),
+                    ])()
+                except OSError:
+                    pass
+        os.mkdir("/tmp/tree")
+        os.chdir("/tmp/tree")
+        shuffle()
+        os.sync()
+        synced_tree = describe()
+        os.chdir("/tmp/tree")
+        shuffle()
+        assert len(synced_tree) > 5 and describe() != synced_tree
+        os.write(2, repr(synced_tree).encode())
+    """
+    [left] = after_a_kill(simclock, describe + before, describe + "\n        print(describe())")
+    assert left == live_glob(simclock.folder, "results*/guests/a/stderr")[0].read_text()
