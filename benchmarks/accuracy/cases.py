@@ -109,7 +109,7 @@ def data_centre(round_trip_us: int, trouble: str, link: Link) -> Case:
 def reordering(round_trip_us: int, chance: str, kilobytes: int) -> Case:
     name = f"{round_trip_us} µs, {kilobytes} KB, {chance} reordered"
     link = {"bandwidth": "1Gbps", "latency": f"{round_trip_us // 2 - 20}us", "queue": "4MB"}
-    senders = {"sender": Senders(kilobytes * 1000, 15)}
+    senders = {"sender": Senders(kilobytes * 1000, 100_000 // kilobytes)}
     return Case("reordering", name, link, senders, typical_time(name), sinks_access={"reorder": chance})
 
 
