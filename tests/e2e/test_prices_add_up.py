@@ -38,9 +38,11 @@ def test_work_costs_the_same_in_any_order_and_beside_any_other(timings, seed):
 
 
 def test_misses_between_short_computations_are_charged(timings):
-    seen = timings(apart=["compute"] * 10 + ["walk"], mixed=["spells"] * 4)
-    apart, mixed = (sum(took for _, took in seen[name]) for name in ("apart", "mixed"))
-    assert 1 / 1.7 < mixed / 4 / apart < 1.7, seen
+    mixtures = {f"spells{count}": [str(count)] * 3 for count in (100, 2000, 20000)}
+    seen = timings(apart=["compute"] * 20 + ["walk"], **mixtures)
+    totals = {name: sum(took for _, took in lines) for name, lines in seen.items()}
+    for name in mixtures:
+        assert 1 / 1.7 < totals[name] / 3 / totals["apart"] < 1.7, seen
 
 
 def test_a_short_loop_has_one_price_for_any_seed_and_environment(simclock):

@@ -1,5 +1,5 @@
 // Does the pieces of work that its arguments name, one after another, and prints the milliseconds that each took.
-// `&` before a name starts it in another thread, again and again. `sleep` is not timed.
+// A number is a mixture. `&` before a name starts it in another thread, again and again. `sleep` is not timed.
 
 #include <pthread.h>
 #include <stdint.h>
@@ -10,7 +10,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { kWords = 1 << 24, kFilled = 64 << 20, kSpells = 20000, kStepsInASpell = 50 };
+enum { kWords = 1 << 24, kFilled = 64 << 20, kRounds = 5000000, kSteps = 1000000 };
 
 static volatile uint64_t* ring;
 static char* filled;
@@ -40,17 +40,18 @@ static void fill(size_t each) {
 
 static void work(const char* name) {
   if (strcmp(name, "compute") == 0) {
-    compute(5000000);
+    compute(kRounds);
   } else if (strcmp(name, "walk") == 0) {
-    walk((long)kSpells * kStepsInASpell);
+    walk(kSteps);
   } else if (strcmp(name, "fill") == 0) {
     fill(kFilled);
   } else if (strcmp(name, "fill-in-parts") == 0) {
     fill(64 << 10);
-  } else if (strcmp(name, "spells") == 0) {
-    for (int spell = 0; spell < kSpells; ++spell) {
-      compute(2500);
-      walk(kStepsInASpell);
+  } else {
+    // As much as 20 of `compute` and one `walk`, in so many spells.
+    for (long spells = strtol(name, NULL, 10), spell = 0; spell < spells; ++spell) {
+      compute(20L * kRounds / spells);
+      walk(kSteps / spells);
     }
   }
 }

@@ -83,7 +83,9 @@ Burst ModelledComputing::run(Thread& thread) {
     in_a_row = stop.kind == Stop::Kind::kCounted && clock.now == clock_before ? in_a_row + 1 : 0;
   }
   sampler.note_work(budget_before - thread.budget);
-  return {stop, time_since_last_read(clock, budget_before - thread.budget)};
+  const Work arrears = stop.kind == Stop::Kind::kCounted ? sampler.take_arrears() : 0;
+  const Duration late{static_cast<int64_t>(static_cast<__uint128_t>(arrears) * ns_per_work_ >> kFractionBits)};
+  return {stop, time_since_last_read(clock, budget_before - thread.budget) + late};
 }
 
 Duration ModelledComputing::allowance_for(Thread& thread) {

@@ -24,13 +24,19 @@ Correction::Doubt Correction::add(const Sample& sample) {
   const int64_t sampled = sample.factor;
   const int64_t before = latest_.back();
   in_a_row_ = sample.follows_at_once ? in_a_row_ + 1 : 1;
+  regular_before_row_ = sample.follows_at_once ? regular_before_row_ : last_regular_;
+  if (sample.is_regular) {
+    last_regular_ = sampled;
+    before_drop_ = 0;
+  }
   if (sample.is_regular || sample.is_of_long_stretch) {
     std::shift_left(latest_.begin(), latest_.end(), 1);
     latest_.back() = sampled;
   }
   // Two samples in a row that agree with each other and not with the past mean that the past no longer counts.
   const int64_t surprise = std::exchange(surprise_, 0);
-  const bool confirms = surprise != 0 && !are_far_apart(sampled, surprise);
+  const bool confirms =
+      surprise != 0 && (sample.follows_at_once || sample.is_regular) && !are_far_apart(sampled, surprise);
   if (!confirms || !begin_afresh((sampled + surprise) / 2, 1)) {
     surprise_ = !confirms && are_far_apart(sampled, factor_) ? sampled : 0;
     if (const int64_t level = agreed_level(sample); level != 0 && begin_afresh(level, kSamplesOfANewLevel)) {
@@ -45,6 +51,8 @@ Correction::Doubt Correction::add(const Sample& sample) {
   const bool may_agree = in_a_row_ < kSamplesOfANewLevel || (in_a_row_ < kMostInARow && agree(sampled, before, 8));
   return sample.is_of_long_stretch && may_agree && !agree(sampled, factor_, 16) ? Doubt::kSlight : Doubt::kNone;
 }
+
+void Correction::undo_drop() { level_ = factor_ = std::exchange(before_drop_, 0); }
 
 // A smaller change shows as several samples that lie close together, and all to one side. 0 if there is none.
 int64_t Correction::agreed_level(const Sample& sample) const {
@@ -63,6 +71,9 @@ bool Correction::begin_afresh(int64_t level, int32_t count) {
   }
   if (!is_same_level) {
     forget_spikes();
+  }
+  if (are_far_apart(level, factor_)) {
+    before_drop_ = level < factor_ && are_far_apart(level, regular_before_row_) ? factor_ : 0;
   }
   factor_ = level;
   count_ = count;

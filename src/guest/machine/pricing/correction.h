@@ -24,6 +24,12 @@ class Correction {
   // What the thread does next need not be the mixture that it did before.
   void forget_spikes() { since_spike_ = between_spikes_ = 0; }
 
+  // A steep drop holds only until the thread's next call, unless a regular sample has borne it out by then. It may have
+  // met just the cheap start of a request, and hundreds of whole requests would pass at that factor before the next
+  // sample.
+  [[nodiscard]] bool is_on_trial() const { return before_drop_ != 0; }
+  void undo_drop();
+
   [[nodiscard]] int32_t factor() const { return static_cast<int32_t>(factor_); }
   // Of the samples that the factor is an average of.
   [[nodiscard]] int32_t count() const { return count_; }
@@ -44,6 +50,9 @@ class Correction {
   // In regular samples, and 0 until there is a spike to count from. A spike is a sample well above the level.
   int32_t since_spike_ = 0;
   int32_t between_spikes_ = 0;
+  int64_t before_drop_ = 0;
+  int64_t last_regular_ = 0;
+  int64_t regular_before_row_ = 0;
 };
 
 }  // namespace simclock::machine

@@ -22,10 +22,37 @@ constexpr Work kCostOfASample = 32'000'000;
 constexpr Duration kWaitThatEarnsASample = 50ms;
 constexpr Work kLongestGap = 2 * kCostOfASample;
 constexpr Work kMostSaved = 48 * kCostOfASample;
+constexpr int64_t kRatioOfASpell = 3;
+// With this much, all that is earned is spent, so that a change which no stop shows is seen sooner.
+constexpr Work kAmpleSavings = 24 * kCostOfASample;
 // Extra samples leave some savings for those that matter more.
-constexpr Work kSavedForGraveDoubt = 2 * kCostOfASample;
+constexpr Work kSavedForGraveDoubt = 4 * kCostOfASample;
 constexpr Work kSavedForSlightDoubt = 8 * kCostOfASample;
 constexpr Work kSavedForNewStretch = 12 * kCostOfASample;
+
+// Times the tight loop that a sample begins in, if it does, for as long as that goes on.
+struct FirstLoop {
+  static constexpr int32_t kLongestRound = 64;
+  static constexpr int32_t kFewestRounds = 48;
+
+  void see(uint64_t address, const Pipeline& pipeline) {
+    start = start != 0 ? start : address;
+    if (++since_start <= kLongestRound && address == start) {
+      since_start = 0;
+      ++rounds;
+      totals = pipeline.totals();
+    }
+  }
+  // 0 if there was none.
+  [[nodiscard]] int64_t factor() const {
+    return rounds >= kFewestRounds ? totals.timed * kNoCorrection / std::max<Work>(totals.priced, rounds) : 0;
+  }
+
+  uint64_t start = 0;
+  int32_t since_start = 0;
+  int32_t rounds = 0;
+  Pipeline::Totals totals;
+};
 
 }  // namespace
 
@@ -39,6 +66,7 @@ struct Sampler::Samples final : InstructionObserver {
     if (left == 0 || vdso.contains(registers.rip)) {
       return;
     }
+    first_loop.see(registers.rip, pipeline);
     boost::container::static_vector<Pipeline::Access, 2> accesses;
     for (const SeenInstruction::Access& access : sighting.accesses) {
       accesses.push_back({access.place.address(registers), access.stores});
@@ -62,6 +90,8 @@ struct Sampler::Samples final : InstructionObserver {
   Correction::Sample sample;
   Pipeline::Totals warmed;
   Correction correction;
+  FirstLoop first_loop;
+  bool has_left_loop = false;  // That is why the sample is being taken.
   Instant last_attended;
   Work saved = kMostSaved;
   Work since_regular = 0;
@@ -72,7 +102,13 @@ struct Sampler::Samples final : InstructionObserver {
 Sampler::Sampler() = default;
 Sampler::~Sampler() = default;
 
-void Sampler::attend(const MissPrices& prices, const Slot& slot, Instant now, bool has_changed) {
+void Sampler::undo_drop() {
+  samples_->correction.undo_drop();
+  factor_ = samples_->correction.factor();
+  is_on_trial_ = false;
+}
+
+void Sampler::attend(const MissPrices& prices, const Slot& slot, Instant now, Change change) {
   if (!samples_) {
     samples_ = std::make_unique<Samples>(prices, slot.vdso());
   }
@@ -88,24 +124,35 @@ void Sampler::attend(const MissPrices& prices, const Slot& slot, Instant now, bo
     samples.correction.forget_spikes();
   }
   const bool has_sampled = std::exchange(observer_, nullptr) != nullptr;
+  // A stop outside a long loop stands for all the work since the stop before. That makes up for the short spells in
+  // which no stop falls.
+  if (const int64_t ratio = samples.first_loop.factor() / factor_;
+      has_sampled && samples.has_left_loop && ratio > kRatioOfASpell) {
+    arrears_ += kBetweenStops * (ratio - 1);
+  }
   samples.sample.is_of_long_stretch &= is_in_long_stretch_;
   const Correction::Doubt doubt = has_sampled ? samples.finish() : Correction::Doubt::kNone;
   factor_ = samples.correction.factor();
+  is_on_trial_ = samples.correction.is_on_trial();
   // While there are few samples, they come more often. Even gaps could meet a loop at the same point each time.
-  const Work usual_gap = std::min(kFirstGap << samples.correction.count(), kLongestGap);
+  const Work usual_gap =
+      std::min(kFirstGap << samples.correction.count(), samples.saved >= kAmpleSavings ? kCostOfASample : kLongestGap);
   const auto scatter = static_cast<Work>(mix64(samples.regular_count) % (usual_gap / 2));
   const Work until_regular = usual_gap * 3 / 4 + scatter - samples.since_regular;
   const bool is_regular = !has_sampled && until_regular <= 0;
-  const Work needed = is_regular                                                            ? kCostOfASample
-                      : (has_changed && !has_sampled) || doubt == Correction::Doubt::kGrave ? kSavedForGraveDoubt
-                      : has_sampled                                                         ? kSavedForSlightDoubt
-                                                                                            : kSavedForNewStretch;
+  const Work needed = is_regular || (change == Change::kLeftLoop && !has_sampled) ? kCostOfASample
+                      : (change != Change::kNone && !has_sampled) || doubt == Correction::Doubt::kGrave
+                          ? kSavedForGraveDoubt
+                      : has_sampled ? kSavedForSlightDoubt
+                                    : kSavedForNewStretch;
   if ((!has_sampled || doubt != Correction::Doubt::kNone) && samples.saved >= needed) {
     samples.saved -= kCostOfASample;
     samples.since_regular = is_regular ? 0 : samples.since_regular;
     samples.regular_count += is_regular ? 1 : 0;
     samples.sample = {
         .is_regular = is_regular, .follows_at_once = has_sampled, .is_of_long_stretch = is_in_long_stretch_};
+    samples.first_loop = {};
+    samples.has_left_loop = change == Change::kLeftLoop && !has_sampled;
     samples.left = kInstructionsInASample;
     samples.pipeline.begin_run();
     observer_ = &samples;

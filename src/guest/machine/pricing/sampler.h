@@ -34,11 +34,17 @@ class Sampler {
     const bool stays = std::exchange(last_place_, place) == place && place != 0;
     const bool leaves_loop = !stays && stops_in_place_ >= kStopsOfALongLoop;
     stops_in_place_ = stays ? stops_in_place_ + 1 : 0;
-    const bool has_changed = leaves_loop || stops_in_place_ == kStopsOfATightLoop;
+    const Change change = leaves_loop                             ? Change::kLeftLoop
+                          : stops_in_place_ == kStopsOfATightLoop ? Change::kInLoop
+                                                                  : Change::kNone;
     stretch_ = interrupted_at != 0 ? stretch_ : 0;
+    arrears_ = interrupted_at != 0 ? arrears_ : 0;
+    if (is_on_trial_ && interrupted_at == 0) [[unlikely]] {
+      undo_drop();
+    }
     const bool was_long = std::exchange(is_in_long_stretch_, stretch_ >= kLongStretch);
-    if (until_next_ <= 0 || has_changed || (is_in_long_stretch_ && !was_long)) [[unlikely]] {
-      attend(prices, slot, now, has_changed);
+    if (until_next_ <= 0 || change != Change::kNone || (is_in_long_stretch_ && !was_long)) [[unlikely]] {
+      attend(prices, slot, now, change);
     }
   }
   // Null unless a sample is being taken.
@@ -53,6 +59,12 @@ class Sampler {
     until_next_ -= scaled / kNoCorrection;
     stretch_ += scaled / kNoCorrection;
   }
+  // For each burst that has used up its budget: corrected work to add to it, for spells of misses that went unseen.
+  Work take_arrears() {
+    const Work instalment = (arrears_ + kInstalments - 1) / kInstalments;
+    arrears_ -= instalment;
+    return instalment;
+  }
   // The price of what would come to that much. A burst ends soon after its sample, whose finding then counts.
   // It also ends where the next is due, or samples would all be of the code that follows calls.
   [[nodiscard]] Work price_within(Work corrected) const {
@@ -66,26 +78,31 @@ class Sampler {
 
  private:
   struct Samples;
+  enum class Change : uint8_t { kNone, kInLoop, kLeftLoop };
 
   // A tight loop can cost a hundred times its price, so it is sampled as soon as it shows, and so is what follows it.
   // It shows in where the thread stops, which it does about every 10 us.
   static constexpr Work kBetweenStops = 320'000;
   static constexpr uint32_t kStopsOfATightLoop = 4;
   static constexpr uint32_t kStopsOfALongLoop = 8;
+  static constexpr Work kInstalments = 64;
   static constexpr Work kPriceOfASample = 8192;
   // About 0.1 ms. A thread that computes less is not worth the models' memory.
   static constexpr Work kFirstGap = 4'000'000;
   // Computing that goes on for this long with no call is likely to be of one kind, and not of the kind before it.
   static constexpr Work kLongStretch = 1'000'000;
 
-  void attend(const MissPrices& prices, const Slot& slot, Instant now, bool has_changed);
+  void undo_drop();
+  void attend(const MissPrices& prices, const Slot& slot, Instant now, Change change);
 
   int32_t factor_ = kNoCorrection;
   int32_t remainder_ = 0;
   uint32_t last_place_ = 0;
   uint32_t stops_in_place_ = 0;
   bool is_in_long_stretch_ = false;
+  bool is_on_trial_ = false;
   Work stretch_ = 0;
+  Work arrears_ = 0;
   Work until_next_ = kFirstGap;
   InstructionObserver* observer_ = nullptr;
   std::unique_ptr<Samples> samples_;

@@ -1,0 +1,13 @@
+# Cache misses were free at first, and a few scattered lines were priced as memory
+
+**How it showed.** Random look-ups in 512 MiB took 18 ns at first and 165 ns later. A walk over 2,000 lines that lay 70 KB
+apart took 139 ns a step, and 7 natively.
+
+**Cause.** Nothing was a miss until samples had filled the model, and its outer levels knew only pages and spans of 64 KiB.
+
+**Fix.** Chao's estimator, from how many pieces have been seen once and twice, tells early that data will not fit. A table of
+4,096 lines keeps those that come again in the last cache.
+
+**Test.** `tests/machine/cache_model_test.cpp`.
+
+**Cost.** 8 KB for each thread that computes. The scattered walk costs 13 ns a step, which is still twice too much.

@@ -1,0 +1,12 @@
+# Code that patched its own block ran the old bytes
+
+**How it showed.** A function that stored into its next instruction returned the previous call's value.
+
+**Cause.** A store retired the block's translation, but the thread went on in it to its end.
+
+**Fix.** In code that can be written to, a store ends the block. A page whose protection changes in that respect is
+translated again.
+
+**Test.** `tests/conformance/machine/code_patches_itself.c`.
+
+**Cost.** Generated code has shorter blocks, which are a little dearer and slower.

@@ -1,0 +1,11 @@
+# A loop of stubs or of returns was never stopped
+
+**How it showed.** Its alarm never came, and the run failed as stuck.
+
+**Cause.** To save time, neither a jump to a library's stub nor a return tested the budget.
+
+**Fix.** Both do.
+
+**Test.** `tests/conformance/machine/every_loop_can_be_stopped.c`.
+
+**Cost.** One more test of the budget at each return.

@@ -1,0 +1,33 @@
+# A thread paid for other work's cache misses
+
+**How it showed.** 3 ms of arithmetic took 1,253 ms beside a walk along a list, and a `memset` took 3.4 s after one. One
+Python loop cost from 1 to 5 ms, by what ran before it. Misses between short computations were charged a tenth.
+
+**Cause.** One correction served a whole address space, and multiplied strings' lengths too. It was sampled every 8 ms, so it
+lagged. Samples that agreed reset it, which threw away the rare ones that held the misses. Pages that were touched before a
+sleep were charged after it.
+
+**Fix.** Each thread has its own correction. Strings' lengths are left out of it, and long strings run in pieces. Samples
+come every 2 ms, and also where work is likely to change: on entering or leaving a tight loop, and early in a long
+computation. No reset happens while spikes keep coming. After a long wait, up to 1 ms for pages counts as paid during it.
+
+A stop that falls outside a long loop, in a tight one that is far dearer, is charged for all the work since the stop before. With
+that, mixtures of 10 to 100,000 spells came to between 0.5 and 1.05 of their parts, and mostly over 0.7. They had come to 0.4.
+
+**Test.** `tests/e2e/test_prices_add_up.py` and `tests/conformance/machine/long_strings.c`.
+`test_a_cpu_is_slow_for_a_while`'s loop took 0.88 to 0.97 ms over 30 seeds and environments.
+
+**Tries and wrong guesses.** With stops every 50 µs, half of a walk of a million steps was over before it was noticed. Even
+gaps between samples met a periodic loop at the same point each time, and saw none of its misses, so the gaps are scattered.
+Charging a start for each piece of a string made a `memset` four times dearer after a walk.
+
+A plain average for work that keeps changing overcharged some mixtures fivefold, and was taken out. Instead, a steep drop of the
+correction ends at the next call unless a regular sample bears it out.
+
+**Cost.** Four to eight times as many samples, a stop every 10 µs, and about 40 KB for each thread that computes. Every
+modelled digest changes. A change of work is still seen about 30 µs late, which makes up to 100,000 dependent misses nearly
+free.
+
+**Still open.** Some hundreds of misses in each short request, between calls, are charged only if a regular sample falls among them.
+Over a thousand requests they came to anything from nothing to their whole cost. `tests/e2e/test_unpriced_work.py` has an expected
+failure for that.

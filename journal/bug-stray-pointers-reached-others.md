@@ -1,0 +1,20 @@
+# Ordinary pointer bugs changed a neighbour or killed the worker
+
+**How it showed.** A store into a null array changed another guest's data. An index 1 MiB past a stack buffer wrote into the
+guest's kernel. Text taken for a pointer could write to every guest's translated code.
+
+**Cause.** A worker's first fixed-address program lived in the worker itself, each arena lay 140 KiB above its stack, and
+translations were mapped writable.
+
+**Fix.** Fixed-address programs always get a host process. Each arena lies beyond a gap, at no power of two from any
+program's addresses. Translations are read-only where they run. A wild pointer can still reach the worker's own data from
+`0x70000000` up, and 2 MiB of the translator's tables.
+
+**Test.** `tests/conformance/memory/stray_pointers_fault.c`, `tests/machine/layout_test.cpp`, and the null array in
+`tests/e2e/test_guest_memory_limits.py`.
+
+**Tries and wrong guesses.** With 56 GiB, a search found no spacing of slots that left room for 8 GiB of arena and kept their
+distances from being round. Arenas of 4 GiB fitted, but might not hold a guest's TCP buffers.
+
+**Cost.** A lone Python, node or etcd guest pays for a host process at each wake-up, as a second one did. A process has 52
+GiB before it roams, where it had 56.
