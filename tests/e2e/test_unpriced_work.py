@@ -45,6 +45,21 @@ def test_work_on_many_pages_takes_time(simclock, name):
     assert took > share * first_writes
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="few samples fall in so short a part of each request")
+def test_every_short_spell_of_misses_between_calls_takes_time(simclock):
+    source = """int main(void) {
+      volatile unsigned long* ring = (void*)map(MAP_PRIVATE | MAP_POPULATE);
+      unsigned long at = 0;
+      for (unsigned long word = 0; word < kSize / 8; ++word) ring[word] = (word * 6364136223846793005 + 1) % (kSize / 8);
+      for (int batch = 0; batch < 20; ++batch) TIME(for (int request = 0; request < 100; ++request) {
+        getppid();
+        for (volatile int step = 0; step < 5000; ++step) {}
+        for (int step = 0; step < 500; ++step) at = ring[at];
+      });
+    }"""
+    assert min(times_of(simclock, source)) > 100 * 500 * 60e-9
+
+
 @pytest.mark.xfail(
     strict=False, reason="a measured burst is not cut short for other cores; real time decides how badly"
 )
