@@ -20,6 +20,10 @@ class Background {
   // The stretch begins at `drawn_until`, and lasts until `latest` or the next change of rate. The link stays as it is
   // that long, and has sent all that it holds now by `emptied`. Skips what the queue will have forgotten by the end.
   void begin_stretch(Instant emptied, Instant latest, const scenario::LinkSpec& link, Random& random);
+  // The same, with nothing skipped.
+  void begin_whole_stretch(Instant latest);
+  // Skips what 0.3.0 and earlier releases did before they drew up to `now`.
+  void skip_by_peak_rate(Instant now, const scenario::LinkSpec& link);
   // When the next comes, unless the stretch is over.
   std::optional<Instant> draw(Random& random);
 
@@ -29,6 +33,7 @@ class Background {
   const BackgroundRates& rates_;
   Instant stretch_end_;
   int64_t rate_ = 0;
+  std::optional<int64_t> peak_rate_;
 };
 
 }  // namespace simclock::network

@@ -94,10 +94,26 @@ void Port::draw_background(Instant now, Extras& queue) {
     follow_changes(background.drawn_until, emptied);
     background.begin_stretch(emptied, queue.changes.empty() ? now : std::min(now, queue.changes.front().at), spec(),
                              queue.random);
-    while (const auto comes = background.draw(queue.random)) {
-      uint64_t backlog = 0;
-      join(*comes, kMtu, backlog);
-    }
+    draw_stretch(queue);
+  }
+}
+
+void Port::draw_background_by_peak_rate(Instant now) {
+  if (!extras_ || !extras_->background) {
+    return;
+  }
+  Background& background = *extras_->background;
+  background.skip_by_peak_rate(now, spec());
+  while (background.drawn_until < now) {
+    background.begin_whole_stretch(now);
+    draw_stretch(*extras_);
+  }
+}
+
+void Port::draw_stretch(Extras& queue) {
+  while (const auto comes = queue.background->draw(queue.random)) {
+    uint64_t backlog = 0;
+    join(*comes, kMtu, backlog);
   }
 }
 

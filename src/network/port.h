@@ -44,6 +44,9 @@ class Port {
     return send_slowly(now, packet, extras(history, id));
   }
 
+  // Only to replay a run of 0.3.0 or earlier: called before each send, it draws the background traffic as they did.
+  void draw_background_by_peak_rate(Instant now);
+
   // When the last bit of the last packet leaves.
   [[nodiscard]] Instant busy_until() const { return busy_until_; }
   // As of the last packet since the port was made or restored.
@@ -95,6 +98,7 @@ class Port {
   Fate join(Instant now, size_t size, uint64_t& backlog);
   Outcome carry_slowly(Instant sent, Instant departed, size_t size, Extras& queue);
   void draw_background(Instant now, Extras& queue);
+  void draw_stretch(Extras& queue);
   Outcome propagate(Instant departed);
   void follow_changes(Instant joined, Instant starts);
   [[nodiscard]] uint64_t backlog_in(const scenario::QueueSize& unit) const;

@@ -89,3 +89,17 @@ def test_a_large_file_that_was_left_on_a_host_can_be_collected(simclock, tmp_pat
     simclock("collect", folder)
     assert (folder / "guests/a/files/large").read_bytes() == b"".join(b"%07d\n" % line for line in range(33000))
     assert digest in simclock("verify", folder).stdout
+
+
+def test_hops_are_as_they_were_or_left_out_if_the_trace_does_not_vouch_for_them(simclock):
+    """`crowded` has only the records of `crowded.yaml`. Its release printed wrong hops for some of the server's."""
+    folder = RELEASED / "format-1-agents-3"
+    printed = list(csv.DictReader((folder / "expected/crowded.hops").open()))
+    rows = list(csv.DictReader(simclock("trace", folder / "crowded", format="hops").stdout.splitlines()))
+    assert [row for row in rows if row["protocol"] == "icmp"] == [row for row in printed if row["protocol"] == "icmp"]
+    assert all(row in printed and row["matches_trace"] == "1" for row in rows if row["hop"])
+    untold = [row for row in rows if not row["hop"]]
+    assert {(row["src"], row["queued_ns"], row["matches_trace"]) for row in untold} == {("server", "", "0")}
+    assert len(untold) + sum(row["hop"] == "0" for row in rows) == sum(row["hop"] == "0" for row in printed)
+    chosen = simclock("trace", folder / "crowded", format="hops", guest="client1").stdout
+    assert list(csv.DictReader(chosen.splitlines())) == [row for row in rows if "client1" in (row["src"], row["dst"])]

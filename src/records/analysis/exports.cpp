@@ -146,9 +146,16 @@ void write_hops_csv(const SavedRun& run, const Filter& filter, ByteSink& out) {
       std::string_view("sent_ns,src,dst,protocol,src_port,dst_port,bytes,fate,hop,from,to,joined_ns,queued_ns,arrived_"
                        "ns,matches_trace\n"));
   for_each_journey(run, filter, [&](const Journey& journey) {
-    for (size_t number = 0; const Journey::Hop& hop : journey.hops) {
+    const auto begin_row = [&] {
       fmt::format_to(fmt::appender(text), FMT_COMPILE("{},"), to_ns(journey.packet.sent));
       add_ends_and_fate(journey.packet, names, text);
+    };
+    if (journey.hops.empty()) {
+      begin_row();
+      text.append(std::string_view(",,,,,,0\n"));
+    }
+    for (size_t number = 0; const Journey::Hop& hop : journey.hops) {
+      begin_row();
       fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},{},{},{},{:d}\n"), number++,
                      csv_field(ports.far_name(hop.port ^ 1)), csv_field(ports.far_name(hop.port)), to_ns(hop.joined),
                      hop.queued.count(), hop.arrived == kNever ? "" : std::to_string(to_ns(hop.arrived)),

@@ -9,7 +9,9 @@
 #include "network/partitions.h"
 #include "network/port.h"
 #include "network/route_table.h"
+#include "records/analysis/doubts.h"
 #include "records/analysis/past_events.h"
+#include "records/store/tape_file.h"
 
 namespace simclock::records {
 namespace {
@@ -26,12 +28,31 @@ void put_in_sending_order(std::vector<const ShownPacket*>& burst) {
   });
 }
 
+// Each TCP connection counts its IP ids for itself.
+bool ids_tell_order(const std::vector<const ShownPacket*>& burst) {
+  const auto is_tcp = [](const ShownPacket* packet) {
+    return load<iphdr>(packet->bytes.data()).protocol == IPPROTO_TCP;
+  };
+  const auto is_of_first_flow = [&](const ShownPacket* packet) {
+    return network::flow_hash(packet->bytes, 0) == network::flow_hash(burst.front()->bytes, 0);
+  };
+  return std::ranges::none_of(burst, is_tcp) || std::ranges::all_of(burst, is_of_first_flow);
+}
+
+// Whether 0.3.0 or an earlier release made the run. Only its segments tell, since `collect` writes all else anew.
+bool is_of_earlier_engine(const SavedRun& run) {
+  const auto tape = std::ranges::find_if(run.manifest.tapes, [](const auto& each) { return each.second.bytes > 0; });
+  return tape != run.manifest.tapes.end() &&
+         TapeFile(records_folder(run.folder) / tape->first.file_name()).header_at(0).version < kSegmentVersion;
+}
+
 class Replay {
  public:
-  Replay(const SavedRun& run, const Filter& filter, const std::function<void(const Journey&)>& take)
+  Replay(const SavedRun& run, bool is_of_earlier_engine, const Filter& filter, std::function<void(const Journey&)> take)
       : scenario_(run.scenario),
+        is_of_earlier_engine_(is_of_earlier_engine),
         filter_(filter),
-        take_(take),
+        take_(std::move(take)),
         picks_(picks_of(run)),
         numbering_(scenario_),
         history_(scenario_),
@@ -54,8 +75,9 @@ class Replay {
       }
       put_in_sending_order(burst);
       run_until(first.sent);
+      const bool is_guessed = is_of_earlier_engine_ && !ids_tell_order(burst);
       for (const ShownPacket* packet : burst) {
-        launch(*packet);
+        launch(*packet, is_guessed);
       }
     }
   }
@@ -105,7 +127,7 @@ class Replay {
     return *ports_[id];
   }
 
-  void launch(const ShownPacket& sent) {
+  void launch(const ShownPacket& sent, bool turn_is_guessed) {
     const PortId id = numbering_.uplink(sent.source);
     Uplink& uplink = uplinks_[sent.source];
     if (!uplink.changing) {
@@ -125,7 +147,7 @@ class Replay {
                   sent.size,
                   nullptr};
     if (chooses(filter_, sent)) {
-      packet.followed = &followed_.emplace_back(Followed{{sent}});
+      packet.followed = &followed_.emplace_back(Followed{{.packet = sent, .turn_is_guessed = turn_is_guessed}});
       packet.followed->journey.packet.bytes = {};
     }
     network::Port::Outcome outcome = port(id).carry(sent.sent, uplink.idle_at, sent.size, history_, id);
@@ -142,6 +164,9 @@ class Replay {
     const auto choices = routes_.choices(router, packet.state, order_.ranks[packet.destination]);
     const PortId id = choices[network::choose_port(router, packet.flow, choices.size())];
     network::Port& next = port(id);
+    if (is_of_earlier_engine_) {
+      next.draw_background_by_peak_rate(packet.at);
+    }
     const network::Port::Outcome outcome = next.send(packet.at, std::span(blank_).first(packet.size), history_, id);
     const bool was_sent = outcome.fate == Fate::kDelivered || outcome.fate == Fate::kLoss;
     const scenario::LinkSpec& spec = next.present_spec(history_, id);
@@ -167,8 +192,9 @@ class Replay {
   }
 
   const scenario::Scenario& scenario_;
+  bool is_of_earlier_engine_;
   const Filter& filter_;
-  const std::function<void(const Journey&)>& take_;
+  std::function<void(const Journey&)> take_;
   events::Picks picks_;
   network::PortNumbering numbering_;
   network::LinkHistory history_;
@@ -186,12 +212,21 @@ class Replay {
 }  // namespace
 
 void for_each_journey(const SavedRun& run, const Filter& filter, const std::function<void(const Journey&)>& take) {
-  Replay replay(run, filter, take);
+  const bool is_earlier = is_of_earlier_engine(run);
+  Doubts doubts(network::PortNumbering(run.scenario), [&](const Journey& journey) {
+    if (chooses(filter, journey.packet)) {
+      take(journey);
+    }
+  });
+  const Filter all;
+  Replay replay(run, is_earlier, is_earlier ? all : filter,
+                is_earlier ? [&](const Journey& journey) { doubts.add(journey); } : take);
   // What is sent later can still get ahead of a chosen packet, for as long as any packet travels.
   const Instant until = std::min(start_of(filter.end_interval() + run.manifest.lag + 1), kNever);
   for_each_packet_batch(run, {.filter = {.until = until}, .with_bytes = true},
                         [&](auto packets) { replay.send(packets); });
   replay.run_until(kNever);
+  doubts.finish();
 }
 
 }  // namespace simclock::records

@@ -19,9 +19,10 @@ struct Journey {
     Instant arrived;  // At the far end; kNever if it was dropped here.
   };
 
-  ShownPacket packet;  // Without its bytes.
-  std::vector<Hop> hops;
+  ShownPacket packet;          // Without its bytes.
+  std::vector<Hop> hops;       // None if the records do not tell them.
   bool matches_trace = false;  // Whether it ended where and when the trace says.
+  bool turn_is_guessed = false;
 };
 
 // For the filter's packets, in the order in which they were sent. Needs the run's network.
