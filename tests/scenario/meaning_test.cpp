@@ -63,6 +63,33 @@ hosts: {node: {network_node_id: 0, processes: [{path: /bin/true}]}})";
   EXPECT_THAT(Folder().error(shadow, {.seed = 2, .assignments = {"general.seed=3"}}), HasSubstr("--seed"));
 }
 
+TEST(Flags, ForAKeyThatEveryMemberOverridesAreRefused) {
+  const std::string scenario = kHeader + R"(
+vars: {nap: 1, size: 2}
+guests:
+  db:
+    count: 2
+    run: &nap sleep 1
+    env: {A: "{{nap}}", B: b}
+    cpu: free
+    members:
+      db0: {run: sleep 2, env: {A: x, B: y}, cpu: {cores: 2, model: free}, access: {loss: 1%}, user: root}
+      db1: {run: sleep 3, env: {A: z}, cpu: default, access: {loss: 2%}}
+  lone: {run: sleep 1, members: {lone: {run: sleep 2}}}
+  half: {run: *nap, cpu: free, members: {half: {cpu: {cores: 2}}}}
+  varied: {count: "{{size - 1}}", run: sleep 1, members: {varied0: {run: sleep 2}}}
+)";
+  for (const char* idle : {"guests.db.env.A=1", "vars.nap=2", "guests.db.cpu=measured", "guests.db.access.loss=5%",
+                           "guests.db.access={loss: 5%}", "guests.lone.run=sleep 9"}) {
+    EXPECT_THAT(Folder().error(scenario, {.assignments = {idle}}), HasSubstr("nothing in the scenario uses")) << idle;
+  }
+  for (const char* used : {"guests.db.env.B=1", "guests.db.env.C=1", "guests.db.user=guest", "guests.db.run=sleep 9",
+                           "guests.db.cpu={cores: 3}", "guests.db.access={loss: 5%, latency: 1ms}", "guests.db.count=3",
+                           "guests.db.members.db0.env.A=1", "guests.half.cpu=default", "guests.varied.run=sleep 9"}) {
+    EXPECT_EQ(Folder().error(scenario, {.assignments = {used}}), "") << used;
+  }
+}
+
 TEST(Names, OfBothAGroupAndAGuestAreRefusedWhereTheyAreUsed) {
   const std::string guests = kHeader + "guests: {s1: {count: 2, run: sleep 1}, s10: {count: 2, run: sleep 1}}\n";
   EXPECT_EQ(Folder().error(guests + "events: [{at: 1s, kill: [s1, s11, s100]}]"), "");

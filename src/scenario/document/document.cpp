@@ -124,6 +124,9 @@ struct Uses {
   std::set<std::string> templates;
 
   void add(const DocumentNode& node) {
+    if (node.is_overridden) {
+      return;
+    }
     flags.insert(node.origin.source.get());
     add_templates(node.key);
     add_templates(node.text);

@@ -24,8 +24,9 @@ struct DocumentNode {
 
   Kind kind = Kind::kNull;
   bool anchored = false;
-  mutable bool was_sought = false;  // By its key, through a Field.
-  std::string key;                  // If the parent is a map.
+  mutable bool was_sought = false;     // By its key, through a Field.
+  mutable bool is_overridden = false;  // For all that it could apply to, as a group's key is by every member.
+  std::string key;                     // If the parent is a map.
   std::string text;
   std::vector<DocumentNode> children;
   Origin origin;

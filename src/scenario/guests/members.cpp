@@ -33,6 +33,32 @@ void lay_over(DocumentNode& base, const DocumentNode& own) {
   }
 }
 
+// Marks what each of `members` replaces in `base`. They are maps that were laid over it.
+void mark_overridden(const DocumentNode& base, const std::vector<DocumentNode>& members) {
+  for (const DocumentNode& entry : base.children) {
+    const bool is_short_cpu = entry.key == "cpu" && entry.kind == DocumentNode::Kind::kScalar;
+    std::vector<DocumentNode> merging;
+    const bool all_give_it = std::ranges::all_of(members, [&](const DocumentNode& member) {
+      const DocumentNode* own = member.find(entry.key);
+      const bool is_map = own != nullptr && own->kind == DocumentNode::Kind::kMap;
+      if (is_map && entry.kind == DocumentNode::Kind::kMap) {
+        merging.push_back(*own);
+      }
+      return own != nullptr && !(is_short_cpu && is_map && own->find("model") == nullptr);
+    });
+    if (all_give_it) {
+      mark_overridden(entry, merging);
+      entry.is_overridden = merging.empty() || std::ranges::all_of(entry.children, &DocumentNode::is_overridden);
+    }
+  }
+}
+
+// A study may vary the number of guests, and a key that serves nobody in its smallest run is no slip.
+bool has_fixed_count(const Field& group) {
+  const auto count = group.find("count");
+  return !count || (!count->is_from_flag() && count->node().text.find("{{") == std::string::npos);
+}
+
 void link_children(DocumentNode& node) {
   for (DocumentNode& child : node.children) {
     child.parent = &node;
@@ -72,6 +98,7 @@ Members::Members(const Field& group, int64_t count) : group_(group) {
   for (int64_t index = 0; index < count && group.find("members"); ++index) {
     indexes[name_of_copy(group, index)] = index;
   }
+  std::vector<DocumentNode> own_settings;
   for (const Field& member : group.entries_of("members")) {
     const auto index = indexes.find(member.expanded_key());
     if (index == indexes.end()) {
@@ -85,6 +112,10 @@ Members::Members(const Field& group, int64_t count) : group_(group) {
     }
     merged_[index->second] = merged(group.node(), member.node());
     member.blame([&] { Budget::spend(bytes_in(merged_[index->second])); });
+    spell_out_cpu(own_settings.emplace_back(member.node()));
+  }
+  if (count > 0 && std::ssize(merged_) == count && has_fixed_count(group)) {
+    mark_overridden(group.node(), own_settings);
   }
 }
 
