@@ -3,7 +3,7 @@
 import re
 from collections import Counter, defaultdict, namedtuple
 
-from .tapes import INTERVAL, NEVER
+from .tapes import INTERVAL, NEVER, Chapter
 
 RING = 1024
 UNDOES = {"start": "kill", "resume": "pause"}
@@ -46,6 +46,24 @@ def was_open(evidence, packet, outage):
     )
 
 
+def kept_packets_are_counted(evidence, chapters, kept):
+    """A packet that a NIC keeps is recorded as delivered, and only these counts take that back."""
+    end = evidence.shown_until
+    more, lost = Counter(), Counter()
+    for packet, outage in kept:
+        if packet.delivered < end:
+            more[packet.destination, packet.delivered // INTERVAL] += 1
+        if outage.end < end:
+            more[packet.destination, outage.end // INTERVAL] -= 1
+            lost[packet.destination, outage.end // INTERVAL] += not outage.resumed
+    for guest, interval in sorted({*more, *chapters}):
+        due = more[guest, interval], lost[guest, interval]
+        versions = chapters.get((guest, interval), [Chapter()])
+        counted = tuple(versions[0].kept[0]) if versions[0].kept else (0, 0)
+        if counted != due and interval * INTERVAL < end:
+            yield f"{evidence.names[guest]} is said to keep and lose {counted} packets in interval {interval}, not {due}"
+
+
 def guests_lose_what_their_events_say(evidence):
     picked = [last_to_print(evidence, pick) for pick in evidence.run.get("picks", [])]
     outages = [
@@ -55,7 +73,7 @@ def guests_lose_what_their_events_say(evidence):
     if evidence.run["trace"] == "off" or not (any(outages) or evidence.is_witness):
         return
     chapters = evidence.versions if evidence.is_witness else evidence.library.chapters(with_packets=True)
-    held = Counter()
+    held, kept = Counter(), []
     for packet in (packet for versions in chapters.values() for packet in versions[0].packets):
         own = outages[packet.destination]
         if packet.drop in ("guest_off", "guest_paused"):
@@ -64,6 +82,11 @@ def guests_lose_what_their_events_say(evidence):
         elif packet.delivered is not None and packet.delivered < evidence.run["duration_ns"]:
             for outage in (outage for outage in own if outage.start <= packet.delivered < outage.end):
                 held[packet.destination, outage] += 1
+                kept += [(packet, outage)] if outage.kind == "guest_paused" else []
                 may_be_kept = outage.resumed or was_open(evidence, packet, outage)
                 if not may_be_kept or held[packet.destination, outage] > RING:
                     yield f"{packet} was delivered to a guest that was {outage.kind.removeprefix('guest_')}"
+    if all(segment.version >= 3 for segment in evidence.library.segments.values()):
+        yield from kept_packets_are_counted(evidence, chapters, kept)
+    elif any(not outage.resumed for _, outage in kept):
+        yield "a packet was delivered to a guest that was paused, and never resumed"

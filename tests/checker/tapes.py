@@ -21,7 +21,9 @@ DROPS = {2: "queue_full", 3: "loss", 4: "link_down", 5: "no_route", 6: "partitio
 Packet = namedtuple("Packet", "sent source destination protocol ends size arrival delivered drop")
 Directory = namedtuple("Directory", "guests window payloads sections")
 # `counts` are of packet runs, outputs and grants. Each block is its guest and what it adds to the digest.
-Section = namedtuple("Section", "interval counts blocks")
+Section = namedtuple("Section", "interval counts blocks kept")
+# What a paused guest's NIC keeps after an interval, less what it kept before; and how many a kill destroyed in it.
+Kept = namedtuple("Kept", "more lost")
 Output = namedtuple("Output", "time stream text")
 Grant = namedtuple("Grant", "horizon latest_read")
 
@@ -33,6 +35,7 @@ class Chapter:
     packets: list = field(default_factory=list)
     outputs: list = field(default_factory=list)
     grants: list = field(default_factory=list)
+    kept: list = field(default_factory=list)
 
 
 class Cursor:
@@ -63,19 +66,8 @@ class Cursor:
 
 class Segment:
     def __init__(self, data):
-        (
-            _,
-            self.checksum,
-            self.version,
-            self.fresh,
-            _,
-            _,
-            self.previous,
-            self.start,
-            self.until,
-            _,
-            _,
-        ) = HEAD.unpack_from(data)
+        head = HEAD.unpack_from(data)
+        _, self.checksum, self.version, self.fresh, _, _, self.previous, self.start, self.until, _, _ = head
         body = Cursor(data, HEAD.size)
         sizes = [(body.number(), body.number()) for _ in COLUMNS]
         self._columns = {name: (plain, body.take(stored)) for name, (plain, stored) in zip(COLUMNS, sizes)}
@@ -93,9 +85,7 @@ class Segment:
             cursor.number()
         for _ in range(cursor.number()):
             interval, *counts = [cursor.number() for _ in range(6)]
-            sections.append(
-                Section(interval, counts[:3], list(read_blocks(cursor, hashes, interval, guests, self.version)))
-            )
+            sections.append(Section(interval, counts[:3], *read_blocks(cursor, hashes, interval, guests, self.version)))
         return Directory(guests, window, payloads, sections)
 
 
@@ -104,19 +94,20 @@ def read_guests(cursor):
 
 
 def read_blocks(cursor, hashes, interval, guests, version):
-    position = 0
+    position, blocks, kept = 0, [], {}
     for _ in range(cursor.number()):
         step, stream = divmod(cursor.number(), 4)
         position += step
         count, block_hash, bytes_hash = cursor.number(), hashes.word(), hashes.word() if stream == 0 else 0
         if stream == 0 and version >= 3:
-            cursor.signed(), cursor.number()
+            kept[guests[position]] = Kept(cursor.signed(), cursor.number())
         if stream == 0 and cursor.number() < count:
             cursor.signed(), cursor.signed()
             for _ in range(cursor.number()):
                 cursor.signed()
         words = struct.pack("<5Q", interval, stream, count, block_hash, bytes_hash)
-        yield guests[position], xxhash.xxh3_64_intdigest(words)
+        blocks.append((guests[position], xxhash.xxh3_64_intdigest(words)))
+    return blocks, kept
 
 
 def whole_segments(data):
@@ -226,7 +217,8 @@ class Library:
                 "outputs": read_outputs(segment),
                 "grants": read_grants(segment),
             }
-            for interval, counts, _ in sections:
+            for interval, counts, _, kept in sections:
+                open_records += [("kept", guest, [change]) for guest, change in kept.items() if any(change)]
                 for (kind, reader), count in zip(readers.items(), counts):
                     if with_packets or kind == "outputs":
                         open_records += [(kind, *next(reader)) for _ in range(count)]

@@ -87,7 +87,10 @@ def test_a_paused_guest_that_a_pick_may_kill_gets_the_packets_that_are_called_de
     assert run.summary["packets"]["delivered"] == delivered.total()
     assert run.summary["packets"]["dropped"] == run.summary["packets"]["sent"] - delivered.total()
     run.verify()
-    assert list(guests_lose_what_their_events_say(Evidence(run.dir))) == []
+    evidence = Evidence(run.dir)
+    assert list(guests_lose_what_their_events_say(evidence)) == []
+    evidence.run["watches"][0]["pattern"] = "^c" if leader == "a" else "^a"
+    assert "a is said to keep and lose" in "\n".join(guests_lose_what_their_events_say(evidence))
 
 
 @pytest.mark.parametrize("trace", ["headers", "off"])
@@ -102,6 +105,7 @@ def test_what_a_paused_guest_still_keeps_at_an_early_end_is_not_delivered(simclo
     assert run.summary["packets"] == {"sent": 10, "delivered": 0, "dropped": 0}
     assert trace == "off" or [row["fate"] for row in run.trace()] == ["in_flight"] * 10
     run.verify()
+    assert list(guests_lose_what_their_events_say(Evidence(run.dir))) == []
 
 
 def test_what_a_paused_guest_keeps_is_counted_once_across_a_crash(simclock):

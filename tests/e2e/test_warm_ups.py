@@ -130,3 +130,26 @@ def test_runs_begin_at_the_start_if_the_warm_up_is_damaged_or_of_another_past(si
     assert "warm-up" not in simclock.run(scenario_with(simclock, EVENTS["pause"]), warm_up=warm_up.dir).said
     next(warm_up.dir.glob("agents/**/network-0")).write_text("damaged")
     assert "warm-up" not in simclock.run(scenario, warm_up=warm_up.dir).said
+
+
+@pytest.mark.parametrize("pings, is_adopted", [(1, True), (60, False)], ids=["idle link", "backlog"])
+def test_a_warm_up_that_looked_further_ahead_than_was_planned_is_not_adopted(simclock, pings, is_adopted):
+    """The plan is made wrong by giving the warm-up the setup of one whose queue is short."""
+
+    def scenario(queue, loss):
+        link = {"between": ["a", "b"], "bandwidth": "200kbps", "queue": queue}
+        return {
+            "duration": "3s",
+            "network": {"routers": ["a", "b"], "links": [link]},
+            "guests": {
+                "near": {"at": "a", "run": f"ping -q -s 1400 -i 0.002 -c {pings} far", "expect": "any"},
+                "far": {"at": "b", "run": "sleep 9", "expect": "running"},
+            },
+            "events": [{"at": "2s", "link": ["a", "b"], "set": {"loss": loss}}],
+        }
+
+    deep, short = (simclock.run(scenario(queue, "50%"), stop_at="500ms", status=1) for queue in ("1MB", "3KB"))
+    next(deep.dir.glob("agents/**/setup")).write_bytes(next(short.dir.glob("agents/**/setup")).read_bytes())
+    run = simclock.run(scenario("3KB", "1%"), warm_up=deep.dir)
+    assert ("warm-up" in run.said) == is_adopted
+    assert run.digest == simclock.run(scenario("3KB", "1%")).digest
