@@ -16,3 +16,9 @@ the key would stay open.
 **Tests.** The first two of tests/e2e/test_secrets.py.
 
 **Cost.** One more read when a host's file is first opened. A key inside an archive, or another cluster's, is not recognised.
+
+**Tries at breaking it.** Two broke it. A run with `--hosts` has a key of its own, so it sent and showed the project's
+`cluster.key`; and a key in the middle of a file, as in a tar archive, passed everywhere. So `keygen` starts a key with
+`simclock-key-`, and that shape is looked for in every byte that a worker or the coordinator sums anyway. The key keeps its 64
+characters, and has 204 random bits for 256. Other keys are still known only at a file's start and to their own cluster: a
+phrase that a user thought up may well occur in a library. A compressed or encoded key is not found.

@@ -20,6 +20,21 @@ struct SecretMark {
   uint64_t hash = 0;
 };
 
+// A key that simclock makes is this and then so many hexadecimal digits, so that it is known whoever's it is.
+inline constexpr std::string_view kKeyPrefix = "simclock-key-";
+inline constexpr size_t kKeyDigits = 51;
+
+// Looks for such a key anywhere in a file, whose bytes are given in order.
+class KeyFinder {
+ public:
+  void add(std::string_view bytes);
+  [[nodiscard]] bool has_found() const { return has_found_; }
+
+ private:
+  std::string tail_;  // Where a key that the last bytes cut off would begin.
+  bool has_found_ = false;
+};
+
 // The folder of an agent's runs has this name, and lies beside a file with the second.
 inline constexpr std::string_view kRunsFolder = "runs";
 inline constexpr std::string_view kRunsFolderMark = ".runs-are-hidden-from-guests";

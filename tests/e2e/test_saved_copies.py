@@ -1,5 +1,6 @@
 """What is called saved has two sound copies of all that it needs, and is found again from whatever is left."""
 
+import errno
 import json
 import os
 import shutil
@@ -40,10 +41,48 @@ def test_logs_outlive_the_manifests_and_the_votes(simclock, make_rig, name):
     logs = [log for host in rig.hosts for log in folder_of(rig, host, run).glob("records/*")]
     resumed = rig.resume(simclock.fresh_path("results"), run=run.summary["run"]).wait(1)
     assert "is gone or damaged" in resumed.summary["reason"] and all(log.exists() for log in logs)
-    if name == "checkpoints":
-        collected = rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait()
-        assert collected.summary["saved_until_ns"] >= run.summary["saved_until_ns"] > 0
-        assert collected.stdout("g0").startswith(run.stdout("g0"))
+    collected = rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait()
+    assert collected.summary["saved_until_ns"] >= run.summary["saved_until_ns"] > 0
+    assert collected.stdout("g0").startswith(run.stdout("g0"))
+
+
+@pytest.mark.parametrize("spoil", [os.unlink, lambda file: rot(file, 100)], ids=["removed", "damaged"])
+def test_an_older_vote_does_not_hide_what_was_saved_under_lost_ones(simclock, make_rig, spoil):
+    rig = make_rig(3)
+    with simclock.held_at(2):
+        run = rig.start(talkers())
+        await_saved(run)
+        rig.kill_agent(2)
+    run.wait()
+    rig.start_agent(2)
+    for host in (0, 1):
+        spoil(folder_of(rig, host, run) / "vote")
+    again = rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait()
+    assert again.summary["status"] == "completed" and again.digest == run.digest
+
+
+def test_collect_reads_the_logs_of_a_host_that_cannot_read_its_vote(simclock, make_rig):
+    rig = make_rig(2)
+    run = rig.start(talkers(1)).wait()
+    shutil.rmtree(folder_of(rig, 0, run) / "records")
+    fault = DiskFault(simclock).restart_agent(rig, 1).begin("read", "*/vote", errno.EIO)
+    again = rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait()
+    assert fault.has_struck and again.digest == run.digest
+
+
+@pytest.mark.parametrize("pattern", ["records/*-host0.log", "sent/*", "setup"])
+def test_collect_counts_no_copy_that_has_rotted(simclock, pattern):
+    (simclock.folder / "data").write_bytes(os.urandom(1 << 20))
+    run = simclock.run(talkers(1, files=["data"]), hosts=2)
+    simclock("collect", run.dir)
+    assert run.summary["copies"] == 2
+    [file] = run.dir.glob(f"agents/host1/runs/*/{pattern}")
+    damaged = bytearray(file.read_bytes())
+    damaged[100] ^= 1
+    file.unlink()  # Local agents may share it.
+    file.write_bytes(damaged)
+    simclock("collect", run.dir)
+    assert run.summary["copies"] == 1 and any("only host0 still has" in warning for warning in run.warnings)
 
 
 def test_a_damaged_file_of_an_earlier_run_is_not_borrowed(simclock, make_rig):

@@ -25,7 +25,8 @@ def start_agent(simclock, data, key):
 
 
 def start_cluster(simclock, folder, hosts=1):
-    simclock("keygen", folder / "key")
+    if not (folder / "key").exists():
+        simclock("keygen", folder / "key")
     agents = [start_agent(simclock, folder / f"data{host}", folder / "key") for host in range(hosts)]
     addresses = [agent.stdout.readline().split()[-1].decode() for agent in agents]
     return simclock.scenario_file({"key_file": str(folder / "key"), "hosts": addresses})
@@ -52,6 +53,32 @@ def test_the_key_is_not_sent_as_a_file_of_the_scenario(simclock, padding):
     (simclock.folder / "app/copy").write_bytes((simclock.folder / "key").read_bytes() + b"\n" * padding)
     run = simclock.run({"duration": "1s", "guests": {"a": {"run": "true", "files": ["app"]}}}, 2, cluster=cluster)
     assert "app/copy holds the cluster's key" in run.said
+
+
+# The second and third lie across the chunks in which a worker and a coordinator read.
+@pytest.mark.parametrize("offset", [7, (1 << 16) - 30, (1 << 20) - 5])
+def test_a_key_is_known_anywhere_in_a_file_and_by_any_run(simclock, project, offset):
+    simclock("keygen", project / "key")
+    key = (project / "key").read_bytes().strip()
+    (project / "archive").write_bytes(b"x" * offset + key + b"x" * 100)
+    (project / "manual").write_bytes(b"x" * offset + key[:-1] + b"...")
+    script = f"cd {project}; cat key archive; cat manual | wc -c"
+    run = simclock.run({"duration": "5s", "guests": {"a": {"run": ["sh", "-c", script]}}})
+    assert run.stderr("a").count("Permission denied") == 2 and int(run.stdout("a")) == offset + len(key) + 2
+    for name, status in [("key", 2), ("archive", 2), ("manual", 0)]:
+        sender = {"duration": "1s", "guests": {"a": {"run": "true", "files": {"sent": str(project / name)}}}}
+        assert ("holds the cluster's key" in simclock.run(sender, status).said) == (status == 2)
+
+
+def test_a_key_of_the_users_own_making_is_kept_from_its_clusters_guests(simclock, project):
+    (project / "key").write_text("a phrase that was thought up\n")
+    cluster = start_cluster(simclock, project)
+    guest = {"run": f"cat {project}/key", "expect": "any"}
+    assert "Permission denied" in simclock.run({"duration": "1s", "guests": {"a": guest}}, cluster=cluster).stderr("a")
+    guest["files"] = {"sent": str(project / "key")}
+    assert (
+        "holds the cluster's key" in simclock.run({"duration": "1s", "guests": {"a": guest}}, 2, cluster=cluster).said
+    )
 
 
 def test_runs_are_closed_to_other_users(simclock):

@@ -11,6 +11,7 @@
 #include "base/parallel.h"
 #include "cluster/agent/hosted_run.h"
 #include "cluster/agent/machine.h"
+#include "cluster/agent/rereading.h"
 #include "cluster/agent/sent_intake.h"
 #include "cluster/agent/stall_watch.h"
 #include "cluster/agent/timing.h"
@@ -44,8 +45,15 @@ std::string receive_setup(Channel& channel, uint64_t length) {
 template <class Work>
 auto while_reassuring(Channel& channel, Duration patience, const fs::path& folder, Work work) {
   StallWatch watch(folder);
-  const Reassurer reassurer(channel, patience, [&] { return !watch.look_at_disk_waits(WallClock::now()); });
-  return work();
+  Reassurer reassurer(channel, patience, [&] { return !watch.look_at_disk_waits(WallClock::now()); });
+  return work(reassurer);
+}
+
+void serve_copy_check(Channel& channel, const CopyCheck& request, const fs::path& folder, Duration patience) {
+  const SoundCopies sound = while_reassuring(channel, patience, folder, [&](Reassurer& reassurer) {
+    return check_copies(request, folder, [&] { reassurer.note_progress(); });
+  });
+  say(channel, sound, {kTimeToJoin});
 }
 
 // Returns why the connection ended.
@@ -135,6 +143,8 @@ void Agent::serve_connection(FileDescriptor socket, std::unique_ptr<Strangers::V
       find_run(greeting.run)->add_peer(*call, std::move(channel));
     } else if (std::holds_alternative<BookingCall>(greeting.purpose)) {
       bookings_.serve(*channel, greeting.run);
+    } else if (const auto* check = std::get_if<CopyCheck>(&greeting.purpose)) {
+      serve_copy_check(*channel, *check, run_folder(data_folder_, greeting.run), greeting.patience);
     } else {
       serve_files(*channel, greeting.run, greeting.patience);
     }
@@ -182,7 +192,7 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
                               Duration patience) {
   const fs::path folder = run_folder(data_folder_, id);
   std::shared_ptr<HostedRun> run;
-  const Facts facts = while_reassuring(*channel, patience, folder, [&] {
+  const Facts facts = while_reassuring(*channel, patience, folder, [&](Reassurer&) {
     try {
       run = find_run(id);
       return gather_facts(*run, folder, inquiry);
@@ -203,7 +213,7 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   const OnExit hang_up([&, caller = session.caller] { run->hang_up(caller); });
   Joined joined;
   try {
-    joined.vote = while_reassuring(*channel, patience, folder, [&] {
+    joined.vote = while_reassuring(*channel, patience, folder, [&](Reassurer&) {
       claim_data_folder(data_folder_, use_);
       session.setup = run->join(join, setup_file);
       return run->vote();
@@ -226,13 +236,13 @@ void Agent::serve_files(Channel& channel, const std::string& id, Duration patien
   break_when_cut_off(channel.descriptor(), kTimeToJoin);
   while (true) {
     const auto request = hear<ReadRequest>(channel, {});
-    StallWatch watch(folder);
-    Reassurer answer(channel, patience, [&] { return !watch.look_at_disk_waits(WallClock::now()); });
-    if (!read_copy(path_inside(folder, request.name), request.offset, request.length,
-                   [&](ByteView chunk) { answer.send_and_wait(chunk); }) &&
-        request.length > 0) {
-      answer.send_and_wait({});
-    }
+    while_reassuring(channel, patience, folder, [&](Reassurer& answer) {
+      if (!read_copy(path_inside(folder, request.name), request.offset, request.length,
+                     [&](ByteView chunk) { answer.send_and_wait(chunk); }) &&
+          request.length > 0) {
+        answer.send_and_wait({});
+      }
+    });
   }
 }
 

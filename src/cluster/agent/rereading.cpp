@@ -1,5 +1,6 @@
 #include "cluster/agent/rereading.h"
 
+#include "base/file_descriptor.h"
 #include "cluster/protocol/election.h"
 #include "cluster/store/sent_store.h"
 
@@ -36,6 +37,36 @@ Obtained reread(const Obtain& request, FileStore& store, const Setup& setup, con
   reread_scenario(store.folder(), setup, stop);
   answer.read.emplace_back(kScenarioFiles);
   return answer;
+}
+
+SoundCopies check_copies(const CopyCheck& request, const std::filesystem::path& folder,
+                         const std::function<void()>& on_progress) {
+  SoundCopies sound;
+  const auto check = [&](const std::string& name, const auto& is_sound) {
+    try {
+      const std::filesystem::path path = path_inside(folder, name);
+      drop_from_cache(path);
+      if (is_sound(path)) {
+        sound.names.insert(name);
+      }
+    } catch (const std::system_error&) {
+      // A copy that cannot be read is none to rely on.
+    }
+  };
+  check(kSetupFile, [](const auto& path) { return setup_checksum(read_if_there(path)).has_value(); });
+  for (const StoredFile& log : request.logs) {
+    StreamHash checksum;
+    const auto add = [&](ByteView chunk) {
+      checksum.add(chunk);
+      on_progress();
+    };
+    check(log.name,
+          [&](const auto& path) { return read_copy(path, 0, log.length, add) && checksum.value() == log.checksum; });
+  }
+  for (const ContentId& id : request.sent) {
+    check(sent_file_name(id), [&](const auto&) { return SentStore(folder, on_progress).holds(id); });
+  }
+  return sound;
 }
 
 }  // namespace simclock::cluster

@@ -9,6 +9,7 @@
 #include "cluster/agent/hosted_run.h"
 #include "cluster/agent/machine.h"
 #include "cluster/coordinator/coordinator.h"
+#include "cluster/coordinator/copy_count.h"
 #include "cluster/coordinator/history_choice.h"
 #include "cluster/coordinator/site.h"
 #include "cluster/coordinator/study_sharing.h"
@@ -228,13 +229,23 @@ void describe_collected(Summary& summary, const Ledger& ledger, const scenario::
   describe_wall_time(summary, summary.wall_seconds);
 }
 
+// One that cannot read its vote, or all of its folder, may still have the last copy of a log.
+Hosts answering_hosts(const std::vector<Contact>& contacts) {
+  Hosts hosts;
+  for (HostId host = 0; host < contacts.size(); ++host) {
+    if (contacts[host].channel || contacts[host].facts.failure) {
+      hosts.insert(host);
+    }
+  }
+  return hosts;
+}
+
 // Returns what is wrong, if saved records are lost.
-std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger, Site& site,
-                                        const std::map<HostId, Vote>& votes, const scenario::Scenario& scenario,
-                                        Summary& summary) {
+std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger, Site& site, const Hosts& sources,
+                                        const scenario::Scenario& scenario, Summary& summary) {
   std::string loss;
   try {
-    gatherer.catch_up(ledger, site.address_book(), hosts_of(voters_of(votes)), {});
+    gatherer.catch_up(ledger, site.address_book(), sources, {});
   } catch (const LogUnavailable& error) {
     loss = fmt::format(": {}", error.what());
     ledger.outcome.reset();
@@ -265,14 +276,6 @@ void complete_usage(const ResultsFolder& folder, const Ledger& ledger, const sce
     usage.hosts.push_back({.name = host_name(usage.hosts.size())});
   }
   folder.write(usage);
-}
-
-std::map<HostId, Inventory> inventories_of(const std::vector<Contact>& contacts) {
-  std::map<HostId, Inventory> inventories;
-  for (const auto& [host, vote] : votes_of(contacts)) {
-    inventories.emplace(host, contacts[host].facts.inventory);
-  }
-  return inventories;
 }
 
 }  // namespace
@@ -345,10 +348,11 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
     }
   }
   summary.build = build_text(setup.build);
-  std::optional<std::string> failure = gather_saved(gatherer, ledger, site, votes, setup.scenario, summary);
+  const Hosts sources = answering_hosts(contacts);
+  std::optional<std::string> failure = gather_saved(gatherer, ledger, site, sources, setup.scenario, summary);
   describe_events(summary, setup.scenario, folder.path());
   describe_metrics(summary, setup.scenario, folder.path());
-  if (const auto single_copy = find_single_copy(ledger, inventories_of(contacts))) {
+  if (const auto single_copy = find_single_copy(ledger, setup, site.address_book(), sources)) {
     add_warning(summary, *single_copy);
     summary.copies = 1;
   }

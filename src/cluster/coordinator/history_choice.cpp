@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "cluster/protocol/holdings.h"
 #include "cluster/protocol/lineage.h"
 #include "scenario/units.h"
 
@@ -44,23 +43,6 @@ std::optional<std::string> find_forgotten_records(const Ledger& ledger, const Su
       "run, or their disks were rolled back",
       summary.ended ? "the end" : scenario::format_duration(Duration(summary.saved_until_ns)),
       scenario::format_duration(ledger.shown_until.time_since_epoch()));
-}
-
-std::optional<std::string> find_single_copy(const Ledger& ledger, const std::map<HostId, Inventory>& inventories) {
-  const Hosts members = ledger.members();
-  if (members.size() < 2 || !std::ranges::all_of(members, [&](HostId host) { return inventories.contains(host); })) {
-    return std::nullopt;
-  }
-  Holdings holdings;
-  for (const auto& [host, inventory] : inventories) {
-    holdings.claim(host, inventory);
-  }
-  for (const StoredFile& log : ledger.logs()) {
-    if (const std::vector<HostId> holders = holdings.holders(log); holders.size() == 1) {
-      return fmt::format("only {} still has a copy of {}", host_name(holders.front()), log.name);
-    }
-  }
-  return std::nullopt;
 }
 
 }  // namespace simclock::cluster

@@ -20,7 +20,4 @@ Ledger choose_saved_ledger(const std::map<HostId, Vote>& votes, const RecordGath
 // Says so if the folder was once told of saved records that the ledger lacks.
 std::optional<std::string> find_forgotten_records(const Ledger& ledger, const Summary& summary);
 
-// Names a log that only one of the ledger's members has, if all of them have answered.
-std::optional<std::string> find_single_copy(const Ledger& ledger, const std::map<HostId, Inventory>& inventories);
-
 }  // namespace simclock::cluster

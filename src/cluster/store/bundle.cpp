@@ -34,17 +34,26 @@ BundleEntry pack(const scenario::BundledFile& file, bool in_setup, const SecretM
   if (fs::is_directory(status)) {
     return {file.name, BundleEntry::Kind::kFolder};
   }
-  if (key.begins_file(FileDescriptor::open(file.source, O_RDONLY).get())) {
-    throw InputError(fmt::format(
-        "{} holds the cluster's key, which would reach the guests and the results; move it out of the scenario's files",
-        file.source));
-  }
+  const auto input = FileDescriptor::open(file.source, O_RDONLY);
+  KeyFinder finder;
   const bool runnable = (status.permissions() & fs::perms::owner_exec) != fs::perms::none;
   BundleEntry entry{file.name, runnable ? BundleEntry::Kind::kProgram : BundleEntry::Kind::kFile};
   if (in_setup) {
     entry.contents = read_file(file.source);
+    finder.add(entry.contents);
   } else {
-    entry.sent_as = content_id_of(FileDescriptor::open(file.source, O_RDONLY), fs::file_size(file.source));
+    const uint64_t size = fs::file_size(file.source);
+    ContentSummer summer;
+    for_each_data(input, size, [&](uint64_t offset, ByteView bytes) {
+      summer.add(offset, bytes);
+      finder.add(as_text(bytes));
+    });
+    entry.sent_as = summer.finish(size);
+  }
+  if (finder.has_found() || key.begins_file(input.get())) {
+    throw InputError(fmt::format(
+        "{} holds the cluster's key, which would reach the guests and the results; move it out of the scenario's files",
+        file.source));
   }
   return entry;
 }

@@ -15,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kVoteFile = "vote";
+constexpr const char* kSpareFile = "ledger";
 constexpr const char* kSetAsidePrefix = "vote-set-aside-";
 constexpr std::string_view kVoteKind = "SCVOTE\n\n";
 constexpr std::string_view kManifestKind = "SCMANIF\n";
@@ -81,7 +82,9 @@ VoteFile::VoteFile(fs::path folder)
 std::vector<fs::path> VoteFile::lost_votes() const {
   std::vector<fs::path> files = list_folder(folder_);
   std::erase_if(files, [this](const fs::path& file) {
-    return !file.filename().native().starts_with(kSetAsidePrefix) && !(is_suspect_ && file.filename() == kVoteFile);
+    const std::string name = file.filename();
+    return !name.starts_with(kSetAsidePrefix) && !(is_suspect_ && name == kVoteFile) &&
+           !(!vote_.accepted && name == kSpareFile);
   });
   return files;
 }
@@ -130,6 +133,11 @@ void VoteFile::save(HostId host, Vote vote) {
     set_aside();
   }
   std::string file = seal(kVoteKind, encode(stored));
+  if (stored.ledger) {
+    // The logs alone do not tell what is saved from what was abandoned. No promise rests on this, so it is not synced.
+    const DiskWait waiting(folder_);
+    replace_file(folder_ / kSpareFile, as_view(file));
+  }
   unconfirmed_ = file;
   write_file_durably(folder_ / kVoteFile, as_view(file));
   unconfirmed_.reset();

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <variant>
 #include <vector>
@@ -38,6 +39,18 @@ struct FileCall {
   SIMCLOCK_NO_FIELDS
 };
 
+// Has the agent read its copies of these in full. Answered with SoundCopies.
+struct CopyCheck {
+  std::vector<StoredFile> logs;
+  std::vector<ContentId> sent;
+  SIMCLOCK_FIELDS(logs, sent)
+};
+
+struct SoundCopies {
+  std::set<std::string> names;  // The setup's too, if it is sound.
+  SIMCLOCK_FIELDS(names)
+};
+
 // Any number of BookingRequests follow, each answered with BookedByOthers. The booking ends with the connection.
 struct BookingCall {
   SIMCLOCK_NO_FIELDS
@@ -58,7 +71,7 @@ struct BookedByOthers {
 struct Greeting {
   uint32_t wire_version = kWireVersion;
   std::string run;
-  std::variant<Inquiry, PeerCall, FileCall, BookingCall> purpose;
+  std::variant<Inquiry, PeerCall, FileCall, BookingCall, CopyCheck> purpose;
   Duration patience = 5s;  // The caller gives up on an agent that sends nothing for this long.
   SIMCLOCK_FIELDS(wire_version, run, purpose, patience)
 };

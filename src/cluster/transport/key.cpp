@@ -39,7 +39,9 @@ Key Key::load(const std::filesystem::path& file) {
 }
 
 std::string generate_key_text() {
-  return fmt::format("{:016x}{:016x}{:016x}{:016x}\n", random_id(), random_id(), random_id(), random_id());
+  const std::string digits =
+      fmt::format("{:016x}{:016x}{:016x}{:016x}", random_id(), random_id(), random_id(), random_id());
+  return fmt::format("{}{}\n", kKeyPrefix, digits.substr(0, kKeyDigits));
 }
 
 void create_key_file(const std::filesystem::path& file) {

@@ -96,10 +96,13 @@ int HostFile::try_to_open() const {
 }
 
 std::string HostFile::survey(uint64_t size, bool bundled) {
-  const int descriptor = try_to_open();
-  if (!bundled && (descriptor < 0 ? errno == EACCES || errno == EPERM : is_key(descriptor, path_))) {
+  const auto close_to_guests = [&] {
     note_contents(Sighting::kClosed, bundled);
     return std::string(Sighting::kClosed);
+  };
+  const int descriptor = try_to_open();
+  if (!bundled && (descriptor < 0 ? errno == EACCES || errno == EPERM : is_key(descriptor, path_))) {
+    return close_to_guests();
   }
   struct stat before {};
   if (descriptor < 0 || fstat(descriptor, &before) != 0) {
@@ -109,12 +112,14 @@ std::string HostFile::survey(uint64_t size, bool bundled) {
   std::string answer(sizeof(Summary), '\0');
   XXH3_state_t whole;
   XXH3_64bits_reset(&whole);
+  KeyFinder finder;
   std::array<uint8_t, kChunkBytes> chunk;
   for (uint64_t at = 0; at < size; at += chunk.size()) {
     const size_t length = std::min(chunk.size(), size - at);
     const auto blocks = std::span(chunk).first((length + kSummedBytes - 1) / kSummedBytes * kSummedBytes);
     read_unchecked(at, blocks);
     XXH3_64bits_update(&whole, blocks.data(), length);
+    finder.add(as_text(blocks.first(length)));
     for (size_t block = 0; block < blocks.size(); block += kSummedBytes) {
       answer += as_text(bytes_of(block_sum(blocks.subspan(block))));
     }
@@ -123,6 +128,9 @@ std::string HostFile::survey(uint64_t size, bool bundled) {
   if (fstat(descriptor, &after) != 0 || static_cast<uint64_t>(after.st_size) != size ||
       after.st_mtim.tv_sec != before.st_mtim.tv_sec || after.st_mtim.tv_nsec != before.st_mtim.tv_nsec) {
     has_changed();
+  }
+  if (!bundled && finder.has_found()) {
+    return close_to_guests();
   }
   summary_.checksum = XXH3_64bits_digest(&whole);
   note_contents(as_text(bytes_of(summary_.checksum)), bundled);
