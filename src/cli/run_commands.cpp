@@ -134,7 +134,7 @@ void run(const RunOptions& options, const CLI::App& command) {
     invocation.warm_up = options.warm_up;
     if (options.is_of_study) {
       invocation.approve = [&](const cluster::Setup& setup) {
-        enter_in_study(study_folder, options.scenario.file, inputs, setup.fingerprints);
+        enter_in_study(study_folder, options.scenario.file, inputs, setup.fingerprints, setup.traits);
       };
     }
     return start_run(invocation, id, scenario, settings, options.hosts.hosts);

@@ -274,9 +274,9 @@ void keep_out_of_studies(const fs::path& results) {
 }
 
 void enter_in_study(const fs::path& folder, const fs::path& scenario_file, const std::set<fs::path>& inputs,
-                    const study::Inputs::Hashes& files_of_hosts) {
+                    const study::Inputs::Hashes& files_of_hosts, const study::Inputs::Hashes& traits) {
   const study::InputBook book(folder, fs::absolute(scenario_file));
-  if (const auto changed = book.enter({book.hash(inputs), files_of_hosts})) {
+  if (const auto changed = book.enter({book.hash(inputs), files_of_hosts, traits})) {
     throw InputError(fmt::format("{} has changed since the study began", changed->string()));
   }
 }

@@ -47,7 +47,8 @@ void keep_out_of_studies(const std::filesystem::path& results);
 
 // For a run that a study has started. Throws InputError if another of its runs has found one of these to be different.
 void enter_in_study(const std::filesystem::path& folder, const std::filesystem::path& scenario_file,
-                    const std::set<std::filesystem::path>& inputs, const study::Inputs::Hashes& files_of_hosts);
+                    const std::set<std::filesystem::path>& inputs, const study::Inputs::Hashes& files_of_hosts,
+                    const study::Inputs::Hashes& traits);
 
 void print_study_status(const study::Study& study, const std::filesystem::path& folder);
 

@@ -9,12 +9,13 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/hash.h"
+#include "cluster/agent/traits.h"
 #include "cluster/store/disk.h"
 #include "study/study.h"
 
 namespace simclock::study {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, files, of_hosts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, files, of_hosts, traits)
 
 namespace {
 
@@ -41,7 +42,7 @@ std::string unescaped(std::string_view text) {
 }
 
 Inputs with_keys(const Inputs& inputs, std::string (*convert)(std::string_view)) {
-  Inputs converted;
+  Inputs converted{.traits = inputs.traits};
   for (const auto part : {&Inputs::files, &Inputs::of_hosts}) {
     for (const auto& [key, hash] : inputs.*part) {
       (converted.*part)[convert(key)] = hash;
@@ -104,7 +105,13 @@ std::optional<fs::path> InputBook::enter(const Inputs& inputs) const {
     throw std::runtime_error(fmt::format("another run keeps {} locked", (folder_ / kStudyFile).string()));
   }
   Inputs known = read();
-  bool has_grown = false;
+  bool has_grown = known.traits.empty() && !inputs.traits.empty();
+  if (has_grown) {
+    known.traits = inputs.traits;
+  } else if (const auto difference = cluster::compare_traits(inputs.traits, known.traits);
+             difference && !inputs.traits.empty()) {
+    throw InputError("each host of this run is unlike those of the study's earlier runs: " + *difference);
+  }
   for (const auto part : {&Inputs::files, &Inputs::of_hosts}) {
     for (const auto& [key, hash] : inputs.*part) {
       const auto [entry, is_new] = (known.*part).emplace(key, hash);

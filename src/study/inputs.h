@@ -22,6 +22,8 @@ struct Inputs {
   Hashes files;
   // The programs and libraries that guests take from their hosts.
   Hashes of_hosts;
+  // How those hosts' CPUs and libraries behave.
+  Hashes traits;
 };
 
 class InputBook {
@@ -31,7 +33,7 @@ class InputBook {
   // Of these files and folders, as they are now.
   [[nodiscard]] Inputs::Hashes hash(const std::set<std::filesystem::path>& paths) const;
 
-  // Adds them all, or returns the path of one that was found otherwise before.
+  // Adds them all, or returns the path of one that was found otherwise before. Throws InputError for other traits.
   [[nodiscard]] std::optional<std::filesystem::path> enter(const Inputs& inputs) const;
 
   // One that is no longer as it was entered. Hosts' files are looked at if this machine is the host.

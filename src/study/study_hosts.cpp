@@ -46,6 +46,7 @@ StudyHosts::StudyHosts(cluster::AddressBook address_book, uint32_t cores, size_t
       bytes_of_a_run_(bytes_of_a_run),
       hosts_(address_book_.addresses.size()) {
   const std::vector<cluster::Contact> contacts = cluster::survey(address_book_, {});
+  traits_ = cluster::usual_traits(contacts);
   for (HostId host = 0; host < hosts_.size(); ++host) {
     hear(hosts_[host], contacts[host]);
   }
@@ -59,7 +60,7 @@ void StudyHosts::hear(StudyHost& host, const cluster::Contact& contact) {
   if (!contact.channel) {
     return host.lose(contact.problem);
   }
-  if (const auto why = objection(contact.facts, {.build = cluster::build_id()})) {
+  if (const auto why = objection(contact.facts, {.build = cluster::build_id(), .traits = traits_})) {
     return host.lose(*why);
   }
   if (std::ranges::any_of(hosts_,

@@ -63,6 +63,7 @@ class StudyHosts {
   uint32_t cores_;
   size_t runs_;
   uint64_t bytes_of_a_run_;
+  cluster::Traits traits_;  // Those of most hosts, so that no two runs meet different ones.
   std::stop_source stop_;
   std::vector<StudyHost> hosts_;
 };

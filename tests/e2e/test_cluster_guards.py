@@ -195,3 +195,21 @@ def test_a_host_that_could_give_other_results_never_joins_a_run(make_rig, other_
     resumed = rig.resume(run.dir).wait()
     assert any("host0" in warning and "libZydis" in warning for warning in resumed.warnings)
     assert resumed.hosts[0]["state"] == "lost"
+
+
+def test_a_study_leaves_out_hosts_that_could_give_other_results(make_rig, other_decoder):
+    rig = make_rig(4)
+    rig.kill_agent(3)
+    rig.start_agent(3, other_decoder)
+    said = rig.start(SHORT, placement=None, seeds="1").wait().said
+    assert re.search(r"goes on without these hosts:\nhost3 .*libZydis", said)
+
+
+def test_no_run_joins_a_study_from_hosts_that_could_give_other_results(make_rig, other_decoder):
+    rig = make_rig(3)
+    study = rig.start(SHORT, placement=None, seeds="1").wait()
+    for host in rig.hosts:
+        rig.kill_agent(host)
+        rig.start_agent(host, other_decoder)
+    more = rig.start(SHORT, placement=None, seeds="2", out=study.dir).wait(status=1)
+    assert "libZydis" in more.said and not (study.dir / "seed-2/summary.json").exists()

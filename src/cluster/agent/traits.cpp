@@ -14,7 +14,6 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/hash.h"
-#include "cluster/agent/machine.h"
 
 namespace simclock::cluster {
 namespace {
@@ -96,11 +95,20 @@ uint64_t sum_of_decoder() {
   return hash64(as_view(read_file(library.dli_fname)));
 }
 
+// A CPU may have cores of two kinds. The answer must not depend on which of them this thread happens to get, nor on
+// those that a study or a user has given the agent.
+void move_to_first_core() {
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    cpu_set_t one{};
+    CPU_SET(cpu, &one);
+    if (sched_setaffinity(0, sizeof one, &one) == 0) {
+      return;
+    }
+  }
+}
+
 Traits measure_on_first_core() {
-  // A CPU may have cores of two kinds, and the answer must not depend on which this thread happens to get.
-  cpu_set_t first{};
-  CPU_SET(allowed_cpus().at(0), &first);
-  sched_setaffinity(0, sizeof first, &first);
+  move_to_first_core();
   return {{"its CPU's approximate reciprocals", sum_over_samples(approximate)},
           {"its CPU's x87 functions", sum_over_samples(transcend)},
           {"its CPU's undefined flags", sum_over_samples(leave_flags_undefined)},
@@ -124,7 +132,7 @@ std::optional<std::string> compare_traits(const Traits& its, const Traits& expec
   if (names.empty()) {
     return std::nullopt;
   }
-  return fmt::format("it could give other results than the run's hosts, since it differs in {}",
+  return fmt::format("it could give other results than the other hosts, since it differs in {}",
                      fmt::join(names, ", "));
 }
 
