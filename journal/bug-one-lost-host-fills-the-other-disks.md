@@ -35,3 +35,7 @@ A second run, on a far busier machine and with more state, lost two hosts' worth
 three shortages, left no sound host out, and gave up its checkpoint. We stopped it while it was repeating, slowly, with sites cut across hosts. It showed that
 shedding can kill a worker that is still restoring, which then counted as a fault, and that a returning host waited for the checkpoint that had been put off.
 Both are mended.
+
+A third, sized like the first, also met its later faults with one host gone for good and disks over four fifths full. It too lost no sound host and gave up its
+checkpoint. We stopped it after 12 minutes, when it had repeated 10 of its 12 s without a difference. So only the first run has been compared at its end. Plans that
+must fit tightly cut sites, and ran 50 to 100 times slower than real time. Asking for half-empty hosts after a shortage probably makes that worse than it need be.
