@@ -90,6 +90,21 @@ guests:
   }
 }
 
+TEST(Flags, ForADefaultThatEveryLinkOverridesAreRefused) {
+  const std::string scenario = kHeader + R"(
+network:
+  routers: [a]
+  fabrics: {f: {fat_tree: 2, link: {latency: 1us, jitter: 1us, queue: 1MB}}}
+  links: [{between: [a, f], latency: 5ms, loss: 1%, queue: 1MB}]
+guests: {g: {at: a, run: sleep 1}}
+)";
+  EXPECT_THAT(Folder().error(scenario, {.assignments = {"network.link.latency=9ms"}}),
+              HasSubstr("nothing in the scenario uses"));
+  for (const char* used : {"network.link.loss=2%", "network.link.jitter=1ms", "network.link.queue=2MB"}) {
+    EXPECT_EQ(Folder().error(scenario, {.assignments = {used}}), "") << used;
+  }
+}
+
 TEST(Names, OfBothAGroupAndAGuestAreRefusedWhereTheyAreUsed) {
   const std::string guests = kHeader + "guests: {s1: {count: 2, run: sleep 1}, s10: {count: 2, run: sleep 1}}\n";
   EXPECT_EQ(Folder().error(guests + "events: [{at: 1s, kill: [s1, s11, s100]}]"), "");

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "scenario/document/input_file.h"
 #include "scenario/limits.h"
 #include "scenario/network/generated_fabrics.h"
@@ -105,6 +107,23 @@ class NetworkReader {
   std::vector<std::string>& warnings_;
 };
 
+// Guests' links take the queue and its threshold too, so those always serve.
+void mark_overridden_defaults(const Field& network) {
+  for (const Field& setting : network.entries_of("link")) {
+    const auto link_has_own = [&](const Field& link) { return link.find(setting.key()).has_value(); };
+    const auto fabric_has_own = [&](const Field& fabric) {
+      const auto link = fabric.find("link");
+      return link && link_has_own(*link);
+    };
+    setting.node().is_overridden = setting.key() != "queue" && setting.key() != "ecn" &&
+                                   std::ranges::all_of(network.items_of("links"), link_has_own) &&
+                                   std::ranges::all_of(network.entries_of("fabrics"), fabric_has_own);
+  }
+  if (const auto link = network.find("link"); link && !link->node().children.empty()) {
+    link->node().is_overridden = std::ranges::all_of(link->node().children, &DocumentNode::is_overridden);
+  }
+}
+
 }  // namespace
 
 std::pair<std::string, std::string> read_link_ends(const Field& ends) {
@@ -130,6 +149,7 @@ LinkPatch read_network(const Field& network, const std::filesystem::path& scenar
   for (const Field& item : network.items_of("links")) {
     reader.read_links(item);
   }
+  mark_overridden_defaults(network);
   if (topology.network().links.empty() && (defaults.loss.value_or(0) > 0 || defaults.jitter.value_or(0s) > 0s)) {
     warnings.push_back(network.require("link").located(
         "its loss and jitter are for links between routers, and there are none; a guest's own link is its `access`"));
