@@ -11,6 +11,7 @@
 #include "network/access_link.h"
 #include "network/port_id.h"
 #include "records/analysis/past_events.h"
+#include "records/analysis/port_samples.h"
 #include "records/analysis/text.h"
 #include "report/time_axis.h"
 
@@ -43,16 +44,17 @@ struct Sample {
   PortTotals totals;
 };
 
-class Samples final : public records::RecordVisitor {
+class Samples {
  public:
   using Take = std::function<void(const Sample&)>;
 
   static void for_each(const SavedRun& run, Take take) {
     Samples samples(run, std::move(take));
-    const records::TapeDeck deck = run.open_tapes({.ports = true});
-    for (records::TapeReader* tape : deck.tapes()) {
-      tape->read(0, run.manifest.end_interval(), samples);
-    }
+    records::for_each_port_sample_batch(run, {}, [&](int64_t interval, std::span<const records::PortSample> batch) {
+      for (const records::PortSample& sample : batch) {
+        samples.add(interval, sample);
+      }
+    });
   }
 
  private:
@@ -83,8 +85,7 @@ class Samples final : public records::RecordVisitor {
     }
   }
 
-  void port(int64_t interval, const records::PortSample& sample) override {
-    records::require(sample.port < ports_.count(), "a sample is of a port that the network does not have");
+  void add(int64_t interval, const records::PortSample& sample) {
     const Instant start = records::start_of(interval);
     const Instant end = start + records::kInterval;
     const Instant previous = std::min(start, std::exchange(sampled_until_[sample.port], end));

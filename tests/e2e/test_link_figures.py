@@ -6,6 +6,7 @@ import signal
 import subprocess
 from collections import Counter
 
+import pytest
 from pytest import approx
 
 from checker.tapes import Segment, whole_segments
@@ -47,6 +48,27 @@ def test_quiet_links_are_sampled_as_the_guests_end_however_far_a_worker_gets(sim
     guests = {"a": {"run": "ping -c 3 -i 0.2 b"}, "b": SERVER}
     run = simclock.run({"duration": "10s", "end_early": False, "guests": guests}, hosts=2)
     assert [(row["start_ns"], row["packets"]) for row in run.trace(format="links")] == [(10**10, 3)] * 4
+
+
+@pytest.mark.parametrize("hosts", [1, 3])
+def test_a_busy_links_rows_are_dated_by_when_packets_joined_it(simclock, hosts):
+    """Workers shift each port's clock by up to a path's latency."""
+    line = {**LINE, "links": [LINE["links"][0] | {"latency": "330ms", "bandwidth": "1Mbps"}]}
+    pingers = PINGERS | {"run": "ping -q -i 0.07 -c 9 -s 1000 n{{(index + 1) % 3}}", "expect": "any"}
+    scenario = {"duration": "3s", "network": line, "guests": {"n": pingers}}
+    run = simclock.run(scenario, hosts=hosts, cores=1, placement="spread")
+    joined = Counter()
+    for hop in run.trace(format="hops"):
+        if hop["from"][0] == hop["to"][0] == "r":
+            joined[hop["joined_ns"] // 10**8 * 10**8, hop["from"], hop["to"]] += 1
+    rows = [row for row in run.trace(format="links") if row["from"][0] == row["to"][0] == "r"]
+    assert joined.total() == 72
+    assert {(row["start_ns"], row["from"], row["to"]): row["packets"] for row in rows} == joined
+    assert [row["start_ns"] for row in rows] == sorted(start for start, _, _ in joined)
+    part = simclock("trace", run.dir, "--from", "500ms", "--until", "1s", format="links").stdout
+    assert sum(int(row["packets"]) for row in csv.DictReader(part.splitlines())) == sum(
+        count for (start, _, _), count in joined.items() if 5 * 10**8 <= start < 10**9
+    )
 
 
 def link_totals(simclock, scenario, ends):

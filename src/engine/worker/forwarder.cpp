@@ -88,6 +88,13 @@ void Forwarder::choose_routes(Transit& packet, GuestId destination) const {
   }
 }
 
+[[gnu::always_inline]] inline void Forwarder::note_joining(uint32_t local, Instant at) {
+  if (records::interval_of(at) != records::interval_of(last_joined_[local])) [[unlikely]] {
+    leave_interval(local);
+  }
+  last_joined_[local] = at;
+}
+
 void Forwarder::set_off() {
   for (size_t next = 0; next < launched_.size(); ++next) {
     if (next % kBatch == 0 && !queue_of(Stage::kOutbound).is_crowded()) {
@@ -97,6 +104,7 @@ void Forwarder::set_off() {
     const uint32_t uplink = launched_[next].local;
     // Having no way to go counts before being lost on the uplink.
     const Fate fate = packet->fate;
+    note_joining(uplink, packet->sent);
     apply(ports_[uplink].port.carry(packet->sent, packet->departed, packet->size, history_, ports_[uplink].id), uplink,
           *packet);
     packet->fate = fate == Fate::kDelivered ? packet->fate : fate;
@@ -268,7 +276,8 @@ void Forwarder::travel(const Event& event, Instant until) {
   if (packet.dropped()) [[unlikely]] {
     packet.at += history_.least_delay(packet.port);
   } else {
-    ensure(std::exchange(last_joined_[local], packet.at) <= packet.at, "time went back at a port");
+    ensure(last_joined_[local] <= packet.at, "time went back at a port");
+    note_joining(local, packet.at);
     network::Port& port = ports_[local].port;
     const Instant joined = packet.at;
     apply(port.send(packet.at, packet.bytes(), history_, ports_[local].id), local, packet);

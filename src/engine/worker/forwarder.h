@@ -64,8 +64,12 @@ class Forwarder {
   // Brings the ports that a packet has yet to cross into the cache. It must be queued for an inbound one.
   void fetch_way(const network::Transit& packet) const;
 
-  // Quiet ports are passed over unless `all`, and their counts carry on.
-  void sample_ports(records::Recorder& recorder, bool all);
+  // At the end of each of the worker's intervals. Quiet ports are passed over, and their counts carry on.
+  void sample_busy_ports();
+  // What the quiet ones are left with when all is over, as of `end` or of their last packets.
+  void sample_all_ports(Instant end);
+  // Those that have been taken, among the records of the interval that begins then.
+  void record_samples(records::Recorder& recorder, Instant interval);
 
   // At shifted time `at`. Packets that overtook the checkpoint are left out.
   [[nodiscard]] ForwarderState save(Instant at);
@@ -88,6 +92,7 @@ class Forwarder {
   struct Trouble {
     uint32_t drops = 0;
     uint32_t peak_queue_bytes = 0;
+    bool is_sampled = false;  // In the interval of its last packet.
   };
   using Event = PortEvent;
 
@@ -112,6 +117,11 @@ class Forwarder {
   void apply(const network::Port::Outcome& outcome, uint32_t local, network::Transit& packet);
   void note_trouble(network::Port::Outcome outcome, uint32_t local, network::Transit& packet);
   void touch(LocalPort& port);
+  void note_joining(uint32_t local, Instant at);
+  void leave_interval(uint32_t local);
+  void sample_if_busy(uint32_t local);
+  void take_sample(uint32_t local);
+  // Its shift counts from interval 0.
   [[nodiscard]] records::PortSample sample_of(uint32_t local) const;
 
   const scenario::Scenario& scenario_;
@@ -124,10 +134,11 @@ class Forwarder {
   std::vector<bool> is_own_guest_;
   std::vector<LocalPort> ports_;
   std::vector<Trouble> troubles_;
-  std::vector<Instant> last_joined_;      // By port.
-  std::vector<network::PortId> touched_;  // Since the last sampling, so that idle ports cost it nothing.
-  std::vector<Event> launched_;           // At their uplinks.
-  std::array<StageQueue, 3> queues_;      // By stage.
+  std::vector<Instant> last_joined_;          // By port.
+  std::vector<network::PortId> touched_;      // Since the last sampling, so that idle ports cost it nothing.
+  std::vector<records::PortSample> samples_;  // Taken, and not yet recorded.
+  std::vector<Event> launched_;               // At their uplinks.
+  std::array<StageQueue, 3> queues_;          // By stage.
   std::array<size_t, 3> port_counts_{};
   bool is_outbound_urgent_ = false;
   Instant foreseen_until_;

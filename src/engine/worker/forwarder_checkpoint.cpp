@@ -13,7 +13,9 @@ ForwarderState Forwarder::save(Instant at) {
     if (ports_[local].port.worth_saving(at + ports_[local].offset)) {
       state.ports.push_back(ports_[local].port.save(ports_[local].id));
     }
-    if (const records::PortSample sample = sample_of(local); sample.packets > 0) {
+    if (const records::PortSample sample = sample_of(local);
+        sample.packets > 0 ||
+        (troubles_[local].is_sampled && records::start_of(sample.shift + 1) > at + ports_[local].offset)) {
       state.unsampled.push_back(std::bit_cast<decltype(state.unsampled)::value_type>(sample));
     }
   }
@@ -39,7 +41,9 @@ Instant Forwarder::restore(const ForwarderState& state) {
     if (const uint32_t local = forwarding_table_.index_of(sample.port); local != ForwardingTable::kElsewhere) {
       ports_[local].packets = sample.packets;
       ports_[local].bytes = sample.bytes;
-      troubles_[local] = {sample.drops, sample.peak_queue_bytes};
+      // A port that has a sample in its present interval has nothing left over.
+      troubles_[local] = {sample.drops, sample.peak_queue_bytes, sample.packets == 0};
+      last_joined_[local] = records::start_of(sample.shift);
     }
   }
   Instant first_due = kNever;

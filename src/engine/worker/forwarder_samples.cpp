@@ -20,31 +20,62 @@ void Forwarder::touch(LocalPort& port) {
 }
 
 records::PortSample Forwarder::sample_of(uint32_t local) const {
-  return {ports_[local].id, ports_[local].packets, troubles_[local].drops, troubles_[local].peak_queue_bytes,
-          ports_[local].bytes};
+  return {ports_[local].id,       ports_[local].packets,
+          troubles_[local].drops, troubles_[local].peak_queue_bytes,
+          ports_[local].bytes,    records::interval_of(last_joined_[local])};
 }
 
-void Forwarder::sample_ports(records::Recorder& recorder, bool all) {
-  for (uint32_t local = 0; all && local < ports_.size(); ++local) {
+void Forwarder::take_sample(uint32_t local) {
+  samples_.push_back(sample_of(local));
+  ports_[local].packets = 0;
+  ports_[local].bytes = 0;
+  troubles_[local] = {.is_sampled = true};
+}
+
+// A port's clock is shifted, so its interval can lie across two of the worker's. If one part has a sample, so has the
+// rest: then the sums for an interval are the same under any plan.
+void Forwarder::sample_if_busy(uint32_t local) {
+  const LocalPort& port = ports_[local];
+  const Trouble& trouble = troubles_[local];
+  const auto busy_bytes = port.port.present_spec(history_, port.id).bandwidth.bits_per_second / 8 /
+                          (1s / records::kInterval) / kShareOfAnIntervalWorthASample;
+  if (trouble.drops > 0 || (port.packets > 0 && (trouble.is_sampled || port.bytes >= busy_bytes ||
+                                                 trouble.peak_queue_bytes >= kQueueWorthASample))) {
+    take_sample(local);
+  }
+}
+
+void Forwarder::leave_interval(uint32_t local) {
+  if (ports_[local].is_touched) {
+    sample_if_busy(local);
+  }
+  troubles_[local].is_sampled = false;
+}
+
+void Forwarder::sample_all_ports(Instant end) {
+  for (uint32_t local = 0; local < ports_.size(); ++local) {
     if (ports_[local].packets > 0) {
-      touch(ports_[local]);
+      last_joined_[local] = std::max(last_joined_[local], end);
+      take_sample(local);
     }
   }
-  std::ranges::sort(touched_);
-  for (const network::PortId id : touched_) {
+}
+
+void Forwarder::sample_busy_ports() {
+  for (const network::PortId id : std::exchange(touched_, {})) {
     const uint32_t local = forwarding_table_.index_of(id);
     ports_[local].is_touched = 0;
-    const records::PortSample sample = sample_of(local);
-    const auto busy_bytes = ports_[local].port.present_spec(history_, id).bandwidth.bits_per_second / 8 /
-                            (1s / records::kInterval) / kShareOfAnIntervalWorthASample;
-    if (all || sample.drops > 0 || sample.peak_queue_bytes >= kQueueWorthASample || sample.bytes >= busy_bytes) {
-      recorder.port(sample);
-      ports_[local].packets = 0;
-      ports_[local].bytes = 0;
-      troubles_[local] = {};
-    }
+    sample_if_busy(local);
   }
-  touched_.clear();
+}
+
+void Forwarder::record_samples(records::Recorder& recorder, Instant interval) {
+  std::ranges::stable_sort(samples_, {}, &records::PortSample::port);
+  for (records::PortSample& sample : samples_) {
+    sample.shift -= records::interval_of(interval);
+    recorder.port(sample);
+  }
+  samples_.clear();
 }
 
 }  // namespace simclock::engine

@@ -39,17 +39,9 @@ SegmentCutter::SegmentCutter(WorkerId worker, Instant from, records::Recorder& r
       cut_until_(from),
       cut_at_(coarse_wall_time()) {}
 
-void SegmentCutter::leap_to(Instant interval) {
-  if (interval_ <= last_interval_ && last_interval_ < interval) {
-    interval_ = last_interval_;
-    record_interval();
-  }
-  interval_ = std::max(interval_, interval);
-}
-
-// How far a worker's clock gets after its last event is a matter of chance, so no port's last sample may wait for that.
 void SegmentCutter::record_interval() {
-  forwarder_.sample_ports(recorder_, interval_ >= last_interval_);
+  forwarder_.sample_busy_ports();
+  forwarder_.record_samples(recorder_, interval_);
   recorder_.close_interval(interval_);
   date_sightings();
   interval_ += records::kInterval;
@@ -86,11 +78,13 @@ void SegmentCutter::cut() {
   cut_at_ = coarse_wall_time();
 }
 
-void SegmentCutter::finish(GuestPool& guests) {
+void SegmentCutter::finish(GuestPool& guests, Instant end) {
   if (entered_) {
     record_interval();
   }
-  leap_to(last_interval_ + records::kInterval);
+  interval_ = std::max(interval_, interval_start(end));
+  forwarder_.sample_all_ports(end);
+  record_interval();
   for (uint32_t local = 0; local < guests.size(); ++local) {
     FileFeeder feeder(*this, recorder_.files(local));
     guests.guest(local).export_files(feeder);

@@ -19,12 +19,10 @@ class SegmentCutter {
   // A round is about to start at `start`, which is not past must_stop_at().
   void enter(Instant start) {
     if (!entered_) {
-      leap_to(interval_start(start));
+      interval_ = std::max(interval_, interval_start(start));
       entered_ = true;
     }
   }
-  // Say so before the clock passes it.
-  void ends_at(Instant end) { last_interval_ = interval_start(end); }
   // The clock has reached interval_end().
   void close_interval();
 
@@ -32,12 +30,11 @@ class SegmentCutter {
   void cut_if_old();
   void cut();
   // Records what the guests left in their folders, and cuts the last segment.
-  void finish(GuestPool& guests);
+  void finish(GuestPool& guests, Instant end);
 
  private:
   class FileFeeder;
 
-  void leap_to(Instant interval);
   void record_interval();
   void date_sightings();
 
@@ -46,7 +43,6 @@ class SegmentCutter {
   Forwarder& forwarder_;
   AgentLine& agent_;
   Instant interval_;
-  Instant last_interval_ = kNever;  // Of the guests. The network goes on until it is empty.
   bool entered_ = false;
   std::map<Instant, std::vector<guest::Sighting>> sightings_;
   Instant cut_until_;

@@ -11,6 +11,7 @@
 #include "network/port_id.h"
 #include "records/analysis/journeys.h"
 #include "records/analysis/packet_order.h"
+#include "records/analysis/port_samples.h"
 #include "records/analysis/text.h"
 
 namespace simclock::records {
@@ -213,14 +214,9 @@ void write_grants_csv(const SavedRun& run, const Filter& filter, ByteSink& out) 
 
 void write_links_csv(const SavedRun& run, const Filter& filter, ByteSink& out) {
   run.require_trace(TraceLevel::kHeaders, "link figures");
-  struct Collector final : RecordVisitor {
-    void port(int64_t /*interval*/, const PortSample& sample) override { rows.push_back(sample); }
-    std::vector<PortSample> rows;
-  };
   const network::PortNumbering ports(run.scenario);
   const auto write_interval = [&](int64_t interval, std::span<const PortSample> samples) {
     write_rows(samples, out, [&](const PortSample& sample, Text& text) {
-      require(sample.port < ports.count(), "a sample is of a port that the network does not have");
       if (filter.guests.empty() || (ports.is_access(sample.port) && filter.has(ports.guest_of(sample.port)))) {
         fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},{},{},{},{},{}\n"), to_ns(start_of(interval)),
                        sample.port, csv_field(ports.far_name(sample.port ^ 1)), csv_field(ports.far_name(sample.port)),
@@ -229,9 +225,7 @@ void write_links_csv(const SavedRun& run, const Filter& filter, ByteSink& out) {
     });
   };
   out.write(as_view("start_ns,port,from,to,packets,bytes,drops,peak_queue_bytes\n"));
-  for_each_row_batch<Collector>(
-      run, filter, {.ports = true}, [](const PortSample& a, const PortSample& b) { return a.port < b.port; },
-      write_interval);
+  for_each_port_sample_batch(run, filter, write_interval);
 }
 
 }  // namespace simclock::records

@@ -43,7 +43,7 @@ bool ids_tell_order(const std::vector<const ShownPacket*>& burst) {
 bool is_of_earlier_engine(const SavedRun& run) {
   const auto tape = std::ranges::find_if(run.manifest.tapes, [](const auto& each) { return each.second.bytes > 0; });
   return tape != run.manifest.tapes.end() &&
-         TapeFile(records_folder(run.folder) / tape->first.file_name()).header_at(0).version < kSegmentVersion;
+         TapeFile(records_folder(run.folder) / tape->first.file_name()).header_at(0).version < kVersionWithTurns;
 }
 
 class Replay {

@@ -1,4 +1,6 @@
 #include "records/format/items.h"
+#include "records/format/interval.h"
+#include "records/format/segment_file.h"
 
 #include <utility>
 
@@ -41,19 +43,23 @@ Grant ItemCoder::read_grant(size_t guests, ColumnReaders& columns) {
 
 void ItemCoder::write(const PortSample& sample, ColumnWriters& columns) {
   columns[kPortNumbers].signed_number(static_cast<int32_t>(sample.port - std::exchange(last_port_, sample.port)));
+  columns[kPortNumbers].signed_number(sample.shift);
   columns[kPortPackets].number(sample.packets);
   columns[kPortBytes].number(sample.bytes);
   columns[kPortQueues].number(sample.peak_queue_bytes);
   columns[kPortDrops].number(sample.drops);
 }
 
-PortSample ItemCoder::read_port_sample(ColumnReaders& columns) {
+PortSample ItemCoder::read_port_sample(uint32_t version, ColumnReaders& columns) {
   last_port_ += static_cast<uint32_t>(columns[kPortNumbers].signed_number());
+  const int64_t shift = version >= kVersionWithTurns ? columns[kPortNumbers].signed_number() : 0;
+  require(-kNoInterval < shift && shift < kNoInterval, "a sample is of an impossible time");
   return {.port = last_port_,
           .packets = static_cast<uint32_t>(columns[kPortPackets].number()),
           .drops = static_cast<uint32_t>(columns[kPortDrops].number()),
           .peak_queue_bytes = static_cast<uint32_t>(columns[kPortQueues].number()),
-          .bytes = columns[kPortBytes].number()};
+          .bytes = columns[kPortBytes].number(),
+          .shift = shift};
 }
 
 void ItemCoder::write(const FileStep& step, ColumnWriters& columns) {

@@ -32,6 +32,7 @@ struct PortSample {
   uint32_t drops = 0;
   uint32_t peak_queue_bytes = 0;
   uint64_t bytes = 0;
+  int64_t shift = 0;  // From the interval in which it is recorded to that which it is of.
 };
 
 // One call of a guest::FileSink.
@@ -53,7 +54,7 @@ class ItemCoder {
 
   Output read_output(size_t guests, ColumnReaders& columns);
   Grant read_grant(size_t guests, ColumnReaders& columns);
-  PortSample read_port_sample(ColumnReaders& columns);
+  PortSample read_port_sample(uint32_t version, ColumnReaders& columns);
   static FileStep read_file_step(size_t guests, ColumnReaders& columns);
 
  private:

@@ -71,7 +71,7 @@ Section read_section(uint32_t version, size_t guests, ColumnReader& in, ColumnRe
                                                      .hash = hashes.fixed<uint64_t>()});
     if (block.stream == Stream::kPackets) {
       block.bytes_hash = hashes.fixed<uint64_t>();
-      if (version >= kSegmentVersion) {
+      if (version >= kVersionWithTurns) {
         block.more_kept = in.signed_number();
         block.kept_and_lost = in.number();
       }

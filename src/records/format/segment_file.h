@@ -14,9 +14,10 @@ struct ZSTD_CCtx_s;
 namespace simclock::records {
 
 inline constexpr uint32_t kFormatVersion = 1;
-// Segments of version 2 may end a file by reference. From this one on, they also have packets' turns, and count the
-// packets that paused guests keep.
-inline constexpr uint32_t kSegmentVersion = 3;
+// Segments of version 2 may end a file by reference. From this one on, they also have packets' turns and samples'
+// shifts, and count the packets that paused guests keep.
+inline constexpr uint32_t kVersionWithTurns = 3;
+inline constexpr uint32_t kSegmentVersion = kVersionWithTurns;
 
 struct SegmentHeader {
   static constexpr std::array<char, 8> kMagic = {'S', 'I', 'M', 'C', 'L', 'O', 'C', 'K'};

@@ -139,7 +139,7 @@ void TapeReader::read_section(int64_t interval, bool shown, RecordVisitor& visit
   }
   const bool shows_ports = shown && interval >= share_.first_port_interval && interval < share_.end_port_interval;
   for (uint64_t i = 0; wanted_.ports && i < section.port_samples; ++i) {
-    if (const PortSample sample = items.read_port_sample(columns); shows_ports) {
+    if (const PortSample sample = items.read_port_sample(last_header_->version, columns); shows_ports) {
       visitor.port(interval, sample);
     }
   }
