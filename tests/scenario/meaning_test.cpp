@@ -231,6 +231,8 @@ TEST(SmallFiles, ThatMultiplyAreRefused) {
           "]}}",
       kOneGuest + "x-e: &e {at: 1ms, every: 1ms, count: 10000, guest: g, set: {cpu: {speed: 2}}}\nevents: [" +
           times(1000, "*e, ") + "]",
+      "guests: {g: {count: 50000, run: sleep 1, kind: vm, sysctl: {" +
+          repeated(200, [](int index) { return fmt::format("{:k>900}: 1, ", index); }) + "}}}",
   };
   for (const std::string& text : texts) {
     EXPECT_THAT(folder.error(kHeader + text), HasSubstr("grows past the limit of 2 GB"));

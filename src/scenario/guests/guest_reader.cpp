@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "scenario/document/budget.h"
 #include "scenario/guests/cpu_reader.h"
 #include "scenario/guests/disk_reader.h"
 #include "scenario/guests/members.h"
@@ -136,6 +137,8 @@ void read_vm_settings(const Field& field, int64_t epoch_seconds, Guest& guest) {
     if (setting.key().find('/') != std::string::npos || setting.key().find("..") != std::string::npos) {
       setting.fail("write a setting's name with single dots, such as net.ipv4.tcp_sack");
     }
+    constexpr uint64_t kBytesOfAnEntry = 128;
+    setting.blame([&] { Budget::spend(kBytesOfAnEntry + setting.key().size()); });
     guest.sysctl[setting.key()] = setting.text();
   }
   check_clock_of_vm(field, epoch_seconds, guest.clock);

@@ -10,9 +10,11 @@ namespace simclock::scenario {
 namespace {
 
 // `cpu: free` is short for `cpu: {model: free}`.
+bool is_short_cpu(const DocumentNode& entry) { return entry.key == "cpu" && entry.kind == DocumentNode::Kind::kScalar; }
+
 void spell_out_cpu(DocumentNode& settings) {
   for (DocumentNode& entry : settings.children) {
-    if (entry.key == "cpu" && entry.kind == DocumentNode::Kind::kScalar) {
+    if (is_short_cpu(entry)) {
       entry.children = {{.kind = entry.kind, .key = "model", .text = entry.text, .origin = entry.origin}};
       entry.kind = DocumentNode::Kind::kMap;
     }
@@ -33,18 +35,22 @@ void lay_over(DocumentNode& base, const DocumentNode& own) {
   }
 }
 
-// Marks what each of `members` replaces in `base`. They are maps that were laid over it.
-void mark_overridden(const DocumentNode& base, const std::vector<DocumentNode>& members) {
+// Marks what each of `members` replaces in `base`. They are maps that are laid over it.
+void mark_overridden(const DocumentNode& base, const std::vector<const DocumentNode*>& members) {
+  using Kind = DocumentNode::Kind;
+  static const DocumentNode kOnlyAModel{.kind = Kind::kMap, .children = {{.kind = Kind::kScalar, .key = "model"}}};
+  const auto spelt_out = [](const DocumentNode* entry) {
+    return entry != nullptr && is_short_cpu(*entry) ? &kOnlyAModel : entry;
+  };
   for (const DocumentNode& entry : base.children) {
-    const bool is_short_cpu = entry.key == "cpu" && entry.kind == DocumentNode::Kind::kScalar;
-    std::vector<DocumentNode> merging;
-    const bool all_give_it = std::ranges::all_of(members, [&](const DocumentNode& member) {
-      const DocumentNode* own = member.find(entry.key);
-      const bool is_map = own != nullptr && own->kind == DocumentNode::Kind::kMap;
-      if (is_map && entry.kind == DocumentNode::Kind::kMap) {
-        merging.push_back(*own);
+    std::vector<const DocumentNode*> merging;
+    const bool all_give_it = std::ranges::all_of(members, [&](const DocumentNode* member) {
+      const DocumentNode* own = spelt_out(member->find(entry.key));
+      const bool is_map = own != nullptr && own->kind == Kind::kMap;
+      if (is_map && entry.kind == Kind::kMap) {
+        merging.push_back(own);
       }
-      return own != nullptr && !(is_short_cpu && is_map && own->find("model") == nullptr);
+      return own != nullptr && !(is_short_cpu(entry) && is_map && own->find("model") == nullptr);
     });
     if (all_give_it) {
       mark_overridden(entry, merging);
@@ -98,7 +104,7 @@ Members::Members(const Field& group, int64_t count) : group_(group) {
   for (int64_t index = 0; index < count && group.find("members"); ++index) {
     indexes[name_of_copy(group, index)] = index;
   }
-  std::vector<DocumentNode> own_settings;
+  std::vector<const DocumentNode*> own_settings;
   for (const Field& member : group.entries_of("members")) {
     const auto index = indexes.find(member.expanded_key());
     if (index == indexes.end()) {
@@ -112,7 +118,7 @@ Members::Members(const Field& group, int64_t count) : group_(group) {
     }
     merged_[index->second] = merged(group.node(), member.node());
     member.blame([&] { Budget::spend(bytes_in(merged_[index->second])); });
-    spell_out_cpu(own_settings.emplace_back(member.node()));
+    own_settings.push_back(&member.node());
   }
   if (count > 0 && std::ssize(merged_) == count && has_fixed_count(group)) {
     mark_overridden(group.node(), own_settings);
