@@ -1,6 +1,7 @@
 """No failure, limit or device of a host reaches a VM's programs, and they never reach the host."""
 
 import contextlib
+import errno
 import os
 import re
 import resource
@@ -91,7 +92,7 @@ def starve(pid):
 BLOWS = {name: send(signal.Signals[name]) for name in ("SIGKILL", "SIGTERM", "SIGSEGV", "SIGTRAP")} | {"limit": starve}
 
 
-@pytest.mark.parametrize("victim", ["kernel", "programs"])
+@pytest.mark.parametrize("victim", ["kernel", "init", "programs"])
 @pytest.mark.parametrize("blow", BLOWS)
 def test_what_the_host_does_to_a_vms_processes_is_recovered_from(simclock, victim, blow):
     calm = simclock.run(one_vm(JOB), cores=1)
@@ -99,7 +100,8 @@ def test_what_the_host_does_to_a_vms_processes_is_recovered_from(simclock, victi
         hurt = simclock.start(one_vm(JOB), cores=1)
         wait_until(hurt, 2)
         kernel = kernel_of(hurt)
-        for pid in [kernel] if victim == "kernel" else children_of(kernel):
+        init, *programs = children_of(kernel)  # Apart, since init's death would hide what the others have seen.
+        for pid in {"kernel": [kernel], "init": [init], "programs": programs}[victim]:
             BLOWS[blow](pid)
     assert hurt.wait().digest == calm.digest
     assert len(hurt.summary["recoveries"]) == 1
@@ -165,6 +167,18 @@ for turn in range(3):
             resource.prlimit(pid, resource.RLIMIT_AS, (32 << 20, 32 << 20))
     assert cramped.wait().stdout("box") == roomy.stdout("box")
     assert cramped.digest == roomy.digest and cramped.summary["recoveries"] == []
+
+
+def test_a_vm_needs_no_mapping_that_hosts_treat_differently(simclock):
+    """Only a privileged host maps the lowest pages. One with protection keys may refuse to read a page of only code."""
+    low = "perl -e 'print syscall(9, 4096, 4096, 3, 0x32, -1, 0), q( ), $! + 0'"  # mmap, at a fixed address.
+    with simclock.held_at(2):
+        run = simclock.start(one_vm(low + "; (sleep 3; true) & wait", user="root"), cores=1)
+        wait_until(run, 2)
+        listings = [Path(f"/proc/{pid}/maps").read_text() for pid in children_of(kernel_of(run))]
+    rights = {line.split()[1] for text in listings for line in text.splitlines() if "vm-memory" in line}
+    assert "r-xs" in rights and "--xs" not in rights
+    assert run.wait().stdout("box") == f"-1 {errno.EPERM}"
 
 
 def test_a_host_that_must_randomise_addresses_is_refused(simclock, tmp_path):

@@ -1,10 +1,11 @@
 """Programs in a VM get what Linux would give them, and what a process guest does."""
 
+import signal
 import subprocess
 
 import pytest
 
-from vm_harness import PROGRAMS, one_vm, vm
+from vm_harness import PROGRAMS, compile_into, one_vm, vm
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 
@@ -21,6 +22,40 @@ def test_registers_start_clean_and_survive_a_signal(simclock, tmp_path):
     assert "at the start: 0\n" in run.stdout("box")
 
 
+def test_a_signals_frame_fits_the_least_stack_and_overflows_none(simclock, tmp_path):
+    compile_into(tmp_path, "small_signal_stack")
+    run = simclock.run({"duration": "1s", "guests": {"box": {"kind": "vm", "run": "./small_signal_stack"}}})
+    assert [set(map(int, line.split())) for line in run.stdout("box").splitlines()] == [{0}, {signal.SIGSEGV}]
+
+
+@pytest.mark.parametrize("user", ["guest", "root"])
+def test_all_the_signals_that_wait_through_a_pause_arrive(simclock, user):
+    script = """
+import signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGRTMAX, signal.SIGUSR1, signal.SIGUSR2])
+try:
+    for _ in range(9999):  # More than may be queued.
+        signal.pthread_kill(threading.get_ident(), signal.SIGRTMAX)
+except BlockingIOError:
+    print(signal.sigwait([signal.SIGUSR2]).name, time.monotonic_ns())
+"""
+    events = [
+        {"at": "1s", "pause": "box", "for": "2s"},
+        {"at": "1100ms", "every": "1ms", "count": 900, "signal": "box", "with": "SIGUSR1"},
+        {"at": "2500ms", "signal": "box", "with": "SIGUSR2"},
+    ]
+    box = python(script, memory="64MiB", user=user)
+    scenario = {
+        "duration": "9s",
+        "guests": {"box": box, "other": {"run": "ping -c 900 -i 0.004 box"}},
+        "events": events,
+    }
+    run = simclock.run(scenario, cores=1)
+    name, nanoseconds = run.stdout("box").split()
+    assert name == "SIGUSR2" and 103e9 < int(nanoseconds) < 103.01e9
+    assert simclock.run(scenario, hosts=2, placement="spread").digest == run.digest
+
+
 def test_the_vsyscall_page_tells_simulated_time(simclock):
     script = """
 import ctypes as c
@@ -30,6 +65,11 @@ print(entry(0)(day, None), day[0], entry(1)(None, None), entry(2)(core, None), c
 """
     run = simclock.run({"duration": "1s", "epoch": "2001-09-09T01:46:40Z", "guests": {"box": python(script)}})
     assert run.stdout("box") == "0 1000000000 1000000000 0 0\n"
+
+
+def test_a_bad_pointer_to_the_vsyscall_page_is_a_fault(simclock):
+    script = "import ctypes as c; c.CFUNCTYPE(c.c_long, c.c_long)(0xFFFFFFFFFF600400)(8)"
+    simclock.run({"duration": "1s", "guests": {"box": python(script, expect="SIGSEGV")}})
 
 
 def test_random_bytes_do_not_depend_on_later_events(simclock):

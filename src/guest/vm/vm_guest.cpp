@@ -154,18 +154,23 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   }
 
   [[nodiscard]] bool has_packet_to_take() const { return !ring_.empty() && board_->takes_packets(); }
+  [[nodiscard]] bool has_order_to_give() const { return !orders_.empty() && unobeyed_ < SIMCLOCK_MAX_ORDERS; }
   [[nodiscard]] bool is_running() const { return board_ && !is_paused_; }
   [[nodiscard]] Instant next_event() const {
     return !has_booted_ ? kStart : has_failed_ ? kNever : timeline_.next_at(spec_);
   }
   [[nodiscard]] Instant next_input() const {
-    const Instant arrival = is_running() && (has_packet_to_take() || !orders_.empty()) ? now_
-                            : inbox_.empty()                                           ? kNever
-                                                                                       : inbox_.front().due;
+    const Instant arrival = is_running() && (has_packet_to_take() || has_order_to_give()) ? now_
+                            : inbox_.empty()                                              ? kNever
+                                                                                          : inbox_.front().due;
     return std::min(arrival, next_event());
   }
   [[nodiscard]] Instant next_wakeup() const {
     return std::min(next_input(), is_running() ? std::max(board_->wanted(), now_) : kNever);
+  }
+  // An order that waits is due as soon as init has obeyed an earlier one, so the kernel must ask before each move.
+  [[nodiscard]] Instant limit_within(Instant horizon) const {
+    return orders_.empty() ? std::min(horizon, next_input()) : now_;
   }
 
   // At one instant: events, then packets, then the kernel's own timers.
@@ -177,22 +182,23 @@ class VmGuest final : public guest::Guest, private Board::Listener {
         apply(*event);
       }
       review(now_);
-    } else if (is_running() && !orders_.empty()) {
+    } else if (is_running() && has_order_to_give()) {
       const int64_t order = orders_.front();
       orders_.pop_front();
-      board_->order(now_, std::min(horizon, next_input()), order);
+      ++unobeyed_;
+      board_->order(now_, limit_within(horizon), order);
     } else if (is_running() && has_packet_to_take()) {
       const Bytes packet = std::move(ring_.front());
       ring_.pop_front();
       hidden_load_.note_packet();
-      board_->deliver(now_, std::min(horizon, next_input()), packet);
+      board_->deliver(now_, limit_within(horizon), packet);
     } else if (next_input() == now_) {
       if (board_) {
         ring_.push_back(std::move(inbox_.front().packet));
       }
       inbox_.pop_front();
     } else {
-      board_->advance(now_, std::min(horizon, next_input()));
+      board_->advance(now_, limit_within(horizon));
     }
     if (board_) {
       now_ = std::max(now_, board_->now());
@@ -282,6 +288,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
     board_.reset();
     ring_.clear();
     orders_.clear();
+    unobeyed_ = 0;
     is_paused_ = false;
     services_.power_off();
   }
@@ -315,6 +322,9 @@ class VmGuest final : public guest::Guest, private Board::Listener {
       case InitNotice::Kind::kStarted:
         services_.on_started(notice.index, notice.value);
         return review(at);
+      case InitNotice::Kind::kObeyed:
+        --unobeyed_;
+        return;
       case InitNotice::Kind::kToldToStop:
         return services_.on_told_to_stop(notice.index);
       case InitNotice::Kind::kExited:
@@ -345,6 +355,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   Progress progress_;
   events::Timeline timeline_;
   std::deque<int64_t> orders_;  // They wait through a pause.
+  int unobeyed_ = 0;            // Of the orders that the kernel has.
   guest::Report report_;        // Of earlier boots.
   NoSink no_sink_;
   guest::Sink* sink_ = &no_sink_;

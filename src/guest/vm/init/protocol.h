@@ -39,6 +39,7 @@ struct InitNotice {
     kCannotStart,   // `value` is the errno.
     kToldToStop,    //
     kExited,        // `index` is the pid, and `value` the status.
+    kObeyed,        // One order.
     kTrouble,       // The bytes say why init cannot go on.
     kFileBegin,     // `index` is the depth, `value` the mode, and the bytes are its name in its folder.
     kFileId,        // The bytes are its ContentId, if it is a regular file.

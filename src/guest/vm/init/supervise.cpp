@@ -21,7 +21,16 @@ constexpr unsigned long kUsualTimerSlackNs = 50'000;
 
 Instant now() { return kStart + WallClock::now().time_since_epoch() - guest::kUptimeAtStart; }
 
-[[noreturn]] void become(const scenario::Process& process, uint32_t index, bool is_root) {
+// Orders are queued signals, and would be lost once root's programs had used up the limit on those.
+rlimit lift_limit_on_signals() {
+  rlimit usual{};
+  const rlimit none{RLIM_INFINITY, RLIM_INFINITY};
+  check_call(prlimit(0, RLIMIT_SIGPENDING, &none, &usual), "lift the limit on pending signals");
+  return usual;
+}
+
+[[noreturn]] void become(const scenario::Process& process, uint32_t index, bool is_root, const rlimit& signals) {
+  setrlimit(RLIMIT_SIGPENDING, &signals);
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
@@ -77,6 +86,7 @@ class Supervisor {
         kill(pid, static_cast<int>(-order));
       }
     }
+    notify({InitNotice::Kind::kObeyed});
   }
 
  private:
@@ -84,7 +94,7 @@ class Supervisor {
     processes_[index].start = kNever;
     pids_[index] = check_call(fork(), "fork");
     if (pids_[index] == 0) {
-      become(processes_[index], index, is_root_);
+      become(processes_[index], index, is_root_, usual_signals_);
     }
     notify({InitNotice::Kind::kStarted, index, static_cast<uint64_t>(pids_[index])});
   }
@@ -98,6 +108,7 @@ class Supervisor {
   }
 
   bool is_root_;
+  rlimit usual_signals_ = lift_limit_on_signals();
   std::vector<scenario::Process> processes_;
   std::vector<pid_t> pids_;
 };

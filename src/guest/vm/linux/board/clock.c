@@ -13,7 +13,7 @@ static void tell_init_to_finish(struct time_travel_event* event) { send_sig(SIGP
 
 static struct time_travel_event finish = {.fn = tell_init_to_finish};
 
-static DEFINE_KFIFO(orders, void*, 256);
+static DEFINE_KFIFO(orders, void*, SIMCLOCK_MAX_ORDERS);
 
 static void give_init_its_orders(struct time_travel_event* event) {
   struct kernel_siginfo info = {.si_signo = SIMCLOCK_ORDER_SIGNAL, .si_code = SI_QUEUE};

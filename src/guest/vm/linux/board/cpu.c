@@ -6,7 +6,7 @@
 #include <linux/mm_types.h>
 #include <linux/prctl.h>
 #include <linux/ptrace.h>
-#include <linux/sched.h>
+#include <linux/sched/signal.h>
 #include <linux/siphash.h>
 #include <linux/time-internal.h>
 #include <linux/uaccess.h>
@@ -85,6 +85,9 @@ int simclock_emulate_vsyscall(struct uml_pt_regs* registers, unsigned long entry
   }
   PT_SYSCALL_NR(registers->gp) = calls[index];
   handle_syscall(registers);
+  if (UPT_AX(registers) == -EFAULT) {
+    force_sig(SIGSEGV);
+  }
   return true;
 }
 

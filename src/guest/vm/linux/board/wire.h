@@ -9,6 +9,7 @@ enum {
   SIMCLOCK_LINK_FD = 3,  // A SOCK_SEQPACKET socket.
   SIMCLOCK_DISK_FD = 4,
   SIMCLOCK_ORDER_SIGNAL = 40,  // A real-time one, since those queue.
+  SIMCLOCK_MAX_ORDERS = 64,    // That init has yet to obey. The worker keeps the rest.
   SIMCLOCK_MAX_PAYLOAD = 32768,
 };
 
