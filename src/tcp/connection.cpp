@@ -41,6 +41,11 @@ Result<size_t> Connection::send(Instant now, Source& source, size_t size, bool m
   return total;
 }
 
+void Connection::push(Instant now) {
+  sender_.push();
+  flush(now);
+}
+
 Result<size_t> Connection::receive(Instant now, Sink& sink, size_t size) {
   const size_t count = TRY(peek(sink, size));
   if (count != 0) {

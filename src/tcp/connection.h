@@ -47,6 +47,8 @@ class Connection {
   // Takes as much of `size` as fits. Fails with EAGAIN (no room, or not yet connected), a pending error, EPIPE or the
   // source's error. `more` is MSG_MORE.
   Result<size_t> send(Instant now, Source& source, size_t size, bool more = false);
+  // Sends what a cork, MSG_MORE or Nagle's rule holds back.
+  void push(Instant now);
   // 0 is the end of the stream. Fails with EAGAIN, a pending error, ENOTCONN or the sink's error.
   Result<size_t> receive(Instant now, Sink& sink, size_t size);
   Result<size_t> peek(Sink& sink, size_t size, size_t offset = 0);

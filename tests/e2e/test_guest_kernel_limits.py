@@ -92,6 +92,34 @@ def test_all_tcp_buffers_together_keep_to_a_part_of_the_guests_memory(simclock, 
     assert 24 <= int(run.stdout("server")) <= 36 + 200 * 128 // 1024
 
 
+HELD_BACK = """
+import os, select, socket, time
+listener = socket.create_server(("127.0.0.1", 8080))
+connect = lambda: (socket.create_connection(("127.0.0.1", 8080)), listener.accept()[0])
+stalled = [connect() for _ in range(200)]
+for writer, _ in stalled:
+    while select.select([], [writer], [], 0.001)[1]:
+        writer.send(bytes(1 << 16), socket.MSG_DONTWAIT)
+for cork, flags, piece in [(1, 0, 1 << 20), (0, socket.MSG_MORE, 1 << 20), (1, 0, 4096)]:
+    writer, reader = connect()
+    writer.setsockopt(socket.SOL_TCP, socket.TCP_CORK, cork)
+    began = time.monotonic()
+    if os.fork() == 0:
+        for _ in range((1 << 20) // piece):
+            writer.sendall(bytes(piece), flags)
+        os._exit(0)
+    writer.close()
+    assert len(reader.makefile("rb").read()) == 1 << 20
+    print(time.monotonic() - began)
+"""
+
+
+def test_a_corked_sender_that_lacks_memory_does_not_wait_for_its_cork(simclock):
+    guest = {"memory": "128MiB", "cpu": "free", "run": ["/usr/bin/python3", "-uc", HELD_BACK]}
+    seconds = simclock.run({"duration": "600s", "guests": {"server": guest}}).stdout("server").split()
+    assert len(seconds) == 3 and max(map(float, seconds)) < 0.2  # One wait for a cork.
+
+
 def test_a_core_file_costs_only_the_shared_memory_that_was_used(simclock, build):
     build(
         r"""

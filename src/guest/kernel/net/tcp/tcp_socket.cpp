@@ -227,6 +227,10 @@ Result<size_t> TcpSocket::send(Thread& thread, UserBuffer& buffer, const Outgoin
     endpoint_->await_memory();
   }
   const Result<size_t> sent = connection().send(kernel_.now(), source, size, more);
+  // The rest of a short segment cannot be written until that has been acknowledged.
+  if (sent && endpoint_->memory_to_send() == 0) [[unlikely]] {
+    connection().push(kernel_.now());
+  }
   endpoint_->settle();
   return lacks_memory && sent && *sent == 0 ? Errno{EAGAIN} : sent;
 }
