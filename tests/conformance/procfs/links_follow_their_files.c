@@ -30,6 +30,22 @@ static void expect_own_program(void) {
   CHECK_EQ(wait_for(child), kOwnProgramRan);
 }
 
+static void expect_a_zombies_links_to_lead_nowhere(void) {
+  const pid_t child = fork();
+  if (child == 0) {
+    _exit(0);
+  }
+  CHECK_EQ(waitid(P_PID, child, &(siginfo_t){0}, WEXITED | WNOWAIT), 0);
+  for (int index = 0; index < 2; ++index) {
+    char link[64], text[64];
+    snprintf(link, sizeof link, "/proc/%d/%s", child, index == 0 ? "exe" : "cwd");
+    // Linux gives a zombie's entries to root.
+    CHECK(readlink(link, text, sizeof text) == -1 && (errno == ENOENT || errno == EACCES));
+    CHECK(stat(link, &(struct stat){0}) == -1 && (errno == ENOENT || errno == EACCES));
+  }
+  CHECK_EQ(wait_for(child), 0);
+}
+
 int main(int count, char** words) {
   if (count == 1) {
     copy("/proc/self/exe", "first");
@@ -46,6 +62,8 @@ int main(int count, char** words) {
   CHECK_EQ(rename("next", "server"), 0);
   expect_link("/proc/self/exe", "/server (deleted)");
   expect_own_program();
+
+  expect_a_zombies_links_to_lead_nowhere();
 
   struct stat before, after;
   CHECK(mkdir("gone", 0700) == 0 && chdir("gone") == 0 && stat(".", &before) == 0 && rmdir("../gone") == 0);

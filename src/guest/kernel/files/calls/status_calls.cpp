@@ -100,6 +100,9 @@ SyscallResult sys_readlinkat(Thread& thread, int folder, UserString path_pointer
     return Errno{path.empty() ? ENOENT : EINVAL};
   }
   const std::string_view target = std::string_view(static_cast<Symlink&>(*node).target()).substr(0, size);
+  if (target.empty()) {
+    return Errno{ENOENT};  // As a zombie's links in /proc are.
+  }
   TRY(machine::copy_to_user(buffer.address, as_view(target)));
   return std::ssize(target);
 }

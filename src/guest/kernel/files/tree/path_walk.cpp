@@ -56,7 +56,7 @@ class Walk {
       }
       const auto& link = static_cast<const Symlink&>(*node);
       if (!link.destination()) {
-        return from(std::move(folder), link.target(), last_link);
+        return link.target().empty() ? Errno{ENOENT} : from(std::move(folder), link.target(), last_link);
       }
       node = link.destination();
     }
