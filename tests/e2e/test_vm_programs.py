@@ -90,7 +90,11 @@ def test_a_program_that_leaks_is_killed(simclock, memory, leak):
 
 
 def test_a_kernel_that_waits_for_a_killed_programs_memory_lets_it_die(simclock):
-    script = "echo kept >file; sync; for place in /dev/shm /run/lock; do cat /dev/zero >$place/filler; done; sleep 99"
+    # The shell's death must free enough for init to report it, or Linux may panic with nobody left to kill.
+    script = """
+        echo kept >file; sync; ballast=$(printf %1000000s)
+        for place in /dev/shm /run/lock; do cat /dev/zero >$place/filler; done; sleep 99
+    """
     run = simclock.run(one_vm(script, memory="64MiB"), stuck_timeout="60s", status=1)
     assert "box: sh was killed by SIGKILL" in run.summary["reason"]
     assert (run.files("box") / "file").read_text() == "kept\n"
