@@ -69,6 +69,9 @@ def test_a_cut_off_etcd_leader_is_replaced_and_its_lease_expires_on_time(simcloc
             since = max((change for change in changes if change < stood), default=None)
             assert 20.8 <= stood <= 21.95 if since is None else 0.89 <= stood - since <= 1.95
     (elected,) = times("became leader")
+    # Only a split vote may cost a round: both stood before either could hear of the other.
+    lost_rounds = [stood for stood in sorted(times("became candidate")) if stood < elected - 0.02]
+    assert len(lost_rounds) % 2 == 0 and all(b - a < 0.01 for a, b in zip(lost_rounds[::2], lost_rounds[1::2]))
     assert 0 < elected - max(times("became candidate")) < 0.02
     # The leader looks for expired leases every 500 ms, and the holder looks as often as its --every says.
     (expired,) = times("expired, holder 0")

@@ -3,6 +3,7 @@
 PROMISE_SEEDS=100..109 tries every kind of fault with those ten seeds, in place of the quick set.
 """
 
+import contextlib
 import os
 import random
 import signal
@@ -29,6 +30,7 @@ QUICK = [
     watched_faults.live_files_changed,
     watched_faults.mapped_program_overwritten,
     watched_faults.syncs_hang,
+    watched_faults.syncs_hang_until_left_out,
     watched_faults.worker_stopped_for_good,
     watched_faults.power_lost_everywhere,
     watched_faults.hosts_destroyed_in_turn,
@@ -60,17 +62,28 @@ def references(tmp_path_factory):
     return reference
 
 
+def strikes_at_the_end(seed):
+    return seed % 5 == 4
+
+
+def held_for_the_fault(rig, reference, seed):
+    """The gate lies past the instant of any fault, but one that is meant to race with the end."""
+    seconds = reference.run["duration_ns"] / 1e9
+    return contextlib.nullcontext() if strikes_at_the_end(seed) else rig.tool.held_at(0.8 * seconds)
+
+
 def wait_for_the_instant(trial, seed):
     """Of each five seeds, one strikes at the very start and one at the very end."""
     wait_for(lambda: trial.run.status is not None or (trial.run.dir / "summary.json").exists(), "the run to start")
     duration = trial.run.summary["duration_ns"]
     if seed % 5 == 3:
         trial.wait(0.2)
-    elif seed % 5 == 4:
+    elif strikes_at_the_end(seed):
         trial.until_progress("virtual_ns", trial.random.uniform(0.93, 1) * duration)
     else:
         trial.until_progress("virtual_ns", trial.random.uniform(0.02, 0.7) * duration)
         trial.wait(0.1)
+    assert trial.run.status is None or strikes_at_the_end(seed), trial.run.said
 
 
 def judge(trial, reference, reasons):
@@ -117,10 +130,13 @@ def test_promises_hold(watched_rig, references, record_property, fault, seed):
     times = dict(window=window, checkpoint_every=f"{chance.randrange(100, 1000)}ms", host_timeout=f"{HOST_TIMEOUT}s")
     # `auto` leaves some hosts with nothing but copies and votes.
     placement = chance.choice(["spread", "spread", "spread", "auto"]) if seed else "spread"
-    trial = Trial(rig, rig.start(WITNESS, set=WITNESS_PROGRAM, placement=placement, **times), chance)
-    wait_for_the_instant(trial, seed)
-    record_property("struck", trial.run.status is None)
-    fault(trial)
+    with held_for_the_fault(rig, reference, seed) as gate:
+        trial = Trial(rig, rig.start(WITNESS, set=WITNESS_PROGRAM, placement=placement, **times), chance, gate)
+        wait_for_the_instant(trial, seed)
+        record_property("struck", trial.run.status is None)
+        fault(trial)
+    # Some of the other faults wait for a moment that can be missed, or for more than is left of the run.
+    assert not (gate and fault in QUICK and trial.missed), trial.run.said
 
     reasons = (TAKEN_OVER, *HOPELESS) if fault in GRAVE else (TAKEN_OVER,)
     if not (completed := judge(trial, reference, reasons)):
@@ -143,9 +159,12 @@ def test_promises_hold_with_microseconds_of_lookahead(watched_rig, references, s
     chance = random.Random(seed)
     cramped = dict(set=[WITNESS_PROGRAM, "vars.sites=3"], duration="1s")
     rig, reference = watched_rig(5, sync_microseconds=0), references(**cramped)
-    trial = Trial(rig, rig.start(WITNESS, checkpoint_every="100ms", host_timeout=f"{HOST_TIMEOUT}s", **cramped), chance)
-    trial.until_progress("checkpoint_ns", 1)
-    chance.choice([faults.agent_killed, faults.worker_killed, watched_faults.power_lost_everywhere])(trial)
+    with rig.tool.held_at(0.8):
+        run = rig.start(WITNESS, checkpoint_every="100ms", host_timeout=f"{HOST_TIMEOUT}s", **cramped)
+        trial = Trial(rig, run, chance)
+        trial.until_progress("checkpoint_ns", 1)
+        chance.choice([faults.agent_killed, faults.worker_killed, watched_faults.power_lost_everywhere])(trial)
+    assert not trial.missed, run.said
     assert judge(trial, reference, reasons=())
 
 
@@ -154,10 +173,12 @@ def test_a_full_results_disk_loses_nothing(watched_rig, references, seed):
     rig, reference = watched_rig(3, sync_microseconds=0), references(window="0")
     out = rig.add_disk(RESULTS_DISK)
     options = dict(set=WITNESS_PROGRAM, out=out, cores=1, placement="spread", checkpoint_every="500ms")
-    trial = Trial(rig, rig.command("run", WITNESS, out, **options), random.Random(seed))
-    wait_for_the_instant(trial, seed)
-    rig.fill_disk(RESULTS_DISK)
-    assert trial.run.wait(status=None).status == 0 or "No space left" in trial.run.said, trial.run.said
+    with held_for_the_fault(rig, reference, seed):
+        trial = Trial(rig, rig.command("run", WITNESS, out, **options), random.Random(seed))
+        wait_for_the_instant(trial, seed)
+        rig.fill_disk(RESULTS_DISK)
+    if trial.run.wait(status=None).status != 0 or not strikes_at_the_end(seed):
+        assert trial.run.status == 1 and "No space left" in trial.run.said, trial.run.said
     rig.free_disk(RESULTS_DISK)
     if (out / "records/manifest.json").exists():
         assert "output_is_shown_once" not in violations(rig.evidence(trial.run))
@@ -172,15 +193,17 @@ def test_local_agents_keep_the_promises(watched_rig, references, seed):
     rig, reference = watched_rig(0, sync_microseconds=0), references(window="0")
     out = rig.tool.fresh_path("results")
     options = dict(set=WITNESS_PROGRAM, out=out, cores=1, cluster=None, hosts=3, checkpoint_every="300ms")
-    trial = Trial(rig, rig.command("run", WITNESS, out, **options), chance)
-    rig.stop_watching()
-    wait_for_the_instant(trial, seed)
-    for _ in range(3):
-        trial.run.process.send_signal(chance.choice([signal.SIGINT, signal.SIGTERM, signal.SIGKILL]))
-        trial.run.wait(status=None)
-        assert rig.leftovers() == []
-        trial.resume(cluster=None)
-        trial.wait(0.7)
+    with held_for_the_fault(rig, reference, seed):
+        trial = Trial(rig, rig.command("run", WITNESS, out, **options), chance)
+        rig.stop_watching()
+        wait_for_the_instant(trial, seed)
+        for _ in range(3):
+            assert trial.run.status is None or strikes_at_the_end(seed), trial.run.said
+            trial.run.process.send_signal(chance.choice([signal.SIGINT, signal.SIGTERM, signal.SIGKILL]))
+            assert trial.run.wait(status=None).status != 0 or strikes_at_the_end(seed), trial.run.said
+            assert rig.leftovers() == []
+            trial.resume(cluster=None)
+            trial.wait(0.7)
     evidence = Evidence(trial.run.wait().dir)
     disks = {disk.name: read_disk(evidence.library, disk) for disk in out.glob("agents/host*")}
     evidence.glimpses, evidence.reference = [Glimpse("at the end", evidence.claim, disks)], reference
