@@ -156,6 +156,7 @@ void add_trace(CLI::App& app) {
     }
     DescriptorSink out = standard_output();
     kWriters.at(options->format)(run, filter, out);
+    records::require_all_that_was_shown(run.folder, run.manifest);
   });
 }
 
@@ -177,6 +178,7 @@ void add_logs(CLI::App& app) {
     const SavedRun run(options->folder);
     TextOutput out;
     records::write_logs(run, options->filter(run), options->strace, options->follow, out);
+    records::require_all_that_was_shown(run.folder, run.manifest);
     if (options->follow && records::is_abandoned(run.folder)) {
       throw std::runtime_error(
           fmt::format("the run's coordinator has gone; {} goes on with it", resume_command(run.folder)));

@@ -1,5 +1,6 @@
 """No command loses what guests left, or harms a file that is not its own."""
 
+import errno
 import os
 import shutil
 import signal
@@ -7,7 +8,8 @@ import subprocess
 
 import pytest
 
-from harness import wait_for
+from disk_faults import DiskFault
+from harness import Run, wait_for
 
 HELLO = "{duration: 1s, guests: {g: {run: echo hello}}}"
 SHADOW = """
@@ -76,6 +78,26 @@ def test_collect_removes_nothing_from_shadows_layout(simclock):
     for command in "collect", "resume":
         assert "already has hosts/" in simclock(command, shadows, run=run.summary["run"], status=2).stderr
     assert (shadows / "hosts/server/echo.1000.stdout").read_text() == "from Shadow"
+
+
+def test_shadows_layout_is_synced(simclock):
+    fault = DiskFault(simclock).begin("sync", "*", errno.EIO, times=0)
+    out = simclock.fresh_path("results")
+    Run(simclock, out, ["run", simclock.scenario_file(SHADOW), "--cores=1", "--out", out], fault.wrapper).wait()
+    layout = [out / "hosts", out / "hosts/server", out / "hosts/server/echo.1000.stdout"]
+    synced = [path for _, path in fault.calls]
+    assert set(map(str, layout)) <= set(synced) and synced[-1] == str(out)
+
+
+def test_a_collect_that_cannot_remove_the_old_files_leaves_the_guests_files_whole(simclock):
+    run = simclock.run(beside_a_good_guest({"run": ["sh", "-c", "mkdir m; touch $(seq 50)"]}), hosts=2)
+    busy = 'mount -t tmpfs none "$0" && exec "$@"'
+    wrapper = ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c", busy, run.files("odd") / "m"]
+    assert simclock.spawn(["collect", run.dir], wrapper).wait() == 1
+    assert len(list(run.files("odd").iterdir())) == 51
+    simclock("collect", run.dir)
+    run.verify()
+    assert sorted(path.name for path in run.files("odd").parent.iterdir()) == ["files", "stderr", "stdout"]
 
 
 def test_links_in_a_results_folder_reach_nothing_outside_it(simclock):

@@ -4,7 +4,10 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
+#include <regex>
+
 #include "records/analysis/audit/audit.h"
+#include "records/analysis/recount.h"
 #include "records/store/folder_tree.h"
 #include "records/story.h"
 
@@ -122,6 +125,30 @@ TEST(Manifest, WithAnyBitFlippedIsRefusedOrReadsAsBefore) {
       continue;
     }
     ASSERT_EQ(folder.read("records/manifest.json"), sound) << text;
+  }
+}
+
+TEST(Manifest, WithNoChecksumIsHeldToTheTapes) {
+  const ResultsFolder folder(make_story("", 10), {.workers = {{0, 1}, {2, 3}}});
+  const std::string summed = folder.read("records/manifest.json");
+  const std::string sound = std::regex_replace(summed, std::regex(R"("checksum":"\w+",|"takeovers":\[\],)"), "");
+  folder.write("records/manifest.json", sound);
+  ASSERT_FALSE(read_manifest(folder.path).had_checksum);
+  const auto facts = [&] {
+    const SavedRun run(folder.path);
+    recount(run);
+    return std::tuple(run.manifest.saved_until, run.manifest.run_end, run.manifest.lag, run.manifest.tapes);
+  };
+  const auto before = facts();
+  for (size_t bit = 0; bit < sound.size() * 8; ++bit) {
+    std::string text = sound;
+    text[bit / 8] = static_cast<char>(text[bit / 8] ^ (1 << bit % 8));
+    folder.write("records/manifest.json", text);
+    try {
+      EXPECT_TRUE(facts() == before) << text;
+    } catch (const DamagedRecords&) {
+      continue;
+    }
   }
 }
 

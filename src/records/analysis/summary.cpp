@@ -1,7 +1,9 @@
 #include "records/analysis/summary.h"
 
+#include <cmath>
 #include <thread>
 
+#include "records/analysis/text.h"
 #include "records/store/json_file.h"
 #include "records/store/manifest.h"
 
@@ -12,6 +14,7 @@ RecordsSummary read_summary(const std::filesystem::path& results) {
   try {
     const Json json = Json::parse(read_file(path));
     RecordsSummary summary{json.at("status"), at_ns(json.value("saved_until_ns", int64_t{0}))};
+    summary.shown_until = at_ns(std::llround(json.value("virtual_seconds", 0.0) * 1e9));
     if (summary.status != "running") {
       const Json& packets = json.at("packets");
       const Json& lateness = json.at("lateness_ns");
@@ -25,6 +28,18 @@ RecordsSummary read_summary(const std::filesystem::path& results) {
     return summary;
   } catch (const std::exception& error) {
     throw DamagedRecords(fmt::format("{}: {}", path.string(), error.what()));
+  }
+}
+
+void require_all_that_was_shown(const std::filesystem::path& results, const RecordsManifest& manifest) {
+  if (manifest.had_checksum || manifest.complete || is_locked(results) ||
+      !std::filesystem::exists(results / "summary.json")) {
+    return;
+  }
+  if (const Instant shown = read_summary(results).shown_until; interval_of(shown) > manifest.end_interval()) {
+    throw DamagedRecords(fmt::format("{} stops at {} s, but the summary at {} s; `collect` writes it again",
+                                     manifest_path(results).string(), seconds_text(manifest.saved_until),
+                                     seconds_text(shown)));
   }
 }
 

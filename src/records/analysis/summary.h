@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <string>
 
+#include "records/store/manifest.h"
 #include "records/store/totals.h"
 
 namespace simclock::records {
@@ -13,10 +14,15 @@ struct RecordsSummary {
   std::string status;
   Instant saved_until;
   Totals totals;  // Not read while the run is going on.
+  Instant shown_until;
 };
 
 // Throws DamagedRecords.
 RecordsSummary read_summary(const std::filesystem::path& results);
+
+// The tapes cannot say how much of an unfinished run was shown, so a manifest with no checksum is held to the summary.
+// Throws DamagedRecords if it stops sooner.
+void require_all_that_was_shown(const std::filesystem::path& results, const RecordsManifest& manifest);
 
 // As far as the folder shows. A run that is just starting has no summary yet.
 bool is_running(const std::filesystem::path& results);

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "records/store/json_file.h"
+#include "records/store/unsummed_manifest.h"
 
 namespace simclock::records {
 namespace {
@@ -20,17 +21,20 @@ std::string checksum_of(Json json) {
 }
 
 RecordsManifest interpret(const Json& json) {
-  // Releases up to 0.3.0 wrote none.
-  require(!json.contains("checksum") || json.at("checksum") == checksum_of(json), "its checksum is wrong");
+  const bool has_checksum = json.contains("checksum");
+  require(!has_checksum || json.at("checksum") == checksum_of(json), "its checksum is wrong");
   RecordsManifest manifest{.saved_until = instant_from(json.at("saved_until_ns")),
                            .run_end = instant_from(json.at("end_ns")),
                            .complete = json.at("complete"),
                            .lag = json.at("lag"),
                            .run_checksum = from_hex(json.at("run_checksum")),
-                           .network_checksum = from_hex(json.at("network_checksum"))};
+                           .network_checksum = from_hex(json.at("network_checksum")),
+                           .had_checksum = has_checksum};
   require(manifest.lag >= 0 && manifest.lag < kNoInterval, "its lag is out of range");
   for (const Json& tape : json.at("tapes")) {
-    TapeInfo& info = manifest.tapes[{tape.at("epoch"), tape.at("shard")}];
+    const TapeId id{tape.at("epoch"), tape.at("shard")};
+    require(!manifest.tapes.contains(id), "it lists a tape twice");
+    TapeInfo& info = manifest.tapes[id];
     info = {tape.at("guests"), instant_from(tape.at("from_ns")), instant_from(tape.at("until_ns")), tape.at("bytes")};
     if (tape.contains("files_at")) {
       info.files_at = tape.at("files_at");
@@ -43,6 +47,18 @@ RecordsManifest interpret(const Json& json) {
 }
 
 }  // namespace
+
+void TapeInfo::extend(const SegmentFile& segment, const std::vector<GuestId>& its_guests) {
+  if (bytes == 0) {
+    guests = its_guests;
+    from = segment.header().from;
+  }
+  if (!files_at && segment.stored_size(kFiles) > 0) {
+    files_at = bytes;
+  }
+  until = segment.header().until;
+  bytes += segment.header().size;
+}
 
 Instant RecordsManifest::abandoned_from(uint64_t epoch) const {
   Instant earliest = kNever;
@@ -96,7 +112,13 @@ RecordsManifest read_manifest(const std::filesystem::path& results) {
     throw InputError(
         fmt::format("{} is not a results folder: it has no records/ and no summary.json", results.string()));
   }
-  return read_json_file(manifest_path(results), std::nullopt, interpret);
+  return read_json_file(manifest_path(results), std::nullopt, [&](const Json& json) {
+    RecordsManifest manifest = interpret(json);
+    if (!manifest.had_checksum) {
+      require_agreement_with_tapes(results, manifest);
+    }
+    return manifest;
+  });
 }
 
 }  // namespace simclock::records

@@ -15,6 +15,7 @@
 #include "base/file_descriptor.h"
 #include "base/packet.h"
 #include "records/format/interval.h"
+#include "records/format/segment_file.h"
 
 namespace simclock::records {
 
@@ -34,6 +35,10 @@ struct TapeInfo {
   Instant until;
   uint64_t bytes = 0;
   std::optional<uint64_t> files_at;  // The offset of the first segment that has guests' files.
+
+  // Takes in the tape's next segment, whose directory names `its_guests`.
+  void extend(const SegmentFile& segment, const std::vector<GuestId>& its_guests);
+  bool operator==(const TapeInfo&) const = default;
 };
 
 struct RecordsManifest {
@@ -47,6 +52,7 @@ struct RecordsManifest {
   // By epoch: the instant from which it replaces earlier ones. They had shown nothing of what follows, which may be of
   // a history that was abandoned.
   std::map<uint64_t, Instant> takeovers;
+  bool had_checksum = true;  // Not if a release up to 0.3.0 wrote it.
 
   // Where the first later epoch takes over from this one, or kNever.
   [[nodiscard]] Instant abandoned_from(uint64_t epoch) const;

@@ -88,12 +88,7 @@ struct ResultsWriter::State final : RecordVisitor {
             "a segment belongs to another run");
     store(last ? manifest.tapes.at(id).bytes : 0);
 
-    TapeInfo& info = manifest.tapes.try_emplace(id, TapeInfo{directory.guests, header.from}).first->second;
-    if (!info.files_at && file.stored_size(kFiles) > 0) {
-      info.files_at = info.bytes;
-    }
-    info.until = header.until;
-    info.bytes += header.size;
+    manifest.tapes[id].extend(file, directory.guests);
     manifest.lag = std::max(manifest.lag, header.lag);
     tapes[id].run_end = directory.run_end;
     last = header;
@@ -276,8 +271,12 @@ struct ResultsWriter::State final : RecordVisitor {
     sync_trees(replacements);
     for (const fs::path& replacement : replacements) {
       const fs::path files = fs::path(replacement).replace_extension();
-      remove_tree(files);
+      // Removal takes long and may fail, and what it had left would pass for the guest's files.
+      const fs::path old = fs::path(replacement).replace_extension("old");
+      remove_tree(old);
+      fs::rename(files, old);
       fs::rename(replacement, files);
+      remove_tree(old);
     }
   }
 
