@@ -69,7 +69,7 @@ struct Report {
   Duration real_cpu{};
   std::vector<std::string> warnings;
   std::vector<std::string> unmet_expectations;  // At the end of the run.
-  bool has_finished = false;                    // None of the scenario's processes was running then.
+  bool has_finished = false;                    // Each of its processes had exited by then, none of a signal.
   SIMCLOCK_FIELDS(system_calls, tcp_retransmits, tcp_timeouts, kernel_bytes, real_cpu, warnings, unmet_expectations,
                   SinceFormat(4, has_finished))
 };

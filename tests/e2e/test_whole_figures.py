@@ -1,6 +1,7 @@
 """Nothing that a command prints comes from part of its input, unless it says so."""
 
 import fcntl
+import json
 import os
 import pty
 import signal
@@ -38,6 +39,45 @@ def shell(script, **more):
 def test_a_metric_takes_no_number_that_was_cut_short(simclock, script, expect, events):
     figure, warnings = measured(simclock, shell(script, expect=expect), reduce="min", events=events)
     assert figure == 500 and "never finished" in warnings
+
+
+@pytest.mark.parametrize(
+    "ending, keys, events",
+    [
+        ("exec sleep 9", {"stop": "1s"}, []),
+        ("exec sleep 9", {"stop": "1s", "kind": "vm"}, []),
+        ("exec sleep 9", {}, [{"at": "1s", "signal": "g", "with": "SIGKILL"}]),
+        ("kill -ABRT $$", {"expect": "any"}, []),
+        ("sh -c 'kill -KILL $$' 2>&-; exit $?", {"expect": 137}, []),
+    ],
+    ids=["stopped", "stopped-vm", "signalled", "crashed", "under-a-shell"],
+)
+def test_a_metric_takes_no_number_that_a_signal_cut_short(simclock, vm_kernel, ending, keys, events):
+    guest = shell(f"printf 'v=500\\nv=5'; {ending}", **keys)
+    figure, warnings = measured(simclock, guest, reduce="min", events=events)
+    assert figure == 500 and "never finished" in warnings
+
+
+@pytest.mark.xfail(strict=True, reason="records do not say which process wrote what")
+def test_a_metric_joins_no_stump_to_another_processs_output(simclock):
+    guest = shell("echo v=500; sh -c 'printf v=5; kill -KILL $$' 2>&-; echo")
+    assert measured(simclock, guest, reduce="min")[0] == 500
+
+
+@pytest.mark.parametrize("command", ["logs", "trace"])
+def test_an_unfinished_run_whose_manifest_has_no_checksum_is_held_to_its_summary(simclock, command):
+    with simclock.held_at(4):
+        run = simclock.start({"duration": "9s", "guests": {"g": shell("while sleep 1; do date; done")}}, hosts=2)
+        wait_for(lambda: run.progress and run.progress[-1]["saved_until_ns"] >= 3e9, "saved records")
+        run.process.send_signal(signal.SIGINT)
+        run.wait(status=1)
+    file = run.dir / "records/manifest.json"
+    manifest = json.loads(file.read_text())
+    del manifest["checksum"]
+    file.write_text(json.dumps(manifest))
+    simclock(command, run.dir)
+    file.write_text(json.dumps({**manifest, "saved_until_ns": 10**9}))
+    assert "manifest.json stops at 1.0" in simclock(command, run.dir, status=1).stderr
 
 
 @pytest.mark.parametrize("kind", ["process", "vm"])

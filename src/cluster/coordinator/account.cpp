@@ -36,6 +36,16 @@ void add_guest_warnings(Summary& summary, const Outcome& outcome, const scenario
   }
 }
 
+// Whether it would fail the run unless each of its processes exited in good order.
+bool must_finish(const scenario::Guest& guest) {
+  const auto must_succeed = [](const scenario::Process& process) {
+    return process.expect.kind == scenario::Expectation::Kind::kExitStatus && process.expect.value == 0 &&
+           !process.stop;
+  };
+  return std::ranges::all_of(guest.processes, must_succeed) &&
+         std::ranges::count(guest.events, scenario::GuestEvent::Kind::kSignal, &scenario::GuestEvent::kind) == 0;
+}
+
 // Starts, resumes and the like mostly end what an earlier event began, and a run need not wait for that.
 void note_events_after_end(Summary& summary, const std::vector<records::PastEvent>& events, Instant end) {
   constexpr std::array kFaults{"kill", "pause", "signal", "set", "partition", "link", "nobody"};
@@ -106,9 +116,8 @@ void describe_outcome(Summary& summary, const Outcome& outcome, const scenario::
   for (const auto& [guest, report] : outcome.reports) {
     summary.tcp.retransmits += report.tcp_retransmits;
     summary.tcp.timeouts += report.tcp_timeouts;
-    const bool was_awaited = std::ranges::all_of(scenario.guests.at(guest).processes,
-                                                 [](const auto& process) { return process.expect.awaited(); });
-    if (report.has_finished || (was_awaited && outcome.failures.empty())) {
+    // Reports of releases up to 0.3.0 do not say.
+    if (report.has_finished || (outcome.failures.empty() && must_finish(scenario.guests.at(guest)))) {
       finished.insert(guest);
     }
   }

@@ -72,7 +72,10 @@ void Services::power_on(const scenario::Guest& spec, Instant now, Random& random
   }
 }
 
-void Services::power_off() { std::ranges::fill(services_, Service{}); }
+void Services::power_off() {
+  std::ranges::fill(services_, Service{});
+  has_one_died_ = false;
+}
 
 void Services::on_started(size_t index, int pid) {
   services_[index].start = kNever;
@@ -97,6 +100,7 @@ std::optional<std::string> Services::on_exit(const scenario::Guest& spec, int pi
   }
   const scenario::Process& process = spec.processes[service - services_.begin()];
   const Service ended = std::exchange(*service, {});
+  has_one_died_ |= WIFSIGNALED(status) || bit_of(WEXITSTATUS(status) - kShellSignalBase) != 0;
   if (meets(process, status, ended.told_to_stop) || ended_by_event(status, ended.signals_sent)) {
     return std::nullopt;
   }
@@ -112,7 +116,7 @@ bool Services::is_settled(const scenario::Guest& spec) const {
   return true;
 }
 
-bool Services::none_runs() const { return std::ranges::none_of(services_, &Service::pid); }
+bool Services::none_runs() const { return !has_one_died_ && std::ranges::none_of(services_, &Service::pid); }
 
 std::vector<std::string> Services::unmet_expectations(const scenario::Guest& spec) const {
   std::vector<std::string> unmet;

@@ -37,12 +37,14 @@ class Services {
 
   [[nodiscard]] std::span<const Service> all() const { return services_; }
   [[nodiscard]] bool is_settled(const scenario::Guest& spec) const;
+  // None runs, and none has died of a signal: so what they printed is all that they meant to.
   [[nodiscard]] bool none_runs() const;
   // If the run were to end now.
   [[nodiscard]] std::vector<std::string> unmet_expectations(const scenario::Guest& spec) const;
 
  private:
   std::vector<Service> services_;
+  bool has_one_died_ = false;  // Of a signal, since the power came on.
 };
 
 std::string describe_failed_start(const scenario::Process& spec, int error);
