@@ -11,5 +11,4 @@ folder that is sent.
 
 **Tests.** `test_study_inputs.py`.
 
-**Cost.** Each run reads its sent files once more. Host files that guests open later, other than the programs that the
-scenario names and their libraries, are not compared between runs.
+**Cost.** Each run reads its sent files once more.

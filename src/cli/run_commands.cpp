@@ -132,6 +132,7 @@ void run(const RunOptions& options, const CLI::App& command) {
   }
   follow(out, options.hosts.cluster_file, [&](cluster::Invocation invocation) {
     invocation.warm_up = options.warm_up;
+    invocation.other_runs = other_runs_of(out, options.is_of_study);
     if (options.is_of_study) {
       invocation.approve = [&](const cluster::Setup& setup) {
         enter_in_study(study_folder, options.scenario.file, inputs, setup.fingerprints, setup.traits);
@@ -195,8 +196,10 @@ void add_resume(CLI::App& app) {
     refuse_links(options->existing.results);
     const cluster::Resumption resumption{options->existing.run, options->as_new_run,
                                          [&](cluster::RunSettings& settings) { options->timings.apply(settings); }};
-    follow(options->existing.results, options->existing.cluster_file,
-           [&](const auto& invocation) { return resume_run(invocation, resumption); });
+    follow(options->existing.results, options->existing.cluster_file, [&](cluster::Invocation invocation) {
+      invocation.other_runs = other_runs_of(invocation.results, false);
+      return resume_run(invocation, resumption);
+    });
   });
 }
 

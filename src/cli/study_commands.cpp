@@ -103,8 +103,10 @@ void require_known_inputs(const Study& study, const fs::path& folder) {
   }
 }
 
+fs::path whole_path(const fs::path& folder) { return (fs::absolute(folder) / "").lexically_normal().parent_path(); }
+
 bool is_kept_by_study(const fs::path& results) try {
-  const fs::path whole = (fs::absolute(results) / "").lexically_normal().parent_path();
+  const fs::path whole = whole_path(results);
   const auto study = Study::read(whole.parent_path());
   return study && std::ranges::any_of(study->points,
                                       [&](const Point& point) { return study->name_of(point) == whole.filename(); });
@@ -228,6 +230,13 @@ void start_study(PlannedStudy planned, const fs::path& folder, const std::functi
   if (cluster::ResultsFolder(folder).summary()) {
     throw InputError(fmt::format("{} already holds a run; choose another --out", folder.string()));
   }
+  if (std::ranges::any_of(planned.inputs, [&](const fs::path& input) {
+        std::error_code absent;
+        return fs::equivalent(input, folder, absent);
+      })) {
+    throw InputError(
+        fmt::format("the scenario sends {}, which the study would change; choose another --out", folder.string()));
+  }
   const FileDescriptor lock = lock_study(folder);
   const std::vector<Point> points = study.points;
   study.join(folder);
@@ -279,6 +288,21 @@ void enter_in_study(const fs::path& folder, const fs::path& scenario_file, const
   if (const auto changed = book.enter({book.hash(inputs), files_of_hosts, traits})) {
     throw InputError(fmt::format("{} has changed since the study began", changed->string()));
   }
+}
+
+cluster::OtherRuns other_runs_of(const fs::path& results, bool is_of_study) {
+  const fs::path folder = whole_path(results).parent_path();
+  if (!fs::exists(folder / study::kInputsFile) || !(is_of_study || is_kept_by_study(results))) {
+    return {};
+  }
+  const study::InputBook book(folder, {});
+  const auto refuse = [](const std::optional<fs::path>& file) {
+    if (file) {
+      throw std::runtime_error(fmt::format("{} {}", file->string(), study::kOtherVersion));
+    }
+  };
+  return {.check = [=](const auto& sightings) { refuse(book.find_other_version(sightings)); },
+          .enter = [=](const auto& sightings) { refuse(book.enter({.sightings = sightings})); }};
 }
 
 void print_study_status(const Study& study, const fs::path& folder) {

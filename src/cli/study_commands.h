@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cli/options.h"
+#include "cluster/coordinator/sighting_comparison.h"
 #include "study/inputs.h"
 #include "study/study.h"
 
@@ -49,6 +50,9 @@ void keep_out_of_studies(const std::filesystem::path& results);
 void enter_in_study(const std::filesystem::path& folder, const std::filesystem::path& scenario_file,
                     const std::set<std::filesystem::path>& inputs, const study::Inputs::Hashes& files_of_hosts,
                     const study::Inputs::Hashes& traits);
+
+// Those that this run must agree with about its hosts' files. `is_of_study` if a study has started it.
+cluster::OtherRuns other_runs_of(const std::filesystem::path& results, bool is_of_study);
 
 void print_study_status(const study::Study& study, const std::filesystem::path& folder);
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <array>
 #include <nlohmann/json.hpp>
 
 #include "base/content_id.h"
@@ -15,7 +16,7 @@
 
 namespace simclock::study {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, files, of_hosts, traits)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, files, of_hosts, traits, sightings)
 
 namespace {
 
@@ -23,6 +24,7 @@ namespace fs = std::filesystem;
 
 // Another run may hold the lock while it copies large files.
 constexpr Duration kTimeToAwaitOtherRuns = 1h;
+constexpr std::array kPartsWithPaths{&Inputs::files, &Inputs::of_hosts, &Inputs::sightings};
 
 // JSON holds only UTF-8, and a file's name may be any bytes.
 std::string escaped(std::string_view path) {
@@ -33,6 +35,7 @@ std::string escaped(std::string_view path) {
   return text;
 }
 
+// Throws std::invalid_argument if it is damaged.
 std::string unescaped(std::string_view text) {
   std::string path;
   for (size_t at = 0; at < text.size(); at += text[at] == '%' ? 3 : 1) {
@@ -41,9 +44,11 @@ std::string unescaped(std::string_view text) {
   return path;
 }
 
+fs::path file_of_sighting(const std::string& key) { return key.size() > 1 ? key.substr(1) : "/"; }
+
 Inputs with_keys(const Inputs& inputs, std::string (*convert)(std::string_view)) {
   Inputs converted{.traits = inputs.traits};
-  for (const auto part : {&Inputs::files, &Inputs::of_hosts}) {
+  for (const auto part : kPartsWithPaths) {
     for (const auto& [key, hash] : inputs.*part) {
       (converted.*part)[convert(key)] = hash;
     }
@@ -94,6 +99,8 @@ Inputs::Hashes InputBook::hash(const std::set<fs::path>& paths) const {
 Inputs InputBook::read() const try {
   const fs::path file = folder_ / kInputsFile;
   return fs::exists(file) ? with_keys(nlohmann::json::parse(read_file(file)).get<Inputs>(), unescaped) : Inputs{};
+} catch (const std::invalid_argument&) {
+  throw InputError(fmt::format("{} is damaged: a path in it has a stray '%'", (folder_ / kInputsFile).string()));
 } catch (const nlohmann::json::exception& error) {
   throw InputError(fmt::format("{} is damaged: {}", (folder_ / kInputsFile).string(), error.what()));
 }
@@ -112,17 +119,27 @@ std::optional<fs::path> InputBook::enter(const Inputs& inputs) const {
              difference && !inputs.traits.empty()) {
     throw InputError("each host of this run is unlike those of the study's earlier runs: " + *difference);
   }
-  for (const auto part : {&Inputs::files, &Inputs::of_hosts}) {
+  for (const auto part : kPartsWithPaths) {
     for (const auto& [key, hash] : inputs.*part) {
       const auto [entry, is_new] = (known.*part).emplace(key, hash);
       if (entry->second != hash) {
-        return path_of(key).lexically_normal();
+        return part == &Inputs::sightings ? file_of_sighting(key) : path_of(key).lexically_normal();
       }
       has_grown |= is_new;
     }
   }
   if (has_grown) {
     write_file_durably(folder_ / kInputsFile, as_view(nlohmann::json(with_keys(known, escaped)).dump() + '\n'));
+  }
+  return std::nullopt;
+}
+
+std::optional<fs::path> InputBook::find_other_version(const Inputs::Hashes& sightings) const {
+  const Inputs::Hashes known = read().sightings;
+  for (const auto& [key, hash] : sightings) {
+    if (const auto entry = known.find(key); entry != known.end() && entry->second != hash) {
+      return file_of_sighting(key);
+    }
   }
   return std::nullopt;
 }

@@ -13,6 +13,8 @@
 namespace simclock::study {
 
 inline constexpr const char* kInputsFile = "inputs.json";
+// Follows a file's name, in the reason of a run that has failed over it.
+inline constexpr const char* kOtherVersion = "is not as the study's other runs found it";
 
 struct Inputs {
   using Hashes = std::map<std::string, uint64_t>;
@@ -24,6 +26,8 @@ struct Inputs {
   Hashes of_hosts;
   // How those hosts' CPUs and libraries behave.
   Hashes traits;
+  // All that guests have been told about their hosts' files, by a digit for the kind of question and then the path.
+  Hashes sightings;
 };
 
 class InputBook {
@@ -35,6 +39,9 @@ class InputBook {
 
   // Adds them all, or returns the path of one that was found otherwise before. Throws InputError for other traits.
   [[nodiscard]] std::optional<std::filesystem::path> enter(const Inputs& inputs) const;
+
+  // The file of a sighting that was entered otherwise.
+  [[nodiscard]] std::optional<std::filesystem::path> find_other_version(const Inputs::Hashes& sightings) const;
 
   // One that is no longer as it was entered. Hosts' files are looked at if this machine is the host.
   [[nodiscard]] std::optional<std::filesystem::path> find_changed(bool is_host) const;

@@ -16,6 +16,7 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "cluster/agent/machine.h"
+#include "records/analysis/text.h"
 #include "records/store/folder_tree.h"
 #include "scenario/units.h"
 #include "study/false_starts.h"
@@ -183,7 +184,8 @@ class StudyRunner {
 
   void start_no_more(const std::string& why) {
     if (!waiting_.empty()) {
-      fmt::print(stderr, "simclock: no run from {} on is started, since {}\n", study_.describe(*waiting_.front()), why);
+      fmt::print(stderr, "simclock: no run from {} on is started, since {}\n", study_.describe(*waiting_.front()),
+                 records::harmless(why));
     }
     waiting_.clear();
   }
@@ -286,6 +288,9 @@ class StudyRunner {
     const std::string outcome = was_refused ? "refused" : status_of(results_of(point));
     fmt::print(stderr, "{}: {}{}\n", study_.describe(point), outcome,
                was_refused || outcome == "failed" ? "; see " + log_of(results_of(point)).string() : "");
+    if (const std::string reason = reason_of(results_of(point)); !was_refused && reason.ends_with(kOtherVersion)) {
+      start_no_more(reason);
+    }
     return true;
   }
 

@@ -107,6 +107,8 @@ std::string status_of(const fs::path& results) {
   return fs::exists(results) ? cell_for(summary_in(results)["status"], 0) : "";
 }
 
+std::string reason_of(const fs::path& results) { return cell_for(summary_in(results)["reason"], 0); }
+
 StudyTable tabulate(const Study& study, const fs::path& folder) {
   StudyTable table{.heading = study.keys, .keys = study.keys.size(), .metrics = study.metrics.size()};
   for (const auto& [name, place] : kColumns) {

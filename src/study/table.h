@@ -12,6 +12,9 @@ namespace simclock::study {
 // What a run's summary says of it; "failed" too if its process has gone without saying, and empty if it never began.
 std::string status_of(const std::filesystem::path& results);
 
+// Why it failed, if its summary says.
+std::string reason_of(const std::filesystem::path& results);
+
 // A row for each run that has begun, from its summary.json, in order of the varied keys.
 report::StudyTable tabulate(const Study& study, const std::filesystem::path& folder);
 

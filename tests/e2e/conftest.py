@@ -1,7 +1,10 @@
 """Fixtures that run the real program. `simclock.run(scenario)` is what most tests need."""
 
 import os
+import shutil
 import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -36,6 +39,15 @@ def simclock(tmp_path):
     tool = Simclock(tmp_path)
     yield tool
     tool.end_all()
+
+
+@pytest.fixture
+def shared():
+    """A folder that guests see, which they do not in /tmp."""
+    folder = Path(tempfile.mkdtemp(prefix=".simclock-test-", dir=Path.home()))
+    (folder / "data").write_text("sound\n")
+    yield folder
+    shutil.rmtree(folder)
 
 
 @pytest.fixture(scope="session")

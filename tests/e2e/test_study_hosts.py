@@ -10,6 +10,9 @@ import subprocess
 import threading
 import time
 
+import pytest
+
+from disk_faults import DiskFault
 from harness import flags, wait_for
 from rig import PORT
 from test_sharing import ENDLESS, busy_addresses, one_core_hosts
@@ -171,3 +174,45 @@ def test_a_study_that_needs_all_hosts_waits_for_one_that_is_restarted(simclock, 
     )
     rig.start_agent(1)
     assert_all_have(study.wait(), [2, 3], hosts=3)
+
+
+def test_a_study_goes_on_past_a_host_that_pauses_as_a_run_starts(simclock, make_rig):
+    rig = one_core_hosts(make_rig, 4)
+    with simclock.held_at(0.5):
+        study = start_study(rig, "1..3", cluster=one_at_a_time(rig))
+        await_saving(study, 1)
+        # The next run finds this host booked for it, and then silent as it is asked about the run's programs.
+        fault = DiskFault(simclock).restart_agent(rig, 1).begin("stat", "*/sh")
+    wait_for(lambda: study.status is not None or summary_of(study, 2), "the second run")
+    fault.end()
+    assert_all_have(study.wait(), [2, 3], hosts=3)
+    assert "host1 (" in (study.dir / "seed-2.log").read_text()
+
+
+def test_a_study_goes_on_past_a_host_that_is_paused_between_runs(simclock, make_rig):
+    rig = one_core_hosts(make_rig, 4)
+    with simclock.held_at(0.5):
+        study = start_study(rig, "1..3", cluster=one_at_a_time(rig))
+        await_saving(study, 1)
+        rig.pause(1)
+    wait_for(lambda: study.status is not None or summary_of(study, 2), "the second run")
+    rig.unpause(1)
+    assert_all_have(study.wait(), [2, 3], hosts=3)
+
+
+@pytest.mark.parametrize(
+    "placement, lost, why", [(None, [1, 2], "too few hosts are left"), ("spread", [1], "each needs all hosts")]
+)
+def test_a_study_stops_when_its_hosts_stay_away_and_is_resumed_with_them(simclock, make_rig, placement, lost, why):
+    rig = one_core_hosts(make_rig, 3)
+    cluster = rig.file if placement else one_at_a_time(rig)
+    with simclock.held_at(0.5):
+        study = rig.start(SLEEPER, cluster=cluster, placement=placement, seeds="1..3", host_timeout="2s")
+        await_saving(study, 1)
+        for host in lost:
+            rig.kill_agent(host)
+    assert why in study.wait(status=1).said
+    assert rows_of(study) and not summary_of(study, 2) and not summary_of(study, 3)
+    rig.mend()
+    assert_all_have(rig.resume(study.dir, cluster=None).wait(), [2, 3], hosts=3)
+    assert [row["status"] for row in rows_of(study)] == ["completed"] * 3

@@ -1,6 +1,7 @@
 """All runs in a study's table are of one experiment, and the table says where one of them differs."""
 
 import shutil
+import subprocess
 
 import pytest
 
@@ -76,6 +77,40 @@ def test_no_run_joins_a_study_once_a_program_of_its_host_has_changed(simclock):
     more = ["run", simclock.scenario_file(scenario), "--seeds=2", "--out", study.dir]
     assert simclock.spawn(more, replaced).wait() == 2
     assert simclock.spawn(more).wait() == 0
+
+
+# What guests ask of a host's folder, how it is changed, and how it is put back.
+HOST_EDITS = {
+    "contents": ("cat data", "echo wrong >data", "echo sound >data"),
+    "presence": ("test -e more; echo $?", "touch more", "rm more"),
+    "listing": ("echo *", "touch more", "rm more"),
+    "link": ("readlink link", "ln -sf else link", "ln -sf data link"),
+}
+
+
+@pytest.mark.parametrize("edit, hosts", [*((edit, 1) for edit in HOST_EDITS), ("contents", 2)])
+def test_no_run_completes_on_another_version_of_a_hosts_file(simclock, shared, edit, hosts):
+    script, change, undo = HOST_EDITS[edit]
+    (shared / "link").symlink_to("data")
+    scenario = {"duration": "9s", "guests": {"g": {"run": ["sh", "-c", f"sleep 2; cd {shared}; {script}"]}}}
+    study = simclock.run(scenario, seeds="1", hosts=hosts)
+    subprocess.run(change, shell=True, cwd=shared, check=True)
+    more = simclock.run(scenario, seeds="2..3", hosts=hosts, cores=4096, out=study.dir, status=1)
+    assert f"since {shared}" in more.said and "not as the study's other runs found it" in more.said
+    simclock("resume", study.dir / "seed-2", status=1)
+    simclock("resume", study.dir, status=1)
+    assert [row["status"] for row in rows_of(study)] == ["completed", "failed"]
+    subprocess.run(undo, shell=True, cwd=shared, check=True)
+    simclock("resume", study.dir)
+    assert len({(study.dir / f"seed-{seed}/guests/g/stdout").read_text() for seed in (1, 2, 3)}) == 1
+
+
+def test_a_study_is_refused_the_folder_that_it_sends(simclock):
+    folder = simclock.fresh_path("app")
+    folder.mkdir()
+    (folder / "s.yaml").write_text("{duration: 1s, guests: {g: {files: {app: .}, run: ls app}}}")
+    assert "choose another --out" in simclock.run(folder / "s.yaml", seeds="1..2", out=folder, status=2).said
+    assert [path.name for path in folder.iterdir()] == ["s.yaml"]
 
 
 def test_a_value_that_names_another_file_joins_a_study(simclock):

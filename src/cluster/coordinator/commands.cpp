@@ -75,7 +75,7 @@ Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std:
     invocation.observer.on_news("this run goes on from the study's warm-up, at " +
                                 scenario::format_duration(founding.ledger.checkpoint.at - kStart));
   }
-  RecordGatherer gatherer(folder.path(), scenario);
+  RecordGatherer gatherer(folder.path(), scenario, invocation.other_runs);
   return coordinate(invocation, folder, site, SetupFile(std::move(setup), site.address_book()), plan_source, gatherer,
                     {.run = id, .cluster_file = cluster_file.empty() ? "" : fs::absolute(cluster_file)},
                     {.contacts = std::move(contacts), .seed = std::move(founding), .is_new_run = true});
@@ -193,7 +193,7 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
                                                       : Contact{.problem = surveyed[host].problem};
   });
   name_run_in(folder, summary);
-  RecordGatherer gatherer(folder.path(), setup.setup.scenario);
+  RecordGatherer gatherer(folder.path(), setup.setup.scenario, invocation.other_runs);
   try {
     beginning.seed = choose_seed(resumption, setup.setup, surveyed, gatherer, summary);
   } catch (const CannotResume&) {

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "cluster/coordinator/reporter.h"
+#include "cluster/coordinator/sighting_comparison.h"
 #include "cluster/store/setup.h"
 
 namespace simclock::cluster {
@@ -20,6 +21,7 @@ struct Invocation {
   std::filesystem::path warm_up;  // If not empty, a new run on local agents goes on from it if it can.
   // Sees what a new run is to be made of, before any host does. It may throw InputError.
   std::function<void(const Setup&)> approve = [](const Setup&) {};
+  OtherRuns other_runs;  // Of its study.
 };
 
 // As summary.json gives a build's id.

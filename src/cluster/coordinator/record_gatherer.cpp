@@ -59,7 +59,8 @@ bool is_repeatable(const scenario::Scenario& scenario) {
   return std::ranges::none_of(scenario.guests, [](const auto& guest) { return !guest.cpu.repeats(); });
 }
 
-RecordGatherer::RecordGatherer(const std::filesystem::path& folder, const scenario::Scenario& scenario)
+RecordGatherer::RecordGatherer(const std::filesystem::path& folder, const scenario::Scenario& scenario,
+                               OtherRuns others)
     : folder_(folder),
       scenario_(scenario),
       repeatable_(is_repeatable(scenario)),
@@ -67,6 +68,7 @@ RecordGatherer::RecordGatherer(const std::filesystem::path& folder, const scenar
       found_(writer_.manifest()),
       origins_(folder),
       blocks_(scenario),
+      host_files_(std::move(others)),
       shown_{.until = writer_.shown_until(), .totals = writer_.totals()} {}
 
 std::optional<std::string> RecordGatherer::conflict_with(const Ledger& ledger) const {
@@ -216,6 +218,7 @@ void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_b
 }
 
 Shown RecordGatherer::publish(const Ledger& ledger) {
+  host_files_.settle(ledger.outcome ? kNever : ledger.final_until());
   const std::scoped_lock lock(mutex_);
   std::erase_if(withheld_, [&](const Withheld& each) {
     const bool is_final = each.tape.epoch == ledger.checkpoint.epoch.number && each.from < ledger.checkpoint.at;

@@ -36,7 +36,7 @@ struct Shown {
 // Any thread may call it. A difference, like a failure of the folder's disk, throws std::runtime_error.
 class RecordGatherer {
  public:
-  RecordGatherer(const std::filesystem::path& folder, const scenario::Scenario& scenario);
+  RecordGatherer(const std::filesystem::path& folder, const scenario::Scenario& scenario, OtherRuns others = {});
 
   // Call it before the end is published, if guests may have left one of the scenario's large files.
   void take_sent_files_from(records::CopySentFile copy_sent) { copy_sent_ = std::move(copy_sent); }

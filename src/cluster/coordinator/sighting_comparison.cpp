@@ -8,6 +8,7 @@
 #include <stdexcept>
 
 #include "base/bytes.h"
+#include "base/hash.h"
 
 namespace simclock::cluster {
 namespace {
@@ -57,16 +58,55 @@ std::string describe_status(std::string_view answer) {
   refuse(file, first_host, second_host, how);
 }
 
+Fingerprints seen_before(const std::map<std::string, std::pair<uint64_t, Instant>>& dated, Instant before) {
+  Fingerprints found;
+  for (const auto& [key, seen] : dated) {
+    if (seen.second < before) {
+      found.emplace(key, seen.first);
+    }
+  }
+  return found;
+}
+
 }  // namespace
 
 void SightingComparison::add(HostId host, Instant interval, const std::vector<Sighting>& sightings) {
   const std::scoped_lock lock(mutex_);
   try {
+    compare_with_other_runs(interval, sightings);
     compare(host, interval, sightings);
   } catch (const std::runtime_error&) {
     difference_ = std::current_exception();
     found_difference_.notify_all();
     throw;
+  }
+}
+
+void SightingComparison::compare_with_other_runs(Instant interval, const std::vector<Sighting>& sightings) {
+  Fingerprints fresh;
+  for (const Sighting& sighting : sightings) {
+    const std::string question = fmt::format("{}{}", static_cast<int>(sighting.kind), sighting.path);
+    if (!answers_[sighting.kind].contains(sighting.path)) {
+      fresh[question] = hash64(as_view(sighting.answer));
+    } else if (const auto known = unsettled_.find(question); known != unsettled_.end()) {
+      known->second.second = std::min(known->second.second, interval);
+    }
+  }
+  if (!fresh.empty()) {
+    others_.check(fresh);
+  }
+  for (const auto& [question, hash] : fresh) {
+    unsettled_[question] = {hash, interval};
+  }
+}
+
+void SightingComparison::settle(Instant before) {
+  std::unique_lock lock(mutex_);
+  if (const Fingerprints settled = seen_before(unsettled_, before); !settled.empty()) {
+    lock.unlock();  // It may have to wait for another run.
+    others_.enter(settled);
+    lock.lock();
+    std::erase_if(unsettled_, [&](const auto& each) { return settled.contains(each.first); });
   }
 }
 
@@ -133,13 +173,7 @@ void SightingComparison::check_against_lookups(HostId host, const Sighting& list
 
 Fingerprints SightingComparison::files_read(Instant before) const {
   const std::scoped_lock lock(mutex_);
-  Fingerprints files;
-  for (const auto& [path, read] : files_read_) {
-    if (read.second < before) {
-      files.emplace(path, read.first);
-    }
-  }
-  return files;
+  return seen_before(files_read_, before);
 }
 
 }  // namespace simclock::cluster

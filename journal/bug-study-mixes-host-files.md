@@ -1,0 +1,18 @@
+# A study's runs could read different versions of a host's file
+
+**How it showed.** A guest read a file of its host. The file was edited between two runs, and both were `completed` in
+one table. So it was with a program that a shell starts, a link, and the names in a folder.
+
+**Cause.** Only the programs that the scenario names, and their libraries, were compared between runs. All else that
+guests are told about their hosts' files was compared only within a run.
+
+**Fix.** A run checks each new answer against `inputs.json` before its records are committed, and fails if it differs.
+It enters its answers before it shows the records that rest on them, and no sooner, so that an abandoned stretch binds
+no other run. The study then starts no more runs. Once the file is back, `resume` goes on with all of them.
+
+**Tests.** `test_no_run_completes_on_another_version_of_a_hosts_file`.
+
+**Cost.** A study cannot be continued after a change to anything that its guests looked at, such as a folder that they
+listed, nor on hosts whose files differ. A listing in one run is not compared with a look-up of one name in another. If
+two runs meet different versions at the same moment, the later may have committed its own, and cannot be resumed until its
+folder is removed.
