@@ -118,7 +118,7 @@ class alignas(kCacheLine) ProcessGuest final : public Guest {
             .real_cpu = Duration{machine_.real_cpu_ns()},
             .warnings = std::move(warnings),
             .unmet_expectations = loop_.supervisor().unmet_expectations(),
-            .has_finished = loop_.supervisor().none_runs()};
+            .has_finished = loop_.supervisor().have_finished()};
   }
 
  private:

@@ -116,7 +116,7 @@ bool Services::is_settled(const scenario::Guest& spec) const {
   return true;
 }
 
-bool Services::none_runs() const { return !has_one_died_ && std::ranges::none_of(services_, &Service::pid); }
+bool Services::have_finished() const { return !has_one_died_ && std::ranges::none_of(services_, &Service::pid); }
 
 std::vector<std::string> Services::unmet_expectations(const scenario::Guest& spec) const {
   std::vector<std::string> unmet;

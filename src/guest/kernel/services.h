@@ -38,7 +38,7 @@ class Services {
   [[nodiscard]] std::span<const Service> all() const { return services_; }
   [[nodiscard]] bool is_settled(const scenario::Guest& spec) const;
   // None runs, and none has died of a signal: so what they printed is all that they meant to.
-  [[nodiscard]] bool none_runs() const;
+  [[nodiscard]] bool have_finished() const;
   // If the run were to end now.
   [[nodiscard]] std::vector<std::string> unmet_expectations(const scenario::Guest& spec) const;
 

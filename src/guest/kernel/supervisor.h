@@ -30,7 +30,7 @@ class Supervisor final : private InitProcess {
   [[nodiscard]] bool paused() const { return paused_; }
 
   // If the run were to end now.
-  [[nodiscard]] bool none_runs() const { return services_.none_runs(); }
+  [[nodiscard]] bool have_finished() const { return services_.have_finished(); }
   [[nodiscard]] std::vector<std::string> unmet_expectations() const {
     return services_.unmet_expectations(kernel_.spec());
   }

@@ -125,7 +125,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
     guest::Report report = report_;
     if (!is_over_) {
       report.unmet_expectations = services_.unmet_expectations(spec_);
-      report.has_finished = services_.none_runs();
+      report.has_finished = services_.have_finished();
       if (board_) {
         board_->add_counts_to(report);
       }
