@@ -121,9 +121,10 @@ void run_and_tabulate(const Study& study, const std::vector<Point>& points, cons
   const fs::path page = study::write_tables(study, table, folder);
   fmt::print("{}\nThe runs and this table, as {}, are in {}\nThe plots are in {}\n", study::aligned(table),
              study.varies_only_the_seed() ? "seeds.csv" : "runs.csv", folder.string(), page.string());
-  if (const size_t missed = std::ranges::count_if(table.rows, [](const auto& row) { return row.back() != "0"; })) {
+  const size_t column = table.missed_column();
+  if (const size_t missed = std::ranges::count_if(table.rows, [&](const auto& row) { return row[column] != "0"; })) {
     print_warning(fmt::format("in {}, an event picked nobody or came after the end; see the column {}",
-                              counted(missed, "run"), table.heading.back()));
+                              counted(missed, "run"), table.heading[column]));
   }
   if (interrupts() > 0) {
     fmt::print("{} goes on with the study.\n", resume_command(folder));

@@ -6,8 +6,8 @@
 
 namespace simclock::report {
 
-// The columns are the varied keys, what every run has (its status first), the metrics, the run's folder, and how many
-// of its events did not happen.
+// The columns are the varied keys, what every run has (its status first), the metrics, how many of its events did not
+// happen, and its folder.
 struct StudyTable {
   using Row = std::vector<std::string>;
 
@@ -15,6 +15,8 @@ struct StudyTable {
   size_t keys = 0;
   size_t metrics = 0;
   std::vector<Row> rows;
+
+  [[nodiscard]] size_t missed_column() const { return heading.size() - 2; }
 };
 
 // Writes report.html into a study's folder, and returns its path.

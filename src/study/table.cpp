@@ -84,12 +84,12 @@ std::vector<Point> in_order(const Study& study) {
   return points;
 }
 
-// The last column but one is the folder's.
+// The last column is the folder's.
 std::vector<StudyTable::Row> without_folders(const StudyTable& table) {
   std::vector<StudyTable::Row> rows{table.heading};
   rows.insert(rows.end(), table.rows.begin(), table.rows.end());
   for (StudyTable::Row& row : rows) {
-    row.erase(row.end() - 2);
+    row.pop_back();
   }
   return rows;
 }
@@ -119,7 +119,7 @@ StudyTable tabulate(const Study& study, const fs::path& folder) {
         metric == kFolderColumn || metric == kMissedColumn || std::ranges::count(table.heading, metric) > 0;
     table.heading.push_back(is_taken ? "metrics." + metric : metric);
   }
-  table.heading.insert(table.heading.end(), {kFolderColumn, kMissedColumn});
+  table.heading.insert(table.heading.end(), {kMissedColumn, kFolderColumn});
   for (const Point& point : in_order(study)) {
     if (!fs::exists(folder / study.name_of(point))) {
       continue;
@@ -132,8 +132,8 @@ StudyTable tabulate(const Study& study, const fs::path& folder) {
     for (const std::string& metric : study.metrics) {
       row.push_back(cell_for(summary["metrics"][metric], 15));
     }
-    row.push_back(study.name_of(point));
     row.push_back(std::to_string(count_missed_events(summary)));
+    row.push_back(study.name_of(point));
   }
   return table;
 }

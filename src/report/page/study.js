@@ -4,9 +4,9 @@
 const columnsFrom = (first, count) => Array.from({ length: count }, (_, offset) => first + offset);
 const keyColumns = columnsFrom(0, data.keys);
 const statusColumn = data.keys;
-const [folderColumn, missedColumn] = columnsFrom(data.heading.length - 2, 2);
-const metricColumns = columnsFrom(folderColumn - data.metrics, data.metrics);
-const figureColumns = [...metricColumns, ...columnsFrom(statusColumn + 1, folderColumn - data.keys - data.metrics - 2)];
+const [missedColumn, folderColumn] = columnsFrom(data.heading.length - 2, 2);
+const metricColumns = columnsFrom(missedColumn - data.metrics, data.metrics);
+const figureColumns = [...metricColumns, ...columnsFrom(statusColumn + 1, missedColumn - data.keys - data.metrics - 2)];
 const isSeed = (column) => ["seed", "fault_seed"].includes(data.heading[column]);
 const completed = data.rows.filter((row) => row[statusColumn] === "completed");
 const asFigure = (value) => Number(value.toPrecision(5)).toLocaleString("en", { maximumSignificantDigits: 5 });
