@@ -129,3 +129,21 @@ def test_zeros_from_a_power_loss_bar_no_command(simclock):
     simclock("collect", run.dir)
     assert simclock.start_resume(run.dir).wait().summary["status"] == "completed"
     assert b"\0" not in (run.dir / "progress.jsonl").read_bytes()
+
+
+@pytest.mark.parametrize("fault", ["write fails", "sent file goes"])
+def test_a_disk_that_fails_as_the_first_workers_start_does_not_refuse_the_run(simclock, make_rig, fault):
+    (simclock.folder / "data").write_bytes(os.urandom(1 << 20))
+    rig = make_rig(3)
+    disk = DiskFault(simclock).restart_agent(rig, 1)
+    disk.begin("write", "*/bundle/*", errno.EIO, 1) if fault == "write fails" else disk.begin("stat", "*/bundle")
+    scenario = talkers(1, files=["data"])
+    for guest in scenario["guests"].values():
+        del guest["host"]
+    scenario["guests"]["g2"] = scenario["guests"]["g0"]
+    run = rig.start(scenario, host_timeout="200s")
+    wait_for(lambda: disk.has_struck, "the scenario's files to be unpacked")
+    if fault == "sent file goes":
+        next(rig.data(1).glob("runs/*/sent/*")).unlink()
+        disk.end()
+    assert run.wait().summary["recoveries"][0]["lost"] == "host1"

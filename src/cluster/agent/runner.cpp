@@ -79,7 +79,8 @@ Runner::Runner(Assignment assignment, FileStore& store, Copier& copier, Stocktak
         try {
           run(stop);
         } catch (const std::exception& error) {
-          assignment_.tell(Trouble{Trouble::Kind::kHost, error.what()});
+          assignment_.tell(
+              Trouble{is_fault_of_disk(error) ? Trouble::Kind::kDisk : Trouble::Kind::kHost, error.what()});
         }
       }) {}
 

@@ -123,7 +123,7 @@ std::vector<fs::path> unpack_bundle(const std::vector<BundleEntry>& bundle, cons
       // A worker that meets damage empties the file, which through a copy would not reach the store's.
       if (!store.seems_to_hold(*entry.sent_as) ||
           (!share_file(store.path_of(*entry.sent_as), path) && !store.holds(*entry.sent_as))) {
-        throw std::runtime_error(fmt::format("its copy of the scenario's {} is gone or damaged", entry.name));
+        throw SpoiltCopy(fmt::format("its copy of the scenario's {} is gone or damaged", entry.name));
       }
       continue;
     }

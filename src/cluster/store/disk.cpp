@@ -9,6 +9,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/disk_reserve.h"
 #include "base/disk_wait.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
@@ -66,6 +67,15 @@ uint64_t fingerprint_of_readable(const fs::path& file) {
 }
 
 }  // namespace
+
+bool is_fault_of_disk(const std::exception& error) {
+  const auto* failure = dynamic_cast<const std::system_error*>(&error);
+  if (failure == nullptr) {
+    return dynamic_cast<const SpoiltCopy*>(&error) != nullptr;
+  }
+  const int code = failure->code().value();
+  return is_bad_medium(code) || is_lack_of_room(*failure) || code == ENOENT || code == EROFS || code == ESTALE;
+}
 
 std::optional<FileStamp> stamp_of(const fs::path& file) {
   const DiskWait waiting(file);

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <stdexcept>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,15 @@ struct FileStamp {
 
   auto operator<=>(const FileStamp&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
 };
+
+// What a host had stored is gone or damaged.
+class SpoiltCopy : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Whether a disk has failed or filled, or files were taken from it. Another host need not fare the same.
+bool is_fault_of_disk(const std::exception& error);
 
 // Nothing if it is absent, or no regular file.
 std::optional<FileStamp> stamp_of(const std::filesystem::path& file);
