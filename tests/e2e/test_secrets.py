@@ -97,11 +97,13 @@ def test_an_agent_refuses_a_folder_that_others_control(simclock):
         (folders[name] / "runs").mkdir(parents=True)
     folders["open"].chmod(0o777)
     folders["their-link"].symlink_to(simclock.folder)
-    complaints = {"open": "other users may write"}
+    (simclock.folder / "linked-runs").mkdir()
+    (simclock.folder / "linked-runs/runs").symlink_to(folders["open"] / "runs")
+    complaints = {"open": "other users may write", "linked-runs": "is a symbolic link"}
     if os.geteuid() == 0:  # Nobody else can give a file away.
         for path in [folders["theirs"], folders["their-runs"] / "runs", folders["their-link"]]:
             os.lchown(path, 65534, -1)
-        complaints |= dict.fromkeys(["theirs", "their-runs", "their-link"], "belongs to another user")
+        complaints |= dict.fromkeys(["theirs", "their-runs", "their-link", "their-link/."], "belongs to another user")
     for name, complaint in complaints.items():
         agent = start_agent(simclock, f"{name}/", "key")
         assert agent.stdout.readline() == b"" and agent.wait() == 2

@@ -39,8 +39,11 @@ void check_control(const fs::path& folder) {
 }  // namespace
 
 void claim_data_folder(const fs::path& folder, FolderUse use) {
-  // With a slash at its end, even lstat follows a link.
-  const fs::path path = folder.has_filename() ? folder : folder.parent_path();
+  // With a slash or a dot at its end, even lstat follows a link.
+  fs::path path = folder;
+  while (path.has_relative_path() && (!path.has_filename() || path.filename() == ".")) {
+    path = path.parent_path();
+  }
   const fs::path runs = path / kRunsFolder;
   const bool is_new = !fs::exists(path);
   create_folders_durably(path);
@@ -54,6 +57,11 @@ void claim_data_folder(const fs::path& folder, FolderUse use) {
   create_folders_durably(runs);
   if (use == FolderUse::kOwn) {
     check_owner(runs);
+    if (fs::is_symlink(runs)) {
+      throw InputError(fmt::format(
+          "{} is a symbolic link, so guests could read the runs where they really lie; put --data on that disk instead",
+          runs.string()));
+    }
   }
   // Results may lie on a file system without modes.
   if (chmod(runs.c_str(), S_IRWXU) != 0 && use == FolderUse::kOwn && errno != EROFS) {
