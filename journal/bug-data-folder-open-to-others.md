@@ -11,3 +11,6 @@ each call, since the folder may have been removed. Local agents only close `runs
 **Tests.** The last two of tests/e2e/test_secrets.py.
 
 **Cost.** Other users cannot read or copy a results folder's `agents/*/runs`. The folders above the data folder are not checked.
+
+**Tries at breaking it.** Another user's link passed as `--data link/.`. With `DATA/runs` a link to another disk, guests could
+list and read the runs. Both are refused.

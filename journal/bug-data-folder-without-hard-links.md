@@ -9,3 +9,6 @@
 **Tests.** `test_a_data_folder_needs_no_hard_links`, which makes `link` fail, and `test_a_disk_that_fills_while_a_file_is_sent_names_the_file`.
 
 **Cost.** There, each epoch copies the large files, and runs do not share them.
+
+**Tries at breaking it.** `resume --as-new-run` [did not find the large files](bug-new-run-lost-the-sent-files.md), which is
+mended. Links were again made to fail by a preloaded library.

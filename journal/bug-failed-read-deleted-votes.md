@@ -18,3 +18,8 @@ A failure to read `records/manifest.json` or `origins.json` is no longer taken f
 replace that copy.
 
 **Cost.** A host whose vote can never be read takes no part in that run, `collect` included.
+
+**Tries at breaking it.** Opening, looking at, reading, writing and syncing were each made to fail on 11 kinds of path, at a
+run's start and in its middle. No agent died, and no run that went on had another digest. A failure at the first inquiry
+refuses the run and names the host. One in `scratch/` did so too, [wrongly](bug-disk-fault-at-the-start-refused-the-run.md).
+And `collect` [passed over the logs](bug-logs-useless-without-a-vote.md) of a host that could not read its vote.

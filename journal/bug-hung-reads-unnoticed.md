@@ -13,3 +13,6 @@ caller whose file hangs.
 still gives up after 60 s without progress.
 
 **Cost.** A lock and a list entry for each such call.
+
+**Tries at breaking it.** One host's opens, looks, reads and writes were made to hang in mid-run on seven kinds of file, though
+not every kind meets every call. All 28 runs ended within 20 s with the right digest. A hang during a join was not tried.

@@ -12,3 +12,7 @@ epoch, which makes the copies. The end is not saved before that count.
 **Tests.** `test_a_log_that_a_rehearsal_began_is_read_again`, and `CopySchedules` in tests/cluster.
 
 **Cost.** Each answer lists its files.
+
+**Tries at breaking it.** In twelve runs on five hosts, with a patrol every 0.8 s, hosts without guests were restarted, cut off
+or given rotten logs at random. None had a false lack of readers, and `collect` found two sound copies of everything. But
+`collect` itself [counted rotten ones](bug-collect-counted-rotten-copies.md).

@@ -15,3 +15,6 @@ other host need have that manifest, and one host's damage would stop the run.
 
 **Cost.** If a majority lose their manifests, going on takes `resume --as-new-run`. If every vote is gone, the logs are
 kept but nothing says how much of them was saved, so `collect` fails.
+
+**Tries at breaking it.** Votes were removed or damaged on every host, and on all but a stale one. Both [broke
+`collect`](bug-logs-useless-without-a-vote.md), and are mended.

@@ -10,3 +10,6 @@ next recovery failed for good.
 **Tests.** `StoreErrors.APackIsSummedAsItIsWritten`, `test_a_pack_that_is_damaged_before_its_agent_reads_it_is_not_committed`.
 
 **Cost.** Workers hash each compressed byte once while the clock stands still.
+
+**Tries at breaking it.** A pack and a network piece each had their last byte flipped, or cut off, before the agent read them,
+and then another host's worker was killed. All four runs ended with the right digest.

@@ -12,3 +12,7 @@ with zeros are taken out. `collect` and `resume` put a summary in a new folder f
 **Tests.** The last two of tests/e2e/test_disk_errors.py, and `test_a_collect_that_was_cut_short_is_finished_by_the_next`.
 
 **Cost.** Three more syncs at the end. `resume` reads all of progress.jsonl once.
+
+**Tries at breaking it.** `collect` and `resume` each met a failed open, look, read, write or sync, or were killed in a write,
+on seven kinds of file in the results. In all 84 tries nothing that had been shown was cut, and the next `resume` gave the
+right result. No real power was cut.

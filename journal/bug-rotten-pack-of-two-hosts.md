@@ -9,3 +9,6 @@
 **Test.** `test_a_pack_that_rots_on_one_of_two_hosts_is_taken_from_the_other`.
 
 **Cost.** Every new epoch reads its checkpoint's pieces once more.
+
+**Tries at breaking it.** On either of two hosts, all packs or all network pieces were flipped, cut in half or removed, and the
+other host's worker was killed. All twelve runs ended with the right digest and two copies.

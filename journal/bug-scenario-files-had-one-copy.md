@@ -13,3 +13,6 @@ and three in tests/e2e/test_saved_copies.py. No test makes `sync_file_range` fai
 
 **Cost.** Each host reads each sent file when it joins, unless it has just received it, and again before the end is saved.
 That holds for every run of a study.
+
+**Tries at breaking it.** Calls on `setup` and `sent/` were made to fail or hang in mid-run, and each run ended with the right
+digest. `collect` [counted rotten copies](bug-collect-counted-rotten-copies.md) of both, which is mended.

@@ -98,6 +98,21 @@ def test_a_data_folder_needs_no_hard_links(simclock, make_rig):
     assert all(fault.has_struck for fault in faults)
 
 
+def test_a_new_run_finds_the_old_ones_sent_file_without_hard_links(simclock, make_rig):
+    data = os.urandom(1 << 20)
+    (simclock.folder / "data").write_bytes(data)
+    rig = make_rig(2)
+    for host in rig.hosts:
+        DiskFault(simclock).restart_agent(rig, host).begin("link", "*", errno.EPERM)
+    with simclock.held_at(1):
+        run = rig.start(talkers(2, files=["data"]))
+        await_saved(run)
+        run.process.send_signal(signal.SIGINT)
+        run.wait(None)
+    (simclock.folder / "data").unlink()
+    assert (rig.resume(run.dir, as_new_run=True).wait().files("g0") / "data").read_bytes() == data
+
+
 def test_a_disk_that_fills_while_a_file_is_sent_names_the_file(simclock, make_rig):
     (simclock.folder / "big.bin").write_bytes(os.urandom(1 << 20))
     rig = make_rig(1)

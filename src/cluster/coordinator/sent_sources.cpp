@@ -12,9 +12,13 @@
 namespace simclock::cluster {
 
 SentSources::SentSources(const Setup& setup, const AddressBook& address_book)
-    : address_book_(address_book), paths_(sources_of_sent_files(setup)) {}
+    : address_book_(address_book), first_run_(address_book.run), paths_(sources_of_sent_files(setup)) {}
 
-void SentSources::read_from(HostId host, const ContentId& id, const OnData& on_data,
+size_t SentSources::count() const {
+  return 1 + address_book_.addresses.size() * (address_book_.run == first_run_ ? 1 : 2);
+}
+
+void SentSources::read_from(HostId host, const std::string& run, const ContentId& id, const OnData& on_data,
                             const std::stop_token& stop) const {
   constexpr int kRestPerWait = 20;
   // The host is to blame only for the time in which it was awaited, and not for the taker's.
@@ -27,8 +31,10 @@ void SentSources::read_from(HostId host, const ContentId& id, const OnData& on_d
     const OnExit taken([&] { awaited_since = WallClock::now(); });
     on_data(std::exchange(offset, offset + chunk.size()), chunk);
   };
+  AddressBook address_book = address_book_;
+  address_book.run = run;
   try {
-    RemoteFiles(address_book_).read(host, {sent_file_name(id), 0, id.size}, on_chunk, stop);
+    RemoteFiles(std::move(address_book)).read(host, {sent_file_name(id), 0, id.size}, on_chunk, stop);
   } catch (const NetworkError&) {
     const std::scoped_lock lock(rests_->mutex);
     rests_->until[host] = WallClock::now() + kRestPerWait * (WallClock::now() - awaited_since);
@@ -50,7 +56,8 @@ void SentSources::read(size_t source, const ContentId& id, const OnData& on_data
   };
   try {
     if (source > 0) {
-      read_from(source - 1, id, hand_over, stop);
+      const size_t hosts = address_book_.addresses.size();
+      read_from((source - 1) % hosts, source <= hosts ? address_book_.run : first_run_, id, hand_over, stop);
     } else if (stamp_of(path->second).value_or(FileStamp{}).size == id.size) {
       for_each_data(FileDescriptor::open(path->second, O_RDONLY), id.size, hand_over);
     }

@@ -13,12 +13,13 @@
 namespace simclock::cluster {
 
 // Where a coordinator finds the scenario's large files: first where the scenario named them, then on each host. Any of
-// those may have changed or gone, so whoever takes a file checks it. Any thread may call it.
+// those may have changed or gone, so whoever takes a file checks it. If the address book is given a new run's id, the
+// hosts' folders for the old one come last. Any thread may call it.
 class SentSources {
  public:
   SentSources(const Setup& setup, const AddressBook& address_book);
 
-  [[nodiscard]] size_t count() const { return 1 + address_book_.addresses.size(); }
+  [[nodiscard]] size_t count() const;
   // Hands over what this source has for the file, if anything.
   void read(size_t source, const ContentId& id, const OnData& on_data, const std::stop_token& stop = {}) const;
   // Throws std::runtime_error, with this text, if no source has it.
@@ -32,9 +33,11 @@ class SentSources {
     std::map<HostId, WallTime> until;
   };
 
-  void read_from(HostId host, const ContentId& id, const OnData& on_data, const std::stop_token& stop) const;
+  void read_from(HostId host, const std::string& run, const ContentId& id, const OnData& on_data,
+                 const std::stop_token& stop) const;
 
   const AddressBook& address_book_;
+  std::string first_run_;
   std::map<ContentId, std::string> paths_;
   std::shared_ptr<Rests> rests_ = std::make_shared<Rests>();
 };
