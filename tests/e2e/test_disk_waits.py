@@ -73,6 +73,24 @@ def test_a_sync_writes_the_pages_that_stores_have_changed(simclock):
     assert figures == approx([megabytes * MB / 10e6 for megabytes in (2, 6, 0, 4)], abs=0.005)
 
 
+@pytest.mark.parametrize("then", ["pass", "view.close()"])
+@pytest.mark.parametrize("memory, pause, left", [("16GiB", 20, 16), ("16GiB", 40, 0), ("64MiB", 10, 5.5)])
+def test_stores_are_written_in_the_background(simclock, then, memory, pause, left):
+    """After 30 s, or as far as they fill over a tenth of the cache."""
+    script = f"""
+        fd = new("store")
+        os.ftruncate(fd, 16 * MB)
+        view = mmap.mmap(fd, 0)
+        time.sleep(12)
+        view[::4096] = b"z" * 4096
+        {then}
+        time.sleep({pause})
+        report(timed(os.fsync, fd))
+    """
+    [took] = figures_of(simclock, script, disk={"bandwidth": "10MBps"}, memory=memory)
+    assert took * 10e6 / MB == approx(left, abs=0.5)
+
+
 def test_the_time_of_syncs_of_a_mapping_is_the_same_after_a_restore(simclock):
     script = """
         fd = new("store")
@@ -179,6 +197,29 @@ def test_a_mount_in_memory_holds_half_of_it(simclock, folder):
     """
     full = "No space left on device"
     assert figures_of(simclock, script, memory="64MiB", user="root") == [32, full, 1, full, None, 30, 31]
+
+
+@pytest.mark.parametrize("folder", ["/dev/shm", "/tmp"])
+def test_a_hole_made_through_a_mapping_gives_its_room_back(simclock, folder):
+    script = f"""
+        fd, before = new("{folder}/pool"), os.statvfs("{folder}").f_bfree
+        os.write(fd, b"x" * 8 * MB)
+        mmap.mmap(fd, 6 * MB, offset=2 * MB).madvise(mmap.MADV_REMOVE, MB, 3 * MB)
+        os.fsync(fd)
+        report((before - os.statvfs("{folder}").f_bfree) * 4096 / MB, *os.pread(fd, 8 * MB, 0)[::MB])
+    """
+    assert figures_of(simclock, script) == [5, *b"xxx\0\0\0xx"]
+
+
+@pytest.mark.xfail(strict=True, reason="stores to a file in memory are not watched")
+def test_stores_to_a_hole_in_memory_take_room(simclock):
+    script = """
+        fd, before = new("/dev/shm/pool"), os.statvfs("/dev/shm").f_bfree
+        os.ftruncate(fd, 8 * MB)
+        mmap.mmap(fd, 0)[:MB] = b"x" * MB
+        report((before - os.statvfs("/dev/shm").f_bfree) * 4096 / MB)
+    """
+    assert figures_of(simclock, script) == [1]
 
 
 @pytest.mark.parametrize(

@@ -148,6 +148,18 @@ Status populate(Thread& thread, Range range) {
   return {};
 }
 
+// The file hears of it as it would from fallocate, so that it gives the room back and its journal has the hole.
+Status punch_hole(Thread& thread, Range range) {
+  TRY(memory_of(thread).punch_hole(range));
+  for (const machine::Region& region : memory_of(thread).regions().overlapping(range)) {
+    const Range part = region.offsets_of(region.range.within(range)).within({0, RegularFile::kLargestSize});
+    if (RegularFile* file = RegularFile::behind(*region.file); file != nullptr && !part.empty()) {
+      TRY(file->fill_with_zeros(part.start, part.size()));
+    }
+  }
+  return {};
+}
+
 SyscallResult sys_madvise(Thread& thread, uint64_t address, uint64_t length, int advice) {
   const Range range = TRY(pages_from(address, length));
   AddressSpace& memory = memory_of(thread);
@@ -162,7 +174,7 @@ SyscallResult sys_madvise(Thread& thread, uint64_t address, uint64_t length, int
     case MADV_POPULATE_WRITE:
       return populate(thread, range);
     case MADV_REMOVE:
-      return memory.punch_hole(range);
+      return punch_hole(thread, range);
     case MADV_DONTFORK:
       return memory.set_on_fork(range, OnFork::kOmit);
     case MADV_WIPEONFORK:

@@ -88,6 +88,9 @@ class RegularFile::Mapping final : public machine::Mappable {
       ++file_->writable_mappings_;
       file_->before_change(0, 0);
       file_->mark_modified();
+      if (watches_stores()) {
+        file_->volume().expect_stores();
+      }
     }
   }
   [[nodiscard]] bool watches_stores() const override { return file_->mount() == Mount::kDisk; }
@@ -326,6 +329,14 @@ void RegularFile::find_stores(uint64_t offset, uint64_t length) {
   }
 }
 
+void RegularFile::collect_stores(uint64_t offset, uint64_t length) {
+  find_stores(offset, length);
+  if (stored_pages_) {
+    stored_pages_->forget(offset, offset + length);
+  }
+  watch_stores_again();
+}
+
 void RegularFile::after_change() {
   mark_modified();
   announce_use(IN_MODIFY);
@@ -405,11 +416,7 @@ bool RegularFile::is_installed() const {
 }
 
 RegularFile::Sync RegularFile::begin_sync(uint64_t offset, uint64_t length) {
-  find_stores(offset, length);
-  if (stored_pages_) {
-    stored_pages_->forget(offset, offset + length);
-  }
-  watch_stores_again();
+  collect_stores(offset, length);
   return {.step = undo_ ? undo_->begin({UndoLog::Kind::kSync, offset, offset + length}, contents_) : 0,
           .changes = offset == 0 && length >= kLargestSize ? std::optional(changes_) : std::nullopt};
 }

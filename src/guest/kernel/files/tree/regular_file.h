@@ -49,6 +49,8 @@ class RegularFile final
   [[nodiscard]] bool is_mapped_for_writing() const { return writable_mappings_ > 0; }
   // Counts the pages there that have been changed through a mapping as dirty.
   void find_stores(uint64_t offset, uint64_t length);
+  // Also stops comparing them until they are stored to again.
+  void collect_stores(uint64_t offset, uint64_t length);
 
   // The file that was mapped; null if it is something else.
   static RegularFile* behind(machine::Mappable& mapping);

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string_view>
 
+#include "guest/kernel/core/timer.h"
 #include "guest/kernel/files/disk/memory_pages.h"
 #include "guest/kernel/files/storage/scratch_file.h"
 #include "guest/kernel/files/tree/file_handles.h"
@@ -21,10 +22,10 @@ class Kernel;
 class PendingSync;
 
 // What all the nodes of one guest share: its root, its disk and what has yet to reach that.
-class Volume {
+class Volume final : private Timer {
  public:
   explicit Volume(Kernel& kernel);
-  ~Volume();
+  ~Volume() override;
 
   [[nodiscard]] Kernel& kernel() const { return kernel_; }
   [[nodiscard]] const std::shared_ptr<StoredDirectory>& root() const { return root_; }
@@ -52,6 +53,8 @@ class Volume {
 
   std::unique_ptr<PendingSync> begin_sync_of_all();
   [[nodiscard]] bool has_writable_mappings() const;
+  // While a file is mapped for writing, its stores are looked for now and then, so that the disk can write them.
+  void expect_stores();
 
   // The scenario says so in advance. A guest that will not keeps nothing for undoing.
   [[nodiscard]] bool will_lose_power() const;
@@ -63,6 +66,8 @@ class Volume {
  private:
   using FileList = boost::intrusive::list<RegularFile, boost::intrusive::constant_time_size<false>>;
   static constexpr size_t kLoadsBetweenDrops = 256;
+
+  void on_expiry() override;
 
   Kernel& kernel_;
   ScratchFolder scratch_;
