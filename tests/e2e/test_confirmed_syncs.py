@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from harness import ROOT
 
 

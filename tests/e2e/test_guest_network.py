@@ -94,8 +94,10 @@ def test_datagrams_get_their_turn_on_an_uplink_that_tcp_fills(simclock):
     sink["run"].append({"command": "iperf3 --server --one-off --logfile log"})
     result = run(simclock, source=source, sink=sink)
     assert result.stdout("sink") == "100\n"
-    # Each holds a queue's worth, so they share the link evenly. The last ten are still queued as the clock is read.
-    assert float(result.stdout("source").split()[1]) == pytest.approx(2 * 90 * 1538 * 8 / 10e6, rel=0.1)
+    # The last ten are still queued as the clock is read. The first ten wait for a whole queue of segments, and each
+    # later ten for eight, since the datagrams also get turns at the queue's own room.
+    packets = 90 + 10 + 8 * 8
+    assert float(result.stdout("source").split()[1]) == pytest.approx(packets * 1538 * 8 / 10e6, rel=0.02)
 
 
 @pytest.mark.parametrize("kind", ["SOCK_STREAM", "SOCK_DGRAM"])

@@ -10,7 +10,11 @@
 namespace simclock::kernel {
 
 Volume::Volume(Kernel& kernel)
-    : Timer(kernel.timers()), kernel_(kernel), scratch_(kernel.id()), disk_(std::make_unique<Disk>(kernel)), write_back_(*this) {
+    : Timer(kernel.timers()),
+      kernel_(kernel),
+      scratch_(kernel.id()),
+      disk_(std::make_unique<Disk>(kernel)),
+      write_back_(*this) {
   foresee_power_losses();
   const Duration time = host_file_time();
   const NodeInfo info{*this, Mount::kDisk, next_inode_number(), {S_IFDIR | 0755, 0, 0, time, time, time}, true};
