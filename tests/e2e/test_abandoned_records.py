@@ -5,13 +5,11 @@ import shutil
 
 import pytest
 
-import test_host_files
 from checker.tapes import NEVER, Library
 from disk_faults import DiskFault
 from harness import wait_for
 
 
-shared = test_host_files.shared
 COUNTER = "n=0; while sleep 0.5; do n=$((n+1)); echo $n >count; done"
 
 
