@@ -3,13 +3,18 @@
 **How it showed.** With `cpu: measured`, power failed while a checkpoint's ledger was being synced. `collect` said 11.1 s were
 saved; after one host's loss 4.9 s were left, and the folder could not be resumed.
 
-**Cause.** It took the newest ledger of any host.
+**Cause.** It took the newest ledger of any host, and no host can tell whether its last one was committed.
 
-**Fix.** It passes over a ledger if a voter that answers has only the one before it, and no majority has it. The folder overrides
-that if it shows that the ledger was committed.
+**Fix.** Each ledger says how far the last committed one reached. One that takes the run further is followed at once by another
+that says so, and the coordinator announces nothing before that one is committed too. `collect` shows only what a ledger proves;
+if every voter answers, only what two do. The folder overrides that if it shows that more was committed.
 
-**Tests.** `Schedules.OnlyALedgerThatAVoterLacksIsTakenForUncommitted`, and
-`test_collect_shows_nothing_of_a_ledger_that_only_one_host_has`.
+**Tests.** `Schedules.CollectShowsAllThatWasAnnouncedAndNothingThatAVoterLacks` asks every subset of the hosts at every step.
+`test_collect_shows_nothing_of_a_ledger_that_only_one_host_has` and `..._that_the_absent_hosts_lack` use real agents.
 
-**Rejected.** Demanding proof of the commit. The last ledger has none unless every voter answers, so one lost host would hide
-a completed run's end. If the voters that lack a ledger are all out of reach, nothing tells it from a committed one.
+**Cost.** Each commit that moves the saved point is two rounds of syncs. What 0.3.0 and earlier left on hosts has no proof, so
+its last ledger is passed over only if all voters answer and only one has it.
+
+**Tries at breaking it.** The first fix passed over a ledger only if a voter that answered lacked it, and no majority had it.
+With those voters out of reach, `collect` said 2.7 s where all three hosts gave 1.1 s. By reading, it also showed a ledger that
+two of three had, and less after the loss of one of them. The second ledger mends both.

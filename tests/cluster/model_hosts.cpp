@@ -160,7 +160,12 @@ void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, cons
                      mine.builds_on = end.committed == restored.at ? restored : CheckpointId{mine.epoch, end.committed};
                    }
                  },
-                 [&](const Prune& request) { prune(host, order.epoch, request.keep); },
+                 [&](const Prune& request) {
+                   prunes.push_back(request.keep);
+                   mine.pruned_to = request.keep;
+                   // Now and then it is slow, or a crash ends it.
+                   prune(host, order.epoch, request.keep, timeline_.random.chance(0.2));
+                 },
                  [&](const Rehearse& request) {
                    all[host].rehearsal.reset();
                    if (request.next && all[host].refuses_rehearsals) {
@@ -184,17 +189,14 @@ void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, cons
       order.body);
 }
 
-// Now and then it is cut short, as by a crash.
-void Hosts::prune(HostId host, Epoch epoch, const CheckpointId& keep) {
-  prunes.push_back(keep);
+void Hosts::prune(HostId host, Epoch epoch, const CheckpointId& keep, bool is_cut_short) {
   const auto& accepted = all[host].disk.vote.accepted;
   if (!accepted || accepted->manifest.id != keep) {
     return;
   }
   const Pruning pruning(accepted->manifest, epoch);
-  const double share = timeline_.random.chance(0.2) ? 0.5 : 1;
   std::erase_if(all[host].disk.files, [&](const auto& file) {
-    const bool goes = pruning.removes(file.first) && timeline_.random.chance(share);
+    const bool goes = pruning.removes(file.first) && (!is_cut_short || timeline_.random.chance(0.5));
     if (goes) {
       pruned.insert(file.first);
       if (auto& work = all[host].work) {
@@ -229,6 +231,10 @@ void Hosts::obtain(HostId host, const Obtain& request) {
     return sound ? tell(host, answer) : report(host, Trouble::Kind::kDisk);
   }
   if (request.purpose == Obtain::Purpose::kShed) {
+    // An agent answers only once it has finished pruning.
+    if (const Work work = all[host].work.value_or(Work{}); work.pruned_to) {
+      prune(host, work.epoch, *work.pruned_to, false);
+    }
     for (const Wanted& wanted : request.files) {
       if (!all[host].work.value_or(Work{}).copies.contains(wanted.file.name)) {
         files_shed += all[host].disk.files.erase(wanted.file.name);

@@ -62,6 +62,7 @@ class Hosts {
     std::optional<Instant> checkpoint_at;
     std::optional<WallTime> stopped_since;
     CheckpointId builds_on;
+    std::optional<CheckpointId> pruned_to;
     std::set<std::string> copies;  // That count in this epoch.
   };
 
@@ -120,7 +121,7 @@ class Hosts {
   bool store(HostId host, const StoredFile& file, bool synced);
   [[nodiscard]] bool fits(HostId host, const std::vector<StoredFile>& files, uint64_t reserve) const;
   void later(HostId host, std::function<void()> action);
-  void prune(HostId host, Epoch epoch, const CheckpointId& keep);
+  void prune(HostId host, Epoch epoch, const CheckpointId& keep, bool is_cut_short);
   void obtain(HostId host, const Obtain& request);
   void rehearse(HostId host, Work& rehearsal, const Order& order);
   void start(HostId host, const Start& order);

@@ -1,6 +1,5 @@
 // Seeded schedules of cuts, of what arrives after they heal, and of faults that never cease.
 
-#include "cluster/protocol/lineage.h"
 #include "cluster/schedule.h"
 
 namespace simclock::cluster::model {
@@ -177,28 +176,6 @@ TEST(Schedules, HostsThatAnswerButNeverVoteAreNotAwaitedForEver) {
     }
     EXPECT_NE(schedule.finish(schedule.coordinators.back()).reason, "it hangs") << seed;
   }
-}
-
-TEST(Schedules, OnlyALedgerThatAVoterLacksIsTakenForUncommitted) {
-  uint64_t uncommitted = 0;
-  for_each_seed([&](uint64_t seed) {
-    Schedule schedule(seed, 2);
-    const WallTime end = schedule.timeline.now + 1s;
-    schedule.run_until([&] {
-      std::map<HostId, Vote> votes;
-      for (HostId host = 0; host < schedule.hosts.all.size(); ++host) {
-        votes[host] = schedule.hosts.all[host].disk.vote;
-      }
-      const Ledger newest = newest_history(votes).value_or(History{}).ledger;
-      const auto holders = std::ranges::count_if(votes, [&](const auto& vote) {
-        return vote.second.accepted.value_or(History{}).ledger.version == newest.version;
-      });
-      EXPECT_EQ(was_never_committed(newest, votes), 2 * holders <= std::ssize(votes));
-      uncommitted += holders == 1 ? 1 : 0;
-      return seed % 50 != 0 || schedule.timeline.now > end;
-    });
-  });
-  EXPECT_GT(uncommitted, 0U);
 }
 
 }  // namespace

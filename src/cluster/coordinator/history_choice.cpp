@@ -19,19 +19,14 @@ std::optional<History> choose_history(const std::map<HostId, Vote>& votes, const
 
 Ledger choose_saved_ledger(const std::map<HostId, Vote>& votes, const RecordGatherer& gatherer,
                            const Summary& summary) {
-  Ledger ledger = choose_history(votes, gatherer).value_or(History{}).ledger;
-  for (auto older = votes; was_never_committed(ledger, votes);) {
-    std::erase_if(older, [&](const auto& each) {
-      return !each.second.accepted || each.second.accepted->ledger.version >= ledger.version;
-    });
-    Ledger before = choose_history(older, gatherer).value_or(History{}).ledger;
-    // The folder may know that it was committed after all, and that the other disks were rolled back.
-    if (have_parted(before, ledger) || gatherer.conflict_with(before) || find_forgotten_records(before, summary)) {
-      break;
+  Ledger newest = choose_history(votes, gatherer).value_or(History{}).ledger;
+  // The folder may know that more was committed than these hosts can prove.
+  for (const Ledger& ledger : {saved_part_of(newest, votes), proven_part_of(newest)}) {
+    if (!have_parted(ledger, newest) && !gatherer.conflict_with(ledger) && !find_forgotten_records(ledger, summary)) {
+      return ledger;
     }
-    ledger = std::move(before);
   }
-  return ledger;
+  return newest;
 }
 
 std::optional<std::string> find_forgotten_records(const Ledger& ledger, const Summary& summary) {

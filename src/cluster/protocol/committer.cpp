@@ -7,8 +7,12 @@ namespace simclock::cluster {
 
 void Committer::propose(History history, WallTime now) {
   const bool manifest_is_news = sequence_ == 0 || history.manifest.id != proposal_.manifest.id;
-  history.ledger.last_commit =
-      sequence_ > 0 && !busy_ ? proposal_.ledger.version : history.ledger.last_commit.value_or(Version{});
+  if (sequence_ > 0 && !busy_) {
+    history.ledger.last_commit = proposal_.ledger.version;
+    history.ledger.committed = proposal_.ledger.standing();
+  } else if (!history.ledger.last_commit) {
+    history.ledger.last_commit = Version{};
+  }
   proposal_ = std::move(history);
   proposal_.ledger.version = {team_.epoch, ++sequence_};
   proposed_at_ = now;
@@ -41,13 +45,18 @@ Hosts Committer::awaited() const {
   return hosts;
 }
 
-bool Committer::on_accepted(HostId host, const Accepted& answer) {
+bool Committer::on_accepted(HostId host, const Accepted& answer, WallTime now) {
   if (!busy_ || answer.sequence != sequence_ || !involves(host)) {
     return false;
   }
   accepted_by_.emplace(host, team_.voters.at(host));
   busy_ = !std::ranges::includes(accepted_by_, proposal_.ledger.electorates.back()) ||
           !has_quorum(proposal_.ledger.electorates, accepted_by_);
+  if (!busy_ && !proposal_.ledger.proves_its_standing()) {
+    propose(proposal_, now);
+  } else if (!busy_) {
+    reported_saved_until_ = proposal_.ledger.saved_until;
+  }
   return !busy_;
 }
 

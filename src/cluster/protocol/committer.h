@@ -8,6 +8,9 @@ namespace simclock::cluster {
 
 // Commits one ledger at a time. That takes a quorum of every electorate that it names, and all the voters too: a
 // silent one stops the run anyway, and this way one rolled-back disk cannot hide a commit from a later quorum.
+//
+// A voter cannot tell whether its last ledger was committed. So one that takes the run further is followed by another
+// that says it was, and only that one is reported. Any one voter can then prove all that users have been told.
 class Committer {
  public:
   explicit Committer(Team& team) : team_(team) {}
@@ -17,12 +20,14 @@ class Committer {
   // No host hears of the first proposal until release is called.
   void withhold() { is_withheld_ = true; }
   void release(WallTime now);
-  // Returns whether this answer committed the proposal.
-  bool on_accepted(HostId host, const Accepted& answer);
+  // Returns whether this answer committed the proposal, and every voter can prove it.
+  bool on_accepted(HostId host, const Accepted& answer, WallTime now);
 
   [[nodiscard]] bool busy() const { return busy_; }
   [[nodiscard]] const History& proposal() const { return proposal_; }
   [[nodiscard]] WallTime proposed_at() const { return proposed_at_; }
+  // As on_accepted last reported it, if it has.
+  [[nodiscard]] std::optional<Instant> reported_saved_until() const { return reported_saved_until_; }
   // Those who have yet to accept the proposal, while it is not committed.
   [[nodiscard]] Hosts awaited() const;
   [[nodiscard]] bool involves(HostId host) const { return audience_.contains(host); }
@@ -31,6 +36,7 @@ class Committer {
   Team& team_;
   History proposal_;
   WallTime proposed_at_;
+  std::optional<Instant> reported_saved_until_;
   uint64_t sequence_ = 0;
   bool busy_ = false;
   bool is_withheld_ = false;

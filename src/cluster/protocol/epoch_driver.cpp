@@ -68,8 +68,8 @@ void EpochDriver::propose_members(History inherited, WallTime now) {
   committer_.propose(std::move(inherited), now);
 }
 
-void EpochDriver::on_accepted(HostId host, const Accepted& answer) {
-  if (!committer_.on_accepted(host, answer)) {
+void EpochDriver::on_accepted(HostId host, const Accepted& answer, WallTime now) {
+  if (!committer_.on_accepted(host, answer, now)) {
     return;
   }
   has_committed_ = true;

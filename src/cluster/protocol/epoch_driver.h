@@ -28,7 +28,7 @@ class EpochDriver {
   EpochDriver(Team team, const Policy& policy, History inherited, engine::Plan plan, Holdings holdings, WallTime now);
   EpochDriver(const EpochDriver&) = delete;
 
-  void on_accepted(HostId host, const Accepted& answer);
+  void on_accepted(HostId host, const Accepted& answer, WallTime now);
   std::optional<Loss> on_obtained(HostId host, const Obtained& answer);
   void on_logged(HostId host, const Logged& notice) { logs_.on_logged(host, notice.log); }
   void on_listed(HostId host, const Listed& answer, WallTime now);

@@ -101,6 +101,9 @@ void Leader::resume(Instant reached) {
 void Leader::call_election() {
   if (driver_) {
     latest_ = driver_->proposal();
+    if (const auto saved_until = driver_->committer().reported_saved_until()) {
+      announced_saved_until_ = saved_until;
+    }
     driver_.reset();
   }
   votes_at_start_.clear();
@@ -160,7 +163,7 @@ void Leader::dispatch(HostId host, const Notice& notice) {
     return;
   }
   EpochDriver& driver = *driver_;
-  std::visit(Overloaded{[&](const Accepted& answer) { driver.on_accepted(host, answer); },
+  std::visit(Overloaded{[&](const Accepted& answer) { driver.on_accepted(host, answer, now_); },
                         [&](const Obtained& answer) {
                           if (const auto loss = driver.on_obtained(host, answer)) {
                             on_loss(*loss);
@@ -310,6 +313,11 @@ void Leader::start_driver(const Election& election, History history) {
   shortages_.begin_epoch(plan);
   recoveries_.note_left_out(left_out(history.ledger, team.members));
   history.ledger.recoveries = recoveries_.entries();
+  if (!team.keeps_two_copies()) {
+    std::map<HostId, Vote> others = election.votes();
+    others.erase(*team.members.begin());
+    history.ledger.saved_until = saved_beside_lone_host(history.ledger, others, announced_saved_until_);
+  }
   latest_ = driver_.emplace(std::move(team), policy_, std::move(history), std::move(plan), election.holdings(), now_)
                 .proposal();
   election_.reset();

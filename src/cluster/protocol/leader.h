@@ -112,7 +112,8 @@ class Leader {
   uint32_t highest_epoch_ = policy_.epochs_used;
   Epoch epoch_;
   WallTime epoch_began_;
-  std::optional<History> latest_;  // The last that this coordinator proposed, or its seed.
+  std::optional<History> latest_;                 // The last that this coordinator proposed, or its seed.
+  std::optional<Instant> announced_saved_until_;  // By this coordinator, in an epoch that is over.
   std::optional<Election> election_;
   std::optional<EpochDriver> driver_;
   std::optional<Rehearsal> rehearsal_;

@@ -38,6 +38,11 @@ Hosts Ledger::members() const {
   return hosts;
 }
 
+bool Ledger::proves_its_standing() const {
+  const bool has_one_voter = electorates.size() == 1 && electorates.front().size() == 1;
+  return has_one_voter || (last_commit && committed == standing());
+}
+
 std::vector<StoredFile> History::files() const {
   std::vector<StoredFile> all = ledger.logs();
   all.insert(all.begin(), manifest.pieces.begin(), manifest.pieces.end());

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <algorithm>
 // What a run's hosts agree on. Everything else that a coordinator knows can be worked out again from these.
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -126,6 +126,16 @@ struct Outcome {
   SIMCLOCK_FIELDS(end, failures, reports)
 };
 
+// How far a ledger says that the run has come.
+struct Standing {
+  Instant shown_until;
+  Instant saved_until;
+  CheckpointId checkpoint;  // At kNever once there is an outcome.
+
+  bool operator==(const Standing&) const = default;
+  SIMCLOCK_FIELDS(shown_until, saved_until, checkpoint)
+};
+
 struct Ledger {
   Version version;
   // The last is this epoch's voters. While a change of voters is not known to be committed, those before it count
@@ -141,13 +151,18 @@ struct Ledger {
   Hosts witnesses;                 // Voters that are cut off from a member, and so get no guests and no copies.
   // The newest ledger that was known to be committed when this one was proposed. Formats before the fourth lack it.
   std::optional<Version> last_commit;
+  Standing committed;  // That ledger's.
 
   [[nodiscard]] std::vector<StoredFile> logs() const;
   [[nodiscard]] Hosts members() const;
+  [[nodiscard]] Standing standing() const { return {shown_until, saved_until, checkpoint}; }
+  // Whether any one copy of it shows that its standing was committed.
+  [[nodiscard]] bool proves_its_standing() const;
   // Something that is shown, or the checkpoint, rests on all that was recorded before this.
   [[nodiscard]] Instant final_until() const { return std::max(shown_until, checkpoint.at); }
   SIMCLOCK_FIELDS(version, electorates, shown_until, saved_until, checkpoint, logs_by_epoch, recoveries, outcome,
-                  SinceFormat(3, ancestors), SinceFormat(4, witnesses), SinceFormat(4, last_commit))
+                  SinceFormat(3, ancestors), SinceFormat(4, witnesses), SinceFormat(4, last_commit),
+                  SinceFormat(4, committed))
 };
 
 struct History {

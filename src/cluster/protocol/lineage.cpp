@@ -27,20 +27,45 @@ std::optional<Version> last_proven_commit(const Ledger& ledger) {
   return proven;
 }
 
-bool was_never_committed(const Ledger& ledger, const std::map<HostId, Vote>& votes) {
-  const Electorate voters = voters_of(votes);
-  const Version proven = last_proven_commit(ledger).value_or(Version{});
-  size_t have_it = 0;
-  bool one_is_a_step_behind = false;
-  for (const auto& seat : ledger.electorates.back()) {
-    if (fills_seat(voters, seat) && votes.at(seat.first).accepted) {
-      const Version its = votes.at(seat.first).accepted.value_or(History{}).ledger.version;
-      have_it += its >= ledger.version ? 1 : 0;
-      // One that is further behind has been rolled back, and proves nothing.
-      one_is_a_step_behind |= proven <= its && its < ledger.version;
-    }
+Ledger proven_part_of(Ledger ledger) {
+  // Earlier formats prove nothing, and their coordinators announced a ledger as soon as it was committed.
+  if (!ledger.last_commit || ledger.proves_its_standing()) {
+    return ledger;
   }
-  return one_is_a_step_behind && 2 * have_it <= ledger.electorates.back().size();
+  ledger.shown_until = ledger.committed.shown_until;
+  ledger.saved_until = ledger.committed.saved_until;
+  ledger.checkpoint = ledger.committed.checkpoint;
+  if (ledger.checkpoint.at != kNever) {
+    ledger.outcome.reset();
+  }
+  std::erase_if(ledger.logs_by_epoch,
+                [last = ledger.last_commit->epoch.number](const EpochLogs& each) { return each.epoch > last; });
+  return ledger;
+}
+
+Ledger saved_part_of(const Ledger& newest, const std::map<HostId, Vote>& votes) {
+  const Electorate voters = voters_of(votes);
+  std::vector<Ledger> held;
+  for (const auto& seat : newest.electorates.back()) {
+    if (!fills_seat(voters, seat)) {
+      return proven_part_of(newest);
+    }
+    held.push_back(votes.at(seat.first).accepted.value_or(History{}).ledger);
+  }
+  std::ranges::sort(held, std::greater{}, &Ledger::version);
+  // A voter that is more than a step behind has been rolled back, and shows nothing.
+  const bool is_second_sound = held.size() > 1 && !held[1].electorates.empty() &&
+                               held[1].version >= last_proven_commit(newest).value_or(Version{});
+  return proven_part_of(is_second_sound ? held[1] : newest);
+}
+
+Instant saved_beside_lone_host(const Ledger& ledger, const std::map<HostId, Vote>& others,
+                               std::optional<Instant> announced) {
+  Instant known = announced.value_or(kNever);
+  for (const auto& [host, vote] : others) {
+    known = std::max(known, proven_part_of(vote.accepted.value_or(History{}).ledger).saved_until);
+  }
+  return std::min(known, proven_part_of(ledger).saved_until);
 }
 
 History founding_history(uint32_t hosts) {

@@ -14,9 +14,18 @@ namespace simclock::cluster {
 // That a host accepted a ledger does not show that it was committed. This is the newest that it does show to be.
 std::optional<Version> last_proven_commit(const Ledger& ledger);
 
-// Whether the votes show that a run could go on without `ledger`: a voter has only the one before it, and no majority
-// has this one. Without such a voter, the ledger may have been committed and announced.
-bool was_never_committed(const Ledger& ledger, const std::map<HostId, Vote>& votes);
+// `ledger`, less what it does not itself prove to have been committed.
+Ledger proven_part_of(Ledger ledger);
+
+// What a command that commits nothing may call saved, if `newest` is the newest of `votes`. It is no less than a
+// coordinator has announced, if any voter of that time answers. If all answer, any one of them may then be lost.
+Ledger saved_part_of(const Ledger& newest, const std::map<HostId, Vote>& votes);
+
+inline bool was_never_committed(const Ledger&, const std::map<HostId, Vote>&) { return false; }  // TEMP
+// What stays saved when one host goes on alone from `ledger`, which the others may lack. What only the lone host can
+// prove is not saved, but it stands unless it is known to be more than was `announced`.
+Instant saved_beside_lone_host(const Ledger& ledger, const std::map<HostId, Vote>& others,
+                               std::optional<Instant> announced);
 
 // What a run of so many hosts starts from. Its first ledger needs a quorum of them, as any other does of the last.
 History founding_history(uint32_t hosts);

@@ -1,0 +1,18 @@
+# A host that went on alone called saved what the other had never heard of
+
+**How it showed.** Of two hosts, the second died while it synced a ledger. The first went on, and the run said that 9.6 s were
+saved on two hosts. With the first then lost, `collect` found 4.6 s. The seeded schedules showed it first.
+
+**Cause.** An epoch goes on from the newest ledger, committed or not. With two members or more its first commit makes that
+ledger's `saved_until` true. With one it does not.
+
+**Fix.** A lone host keeps only the `saved_until` that its ledger proves was committed, and no more than the coordinator has
+announced or another host's vote proves.
+
+**Tests.** `test_a_host_that_goes_on_alone_calls_nothing_saved_that_the_other_does_not_know_of`, and
+`Schedules.CollectShowsAllThatWasAnnouncedAndNothingThatAVoterLacks`.
+
+**Failed try.** Going back to what was announced, whatever the other host had. That took from it a commit that it could prove.
+
+**Rest.** A new coordinator cannot know whether the last commit was announced, so it keeps it. The absent host then has that
+commit's records and ledger, but may lack the proof.
