@@ -13,3 +13,6 @@ page's room, and the journal keeps times and extended attributes.
 seeded test of overlapping syncs.
 
 **Cost.** A file that is opened with `O_TRUNC` and not synced comes back empty once anything else has been synced.
+
+**Tries at breaking it.** Truncations and holes among syncs that fail, in `test_confirmed_syncs.py`; an exchange of names,
+hard links and a linked `O_TMPFILE` before a kill. All came back right but for holes made by `MADV_REMOVE`, which is mended.

@@ -12,3 +12,6 @@ model's prefetcher. Nothing stood for the bandwidth of memory. A `rep` string ha
 
 **Cost.** One price serves all sizes, and a `memcpy` of 128 MiB is still twice too cheap. Ordinary loops pay nothing for
 bandwidth. The C library copies 1 to 8 MiB with one, and that takes 4 to 5 ms a GiB for a native 24 to 37.
+
+**Tries at breaking it.** **Open:** a copy of 4 MiB costs no more for each byte than a small one, and
+`test_a_byte_of_a_copy_past_the_second_cache_costs_more_than_of_a_small_one` is expected to fail. No fix was tried.

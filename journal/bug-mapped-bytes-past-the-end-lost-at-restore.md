@@ -11,3 +11,6 @@ A power loss clears the tail.
 **Test.** `Storage.ARestoreKeepsWhatAMappingStoredPastTheEnd`.
 
 **Cost.** One `mmap` a checkpoint for each mapped file that ends within a page.
+
+**Tries at breaking it.** Files of 1 byte, of 4,095 in `/dev/shm`, and of a MiB less and more one, one of them unmapped, were
+grown after a restore: the result was that of a run with no crash. The unit test fails when the tail is not saved.

@@ -10,3 +10,6 @@ next runs. Private mappings stay, as POSIX allows.
 **Test.** `test_disk_waits.py`: `test_a_shared_mapping_of_a_given_file_shows_later_changes_in_every_process`.
 
 **Cost.** Such a file then takes the host's memory, as any mapped file of a guest's own does.
+
+**Tries at breaking it.** A mapped given file was written with `O_DSYNC`, written without it and truncated before a kill. The
+mapping followed, and only the synced byte survived.

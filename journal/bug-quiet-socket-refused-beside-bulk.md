@@ -10,3 +10,6 @@ queue's room, or a flood would shut TCP out of a short queue.
 **Test.** `test_shared_uplink.py`.
 
 **Cost.** A list entry for each unsent datagram.
+
+**Tries at breaking it.** Beside TCP on an uplink with a queue of ten packets, a flood gets 56% of the link, and 50% in a VM
+guest. Fifty flooding sockets queue 501 datagrams, and 4,661 in a VM guest, so that they pass `queue` is as on Linux.

@@ -10,3 +10,6 @@ be wrong for `sendmmsg`, where it counts messages.
 **Test.** `conformance/peers/reset_during_a_write.c`.
 
 **Cost.** None.
+
+**Tries at breaking it.** A blocked `send`, `writev` and `sendmsg`, each followed by `recv`, `send` or `SO_ERROR`, answered
+as on Linux. After a short `sendfile` we report the reset too, where Linux swallows it.

@@ -12,3 +12,9 @@ under way, so syncs may overlap, fail or finish in any order.
 `Storage.StepsThatOverlapSaveWhatEachSawAsItBeganAndNothingElse`. Both are seeded, against a model.
 
 **Cost.** A guest that is yet to be killed keeps more bookkeeping for each write.
+
+**Tries at breaking it.** SQLite (three journal modes), Redis with `appendfsync always`, etcd and PostgreSQL each lost no
+confirmed write in eight kills, and gave the same result after a host's crash. `test_confirmed_syncs.py` adds unaligned
+changes, syncs that fail, AIO syncs, `mremap`, `mprotect`, forked children and reads into a mapping, over five kills and a
+restore. Only `MADV_REMOVE` broke it ([its own page](bug-hole-through-a-mapping-kept-its-room.md)). The unit test fails if a
+sync also saves later changes.

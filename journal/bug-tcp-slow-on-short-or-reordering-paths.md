@@ -17,3 +17,8 @@ three segments SACKs grow the window too, until a timeout shows a real loss. `TC
 tested by the mean of six depths, as [single ones can differ](bug-short-transfers-through-shallow-queues.md).
 
 **Cost.** None in speed. Results of runs with loss or reordering change.
+
+**Tries at breaking it.** Two more paths with loss and one with reordering were within 5% of a VM guest under `cpu: free`.
+Under the default model the medians of 15 transfers were within 6% but for 100 µs with 0.5% loss, at 38%; over 151 transfers
+that median is within 5%, though rare timeouts put the mean at 62 ms for 40. Shallow queues under the default model are from
+15% quicker to 17% slower, and 0.5% slower in the mean.
