@@ -14,5 +14,11 @@ that may be cut is left out, and one that does not parse makes the metric null, 
 **Tests.** `test_whole_figures.py`, `Manifest.*` in `keeping_test.cpp`, and
 `test_a_study_tells_of_runs_whose_event_did_not_happen`.
 
-**Cost.** Output is read twice. Manifests of earlier releases have no checksum. A stump that another process of the same
+**Cost.** Output is read twice. A stump that another process of the same
 guest continues cannot be told from a line.
+
+**Tries at breaking it.** Output in 44 spellings gave a metric no wrong figure without a warning, but for lines that its
+pattern did not match. Single, repeated and network events after an early end were counted. Two things broke: [a number
+cut by a signal](bug-metric-cut-by-a-signal.md) and [manifests of earlier releases](bug-manifest-without-a-checksum.md).
+`missed_events` had also taken the last place in `runs.csv` from `folder`, which has it back. A whole number with no
+newline is left out, with a warning, if its guest is killed later.

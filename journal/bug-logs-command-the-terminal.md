@@ -10,3 +10,6 @@ warnings, reasons and errors, which can quote a guest, always do.
 **Tests.** `test_logs_lets_no_guest_command_a_terminal`.
 
 **Cost.** A guest's colours need `logs | cat`.
+
+**Tries at breaking it.** A failing guest printed escape codes, also where a metric wanted a number. None came through
+`run`, a study, `status`, `resume`, `verify` or `collect`.

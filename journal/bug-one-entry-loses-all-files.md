@@ -13,3 +13,7 @@ KiB to the top, since records hold whole paths. A `files` name that is too long 
 **Tests.** `GuestsFiles.*` in `keeping_test.cpp`, and `test_keeping_files.py`.
 
 **Cost.** None that was measured.
+
+**Tries at breaking it.** Names with newlines, escape codes, bytes that are not UTF-8 and 255 bytes, a long link, a
+pipe, hard links and folders of mode 0 went through `run`, `collect`, `verify` and `report` without failing any. Each
+unit test failed when its part of the fix was broken by hand.

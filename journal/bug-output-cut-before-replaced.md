@@ -18,3 +18,7 @@ reserved room for output that was already there, which changed its time of modif
 
 **Cost.** After a crash of the coordinator or a full disk, output may be ahead of the manifest. It is saved output all
 the same.
+
+**Tries at breaking it.** The unit tests failed when cutting was put back by hand. The sync of Shadow's layout has
+gained `test_shadows_layout_is_synced`, which fails without it. A `collect` that could not remove the old files did
+harm: see [that bug](bug-collect-leaves-half-the-files.md).

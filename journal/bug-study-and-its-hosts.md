@@ -16,3 +16,7 @@ A study whose runs each need all hosts tries again every second, 15 times, and t
 **Tests.** `test_study_hosts.py`, and `test_a_combination_that_is_no_scenario_stops_no_other`.
 
 **Cost.** A study waits up to 10 s for a third host, and 60 s for a second.
+
+**Tries at breaking it.** A host that fell silent as a run started cost no run. With one host left, and with one away
+from a study that needs all, the study stopped as documented, and `resume` finished it. All three are tests in
+`test_study_hosts.py`.

@@ -15,3 +15,7 @@ and the folders of its runs.
 
 **Cost.** A folder that was set aside stays until the user removes it. Its run is made again, which under `cpu:
 measured` gives other figures.
+
+**Tries at breaking it.** A study with a warm-up was interrupted 25 times at random moments, and another killed 25
+times. Both ended with the digests of an undisturbed one, and every run verified. Some folders that were set aside
+stayed, a warm-up's among them.

@@ -12,3 +12,7 @@ folder that is sent.
 **Tests.** `test_study_inputs.py`.
 
 **Cost.** Each run reads its sent files once more.
+
+**Tries at breaking it.** Two kinds of change still got into a table: [hosts' files](bug-study-mixes-host-files.md) and
+[a name that meant another program](bug-study-name-means-another-program.md). A study whose folder was the one that it
+sends stopped before its first run, blaming a change; it is refused with the reason.

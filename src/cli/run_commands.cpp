@@ -103,11 +103,11 @@ struct RunOptions {
 void run(const RunOptions& options, const CLI::App& command) {
   const std::vector<study::Axis> axes = options.study.axes();
   const fs::path study_folder = options.is_of_study ? options.out.parent_path() : axes.empty() ? "" : options.out;
-  std::set<fs::path> inputs;
+  scenario::InputsRead inputs;
   const scenario::Scenario scenario = [&] {
     const scenario::InputLog log(study_folder);
     scenario::Scenario loaded = at_first_point(options.scenario, axes).load(options.hosts);
-    inputs = log.paths();
+    inputs = log.read();
     return loaded;
   }();
   cluster::RunSettings settings{.placement = options.hosts.placement(),

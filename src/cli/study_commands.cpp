@@ -210,7 +210,7 @@ PlannedStudy plan_study(const CLI::App& run_command, const ScenarioOptions& opti
       return at_point.load(hosts);
     });
   }
-  PlannedStudy planned{std::move(study), log.paths()};
+  PlannedStudy planned{std::move(study), log.read()};
   if (hosts.cluster_file.empty()) {
     for (const std::string& file : cluster::files_taken_from_hosts(first_scenario)) {
       if (const uint64_t fingerprint = cluster::fingerprint_of(file); fingerprint != 0) {
@@ -231,7 +231,7 @@ void start_study(PlannedStudy planned, const fs::path& folder, const std::functi
   if (cluster::ResultsFolder(folder).summary()) {
     throw InputError(fmt::format("{} already holds a run; choose another --out", folder.string()));
   }
-  if (std::ranges::any_of(planned.inputs, [&](const fs::path& input) {
+  if (std::ranges::any_of(planned.inputs.paths, [&](const fs::path& input) {
         std::error_code absent;
         return fs::equivalent(input, folder, absent);
       })) {
@@ -247,7 +247,7 @@ void start_study(PlannedStudy planned, const fs::path& folder, const std::functi
     study.write(folder);
   }
   const study::InputBook book(folder, study.scenario_file);
-  if (const auto changed = book.enter({book.hash(planned.inputs), planned.files_of_hosts})) {
+  if (const auto changed = book.enter(book.describe(planned.inputs, planned.files_of_hosts))) {
     throw InputError(
         fmt::format("the study in {} was run from another scenario, or with other files: {} differs. So "
                     "these runs cannot join its table; choose another --out",
@@ -283,10 +283,10 @@ void keep_out_of_studies(const fs::path& results) {
   }
 }
 
-void enter_in_study(const fs::path& folder, const fs::path& scenario_file, const std::set<fs::path>& inputs,
+void enter_in_study(const fs::path& folder, const fs::path& scenario_file, const scenario::InputsRead& inputs,
                     const study::Inputs::Hashes& files_of_hosts, const study::Inputs::Hashes& traits) {
   const study::InputBook book(folder, fs::absolute(scenario_file));
-  if (const auto changed = book.enter({book.hash(inputs), files_of_hosts, traits})) {
+  if (const auto changed = book.enter(book.describe(inputs, files_of_hosts, traits))) {
     throw InputError(fmt::format("{} has changed since the study began", changed->string()));
   }
 }

@@ -4,7 +4,6 @@
 
 #include <filesystem>
 #include <functional>
-#include <set>
 #include <vector>
 
 #include "cli/options.h"
@@ -29,7 +28,7 @@ ScenarioOptions at_first_point(ScenarioOptions options, const std::vector<study:
 
 struct PlannedStudy {
   study::Study study;
-  std::set<std::filesystem::path> inputs;  // As far as they are known before each run has loaded its scenario.
+  scenario::InputsRead inputs;  // As far as they are known before each run has loaded its scenario.
   study::Inputs::Hashes files_of_hosts;
 };
 
@@ -48,7 +47,7 @@ void keep_out_of_studies(const std::filesystem::path& results);
 
 // For a run that a study has started. Throws InputError if another of its runs has found one of these to be different.
 void enter_in_study(const std::filesystem::path& folder, const std::filesystem::path& scenario_file,
-                    const std::set<std::filesystem::path>& inputs, const study::Inputs::Hashes& files_of_hosts,
+                    const scenario::InputsRead& inputs, const study::Inputs::Hashes& files_of_hosts,
                     const study::Inputs::Hashes& traits);
 
 // Those that this run must agree with about its hosts' files. `is_of_study` if a study has started it.

@@ -16,7 +16,7 @@
 
 namespace simclock::study {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, files, of_hosts, traits, sightings)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, files, of_hosts, traits, sightings, meanings)
 
 namespace {
 
@@ -24,7 +24,7 @@ namespace fs = std::filesystem;
 
 // Another run may hold the lock while it copies large files.
 constexpr Duration kTimeToAwaitOtherRuns = 1h;
-constexpr std::array kPartsWithPaths{&Inputs::files, &Inputs::of_hosts, &Inputs::sightings};
+constexpr std::array kPartsWithPaths{&Inputs::files, &Inputs::of_hosts, &Inputs::sightings, &Inputs::meanings};
 
 // JSON holds only UTF-8, and a file's name may be any bytes.
 std::string escaped(std::string_view path) {
@@ -85,15 +85,18 @@ uint64_t InputBook::hash_of(const fs::path& path) const {
   return hash64(bytes_of(id), is_program ? 1 : 0);
 }
 
-Inputs::Hashes InputBook::hash(const std::set<fs::path>& paths) const {
+Inputs InputBook::describe(const scenario::InputsRead& read, Inputs::Hashes of_hosts, Inputs::Hashes traits) const {
   const std::string beside = scenario_file_.parent_path() / "";
-  Inputs::Hashes hashes;
-  for (const fs::path& path : paths) {
+  Inputs inputs{.of_hosts = std::move(of_hosts), .traits = std::move(traits)};
+  for (const fs::path& path : read.paths) {
     const std::string& text = path.native();
     const bool is_beside = text.starts_with(beside) && text.size() > beside.size() && text[beside.size()] != '/';
-    hashes[path == scenario_file_ ? "" : text.substr(is_beside ? beside.size() : 0)] = hash_of(path);
+    inputs.files[path == scenario_file_ ? "" : text.substr(is_beside ? beside.size() : 0)] = hash_of(path);
   }
-  return hashes;
+  for (const auto& [key, file] : read.meanings) {
+    inputs.meanings[key] = hash64(as_view(file));
+  }
+  return inputs;
 }
 
 Inputs InputBook::read() const try {
@@ -122,6 +125,10 @@ std::optional<fs::path> InputBook::enter(const Inputs& inputs) const {
   for (const auto part : kPartsWithPaths) {
     for (const auto& [key, hash] : inputs.*part) {
       const auto [entry, is_new] = (known.*part).emplace(key, hash);
+      if (entry->second != hash && part == &Inputs::meanings) {
+        throw InputError(fmt::format("'{}' names another file than in the study's earlier runs; look at PATH and HOME",
+                                     key.substr(0, key.find('\n'))));
+      }
       if (entry->second != hash) {
         return part == &Inputs::sightings ? file_of_sighting(key) : path_of(key).lexically_normal();
       }

@@ -7,8 +7,9 @@
 #include <filesystem>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
+
+#include "scenario/document/input_log.h"
 
 namespace simclock::study {
 
@@ -28,16 +29,20 @@ struct Inputs {
   Hashes traits;
   // All that guests have been told about their hosts' files, by a digit for the kind of question and then the path.
   Hashes sightings;
+  // Which files the scenario's names stood for.
+  Hashes meanings;
 };
 
 class InputBook {
  public:
   InputBook(std::filesystem::path study_folder, std::filesystem::path scenario_file);
 
-  // Of these files and folders, as they are now.
-  [[nodiscard]] Inputs::Hashes hash(const std::set<std::filesystem::path>& paths) const;
+  // With the files and folders as they are now.
+  [[nodiscard]] Inputs describe(const scenario::InputsRead& read, Inputs::Hashes of_hosts,
+                                Inputs::Hashes traits = {}) const;
 
-  // Adds them all, or returns the path of one that was found otherwise before. Throws InputError for other traits.
+  // Adds them all, or returns the path of one that was found otherwise before. Throws InputError for other traits or
+  // meanings.
   [[nodiscard]] std::optional<std::filesystem::path> enter(const Inputs& inputs) const;
 
   // The file of a sighting that was entered otherwise.

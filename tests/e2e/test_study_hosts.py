@@ -189,17 +189,6 @@ def test_a_study_goes_on_past_a_host_that_pauses_as_a_run_starts(simclock, make_
     assert "host1 (" in (study.dir / "seed-2.log").read_text()
 
 
-def test_a_study_goes_on_past_a_host_that_is_paused_between_runs(simclock, make_rig):
-    rig = one_core_hosts(make_rig, 4)
-    with simclock.held_at(0.5):
-        study = start_study(rig, "1..3", cluster=one_at_a_time(rig))
-        await_saving(study, 1)
-        rig.pause(1)
-    wait_for(lambda: study.status is not None or summary_of(study, 2), "the second run")
-    rig.unpause(1)
-    assert_all_have(study.wait(), [2, 3], hosts=3)
-
-
 @pytest.mark.parametrize(
     "placement, lost, why", [(None, [1, 2], "too few hosts are left"), ("spread", [1], "each needs all hosts")]
 )

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from harness import wait_for
+from harness import Run, wait_for
 from test_studies import rows_of
 
 SCENARIO = """
@@ -103,6 +103,25 @@ def test_no_run_completes_on_another_version_of_a_hosts_file(simclock, shared, e
     subprocess.run(undo, shell=True, cwd=shared, check=True)
     simclock("resume", study.dir)
     assert len({(study.dir / f"seed-{seed}/guests/g/stdout").read_text() for seed in (1, 2, 3)}) == 1
+
+
+@pytest.mark.parametrize("variable, word", [("PATH", "my-tool"), ("HOME", "~/my-tool")])
+def test_no_run_joins_a_study_in_which_a_name_meant_another_file(simclock, shared, variable, word):
+    for version in "true", "echo":
+        (shared / version).mkdir()
+        shutil.copy(f"/bin/{version}", shared / version / "my-tool")
+    scenario = simclock.scenario_file({"duration": "1s", "guests": {"g": {"run": [word]}}})
+    out = simclock.fresh_path("study")
+
+    def command(version, *words):
+        return Run(simclock, out, words, ["env", f"{variable}={shared / version}"])
+
+    command("true", "run", scenario, "--seeds=1,2", "--cores=1", "--out", out).wait()
+    more = ["run", scenario, "--seeds=3", "--cores=1", "--out", out]
+    assert f"'{word}' names another file" in command("echo", *more).wait(status=2).said
+    shutil.rmtree(out / "seed-2")
+    assert f"'{word}' names another file" in command("echo", "resume", out).wait(status=1).said
+    command("true", "resume", out).wait()
 
 
 def test_a_study_is_refused_the_folder_that_it_sends(simclock):

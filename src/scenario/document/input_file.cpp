@@ -51,6 +51,7 @@ std::string decompress_xz(const std::string& packed) {
 std::filesystem::path path_beside(const std::filesystem::path& file, const std::string& written) {
   const char* home = std::getenv("HOME");
   if (written.starts_with("~/") && home != nullptr) {
+    InputLog::note_meaning(written, home + written.substr(1));
     return std::filesystem::absolute(home + written.substr(1));
   }
   return std::filesystem::absolute(file).parent_path() / written;

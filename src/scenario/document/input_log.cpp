@@ -17,7 +17,13 @@ InputLog::~InputLog() { current_log = outer_; }
 
 void InputLog::note(const fs::path& path) {
   if (current_log != nullptr) {
-    current_log->paths_.insert(fs::absolute(path));
+    current_log->read_.paths.insert(fs::absolute(path));
+  }
+}
+
+void InputLog::note_meaning(const std::string& key, const std::string& file) {
+  if (current_log != nullptr) {
+    current_log->read_.meanings[key] = file;
   }
 }
 

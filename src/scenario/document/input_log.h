@@ -1,12 +1,21 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <set>
+#include <string>
 
 namespace simclock::scenario {
 
-// While it lives, it collects every file and folder that loading reads or sends on this thread. A path is as the
-// scenario wrote it, with no link resolved.
+struct InputsRead {
+  // Every file and folder that was read or sent. A path is as the scenario wrote it, with no link resolved.
+  std::set<std::filesystem::path> paths;
+  // The file that each name stood for, where the environment or what is installed decides that. A key's first line is
+  // the name, and the rest is whatever else in the scenario bears on it.
+  std::map<std::string, std::string> meanings;
+};
+
+// While it lives, it collects what loading reads on this thread.
 class InputLog {
  public:
   // A folder that is sent does not take `output` along, since that changes while the scenario runs.
@@ -14,15 +23,16 @@ class InputLog {
   InputLog(const InputLog&) = delete;
   ~InputLog();
 
-  [[nodiscard]] const std::set<std::filesystem::path>& paths() const { return paths_; }
+  [[nodiscard]] const InputsRead& read() const { return read_; }
 
   // For those who read. They may call these when there is no log.
   static void note(const std::filesystem::path& path);
+  static void note_meaning(const std::string& key, const std::string& file);
   static bool is_output(const std::filesystem::path& path);
 
  private:
   std::filesystem::path output_;
-  std::set<std::filesystem::path> paths_;
+  InputsRead read_;
   InputLog* outer_;
 };
 

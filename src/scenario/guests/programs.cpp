@@ -12,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "scenario/document/input_log.h"
 
 namespace simclock::scenario {
 namespace {
@@ -93,24 +94,28 @@ std::string Programs::find(const std::string& word, const std::string& search_pa
   const fs::path in_guest = (fs::path(guest.working_folder) / word).lexically_normal();
   const auto source = source_among(guest, in_guest, bundle_);
   const bool bare = word.find('/') == std::string::npos;
+  const std::string question = fmt::format("{}\n{}\n{}", word, search_path, source ? in_guest.string() : "");
   if (source && !(bare && (find_on_path(word, search_path) || is_file(bundle_.source_of(word))))) {
     check_runnable(*source);
+    InputLog::note_meaning(question, in_guest.string());
     return in_guest.string();
   }
-  std::string& found = found_[{word, search_path}];
+  std::string& found = found_[question];
   if (found.empty()) {
-    found = search(word, search_path);
+    const std::string written = search(word, search_path);
+    InputLog::note_meaning(question, written);
+    found = adopt(written);
   }
   return found;
 }
 
-std::string Programs::search(const std::string& word, const std::string& search_path) {
+std::string Programs::search(const std::string& word, const std::string& search_path) const {
   const bool bare = word.find('/') == std::string::npos;
   if (const auto installed = bare ? find_on_path(word, search_path) : std::nullopt) {
-    return adopt(installed->string());
+    return installed->string();
   }
   if (is_file(bundle_.source_of(word))) {
-    return adopt(word);
+    return word;
   }
   if (!bare) {
     throw InputError(fmt::format("unknown program '{}': there is no file {}", word,
@@ -118,7 +123,7 @@ std::string Programs::search(const std::string& word, const std::string& search_
   }
   const char* own_path = std::getenv("PATH");
   if (const auto own = find_on_path(word, own_path == nullptr ? "" : own_path)) {
-    return adopt(own->string());
+    return own->string();
   }
   throw InputError(fmt::format("unknown program '{}': it is neither on PATH nor beside the scenario file", word));
 }

@@ -20,11 +20,12 @@ class Programs {
   std::string find(const std::string& word, const std::string& search_path, const Guest& guest);
 
  private:
-  std::string search(const std::string& word, const std::string& search_path);
+  // Returns it as `adopt` takes it.
+  [[nodiscard]] std::string search(const std::string& word, const std::string& search_path) const;
   std::string adopt(const std::string& written);
 
   Bundle& bundle_;
-  std::map<std::pair<std::string, std::string>, std::string> found_;
+  std::map<std::string, std::string> found_;
 };
 
 }  // namespace simclock::scenario
