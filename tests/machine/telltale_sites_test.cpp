@@ -42,6 +42,7 @@ TEST(TelltaleSites, PassesOverTablesOfData) {
   for (size_t at = 0; at < table.size(); at += 4096) {
     std::ranges::copy(Bytes{0x0f, 0xa2}, &table[at]);
     std::ranges::copy(Bytes{0x0f, 0xc7, 0xf0}, &table[at + 2048]);
+    std::ranges::copy(Bytes{0x0f, 0x03, 0xc0}, &table[at + 3072]);
   }
   EXPECT_THAT(sites_in(table), IsEmpty());
 }

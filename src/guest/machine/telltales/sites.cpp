@@ -18,7 +18,7 @@ namespace {
 constexpr size_t kRunUp = 64;
 constexpr size_t kInstructionsAfter = 24;
 // The opcodes' second bytes.
-constexpr uint8_t kCpuid = 0xa2, kXgetbvGroup = 0x01, kXsaveGroup = 0xae, kRdrandGroup = 0xc7;
+constexpr uint8_t kCpuid = 0xa2, kXgetbvGroup = 0x01, kXsaveGroup = 0xae, kRdrandGroup = 0xc7, kLsl = 0x03;
 
 bool rewrites_cpuid = false;
 
@@ -109,7 +109,11 @@ bool is_telltale(ByteView code, size_t site) {
 // Tables of data lie among some libraries' code, and must not be changed. So the opcodes that no program has a use for,
 // and that match the most bytes, are left out.
 bool needs_stand_in(const ZydisDecodedInstruction& instruction) {
+  constexpr uint8_t kRegisterOperand = 3;
   const Telltale kind = telltale_of(instruction);
+  if (kind == Telltale::kSegmentLimit) {
+    return instruction.raw.modrm.mod == kRegisterOperand;
+  }
   return kind == Telltale::kForbidden ? instruction.mnemonic == ZYDIS_MNEMONIC_RDPRU : kind != Telltale::kRdtscp;
 }
 
@@ -125,7 +129,7 @@ uint32_t candidates_in(ByteView code, bool with_cpuid) {
     return _mm_movemask_epi8(_mm_cmpeq_epi8(bytes, _mm_set1_epi8(static_cast<char>(value))));
   };
   return matches(0, kOpcodeEscape) & (matches(1, kXgetbvGroup) | matches(1, kXsaveGroup) | matches(1, kRdrandGroup) |
-                                      (with_cpuid ? matches(1, kCpuid) : 0));
+                                      matches(1, kLsl) | (with_cpuid ? matches(1, kCpuid) : 0));
 }
 
 std::vector<size_t> search_file(int descriptor, Range part) {
@@ -192,13 +196,9 @@ void prepare_telltale_rewriting(bool with_cpuid) {
 }
 
 bool may_hold_telltale(ByteView code, size_t starts) {
-  constexpr uint8_t kLoadSegmentLimit = 0x03, kFirstRegisterOperand = 0xc0;
   for (size_t site = 0; site < starts && site + 1 < code.size(); ++site) {
     if (code[site] != kOpcodeEscape) {
       continue;
-    }
-    if (code[site + 1] == kLoadSegmentLimit && site + 2 < code.size() && code[site + 2] >= kFirstRegisterOperand) {
-      return true;
     }
     const bool is_candidate = (candidates_in(code.subspan(site), rewrites_cpuid) & 1) != 0;
     if (const auto alone = is_candidate ? decode_telltale(code.subspan(site)) : std::nullopt;
