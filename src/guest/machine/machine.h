@@ -56,6 +56,7 @@ struct Stop {
     kFault,      // The thread's own SIGSEGV, SIGBUS, SIGFPE, SIGILL or SIGTRAP.
     kSpin,       // It is in a loop that was shown to change nothing, stopped at a point that is the same on every run.
     kBusy,       // It has computed for a stretch of real time. Only in a guest that asked for such stops.
+    kAlarm,      // A Machine::Alarm has rung.
     kCounted,    // It has used up its budget.
   };
   Kind kind = Kind::kSyscall;
@@ -131,6 +132,15 @@ class Machine {
 
    private:
     Arena* outer_;
+  };
+
+  // While one exists, `run` stops as kAlarm after `first` of real time, in whole microseconds. If the thread cannot be
+  // stopped at that instant, it is tried again after each `period`.
+  class Alarm {
+   public:
+    Alarm(Duration first, Duration period);
+    Alarm(const Alarm&) = delete;
+    ~Alarm();
   };
 
   // The one whose Scope is in force.

@@ -77,6 +77,9 @@ std::optional<Exit> resume(const AddressSpace& space, Context& context, bool tra
 
 }  // namespace
 
+Machine::Alarm::Alarm(Duration first, Duration period) { set_alarm(first, period); }
+Machine::Alarm::~Alarm() { set_alarm(0ns, 0ns); }
+
 void Machine::warm_up(const AddressSpace& space, Instant now) {
   just_woken_ = false;
   last_program_key_ = space.layout.program_key;
@@ -192,6 +195,9 @@ std::optional<Stop> Machine::handle_signal(AddressSpace& space, Context& context
   if (signal == kTickSignal) {
     ++ticks_;
     return on_tick(context);
+  }
+  if (signal == kAlarmSignal) {
+    return Stop{Stop::Kind::kAlarm};
   }
   // Whether this happens does not repeat, so it must not hide a spin.
   if (const CaughtSignal& caught = HostCpu::caught();

@@ -6,10 +6,18 @@
 #include <algorithm>
 #include <array>
 
+#include "guest/kernel/cpu/shared_locks.h"
+#include "guest/world.h"
+
 namespace simclock::kernel {
 namespace {
 
 constexpr uint32_t kReadsBetweenTimings = 16;
+// While another core may want the same lock. Any shorter, and the alarm would often ring before the thread had begun.
+constexpr Duration kShortestSharedBurst = 2us;
+constexpr Duration kSpreadOfSharedBursts = 10us;
+// Far longer than a signal takes, so that the time tells which ring it was that stopped a thread.
+constexpr Duration kBetweenRings = 250us;
 
 Duration cost_of_timing() {
   std::array<Duration, 15> trials{};
@@ -31,7 +39,10 @@ Duration host_cpu_time() {
 }
 
 MeasuredComputing::MeasuredComputing(Kernel& kernel)
-    : kernel_(kernel), speed_(kernel.spec().cpu.speed_thousandths), overhead_(cost_of_timing()) {}
+    : kernel_(kernel),
+      speed_(kernel.spec().cpu.speed_thousandths),
+      random_(guest::world().scenario().seed, "stretches " + kernel.spec().name),
+      overhead_(cost_of_timing()) {}
 
 Burst MeasuredComputing::run(Thread& thread) {
   if (thread.step == Step::kClockRead && clock_reads_++ % kReadsBetweenTimings == 0) {
@@ -39,11 +50,32 @@ Burst MeasuredComputing::run(Thread& thread) {
   }
   // A read must include the computing before it.
   stop_next_clock_read(kernel_.machine().clock(), kernel_.now());
+  const Burst burst = may_contend_for_a_lock(thread) ? run_briefly(thread) : run_timed(thread, host_cpu_time());
+  return {burst.stop, speed_.scale(burst.computed)};
+}
+
+// Setting the alarm and taking its signal can each take longer than the burst, and neither is the program's time.
+Burst MeasuredComputing::run_briefly(Thread& thread) {
+  // At random, so that bursts do not all end at the same point of a loop.
+  const Duration wanted = kShortestSharedBurst + Duration{random_.below(kSpreadOfSharedBursts.count())};
+  const Duration first_ring = std::chrono::ceil<std::chrono::microseconds>(cost_of_alarm_ + wanted);
+  const Duration before = host_cpu_time();
+  const machine::Machine::Alarm alarm(first_ring, kBetweenRings);
   const Duration began = host_cpu_time();
+  Burst burst = run_timed(thread, began);
+  cost_of_alarm_ += (std::min(began - before, first_ring) - cost_of_alarm_) / 8;
+  if (burst.stop.kind == machine::Stop::Kind::kAlarm) {
+    const Duration since_ring = std::max(began - before + burst.computed - first_ring, 0ns) % kBetweenRings;
+    burst.computed = std::max(burst.computed - since_ring, 0ns);
+  }
+  return burst;
+}
+
+Burst MeasuredComputing::run_timed(Thread& thread, Duration began) {
   const machine::Stop stop = kernel_.machine().run(*thread.process().memory, thread.context);
   const Duration computed = host_cpu_time() - began - overhead_ + undercharged_;
   undercharged_ = std::clamp(computed, -overhead_, 0ns);
-  return {stop, speed_.scale(std::max(computed, 0ns))};
+  return {stop, std::max(computed, 0ns)};
 }
 
 // The thread is about to repeat a clock read. If that stops again, it has done nothing.

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/random.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/cpu/burst.h"
 #include "guest/kernel/cpu/speed.h"
@@ -17,12 +18,16 @@ class MeasuredComputing {
   void set_speed(uint32_t thousandths) { speed_ = Speed(thousandths); }
 
  private:
+  Burst run_timed(Thread& thread, Duration began);
+  Burst run_briefly(Thread& thread);
   void time_an_empty_burst(Thread& thread);
 
   Kernel& kernel_;
   Speed speed_;
+  Random random_;
   Duration overhead_;
-  Duration undercharged_{};  // Noise makes some bursts seem to take less than nothing.
+  Duration cost_of_alarm_{};  // Of setting it, on average.
+  Duration undercharged_{};   // Noise makes some bursts seem to take less than nothing.
   uint32_t clock_reads_ = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "guest/kernel/cpu/shared_locks.h"
 #include "guest/kernel/cpu/speed.h"
 #include "guest/machine/stepping/spin_watch.h"
 #include "guest/world.h"
@@ -29,11 +30,6 @@ uint64_t ns_per_work(const Kernel& kernel, uint32_t speed_thousandths) {
 machine::MissPrices miss_prices(const scenario::Profile& profile) {
   const auto work_of = [&](scenario::Picoseconds time) { return time * machine::kWorkPerCycle / profile.cycle; };
   return {work_of(profile.branch_miss), work_of(profile.cache_miss), work_of(profile.memory_miss)};
-}
-
-bool may_share_a_lock(const Process& one, const Process& other) {
-  return one.memory == other.memory ||
-         (one.memory && one.memory->has_shared_memory() && other.memory->has_shared_memory());
 }
 
 // Where work becomes time. A clock read does the same sum.
@@ -90,16 +86,15 @@ Burst ModelledComputing::run(Thread& thread) {
 
 Duration ModelledComputing::allowance_for(Thread& thread) {
   Instant end = std::min(kernel_.now() + kLongestBurst, kernel_.timers().next_deadline());
-  bool shared = false;
   for (const Core& core : kernel_.scheduler().cores()) {
     if (core.current != nullptr && &core.current->thread != &thread) {
-      shared = shared || may_share_a_lock(core.current->thread.process(), thread.process());
       // It has probably come for a lock, and should find it as it is at that instant.
       end = core.just_woken ? std::min(end, core.next_step) : end;
     }
   }
   // At random, so that bursts do not all end at the same point of a loop.
-  return std::min(end - kernel_.now(), shared ? Duration{random_.below(2 * kSharedBurst.count())} : kLongestBurst);
+  return std::min(end - kernel_.now(),
+                  may_contend_for_a_lock(thread) ? Duration{random_.below(2 * kSharedBurst.count())} : kLongestBurst);
 }
 
 // With others running, a spin would be woken too often for a rest to save anything.

@@ -90,7 +90,7 @@ std::optional<Exit> HostCpu::step(Context& context) {
     context.registers.rflags |= kTrapFlag;
     exit = resume(context);
     context.registers.rflags &= ~kTrapFlag;
-  } while (exit == Exit::kSignal && caught_signal.signal == kTickSignal);
+  } while (exit == Exit::kSignal && (caught_signal.signal == kTickSignal || caught_signal.signal == kAlarmSignal));
   const bool stepped = exit == Exit::kSignal && caught_signal.signal == SIGTRAP && caught_signal.code == TRAP_TRACE;
   return stepped ? std::nullopt : std::optional{exit};
 }

@@ -27,7 +27,7 @@ extern "C" const char __executable_start[], etext[];  // NOLINT(bugprone-reserve
 namespace simclock::machine {
 namespace {
 
-constexpr std::array kHandledSignals{SIGSYS, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, kTickSignal};
+constexpr std::array kHandledSignals{SIGSYS, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, kTickSignal, kAlarmSignal};
 constexpr size_t kSignalStackBytes = 256 * kKiB;
 
 std::atomic<int> translated_ticks;
@@ -41,6 +41,12 @@ Range worker_code() { return between(__executable_start, etext); }
 bool is_in_stubs_or_vdso(uint64_t address) {
   const Slot slot = Slot::holding(reinterpret_cast<uint64_t>(simclock_switch.context));
   return kLowStubs.contains(address) || Range{slot.stubs().start, slot.vdso().end}.contains(address);
+}
+
+// Both are under a second.
+void set_timer(__itimer_which which, Duration first, Duration period) {
+  const itimerval timer{.it_interval = {0, period / 1us}, .it_value = {0, first / 1us}};
+  setitimer(which, &timer, nullptr);
 }
 
 bool set_cpuid_allowed(bool allowed) { return syscall(SYS_arch_prctl, ARCH_SET_CPUID, allowed ? 1 : 0) == 0; }
@@ -123,14 +129,15 @@ void handle_signal(int signal, const siginfo_t* info, ucontext_t* frame, bool gu
   const auto address = static_cast<uint64_t>(registers[REG_RIP]);
   const bool in_guest = guest_has_cpu && !worker_code().contains(address);
   const bool sent_from_outside = info->si_code <= 0;
-  if (signal == kTickSignal && kTranslations.contains(address)) {
-    ++translated_ticks;
+  const bool is_timer = signal == kTickSignal || signal == kAlarmSignal;
+  if (is_timer && kTranslations.contains(address)) {
+    translated_ticks += signal == kTickSignal ? 1 : 0;
     return;
   }
-  if (signal == kTickSignal && (!in_guest || is_in_stubs_or_vdso(address))) {
+  if (is_timer && (!in_guest || is_in_stubs_or_vdso(address))) {
     return;
   }
-  if (in_guest && (signal == kTickSignal || !sent_from_outside)) {
+  if (in_guest && (is_timer || !sent_from_outside)) {
     HostCpu::leave_by_signal(*info, *frame);
   }
   const int saved_errno = errno;
@@ -155,6 +162,8 @@ extern "C" void simclock_handle_signal(int signal, const siginfo_t* info, uconte
   simclock_switch.in_guest = in_guest;
 }
 
+void set_alarm(Duration first, Duration period) { set_timer(ITIMER_REAL, first, period); }
+
 int take_translated_ticks() { return translated_ticks != 0 ? translated_ticks.exchange(0) : 0; }
 
 void install_traps(bool use_cpuid_faulting) {
@@ -174,9 +183,7 @@ void arm_this_process() {
     throw InputError("this host lacks Syscall User Dispatch, which needs Linux 5.11 or later");
   }
   // It counts user time only, so it does not interrupt the worker's own system calls.
-  const timeval tick{0, std::chrono::duration_cast<std::chrono::microseconds>(Machine::kTick).count()};
-  const itimerval timer{tick, tick};
-  setitimer(ITIMER_VIRTUAL, &timer, nullptr);
+  set_timer(ITIMER_VIRTUAL, Machine::kTick, Machine::kTick);
 }
 
 }  // namespace simclock::machine

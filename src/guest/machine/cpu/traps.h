@@ -2,10 +2,18 @@
 
 #include <signal.h>
 
+#include "base/time.h"
+
 namespace simclock::machine {
 
 // Comes for every Machine::kTick of CPU time.
 inline constexpr int kTickSignal = SIGVTALRM;
+
+// Comes when `set_alarm` says. It stops a thread where a tick would.
+inline constexpr int kAlarmSignal = SIGALRM;
+
+// After `first` of real time, and then once in each `period`. Zeros turn it off.
+void set_alarm(Duration first, Duration period);
 
 // Ticks do not stop translated code. This gives how many have come there since it was last called.
 int take_translated_ticks();
