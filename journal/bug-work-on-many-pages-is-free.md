@@ -1,12 +1,19 @@
-# Faults on forked and shared pages are free
+# Faults on forked and shared pages were free
 
-**This is open.** Writes after a fork and first writes to shared memory take 0.03 ms for 256 MiB, where first writes to private
-memory take 101 ms.
+**How it showed.** Writes after a fork and first writes to shared memory took 0.03 ms for 256 MiB, where first writes to private
+memory took 101 ms.
 
-**Cause.** Faults are counted afterwards, in the host's page tables, and only for private pages that are new. Whether the host has
+**Cause.** Faults were counted afterwards, in the host's page tables, and only for private pages that were new. Whether the host has
 copied a forked page, or has a shared one, changes when a guest is restored or moves to a host process. So a charge by its tables
-would not repeat. It needs a record that checkpoints keep.
+would not repeat.
 
-**Tries.** None was built.
+**Fix.** `FaultProbes` keeps one page of each stretch read-only on the host, and the first store to it is charged for the
+stretch. The list of probes is in the arena, so a restore puts the same ones in force. All three now take 101 ms.
 
-**Test.** `test_work_on_many_pages_takes_time` in `tests/e2e/test_unpriced_work.py` is an expected failure.
+**Test.** `tests/conformance/memory/faults_take_time.c`, which also runs across restores.
+
+**Ways not taken.** Watching every page would use up the host's mappings. Comparing pages' hashes would miss a store of the
+same value.
+
+**Cost.** Up to 1,024 `mprotect` calls at a fork, and 2,048 more host mappings for a process. It is an estimate: one store can be
+charged for up to 4 MiB, and beyond about 2 GiB the total is too low. Reading shared memory is still free.

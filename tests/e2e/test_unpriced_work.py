@@ -1,5 +1,7 @@
 """Work that the CPU models are known to price wrongly."""
 
+import re
+
 import pytest
 
 from small_programs import compile_c
@@ -21,28 +23,12 @@ static double now(void) {
 }
 #define TIME(work) ({ double began = now(); work; getppid(); printf("%f\\n", now() - began); fflush(stdout); })
 static char* map(int flags) { return mmap(0, kSize, PROT_READ | PROT_WRITE, flags | MAP_ANONYMOUS, -1, 0); }
-static void touch(volatile char* memory) { for (long at = 0; at < kSize; at += 4096) ++memory[at]; }
 """
-
-# What prepares it, the work, and the least share that it should take of the time for first writes to private memory.
-PAGE_WORK = {
-    "writes after a fork": ("if (fork() == 0) sleep(1), _exit(0)", "touch(own)", 1 / 3),
-    "first writes to shared memory": ("", "touch(map(MAP_SHARED))", 1 / 3),
-}
 
 
 def times_of(simclock, source, **keys):
     run = simclock.run({"duration": "30s", "guests": {"a": {"run": compile_c(simclock, START + source, "-w"), **keys}}})
     return map(float, run.stdout("a").split())
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the model does not see these faults")
-@pytest.mark.parametrize("name", PAGE_WORK)
-def test_work_on_many_pages_takes_time(simclock, name):
-    before, work, share = PAGE_WORK[name]
-    source = f"int main(void) {{ char* own = map(MAP_PRIVATE); TIME(touch(own)); {before}; TIME({work}); }}"
-    first_writes, took = times_of(simclock, source)
-    assert took > share * first_writes
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="few samples fall in so short a part of each request")
@@ -60,16 +46,14 @@ def test_every_short_spell_of_misses_between_calls_takes_time(simclock):
     assert min(times_of(simclock, source)) > 100 * 500 * 60e-9
 
 
-@pytest.mark.xfail(
-    strict=False, reason="a measured burst is not cut short for other cores; real time decides how badly"
-)
-def test_a_lock_limits_measured_threads(simclock):
+@pytest.mark.xfail(strict=False, reason="few measured bursts end within so short a hold; real time decides how few")
+def test_a_briefly_held_lock_limits_measured_threads(simclock):
     source = """
     static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
     static void* work(void* unused) {
-      for (int turn = 0; turn < 1000; ++turn) {
+      for (int turn = 0; turn < 2000; ++turn) {
         pthread_mutex_lock(&lock);
-        for (volatile int step = 0; step < 50000; ++step) {}
+        for (volatile int step = 0; step < 1000; ++step) {}
         pthread_mutex_unlock(&lock);
         getppid();
       }
@@ -82,3 +66,20 @@ def test_a_lock_limits_measured_threads(simclock):
     }"""
     held, took = times_of(simclock, source, cpu={"model": "measured", "cores": 4})
     assert took > 0.75 * held
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the bandwidth that a scan needs is not charged")
+def test_postgresql_scans_within_the_stated_bound_of_its_native_time(simclock):
+    native_ms = 3.845  # From the table in docs/accuracy.md.
+    script = """
+    PATH=$(echo /usr/lib/postgresql/*/bin):$PATH
+    initdb --pgdata data --no-sync >&2
+    { echo 'CREATE TABLE numbers AS SELECT generate_series(1, 100000) AS n'; echo 'VACUUM ANALYZE'
+      for _ in $(seq 100); do echo 'SELECT sum(n) FROM numbers'; done
+    } | postgres --single -D data --fsync=off --log_duration=on postgres 2>&1
+    """
+    run = simclock.run({"duration": "60s", "guests": {"a": {"run": [{"command": ["bash", "-ec", script]}]}}})
+    took = [float(ms) for ms in re.findall(r"duration: ([0-9.]+) ms", run.stdout("a"))]
+    assert len(took) == 102
+    if (mean := sum(took[52:]) / 50) < native_ms / 1.7:
+        pytest.fail(f"{mean} ms")

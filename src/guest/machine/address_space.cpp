@@ -72,12 +72,14 @@ Result<uint64_t> AddressSpace::map(const MapRequest& request) {
     return Errno{EACCES};
   }
   const uint64_t start = TRY(place(request.address, length, request.flags));
-  TRY(install({.range = {start, start + length},
-               .file = request.file,
-               .offset = request.file ? request.offset : 0,
-               .protection = static_cast<uint8_t>(request.protection & kAccessBits),
-               .shared = shared,
-               .may_write = !shared || request.may_write}));
+  const Region region{.range = {start, start + length},
+                      .file = request.file,
+                      .offset = request.file ? request.offset : 0,
+                      .protection = static_cast<uint8_t>(request.protection & kAccessBits),
+                      .shared = shared,
+                      .may_write = !shared || request.may_write};
+  TRY(install(region));
+  probe_shared_memory(region);
   return start;
 }
 
@@ -93,7 +95,7 @@ Status AddressSpace::install(Region region) {
   has_shared_memory_ |= region.shared && region.may_write;
   guard(region);
   regions_.insert(std::move(region));
-  hosts_.note_more_mappings();
+  note_more_regions();
   return {};
 }
 
@@ -103,6 +105,7 @@ void AddressSpace::guard(const Region& region) const {
     generated_code_.on_mapped(region);
   }
   StoreWatch::on_mapped(region);
+  probes.guard(region, region.range);
   expect_stores(region, region.range);
 }
 
@@ -116,6 +119,9 @@ bool AddressSpace::lift_guard(uint64_t address, bool is_fetch) {
   const Region* region = regions_.find(address);
   if (region == nullptr) {
     return false;
+  }
+  if (!is_fetch && (region->protection & PROT_WRITE) != 0 && probes.on_store(*region, address) && !region->shared) {
+    return true;
   }
   const bool in_place = Machine::current().runs_code_in_place();
   if ((!in_place && SpaceCode::on_store_fault(*this, *region, address)) ||
@@ -186,9 +192,11 @@ Status AddressSpace::change_protection(Range range, int protection) {
   if (!writable || (protection & PROT_EXEC) != 0) {
     count_pages(range);
   }
+  if ((protection & PROT_EXEC) != 0) {
+    remove_private_probes(range);
+  }
   SpaceCode::forget(*this, range);
   host_memory::protect(range, protection);
-  hosts_.note_more_mappings();
   regions_.update(range, [&](Region& region) {
     // Code may have been rewritten.
     region.ever_writable |= writable || (region.protection & PROT_EXEC) != 0;
@@ -196,6 +204,7 @@ Status AddressSpace::change_protection(Range range, int protection) {
     region.protection = protection;
     guard(region);
   });
+  note_more_regions();
   return {};
 }
 
@@ -238,6 +247,7 @@ Status AddressSpace::punch_hole(Range range) {
       return Errno{region.file ? EACCES : EINVAL};
     }
     region.file->on_writable();
+    probes.remove(region, region.range.within(range));
     store_watch_.open(region, region.range.within(range));
     expect_stores(region, region.range.within(range));
   }
@@ -273,10 +283,17 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
   child->largest_commitment = largest_commitment;
   count_pages();
   touched.share_with(child->touched);
+  probe_private_pages();
+  child->probes = probes;
+  child->probes.faults = 0;
   for (const Region& region : regions_.all()) {
     expect_stores(region, region.range);
     if (region.omitted_on_fork || region.wiped_on_fork) {
       child->touched.remove(region.range);
+    }
+    // Any probes there are of shared memory, so this leaves the host alone.
+    if (region.omitted_on_fork) {
+      child->probes.remove(region, region.range);
     }
   }
   hosts_.house_fork(*child);
@@ -340,7 +357,7 @@ void AddressSpace::remove(Range range) {
     SpaceCode::forget(*this, range);
     host_memory::unmap(range);
     regions_.erase(range);
-    hosts_.note_more_mappings();
+    note_more_regions();
   }
 }
 

@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "guest/machine/layout.h"
 #include "guest/machine/mappable.h"
+#include "guest/machine/memory/fault_probes.h"
 #include "guest/machine/memory/region_table.h"
 #include "guest/machine/memory/store_watch.h"
 #include "guest/machine/memory/touched_pages.h"
@@ -127,6 +128,7 @@ class AddressSpace {
 
   ProgramLayout layout;
   TouchedPages touched;
+  FaultProbes probes;  // Only a metered guest has any. The real time that another takes includes the host's faults.
   uint64_t largest_commitment = kGuestRamBytes;  // The most that one request may ask for.
 
   // The rest are for this folder alone.
@@ -160,6 +162,11 @@ class AddressSpace {
   void remove(Range range);
   // Before the host drops them.
   void release_pages(Range range);
+  void probe_private_pages();
+  void probe_shared_memory(const Region& region);
+  void note_more_regions();
+  void remove_probes(Range range);
+  void remove_private_probes(Range range);
   // In a child's own process, before anything else.
   void finish_fork();
   // The one at the start of the range, as far as Linux would have it as one mapping.

@@ -10,12 +10,20 @@
 #include <utility>
 
 #include "guest/machine/address_space.h"
+#include "guest/machine/machine.h"
+#include "guest/machine/memory/host_memory.h"
 #include "guest/machine/memory/own_pages.h"
 
 namespace simclock::machine {
 namespace {
 
 constexpr Range kEverywhere{0, kUserAddressLimit};
+// A process with more may need all the mappings that the host allows.
+constexpr size_t kMostRegionsBesideProbes = kMaxRegions / 4;
+
+bool wants_probes(const RegionTable& regions) {
+  return !Machine::current().runs_code_in_place() && regions.size() < kMostRegionsBesideProbes;
+}
 
 // We write to a file's code ourselves, at times that need not repeat.
 bool is_counted(const Region& region) {
@@ -74,6 +82,62 @@ void AddressSpace::release_pages(Range range) {
     count_pages();
   }
   touched.remove(range);
+  remove_probes(range);
+}
+
+void AddressSpace::probe_private_pages() {
+  remove_private_probes(kEverywhere);
+  if (!wants_probes(regions_)) {
+    return;
+  }
+  std::vector<Range> runs;
+  for (const Region& region : regions_.all()) {
+    if (is_counted(region) && !region.ever_code && !region.omitted_on_fork && !region.wiped_on_fork) {
+      touched.append_runs_in(region.range, runs);
+    }
+  }
+  probes.add(runs);
+  for (const Region& region : regions_.all()) {
+    if (!region.shared) {
+      probes.guard(region, region.range);
+    }
+  }
+  hosts_.note_more_mappings();
+}
+
+void AddressSpace::probe_shared_memory(const Region& region) {
+  if (region.shared && region.may_write && region.file->is_in_memory() && wants_probes(regions_)) {
+    probes.add({&region.range, 1});
+    probes.guard(region, region.range);
+  }
+}
+
+void AddressSpace::remove_probes(Range range) {
+  for (const Region& region : regions_.overlapping(range)) {
+    probes.remove(region, region.range.within(range));
+  }
+}
+
+void AddressSpace::remove_private_probes(Range range) {
+  for (const Region& region : regions_.overlapping(range)) {
+    if (!region.shared) {
+      probes.remove(region, region.range.within(range));
+    }
+  }
+}
+
+void AddressSpace::note_more_regions() {
+  if (regions_.size() >= kMostRegionsBesideProbes && probes.host_mappings() > 0) {
+    remove_probes(kEverywhere);
+    for (const Region& region : regions_.all()) {
+      // The host joins again what the probes of shared memory had split.
+      if (region.stores_to_file() && region.file->is_in_memory()) {
+        host_memory::protect(region.range, region.protection);
+        expect_stores(region, region.range);
+      }
+    }
+  }
+  hosts_.note_more_mappings();
 }
 
 }  // namespace simclock::machine

@@ -71,6 +71,7 @@ Range AddressSpace::extent_of_mapping(Range range) const {
 // The host keeps what it has moved as a mapping apart, and allows only so many. A copy joins its neighbours.
 void AddressSpace::move_pages(const Region& source, Range moved, uint64_t to) {
   count_pages(moved);
+  remove_probes(moved);
   if (source.is_anonymous() && source.protection == (PROT_READ | PROT_WRITE) && moved.size() <= kMostCopiedToMove) {
     for (uint64_t page = moved.start; page < moved.end; page += kPageSize) {
       if (touched.contains(page)) {

@@ -11,6 +11,8 @@
 namespace simclock::machine {
 namespace {
 
+constexpr size_t kLargestPiece = 256 * kKiB;
+
 bool is_reachable(uint64_t address, size_t size) {
   const Slot slot = Slot::holding(reinterpret_cast<uint64_t>(Arena::current));
   return slot.user().contains(address, size) || slot.vdso().contains(address, size) ||
@@ -32,11 +34,15 @@ Status copy(void* to, const void* from, size_t size, uint64_t user_address) {
   if (!is_reachable(user_address, size)) [[unlikely]] {
     return Errno{EFAULT};
   }
-  while (!simclock_copy(to, from, size)) [[unlikely]] {
-      if (!cure_fault()) {
-        return Errno{EFAULT};
-      }
+  // A piece starts again after each fault that is cured.
+  for (size_t done = 0; done < size;) {
+    const size_t piece = std::min(size - done, kLargestPiece);
+    if (simclock_copy(static_cast<uint8_t*>(to) + done, static_cast<const uint8_t*>(from) + done, piece)) [[likely]] {
+      done += piece;
+    } else if (!cure_fault()) {
+      return Errno{EFAULT};
     }
+  }
   return {};
 }
 

@@ -40,6 +40,8 @@ struct PageAccount {
   uint32_t idle_questions = 0;                                      // Since its size last changed much, to this:
   uint64_t bytes_at_news = 0;
 
+  Duration last_probe{};  // When one was last met.
+
   Duration debt{};
   Duration repaid_by{};
   int leaver = 0;  // The thread that is paying to give the pages back, after which the process ends.

@@ -211,6 +211,9 @@ void Cpu::run_guest_code(Thread& thread, Instant limit) {
   thread.owe(cost);
   // Which clock reads stop depends on the grants. So `cpu: free` leaves them all out, and the others take them all in.
   thread.process().pages.ran += is_free() ? 0ns : last_read - began;
+  if (burst.stop.kind != machine::Stop::Kind::kClockRead) {
+    note_probed_faults(thread.process(), cost.total());
+  }
   if (!lost_ && (!is_free() || burst.stop.kind != machine::Stop::Kind::kClockRead)) {
     owe_kernel_work(thread, note_burst(thread, cost.total()));
   }

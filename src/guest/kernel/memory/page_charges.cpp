@@ -133,6 +133,16 @@ Duration attend_to_pages(Thread& thread, Duration stretch) {
   return instalment;
 }
 
+void note_probed_faults(Process& process, Duration stretch) {
+  PageAccount& account = process.pages;
+  if (const uint64_t faults = std::exchange(process.memory->probes.faults, 0); faults > 0) [[unlikely]] {
+    const Duration end = account.ran + stretch;
+    account.debt += process.kernel().cost_of(&Profile::page_touched, faults);
+    account.repaid_by = account.ran + (end - std::exchange(account.last_probe, end));
+    account.next_attention = {};
+  }
+}
+
 void settle_pages_after_wait(Thread& thread, Speed& speed) {
   Process& process = thread.process();
   PageAccount& account = process.pages;
@@ -159,6 +169,7 @@ void note_mapping_call(Process& process, Range opened) {
 
 void note_fork(Process& parent) {
   charge_for_changes(parent);
+  parent.pages.last_probe = parent.pages.ran;
   parent.kernel().charge(&Profile::page_forked, parent.memory->touched.bytes() / machine::kPageSize);
 }
 
@@ -172,7 +183,8 @@ void note_leaving(Process& process) {
     machine::TouchedPages& touched = process.memory->touched;
     process.memory->count_pages();
     account.own = account.own.with({touched.pages_added, touched.peak_bytes()});
-    process.kernel().charge(&Profile::page_touched, std::exchange(touched.pages_added, 0));
+    process.kernel().charge(&Profile::page_touched,
+                            std::exchange(touched.pages_added, 0) + std::exchange(process.memory->probes.faults, 0));
     // A shared page is only unmapped, which takes about half of what forking it did.
     const uint64_t shared = touched.shared_bytes() / machine::kPageSize;
     process.kernel().charge(&Profile::page_forked, shared / 2);

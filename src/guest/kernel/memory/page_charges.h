@@ -21,6 +21,9 @@ inline Instant pages_need_attention_at(const Process& process, Instant now) {
   return std::min(now + (process.pages.next_attention - process.pages.ran), process.pages.overdue);
 }
 
+// For each stop of a thread that repeats, before `note_burst`. Adds what stores to probes stand for to the debt.
+void note_probed_faults(Process& process, Duration stretch);
+
 // For each stop of a thread, with what it has run since its last clock read. It may doom the process.
 // Returns what the thread is to pay now for pages that have been found.
 [[nodiscard]] inline Duration note_burst(Thread& thread, Duration stretch) {

@@ -77,6 +77,12 @@ uint64_t TouchedPages::shared_bytes() const { return boost::icl::length(runs_->s
 
 size_t TouchedPages::run_count() const { return runs_->all.iterative_size(); }
 
+void TouchedPages::append_runs_in(Range range, std::vector<Range>& runs) const {
+  for (const Interval& run : overlapping(runs_->all, range)) {
+    runs.push_back(range.within({run.lower(), run.upper()}));
+  }
+}
+
 Range TouchedPages::first_open_part(Range range) const {
   for (const Interval& run : overlapping(runs_->all, range)) {
     if (run.lower() <= range.start) {

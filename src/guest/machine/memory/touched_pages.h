@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "guest/machine/layout.h"
 
@@ -29,6 +30,7 @@ class TouchedPages {
   [[nodiscard]] uint64_t shared_bytes() const;
   [[nodiscard]] uint64_t peak_bytes() const { return peak_bytes_; }
   [[nodiscard]] size_t run_count() const;
+  void append_runs_in(Range range, std::vector<Range>& runs) const;
   // The first part of the range in which new pages could turn up. Short runs of known ones do not end it, since it is
   // quicker to look through those than to ask the host again.
   [[nodiscard]] Range first_open_part(Range range) const;

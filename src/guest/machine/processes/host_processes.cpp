@@ -257,9 +257,10 @@ void HostProcesses::keep_house() {
 
 void HostProcesses::count_mappings() {
   const AddressSpace* space = worker_.space;
-  const size_t count = space != nullptr ? space->regions().size() + space->store_watch_.host_mappings() +
-                                              translation::SpaceCode::host_mappings(*space)
-                                        : 0;
+  const size_t count = space != nullptr
+                           ? space->regions().size() + space->store_watch_.host_mappings() +
+                                 space->probes.host_mappings() + translation::SpaceCode::host_mappings(*space)
+                           : 0;
   mappings_in_worker += count - std::exchange(counted_mappings_, count);
   ask_host_if_due();
 }

@@ -132,6 +132,7 @@ bool SpaceCode::on_store_fault(const AddressSpace& space, const Region& region, 
   const bool is_fragmented = code == nullptr || code->protected_runs_ > 2 * code->most_protected_runs();
   const Range opened = is_fragmented ? region.range : Range{page_floor(address), page_floor(address) + kPageSize};
   host_memory::protect(opened, region.protection);
+  space.probes.guard(region, opened);
   space.expect_stores(region, opened);
   forget(space, opened);
   return true;

@@ -1,0 +1,73 @@
+#include "guest/machine/memory/fault_probes.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "guest/machine/memory/host_memory.h"
+
+namespace simclock::machine {
+namespace {
+
+// Each splits one of the host's mappings. One `add` takes at most half of those that are left.
+constexpr uint64_t kMostProbes = 1024;
+constexpr uint64_t kShortestStretch = 16;
+// One store to a vast, sparse mapping must not look like a stall.
+constexpr uint64_t kMostFaultsForAProbe = 1024;
+
+}  // namespace
+
+void FaultProbes::add(std::span<const Range> runs) {
+  uint64_t pages = 0;
+  for (const Range run : runs) {
+    pages += run.size() / kPageSize;
+  }
+  const uint64_t allowed = (kMostProbes - pages_.size()) / 2;
+  if (pages == 0 || allowed == 0) {
+    return;
+  }
+  const uint64_t stretch = std::max((pages + allowed - 1) / allowed, std::min(pages, kShortestStretch));
+  // Pages are numbered through all the runs. A fixed place in each stretch could fall in step with a program's data.
+  const auto choose_after = [&](uint64_t first) { return first + mix64(++draws_) % stretch; };
+  uint64_t chosen = choose_after(0);
+  uint64_t passed = 0;
+  for (const Range run : runs) {
+    const uint64_t end = passed + run.size() / kPageSize;
+    for (; chosen < end; chosen = choose_after((chosen / stretch + 1) * stretch)) {
+      pages_[run.start + (chosen - passed) * kPageSize] = std::min(stretch, kMostFaultsForAProbe);
+    }
+    passed = end;
+  }
+}
+
+void FaultProbes::guard(const Region& region, Range part) const {
+  if ((region.protection & PROT_WRITE) == 0) {
+    return;
+  }
+  for (auto probe = pages_.lower_bound(part.start); probe != pages_.end() && probe->first < part.end; ++probe) {
+    host_memory::protect({probe->first, probe->first + kPageSize}, (region.protection & ~PROT_WRITE) | PROT_READ);
+  }
+}
+
+bool FaultProbes::on_store(const Region& region, uint64_t address) {
+  const auto probe = pages_.find(page_floor(address));
+  if (probe == pages_.end()) {
+    return false;
+  }
+  faults += probe->second;
+  remove(region, {probe->first, probe->first + kPageSize});
+  return true;
+}
+
+void FaultProbes::remove(const Region& region, Range part) {
+  for (auto probe = pages_.lower_bound(part.start); probe != pages_.end() && probe->first < part.end;) {
+    // Shared memory may hold code that another mapping runs. So the translator lets stores through, at their fault.
+    if (!region.shared) {
+      host_memory::protect({probe->first, probe->first + kPageSize}, region.protection);
+    }
+    probe = pages_.erase(probe);
+  }
+}
+
+}  // namespace simclock::machine

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <span>
+
+#include "guest/machine/memory/region_table.h"
+
+namespace simclock::machine {
+
+// Estimates the faults that the host's page tables cannot tell of, since a restore changes what they say: writes after
+// a fork, and first writes to shared memory. Of each stretch of such pages one is a probe, which the host keeps
+// read-only. The first store to it stands for a fault on every page of the stretch.
+class FaultProbes {
+ public:
+  // Spreads probes over the runs, which are in order and have none yet. `guard` puts them in force.
+  void add(std::span<const Range> runs);
+  // Has the host withhold stores from the probes in this part of the region.
+  void guard(const Region& region, Range part) const;
+  // For a store that faulted. Takes away the probe there, and returns whether there was one.
+  bool on_store(const Region& region, uint64_t address);
+  // Takes them away with no fault counted.
+  void remove(const Region& region, Range part);
+
+  // The most mappings that they can have added to the host's.
+  [[nodiscard]] size_t host_mappings() const { return 2 * pages_.size(); }
+
+  // Since the kernel last cleared it.
+  uint64_t faults = 0;
+
+ private:
+  std::map<uint64_t, uint64_t> pages_;  // With how many each stands for.
+  uint64_t draws_ = 0;
+};
+
+}  // namespace simclock::machine
