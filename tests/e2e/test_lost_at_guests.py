@@ -102,10 +102,24 @@ def test_what_a_paused_guest_still_keeps_at_an_early_end_is_not_delivered(simclo
     }
     events = [{"at": "1s", "pause": "server", "for": "60s"}]
     run = simclock.run({"duration": "100s", "trace": trace, "guests": guests, "events": events})
-    assert run.summary["packets"] == {"sent": 10, "delivered": 0, "dropped": 0}
-    assert trace == "off" or [row["fate"] for row in run.trace()] == ["in_flight"] * 10
+    assert run.summary["packets"] == {"sent": 10, "delivered": 0, "dropped": 10}
+    assert trace == "off" or [row["fate"] for row in run.trace()] == ["guest_paused"] * 10
     run.verify()
     assert list(guests_lose_what_their_events_say(Evidence(run.dir))) == []
+
+
+def test_what_a_paused_guest_keeps_is_in_flight_until_the_run_ends_though_a_pick_was_open(simclock):
+    guests = {name: {"run": ["sh", "-c", f"echo {name}; sleep 9"], "expect": "any"} for name in "ac"}
+    guests["b"] = {"start": "1100ms", "run": "ping -q -c 10 -i 0.01 a", "expect": "any"}
+    events = [{"at": "1s", "pause": "a"}, {"at": "2s", "kill": {"last_printed": "^c", "among": ["a", "c"]}}]
+    run = simclock.run({"duration": "3s", "guests": guests, "events": events}, stop_at="1500ms", status=1)
+    assert run.summary["packets"] == {"sent": 10, "delivered": 0, "dropped": 0}
+    assert [row["fate"] for row in run.trace()] == ["in_flight"] * 10
+    run.verify()
+    run = simclock.run({"duration": "3s", "guests": guests, "events": events})
+    assert run.summary["packets"] == {"sent": 10, "delivered": 0, "dropped": 10}
+    assert [row["fate"] for row in run.trace()] == ["guest_paused"] * 10
+    run.verify()
 
 
 def test_what_a_paused_guest_keeps_is_counted_once_across_a_crash(simclock):

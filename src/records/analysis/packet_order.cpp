@@ -93,6 +93,9 @@ class Collector final : public RecordVisitor {
       packet.fate = Fate::kInFlight;
     } else if (!packet.dropped() && !pauses_.empty()) {
       packet.fate = pauses_[packet.destination].fate_of(packet.delivered, manifest_.limit());
+      if (packet.fate == Fate::kInFlight && manifest_.has_ended()) {
+        packet.fate = Fate::kGuestPaused;
+      }
       if (packet.dropped()) {
         packet.arrival = packet.delivered = kNever;
       }

@@ -17,7 +17,7 @@ Totals recount(const SavedRun& run) {
   for (TapeReader* tape : deck.tapes()) {
     tape->read(0, run.manifest.end_interval(), counter);
   }
-  return counter.tally.totals();
+  return counter.tally.totals(run.manifest.has_ended());
 }
 
 }  // namespace simclock::records

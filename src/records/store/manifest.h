@@ -61,6 +61,8 @@ struct RecordsManifest {
   [[nodiscard]] int64_t end_interval() const { return interval_of(saved_until); }
   // A packet that was not delivered before this was in flight.
   [[nodiscard]] Instant limit() const { return std::min(saved_until, run_end); }
+  // Whether what is shown reaches the end of the guests' time. What a paused one still keeps is then lost.
+  [[nodiscard]] bool has_ended() const { return run_end <= saved_until; }
 };
 
 inline std::filesystem::path records_folder(const std::filesystem::path& results) { return results / "records"; }

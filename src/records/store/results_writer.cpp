@@ -201,7 +201,7 @@ struct ResultsWriter::State final : RecordVisitor {
         fs::rename(next, path);
       });
       shown_until = until;
-      totals = tally.totals();
+      totals = tally.totals(manifest.has_ended());
       if (durably) {
         sync_path(records_folder(folder));
       }
@@ -313,7 +313,7 @@ ResultsWriter::ResultsWriter(const fs::path& folder, const scenario::Scenario& s
   const std::optional<RecordsManifest> found = manifest_before(folder);
   const RecordsManifest before = found.value_or(RecordsManifest{});
   state_->once_shown_until = found ? before.saved_until : kNever;
-  state_->final_end = before.run_end <= before.saved_until ? before.run_end : kNever;
+  state_->final_end = before.has_ended() ? before.run_end : kNever;
   state_->manifest.takeovers = before.takeovers;
   // The number of an epoch that left no trace may be used again.
   std::erase_if(state_->manifest.takeovers, [&](const auto& takeover) {

@@ -39,12 +39,12 @@ void Tally::land_before(Instant limit) {
   std::erase_if(in_flight_, [&](Instant due) { return due < limit; });
 }
 
-Totals Tally::totals() const {
+Totals Tally::totals(bool has_ended) const {
   const XXH128_hash_t digest = XXH3_128bits(guest_digests_.data(), guest_digests_.size() * sizeof(uint64_t));
   return {.digest = fmt::format("{:016x}{:016x}", digest.high64, digest.low64),
           .sent = sent_,
           .delivered = not_dropped_ - in_flight_.size() - kept_ - kept_and_lost_,
-          .dropped = dropped_ + kept_and_lost_,
+          .dropped = dropped_ + kept_and_lost_ + (has_ended ? kept_ : 0),
           .least_lateness = not_dropped_ > 0 ? least_lateness_ : 0ns,
           .most_lateness = not_dropped_ > 0 ? most_lateness_ : 0ns};
 }

@@ -18,7 +18,9 @@ class Tally {
   void merge(const Tally& other);
   void land_before(Instant limit);
 
-  [[nodiscard]] Totals totals() const;
+  // `has_ended` is RecordsManifest::has_ended().
+  [[nodiscard]] Totals totals(bool has_ended) const;
+  [[nodiscard]] uint64_t sent() const { return sent_; }
   [[nodiscard]] uint64_t fates() const { return not_dropped_ + dropped_; }
 
  private:

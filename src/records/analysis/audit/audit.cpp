@@ -48,9 +48,9 @@ class Auditor {
         findings_.skip(static_cast<Check>(check), "the records are damaged");
       }
     } else {
-      check_the_whole(tally.totals());
+      check_the_whole(tally.totals(run_.manifest.has_ended()));
     }
-    return {findings_.list(), tally.totals(), packets_read};
+    return {findings_.list(), tally.totals(run_.manifest.has_ended()), packets_read};
   }
 
  private:
@@ -134,7 +134,7 @@ class Auditor {
     uint64_t sent = 0;
     uint64_t fates = 0;
     for (const StreamAudit& stream : streams_) {
-      sent += stream.tally.totals().sent;
+      sent += stream.tally.sent();
       fates += stream.tally.fates();
     }
     if (run_.manifest.saved_until != kNever) {
