@@ -10,3 +10,6 @@ was decided before that.
 **Test.** `Background.IsTheSameAfterARestoreOnALinkThatHasChanged`, and the seeded `BackloggedSites`.
 
 **Cost.** None.
+
+**Tries at breaking it.** The drawn scenarios of bug-late-packets-after-a-restore.md had up to two entries, and events that
+slowed, sped up or cut their links. Every digest agreed, and `hops` matched each trace.

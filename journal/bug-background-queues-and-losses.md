@@ -15,5 +15,8 @@ memory was considered and dropped: a queue that fills and drains by turns never 
 **Test.** `tests/network/background_test.cpp` holds a port to Pollaczek and Khinchine, to 1 - 1/load, and to a fluid over
 seeded stretches. `BackgroundTraffic.PassesALinkNoFasterThanItLetsAllOfItThrough`.
 
-**Cost.** Digests of runs with background traffic change, and `hops` of such runs of 0.3.0 no longer match. More packets
-are drawn near full load and in heavy overload.
+**Cost.** Digests of runs with background traffic change. More packets are drawn near full load and in heavy overload.
+
+**Tries at breaking it.** 4,000 pings at each of five loads from 0.5 to 10 gave waits within 4% and losses within two points
+of arithmetic. A queue of 20 MB at exactly 100 Gbit/s ran ten times slower than before. The fix had broken `hops` for older
+runs: see bug-hops-of-earlier-releases.md.

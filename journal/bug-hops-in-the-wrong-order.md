@@ -10,3 +10,6 @@
 
 **Cost.** Eight bytes for each packet on its way, and a byte before compression for each that is not first. Older records
 still go by ids.
+
+**Tries at breaking it.** Every row matched in some 200 drawn scenarios, over half of them with a server that wrote to three
+connections. Older records still gave wrong rows: see bug-hops-of-earlier-releases.md.

@@ -14,3 +14,7 @@ rebuilt rightly.
 **Test.** `BackloggedSites.GoOnFromAnyCheckpointAsTheyWouldHave` draws sites, backlogs, background traffic and link events.
 
 **Cost.** Eight bytes for each port, and a compare at each hop.
+
+**Tries at breaking it.** Some 200 drawn scenarios, with slow links, background traffic, link events, windows, pauses and
+picks, ran on one core and again on several hosts with a crash; 80 of them were also interrupted and resumed up to twice.
+Every digest agreed.

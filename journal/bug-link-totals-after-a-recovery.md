@@ -13,3 +13,7 @@ is sampled in the interval in which the guests end, and in each later one.
 of `test_link_figures.py`.
 
 **Cost.** None.
+
+**Tries at breaking it.** In the drawn scenarios of bug-late-packets-after-a-restore.md the totals held, over up to three
+recoveries. The rows did not: see bug-link-samples-were-dated-wrongly.md, whose fix replaced the sampling of every port from
+the last interval on.

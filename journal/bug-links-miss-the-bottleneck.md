@@ -12,3 +12,6 @@ could have sent across a change.
 `test_the_use_of_an_access_link_goes_by_the_bandwidth_that_an_event_gave_it`.
 
 **Cost.** A list of waiting packets at each busy uplink.
+
+**Tries at breaking it.** Uplinks' queues and slowed access links gave the same rows under any plan, once samples were dated
+rightly (bug-link-samples-were-dated-wrongly.md).

@@ -9,3 +9,5 @@
 **Test.** `test_output_of_one_round_is_cut_into_segments`.
 
 **Cost.** None.
+
+**Tries at breaking it.** One guest wrote 800 MiB in a call, three times. All 2,400 MiB were saved.

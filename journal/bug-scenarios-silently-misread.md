@@ -17,3 +17,12 @@ text, not by what was read, so that a study may set a group's count to 0.
 **Test.** `tests/scenario/meaning_test.cpp`, and the tests of names and of Shadow's environment in `test_link_figures.py`.
 
 **Cost.** A flag on an anchored value also changes its aliases. A variable that only labelled a study's rows must be used.
+
+**Tries at breaking it.** Ten of the eleven tests of `meaning_test.cpp` fail on the old code; the other guards against too
+wide a fix. Anchors inside `<<` and under a replaced parent, nested draws, odd variable names, a program's path with `=`,
+nested GraphML and overlapping group names all held. Every variable of the examples and the benchmarks' scenarios can still
+be set. Twelve examples saved in some thirty ways each (encodings, line endings, slips) were read alike by `check` or
+refused. A flag for a group's key that every member overrides, or for a default that every link overrides, was still
+ignored, and is refused: `Flags.ForAKeyThatEveryMemberOverridesAreRefused` and
+`Flags.ForADefaultThatEveryLinkOverridesAreRefused`. A group whose count comes from a flag or a template is spared, since a
+study may vary it.

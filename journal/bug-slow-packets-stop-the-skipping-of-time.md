@@ -14,3 +14,6 @@ years is refused.
 **Test.** `Backlogs.OfHoursAreSkippedAcrossHosts` and `Queues.ThatCouldOutlastTheClockAreRefused`.
 
 **Cost.** A heap entry for each such packet. The refusal goes by the worst case, whether or not the queue ever fills.
+
+**Tries at breaking it.** 10 bit/s on an uplink, between routers and on a downlink, and a latency of an hour, each ended
+within two seconds on four hosts with frequent checkpoints, and had the digest of one core.

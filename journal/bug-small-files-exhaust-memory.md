@@ -13,3 +13,7 @@ one list of its ports.
 
 **Cost.** About 1.5 million `set` events fill the budget. Planning one router's guests still takes time by the square of
 their number.
+
+**Tries at breaking it.** Of thirteen more files that multiply routers, links, events, picks, metrics, files, processes and
+members, one ended in `std::bad_alloc`: 54 KB that gave 50,000 VMs 5,000 `sysctl` settings each. Those now count too, and
+`SmallFiles.ThatMultiplyAreRefused` has such a file. The others took at most 2.8 GB.

@@ -10,7 +10,10 @@ packets.
 has consulted, and a run adopts no warm-up that looked past the point where the two scenarios part.
 
 **Test.** `Backlogs.OfSmallPacketsEndAWarmUpInTime` shows both a checkpoint that serves and one that says it does not.
-`BackloggedSites.GoOnFromAnotherRunsWarmUpAsTheyWouldHave` is seeded. No test makes a study meet a wrong plan, since none
-is known.
+`BackloggedSites.GoOnFromAnotherRunsWarmUpAsTheyWouldHave` is seeded.
 
 **Cost.** Warm-ups end earlier where slow links have queues in bytes.
+
+**Tries at breaking it.** With the old bound, `OfSmallPacketsEndAWarmUpInTime` fails, though the seeded test does not.
+`test_a_warm_up_that_looked_further_ahead_than_was_planned_is_not_adopted` makes a plan wrong by swapping a warm-up's setup,
+and fails without the refusal.
