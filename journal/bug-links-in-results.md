@@ -17,3 +17,4 @@ everywhere.
 **Tries at breaking it.** Links to a file and to a folder at 13 names in a study's folder reached nothing outside it. A
 hard link is the file itself, so `collect` does write to an output or progress file that has a second name elsewhere, as
 after `cp -al`.
+`test_collect_changes_no_file_that_is_a_hard_link_of_a_guests_output` shows that.

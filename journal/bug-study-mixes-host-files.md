@@ -16,3 +16,5 @@ no other run. The study then starts no more runs. Once the file is back, `resume
 listed, nor on hosts whose files differ. A listing in one run is not compared with a look-up of one name in another. If
 two runs meet different versions at the same moment, the later may have committed its own, and cannot be resumed until its
 folder is removed.
+
+**Still open.** `test_no_run_finds_a_file_that_another_runs_listing_lacked` shows the listing and the look-up.

@@ -124,6 +124,16 @@ def test_links_in_a_results_folder_reach_nothing_outside_it(simclock):
             assert find(outside, "-printf", "%p %s %T@\n") == before, f"{command} followed {place}"
 
 
+@pytest.mark.xfail(strict=True, reason="output is mended in place, and Shadow's layout needs hard links to it")
+def test_collect_changes_no_file_that_is_a_hard_link_of_a_guests_output(simclock):
+    run = simclock.run(HELLO, hosts=2)
+    thesis = simclock.fresh_path("thesis")
+    os.link(run.dir / "guests/g/stdout", thesis)
+    thesis.write_text("thesis")
+    simclock("collect", run.dir, status=None)
+    assert thesis.read_text() == "thesis"
+
+
 @pytest.mark.parametrize(
     "name", ["runs.csv", "seeds.csv", "report.html", "inputs.json", "seed-2.log", "seed-2.cluster.yaml"]
 )

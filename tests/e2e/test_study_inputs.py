@@ -105,6 +105,15 @@ def test_no_run_completes_on_another_version_of_a_hosts_file(simclock, shared, e
     assert len({(study.dir / f"seed-{seed}/guests/g/stdout").read_text() for seed in (1, 2, 3)}) == 1
 
 
+@pytest.mark.xfail(strict=True, reason="only answers to the same question are compared between runs")
+def test_no_run_finds_a_file_that_another_runs_listing_lacked(simclock, shared):
+    script = f"cd {shared}; if [ {{{{seed}}}} = 1 ]; then echo *; else cat more; fi"
+    scenario = {"duration": "1s", "guests": {"g": {"run": ["sh", "-c", script]}}}
+    study = simclock.run(scenario, seeds="1")
+    (shared / "more").touch()
+    assert simclock.run(scenario, seeds="2", out=study.dir, status=None).status == 1
+
+
 @pytest.mark.parametrize("variable, word", [("PATH", "my-tool"), ("HOME", "~/my-tool")])
 def test_no_run_joins_a_study_in_which_a_name_meant_another_file(simclock, shared, variable, word):
     for version in "true", "echo":
