@@ -102,6 +102,12 @@ def test_a_slow_disk_does_not_delay_the_boot(simclock, tmp_path):
     assert run.stdout("box").split() == ["100", str(4 << 20), "151", str(4 << 20)]
 
 
+def test_files_that_do_not_fit_the_disk_are_named_as_the_cause(simclock, tmp_path):
+    (tmp_path / "table").write_bytes(b"x" * (100 << 20))
+    run = simclock.run(one_vm("true", files=["table"], disk={"size": "128MiB"}), status=1)
+    assert run.summary["reason"] == "box: its `files` do not fit in its `disk.size`"
+
+
 @pytest.mark.parametrize("disk, gibibytes", [({}, 16), ({"size": "100GiB"}, 100), ({"size": "1TiB"}, 1024)])
 def test_the_disk_has_the_size_that_was_asked_for(simclock, disk, gibibytes):
     run = simclock.run(one_vm("df --output=size -B 1G . | tail -n 1", disk=disk, memory="64MiB"))

@@ -158,10 +158,13 @@ void Coordinator::watch_guests() {
   const std::string lasting = scenario::format_duration(stuck->lasting);
   const std::string deed = stuck->creeps ? fmt::format("has spun for {} while its clock only crept", lasting)
                                          : fmt::format("computed for {} without its clock moving", lasting);
-  leader_.end({Verdict::Kind::kFailed,
-               fmt::format("guest {} on {} {}. If it is just slow, raise --stuck-timeout; if it waits in a loop, give "
-                           "it a `stop` time or `cpu: modelled`",
-                           setup_.setup.scenario.guests.at(stuck->guest).name, host_name(stuck->host), deed)});
+  const scenario::Guest& guest = setup_.setup.scenario.guests.at(stuck->guest);
+  const char* advice = guest.kind == scenario::GuestKind::kVm
+                           ? ", or the host's vm.max_map_count if it uses much memory; if it waits in a loop, give it "
+                             "`kind: process`"
+                           : "; if it waits in a loop, give it a `stop` time or `cpu: modelled`";
+  leader_.end({Verdict::Kind::kFailed, fmt::format("guest {} on {} {}. If it is just slow, raise --stuck-timeout{}",
+                                                   guest.name, host_name(stuck->host), deed, advice)});
 }
 
 void Coordinator::watch_balance(WallTime now) {

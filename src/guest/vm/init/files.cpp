@@ -18,6 +18,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kDisk = "/dev/sda";
 constexpr const char* kOwnFolders = "disk/own";
+constexpr uintmax_t kNearlyFullBytes = 1 << 20;
 
 void mount_on(const fs::path& target, const char* type, const char* source, const std::string& options = "",
               unsigned long flags = 0) {
@@ -108,8 +109,17 @@ void copy_scenario_files(const scenario::Guest& guest, unsigned owner) {
   for (const scenario::GuestFile& file : guest.files) {
     const fs::path target = fs::path(scenario::kWorkingFolder) / file.name;
     fs::create_directories(target.parent_path());
+    std::error_code error;
     fs::copy(fs::path(scenario::kBundleMount) / file.bundled, target,
-             fs::copy_options::recursive | fs::copy_options::overwrite_existing | fs::copy_options::copy_symlinks);
+             fs::copy_options::recursive | fs::copy_options::overwrite_existing | fs::copy_options::copy_symlinks,
+             error);
+    // The library calls a write that was cut short an input/output error.
+    if (error && fs::space(".").available < kNearlyFullBytes) {
+      throw std::runtime_error("its `files` do not fit in its `disk.size`");
+    }
+    if (error) {
+      throw std::system_error(error, "copy " + file.name);
+    }
   }
   for (const fs::path& path : fs::recursive_directory_iterator(scenario::kWorkingFolder)) {
     check_call(lchown(path.c_str(), owner, owner), "chown " + path.string());
