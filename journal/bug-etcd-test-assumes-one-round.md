@@ -13,3 +13,9 @@ holds each candidacy to its own 10 to 19 ticks, and the election to 20 ms after 
 which had a second round.
 
 **Failed tries and cost.** The first try changed only the test, and the same seeds went on failing in the holder.
+
+**Tries at breaking it.** The test allowed a further round for any reason, such as a request that was lost. So it also
+asks that the other member answered or refused each candidacy within 10 ms. A first try asked instead that both had
+stood within 10 ms of each other, and failed with 3 of 18 seeds. In the two that were read, the votes were not split by
+a close race: the other member had counted one tick less since the last heartbeat, ignored the request as its leader's
+lease had not expired, and stood in the same term 0.3 or 0.4 s later.

@@ -63,15 +63,15 @@ def test_a_cut_off_etcd_leader_is_replaced_and_its_lease_expires_on_time(simcloc
 
     # A follower waits 10 to 19 ticks of 100 ms, counted from the last heartbeat, which was up to a tick before the cut.
     # Votes may split. Each later round then waits as long again, from the member's last change of role.
-    for member in ("member1", "member2"):
+    for member, other in ("member1", "member2"), ("member2", "member1"):
+        answers = times("(cast|ignored|rejected) (a )?MsgVote ", [other])
         changes = times("became (follower|candidate)", [member])
         for stood in times("became candidate", [member]):
             since = max((change for change in changes if change < stood), default=None)
             assert 20.8 <= stood <= 21.95 if since is None else 0.89 <= stood - since <= 1.95
+            # Only the other's refusal may cost a round, and never a request that was lost or late.
+            assert any(0 < answer - stood < 0.01 for answer in answers)
     (elected,) = times("became leader")
-    # Only a split vote may cost a round: both stood before either could hear of the other.
-    lost_rounds = [stood for stood in sorted(times("became candidate")) if stood < elected - 0.02]
-    assert len(lost_rounds) % 2 == 0 and all(b - a < 0.01 for a, b in zip(lost_rounds[::2], lost_rounds[1::2]))
     assert 0 < elected - max(times("became candidate")) < 0.02
     # The leader looks for expired leases every 500 ms, and the holder looks as often as its --every says.
     (expired,) = times("expired, holder 0")
