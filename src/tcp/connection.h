@@ -29,7 +29,8 @@ class Connection {
   // While the accept queue is full, withhold segments other than SYNs and resets.
   void accept(Instant now, const Segment& syn);
 
-  void on_segment(Instant now, const Segment& segment);
+  // Without memory, the segment's data is refused.
+  void on_segment(Instant now, const Segment& segment, bool has_memory = true);
   // Asks the cache for what an acknowledgement touches outside this object.
   void prefetch_buffers() const { sender_.prefetch_buffer(); }
   // Does what is due. Calling it early is harmless, so the owner need not move its timer when the deadline gets later.

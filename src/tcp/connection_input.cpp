@@ -3,7 +3,7 @@
 
 namespace simclock::tcp {
 
-void Connection::on_segment(Instant now, const Segment& segment) {
+void Connection::on_segment(Instant now, const Segment& segment, bool has_memory) {
   ++totals_.segments_in;
   switch (state_) {
     case State::kClosed:
@@ -21,7 +21,7 @@ void Connection::on_segment(Instant now, const Segment& segment) {
       break;
   }
   if (screen(now, segment) && on_ack(now, segment) && segment.end() != segment.sequence) {
-    on_data(now, segment);
+    has_memory || segment.payload.empty() ? on_data(now, segment) : receiver_.on_lack_of_memory();
   }
   flush(now);
 }

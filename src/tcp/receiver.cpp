@@ -1,5 +1,7 @@
 #include "tcp/receiver.h"
 
+#include <utility>
+
 namespace simclock::tcp {
 namespace {
 
@@ -32,6 +34,7 @@ bool Receiver::on_data(Instant now, const Segment& segment, const Terms& terms, 
     on_unusable(segment);
     return false;
   }
+  lacks_memory_ = false;
   const uint32_t before = unread();
   const bool is_early = segment.sequence > next_;
   if (is_early) {
@@ -98,6 +101,11 @@ void Receiver::on_unusable(const Segment& segment) {
   acks_.demand();
 }
 
+void Receiver::on_lack_of_memory() {
+  lacks_memory_ = true;
+  acks_.demand();
+}
+
 void Receiver::schedule_ack(Instant now, const Options& options, Duration round_trip) {
   if (!acks_.is_owed()) {
     return;
@@ -135,7 +143,8 @@ void Receiver::consume(Instant now, uint32_t count, const Options& options) {
   }
   const bool has_doubled =
       !has_fin_ && 2 * window_left() <= window_.limit() && available() >= std::max(2 * window_left(), 1U);
-  if (has_doubled || (acks_.is_owed() && next_ - acknowledged_ > acks_.full_size())) {
+  if (std::exchange(lacks_memory_, false) || has_doubled ||
+      (acks_.is_owed() && next_ - acknowledged_ > acks_.full_size())) {
     acks_.demand();
   }
 }
@@ -146,8 +155,8 @@ uint32_t Receiver::sack_bytes(const Terms& terms) const {
 
 void Receiver::fill(Segment& segment, const Terms& terms, uint32_t option_room) const {
   const uint32_t unit = 1U << terms.receive_scale;
-  // What was once offered is never taken back.
-  const uint32_t window = std::max(available(), window_left());
+  // What was once offered is taken back only for lack of memory.
+  const uint32_t window = lacks_memory_ ? 0 : std::max(available(), window_left());
   segment.acknowledgement = next_;
   segment.window = std::min<uint32_t>((window + unit - 1) >> terms.receive_scale, UINT16_MAX);
   if (reassembly_ && option_room > kSackHeaderBytes) {
@@ -157,7 +166,8 @@ void Receiver::fill(Segment& segment, const Terms& terms, uint32_t option_room) 
 
 void Receiver::on_sent(const Segment& segment, const Terms& terms) {
   acknowledged_ = next_;
-  window_end_ = next_ + (segment.window << terms.receive_scale);
+  // The peer's acknowledgements may lie anywhere in a window that was taken back.
+  window_end_ = lacks_memory_ ? window_end_ : next_ + (segment.window << terms.receive_scale);
   if (reassembly_) {
     if (segment.sack_count == 0 && sack_bytes(terms) != 0) {
       return;  // A full segment had no room for the blocks, so they are still owed.

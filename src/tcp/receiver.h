@@ -24,6 +24,8 @@ class Receiver {
   bool on_data(Instant now, const Segment& segment, const Terms& terms, Duration timeout);
   // Answers a segment that brought nothing usable.
   void on_unusable(const Segment& segment);
+  // Answers refused data with a closed window, or the peer would take the silence for a dead path and give up.
+  void on_lack_of_memory();
   // After a segment, and after whatever was sent in answer: decides when the acknowledgement goes.
   void schedule_ack(Instant now, const Options& options, Duration round_trip);
 
@@ -59,6 +61,7 @@ class Receiver {
   Sequence acknowledged_;
   Sequence window_end_;
   bool has_fin_ = false;
+  bool lacks_memory_ = false;  // Until the program reads, or data is taken again.
   AckPolicy acks_;
   ReceiveWindow window_;
 };

@@ -110,7 +110,7 @@ void Pair::deliver(const Packet& packet) {
   const Segment segment = parse_segment(packet.bytes, packet.ecn).value_or(Segment{});
   ASSERT_TRUE(has_valid_checksum(packet.bytes, {1}, {2}));
   if (to.tcp.state() != State::kClosed) {
-    to.tcp.on_segment(now, segment);
+    to.tcp.on_segment(now, segment, to.has_memory);
   } else if (&to == &server && is_listening && segment.has(kSyn)) {
     is_listening = false;
     to.tcp.accept(now, segment);

@@ -44,6 +44,7 @@ class End final : public Output {
   int retransmits = 0;
   int timeouts = 0;
   bool has_room = true;
+  bool has_memory = true;  // For the data that it receives.
   Duration latency = 5ms;
   // A bottleneck on the path. No time a byte means no limit.
   Duration time_per_byte{};

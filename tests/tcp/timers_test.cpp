@@ -72,6 +72,27 @@ TEST_F(Timers, AClosedWindowIsProbedForEverAndALostUpdateIsSurvived) {
   EXPECT_EQ(client.timeouts, 0);
 }
 
+TEST_F(Timers, AReceiverWithoutMemoryKeepsItsPeerWaitingAndCanStillSend) {
+  ASSERT_TRUE(client.send(segments(4)));
+  run_for(1s);
+  server.has_memory = false;
+  ASSERT_TRUE(client.send(segments(6)));
+  run_for(1h);
+  EXPECT_EQ(client.tcp.take_error(), 0);
+  EXPECT_EQ(server.tcp.unread_bytes(), 4 * kFull);
+  EXPECT_EQ(server.sent.back().fields.window, 0);
+
+  ASSERT_TRUE(server.send("answer"));
+  run_for(1s);
+  EXPECT_EQ(server.tcp.unacknowledged_bytes(), 0);
+
+  server.has_memory = true;
+  ASSERT_TRUE(server.receive());
+  EXPECT_NE(server.sent.back().fields.window, 0);
+  run_for(121s);
+  EXPECT_EQ(*server.receive(), segments(6));
+}
+
 TEST_F(Timers, AUserTimeoutEndsAClosedWindow) {
   set({.user_timeout_ms = 5000});
   while (client.send(segments(50))) {

@@ -52,8 +52,8 @@ void TcpProtocol::receive(const IpPacket& packet) {
     endpoint->cut_off();
     forget(flow);
     receive_unmatched(flow, *segment);
-  } else if (segment->payload_size() == 0 || endpoint->has_memory_to_receive()) {
-    endpoint->connection().on_segment(now(), *segment);
+  } else {
+    endpoint->connection().on_segment(now(), *segment, endpoint->has_memory_to_receive());
     endpoint->settle();
   }
 }
