@@ -12,3 +12,6 @@ ends its batch.
 **Test.** `conformance.unix.batches_cut_short`.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking it.** 4 MB went by `sendmmsg` and `recvmmsg` over TCP and Unix streams, cut short by `MSG_DONTWAIT`,
+handlers with and without `SA_RESTART`, timeouts, and stops. Every byte arrived once, as in a VM guest.

@@ -10,3 +10,7 @@ still.
 **Test.** `test_a_core_file_costs_only_the_shared_memory_that_was_used` in `test_guest_kernel_limits.py`.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking it.** gdb read 17 strings back from one core: from shared, System V, memfd, `/dev/shm`, `/dev/zero`
+and private mappings, at offsets, across pages, past a file's size, after a truncation, and written by a child. All were
+right.

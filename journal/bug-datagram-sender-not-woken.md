@@ -11,3 +11,6 @@ a dropped message held that. It now holds the peer meanwhile.
 **Test.** `conformance.unix.senders_to_several`.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking it.** Three threads on one socket waited for three full receivers, of which one was closed, one
+drained and one shut down. The first two matched a VM guest. The third sender got an error where Linux left it waiting.

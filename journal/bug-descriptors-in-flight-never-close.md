@@ -13,3 +13,7 @@ sockets that only unreachable queues hold, and closes their files, as Linux does
 
 **Failed tries and cost.** Searching after every close made `conformance.machine.deep_structures` quadratic, and it
 timed out. Searches are now 10 µs apart for each Unix socket of the guest. Guests that pass no sockets pay nothing.
+
+**Tries at breaking it.** 40 seeded sequences of passing, peeking, receiving and closing sockets were compared with a VM
+guest by when each passed pipe closed. 39 matched throughout, and all closed everything by the end. In one, a
+`SOCK_SEQPACKET` peer of a collected socket got `ECONNRESET` where Linux gave it its data.

@@ -10,3 +10,6 @@
 **Test.** `conformance.process.one_wake_up_among_many`. It does not cover senders and pipes' writers.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking it.** Waiters for typed messages, room in a queue, ranges, whole files and POSIX queues met
+downgrades, partial unlocks, signals, timeouts and removal. Every result matched a VM guest.

@@ -10,3 +10,6 @@ kept for that.
 
 **Test:** `test_a_full_disk_can_be_emptied_after_each_restart`, for blocks and for inodes. **Cost:** nine inodes and a
 block.
+
+**Tries at breaking it:** a user other than root filled `/tmp` and `/var/tmp`, with and without a sync, over four kills.
+It could empty the disk and write each time.

@@ -12,3 +12,6 @@ thread off the queue.
 
 **Failed tries and cost.** The first patch covered only `FUTEX_WAIT` and its bitset form, and left the two
 priority-inheritance waits. No cost.
+
+**Tries at breaking it.** Shared, private and PI waits had their page unmapped, truncated or protected, and ended by a
+timeout or a signal. All 12 matched a VM guest.

@@ -12,3 +12,8 @@ could fail or differ.
 
 **Test:** `test_what_the_host_does_to_a_vms_processes_is_recovered_from`. **Cost:** one more `ptrace` call for each
 fault or change of mappings.
+
+**Tries at breaking it:** 33 different signals were sent to all of a VM's programs, and each run had the calm digest. 38
+oddities of a guest's own were not taken for the host's: traps, alignment checks, bad frames, writes to the stub's
+pages, single steps and `ptrace`. The test's limit on all programs passed without the fix, because it killed init, and
+the panic led to a recovery. So init and the other programs are struck apart.

@@ -13,3 +13,7 @@ lags because its weight is worth more than a core is kept within a turn of its r
 
 **Failed tries and cost.** Taking the greatest runtime among running threads mended only threads that are not pinned.
 Digests of guests with several cores change.
+
+**Tries at breaking it.** Seeded mixes of weights, pins and sleepers ran on 2, 3 and 4 cores, and each busy thread's
+share was compared with weighted max-min fairness. The worst had 96% of its due, and none stalled for more than 6 ms at
+the weight of nice 0.

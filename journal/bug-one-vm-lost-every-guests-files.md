@@ -15,3 +15,7 @@ when the disk has failed.
 
 **Tests:** the first four of `test_vm_disks.py`, and `FileIntake.*` for a kernel that stops within a file. **Cost:** one
 more boot for such a VM, and a hash in memory for each file.
+
+**Tries at breaking it:** files came back from a VM that was paused at the end with 300 signals waiting, from one with
+11 MB unsynced on a disk of 1 KB/s, and from one with a FIFO, a device, a mount, a closed folder, a sparse file of 9 GiB
+and a name with a newline.

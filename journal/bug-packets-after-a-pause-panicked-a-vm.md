@@ -8,3 +8,6 @@ waits for memory.
 
 **Test:** `test_packets_kept_through_a_pause_all_arrive_though_no_page_is_free`. **Cost:** such packets reach the stack
 later than their delivery, by the time that reclaiming takes.
+
+**Tries at breaking it:** 300 pings that waited through a pause beside 500 signals gave one digest on one host and on
+four with a crash. The signals themselves [could be lost](bug-vm-lost-signals-kept-through-a-pause.md).

@@ -12,3 +12,7 @@ says `(deleted)`.
 **Test.** `conformance.procfs.links_follow_their_files`.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking it.** Renamed, deleted and memfd programs, `/proc/thread-self` and a removed working folder matched
+a VM guest. A zombie's `exe` and `cwd` read as empty and led to its own folder in `/proc`; they give `ENOENT`, and the
+conformance program checks that. A running program's file can still be opened for writing, where Linux gives `ETXTBSY`.

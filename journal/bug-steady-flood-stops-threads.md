@@ -12,3 +12,6 @@ rates.
 
 **Failed tries and cost.** The first patch let a gap make up only for its own length. That was dropped on reading: a
 saturated server that spends over half its core on packets would have had some of them for free.
+
+**Tries at breaking it.** Two senders flooded one and two cores, steadily and in bursts with gaps of 0.1 to 1 ms. A busy
+thread kept 46 to 57% of a core, and a sleeper's longest round was 2.6 ms.

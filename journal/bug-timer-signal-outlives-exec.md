@@ -10,3 +10,6 @@ them.
 **Test.** `conformance.process.exec_drops_timers_signals`.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking it.** Timers for the process and for a thread, live and deleted, beside a `kill` with the same
+signal and an alarm, with the exec in either thread. What stayed pending matched a VM guest.

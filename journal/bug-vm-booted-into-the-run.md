@@ -9,3 +9,6 @@ Nothing checked that it had finished.
 the run fails if it was not. That takes some 100 GB of `files`, so no test reaches it.
 
 **Test:** `test_a_slow_disk_does_not_delay_the_boot`. **Cost:** none.
+
+**Tries at breaking it:** a VM booted on a disk with `errors: 100%`, and on one with 5 s of latency. `files` that do not
+fit the disk failed the run [with the wrong cause](bug-vm-failures-gave-wrong-advice.md).

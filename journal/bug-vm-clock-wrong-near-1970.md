@@ -10,3 +10,6 @@ for a far deadline; that was not tried.
 
 **Test:** `Guests.VirtualMachinesRefuseWhatTheyCannotHonour`. **Cost:** a VM needs an `epoch` of 1970-01-01T00:01:40Z or
 later.
+
+**Tries at breaking it:** the earliest allowed `epoch` reads right. A step back, a step with a `for` and a step of 40
+years are all refused.

@@ -8,3 +8,6 @@
 folder begins anew at the top in the same way.
 
 **Test:** `test_folders_of_any_depth_come_back`. **Cost:** none.
+
+**Tries at breaking it:** two chains of 3,000 folders came back beside a folder that had taken the name
+`simclock-deep.1`.

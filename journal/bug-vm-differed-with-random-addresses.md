@@ -7,3 +7,6 @@ was ignored.
 not tried: its C library has placed the heap before any of our code runs.
 
 **Test:** `test_a_host_that_must_randomise_addresses_is_refused`. **Cost:** such a host runs no VMs.
+
+**Tries at breaking it:** other limits of the host (`ulimit -s`, small and unlimited, and `-n`, `-i`, `-m` and `-l`)
+changed neither a guest's mappings and memory nor the digest. `ulimit -d` failed the run and named memory.

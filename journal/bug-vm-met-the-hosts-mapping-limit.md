@@ -13,3 +13,7 @@ Any other refusal ends the worker.
 `test_mappings_that_the_host_drops_leave_no_trace` compares digests, with a limit on address space as the refusal.
 
 **Cost:** real time: a program that keeps going over more pages than the limit takes a host fault for most of them.
+
+**Tries at breaking it:** three million reads at random over 640 MB, with no system call among them, outlasted the
+default `--stuck-timeout`. The run fails and names `vm.max_map_count`. That remains: most such reads are a fault,
+whichever mappings are kept. See also [mappings that depended on the host](bug-vm-mappings-depended-on-the-host.md).

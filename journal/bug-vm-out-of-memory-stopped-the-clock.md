@@ -9,3 +9,6 @@ that again from the host cost no time.
 that is read again soon after it was dropped costs 4 µs, so a larger working set that thrashes moves the clock.
 
 **Test:** `test_a_program_that_leaks_is_killed`. **Cost:** programs can have up to 3% less of `memory`.
+
+**Tries at breaking it:** in 64 MiB, a program held 36 to 52 MB while it started Python. Up to 46 MB both ended, and
+from 48 MB it was killed. The clock never stopped.

@@ -13,3 +13,6 @@ the kernel it failed 5 times of 5. It is still a race, which 200 programs on oth
 
 **Wrong guess:** the test's first version never failed. Its programs had not yet called `mkdir`, so once let go they
 died of a page fault in the dynamic linker. **Cost:** none.
+
+**Tries at breaking it:** 200 programs that make a folder were freed from their core, and then the worker was killed, or
+the command got SIGINT or SIGKILL, three times each. All ended, and no folder appeared on the host.

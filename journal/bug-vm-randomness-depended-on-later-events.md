@@ -8,3 +8,6 @@ boot.
 **Fix:** the plan holds only what init uses.
 
 **Test:** `test_random_bytes_do_not_depend_on_later_events`. **Cost:** none.
+
+**Tries at breaking it:** a longer `duration`, and a later signal, kill, change of disk or step of the clock, left
+random bytes, mappings and uptime the same.

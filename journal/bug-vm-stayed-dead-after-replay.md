@@ -10,3 +10,6 @@ sent and printed, and this VM had been silent.
 also covers whether the VM has failed, its clock and its count of calls.
 
 **Test:** `test_a_vm_that_is_killed_while_it_is_repeated_is_repeated_again`. **Cost:** none.
+
+**Tries at breaking it:** a host was killed while 500 signals waited through a pause, and again just after they were
+given. The replay had the same digest and files.

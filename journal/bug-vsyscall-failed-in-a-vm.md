@@ -7,3 +7,6 @@ program for that.
 gives, which no test here reaches.
 
 **Test:** `test_the_vsyscall_page_tells_simulated_time`. **Cost:** none.
+
+**Tries at breaking it:** a misaligned entry and a read of the page are faults. A bad pointer returned `EFAULT` where
+Linux raises `SIGSEGV`; that is mended, and `test_a_bad_pointer_to_the_vsyscall_page_is_a_fault` shows it.

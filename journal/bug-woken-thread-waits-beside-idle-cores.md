@@ -10,3 +10,6 @@ core.
 **Test.** `conformance.threads.woken_beside_kernel_work`.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking it.** In seeded mixes of weights, pins and sleepers on 2, 3 and 4 cores, the threads together had at
+least 99% of the time that their pins allowed.
