@@ -19,3 +19,5 @@ after which new ones are small, and its Unix sockets only by its memory.
 transfers of 1 MiB took 6 ms. [Corked ones crawled](bug-corked-sender-crawled-without-memory.md), and past 3 GiB
 [connections timed out](bug-refused-data-ended-stalled-connections.md); both are mended. A reader with `SO_RCVLOWAT` on
 loopback still takes 3 s for 512 KiB there.
+Over the network, a guest of 64 MiB sent 600 KB to each of 150 stalled readers, edge-triggered and half of them corked.
+All of it arrived, with the same digest across a crash.
