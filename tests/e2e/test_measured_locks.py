@@ -4,20 +4,22 @@ import pytest
 
 from small_programs import compile_c
 
-# It counts what happened and times nothing, since real time varies with the host's load.
+# It counts what happened and times nothing, since real time varies with the host's load. Nobody waits for the
+# lock, or the count would depend on whether a waiter woke before the holder came back for it.
 SOURCE = """
 #include <pthread.h>
 #include <stdio.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
-static struct { pthread_mutex_t lock; int found_held; } *common;
+static struct { pthread_mutex_t lock; _Atomic int ready, found_held; } *common;
 static void* work(void* unused) {
-  for (int turn = 0; turn < 200; ++turn) {
-    if (pthread_mutex_trylock(&common->lock) != 0) pthread_mutex_lock(&common->lock), ++common->found_held;
+  for (++common->ready; common->ready < 4;) usleep(100);
+  for (int turn = 0; turn < 500; ++turn) {
+    const int is_held = pthread_mutex_trylock(&common->lock) != 0;
     for (unsigned long step = 0, value = 1; step < 50000; ++step) { value = value * value + 1; asm volatile("" : "+r"(value)); }
-    pthread_mutex_unlock(&common->lock);
-    for (int call = 0; call < 10; ++call) getppid();
+    is_held ? ++common->found_held : pthread_mutex_unlock(&common->lock);
+    getppid();
   }
   return 0;
 }
@@ -41,4 +43,5 @@ int main(void) {
 @pytest.mark.parametrize("threads", [1, 0], ids=["threads", "processes"])
 def test_a_busy_lock_is_often_found_held(simclock, threads):
     guest = {"run": compile_c(simclock, SOURCE, f"-DTHREADS={threads}"), "cpu": {"model": "measured", "cores": 4}}
-    assert int(simclock.run({"duration": "60s", "guests": {"a": guest}}).stdout("a")) > 4 * 200 / 4
+    # Three turns in four should.
+    assert int(simclock.run({"duration": "60s", "guests": {"a": guest}}).stdout("a")) > 4 * 500 / 4
