@@ -1,12 +1,21 @@
-# A mapping of a cold file pays for all its pages at once, or never
+# A mapping of a cold file paid for all its pages at once, or never
 
-**Open.** `test_disk_waits.py::test_a_mapping_pays_for_the_pages_that_are_read` is expected to fail.
+**How it showed.** On a disk of 125 MB/s, mapping a cold file of 100 MiB to read three bytes took 843 ms, for Linux's 2.
+Scattered reads of a mapping that is larger than the cache took no disk time, where 5,000 take Linux 3 s.
 
-**How it shows.** On a disk of 125 MB/s, mapping a cold file of 100 MiB to read three bytes takes 843 ms, for Linux's 2.
-Scattered reads of a mapping that is larger than the cache take no disk time, where 5,000 take Linux 3 s.
+**Cause.** The simulator did not see loads from a mapping, so `mmap` read up to half the cache's size and nothing was read later.
 
-**Cause.** The simulator does not see loads from a mapping, so `mmap` reads up to half the cache's size and nothing is read later.
+**Fix.** Such a mapping starts with no access on the host. A fault on a page that is at hand opens a stretch round it, and the
+guest cannot tell. A fault on any other stops the thread, which sleeps until the disk answers. When the cache loses a page of a
+mapped file, everything is closed again. So only the cache decides which faults a guest sees, and a restore, which closes
+everything too, changes nothing. A page in flight stays closed until a fault has seen it arrive, because the kernel does not
+know the instant of the faults that it hides. The kernel's own copies borrow pages, and the call waits afterwards. The two
+figures are 1.9 ms and 3.1 s.
 
-**What a fix needs.** None has been tried. Uncached stretches must be mapped with no access, and a fault there must put its
-thread to sleep outside any call. Which stretches are closed must be the same after a restore, follow evictions in every
-process, share the pages' protections with the watches on stores and code, and stay within the host's limit on mappings.
+**Test.** `test_cold_mappings.py`.
+
+**Cost.** A host fault for each 16 MiB of a cached mapping, and again after each sync of a writable one or eviction of a mapped
+file's page. A mapping larger than the cache faults at nearly every use. A failing disk can raise `SIGBUS`, as on Linux.
+
+**Open.** Private writable mappings, code and libraries are still read at once and never later, as the host reads their pages
+with no regard for faults. `test_a_private_writable_mapping_pays_for_the_pages_that_are_read` is expected to fail.

@@ -13,8 +13,7 @@ change the result.
 `test_the_time_of_syncs_of_a_mapping_is_the_same_after_a_restore`.
 
 **Cost.** A fault and two checksums for each 64 KiB of a shared mapping that is stored to between two syncs, with or without
-a `kill`. A store that leaves a page as it was dirties nothing, and stores are not written in the background before a call
-finds them.
+a `kill`. A store that leaves a page as it was dirties nothing.
 
 **Tries at breaking it.** Mapped stores with truncation, `mremap`, forks and failing syncs gave the same digest after a
 restore. Stores were not written in the background, which is [mended](bug-mapped-stores-never-written-in-the-background.md).

@@ -42,7 +42,7 @@ def test_the_cache_starts_warm_and_is_cold_after_a_power_loss(simclock):
 
 def test_every_way_to_read_waits_for_cold_pages_only(simclock):
     [figures] = figures_of(simclock, "readers", disk=SLOW)
-    for way in ["read", "sendfile", "copy_file_range", "splice", "mmap"]:
+    for way in ["read", "sendfile", "copy_file_range", "splice", "mmap", "populate"]:
         assert figures[way][0] == at_bandwidth(8), way
         assert figures[way][1] < CACHED, way
     assert figures["random"] == figures["part of a page"] == approx(80e-6 + 41e-6, abs=2e-6)

@@ -241,15 +241,6 @@ def test_a_shared_mapping_of_a_given_file_shows_later_changes_in_every_process(s
     assert figures_of(simclock, script, files=["data"]) == ["new", 1]
 
 
-@pytest.mark.xfail(strict=True, reason="mmap reads a cold file at once, as which pages a program reads cannot be seen")
-def test_a_mapping_pays_for_the_pages_that_are_read(simclock):
-    script = """
-        fd = new("store", 32)
-        report(timed(lambda: mmap.mmap(fd, 0)[:: 16 * MB]))
-    """
-    assert figures_of(simclock, script, disk=VOLUME)[0] < 0.02
-
-
 @pytest.mark.parametrize("restored_after", [2, 6], ids=["before the change", "after it"])
 def test_a_shared_mapping_of_a_given_file_follows_it_through_a_restore(simclock, restored_after):
     (simclock.folder / "data").write_bytes(bytes(65536))

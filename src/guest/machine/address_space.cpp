@@ -115,7 +115,8 @@ void AddressSpace::expect_stores(const Region& region, Range part) const {
   }
 }
 
-bool AddressSpace::lift_guard(uint64_t address, bool is_fetch) {
+bool AddressSpace::lift_guard(uint64_t address, PageAccess access) {
+  const bool is_fetch = access == PageAccess::kFetch;
   const Region* region = regions_.find(address);
   if (region == nullptr) {
     return false;
@@ -125,13 +126,32 @@ bool AddressSpace::lift_guard(uint64_t address, bool is_fetch) {
   }
   const bool in_place = Machine::current().runs_code_in_place();
   if ((!in_place && SpaceCode::on_store_fault(*this, *region, address)) ||
-      (!is_fetch && store_watch_.on_fault(*region, address)) ||
+      store_watch_.on_fault(regions_, *region, address, access) ||
       (in_place && generated_code_.on_fault(*region, address, is_fetch))) {
     hosts_.note_more_mappings();
     return true;
   }
   return false;
 }
+
+bool AddressSpace::awaits_page(uint64_t address, PageAccess access) const {
+  const Region* region = regions_.find(address);
+  return region != nullptr && StoreWatch::awaits_page(*region, address, access);
+}
+
+Range AddressSpace::borrow(uint64_t address, Range range, PageAccess access) {
+  const Region& region = *regions_.find(address);
+  const Range part = region.range.within({page_floor(range.start), page_ceil(range.end)});
+  store_watch_.let_through(region, part, access);
+  if (!borrowed.empty() && borrowed.back().start <= part.start && part.start <= borrowed.back().end) {
+    borrowed.back().end = std::max(borrowed.back().end, part.end);
+  } else {
+    borrowed.push_back(part);
+  }
+  return part;
+}
+
+void AddressSpace::give_back(Range part) const { StoreWatch::on_mapped(regions_.find(part.start)->over(part)); }
 
 Status AddressSpace::unmap(uint64_t address, uint64_t length) {
   if (!is_page_aligned(address) || length == 0 || !fits_address_space(address, length)) {

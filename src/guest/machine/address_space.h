@@ -128,6 +128,7 @@ class AddressSpace {
 
   ProgramLayout layout;
   TouchedPages touched;
+  std::vector<Range> borrowed;  // Since the kernel last emptied it. See `borrow`.
   FaultProbes probes;  // Only a metered guest has any. The real time that another takes includes the host's faults.
   uint64_t largest_commitment = kGuestRamBytes;  // The most that one request may ask for.
 
@@ -135,7 +136,13 @@ class AddressSpace {
   // For a region that the host has just mapped or given a new protection: withholds the accesses that we must see.
   void guard(const Region& region) const;
   // For a page fault. Returns whether `guard` was the cause, so that the access should be tried again.
-  bool lift_guard(uint64_t address, bool is_fetch);
+  bool lift_guard(uint64_t address, PageAccess access);
+  // If not, whether the cause is only that the page has yet to come from the guest's disk.
+  [[nodiscard]] bool awaits_page(uint64_t address, PageAccess access) const;
+  // The kernel cannot wait in the middle of a copy. So it borrows the part of the range that is in that address's
+  // region, and must give it back before the guest runs.
+  Range borrow(uint64_t address, Range range, PageAccess access);
+  void give_back(Range part) const;
   // The host is letting stores through there, and they may change code that another mapping runs.
   void expect_stores(const Region& region, Range part) const;
   [[nodiscard]] std::vector<AddressSpace*> spaces_of_guest() const { return hosts_.spaces(); }

@@ -65,6 +65,7 @@ struct Stop {
   uint64_t address = 0;
   uint64_t error = 0;
   uint64_t trap = 0;
+  bool awaits_page = false;  // It is no error: the page is of a file, and has yet to come from the guest's disk.
 };
 
 inline constexpr uint64_t kProtectionTrap = 13;

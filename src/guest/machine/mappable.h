@@ -33,6 +33,11 @@ class Mappable {
   // happens. Machine::watch_stores_again then has its shared mappings made again.
   [[nodiscard]] virtual uint64_t replacement() const { return 0; }
 
+  // While the first holds, a program may use only the bytes for which the second does. When that ceases for any, it
+  // must call Machine::watch_stores_again.
+  [[nodiscard]] virtual bool watches_loads() const { return false; }
+  [[nodiscard]] virtual bool is_at_hand(uint64_t /*offset*/, uint64_t /*length*/) const { return true; }
+
   // mprotect is about to make a shared mapping of it writable.
   virtual void on_writable() {}
   // While the first holds, the second is called before any byte changes through a shared mapping. It is called again

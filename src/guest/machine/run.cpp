@@ -21,7 +21,6 @@ namespace simclock::machine {
 namespace {
 
 constexpr uint64_t kPageTrap = 14;
-constexpr uint64_t kFetchError = 0x10;
 constexpr uint64_t kRdtscSize = 2;
 constexpr uint16_t kSyscallInstruction = 0x050f;
 // Linux leaves the flags in r11, but CPUs disagree on some of those after a shift or a multiplication.
@@ -58,6 +57,7 @@ Stop describe_fault(const AddressSpace& space, Registers& registers, const Caugh
     if (caught.signal == SIGBUS) {
       host_memory::check_bus_error(region, caught.address);
     } else {
+      stop.awaits_page = space.awaits_page(caught.address, caught.access());
       stop.code = region != nullptr ? SEGV_ACCERR : SEGV_MAPERR;
       stop.error |= region != nullptr && region->protection != 0 ? kPresent : 0;
     }
@@ -201,10 +201,11 @@ std::optional<Stop> Machine::handle_signal(AddressSpace& space, Context& context
   }
   // Whether this happens does not repeat, so it must not hide a spin.
   if (const CaughtSignal& caught = HostCpu::caught();
-      signal == SIGSEGV && caught.trap == kPageTrap && (caught.error & kFetchError) != 0) {
+      signal == SIGSEGV && caught.trap == kPageTrap && caught.access() == PageAccess::kFetch) {
     if (const Region* region = space.regions().find(caught.address);
         region != nullptr && GeneratedCodeWatch::covers(*region)) {
-      return space.lift_guard(caught.address, true) ? std::nullopt : run_translated_for_a_while(space, context);
+      return space.lift_guard(caught.address, PageAccess::kFetch) ? std::nullopt
+                                                                  : run_translated_for_a_while(space, context);
     }
   }
   SpinWatch::note_progress(context);
@@ -235,8 +236,7 @@ Stop Machine::handle_trapped_call(AddressSpace& space, Context& context) const {
 std::optional<Stop> Machine::handle_fault(AddressSpace& space, Context& context) {
   Registers& registers = context.registers;
   const CaughtSignal& caught = HostCpu::caught();
-  if (caught.signal == SIGSEGV && caught.trap == kPageTrap &&
-      space.lift_guard(caught.address, (caught.error & kFetchError) != 0)) {
+  if (caught.signal == SIGSEGV && caught.trap == kPageTrap && space.lift_guard(caught.address, caught.access())) {
     return std::nullopt;
   }
   const bool bad_instruction = caught.signal == SIGILL || caught.trap == kProtectionTrap;

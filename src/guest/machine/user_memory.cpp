@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <vector>
 
 #include "guest/machine/arena.h"
 #include "guest/machine/cpu/switch.h"
@@ -20,26 +21,47 @@ bool is_reachable(uint64_t address, size_t size) {
          (HostProcesses::holds_roamer() && slot.is_surrounded_by(address, size)) || size == 0;
 }
 
-bool cure_fault() {
+// Pages that are not at hand are open for as long as one copy lasts.
+class Loans {
+ public:
+  Loans() = default;
+  Loans(const Loans&) = delete;
+  ~Loans() {
+    for (const Range part : parts_) {
+      Machine::current().space_with_turn()->give_back(part);
+    }
+  }
+  void add(Range part) { parts_.push_back(part); }
+
+ private:
+  std::vector<Range> parts_;
+};
+
+bool cure_fault(Range range, PageAccess access, Loans& loans) {
   const uint64_t address = simclock_switch.copy_fault_address;
   AddressSpace* space = Machine::current().space_with_turn();
   if (space != nullptr && simclock_switch.copy_fault_signal == SIGBUS) {
     host_memory::check_bus_error(space->regions().find(address), address);
     return false;
   }
-  return space != nullptr && space->lift_guard(address, false);
+  if (space != nullptr && space->awaits_page(address, access)) {
+    loans.add(space->borrow(address, range, access));
+    return true;
+  }
+  return space != nullptr && space->lift_guard(address, access);
 }
 
-Status copy(void* to, const void* from, size_t size, uint64_t user_address) {
+Status copy(void* to, const void* from, size_t size, uint64_t user_address, PageAccess access) {
   if (!is_reachable(user_address, size)) [[unlikely]] {
     return Errno{EFAULT};
   }
+  Loans loans;
   // A piece starts again after each fault that is cured.
   for (size_t done = 0; done < size;) {
     const size_t piece = std::min(size - done, kLargestPiece);
     if (simclock_copy(static_cast<uint8_t*>(to) + done, static_cast<const uint8_t*>(from) + done, piece)) [[likely]] {
       done += piece;
-    } else if (!cure_fault()) {
+    } else if (!cure_fault({user_address, user_address + size}, access, loans)) {
       return Errno{EFAULT};
     }
   }
@@ -49,11 +71,11 @@ Status copy(void* to, const void* from, size_t size, uint64_t user_address) {
 }  // namespace
 
 Status copy_from_user(MutableByteView to, uint64_t from) {
-  return copy(to.data(), reinterpret_cast<const void*>(from), to.size(), from);
+  return copy(to.data(), reinterpret_cast<const void*>(from), to.size(), from, PageAccess::kLoad);
 }
 
 Status copy_to_user(uint64_t to, ByteView from) {
-  return copy(reinterpret_cast<void*>(to), from.data(), from.size(), to);
+  return copy(reinterpret_cast<void*>(to), from.data(), from.size(), to, PageAccess::kStore);
 }
 
 Result<std::string> read_user_string(uint64_t from, size_t limit) {

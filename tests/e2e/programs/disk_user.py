@@ -59,7 +59,7 @@ def after_power_loss():
     figures = {"used": used()}
     figures |= {name: timed(scan, name) for name in ["data", "given", "deleted", "truncated"]}
     figures["again"] = timed(scan, "data")
-    figures["mapped"] = timed(mmap.mmap, os.open("mapped", os.O_RDWR), 0)
+    figures["mapped"] = timed(lambda: mmap.mmap(os.open("mapped", os.O_RDWR), 0)[: 64 * MB : 4096])
     return figures
 
 
@@ -78,7 +78,8 @@ def readers():
         "sendfile": lambda: os.sendfile(near.fileno(), fd, 0, 8 * MB),
         "copy_file_range": lambda: os.copy_file_range(fd, os.open("copy", os.O_WRONLY | os.O_CREAT), 8 * MB, 0),
         "splice": by_splice,
-        "mmap": lambda: mmap.mmap(fd, 0).close(),
+        "mmap": lambda: mmap.mmap(fd, 0)[::4096],
+        "populate": lambda: mmap.mmap(fd, 0, mmap.MAP_SHARED | mmap.MAP_POPULATE).close(),
     }
     figures = {}
     for name, way in ways.items():

@@ -129,6 +129,8 @@ def store_in_a_child():
         confirm(*snapshot())
 
 
+# Later, a page that is not cached could raise SIGBUS.
+disk_works_until = time.monotonic() + 0.3
 fd = open_file()
 os.fsync(fd)
 present = bytearray(os.pread(fd, MOST, 0))
@@ -162,6 +164,9 @@ while True:
             call("mprotect", view, MOST, mmap.PROT_READ | mmap.PROT_WRITE)
         case 8:
             assert ctypes.string_at(view, len(present)) == present
-        case 9:
+        case 9 if time.monotonic() < disk_works_until:
             os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED)
+            for _ in range(5):
+                change()
+            os.pread(fd, MOST, 0)
     time.sleep(0.001)

@@ -54,6 +54,7 @@ enum class Step : uint8_t {
   kCall,       // An attempt at the system call in its registers.
   kClockRead,  // Guest code, starting with a clock read whose time has passed already.
   kSpun,       // Guest code, after a rest from a loop that changes nothing.
+  kPagedIn,    // Guest code, after a wait for pages of a mapped file.
   kBegin,      // Its first moment, after clone.
   kLoad,       // The rest of an exec, in the new address space.
   kExit,

@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "guest/kernel/core/call_prices.h"
 #include "guest/kernel/memory/page_charges.h"
+#include "guest/kernel/memory/page_ins.h"
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/signals/frame.h"
 #include "guest/kernel/signals/signals.h"
@@ -141,6 +142,7 @@ machine::AddressSpace* Cpu::step(Instant limit) {
       attempt_call(thread);
       break;
     case Step::kSpun:
+    case Step::kPagedIn:
       thread.end_call();
       thread.step = Step::kRun;
       break;
@@ -234,7 +236,11 @@ CpuTime Cpu::on_stop(Thread& thread, const machine::Stop& stop) {
       thread.step = Step::kClockRead;
       return {.user = Duration{clock_.read_cost}};
     case machine::Stop::Kind::kFault:
-      on_fault(thread, stop);
+      if (!stop.awaits_page) {
+        on_fault(thread, stop);
+      } else if (!wait_for_page(thread, stop.address)) {
+        on_fault(thread, {stop.kind, SIGBUS, BUS_ADRERR, stop.address, stop.error, stop.trap});
+      }
       // A handler that returns to the fault without curing it is a loop, and a loop must let time pass.
       return cost_of_entering(&Profile::call);
     case machine::Stop::Kind::kSpin:
@@ -297,6 +303,7 @@ void Cpu::attempt_call(Thread& thread) {
   kernel_.scheduler().spinners.notify();
   thread.drop_waits();
   thread.bring_credentials();
+  thread.process().memory->borrowed.clear();
   const SyscallResult result =
       traced_ ? attempt_traced(thread, syscalls, handler, registers.rax, arguments) : handler(thread, arguments);
   if (thread.step != Step::kCall) [[unlikely]] {
@@ -310,6 +317,9 @@ void Cpu::attempt_call(Thread& thread) {
     } else {
       thread.sleep();
     }
+  }
+  if (const auto& memory = thread.process().memory; memory && !memory->borrowed.empty()) [[unlikely]] {
+    wait_for_borrowed_pages(thread);
   }
 }
 

@@ -11,6 +11,7 @@
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/memory/page_charges.h"
+#include "guest/kernel/memory/page_ins.h"
 #include "guest/kernel/syscall_groups.h"
 #include "guest/machine/address_space.h"
 
@@ -49,7 +50,10 @@ Status choose_backing(Thread& thread, int descriptor, machine::MapRequest& reque
   if ((request.flags & MAP_ANONYMOUS) == 0) {
     File* file = TRY(thread.descriptors().get(descriptor));
     request.file = TRY(file->mappable(request.protection, shared));
-    const auto* regular = dynamic_cast<const RegularFile*>(file->node());
+    auto* regular = dynamic_cast<RegularFile*>(file->node());
+    if (on_disk(*file) != nullptr && !regular->is_installed() && (request.flags & MAP_DENYWRITE) == 0) {
+      regular->read_on_demand(*request.file);
+    }
     request.may_write =
         (file->status_flags & O_ACCMODE) == O_RDWR && (regular == nullptr || !regular->is_sealed_against_writes());
   }
@@ -70,6 +74,13 @@ SyscallResult after_growth(Thread& thread, SyscallResult result, Range opened = 
   return result;
 }
 
+// The use of a library, of code, and of pages that may become the process's own cannot be watched.
+bool reads_file_at_once(int protection, int flags) {
+  const bool may_copy = (flags & MAP_TYPE) == MAP_PRIVATE && (protection & PROT_WRITE) != 0;
+  return (flags & MAP_ANONYMOUS) == 0 && protection != PROT_NONE &&
+         (may_copy || (protection & PROT_EXEC) != 0 || (flags & (MAP_POPULATE | MAP_LOCKED | MAP_DENYWRITE)) != 0);
+}
+
 SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int protection, int flags, int descriptor,
                        uint64_t offset) {
   const int type = flags & MAP_TYPE;
@@ -82,7 +93,7 @@ SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int pr
   if ((flags & MAP_HUGETLB) != 0) {
     return Errno{(flags & MAP_ANONYMOUS) != 0 ? ENOMEM : EINVAL};  // No huge pages are set aside.
   }
-  if ((flags & MAP_ANONYMOUS) == 0 && protection != PROT_NONE && waits_to_map(thread, descriptor, offset, length)) {
+  if (reads_file_at_once(protection, flags) && waits_to_map(thread, descriptor, offset, length)) {
     return block_or_fail(thread);
   }
   machine::MapRequest request{address, length, protection, flags, nullptr, offset};
@@ -128,10 +139,8 @@ SyscallResult sys_brk(Thread& thread, uint64_t address) {
 }
 
 bool is_only_a_hint(int advice) {
-  static constexpr std::array kHints{MADV_NORMAL,        MADV_RANDOM,      MADV_SEQUENTIAL, MADV_WILLNEED,
-                                     MADV_MERGEABLE,     MADV_UNMERGEABLE, MADV_HUGEPAGE,   MADV_NOHUGEPAGE,
-                                     MADV_DONTDUMP,      MADV_DODUMP,      MADV_COLD,       MADV_PAGEOUT,
-                                     MADV_POPULATE_READ, kMadviseCollapse};
+  static constexpr std::array kHints{MADV_MERGEABLE, MADV_UNMERGEABLE, MADV_HUGEPAGE, MADV_NOHUGEPAGE, MADV_DONTDUMP,
+                                     MADV_DODUMP,    MADV_COLD,        MADV_PAGEOUT,  kMadviseCollapse};
   return std::ranges::find(kHints, advice) != kHints.end();
 }
 
@@ -144,6 +153,7 @@ Status discard(Thread& thread, Range range) {
 Status populate(Thread& thread, Range range) {
   TRY(require_mapped(thread, range));
   memory_of(thread).populate(range);
+  fetch_mapped_pages(thread, range);
   note_mapping_call(thread.process());
   return {};
 }
@@ -173,6 +183,15 @@ SyscallResult sys_madvise(Thread& thread, uint64_t address, uint64_t length, int
       return discard(thread, range);
     case MADV_POPULATE_WRITE:
       return populate(thread, range);
+    case MADV_WILLNEED:
+    case MADV_POPULATE_READ:
+      fetch_mapped_pages(thread, range);
+      return require_mapped(thread, range);
+    case MADV_NORMAL:
+    case MADV_RANDOM:
+    case MADV_SEQUENTIAL:
+      expect_random_use(thread, range, advice == MADV_RANDOM);
+      return require_mapped(thread, range);
     case MADV_REMOVE:
       return punch_hole(thread, range);
     case MADV_DONTFORK:

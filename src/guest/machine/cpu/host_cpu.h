@@ -8,6 +8,7 @@
 
 #include "guest/machine/context.h"
 #include "guest/machine/cpu/switch.h"
+#include "guest/machine/page_access.h"
 
 namespace simclock::machine {
 
@@ -17,6 +18,14 @@ struct CaughtSignal {
   uint64_t address = 0;
   uint64_t error = 0;
   uint64_t trap = 0;
+
+  // For a page fault.
+  [[nodiscard]] PageAccess access() const {
+    constexpr uint64_t kByStore = 0x02, kByFetch = 0x10;
+    return (error & kByFetch) != 0   ? PageAccess::kFetch
+           : (error & kByStore) != 0 ? PageAccess::kStore
+                                     : PageAccess::kLoad;
+  }
 };
 
 // The real CPU, lent to one guest thread at a time.

@@ -13,25 +13,73 @@ namespace {
 
 // Stretches grow, so that stores all over a large file neither keep faulting nor use up the host's mappings.
 constexpr uint64_t kFirstStretch = 64 * kKiB;
+constexpr uint64_t kFirstStretchOfLoads = 16 * kMiB;
 constexpr size_t kOpeningsForEachDoubling = 128;
 constexpr size_t kMostDoublings = 20;
+// Pages that are at hand may lie apart, and then no stretch can grow.
+constexpr size_t kMostOpenings = 4096;
+
+// Pages of a mapping's own, and code, are read by the host with no regard for faults.
+bool watches_loads(const Region& region) {
+  return region.file && region.file->watches_loads() && region.protection != PROT_NONE && !region.ever_code &&
+         (region.shared || !region.ever_writable);
+}
+
+bool may_be_watched(const Region& region, PageAccess access) {
+  return access == PageAccess::kStore ? region.stores_to_file() : access == PageAccess::kLoad && watches_loads(region);
+}
+
+Range stretch_round(const Region& region, uint64_t address, uint64_t size) {
+  const uint64_t start = address / size * size;
+  return region.range.within({start, start + size});
+}
+
+bool is_at_hand(const Region& region, Range part) {
+  return !watches_loads(region) || region.file->is_at_hand(region.over(part).offset, part.size());
+}
 
 }  // namespace
 
 void StoreWatch::on_mapped(const Region& region) {
-  if (region.stores_to_file() && region.file->watches_stores()) {
+  if (watches_loads(region)) {
+    host_memory::protect(region.range, PROT_NONE);
+  } else if (region.stores_to_file() && region.file->watches_stores()) {
     host_memory::protect(region.range, (region.protection & ~PROT_WRITE) | PROT_READ);
   }
 }
 
-bool StoreWatch::on_fault(const Region& region, uint64_t address) {
-  if (!region.stores_to_file()) {
+bool StoreWatch::awaits_page(const Region& region, uint64_t address, PageAccess access) {
+  return may_be_watched(region, access) && !is_at_hand(region, stretch_round(region, address, kPageSize));
+}
+
+bool StoreWatch::on_fault(const RegionTable& regions, const Region& region, uint64_t address, PageAccess access) {
+  if (!may_be_watched(region, access) || awaits_page(region, address, access)) {
     return false;
   }
-  const uint64_t size = kFirstStretch << std::min(opened_ / kOpeningsForEachDoubling, kMostDoublings);
-  const uint64_t start = address / size * size;
-  open(region, region.range.within({start, start + size}));
+  if (opened_ >= kMostOpenings) {
+    close_all(regions);
+  }
+  const uint64_t first = access == PageAccess::kStore ? kFirstStretch : kFirstStretchOfLoads;
+  uint64_t size = first << std::min(opened_ / kOpeningsForEachDoubling, kMostDoublings);
+  while (!is_at_hand(region, stretch_round(region, address, size))) {
+    size /= 2;
+  }
+  let_through(region, stretch_round(region, address, size), access);
   return true;
+}
+
+void StoreWatch::let_through(const Region& region, Range part, PageAccess access) {
+  if (access == PageAccess::kStore) {
+    return open(region, part);
+  }
+  host_memory::protect(part, PROT_READ);
+  ++opened_;
+}
+
+void StoreWatch::close_all(const RegionTable& regions) {
+  if (std::exchange(opened_, 0) > 0) {
+    std::ranges::for_each(regions.all(), on_mapped);
+  }
 }
 
 void StoreWatch::open(const Region& region, Range part) {
@@ -44,17 +92,15 @@ void StoreWatch::catch_up(const RegionTable& regions, uint64_t round) {
   if (std::exchange(round_, round) == round) {
     return;
   }
-  const bool has_opened = std::exchange(opened_, 0) > 0;
   const uint64_t replacements_seen = last_replacement_;
   for (const Region& region : regions.all()) {
     if (region.shared && region.file->replacement() > replacements_seen) {
       last_replacement_ = std::max(last_replacement_, region.file->replacement());
       ensure(static_cast<bool>(host_memory::map(region)), "a guest's own file cannot be mapped");
-    }
-    if (has_opened) {
       on_mapped(region);
     }
   }
+  close_all(regions);
 }
 
 }  // namespace simclock::machine

@@ -4,17 +4,25 @@
 #include <cstdint>
 
 #include "guest/machine/memory/region_table.h"
+#include "guest/machine/page_access.h"
 
 namespace simclock::machine {
 
 // Tells a file that asks for it which of its bytes a shared mapping is about to change. The host keeps such a mapping
 // read-only, and each first store to a stretch of it faults. One for each address space.
+//
+// A mapping whose file watches loads starts with no access at all, and only what is at hand is ever opened. So a guest
+// cannot tell what is open, and all of it may be closed again at any time.
 class StoreWatch {
  public:
   // For a region that has just been mapped or given a new protection.
   static void on_mapped(const Region& region);
-  // For a store that faulted in the region. Returns whether the fault was of our making, and is now cured.
-  bool on_fault(const Region& region, uint64_t address);
+  // Whether the access is allowed, but the page has yet to come from the guest's disk.
+  static bool awaits_page(const Region& region, uint64_t address, PageAccess access);
+  // Returns whether the fault was of our making, and is now cured.
+  bool on_fault(const RegionTable& regions, const Region& region, uint64_t address, PageAccess access);
+  // Lets the access through in that part, whether or not it is at hand, until `on_mapped` closes it.
+  void let_through(const Region& region, Range part, PageAccess access);
   // Announces stores to this part of a shared region, and lets them through.
   void open(const Region& region, Range part);
   // If `round` is new, what was opened must fault again, and files that were replaced are mapped again.
@@ -24,6 +32,8 @@ class StoreWatch {
   [[nodiscard]] size_t host_mappings() const { return 2 * opened_; }
 
  private:
+  void close_all(const RegionTable& regions);
+
   uint64_t round_ = 0;
   uint64_t last_replacement_ = 0;
   size_t opened_ = 0;

@@ -277,7 +277,7 @@ MeteredRun::Next MeteredRun::on_signal() {
   CaughtSignal caught = HostCpu::caught();
   const auto code = static_cast<CodeAddress>(registers_.rip);
   const FaultOrigin& origin = translations_->origin_of(code);
-  if (caught.signal == SIGSEGV && caught.trap == kPageTrap && space_.lift_guard(caught.address, false)) {
+  if (caught.signal == SIGSEGV && caught.trap == kPageTrap && space_.lift_guard(caught.address, caught.access())) {
     if (translations_->modules[origin.module]->is_changeable) {
       translations_->running_code->retire_suspects();
     }

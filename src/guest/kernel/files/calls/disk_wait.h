@@ -45,7 +45,7 @@ inline bool waits_after_write(Thread& thread, File& file, int flags = 0) {
   OpenRegularFile* open = on_disk(file);
   return open != nullptr && waits_for_disk(thread, GuestDiskWait::after_write(*open, flags), kStored);
 }
-// For mmap. Which pages a program touches cannot be seen, so it reads them all at once.
+// For an mmap that reads all its pages at once.
 bool waits_to_map(Thread& thread, int fd, uint64_t offset, uint64_t length);
 
 }  // namespace simclock::kernel

@@ -150,8 +150,7 @@ void follow_advice(OpenRegularFile& open, uint64_t offset, uint64_t length, int 
     pages.disk().start_writing(pages.touched_by(offset, length));
   } else if (advice == POSIX_FADV_WILLNEED) {
     if (const FilePages* pages = file.pages_to_read()) {
-      const uint64_t most = pages->disk().cache.capacity() * Pages::kBytesEach;
-      pages->disk().start_reading(pages->touched_by(offset, std::min(length, most)));
+      pages->prefetch(offset, length);
     }
   } else if (advice != POSIX_FADV_NOREUSE) {
     const uint32_t windows = advice == POSIX_FADV_RANDOM ? 0 : advice == POSIX_FADV_SEQUENTIAL ? 2 : 1;

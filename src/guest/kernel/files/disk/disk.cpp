@@ -5,6 +5,7 @@
 
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/memory/guest_memory.h"
+#include "guest/machine/machine.h"
 #include "guest/world.h"
 
 namespace simclock::kernel {
@@ -51,6 +52,10 @@ void Disk::InFlight::add(Instant now, Pages pages, Instant answered) {
   requests_.emplace_back(pages, answered);
 }
 
+void Disk::InFlight::forget_answered(Instant now) {
+  requests_.remove_if([&](const auto& request) { return request.second <= now; });
+}
+
 Instant Disk::InFlight::last_answer_for(Pages pages) const {
   Instant last = Instant::min();
   for (const auto& [requested, answered] : requests_) {
@@ -63,7 +68,13 @@ Disk::Disk(Kernel& kernel)
     : Timer(kernel.timers()),
       cache(cache_capacity(total_memory(kernel), 0)),
       kernel_(kernel),
-      queue_(kernel.spec().disk, Random(guest::world().scenario().seed, "disk " + kernel.spec().name)) {}
+      queue_(kernel.spec().disk, Random(guest::world().scenario().seed, "disk " + kernel.spec().name)) {
+  cache.on_loss = [this](Pages pages) {
+    if (!mapped.first_in(pages).empty()) {
+      kernel_.machine().watch_stores_again();
+    }
+  };
+}
 
 void Disk::make_way_for_processes() {
   if (kernel_.now() >= next_look_at_memory_) {
@@ -188,6 +199,26 @@ void Disk::start_reading(Pages pages) {
     background_.push_back(std::move(work));
     start_background();
   }
+}
+
+bool Disk::lacks(Pages pages) const {
+  for (Pages data = with_data.first_in(pages); !data.empty(); data = with_data.first_in({data.end, pages.end})) {
+    if (!cache.first_absent(data).empty()) {
+      return true;
+    }
+  }
+  return false;
+}
+
+bool Disk::is_at_hand(Pages pages) const { return reads_.last_answer_for(pages) == Instant::min() && !lacks(pages); }
+
+Instant Disk::read_now(Pages pages) {
+  reads_.forget_answered(kernel_.now());
+  DiskWork work{.to_read = pages};
+  while (work.has_transfers()) {
+    advance(work);
+  }
+  return work.answered;
 }
 
 DiskWork Disk::started_writes(Pages pages) const {

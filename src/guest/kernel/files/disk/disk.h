@@ -29,6 +29,12 @@ class Disk final : private Timer {
   // In the background. Pages stay dirty until the disk is nearly ready for them, so that their writer can be held back.
   void start_writing(Pages pages);
   void start_reading(Pages pages);
+  // Whether a mapping may show them with no wait. It stays false for pages that were read until `read_now` has seen
+  // them arrive, so it does not depend on the time.
+  [[nodiscard]] bool is_at_hand(Pages pages) const;
+  // Submits all of it at once, and gives the instant of the last answer. Pages that fail stay absent.
+  Instant read_now(Pages pages);
+  [[nodiscard]] bool lacks(Pages pages) const;
   // The work of waiting for those of the pages that are on their way to the disk.
   [[nodiscard]] DiskWork started_writes(Pages pages) const;
 
@@ -48,6 +54,7 @@ class Disk final : private Timer {
   PageCache cache;
   PageSet with_data;  // The rest of a file is holes, which take no time to read.
   PageSet allocated;
+  PageSet mapped;               // Of files whose mappings wait for their pages.
   uint64_t released_pages = 0;  // Allocated to deleted files, which a power loss may yet bring back.
 
  private:
@@ -55,6 +62,7 @@ class Disk final : private Timer {
   class InFlight {
    public:
     void add(Instant now, Pages pages, Instant answered);
+    void forget_answered(Instant now);
     [[nodiscard]] Instant last_answer_for(Pages pages) const;
 
    private:

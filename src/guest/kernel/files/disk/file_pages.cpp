@@ -80,6 +80,10 @@ DiskWork FilePages::direct_read(uint64_t offset, uint64_t length) const {
   return {.to_write = pages, .direct_bytes = std::min(length, disk_.with_data.count_in(pages) * kPage)};
 }
 
+void FilePages::prefetch(uint64_t offset, uint64_t length) const {
+  disk_.start_reading(touched_by(offset, std::min(length, disk_.cache.capacity() * kPage)));
+}
+
 void FilePages::release() {
   revive();
   disk_.cache.drop(all());

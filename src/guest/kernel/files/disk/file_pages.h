@@ -37,12 +37,17 @@ class FilePages {
   void note_stores(uint64_t offset, uint64_t length);
   [[nodiscard]] DiskWork direct_read(uint64_t offset, uint64_t length) const;
 
+  // In the background, and no more than the cache holds.
+  void prefetch(uint64_t offset, uint64_t length) const;
+
   // A file that is deleted and closed takes no room, unless a power loss brings it back.
   void release();
   void revive();
   // For an undo log.
   void describe_room(uint64_t offset, uint64_t length, const RoomVisitor& visit) const;
   void restore_room(uint64_t start, uint64_t end, uint8_t room);
+
+  uint32_t mappings_that_wait = 0;  // See MappedReads.
 
  private:
   [[nodiscard]] Pages on_disk(Pages own) const {

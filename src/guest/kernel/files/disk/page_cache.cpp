@@ -106,6 +106,7 @@ void PageCache::drop_clean(Pages pages) {
   if (!pages.empty()) {
     evicted_.erase(evicted_.lower_bound(pages.first / Pages::kPerGroup),
                    evicted_.lower_bound(pages.end / Pages::kPerGroup));
+    on_loss(pages);
   }
 }
 
@@ -145,6 +146,7 @@ void PageCache::evict_oldest() {
     Evicted& evicted = evicted_[number];
     evicted = {evicted.pages | removed, age_};
     evictions_.emplace_back(age_, number);
+    on_loss(pages_of_group(number));
   }
   for (; !evictions_.empty() && age_ - evictions_.front().first > capacity_; evictions_.pop_front()) {
     if (const auto old = evicted_.find(evictions_.front().second);

@@ -3,6 +3,7 @@
 #include <boost/intrusive/list.hpp>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <utility>
 
@@ -21,6 +22,9 @@ class PageCache {
   [[nodiscard]] uint64_t count() const { return count_; }
   [[nodiscard]] const PageSet& dirty() const { return dirty_; }
   [[nodiscard]] bool has_overflowed() const { return has_overflowed_; }
+
+  // It is told of pages that may have left. It may not use the cache.
+  std::function<void(Pages)> on_loss = [](Pages) {};
 
   void resize(uint64_t capacity) {
     capacity_ = capacity;

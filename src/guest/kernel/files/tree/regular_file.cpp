@@ -42,6 +42,7 @@ class RegularFile::Mapping final : public machine::Mappable {
     }
   }
   ~Mapping() override {
+    reads.reset();  // While its file is still there.
     --file_->mappings_;
     file_->writable_mappings_ -= writable_ ? 1 : 0;
     file_->mappings_that_may_write_ -= may_write_ ? 1 : 0;
@@ -95,6 +96,13 @@ class RegularFile::Mapping final : public machine::Mappable {
   }
   [[nodiscard]] bool watches_stores() const override { return file_->mount() == Mount::kDisk; }
   void before_store(uint64_t offset, uint64_t length) override { file_->before_store(offset, length); }
+
+  [[nodiscard]] bool watches_loads() const override { return reads.has_value(); }
+  [[nodiscard]] bool is_at_hand(uint64_t offset, uint64_t length) const override {
+    return reads->pages().disk().is_at_hand(reads->pages().touched_by(offset, length));
+  }
+
+  std::optional<MappedReads> reads;
 
  private:
   std::shared_ptr<RegularFile> file_;
@@ -393,6 +401,15 @@ MemoryPages* RegularFile::memory_pages() {
 RegularFile* RegularFile::behind(machine::Mappable& mapping) {
   const auto* own = dynamic_cast<Mapping*>(&mapping);
   return own != nullptr ? &own->file() : nullptr;
+}
+
+void RegularFile::read_on_demand(machine::Mappable& mapping) {
+  dynamic_cast<Mapping&>(mapping).reads.emplace(*pages());
+}
+
+MappedReads* RegularFile::reads_of(machine::Mappable& mapping) {
+  auto* own = dynamic_cast<Mapping*>(&mapping);
+  return own != nullptr && own->reads ? &*own->reads : nullptr;
 }
 
 FilePages* RegularFile::pages() {

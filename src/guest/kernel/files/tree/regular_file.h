@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "guest/kernel/files/disk/file_pages.h"
+#include "guest/kernel/files/disk/mapped_reads.h"
 #include "guest/kernel/files/disk/memory_pages.h"
 #include "guest/kernel/files/storage/contents.h"
 #include "guest/kernel/files/storage/stored_pages.h"
@@ -54,6 +55,10 @@ class RegularFile final
 
   // The file that was mapped; null if it is something else.
   static RegularFile* behind(machine::Mappable& mapping);
+  // From now on that mapping of this file, which must be on the disk, waits for each page as it is used.
+  void read_on_demand(machine::Mappable& mapping);
+  // Null unless it does.
+  static MappedReads* reads_of(machine::Mappable& mapping);
 
   // Null unless it is on the disk.
   FilePages* pages();

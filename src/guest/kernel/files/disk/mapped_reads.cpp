@@ -1,0 +1,44 @@
+#include "guest/kernel/files/disk/mapped_reads.h"
+
+#include <algorithm>
+
+#include "guest/kernel/files/disk/disk.h"
+#include "guest/kernel/files/disk/read_ahead.h"
+
+namespace simclock::kernel {
+
+MappedReads::MappedReads(FilePages& pages) : pages_(pages) {
+  ++pages_.mappings_that_wait;
+  pages_.disk().mapped.add(pages_.all());
+}
+
+MappedReads::~MappedReads() {
+  if (--pages_.mappings_that_wait == 0) {
+    pages_.disk().mapped.remove(pages_.all());
+  }
+}
+
+MappedReads::Answer MappedReads::fetch(uint64_t offset, uint64_t length) {
+  constexpr uint64_t kWindow = ReadAhead::kUsualWindow;
+  Disk& disk = pages_.disk();
+  const Pages file = pages_.all();
+  const Pages wanted = pages_.touched_by(offset, length);
+  const bool in_sequence = ahead_.end > file.first && wanted.first <= ahead_.end && wanted.end > ahead_.first;
+  Instant answered = Instant::min();
+  if (!is_random && disk.lacks(wanted)) {
+    const uint64_t first = wanted.first - (in_sequence ? 0 : std::min(wanted.first - file.first, kWindow / 2));
+    const Pages around = file.within({first, std::max(wanted.end, first + kWindow)});
+    answered = disk.read_now(around);
+    ahead_ = {around.end, around.end};
+  }
+  // As on Linux, a page that fails among others is tried once more.
+  answered = std::max(answered, disk.read_now(wanted));
+  const bool failed = disk.lacks(wanted);
+  if (!is_random && in_sequence) {
+    ahead_ = {ahead_.end, ahead_.end + kWindow};
+    disk.read_now(file.within(ahead_));
+  }
+  return {answered, failed};
+}
+
+}  // namespace simclock::kernel

@@ -1,0 +1,21 @@
+#pragma once
+
+// Waits for the pages of mapped files that are not in the guest's cache.
+
+#include "guest/kernel/core/thread.h"
+#include "guest/machine/layout.h"
+
+namespace simclock::kernel {
+
+// For an access of the thread's own, which it makes again when it wakes. False if the disk fails to read the page.
+bool wait_for_page(Thread& thread, uint64_t address);
+// After an attempt at a call that has used such pages. If the call is over, the thread waits for them before it
+// returns.
+void wait_for_borrowed_pages(Thread& thread);
+
+// MADV_RANDOM and its opposites. They hold for the whole of what one mmap has mapped.
+void expect_random_use(Thread& thread, machine::Range range, bool is_random);
+// In the background.
+void fetch_mapped_pages(Thread& thread, machine::Range range);
+
+}  // namespace simclock::kernel
