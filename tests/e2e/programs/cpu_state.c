@@ -46,7 +46,7 @@ int main(void) {
   uint16_t mask = 0xffff;
   memset(wide, 0xff, sizeof wide);
   has_avx512 = __builtin_cpu_supports("avx512f");
-  signal(SIGTRAP, on_signal);
+  sigaction(SIGTRAP, &(struct sigaction){.sa_handler = on_signal}, NULL);
   _mm_setcsr(kRoundToZero);
   if (has_avx512) {
     __asm__ volatile("vmovdqu64 %0, %%zmm31; kmovw %1, %%k7; std; int3; cld; vmovdqu64 %%zmm31, %0; kmovw %%k7, %1"
