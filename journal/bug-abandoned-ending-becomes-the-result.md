@@ -20,3 +20,6 @@ Cutting where all logs had reached would leave a stretch that binds though nobod
 
 **Cost.** A new kind of log frame, and a field each in the ledger and the manifest. After `resume`, a file that guests first
 read past what was saved may be of another version, as it may in a run that has not come that far.
+
+**Tries at breaking it.** After the false ending: `collect`, a `resume` with a third version of the file, and then a sound one
+without each host in turn. The folder verified at every step, and the result was the undisturbed one.

@@ -10,3 +10,9 @@ and no copies, and syncs each ledger.
 **Test.** `Schedules.AHostMayLoseOnePeerBeforeItCrashes`.
 
 **Cost.** Commits wait for a witness's disk too, and its loss counts like that of any host without guests.
+
+**Tries at breaking it.** Over 100,000 new schedules of cuts between pairs, restarts and rival coordinators, a third of which
+ended with a witness, gave no second history and lost no commit. Nor did 18 such storms on three to five real agents. Asking
+what would be left without each host found that a lone host could call too much saved, which is a bug of its own. With orders
+doubled and reordered as well, which a connection cannot do, two schedules in about 4,000 broke the model's audit of packs;
+their cause was not traced.

@@ -11,3 +11,6 @@
 **Cost and rest.** It can take dozens of recoveries. In 15 of the 40 schedules the side that was kept lacked a file, and the run
 failed with `both copies`; the side is not chosen by what it holds. Reports from the epoch that has just ended would be quicker,
 but a `Prepare` closes links, so they cannot be trusted.
+
+**Tries at breaking it.** Sixteen real agents, split eight against eight, completed with the digest of an undisturbed run, in
+one try.

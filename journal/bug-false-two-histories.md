@@ -9,3 +9,6 @@ guests is proposed over one that is still waiting for that host.
 **Fix.** Each ledger names the last one that was known to be committed. Earlier formats keep the old rule.
 
 **Test.** `Schedules.AHostThatWasCutOffWithItsCoordinatorHoldsNoOtherHistory`.
+
+**Tries at breaking it.** No coordinator reported two histories in the storms of cuts and rivals that tried witnesses, in the
+model or on real agents, with or without `cpu: measured`.

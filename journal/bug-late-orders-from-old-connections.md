@@ -16,3 +16,6 @@ connection that has the epoch. Any voter that reports no stall and does not vote
 **Wrong try.** The new timeout also ran before the first election, from time zero, and lost every host of a `resume`.
 
 **Cost.** A second coordinator that joins at the instant of the first one's election can cost that one a host until it calls again.
+
+**Tries at breaking it.** Half of over 100,000 new schedules with rival coordinators delivered orders late, and each could be
+resumed to its end. Live rivals on real agents, some cut off from a host, hung nothing.

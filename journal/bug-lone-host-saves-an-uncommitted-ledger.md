@@ -16,3 +16,4 @@ announced or another host's vote proves.
 
 **Rest.** A new coordinator cannot know whether the last commit was announced, so it keeps it. The absent host then has that
 commit's records and ledger, but may lack the proof.
+`test_nor_does_one_that_is_resumed_alone_between_a_commits_two_ledgers` shows that, and is expected to fail.

@@ -208,7 +208,9 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
 void describe_folder(Summary& summary, const fs::path& results) try {
   if (fs::exists(records::manifest_path(results))) {
     const records::SavedRun run(results);
-    describe_shown(summary, {.until = run.manifest.limit(), .totals = records::recount(run)});
+    describe_shown(summary, {.until = run.manifest.limit(),
+                             .saved_until = run.manifest.on_two_hosts_until,
+                             .totals = records::recount(run)});
   }
 } catch (const std::runtime_error& error) {
   add_warning(summary, fmt::format("the records could not be counted: {}", error.what()));

@@ -69,7 +69,7 @@ RecordGatherer::RecordGatherer(const std::filesystem::path& folder, const scenar
       origins_(folder),
       blocks_(scenario),
       host_files_(std::move(others)),
-      shown_{.until = writer_.shown_until(), .totals = writer_.totals()} {}
+      shown_{.until = writer_.shown_until(), .saved_until = found_.on_two_hosts_until, .totals = writer_.totals()} {}
 
 std::optional<std::string> RecordGatherer::conflict_with(const Ledger& ledger) const {
   for (const auto& [id, tape] : found_.tapes) {
@@ -230,6 +230,7 @@ Shown RecordGatherer::publish(const Ledger& ledger) {
   blocks_.forget_before(ledger.checkpoint.at);
   found_blocks_.forget_before(ledger.checkpoint.at);
   note_takeovers(ledger);
+  writer_.note_two_copies_until(ledger.saved_until);
   if (!ledger.outcome) {
     shown_.until = writer_.publish(ledger.shown_until);
   } else if (!finished_) {

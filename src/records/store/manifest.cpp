@@ -24,6 +24,7 @@ RecordsManifest interpret(const Json& json) {
   const bool has_checksum = json.contains("checksum");
   require(!has_checksum || json.at("checksum") == checksum_of(json), "its checksum is wrong");
   RecordsManifest manifest{.saved_until = instant_from(json.at("saved_until_ns")),
+                           .on_two_hosts_until = instant_from(json.value("on_two_hosts_until_ns", Json(0))),
                            .run_end = instant_from(json.at("end_ns")),
                            .complete = json.at("complete"),
                            .lag = json.at("lag"),
@@ -96,6 +97,7 @@ void write_manifest(const std::filesystem::path& results, const RecordsManifest&
     takeovers.push_back({{"epoch", epoch}, {"at_ns", to_ns(at)}});
   }
   Json json{{"saved_until_ns", to_ns(manifest.saved_until)},
+            {"on_two_hosts_until_ns", to_ns(manifest.on_two_hosts_until)},
             {"end_ns", to_ns(manifest.run_end)},
             {"complete", manifest.complete},
             {"lag", manifest.lag},

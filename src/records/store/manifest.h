@@ -43,6 +43,8 @@ struct TapeInfo {
 
 struct RecordsManifest {
   Instant saved_until;  // A multiple of kInterval, or kNever.
+  // It may pass what is shown, and is less only while a run has a single host.
+  Instant on_two_hosts_until;
   Instant run_end = kNever;
   bool complete = false;
   int64_t lag = 0;  // The most intervals from the sending of a packet to its record.

@@ -314,6 +314,7 @@ ResultsWriter::ResultsWriter(const fs::path& folder, const scenario::Scenario& s
   const RecordsManifest before = found.value_or(RecordsManifest{});
   state_->once_shown_until = found ? before.saved_until : kNever;
   state_->final_end = before.has_ended() ? before.run_end : kNever;
+  state_->manifest.on_two_hosts_until = before.on_two_hosts_until;
   state_->manifest.takeovers = before.takeovers;
   // The number of an epoch that left no trace may be used again.
   std::erase_if(state_->manifest.takeovers, [&](const auto& takeover) {
@@ -358,6 +359,10 @@ void ResultsWriter::note_takeovers(const std::map<uint64_t, Instant>& takeovers,
       manifest.takeovers.try_emplace(epoch, std::max(at, manifest.saved_until));
     }
   }
+}
+
+void ResultsWriter::note_two_copies_until(Instant until) {
+  state_->manifest.on_two_hosts_until = std::max(state_->manifest.on_two_hosts_until, until);
 }
 
 std::optional<Divergence> ResultsWriter::compare_ending(uint64_t epoch) const {

@@ -38,6 +38,9 @@ class ResultsWriter {
   // has been shown is never replaced. Call it before publishing anything of those epochs.
   void note_takeovers(const std::map<uint64_t, Instant>& takeovers, Instant final_until);
 
+  // For the next manifest, so that it is known even if nothing else is written after that.
+  void note_two_copies_until(Instant until);
+
   // If all of this epoch's workers have reached the end, and all of an earlier one's had: where its end or its guests'
   // files differ from the first such.
   [[nodiscard]] std::optional<Divergence> compare_ending(uint64_t epoch) const;
