@@ -91,6 +91,16 @@ def test_stores_are_written_in_the_background(simclock, then, memory, pause, lef
     assert took * 10e6 / MB == approx(left, abs=0.5)
 
 
+@pytest.mark.xfail(strict=True, reason="stores are found only afterwards, so they cannot be held back")
+def test_stores_cannot_outrun_the_disk(simclock):
+    script = """
+        fd = new("store")
+        os.ftruncate(fd, 64 * MB)
+        report(timed(mmap.mmap(fd, 0).__setitem__, slice(None, None, 4096), b"z" * 16384))
+    """
+    assert figures_of(simclock, script, disk=VOLUME, memory="64MiB")[0] > 32 * MB / 125e6
+
+
 def test_the_time_of_syncs_of_a_mapping_is_the_same_after_a_restore(simclock):
     script = """
         fd = new("store")
@@ -239,6 +249,18 @@ def test_a_shared_mapping_of_a_given_file_shows_later_changes_in_every_process(s
         report(view[:3].decode(), os.WEXITSTATUS(os.wait()[1]))
     """
     assert figures_of(simclock, script, files=["data"]) == ["new", 1]
+
+
+@pytest.mark.xfail(strict=True, reason="a private mapping stays one of the host's copy")
+def test_a_private_mapping_of_a_given_file_shows_later_writes(simclock):
+    (simclock.folder / "data").write_bytes(b"old")
+    script = """
+        fd = os.open("data", os.O_RDWR)
+        view = mmap.mmap(fd, 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+        os.write(fd, b"new")
+        report(view[:].decode())
+    """
+    assert figures_of(simclock, script, files=["data"]) == ["new"]
 
 
 @pytest.mark.parametrize("restored_after", [2, 6], ids=["before the change", "after it"])

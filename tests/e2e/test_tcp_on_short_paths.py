@@ -44,6 +44,7 @@ def test_transfers_through_shallow_queues(simclock, vm_kernel):
     links = [{"bandwidth": "5Gbps", "queue": f"{kilobytes}KB"} for kilobytes in (20, 25, 30, 40, 50, 70)]
     ratios = [time_over_linuxs(simclock, 200, link, 3, transfers=3) for link in links]
     assert statistics.mean(ratios) == pytest.approx(1, abs=0.1), ratios
+    assert ratios == pytest.approx([1] * len(links), abs=0.2)  # So that large errors cannot cancel.
 
 
 @pytest.mark.xfail(strict=True, reason="Linux cuts its bursts at other places, and overflows the queue a second time")
