@@ -14,8 +14,8 @@ figures are 1.9 ms and 3.1 s.
 
 **Test.** `test_cold_mappings.py`.
 
-**Cost.** A host fault for each 16 MiB of a cached mapping, and again after each sync of a writable one or eviction of a mapped
-file's page. A mapping larger than the cache faults at nearly every use. A failing disk can raise `SIGBUS`, as on Linux.
+**Cost.** A host fault for each 16 MiB of a cached mapping, and again after each eviction of a mapped file's page. (Closing it
+at each sync too made 2,000 syncs of a mapping of 256 MiB take 23 s for 1.2.) A mapping larger than the cache faults at nearly every use. A failing disk can raise `SIGBUS`, as on Linux.
 
 **Open.** Private writable mappings, code and libraries are still read at once and never later, as the host reads their pages
 with no regard for faults. `test_a_private_writable_mapping_pays_for_the_pages_that_are_read` is expected to fail.

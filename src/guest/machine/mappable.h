@@ -34,9 +34,10 @@ class Mappable {
   [[nodiscard]] virtual uint64_t replacement() const { return 0; }
 
   // While the first holds, a program may use only the bytes for which the second does. When that ceases for any, it
-  // must call Machine::watch_stores_again.
+  // must raise the third, which all of a guest's mappables share, and call Machine::watch_stores_again.
   [[nodiscard]] virtual bool watches_loads() const { return false; }
   [[nodiscard]] virtual bool is_at_hand(uint64_t /*offset*/, uint64_t /*length*/) const { return true; }
+  [[nodiscard]] virtual uint64_t losses() const { return 0; }
 
   // mprotect is about to make a shared mapping of it writable.
   virtual void on_writable() {}

@@ -56,11 +56,14 @@ bool StoreWatch::on_fault(const RegionTable& regions, const Region& region, uint
   if (!may_be_watched(region, access) || awaits_page(region, address, access)) {
     return false;
   }
-  if (opened_ >= kMostOpenings) {
+  if (opened_to_stores_.size() + opened_to_loads_ >= kMostOpenings) {
     close_all(regions);
   }
-  const uint64_t first = access == PageAccess::kStore ? kFirstStretch : kFirstStretchOfLoads;
-  uint64_t size = first << std::min(opened_ / kOpeningsForEachDoubling, kMostDoublings);
+  const auto grown = [](uint64_t first, size_t opened) {
+    return first << std::min(opened / kOpeningsForEachDoubling, kMostDoublings);
+  };
+  uint64_t size = access == PageAccess::kStore ? grown(kFirstStretch, opened_to_stores_.size())
+                                               : grown(kFirstStretchOfLoads, opened_to_loads_);
   while (!is_at_hand(region, stretch_round(region, address, size))) {
     size /= 2;
   }
@@ -73,19 +76,33 @@ void StoreWatch::let_through(const Region& region, Range part, PageAccess access
     return open(region, part);
   }
   host_memory::protect(part, PROT_READ);
-  ++opened_;
+  ++opened_to_loads_;
 }
 
 void StoreWatch::close_all(const RegionTable& regions) {
-  if (std::exchange(opened_, 0) > 0) {
+  if (host_mappings() > 0) {
     std::ranges::for_each(regions.all(), on_mapped);
+  }
+  opened_to_stores_.clear();
+  opened_to_loads_ = 0;
+}
+
+// To close all of a large mapping to loads at each sync would take the host far longer than the sync.
+void StoreWatch::close_to_stores(const Region& region) const {
+  if (!watches_loads(region)) {
+    return on_mapped(region);
+  }
+  for (const Range offsets : opened_to_stores_) {
+    if (const Range part = region.addresses_of(offsets); !part.empty()) {
+      host_memory::protect(part, is_at_hand(region, part) ? PROT_READ : PROT_NONE);
+    }
   }
 }
 
 void StoreWatch::open(const Region& region, Range part) {
   region.file->before_store(region.over(part).offset, part.size());
   host_memory::protect(part, region.protection);
-  ++opened_;
+  opened_to_stores_.push_back(region.offsets_of(part));
 }
 
 void StoreWatch::catch_up(const RegionTable& regions, uint64_t round) {
@@ -93,14 +110,24 @@ void StoreWatch::catch_up(const RegionTable& regions, uint64_t round) {
     return;
   }
   const uint64_t replacements_seen = last_replacement_;
+  const uint64_t losses_seen = losses_seen_;
   for (const Region& region : regions.all()) {
     if (region.shared && region.file->replacement() > replacements_seen) {
       last_replacement_ = std::max(last_replacement_, region.file->replacement());
       ensure(static_cast<bool>(host_memory::map(region)), "a guest's own file cannot be mapped");
       on_mapped(region);
     }
+    if (watches_loads(region)) {
+      losses_seen_ = region.file->losses();
+    }
+    if (region.stores_to_file() && !opened_to_stores_.empty()) {
+      close_to_stores(region);
+    }
   }
-  close_all(regions);
+  opened_to_loads_ += std::exchange(opened_to_stores_, {}).size();
+  if (losses_seen_ != losses_seen) {
+    close_all(regions);
+  }
 }
 
 }  // namespace simclock::machine

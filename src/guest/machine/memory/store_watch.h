@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <vector>
 
 #include "guest/machine/memory/region_table.h"
 #include "guest/machine/page_access.h"
@@ -29,14 +30,17 @@ class StoreWatch {
   void catch_up(const RegionTable& regions, uint64_t round);
 
   // The most mappings that it can have added to the host's.
-  [[nodiscard]] size_t host_mappings() const { return 2 * opened_; }
+  [[nodiscard]] size_t host_mappings() const { return 2 * (opened_to_stores_.size() + opened_to_loads_); }
 
  private:
   void close_all(const RegionTable& regions);
+  void close_to_stores(const Region& region) const;
 
   uint64_t round_ = 0;
   uint64_t last_replacement_ = 0;
-  size_t opened_ = 0;
+  uint64_t losses_seen_ = 0;
+  std::vector<Range> opened_to_stores_;  // As offsets, which mremap does not change, and for any file.
+  size_t opened_to_loads_ = 0;           // Or left so.
 };
 
 }  // namespace simclock::machine

@@ -71,6 +71,7 @@ Disk::Disk(Kernel& kernel)
       queue_(kernel.spec().disk, Random(guest::world().scenario().seed, "disk " + kernel.spec().name)) {
   cache.on_loss = [this](Pages pages) {
     if (!mapped.first_in(pages).empty()) {
+      ++losses_of_mapped;
       kernel_.machine().watch_stores_again();
     }
   };

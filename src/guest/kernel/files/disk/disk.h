@@ -54,7 +54,8 @@ class Disk final : private Timer {
   PageCache cache;
   PageSet with_data;  // The rest of a file is holes, which take no time to read.
   PageSet allocated;
-  PageSet mapped;               // Of files whose mappings wait for their pages.
+  PageSet mapped;  // Of files whose mappings wait for their pages.
+  uint64_t losses_of_mapped = 0;
   uint64_t released_pages = 0;  // Allocated to deleted files, which a power loss may yet bring back.
 
  private:

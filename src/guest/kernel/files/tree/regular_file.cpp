@@ -101,6 +101,7 @@ class RegularFile::Mapping final : public machine::Mappable {
   [[nodiscard]] bool is_at_hand(uint64_t offset, uint64_t length) const override {
     return reads->pages().disk().is_at_hand(reads->pages().touched_by(offset, length));
   }
+  [[nodiscard]] uint64_t losses() const override { return reads->pages().disk().losses_of_mapped; }
 
   std::optional<MappedReads> reads;
 
