@@ -8,6 +8,8 @@ from functools import cached_property
 from .tapes import INTERVAL, NEVER, Library
 
 MONOTONIC_START = 100 * 10**9
+# Guests of the witness that a scenario may add to the usual three.
+LOAD = {"burst", "sink", "hoard"}
 
 # One line of a witness. Both clocks count from the start of the run.
 Line = namedtuple("Line", "clock realtime voice number what values")
@@ -78,7 +80,7 @@ class Evidence:
         self.gathered = set().union(*(self.library.add(tape.read_bytes()) for tape in folder.glob("records/*.tape")))
         self.names = [guest["name"] for guest in self.run["guests"]]
         self.window = self.run["window_ns"]
-        self.is_witness = {name.rstrip("0123456789") for name in self.names} == {"probe", "server", "client"}
+        self.is_witness = {name.rstrip("0123456789") for name in self.names} - LOAD == {"probe", "server", "client"}
         self.glimpses = []
         self.silences = []
         self.leftovers = []

@@ -6,18 +6,24 @@
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+// It stays open, so that a process that has run out of descriptors can still sync.
+static int log_file;
+
+static void open_log(void) { log_file = open(getenv("SYNC_LOG"), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0644); }
+
 static void note(const struct stat* file) {
-  const int log = open(getenv("SYNC_LOG"), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0644);
-  if (log < 0 || dprintf(log, "%lu %ld\n", file->st_ino, file->st_size) < 0) {
+  static pthread_once_t opened = PTHREAD_ONCE_INIT;
+  pthread_once(&opened, open_log);
+  if (dprintf(log_file, "%lu %ld\n", file->st_ino, file->st_size) < 0) {
     abort();
   }
-  close(log);
 }
 
 static int is_hung(int descriptor) {

@@ -5,18 +5,26 @@ from collections import defaultdict
 FRAMING_BYTES = 38
 
 
+def best_of(specs):
+    """A link that events change counts as the quickest that it ever is."""
+    return {
+        "latency_ns": min(spec["latency_ns"] for spec in specs),
+        "bits_per_second": max(spec["bits_per_second"] for spec in specs),
+    }
+
+
 class Topology:
     def __init__(self, run, network):
         self._guests = run["guests"]
         self._neighbours = defaultdict(list)
         self._paths = {}
         links = network["links"]
-        assert (
-            len(links) == 3 * (len(network["routers"]) - 1) and not network["changes"]
-        ), "the network must be a fixed tree"
-        for one, other, spec in zip(links[0::3], links[1::3], links[2::3]):
-            self._neighbours[one].append((other, network["specs"][spec]))
-            self._neighbours[other].append((one, network["specs"][spec]))
+        assert len(links) == 3 * (len(network["routers"]) - 1), "the network must be a tree"
+        for link, (one, other, first) in enumerate(zip(links[0::3], links[1::3], links[2::3])):
+            later = [change["spec"] for change in network["changes"] if change["link"] == link]
+            spec = best_of([network["specs"][number] for number in [first, *later]])
+            self._neighbours[one].append((other, spec))
+            self._neighbours[other].append((one, spec))
 
     def _between(self, start, goal):
         routes, frontier = {start: []}, [start]

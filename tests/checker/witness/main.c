@@ -88,7 +88,14 @@ int main(int count, char** words) {
     server();
   } else if (count == 4 && strcmp(words[1], "client") == 0) {
     client(atol(words[2]), atol(words[3]));
+  } else if (count == 4 && strcmp(words[1], "burst") == 0) {
+    burst(words[2], atol(words[3]));
+  } else if (count == 2 && strcmp(words[1], "sink") == 0) {
+    sink();
+  } else if (count == 3 && strcmp(words[1], "hoard") == 0) {
+    hoard(atol(words[2]));
   }
-  fputs("usage: witness probe NEXT | witness server | witness client INDEX SERVERS\n", stderr);
+  fputs("usage: witness probe NEXT | server | client INDEX SERVERS | burst PEER DATAGRAMS | sink | hoard MEGABYTES\n",
+        stderr);
   return 2;
 }

@@ -39,3 +39,6 @@ struct Header receive_message(int socket);
 void probe(const char* next);
 void server(void);
 void client(long index, long servers);
+void burst(const char* peer, long datagrams);
+void sink(void);
+void hoard(long megabytes);
