@@ -1,7 +1,7 @@
 // Preloaded into simclock, but not its workers, it makes one kind of call fail or hang on some files.
 //
-// While the file $DISK_FAULT exists, it holds "CALL PATTERN ERRNO TIMES". CALL is open, stat, read, write, sync or
-// link; PATTERN is for fnmatch; with ERRNO 0 the call hangs until the file goes; TIMES is how many calls are hit.
+// While the file $DISK_FAULT exists, it holds "CALL PATTERN ERRNO TIMES". CALL is open, stat, read, write, sync, link or
+// unlink; PATTERN is for fnmatch; with ERRNO 0 the call hangs until the file goes; TIMES is how many calls are hit.
 // Each call that matches adds "hit PATH" or "passed PATH" to $DISK_FAULT_LOG.
 #include <errno.h>
 #include <fcntl.h>
@@ -84,6 +84,12 @@ int stat(const char* path, struct stat* status) {
 }
 
 int link(const char* from, const char* to) { return fails("link", to, -1) ? -1 : (int)syscall(SYS_link, from, to); }
+
+// Unless `folder` is AT_FDCWD, it is the folder's path that must match.
+int unlinkat(int folder, const char* path, int flags) {
+  return fails("unlink", folder == AT_FDCWD ? path : NULL, folder) ? -1
+                                                                   : (int)syscall(SYS_unlinkat, folder, path, flags);
+}
 
 ssize_t read(int file, void* to, size_t size) {
   return fails("read", NULL, file) ? -1 : syscall(SYS_read, file, to, size);

@@ -1,11 +1,15 @@
 """Guests that are large for their hosts' memory and disks."""
 
 import contextlib
+import os
+import signal
 import subprocess
+import time
 
 import pytest
 
-from harness import ROOT, live_glob, wait_for
+from disk_faults import DiskFault
+from harness import ROOT, Run, flags, live_glob, wait_for
 
 
 @pytest.fixture
@@ -177,3 +181,47 @@ def test_a_rehearsal_that_is_called_off_keeps_nothing_that_it_fetched(simclock, 
         rig.unpause(1)
         wait_for(lambda: most_copies() == 2, "the third copies to go", patience=60)
     assert run.wait().summary["recoveries"] == []
+
+
+def test_new_workers_wait_for_the_room_that_the_last_ones_files_still_take(simclock, make_rig, hoarders):
+    scenario = hoarders(1, files=100)
+    rig = small_disks(make_rig, 1, "170m")
+    fault = DiskFault(simclock).restart_agent(rig, 0)
+    with simclock.held_at(5):
+        run = rig.start(scenario, checkpoint_every="1h", host_timeout="60s")
+        wait_for(lambda: any(line["virtual_ns"] > 2e9 for line in run.progress), "the files")
+        fault.begin("unlink", "*/scratch/000001-*")
+        os.kill(rig.workers(0)[0], signal.SIGKILL)
+        wait_for(lambda: fault.has_struck, "the removal")
+        time.sleep(2)  # How slow the removal is. Workers that do not wait for it fill the disk meanwhile.
+        fault.end()
+    assert len(run.wait().summary["recoveries"]) == 1
+    assert run.digest == simclock.run(scenario).digest
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a study keeps its warm-up's checkpoint to the last run")
+def test_a_warm_up_gives_way_to_files(simclock, make_rig, hoarders):
+    scenario = hoarders(1, files=60, later=70)
+    scenario["guests"]["idle"] = {"at": "r0", "run": "sleep 9"}
+    scenario["events"] = [{"at": "7s..8s", "for": "100ms", "pause": "idle"}]
+    rig = small_disks(make_rig, 1, "170m")
+    options = flags({"out": "/run/disk0/study", "vary": "fault_seed=1..2", "cores": 4096})
+    words = ["run", simclock.scenario_file(scenario), *options]
+    Run(simclock, rig.data(0).parent / "study", words, rig._inside(0)).wait()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no guest is moved to make room for a checkpoint")
+def test_one_small_disk_among_large_ones_does_not_cost_every_checkpoint(simclock, make_rig, hoarders):
+    rig = make_rig(3)
+    rig.resize_disk(2, "64m")
+    with simclock.held_at(5):
+        run = rig.start(hoarders(3, memory=60), checkpoint_every="300ms")
+        wait_for(lambda: any(line["saved_until_ns"] > 4e9 for line in run.progress), "the gate")
+        wait_for(lambda: any(line["checkpoint_ns"] > 0 for line in run.progress), "a checkpoint", patience=5)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="after a shortage, half-empty hosts come before speed")
+def test_close_guests_that_fit_on_one_disk_stay_together_after_a_shortage(make_rig, hoarders):
+    scenario = hoarders(8, files=25, at="r{{index / 4}}", access={"latency": "1us"})
+    run = small_disks(make_rig, 4, "170m").start(scenario, placement="auto", checkpoint_every="1h").wait()
+    assert sorted(host["guests"] for host in run.hosts) == [0, 0, 4, 4]

@@ -101,6 +101,12 @@ void Copier::shed(const std::vector<Wanted>& files) {
   janitor_.drain();
 }
 
+void Copier::await_room_of_old_files() {
+  if (matters_beside(bytes_taken_by(store_.folder() / kScratchFolder), disk_space(store_.folder()).free_bytes)) {
+    janitor_.drain();
+  }
+}
+
 void Copier::demand_room(Obtain::Purpose purpose, uint64_t bytes) {
   const auto fits = [&] {
     const DiskSpace space = disk_space(store_.folder());

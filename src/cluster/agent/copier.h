@@ -17,6 +17,8 @@ class Copier {
   void obtain(Obtain request);
   // Checks and syncs the pieces that this host's workers wrote, and then gives the answer.
   void seal_checkpoint(Checkpointed answer);
+  // A plan takes the room of earlier workers' files as free. Waits until it is, if that much could matter.
+  void await_room_of_old_files();
 
  private:
   void post(std::function<decltype(Notice::body)(const std::stop_token&)> job);

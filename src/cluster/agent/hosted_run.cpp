@@ -267,6 +267,7 @@ void HostedRun::end_rehearsal() {
   const Assignment assignment = rehearsal_->assignment;
   rehearsal_.reset();
   janitor_.post([this, assignment](const auto&) {
+    const DiskWait waiting(store_.folder());
     std::error_code ignored;
     fs::remove(store_.folder() / log_name(assignment.epoch, assignment.session->host), ignored);
     fs::remove_all(store_.folder() / kScratchFolder / assignment.epoch.name(), ignored);
@@ -298,6 +299,7 @@ void HostedRun::remove_leftovers() {
       continue;
     }
     janitor_.post([folder = entry.path()](const auto&) {
+      const DiskWait waiting(folder);
       std::error_code also_ignored;
       fs::remove_all(folder, also_ignored);
     });

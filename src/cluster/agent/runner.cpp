@@ -138,6 +138,7 @@ std::optional<engine::MemoryAddress> Runner::await_memory(Channel& link, HostId 
 }
 
 void Runner::run(const std::stop_token& stop) {
+  copier_.await_room_of_old_files();
   engine::HostJob job = prepare_job();
   const engine::Plan& plan = job.plan;
   stocktaker_.note_guests(plan, job.scratch_folder);

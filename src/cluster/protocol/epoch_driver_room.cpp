@@ -5,12 +5,6 @@
 #include "cluster/protocol/epoch_driver.h"
 
 namespace simclock::cluster {
-namespace {
-
-// Of what is free.
-constexpr uint64_t kShareThatMatters = 10;
-
-}  // namespace
 
 void EpochDriver::begin_repair(const History& history, WallTime now) {
   Keeping keeping = choose_keepers(team_, holdings_, history, plan_, now);
@@ -34,7 +28,7 @@ bool EpochDriver::counts_on_pruning(const History& history) const {
   return history.manifest.pieces.empty() && !history.ledger.outcome &&
          std::ranges::any_of(team_.members, [this](HostId host) {
            const Stock* stock = team_.roster.stocks().of(host);
-           return stock != nullptr && bytes_of_checkpoints(*stock) > stock->disk_free_bytes / kShareThatMatters;
+           return stock != nullptr && matters_beside(bytes_of_checkpoints(*stock), stock->disk_free_bytes);
          });
 }
 

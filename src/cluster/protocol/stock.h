@@ -27,4 +27,10 @@ struct Stock {
                   memory_held_bytes, memory_before_bytes, clock, guests)
 };
 
+// Whether it is worth waiting for so many bytes to be freed.
+inline bool matters_beside(uint64_t bytes, uint64_t free_bytes) {
+  constexpr uint64_t kShareThatMatters = 10;
+  return bytes > free_bytes / kShareThatMatters;
+}
+
 }  // namespace simclock::cluster
