@@ -12,3 +12,6 @@ Room comes before the machine, since a copy that is refused is none. The copy th
 **Test.** `RoomSchedules.CopiesPartAgainWhenTheOtherMachineIsBack`.
 
 **Cost.** What was saved during the absence is copied once more, and `saved_until_ns` waits for that.
+
+**Tries at breaking it.** On real agents, the other machine's host came back once from a long pause and once wiped. Both times the run completed,
+and `collect` from that host alone gave its digest.

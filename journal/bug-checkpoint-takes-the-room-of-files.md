@@ -17,3 +17,8 @@ while the worker waits would save the repeat, but needs a way for any process of
 `RoomSchedules.DisksThatCannotHoldTheCheckpointCostItOrARunThatCanBeResumed`.
 
 **Cost.** The repeat, and longer recoveries until the next checkpoint.
+
+**Tries at breaking it.** The checkpoint was given up beside `last_printed` kills and pauses, and beside a VM guest. Just before or after that, a host was killed,
+wiped or paused, the coordinator or everything was killed and resumed (also `--as-new-run`), or the run was interrupted. Digests, files and events were those
+of the undisturbed run. With `cpu: measured` the run failed, kept its checkpoint, and resumed on a larger disk. Two things broke:
+[a warm-up's checkpoint is not given up](bug-warm-up-keeps-the-room-of-files.md), and [new workers raced the removal of old files](bug-workers-raced-the-removal-of-old-files.md).

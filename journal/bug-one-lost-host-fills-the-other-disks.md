@@ -37,5 +37,11 @@ shedding can kill a worker that is still restoring, which then counted as a faul
 Both are mended.
 
 A third, sized like the first, also met its later faults with one host gone for good and disks over four fifths full. It too lost no sound host and gave up its
-checkpoint. We stopped it after 12 minutes, when it had repeated 10 of its 12 s without a difference. So only the first run has been compared at its end. Plans that
+checkpoint. We stopped it after 12 minutes, when it had repeated 10 of its 12 s without a difference. So of these three only the first was compared at its end. Plans that
 must fit tightly cut sites, and ran 50 to 100 times slower than real time. Asking for half-empty hosts after a shortage probably makes that worse than it need be.
+
+**Tries at breaking it.** The store was run a fourth time, on disks of 1,593 MiB that held 630 to 900, through the same four faults. It completed with the
+undisturbed digest and two copies, and passed `verify`. No sound host was left out, and the checkpoint was never given up, though some new ones were dropped. It took 500 s, since
+from the first kill on its plans cut sites, at a slowdown of 40 to 100 on a busy machine. With disks of 6,000 MiB, the plan after the same kill kept
+sites whole, at a slowdown of about 5, and put 1,490 MiB on one host. In ten smaller runs, after a kill or a pause, one of a pack's
+remaining holders was killed and wiped as soon as a copy of that pack was removed. All ten completed with the right digest.

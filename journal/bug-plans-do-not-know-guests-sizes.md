@@ -20,3 +20,7 @@ the others. And one run in ten, a peer reported the closed link first, and the s
 
 **Cost.** Sizes are learnt by running, so guests that grow quickly on too few hosts cost a recovery for each doubling. Before the first
 checkpoint, the guests of a host count as equal in memory.
+
+**Tries at breaking it.** One guest of 400 MB was put at three places among eight of 1 MB, on three hosts of which two showed almost no free memory, with no
+checkpoint. All completed with the right digest; only one met a shortage. Memory was again short only by a mock. For disks, see
+[what tight plans do badly](bug-tight-disks-cost-speed-and-checkpoints.md).

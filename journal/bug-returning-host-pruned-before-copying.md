@@ -15,3 +15,6 @@ If the returning disk has no room for both checkpoints, the ledger is sent after
 **Test.** `RoomSchedules.AHostThatReturnsToALoneOneAlwaysHasAllThatItsLedgerNames` checks that after every event.
 
 **Cost.** Nothing more is shown while the returning host copies.
+
+**Tries at breaking it.** On real agents, the returning host's write or sync of the lone host's log hung or failed. It was left out again, and the run
+completed with the right digest. When the lone host and the coordinator were killed during the hang, `resume --as-new-run` from the returning host did too.

@@ -1,7 +1,7 @@
 // Preloaded into simclock, but not its workers, it makes one kind of call fail or hang on some files.
 //
-// While the file $DISK_FAULT exists, it holds "CALL PATTERN ERRNO TIMES". CALL is open, stat, read, write, sync, link or
-// unlink; PATTERN is for fnmatch; with ERRNO 0 the call hangs until the file goes; TIMES is how many calls are hit.
+// While the file $DISK_FAULT exists, it holds "CALL PATTERN ERRNO TIMES". CALL is open, stat, read, write, sync, link
+// or unlink; PATTERN is for fnmatch; with ERRNO 0 the call hangs until the file goes; TIMES is how many calls are hit.
 // Each call that matches adds "hit PATH" or "passed PATH" to $DISK_FAULT_LOG.
 #include <errno.h>
 #include <fcntl.h>
