@@ -15,3 +15,5 @@ times faster in mid-interval, and one plan gave that interval's few packets a ro
 
 **Cost.** A byte for each sample before compression, a division at each hop, and a second pass for readers. Records of
 earlier releases keep their dates.
+
+That one run is bug-link-rows-depended-on-the-plan.md.

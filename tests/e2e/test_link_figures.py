@@ -71,6 +71,17 @@ def test_a_busy_links_rows_are_dated_by_when_packets_joined_it(simclock, hosts):
     )
 
 
+@pytest.mark.parametrize("hosts", [1, 3])
+def test_a_link_that_was_busy_before_it_got_faster_has_a_row_under_any_plan(simclock, hosts):
+    line = {**LINE, "links": [LINE["links"][0] | {"latency": "330ms", "bandwidth": "1Mbps"}]}
+    pingers = PINGERS | {"run": "ping -q -i 0.02 -c 5 -s 200 n{{(index + 1) % 3}}", "expect": "any", "cpu": "free"}
+    events = [{"at": "50ms", "link": ["r0", "r1"], "set": {"bandwidth": "1Gbps"}}]
+    scenario = {"duration": "3s", "network": line, "guests": {"n": pingers}, "events": events}
+    rows = simclock.run(scenario, hosts=hosts, cores=1, placement="spread").trace(format="links")
+    first = next(row for row in rows if (row["from"], row["to"]) == ("r0", "r1"))
+    assert (first["start_ns"], first["packets"]) == (0, 5)
+
+
 def link_totals(simclock, scenario, ends):
     run = simclock.run(scenario)
     simclock("report", run.dir)

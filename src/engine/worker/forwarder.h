@@ -92,7 +92,7 @@ class Forwarder {
   struct Trouble {
     uint32_t drops = 0;
     uint32_t peak_queue_bytes = 0;
-    bool is_sampled = false;  // In the interval of its last packet.
+    bool is_sampled = false;  // Or due to be, in the interval of its last packet.
   };
   using Event = PortEvent;
 
@@ -119,6 +119,7 @@ class Forwarder {
   void touch(LocalPort& port);
   void note_joining(uint32_t local, Instant at);
   void leave_interval(uint32_t local);
+  [[nodiscard]] bool has_carried_enough(uint32_t local) const;
   void sample_if_busy(uint32_t local);
   void take_sample(uint32_t local);
   // Its shift counts from interval 0.

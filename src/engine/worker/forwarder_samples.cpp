@@ -32,14 +32,18 @@ void Forwarder::take_sample(uint32_t local) {
   troubles_[local] = {.is_sampled = true};
 }
 
+bool Forwarder::has_carried_enough(uint32_t local) const {
+  const LocalPort& port = ports_[local];
+  return port.bytes >= port.port.present_spec(history_, port.id).bandwidth.bits_per_second / 8 /
+                           (1s / records::kInterval) / kShareOfAnIntervalWorthASample;
+}
+
 // A port's clock is shifted, so its interval can lie across two of the worker's. If one part has a sample, so has the
 // rest: then the sums for an interval are the same under any plan.
 void Forwarder::sample_if_busy(uint32_t local) {
   const LocalPort& port = ports_[local];
   const Trouble& trouble = troubles_[local];
-  const auto busy_bytes = port.port.present_spec(history_, port.id).bandwidth.bits_per_second / 8 /
-                          (1s / records::kInterval) / kShareOfAnIntervalWorthASample;
-  if (trouble.drops > 0 || (port.packets > 0 && (trouble.is_sampled || port.bytes >= busy_bytes ||
+  if (trouble.drops > 0 || (port.packets > 0 && (trouble.is_sampled || has_carried_enough(local) ||
                                                  trouble.peak_queue_bytes >= kQueueWorthASample))) {
     take_sample(local);
   }
