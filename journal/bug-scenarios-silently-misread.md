@@ -26,3 +26,7 @@ refused. A flag for a group's key that every member overrides, or for a default 
 ignored, and is refused: `Flags.ForAKeyThatEveryMemberOverridesAreRefused` and
 `Flags.ForADefaultThatEveryLinkOverridesAreRefused`. A group whose count comes from a flag or a template is spared, since a
 study may vary it.
+
+Two more kinds of flag did nothing, and are refused: one for a setting that an imported graph gives every link, unless the
+graph's file comes from a flag or a template, and one for a key of Shadow's that is ignored.
+`Flags.ForASettingThatAGraphGivesEveryLinkAreRefused` and `Flags.ForAnIgnoredKeyOfShadowsAreRefused` show them.

@@ -105,6 +105,39 @@ guests: {g: {at: a, run: sleep 1}}
   }
 }
 
+TEST(Flags, ForASettingThatAGraphGivesEveryLinkAreRefused) {
+  const Folder folder;
+  folder.write("net.gml", R"(graph [ node [ id 0 ] node [ id 1 ] node [ id 2 ]
+    edge [ source 0 target 1 bandwidth "1Gbps" latency "5ms" loss "1%" ]
+    edge [ source 1 target 2 bandwidth "1Gbps" dist 100 ] ])");
+  const std::string scenario =
+      kHeader + "network: {fabrics: {isp: {file: net.gml}}}\nguests: {g: {at: isp.0, run: sleep 1}}\n";
+  for (const char* idle :
+       {"network.link.latency=9ms", "network.link.bandwidth=1Mbps", "network.fabrics.isp.link.bandwidth=1Mbps"}) {
+    EXPECT_THAT(folder.error(scenario, {.assignments = {idle}}), HasSubstr("nothing in the scenario uses")) << idle;
+    EXPECT_EQ(folder.error(scenario, {.assignments = {idle, "network.fabrics.isp.file=net.gml"}}), "") << idle;
+  }
+  for (const char* used : {"network.link.loss=2%", "network.link.queue=2MB", "network.fabrics.isp.link.latency=9ms",
+                           "network.fabrics.isp.link.loss=2%", "network.fabrics.isp.link.queue=2MB"}) {
+    EXPECT_EQ(folder.error(scenario, {.assignments = {used}}), "") << used;
+  }
+}
+
+TEST(Flags, ForAnIgnoredKeyOfShadowsAreRefused) {
+  const std::string config = R"(
+general: {stop_time: 2s, log_level: info}
+network: {graph: {type: 1_gbit_switch}}
+hosts: {a: {network_node_id: 0, processes: [{path: /bin/true}]}}
+)";
+  for (const char* idle : {"general.log_level=debug", "experimental.runahead=1ms",
+                           "host_option_defaults.log_level=info", "hosts.a.host_options.log_level=info"}) {
+    EXPECT_THAT(Folder().error(config, {.assignments = {idle}}), HasSubstr("nothing in the scenario uses")) << idle;
+  }
+  for (const char* used : {"general.stop_time=1s", "host_option_defaults.pcap_enabled=true"}) {
+    EXPECT_EQ(Folder().error(config, {.assignments = {used}}), "") << used;
+  }
+}
+
 TEST(Names, OfBothAGroupAndAGuestAreRefusedWhereTheyAreUsed) {
   const std::string guests = kHeader + "guests: {s1: {count: 2, run: sleep 1}, s10: {count: 2, run: sleep 1}}\n";
   EXPECT_EQ(Folder().error(guests + "events: [{at: 1s, kill: [s1, s11, s100]}]"), "");

@@ -31,6 +31,8 @@ class Field {
   [[nodiscard]] bool is_list() const { return node_->kind == DocumentNode::Kind::kList; }
   [[nodiscard]] bool is_anchored() const { return node_->anchored; }
   [[nodiscard]] bool is_from_flag() const { return node_->origin.line == 0; }
+  // Written out in the file, and so the same in all runs of a study.
+  [[nodiscard]] bool is_fixed() const { return !is_from_flag() && node_->text.find("{{") == std::string::npos; }
   [[nodiscard]] const std::string& key() const { return node_->key; }
 
   // "file:line: guests.db.count: " and then `text`.

@@ -21,6 +21,10 @@ const DocumentNode* DocumentNode::find(std::string_view child_key) const {
   return kind == Kind::kMap && found != children.end() ? &*found : nullptr;
 }
 
+void DocumentNode::inherit_overriding() const {
+  is_overridden = !children.empty() && std::ranges::all_of(children, &DocumentNode::is_overridden);
+}
+
 void resolve_keys(DocumentNode& map) {
   std::unordered_map<std::string, uint32_t> lines;
   for (const DocumentNode& entry : map.children) {

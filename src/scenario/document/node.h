@@ -25,7 +25,7 @@ struct DocumentNode {
   Kind kind = Kind::kNull;
   bool anchored = false;
   mutable bool was_sought = false;     // By its key, through a Field.
-  mutable bool is_overridden = false;  // For all that it could apply to, as a group's key is by every member.
+  mutable bool is_overridden = false;  // For all that it could apply to, as by every member of a group; or ignored.
   std::string key;                     // If the parent is a map.
   std::string text;
   std::vector<DocumentNode> children;
@@ -33,6 +33,8 @@ struct DocumentNode {
   const DocumentNode* parent = nullptr;  // Set by Document.
 
   [[nodiscard]] const DocumentNode* find(std::string_view child_key) const;
+  // It is overridden if it has children and they all are.
+  void inherit_overriding() const;
 };
 
 // What every reader of a document does. Each throws InputError.

@@ -62,7 +62,7 @@ void mark_overridden(const DocumentNode& base, const std::vector<const DocumentN
 // A study may vary the number of guests, and a key that serves nobody in its smallest run is no slip.
 bool has_fixed_count(const Field& group) {
   const auto count = group.find("count");
-  return !count || (!count->is_from_flag() && count->node().text.find("{{") == std::string::npos);
+  return !count || count->is_fixed();
 }
 
 void link_children(DocumentNode& node) {

@@ -141,6 +141,13 @@ std::vector<RouterId> add_nodes(Topology& topology, const std::string& prefix, c
   return routers;
 }
 
+void keep_given(std::set<std::string_view>& keys, const LinkPatch& patch) {
+  std::erase_if(keys, [&](std::string_view key) {
+    return (key == "latency" && !patch.latency) || (key == "bandwidth" && !patch.bandwidth) ||
+           (key == "jitter" && !patch.jitter) || (key == "loss" && !patch.loss);
+  });
+}
+
 }  // namespace
 
 LinkPatch read_edge(const Graph& graph, size_t edge, const ImportSettings& settings) try {
@@ -188,30 +195,34 @@ std::vector<size_t> link_edges(const Graph& graph, const ImportSettings& setting
   return kept;
 }
 
-std::vector<std::string> add_imported_fabric(Topology& topology, const std::string& name, const Graph& graph,
-                                             const ImportSettings& settings) {
+ImportReport add_imported_fabric(Topology& topology, const std::string& name, const Graph& graph,
+                                 const ImportSettings& settings) {
   topology.expect_growth(std::ssize(graph.node_ids), std::ssize(graph.edges));
   const std::vector<RouterId> routers = add_nodes(topology, name + ".", graph);
-  std::vector<std::string> warnings;
-  const std::vector<size_t> edges = link_edges(graph, settings, warnings);
+  ImportReport report{.before_fabrics = {"latency", "bandwidth", "jitter", "loss"}};
+  report.before_defaults = report.before_fabrics;
+  const std::vector<size_t> edges = link_edges(graph, settings, report.warnings);
   const std::optional<size_t> off_the_globe = node_off_the_globe(graph);
   size_t without_latency = 0;
   for (const size_t edge : edges) {
-    LinkPatch known = settings.link.overridden_by(read_edge(graph, edge, settings));
+    const LinkPatch own = read_edge(graph, edge, settings);
+    keep_given(report.before_fabrics, own);
+    LinkPatch known = settings.link.overridden_by(own);
     known.latency = known.latency ? known.latency : latency_by_distance(graph, edge, off_the_globe);
     known.bandwidth = known.bandwidth ? known.bandwidth : raw_link_speed(graph, edge);
+    keep_given(report.before_defaults, known);
     without_latency += known.latency ? 0 : 1;
     const uint32_t spec = topology.add_spec(settings.defaults.overridden_by(known).applied_to({}));
     topology.add_link(routers[graph.edges[edge].source], routers[graph.edges[edge].target], spec);
   }
   topology.add_fabric(name, {.edge = routers});
   if (without_latency > 0 && !settings.defaults.latency) {
-    warnings.push_back(
+    report.warnings.push_back(
         fmt::format("{} of {} edges have neither a latency, a dist nor coordinates at both ends, and take {}; "
                     "network.link.latency sets that",
                     without_latency, edges.size(), format_duration(LinkSpec{}.latency)));
   }
-  return warnings;
+  return report;
 }
 
 }  // namespace simclock::scenario

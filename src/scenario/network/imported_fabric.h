@@ -1,6 +1,8 @@
 #pragma once
 
+#include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "scenario/network/graph_file.h"
@@ -15,9 +17,16 @@ struct ImportSettings {
   std::string bandwidth_unit;  // Likewise.
 };
 
-// Adds a router for each node and a link for each edge. Returns what the user should know about guesses that it made.
-std::vector<std::string> add_imported_fabric(Topology& topology, const std::string& name, const Graph& graph,
-                                             const ImportSettings& settings);
+struct ImportReport {
+  std::vector<std::string> warnings;  // What the user should know about guesses that were made.
+  // The keys of the settings that no link takes from the fabric's `link`, and from the network's.
+  std::set<std::string_view> before_fabrics;
+  std::set<std::string_view> before_defaults;
+};
+
+// Adds a router for each node and a link for each edge.
+ImportReport add_imported_fabric(Topology& topology, const std::string& name, const Graph& graph,
+                                 const ImportSettings& settings);
 
 // The edges that become links. A loop carries nothing, and a directed graph's edge and its reverse are one link.
 std::vector<size_t> link_edges(const Graph& graph, const ImportSettings& settings, std::vector<std::string>& warnings);

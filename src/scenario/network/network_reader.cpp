@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "scenario/document/input_file.h"
 #include "scenario/limits.h"
@@ -12,6 +13,17 @@
 
 namespace simclock::scenario {
 namespace {
+
+// Of the parent's `link`.
+template <class IsOverridden>
+void mark_overridden_settings(const Field& parent, IsOverridden is_overridden) {
+  if (const auto link = parent.find("link")) {
+    for (const Field& setting : parent.entries_of("link")) {
+      setting.node().is_overridden = is_overridden(setting.key());
+    }
+    link->node().inherit_overriding();
+  }
+}
 
 class NetworkReader {
  public:
@@ -45,6 +57,19 @@ class NetworkReader {
                   [&](const Field& link, int64_t /*index*/) { read_link(link); });
   }
 
+  // Guests' links take the queue and its threshold too, so those always serve.
+  void mark_overridden_defaults(const Field& network) {
+    mark_overridden_settings(network, [&](const std::string& key) {
+      const auto link_has_own = [&](const Field& link) { return link.find(key).has_value(); };
+      const auto fabric_has_own = [&](const Field& fabric) {
+        const auto link = fabric.find("link");
+        return (link && link_has_own(*link)) || given_by_graphs_[&fabric.node()].contains(key);
+      };
+      return key != "queue" && key != "ecn" && std::ranges::all_of(network.items_of("links"), link_has_own) &&
+             std::ranges::all_of(network.entries_of("fabrics"), fabric_has_own);
+    });
+  }
+
  private:
   void read_fabric(const Field& fabric, const std::string& name) {
     const Field shape = fabric.require_one_of({"fat_tree", "leaf_spine", "file"});
@@ -74,8 +99,14 @@ class NetworkReader {
     const std::string written = file.text();
     const std::string text = file.blame([&] { return read_input_file(path_beside(scenario_file_, written)); });
     try {
-      for (const std::string& warning : add_imported_fabric(topology_, name, parse_graph(text), settings)) {
+      const ImportReport report = add_imported_fabric(topology_, name, parse_graph(text), settings);
+      for (const std::string& warning : report.warnings) {
         warnings_.push_back(file.located(warning));
+      }
+      // A study may vary the graph, and a setting that only its other graphs lack is no slip.
+      if (file.is_fixed()) {
+        mark_overridden_settings(fabric, [&](const std::string& key) { return report.before_fabrics.contains(key); });
+        given_by_graphs_[&fabric.node()] = report.before_defaults;
       }
     } catch (const InputError& error) {
       file.fail(fmt::format("{}: {}", written, error.what()));
@@ -105,24 +136,8 @@ class NetworkReader {
   const LinkPatch& defaults_;
   Topology& topology_;
   std::vector<std::string>& warnings_;
+  std::map<const DocumentNode*, std::set<std::string_view>> given_by_graphs_;  // By fabric.
 };
-
-// Guests' links take the queue and its threshold too, so those always serve.
-void mark_overridden_defaults(const Field& network) {
-  for (const Field& setting : network.entries_of("link")) {
-    const auto link_has_own = [&](const Field& link) { return link.find(setting.key()).has_value(); };
-    const auto fabric_has_own = [&](const Field& fabric) {
-      const auto link = fabric.find("link");
-      return link && link_has_own(*link);
-    };
-    setting.node().is_overridden = setting.key() != "queue" && setting.key() != "ecn" &&
-                                   std::ranges::all_of(network.items_of("links"), link_has_own) &&
-                                   std::ranges::all_of(network.entries_of("fabrics"), fabric_has_own);
-  }
-  if (const auto link = network.find("link"); link && !link->node().children.empty()) {
-    link->node().is_overridden = std::ranges::all_of(link->node().children, &DocumentNode::is_overridden);
-  }
-}
 
 }  // namespace
 
@@ -149,7 +164,7 @@ LinkPatch read_network(const Field& network, const std::filesystem::path& scenar
   for (const Field& item : network.items_of("links")) {
     reader.read_links(item);
   }
-  mark_overridden_defaults(network);
+  reader.mark_overridden_defaults(network);
   if (topology.network().links.empty() && (defaults.loss.value_or(0) > 0 || defaults.jitter.value_or(0s) > 0s)) {
     warnings.push_back(network.require("link").located(
         "its loss and jitter are for links between routers, and there are none; a guest's own link is its `access`"));

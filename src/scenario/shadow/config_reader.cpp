@@ -76,6 +76,7 @@ class ConfigReader {
   }
 
   void ignore(const Field& entry, const std::string& prefix) {
+    entry.node().is_overridden = true;
     if (!entry.is_map()) {
       ignored_.insert(prefix + entry.key());
       return;
@@ -93,6 +94,9 @@ class ConfigReader {
       }
     }
     const auto options = parent.find(key);
+    if (options) {
+      options->node().inherit_overriding();
+    }
     return options ? options->boolean_or("pcap_enabled", captured) : captured;
   }
 
