@@ -14,7 +14,5 @@ written to a new temporary one.
 **Cost.** `agents/` cannot be a link to another disk. A link that is made while the command runs is not guarded against
 everywhere.
 
-**Tries at breaking it.** Links to a file and to a folder at 13 names in a study's folder reached nothing outside it. A
-hard link is the file itself, so `collect` does write to an output or progress file that has a second name elsewhere, as
-after `cp -al`.
-`test_collect_changes_no_file_that_is_a_hard_link_of_a_guests_output` shows that.
+**Tries at breaking it.** Links to a file and to a folder at 13 names in a study's folder reached nothing outside it. Hard
+links were written through: see bug-hard-links-changed-with-results.md.

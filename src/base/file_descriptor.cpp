@@ -11,6 +11,7 @@
 
 #include "base/disk_wait.h"
 #include "base/error.h"
+#include "base/on_exit.h"
 
 namespace simclock {
 namespace {
@@ -101,6 +102,20 @@ void replace_file(const std::filesystem::path& path, ByteView contents) { write_
 void write_file_durably(const std::filesystem::path& path, ByteView contents) {
   const DiskWait waiting(path);
   write_then_rename(path, contents, true);
+  sync_path(std::filesystem::absolute(path).parent_path());
+}
+
+void detach_from_hard_links(const std::filesystem::path& path) {
+  if (!std::filesystem::is_regular_file(std::filesystem::symlink_status(path)) ||
+      std::filesystem::hard_link_count(path) == 1) {
+    return;
+  }
+  const std::filesystem::path copy = path.string() + ".detached";
+  std::filesystem::remove(copy);
+  const OnExit tidy([&] { unlink(copy.c_str()); });
+  std::filesystem::copy_file(path, copy);
+  sync_path(copy);
+  std::filesystem::rename(copy, path);
   sync_path(std::filesystem::absolute(path).parent_path());
 }
 

@@ -60,6 +60,10 @@ void replace_file(const std::filesystem::path& path, ByteView contents);
 // After a crash the file holds its old contents or all of the new ones.
 void write_file_durably(const std::filesystem::path& path, ByteView contents);
 
+// Call it before changing a file in place. If that has other hard links, it is replaced with a copy, so that they keep
+// what they have. A file that is missing stays so.
+void detach_from_hard_links(const std::filesystem::path& path);
+
 // Makes the folder and those above it that are missing. After a crash they are still there.
 void create_folders_durably(const std::filesystem::path& folder);
 

@@ -227,6 +227,7 @@ class StudyRunner {
       }
     }
     const fs::path log_path = warms != nullptr ? fs::path("/dev/null") : log_of(results);
+    detach_from_hard_links(log_path);
     const auto log = FileDescriptor::open(log_path, O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW);
     const uint64_t log_begins = lseek(log.get(), 0, SEEK_END);
     const pid_t pid = start_child({.arguments = command_for(warms != nullptr ? *warms->first : point, results, *lane),

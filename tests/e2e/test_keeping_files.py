@@ -124,14 +124,38 @@ def test_links_in_a_results_folder_reach_nothing_outside_it(simclock):
             assert find(outside, "-printf", "%p %s %T@\n") == before, f"{command} followed {place}"
 
 
-@pytest.mark.xfail(strict=True, reason="output is mended in place, and Shadow's layout needs hard links to it")
 def test_collect_changes_no_file_that_is_a_hard_link_of_a_guests_output(simclock):
     run = simclock.run(HELLO, hosts=2)
     thesis = simclock.fresh_path("thesis")
     os.link(run.dir / "guests/g/stdout", thesis)
     thesis.write_text("thesis")
-    simclock("collect", run.dir, status=None)
-    assert thesis.read_text() == "thesis"
+    simclock("collect", run.dir)
+    assert thesis.read_text() == "thesis" and run.stdout("g") == "hello\n"
+
+
+def test_resume_changes_no_result_in_a_copy_made_of_hard_links(simclock):
+    scenario = {"duration": "5s", "guests": {"g": {"run": ["sh", "-c", "echo one; sleep 3; echo two"]}}}
+    with simclock.held_at(2):
+        run = simclock.start(scenario, hosts=2, checkpoint_every="50ms")
+        wait_for(lambda: any(line["saved_until_ns"] for line in run.progress), "some records")
+        run.process.send_signal(signal.SIGINT)
+        run.wait(None)
+    [tape, *_] = sorted(run.dir.glob("records/*.tape"))
+    os.truncate(tape, tape.stat().st_size - 1)
+    copy = simclock.fresh_path("copy")
+    subprocess.run(["cp", "-al", run.dir, copy], check=True)
+    before = {file: file.read_bytes() for file in copy.rglob("*") if file.is_file() and "agents" not in file.parts}
+    simclock("resume", run.dir)
+    assert run.stdout("g") == "one\ntwo\n"
+    assert [file for file, contents in before.items() if file.read_bytes() != contents] == []
+
+
+def test_shadows_layout_follows_output_that_collect_mends(simclock):
+    run = simclock.run(SHADOW, hosts=2)
+    theirs = run.dir / "hosts/server/echo.1000.stdout"
+    theirs.write_text("wrong")
+    simclock("collect", run.dir)
+    assert theirs.read_text() == run.stdout("server") == "hello\n"
 
 
 @pytest.mark.parametrize(

@@ -259,6 +259,7 @@ void RecordGatherer::add_unsaved_calls(GuestId guest, const std::vector<engine::
   if (!text.empty()) {
     const auto path = records::guest_folder(folder_, scenario_.guests.at(guest).name) /
                       records::name_of(guest::OutputStream::kStrace);
+    detach_from_hard_links(path);
     FileDescriptor::open(path, O_WRONLY | O_CREAT | O_APPEND)
         .write_all(as_view("--- the guest is stuck; its last calls, which are not saved, follow ---\n" + text));
   }

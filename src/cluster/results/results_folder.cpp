@@ -156,14 +156,16 @@ void ResultsFolder::mend_progress() const {
   if (whole == found) {
     return;
   }
-  // Cutting it needs no room.
-  found.starts_with(whole) ? fs::resize_file(path_ / kProgress, whole.size())
-                           : write_file_durably(path_ / kProgress, as_view(whole));
+  // Cutting it needs no room, but would cut its hard links too.
+  found.starts_with(whole) && fs::hard_link_count(path_ / kProgress) == 1
+      ? fs::resize_file(path_ / kProgress, whole.size())
+      : write_file_durably(path_ / kProgress, as_view(whole));
 }
 
 void ResultsFolder::append(const ProgressLine& line) {
   if (!progress_) {
     mend_progress();
+    detach_from_hard_links(path_ / kProgress);
     progress_ = FileDescriptor::open(path_ / kProgress, O_WRONLY | O_CREAT | O_APPEND);
   }
   progress_.write_all(as_view(to_json_text(line, -1)));

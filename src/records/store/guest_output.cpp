@@ -43,6 +43,15 @@ fs::path OutputAppender::path_of(const Owner& owner) const {
   return guest_folder(results_, guests_[owner.first]) / name_of(owner.second);
 }
 
+fs::path OutputAppender::path_to_change(const Owner& owner) {
+  fs::path path = path_of(owner);
+  if (bool& is_detached = lengths_[owner].is_detached; !is_detached) {
+    detach_from_hard_links(path);
+    is_detached = true;
+  }
+  return path;
+}
+
 void OutputAppender::append(GuestId guest, const Output& output) {
   simclock::append(waiting_[{guest, output.stream}], output.text);
   waiting_bytes_ += output.text.size();
@@ -54,9 +63,10 @@ void OutputAppender::append(GuestId guest, const Output& output) {
 void OutputAppender::flush() {
   waiting_bytes_ = 0;
   for (const auto& [owner, text] : waiting_) {
-    const auto file = FileDescriptor::open(path_of(owner), O_WRONLY | O_CREAT | O_NOFOLLOW);
     const Lengths& lengths = lengths_[owner];
     const auto more = static_cast<off_t>(lengths.flushed + text.size() - std::max(lengths.found, lengths.flushed));
+    const auto file =
+        FileDescriptor::open(more > 0 ? path_to_change(owner) : path_of(owner), O_WRONLY | O_CREAT | O_NOFOLLOW);
     if (more > 0 && fallocate(file.get(), FALLOC_FL_KEEP_SIZE, lseek(file.get(), 0, SEEK_END), more) != 0 &&
         (errno == ENOSPC || errno == EDQUOT)) {
       throw_errno("cannot write");
@@ -69,24 +79,27 @@ void OutputAppender::flush() {
 
 void OutputAppender::write(const Owner& owner, ByteView text) {
   Lengths& lengths = lengths_[owner];
-  const auto file = FileDescriptor::open(path_of(owner), O_RDWR | O_NOFOLLOW);
   size_t same = 0;
   if (lengths.flushed < lengths.found) {
+    const auto file = FileDescriptor::open(path_of(owner), O_RDONLY | O_NOFOLLOW);
     Bytes found(text.size());
     file.seek(lengths.flushed);
     found.resize(file.read_fully(found));
     same = std::ranges::mismatch(found, text).in1 - found.begin();
     lengths.has_differed |= same < found.size();
   }
-  file.seek(lengths.flushed + same);
-  file.write_all(text.subspan(same));
+  if (same < text.size()) {
+    const auto file = FileDescriptor::open(path_to_change(owner), O_WRONLY | O_NOFOLLOW);
+    file.seek(lengths.flushed + same);
+    file.write_all(text.subspan(same));
+  }
   lengths.flushed += text.size();
 }
 
 void OutputAppender::cut_strays(bool is_complete) {
   for (auto& [owner, lengths] : lengths_) {
     if (lengths.found > lengths.flushed && (is_complete || lengths.has_differed)) {
-      fs::resize_file(path_of(owner), lengths.flushed);
+      fs::resize_file(path_to_change(owner), lengths.flushed);
       lengths.found = lengths.flushed;
     }
   }

@@ -57,6 +57,7 @@ struct ResultsWriter::State final : RecordVisitor {
     std::optional<SegmentHeader> last;
     std::map<uint64_t, Bytes> early;  // By sequence number: segments that came before their turn.
     Instant run_end = kNever;
+    bool is_detached = false;
 
     [[nodiscard]] uint64_t held() const { return last ? last->sequence + 1 : 0; }
   };
@@ -97,6 +98,10 @@ struct ResultsWriter::State final : RecordVisitor {
   void append(TapeId id, ByteView bytes) {
     SegmentFile segment(bytes);
     admit(id, segment, [&](uint64_t offset) {
+      if (bool& is_detached = tapes[id].is_detached; !is_detached) {
+        detach_from_hard_links(path_of(id));
+        is_detached = true;
+      }
       // Not O_APPEND: a write that failed may have left part of a segment.
       const auto file = FileDescriptor::open(path_of(id), O_WRONLY | O_CREAT);
       file.seek(offset);

@@ -1,0 +1,15 @@
+# `resume` and `collect` changed files that were hard links of results
+
+**How it showed.** A copy made with `cp -al` grew when the original was resumed, and `collect` overwrote a file that was a
+second name of a guest's output.
+
+**Cause.** Output, tapes and `progress.jsonl` are extended and mended in place.
+
+**Fix.** Just before a command first changes such a file, or a study's log, it replaces it with a synced copy if it has other
+names. A file that needs no change is not copied, so Shadow's layout keeps its links; it is linked anew at the end anyway.
+
+**Tests.** In tests/e2e/test_keeping_files.py: `collect_changes_no_file_that_is_a_hard_link`,
+`resume_changes_no_result_in_a_copy` and `shadows_layout_follows_output`. The first two failed before the fix.
+
+**Cost.** The time and room for one copy of each such file. Links made while a command runs still follow it, and so do those
+to the logs under `agents/`, which runs share on purpose.
