@@ -14,3 +14,6 @@ each call, since the folder may have been removed. Local agents only close `runs
 
 **Tries at breaking it.** Another user's link passed as `--data link/.`. With `DATA/runs` a link to another disk, guests could
 list and read the runs. Both are refused.
+
+**Still open.** `test_an_agent_refuses_a_folder_that_others_can_move_away`. The same rule for the folders above would also refuse
+an agent whose disk is mounted under another user's folder, or that runs in a user namespace where root is not mapped.

@@ -16,3 +16,5 @@ wrong row was printed for 196,730 packets.
 
 **Cost.** The old drawing stays, for replays alone. Some packets whose hops were right are left out too: 8% of all in those
 150 runs, whose servers often sent to three connections at once.
+
+A Redis benchmark of ten connections, run by a build without this fix, kept all of its 2,796 rows.

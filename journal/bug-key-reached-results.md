@@ -22,3 +22,8 @@ the key would stay open.
 `simclock-key-`, and that shape is looked for in every byte that a worker or the coordinator sums anyway. The key keeps its 64
 characters, and has 204 random bits for 256. Other keys are still known only at a file's start and to their own cluster: a
 phrase that a user thought up may well occur in a library. A compressed or encoded key is not found.
+
+The search for keys closes neither simclock's own program nor its manual. It does close a file in which `simclock-key-` is followed
+by a longer run of digits, such as a SHA-256, since a key may have anything after it.
+
+**Still open.** `test_an_earlier_releases_key_is_known_inside_a_file`. Workers have only such a key's length and hash.

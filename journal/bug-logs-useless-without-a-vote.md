@@ -17,3 +17,9 @@ ended, so it could show records that were never saved.
 `collect_reads_the_logs_of_a_host`.
 
 **Cost.** One more small write, without a sync, at each commit. What earlier releases left has no spare copy.
+
+**Tries at breaking it.** Twelve mixes of lost votes with rolled-back folders or spares, on three hosts. The run's own folder
+never lost anything. A fresh one got the whole run, or an error where both copies of a log were gone. Where every vote was
+lost and every spare rolled back, it got the earlier part as an interrupted run, since nothing else knew of more.
+
+**Still open.** `test_logs_outlive_every_vote_and_its_spare`.

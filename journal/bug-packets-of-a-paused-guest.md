@@ -19,3 +19,6 @@ where a pause that lasts to the end had always meant `guest_paused`. Once the re
 outside checker had been loosened while a pick was open, and now works out each interval's counts of kept and lost packets
 for itself. They, the totals and the trace agreed in some 200 drawn schedules of pauses, kills, starts and picks, with
 windows, VMs, early ends and crashes.
+
+Pauses that end just before, at and after the run's end gave the same fates and totals as a build without this fix. That
+build's folders, also those that ended early in a pause, pass `verify`, `report` and `collect`.

@@ -18,3 +18,8 @@ two runs meet different versions at the same moment, the later may have committe
 folder is removed.
 
 **Still open.** `test_no_run_finds_a_file_that_another_runs_listing_lacked` shows the listing and the look-up.
+
+**Tries at breaking it.** Seeds were added after new files had appeared in /tmp, /var/tmp and the study's parent folder. Guests
+that listed the first two, which are their own, went on, as did `python3 -c`, `bash -l` and Redis. One that listed the parent
+was stopped, and so was Python with its script there, since it lists that folder. The refusal is kept: one more file there changed
+the digest of a Python run. The manual says how to avoid it.

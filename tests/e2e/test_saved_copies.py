@@ -61,6 +61,17 @@ def test_an_older_vote_does_not_hide_what_was_saved_under_lost_ones(simclock, ma
     assert again.summary["status"] == "completed" and again.digest == run.digest
 
 
+@pytest.mark.xfail(strict=True, reason="logs do not say what was abandoned, or how the run ended")
+def test_logs_outlive_every_vote_and_its_spare(simclock):
+    run = simclock.run(talkers(1), hosts=2)
+    digest = run.digest
+    for file in [*run.dir.glob("agents/*/runs/*/vote"), *run.dir.glob("agents/*/runs/*/ledger")]:
+        file.unlink()
+    shutil.rmtree(run.dir / "records")
+    simclock("collect", run.dir)
+    assert run.digest == digest
+
+
 def test_collect_reads_the_logs_of_a_host_that_cannot_read_its_vote(simclock, make_rig):
     rig = make_rig(2)
     run = rig.start(talkers(1)).wait()

@@ -81,6 +81,15 @@ def test_a_key_of_the_users_own_making_is_kept_from_its_clusters_guests(simclock
     )
 
 
+@pytest.mark.xfail(strict=True, reason="a key without keygen's prefix is known only at a file's start")
+def test_an_earlier_releases_key_is_known_inside_a_file(simclock, project):
+    key = os.urandom(32).hex()
+    (project / "key").write_text(key + "\n")
+    (project / "notes").write_text(f"rack 2: {key}\n")
+    scenario = {"duration": "1s", "guests": {"a": {"run": f"cat {project}/notes", "expect": "any"}}}
+    assert key not in simclock.run(scenario, cluster=start_cluster(simclock, project)).stdout("a")
+
+
 def test_runs_are_closed_to_other_users(simclock):
     scenario = {"duration": "1s", "guests": {"a": {"run": "true"}}}
     (simclock.folder / "data1/runs").mkdir(0o755, parents=True)  # As an earlier release left it.
@@ -108,3 +117,12 @@ def test_an_agent_refuses_a_folder_that_others_control(simclock):
         agent = start_agent(simclock, f"{name}/", "key")
         assert agent.stdout.readline() == b"" and agent.wait() == 2
         assert complaint in agent.stderr.read().decode()
+
+
+@pytest.mark.xfail(strict=True, reason="the folders above --data are not checked")
+def test_an_agent_refuses_a_folder_that_others_can_move_away(simclock):
+    simclock("keygen", "key")
+    (simclock.folder / "open/data").mkdir(0o700, parents=True)
+    (simclock.folder / "open").chmod(0o777)
+    agent = start_agent(simclock, "open/data", "key")
+    assert agent.stdout.readline() == b"" and agent.wait() == 2
