@@ -13,3 +13,6 @@ included.
 
 **Cost.** One more `xsave` at each call of a `free` or `measured` guest. A frame is 1,600 bytes longer while those registers
 hold anything.
+
+**Tries at breaking it.** A handler that changed `zmm20` ran on alternate stacks of 2, 4 and 8 KiB, under `modelled` and `free`. As on Linux, the first ended in
+`SIGSEGV`, and with the others the register came back and nothing below the stack changed.

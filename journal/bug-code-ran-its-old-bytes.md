@@ -10,3 +10,6 @@ translated again.
 **Test.** `tests/conformance/machine/code_patches_itself.c`.
 
 **Cost.** Generated code has shorter blocks, which are a little dearer and slower.
+
+**Tries at breaking it.** Code patched itself by `xchg`, an SSE store, `stos`, `rep stos` and `push`, and past a jump; across a page's edge; in private memory,
+shared memory and a file mapped twice; before and after a fork; and in the program's own text. It always ran the new bytes.

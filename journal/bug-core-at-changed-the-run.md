@@ -9,3 +9,5 @@
 **Test.** `tests/e2e/test_core_at.py`.
 
 **Cost.** None measured.
+
+**Tries at breaking it.** Go, Java, node and Python on two cores each gave one digest with and without `core_at: 40ms`, on three workers and on one.

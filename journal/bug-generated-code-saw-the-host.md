@@ -12,3 +12,6 @@ operand is open:** it gives the host's answer, and `test_lsl_on_memory_does_not_
 **Test.** `tests/conformance/machine/generated_telltales.c` and `segment_limit.c`.
 
 **Cost.** A short Java program and a short node program each took twice the CPU time under `cpu: free`.
+
+**Tries at breaking it.** Go, Java, node and Python under `free`, on one core and on three, gave one digest on one host, on three, and across a crash. The
+search for `lsl` in files took no data for it in 4 GB of installed programs' and libraries' code.

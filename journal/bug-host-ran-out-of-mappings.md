@@ -13,3 +13,6 @@ changes or so, and guests move out by that. Protected runs are limited, and furt
 
 **Cost.** A small `mremap` copies its touched pages. One process that moves over 65,000 read-only or file ranges side by side
 can still pass the limit.
+
+**Tries at breaking it.** An isolated process that moved 65,630 read-only pages side by side ended its worker each time, and the run failed. **That is open,** and
+`test_moving_more_read_only_ranges_than_the_host_has_mappings_ends_in_the_program` is an expected failure. Without `isolate` that many passed. No mend was built.

@@ -11,3 +11,5 @@ same fault, for threads too: see [its own entry](bug-lock-limited-nothing-when-m
 
 **Cost.** Such processes change host process every 2 µs of virtual time while two of them compute, so PostgreSQL on several
 cores runs more slowly.
+
+**Tries at breaking it.** The same loop under `cpu: measured` showed the fault, as above. Under `modelled`, only its test was repeated, 20 times.

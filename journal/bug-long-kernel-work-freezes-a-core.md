@@ -13,3 +13,6 @@ has a thread to owe for them.
 
 **Cost.** A thread that a long call wakes, or the child of a large fork, may start after the first 500 µs of that call. A
 call that blocks pays the rest when it wakes.
+
+**Tries at breaking it.** A process of 128 MiB with three threads was sent `SIGSTOP`, `SIGKILL` and `SIGTERM` while it gave its pages back, and had another thread
+exit or exec meanwhile, on 1, 2 and 4 cores. Its status stayed its own, it paid once, and every run was the same across restores. A kill during `vfork` ended it too.

@@ -31,3 +31,6 @@ free.
 **Still open.** Some hundreds of misses in each short request, between calls, are charged only if a regular sample falls among them.
 Over a thousand requests they came to anything from nothing to their whole cost. `tests/e2e/test_unpriced_work.py` has an expected
 failure for that.
+
+**Tries at breaking it.** Go, Java, node, Python and bash, on one core and on four, and the examples of etcd, PostgreSQL, Redis Cluster and ZooKeeper, each
+gave one digest on one host, on three, and across a crash. So the samples repeat. Whether their prices are right was not tried further.

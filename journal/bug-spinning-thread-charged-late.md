@@ -10,3 +10,6 @@ nanosecond, so that the number of steps does not show.
 **Test.** `tests/conformance/time/spinning_is_charged_at_once.c`.
 
 **Cost.** None measured.
+
+**Tries at breaking it.** Three threads spun for 0.2 s on 1, 2 and 4 cores, and were charged 0.2, 0.4 and 0.6 s; pinned to one core, 0.2. Under
+`cpu: free` on two cores they were charged 0.33 s, which was not looked into. All repeated across restores.

@@ -18,3 +18,6 @@ distances from being round. Arenas of 4 GiB fitted, but might not hold a guest's
 
 **Cost.** A lone Python, node or etcd guest pays for a host process at each wake-up, as a second one did. A process has 52
 GiB before it roams, where it had 56.
+
+**Tries at breaking it.** Stores to the worker's data and to the translator's tables do not fault, even under `isolate`. **That is open,** and
+`test_a_wild_store_faults` is an expected failure. No mend was built: translated code itself writes to both, with the guest's rights.
