@@ -12,3 +12,6 @@ the acknowledgement that the segment carried was lost too.
 hand: all 9,000 connections complete.
 
 **Failed tries and cost.** None. A sender resends refused data at its next timeout, which may be 120 s after the read.
+
+**Tries at breaking it.** 400 seeded transfers both ways, with loss, reordering and memory that comes and goes, found
+[a window that stayed closed](bug-closed-window-outlasted-the-lack-of-memory.md).

@@ -20,6 +20,9 @@ void Connection::on_segment(Instant now, const Segment& segment, bool has_memory
     default:
       break;
   }
+  if (has_memory) {
+    receiver_.reopen_window();
+  }
   if (screen(now, segment) && on_ack(now, segment) && segment.end() != segment.sequence) {
     has_memory || segment.payload.empty() ? on_data(now, segment) : receiver_.on_lack_of_memory();
   }

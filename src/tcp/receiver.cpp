@@ -1,7 +1,5 @@
 #include "tcp/receiver.h"
 
-#include <utility>
-
 namespace simclock::tcp {
 namespace {
 
@@ -34,7 +32,6 @@ bool Receiver::on_data(Instant now, const Segment& segment, const Terms& terms, 
     on_unusable(segment);
     return false;
   }
-  lacks_memory_ = false;
   const uint32_t before = unread();
   const bool is_early = segment.sequence > next_;
   if (is_early) {
@@ -143,8 +140,8 @@ void Receiver::consume(Instant now, uint32_t count, const Options& options) {
   }
   const bool has_doubled =
       !has_fin_ && 2 * window_left() <= window_.limit() && available() >= std::max(2 * window_left(), 1U);
-  if (std::exchange(lacks_memory_, false) || has_doubled ||
-      (acks_.is_owed() && next_ - acknowledged_ > acks_.full_size())) {
+  reopen_window();
+  if (has_doubled || (acks_.is_owed() && next_ - acknowledged_ > acks_.full_size())) {
     acks_.demand();
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <utility>
 
 #include "tcp/ack_policy.h"
 #include "tcp/byte_ring.h"
@@ -26,6 +27,12 @@ class Receiver {
   void on_unusable(const Segment& segment);
   // Answers refused data with a closed window, or the peer would take the silence for a dead path and give up.
   void on_lack_of_memory();
+  // Undoes that, and tells the peer, which may be sending nothing but probes.
+  void reopen_window() {
+    if (std::exchange(lacks_memory_, false)) [[unlikely]] {
+      acks_.demand();
+    }
+  }
   // After a segment, and after whatever was sent in answer: decides when the acknowledgement goes.
   void schedule_ack(Instant now, const Options& options, Duration round_trip);
 
@@ -61,7 +68,7 @@ class Receiver {
   Sequence acknowledged_;
   Sequence window_end_;
   bool has_fin_ = false;
-  bool lacks_memory_ = false;  // Until the program reads, or data is taken again.
+  bool lacks_memory_ = false;  // Until the program reads, or a segment finds memory.
   AckPolicy acks_;
   ReceiveWindow window_;
 };

@@ -84,7 +84,7 @@ void spoil_path(End& end, Random& random, uint32_t mtu) {
   };
 }
 
-void transfer_at_random(uint64_t seed) {
+void transfer_at_random(uint64_t seed, bool runs_out_of_memory) {
   Random random(seed, "transfer");
   const uint32_t mtu = random.chance(0.1) ? 65536 : kMtu;
   const Options client_options = random_options(random);
@@ -102,6 +102,9 @@ void transfer_at_random(uint64_t seed) {
   while (std::max(up.finished_at, down.finished_at) == kNever && pair.now < kStart + 2h) {
     for (End* end : {&pair.client, &pair.server}) {
       end->has_room = random.chance(0.9);
+      if (runs_out_of_memory && random.chance(0.2)) {
+        end->has_memory = random.chance(0.5);
+      }
       end->tcp.resume(pair.now);
       end->program();
     }
@@ -124,7 +127,14 @@ void transfer_at_random(uint64_t seed) {
 TEST(Transfer, EveryByteArrivesInOrderWhateverThePathDoes) {
   for (uint64_t seed = 0; seed < 400; ++seed) {
     SCOPED_TRACE(seed);
-    ASSERT_NO_FATAL_FAILURE(transfer_at_random(seed));
+    ASSERT_NO_FATAL_FAILURE(transfer_at_random(seed, false));
+  }
+}
+
+TEST(Transfer, EveryByteArrivesInOrderThoughReceiversRunOutOfMemory) {
+  for (uint64_t seed = 0; seed < 400; ++seed) {
+    SCOPED_TRACE(seed);
+    ASSERT_NO_FATAL_FAILURE(transfer_at_random(seed, true));
   }
 }
 
