@@ -149,12 +149,12 @@ void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, cons
                  [&](const Obtain& request) { later(host, [=, this] { obtain(host, request); }); },
                  [&](const Start& begin) { start(host, begin); },
                  [&](const Hold& hold) {
-                   mine.holding = hold.round;
-                   tell(host, Held{hold.round, mine.clock < kEnd ? mine.clock : kNever});
+                   if (mine.rounds.begin(hold.round)) {
+                     tell(host, Held{hold.round, mine.clock < kEnd ? mine.clock : kNever});
+                   }
                  },
                  [&](const EndHold& end) {
-                   if (mine.holding == end.round) {
-                     mine.holding.reset();
+                   if (mine.rounds.end(end.round)) {
                      mine.checkpoint_at = end.at;
                      const CheckpointId restored = mine.start.value_or(Start{}).from;
                      mine.builds_on = end.committed == restored.at ? restored : CheckpointId{mine.epoch, end.committed};
@@ -316,7 +316,7 @@ void Hosts::step(HostId host) {
   if (work->checkpoint_at == work->clock) {
     write_checkpoint(host);
     work->checkpoint_at.reset();
-  } else if (!work->holding && may_advance(host)) {
+  } else if (!work->rounds.current() && may_advance(host)) {
     record_interval(host);
   }
   timeline_.after(30ms, [this, host, epoch = work->epoch] {

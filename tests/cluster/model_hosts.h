@@ -10,6 +10,7 @@
 
 #include "base/random.h"
 #include "cluster/protocol/callers.h"
+#include "cluster/protocol/hold_rounds.h"
 #include "cluster/protocol/protocol_io.h"
 
 namespace simclock::cluster::model {
@@ -58,7 +59,7 @@ class Hosts {
     std::optional<Start> start;
     std::optional<Start> rehearsed;
     Instant clock;
-    std::optional<uint64_t> holding;
+    HoldRounds rounds;
     std::optional<Instant> checkpoint_at;
     std::optional<WallTime> stopped_since;
     CheckpointId builds_on;

@@ -247,15 +247,16 @@ void Runner::hold(Hold order) {
     if (finished_ > 0) {
       return assignment_.tell(Held{order.round, kNever});
     }
-    round_ = order.round;
-    holding_.clear();
-    engine_->request_hold();
+    if (rounds_.begin(order.round)) {
+      holding_.clear();
+      engine_->request_hold();
+    }
   });
 }
 
 void Runner::end_hold(EndHold order) {
   mailbox_.post([this, order] {
-    if (std::exchange(round_, std::nullopt) != order.round) {
+    if (!rounds_.end(order.round)) {
       return;
     }
     if (!order.at) {
@@ -274,8 +275,8 @@ void Runner::end_hold(EndHold order) {
 
 void Runner::on_event(engine::Holding event) {
   holding_.push_back(event.at);
-  if (round_ && holding_.size() == workers_) {
-    assignment_.tell(Held{*round_, std::ranges::max(holding_)});
+  if (const auto round = rounds_.current(); round && holding_.size() == workers_) {
+    assignment_.tell(Held{*round, std::ranges::max(holding_)});
   }
 }
 
@@ -302,8 +303,8 @@ void Runner::on_event(const engine::CheckpointWritten& event) {
 }
 
 void Runner::on_event(engine::Finished event) {
-  if (round_) {
-    assignment_.tell(Held{*round_, kNever});
+  if (const auto round = rounds_.current()) {
+    assignment_.tell(Held{*round, kNever});
   }
   outcome_.end = event.end;
   outcome_.failures.insert(outcome_.failures.end(), event.failures.begin(), event.failures.end());

@@ -11,6 +11,7 @@
 #include "cluster/agent/peer_links.h"
 #include "cluster/agent/stall_watch.h"
 #include "cluster/agent/worker_watch.h"
+#include "cluster/protocol/hold_rounds.h"
 
 namespace simclock::cluster {
 
@@ -54,7 +55,7 @@ class Runner {
   // Only the mailbox's tasks touch these.
   engine::HostEngine* engine_ = nullptr;
   const CoreClaim* cores_ = nullptr;
-  std::optional<uint64_t> round_;  // While the workers hold.
+  HoldRounds rounds_;
   std::vector<Instant> holding_;
   std::vector<StoredFile> pieces_;
   engine::PacksByGuest packs_;

@@ -1,0 +1,13 @@
+# A host that was told twice to hold wrote its checkpoint twice
+
+**How it showed.** Seeded storms with doubled and reordered orders failed the audit of packs in 2 of about 4,000 schedules, and
+then stopped at "a checkpoint builds on a pack that the last one does not have". TLS doubles nothing, so no real run could.
+
+**Cause.** In each of three that were traced, a second copy of a `Hold` came after its round had ended, and then one of its
+`EndHold`. The host wrote the checkpoint again, with other packs than the ledger named. Agents had the same logic as the model.
+
+**Fix.** A host obeys each round once. Agents and modelled hosts share that rule, `HoldRounds`.
+
+**Test.** `Schedules.AHoldThatComesAgainDoesNotRewriteItsCheckpoint`. No test doubles an order to a real agent.
+
+**Failed tries and cost.** None.
