@@ -73,6 +73,8 @@ def test_a_cut_off_etcd_leader_is_replaced_and_its_lease_expires_on_time(simcloc
             assert any(0 < answer - stood < 0.01 for answer in answers)
     (elected,) = times("became leader")
     assert 0 < elected - max(times("became candidate")) < 0.02
+    (granted,) = times("cast MsgVote ")  # So no vote was lost on its way back.
+    assert 0 < elected - granted < 0.01
     # The leader looks for expired leases every 500 ms, and the holder looks as often as its --every says.
     (expired,) = times("expired, holder 0")
     assert 6 <= expired - elected <= 6.5 + 1.05
