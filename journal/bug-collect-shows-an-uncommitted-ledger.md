@@ -18,3 +18,6 @@ its last ledger is passed over only if all voters answer and only one has it.
 **Tries at breaking it.** The first fix passed over a ledger only if a voter that answered lacked it, and no majority had it.
 With those voters out of reach, `collect` said 2.7 s where all three hosts gave 1.1 s. By reading, it also showed a ledger that
 two of three had, and less after the loss of one of them. The second ledger mends both.
+
+Then 16 runs on two and three agents were killed with one host's vote held back, a random number of ledgers on. Without any one host,
+`collect` gave all that had been announced. So it did after the runs on three had been resumed on two and killed again.

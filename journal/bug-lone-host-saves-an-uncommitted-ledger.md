@@ -17,3 +17,7 @@ announced or another host's vote proves.
 **Rest.** A new coordinator cannot know whether the last commit was announced, so it keeps it. The absent host then has that
 commit's records and ledger, but may lack the proof.
 `test_nor_does_one_that_is_resumed_alone_between_a_commits_two_ledgers` shows that, and is expected to fail.
+
+**Tries at breaking it.** What remains is older than the second ledger. With 0.3.0's protocol, the coordinator and one host were
+killed while that host synced its vote, and the run was resumed on the other. It said 8.9 s were saved, and `collect` from the first
+found 4.5 s; two more tries went alike. The second ledger moves that gap from a commit's first round to its second.
