@@ -2,7 +2,7 @@
 
 **This is open, and its cause is not known.**
 
-**How it showed.** Two of about 130 runs of `examples/zookeeper/ensemble.yaml`, on two workers of a busy host, ended with digests of their
+**How it showed.** Two of about 160 runs of `examples/zookeeper/ensemble.yaml`, on two workers of a busy host, ended with digests of their
 own, and no warning. In the one that was kept, the client's Java, which starts at 60 s, sent its first packet 7.5 ms early. All before that was
 the same. Any small change of a price can move a JVM's start by as much.
 
@@ -10,7 +10,7 @@ the same. Any small change of a price can move a JVM's start by as much.
 of all bursts at their first clock read; letting random pages of generated code check themselves; dropping all translations at random; a flood of
 ticks; checkpoints in the middle of a JVM's start. Nor did 192 starts of that client alone.
 
-**Suspects.** Both odd runs were of a build that had `FaultProbes`, and the timer that collects stores to mapped files. A build
-from before those had no odd run, but in too few runs to clear it. The host's page tables, by which first touches are counted, were not ruled out.
+**Wrong guesses.** `FaultProbes`, and the timer that collects stores to mapped files: a build from before both had one odd run in 152.
+Whether 0.3.0 has the fault was not tried. The host's page tables, by which first touches are counted, were not ruled out.
 
 **Test.** `test_zookeeper_survives_its_leader` in `tests/e2e/test_network_programs.py` fails when it strikes. No test makes it strike.
