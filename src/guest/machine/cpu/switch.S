@@ -32,6 +32,7 @@
 #define WIDE_COMPONENTS 0xe0
 #define TRAP_FLAG 0x100
 #define DIRECTION_AND_ALIGNMENT_FLAGS 0x40400
+#define IDENTIFICATION_FLAG 0x200000
 #define MXCSR_CONTROL 0xffc0
 
 .macro function name
@@ -237,7 +238,9 @@ function simclock_signal_entry
   push %rax
   mov WORKER_FS_BASE, %rax
   wrfsbase %rax
-  push $0
+  // Linux's sigreturn gives back every other flag.
+  pushfq
+  andq $IDENTIFICATION_FLAG, (%rsp)
   popfq
   call simclock_handle_signal
   pop %rax

@@ -1,0 +1,14 @@
+# The host's timer cleared a guest's ID flag
+
+**How it showed.** One run of the ZooKeeper example failed as a JVM started: "Unknown x64 processor: SSE2 not supported". A JVM asks
+whether there is a `cpuid` by changing bit 21 of the flags and reading it back. A loop that does so got the wrong answer about 30 times
+in 3 million, with another digest in each run. 0.3.0 does the same. The JVM's failure itself was not made to strike again.
+
+**Cause.** The worker's signal handler cleared all flags, trusting `sigreturn` to give them back. Linux leaves that one out. So a tick
+that came in translated code, and went straight back to it, cleared the flag at an instant of real time.
+
+**Fix.** The handler keeps it.
+
+**Test.** `conformance.machine.identification_flag`.
+
+**Failed tries and cost.** None.
