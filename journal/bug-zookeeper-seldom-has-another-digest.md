@@ -12,6 +12,7 @@ ticks; checkpoints in the middle of a JVM's start. Nor did 192 starts of that cl
 
 **Suspects.** Both were of a build with `FaultProbes`, and with the timer that collects stores to mapped files. A build from before those had one odd
 run in 152, but of another look: a server's Java said "Error occurred during initialization of VM" at 0.07 s. That may be the same fault or a second one.
+It went on "Unknown x64 processor: SSE2 not supported", so the stub that a JVM generates to read `cpuid` seems to have misrun. That is the best lead.
 Whether 0.3.0 has the fault was not tried. The host's page tables, by which first touches are counted, were not ruled out.
 
 **Test.** `test_zookeeper_survives_its_leader` in `tests/e2e/test_network_programs.py` fails when it strikes. No test makes it strike.
