@@ -78,6 +78,15 @@ Status copy_to_user(uint64_t to, ByteView from) {
   return copy(reinterpret_cast<void*>(to), from.data(), from.size(), to, PageAccess::kStore);
 }
 
+std::optional<uint64_t> find_awaited_byte(uint64_t address, size_t size, PageAccess access) {
+  for (const uint64_t byte : {address, address + size - 1}) {
+    if (Machine::current().space_with_turn()->awaits_page(byte, access)) {
+      return byte;
+    }
+  }
+  return std::nullopt;
+}
+
 Result<std::string> read_user_string(uint64_t from, size_t limit) {
   std::string text;
   std::array<uint8_t, 256> buffer;

@@ -4,11 +4,13 @@
 // timers and packet handlers may not use it.
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <type_traits>
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "guest/machine/page_access.h"
 
 namespace simclock::machine {
 
@@ -17,6 +19,9 @@ Status copy_from_user(MutableByteView to, uint64_t from);
 Status copy_to_user(uint64_t to, ByteView from);
 // Fails with ENAMETOOLONG if there is no terminator within `limit` bytes.
 Result<std::string> read_user_string(uint64_t from, size_t limit);
+// Where an operand of at most a page has to wait for the disk. A copy would not wait, so whatever carries out an
+// instruction for a thread asks this first.
+std::optional<uint64_t> find_awaited_byte(uint64_t address, size_t size, PageAccess access);
 
 template <class T>
 struct UserPtr {

@@ -26,15 +26,22 @@ bool touches_switch_state(const Instruction& instruction, const Registers& regis
   });
 }
 
+Result<UserPtr<uint64_t>> word_at_hand(uint64_t address, PageAccess access) {
+  if (find_awaited_byte(address, sizeof(uint64_t), access)) {
+    return Errno{EFAULT};
+  }
+  return UserPtr<uint64_t>{address};
+}
+
 Result<uint64_t> target_of(const Instruction& instruction, const Registers& registers) {
   if (instruction.kind == Kind::kConditionalJump && !instruction.condition_holds(registers.rflags)) {
     return registers.rip + instruction.size;
   }
   if (instruction.kind == Kind::kReturn) {
-    return UserPtr<uint64_t>{registers.rsp}.read();
+    return TRY(word_at_hand(registers.rsp, PageAccess::kLoad)).read();
   }
   if (!instruction.memory.empty()) {
-    return UserPtr<uint64_t>{instruction.memory[0].place(registers).start}.read();
+    return TRY(word_at_hand(instruction.memory[0].place(registers).start, PageAccess::kLoad)).read();
   }
   return registers.*instruction.target + instruction.distance;
 }
@@ -75,7 +82,8 @@ bool Stepper::branch(const Instruction& instruction) {
     return false;
   }
   if (instruction.kind == Kind::kCall) {
-    if (!UserPtr<uint64_t>{registers.rsp - sizeof(uint64_t)}.write(registers.rip + instruction.size)) {
+    const auto top = word_at_hand(registers.rsp - sizeof(uint64_t), PageAccess::kStore);
+    if (!top || !top->write(registers.rip + instruction.size)) {
       return false;
     }
     registers.rsp -= sizeof(uint64_t);

@@ -54,10 +54,17 @@ bool changes_segments(const Decoded& decoded) {
           (first.reg.value == ZYDIS_REGISTER_FS || first.reg.value == ZYDIS_REGISTER_GS));
 }
 
+std::optional<CaughtSignal> read_stack(MutableByteView to, const Registers& registers) {
+  if (const std::optional<uint64_t> awaited = find_awaited_byte(registers.rsp, to.size(), PageAccess::kLoad)) {
+    return page_fault(*awaited, false);
+  }
+  return copy_from_user(to, registers.rsp) ? std::nullopt : std::optional{page_fault(registers.rsp, false)};
+}
+
 std::optional<CaughtSignal> pop_flags(Registers& registers, size_t size) {
   uint64_t flags = registers.rflags;
-  if (!copy_from_user(mutable_bytes_of(flags).first(size), registers.rsp)) {
-    return page_fault(registers.rsp, false);
+  if (const auto fault = read_stack(mutable_bytes_of(flags).first(size), registers)) {
+    return fault;
   }
   registers.rflags = HostCpu::as_guest_flags(flags);
   registers.rsp += size;
@@ -65,16 +72,15 @@ std::optional<CaughtSignal> pop_flags(Registers& registers, size_t size) {
 }
 
 std::optional<CaughtSignal> return_from_interrupt(Registers& registers) {
-  struct Frame {
+  struct {
     uint64_t rip, cs, rflags, rsp, ss;
-  };
-  const Result<Frame> frame = UserPtr<Frame>{registers.rsp}.read();
-  if (!frame) {
-    return page_fault(registers.rsp, false);
+  } frame{};
+  if (const auto fault = read_stack(mutable_bytes_of(frame), registers)) {
+    return fault;
   }
-  registers.rip = frame->rip;
-  registers.rflags = HostCpu::as_guest_flags(frame->rflags);
-  registers.rsp = frame->rsp;
+  registers.rip = frame.rip;
+  registers.rflags = HostCpu::as_guest_flags(frame.rflags);
+  registers.rsp = frame.rsp;
   return std::nullopt;
 }
 

@@ -1,0 +1,15 @@
+# A stepped branch did not wait for a cold mapped page
+
+**How it showed.** Under `cpu: free`, a program that called through a pointer in a mapped page that was not cached, just after a sleep,
+took 85 µs less in the variation "stepped" than in the others. So its digest could depend on when the host chose to step it. A call with
+its stack in such a page did the same, and so did `popf` in translated code.
+
+**Cause.** `Stepper` carries out branches by hand, with `copy_from_user` and `copy_to_user`. Those borrow a cold page, and only a system
+call waits for what was borrowed. A thread is stepped to learn its working set, and to look for a spin, at times that do not repeat.
+
+**Fix.** A branch whose pointer or stack awaits its page is left for the CPU, as one that would fault is. `popf` and `iretq` fault
+there, and so wait. `xsave` and `fxsave` into a cold page still do not wait, but alike in every variation.
+
+**Test.** `conformance.machine.branches_through_cold_pages.free_guest`. `ret` and `iretq` take the same paths, and have no cases of their own.
+
+**Cost.** Two lookups in the table of regions for each word of memory that a stepped branch uses.
