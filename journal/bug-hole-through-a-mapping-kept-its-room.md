@@ -10,3 +10,5 @@ nor `/dev/shm` got the room back, so a pool that frees its pages that way would 
 **Test.** `test_confirmed_syncs.py`, and `test_disk_waits.py`: `test_a_hole_made_through_a_mapping_gives_its_room_back`.
 
 **Cost.** None.
+
+**Tries at breaking it.** Holes made at random among stores, syncs and evictions gave one result across restores and kills. The room was not checked again.

@@ -12,3 +12,5 @@ which depends on the grants.
 
 **Cost.** Such a guest wakes every 5 s, and a stretch that is stored to all the time faults once in each. Stores are not held
 to the disk's speed as writes are.
+
+**Tries at breaking it.** Random stores, syncs and evictions gave one result across restores, kills and a host's crash. The timing was not checked again.

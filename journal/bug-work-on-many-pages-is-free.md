@@ -17,3 +17,6 @@ same value.
 
 **Cost.** Up to 1,024 `mprotect` calls at a fork, and 2,048 more host mappings for a process. It is an estimate: one store can be
 charged for up to 4 MiB, and beyond about 2 GiB the total is too low. Reading shared memory is still free.
+
+**Tries at breaking it.** The probes gave one result in every variation under random forks, kills, stores and reads into probed pages, and as a process
+passed 18,000 mappings. So did Redis in `BGSAVE` and PostgreSQL, with 64 MiB of memory and three kills, under `isolate` and across a host's crash.
