@@ -11,3 +11,7 @@ need 3 GiB in its buffers, and a program that waits for more bytes before it rea
 **Test.** `Transfer.EveryByteArrivesInOrderThoughReceiversRunOutOfMemory`.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking it.** A real guest held 3,074 MiB in 900 loopback connections. One more segment for a reader that waited for
+more bytes was refused for 1,000 s. Once the other connections were closed, all 200,000 bytes came within 45 s, with no read. A
+Linux peer was not tried.

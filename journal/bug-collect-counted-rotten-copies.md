@@ -9,3 +9,7 @@
 **Test.** `collect_counts_no_copy_that_has_rotted`, in tests/e2e/test_saved_copies.py.
 
 **Cost.** Each host reads its logs and sent files once more at each `collect`. Nothing more crosses the network.
+
+**Tries at breaking it.** A log's first or last byte was flipped; it was cut by a byte, emptied or removed; and two hosts each
+had another log damaged. Each time `copies` was 1 and the output was whole. But the warning is only in `summary.json`: `collect`
+does not print it. That is open.

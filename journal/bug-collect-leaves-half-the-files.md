@@ -10,3 +10,6 @@ new set as well. The summary still said `completed`. Ctrl-C during the removal w
 **Tests.** `test_a_collect_that_cannot_remove_the_old_files_leaves_the_guests_files_whole`.
 
 **Cost.** `files.old/` may be left until the next `collect`.
+
+**Tries at breaking it.** A `collect` of 3,000 files was killed at 14 instants, and interrupted at 14. `files/` had every name
+each time, and the next `collect` left nothing beside it.

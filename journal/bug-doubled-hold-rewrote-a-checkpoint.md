@@ -11,3 +11,6 @@ then stopped at "a checkpoint builds on a pack that the last one does not have".
 **Test.** `Schedules.AHoldThatComesAgainDoesNotRewriteItsCheckpoint`. No test doubles an order to a real agent.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking it.** Real agents were patched to take every `Hold` and `EndHold` twice, and again once the checkpoint was
+written. Runs on 2 and 3 hosts, and on 4 with a crash, verified and had the undisturbed digest.

@@ -9,3 +9,6 @@ two hosts, and they are written later.
 **Fix.** The manifest says both.
 
 **Test.** `test_a_resume_that_fails_knows_how_much_of_its_folder_was_saved`.
+
+**Tries at breaking it.** After a killed coordinator, two `resume`s in a row that reached no host never said that less was saved
+than the progress file had. The kills were not timed to the gap.

@@ -13,3 +13,8 @@ names. A file that needs no change is not copied, so Shadow's layout keeps its l
 
 **Cost.** The time and room for one copy of each such file. Links made while a command runs still follow it, and so do those
 to the logs under `agents/`, which runs share on purpose.
+
+**Tries at breaking it.** A run that was interrupted or killed, and a study, were copied with `cp -al`, and both sides were
+resumed, the run's in either order. Neither changed the other. A kill, `ENOSPC` or `EIO` at the sync of the first copy lost
+nothing, and the next `resume` left no stray file. `cp -al` of a live run's `agents/` lost no record, but it moves the logs'
+change times, so a host is left out as if its log had been changed.

@@ -12,3 +12,6 @@ end of an interval can then see more than the port does itself. None of the 60 s
 **Test.** `test_a_link_that_was_busy_before_it_got_faster_has_a_row_under_any_plan`, which failed before the fix.
 
 **Cost.** A branch at each hop, and a comparison at ports that are not plain. Not measured.
+
+**Tries at breaking it.** 14 drawn scenarios had eight changes of bandwidth each, some for as little as 3 ms and some with loss,
+latency, jitter or the queue changed too. Each had the same rows on one, two and three hosts.

@@ -13,3 +13,7 @@ there, and so wait. `xsave` and `fxsave` into a cold page still do not wait, but
 **Test.** `conformance.machine.branches_through_cold_pages.free_guest`. `ret` and `iretq` take the same paths, and have no cases of their own.
 
 **Cost.** Two lookups in the table of regions for each word of memory that a stepped branch uses.
+
+**Tries at breaking it.** `ret`, `ret N`, an indirect `jmp`, calls with the pointer and the stack in cold pages, `pushf`, `popf`
+of 16 and 64 bits, `leave` and `iretq` were run within a page and across two, in a movable and a fixed-address program, under
+`modelled` and `free`. Every variation gave the same result.

@@ -10,3 +10,7 @@ The false shortage cost a recovery, made later plans ask for half-empty hosts, a
 **Test.** `test_new_workers_wait_for_the_room_that_the_last_ones_files_still_take` in `tests/e2e/test_room.py` holds the removal up.
 
 **Cost.** On such a disk, a recovery takes as much longer as the removal does.
+
+**Tries at breaking it.** On real agents the removal was made to fail, and to hang: by itself, with Ctrl-C and `resume`, and
+with a second host killed. Every run with a quorum had the undisturbed digest. Where the hung host was needed for one, the run
+went on when the removal did, or failed as `no majority` after 24 timeouts.
