@@ -1,20 +1,22 @@
 # Checking the promises after the mending of 0.3.0's bugs
 
-## The check
+## The checker
 A second checker, which is not in this repository and shares no code with `tests/checker`, held the program to
 [what 0.3.0 promised](promises-as-of-0.3.0.md). A trial draws an experiment and faults from its seed. It runs the experiment
 undisturbed, and then on agents that each have their own process, network and small disk, while it hurts them. What guests sent
 and got back, and all that the results folder showed, is recorded and then judged.
 
-This check was of commit d7e9dfe, with seeds 1001 to 1200 and no breach left out. Other work kept the machine's 32 cores at a
-load of about 40 to 320. The 200 trials did 813 faults, and 29 had VM guests.
+There were two checks, each of 200 trials of these kinds, with no breach left out.
 
 | trials of each | kind of fault |
 | --- | --- |
 | 20 | One host at a time; faults that overlap a recovery; a power cut of all machines; at the start and the end; with VMs |
 | 10 | The coordinator; up to forty restores; `cpu: measured`; in a move; a shared cluster; two hosts; local hosts; a host's file that changes; several disks rolled back; a study |
 
-## Results
+## The first check
+It was of commit d7e9dfe, with seeds 1001 to 1200. Other work kept the machine's 32 cores at a load of about 40 to 320. The trials
+did 813 faults, and 29 had VM guests.
+
 **18 of 200 trials broke a promise,** from two causes. On 0.3.0, 12 of 60 did, and nearly all if results that were not synced count.
 No trial lost saved records within the promises, gave another digest, or hung. Six runs could not go on once most of their disks
 had been rolled back, which P22 allows.
@@ -22,7 +24,7 @@ had been rolled back, which P22 allows.
 | promise | trials | breach | cause | since |
 | --- | --- | --- | --- | --- |
 | P46, reported as P5 | 17 | Packets that a paused guest still kept at the run's end were `in_flight`, and counted as neither delivered nor dropped. It needs no host fault. | New, from the [mend of those packets' fates](bug-packets-of-a-paused-guest.md): readers took the run's end for the end of what was saved so far. | Mended in 3768a3f. All 17 seeds pass on ae2dc0a. |
-| P19 | 1 (seed 1003) | A failed `resume` gave figures up to 1.6 s, and said that 1.3 s were saved. All 1.6 s were. | The coordinator died between its manifest and its summary. The next took what was shown from the first, and what was saved from the second. | Mended in 86af446b. A test that forces that state fails on ae2dc0a, and passes on 41455767. |
+| P19 | 1 (seed 1003) | A failed `resume` gave figures up to 1.6 s, and said that 1.3 s were saved. All 1.6 s were. | The coordinator died between its manifest and its summary. The next took what was shown from the first, and what was saved from the second. | Mended in 86af446b. A test that forces that state fails on ae2dc0a, and passes on 41455767. The second check found a case that this left. |
 
 The checker itself was mended in two places. It still finds all 21 violations that it can plant in a sound record.
 
@@ -33,6 +35,43 @@ The checker itself was mended in two places. It still finds all 21 violations th
 
 Of 170 reproductions of 0.3.0's bugs, 168 were right on d7e9dfe. The other two were prices that were still open there:
 [mapped files](bug-mapping-pays-for-the-wrong-pages.md), and [forked and shared pages](bug-work-on-many-pages-is-free.md).
+Both were right in the second check.
+
+## The second check
+It was of commit 0660b894, with seeds 2001 to 2200, at a load of about 45 to 80. The trials did 720 faults, and 31 had VM guests.
+None was run twice. The checker was the mended one. Neither mend changes how a record is judged, and it again found all 21 planted
+violations.
+
+**2 of 200 trials broke a promise.** Both bugs were open at that commit. No trial lost saved records from the hosts within the
+promises, gave another digest, or hung. Three runs could not go on once most of their disks had been rolled back, which P22 allows.
+
+| promise | seed | breach | cause |
+| --- | --- | --- | --- |
+| P21 | 2086 | A power cut after the run's end took the whole results folder. The hosts still had everything. | A `resume` made the folder, and failed to sync its parent. The next found it there, and `create_folders_durably` synced the parent only of a folder that it made itself. |
+| P19 | 2193 | For 2 s, a `resume`'s summary gave figures up to 1.8 s, and said that 1.6 s, then 1.7 s, were saved. The run ended with the right digest. | The coordinator died between its manifest and its summary, and all disks went back to 1.1 s. `RecordGatherer` then took what was shown from the manifest, but what was saved from the older ledger. |
+
+- Seed 2086 stopped the checker, which had no folder to copy. So it is listed as an error, and the rest of its record was not judged.
+  The cause shows without a race: after one failed try, `strace` sees a whole run that never syncs the parent. A study's folder and
+  an agent's data folder are made by the same function.
+- The cause of seed 2193 was read from its record and the code, and was not forced.
+
+### The reproductions
+Of the 170, 169 were right, none was wrong, and one was not set up. That one kills an agent when it sees an unfinished checkpoint
+([the bug](bug-inventory-cut-short.md)), and found the agent gone. It keeps no record, so the cause is inferred: its run takes under
+two seconds, and such a checkpoint can stay until a moment before the command exits. In 345 undisturbed runs of its scenario, no
+agent ended early. A copy that allows a missing agent only after `completed` then killed one in each of 27 runs, and all completed.
+
+### Corvid
+`examples/corvid/wan.yaml` ran twice at full size, on the defaults with `--hosts 4`, beside the trials.
+
+| run | faults | wall time |
+| --- | --- | --- |
+| Undisturbed | None | 96 s |
+| Hurt | `host1`'s agent was killed at 3.8 s, after a checkpoint at 3.3 s. The coordinator was killed at 8.7 s, and `resume` went on from 8.2 s. | 135 s |
+
+Both completed with 23,339,448 packets and the digest `15fc8beedd0b181c765e1fffba022c91`, and their `guests/` were the same. The 600
+clients made 5,999,001 requests, and no reply was wrong or missing. `verify` passed both, without its check of clocks, which needs
+`trace: full`.
 
 ## What was added to our own checker
 `tests/e2e/test_promises_under_strain.py` has kinds of fault that those trials lack. Each of its ten tests passed with 20 seeds.
@@ -52,7 +91,7 @@ may run on without their coordinator until they miss it, so the rig counts only 
 
 ## What this does not cover
 - The promises that the list marks **no** or **part**: above all TCP's accuracy, prices, bad input, and most of P62 to P86.
-- Commits after d7e9dfe, but for the seeds that were run again.
-- Real machines. Hosts shared one kernel and one CPU, their disks were in memory, and power cuts were modelled from their syncs.
-- Large runs, and a real shortage of memory.
+- Commits after 0660b894.
+- Real machines. Hosts shared one kernel and one CPU, the trials' disks were in memory, and power cuts were modelled from their syncs.
+- Large runs, but for those two of Corvid, and a real shortage of memory.
 - Rare races. A seed fixes the faults but not their instants, so a seed that passes again proves little by itself.
