@@ -14,5 +14,5 @@ that came in translated code, and went straight back to it, cleared the flag at 
 **Failed tries and cost.** None.
 
 **Tries at breaking it.** Two processes of two threads set and cleared the flag between calls and sleeps, with and without a
-timer's signal, under `modelled` and `free` and in every variation. It held. The nested task flag (bit 14) did not: `sigreturn`
-leaves that out too, and under `cpu: free` a program that sets it has another digest in each variation. That is open.
+timer's signal, under `modelled` and `free` and in every variation. It held. The nested task flag (bit 14) [did
+not](bug-nested-task-flag-was-lost.md).

@@ -22,7 +22,7 @@ namespace {
 
 constexpr uint32_t kModelComponents = 0x07;
 constexpr uint32_t kWideComponents = 0xe0;
-constexpr uint64_t kGuestFlags = 0x240dd5;
+constexpr uint64_t kGuestFlags = 0x244dd5;
 constexpr uint64_t kConstantFlags = 0x202;
 
 // Where this host's xsave puts the three AVX-512 components. All empty if it has none.

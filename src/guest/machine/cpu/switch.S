@@ -32,7 +32,7 @@
 #define WIDE_COMPONENTS 0xe0
 #define TRAP_FLAG 0x100
 #define DIRECTION_AND_ALIGNMENT_FLAGS 0x40400
-#define IDENTIFICATION_FLAG 0x200000
+#define IDENTIFICATION_AND_NESTED_TASK_FLAGS 0x204000
 #define MXCSR_CONTROL 0xffc0
 
 .macro function name
@@ -117,6 +117,9 @@ function simclock_enter
 
   // Only iretq sets the trap flag without stepping through our own instructions.
 .Lstep:
+  // It faults if a guest has left us the nested task flag.
+  push $0
+  popfq
   mov %ss, %eax
   push %rax
   pushq RSP(%rdi)
@@ -240,7 +243,7 @@ function simclock_signal_entry
   wrfsbase %rax
   // Linux's sigreturn gives back every other flag.
   pushfq
-  andq $IDENTIFICATION_FLAG, (%rsp)
+  andq $IDENTIFICATION_AND_NESTED_TASK_FLAGS, (%rsp)
   popfq
   call simclock_handle_signal
   pop %rax

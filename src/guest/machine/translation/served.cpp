@@ -72,6 +72,10 @@ std::optional<CaughtSignal> pop_flags(Registers& registers, size_t size) {
 }
 
 std::optional<CaughtSignal> return_from_interrupt(Registers& registers) {
+  constexpr uint64_t kNestedTaskFlag = 0x4000;
+  if ((registers.rflags & kNestedTaskFlag) != 0) {
+    return protection_fault();
+  }
   struct {
     uint64_t rip, cs, rflags, rsp, ss;
   } frame{};
