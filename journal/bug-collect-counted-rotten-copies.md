@@ -11,5 +11,5 @@
 **Cost.** Each host reads its logs and sent files once more at each `collect`. Nothing more crosses the network.
 
 **Tries at breaking it.** A log's first or last byte was flipped; it was cut by a byte, emptied or removed; and two hosts each
-had another log damaged. Each time `copies` was 1 and the output was whole. But the warning is only in `summary.json`: `collect`
-does not print it. That is open.
+had another log damaged. Each time `copies` was 1 and the output was whole. But the warning was only in `summary.json`.
+`collect` prints the summary's warnings, as `run` does, and the test asks for that.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 
@@ -211,6 +212,7 @@ void add_collect(CLI::App& app) {
     keep_out_of_studies(options->results);
     refuse_links(options->results);
     const cluster::Summary summary = cluster::collect_run({options->results, options->cluster_file}, options->run);
+    std::ranges::for_each(summary.warnings, print_warning);
     fmt::print("Collected {:.6g} s of run {} ({}) into {}\n", summary.virtual_seconds, summary.run, summary.status,
                options->results.string());
     if (!summary.missing_files.empty()) {

@@ -92,7 +92,7 @@ def test_collect_counts_no_copy_that_has_rotted(simclock, pattern):
     damaged[100] ^= 1
     file.unlink()  # Local agents may share it.
     file.write_bytes(damaged)
-    simclock("collect", run.dir)
+    assert "warning: only host0 still has" in simclock("collect", run.dir).stderr
     assert run.summary["copies"] == 1 and any("only host0 still has" in warning for warning in run.warnings)
 
 
