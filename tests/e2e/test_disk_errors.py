@@ -129,6 +129,27 @@ def test_every_file_of_the_results_is_synced_before_the_last_summary(simclock):
     assert names[-1] == "summary.json" and {"hosts.json", "progress.jsonl", "usage.json"} <= set(names)
 
 
+@pytest.mark.parametrize("command", ["run", "study", "agent"])
+def test_a_folder_from_a_try_that_failed_is_synced_into_those_above_it(simclock, command):
+    folder = simclock.folder / "outer/inner/mine"
+    folder.mkdir(parents=True)
+    fault = DiskFault(simclock).begin("sync", "*", errno.EIO, times=0)
+    if command == "agent":
+        simclock("keygen", simclock.folder / "key")
+        words = ["agent", "--listen", "127.0.0.1:0", "--key-file", simclock.folder / "key", "--data", folder]
+        agent = Run(simclock, folder, words, fault.wrapper)
+        wait_for(lambda: agent.status is not None or (folder / "runs").exists(), "the agent's folder")
+    else:
+        seeds = ["--seeds", "1..2"] if command == "study" else []
+        Run(
+            simclock,
+            folder,
+            ["run", simclock.scenario_file(talkers(1)), "--hosts", "2", "--out", folder, *seeds],
+            fault.wrapper,
+        ).wait()
+    assert {str(above) for above in folder.parents[:3]} <= {path for _, path in fault.calls}
+
+
 def test_zeros_from_a_power_loss_bar_no_command(simclock):
     with simclock.held_at(2):
         run = simclock.start(talkers(), hosts=2)
