@@ -67,6 +67,20 @@ def test_a_measured_run_is_not_resumed_from_disks_that_are_behind_its_results(si
     run.verify()
 
 
+def test_disks_that_were_rolled_back_take_nothing_from_what_the_folder_knows_was_saved(simclock):
+    run, backup = with_a_backup(simclock, "free")
+    take_disks(run.dir, backup, [0, 1, 2])
+    saved = run.summary["saved_until_ns"]
+    # As its coordinator leaves it, if that dies between showing records and saying so.
+    (run.dir / "summary.json").write_text(json.dumps({**run.summary, "saved_until_ns": 0}))
+    (run.dir / "progress.jsonl").write_text("")
+    with simclock.held_at(json.loads((backup / "summary.json").read_text())["virtual_seconds"]):
+        resumed = until(simclock.start_resume(run.dir), lambda line: line["activity"] == "running")
+        resumed.process.kill()
+        resumed.wait(status=None)
+    assert max(line["saved_until_ns"] for line in run.progress) == saved
+
+
 def test_a_run_that_repeats_says_that_disks_were_rolled_back_and_goes_on(simclock):
     run, backup = with_a_backup(simclock, "free")
     take_disks(run.dir, backup, [0, 1, 2])

@@ -238,7 +238,8 @@ Shown RecordGatherer::publish(const Ledger& ledger) {
     finished_ = true;
     shown_.until = ledger.outcome->end;
   }
-  shown_.saved_until = std::min(ledger.saved_until, shown_.until);
+  // Disks that were rolled back may be behind what the folder knows to have been saved.
+  shown_.saved_until = std::min(writer_.manifest().on_two_hosts_until, shown_.until);
   shown_.run_end = writer_.manifest().run_end;
   shown_.totals = writer_.totals();
   shown_.missing_files = writer_.missing_files();
