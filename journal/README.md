@@ -106,6 +106,7 @@ The design rests on seven decisions. The first entry under each explains it, and
 Each entry says how the bug showed, its cause, the fix, the test, the tries that failed and the cost. The README lists
 [those that are open](../README.md#known-issues).
 
+- [The host's timer cleared a guest's ID flag](bug-a-tick-cleared-the-id-flag.md)
 - [Records that were never saved bound the epochs after them](bug-abandoned-ending-becomes-the-result.md)
 - [An agent aborted when a real-time signal killed its worker](bug-agent-aborts-on-a-real-time-signal.md)
 - [`resume` made two hosts of an agent that was listed twice](bug-agent-listed-twice.md)
@@ -119,6 +120,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [The carry flag in a fault's frame depended on the neighbours](bug-carry-flag-depended-on-neighbours.md)
 - [A checkpoint took the room that guests' files needed](bug-checkpoint-takes-the-room-of-files.md)
 - [With standard output closed, progress went into a TLS connection](bug-closed-standard-streams.md)
+- [A window that was closed for lack of memory stayed closed when there was memory again](bug-closed-window-outlasted-the-lack-of-memory.md)
 - [Code that patched its own block ran the old bytes](bug-code-ran-its-old-bytes.md)
 - [`collect` counted copies that had rotted](bug-collect-counted-rotten-copies.md)
 - [A `collect` that failed midway left a guest with part of its files](bug-collect-leaves-half-the-files.md)
@@ -135,6 +137,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Descriptors in flight outlived a kill](bug-descriptors-in-flight-never-close.md)
 - [`/dev/shm` had no size](bug-dev-shm-had-no-size.md)
 - [A disk that failed as the first workers started refused the run](bug-disk-fault-at-the-start-refused-the-run.md)
+- [A host that was told twice to hold wrote its checkpoint twice](bug-doubled-hold-rewrote-a-checkpoint.md)
 - [Early write-back flooded the disk, and waiting for it returned at once](bug-early-write-back-flooded-the-disk.md)
 - [The example of a cut-off etcd leader, and its test, assumed one round of election](bug-etcd-test-assumes-one-round.md)
 - [A split of many hosts ran out of tries before it was understood](bug-even-split-runs-out-of-cuts.md)
@@ -143,6 +146,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A `resume` that failed could say that less was saved than its folder showed](bug-failed-resume-shows-more-than-is-saved.md)
 - [A plain partition was reported as disks rolled back](bug-false-two-histories.md)
 - [Metrics, tables and readers gave figures from part of their input](bug-figures-from-part.md)
+- [A folder that a failed try had made was never synced into its parent](bug-folder-of-a-failed-try-was-never-synced.md)
 - [Deleting or truncating a large cached file took no time](bug-freeing-cached-pages-was-free.md)
 - [A VM that was killed with a full disk came back read-only](bug-full-vm-disk-came-back-read-only.md)
 - [A futex that was unmapped during a wait aborted the worker](bug-futex-unmapped-during-wait.md)
@@ -190,7 +194,9 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A read-only mapping of a given file never showed later writes](bug-mapping-missed-later-writes.md)
 - [A mapping of a cold file paid for all its pages at once, or never](bug-mapping-pays-for-the-wrong-pages.md)
 - [A metric read a number that a signal had cut short](bug-metric-cut-by-a-signal.md)
+- [A modelled host said that it had finished pruning when it had not](bug-model-answered-before-it-had-pruned.md)
 - [Over 2 GiB of output between two cuts aborted the worker](bug-much-output-in-one-round.md)
+- [A guest lost its nested task flag at instants of real time](bug-nested-task-flag-was-lost.md)
 - [`resume --as-new-run` did not find the old run's large files](bug-new-run-lost-the-sent-files.md)
 - [nice starved threads on several cores](bug-nice-starves-on-several-cores.md)
 - [One entry that could not be unpacked lost every guest's files](bug-one-entry-loses-all-files.md)
@@ -212,6 +218,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [The results' own files were not synced, and a `collect` that was cut short barred the next](bug-results-not-synced.md)
 - [A retired block led back to itself](bug-retired-block-led-to-itself.md)
 - [A host that returned to a lone one gave up its checkpoint before it had the newer one](bug-returning-host-pruned-before-copying.md)
+- [After a rollback of the disks, a summary showed more than it called saved](bug-rolled-back-disks-lowered-the-saved-point.md)
 - [A rotten pack failed a run on two hosts, though the other copy was sound](bug-rotten-pack-of-two-hosts.md)
 - [One scan evicted the pages that were in use](bug-scan-evicted-the-hot-pages.md)
 - [The setup and the files sent apart were not kept as two sound copies](bug-scenario-files-had-one-copy.md)
@@ -220,12 +227,14 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A short transfer through a shallow queue can be 15% quicker than Linux's](bug-short-transfers-through-shallow-queues.md)
 - [The clock runs on for a moment past a silent host without guests](bug-silent-host-without-guests.md)
 - [A slow packet between workers stopped the skipping of time](bug-slow-packets-stop-the-skipping-of-time.md)
+- [Six small things differ from Linux in a process guest, and a VM's random walk is called stuck](bug-small-differences-from-linux.md)
 - [`mincore`, `madvise`, `mremap` and `fxsave` differed from Linux](bug-small-faults-of-memory-calls.md)
 - [Small files exhausted memory instead of being refused](bug-small-files-exhaust-memory.md)
 - [`cpu.speed` did not divide the time of processes that share a core](bug-speed-missed-shared-cores.md)
 - [A spinning thread was charged late or never](bug-spinning-thread-charged-late.md)
 - [Stalled connections exhausted a guest's kernel and aborted its worker](bug-stalled-connections-exhaust-arena.md)
 - [A flood just under a core's limit stopped every thread](bug-steady-flood-stops-threads.md)
+- [A stepped branch did not wait for a cold mapped page](bug-stepped-branch-skipped-its-wait.md)
 - [A stopped process took wake-ups that were meant for others](bug-stopped-process-takes-wake-ups.md)
 - [Ordinary pointer bugs changed a neighbour or killed the worker](bug-stray-pointers-reached-others.md)
 - [A study gave runs one copy, or stopped, when hosts came and went](bug-study-and-its-hosts.md)
@@ -269,3 +278,4 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Faults on forked and shared pages were free](bug-work-on-many-pages-is-free.md)
 - [New workers raced the removal of the last ones' files](bug-workers-raced-the-removal-of-old-files.md)
 - [`disk.writeback` saved changes through a dead disk](bug-writeback-saved-through-a-dead-disk.md)
+- [The ZooKeeper example seldom ends with another digest](bug-zookeeper-seldom-has-another-digest.md)
