@@ -18,7 +18,6 @@ Whether 0.3.0 has the fault was not tried. The host's page tables, by which firs
 **Later tries.** The JVM that did not start is explained by [the ID flag](bug-a-tick-cleared-the-id-flag.md). That does not explain the
 7.5 ms: builds with and without that mend give the same usual digest. With it, 608 runs on two workers all agreed: 260 plain, 24 with a
 checkpoint every 10 ms, 192 at 48 at a time while the host was made to migrate 9 million pages, and 132 beside other work. So did 211
-more. One lead is untried: `count_pages` skips its scan when a process's count of faults is what it was, and that count could be equal by
-chance after a move to another host process.
+more. A wrong guess: that `count_pages` compares counts of faults across a move to another host process. A move resets the count.
 
 **Test.** `test_zookeeper_survives_its_leader` in `tests/e2e/test_network_programs.py` fails when it strikes. No test makes it strike.
