@@ -13,3 +13,6 @@
 **Tries at breaking it.** A log's first or last byte was flipped; it was cut by a byte, emptied or removed; and two hosts each
 had another log damaged. Each time `copies` was 1 and the output was whole. But the warning was only in `summary.json`.
 `collect` prints the summary's warnings, as `run` does, and the test asks for that.
+
+**Tries at breaking it.** After that second fix, a sound run gave no warning, and a removed copy gave one at each of two `collect`s. A closed
+or full standard error did not fail the command. With both copies gone, it exited with 1 and named the log.

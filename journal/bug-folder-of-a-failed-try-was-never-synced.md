@@ -14,3 +14,13 @@ and an agent.
 
 **Failed tries and cost.** Each command and agent syncs a few more folders as it starts, and an agent whose syncs fail
 does not start.
+
+**Tries at breaking it.** Runs by an unprivileged user were watched with `strace`: in new nested folders, below a read-only mount,
+below parents that cannot be written or listed, through a link, and on a tmpfs and a bind mount. All completed, and synced each folder
+above that they could read and write. Four folders that cannot be made were refused with status 2. Three things are open:
+
+- The folders above a link's target are synced, but not the one that holds the link. A power cut could take a new link, though not
+  the results.
+- A folder made in a parent that can be written but not listed is still not synced into it, and nothing says so.
+- An older bug: `ResultsFolder` drops `link/..` from a path as text, where the kernel follows the link. So `run --out link/../R` writes
+  where `verify link/../R` does not look, and a study there is split over two folders and calls its completed runs failed.

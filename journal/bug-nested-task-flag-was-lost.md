@@ -12,3 +12,7 @@ faults too, and the worker clears its own flags before the `iretq` with which it
 **Test.** `conformance.machine.nested_task_flag`, which failed before the fix under both models.
 
 **Cost.** One `popf` for each instruction that is stepped with the trap flag.
+
+**Tries at breaking it.** Two processes of two threads set and cleared the flag around `fork`, sleeps, clock reads and long loops, with
+and without a timer's signal. They printed what they do on Linux. Under each of `free` and `modelled` there was one digest: on one to
+three hosts, with checkpoints, `--strace` or `isolate`, and without `rewrite_calls`. No restore was tried.

@@ -11,3 +11,7 @@ The next one began with the manifest's figure, and replaced it with the older le
 **Test.** `test_disks_that_were_rolled_back_take_nothing_from_what_the_folder_knows_was_saved` in `test_histories.py`.
 
 **Failed tries and cost.** An earlier mend of the same kind covered only a `resume` that fails before it publishes. No cost.
+
+**Tries at breaking it.** In six runs the coordinator was killed, and two or all three disks were rolled back, twice over. Some had a
+`collect` or `--as-new-run` in between. In about 7,000 readings of the summary, the saved point never fell and was never behind the
+figures. The output was whole and `verify` passed. The kills were not timed to the gap between manifest and summary.

@@ -6,7 +6,7 @@ A second checker, which is not in this repository and shares no code with `tests
 undisturbed, and then on agents that each have their own process, network and small disk, while it hurts them. What guests sent
 and got back, and all that the results folder showed, is recorded and then judged.
 
-There were two checks, each of 200 trials of these kinds, with no breach left out.
+There were three checks, each of 200 trials of these kinds, with no breach left out.
 
 | trials of each | kind of fault |
 | --- | --- |
@@ -42,8 +42,9 @@ It was of commit 0660b894, with seeds 2001 to 2200, at a load of about 45 to 80.
 None was run twice. The checker was the mended one. Neither mend changes how a record is judged, and it again found all 21 planted
 violations.
 
-**2 of 200 trials broke a promise.** Both bugs were open at that commit. No trial lost saved records from the hosts within the
-promises, gave another digest, or hung. Three runs could not go on once most of their disks had been rolled back, which P22 allows.
+**2 of 200 trials broke a promise.** Both bugs were open at that commit, and are mended since. No trial lost saved records from the
+hosts within the promises, gave another digest, or hung. Three runs could not go on once most of their disks had been rolled back,
+which P22 allows.
 
 | promise | seed | breach | cause |
 | --- | --- | --- | --- |
@@ -53,7 +54,7 @@ promises, gave another digest, or hung. Three runs could not go on once most of 
 - Seed 2086 stopped the checker, which had no folder to copy. So it is listed as an error, and the rest of its record was not judged.
   The cause shows without a race: after one failed try, `strace` sees a whole run that never syncs the parent. A study's folder and
   an agent's data folder are made by the same function.
-- The cause of seed 2193 was read from its record and the code, and was not forced.
+- The cause of seed 2193 was read from its record and the code, and was not forced then. The test of its mend forces that state.
 
 ### The reproductions
 Of the 170, 169 were right, none was wrong, and one was not set up. That one kills an agent when it sees an unfinished checkpoint
@@ -73,6 +74,20 @@ Both completed with 23,339,448 packets and the digest `15fc8beedd0b181c765e1fffb
 clients made 5,999,001 requests, and no reply was wrong or missing. `verify` passed both, without its check of clocks, which needs
 `trace: full`.
 
+## The third check
+It was of commit 0a32e5c6, with seeds 3001 to 3200 and the same checker, at a load of about 40 to 65. The trials did 743 faults, and
+33 had VM guests. None was run twice.
+
+**None of the 200 trials broke a promise,** and none ended in an error. Six runs could not go on once several of their disks had been
+rolled back, which P22 allows. All 170 reproductions were right, and so was the adapted copy of the racy one.
+
+The second check's two breaches are mended: [the folder that was never synced](bug-folder-of-a-failed-try-was-never-synced.md), and
+[the saved point after a rollback](bug-rolled-back-disks-lowered-the-saved-point.md). Seeds 2086 and 2193 ran once more each, and passed.
+
+Tries by hand found [three things that are open](bug-folder-of-a-failed-try-was-never-synced.md). Two are narrow gaps in P21, seen with
+`strace`: the folder that holds a link on the way to the results is not synced, and nor is a parent that cannot be listed. The third is
+that `..` after a link in `--out` puts results where `verify` does not look, and makes a study call its runs failed.
+
 ## What was added to our own checker
 `tests/e2e/test_promises_under_strain.py` has kinds of fault that those trials lack. Each of its ten tests passed with 20 seeds.
 
@@ -91,7 +106,7 @@ may run on without their coordinator until they miss it, so the rig counts only 
 
 ## What this does not cover
 - The promises that the list marks **no** or **part**: above all TCP's accuracy, prices, bad input, and most of P62 to P86.
-- Commits after 0660b894.
+- Commits after 0a32e5c6. Corvid was not run again after 0660b894.
 - Real machines. Hosts shared one kernel and one CPU, the trials' disks were in memory, and power cuts were modelled from their syncs.
 - Large runs, but for those two of Corvid, and a real shortage of memory.
 - Rare races. A seed fixes the faults but not their instants, so a seed that passes again proves little by itself.
