@@ -34,6 +34,12 @@ def keep_only_failed_tests_files(request, tmp_path):
         subprocess.run(["rm", "-rf", tmp_path], check=True)
 
 
+@pytest.fixture(autouse=True)
+def work_in_the_tests_own_folder(monkeypatch, tmp_path):
+    """Tests run side by side, so a relative path must not lead into the folder that pytest was started in."""
+    monkeypatch.chdir(tmp_path)
+
+
 @pytest.fixture
 def simclock(tmp_path):
     tool = Simclock(tmp_path)

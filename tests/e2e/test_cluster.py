@@ -90,6 +90,11 @@ def test_a_mistyped_run_id_leaves_no_folder(simclock, make_rig, command, folder)
     assert "run typo" in said and not (simclock.folder / "new").exists()
 
 
+def test_a_relative_folder_is_made_where_the_command_runs(simclock, make_rig):
+    make_rig(1).command("run", simclock.scenario_file(GREETERS), Path("new/er"), out="new/er", cores=1).wait()
+    assert (simclock.folder / "new/er/summary.json").exists()
+
+
 def test_guests_that_outgrow_the_memory_stop_the_run_before_linux_does(simclock):
     meminfo = simclock.folder / "meminfo"
     meminfo.write_text("MemAvailable: 09000000 kB\n")
