@@ -15,6 +15,5 @@ since only the first kind may claim an exclusive event.
 parent hears of the stop at once here, so an attempt could take data after that. Each epoll set is 24 bytes larger.
 
 **Tries at breaking it.** 24 waits (pipes, sockets, queues, semaphores, locks, futexes, epoll and inotify), in a first
-and a second thread, were stopped beside another waiter and compared with a VM guest. No wake-up was lost. What differs:
-Linux ends `semop` and `epoll_wait` with `EINTR` after a stop where these wait on, a stopped opener of a FIFO still
-counts as its reader, and a second thread's long write is not cut short.
+and a second thread, were stopped beside another waiter and compared with a VM guest. No wake-up was lost. What differed
+is in [bug-stop-did-not-interrupt-calls.md](bug-stop-did-not-interrupt-calls.md).

@@ -46,7 +46,8 @@ void Thread::sleep() {
 }
 
 bool Thread::sleep_again() {
-  if (step != Step::kCall || !call.retried || wait_again_ == nullptr || signal_pending_ || deadline_passed()) {
+  if (step != Step::kCall || !call.retried || wait_again_ == nullptr || signal_pending_ || call.was_stopped ||
+      deadline_passed()) {
     return false;
   }
   drop_waits();

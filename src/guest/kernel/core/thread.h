@@ -36,9 +36,18 @@ enum class OnSignal : uint8_t {
   kAlwaysRestart,  // It begins again after the handler.
 };
 
+// What a stop of its process does to a blocked call that a signal can end, and that has made no progress.
+enum class OnStop : uint8_t {
+  kWaitOn,
+  kInterrupt,  // EINTR.
+  kRestart,    // It gives up what it holds, and begins again when the process goes on.
+};
+
 // What a call keeps between attempts. It starts cleared.
 struct CallState {
   bool retried = false;
+  OnStop on_stop = OnStop::kWaitOn;
+  bool was_stopped = false;                  // Between its waking and its next attempt.
   Instant deadline = kNever;                 // Set it on the first attempt: the thread is woken then.
   bool deadline_follows_realtime = false;    // As for a Timer.
   int64_t progress = 0;                      // If a signal ends the call and this is positive, it is the result.
@@ -137,6 +146,8 @@ class Thread {
   }
   // Forgets the call and all that it waited for.
   void end_call();
+  // Also gives the program its result.
+  void finish_call(int64_t result);
   // Ends a call that never returns.
   Blocked divert(Step next) {
     step = next;

@@ -36,15 +36,6 @@ SyscallResult unknown_call(Thread& thread, const SyscallArguments&) {
   return Errno{ENOSYS};
 }
 
-void finish_call(Thread& thread, int64_t result) {
-  thread.context.registers.rax = result;
-  thread.step = Step::kRun;
-  if (thread.call.saved_mask) [[unlikely]] {
-    set_blocked_signals(thread, *thread.call.saved_mask);
-  }
-  thread.end_call();
-}
-
 void begin_thread(Thread& thread) {
   std::ignore = thread.set_tid_at.write_if_set(thread.tid());
   thread.step = Step::kRun;
@@ -309,10 +300,10 @@ void Cpu::attempt_call(Thread& thread) {
   if (thread.step != Step::kCall) [[unlikely]] {
     thread.end_call();
   } else if (!result.blocked()) {
-    finish_call(thread, result.value());
+    thread.finish_call(result.value());
   } else {
     thread.call.retried = true;
-    if (thread.signal_pending() && thread.on_signal() != OnSignal::kIgnore) [[unlikely]] {
+    if ((thread.signal_pending() || thread.call.was_stopped) && thread.on_signal() != OnSignal::kIgnore) [[unlikely]] {
       interrupt_call(thread);
     } else {
       thread.sleep();
@@ -323,14 +314,17 @@ void Cpu::attempt_call(Thread& thread) {
   }
 }
 
-// If no handler runs, because the signal stops the process or is ignored by now, the call just goes on.
+// No handler runs if the signal stops the process or is ignored by now.
 void Cpu::interrupt_call(Thread& thread) {
   if (thread.call.progress > 0) {
-    finish_call(thread, thread.call.progress);
+    thread.finish_call(thread.call.progress);
     return;
   }
   const std::optional<siginfo_t> info = take_handled_signal(thread);
   if (!info) {
+    if (thread.step == Step::kCall) {
+      disturb_call(thread);
+    }
     return;
   }
   const bool restarts = (thread.process().signals.action(info->si_signo).flags & SA_RESTART) != 0;

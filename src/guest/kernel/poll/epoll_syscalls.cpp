@@ -79,6 +79,7 @@ SyscallResult wait_for_events(Thread& thread, int fd, UserPtr<epoll_event> event
     hold_file(thread, fd);
   }
   set->add_sleeper(thread);
+  thread.call.on_stop = OnStop::kInterrupt;
   return thread.block(OnSignal::kInterrupt, wait_again);
 }
 

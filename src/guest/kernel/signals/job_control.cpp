@@ -32,7 +32,30 @@ void leave_waits(Thread& thread) {
   thread.kernel().system_v().remove_sleeper(thread);
 }
 
+// A call that has been woken may have its result already, so it first has one more attempt.
+void stop_call(Thread& thread) {
+  if (thread.step != Step::kCall || !thread.call.retried || thread.on_signal() == OnSignal::kIgnore) {
+    return;
+  }
+  if (thread.runnable()) {
+    thread.call.was_stopped = true;
+  } else {
+    disturb_call(thread);
+  }
+}
+
 }  // namespace
+
+void disturb_call(Thread& thread) {
+  CallState& call = thread.call;
+  call.was_stopped = false;
+  if (call.progress > 0 || call.on_stop == OnStop::kInterrupt) {
+    thread.signals.awaited = 0;
+    thread.finish_call(call.progress > 0 ? call.progress : -EINTR);
+  } else if (call.on_stop == OnStop::kRestart) {
+    thread.end_call();
+  }
+}
 
 void stop_process(Process& process, int signal) {
   if (signal == SIGSTOP || !is_orphaned_group(process.kernel().processes(), process.group)) {
@@ -40,6 +63,7 @@ void stop_process(Process& process, int signal) {
     process.stopped = true;
     for (Thread* thread : process.threads()) {
       leave_waits(*thread);
+      stop_call(*thread);
     }
     report_change(process, W_STOPCODE(signal));
   }

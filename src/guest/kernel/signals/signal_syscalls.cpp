@@ -95,6 +95,7 @@ SyscallResult sys_rt_sigtimedwait(Thread& thread, UserPtr<SignalSet> set, UserPt
     return Errno{EAGAIN};
   }
   thread.signals.awaited = thread.signal_pending() ? 0 : wanted;
+  thread.call.on_stop = OnStop::kInterrupt;
   thread.wait_on(thread.kernel().processes().signal_arrivals);
   return thread.block(OnSignal::kInterrupt);
 }

@@ -197,6 +197,15 @@ void Thread::use_signal_mask_for_call(uint64_t mask) {
   }
 }
 
+void Thread::finish_call(int64_t result) {
+  context.registers.rax = result;
+  step = Step::kRun;
+  if (call.saved_mask) [[unlikely]] {
+    set_blocked_signals(*this, *call.saved_mask);
+  }
+  end_call();
+}
+
 void ProcessTable::send_signal(int target, int signal) {
   const siginfo_t info = make_signal_info(signal, SI_KERNEL);
   if (target < 0) {

@@ -50,6 +50,8 @@ std::optional<siginfo_t> take_handled_signal(Thread& thread);
 // Job control.
 void stop_process(Process& process, int signal);
 void continue_process(Process& process);
+// For a blocked call that a stop has woken, or a signal that runs no handler.
+void disturb_call(Thread& thread);
 // Whether no member has a parent elsewhere in its session, which could continue it.
 bool is_orphaned_group(ProcessTable& processes, int group);
 

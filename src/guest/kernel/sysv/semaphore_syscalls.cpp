@@ -79,9 +79,10 @@ SyscallResult sys_semtimedop(Thread& thread, int id, UserPtr<sembuf> list, size_
   if (thread.deadline_passed()) {
     return Errno{EAGAIN};
   }
-  if (!thread.signal_pending()) {
+  if (!thread.signal_pending() && !thread.call.was_stopped) {
     set.add_sleeper(thread, operations, *blocker);
   }
+  thread.call.on_stop = OnStop::kInterrupt;
   return thread.block(OnSignal::kInterrupt);
 }
 

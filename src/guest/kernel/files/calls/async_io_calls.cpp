@@ -147,6 +147,7 @@ SyscallResult sys_io_getevents(Thread& thread, aio_context_t id, int64_t least, 
     return taken;
   }
   thread.wait_on(context.waiters);
+  thread.call.on_stop = OnStop::kInterrupt;
   return thread.block(OnSignal::kInterrupt);
 }
 

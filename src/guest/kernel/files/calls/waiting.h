@@ -34,6 +34,7 @@ inline SyscallResult wait_until_ready(Thread& thread, int fd, File& file, Events
     hold_file(thread, fd);
     if (const Duration timeout = file.timeout(direction); timeout != kForever) {
       call.deadline = thread.kernel().after(timeout);
+      call.on_stop = file.as_socket() != nullptr ? OnStop::kInterrupt : OnStop::kWaitOn;
     }
   }
   thread.wait_on(file.waiters, direction | kEndsAnyWait);
