@@ -1,10 +1,7 @@
-# Six small things differ from Linux in a process guest, and a VM's random walk is called stuck
+# Two small things differ from Linux in a process guest, and a VM's random walk is called stuck
 
 **How it showed.** In tries at breaking other fixes, with a VM guest beside each:
 
-- A running program's file can be opened for writing, where Linux gives `ETXTBSY`.
-- `epoll_wait` and `semop` wait on after a stop, where Linux gives `EINTR`.
-- A stopped opener of a FIFO counts as its reader.
 - The `SOCK_SEQPACKET` peer of a socket that only its own queue held gets `ECONNRESET` before its data.
 - With TCP's memory used up, 512 KiB over loopback take 4 ms, but 3.8 s with `SO_RCVLOWAT`. A VM takes about 2 s either way.
 

@@ -9,50 +9,16 @@ from small_programs import compile_c
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 
 PRELUDE = """
-import array, ctypes, errno, os, select, shutil, signal, socket, subprocess, time
-libc = ctypes.CDLL(None, use_errno=True)
+import os, select, socket, time
 
 def error_of(call):
     try:
         call()
     except OSError as error:
         return error.errno
-
-def stopped_in(wait):
-    if (child := os.fork()) == 0:
-        os._exit(ctypes.get_errno() if wait() == -1 else 0)
-    time.sleep(0.1)
-    os.kill(child, signal.SIGSTOP)
-    os.waitpid(child, os.WUNTRACED)
-    return child
-
-def error_after_a_stop(wait):
-    os.kill(stopped_in(wait), signal.SIGCONT)
-    time.sleep(0.1)
-    return os.waitstatus_to_exitcode(os.waitpid(-1, os.WNOHANG)[1])
 """
 
 SCRIPTS = {
-    "a_running_program_cannot_be_written": """
-shutil.copy("/bin/sleep", "nap")
-subprocess.Popen(["./nap", "1"])
-time.sleep(0.1)
-print(error_of(lambda: os.open("nap", os.O_WRONLY)) == errno.ETXTBSY)
-""",
-    "a_stop_interrupts_epoll_wait": """
-poller = select.epoll()
-print(error_after_a_stop(lambda: libc.epoll_wait(poller.fileno(), bytes(12), 1, -1)) == errno.EINTR)
-""",
-    "a_stop_interrupts_semop": """
-semaphores = libc.semget(0, 1, 0o600)
-print(error_after_a_stop(lambda: libc.semop(semaphores, array.array("h", [0, -1, 0]).tobytes(), 1)) == errno.EINTR)
-""",
-    "a_stopped_opener_is_no_reader_of_a_fifo": """
-os.mkfifo("/tmp/fifo")
-child = stopped_in(lambda: libc.open(b"/tmp/fifo", os.O_RDONLY))
-print(error_of(lambda: os.open("/tmp/fifo", os.O_WRONLY | os.O_NONBLOCK)) == errno.ENXIO)
-os.kill(child, signal.SIGKILL)
-""",
     "the_peer_of_a_collected_socket_gets_its_data": """
 peer, lost = socket.socketpair(type=socket.SOCK_SEQPACKET)
 lost.send(b"data")

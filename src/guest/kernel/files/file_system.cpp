@@ -44,7 +44,7 @@ void FileSystem::release_process(Process& process) {
 }
 
 Result<FileSystem::Executable> FileSystem::open_executable(Process& process, int folder, std::string_view path,
-                                                           int flags) {
+                                                           int flags, Role role) {
   constexpr uint64_t kHeadBytes = 256;
   const std::shared_ptr<Node> node = TRY(find_node(process, folder, path, flags));
   auto* file = dynamic_cast<RegularFile*>(node.get());
@@ -52,12 +52,14 @@ Result<FileSystem::Executable> FileSystem::open_executable(Process& process, int
     return Errno{node->type() == S_IFLNK ? ELOOP : EACCES};
   }
   TRY(file->check_access(process.credentials, X_OK));
+  const FileClaims::Claim claim = TRY(file->claims.to_run());
   Bytes head(std::min(kHeadBytes, file->size()));
   file->contents().read(0, head);
   for (const uint32_t event : {IN_OPEN, IN_ACCESS, IN_CLOSE_NOWRITE}) {
     file->announce_use(event);
   }
-  return Executable{file->map(false), node, std::string(as_text(head))};
+  return Executable{file->map(false, false, false, role == Role::kProgram ? claim : nullptr), node,
+                    std::string(as_text(head))};
 }
 
 Result<std::shared_ptr<machine::Mappable>> FileSystem::create_shared_memory(uint64_t size, std::string name) {

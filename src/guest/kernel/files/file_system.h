@@ -37,8 +37,9 @@ class FileSystem {
     std::shared_ptr<Node> node;
     std::string head;  // Its first 256 bytes, for a #! line.
   };
-  // `folder` and `flags` are as for execveat.
-  Result<Executable> open_executable(Process& process, int folder, std::string_view path, int flags);
+  enum class Role : uint8_t { kProgram, kLoader };
+  // `folder` and `flags` are as for execveat. A program's file cannot be written for as long as `contents` lasts.
+  Result<Executable> open_executable(Process& process, int folder, std::string_view path, int flags, Role role);
 
   // An empty file with no name that can be mapped, for shared memory.
   Result<std::shared_ptr<machine::Mappable>> create_shared_memory(uint64_t size, std::string name);

@@ -67,7 +67,8 @@ Status follow_script(ExecRequest& request, std::string_view head) {
 
 Result<FileSystem::Executable> open_binary(Process& process, ExecRequest& request) {
   for (int depth = 0; depth <= kMaxScriptDepth; ++depth) {
-    auto file = process.kernel().files().open_executable(process, request.folder, request.path, request.flags);
+    auto file = process.kernel().files().open_executable(process, request.folder, request.path, request.flags,
+                                                         FileSystem::Role::kProgram);
     if (!file || !file->head.starts_with("#!")) {
       return file;
     }
@@ -91,7 +92,8 @@ Result<Image> find_image(Process& process, ExecRequest request) {
   image.elf = TRY(machine::inspect_elf(*file.contents));
   if (!image.elf.interpreter.empty()) {
     FileSystem& files = process.kernel().files();
-    program.interpreter = TRY(files.open_executable(process, AT_FDCWD, image.elf.interpreter, 0)).contents;
+    program.interpreter =
+        TRY(files.open_executable(process, AT_FDCWD, image.elf.interpreter, 0, FileSystem::Role::kLoader)).contents;
     if (!machine::inspect_elf(*program.interpreter)) {
       return Errno{ELIBBAD};
     }

@@ -7,6 +7,7 @@
 
 #include "guest/kernel/files/calls/calls.h"
 #include "guest/kernel/files/tree/names.h"
+#include "guest/kernel/files/tree/open_regular_file.h"
 #include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/ipc/pipe.h"
 
@@ -126,7 +127,9 @@ SyscallResult sys_memfd_create(Thread& thread, UserString name_pointer, uint32_t
   if ((flags & MFD_ALLOW_SEALING) != 0) {
     node->seals = 0;
   }
-  return thread.descriptors().add(process, TRY(node->open(process, O_RDWR | kLargeFile)), (flags & MFD_CLOEXEC) != 0);
+  // As on Linux, this descriptor has no claim, so the file can be run through it.
+  auto file = std::make_shared<OpenRegularFile>(node, O_RDWR | kLargeFile);
+  return thread.descriptors().add(process, std::move(file), (flags & MFD_CLOEXEC) != 0);
 }
 
 Result<std::shared_ptr<Directory>> enter(Thread& thread, const std::shared_ptr<Node>& node) {
@@ -190,12 +193,18 @@ SyscallResult open_node(Thread& thread, const std::shared_ptr<Node>& node, int f
     return thread.descriptors().add(process, std::make_shared<NodeFile>(node, flags & ~O_CLOEXEC), close_on_exec);
   }
   if (auto fifo = std::dynamic_pointer_cast<Fifo>(node)) {
+    thread.call.on_stop = OnStop::kRestart;
     return open_fifo(thread, fifo, flags);
+  }
+  auto* regular = dynamic_cast<RegularFile*>(node.get());
+  const bool truncates = regular != nullptr && (flags & O_TRUNC) != 0 && !is_new;
+  if (truncates) {
+    TRY(regular->claims.to_write());
   }
   std::shared_ptr<File> file = TRY(node->open(process, (flags & (kKeptFlags | O_NOCTTY)) | kLargeFile));
   file->status_flags &= ~O_NOCTTY;
   node->announce_use(IN_OPEN);
-  if (auto* regular = dynamic_cast<RegularFile*>(node.get()); regular != nullptr && (flags & O_TRUNC) != 0 && !is_new) {
+  if (truncates) {
     TRY(regular->resize(0));
   }
   return thread.descriptors().add(process, std::move(file), close_on_exec);

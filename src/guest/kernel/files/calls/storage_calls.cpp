@@ -27,6 +27,7 @@ SyscallResult sys_truncate(Thread& thread, UserString path, int64_t size) {
     return Errno{node->is_folder() ? EISDIR : EINVAL};
   }
   TRY(file->check_access(thread.process().credentials, W_OK));
+  TRY(file->claims.to_write());
   return resize(thread, *file, size);
 }
 

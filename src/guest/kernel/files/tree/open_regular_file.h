@@ -13,7 +13,8 @@ class OpenRegularFile final : public SeekableFile {
 
   static constexpr int64_t kAtPosition = -1;
 
-  using SeekableFile::SeekableFile;
+  OpenRegularFile(std::shared_ptr<Node> node, int flags, FileClaims::Claim claim = {})
+      : SeekableFile(std::move(node), flags), claim_(std::move(claim)) {}
 
   Result<size_t> write(Thread& thread, UserBuffer& buffer) override;
   Result<size_t> read_at(Thread& thread, UserBuffer& buffer, uint64_t offset) override;
@@ -39,6 +40,7 @@ class OpenRegularFile final : public SeekableFile {
   void note_write(FilePages& pages, uint64_t offset, size_t count);
   Status check_alignment(const UserBuffer& buffer, uint64_t offset);
 
+  FileClaims::Claim claim_;
   DiskWork work_of_writes_;
   uint64_t end_of_last_read_ = 0;
 };

@@ -30,8 +30,8 @@ void charge_for_freeing(Kernel& kernel, uint64_t pages) { kernel.charge(&scenari
 // A private mapping of the host's file stays one if the guest later changes the file, and so does its restored copy.
 class RegularFile::Mapping final : public machine::Mappable {
  public:
-  Mapping(std::shared_ptr<RegularFile> file, bool may_write, bool shared)
-      : file_(std::move(file)), may_write_(may_write), shared_(shared) {
+  Mapping(std::shared_ptr<RegularFile> file, bool may_write, bool shared, FileClaims::Claim claim)
+      : file_(std::move(file)), claim_(std::move(claim)), may_write_(may_write), shared_(shared) {
     ++file_->mappings_;
     file_->mappings_that_may_write_ += may_write_ ? 1 : 0;
     if (const HostPath* original = file_->contents_.original(); original != nullptr && !may_write) {
@@ -107,6 +107,7 @@ class RegularFile::Mapping final : public machine::Mappable {
 
  private:
   std::shared_ptr<RegularFile> file_;
+  FileClaims::Claim claim_;
   bool may_write_;
   bool shared_;
   std::optional<HostPath> original_;
@@ -128,10 +129,14 @@ void RegularFile::describe(struct stat& status) const {
 }
 
 Result<std::shared_ptr<File>> RegularFile::open(Process& /*process*/, int flags) {
+  FileClaims::Claim claim;
+  if ((flags & O_ACCMODE) == O_WRONLY || (flags & O_ACCMODE) == O_RDWR) {
+    claim = TRY(claims.to_write());
+  }
   if (pages_) {
     pages_->revive();
   }
-  return std::make_shared<OpenRegularFile>(shared_from_this(), flags);
+  return std::make_shared<OpenRegularFile>(shared_from_this(), flags, std::move(claim));
 }
 
 Status RegularFile::check_access(const Credentials& who, int wanted) const {
@@ -254,12 +259,12 @@ void RegularFile::reserve(uint64_t offset, uint64_t length) {
   }
 }
 
-std::shared_ptr<machine::Mappable> RegularFile::map(bool may_write, bool writes, bool shared) {
+std::shared_ptr<machine::Mappable> RegularFile::map(bool may_write, bool writes, bool shared, FileClaims::Claim claim) {
   if (may_write && contents_.original() != nullptr) {
     mark_changed();
     pages();
   }
-  auto mapping = std::make_shared<Mapping>(shared_as<RegularFile>(), may_write, shared);
+  auto mapping = std::make_shared<Mapping>(shared_as<RegularFile>(), may_write, shared, std::move(claim));
   if (writes) {
     mapping->on_writable();
   }

@@ -13,6 +13,7 @@
 #include "guest/kernel/files/storage/contents.h"
 #include "guest/kernel/files/storage/stored_pages.h"
 #include "guest/kernel/files/storage/undo_log.h"
+#include "guest/kernel/files/tree/file_claims.h"
 #include "guest/kernel/files/tree/node.h"
 #include "guest/kernel/files/user_buffer.h"
 #include "guest/machine/mappable.h"
@@ -46,7 +47,9 @@ class RegularFile final
   void reserve(uint64_t offset, uint64_t length);
 
   // `may_write` is for a shared mapping of a file that is open for writing; `writes` if it starts with PROT_WRITE.
-  std::shared_ptr<machine::Mappable> map(bool may_write, bool writes = false, bool shared = false);
+  // The mapping keeps the claim.
+  std::shared_ptr<machine::Mappable> map(bool may_write, bool writes = false, bool shared = false,
+                                         FileClaims::Claim claim = {});
   [[nodiscard]] bool is_mapped_for_writing() const { return writable_mappings_ > 0; }
   // Counts the pages there that have been changed through a mapping as dirty.
   void find_stores(uint64_t offset, uint64_t length);
@@ -79,6 +82,7 @@ class RegularFile final
   void finish_step(UndoLog::Mark step);
   void lose_unsynced_changes();
 
+  FileClaims claims;
   // F_SEAL_SEAL and the rest. Only memfd_create starts a file without that one.
   int seals;
   Status add_seals(int more);
