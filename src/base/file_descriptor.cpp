@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/resource.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -118,27 +117,6 @@ void detach_from_hard_links(const std::filesystem::path& path) {
   sync_path(copy);
   std::filesystem::rename(copy, path);
   sync_path(std::filesystem::absolute(path).parent_path());
-}
-
-// A folder that is there already may be from a try that failed before its sync.
-void create_folders_durably(const std::filesystem::path& folder) {
-  std::filesystem::create_directories(folder);
-  const auto device_of = [](const std::filesystem::path& path) {
-    struct stat status {};
-    if (stat(path.c_str(), &status) != 0) {
-      throw_errno("cannot look at " + path.string());
-    }
-    return status.st_dev;
-  };
-  const dev_t device = device_of(folder);
-  for (auto path = std::filesystem::canonical(folder);
-       path != path.root_path() && device_of(path.parent_path()) == device;) {
-    path = path.parent_path();
-    // Nothing was made in one that may not be written, and one that may not be listed cannot be opened for a sync.
-    if (access(path.c_str(), R_OK | W_OK) == 0) {
-      sync_path(path);
-    }
-  }
 }
 
 void sync_path(const std::filesystem::path& path) {

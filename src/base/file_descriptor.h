@@ -64,9 +64,6 @@ void write_file_durably(const std::filesystem::path& path, ByteView contents);
 // what they have. A file that is missing stays so.
 void detach_from_hard_links(const std::filesystem::path& path);
 
-// Makes the folder and those above it that are missing. After a crash it is still there, whoever made it.
-void create_folders_durably(const std::filesystem::path& folder);
-
 // Flushes a file's contents, or a folder's entries, to disk.
 void sync_path(const std::filesystem::path& path);
 

@@ -1,13 +1,12 @@
 #include "cli/study_commands.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <map>
 
 #include "base/error.h"
-#include "base/file_descriptor.h"
+#include "base/folders.h"
 #include "cli/commands.h"
 #include "cli/results_links.h"
 #include "cli/run_display.h"
@@ -78,11 +77,16 @@ void note_arguments(Study& study, const CLI::App& command) {
 
 // Two commands would each start the other's runs, or drop them from the study's file.
 FileDescriptor lock_study(const fs::path& folder) {
-  auto lock = FileDescriptor::open(folder, O_RDONLY | O_DIRECTORY);
-  if (!lock_within(lock, 1s)) {
+  std::optional<LockedFolder> locked;
+  try {
+    locked = make_and_lock_folder(folder, 1s);
+  } catch (const std::system_error& error) {
+    throw InputError(fmt::format("cannot make {}: {}", folder.string(), error.code().message()));
+  }
+  if (!locked) {
     throw InputError(fmt::format("another command is running the study in {}", folder.string()));
   }
-  return lock;
+  return std::move(locked->lock);
 }
 
 // A study's folder may have come from anyone, and each run looks after what is inside its own.
@@ -103,10 +107,8 @@ void require_known_inputs(const Study& study, const fs::path& folder) {
   }
 }
 
-fs::path whole_path(const fs::path& folder) { return (fs::absolute(folder) / "").lexically_normal().parent_path(); }
-
 bool is_kept_by_study(const fs::path& results) try {
-  const fs::path whole = whole_path(results);
+  const fs::path whole = without_dots(results);
   const auto study = Study::read(whole.parent_path());
   return study && std::ranges::any_of(study->points,
                                       [&](const Point& point) { return study->name_of(point) == whole.filename(); });
@@ -223,12 +225,7 @@ PlannedStudy plan_study(const CLI::App& run_command, const ScenarioOptions& opti
 
 void start_study(PlannedStudy planned, const fs::path& folder, const std::function<int()>& interrupts) {
   Study& study = planned.study;
-  try {
-    create_folders_durably(folder);
-  } catch (const std::system_error& error) {
-    throw InputError(fmt::format("cannot make {}: {}", folder.string(), error.code().message()));
-  }
-  if (cluster::ResultsFolder(folder).summary()) {
+  if (std::error_code closed; fs::exists(folder / "summary.json", closed)) {
     throw InputError(fmt::format("{} already holds a run; choose another --out", folder.string()));
   }
   if (std::ranges::any_of(planned.inputs.paths, [&](const fs::path& input) {
@@ -292,7 +289,7 @@ void enter_in_study(const fs::path& folder, const fs::path& scenario_file, const
 }
 
 cluster::OtherRuns other_runs_of(const fs::path& results, bool is_of_study) {
-  const fs::path folder = whole_path(results).parent_path();
+  const fs::path folder = without_dots(results).parent_path();
   if (!fs::exists(folder / study::kInputsFile) || !(is_of_study || is_kept_by_study(results))) {
     return {};
   }

@@ -1,8 +1,8 @@
 // Preloaded into simclock, but not its workers, it makes one kind of call fail or hang on some files.
 //
-// While the file $DISK_FAULT exists, it holds "CALL PATTERN ERRNO TIMES". CALL is open, stat, read, write, sync, link
-// or unlink; PATTERN is for fnmatch; with ERRNO 0 the call hangs until the file goes; TIMES is how many calls are hit.
-// Each call that matches adds "hit PATH" or "passed PATH" to $DISK_FAULT_LOG.
+// While the file $DISK_FAULT exists, it holds "CALL PATTERN ERRNO TIMES". CALL is open, stat, read, write, sync,
+// syncfs, mkdir, link or unlink; PATTERN is for fnmatch; with ERRNO 0 the call hangs until the file goes; TIMES is how
+// many calls are hit. Each call that matches adds "hit PATH" or "passed PATH" to $DISK_FAULT_LOG.
 #include <errno.h>
 #include <fcntl.h>
 #include <fnmatch.h>
@@ -85,6 +85,8 @@ int stat(const char* path, struct stat* status) {
 
 int link(const char* from, const char* to) { return fails("link", to, -1) ? -1 : (int)syscall(SYS_link, from, to); }
 
+int mkdir(const char* path, mode_t mode) { return fails("mkdir", path, -1) ? -1 : (int)syscall(SYS_mkdir, path, mode); }
+
 // Unless `folder` is AT_FDCWD, it is the folder's path that must match.
 int unlinkat(int folder, const char* path, int flags) {
   return fails("unlink", folder == AT_FDCWD ? path : NULL, folder) ? -1
@@ -104,6 +106,8 @@ ssize_t write(int file, const void* from, size_t size) {
 }
 
 int fsync(int file) { return fails("sync", NULL, file) ? -1 : (int)syscall(SYS_fsync, file); }
+
+int syncfs(int file) { return fails("syncfs", NULL, file) ? -1 : (int)syscall(SYS_syncfs, file); }
 
 int fdatasync(int file) { return fails("sync", NULL, file) ? -1 : (int)syscall(SYS_fdatasync, file); }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

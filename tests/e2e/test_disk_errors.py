@@ -150,28 +150,6 @@ def test_a_folder_from_a_try_that_failed_is_synced_into_those_above_it(simclock,
     assert {str(above) for above in folder.parents[:3]} <= {path for _, path in fault.calls}
 
 
-@pytest.fixture
-def link(simclock):
-    (simclock.folder / "far/target").mkdir(parents=True)
-    (simclock.folder / "near").mkdir()
-    (simclock.folder / "near/link").symlink_to(simclock.folder / "far/target")
-    return simclock.folder / "near/link"
-
-
-@pytest.mark.xfail(strict=True, reason="only the folders above the link's target are synced")
-def test_a_link_on_the_way_to_the_results_is_synced_too(simclock, link):
-    fault = DiskFault(simclock).begin("sync", "*", errno.EIO, times=0)
-    out = link / "results"
-    Run(simclock, out, ["run", simclock.scenario_file(talkers(1)), "--hosts", "2", "--out", out], fault.wrapper).wait()
-    assert str(link.parent) in {path for _, path in fault.calls}
-
-
-@pytest.mark.xfail(strict=True, reason="`..` is taken out of the results' path as text, before links are followed")
-def test_results_go_where_a_path_that_leaves_a_link_leads(simclock, link):
-    simclock.run(talkers(1), hosts=2, out=link / "../results")
-    assert (simclock.folder / "far/results/summary.json").exists()
-
-
 def test_zeros_from_a_power_loss_bar_no_command(simclock):
     with simclock.held_at(2):
         run = simclock.start(talkers(), hosts=2)

@@ -6,7 +6,7 @@
 #include <unistd.h>
 
 #include "base/error.h"
-#include "base/file_descriptor.h"
+#include "base/folders.h"
 #include "base/secrets.h"
 
 namespace simclock::cluster {
@@ -36,6 +36,24 @@ void check_control(const fs::path& folder) {
   }
 }
 
+// Returns the folder of its runs. With that in it, no other command can remove it.
+fs::path make_data_folder(const fs::path& path, FolderUse use) {
+  const bool is_new = !fs::exists(path);
+  make_folders(path, use == FolderUse::kOwn ? 0755 : 0777);
+  if (use == FolderUse::kOwn) {
+    if (is_new) {
+      check_owner(path);
+      fs::permissions(path, fs::perms::owner_all);
+    }
+    check_control(path);
+  }
+  sync_way_to(path);
+  fs::path runs = path / kRunsFolder;
+  fs::create_directory(runs);
+  sync_path(path);
+  return runs;
+}
+
 }  // namespace
 
 void claim_data_folder(const fs::path& folder, FolderUse use) {
@@ -44,17 +62,8 @@ void claim_data_folder(const fs::path& folder, FolderUse use) {
   while (path.has_relative_path() && (!path.has_filename() || path.filename() == ".")) {
     path = path.parent_path();
   }
-  const fs::path runs = path / kRunsFolder;
-  const bool is_new = !fs::exists(path);
-  create_folders_durably(path);
-  if (use == FolderUse::kOwn) {
-    if (is_new) {
-      check_owner(path);
-      fs::permissions(path, fs::perms::owner_all);
-    }
-    check_control(path);
-  }
-  create_folders_durably(runs);
+  fs::path runs;
+  despite_removals([&] { runs = make_data_folder(path, use); });
   if (use == FolderUse::kOwn) {
     check_owner(runs);
     if (fs::is_symlink(runs)) {

@@ -11,6 +11,7 @@
 
 #include "base/child_process.h"
 #include "base/file_descriptor.h"
+#include "base/folders.h"
 #include "base/parallel.h"
 #include "cluster/store/disk.h"
 
@@ -79,7 +80,7 @@ std::vector<std::string> files_taken_from_hosts(const scenario::Scenario& scenar
   std::vector<std::string> programs;
   std::set<fs::path> bundled;
   for (const scenario::BundledFile& file : scenario.bundle) {
-    bundled.insert(fs::path(file.source).lexically_normal());
+    bundled.insert(file.source);
     if (as_guests_see.erase(fs::path(scenario::kBundleMount) / file.name) > 0) {
       programs.push_back(file.source);
     }
@@ -92,7 +93,7 @@ std::vector<std::string> files_taken_from_hosts(const scenario::Scenario& scenar
   std::set<std::string> files = as_guests_see;
   for (const auto& each : loaded) {
     std::ranges::copy_if(each, std::inserter(files, files.end()),
-                         [&](const fs::path& file) { return !bundled.contains(file.lexically_normal()); });
+                         [&](const fs::path& file) { return !bundled.contains(without_dots(file)); });
   }
   return {files.begin(), files.end()};
 }

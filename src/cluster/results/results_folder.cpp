@@ -36,32 +36,19 @@ bool has_zeros(std::string_view text) { return text.find('\0') != std::string_vi
 
 }  // namespace
 
-ResultsFolder::~ResultsFolder() {
-  for (const fs::path& folder : made_) {
-    rmdir(folder.c_str());
-  }
-}
+ResultsFolder::~ResultsFolder() { remove_unused_folders(std::move(locked_)); }
 
-void ResultsFolder::lock() {
-  std::vector<fs::path> missing;
-  try {
-    for (fs::path folder = path_; !fs::exists(folder); folder = folder.parent_path()) {
-      missing.push_back(folder);
-    }
-    create_folders_durably(path_);
-    lock_ = FileDescriptor::open(path_, O_RDONLY | O_DIRECTORY);
-    if (access(path_.c_str(), W_OK) != 0) {
-      throw_errno("cannot write");
-    }
-  } catch (const std::system_error& error) {
-    throw InputError(fmt::format("cannot write results to {}: {}", path_.string(), error.code().message()));
-  }
+void ResultsFolder::lock() try {
   // `status` and `logs` hold the lock for an instant, and so does a coordinator that has been killed but has not quite
-  // gone.
-  if (!lock_within(lock_, 300ms)) {
+  // gone. Other commands will follow the path as it was given, so all of that must be there.
+  auto locked = make_and_lock_folder(as_given_, 300ms);
+  if (!locked) {
     throw InputError(fmt::format("another simclock command is working on the run in {}", path_.string()));
   }
-  made_ = std::move(missing);
+  locked_ = std::move(*locked);
+  check_call(access(path_.c_str(), W_OK), "cannot write");
+} catch (const std::system_error& error) {
+  throw InputError(fmt::format("cannot write results to {}: {}", path_.string(), error.code().message()));
 }
 
 std::optional<std::string> ResultsFolder::occupied_name() const {

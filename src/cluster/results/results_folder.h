@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/file_descriptor.h"
+#include "base/folders.h"
 #include "cluster/results/documents.h"
 
 namespace simclock::cluster {
@@ -12,8 +12,7 @@ namespace simclock::cluster {
 // The coordinator's own files in a results folder. Records and guests' output are the archive's.
 class ResultsFolder {
  public:
-  explicit ResultsFolder(const std::filesystem::path& path)
-      : path_(std::filesystem::absolute(path).lexically_normal()) {}
+  explicit ResultsFolder(const std::filesystem::path& path) : as_given_(path), path_(without_dots(path)) {}
   ResultsFolder(const ResultsFolder&) = delete;
   // Removes the folders that lock() made, if nothing has been put in them.
   ~ResultsFolder();
@@ -50,9 +49,9 @@ class ResultsFolder {
   void append(const ProgressLine& line);
 
  private:
+  std::filesystem::path as_given_;
   std::filesystem::path path_;
-  std::vector<std::filesystem::path> made_;  // Innermost first.
-  FileDescriptor lock_;
+  LockedFolder locked_;
   FileDescriptor progress_;
 };
 

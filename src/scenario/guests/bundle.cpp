@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/folders.h"
 #include "scenario/document/input_file.h"
 #include "scenario/document/input_log.h"
 #include "scenario/limits.h"
@@ -58,7 +59,7 @@ fs::path Bundle::name_for(const std::string& written) {
 // Follows symbolic links, since what they point at may not exist on another host.
 void Bundle::add_tree(const fs::path& source, const fs::path& name) {
   if (access(source.c_str(), R_OK) != 0) {
-    throw fs::filesystem_error("", source.lexically_normal(), {errno, std::generic_category()});
+    throw fs::filesystem_error("", without_dots(source), {errno, std::generic_category()});
   }
   const fs::file_status status = fs::status(source);
   if (!fs::is_regular_file(status) && !fs::is_directory(status)) {

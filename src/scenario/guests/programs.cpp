@@ -12,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/folders.h"
 #include "scenario/document/input_log.h"
 
 namespace simclock::scenario {
@@ -118,8 +119,8 @@ std::string Programs::search(const std::string& word, const std::string& search_
     return word;
   }
   if (!bare) {
-    throw InputError(fmt::format("unknown program '{}': there is no file {}", word,
-                                 bundle_.source_of(word).lexically_normal().string()));
+    throw InputError(
+        fmt::format("unknown program '{}': there is no file {}", word, without_dots(bundle_.source_of(word)).string()));
   }
   const char* own_path = std::getenv("PATH");
   if (const auto own = find_on_path(word, own_path == nullptr ? "" : own_path)) {

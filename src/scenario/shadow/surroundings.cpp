@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "base/folders.h"
 #include "scenario/document/input_file.h"
 
 namespace simclock::scenario {
@@ -127,7 +128,7 @@ void Surroundings::add_path(std::string_view path, Folders folders) {
   const fs::path name = tidy(kDataInBundle / from_data);
   // The template covers what is inside the data folder.
   if (*from_data.begin() == ".." && *name.begin() == "_") {
-    add_existing(tidy(bundle_.source_of(data_folder_) / from_data), name, folders);
+    add_existing(without_dots(bundle_.source_of(data_folder_) / from_data), name, folders);
   }
 }
 
@@ -139,7 +140,7 @@ void Surroundings::add_existing(const fs::path& source, const fs::path& name, Fo
     return;
   }
   const fs::path folder = source.parent_path();
-  const bool holds_configuration = *tidy(bundle_.source_of(".")).lexically_relative(folder).begin() != "..";
+  const bool holds_configuration = *fs::relative(bundle_.source_of("."), folder).begin() != "..";
   if (fs::is_regular_file(status) && !holds_configuration && name.parent_path() != kTmpInBundle &&
       name.has_parent_path() && is_easily_sent(folder)) {
     bundle_.add_as(folder, name.parent_path());

@@ -1,0 +1,44 @@
+#pragma once
+
+// Making folders on paths that a user gave, while other commands make and remove theirs on the same way.
+// Failures throw std::system_error.
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/file_descriptor.h"
+
+namespace simclock {
+
+// An absolute path to the same place, without dots or a last slash. Unlike lexically_normal, it takes `link/..` to the
+// parent of the link's target, as Linux does. Other links stay as they are written.
+std::filesystem::path without_dots(const std::filesystem::path& path);
+
+// Every name that Linux looks up to reach `path`, links and the way to their targets too. Only the last part of each
+// can be a link.
+std::vector<std::filesystem::path> steps_to(const std::filesystem::path& path);
+
+// Like `mkdir -p`. Returns the folders that it made, outermost first.
+std::vector<std::filesystem::path> make_folders(const std::filesystem::path& folder, unsigned mode = 0777);
+
+// After a crash the path still leads to the folder, whoever made the folders and links on the way.
+void sync_way_to(const std::filesystem::path& folder);
+
+// Calls `make` again if it fails as it would when remove_unused_folders takes a folder from under it.
+void despite_removals(const std::function<void()>& make);
+
+struct LockedFolder {
+  FileDescriptor lock;
+  std::vector<std::filesystem::path> made;  // Outermost first.
+};
+
+// Makes the folder if need be, takes an exclusive flock on it, and syncs the way to it. Nothing if another process
+// has kept the lock for all of `patience`.
+std::optional<LockedFolder> make_and_lock_folder(const std::filesystem::path& folder, Duration patience);
+
+// Gives up the lock, and removes what was made, as far as it is empty and nobody else has locked it.
+void remove_unused_folders(LockedFolder folder);
+
+}  // namespace simclock

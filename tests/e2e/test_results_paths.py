@@ -1,0 +1,108 @@
+"""The path that a user gives leads where Linux takes it, outlasts a power cut, and survives other commands."""
+
+import errno
+import os
+import subprocess
+
+import pytest
+
+from disk_faults import DiskFault
+from harness import Run, wait_for
+
+BRIEF = {"duration": "1s", "guests": {"a": {"run": "echo hello"}}}
+
+
+@pytest.fixture
+def link(simclock):
+    (simclock.folder / "far/target").mkdir(parents=True)
+    (simclock.folder / "near").mkdir()
+    (simclock.folder / "near/link").symlink_to(simclock.folder / "far/target")
+    return simclock.folder / "near/link"
+
+
+def start(simclock, command, folder, wrapper=()):
+    if command == "agent":
+        simclock("keygen", key := simclock.fresh_path("key"))
+        words = ["agent", "--listen", "127.0.0.1:0", "--key-file", key, "--data", folder]
+    else:
+        seeds = ["--seeds", "1..2"] if command == "study" else []
+        words = ["run", simclock.scenario_file(BRIEF), "--cores", "1", "--out", folder, *seeds]
+    return Run(simclock, folder, words, wrapper)
+
+
+def await_success(started):
+    wait_for(lambda: started.status is not None or "Listening on" in started.said, "the command")
+    assert started.status in (None, 0), started.said
+
+
+@pytest.mark.parametrize("command", ["run", "study", "agent"])
+def test_every_link_on_the_way_is_synced(simclock, link, command):
+    (simclock.folder / "nearer").mkdir()
+    (simclock.folder / "nearer/first").symlink_to("../near/link")
+    fault = DiskFault(simclock).begin("sync", "*", errno.EIO, times=0)
+    await_success(start(simclock, command, simclock.folder / "nearer/first/mine", fault.wrapper))
+    synced = {path for _, path in fault.calls}
+    assert {str(simclock.folder / name) for name in ["nearer", "near", "far", "far/target"]} <= synced
+
+
+@pytest.mark.parametrize("command", ["run", "study", "agent"])
+def test_a_folder_is_synced_into_a_parent_that_cannot_be_listed(simclock, command):
+    # In a user namespace with no map, modes bind root too.
+    if subprocess.run(["unshare", "--user", "true"]).returncode != 0:
+        pytest.skip("this machine allows no user namespaces")
+    drop_box = simclock.folder / "drop-box"
+    drop_box.mkdir(0o300)
+    fault = DiskFault(simclock).begin("syncfs", "*", errno.EIO)
+    started = start(simclock, command, drop_box / "mine", ["unshare", "--user", *fault.wrapper])
+    wait_for(lambda: started.status is not None or "Listening on" in started.said, "the command")
+    drop_box.chmod(0o700)
+    assert fault.has_struck and started.status == 2 and "Input/output error" in started.said
+
+
+@pytest.mark.parametrize("way, place", [("near/link/..", "far"), ("near/link/./../../far", "far"), ("new/..", ".")])
+def test_results_go_where_linux_takes_the_path(simclock, link, way, place):
+    run = start(simclock, "run", simclock.folder / way / "results").wait()
+    assert (simclock.folder / place / "results/summary.json").exists() and os.listdir(link.parent) == ["link"]
+    run.verify()
+    simclock("collect", run.dir)
+
+
+def test_a_folder_that_the_path_only_passes_through_stays(simclock):
+    (simclock.folder / "results").mkdir()
+    start(simclock, "run", simclock.folder / "new/../results").wait().verify()
+
+
+def test_a_study_goes_where_linux_takes_the_path(simclock, link):
+    study = start(simclock, "study", link / "../results").wait()
+    assert len(list(simclock.folder.glob("far/results/*/summary.json"))) == 2 and os.listdir(link.parent) == ["link"]
+    assert "2 completed" in simclock("status", study.dir).stdout
+
+
+def test_a_shadow_configuration_behind_a_link_reads_what_is_above_its_target(simclock, link):
+    for folder in ["near", "far"]:
+        (simclock.folder / folder / "note").write_text(folder)
+    process = "{path: /bin/cat, args: ../../../../note}"
+    (link / "shadow.yaml").write_text(
+        "general: {stop_time: 1s}\nnetwork: {graph: {type: 1_gbit_switch}}\n"
+        f"hosts: {{a: {{network_node_id: 0, processes: [{process}]}}}}\n"
+    )
+    assert simclock.run(link / "shadow.yaml").stdout("a") == "far"
+
+
+@pytest.mark.parametrize("command", ["run", "study", "agent"])
+@pytest.mark.parametrize("folder, call", [("new/b", "mkdir"), ("new", "open"), ("new", "sync")])
+def test_a_command_that_is_refused_takes_no_folder_from_another(simclock, command, folder, call):
+    cluster, folder = simclock.folder / "missing.yaml", simclock.folder / folder
+    delay = DiskFault(simclock).begin("open", cluster)
+    words = ["collect", simclock.folder / "new/a", "--cluster", cluster, "--run", "typo"]
+    refused = Run(simclock, None, words, delay.wrapper)
+    wait_for(lambda: delay.has_struck or refused.status is not None, "the first command's folders")
+    assert (simclock.folder / "new/a").is_dir(), refused.said
+    fault = DiskFault(simclock).begin(call, simclock.folder if call == "sync" else folder, times=1)
+    other = start(simclock, command, folder, fault.wrapper)
+    wait_for(lambda: fault.has_struck or other.status is not None, "the second to rely on them")
+    delay.end()
+    assert refused.process.wait() == 2 and fault.has_struck
+    fault.end()
+    await_success(other)
+    assert any(folder.iterdir()) and not (simclock.folder / "new/a").exists()
