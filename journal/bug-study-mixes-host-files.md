@@ -10,14 +10,16 @@ guests are told about their hosts' files was compared only within a run.
 It enters its answers before it shows the records that rest on them, and no sooner, so that an abandoned stretch binds
 no other run. The study then starts no more runs. Once the file is back, `resume` goes on with all of them.
 
-**Tests.** `test_no_run_completes_on_another_version_of_a_hosts_file`.
+That first mend compared only answers to the same question, so one run could find a file that another's listing lacked. Each
+listing's entries and each look-up's type of file are now entered too, and held against each other.
+
+**Tests.** `test_no_run_completes_on_another_version_of_a_hosts_file`, and
+`test_one_runs_listing_is_held_against_anothers_look_up`.
 
 **Cost.** A study cannot be continued after a change to anything that its guests looked at, such as a folder that they
-listed, nor on hosts whose files differ. A listing in one run is not compared with a look-up of one name in another. If
+listed, nor on hosts whose files differ. `inputs.json` has an entry for each name that was listed. If
 two runs meet different versions at the same moment, the later may have committed its own, and cannot be resumed until its
 folder is removed.
-
-**Still open.** `test_no_run_finds_a_file_that_another_runs_listing_lacked` shows the listing and the look-up.
 
 **Tries at breaking it.** Seeds were added after new files had appeared in /tmp, /var/tmp and the study's parent folder. Guests
 that listed the first two, which are their own, went on, as did `python3 -c`, `bash -l` and Redis. One that listed the parent

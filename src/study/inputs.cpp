@@ -11,6 +11,7 @@
 #include "base/file_descriptor.h"
 #include "base/hash.h"
 #include "cluster/agent/traits.h"
+#include "cluster/coordinator/sighting_comparison.h"
 #include "cluster/store/disk.h"
 #include "study/study.h"
 
@@ -43,8 +44,6 @@ std::string unescaped(std::string_view text) {
   }
   return path;
 }
-
-fs::path file_of_sighting(const std::string& key) { return key.size() > 1 ? key.substr(1) : "/"; }
 
 Inputs with_keys(const Inputs& inputs, std::string (*convert)(std::string_view)) {
   Inputs converted{.traits = inputs.traits};
@@ -122,6 +121,9 @@ std::optional<fs::path> InputBook::enter(const Inputs& inputs) const {
              difference && !inputs.traits.empty()) {
     throw InputError("each host of this run is unlike those of the study's earlier runs: " + *difference);
   }
+  if (const auto file = cluster::find_disagreement(known.sightings, inputs.sightings)) {
+    return file;
+  }
   for (const auto part : kPartsWithPaths) {
     for (const auto& [key, hash] : inputs.*part) {
       const auto [entry, is_new] = (known.*part).emplace(key, hash);
@@ -130,7 +132,7 @@ std::optional<fs::path> InputBook::enter(const Inputs& inputs) const {
                                      key.substr(0, key.find('\n'))));
       }
       if (entry->second != hash) {
-        return part == &Inputs::sightings ? file_of_sighting(key) : path_of(key).lexically_normal();
+        return path_of(key).lexically_normal();
       }
       has_grown |= is_new;
     }
@@ -142,13 +144,7 @@ std::optional<fs::path> InputBook::enter(const Inputs& inputs) const {
 }
 
 std::optional<fs::path> InputBook::find_other_version(const Inputs::Hashes& sightings) const {
-  const Inputs::Hashes known = read().sightings;
-  for (const auto& [key, hash] : sightings) {
-    if (const auto entry = known.find(key); entry != known.end() && entry->second != hash) {
-      return file_of_sighting(key);
-    }
-  }
-  return std::nullopt;
+  return cluster::find_disagreement(read().sightings, sightings);
 }
 
 std::optional<fs::path> InputBook::find_changed(bool is_host) const {

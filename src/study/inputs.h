@@ -27,7 +27,7 @@ struct Inputs {
   Hashes of_hosts;
   // How those hosts' CPUs and libraries behave.
   Hashes traits;
-  // All that guests have been told about their hosts' files, by a digit for the kind of question and then the path.
+  // All that guests have been told about their hosts' files, as cluster::OtherRuns takes it.
   Hashes sightings;
   // Which files the scenario's names stood for.
   Hashes meanings;

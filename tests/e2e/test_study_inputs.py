@@ -105,13 +105,18 @@ def test_no_run_completes_on_another_version_of_a_hosts_file(simclock, shared, e
     assert len({(study.dir / f"seed-{seed}/guests/g/stdout").read_text() for seed in (1, 2, 3)}) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="only answers to the same question are compared between runs")
-def test_no_run_finds_a_file_that_another_runs_listing_lacked(simclock, shared):
-    script = f"cd {shared}; if [ {{{{seed}}}} = 1 ]; then echo *; else cat more; fi"
+@pytest.mark.parametrize("lists_first", [True, False])
+@pytest.mark.parametrize(
+    "name, change",
+    [("more", "touch more"), ("data", "rm data"), ("data", "rm data; mkdir data"), ("more", None), ("data", None)],
+)
+def test_one_runs_listing_is_held_against_anothers_look_up(simclock, shared, lists_first, name, change):
+    script = f"cd {shared}; if [ {{{{seed}}}} = {2 - lists_first} ]; then echo *; else test -e {name}; echo $?; fi"
     scenario = {"duration": "1s", "guests": {"g": {"run": ["sh", "-c", script]}}}
     study = simclock.run(scenario, seeds="1")
-    (shared / "more").touch()
-    assert simclock.run(scenario, seeds="2", out=study.dir, status=None).status == 1
+    subprocess.run(change or "true", shell=True, cwd=shared, check=True)
+    simclock.run(scenario, seeds="2", out=study.dir, status=1 if change else 0)
+    assert (f"{shared / name} is not as" in (study.dir / "seed-2.log").read_text()) == bool(change)
 
 
 @pytest.mark.parametrize("variable, word", [("PATH", "my-tool"), ("HOME", "~/my-tool")])

@@ -58,6 +58,21 @@ std::string describe_status(std::string_view answer) {
   refuse(file, first_host, second_host, how);
 }
 
+Fingerprints questions_answered_by(const Sighting& sighting) {
+  Fingerprints answers{
+      {fmt::format("{}{}", static_cast<int>(sighting.kind), sighting.path), hash64(as_view(sighting.answer))}};
+  if (sighting.kind == Sighting::Kind::kStatus) {
+    answers[OtherRuns::kTypeFound + sighting.path] = type_in(sighting.answer);
+  } else if (sighting.kind == Sighting::Kind::kListing && sighting.answer != Sighting::kClosed) {
+    const std::string prefix = OtherRuns::kTypeListed + (fs::path(sighting.path) / "").native();
+    answers[prefix] = DT_DIR;
+    for (const std::string_view entry : guest::listed_entries(sighting.answer)) {
+      answers[prefix + std::string(entry.substr(1))] = static_cast<uint8_t>(entry.front());
+    }
+  }
+  return answers;
+}
+
 Fingerprints seen_before(const std::map<std::string, std::pair<uint64_t, Instant>>& dated, Instant before) {
   Fingerprints found;
   for (const auto& [key, seen] : dated) {
@@ -69,6 +84,28 @@ Fingerprints seen_before(const std::map<std::string, std::pair<uint64_t, Instant
 }
 
 }  // namespace
+
+std::optional<std::string> find_disagreement(const Fingerprints& known, const Fingerprints& fresh) {
+  const auto file_of = [](const std::string& question) { return question.size() > 1 ? question.substr(1) : "/"; };
+  Fingerprints all = known;
+  for (const auto& [question, answer] : fresh) {
+    if (all.emplace(question, answer).first->second != answer) {
+      return file_of(question);
+    }
+  }
+  for (const auto& [question, type] : all) {
+    const size_t name = question.rfind('/') + 1;
+    if (!question.starts_with(OtherRuns::kTypeFound) || name == question.size()) {
+      continue;
+    }
+    const std::string as_listed = OtherRuns::kTypeListed + question.substr(1);
+    if (const auto listed = all.find(as_listed);
+        listed != all.end() ? listed->second != type : type != DT_UNKNOWN && all.contains(as_listed.substr(0, name))) {
+      return file_of(question);
+    }
+  }
+  return std::nullopt;
+}
 
 void SightingComparison::add(HostId host, Instant interval, const std::vector<Sighting>& sightings) {
   const std::scoped_lock lock(mutex_);
@@ -85,11 +122,13 @@ void SightingComparison::add(HostId host, Instant interval, const std::vector<Si
 void SightingComparison::compare_with_other_runs(Instant interval, const std::vector<Sighting>& sightings) {
   Fingerprints fresh;
   for (const Sighting& sighting : sightings) {
-    const std::string question = fmt::format("{}{}", static_cast<int>(sighting.kind), sighting.path);
-    if (!answers_[sighting.kind].contains(sighting.path)) {
-      fresh[question] = hash64(as_view(sighting.answer));
-    } else if (const auto known = unsettled_.find(question); known != unsettled_.end()) {
-      known->second.second = std::min(known->second.second, interval);
+    const bool is_new = !answers_[sighting.kind].contains(sighting.path);
+    for (const auto& [question, answer] : questions_answered_by(sighting)) {
+      if (is_new) {
+        fresh[question] = answer;
+      } else if (const auto known = unsettled_.find(question); known != unsettled_.end()) {
+        known->second.second = std::min(known->second.second, interval);
+      }
     }
   }
   if (!fresh.empty()) {

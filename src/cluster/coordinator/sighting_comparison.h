@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,10 +17,17 @@ namespace simclock::cluster {
 // What other runs' guests have been told, if this run must agree with them. Both take the hash of each answer by its
 // question, which is a digit for its kind and then its path. Both throw std::runtime_error if one differs.
 struct OtherRuns {
+  // In place of the digit. Their answers are DT_ numbers, so that a look-up can be held against its folder's listing.
+  static constexpr char kTypeFound = 'f';
+  static constexpr char kTypeListed = 'l';  // For each entry, and for the folder itself with a slash after it.
+
   std::function<void(const Fingerprints&)> check = [](const Fingerprints&) {};
   // For answers that are part of this run's result, and so bind the others too.
   std::function<void(const Fingerprints&)> enter = [](const Fingerprints&) {};
 };
+
+// Given answers as OtherRuns takes them, the file about which they cannot all be true.
+std::optional<std::string> find_disagreement(const Fingerprints& known, const Fingerprints& fresh);
 
 // Holds all that guests have been told about their hosts' files to one version. Any thread may call it.
 class SightingComparison {
