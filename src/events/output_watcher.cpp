@@ -29,6 +29,9 @@ OutputWatcher::~OutputWatcher() = default;
 void OutputWatcher::read(GuestId guest, Instant at, bool is_error_stream, ByteView text, WatchedOutput& so_far,
                          const std::function<void(PickId, LineSighting)>& on_match) const {
   std::string& line = so_far.open_lines[is_error_stream ? 1 : 0];
+  if (text.empty()) {
+    line.clear();
+  }
   for (std::string_view rest = as_text(text);;) {
     const size_t end = rest.find('\n');
     line += rest.substr(0, std::min(end, kLongestLine - line.size()));

@@ -175,9 +175,6 @@ void Recorder::kept_packet_gone(uint32_t local, bool is_lost) {
 }
 
 void Recorder::output(uint32_t local, Instant at, guest::OutputStream stream, ByteView text) {
-  if (text.empty()) {
-    return;
-  }
   OpenGuest& guest = state_->guests[local];
   if (stream != guest::OutputStream::kStrace) {
     add_output(stream == guest::OutputStream::kStdout ? guest.standard_output : guest.standard_error, at, text);

@@ -58,10 +58,28 @@ def test_a_metric_takes_no_number_that_a_signal_cut_short(simclock, vm_kernel, e
     assert figure == 500 and "never finished" in warnings
 
 
-@pytest.mark.xfail(strict=True, reason="records do not say which process wrote what")
-def test_a_metric_joins_no_stump_to_another_processs_output(simclock):
-    guest = shell("echo v=500; sh -c 'printf v=5; kill -KILL $$' 2>&-; echo")
-    assert measured(simclock, guest, reduce="min")[0] == 500
+@pytest.mark.parametrize("kind", ["process", "vm"])
+@pytest.mark.parametrize("rest", ["echo", "echo v=700", "sleep 1; echo 1"])
+def test_a_metric_joins_no_stump_to_another_processs_output(simclock, vm_kernel, kind, rest):
+    guest = shell(f"echo v=500; {{ sh -c 'printf v=5; kill -KILL $$'; }} 2>&-; {rest}", kind=kind)
+    figure, warnings = measured(simclock, guest, reduce="min")
+    assert figure == 500 and "never finished" in warnings
+
+
+@pytest.mark.parametrize("kind", ["process", "vm"])
+def test_processes_that_end_by_themselves_may_share_a_line(simclock, vm_kernel, kind):
+    guest = shell("printf v=; /bin/echo -n 5; { sh -c 'kill -KILL $$'; } 2>&-; /bin/echo 00", kind=kind)
+    assert measured(simclock, guest) == (500, "")
+
+
+@pytest.mark.parametrize("kind", ["process", "vm"])
+def test_a_line_whose_writer_died_stands_alone_in_the_log(simclock, vm_kernel, kind):
+    guest = shell("{ sh -c 'printf half; sleep 1; kill -KILL $$'; } 2>&-; echo whole", kind=kind)
+    run = simclock.run({"duration": "3s", "guests": {"g": guest}})
+    lines = [line.split() for line in simclock("logs", run.dir).stdout.splitlines()]
+    assert [(int(float(line[0])), line[-1]) for line in lines] == [(0, "half"), (1, "whole")]
+    assert run.stdout("g") == "halfwhole\n"
+    run.verify()
 
 
 @pytest.mark.parametrize("command", ["logs", "trace"])

@@ -29,7 +29,7 @@ size_t index_of(GuestId guest, const Output& output) { return guest * kStreams +
 
 }  // namespace
 
-// Finds the places where a guest's output breaks off: before each kill, and at its end.
+// Finds the places where a guest's output breaks off: before each kill, where its writer died, and at its end.
 class LogMerger::BreakFinder final : public RecordVisitor {
  public:
   explicit BreakFinder(LogMerger& merger) : merger_(merger), streams_(merger.open_.size()) {
@@ -51,6 +51,11 @@ class LogMerger::BreakFinder final : public RecordVisitor {
     }
     Stream& stream = streams_[index_of(guest, output)];
     auto& breaks = merger_.open_[index_of(guest, output)].breaks;
+    if (output.text.empty()) {
+      breaks[stream.bytes] = Ending::kCut;
+      stream.next_kill = output.at;
+      return;
+    }
     if (output.at < stream.next_kill) {
       breaks.erase(stream.bytes);
     }
@@ -122,6 +127,12 @@ void LogMerger::output(GuestId guest, int64_t /*interval*/, const Output& output
     return;
   }
   OpenLine& line = open_[index_of(guest, output)];
+  if (output.text.empty()) {
+    if (!line.text.empty()) {
+      hold(line, "", Ending::kCut);
+    }
+    return;
+  }
   line.place = {output.at, guest, output.stream, std::max<uint64_t>(line.place.first_number, 1)};
   std::string_view text = as_text(output.text);
   if (const size_t last = text.rfind('\n'); last != std::string_view::npos) {

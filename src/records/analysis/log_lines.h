@@ -24,7 +24,7 @@ struct LogLines {
   enum class Ending : uint8_t {
     kNewline,
     kEndOfOutput,  // So it is whole only if its program had finished.
-    kCut           // A kill, a program's full buffer or its length.
+    kCut           // A kill, its writer's death, a program's full buffer or its length.
   } ending = Ending::kNewline;
 
   // Calls visit(number, line).

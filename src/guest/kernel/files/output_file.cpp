@@ -25,7 +25,8 @@ Result<size_t> OutputFile::write(Thread& thread, UserBuffer& buffer) {
     if (!buffer.copy_in(bytes)) {
       return done > 0 ? Result<size_t>(done) : Errno{EFAULT};
     }
-    thread.kernel().write_output(stream_, bytes);
+    kernel.write_output(stream_, bytes);
+    kernel.open_lines().note_write(stream_, thread.process().pid, bytes);
     done += bytes.size();
     bytes_at_that_instant_ += bytes.size();
   }

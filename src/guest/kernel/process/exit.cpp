@@ -94,7 +94,9 @@ void give_up_children(Process& dying) {
 }
 
 void become_zombie(Process& process, int status) {
-  process.kernel().charge(&scenario::Profile::exit);
+  Kernel& kernel = process.kernel();
+  kernel.charge(&scenario::Profile::exit);
+  kernel.open_lines().note_end(process.pid, WIFSIGNALED(status), kernel.now(), kernel.outbox());
   process.exit_status = status;
   process.unreported_change.reset();
   note_leaving(process);

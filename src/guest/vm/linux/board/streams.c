@@ -2,6 +2,8 @@
 // /dev/simclock/{stdout,stderr,control}: a write reaches the worker at once, with its exact time.
 #include <linux/fs.h>
 #include <linux/miscdevice.h>
+#include <linux/sched/signal.h>
+#include <linux/sched/task.h>
 #include <linux/slab.h>
 #include <linux/time-internal.h>
 #include <linux/uio.h>
@@ -11,10 +13,29 @@
 struct stream {
   struct miscdevice device;
   enum simclock_request_kind kind;
+  struct task_struct* line_writer;  // Who left the last line without a newline.
 };
 
+static bool has_died_of_signal(const struct task_struct* task) {
+  return (task->signal->flags & SIGNAL_GROUP_EXIT) && (task->signal->group_exit_code & 0x7f);
+}
+
+// A message with no text keeps another process's output from being read as the rest of a dead one's line.
+static void write_text(struct stream* stream, const char* text, size_t size) {
+  struct task_struct* last = stream->line_writer;
+
+  stream->line_writer = text[size - 1] == '\n' ? NULL : get_task_struct(current);
+  if (last) {
+    if (!same_thread_group(last, current) && has_died_of_signal(last)) {
+      simclock_tell(stream->kind, time_travel_now(), text, 0);
+    }
+    put_task_struct(last);
+  }
+  simclock_tell(stream->kind, time_travel_now(), text, size);
+}
+
 static ssize_t write_stream(struct kiocb* call, struct iov_iter* from) {
-  const struct stream* stream = container_of(call->ki_filp->private_data, struct stream, device);
+  struct stream* stream = container_of(call->ki_filp->private_data, struct stream, device);
   const size_t room = min_t(size_t, iov_iter_count(from), SIMCLOCK_MAX_PAYLOAD);
   void* bytes __free(kvfree) = kvmalloc(room, GFP_KERNEL);
   ssize_t total = 0;
@@ -27,7 +48,11 @@ static ssize_t write_stream(struct kiocb* call, struct iov_iter* from) {
     if (!size) {
       return total ?: -EFAULT;
     }
-    simclock_tell(stream->kind, time_travel_now(), bytes, size);
+    if (stream->kind == SIMCLOCK_CONTROL) {
+      simclock_tell(stream->kind, time_travel_now(), bytes, size);
+    } else {
+      write_text(stream, bytes, size);
+    }
     total += size;
   }
   return total;
