@@ -14,6 +14,6 @@ another libZydis. No two real CPU models were compared.
 numbers, so that models which agree can mix. It is sampled, on the first core that the agent may use.
 
 **Tries at breaking it.** The probe gave one answer in 30 rounds on each of 32 cores under load; they are all of one kind. It
-ran on the first core that its agent was given, so agents of one machine with two kinds of core could have disagreed. It runs
-on the first that the system allows. Whether such a machine's own cores agree is not checked. A study's runs were not compared
+ran on the first core that its agent was given, so agents of one machine with two kinds of core could have disagreed. Nor was it
+checked whether such a machine's own cores agree. [Both are mended](bug-workers-ran-on-two-kinds-of-core.md). A study's runs were not compared
 at all, which is a bug of its own.

@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "cli/commands.h"
 #include "cluster/agent/agent.h"
+#include "cluster/agent/traits.h"
 
 namespace simclock::cli {
 namespace {
@@ -47,6 +48,7 @@ void add_agent_commands(CLI::App& app) {
   agent.add_option("--key-file", options->key_file, "The cluster's shared key")->type_name("FILE")->required();
   agent.add_flag("--local", options->is_local, "One of the agents that --hosts starts")->group("");
   agent.callback([options] {
+    cluster::keep_to_one_kind_of_core();
     cluster::Agent host(
         options->data, cluster::Key::load(options->key_file),
         [&](const std::string& line) {

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "cluster/agent/machine.h"
+#include "cluster/agent/traits.h"
 #include "engine/plan/cost_model.h"
 #include "study/lanes.h"
 #include "study/study_hosts.h"
@@ -15,6 +16,7 @@ constexpr size_t kMostTries = 15;
 class MachineLanes final : public Lanes {
  public:
   MachineLanes(const Study& study, size_t runs, const std::filesystem::path& folder) {
+    cluster::keep_to_one_kind_of_core();
     const std::vector<int> cpus = cluster::allowed_cpus();
     const size_t by_cores = cpus.size() / (size_t{study.local_hosts} * std::max(study.cores, 1U));
     const size_t by_memory =

@@ -10,10 +10,12 @@
 #include <bit>
 #include <cmath>
 #include <future>
+#include <span>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/hash.h"
+#include "cluster/agent/machine.h"
 
 namespace simclock::cluster {
 namespace {
@@ -95,32 +97,53 @@ uint64_t sum_of_decoder() {
   return hash64(as_view(read_file(library.dli_fname)));
 }
 
-// A CPU may have cores of two kinds. The answer must not depend on which of them this thread happens to get, nor on
-// those that a study or a user has given the agent.
-void move_to_first_core() {
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    cpu_set_t one{};
-    CPU_SET(cpu, &one);
-    if (sched_setaffinity(0, sizeof one, &one) == 0) {
-      return;
-    }
-  }
-}
-
-Traits measure_on_first_core() {
-  move_to_first_core();
+Traits measure_here() {
   return {{"its CPU's approximate reciprocals", sum_over_samples(approximate)},
           {"its CPU's x87 functions", sum_over_samples(transcend)},
           {"its CPU's undefined flags", sum_over_samples(leave_flags_undefined)},
           {"its CPU's MXCSR mask", mxcsr_mask()},
           {"whether its CPU has AVX-512", __builtin_cpu_supports("avx512f") != 0},
-          {"its libm's results", sum_over_samples(use_libm)},
-          {"its libZydis", sum_of_decoder()}};
+          {"its libm's results", sum_over_samples(use_libm)}};
+}
+
+void keep_thread_to(std::span<const int> cpus) {
+  cpu_set_t allowed{};
+  for (const int cpu : cpus) {
+    CPU_SET(cpu, &allowed);
+  }
+  sched_setaffinity(0, sizeof allowed, &allowed);
+}
+
+std::future<Traits> measure_on(int cpu) {
+  return std::async(std::launch::async, [cpu] {
+    keep_thread_to({&cpu, 1});
+    return measure_here();
+  });
 }
 
 }  // namespace
 
-Traits measure_traits() { return std::async(std::launch::async, measure_on_first_core).get(); }
+void keep_to_one_kind_of_core() {
+  const std::vector<int> cpus = allowed_cpus();
+  // All at once, since a thread may have to wait for a busy core.
+  std::vector<std::shared_future<Traits>> traits(cpus.size());
+  std::ranges::transform(cpus, traits.begin(), measure_on);
+  std::vector<int> alike;
+  for (size_t index = 0; index < cpus.size(); ++index) {
+    if (traits[index].get() == traits[0].get()) {
+      alike.push_back(cpus[index]);
+    }
+  }
+  if (alike != cpus) {
+    keep_thread_to(alike);
+  }
+}
+
+Traits measure_traits() {
+  Traits traits = measure_on(allowed_cpus().at(0)).get();
+  traits["its libZydis"] = sum_of_decoder();
+  return traits;
+}
 
 std::optional<std::string> compare_traits(const Traits& its, const Traits& expected) {
   std::vector<std::string> names;

@@ -10,6 +10,11 @@
 
 namespace simclock::cluster {
 
+// A CPU may have cores of two kinds. This keeps the process, and all that it starts from now on, to those that behave
+// like the first that it may use. Call it on the main thread.
+void keep_to_one_kind_of_core();
+
+// Of the first core that the process may use.
 Traits measure_traits();
 
 // Why a host with these traits must not work on a run that began with the `expected` ones, if so.
