@@ -9,10 +9,16 @@ two more, with no limit.
 **Fix.** Private memory of up to 4 MiB is moved by copying. The worker asks the host for its true count after every 1,800
 changes or so, and guests move out by that. Protected runs are limited, and further pages check themselves.
 
-**Test.** `tests/e2e/test_guest_memory_limits.py`.
+That left a process which is already outside the worker: one that moved 65,630 read-only pages side by side failed the run. A host process
+now asks for its count too, more often as the room shrinks. When what the host has not joined takes half of the room, the process
+saves its memory and restores it in place. Copying every kind of range would not have been enough, since the host also keeps apart
+neighbours that were first written to apart.
 
-**Cost.** A small `mremap` copies its touched pages. One process that moves over 65,000 read-only or file ranges side by side
-can still pass the limit.
+**Test.** `tests/e2e/test_guest_memory_limits.py`, and `test_a_process_can_move_more_read_only_ranges_than_the_host_has_mappings`. With a
+restore in place forced at every fifth mapping call or so, 188 conformance tests passed and the ZooKeeper example kept its digest.
 
-**Tries at breaking it.** An isolated process that moved 65,630 read-only pages side by side ended its worker each time, and the run failed. **That is open,** and
-`test_moving_more_read_only_ranges_than_the_host_has_mappings_ends_in_the_program` is an expected failure. Without `isolate` that many passed. No mend was built.
+**Cost.** A small `mremap` copies its touched pages. A process that is restored in place holds its pages twice meanwhile, and no
+longer shares them with its forks.
+
+**Tries at breaking it.** An isolated process that moved 65,630 read-only pages side by side ended its worker each time, and the run failed. Without `isolate` that many
+passed. That was before the restore in place.

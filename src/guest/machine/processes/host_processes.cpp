@@ -12,6 +12,7 @@
 #include "guest/machine/arena.h"
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/memory/snapshot.h"
+#include "guest/machine/processes/rejoining.h"
 #include "guest/machine/processes/spawning.h"
 #include "guest/machine/translation/space_code.h"
 
@@ -35,19 +36,26 @@ size_t mappings_in_worker = 0;
 // The host does not join all the mappings that our tables do, so now and then it is asked how many more it has.
 size_t unjoined_mappings = 0;
 size_t changes_since_asking = 0;
+// For a host process, which has the host's whole limit to itself.
+size_t most_mappings = 0;
+size_t changes_until_asking = 0;
 
 bool is_crowded_with(size_t more) { return mappings_in_worker + unjoined_mappings + more > most_mappings_in_worker; }
+
+size_t count_host_mappings() {
+  std::ifstream maps("/proc/self/maps");
+  if (!maps) {
+    fail_on_host("list the worker's mappings");
+  }
+  changes_since_asking = 0;
+  return std::count(std::istreambuf_iterator<char>(maps), {}, '\n');
+}
 
 // A change adds at most two, so those since the last time take no more than a part of the room that is kept spare.
 void ask_host_if_due() {
   if (changes_since_asking > most_mappings_in_worker / 32) {
-    std::ifstream maps("/proc/self/maps");
-    if (!maps) {
-      fail_on_host("list the worker's mappings");
-    }
-    const size_t count = std::count(std::istreambuf_iterator<char>(maps), {}, '\n');
+    const size_t count = count_host_mappings();
     unjoined_mappings = count - std::min(count, mappings_in_worker);
-    changes_since_asking = 0;
   }
 }
 
@@ -72,7 +80,9 @@ void for_each_outlying_range(Slot slot, void (*act)(Range)) {
 }  // namespace
 
 void HostProcesses::prepare() {
-  most_mappings_in_worker = host_mapping_limit() / 8 * 7;
+  most_mappings = host_mapping_limit();
+  most_mappings_in_worker = most_mappings / 8 * 7;
+  changes_until_asking = most_mappings_in_worker / 32;
   BufferPool::prepare();
   spawning::prepare();
   prepare_courier();
@@ -255,12 +265,13 @@ void HostProcesses::keep_house() {
   needs_housekeeping_ = false;
 }
 
+size_t HostProcesses::expected_mappings(const AddressSpace& space) {
+  return space.regions().size() + space.store_watch_.host_mappings() + space.probes.host_mappings() +
+         translation::SpaceCode::host_mappings(space);
+}
+
 void HostProcesses::count_mappings() {
-  const AddressSpace* space = worker_.space;
-  const size_t count = space != nullptr
-                           ? space->regions().size() + space->store_watch_.host_mappings() +
-                                 space->probes.host_mappings() + translation::SpaceCode::host_mappings(*space)
-                           : 0;
+  const size_t count = worker_.space != nullptr ? expected_mappings(*worker_.space) : 0;
   mappings_in_worker += count - std::exchange(counted_mappings_, count);
   ask_host_if_due();
 }
@@ -271,7 +282,22 @@ void HostProcesses::move_out_if_crowded(AddressSpace& space) {
     if (is_crowded_with(0)) {
       move_out_of_worker(space);
     }
+  } else if (space.has_turn() && changes_since_asking > changes_until_asking) {
+    rejoin_if_crowded(space);
   }
+}
+
+// What the host has failed to join may take half of the room that the space leaves.
+void HostProcesses::rejoin_if_crowded(const AddressSpace& space) {
+  // More than a host process has of its own.
+  constexpr size_t kFewestWorthJoining = 256;
+  const size_t expected = expected_mappings(space);
+  size_t count = count_host_mappings();
+  if (count > std::max((expected + most_mappings) / 2, expected + kFewestWorthJoining)) {
+    rejoin_mappings(space);
+    count = count_host_mappings();
+  }
+  changes_until_asking = std::max((most_mappings - std::min(count, most_mappings)) / 8, kFewestWorthJoining / 8);
 }
 
 void HostProcesses::move_out_of_worker(AddressSpace& space) {

@@ -40,6 +40,7 @@ class HostProcesses {
   void vacate(AddressSpace& space);
   // For the space that has the turn. It does nothing if that is outside the worker already.
   void move_out_of_worker(AddressSpace& space);
+  // One that is outside already has its mappings joined instead.
   void move_out_if_crowded(AddressSpace& space);
   // Records which addresses beyond the slot belong to the space that has the turn.
   void note_reach() const;
@@ -95,7 +96,9 @@ class HostProcesses {
   HostProcess& add_child();
   void end_idle_children();
   void keep_house();
+  [[nodiscard]] static size_t expected_mappings(const AddressSpace& space);
   void count_mappings();
+  static void rejoin_if_crowded(const AddressSpace& space);
 
   static void prepare_courier();
   void save_space(const AddressSpace& space, Family& family, ByteSink& image);
