@@ -6,8 +6,8 @@
 
 **Fix.** The host lets each page of generated code be either written or run. A page is searched before it may run, and one
 with any such bytes runs from translations, as does code in shared memory. The program's bytes are never changed. `cpu:
-measured` keeps the old limit, since the work would be charged. `lsl` on a register is rewritten in a file's code too. **Its form with a memory
-operand is open:** it gives the host's answer, and `test_lsl_on_memory_does_not_give_the_hosts_core` is an expected failure.
+measured` keeps the old limit, since the work would be charged. `lsl` on a register is rewritten in a file's code too. Its form with a memory
+operand is [a bug of its own](bug-doubtful-code-saw-the-host.md).
 
 **Test.** `tests/conformance/machine/generated_telltales.c` and `segment_limit.c`.
 

@@ -1,4 +1,4 @@
-"""Places at which the worker or its host is known to show through to a guest."""
+"""Places at which the worker or its host could show through to a guest."""
 
 import subprocess
 
@@ -28,26 +28,55 @@ def test_a_wild_store_faults(simclock, address):
     assert output_of(simclock, source, f"-DADDRESS={address()}", isolate=True) == "fault"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="too much data looks like this form to rewrite it")
-def test_lsl_on_memory_does_not_give_the_hosts_core(simclock):
+@pytest.mark.parametrize("cpu", ["free", "measured"])
+def test_lsl_on_memory_does_not_give_the_hosts_core(simclock, cpu):
     source = """int main(void) {
         unsigned limit = 12345; unsigned short selector = 0x7b;
         asm volatile("lsl %1, %0" : "+r"(limit) : "m"(selector) : "cc");
         printf("%u", limit);
     }"""
-    assert output_of(simclock, source, cpu="free") == "12345"
+    assert output_of(simclock, source, cpu=cpu) == "12345"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the host keeps each moved range as a mapping apart")
-def test_moving_more_read_only_ranges_than_the_host_has_mappings_ends_in_the_program(simclock):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="too many pages have these bytes by chance")
+def test_lsl_on_memory_inside_another_instruction_does_not_give_the_hosts_core(simclock):
+    source = """// The operand holds `xor %eax, %eax; lsl (%rdi), %eax; sete %al`, and the `ret` serves both.
+        asm(".balign 4096; .fill 256, 1, 0x90; outer: movabs $0xc0940f07030fc031, %rax; ret; .balign 4096, 0x90");
+        extern char outer[];
+        int main(void) { printf("%d", (char)((int (*)(short*))(outer + 2))(&(short){0x7b})); }"""
+    assert output_of(simclock, source, cpu="free") == "0"
+
+
+CHARGED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="translating innocent pages would be charged")
+
+
+@pytest.mark.parametrize("cpu", ["free", pytest.param("measured", marks=CHARGED)])
+def test_rdrand_inside_another_instruction_gives_the_seeded_stream(simclock, cpu):
+    source = """// The operand holds `rdrand %rax; ret`.
+        asm("outer: movabs $0x909090c3f0c70f48, %rax; ret");
+        extern char outer[];
+        int main(void) { printf("%lx", ((long (*)(void))(outer + 2))()); }"""
+    assert output_of(simclock, source, cpu=cpu) == output_of(simclock, source, cpu="modelled") != ""
+
+
+SIDE_BY_SIDE = "each"
+GAPS_FILLED_LATER = "(each / 2000 * 2000 + each % 1000 * 2 + each / 1000 % 2)"
+
+
+@pytest.mark.parametrize("place", [SIDE_BY_SIDE, GAPS_FILLED_LATER], ids=["side by side", "gaps filled later"])
+def test_a_process_can_move_more_read_only_ranges_than_the_host_has_mappings(simclock, place):
     source = """int main(void) {
-        char* room = mmap(0, LIMIT * 4096L, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        long (*room)[512] = mmap(0, (LIMIT + 2000) * 4096L, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
         for (long each = 0; each < LIMIT; ++each) {
-          char* page = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-          if (page == MAP_FAILED || (*page = 1, mprotect(page, 4096, PROT_READ)) != 0) break;
-          if (mremap(page, 4096, 4096, MREMAP_MAYMOVE | MREMAP_FIXED, room + each * 4096) == MAP_FAILED) break;
+          long* page = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+          if (page == MAP_FAILED || (*page = each, mprotect(page, 4096, PROT_READ)) != 0) return 1;
+          if (mremap(page, 4096, 4096, MREMAP_MAYMOVE | MREMAP_FIXED, room[PLACE]) == MAP_FAILED) return 2;
         }
-        printf("ended");
+        for (long each = 0; each < LIMIT; ++each) {
+          if (*room[PLACE] != each) return 3;
+        }
+        printf("all there");
     }"""
     with open("/proc/sys/vm/max_map_count") as limit:
-        assert output_of(simclock, source, f"-DLIMIT={int(limit.read()) + 100}", cpu="free", isolate=True) == "ended"
+        flags = f"-DLIMIT={int(limit.read()) + 100}", f"-DPLACE={place}"
+    assert output_of(simclock, source, *flags, cpu="free", isolate=True) == "all there"

@@ -18,7 +18,15 @@ Bytes among_nops(std::initializer_list<uint8_t> middle) {
   return code;
 }
 
-std::vector<size_t> sites_in(const Bytes& code) { return find_telltale_sites(code, true); }
+std::vector<size_t> sites_in(const Bytes& code, TelltaleSite::Kind kind = TelltaleSite::Kind::kCertain) {
+  std::vector<size_t> offsets;
+  for (const TelltaleSite site : find_telltale_sites(code, true)) {
+    if (site.kind == kind) {
+      offsets.push_back(site.offset);
+    }
+  }
+  return offsets;
+}
 
 TEST(TelltaleSites, FindsTheInstruction) {
   EXPECT_THAT(sites_in(among_nops({0x31, 0xc0, 0x0f, 0xa2, 0xc3})), ElementsAre(kPadding + 2));
@@ -33,6 +41,13 @@ TEST(TelltaleSites, FindsOpcodesBehindPrefixes) {
 
 TEST(TelltaleSites, PassesOverTheSameBytesInAnOperand) {
   EXPECT_THAT(sites_in(among_nops({0x31, 0xc0, 0xe8, 0x0f, 0xa2, 0x90, 0x90})), IsEmpty());
+}
+
+TEST(TelltaleSites, DoubtsWhatItMayNotRewrite) {
+  const Bytes lsl_on_memory = among_nops({0x0f, 0x03, 0x07});
+  EXPECT_THAT(sites_in(lsl_on_memory, TelltaleSite::Kind::kLikely), ElementsAre(kPadding));
+  const Bytes rdrand_in_an_operand = among_nops({0xb8, 0x0f, 0xc7, 0xf0, 0xc3});
+  EXPECT_THAT(sites_in(rdrand_in_an_operand, TelltaleSite::Kind::kUnlikely), ElementsAre(kPadding + 1));
 }
 
 TEST(TelltaleSites, PassesOverTablesOfData) {

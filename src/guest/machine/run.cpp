@@ -11,6 +11,7 @@
 #include "guest/machine/rewriting/call_sites.h"
 #include "guest/machine/stepping/spin_watch.h"
 #include "guest/machine/stepping/working_set.h"
+#include "guest/machine/telltales/sites.h"
 #include "guest/machine/telltales/telltale.h"
 #include "guest/machine/telltales/vsyscall.h"
 #include "guest/machine/translation/basic_block.h"
@@ -203,7 +204,7 @@ std::optional<Stop> Machine::handle_signal(AddressSpace& space, Context& context
   if (const CaughtSignal& caught = HostCpu::caught();
       signal == SIGSEGV && caught.trap == kPageTrap && caught.access() == PageAccess::kFetch) {
     if (const Region* region = space.regions().find(caught.address);
-        region != nullptr && GeneratedCodeWatch::covers(*region)) {
+        region != nullptr && (GeneratedCodeWatch::covers(*region) || is_code_of_a_file(*region))) {
       return space.lift_guard(caught.address, PageAccess::kFetch) ? std::nullopt
                                                                   : run_translated_for_a_while(space, context);
     }

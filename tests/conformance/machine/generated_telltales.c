@@ -11,6 +11,9 @@ enum { kPage = 4096, kSize = 2 * kPage };
 static const unsigned char kXgetbv[] = {0x31, 0xc9, 0x0f, 0x01, 0xd0, 0xc3};
 // Returns whether Linux's segment that holds the core's number is there.
 static const unsigned char kLsl[] = {0xb9, 0x7b, 0, 0, 0, 0x0f, 0x03, 0xc1, 0x0f, 0x94, 0xc0, 0x0f, 0xb6, 0xc0, 0xc3};
+// The same, with the selector on the stack.
+static const unsigned char kLslOnMemory[] = {0x6a, 0x7b, 0x0f, 0x03, 0x04, 0x24, 0x59,
+                                             0x0f, 0x94, 0xc0, 0x0f, 0xb6, 0xc0, 0xc3};
 static const unsigned char kRdrand[] = {0x0f, 0xc7, 0xf0, 0xc3};
 static const unsigned char kPlain[] = {0xb8, 5, 0, 0, 0, 0xc3};
 
@@ -18,6 +21,7 @@ static const unsigned char kPlain[] = {0xb8, 5, 0, 0, 0, 0xc3};
 
 static void check_answers(unsigned char* written, unsigned char* run) {
   for (int at = kPage - 40; at < kPage + 4; ++at) {
+    CHECK_EQ(RUN(kLslOnMemory), 0);
     CHECK_EQ(RUN(kPlain), 5);
     CHECK_EQ(RUN(kXgetbv), 7);
     CHECK_EQ(RUN(kLsl), 0);

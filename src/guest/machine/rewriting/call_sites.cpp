@@ -9,6 +9,7 @@
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/rewriting/assembler.h"
 #include "guest/machine/stepping/instruction.h"
+#include "guest/machine/telltales/sites.h"
 
 namespace simclock::machine {
 namespace {
@@ -33,6 +34,14 @@ bool is_among(uint8_t byte, ByteView set) { return std::ranges::find(set, byte) 
 
 void commit(const Assembler& assembler) {
   host_memory::overwrite(assembler.start(), assembler.code(), kCodeProtection);
+}
+
+// Writing it lets the host run its pages, and one of those may be doubtful.
+void jump_to_stub(const AddressSpace& space, uint64_t from, uint64_t stub) {
+  Assembler patch(from);
+  patch.jump(stub);
+  commit(patch);
+  withhold_doubtful_pages(*space.regions().find(from), {from, from + kJumpSize});
 }
 
 // Where a jump at `address` leads, if it is one of ours.
@@ -80,16 +89,14 @@ Bytes moved_follower(const AddressSpace& space, uint64_t from, uint64_t to) {
 }
 
 // The `syscall` stays, so jumps to it and restarts of it simply trap.
-void replace_move(Range stubs, uint64_t site, size_t move_size) {
+void replace_move(const AddressSpace& space, uint64_t site, size_t move_size) {
   const uint64_t move = site - move_size;
-  if (const std::optional<uint64_t> stub = find_free_stub(stubs, move, false)) {
+  if (const std::optional<uint64_t> stub = find_free_stub(stubs_near(space.slot(), site), move, false)) {
     Assembler body(*stub);
     body.add({code_at(move), move_size});
     body.leave_for_call(site + kSiteSize, site + kSiteSize);
     commit(body);
-    Assembler patch(move);
-    patch.jump(*stub);
-    commit(patch);
+    jump_to_stub(space, move, *stub);
   }
 }
 
@@ -103,9 +110,7 @@ void replace_site_and_follower(const AddressSpace& space, uint64_t site, void (A
     body.add(moved);
     body.jump(follower + moved.size());
     commit(body);
-    Assembler patch(site);
-    patch.jump(*stub);
-    commit(patch);
+    jump_to_stub(space, site, *stub);
   }
 }
 
@@ -125,7 +130,7 @@ void rewrite_call_site(AddressSpace& space, uint64_t site, uint64_t number) {
     return;
   }
   if (const size_t move_size = size_of_number_move(site, number)) {
-    replace_move(stubs_near(space.slot(), site), site, move_size);
+    replace_move(space, site, move_size);
   } else {
     replace_site_and_follower(space, site, &Assembler::leave_for_call);
   }

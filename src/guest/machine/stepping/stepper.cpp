@@ -9,6 +9,7 @@
 #include "guest/machine/cpu/traps.h"
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/rewriting/assembler.h"
+#include "guest/machine/telltales/sites.h"
 #include "guest/machine/user_memory.h"
 
 namespace simclock::machine {
@@ -119,18 +120,19 @@ bool Stepper::run_copy(const Instruction& instruction) {
 
 bool Stepper::run_in_place() {
   cost_ += kCostOfATrap;
-  // Whether the host happens to let generated code run must not show in what a look finds.
+  // Whether the host happens to let the page run must not show in what a look finds.
   const uint64_t address = context_.registers.rip;
   const Region& region = *space_.regions().find(address);
   const Region part = region.over(region.range.within({page_floor(address), page_ceil(address + kLongestInstruction)}));
   const bool is_watched = GeneratedCodeWatch::covers(part);
-  if (is_watched) {
+  if (is_watched || is_code_of_a_file(region)) {
     host_memory::protect(part.range, part.protection);
   }
   stop_ = HostCpu::step(context_);
   if (is_watched) {
     space_.guard(part);
   }
+  withhold_doubtful_pages(region, part.range);
   return !stop_;
 }
 

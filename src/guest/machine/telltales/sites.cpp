@@ -19,10 +19,11 @@ constexpr size_t kRunUp = 64;
 constexpr size_t kInstructionsAfter = 24;
 // The opcodes' second bytes.
 constexpr uint8_t kCpuid = 0xa2, kXgetbvGroup = 0x01, kXsaveGroup = 0xae, kRdrandGroup = 0xc7, kLsl = 0x03;
+constexpr uint8_t kRegisterOperand = 3;
 
 bool rewrites_cpuid = false;
 
-// What searches of files have found, for a worker and all its host processes: a key, a count, that many offsets, and
+// What searches of files have found, for a worker and all its host processes: a key, a count, that many sites, and
 // so on to a key of zero.
 std::span<uint64_t> findings;
 
@@ -106,15 +107,32 @@ bool is_telltale(ByteView code, size_t site) {
   return votes > 0 && code_follows(code, end);
 }
 
+// The three bytes that make one of these are so rare that every page with them can be treated as if it had one.
+bool is_rare_by_chance(const ZydisDecodedInstruction& instruction) {
+  return (instruction.attributes & ZYDIS_ATTRIB_HAS_MODRM) != 0 && instruction.raw.modrm.mod == kRegisterOperand;
+}
+
 // Tables of data lie among some libraries' code, and must not be changed. So the opcodes that no program has a use for,
 // and that match the most bytes, are left out.
 bool needs_stand_in(const ZydisDecodedInstruction& instruction) {
-  constexpr uint8_t kRegisterOperand = 3;
   const Telltale kind = telltale_of(instruction);
   if (kind == Telltale::kSegmentLimit) {
     return instruction.raw.modrm.mod == kRegisterOperand;
   }
   return kind == Telltale::kForbidden ? instruction.mnemonic == ZYDIS_MNEMONIC_RDPRU : kind != Telltale::kRdtscp;
+}
+
+std::optional<TelltaleSite::Kind> judge(ByteView code, size_t site) {
+  const std::optional<Decoded> alone = decode_telltale(code.subspan(site));
+  if (!alone || telltale_of(alone->instruction) == Telltale::kRdtscp) {
+    return std::nullopt;
+  }
+  const bool is_rewritten = needs_stand_in(alone->instruction);
+  if (is_telltale(code, site)) {
+    return is_rewritten ? TelltaleSite::Kind::kCertain : TelltaleSite::Kind::kLikely;
+  }
+  return is_rewritten && is_rare_by_chance(alone->instruction) ? std::optional(TelltaleSite::Kind::kUnlikely)
+                                                               : std::nullopt;
 }
 
 // A bit for each of the first 16 places at which the first two bytes of such an opcode stand.
@@ -132,20 +150,25 @@ uint32_t candidates_in(ByteView code, bool with_cpuid) {
                                       matches(1, kLsl) | (with_cpuid ? matches(1, kCpuid) : 0));
 }
 
-std::vector<size_t> search_file(int descriptor, Range part) {
+std::vector<TelltaleSite> search_file(int descriptor, Range part) {
   void* code = mmap(nullptr, part.size(), PROT_READ, MAP_PRIVATE, descriptor, static_cast<off_t>(part.start));
   if (code == MAP_FAILED) {
     fail_on_host("map a guest's program");
   }
-  std::vector<size_t> sites = find_telltale_sites({static_cast<const uint8_t*>(code), part.size()}, rewrites_cpuid);
+  std::vector<TelltaleSite> sites =
+      find_telltale_sites({static_cast<const uint8_t*>(code), part.size()}, rewrites_cpuid);
   munmap(code, part.size());
   return sites;
 }
 
 // Every guest maps the same few libraries, so each stretch of a file is searched once.
-std::vector<size_t> sites_in_file(const Region& region, int descriptor) {
+std::vector<TelltaleSite> sites_in(const Region& region) {
+  const Result<int> descriptor = is_code_of_a_file(region) ? region.file->host_descriptor(false) : Errno{ENOEXEC};
+  if (!descriptor) {
+    return {};
+  }
   struct stat status {};
-  fstat(descriptor, &status);
+  fstat(*descriptor, &status);
   const Range present = Range{region.offset, region.offset + region.range.size()}.within({0, uint64_t(status.st_size)});
   const std::array<uint64_t, 6> identity{
       status.st_dev, status.st_ino, uint64_t(status.st_mtim.tv_sec), uint64_t(status.st_mtim.tv_nsec),
@@ -154,14 +177,16 @@ std::vector<size_t> sites_in_file(const Region& region, int descriptor) {
   std::span<uint64_t> rest = findings;
   for (; rest[0] != 0; rest = rest.subspan(2 + rest[1])) {
     if (rest[0] == key) {
-      return {&rest[2], &rest[2 + rest[1]]};
+      std::vector<TelltaleSite> sites(rest[1]);
+      std::ranges::transform(rest.subspan(2, rest[1]), sites.begin(), std::bit_cast<TelltaleSite, uint64_t>);
+      return sites;
     }
   }
-  std::vector<size_t> sites = present.empty() ? std::vector<size_t>{} : search_file(descriptor, present);
+  std::vector<TelltaleSite> sites = present.empty() ? std::vector<TelltaleSite>{} : search_file(*descriptor, present);
   if (sites.size() + 3 <= rest.size()) {
     rest[0] = key;
     rest[1] = sites.size();
-    std::ranges::copy(sites, &rest[2]);
+    std::ranges::transform(sites, &rest[2], std::bit_cast<uint64_t, TelltaleSite>);
   }
   return sites;
 }
@@ -172,16 +197,27 @@ void put_stand_in(const Region& region, uint64_t address) {
   }
 }
 
+// A timed guest would be charged for the translations, and its results do not repeat in any case.
+void withhold(const Region& region, Range part, std::span<const TelltaleSite> sites) {
+  for (const TelltaleSite site : sites) {
+    const uint64_t page = page_floor(region.range.start + site.offset);
+    const bool is_doubtful = site.kind == TelltaleSite::Kind::kLikely ||
+                             (site.kind == TelltaleSite::Kind::kUnlikely && !Machine::current().is_timed());
+    if (is_doubtful && !part.within({page, page + kPageSize}).empty()) {
+      host_memory::protect({page, page + kPageSize}, (region.protection & ~PROT_EXEC) | PROT_READ);
+    }
+  }
+}
+
 }  // namespace
 
-std::vector<size_t> find_telltale_sites(ByteView code, bool with_cpuid) {
-  std::vector<size_t> sites;
+std::vector<TelltaleSite> find_telltale_sites(ByteView code, bool with_cpuid) {
+  std::vector<TelltaleSite> sites;
   for (size_t block = 0; block < code.size(); block += sizeof(__m128i)) {
     for (uint32_t found = candidates_in(code.subspan(block), with_cpuid); found != 0; found &= found - 1) {
       const size_t site = block + std::countr_zero(found);
-      const std::optional<Decoded> alone = decode_telltale(code.subspan(site));
-      if (alone && needs_stand_in(alone->instruction) && is_telltale(code, site)) {
-        sites.push_back(site);
+      if (const std::optional<TelltaleSite::Kind> kind = judge(code, site)) {
+        sites.push_back({site, *kind});
       }
     }
   }
@@ -202,24 +238,27 @@ bool may_hold_telltale(ByteView code, size_t starts) {
     }
     const bool is_candidate = (candidates_in(code.subspan(site), rewrites_cpuid) & 1) != 0;
     if (const auto alone = is_candidate ? decode_telltale(code.subspan(site)) : std::nullopt;
-        alone && needs_stand_in(alone->instruction)) {
+        alone && (needs_stand_in(alone->instruction) || telltale_of(alone->instruction) == Telltale::kSegmentLimit)) {
       return true;
     }
   }
   return false;
 }
 
-void rewrite_telltales(const Region& region) {
-  if ((region.protection & PROT_EXEC) == 0 || !region.file || region.shared) {
-    return;
-  }
-  const Result<int> descriptor = region.file->host_descriptor(false);
-  if (!descriptor) {
-    return;
-  }
-  for (const size_t site : sites_in_file(region, *descriptor)) {
-    put_stand_in(region, region.range.start + site);
-  }
+bool is_code_of_a_file(const Region& region) {
+  return (region.protection & PROT_EXEC) != 0 && region.file && !region.shared;
 }
+
+void rewrite_telltales(const Region& region) {
+  const std::vector<TelltaleSite> sites = sites_in(region);
+  for (const TelltaleSite site : sites) {
+    if (site.kind == TelltaleSite::Kind::kCertain) {
+      put_stand_in(region, region.range.start + site.offset);
+    }
+  }
+  withhold(region, region.range, sites);
+}
+
+void withhold_doubtful_pages(const Region& region, Range part) { withhold(region, part, sites_in(region)); }
 
 }  // namespace simclock::machine

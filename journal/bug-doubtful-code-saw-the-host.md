@@ -1,0 +1,22 @@
+# Code that could not be rewritten got the host's answers
+
+**How it showed.** Under `cpu: free` and `measured`, `lsl` on memory gave the number of the host's core. A jump into the middle of an
+instruction whose operand held `rdrand` gave the host's random numbers, and another digest in each run.
+
+**Cause.** Such instructions are made to trap by changing a byte. That would damage data, or the outer instruction, so these were left alone.
+
+**Fix.** Their bytes stay, and the host may not run their page. It runs from translations, as doubtful generated code does. That goes for
+forms with a memory operand that decoding finds, and under `free` for the rare three-byte forms wherever they lie. Generated code is searched for `lsl` on
+memory too.
+
+**Still open.** Under `measured`, an `rdrand` inside another instruction gives the host's numbers. Translating its page would be charged to
+every program that has those bytes by chance, and `measured` does not repeat in any case.
+`test_rdrand_inside_another_instruction_gives_the_seeded_stream[measured]` is an expected failure. Forms with a memory operand that lie inside another
+instruction are not caught under `free` either, since about 2% of all pages have the bytes of `lsl` alone.
+`test_lsl_on_memory_inside_another_instruction_does_not_give_the_hosts_core` is an expected failure.
+
+**Test.** `tests/conformance/machine/doubtful_pages.c`, `generated_telltales.c` and `tests/e2e/test_host_shows_through.py`.
+
+**Cost.** Of 231,000 pages of installed code, 559 are translated under `free`. Under `measured` 18 are, all in LLVM's libraries. Some are hot. Under `free`,
+a loop in bash took 1.5 times the CPU time, Redis 1.3 times, node 1.3 times and Java the same. Those are medians of five runs on a busy machine.
+Digests did not change.
