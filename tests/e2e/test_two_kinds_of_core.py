@@ -17,8 +17,6 @@ ODD_CORE = """#include <dlfcn.h>
 SCENARIO = {"duration": "10s", "guests": {"a": {"run": "sleep 9"}}}
 
 
-
-
 @pytest.fixture
 def cores():
     """The usual one, and the odd one."""
@@ -35,7 +33,9 @@ def on_cores(simclock, allowed, odd):
 
 
 def has_begun(out):
-    return any(line["virtual_ns"] for file in live_glob(out, "**/progress.jsonl") for line in read_progress(file.parent))
+    return any(
+        line["virtual_ns"] for file in live_glob(out, "**/progress.jsonl") for line in read_progress(file.parent)
+    )
 
 
 @pytest.mark.parametrize("study", [[], ["--seeds", "1,2"]], ids=["run", "study"])
