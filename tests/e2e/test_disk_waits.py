@@ -251,7 +251,6 @@ def test_a_shared_mapping_of_a_given_file_shows_later_changes_in_every_process(s
     assert figures_of(simclock, script, files=["data"]) == ["new", 1]
 
 
-@pytest.mark.xfail(strict=True, reason="a private mapping stays one of the host's copy")
 def test_a_private_mapping_of_a_given_file_shows_later_writes(simclock):
     (simclock.folder / "data").write_bytes(b"old")
     script = """

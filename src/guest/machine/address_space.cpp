@@ -7,6 +7,7 @@
 
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
+#include "guest/machine/memory/snapshot.h"
 #include "guest/machine/telltales/sites.h"
 #include "guest/machine/translation/space_code.h"
 
@@ -97,6 +98,30 @@ Status AddressSpace::install(Region region) {
   regions_.insert(std::move(region));
   note_more_regions();
   return {};
+}
+
+// It cannot wait for the space's next turn: a truncation, for one, takes away the pages that are mapped at that moment.
+void AddressSpace::map_again(uint64_t inode_number) {
+  struct Task {
+    const AddressSpace& space;
+    uint64_t inode_number;
+    [[nodiscard]] bool operator()(const Region& region) const {
+      return region.file && region.file->inode_number() == inode_number;
+    }
+  };
+  const auto work = [](void* context) {
+    const Task& concerns = *static_cast<Task*>(context);
+    for (const Region& region : concerns.space.regions().all()) {
+      if (concerns(region)) {
+        SpaceCode::forget(concerns.space, region.range);
+        map_keeping_own_pages(region);
+        concerns.space.guard(region);
+      }
+    }
+  };
+  if (const auto task = std::make_unique<Task>(Task{*this, inode_number}); std::ranges::any_of(regions_.all(), *task)) {
+    HostProcesses::visit(*this, work, task.get());
+  }
 }
 
 void AddressSpace::guard(const Region& region) const {

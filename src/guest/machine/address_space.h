@@ -146,6 +146,8 @@ class AddressSpace {
   // The host is letting stores through there, and they may change code that another mapping runs.
   void expect_stores(const Region& region, Range part) const;
   [[nodiscard]] std::vector<AddressSpace*> spaces_of_guest() const { return hosts_.spaces(); }
+  // See Machine::map_again. From any host process.
+  void map_again(uint64_t inode_number);
   // Maps a region with no check of whose addresses they are.
   Status install(Region region);
   // Counts a trap at a call site, roughly, and says when it has earned a rewrite.

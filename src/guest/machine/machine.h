@@ -176,6 +176,12 @@ class Machine {
 
   // A file that watches stores has to hear of them afresh, from every space.
   void watch_stores_again() { hosts_.watch_stores_again(); }
+  // Every space takes the file's mappings from its host descriptor afresh. Pages of their own stay.
+  void map_again(uint64_t inode_number) {
+    for (AddressSpace* space : hosts_.spaces()) {
+      space->map_again(inode_number);
+    }
+  }
   void forget_changed_code(uint64_t inode_number, Range part) { hosts_.forget_changed_code(inode_number, part); }
 
   // Null if the host process that has the turn holds none.

@@ -14,13 +14,14 @@ class Mappable {
   virtual ~Mappable() = default;
 
   // A host descriptor for the contents, good in all the guest's host processes until the next file operation.
+  // If it becomes one of another file, with the same bytes, Machine::map_again must be called.
   virtual Result<int> host_descriptor(bool for_writing) = 0;
 
   // What /proc/self/maps shows. The inode number also tells futexes in shared mappings apart.
   [[nodiscard]] virtual std::string guest_path() const = 0;
   [[nodiscard]] virtual uint64_t inode_number() const = 0;
 
-  // Only for a file that can never change.
+  // Only for a host file that can never change.
   [[nodiscard]] virtual std::optional<uint64_t> checksum() const { return std::nullopt; }
   // Once it is marked, it must call Machine::forget_changed_code when it is written to, or is mapped to be written to.
   virtual void mark_as_translated() {}
@@ -28,10 +29,6 @@ class Mappable {
   [[nodiscard]] virtual bool is_mapped_for_writing() const { return false; }
   // If so, it never watches stores.
   [[nodiscard]] virtual bool is_in_memory() const { return false; }
-
-  // Not 0 once its host descriptor is of another file than at first, and higher for each mappable to which that
-  // happens. Machine::watch_stores_again then has its shared mappings made again.
-  [[nodiscard]] virtual uint64_t replacement() const { return 0; }
 
   // While the first holds, a program may use only the bytes for which the second does. When that ceases for any, it
   // must raise the third, which all of a guest's mappables share, and call Machine::watch_stores_again.

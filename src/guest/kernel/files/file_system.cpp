@@ -58,7 +58,7 @@ Result<FileSystem::Executable> FileSystem::open_executable(Process& process, int
   for (const uint32_t event : {IN_OPEN, IN_ACCESS, IN_CLOSE_NOWRITE}) {
     file->announce_use(event);
   }
-  return Executable{file->map(false, false, false, role == Role::kProgram ? claim : nullptr), node,
+  return Executable{file->map(false, false, role == Role::kProgram ? claim : nullptr), node,
                     std::string(as_text(head))};
 }
 

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <cstring>
 #include <system_error>
 #include <utility>
 
@@ -150,6 +151,24 @@ void save_private_pages(const AddressSpace& space, Family* family, ByteSink& ima
       save_region(region, pages, std::cref(kind_of), image);
     }
   }
+}
+
+void map_keeping_own_pages(const Region& region) {
+  if (region.shared || !region.ever_writable) {
+    return map_afresh(region);
+  }
+  const auto spare =
+      reinterpret_cast<uint64_t>(host_memory::allocate(region.range.size(), MAP_PRIVATE | MAP_NORESERVE));
+  Region fresh = region;
+  fresh.range = {spare, spare + region.range.size()};
+  fresh.protection = PROT_READ | PROT_WRITE;
+  map_afresh(fresh);
+  host_memory::protect(region.range, PROT_READ);
+  OwnPages().for_each(region.range, [&](Range run) {
+    std::memcpy(fresh.range.data() + (run.start - region.range.start), run.data(), run.size());
+  });
+  host_memory::move(fresh.range, region.range.start);
+  host_memory::protect(region.range, region.protection);
 }
 
 void restore_mappings(const AddressSpace& space, const AddressSpace* head, ByteSource& image) {

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/error.h"
 #include "guest/machine/memory/host_memory.h"
 
 namespace simclock::machine {
@@ -109,14 +108,8 @@ void StoreWatch::catch_up(const RegionTable& regions, uint64_t round) {
   if (std::exchange(round_, round) == round) {
     return;
   }
-  const uint64_t replacements_seen = last_replacement_;
   const uint64_t losses_seen = losses_seen_;
   for (const Region& region : regions.all()) {
-    if (region.shared && region.file->replacement() > replacements_seen) {
-      last_replacement_ = std::max(last_replacement_, region.file->replacement());
-      ensure(static_cast<bool>(host_memory::map(region)), "a guest's own file cannot be mapped");
-      on_mapped(region);
-    }
     if (watches_loads(region)) {
       losses_seen_ = region.file->losses();
     }

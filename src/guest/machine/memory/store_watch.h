@@ -26,7 +26,7 @@ class StoreWatch {
   void let_through(const Region& region, Range part, PageAccess access);
   // Announces stores to this part of a shared region, and lets them through.
   void open(const Region& region, Range part);
-  // If `round` is new, what was opened must fault again, and files that were replaced are mapped again.
+  // If `round` is new, what was opened must fault again.
   void catch_up(const RegionTable& regions, uint64_t round);
 
   // The most mappings that it can have added to the host's.
@@ -37,7 +37,6 @@ class StoreWatch {
   void close_to_stores(const Region& region) const;
 
   uint64_t round_ = 0;
-  uint64_t last_replacement_ = 0;
   uint64_t losses_seen_ = 0;
   std::vector<Range> opened_to_stores_;  // As offsets, which mremap does not change, and for any file.
   size_t opened_to_loads_ = 0;           // Or left so.

@@ -143,7 +143,7 @@ Result<std::shared_ptr<machine::Mappable>> OpenRegularFile::mappable(int protect
   if (writes && file().is_sealed_against_writes()) {
     return Errno{EPERM};
   }
-  return file().map(shared && open_for_writing() && !file().is_sealed_against_writes(), writes, shared, claim_);
+  return file().map(shared && open_for_writing() && !file().is_sealed_against_writes(), writes, claim_);
 }
 
 }  // namespace simclock::kernel

@@ -27,38 +27,23 @@ void charge_for_freeing(Kernel& kernel, uint64_t pages) { kernel.charge(&scenari
 
 }  // namespace
 
-// A private mapping of the host's file stays one if the guest later changes the file, and so does its restored copy.
 class RegularFile::Mapping final : public machine::Mappable {
  public:
-  Mapping(std::shared_ptr<RegularFile> file, bool may_write, bool shared, FileClaims::Claim claim)
-      : file_(std::move(file)), claim_(std::move(claim)), may_write_(may_write), shared_(shared) {
+  Mapping(std::shared_ptr<RegularFile> file, bool may_write, FileClaims::Claim claim)
+      : file_(std::move(file)), claim_(std::move(claim)), may_write_(may_write) {
     ++file_->mappings_;
     file_->mappings_that_may_write_ += may_write_ ? 1 : 0;
-    if (const HostPath* original = file_->contents_.original(); original != nullptr && !may_write) {
-      original_ = *original;
-      if (shared) {
-        file_->shared_mappings_of_original_.push_back(this);
-      }
-    }
   }
   ~Mapping() override {
     reads.reset();  // While its file is still there.
     --file_->mappings_;
     file_->writable_mappings_ -= writable_ ? 1 : 0;
     file_->mappings_that_may_write_ -= may_write_ ? 1 : 0;
-    std::erase(file_->shared_mappings_of_original_, this);
     file_->drop_bytes_if_gone();
     if (scratch_ != nullptr) {
       scratch_->drop_mapping();
     }
   }
-
-  void leave_original() {
-    original_.reset();
-    own_file();
-    replacement_ = file_->volume().next_replacement();
-  }
-  [[nodiscard]] uint64_t replacement() const override { return replacement_; }
 
   ScratchFile& own_file() {
     if (scratch_ == nullptr) {
@@ -69,7 +54,7 @@ class RegularFile::Mapping final : public machine::Mappable {
   }
 
   Result<int> host_descriptor(bool /*for_writing*/) override {
-    return original_ ? original_->descriptor_for_mapping() : own_file().descriptor_for_mapping();
+    return original() != nullptr ? original()->descriptor_for_mapping() : own_file().descriptor_for_mapping();
   }
   [[nodiscard]] std::string guest_path() const override { return file_->shown_path(); }
   [[nodiscard]] uint64_t inode_number() const override { return file_->inode(); }
@@ -77,12 +62,12 @@ class RegularFile::Mapping final : public machine::Mappable {
   [[nodiscard]] RegularFile& file() const { return *file_; }
 
   [[nodiscard]] std::optional<uint64_t> checksum() const override {
-    return original_ ? std::optional(original_->checksum()) : std::nullopt;
+    return original() != nullptr ? std::optional(original()->checksum()) : std::nullopt;
   }
-  void mark_as_translated() override { file_->is_translated_ |= !original_ || shared_; }
+  void mark_as_translated() override { file_->is_translated_ |= original() == nullptr; }
   [[nodiscard]] bool is_translated() const override { return file_->is_translated_; }
-  [[nodiscard]] bool is_in_memory() const override { return !original_ && file_->mount() != Mount::kDisk; }
-  [[nodiscard]] bool is_mapped_for_writing() const override { return !original_ && file_->is_mapped_for_writing(); }
+  [[nodiscard]] bool is_in_memory() const override { return original() == nullptr && file_->mount() != Mount::kDisk; }
+  [[nodiscard]] bool is_mapped_for_writing() const override { return file_->is_mapped_for_writing(); }
 
   void on_writable() override {
     if (!std::exchange(writable_, true)) {
@@ -106,13 +91,12 @@ class RegularFile::Mapping final : public machine::Mappable {
   std::optional<MappedReads> reads;
 
  private:
+  [[nodiscard]] const HostPath* original() const { return file_->contents_.original(); }
+
   std::shared_ptr<RegularFile> file_;
   FileClaims::Claim claim_;
   bool may_write_;
-  bool shared_;
-  std::optional<HostPath> original_;
   ScratchFile* scratch_ = nullptr;
-  uint64_t replacement_ = 0;
   bool writable_ = false;
 };
 
@@ -259,12 +243,12 @@ void RegularFile::reserve(uint64_t offset, uint64_t length) {
   }
 }
 
-std::shared_ptr<machine::Mappable> RegularFile::map(bool may_write, bool writes, bool shared, FileClaims::Claim claim) {
+std::shared_ptr<machine::Mappable> RegularFile::map(bool may_write, bool writes, FileClaims::Claim claim) {
   if (may_write && contents_.original() != nullptr) {
     mark_changed();
-    pages();
+    leave_original();
   }
-  auto mapping = std::make_shared<Mapping>(shared_as<RegularFile>(), may_write, shared, std::move(claim));
+  auto mapping = std::make_shared<Mapping>(shared_as<RegularFile>(), may_write, std::move(claim));
   if (writes) {
     mapping->on_writable();
   }
@@ -285,13 +269,16 @@ Status RegularFile::add_seals(int more) {
   return {};
 }
 
+void RegularFile::leave_original() {
+  pages();  // While it is still known what came from the host.
+  contents_.scratch_file();
+  volume().kernel().machine().map_again(inode());
+}
+
 void RegularFile::before_change(uint64_t start, uint64_t end) {
   pages();  // While it is still known what came from the host.
-  if (!shared_mappings_of_original_.empty()) [[unlikely]] {
-    for (Mapping* mapping : std::exchange(shared_mappings_of_original_, {})) {
-      mapping->leave_original();
-    }
-    volume().kernel().machine().watch_stores_again();
+  if (mappings_ > 0 && contents_.original() != nullptr) [[unlikely]] {
+    leave_original();
   }
   if (is_translated_) [[unlikely]] {
     volume().kernel().machine().forget_changed_code(inode(), {start, end});

@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "guest/kernel/files/disk/file_pages.h"
 #include "guest/kernel/files/disk/mapped_reads.h"
@@ -48,8 +47,7 @@ class RegularFile final
 
   // `may_write` is for a shared mapping of a file that is open for writing; `writes` if it starts with PROT_WRITE.
   // The mapping keeps the claim.
-  std::shared_ptr<machine::Mappable> map(bool may_write, bool writes = false, bool shared = false,
-                                         FileClaims::Claim claim = {});
+  std::shared_ptr<machine::Mappable> map(bool may_write, bool writes = false, FileClaims::Claim claim = {});
   [[nodiscard]] bool is_mapped_for_writing() const { return writable_mappings_ > 0; }
   // Counts the pages there that have been changed through a mapping as dirty.
   void find_stores(uint64_t offset, uint64_t length);
@@ -98,6 +96,8 @@ class RegularFile final
   // For what a call does to the bytes.
   template <class Change>
   void change(uint64_t start, uint64_t end, Change make);
+  // Its mappings move to a copy of the guest's own, which changes can then reach.
+  void leave_original();
   void before_change(uint64_t start, uint64_t end);
   void note_unsynced();
   void before_store(uint64_t offset, uint64_t length);
@@ -117,7 +117,6 @@ class RegularFile final
   std::optional<FilePages> pages_;
   std::unique_ptr<MemoryPages> memory_pages_;
   std::unique_ptr<StoredPages> stored_pages_;  // Once it has been stored to on the disk.
-  std::vector<Mapping*> shared_mappings_of_original_;
   uint64_t changes_ = 0;
   uint32_t mappings_ = 0;
   uint32_t writable_mappings_ = 0;

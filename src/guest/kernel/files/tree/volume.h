@@ -40,8 +40,6 @@ class Volume final : private Timer {
   [[nodiscard]] uint32_t user() const;
 
   uint64_t next_inode_number() { return next_inode_++; }
-  // See Mappable::replacement.
-  uint64_t next_replacement() { return ++replacements_; }
   // For a node that is made now.
   NodeInfo new_node(Mount mount, uint32_t mode, uint32_t uid, uint32_t gid);
   // A file in memory that is in no folder.
@@ -76,7 +74,6 @@ class Volume final : private Timer {
   WriteBack write_back_;
   Instant last_power_loss_ = Instant::min();
   uint64_t next_inode_ = 2;
-  uint64_t replacements_ = 0;
   size_t loaded_nodes_ = 0;
   size_t drop_after_ = kLoadsBetweenDrops;
   FileList unsynced_;
