@@ -5,12 +5,10 @@
 **Cause.** Only the disk counted its files' pages.
 
 **Fix.** Each mount in memory holds half of the guest's memory, for `write` and `fallocate`, and `statfs` shows what is left.
-Stores to a mapped hole are not counted.
 
 **Test.** `test_disk_waits.py`: `test_a_mount_in_memory_holds_half_of_it`.
 
 **Cost.** A guest with little `memory` can meet `ENOSPC` there, as on Linux.
 
-**Tries at breaking it.** `MADV_REMOVE` gave no room back, which is mended. **Open:** stores to a mapped hole still take no
-room and never raise `SIGBUS`, and `test_stores_to_a_hole_in_memory_take_room` is expected to fail. No fix was tried: it
-needs a fault for each page of such a file.
+**Tries at breaking it.** `MADV_REMOVE` gave no room back, which is mended. Stores to a mapped hole took none, which has
+[its own entry](bug-stores-took-no-room-and-outran-the-disk.md).

@@ -17,10 +17,11 @@ figures are 1.9 ms and 3.1 s.
 **Cost.** A host fault for each 16 MiB of a cached mapping, and again after each eviction of a mapped file's page. (Closing it
 at each sync too made 2,000 syncs of a mapping of 256 MiB take 23 s for 1.2.) A mapping larger than the cache faults at nearly every use. A failing disk can raise `SIGBUS`, as on Linux.
 
-**Open.** Private writable mappings, code and libraries are still read at once and never later, as the host reads their pages
-with no regard for faults. `test_a_private_writable_mapping_pays_for_the_pages_that_are_read` is expected to fail.
+**Private writable mappings** were at first still read at once. Now they are watched too. A page of the process's own needs
+nothing of the file, so at a fault on a page that is not cached the host is asked whether the page is one. A checkpoint opens
+the mapping while it reads those. `conformance.files.cold_private_mapping` shows it. Code and libraries are still read at once.
 
-**Tries at breaking it.** Two processes of two threads, with timer signals and forks, used cold pages at random: directly, by `rep movs`, and through
+**Tries at breaking it** (before private writable mappings were watched). Two processes of two threads, with timer signals and forks, used cold pages at random: directly, by `rep movs`, and through
 `write`, `futex`, `sendmsg` and direct I/O. The result was the same in every variation, in 70 mixes with eight restores each, and with 32 MiB of memory, kills
 and a host's crash. So it was for SQLite with a mapping, and etcd. Stacks, signal masks and robust locks in cold pages held, as did stopping, killing and
 truncating during a wait. What broke is in [bug-stepped-branch-skipped-its-wait.md](bug-stepped-branch-skipped-its-wait.md).

@@ -24,7 +24,7 @@ CHURN = r"""
 #include <unistd.h>
 
 enum { kSize = 24 << 20, kPiece = 40000 };
-static char *shared, *private;
+static char *shared, *private, *own;
 static int file;
 
 static void* churn(void* first) {
@@ -38,6 +38,9 @@ static void* churn(void* first) {
       case 2: if (pwrite(file, shared + at, kPiece, kSize) != kPiece) abort(); break;
       case 3: if (pread(file, shared + at, 5000, kSize - 5000) != 5000) abort(); break;
       case 4: if (turn % 16 == 0) msync(shared, kSize, MS_SYNC); break;
+      case 5: memset(shared + at, turn, kPiece); break;
+      case 6: sum += ++own[at % (2 << 20)]; break;
+      case 7: sum += own[at]; break;
       default: sum += shared[at];
     }
     struct timespec now;
@@ -54,6 +57,7 @@ int main(void) {
   for (int at = 0; at < kSize; at += sizeof block) write(file, memset(block, 1 + (at >> 16), sizeof block), sizeof block);
   shared = mmap(0, kSize, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
   private = mmap(0, kSize, PROT_READ, MAP_PRIVATE, file, 0);
+  own = mmap(0, kSize, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0);
   const long seed = fork() ? 1 : 3;
   pthread_t other;
   pthread_create(&other, 0, churn, (void*)seed);
@@ -132,7 +136,6 @@ def test_the_waits_are_the_same_after_a_restore(simclock, cpu):
     simclock.check_crash_changes_nothing(scenario, plain)
 
 
-@pytest.mark.xfail(strict=True, reason="a private mapping that may be written is read at once")
 def test_a_private_writable_mapping_pays_for_the_pages_that_are_read(simclock):
     script = """
         fd = new("store", 32)

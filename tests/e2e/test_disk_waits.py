@@ -91,14 +91,22 @@ def test_stores_are_written_in_the_background(simclock, then, memory, pause, lef
     assert took * 10e6 / MB == approx(left, abs=0.5)
 
 
-@pytest.mark.xfail(strict=True, reason="stores are found only afterwards, so they cannot be held back")
-def test_stores_cannot_outrun_the_disk(simclock):
-    script = """
+@pytest.mark.parametrize("cpu", ["free", "modelled"])
+@pytest.mark.parametrize(
+    "fill", ['view[::4096] = b"z" * 16384', "view[::4096] = bytes(16384)", 'open("/dev/zero", "rb", 0).readinto(view)']
+)
+def test_stores_cannot_outrun_the_disk(simclock, cpu, fill):
+    script = f"""
         fd = new("store")
         os.ftruncate(fd, 64 * MB)
-        report(timed(mmap.mmap(fd, 0).__setitem__, slice(None, None, 4096), b"z" * 16384))
+        view = mmap.mmap(fd, 0)
+        def fill():
+            {fill}
+        report(timed(fill), timed(view.flush))
     """
-    assert figures_of(simclock, script, disk=VOLUME, memory="64MiB")[0] > 32 * MB / 125e6
+    filling, syncing = figures_of(simclock, script, disk=VOLUME, memory="64MiB", cpu=cpu)
+    # A fifth of the cache may be dirty.
+    assert 52 * MB / 125e6 < filling < 80 * MB / 125e6 and syncing < 12 * MB / 125e6
 
 
 def test_the_time_of_syncs_of_a_mapping_is_the_same_after_a_restore(simclock):
@@ -221,12 +229,23 @@ def test_a_hole_made_through_a_mapping_gives_its_room_back(simclock, folder):
     assert figures_of(simclock, script) == [5, *b"xxx\0\0\0xx"]
 
 
-@pytest.mark.xfail(strict=True, reason="stores to a file in memory are not watched")
 def test_stores_to_a_hole_in_memory_take_room(simclock):
     script = """
         fd, before = new("/dev/shm/pool"), os.statvfs("/dev/shm").f_bfree
         os.ftruncate(fd, 8 * MB)
         mmap.mmap(fd, 0)[:MB] = b"x" * MB
+        report((before - os.statvfs("/dev/shm").f_bfree) * 4096 / MB)
+    """
+    assert figures_of(simclock, script) == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="in memory, neither loads nor generated code are watched")
+@pytest.mark.parametrize("use", ["mmap.mmap(fd, 0)[:MB]", 'mmap.mmap(fd, 0, prot=7)[:MB] = b"x" * MB'])
+def test_these_uses_of_a_hole_in_memory_take_room(simclock, use):
+    script = f"""
+        fd, before = new("/dev/shm/pool"), os.statvfs("/dev/shm").f_bfree
+        os.ftruncate(fd, 8 * MB)
+        {use}
         report((before - os.statvfs("/dev/shm").f_bfree) * 4096 / MB)
     """
     assert figures_of(simclock, script) == [1]

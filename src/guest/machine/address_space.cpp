@@ -7,6 +7,7 @@
 
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
+#include "guest/machine/memory/own_pages.h"
 #include "guest/machine/memory/snapshot.h"
 #include "guest/machine/telltales/sites.h"
 #include "guest/machine/translation/space_code.h"
@@ -146,32 +147,60 @@ bool AddressSpace::lift_guard(uint64_t address, PageAccess access) {
   if (region == nullptr) {
     return false;
   }
-  if (!is_fetch && (region->protection & PROT_WRITE) != 0 && probes.on_store(*region, address) && !region->shared) {
+  if (access == PageAccess::kStore && (region->protection & PROT_WRITE) != 0 && probes.on_store(*region, address) &&
+      !region->shared) {
     return true;
   }
-  const bool in_place = Machine::current().runs_code_in_place();
-  if ((!in_place && SpaceCode::on_store_fault(*this, *region, address)) ||
-      store_watch_.on_fault(regions_, *region, address, access) ||
-      (in_place && generated_code_.on_fault(*region, address, is_fetch))) {
-    hosts_.note_more_mappings();
-    return true;
+  const Duration began = watch_timer.begin_fault();
+  if (awaits_page(address, access)) {
+    watch_timer.end_fault(began);
+    return false;
   }
-  return false;
+  if (const Range opened = store_watch_.on_fault(regions_, *region, address, access); !opened.empty()) {
+    probes.guard(*region, opened);
+    watch_timer.end_fault(began);
+  } else if (Machine::current().runs_code_in_place() ? !generated_code_.on_fault(*region, address, is_fetch)
+                                                     : !SpaceCode::on_store_fault(*this, *region, address)) {
+    return false;
+  }
+  hosts_.note_more_mappings();
+  return true;
+}
+
+// A page that has only been populated is not the process's own on the host.
+bool AddressSpace::has_own_page(const Region& region, uint64_t page) const {
+  if (region.shared || !region.ever_writable) {
+    return false;
+  }
+  bool found = touched.contains(page);
+  if (!found) {
+    OwnPages().for_each({page, page + kPageSize}, [&](Range /*run*/) { found = true; });
+  }
+  return found;
 }
 
 bool AddressSpace::awaits_page(uint64_t address, PageAccess access) const {
   const Region* region = regions_.find(address);
-  return region != nullptr && StoreWatch::awaits_page(*region, address, access);
+  return region != nullptr && StoreWatch::awaits_page(*region, address, access) &&
+         !has_own_page(*region, page_floor(address));
 }
 
 Range AddressSpace::borrow(uint64_t address, Range range, PageAccess access) {
   const Region& region = *regions_.find(address);
-  const Range part = region.range.within({page_floor(range.start), page_ceil(range.end)});
+  Range part = region.range.within({page_floor(range.start), page_ceil(range.end)});
+  if (region.shared && access == PageAccess::kStore) {
+    part.end = part.start + region.file->take_room(region.over(part).offset, part.size());
+  }
+  if (!part.contains(address)) {
+    return {};
+  }
   store_watch_.let_through(region, part, access);
-  if (!borrowed.empty() && borrowed.back().start <= part.start && part.start <= borrowed.back().end) {
-    borrowed.back().end = std::max(borrowed.back().end, part.end);
+  probes.guard(region, part);
+  if (Loan* last = borrowed.empty() ? nullptr : &borrowed.back();
+      last != nullptr && last->access == access && last->range.start <= part.start && part.start <= last->range.end) {
+    last->range.end = std::max(last->range.end, part.end);
   } else {
-    borrowed.push_back(part);
+    borrowed.push_back({part, access});
   }
   return part;
 }

@@ -15,6 +15,7 @@
 #include "guest/machine/memory/region_table.h"
 #include "guest/machine/memory/store_watch.h"
 #include "guest/machine/memory/touched_pages.h"
+#include "guest/machine/memory/watch_timer.h"
 #include "guest/machine/processes/host_processes.h"
 #include "guest/machine/telltales/generated_code.h"
 
@@ -65,6 +66,12 @@ struct ProgramLayout {
   uint64_t stack_start = 0;
   uint64_t mapping_ceiling = 0;
   std::vector<uint64_t> auxiliary_vector;
+};
+
+// Pages that the kernel has used before they were ready.
+struct Loan {
+  Range range;
+  PageAccess access = PageAccess::kLoad;
 };
 
 struct Lineage {
@@ -128,8 +135,9 @@ class AddressSpace {
 
   ProgramLayout layout;
   TouchedPages touched;
-  std::vector<Range> borrowed;  // Since the kernel last emptied it. See `borrow`.
+  std::vector<Loan> borrowed;  // Since the kernel last emptied it. See `borrow`.
   FaultProbes probes;  // Only a metered guest has any. The real time that another takes includes the host's faults.
+  WatchTimer watch_timer;
   uint64_t largest_commitment = kGuestRamBytes;  // The most that one request may ask for.
 
   // The rest are for this folder alone.
@@ -137,10 +145,11 @@ class AddressSpace {
   void guard(const Region& region) const;
   // For a page fault. Returns whether `guard` was the cause, so that the access should be tried again.
   bool lift_guard(uint64_t address, PageAccess access);
-  // If not, whether the cause is only that the page has yet to come from the guest's disk.
+  // If not, whether the cause is only that a file's page is not ready: it has yet to come from the guest's disk, to be
+  // given room, or to count as dirty.
   [[nodiscard]] bool awaits_page(uint64_t address, PageAccess access) const;
   // The kernel cannot wait in the middle of a copy. So it borrows the part of the range that is in that address's
-  // region, and must give it back before the guest runs.
+  // region, and must give it back before the guest runs. It gets nothing if there is no room for a store there.
   Range borrow(uint64_t address, Range range, PageAccess access);
   void give_back(Range part) const;
   // The host is letting stores through there, and they may change code that another mapping runs.
@@ -163,6 +172,7 @@ class AddressSpace {
 
   // Whether changing this range would split a mapping, when there are too many already.
   [[nodiscard]] bool cannot_split_for(Range range) const;
+  [[nodiscard]] bool has_own_page(const Region& region, uint64_t page) const;
   [[nodiscard]] bool owns(uint64_t address, uint64_t length) const;
   [[nodiscard]] Result<uint64_t> place(uint64_t hint, uint64_t length, int flags) const;
   [[nodiscard]] std::optional<uint64_t> lowest_room(Range area, uint64_t length) const;

@@ -65,7 +65,9 @@ struct Stop {
   uint64_t address = 0;
   uint64_t error = 0;
   uint64_t trap = 0;
-  bool awaits_page = false;  // It is no error: the page is of a file, and has yet to come from the guest's disk.
+  bool awaits_page = false;  // It is no error: the page is of a file, and is not ready for the access.
+
+  [[nodiscard]] bool is_store() const { return (error & 0x02) != 0; }
 };
 
 inline constexpr uint64_t kProtectionTrap = 13;

@@ -27,7 +27,6 @@ class Mappable {
   virtual void mark_as_translated() {}
   [[nodiscard]] virtual bool is_translated() const { return false; }
   [[nodiscard]] virtual bool is_mapped_for_writing() const { return false; }
-  // If so, it never watches stores.
   [[nodiscard]] virtual bool is_in_memory() const { return false; }
 
   // While the first holds, a program may use only the bytes for which the second does. When that ceases for any, it
@@ -38,10 +37,14 @@ class Mappable {
 
   // mprotect is about to make a shared mapping of it writable.
   virtual void on_writable() {}
-  // While the first holds, the second is called before any byte changes through a shared mapping. It is called again
-  // for the same bytes only after Machine::watch_stores_again.
+  // While the first holds, a shared mapping may store only to the bytes for which the second does. When that ceases for
+  // any, it must call Machine::watch_stores_again.
   [[nodiscard]] virtual bool watches_stores() const { return false; }
+  [[nodiscard]] virtual bool is_ready_for_stores(uint64_t /*offset*/, uint64_t /*length*/) const { return true; }
+  // Comes before any watched byte changes, and again for the same bytes at least after Machine::watch_stores_again.
   virtual void before_store(uint64_t /*offset*/, uint64_t /*length*/) {}
+  // For stores to whole pages that may not be ready. Gives how many of the bytes lie in the file and have room.
+  virtual uint64_t take_room(uint64_t /*offset*/, uint64_t length) { return length; }
 };
 
 }  // namespace simclock::machine

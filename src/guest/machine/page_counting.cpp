@@ -127,13 +127,14 @@ void AddressSpace::remove_private_probes(Range range) {
 }
 
 void AddressSpace::note_more_regions() {
+  store_watch_.make_way(regions_);
   if (regions_.size() >= kMostRegionsBesideProbes && probes.host_mappings() > 0) {
     remove_probes(kEverywhere);
     for (const Region& region : regions_.all()) {
       // The host joins again what the probes of shared memory had split.
       if (region.stores_to_file() && region.file->is_in_memory()) {
         host_memory::protect(region.range, region.protection);
-        expect_stores(region, region.range);
+        guard(region);
       }
     }
   }

@@ -21,7 +21,7 @@ bool is_reachable(uint64_t address, size_t size) {
          (HostProcesses::holds_roamer() && slot.is_surrounded_by(address, size)) || size == 0;
 }
 
-// Pages that are not at hand are open for as long as one copy lasts.
+// Pages that are not ready are open for as long as one copy lasts.
 class Loans {
  public:
   Loans() = default;
@@ -31,7 +31,13 @@ class Loans {
       Machine::current().space_with_turn()->give_back(part);
     }
   }
-  void add(Range part) { parts_.push_back(part); }
+  // Returns whether anything was lent.
+  bool add(Range part) {
+    if (!part.empty()) {
+      parts_.push_back(part);
+    }
+    return !part.empty();
+  }
 
  private:
   std::vector<Range> parts_;
@@ -45,8 +51,7 @@ bool cure_fault(Range range, PageAccess access, Loans& loans) {
     return false;
   }
   if (space != nullptr && space->awaits_page(address, access)) {
-    loans.add(space->borrow(address, range, access));
-    return true;
+    return loans.add(space->borrow(address, range, access));
   }
   return space != nullptr && space->lift_guard(address, access);
 }

@@ -193,7 +193,12 @@ void Cpu::run_guest_code(Thread& thread, Instant limit) {
   clock_.now = to_ns(began) - (thread.step == Step::kClockRead ? clock_.read_cost : 0);
   clock_.limit = to_ns(limit);
   clock_.core = thread.core();
-  const Burst burst = std::visit([&](auto& computing) { return computing.run(thread); }, computing_);
+  machine::WatchTimer& watch_timer = thread.process().memory->watch_timer;
+  watch_timer.start(kernel_.spec().cpu.repeats() ? nullptr : host_cpu_time);
+  Burst burst = std::visit([&](auto& computing) { return computing.run(thread); }, computing_);
+  if (const Duration watching = watch_timer.stop(); watching > 0ns) [[unlikely]] {
+    burst.computed = std::max(burst.computed - speed_.scale(watching), 0ns);
+  }
 
   const Instant last_read = std::max(at_ns(clock_.now), began);
   ensure(last_read < limit, "a guest's clock passed its horizon");
@@ -229,7 +234,7 @@ CpuTime Cpu::on_stop(Thread& thread, const machine::Stop& stop) {
     case machine::Stop::Kind::kFault:
       if (!stop.awaits_page) {
         on_fault(thread, stop);
-      } else if (!wait_for_page(thread, stop.address)) {
+      } else if (!wait_for_page(thread, stop.address, stop.is_store())) {
         on_fault(thread, {stop.kind, SIGBUS, BUS_ADRERR, stop.address, stop.error, stop.trap});
       }
       // A handler that returns to the fault without curing it is a loop, and a loop must let time pass.

@@ -74,11 +74,10 @@ SyscallResult after_growth(Thread& thread, SyscallResult result, Range opened = 
   return result;
 }
 
-// The use of a library, of code, and of pages that may become the process's own cannot be watched.
+// The use of a library and of code cannot be watched.
 bool reads_file_at_once(int protection, int flags) {
-  const bool may_copy = (flags & MAP_TYPE) == MAP_PRIVATE && (protection & PROT_WRITE) != 0;
   return (flags & MAP_ANONYMOUS) == 0 && protection != PROT_NONE &&
-         (may_copy || (protection & PROT_EXEC) != 0 || (flags & (MAP_POPULATE | MAP_LOCKED | MAP_DENYWRITE)) != 0);
+         ((protection & PROT_EXEC) != 0 || (flags & (MAP_POPULATE | MAP_LOCKED | MAP_DENYWRITE)) != 0);
 }
 
 SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int protection, int flags, int descriptor,

@@ -25,10 +25,25 @@ void for_each_mapping(Thread& thread, Range range, Visit visit) {
 MappedReads::Answer fetch(Thread& thread, Range range) {
   MappedReads::Answer all{Instant::min()};
   for_each_mapping(thread, range, [&](MappedReads& reads, Range part) {
-    const MappedReads::Answer answer = reads.fetch(part.start, part.size());
-    all = {std::max(all.at, answer.at), all.failed || answer.failed};
+    if (!reads.is_at_hand(part.start, part.size())) {
+      const MappedReads::Answer answer = reads.fetch(part.start, part.size());
+      all = {std::max(all.at, answer.at), all.failed || answer.failed};
+    }
   });
   return all;
+}
+
+// They have their room already. Gives the instant until which their writer is held back.
+Instant make_dirty(Thread& thread, Range range) {
+  Instant held_until = Instant::min();
+  for (const machine::Region& region : thread.process().memory->regions().overlapping(range)) {
+    RegularFile* file = region.stores_to_file() ? RegularFile::behind(*region.file) : nullptr;
+    if (FilePages* pages = file != nullptr ? file->pages() : nullptr) {
+      const Range part = region.offsets_of(region.range.within(range));
+      held_until = std::max(held_until, pages->note_stores(part.start, part.size()));
+    }
+  }
+  return held_until;
 }
 
 void sleep_until(Thread& thread, Instant answered) {
@@ -41,18 +56,33 @@ void sleep_until(Thread& thread, Instant answered) {
 
 }  // namespace
 
-bool wait_for_page(Thread& thread, uint64_t address) {
-  const MappedReads::Answer answer = fetch(thread, {address, address + 1});
-  if (!answer.failed) {
-    sleep_until(thread, answer.at);
+bool wait_for_page(Thread& thread, uint64_t address, bool is_store) {
+  machine::AddressSpace& memory = *thread.process().memory;
+  const machine::Region& region = *memory.regions().find(address);
+  const Range page{machine::page_floor(address), machine::page_floor(address) + machine::kPageSize};
+  auto [answered, failed] = fetch(thread, page);
+  if (failed) {
+    return false;
   }
-  return !answer.failed;
+  if (is_store && region.shared && answered <= thread.kernel().now()) {
+    if (region.file->take_room(region.over(page).offset, page.size()) == 0) {
+      return false;
+    }
+    answered = make_dirty(thread, page);
+    // Spares the host a second fault, whose time a measured guest would be charged.
+    memory.lift_guard(address, machine::PageAccess::kStore);
+  }
+  sleep_until(thread, answered);
+  return true;
 }
 
 void wait_for_borrowed_pages(Thread& thread) {
   Instant answered = Instant::min();
-  for (const Range range : std::exchange(thread.process().memory->borrowed, {})) {
+  for (const auto [range, access] : std::exchange(thread.process().memory->borrowed, {})) {
     answered = std::max(answered, fetch(thread, range).at);
+    if (access == machine::PageAccess::kStore) {
+      answered = std::max(answered, make_dirty(thread, range));
+    }
   }
   if (thread.step == Step::kRun && thread.runnable()) {
     sleep_until(thread, answered);

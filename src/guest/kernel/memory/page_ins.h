@@ -1,14 +1,15 @@
 #pragma once
 
-// Waits for the pages of mapped files that are not in the guest's cache.
+// Waits for the pages of mapped files that are not in the guest's cache, and for the disk to keep up with stores.
 
 #include "guest/kernel/core/thread.h"
 #include "guest/machine/layout.h"
 
 namespace simclock::kernel {
 
-// For an access of the thread's own, which it makes again when it wakes. False if the disk fails to read the page.
-bool wait_for_page(Thread& thread, uint64_t address);
+// For an access of the thread's own, which it makes again when it wakes. False if the disk fails to read the page, or a
+// store has no room.
+bool wait_for_page(Thread& thread, uint64_t address, bool is_store);
 // After an attempt at a call that has used such pages. If the call is over, the thread waits for them before it
 // returns.
 void wait_for_borrowed_pages(Thread& thread);

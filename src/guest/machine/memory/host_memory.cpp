@@ -6,8 +6,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
+#include <fstream>
+#include <iterator>
 #include <string>
 
 #include "base/error.h"
@@ -184,6 +187,20 @@ void overwrite(uint64_t address, ByteView bytes, int protection) {
   protect(pages, PROT_READ | PROT_WRITE);
   std::memcpy(reinterpret_cast<void*>(address), bytes.data(), bytes.size());
   protect(pages, protection);
+}
+
+size_t count_mappings() {
+  std::ifstream maps("/proc/self/maps");
+  if (!maps) {
+    fail_on_host("list the worker's mappings");
+  }
+  return std::count(std::istreambuf_iterator<char>(maps), {}, '\n');
+}
+
+size_t mapping_limit() {
+  size_t limit = 65530;
+  std::ifstream("/proc/sys/vm/max_map_count") >> limit;
+  return limit;
 }
 
 void check_bus_error(const Region* region, uint64_t address) {

@@ -41,6 +41,10 @@ void move(Range from, uint64_t to);
 // Writes into private pages that have this protection, which need not allow it.
 void overwrite(uint64_t address, ByteView bytes, int protection);
 
+// How many mappings this process has, and may have.
+size_t count_mappings();
+size_t mapping_limit();
+
 // For a SIGBUS. Past the end of a file it is the guest's own; anywhere else the host's disk has failed it.
 void check_bus_error(const Region* region, uint64_t address);
 

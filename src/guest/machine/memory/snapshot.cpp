@@ -147,8 +147,16 @@ void save_private_pages(const AddressSpace& space, Family* family, ByteSink& ima
       }
       return family != nullptr ? family->classify(space, page) : kind_by_contents(page);
     };
-    if (may_have_own_pages(region)) {
-      save_region(region, pages, std::cref(kind_of), image);
+    if (!may_have_own_pages(region)) {
+      continue;
+    }
+    const bool is_guarded = StoreWatch::watches_loads(region);
+    if (is_guarded) {
+      host_memory::protect(region.range, PROT_READ);
+    }
+    save_region(region, pages, std::cref(kind_of), image);
+    if (is_guarded) {
+      space.guard(region);
     }
   }
 }

@@ -15,17 +15,21 @@ constexpr uint64_t kFirstStretch = 64 * kKiB;
 constexpr uint64_t kFirstStretchOfLoads = 16 * kMiB;
 constexpr size_t kOpeningsForEachDoubling = 128;
 constexpr size_t kMostDoublings = 20;
-// Pages that are at hand may lie apart, and then no stretch can grow.
-constexpr size_t kMostOpenings = 4096;
+// Pages that are ready may lie apart, and then no stretch can grow. The host always has room for this many.
+constexpr size_t kSafeOpenings = 4096;
+constexpr size_t kMostOpenings = 1 << 20;
 
-// Pages of a mapping's own, and code, are read by the host with no regard for faults.
-bool watches_loads(const Region& region) {
-  return region.file && region.file->watches_loads() && region.protection != PROT_NONE && !region.ever_code &&
-         (region.shared || !region.ever_writable);
+bool host_has_room_for_more() {
+  return host_memory::count_mappings() + 2 * kSafeOpenings <= host_memory::mapping_limit() / 8 * 7;
 }
 
 bool may_be_watched(const Region& region, PageAccess access) {
-  return access == PageAccess::kStore ? region.stores_to_file() : access == PageAccess::kLoad && watches_loads(region);
+  if (access == PageAccess::kStore && region.shared) {
+    return StoreWatch::watches_stores(region);
+  }
+  const bool is_allowed =
+      access == PageAccess::kStore ? (region.protection & PROT_WRITE) != 0 : access == PageAccess::kLoad;
+  return is_allowed && StoreWatch::watches_loads(region);
 }
 
 Range stretch_round(const Region& region, uint64_t address, uint64_t size) {
@@ -34,48 +38,83 @@ Range stretch_round(const Region& region, uint64_t address, uint64_t size) {
 }
 
 bool is_at_hand(const Region& region, Range part) {
-  return !watches_loads(region) || region.file->is_at_hand(region.over(part).offset, part.size());
+  return !StoreWatch::watches_loads(region) || region.file->is_at_hand(region.over(part).offset, part.size());
+}
+
+bool reaches_file(const Region& region, PageAccess access) { return region.shared && access == PageAccess::kStore; }
+
+bool is_ready(const Region& region, Range part, PageAccess access) {
+  return (!reaches_file(region, access) || region.file->is_ready_for_stores(region.over(part).offset, part.size())) &&
+         is_at_hand(region, part);
 }
 
 }  // namespace
 
+// The host reads code with no regard for faults.
+bool StoreWatch::watches_loads(const Region& region) {
+  return region.file && region.file->watches_loads() && region.protection != PROT_NONE && !region.ever_code;
+}
+
+// Code that is generated in memory has watches of its own, which open its pages.
+bool StoreWatch::watches_stores(const Region& region) {
+  return region.stores_to_file() && region.file->watches_stores() && !(region.ever_code && region.file->is_in_memory());
+}
+
 void StoreWatch::on_mapped(const Region& region) {
   if (watches_loads(region)) {
     host_memory::protect(region.range, PROT_NONE);
-  } else if (region.stores_to_file() && region.file->watches_stores()) {
+  } else if (watches_stores(region)) {
     host_memory::protect(region.range, (region.protection & ~PROT_WRITE) | PROT_READ);
   }
 }
 
 bool StoreWatch::awaits_page(const Region& region, uint64_t address, PageAccess access) {
-  return may_be_watched(region, access) && !is_at_hand(region, stretch_round(region, address, kPageSize));
+  return may_be_watched(region, access) && !is_ready(region, stretch_round(region, address, kPageSize), access);
 }
 
-bool StoreWatch::on_fault(const RegionTable& regions, const Region& region, uint64_t address, PageAccess access) {
-  if (!may_be_watched(region, access) || awaits_page(region, address, access)) {
-    return false;
+Range StoreWatch::on_fault(const RegionTable& regions, const Region& region, uint64_t address, PageAccess access) {
+  if (!may_be_watched(region, access)) {
+    return {};
   }
-  if (opened_to_stores_.size() + opened_to_loads_ >= kMostOpenings) {
-    close_all(regions);
-  }
+  note_opening(regions);
   const auto grown = [](uint64_t first, size_t opened) {
     return first << std::min(opened / kOpeningsForEachDoubling, kMostDoublings);
   };
-  uint64_t size = access == PageAccess::kStore ? grown(kFirstStretch, opened_to_stores_.size())
+  uint64_t size = reaches_file(region, access) ? grown(kFirstStretch, opened_to_stores_.size())
                                                : grown(kFirstStretchOfLoads, opened_to_loads_);
-  while (!is_at_hand(region, stretch_round(region, address, size))) {
+  // A private mapping's own page needs nothing of the file.
+  while (size > kPageSize && !is_ready(region, stretch_round(region, address, size), access)) {
     size /= 2;
   }
-  let_through(region, stretch_round(region, address, size), access);
-  return true;
+  const Range part = stretch_round(region, address, size);
+  let_through(region, part, access);
+  return part;
 }
 
 void StoreWatch::let_through(const Region& region, Range part, PageAccess access) {
-  if (access == PageAccess::kStore) {
+  if (reaches_file(region, access)) {
     return open(region, part);
   }
-  host_memory::protect(part, PROT_READ);
+  host_memory::protect(part, region.shared ? PROT_READ : region.protection);
   ++opened_to_loads_;
+}
+
+void StoreWatch::note_opening(const RegionTable& regions) {
+  const size_t openings = opened_to_stores_.size() + opened_to_loads_;
+  if (openings < std::max(allowed_openings_, kSafeOpenings)) {
+    return;
+  }
+  if (openings < kMostOpenings && host_has_room_for_more()) {
+    allowed_openings_ = openings + kSafeOpenings;
+  } else {
+    close_all(regions);
+  }
+}
+
+void StoreWatch::make_way(const RegionTable& regions) {
+  if (allowed_openings_ > 0 && regions.size() + host_mappings() > kMaxRegions) {
+    close_all(regions);
+  }
 }
 
 void StoreWatch::close_all(const RegionTable& regions) {
@@ -83,7 +122,7 @@ void StoreWatch::close_all(const RegionTable& regions) {
     std::ranges::for_each(regions.all(), on_mapped);
   }
   opened_to_stores_.clear();
-  opened_to_loads_ = 0;
+  opened_to_loads_ = allowed_openings_ = 0;
 }
 
 // To close all of a large mapping to loads at each sync would take the host far longer than the sync.

@@ -10,35 +10,43 @@
 namespace simclock::machine {
 
 // Tells a file that asks for it which of its bytes a shared mapping is about to change. The host keeps such a mapping
-// read-only, and each first store to a stretch of it faults. One for each address space.
+// read-only, and each first store to a stretch of it faults. A mapping whose file watches loads starts with no access
+// at all. One for each address space.
 //
-// A mapping whose file watches loads starts with no access at all, and only what is at hand is ever opened. So a guest
-// cannot tell what is open, and all of it may be closed again at any time.
+// Only what is ready for an access is ever opened to it. So a guest cannot tell what is open, and all of it may be
+// closed again at any time.
 class StoreWatch {
  public:
+  static bool watches_loads(const Region& region);
+  static bool watches_stores(const Region& region);
   // For a region that has just been mapped or given a new protection.
   static void on_mapped(const Region& region);
-  // Whether the access is allowed, but the page has yet to come from the guest's disk.
+  // Whether the access is allowed, but the file's page is not ready for it.
   static bool awaits_page(const Region& region, uint64_t address, PageAccess access);
-  // Returns whether the fault was of our making, and is now cured.
-  bool on_fault(const RegionTable& regions, const Region& region, uint64_t address, PageAccess access);
-  // Lets the access through in that part, whether or not it is at hand, until `on_mapped` closes it.
+  // For a fault that awaits no page. Gives what it has opened, which is nothing unless the fault was of our making.
+  Range on_fault(const RegionTable& regions, const Region& region, uint64_t address, PageAccess access);
+  // Lets the access through in that part, whether or not it is ready, until `on_mapped` closes it.
   void let_through(const Region& region, Range part, PageAccess access);
   // Announces stores to this part of a shared region, and lets them through.
   void open(const Region& region, Range part);
   // If `round` is new, what was opened must fault again.
   void catch_up(const RegionTable& regions, uint64_t round);
 
+  // For a space that has more regions than before.
+  void make_way(const RegionTable& regions);
+
   // The most mappings that it can have added to the host's.
   [[nodiscard]] size_t host_mappings() const { return 2 * (opened_to_stores_.size() + opened_to_loads_); }
 
  private:
+  void note_opening(const RegionTable& regions);
   void close_all(const RegionTable& regions);
   void close_to_stores(const Region& region) const;
 
   uint64_t round_ = 0;
   uint64_t losses_seen_ = 0;
   std::vector<Range> opened_to_stores_;  // As offsets, which mremap does not change, and for any file.
+  size_t allowed_openings_ = 0;          // Until the host is asked again.
   size_t opened_to_loads_ = 0;           // Or left so.
 };
 

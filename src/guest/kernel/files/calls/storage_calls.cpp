@@ -132,7 +132,6 @@ SyscallResult sys_sync_file_range(Thread& thread, int fd, int64_t offset, int64_
     }
     thread.call.progress = flag;
     if (flag == SYNC_FILE_RANGE_WRITE) {
-      open->file().find_stores(offset, length_or_rest(length));
       disk.start_writing(pages);
     } else if (waits_for_disk(thread, {disk.started_writes(pages)}, kStored)) {
       return block_or_fail(thread);

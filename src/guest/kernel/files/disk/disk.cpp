@@ -75,6 +75,11 @@ Disk::Disk(Kernel& kernel)
       kernel_.machine().watch_stores_again();
     }
   };
+  cache.on_clean = [this](Pages pages) {
+    if (!mapped_for_writing.first_in(pages).empty()) {
+      kernel_.machine().watch_stores_again();
+    }
+  };
 }
 
 void Disk::make_way_for_processes() {
@@ -213,13 +218,16 @@ bool Disk::lacks(Pages pages) const {
 
 bool Disk::is_at_hand(Pages pages) const { return reads_.last_answer_for(pages) == Instant::min() && !lacks(pages); }
 
-Instant Disk::read_now(Pages pages) {
-  reads_.forget_answered(kernel_.now());
-  DiskWork work{.to_read = pages};
+Instant Disk::submit_now(DiskWork work) {
   while (work.has_transfers()) {
     advance(work);
   }
   return work.answered;
+}
+
+Instant Disk::read_now(Pages pages) {
+  reads_.forget_answered(kernel_.now());
+  return submit_now({.to_read = pages});
 }
 
 DiskWork Disk::started_writes(Pages pages) const {

@@ -32,7 +32,8 @@ class Disk final : private Timer {
   // Whether a mapping may show them with no wait. It stays false for pages that were read until `read_now` has seen
   // them arrive, so it does not depend on the time.
   [[nodiscard]] bool is_at_hand(Pages pages) const;
-  // Submits all of it at once, and gives the instant of the last answer. Pages that fail stay absent.
+  // Both submit all of it at once, and give the instant of the last answer. Pages that fail to be read stay absent.
+  Instant submit_now(DiskWork work);
   Instant read_now(Pages pages);
   [[nodiscard]] bool lacks(Pages pages) const;
   // The work of waiting for those of the pages that are on their way to the disk.
@@ -56,6 +57,7 @@ class Disk final : private Timer {
   PageSet allocated;
   PageSet mapped;  // Of files whose mappings wait for their pages.
   uint64_t losses_of_mapped = 0;
+  PageSet mapped_for_writing;   // Stores may reach only those that are dirty.
   uint64_t released_pages = 0;  // Allocated to deleted files, which a power loss may yet bring back.
 
  private:

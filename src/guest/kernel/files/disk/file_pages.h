@@ -34,7 +34,8 @@ class FilePages {
   // Each adds to `work` what the writer must wait for.
   void note_write(uint64_t offset, uint64_t length, DiskWork& work);
   void note_direct_write(uint64_t offset, uint64_t length, DiskWork& work);
-  void note_stores(uint64_t offset, uint64_t length);
+  // Gives the instant until which their writer is held back.
+  Instant note_stores(uint64_t offset, uint64_t length);
   [[nodiscard]] DiskWork direct_read(uint64_t offset, uint64_t length) const;
 
   // In the background, and no more than the cache holds.

@@ -18,6 +18,10 @@ MappedReads::~MappedReads() {
   }
 }
 
+bool MappedReads::is_at_hand(uint64_t offset, uint64_t length) const {
+  return pages_.disk().is_at_hand(pages_.touched_by(offset, length));
+}
+
 MappedReads::Answer MappedReads::fetch(uint64_t offset, uint64_t length) {
   constexpr uint64_t kWindow = ReadAhead::kUsualWindow;
   Disk& disk = pages_.disk();

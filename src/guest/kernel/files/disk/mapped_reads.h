@@ -17,6 +17,8 @@ class MappedReads {
 
   [[nodiscard]] FilePages& pages() const { return pages_; }
 
+  [[nodiscard]] bool is_at_hand(uint64_t offset, uint64_t length) const;
+
   struct Answer {
     Instant at;
     bool failed = false;

@@ -21,6 +21,9 @@ class MemoryPages {
   MemoryPages(const MemoryPages&) = delete;
   ~MemoryPages() { room_.used -= held_.count(); }
 
+  [[nodiscard]] bool holds(uint64_t offset, uint64_t length) const {
+    return held_.contains(Pages::touched_by(offset, length));
+  }
   // How many of these bytes there is room for.
   [[nodiscard]] uint64_t room_for(uint64_t offset, uint64_t length) const {
     const uint64_t end = held_.reach(Pages::touched_by(offset, length), room_.free()) * Pages::kBytesEach;

@@ -23,8 +23,10 @@ class PageCache {
   [[nodiscard]] const PageSet& dirty() const { return dirty_; }
   [[nodiscard]] bool has_overflowed() const { return has_overflowed_; }
 
-  // It is told of pages that may have left. It may not use the cache.
+  // They are told of pages that may have left, and of pages that may have ceased to be dirty. Neither may change the
+  // cache.
   std::function<void(Pages)> on_loss = [](Pages) {};
+  std::function<void(Pages)> on_clean = [](Pages) {};
 
   void resize(uint64_t capacity) {
     capacity_ = capacity;
@@ -38,7 +40,10 @@ class PageCache {
   uint64_t add(Pages pages);
   // Gives how many were clean or absent.
   uint64_t add_dirty(Pages pages);
-  void mark_clean(Pages pages) { dirty_.remove(pages); }
+  void mark_clean(Pages pages) {
+    dirty_.remove(pages);
+    on_clean(pages);
+  }
   void drop_clean(Pages pages);
   void drop(Pages pages);
 

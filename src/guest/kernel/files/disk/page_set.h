@@ -18,6 +18,8 @@ class PageSet {
     return found;
   }
 
+  [[nodiscard]] bool contains(Pages pages) const { return first_in(pages).count() == pages.count(); }
+
   // Empty if there is none.
   [[nodiscard]] Pages first_in(Pages pages) const {
     const auto run = first_run(pages);

@@ -37,7 +37,9 @@ class RegularFile::Mapping final : public machine::Mappable {
   ~Mapping() override {
     reads.reset();  // While its file is still there.
     --file_->mappings_;
-    file_->writable_mappings_ -= writable_ ? 1 : 0;
+    if (writable_) {
+      file_->drop_writable_mapping();
+    }
     file_->mappings_that_may_write_ -= may_write_ ? 1 : 0;
     file_->drop_bytes_if_gone();
     if (scratch_ != nullptr) {
@@ -71,20 +73,23 @@ class RegularFile::Mapping final : public machine::Mappable {
 
   void on_writable() override {
     if (!std::exchange(writable_, true)) {
-      ++file_->writable_mappings_;
-      file_->before_change(0, 0);
-      file_->mark_modified();
-      if (watches_stores()) {
-        file_->volume().expect_stores();
-      }
+      file_->add_writable_mapping();
     }
   }
-  [[nodiscard]] bool watches_stores() const override { return file_->mount() == Mount::kDisk; }
-  void before_store(uint64_t offset, uint64_t length) override { file_->before_store(offset, length); }
+  [[nodiscard]] bool watches_stores() const override {
+    return file_->mount() == Mount::kDisk || file_->memory_pages() != nullptr;
+  }
+  [[nodiscard]] bool is_ready_for_stores(uint64_t offset, uint64_t length) const override {
+    return file_->is_ready_for_stores(offset, length);
+  }
+  // When this comes, and for how many bytes, differs after a restore. So nothing that a guest can see may follow from
+  // it.
+  void before_store(uint64_t offset, uint64_t length) override { file_->before_change(offset, offset + length); }
+  uint64_t take_room(uint64_t offset, uint64_t length) override { return file_->take_room(offset, length); }
 
   [[nodiscard]] bool watches_loads() const override { return reads.has_value(); }
   [[nodiscard]] bool is_at_hand(uint64_t offset, uint64_t length) const override {
-    return reads->pages().disk().is_at_hand(reads->pages().touched_by(offset, length));
+    return reads->is_at_hand(offset, length);
   }
   [[nodiscard]] uint64_t losses() const override { return reads->pages().disk().losses_of_mapped; }
 
@@ -147,18 +152,6 @@ Result<size_t> RegularFile::read(uint64_t offset, UserBuffer& buffer) const {
   return wanted == 0 ? 0 : count_or(done, Errno{EFAULT});
 }
 
-template <class Change>
-void RegularFile::change(uint64_t start, uint64_t end, Change make) {
-  // Growing brings the rest of the last page into the file.
-  const uint64_t first = std::min(start, size());
-  before_change(first, end);
-  find_stores(first, end - first);
-  make();
-  if (stored_pages_) {
-    stored_pages_->find_changes(first, end, [](uint64_t /*start*/, uint64_t /*end*/) {});
-  }
-}
-
 Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
   if (offset >= kLargestSize) {
     return Errno{EFBIG};
@@ -175,7 +168,9 @@ Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
     if (bytes.empty()) {
       break;
     }
-    change(offset + done, offset + done + bytes.size(), [&] { contents_.write(offset + done, bytes); });
+    // Growing brings the rest of the last page into the file.
+    before_change(std::min(offset + done, size()), offset + done + bytes.size());
+    contents_.write(offset + done, bytes);
     done += bytes.size();
   }
   if (MemoryPages* held = memory_pages()) {
@@ -195,12 +190,11 @@ Status RegularFile::resize(uint64_t size) {
     if ((seals & (size > this->size() ? F_SEAL_GROW : F_SEAL_SHRINK)) != 0) {
       return Errno{EPERM};
     }
-    change(size, std::max(size, this->size()), [&] {
-      if (size < this->size()) {
-        discard(size, kLargestSize - size);
-      }
-      contents_.resize(size);
-    });
+    before_change(std::min(size, old_size), std::max(size, old_size));
+    if (size < old_size) {
+      discard(size, kLargestSize - size);
+    }
+    contents_.resize(size);
     // Growing leaves what is reserved past the new end.
     note_step({UndoLog::Kind::kResize, size, size < old_size ? kLargestSize : size});
   }
@@ -215,10 +209,9 @@ Status RegularFile::fill_with_zeros(uint64_t offset, uint64_t length) {
   }
   const uint64_t start = std::min(offset, size());
   const uint64_t end = std::min(offset + length, size());
-  change(start, end, [&] {
-    discard(offset, length);
-    contents_.fill_with_zeros(start, end - start);
-  });
+  before_change(start, end);
+  discard(offset, length);
+  contents_.fill_with_zeros(start, end - start);
   note_step({UndoLog::Kind::kHole, offset, offset + length});
   after_change();
   return {};
@@ -310,32 +303,38 @@ void RegularFile::preserve_room(uint64_t offset, uint64_t length) {
   }
 }
 
-// When this comes, and for how many bytes, differs after a restore. So nothing that a guest can see may follow from it.
-void RegularFile::before_store(uint64_t offset, uint64_t length) {
-  before_change(offset, offset + length);
-  if (mount() == Mount::kDisk) {
-    if (!stored_pages_) {
-      stored_pages_ = std::make_unique<StoredPages>(contents_.scratch_file());
-    }
-    stored_pages_->watch(offset, offset + length);
+void RegularFile::add_writable_mapping() {
+  ++writable_mappings_;
+  before_change(0, 0);
+  mark_modified();
+  if (pages_) {
+    pages_->disk().mapped_for_writing.add(pages_->all());
   }
 }
 
-void RegularFile::find_stores(uint64_t offset, uint64_t length) {
-  if (stored_pages_) {
-    stored_pages_->find_changes(offset, offset + length, [&](uint64_t start, uint64_t end) {
-      preserve_room(start, end - start);
-      pages()->note_stores(start, end - start);
-    });
+void RegularFile::drop_writable_mapping() {
+  if (--writable_mappings_ == 0 && pages_) {
+    pages_->disk().mapped_for_writing.remove(pages_->all());
   }
 }
 
-void RegularFile::collect_stores(uint64_t offset, uint64_t length) {
-  find_stores(offset, length);
-  if (stored_pages_) {
-    stored_pages_->forget(offset, offset + length);
+bool RegularFile::is_ready_for_stores(uint64_t offset, uint64_t length) {
+  if (const MemoryPages* held = memory_pages()) {
+    return held->holds(offset, length);
   }
-  watch_stores_again();
+  return pages()->disk().cache.dirty().contains(pages()->touched_by(offset, length));
+}
+
+uint64_t RegularFile::take_room(uint64_t offset, uint64_t length) {
+  const uint64_t end = machine::page_ceil(size());
+  const uint64_t taken = offset < end ? room_for(offset, std::min(length, end - offset)) : 0;
+  if (MemoryPages* held = memory_pages()) {
+    held->allocate(offset, taken);
+  } else if (taken > 0) {
+    before_change(offset, offset + taken);
+    pages()->allocate(offset, taken);
+  }
+  return taken;
 }
 
 void RegularFile::after_change() {
@@ -352,6 +351,7 @@ void RegularFile::discard(uint64_t offset, uint64_t length) {
     own->discard(own->covered_by(offset, length));
     charge_for_freeing(volume().kernel(), cached - own->disk().cache.count());
   }
+  watch_stores_again();
 }
 
 void RegularFile::note_step(UndoLog::Step step) {
@@ -379,7 +379,6 @@ void RegularFile::on_gone() {
 
 void RegularFile::drop_bytes_if_gone() {
   if (undo_ && is_gone() && mappings_ == 0) {
-    stored_pages_.reset();
     undo_->drop_unsynced_bytes(contents_);
   }
 }
@@ -426,7 +425,7 @@ bool RegularFile::is_installed() const {
 }
 
 RegularFile::Sync RegularFile::begin_sync(uint64_t offset, uint64_t length) {
-  collect_stores(offset, length);
+  watch_stores_again();
   return {.step = undo_ ? undo_->begin({UndoLog::Kind::kSync, offset, offset + length}, contents_) : 0,
           .changes = offset == 0 && length >= kLargestSize ? std::optional(changes_) : std::nullopt};
 }
@@ -454,7 +453,6 @@ void RegularFile::finish_step(UndoLog::Mark step) {
 
 void RegularFile::lose_unsynced_changes() {
   unlink();
-  stored_pages_.reset();
   FilePages& own = *pages();
   own.revive();
   if (undo_) {

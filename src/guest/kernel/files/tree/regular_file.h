@@ -10,7 +10,6 @@
 #include "guest/kernel/files/disk/mapped_reads.h"
 #include "guest/kernel/files/disk/memory_pages.h"
 #include "guest/kernel/files/storage/contents.h"
-#include "guest/kernel/files/storage/stored_pages.h"
 #include "guest/kernel/files/storage/undo_log.h"
 #include "guest/kernel/files/tree/file_claims.h"
 #include "guest/kernel/files/tree/node.h"
@@ -49,10 +48,6 @@ class RegularFile final
   // The mapping keeps the claim.
   std::shared_ptr<machine::Mappable> map(bool may_write, bool writes = false, FileClaims::Claim claim = {});
   [[nodiscard]] bool is_mapped_for_writing() const { return writable_mappings_ > 0; }
-  // Counts the pages there that have been changed through a mapping as dirty.
-  void find_stores(uint64_t offset, uint64_t length);
-  // Also stops comparing them until they are stored to again.
-  void collect_stores(uint64_t offset, uint64_t length);
 
   // The file that was mapped; null if it is something else.
   static RegularFile* behind(machine::Mappable& mapping);
@@ -93,14 +88,15 @@ class RegularFile final
  private:
   class Mapping;
 
-  // For what a call does to the bytes.
-  template <class Change>
-  void change(uint64_t start, uint64_t end, Change make);
   // Its mappings move to a copy of the guest's own, which changes can then reach.
   void leave_original();
   void before_change(uint64_t start, uint64_t end);
   void note_unsynced();
-  void before_store(uint64_t offset, uint64_t length);
+  void add_writable_mapping();
+  void drop_writable_mapping();
+  // See Mappable.
+  bool is_ready_for_stores(uint64_t offset, uint64_t length);
+  uint64_t take_room(uint64_t offset, uint64_t length);
   void after_change();
   void preserve_room(uint64_t offset, uint64_t length);
   void discard(uint64_t offset, uint64_t length);
@@ -116,7 +112,6 @@ class RegularFile final
   std::unique_ptr<UndoLog> undo_;  // Only in a guest that is yet to lose power.
   std::optional<FilePages> pages_;
   std::unique_ptr<MemoryPages> memory_pages_;
-  std::unique_ptr<StoredPages> stored_pages_;  // Once it has been stored to on the disk.
   uint64_t changes_ = 0;
   uint32_t mappings_ = 0;
   uint32_t writable_mappings_ = 0;

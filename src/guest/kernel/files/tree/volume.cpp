@@ -10,11 +10,7 @@
 namespace simclock::kernel {
 
 Volume::Volume(Kernel& kernel)
-    : Timer(kernel.timers()),
-      kernel_(kernel),
-      scratch_(kernel.id()),
-      disk_(std::make_unique<Disk>(kernel)),
-      write_back_(*this) {
+    : kernel_(kernel), scratch_(kernel.id()), disk_(std::make_unique<Disk>(kernel)), write_back_(*this) {
   foresee_power_losses();
   const Duration time = host_file_time();
   const NodeInfo info{*this, Mount::kDisk, next_inode_number(), {S_IFDIR | 0755, 0, 0, time, time, time}, true};
@@ -62,23 +58,6 @@ bool Volume::has_writable_mappings() const {
   return std::any_of(unsynced_.begin(), unsynced_.end(), std::mem_fn(&RegularFile::is_mapped_for_writing));
 }
 
-// The first store cannot set the timer, as the kernel does not know its instant.
-void Volume::expect_stores() {
-  constexpr Duration kBetweenLooks = 5s;  // Linux's vm.dirty_writeback_centisecs.
-  if (deadline() == kNever) {
-    set(kernel_.after(kBetweenLooks));
-  }
-}
-
-void Volume::on_expiry() {
-  for (RegularFile& file : unsynced_) {
-    file.collect_stores(0, RegularFile::kLargestSize);
-  }
-  if (has_writable_mappings()) {
-    expect_stores();
-  }
-}
-
 void Volume::foresee_power_losses() {
   for (const scenario::GuestEvent& event : kernel_.spec().events) {
     if (event.kind == scenario::GuestEvent::Kind::kKill) {
@@ -90,7 +69,6 @@ void Volume::foresee_power_losses() {
 bool Volume::will_lose_power() const { return kernel_.now() <= last_power_loss_; }
 
 void Volume::lose_unsynced_changes() {
-  cancel();
   write_back_.lose_power();
   journal_.roll_back();
   while (!unsynced_.empty()) {

@@ -6,7 +6,6 @@
 #include <memory>
 #include <string_view>
 
-#include "guest/kernel/core/timer.h"
 #include "guest/kernel/files/disk/memory_pages.h"
 #include "guest/kernel/files/storage/scratch_file.h"
 #include "guest/kernel/files/tree/file_handles.h"
@@ -22,10 +21,10 @@ class Kernel;
 class PendingSync;
 
 // What all the nodes of one guest share: its root, its disk and what has yet to reach that.
-class Volume final : private Timer {
+class Volume final {
  public:
   explicit Volume(Kernel& kernel);
-  ~Volume() override;
+  ~Volume();
 
   [[nodiscard]] Kernel& kernel() const { return kernel_; }
   [[nodiscard]] const std::shared_ptr<StoredDirectory>& root() const { return root_; }
@@ -51,8 +50,6 @@ class Volume final : private Timer {
 
   std::unique_ptr<PendingSync> begin_sync_of_all();
   [[nodiscard]] bool has_writable_mappings() const;
-  // While a file is mapped for writing, its stores are looked for now and then, so that the disk can write them.
-  void expect_stores();
 
   // The scenario says so in advance. A guest that will not keeps nothing for undoing.
   [[nodiscard]] bool will_lose_power() const;
@@ -64,8 +61,6 @@ class Volume final : private Timer {
  private:
   using FileList = boost::intrusive::list<RegularFile, boost::intrusive::constant_time_size<false>>;
   static constexpr size_t kLoadsBetweenDrops = 256;
-
-  void on_expiry() override;
 
   Kernel& kernel_;
   ScratchFolder scratch_;
