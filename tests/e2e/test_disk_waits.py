@@ -239,6 +239,18 @@ def test_stores_to_a_hole_in_memory_take_room(simclock):
     assert figures_of(simclock, script) == [1]
 
 
+def test_stores_to_more_runs_of_pages_than_the_host_has_mappings(simclock):
+    script = """
+        fd, before = new("/dev/shm/pool"), os.statvfs("/dev/shm").f_bfree
+        os.ftruncate(fd, 36000 * 8192)
+        view = mmap.mmap(fd, 0)
+        view[::8192] = b"x" * 36000
+        view[::8192] = b"y" * 36000
+        report(before - os.statvfs("/dev/shm").f_bfree, view[::8192].count(b"y"))
+    """
+    assert figures_of(simclock, script) == [36000, 36000]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="in memory, neither loads nor generated code are watched")
 @pytest.mark.parametrize("use", ["mmap.mmap(fd, 0)[:MB]", 'mmap.mmap(fd, 0, prot=7)[:MB] = b"x" * MB'])
 def test_these_uses_of_a_hole_in_memory_take_room(simclock, use):

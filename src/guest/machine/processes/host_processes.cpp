@@ -3,8 +3,6 @@
 #include "guest/machine/processes/host_processes.h"
 
 #include <algorithm>
-#include <fstream>
-#include <iterator>
 #include <utility>
 
 #include "base/buffer.h"
@@ -43,12 +41,8 @@ size_t changes_until_asking = 0;
 bool is_crowded_with(size_t more) { return mappings_in_worker + unjoined_mappings + more > most_mappings_in_worker; }
 
 size_t count_host_mappings() {
-  std::ifstream maps("/proc/self/maps");
-  if (!maps) {
-    fail_on_host("list the worker's mappings");
-  }
   changes_since_asking = 0;
-  return std::count(std::istreambuf_iterator<char>(maps), {}, '\n');
+  return host_memory::count_mappings();
 }
 
 // A change adds at most two, so those since the last time take no more than a part of the room that is kept spare.
@@ -57,12 +51,6 @@ void ask_host_if_due() {
     const size_t count = count_host_mappings();
     unjoined_mappings = count - std::min(count, mappings_in_worker);
   }
-}
-
-size_t host_mapping_limit() {
-  size_t limit = 65530;
-  std::ifstream("/proc/sys/vm/max_map_count") >> limit;
-  return limit;
 }
 
 // Calls `act` for each range outside the slot that the calling process's space may use.
@@ -80,7 +68,7 @@ void for_each_outlying_range(Slot slot, void (*act)(Range)) {
 }  // namespace
 
 void HostProcesses::prepare() {
-  most_mappings = host_mapping_limit();
+  most_mappings = host_memory::mapping_limit();
   most_mappings_in_worker = most_mappings / 8 * 7;
   changes_until_asking = most_mappings_in_worker / 32;
   BufferPool::prepare();
