@@ -1,11 +1,28 @@
-# A short transfer through a shallow queue can be 15% quicker than Linux's
+# A short transfer through a shallow queue was 15% quicker or 17% slower than Linux's
 
-**Open.** `test_tcp_on_short_paths.py::test_a_short_transfer_through_any_one_shallow_queue` is expected to fail.
+**How it showed.** At 5 Gbit/s and a round trip of 200 µs, 3 MB took 12 to 15% less time than in a VM guest through queues of 30, 50
+and 70 KB. At 1 Gbit/s and 500 µs, 4 MB took from 20% less to 22% more.
 
-**How it shows.** At 5 Gbit/s and a round trip of 200 µs, 3 MB take 12 to 15% less time than in a VM guest through queues of 30, 50
-and 70 KB, and are within 3% through 20, 25 and 40 KB. Transfers of 20 MB through 30 KB agree within 2%. Those figures are under `cpu: free`. Under the default
-model other depths are off, and one was 17% slower.
+**Cause.** Which segments meet a full queue decides whether slow start overflows it once or twice. Print statements in a VM's kernel,
+beside the same in ours, showed these departures, in the order in which a transfer meets them:
 
-**What is known.** For 30 KB the two traces agree until slow start first overflows the queue. In that round and the next, the
-bursts that stand for segmentation offload are cut at other places. Linux's come later and larger, it loses segments in its
-recovery too, and it goes on with a smaller window. Which rule of `tcp/batcher.cpp` differs was not found, and no fix was tried.
+1. Linux makes a short first block up from the second, and cuts batches from that. We counted in blocks of one size.
+2. It charges the send buffer 832 bytes for each block and each batch in flight. We estimated their number, at 896 each. That
+   moved the writer's wake-ups, and so the ends of blocks.
+3. A block is half of the peer's largest window, so the receiver's first windows matter too. They start a segment lower, are rounded
+   up, and grow only into free room. The buffer's first measurement starts when the handshake ends, not at the SYN.
+4. HyStart also runs during recovery, on round trips from timestamps, and then lowers the threshold.
+5. Duplicate acknowledgements are merged even when they add a block, and a SACK block forgets neighbours that have left the list.
+6. A DSACK counts as a delivery, but does not start a search for losses.
+
+**Fix.** Each is now as on Linux. `Batcher` keeps the size of every unsent block.
+
+**Test.** `test_tcp_on_short_paths.py`: each of eight shallow queues is within 10% by itself.
+
+**Failed tries.** Mending the blocks alone made one queue 42% slower, since their sizes follow the receiver's window. Rounding CUBIC's
+time as Linux does changed nothing, and was left out. It was meant for 3 transfers of 360 that stayed at two segments under reordering
+and took four times as long, where Linux had none. But Linux remembers a destination's reordering. With one transfer a boot, it has 2 of
+399 and we have 3.
+
+**Cost.** An idle connection grew from 544 to 568 bytes, and a sender with several blocks allocates a list of them. Results of runs
+with bulk transfers change.

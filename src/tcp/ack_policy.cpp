@@ -39,21 +39,17 @@ void AckPolicy::measure_size(uint32_t size, bool is_pushed, uint32_t largest_siz
   }
 }
 
-void AckPolicy::on_early_data(bool may_merge) {
-  is_owed_ = true;
-  duplicates_ += duplicates_ <= kPlainDuplicates + kMostMerged ? 1 : 0;
-  is_due_ |= !may_merge || !is_merging() || duplicates_ > kPlainDuplicates + kMostMerged;
+void AckPolicy::on_data_beside_holes(bool may_merge) {
+  is_owed_ = has_new_duplicate_ = true;
+  is_due_ |= !may_merge || merged_ >= kMostMerged;
 }
-
-bool AckPolicy::is_merging() const { return duplicates_ > kPlainDuplicates; }
 
 void AckPolicy::on_data_sent(Instant now) { is_dialogue_ |= now - last_data_at_ < delay_; }
 
 void AckPolicy::on_ack_sent() {
   quick_acks_ -= is_owed_ && quick_acks_ != 0 ? 1 : 0;
-  is_owed_ = is_due_ = false;
-  pushes_ = 0;
-  duplicates_ = std::min(duplicates_, kPlainDuplicates);
+  waive();
+  pushes_ = merged_ = 0;
   deadline_ = kNever;
 }
 
@@ -75,13 +71,19 @@ void AckPolicy::hurry(uint8_t segments) {
   delay_ = to_microseconds(kMinDelay);
 }
 
-void AckPolicy::decide(Instant now, Duration round_trip) {
+void AckPolicy::decide(Instant now, Duration round_trip, Duration receivers_round_trip) {
   if (!is_owed_ || is_due_) {
     return;
   }
-  const Duration delay = is_merging() ? std::min<Duration>(round_trip / 20, 1ms) + 100us
+  if (quick_acks_ != 0 && !is_dialogue_) {
+    is_due_ = true;
+  } else if (std::exchange(has_new_duplicate_, false)) {
+    is_due_ = duplicates_ < kPlainDuplicates;
+    ++(is_due_ ? duplicates_ : merged_);
+  }
+  const Duration delay = is_merging() ? std::min<Duration>(std::min(round_trip, receivers_round_trip) / 20, 1ms) + 100us
                                       : std::clamp(std::min<Duration>(delay_, round_trip), kMinDelay, kMaxDelay);
-  is_due_ = (quick_acks_ != 0 && !is_dialogue_) || (!is_merging() && deadline_ <= now + delay / 4);
+  is_due_ |= !is_merging() && deadline_ <= now + delay / 4;
   deadline_ = is_due_ ? kNever : std::min(deadline_, now + delay);
 }
 

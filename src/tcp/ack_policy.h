@@ -14,8 +14,8 @@ class AckPolicy {
   static constexpr uint8_t kMostQuickAcks = 16;
 
   void on_data(Instant now, uint32_t size, bool is_pushed, uint32_t largest_size, Duration timeout);
-  // Data beyond a hole. After the first few, one acknowledgement may stand for several that add nothing but length.
-  void on_early_data(bool may_merge);
+  // Data has come, and a hole is left. After the first few such segments, one acknowledgement may stand for several.
+  void on_data_beside_holes(bool may_merge);
   void on_data_sent(Instant now);
   void on_ack_sent();
   // As on Linux, this makes their number odd. So the first 16 are not used up while the window is opening.
@@ -26,15 +26,18 @@ class AckPolicy {
 
   // Owes an acknowledgement, which decide() will schedule.
   void owe() { is_owed_ = true; }
+  void waive() { is_owed_ = is_due_ = has_new_duplicate_ = false; }
   void demand() { is_owed_ = is_due_ = true; }
   // Acknowledges the next few segments at once.
   void hurry(uint8_t segments);
   void set_dialogue(bool is_dialogue) { is_dialogue_ = is_dialogue; }
   // After a segment: makes what is owed due, or sets the timer.
-  void decide(Instant now, Duration round_trip);
+  // `receivers_round_trip` is the estimate from arriving data, or zero.
+  void decide(Instant now, Duration round_trip, Duration receivers_round_trip);
 
   [[nodiscard]] bool is_owed() const { return is_owed_; }
   [[nodiscard]] bool is_due() const { return is_due_; }
+  [[nodiscard]] bool is_merging() const { return merged_ != 0; }
   [[nodiscard]] bool is_dialogue() const { return is_dialogue_; }
   [[nodiscard]] Instant deadline() const { return deadline_; }
   [[nodiscard]] Instant last_data_at() const { return last_data_at_; }
@@ -43,7 +46,6 @@ class AckPolicy {
   [[nodiscard]] uint32_t full_size() const { return full_size_; }
 
  private:
-  [[nodiscard]] bool is_merging() const;
   void measure_size(uint32_t size, bool is_pushed, uint32_t largest_size);
 
   Instant deadline_ = kNever;
@@ -52,10 +54,12 @@ class AckPolicy {
   uint16_t full_size_ = kDefaultSegmentSize;
   uint16_t previous_size_ = 0;
   uint8_t quick_acks_ = 0;
-  uint8_t duplicates_ = 0;
+  uint8_t duplicates_ = 0;  // Those that were sent only because they were among the first few.
+  uint8_t merged_ = 0;
   uint8_t pushes_ = 0;  // Since the last acknowledgement, counting up to two.
   bool is_owed_ = false;
   bool is_due_ = false;
+  bool has_new_duplicate_ = false;
   bool is_dialogue_ = false;
 };
 

@@ -3,16 +3,11 @@
 namespace simclock::tcp {
 namespace {
 
-constexpr uint64_t kMostBytes = 65200;
-
-// About a millisecond's worth at a little over the present rate, and more on a path so short that a burst does no harm.
+// About a millisecond's worth, and more on a path so short that a burst does no harm.
 uint32_t largest_batch(const Flight& flight, uint32_t segment_size) {
-  const CongestionWindow& window = flight.window;
-  const uint64_t percent = window.size() < window.threshold() / 2 ? 200 : 120;
-  const uint64_t round_trip_us = std::max<int64_t>(flight.round_trip.smoothed() / 1us, 1);
-  const uint64_t bytes_per_second = 10'000 * percent * window.size() * segment_size / round_trip_us;
-  const uint64_t by_nearness = kMostBytes >> std::min<int64_t>(flight.round_trip.minimum() / 512us, 63);
-  return std::clamp<uint64_t>(std::min(bytes_per_second / 1024 + by_nearness, kMostBytes) / segment_size, 2, UINT8_MAX);
+  const uint64_t by_nearness = kLargestBatchBytes >> std::min<int64_t>(flight.round_trip.minimum() / 512us, 63);
+  const uint64_t bytes = std::min(flight.pace(segment_size) / 1024 + by_nearness, kLargestBatchBytes);
+  return std::clamp<uint64_t>(bytes / segment_size, 2, UINT8_MAX);
 }
 
 bool expects_ack_soon(Instant now, const Flight& flight) {
@@ -23,49 +18,99 @@ bool expects_ack_soon(Instant now, const Flight& flight) {
 
 }  // namespace
 
-uint32_t Batcher::room_in_block(uint32_t unsent, uint32_t segment_size, uint32_t largest_peer_window,
-                                bool may_add_block) {
-  block_size_ =
-      std::clamp<uint32_t>(std::min<uint32_t>(kMostBytes, largest_peer_window / 2) / segment_size, 1, UINT8_MAX);
-  const uint32_t block_bytes = block_size_ * segment_size;
-  if (unsent <= block_left_ * segment_size) {
-    block_left_ = std::max(block_left_, block_size_);
+uint32_t block_size_for(uint32_t segment_size, uint32_t largest_peer_window) {
+  return std::max(std::min<uint32_t>(kLargestBatchBytes, largest_peer_window / 2) / segment_size, 1U) * segment_size;
+}
+
+uint32_t Batcher::room_in_block(uint32_t block_size, bool may_add_block) const {
+  if (first_ != 0 && last() < block_size) {
+    return block_size - last();
   }
-  const uint32_t first_bytes = block_left_ * segment_size;
-  const uint32_t in_last = unsent < first_bytes ? unsent : (unsent - first_bytes) % block_bytes;
-  if (in_last == 0) {
-    return may_add_block ? block_bytes : 0;
+  return may_add_block ? block_size : 0;
+}
+
+void Batcher::on_write(uint32_t count, uint32_t block_size, uint32_t largest_peer_window, bool goes_on) {
+  if (last() < block_size) {
+    (later_ ? later_->back() : first_) += count;
+  } else {
+    if (!later_) {
+      later_ = std::make_unique<std::deque<uint16_t>>();
+    }
+    later_->push_back(count);
   }
-  return (unsent < first_bytes ? first_bytes : block_bytes) - in_last;
+  unpushed_ += count;
+  if (!goes_on || unpushed_ > largest_peer_window / 2) {
+    unpushed_ = 0;
+  } else {
+    burst_ = later_ ? Burst::kNothing : Burst::kOneBatch;
+  }
+}
+
+uint32_t Batcher::take_from_second(uint32_t most) {
+  if (!later_) {
+    return 0;
+  }
+  const uint32_t count = std::min<uint32_t>(most, later_->front());
+  later_->front() -= count;
+  if (later_->front() == 0) {
+    later_->pop_front();
+  }
+  if (later_->empty()) {
+    later_.reset();
+  }
+  return count;
 }
 
 bool Batcher::start_batch(Instant now, const Situation& situation) {
-  const uint64_t size = situation.segment_size;
-  const uint32_t window = situation.flight.window.size();
-  const uint32_t largest = largest_batch(situation.flight, size);
-  const uint64_t room = std::min<uint64_t>(situation.free_segments * size, situation.peer_window_left);
-  const bool ends_block = (block_left_ * size <= room && block_left_ * size < situation.unsent) ||
-                          (situation.is_finished && situation.unsent < room);
-  const bool is_small = room < largest * size && room < std::min<uint64_t>(window * size, situation.peer_window) / 3;
-  if (situation.may_wait && !is_urgent_ && is_small && !ends_block && expects_ack_soon(now, situation.flight)) {
-    awaits_wider_window_ = room < situation.peer_window_left && room <= situation.unsent;
+  if (burst_ == Burst::kNothing) {
     return false;
   }
-  batch_left_ = std::min({situation.free_segments, std::max(window / 2, 1U), largest});
-  batch_size_ = std::max<uint8_t>(batch_left_, 2);
-  is_urgent_ = false;
+  const uint32_t size = situation.segment_size;
+  const uint32_t largest = largest_batch(situation.flight, size);
+  const uint32_t most = std::min({situation.free_segments, std::max(situation.flight.window.size() / 2, 1U), largest});
+  // A first block that is shorter than the batch may be is made up from the second, even if it then waits.
+  if (const uint32_t wanted = std::min<uint32_t>(most * size, UINT16_MAX / size * size); wanted > first_) {
+    first_ += take_from_second(wanted - first_);
+  }
+  if (burst_ == Burst::kOneBatch) {
+    burst_ = Burst::kNothing;
+  } else if (first_ > size && is_worth_waiting(now, situation, largest)) {
+    return false;
+  }
+  batch_left_ = std::clamp((first_ + size - 1) / size, 1U, most);
   return true;
 }
 
-void Batcher::on_sent() {
+bool Batcher::is_worth_waiting(Instant now, const Situation& situation, uint32_t largest) {
+  const uint64_t size = situation.segment_size;
+  const uint64_t window = std::min<uint64_t>(situation.flight.window.size() * size, situation.peer_window);
+  const uint64_t room = std::min<uint64_t>(situation.free_segments * size, situation.peer_window_left);
+  // No wait would make a longer batch of a block that cannot grow.
+  const bool is_whole = later_ ? first_ <= room : situation.is_finished && first_ < room;
+  if (!situation.may_wait || is_whole || room >= largest * size || room >= window / 3 ||
+      !expects_ack_soon(now, situation.flight)) {
+    return false;
+  }
+  awaits_wider_window_ = room < situation.peer_window_left && room <= first_;
+  return true;
+}
+
+bool Batcher::on_sent(uint32_t size) {
+  // Options shorten a segment, so one may span two blocks.
+  while (later_ && size >= first_) {
+    size -= first_;
+    first_ = take_from_second(UINT16_MAX);
+  }
+  first_ -= size;
   batch_left_ -= batch_left_ != 0 ? 1 : 0;
   is_batch_begun_ = batch_left_ != 0;
-  block_left_ = block_left_ > 1 ? block_left_ - 1 : block_size_;
+  return !is_batch_begun_ || first_ == 0;
 }
 
 bool Batcher::end_burst() {
   const bool awaited = awaits_wider_window_;
-  awaits_wider_window_ = is_batch_begun_ = is_urgent_ = false;
+  awaits_wider_window_ = is_batch_begun_ = false;
+  burst_ = Burst::kUsual;
   batch_left_ = 0;
   return awaited;
 }

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
+#include <memory>
 
 #include "tcp/flight.h"
 
@@ -8,6 +10,8 @@ namespace simclock::tcp {
 
 // Linux hands its NIC several segments at once, and waits for room for a good batch when an acknowledgement is near.
 // That decides which packets meet a full queue, and so which flows of an incast time out.
+//
+// It queues unsent data in blocks, and a batch is cut from the first one. So this keeps the sizes of those blocks.
 class Batcher {
  public:
   struct Situation {
@@ -16,39 +20,43 @@ class Batcher {
     uint32_t free_segments;  // In the congestion window.
     uint32_t peer_window;
     uint32_t peer_window_left;
-    uint32_t unsent;
     bool is_finished;
     bool may_wait;
   };
 
-  // Linux queues data in blocks. A write fills the last block even if the buffer is full, and a batch never waits for
-  // more than the rest of an earlier one. Returns how many bytes to take now.
-  uint32_t room_in_block(uint32_t unsent, uint32_t segment_size, uint32_t largest_peer_window, bool may_add_block);
-  // A write has filled the first block, which then does not wait.
-  void on_write(uint32_t unsent, uint32_t segment_size) { is_urgent_ = unsent == block_left_ * segment_size; }
+  // How many bytes a write may add now. It fills the last block even if the buffer is full.
+  [[nodiscard]] uint32_t room_in_block(uint32_t block_size, bool may_add_block) const;
+  // `goes_on` if the same write has more to add.
+  void on_write(uint32_t count, uint32_t block_size, uint32_t largest_peer_window, bool goes_on);
   // False if it is better to wait.
   bool start_batch(Instant now, const Situation& situation);
-  void on_sent();
+  // Of new data. True if the segment ends its batch.
+  bool on_sent(uint32_t size);
   // True if the burst ended to wait for a wider congestion window.
   bool end_burst();
 
-  // What Linux charges the send buffer for the batches in flight and the next, beside their payload.
-  [[nodiscard]] uint32_t overhead(uint32_t segments_in_flight) const {
-    return kBytesPerBatch * (1 + segments_in_flight / batch_size_);
-  }
+  [[nodiscard]] uint32_t blocks() const { return (first_ != 0 ? 1 : 0) + (later_ ? later_->size() : 0); }
   [[nodiscard]] bool is_between_batches() const { return batch_left_ == 0; }
   [[nodiscard]] bool next_ends_batch() const { return is_batch_begun_ && batch_left_ == 1; }
 
  private:
-  static constexpr uint32_t kBytesPerBatch = 896;
+  // In the middle of a write, a burst is one batch that does not wait, or nothing.
+  enum class Burst : uint8_t { kUsual, kOneBatch, kNothing };
 
-  uint8_t batch_size_ = 2;  // These four count segments.
-  uint8_t batch_left_ = 0;
-  uint8_t block_size_ = 1;
-  uint8_t block_left_ = 1;
-  bool is_urgent_ : 1 = false;
+  [[nodiscard]] uint32_t last() const { return later_ ? later_->back() : first_; }
+  uint32_t take_from_second(uint32_t most);
+  bool is_worth_waiting(Instant now, const Situation& situation, uint32_t largest);
+
+  std::unique_ptr<std::deque<uint16_t>> later_;  // Null unless there are several blocks.
+  uint32_t unpushed_ = 0;                        // Bytes of the present write since it last sent all that it could.
+  uint16_t first_ = 0;
+  uint8_t batch_left_ = 0;  // In segments.
+  Burst burst_ : 2 = Burst::kUsual;
   bool is_batch_begun_ : 1 = false;
   bool awaits_wider_window_ : 1 = false;
 };
+
+// The bytes that a full block holds.
+uint32_t block_size_for(uint32_t segment_size, uint32_t largest_peer_window);
 
 }  // namespace simclock::tcp

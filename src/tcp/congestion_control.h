@@ -9,6 +9,8 @@
 
 namespace simclock::tcp {
 
+inline constexpr uint64_t kLargestBatchBytes = 65200;
+
 enum class Signal : uint8_t { kLoss, kMark };
 
 // What an acknowledgement tells a congestion control algorithm. Windows and counts are in segments.
@@ -18,7 +20,7 @@ struct Feedback {
   uint32_t delivered;
   bool marked;
   Duration sample;  // Zero if it gave none.
-  uint32_t segment_size;
+  uint64_t pace;    // Flight::pace(), as it was before.
   const RoundTrip& round_trip;
 };
 

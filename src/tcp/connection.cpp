@@ -32,8 +32,12 @@ Result<size_t> Connection::send(Instant now, Source& source, size_t size, bool m
   size_t total = 0;
   do {
     const auto written = total < size ? sender_.write(now, source, size - total, options_) : 0U;
+    if (!written && total == 0) {
+      return written;
+    }
     if (!written) {
-      return total != 0 ? total : written;
+      flush(now);  // The write had held data back, to add to it.
+      break;
     }
     total += *written;
     flush(now);
@@ -116,9 +120,15 @@ void Connection::set_options(Instant now, const Options& options) {
 }
 
 void Connection::set_quick_ack(Instant now, bool quick) {
+  receiver_.acks().set_dialogue(!quick);
+  if (quick) {
+    acknowledge(now);
+  }
+}
+
+void Connection::acknowledge(Instant now) {
   AckPolicy& acks = receiver_.acks();
-  acks.set_dialogue(!quick);
-  if (quick && acks.is_owed() && !is_opening() && !is_over()) {
+  if (acks.is_owed() && !is_opening() && !is_over()) {
     acks.demand();
     send_ack(now);
   }

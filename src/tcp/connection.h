@@ -77,6 +77,10 @@ class Connection {
   void set_options(Instant now, const Options& options);
   [[nodiscard]] bool quick_ack() const { return !receiver_.acks().is_dialogue(); }
   void set_quick_ack(Instant now, bool quick);
+  // Sends any acknowledgement that is being delayed.
+  void acknowledge(Instant now);
+  // Whether there is data to read, but too little to tell the program.
+  [[nodiscard]] bool awaits_low_water() const { return receiver_.unread() != 0 && !receiver_.has_enough(options_); }
 
   [[nodiscard]] size_t unread_bytes() const { return receiver_.unread(); }          // FIONREAD
   [[nodiscard]] size_t unacknowledged_bytes() const { return sender_.buffered(); }  // SIOCOUTQ
@@ -95,7 +99,7 @@ class Connection {
 
   // connection_opening.cpp
   void begin_handshake(Instant now, State state);
-  void agree_terms(Instant now, const Segment& syn);
+  void agree_terms(const Segment& syn);
   void send_syn(Instant now);
   void on_segment_in_syn_sent(Instant now, const Segment& segment);
   bool on_segment_in_syn_received(Instant now, const Segment& segment);

@@ -96,11 +96,18 @@ void Connection::on_data(Instant now, const Segment& segment) {
   if (terms_.ecn) {
     note_congestion_marks(now, segment);
   }
+  const bool reports_first = receiver_.must_report_before(segment);
+  if (reports_first) {
+    send_ack(now);
+  }
   const RoundTrip& round_trip = sender_.flight().round_trip;
   const bool had_fin = receiver_.has_fin();
   const uint32_t unread = receiver_.unread();
   if (receiver_.on_data(now, segment, terms_, round_trip.timeout()) && receiver_.has_enough(options_)) {
     events_ |= kReadable;
+  }
+  if (reports_first) {
+    receiver_.acks().waive();  // Linux lets that acknowledgement stand for this segment too.
   }
   totals_.bytes_received += receiver_.unread() - unread;
   totals_.data_segments_in += segment.payload.empty() ? 0 : 1;

@@ -28,7 +28,7 @@ void Connection::accept(Instant now, const Segment& syn) {
   is_passive_ = true;
   ++totals_.segments_in;
   terms_.ecn = syn.has(kEce) && syn.has(kCwr);
-  agree_terms(now, syn);
+  agree_terms(syn);
   begin_handshake(now, State::kSynReceived);
 }
 
@@ -39,7 +39,7 @@ void Connection::begin_handshake(Instant now, State state) {
   send_syn(now);
 }
 
-void Connection::agree_terms(Instant now, const Segment& syn) {
+void Connection::agree_terms(const Segment& syn) {
   terms_.sack = syn.sack_permitted;
   terms_.timestamps = syn.has_timestamps;
   terms_.scaling = syn.window_scale != kNoWindowScale;
@@ -50,7 +50,10 @@ void Connection::agree_terms(Instant now, const Segment& syn) {
   terms_.send_size = std::min(peer_size, terms_.receive_size) - option_bytes;
   terms_.receive_size -= option_bytes;
   peer_timestamp_ = syn.timestamp;
-  receiver_.start(now, syn.sequence + 1, options_, terms_);
+  // Our own SYN went before the peer had agreed to timestamps.
+  const uint32_t offered =
+      ReceiveWindow::initial_size(options_, is_passive_ ? terms_.receive_size : terms_.offered_size());
+  receiver_.start({syn.sequence + 1, syn.sequence + 1 + offered}, options_, terms_);
 }
 
 void Connection::send_syn(Instant now) {
@@ -59,7 +62,7 @@ void Connection::send_syn(Instant now) {
   syn.sequence = sender_.outstanding().begin - 1;
   syn.acknowledgement = is_answer ? receiver_.next() : Sequence{};
   syn.mss = is_answer ? terms_.offered_size() : terms_.receive_size;
-  syn.window = ReceiveWindow::initial_size(options_, syn.mss);
+  syn.window = ReceiveWindow::initial_size(options_, terms_.receive_size);
   syn.window_scale = terms_.scaling ? terms_.receive_scale : kNoWindowScale;
   syn.sack_permitted = terms_.sack;
   if (terms_.ecn) {
@@ -82,7 +85,7 @@ void Connection::on_segment_in_syn_sent(Instant now, const Segment& segment) {
     }
   } else if (segment.has(kSyn)) {
     terms_.ecn &= segment.has(kEce);
-    agree_terms(now, segment);
+    agree_terms(segment);
     if (segment.has(kAck)) {
       establish(now, segment);
       receiver_.acks().demand();
@@ -125,6 +128,7 @@ void Connection::establish(Instant now, const Segment& segment) {
   const Duration sample = sent_at == kNever ? Duration::zero() : std::max<Duration>(now - sent_at, 1us);
   // On a very long path the first SYN gets through after all, and nothing was lost.
   const bool had_losses = retries_ > 1 && sent_at >= to_timestamp_tick(opened_at_) + 1ms;
+  receiver_.window().on_established(now);
   sender_.start(now, terms_, segment, sample, had_losses);
   choose_congestion_control();
   receiver_.window().apply(options_);

@@ -32,17 +32,17 @@ bool HyStart::has_found_capacity(const Feedback& feedback, uint32_t window) {
     round_end_ = feedback.outstanding.end;
     round_start_ = train_end_ = feedback.now;
   }
-  found_ = window >= kLeastWindow && (is_long_train(feedback, window) || is_delayed(feedback));
+  found_ = window >= kLeastWindow && (is_long_train(feedback) || is_delayed(feedback));
   return found_;
 }
 
-bool HyStart::is_long_train(const Feedback& feedback, uint32_t window) {
+bool HyStart::is_long_train(const Feedback& feedback) {
   if (feedback.now - train_end_ > 2ms) {
     return false;
   }
   train_end_ = feedback.now;
-  // Linux allows for the time that four 64 KiB bursts take at twice the present rate.
-  const Duration bursts = feedback.round_trip.smoothed() * (2 * 65536) / (int64_t{window} * feedback.segment_size);
+  // Linux allows for the time that four of its largest batches take.
+  const Duration bursts = std::chrono::microseconds(4'000'000 * kLargestBatchBytes / feedback.pace);
   return feedback.now - round_start_ > (feedback.round_trip.minimum() + std::min<Duration>(bursts, 1ms)) / 2;
 }
 
@@ -51,6 +51,11 @@ bool HyStart::is_delayed(const Feedback& feedback) {
   const Duration least = feedback.round_trip.minimum();
   least_this_round_ = std::min(least_this_round_, feedback.sample);
   return ++samples_ > kSamplesNeeded && least_this_round_ > least + std::clamp<Duration>(least / 8, 4ms, 16ms);
+}
+
+bool Cubic::ends_slow_start(const Feedback& feedback, uint32_t window) {
+  const bool is_settling = epoch_start_ != kNever && feedback.now - epoch_start_ < 1s;
+  return !is_settling && hystart_.has_found_capacity(feedback, window);
 }
 
 uint32_t Cubic::cost_of_growth(const Feedback& feedback, uint32_t window) {

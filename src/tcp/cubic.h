@@ -12,7 +12,7 @@ class HyStart {
   bool has_found_capacity(const Feedback& feedback, uint32_t window);
 
  private:
-  bool is_long_train(const Feedback& feedback, uint32_t window);
+  bool is_long_train(const Feedback& feedback);
   bool is_delayed(const Feedback& feedback);
 
   std::optional<Sequence> round_end_;
@@ -26,9 +26,7 @@ class HyStart {
 // RFC 9438, in integers so that every host computes the same.
 class Cubic final : public CongestionControl {
  public:
-  bool ends_slow_start(const Feedback& feedback, uint32_t window) override {
-    return hystart_.has_found_capacity(feedback, window);
-  }
+  bool ends_slow_start(const Feedback& feedback, uint32_t window) override;
   uint32_t cost_of_growth(const Feedback& feedback, uint32_t window) override;
   uint32_t threshold_after(Signal signal, uint32_t window) override;
   void on_timeout() override { *this = {}; }

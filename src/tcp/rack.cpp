@@ -8,6 +8,7 @@ void Rack::on_delivered(Instant now, const SentSegment& segment, const RoundTrip
     return;  // Too soon for the copy: it was the original that arrived.
   }
   latest_sample_ = sample;
+  has_news_ = true;
   if (!is_overtaken(segment)) {
     newest_sent_at_ = segment.sent_at;
     newest_end_ = segment.range.end;

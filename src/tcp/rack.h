@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <utility>
 
 #include "tcp/round_trip.h"
 #include "tcp/scoreboard.h"
@@ -22,6 +23,9 @@ class Rack {
   // Looks again at segments that were wrongly given up.
   void rewind() { next_original_ = 0; }
 
+  // Whether anything has been delivered, or given back, since the last call.
+  bool take_news() { return std::exchange(has_news_, false); }
+  void note_news() { has_news_ = true; }
   // Marks what is lost. Returns when the next suspect's time is up, or kNever.
   Instant detect_losses(Instant now, Scoreboard& board, const RoundTrip& round_trip, bool in_recovery);
   // The round trip of the latest delivery.
@@ -49,6 +53,7 @@ class Rack {
   uint8_t allowance_steps_ = 1;
   uint8_t recoveries_to_keep_steps_ = 0;
   bool has_seen_reordering_ = false;
+  bool has_news_ = false;
 };
 
 }  // namespace simclock::tcp

@@ -2,33 +2,54 @@
 
 #include <algorithm>
 #include <boost/range/algorithm_ext/erase.hpp>
+#include <numeric>
+#include <span>
 
 namespace simclock::tcp {
+namespace {
 
-bool Reassembly::add(Range range) {
+bool touch(Range one, Range other) { return one.begin <= other.end && other.begin <= one.end; }
+Range joined(Range one, Range other) { return {std::min(one.begin, other.begin), std::max(one.end, other.end)}; }
+
+uint32_t bytes_in(std::span<const Range> ranges) {
+  return std::transform_reduce(ranges.begin(), ranges.end(), 0U, std::plus(), std::mem_fn(&Range::size));
+}
+
+}  // namespace
+
+void Reassembly::add(Range range) {
   const auto first = std::ranges::lower_bound(ranges_, range.begin, {}, &Range::end);
   const auto last = std::ranges::upper_bound(first, ranges_.end(), range.end, {}, &Range::begin);
-  const bool touches = first != last;
-  if (touches) {
-    if (first->contains(range)) {
-      note_duplicate(range);
-    }
-    range = {std::min(range.begin, first->begin), std::max(range.end, std::prev(last)->end)};
+  if (first != last && first->contains(range)) {
+    note_duplicate(range);
   }
-  ranges_.insert(ranges_.erase(first, last), range);
+  const Range stretch = std::accumulate(first, last, range, joined);
+  bytes_ += stretch.size() - bytes_in({first, last});
+  ranges_.insert(ranges_.erase(first, last), stretch);
 
+  // As on Linux, a block grows only by those that are still remembered, so it may be less than its whole stretch.
+  for (const Range block : recent_) {
+    range = touch(block, range) ? joined(block, range) : range;
+  }
   boost::remove_erase_if(recent_, [&](Range old) { return range.contains(old); });
   if (recent_.size() == kMaxSackBlocks) {
     recent_.pop_back();
   }
   recent_.insert(recent_.begin(), range);
-  return touches && !duplicate_;
+}
+
+bool Reassembly::would_displace(Range range) const {
+  constexpr size_t kSureToBeReported = 2;
+  const auto touches = [&](Range block) { return touch(block, range); };
+  return recent_.size() >= kSureToBeReported &&
+         std::none_of(recent_.begin(), recent_.begin() + kSureToBeReported, touches);
 }
 
 Sequence Reassembly::advance(Sequence next) {
   const auto beyond = std::ranges::upper_bound(ranges_, next, {}, &Range::begin);
   if (beyond != ranges_.begin()) {
     next = std::max(next, std::prev(beyond)->end);
+    bytes_ -= bytes_in({ranges_.begin(), beyond});
     ranges_.erase(ranges_.begin(), beyond);
     boost::remove_erase_if(recent_, [&](Range old) { return old.end <= next; });
   }

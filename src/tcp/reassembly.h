@@ -11,8 +11,10 @@ namespace simclock::tcp {
 // Which stretches have arrived beyond a hole, and how to report them (RFC 2018, RFC 2883). The bytes lie elsewhere.
 class Reassembly {
  public:
-  // True if it only makes a known stretch longer.
-  bool add(Range range);
+  void add(Range range);
+  // Whether adding it would move a block out of the first two places of a report.
+  [[nodiscard]] bool would_displace(Range range) const;
+  [[nodiscard]] uint32_t bytes() const { return bytes_; }
   // Moves `next` past whatever it has now reached.
   Sequence advance(Sequence next);
   void note_duplicate(Range range) { duplicate_ = range; }
@@ -28,6 +30,7 @@ class Reassembly {
   std::vector<Range> ranges_;                                      // In order, and never touching.
   boost::container::static_vector<Range, kMaxSackBlocks> recent_;  // The newest first.
   std::optional<Range> duplicate_;
+  uint32_t bytes_ = 0;
 };
 
 }  // namespace simclock::tcp

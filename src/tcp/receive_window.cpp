@@ -7,8 +7,9 @@ namespace simclock::tcp {
 namespace {
 
 constexpr uint32_t kMaxBuffer = 6 << 20;
+constexpr uint32_t kWhole = 256;
 // Linux charges the buffer for a packet's whole allocation, which is about this much more than its payload.
-constexpr uint32_t kOverheadPerSegment = 732;
+constexpr uint32_t kOverheadPerSegment = 728;
 
 uint32_t clamped(uint32_t window, const Options& options) {
   return options.window_clamp != 0 ? std::min(window, options.window_clamp) : window;
@@ -27,12 +28,13 @@ uint16_t ReceiveWindow::initial_size(const Options& options, uint32_t segment_si
   return window > segment_size ? window - window % segment_size : window;
 }
 
-void ReceiveWindow::start(Instant now, const Options& options, const Terms& terms) {
+void ReceiveWindow::start(uint32_t offered, const Options& options, const Terms& terms) {
   segment_size_ = terms.receive_size;
   scale_ = terms.receive_scale;
-  ramp_ = initial_size(options, terms.offered_size());
+  // Until data has come, Linux takes half of the buffer to be payload, and keeps one segment of that back.
+  const uint32_t half = (options.receive_buffer != 0 ? options.receive_buffer : buffer_size_) / 2;
+  ramp_ = std::min(offered, std::max(half, 3U * segment_size_) - segment_size_);
   most_read_ = std::clamp(10U * segment_size_, 1U, std::max(ramp_, 1U));
-  round_start_ = now;
   apply(options);
 }
 
@@ -43,26 +45,35 @@ void ReceiveWindow::apply(const Options& options) {
   make_room_for(2 * uint64_t{options.receive_low_water}, options);
 }
 
-uint32_t ReceiveWindow::payload_in(uint64_t buffer_bytes) const {
-  return buffer_bytes * segment_size_ / (segment_size_ + kOverheadPerSegment);
+uint64_t ReceiveWindow::payload_share() const {
+  return std::max(kWhole * segment_size_ / (segment_size_ + kOverheadPerSegment), 1U);
+}
+
+// A segment that is joined to the one before it needs no record of its own.
+uint32_t ReceiveWindow::free_beside(uint32_t held) const {
+  constexpr uint64_t kRecordBytes = 256;
+  const uint64_t joined = held - std::min<uint32_t>(held, segment_size_);
+  const uint32_t used = held - joined * kRecordBytes / (segment_size_ + kOverheadPerSegment);
+  return capacity_ - std::min(used, capacity_);
 }
 
 void ReceiveWindow::make_room_for(uint64_t payload, const Options& options) {
   if (options.receive_buffer == 0) {
-    const uint64_t wanted = payload * (segment_size_ + kOverheadPerSegment) / segment_size_;
+    const uint64_t wanted = payload * kWhole / payload_share();
     buffer_size_ = std::max<uint64_t>(buffer_size_, std::min<uint64_t>(wanted, kMaxBuffer));
   }
-  capacity_ = std::max(payload_in(buffer_size_), buffer_size_ / 2);
+  capacity_ = std::max<uint32_t>(buffer_size_ * payload_share() / kWhole, buffer_size_ / 2);
   limit_ = clamped(std::min(capacity_, uint32_t{UINT16_MAX} << scale_), options);
   ramp_ = std::min(ramp_, limit_);
 }
 
-bool ReceiveWindow::on_data(uint32_t size) {
+bool ReceiveWindow::on_data(uint32_t size, uint32_t held) {
   constexpr uint32_t kLeastToGrow = 128;
-  if (size < kLeastToGrow || ramp_ == limit_) {
+  const uint32_t most = std::min(limit_, free_beside(held));
+  if (size < kLeastToGrow || ramp_ >= most) {
     return false;
   }
-  ramp_ = std::min(ramp_ + 2 * segment_size_, limit_);
+  ramp_ = std::min(ramp_ + 2 * segment_size_, most);
   return true;
 }
 
@@ -102,12 +113,14 @@ void ReceiveWindow::on_read(Instant now, uint32_t count, const Options& options)
   round_start_ = now;
 }
 
-uint32_t ReceiveWindow::available(uint32_t unread, uint32_t full_size) const {
-  const uint32_t free = capacity_ - std::min(unread, capacity_);
-  if (free < limit_ / 2 && (free < capacity_ / 16 || free < full_size)) {
+uint32_t ReceiveWindow::available(uint32_t held, uint32_t full_size) const {
+  const uint32_t unit = 1U << scale_;
+  const bool is_filling = free_beside(held) < limit_ / 2;
+  const uint32_t free = is_filling ? free_beside(held) & -unit : free_beside(held);
+  if (is_filling && (free < capacity_ / 16 || free < full_size)) {
     return 0;
   }
-  return std::min(free, ramp_) >> scale_ << scale_;
+  return (std::min(free, ramp_) + unit - 1) & -unit;
 }
 
 }  // namespace simclock::tcp

@@ -15,10 +15,11 @@ class ReceiveWindow {
   static uint8_t scale_for(const Options& options);
   static uint16_t initial_size(const Options& options, uint32_t segment_size);
 
-  void start(Instant now, const Options& options, const Terms& terms);
+  void start(uint32_t offered, const Options& options, const Terms& terms);
+  void on_established(Instant now) { round_start_ = now; }
   void apply(const Options& options);
-  // True if the window has opened further.
-  bool on_data(uint32_t size);
+  // `held` is all that the buffer holds now. True if the window has opened further.
+  bool on_data(uint32_t size, uint32_t held);
   // Only the first segment to echo a timestamp tells the round trip.
   void add_round_trip(Duration sample, uint32_t echo);
   // After data in order. `offered` is the window that the peer was last told.
@@ -26,7 +27,7 @@ class ReceiveWindow {
   void on_read(Instant now, uint32_t count, const Options& options);
 
   // What there is room for, in whole units of the scale. It stays zero until it is worth a segment.
-  [[nodiscard]] uint32_t available(uint32_t unread, uint32_t full_size) const;
+  [[nodiscard]] uint32_t available(uint32_t held, uint32_t full_size) const;
   [[nodiscard]] uint32_t buffer_size() const { return buffer_size_; }
   [[nodiscard]] uint32_t limit() const { return limit_; }
   [[nodiscard]] uint32_t ramp() const { return ramp_; }
@@ -34,7 +35,9 @@ class ReceiveWindow {
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
 
  private:
-  [[nodiscard]] uint32_t payload_in(uint64_t buffer_bytes) const;
+  // How much of a buffer is payload, in 256ths.
+  [[nodiscard]] uint64_t payload_share() const;
+  [[nodiscard]] uint32_t free_beside(uint32_t held) const;
   void make_room_for(uint64_t payload, const Options& options);
 
   uint32_t buffer_size_ = kDefaultReceiveBuffer;

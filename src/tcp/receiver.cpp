@@ -7,10 +7,10 @@ uint32_t most_sack_blocks(const Terms& terms) { return terms.sack ? kMaxSackBloc
 
 }  // namespace
 
-void Receiver::start(Instant now, Sequence first, const Options& options, const Terms& terms) {
-  next_ = acknowledged_ = first;
-  window_.start(now, options, terms);
-  window_end_ = first + window_.ramp();
+void Receiver::start(Range offered, const Options& options, const Terms& terms) {
+  next_ = acknowledged_ = offered.begin;
+  window_end_ = offered.end;
+  window_.start(offered.size(), options, terms);
 }
 
 void Receiver::discard() {
@@ -35,7 +35,7 @@ bool Receiver::on_data(Instant now, const Segment& segment, const Terms& terms, 
   const uint32_t before = unread();
   const bool is_early = segment.sequence > next_;
   if (is_early) {
-    take_early(segment, terms.sack);
+    take_early(segment);
   } else {
     take_in_order(segment);
     if (!segment.payload.empty()) {
@@ -43,8 +43,11 @@ bool Receiver::on_data(Instant now, const Segment& segment, const Terms& terms, 
       window_.time_window(now, next_, window_end_ - acknowledged_);
     }
   }
+  if (has_holes()) {
+    acks_.on_data_beside_holes(terms.sack);
+  }
   // Without SACK, a changed window would keep the peer from seeing a duplicate.
-  if ((terms.sack || !is_early) && window_.on_data(segment.payload.size())) {
+  if ((terms.sack || !is_early) && window_.on_data(segment.payload.size(), held())) {
     acks_.on_window_growth();
   }
   return unread() != before;
@@ -64,7 +67,9 @@ void Receiver::take_in_order(const Segment& segment) {
   if (has_holes() && !has_fin_) {
     next_ = reassembly_->advance(next_);
     has_fin_ = reassembly_->fin && next_ == *reassembly_->fin + 1;
-    acks_.demand();
+    if (!has_holes()) {
+      acks_.demand();
+    }
   }
   buffer_.commit(next_ - before - (has_fin_ ? 1 : 0));
   if (has_fin_) {
@@ -73,7 +78,7 @@ void Receiver::take_in_order(const Segment& segment) {
   }
 }
 
-void Receiver::take_early(const Segment& segment, bool has_sack) {
+void Receiver::take_early(const Segment& segment) {
   if (!segment.payload.empty()) {
     buffer_.place(unread() + (segment.sequence - next_), segment.payload);
   }
@@ -82,10 +87,15 @@ void Receiver::take_early(const Segment& segment, bool has_sack) {
   if (early.fin && segment.end() > *early.fin + 1) {
     return;
   }
-  acks_.on_early_data(early.add({segment.sequence, segment.end()}) && has_sack);
+  early.add({segment.sequence, segment.end()});
   if (segment.has(kFin)) {
     early.fin = segment.end() - 1;
   }
+}
+
+bool Receiver::must_report_before(const Segment& segment) const {
+  return acks_.is_merging() && has_holes() && segment.sequence > next_ &&
+         reassembly_->would_displace({segment.sequence, segment.end()});
 }
 
 void Receiver::on_unusable(const Segment& segment) {
@@ -112,7 +122,7 @@ void Receiver::schedule_ack(Instant now, const Options& options, Duration round_
   if (next_ - acknowledged_ > acks_.full_size() && is_window_steady) {
     acks_.demand();
   }
-  acks_.decide(now, round_trip);
+  acks_.decide(now, round_trip, window_.round_trip());
 }
 
 bool Receiver::has_enough(const Options& options) const {

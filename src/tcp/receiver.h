@@ -14,8 +14,8 @@ namespace simclock::tcp {
 // The receiving half: it puts the peer's bytes in order, holds them for the program, and says what to acknowledge.
 class Receiver {
  public:
-  // The peer's SYN has come.
-  void start(Instant now, Sequence first, const Options& options, const Terms& terms);
+  // The peer's SYN has come. `offered` is the window of ours.
+  void start(Range offered, const Options& options, const Terms& terms);
   void discard();
 
   [[nodiscard]] bool is_acceptable(const Segment& segment) const {
@@ -23,6 +23,8 @@ class Receiver {
   }
   // Takes an acceptable segment's payload and FIN. True if there are new bytes to read.
   bool on_data(Instant now, const Segment& segment, const Terms& terms, Duration timeout);
+  // Whether taking it would push a SACK block that the peer has not been told of too far down the list.
+  [[nodiscard]] bool must_report_before(const Segment& segment) const;
   // Answers a segment that brought nothing usable.
   void on_unusable(const Segment& segment);
   // Answers refused data with a closed window, or the peer would take the silence for a dead path and give up.
@@ -56,11 +58,12 @@ class Receiver {
   [[nodiscard]] const ReceiveWindow& window() const { return window_; }
 
  private:
-  [[nodiscard]] uint32_t available() const { return window_.available(unread(), acks_.full_size()); }
+  [[nodiscard]] uint32_t available() const { return window_.available(held(), acks_.full_size()); }
+  [[nodiscard]] uint32_t held() const { return unread() + (reassembly_ ? reassembly_->bytes() : 0); }
   [[nodiscard]] bool has_holes() const { return reassembly_ && reassembly_->has_holes(); }
   Reassembly& reassembly();
   void take_in_order(const Segment& segment);
-  void take_early(const Segment& segment, bool has_sack);
+  void take_early(const Segment& segment);
 
   ByteRing buffer_;  // Unread bytes, and beyond them those that came early.
   std::unique_ptr<Reassembly> reassembly_;

@@ -69,7 +69,7 @@ void LossRecovery::on_ack(Instant now, const AckReport& ack, uint32_t segment_si
   } else if (phase_ <= Phase::kDisorder && were_all_copies_needless()) {
     undo();
   }
-  if (looks_for_losses) {
+  if (looks_for_losses && (rack_.take_news() || !has_sack_)) {
     detect_losses(now, ack.advanced);
   }
 
@@ -311,6 +311,7 @@ void LossRecovery::undo() {
     }
   }
   undo_.reset();
+  rack_.note_news();
 }
 
 }  // namespace simclock::tcp

@@ -30,7 +30,7 @@ class RoundTrip {
   void back_off() { backoff_ = std::min<uint8_t>(backoff_ + 1, kMaxBackoff); }
 
   [[nodiscard]] bool is_known() const { return smoothed_x8_ != 0; }
-  [[nodiscard]] Duration smoothed() const { return Microseconds(smoothed_x8_ / 8); }
+  [[nodiscard]] Duration smoothed() const { return Duration(Microseconds(smoothed_x8_)) / 8; }
   [[nodiscard]] Duration deviation() const { return Microseconds(deviation_x4_ / 4); }
   [[nodiscard]] Duration minimum() const { return minimum_; }
   [[nodiscard]] uint8_t backoff() const { return backoff_; }

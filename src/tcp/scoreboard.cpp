@@ -2,14 +2,16 @@
 
 #include <algorithm>
 #include <boost/range/irange.hpp>
+#include <utility>
 
 namespace simclock::tcp {
 
-void Scoreboard::add(Instant now, Range range) {
+void Scoreboard::add(Instant now, Range range, bool ends_batch) {
   if (size_ > mask_) {
     grow();
   }
-  at(end()) = {.sent_at = now, .range = range};
+  at(end()) = {.sent_at = now, .range = range, .ends_batch = ends_batch};
+  batches_ += ends_batch ? 1 : 0;
   ++size_;
 }
 
@@ -25,6 +27,7 @@ void Scoreboard::grow() {
 
 void Scoreboard::drop_first() {
   tally(at(first_), -1);
+  batches_ -= at(first_).ends_batch ? 1 : 0;
   ++first_;
   if (--size_ == 0) {
     slots_.reset();
@@ -57,7 +60,17 @@ Scoreboard::Number Scoreboard::skip_sacked(Number from) {
   return number;
 }
 
-void Scoreboard::mark_sacked(SentSegment& segment) {
+void Scoreboard::set_ends_batch(Number number, bool ends) {
+  batches_ += (ends ? 1 : 0) - (std::exchange(at(number).ends_batch, ends) ? 1 : 0);
+}
+
+void Scoreboard::mark_sacked(Number number) {
+  // Linux cuts a batch where a block begins or ends, and joins what lies within one.
+  if (number != first_) {
+    set_ends_batch(number - 1, !at(number - 1).is_sacked());
+  }
+  set_ends_batch(number, number + 1 == end() || !at(number + 1).is_sacked());
+  SentSegment& segment = at(number);
   tally(segment, -1);
   segment.lost = segment.resent = false;
   segment.sacked_run = 1;

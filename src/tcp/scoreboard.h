@@ -16,6 +16,7 @@ struct SentSegment {
   bool lost = false;
   bool resent = false;  // A copy is in flight.
   bool ever_resent = false;
+  bool ends_batch = false;
 
   [[nodiscard]] bool is_sacked() const { return sacked_run != 0; }
   [[nodiscard]] bool awaits_resending() const { return lost && !resent; }
@@ -35,9 +36,10 @@ class Scoreboard {
   [[nodiscard]] uint32_t sacked() const { return sacked_; }
   [[nodiscard]] uint32_t lost() const { return lost_; }
   [[nodiscard]] uint32_t resent() const { return resent_; }
+  [[nodiscard]] uint32_t batches() const { return batches_; }
   [[nodiscard]] uint32_t in_flight() const { return size_ - sacked_ - lost_ + resent_; }
 
-  void add(Instant now, Range range);
+  void add(Instant now, Range range, bool ends_batch);
 
   // Both call `on_delivered(segment)` for each segment that was not yet known to have arrived.
   template <class Visitor>
@@ -57,7 +59,7 @@ class Scoreboard {
     for (Number number = skip_sacked(first_from(block.begin)); number < end() && at(number).range.end <= block.end;
          number = skip_sacked(number)) {
       on_delivered(at(number));
-      mark_sacked(at(number));
+      mark_sacked(number);
     }
   }
 
@@ -72,7 +74,8 @@ class Scoreboard {
   SentSegment& at(Number number) { return slots_ ? slots_[number & mask_] : only_; }
   [[nodiscard]] Number first_from(Sequence sequence) const;
   Number skip_sacked(Number from);
-  void mark_sacked(SentSegment& segment);
+  void mark_sacked(Number number);
+  void set_ends_batch(Number number, bool ends);
   void tally(const SentSegment& segment, int change);
   void drop_first();
   void grow();
@@ -87,6 +90,7 @@ class Scoreboard {
   uint32_t lost_ = 0;
   uint32_t resent_ = 0;
   uint32_t awaiting_ = 0;
+  uint32_t batches_ = 0;
   Number awaiting_from_ = 0;
 };
 

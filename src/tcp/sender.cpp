@@ -24,6 +24,7 @@ void Sender::start(Instant now, const Terms& terms, const Segment& from_peer, Du
 
 void Sender::discard() {
   buffer_.clear();
+  batcher_ = Batcher();
   recovery_.reset();
   flight_.board = {};
   flight_.outstanding.begin = flight_.outstanding.end;
@@ -41,8 +42,8 @@ LossRecovery& Sender::recovery() {
 Result<size_t> Sender::write(Instant now, Source& source, size_t size, const Options& options) {
   const bool has_room =
       memory_used() < capacity(options) && (options.unsent_low_water == 0 || unsent() < options.unsent_low_water);
-  const uint32_t count =
-      std::min<size_t>(size, batcher_.room_in_block(unsent(), segment_size(), largest_peer_window_, has_room));
+  const uint32_t block_size = block_size_for(segment_size(), largest_peer_window_);
+  const uint32_t count = std::min<size_t>(size, batcher_.room_in_block(block_size, has_room));
   if (count == 0) {
     wants_room_ = true;
     return Errno{EAGAIN};
@@ -58,7 +59,7 @@ Result<size_t> Sender::write(Instant now, Source& source, size_t size, const Opt
     flight_.window.restart_after_idle(now, now - last_sent_at_, flight_.round_trip.timeout());
   }
   buffer_.commit(count);
-  batcher_.on_write(unsent(), segment_size());
+  batcher_.on_write(count, block_size, largest_peer_window_, count < size);
   return count;
 }
 
@@ -71,11 +72,15 @@ bool Sender::take_room_event(const Options& options) {
   if (!wants_room_) {
     return false;
   }
-  if (in_flight() < flight_.window.size()) {
-    tune_capacity();
-  }
+  grow_if_cramped();
   wants_room_ = !is_writable(options);
   return !wants_room_;
+}
+
+void Sender::grow_if_cramped() {
+  if (wants_room_ && in_flight() < flight_.window.size()) {
+    tune_capacity();
+  }
 }
 
 // Two windows of segments, each counted at the memory that Linux would spend on it.
@@ -108,8 +113,7 @@ std::optional<Sender::Transmission> Sender::next(Instant now, const Options& opt
       return Transmission{board[*lost].range, lost};
     }
   }
-  const bool needs_batch =
-      fresh && batcher_.is_between_batches() && unsent() > segment_size() && exemption_ == Exemption::kNone;
+  const bool needs_batch = fresh && batcher_.is_between_batches() && exemption_ == Exemption::kNone;
   return needs_batch && !start_batch(now) ? std::nullopt : fresh;
 }
 
@@ -119,7 +123,6 @@ bool Sender::start_batch(Instant now) {
                                     .free_segments = flight_.window.size() - in_flight(),
                                     .peer_window = peer_window_,
                                     .peer_window_left = window_left(),
-                                    .unsent = unsent(),
                                     .is_finished = is_finished_,
                                     .may_wait = phase() < Phase::kRecovering && now - last_sent_at_ <= 1ms});
 }
@@ -183,12 +186,15 @@ void Sender::on_sent(Instant now, const Transmission& transmission) {
 void Sender::on_sent_new(Instant now, Range range) {
   has_sent_fin_ = range.size() > unsent();
   flight_.outstanding.end = range.end;
-  flight_.board.add(now, range);
+  const bool ends_batch = batcher_.on_sent(range.size() - (has_sent_fin_ ? 1 : 0));
+  flight_.board.add(now, range, ends_batch);
+  if (ends_batch) {
+    grow_if_cramped();
+  }
   if (range.size() < segment_size()) {
     last_small_end_ = range.end;
   }
   is_pushed_ &= unsent() != 0;
-  batcher_.on_sent();
   persist_backoff_ = 0;
   if (recovery_) {
     recovery_->on_sent_new();

@@ -83,7 +83,8 @@ class Sender {
 
   [[nodiscard]] uint32_t in_flight() const { return recovery_ ? recovery_->in_flight() : flight_.board.in_flight(); }
   [[nodiscard]] uint32_t memory_used() const {
-    return buffer_.empty() ? 0 : buffered() + batcher_.overhead(flight_.board.size());
+    constexpr uint32_t kBytesPerBlock = 832;  // What Linux charges beside the payload, until a batch has arrived.
+    return buffer_.empty() ? 0 : buffered() + kBytesPerBlock * (batcher_.blocks() + flight_.board.batches());
   }
   [[nodiscard]] uint32_t window_left() const;
   [[nodiscard]] bool has_pending() const { return unsent() != 0 || (is_finished_ && !has_sent_fin_); }
@@ -91,6 +92,7 @@ class Sender {
   bool start_batch(Instant now);
   [[nodiscard]] bool holds_short_segment(const Options& options) const;
   void on_sent_new(Instant now, Range range);
+  void grow_if_cramped();
   void tune_capacity();
   LossRecovery& recovery();
 
@@ -114,13 +116,13 @@ class Sender {
   Instant last_sent_at_;
   ByteRing buffer_;  // Starts at the first unacknowledged byte.
   std::unique_ptr<LossRecovery> recovery_;
+  Batcher batcher_;
   uint32_t peer_window_ = 0;
   uint32_t largest_peer_window_ = 0;
   Sequence peer_window_from_;
   Sequence last_small_end_;
   uint32_t tuned_capacity_ = kDefaultSendBuffer;
   uint16_t agreed_size_ = kDefaultSegmentSize;
-  Batcher batcher_;
   uint8_t timeouts_ = 0;
   uint8_t persist_backoff_ = 0;
   uint8_t unanswered_probes_ = 0;

@@ -13,6 +13,12 @@ bool starts_with_duplicate(const Segment& segment) {
   return first.begin < segment.acknowledgement || (segment.sack_count > 1 && segment.sacks[1].contains(first));
 }
 
+// Rounding both ends, and not their difference, leaves the mean of many samples true.
+Duration microseconds_between(Instant from, Instant to) {
+  using std::chrono::floor, std::chrono::microseconds;
+  return std::max<Duration>(floor<microseconds>(to) - floor<microseconds>(from), 1us);
+}
+
 }  // namespace
 
 void Sender::on_ack(Instant now, const Segment& segment, Instant echoed_at, const Terms& terms) {
@@ -26,6 +32,7 @@ void Sender::on_ack(Instant now, const Segment& segment, Instant echoed_at, cons
     return;
   }
 
+  const uint64_t pace = flight_.pace(segment_size());
   AckReport ack{.advanced = segment.acknowledgement > outstanding().begin, .echoed_at = echoed_at};
   ack.acknowledged_from = outstanding().begin;
   ack.is_duplicate = is_current && !ack.advanced && !window_changed && segment.payload.empty();
@@ -40,8 +47,7 @@ void Sender::on_ack(Instant now, const Segment& segment, Instant echoed_at, cons
     apply_sacks(now, segment, ack);
   }
 
-  const Feedback feedback{
-      now, outstanding(), ack.delivered, ack.marked, measure(now, ack), segment_size(), flight_.round_trip};
+  const Feedback feedback{now, outstanding(), ack.delivered, ack.marked, measure(now, ack), pace, flight_.round_trip};
   flight_.window.on_feedback(feedback);
   if (recovery_) {
     ack.can_send_new = unsent() != 0 && window_left() != 0;
@@ -93,6 +99,8 @@ void Sender::apply_sacks(Instant now, const Segment& segment, AckReport& ack) {
   std::span<const Range> blocks(segment.sacks.data(), segment.sack_count);
   if (starts_with_duplicate(segment)) {
     ack.duplicate_block = blocks.front();
+    // A needless copy has left the network too.
+    ack.delivered += (std::min(ack.duplicate_block.size(), largest_peer_window_) + segment_size() - 1) / segment_size();
     blocks = blocks.subspan(1);
   }
   // The newest block comes first, and taking it first would look like reordering.
@@ -126,13 +134,16 @@ void Sender::note_delivery(Instant now, const SentSegment& segment, AckReport& a
 Duration Sender::measure(Instant now, const AckReport& ack) {
   RoundTrip& round_trip = flight_.round_trip;
   if (ack.oldest_sent_at != kNever) {
-    round_trip.add_sample(now - ack.oldest_sent_at, outstanding());
-    round_trip.add_to_minimum(now - ack.newest_sent_at);
-    return now - ack.newest_sent_at;
+    const Duration sample = microseconds_between(ack.newest_sent_at, now);
+    round_trip.add_sample(microseconds_between(ack.oldest_sent_at, now), outstanding());
+    round_trip.add_to_minimum(sample);
+    return sample;
   }
   if (ack.covers_copy && ack.echoed_at != kNever) {
-    const Duration sample = to_timestamp_tick(now - ack.echoed_at);
-    round_trip.add_sample(std::max<Duration>(sample, 1ms), outstanding());
+    const Duration sample = std::max<Duration>(to_timestamp_tick(now - ack.echoed_at), 1ms);
+    round_trip.add_sample(sample, outstanding());
+    round_trip.add_to_minimum(sample);
+    return sample;
   }
   return {};
 }

@@ -39,15 +39,13 @@ def test_transfers_with_reordering(simclock, vm_kernel, round_trip_us, megabytes
     assert time_over_linuxs(simclock, round_trip_us, DEEP, megabytes, reorder="10%") == pytest.approx(1, abs=0.1)
 
 
-def test_transfers_through_shallow_queues(simclock, vm_kernel):
-    """Slow start overflows some depths once and others twice, so it takes the mean of several."""
-    links = [{"bandwidth": "5Gbps", "queue": f"{kilobytes}KB"} for kilobytes in (20, 25, 30, 40, 50, 70)]
-    ratios = [time_over_linuxs(simclock, 200, link, 3, transfers=3) for link in links]
-    assert statistics.mean(ratios) == pytest.approx(1, abs=0.1), ratios
-    assert ratios == pytest.approx([1] * len(links), abs=0.2)  # So that large errors cannot cancel.
-
-
-@pytest.mark.xfail(strict=True, reason="Linux cuts its bursts at other places, and overflows the queue a second time")
-def test_a_short_transfer_through_any_one_shallow_queue(simclock, vm_kernel):
-    link = {"bandwidth": "5Gbps", "queue": "50KB"}
+@pytest.mark.parametrize("kilobytes", [20, 25, 30, 40, 50, 70])
+def test_a_short_transfer_through_any_one_shallow_queue(simclock, vm_kernel, kilobytes):
+    link = {"bandwidth": "5Gbps", "queue": f"{kilobytes}KB"}
     assert time_over_linuxs(simclock, 200, link, 3, transfers=3) == pytest.approx(1, abs=0.1)
+
+
+@pytest.mark.parametrize("kilobytes", [25, 40])
+def test_a_short_transfer_through_a_shallow_queue_on_a_longer_path(simclock, vm_kernel, kilobytes):
+    link = {"bandwidth": "1Gbps", "queue": f"{kilobytes}KB"}
+    assert time_over_linuxs(simclock, 500, link, 4, transfers=3) == pytest.approx(1, abs=0.1)

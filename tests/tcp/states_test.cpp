@@ -31,7 +31,7 @@ TEST(Opening, TakesOneRoundTripAndOffersLinuxsDefaults) {
   EXPECT_EQ(pair.client.tcp.next_deadline(), kNever);
 }
 
-TEST(Opening, AnIdleConnectionIsSmall) { EXPECT_LE(sizeof(Connection), 544); }
+TEST(Opening, AnIdleConnectionIsSmall) { EXPECT_LE(sizeof(Connection), 568); }
 
 TEST(Opening, AClosedPortRefusesAfterOneRoundTrip) {
   Pair pair;

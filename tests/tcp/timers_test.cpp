@@ -105,7 +105,7 @@ TEST_F(Timers, AUserTimeoutEndsAClosedWindow) {
 TEST_F(Timers, EarlySegmentsAreAcknowledgedAtOnceAndLaterOnesInPairs) {
   server.program = [&] { static_cast<void>(server.receive()); };
   set({.send_buffer = 1 << 20});
-  server.tcp.set_options(now, {.window_clamp = 64240});
+  server.tcp.set_options(now, {.window_clamp = 64088});
   ASSERT_TRUE(client.send(segments(40)));
   run_for(1s);
   size_t covered = 0;

@@ -171,7 +171,9 @@ TEST(Transfer, AcknowledgesEachSegmentAtFirstAndOpensTheWindowAfterOneIsRead) {
   Pair pair;
   pair.client.latency = pair.server.latency = 50us;
   pair.client.time_per_byte = 1ns;
-  pair.open();
+  // In that trace the data followed the handshake at once.
+  pair.client.tcp.connect(pair.now);
+  pair.run_for(101us);
   pair.server.sent.clear();
   pair.server.program = [&] { static_cast<void>(pair.server.receive()); };
   pair.client.program = [&] { static_cast<void>(pair.client.send(segments(100))); };
