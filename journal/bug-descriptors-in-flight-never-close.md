@@ -16,4 +16,5 @@ timed out. Searches are now 10 µs apart for each Unix socket of the guest. Gues
 
 **Tries at breaking it.** 40 seeded sequences of passing, peeking, receiving and closing sockets were compared with a VM
 guest by when each passed pipe closed. 39 matched throughout, and all closed everything by the end. In one, a
-`SOCK_SEQPACKET` peer of a collected socket got `ECONNRESET` where Linux gave it its data.
+`SOCK_SEQPACKET` peer of a collected socket got `ECONNRESET` where Linux gave it its data, which
+[is mended](bug-collected-socket-reset-its-peer.md).

@@ -12,12 +12,11 @@ always 4 KiB, and polls as writable only when it may send.
 **Failed tries and cost.** The first try also dropped received data at that limit. The one live connection then paid a
 timeout for every few kilobytes, and did not move 4 MiB in 600 s. So data is refused only past 3 GiB.
 A guest with little `memory` and many bulk flows has smaller send buffers than before. Pipes and Unix sockets
-have no common limit, so about 40,000 full ones still end the run with a message. Linux limits a user's pipes to 64 MiB,
-after which new ones are small, and its Unix sockets only by its memory.
+have [a limit of their own](bug-pipes-and-unix-sockets-exhaust-arena.md).
 
 **Tries at breaking it.** Beside 200 stalled connections, blocking, edge-triggered, `sendfile` and `MSG_WAITALL`
 transfers of 1 MiB took 6 ms. [Corked ones crawled](bug-corked-sender-crawled-without-memory.md), and past 3 GiB
-[connections timed out](bug-refused-data-ended-stalled-connections.md); both are mended. A reader with `SO_RCVLOWAT` on
-loopback still takes 3 s for 512 KiB there.
+[connections timed out](bug-refused-data-ended-stalled-connections.md); both are mended. So is
+[a slow reader with `SO_RCVLOWAT`](bug-low-water-mark-crawled-without-memory.md).
 Over the network, a guest of 64 MiB sent 600 KB to each of 150 stalled readers, edge-triggered and half of them corked.
 All of it arrived, with the same digest across a crash.

@@ -120,7 +120,6 @@ def test_a_corked_sender_that_lacks_memory_does_not_wait_for_its_cork(simclock):
     assert len(seconds) == 3 and max(map(float, seconds)) < 0.2  # One wait for a cork.
 
 
-@pytest.mark.xfail(strict=True, reason="nothing limits all of a guest's pipes together")
 def test_a_users_pipes_may_not_all_be_large(simclock):
     script = "import fcntl, os; [fcntl.fcntl(os.pipe()[0], fcntl.F_SETPIPE_SZ, 1 << 20) for _ in range(100)]"
     run = simclock.run(

@@ -8,6 +8,7 @@
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/file_system.h"
+#include "guest/kernel/memory/buffer_memory.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/sysv/system_v.h"
 #include "guest/world.h"
@@ -27,6 +28,7 @@ Kernel::Kernel(GuestId id, machine::Machine& machine) : id_(id), profile_(spec()
              .realtime_offset = std::chrono::seconds{scenario.epoch_seconds} + spec().clock.offset,
              .drift_ppb = spec().clock.drift_ppb};
   random_ = Random(scenario.seed, "guest " + spec().name);
+  buffers_ = std::make_unique<BufferMemory>(*this);
   futexes_ = std::make_unique<FutexTable>();
   system_v_ = std::make_unique<SystemV>();
   processes_ = std::make_unique<ProcessTable>(*this);

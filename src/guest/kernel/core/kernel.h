@@ -26,6 +26,7 @@ class Machine;
 
 namespace simclock::kernel {
 
+class BufferMemory;
 class FileSystem;
 class FutexTable;
 class NetworkStack;
@@ -76,6 +77,7 @@ class Kernel {
   machine::Machine& machine() { return machine_; }
   ProcessTable& processes() { return *processes_; }
   FutexTable& futexes() { return *futexes_; }
+  BufferMemory& buffers() { return *buffers_; }
   FileSystem& files() { return *files_; }
   NetworkStack& network() { return *network_; }
   SystemV& system_v() { return *system_v_; }
@@ -118,6 +120,7 @@ class Kernel {
   OpenLines open_lines_;
   Random random_;
   std::vector<std::string> warnings_;
+  std::unique_ptr<BufferMemory> buffers_;
   std::unique_ptr<FutexTable> futexes_;
   std::unique_ptr<FileSystem> files_;
   std::unique_ptr<SystemV> system_v_;

@@ -34,8 +34,8 @@ SyscallResult sys_pipe2(Thread& thread, UserPtr<DescriptorPair> result, int flag
     return Errno{EINVAL};
   }
   const std::shared_ptr<Fifo> node = new_pipe_node(thread);
-  auto reader = std::make_shared<PipeEnd>(node, O_RDONLY | (flags & O_NONBLOCK));
-  auto writer = std::make_shared<PipeEnd>(node, O_WRONLY | (flags & ~O_CLOEXEC));
+  auto reader = std::make_shared<PipeEnd>(thread.process(), node, O_RDONLY | (flags & O_NONBLOCK));
+  auto writer = std::make_shared<PipeEnd>(thread.process(), node, O_WRONLY | (flags & ~O_CLOEXEC));
   return add_descriptor_pair(thread, std::move(reader), std::move(writer), (flags & O_CLOEXEC) != 0, result);
 }
 

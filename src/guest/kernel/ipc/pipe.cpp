@@ -15,9 +15,27 @@ namespace simclock::kernel {
 namespace {
 
 constexpr size_t kMaxCapacity = size_t{1} << 20;  // fs.pipe-max-size
+constexpr size_t kMostPagesOfAUser = 16384;       // fs.pipe-user-pages-soft
+constexpr size_t kUsualPages = 16;
+constexpr size_t kPagesPastTheLimit = 2;
 constexpr int kKeptFlags = O_ACCMODE | O_NONBLOCK | O_APPEND;
 
 }  // namespace
+
+void Pipe::open(Process& creator) {
+  memory_ = &creator.kernel().buffers();
+  own_charge_ = {*memory_, BufferMemory::kBytesForAChannel};
+  user_ = creator.credentials.uid;
+  const bool fits = memory_->pipe_pages_of(user_) + kUsualPages <= kMostPagesOfAUser;
+  set_page_limit(fits || creator.credentials.privileged() ? kUsualPages : kPagesPastTheLimit);
+}
+
+void Pipe::close() {
+  set_page_limit(0);
+  *this = Pipe();
+}
+
+void Pipe::set_page_limit(size_t pages) { memory_->pipe_pages_of(user_) += pages - std::exchange(page_limit_, pages); }
 
 Result<size_t> Pipe::read(UserBuffer& to) {
   if (empty() && has_writers() && to.remaining() > 0) {
@@ -73,7 +91,9 @@ Result<size_t> Pipe::write(UserBuffer& from, bool as_packets) {
   size_t total = TRY(top_up_last_page(from));
   Errno failure{EAGAIN};
   while (from.remaining() > 0 && !full()) {
-    Page page{.bytes = Bytes(std::min(from.remaining(), kPageBytes)), .is_packet = as_packets};
+    Page page{.bytes = Bytes(std::min(from.remaining(), kPageBytes)),
+              .is_packet = as_packets,
+              .charge = {*memory_, kPageBytes}};
     if (const Status copied = from.copy_in(page.bytes); !copied) {
       failure = copied.error();
       break;
@@ -96,6 +116,7 @@ Result<size_t> Pipe::top_up_last_page(UserBuffer& from) {
     return size_t{0};
   }
   Bytes& bytes = pages_.back().bytes;
+  bytes.reserve(std::bit_ceil(bytes.size() + count));  // Left alone, it could outgrow the page that it is charged.
   bytes.resize(bytes.size() + count);
   if (const Status copied = from.copy_in(MutableByteView(bytes).last(count)); !copied) {
     bytes.resize(bytes.size() - count);
@@ -112,15 +133,19 @@ size_t Pipe::unread_bytes() const {
   return total;
 }
 
-Result<size_t> Pipe::set_capacity(size_t bytes) {
+Result<size_t> Pipe::set_capacity(size_t bytes, bool is_privileged) {
   if (bytes > kMaxCapacity) {
     return Errno{bytes > size_t{1} << 31 ? EINVAL : EPERM};
   }
   const size_t pages = std::bit_ceil(std::max(bytes, kPageBytes)) / kPageBytes;
+  if (pages > page_limit_ && !is_privileged &&
+      memory_->pipe_pages_of(user_) + pages - page_limit_ > kMostPagesOfAUser) {
+    return Errno{EPERM};
+  }
   if (pages < pages_.size()) {
     return Errno{EBUSY};
   }
-  page_limit_ = pages;
+  set_page_limit(pages);
   notify(kWritable);
   return capacity();
 }
@@ -139,7 +164,11 @@ void Pipe::signal(int reason) {
   }
 }
 
-PipeEnd::PipeEnd(const std::shared_ptr<Fifo>& node, int flags) : File(flags, node), pipe_(node->pipe()) {
+PipeEnd::PipeEnd(Process& opener, const std::shared_ptr<Fifo>& node, int flags)
+    : File(flags, node), pipe_(node->pipe()) {
+  if (pipe_->ends_.empty()) {
+    pipe_->open(opener);
+  }
   if (open_for_reading()) {
     ++pipe_->readers_;
     ++pipe_->reader_opens_;
@@ -167,7 +196,7 @@ PipeEnd::~PipeEnd() {
     pipe_->signal(POLL_OUT);
   }
   if (pipe_->ends_.empty()) {
-    *pipe_ = Pipe();
+    pipe_->close();
   }
 }
 
@@ -212,12 +241,12 @@ SyscallResult PipeEnd::ioctl(Thread&, uint32_t request, uint64_t argument) {
   return UserPtr<int>{argument}.write(static_cast<int>(pipe_->unread_bytes()));
 }
 
-SyscallResult PipeEnd::fcntl(Thread&, int command, uint64_t argument) {
+SyscallResult PipeEnd::fcntl(Thread& thread, int command, uint64_t argument) {
   switch (command) {
     case F_GETPIPE_SZ:
       return static_cast<int64_t>(pipe_->capacity());
     case F_SETPIPE_SZ:
-      return pipe_->set_capacity(static_cast<uint32_t>(argument));
+      return pipe_->set_capacity(static_cast<uint32_t>(argument), thread.process().credentials.privileged());
     default:
       return Errno{EINVAL};
   }
@@ -235,7 +264,7 @@ SyscallResult open_fifo(Thread& thread, const std::shared_ptr<Fifo>& node, int f
     if (has_name && nonblocking && (flags & O_ACCMODE) == O_WRONLY && !node->pipe()->has_readers()) {
       return Errno{ENXIO};
     }
-    thread.call.file = std::make_shared<PipeEnd>(node, flags & kKeptFlags);
+    thread.call.file = std::make_shared<PipeEnd>(thread.process(), node, flags & kKeptFlags);
     nonblocking |= !has_name;
   }
   auto& end = static_cast<PipeEnd&>(*thread.call.file);

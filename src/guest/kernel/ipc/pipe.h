@@ -10,11 +10,13 @@
 
 #include "base/bytes.h"
 #include "guest/kernel/files/file.h"
+#include "guest/kernel/memory/buffer_memory.h"
 
 namespace simclock::kernel {
 
 class Fifo;
 class PipeEnd;
+class Process;
 
 // What the ends of a pipe or FIFO share. Like Linux's it holds a number of pages, so it fills up at the same points.
 class Pipe {
@@ -36,7 +38,7 @@ class Pipe {
 
   // F_GETPIPE_SZ and F_SETPIPE_SZ.
   [[nodiscard]] size_t capacity() const { return page_limit_ * kPageBytes; }
-  Result<size_t> set_capacity(size_t bytes);
+  Result<size_t> set_capacity(size_t bytes, bool is_privileged);
 
  private:
   friend class PipeEnd;
@@ -45,17 +47,25 @@ class Pipe {
     Bytes bytes;
     size_t consumed = 0;
     bool is_packet = false;  // Written under O_DIRECT: one read takes it, and no more.
+    BufferMemory::Charge charge;
 
     [[nodiscard]] ByteView unread() const { return ByteView(bytes).subspan(consumed); }
   };
 
+  // When the first end opens, and when the last one closes.
+  void open(Process& creator);
+  void close();
+  void set_page_limit(size_t pages);
   Result<size_t> top_up_last_page(UserBuffer& from);
   void notify(Events events);
   // For O_ASYNC: POLL_IN goes to the ends that read, and POLL_OUT to those that write.
   void signal(int reason);
 
   std::list<Page> pages_;
-  size_t page_limit_ = 16;
+  size_t page_limit_ = 0;
+  BufferMemory* memory_ = nullptr;
+  BufferMemory::Charge own_charge_;
+  uint32_t user_ = 0;
   std::vector<PipeEnd*> ends_;
   uint32_t readers_ = 0;
   uint32_t writers_ = 0;
@@ -67,7 +77,7 @@ class Pipe {
 class PipeEnd final : public File {
  public:
   // A pipe that has no name has a node too, outside the tree.
-  PipeEnd(const std::shared_ptr<Fifo>& node, int flags);
+  PipeEnd(Process& opener, const std::shared_ptr<Fifo>& node, int flags);
   ~PipeEnd() override;
 
   Result<size_t> read(Thread& thread, UserBuffer& buffer) override;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "guest/kernel/core/process_table.h"
+#include "guest/kernel/memory/buffer_memory.h"
 #include "guest/kernel/signals/signals.h"
 #include "guest/machine/address_space.h"
 
@@ -14,6 +15,10 @@ namespace simclock::kernel {
 namespace {
 
 using machine::TouchedPages;
+
+// Buffers lie in the kernel's arena, whatever the guest's memory, and the allocator adds up to an eighth.
+constexpr uint64_t kMostBufferBytes = 6 * machine::kGiB;
+static_assert(kMostBufferBytes + kMostBufferBytes / 4 < machine::kArenaBytes);
 
 uint64_t limit_of(const Kernel& kernel) { return kernel.spec().memory_bytes; }
 
@@ -49,6 +54,25 @@ bool hold_more_than(const std::vector<Process*>& holders, uint64_t limit) {
   return if_unshared > limit && bytes_held_by(holders) > limit;
 }
 
+// Any of them may be about to go with a process that is bound to exit.
+uint64_t lasting_buffer_bytes(Kernel& kernel) {
+  const auto is_leaving = [](const Process* process) { return process->memory && process->exit_status; };
+  return std::ranges::any_of(kernel.processes().all(), is_leaving) ? 0 : kernel.buffers().bytes();
+}
+
+// Empty if there is none.
+std::string describe_shortage(Kernel& kernel, const std::vector<Process*>& holders) {
+  const uint64_t buffers = lasting_buffer_bytes(kernel);
+  if (has_memory_limit(kernel) && hold_more_than(holders, limit_of(kernel) - std::min(buffers, limit_of(kernel)))) {
+    return "it ran out of memory (`memory` is " + std::to_string(limit_of(kernel) / machine::kMiB) + " MiB)";
+  }
+  if (buffers > kMostBufferBytes) {
+    return "its pipes and Unix sockets held more than the " + std::to_string(kMostBufferBytes / machine::kGiB) +
+           " GiB that a process guest has room for";
+  }
+  return {};
+}
+
 }  // namespace
 
 bool has_memory_limit(const Kernel& kernel) { return limit_of(kernel) != 0; }
@@ -58,18 +82,18 @@ uint64_t total_memory(const Kernel& kernel) {
 }
 
 uint64_t used_memory(Kernel& kernel) {
-  return std::min(bytes_held_by(holders_of_memory(kernel)), total_memory(kernel));
+  return std::min(bytes_held_by(holders_of_memory(kernel)) + kernel.buffers().bytes(), total_memory(kernel));
 }
 
 void enforce_memory_limit(Kernel& kernel) {
-  while (has_memory_limit(kernel)) {
+  while (has_memory_limit(kernel) || kernel.buffers().bytes() > kMostBufferBytes) {
     const std::vector<Process*> holders = holders_of_memory(kernel);
-    if (!hold_more_than(holders, limit_of(kernel))) {
+    const std::string shortage = describe_shortage(kernel, holders);
+    if (shortage.empty() || holders.empty()) {
       return;
     }
     const Process& victim = **std::ranges::max_element(holders, {}, bytes_of);
-    kernel.warn("it ran out of memory (`memory` is " + std::to_string(limit_of(kernel) / machine::kMiB) +
-                " MiB), and its OOM killer killed " + victim.name);
+    kernel.warn(shortage + ", and its OOM killer killed " + victim.name);
     for (Process* process : holders) {
       if (process->memory == victim.memory) {
         doom(*process, SIGKILL);

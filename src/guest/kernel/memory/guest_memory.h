@@ -1,6 +1,7 @@
 #pragma once
 
-// The memory of a whole guest: the private pages that its processes have touched, against its `memory`.
+// The memory of a whole guest: the private pages that its processes have touched, and what its pipes and Unix
+// sockets hold, against its `memory`.
 
 #include <cstdint>
 

@@ -109,6 +109,7 @@ constexpr TableEntry kTable[] = {
     {"sys/fs/inotify/max_user_watches", "65536\n"},
     {"sys/fs/nr_open", "1048576\n"},
     {"sys/fs/pipe-max-size", "1048576\n"},
+    {"sys/fs/pipe-user-pages-soft", "16384\n"},
     {"sys/kernel/cap_last_cap", "40\n"},
     {"sys/kernel/core_pattern", "core\n"},
     {"sys/kernel/domainname", "(none)\n"},

@@ -77,6 +77,10 @@ bool TcpEndpoint::has_memory_to_receive() const {
 
 void TcpEndpoint::settle() {
   memory_.set(connection_.unacknowledged_bytes() + connection_.unread_bytes());
+  // A sender without memory may need the acknowledgement to go on, and no read will prompt one below the mark.
+  if (connection_.awaits_low_water() && memory_.is_used_up()) [[unlikely]] {
+    connection_.acknowledge(protocol_.now());
+  }
   uint8_t events = connection_.take_events();
   if (awaits_memory_ && memory_to_send() > 0) [[unlikely]] {
     awaits_memory_ = false;

@@ -32,6 +32,8 @@ uint64_t TcpMemory::Share::room_to_send(uint64_t unacknowledged) const {
                    memory_.bytes_ < limit + limit / 2 ? left_of(limit / memory_.connections_, bytes_) : 0});
 }
 
+bool TcpMemory::Share::is_used_up() const { return memory_.bytes_ >= limit_for(total_memory(memory_.kernel_)); }
+
 // A segment that is dropped within the window costs its sender a timeout, so that is done only to protect the arena.
 bool TcpMemory::Share::may_receive(uint64_t unread) const {
   return unread < kLeastBufferBytes || memory_.bytes_ < 2 * limit_for(machine::kGuestRamBytes);

@@ -23,6 +23,7 @@ class TcpMemory {
     // An empty buffer may always take some.
     [[nodiscard]] uint64_t room_to_send(uint64_t unacknowledged) const;
     [[nodiscard]] bool may_receive(uint64_t unread) const;
+    [[nodiscard]] bool is_used_up() const;
 
    private:
     TcpMemory& memory_;

@@ -1,6 +1,8 @@
 #include "guest/kernel/net/unix/passed_files.h"
 
 #include <algorithm>
+#include <boost/graph/adjacency_list.hpp>
+#include <boost/graph/strong_components.hpp>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -42,6 +44,30 @@ std::unordered_set<const UnixSocket*> reachable_among(UnixNames::List& sockets) 
   return reachable;
 }
 
+// Those that hold themselves, directly or by way of others among them.
+std::vector<UnixSocket*> in_rings_among(const std::vector<UnixSocket*>& sockets) {
+  std::unordered_map<const UnixSocket*, size_t> numbers;
+  for (const UnixSocket* socket : sockets) {
+    numbers.emplace(socket, numbers.size());
+  }
+  boost::adjacency_list<> holding(sockets.size());
+  for (const UnixSocket* socket : sockets) {
+    socket->visit_held_sockets([&](const UnixSocket& held, long /*holders*/) {
+      if (numbers.contains(&held)) {
+        boost::add_edge(numbers.at(socket), numbers.at(&held), holding);
+      }
+    });
+  }
+  std::vector<size_t> ring_of(sockets.size());
+  boost::strong_components(holding, ring_of.data());
+  std::vector<UnixSocket*> in_rings;
+  std::ranges::copy_if(sockets, std::back_inserter(in_rings), [&](const UnixSocket* socket) {
+    const auto [first, last] = boost::adjacent_vertices(numbers.at(socket), holding);
+    return std::any_of(first, last, [&](size_t held) { return ring_of[held] == ring_of[numbers.at(socket)]; });
+  });
+  return in_rings;
+}
+
 }  // namespace
 
 PassedFiles::PassedFiles(Kernel& kernel, UnixNames::List& sockets)
@@ -60,15 +86,22 @@ void PassedFiles::note_socket_gone() {
 
 void PassedFiles::on_expiry() {
   const std::unordered_set<const UnixSocket*> reachable = reachable_among(sockets_);
-  FileList lost;
+  std::vector<UnixSocket*> unreachable;
   sockets_may_be_in_flight_ = false;
   next_search_ = kernel_.now();
   for (UnixSocket& socket : sockets_) {
     next_search_ += kRestForEachSocket;
-    if (!reachable.contains(&socket)) {
-      socket.give_up_files(lost);
+    if (reachable.contains(&socket)) {
+      socket.visit_held_sockets([&](const UnixSocket&, long) { sockets_may_be_in_flight_ = true; });
+    } else {
+      unreachable.push_back(&socket);
     }
-    socket.visit_held_sockets([&](const UnixSocket&, long) { sockets_may_be_in_flight_ = true; });
+  }
+  // Linux empties a ring's queues first, so its peers are not told of unread data. What hangs from it closes as usual.
+  FileList lost;
+  for (UnixSocket* socket : in_rings_among(unreachable)) {
+    socket->give_up_files(lost);
+    socket->drop_messages();
   }
   close(std::move(lost));
 }

@@ -21,9 +21,7 @@ void UnixDatagramSocket::pair_with(const Process& creator, UnixSocket& other) {
 void UnixDatagramSocket::disconnect() {
   peer_.reset();
   if (std::exchange(connected_, false)) {
-    while (!queue_.empty()) {
-      drop_first();
-    }
+    drop_messages();
   }
 }
 

@@ -24,7 +24,8 @@ Result<std::string> name_in(const SocketAddress& address) {
 
 }  // namespace
 
-UnixSocket::UnixSocket(Kernel& kernel, uint8_t type) : Socket(kernel, {AF_UNIX, type, 0}) {
+UnixSocket::UnixSocket(Kernel& kernel, uint8_t type)
+    : Socket(kernel, {AF_UNIX, type, 0}), own_charge_(kernel.buffers(), BufferMemory::kBytesForAChannel) {
   kernel.network().unix_names().all_sockets().push_back(*this);
 }
 
@@ -52,6 +53,12 @@ void UnixSocket::visit_held_sockets(const HeldSocketVisitor& visit) const {
 void UnixSocket::give_up_files(FileList& files) {
   for (Message& message : queue_) {
     std::ranges::move(std::exchange(message.files, {}), std::back_inserter(files));
+  }
+}
+
+void UnixSocket::drop_messages() {
+  while (!queue_.empty()) {
+    drop_first();
   }
 }
 
@@ -145,7 +152,8 @@ Result<UnixSocket::Message> UnixSocket::compose(Thread& thread, UserBuffer& buff
                   .sender = is_signed ? ucred{process.pid, process.credentials.uid, process.credentials.gid}
                                       : ucred{0, kNobody, kNobody},
                   .sender_name = name_,
-                  .realtime = kernel_.realtime()};
+                  .realtime = kernel_.realtime(),
+                  .charge = {kernel_.buffers(), buffer_cost(size)}};
   TRY(buffer.copy_in(message.bytes));
   kernel_.charge(&scenario::Profile::local_message);
   if (controls != nullptr) {

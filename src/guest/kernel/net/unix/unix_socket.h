@@ -6,6 +6,7 @@
 #include <string>
 #include <variant>
 
+#include "guest/kernel/memory/buffer_memory.h"
 #include "guest/kernel/net/socket/socket.h"
 
 namespace simclock::kernel {
@@ -32,6 +33,7 @@ class UnixSocket : public Socket,
   virtual void visit_held_sockets(const HeldSocketVisitor& visit) const;
   // Moves out the files of all queued messages.
   void give_up_files(FileList& files);
+  void drop_messages();
 
  protected:
   struct Message {
@@ -41,6 +43,7 @@ class UnixSocket : public Socket,
     ucred sender{};
     std::string sender_name;
     Duration realtime{};
+    BufferMemory::Charge charge;
 
     [[nodiscard]] ByteView unread() const { return ByteView(bytes).subspan(consumed); }
   };
@@ -88,6 +91,7 @@ class UnixSocket : public Socket,
   [[nodiscard]] std::string free_abstract_name() const;
 
   std::optional<Key> key_;
+  BufferMemory::Charge own_charge_;
 };
 
 }  // namespace simclock::kernel

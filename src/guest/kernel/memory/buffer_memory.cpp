@@ -1,0 +1,36 @@
+#include "guest/kernel/memory/buffer_memory.h"
+
+#include <algorithm>
+
+#include "guest/kernel/core/kernel.h"
+#include "guest/kernel/memory/guest_memory.h"
+
+namespace simclock::kernel {
+namespace {
+
+// A check looks at every process.
+constexpr uint64_t kGrowthForACheck = machine::kMiB;
+
+}  // namespace
+
+BufferMemory::BufferMemory(Kernel& kernel) : Timer(kernel.timers()), kernel_(kernel) {}
+
+// The check waits for the present step to end, since it may kill the caller.
+BufferMemory::Charge::Charge(BufferMemory& memory, uint64_t bytes) : memory_(&memory), bytes_(bytes) {
+  memory.bytes_ += bytes;
+  if (memory.bytes_ >= memory.least_since_check_ + kGrowthForACheck) [[unlikely]] {
+    memory.least_since_check_ = memory.bytes_;
+    memory.set(memory.kernel_.now());
+  }
+}
+
+BufferMemory::Charge::~Charge() {
+  if (memory_ != nullptr) {
+    memory_->bytes_ -= bytes_;
+    memory_->least_since_check_ = std::min(memory_->least_since_check_, memory_->bytes_);
+  }
+}
+
+void BufferMemory::on_expiry() { enforce_memory_limit(kernel_); }
+
+}  // namespace simclock::kernel

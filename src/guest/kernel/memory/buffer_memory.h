@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <utility>
+
+#include "guest/kernel/core/timer.h"
+
+namespace simclock::kernel {
+
+class Kernel;
+
+// What a guest's pipes and Unix sockets hold together. As on Linux, only the OOM killer limits that.
+class BufferMemory final : private Timer {
+ public:
+  static constexpr uint64_t kBytesForAChannel = 1024;  // An empty pipe or socket.
+
+  // Counts for as long as it lives.
+  class Charge {
+   public:
+    Charge() = default;
+    Charge(BufferMemory& memory, uint64_t bytes);
+    Charge(Charge&& other) noexcept { *this = std::move(other); }
+    Charge& operator=(Charge&& other) noexcept {
+      std::swap(memory_, other.memory_);
+      std::swap(bytes_, other.bytes_);
+      return *this;
+    }
+    ~Charge();
+
+   private:
+    BufferMemory* memory_ = nullptr;
+    uint64_t bytes_ = 0;
+  };
+
+  explicit BufferMemory(Kernel& kernel);
+
+  [[nodiscard]] uint64_t bytes() const { return bytes_; }
+  // The capacities of the pipes that the user has made, added up.
+  uint64_t& pipe_pages_of(uint32_t user) { return pipe_pages_[user]; }
+
+ private:
+  void on_expiry() override;
+
+  Kernel& kernel_;
+  uint64_t bytes_ = 0;
+  uint64_t least_since_check_ = 0;
+  std::map<uint32_t, uint64_t> pipe_pages_;
+};
+
+}  // namespace simclock::kernel
