@@ -6,7 +6,7 @@ A second checker, which is not in this repository and shares no code with `tests
 undisturbed, and then on agents that each have their own process, network and small disk, while it hurts them. What guests sent
 and got back, and all that the results folder showed, is recorded and then judged.
 
-There were three checks, each of 200 trials of these kinds, with no breach left out.
+There were four checks, each of 200 trials of these kinds, with no breach left out.
 
 | trials of each | kind of fault |
 | --- | --- |
@@ -88,6 +88,60 @@ Tries by hand found [three things that are open](bug-folder-of-a-failed-try-was-
 `strace`: the folder that holds a link on the way to the results is not synced, and nor is a parent that cannot be listed. The third is
 that `..` after a link in `--out` puts results where `verify` does not look, and makes a study call its runs failed.
 
+## The fourth check
+It was of commit ec5080de, with seeds 4001 to 4200, at a load of about 40 to 130. The trials did 788 faults, and 32 had VM guests.
+None was run twice. The checker was the first check's, with the mend for seed 1046 made again and no change to how it judges.
+
+**None of the 200 trials broke a promise,** and none ended in an error. Six runs could not go on once several of their disks had been
+rolled back, which P22 allows.
+
+Each of the 21 planted violations was found, but not in each of four sound records. The checker without the mend missed the same ones
+in the two records that it was given.
+
+- P25's was missed in two records. It sets the run's status to 1, which is right where the experiment is meant to fail.
+- P19's was called a breach of P20 alone in three. It goes into the first look at the results, which is judged only if three more follow
+  within 2 s. Planted in a look that has those, it was found in all four.
+
+### Broken promises, found by hand
+Small scripts then tried, as a user would, what the trials leave out. These were open at that commit, worst first.
+
+| promise | what was done | what came back |
+| --- | --- | --- |
+| P76 | Six `memcpy`s of 64 MiB, then a walk of dependent loads through 128 MB | The first 12 million steps cost 0.2 ns each, on four seeds of four. Without the copies a step costs 130 ns, and natively about 300. The manual allows 100,000 nearly free steps. |
+| P10 | `getppid` in a loop, under `cpu: measured` with `rewrite_calls: false` | 2,200 ns a call, against about 240 with rewriting and natively. The manual says that the overhead of entering a thread is subtracted. |
+| P76 | A store and a `clflush`, in a loop | 0.42 ns, against 449 natively, so it comes out cheaper than operations that are far quicker. `mfence` costs 3.4 ns against 23. |
+| P83 | `disk.writeback: 100ms` in a VM, and a `kill` 2 s after a write | The key is accepted with no warning, and the write is lost. A process guest keeps it. |
+| P66 | Of three hosts, one is lost, and a spare has another version of a program or library that a guest's shell has started | The spare is given guests, left out and taken back, over and over. The run failed as `no majority` in four tries of six, and once more, as `workers keep dying`, where the file was empty. Each `resume` on the two hosts gave the spare guests again, and failed as `differs between`. With the file mended, it completed with the right digest. With two sound hosts left, the run completes after four to six needless recoveries. |
+| P65 | A sent file changed, and every host's copy was damaged | `reason` is `no majority: none of the hosts that answer has this run's data`. Only `warnings` has `has changed or gone since`. |
+| Installing | An agent from the Debian package, and a coordinator from the build that it was made of | `it runs a different build of simclock`, though the manual calls them the same program. The package is stripped. |
+
+The README's known issues break promises too. Of the 34 end-to-end tests that were marked as expected to fail, 33 failed. That of a
+briefly held lock under `cpu: measured` passed, which its mark allows.
+
+Two results follow the manual, but not the list's short words. Children that write to their parent's 100 MB hold 500 MB in a guest of
+128 MiB, and none is killed (P52). A VM's sleep ends 50 µs late, which is Linux's timer slack (P74).
+
+### What held
+
+| promises | how they were tried |
+| --- | --- |
+| P7, P57 | Two drop-tail queues, each against arithmetic for 2,000 packets; `hops`, `links`, pcap and filters against the CSV; `logs --follow` across a crash |
+| P9 | Eight transfers, five through shallow queues, were within 1% of a VM's. The times of repeated SYNs |
+| P10, P74, P76 | The costs under `free`, hidden load, `cpu.speed`, the disk's settings, a start, a stop, timers in a pause, a sliced loop on one host and two |
+| P11, P80 | Three levels of `trace`; `core_at`; five crashes, each opened with gdb |
+| P14, P68 | A stuck guest; `status` for a silent host and a busy guest; a second Ctrl-C; `logs --follow` after a kill |
+| P17, P69 | 58 bad scenarios, seven bad flags, used folders, unfit hosts; ten uses of `--set`; a run with a million routers. 100,000 guests were only checked, not run. |
+| P27, P33, P44, P63 | Pauses of 3 s of a host with guests and of one without; a cut of 2 s; a spare's loss; three restarts of one host |
+| P39, P41, P42, P84 | A failed run in a study; all ten reductions; another build, scenario, file or setting; a file that changes in mid-study; a host that is away |
+| P47, P49, P70, P71, P72, P73 | Loss, jitter, reordering and duplicates over 20,000 packets; ECN; equal paths; `reconverge`; background traffic against an M/D/1 queue; three senders on a full uplink; overlapping changes across a `kill` |
+| P52, P77 | `memory` under all three CPU models and in a VM, in up to nine ways of using it. 36 kills in a process guest across a host's crash, with the same digest where it repeats. Failed and cut syncs, a small sync beside a large one, a cold cache, a scan |
+| P53, P59, P60, P61, P81 | A listener on the host's loopback; TLS 1.2, and no key; 15 bad pointers, and stores off by 2³⁶ and more; formulas in CSVs; a store into an isolated guest |
+| P62, P65, P67 | Four agents under two host names, in three orders; a sent file that is gone while a host is wiped; checkpoints of 15 KB after one of 100 MB; 500 idle hours |
+| P75 | Shares by `nice` on one to four cores, `modelled` and `measured`; a flood of packets; a signal's wait |
+| P78, P79, P82, P83 | Files with other times, owners and holes; 18 missing features; the 15 installed workloads of the compatibility list, on one host and three; `ulimit -v` and `-f`; keys and sysctls that a VM refuses |
+| P85, P86 | 84 tries at damaging the files of `records/`; an edit of linked files; a Shadow configuration, with and without shortest paths |
+| The service | The package was unpacked, not installed, and `systemd-analyze verify` passed its unit. Three agents ran its command as users of their own, with a read-only root, a linked data folder and no set-id modes. Three examples, one with VMs, had the digests of local runs. systemd itself did not run. |
+
 ## What was added to our own checker
 `tests/e2e/test_promises_under_strain.py` has kinds of fault that those trials lack. Each of its ten tests passed with 20 seeds.
 
@@ -105,8 +159,9 @@ The tests of late orders first failed 4 times in 40, because the rig took a coor
 may run on without their coordinator until they miss it, so the rig counts only hosts.
 
 ## What this does not cover
-- The promises that the list marks **no** or **part**: above all TCP's accuracy, prices, bad input, and most of P62 to P86.
-- Commits after 0a32e5c6. Corvid was not run again after 0660b894.
+- The promises that the list marks **no** or **part** had only the tries above. These had none: bookings (P43), earlier releases' records (P58),
+  a rehearsal without room (P64), `epoll` and pipes (P72), and older kernels and CPUs (P82).
+- Commits after ec5080de. Corvid was not run again after 0660b894.
 - Real machines. Hosts shared one kernel and one CPU, the trials' disks were in memory, and power cuts were modelled from their syncs.
 - Large runs, but for those two of Corvid, and a real shortage of memory.
 - Rare races. A seed fixes the faults but not their instants, so a seed that passes again proves little by itself.
