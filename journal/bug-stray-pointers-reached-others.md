@@ -20,4 +20,9 @@ distances from being round. Arenas of 4 GiB fitted, but might not hold a guest's
 GiB before it roams, where it had 56.
 
 **Tries at breaking it.** Stores to the worker's data and to the translator's tables do not fault, even under `isolate`. **That is open,** and
-`test_a_wild_store_faults` is an expected failure. No mend was built: translated code itself writes to both, with the guest's rights.
+`test_a_wild_store_faults` is an expected failure.
+
+**A try at mending that.** A trial build made the worker's data and heap read-only at each switch into a guest, and writable again at each switch out
+and each signal. The store to the worker's data then faulted. But a Redis run of 2 s had not ended after 60 s, in three tries on a busy machine. Nor was it whole:
+translated code itself writes to the tables, the meter and the switch's state, with the guest's rights, so those pages had to stay open. Protection keys
+would have the same gap. Closing it takes a check before each of the guest's stores, which code that runs in place cannot have. That was not built.
