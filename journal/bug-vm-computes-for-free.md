@@ -1,18 +1,32 @@
-# A VM computes for free (open)
+# A VM computed for free
 
-**Shows as:** a Redis that runs scripts answers 265,000 requests a second in a VM, and 13,400 as a process guest. That
-was so even with `cpu: modelled`, and nothing said so.
+**Showed as:** a Redis that runs scripts answered 265,000 requests a second in a VM, and 13,400 as a process guest. A loop that made
+no call stopped the VM's clock.
 
-**Cause:** a VM's programs run natively, and nothing counts their instructions.
+**Cause:** a VM's programs ran in place, and nothing counted their instructions.
 
-**Tried:** a kernel that single-steps programs and charges each instruction. It repeats exactly: a loop of 400,000
-instructions was charged 400,516 ns in both of two runs, with one digest. But that took 12 s on a busy machine, against
-57 µs natively, so one simulated second would take about a day. The machine had no hardware counters to try, and real
-CPU time does not repeat. What is left is to run the translator inside a VM's processes, which was not attempted.
+**Fix:** they run as translations that count, unless the guest has `cpu: free`.
 
-**Done instead:** `cpu: modelled` is refused for a VM. Its programs' real user time is followed as a `free` guest's is,
-and `warnings` names load that was hidden; its kernel's work is not counted. `cpu: default` lets the examples keep one
-variable for both kinds.
+- The worker translates, with the decoder and block prices of process guests, into memory that the kernel and its programs map above
+  any address that a program can use. A translation belongs to a page's contents, so processes share it. It finds its data through the
+  page's address, and other pages through a directory that each process has.
+- The kernel turns each stop back into the program's own registers, with a table of sites, before anything else sees it. It then lets
+  the counted time pass, one interrupt at a time. A thread stops at the latest after 50 µs.
+- A page that can change only through the page tables is forgotten when its entry changes, when its file is opened for writing, or when
+  `ptrace` or `/proc` writes to memory. Any other page's blocks check their own bytes, as does an instruction across two pages.
+- It repeats because each stop follows from the program's code and the VM's own page tables. The one kind of stop that depends on the
+  host, for [a mapping that it dropped](bug-vm-met-the-hosts-mapping-limit.md), resumes inside the translation and changes nothing. A
+  `rep` copy pays in advance, since how far it has come at a fault is up to the CPU. A recovery replays from boot, so no translation is saved.
 
-**Tests:** `test_computing_in_a_vm_takes_time` is expected to fail. `test_load_that_a_vm_hides_is_named` and
-`Guests.VirtualMachinesRefuseWhatTheyCannotHonour` cover the rest.
+**Tests:** `test_vm_computing.py`. By hand, Java, node, Go's `gofmt`, `xz` and Redis gave the same answers as in place, and one digest
+in two runs. Of the programs in `tests/conformance/machine` that passed in place in a VM, all but `translated_state` passed translated: it
+reads the address of the last x87 instruction. Only one kind of CPU was at hand.
+
+**Failed tries:** a kernel that single-stepped repeated exactly, but took 12 s for 57 µs of work. Real CPU time does not repeat, and
+there were no hardware counters. The process guests' translator was not used whole, since it lives in the address space that it serves.
+
+**Still open:** cache misses, mispredictions, chains of results across blocks and the kernel's own work are not priced, so `xz` is nearly three times as quick as in a
+process guest. `test_a_vm_pays_for_cache_misses` and `test_a_vm_pays_for_what_its_kernel_copies` are expected to fail.
+
+**Cost:** real time, memory and address space: see [the manual](../docs/vm-guests.md#computing). Every VM's timings and digest change.
+A VM that spins now runs to the end of the scenario, and is no longer called stuck.

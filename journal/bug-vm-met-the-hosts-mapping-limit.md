@@ -15,5 +15,10 @@ Any other refusal ends the worker.
 **Cost:** real time: a program that keeps going over more pages than the limit takes a host fault for most of them.
 
 **Tries at breaking it:** three million reads at random over 640 MB, with no system call among them, outlasted the
-default `--stuck-timeout`. The run fails and names `vm.max_map_count`. That remains: most such reads are a fault,
-whichever mappings are kept. See also [mappings that depended on the host](bug-vm-mappings-depended-on-the-host.md).
+default `--stuck-timeout`. Most such reads are a fault, whichever mappings are kept.
+See also [mappings that depended on the host](bug-vm-mappings-depended-on-the-host.md).
+
+**Since then** [computing takes time](bug-vm-computes-for-free.md), so the clock moves during such a walk, and the kernel reports to
+its worker every 100 ms of real time in which it has moved. The walk is as slow as before, about 30 s for a million reads, but is
+not called stuck: `test_a_vm_that_reads_scattered_pages_at_random_is_not_called_stuck`. Under `cpu: free` it still is, like any long
+computation.

@@ -48,6 +48,8 @@ class Case:
 
     def scenario(self, kind: str, seed: int) -> dict[str, Any]:
         common: dict[str, Any] = {"kind": kind, "tcp": {"congestion": self.congestion}, "access": self.access}
+        if kind == "vm":
+            common["cpu"] = "free"  # It stands for the protocol alone.
         common |= self.settings
         guests: dict[str, Any] = {"sink": {**common, "at": "far", "run": [str(FLOW), "sink"], "expect": "running"}}
         guests["sink"]["access"] = self.access | self.sinks_access

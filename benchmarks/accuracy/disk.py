@@ -14,7 +14,7 @@ from typing import Any
 from cases import simclock
 
 # The settings alone say nothing of computing, so the first is the one that is held to them.
-KINDS = {"cpu: free": {"cpu": "free"}, "cpu: modelled": {"cpu": "modelled"}, "kind: vm": {"kind": "vm"}}
+KINDS = {"cpu: free": {"cpu": "free"}, "cpu: modelled": {"cpu": "modelled"}, "kind: vm": {"kind": "vm", "cpu": "free"}}
 TOLERANCE = 0.1
 PAGE = 4096
 MEMORY = 256 << 20

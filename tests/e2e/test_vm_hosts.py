@@ -24,6 +24,11 @@ def status_of(pid, field):
     return int(re.search(rf"^{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text(), re.MULTILINE)[1])
 
 
+def size_of_mappings(pid, other_than):
+    lines = [line for line in Path(f"/proc/{pid}/maps").read_text().splitlines() if other_than not in line]
+    return sum(int(end, 16) - int(start, 16) for start, end in (line.split()[0].split("-") for line in lines))
+
+
 def command_of(pid):
     return Path(f"/proc/{pid}/cmdline").read_text()
 
@@ -164,7 +169,8 @@ for turn in range(3):
         cramped = simclock.start(scenario, cores=1)
         wait_until(cramped, 2)
         for pid in children_of(kernel_of(cramped)):  # The host refuses them as it does past its limit on mappings.
-            resource.prlimit(pid, resource.RLIMIT_AS, (32 << 20, 32 << 20))
+            limit = size_of_mappings(pid, other_than="vm-memory") + (32 << 20)
+            resource.prlimit(pid, resource.RLIMIT_AS, (limit, limit))
     assert cramped.wait().stdout("box") == roomy.stdout("box")
     assert cramped.digest == roomy.digest and cramped.summary["recoveries"] == []
 

@@ -5,13 +5,9 @@ import subprocess
 
 import pytest
 
-from vm_harness import PROGRAMS, compile_into, one_vm, vm
+from vm_harness import PROGRAMS, compile_into, one_vm, python, vm
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
-
-
-def python(script, kind="vm", **keys):
-    return {"kind": kind, "run": ["/usr/bin/python3", "-uc", "import os, socket, threading, time\n" + script], **keys}
 
 
 def test_registers_start_clean_and_survive_a_signal(simclock, tmp_path):
@@ -171,11 +167,5 @@ print(time.monotonic() - began)
 
 def test_load_that_a_vm_hides_is_named(simclock):
     busy = "perl -e 'for (1..100) { $sum += $_ for 1..1200000; select undef, undef, undef, 0.001 }'"
-    run = simclock.run({"duration": "9s", "guests": {"busy": vm(busy), "idle": vm("sleep 1")}})
+    run = simclock.run({"duration": "9s", "guests": {"busy": vm(busy, cpu="free"), "idle": vm("sleep 1", cpu="free")}})
     assert [warning.partition(":")[0] for warning in run.summary["warnings"] if "hid real load" in warning] == ["busy"]
-
-
-@pytest.mark.xfail(strict=True, reason="a VM's programs run natively, and nothing counts their instructions")
-def test_computing_in_a_vm_takes_time(simclock):
-    script = "began = time.monotonic(); sum(range(10**7)); print(time.monotonic() - began)"
-    assert float(simclock.run({"duration": "9s", "guests": {"box": python(script)}}).stdout("box")) > 0.01

@@ -11,6 +11,10 @@ def vm(script, **keys):
     return {"kind": "vm", "run": ["sh", "-c", script], **keys}
 
 
+def python(script, kind="vm", **keys):
+    return {"kind": kind, "run": ["/usr/bin/python3", "-uc", "import os, socket, threading, time\n" + script], **keys}
+
+
 def one_vm(script, events=(), **keys):
     return {"duration": "60s", "guests": {"box": vm(script, **keys)}, "events": list(events)}
 

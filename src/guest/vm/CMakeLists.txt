@@ -1,10 +1,14 @@
-# linux/ is the guest kernel's own part; init/ is the first program in a VM; the rest drives VMs from the worker.
+# linux/ is the guest kernel's own part; init/ is the first program in a VM; the rest drives VMs from the worker,
+# where translation/ rewrites their programs so that they count their instructions.
 file(GLOB init_sources CONFIGURE_DEPENDS init/*.cpp)
 add_executable(simclock-vm-init ${init_sources})
 target_link_libraries(simclock-vm-init PRIVATE simclock_base)
 target_link_options(simclock-vm-init PRIVATE -static -s -Wl,--gc-sections)
 
 simclock_library(vm LINKS simclock_kernel)
+file(GLOB translation_sources CONFIGURE_DEPENDS translation/*.cpp)
+target_sources(simclock_vm PRIVATE ${translation_sources})
+target_compile_definitions(simclock_vm PRIVATE ASMJIT_STATIC)
 set(init ${CMAKE_CURRENT_BINARY_DIR}/simclock-vm-init)
 set_source_files_properties(init_image.S PROPERTIES OBJECT_DEPENDS ${init} COMPILE_DEFINITIONS INIT_PATH="${init}")
 add_dependencies(simclock_vm simclock-vm-init)

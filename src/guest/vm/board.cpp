@@ -36,7 +36,9 @@ void Board::boot_until(Instant instant) {
 }
 
 void Board::resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView payload) {
-  kernel_->reply({kind, to_uptime(at), to_uptime(std::min(limit, at + kLongestSilence))}, payload);
+  kernel_->reply(
+      {kind, to_uptime(at), to_uptime(std::min(limit, at + kLongestSilence)), static_cast<uint64_t>(cycle_.count())},
+      payload);
   serve();
 }
 
@@ -52,6 +54,9 @@ void Board::serve() {
         break;
       case SIMCLOCK_CPUID:
         answer_cpuid(payload);
+        break;
+      case SIMCLOCK_TRANSLATE:
+        kernel_->reply({.time = translator_->translate(load<simclock_code_page>(payload.data()))});
         break;
       case SIMCLOCK_FILE_STATUS:
       case SIMCLOCK_FILE_LINK:

@@ -26,6 +26,7 @@ class Board {
 
   Board(VmFolder::Boot boot, GuestId id, kernel::Uplink& uplink, Listener& listener)
       : kernel_(std::move(boot.kernel)),
+        translator_(std::move(boot.translator)),
         files_(std::move(boot.files)),
         disk_(boot.disk),
         disk_queue_(boot.disk_queue),
@@ -41,6 +42,8 @@ class Board {
   // An order for init: see init/protocol.h.
   void order(Instant at, Instant limit, int64_t order) { resume(SIMCLOCK_ORDER, at, limit, bytes_of(order)); }
   void change_disk(const scenario::Disk& settings) { disk_queue_.change(settings); }
+  // Until this is called, programs compute for free.
+  void charge_for_computing(scenario::Picoseconds cycle) { cycle_ = cycle; }
   void finish(Instant at) { resume(SIMCLOCK_FINISH, at, kNever); }
 
   // Where the kernel's clock stands, and where it wants to move it.
@@ -60,6 +63,7 @@ class Board {
   void answer_cpuid(ByteView registers);
 
   std::unique_ptr<KernelProcess> kernel_;
+  std::unique_ptr<Translator> translator_;
   FileServer files_;
   DiskFile& disk_;
   kernel::DiskQueue disk_queue_;
@@ -67,6 +71,7 @@ class Board {
   kernel::Uplink& uplink_;
   Listener& listener_;
   simclock_request latest_{};
+  scenario::Picoseconds cycle_{};
 };
 
 }  // namespace simclock::vm

@@ -31,7 +31,8 @@ void prepare_to_be_kernel() {
 }  // namespace
 
 KernelProcess::KernelProcess(const std::filesystem::path& kernel, const std::vector<std::string>& arguments,
-                             const std::filesystem::path& folder, const FileDescriptor& disk)
+                             const std::filesystem::path& folder, const FileDescriptor& disk,
+                             const FileDescriptor& translations)
     : console_(folder / "console") {
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) {
@@ -46,7 +47,7 @@ KernelProcess::KernelProcess(const std::filesystem::path& kernel, const std::vec
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   pid_ = start_child({
       .arguments = arguments,
-      .descriptors = {nothing.get(), nothing.get(), console.get(), far_end.get(), disk.get()},
+      .descriptors = {nothing.get(), nothing.get(), console.get(), far_end.get(), disk.get(), translations.get()},
       .program = kernel,
       .folder = folder,
       // Programs run in copies of the kernel's process that unmap its heap, where the host would write to an rseq area.

@@ -29,7 +29,7 @@ class KernelProcess {
   };
 
   KernelProcess(const std::filesystem::path& kernel, const std::vector<std::string>& arguments,
-                const std::filesystem::path& folder, const FileDescriptor& disk);
+                const std::filesystem::path& folder, const FileDescriptor& disk, const FileDescriptor& translations);
   KernelProcess(const KernelProcess&) = delete;
   KernelProcess& operator=(const KernelProcess&) = delete;
   ~KernelProcess();

@@ -85,8 +85,10 @@ VmFolder::~VmFolder() {
 VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, uint64_t seed, Purpose purpose) {
   fs::remove_all(path_ / "running");
   const int kernel = (kernel::HostPath::bundle() / guest::kBundledVmKernel).descriptor_for_mapping();
+  auto translator = std::make_unique<Translator>();
   return {std::make_unique<KernelProcess>(kernel::descriptor_cache::path_for_others(kernel), command_line(guest, seed),
-                                          path_, disk_.descriptor()),
+                                          path_, disk_.descriptor(), translator->file()),
+          std::move(translator),
           FileServer({what_init_needs(guest), etc_files(guest), std::exchange(is_disk_blank_, false),
                       purpose == Purpose::kExport}),
           disk_, kernel::DiskQueue(scenario::Disk{}, Random(seed, "disk"))};

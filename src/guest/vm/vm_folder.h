@@ -7,6 +7,7 @@
 #include "guest/vm/disk_file.h"
 #include "guest/vm/file_server.h"
 #include "guest/vm/kernel_process.h"
+#include "guest/vm/translation/translator.h"
 #include "scenario/scenario.h"
 
 namespace simclock::vm {
@@ -16,6 +17,7 @@ class VmFolder {
  public:
   struct Boot {
     std::unique_ptr<KernelProcess> kernel;
+    std::unique_ptr<Translator> translator;
     FileServer files;
     DiskFile& disk;
     kernel::DiskQueue disk_queue;

@@ -129,8 +129,8 @@ class VmGuest final : public guest::Guest, private Board::Listener {
       if (board_) {
         board_->add_counts_to(report);
       }
-      if (const auto warning = hidden_load_.warning()) {
-        report.warnings.push_back(*warning + " in a process guest");
+      if (const auto warning = hidden_load_.warning(); warning && !is_charged_for_computing()) {
+        report.warnings.push_back(*warning);
       }
     }
     return report;
@@ -153,6 +153,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
     return hash64(bytes_of(state), progress_.digest);
   }
 
+  [[nodiscard]] bool is_charged_for_computing() const { return spec_.cpu.model == scenario::Cpu::Model::kModelled; }
   [[nodiscard]] bool has_packet_to_take() const { return !ring_.empty() && board_->takes_packets(); }
   [[nodiscard]] bool has_order_to_give() const { return !orders_.empty() && unobeyed_ < SIMCLOCK_MAX_ORDERS; }
   [[nodiscard]] bool is_running() const { return board_ && !is_paused_; }
@@ -253,6 +254,9 @@ class VmGuest final : public guest::Guest, private Board::Listener {
       throw VmFailure("it could not boot and copy its `files` in the time that it has before the run");
     }
     board_->change_disk(settings_.disk);
+    if (is_charged_for_computing()) {
+      board_->charge_for_computing(guest::world().scenario().profiles.at(spec_.cpu.profile).cycle);
+    }
     computed_ = board_->computed();
   }
 

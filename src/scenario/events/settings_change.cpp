@@ -65,6 +65,9 @@ void admit_change(const SettingsChange& change, const Scenario& scenario, Guest&
     }
   }
   const GuestSettings& values = change.values;
+  if (guest.kind == GuestKind::kVm && change.sets("disk.writeback") && values.disk.writeback < kWritebackOfVm) {
+    throw InputError(fmt::format("{}: {}", guest.name, kWritebackOfVmIsFixed));
+  }
   if (change.sets("clock.offset") && values.clock.offset < furthest_clock_offset(scenario, guest)) {
     throw InputError(fmt::format("this would move {}'s clock back; an offset may only grow", guest.name));
   }

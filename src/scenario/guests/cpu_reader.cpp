@@ -49,17 +49,14 @@ void check_cpu_of_vm(const Field& field, const Cpu& cpu) {
   if (cpu.model == Cpu::Model::kMeasured) {
     field.fail("a guest of kind: vm cannot have cpu: measured");
   }
-  if (const auto model = field.is_map() ? field.find("model") : field; model && model->text() == "modelled") {
-    field.fail("a guest of kind: vm is not charged for computing, so it cannot have cpu: modelled; write cpu: free");
-  }
   if (cpu.cores != 1) {
     field.require("cores").fail("a guest of kind: vm has one core");
   }
   if (cpu.speed_thousandths != Cpu{}.speed_thousandths) {
-    field.require("speed").fail("a guest of kind: vm is not charged for computing, so it has no speed");
+    field.require("speed").fail("a guest of kind: vm has only the usual speed");
   }
   if (cpu.profile != Cpu{}.profile) {
-    field.require("profile").fail("a guest of kind: vm is not charged for computing, so it has no profile");
+    field.require("profile").fail("a guest of kind: vm has only the built-in profile");
   }
 }
 

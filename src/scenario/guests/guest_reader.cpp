@@ -133,6 +133,9 @@ void read_vm_settings(const Field& field, int64_t epoch_seconds, Guest& guest) {
   } else if (guest.disk.size < kLeastDisk || guest.disk.size > kMostDisk) {
     disk->require("size").fail("a virtual machine needs a disk of at least 128MiB and at most 1TiB");
   }
+  if (guest.disk.writeback < kWritebackOfVm) {
+    field.require("disk").require("writeback").fail(kWritebackOfVmIsFixed);
+  }
   for (const Field& setting : field.entries_of("sysctl")) {
     if (setting.key().find('/') != std::string::npos || setting.key().find("..") != std::string::npos) {
       setting.fail("write a setting's name with single dots, such as net.ipv4.tcp_sack");

@@ -9,6 +9,7 @@
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/pricing/block_price.h"
 #include "guest/machine/telltales/telltale.h"
+#include "guest/machine/translation/operands.h"
 #include "guest/machine/user_memory.h"
 
 namespace simclock::machine::translation {
@@ -113,16 +114,7 @@ bool BasicBlock::decode(const AddressSpace& space, uint64_t address, size_t most
 }
 
 bool BasicBlock::ignores_flags() const {
-  uint16_t unset = kStatusFlags;
-  for (const GuestInstruction& instruction : instructions) {
-    if ((instruction.flags_read & unset) != 0) {
-      return false;
-    }
-    if ((unset &= ~instruction.flags_set) == 0) {
-      return true;
-    }
-  }
-  return false;
+  return translation::ignores_flags({instructions.data(), instructions.size()});
 }
 
 void clear_ignored_flags(const AddressSpace& space, Registers& registers) {

@@ -1,6 +1,7 @@
 // Emitter's part for calls, returns and indirect jumps.
 
 #include "guest/machine/translation/assembly.h"
+#include "guest/machine/translation/operands.h"
 
 namespace simclock::machine::translation {
 namespace {
@@ -70,27 +71,15 @@ void Emitter::load_pointer(const TranslatedBlock& block, const GuestInstruction&
   if (!pointer.in_memory) {
     a.mov(x86::gpq(into), x86::gpq(pointer.base));
   } else {
-    const auto named = [&](uint8_t number) {
-      return pointer.narrow ? x86::gpd(number).as<x86::Gp>() : x86::gpq(number);
-    };
-    x86::Mem place = x86::ptr_abs(static_cast<int64_t>(branch.distance));
+    int32_t displacement = 0;
     if (branch.is_rip_relative()) {
       const int64_t offset = offset_of(branch.target());
-      const int32_t displacement = fits_32_bits(offset) ? static_cast<int32_t>(offset) : 0;
+      displacement = fits_32_bits(offset) ? static_cast<int32_t>(offset) : 0;
       load_address(into, offset - displacement);
-      place = x86::ptr(named(into), displacement);
-    } else if (pointer.base != kNoRegister) {
-      place = x86::ptr(named(pointer.base), branch.distance);
-    }
-    if (pointer.index != kNoRegister) {
-      place.setIndex(named(pointer.index), std::countr_zero(pointer.scale));
-    }
-    if (pointer.segment != 0) {
-      place.setSegment(pointer.segment == 'f' ? x86::fs : x86::gs);
     }
     note_origin(
         {.offset = static_cast<int32_t>(offset_of(branch.address)), .pending = block.pending, .has_spilt_rcx = true});
-    a.mov(x86::gpq(into), place);
+    a.mov(x86::gpq(into), place_of_pointer(branch, into, displacement));
   }
   take_registers();
   begin(kNoneGiven);

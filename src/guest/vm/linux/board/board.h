@@ -4,6 +4,7 @@
 #include <linux/simclock.h>
 #include <simclock_host.h>
 
+#include "translation.h"
 #include "wire.h"
 
 struct simclock_answer {
@@ -22,7 +23,12 @@ void simclock_end_grant(void);
 void simclock_nic_receive(u64 time, const void* packet, size_t size);
 bool simclock_nic_is_full(void);
 
+// 0 if the instruction there cannot be fetched.
+unsigned long simclock_translation_of(unsigned long address, bool is_stale);
+
 long syscall(long number, ...);  // The host's C library.
 
+static struct simclock_translations* const simclock_translations = (void*)SIMCLOCK_TRANSLATIONS_AT;
+extern u64 simclock_cycle_ps;
 extern u64 simclock_system_calls;
 extern u64 simclock_computed_ns;

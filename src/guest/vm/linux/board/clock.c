@@ -1,11 +1,14 @@
 // SPDX-License-Identifier: GPL-2.0
 // The clock moves only as far as the worker allows.
+#include <asm/unistd.h>
 #include <linux/kfifo.h>
 #include <linux/pid_namespace.h>
 #include <linux/sched/signal.h>
 #include <linux/time-internal.h>
 
 #include "board.h"
+
+#define LONGEST_REAL_SILENCE_NS (100 * NSEC_PER_MSEC)
 
 static u64 free_until;
 
@@ -27,14 +30,28 @@ static struct time_travel_event order = {.fn = give_init_its_orders};
 
 void simclock_end_grant(void) { free_until = 0; }
 
+// A short grant can take minutes of real time, and a silent VM is called stuck. No guest can tell where grants end.
+static bool is_report_due(void) {
+  static s64 reported_at;
+  struct timespec64 now;
+
+  syscall(__NR_clock_gettime, CLOCK_MONOTONIC_COARSE, &now);
+  if (timespec64_to_ns(&now) - reported_at < LONGEST_REAL_SILENCE_NS) {
+    return false;
+  }
+  reported_at = timespec64_to_ns(&now);
+  return true;
+}
+
 u64 simclock_advance(u64 target) {
   const struct simclock_answer* answer;
 
-  if (target < free_until) {
+  if (target < free_until && !is_report_due()) {
     return target;
   }
   answer = simclock_ask(SIMCLOCK_ADVANCE, target, NULL, 0);
   free_until = answer->reply.free_until;
+  simclock_cycle_ps = answer->reply.cycle_ps;
   if (answer->reply.kind == SIMCLOCK_PACKET) {
     simclock_nic_receive(answer->reply.time, answer->payload, answer->size);
   } else if (answer->reply.kind == SIMCLOCK_ORDER) {

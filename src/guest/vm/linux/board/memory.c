@@ -8,6 +8,8 @@
 #include <linux/time-internal.h>
 #include <linux/vmstat.h>
 
+#include <asm/tlbflush.h>
+
 #include "board.h"
 
 #define FAULT_ON_PRESENT_PAGE 1
@@ -26,8 +28,7 @@ int simclock_restore_mapping(struct faultinfo* fault) {
   is_mapped = entry && pte_present(*entry) && pte_read(*entry);
   if (is_mapped && !(fault->error_code & FAULT_ON_PRESENT_PAGE) &&
       (!FAULT_WRITE(*fault) || (pte_write(*entry) && pte_young(*entry) && pte_dirty(*entry)))) {
-    *entry = pte_mknewpage(*entry);
-    um_tlb_mark_sync(current->mm, page, page + PAGE_SIZE);
+    um_tlb_map_again(current->mm, page, *entry);
     return true;
   }
   // A handler can read this bit, so it may not tell what the host had in its page tables.

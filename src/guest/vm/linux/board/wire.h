@@ -8,6 +8,7 @@
 enum {
   SIMCLOCK_LINK_FD = 3,  // A SOCK_SEQPACKET socket.
   SIMCLOCK_DISK_FD = 4,
+  SIMCLOCK_TRANSLATIONS_FD = 5,
   SIMCLOCK_ORDER_SIGNAL = 40,  // A real-time one, since those queue.
   SIMCLOCK_MAX_ORDERS = 64,    // That init has yet to obey. The worker keeps the rest.
   SIMCLOCK_MAX_PAYLOAD = 32768,
@@ -20,6 +21,10 @@ enum simclock_request_kind {
   SIMCLOCK_STDOUT,   // These three get no reply.
   SIMCLOCK_STDERR,
   SIMCLOCK_CONTROL,  // From init.
+
+  // The payload is a simclock_code_page. The reply's `time` is the page's place in `entries`, or is
+  // SIMCLOCK_MAX_CODE_PAGES if the instruction needs the next page.
+  SIMCLOCK_TRANSLATE,
 
   // For these the payload is a path. The reply's `time` is a negated errno if it failed.
   SIMCLOCK_FILE_STATUS,  // The reply's payload is a simclock_file_status.
@@ -71,4 +76,5 @@ struct simclock_reply {
   __u64 kind;
   __u64 time;        // Where the clock now stands. It is later than was asked only after a pause.
   __u64 free_until;  // The clock may move to any earlier instant without asking.
+  __u64 cycle_ps;    // What programs pay for a cycle from now on. With 0 they run in place, for free.
 };

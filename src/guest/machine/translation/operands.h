@@ -1,0 +1,27 @@
+#pragma once
+
+// What any translation needs in order to run a guest's instructions at another address.
+
+#include <asmjit/x86.h>
+
+#include <boost/container/static_vector.hpp>
+#include <span>
+
+#include "guest/machine/translation/guest_instruction.h"
+
+namespace simclock::machine::translation {
+
+// One that needs no prefix.
+uint8_t register_unused_by(const GuestInstruction& instruction);
+
+// The instruction with a register in the place of rip.
+boost::container::static_vector<uint8_t, kLongestInstruction> based_on(const GuestInstruction& instruction,
+                                                                       uint8_t base, int32_t displacement);
+
+// Where an indirect branch reads its target. `base` and `displacement` stand in for a rip-relative address.
+asmjit::x86::Mem place_of_pointer(const GuestInstruction& branch, uint8_t base, int32_t displacement);
+
+// Whether they set every status flag before they read that flag.
+bool ignores_flags(std::span<const GuestInstruction> instructions);
+
+}  // namespace simclock::machine::translation

@@ -1,0 +1,73 @@
+// SPDX-License-Identifier: GPL-2.0 OR MIT
+// The memory in which the worker puts translations of a VM's programs, which count what their instructions cost.
+// A translation belongs to a page of code, and serves every program that has that page, at whatever address.
+#pragma once
+
+#include <linux/types.h>
+
+// Where the kernel and all programs have it. No program can map anything so high.
+#define SIMCLOCK_TRANSLATIONS_AT 0x5a5a00000000UL
+
+enum {
+  SIMCLOCK_PAGE_BYTES = 4096,
+  SIMCLOCK_LONGEST_INSTRUCTION = 15,
+  SIMCLOCK_ADDRESS_BITS = 39,  // Of a program's addresses.
+  SIMCLOCK_MAX_CODE_PAGES = 1 << 13,
+  SIMCLOCK_MAX_SITES = 1 << 22,
+  SIMCLOCK_MAX_CODE_BYTES = 96 << 20,
+};
+
+// The running thread's. Work is in eighths of a cycle.
+struct simclock_variables {
+  __s64 work_left;
+  __u64 page;            // The address of the page of code that it is in.
+  __u64 target;          // Of its last jump to another page.
+  __u64 next;            // The translation of that.
+  __u64 is_string_paid;  // The next `rep` string was charged in full before a fault interrupted it.
+  __u64 string_length;
+  __u64 kept[16];  // Registers that a translation has borrowed, by the CPU's numbers.
+};
+
+enum simclock_site_kind {
+  SIMCLOCK_SITE_PROGRAM,  // What stops here is the program's own instruction.
+  SIMCLOCK_SITE_STRING,   // The same, and it has been paid for.
+  // Each of the rest is a breakpoint that leads into the kernel.
+  SIMCLOCK_SITE_STOP,
+  SIMCLOCK_SITE_STALE,  // The program has changed this code.
+  SIMCLOCK_SITE_MISS,   // `target` has no translation that this process knows of.
+};
+
+// How to find the program's own state from that of the translated code, from `code` up to the next site.
+struct simclock_site {
+  __u32 code;
+  __u16 offset;  // From `page`.
+  __u16 kept;    // A bit for each borrowed register.
+  __u32 unearned_work;
+  __u32 kind;
+};
+
+// Translated code is named by its distance from the start of this.
+struct simclock_translations {
+  union {
+    struct simclock_variables variables;  // All that programs can write to.
+    __u8 first_page[SIMCLOCK_PAGE_BYTES];
+  };
+  __u32 site_count;
+  __u32 clearings;  // How often all translations have been dropped.
+  struct simclock_site sites[SIMCLOCK_MAX_SITES];
+  __u32 entries[SIMCLOCK_MAX_CODE_PAGES][SIMCLOCK_PAGE_BYTES];  // For each byte of a page, its translation or 0.
+  __u8 code[SIMCLOCK_MAX_CODE_BYTES];
+};
+
+// Each process has its own directory, with 64 bits for each page: 0, or where its `entries` would lie for address 0.
+#define SIMCLOCK_DIRECTORY_AT (SIMCLOCK_TRANSLATIONS_AT + (512 << 20))
+#define SIMCLOCK_DIRECTORY_BYTES ((1UL << SIMCLOCK_ADDRESS_BITS) / SIMCLOCK_PAGE_BYTES * sizeof(__u64))
+
+// The payload of SIMCLOCK_TRANSLATE.
+struct simclock_code_page {
+  __u64 frame;  // 0 if the page cannot change while it is mapped. Otherwise a number that stands for its memory.
+  __u16 entry;
+  __u16 is_stale;  // What `entry` has no longer matches the page.
+  __u32 size;      // It includes the start of the next page, if the program has that.
+  __u8 bytes[SIMCLOCK_PAGE_BYTES + SIMCLOCK_LONGEST_INSTRUCTION];
+};

@@ -1,0 +1,442 @@
+#include "guest/vm/translation/block_writer.h"
+
+#include <asmjit/x86.h>
+#include <nmmintrin.h>
+
+#include <bit>
+#include <optional>
+
+#include "base/error.h"
+#include "guest/machine/pricing/block_price.h"
+#include "guest/machine/translation/operands.h"
+
+namespace simclock::vm {
+namespace {
+
+namespace x86 = asmjit::x86;
+using asmjit::Imm;
+using asmjit::Label;
+using machine::Work;
+using machine::translation::GuestInstruction;
+using x86::eax;
+using x86::ecx;
+using x86::rax;
+using x86::rcx;
+using Kind = GuestInstruction::Kind;
+
+constexpr uint8_t kRax = 0, kRcx = 1;
+constexpr uint16_t kRaxKept = 1 << kRax, kBothKept = kRaxKept | 1 << kRcx;
+constexpr uint32_t kCodeStart = offsetof(simclock_translations, code);
+constexpr uint64_t kDispatcher = SIMCLOCK_TRANSLATIONS_AT + kCodeStart;
+constexpr size_t kJumpBytes = 5;
+constexpr size_t kMostInstructionsAtOnce = kMostBlocksAtOnce * machine::BlockPrice::kLongest;
+constexpr size_t kMostBytesForAnInstruction = 256, kMostSitesForAnInstruction = 8;
+
+x86::Mem variable(size_t offset, uint32_t size = 8) { return x86::ptr_rel(SIMCLOCK_TRANSLATIONS_AT + offset, size); }
+x86::Mem work_left() { return variable(offsetof(simclock_variables, work_left)); }
+x86::Mem page_address() { return variable(offsetof(simclock_variables, page)); }
+x86::Mem kept(uint8_t number) { return variable(offsetof(simclock_variables, kept) + number * sizeof(uint64_t)); }
+
+// Writes straight into the translations, from one place on. Unless it says so, nothing that it adds changes a flag.
+class CodeWriter : public x86::Assembler, asmjit::ErrorHandler {
+ public:
+  CodeWriter(simclock_translations& memory, uint32_t start) : memory_(memory), start_(start) {
+    holder_.init(asmjit::Environment::host(), SIMCLOCK_TRANSLATIONS_AT + start);
+    holder_.setErrorHandler(this);
+    holder_.textSection()->buffer() = {memory.code + (start - kCodeStart), 0, sizeof memory.code - (start - kCodeStart),
+                                       asmjit::CodeBufferFlags::kIsExternal | asmjit::CodeBufferFlags::kIsFixed};
+    holder_.attach(this);
+  }
+
+  [[nodiscard]] uint32_t here() const { return start_ + offset(); }
+
+  void note(uint64_t offset, Work unearned, uint16_t kept = 0, simclock_site_kind kind = SIMCLOCK_SITE_PROGRAM) {
+    memory_.sites[memory_.site_count++] = {here(), static_cast<uint16_t>(offset), kept, static_cast<uint32_t>(unearned),
+                                           kind};
+  }
+  void trap(simclock_site_kind kind, uint64_t offset, Work unearned = 0, uint16_t kept = 0) {
+    note(offset, unearned, kept, kind);
+    int3();
+  }
+  void keep(uint8_t number) { mov(kept(number), x86::gpq(number)); }
+  void restore(uint8_t number) { mov(x86::gpq(number), kept(number)); }
+
+  void jump_unless_rcx_is_zero(const Label& target) {
+    const Label zero = newLabel();
+    short_().jecxz(rcx, zero);
+    jmp(target);
+    bind(zero);
+  }
+
+  // Returns what is left to add to the register, for the address of that offset.
+  int32_t load_page(uint8_t number, uint64_t offset) {
+    mov(x86::gpq(number), page_address());
+    auto rest = static_cast<int64_t>(offset);
+    if (rest > INT32_MAX) {
+      lea(x86::gpq(number), x86::ptr(x86::gpq(number), INT32_MAX));
+      rest -= INT32_MAX;
+    }
+    return static_cast<int32_t>(rest);
+  }
+  void load_address(uint8_t number, uint64_t offset) {
+    lea(x86::gpq(number), x86::ptr(x86::gpq(number), load_page(number, offset)));
+  }
+
+ private:
+  void handleError(asmjit::Error, const char* message, BaseEmitter*) override {
+    fatal(std::string("a translation for a VM could not be assembled: ") + message);
+  }
+
+  asmjit::CodeHolder holder_;
+  simclock_translations& memory_;
+  uint32_t start_;
+};
+
+// Goes to the translation of the address in rax, whose own value has been kept.
+void write_dispatcher(CodeWriter& a) {
+  constexpr int kPageBits = std::countr_zero<unsigned>(SIMCLOCK_PAGE_BYTES);
+  const x86::Mem target = variable(offsetof(simclock_variables, target));
+  const x86::Mem next = variable(offsetof(simclock_variables, next));
+  const Label miss = a.newLabel();
+  a.keep(kRcx);
+  a.mov(target, rax);
+  a.mov(ecx, SIMCLOCK_ADDRESS_BITS);
+  a.shrx(rcx, rax, rcx);
+  a.jump_unless_rcx_is_zero(miss);
+  a.mov(ecx, kPageBits);
+  a.shrx(rax, rax, rcx);
+  a.lea(rcx, x86::ptr_rel(SIMCLOCK_DIRECTORY_AT));
+  a.mov(rcx, x86::ptr(rcx, rax, 3));
+  a.short_().jecxz(rcx, miss);
+  a.rorx(rax, rax, 64 - kPageBits);
+  a.mov(page_address(), rax);
+  a.mov(rax, target);
+  a.mov(ecx, x86::ptr(rcx, rax, 2));
+  a.short_().jecxz(rcx, miss);
+  a.lea(rax, variable(0));
+  a.lea(rax, x86::ptr(rax, rcx));
+  a.mov(next, rax);
+  a.restore(kRax);
+  a.restore(kRcx);
+  a.jmp(next);
+  a.bind(miss);
+  a.trap(SIMCLOCK_SITE_MISS, 0, 0, kBothKept);
+}
+
+// Some blocks of one page. Each pays as it begins, and a thread that stops within one gets back what it has not run.
+class Batch {
+ public:
+  Batch(CodeWriter& code, const simclock_code_page& page, const PageBlocks& blocks, PageEntries entries)
+      : a(code), page_(page), blocks_(blocks), entries_(entries) {
+    for (const auto& [offset, block] : blocks) {
+      starts_[offset] = a.newLabel();
+    }
+  }
+
+  // Returns where each block starts.
+  std::map<uint64_t, uint32_t> write() {
+    std::map<uint64_t, uint32_t> places;
+    for (auto block = blocks_.begin(); block != blocks_.end(); ++block) {
+      following_ = std::next(block) == blocks_.end() ? std::nullopt : std::optional(std::next(block)->first);
+      a.bind(starts_.at(block->first));
+      places[block->first] = a.here();
+      add_block(block->first, block->second);
+    }
+    for (const Trap& trap : traps_) {
+      a.bind(trap.label);
+      a.trap(trap.kind, trap.offset, trap.unearned, trap.kept);
+    }
+    return places;
+  }
+
+ private:
+  struct Trap {
+    Label label;
+    simclock_site_kind kind;
+    uint64_t offset;
+    Work unearned;
+    uint16_t kept;
+  };
+
+  Label trap_later(simclock_site_kind kind, uint64_t offset, Work unearned, uint16_t kept) {
+    return traps_.emplace_back(Trap{a.newLabel(), kind, offset, unearned, kept}).label;
+  }
+
+  void add_block(uint64_t offset, const PageBlock& block) {
+    if (block.checks_itself) {
+      add_self_check(offset, block.end);
+    }
+    if (block.instructions.empty()) {
+      a.note(offset, 0);
+      a.ud2();
+      return;
+    }
+    machine::BlockPrice price;
+    std::vector<Work> earned;
+    for (const GuestInstruction& instruction : block.instructions) {
+      earned.push_back(price.total());
+      if (!instruction.is_free) {
+        price.add(instruction.operation);
+      }
+    }
+    add_payment(offset, price.total(), machine::translation::ignores_flags(block.instructions));
+    for (size_t index = 0; index < earned.size(); ++index) {
+      add_instruction(block.instructions[index], price.total() - earned[index]);
+    }
+    if (!block.instructions.back().ends_block()) {
+      add_last_jump(block.end);
+    }
+  }
+
+  // The next page is read only if the part in this one still matches. The pieces are aligned, for the alignment check.
+  [[gnu::target("sse4.2")]] void add_self_check(uint64_t start, uint64_t end) {
+    const Label stale = trap_later(SIMCLOCK_SITE_STALE, start, 0, kBothKept);
+    a.keep(kRax);
+    a.keep(kRcx);
+    a.note(start, 0, kBothKept);
+    a.mov(rax, page_address());
+    for (const uint64_t limit : {std::min<uint64_t>(end, SIMCLOCK_PAGE_BYTES), end}) {
+      if (start == limit) {
+        continue;
+      }
+      uint32_t sum = 0;
+      for (const uint8_t byte : ByteView(page_.bytes + start, limit - start)) {
+        sum = _mm_crc32_u8(sum, byte);
+      }
+      a.mov(ecx, 0);
+      for (uint64_t size = 0; start < limit; start += size) {
+        size = std::min(uint64_t{1} << std::countr_zero(start | 8), std::bit_floor(limit - start));
+        a.crc32(size == 8 ? rcx : ecx.as<x86::Gp>(), x86::ptr(rax, static_cast<int32_t>(start), size));
+      }
+      a.lea(ecx, x86::ptr(rcx, static_cast<int32_t>(-sum)));
+      a.jump_unless_rcx_is_zero(stale);
+    }
+    a.restore(kRax);
+    a.restore(kRcx);
+  }
+
+  void add_payment(uint64_t offset, Work price, bool may_change_flags) {
+    if (may_change_flags) {
+      a.sub(work_left(), price);
+      a.js(trap_later(SIMCLOCK_SITE_STOP, offset, price, 0));
+      return;
+    }
+    a.keep(kRcx);
+    a.mov(rcx, work_left());
+    a.lea(rcx, x86::ptr(rcx, static_cast<int32_t>(-price)));
+    a.mov(work_left(), rcx);
+    a.bswap(rcx);
+    a.movzx(ecx, x86::cl);
+    a.jump_unless_rcx_is_zero(trap_later(SIMCLOCK_SITE_STOP, offset, price, 1 << kRcx));
+    a.restore(kRcx);
+  }
+
+  void add_instruction(const GuestInstruction& instruction, Work unearned) {
+    switch (instruction.kind) {
+      case Kind::kIdle:
+        return;
+      case Kind::kPlain:
+        return add_copy(instruction, unearned);
+      case Kind::kString:
+        return instruction.copied_bytes != 0 ? add_copied_string(instruction, unearned)
+                                             : add_compared_string(instruction, unearned);
+      case Kind::kStoresX87Site:
+        add_copy(instruction, unearned);
+        return add_last_jump(instruction.end());
+      case Kind::kJump:
+        return add_last_jump(instruction.target());
+      case Kind::kConditionalJump:
+        return add_conditional_jump(instruction);
+      case Kind::kCounterJump:
+        return add_counter_jump(instruction);
+      case Kind::kCall:
+        a.keep(kRax);
+        push_return_address(instruction, kRax, unearned, kRaxKept);
+        return add_last_jump(instruction.target());
+      case Kind::kIndirectJump:
+      case Kind::kIndirectCall:
+      case Kind::kReturn:
+        return add_indirect_branch(instruction, unearned);
+      default:
+        // It may trap, or set the trap flag.
+        add_copy(instruction, unearned);
+        return a.trap(SIMCLOCK_SITE_STOP, instruction.end());
+    }
+  }
+
+  void add_copy(const GuestInstruction& instruction, Work unearned) {
+    if (!instruction.is_rip_relative()) {
+      a.note(instruction.address, unearned);
+      a.embed(instruction.code.data(), instruction.size);
+      return;
+    }
+    const uint8_t base = machine::translation::register_unused_by(instruction);
+    a.keep(base);
+    const auto code = machine::translation::based_on(instruction, base, a.load_page(base, instruction.target()));
+    a.note(instruction.address, unearned, 1 << base);
+    a.embed(code.data(), code.size());
+    a.restore(base);
+  }
+
+  // Subtracts rcx, with it and rax kept.
+  void pay_rcx() {
+    a.not_(rcx);
+    a.mov(rax, work_left());
+    a.lea(rax, x86::ptr(rax, rcx, 0, 1));
+    a.mov(work_left(), rax);
+  }
+
+  // It pays for its whole length first, since how far it has come at a fault is up to the host's CPU.
+  void add_copied_string(const GuestInstruction& instruction, Work unearned) {
+    static_assert(machine::price_of_copied_string(2) == 1);
+    const x86::Mem is_paid = variable(offsetof(simclock_variables, is_string_paid));
+    const Label paid = a.newLabel();
+    a.keep(kRax);
+    a.keep(kRcx);
+    a.mov(rcx, is_paid);
+    a.mov(is_paid, 0);
+    a.jump_unless_rcx_is_zero(paid);
+    a.restore(kRcx);
+    a.mov(ecx, ecx);
+    a.mov(eax, std::countr_zero(instruction.copied_bytes));
+    a.shlx(rcx, rcx, rax);
+    a.mov(eax, 1);
+    a.shrx(rcx, rcx, rax);
+    pay_rcx();
+    a.bind(paid);
+    a.restore(kRax);
+    a.restore(kRcx);
+    a.note(instruction.address, unearned, 0, SIMCLOCK_SITE_STRING);
+    a.embed(instruction.code.data(), instruction.size);
+  }
+
+  void add_compared_string(const GuestInstruction& instruction, Work unearned) {
+    constexpr auto kPrice = static_cast<uint64_t>(machine::price_of_compared_string(1));
+    static_assert(std::has_single_bit(kPrice));
+    const x86::Mem length = variable(offsetof(simclock_variables, string_length));
+    a.mov(length, rcx);
+    add_copy(instruction, unearned);
+    a.keep(kRax);
+    a.keep(kRcx);
+    a.mov(rax, length);
+    a.not_(rcx);
+    a.lea(ecx, x86::ptr(rax, rcx, 0, 1));
+    a.mov(eax, std::countr_zero(kPrice));
+    a.shlx(rcx, rcx, rax);
+    pay_rcx();
+    a.restore(kRax);
+    a.restore(kRcx);
+  }
+
+  [[nodiscard]] std::optional<asmjit::Operand> translation_of(uint64_t offset) const {
+    if (offset < entries_.size() && entries_[offset] != 0) {
+      return Imm(SIMCLOCK_TRANSLATIONS_AT + entries_[offset]);
+    }
+    const auto start = starts_.find(offset);
+    return start != starts_.end() ? std::optional<asmjit::Operand>(start->second) : std::nullopt;
+  }
+
+  void add_jump(uint64_t offset) {
+    if (const auto translation = translation_of(offset)) {
+      a.emit(x86::Inst::kIdJmp, *translation);
+      return;
+    }
+    a.keep(kRax);
+    a.load_address(kRax, offset);
+    a.jmp(Imm(kDispatcher));
+  }
+
+  void add_last_jump(uint64_t offset) {
+    if (offset != following_) {
+      add_jump(offset);
+    }
+  }
+
+  void add_conditional_jump(const GuestInstruction& instruction) {
+    const auto condition = static_cast<x86::CondCode>(instruction.condition);
+    if (const auto translation = translation_of(instruction.target())) {
+      a.emit(x86::Inst::jccFromCond(condition), *translation);
+    } else {
+      const Label not_taken = a.newLabel();
+      a.short_().j(x86::negateCond(condition), not_taken);
+      add_jump(instruction.target());
+      a.bind(not_taken);
+    }
+    add_last_jump(instruction.end());
+  }
+
+  void add_counter_jump(const GuestInstruction& instruction) {
+    const Label not_taken = a.newLabel();
+    a.embed(instruction.code.data(), instruction.size - 1);
+    a.db(kJumpBytes);
+    a.long_().jmp(not_taken);
+    add_jump(instruction.target());
+    a.bind(not_taken);
+    add_last_jump(instruction.end());
+  }
+
+  void push_return_address(const GuestInstruction& call, uint8_t scratch, Work unearned, uint16_t kept) {
+    a.load_address(scratch, call.end());
+    a.note(call.address, unearned, kept);
+    a.push(x86::gpq(scratch));
+    a.restore(scratch);
+  }
+
+  void add_indirect_branch(const GuestInstruction& branch, Work unearned) {
+    a.keep(kRax);
+    a.note(branch.address, unearned, kRaxKept);
+    if (branch.kind == Kind::kReturn) {
+      a.pop(rax);
+      if (branch.distance != 0) {
+        a.lea(x86::rsp, x86::ptr(x86::rsp, static_cast<uint16_t>(branch.distance)));
+      }
+    } else if (!branch.pointer.in_memory) {
+      a.mov(rax, x86::gpq(branch.pointer.base));
+    } else {
+      const int32_t rest = branch.is_rip_relative() ? a.load_page(kRax, branch.target()) : 0;
+      a.mov(rax, machine::translation::place_of_pointer(branch, kRax, rest));
+    }
+    if (branch.kind == Kind::kIndirectCall) {
+      a.keep(kRcx);
+      push_return_address(branch, kRcx, unearned, kBothKept);
+    }
+    a.jmp(Imm(kDispatcher));
+  }
+
+  CodeWriter& a;
+  const simclock_code_page& page_;
+  const PageBlocks& blocks_;
+  PageEntries entries_;
+  std::map<uint64_t, Label> starts_;
+  std::optional<uint64_t> following_;  // The block that is written next.
+  std::vector<Trap> traps_;
+};
+
+}  // namespace
+
+void BlockWriter::start_afresh() {
+  memory_.site_count = 0;
+  CodeWriter code(memory_, kCodeStart);
+  write_dispatcher(code);
+  end_ = code.here();
+}
+
+bool BlockWriter::has_room() const {
+  return end_ - kCodeStart + kMostInstructionsAtOnce * kMostBytesForAnInstruction <= SIMCLOCK_MAX_CODE_BYTES &&
+         memory_.site_count + kMostInstructionsAtOnce * kMostSitesForAnInstruction <= SIMCLOCK_MAX_SITES;
+}
+
+// Other blocks jump straight to an entry, so an old one stays, and leads to the latest.
+void BlockWriter::write(const simclock_code_page& page, const PageBlocks& blocks, PageEntries entries) {
+  CodeWriter code(memory_, end_);
+  for (const auto& [offset, place] : Batch(code, page, blocks, entries).write()) {
+    if (entries[offset] == 0) {
+      entries[offset] = place;
+    } else {
+      CodeWriter(memory_, entries[offset]).long_().jmp(Imm(SIMCLOCK_TRANSLATIONS_AT + place));
+    }
+  }
+  end_ = code.here();
+}
+
+}  // namespace simclock::vm

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <span>
+
+#include "guest/vm/translation/page_blocks.h"
+
+namespace simclock::vm {
+
+using PageEntries = std::span<uint32_t, SIMCLOCK_PAGE_BYTES>;
+
+// Adds machine code, and the sites that explain it, to a VM's translations.
+class BlockWriter {
+ public:
+  explicit BlockWriter(simclock_translations& memory) : memory_(memory) {}
+
+  // Drops all code, and writes what every translation uses.
+  void start_afresh();
+  [[nodiscard]] bool has_room() const;
+  // A block that has an entry already takes the place of the one there.
+  void write(const simclock_code_page& page, const PageBlocks& blocks, PageEntries entries);
+
+ private:
+  simclock_translations& memory_;
+  uint32_t end_ = 0;  // Of the code.
+};
+
+}  // namespace simclock::vm

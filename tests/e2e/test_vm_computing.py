@@ -1,0 +1,175 @@
+"""A VM's programs pay for their instructions, and cannot tell that they run as translations."""
+
+import signal
+
+import pytest
+
+from small_programs import compile_c
+from vm_harness import PROGRAMS, python, vm
+
+pytestmark = pytest.mark.usefixtures("vm_kernel")
+
+
+def running(program, **keys):
+    return {"kind": "vm", "run": program, **keys}
+
+
+def output_of(simclock, guest):
+    return simclock.run({"duration": "9s", "guests": {"box": guest}}).stdout("box")
+
+
+def test_computing_in_a_vm_takes_time(simclock):
+    script = "began = time.monotonic(); sum(range(10**7)); print(time.monotonic() - began, os.times().user)"
+    elapsed, accounted = map(float, output_of(simclock, python(script)).split())
+    assert elapsed > 0.01
+    assert accounted == pytest.approx(elapsed, abs=0.02)
+    assert float(output_of(simclock, python(script, cpu="free")).split()[0]) < 1e-5
+
+
+TIMED = """
+#include <stdio.h>
+#include <time.h>
+static char table[1 << 16];
+int main(void) {
+  struct timespec began, ended;
+  clock_gettime(CLOCK_MONOTONIC, &began);
+  unsigned long sum = 1;
+  for (long turn = 0; turn < TURNS; ++turn) {
+    char* to = table;
+    long size = sizeof table;
+    WORK;
+  }
+  clock_gettime(CLOCK_MONOTONIC, &ended);
+  printf("%f", ended.tv_sec - began.tv_sec + (ended.tv_nsec - began.tv_nsec) / 1e9);
+}
+"""
+LOOPS = {
+    "products": (10**7, 'asm volatile("imul %0, %0; imul %0, %0; imul %0, %0" : "+r"(sum))'),
+    "fills": (10**4, 'asm volatile("rep stosb" : "+D"(to), "+c"(size) : "a"(1) : "memory")'),
+    "searches": (10**3, 'asm volatile("repne scasb" : "+D"(to), "+c"(size) : "a"(1) : "memory")'),
+}
+
+
+@pytest.mark.parametrize("loop", LOOPS)
+def test_the_price_grows_with_the_work(simclock, loop):
+    turns, work = LOOPS[loop]
+    programs = [compile_c(simclock, TIMED, f"-DTURNS={count}", f"-DWORK={work}") for count in (turns, 2 * turns)]
+    once, twice = (float(output_of(simclock, running(program))) for program in programs)
+    assert 0.002 < once < 0.1
+    assert twice == pytest.approx(2 * once, rel=0.01)
+
+
+CHASE = """
+#include <stdio.h>
+#include <stdlib.h>
+#include <time.h>
+int main(void) {
+  volatile unsigned* next = malloc(LINES * 64L);
+  for (unsigned line = 0; line < LINES; ++line) next[line * 16] = (line * 1664525 + 1013904223) % LINES * 16;
+  struct timespec began, ended;
+  clock_gettime(CLOCK_MONOTONIC, &began);
+  for (unsigned turn = 0, at = 0; turn < 1000000; ++turn) at = next[at];
+  clock_gettime(CLOCK_MONOTONIC, &ended);
+  printf("%f", ended.tv_sec - began.tv_sec + (ended.tv_nsec - began.tv_nsec) / 1e9);
+}
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a VM pays only the fixed prices of instructions")
+def test_a_vm_pays_for_cache_misses(simclock):
+    programs = [compile_c(simclock, CHASE, f"-DLINES={lines}") for lines in (1 << 8, 1 << 20)]
+    cached, missing = (float(output_of(simclock, running(program))) for program in programs)
+    assert missing > 3 * cached
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each of a VM's system calls has one price")
+def test_a_vm_pays_for_what_its_kernel_copies(simclock):
+    script = """
+zeros, room = open("/dev/zero", "rb", 0), bytearray(16 << 20)
+zeros.readinto(room)
+began = time.monotonic()
+zeros.readinto(room)
+print(time.monotonic() - began)
+"""
+    assert float(output_of(simclock, python(script))) > 1e-4
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="User-mode Linux lets programs run all that they can read"
+)
+def test_a_vm_does_not_run_data(simclock):
+    source = 'char code[] = "\\xc3"; int main(void) { ((void (*)(void))code)(); return 0; }'
+    simclock.run({"duration": "9s", "guests": {"box": running(compile_c(simclock, source), expect="SIGSEGV")}})
+
+
+def test_a_vm_that_spins_answers_packets_and_timers_on_time(simclock):
+    sleeper = "import time; began = time.monotonic(); time.sleep(0.02); print(time.monotonic() - began)"
+    guests = {
+        "box": vm(f"while :; do :; done & /usr/bin/python3 -uc '{sleeper}'; wait", at="a", expect="running"),
+        "pinger": vm("ping -q -c 7 -i 0.011 box", at="b", user="root"),
+    }
+    network = {"routers": ["a", "b"], "links": [{"between": ["a", "b"], "latency": "1ms"}]}
+    run = simclock.run({"duration": "100ms", "network": network, "guests": guests})
+    assert float(run.stdout("box")) == pytest.approx(0.02, abs=0.004)  # Linux may let the other task finish its slice.
+    times = sorted((row["sent_ns"], row["delivered_ns"]) for row in run.trace())
+    assert len(times) == 14
+    assert all(asked[1] == answered[0] for asked, answered in zip(times[::2], times[1::2]))
+
+
+@pytest.mark.parametrize(("name", "lines"), [("code_changes", 11), ("faulting_branches", 11)])
+def test_a_program_sees_what_it_does_when_run_in_place(simclock, name, lines):
+    program = compile_c(simclock, (PROGRAMS / f"{name}.c").read_text())
+    in_place = output_of(simclock, running(program, cpu="free"))
+    assert len(in_place.splitlines()) == lines
+    assert output_of(simclock, running(program)) == in_place
+
+
+RACE = """
+#include <pthread.h>
+#include <stdio.h>
+#include <time.h>
+#include <unistd.h>
+static volatile unsigned long shared;
+static void* stir(void* factor) {
+  for (;;) shared = shared * (long)factor + 1;
+}
+int main(void) {
+  pthread_t thread;
+  pthread_create(&thread, NULL, stir, (void*)3);
+  pthread_create(&thread, NULL, stir, (void*)5);
+  for (struct timespec now; usleep(7000) == 0; fflush(stdout)) {
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    printf("%lu %ld\\n", shared, now.tv_nsec);
+  }
+}
+"""
+
+
+def test_threads_that_race_do_the_same_on_any_hosts_and_across_a_crash(simclock):
+    commands = ["ping -q -i 0.011 box0", compile_c(simclock, RACE)]
+    processes = [{"command": command, "start": "50ms", "expect": "running"} for command in commands]
+    racers = running(processes, count=2, user="root")
+    scenario = {"duration": "150ms", "guests": {"box": racers}}
+    reference = simclock.run(scenario, cores=1)
+    assert len({line.split()[0] for line in reference.stdout("box1").splitlines()}) > 5
+    simclock.check_crash_changes_nothing(scenario, reference, after=0.1)
+
+
+WALKER = """
+#include <signal.h>
+#include <stdlib.h>
+#include <unistd.h>
+int main(void) {
+  volatile char* memory = malloc(80000 * 8192L);
+  for (long page = 0; page < 80000; ++page) memory[page * 8192] = 1;
+  signal(SIGALRM, _exit);
+  ualarm(2000, 0);
+  for (int turn = 0; turn < 30000000; ++turn) memory[random() % 80000 * 8192];
+}
+"""
+
+
+def test_a_vm_that_reads_scattered_pages_at_random_is_not_called_stuck(simclock):
+    """Past the host's usual limit on mappings most reads are faults there. The whole walk would take many minutes."""
+    guest = running(compile_c(simclock, WALKER), memory="1GiB", expect=signal.SIGALRM.value)
+    simclock.run({"duration": "60s", "guests": {"box": guest}}, stuck_timeout="15s")
