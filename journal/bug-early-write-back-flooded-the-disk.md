@@ -12,3 +12,7 @@ waiting flags wait for those.
 `test_sync_file_range_waits_for_what_has_been_started`.
 
 **Cost.** None.
+
+**Tries at breaking.** Beside a VM guest: early write-back of 100 MiB of stores through a mapping held the writer for 0.71 s in all
+(Linux: 0.84 s), and the longest small read took 8.6 ms (4.0 ms). Truncating started pages left a wait of 3 ms. For 1,000 scattered
+pages, `SYNC_FILE_RANGE_WAIT_BEFORE` took 0.33 s and on Linux none. The calls before it were not timed, so the difference is not explained.

@@ -181,6 +181,24 @@ def test_sequences_that_share_a_descriptor_are_read_at_the_disks_speed(simclock)
     assert figures_of(simclock, script, disk=VOLUME) == approx([16 * MB / 125e6], rel=0.1)
 
 
+@pytest.mark.parametrize(
+    "places, descriptor",
+    [
+        ("[at + part * MB // 2 for at in range(0, MB // 2, 4096) for part in range(80)]", "fd"),
+        ("range(0, 40 * MB, 4096)", "reopen()"),
+    ],
+    ids=["many", "opened for each read"],
+)
+def test_a_sequence_that_no_descriptor_remembers_is_read_ahead(simclock, places, descriptor):
+    """A VM's Linux takes 0.3 to 0.5 s, and with no read-ahead it would be 6.5 s."""
+    script = f"""
+        fd = new("log", 40)
+        reopen = lambda: os.close(fd) or os.open("log", os.O_RDONLY)
+        report(timed(lambda: [os.pread({descriptor}, 4096, at) for at in {places}]))
+    """
+    assert 40 * MB / 125e6 < figures_of(simclock, script, disk=VOLUME)[0] < 1
+
+
 @pytest.mark.parametrize("freeing", ['os.unlink, "old"', 'os.truncate, "old", 0'])
 def test_freeing_cached_pages_takes_time(simclock, freeing):
     script = f"""

@@ -37,4 +37,19 @@ Pages ReadAhead::after(Pages wanted, Pages file) {
   return file.within({first, sequence.fetched_until});
 }
 
+Pages ReadAhead::after_cached_run(Pages wanted, Pages file, const PageCache& cache) const {
+  const Pages missed = cache.first_absent(wanted);
+  if (missed.empty()) {
+    return {};
+  }
+  const uint64_t longest = std::min<uint64_t>(largest_window_, missed.first - file.first);
+  uint64_t run = 0;
+  while (run < longest && cache.first_absent({missed.first - run - 1, missed.first - run}).empty()) {
+    ++run;
+  }
+  // A random read may well follow one other.
+  const uint64_t window = run > wanted.count() ? std::min<uint64_t>(run + wanted.count(), largest_window_) : 0;
+  return file.within({wanted.end, missed.first + window});
+}
+
 }  // namespace simclock::kernel

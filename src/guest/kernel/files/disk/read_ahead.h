@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "guest/kernel/files/disk/pages.h"
+#include "guest/kernel/files/disk/page_cache.h"
 
 namespace simclock::kernel {
 
@@ -18,6 +18,8 @@ class ReadAhead {
 
   // What to fetch besides `wanted`, which lies in `file`.
   Pages after(Pages wanted, Pages file);
+  // For a read that `after` has nothing for. A sequence that it has forgotten still shows in the cache.
+  [[nodiscard]] Pages after_cached_run(Pages wanted, Pages file, const PageCache& cache) const;
 
  private:
   struct Sequence {

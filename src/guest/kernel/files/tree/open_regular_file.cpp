@@ -98,7 +98,11 @@ DiskWork OpenRegularFile::begin_cached_read(int64_t offset, size_t count) {
   // Reading a page in several pieces is one use of it.
   const bool goes_on_in_page = std::exchange(end_of_last_read_, start + length) == start && start % kBlockBytes != 0;
   work.first_used = work.to_read.first + (goes_on_in_page ? 1 : 0);
-  const Pages ahead = read_ahead.after(work.to_read, pages->touched_by(0, file().size()));
+  const Pages whole = pages->touched_by(0, file().size());
+  Pages ahead = read_ahead.after(work.to_read, whole);
+  if (ahead.empty()) {
+    ahead = read_ahead.after_cached_run(work.to_read, whole, pages->disk().cache);
+  }
   pages->disk().advance(work);
   pages->disk().start_reading(ahead);
   return work;
