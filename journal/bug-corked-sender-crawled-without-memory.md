@@ -11,3 +11,6 @@
 **Test.** `test_a_corked_sender_that_lacks_memory_does_not_wait_for_its_cork` in `test_guest_kernel_limits.py`.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking.** Beside the same 200 connections, 1 MiB was sent corked in pieces of 100, 4,095 and 4,097 bytes, by `sendfile`, by
+`splice`, by `sendmsg` with two parts, and edge-triggered, each to a reader with and without `SO_RCVLOWAT`. All arrived whole within 12 ms.

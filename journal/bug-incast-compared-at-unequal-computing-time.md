@@ -12,3 +12,6 @@ takes the network's part from the trace, and holds it to 10 µs under both model
 **Test.** `compare.py incast`, and `test_timing.py`: `test_round_trips_match_the_topology`.
 
 **Cost.** None.
+
+**Tries at breaking.** After [the batches were changed](bug-short-transfers-through-shallow-queues.md), which deals the losses afresh, all six
+incast figures were still within 7% of Linux's over 16 seeds. The slowest sender took 140.0 ± 4.4 ms.

@@ -19,13 +19,16 @@ beside the same in ours, showed these departures, in the order in which a transf
 
 **Test.** `test_tcp_on_short_paths.py`: each of eight shallow queues is within 10% by itself.
 
-**After.** Three of 28 paths give the same packets as Linux from first to last. The rest part late, or by a batch that goes one
+**After.** Three of 28 paths give the same segments and acknowledgements as Linux from first to last. The rest part late, or by a batch that goes one
 acknowledgement sooner or later, and [their means are within 6%](../docs/accuracy.md#data-centres-and-reordering). They were up to 15% off.
 
 **What stays apart.** Transfers of 20 MB through 30 KB, at twelve round trips from 180 to 240 µs, take a mean of 65.6 ms on Linux, and
 from 53.5 to 70.0. Ours took 56.9 and now take 69.4, under `cpu: free`. The default model adds about 9%, which had hidden the old error,
 and so is now 16% over a Linux that computes for free. With a reader that wakes 12 µs late in both, it is 69.4 against 67.7. With that
-reader and 3 MB through 20 KB, ours is 13% quicker in the mean, where Linux's own times run from 11.6 to 20.7 ms.
+reader and 3 MB through 20 KB, ours is 13% quicker in the mean, where Linux's own times run from 11.6 to 20.7 ms. The traces part
+where the reader acts half a microsecond sooner and another segment is lost. Over seven delays of 4 to 24 µs and seven round trips, our
+time is 1.01 of Linux's in the mean, but from 0.79 to 1.44 on one path. That is still open, and
+`test_a_shallow_queue_before_a_reader_that_wakes_late` is expected to fail.
 
 **Failed tries.** Mending the blocks alone made one queue 42% slower, since their sizes follow the receiver's window. Rounding CUBIC's
 time as Linux does changed nothing, and was left out. It was meant for 3 transfers of 360 that stayed at two segments under reordering

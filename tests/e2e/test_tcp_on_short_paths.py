@@ -5,17 +5,18 @@ import statistics
 import pytest
 
 from harness import BUILD
+from small_programs import compile_c
 
 FLOW = str(BUILD / "benchmarks/flow")
 DEEP = {"bandwidth": "1Gbps", "queue": "4MB"}
 
 
-def time_over_linuxs(simclock, round_trip_us, link, megabytes, transfers=15, reorder=0):
+def time_over_linuxs(simclock, round_trip_us, link, megabytes, transfers=15, reorder=0, reader=(FLOW, "sink")):
     def scenario(kind):
         # With free computing, no price decides which packets are lost.
         access = {"latency": "2us"}
         common = {"kind": kind, "cpu": "free", "access": access}
-        sink = {"at": "far", "run": [FLOW, "sink"], "expect": "running", "access": access | {"reorder": reorder}}
+        sink = {"at": "far", "run": list(reader), "expect": "running", "access": access | {"reorder": reorder}}
         command = [FLOW, "send", "sink", str(megabytes * 10**6), str(transfers), "0"]
         sender = {"at": "near", "run": [{"command": command, "start": "100ms"}]}
         path = {"between": ["near", "far"], "bandwidth": "10Gbps", "latency": f"{round_trip_us // 2 - 4}us", **link}
@@ -49,3 +50,33 @@ def test_a_short_transfer_through_any_one_shallow_queue(simclock, vm_kernel, kil
 def test_a_short_transfer_through_a_shallow_queue_on_a_longer_path(simclock, vm_kernel, kilobytes):
     link = {"bandwidth": "1Gbps", "queue": f"{kilobytes}KB"}
     assert time_over_linuxs(simclock, 500, link, 4, transfers=3) == pytest.approx(1, abs=0.1)
+
+
+LATE_READER = """
+#include <netinet/in.h>
+#include <poll.h>
+#include <unistd.h>
+int main(void) {
+  static char bytes[1 << 17];
+  const struct sockaddr_in address = {AF_INET, htons(5001)};
+  const int listener = socket(AF_INET, SOCK_STREAM, 0);
+  if (bind(listener, (const void*)&address, sizeof address) != 0 || listen(listener, 1) != 0) return 1;
+  for (;;) {
+    struct pollfd connection = {accept(listener, 0, 0), POLLIN};
+    do {
+      if (poll(&connection, 1, 0) == 0 && poll(&connection, 1, -1) == 1) {
+        for (int call = 0; call < 24; ++call) getppid();
+      }
+    } while (read(connection.fd, bytes, sizeof bytes) > 0);
+    close(connection.fd);
+  }
+}
+"""
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="half a microsecond decides which segment is lost")
+def test_a_shallow_queue_before_a_reader_that_wakes_late(simclock, vm_kernel):
+    reader = [compile_c(simclock, LATE_READER)]
+    link = {"bandwidth": "5Gbps", "queue": "20KB"}
+    ratios = [time_over_linuxs(simclock, trip, link, 3, transfers=3, reader=reader) for trip in (180, 200)]
+    assert ratios == pytest.approx([1, 1], abs=0.1)
