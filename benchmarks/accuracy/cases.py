@@ -105,7 +105,9 @@ def data_centre(round_trip_us: int, trouble: str, link: Link) -> Case:
     name = f"{round_trip_us} µs, {trouble}"
     link = {"bandwidth": "10Gbps", "latency": f"{round_trip_us // 2 - 4}us"} | link
     senders = {"sender": Senders(20 * 10**6, 9)}
-    return Case("data-centre", name, link, senders, typical_time(name), access={"latency": "2us"})
+    # A reader's delay in waking decides what a shallow queue loses, so both kinds must take the same time to compute.
+    settings = {"cpu": "free"} if "queue" in link else {}
+    return Case("data-centre", name, link, senders, typical_time(name), access={"latency": "2us"}, settings=settings)
 
 
 def reordering(round_trip_us: int, chance: str, kilobytes: int) -> Case:
