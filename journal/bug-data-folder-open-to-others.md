@@ -8,12 +8,14 @@
 belongs to another user than itself or root, and a folder that others may write to unless it is sticky. It looks again at
 each call, since the folder may have been removed. Local agents only close `runs`: their folder is as safe as the results.
 
-**Tests.** The last two of tests/e2e/test_secrets.py.
+**Tests.** `test_runs_are_closed_to_other_users` and `test_an_agent_refuses_a_folder_that_others_control`.
 
-**Cost.** Other users cannot read or copy a results folder's `agents/*/runs`. The folders above the data folder are not checked.
+**Cost.** Other users cannot read or copy a results folder's `agents/*/runs`.
 
 **Tries at breaking it.** Another user's link passed as `--data link/.`. With `DATA/runs` a link to another disk, guests could
 list and read the runs. Both are refused.
 
-**Still open.** `test_an_agent_refuses_a_folder_that_others_can_move_away`. The same rule for the folders above would also refuse
-an agent whose disk is mounted under another user's folder, or that runs in a user namespace where root is not mapped.
+**The folders above.** Whoever could write to one could still move the data away. The same rule now holds for every folder and link
+on the way, and those that the agent makes have mode 755 at most. An owner that the agent's user namespace does not map passes, since
+root looks the same there. An agent below another user's folder, as root's in a home folder, is now refused.
+`test_an_agent_refuses_a_folder_that_others_can_move_away` and the test after it show this.

@@ -18,19 +18,26 @@ struct SecretMark {
 
   uint64_t length = 0;
   uint64_t hash = 0;
+  // As earlier releases made them. Any other secret without the prefix may well occur in a library by chance.
+  uint64_t is_random_digits = 0;
 };
 
 // A key that simclock makes is this and then so many hexadecimal digits, so that it is known whoever's it is.
 inline constexpr std::string_view kKeyPrefix = "simclock-key-";
 inline constexpr size_t kKeyDigits = 51;
 
-// Looks for such a key anywhere in a file, whose bytes are given in order.
+// Looks for such a key anywhere in a file, whose bytes are given in order, and for `own` if that is random digits.
 class KeyFinder {
  public:
+  explicit KeyFinder(const SecretMark& own) : own_(own) {}
+
   void add(std::string_view bytes);
   [[nodiscard]] bool has_found() const { return has_found_; }
 
  private:
+  [[nodiscard]] bool is_in(std::string_view text) const;
+
+  SecretMark own_;
   std::string tail_;  // Where a key that the last bytes cut off would begin.
   bool has_found_ = false;
 };
@@ -38,5 +45,8 @@ class KeyFinder {
 // The folder of an agent's runs has this name, and lies beside a file with the second.
 inline constexpr std::string_view kRunsFolder = "runs";
 inline constexpr std::string_view kRunsFolderMark = ".runs-are-hidden-from-guests";
+// A bind mount shows it under any name and without that file, so its mode marks it too. Sticky means nothing on a
+// folder that only its owner can enter.
+inline constexpr unsigned kRunsFolderMode = 01700;
 
 }  // namespace simclock

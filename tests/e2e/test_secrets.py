@@ -81,13 +81,40 @@ def test_a_key_of_the_users_own_making_is_kept_from_its_clusters_guests(simclock
     )
 
 
-@pytest.mark.xfail(strict=True, reason="a key without keygen's prefix is known only at a file's start")
-def test_an_earlier_releases_key_is_known_inside_a_file(simclock, project):
+@pytest.mark.parametrize("before", ["rack 2: ", "ab12", "f" * ((1 << 16) - 30), "x" * ((1 << 20) - 5)], ids=len)
+def test_an_earlier_releases_key_is_known_inside_a_file(simclock, project, before):
     key = os.urandom(32).hex()
     (project / "key").write_text(key + "\n")
-    (project / "notes").write_text(f"rack 2: {key}\n")
-    scenario = {"duration": "1s", "guests": {"a": {"run": f"cat {project}/notes", "expect": "any"}}}
-    assert key not in simclock.run(scenario, cluster=start_cluster(simclock, project)).stdout("a")
+    (project / "notes").write_text(f"{before}{key}00\n")
+    (project / "sums").write_text(f"{before}{key[:-1]}x{key[1:]}{key[::-1]}\n")
+    guest = {"run": f"cat {project}/notes {project}/sums", "expect": "any"}
+    cluster = start_cluster(simclock, project)
+    run = simclock.run({"duration": "1s", "guests": {"a": guest}}, cluster=cluster)
+    assert run.stdout("a") == (project / "sums").read_text() and "Permission denied" in run.stderr("a")
+    guest["files"] = {"sent": str(project / "notes")}
+    refused = simclock.run({"duration": "1s", "guests": {"a": guest}}, 2, cluster=cluster)
+    assert "holds the cluster's key" in refused.said
+
+
+def test_a_key_that_is_a_plain_pattern_closes_no_other_file(simclock, project):
+    (project / "key").write_text("0" * 64)
+    (project / "table").write_text("1" + "0" * 100)
+    scenario = {"duration": "1s", "guests": {"a": {"run": f"cat {project}/table"}}}
+    assert simclock.run(scenario, cluster=start_cluster(simclock, project)).stdout("a") == "1" + "0" * 100
+
+
+@pytest.mark.parametrize("mount", ["data/runs view", "view data/runs"])
+def test_a_bind_mount_shows_no_runs(simclock, project, mount):
+    for name in ["data/runs", "view", "other"]:
+        (project / name).mkdir(parents=True)
+    simclock("keygen", "key")
+    wrapper = ["unshare", "-Urm", "sh", "-c", f'(cd {project} && mount --bind {mount}) && exec "$@"', "sh"]
+    words = ["agent", *flags(dict(listen="127.0.0.1:0", data=project / "data", key_file="key"))]
+    address = simclock.spawn(words, wrapper, stdout=subprocess.PIPE).stdout.readline().split()[-1].decode()
+    cluster = simclock.scenario_file({"key_file": str(simclock.folder / "key"), "hosts": [address]})
+    guest = {"run": ["sh", "-c", f"cd {project}; ls; ls view"], "expect": "any"}
+    run = simclock.run({"duration": "1s", "guests": {"a": guest}}, cluster=cluster)
+    assert run.stdout("a") == "data\nother\n" and "No such file" in run.stderr("a")
 
 
 def test_runs_are_closed_to_other_users(simclock):
@@ -119,10 +146,32 @@ def test_an_agent_refuses_a_folder_that_others_control(simclock):
         assert complaint in agent.stderr.read().decode()
 
 
-@pytest.mark.xfail(strict=True, reason="the folders above --data are not checked")
 def test_an_agent_refuses_a_folder_that_others_can_move_away(simclock):
     simclock("keygen", "key")
-    (simclock.folder / "open/data").mkdir(0o700, parents=True)
+    for name in ["open/inner/data", "theirs/data", "safe/data"]:
+        (simclock.folder / name).mkdir(0o700, parents=True)
     (simclock.folder / "open").chmod(0o777)
-    agent = start_agent(simclock, "open/data", "key")
-    assert agent.stdout.readline() == b"" and agent.wait() == 2
+    (simclock.folder / "open/link").symlink_to("../safe")
+    (simclock.folder / "link").symlink_to("open/inner")
+    complaints = dict.fromkeys(["open/inner", "open/link", "link"], f"other users may write to {simclock.folder}/open,")
+    if os.geteuid() == 0:  # Nobody else can give a file away.
+        os.chown(simclock.folder / "theirs", 65534, -1)
+        complaints["theirs"] = "theirs belongs to another user"
+    for name, complaint in complaints.items():
+        agent = start_agent(simclock, f"{name}/data", "key")
+        assert agent.stdout.readline() == b"" and agent.wait() == 2
+        assert complaint in agent.stderr.read().decode()
+
+
+def test_an_agent_takes_a_folder_below_a_sticky_one_or_one_whose_owner_it_cannot_know(simclock):
+    simclock("keygen", "key")
+    (simclock.folder / "sticky").mkdir()
+    (simclock.folder / "sticky").chmod(0o1777)
+    assert start_agent(simclock, "sticky/all/new/data", "key").stdout.readline().startswith(b"Listening on")
+    # For any other user, the namespace leaves root's folders above without an owner.
+    (simclock.folder / "unmapped/data").mkdir(parents=True)
+    (simclock.folder / "unmapped").chmod(0o755)
+    if os.geteuid() == 0:
+        os.chown(simclock.folder / "unmapped", 1234, -1)
+    words = ["agent", *flags(dict(listen="127.0.0.1:0", data="unmapped/data", key_file="key"))]
+    assert simclock.spawn(words, ["unshare", "-Ur"], stdout=subprocess.PIPE).stdout.readline().startswith(b"Listening")

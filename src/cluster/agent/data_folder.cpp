@@ -5,34 +5,67 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <sstream>
+
 #include "base/error.h"
 #include "base/folders.h"
 #include "base/secrets.h"
+#include "cluster/store/disk.h"
 
 namespace simclock::cluster {
 namespace {
 
 namespace fs = std::filesystem;
 
-struct stat check_owner(const fs::path& path) {
+bool is_trusted(uid_t owner) { return owner == geteuid() || owner == 0; }
+
+// In a user namespace, all whom it does not map show as one user, and root may be among them.
+bool is_unmapped(uid_t owner) {
+  std::istringstream ranges(read_if_offered("/proc/self/uid_map"));
+  for (uint64_t first = 0, outside = 0, count = 0; ranges >> first >> outside >> count;) {
+    if (first <= owner && owner < first + count) {
+      return false;
+    }
+  }
+  return true;
+}
+
+[[noreturn]] void refuse_owner(const fs::path& path, uid_t owner) {
+  throw InputError(
+      fmt::format("{} belongs to another user (uid {}), who could replace what is saved there; choose another --data",
+                  path.string(), owner));
+}
+
+void check_owner(const fs::path& path) {
   struct stat status {};
   for (const auto look : {lstat, stat}) {
     check_call(look(path.c_str(), &status), "cannot look at " + path.string());
-    if (status.st_uid != geteuid() && status.st_uid != 0) {
-      throw InputError(fmt::format(
-          "{} belongs to another user (uid {}), who could replace what is saved there; choose another --data",
-          path.string(), status.st_uid));
+    if (!is_trusted(status.st_uid)) {
+      refuse_owner(path, status.st_uid);
     }
   }
-  return status;
 }
 
-void check_control(const fs::path& folder) {
-  const struct stat status = check_owner(folder);
-  const mode_t writable_by_others = S_IWOTH | (status.st_gid == getegid() ? 0 : S_IWGRP);
+void check_writers(const fs::path& folder, const struct stat& status) {
+  const mode_t writable_by_others = S_IWOTH | (status.st_gid == getegid() || status.st_gid == 0 ? 0 : S_IWGRP);
   if ((status.st_mode & writable_by_others) != 0 && (status.st_mode & S_ISVTX) == 0) {
     throw InputError(fmt::format(
-        "other users may write to {0}, and could replace what is saved there; run `chmod go-w {0}`", folder.string()));
+        "other users may write to {0}, and could replace what is saved there; run `chmod go-w {0}` or `chmod +t {0}`",
+        folder.string()));
+  }
+}
+
+// Whoever controls a folder or a link on the way can put other data in its place.
+void check_way_to(const fs::path& folder) {
+  for (const fs::path& step : steps_to(folder)) {
+    struct stat status {};
+    check_call(lstat(step.c_str(), &status), "cannot look at " + step.string());
+    if (!is_trusted(status.st_uid) && !is_unmapped(status.st_uid)) {
+      refuse_owner(step, status.st_uid);
+    }
+    if (S_ISDIR(status.st_mode)) {
+      check_writers(step, status);
+    }
   }
 }
 
@@ -45,7 +78,8 @@ fs::path make_data_folder(const fs::path& path, FolderUse use) {
       check_owner(path);
       fs::permissions(path, fs::perms::owner_all);
     }
-    check_control(path);
+    check_owner(path);
+    check_way_to(path);
   }
   sync_way_to(path);
   fs::path runs = path / kRunsFolder;
@@ -73,7 +107,7 @@ void claim_data_folder(const fs::path& folder, FolderUse use) {
     }
   }
   // Results may lie on a file system without modes.
-  if (chmod(runs.c_str(), S_IRWXU) != 0 && use == FolderUse::kOwn && errno != EROFS) {
+  if (chmod(runs.c_str(), kRunsFolderMode) != 0 && use == FolderUse::kOwn && errno != EROFS) {
     throw_errno("cannot close it");
   }
   // A full disk must not keep the agent from serving what it has. The next join tries again.

@@ -35,7 +35,7 @@ BundleEntry pack(const scenario::BundledFile& file, bool in_setup, const SecretM
     return {file.name, BundleEntry::Kind::kFolder};
   }
   const auto input = FileDescriptor::open(file.source, O_RDONLY);
-  KeyFinder finder;
+  KeyFinder finder(key);
   const bool runnable = (status.permissions() & fs::perms::owner_exec) != fs::perms::none;
   BundleEntry entry{file.name, runnable ? BundleEntry::Kind::kProgram : BundleEntry::Kind::kFile};
   if (in_setup) {

@@ -31,9 +31,14 @@ struct BytecodeHeader {
   uint32_t source_time;
 };
 
-bool is_key(int descriptor, const std::string& path) try {
+SecretMark own_key() {
   const auto mark = guest::sightings::recall(Sighting::Kind::kSecret, "");
-  return mark && load<SecretMark>(as_view(*mark).data()).begins_file(descriptor);
+  return mark ? load<SecretMark>(as_view(*mark).data()) : SecretMark{};
+}
+
+bool is_key(int descriptor, const std::string& path) try {
+  const SecretMark key = own_key();
+  return key.length > 0 && key.begins_file(descriptor);
 } catch (const std::system_error& error) {
   errno = error.code().value();
   host_failed("read", path);
@@ -112,7 +117,7 @@ std::string HostFile::survey(uint64_t size, bool bundled) {
   std::string answer(sizeof(Summary), '\0');
   XXH3_state_t whole;
   XXH3_64bits_reset(&whole);
-  KeyFinder finder;
+  KeyFinder finder(own_key());
   std::array<uint8_t, kChunkBytes> chunk;
   for (uint64_t at = 0; at < size; at += chunk.size()) {
     const size_t length = std::min(chunk.size(), size - at);

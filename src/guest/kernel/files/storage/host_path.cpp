@@ -20,17 +20,20 @@ namespace {
 
 using guest::Sighting;
 
-bool holds_agents_runs(const std::string& path) {
-  const size_t name = path.rfind('/') + 1;
-  if (std::string_view(path).substr(name) != kRunsFolder) {
-    return false;
-  }
-  struct stat mark {};
-  const bool is_marked = lstat(path.substr(0, name).append(kRunsFolderMark).c_str(), &mark) == 0;
-  if (!is_marked && errno != ENOENT && errno != ENOTDIR && errno != EACCES && errno != ENAMETOOLONG) {
+// 0 if this user cannot look at it, as at another's mount.
+uint32_t mode_if_offered(const std::string& path) {
+  struct stat status {};
+  if (lstat(path.c_str(), &status) != 0 && errno != ENOENT && errno != ENOTDIR && errno != EACCES && errno != EPERM &&
+      errno != ENAMETOOLONG && errno != ENOTCONN && errno != ESTALE) {
     host_failed("look at", path);
   }
-  return is_marked;
+  return status.st_mode;
+}
+
+bool holds_agents_runs(const std::string& path, uint32_t mode) {
+  const size_t name = path.rfind('/') + 1;
+  return (mode & ALLPERMS) == kRunsFolderMode || (std::string_view(path).substr(name) == kRunsFolder &&
+                                                  mode_if_offered(path.substr(0, name).append(kRunsFolderMark)) != 0);
 }
 
 }  // namespace
@@ -96,7 +99,7 @@ guest::HostFileStatus HostPath::look_up() const {
     return {.error = errno == EACCES && !bundled_ ? ENOENT : refusal("look at").code};
   }
   check_as_unpacked();
-  if (!shows(status.st_mode) || (!bundled_ && S_ISDIR(status.st_mode) && holds_agents_runs(path_))) {
+  if (!shows(status.st_mode) || (!bundled_ && S_ISDIR(status.st_mode) && holds_agents_runs(path_, status.st_mode))) {
     return {.error = ENOENT};
   }
   return {.mode = status.st_mode, .size = S_ISDIR(status.st_mode) ? 0 : static_cast<uint64_t>(status.st_size)};
@@ -145,7 +148,8 @@ std::string HostPath::read_listing() const {
         continue;
       }
       const uint32_t type = entry.d_type == DT_UNKNOWN ? (*this / name).look_up().mode & S_IFMT : DTTOIF(entry.d_type);
-      if (shows(type) && (bundled_ || !S_ISDIR(type) || !holds_agents_runs((*this / name).path_))) {
+      const auto is_hidden = [](const std::string& path) { return holds_agents_runs(path, mode_if_offered(path)); };
+      if (shows(type) && (bundled_ || !S_ISDIR(type) || !is_hidden((*this / name).path_))) {
         names.push_back({std::string(name), type});
       }
     }
