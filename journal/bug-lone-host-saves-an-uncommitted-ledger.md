@@ -14,10 +14,16 @@ announced or another host's vote proves.
 
 **Failed try.** Going back to what was announced, whatever the other host had. That took from it a commit that it could prove.
 
-**Rest.** A new coordinator cannot know whether the last commit was announced, so it keeps it. The absent host then has that
-commit's records and ledger, but may lack the proof.
-`test_nor_does_one_that_is_resumed_alone_between_a_commits_two_ledgers` shows that, and is expected to fail.
+**The same after a `resume`.** A new coordinator could not know whether the last commit had been announced, so it kept it, though
+the absent host might lack the proof. With two voters a commit now has a third ledger, which says that both have the proof, and nothing
+is announced before that is committed. A lone host that has the third keeps the commit. One that lacks it knows that it was never
+announced. `test_nor_does_one_that_is_resumed_alone_between_a_commits_two_ledgers` shows it.
 
-**Tries at breaking it.** What remains is older than the second ledger. With 0.3.0's protocol, the coordinator and one host were
+**Not taken.** Asking the results folder what was announced, which does nothing for a `resume` into a new folder.
+
+**Cost.** A third round of syncs for each commit that moves the saved point, with exactly two voters. `collect` from one of the two
+alone may still prove one commit more than was announced, and than the other proves.
+
+**Tries at breaking it,** before the third ledger. What remained was older than the second ledger. With 0.3.0's protocol, the coordinator and one host were
 killed while that host synced its vote, and the run was resumed on the other. It said 8.9 s were saved, and `collect` from the first
 found 4.5 s; two more tries went alike. The second ledger moves that gap from a commit's first round to its second.

@@ -44,7 +44,6 @@ def test_a_host_that_goes_on_alone_calls_nothing_saved_that_the_other_does_not_k
     assert collected_from(rig, killed(run), [1]) >= run.summary["saved_until_ns"] > 0
 
 
-@pytest.mark.xfail(strict=True, reason="a new coordinator cannot know that the last commit was never announced")
 def test_nor_does_one_that_is_resumed_alone_between_a_commits_two_ledgers(make_rig):
     rig = make_rig(2)
     faults = [DiskFault(rig.tool).restart_agent(rig, host) for host in rig.hosts]

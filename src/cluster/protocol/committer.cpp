@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/protocol/lineage.h"
+
 namespace simclock::cluster {
 
 void Committer::propose(History history, WallTime now) {
@@ -10,8 +12,14 @@ void Committer::propose(History history, WallTime now) {
   if (sequence_ > 0 && !busy_) {
     history.ledger.last_commit = proposal_.ledger.version;
     history.ledger.committed = proposal_.ledger.standing();
+    history.ledger.announceable_until = history.ledger.electorates.back().size() == 2
+                                            ? proven_part_of(proposal_.ledger).saved_until
+                                            : proposal_.ledger.saved_until;
   } else if (!history.ledger.last_commit) {
     history.ledger.last_commit = Version{};
+  }
+  if (history.ledger.electorates.back().size() == 1) {
+    history.ledger.announceable_until = history.ledger.saved_until;
   }
   proposal_ = std::move(history);
   proposal_.ledger.version = {team_.epoch, ++sequence_};
@@ -52,7 +60,8 @@ bool Committer::on_accepted(HostId host, const Accepted& answer, WallTime now) {
   accepted_by_.emplace(host, team_.voters.at(host));
   busy_ = !std::ranges::includes(accepted_by_, proposal_.ledger.electorates.back()) ||
           !has_quorum(proposal_.ledger.electorates, accepted_by_);
-  if (!busy_ && !proposal_.ledger.proves_its_standing()) {
+  const Ledger& ledger = proposal_.ledger;
+  if (!busy_ && (!ledger.proves_its_standing() || ledger.announceable_until < ledger.saved_until)) {
     propose(proposal_, now);
   } else if (!busy_) {
     reported_saved_until_ = proposal_.ledger.saved_until;

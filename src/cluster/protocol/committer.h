@@ -11,6 +11,9 @@ namespace simclock::cluster {
 //
 // A voter cannot tell whether its last ledger was committed. So one that takes the run further is followed by another
 // that says it was, and only that one is reported. Any one voter can then prove all that users have been told.
+//
+// Of two voters, one may go on alone, and must then know what the other can prove. So there a third ledger follows,
+// which says that the second was committed.
 class Committer {
  public:
   explicit Committer(Team& team) : team_(team) {}

@@ -152,6 +152,8 @@ struct Ledger {
   // The newest ledger that was known to be committed when this one was proposed. Formats before the fourth lack it.
   std::optional<Version> last_commit;
   Standing committed;  // That ledger's.
+  // While a voter has no newer ledger, no more than this has been called saved. Of two voters, both can prove it.
+  Instant announceable_until;
 
   [[nodiscard]] std::vector<StoredFile> logs() const;
   [[nodiscard]] Hosts members() const;
@@ -161,8 +163,8 @@ struct Ledger {
   // Something that is shown, or the checkpoint, rests on all that was recorded before this.
   [[nodiscard]] Instant final_until() const { return std::max(shown_until, checkpoint.at); }
   SIMCLOCK_FIELDS(version, electorates, shown_until, saved_until, checkpoint, logs_by_epoch, recoveries, outcome,
-                  SinceFormat(3, ancestors), SinceFormat(4, witnesses), SinceFormat(4, last_commit),
-                  SinceFormat(4, committed))
+                  SinceFormat(3, ancestors), SinceFormat(4, witnesses), SinceFormat(4, announceable_until),
+                  SinceFormat(4, last_commit), SinceFormat(4, committed))
 };
 
 struct History {

@@ -61,7 +61,7 @@ Ledger saved_part_of(const Ledger& newest, const std::map<HostId, Vote>& votes) 
 
 Instant saved_beside_lone_host(const Ledger& ledger, const std::map<HostId, Vote>& others,
                                std::optional<Instant> announced) {
-  Instant known = announced.value_or(kNever);
+  Instant known = announced.value_or(ledger.announceable_until);
   for (const auto& [host, vote] : others) {
     known = std::max(known, proven_part_of(vote.accepted.value_or(History{}).ledger).saved_until);
   }
