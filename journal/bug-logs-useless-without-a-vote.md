@@ -10,16 +10,20 @@ with 0. A host that could not read its vote was not asked for its logs, though i
 is written before the vote, whose sync of the folder covers its name, so a power loss leaves it current or unreadable.
 `collect` reads logs from every host that answers.
 
+With the spares gone too, `collect` still failed. So a host with guests also appends to its log each ledger that proves the run has
+come further, before it answers that it has accepted it. A host without a vote offers the newest sound one in any log that it has. Such a ledger names its
+run, since an adopted log holds those of a run that may have gone another way.
+
 **Not taken.** Working a ledger out from the logs. They do not say what was abandoned, where an epoch took over, or how the run
 ended, so it could show records that were never saved.
 
-**Tests.** In tests/e2e/test_saved_copies.py: `logs_outlive_the_manifests_and_the_votes`, `an_older_vote_does_not_hide` and
+**Tests.** In tests/e2e/test_saved_copies.py: `logs_outlive_the_manifests_and_the_votes`, `logs_outlive_every_vote_and_its_spare`,
+`logs_alone_give_all`, `the_logs_of_a_finished_run`, `an_older_vote_does_not_hide` and
 `collect_reads_the_logs_of_a_host`.
 
-**Cost.** One more small write, without a sync, at each commit. What earlier releases left has no spare copy.
+**Cost.** Two more small writes, without a sync, at each commit, and logs grow by a ledger for each. What earlier releases left has
+neither. The last ledger in a log is not synced or copied, so it can be older than the last commit.
 
-**Tries at breaking it.** Twelve mixes of lost votes with rolled-back folders or spares, on three hosts. The run's own folder
+**Tries at breaking it,** before logs held ledgers. Twelve mixes of lost votes with rolled-back folders or spares, on three hosts. The run's own folder
 never lost anything. A fresh one got the whole run, or an error where both copies of a log were gone. Where every vote was
 lost and every spare rolled back, it got the earlier part as an interrupted run, since nothing else knew of more.
-
-**Still open.** `test_logs_outlive_every_vote_and_its_spare`.

@@ -1,5 +1,6 @@
 #include "cluster/agent/bundle_watch.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <thread>
@@ -36,9 +37,15 @@ TEST_F(BundleWatchTest, AllowsASecondNameToComeAndGo) {
   EXPECT_NO_THROW(watch.check());
 }
 
+TEST_F(BundleWatchTest, AllowsASecondNameToComeAndGoBetweenTwoChecks) {
+  link();
+  fs::remove(folder.path / "backup");
+  EXPECT_NO_THROW(watch.check());
+}
+
 TEST_F(BundleWatchTest, NoticesAChangeMadeThroughASecondNameWithTheTimePutBack) {
   link();
-  folder.write("backup", "behind");
+  FileDescriptor::open(folder.path / "backup", O_WRONLY).write_all(as_view(std::string_view("behind")));
   guest::give_bundle_time(program);
   EXPECT_THROW(watch.check(), std::runtime_error);
 }

@@ -144,7 +144,7 @@ def test_resume_changes_no_result_in_a_copy_made_of_hard_links(simclock):
     os.truncate(tape, tape.stat().st_size - 1)
     copy = simclock.fresh_path("copy")
     subprocess.run(["cp", "-al", run.dir, copy], check=True)
-    before = {file: file.read_bytes() for file in copy.rglob("*") if file.is_file() and "agents" not in file.parts}
+    before = {file: file.read_bytes() for file in copy.rglob("*") if file.is_file()}
     simclock("resume", run.dir)
     assert run.stdout("g") == "one\ntwo\n"
     assert [file for file, contents in before.items() if file.read_bytes() != contents] == []

@@ -1,5 +1,6 @@
 """What is called saved has two sound copies of all that it needs, and is found again from whatever is left."""
 
+import contextlib
 import errno
 import json
 import os
@@ -61,7 +62,6 @@ def test_an_older_vote_does_not_hide_what_was_saved_under_lost_ones(simclock, ma
     assert again.summary["status"] == "completed" and again.digest == run.digest
 
 
-@pytest.mark.xfail(strict=True, reason="logs do not say what was abandoned, or how the run ended")
 def test_logs_outlive_every_vote_and_its_spare(simclock):
     run = simclock.run(talkers(1), hosts=2)
     digest = run.digest
@@ -70,6 +70,74 @@ def test_logs_outlive_every_vote_and_its_spare(simclock):
     shutil.rmtree(run.dir / "records")
     simclock("collect", run.dir)
     assert run.digest == digest
+
+
+@pytest.mark.parametrize("cpu", ["free", "measured"])
+def test_logs_alone_give_all_that_was_saved_and_nothing_more(simclock, make_rig, cpu):
+    rig = make_rig(3)
+    with simclock.held_at(1) as gate:
+        run = rig.start(talkers(cpu=cpu), checkpoint_every="50ms", host_timeout="1h")
+        await_saved(run)
+        os.kill(rig.workers(1)[0], signal.SIGKILL)
+        wait_for(lambda: run.summary["epoch"] > 1, "a recovery")
+        gate.move_to(2 * 10**9)
+        wait_for(lambda: run.progress[-1]["saved_until_ns"] > 1e9, "more to be saved")
+        run.process.kill()
+        run.wait(None)
+        for host in rig.hosts:
+            rig.kill_agent(host)
+            rig.start_agent(host)
+    with_votes = rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait()
+    for host in rig.hosts:
+        shutil.rmtree(folder_of(rig, host, run) / "checkpoints", ignore_errors=True)
+        for name in ["vote", "ledger"]:
+            (folder_of(rig, host, run) / name).unlink()
+    without = rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait()
+    without.verify()
+    assert without.summary["status"] == "interrupted"
+    assert run.progress[-1]["saved_until_ns"] <= without.summary["saved_until_ns"] <= 2e9
+    outputs = sorted([each.stdout("g1") for each in (run, with_votes, without)], key=len)
+    assert all(outputs[-1].startswith(output) for output in outputs) and outputs[0]
+
+
+def test_the_logs_of_a_finished_run_say_how_it_ended(simclock, make_rig):
+    rig = make_rig(2)
+    run = rig.start({"duration": "1s", "guests": {"a": {"run": "sh -c 'echo kept >own; exit 3'"}}}).wait(1)
+    for host in rig.hosts:
+        (folder_of(rig, host, run) / "ledger").unlink()
+        rot(folder_of(rig, host, run) / "vote", 30)
+    again = rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait(None)
+    assert [again.summary[key] for key in ("ended", "reason", "digest")] == [True, run.summary["reason"], run.digest]
+    assert (again.files("a") / "own").read_text() == "kept\n"
+
+
+def link_as_a_backup(folder, backup):
+    """As `cp -al` does, of the files that stay for long enough."""
+    for file in live_glob(folder, "**"):
+        with contextlib.suppress(FileNotFoundError):
+            if file.is_file():
+                (backup / file.relative_to(folder)).parent.mkdir(parents=True, exist_ok=True)
+                os.link(file, backup / file.relative_to(folder))
+    return backup
+
+
+def test_a_backup_by_hard_links_neither_disturbs_a_live_run_nor_follows_it(simclock):
+    (simclock.folder / "data").write_bytes(os.urandom(1 << 20))
+    scenario = talkers(files=["data"])
+    with simclock.held_at(1) as gate:
+        run = simclock.start(scenario, hosts=2, checkpoint_every="1h", host_timeout="1h")
+        backups = {}
+        for second in [1, 2]:
+            gate.move_to(second * 10**9)
+            wait_for(lambda: any(line["saved_until_ns"] == second * 1e9 for line in run.progress), "the gate")
+            shutil.rmtree(link_as_a_backup(run.dir / "agents", simclock.fresh_path("brief")))
+            backup = link_as_a_backup(run.dir / "agents", simclock.fresh_path("backup"))
+            backups |= {log: log.read_bytes() for log in backup.glob("*/runs/*/records/*.log")}
+    assert run.wait().summary["recoveries"] == [] and run.summary["copies"] == 2
+    assert len(backups) == 8 and [log for log, before in backups.items() if log.read_bytes() != before] == []
+    shutil.rmtree(run.dir / "records")
+    simclock("collect", run.dir)
+    assert run.summary["copies"] == 2 and run.digest == simclock.run(scenario, hosts=2).digest
 
 
 def test_collect_reads_the_logs_of_a_host_that_cannot_read_its_vote(simclock, make_rig):

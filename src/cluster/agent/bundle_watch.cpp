@@ -8,8 +8,7 @@ namespace fs = std::filesystem;
 
 BundleWatch::Seen BundleWatch::look_at(const fs::path& path) {
   std::error_code ignored;
-  return {stamp_of(path), fs::status(path, ignored).permissions(), fs::hard_link_count(path, ignored),
-          fingerprint_of(path)};
+  return {stamp_of(path), fs::status(path, ignored).permissions(), fingerprint_of(path)};
 }
 
 void BundleWatch::watch(const std::vector<fs::path>& paths) {
@@ -28,8 +27,8 @@ void BundleWatch::check() {
     // Profilers and backup tools give files second names, which moves the stamp and nothing that a guest sees.
     const Seen now = look_at(path);
     const bool only_linked = now.stamp && before.stamp && now.stamp->inode == before.stamp->inode &&
-                             now.names != before.names && now.permissions == before.permissions &&
-                             now.fingerprint == before.fingerprint && guest::has_bundle_time(path);
+                             now.permissions == before.permissions && now.fingerprint == before.fingerprint &&
+                             guest::has_bundle_time(path);
     if (!only_linked) {
       throw std::runtime_error(path.string() + " was removed or changed");
     }

@@ -21,7 +21,6 @@ class BundleWatch {
   struct Seen {
     std::optional<FileStamp> stamp;  // A folder has none.
     std::filesystem::perms permissions{};
-    uintmax_t names = 0;
     uint64_t fingerprint = 0;
   };
 

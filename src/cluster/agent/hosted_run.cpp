@@ -173,10 +173,10 @@ void HostedRun::commit(Work& work, const Commit& order) {
   }
   store_.look_over_logs(order.ledger);
   save(work.assignment, std::move(vote));
-  work.assignment.tell(Accepted{order.ledger.version.sequence});
   if (work.runner) {
     work.runner->acknowledge(order.ledger);
   }
+  work.assignment.tell(Accepted{order.ledger.version.sequence});
 }
 
 // The order shows that a ledger of this epoch is committed, which settles how much of the earlier logs counts.

@@ -1,7 +1,6 @@
 #include "cluster/agent/log_writer.h"
 
 #include "base/disk_reserve.h"
-#include "base/disk_wait.h"
 #include "cluster/store/log_format.h"
 
 namespace simclock::cluster {
@@ -14,8 +13,8 @@ constexpr uint64_t kMostUncommitted = 256 << 20;
 
 LogWriter::LogWriter(Assignment assignment, FileStore& store)
     : assignment_(std::move(assignment)),
-      store_(store),
       name_(log_name(assignment_.epoch, assignment_.session->host)),
+      log_(store, name_),
       thread_([this](const std::stop_token& stop) {
         try {
           write_until(stop);
@@ -33,7 +32,8 @@ void LogWriter::append(engine::Recorded segment, const std::stop_token& stop) {
   }
   frames.push_back({segment.worker, std::move(segment.segment.file)});
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, stop, [this] { return appended_ - acknowledged_ < kMostUncommitted; });
+  // Ledgers in the log count only among what is acknowledged.
+  changed_.wait(lock, stop, [this] { return appended_ < acknowledged_ + kMostUncommitted; });
   for (Frame& frame : frames) {
     appended_ += sizeof(LogFrame) + frame.bytes.size();
     waiting_.push_back(std::move(frame));
@@ -42,6 +42,7 @@ void LogWriter::append(engine::Recorded segment, const std::stop_token& stop) {
 }
 
 void LogWriter::acknowledge(const Ledger& ledger) {
+  log_.note(ledger);
   const std::scoped_lock lock(mutex_);
   for (const EpochLogs& epoch_logs : ledger.logs_by_epoch) {
     for (const StoredFile& log : epoch_logs.logs) {
@@ -58,29 +59,10 @@ std::vector<LogWriter::Frame> LogWriter::await_batch(const std::stop_token& stop
 }
 
 void LogWriter::write_until(const std::stop_token& stop) {
-  const std::filesystem::path path = store_.folder() / name_;
-  const FileDescriptor log = store_.begin_log(name_);
-  store_.sync({name_});
-  std::optional<FileStamp> as_left = stamp_of(path);
-  StreamHash checksum;
+  log_.begin();
   for (auto batch = await_batch(stop); !batch.empty(); batch = await_batch(stop)) {
-    // Writing to a file that has been removed would succeed.
-    if (!as_left || stamp_of(path) != as_left) {
-      throw std::runtime_error(path.string() + " was removed or changed");
-    }
     bundle_.check();
-    for (const auto& [worker, bytes] : batch) {
-      const DiskWait waiting(path);
-      demand_room_for_records(path, bytes.size());
-      const LogFrame frame = LogFrame::of(worker, bytes.size());
-      for (const ByteView part : {bytes_of(frame), ByteView(bytes)}) {
-        log.write_all(part);
-        checksum.add(part);
-      }
-    }
-    as_left = stamp_of(path);
-    sync_or_forget(path);
-    assignment_.tell(Logged{{name_, checksum.length(), checksum.value()}});
+    assignment_.tell(Logged{log_.append_and_sync(batch)});
   }
 }
 

@@ -7,7 +7,7 @@
 
 #include "cluster/agent/assignment.h"
 #include "cluster/agent/bundle_watch.h"
-#include "cluster/store/file_store.h"
+#include "cluster/store/live_log.h"
 
 namespace simclock::cluster {
 
@@ -20,22 +20,19 @@ class LogWriter {
   void append(engine::Recorded segment, const std::stop_token& stop);
   // From now on nothing is logged if any of these files has changed, since guests may have seen that and recorded it.
   void rely_on(const std::vector<std::filesystem::path>& files) { bundle_.watch(files); }
-  // Notes how much of the log the ledger has.
+  // Notes how much of the log an accepted ledger has, and keeps the ledger in the log. Throws std::system_error.
   void acknowledge(const Ledger& ledger);
 
  private:
-  struct Frame {
-    uint32_t worker = 0;
-    Bytes bytes;
-  };
+  using Frame = LiveLog::Frame;
 
   void write_until(const std::stop_token& stop);
   std::vector<Frame> await_batch(const std::stop_token& stop);
 
   Assignment assignment_;
-  FileStore& store_;
   BundleWatch bundle_;
   std::string name_;
+  LiveLog log_;
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::vector<Frame> waiting_;

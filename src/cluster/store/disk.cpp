@@ -87,7 +87,7 @@ std::optional<FileStamp> stamp_of(const fs::path& file) {
     return std::nullopt;
   }
   return FileStamp{status.st_ino, static_cast<uint64_t>(status.st_size),
-                   status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec};
+                   status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec, status.st_nlink};
 }
 
 std::string read_if_there(const fs::path& file) {

@@ -18,11 +18,12 @@ namespace simclock::cluster {
 // Files are read and sent in pieces of this size.
 inline constexpr size_t kChunkBytes = 256 << 10;
 
-// Changes whenever a file is written to or replaced.
+// Changes whenever a file is written to or replaced, or gains or loses a name.
 struct FileStamp {
   uint64_t inode = 0;
   uint64_t size = 0;
   int64_t changed_ns = 0;
+  uint64_t names = 0;
 
   auto operator<=>(const FileStamp&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
 };

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/disk_reserve.h"
 #include "base/disk_wait.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
@@ -86,6 +87,12 @@ bool FileStore::fetch(const StoredFile& file, const Source& source) {
   const fs::path target = extends ? path : fs::path(path.string() + kPartialSuffix);
   std::optional<DiskWait> waiting(target);
   make_folders_for(file.name);
+  if (extends) {
+    detach(file.name);
+  } else {
+    // What a crash left there may have other names too.
+    fs::remove(target);
+  }
   const auto output = FileDescriptor::open(target, O_WRONLY | (extends ? 0 : O_CREAT | O_TRUNC));
   waiting.reset();
   output.seek(checksum.length());
@@ -128,6 +135,15 @@ FileDescriptor FileStore::begin_log(const std::string& name) const {
   const DiskWait waiting(folder_ / name);
   make_folders_for(name);
   return FileDescriptor::open(folder_ / name, O_WRONLY | O_CREAT | O_EXCL);
+}
+
+void FileStore::detach(const std::string& name) const {
+  const fs::path path = folder_ / name;
+  if (const auto stamp = stamp_of(path); stamp && stamp->names > 1) {
+    const DiskWait waiting(path);
+    demand_room_for_records(path, stamp->size);
+    detach_from_hard_links(path);
+  }
 }
 
 void FileStore::begin_epoch(Epoch epoch) {

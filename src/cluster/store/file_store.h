@@ -37,6 +37,9 @@ class FileStore {
   void sync(const std::vector<std::string>& names);
   // Makes the log that this host's workers append to.
   [[nodiscard]] FileDescriptor begin_log(const std::string& name) const;
+  // Before a log grows: if it has other names, as in a backup, they keep what they have and it goes on as a copy.
+  // Throws NoRoomForRecords.
+  void detach(const std::string& name) const;
   void begin_epoch(Epoch epoch);
   bool counts_as_copy(const std::string& name);
 

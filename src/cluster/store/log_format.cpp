@@ -35,13 +35,16 @@ void LogParser::feed(ByteView bytes, const OnSegment& on_segment) {
   ByteView rest = pending_;
   while (rest.size() >= sizeof(LogFrame)) {
     const auto frame = load<LogFrame>(rest.data());
-    if (frame.check != LogFrame::of(frame.worker, frame.length).check) {
+    if (!frame.is_sound()) {
       throw records::DamagedRecords("a log's frame is damaged");
     }
     if (rest.size() - sizeof frame < frame.length) {
       break;
     }
-    on_segment(frame.worker, rest.subspan(sizeof frame, frame.length));
+    const ByteView contents = rest.subspan(sizeof frame, frame.length);
+    if (frame.worker != kLedgerFrame) {
+      on_segment(frame.worker, contents);
+    }
     rest = rest.subspan(sizeof frame + frame.length);
     offset_ += sizeof frame + frame.length;
   }

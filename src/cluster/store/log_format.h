@@ -1,7 +1,7 @@
 #pragma once
 
 // A log is a sequence of frames, each a LogFrame and then one worker's segment file, or what its guests have been
-// told about the host's files. That comes before the first segment that it affects.
+// told about the host's files. That comes before the first segment that it affects. Some frames hold a ledger instead.
 
 #include <functional>
 
@@ -17,9 +17,11 @@ struct LogFrame {
   uint32_t check = 0;  // The low half of hash64 of the 12 bytes above. The segment has its own checksum and version.
 
   static LogFrame of(uint32_t worker, uint64_t length);
+  [[nodiscard]] bool is_sound() const { return check == of(worker, length).check; }
 };
 
 // In place of a worker's number.
+inline constexpr uint32_t kLedgerFrame = ~uint32_t{2};
 inline constexpr uint32_t kSightingsFrame = ~uint32_t{1};
 inline constexpr uint32_t kUndatedSightingsFrame = ~uint32_t{0};  // Of formats before the fourth.
 
@@ -34,7 +36,7 @@ Bytes encode_sightings(const LoggedSightings& logged);
 // Throws records::DamagedRecords.
 LoggedSightings decode_sightings(uint32_t kind, ByteView bytes);
 
-// Cuts a log into its segments, as its bytes arrive.
+// Cuts a log into its segments, as its bytes arrive. It passes over ledgers.
 class LogParser {
  public:
   using OnSegment = std::function<void(uint32_t worker, ByteView segment)>;

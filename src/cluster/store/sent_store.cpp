@@ -151,6 +151,7 @@ void SentStore::borrow(const std::vector<ContentId>& wanted, const fs::path& run
         if (run->path() == run_folder_ || !other.holds(id)) {
           return false;
         }
+        const DiskWait waiting(path_of(id));
         fs::create_directories(run_folder_ / kSentFolder);
         fs::remove(path_of(id));
         fs::create_hard_link(other.path_of(id), path_of(id));

@@ -6,6 +6,7 @@
 #include "base/file_descriptor.h"
 #include "base/serialize.h"
 #include "cluster/store/disk.h"
+#include "cluster/store/logged_ledger.h"
 #include "cluster/store/sealed.h"
 #include "cluster/transport/key.h"
 
@@ -95,7 +96,7 @@ bool VoteFile::has_lost_one() const {
 }
 
 std::optional<Ledger> VoteFile::lost_ledger() const {
-  std::optional<Ledger> newest;
+  std::optional<Ledger> newest = has_lost_one() ? newest_logged_ledger(folder_) : std::nullopt;
   for (const fs::path& file : lost_votes()) {
     if (auto stored = decode_vote(read_if_there(file));
         stored && stored->ledger && (!newest || stored->ledger->version > newest->version)) {
@@ -134,7 +135,7 @@ void VoteFile::save(HostId host, Vote vote) {
   }
   std::string file = seal(kVoteKind, encode(stored));
   if (stored.ledger) {
-    // The logs alone do not tell what is saved from what was abandoned. No promise rests on this, so it is not synced.
+    // Only a host with guests has a log to keep ledgers in. No promise rests on this, so it is not synced.
     const DiskWait waiting(folder_);
     replace_file(folder_ / kSpareFile, as_view(file));
   }

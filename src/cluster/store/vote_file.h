@@ -22,8 +22,8 @@ class VoteFile {
   [[nodiscard]] std::optional<HostId> host() const { return host_; }
   // Whether the host has had a vote in this run that does not count any more.
   [[nodiscard]] bool has_lost_one() const;
-  // The newest ledger of those, or of the spare copy that each save leaves. It has no say in an election, but still
-  // tells what was saved.
+  // The newest ledger of those, of the spare copy that each save leaves, or in the logs. It has no say in an election,
+  // but still tells what was saved.
   [[nodiscard]] std::optional<Ledger> lost_ledger() const;
 
   // Returns once the vote is on disk.

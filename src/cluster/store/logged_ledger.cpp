@@ -1,0 +1,77 @@
+#include "cluster/store/logged_ledger.h"
+
+#include "base/serialize.h"
+#include "cluster/store/disk.h"
+#include "cluster/store/log_format.h"
+#include "cluster/store/sealed.h"
+
+namespace simclock::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kKind = "SCLEDGR\n";
+
+struct LoggedLedger {
+  std::string run;  // A run that adopts another's logs does not go on from all that those say.
+  Ledger ledger;
+  SIMCLOCK_FIELDS(run, ledger)
+};
+
+struct Extent {
+  uint64_t offset = 0;
+  uint64_t length = 0;
+};
+
+std::string read_extent(const fs::path& log, Extent extent) {
+  std::string bytes;
+  read_copy(log, extent.offset, extent.length, [&](ByteView chunk) { bytes += as_text(chunk); });
+  return bytes;
+}
+
+// As far as the log's frames are sound.
+std::vector<Extent> ledgers_in(const fs::path& log) {
+  std::vector<Extent> ledgers;
+  for (uint64_t at = 0;;) {
+    const std::string header = read_extent(log, {at, sizeof(LogFrame)});
+    if (header.size() < sizeof(LogFrame) || !load<LogFrame>(as_view(header).data()).is_sound()) {
+      return ledgers;
+    }
+    const auto frame = load<LogFrame>(as_view(header).data());
+    at += sizeof frame;
+    if (frame.worker == kLedgerFrame) {
+      ledgers.push_back({at, frame.length});
+    }
+    at += frame.length;
+  }
+}
+
+std::optional<LoggedLedger> last_ledger_in(const fs::path& log) {
+  for (std::vector<Extent> ledgers = ledgers_in(log); !ledgers.empty(); ledgers.pop_back()) {
+    const std::string bytes = read_extent(log, ledgers.back());
+    if (const auto opened = unseal(kKind, bytes)) {
+      return decode_stored<LoggedLedger>(std::string(opened->payload), opened->format);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Bytes encode_logged_ledger(const fs::path& run_folder, const Ledger& ledger) {
+  const std::string sealed = seal(kKind, encode(LoggedLedger{run_folder.filename(), ledger}));
+  return {sealed.begin(), sealed.end()};
+}
+
+std::optional<Ledger> newest_logged_ledger(const fs::path& run_folder) {
+  std::optional<Ledger> newest;
+  for (const fs::path& log : list_folder(run_folder / kLogsFolder)) {
+    if (auto logged = log.extension() == ".log" ? last_ledger_in(log) : std::nullopt;
+        logged && logged->run == run_folder.filename() && (!newest || logged->ledger.version > newest->version)) {
+      newest = std::move(logged->ledger);
+    }
+  }
+  return newest;
+}
+
+}  // namespace simclock::cluster

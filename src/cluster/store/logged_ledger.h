@@ -1,0 +1,20 @@
+#pragma once
+
+// Records do not say which of them are saved, or how the run ended. So the logs also hold the ledgers that prove that,
+// for when nothing else is left.
+
+#include <filesystem>
+#include <optional>
+
+#include "base/bytes.h"
+#include "cluster/protocol/ledger.h"
+
+namespace simclock::cluster {
+
+// The contents of a kLedgerFrame, for a log in this run's folder.
+Bytes encode_logged_ledger(const std::filesystem::path& run_folder, const Ledger& ledger);
+
+// The newest sound one of this run, in any log of its folder.
+std::optional<Ledger> newest_logged_ledger(const std::filesystem::path& run_folder);
+
+}  // namespace simclock::cluster
