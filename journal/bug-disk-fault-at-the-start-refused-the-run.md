@@ -11,3 +11,7 @@ Other errors, such as a name that is too long or a lack of descriptors, still re
 **Test.** `a_disk_that_fails_as_the_first_workers_start`, in tests/e2e/test_disk_errors.py.
 
 **Cost.** If every host's disk fails at that moment, the run fails with status 1, not 2.
+
+**Tries at breaking.** Ten errors, at a write, an open, a link or a `mkdir` in the unpacking. `EDQUOT`, `EROFS`, `EIO` and `ENOSPC`
+were survived. `ENODEV`, `ENXIO`, `ENOTCONN` and `ETIMEDOUT`, as from a disk that is unplugged or whose server is gone, still refused the
+run, and now count as the disk's. `EACCES` and `ENOTDIR` still refuse it, and name the host and the file.

@@ -9,3 +9,6 @@
 **Test.** `StoreErrors.AnInventoryIsWholeWhileFoldersArePruned`.
 
 **Cost.** None.
+
+**Tries at breaking.** Its test passed 20 times on a busy machine. The other recursive listings were read: the one that prunes can
+end early too, which only leaves files for the next pruning.

@@ -11,3 +11,6 @@ hosts' folders for the new run.
 **Test.** `a_new_run_finds_the_old_ones_sent_file`, in tests/e2e/test_disk_errors.py.
 
 **Cost.** None.
+
+**Tries at breaking.** Without hard links, with the old run's copy damaged on two hosts of three, and then a second new run after the
+first run's folders were removed. The file came out whole.

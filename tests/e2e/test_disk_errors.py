@@ -167,12 +167,13 @@ def test_zeros_from_a_power_loss_bar_no_command(simclock):
     assert b"\0" not in (run.dir / "progress.jsonl").read_bytes()
 
 
-@pytest.mark.parametrize("fault", ["write fails", "sent file goes"])
+@pytest.mark.parametrize("fault", ["write fails", "disk is detached", "sent file goes"])
 def test_a_disk_that_fails_as_the_first_workers_start_does_not_refuse_the_run(simclock, make_rig, fault):
     (simclock.folder / "data").write_bytes(os.urandom(1 << 20))
     rig = make_rig(3)
     disk = DiskFault(simclock).restart_agent(rig, 1)
-    disk.begin("write", "*/bundle/*", errno.EIO, 1) if fault == "write fails" else disk.begin("stat", "*/bundle")
+    error = {"write fails": errno.EIO, "disk is detached": errno.ENXIO}.get(fault)
+    disk.begin("write", "*/bundle/*", error, 1) if error else disk.begin("stat", "*/bundle")
     scenario = talkers(1, files=["data"])
     for guest in scenario["guests"].values():
         del guest["host"]

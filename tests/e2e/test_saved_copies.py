@@ -187,6 +187,19 @@ def test_collect_gives_all_the_rest_when_a_sent_file_is_lost(simclock, make_rig)
     assert again.stdout("a") == (again.files("a") / "own").read_text() == "kept\n" and again.digest == run.digest
 
 
+def test_one_silence_of_the_only_host_with_the_sent_files_loses_none(simclock, make_rig):
+    rig = make_rig(2)
+    (tables := simclock.folder / "tables").mkdir()
+    for name in "abc":
+        (tables / name).write_bytes(os.urandom(300_000))
+    run = rig.start({"duration": "1s", "guests": {"a": {"files": ["tables"], "run": "true"}}}).wait()
+    shutil.rmtree(tables)
+    shutil.rmtree(folder_of(rig, 1, run) / "sent")
+    fault = DiskFault(simclock).restart_agent(rig, 0).begin("read", "*/sent/*", times=1)
+    again = rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait()
+    assert fault.has_struck and again.everything_guests_left() == run.everything_guests_left()
+
+
 @pytest.mark.parametrize("pattern", ["sent/*", "setup"])
 def test_rot_in_the_scenarios_files_is_found_before_the_end_is_saved(simclock, make_rig, pattern):
     (simclock.folder / "data").write_bytes(os.urandom(1 << 20))

@@ -35,9 +35,13 @@ void SentSources::read_from(HostId host, const std::string& run, const ContentId
   address_book.run = run;
   try {
     RemoteFiles(std::move(address_book)).read(host, {sent_file_name(id), 0, id.size}, on_chunk, stop);
+    const std::scoped_lock lock(rests_->mutex);
+    rests_->failed_last.erase(host);
   } catch (const NetworkError&) {
     const std::scoped_lock lock(rests_->mutex);
-    rests_->until[host] = WallClock::now() + kRestPerWait * (WallClock::now() - awaited_since);
+    if (!rests_->failed_last.insert(host).second) {
+      rests_->until[host] = WallClock::now() + kRestPerWait * (WallClock::now() - awaited_since);
+    }
     throw;
   }
 }
@@ -69,11 +73,13 @@ void SentSources::read(size_t source, const ContentId& id, const OnData& on_data
 }
 
 void SentSources::copy(const ContentId& id, const FileDescriptor& into) const {
-  for (size_t source = 0; source < count(); ++source) {
+  // The only host that has it may have been silent for just a moment.
+  constexpr size_t kRounds = 2;
+  for (size_t tries = 0; tries < kRounds * count(); ++tries) {
     check_call(ftruncate(into.get(), 0), "cannot empty a guest's file");
     check_call(ftruncate(into.get(), static_cast<off_t>(id.size)), "cannot set the size of a guest's file");
     ContentSummer summer;
-    read(source, id, [&](uint64_t offset, ByteView bytes) {
+    read(tries % count(), id, [&](uint64_t offset, ByteView bytes) {
       if (!is_all_zeros(bytes)) {
         summer.add(offset, bytes);
         into.seek(offset);

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <stop_token>
 #include <string>
 
@@ -27,9 +28,11 @@ class SentSources {
   [[nodiscard]] std::string describe_lost(const ContentId& id) const;
 
  private:
-  // Hosts that have kept a reader waiting, and until when they are passed over. Else each file would wait again.
+  // Hosts that have kept a reader waiting twice in a row, and until when they are passed over. Else each file would
+  // wait again.
   struct Rests {
     std::mutex mutex;
+    std::set<HostId> failed_last;
     std::map<HostId, WallTime> until;
   };
 

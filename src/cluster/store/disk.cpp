@@ -32,6 +32,12 @@ bool is_refusal(int error) {
 
 bool is_bad_medium(int error) { return error == EIO || error == EBADMSG || error == EUCLEAN; }
 
+// The device was unplugged, or the file system's server is gone.
+bool is_detached(int error) {
+  return error == ENODEV || error == ENXIO || error == ESTALE || error == ENOTCONN || error == ETIMEDOUT ||
+         error == EHOSTDOWN;
+}
+
 // What `read` returns, or an empty value if it fails in a way that `is_tolerated` accepts.
 template <class Read>
 auto tolerating(bool (*is_tolerated)(int), Read read) -> decltype(read()) {
@@ -74,7 +80,7 @@ bool is_fault_of_disk(const std::exception& error) {
     return dynamic_cast<const SpoiltCopy*>(&error) != nullptr;
   }
   const int code = failure->code().value();
-  return is_bad_medium(code) || is_lack_of_room(*failure) || code == ENOENT || code == EROFS || code == ESTALE;
+  return is_bad_medium(code) || is_detached(code) || is_lack_of_room(*failure) || code == ENOENT || code == EROFS;
 }
 
 std::optional<FileStamp> stamp_of(const fs::path& file) {
