@@ -12,7 +12,8 @@ is written before the vote, whose sync of the folder covers its name, so a power
 
 With the spares gone too, `collect` still failed. So a host with guests also appends to its log each ledger that proves the run has
 come further, before it answers that it has accepted it. A host without a vote offers the newest sound one in any log that it has. Such a ledger names its
-run, since an adopted log holds those of a run that may have gone another way.
+run, since an adopted log holds those of a run that may have gone another way. The ledger that proves the end goes into every
+copy of the last logs. At first only the original got it, and `test_every_log_is_on_two_hosts` found the two unequal.
 
 **Not taken.** Working a ledger out from the logs. They do not say what was abandoned, where an epoch took over, or how the run
 ended, so it could show records that were never saved.
@@ -22,7 +23,7 @@ ended, so it could show records that were never saved.
 `collect_reads_the_logs_of_a_host`.
 
 **Cost.** Two more small writes, without a sync, at each commit, and logs grow by a ledger for each. What earlier releases left has
-neither. The last ledger in a log is not synced or copied, so it can be older than the last commit.
+neither. The last ledger in a log is not synced, nor copied before the end, so it can be older than the last commit.
 
 **Tries at breaking it,** before logs held ledgers. Twelve mixes of lost votes with rolled-back folders or spares, on three hosts. The run's own folder
 never lost anything. A fresh one got the whole run, or an error where both copies of a log were gone. Where every vote was

@@ -6,6 +6,7 @@
 #include "base/disk_wait.h"
 #include "base/overloaded.h"
 #include "cluster/agent/machine.h"
+#include "cluster/store/logged_ledger.h"
 
 namespace simclock::cluster {
 namespace {
@@ -176,6 +177,7 @@ void HostedRun::commit(Work& work, const Commit& order) {
   if (work.runner) {
     work.runner->acknowledge(order.ledger);
   }
+  end_logs_with(store_.folder(), order.ledger);
   work.assignment.tell(Accepted{order.ledger.version.sequence});
 }
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "base/disk_reserve.h"
 #include "base/disk_wait.h"
@@ -274,6 +275,12 @@ void FileStore::drop_abandoned_records(const Ledger& ledger) try {
   Inventory committed;
   for (const StoredFile& log : ledger.logs()) {
     committed[log.name] = log.length;
+  }
+  // Nothing follows these but the ledger that proves the end.
+  if (ledger.outcome && !ledger.logs_by_epoch.empty()) {
+    for (const StoredFile& log : ledger.logs_by_epoch.back().logs) {
+      committed[log.name] = std::numeric_limits<uint64_t>::max();
+    }
   }
   const std::string first_live = fs::path(kLogsFolder) / ledger.version.epoch.name();
   std::error_code ignored;

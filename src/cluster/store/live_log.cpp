@@ -68,7 +68,7 @@ StoredFile LiveLog::append_and_sync(const std::vector<Frame>& frames) {
 
 void LiveLog::note(const Ledger& ledger) {
   const std::scoped_lock lock(mutex_);
-  if (ledger.proves_its_standing() && ledger.standing() != noted_ && is_as_left()) {
+  if (!ledger.outcome && ledger.proves_its_standing() && ledger.standing() != noted_ && is_as_left()) {
     write({kLedgerFrame, encode_logged_ledger(store_.folder(), ledger)});
     noted_ = ledger.standing();
   }

@@ -23,8 +23,8 @@ class LiveLog {
   void begin();
   // Returns how much of the log is then on disk. Throws std::runtime_error if it has been removed or changed.
   StoredFile append_and_sync(const std::vector<Frame>& frames);
-  // Adds a ledger that this host has accepted, if it proves that the run has come further. No promise rests on that,
-  // so it is not synced.
+  // Adds a ledger that this host has accepted, if it proves that the run has come further but not ended. No promise
+  // rests on that, so it is not synced.
   void note(const Ledger& ledger);
 
  private:

@@ -1,5 +1,9 @@
 #include "cluster/store/logged_ledger.h"
 
+#include <fcntl.h>
+
+#include "base/disk_wait.h"
+#include "base/file_descriptor.h"
 #include "base/serialize.h"
 #include "cluster/store/disk.h"
 #include "cluster/store/log_format.h"
@@ -61,6 +65,27 @@ std::optional<LoggedLedger> last_ledger_in(const fs::path& log) {
 Bytes encode_logged_ledger(const fs::path& run_folder, const Ledger& ledger) {
   const std::string sealed = seal(kKind, encode(LoggedLedger{run_folder.filename(), ledger}));
   return {sealed.begin(), sealed.end()};
+}
+
+void end_logs_with(const fs::path& run_folder, const Ledger& ledger) try {
+  if (!ledger.outcome || !ledger.proves_its_standing() || ledger.logs_by_epoch.empty()) {
+    return;
+  }
+  const Bytes contents = encode_logged_ledger(run_folder, ledger);
+  const LogFrame frame = LogFrame::of(kLedgerFrame, contents.size());
+  for (const StoredFile& log : ledger.logs_by_epoch.back().logs) {
+    const fs::path path = path_inside(run_folder, log.name);
+    if (const auto stamp = stamp_of(path); stamp && stamp->size >= log.length && stamp->names == 1) {
+      const DiskWait waiting(path);
+      const auto file = FileDescriptor::open(path, O_WRONLY);
+      file.seek(log.length);
+      file.write_all(bytes_of(frame));
+      file.write_all(contents);
+      fs::resize_file(path, log.length + sizeof frame + contents.size());
+    }
+  }
+} catch (const std::system_error&) {
+  // What is saved of the logs has not been touched.
 }
 
 std::optional<Ledger> newest_logged_ledger(const fs::path& run_folder) {

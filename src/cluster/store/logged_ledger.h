@@ -14,6 +14,10 @@ namespace simclock::cluster {
 // The contents of a kLedgerFrame, for a log in this run's folder.
 Bytes encode_logged_ledger(const std::filesystem::path& run_folder, const Ledger& ledger);
 
+// If the ledger proves that the run has ended, it becomes the end of each copy of its last logs that is here, so
+// that they stay alike. No promise rests on that, so it is not synced, and a failure is passed over.
+void end_logs_with(const std::filesystem::path& run_folder, const Ledger& ledger);
+
 // The newest sound one of this run, in any log of its folder.
 std::optional<Ledger> newest_logged_ledger(const std::filesystem::path& run_folder);
 
