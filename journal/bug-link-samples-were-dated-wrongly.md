@@ -17,3 +17,7 @@ times faster in mid-interval, and one plan gave that interval's few packets a ro
 earlier releases keep their dates.
 
 That one run is bug-link-rows-depended-on-the-plan.md.
+
+**Tries at breaking.** Three TCP flows crossed three links with loss, jitter, full queues and latencies at or just under an interval,
+one of which an event lengthened. In six drawn scenarios, the rows were the same on one core and on three hosts, and their running sums
+matched `hops`.
