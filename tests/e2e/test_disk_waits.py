@@ -158,6 +158,18 @@ def test_sync_file_range_waits_for_what_has_been_started(simclock):
     assert figures_of(simclock, script, disk=VOLUME) == approx(expected, abs=0.008)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="started pages never wait for room in the disk's queue")
+def test_starting_many_scattered_writes_takes_time(simclock):
+    """A VM's Linux takes 0.33 s."""
+    script = """
+        fd = new("table")
+        for page in range(0, 2000, 2):
+            os.pwrite(fd, bytes(4096), page * 4096)
+        report(timed(sync_range, fd, 0, 0, WRITE))
+    """
+    assert figures_of(simclock, script, disk=VOLUME)[0] > 0.1
+
+
 def test_a_scan_in_small_pieces_leaves_the_hot_pages_cached(simclock):
     script = """
         def scan(fd, step):
