@@ -29,6 +29,6 @@ by a longer run of digits, such as a SHA-256, since a key may have anything afte
 **Keys of earlier releases, and bind mounts.** Workers have only a key's length and hash. Earlier releases made 64 random hexadecimal digits,
 so for such a key every stretch of 64 digits in a file is hashed. That costs only clusters with such a key. A bind mount shows `runs`
 under any name and without the mark beside it, so its mode, 1700, marks it too. An extended attribute was not taken, since not every file
-system has them. A user's own folder with that mode is hidden as well, and a listing now looks at each folder in it. A bind
-mount of a single run's folder is not hidden. `test_an_earlier_releases_key_is_known_inside_a_file` and
+system has them. A user's own folder with that mode is hidden as well, and a listing now looks at each folder in it. Each run's
+own folder has the mode too. `test_an_earlier_releases_key_is_known_inside_a_file` and
 `test_a_bind_mount_shows_no_runs` show both.

@@ -117,6 +117,15 @@ def test_a_bind_mount_shows_no_runs(simclock, project, mount):
     assert run.stdout("a") == "data\nother\n" and "No such file" in run.stderr("a")
 
 
+def test_a_bind_mount_of_one_runs_folder_is_hidden_too(simclock, project):
+    (view := project / "view").mkdir()
+    [folder] = simclock.run({"duration": "1s", "guests": {"a": {"run": "true"}}}).dir.glob("agents/*/runs/*")
+    scenario = simclock.scenario_file({"duration": "1s", "guests": {"a": {"run": f"ls {view}", "expect": "any"}}})
+    wrapper = ["unshare", "-Urm", "sh", "-c", f'mount --bind {folder} {view} && exec "$@"', "sh"]
+    assert simclock.spawn(["run", scenario, "--cores", "1", "--out", "out"], wrapper).wait() == 0
+    assert "No such file" in (simclock.folder / "out/guests/a/stderr").read_text()
+
+
 def test_runs_are_closed_to_other_users(simclock):
     scenario = {"duration": "1s", "guests": {"a": {"run": "true"}}}
     (simclock.folder / "data1/runs").mkdir(0o755, parents=True)  # As an earlier release left it.

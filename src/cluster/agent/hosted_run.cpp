@@ -5,6 +5,7 @@
 
 #include "base/disk_wait.h"
 #include "base/overloaded.h"
+#include "base/secrets.h"
 #include "cluster/agent/machine.h"
 #include "cluster/store/logged_ledger.h"
 
@@ -82,6 +83,9 @@ std::shared_ptr<const Setup> HostedRun::join(const Join& join, const std::string
   const std::scoped_lock lock(mutex_);
   storing_setup_ = {};
   fs::create_directories(folder / kLogsFolder);
+  // This folder too may be mounted elsewhere. Results may lie on a file system without modes.
+  std::error_code ignored;
+  fs::permissions(folder, fs::perms{kRunsFolderMode}, ignored);
   // It need only be on disk by the first commit, and the workers can start meanwhile. One that is here already may be
   // from a join whose syncs failed.
   storing_setup_ = std::async(std::launch::async, [folder, setup_file] {
