@@ -138,7 +138,7 @@ class Machine {
   };
 
   // While one exists, `run` stops as kAlarm after `first` of real time, in whole microseconds. If the thread cannot be
-  // stopped at that instant, it is tried again after each `period`.
+  // stopped at that instant, it is tried a few more times, a `period` apart.
   class Alarm {
    public:
     Alarm(Duration first, Duration period);

@@ -30,7 +30,12 @@ namespace {
 constexpr std::array kHandledSignals{SIGSYS, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, kTickSignal, kAlarmSignal};
 constexpr size_t kSignalStackBytes = 256 * kKiB;
 
+// Each may come inside the handler of the one before, so the signal stack must hold that many frames.
+constexpr int kMostRepeatedRings = 16;
+
 std::atomic<int> translated_ticks;
+std::atomic<int> rings_left;
+std::atomic<Duration> between_rings;
 
 Range between(const void* start, const void* end) {
   return {reinterpret_cast<uint64_t>(start), reinterpret_cast<uint64_t>(end)};
@@ -47,6 +52,14 @@ bool is_in_stubs_or_vdso(uint64_t address) {
 void set_timer(__itimer_which which, Duration first, Duration period) {
   const itimerval timer{.it_interval = {0, period / 1us}, .it_value = {0, first / 1us}};
   setitimer(which, &timer, nullptr);
+}
+
+// A periodic timer would ring again before the handler had begun, for ever, on a host that is slow to deliver signals.
+void ring_again() {
+  if (rings_left > 0) {
+    --rings_left;
+    set_timer(ITIMER_REAL, between_rings, 0ns);
+  }
 }
 
 bool set_cpuid_allowed(bool allowed) { return syscall(SYS_arch_prctl, ARCH_SET_CPUID, allowed ? 1 : 0) == 0; }
@@ -130,6 +143,9 @@ void handle_signal(int signal, const siginfo_t* info, ucontext_t* frame, bool gu
   const bool in_guest = guest_has_cpu && !worker_code().contains(address);
   const bool sent_from_outside = info->si_code <= 0;
   const bool is_timer = signal == kTickSignal || signal == kAlarmSignal;
+  if (signal == kAlarmSignal) {
+    ring_again();
+  }
   if (is_timer && kTranslations.contains(address)) {
     translated_ticks += signal == kTickSignal ? 1 : 0;
     return;
@@ -162,7 +178,11 @@ extern "C" void simclock_handle_signal(int signal, const siginfo_t* info, uconte
   simclock_switch.in_guest = in_guest;
 }
 
-void set_alarm(Duration first, Duration period) { set_timer(ITIMER_REAL, first, period); }
+void set_alarm(Duration first, Duration period) {
+  between_rings = period;
+  rings_left = period > 0ns ? kMostRepeatedRings : 0;
+  set_timer(ITIMER_REAL, first, 0ns);
+}
 
 int take_translated_ticks() { return translated_ticks != 0 ? translated_ticks.exchange(0) : 0; }
 

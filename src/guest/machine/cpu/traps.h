@@ -12,7 +12,7 @@ inline constexpr int kTickSignal = SIGVTALRM;
 // Comes when `set_alarm` says. It stops a thread where a tick would.
 inline constexpr int kAlarmSignal = SIGALRM;
 
-// After `first` of real time, and then once in each `period`. Zeros turn it off.
+// After `first` of real time, and then a few more times, each a `period` after the last was taken. Zeros turn it off.
 void set_alarm(Duration first, Duration period);
 
 // Ticks do not stop translated code. This gives how many have come there since it was last called.
