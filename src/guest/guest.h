@@ -37,7 +37,7 @@ class Sink {
 
   // An IPv4 packet for another guest joined the uplink's queue at `sent`; its last bit leaves at `departed`.
   virtual void transmit(Instant sent, Instant departed, ByteView packet) = 0;
-  // No text means that the line so far breaks off, since the process that was writing it has died of a signal.
+  // No text means that the line so far breaks off, since its writer has died of a signal or the guest was killed.
   virtual void output(Instant at, OutputStream stream, ByteView text) = 0;
   // From `at` on, no awaited process runs and nothing waits to start. Called once at most.
   virtual void settled(Instant at) = 0;

@@ -17,7 +17,8 @@ def last_to_print(evidence, pick):
     for guest in watch["among"]:
         unended = defaultdict(bytes)
         for output in evidence.outputs[evidence.names[guest]]:
-            *lines, unended[output.stream] = (unended[output.stream] + output.text).split(b"\n")
+            # One with no text breaks the line off.
+            *lines, unended[output.stream] = (output.text and unended[output.stream] + output.text).split(b"\n")
             if output.time < pick["at_ns"] - INTERVAL and any(re.search(watch["pattern"].encode(), it) for it in lines):
                 matches.append((output.time, guest))
     return max(matches)[1] if matches else None

@@ -86,6 +86,7 @@ void Supervisor::power_off() {
   kernel_.network().set_powered(false);
   set_paused(false);
   destroy_all_processes(kernel_);
+  kernel_.open_lines().note_kill([this](guest::OutputStream stream) { kernel_.write_output(stream, {}); });
   kernel_.files().lose_power();
   services_.power_off();
 }

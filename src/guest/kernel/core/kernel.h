@@ -12,10 +12,10 @@
 #include "guest/guest.h"
 #include "guest/kernel/core/clocks.h"
 #include "guest/kernel/core/mailbox.h"
-#include "guest/kernel/core/open_lines.h"
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/scheduler.h"
 #include "guest/kernel/core/timer.h"
+#include "guest/open_lines.h"
 #include "guest/kernel/core/wait_queue.h"
 #include "guest/machine/layout.h"
 #include "scenario/scenario.h"
@@ -87,7 +87,7 @@ class Kernel {
   // Returns room for a packet of `size` bytes that joins the uplink's queue now. Fill it before the next call.
   MutableByteView transmit(Instant departed, size_t size) { return outbox_.add_packet(now_, departed, size); }
   Outbox& outbox() { return outbox_; }
-  OpenLines& open_lines() { return open_lines_; }
+  guest::OpenLines& open_lines() { return open_lines_; }
   // Goes into the run's `warnings`, once for each text.
   void warn(std::string_view text);
   [[nodiscard]] const std::vector<std::string>& warnings() const { return warnings_; }
@@ -117,7 +117,7 @@ class Kernel {
   TimerQueue timers_;
   Scheduler scheduler_;
   Outbox outbox_;
-  OpenLines open_lines_;
+  guest::OpenLines open_lines_;
   Random random_;
   std::vector<std::string> warnings_;
   std::unique_ptr<BufferMemory> buffers_;

@@ -26,7 +26,7 @@ Result<size_t> OutputFile::write(Thread& thread, UserBuffer& buffer) {
       return done > 0 ? Result<size_t>(done) : Errno{EFAULT};
     }
     kernel.write_output(stream_, bytes);
-    kernel.open_lines().note_write(stream_, thread.process().pid, bytes);
+    kernel.open_lines().note_write(stream_, bytes, thread.process().pid);
     done += bytes.size();
     bytes_at_that_instant_ += bytes.size();
   }

@@ -1,0 +1,48 @@
+"""Nobody takes later output for the rest of a line whose writer was killed."""
+
+import subprocess
+
+import pytest
+
+from checker.evidence import Evidence
+from checker.outages import last_to_print
+from harness import PATIENCE, wait_for
+from test_whole_figures import shell
+
+KILL = [{"at": "1s", "kill": "b", "for": "1s"}]
+AFTER_A_START = "test -e ran && { echo ' no more'; exec sleep 9; }; touch ran; sync; "
+# What guest b runs, and the events.
+ENDINGS = {
+    "signal": ("{ sh -c 'printf leading; kill -KILL $$'; } 2>&-; sleep 2; echo ' no more'; sleep 9", []),
+    "kill": (AFTER_A_START + "printf leading; sleep 9", KILL),
+    "kill after the writer's exit": (AFTER_A_START + "/bin/echo -n leading; sleep 9", KILL),
+}
+
+
+@pytest.fixture(params=[(kind, ending) for kind in ("process", "vm") for ending in ENDINGS], ids=" ".join)
+def scenario(request, vm_kernel):
+    kind, ending = request.param
+    script, events = ENDINGS[ending]
+    guests = {"a": shell("echo leading; sleep 9", expect="any"), "b": shell(script, kind=kind, expect="any")}
+    pick = {"at": "4s", "kill": {"last_printed": "leading", "among": ["a", "b"]}}
+    return {"duration": "5s", "guests": guests, "events": [*events, pick]}
+
+
+def test_last_printed_takes_no_stump_for_the_start_of_a_line(simclock, scenario):
+    run = simclock.run(scenario)
+    assert run.summary["events"][-1]["guests"] == ["a"]
+    evidence = Evidence(run.dir)
+    assert evidence.names[last_to_print(evidence, evidence.run["picks"][0])] == "a"
+    run.verify()
+
+
+def test_a_followed_log_keeps_a_stump_apart(simclock, scenario):
+    with simclock.held_at(0.5):
+        run = simclock.start(scenario)
+        wait_for(lambda: run.progress, "the run to begin")
+        follower = simclock.spawn(["logs", "--follow", run.dir], stdout=subprocess.PIPE, text=True)
+        first = follower.stdout.readline()
+    run.wait()
+    lines = [line.split(maxsplit=3) for line in [first, *follower.stdout]]
+    assert [text.strip() for _, guest, _, text in lines if guest == "b"] == ["leading", "no more"]
+    assert follower.wait(PATIENCE) == 0
