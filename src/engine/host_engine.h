@@ -63,10 +63,11 @@ struct HostJob {
   std::vector<GuestId> traced_guests;
   std::vector<uint64_t> counted_sites;
   std::optional<RestorePoint> restore;
-  Instant hold_at = kNever;  // The workers wait there for release. It is the start of an interval.
-  Instant stop_at = kNever;  // The same, but no release takes them past it.
+  Instant hold_at = kNever;          // The workers wait there for release. It is the start of an interval.
+  Instant stop_at = kNever;          // The same, but no release takes them past it.
+  Instant permitted_until = kNever;  // The workers ask before they pass it.
   SIMCLOCK_FIELDS(scenario, plan, host, worker_program, bundle_folder, known_answers, scratch_folder, cpus,
-                  traced_guests, counted_sites, restore, hold_at, stop_at)
+                  traced_guests, counted_sites, restore, hold_at, stop_at, permitted_until)
 };
 
 struct Recorded {
@@ -82,6 +83,12 @@ struct Holding {
   uint32_t worker = 0;
   Instant at;
   SIMCLOCK_FIELDS(worker, at)
+};
+
+// A worker has come to the end of its permit. `until` is the end of the next interval in which anything may happen.
+struct PermitWanted {
+  Instant until;
+  SIMCLOCK_FIELDS(until)
 };
 
 // The pieces are written but not synced, and the worker's segments up to `at` came before this.
@@ -119,7 +126,7 @@ struct Broken {
   SIMCLOCK_FIELDS(cause, reason, peer, site)
 };
 
-using EngineEvent = std::variant<Recorded, Holding, CheckpointWritten, Finished, Broken>;
+using EngineEvent = std::variant<Recorded, Holding, PermitWanted, CheckpointWritten, Finished, Broken>;
 
 struct WorkerProgress {
   uint32_t worker = 0;
@@ -188,6 +195,8 @@ class HostEngine {
   // They rely on what the checkpoint at `committed` has, which is the last that they wrote or restored to count.
   void checkpoint(Instant at, const std::filesystem::path& folder, Instant committed);
   void release();
+  // Lets the workers run up to the start of an interval, or to the end if it is kNever. A permit never shrinks.
+  void permit(Instant until);
 
   [[nodiscard]] HostProgress progress() const;
   // Each that waits for another counts on within 100 ms of this call. Workers that have ended, or that `on_event` keeps

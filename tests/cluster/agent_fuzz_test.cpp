@@ -50,6 +50,8 @@ std::vector<std::string> orders_for(Epoch epoch) {
                                                   Start{{.workers = {{0, {0, 1}}, {1, {2}}}}, checkpoint, 2},
                                                   Hold{1},
                                                   EndHold{1, kStart + 2s},
+                                                  CallRoll{kStart + 2s},
+                                                  Permit{kStart + 2s},
                                                   Prune{checkpoint}};
   std::vector<std::string> orders;
   orders.reserve(bodies.size());

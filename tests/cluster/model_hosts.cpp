@@ -148,6 +148,8 @@ void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, cons
                  },
                  [&](const Obtain& request) { later(host, [=, this] { obtain(host, request); }); },
                  [&](const Start& begin) { start(host, begin); },
+                 [&](const CallRoll& call) { tell(host, Present{call.until}); },
+                 [&](const Permit& permit) { mine.permitted_until = std::max(mine.permitted_until, permit.until); },
                  [&](const Hold& hold) {
                    if (mine.rounds.begin(hold.round)) {
                      tell(host, Held{hold.round, mine.clock < kEnd ? mine.clock : kNever});
@@ -305,6 +307,7 @@ void Hosts::start(HostId host, const Start& order) {
   restores += needed.empty() ? 0 : 1;
   work->start = order;
   work->clock = order.from.at;
+  work->permitted_until = order.permitted_until;
   step(host);
 }
 
@@ -318,6 +321,9 @@ void Hosts::step(HostId host) {
     work->checkpoint_at.reset();
   } else if (!work->rounds.current() && may_advance(host)) {
     record_interval(host);
+    if (work && work->clock >= work->permitted_until) {
+      tell(host, engine::PermitWanted{work->clock + records::kInterval});
+    }
   }
   timeline_.after(30ms, [this, host, epoch = work->epoch] {
     if (const auto& now = all[host].work; now && now->epoch == epoch) {
@@ -339,7 +345,7 @@ bool Hosts::may_advance(HostId host) {
       return false;
     }
   }
-  return true;
+  return mine.clock < mine.permitted_until;
 }
 
 void Hosts::record_interval(HostId host) {

@@ -59,6 +59,7 @@ class Hosts {
     std::optional<Start> start;
     std::optional<Start> rehearsed;
     Instant clock;
+    Instant permitted_until;
     HoldRounds rounds;
     std::optional<Instant> checkpoint_at;
     std::optional<WallTime> stopped_since;

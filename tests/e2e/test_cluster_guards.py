@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -134,28 +135,25 @@ def test_a_host_whose_disk_hangs_ends_its_workers_once_it_is_left_out(make_rig):
     wait_for(lambda: not rig.workers(1), "its workers to end", patience=60)
 
 
-def with_a_silent_host_without_guests(rig):
-    """Returns where the clock stops, if the host falls silent at 2 s."""
-    with rig.tool.held_at(2):
-        run = saved(rig.start({**ENDLESS, "guests": {"a": {**TICKERS["a"], "host": 0}}}, host_timeout="1h"))
+@pytest.mark.parametrize("runners", [1, 2])
+@pytest.mark.parametrize("period", ["0.1", "600"])
+def test_a_silent_host_without_guests_stops_the_clock_at_once(simclock, make_rig, runners, period):
+    rig = make_rig(3)
+    ticker = {"run": ["sh", "-c", f"while sleep {period}; do date; done"], "expect": "running"}
+    guests = {f"a{host}": {**ticker, "host": host} for host in range(runners)}
+    scenario = {"duration": f"{float(period) * 50}s", "guests": guests}
+    with simclock.held_at(2):
+        run = rig.start(scenario, host_timeout="1h")
+        wait_for(lambda: any(line["virtual_ns"] >= 2e9 for line in run.progress), "the gate")
         rig.pause(2)
+        threads = Path(f"/proc/{rig.agents[2].pid}/task")
+        wait_for(lambda: all("(stopped)" in file.read_text() for file in threads.glob("*/status")), "the pause")
     lines = len(run.progress)
-
-    def stands_still():
-        clocks = [line["virtual_ns"] for line in run.progress[lines:][-10:]]
-        return len(clocks) == 10 and len(set(clocks)) == 1
-
-    wait_for(stands_still, "the clock to stop", patience=60)
-    return run.progress[-1]["virtual_ns"]
-
-
-def test_a_silent_host_without_guests_stops_the_clock_however_long_the_timeout(make_rig):
-    assert with_a_silent_host_without_guests(make_rig(3)) < 1000 * 3600e9
-
-
-@pytest.mark.xfail(strict=False, reason="workers go on for the 300 ms of wall time that it takes to miss the host")
-def test_a_silent_host_without_guests_stops_the_clock_at_once(make_rig):
-    assert with_a_silent_host_without_guests(make_rig(3)) <= 2.1e9
+    wait_for(lambda: len(run.progress) > lines + 10, "ten more reports")
+    assert run.progress[-1]["virtual_ns"] <= 2.1e9
+    rig.unpause(2)
+    assert run.wait().summary["recoveries"] == []
+    assert run.digest == simclock.run(scenario, hosts=runners).digest
 
 
 def test_collect_waits_for_a_silent_host_once_and_not_for_each_file(make_rig):

@@ -202,40 +202,43 @@ void HostedRun::carry_out(Work& work, Order& order) {
       act(*work.runner);
     }
   };
-  std::visit(Overloaded{[](const Prepare&) {}, [&](const Commit& proposal) { commit(work, proposal); },
-                        [&](Obtain& request) {
-                          if (&work == rehearsal_.get()) {
-                            std::ranges::copy_if(request.files, std::back_inserter(work.fetched),
-                                                 [this](const Wanted& wanted) {
-                                                   return !stamp_of(path_inside(store_.folder(), wanted.file.name));
-                                                 });
-                          }
-                          if (request.purpose == Obtain::Purpose::kReread && storing_setup_.valid()) {
-                            storing_setup_.get();
-                          }
-                          Copier& copier = work.copier_for(request.purpose);
-                          copier.obtain(std::move(request));
-                        },
-                        [&](Start& start) {
-                          if (!work.runner) {
-                            add_programs(*work.assignment.session->setup, start.files_read);
-                            work.runner.emplace(work.assignment, store_, work.bulk_copier, work.stocktaker, work.peers,
-                                                std::move(start),
-                                                store_.folder() / kScratchFolder / order.epoch.name());
-                          } else if (!start.hold_at) {
-                            work.runner->go_on();
-                          }
-                        },
-                        [&](const Hold& hold) { with_runner([&](Runner& runner) { runner.hold(hold); }); },
-                        [&](const EndHold& end) { with_runner([&](Runner& runner) { runner.end_hold(end); }); },
-                        [&](const Prune& request) { prune(order.epoch, request); },
-                        [&](const Rehearse& request) { rehearse(work, request); },
-                        [&](const List&) {
-                          work.stocktaker.tell();
-                          work.assignment.tell(Listed{store_.inventory()});
-                        },
-                        [&](const Discard& request) { discard(request.checkpoint.folder()); }},
-             order.body);
+  std::visit(
+      Overloaded{[](const Prepare&) {}, [&](const Commit& proposal) { commit(work, proposal); },
+                 [&](Obtain& request) {
+                   if (&work == rehearsal_.get()) {
+                     std::ranges::copy_if(request.files, std::back_inserter(work.fetched),
+                                          [this](const Wanted& wanted) {
+                                            return !stamp_of(path_inside(store_.folder(), wanted.file.name));
+                                          });
+                   }
+                   if (request.purpose == Obtain::Purpose::kReread && storing_setup_.valid()) {
+                     storing_setup_.get();
+                   }
+                   Copier& copier = work.copier_for(request.purpose);
+                   copier.obtain(std::move(request));
+                 },
+                 [&](Start& start) {
+                   if (!work.runner) {
+                     add_programs(*work.assignment.session->setup, start.files_read);
+                     work.runner.emplace(work.assignment, store_, work.bulk_copier, work.stocktaker, work.peers,
+                                         std::move(start), store_.folder() / kScratchFolder / order.epoch.name());
+                   } else if (!start.hold_at) {
+                     work.runner->permit(start.permitted_until);
+                     work.runner->go_on();
+                   }
+                 },
+                 [&](const CallRoll& call) { work.assignment.tell(Present{call.until}); },
+                 [&](const Permit& permit) { with_runner([&](Runner& runner) { runner.permit(permit.until); }); },
+                 [&](const Hold& hold) { with_runner([&](Runner& runner) { runner.hold(hold); }); },
+                 [&](const EndHold& end) { with_runner([&](Runner& runner) { runner.end_hold(end); }); },
+                 [&](const Prune& request) { prune(order.epoch, request); },
+                 [&](const Rehearse& request) { rehearse(work, request); },
+                 [&](const List&) {
+                   work.stocktaker.tell();
+                   work.assignment.tell(Listed{store_.inventory()});
+                 },
+                 [&](const Discard& request) { discard(request.checkpoint.folder()); }},
+      order.body);
 }
 
 void HostedRun::discard(const std::string& checkpoint_folder) {

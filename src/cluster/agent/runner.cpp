@@ -99,6 +99,7 @@ engine::HostJob Runner::prepare_job() {
                       .counted_sites = start_.counted_sites};
   job.stop_at = setup.settings.stop_at;
   job.hold_at = start_.hold_at.value_or(kNever);
+  job.permitted_until = start_.permitted_until;
   job.plan.details = decompress(job.plan.details);
   fs::create_directories(job.scratch_folder);
   log_.rely_on(unpack_bundle(setup.bundle, job.bundle_folder, SentStore(store_.folder())));
@@ -238,6 +239,10 @@ void Runner::go_on() {
   });
 }
 
+void Runner::permit(Instant until) {
+  mailbox_.post([this, until] { engine_->permit(until); });
+}
+
 void Runner::lend_cores(bool lent) {
   mailbox_.post([this, lent] { cores_->lend(lent); });
 }
@@ -277,6 +282,13 @@ void Runner::on_event(engine::Holding event) {
   holding_.push_back(event.at);
   if (const auto round = rounds_.current(); round && holding_.size() == workers_) {
     assignment_.tell(Held{*round, std::ranges::max(holding_)});
+  }
+}
+
+void Runner::on_event(engine::PermitWanted event) {
+  if (event.until > permit_wanted_) {
+    permit_wanted_ = event.until;
+    assignment_.tell(event);
   }
 }
 

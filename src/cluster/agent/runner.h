@@ -23,6 +23,7 @@ class Runner {
 
   // From where its Start told it to wait, if it did.
   void go_on();
+  void permit(Instant until);
   void lend_cores(bool lent);
   [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
   void hold(Hold order);
@@ -37,6 +38,7 @@ class Runner {
   void report_until(const std::stop_token& stop);
   void report_holdups(const engine::HostProgress& progress);
   void on_event(engine::Holding event);
+  void on_event(engine::PermitWanted event);
   void on_event(const engine::CheckpointWritten& event);
   void on_event(engine::Finished event);
   void on_event(const engine::Broken& event) const;
@@ -55,6 +57,7 @@ class Runner {
   // Only the mailbox's tasks touch these.
   engine::HostEngine* engine_ = nullptr;
   const CoreClaim* cores_ = nullptr;
+  Instant permit_wanted_;
   HoldRounds rounds_;
   std::vector<Instant> holding_;
   std::vector<StoredFile> pieces_;

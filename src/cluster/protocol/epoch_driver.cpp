@@ -8,8 +8,14 @@
 namespace simclock::cluster {
 namespace {
 
-// Three heartbeats. A needless hold costs only a round trip, and a fast run covers many virtual seconds in one second.
-constexpr Duration kLongestSilenceToRunThrough = 300ms;
+// Of two hosts that are cut off from each other, the one that stays a member may be the one that is failing. So the
+// other keeps its vote; unless the member is alone, when the other's old ledger is the way to the second copy.
+Electorate electorate_of(const Team& team) {
+  Electorate voters = team.voters;
+  std::erase_if(voters,
+                [&](const auto& seat) { return !team.keeps_two_copies() && !team.members.contains(seat.first); });
+  return voters;
+}
 
 // A ledger lists every member and every log, and goes to every member. So a longer one is sent less often.
 Duration commit_gap(const Ledger& ledger, const Policy& policy) {
@@ -30,7 +36,8 @@ EpochDriver::EpochDriver(Team team, const Policy& policy, History inherited, eng
       plan_(std::move(plan)),
       holdings_(std::move(holdings)),
       watermark_(inherited.manifest, plan_.workers.size()),
-      patrol_(team_, policy.host_timeout, now) {
+      patrol_(team_, policy.host_timeout, now),
+      roll_call_(team_, plan_, electorate_of(team_), inherited.manifest.id.at) {
   for (const engine::WorkerSummary& worker : plan_.workers) {
     team_.runners.insert(worker.host);
   }
@@ -48,11 +55,7 @@ void EpochDriver::propose_members(History inherited, WallTime now) {
   if (team_.keeps_two_copies() && (ledger.members().size() == 1 || ledger.saved_until < ledger.shown_until)) {
     committer_.withhold();
   }
-  // Of two hosts that are cut off from each other, the one that stays a member may be the one that is failing. So the
-  // other keeps its vote; unless the member is alone, when the other's old ledger is the way to the second copy.
-  Electorate voters = team_.voters;
-  std::erase_if(voters,
-                [this](const auto& seat) { return !team_.keeps_two_copies() && !team_.members.contains(seat.first); });
+  const Electorate voters = electorate_of(team_);
   ledger.witnesses = hosts_of(voters);
   std::erase_if(ledger.witnesses, [this](HostId host) { return team_.members.contains(host); });
   std::erase_if(ledger.electorates, [&](const Electorate& last) {
@@ -108,9 +111,6 @@ std::optional<EpochDriver::Loss> EpochDriver::on_obtained(HostId host, const Obt
 }
 
 void EpochDriver::on_held(HostId host, const Held& answer) {
-  if (pause_) {
-    pause_->on_held(host, answer);
-  }
   if (round_) {
     round_->on_held(host, answer);
   }
@@ -133,7 +133,6 @@ void EpochDriver::advance(WallTime now, bool caught_up, const std::vector<Recove
   start_when_restored(proposal(), now);
   logs_.advance(caught_up);
   advance_room(now);
-  advance_pause(now);
   advance_checkpoint(now);
   advance_patrol(now);
   if (!committer_.busy()) {
@@ -157,7 +156,9 @@ void EpochDriver::start_when_restored(const History& history, WallTime now) {
     return;
   }
   started_ = true;
-  team_.send(team_.runners, start_order(plan_, history));
+  Start start = start_order(plan_, history);
+  start.permitted_until = roll_call_.permitted_until();
+  team_.send(team_.runners, std::move(start));
   next_checkpoint_ = std::min(next_checkpoint_, now + pace_.first_interval(history.manifest.id.at > kStart));
   holdings_.claim(holdings_.to_restore(team_, history.manifest, plan_, now));
   begin_repair(history, now);
@@ -167,21 +168,6 @@ Fingerprints EpochDriver::files_read_since(const CheckpointManifest& manifest, I
   Fingerprints files_read = manifest.files_read;
   files_read.merge(team_.io.files_read(before));
   return files_read;
-}
-
-// Workers wait for a silent host by themselves only if it has guests.
-void EpochDriver::advance_pause(WallTime now) {
-  const bool silence = std::ranges::any_of(hosts_of(proposal().ledger.electorates.back()), [&](HostId host) {
-    return !team_.runners.contains(host) &&
-           now - team_.roster.last_heard(host) > std::min(policy_.host_timeout / 5, kLongestSilenceToRunThrough);
-  });
-  if (!pause_ && silence && started_ && outcomes_.empty() && (!round_ || round_->written())) {
-    pause_.emplace(team_, ++holds_);
-  }
-  if (pause_ && (pause_->latest() == kNever || (pause_->latest() && !silence))) {
-    pause_->end(std::nullopt);
-    pause_.reset();
-  }
 }
 
 void EpochDriver::advance_checkpoint(WallTime now) {
@@ -202,7 +188,7 @@ void EpochDriver::advance_checkpoint(WallTime now) {
   }
   const bool is_due = next_checkpoint_ == WallTime{} ||
                       (now >= next_checkpoint_ && watermark_.frontier() >= policy_.no_checkpoint_before);
-  if (!round_ && !pause_ && started_ && has_committed_ && !is_cramped_ && is_due && outcomes_.empty() &&
+  if (!round_ && started_ && has_committed_ && !is_cramped_ && is_due && outcomes_.empty() &&
       !proposal().ledger.outcome) {
     next_checkpoint_ = now + pace_.interval();
     round_began_ = now;

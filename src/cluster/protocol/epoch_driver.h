@@ -8,6 +8,7 @@
 #include "cluster/protocol/holdings.h"
 #include "cluster/protocol/live_logs.h"
 #include "cluster/protocol/log_patrol.h"
+#include "cluster/protocol/roll_call.h"
 #include "cluster/protocol/shortages.h"
 #include "cluster/protocol/tidying.h"
 
@@ -32,6 +33,8 @@ class EpochDriver {
   std::optional<Loss> on_obtained(HostId host, const Obtained& answer);
   void on_logged(HostId host, const Logged& notice) { logs_.on_logged(host, notice.log); }
   void on_listed(HostId host, const Listed& answer, WallTime now);
+  void on_permit_wanted(Instant until) { roll_call_.on_wanted(until); }
+  void on_present(HostId host, Instant until) { roll_call_.on_present(host, until); }
   void on_held(HostId host, const Held& answer);
   void on_checkpointed(HostId host, const Checkpointed& answer);
   void on_done(HostId host, const Done& notice) { outcomes_.emplace(host, notice.outcome); }
@@ -79,7 +82,6 @@ class EpochDriver {
   void begin_repair(const History& history, WallTime now);
   [[nodiscard]] bool counts_on_pruning(const History& history) const;
   void advance_room(WallTime now);
-  void advance_pause(WallTime now);
   void advance_patrol(WallTime now);
   void advance_checkpoint(WallTime now);
   void end_round(const CheckpointPace::Cost& cost, WallTime ended);
@@ -95,6 +97,7 @@ class EpochDriver {
   LiveLogs logs_{team_};
   Watermark watermark_;
   LogPatrol patrol_;
+  RollCall roll_call_;
   Delivery restore_;
   Delivery repair_;
   Shipment surplus_;  // To be shed once the repair is done.
@@ -109,7 +112,6 @@ class EpochDriver {
   CheckpointPace pace_{policy_.checkpoint_every};
   WallTime next_checkpoint_ = WallTime::max();
   uint64_t holds_ = 0;
-  std::optional<Standstill> pause_;
   std::optional<CheckpointRound> round_;
   WallTime round_began_;
   uint64_t rounds_over_ = 0;

@@ -24,6 +24,7 @@ void EpochDriver::dismiss(HostId host, WallTime now) {
     round_->copy_again();
   }
   committer_.propose(std::move(next), now);
+  roll_call_.dismiss(host);
   logs_.replace_partner(host);
   patrol_.start_over();
   repair_ = {};

@@ -171,6 +171,8 @@ void Leader::dispatch(HostId host, const Notice& notice) {
                         },
                         [&](const Logged& logged) { driver.on_logged(host, logged); },
                         [&](const Listed& answer) { driver.on_listed(host, answer, now_); },
+                        [&](const engine::PermitWanted& wanted) { driver.on_permit_wanted(wanted.until); },
+                        [&](const Present& answer) { driver.on_present(host, answer.until); },
                         [&](const Held& answer) { driver.on_held(host, answer); },
                         [&](const Checkpointed& answer) { driver.on_checkpointed(host, answer); },
                         [&](const Done& done) { driver.on_done(host, done); }, [](const auto&) {}},

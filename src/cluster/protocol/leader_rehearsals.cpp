@@ -53,6 +53,7 @@ void Leader::consider_rehearsing(const EpochDriver& driver) {
     // Virtual time stays where the silent hosts have stopped it.
     start.hold_at =
         std::max(kStart + records::kInterval * records::interval_of(recoveries_.high_water()), start.from.at);
+    start.permitted_until = *start.hold_at;
     rehearsal_.emplace(Team{io_, roster_, {++highest_epoch_, policy_.coordinator}, {}, members}, epoch_,
                        std::move(suspects), manifest, std::move(start));
   } catch (const InputError&) {

@@ -52,7 +52,20 @@ struct Start {
   std::vector<uint64_t> counted_sites;
   std::vector<std::string> packs;
   std::optional<Instant> hold_at;  // In a rehearsal. The workers wait there for a Start without it.
-  SIMCLOCK_FIELDS(plan, from, network_pieces, packs, files_read, counted_sites, hold_at)
+  Instant permitted_until = kNever;
+  SIMCLOCK_FIELDS(plan, from, network_pieces, packs, files_read, counted_sites, hold_at, permitted_until)
+};
+
+// For a host without guests, when the workers want to run up to there. Answered with Present.
+struct CallRoll {
+  Instant until;
+  SIMCLOCK_FIELDS(until)
+};
+
+// The workers may run up to there. It follows an engine::PermitWanted, once all are Present.
+struct Permit {
+  Instant until;
+  SIMCLOCK_FIELDS(until)
 };
 
 struct Hold {
@@ -94,7 +107,7 @@ struct List {
 
 struct Order {
   Epoch epoch;
-  std::variant<Prepare, Commit, Obtain, Start, Hold, EndHold, Prune, Discard, Rehearse, List> body;
+  std::variant<Prepare, Commit, Obtain, Start, Hold, EndHold, Prune, Discard, Rehearse, List, CallRoll, Permit> body;
   SIMCLOCK_FIELDS(epoch, body)
 };
 
@@ -135,6 +148,11 @@ struct Obtained {
 struct Logged {
   StoredFile log;
   SIMCLOCK_FIELDS(log)
+};
+
+struct Present {
+  Instant until;
+  SIMCLOCK_FIELDS(until)
 };
 
 struct Held {
@@ -203,7 +221,7 @@ struct LastCalls {
 struct Notice {
   Epoch epoch;
   std::variant<Promised, Listed, Outbid, Accepted, Obtained, Logged, Held, Checkpointed, Done, Trouble, Heartbeat,
-               Stall, Stock, LastCalls>
+               Stall, Stock, LastCalls, engine::PermitWanted, Present>
       body;
   SIMCLOCK_FIELDS(epoch, body)
 };

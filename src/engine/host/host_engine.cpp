@@ -78,6 +78,7 @@ HostEngine::HostEngine(const HostJob& job, std::map<uint32_t, std::unique_ptr<Pe
   }
   for (const WorkerId worker : state_->exchange.local_workers()) {
     if (job.plan.workers[worker].host == job.host) {
+      state_->exchange.desk(state_->exchange.local_index_of(worker)).permitted_until = job.permitted_until;
       state_->processes.emplace_back(job.worker_program, worker, job_file, state_->descriptors, state_->on_event);
     }
   }
@@ -107,6 +108,16 @@ void HostEngine::checkpoint(Instant at, const std::filesystem::path& folder, Ins
 }
 
 void HostEngine::release() { state_->order({WorkerCommand::Kind::kRelease}); }
+
+void HostEngine::permit(Instant until) {
+  const std::lock_guard lock(state_->ordering);
+  for (const WorkerProcess& process : state_->processes) {
+    const LocalIndex local_index = state_->exchange.local_index_of(process.worker());
+    std::atomic<Instant>& permitted = state_->exchange.desk(local_index).permitted_until;
+    permitted = std::max(permitted.load(), until);
+    state_->exchange.call(local_index);
+  }
+}
 
 std::vector<Pulse> HostEngine::take_pulses() {
   Exchange& exchange = state_->exchange;
@@ -142,7 +153,7 @@ HostProgress HostEngine::progress() const {
     const GuestId creeping = desk.creeping.load();
     progress.workers.push_back({
         .worker = worker,
-        .clock = std::min(clock, desk.end.load()),
+        .clock = std::min({clock, desk.end.load(), desk.permitted_until.load()}),
         .packets_sent = desk.packets_sent.load(),
         .waited = desk.waited.load(),
         .spun = desk.spun.load(),

@@ -19,7 +19,8 @@ namespace simclock::engine {
 struct Desk {
   alignas(kCacheLine) std::atomic<uint32_t> calls{0};  // It changes whenever there is a reason to look around.
   std::atomic<uint32_t> orders{0};                     // How many the agent has sent.
-  std::atomic<bool> asleep{false};                     // The relay alone, which waits for its bell.
+  std::atomic<Instant> permitted_until{kNever};
+  std::atomic<bool> asleep{false};  // The relay alone, which waits for its bell.
   std::atomic<WorkerId> asleep_on{kNoWorker};
   std::atomic<Instant> wake_at{kNever};  // The clock of that worker.
 

@@ -15,6 +15,11 @@ class Pacer {
   // No packet that is not yet in this worker's rings is due before the result. Read the rings after this.
   Instant horizon();
 
+  // Nothing is left to happen on any worker before this, given this one's next event.
+  [[nodiscard]] Instant idle_until(Instant next_event) const {
+    return peers_.empty() ? next_event : exchange_.idle_until();
+  }
+
   void publish(Instant clock);
   // Cheap enough for every round: it tells the others only when that could be of use to them.
   void passed(Instant clock) {

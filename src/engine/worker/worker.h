@@ -44,6 +44,7 @@ class Worker final : private Forwarder::Exits {
   void run_guests(Instant start, Instant until, Instant known_until);
   // Returns false once nothing is left to happen anywhere.
   bool get_more_time();
+  void await_permit();
   void look_around();
   void receive_packets();
   void read_news();
@@ -79,6 +80,8 @@ class Worker final : private Forwarder::Exits {
   bool cut_short_by_failure_ = false;
   uint32_t news_seen_ = 0;
 
+  Instant permitted_until_ = kNotStarted;
+  Instant permit_wanted_ = kNotStarted;
   Instant hold_ = setup_.hold_at;
   std::optional<WorkerCommand> checkpoint_;
   ImageMemory images_;
