@@ -1,16 +1,23 @@
-# A split of many hosts ran out of tries before it was understood
+# An even split failed a run whose coordinator reached every host
 
-**How it showed.** Sixteen hosts, split eight against eight, ended as `hosts keep losing each other`.
+**How it showed.** Sixteen hosts, split eight against eight, ended as `hosts keep losing each other`. Once that was mended, 15 of 40 such schedules
+ended as `both copies`, and so did four real agents, split two against two.
 
-**Cause.** Each epoch finds one pair that is cut, and sixteen were allowed. The first were also forgotten before the last were found.
+**Causes.** Each epoch finds one pair that is cut, and sixteen were allowed. The first were also forgotten before the last were found. And the side that
+was kept could lack a file whose two copies were on the other.
 
-**Fix.** Up to 256 new pairs do not count, and each report renews the belief in the others, until the run gets further.
+**Fix.** Up to 256 new pairs do not count, and each report renews the belief in the others, until the run gets further. A file that no member has is read
+by way of the coordinator, 1 MiB at a time, and checked like any other fetch.
 
-**Test.** `Schedules.AnEvenSplitOfManyHostsLeavesOneSideToGoOn`, in the model only.
+**Not chosen.** Keeping the side that has every file: when partners lie on the same side, neither has. Reports from the epoch that has just ended would find
+the cuts sooner, but a `Prepare` closes links, so they cannot be trusted.
 
-**Cost and rest.** It can take dozens of recoveries. In 15 of the 40 schedules the side that was kept lacked a file, and the run
-failed with `both copies`; the side is not chosen by what it holds. Reports from the epoch that has just ended would be quicker,
-but a `Prepare` closes links, so they cannot be trusted.
+**What cannot be mended.** If the coordinator too is cut off from both copies of a file, it has no way to the records that were saved. The run waits for
+12 timeouts, fails as `both copies`, and can be resumed once the sides meet.
 
-**Tries at breaking it.** Sixteen real agents, split eight against eight, completed with the digest of an undisturbed run, in
-one try.
+**Tests.** `Schedules.AnEvenSplitOfManyHostsLeavesOneSideToGoOn`, in which all 40 must now end, and the first three tests of `tests/e2e/test_splits_and_joins.py`.
+
+**Cost.** It can take dozens of recoveries. Files from a host that is no member always take the slower way, even to a member that could reach it.
+
+**Tries at breaking it.** Before files went by way of the coordinator, sixteen real agents, split eight against eight, completed with the digest of an
+undisturbed run, in one try.

@@ -9,8 +9,8 @@ caller whose file hangs.
 
 **Tests.** `test_a_host_whose_reads_or_writes_hang_is_left_out`, `test_collect_passes_over_a_host_whose_reads_hang`.
 
-**Taken back.** Watching the sent files at a join in the same way. A disk that is only slow could then never join, so a join
-still gives up after 60 s without progress.
+**Taken back.** Watching the sent files at a join in the same way. A disk that is only slow could then never join. A join now
+[tells the coordinator](bug-hung-join-held-up-the-start.md) instead.
 
 **Cost.** A lock and a list entry for each such call.
 

@@ -1,12 +1,21 @@
-# Tight disks cost more speed and checkpoints than they need
+# Tight disks cost more speed and checkpoints than they needed
 
-This is open. Neither part changes a result, and no fix has been tried.
+Neither part changed a result.
 
-**One small disk costs every checkpoint.** A host with 64 MiB of disk, beside two with 4 GiB, gets a guest of 60 MiB. Each checkpoint is dropped with a
-warning, so a fault goes back to time 0. A dropped checkpoint is no shortage, and leads to no new plan. With the guests on a large host, checkpoints fit.
+**One small disk cost every checkpoint.** A host with 64 MiB of disk, beside two with 4 GiB, got a guest of 60 MiB. Each checkpoint was dropped, so a fault
+went back to time 0. A dropped checkpoint led to no new plan, and a new plan would have been the same: guests were dealt by their live files alone.
 
-**Close guests are parted though they fit.** Two groups of four guests, with 100 MiB of files each, run short on one of four disks of 170 MiB. Each group
-would fit on a disk, but one is parted. After any shortage a plan must leave hosts half empty, or be nearly the emptiest, whatever that costs in speed.
+Guests are now also dealt by what a checkpoint of them needs, reserve included. After a checkpoint is dropped, the run recovers under a new plan if that
+leaves room for one, and its fullest disk is at least a quarter emptier. It does so at most three times until a checkpoint fits.
+
+**Close guests were parted though they fit.** Two groups of four guests, with 100 MiB of files each, ran short on one of four disks of 170 MiB. Each group
+would fit on a disk, but one was parted. After any shortage a plan had to leave hosts half empty, or be nearly the emptiest, whatever that cost in speed.
+
+A plan that fills a host up to 90% now stays in the choice if it is predicted to be over twice as fast as any of those.
 
 **Tests.** `test_one_small_disk_among_large_ones_does_not_cost_every_checkpoint` and
-`test_close_guests_that_fit_on_one_disk_stay_together_after_a_shortage`, in `tests/e2e/test_room.py`, are expected to fail.
+`test_close_guests_that_fit_on_one_disk_stay_together_after_a_shortage` in `tests/e2e/test_room.py`, and
+`RoomSchedules.MovesThatMakeNoRoomForACheckpointAreGivenUp`.
+
+**Cost.** A move repeats the run from the last checkpoint that fitted, and the planner will accept a plan that is up to five times slower for the room.
+Guests that go on growing in a tight plan cost another recovery. Groups that fit on no host are still parted.

@@ -1,13 +1,14 @@
-# A warm-up keeps the room that its runs' files need
+# A warm-up kept the room that its runs' files needed
 
-This is open.
+**How it showed.** On a disk of 170 MiB, a guest has 60 MiB of files at the warm-up's end, and 130 later. By itself the run completed. In a study
+every run gave up its checkpoint, repeated from its start, and failed as `does not fit`. Nothing saved was lost.
 
-**How it shows.** On a disk of 170 MiB, a guest has 60 MiB of files at the warm-up's end, and 130 later. By itself the run completes. In a study
-every run gives up its checkpoint, repeats from its start, and fails as `does not fit`. Nothing saved is lost.
+**Cause.** A run's packs are hard links to the warm-up's, which the study kept until the last of its runs had ended. So giving them up freed nothing.
 
-**Cause.** A run's packs are hard links to the warm-up's, which the study keeps until the last of its runs has ended. So giving them up frees nothing.
-A run that goes on `--as-new-run` shares the old run's packs in the same way.
+**Fix.** When a run fails for lack of disk while there are warm-ups, the study lets the other runs end, removes all warm-ups, and resumes that run.
+It waits because a run that is starting may be taking its links. Later runs begin at time 0.
 
-**Not tried.** The study could remove the warm-up when one of its runs does not fit, and resume that run.
+**Test.** `test_a_warm_up_gives_way_to_files` in `tests/e2e/test_room.py`.
 
-**Test.** `test_a_warm_up_gives_way_to_files` in `tests/e2e/test_room.py` is expected to fail.
+**Cost and rest.** The rest of the study shares nothing. A run that goes on `--as-new-run` shares the old run's packs in the same way, and those stay, since
+the old run may be going on elsewhere.

@@ -58,7 +58,8 @@ struct PlanRequest {
   std::vector<GuestSize> guest_sizes;  // Empty until they are known.
   std::vector<StoredPack> packs;
   std::vector<std::vector<uint32_t>> guest_packs;  // Positions in `packs`.
-  double most_fill = kFullHost;  // No host gets more than this share of its room, unless no plan can keep to that.
+  // No host gets more than this share of its room, unless no plan can keep to that, or only a much slower one.
+  double most_fill = kFullHost;
 };
 
 struct WorkerSummary {

@@ -96,7 +96,10 @@ class StudyRunner {
         interrupt();
       }
       launches_.remove_if([this](const Launch& launch) { return collect(launch); });
-      while (interrupts() == passed_on && start_next()) {
+      if (needs_room_of_warm_ups_ && launches_.empty() && !is_stopping_) {
+        give_up_warm_ups();
+      }
+      while (interrupts() == passed_on && !needs_room_of_warm_ups_ && start_next()) {
       }
       if (const auto why = waiting_.empty() || !launches_.empty() ? std::nullopt : lanes_->dead_end()) {
         start_no_more(*why);
@@ -104,7 +107,7 @@ class StudyRunner {
       std::this_thread::sleep_for(5ms);
     }
     if (!is_stopping_) {
-      std::ranges::for_each(study_.warm_ups, [this](const WarmUp& each) { records::remove_tree(results_of(each)); });
+      give_up_warm_ups();
     }
     if (!first_refusal_.empty() && !study_.has_begun_in(folder_)) {
       throw InputError(first_refusal_);
@@ -149,6 +152,22 @@ class StudyRunner {
         std::ranges::for_each(runs, [this](const Point* point) { past_by_run_[point] = &pasts_.back(); });
       }
     }
+  }
+
+  // No run may be under way, since it could be taking its links to one.
+  void give_up_warm_ups() {
+    std::ranges::for_each(study_.warm_ups, [this](const WarmUp& each) { records::remove_tree(results_of(each)); });
+    past_by_run_.clear();
+    pasts_.clear();
+    needs_room_of_warm_ups_ = false;
+  }
+
+  // A run that gives up its checkpoint frees nothing while a warm-up has links to the same files.
+  [[nodiscard]] bool may_fit_without_warm_ups(const Point& point) const {
+    const std::string reason = reason_of(results_of(point));
+    return reason.starts_with("the run does not fit") && reason.find("disk") != std::string::npos &&
+           (!pasts_.empty() ||
+            std::ranges::any_of(study_.warm_ups, [this](const WarmUp& each) { return fs::exists(results_of(each)); }));
   }
 
   [[nodiscard]] SharedPast* past_of(const Point* point) const {
@@ -279,6 +298,12 @@ class StudyRunner {
     if (was_refused && !take_refusal(launch)) {
       return true;
     }
+    if (!was_refused && !is_stopping_ && may_fit_without_warm_ups(point)) {
+      fmt::print(stderr, "{}: short of disk, so it will go on without the shared warm-ups\n", study_.describe(point));
+      needs_room_of_warm_ups_ = true;
+      waiting_.push_front(&point);
+      return true;
+    }
     if (SharedPast* past = past_of(&point); past != nullptr && !is_stopping_ && --past->runs_left == 0) {
       records::remove_tree(past->results);
     }
@@ -304,6 +329,7 @@ class StudyRunner {
   std::map<const Point*, SharedPast*> past_by_run_;
   std::list<Launch> launches_;
   bool is_stopping_ = false;
+  bool needs_room_of_warm_ups_ = false;
   std::map<const Point*, Refusals> refusals_;
   std::string first_refusal_;
 };

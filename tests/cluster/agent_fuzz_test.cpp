@@ -52,6 +52,7 @@ std::vector<std::string> orders_for(Epoch epoch) {
                                                   EndHold{1, kStart + 2s},
                                                   CallRoll{kStart + 2s},
                                                   Permit{kStart + 2s},
+                                                  FilePart{1, "bytes"},
                                                   Prune{checkpoint}};
   std::vector<std::string> orders;
   orders.reserve(bodies.size());

@@ -55,6 +55,8 @@ class Coordinator final : private ProtocolIo {
   Leader leader;
   std::set<HostId> unreachable;
   std::set<std::string> warnings;
+  bool hopes_for_room = false;  // For checkpoints, under another plan.
+  uint32_t moves_for_room = 0;
 
  private:
   struct Connection {
@@ -81,6 +83,11 @@ class Coordinator final : private ProtocolIo {
   bool has_room_to_rehearse(const cluster::Hosts& /*members*/, const CheckpointManifest& /*from*/,
                             const engine::Plan& /*plan*/) override {
     return true;
+  }
+  bool can_make_room_for_checkpoints(const cluster::Hosts& /*members*/, const CheckpointManifest& /*from*/,
+                                     const engine::Plan& /*present*/) override {
+    moves_for_room += hopes_for_room ? 1 : 0;
+    return hopes_for_room;
   }
   void take_back_plan() override {}
   void adopt(const cluster::Hosts& /*members*/, const engine::Plan& /*plan*/) override {}

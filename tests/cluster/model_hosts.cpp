@@ -140,7 +140,7 @@ void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, cons
   }
   Work& mine = *work;
   std::visit(
-      Overloaded{[](const Prepare&) {},
+      Overloaded{[](const Prepare&) {}, [](const FilePart&) {},
                  [&](const Commit& commit) {
                    if (vote.accept(commit.ledger, commit.manifest)) {
                      tell(host, Accepted{commit.ledger.version.sequence});
@@ -251,12 +251,17 @@ void Hosts::obtain(HostId host, const Obtain& request) {
       refusals += is_new ? 0 : 1;
       return tell(host, Obtained{.id = request.id, .fits = false});
     }
-    const auto reachable = [&](HostId source) { return all[source].up && !cuts.contains(std::minmax(host, source)); };
+    std::vector<HostId> sources = wanted.sources;
+    sources.insert(sources.end(), wanted.outsiders.begin(), wanted.outsiders.end());
+    const auto reachable = [&](HostId source) {
+      return all[source].up &&
+             (std::ranges::count(wanted.outsiders, source) > 0 || !cuts.contains(std::minmax(host, source)));
+    };
     if (!has(host, wanted.file) &&
-        std::ranges::none_of(wanted.sources, [&](HostId each) { return reachable(each) && has(each, wanted.file); })) {
-      const auto silent = std::ranges::find_if_not(wanted.sources, reachable);
-      return silent == wanted.sources.end() ? tell(host, Obtained{request.id, wanted.file.name})
-                                            : report(host, Trouble::Kind::kPeer, *silent);
+        std::ranges::none_of(sources, [&](HostId each) { return reachable(each) && has(each, wanted.file); })) {
+      const auto silent = std::ranges::find_if_not(sources, reachable);
+      return silent == sources.end() ? tell(host, Obtained{request.id, wanted.file.name})
+                                     : report(host, Trouble::Kind::kPeer, *silent);
     }
     if (!store(host, wanted.file, request.purpose != Obtain::Purpose::kRestore)) {
       return;

@@ -105,9 +105,8 @@ TEST(Schedules, ALoneMemberLeavesTheOtherHostItsOldLedger) {
   EXPECT_GT(alone, 0U);
 }
 
-// The coordinator reaches both sides. Each file has a copy on each, unless an idle host was chosen to keep it.
+// The coordinator reaches both sides.
 TEST(Schedules, AnEvenSplitOfManyHostsLeavesOneSideToGoOn) {
-  uint64_t ended = 0;
   constexpr uint64_t kSplits = 40;
   for (uint64_t seed = 0; seed < kSplits; ++seed) {
     Schedule schedule(seed, 16);
@@ -118,11 +117,8 @@ TEST(Schedules, AnEvenSplitOfManyHostsLeavesOneSideToGoOn) {
         schedule.hosts.cuts.emplace(one, other);
       }
     }
-    const Verdict verdict = schedule.finish(schedule.coordinators.back());
-    EXPECT_TRUE(verdict.kind == Verdict::Kind::kEnded || verdict.reason.starts_with("both copies")) << verdict.reason;
-    ended += verdict.kind == Verdict::Kind::kEnded ? 1 : 0;
+    expect_saved_to_the_end(schedule, schedule.coordinators.back());
   }
-  EXPECT_GT(ended, kSplits / 4);
 }
 
 TEST(Schedules, DisksThatAreRolledBackUnderALiveCoordinatorHangNothing) {

@@ -31,6 +31,22 @@ bool leave_and_return(Schedule& schedule, HostId host, const std::function<void(
   return coordinator.leader.driver() != nullptr && coordinator.leader.driver()->team().members.contains(host);
 }
 
+TEST(RoomSchedules, MovesThatMakeNoRoomForACheckpointAreGivenUp) {
+  uint64_t given_up = 0;
+  for_each_seed([&](uint64_t seed) {
+    Schedule schedule(seed, 3, false);
+    Coordinator& coordinator = schedule.coordinators.back();
+    coordinator.hopes_for_room = true;
+    for (Hosts::Host& host : schedule.hosts.all) {
+      host.lacks_room = true;
+    }
+    expect_saved_to_the_end(schedule, coordinator);
+    EXPECT_LE(coordinator.moves_for_room, 3U);
+    given_up += coordinator.moves_for_room == 3 ? 1 : 0;
+  });
+  EXPECT_GT(given_up, kSchedules / 2);
+}
+
 TEST(RoomSchedules, CopiesPartAgainWhenTheOtherMachineIsBack) {
   uint64_t returns = 0;
   for_each_seed([&](uint64_t seed) {

@@ -185,19 +185,15 @@ TEST(Schedules, AStormThatLosesDisksEndsRightOrNamesWhatIsGone) {
   EXPECT_LT(failures, kSchedules / 2);
 }
 
-TEST(Schedules, ACrashAndACutEndRightOrNameWhatIsOutOfReach) {
-  uint64_t failures = 0;
+// The host that is cut off from its peers may have the last copy of a file.
+TEST(Schedules, ACrashAndACutAreSurvivedTogether) {
   for_each_seed([&](uint64_t seed) {
     Schedule schedule(seed, 5);
     schedule.run_for(schedule.up_to(1s));
     schedule.inflict(Fault::kCrash, schedule.any_host());
     schedule.inflict(Fault::kCutFromAllPeers, schedule.any_host());
-    if (const Verdict verdict = schedule.finish(schedule.coordinators.back()); verdict.kind != Verdict::Kind::kEnded) {
-      EXPECT_THAT(verdict.reason, testing::StartsWith("both copies"));
-      ++failures;
-    }
+    expect_saved_to_the_end(schedule, schedule.coordinators.back());
   });
-  EXPECT_GT(failures, 0U);
 }
 
 TEST(Schedules, OfTwoResumesAtOnceOneFinishes) {

@@ -1,6 +1,7 @@
 """Guests that are large for their hosts' memory and disks."""
 
 import contextlib
+import csv
 import os
 import signal
 import subprocess
@@ -91,6 +92,18 @@ def test_a_guest_that_outgrows_its_hosts_memory_at_once_moves_and_the_host_stays
         wait_for(lambda: run.status is not None or any(line["epoch"] > 1 for line in run.progress), "the shortage")
     assert "do not fit in its memory" in run.wait().summary["recoveries"][0]["cause"]
     assert states(run) == ["member"] * 2 and len(run.summary["recoveries"]) == 1
+
+
+def test_guests_leave_hosts_whose_memory_is_taken_in_mid_run(simclock, make_rig, hoarders):
+    scenario = hoarders(3, memory=50)
+    rig = make_rig(3)
+    mocks = [mock_memory(rig, host) for host in rig.hosts]
+    with checkpointed(simclock, rig, scenario) as run:
+        for show_free in mocks[:2]:
+            show_free(0)
+        wait_for(lambda: run.status is not None or run.hosts[2]["guests"] == 3, "the move")
+    assert run.wait().digest == simclock.run(scenario).digest
+    assert states(run) == ["member"] * 3
 
 
 def test_a_checkpoint_gives_way_to_files(simclock, make_rig, hoarders):
@@ -199,7 +212,6 @@ def test_new_workers_wait_for_the_room_that_the_last_ones_files_still_take(simcl
     assert run.digest == simclock.run(scenario).digest
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a study keeps its warm-up's checkpoint to the last run")
 def test_a_warm_up_gives_way_to_files(simclock, make_rig, hoarders):
     scenario = hoarders(1, files=60, later=70)
     scenario["guests"]["idle"] = {"at": "r0", "run": "sleep 9"}
@@ -207,20 +219,26 @@ def test_a_warm_up_gives_way_to_files(simclock, make_rig, hoarders):
     rig = small_disks(make_rig, 1, "170m")
     options = flags({"out": "/run/disk0/study", "vary": "fault_seed=1..2", "cores": 4096})
     words = ["run", simclock.scenario_file(scenario), *options]
-    Run(simclock, rig.data(0).parent / "study", words, rig._inside(0)).wait()
+    study = Run(simclock, rig.data(0).parent / "study", words, rig._inside(0)).wait()
+    assert "it will go on without the shared warm-ups" in study.said
+    alone = simclock.run(scenario, vary="fault_seed=1..2")
+    digests = [[row["digest"] for row in csv.DictReader((each.dir / "runs.csv").open())] for each in (study, alone)]
+    assert digests[0] == digests[1] and len(digests[0]) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no guest is moved to make room for a checkpoint")
-def test_one_small_disk_among_large_ones_does_not_cost_every_checkpoint(simclock, make_rig, hoarders):
+@pytest.mark.parametrize("settings", [{}, {"host": "{{index}}"}])
+def test_one_small_disk_among_large_ones_does_not_cost_every_checkpoint(simclock, make_rig, hoarders, settings):
     rig = make_rig(3)
     rig.resize_disk(2, "64m")
+    scenario = hoarders(3, memory=60, **settings)
     with simclock.held_at(5):
-        run = rig.start(hoarders(3, memory=60), checkpoint_every="300ms")
-        wait_for(lambda: any(line["saved_until_ns"] > 4e9 for line in run.progress), "the gate")
-        wait_for(lambda: any(line["checkpoint_ns"] > 0 for line in run.progress), "a checkpoint", patience=5)
+        run = rig.start(scenario, checkpoint_every="300ms")
+        wait_for(lambda: run.status is not None or any(line["checkpoint_ns"] == 5e9 for line in run.progress), "it")
+    assert run.wait().digest == simclock.run(scenario, hosts=3).digest
+    assert run.summary["recoveries"][0]["cause"] == "host2: its disk has no room for a checkpoint"
+    assert states(run) == ["member"] * 3 and run.hosts[2]["guests"] == 0
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="after a shortage, half-empty hosts come before speed")
 def test_close_guests_that_fit_on_one_disk_stay_together_after_a_shortage(make_rig, hoarders):
     scenario = hoarders(8, files=25, at="r{{index / 4}}", access={"latency": "1us"})
     run = small_disks(make_rig, 4, "170m").start(scenario, placement="auto", checkpoint_every="1h").wait()

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/disk_reserve.h"
 #include "base/on_exit.h"
 #include "base/parallel.h"
@@ -25,9 +27,9 @@ struct Unreachable : std::runtime_error {
 
 }  // namespace
 
-Copier::Copier(Assignment assignment, FileStore& store, const Stocktaker& stocktaker, MailboxThread& janitor,
-               size_t threads)
-    : assignment_(std::move(assignment)), store_(store), stocktaker_(stocktaker), janitor_(janitor) {
+Copier::Copier(Assignment assignment, FileStore& store, const Stocktaker& stocktaker, Detour& detour,
+               MailboxThread& janitor, size_t threads)
+    : assignment_(std::move(assignment)), store_(store), stocktaker_(stocktaker), detour_(detour), janitor_(janitor) {
   for (size_t thread = 0; thread < threads; ++thread) {
     remotes_.emplace_back(assignment_.session->address_book);
   }
@@ -136,24 +138,27 @@ void Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFil
     std::filesystem::remove(store_.folder() / (file.name + kPartialSuffix), ignored);
   });
   std::optional<Unreachable> unreachable;
-  for (const HostId source : wanted.sources) {
+  const auto fetch = [&](HostId source, auto& way) {
     try {
-      if (!stop.stop_requested() && store_.fetch(file, [&](uint64_t offset, const auto& on_chunk) {
-            const auto take = [&](ByteView chunk) {
-              demand_room(purpose, chunk.size());
-              on_chunk(chunk);
-            };
-            demand_room(purpose, file.length - offset);
-            return remote.read(source, {file.name, offset, file.length - offset}, take, stop);
-          })) {
-        return;
-      }
+      return !stop.stop_requested() && store_.fetch(file, [&](uint64_t offset, const auto& on_chunk) {
+        const auto take = [&](ByteView chunk) {
+          demand_room(purpose, chunk.size());
+          on_chunk(chunk);
+        };
+        demand_room(purpose, file.length - offset);
+        return way.read(source, {file.name, offset, file.length - offset}, take, stop);
+      });
     } catch (const NetworkError& error) {
-      // Sources behind cuts that the coordinator knows of come last, and naming one would teach it nothing.
+      // A cut between members matters most, and they come first.
       if (!unreachable) {
         unreachable.emplace(source, file.name, error);
       }
+      return false;
     }
+  };
+  if (std::ranges::any_of(wanted.sources, [&](HostId source) { return fetch(source, remote); }) ||
+      std::ranges::any_of(wanted.outsiders, [&](HostId source) { return fetch(source, detour_); })) {
+    return;
   }
   if (unreachable) {
     throw Unreachable(*unreachable);

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "cluster/agent/detour.h"
 #include "cluster/agent/stocktaker.h"
 #include "cluster/store/file_store.h"
 #include "cluster/transport/mailbox.h"
@@ -12,7 +13,8 @@ namespace simclock::cluster {
 class Copier {
  public:
   // `janitor` is where files are removed in the background.
-  Copier(Assignment assignment, FileStore& store, const Stocktaker& stocktaker, MailboxThread& janitor, size_t threads);
+  Copier(Assignment assignment, FileStore& store, const Stocktaker& stocktaker, Detour& detour, MailboxThread& janitor,
+         size_t threads);
 
   void obtain(Obtain request);
   // Checks and syncs the pieces that this host's workers wrote, and then gives the answer.
@@ -30,6 +32,7 @@ class Copier {
   Assignment assignment_;
   FileStore& store_;
   const Stocktaker& stocktaker_;
+  Detour& detour_;
   MailboxThread& janitor_;
   std::vector<RemoteFiles> remotes_;  // One for each thread.
   MailboxThread lane_;

@@ -33,9 +33,10 @@ HostedRun::Work::Work(const Assignment& assignment, FileStore& store, MailboxThr
     : assignment(assignment),
       stocktaker(assignment, store),
       peers(assignment),
-      log_copier(assignment, store, stocktaker, janitor, 1),
-      bulk_copier(assignment, store, stocktaker, janitor, kBulkThreads),
-      rereader(assignment, store, stocktaker, janitor, 1) {}
+      detour(assignment),
+      log_copier(assignment, store, stocktaker, detour, janitor, 1),
+      bulk_copier(assignment, store, stocktaker, detour, janitor, kBulkThreads),
+      rereader(assignment, store, stocktaker, detour, janitor, 1) {}
 
 Copier& HostedRun::Work::copier_for(Obtain::Purpose purpose) {
   return purpose == Obtain::Purpose::kLiveLog  ? log_copier
@@ -229,6 +230,7 @@ void HostedRun::carry_out(Work& work, Order& order) {
                  },
                  [&](const CallRoll& call) { work.assignment.tell(Present{call.until}); },
                  [&](const Permit& permit) { with_runner([&](Runner& runner) { runner.permit(permit.until); }); },
+                 [&](FilePart& part) { work.detour.on_answer(std::move(part)); },
                  [&](const Hold& hold) { with_runner([&](Runner& runner) { runner.hold(hold); }); },
                  [&](const EndHold& end) { with_runner([&](Runner& runner) { runner.end_hold(end); }); },
                  [&](const Prune& request) { prune(order.epoch, request); },

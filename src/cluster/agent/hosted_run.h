@@ -44,6 +44,7 @@ class HostedRun {
     Assignment assignment;
     Stocktaker stocktaker;
     PeerLinks peers;
+    Detour detour;
     Copier log_copier;
     Copier bulk_copier;
     Copier rereader;

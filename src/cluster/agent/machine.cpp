@@ -31,10 +31,7 @@ void apply_control_groups(Capacity& capacity) {
   const size_t start = unified + 4;
   fs::path group = root / groups.substr(start, groups.find('\n', start) - start);
   for (; group != root.parent_path(); group = group.parent_path()) {
-    if (const auto limit = number_in(group / "memory.max")) {
-      const uint64_t used = number_in(group / "memory.stat", "anon ").value_or(0);
-      capacity.memory_bytes = std::min(capacity.memory_bytes, *limit - std::min(*limit, used));
-    }
+    capacity.memory_bytes = std::min(capacity.memory_bytes, memory_left_in(group).value_or(capacity.memory_bytes));
     uint64_t quota = 0;
     uint64_t period = 0;
     if (std::istringstream(read_if_offered(group / "cpu.max")) >> quota >> period && period > 0) {
@@ -62,6 +59,19 @@ std::vector<int> allowed_cpus() {
     }
   }
   return cpus;
+}
+
+std::optional<uint64_t> memory_left_in(const fs::path& control_group) {
+  const auto limit = number_in(control_group / "memory.max");
+  if (!limit) {
+    return std::nullopt;
+  }
+  // What Linux cannot drop to make room. Much of guests' memory is in shared files, which do not count as `anon`.
+  uint64_t used = 0;
+  for (const char* kind : {"anon ", "shmem ", "pagetables "}) {
+    used += number_in(control_group / "memory.stat", kind).value_or(0);
+  }
+  return *limit - std::min(*limit, used);
 }
 
 Capacity measure_capacity(const fs::path& data_folder) {

@@ -14,6 +14,9 @@ namespace simclock::cluster {
 // The cores that this process may run on.
 std::vector<int> allowed_cpus();
 
+// Nothing if the group has no limit.
+std::optional<uint64_t> memory_left_in(const std::filesystem::path& control_group);
+
 // Control groups' limits included.
 Capacity measure_capacity(const std::filesystem::path& data_folder);
 

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <optional>
 
+#include "cluster/agent/stall_watch.h"
 #include "cluster/store/sent_store.h"
 #include "cluster/transport/file_stream.h"
 #include "cluster/transport/reassurer.h"
@@ -54,7 +55,16 @@ void take_in_sent_files(Channel& channel, const Setup& setup, const std::filesys
   if (all.empty()) {
     return;
   }
-  std::optional<Reassurer> reassurer(std::in_place, channel, callers_patience);
+  // Other runs' files are read too. Only the coordinator knows whether it can do without a slow disk, so it is told.
+  StallWatch watch(run_folder.parent_path());
+  const auto tell_of_stall = [&] {
+    const auto stall = watch.look_at_disk_waits(WallClock::now());
+    if (stall) {
+      channel.send(as_view(to_wire(Joined{.stalled_for = stall->lasting})));
+    }
+    return !stall;
+  };
+  std::optional<Reassurer> reassurer(std::in_place, channel, callers_patience, tell_of_stall);
   const SentStore store(run_folder, [&] { reassurer->note_progress(); });
   const std::vector<ContentId> wanted = store.lacking(all);
   store.borrow(wanted, run_folder.parent_path());
@@ -67,7 +77,7 @@ void take_in_sent_files(Channel& channel, const Setup& setup, const std::filesys
       reassurer.reset();
       say(channel, Joined{.lacking = lacking}, {kTimeToSend});
       receive_all(channel, setup, store, lacking, {kTimeToSend});
-      reassurer.emplace(channel, callers_patience);
+      reassurer.emplace(channel, callers_patience, tell_of_stall);
     }
   }
   // Also those that were here, since an earlier sync may have failed or been cut short.

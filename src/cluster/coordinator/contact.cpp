@@ -17,6 +17,8 @@ namespace {
 
 // A host that is writing large files cannot say that it is well.
 constexpr int kTimeoutsToWriteFiles = 3;
+// Even for a host that the run cannot begin without.
+constexpr Duration kLongestStall = 60s;
 constexpr uint64_t kLeastFreeDisk = 16 << 20;
 static_assert(kLeastFreeDisk < kDiskReserve, "what a checkpoint leaves behind must not keep a host out");
 // For the agent itself; and for each other host, its link and the copying of files both ways.
@@ -51,7 +53,18 @@ void send_lacking(Contact& contact, const SentSources& sent, size_t source, cons
         channel, [&](const OnData& on_data) { sent.read(source, id, on_data, patience.stop); }, patience);
   }
   channel.compress_with(nullptr);
-  contact.joined = hear<Joined>(channel, patience);
+}
+
+Joined await_joined(Channel& channel, const std::function<bool(Duration)>& gives_up, const Patience& patience) {
+  while (true) {
+    auto joined = hear<Joined>(channel, patience);
+    if (!joined.stalled_for) {
+      return joined;
+    }
+    if (gives_up(*joined.stalled_for) || *joined.stalled_for > kLongestStall) {
+      return {.refusal = "its disk does not answer"};
+    }
+  }
 }
 
 }  // namespace
@@ -177,7 +190,8 @@ std::optional<std::string> objection(const Facts& facts, const Setup& setup) {
   return differing_file(facts, setup);
 }
 
-void enlist(Contact& contact, Join join, const SetupFile& setup, const std::stop_token& stop) {
+void enlist(Contact& contact, Join join, const SetupFile& setup, const std::function<bool(Duration)>& gives_up,
+            const std::stop_token& stop) {
   if (!contact.channel) {
     return;
   }
@@ -191,12 +205,14 @@ void enlist(Contact& contact, Join join, const SetupFile& setup, const std::stop
     for (size_t sent = 0; sent < join.setup_bytes; sent += kChunkBytes) {
       contact.channel->send_and_wait(as_view(std::string_view(setup.bytes).substr(sent, kChunkBytes)), patience);
     }
-    contact.joined = hear<Joined>(*contact.channel, patience);
+    contact.joined = await_joined(*contact.channel, gives_up, patience);
     for (size_t source = 0; !contact.joined.lacking.empty(); ++source) {
       if (source == setup.sent.count()) {
         return contact.reject(setup.sent.describe_lost(contact.joined.lacking.front()));
       }
-      send_lacking(contact, setup.sent, source, {kTimeoutsToWriteFiles * join.host_timeout, stop});
+      const Patience for_files{kTimeoutsToWriteFiles * join.host_timeout, stop};
+      send_lacking(contact, setup.sent, source, for_files);
+      contact.joined = await_joined(*contact.channel, gives_up, for_files);
     }
   } catch (const NetworkError& error) {
     return contact.reject(error.what());

@@ -2,6 +2,7 @@
 
 // The first words with an agent: what it is like, whether it will do, and making it a host of the run.
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -53,8 +54,9 @@ Traits usual_traits(const std::vector<Contact>& contacts);
 std::optional<std::string> objection(const Facts& facts, const Setup& setup);
 
 // Checks a host that has answered an inquiry, and sends it the setup and the files that it lacks. Rejects the contact
-// on failure.
-void enlist(Contact& contact, Join join, const SetupFile& setup, const std::stop_token& stop = {});
+// on failure. `gives_up` is told for how long the host's disk has stood still, whenever it has.
+void enlist(Contact& contact, Join join, const SetupFile& setup, const std::function<bool(Duration)>& gives_up,
+            const std::stop_token& stop = {});
 
 // "host1 (rack1-b:7400): ..." for each host with a problem, one a line.
 std::string list_problems(const AddressBook& address_book, const std::vector<Contact>& contacts);

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "base/error.h"
 #include "base/parallel.h"
+#include "cluster/protocol/lineage.h"
 #include "scenario/units.h"
 
 namespace simclock::cluster {
@@ -82,6 +84,26 @@ Summary Coordinator::run(Beginning beginning, const std::function<int()>& interr
   return reporter_.conclude(leader_, verdict, gatherer_.shown());
 }
 
+// A host whose disk stands still is given up after a timeout, if the run can go on with those that have joined.
+void Coordinator::enlist_all(Beginning& beginning, const std::function<Join(HostId)>& join_of) {
+  std::vector<Contact>& contacts = beginning.contacts;
+  std::mutex mutex;
+  Election joined;
+  const auto gives_up = [&](Duration stall) {
+    const std::scoped_lock lock(mutex);
+    const std::optional<History> history = newest_history(joined.votes(), beginning.seed);
+    return stall > address_book_.host_timeout && history && !history->ledger.electorates.empty() &&
+           !joined.obstacle(*history);
+  };
+  in_parallel(contacts.size(), contacts.size(), [&](size_t host, size_t) {
+    Contact& contact = contacts[host];
+    enlist(contact, join_of(host), setup_, gives_up);
+    if (const std::scoped_lock lock(mutex); contact.channel) {
+      joined.on_promised(host, {contact.joined.vote, contact.facts.inventory});
+    }
+  });
+}
+
 void Coordinator::connect(Beginning& beginning) {
   std::vector<Contact>& contacts = beginning.contacts;
   const auto join_of = [&](HostId host) {
@@ -92,8 +114,7 @@ void Coordinator::connect(Beginning& beginning) {
       numbers_.assign(host, contacts[host].facts);
     }
   }
-  in_parallel(contacts.size(), contacts.size(),
-              [&](size_t host, size_t) { enlist(contacts[host], join_of(host), setup_); });
+  enlist_all(beginning, join_of);
   // The hosts have passed their checks, so one that fails now is left out, as it would be later.
   if (beginning.is_new_run &&
       std::ranges::none_of(contacts, [](const Contact& each) { return each.channel != nullptr; })) {
@@ -202,6 +223,13 @@ double Coordinator::least_fill(const Hosts& members, const CheckpointManifest& f
   return while_reporting([&] { return plan_source_.sketch({members, leader_.stocks(), from}).fill; });
 }
 
+bool Coordinator::can_make_room_for_checkpoints(const Hosts& members, const CheckpointManifest& from,
+                                                const engine::Plan& present) {
+  return while_reporting([&] {
+    return plan_source_.can_make_room_for_checkpoints({members, leader_.stocks(), from}, present);
+  });
+}
+
 engine::Plan Coordinator::plan(const Hosts& members, const CheckpointManifest& from) {
   engine::Plan plan = while_reporting([&] { return plan_source_.plan({members, leader_.stocks(), from}); });
   plan.shares_memory = address_book_.is_local && plan.neighbours.size() <= kMostHostsToShareMemory;
@@ -218,8 +246,27 @@ void Coordinator::adopt(const Hosts& members, const engine::Plan& plan) {
   balancer_.begin_epoch(plan);
 }
 
+Coordinator::Reader& Coordinator::reader_of(HostId host) {
+  return readers_.try_emplace(host % kReaders, address_book_).first->second;
+}
+
+void Coordinator::pass_on_part(HostId host, const PartWanted& wanted) {
+  Reader& reader = reader_of(wanted.source);
+  reader.lane.post([this, &reader, host, wanted, epoch = leader_.epoch()](const std::stop_token& stop) {
+    FilePart part{wanted.id};
+    try {
+      reader.remote.read(
+          wanted.source, {wanted.name, wanted.offset, wanted.length},
+          [&](ByteView chunk) { part.bytes += as_text(chunk); }, stop);
+    } catch (const std::exception& error) {
+      part.failure = error.what();
+    }
+    mailbox_.post([this, host, order = Order{epoch, std::move(part)}] { send(host, order); });
+  });
+}
+
 void Coordinator::gather(const Gather& request) {
-  Reader& reader = readers_.try_emplace(request.owner % kReaders, address_book_).first->second;
+  Reader& reader = reader_of(request.owner);
   reader.lane.post([this, &reader, request](const std::stop_token& stop) {
     try {
       mailbox_.post(
@@ -285,6 +332,10 @@ void Coordinator::on_notice(HostId host, const Notice& notice) {
     if (const auto clock = reporter_.board().clock()) {
       leader_.on_progress(*clock);
     }
+  }
+  if (const auto* wanted = std::get_if<PartWanted>(&notice.body);
+      wanted != nullptr && notice.epoch == leader_.epoch()) {
+    pass_on_part(host, *wanted);
   }
   if (const auto* last = std::get_if<LastCalls>(&notice.body)) {
     last_calls_[last->guest] = last->calls;

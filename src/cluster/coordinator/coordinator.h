@@ -28,7 +28,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   Summary run(Beginning beginning, const std::function<int()>& interrupts);
 
  private:
-  // Reads the live logs of some of the hosts.
+  // Reads the live logs and other files of some of the hosts.
   struct Reader {
     explicit Reader(const AddressBook& address_book) : remote(address_book) {}
     RemoteFiles remote;
@@ -38,12 +38,15 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   // Does slow work on another thread, so that progress.jsonl has no gap.
   template <class Work>
   auto while_reporting(Work work);
+  void enlist_all(Beginning& beginning, const std::function<Join(HostId)>& join_of);
   void connect(Beginning& beginning);
   void loop(const std::function<int()>& interrupts);
   void interrupt();
   void watch_guests();
   void stop_if_there();
   void watch_balance(WallTime now);
+  Reader& reader_of(HostId host);
+  void pass_on_part(HostId host, const PartWanted& wanted);
   void fail_later(const std::string& reason);
 
   void send(HostId host, const Order& order) override { links_[host].send(order); }
@@ -53,6 +56,8 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   bool has_room_to_rehearse(const Hosts& members, const CheckpointManifest& from, const engine::Plan& plan) override {
     return plan_source_.has_room_to_rehearse({members, leader_.stocks(), from}, plan);
   }
+  bool can_make_room_for_checkpoints(const Hosts& members, const CheckpointManifest& from,
+                                     const engine::Plan& present) override;
   void take_back_plan() override;
   void adopt(const Hosts& members, const engine::Plan& plan) override;
   void gather(const Gather& request) override;

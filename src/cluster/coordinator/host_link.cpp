@@ -44,6 +44,13 @@ void HostLink::drop(Duration rest) {
 }
 
 void HostLink::redial(Duration rest, const std::stop_token& stop) {
+  // It grows, so that a disk that is only slow joins in the end.
+  Duration longest_stall = join_.host_timeout;
+  const auto gives_up = [&](Duration stall) {
+    const bool is_too_long = stall > longest_stall;
+    longest_stall *= is_too_long ? 2 : 1;
+    return is_too_long;
+  };
   for (; sleep_for(rest, stop); rest = kRedialEvery) {
     const auto contact =
         std::make_shared<Contact>(inquire(address_book_, join_.host, setup_.fingerprinted_files(), stop));
@@ -53,7 +60,7 @@ void HostLink::redial(Duration rest, const std::stop_token& stop) {
     if (const auto problem = numbers_.claim(join_.host, contact->facts)) {
       contact->reject(*problem);
     }
-    enlist(*contact, join_, setup_, stop);
+    enlist(*contact, join_, setup_, gives_up, stop);
     if (contact->channel) {
       return mailbox_.post([this, contact] { take_up(std::move(*contact)); });
     }

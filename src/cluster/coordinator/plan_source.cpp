@@ -104,6 +104,13 @@ bool PlanSource::has_room_to_rehearse(const Situation& situation, const engine::
   return engine::Room(beside, plan.workers).fill() <= engine::kFullHost;
 }
 
+bool PlanSource::can_make_room_for_checkpoints(const Situation& situation, const engine::Plan& present) const {
+  constexpr double kMuchEmptier = 0.75;
+  const engine::PlanRequest afresh = request(situation);
+  return engine::Room(afresh, planner_.get()->sketch(afresh).workers).checkpoint_fill() <=
+         std::min(engine::kFullHost, kMuchEmptier * engine::Room(afresh, present.workers).checkpoint_fill());
+}
+
 // Commands that start together choose the same hosts. Each host goes to the one that books it first, and the others
 // choose again.
 void PlanSource::book(const Situation& situation) {

@@ -44,6 +44,7 @@ class PlanSource {
   void take_back_plan();
   [[nodiscard]] engine::Plan sketch(const Situation& situation, const std::optional<Measurements>& measured = {}) const;
   [[nodiscard]] bool has_room_to_rehearse(const Situation& situation, const engine::Plan& plan) const;
+  [[nodiscard]] bool can_make_room_for_checkpoints(const Situation& situation, const engine::Plan& present) const;
 
  private:
   [[nodiscard]] engine::PlanRequest request(const Situation& situation) const;

@@ -43,7 +43,7 @@ EpochDriver::EpochDriver(Team team, const Policy& policy, History inherited, eng
   }
   awaits_pruning_ = counts_on_pruning(inherited);
   // Nothing is shown before a commit, so the workers need not wait for this epoch's first.
-  restore_.send(team_, Obtain::Purpose::kRestore, holdings_.to_restore(team_, inherited.manifest, plan_, now));
+  restore_.send(team_, Obtain::Purpose::kRestore, holdings_.to_restore(team_, inherited.manifest, plan_));
   start_when_restored(inherited, now);
   propose_members(std::move(inherited), now);
 }
@@ -88,7 +88,7 @@ void EpochDriver::on_accepted(HostId host, const Accepted& answer, WallTime now)
 
 void EpochDriver::end_round(const CheckpointPace::Cost& cost, WallTime ended) {
   pace_.note_cost(cost);
-  lacked_room_ = false;
+  lacked_room_.reset();
   round_.reset();
   ++rounds_over_;
   // However long checkpoints take, the run gets some time to itself between them.
@@ -160,8 +160,8 @@ void EpochDriver::start_when_restored(const History& history, WallTime now) {
   start.permitted_until = roll_call_.permitted_until();
   team_.send(team_.runners, std::move(start));
   next_checkpoint_ = std::min(next_checkpoint_, now + pace_.first_interval(history.manifest.id.at > kStart));
-  holdings_.claim(holdings_.to_restore(team_, history.manifest, plan_, now));
-  begin_repair(history, now);
+  holdings_.claim(holdings_.to_restore(team_, history.manifest, plan_));
+  begin_repair(history);
 }
 
 Fingerprints EpochDriver::files_read_since(const CheckpointManifest& manifest, Instant before) const {
@@ -180,7 +180,7 @@ void EpochDriver::advance_checkpoint(WallTime now) {
     team_.io.warn(fmt::format("a checkpoint did not fit on {}'s disk, so a fault or `resume` goes back to an older one",
                               host_name(*host)));
     end_round(round_->cost(now), now);
-    lacked_room_ = true;
+    lacked_room_ = host;
   }
   if (round_ && round_->called_off()) {
     round_.reset();

@@ -32,7 +32,7 @@ class EpochDriver {
   void on_accepted(HostId host, const Accepted& answer, WallTime now);
   std::optional<Loss> on_obtained(HostId host, const Obtained& answer);
   void on_logged(HostId host, const Logged& notice) { logs_.on_logged(host, notice.log); }
-  void on_listed(HostId host, const Listed& answer, WallTime now);
+  void on_listed(HostId host, const Listed& answer);
   void on_permit_wanted(Instant until) { roll_call_.on_wanted(until); }
   void on_present(HostId host, Instant until) { roll_call_.on_present(host, until); }
   void on_held(HostId host, const Held& answer);
@@ -57,6 +57,7 @@ class EpochDriver {
 
   [[nodiscard]] Start start_order(const engine::Plan& plan, const History& history) const;
   [[nodiscard]] const Team& team() const { return team_; }
+  [[nodiscard]] const engine::Plan& plan() const { return plan_; }
   [[nodiscard]] bool depends_on(HostId host) const { return committer_.involves(host); }
   [[nodiscard]] const History& proposal() const { return committer_.proposal(); }
   [[nodiscard]] const Committer& committer() const { return committer_; }
@@ -70,8 +71,8 @@ class EpochDriver {
   [[nodiscard]] bool writing_checkpoint() const { return round_ && !round_->written(); }
   // Checkpoints that were committed or called off.
   [[nodiscard]] uint64_t rounds_over() const { return rounds_over_; }
-  // For the last of them.
-  [[nodiscard]] bool lacked_room() const { return lacked_room_; }
+  // The host that had no room for the last of them.
+  [[nodiscard]] std::optional<HostId> lacked_room() const { return lacked_room_; }
   // The outcome is committed, and every record is on as many hosts as it can be.
   [[nodiscard]] bool complete() const;
 
@@ -79,7 +80,7 @@ class EpochDriver {
   void propose_members(History inherited, WallTime now);
   void start_when_restored(const History& history, WallTime now);
   [[nodiscard]] Fingerprints files_read_since(const CheckpointManifest& manifest, Instant before) const;
-  void begin_repair(const History& history, WallTime now);
+  void begin_repair(const History& history);
   [[nodiscard]] bool counts_on_pruning(const History& history) const;
   void advance_room(WallTime now);
   void advance_patrol(WallTime now);
@@ -115,7 +116,7 @@ class EpochDriver {
   std::optional<CheckpointRound> round_;
   WallTime round_began_;
   uint64_t rounds_over_ = 0;
-  bool lacked_room_ = false;
+  std::optional<HostId> lacked_room_;
   Instant discarded_at_;  // Another at that instant would have the same name, and could be removed in its place.
   std::map<HostId, Outcome> outcomes_;
 };

@@ -34,9 +34,9 @@ void EpochDriver::dismiss(HostId host, WallTime now) {
   team_.send(team_.members, List{});
 }
 
-void EpochDriver::on_listed(HostId host, const Listed& answer, WallTime now) {
+void EpochDriver::on_listed(HostId host, const Listed& answer) {
   if (tidying_) {
-    return tidying_->on_listed(host, answer, now);
+    return tidying_->on_listed(host, answer);
   }
   if (unlisted_.erase(host) == 0) {
     return;
@@ -46,7 +46,7 @@ void EpochDriver::on_listed(HostId host, const Listed& answer, WallTime now) {
     History settled = proposal();
     // The growing logs see to themselves.
     settled.ledger.logs_by_epoch.back().logs.clear();
-    begin_repair(settled, now);
+    begin_repair(settled);
   }
 }
 

@@ -6,8 +6,8 @@
 
 namespace simclock::cluster {
 
-void EpochDriver::begin_repair(const History& history, WallTime now) {
-  Keeping keeping = choose_keepers(team_, holdings_, history, plan_, now);
+void EpochDriver::begin_repair(const History& history) {
+  Keeping keeping = choose_keepers(team_, holdings_, history, plan_);
   surplus_ = std::move(keeping.surplus);
   repair_.send(team_, Obtain::Purpose::kKeep, keeping.kept);
 }

@@ -45,22 +45,23 @@ std::optional<std::string> Holdings::first_unclaimed(const History& history) con
   return std::nullopt;
 }
 
-void Holdings::add_to(Shipment& shipment, const Team& team, HostId target, const StoredFile& file, WallTime now) const {
-  Wanted wanted{file, holders(file)};
-  std::erase(wanted.sources, target);
-  std::stable_partition(wanted.sources.begin(), wanted.sources.end(),
-                        [&](HostId source) { return !team.roster.is_cut(target, source, now); });
+void Holdings::add_to(Shipment& shipment, const Team& team, HostId target, const StoredFile& file) const {
+  Wanted wanted{file};
+  for (const HostId holder : holders(file)) {
+    if (holder != target) {
+      (team.members.contains(holder) ? wanted.sources : wanted.outsiders).push_back(holder);
+    }
+  }
   shipment[target].push_back(std::move(wanted));
 }
 
-Shipment Holdings::to_restore(const Team& team, const CheckpointManifest& manifest, const engine::Plan& plan,
-                              WallTime now) const {
+Shipment Holdings::to_restore(const Team& team, const CheckpointManifest& manifest, const engine::Plan& plan) const {
   std::map<engine::PackId, Hosts> readers = readers_of_packs(manifest, plan);
   Shipment shipment;
   for (const StoredFile& piece : manifest.pieces) {
     const auto pack = engine::pack_at(piece.name);
     for (const HostId target : pack ? readers[*pack] : team.runners) {
-      add_to(shipment, team, target, piece, now);
+      add_to(shipment, team, target, piece);
     }
   }
   return shipment;

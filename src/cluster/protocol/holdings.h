@@ -22,10 +22,10 @@ class Holdings {
   [[nodiscard]] std::optional<std::string> first_unclaimed(const History& history) const;
 
   // What each host must have before its workers can restore `manifest` under `plan`.
-  [[nodiscard]] Shipment to_restore(const Team& team, const CheckpointManifest& manifest, const engine::Plan& plan,
-                                    WallTime now) const;
+  [[nodiscard]] Shipment to_restore(const Team& team, const CheckpointManifest& manifest,
+                                    const engine::Plan& plan) const;
   // Has `target` check the file, or fetch it from the others that claim it.
-  void add_to(Shipment& shipment, const Team& team, HostId target, const StoredFile& file, WallTime now) const;
+  void add_to(Shipment& shipment, const Team& team, HostId target, const StoredFile& file) const;
 
  private:
   std::map<HostId, Inventory> inventories_;

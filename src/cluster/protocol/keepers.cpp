@@ -12,9 +12,8 @@ constexpr int64_t kShareForSpareLogs = 16;
 
 class KeeperChoice {
  public:
-  KeeperChoice(const Team& team, const Holdings& holdings, const History& history, const engine::Plan& plan,
-               WallTime now)
-      : team_(team), holdings_(holdings), readers_(readers_of_packs(history.manifest, plan)), now_(now) {
+  KeeperChoice(const Team& team, const Holdings& holdings, const History& history, const engine::Plan& plan)
+      : team_(team), holdings_(holdings), readers_(readers_of_packs(history.manifest, plan)) {
     const StockBook& stocks = team.roster.stocks();
     std::map<HostId, uint64_t> files;
     for (const engine::WorkerSummary& worker : plan.workers) {
@@ -55,7 +54,7 @@ class KeeperChoice {
     }
     for (const HostId keeper : keepers) {
       room_[keeper] -= holders.contains(keeper) ? 0 : unseen_bytes(keeper, file);
-      holdings_.add_to(keeping_.kept, team_, keeper, file, now_);
+      holdings_.add_to(keeping_.kept, team_, keeper, file);
     }
     for (const HostId host : only(holders, [&](HostId each) { return !keepers.contains(each); })) {
       const bool is_log = file.name.starts_with(kLogsFolder);
@@ -106,7 +105,6 @@ class KeeperChoice {
   const Team& team_;
   const Holdings& holdings_;
   std::map<engine::PackId, Hosts> readers_;
-  WallTime now_;
   std::map<HostId, int64_t> room_;
   std::map<HostId, int64_t> spare_logs_;
   Keeping keeping_;
@@ -114,9 +112,8 @@ class KeeperChoice {
 
 }  // namespace
 
-Keeping choose_keepers(const Team& team, const Holdings& holdings, const History& history, const engine::Plan& plan,
-                       WallTime now) {
-  KeeperChoice choice(team, holdings, history, plan, now);
+Keeping choose_keepers(const Team& team, const Holdings& holdings, const History& history, const engine::Plan& plan) {
+  KeeperChoice choice(team, holdings, history, plan);
   std::vector<StoredFile> files = history.files();
   std::ranges::stable_sort(files, std::greater{}, &StoredFile::length);
   for (const StoredFile& file : files) {
@@ -125,8 +122,8 @@ Keeping choose_keepers(const Team& team, const Holdings& holdings, const History
   return choice.keeping();
 }
 
-Keeping choose_surplus(const Team& team, const Holdings& holdings, const History& history, WallTime now) {
-  KeeperChoice choice(team, holdings, history, {}, now);
+Keeping choose_surplus(const Team& team, const Holdings& holdings, const History& history) {
+  KeeperChoice choice(team, holdings, history, {});
   for (const StoredFile& file : history.files()) {
     if (const Hosts holders = choice.members_with(file); holders.size() > 2) {
       choice.place(file, holders);

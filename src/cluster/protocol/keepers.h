@@ -12,10 +12,9 @@ struct Keeping {
 
 // Every file gets two keepers, on different machines if the members allow. Those that have it come first, and the rest
 // are chosen by the room that their disks have beside the guests of `plan`.
-Keeping choose_keepers(const Team& team, const Holdings& holdings, const History& history, const engine::Plan& plan,
-                       WallTime now);
+Keeping choose_keepers(const Team& team, const Holdings& holdings, const History& history, const engine::Plan& plan);
 
 // Only makes room: it is for the files that have more than two copies, and has nothing fetched.
-Keeping choose_surplus(const Team& team, const Holdings& holdings, const History& history, WallTime now);
+Keeping choose_surplus(const Team& team, const Holdings& holdings, const History& history);
 
 }  // namespace simclock::cluster

@@ -131,7 +131,7 @@ void Leader::on_notice(HostId host, const Notice& notice) {
     return roster_.stocks().note(host, *stock);
   }
   if (rehearsal_ && notice.epoch == rehearsal_->team().epoch) {
-    rehearsal_->on_notice(host, notice, now_);
+    rehearsal_->on_notice(host, notice);
     // What spoils a rehearsal need not be the host's fault. If it is, it shows again in an epoch of its own.
     if (notice.epoch == epoch_ && std::holds_alternative<Trouble>(notice.body)) {
       call_election();
@@ -170,7 +170,7 @@ void Leader::dispatch(HostId host, const Notice& notice) {
                           }
                         },
                         [&](const Logged& logged) { driver.on_logged(host, logged); },
-                        [&](const Listed& answer) { driver.on_listed(host, answer, now_); },
+                        [&](const Listed& answer) { driver.on_listed(host, answer); },
                         [&](const engine::PermitWanted& wanted) { driver.on_permit_wanted(wanted.until); },
                         [&](const Present& answer) { driver.on_present(host, answer.until); },
                         [&](const Held& answer) { driver.on_held(host, answer); },
@@ -381,6 +381,8 @@ void Leader::after_checkpoint(const EpochDriver& driver) {
   if (interrupted_at_) {
     end({Verdict::Kind::kInterrupted,
          driver.lacked_room() ? "interrupted, and a last checkpoint did not fit on the disk" : "interrupted"});
+  } else if (const auto host = driver.lacked_room(); moves_to_make_room(driver) && host) {
+    recover(host_name(*host), host_name(*host) + ": its disk has no room for a checkpoint", now_);
   } else if (driver.proposal().ledger.checkpoint.epoch == epoch_ && (wants_new_plan_ || has_hosts_to_add(driver))) {
     call_election();
   }

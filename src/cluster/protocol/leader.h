@@ -64,6 +64,7 @@ class Leader {
   void on_trouble(HostId host, const Trouble& trouble);
   void on_shortage(const Shortage& shortage);
   [[nodiscard]] bool would_fit_without_checkpoint(const EpochDriver& driver, const Shortage& shortage);
+  [[nodiscard]] bool moves_to_make_room(const EpochDriver& driver);
   void give_up_checkpoint(History& history);
   void on_stall(HostId host, const Stall& stall);
   // And for how long they have been.
@@ -104,6 +105,7 @@ class Leader {
   RetryPolicy retries_;
   Shortages shortages_;
   bool gives_up_checkpoint_ = false;  // In the next epoch.
+  uint32_t moves_for_room_ = 0;       // Since a checkpoint last fitted.
   RecoveryLog recoveries_;
   std::vector<uint64_t> counted_sites_;  // They need not be stored: a later coordinator would be told again.
   std::optional<Verdict> verdict_;

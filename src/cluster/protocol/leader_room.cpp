@@ -73,6 +73,20 @@ bool Leader::would_fit_without_checkpoint(const EpochDriver& driver, const Short
              : io_.least_fill(members, {}) <= engine::kFullHost;
 }
 
+// Sizes are only estimates, so a move may gain nothing.
+bool Leader::moves_to_make_room(const EpochDriver& driver) {
+  constexpr uint32_t kMostMovesInVain = 3;
+  if (!driver.lacked_room()) {
+    moves_for_room_ = driver.proposal().ledger.checkpoint.epoch == epoch_ ? 0 : moves_for_room_;
+    return false;
+  }
+  const bool moves =
+      moves_for_room_ < kMostMovesInVain &&
+      io_.can_make_room_for_checkpoints(driver.team().members, driver.proposal().manifest, driver.plan());
+  moves_for_room_ += moves ? 1 : 0;
+  return moves;
+}
+
 // Time 0 is always a checkpoint. The next waits until the run is twice as far, so that no more than half of all work
 // is ever repeated for this.
 void Leader::give_up_checkpoint(History& history) {

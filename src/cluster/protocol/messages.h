@@ -25,8 +25,9 @@ struct Commit {
 
 struct Wanted {
   StoredFile file;
-  std::vector<HostId> sources;  // Where to look, in order, unless the agent has a sound copy itself.
-  SIMCLOCK_FIELDS(file, sources)
+  std::vector<HostId> sources;    // Where to look, in order, unless the agent has a sound copy itself.
+  std::vector<HostId> outsiders;  // Where to look after those. They are no members, so the coordinator reads from them.
+  SIMCLOCK_FIELDS(file, sources, outsiders)
 };
 
 struct Obtain {
@@ -105,9 +106,19 @@ struct List {
   SIMCLOCK_NO_FIELDS
 };
 
+// The answer to PartWanted. It is short if the host lacks some of the bytes.
+struct FilePart {
+  uint64_t id = 0;
+  std::string bytes;
+  std::optional<std::string> failure;  // Why the host could not be reached.
+  SIMCLOCK_FIELDS(id, bytes, failure)
+};
+
 struct Order {
   Epoch epoch;
-  std::variant<Prepare, Commit, Obtain, Start, Hold, EndHold, Prune, Discard, Rehearse, List, CallRoll, Permit> body;
+  std::variant<Prepare, Commit, Obtain, Start, Hold, EndHold, Prune, Discard, Rehearse, List, CallRoll, Permit,
+               FilePart>
+      body;
   SIMCLOCK_FIELDS(epoch, body)
 };
 
@@ -142,6 +153,16 @@ struct Obtained {
   // For kReread: the synced copies that it has found sound, and kScenarioFiles.
   std::vector<std::string> read;
   SIMCLOCK_FIELDS(id, missing, fits, read)
+};
+
+// Of a file on one of Wanted::outsiders.
+struct PartWanted {
+  uint64_t id = 0;
+  HostId source = 0;
+  std::string name;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  SIMCLOCK_FIELDS(id, source, name, offset, length)
 };
 
 // This much of the agent's own log is on its disk.
@@ -221,7 +242,7 @@ struct LastCalls {
 struct Notice {
   Epoch epoch;
   std::variant<Promised, Listed, Outbid, Accepted, Obtained, Logged, Held, Checkpointed, Done, Trouble, Heartbeat,
-               Stall, Stock, LastCalls, engine::PermitWanted, Present>
+               Stall, Stock, LastCalls, engine::PermitWanted, Present, PartWanted>
       body;
   SIMCLOCK_FIELDS(epoch, body)
 };

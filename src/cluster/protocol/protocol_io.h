@@ -53,6 +53,9 @@ class ProtocolIo {
   virtual double least_fill(const Hosts& members, const CheckpointManifest& from) = 0;
   // Whether the hosts have room for its guests beside those that they have now.
   virtual bool has_room_to_rehearse(const Hosts& members, const CheckpointManifest& from, const engine::Plan& plan) = 0;
+  // Whether a new plan would leave the disks room for a checkpoint, and much more of it than the `present` one does.
+  virtual bool can_make_room_for_checkpoints(const Hosts& members, const CheckpointManifest& from,
+                                             const engine::Plan& present) = 0;
   // The last plan will not be used after all, and the one before it stays.
   virtual void take_back_plan() = 0;
   // An epoch begins under that plan.

@@ -23,11 +23,11 @@ void Rehearsal::tell(const Rehearse& order) const {
   }
 }
 
-void Rehearsal::on_notice(HostId host, const Notice& notice, WallTime now) {
+void Rehearsal::on_notice(HostId host, const Notice& notice) {
   if (const auto* listed = std::get_if<Listed>(&notice.body)) {
     holdings_.claim(host, listed->inventory);
     if (unlisted_.erase(host) > 0 && unlisted_.empty() && !spoilt_) {
-      restore_.send(team_, Obtain::Purpose::kRestore, holdings_.to_restore(team_, manifest_, start_.plan, now));
+      restore_.send(team_, Obtain::Purpose::kRestore, holdings_.to_restore(team_, manifest_, start_.plan));
     }
   } else if (const auto* obtained = std::get_if<Obtained>(&notice.body)) {
     spoilt_ |= restore_.take(host, *obtained) && (obtained->missing || !obtained->fits);

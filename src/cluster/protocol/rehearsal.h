@@ -17,7 +17,7 @@ class Rehearsal {
   Rehearsal(Team team, Epoch present, Hosts suspects, CheckpointManifest manifest, Start start);
 
   // Of its own epoch.
-  void on_notice(HostId host, const Notice& notice, WallTime now);
+  void on_notice(HostId host, const Notice& notice);
   void call_off() const { tell(Rehearse{}); }
   void spoil() { spoilt_ = true; }
 

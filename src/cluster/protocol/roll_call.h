@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
 
 #include "cluster/protocol/team.h"
 
@@ -21,7 +20,11 @@ class RollCall {
   }
 
   [[nodiscard]] Instant permitted_until() const {
-    return answered_.empty() ? kNever : std::ranges::min(answered_ | std::views::values);
+    Instant until = kNever;
+    for (const auto& [host, answered] : answered_) {
+      until = std::min(until, answered);
+    }
+    return until;
   }
 
   void on_wanted(Instant until) {

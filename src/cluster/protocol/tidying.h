@@ -20,13 +20,13 @@ class Tidying {
     team_.send(team_.members, List{});
   }
 
-  void on_listed(HostId host, const Listed& answer, WallTime now) {
+  void on_listed(HostId host, const Listed& answer) {
     if (unlisted_.erase(host) == 0) {
       return;
     }
     holdings_.claim(host, answer.inventory);
     if (unlisted_.empty()) {
-      keeping_ = choose_surplus(team_, holdings_, history_, now);
+      keeping_ = choose_surplus(team_, holdings_, history_);
       check_.send(team_, Obtain::Purpose::kKeep, keeping_.kept);
       shed_when_checked();
     }

@@ -128,7 +128,8 @@ struct Joined {
   Vote vote;
   // Of the scenario's large files. If there are any, each is then sent in turn, and the agent answers again.
   std::vector<ContentId> lacking;
-  SIMCLOCK_FIELDS(refusal, vote, lacking)
+  std::optional<Duration> stalled_for;  // Its disk has stood still over those files. The real answer is yet to come.
+  SIMCLOCK_FIELDS(refusal, vote, lacking, stalled_for)
 };
 
 // Answered with the bytes, in chunks. An empty chunk ends the answer early: the agent does not have them all.

@@ -40,7 +40,9 @@ std::vector<uint32_t> deal(const std::vector<Group>& groups, const std::vector<C
   for (const size_t at : dealing_order(groups, hosts.size())) {
     const Group& group = groups[at];
     const auto objection = [&](uint32_t host) {
-      const double fill = room.fill_with(hosts[host].index, group.party);
+      const uint32_t index = hosts[host].index;
+      const double fill = std::max(room.fill_with(index, group.party),
+                                   limits.counts_checkpoints ? room.checkpoint_fill_with(index, group.party) : 0);
       const double fair_load = all_load * hosts[host].cores * hosts[host].speed / all_strength;
       const bool has_time = loads[host] == 0 || loads[host] + group.load <= limits.load * fair_load;
       if (group.pin == host && fill <= kFullHost) {

@@ -18,6 +18,7 @@ struct Group {
 struct DealingLimits {
   double fill = 0;
   double load = 0;  // As a multiple of a host's fair share.
+  bool counts_checkpoints = false;
 };
 
 // Gives each group a host by bytes, for when cutting the row by load overfills one. Within the limits, a group goes to

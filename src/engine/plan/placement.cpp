@@ -17,6 +17,8 @@ constexpr double kInfinite = std::numeric_limits<double>::infinity();
 constexpr size_t kMostWaysToDivide = 5;
 // Where no plan fits, one this much fuller than the least full is as good.
 constexpr double kAboutAsFull = 1.1;
+// Another shortage costs one recovery, but guests that are parted to spare it may be slow for the rest of the run.
+constexpr double kWorthATightFit = 2;
 constexpr double kUnevenLoad = 1.25;
 
 // By rank, a position among the chosen hosts.
@@ -49,7 +51,15 @@ class GuestPlacer {
     const double least = std::ranges::min_element(placements, {}, &GuestPlacement::fill)->fill;
     const double nearly_least = least <= kFullHost ? std::min(least * kAboutAsFull, kFullHost) : least;
     const double limit = least <= request_.most_fill ? request_.most_fill : nearly_least;
-    std::erase_if(placements, [&](const GuestPlacement& placement) { return placement.fill > limit; });
+    double least_slowdown = kInfinite;
+    for (const GuestPlacement& placement : placements) {
+      least_slowdown = placement.fill <= limit ? std::min(least_slowdown, placement.slowdown) : least_slowdown;
+    }
+    std::erase_if(placements, [&](const GuestPlacement& placement) {
+      const bool is_worth_the_risk =
+          placement.fill <= kFullHost && placement.slowdown * kWorthATightFit < least_slowdown;
+      return placement.fill > limit && !is_worth_the_risk;
+    });
     std::ranges::stable_sort(placements, {}, &GuestPlacement::rating);
     return placements;
   }
@@ -79,6 +89,8 @@ class GuestPlacer {
                                          {kComfortableFill, kInfinite},
                                          {kFullHost, kUnevenLoad},
                                          {kFullHost, kInfinite},
+                                         {kComfortableFill, kInfinite, true},
+                                         {kFullHost, kInfinite, true},
                                          {}}) {
         Seating seating = pins;
         for (size_t group = 0; const uint32_t host : deal(groups, selection.hosts, request_, limits)) {

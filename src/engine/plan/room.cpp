@@ -47,11 +47,15 @@ uint64_t Room::bytes_to_fetch(uint32_t host, const Party& party) const {
   return bytes;
 }
 
+Room::DiskUse Room::use_of(uint32_t disk) const {
+  const auto used = disks_.find(disk);
+  return used == disks_.end() ? DiskUse{} : used->second;
+}
+
 double Room::fill_with(uint32_t host, const Party& party) const {
   const HostOffer& offer = request_.hosts[host];
   const auto held = memory_.find(offer.machine);
-  const auto used = disks_.find(offer.disk);
-  const DiskUse use = used == disks_.end() ? DiskUse{} : used->second;
+  const DiskUse use = use_of(offer.disk);
   const uint64_t files = use.guests.file_bytes + party.size.file_bytes;
   const uint64_t on_disk =
       files + use.fetched + bytes_to_fetch(host, party) + kept_from_recoveries(offer.disk_size_bytes, files);
@@ -59,9 +63,20 @@ double Room::fill_with(uint32_t host, const Party& party) const {
                   share_of(on_disk, offer.disk_bytes));
 }
 
+double Room::checkpoint_fill_with(uint32_t host, const Party& party) const {
+  const HostOffer& offer = request_.hosts[host];
+  DiskUse use = use_of(offer.disk);
+  const GuestSize& guests = use.guests += party.size;
+  // The live files, and a checkpoint of them and of the memory.
+  const uint64_t needed =
+      2 * guests.file_bytes + guests.memory_bytes + kept_from_checkpoints(offer.disk_size_bytes, guests.file_bytes);
+  return offer.disk_bytes == 0 ? 0 : share_of(needed, offer.disk_bytes + use.packs_there);
+}
+
 void Room::seat(uint32_t host, const Party& party) {
   const HostOffer& offer = request_.hosts[host];
   fill_ = std::max(fill_, fill_with(host, party));
+  checkpoint_fill_ = std::max(checkpoint_fill_, checkpoint_fill_with(host, party));
   memory_[offer.machine] += party.size.memory_bytes;
   disks_[offer.disk].guests += party.size;
   disks_[offer.disk].fetched += bytes_to_fetch(host, party);
@@ -70,15 +85,7 @@ void Room::seat(uint32_t host, const Party& party) {
 
 // It stays small, since parting guests that belong together can slow a run a thousand times.
 double Room::surcharge() const {
-  double fill = fill_;
-  for (const HostOffer& offer : request_.hosts) {
-    if (const auto use = disks_.find(offer.disk); use != disks_.end() && offer.disk_bytes > 0) {
-      // The live files, and a checkpoint of them and of the memory.
-      const GuestSize& guests = use->second.guests;
-      fill = std::max(
-          fill, share_of(2 * guests.file_bytes + guests.memory_bytes, offer.disk_bytes + use->second.packs_there));
-    }
-  }
+  const double fill = std::max(fill_, checkpoint_fill_);
   return (1 - kComfortableFill) / (1 - std::clamp(fill, kComfortableFill, kFullHost));
 }
 

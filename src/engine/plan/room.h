@@ -25,10 +25,13 @@ class Room {
   [[nodiscard]] uint64_t bytes_to_fetch(uint32_t host, const Party& party) const;
   // Of the host's memory or disk, whichever would be fuller.
   [[nodiscard]] double fill_with(uint32_t host, const Party& party) const;
+  // Of the host's disk, if it had a checkpoint of its guests beside their files.
+  [[nodiscard]] double checkpoint_fill_with(uint32_t host, const Party& party) const;
   void seat(uint32_t host, const Party& party);
 
   // Of the fullest host that has guests.
   [[nodiscard]] double fill() const { return fill_; }
+  [[nodiscard]] double checkpoint_fill() const { return checkpoint_fill_; }
   // On the slowdown, for leaving little room to grow or to write checkpoints. 1 if there is plenty.
   [[nodiscard]] double surcharge() const;
 
@@ -39,11 +42,14 @@ class Room {
     uint64_t packs_there = 0;
   };
 
+  [[nodiscard]] DiskUse use_of(uint32_t disk) const;
+
   const PlanRequest& request_;
   std::map<uint32_t, uint64_t> memory_;  // By machine.
   std::map<uint32_t, DiskUse> disks_;
   std::vector<std::set<uint32_t>> fetched_;  // By host.
   double fill_ = 0;
+  double checkpoint_fill_ = 0;
 };
 
 // Guests are taken to be comfortable on a host where they could double.

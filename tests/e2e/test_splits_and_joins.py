@@ -1,0 +1,124 @@
+"""Clusters that fall into halves or are rolled back, and hosts whose disks hang as they join."""
+
+import contextlib
+import os
+import subprocess
+
+import pytest
+
+from disk_faults import DiskFault
+from harness import wait_for
+from rig import DESKS
+
+TICKER = {"run": ["sh", "-c", "head -c 3M /dev/urandom >noise; while sleep 0.1; do date; done"], "expect": "running"}
+TICKERS = {"duration": "4s", "guests": {"a": {"count": 4, **TICKER}}}
+# Each host's copies are half way round the list, so neither side has any of the other's files.
+NEAR, FAR = [0, 2], [1, 3]
+
+
+@contextlib.contextmanager
+def checkpointed(rig, **options):
+    with rig.tool.held_at(2):
+        run = rig.start(TICKERS, checkpoint_every="100ms", **options)
+        wait_for(lambda: run.status is not None or any(line["checkpoint_ns"] == 2e9 for line in run.progress), "it")
+        assert run.status is None, run.said
+        yield run
+
+
+def check_result(simclock, run):
+    plain = simclock.run(TICKERS)
+    assert run.wait().digest == plain.digest and run.summary["copies"] == 2
+    assert run.everything_guests_left() == plain.everything_guests_left()
+    run.verify()
+
+
+def test_one_half_goes_on_with_the_files_of_the_other_if_the_coordinator_reaches_both(simclock, make_rig):
+    rig = make_rig(4)
+    with checkpointed(rig, host_timeout="2s") as run:
+        rig.split(NEAR, FAR)
+    check_result(simclock, run)
+    assert run.summary["recoveries"][-1]["resumed_from_ns"] == 2e9
+
+
+def test_a_half_that_lacks_files_goes_on_when_the_other_returns(simclock, make_rig):
+    rig = make_rig(4)
+    with checkpointed(rig, host_timeout="3s") as run:
+        rig.split([*NEAR, *DESKS], FAR)
+        wait_for(lambda: all(f"lost host{host}" in run.said for host in FAR), "the far side to be left out")
+        rig.heal()
+    check_result(simclock, run)
+
+
+def test_a_half_that_lacks_files_for_long_fails_and_is_resumed(simclock, make_rig):
+    rig = make_rig(4)
+    with checkpointed(rig, host_timeout="1s") as run:
+        rig.split([*NEAR, *DESKS], FAR)
+        assert "both copies of" in run.wait(status=1).summary["reason"]
+    run.verify()
+    rig.heal()
+    resumed = rig.resume(run.dir, host_timeout="20s")
+    check_result(simclock, resumed)
+    assert resumed.summary["recoveries"][-1]["resumed_from_ns"] == 2e9
+
+
+def test_a_split_that_heals_within_the_timeout_costs_no_recovery(simclock, make_rig):
+    rig = make_rig(4)
+    with checkpointed(rig, host_timeout="1h") as run:
+        rig.split([*NEAR, *DESKS], FAR)
+    lines = len(run.progress)
+    wait_for(lambda: len(run.progress) > lines + 5, "five more reports")
+    assert run.progress[-1]["virtual_ns"] <= 2.1e9
+    rig.heal()
+    check_result(simclock, run)
+    assert run.summary["recoveries"] == []
+
+
+def test_disks_that_are_all_rolled_back_under_a_live_coordinator_end_the_run_for_resume(simclock, make_rig):
+    rig = make_rig(3)
+    with simclock.held_at(1) as gate:
+        run = rig.start(TICKERS, checkpoint_every="100ms")
+        wait_for(lambda: any(line["checkpoint_ns"] == 1e9 for line in run.progress), "the first checkpoint")
+        for host in rig.hosts:
+            # Old checkpoints may still be going, so a copy can fail.
+            copy = ["cp", "-aT", rig.data(host), rig.data(host).with_name("backup")]
+            wait_for(lambda: subprocess.run(copy).returncode == 0, "a backup")
+        gate.move_to(2 * 10**9)
+        wait_for(lambda: any(line["checkpoint_ns"] == 2e9 for line in run.progress), "the second")
+        for host in rig.hosts:
+            rig.kill_agent(host)
+        for host in rig.hosts:
+            rig.data(host).rename(rig.data(host).with_name("lost"))
+            rig.data(host).with_name("backup").rename(rig.data(host))
+            rig.start_agent(host)
+        assert run.wait(status=1).summary["reason"].startswith(("both copies of", "no majority"))
+    check_result(simclock, rig.resume(run.dir))
+
+
+@pytest.fixture
+def with_sent_file(simclock):
+    (simclock.folder / "data").write_bytes(os.urandom(300_000))
+    return {"duration": "3s", "guests": {"a": {"files": ["data"], "run": "sh -c 'sleep 2; cksum data'"}}}
+
+
+@pytest.mark.parametrize("call", ["sync", "read"])
+def test_a_host_that_hangs_on_a_sent_file_as_it_joins_is_left_out(simclock, make_rig, with_sent_file, call):
+    rig = make_rig(3)
+    fault = DiskFault(simclock).restart_agent(rig, 2)
+    # The next run then reads this one's copy.
+    plain = rig.start(with_sent_file).wait()
+    fault.begin(call, "*/sent/*")
+    # A host that is needed gets 60 s.
+    run = rig.start(with_sent_file, host_timeout="2s").wait(timeout=55)
+    assert "its disk does not answer" in run.said
+    assert run.digest == plain.digest and run.summary["copies"] == 2
+
+
+def test_a_slow_disk_is_awaited_at_a_join_if_its_host_is_needed(simclock, make_rig, with_sent_file):
+    rig = make_rig(1)
+    fault = DiskFault(simclock).restart_agent(rig, 0).begin("sync", "*/sent/*")
+    run = rig.start(with_sent_file, host_timeout="1s")
+    wait_for(lambda: fault.has_struck, "the sync")
+    with pytest.raises(subprocess.TimeoutExpired):
+        run.process.wait(4)
+    fault.end()
+    assert run.wait().summary["recoveries"] == []
