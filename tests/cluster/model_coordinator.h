@@ -76,6 +76,7 @@ class Coordinator final : private ProtocolIo {
 
   void send(HostId host, const Order& order) override;
   void drop(HostId host, const std::string& cause, Duration rest) override;
+  void bar_from_guests(HostId /*host*/) override {}
   engine::Plan plan(const cluster::Hosts& members, const CheckpointManifest& from) override;
   double least_fill(const cluster::Hosts& members, const CheckpointManifest& from) override {
     return plan(members, from).fill;

@@ -32,6 +32,10 @@ Instant slowest_clock(const engine::HostProgress& progress) {
   return slowest;
 }
 
+struct OtherProgram : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 bool is_program_or_library(const std::string& file) { return read_part(file, 0, SELFMAG) == ELFMAG; }
 
 // A package may have been upgraded, or simclock built again, since the host joined. Data is left to the workers, since
@@ -47,7 +51,7 @@ void check_unchanged(const Setup& setup, Fingerprints files) {
   files.insert(setup.fingerprints.begin(), setup.fingerprints.end());
   for (const auto& [file, fingerprint] : files) {
     if (fingerprint_of(file) != fingerprint) {
-      throw std::runtime_error(fmt::format("its {} differs from the one that the run uses", file));
+      throw OtherProgram(fmt::format("its {} differs from the one that the run uses", file));
     }
   }
 }
@@ -78,6 +82,8 @@ Runner::Runner(Assignment assignment, FileStore& store, Copier& copier, Stocktak
       thread_([this](const std::stop_token& stop) {
         try {
           run(stop);
+        } catch (const OtherProgram& error) {
+          assignment_.tell(Trouble{Trouble::Kind::kOtherProgram, error.what()});
         } catch (const std::exception& error) {
           assignment_.tell(
               Trouble{is_fault_of_disk(error) ? Trouble::Kind::kDisk : Trouble::Kind::kHost, error.what()});

@@ -68,13 +68,14 @@ engine::PlanRequest PlanSource::request(const Hosts& members) const {
   engine::PlanRequest request{.hosts = offers_, .placement = settings_.placement};
   const auto is_spare = [&](HostId host) { return std::ranges::count(settings_.spares, host) > 0; };
   // Spares are numbered last.
-  const bool needs_spares =
-      !settings_.spares.empty() &&
-      std::distance(members.begin(), members.lower_bound(settings_.spares.front())) < settings_.spares.front();
+  const auto is_usable = [&](HostId host) { return members.contains(host) && offers_[host].cores > 0; };
+  const bool needs_spares = !settings_.spares.empty() && std::ranges::count_if(members, [&](HostId host) {
+                                                           return host < settings_.spares.front() && is_usable(host);
+                                                         }) < settings_.spares.front();
   std::map<uint32_t, uint64_t> usable_memory;
   for (HostId host = 0; host < request.hosts.size(); ++host) {
     engine::HostOffer& offer = request.hosts[host];
-    if (members.contains(host) && (needs_spares || !is_spare(host))) {
+    if (is_usable(host) && (needs_spares || !is_spare(host))) {
       offer.memory_bytes = usable_memory[offer.machine] = memory_.at(offer.machine);
     } else {
       offer.cores = 0;

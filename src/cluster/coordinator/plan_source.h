@@ -33,6 +33,8 @@ class PlanSource {
   void share_hosts(const AddressBook& address_book) { booker_.emplace(address_book); }
 
   void note_host(HostId host, const Facts& facts);
+  // Until it is noted again.
+  void bar_from_guests(HostId host) { offers_.at(host).cores = 0; }
   void note_measurements(Measurements measured) { measured_ = std::move(measured); }
   // A small number that hosts on one machine share.
   [[nodiscard]] uint32_t machine_of(HostId host) const { return offers_.at(host).machine; }

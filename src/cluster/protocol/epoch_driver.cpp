@@ -30,14 +30,15 @@ Duration commit_gap(const Ledger& ledger, const Policy& policy) {
 }  // namespace
 
 EpochDriver::EpochDriver(Team team, const Policy& policy, History inherited, engine::Plan plan, Holdings holdings,
-                         WallTime now)
+                         bool knows_files_read, WallTime now)
     : team_(std::move(team)),
       policy_(policy),
       plan_(std::move(plan)),
       holdings_(std::move(holdings)),
       watermark_(inherited.manifest, plan_.workers.size()),
       patrol_(team_, policy.host_timeout, now),
-      roll_call_(team_, plan_, electorate_of(team_), inherited.manifest.id.at) {
+      roll_call_(team_, plan_, electorate_of(team_), inherited.manifest.id.at),
+      knows_files_read_(knows_files_read || inherited.ledger.outcome) {
   for (const engine::WorkerSummary& worker : plan_.workers) {
     team_.runners.insert(worker.host);
   }
@@ -130,6 +131,7 @@ void EpochDriver::on_gathered(const Gathered& gathered) {
 }
 
 void EpochDriver::advance(WallTime now, bool caught_up, const std::vector<Recovery>& recoveries) {
+  knows_files_read_ |= caught_up;
   start_when_restored(proposal(), now);
   logs_.advance(caught_up);
   advance_room(now);
@@ -155,13 +157,18 @@ void EpochDriver::start_when_restored(const History& history, WallTime now) {
   if (started_ || is_cramped_ || (awaits_pruning_ && !pruned_.done()) || !restore_.done()) {
     return;
   }
+  if (!std::exchange(restored_, true)) {
+    holdings_.claim(holdings_.to_restore(team_, history.manifest, plan_));
+    begin_repair(history);
+  }
+  if (!knows_files_read_) {
+    return;
+  }
   started_ = true;
   Start start = start_order(plan_, history);
   start.permitted_until = roll_call_.permitted_until();
   team_.send(team_.runners, std::move(start));
   next_checkpoint_ = std::min(next_checkpoint_, now + pace_.first_interval(history.manifest.id.at > kStart));
-  holdings_.claim(holdings_.to_restore(team_, history.manifest, plan_));
-  begin_repair(history);
 }
 
 Fingerprints EpochDriver::files_read_since(const CheckpointManifest& manifest, Instant before) const {

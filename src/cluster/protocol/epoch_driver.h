@@ -25,8 +25,10 @@ class EpochDriver {
     std::optional<HostId> owner;
   };
 
-  // `plan` is empty if the history already has an outcome.
-  EpochDriver(Team team, const Policy& policy, History inherited, engine::Plan plan, Holdings holdings, WallTime now);
+  // `plan` is empty if the history already has an outcome. `knows_files_read`: all that guests have read of their hosts
+  // is known, so the workers need not wait for the records of earlier coordinators.
+  EpochDriver(Team team, const Policy& policy, History inherited, engine::Plan plan, Holdings holdings,
+              bool knows_files_read, WallTime now);
   EpochDriver(const EpochDriver&) = delete;
 
   void on_accepted(HostId host, const Accepted& answer, WallTime now);
@@ -107,6 +109,8 @@ class EpochDriver {
   bool is_cramped_ = false;
   std::optional<Tidying> tidying_;
   Hosts unlisted_;  // Those whose files the next repair has yet to hear of.
+  bool knows_files_read_;
+  bool restored_ = false;
   bool started_ = false;
   bool has_committed_ = false;
   std::optional<CheckpointId> pruned_to_;

@@ -46,7 +46,7 @@ void EpochDriver::advance_room(WallTime now) {
   if (repair_.done() && !surplus_.empty()) {
     team_.ship(Obtain::Purpose::kShed, std::exchange(surplus_, {}));
   }
-  if (is_cramped_ && !tidying_ && restore_.answered() && (!started_ || repair_.answered())) {
+  if (is_cramped_ && !tidying_ && restore_.answered() && (!restored_ || repair_.answered())) {
     History settled = proposal();
     if (!settled.ledger.outcome) {
       settled.ledger.logs_by_epoch.back().logs.clear();

@@ -31,6 +31,7 @@ std::string left_out(const Ledger& ledger, const Hosts& members) {
 
 void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
   roster_.connect(host, machine, now_);
+  barred_.erase(host);
   // A rehearsal's epoch that a host would refuse must not be put to the vote.
   const bool outbids_rehearsal = rehearsal_ && vote.promised > rehearsal_->team().epoch;
   highest_epoch_ = std::max(highest_epoch_, vote.promised.number + (outbids_rehearsal ? 1 : 0));
@@ -294,6 +295,10 @@ void Leader::advance_election(const Election& election) {
 
 void Leader::start_driver(const Election& election, History history) {
   Team team{io_, roster_, epoch_, voters_of(election.votes()), roster_.reachable_group(roster_.connected(), now_)};
+  if (!history.ledger.outcome &&
+      std::ranges::all_of(team.members, [this](HostId host) { return barred_.contains(host); })) {
+    return await_missing_hosts("no host can run the guests: " + barred_.at(*team.members.begin()));
+  }
   team.counted_sites = counted_sites_;
   roster_.stocks().recall(history.manifest);
   give_up_checkpoint(history);
@@ -320,7 +325,9 @@ void Leader::start_driver(const Election& election, History history) {
     others.erase(*team.members.begin());
     history.ledger.saved_until = saved_beside_lone_host(history.ledger, others, announced_saved_until_);
   }
-  latest_ = driver_.emplace(std::move(team), policy_, std::move(history), std::move(plan), election.holdings(), now_)
+  latest_ = driver_
+                .emplace(std::move(team), policy_, std::move(history), std::move(plan), election.holdings(),
+                         is_new_run_ || reading_ == Reading::kCaughtUp, now_)
                 .proposal();
   election_.reset();
   awaiting_.clear();

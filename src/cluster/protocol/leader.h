@@ -102,6 +102,7 @@ class Leader {
   StallJudge stalls_{policy_.host_timeout};
   std::optional<HostId> restarting_;      // Its worker stalled, and may be past killing.
   std::map<HostId, WallTime> needed_at_;  // When the run last could not do without a stalled host.
+  std::map<HostId, std::string> barred_;  // From having guests, and why.
   RetryPolicy retries_;
   Shortages shortages_;
   bool gives_up_checkpoint_ = false;  // In the next epoch.

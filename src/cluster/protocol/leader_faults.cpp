@@ -42,6 +42,13 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
       return on_shortage({host, Shortage::Of::kDisk, trouble.reason});
     case Trouble::Kind::kShortForRecords:
       return on_shortage({host, Shortage::Of::kRecords, trouble.reason});
+    case Trouble::Kind::kOtherProgram:
+      if (nothing_has_run()) {
+        return end({Verdict::Kind::kUnfit, cause});
+      }
+      barred_[host] = cause;
+      io_.bar_from_guests(host);
+      return recover(host_name(host), cause, now_);
     case Trouble::Kind::kHost:
       if (nothing_has_run()) {
         return end({Verdict::Kind::kUnfit, cause});

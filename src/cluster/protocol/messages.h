@@ -208,6 +208,7 @@ struct Trouble {
     kShortOfMemory,   // No fault either: the plan gave it more than it has room for.
     kShortOfDisk,
     kShortForRecords,
+    kOtherProgram,  // It lacks the run's version of a program or library. It can still vote and keep copies.
   };
   Kind kind = Kind::kWorker;
   std::string reason;
