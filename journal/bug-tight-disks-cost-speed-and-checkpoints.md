@@ -6,7 +6,8 @@ Neither part changed a result.
 went back to time 0. A dropped checkpoint led to no new plan, and a new plan would have been the same: guests were dealt by their live files alone.
 
 Guests are now also dealt by what a checkpoint of them needs, reserve included. After a checkpoint is dropped, the run recovers under a new plan if that
-leaves room for one, and its fullest disk is at least a quarter emptier. It does so at most three times until a checkpoint fits.
+leaves room for one, and its fullest disk is at least a quarter emptier. The disks must also have room for the second copies: without that
+check, one of two hosts was emptied in vain. It moves at most three times until a checkpoint fits.
 
 **Close guests were parted though they fit.** Two groups of four guests, with 100 MiB of files each, ran short on one of four disks of 170 MiB. Each group
 would fit on a disk, but one was parted. After any shortage a plan had to leave hosts half empty, or be nearly the emptiest, whatever that cost in speed.

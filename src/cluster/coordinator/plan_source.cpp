@@ -108,8 +108,9 @@ bool PlanSource::has_room_to_rehearse(const Situation& situation, const engine::
 bool PlanSource::can_make_room_for_checkpoints(const Situation& situation, const engine::Plan& present) const {
   constexpr double kMuchEmptier = 0.75;
   const engine::PlanRequest afresh = request(situation);
-  return engine::Room(afresh, planner_.get()->sketch(afresh).workers).checkpoint_fill() <=
-         std::min(engine::kFullHost, kMuchEmptier * engine::Room(afresh, present.workers).checkpoint_fill());
+  return engine::Room(afresh).has_room_for_two_copies() &&
+         engine::Room(afresh, planner_.get()->sketch(afresh).workers).checkpoint_fill() <=
+             std::min(engine::kFullHost, kMuchEmptier * engine::Room(afresh, present.workers).checkpoint_fill());
 }
 
 // Commands that start together choose the same hosts. Each host goes to the one that books it first, and the others

@@ -199,6 +199,7 @@ void Leader::tick(WallTime now) {
   const Duration gap = now - std::exchange(now_, now);
   const bool was_away = gap > policy_.host_timeout / 2;
   back_at_ = was_away ? now_ : back_at_;
+  recoveries_.tick(now_);
   for (const HostId host : Hosts(roster_.connected())) {
     if (was_away) {
       roster_.heard(host, now_);

@@ -52,11 +52,16 @@ class RecoveryLog {
       clock_moved_at_ = now;
     }
     high_water_ = std::max(high_water_, clock);
+    tick(now);
+    if (since_ && !pending_ && clock >= entries_.back().at) {
+      since_.reset();
+    }
+  }
+
+  // A recovery costs time even if the next fault comes before any worker has been heard from.
+  void tick(WallTime now) {
     if (since_ && !pending_) {
       entries_.back().wall = now - *since_;
-      if (clock >= entries_.back().at) {
-        since_.reset();
-      }
     }
   }
 

@@ -83,6 +83,18 @@ void Room::seat(uint32_t host, const Party& party) {
   fetched_[host].insert(party.packs.begin(), party.packs.end());
 }
 
+bool Room::has_room_for_two_copies() const {
+  GuestSize all;
+  std::ranges::for_each(request_.guest_sizes, [&](const GuestSize& size) { all += size; });
+  const uint64_t one_copy = all.memory_bytes + all.file_bytes;
+  uint64_t room = 0;
+  for (const HostOffer& offer : request_.hosts) {
+    const uint64_t its = offer.disk_bytes + use_of(offer.disk).packs_there;
+    room += offer.disk_bytes == 0 ? 0 : std::min(its - std::min(its, kDiskReserve), one_copy);
+  }
+  return room >= 2 * one_copy;
+}
+
 // It stays small, since parting guests that belong together can slow a run a thousand times.
 double Room::surcharge() const {
   const double fill = std::max(fill_, checkpoint_fill_);

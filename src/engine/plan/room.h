@@ -32,6 +32,8 @@ class Room {
   // Of the fullest host that has guests.
   [[nodiscard]] double fill() const { return fill_; }
   [[nodiscard]] double checkpoint_fill() const { return checkpoint_fill_; }
+  // Whether the disks could keep a checkpoint of all guests twice over, wherever those are seated.
+  [[nodiscard]] bool has_room_for_two_copies() const;
   // On the slowdown, for leaving little room to grow or to write checkpoints. 1 if there is plenty.
   [[nodiscard]] double surcharge() const;
 
