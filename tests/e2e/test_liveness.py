@@ -25,7 +25,9 @@ HOARDERS = {
 
 
 def until(run, condition, what):
-    wait_for(lambda: run.status is not None or (run.progress and condition()), what)
+    # The first summary is written in the background.
+    summary = run.dir / "summary.json"
+    wait_for(lambda: run.status is not None or (run.progress and summary.exists() and condition()), what)
     assert run.status is None, run.said
     return run
 
