@@ -10,13 +10,15 @@ would not repeat.
 **Fix.** `FaultProbes` keeps one page of each stretch read-only on the host, and the first store to it is charged for the
 stretch. The list of probes is in the arena, so a restore puts the same ones in force. All three now take 101 ms.
 
-**Test.** `tests/conformance/memory/faults_take_time.c`, which also runs across restores.
+A fixed limit of 4 MiB for a probe, meant for sparse mappings, left 8 GiB with a quarter of its faults. It now doubles each time it is reached.
+
+**Test.** `tests/conformance/memory/faults_take_time.c`, which also runs across restores, and `tests/machine/fault_probes_test.cpp`.
 
 **Ways not taken.** Watching every page would use up the host's mappings. Comparing pages' hashes would miss a store of the
 same value.
 
 **Cost.** Up to 1,024 `mprotect` calls at a fork, and 2,048 more host mappings for a process. It is an estimate: one store can be
-charged for up to 4 MiB, and beyond about 2 GiB the total is too low. Reading shared memory is still free.
+charged for a whole stretch. Reading shared memory is still free.
 
 **Tries at breaking it.** The probes gave one result in every variation under random forks, kills, stores and reads into probed pages, and as a process
 passed 18,000 mappings. So did Redis in `BGSAVE` and PostgreSQL, with 64 MiB of memory and three kills, under `isolate` and across a host's crash.

@@ -13,8 +13,6 @@ namespace {
 // Each splits one of the host's mappings. One `add` takes at most half of those that are left.
 constexpr uint64_t kMostProbes = 1024;
 constexpr uint64_t kShortestStretch = 16;
-// One store to a vast, sparse mapping must not look like a stall.
-constexpr uint64_t kMostFaultsForAProbe = 1024;
 
 }  // namespace
 
@@ -35,7 +33,7 @@ void FaultProbes::add(std::span<const Range> runs) {
   for (const Range run : runs) {
     const uint64_t end = passed + run.size() / kPageSize;
     for (; chosen < end; chosen = choose_after((chosen / stretch + 1) * stretch)) {
-      pages_[run.start + (chosen - passed) * kPageSize] = std::min(stretch, kMostFaultsForAProbe);
+      pages_[run.start + (chosen - passed) * kPageSize] = stretch;
     }
     passed = end;
   }
@@ -55,7 +53,8 @@ bool FaultProbes::on_store(const Region& region, uint64_t address) {
   if (probe == pages_.end()) {
     return false;
   }
-  faults += probe->second;
+  faults += std::min(probe->second, most_for_a_store_);
+  most_for_a_store_ *= probe->second > most_for_a_store_ ? 2 : 1;
   remove(region, {probe->first, probe->first + kPageSize});
   return true;
 }

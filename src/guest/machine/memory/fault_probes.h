@@ -32,6 +32,9 @@ class FaultProbes {
  private:
   std::map<uint64_t, uint64_t> pages_;  // With how many each stands for.
   uint64_t draws_ = 0;
+  // One store to a vast, sparse mapping must not look like a stall. But each that this holds back makes it likelier
+  // that whole stretches are being written, so it doubles.
+  uint64_t most_for_a_store_ = 1024;
 };
 
 }  // namespace simclock::machine
