@@ -8,7 +8,7 @@ its stack in such a page did the same, and so did `popf` in translated code.
 call waits for what was borrowed. A thread is stepped to learn its working set, and to look for a spin, at times that do not repeat.
 
 **Fix.** A branch whose pointer or stack awaits its page is left for the CPU, as one that would fault is. `popf` and `iretq` fault
-there, and so wait. `xsave` and `fxsave` into a cold page still do not wait, but alike in every variation.
+there, and so wait. So do `xsave` and `fxsave`, which the worker carries out too.
 
 **Test.** `conformance.machine.branches_through_cold_pages.free_guest`. `ret` and `iretq` take the same paths, and have no cases of their own.
 

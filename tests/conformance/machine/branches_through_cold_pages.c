@@ -1,4 +1,4 @@
-// A branch or `popf` that uses a mapped page that is not cached waits for it, even if the host does it by hand.
+// A branch, `popf` or `xsave` waits for a mapped page that is not cached, even if the host does it by hand.
 // guest-only: a real machine's files may have no disk
 
 #include <fcntl.h>
@@ -42,6 +42,8 @@ int main(void) {
     CHECK_WAITS(table, "call *(%%rbx)");
     CHECK_WAITS(table, "lea 64(%%rbx), %%rsp; call *%%rdx");
     CHECK_WAITS(table, "lea 128(%%rbx), %%rsp; popfq");
+    CHECK_WAITS(table, "fxsave 1024(%%rbx)");
+    CHECK_WAITS(table, "mov $7, %%eax; xsave 1024(%%rbx)");
   }
   return 0;
 }

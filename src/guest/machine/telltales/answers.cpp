@@ -6,7 +6,9 @@
 #include "guest/machine/cpu_model.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/telltales/telltale.h"
+#include "guest/machine/translation/basic_block.h"
 #include "guest/machine/translation/meter.h"
+#include "guest/machine/translation/served.h"
 #include "guest/machine/user_memory.h"
 
 namespace simclock::machine {
@@ -60,6 +62,20 @@ Status save_legacy_state(const Context& context, const Decoded& fxsave) {
                                 : Errno{EFAULT};
 }
 
+// The instruction is run again once the page has come.
+std::optional<Stop> wait_for_area(const AddressSpace& space, Registers& registers, const Decoded& save) {
+  const size_t size =
+      telltale_of(save.instruction) == Telltale::kXsave ? sizeof(VectorState) : offsetof(VectorState, reserved);
+  const uint64_t area = MemoryPlace(save.instruction, save.operands[0]).address(registers);
+  const std::optional<uint64_t> awaited = find_awaited_byte(area, size, PageAccess::kStore);
+  if (!awaited) {
+    return std::nullopt;
+  }
+  const CaughtSignal fault = translation::page_fault(*awaited, false);
+  translation::clear_ignored_flags(space, registers);
+  return Stop{Stop::Kind::kFault, fault.signal, fault.code, fault.address, fault.error, fault.trap, true};
+}
+
 }  // namespace
 
 bool Machine::answer_rdtsc(Registers& registers) {
@@ -99,6 +115,9 @@ std::optional<Stop> Machine::answer_telltale(const AddressSpace& space, Context&
       break;
     case Telltale::kXsave:
     case Telltale::kFxsave:
+      if (const auto wait = wait_for_area(space, registers, telltale)) {
+        return wait;
+      }
       if (!(kind == Telltale::kXsave ? save_vector_state : save_legacy_state)(context, telltale)) {
         return kProtectionFault;
       }
