@@ -1,17 +1,23 @@
-# A large copy cost less for each byte than one within the first cache
+# Going through memory paid for no bandwidth
 
-**How it showed.** Copying 1 GiB took a guest 14 ms in pieces of 16 KiB, and 5 ms in pieces of 128 MiB. Natively, on a busy
-machine, it took 15 and 116 ms; filling took 10 and 60 ms.
+**How it showed.** Copying 1 GiB took a guest 14 ms in pieces of 16 KiB, 4 ms in pieces of 4 MiB, and 5 ms in pieces of 128 MiB.
+Natively it takes 12, 24 and 71 ms (the least of eight runs). `memchr` and `memcmp` over 128 MiB were 7 and 10 times too cheap.
 
-**Cause.** A large `memcpy` uses non-temporal stores, which were priced as any other, and its loads are foreseen by the
-model's prefetcher. Nothing stood for the bandwidth of memory. A `rep` string had one price at any length.
+**Cause.** The model's prefetcher foresaw every line of a stream, at no cost. Non-temporal stores were priced as any other, and a `rep`
+string had one price at any length.
 
-**Fix.** Non-temporal stores, and a string's bytes beyond 16 MiB, cost a quarter of a cycle a byte: 56 ms a GiB.
+**Fix.** Non-temporal stores, and a string's bytes beyond 16 MiB, cost a quarter of a cycle a byte. Each foreseen line takes a time that
+follows from the level that holds its stream, and instructions wait if they are quicker than that. `StreamModel` finds the level from how
+often samples meet a stream in the same piece again. The two divisors of the profile's misses come from native reads of one byte in each
+line. A copy too short for any sample is found as [a short spell](bug-short-spells-of-misses-were-free.md).
 
-**Test.** `test_large_copies.py`.
+**Test.** `test_large_copies.py`, and `Pipeline.AStreamGoesAtTheSpeedOfTheCacheThatHoldsAllOfIt`.
 
-**Cost.** One price serves all sizes, and a `memcpy` of 128 MiB is still twice too cheap. Ordinary loops pay nothing for
-bandwidth. The C library copies 1 to 8 MiB with one, and that takes 4 to 5 ms a GiB for a native 24 to 37.
+**Tries and wrong guesses.** The tables for scattered loads could not serve, since one sample sees each page of a stream 64 times. Samples in a
+row found the same piece held, and so kept a sweep of 128 MiB in the last cache; sightings within 50 µs now count as one. With tables of the
+caches' true sizes, a copy of 1 MiB was 0.56 of native: random sightings hit in proportion, and a sweep hits nothing.
 
-**Tries at breaking it.** **Open:** a copy of 4 MiB costs no more for each byte than a small one, and
-`test_a_byte_of_a_copy_past_the_second_cache_costs_more_than_of_a_small_one` is expected to fail. No fix was tried.
+**Cost.** Modelled digests change. A single stream through 32 to 64 MiB is still about half its native time over its first GiB.
+
+**Still open.** `rep` strings are not corrected, so 128 MiB in pieces of 16 KiB takes 14 ms a GiB for a native 70. No fix was tried: a sample
+seldom holds a string, so a factor for strings would mostly be stale. The case `copy_in_strings` is an expected failure.

@@ -1,9 +1,15 @@
-# PostgreSQL's scan is more than 1.7 times too quick
+# PostgreSQL's scan seemed more than 1.7 times too quick
 
-**This is open.** A sum over 100,000 rows takes 3.8 ms natively and under 2.2 ms in a guest, so `benchmarks/accuracy/servers.py` fails its bound.
+**How it showed.** A sum over 100,000 rows was recorded at 3.8 ms natively and takes 2.1 ms in a guest, so `benchmarks/accuracy/servers.py`
+fails its bound against that figure.
 
-**Cause.** Not established. The model charges nothing for the bandwidth of a scan, and the native figure is from a shared machine.
+**Cause.** The native figure is of a busy machine. On one, 2,100 such queries in `postgres --single` had two usual times, 3.0 and 5.1 ms,
+probably as the core's other thread was idle or busy. The least was 2.96 ms, and a guest takes 2.1 ms for the same script: 0.7 of it.
 
-**Tries.** Charging for first writes to shared memory did not bring it within the bound. No price was bent to fit this one row.
+**Wrong guesses.** We blamed the bandwidth of the scan. But the table is 3.5 MB, which takes 0.12 ms even from memory, and
+[charging for streams](bug-large-copies-were-cheaper-than-small-ones.md) did not move the time. Nor did charging for first writes to shared memory.
+No price was bent to fit this row.
 
-**Test.** `test_postgresql_scans_within_the_stated_bound_of_its_native_time` is an expected failure.
+**Test.** `test_postgresql_scans_within_the_stated_bound_of_its_native_time` holds the guest against that least time.
+
+**Still open.** The row in `docs/accuracy.md` is a server's mean over 2 s, and has yet to be measured on a quiet machine.

@@ -11,8 +11,7 @@ sleep were charged after it.
 come every 2 ms, and also where work is likely to change: on entering or leaving a tight loop, and early in a long
 computation. No reset happens while spikes keep coming. After a long wait, up to 1 ms for pages counts as paid during it.
 
-A stop that falls outside a long loop, in a tight one that is far dearer, is charged for all the work since the stop before. With
-that, mixtures of 10 to 100,000 spells came to between 0.5 and 1.05 of their parts, and mostly over 0.7. They had come to 0.4.
+Tight loops that are far dearer than the rest are [charged apart](bug-short-spells-of-misses-were-free.md).
 
 **Test.** `tests/e2e/test_prices_add_up.py` and `tests/conformance/machine/long_strings.c`.
 `test_a_cpu_is_slow_for_a_while`'s loop took 0.88 to 0.97 ms over 30 seeds and environments.
@@ -25,12 +24,7 @@ A plain average for work that keeps changing overcharged some mixtures fivefold,
 correction ends at the next call unless a regular sample bears it out.
 
 **Cost.** Four to eight times as many samples, a stop every 10 µs, and about 40 KB for each thread that computes. Every
-modelled digest changes. A change of work is still seen about 30 µs late, which makes up to 100,000 dependent misses nearly
-free.
-
-**Still open.** Some hundreds of misses in each short request, between calls, are charged only if a regular sample falls among them.
-Over a thousand requests they came to anything from nothing to their whole cost. `tests/e2e/test_unpriced_work.py` has an expected
-failure for that.
+modelled digest changes. A change of work is still seen about 30 µs late.
 
 **Tries at breaking it.** Go, Java, node, Python and bash, on one core and on four, and the examples of etcd, PostgreSQL, Redis Cluster and ZooKeeper, each
 gave one digest on one host, on three, and across a crash. So the samples repeat. Whether their prices are right was not tried further.

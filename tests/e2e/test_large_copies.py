@@ -47,6 +47,65 @@ def test_a_byte_of_a_large_copy_costs_several_of_a_small_one(simclock):
     assert len(ratios) == 3 and all(2.5 < ratio < 8 for ratio in ratios), ratios
 
 
-@pytest.mark.xfail(strict=True, reason="the C library copies it with an ordinary loop, which pays for no bandwidth")
 def test_a_byte_of_a_copy_past_the_second_cache_costs_more_than_of_a_small_one(simclock):
     assert ratios_to_small_copies(simclock)[-1] > 1.5
+
+
+PASSES = r"""
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+
+static char *to, *from;
+static volatile long sink;
+
+static void copy(long size) { memcpy(to, from, size); }
+static void compare(long size) { sink = memcmp(to, from, size); }
+static void search(long size) { sink = (long)memchr(from, 0, size); }
+static void copy_in_parts(long size, long part) {
+  for (long at = 0; at < size; at += part) memcpy(to + at, from + at, part + sink * 0);
+}
+static void copy_in_small_parts(long size) { copy_in_parts(size, 1 << 10); }
+static void copy_in_strings(long size) { copy_in_parts(size, 16 << 10); }
+
+int main(int count, char** words) {
+  const long size = atol(words[1]) << 20;
+  to = memset(malloc(size), 1, size);
+  from = memset(malloc(size), 1, size);
+  for (volatile long step = 0; step < 300000000; ++step) continue;  // The new pages are paid for meanwhile.
+  void (*volatile work)(long) = WORK;
+  double seconds = 0;
+  for (long done = 0; done < 1 << 30; done += size) {
+    usleep(1000);
+    for (volatile long step = 0; step < 20000; ++step) continue;
+    struct timespec began, ended;
+    clock_gettime(CLOCK_MONOTONIC, &began);
+    work(size);
+    clock_gettime(CLOCK_MONOTONIC, &ended);
+    seconds += ended.tv_sec - began.tv_sec + (ended.tv_nsec - began.tv_nsec) * 1e-9;
+  }
+  printf("%f\n", seconds * 1000);
+}
+"""
+
+UNCORRECTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a string's price follows only its length")
+
+
+# Milliseconds for a GiB, by the MiB in a pass: the least of eight native runs on the built-in profile's machine.
+@pytest.mark.parametrize(
+    "work, native",
+    [
+        ("copy", {1: 24, 2: 25, 4: 24, 8: 25, 128: 71}),
+        ("compare", {2: 25, 8: 28, 128: 66}),
+        ("search", {4: 13, 128: 37}),
+        ("copy_in_small_parts", {4: 24, 128: 80}),
+        pytest.param("copy_in_strings", {128: 70}, marks=UNCORRECTED),
+    ],
+)
+def test_a_pass_through_memory_in_each_request_takes_about_its_native_time(simclock, work, native):
+    program = compile_c(simclock, PASSES, "-fno-builtin", f"-DWORK={work}")
+    run = simclock.run({"duration": "60s", "guests": {f"g{size}": {"run": [program, str(size)]} for size in native}})
+    ratios = {size: float(run.stdout(f"g{size}")) / took for size, took in native.items()}
+    assert all(1 / 1.7 < ratio < 1.7 for ratio in ratios.values()), ratios

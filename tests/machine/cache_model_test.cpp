@@ -12,7 +12,7 @@ int loads_from_memory(uint64_t before, const std::function<uint64_t(uint64_t)>& 
   CacheModel model;
   int count = 0;
   for (uint64_t number = 0; number < before + 200; ++number) {
-    const bool misses = model.see(0x1000, address_of(number)) == CacheModel::Level::kMemory;
+    const bool misses = model.see(0x1000, address_of(number)).level == CacheModel::Level::kMemory;
     count += misses && number >= before ? 1 : 0;
   }
   return count;

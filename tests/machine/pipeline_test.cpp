@@ -13,6 +13,7 @@ namespace {
 constexpr MissPrices kPrices{
     .branch = 20 * kWorkPerCycle, .last_cache = 50 * kWorkPerCycle, .memory = 600 * kWorkPerCycle};
 constexpr int kRounds = 1000;
+constexpr Work kBetweenRuns = 32'000'000;
 
 Operation operation_of(const Bytes& code) {
   const Decoded decoded = Decoded::from(code).value();
@@ -30,7 +31,7 @@ double cycles_of(const std::function<void(Pipeline&, uint64_t)>& round) {
   Pipeline pipeline(kPrices);
   for (uint64_t number = 0; number < uint64_t{20} * kRounds; ++number) {
     if (number % kRounds == 0) {
-      pipeline.begin_run();
+      pipeline.begin_run(static_cast<Work>(number / kRounds) * kBetweenRuns);
     }
     round(pipeline, number);
   }
@@ -70,6 +71,19 @@ TEST(Pipeline, MissesOverlapUnlessEachWaitsForTheLast) {
 
 TEST(Pipeline, AnEvenStrideIsPrefetched) {
   EXPECT_NEAR(cycles_of_loads(kChainedLoad, [](uint64_t number) { return number * 100'000; }), 4, 0.5);
+}
+
+TEST(Pipeline, AStreamGoesAtTheSpeedOfTheCacheThatHoldsAllOfIt) {
+  // Each run is a sample, so it begins anywhere in the stream.
+  const auto cycles_of_lines_in = [](uint64_t bytes) {
+    return cycles_of_loads(kFreeLoad, [bytes](uint64_t number) {
+      return (1 << 20) + (mix64(number / kRounds) + number % kRounds) * 64 % bytes;
+    });
+  };
+  EXPECT_LT(cycles_of_lines_in(16 << 10), 1);
+  EXPECT_NEAR(cycles_of_lines_in(256 << 10), 1.5, 0.5);
+  EXPECT_NEAR(cycles_of_lines_in(16 << 20), 50.0 / 16, 0.5);
+  EXPECT_NEAR(cycles_of_lines_in(uint64_t{4} << 30), 600.0 / 80, 1);
 }
 
 TEST(Pipeline, OnlyABranchWithNoPatternIsMispredicted) {

@@ -58,7 +58,7 @@ Burst ModelledComputing::run(Thread& thread) {
   machine::Sampler& sampler = thread.sampler;
   uint32_t& in_a_row = thread.bursts_with_no_call;
   if (thread.step != Step::kClockRead) {
-    sampler.begin_burst(miss_prices_, memory.slot(), in_a_row > 0 ? thread.context.registers.rip : 0, kernel_.now());
+    sampler.begin_burst(miss_prices_, memory.slot(), thread.context.registers.rip, in_a_row > 0, kernel_.now());
     const auto allowed = static_cast<Work>(allowance_for(thread).count() * __int128_t{work_per_ns_} >> kFractionBits);
     thread.budget = std::max<Work>(sampler.price_within(allowed), 1);
   }
@@ -79,9 +79,7 @@ Burst ModelledComputing::run(Thread& thread) {
     in_a_row = stop.kind == Stop::Kind::kCounted && clock.now == clock_before ? in_a_row + 1 : 0;
   }
   sampler.note_work(budget_before - thread.budget);
-  const Work arrears = stop.kind == Stop::Kind::kCounted ? sampler.take_arrears() : 0;
-  const Duration late{static_cast<int64_t>(static_cast<__uint128_t>(arrears) * ns_per_work_ >> kFractionBits)};
-  return {stop, time_since_last_read(clock, budget_before - thread.budget) + late};
+  return {stop, time_since_last_read(clock, budget_before - thread.budget)};
 }
 
 Duration ModelledComputing::allowance_for(Thread& thread) {

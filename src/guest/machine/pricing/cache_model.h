@@ -1,78 +1,43 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <utility>
 
 #include "base/hash.h"
+#include "guest/machine/pricing/pieces.h"
+#include "guest/machine/pricing/stream_model.h"
 
 namespace simclock::machine {
-
-// Holds pieces of memory, with the least recently used going first.
-template <size_t kCount>
-class Pieces {
- public:
-  enum class Finding : uint8_t { kHeld, kRoom, kNoRoom };
-
-  Finding see(uint64_t piece) {
-    const uint64_t hash = mix64(piece);
-    auto& set = sets_[hash % sets_.size()];
-    const auto tag = static_cast<uint16_t>(hash >> 48 & ~kSightings);
-    const auto matches = [tag](uint16_t entry) { return entry != 0 && (entry & ~kSightings) == tag; };
-    auto* found = std::find_if(set.begin(), set.end() - 1, matches);
-    const Finding finding = matches(*found) ? Finding::kHeld : *found == 0 ? Finding::kRoom : Finding::kNoRoom;
-    const int sightings = finding == Finding::kHeld ? std::min((*found & kSightings) + 1, kSightings) : 1;
-    --by_sightings_[*found & kSightings];
-    ++by_sightings_[sightings];
-    std::copy_backward(set.begin(), found, found + 1);
-    set.front() = tag | sightings;
-    return finding;
-  }
-  // That data is new to the samples does not make it new to the program. So it is a miss only if it finds no room, or
-  // if the program's data evidently would not.
-  bool displaces(uint64_t piece) {
-    const Finding finding = see(piece);
-    return finding == Finding::kNoRoom || (finding == Finding::kRoom && unseen_pieces() > 2 * kCount);
-  }
-  // Hot code is small enough for the first samples to bring in.
-  bool lacks(uint64_t piece) { return see(piece) != Finding::kHeld; }
-
- private:
-  static constexpr size_t kWays = 8;
-
-  // An entry's low bits count how often it has been seen, as far as they can.
-  static constexpr int kSightings = 3;
-
-  // Chao's estimate: the fewer that have been seen twice, beside those seen once, the more there must be.
-  [[nodiscard]] size_t unseen_pieces() const {
-    return by_sightings_[1] * by_sightings_[1] / (2 * (by_sightings_[2] + 1));
-  }
-
-  std::array<std::array<uint16_t, kWays>, kCount / kWays> sets_{};
-  std::array<size_t, kSightings + 1> by_sightings_{kCount};
-};
 
 // Where a load would find its data. Samples could never fill a cache of real size line by line, so the outer levels
 // hold much larger pieces: they show how widely a program's accesses are spread.
 class CacheModel {
  public:
-  enum class Level : uint8_t { kFirst, kSecond, kLast, kMemory };
+  using Level = CacheLevel;
+  struct Finding {
+    Level level = Level::kFirst;
+    // Where the prefetcher had to fetch the line from, so that the load finds it in the first cache.
+    Level streamed_from = Level::kFirst;
+  };
 
-  Level see(uint64_t instruction, uint64_t address) {
+  void begin_run(Work now) { streams_.begin_run(now); }
+  [[nodiscard]] bool is_learning() const { return streams_.is_learning(); }
+
+  Finding see(uint64_t instruction, uint64_t address) {
     const uint64_t line = address >> kLineBits;
     const bool is_near = holds_line(line) || holds_line(line - 1) || holds_line(line + 1);
     const bool is_foreseen = strides_[mix64(instruction) % strides_.size()].follows(address);
     if (holds_line(line)) {
-      return Level::kFirst;
+      return {};
     }
     lines_[line % lines_.size()] = static_cast<uint32_t>(line);
     const bool misses_second = pages_.displaces(address >> kPageBits);
     const bool misses_last = spans_.displaces(address >> kSpanBits) && scattered_lines_.lacks(line);
-    return is_near || is_foreseen ? Level::kFirst
-           : !misses_second       ? Level::kSecond
-           : !misses_last         ? Level::kLast
-                                  : Level::kMemory;
+    if (is_near || is_foreseen) {
+      return {.streamed_from = streams_.source_of(address)};
+    }
+    return {!misses_second ? Level::kSecond : !misses_last ? Level::kLast : Level::kMemory};
   }
 
   // The same for an instruction. Code that is spread over more pages than the TLB holds is also more than the
@@ -105,6 +70,7 @@ class CacheModel {
   Pieces<512> pages_;             // 2 MiB.
   Pieces<512> spans_;             // 32 MiB.
   Pieces<4096> scattered_lines_;  // Few lines fit any cache, however many spans they lie in.
+  StreamModel streams_;
   Pieces<512> code_lines_;
   Pieces<64> code_pages_;
 };

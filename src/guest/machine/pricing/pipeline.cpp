@@ -11,6 +11,10 @@ constexpr int32_t kUnfamiliarBranch = 2 * kWorkPerCycle;
 constexpr int32_t kCodeFromSecondCache = 3 * kWorkPerCycle;
 constexpr int32_t kSecondCacheLatency = 10 * kWorkPerCycle;
 constexpr int32_t kForwardingLatency = kWorkPerCycle;
+// A prefetcher hides the time that a line takes to come, but it has only so many on their way at once.
+constexpr int32_t kLineFromSecondCache = 3 * kWorkPerCycle / 2;
+constexpr int32_t kLinesOnTheirWayFromLastCache = 16;
+constexpr int32_t kLinesOnTheirWayFromMemory = 80;
 // So that a run's times fit their 32 bits, whatever a profile says.
 constexpr Work kLongestMiss = 1 << 18;
 
@@ -81,8 +85,21 @@ int32_t Pipeline::time_to_fetch(uint64_t address) {
   }
 }
 
+// The prefetcher keeps a little ahead, so a stream costs nothing while the instructions are slower than it.
+void Pipeline::wait_for_stream(CacheLevel source) {
+  if (source == CacheLevel::kFirst) {
+    return;
+  }
+  const int32_t each = source == CacheLevel::kSecond ? kLineFromSecondCache
+                       : source == CacheLevel::kLast ? bounded(prices_.last_cache) / kLinesOnTheirWayFromLastCache
+                                                     : bounded(prices_.memory) / kLinesOnTheirWayFromMemory;
+  run_.streamed = std::max(run_.streamed, run_.issued - bounded(prices_.last_cache)) + each;
+  run_.issued = std::max(run_.issued, run_.streamed);
+}
+
 int32_t Pipeline::loaded_at(uint64_t instruction, uint64_t address, int32_t begun) {
-  const CacheModel::Level level = caches_.see(instruction, address);
+  const auto [level, streamed_from] = caches_.see(instruction, address);
+  wait_for_stream(streamed_from);
   if (const Store& store = store_to(address); store.word == word_at(address)) {
     return std::max(begun, store.ready) + kForwardingLatency;
   }

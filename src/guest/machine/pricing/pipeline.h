@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -22,15 +23,25 @@ class Pipeline {
   struct Totals {
     Work timed = 0;
     Work priced = 0;  // What BlockPrice makes of the same instructions.
+
+    Totals operator+(const Totals& other) const { return {timed + other.timed, priced + other.priced}; }
+    Totals operator-(const Totals& other) const { return {timed - other.timed, priced - other.priced}; }
   };
 
   explicit Pipeline(const MissPrices& prices) : prices_(prices) {}
 
-  // The next instruction does not follow from the last.
-  void begin_run() { run_ = {}; }
+  // The next instruction does not follow from the last. `now` is all the work that the thread has done.
+  void begin_run(Work now) {
+    run_ = {};
+    caches_.begin_run(now);
+  }
   void add(uint64_t address, const Operation& operation, std::span<const Access> accesses);
+  // What follows does not overlap with what came before.
+  void drain() { run_.issued = std::max(run_.issued, run_.retired); }
   // Since `begin_run`.
   [[nodiscard]] Totals totals() const { return {run_.retired, run_.priced}; }
+  // Whether the same run might soon be timed otherwise, when the caches have seen more.
+  [[nodiscard]] bool is_learning() const { return caches_.is_learning(); }
 
  private:
   static constexpr size_t kReorderBuffer = 384;
@@ -43,6 +54,7 @@ class Pipeline {
   struct Run {
     int32_t issued = 0;
     int32_t retired = 0;
+    int32_t streamed = 0;  // When the last line of a stream arrives.
     uint32_t count = 0;
     Work priced = 0;
     uint64_t last_address = 0;
@@ -56,6 +68,7 @@ class Pipeline {
 
   void end_block(uint64_t next);
   int32_t time_to_fetch(uint64_t address);
+  void wait_for_stream(CacheLevel source);
   int32_t loaded_at(uint64_t instruction, uint64_t address, int32_t begun);
   Store& store_to(uint64_t address) { return run_.stores[address / sizeof(uint64_t) % run_.stores.size()]; }
 

@@ -7,6 +7,8 @@
 #include "base/hash.h"
 #include "guest/machine/layout.h"
 #include "guest/machine/pricing/correction.h"
+#include "guest/machine/pricing/dear_loops.h"
+#include "guest/machine/pricing/loop_timing.h"
 #include "guest/machine/pricing/pipeline.h"
 #include "guest/machine/translation/observer.h"
 
@@ -22,51 +24,47 @@ constexpr Work kCostOfASample = 32'000'000;
 constexpr Duration kWaitThatEarnsASample = 50ms;
 constexpr Work kLongestGap = 2 * kCostOfASample;
 constexpr Work kMostSaved = 48 * kCostOfASample;
-constexpr int64_t kRatioOfASpell = 3;
 // With this much, all that is earned is spent, so that a change which no stop shows is seen sooner.
 constexpr Work kAmpleSavings = 24 * kCostOfASample;
 // Extra samples leave some savings for those that matter more.
 constexpr Work kSavedForGraveDoubt = 4 * kCostOfASample;
 constexpr Work kSavedForSlightDoubt = 8 * kCostOfASample;
 constexpr Work kSavedForNewStretch = 12 * kCostOfASample;
-
-// Times the tight loop that a sample begins in, if it does, for as long as that goes on.
-struct FirstLoop {
-  static constexpr int32_t kLongestRound = 64;
-  static constexpr int32_t kFewestRounds = 48;
-
-  void see(uint64_t address, const Pipeline& pipeline) {
-    start = start != 0 ? start : address;
-    if (++since_start <= kLongestRound && address == start) {
-      since_start = 0;
-      ++rounds;
-      totals = pipeline.totals();
-    }
-  }
-  // 0 if there was none.
-  [[nodiscard]] int64_t factor() const {
-    return rounds >= kFewestRounds ? totals.timed * kNoCorrection / std::max<Work>(totals.priced, rounds) : 0;
-  }
-
-  uint64_t start = 0;
-  int32_t since_start = 0;
-  int32_t rounds = 0;
-  Pipeline::Totals totals;
-};
+constexpr int64_t kLargestFactor = 1 << 29;
 
 }  // namespace
 
 struct Sampler::Samples final : InstructionObserver {
   Samples(const MissPrices& prices, Range vdso) : pipeline(prices), vdso(vdso) {}
 
-  [[nodiscard]] bool wants_more() const override { return left > 0; }
+  void begin(uint64_t place, bool only_of_loop) {
+    is_only_of_loop = only_of_loop;
+    first_loop = LoopTiming(place);
+    dear_loop = {};
+    in_dear_loops = {};
+    left = kInstructionsInASample;
+    pipeline.begin_run(loops.now());
+  }
+
+  [[nodiscard]] bool wants_more() const override { return left > 0 && (!is_only_of_loop || first_loop.goes_on()); }
 
   void see(const SeenInstruction& sighting, const Registers& registers) override {
     // A clock read that meets the horizon is run twice.
-    if (left == 0 || vdso.contains(registers.rip)) {
+    if (!wants_more() || vdso.contains(registers.rip)) {
       return;
     }
+    // Most of such a loop's price may be for the lengths of strings, which no factor should multiply.
+    if (sighting.reaches_other_memory) {
+      first_loop.end();
+    }
     first_loop.see(registers.rip, pipeline);
+    // Or the misses of the cold start would hide hundreds of the instructions that are timed.
+    if (first_loop.has_just_warmed()) {
+      pipeline.drain();
+    }
+    if (left <= kInstructionsInASample - kWarmingInstructions) {
+      follow_dear_loops(registers.rip);
+    }
     boost::container::static_vector<Pipeline::Access, 2> accesses;
     for (const SeenInstruction::Access& access : sighting.accesses) {
       accesses.push_back({access.place.address(registers), access.stores});
@@ -77,21 +75,50 @@ struct Sampler::Samples final : InstructionObserver {
     }
   }
 
+  // Spot checks charge for them, so the correction must not.
+  void follow_dear_loops(uint64_t address) {
+    if (!dear_loop.goes_on() && is_dear(address)) {
+      in_dear_loops = in_dear_loops + std::exchange(dear_loop, LoopTiming(address)).totals();
+    }
+    dear_loop.see(address, pipeline);
+  }
+
+  [[nodiscard]] bool is_dear(uint64_t place) const { return loops.is_dear(place, correction.factor()); }
+  [[nodiscard]] int32_t factor() const {
+    return static_cast<int32_t>(std::min(correction.factor() + loops.surcharge(), kLargestFactor));
+  }
+
+  void finish_first_loop() {
+    loops.note_timing({first_loop.place(), first_loop.factor(), !first_loop.goes_on(), pipeline.is_learning()},
+                      correction.factor());
+  }
+
   Correction::Doubt finish() {
-    const Pipeline::Totals totals = pipeline.totals();
-    const Work priced = std::max<Work>(totals.priced - warmed.priced, kInstructionsInASample - kWarmingInstructions);
-    sample.factor = std::max<int64_t>((totals.timed - warmed.timed) * kNoCorrection / priced, kNoCorrection / 4);
+    if (first_loop.factor() != 0) {
+      finish_first_loop();
+    }
+    const Pipeline::Totals all = pipeline.totals() - warmed;
+    const Pipeline::Totals rest = all - in_dear_loops - dear_loop.totals();
+    if (rest.priced < all.priced / 2 || (first_loop.factor() != 0 && is_dear(first_loop.place()))) {
+      return Correction::Doubt::kNone;
+    }
+    const Work least = (kInstructionsInASample - kWarmingInstructions) / (rest.priced < all.priced ? 2 : 1);
+    sample.factor = std::max<int64_t>(rest.timed * kNoCorrection / std::max(rest.priced, least), kNoCorrection / 4);
     return correction.add(sample);
   }
 
   Pipeline pipeline;
   Range vdso;
   int32_t left = 0;  // Instructions of the sample that is being taken.
+  bool is_only_of_loop = false;
   Correction::Sample sample;
   Pipeline::Totals warmed;
   Correction correction;
-  FirstLoop first_loop;
-  bool has_left_loop = false;  // That is why the sample is being taken.
+  LoopTiming first_loop;
+  LoopTiming dear_loop;
+  Pipeline::Totals in_dear_loops;  // Before that one.
+  DearLoops loops;
+  Work check_gap = 0;  // What `until_check_` was last set to.
   Instant last_attended;
   Work saved = kMostSaved;
   Work since_regular = 0;
@@ -104,13 +131,49 @@ Sampler::~Sampler() = default;
 
 void Sampler::undo_drop() {
   samples_->correction.undo_drop();
-  factor_ = samples_->correction.factor();
+  factor_ = samples_->factor();
   is_on_trial_ = false;
 }
 
-void Sampler::attend(const MissPrices& prices, const Slot& slot, Instant now, Change change) {
+void Sampler::check(uint64_t place) {
+  Samples& samples = *samples_;
+  charge_for_loop_at(place);
+  if (observer_ == nullptr && samples.loops.wants_timing(place)) {
+    samples.begin(place, true);
+    observer_ = &samples;
+    is_timing_loop_ = true;
+  }
+}
+
+void Sampler::charge_for_loop_at(uint64_t place) {
+  Samples& samples = *samples_;
+  const Work priced = samples.check_gap - until_check_;
+  until_check_ = samples.check_gap = samples.loops.check(place, priced, samples.correction.factor());
+  factor_ = samples.factor();
+}
+
+void Sampler::finish_timing_loop(bool may_go_on) {
+  Samples& samples = *samples_;
+  if (may_go_on && samples.wants_more()) {
+    return;
+  }
+  observer_ = nullptr;
+  is_timing_loop_ = false;
+  if (samples.wants_more()) {
+    samples.first_loop.end();
+  }
+  samples.loops.pay_for_timing(kInstructionsInASample - std::exchange(samples.left, 0));
+  samples.finish_first_loop();
+  // The check that led to this may not yet have known.
+  if (samples.is_dear(samples.first_loop.place())) {
+    charge_for_loop_at(samples.first_loop.place());
+  }
+}
+
+void Sampler::attend(const MissPrices& prices, const Slot& slot, uint64_t place, Instant now, Change change) {
   if (!samples_) {
     samples_ = std::make_unique<Samples>(prices, slot.vdso());
+    until_check_ = 0;
   }
   Samples& samples = *samples_;
   if (samples.wants_more()) {
@@ -124,37 +187,31 @@ void Sampler::attend(const MissPrices& prices, const Slot& slot, Instant now, Ch
     samples.correction.forget_spikes();
   }
   const bool has_sampled = std::exchange(observer_, nullptr) != nullptr;
-  // A stop outside a long loop stands for all the work since the stop before. That makes up for the short spells in
-  // which no stop falls.
-  if (const int64_t ratio = samples.first_loop.factor() / factor_;
-      has_sampled && samples.has_left_loop && ratio > kRatioOfASpell) {
-    arrears_ += kBetweenStops * (ratio - 1);
-  }
   samples.sample.is_of_long_stretch &= is_in_long_stretch_;
   const Correction::Doubt doubt = has_sampled ? samples.finish() : Correction::Doubt::kNone;
-  factor_ = samples.correction.factor();
+  factor_ = samples.factor();
   is_on_trial_ = samples.correction.is_on_trial();
   // While there are few samples, they come more often. Even gaps could meet a loop at the same point each time.
   const Work usual_gap =
       std::min(kFirstGap << samples.correction.count(), samples.saved >= kAmpleSavings ? kCostOfASample : kLongestGap);
   const auto scatter = static_cast<Work>(mix64(samples.regular_count) % (usual_gap / 2));
-  const Work until_regular = usual_gap * 3 / 4 + scatter - samples.since_regular;
+  const Work regular_gap = usual_gap * 3 / 4 + scatter;
+  const bool is_in_dear_loop = samples.is_dear(place);
+  samples.since_regular = is_in_dear_loop && samples.since_regular >= regular_gap ? 0 : samples.since_regular;
+  const Work until_regular = regular_gap - samples.since_regular;
   const bool is_regular = !has_sampled && until_regular <= 0;
   const Work needed = is_regular || (change == Change::kLeftLoop && !has_sampled) ? kCostOfASample
                       : (change != Change::kNone && !has_sampled) || doubt == Correction::Doubt::kGrave
                           ? kSavedForGraveDoubt
                       : has_sampled ? kSavedForSlightDoubt
                                     : kSavedForNewStretch;
-  if ((!has_sampled || doubt != Correction::Doubt::kNone) && samples.saved >= needed) {
+  if ((!has_sampled || doubt != Correction::Doubt::kNone) && samples.saved >= needed && !is_in_dear_loop) {
     samples.saved -= kCostOfASample;
     samples.since_regular = is_regular ? 0 : samples.since_regular;
     samples.regular_count += is_regular ? 1 : 0;
     samples.sample = {
         .is_regular = is_regular, .follows_at_once = has_sampled, .is_of_long_stretch = is_in_long_stretch_};
-    samples.first_loop = {};
-    samples.has_left_loop = change == Change::kLeftLoop && !has_sampled;
-    samples.left = kInstructionsInASample;
-    samples.pipeline.begin_run();
+    samples.begin(place, false);
     observer_ = &samples;
   }
   until_next_ = samples.gap = observer_ != nullptr ? 0 : std::max(until_regular, kCostOfASample - samples.saved);

@@ -27,24 +27,20 @@ class Sampler {
   Sampler();
   ~Sampler();
 
-  // Before each burst, but not between the parts of one, since a grant's end may make those. `interrupted_at` is
-  // where the thread's last burst used up its budget, or 0 if it ended in a call or read the clock.
-  void begin_burst(const MissPrices& prices, const Slot& slot, uint64_t interrupted_at, Instant now) {
-    const auto place = static_cast<uint32_t>(interrupted_at);
-    const bool stays = std::exchange(last_place_, place) == place && place != 0;
-    const bool leaves_loop = !stays && stops_in_place_ >= kStopsOfALongLoop;
-    stops_in_place_ = stays ? stops_in_place_ + 1 : 0;
-    const Change change = leaves_loop                             ? Change::kLeftLoop
-                          : stops_in_place_ == kStopsOfATightLoop ? Change::kInLoop
-                                                                  : Change::kNone;
-    stretch_ = interrupted_at != 0 ? stretch_ : 0;
-    arrears_ = interrupted_at != 0 ? arrears_ : 0;
-    if (is_on_trial_ && interrupted_at == 0) [[unlikely]] {
-      undo_drop();
+  // Before each burst, but not between the parts of one, since a grant's end may make those. The thread is at `place`.
+  // It `was_interrupted` if its last burst used up its budget, and read no clock.
+  void begin_burst(const MissPrices& prices, const Slot& slot, uint64_t place, bool was_interrupted, Instant now) {
+    // A stop that was made only for a spot check must not make a short loop seem long.
+    const bool is_for_check =
+        was_interrupted && (is_timing_loop_ || (until_check_ <= 0 && until_stop_ > 0 && observer_ == nullptr));
+    if (is_timing_loop_) [[unlikely]] {
+      finish_timing_loop(was_interrupted);
     }
-    const bool was_long = std::exchange(is_in_long_stretch_, stretch_ >= kLongStretch);
-    if (until_next_ <= 0 || change != Change::kNone || (is_in_long_stretch_ && !was_long)) [[unlikely]] {
-      attend(prices, slot, now, change);
+    if (!is_for_check) {
+      note_stop(prices, slot, place, was_interrupted, now);
+    }
+    if (until_check_ <= 0) [[unlikely]] {
+      check(place);
     }
   }
   // Null unless a sample is being taken.
@@ -57,23 +53,17 @@ class Sampler {
     const Work scaled = priced * factor_ + remainder_;
     remainder_ = static_cast<int32_t>(scaled % kNoCorrection);
     until_next_ -= scaled / kNoCorrection;
+    until_stop_ -= scaled / kNoCorrection;
     stretch_ += scaled / kNoCorrection;
-  }
-  // For each burst that has used up its budget: corrected work to add to it, for spells of misses that went unseen.
-  Work take_arrears() {
-    const Work instalment = (arrears_ + kInstalments - 1) / kInstalments;
-    arrears_ -= instalment;
-    return instalment;
+    until_check_ -= priced;
   }
   // The price of what would come to that much. A burst ends soon after its sample, whose finding then counts.
   // It also ends where the next is due, or samples would all be of the code that follows calls.
   [[nodiscard]] Work price_within(Work corrected) const {
     if (observer_ != nullptr) {
-      return std::min(corrected * kNoCorrection / factor_, kPriceOfASample);
+      return std::min({corrected * kNoCorrection / factor_, kPriceOfASample, until_check_});
     }
-    const bool suspects_loop = stops_in_place_ > 0 && stops_in_place_ < kStopsOfATightLoop;
-    return std::min({corrected, until_next_, suspects_loop ? kBetweenStops / 8 : kBetweenStops}) * kNoCorrection /
-           factor_;
+    return std::min(std::min({corrected, until_next_, until_stop_}) * kNoCorrection / factor_, until_check_);
   }
 
  private:
@@ -85,15 +75,39 @@ class Sampler {
   static constexpr Work kBetweenStops = 320'000;
   static constexpr uint32_t kStopsOfATightLoop = 4;
   static constexpr uint32_t kStopsOfALongLoop = 8;
-  static constexpr Work kInstalments = 64;
   static constexpr Work kPriceOfASample = 8192;
   // About 0.1 ms. A thread that computes less is not worth the models' memory.
   static constexpr Work kFirstGap = 4'000'000;
   // Computing that goes on for this long with no call is likely to be of one kind, and not of the kind before it.
   static constexpr Work kLongStretch = 1'000'000;
 
+  // Until there are samples.
+  static constexpr Work kNoCheck = INT64_MAX;
+
+  void note_stop(const MissPrices& prices, const Slot& slot, uint64_t place, bool was_interrupted, Instant now) {
+    const auto stop = static_cast<uint32_t>(was_interrupted ? place : 0);
+    const bool stays = std::exchange(last_place_, stop) == stop && stop != 0;
+    const bool leaves_loop = !stays && stops_in_place_ >= kStopsOfALongLoop;
+    stops_in_place_ = stays ? stops_in_place_ + 1 : 0;
+    const Change change = leaves_loop                             ? Change::kLeftLoop
+                          : stops_in_place_ == kStopsOfATightLoop ? Change::kInLoop
+                                                                  : Change::kNone;
+    const bool suspects_loop = stops_in_place_ > 0 && stops_in_place_ < kStopsOfATightLoop;
+    until_stop_ = suspects_loop ? kBetweenStops / 8 : kBetweenStops;
+    stretch_ = was_interrupted ? stretch_ : 0;
+    if (is_on_trial_ && !was_interrupted) [[unlikely]] {
+      undo_drop();
+    }
+    const bool was_long = std::exchange(is_in_long_stretch_, stretch_ >= kLongStretch);
+    if (until_next_ <= 0 || change != Change::kNone || (is_in_long_stretch_ && !was_long)) [[unlikely]] {
+      attend(prices, slot, place, now, change);
+    }
+  }
   void undo_drop();
-  void attend(const MissPrices& prices, const Slot& slot, Instant now, Change change);
+  void attend(const MissPrices& prices, const Slot& slot, uint64_t place, Instant now, Change change);
+  void check(uint64_t place);
+  void charge_for_loop_at(uint64_t place);
+  void finish_timing_loop(bool may_go_on);
 
   int32_t factor_ = kNoCorrection;
   int32_t remainder_ = 0;
@@ -101,8 +115,10 @@ class Sampler {
   uint32_t stops_in_place_ = 0;
   bool is_in_long_stretch_ = false;
   bool is_on_trial_ = false;
+  bool is_timing_loop_ = false;  // That is all that the observer is for.
   Work stretch_ = 0;
-  Work arrears_ = 0;
+  Work until_stop_ = kBetweenStops;
+  Work until_check_ = kNoCheck;  // A price, and not corrected.
   Work until_next_ = kFirstGap;
   InstructionObserver* observer_ = nullptr;
   std::unique_ptr<Samples> samples_;

@@ -1,0 +1,27 @@
+# Short spells of misses were charged in part or not at all
+
+**How it showed.** 100 requests that each took 500 steps through 128 MiB were charged 0.13 ms, and not 6.5. After six large copies, a walk
+through memory stayed at 0.2 ns a step for millions of steps.
+
+**Cause.** Such a spell is priced at 0.1 µs, and a sample comes once in a millisecond of priced work. The extra samples at a change of
+work needed a long stretch with no call, and savings that other work might have spent.
+
+**Fix.** `DearLoops` stops a thread about every 10 µs of corrected time, across calls, and looks only at where it is. A place is timed if it
+has not been lately, and that ends after 64 instructions unless it is a tight loop. A stop in a loop that costs over twice the correction stands
+for all the work since the last, and regular samples leave such loops out. The stops grow closer as those loops' share of the time grows.
+Over 24 variants of the first case, batches after the first came to 3.9 ms or more, with means of 6.4 to 6.9. The first came to 2.8 or more.
+
+**Test.** `tests/e2e/test_unpriced_work.py`.
+
+**Tries and wrong guesses.**
+
+- A cold miss at the start of a timing hid the next 384 instructions, so loops came out a quarter too cheap.
+- Spreading every charge over the following work left a copy of 2 MiB at 6 ms a GiB, and slowed its neighbours. A spell that has been met is
+  now followed closely. Those further stops stand for no work, or it would be counted twice.
+- One debt for all loops was never paid while the thread went from a very dear loop to a slightly dear one.
+- Two timings that met the ends of spells made a loop cheap for the next millisecond.
+
+**Cost.** Up to twice the stops and timed instructions, and 4 KB for each thread that computes. Modelled digests change.
+
+**Still open.** Loops of over 64 instructions, or with a `rep` string, and spells of under about 25 rounds, are left to the samples.
+`test_short_spells_of_misses_in_a_long_loop_take_time` is an expected failure.
