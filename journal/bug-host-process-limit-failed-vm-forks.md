@@ -8,3 +8,6 @@
 they counted against the limit for long enough to stop the agent's next run.
 
 **Test:** `test_what_the_host_does_to_a_vms_processes_is_recovered_from[limit-kernel]`. **Cost:** none.
+
+**Tries at breaking.** The host was made to refuse a fork's process for lack of address space instead. The run recovered with
+the same digest. The cause gave the host's error, though it also pointed to `ulimit -u`.

@@ -10,3 +10,6 @@ its disk failed with "Input/output error".
 **Test.** `test_a_spinning_vm_is_named_and_fails_the_run` and `test_files_that_do_not_fit_the_disk_are_named_as_the_cause`.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking.** 200 files of 1 MiB on a disk of 128 MiB named `disk.size`. The advice for a stuck VM went out of date
+when [computing came to take time](bug-vm-computes-for-free.md), and now names `cpu: modelled`, which a VM accepts.

@@ -13,3 +13,6 @@ signals, and gives its programs the usual one.
 **Test.** `test_all_the_signals_that_wait_through_a_pause_arrive` in `test_vm_programs.py`.
 
 **Failed tries and cost.** None. An order costs init one more system call.
+
+**Tries at breaking.** 2,000 signals, a step of the clock and a last signal in one pause of a VM that was computing, with a
+second pause 100 µs after the first. The step and the last signal arrived, with one digest on one host and on two.

@@ -13,3 +13,6 @@ an unprivileged host nor one with such keys was tried.
 **Test.** `test_a_vm_needs_no_mapping_that_hosts_treat_differently` in `test_vm_hosts.py`, which reads the host's list of mappings.
 
 **Failed tries and cost.** None. Programs that need page 0, such as DOS emulators, do not run in a VM.
+
+**Tries at breaking.** As root with `vm.mmap_min_addr: 0`, `mremap`, `shmat` and a mapping across the limit were refused. But
+a `MAP_GROWSDOWN` stack grew below it. That is now a `SIGSEGV`: `test_no_sysctl_lets_a_stack_grow_into_the_lowest_pages`.

@@ -7,3 +7,6 @@ library left in them.
 page in its tables, comes from the guest's tables too.
 
 **Test:** `test_registers_start_clean_and_survive_a_signal`, for the registers. **Cost:** none.
+
+**Tries at breaking.** A program that set `mxcsr`, the x87 control word and stack, two `zmm` registers and a mask register
+before its `exec`. The next one began clean, as on the host's Linux. The error code was not tried.

@@ -11,3 +11,8 @@ of them. In a process guest, waiting senders take turns.
 
 **Test:** `test_a_request_beside_bulk_flows_waits_as_long_as_in_a_process_guest`. **Cost:** a request still waits for
 the rest of one batch.
+
+**Tries at breaking.** One flow agreed with a process guest within a tenth, and 32 flows gave 43 ms with two seeds of three.
+With the third, 16 or 32 flows made the request wait for 120 to 260 ms. The queue's count of new flows suggests that it
+shared one of `fq_codel`'s 1,024 buckets with a bulk flow, as can happen on any Linux. That is left so, and the manual says
+it.

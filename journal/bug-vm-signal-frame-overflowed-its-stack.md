@@ -11,3 +11,6 @@ checks that it fits.
 **Test.** `test_a_signals_frame_fits_the_least_stack_and_overflows_none` in `test_vm_programs.py`, at 16 alignments.
 
 **Failed tries and cost.** None. A fixed stack of 2 KiB is too small, as it is on a machine with AVX-512.
+
+**Tries at breaking.** Two nested signals on stacks of one and a half and of three frames, signals nested without end, and
+`SS_AUTODISARM` with too little and just enough room. Each ended as on the host's Linux, with nothing overwritten.

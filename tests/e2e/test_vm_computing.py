@@ -4,6 +4,7 @@ import signal
 
 import pytest
 
+from harness import wait_for
 from small_programs import compile_c
 from vm_harness import PROGRAMS, python, vm
 
@@ -173,3 +174,11 @@ def test_a_vm_that_reads_scattered_pages_at_random_is_not_called_stuck(simclock)
     """Past the host's usual limit on mappings most reads are faults there. The whole walk would take many minutes."""
     guest = running(compile_c(simclock, WALKER), memory="1GiB", expect=signal.SIGALRM.value)
     simclock.run({"duration": "60s", "guests": {"box": guest}}, stuck_timeout="15s")
+
+
+def test_a_vm_whose_calls_are_slow_is_not_called_stuck(simclock):
+    """Each read is one call of 500 ns, so even a millisecond takes minutes."""
+    reader = vm("dd if=/dev/urandom of=/dev/null bs=31M", cpu="free")
+    run = simclock.start({"duration": "60s", "guests": {"box": reader}}, stuck_timeout="10s")
+    wait_for(lambda: run.status is not None or any(line["wall_seconds"] > 14 for line in run.progress), "the timeout")
+    assert run.status is None, run.said

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from harness import Run, children_of, family_of, signal_family, wait_for
+from small_programs import compile_c
 from vm_harness import compile_into, kernels_of, one_vm, vm
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
@@ -185,6 +186,18 @@ def test_a_vm_needs_no_mapping_that_hosts_treat_differently(simclock):
     rights = {line.split()[1] for text in listings for line in text.splitlines() if "vm-memory" in line}
     assert "r-xs" in rights and "--xs" not in rights
     assert run.wait().stdout("box") == f"-1 {errno.EPERM}"
+
+
+def test_no_sysctl_lets_a_stack_grow_into_the_lowest_pages(simclock):
+    source = """
+#include <sys/mman.h>
+int main(void) {
+  volatile char* stack = mmap((void*)0x10000, 4096, 3, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | MAP_GROWSDOWN, -1, 0);
+  if (stack != MAP_FAILED) stack[-1] = 1;
+}
+"""
+    keys = {"user": "root", "sysctl": {"vm.mmap_min_addr": 0}, "expect": "SIGSEGV"}
+    simclock.run({"duration": "1s", "guests": {"box": {"kind": "vm", "run": compile_c(simclock, source), **keys}}})
 
 
 def test_a_host_that_must_randomise_addresses_is_refused(simclock, tmp_path):

@@ -1,5 +1,6 @@
 """Programs in a VM get what Linux would give them, and what a process guest does."""
 
+import errno
 import signal
 import subprocess
 
@@ -83,6 +84,19 @@ def test_random_bytes_do_not_depend_on_later_events(simclock):
 )
 def test_a_program_that_leaks_is_killed(simclock, memory, leak):
     assert simclock.run(one_vm(leak + "; echo $?", memory=memory), stuck_timeout="60s").stdout("box") == "137\n"
+
+
+def test_a_fork_that_finds_no_memory_fails(simclock):
+    script = """
+import mmap
+kept = mmap.mmap(-1, 40 << 20, mmap.MAP_PRIVATE)
+try:
+    os.fork()
+except OSError as error:
+    print(error.errno)
+"""
+    box = python(script, memory="128MiB", sysctl={"vm.overcommit_memory": 2})
+    assert simclock.run({"duration": "1s", "guests": {"box": box}}).stdout("box") == f"{errno.ENOMEM}\n"
 
 
 def test_a_kernel_that_waits_for_a_killed_programs_memory_lets_it_die(simclock):

@@ -181,8 +181,7 @@ void Coordinator::watch_guests() {
                                          : fmt::format("computed for {} without its clock moving", lasting);
   const scenario::Guest& guest = setup_.setup.scenario.guests.at(stuck->guest);
   const char* advice = guest.kind == scenario::GuestKind::kVm
-                           ? ", or the host's vm.max_map_count if it uses much memory; if it waits in a loop, give it "
-                             "`kind: process`"
+                           ? "; if it waits in a loop or uses much memory, give it `cpu: modelled`"
                            : "; if it waits in a loop, give it a `stop` time or `cpu: modelled`";
   leader_.end({Verdict::Kind::kFailed, fmt::format("guest {} on {} {}. If it is just slow, raise --stuck-timeout{}",
                                                    guest.name, host_name(stuck->host), deed, advice)});
