@@ -20,3 +20,6 @@ instruction are not caught under `free` either, since about 2% of all pages have
 **Cost.** Of 231,000 pages of installed code, 559 are translated under `free`. Under `measured` 18 are, all in LLVM's libraries. Some are hot. Under `free`,
 a loop in bash took 1.5 times the CPU time, Redis 1.3 times, node 1.3 times and Java the same. Those are medians of five runs on a busy machine.
 Digests did not change.
+
+**A test that the fix broke.** Two tests of `test_recovery.py` need a guest that does not repeat, and used such an `rdrand`. With the fix their
+runs never ended. Their guest now loads its worker's process id from the worker's data. Their assertions are the same.

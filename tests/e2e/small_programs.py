@@ -2,6 +2,8 @@
 
 import subprocess
 
+from harness import BUILD
+
 
 def compile_c(simclock, source, *flags):
     """Returns the program's path, as a scenario names it."""
@@ -9,3 +11,9 @@ def compile_c(simclock, source, *flags):
     command = ["gcc", "-O1", "-pthread", "-D_GNU_SOURCE", *flags, "-xc", "-", "-o", program]
     subprocess.run(command, input=source.encode(), check=True)
     return f"./{program.name}"
+
+
+def address_in_worker(name):
+    """Where the worker has that symbol, for a program that strays into its data."""
+    symbols = subprocess.check_output(["nm", "--demangle", BUILD / "bin/simclock-worker"], text=True).splitlines()
+    return next(int(line.split()[0], 16) for line in symbols if line.endswith(f" {name}"))

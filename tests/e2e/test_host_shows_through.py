@@ -1,11 +1,8 @@
 """Places at which the worker or its host could show through to a guest."""
 
-import subprocess
-
 import pytest
 
-from harness import BUILD
-from small_programs import compile_c
+from small_programs import address_in_worker, compile_c
 
 HEADERS = "".join(f"#include <{name}.h>\n" for name in "errno signal stdio sys/mman unistd".split())
 
@@ -16,8 +13,7 @@ def output_of(simclock, source, *flags, **keys):
 
 
 def workers_data():
-    symbols = subprocess.check_output(["nm", BUILD / "bin/simclock-worker"], text=True).splitlines()
-    return next(int(line.split()[0], 16) for line in symbols if line.endswith(" __data_start"))
+    return address_in_worker("__data_start")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="guests' code runs in the worker's address space")
