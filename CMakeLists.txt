@@ -8,6 +8,8 @@ simclock_add_subfolders(src)
 simclock_add_subfolders(examples)
 add_subdirectory(packaging)
 
+# Gains the tests and benchmarks. It is off because they need more packages and lengthen the first build, by a time that
+# was not measured. `tools/build --tests` turns it on, for developing. There is no journal entry.
 option(SIMCLOCK_TESTS "Build the tests and benchmarks" OFF)
 if(SIMCLOCK_TESTS)
   enable_testing()

@@ -162,7 +162,11 @@ void add_trace(CLI::App& app) {
 
 void add_logs(CLI::App& app) {
   struct Options : Selection {
+    // Gains each line as soon as it is saved. It is off so that the command ends at once; turn it on to watch a live
+    // run. There is no gain to measure, and no journal entry.
     bool follow = false;
+    // Gains the recorded system calls among the output. It is off because they drown it; turn it on to see what a guest
+    // did between two lines. There is no gain to measure. See journal/stuck-guests.md.
     bool strace = false;
   };
   const auto options = std::make_shared<Options>();

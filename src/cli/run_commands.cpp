@@ -156,8 +156,12 @@ void add_run(CLI::App& app) {
   options->study.add_to(command);
   // For a study, which books hosts under its runs' ids.
   command.add_option("--id", options->id)->group("");
+  // Gains the check that the run's inputs are those of the study's other runs. It is off because a lone run has no
+  // others, and only a study turns it on. There is no gain to measure. See journal/checking-what-guests-read.md.
   command.add_flag("--of-study", options->is_of_study)->group("");
-  // For its warm-ups, and the runs that go on from one.
+  // For its warm-ups, and the runs that go on from one. Sharing a warm-up of 90% cut the CPU time of 100 runs 6 to 7
+  // times. They are off because only a study knows which runs begin alike, and it turns them on. See
+  // journal/shared-warm-ups.md.
   add_duration_option(command, "--stop-at", options->stop_at, "")->group("");
   command.add_option("--warm-up", options->warm_up)->group("");
   command.callback([options, &command] { run(*options, command); });

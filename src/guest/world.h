@@ -14,7 +14,9 @@ namespace simclock::guest {
 // The system calls after which instructions are counted from the start. They change no result: see CountingNeeded.
 struct CountedSites {
   std::vector<uint64_t> listed;
-  bool all = false;  // For tests.
+  // Gains a check that counting changes no result, which is no gain to measure. It is off because translated code is
+  // slower; only tests turn it on. See journal/counting-instructions.md.
+  bool all = false;
 };
 
 inline std::string scratch_folder_in(const std::filesystem::path& scratch, GuestId guest) {

@@ -42,6 +42,9 @@ struct QueueSize {
   SIMCLOCK_FIELDS(amount, in_packets)
 };
 
+// `jitter`, `loss`, `ecn`, `down`, `reorder` and `duplicate` describe the network under study, and have no gain to
+// measure. They are off so that a link does only what its scenario says. Set them to model such a link, and `ecn` for
+// DCTCP. See journal/reading-scenarios.md.
 struct LinkSpec {
   Bandwidth bandwidth{10'000'000'000};
   Duration latency = 1us;
@@ -97,7 +100,10 @@ struct Partition {
   Instant from;
   Instant until = kNever;
   std::vector<std::vector<GuestId>> sides;
-  bool one_way = false;  // Only what a side sends to the sides after it is lost.
+  // With this, only what a side sends to the sides after it is lost. That gains an asymmetric fault, which is no gain
+  // to measure. It is off because a cut usually works both ways; turn it on to test a failure detector. A `link`
+  // event's `one_way` is alike. There is no journal entry.
+  bool one_way = false;
   // A pick and its side. The guest that it picks leaves any side that names it.
   std::vector<std::pair<PickId, uint32_t>> picked;
   SIMCLOCK_FIELDS(from, until, sides, one_way, SinceFormat(3, picked))
@@ -181,6 +187,10 @@ struct Cpu {
   enum class Model : uint8_t { kFree, kMeasured, kModelled };
   static constexpr uint32_t kMaxCores = 64;
 
+  // `free` gains speed, 14% on Corvid against translated code. It is off because computing then takes no time, so a
+  // busy server is far too quick; use it where only the network matters. `measured` gains this host's real CPU time for
+  // work that the model misprices; that gain was not measured. It is off because the digest does not repeat; use it to
+  // check the model. See journal/translating-always.md and journal/pricing-instructions.md.
   Model model = Model::kModelled;
   uint32_t cores = 1;
   uint32_t speed_thousandths = 1000;
@@ -194,8 +204,11 @@ struct Cpu {
 struct Disk {
   Duration fsync = 200us;
   Bandwidth bandwidth{8'000'000'000};
-  Duration writeback = kForever;  // Unsynced writes older than this survive a kill.
-  double spread = 0.25;           // The share of `fsync` that is left to chance.
+  // Unsynced writes older than this survive a kill. That gains Linux's behaviour, which is no gain to measure. It is
+  // off so that no result hinges on whether a kill came at 29 s or 31 s. Set it to 30s for a program that relies on
+  // write-back, as ZooKeeper does. See journal/power-loss.md.
+  Duration writeback = kForever;
+  double spread = 0.25;  // The share of `fsync` that is left to chance.
   Duration latency = 80us;
   int64_t iops = 100'000;
   uint64_t size = uint64_t{1} << 40;
@@ -247,11 +260,25 @@ struct Guest {
   Disk disk;
   ClockError clock;
   std::optional<uint32_t> host;
+  // Gains uid 0. It is off because servers such as PostgreSQL refuse to run as root, and others skip their checks of
+  // permissions. Turn it on for a program that insists on root. There is no gain to measure, and no journal entry.
   bool root = false;
+  // Gains a host process for the guest, so that its wild stores cannot reach another guest. It is off because sharing
+  // one is 2.0 to 2.5 times as fast, with the same digest. Turn it on for a program that may corrupt memory. See
+  // journal/one-address-space.md and journal/spacing-slots.md.
   bool isolate = false;
-  std::optional<Instant> core_at;  // When to take a core file of each of its processes.
-  bool captured = false;           // Shadow's layout has a pcap file of its traffic.
-  uint64_t memory_bytes = 0;       // For a process guest, 0 is no limit.
+  // Gains a core file of each of its processes at that instant, with the same digest. It is off because the files are
+  // as large as the processes' memory; the cost was not measured. Set it to look into a hang or a wrong state. See
+  // journal/core-files.md.
+  std::optional<Instant> core_at;
+  // Shadow's `pcap_enabled` gains a pcap file of its traffic in Shadow's layout. It is off as in Shadow, and makes the
+  // whole run's trace `full`; the cost was not measured. Turn it on for scripts that read that file. See
+  // journal/trace-encoding.md.
+  bool captured = false;
+  // For a process guest, 0 is no limit. A limit gains Linux's kills for lack of memory, which is no gain to measure. It
+  // is off because no size suits every program. Set it to study a machine that runs short, or to contain a leak. See
+  // journal/counting-pages.md.
+  uint64_t memory_bytes = 0;
   std::map<std::string, std::string> sysctl;
 
   [[nodiscard]] const LinkSpec& uplink() const { return unequal_uplink ? *unequal_uplink : access; }
@@ -288,7 +315,13 @@ enum class TraceLevel : uint8_t { kOff, kHeaders, kFull };
 struct Scenario {
   Duration duration{};
   uint64_t seed = 1;
+  // A window gains speed: on 40 hosts, corvid-wan took 7% less time with 100 µs, and 43% less with 1 ms. It is off
+  // because packets are then late: 1 ms added 1.4 ms to a round trip. Set it for a run that waits on its hosts and can
+  // bear that error. See journal/slice-sizing.md.
   Duration window{};
+  // `full` gains payloads and grants. It is off because it stores every byte that is sent, where headers take about 8
+  // bytes a packet; its cost was not measured. Turn it on to read a protocol in a pcap file, or to audit the grants.
+  // See journal/trace-encoding.md.
   TraceLevel trace = TraceLevel::kHeaders;
   int64_t epoch_seconds = 1'893'456'000;  // CLOCK_REALTIME at the start: 2030-01-01T00:00:00Z.
   bool rewrite_calls = true;              // Off, every system call traps. The result is the same.

@@ -21,9 +21,15 @@ struct RunSettings {
   Duration checkpoint_every{};  // Zero to suit what they cost.
   Duration host_timeout = 5s;
   Duration stuck_timeout = 2min;
+  // --strace gains a log of these guests' system calls, with the same digest. It is off because each call adds a line
+  // to the records; the cost was not measured. Turn it on for a guest that fails or is stuck. See
+  // journal/stuck-guests.md.
   std::vector<GuestId> traced_guests;
-  std::vector<HostId> spares;  // They get guests only while another host is lost.
-  Instant stop_at = kNever;    // A study's warm-up takes a checkpoint there, and never goes further.
+  // They get guests only while another host is lost, so a run on one host can survive its loss; that gain alone was not
+  // measured. There are none by default, as they leave cores idle. List some when runs share a cluster, as a study does
+  // by itself. See journal/sharing-a-cluster.md.
+  std::vector<HostId> spares;
+  Instant stop_at = kNever;  // A study's warm-up takes a checkpoint there, and never goes further.
   SIMCLOCK_FIELDS(placement, core_limit, checkpoint_every, host_timeout, stuck_timeout, traced_guests,
                   SinceFormat(3, spares), SinceFormat(3, stop_at))
 };

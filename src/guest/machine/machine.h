@@ -80,9 +80,14 @@ void ensure_fixed_layout(char** argv);
 // For tests.
 struct HostOptions {
   bool use_nursery = true;  // False forks the worker itself for every host process, as is done for a large guest.
-  bool use_cpuid_faulting = true;    // False acts as a host that lacks it.
-  bool step_first_grants = false;    // Steps through the start of the first hundred, as if learning a working set.
-  bool forget_translations = false;  // Drops them all a few times, as if they had filled their room.
+  bool use_cpuid_faulting = true;  // False acts as a host that lacks it.
+  // Steps through the start of the first hundred, as if learning a working set. That gains a check that stepping
+  // changes no result, which is no gain to measure. It is off because steps are slow; only tests turn it on. See
+  // journal/single-steps.md.
+  bool step_first_grants = false;
+  // Drops them all a few times, as if they had filled their room. That gains a check of a rare path, which is no gain
+  // to measure. It is off because it wastes work; only tests turn it on. See journal/translating-always.md.
+  bool forget_translations = false;
 };
 
 // Installs the traps. Once for each worker; throws InputError if the host lacks a feature. Afterwards the worker may

@@ -80,6 +80,8 @@ void read_copy(const Field& entry, const Graph& graph, const Topology& topology,
   }
   const Field between = entry.require("between");
   const auto ends = read_link_ends(between);
+  // `one_way` leaves the way back idle, which is no gain to measure. It is off because `between` names no direction.
+  // Turn it on to model an upload. See journal/background-and-hops.md.
   const bool one_way = entry.boolean_or("one_way", false);
   const auto add = [&](const std::string& from, const std::string& to) {
     flow.steps = route(graph, topology.named_end(from), topology.named_end(to), topology.network());
