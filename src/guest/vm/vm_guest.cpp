@@ -9,6 +9,7 @@
 #include "guest/guest.h"
 #include "guest/kernel/cpu/hidden_load.h"
 #include "guest/kernel/services.h"
+#include "guest/open_lines.h"
 #include "guest/vm/board.h"
 #include "guest/vm/file_intake.h"
 #include "guest/vm/input_log.h"
@@ -214,6 +215,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
         services_.power_on(spec_, now_, random_);
         return boot();
       case EventKind::kKill:
+        open_lines_.note_kill([this](OutputStream stream) { on_output(now_, stream, {}); });
         return power_off();
       case EventKind::kPause:
       case EventKind::kResume:
@@ -311,6 +313,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
 
   void on_output(Instant at, OutputStream stream, ByteView text) override {
     progress_.digest = hash64(text, progress_.digest + to_ns(at));
+    open_lines_.note_write(stream, text);
     sink_->output(std::max(at, now_), stream, text);
   }
 
@@ -361,6 +364,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   std::deque<int64_t> orders_;  // They wait through a pause.
   int unobeyed_ = 0;            // Of the orders that the kernel has.
   guest::Report report_;        // Of earlier boots.
+  guest::OpenLines open_lines_;
   NoSink no_sink_;
   guest::Sink* sink_ = &no_sink_;
   std::optional<FileIntake> intake_;

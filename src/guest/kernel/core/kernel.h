@@ -15,9 +15,9 @@
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/scheduler.h"
 #include "guest/kernel/core/timer.h"
-#include "guest/open_lines.h"
 #include "guest/kernel/core/wait_queue.h"
 #include "guest/machine/layout.h"
+#include "guest/open_lines.h"
 #include "scenario/scenario.h"
 
 namespace simclock::machine {

@@ -96,7 +96,8 @@ void give_up_children(Process& dying) {
 void become_zombie(Process& process, int status) {
   Kernel& kernel = process.kernel();
   kernel.charge(&scenario::Profile::exit);
-  kernel.open_lines().note_end(process.pid, WIFSIGNALED(status), [&](guest::OutputStream stream) { kernel.write_output(stream, {}); });
+  kernel.open_lines().note_end(process.pid, WIFSIGNALED(status),
+                               [&](guest::OutputStream stream) { kernel.write_output(stream, {}); });
   process.exit_status = status;
   process.unreported_change.reset();
   note_leaving(process);
