@@ -113,3 +113,16 @@ def test_when_and_in_what_order_files_were_made_does_not_show(simclock):
         runs.append(simclock.run(scenario))
     assert len(runs[0].stdout("a").splitlines()) == 8
     assert runs[0].digest == runs[1].digest
+
+
+@pytest.mark.parametrize(
+    "change", ["echo new >app/db/data; ln app/db/data copy", "ln app/db/data copy; echo new >copy"]
+)
+def test_a_given_file_with_a_second_link_keeps_its_changes(simclock, change):
+    """Looking at many of the host's files makes the guest drop the folders that it has no use for."""
+    (simclock.folder / "app/db").mkdir(parents=True)
+    (simclock.folder / "app/db/data").write_text("old\n")
+    script = f"{change}; ls -lR /usr/include >/dev/null; cat app/db/data; stat -c %h app/db/data"
+    run = simclock.run({"duration": "60s", "guests": {"a": {"files": ["app"], "run": ["sh", "-c", script]}}})
+    assert run.stdout("a") == "new\n2\n"
+    assert (run.files("a") / "app/db/data").read_text() == "new\n"

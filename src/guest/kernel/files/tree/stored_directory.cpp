@@ -116,6 +116,10 @@ size_t StoredDirectory::drop_unused() {
       if (!node || node.use_count() > 1 || !node->pristine()) {
         return false;
       }
+      // A file with several links holds only one of its folders.
+      if (const StoredDirectory* below = as_stored_folder(node); below != nullptr && !below->entries_.empty()) {
+        return false;
+      }
       folder->detach(*node);
       return true;
     });
