@@ -192,3 +192,42 @@ def test_ss_shows_a_connection_from_inside(simclock):
     assert {"reno", "cwnd:10", "mss:1448"} <= set(details)
     assert any(detail.startswith("rtt:20.02") for detail in details)
     assert result.stderr("near") == ""
+
+
+def test_the_remains_of_a_lost_datagram_do_not_join_a_later_one(simclock):
+    """The ids wrap, with too few fragments in between for their distance to give it away."""
+    sender = """
+        out = socket.socket(type=socket.SOCK_DGRAM)
+        for turn in range(3):
+            for number in range(20):
+                out.sendto(bytes([20 * turn + number]) * 2400, ("sink", 9000))
+            for _ in range(65536 - 20):
+                out.sendto(b"", ("sink", 9001))
+    """
+    receiver = """
+        server, unread = socket.socket(type=socket.SOCK_DGRAM), socket.socket(type=socket.SOCK_DGRAM)
+        server.bind(("", 9000)), unread.bind(("", 9001))
+        server.settimeout(5)
+        try:
+            while True:
+                print(len(set(server.recv(65536))))
+        except TimeoutError:
+            names, counts = [line.split() for line in open("/proc/net/snmp") if line.startswith("Udp:")]
+            assert int(counts[names.index("InCsumErrors")]) > 0
+    """
+    done = run(simclock, sink=python(receiver, access={"loss": "30%"}), source=python(sender, "1s"))
+    assert set(done.stdout("sink").split()) == {"1"}
+
+
+@pytest.mark.parametrize("size", [1473, 2400, 65507])
+def test_fragments_from_a_vm_pass_the_check(simclock, vm_kernel, size):
+    sender = f"""
+        out = socket.socket(type=socket.SOCK_DGRAM)
+        SO_NO_CHECK = 11
+        for has_none in 0, 1:
+            out.setsockopt(socket.SOL_SOCKET, SO_NO_CHECK, has_none)
+            out.sendto(b"x" * {size}, ("sink", 9000))
+            time.sleep(0.1)
+        out.sendto(b"end", ("sink", 9000))
+    """
+    assert run(simclock, sink=python(COUNT_DATAGRAMS), source=python(sender, "1s", kind="vm")).stdout("sink") == "2\n"

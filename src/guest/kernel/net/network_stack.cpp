@@ -1,10 +1,12 @@
 #include "guest/kernel/net/network_stack.h"
 
 #include <netinet/in.h>
+#include <netinet/udp.h>
 
 #include <utility>
 #include <vector>
 
+#include "base/checksum.h"
 #include "guest/guest.h"
 #include "guest/kernel/net/inet/icmp.h"
 #include "guest/kernel/net/inet/udp.h"
@@ -14,6 +16,19 @@
 #include "guest/kernel/net/unix/passed_files.h"
 
 namespace simclock::kernel {
+namespace {
+
+// Links never damage a packet, but ids wrap, and then the remains of a lost datagram can join a later one.
+bool has_right_checksum(const IpPacket& packet) {
+  const auto& [header, payload] = packet;
+  const bool has_one = header.protocol == IPPROTO_UDP
+                           ? payload.size() >= sizeof(udphdr) && load<udphdr>(payload.data()).check != 0
+                           : header.protocol == IPPROTO_TCP;  // ICMP checks its own.
+  const uint32_t start = pseudo_header_sum(header.source, header.destination, header.protocol, payload.size());
+  return !has_one || checksum_finish(checksum_add(payload, start)) == 0;
+}
+
+}  // namespace
 
 struct NetworkStack::Parts {
   explicit Parts(Kernel& owner) : kernel(owner), ip(owner), tcp(owner, ip), udp(owner), icmp(owner) {}
@@ -66,7 +81,11 @@ void NetworkStack::receive_fragment(const IpPacket& fragment) {
     IpHeader header = fragment.header;
     header.more_fragments = false;
     header.fragment_offset = 0;
-    dispatch({header, *whole});
+    if (has_right_checksum({header, *whole})) {
+      dispatch({header, *whole});
+    } else if (header.protocol == IPPROTO_UDP) {
+      ++parts_->ip.counters.udp_wrong_checksums;
+    }
   }
 }
 

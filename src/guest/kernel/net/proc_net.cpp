@@ -131,9 +131,10 @@ std::string proc_net_snmp(const Subject& about) {
          counter_lines("Udp", kUdpNames,
                        {{"InDatagrams", counted.udp_read},
                         {"NoPorts", counted.udp_no_ports},
-                        {"InErrors", counted.udp_overflows},
+                        {"InErrors", counted.udp_overflows + counted.udp_wrong_checksums},
                         {"OutDatagrams", counted.udp_sent},
-                        {"RcvbufErrors", counted.udp_overflows}}) +
+                        {"RcvbufErrors", counted.udp_overflows},
+                        {"InCsumErrors", counted.udp_wrong_checksums}}) +
          counter_lines("UdpLite", kUdpNames, {});
 }
 

@@ -40,6 +40,7 @@ struct ProtocolCounters {
   uint64_t udp_sent = 0;
   uint64_t udp_no_ports = 0;
   uint64_t udp_overflows = 0;
+  uint64_t udp_wrong_checksums = 0;
 };
 
 // The sending half of IPv4, with the two interfaces under it.
