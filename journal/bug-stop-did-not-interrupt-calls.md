@@ -12,3 +12,8 @@ one more attempt, since its semaphore may have been taken for it.
 **Test.** `conformance.signals.stopped_calls`, in a first and a second thread.
 
 **Cost.** None.
+
+**Tries at breaking.** Beside a VM guest: a stop that is ended at once, one that outlasts the call's timeout, ignored signals, and
+thousands of stops among `msync`, `fsync` and cold reads all agreed. Two calls did not, and are now mended and in the same test. A
+lingering `close` waited on, where Linux's returns. And `epoll_pwait` lost its own mask at the stop, so a signal that came meanwhile
+was not handled as it returned.

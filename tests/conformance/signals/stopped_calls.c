@@ -1,6 +1,7 @@
 // What a stop does to a call that waits, in the first thread and in another: some fail, some are cut short, some go on.
 #include <fcntl.h>
 #include <linux/aio_abi.h>
+#include <netinet/in.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sys/epoll.h>
@@ -45,6 +46,36 @@ static long in_timed_receive(void) {
   return recv(ends[0], bytes, 1, 0);
 }
 
+static volatile sig_atomic_t handled;
+static void note_signal(int signal) { handled = signal; }
+
+// Gives the signal that only the call's own mask let in.
+static long in_epoll_pwait(void) {
+  const sigset_t others = only(SIGUSR2);
+  CHECK(signal(SIGUSR1, note_signal) != SIG_ERR);
+  CHECK_ERRNO(epoll_pwait(epoll_create1(0), &(struct epoll_event){0}, 1, -1, &others), EINTR);
+  return handled;
+}
+
+static int stalled_sender(void) {
+  struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  const int listener = socket(AF_INET, SOCK_STREAM, 0), sender = socket(AF_INET, SOCK_STREAM, 0);
+  CHECK_EQ(setsockopt(listener, SOL_SOCKET, SO_RCVBUF, &(int){4096}, sizeof(int)), 0);
+  CHECK(bind(listener, (void*)&address, sizeof address) == 0 && listen(listener, 1) == 0);
+  CHECK_EQ(getsockname(listener, (void*)&address, &(socklen_t){sizeof address}), 0);
+  CHECK_EQ(connect(sender, (void*)&address, sizeof address), 0);
+  while (send(sender, bytes, sizeof bytes, MSG_DONTWAIT) > 0) {
+  }
+  CHECK_EQ(setsockopt(sender, SOL_SOCKET, SO_LINGER, &(struct linger){1, 40}, sizeof(struct linger)), 0);
+  return sender;
+}
+
+static long in_lingering_close(void) {
+  const int64_t began = now_ns();
+  CHECK_EQ(close(ends[1]), 0);
+  return now_ns() - began < 39000 * MS;
+}
+
 static void meet_opener(void) {
   CHECK_ERRNO(open("fifo", O_WRONLY | O_NONBLOCK), ENXIO);
   CHECK_EQ(kill(shared->caller, SIGCONT), 0);
@@ -53,9 +84,14 @@ static void meet_opener(void) {
 static void drain(void) { CHECK_EQ(in_read(), kPipeBytes); }
 static void feed(void) { CHECK_EQ(write(ends[1], "abc", 3), 3); }
 static void post(void) { CHECK_EQ(semop(semaphores, &(struct sembuf){0, 1, 0}, 1), 0); }
+static void send_signal(void) { CHECK_EQ(kill(shared->caller, SIGUSR1), 0); }
 static void nothing(void) {}
 
 static void* make_call(void* unused) {
+  // Any wait of connecting must be over before the parent looks for one.
+  if (call == in_lingering_close) {
+    ends[1] = stalled_sender();
+  }
   shared->caller = gettid();
   const long result = call();
   shared->result = result < 0 ? -errno : result;
@@ -100,10 +136,15 @@ static long result_of(long (*wait)(void), void (*while_stopped)(void), int in_se
 int main(void) {
   shared = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   CHECK_EQ(mkfifo("fifo", 0600), 0);
+  const sigset_t blocked = only(SIGUSR1);
+  CHECK_EQ(sigprocmask(SIG_BLOCK, &blocked, NULL), 0);
   for (int second = 0; second < 2; ++second) {
     CHECK_EQ(result_of(in_write, drain, second), kPipeBytes);
     CHECK_EQ(result_of(in_open, meet_opener, second), 0);
     CHECK_EQ(result_of(in_epoll_wait, nothing, second), -EINTR);
+    CHECK_EQ(result_of(in_epoll_pwait, nothing, second), 0);
+    CHECK_EQ(result_of(in_epoll_pwait, send_signal, second), SIGUSR1);
+    CHECK_EQ(result_of(in_lingering_close, nothing, second), 1);
     CHECK_EQ(result_of(in_sigwaitinfo, nothing, second), -EINTR);
     CHECK_EQ(result_of(in_io_getevents, nothing, second), -EINTR);
     CHECK_EQ(result_of(in_timed_receive, nothing, second), -EINTR);

@@ -40,6 +40,7 @@ enum class OnSignal : uint8_t {
 enum class OnStop : uint8_t {
   kWaitOn,
   kInterrupt,  // EINTR.
+  kSucceed,    // It gives 0.
   kRestart,    // It gives up what it holds, and begins again when the process goes on.
 };
 
@@ -47,7 +48,7 @@ enum class OnStop : uint8_t {
 struct CallState {
   bool retried = false;
   OnStop on_stop = OnStop::kWaitOn;
-  bool was_stopped = false;                  // Between its waking and its next attempt.
+  bool was_stopped = false;                  // Since its last attempt, and the call has yet to end for that.
   Instant deadline = kNever;                 // Set it on the first attempt: the thread is woken then.
   bool deadline_follows_realtime = false;    // As for a Timer.
   int64_t progress = 0;                      // If a signal ends the call and this is positive, it is the result.

@@ -68,6 +68,9 @@ SyscallResult wait_for_events(Thread& thread, int fd, UserPtr<epoll_event> event
   if (limit <= 0 || limit > kMaxEvents) {
     return Errno{EINVAL};
   }
+  if (thread.call.was_stopped && thread.call.saved_mask) [[unlikely]] {
+    return thread.block(OnSignal::kInterrupt);
+  }
   Epoll* set = TRY(as_epoll(TRY(file_of_call(thread, fd))));
   const int count = TRY(set->collect(thread.descriptors(), events, limit));
   thread.kernel().charge(&scenario::Profile::polled_file, count);

@@ -49,9 +49,13 @@ void stop_call(Thread& thread) {
 void disturb_call(Thread& thread) {
   CallState& call = thread.call;
   call.was_stopped = false;
-  if (call.progress > 0 || call.on_stop == OnStop::kInterrupt) {
+  if (call.progress > 0 || call.on_stop == OnStop::kSucceed) {
+    thread.finish_call(call.progress);
+  } else if (call.on_stop == OnStop::kInterrupt && call.saved_mask && thread.process().stopped) {
+    call.was_stopped = true;  // Its own mask holds for the signals that come meanwhile.
+  } else if (call.on_stop == OnStop::kInterrupt) {
     thread.signals.awaited = 0;
-    thread.finish_call(call.progress > 0 ? call.progress : -EINTR);
+    thread.finish_call(-EINTR);
   } else if (call.on_stop == OnStop::kRestart) {
     thread.end_call();
   }

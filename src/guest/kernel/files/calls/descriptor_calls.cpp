@@ -26,6 +26,7 @@ SyscallResult sys_close(Thread& thread, int fd) {
     return 0;
   }
   call.deadline = std::min(call.deadline, thread.kernel().after(patience));
+  call.on_stop = OnStop::kSucceed;
   thread.wait_on(call.file->waiters);
   return thread.block();
 }
