@@ -306,7 +306,10 @@ void RegularFile::preserve_room(uint64_t offset, uint64_t length) {
 void RegularFile::add_writable_mapping() {
   ++writable_mappings_;
   before_change(0, 0);
-  mark_modified();
+  // A store to a page that is ready for it is not seen.
+  if (!pages_ || !pages_->disk().cache.dirty().first_in(pages_->all()).empty()) {
+    mark_modified();
+  }
   if (pages_) {
     pages_->disk().mapped_for_writing.add(pages_->all());
   }
@@ -328,12 +331,16 @@ bool RegularFile::is_ready_for_stores(uint64_t offset, uint64_t length) {
 uint64_t RegularFile::take_room(uint64_t offset, uint64_t length) {
   const uint64_t end = machine::page_ceil(size());
   const uint64_t taken = offset < end ? room_for(offset, std::min(length, end - offset)) : 0;
+  if (taken == 0) {
+    return 0;
+  }
   if (MemoryPages* held = memory_pages()) {
     held->allocate(offset, taken);
-  } else if (taken > 0) {
+  } else {
     before_change(offset, offset + taken);
     pages()->allocate(offset, taken);
   }
+  mark_modified();
   return taken;
 }
 
@@ -426,6 +433,10 @@ bool RegularFile::is_installed() const {
 
 RegularFile::Sync RegularFile::begin_sync(uint64_t offset, uint64_t length) {
   watch_stores_again();
+  // As on Linux, writing the last page wipes what has been stored past the end.
+  if (offset < size() && offset + length >= size()) {
+    contents_.clear_tail();
+  }
   return {.step = undo_ ? undo_->begin({UndoLog::Kind::kSync, offset, offset + length}, contents_) : 0,
           .changes = offset == 0 && length >= kLargestSize ? std::optional(changes_) : std::nullopt};
 }

@@ -1,0 +1,15 @@
+# Stores through a mapping left the file's times alone
+
+**How it showed.** `mmap` moved a file's time of modification, and later stores did not, so a backup that goes by times would miss
+them. Bytes stored past the end of a file also outlived a sync, and appeared when it grew. A VM's Linux does neither.
+
+**Found by:** a review of [the fix for stores](bug-stores-took-no-room-and-outran-the-disk.md) (model-run).
+
+**Cause.** The kernel used not to know the instant of a store.
+
+**Fix.** The store that makes a page dirty, or gives it room in memory, sets the times. `mmap` sets them only where stores may go
+unseen: in memory, or if some page is dirty already. A sync of the last page wipes what lies past the end.
+
+**Test.** `conformance.files.stores_and_metadata`, which also passed on a VM's Linux.
+
+**Cost.** None. Unlike Linux's, a first store to a page that `write` has just made dirty sets no time.
