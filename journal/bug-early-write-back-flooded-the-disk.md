@@ -15,5 +15,6 @@ waiting flags wait for those.
 
 **Tries at breaking.** Beside a VM guest: early write-back of 100 MiB of stores through a mapping held the writer for 0.71 s in all
 (Linux: 0.84 s), and the longest small read took 8.6 ms (4.0 ms). Truncating started pages left a wait of 3 ms. Starting 1,000
-scattered pages and waiting for them took 0.33 s on both. **Open:** Linux spends that time in the call that starts them, as its queue
-is short, and a process guest in the one that waits. `test_starting_many_scattered_writes_takes_time` is expected to fail.
+scattered pages and waiting for them took 0.33 s on both. But Linux spends that time in the call that starts them, as its queue
+is short. So now that call waits until at most 128 started requests are left: `test_starting_many_scattered_writes_takes_time`.
+The first try only submitted the surplus, so a thousand calls of one page each still took no time.

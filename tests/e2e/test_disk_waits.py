@@ -158,16 +158,18 @@ def test_sync_file_range_waits_for_what_has_been_started(simclock):
     assert figures_of(simclock, script, disk=VOLUME) == approx(expected, abs=0.008)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="started pages never wait for room in the disk's queue")
-def test_starting_many_scattered_writes_takes_time(simclock):
+@pytest.mark.parametrize("pages_a_call", [2000, 2])
+def test_starting_many_scattered_writes_takes_time(simclock, pages_a_call):
     """A VM's Linux takes 0.33 s."""
-    script = """
-        fd = new("table")
+    script = f"""
+        fd, step = new("table"), {pages_a_call} * 4096
         for page in range(0, 2000, 2):
             os.pwrite(fd, bytes(4096), page * 4096)
-        report(timed(sync_range, fd, 0, 0, WRITE))
+        starting = timed(lambda: [sync_range(fd, at, step, WRITE) for at in range(0, 2000 * 4096, step)])
+        report(starting, timed(sync_range, fd, 0, 0, WAIT_AFTER))
     """
-    assert figures_of(simclock, script, disk=VOLUME)[0] > 0.1
+    starting, waiting = figures_of(simclock, script, disk=VOLUME)
+    assert starting > 0.28 and starting + waiting == approx(0.33, rel=0.05)
 
 
 def test_a_scan_in_small_pieces_leaves_the_hot_pages_cached(simclock):

@@ -133,7 +133,9 @@ SyscallResult sys_sync_file_range(Thread& thread, int fd, int64_t offset, int64_
     thread.call.progress = flag;
     if (flag == SYNC_FILE_RANGE_WRITE) {
       disk.start_writing(pages);
-    } else if (waits_for_disk(thread, {disk.started_writes(pages)}, kStored)) {
+    }
+    const DiskWork work = flag == SYNC_FILE_RANGE_WRITE ? DiskWork{.awaits_room = true} : disk.started_writes(pages);
+    if (waits_for_disk(thread, {work}, kStored)) {
       return block_or_fail(thread);
     }
   }

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kTurn = 1ms;
 // Linux's vm.dirty_expire_centisecs. Pages written back cost a later sync nothing, but a power loss still takes them.
 constexpr Duration kWriteBackAge = 30s;
+// Linux's usual nr_requests.
+constexpr uint64_t kQueuedRequests = 128;
 constexpr Pages kAllPages{0, ~uint64_t{0}};
 
 // How often the cache makes way for what the processes hold.
@@ -122,6 +124,12 @@ void Disk::submit_one(DiskWork& work) {
     }
   } else if (work.backlog_pages > 0) {
     write_backlog(work);
+  } else if (work.awaits_room) {
+    work.awaits_room = !has_room_for_started();
+    if (work.awaits_room) {
+      write_next_started();
+      work.answered = std::max(work.answered, queue_.drained_at());
+    }
   } else if (work.direct_bytes > 0) {
     const uint64_t bytes = std::min(work.direct_bytes, Pages::kPerGroup * Pages::kBytesEach);
     work.direct_bytes -= bytes;
@@ -163,12 +171,28 @@ void Disk::write_backlog(DiskWork& work) {
 void Disk::write_started() {
   const Instant turn_ends = std::max(kernel_.now(), queue_.drained_at()) + kTurn;
   while (started_.count() > 0 && queue_.drained_at() < turn_ends) {
-    const Pages next = next_in_sweep(started_, started_cursor_);
-    const Pages run = cache.dirty().first_in(next);
-    started_.remove({next.first, run.end});
-    DiskWork unawaited;
-    write(unawaited, run);
+    write_next_started();
   }
+}
+
+void Disk::write_next_started() {
+  const Pages next = next_in_sweep(started_, started_cursor_);
+  const Pages run = cache.dirty().first_in(next);
+  started_.remove({next.first, run.end});
+  DiskWork unawaited;
+  write(unawaited, run);
+}
+
+bool Disk::has_room_for_started() const {
+  Pages rest = kAllPages;
+  for (uint64_t requests = 0; requests <= kQueuedRequests; ++requests) {
+    const Pages run = started_.first_in(rest);
+    if (run.empty()) {
+      return true;
+    }
+    rest.first = run.in_first_group().end;
+  }
+  return false;
 }
 
 void Disk::read(DiskWork& work) {

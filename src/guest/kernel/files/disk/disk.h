@@ -81,6 +81,8 @@ class Disk final : private Timer {
   // False if the request fails.
   bool write(DiskWork& work, Pages run);
   void write_started();
+  void write_next_started();
+  [[nodiscard]] bool has_room_for_started() const;
   void write_backlog(DiskWork& work);
   void read(DiskWork& work);
   [[nodiscard]] uint64_t background_limit() const { return cache.capacity() / 10; }

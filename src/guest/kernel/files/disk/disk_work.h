@@ -13,6 +13,7 @@ struct DiskWork {
   Pages to_write;                    // Those of them that are dirty when the work begins, which become `runs_to_write`.
   std::vector<Pages> runs_to_write;  // The next is last.
   uint64_t backlog_pages = 0;        // As many dirty pages of any files.
+  bool awaits_room = false;          // Until the disk's queue would hold all the writes that have been started.
   uint64_t direct_bytes = 0;
   Pages to_read;                       // Those of them that hold data and are not cached.
   uint64_t first_used = ~uint64_t{0};  // From this page on, a program reads them, and so the cache favours them.
@@ -21,7 +22,8 @@ struct DiskWork {
   Instant answered = Instant::min();  // The last answer to what has been submitted.
 
   [[nodiscard]] bool has_transfers() const {
-    return !to_write.empty() || !runs_to_write.empty() || backlog_pages > 0 || direct_bytes > 0 || !to_read.empty();
+    return !to_write.empty() || !runs_to_write.empty() || backlog_pages > 0 || awaits_room || direct_bytes > 0 ||
+           !to_read.empty();
   }
 };
 
