@@ -14,5 +14,7 @@ also run in a VM. Reaching 6 GiB takes as much of the host's memory, so that was
 went on.
 
 **Failed tries and cost.** None was tried. A guest whose processes nearly fill its `memory` can now be killed for its buffers.
-Linux with 16 GiB would hold more than 6. The arena never reuses a freed block for another size, so gigabytes of one size of
-message, and then of another, can still fill it.
+The arena [has since learnt](bug-arena-kept-freed-blocks-for-one-size.md) to reuse a freed block for another size.
+
+**Open.** Linux with 16 GiB would hold more than 6. A larger arena would move every guest's addresses, which was not tried.
+`test_sockets_may_hold_most_of_a_large_memory` is expected to fail, and is run only with `--runxfail`.

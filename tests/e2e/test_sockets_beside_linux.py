@@ -99,3 +99,14 @@ def test_it_is_as_on_linux(simclock, name, kind):
 def test_no_low_water_mark_waits_for_a_delayed_acknowledgement(simclock):
     script = "print(max(seconds_with(mark, piece) for mark in (5000, 300_000) for piece in (3000, 1 << 16)))"
     assert float(run_script(simclock, STALLED + script, memory="128MiB", cpu="free").stdout("box")) < 0.04
+
+
+@pytest.mark.xfail(run=False, reason="a guest's kernel has room for 6 GiB; to show it takes as much of the host's")
+def test_sockets_may_hold_most_of_a_large_memory(simclock):
+    script = """
+import resource
+resource.setrlimit(resource.RLIMIT_NOFILE, (40_000, 40_000))
+held = [end for _ in range(18_000) for end in socket.socketpair()]
+print(sum(end.send(bytes(1 << 18), socket.MSG_DONTWAIT) for end in held) > 6 << 30)
+"""
+    assert run_script(simclock, script, memory="16GiB", cpu="free", user="root").stdout("box") == "True\n"

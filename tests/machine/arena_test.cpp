@@ -1,6 +1,7 @@
 #include "guest/machine/arena.h"
 
 #include <algorithm>
+#include <functional>
 #include <random>
 #include <vector>
 
@@ -84,6 +85,44 @@ TEST_F(ArenaTest, LargeBlocksGoBackToTheHost) {
     arena().release(block);
   }
   EXPECT_LT(resident_bytes(), 2 * kMiB);
+}
+
+TEST_F(ArenaTest, GigabytesOfOneSizeMakeRoomForAnother) {
+  std::vector<void*> kept;
+  for (const size_t size : {kMiB, 3 * kMiB, 2 * kMiB, 5 * kMiB}) {
+    std::vector<void*> blocks(6 * kGiB / size);
+    for (size_t number = 0; number < blocks.size(); ++number) {
+      blocks[number] = arena().allocate(size);
+      if (number % 100 == 0) {
+        kept.push_back(arena().allocate(40'000));
+      }
+    }
+    std::ranges::for_each(blocks, std::bind_front(&Arena::release, &arena()));
+  }
+  EXPECT_EQ(arena().blocks_in_use().size(), kept.size());
+}
+
+TEST_F(ArenaTest, SmallBlocksAreJoinedAndKeptOnesAreUnharmed) {
+  std::mt19937_64 random(1);
+  std::vector<std::pair<MutableByteView, uint8_t>> live;
+  for (const size_t usual : {900, 20'000, 300, 100'000, 4096}) {
+    while (arena().bytes_in_use() < 100 * kMiB) {
+      const size_t size = random() % 50 == 0 ? random() % 5000 : usual;
+      auto* block = static_cast<uint8_t*>(arena().allocate_aligned(size, size_t{16} << random() % 2));
+      std::fill_n(block, size, live.emplace_back(MutableByteView{block, size}, random()).second);
+    }
+    EXPECT_EQ(arena().blocks_in_use().size(), live.size());
+    EXPECT_LT(resident_bytes(), 220 * kMiB);
+    std::erase_if(live, [&](const auto& entry) {
+      const auto [bytes, filling] = entry;
+      EXPECT_EQ(std::ranges::count(bytes, filling), bytes.size());
+      const bool goes = random() % 3000 != 0;
+      if (goes) {
+        arena().release(bytes.data());
+      }
+      return goes;
+    });
+  }
 }
 
 TEST_F(ArenaTest, ExhaustionAndDoubleFreeEndTheWorkerWithTheCause) {

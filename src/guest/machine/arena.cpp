@@ -17,16 +17,18 @@ namespace {
 struct Header {
   uint16_t size_class;
   uint16_t state;
-  uint32_t padding;  // From the true start of an over-aligned block.
+  uint32_t padding;  // From the true start of an over-aligned block. For a spare stretch, its length in grains.
 };
 constexpr uint16_t kInUse = 0xa110;
 constexpr uint16_t kFree = 0xf4ee;
+constexpr uint16_t kSpare = 0x59a4;
 
 constexpr size_t kGrain = 16;
 constexpr size_t kFinelyGradedBytes = 1024;
 constexpr uint32_t kFineClasses = kFinelyGradedBytes / kGrain;
 constexpr uint32_t kClassesPerDoubling = 8;
 constexpr uint64_t kUntrimmedAllowance = 512 * kKiB;
+constexpr uint64_t kUnjoinedAllowance = 64 * kMiB;
 
 // A class holds a round size and 8 bytes more, so that with its header a block is a whole number of grains.
 constexpr uint32_t class_for(size_t size) {
@@ -53,6 +55,30 @@ constexpr uint32_t kFirstLargeClass = class_for(32 * kKiB);
 static_assert(block_bytes(class_for(4096)) == 4096 + kGrain && block_bytes(class_for(1033)) == 1152 + kGrain);
 
 Header& header_of(void* block) { return static_cast<Header*>(block)[-1]; }
+
+// Up to the start of the next block.
+Range extent_of(void* block) {
+  const Header header = header_of(block);
+  const auto start = reinterpret_cast<uint64_t>(block);
+  return {start, start + (header.state == kSpare ? header.padding * kGrain : block_bytes(header.size_class))};
+}
+
+// The visitor may change the headers of that block and of those before it.
+template <class Visit>
+void for_each_block(Range part, Visit visit) {
+  while (!part.empty()) {
+    const Range block = extent_of(part.data());
+    visit(block, header_of(block.data()));
+    part.start = block.end;
+  }
+}
+
+// All but its link and the next block's header.
+void give_back(Range stretch) {
+  if (const Range pages{page_ceil(stretch.start + kGrain), page_floor(stretch.end - kGrain)}; !pages.empty()) {
+    madvise(pages.data(), pages.size(), MADV_REMOVE);
+  }
+}
 
 [[noreturn]] void fail_exhausted() {
   Arena::current = nullptr;
@@ -125,46 +151,103 @@ void Arena::trace_footprint(Footprint& footprint) {
 void Arena::trim() {
   for (uint32_t size_class = kFirstLargeClass; size_class < kClassCount; ++size_class) {
     while (FreeBlock* block = free_[size_class]) {
-      const auto start = reinterpret_cast<uint64_t>(block);
-      const Range pages{page_ceil(start + sizeof(FreeBlock)), page_floor(start + block_bytes(size_class) - kGrain)};
-      madvise(pages.data(), pages.size(), MADV_REMOVE);
       free_[size_class] = block->next;
-      block->next = std::exchange(trimmed_[size_class], block);
+      make_spare(extent_of(block));
     }
   }
   untrimmed_bytes_ = 0;
 }
 
+void Arena::make_spare(Range stretch) {
+  give_back(stretch);
+  list_spare(stretch);
+}
+
+void Arena::list_spare(Range stretch) {
+  if (stretch.empty()) {
+    return;
+  }
+  uint32_t size_class = class_for(stretch.size() - sizeof(Header));
+  size_class -= block_bytes(size_class) > stretch.size() ? 1 : 0;
+  auto* block = reinterpret_cast<FreeBlock*>(stretch.start);
+  header_of(block) = {static_cast<uint16_t>(size_class), kSpare, static_cast<uint32_t>(stretch.size() / kGrain)};
+  block->next = std::exchange(spare_[size_class], block);
+}
+
 std::vector<Range> Arena::blocks_in_use() const {
   std::vector<Range> blocks;
   for (const Range part : {packed_part(), other_part()}) {
-    for (uint64_t start = part.start; start < part.end;) {
-      const Header header = header_of(reinterpret_cast<void*>(start));
+    for_each_block(part, [&](Range block, Header header) {
       if (header.state == kInUse) {
-        blocks.push_back({start, start + block_bytes(header.size_class) - sizeof(Header)});
+        blocks.push_back({block.start, block.end - sizeof(Header)});
       }
-      start += block_bytes(header.size_class);
-    }
+    });
   }
   return blocks;
 }
 
 void* Arena::cut_block(uint32_t size_class) {
   const size_t bytes = block_bytes(size_class);
-  Space& space = size_class < kFirstLargeClass && bytes <= packed_.end - packed_.top ? packed_ : other_;
-  if (bytes > space.end - space.top) {
+  const auto cut_from = [bytes](Space& space) {
+    return bytes <= space.end - space.top ? reinterpret_cast<void*>(std::exchange(space.top, space.top + bytes))
+                                          : nullptr;
+  };
+  if (void* block = size_class < kFirstLargeClass ? cut_from(packed_) : nullptr) {
+    return block;
+  }
+  bytes_cut_since_joining_ += bytes;
+  void* block = cut_from_spare(size_class);
+  if (block == nullptr && (bytes > other_.end - other_.top || is_worth_joining())) {
+    join_free_blocks();
+    block = cut_from_spare(size_class);
+  }
+  block = block != nullptr ? block : cut_from(other_);
+  if (block == nullptr) {
     fail_exhausted();
   }
-  return reinterpret_cast<void*>(std::exchange(space.top, space.top + bytes));
+  return block;
+}
+
+void* Arena::cut_from_spare(uint32_t size_class) {
+  for (uint32_t larger = size_class; larger < (has_joined_ ? kClassCount : size_class + 1); ++larger) {
+    if (FreeBlock* block = spare_[larger]) {
+      spare_[larger] = block->next;
+      const Range stretch = extent_of(block);
+      list_spare({stretch.start + block_bytes(size_class), stretch.end});
+      return block;
+    }
+  }
+  return nullptr;
+}
+
+// Joining visits every block, so the cutting since the last time has to pay for it.
+bool Arena::is_worth_joining() const {
+  const uint64_t used = other_part().size();
+  return bytes_cut_since_joining_ > used / 4 && used > bytes_in_use_ + used / 4 + kUnjoinedAllowance;
+}
+
+void Arena::join_free_blocks() {
+  free_ = spare_ = {};
+  untrimmed_bytes_ = bytes_cut_since_joining_ = 0;
+  has_joined_ = true;
+  for_each_block(packed_part(), [&](Range block, Header header) {
+    if (auto* freed = reinterpret_cast<FreeBlock*>(block.start); header.state == kFree) {
+      freed->next = std::exchange(free_[header.size_class], freed);
+    }
+  });
+  uint64_t free_from = other_.first_block;
+  for_each_block(other_part(), [&](Range block, Header header) {
+    if (header.state == kInUse) {
+      make_spare({std::exchange(free_from, block.end), block.start});
+    }
+  });
+  give_back({free_from, std::exchange(other_.top, free_from)});
 }
 
 void* Arena::allocate_large(uint32_t size_class) {
   if (free_[size_class] != nullptr) {
     untrimmed_bytes_ -= block_bytes(size_class);
     return std::exchange(free_[size_class], free_[size_class]->next);
-  }
-  if (trimmed_[size_class] != nullptr) {
-    return std::exchange(trimmed_[size_class], trimmed_[size_class]->next);
   }
   return cut_block(size_class);
 }

@@ -12,7 +12,7 @@ namespace simclock::machine {
 
 // The allocator of one guest's kernel. Blocks of all sizes are cut from a rising pointer, so a guest's few objects
 // share few pages and those made together lie together; a freed block waits on the list for its size. Small blocks come
-// from the packed arena while that lasts.
+// from the packed arena while that lasts. When much lies unused on the lists, neighbours are joined to serve any size.
 class Arena {
  public:
   // Both are untouched shared memory.
@@ -29,7 +29,7 @@ class Arena {
   void trace_footprint(Footprint& footprint);
 
   [[nodiscard]] uint64_t bytes_in_use() const { return bytes_in_use_; }
-  // All that was ever used of each.
+  // What has been cut from each.
   [[nodiscard]] Range packed_part() const { return packed_.used(); }
   [[nodiscard]] Range other_part() const { return other_.used(); }
 
@@ -54,14 +54,23 @@ class Arena {
 
   void* cut_block(uint32_t size_class);
   void* allocate_large(uint32_t size_class);
+  // Null if no spare stretch is long enough.
+  void* cut_from_spare(uint32_t size_class);
+  // The host gets its pages back.
+  void make_spare(Range stretch);
+  void list_spare(Range stretch);
+  [[nodiscard]] bool is_worth_joining() const;
+  void join_free_blocks();
 
   Space packed_;
   uint64_t bytes_in_use_ = 0;
   uint64_t untrimmed_bytes_ = 0;
   uint64_t recent_classes_ = 0;  // A bit for each.
   std::array<FreeBlock*, kClassCount> free_{};
-  std::array<FreeBlock*, kClassCount> trimmed_{};
+  std::array<FreeBlock*, kClassCount> spare_{};  // Stretches of any length, by the largest class that they can hold.
   Space other_;
+  uint64_t bytes_cut_since_joining_ = 0;
+  bool has_joined_ = false;  // Until then a spare stretch serves only its own class, which saves a search.
 };
 
 // The packed arena begins with the allocator and the Machine; the other with the ClockPage, which the vDSO must reach.
