@@ -1,13 +1,20 @@
 # A VM's programs read the host's `rdrand`
 
-**Open.** Two runs of a VM whose program prints the result of `rdrand` have different output, with no warning. Only a
-recovery notices, as `repeated differently`.
+**Showed as:** two runs of a VM whose program printed the result of `rdrand` had different output, with no warning. `rdpid` and `lsl`
+gave the number of the host's core, and `xgetbv` told of its AVX-512.
 
-**Cause:** no host can trap the instruction, and a VM's translations copy it unchanged. The CPU model says that it is
-absent, so most programs leave it alone. Where the host cannot trap `cpuid` either, as on AMD before Linux 6.17, they are
-told that it is there, and C++'s `std::random_device` then uses it or `rdseed`.
+**Found by:** `rdrand` was listed in the manual as a limit; the other three came from a review of a VM's translations.
 
-**Not tried:** translations could raise a protection fault in place of `cpuid`, `rdrand` and `rdseed`, for the kernel to
-answer as it does `rdtsc`. That would leave `cpu: free`, whose code runs in place.
+**Cause:** no host can trap these instructions, and a VM's translations copied them unchanged. So they did `cpuid`, which AMD hosts
+before Linux 6.17 cannot trap either.
 
-**Test:** `test_vm_host_shows_through.py`, which is expected to fail.
+**Fix:** translations give a process guest's answers. `rdrand` and `rdseed` read a number that the kernel draws from the seed each time that
+a thread goes on. `cpuid` becomes a protection fault, which the kernel answers. What reads the real core's counters faults, and what
+the guests' CPU lacks, such as `xbegin`, is an invalid instruction.
+
+**Tests:** `test_vm_host_shows_through.py`. The host at hand traps `cpuid` itself, so no test tells the two ways apart.
+
+**Still open:** under `cpu: free` the code runs in place, and `test_rdrand_repeats[free]` is expected to fail. Under either model `xsave` stores
+the components that the host has, if it is asked for them all.
+
+**Failed tries and cost:** none was tried for `cpu: free`: translating its code would take the speed that it is chosen for. No cost.

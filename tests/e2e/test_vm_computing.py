@@ -95,12 +95,41 @@ print(time.monotonic() - began)
     assert float(output_of(simclock, python(script))) > 1e-4
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="User-mode Linux lets programs run all that they can read"
-)
-def test_a_vm_does_not_run_data(simclock):
-    source = 'char code[] = "\\xc3"; int main(void) { ((void (*)(void))code)(); return 0; }'
-    simclock.run({"duration": "9s", "guests": {"box": running(compile_c(simclock, source), expect="SIGSEGV")}})
+INTERRUPTED_FILL = """
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <time.h>
+#include <unistd.h>
+static void ignore(int number) {}
+int main(void) {
+  long size = 8 << 20;
+  char* to = malloc(size);
+  signal(SIGALRM, ignore);
+  ualarm(PERIOD, PERIOD);
+  const clock_t began = clock();
+  asm volatile("rep stosb" : "+D"(to), "+c"(size) : "a"(1) : "memory");
+  printf("%ld", clock() - began);
+}
+"""
+
+
+def test_a_string_that_signals_interrupt_is_paid_for_once(simclock):
+    programs = [compile_c(simclock, INTERRUPTED_FILL, f"-DPERIOD={microseconds}") for microseconds in (0, 50)]
+    alone, interrupted = (float(output_of(simclock, running(program))) for program in programs)
+    assert interrupted == pytest.approx(alone, rel=0.1)
+
+
+def test_a_program_still_pays_after_iret(simclock):
+    source = """
+#include <unistd.h>
+int main(void) {
+  ualarm(1000, 0);
+  asm volatile("mov %ss, %eax; mov %rsp, %rcx; push %rax; push %rcx; pushf; mov %cs, %eax; push %rax;"
+               "lea 1f(%rip), %rax; push %rax; iretq; 1: mov $100000000, %ecx; 2: dec %ecx; jnz 2b");
+}
+"""
+    output_of(simclock, running(compile_c(simclock, source), expect="SIGALRM"))
 
 
 def test_a_vm_that_spins_answers_packets_and_timers_on_time(simclock):

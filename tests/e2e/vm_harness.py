@@ -4,6 +4,8 @@ import contextlib
 import subprocess
 from pathlib import Path
 
+from small_programs import compile_c
+
 PROGRAMS = Path(__file__).with_name("programs")
 
 
@@ -22,6 +24,14 @@ def one_vm(script, events=(), **keys):
 def compile_into(folder, name):
     subprocess.run(["cc", "-O1", "-o", folder / name, PROGRAMS / f"{name}.c"], check=True)
     return folder / name
+
+
+def check_conformance(simclock, name, **keys):
+    """Runs one of the process guests' conformance programs in a VM."""
+    folder = PROGRAMS.parents[1] / "conformance"
+    source = folder / f"{name}.c"
+    program = compile_c(simclock, source.read_text(), "-w", f"-I{folder}", f"-I{source.parent}")
+    simclock.run({"duration": "60s", "guests": {"box": {"kind": "vm", "run": program, **keys}}})
 
 
 def kernels_of(run):

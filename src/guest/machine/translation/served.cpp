@@ -13,36 +13,6 @@ namespace {
 
 constexpr uint64_t kDebugTrap = 1, kBreakpointTrap = 3, kOpcodeTrap = 6;
 
-// These would bring in state that no Context holds, or wait for real time.
-bool is_absent(const ZydisDecodedInstruction& instruction) {
-  switch (instruction.meta.category) {
-    case ZYDIS_CATEGORY_AMX_TILE:
-    case ZYDIS_CATEGORY_PKU:
-    case ZYDIS_CATEGORY_UINTR:
-    case ZYDIS_CATEGORY_WAITPKG:
-    case ZYDIS_CATEGORY_VTX:
-      return true;
-    default:
-      break;
-  }
-  switch (instruction.mnemonic) {
-    case ZYDIS_MNEMONIC_UD0:
-    case ZYDIS_MNEMONIC_UD1:
-    case ZYDIS_MNEMONIC_UD2:
-    case ZYDIS_MNEMONIC_SYSENTER:
-    case ZYDIS_MNEMONIC_XBEGIN:
-    case ZYDIS_MNEMONIC_XABORT:
-    case ZYDIS_MNEMONIC_XEND:
-    case ZYDIS_MNEMONIC_XTEST:
-    case ZYDIS_MNEMONIC_MONITORX:
-    case ZYDIS_MNEMONIC_MWAITX:
-    case ZYDIS_MNEMONIC_VMMCALL:
-      return true;
-    default:
-      return false;
-  }
-}
-
 // Guests have only the one flat 64-bit mode, and fs and gs only as bases.
 bool changes_segments(const Decoded& decoded) {
   const ZydisMnemonic mnemonic = decoded.instruction.mnemonic;
@@ -99,6 +69,35 @@ std::optional<CaughtSignal> set_base(uint64_t& base, const Registers& registers,
 }
 
 }  // namespace
+
+bool is_absent(const ZydisDecodedInstruction& instruction) {
+  switch (instruction.meta.category) {
+    case ZYDIS_CATEGORY_AMX_TILE:
+    case ZYDIS_CATEGORY_PKU:
+    case ZYDIS_CATEGORY_UINTR:
+    case ZYDIS_CATEGORY_WAITPKG:
+    case ZYDIS_CATEGORY_VTX:
+      return true;
+    default:
+      break;
+  }
+  switch (instruction.mnemonic) {
+    case ZYDIS_MNEMONIC_UD0:
+    case ZYDIS_MNEMONIC_UD1:
+    case ZYDIS_MNEMONIC_UD2:
+    case ZYDIS_MNEMONIC_SYSENTER:
+    case ZYDIS_MNEMONIC_XBEGIN:
+    case ZYDIS_MNEMONIC_XABORT:
+    case ZYDIS_MNEMONIC_XEND:
+    case ZYDIS_MNEMONIC_XTEST:
+    case ZYDIS_MNEMONIC_MONITORX:
+    case ZYDIS_MNEMONIC_MWAITX:
+    case ZYDIS_MNEMONIC_VMMCALL:
+      return true;
+    default:
+      return false;
+  }
+}
 
 bool is_served(const Decoded& decoded) {
   switch (decoded.instruction.mnemonic) {

@@ -12,6 +12,8 @@
 namespace simclock::machine::translation {
 
 bool is_served(const Decoded& decoded);
+// Those that would bring in state that no Context holds, or wait for real time.
+bool is_absent(const ZydisDecodedInstruction& instruction);
 
 // For the one at `rip`, which is no telltale. Null stands for bytes that are no instruction.
 std::optional<CaughtSignal> serve(Registers& registers, const Decoded* decoded);

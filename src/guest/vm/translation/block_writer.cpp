@@ -8,7 +8,9 @@
 
 #include "base/error.h"
 #include "guest/machine/pricing/block_price.h"
+#include "guest/machine/telltales/telltale.h"
 #include "guest/machine/translation/operands.h"
+#include "guest/machine/translation/served.h"
 
 namespace simclock::vm {
 namespace {
@@ -29,6 +31,7 @@ constexpr uint16_t kRaxKept = 1 << kRax, kBothKept = kRaxKept | 1 << kRcx;
 constexpr uint32_t kCodeStart = offsetof(simclock_translations, code);
 constexpr uint64_t kDispatcher = SIMCLOCK_TRANSLATIONS_AT + kCodeStart;
 constexpr size_t kJumpBytes = 5;
+constexpr int kPageBits = std::countr_zero<unsigned>(SIMCLOCK_PAGE_BYTES);
 constexpr size_t kMostInstructionsAtOnce = kMostBlocksAtOnce * machine::BlockPrice::kLongest;
 constexpr size_t kMostBytesForAnInstruction = 256, kMostSitesForAnInstruction = 8;
 
@@ -36,6 +39,11 @@ x86::Mem variable(size_t offset, uint32_t size = 8) { return x86::ptr_rel(SIMCLO
 x86::Mem work_left() { return variable(offsetof(simclock_variables, work_left)); }
 x86::Mem page_address() { return variable(offsetof(simclock_variables, page)); }
 x86::Mem kept(uint8_t number) { return variable(offsetof(simclock_variables, kept) + number * sizeof(uint64_t)); }
+
+x86::Gp register_of(const ZydisDecodedOperand& operand) {
+  const x86::Gp whole = x86::gpq(ZydisRegisterGetId(operand.reg.value));
+  return operand.size == 64 ? whole : operand.size == 32 ? whole.r32().as<x86::Gp>() : whole.r16();
+}
 
 // Writes straight into the translations, from one place on. Unless it says so, nothing that it adds changes a flag.
 class CodeWriter : public x86::Assembler, asmjit::ErrorHandler {
@@ -94,7 +102,6 @@ class CodeWriter : public x86::Assembler, asmjit::ErrorHandler {
 
 // Goes to the translation of the address in rax, whose own value has been kept.
 void write_dispatcher(CodeWriter& a) {
-  constexpr int kPageBits = std::countr_zero<unsigned>(SIMCLOCK_PAGE_BYTES);
   const x86::Mem target = variable(offsetof(simclock_variables, target));
   const x86::Mem next = variable(offsetof(simclock_variables, next));
   const Label miss = a.newLabel();
@@ -163,12 +170,16 @@ class Batch {
   }
 
   void add_block(uint64_t offset, const PageBlock& block) {
+    if (block.end > SIMCLOCK_PAGE_BYTES) {
+      add_edge_check(offset);
+    }
     if (block.checks_itself) {
       add_self_check(offset, block.end);
     }
     if (block.instructions.empty()) {
       a.note(offset, 0);
       a.ud2();
+      a.embedDataArray(asmjit::TypeId::kUInt8, "", 1, kJumpBytes);  // Room for a jump to what takes its place.
       return;
     }
     machine::BlockPrice price;
@@ -186,6 +197,25 @@ class Batch {
     if (!block.instructions.back().ends_block()) {
       add_last_jump(block.end);
     }
+  }
+
+  // Only pages that may be run are in the directory.
+  void add_edge_check(uint64_t offset) {
+    const x86::Mem may_cross = variable(offsetof(simclock_variables, may_cross_edge));
+    const Label allowed = a.newLabel();
+    a.keep(kRax);
+    a.keep(kRcx);
+    a.mov(rcx, may_cross);
+    a.mov(may_cross, 0);
+    a.jump_unless_rcx_is_zero(allowed);
+    a.rorx(rax, page_address(), kPageBits);
+    a.lea(rcx, x86::ptr_rel(SIMCLOCK_DIRECTORY_AT + sizeof(uint64_t)));
+    a.mov(rcx, x86::ptr(rcx, rax, 3));
+    a.jump_unless_rcx_is_zero(allowed);
+    a.trap(SIMCLOCK_SITE_EDGE, offset, 0, kBothKept);
+    a.bind(allowed);
+    a.restore(kRax);
+    a.restore(kRcx);
   }
 
   // The next page is read only if the part in this one still matches. The pieces are aligned, for the alignment check.
@@ -259,8 +289,51 @@ class Batch {
         return add_indirect_branch(instruction, unearned);
       default:
         // It may trap, or set the trap flag.
-        add_copy(instruction, unearned);
+        add_served(instruction, unearned);
         return a.trap(SIMCLOCK_SITE_STOP, instruction.end());
+    }
+  }
+
+  // Nothing may tell of the host's CPU. `hlt` is a protection fault, at which the kernel looks at the real instruction.
+  void add_served(const GuestInstruction& instruction, Work unearned) {
+    constexpr int kX87SseAndAvx = 7, kLeavesOnlyTheCarry = -16;
+    const machine::Decoded decoded = machine::Decoded::from(instruction.bytes()).value();
+    const auto result = [&] { return register_of(decoded.operands[0]); };
+    const auto zero = [](uint32_t size) { return variable(offsetof(simclock_variables, zero), size); };
+    const Label valid = a.newLabel();
+    a.note(instruction.address, unearned);
+    switch (machine::telltale_of(decoded.instruction)) {
+      using enum machine::Telltale;
+      case kRandom:
+        a.mov(result(), variable(offsetof(simclock_variables, chance), result().size()));
+        a.cmp(zero(1), kLeavesOnlyTheCarry);
+        return;
+      case kCoreNumber:
+        a.mov(result(), 0);
+        return;
+      case kSegmentLimit:
+        a.lsl(eax, zero(2));
+        return;
+      case kXgetbv:
+        a.short_().jecxz(ecx, valid);
+        a.hlt();
+        a.bind(valid);
+        a.mov(eax, kX87SseAndAvx);
+        a.mov(x86::edx, 0);
+        return;
+      case kCpuid:
+      case kForbidden:
+        a.hlt();
+        return;
+      default:
+        break;
+    }
+    if (machine::translation::is_absent(decoded.instruction)) {
+      a.ud2();
+    } else if (decoded.instruction.mnemonic == ZYDIS_MNEMONIC_IRETQ) {
+      a.hlt();
+    } else {
+      add_copy(instruction, unearned);
     }
   }
 

@@ -35,16 +35,25 @@ void simclock_enter_program(struct uml_pt_regs* registers) {
   struct simclock_variables* variables = &simclock_translations->variables;
   struct arch_thread* thread = &current->thread.arch;
   const unsigned long address = UPT_IP(registers);
-  const unsigned long translation =
-      should_count(registers) ? simclock_translation_of(address, address == thread->stale_code) : 0;
+  const bool is_across_edge = address == thread->code_across_edge;
+  const bool may_run =
+      should_count(registers) && (!is_across_edge || simclock_translation_of(PAGE_ALIGN(address), false));
+  const unsigned long translation = may_run ? simclock_translation_of(address, address == thread->stale_code) : 0;
 
-  thread->stale_code = 0;
+  thread->stale_code = thread->code_across_edge = 0;
   is_counting = translation != 0;
-  if (is_counting) {
-    *variables = (struct simclock_variables){
-        .work_left = WORK_PER_TURN, .page = address & PAGE_MASK, .is_string_paid = address == thread->paid_string};
-    UPT_IP(registers) = translation;
+  if (!is_counting) {
+    return;
   }
+  *variables = (struct simclock_variables){
+      .work_left = WORK_PER_TURN, .page = address & PAGE_MASK, .may_cross_edge = is_across_edge};
+  simclock_random(&variables->chance, sizeof(variables->chance));
+  // A signal's handler may have run since it was paid for.
+  if (address == thread->paid_string) {
+    variables->is_string_paid = true;
+    thread->paid_string = 0;
+  }
+  UPT_IP(registers) = translation;
 }
 
 static const struct simclock_site* site_of(unsigned long address) {
@@ -124,8 +133,11 @@ int simclock_leave_program(struct uml_pt_regs* registers, int signal) {
     if (site->kind == SIMCLOCK_SITE_STALE) {
       thread->stale_code = UPT_IP(registers);
     }
-    if (!variables->is_string_paid) {
-      thread->paid_string = site->kind == SIMCLOCK_SITE_STRING ? UPT_IP(registers) : 0;
+    if (site->kind == SIMCLOCK_SITE_EDGE) {
+      thread->code_across_edge = UPT_IP(registers);
+    }
+    if (site->kind == SIMCLOCK_SITE_STRING || variables->is_string_paid) {
+      thread->paid_string = UPT_IP(registers);
     }
   }
   charge(work);

@@ -1,6 +1,7 @@
 // SPDX-License-Identifier: GPL-2.0
 // What programs can learn from the CPU: what calls cost, the time stamp counter, its model, and random numbers.
 #include <asm/prctl.h>
+#include <asm/processor-flags.h>
 #include <asm/unistd.h>
 #include <linux/jiffies.h>
 #include <linux/mm_types.h>
@@ -118,6 +119,23 @@ static bool step_over(struct uml_pt_regs* registers, const char* instruction) {
   return true;
 }
 
+// Run by the CPU, it would leave the translations. Programs have only the one flat 64-bit mode.
+static bool return_from_interrupt(struct uml_pt_regs* registers) {
+  struct {
+    u64 rip, cs, flags, rsp, ss;
+  } frame;
+
+  if ((UPT_EFLAGS(registers) & X86_EFLAGS_NT) ||
+      copy_from_user(&frame, (void __user*)UPT_SP(registers), sizeof(frame)) || (u16)frame.cs != UPT_CS(registers) ||
+      (u16)frame.ss != UPT_SS(registers) || !step_over(registers, "\x48\xcf")) {
+    return false;
+  }
+  UPT_IP(registers) = frame.rip;
+  UPT_EFLAGS(registers) = frame.flags;  // The host keeps those that a program may not change.
+  UPT_SP(registers) = frame.rsp;
+  return true;
+}
+
 bool simclock_emulate_instruction(struct uml_pt_regs* registers) {
   if (step_over(registers, "\x0f\x31")) {  // rdtsc
     read_time_stamp(registers);
@@ -127,9 +145,35 @@ bool simclock_emulate_instruction(struct uml_pt_regs* registers) {
   } else if (step_over(registers, "\x0f\xa2")) {  // cpuid
     read_model(registers);
   } else {
-    return false;
+    return return_from_interrupt(registers);
   }
   return true;
+}
+
+// The host gives only the signal and its code. Which of two traps raised a SIGFPE is a guess.
+static int trap_number_of(int signal, int code) {
+  enum { DIVISION = 0, DEBUG = 1, BREAKPOINT = 3, OPCODE = 6, STACK_SEGMENT = 12, ALIGNMENT = 17, SIMD = 19 };
+
+  switch (signal) {
+    case SIGFPE:
+      return code == FPE_INTDIV ? DIVISION : SIMD;
+    case SIGTRAP:
+      return code == SI_KERNEL ? BREAKPOINT : DEBUG;
+    case SIGBUS:
+      return code == SI_KERNEL ? STACK_SEGMENT : ALIGNMENT;
+    default:
+      return OPCODE;
+  }
+}
+
+void simclock_raise_trap(struct uml_pt_regs* registers, int signal, int code) {
+  current->thread.arch.faultinfo.trap_no = trap_number_of(signal, code);
+  current->thread.arch.faultinfo.error_code = 0;
+  if (code == SI_KERNEL) {
+    force_sig(signal);
+  } else {
+    force_sig_fault(signal, code, signal == SIGBUS ? NULL : (void __user*)UPT_IP(registers));
+  }
 }
 
 // Programs inherit the traps. The kernel has them too, since a switch between unlike settings is slow on the host.

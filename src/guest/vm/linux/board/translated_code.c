@@ -47,10 +47,10 @@ static void forget_outdated_code(struct mm_struct* mm) {
   }
 }
 
-static struct page* readable_page_at(unsigned long address) {
+static struct page* runnable_page_at(unsigned long address) {
   const pte_t* entry = address < TASK_SIZE ? virt_to_pte(current->mm, address) : NULL;
 
-  return entry && pte_present(*entry) && pte_read(*entry) ? pte_page(*entry) : NULL;
+  return entry && pte_present(*entry) && pte_exec(*entry) ? pte_page(*entry) : NULL;
 }
 
 // Whether we will hear of any change to the page. Nothing counts the writers of a memfd.
@@ -69,7 +69,7 @@ static bool watch_for_changes(unsigned long address) {
 
 static unsigned long translate(struct page* page, unsigned long address, bool is_stale) {
   static struct simclock_code_page code;
-  struct page* next = readable_page_at(address + PAGE_SIZE);
+  struct page* next = runnable_page_at(address + PAGE_SIZE);
   const u32 clearings = simclock_translations->clearings;
   unsigned long number;
 
@@ -91,7 +91,7 @@ static unsigned long translate(struct page* page, unsigned long address, bool is
 
 unsigned long simclock_translation_of(unsigned long address, bool is_stale) {
   struct xarray* pages = current->mm->context.code_pages;
-  struct page* page = readable_page_at(address);
+  struct page* page = runnable_page_at(address);
   const u32* entries;
   unsigned long number;
   void* known;

@@ -25,6 +25,9 @@ struct simclock_variables {
   __u64 next;            // The translation of that.
   __u64 is_string_paid;  // The next `rep` string was charged in full before a fault interrupted it.
   __u64 string_length;
+  __u64 may_cross_edge;  // The next page may be run, although the directory may not say so.
+  __u64 chance;          // What `rdrand` gives. The thread stops after each.
+  __u64 zero;
   __u64 kept[16];  // Registers that a translation has borrowed, by the CPU's numbers.
 };
 
@@ -34,6 +37,7 @@ enum simclock_site_kind {
   // Each of the rest is a breakpoint that leads into the kernel.
   SIMCLOCK_SITE_STOP,
   SIMCLOCK_SITE_STALE,  // The program has changed this code.
+  SIMCLOCK_SITE_EDGE,   // The instruction reaches into a page that is not in the directory.
   SIMCLOCK_SITE_MISS,   // `target` has no translation that this process knows of.
 };
 

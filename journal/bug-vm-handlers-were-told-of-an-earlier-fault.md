@@ -1,0 +1,14 @@
+# A VM's signal handlers were told of an earlier fault
+
+**Showed as:** for `SIGILL` and `SIGFPE`, `si_addr` and the trap's number were those of the last page fault. A protection fault came as
+`SEGV_ACCERR`, with the address of the host's last page fault, where Linux gives `SI_KERNEL` and none.
+
+**Found by:** a tester of [a VM's translations](bug-vm-computes-for-free.md), comparing each kind of trap with Linux.
+
+**Cause:** User-mode Linux asks the host for these only at a `SIGSEGV`, and passed on what it last had.
+
+**Fix:** the kernel works them out from the signal and its code. An x87 exception is given the number of an SSE one.
+
+**Tests:** `test_a_handler_is_told_of_its_own_trap`, and `signals/faults` in `test_vm_memory.py`.
+
+**Failed tries and cost:** none.

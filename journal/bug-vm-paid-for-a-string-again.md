@@ -1,0 +1,14 @@
+# A VM paid for a string again after each signal
+
+**Showed as:** filling 64 MiB of new memory with `rep stosb` took 9 ms, and 21 ms beside a timer of 1 ms with an empty handler.
+
+**Found by:** a review of the fix for [computing in a VM](bug-vm-computes-for-free.md).
+
+**Cause:** a string pays for its whole length first, and the thread notes that when a page fault interrupts it. Any stop in a signal's
+handler wiped the note, so the rest was charged again.
+
+**Fix:** the note lasts until the thread is back at that instruction.
+
+**Test:** `test_a_string_that_signals_interrupt_is_paid_for_once`.
+
+**Failed tries and cost:** none.

@@ -1,0 +1,13 @@
+# A VM's program left its translations at `iret`
+
+**Showed as:** a program that waited for a signal in a loop after `iretq` stopped the VM's clock, and the run failed as stuck.
+
+**Found by:** a review of the fix for [computing in a VM](bug-vm-computes-for-free.md).
+
+**Cause:** the instruction was copied, so it went to the program's own code, which then ran in place and for free.
+
+**Fix:** its translation is a protection fault, and the kernel carries it out. Far jumps, calls and returns are still copied.
+
+**Test:** `test_a_program_still_pays_after_iret`.
+
+**Failed tries and cost:** none.

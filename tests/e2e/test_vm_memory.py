@@ -1,0 +1,100 @@
+"""A VM's memory keeps its contents and its permissions, and its faults are told as Linux on x86 tells them."""
+
+import pytest
+
+from small_programs import compile_c
+from vm_harness import check_conformance, python
+
+pytestmark = pytest.mark.usefixtures("vm_kernel")
+on_both_cpus = pytest.mark.parametrize("cpu", ["modelled", "free"])
+
+
+def run_c(simclock, source, *flags, **keys):
+    guest = {"kind": "vm", "run": compile_c(simclock, source, *flags), **keys}
+    return simclock.run({"duration": "9s", "guests": {"box": guest}}).stdout("box")
+
+
+def test_what_a_call_writes_to_a_lazily_freed_page_is_kept(simclock):
+    script = """
+import mmap
+MADV_PAGEOUT = 21
+page = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE)
+page[0] = 1
+page.madvise(mmap.MADV_FREE)
+source, sink = os.pipe()
+os.write(sink, b"kept")
+os.readv(source, [page])
+page.madvise(MADV_PAGEOUT)
+print(page[:4])
+"""
+    assert simclock.run({"duration": "9s", "guests": {"box": python(script)}}).stdout("box") == "b'kept'\n"
+
+
+@on_both_cpus
+@pytest.mark.parametrize(
+    "name", ["machine/changing_code", "machine/code_given_back_on_demand", "memory/protection", "signals/faults"]
+)
+def test_permissions_and_faults_are_those_of_linux(simclock, name, cpu):
+    check_conformance(simclock, name, cpu=cpu)
+
+
+@on_both_cpus
+@pytest.mark.parametrize("place", ["data", "sbrk(1)", "stack"])
+def test_a_vm_does_not_run_data(simclock, place, cpu):
+    source = """
+#include <unistd.h>
+char data[1];
+int main(void) {
+  char stack[1];
+  volatile char* code = PLACE;
+  *code = 0xc3;
+  ((void (*)(void))code)();
+}
+"""
+    run_c(simclock, source, f"-DPLACE={place}", cpu=cpu, expect="SIGSEGV")
+    if place == "stack":
+        run_c(simclock, source, "-DPLACE=stack", "-zexecstack", cpu=cpu)
+
+
+@on_both_cpus
+def test_an_instruction_needs_permission_for_both_of_its_pages(simclock, cpu):
+    source = r"""
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+int main(void) {
+  char* second = mmap(NULL, 8192, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) + 4096;
+  void (*jump)(const char*, void*) = memcpy(second - 1, "\xff\xe6", 2);  // jmp rsi
+  jump("ran", puts);
+  fflush(stdout);
+  mprotect(second, 4096, PROT_READ);
+  jump("ran again", puts);
+}
+"""
+    assert run_c(simclock, source, cpu=cpu, expect="SIGSEGV") == "ran\n"
+
+
+TRAPS = r"""
+#include <setjmp.h>
+#include <signal.h>
+#include <stdio.h>
+static sigjmp_buf back;
+static void tell(int number, siginfo_t* info, void* context) {
+  const greg_t* registers = ((ucontext_t*)context)->uc_mcontext.gregs;
+  const char* address = !info->si_addr ? "none" : (greg_t)info->si_addr == registers[REG_RIP] ? "rip" : "other";
+  printf("%d %d %lld %s,", number, info->si_code, registers[REG_TRAPNO], address);
+  siglongjmp(back, 1);
+}
+#define TRY(code) if (sigsetjmp(back, 1) == 0) asm volatile(code ::: "rax", "rcx", "rdx");
+int main(void) {
+  for (int number = SIGILL; number <= SIGSEGV; ++number) {
+    sigaction(number, &(struct sigaction){.sa_sigaction = tell, .sa_flags = SA_SIGINFO}, NULL);
+  }
+  TRY("ud2") TRY("xor %%ecx, %%ecx; div %%ecx") TRY("int3") TRY("movabs 0xdeadbeefdeadbeef, %%rax")
+}
+"""
+
+
+@on_both_cpus
+def test_a_handler_is_told_of_its_own_trap(simclock, cpu):
+    assert run_c(simclock, TRAPS, cpu=cpu) == "4 2 6 rip,8 1 0 rip,5 128 3 none,11 128 13 none,"
