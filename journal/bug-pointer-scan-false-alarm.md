@@ -11,3 +11,7 @@ folder's random name, left in a reused block. This was found by reading, and was
 **Test.** Every guest run of the conformance programs makes the search.
 
 **Failed tries and cost.** A fixed subfolder would not help, since a path keeps each of its parts as a string. No cost.
+
+**Tries at breaking:** a tester of the prices met another in 1 of 12 random guests: the time at which a loop was next to be timed. 50 ms of work
+is 0x70de9fd8, as is 1.9 s in nanoseconds, and any change of prices or environment draws such numbers afresh. `run-guests` now moves its heap to
+0x2a79b000000, which takes some milliseconds, and that guest passes. The search still covers the whole heap.

@@ -1,14 +1,15 @@
 #include "pointer_scan.h"
 
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "guest/machine/arena.h"
 #include "guest/machine/cpu/switch.h"
 #include "guest/machine/translation/meter.h"
-#include "scenario/scenario.h"
 
 // From the linker.
 extern "C" char data_start[], end[];
@@ -43,12 +44,16 @@ bool is_in_arena(uint64_t address, std::span<const uint32_t> slots) {
 
 }  // namespace
 
-void keep_heap_clear_of_dates() {
-  constexpr uint64_t kDay = 86400;
-  const uint64_t last_date = scenario::Scenario{}.epoch_seconds + 2 * kDay;
-  const uint64_t start = address_of(sbrk(0));
-  if (start < last_date && brk(reinterpret_cast<void*>(last_date)) == 0) {
-    heap_gap = {start, last_date};
+void keep_heap_clear_of_numbers() {
+  // Below the arenas. Neither half of it is a likely number either.
+  constexpr uint64_t kHeap = 0x2a7'9b00'0000;
+  const uint64_t start = machine::page_ceil(address_of(sbrk(0)));
+  heap_gap = {start, start};
+  // In steps, since the host would not promise so much memory at once.
+  while (heap_gap.end < kHeap) {
+    const Range step{heap_gap.end, std::min(heap_gap.end + machine::kGiB, kHeap)};
+    ensure(brk(reinterpret_cast<void*>(step.end)) == 0 && munmap(step.data(), step.size()) == 0, "moving the heap");
+    heap_gap.end = step.end;
   }
 }
 

@@ -7,9 +7,10 @@
 
 namespace simclock::testing {
 
-// The default epoch, counted in seconds, lies just where the worker's heap would grow. This makes the heap skip those
-// addresses, so that the scan can pass dates and still see every pointer. Call it before allocating much.
-void keep_heap_clear_of_dates();
+// The worker's heap would grow just where many plain numbers lie: the default epoch in seconds, 1.9 s in nanoseconds,
+// and the work of 50 ms. This moves it far off, so that the scan can pass those and still see every pointer. Call it
+// before allocating much.
+void keep_heap_clear_of_numbers();
 
 // Looks for the pointers that would break a fork or a restore: from the arenas of these slots to the
 // worker's heap or to another slot, and from the worker's globals into an arena. Describes each one that it finds.

@@ -259,7 +259,7 @@ std::vector<std::vector<std::string>> split_commands(std::span<char*> words) {
 int main(int argc, char** argv) {
   using namespace simclock::testing;
   simclock::machine::ensure_fixed_layout(argv);
-  keep_heap_clear_of_dates();
+  keep_heap_clear_of_numbers();
   Request request;
   CLI::App app("run-guests [OPTIONS] -- COMMAND [--- COMMAND]...\nRuns guest0 (10.0.0.1), guest1 (10.0.0.2)...");
   add_options(app, request);
