@@ -13,5 +13,6 @@ nanosecond, so that the number of steps does not show.
 
 **Tries at breaking it.** Three threads spun for 0.2 s on 1, 2 and 4 cores, and were charged 0.2, 0.4 and 0.6 s; pinned to one core, 0.2. Under
 `cpu: free` on two cores they were charged 0.33 s once. All repeated across restores. That shortfall did not come again: threads and
-processes, started together or apart, stopped and continued in turn, on six seeds, always came to 0.400 s. But under `free` the shares are uneven:
-0.1, 0.1 and 0.2 s, since a resting thread keeps to one core. `test_free_spinners_share_their_cores_evenly` is an expected failure.
+processes, started together or apart, stopped and continued in turn, on six seeds, always came to 0.400 s. But under `free` the shares were uneven:
+0.1, 0.1 and 0.2 s, since a resting thread kept to one core. Now they pool their cores, if each may use them all
+(`test_free_spinners_share_their_cores_evenly`). If one of them is pinned, all still keep to their own.

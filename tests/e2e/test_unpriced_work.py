@@ -156,7 +156,6 @@ def test_postgresql_scans_within_the_stated_bound_of_its_native_time(simclock):
     assert native_ms / 1.7 < sum(took[52:]) / 50 < native_ms * 1.7
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a thread that rests from a spin keeps to one core")
 def test_free_spinners_share_their_cores_evenly(simclock):
     source = """
     static volatile int done;
@@ -174,3 +173,23 @@ def test_free_spinners_share_their_cores_evenly(simclock):
       for (int each = 0; each < 3; ++each) pthread_join(threads[each], 0);
     }"""
     assert list(times_of(simclock, source, cpu={"model": "free", "cores": 2})) == pytest.approx([0.4 / 3] * 3, rel=0.1)
+
+
+# Nanoseconds for a round, on the built-in profile's machine.
+FENCES = {
+    "_mm_mfence()": 22,
+    "_mm_clflush(line)": 76,
+    "_mm_clflush(line); _mm_mfence()": 110,
+    "_mm_clflush(line); *cell": 235,
+    "_mm_clflush(line); _mm_mfence(); *cell": 334,
+    "*cell = 1; _mm_clflush(line); _mm_mfence()": 342,
+    "_mm_stream_si32(line, 1); _mm_sfence()": 133,
+    'asm volatile("rdrand %%rax" : : : "rax", "cc")': 35,
+}
+
+
+def test_fences_and_flushes_take_about_their_native_times(simclock):
+    loops = "".join(f"TIME(for (int round = 0; round < 100000; ++round) {{ {work}; }});" for work in FENCES)
+    source = f"#include <emmintrin.h>\nint line[16]; volatile int* cell = line; int main(void) {{ {loops} }}"
+    ratios = {work: took * 1e4 / FENCES[work] for work, took in zip(FENCES, times_of(simclock, source), strict=True)}
+    assert all(1 / 1.7 < ratio < 1.7 for ratio in ratios.values()), ratios

@@ -38,21 +38,37 @@ RestingThreads::Counts RestingThreads::count_by_core() const {
   return counts;
 }
 
-// Those on one core get its nanoseconds in turn.
+bool RestingThreads::may_change_places() const {
+  uint64_t taken = 0;
+  uint64_t open_to_all = ~uint64_t{0};
+  for (const SpinRecord& spin : resting_) {
+    taken |= uint64_t{1} << spin.core;
+    open_to_all &= spin.thread.scheduling().affinity;
+  }
+  return (taken & ~open_to_all) == 0;
+}
+
+// Those that share a pool of cores get its nanoseconds in turn.
 void RestingThreads::charge_all() {
   Scheduler& scheduler = kernel_.scheduler();
-  const Counts counts = count_by_core();
+  const bool is_one_pool = may_change_places();
+  const auto pool_of = [&](size_t core) { return is_one_pool ? 0 : core; };
+  const Counts on_core = count_by_core();
   const Counts given_before = given_ns_;
-  Counts places{};
-  for (SpinRecord& spin : resting_) {
-    const size_t core = spin.core;
-    const int64_t place = places[core]++;
-    if (place == 0) {
+  Counts members{};
+  for (size_t core = 0; core < scheduler.cores().size(); ++core) {
+    if (on_core[core] > 0) {
       const Duration idle = std::max(idle_time(scheduler.cores()[core], kernel_.now()) - left_idle_[core], 0ns);
       scheduler.note_spin(core, idle);
-      given_ns_[core] += idle.count();
+      given_ns_[pool_of(core)] += idle.count();
+      members[pool_of(core)] += on_core[core];
     }
-    const Duration share{(given_ns_[core] + place) / counts[core] - (given_before[core] + place) / counts[core]};
+  }
+  Counts places{};
+  for (SpinRecord& spin : resting_) {
+    const size_t pool = pool_of(spin.core);
+    const int64_t place = places[pool]++;
+    const Duration share{(given_ns_[pool] + place) / members[pool] - (given_before[pool] + place) / members[pool]};
     spin.thread.cpu_time.user += share;
     spin.thread.process().cpu_time.user += share;
   }

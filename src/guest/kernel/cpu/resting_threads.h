@@ -27,13 +27,15 @@ class RestingThreads {
   using Counts = std::array<int64_t, scenario::Cpu::kMaxCores>;
 
   [[nodiscard]] Counts count_by_core() const;
+  // Whether each may use all the cores that any of them is on.
+  [[nodiscard]] bool may_change_places() const;
   void charge_all();
 
   Kernel& kernel_;
   boost::intrusive::list<SpinRecord, boost::intrusive::constant_time_size<false>> resting_;
-  // For each core: its idle time that has been looked at and left idle, and all that it has given to such loops.
+  // For each core: its idle time that has been looked at and left idle.
   std::array<Duration, scenario::Cpu::kMaxCores> left_idle_{};
-  Counts given_ns_{};
+  Counts given_ns_{};  // For each pool: all that it has given to such loops.
 };
 
 }  // namespace simclock::kernel

@@ -27,6 +27,8 @@ constexpr Timing kLongVector{0.5, 4};
 constexpr Timing kFloatingDivide{4, 13};
 constexpr Timing kMicrocoded{16, 20};
 constexpr Timing kVerySlow{64, 64};
+constexpr Timing kFullFence{80, 1};
+constexpr Timing kRandom{128, 128};
 constexpr double kStoreOrBranchIssue = 0.25;
 
 RegisterSet bit_of(ZydisRegister name) {
@@ -94,6 +96,10 @@ Timing timing_by_name(const ZydisDecodedInstruction& instruction, const ZydisDec
     case ZYDIS_MNEMONIC_IDIV:
       return kDivide;
     case ZYDIS_MNEMONIC_MFENCE:
+      return kFullFence;
+    case ZYDIS_MNEMONIC_RDRAND:
+    case ZYDIS_MNEMONIC_RDSEED:
+      return kRandom;
     case ZYDIS_MNEMONIC_LFENCE:
     case ZYDIS_MNEMONIC_PUSHFQ:
     case ZYDIS_MNEMONIC_POPFQ:
@@ -165,6 +171,22 @@ Operation::Branch branch_of(const ZydisDecodedInstruction& instruction, const Zy
   }
 }
 
+Operation::Traffic traffic_of(const ZydisDecodedInstruction& instruction, bool stores) {
+  using Traffic = Operation::Traffic;
+  switch (instruction.mnemonic) {
+    case ZYDIS_MNEMONIC_CLFLUSH:
+    case ZYDIS_MNEMONIC_CLFLUSHOPT:
+      return Traffic::kFlush;
+    case ZYDIS_MNEMONIC_SFENCE:
+      return Traffic::kStoreFence;
+    case ZYDIS_MNEMONIC_MFENCE:
+      return Traffic::kFullFence;
+    default:
+      const std::string_view name = ZydisMnemonicGetString(instruction.mnemonic);
+      return stores && name.find("movnt") != name.npos ? Traffic::kStreamingStore : Traffic::kNone;
+  }
+}
+
 }  // namespace
 
 Operation Operation::of(const ZydisDecodedInstruction& instruction, const ZydisDecodedOperand* operands) {
@@ -202,8 +224,8 @@ Operation Operation::of(const ZydisDecodedInstruction& instruction, const ZydisD
   const bool is_scarce = operation.stores || operation.branch != Branch::kNone;
   timing.issue = std::max(timing.issue, is_scarce ? kStoreOrBranchIssue : 0);
   operation.issue = static_cast<int32_t>(timing.issue * kWorkPerCycle);
-  if (operation.stores &&
-      std::string_view(ZydisMnemonicGetString(instruction.mnemonic)).find("movnt") != std::string_view::npos) {
+  operation.traffic = traffic_of(instruction, operation.stores);
+  if (operation.traffic == Traffic::kStreamingStore) {
     operation.issue = static_cast<int32_t>(operands[0].size / 8 * kWorkPerStreamedByte);
   }
   operation.latency = static_cast<int32_t>(timing.latency * kWorkPerCycle);

@@ -37,6 +37,8 @@ class ReadyTimes {
 // What an instruction asks of an out-of-order core, if it hits the first cache and is predicted well.
 struct Operation {
   enum class Branch : uint8_t { kNone, kDirect, kConditional, kIndirect, kReturn };
+  // What it has to do with lines that leave the caches for memory.
+  enum class Traffic : uint8_t { kNone, kFlush, kStreamingStore, kStoreFence, kFullFence };
 
   static Operation of(const ZydisDecodedInstruction& instruction, const ZydisDecodedOperand* operands);
 
@@ -50,6 +52,7 @@ struct Operation {
   bool loads = false;
   bool stores = false;
   Branch branch = Branch::kNone;
+  Traffic traffic = Traffic::kNone;
 };
 
 }  // namespace simclock::machine

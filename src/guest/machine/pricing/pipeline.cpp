@@ -6,6 +6,9 @@
 namespace simclock::machine {
 namespace {
 
+using Traffic = Operation::Traffic;
+
+constexpr uint64_t kLineBytes = 64;
 // Code that is seldom run is not in the first caches of instructions and of branch targets.
 constexpr int32_t kUnfamiliarBranch = 2 * kWorkPerCycle;
 constexpr int32_t kCodeFromSecondCache = 3 * kWorkPerCycle;
@@ -21,6 +24,7 @@ constexpr Work kLongestMiss = 1 << 18;
 int32_t bounded(Work price) { return static_cast<int32_t>(std::min(price, kLongestMiss)); }
 
 uint32_t word_at(uint64_t address) { return static_cast<uint32_t>(address / sizeof(uint64_t)); }
+uint32_t line_at(uint64_t address) { return static_cast<uint32_t>(address / kLineBytes); }
 
 }  // namespace
 
@@ -29,13 +33,21 @@ void Pipeline::add(uint64_t address, const Operation& operation, std::span<const
     end_block(address);
   }
   run_.issued += time_to_fetch(address);
+  if (operation.traffic == Traffic::kStoreFence || operation.traffic == Traffic::kFullFence) {
+    run_.issued = std::max({run_.issued, run_.fenced, operation.traffic == Traffic::kFullFence ? run_.retired : 0});
+  }
   int32_t& oldest = run_.retirements[run_.count++ % kReorderBuffer];
   run_.issued = std::max(run_.issued, oldest) + operation.issue;
 
   int32_t begun = std::max(run_.issued, run_.ready.latest_of(operation.inputs));
   const int32_t addressed = std::max(run_.issued, run_.ready.latest_of(operation.address_inputs));
   for (const Access& access : accesses) {
-    const int32_t loaded = loaded_at(address, access.address, addressed);
+    if (operation.traffic == Traffic::kFlush) {
+      flush(access.address, addressed);
+      continue;
+    }
+    const int32_t loaded =
+        std::max(loaded_at(address, access.address, addressed), refetched_at(access.address, addressed));
     begun = operation.loads && (!access.stores || accesses.size() == 1) ? std::max(begun, loaded) : begun;
   }
   const int32_t done = begun + operation.latency;
@@ -43,6 +55,9 @@ void Pipeline::add(uint64_t address, const Operation& operation, std::span<const
     if (access.stores) {
       store_to(access.address) = {word_at(access.address), done};
     }
+  }
+  if (operation.traffic == Traffic::kStreamingStore) {
+    run_.fenced = std::max(run_.fenced, done + bounded(prices_.memory));
   }
   run_.ready.set(operation.outputs, done);
   oldest = run_.retired = std::max(run_.retired, done);
@@ -95,6 +110,35 @@ void Pipeline::wait_for_stream(CacheLevel source) {
                                                      : bounded(prices_.memory) / kLinesOnTheirWayFromMemory;
   run_.streamed = std::max(run_.streamed, run_.issued - bounded(prices_.last_cache)) + each;
   run_.issued = std::max(run_.issued, run_.streamed);
+}
+
+Pipeline::Flush& Pipeline::flush_of(uint64_t address) { return run_.flushes[line_at(address) % run_.flushes.size()]; }
+
+// Flushes of different lines overlap, but each takes its turn at its own line. A clean one has only half the way to go.
+void Pipeline::flush(uint64_t address, int32_t begun) {
+  const uint32_t line = line_at(address);
+  const bool is_dirty = std::ranges::any_of(run_.stores, [&](const Store& store) {
+    return store.word / (kLineBytes / sizeof(uint64_t)) == word_at(address) / (kLineBytes / sizeof(uint64_t));
+  });
+  Flush& last = flush_of(address);
+  if (last.line == line) {
+    run_.issued = begun = std::max(begun, last.settled);
+  }
+  last = {.line = line, .settled = begun + bounded(prices_.memory) / (is_dirty ? 1 : 2), .is_out = true};
+  run_.fenced = std::max(run_.fenced, last.settled);
+}
+
+// 0 unless the line has been flushed.
+int32_t Pipeline::refetched_at(uint64_t address, int32_t begun) {
+  Flush& last = flush_of(address);
+  if (last.line != line_at(address)) {
+    return 0;
+  }
+  if (std::exchange(last.is_out, false)) {
+    last.settled = std::max(begun, last.settled) + bounded(prices_.memory);
+    run_.fenced = std::max(run_.fenced, last.settled);
+  }
+  return last.settled;
 }
 
 int32_t Pipeline::loaded_at(uint64_t instruction, uint64_t address, int32_t begun) {

@@ -50,11 +50,18 @@ class Pipeline {
     uint32_t word = 0;
     int32_t ready = 0;
   };
+  // A line that has been flushed, and perhaps fetched again.
+  struct Flush {
+    uint32_t line = 0;
+    int32_t settled = 0;
+    bool is_out = false;
+  };
   // Times are in Work, from the run's start.
   struct Run {
     int32_t issued = 0;
     int32_t retired = 0;
     int32_t streamed = 0;  // When the last line of a stream arrives.
+    int32_t fenced = 0;    // What a fence must wait for.
     uint32_t count = 0;
     Work priced = 0;
     uint64_t last_address = 0;
@@ -64,12 +71,16 @@ class Pipeline {
     ReadyTimes ready;
     std::array<int32_t, kReorderBuffer> retirements{};
     std::array<Store, 64> stores{};
+    std::array<Flush, 16> flushes{};
   };
 
   void end_block(uint64_t next);
   int32_t time_to_fetch(uint64_t address);
   void wait_for_stream(CacheLevel source);
   int32_t loaded_at(uint64_t instruction, uint64_t address, int32_t begun);
+  void flush(uint64_t address, int32_t begun);
+  int32_t refetched_at(uint64_t address, int32_t begun);
+  Flush& flush_of(uint64_t address);
   Store& store_to(uint64_t address) { return run_.stores[address / sizeof(uint64_t) % run_.stores.size()]; }
 
   MissPrices prices_;
