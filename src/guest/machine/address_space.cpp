@@ -151,14 +151,11 @@ bool AddressSpace::lift_guard(uint64_t address, PageAccess access) {
       !region->shared) {
     return true;
   }
-  const Duration began = watch_timer.begin_fault();
   if (awaits_page(address, access)) {
-    watch_timer.end_fault(began);
     return false;
   }
   if (const Range opened = store_watch_.on_fault(regions_, *region, address, access); !opened.empty()) {
     probes.guard(*region, opened);
-    watch_timer.end_fault(began);
   } else if (Machine::current().runs_code_in_place() ? !generated_code_.on_fault(*region, address, is_fetch)
                                                      : !SpaceCode::on_store_fault(*this, *region, address)) {
     return false;

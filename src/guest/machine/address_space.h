@@ -15,7 +15,6 @@
 #include "guest/machine/memory/region_table.h"
 #include "guest/machine/memory/store_watch.h"
 #include "guest/machine/memory/touched_pages.h"
-#include "guest/machine/memory/watch_timer.h"
 #include "guest/machine/processes/host_processes.h"
 #include "guest/machine/telltales/generated_code.h"
 
@@ -137,7 +136,6 @@ class AddressSpace {
   TouchedPages touched;
   std::vector<Loan> borrowed;  // Since the kernel last emptied it. See `borrow`.
   FaultProbes probes;  // Only a metered guest has any. The real time that another takes includes the host's faults.
-  WatchTimer watch_timer;
   uint64_t largest_commitment = kGuestRamBytes;  // The most that one request may ask for.
 
   // The rest are for this folder alone.

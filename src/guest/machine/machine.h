@@ -196,6 +196,8 @@ class Machine {
   [[nodiscard]] bool runs_code_in_place() const { return !options_.metered; }
   // Whether it is charged the real time that its code takes.
   [[nodiscard]] bool is_timed() const { return !options_.learn_working_set; }
+  // For such a guest: the real time since this was last called that `run` has spent on the host's traps.
+  Duration take_time_in_traps() { return std::exchange(time_in_traps_, 0ns); }
   ClockPage& clock() { return clock_; }
   // Adds what any grant touches of the machine.
   void trace_footprint(Footprint& footprint);
@@ -213,6 +215,7 @@ class Machine {
 
   // Deals with what the kernel need not see. Nothing means that the thread goes on.
   std::optional<Stop> handle_exit(AddressSpace& space, Context& context, Exit exit);
+  std::optional<Stop> handle_timed_exit(AddressSpace& space, Context& context, Exit exit);
   std::optional<Stop> run_on(translation::MeteredRun& run, AddressSpace& space, Context& context);
   std::optional<Stop> run_translated_for_a_while(AddressSpace& space, Context& context);
   std::optional<Stop> on_tick(Context& context) const;
@@ -232,6 +235,7 @@ class Machine {
   bool on_huge_pages_ = false;
   bool traced_ = false;
   uint32_t last_grant_ = 0;
+  Duration time_in_traps_{};
   int64_t ticks_ = 0;
   HostProcesses hosts_;
 };

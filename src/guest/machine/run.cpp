@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "guest/machine/cpu/host_cpu.h"
+#include "guest/machine/cpu/host_usage.h"
 #include "guest/machine/cpu/traps.h"
 #include "guest/machine/machine.h"
 #include "guest/machine/memory/host_memory.h"
@@ -66,6 +67,21 @@ Stop describe_fault(const AddressSpace& space, Registers& registers, const Caugh
   return stop;
 }
 
+// The instruction that caused the exit, if it has done nothing yet and would cause the same again.
+std::optional<uint64_t> site_of_trap(const Registers& registers, Exit exit) {
+  const CaughtSignal& caught = HostCpu::caught();
+  if (exit != Exit::kSignal) {
+    return exit == Exit::kIntact ? std::optional(registers.rip - kRdtscSize) : std::nullopt;
+  }
+  if (caught.signal == SIGSYS && caught.address == registers.rip) {
+    return registers.rip - sizeof kSyscallInstruction;
+  }
+  // A fetch may lead to translations, which do the program's own work.
+  const bool is_fetch = caught.trap == kPageTrap && caught.access() == PageAccess::kFetch;
+  return caught.signal == SIGILL || (caught.signal == SIGSEGV && !is_fetch) ? std::optional(registers.rip)
+                                                                            : std::nullopt;
+}
+
 // Nothing means that the thread spins.
 std::optional<Exit> resume(const AddressSpace& space, Context& context, bool traced) {
   if (SpinWatch::is_due(context)) [[unlikely]] {
@@ -95,10 +111,29 @@ Stop Machine::run(AddressSpace& space, Context& context) {
     if (!exit) [[unlikely]] {
       return {Stop::Kind::kSpin};
     }
-    if (const std::optional<Stop> stop = handle_exit(space, context, *exit)) {
+    if (const auto stop = is_timed() ? handle_timed_exit(space, context, *exit) : handle_exit(space, context, *exit)) {
       return *stop;
     }
   }
+}
+
+// No clock can be read as a trap begins, and its cost varies with its kind and the host's load. So it is taken again.
+std::optional<Stop> Machine::handle_timed_exit(AddressSpace& space, Context& context, Exit exit) {
+  const std::optional<uint64_t> site = site_of_trap(context.registers, exit);
+  if (!site) {
+    return handle_exit(space, context, exit);
+  }
+  const Duration began = host_cpu_time();
+  context.registers.rip = *site;
+  exit = HostCpu::resume(context);
+  const Duration delivery = host_cpu_time() - began;
+  // A timer may have come first.
+  if (site_of_trap(context.registers, exit) != site) {
+    return handle_exit(space, context, exit);
+  }
+  const std::optional<Stop> stop = handle_exit(space, context, exit);
+  time_in_traps_ += host_cpu_time() - began + delivery;
+  return stop;
 }
 
 Stop Machine::run_counted(AddressSpace& space, Context& context, Work budget, size_t look_steps) {

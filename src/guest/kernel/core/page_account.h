@@ -40,7 +40,8 @@ struct PageAccount {
   uint32_t idle_questions = 0;                                      // Since its size last changed much, to this:
   uint64_t bytes_at_news = 0;
 
-  Duration last_probe{};  // When one was last met.
+  Duration last_probe{};      // When one was last met.
+  uint64_t timed_faults = 0;  // The host's, which `cpu: measured` has charged already and no count has yet found.
 
   Duration debt{};
   Duration repaid_by{};

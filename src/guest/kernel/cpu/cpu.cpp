@@ -193,12 +193,7 @@ void Cpu::run_guest_code(Thread& thread, Instant limit) {
   clock_.now = to_ns(began) - (thread.step == Step::kClockRead ? clock_.read_cost : 0);
   clock_.limit = to_ns(limit);
   clock_.core = thread.core();
-  machine::WatchTimer& watch_timer = thread.process().memory->watch_timer;
-  watch_timer.start(kernel_.spec().cpu.repeats() ? nullptr : host_cpu_time);
-  Burst burst = std::visit([&](auto& computing) { return computing.run(thread); }, computing_);
-  if (const Duration watching = watch_timer.stop(); watching > 0ns) [[unlikely]] {
-    burst.computed = std::max(burst.computed - speed_.scale(watching), 0ns);
-  }
+  const Burst burst = std::visit([&](auto& computing) { return computing.run(thread); }, computing_);
 
   const Instant last_read = std::max(at_ns(clock_.now), began);
   ensure(last_read < limit, "a guest's clock passed its horizon");

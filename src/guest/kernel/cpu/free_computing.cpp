@@ -7,15 +7,16 @@
 
 #include "base/hash.h"
 #include "guest/kernel/core/process_table.h"
-#include "guest/kernel/cpu/measured_computing.h"
 #include "guest/kernel/net/socket_list.h"
 #include "guest/kernel/signals/signals.h"
+#include "guest/machine/cpu/host_usage.h"
 #include "guest/machine/stepping/spin_watch.h"
 #include "guest/world.h"
 
 namespace simclock::kernel {
 namespace {
 
+using machine::host_cpu_time;
 using machine::SpinWatch;
 using machine::Stop;
 

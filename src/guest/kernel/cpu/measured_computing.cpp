@@ -1,16 +1,16 @@
 #include "guest/kernel/cpu/measured_computing.h"
 
-#include <sys/syscall.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <array>
 
 #include "guest/kernel/cpu/shared_locks.h"
+#include "guest/machine/cpu/host_usage.h"
 #include "guest/world.h"
 
 namespace simclock::kernel {
 namespace {
+
+using machine::host_cpu_time;
 
 constexpr uint32_t kReadsBetweenTimings = 16;
 // While another core may want the same lock. Any shorter, and the alarm would often ring before the thread had begun.
@@ -18,6 +18,7 @@ constexpr Duration kShortestSharedBurst = 2us;
 constexpr Duration kSpreadOfSharedBursts = 10us;
 // Far longer than a signal takes, so that the time tells which ring it was that stopped a thread.
 constexpr Duration kBetweenRings = 250us;
+constexpr Duration kLargestErrorOfTraps = 2us;
 
 Duration cost_of_timing() {
   std::array<Duration, 15> trials{};
@@ -31,13 +32,6 @@ Duration cost_of_timing() {
 
 }  // namespace
 
-// The vDSO would read the time stamp counter, which traps.
-Duration host_cpu_time() {
-  timespec reading{};
-  syscall(SYS_clock_gettime, CLOCK_THREAD_CPUTIME_ID, &reading);
-  return *to_duration(reading);
-}
-
 MeasuredComputing::MeasuredComputing(Kernel& kernel)
     : kernel_(kernel),
       speed_(kernel.spec().cpu.speed_thousandths),
@@ -50,8 +44,13 @@ Burst MeasuredComputing::run(Thread& thread) {
   }
   // A read must include the computing before it.
   stop_next_clock_read(kernel_.machine().clock(), kernel_.now());
+  const uint64_t faults_before = machine::host_page_faults();
   const Burst burst = may_contend_for_a_lock(thread) ? run_briefly(thread) : run_timed(thread, host_cpu_time());
-  return {burst.stop, speed_.scale(burst.computed)};
+  thread.process().pages.timed_faults += machine::host_page_faults() - faults_before;
+  const Duration in_traps = kernel_.machine().take_time_in_traps();
+  const Duration computed = burst.computed - in_traps + undercharged_;
+  undercharged_ = std::clamp(computed, -overhead_ - std::min(in_traps / 2, kLargestErrorOfTraps), 0ns);
+  return {burst.stop, speed_.scale(std::max(computed, 0ns))};
 }
 
 // Setting the alarm and taking its signal can each take longer than the burst, and neither is the program's time.
@@ -66,16 +65,14 @@ Burst MeasuredComputing::run_briefly(Thread& thread) {
   cost_of_alarm_ += (std::min(began - before, first_ring) - cost_of_alarm_) / 8;
   if (burst.stop.kind == machine::Stop::Kind::kAlarm) {
     const Duration since_ring = std::max(began - before + burst.computed - first_ring, 0ns) % kBetweenRings;
-    burst.computed = std::max(burst.computed - since_ring, 0ns);
+    burst.computed -= since_ring;
   }
   return burst;
 }
 
 Burst MeasuredComputing::run_timed(Thread& thread, Duration began) {
   const machine::Stop stop = kernel_.machine().run(*thread.process().memory, thread.context);
-  const Duration computed = host_cpu_time() - began - overhead_ + undercharged_;
-  undercharged_ = std::clamp(computed, -overhead_, 0ns);
-  return {stop, std::max(computed, 0ns)};
+  return {stop, host_cpu_time() - began - overhead_};
 }
 
 // The thread is about to repeat a clock read. If that stops again, it has done nothing.
@@ -85,8 +82,9 @@ void MeasuredComputing::time_an_empty_burst(Thread& thread) {
   const Duration began = host_cpu_time();
   kernel_.machine().run(*thread.process().memory, thread.context);
   const Duration took = std::min(host_cpu_time() - began, 2 * overhead_);
+  const bool was_trapped = kernel_.machine().take_time_in_traps() > 0ns;
   clock.limit = limit;
-  overhead_ += (took - overhead_) / 8;
+  overhead_ += was_trapped ? 0ns : (took - overhead_) / 8;
 }
 
 }  // namespace simclock::kernel

@@ -9,7 +9,7 @@
 
 namespace simclock::kernel {
 
-// `cpu: measured`: code takes the real CPU time that it took, less what entering it and timing it take.
+// `cpu: measured`: code takes the real CPU time that it took, less what entering it, timing it and its traps take.
 class MeasuredComputing {
  public:
   explicit MeasuredComputing(Kernel& kernel);
@@ -30,8 +30,5 @@ class MeasuredComputing {
   Duration undercharged_{};   // Noise makes some bursts seem to take less than nothing.
   uint32_t clock_reads_ = 0;
 };
-
-// The real CPU time that the calling thread has used.
-Duration host_cpu_time();
 
 }  // namespace simclock::kernel

@@ -42,6 +42,13 @@ bool earns_a_count(uint32_t idle_questions) {
          idle_questions % kMostQuestionsForOneCount == 0;
 }
 
+// Of the pages that counts have found, those whose faults were in no measured burst: a call's copy touched them.
+uint64_t take_unpaid(PageAccount& account, uint64_t pages) {
+  const uint64_t paid = std::min(pages, account.timed_faults);
+  account.timed_faults -= paid;
+  return pages - paid;
+}
+
 // Takes in what counts have found, and returns its price.
 Duration collect(Process& process) {
   const uint64_t pages = std::exchange(process.memory->touched.pages_added, 0);
@@ -49,13 +56,15 @@ Duration collect(Process& process) {
     process.pages.own.faults += pages;
     enforce_memory_limit(process.kernel());
   }
-  return process.kernel().cost_of(&Profile::page_touched, pages);
+  return process.kernel().cost_of(&Profile::page_touched, take_unpaid(process.pages, pages));
 }
 
 void count_everywhere(Process& process) {
   PageAccount& account = process.pages;
   AddressSpace& memory = *process.memory;
   memory.count_pages();
+  // The rest were of other kinds.
+  account.timed_faults = std::min(account.timed_faults, memory.touched.pages_added);
   const bool limited = has_memory_limit(process.kernel());
   const auto found = static_cast<int64_t>(memory.touched.pages_added);
   const Duration usual = kIntervalForARegion * static_cast<int64_t>(memory.regions().size()) +
@@ -183,8 +192,8 @@ void note_leaving(Process& process) {
     machine::TouchedPages& touched = process.memory->touched;
     process.memory->count_pages();
     account.own = account.own.with({touched.pages_added, touched.peak_bytes()});
-    process.kernel().charge(&Profile::page_touched,
-                            std::exchange(touched.pages_added, 0) + std::exchange(process.memory->probes.faults, 0));
+    process.kernel().charge(&Profile::page_touched, take_unpaid(account, std::exchange(touched.pages_added, 0)) +
+                                                        std::exchange(process.memory->probes.faults, 0));
     // A shared page is only unmapped, which takes about half of what forking it did.
     const uint64_t shared = touched.shared_bytes() / machine::kPageSize;
     process.kernel().charge(&Profile::page_forked, shared / 2);
