@@ -17,3 +17,6 @@ there, and so wait. So do `xsave` and `fxsave`, which the worker carries out too
 **Tries at breaking it.** `ret`, `ret N`, an indirect `jmp`, calls with the pointer and the stack in cold pages, `pushf`, `popf`
 of 16 and 64 bits, `leave` and `iretq` were run within a page and across two, in a movable and a fixed-address program, under
 `modelled` and `free`. Every variation gave the same result.
+
+The wait of `xsave` and `fxsave` at first never ended: a review found that its own test timed out. Its fault was raised as a load's, so the page came but was
+never made dirty, and a store must wait for that too. Each fault that the worker raises now names its kind of access.

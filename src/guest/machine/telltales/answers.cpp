@@ -71,7 +71,7 @@ std::optional<Stop> wait_for_area(const AddressSpace& space, Registers& register
   if (!awaited) {
     return std::nullopt;
   }
-  const CaughtSignal fault = translation::page_fault(*awaited, false);
+  const CaughtSignal fault = translation::page_fault(*awaited, PageAccess::kStore);
   translation::clear_ignored_flags(space, registers);
   return Stop{Stop::Kind::kFault, fault.signal, fault.code, fault.address, fault.error, fault.trap, true};
 }

@@ -303,7 +303,7 @@ MeteredRun::Next MeteredRun::end_step() { return fail({SIGTRAP, TRAP_TRACE, regi
 MeteredRun::Next MeteredRun::fail_to_fetch() {
   BasicBlock block;
   block.decode(space_, registers_.rip);
-  CaughtSignal fault = page_fault(block.fault.address, true);
+  CaughtSignal fault = page_fault(block.fault.address, PageAccess::kFetch);
   if (block.fault.beyond_file) {
     fault.signal = SIGBUS;
     fault.code = BUS_ADRERR;

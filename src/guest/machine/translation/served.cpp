@@ -26,9 +26,9 @@ bool changes_segments(const Decoded& decoded) {
 
 std::optional<CaughtSignal> read_stack(MutableByteView to, const Registers& registers) {
   if (const std::optional<uint64_t> awaited = find_awaited_byte(registers.rsp, to.size(), PageAccess::kLoad)) {
-    return page_fault(*awaited, false);
+    return page_fault(*awaited, PageAccess::kLoad);
   }
-  return copy_from_user(to, registers.rsp) ? std::nullopt : std::optional{page_fault(registers.rsp, false)};
+  return copy_from_user(to, registers.rsp) ? std::nullopt : std::optional{page_fault(registers.rsp, PageAccess::kLoad)};
 }
 
 std::optional<CaughtSignal> pop_flags(Registers& registers, size_t size) {
@@ -166,12 +166,13 @@ Range x87_site_in(const ZydisDecodedInstruction& instruction) {
   }
 }
 
-CaughtSignal page_fault(uint64_t address, bool is_fetch) {
-  constexpr uint64_t kPageTrap = 14, kByUser = 0x04, kByFetch = 0x10;
+CaughtSignal page_fault(uint64_t address, PageAccess access) {
+  constexpr uint64_t kPageTrap = 14, kByStore = 0x02, kByUser = 0x04, kByFetch = 0x10;
   if (static_cast<int64_t>(address << 16) >> 16 != static_cast<int64_t>(address)) {
     return protection_fault();
   }
-  return {SIGSEGV, SEGV_MAPERR, address, kByUser | (is_fetch ? kByFetch : 0), kPageTrap};
+  const uint64_t cause = access == PageAccess::kFetch ? kByFetch : access == PageAccess::kStore ? kByStore : 0;
+  return {SIGSEGV, SEGV_MAPERR, address, kByUser | cause, kPageTrap};
 }
 
 CaughtSignal protection_fault(uint64_t error) { return {SIGSEGV, SI_KERNEL, 0, error, kProtectionTrap}; }

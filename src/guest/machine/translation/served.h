@@ -22,7 +22,7 @@ std::optional<CaughtSignal> serve(Registers& registers, const Decoded* decoded);
 Range x87_site_in(const ZydisDecodedInstruction& instruction);
 
 // The faults that we raise in the CPU's place.
-CaughtSignal page_fault(uint64_t address, bool is_fetch);
+CaughtSignal page_fault(uint64_t address, PageAccess access);
 CaughtSignal protection_fault(uint64_t error = 0);
 
 }  // namespace simclock::machine::translation
