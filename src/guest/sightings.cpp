@@ -11,6 +11,10 @@
 
 namespace simclock::guest {
 
+std::string question_about(Sighting::Kind kind, std::string_view path) {
+  return std::to_string(static_cast<int>(kind)).append(path);
+}
+
 std::vector<std::string_view> listed_entries(std::string_view listing) {
   std::vector<std::string_view> entries;
   for (size_t end = 0; (end = listing.find('\0')) != std::string_view::npos; listing.remove_prefix(end + 1)) {

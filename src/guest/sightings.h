@@ -25,6 +25,7 @@ struct Sighting {
     kBlockSums = 4,
     kSentAs = 5,  // The ContentId of a large file of the scenario.
     kSecret = 6,  // The SecretMark of the cluster's key, under an empty path.
+    kEarlier = 7,  // The hash of the answer that an earlier epoch gave, under the question_about it.
   };
   static constexpr std::string_view kClosed = "/";
 
@@ -39,6 +40,12 @@ struct HostFileStatus {
   int32_t error = 0;  // Why it is not there.
   uint64_t size = 0;  // 0 for a folder.
 };
+
+// A digit for the kind, and then the path.
+std::string question_about(Sighting::Kind kind, std::string_view path);
+
+// Follows the path in a worker's last words, if it has ended rather than give guests a second version of a file.
+inline constexpr std::string_view kIsOtherVersion = " is not the version that the run has used";
 
 // The entries of a kListing's answer, each with its DT_ byte and without its zero.
 std::vector<std::string_view> listed_entries(std::string_view listing);

@@ -95,6 +95,7 @@ class Coordinator final : private ProtocolIo {
   void gather(const Gather& request) override;
   void catch_up(const Ledger& ledger) override;
   [[nodiscard]] Fingerprints files_read(Instant /*before*/) const override { return {}; }
+  [[nodiscard]] Fingerprints answers_given() const override { return {}; }
   void publish(const Ledger& ledger) override { audit_.on_published(ledger); }
   void warn(const std::string& warning) override { warnings.insert(warning); }
 

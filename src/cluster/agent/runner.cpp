@@ -115,6 +115,9 @@ engine::HostJob Runner::prepare_job() {
   for (const auto& [file, checksum] : start_.files_read) {
     job.known_answers.push_back({guest::Sighting::Kind::kContents, file, std::string(as_text(bytes_of(checksum)))});
   }
+  for (const auto& [question, hash] : start_.answers_given) {
+    job.known_answers.push_back({guest::Sighting::Kind::kEarlier, question, std::string(as_text(bytes_of(hash)))});
+  }
   if (start_.from.at > kStart) {
     job.restore = {start_.from.at, store_.folder() / start_.from.folder(), start_.network_pieces};
     for (const std::string& pack : start_.packs) {
@@ -340,6 +343,11 @@ void Runner::on_event(const engine::Broken& event) const {
       if (event.reason.find(kFillsItsDisk) != std::string::npos) {
         stocktaker_.tell();
         return assignment_.tell(Trouble{Trouble::Kind::kShortOfDisk, event.reason});
+      }
+      // The scenario's own files are made afresh for the next workers.
+      if (event.reason.find(guest::kIsOtherVersion) != std::string::npos &&
+          event.reason.find(scratch_.native()) == std::string::npos) {
+        return assignment_.tell(Trouble{Trouble::Kind::kOtherFile, event.reason});
       }
       return assignment_.tell(Trouble{Trouble::Kind::kWorker, event.reason});
     case Cause::kHostUnfit:

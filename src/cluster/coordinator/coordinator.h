@@ -64,6 +64,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   void gather(const Gather& request) override;
   void catch_up(const Ledger& ledger) override;
   [[nodiscard]] Fingerprints files_read(Instant before) const override { return gatherer_.files_read(before); }
+  [[nodiscard]] Fingerprints answers_given() const override { return gatherer_.answers_given(); }
   void publish(const Ledger& ledger) override;
   void warn(const std::string& warning) override { reporter_.warn_at_once(warning); }
 

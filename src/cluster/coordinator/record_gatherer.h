@@ -59,6 +59,7 @@ class RecordGatherer {
   void add_unsaved_calls(GuestId guest, const std::vector<engine::TracedCall>& calls);
   [[nodiscard]] Shown shown();
   [[nodiscard]] Fingerprints files_read(Instant before) const { return host_files_.files_read(before); }
+  [[nodiscard]] Fingerprints answers_given() const { return host_files_.answers_given(); }
 
  private:
   struct Withheld {

@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 using guest::Sighting;
 
 constexpr size_t kMostFilesRead = 4096;
+constexpr size_t kMostAnswersGiven = 4 * kMostFilesRead;
 constexpr Duration kLongestLagOfALog = 3s;
 
 [[noreturn]] void refuse(const std::string& file, HostId first, HostId second, std::string_view how) {
@@ -58,9 +59,12 @@ std::string describe_status(std::string_view answer) {
   refuse(file, first_host, second_host, how);
 }
 
+Fingerprints::value_type question_and_hash(const Sighting& sighting) {
+  return {guest::question_about(sighting.kind, sighting.path), hash64(as_view(sighting.answer))};
+}
+
 Fingerprints questions_answered_by(const Sighting& sighting) {
-  Fingerprints answers{
-      {fmt::format("{}{}", static_cast<int>(sighting.kind), sighting.path), hash64(as_view(sighting.answer))}};
+  Fingerprints answers{question_and_hash(sighting)};
   if (sighting.kind == Sighting::Kind::kStatus) {
     answers[OtherRuns::kTypeFound + sighting.path] = type_in(sighting.answer);
   } else if (sighting.kind == Sighting::Kind::kListing && sighting.answer != Sighting::kClosed) {
@@ -169,6 +173,9 @@ void SightingComparison::compare(HostId host, Instant interval, const std::vecto
     if (!is_new) {
       continue;
     }
+    if (sighting.kind != Sighting::Kind::kContents && answers_given_.size() < kMostAnswersGiven) {
+      answers_given_.insert(question_and_hash(sighting));
+    }
     if (sighting.kind == Sighting::Kind::kStatus) {
       check_against_listing(host, sighting);
     } else if (sighting.kind == Sighting::Kind::kListing && sighting.answer != Sighting::kClosed) {
@@ -213,6 +220,11 @@ void SightingComparison::check_against_lookups(HostId host, const Sighting& list
 Fingerprints SightingComparison::files_read(Instant before) const {
   const std::scoped_lock lock(mutex_);
   return seen_before(files_read_, before);
+}
+
+Fingerprints SightingComparison::answers_given() const {
+  const std::scoped_lock lock(mutex_);
+  return answers_given_;
 }
 
 }  // namespace simclock::cluster

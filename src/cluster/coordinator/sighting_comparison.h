@@ -46,6 +46,8 @@ class SightingComparison {
 
   // The first few thousand, which is as many as a manifest should carry.
   [[nodiscard]] Fingerprints files_read(Instant before) const;
+  // As OtherRuns takes them, for the first few thousand look-ups, links and listings.
+  [[nodiscard]] Fingerprints answers_given() const;
 
  private:
   struct First {
@@ -68,6 +70,7 @@ class SightingComparison {
   std::map<std::string, std::map<std::string_view, uint8_t>, std::less<>> types_in_folders_;
   std::map<std::string, std::pair<uint64_t, Instant>> files_read_;  // Each checksum, and when it was first seen.
   std::map<std::string, std::pair<uint64_t, Instant>> unsettled_;   // Likewise, by question.
+  Fingerprints answers_given_;
 };
 
 }  // namespace simclock::cluster

@@ -71,6 +71,8 @@ class Leader {
   [[nodiscard]] std::pair<Hosts, Duration> awaited_voters() const;
   void give_up_on_late_voters();
   [[nodiscard]] bool can_do_without(const Hosts& hosts) const;
+  // It stays a member, but gets no guests until it connects anew.
+  void bar(HostId host, const std::string& cause);
   void on_loss(const EpochDriver::Loss& loss);
   // For a fault that is likely to come again as soon as the host is back.
   void suspend(HostId host, const std::string& cause);

@@ -46,9 +46,7 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
       if (nothing_has_run()) {
         return end({Verdict::Kind::kUnfit, cause});
       }
-      barred_[host] = cause;
-      io_.bar_from_guests(host);
-      return recover(host_name(host), cause, now_);
+      return bar(host, cause);
     case Trouble::Kind::kHost:
       if (nothing_has_run()) {
         return end({Verdict::Kind::kUnfit, cause});
@@ -56,6 +54,13 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
       [[fallthrough]];
     case Trouble::Kind::kDisk:
       return suspend(host, trouble.reason);
+    case Trouble::Kind::kOtherFile:
+      // The last host that can have guests is tried again, since the file may be back.
+      if (driver_ && std::ranges::any_of(driver_->team().members,
+                                         [&](HostId other) { return other != host && !barred_.contains(other); })) {
+        return bar(host, cause);
+      }
+      [[fallthrough]];
     case Trouble::Kind::kWorker:
       // The epoch is ending anyway, and may have shed the packs that this worker was restoring.
       if (driver_ && driver_->is_cramped()) {
@@ -86,6 +91,12 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
       // Both ends may still answer us, so only the clock shows when the cut began.
       return recover(host_name(trouble.peer), cause, recoveries_.clock_moved_at().value_or(now_));
   }
+}
+
+void Leader::bar(HostId host, const std::string& cause) {
+  barred_[host] = cause;
+  io_.bar_from_guests(host);
+  recover(host_name(host), cause, now_);
 }
 
 void Leader::on_loss(const EpochDriver::Loss& loss) {

@@ -54,7 +54,8 @@ struct Start {
   std::vector<std::string> packs;
   std::optional<Instant> hold_at;  // In a rehearsal. The workers wait there for a Start without it.
   Instant permitted_until = kNever;
-  SIMCLOCK_FIELDS(plan, from, network_pieces, packs, files_read, counted_sites, hold_at, permitted_until)
+  Fingerprints answers_given;  // Nor other answers than these.
+  SIMCLOCK_FIELDS(plan, from, network_pieces, packs, files_read, counted_sites, hold_at, permitted_until, answers_given)
 };
 
 // For a host without guests, when the workers want to run up to there. Answered with Present.
@@ -209,6 +210,7 @@ struct Trouble {
     kShortOfDisk,
     kShortForRecords,
     kOtherProgram,  // It lacks the run's version of a program or library. It can still vote and keep copies.
+    kOtherFile,     // A worker has found the same of some file, and ended.
   };
   Kind kind = Kind::kWorker;
   std::string reason;

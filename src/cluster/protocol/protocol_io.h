@@ -68,6 +68,8 @@ class ProtocolIo {
   virtual void catch_up(const Ledger& ledger) = 0;
   // Checksums of the hosts' files that guests have been seen to read.
   [[nodiscard]] virtual Fingerprints files_read(Instant before) const = 0;
+  // Hashes of what else they have been told about those, each by its guest::question_about.
+  [[nodiscard]] virtual Fingerprints answers_given() const = 0;
   // The ledger is committed, so users may see it.
   virtual void publish(const Ledger& ledger) = 0;
   // For the user, and the summary. The same warning may come again.

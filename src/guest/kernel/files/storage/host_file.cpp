@@ -217,7 +217,7 @@ void HostFile::has_changed() const {
   if (sent_as(path_) && truncate(path_.c_str(), 0) != 0) {
     host_failed("discard the damaged", path_);
   }
-  end_worker(path_ + " is not the version that the run has used");
+  end_worker(path_ + std::string(guest::kIsOtherVersion));
 }
 
 }  // namespace simclock::kernel

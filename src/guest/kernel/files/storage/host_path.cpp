@@ -10,6 +10,7 @@
 #include <climits>
 
 #include "base/file_descriptor.h"
+#include "base/hash.h"
 #include "base/secrets.h"
 #include "guest/bundle_time.h"
 #include "guest/kernel/files/storage/host_io.h"
@@ -89,8 +90,16 @@ bool HostPath::shows(uint32_t mode) const {
 template <class Look>
 std::string_view HostPath::sight(Sighting::Kind kind, Look look) const {
   const std::string path = on_this_host();
-  const std::optional<std::string_view> known = guest::sightings::recall(kind, path);
-  return known ? *known : guest::sightings::remember(kind, path, look(), !bundled_);
+  if (const auto known = guest::sightings::recall(kind, path)) {
+    return *known;
+  }
+  const std::string answer = look();
+  // In the log it would fail the run, which another host may well be able to carry.
+  if (const auto earlier = guest::sightings::recall(Sighting::Kind::kEarlier, guest::question_about(kind, path));
+      earlier && load<uint64_t>(as_view(*earlier).data()) != hash64(as_view(answer))) {
+    end_worker(path + std::string(guest::kIsOtherVersion));
+  }
+  return guest::sightings::remember(kind, path, answer, !bundled_);
 }
 
 guest::HostFileStatus HostPath::look_up() const {
