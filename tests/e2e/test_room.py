@@ -212,6 +212,27 @@ def test_new_workers_wait_for_the_room_that_the_last_ones_files_still_take(simcl
     assert run.digest == simclock.run(scenario).digest
 
 
+def test_new_workers_wait_for_the_room_of_a_file_that_has_only_lost_its_name(simclock, make_rig, hoarders):
+    scenario = hoarders(1, files=100, host=0)
+    rig = small_disks(make_rig, 2, "170m")
+    fault = DiskFault(simclock).restart_agent(rig, 0)
+    with simclock.held_at(5):
+        run = rig.start(scenario, checkpoint_every="1h", host_timeout="1h")
+        wait_for(lambda: any(line["saved_until_ns"] > 2e9 for line in run.progress), "the files")
+        hoard = max(live_glob(rig.data(0), "runs/*/scratch/*/work/guest*/*"), key=os.path.getsize)
+        fault.begin("unlink", "*/scratch/000001-*")
+        rig.pause(1)  # The next epoch waits for its vote.
+        os.kill(rig.workers(0)[0], signal.SIGKILL)
+        wait_for(lambda: fault.has_struck, "the removal")
+        with hoard.open():
+            hoard.unlink()
+            rig.unpause(1)
+            time.sleep(2)  # How slow the removal is.
+        fault.end()
+    assert "is filling" not in str(run.wait().summary["recoveries"])
+    assert run.hosts[0]["guests"] == 1 and run.digest == simclock.run(scenario).digest
+
+
 def test_a_warm_up_gives_way_to_files(simclock, make_rig, hoarders):
     scenario = hoarders(1, files=60, later=70)
     scenario["guests"]["idle"] = {"at": "r0", "run": "sleep 9"}

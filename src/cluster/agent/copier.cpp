@@ -104,7 +104,7 @@ void Copier::shed(const std::vector<Wanted>& files) {
 }
 
 void Copier::await_room_of_old_files() {
-  if (matters_beside(bytes_taken_by(store_.folder() / kScratchFolder), disk_space(store_.folder()).free_bytes)) {
+  if (matters_beside(store_.scratch_bytes(), disk_space(store_.folder()).free_bytes)) {
     janitor_.drain();
   }
 }

@@ -281,7 +281,7 @@ void HostedRun::end_rehearsal() {
     const DiskWait waiting(store_.folder());
     std::error_code ignored;
     fs::remove(store_.folder() / log_name(assignment.epoch, assignment.session->host), ignored);
-    fs::remove_all(store_.folder() / kScratchFolder / assignment.epoch.name(), ignored);
+    store_.remove_scratch(store_.folder() / kScratchFolder / assignment.epoch.name());
   });
 }
 
@@ -309,11 +309,7 @@ void HostedRun::remove_leftovers() {
     if (rehearsal_ && entry.path().filename() == rehearsal_->assignment.epoch.name()) {
       continue;
     }
-    janitor_.post([folder = entry.path()](const auto&) {
-      const DiskWait waiting(folder);
-      std::error_code also_ignored;
-      fs::remove_all(folder, also_ignored);
-    });
+    janitor_.post([this, folder = entry.path()](const auto&) { store_.remove_scratch(folder); });
   }
 }
 

@@ -78,7 +78,7 @@ Stock Stocktaker::take_stock() {
               .disk = mix64(capacity.machine) ^ folder.st_dev,
               .disk_size_bytes = space.size_bytes,
               .disk_free_bytes = space.free_bytes,
-              .passing_bytes = bytes_taken_by(store_.folder() / kScratchFolder),
+              .passing_bytes = store_.scratch_bytes(),
               .memory_free_bytes = capacity.memory_bytes,
               .memory_held_bytes = seen.are_gone ? 0 : seen.memory_bytes,
               .memory_before_bytes = seen.free_at_start,
@@ -86,6 +86,8 @@ Stock Stocktaker::take_stock() {
   for (const std::string& checkpoint : store_.unfinished_checkpoints()) {
     stock.passing_bytes += bytes_taken_by(store_.folder() / checkpoint);
   }
+  // What has been removed since the first look is in none of these sums.
+  stock.disk_free_bytes = std::max(stock.disk_free_bytes, disk_space(store_.folder()).free_bytes);
   double all_weights = 0;
   for (const auto& [guest, weight] : seen.weights) {
     all_weights += weight;

@@ -10,8 +10,6 @@
 
 namespace simclock::cluster {
 
-inline constexpr const char* kScratchFolder = "scratch";
-
 // Measures what room a host has, and how much of it each guest of one epoch takes. Any thread may call it.
 class Stocktaker {
  public:

@@ -244,6 +244,19 @@ void FileStore::remove(const std::string& name) {
   fs::remove_all(folder_ / name, ignored);
 }
 
+void FileStore::remove_scratch(const fs::path& folder) {
+  const DiskWait waiting(folder);
+  being_freed_ = bytes_taken_by(folder);
+  std::error_code ignored;
+  fs::remove_all(folder, ignored);
+  being_freed_ = 0;
+}
+
+uint64_t FileStore::scratch_bytes() const {
+  const uint64_t named = bytes_taken_by(folder_ / kScratchFolder);
+  return std::max(named, being_freed_.load());
+}
+
 void FileStore::prune(const Pruning& pruning) {
   std::vector<std::string> obsolete;
   std::error_code error;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -15,6 +16,7 @@
 
 namespace simclock::cluster {
 
+inline constexpr const char* kScratchFolder = "scratch";
 // Of a file that is being fetched.
 inline constexpr const char* kPartialSuffix = ".partial";
 
@@ -56,6 +58,10 @@ class FileStore {
   [[nodiscard]] std::vector<std::string> unfinished_checkpoints() const;
   // A file, or a folder with all in it.
   void remove(const std::string& name);
+  // One of the folders in scratch/. Only one thread may call it.
+  void remove_scratch(const std::filesystem::path& folder);
+  // Of scratch/. A file that is being removed loses its name long before it frees its room, and still counts.
+  [[nodiscard]] uint64_t scratch_bytes() const;
   void prune(const Pruning& pruning);
   // Cuts the logs of earlier epochs back to what the ledger has of them. One of its epoch must have been committed.
   void drop_abandoned_records(const Ledger& ledger);
@@ -79,6 +85,7 @@ class FileStore {
   std::mutex mutex_;
   std::map<std::string, Checked> checked_;
   std::set<std::string> copies_;
+  std::atomic<uint64_t> being_freed_ = 0;
 };
 
 }  // namespace simclock::cluster
