@@ -21,3 +21,6 @@ the cuts sooner, but a `Prepare` closes links, so they cannot be trusted.
 
 **Tries at breaking it.** Before files went by way of the coordinator, sixteen real agents, split eight against eight, completed with the digest of an
 undisturbed run, in one try.
+
+**Tries at breaking:** four agents with 640 MiB of guests, split two against two. In mid-fetch an outsider was restarted or paused, or the coordinator was killed or
+interrupted and then resumed. All five runs ended with the right digest, but two [named the wrong hosts](bug-recovery-named-members-as-lost.md).

@@ -23,8 +23,8 @@ struct Sighting {
     kContents = 3,  // The 8 bytes of its checksum, or kClosed.
     // These are never logged.
     kBlockSums = 4,
-    kSentAs = 5,  // The ContentId of a large file of the scenario.
-    kSecret = 6,  // The SecretMark of the cluster's key, under an empty path.
+    kSentAs = 5,   // The ContentId of a large file of the scenario.
+    kSecret = 6,   // The SecretMark of the cluster's key, under an empty path.
     kEarlier = 7,  // The hash of the answer that an earlier epoch gave, under the question_about it.
   };
   static constexpr std::string_view kClosed = "/";

@@ -160,7 +160,7 @@ def test_a_file_that_nobody_has_any_more_is_named(simclock, data):
     run.wait(status=None)
     for file in [data, *run.dir.glob("agents/*/runs/*/sent/*")]:
         file.unlink()
-    assert f"{data} has changed or gone" in simclock.start_resume(run.dir).wait(status=1).said
+    assert f"{data} has changed or gone" in simclock.start_resume(run.dir).wait(status=1).summary["reason"]
     data.write_bytes(DATA)
     resumed = simclock.start_resume(run.dir)
     until_saved(resumed, run.summary["saved_until_ns"] + 10**9)

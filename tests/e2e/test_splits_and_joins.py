@@ -2,12 +2,13 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 
 import pytest
 
 from disk_faults import DiskFault
-from harness import wait_for
+from harness import live_glob, wait_for
 from rig import DESKS
 
 TICKER = {"run": ["sh", "-c", "head -c 3M /dev/urandom >noise; while sleep 0.1; do date; done"], "expect": "running"}
@@ -38,6 +39,9 @@ def test_one_half_goes_on_with_the_files_of_the_other_if_the_coordinator_reaches
         rig.split(NEAR, FAR)
     check_result(simclock, run)
     assert run.summary["recoveries"][-1]["resumed_from_ns"] == 2e9
+    for recovery in run.summary["recoveries"]:
+        lost = recovery["lost"].split(", ")
+        assert len(set(lost)) == len(lost) <= len(FAR)
 
 
 def test_a_half_that_lacks_files_goes_on_when_the_other_returns(simclock, make_rig):
@@ -94,6 +98,37 @@ def test_disks_that_are_all_rolled_back_under_a_live_coordinator_end_the_run_for
     check_result(simclock, rig.resume(run.dir))
 
 
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_replaced_host_that_returns_joins_beside_its_successor(simclock, make_rig, is_late):
+    rig = make_rig(4)
+    with simclock.held_at(1) as gate:
+
+        def run_to(seconds, run):
+            gate.move_to(seconds * 10**9)
+            wait_for(lambda: run.status is not None or run.progress[-1:] and is_at(run.progress[-1]), "a checkpoint")
+            assert run.status is None, run.said
+            return run
+
+        def is_at(line):
+            return line["checkpoint_ns"] == gate.nanoseconds
+
+        def end(run):
+            run.process.kill()
+            return run.wait(status=None).dir
+
+        folder = end(run_to(1, rig.start(TICKERS, cluster=rig.cluster_file([0, 1, 2]), checkpoint_every="100ms")))
+        rig.kill_agent(2)
+        end(run_to(2, rig.resume(folder, cluster=rig.cluster_file([0, 1, 3]))))
+        rig.kill_agent(1)
+        if not is_late:
+            rig.start_agent(2)
+        run = run_to(3, rig.resume(folder))
+        if is_late:
+            rig.start_agent(2)
+        wait_for(lambda: run.status is not None or run.hosts[3]["state"] != "lost", "it to join", patience=60)
+    check_result(simclock, run)
+
+
 @pytest.fixture
 def with_sent_file(simclock):
     (simclock.folder / "data").write_bytes(os.urandom(300_000))
@@ -122,3 +157,16 @@ def test_a_slow_disk_is_awaited_at_a_join_if_its_host_is_needed(simclock, make_r
         run.process.wait(4)
     fault.end()
     assert run.wait().summary["recoveries"] == []
+
+
+@pytest.mark.parametrize("signals", [[signal.SIGTERM], [signal.SIGINT, signal.SIGTERM]], ids=["once", "twice"])
+def test_an_interrupt_ends_a_join_that_hangs(simclock, make_rig, with_sent_file, signals):
+    rig = make_rig(1)
+    fault = DiskFault(simclock).restart_agent(rig, 0).begin("sync", "*/sent/*")
+    run = rig.start(with_sent_file)
+    wait_for(lambda: fault.has_struck and live_glob(rig.data(0), "runs/*/setup"), "the sync")
+    for number in signals:
+        run.process.send_signal(number)
+    assert run.wait(status=1).summary["status"] == "interrupted"
+    fault.end()
+    assert rig.resume(run.dir).wait().digest == simclock.run(with_sent_file).digest

@@ -49,6 +49,9 @@ auto Coordinator::while_reporting(Work work) {
 
 Summary Coordinator::run(Beginning beginning, const std::function<int()>& interrupts) {
   adopts_ = !beginning.adopts.empty();
+  if (!enlist_unless_interrupted(beginning, interrupts)) {
+    return reporter_.conclude(leader_, {Verdict::Kind::kInterrupted, "interrupted"}, gatherer_.shown());
+  }
   connect(beginning);
   leader_.tick(WallClock::now());
   if (beginning.seed) {
@@ -84,9 +87,34 @@ Summary Coordinator::run(Beginning beginning, const std::function<int()>& interr
   return reporter_.conclude(leader_, verdict, gatherer_.shown());
 }
 
+Join Coordinator::join_of(HostId host, const Beginning& beginning) const {
+  return {host, address_book_.addresses, address_book_.host_timeout, 0, beginning.adopts};
+}
+
+// Large files or a slow disk can take minutes. A first interrupt leaves the hosts time to store the setup, which
+// `resume` needs.
+bool Coordinator::enlist_unless_interrupted(Beginning& beginning, const std::function<int()>& interrupts) {
+  std::stop_source stopping;
+  auto enlisting = std::async(std::launch::async, [&] { enlist_all(beginning, stopping.get_token()); });
+  for (WallTime calm_at = WallClock::now(); enlisting.wait_for(kTickEvery) != std::future_status::ready;) {
+    const int asked = interrupts();
+    calm_at = asked == 0 ? WallClock::now() : calm_at;
+    if (asked > 1 || WallClock::now() > calm_at + kPatienceAfterInterrupt) {
+      stopping.request_stop();
+    }
+  }
+  enlisting.get();
+  return !stopping.stop_requested();
+}
+
 // A host whose disk stands still is given up after a timeout, if the run can go on with those that have joined.
-void Coordinator::enlist_all(Beginning& beginning, const std::function<Join(HostId)>& join_of) {
+void Coordinator::enlist_all(Beginning& beginning, const std::stop_token& stop) {
   std::vector<Contact>& contacts = beginning.contacts;
+  for (HostId host = 0; host < contacts.size(); ++host) {
+    if (contacts[host].channel) {
+      numbers_.assign(host, contacts[host].facts);
+    }
+  }
   std::mutex mutex;
   Election joined;
   const auto gives_up = [&](Duration stall) {
@@ -97,7 +125,7 @@ void Coordinator::enlist_all(Beginning& beginning, const std::function<Join(Host
   };
   in_parallel(contacts.size(), contacts.size(), [&](size_t host, size_t) {
     Contact& contact = contacts[host];
-    enlist(contact, join_of(host), setup_, gives_up);
+    enlist(contact, join_of(host, beginning), setup_, gives_up, stop);
     if (const std::scoped_lock lock(mutex); contact.channel) {
       joined.on_promised(host, {contact.joined.vote, contact.facts.inventory});
     }
@@ -106,15 +134,6 @@ void Coordinator::enlist_all(Beginning& beginning, const std::function<Join(Host
 
 void Coordinator::connect(Beginning& beginning) {
   std::vector<Contact>& contacts = beginning.contacts;
-  const auto join_of = [&](HostId host) {
-    return Join{host, address_book_.addresses, address_book_.host_timeout, 0, beginning.adopts};
-  };
-  for (HostId host = 0; host < contacts.size(); ++host) {
-    if (contacts[host].channel) {
-      numbers_.assign(host, contacts[host].facts);
-    }
-  }
-  enlist_all(beginning, join_of);
   // The hosts have passed their checks, so one that fails now is left out, as it would be later.
   if (beginning.is_new_run &&
       std::ranges::none_of(contacts, [](const Contact& each) { return each.channel != nullptr; })) {
@@ -125,7 +144,7 @@ void Coordinator::connect(Beginning& beginning) {
     if (!contacts[host].channel) {
       on_rejected(host, contacts[host].problem);
     }
-    links_.emplace_back(address_book_, setup_, join_of(host), std::move(contacts[host]), numbers_, mailbox_,
+    links_.emplace_back(address_book_, setup_, join_of(host, beginning), std::move(contacts[host]), numbers_, mailbox_,
                         static_cast<Listener&>(*this));
   }
 }
@@ -321,7 +340,10 @@ void Coordinator::on_joined(HostId host, const Contact& contact) {
   leader_.on_connected(host, plan_source_.machine_of(host), contact.joined.vote);
 }
 
-void Coordinator::on_rejected(HostId host, const std::string& problem) { reporter_.on_rejected(host, problem); }
+void Coordinator::on_rejected(HostId host, const std::string& problem) {
+  reporter_.on_rejected(host, problem);
+  leader_.on_refused(host, problem);
+}
 
 void Coordinator::on_notice(HostId host, const Notice& notice) {
   const auto* heartbeat = std::get_if<Heartbeat>(&notice.body);

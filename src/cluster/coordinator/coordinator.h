@@ -38,7 +38,9 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   // Does slow work on another thread, so that progress.jsonl has no gap.
   template <class Work>
   auto while_reporting(Work work);
-  void enlist_all(Beginning& beginning, const std::function<Join(HostId)>& join_of);
+  [[nodiscard]] Join join_of(HostId host, const Beginning& beginning) const;
+  bool enlist_unless_interrupted(Beginning& beginning, const std::function<int()>& interrupts);
+  void enlist_all(Beginning& beginning, const std::stop_token& stop);
   void connect(Beginning& beginning);
   void loop(const std::function<int()>& interrupts);
   void interrupt();

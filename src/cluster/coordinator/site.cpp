@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <future>
+#include <numeric>
 
 #include "base/error.h"
 #include "cluster/agent/machine.h"
@@ -34,7 +35,14 @@ std::vector<HostId> assign_numbers(const std::vector<Contact>& contacts) {
       numbers[position] = number;
     }
   };
-  for (size_t position = 0; position < contacts.size(); ++position) {
+  // A host that was replaced has the same number as its successor, and an older ledger.
+  std::vector<size_t> newest_first(contacts.size());
+  std::iota(newest_first.begin(), newest_first.end(), 0);
+  std::ranges::stable_sort(newest_first, std::greater{}, [&](size_t position) {
+    const auto& accepted = contacts[position].facts.vote.accepted;
+    return accepted ? accepted->ledger.version : Version{};
+  });
+  for (const size_t position : newest_first) {
     offer(position, contacts[position].facts.host.value_or(kNone));
   }
   for (size_t position = 0; position < contacts.size(); ++position) {

@@ -68,6 +68,8 @@ class EpochDriver {
   [[nodiscard]] bool repaired() const { return repair_.done() && logs_.recopied(); }
   [[nodiscard]] const std::optional<std::string>& short_of_copies() const { return patrol_.short_of_copies(); }
   [[nodiscard]] bool running() const { return started_; }
+  // Some host's workers have come to the run's end.
+  [[nodiscard]] bool finishing() const { return !outcomes_.empty(); }
   [[nodiscard]] bool holding() const { return round_ && round_->holding(); }
   [[nodiscard]] bool checkpointing() const { return round_.has_value(); }
   [[nodiscard]] bool writing_checkpoint() const { return round_ && !round_->written(); }

@@ -12,26 +12,14 @@
 namespace simclock::cluster {
 namespace {
 
-// A guest that never makes a call keeps its worker from holding for a checkpoint.
-constexpr Duration kPatienceAfterInterrupt = 5s;
-
 const Verdict kSuperseded{Verdict::Kind::kSuperseded, "another coordinator has taken over the run"};
-
-std::string left_out(const Ledger& ledger, const Hosts& members) {
-  std::vector<std::string> names;
-  for (const HostId host : ledger.members()) {
-    if (!members.contains(host)) {
-      names.push_back(host_name(host));
-    }
-  }
-  return fmt::format("{}", fmt::join(names, ", "));
-}
 
 }  // namespace
 
 void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
   roster_.connect(host, machine, now_);
   barred_.erase(host);
+  refusals_.erase(host);
   // A rehearsal's epoch that a host would refuse must not be put to the vote.
   const bool outbids_rehearsal = rehearsal_ && vote.promised > rehearsal_->team().epoch;
   highest_epoch_ = std::max(highest_epoch_, vote.promised.number + (outbids_rehearsal ? 1 : 0));
@@ -82,7 +70,8 @@ void Leader::found(History seed) {
 void Leader::resume(Instant reached) {
   const auto newest = newest_history(votes_at_start_);
   if (!newest) {
-    return end({Verdict::Kind::kFailed, "no majority: none of the hosts that answer has this run's data"});
+    return end(
+        {Verdict::Kind::kFailed, "no majority: no host that could join has this run's data" + explain_absences()});
   }
   compare_histories(newest->ledger, votes_at_start_);
   if (verdict_) {
@@ -90,7 +79,7 @@ void Leader::resume(Instant reached) {
   }
   // Asking for promises would stop a coordinator that is doing well on the other side of a partition.
   if (const auto reason = lacking_quorum(newest->ledger, votes_at_start_)) {
-    return end({Verdict::Kind::kFailed, *reason});
+    return end({Verdict::Kind::kFailed, *reason + explain_absences()});
   }
   if (!newest->ledger.outcome) {
     recoveries_.reached(std::max(reached, newest->ledger.shown_until), now_);
@@ -319,7 +308,7 @@ void Leader::start_driver(const Election& election, History history) {
     recoveries_.inherit(history.ledger.recoveries);
   }
   shortages_.begin_epoch(plan);
-  recoveries_.note_left_out(left_out(history.ledger, team.members));
+  recoveries_.note_members(history.ledger.members(), team.members);
   history.ledger.recoveries = recoveries_.entries();
   if (!team.keeps_two_copies()) {
     std::map<HostId, Vote> others = election.votes();

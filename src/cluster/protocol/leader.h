@@ -12,6 +12,9 @@
 
 namespace simclock::cluster {
 
+// A guest that never makes a call keeps its worker from holding for a checkpoint, and a host may be slow to join.
+inline constexpr Duration kPatienceAfterInterrupt = 5s;
+
 // A coordinator's side of the protocol, without I/O: it answers every fault with an election and a new epoch.
 // After any call, look at verdict().
 class Leader {
@@ -20,6 +23,9 @@ class Leader {
 
   // `vote` is what the host had on its disk when it was reached.
   void on_connected(HostId host, uint32_t machine, const Vote& vote);
+
+  // A host could not be reached, or could not join.
+  void on_refused(HostId host, const std::string& problem) { refusals_[host] = problem; }
 
   // Call one of these once every host has been tried. `seed` is the founding history of a new run, or is taken
   // from another run, less its electorates, to go on under a new id.
@@ -88,6 +94,8 @@ class Leader {
   void advance();
   void advance_election(const Election& election);
   void await_missing_hosts(const std::string& obstacle);
+  // Empty, or in brackets: why hosts are missing.
+  [[nodiscard]] std::string explain_absences() const;
   void start_driver(const Election& election, History history);
   void advance_driver(EpochDriver& driver);
   [[nodiscard]] bool has_hosts_to_add(const EpochDriver& driver) const;
@@ -102,9 +110,10 @@ class Leader {
   WallTime back_at_;  // When this coordinator last woke from being stopped.
   Roster roster_;
   StallJudge stalls_{policy_.host_timeout};
-  std::optional<HostId> restarting_;      // Its worker stalled, and may be past killing.
-  std::map<HostId, WallTime> needed_at_;  // When the run last could not do without a stalled host.
-  std::map<HostId, std::string> barred_;  // From having guests, and why.
+  std::optional<HostId> restarting_;        // Its worker stalled, and may be past killing.
+  std::map<HostId, WallTime> needed_at_;    // When the run last could not do without a stalled host.
+  std::map<HostId, std::string> barred_;    // From having guests, and why.
+  std::map<HostId, std::string> refusals_;  // Of those that have not connected since.
   RetryPolicy retries_;
   Shortages shortages_;
   bool gives_up_checkpoint_ = false;  // In the next epoch.

@@ -227,9 +227,22 @@ void Leader::await_missing_hosts(const std::string& obstacle) {
   awaiting_ = obstacle;
   const Duration patience = policy_.host_timeout * (roster_.any_silent() ? kTimeoutsToAwaitSilent : 1);
   if (now_ >= std::max(epoch_began_, back_at_) + patience) {
-    end({Verdict::Kind::kFailed,
-         fmt::format("{}{}{}", obstacle, last_cause_.empty() ? "" : " (" + last_cause_ + ")", kResumeAdvice)});
+    end({Verdict::Kind::kFailed, obstacle + explain_absences() + kResumeAdvice});
   }
+}
+
+std::string Leader::explain_absences() const {
+  std::map<std::string, Hosts> by_problem;
+  for (const auto& [host, problem] : refusals_) {
+    if (!problem.empty() && last_cause_ != fmt::format("{}: {}", host_name(host), problem)) {
+      by_problem[problem].insert(host);
+    }
+  }
+  std::vector<std::string> causes(last_cause_.empty() ? 0 : 1, last_cause_);
+  for (const auto& [problem, hosts] : by_problem) {
+    causes.push_back(fmt::format("{}: {}", host_names(hosts), problem));
+  }
+  return causes.empty() ? "" : fmt::format(" ({})", fmt::join(causes, "; "));
 }
 
 }  // namespace simclock::cluster

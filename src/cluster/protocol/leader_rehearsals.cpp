@@ -27,7 +27,8 @@ void Leader::consider_rehearsing(const EpochDriver& driver) {
   const auto longest = longest_silent();
   // Repairs may be fetching the very files that a rehearsal would.
   if (!longest || longest->second < time_to_suspect() || now_ < next_rehearsal_ || interrupted_at_ ||
-      !driver.has_committed() || !driver.running() || driver.is_cramped() || !driver.repaired() || driver.proposal().ledger.outcome) {
+      !driver.has_committed() || !driver.running() || driver.is_cramped() || !driver.repaired() ||
+      driver.proposal().ledger.outcome) {
     return;
   }
   Hosts suspects;

@@ -81,7 +81,7 @@ bool Leader::moves_to_make_room(const EpochDriver& driver) {
     return false;
   }
   const bool moves =
-      moves_for_room_ < kMostMovesInVain &&
+      moves_for_room_ < kMostMovesInVain && !driver.finishing() &&
       io_.can_make_room_for_checkpoints(driver.team().members, driver.proposal().manifest, driver.plan());
   moves_for_room_ += moves ? 1 : 0;
   return moves;

@@ -6,6 +6,14 @@ namespace simclock::cluster {
 
 std::string host_name(HostId host) { return fmt::format("host{}", host); }
 
+std::string host_names(const Hosts& hosts) {
+  std::string names;
+  for (const HostId host : hosts) {
+    names += (names.empty() ? "" : ", ") + host_name(host);
+  }
+  return names;
+}
+
 Hosts hosts_of(const Electorate& electorate) {
   Hosts hosts;
   for (const auto& [host, disk] : electorate) {

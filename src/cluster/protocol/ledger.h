@@ -23,6 +23,8 @@ using HostId = uint32_t;
 using Hosts = std::set<HostId>;
 
 std::string host_name(HostId host);
+// With commas between them.
+std::string host_names(const Hosts& hosts);
 
 // One coordinator's attempt to go on with the run, on a fixed set of hosts and under one plan.
 struct Epoch {

@@ -30,16 +30,17 @@ class RecoveryLog {
     }
   }
 
-  // The last epoch's members that are not in the new one. Only now is it known which end of a cut goes.
-  void note_left_out(const std::string& hosts) {
-    if (pending_ && !hosts.empty()) {
-      left_out_ += (left_out_.empty() ? "" : ", ") + hosts;
+  // Only now is it known which end of a cut goes, and a later epoch of the same recovery may know better.
+  void note_members(const Hosts& before, const Hosts& now) {
+    if (pending_) {
+      left_out_.insert(before.begin(), before.end());
+      std::erase_if(left_out_, [&](HostId host) { return now.contains(host); });
     }
   }
 
   void resumed_from(Instant checkpoint) {
     if (pending_) {
-      entries_.push_back({left_out_.empty() ? pending_->lost : left_out_, pending_->cause,
+      entries_.push_back({left_out_.empty() ? pending_->lost : host_names(left_out_), pending_->cause,
                           std::max(pending_->at, checkpoint), checkpoint});
       pending_.reset();
       left_out_.clear();
@@ -72,7 +73,7 @@ class RecoveryLog {
  private:
   std::vector<Recovery> entries_;
   std::optional<Recovery> pending_;  // It is a recovery only once the workers have been started.
-  std::string left_out_;
+  Hosts left_out_;
   Instant clock_;
   std::optional<WallTime> clock_moved_at_;
   Instant high_water_;

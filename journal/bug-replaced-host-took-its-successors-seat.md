@@ -1,0 +1,12 @@
+# A replaced host took its successor's number
+
+**How it showed.** A run on A, B and C was resumed on A, B and D. Later B was lost, and `resume` with all four listed failed as `no majority`,
+saying that host2 had lost its data. If C answered only after the start, it was refused for good.
+
+**Found by:** a tester of the cluster under faults.
+
+**Cause.** D had taken C's number, so both disks claimed it, and the first in the cluster file won.
+
+**Fix.** The disk with the newer ledger keeps the number. The other gets a free one, also when it answers late.
+
+**Test.** `test_a_replaced_host_that_returns_joins_beside_its_successor`.
