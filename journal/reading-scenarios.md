@@ -68,7 +68,7 @@ with no self-loop in it. One router for each node cannot do both. Three ways wer
 | --- | --- |
 | Half the loop on each access link, taken off the node's edges | A path through a node is too short by that node's loop. |
 | A link for every pair of hosts | Exact, but 6,000 hosts need 18 million links. |
-| A router for each host that shares a node, joined to the middle of the loop and the middle of each edge | Exact unless a loop is longer than its edges allow. Links grow as hosts times degree. |
+| A router for each host that shares a node, joined to the middle of the loop and the middle of each edge | Exact, [if routes always prefer the loop](bug-shadow-hosts-left-their-self-loop.md). Links grow as hosts times degree. |
 
 We built the third, and a graph of one node needs only access links. Shadow's hosts also have different bandwidths up and
 down, and its runs go on to `stop_time`. Both became keys of our own, `access.upload` and `end_early`, so that no part of

@@ -53,7 +53,7 @@ struct LinkSpec {
   QueueSize queue;
   std::optional<QueueSize> ecn;
   bool down = false;
-  Duration route_penalty{};  // Delays no packet, but makes routes with more such links lose.
+  Duration route_penalty{};  // Delays no packet, but counts in choosing routes. It may be negative.
   // Only towards a guest: the chance that a packet is held back for up to `reorder_delay`, and that it comes twice.
   double reorder = 0;
   Duration reorder_delay = 1ms;

@@ -46,6 +46,12 @@ Json to_json(const LinkSpec& spec) {
   return json;
 }
 
+// It may be negative, so the range that is checked is that of the route's cost.
+Duration route_penalty_from(const Json& link) {
+  const auto penalty = static_cast<uint64_t>(link.value("route_penalty_ns", int64_t{0}));
+  return duration_from(link.at("latency_ns").get<uint64_t>() + penalty) - duration_from(link.at("latency_ns"));
+}
+
 LinkSpec spec_from(const Json& json) {
   const bool in_packets = json.contains("queue_packets");
   require(json.at("bits_per_second") > 0, "a link has no bandwidth");
@@ -55,7 +61,7 @@ LinkSpec spec_from(const Json& json) {
           .loss = json.at("loss"),
           .queue = {json.at(in_packets ? "queue_packets" : "queue_bytes"), in_packets},
           .down = json.at("down"),
-          .route_penalty = duration_from(json.value("route_penalty_ns", Json(0))),
+          .route_penalty = route_penalty_from(json),
           .reorder = json.value("reorder", 0.0),
           .reorder_delay = duration_from(json.value("reorder_delay_ns", Json(LinkSpec{}.reorder_delay.count()))),
           .duplicate = json.value("duplicate", 0.0)};

@@ -51,11 +51,7 @@ class GraphModel {
     for (size_t node = 0; node < nodes_.size(); ++node) {
       add_node(node, edges.empty());
     }
-    if (std::ranges::count_if(edges, [&](size_t edge) { return !add_edge(edge); }) > 0) {
-      warnings.emplace_back(
-          "some hosts that share a node are closer than its self-loop says, since the loop is longer than the node's "
-          "edges");
-    }
+    std::ranges::for_each(edges, [&](size_t edge) { add_edge(edge); });
   }
 
   Attachment attach_host(size_t node_number) {
@@ -76,7 +72,8 @@ class GraphModel {
 
   [[nodiscard]] LinkSpec link_of(size_t edge) const {
     LinkSpec link = unlimited_link(read_edge(graph_, edge, settings_));
-    link.route_penalty = direct_ ? kMaxLatency : Duration{};
+    // Scaling all costs changes no shortest path, and makes half of the shortest edge dearer than half a loop.
+    link.route_penalty = direct_ ? kMaxLatency : 4 * link.latency;
     return link;
   }
 
@@ -91,7 +88,7 @@ class GraphModel {
       throw InputError(
           fmt::format("node {} has several hosts, so it needs an edge to itself", graph_.node_ids[number]));
     }
-    const LinkSpec half = part_of(*node.loop, node.loop->latency / 2);
+    LinkSpec half = part_of(*node.loop, node.loop->latency / 2);
     if (has_no_edges) {
       node.access = {.latency = half.latency, .loss = half.loss};
       return;
@@ -100,11 +97,12 @@ class GraphModel {
     for (size_t host = 0; host < node.hosts; ++host) {
       node.routers.push_back(topology_.add_router(fmt::format("{}.{}", name, host)));
     }
+    // The loop costs routes nothing, so that it beats every way out along an edge and back, even a shorter one.
+    half.route_penalty = -half.latency;
     join(node, middle, half);
   }
 
-  // Returns false if the edge gives hosts of one node a way round that is shorter than their loop.
-  bool add_edge(size_t edge) {
+  void add_edge(size_t edge) {
     const Node& source = nodes_[graph_.edges[edge].source];
     const Node& target = nodes_[graph_.edges[edge].target];
     const LinkSpec whole = link_of(edge);
@@ -113,12 +111,12 @@ class GraphModel {
       join(source_is_single ? target : source, (source_is_single ? source : target).routers.front(), whole);
     } else {
       const RouterId middle = topology_.add_router(fmt::format("edge{}", edge));
+      // Lookahead goes by the least latency of any way, so the middle keeps as far as it can from a long loop.
       const Duration near =
           std::clamp(whole.latency / 2 + (source.half_loop() - target.half_loop()) / 2, Duration{}, whole.latency);
       join(source, middle, part_of(whole, near));
       join(target, middle, part_of(whole, whole.latency - near));
     }
-    return direct_ || source.half_loop() + target.half_loop() <= whole.latency;
   }
 
   void join(const Node& node, RouterId other, const LinkSpec& link) {

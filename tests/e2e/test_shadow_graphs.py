@@ -1,0 +1,54 @@
+"""Drawn graphs in Shadow's format, against the delays and losses that Shadow defines for them."""
+
+import itertools
+import random
+
+import pytest
+
+NODES = range(4)
+DATAGRAMS = 8  # Each has its own port, and so its own choice among equal routes.
+SLACK_NS = 20_000  # For the time on the hosts' own links.
+
+
+def gml(latencies_ns):
+    nodes = [f'node [ id {node} host_bandwidth_up "1 Gbit" host_bandwidth_down "1 Gbit" ]' for node in NODES]
+    edges = [
+        f'edge [ source {a} target {b} latency "{latency} ns" packet_loss {0.0 if a == b else 0.2} ]'
+        for (a, b), latency in latencies_ns.items()
+    ]
+    return f"graph [ directed 0 {' '.join(nodes + edges)} ]"
+
+
+def between_nodes(latencies_ns, shortest):
+    delays = latencies_ns | {(b, a): latency for (a, b), latency in latencies_ns.items()}
+    for via, a, b in itertools.permutations(NODES, 3) if shortest else ():
+        delays[a, b] = min(delays[a, b], delays[a, via] + delays[via, b])
+    return delays
+
+
+@pytest.mark.parametrize("shortest", [True, False], ids=["shortest paths", "own edges"])
+@pytest.mark.parametrize("seed", range(4))
+def test_each_pair_of_hosts_gets_shadows_delay_and_a_loop_loses_nothing(simclock, seed, shortest):
+    chance = random.Random(seed)
+    pairs = itertools.combinations_with_replacement(NODES, 2)
+    latencies_ns = {pair: chance.choice([1, 2_000_000, 5_000_000, 10_000_000, 10_000_000]) for pair in pairs}
+    node_of = {f"h{node}x{each}": node for node in NODES for each in range(chance.choice([1, 2, 3]))}
+    script = f"for to in {' '.join([*node_of] * DATAGRAMS)}; do echo >/dev/udp/$to/9; sleep 0.001; done"
+    process = {"path": "bash", "args": ["-c", script]}
+    run = simclock.run(
+        {
+            "general": {"stop_time": 2},
+            "network": {"use_shortest_path": shortest, "graph": {"type": "gml", "inline": gml(latencies_ns)}},
+            "hosts": {name: {"network_node_id": node, "processes": [process]} for name, node in node_of.items()},
+        }
+    )
+
+    delays = between_nodes(latencies_ns, shortest)
+    datagrams = [packet for packet in run.trace() if packet["protocol"] == "udp"]
+    assert len(datagrams) == DATAGRAMS * len(node_of) * (len(node_of) - 1)
+    for packet in datagrams:
+        ends = node_of[packet["src"]], node_of[packet["dst"]]
+        if packet["fate"] == "delivered":
+            assert 0 <= packet["arrival_ns"] - packet["sent_ns"] - delays[ends] < SLACK_NS, packet
+        else:
+            assert ends[0] != ends[1], packet
