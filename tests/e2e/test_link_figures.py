@@ -147,3 +147,13 @@ def test_many_guests_on_one_router_are_planned_in_little_memory(simclock):
     assert status == 0
     # A list of every pair of them would take 576 MB.
     assert usage.ru_maxrss < 300_000
+
+
+def test_an_uplink_counts_no_drop_that_the_trace_gives_to_a_partition(simclock):
+    pinger = {"run": "ping -q -c 100 -i 0.01 -W 1 b", "access": {"loss": "30%"}, "expect": "any"}
+    cut = {"at": "300ms", "for": "500ms", "partition": [["a"], ["b"]]}
+    run = simclock.run({"duration": "5s", "guests": {"a": pinger, "b": {"run": "sleep 4"}}, "events": [cut]})
+    trace = run.trace()
+    assert sum(packet["fate"] == "partition" for packet in trace) > 20
+    traced = sum(packet["dropped_on"].startswith("a>") for packet in trace)
+    assert sum(row["drops"] for row in run.trace(format="links") if row["from"] == "a") == traced > 0

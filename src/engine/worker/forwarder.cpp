@@ -105,12 +105,9 @@ void Forwarder::set_off() {
     }
     OwnedTransit packet(launched_[next].packet);
     const uint32_t uplink = launched_[next].local;
-    // Having no way to go counts before being lost on the uplink.
-    const Fate fate = packet->fate;
     note_joining(uplink, packet->sent);
     apply(ports_[uplink].port.carry(packet->sent, packet->departed, packet->size, history_, ports_[uplink].id), uplink,
           *packet);
-    packet->fate = fate == Fate::kDelivered ? packet->fate : fate;
     if (const auto local = turn(uplink, *packet)) {
       wait_at(*local, std::move(packet));
     }
@@ -310,8 +307,11 @@ void Forwarder::note_trouble(network::Port::Outcome outcome, uint32_t local, Tra
     troubles_[local].peak_queue_bytes = std::max(troubles_[local].peak_queue_bytes, outcome.queued_bytes);
   }
   if (outcome.fate != Fate::kDelivered) {
-    ++troubles_[local].drops;
-    packet.fate = outcome.fate;
+    // Having no way to go counts before being lost on the uplink, in the link's figures as in the trace.
+    if (!packet.dropped()) {
+      ++troubles_[local].drops;
+      packet.fate = outcome.fate;
+    }
     packet.dropped_at = packet.port;
     packet.at += history_.least_delay(packet.port);
   }
