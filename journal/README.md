@@ -104,16 +104,19 @@ The design rests on seven decisions. The first entry under each explains it, and
 ## Bugs
 
 Each entry says how the bug showed, its cause, the fix, the test, the tries that failed and the cost. The README lists
-[those that are open](../README.md#known-issues).
+[those that are open](../README.md#known-issues). All the finders were models. A bug whose entry names none was found in the survey of
+0.3.0, by [a check of the promises](promise-checks.md), or by whoever was mending or trying to break the code around it.
 
 - [The host's timer cleared a guest's ID flag](bug-a-tick-cleared-the-id-flag.md)
 - [Records that were never saved bound the epochs after them](bug-abandoned-ending-becomes-the-result.md)
 - [An agent aborted when a real-time signal killed its worker](bug-agent-aborts-on-a-real-time-signal.md)
 - [`resume` made two hosts of an agent that was listed twice](bug-agent-listed-twice.md)
+- [Gigabytes of messages of one size, and then of another, failed the run](bug-arena-kept-freed-blocks-for-one-size.md)
 - [AVX-512's registers were lost or ignored](bug-avx512-state-was-lost.md)
 - [Background traffic on a link that an event had changed differed after a restore](bug-background-after-a-restore.md)
 - [Background traffic gave wrong queues and losses](bug-background-queues-and-losses.md)
 - [A guest's crash left the run `running` for ever](bug-backtrace-meets-a-closed-folder.md)
+- [A backup by hard links failed a live run's host, and then changed](bug-backup-failed-a-live-host.md)
 - [sendmmsg repeated bytes after a signal](bug-batch-repeats-bytes.md)
 - [Both copies stayed on one machine after another machine's host was back](bug-both-copies-on-one-machine.md)
 - [Cache misses were free at first, and a few scattered lines were priced as memory](bug-cache-model-misprices-new-and-scattered-data.md)
@@ -126,6 +129,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A `collect` that failed midway left a guest with part of its files](bug-collect-leaves-half-the-files.md)
 - [`collect` called a ledger saved that only one host had](bug-collect-shows-an-uncommitted-ledger.md)
 - [`collect` waited for a silent host once for each large file](bug-collect-waits-for-each-file.md)
+- [The peer of a collected Unix socket was reset](bug-collected-socket-reset-its-peer.md)
 - [`core_at` changed the run](bug-core-at-changed-the-run.md)
 - [A core file made the host supply all of a program's shared memory](bug-core-file-fills-host.md)
 - [A corked TCP sender crawled once its guest's buffers were used up](bug-corked-sender-crawled-without-memory.md)
@@ -138,15 +142,19 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [`/dev/shm` had no size](bug-dev-shm-had-no-size.md)
 - [A disk that failed as the first workers started refused the run](bug-disk-fault-at-the-start-refused-the-run.md)
 - [A host that was told twice to hold wrote its checkpoint twice](bug-doubled-hold-rewrote-a-checkpoint.md)
+- [Code that could not be rewritten got the host's answers](bug-doubtful-code-saw-the-host.md)
 - [Early write-back flooded the disk, and waiting for it returned at once](bug-early-write-back-flooded-the-disk.md)
 - [The example of a cut-off etcd leader, and its test, assumed one round of election](bug-etcd-test-assumes-one-round.md)
-- [A split of many hosts ran out of tries before it was understood](bug-even-split-runs-out-of-cuts.md)
+- [An even split failed a run whose coordinator reached every host](bug-even-split-runs-out-of-cuts.md)
 - [Every waiter paid for one wake-up](bug-every-waiter-pays-for-a-wake-up.md)
+- [A fork that failed for lack of memory panicked a VM](bug-failed-fork-panicked-a-vm.md)
 - [One failed read deleted a host's vote and ledger](bug-failed-read-deleted-votes.md)
 - [A `resume` that failed could say that less was saved than its folder showed](bug-failed-resume-shows-more-than-is-saved.md)
 - [A plain partition was reported as disks rolled back](bug-false-two-histories.md)
+- [Fences and flushes were nearly free](bug-fences-and-flushes-were-nearly-free.md)
 - [Metrics, tables and readers gave figures from part of their input](bug-figures-from-part.md)
 - [A folder that a failed try had made was never synced into its parent](bug-folder-of-a-failed-try-was-never-synced.md)
+- [A guest received datagrams that nobody had sent](bug-fragments-of-two-datagrams-were-joined.md)
 - [Deleting or truncating a large cached file took no time](bug-freeing-cached-pages-was-free.md)
 - [A VM that was killed with a full disk came back read-only](bug-full-vm-disk-came-back-read-only.md)
 - [A futex that was unmapped during a wait aborted the worker](bug-futex-unmapped-during-wait.md)
@@ -163,14 +171,16 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [No VM booted on a host that has /dev/sda](bug-host-with-sda-booted-no-vm.md)
 - [Hosts whose CPUs or decoders differed shared a run unseen](bug-hosts-whose-cpus-differ.md)
 - [A host whose disk hung kept its workers after the run had left it](bug-hung-disk-keeps-its-workers.md)
+- [A disk that hung on a sent file held up a run's start for a minute](bug-hung-join-held-up-the-start.md)
 - [A read or write that hung was never noticed](bug-hung-reads-unnoticed.md)
 - [Idle connections without the key shut out those with it](bug-idle-connections-shut-out-the-key.md)
 - [The comparison with Linux failed on an incast, and the idle round trip's test was loose](bug-incast-compared-at-unequal-computing-time.md)
 - [Sequences that shared a descriptor got no read-ahead](bug-interleaved-reads-got-no-read-ahead.md)
+- [Ctrl-C was ignored while hosts joined](bug-interrupts-ignored-while-hosts-join.md)
 - [A folder that was pruned meanwhile cut a host's inventory short](bug-inventory-cut-short.md)
 - [The cluster's key reached the results](bug-key-reached-results.md)
 - [A kill undid truncations that were saved, and kept attributes and room that were not](bug-kill-mishandled-sizes-attributes-and-room.md)
-- [A large copy cost less for each byte than one within the first cache](bug-large-copies-were-cheaper-than-small-ones.md)
+- [Going through memory paid for no bandwidth](bug-large-copies-were-cheaper-than-small-ones.md)
 - [An order that arrived late on an old connection deafened hosts, or ended the next coordinator](bug-late-orders-from-old-connections.md)
 - [After a restore, packets for a worker's own guests were handled late](bug-late-packets-after-a-restore.md)
 - [Whether a link had a row could depend on the plan, if an event made it faster](bug-link-rows-depended-on-the-plan.md)
@@ -188,12 +198,16 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Work on much memory froze every other thread of its core](bug-long-kernel-work-freezes-a-core.md)
 - [A loop of stubs or of returns was never stopped](bug-loops-with-no-stopping-point.md)
 - [Losses that a host reported itself counted against no limit](bug-losses-without-limit.md)
+- [A reader with `SO_RCVLOWAT` crawled once its guest's TCP memory was used up](bug-low-water-mark-crawled-without-memory.md)
 - [A flipped bit in an earlier release's manifest gave part of the run](bug-manifest-without-a-checksum.md)
 - [A restore lost what a mapping had stored past a file's end](bug-mapped-bytes-past-the-end-lost-at-restore.md)
 - [Stores to a mapping were never written in the background](bug-mapped-stores-never-written-in-the-background.md)
-- [A read-only mapping of a given file never showed later writes](bug-mapping-missed-later-writes.md)
+- [A mapping of a given file never showed later writes](bug-mapping-missed-later-writes.md)
 - [A mapping of a cold file paid for all its pages at once, or never](bug-mapping-pays-for-the-wrong-pages.md)
+- [`cpu: measured` charged twice for a first touch](bug-measured-charged-first-touches-twice.md)
+- [`cpu: measured` charged for the simulator's own traps](bug-measured-charged-for-traps.md)
 - [A metric read a number that a signal had cut short](bug-metric-cut-by-a-signal.md)
+- [A host that lacked a file which guests had used ended a recovery](bug-missing-program-ended-a-recovery.md)
 - [A modelled host said that it had finished pruning when it had not](bug-model-answered-before-it-had-pruned.md)
 - [Over 2 GiB of output between two cuts aborted the worker](bug-much-output-in-one-round.md)
 - [A guest lost its nested task flag at instants of real time](bug-nested-task-flag-was-lost.md)
@@ -201,33 +215,45 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [nice starved threads on several cores](bug-nice-starves-on-several-cores.md)
 - [One entry that could not be unpacked lost every guest's files](bug-one-entry-loses-all-files.md)
 - [One lost host filled the survivors' disks in turn, and the run failed for good](bug-one-lost-host-fills-the-other-disks.md)
+- [A host with another version of a program could end a recovery](bug-one-other-program-ended-a-recovery.md)
 - [One VM's trouble lost every guest's files](bug-one-vm-lost-every-guests-files.md)
 - [`collect` and `resume` cut sound output before they could replace it](bug-output-cut-before-replaced.md)
 - [Damage between a worker's write and the agent's checksum was committed as sound](bug-pack-damaged-before-its-checksum.md)
 - [Packets kept during a pause panicked a VM's kernel](bug-packets-after-a-pause-panicked-a-vm.md)
 - [The packets of a paused guest got their fate too early](bug-packets-of-a-paused-guest.md)
+- [Full pipes and Unix sockets exhausted a guest's kernel and failed the run](bug-pipes-and-unix-sockets-exhaust-arena.md)
 - [Plans did not know guests' sizes, so runs failed with no fault](bug-plans-do-not-know-guests-sizes.md)
 - [The tests' search for stray pointers raised false alarms](bug-pointer-scan-false-alarm.md)
-- [PostgreSQL's scan is more than 1.7 times too quick](bug-postgresql-scan-is-too-quick.md)
+- [PostgreSQL's scan seemed more than 1.7 times too quick](bug-postgresql-scan-is-too-quick.md)
 - [A thread paid for other work's cache misses](bug-prices-did-not-add-up.md)
 - [/proc/self/exe named another file after an upgrade](bug-proc-exe-is-only-a-path.md)
 - [A program behind a link was run as changed, if it changed before its first start](bug-program-behind-a-link-run-as-changed.md)
 - [A quiet UDP socket was refused beside a TCP upload](bug-quiet-socket-refused-beside-bulk.md)
+- [`no majority` hid why the hosts could not join](bug-reason-hid-why-hosts-were-refused.md)
+- [A recovery named hosts twice, and members as lost](bug-recovery-named-members-as-lost.md)
+- [A refused command removed a folder that another was about to use](bug-refused-command-took-anothers-folder.md)
 - [Stalled connections timed out once a guest's TCP buffers held 3 GiB](bug-refused-data-ended-stalled-connections.md)
+- [A run failed as `does not fit` while an old file was being removed](bug-removed-file-still-took-its-room.md)
+- [A replaced host took its successor's number](bug-replaced-host-took-its-successors-seat.md)
 - [A reset during a blocked write read as an orderly end](bug-reset-read-as-a-clean-end.md)
 - [The results' own files were not synced, and a `collect` that was cut short barred the next](bug-results-not-synced.md)
 - [A retired block led back to itself](bug-retired-block-led-to-itself.md)
 - [A host that returned to a lone one gave up its checkpoint before it had the newer one](bug-returning-host-pruned-before-copying.md)
 - [After a rollback of the disks, a summary showed more than it called saved](bug-rolled-back-disks-lowered-the-saved-point.md)
 - [A rotten pack failed a run on two hosts, though the other copy was sound](bug-rotten-pack-of-two-hosts.md)
+- [A running program's file could be opened for writing](bug-running-program-could-be-written.md)
 - [One scan evicted the pages that were in use](bug-scan-evicted-the-hot-pages.md)
 - [The setup and the files sent apart were not kept as two sound copies](bug-scenario-files-had-one-copy.md)
 - [Scenarios and flags were silently misread](bug-scenarios-silently-misread.md)
 - [Python and Java aborted the worker before Linux 6.7](bug-sealed-copy-on-older-linux.md)
-- [A short transfer through a shallow queue can be 15% quicker than Linux's](bug-short-transfers-through-shallow-queues.md)
-- [The clock runs on for a moment past a silent host without guests](bug-silent-host-without-guests.md)
+- [A second link to a given file undid its synced changes](bug-second-link-undid-a-write.md)
+- [Hosts on one node of a Shadow graph got another edge's latency and loss](bug-shadow-hosts-left-their-self-loop.md)
+- [Shared memory did not count against a control group's limit](bug-shared-memory-escaped-the-groups-limit.md)
+- [Short spells of misses were charged in part or not at all](bug-short-spells-of-misses-were-free.md)
+- [A short transfer through a shallow queue was 15% quicker or 17% slower than Linux's](bug-short-transfers-through-shallow-queues.md)
+- [The clock ran on past a silent host without guests](bug-silent-host-without-guests.md)
+- [Alarms that were slow to arrive overflowed the worker's signal stack](bug-slow-alarms-overflowed-the-signal-stack.md)
 - [A slow packet between workers stopped the skipping of time](bug-slow-packets-stop-the-skipping-of-time.md)
-- [Six small things differ from Linux in a process guest, and a VM's random walk is called stuck](bug-small-differences-from-linux.md)
 - [`mincore`, `madvise`, `mremap` and `fxsave` differed from Linux](bug-small-faults-of-memory-calls.md)
 - [Small files exhausted memory instead of being refused](bug-small-files-exhaust-memory.md)
 - [`cpu.speed` did not divide the time of processes that share a core](bug-speed-missed-shared-cores.md)
@@ -235,7 +261,10 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Stalled connections exhausted a guest's kernel and aborted its worker](bug-stalled-connections-exhaust-arena.md)
 - [A flood just under a core's limit stopped every thread](bug-steady-flood-stops-threads.md)
 - [A stepped branch did not wait for a cold mapped page](bug-stepped-branch-skipped-its-wait.md)
+- [A stop did not interrupt calls](bug-stop-did-not-interrupt-calls.md)
 - [A stopped process took wake-ups that were meant for others](bug-stopped-process-takes-wake-ups.md)
+- [Stores through a mapping left the file's times alone](bug-stores-left-the-files-times-alone.md)
+- [Stores through a mapping took no room in memory, and outran the disk](bug-stores-took-no-room-and-outran-the-disk.md)
 - [Ordinary pointer bugs changed a neighbour or killed the worker](bug-stray-pointers-reached-others.md)
 - [A study gave runs one copy, or stopped, when hosts came and went](bug-study-and-its-hosts.md)
 - [A study deleted a run that had lost its summary, and replaced the user's own files](bug-study-deletes-files.md)
@@ -246,36 +275,48 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A guest's sync saved changes that it never wrote](bug-sync-saved-what-it-never-wrote.md)
 - [A sync chased other threads' writes, and stores to a mapping took no time to sync](bug-sync-took-the-wrong-time.md)
 - [TCP was slower than Linux's on short paths with loss, and under reordering](bug-tcp-slow-on-short-or-reordering-paths.md)
+- [Tests shared the folder that pytest was started in](bug-tests-shared-the-folder-they-were-started-in.md)
 - [Tests failed, or passed without their fault, when a run ended before it](bug-tests-whose-runs-end-before-the-fault.md)
-- [Tight disks cost more speed and checkpoints than they need](bug-tight-disks-cost-speed-and-checkpoints.md)
+- [Tight disks cost more speed and checkpoints than they needed](bug-tight-disks-cost-speed-and-checkpoints.md)
 - [A deleted timer's signal killed the program after an exec](bug-timer-signal-outlives-exec.md)
+- [An uplink's figures counted drops that the trace gave to a partition](bug-uplink-counted-a-partitions-drops.md)
 - [A `resume` that reached no host made `verify` fail](bug-verify-fails-after-a-resume-without-hosts.md)
 - [`verify` failed sound runs that had not ended](bug-verify-fails-unfinished-runs.md)
 - [A VM on a slow disk booted into the run](bug-vm-booted-into-the-run.md)
 - [A VM's clock was 100 s ahead near 1970](bug-vm-clock-wrong-near-1970.md)
-- [A VM computes for free (open)](bug-vm-computes-for-free.md)
+- [A VM computed for free](bug-vm-computes-for-free.md)
 - [A deep folder in a VM lost every guest's files](bug-vm-deep-folders-lost-files.md)
 - [A VM differed on every run where `personality` was refused](bug-vm-differed-with-random-addresses.md)
 - [A VM's `disk.size` was cut to 16 GiB with no word](bug-vm-disk-size-was-cut.md)
+- [A VM dropped what a call had written to a lazily freed page](bug-vm-dropped-what-a-call-wrote.md)
 - [Two failures of a VM named the wrong cause or cure](bug-vm-failures-gave-wrong-advice.md)
+- [A VM's signal handlers were told of an earlier fault](bug-vm-handlers-were-told-of-an-earlier-fault.md)
+- [A VM accepted `disk.writeback` and ignored it](bug-vm-ignored-disk-writeback.md)
 - [A VM's kernel spun for ever, waiting for a program that it had killed](bug-vm-kernel-spun-for-a-killed-program.md)
 - [A VM lost signals that had waited through a pause](bug-vm-lost-signals-kept-through-a-pause.md)
 - [A VM asked its host for mappings that hosts treat differently](bug-vm-mappings-depended-on-the-host.md)
 - [A VM's program got SIGSEGV at the host's limit on mappings](bug-vm-met-the-hosts-mapping-limit.md)
 - [A VM that ran out of memory stopped the clock](bug-vm-out-of-memory-stopped-the-clock.md)
+- [A VM paid for a string again after each signal](bug-vm-paid-for-a-string-again.md)
 - [A VM's programs began with the host's vector registers](bug-vm-programs-began-with-host-registers.md)
 - [A VM's programs ran on the host when its kernel died](bug-vm-programs-ran-on-the-host.md)
+- [A VM's programs read the host's `rdrand`](bug-vm-programs-read-the-hosts-rdrand.md)
+- [A VM ran whatever could be read](bug-vm-ran-data.md)
 - [A VM's random bytes depended on later events](bug-vm-randomness-depended-on-later-events.md)
 - [A request beside bulk flows took twice as long in a VM](bug-vm-requests-waited-behind-bulk.md)
 - [A signal's frame in a VM overwrote the memory below a small alternate stack](bug-vm-signal-frame-overflowed-its-stack.md)
 - [Signal handlers in a VM changed AVX-512 registers](bug-vm-signal-handlers-changed-registers.md)
 - [Sockets' buffers stopped at 208 KiB in a VM](bug-vm-socket-buffers-were-small.md)
 - [A VM that died in its replay stayed dead](bug-vm-stayed-dead-after-replay.md)
+- [A VM's program left its translations at `iret`](bug-vm-stopped-its-clock-after-iret.md)
+- [A VM whose system calls were slow was called stuck](bug-vm-with-slow-calls-was-called-stuck.md)
 - [Calls to the vsyscall page failed in a VM](bug-vsyscall-failed-in-a-vm.md)
 - [A shared warm-up could hold another run's link event](bug-warm-up-holds-another-runs-event.md)
-- [A warm-up keeps the room that its runs' files need](bug-warm-up-keeps-the-room-of-files.md)
+- [A warm-up kept the room that its runs' files needed](bug-warm-up-keeps-the-room-of-files.md)
+- [The way to the results was misread, and not all of it was synced](bug-way-to-the-results.md)
 - [A woken thread waited beside idle cores](bug-woken-thread-waits-beside-idle-cores.md)
 - [Faults on forked and shared pages were free](bug-work-on-many-pages-is-free.md)
 - [New workers raced the removal of the last ones' files](bug-workers-raced-the-removal-of-old-files.md)
+- [Workers could run on two kinds of core](bug-workers-ran-on-two-kinds-of-core.md)
 - [`disk.writeback` saved changes through a dead disk](bug-writeback-saved-through-a-dead-disk.md)
-- [The ZooKeeper example seldom ends with another digest](bug-zookeeper-seldom-has-another-digest.md)
+- [The ZooKeeper example seldom ended with another digest](bug-zookeeper-seldom-has-another-digest.md)
