@@ -126,3 +126,13 @@ def test_a_given_file_with_a_second_link_keeps_its_changes(simclock, change):
     run = simclock.run({"duration": "60s", "guests": {"a": {"files": ["app"], "run": ["sh", "-c", script]}}})
     assert run.stdout("a") == "new\n2\n"
     assert (run.files("a") / "app/db/data").read_text() == "new\n"
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_given_file_goes_into_a_given_folder_in_either_order(simclock, order):
+    (simclock.folder / "conf").mkdir()
+    for name in "conf/a", "conf/b", "mine":
+        (simclock.folder / name).write_text(f"{name}\n")
+    files = dict([("conf/c", "mine"), ("conf/b", "mine"), ("conf", "conf")][::order])
+    run = simclock.run({"duration": "1s", "guests": {"a": {"files": files, "run": "cat conf/a conf/b conf/c"}}})
+    assert run.stdout("a").split() == ["conf/a", "mine", "mine"]

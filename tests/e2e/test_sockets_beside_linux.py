@@ -57,6 +57,15 @@ for _ in range(5):
     time.sleep(0.1)
 print([error_of(lambda: peer.recv(9, socket.MSG_DONTWAIT)) for peer, _ in pairs] == [None, None, errno.ECONNRESET, None])
 """,
+    "a_bind_that_fails_leaves_the_unread_bytes": """
+listener = socket.create_server(("127.0.0.1", 8080))
+client, server = socket.create_connection(("127.0.0.1", 8080)), listener.accept()[0]
+server.shutdown(socket.SHUT_WR)
+client.send(b"data")
+client.close()
+time.sleep(0.1)
+print(error_of(lambda: server.bind(("127.0.0.1", 8080))) is not None and server.recv(9) == b"data")
+""",
     "a_users_pipes_may_not_all_be_large": """
 if os.getuid() == 0:
     os.setuid(1000)

@@ -60,6 +60,9 @@ std::vector<GuestFile> read_files(const Field& guest, Bundle& bundle) {
       entry.fail(fmt::format("duplicate name: two files would be called '{}'", name.string()));
     }
     files.push_back({name.string(), entry.blame([&] { return bundle.add(source); })});
+    // A folder must be in place before what goes into it.
+    std::ranges::stable_partition(files,
+                                  [&](const GuestFile& file) { return !file.name.starts_with((name / "").string()); });
   }
   return files;
 }

@@ -74,6 +74,20 @@ SyscallResult after_growth(Thread& thread, SyscallResult result, Range opened = 
   return result;
 }
 
+// A file's pages become the process's own wherever a private mapping may write to them, as they would at a store.
+void populate_pages(Thread& thread, Range range) {
+  memory_of(thread).populate(range);
+  for (const machine::Region& region : memory_of(thread).regions().overlapping(range)) {
+    const bool copies = region.file && !region.shared && (region.protection & PROT_WRITE) != 0;
+    for (Range rest = copies ? region.range.within(range) : Range{}; !rest.empty(); rest.start += kPageSize) {
+      const UserPtr<uint8_t> first{rest.start};
+      if (const Result<uint8_t> byte = first.read(); !byte || !first.write(*byte)) {
+        break;
+      }
+    }
+  }
+}
+
 // The use of a library and of code cannot be watched.
 bool reads_file_at_once(int protection, int flags) {
   return (flags & MAP_ANONYMOUS) == 0 && protection != PROT_NONE &&
@@ -106,7 +120,7 @@ SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int pr
   const uint64_t start = TRY(memory_of(thread).map(request));
   const Range writable = writable_pages(start, length, protection);
   if ((flags & (MAP_POPULATE | MAP_LOCKED)) != 0) {
-    memory_of(thread).populate(writable);
+    populate_pages(thread, writable);
   }
   return after_growth(thread, static_cast<int64_t>(start), writable);
 }
@@ -151,8 +165,8 @@ Status discard(Thread& thread, Range range) {
 
 Status populate(Thread& thread, Range range) {
   TRY(require_mapped(thread, range));
-  memory_of(thread).populate(range);
   fetch_mapped_pages(thread, range);
+  populate_pages(thread, range);
   note_mapping_call(thread.process());
   return {};
 }

@@ -83,9 +83,9 @@ void TcpSocket::disconnect() {
   waiters.notify();
 }
 
-// A connection that has ended has given its port back.
+// A connection that has ended has given its port back. Here it keeps it for as long as it has bytes to be read.
 Status TcpSocket::bind(Thread& thread, const SocketAddress& address) {
-  if (endpoint_ && is_over(connection().state())) {
+  if (endpoint_ && is_over(connection().state()) && connection().unread_bytes() == 0) {
     disconnect();
   }
   return InetSocket::bind(thread, address);

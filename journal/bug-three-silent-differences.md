@@ -1,0 +1,21 @@
+# A given file vanished, a populated mapping was no copy, and a failed bind lost data
+
+**How it showed.** In three ways, a process guest had other data than a VM guest.
+
+1. With `files: {conf/b: mine, conf: conf}` there was no `conf/b`.
+2. A private writable mapping made with `MAP_POPULATE` showed later writes to its file.
+3. A `bind` that failed, on a TCP connection that had ended, threw away its unread bytes.
+
+**Found by:** a tester of guests (model-run).
+
+**Causes.** The folder replaced the one that had been made for the file. Populating only counted the pages. And `bind` first let go
+of the connection, to give its port back.
+
+**Fixes.** A folder now goes before the entries inside it, for both kinds of guest. Populating and `mlock` store to each such page. A
+connection with unread bytes stays.
+
+**Tests.** `test_a_given_file_goes_into_a_given_folder_in_either_order` in `test_files.py`, `conformance.files.populating_copies`, and
+`a_bind_that_fails_leaves_the_unread_bytes` in `test_sockets_beside_linux.py`.
+
+**Cost.** Populated pages now take the host's memory, as they take Linux's. Until its bytes have been read, such a socket gives
+`EINVAL` to any `bind`, where Linux may allow one.
