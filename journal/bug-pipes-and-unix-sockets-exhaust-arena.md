@@ -18,3 +18,6 @@ The arena [has since learnt](bug-arena-kept-freed-blocks-for-one-size.md) to reu
 
 **Open.** Linux with 16 GiB would hold more than 6. A larger arena would move every guest's addresses, which was not tried.
 `test_sockets_may_hold_most_of_a_large_memory` is expected to fail, and is run only with `--runxfail`.
+
+**Tries at breaking.** 2,000 rounds of pipes, FIFOs, splices and sockets that hold themselves left no charge and none of the user's room
+for pipes behind, and nor did a `kill` with 40 MB queued. `MemAvailable` fell by 41.0 MB for those, and by 41.8 in a VM.

@@ -12,3 +12,6 @@ and the dynamic loader are only checked. As on Linux, the descriptor from `memfd
 **Test.** `conformance.process.busy_text`.
 
 **Cost.** A script that overwrites a running program now fails, as on Linux. A program that unmaps all of its own file loses its claim.
+
+**Tries at breaking.** One file was overwritten at once after it had exited, been killed, run another program in its place, and failed to
+start, twelve times over under each CPU model. No claim outlasted its use.

@@ -37,3 +37,8 @@ and took four times as long, where Linux had none. But Linux remembers a destina
 
 **Cost.** An idle connection grew from 544 to 568 bytes, and a sender with several blocks allocates a list of them. Results of runs
 with bulk transfers change.
+
+**Tries at breaking.** 360 connections in 30 runs, 12 of them with a VM at one end, had random buffers, segment sizes, clamps and corks, under
+loss, reordering and duplicates. Writers fell silent after writes that were cut short by a full buffer or a bad pointer. Every byte arrived,
+none stalled, and six runs that lost a host kept their digests. With `cpu: modelled` in both kinds, the two rows of shallow queues that are
+compared under `cpu: free` are 0.0% and 8.2% over Linux's.

@@ -31,3 +31,9 @@ A program that keeps storing to more separate runs of pages than about a third o
 
 **Open.** A load from a hole in memory takes no room, where Linux's does. Nor does a store through a mapping that is or was
 executable, since the watches on generated code open its pages. `test_these_uses_of_a_hole_in_memory_take_room` is expected to fail.
+
+**Tries at breaking.** 114 runs each made 2,500 random steps against a model of the file: stores, calls that use mapped buffers, syncs of
+all kinds, holes, truncations, `mremap`, `mprotect` and forks, with as little as 28 MiB of memory. No byte was wrong, a `kill` left just what
+was synced, and the half that also lost a host kept their digests. SQLite with `mmap_size` in both journal modes, and Java's mapped buffers, lost
+no confirmed write in four kills, nor etcd in two, and kept their digests through a restore. Stacks, signal frames, clock readings, spin locks
+and robust mutexes in cold or clean pages worked. What differed from a VM was [the file's times](bug-stores-left-the-files-times-alone.md).

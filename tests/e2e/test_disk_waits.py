@@ -325,6 +325,25 @@ def test_a_private_mapping_of_a_given_file_shows_later_writes(simclock):
     assert figures_of(simclock, script, files=["data"]) == ["new"]
 
 
+REWRITTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="rewriting a call site copies its page")
+
+
+@pytest.mark.parametrize("cpu", ["modelled", pytest.param("free", marks=REWRITTEN)])
+def test_mapped_code_that_has_made_calls_shows_later_writes(simclock, cpu):
+    script = """
+        fd = new("code")
+        # push $1; getppid; compare its result as libc does; pop %rax; ret
+        os.write(fd, bytes.fromhex("6a01 b86e000000 0f05 483d00f0ffff 58 c3"))
+        libc = ctypes.CDLL(None)
+        libc.mmap.restype = ctypes.c_void_p
+        code = ctypes.CFUNCTYPE(ctypes.c_int)(libc.mmap(0, 4096, mmap.PROT_READ | mmap.PROT_EXEC, mmap.MAP_PRIVATE, fd, 0))
+        before = [code() for _ in range(50)]
+        os.pwrite(fd, bytes([2]), 1)
+        report(before[-1], code())
+    """
+    assert figures_of(simclock, script, cpu=cpu) == [1, 2]
+
+
 @pytest.mark.parametrize("restored_after", [2, 6], ids=["before the change", "after it"])
 def test_a_shared_mapping_of_a_given_file_follows_it_through_a_restore(simclock, restored_after):
     (simclock.folder / "data").write_bytes(bytes(65536))
