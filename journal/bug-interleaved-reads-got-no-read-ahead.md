@@ -16,3 +16,5 @@ But 65 sequences took 13 times Linux's time, and a file that was opened for each
 run of cached pages also reads ahead, and they take 1.2 and 1.9 times Linux's
 (`test_a_sequence_that_no_descriptor_remembers_is_read_ahead`). Random reads that go on until most of a file is cached became 12% quicker
 than on Linux, where they had been 1% slower. Those of a file larger than the memory stayed within 1%.
+
+Reads that should get none were then tried: at random, backwards, strided, in threes and unaligned. Each took within 1% of a VM's time.

@@ -61,8 +61,8 @@ std::vector<GuestFile> read_files(const Field& guest, Bundle& bundle) {
     }
     files.push_back({name.string(), entry.blame([&] { return bundle.add(source); })});
     // A folder must be in place before what goes into it.
-    std::ranges::stable_partition(files,
-                                  [&](const GuestFile& file) { return !file.name.starts_with((name / "").string()); });
+    std::stable_partition(files.begin(), files.end(),
+                          [&](const GuestFile& file) { return !file.name.starts_with((name / "").string()); });
   }
   return files;
 }
