@@ -19,3 +19,6 @@ list and read the runs. Both are refused.
 on the way, and those that the agent makes have mode 755 at most. An owner that the agent's user namespace does not map passes, since
 root looks the same there. An agent below another user's folder, as root's in a home folder, is now refused.
 `test_an_agent_refuses_a_folder_that_others_can_move_away` and the test after it show this.
+
+**Tries at breaking:** by a review of the check of the folders above, model-run. A folder whose access list lets another user write shows only
+as writable by its group, and passed. The list is now read: `test_an_agent_refuses_a_folder_whose_access_list`.

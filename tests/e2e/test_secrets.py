@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import struct
 import subprocess
 import tempfile
 from pathlib import Path
@@ -184,3 +185,14 @@ def test_an_agent_takes_a_folder_below_a_sticky_one_or_one_whose_owner_it_cannot
         os.chown(simclock.folder / "unmapped", 1234, -1)
     words = ["agent", *flags(dict(listen="127.0.0.1:0", data="unmapped/data", key_file="key"))]
     assert simclock.spawn(words, ["unshare", "-Ur"], stdout=subprocess.PIPE).stdout.readline().startswith(b"Listening")
+
+
+@pytest.mark.parametrize("tag, rights, is_refused", [(2, 7, True), (8, 7, True), (2, 5, False)])
+def test_an_agent_refuses_a_folder_whose_access_list_lets_others_write(simclock, tag, rights, is_refused):
+    simclock("keygen", "key")
+    (simclock.folder / "listed").mkdir()
+    # For the owner, the group, the mask and others, and then for a named user (2) or group (8).
+    entries = sorted([(1, 7, -1), (4, 5, -1), (16, 7, -1), (32, 5, -1), (tag, rights, 54321)])
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    os.setxattr(simclock.folder / "listed", "system.posix_acl_access", acl)
+    assert (start_agent(simclock, "listed/data", "key").stdout.readline() == b"") == is_refused

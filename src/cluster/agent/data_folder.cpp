@@ -2,7 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/limits.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <sstream>
@@ -18,6 +22,7 @@ namespace {
 namespace fs = std::filesystem;
 
 bool is_trusted(uid_t owner) { return owner == geteuid() || owner == 0; }
+bool is_trusted_group(gid_t group) { return group == getegid() || group == 0; }
 
 // In a user namespace, all whom it does not map show as one user, and root may be among them.
 bool is_unmapped(uid_t owner) {
@@ -46,8 +51,23 @@ void check_owner(const fs::path& path) {
   }
 }
 
+// The mode's group bits are then only a limit on those whom the list names.
+bool lets_others_write_by_acl(const fs::path& folder) {
+  std::string list(XATTR_SIZE_MAX, '\0');
+  const ssize_t size = getxattr(folder.c_str(), "system.posix_acl_access", list.data(), list.size());
+  for (ssize_t at = sizeof(posix_acl_xattr_header); at < size; at += sizeof(posix_acl_xattr_entry)) {
+    const auto entry = load<posix_acl_xattr_entry>(as_view(list).data() + at);
+    if ((entry.e_perm & ACL_WRITE) != 0 && ((entry.e_tag == ACL_USER && !is_trusted(entry.e_id)) ||
+                                            (entry.e_tag == ACL_GROUP && !is_trusted_group(entry.e_id)))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void check_writers(const fs::path& folder, const struct stat& status) {
-  const mode_t writable_by_others = S_IWOTH | (status.st_gid == getegid() || status.st_gid == 0 ? 0 : S_IWGRP);
+  const mode_t writable_by_others =
+      S_IWOTH | (is_trusted_group(status.st_gid) && !lets_others_write_by_acl(folder) ? 0 : S_IWGRP);
   if ((status.st_mode & writable_by_others) != 0 && (status.st_mode & S_ISVTX) == 0) {
     throw InputError(fmt::format(
         "other users may write to {0}, and could replace what is saved there; run `chmod go-w {0}` or `chmod +t {0}`",
