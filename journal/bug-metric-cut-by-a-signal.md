@@ -18,3 +18,14 @@ and `test_a_line_whose_writer_died_stands_alone_in_the_log`.
 split sound lines, such as one that ends with the output of `yes | head -1`. What `cat` prints and ends is its own output.
 
 **Cost.** A whole number with no newline is left out, with a warning, if another process of its guest was stopped.
+
+**Tries at breaking:** by a review of the fix, model-run, with twelve scripts on both kinds of guest. Three things broke it.
+
+- A VM's line was not broken off at a kill. That half of the change was never committed, so four cases of tests/e2e/test_broken_lines.py failed.
+- In a process guest, `kill $!; echo` ended the line before the victim had the core to die on. A write now first looks at whether the
+  line's writer is doomed: `test_a_line_is_broken_off_as_soon_as_its_writer_is_doomed`.
+- A VM broke a line off only at the next write, so a stump that nothing followed was read as whole.
+
+A VM's program that is sent a signal which dumps core is alive until it runs, so what others print before that still joins its line. Threads,
+`/dev/stdout` and empty writes changed nothing. With kills in a pause and on the last nanosecond, digests and logs were the same on one and two
+hosts and after a crash, and the outside checker passed.

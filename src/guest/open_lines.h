@@ -19,6 +19,10 @@ class OpenLines {
     writers_.at(static_cast<size_t>(stream)) = is_open ? std::optional(pid) : std::nullopt;
   }
 
+  [[nodiscard]] int writer_of(OutputStream stream) const {
+    return writers_.at(static_cast<size_t>(stream)).value_or(kNobody);
+  }
+
   void note_end(int pid, bool is_by_signal, auto break_off) {
     for (size_t stream = 0; stream < writers_.size(); ++stream) {
       if (writers_[stream] == pid) {

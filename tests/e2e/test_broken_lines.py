@@ -7,7 +7,7 @@ import pytest
 from checker.evidence import Evidence
 from checker.outages import last_to_print
 from harness import PATIENCE, wait_for
-from test_whole_figures import shell
+from test_whole_figures import measured, shell
 
 KILL = [{"at": "1s", "kill": "b", "for": "1s"}]
 AFTER_A_START = "test -e ran && { echo ' no more'; exec sleep 9; }; touch ran; sync; "
@@ -46,3 +46,20 @@ def test_a_followed_log_keeps_a_stump_apart(simclock, scenario):
     lines = [line.split(maxsplit=3) for line in [first, *follower.stdout]]
     assert [text.strip() for _, guest, _, text in lines if guest == "b"] == ["leading", "no more"]
     assert follower.wait(PATIENCE) == 0
+
+
+@pytest.mark.parametrize("kind", ["process", "vm"])
+def test_a_line_is_broken_off_as_soon_as_its_writer_is_doomed(simclock, vm_kernel, kind):
+    guest = shell("echo v=500; sh -c 'printf v=5; exec sleep 9' & sleep 1; kill $!; echo", kind=kind)
+    assert measured(simclock, guest, reduce="min")[0] == 500
+
+
+def test_a_log_that_stops_within_a_line_shows_no_part_of_it(simclock):
+    guests = {"a": shell("echo first; printf lat=12; sleep 1; echo 345"), "b": shell("printf last")}
+    with simclock.held_at(0.8):
+        run = simclock.start({"duration": "3s", "guests": guests})
+        wait_for(lambda: run.progress and run.summary["virtual_seconds"] > 0.5, "the first lines")
+        followed = simclock("logs", run.dir, "a", follow=True, until="500ms").stdout
+    assert followed.split()[3:] == ["first"]
+    whole = simclock("logs", run.wait().dir).stdout.splitlines()
+    assert simclock("logs", run.dir, until="500ms").stdout.splitlines() == whole[:2]

@@ -88,10 +88,11 @@ LogMerger::LogMerger(const SavedRun& run, Filter filter, bool with_strace, Take 
       open_(run.guest_count() * kStreams) {}
 
 void LogMerger::read_all() {
+  // Past the filter too, since a line may go on there.
   BreakFinder finder(*this);
   const TapeDeck ahead = run_.open_tapes({.outputs = true});
   for (TapeReader* tape : ahead.tapes()) {
-    tape->read(0, std::min(run_.manifest.end_interval(), filter_.end_interval()), finder);
+    tape->read(0, run_.manifest.end_interval(), finder);
   }
   advance(run_.manifest);
 }
@@ -118,12 +119,11 @@ void LogMerger::finish() {
 }
 
 bool LogMerger::wants(GuestId guest, const Output& output) const {
-  return filter_.has(guest) && output.at < filter_.until &&
-         (output.stream != guest::OutputStream::kStrace || with_strace_);
+  return filter_.has(guest) && (output.stream != guest::OutputStream::kStrace || with_strace_);
 }
 
 void LogMerger::output(GuestId guest, int64_t /*interval*/, const Output& output) {
-  if (!wants(guest, output)) {
+  if (!wants(guest, output) || output.at >= filter_.until) {
     return;
   }
   OpenLine& line = open_[index_of(guest, output)];
@@ -192,18 +192,23 @@ void write_logs(const SavedRun& run, const Filter& filter, bool with_strace, boo
     merger.read_all();
     return flush();
   }
+  Instant shown_until;
   for (bool more = true; more;) {
     // The status is read first: once it is final, so is the manifest.
     more = is_running(run.folder) && !is_abandoned(run.folder);
     const RecordsManifest manifest = read_manifest(run.folder);
     merger.advance(manifest);
+    shown_until = manifest.limit();
     more = more && !manifest.complete && manifest.saved_until < filter.until;
     if (more) {
       flush();
       std::this_thread::sleep_for(kPollPeriod);
     }
   }
-  merger.finish();
+  // Or else a line with no newline may go on past the filter.
+  if (shown_until < filter.until) {
+    merger.finish();
+  }
   flush();
 }
 

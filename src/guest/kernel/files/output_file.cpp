@@ -1,11 +1,24 @@
 #include "guest/kernel/files/output_file.h"
 
+#include <sys/wait.h>
+
 #include <array>
 
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/storage/host_io.h"
 
 namespace simclock::kernel {
+namespace {
+
+// Whoever has sent the signal may write before its victim gets the core to die on.
+void break_off_line_of_the_doomed(Kernel& kernel, guest::OutputStream stream) {
+  const Process* writer = kernel.processes().find(kernel.open_lines().writer_of(stream));
+  if (writer != nullptr && writer->exit_status && WIFSIGNALED(*writer->exit_status)) {
+    kernel.write_output(stream, {});
+  }
+}
+
+}  // namespace
 
 Result<size_t> OutputFile::write(Thread& thread, UserBuffer& buffer) {
   std::array<uint8_t, kChunkBytes> chunk;
@@ -25,6 +38,7 @@ Result<size_t> OutputFile::write(Thread& thread, UserBuffer& buffer) {
     if (!buffer.copy_in(bytes)) {
       return done > 0 ? Result<size_t>(done) : Errno{EFAULT};
     }
+    break_off_line_of_the_doomed(kernel, stream_);
     kernel.write_output(stream_, bytes);
     kernel.open_lines().note_write(stream_, bytes, thread.process().pid);
     done += bytes.size();
