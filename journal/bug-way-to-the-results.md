@@ -14,3 +14,8 @@ through chains of links. For one that cannot be listed it syncs the file system.
 **Tests.** tests/e2e/test_results_paths.py. They watch the calls; no real power was cut.
 
 **Cost.** Below a parent that cannot be listed, a command's start and each call to an agent wait for the whole file system.
+
+**Tries at breaking:** by a review of the fix, model-run. One broke it. With `--out new/../R`, the checks of `R` were made before `new` was
+there, and so found nothing: a run went into a study's folder, a study into a run's, and `collect` wrote through a link. They now look where the path will lead.
+A loop of links gave status 1, and two of a study's messages still dropped `link/..` as text. The last four tests show these. `R/`, `R/.`, `a/b/..`,
+`a/../b/../c`, a dangling link and a file on the way were all handled rightly, for runs and studies.

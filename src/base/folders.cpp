@@ -137,6 +137,24 @@ void despite_removals(const std::function<void()>& make) {
   }
 }
 
+HeldFolder::HeldFolder(fs::path path)
+    : path_(std::move(path)), folder_(FileDescriptor::open(path_, O_PATH | O_DIRECTORY)) {}
+
+const fs::path& HeldFolder::path() const {
+  try {
+    if (is_still_at(folder_, path_)) {
+      return path_;
+    }
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::not_a_directory) {
+      throw;
+    }
+  }
+  throw std::runtime_error(path_.string() +
+                           " was moved or removed while this command wrote to it; `simclock resume` goes on with it "
+                           "wherever it is now");
+}
+
 std::optional<LockedFolder> make_and_lock_folder(const fs::path& folder, Duration patience) {
   std::optional<LockedFolder> locked;
   despite_removals([&] {

@@ -29,6 +29,19 @@ void sync_way_to(const std::filesystem::path& folder);
 // Calls `make` again if it fails as it would when remove_unused_folders takes a folder from under it.
 void despite_removals(const std::function<void()>& make);
 
+// A folder that is written by its path, which may meanwhile be moved, or removed and made again for another command.
+class HeldFolder {
+ public:
+  explicit HeldFolder(std::filesystem::path path);
+
+  // Throws std::runtime_error if it no longer leads to this folder. So ask for it anew before each change.
+  [[nodiscard]] const std::filesystem::path& path() const;
+
+ private:
+  std::filesystem::path path_;
+  FileDescriptor folder_;  // It keeps the inode's number from being used again.
+};
+
 struct LockedFolder {
   FileDescriptor lock;
   std::vector<std::filesystem::path> made;  // Outermost first.

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "base/folders.h"
 #include "cluster/agent/hosted_run.h"
 
 namespace simclock::cli {
@@ -55,7 +56,7 @@ void refuse_link(const fs::path& path) {
 
 void refuse_links(const fs::path& results) {
   for (const auto& [name, levels] : kOwnNames) {
-    refuse_links_from(results / name, levels);
+    refuse_links_from(without_dots(results) / name, levels);
   }
 }
 

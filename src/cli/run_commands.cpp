@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "base/error.h"
+#include "base/folders.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/results_links.h"
@@ -191,7 +192,7 @@ void add_resume(CLI::App& app) {
   options->timings.add_to(command);
   command.add_flag("--as-new-run", options->as_new_run, "Go on without a majority of the hosts, under a new run id");
   command.callback([options, &command] {
-    if (const auto study = study::Study::read(options->existing.results)) {
+    if (const auto study = study::Study::read(without_dots(options->existing.results))) {
       if (command.parse_order().size() > 1) {
         throw InputError(
             "a study goes on with the flags that it began with; give these to `resume` for one of its runs");

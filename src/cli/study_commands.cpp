@@ -118,9 +118,10 @@ bool is_kept_by_study(const fs::path& results) try {
 
 void run_and_tabulate(const Study& study, const std::vector<Point>& points, const fs::path& folder,
                       const std::function<int()>& interrupts) {
+  const HeldFolder held(folder);
   study::run_points(study, points, folder, interrupts);
   const report::StudyTable table = study::tabulate(study, folder);
-  const fs::path page = study::write_tables(study, table, folder);
+  const fs::path page = study::write_tables(study, table, held.path());
   fmt::print("{}\nThe runs and this table, as {}, are in {}\nThe plots are in {}\n", study::aligned(table),
              study.varies_only_the_seed() ? "seeds.csv" : "runs.csv", folder.string(), page.string());
   const size_t column = table.missed_column();
@@ -225,17 +226,17 @@ PlannedStudy plan_study(const CLI::App& run_command, const ScenarioOptions& opti
 
 void start_study(PlannedStudy planned, const fs::path& folder, const std::function<int()>& interrupts) {
   Study& study = planned.study;
-  if (std::error_code closed; fs::exists(folder / "summary.json", closed)) {
-    throw InputError(fmt::format("{} already holds a run; choose another --out", folder.string()));
-  }
   if (std::ranges::any_of(planned.inputs.paths, [&](const fs::path& input) {
         std::error_code absent;
-        return fs::equivalent(input, folder, absent);
+        return fs::equivalent(input, without_dots(folder), absent);
       })) {
     throw InputError(
         fmt::format("the scenario sends {}, which the study would change; choose another --out", folder.string()));
   }
   const FileDescriptor lock = lock_study(folder);
+  if (std::error_code closed; fs::exists(folder / "summary.json", closed)) {
+    throw InputError(fmt::format("{} already holds a run; choose another --out", folder.string()));
+  }
   const std::vector<Point> points = study.points;
   study.join(folder);
   refuse_linked_runs(study, folder);
@@ -258,26 +259,29 @@ void resume_study(const Study& study, const fs::path& folder, const std::functio
   if (study.build != this_build()) {
     throw InputError("this is a different build of simclock from the one that began the study");
   }
+  const FileDescriptor lock = lock_study(folder);
   refuse_linked_runs(study, folder);
   require_known_inputs(study, folder);
   if (const auto changed = study::InputBook(folder, study.scenario_file).find_changed(study.cluster_file.empty())) {
     throw InputError(fmt::format("{} has changed since the study began", changed->string()));
   }
-  const FileDescriptor lock = lock_study(folder);
   std::vector<Point> points = study.points;
   std::erase_if(points,
                 [&](const Point& point) { return study::status_of(folder / study.name_of(point)) == "completed"; });
   run_and_tabulate(study, points, folder, interrupts);
 }
 
-void keep_out_of_studies(const fs::path& results) {
-  if (fs::exists(results / study::kStudyFile)) {
+void keep_out_of_studies(const fs::path& results) try {
+  const fs::path place = without_dots(results);
+  if (fs::exists(place / study::kStudyFile)) {
     throw InputError(
         fmt::format("{} holds a study, which a single run would spoil; name another folder", results.string()));
   }
-  if (!fs::exists(results / "summary.json") && is_kept_by_study(results)) {
+  if (!fs::exists(place / "summary.json") && is_kept_by_study(results)) {
     throw InputError(fmt::format("{} is kept for a run of the study around it; name another folder", results.string()));
   }
+} catch (const fs::filesystem_error& error) {
+  throw InputError(fmt::format("cannot write results to {}: {}", results.string(), error.code().message()));
 }
 
 void enter_in_study(const fs::path& folder, const fs::path& scenario_file, const scenario::InputsRead& inputs,

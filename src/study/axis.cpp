@@ -105,7 +105,8 @@ std::vector<Point> combinations(const std::vector<Axis>& axes) {
   return points;
 }
 
-std::string folder_name(const std::vector<std::string>& keys, const Point& point) {
+std::string folder_name(const std::vector<std::string>& keys, const Point& point, bool may_clash) {
+  static const RE2 kOfTheStudy(R"(^warm-up\.|\.(log|log\.detached|cluster\.yaml(\..*)?|set-aside-\d+)$)");
   static const RE2 kUnsafe("[^A-Za-z0-9.%+-]+");
   std::string name;
   bool is_exact = true;
@@ -116,7 +117,7 @@ std::string folder_name(const std::vector<std::string>& keys, const Point& point
     is_exact &= RE2::GlobalReplace(&value, kUnsafe, "+") == 0;
     name += fmt::format("{}{}-{}", name.empty() ? "" : "_", key, value);
   }
-  if (is_exact && name.size() <= kLongestFolderName) {
+  if (is_exact && name.size() <= kLongestFolderName && (may_clash || !RE2::PartialMatch(name, kOfTheStudy))) {
     return name;
   }
   const uint64_t hash = hash64(as_view(fmt::format("{}", fmt::join(point, "\n"))));

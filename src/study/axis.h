@@ -24,7 +24,8 @@ Axis parse_seed_axis(std::string_view list);
 // Every combination, with the last axis changing fastest. Throws InputError if a key comes twice or they are too many.
 std::vector<Point> combinations(const std::vector<Axis>& axes);
 
-// The name of a point's results folder, such as timeout-500_seed-3. No other point has it.
-std::string folder_name(const std::vector<std::string>& keys, const Point& point);
+// The name of a point's results folder, such as timeout-500_seed-3. No other point has it, nor any file
+// of the study's own, unless it `may_clash` as in releases up to 0.3.0.
+std::string folder_name(const std::vector<std::string>& keys, const Point& point, bool may_clash);
 
 }  // namespace simclock::study

@@ -8,9 +8,11 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/parallel.h"
 #include "cluster/agent/machine.h"
 #include "cluster/coordinator/booker.h"
 #include "cluster/coordinator/commands.h"
+#include "cluster/coordinator/contact.h"
 #include "cluster/results/results_folder.h"
 #include "engine/plan/cost_model.h"
 #include "study/lanes.h"
@@ -131,7 +133,7 @@ class ClusterLanes final : public Lanes {
 
   std::unique_ptr<StudyLane> open(const fs::path& results, size_t waiting) override {
     hosts_.refresh();
-    if (const std::optional<std::string> run = run_begun_in(results)) {
+    if (const std::optional<cluster::Summary> run = run_begun_in(results)) {
       return reopen(results, *run);
     }
     if (!has_enough_hosts()) {
@@ -157,23 +159,53 @@ class ClusterLanes final : public Lanes {
   }
 
  private:
-  static std::optional<std::string> run_begun_in(const fs::path& results) try {
-    const auto summary = cluster::ResultsFolder(results).summary();
-    return summary ? std::optional(summary->run) : std::nullopt;
+  [[nodiscard]] std::optional<cluster::Summary> run_begun_in(const fs::path& results) const try {
+    return cluster::ResultsFolder(results).summary();
   } catch (const std::runtime_error&) {
-    return cluster::new_run_id();  // `resume` will say what is wrong.
+    return cluster::Summary{.run = cluster::new_run_id(),
+                            .cluster_file = whole_file_};  // `resume` will say what is wrong.
   }
 
-  // The study may have been moved, so the run's summary cannot be left to name its hosts' file.
-  std::unique_ptr<StudyLane> reopen(const fs::path& results, const std::string& run) {
+  std::unique_ptr<StudyLane> reopen(const fs::path& results, const cluster::Summary& run) {
+    cluster::AddressBook address_book = address_book_;
+    address_book.run = run.run;
+    // It is from before the study had a cluster.
+    if (run.cluster_file.empty()) {
+      return std::make_unique<BookedLane>(hosts_, address_book, Cores{});
+    }
+    // The study may have been moved, so the run's summary cannot be left to name its hosts' file.
     const fs::path own_file = cluster_file_of(fs::absolute(results));
     const fs::path file = fs::exists(own_file) ? own_file : whole_file_;
-    cluster::AddressBook address_book = address_book_;
-    address_book.run = run;
+    if (file == own_file) {
+      follow_moved_hosts(own_file, address_book);
+    }
     auto lane = std::make_unique<BookedLane>(hosts_, address_book, cores_named_in(file));
     lane->book();
     lane->resume_arguments = {"--cluster=" + file.string()};
     return lane;
+  }
+
+  // Since the run began, the study's cluster file may have been given new addresses for its hosts, or another key.
+  void follow_moved_hosts(const fs::path& own_file, const cluster::AddressBook& address_book) const {
+    std::vector<uint8_t> has_run(hosts_.size());
+    in_parallel(hosts_.size(), hosts_.size(), [&](size_t host, size_t) {
+      has_run[host] = hosts_[host].is_up && cluster::inquire(address_book, host, {}).facts.setup_checksum != 0;
+    });
+    const scenario::ClusterFile own = scenario::load_cluster_file(own_file);
+    Cores cores;
+    bool has_moved = false;
+    for (HostId host = 0; host < hosts_.size(); ++host) {
+      const auto listed = std::ranges::find(own.hosts, file_.hosts[host]);
+      const bool is_listed = listed != own.hosts.end();
+      has_moved |= has_run[host] != 0 && (!is_listed || own.key_file != file_.key_file);
+      if (is_listed || has_run[host] != 0) {
+        cores[host] = is_listed && listed >= own.hosts.end() - own.spares ? 0 : 1;
+      }
+    }
+    if (has_moved) {
+      std::ranges::max_element(cores, {}, &Cores::value_type::second)->second = 1;
+      write_cluster_file(own_file, cores);
+    }
   }
 
   // A cluster that is smaller than that needs all its hosts.

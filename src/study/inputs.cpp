@@ -9,6 +9,7 @@
 #include "base/content_id.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/folders.h"
 #include "base/hash.h"
 #include "cluster/agent/traits.h"
 #include "cluster/coordinator/sighting_comparison.h"
@@ -132,7 +133,7 @@ std::optional<fs::path> InputBook::enter(const Inputs& inputs) const {
                                      key.substr(0, key.find('\n'))));
       }
       if (entry->second != hash) {
-        return path_of(key).lexically_normal();
+        return without_dots(path_of(key));
       }
       has_grown |= is_new;
     }
@@ -151,7 +152,7 @@ std::optional<fs::path> InputBook::find_changed(bool is_host) const {
   const Inputs known = read();
   for (const auto& [key, hash] : known.files) {
     if (hash_of(path_of(key)) != hash) {
-      return path_of(key).lexically_normal();
+      return without_dots(path_of(key));
     }
   }
   for (const auto& [file, fingerprint] : known.of_hosts) {

@@ -15,6 +15,7 @@
 #include "base/child_process.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/folders.h"
 #include "cluster/agent/machine.h"
 #include "records/analysis/text.h"
 #include "records/store/folder_tree.h"
@@ -109,7 +110,7 @@ class StudyRunner {
     if (!is_stopping_) {
       give_up_warm_ups();
     }
-    if (!first_refusal_.empty() && !study_.has_begun_in(folder_)) {
+    if (!first_refusal_.empty() && !study_.has_begun_in(folder_.path())) {
       throw InputError(first_refusal_);
     }
     // So that each has a row.
@@ -127,8 +128,8 @@ class StudyRunner {
     bool is_final = false;
   };
 
-  [[nodiscard]] fs::path results_of(const Point& point) const { return folder_ / study_.name_of(point); }
-  [[nodiscard]] fs::path results_of(const WarmUp& warm_up) const { return folder_ / study_.name_of(warm_up); }
+  [[nodiscard]] fs::path results_of(const Point& point) const { return folder_.path() / study_.name_of(point); }
+  [[nodiscard]] fs::path results_of(const WarmUp& warm_up) const { return folder_.path() / study_.name_of(warm_up); }
 
   // A new warm-up gains nothing for a single run, or if all runs go at once anyway.
   void find_shared_pasts() {
@@ -266,7 +267,8 @@ class StudyRunner {
     if (is_stopping_) {
       return false;
     }
-    if (const auto changed = InputBook(folder_, study_.scenario_file).find_changed(study_.cluster_file.empty())) {
+    if (const auto changed =
+            InputBook(folder_.path(), study_.scenario_file).find_changed(study_.cluster_file.empty())) {
       waiting_.push_front(&point);
       start_no_more(changed->string() + " has changed");
       return false;
@@ -321,7 +323,7 @@ class StudyRunner {
   }
 
   const Study& study_;
-  const fs::path& folder_;
+  HeldFolder folder_;
   BuildWatch build_;
   std::unique_ptr<Lanes> lanes_;
   std::deque<const Point*> waiting_;

@@ -14,7 +14,7 @@ namespace simclock::study {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WarmUp, until_ns, points)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Study, build, working_folder, arguments, scenario_arguments, scenario_file, keys,
-                                   metrics, points, warm_ups, guests, local_hosts, cores, cluster_file,
+                                   metrics, points, warm_ups, names_may_clash, guests, local_hosts, cores, cluster_file,
                                    needs_whole_cluster)
 
 namespace {
@@ -52,6 +52,7 @@ std::optional<Study> Study::read(const fs::path& folder) {
     auto json = nlohmann::json::parse(read_file(folder / kStudyFile));
     json.emplace("warm_ups", nlohmann::json::array());
     json.emplace("scenario_file", "");
+    json.emplace("names_may_clash", true);
     auto study = json.get<Study>();
     const auto misfits = [&](const Point& point) { return point.size() != study.keys.size(); };
     if (std::ranges::any_of(study.points, misfits) || std::ranges::any_of(study.warm_ups, [&](const WarmUp& each) {

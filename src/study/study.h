@@ -30,7 +30,7 @@ struct Study {
   // if one of them is asked for again, or if the study would replace a file that is not its own.
   void join(const std::filesystem::path& folder);
 
-  [[nodiscard]] std::string name_of(const Point& point) const { return folder_name(keys, point); }
+  [[nodiscard]] std::string name_of(const Point& point) const { return folder_name(keys, point, names_may_clash); }
   [[nodiscard]] std::string name_of(const WarmUp& warm_up) const;
   [[nodiscard]] bool has_begun_in(const std::filesystem::path& folder) const;
   // Such as "vars.timeout=500 seed=3", or "seed 3".
@@ -46,6 +46,7 @@ struct Study {
   std::vector<std::string> metrics;
   std::vector<Point> points;
   std::vector<WarmUp> warm_ups;
+  bool names_may_clash = false;  // It is from a release up to 0.3.0.
 
   // What a run needs.
   uint64_t guests = 0;

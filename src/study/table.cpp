@@ -34,9 +34,10 @@ constexpr auto kColumns = std::to_array<std::pair<const char*, const char*>>({
 constexpr const char* kFolderColumn = "folder";
 constexpr const char* kMissedColumn = "missed_events";
 
-std::string cell_for(const Json& value, int digits) {
+// Without `digits`, a number has as many as it takes to be exact.
+std::string cell_for(const Json& value, std::optional<int> digits = std::nullopt) {
   if (value.is_number_float()) {
-    return fmt::format("{:.{}g}", value.get<double>(), digits);
+    return digits ? fmt::format("{:.{}g}", value.get<double>(), *digits) : fmt::format("{}", value.get<double>());
   }
   return value.is_string() ? value.get<std::string>() : value.is_null() ? "" : value.dump();
 }
@@ -104,10 +105,10 @@ void append_csv(std::string& text, const StudyTable::Row& row) {
 }  // namespace
 
 std::string status_of(const fs::path& results) {
-  return fs::exists(results) ? cell_for(summary_in(results)["status"], 0) : "";
+  return fs::exists(results) ? cell_for(summary_in(results)["status"]) : "";
 }
 
-std::string reason_of(const fs::path& results) { return cell_for(summary_in(results)["reason"], 0); }
+std::string reason_of(const fs::path& results) { return cell_for(summary_in(results)["reason"]); }
 
 StudyTable tabulate(const Study& study, const fs::path& folder) {
   StudyTable table{.heading = study.keys, .keys = study.keys.size(), .metrics = study.metrics.size()};
@@ -130,7 +131,7 @@ StudyTable tabulate(const Study& study, const fs::path& folder) {
       row.push_back(cell_for(summary[Json::json_pointer(place)], 6));
     }
     for (const std::string& metric : study.metrics) {
-      row.push_back(cell_for(summary["metrics"][metric], 15));
+      row.push_back(cell_for(summary["metrics"][metric]));
     }
     row.push_back(std::to_string(count_missed_events(summary)));
     row.push_back(study.name_of(point));

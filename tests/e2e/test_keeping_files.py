@@ -89,10 +89,10 @@ def test_shadows_layout_is_synced(simclock):
     assert set(map(str, layout)) <= set(synced) and synced[-1] == str(out)
 
 
-def test_a_collect_that_cannot_remove_the_old_files_leaves_the_guests_files_whole(simclock):
+def test_a_collect_that_cannot_replace_a_file_leaves_the_guests_files_whole(simclock):
     run = simclock.run(beside_a_good_guest({"run": ["sh", "-c", "mkdir m; touch $(seq 50)"]}), hosts=2)
-    busy = 'mount -t tmpfs none "$0" && exec "$@"'
-    wrapper = ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c", busy, run.files("odd") / "m"]
+    busy = 'mount --bind /dev/null "$0" && exec "$@"'
+    wrapper = ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c", busy, run.files("odd") / "25"]
     assert simclock.spawn(["collect", run.dir], wrapper).wait() == 1
     assert len(list(run.files("odd").iterdir())) == 51
     simclock("collect", run.dir)

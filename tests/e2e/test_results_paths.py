@@ -106,3 +106,30 @@ def test_a_command_that_is_refused_takes_no_folder_from_another(simclock, comman
     fault.end()
     await_success(other)
     assert any(folder.iterdir()) and not (simclock.folder / "new/a").exists()
+
+
+@pytest.mark.parametrize("first, second", [("run", "study"), ("study", "run")])
+def test_a_way_through_a_new_folder_leads_into_no_other_results(simclock, first, second):
+    start(simclock, first, simclock.folder / "results").wait()
+    assert " holds a " in start(simclock, second, simclock.folder / "new/../results").wait(2).said
+
+
+def test_nor_through_a_link_in_them(simclock):
+    run = start(simclock, "run", simclock.folder / "results").wait()
+    (run.dir / "guests").rename(simclock.folder / "outside")
+    (run.dir / "guests").symlink_to("../outside")
+    assert "is a symbolic link" in simclock("collect", "new/../results", status=2).stderr
+
+
+def test_a_loop_of_links_is_bad_input(simclock):
+    (simclock.folder / "loop").symlink_to("loop")
+    start(simclock, "run", simclock.folder / "loop/results").wait(2)
+
+
+def test_a_study_names_the_changed_file_that_is_above_a_links_target(simclock, link):
+    (note := simclock.folder / "far/note").write_text("one")
+    (link / "study.yaml").write_text("{duration: 1s, guests: {a: {run: 'true', files: {note: ../note}}}}")
+    study = simclock.run(link / "study.yaml", seeds="1")
+    note.write_text("two")
+    assert f"{note} differs" in simclock.run(link / "study.yaml", 2, seeds="2", out=study.dir).said
+    assert f"{note} has changed" in simclock("resume", study.dir, status=2).stderr

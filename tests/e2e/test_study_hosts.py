@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -15,6 +16,7 @@ import pytest
 from disk_faults import DiskFault
 from harness import flags, wait_for
 from rig import PORT
+from test_secrets import start_cluster
 from test_sharing import ENDLESS, busy_addresses, one_core_hosts
 from test_studies import rows_of
 
@@ -205,3 +207,28 @@ def test_a_study_stops_when_its_hosts_stay_away_and_is_resumed_with_them(simcloc
     rig.mend()
     assert_all_have(rig.resume(study.dir, cluster=None).wait(), [2, 3], hosts=3)
     assert [row["status"] for row in rows_of(study)] == ["completed"] * 3
+
+
+def test_a_run_on_local_hosts_stays_there_when_its_study_gains_a_cluster(simclock):
+    with simclock.held_at(0.5):
+        study = simclock.start(SLEEPER, cores=1, seeds="1", hosts=2)
+        await_saving(study, 1)
+        study.process.send_signal(signal.SIGINT)
+        study.wait(1)
+    simclock.run(SLEEPER, cores=1, seeds="2", out=study.dir, cluster=start_cluster(simclock, simclock.folder, 3))
+    simclock("resume", study.dir)
+
+
+def test_a_study_finds_its_runs_at_their_hosts_new_addresses(simclock, make_rig):
+    rig = one_core_hosts(make_rig, 6)
+    file = rig.cluster_file([0, 1, 2])
+    with simclock.held_at(0.5):
+        study = start_study(rig, "1", cluster=file)
+        await_saving(study, 1)
+        study.process.send_signal(signal.SIGINT)
+        study.wait(1)
+    for host in range(3):
+        rig.kill_agent(host)
+        shutil.copytree(rig.data(host) / "runs", rig.data(host + 3) / "runs", dirs_exist_ok=True)
+    file.write_text(rig.cluster_file([3, 4, 5]).read_text())
+    assert_all_have(rig.resume(study.dir, cluster=None).wait(), [1], hosts=3)

@@ -128,20 +128,16 @@ void describe_metrics(Summary& summary, const scenario::Scenario& scenario, cons
   if (!summary.finished_guests) {
     return;
   }
-  try {
-    const records::Measurements measurements = records::measure(scenario.metrics, results, *summary.finished_guests);
-    for (const auto& [name, value] : measurements.figures) {
-      summary.metrics[name] = {value};
-    }
-    for (const std::string& warning : measurements.warnings) {
-      add_warning(summary, warning);
-    }
-  } catch (const std::runtime_error& error) {
-    add_warning(summary, fmt::format("the metrics could not be taken: {}", error.what()));
+  const records::Measurements measurements = records::measure(scenario.metrics, results, *summary.finished_guests);
+  for (const auto& [name, value] : measurements.figures) {
+    summary.metrics[name] = {value};
+  }
+  for (const std::string& warning : measurements.warnings) {
+    add_warning(summary, warning);
   }
 }
 
-void describe_events(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results) try {
+void describe_events(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results) {
   const bool has_events =
       !scenario.network.changes.empty() || !scenario.network.partitions.empty() ||
       std::ranges::any_of(scenario.guests, [](const scenario::Guest& guest) { return !guest.events.empty(); });
@@ -166,8 +162,6 @@ void describe_events(Summary& summary, const scenario::Scenario& scenario, const
     add_warning(summary,
                 fmt::format("the event at {:g} s did nothing. {}", in_seconds(Duration{missed->at_ns}), missed->text));
   }
-} catch (const std::runtime_error& error) {
-  add_warning(summary, fmt::format("the events could not be listed: {}", error.what()));
 }
 
 std::vector<Usage::Guest> guest_usage(const Outcome& outcome, const scenario::Scenario& scenario) {

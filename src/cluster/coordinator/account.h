@@ -15,7 +15,8 @@ void describe_recoveries(Summary& summary, const std::vector<Recovery>& recoveri
 void describe_wall_time(Summary& summary, double wall_seconds);
 // Sets the status too. For when the outcome is committed and all its records are shown.
 void describe_outcome(Summary& summary, const Outcome& outcome, const scenario::Scenario& scenario);
-// Only for a run that has ended: a figure from part of one would mislead.
+// Both throw std::runtime_error if the records cannot be read. The first is only for a run that has ended: a figure
+// from part of one would mislead.
 void describe_metrics(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results);
 void describe_events(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results);
 

@@ -49,12 +49,10 @@ Summary coordinate(const Invocation& invocation, ResultsFolder& folder, Site& si
                     invocation.began);
   gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, &setup.sent));
   Coordinator coordinator(site.address_book(), setup, plan_source, gatherer, reporter);
-  summary = coordinator.run(std::move(beginning), [&] {
+  return coordinator.run(std::move(beginning), [&] {
     site.reap();
     return invocation.interrupts();
   });
-  records::add_shadow_layout(setup.setup.scenario, folder.path());
-  return summary;
 }
 
 Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std::string& id,
@@ -102,12 +100,14 @@ Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const 
   if (!run.empty() && summary.run != run) {
     throw InputError(fmt::format("{} holds another run, {}", invocation.results.string(), summary.run));
   }
-  if (!invocation.cluster_file.empty()) {
-    summary.cluster_file = fs::absolute(invocation.cluster_file);
-  }
   // A coordinator that crashed may have announced more than its last summary says.
   summary.saved_until_ns = std::max(summary.saved_until_ns, folder.last_progress().saved_until_ns);
   return summary;
+}
+
+// The summary takes the flag's file only once its hosts have shown that they know the run, since no flag undoes that.
+std::string cluster_file_for(const Invocation& invocation, const Summary& summary) {
+  return invocation.cluster_file.empty() ? summary.cluster_file : fs::absolute(invocation.cluster_file).string();
 }
 
 // A run that neither the hosts nor the folder know of is a mistake in the command.
@@ -172,9 +172,10 @@ std::optional<History> choose_seed(const Resumption& resumption, const Setup& se
 
 // Leaves in `summary` what it has learnt, if it throws.
 Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Resumption& resumption, Summary& summary) {
-  Site site(summary.cluster_file, folder.path(), summary.hosts, summary.run);
+  Site site(cluster_file_for(invocation, summary), folder.path(), summary.hosts, summary.run);
   const std::vector<Contact> surveyed = site.survey_run();
   Setup stored = fetch_known_setup(folder, site, surveyed);
+  summary.cluster_file = cluster_file_for(invocation, summary);
   if (stored.build != build_id()) {
     throw InputError("this is a different build of simclock from the one that began the run, and could not repeat it");
   }
@@ -327,9 +328,10 @@ Summary resume_run(const Invocation& invocation, const Resumption& resumption) {
 Summary collect_run(const Invocation& invocation, const std::string& run) {
   ResultsFolder folder(invocation.results);
   Summary summary = identify_run(folder, invocation, run);
-  Site site(summary.cluster_file, folder.path(), summary.hosts, summary.run);
+  Site site(cluster_file_for(invocation, summary), folder.path(), summary.hosts, summary.run);
   const std::vector<Contact> contacts = site.survey_run();
   const Setup setup = fetch_known_setup(folder, site, contacts);
+  summary.cluster_file = cluster_file_for(invocation, summary);
   const std::map<HostId, Vote> votes = testimonies_of(contacts);
   if (!newest_history(votes)) {
     throw std::runtime_error(
@@ -352,8 +354,15 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
   summary.build = build_text(setup.build);
   const Hosts sources = answering_hosts(contacts);
   std::optional<std::string> failure = gather_saved(gatherer, ledger, site, sources, setup.scenario, summary);
-  describe_events(summary, setup.scenario, folder.path());
-  describe_metrics(summary, setup.scenario, folder.path());
+  try {
+    describe_events(summary, setup.scenario, folder.path());
+    describe_metrics(summary, setup.scenario, folder.path());
+  } catch (const std::runtime_error& error) {
+    if (!failure) {
+      throw;
+    }
+    add_warning(summary, fmt::format("the events and metrics could not be taken: {}", error.what()));
+  }
   if (const auto single_copy = find_single_copy(ledger, setup, site.address_book(), sources)) {
     add_warning(summary, *single_copy);
     summary.copies = 1;
@@ -364,8 +373,8 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
   }
   complete_usage(folder, ledger, setup.scenario, summary.hosts);
   folder.mend_progress();
-  folder.write(summary);
   records::add_shadow_layout(setup.scenario, folder.path());
+  folder.write(summary);
   if (failure) {
     throw std::runtime_error(*failure);
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cluster/coordinator/backtrace.h"
+#include "records/analysis/shadow_layout.h"
 #include "records/format/interval.h"
 #include "scenario/units.h"
 
@@ -22,6 +23,15 @@ void add_backtraces(Summary& summary, const scenario::Scenario& scenario, const 
       return;
     }
   }
+}
+
+Summary with_outcome(Summary summary, const Outcome& outcome, const scenario::Scenario& scenario,
+                     const std::filesystem::path& results) {
+  describe_outcome(summary, outcome, scenario);
+  describe_events(summary, scenario, results);
+  add_backtraces(summary, scenario, results);
+  describe_metrics(summary, scenario, results);
+  return summary;
 }
 
 // Rethrows the task's failure.
@@ -234,14 +244,18 @@ void Reporter::write_usage() const {
   folder_.write(usage);
 }
 
-Summary Reporter::conclude(const Leader& leader, const Verdict& verdict, const Shown& shown) {
+Summary Reporter::conclude(const Leader& leader, Verdict verdict, const Shown& shown) {
   describe_shown(summary_, shown);
-  if (verdict.kind == Verdict::Kind::kEnded && outcome_) {
-    describe_outcome(summary_, *outcome_, scenario_);
-    describe_events(summary_, scenario_, folder_.path());
-    add_backtraces(summary_, scenario_, folder_.path());
-    describe_metrics(summary_, scenario_, folder_.path());
-  } else {
+  // Nothing would make up for a part of this once the summary says that the run has ended.
+  try {
+    records::add_shadow_layout(scenario_, folder_.path());
+    if (verdict.kind == Verdict::Kind::kEnded && outcome_) {
+      summary_ = with_outcome(summary_, *outcome_, scenario_, folder_.path());
+    }
+  } catch (const std::runtime_error& error) {
+    verdict = verdict.kind == Verdict::Kind::kFailed ? verdict : Verdict{Verdict::Kind::kFailed, error.what()};
+  }
+  if (!summary_.ended) {
     summary_.status = verdict.kind == Verdict::Kind::kInterrupted ? "interrupted" : "failed";
     summary_.reason = verdict.reason;
   }

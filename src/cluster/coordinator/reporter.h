@@ -43,7 +43,7 @@ class Reporter {
   // Adds a line to progress.jsonl if one is due.
   void tick(const Leader& leader);
   // Writes the last summary, and returns it.
-  Summary conclude(const Leader& leader, const Verdict& verdict, const Shown& shown);
+  Summary conclude(const Leader& leader, Verdict verdict, const Shown& shown);
 
  private:
   [[nodiscard]] ProgressLine describe_now(const Leader& leader) const;

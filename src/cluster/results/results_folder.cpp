@@ -46,6 +46,7 @@ void ResultsFolder::lock() try {
     throw InputError(fmt::format("another simclock command is working on the run in {}", path_.string()));
   }
   locked_ = std::move(*locked);
+  held_.emplace(path_);
   check_call(access(path_.c_str(), W_OK), "cannot write");
 } catch (const std::system_error& error) {
   throw InputError(fmt::format("cannot write results to {}: {}", path_.string(), error.code().message()));
@@ -53,7 +54,7 @@ void ResultsFolder::lock() try {
 
 std::optional<std::string> ResultsFolder::occupied_name() const {
   for (const char* name : kNamesOfRun) {
-    if (fs::exists(fs::symlink_status(path_ / name))) {
+    if (fs::exists(fs::symlink_status(path() / name))) {
       return name;
     }
   }
@@ -63,26 +64,26 @@ std::optional<std::string> ResultsFolder::occupied_name() const {
 void ResultsFolder::remove_run() {
   std::error_code ignored;
   for (const char* name : kNamesOfRun) {
-    fs::remove_all(path_ / name, ignored);
+    fs::remove_all(path() / name, ignored);
   }
 }
 
 std::optional<Summary> ResultsFolder::summary() const {
-  if (!stamp_of(path_ / kSummary)) {
+  if (!stamp_of(path() / kSummary)) {
     return std::nullopt;
   }
-  return from_json_text<Summary>(read_file(path_ / kSummary), path_ / kSummary);
+  return from_json_text<Summary>(read_file(path() / kSummary), path() / kSummary);
 }
 
 std::vector<HostEntry> ResultsFolder::hosts() const {
-  const std::string text = read_if_there(path_ / kHosts);
+  const std::string text = read_if_there(path() / kHosts);
   return text.empty() || has_zeros(text) ? std::vector<HostEntry>{}
-                                         : from_json_text<std::vector<HostEntry>>(text, path_ / kHosts);
+                                         : from_json_text<std::vector<HostEntry>>(text, path() / kHosts);
 }
 
 Usage ResultsFolder::usage() const {
   try {
-    return from_json_text<Usage>(read_if_there(path_ / kUsage), path_ / kUsage);
+    return from_json_text<Usage>(read_if_there(path() / kUsage), path() / kUsage);
   } catch (const InputError&) {
     return {};
   }
@@ -95,11 +96,11 @@ ProgressLine ResultsFolder::last_progress() const {
 
 std::vector<ProgressLine> ResultsFolder::recent_progress(uint64_t bytes) const {
   std::vector<ProgressLine> lines;
-  std::istringstream tail(tail_of(path_ / kProgress, bytes));
+  std::istringstream tail(tail_of(path() / kProgress, bytes));
   for (std::string line; std::getline(tail, line);) {
     try {
       if (line.starts_with("{\"") && !has_zeros(line)) {
-        lines.push_back(from_json_text<ProgressLine>(line, path_ / kProgress));
+        lines.push_back(from_json_text<ProgressLine>(line, path() / kProgress));
       }
     } catch (const InputError&) {
       // It is being written, or a crash has torn it. No result rests on it.
@@ -109,32 +110,32 @@ std::vector<ProgressLine> ResultsFolder::recent_progress(uint64_t bytes) const {
 }
 
 void ResultsFolder::reserve_space() const {
-  posix_fallocate(FileDescriptor::open(path_ / kReserve, O_WRONLY | O_CREAT).get(), 0, kReserveBytes);
+  posix_fallocate(FileDescriptor::open(path() / kReserve, O_WRONLY | O_CREAT).get(), 0, kReserveBytes);
 }
 
-void ResultsFolder::release_reserve() const { unlink((path_ / kReserve).c_str()); }
+void ResultsFolder::release_reserve() const { unlink((path() / kReserve).c_str()); }
 
 void ResultsFolder::write(Summary summary) const {
   try {
     for (const char* name : {kHosts, kProgress, kUsage}) {
-      if (summary.status != "running" && stamp_of(path_ / name)) {
-        sync_or_forget(path_ / name);
+      if (summary.status != "running" && stamp_of(path() / name)) {
+        sync_or_forget(path() / name);
       }
     }
   } catch (const std::system_error& error) {
     summary.warnings.emplace_back(error.what());
   }
-  write_file_durably(path_ / kSummary, as_view(to_json_text(summary)));
+  write_file_durably(path() / kSummary, as_view(to_json_text(summary)));
 }
 
 void ResultsFolder::write(const std::vector<HostEntry>& hosts) const {
-  replace_file(path_ / kHosts, as_view(to_json_text(hosts)));
+  replace_file(path() / kHosts, as_view(to_json_text(hosts)));
 }
 
-void ResultsFolder::write(const Usage& usage) const { replace_file(path_ / kUsage, as_view(to_json_text(usage))); }
+void ResultsFolder::write(const Usage& usage) const { replace_file(path() / kUsage, as_view(to_json_text(usage))); }
 
 void ResultsFolder::mend_progress() const {
-  const std::string found = read_if_there(path_ / kProgress);
+  const std::string found = read_if_there(path() / kProgress);
   std::string whole;
   std::istringstream lines(found);
   for (std::string line; std::getline(lines, line) && !lines.eof();) {
@@ -144,16 +145,17 @@ void ResultsFolder::mend_progress() const {
     return;
   }
   // Cutting it needs no room, but would cut its hard links too.
-  found.starts_with(whole) && fs::hard_link_count(path_ / kProgress) == 1
-      ? fs::resize_file(path_ / kProgress, whole.size())
-      : write_file_durably(path_ / kProgress, as_view(whole));
+  found.starts_with(whole) && fs::hard_link_count(path() / kProgress) == 1
+      ? fs::resize_file(path() / kProgress, whole.size())
+      : write_file_durably(path() / kProgress, as_view(whole));
 }
 
 void ResultsFolder::append(const ProgressLine& line) {
+  const fs::path file = path() / kProgress;
   if (!progress_) {
     mend_progress();
-    detach_from_hard_links(path_ / kProgress);
-    progress_ = FileDescriptor::open(path_ / kProgress, O_WRONLY | O_CREAT | O_APPEND);
+    detach_from_hard_links(file);
+    progress_ = FileDescriptor::open(file, O_WRONLY | O_CREAT | O_APPEND);
   }
   progress_.write_all(as_view(to_json_text(line, -1)));
 }

@@ -26,7 +26,8 @@ class ResultsFolder {
   // Takes back what a run that never started has written.
   void remove_run();
 
-  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  // Once the folder is locked, this and all else throw std::runtime_error if it has been moved or removed.
+  [[nodiscard]] const std::filesystem::path& path() const { return held_ ? held_->path() : path_; }
   [[nodiscard]] std::optional<Summary> summary() const;
   [[nodiscard]] std::vector<HostEntry> hosts() const;
   // Empty if it is absent or damaged.
@@ -52,6 +53,7 @@ class ResultsFolder {
   std::filesystem::path as_given_;
   std::filesystem::path path_;
   LockedFolder locked_;
+  std::optional<HeldFolder> held_;
   FileDescriptor progress_;
 };
 

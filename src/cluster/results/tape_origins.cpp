@@ -13,16 +13,17 @@ std::string epoch_name_in(const StoredFile& log) {
 
 }  // namespace
 
-TapeOrigins::TapeOrigins(const std::filesystem::path& results)
-    : file_(records::records_folder(results) / "origins.json") {
+TapeOrigins::TapeOrigins(const std::filesystem::path& results) : results_(results) {
   try {
-    names_ = records::read_json_file(file_, std::nullopt, [](const records::Json& json) {
+    names_ = records::read_json_file(file(), std::nullopt, [](const records::Json& json) {
       return json.at("epochs").get<std::map<uint32_t, std::string>>();
     });
   } catch (const records::DamagedRecords&) {
     // Each tape's chain of checksums still refuses another's segments.
   }
 }
+
+std::filesystem::path TapeOrigins::file() const { return records::records_folder(results_.path()) / "origins.json"; }
 
 bool TapeOrigins::agree_with(uint32_t epoch, const StoredFile& log) const {
   const auto known = names_.find(epoch);
@@ -31,7 +32,7 @@ bool TapeOrigins::agree_with(uint32_t epoch, const StoredFile& log) const {
 
 void TapeOrigins::note(uint32_t epoch, const StoredFile& log) {
   if (const std::string name = epoch_name_in(log); std::exchange(names_[epoch], name) != name) {
-    records::write_json_file(file_, {{"epochs", names_}}, write_file_durably);
+    records::write_json_file(file(), {{"epochs", names_}}, write_file_durably);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "base/folders.h"
 #include "cluster/protocol/ledger.h"
 
 namespace simclock::cluster {
@@ -21,7 +22,9 @@ class TapeOrigins {
   void note(uint32_t epoch, const StoredFile& log);
 
  private:
-  std::filesystem::path file_;
+  [[nodiscard]] std::filesystem::path file() const;
+
+  HeldFolder results_;
   std::map<uint32_t, std::string> names_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/folders.h"
 #include "records/analysis/exports.h"
 #include "records/store/folder_tree.h"
 #include "scenario/shadow/output_names.h"
@@ -53,7 +54,7 @@ void write_capture(const SavedRun& run, const std::string& guest, const fs::path
 }  // namespace
 
 void require_room_for_shadow_layout(const scenario::Scenario& scenario, const fs::path& results) {
-  if (!scenario.shadow_folder.empty() && fs::exists(fs::symlink_status(results / "hosts"))) {
+  if (!scenario.shadow_folder.empty() && fs::exists(fs::symlink_status(without_dots(results) / "hosts"))) {
     throw InputError(
         fmt::format("{} already has hosts/, which this run would replace; choose another folder", results.string()));
   }

@@ -7,6 +7,7 @@
 #include <array>
 #include <climits>
 
+#include "base/content_id.h"
 #include "base/error.h"
 #include "base/parallel.h"
 
@@ -32,7 +33,49 @@ std::vector<std::string> names_in(const EntryAt& folder) {
   return names;
 }
 
+std::string target_of(const EntryAt& link) {
+  std::array<char, PATH_MAX> target;
+  const ssize_t size =
+      check_call(readlinkat(link.folder, link.name.c_str(), target.data(), target.size()), "cannot read " + link.name);
+  return {target.data(), static_cast<size_t>(size)};
+}
+
+bool is_like(const EntryAt& found, const EntryAt& model, const struct stat& wanted) try {
+  const auto status = found.status();
+  if (!status || status->st_mode != wanted.st_mode || status->st_size != wanted.st_size) {
+    return false;
+  }
+  const auto id_of = [&](const EntryAt& file) { return content_id_of(file.open(O_RDONLY), wanted.st_size); };
+  return S_ISLNK(wanted.st_mode) ? target_of(found) == target_of(model) : id_of(found) == id_of(model);
+} catch (const std::system_error&) {
+  return false;
+}
+
+void move_entry(const EntryAt& from, const EntryAt& to) {
+  check_call(renameat(from.folder, from.name.c_str(), to.folder, to.name.c_str()), "cannot put in place " + to.name);
+}
+
+void move_out_of_the_way(const EntryAt& entry) {
+  EntryAt aside = entry;
+  for (size_t number = 2; aside.status(); ++number) {
+    const std::string mark = "~" + std::to_string(number);
+    aside.name = entry.name.substr(0, NAME_MAX - mark.size()) + mark;
+  }
+  move_entry(entry, aside);
+}
+
 }  // namespace
+
+std::optional<struct stat> EntryAt::status() const {
+  struct stat found {};
+  if (fstatat(folder, name.c_str(), &found, AT_SYMLINK_NOFOLLOW) == 0) {
+    return found;
+  }
+  if (errno != ENOENT) {
+    throw_errno("cannot look at " + name);
+  }
+  return std::nullopt;
+}
 
 FileDescriptor EntryAt::open(int flags, unsigned mode) const {
   FileDescriptor file(openat(folder, name.c_str(), flags | O_NOFOLLOW | O_CLOEXEC, mode));
@@ -98,6 +141,24 @@ void remove_tree(const fs::path& path) {
     });
   }
   fs::remove(path);
+}
+
+void merge_tree(const fs::path& from, const fs::path& into) {
+  FolderCursor cursor(into);
+  walk_tree(from, [&](const std::string& path, const EntryAt& entry, const struct stat& status) {
+    const EntryAt place = cursor.locate(path);
+    const auto found = place.status();
+    const bool holds_folder = found && S_ISDIR(found->st_mode);
+    if (S_ISDIR(status.st_mode) && !holds_folder) {
+      unlinkat(place.folder, place.name.c_str(), 0);
+      check_call(mkdirat(place.folder, place.name.c_str(), status.st_mode & ACCESSPERMS), "cannot make " + place.name);
+    } else if (!S_ISDIR(status.st_mode) && !is_like(place, entry, status)) {
+      if (holds_folder) {
+        move_out_of_the_way(place);
+      }
+      move_entry(entry, place);
+    }
+  });
 }
 
 void sync_all(const std::vector<fs::path>& paths) {

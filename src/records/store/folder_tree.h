@@ -7,6 +7,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,6 +22,8 @@ struct EntryAt {
   std::string name;
 
   [[nodiscard]] FileDescriptor open(int flags, unsigned mode = 0) const;
+  // Nothing if it is not there.
+  [[nodiscard]] std::optional<struct stat> status() const;
 };
 
 // Stands in one folder of a tree, so that going to a near one is cheap.
@@ -47,6 +50,10 @@ void walk_tree(const std::filesystem::path& root, const VisitEntry& before, cons
 
 // Removes a file, a link or a whole folder, if it is there.
 void remove_tree(const std::filesystem::path& path);
+
+// Moves into `into` each entry of `from` that it lacks or has otherwise. What it has besides stays, since the user may
+// have put it there: a folder that is in a file's way becomes NAME~N.
+void merge_tree(const std::filesystem::path& from, const std::filesystem::path& into);
 
 // Flushes these files and folders to disk.
 void sync_all(const std::vector<std::filesystem::path>& paths);

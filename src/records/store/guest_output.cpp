@@ -27,7 +27,7 @@ std::string_view name_of(OutputStream stream) {
 OutputAppender::OutputAppender(fs::path results, std::vector<std::string> guests)
     : results_(std::move(results)), guests_(std::move(guests)) {
   for (GuestId guest = 0; guest < guests_.size(); ++guest) {
-    const bool is_new = fs::create_directories(guest_folder(results_, guests_[guest]));
+    const bool is_new = fs::create_directories(guest_folder(results_.path(), guests_[guest]));
     for (const OutputStream stream : {OutputStream::kStdout, OutputStream::kStderr, OutputStream::kStrace}) {
       const fs::path path = path_of({guest, stream});
       if (!is_new && fs::exists(path)) {
@@ -40,7 +40,7 @@ OutputAppender::OutputAppender(fs::path results, std::vector<std::string> guests
 }
 
 fs::path OutputAppender::path_of(const Owner& owner) const {
-  return guest_folder(results_, guests_[owner.first]) / name_of(owner.second);
+  return guest_folder(results_.path(), guests_[owner.first]) / name_of(owner.second);
 }
 
 fs::path OutputAppender::path_to_change(const Owner& owner) {

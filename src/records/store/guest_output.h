@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/folders.h"
 #include "base/packet.h"
 #include "records/format/items.h"
 
@@ -49,7 +50,7 @@ class OutputAppender {
   std::filesystem::path path_to_change(const Owner& owner);
   void write(const Owner& owner, ByteView text);
 
-  std::filesystem::path results_;
+  HeldFolder results_;
   std::vector<std::string> guests_;
   std::map<Owner, Lengths> lengths_;
   std::map<Owner, Bytes> waiting_;

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/folders.h"
 #include "base/on_exit.h"
 #include "records/store/folder_tree.h"
 #include "records/store/guest_files.h"
@@ -39,15 +40,11 @@ std::optional<RecordsManifest> manifest_before(const fs::path& folder) {
   }
 }
 
-// Gives the entry at `path` below one folder the same place below another. Returns 0 or an errno.
-int link_between(const fs::path& from_root, const fs::path& to_root, const std::string& path) try {
-  FolderCursor from_cursor(from_root);
-  FolderCursor to_cursor(to_root);
-  const EntryAt from = from_cursor.locate(path);
-  const EntryAt to = to_cursor.locate(path);
-  return linkat(from.folder, from.name.c_str(), to.folder, to.name.c_str(), 0) == 0 ? 0 : errno;
-} catch (const std::system_error& error) {
-  return error.code().value();
+bool has_entry(const fs::path& root, const std::string& path) try {
+  FolderCursor cursor(root);
+  return cursor.locate(path).status().has_value();
+} catch (const std::system_error&) {
+  return false;
 }
 
 }  // namespace
@@ -63,13 +60,14 @@ struct ResultsWriter::State final : RecordVisitor {
   };
 
   State(const fs::path& results, const scenario::Scenario& scenario)
-      : folder(results),
+      : held(results),
         guests(guest_names(scenario)),
         deck(results, guests.size(), {.outputs = true}),
         outputs(results, guests),
         tally(guests.size()) {}
 
-  [[nodiscard]] fs::path path_of(TapeId id) const { return records_folder(folder) / id.file_name(); }
+  [[nodiscard]] const fs::path& folder() const { return held.path(); }
+  [[nodiscard]] fs::path path_of(TapeId id) const { return records_folder(folder()) / id.file_name(); }
 
   [[nodiscard]] bool has_tapes_between(uint64_t first_epoch, uint64_t end_epoch) const {
     return manifest.tapes.lower_bound({first_epoch, 0}) != manifest.tapes.lower_bound({end_epoch, 0});
@@ -185,11 +183,11 @@ struct ResultsWriter::State final : RecordVisitor {
     try {
       const Instant until = advance(saved_until);
       const bool durably = manifest.saved_until > kStart;
-      write_manifest(folder, manifest, [&](const fs::path& path, ByteView text) {
+      write_manifest(folder(), manifest, [&](const fs::path& path, ByteView text) {
         const fs::path next = path.string() + ".next";
         FileDescriptor::open(next, O_WRONLY | O_CREAT | O_TRUNC).write_all(text);
         if (durably) {
-          unsynced.insert({next, records_folder(folder)});
+          unsynced.insert({next, records_folder(folder())});
           sync_all({unsynced.begin(), unsynced.end()});
           unsynced.clear();
         }
@@ -198,17 +196,19 @@ struct ResultsWriter::State final : RecordVisitor {
             clear_asides();
           }
         });
-        const std::set<fs::path> incomplete = with_files != nullptr ? unpack_aside(*with_files) : std::set<fs::path>{};
+        if (with_files != nullptr) {
+          unpack_aside(*with_files);
+        }
         write_output();
         if (with_files != nullptr) {
-          put_files_in_place(incomplete);
+          put_files_in_place();
         }
-        fs::rename(next, path);
+        fs::rename(next, manifest_path(folder()));
       });
       shown_until = until;
       totals = tally.totals(manifest.has_ended());
       if (durably) {
-        sync_path(records_folder(folder));
+        sync_path(records_folder(folder()));
       }
     } catch (const std::exception&) {
       failure = std::current_exception();
@@ -221,71 +221,58 @@ struct ResultsWriter::State final : RecordVisitor {
     tally.add(guest, interval, block, manifest.limit());
   }
 
-  [[nodiscard]] fs::path aside(GuestId guest) const { return guest_folder(folder, guests[guest]) / "files.next"; }
+  [[nodiscard]] fs::path aside(GuestId guest) const { return guest_folder(folder(), guests[guest]) / "files.next"; }
 
   void clear_asides() const {
     for (GuestId guest = 0; guest < guests.size(); ++guest) {
       try {
         remove_tree(aside(guest));
-      } catch (const std::system_error&) {
+      } catch (const std::runtime_error&) {
         continue;  // It only takes up room.
       }
     }
   }
 
-  // Aside at first, so that a full disk leaves no guest with half its files, and takes none that it had. A file that
-  // cannot be made again is taken from those of an earlier time. Returns the folders that may lack one of those.
-  std::set<fs::path> unpack_aside(const CopySentFile& copy_sent) {
+  // Aside at first, so that a full disk leaves no guest with half its files, and takes none that it had.
+  void unpack_aside(const CopySentFile& copy_sent) {
     for (GuestId guest = 0; guest < guests.size(); ++guest) {
       remove_tree(aside(guest));
       fs::create_directory(aside(guest));
     }
     FileUnpacker unpacker(copy_sent);
-    replay_files(folder, manifest, guests.size(), [&](GuestId guest) -> guest::FileSink& {
+    replay_files(folder(), manifest, guests.size(), [&](GuestId guest) -> guest::FileSink& {
       unpacker.use_root(aside(guest));
       return unpacker;
     });
     unpacker.make_copies();
-    std::set<fs::path> incomplete;
     missing_files.clear();
     for (const FileUnpacker::Missing& missing : unpacker.missing()) {
-      const fs::path earlier = fs::path(missing.root).replace_extension();
-      const int error = link_between(earlier, missing.root, missing.path);
-      if (error == 0) {
-        continue;
+      // One from an earlier time stays.
+      if (!has_entry(fs::path(missing.root).replace_extension(), missing.path)) {
+        missing_files.push_back(fmt::format("guests/{}/files/{} could not be written: {}",
+                                            missing.root.parent_path().filename().string(), missing.path, missing.why));
       }
-      if (error != ENOENT) {
-        incomplete.insert(missing.root);
-      }
-      missing_files.push_back(fmt::format("guests/{}/files/{} could not be written: {}",
-                                          missing.root.parent_path().filename().string(), missing.path, missing.why));
     }
-    return incomplete;
   }
 
-  // Files from an earlier time give way only to a set that has all that they do, and is on disk.
-  void put_files_in_place(const std::set<fs::path>& incomplete) const {
+  // A file from an earlier time gives way only if it is wrong, and only to one that is on disk.
+  void put_files_in_place() const {
     std::vector<fs::path> replacements;
     for (GuestId guest = 0; guest < guests.size(); ++guest) {
-      if (const fs::path files = aside(guest).replace_extension(); !fs::exists(fs::symlink_status(files))) {
+      if (const fs::path files = aside(guest).replace_extension(); !fs::is_directory(fs::symlink_status(files))) {
+        fs::remove(files);
         fs::rename(aside(guest), files);
-      } else if (!incomplete.contains(aside(guest))) {
+      } else {
         replacements.push_back(aside(guest));
       }
     }
     sync_trees(replacements);
     for (const fs::path& replacement : replacements) {
-      const fs::path files = fs::path(replacement).replace_extension();
-      // Removal takes long and may fail, and what it had left would pass for the guest's files.
-      const fs::path old = fs::path(replacement).replace_extension("old");
-      remove_tree(old);
-      fs::rename(files, old);
-      fs::rename(replacement, files);
-      remove_tree(old);
+      merge_tree(replacement, fs::path(replacement).replace_extension());
     }
   }
 
-  fs::path folder;
+  HeldFolder held;
   std::vector<std::string> guests;
   RecordsManifest manifest;
   std::map<TapeId, Tape> tapes;
@@ -302,9 +289,9 @@ struct ResultsWriter::State final : RecordVisitor {
   std::exception_ptr failure;
 };
 
-ResultsWriter::ResultsWriter(const fs::path& folder, const scenario::Scenario& scenario)
-    : state_(std::make_unique<State>(folder, scenario)) {
+ResultsWriter::ResultsWriter(const fs::path& folder, const scenario::Scenario& scenario) {
   fs::create_directories(records_folder(folder));
+  state_ = std::make_unique<State>(folder, scenario);
   describe_run(folder, scenario, state_->manifest);
   state_->unsynced.insert(folder);
   for (const auto& entry : fs::directory_iterator(records_folder(folder))) {
@@ -380,8 +367,8 @@ std::optional<Divergence> ResultsWriter::compare_ending(uint64_t epoch) const {
   if (its_end != ends.at(epoch)) {
     return Divergence{0, last_interval, "last instants"};
   }
-  const auto before = sum_files(state_->folder, state_->manifest, state_->guests.size(), first);
-  const auto now = sum_files(state_->folder, state_->manifest, state_->guests.size(), epoch);
+  const auto before = sum_files(state_->folder(), state_->manifest, state_->guests.size(), first);
+  const auto now = sum_files(state_->folder(), state_->manifest, state_->guests.size(), epoch);
   const GuestId guest = std::ranges::mismatch(before, now).in1 - before.begin();
   return guest == before.size() ? std::nullopt : std::optional(Divergence{guest, last_interval, "files"});
 }
@@ -406,8 +393,8 @@ void ResultsWriter::finish(Instant end, const CopySentFile& copy_sent) {
 }
 
 void ResultsWriter::close() {
-  sync_trees({records_folder(state_->folder), state_->folder / "guests"});
-  sync_path(state_->folder);
+  sync_trees({records_folder(state_->folder()), state_->folder() / "guests"});
+  sync_path(state_->folder());
 }
 
 const RecordsManifest& ResultsWriter::manifest() const { return state_->manifest; }

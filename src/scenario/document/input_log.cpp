@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/folders.h"
+
 namespace simclock::scenario {
 namespace {
 
@@ -11,7 +13,8 @@ thread_local InputLog* current_log = nullptr;
 
 }  // namespace
 
-InputLog::InputLog(fs::path output) : output_(std::move(output)), outer_(std::exchange(current_log, this)) {}
+InputLog::InputLog(const fs::path& output)
+    : output_(output.empty() ? output : without_dots(output)), outer_(std::exchange(current_log, this)) {}
 
 InputLog::~InputLog() { current_log = outer_; }
 

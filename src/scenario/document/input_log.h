@@ -19,7 +19,7 @@ struct InputsRead {
 class InputLog {
  public:
   // A folder that is sent does not take `output` along, since that changes while the scenario runs.
-  explicit InputLog(std::filesystem::path output);
+  explicit InputLog(const std::filesystem::path& output);
   InputLog(const InputLog&) = delete;
   ~InputLog();
 

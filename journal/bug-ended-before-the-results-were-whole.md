@@ -1,0 +1,15 @@
+# A run was `ended` before its results were whole
+
+**How it showed.** A coordinator that died just after a Shadow run's last summary left `hosts/` missing or cut short. One read error at the end left a
+`completed` run with no metrics or events, and its study's table said that no event had missed. `resume` did nothing to either.
+
+**Found by:** a tester of the command-line tools, model-run.
+
+**Cause.** The layout was written after the last summary. Errors in taking metrics and events became warnings, after `ended` was set.
+
+**Fix.** All three come before the summary. If one fails, the run is `failed` with that error and has not ended, so `resume` completes it.
+`collect` fails too, and keeps the summary that was there.
+
+**Tests.** `test_a_shadow_run_has_not_ended_before` and `test_a_run_has_not_ended_before_its_metrics`, in tests/e2e/test_folders_in_use.py.
+
+**Cost.** None. Part of a capture can still lie in the folder of a run that has not ended.

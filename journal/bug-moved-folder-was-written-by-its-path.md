@@ -1,0 +1,18 @@
+# A command whose folder was moved wrote into the next one at that path
+
+**How it showed.** After `mv out out.old` under a live run, and a second run into `out`, the first overwrote the second's summary, tapes and
+output, and could exit with 0. A study started its remaining runs in the new study's folder, whose table took them in.
+
+**Found by:** a tester of the command-line tools, model-run.
+
+**Cause.** The lock is on the folder's inode, but every write goes by path.
+
+**Fix.** Each writer keeps the folder open as a `HeldFolder`, and gets the path only from that, which first checks that the path still
+leads there. Otherwise the command fails and writes nothing, not even a summary. The folder is then as after a crash, and `resume` goes on with it.
+
+**Tests.** The first two of tests/e2e/test_folders_in_use.py.
+
+**Not taken.** Writing through the open folder, so that a run follows a move. Local agents, workers and every message have the path.
+
+**Cost.** Two more system calls for each file that is written. A command that is stopped between a check and its write, while its folder is
+replaced, still makes that one change.

@@ -1,0 +1,15 @@
+# Three small errors in `logs` and studies
+
+**How it showed.** `logs --until` printed `lat=12` for a line that went on as `lat=12345`. `runs.csv` rounded a metric to 15 digits. With
+`--vary vars.f=data,data.log`, one run's folder was the other's log, and the study wrote no table.
+
+**Found by:** a tester of the command-line tools, model-run.
+
+**Cause.** The search for the output's end stopped at the filter. The table had a fixed precision. Any value of plain characters was a folder's name.
+
+**Fix.** The search reads all the output, and `--follow` leaves out an open line at `--until`. A metric has as many digits as make it exact. A name
+that ends as the study's own files do gets a hash; `study.json` says so, and earlier studies keep their names.
+
+**Tests.** `test_a_log_that_stops_within_a_line`, `test_a_studys_table_has_every_digit` and `test_a_value_may_end_as`.
+
+**Cost.** `logs --until` reads the output of the whole run once.

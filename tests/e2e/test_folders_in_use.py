@@ -1,0 +1,144 @@
+"""What becomes of a results folder that is moved, added to, or given the wrong hosts, and of one whose end is cut short."""
+
+import errno
+import json
+import os
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+from disk_faults import DiskFault
+from harness import Run, signal_family, wait_for
+from test_cluster_guards import killed
+from test_disk_errors import await_saved, talkers
+from test_keeping_files import SHADOW
+from test_secrets import start_cluster
+from test_studies import rows_of
+from test_whole_figures import shell
+
+
+def contents_of(folder):
+    return {file: file.read_bytes() for file in folder.rglob("*") if file.is_file() and "agents" not in file.parts}
+
+
+@pytest.mark.parametrize("on_a_cluster", [False, True])
+@pytest.mark.parametrize("how", ["moved", "removed"])
+def test_a_run_writes_nothing_into_the_next_folder_at_its_path(simclock, on_a_cluster, how):
+    hosts = {"cluster": start_cluster(simclock, simclock.folder, 2)} if on_a_cluster else {"hosts": 2}
+    other = simclock.run(talkers(1), seed=2, **hosts)
+    expected = simclock.run(talkers(), **hosts).digest
+    with simclock.held_at(2):
+        run = simclock.start(talkers(), host_timeout="1h", checkpoint_every="1h", **hosts)
+        await_saved(run)
+        # Its coordinator has no thread in a write while it is held here.
+        wait_for(lambda: run.progress[-1]["saved_until_ns"] == run.summary["saved_until_ns"] == 2e9, "the gate")
+        signal_family(run.process.pid, signal.SIGSTOP)
+        os.waitpid(run.process.pid, os.WUNTRACED)
+        moved = run.dir.rename(simclock.fresh_path("moved"))
+        if how == "removed":
+            shutil.rmtree(moved, ignore_errors=True)
+        before = contents_of(other.dir.rename(run.dir))
+        signal_family(run.process.pid, signal.SIGCONT)
+    assert "was moved or removed" in run.wait(1).said
+    assert contents_of(run.dir) == before
+    if how == "moved":
+        assert simclock.start_resume(moved).wait().digest == expected
+
+
+def test_a_study_starts_no_run_in_the_next_folder_at_its_path(simclock):
+    cluster = start_cluster(simclock, simclock.folder, 2)
+    with simclock.held_at(2):
+        study = simclock.start(talkers(), cluster=cluster, seeds="1..3")
+        wait_for(lambda: (study.dir / "seed-1/progress.jsonl").exists(), "the first run")
+        study.process.send_signal(signal.SIGSTOP)
+        os.waitpid(study.process.pid, os.WUNTRACED)
+        moved = study.dir.rename(simclock.fresh_path("moved"))
+        study.dir.mkdir()
+        study.process.send_signal(signal.SIGCONT)
+    assert "was moved or removed" in study.wait(1).said and os.listdir(study.dir) == []
+    subprocess.run(["flock", moved / "seed-1", "true"], check=True)
+    simclock("resume", moved)
+
+
+def test_collect_mends_a_guests_files_and_leaves_all_else(simclock):
+    script = "mkdir sub lost; for f in sound sub/changed lost/file taken; do echo $f >$f; done; ln -s sound link"
+    run = simclock.run({"duration": "1s", "guests": {"g": shell(script)}})
+    files = run.files("g")
+    inode = (files / "sound").stat().st_ino
+    (files / "sub/changed").write_text("sub/CHANGED\n")
+    shutil.rmtree(files / "lost")
+    (files / "lost").symlink_to(simclock.folder)
+    (files / "link").unlink()
+    (files / "link").symlink_to("other")
+    (files / "taken").unlink()
+    (files / "taken").mkdir()
+    for name in ["mine", "sub/mine", "taken/mine"]:
+        (files / name).write_text("analysis")
+    simclock("collect", run.dir)
+    run.verify()
+    assert [(files / name).read_text() for name in ["mine", "sub/mine", "taken~2/mine"]] == ["analysis"] * 3
+    assert (files / "sound").stat().st_ino == inode and not (simclock.folder / "file").exists()
+    assert sorted(os.listdir(files.parent)) == ["files", "stderr", "stdout"]
+
+
+@pytest.mark.parametrize("flags", [{}, {"as_new_run": True}])
+def test_a_resume_on_the_wrong_cluster_does_not_bar_the_right_hosts(simclock, flags):
+    with simclock.held_at(2):
+        run = simclock.start(talkers(), hosts=2)
+        await_saved(run)
+        run.process.send_signal(signal.SIGINT)
+        run.wait(1)
+    simclock("resume", run.dir, cluster=start_cluster(simclock, simclock.folder), status=1, **flags)
+    simclock("resume", run.dir)
+
+
+@pytest.mark.parametrize("error", [0, errno.ENOSPC], ids=["killed", "full"])
+def test_a_shadow_run_has_not_ended_before_its_layout_is_whole(simclock, error):
+    file = simclock.scenario_file(SHADOW + "    host_option_defaults: {pcap_enabled: true}\n")
+    fault = DiskFault(simclock).begin("write", "*/eth0.pcap", error)
+    run = Run(simclock, simclock.folder / "out", ["run", file, "--cores", "1", "--out", "out"], fault.wrapper)
+    wait_for(lambda: fault.has_struck or run.status is not None, "the capture")
+    assert not (run.wait(1) if error else killed(run)).summary["ended"]
+    simclock("resume", run.dir)
+    assert (run.dir / "hosts/server/eth0.pcap").stat().st_size > 0
+
+
+def test_a_run_has_not_ended_before_its_metrics_and_events_are_taken(simclock):
+    scenario = {
+        "duration": "1s",
+        "guests": {"g": shell("echo v=5; sleep 0.5")},
+        "metrics": {"v": {"match": "v=(.*)"}},
+        "events": [{"at": "300ms", "kill": {"last_printed": "never", "among": ["g"]}}],
+    }
+    # Only they read this file.
+    fault = DiskFault(simclock).begin("read", "*/records/run.json", errno.EIO)
+    words = ["run", simclock.scenario_file(scenario), "--cores", "1", "--out", "out"]
+    run = Run(simclock, simclock.folder / "out", words, fault.wrapper).wait(1)
+    assert "Input/output error" in run.summary["reason"] and not run.summary["ended"]
+    simclock("resume", run.dir)
+    assert run.summary["metrics"] == {"v": 5} and run.summary["events"][0]["action"] == "nobody"
+
+
+def test_a_value_may_end_as_a_studys_own_files_do(simclock):
+    scenario = {"duration": "1s", "vars": {"f": "a"}, "guests": {"g": {"run": "echo {{f}}"}}}
+    values = ["a", "a.log", "a.cluster.yaml", "a.set-aside-1"]
+    study = simclock.run(scenario, vary="vars.f=" + ",".join(values))
+    folders = [study.dir / row["folder"] for row in rows_of(study)]
+    assert [(folder / "guests/g/stdout").read_text().strip() for folder in folders] == values
+    assert [folder.name == f"f-{value}" for folder, value in zip(folders, values)] == [True, False, False, False]
+    # As an earlier release named them.
+    folders[2].rename(study.dir / "f-a.cluster.yaml")
+    saved = json.loads((study.dir / "study.json").read_text())
+    del saved["names_may_clash"]
+    (study.dir / "study.json").write_text(json.dumps({**saved, "points": [[values[2]]]}))
+    assert "1 completed" in simclock("status", study.dir).stdout
+
+
+def test_a_studys_table_has_every_digit_of_a_metric(simclock):
+    metrics = {"v": {"match": "v=(.*)"}}
+    study = simclock.run(
+        {"duration": "1s", "guests": {"g": {"run": "echo v=1893456001.001362"}}, "metrics": metrics}, seeds="1"
+    )
+    assert rows_of(study)[0]["v"] == "1893456001.001362"
