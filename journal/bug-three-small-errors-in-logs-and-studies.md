@@ -11,5 +11,6 @@
 that ends as the study's own files do gets a hash; `study.json` says so, and earlier studies keep their names.
 
 **Tests.** `test_a_log_that_stops_within_a_line`, `test_a_studys_table_has_every_digit` and `test_a_value_may_end_as`.
+`Logs.JoinPiecesIntoLinesAndMergeByTime` had asked for the half line. The manual dates a line by its last piece, so it now asks for none.
 
 **Cost.** `logs --until` reads the output of the whole run once.

@@ -127,8 +127,10 @@ TEST(Logs, JoinPiecesIntoLinesAndMergeByTime) {
             "   0.002000000 g0 stderr two\n"
             "   0.250000000 g2 stdout half a line\n"
             "   0.250000000 g2 stdout no newline\n");
-  EXPECT_EQ(logs_of(folder, {.guests = {false, false, true, false}, .until = kStart + 200ms}),
-            "   0.001000000 g2 stdout half\n");
+  EXPECT_EQ(logs_of(folder, {.guests = {false, false, true, false}, .until = kStart + 200ms}), "");
+  EXPECT_EQ(logs_of(folder, {.guests = {false, false, true, false}, .until = kStart + 251ms}),
+            "   0.250000000 g2 stdout half a line\n"
+            "   0.250000000 g2 stdout no newline\n");
 }
 
 TEST(Logs, FollowARunThroughARecoveryToItsEnd) {
