@@ -19,5 +19,5 @@ caches' true sizes, a copy of 1 MiB was 0.56 of native: random sightings hit in 
 
 **Cost.** Modelled digests change. A single stream through 32 to 64 MiB is still about half its native time over its first GiB.
 
-**Still open.** `rep` strings are not corrected, so 128 MiB in pieces of 16 KiB takes 14 ms a GiB for a native 70. No fix was tried: a sample
-seldom holds a string, so a factor for strings would mostly be stale. The case `copy_in_strings` is an expected failure.
+**Tries at breaking:** 12 random guests mixed walks, copies, generated code, clock reads, signals, forks and threads. Each gave one result with grants cut at
+random, isolated, stepped and across restores. `rep` strings were left out of this fix, and are [a bug of their own](bug-strings-paid-for-no-bandwidth.md).

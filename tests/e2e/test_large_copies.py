@@ -69,11 +69,14 @@ static void copy_in_parts(long size, long part) {
 }
 static void copy_in_small_parts(long size) { copy_in_parts(size, 1 << 10); }
 static void copy_in_strings(long size) { copy_in_parts(size, 16 << 10); }
+static void copy_scattered_pages(long size) {
+  for (long page = 0; page < size >> 13; ++page) memcpy(to, from + (page * 7919 << 13) % size, 8200 + sink * 0);
+}
 
 int main(int count, char** words) {
   const long size = atol(words[1]) << 20;
   to = memset(malloc(size), 1, size);
-  from = memset(malloc(size), 1, size);
+  from = memset(malloc(size + 8), 1, size + 8);
   for (volatile long step = 0; step < 300000000; ++step) continue;  // The new pages are paid for meanwhile.
   void (*volatile work)(long) = WORK;
   double seconds = 0;
@@ -90,7 +93,7 @@ int main(int count, char** words) {
 }
 """
 
-UNCORRECTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a string's price follows only its length")
+NO_LATENCY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a string waits for no first line")
 
 
 # Milliseconds for a GiB, by the MiB in a pass: the least of eight native runs on the built-in profile's machine.
@@ -101,7 +104,8 @@ UNCORRECTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a st
         ("compare", {2: 25, 8: 28, 128: 66}),
         ("search", {4: 13, 128: 37}),
         ("copy_in_small_parts", {4: 24, 128: 80}),
-        pytest.param("copy_in_strings", {128: 70}, marks=UNCORRECTED),
+        ("copy_in_strings", {4: 24, 128: 70}),
+        pytest.param("copy_scattered_pages", {128: 92}, marks=NO_LATENCY),
     ],
 )
 def test_a_pass_through_memory_in_each_request_takes_about_its_native_time(simclock, work, native):

@@ -21,6 +21,8 @@ class Arena;
 class InstructionObserver;
 struct Decoded;
 enum class Exit : uint32_t;
+class Sampler;
+
 namespace translation {
 class MeteredRun;
 }
@@ -176,10 +178,10 @@ class Machine {
   // For a metered guest. Runs its code, and subtracts the price from `budget`, which may go negative. It stops as `run`
   // does, but never as kSpin or kBusy; or as kCounted, at the first stopping point that finds
   // the budget used up. Where it stops and what it charges follow from the guest's own execution alone.
-  // The caller will multiply the price by `correction`. That is not meant for strings' lengths, so those are divided by
-  // it.
+  // The caller will multiply the price by the sampler's factor. That is not meant for strings' lengths, so those are
+  // divided by it.
   Stop run_metered(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer = nullptr,
-                   int32_t correction = kNoCorrection);
+                   Sampler* sampler = nullptr);
 
   // A file that watches stores has to hear of them afresh, from every space.
   void watch_stores_again() { hosts_.watch_stores_again(); }

@@ -150,9 +150,9 @@ Stop Machine::run_counted(AddressSpace& space, Context& context, Work budget, si
 }
 
 Stop Machine::run_metered(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer,
-                          int32_t correction) {
+                          Sampler* sampler) {
   working_set::Tracer tracer(space);
-  translation::MeteredRun run(space, context, budget, observer == nullptr && traced_ ? &tracer : observer, correction);
+  translation::MeteredRun run(space, context, budget, observer == nullptr && traced_ ? &tracer : observer, sampler);
   for (;;) {
     if (const std::optional<Stop> stop = run_on(run, space, context)) {
       return *stop;

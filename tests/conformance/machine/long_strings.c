@@ -39,6 +39,25 @@ static void check_search_ends_at(long place) {
   bytes[place] = 1;
 }
 
+// Words, forwards and backwards.
+static void check_copies_of(long count) {
+  long *from = (long*)bytes + 1, *to = (long*)(bytes + kSize / 2) + 1;
+  for (int backwards = 0; backwards < 2; ++backwards) {
+    for (long each = -1; each <= count; ++each) {
+      from[each] = each + 2;
+      to[each] = 0;
+    }
+    const long first = backwards ? count - 1 : 0, after = backwards ? -1 : count;
+    long *source = from + first, *next = to + first, left = count;
+    __asm__ volatile("test %3, %3; jz 1f; std; 1: rep movsq; cld"
+                     : "+D"(next), "+S"(source), "+c"(left)
+                     : "r"(backwards)
+                     : "memory", "cc");
+    CHECK(left == 0 && source == from + after && next == to + after);
+    CHECK(memcmp(to, from, count * sizeof *to) == 0 && to[-1] == 0 && to[count] == 0);
+  }
+}
+
 int main(void) {
   bytes = mmap(NULL, kSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   const struct sigaction action = {.sa_sigaction = on_signal, .sa_flags = SA_SIGINFO};
@@ -50,6 +69,12 @@ int main(void) {
   for (long place = 3L * kPiece - 2; place <= 3L * kPiece + 1; ++place) {
     check_search_ends_at(place);
   }
+  check_copies_of(511);
+  check_copies_of(512);
+  check_copies_of(kPiece + 1);
+  CHECK_EQ(mprotect(bytes + kSize - kPage, kPage, PROT_READ), 0);
+  fill(1);
+  CHECK_EQ(left_at_signal, kPage);
   if (in_guest()) {
     sleep_ms(1);
     setitimer(ITIMER_REAL, &(struct itimerval){.it_value = {0, 100}}, NULL);

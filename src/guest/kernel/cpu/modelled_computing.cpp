@@ -73,7 +73,7 @@ Burst ModelledComputing::run(Thread& thread) {
   const Work budget_before = thread.budget;
   const Stop stop =
       looks ? run_looking_for_spin(thread)
-            : machine.run_metered(memory, thread.context, thread.budget, sampler.observer(), sampler.factor());
+            : machine.run_metered(memory, thread.context, thread.budget, sampler.observer(), &sampler);
   // After a rest it is looked at again at once. A clock read ends a row, since the same loop may go on with other data.
   if (stop.kind != Stop::Kind::kSpin) {
     in_a_row = stop.kind == Stop::Kind::kCounted && clock.now == clock_before ? in_a_row + 1 : 0;
@@ -105,7 +105,7 @@ Stop ModelledComputing::run_looking_for_spin(Thread& thread) {
   machine::SpinFinder finder(thread.context,
                              std::min(size_t{thread.bursts_with_no_call} / kBurstsForEachStep, kLongestLook));
   const Stop stop = kernel_.machine().run_metered(*thread.process().memory, thread.context, thread.budget, &finder,
-                                                  thread.sampler.factor());
+                                                  &thread.sampler);
   return stop.kind == Stop::Kind::kCounted && finder.found_spin() ? Stop{Stop::Kind::kSpin} : stop;
 }
 

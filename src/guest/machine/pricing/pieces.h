@@ -9,8 +9,6 @@
 
 namespace simclock::machine {
 
-enum class CacheLevel : uint8_t { kFirst, kSecond, kLast, kMemory };
-
 // Holds pieces of memory, with the least recently used going first.
 template <size_t kCount>
 class Pieces {

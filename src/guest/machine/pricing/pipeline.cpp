@@ -8,16 +8,11 @@ namespace {
 
 using Traffic = Operation::Traffic;
 
-constexpr uint64_t kLineBytes = 64;
 // Code that is seldom run is not in the first caches of instructions and of branch targets.
 constexpr int32_t kUnfamiliarBranch = 2 * kWorkPerCycle;
 constexpr int32_t kCodeFromSecondCache = 3 * kWorkPerCycle;
 constexpr int32_t kSecondCacheLatency = 10 * kWorkPerCycle;
 constexpr int32_t kForwardingLatency = kWorkPerCycle;
-// A prefetcher hides the time that a line takes to come, but it has only so many on their way at once.
-constexpr int32_t kLineFromSecondCache = 3 * kWorkPerCycle / 2;
-constexpr int32_t kLinesOnTheirWayFromLastCache = 16;
-constexpr int32_t kLinesOnTheirWayFromMemory = 80;
 // So that a run's times fit their 32 bits, whatever a profile says.
 constexpr Work kLongestMiss = 1 << 18;
 
@@ -105,9 +100,7 @@ void Pipeline::wait_for_stream(CacheLevel source) {
   if (source == CacheLevel::kFirst) {
     return;
   }
-  const int32_t each = source == CacheLevel::kSecond ? kLineFromSecondCache
-                       : source == CacheLevel::kLast ? bounded(prices_.last_cache) / kLinesOnTheirWayFromLastCache
-                                                     : bounded(prices_.memory) / kLinesOnTheirWayFromMemory;
+  const int32_t each = bounded(prices_.line_streamed_from(source));
   run_.streamed = std::max(run_.streamed, run_.issued - bounded(prices_.last_cache)) + each;
   run_.issued = std::max(run_.issued, run_.streamed);
 }

@@ -8,7 +8,7 @@
 #include "guest/machine/pricing/block_price.h"
 #include "guest/machine/pricing/branch_model.h"
 #include "guest/machine/pricing/cache_model.h"
-#include "guest/machine/pricing/sampler.h"
+#include "guest/machine/pricing/miss_prices.h"
 
 namespace simclock::machine {
 

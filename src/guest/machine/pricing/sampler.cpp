@@ -10,6 +10,7 @@
 #include "guest/machine/pricing/dear_loops.h"
 #include "guest/machine/pricing/loop_timing.h"
 #include "guest/machine/pricing/pipeline.h"
+#include "guest/machine/pricing/string_model.h"
 #include "guest/machine/translation/observer.h"
 
 namespace simclock::machine {
@@ -129,6 +130,13 @@ struct Sampler::Samples final : InstructionObserver {
 Sampler::Sampler() = default;
 Sampler::~Sampler() = default;
 
+Work Sampler::price_of_streaming(Range bytes) {
+  if (!strings_) {
+    strings_ = std::make_unique<StringModel>();
+  }
+  return strings_->price_of(bytes, *prices_);
+}
+
 void Sampler::undo_drop() {
   samples_->correction.undo_drop();
   factor_ = samples_->factor();
@@ -170,9 +178,9 @@ void Sampler::finish_timing_loop(bool may_go_on) {
   }
 }
 
-void Sampler::attend(const MissPrices& prices, const Slot& slot, uint64_t place, Instant now, Change change) {
+void Sampler::attend(const Slot& slot, uint64_t place, Instant now, Change change) {
   if (!samples_) {
-    samples_ = std::make_unique<Samples>(prices, slot.vdso());
+    samples_ = std::make_unique<Samples>(*prices_, slot.vdso());
     until_check_ = 0;
   }
   Samples& samples = *samples_;

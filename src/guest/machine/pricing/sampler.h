@@ -6,19 +6,15 @@
 #include <utility>
 
 #include "base/time.h"
+#include "guest/machine/pricing/miss_prices.h"
 #include "guest/machine/pricing/work.h"
 
 namespace simclock::machine {
 
 class InstructionObserver;
 class Slot;
-
-// What the misses of a profile's machine cost.
-struct MissPrices {
-  Work branch = 0;
-  Work last_cache = 0;
-  Work memory = 0;
-};
+class StringModel;
+struct Range;
 
 // Finds how far a thread's real cost lies from its blocks' prices, which know nothing of its data. Now and then it
 // times a short run of its instructions on a Pipeline. When that is follows from the thread's own execution.
@@ -30,6 +26,7 @@ class Sampler {
   // Before each burst, but not between the parts of one, since a grant's end may make those. The thread is at `place`.
   // It `was_interrupted` if its last burst used up its budget, and read no clock.
   void begin_burst(const MissPrices& prices, const Slot& slot, uint64_t place, bool was_interrupted, Instant now) {
+    prices_ = &prices;
     // A stop that was made only for a spot check must not make a short loop seem long.
     const bool is_for_check =
         was_interrupted && (is_timing_loop_ || (until_check_ <= 0 && until_stop_ > 0 && observer_ == nullptr));
@@ -37,7 +34,7 @@ class Sampler {
       finish_timing_loop(was_interrupted);
     }
     if (!is_for_check) {
-      note_stop(prices, slot, place, was_interrupted, now);
+      note_stop(slot, place, was_interrupted, now);
     }
     if (until_check_ <= 0) [[unlikely]] {
       check(place);
@@ -48,6 +45,8 @@ class Sampler {
 
   // It changes only in `begin_burst`.
   [[nodiscard]] int32_t factor() const { return factor_; }
+  // Within a burst: the time that the lines of a long string take to come. It is corrected work.
+  Work price_of_streaming(Range bytes);
   // For all work that is run.
   void note_work(Work priced) {
     const Work scaled = priced * factor_ + remainder_;
@@ -84,7 +83,7 @@ class Sampler {
   // Until there are samples.
   static constexpr Work kNoCheck = INT64_MAX;
 
-  void note_stop(const MissPrices& prices, const Slot& slot, uint64_t place, bool was_interrupted, Instant now) {
+  void note_stop(const Slot& slot, uint64_t place, bool was_interrupted, Instant now) {
     const auto stop = static_cast<uint32_t>(was_interrupted ? place : 0);
     const bool stays = std::exchange(last_place_, stop) == stop && stop != 0;
     const bool leaves_loop = !stays && stops_in_place_ >= kStopsOfALongLoop;
@@ -100,11 +99,11 @@ class Sampler {
     }
     const bool was_long = std::exchange(is_in_long_stretch_, stretch_ >= kLongStretch);
     if (until_next_ <= 0 || change != Change::kNone || (is_in_long_stretch_ && !was_long)) [[unlikely]] {
-      attend(prices, slot, place, now, change);
+      attend(slot, place, now, change);
     }
   }
   void undo_drop();
-  void attend(const MissPrices& prices, const Slot& slot, uint64_t place, Instant now, Change change);
+  void attend(const Slot& slot, uint64_t place, Instant now, Change change);
   void check(uint64_t place);
   void charge_for_loop_at(uint64_t place);
   void finish_timing_loop(bool may_go_on);
@@ -121,7 +120,9 @@ class Sampler {
   Work until_check_ = kNoCheck;  // A price, and not corrected.
   Work until_next_ = kFirstGap;
   InstructionObserver* observer_ = nullptr;
+  const MissPrices* prices_ = nullptr;
   std::unique_ptr<Samples> samples_;
+  std::unique_ptr<StringModel> strings_;
 };
 
 }  // namespace simclock::machine

@@ -5,6 +5,7 @@
 #include <bitset>
 #include <cstdint>
 
+#include "guest/machine/pricing/miss_prices.h"
 #include "guest/machine/pricing/pieces.h"
 #include "guest/machine/pricing/work.h"
 

@@ -25,6 +25,8 @@ struct alignas(64) Meter {
   static constexpr int kScaleBits = 20;
   // A string with twice as many elements or more is run in pieces of this many.
   static constexpr int kPieceBits = 16;
+  // A copy or fill of so many bytes is one piece at least, so that its addresses are seen.
+  static constexpr int kStreamedBits = 12;
 
   [[nodiscard]] Work used() const { return count - first_count; }
 };

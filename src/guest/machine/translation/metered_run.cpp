@@ -33,12 +33,13 @@ uint64_t base_of(uint16_t module) { return Translations::tables().bases[module].
 }  // namespace
 
 MeteredRun::MeteredRun(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer,
-                       int32_t correction)
+                       Sampler* sampler)
     : space_(space),
       context_(context),
       registers_(context.registers),
       budget_(budget),
       observer_(observer),
+      sampler_(sampler),
       translations_(Translations::existing()) {
   if (translations_ == nullptr) [[unlikely]] {
     translations_ = start_afresh();
@@ -46,6 +47,7 @@ MeteredRun::MeteredRun(AddressSpace& space, Context& context, Work& budget, Inst
   SpaceCode::enter(*translations_, space_);
   meter.count = kMostPending - std::clamp(budget, -kLargestBudget, kLargestBudget);
   meter.first_count = meter.count_at_free_lookup = meter.count;
+  const int32_t correction = sampler != nullptr ? sampler->factor() : kNoCorrection;
   meter.string_scale = (uint32_t{kNoCorrection} << Meter::kScaleBits) / static_cast<uint32_t>(correction);
 }
 
@@ -123,7 +125,7 @@ MeteredRun::Next MeteredRun::on_departure() {
 }
 
 MeteredRun::Next MeteredRun::on_arrival(const Departure& departure, uint32_t number) {
-  if (rest_of_string_ != 0) [[unlikely]] {
+  if (piece_) [[unlikely]] {
     return end_piece();
   }
   if (stepping_) {
@@ -157,9 +159,9 @@ MeteredRun::Next MeteredRun::stop(const Departure& departure) {
 
 MeteredRun::Next MeteredRun::begin_piece() {
   served_ = decode_again(space_, registers_.rip);
-  string_ = registers_.rip;
-  count_before_piece_ = meter.count;
-  rest_of_string_ = std::exchange(registers_.rcx, kPiece) - kPiece;
+  const uint64_t elements = registers_.rcx < 2 * kPiece ? registers_.rcx : kPiece;
+  const uint64_t rest = std::exchange(registers_.rcx, elements) - elements;
+  piece_ = {registers_.rip, elements, rest, registers_.rsi, registers_.rdi, meter.count};
   return arrive();
 }
 
@@ -170,21 +172,31 @@ MeteredRun::Next MeteredRun::end_piece() {
   const bool seeks_equal = (string.attributes & ZYDIS_ATTRIB_HAS_REPNE) != 0;
   const bool copies = string.cpu_flags->modified == 0;
   // A piece costs only its length, since a correction could make much of a price for each start.
-  const uint64_t done = kPiece - registers_.rcx;
-  const uint64_t width = string.operand_width / 8;
-  const Work price = !copies ? price_of_compared_string(done)
-                     : rest_of_string_ < kCachedStringBytes / width
-                         ? price_of_copied_string(done * width)
-                         : static_cast<Work>(done * width) * kWorkPerStreamedByte;
-  meter.count = count_before_piece_ + static_cast<Work>(price * meter.string_scale >> Meter::kScaleBits);
-  registers_.rcx += std::exchange(rest_of_string_, 0);
-  if (copies || found_equal != seeks_equal) {
-    registers_.rip = string_;
+  const Piece piece = std::exchange(piece_, std::nullopt).value_or(Piece{});
+  const Work price = copies ? price_of_copying(piece, string.operand_width / 8)
+                            : price_of_compared_string(piece.elements - registers_.rcx);
+  meter.count = piece.count + static_cast<Work>(price * meter.string_scale >> Meter::kScaleBits);
+  registers_.rcx += piece.rest;
+  if (piece.rest != 0 && (copies || found_equal != seeks_equal)) {
+    registers_.rip = piece.string;
   }
   if (stepping_) {
     return end_step();
   }
   return meter.count >= kMostPending ? stop({}) : arrive();
+}
+
+Work MeteredRun::price_of_copying(const Piece& piece, uint64_t width) {
+  const uint64_t bytes = piece.elements * width;
+  const Work usual = piece.rest < kCachedStringBytes / width ? price_of_copied_string(bytes)
+                                                             : static_cast<Work>(bytes) * kWorkPerStreamedByte;
+  if (sampler_ == nullptr) {
+    return usual;
+  }
+  // A register that the string does not use has not moved, and the others may have gone either way.
+  const auto between = [](uint64_t one, uint64_t other) { return Range{std::min(one, other), std::max(one, other)}; };
+  const Work loading = sampler_->price_of_streaming(between(piece.source, registers_.rsi));
+  return std::max(usual, loading + sampler_->price_of_streaming(between(piece.destination, registers_.rdi)));
 }
 
 MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed) {
@@ -201,7 +213,7 @@ MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed) {
                                                                                                 : fail_to_fetch();
   }
   const auto offset = static_cast<int64_t>(registers_.rip - base_of(module->number));
-  const Mode mode = stepping_ || rest_of_string_ != 0 ? Mode::kSingle
+  const Mode mode = stepping_ || piece_ ? Mode::kSingle
                     : observer_ != nullptr            ? Mode::kObserved
                                                       : Mode::kLinked;
   Translator translator(*translations_, *translations_->running_code, space_, *module,
@@ -312,7 +324,7 @@ MeteredRun::Next MeteredRun::fail_to_fetch() {
 }
 
 MeteredRun::Next MeteredRun::fail(const CaughtSignal& fault) {
-  registers_.rcx += std::exchange(rest_of_string_, 0);
+  registers_.rcx += std::exchange(piece_, std::nullopt).value_or(Piece{}).rest;
   fault_ = fault;
   return end(End::kFault);
 }

@@ -5,6 +5,7 @@
 
 #include "guest/machine/address_space.h"
 #include "guest/machine/cpu/host_cpu.h"
+#include "guest/machine/pricing/sampler.h"
 #include "guest/machine/translation/observer.h"
 #include "guest/machine/translation/translations.h"
 
@@ -19,9 +20,9 @@ class MeteredRun {
  public:
   enum class End : uint8_t { kSyscall, kClockRead, kBudgetUsed, kFault, kTelltale, kInStub };
 
-  // Subtracts what has run from the budget when it is destroyed. `correction` is as for Machine::run_metered.
+  // Subtracts what has run from the budget when it is destroyed. `sampler` is as for Machine::run_metered.
   MeteredRun(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer,
-             int32_t correction = kNoCorrection);
+             Sampler* sampler = nullptr);
   MeteredRun(const MeteredRun&) = delete;
   ~MeteredRun();
 
@@ -35,6 +36,16 @@ class MeteredRun {
   // Where translated code goes on, or 0 if the run has come to its `end_`.
   using Next = CodeAddress;
 
+  // Of a long string, as it began.
+  struct Piece {
+    uint64_t string = 0;  // The instruction's address.
+    uint64_t elements = 0;
+    uint64_t rest = 0;  // The elements after these.
+    uint64_t source = 0;
+    uint64_t destination = 0;
+    Work count = 0;
+  };
+
   Next start();
   Next on_departure();
   Next on_arrival(const Departure& departure, uint32_t number);
@@ -42,6 +53,7 @@ class MeteredRun {
   Next stop(const Departure& departure);
   Next begin_piece();
   Next end_piece();
+  Work price_of_copying(const Piece& piece, uint64_t width);
   Next on_signal();
   Next on_served();
   Next forget_x87_site();
@@ -63,12 +75,10 @@ class MeteredRun {
   Registers& registers_;
   Work& budget_;
   InstructionObserver* observer_;
+  Sampler* sampler_;
   Translations* translations_;
   bool stepping_ = false;  // The guest's trap flag is set, but not the CPU's.
-  // While a piece of a long string is being run: the string's address, and its elements after that piece.
-  uint64_t string_ = 0;
-  uint64_t rest_of_string_ = 0;
-  Work count_before_piece_ = 0;
+  std::optional<Piece> piece_;  // While one is being run.
   End end_ = End::kSyscall;
   CaughtSignal fault_;
   std::optional<Decoded> served_;

@@ -1,0 +1,26 @@
+# A `rep` string paid only for its length
+
+**How it showed.** The C library copies 8 to 512 KiB with one. 128 MiB in pieces of 16 KiB took a guest 14 ms a GiB, and Linux 70.
+
+**Found by:** the author of the fix for [streams](bug-large-copies-were-cheaper-than-small-ones.md).
+
+**Cause.** Samples seldom hold a string, so no correction applies to one.
+
+**Fix.** A copy or fill of 4 KiB or more leaves the translations, and its addresses go through a model of the caches that sees all of the
+thread's such strings. Milliseconds for a GiB, natively on a busy machine and as a guest:
+
+| Size of each buffer | Copies of 16 KiB | Fills of 16 KiB | Copies of 8 KiB from random places to one |
+| --- | --- | --- | --- |
+| 128 KiB | 12; 14 | 11; 14 | 14; 15 |
+| 1 MiB | 22; 27 | 11; 14 | 16; 16 |
+| 8 MiB | 28; 29 | 12; 14 | 21; 19 |
+| 128 MiB | 77; 70 | 62; 35 | 148; 37 |
+
+**Test.** The case `copy_in_strings` of `test_large_copies.py`, and `tests/conformance/machine/long_strings.c`.
+
+**Tries and wrong guesses.** A limit of 8 KiB missed copies of that size, whose ends the C library moves by itself.
+
+**Cost.** Two exits from translated code for each such string, and 8 KB for each thread that has one. Modelled digests change.
+
+**Still open.** The last row's fills and scattered copies were all 15 to 17 ms, and are still too cheap: nothing is charged for writing lines back, or for
+a stream's start. `test_large_copies.py` has an expected failure for the second.
