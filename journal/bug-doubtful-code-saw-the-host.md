@@ -23,3 +23,7 @@ Digests did not change.
 
 **A test that the fix broke.** Two tests of `test_recovery.py` need a guest that does not repeat, and used such an `rdrand`. With the fix their
 runs never ended. Their guest now loads its worker's process id from the worker's data. Their assertions are the same.
+
+**Tries at breaking:** a doubtful page kept the guest's answers through forks, threads, `mprotect`, stores, a `read` into it, `MADV_DONTNEED`, `mlock` and `mremap`,
+with the bytes across two pages too. [Mapped shared](bug-shared-code-of-a-file-saw-the-host.md), it did not. The fix had also blunted its own tests under `free`: the compiler put
+their bytes into `main`, whose page was then doubtful, so the code under test was reached from translations. The bytes are in data now.

@@ -20,3 +20,5 @@ of 16 and 64 bits, `leave` and `iretq` were run within a page and across two, in
 
 The wait of `xsave` and `fxsave` at first never ended: a review found that its own test timed out. Its fault was raised as a load's, so the page came but was
 never made dirty, and a store must wait for that too. Each fault that the worker raises now names its kind of access.
+It also waited for 832 bytes whatever was asked for, so an `xsave` without AVX at the very end of a file got `SIGBUS`. That is mended and tested too. Holes in `/dev/shm`, areas across
+two pages, and unaligned, read-only and private ones gave Linux's results.

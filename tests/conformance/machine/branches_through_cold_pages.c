@@ -45,5 +45,8 @@ int main(void) {
     CHECK_WAITS(table, "fxsave 1024(%%rbx)");
     CHECK_WAITS(table, "mov $7, %%eax; xsave 1024(%%rbx)");
   }
+  // Without AVX it takes only 576 bytes, and these end with the file.
+  char* longer = mmap(NULL, 2L * kPage, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  __asm__ volatile("xsave (%0)" : : "r"(longer + kPage - 576), "a"(3), "d"(0) : "memory");
   return 0;
 }

@@ -29,6 +29,8 @@ int get_pid(void);
 void spin(volatile int* until);
 
 static volatile int has_rung;
+// In data, or the page of the checks would be doubtful too, and they would run all the rest from translations.
+static volatile long operand = (long)0x9090c3d0010fc931;
 
 static void on_alarm(int number) { has_rung = number; }
 
@@ -37,7 +39,7 @@ static void check_answers(void) {
   CHECK_EQ(limit_of(&selector), kNoSuchSegment);
   // The operand holds `xor %ecx, %ecx; xgetbv; ret`, and guests have x87, SSE and AVX.
   CHECK_EQ(((int (*)(void))(outer + 2))(), 7);
-  CHECK_EQ(((long (*)(void))outer)(), (long)0x9090c3d0010fc931);
+  CHECK_EQ(((long (*)(void))outer)(), operand);
 }
 
 int main(void) {

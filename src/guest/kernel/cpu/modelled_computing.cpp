@@ -71,9 +71,8 @@ Burst ModelledComputing::run(Thread& thread) {
   clock.computed = 0;
   const int64_t clock_before = clock.now;
   const Work budget_before = thread.budget;
-  const Stop stop =
-      looks ? run_looking_for_spin(thread)
-            : machine.run_metered(memory, thread.context, thread.budget, sampler.observer(), &sampler);
+  const Stop stop = looks ? run_looking_for_spin(thread)
+                          : machine.run_metered(memory, thread.context, thread.budget, sampler.observer(), &sampler);
   // After a rest it is looked at again at once. A clock read ends a row, since the same loop may go on with other data.
   if (stop.kind != Stop::Kind::kSpin) {
     in_a_row = stop.kind == Stop::Kind::kCounted && clock.now == clock_before ? in_a_row + 1 : 0;
@@ -104,8 +103,8 @@ bool ModelledComputing::is_time_to_look(const Thread& thread) const {
 Stop ModelledComputing::run_looking_for_spin(Thread& thread) {
   machine::SpinFinder finder(thread.context,
                              std::min(size_t{thread.bursts_with_no_call} / kBurstsForEachStep, kLongestLook));
-  const Stop stop = kernel_.machine().run_metered(*thread.process().memory, thread.context, thread.budget, &finder,
-                                                  &thread.sampler);
+  const Stop stop =
+      kernel_.machine().run_metered(*thread.process().memory, thread.context, thread.budget, &finder, &thread.sampler);
   return stop.kind == Stop::Kind::kCounted && finder.found_spin() ? Stop{Stop::Kind::kSpin} : stop;
 }
 

@@ -64,8 +64,9 @@ Status save_legacy_state(const Context& context, const Decoded& fxsave) {
 
 // The instruction is run again once the page has come.
 std::optional<Stop> wait_for_area(const AddressSpace& space, Registers& registers, const Decoded& save) {
-  const size_t size =
-      telltale_of(save.instruction) == Telltale::kXsave ? sizeof(VectorState) : offsetof(VectorState, reserved);
+  const size_t size = telltale_of(save.instruction) == Telltale::kFxsave ? offsetof(VectorState, reserved)
+                      : (registers.rax & VectorState::kAvx) == 0         ? offsetof(VectorState, ymm_high)
+                                                                         : sizeof(VectorState);
   const uint64_t area = MemoryPlace(save.instruction, save.operands[0]).address(registers);
   const std::optional<uint64_t> awaited = find_awaited_byte(area, size, PageAccess::kStore);
   if (!awaited) {

@@ -29,8 +29,9 @@ bool is_clean(Range page) {
 }  // namespace
 
 bool GeneratedCodeWatch::covers(const Region& region) {
-  const bool is_generated =
-      region.shared ? region.file->is_in_memory() : region.is_anonymous() && region.kind != RegionKind::kStubs;
+  // A mapping that stores to the disk is opened by the StoreWatch.
+  const bool is_generated = region.shared ? region.file->is_in_memory() || !region.stores_to_file()
+                                          : region.is_anonymous() && region.kind != RegionKind::kStubs;
   return is_generated && (region.protection & PROT_EXEC) != 0;
 }
 

@@ -150,7 +150,8 @@ void Emitter::add_exit_for_long_string(const TranslatedBlock& block, const Guest
   a.mov(r10, rcx);
   // A piece is run as a single instruction, and must not leave again.
   const bool shows_addresses = instruction.copied_bytes != 0 && block.mode != Mode::kSingle;
-  a.mov(ecx, shows_addresses ? Meter::kStreamedBits - std::countr_zero(instruction.copied_bytes) : Meter::kPieceBits + 1);
+  a.mov(ecx,
+        shows_addresses ? Meter::kStreamedBits - std::countr_zero(instruction.copied_bytes) : Meter::kPieceBits + 1);
   a.shrx(rcx, r10, rcx);
   a.jecxz(rcx, Imm(a.here() + kShortJumpBytes + kJumpBytes));
   a.jump(exit);

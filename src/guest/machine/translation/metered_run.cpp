@@ -213,9 +213,7 @@ MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed) {
                                                                                                 : fail_to_fetch();
   }
   const auto offset = static_cast<int64_t>(registers_.rip - base_of(module->number));
-  const Mode mode = stepping_ || piece_ ? Mode::kSingle
-                    : observer_ != nullptr            ? Mode::kObserved
-                                                      : Mode::kLinked;
+  const Mode mode = stepping_ || piece_ ? Mode::kSingle : observer_ != nullptr ? Mode::kObserved : Mode::kLinked;
   Translator translator(*translations_, *translations_->running_code, space_, *module,
                         translations_->last_lane + (missed == kByCall ? 1 : 0));
   const TranslatedBlock* block = missed ? translator.add_landing(*missed, offset) : translator.translate(offset, mode);

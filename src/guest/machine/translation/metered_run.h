@@ -77,7 +77,7 @@ class MeteredRun {
   InstructionObserver* observer_;
   Sampler* sampler_;
   Translations* translations_;
-  bool stepping_ = false;  // The guest's trap flag is set, but not the CPU's.
+  bool stepping_ = false;       // The guest's trap flag is set, but not the CPU's.
   std::optional<Piece> piece_;  // While one is being run.
   End end_ = End::kSyscall;
   CaughtSignal fault_;

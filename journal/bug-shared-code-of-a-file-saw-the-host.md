@@ -1,0 +1,17 @@
+# Code in a shared mapping of a file got the host's answers
+
+**How it showed.** Under `cpu: free`, `xgetbv` in a `MAP_SHARED` mapping of a file gave the host's 0xe7, and the variation "counted" gave another hash. `rdrand` and `lsl`
+were no better. A compiler that writes code through one mapping of a temporary file and runs it through another would meet it.
+
+**Found by:** a review of the fix for [doubtful code](bug-doubtful-code-saw-the-host.md).
+
+**Cause.** Private mappings of files are searched, and shared memory runs from translations. A shared mapping of a file on the disk was neither.
+
+**Fix.** It runs from translations too.
+
+**Test.** `conformance.machine.generated_telltales.free_guest`.
+
+**Cost.** Such code is slower under `free`.
+
+**Still open.** One mapping that is shared, writable and executable at once, of a file on the disk. The watch on its stores sets its protection too, and a watch that opened
+the other's pages would lose track of stores. No fix was tried. `test_code_that_can_store_to_the_disk_gets_the_guests_answers` is an expected failure.
