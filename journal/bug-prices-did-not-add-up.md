@@ -28,3 +28,7 @@ modelled digest changes. A change of work is still seen about 30 µs late.
 
 **Tries at breaking it.** Go, Java, node, Python and bash, on one core and on four, and the examples of etcd, PostgreSQL, Redis Cluster and ZooKeeper, each
 gave one digest on one host, on three, and across a crash. So the samples repeat. Whether their prices are right was not tried further.
+
+`test_a_short_loop_has_one_price_for_any_seed_and_environment` came to 1.23 to 1.26 over 16 draws, against its limit of 1.25. We suspected pages' debts, and then
+the old correction. But the first of its three `sum(range(…))` really is more work: natively it takes 1.25 times as long, as one variable is not yet in Python's pools.
+The loop now allocates nothing. It comes to 1.04 to 1.08, and the limit is 1.2.

@@ -46,15 +46,16 @@ def test_misses_between_short_computations_are_charged(timings):
 
 
 def test_a_short_loop_has_one_price_for_any_seed_and_environment(simclock):
+    # The loop allocates nothing, since what that takes depends on the state of Python's pools.
     script = """
-import errno, json, os, socket, sys, time
+import errno, itertools, json, os, socket, sys, time
 for _ in range(3):
     time.sleep(1)
     began = time.monotonic()
-    sum(range(200_000))
+    sum(itertools.repeat(1, 700_000))
     print(time.monotonic() - began)
 """
     guests = {f"g{n}": {"env": {"PAD": "x" * 7 * n}, "run": ["/usr/bin/python3", "-c", script]} for n in range(12)}
     run = simclock.run({"duration": "9s", "guests": guests})
     prices = [float(word) for name in guests for word in run.stdout(name).split()]
-    assert len(prices) == 36 and max(prices) < 1.25 * min(prices), prices
+    assert len(prices) == 36 and max(prices) < 1.2 * min(prices), prices
