@@ -11,3 +11,6 @@ child's page tables, and took the marker for a mapping.
 
 **Failed tries and cost:** no cost. A system call that runs out of memory as it fills a page looked as if it could panic too, or write
 to a page that it shares. Two tests with a read into such pages showed neither, so that code is unchanged.
+
+**Tries at breaking:** the conformance programs that fork, PostgreSQL, and a fork beside generated code ran as before. Reading the code
+that was left unchanged found that [a call's write could be dropped](bug-vm-dropped-what-a-call-wrote.md), and it now checks a page again after a fault.

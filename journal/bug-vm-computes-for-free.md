@@ -25,8 +25,15 @@ reads the address of the last x87 instruction. Only one kind of CPU was at hand.
 **Failed tries:** a kernel that single-stepped repeated exactly, but took 12 s for 57 µs of work. Real CPU time does not repeat, and
 there were no hardware counters. The process guests' translator was not used whole, since it lives in the address space that it serves.
 
-**Still open:** cache misses, mispredictions, chains of results across blocks and the kernel's own work are not priced, so `xz` is nearly three times as quick as in a
-process guest. `test_a_vm_pays_for_cache_misses` and `test_a_vm_pays_for_what_its_kernel_copies` are expected to fail.
+**Tries at breaking:** a second reader ran Java with four threads, node with WebAssembly, Go with its profiler, `gcc`, `gdb`, `strace`, PostgreSQL
+and etcd, each on one host and on two with checkpoints. Each had one digest, and the first four had Linux's answers. So had generated code in three
+threads under a timer of 97 µs, with more pages than there is room for. 111 conformance programs ran in a VM, and only `translated_state` failed
+translated but not in place. The new tests passed 20 times in a row on a busy machine. The tries found that
+[a string was paid for again](bug-vm-paid-for-a-string-again.md), that [`iret` left the translations](bug-vm-stopped-its-clock-after-iret.md), and that
+[handlers were told of an earlier fault](bug-vm-handlers-were-told-of-an-earlier-fault.md). The test of scattered pages had been cut short with an alarm,
+and its expected failure dropped, though that still fails under `cpu: free`. Both are back.
+
+[Misses and copies](bug-vm-misses-and-copies-were-free.md) were priced afterwards.
 
 **Cost:** real time, memory and address space: see [the manual](../docs/vm-guests.md#computing). Every VM's timings and digest change.
 A VM that spins now runs to the end of the scenario, and is no longer called stuck.

@@ -1,6 +1,7 @@
 """A VM's programs pay for their instructions, and cannot tell that they run as translations."""
 
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -76,14 +77,13 @@ int main(void) {
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a VM pays only the fixed prices of instructions")
 def test_a_vm_pays_for_cache_misses(simclock):
     programs = [compile_c(simclock, CHASE, f"-DLINES={lines}") for lines in (1 << 8, 1 << 20)]
     cached, missing = (float(output_of(simclock, running(program))) for program in programs)
     assert missing > 3 * cached
+    assert missing == pytest.approx(float(output_of(simclock, running(programs[1], kind="process"))), rel=0.2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each of a VM's system calls has one price")
 def test_a_vm_pays_for_what_its_kernel_copies(simclock):
     script = """
 zeros, room = open("/dev/zero", "rb", 0), bytearray(16 << 20)
@@ -92,7 +92,23 @@ began = time.monotonic()
 zeros.readinto(room)
 print(time.monotonic() - began)
 """
-    assert float(output_of(simclock, python(script))) > 1e-4
+    assert float(output_of(simclock, python(script))) == pytest.approx((16 << 20) * 67e-12, rel=0.05)
+    assert float(output_of(simclock, python(script, cpu="free"))) < 1e-5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="beside its copies, each of a VM's calls has one price")
+def test_a_vm_pays_for_its_packets(simclock):
+    script = """
+port = socket.socket(type=socket.SOCK_DGRAM)
+port.bind(("127.0.0.1", 7))
+port.connect(("127.0.0.1", 7))
+began = time.monotonic()
+for turn in range(1000):
+    port.send(b"x"), port.recv(1)
+print(time.monotonic() - began)
+"""
+    in_vm, in_process = (float(output_of(simclock, python(script, kind))) for kind in ("vm", "process"))
+    assert in_vm == pytest.approx(in_process, rel=0.3)
 
 
 INTERRUPTED_FILL = """
@@ -190,18 +206,33 @@ WALKER = """
 #include <stdlib.h>
 #include <unistd.h>
 int main(void) {
-  volatile char* memory = malloc(80000 * 8192L);
-  for (long page = 0; page < 80000; ++page) memory[page * 8192] = 1;
+  volatile char* memory = malloc(PAGES * 8192L);
+  for (long page = 0; page < PAGES; ++page) memory[page * 8192] = 1;
   signal(SIGALRM, _exit);
-  ualarm(2000, 0);
-  for (int turn = 0; turn < 30000000; ++turn) memory[random() % 80000 * 8192];
+  ualarm(ALARM, 0);
+  for (int turn = 0; turn < 30000000; ++turn) memory[random() % PAGES * 8192];
 }
 """
 
 
 def test_a_vm_that_reads_scattered_pages_at_random_is_not_called_stuck(simclock):
     """Past the host's usual limit on mappings most reads are faults there. The whole walk would take many minutes."""
-    guest = running(compile_c(simclock, WALKER), memory="1GiB", expect=signal.SIGALRM.value)
+    guest = running(
+        compile_c(simclock, WALKER, "-DPAGES=80000", "-DALARM=2000"), memory="1GiB", expect=signal.SIGALRM.value
+    )
+    simclock.run({"duration": "60s", "guests": {"box": guest}}, stuck_timeout="15s")
+
+
+OUTLASTS = pytest.mark.xfail(
+    int(Path("/proc/sys/vm/max_map_count").read_text()) < 70_000,
+    strict=True,
+    reason="past the host's limit on mappings, most of a VM's reads are faults",
+)
+
+
+@pytest.mark.parametrize("pages", [20_000, pytest.param(80_000, marks=OUTLASTS)])
+def test_a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck(simclock, pages):
+    guest = running(compile_c(simclock, WALKER, f"-DPAGES={pages}", "-DALARM=0"), memory="1GiB", cpu="free")
     simclock.run({"duration": "60s", "guests": {"box": guest}}, stuck_timeout="15s")
 
 

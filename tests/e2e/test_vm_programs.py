@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from small_programs import compile_c
 from vm_harness import PROGRAMS, compile_into, one_vm, python, vm
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
@@ -183,3 +184,32 @@ def test_load_that_a_vm_hides_is_named(simclock):
     busy = "perl -e 'for (1..100) { $sum += $_ for 1..1200000; select undef, undef, undef, 0.001 }'"
     run = simclock.run({"duration": "9s", "guests": {"busy": vm(busy, cpu="free"), "idle": vm("sleep 1", cpu="free")}})
     assert [warning.partition(":")[0] for warning in run.summary["warnings"] if "hid real load" in warning] == ["busy"]
+
+
+LEASE = """
+#include <stdio.h>
+#include <time.h>
+#include <unistd.h>
+int main(void) {
+  struct timespec began, now;
+  clock_gettime(CLOCK_REALTIME, &began);
+  do {
+    IDLE;
+    clock_gettime(CLOCK_REALTIME, &now);
+  } while (now.tv_sec == began.tv_sec);
+  printf("%ld", now.tv_sec - began.tv_sec);
+}
+"""
+
+
+@pytest.mark.parametrize("cpu", ["modelled", "free"])
+@pytest.mark.parametrize("idle", ["usleep(10000)", ""], ids=["sleeping", "busy"])
+def test_what_came_during_a_pause_takes_effect_before_a_program_goes_on(simclock, idle, cpu):
+    guest = {"kind": "vm", "cpu": cpu, "run": compile_c(simclock, LEASE, f"-DIDLE={idle}")}
+    events = [{"at": "3ms", "pause": name, "for": "1s"} for name in ("stepped", "killed")] + [
+        {"at": "400ms", "guest": "stepped", "set": {"clock": {"offset": "1h"}}},
+        {"at": "500ms", "guest": "stepped", "set": {"clock": {"offset": "2h"}}},
+        {"at": "500ms", "signal": "killed", "with": "SIGKILL"},
+    ]
+    run = simclock.run({"duration": "2s", "guests": {"stepped": guest, "killed": guest}, "events": events})
+    assert (run.stdout("stepped"), run.stdout("killed")) == ("7201", "")

@@ -59,7 +59,7 @@ def test_a_metric_takes_no_number_that_a_signal_cut_short(simclock, vm_kernel, e
 
 
 @pytest.mark.parametrize("kind", ["process", "vm"])
-@pytest.mark.parametrize("rest", ["echo", "echo v=700", "sleep 1; echo 1"])
+@pytest.mark.parametrize("rest", ["echo", "echo v=700", "sleep 1; echo 1", "true"])
 def test_a_metric_joins_no_stump_to_another_processs_output(simclock, vm_kernel, kind, rest):
     guest = shell(f"echo v=500; {{ sh -c 'printf v=5; kill -KILL $$'; }} 2>&-; {rest}", kind=kind)
     figure, warnings = measured(simclock, guest, reduce="min")

@@ -36,9 +36,9 @@ void Board::boot_until(Instant instant) {
 }
 
 void Board::resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView payload) {
-  kernel_->reply(
-      {kind, to_uptime(at), to_uptime(std::min(limit, at + kLongestSilence)), static_cast<uint64_t>(cycle_.count())},
-      payload);
+  kernel_->reply({kind, to_uptime(at), to_uptime(std::min(limit, at + kLongestSilence)), holds_programs_ ? 1U : 0U,
+                  prices_ ? prices_->fixed() : simclock_prices{}},
+                 payload);
   serve();
 }
 
@@ -57,6 +57,13 @@ void Board::serve() {
         break;
       case SIMCLOCK_TRANSLATE:
         kernel_->reply({.time = translator_->translate(load<simclock_code_page>(payload.data()))});
+        break;
+      case SIMCLOCK_PRICE:
+        kernel_->reply({}, bytes_of(prices_.value().allow(request.time, load<simclock_spell>(payload.data()),
+                                                          *translator_, now())));
+        break;
+      case SIMCLOCK_THREAD_ENDED:
+        prices_.value().forget(request.time);
         break;
       case SIMCLOCK_FILE_STATUS:
       case SIMCLOCK_FILE_LINK:

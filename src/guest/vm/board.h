@@ -1,12 +1,14 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "base/packet.h"
 #include "guest/guest.h"
 #include "guest/kernel/files/disk/disk_queue.h"
 #include "guest/kernel/net/ip/uplink.h"
 #include "guest/vm/init/protocol.h"
+#include "guest/vm/thread_prices.h"
 #include "guest/vm/vm_folder.h"
 
 namespace simclock::vm {
@@ -43,8 +45,13 @@ class Board {
   void order(Instant at, Instant limit, int64_t order) { resume(SIMCLOCK_ORDER, at, limit, bytes_of(order)); }
   void change_disk(const scenario::Disk& settings) { disk_queue_.change(settings); }
   // Until this is called, programs compute for free.
-  void charge_for_computing(scenario::Picoseconds cycle) { cycle_ = cycle; }
-  void finish(Instant at) { resume(SIMCLOCK_FINISH, at, kNever); }
+  void charge_for_computing(const scenario::Profile& profile) { prices_.emplace(profile); }
+  // From the next of those on, nothing but init runs.
+  void hold_programs(bool holds) { holds_programs_ = holds; }
+  void finish(Instant at) {
+    holds_programs_ = false;
+    resume(SIMCLOCK_FINISH, at, kNever);
+  }
 
   // Where the kernel's clock stands, and where it wants to move it.
   [[nodiscard]] Instant now() const;
@@ -71,7 +78,8 @@ class Board {
   kernel::Uplink& uplink_;
   Listener& listener_;
   simclock_request latest_{};
-  scenario::Picoseconds cycle_{};
+  std::optional<ThreadPrices> prices_;
+  bool holds_programs_ = false;
 };
 
 }  // namespace simclock::vm

@@ -157,6 +157,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   [[nodiscard]] bool is_charged_for_computing() const { return spec_.cpu.model == scenario::Cpu::Model::kModelled; }
   [[nodiscard]] bool has_packet_to_take() const { return !ring_.empty() && board_->takes_packets(); }
   [[nodiscard]] bool has_order_to_give() const { return !orders_.empty() && unobeyed_ < SIMCLOCK_MAX_ORDERS; }
+  [[nodiscard]] bool has_open_orders() const { return !orders_.empty() || unobeyed_ > 0; }
   [[nodiscard]] bool is_running() const { return board_ && !is_paused_; }
   [[nodiscard]] Instant next_event() const {
     return !has_booted_ ? kStart : has_failed_ ? kNever : timeline_.next_at(spec_);
@@ -170,14 +171,18 @@ class VmGuest final : public guest::Guest, private Board::Listener {
   [[nodiscard]] Instant next_wakeup() const {
     return std::min(next_input(), is_running() ? std::max(board_->wanted(), now_) : kNever);
   }
-  // An order that waits is due as soon as init has obeyed an earlier one, so the kernel must ask before each move.
+  // As soon as init has obeyed an order, the next is due or programs may go on. So the kernel must ask before each
+  // move.
   [[nodiscard]] Instant limit_within(Instant horizon) const {
-    return orders_.empty() ? std::min(horizon, next_input()) : now_;
+    return has_open_orders() ? now_ : std::min(horizon, next_input());
   }
 
   // At one instant: events, then packets, then the kernel's own timers.
   void step(Instant horizon) {
     now_ = next_wakeup();
+    if (board_) {
+      board_->hold_programs(has_open_orders());
+    }
     if (next_event() == now_) {
       const scenario::GuestEvent first_start{.kind = EventKind::kStart};
       if (const auto event = std::exchange(has_booted_, true) ? timeline_.take(spec_) : first_start) {
@@ -257,7 +262,7 @@ class VmGuest final : public guest::Guest, private Board::Listener {
     }
     board_->change_disk(settings_.disk);
     if (is_charged_for_computing()) {
-      board_->charge_for_computing(guest::world().scenario().profiles.at(spec_.cpu.profile).cycle);
+      board_->charge_for_computing(guest::world().scenario().profiles.at(spec_.cpu.profile));
     }
     computed_ = board_->computed();
   }

@@ -4,6 +4,7 @@
 
 #include "guest/machine/decoded.h"
 #include "guest/machine/pricing/operation.h"
+#include "guest/machine/translation/guest_instruction.h"
 
 namespace simclock::machine {
 
@@ -20,6 +21,8 @@ struct SeenInstruction {
   bool reaches_other_memory = false;  // A repeated string, a gather or a scatter.
   boost::container::static_vector<Access, 2> accesses;
 };
+
+SeenInstruction sighting_of(const translation::GuestInstruction& instruction, const std::optional<Decoded>& decoded);
 
 // Sees each instruction that a metered thread runs, at about 70 ns each. Where the thread stops and what it is charged
 // are the same with an observer as without.

@@ -18,32 +18,6 @@ Departure departure_for(const Edge& edge, Mode mode = Mode::kLinked) {
           .may_stop = edge.may_stop};
 }
 
-SeenInstruction sighting_of(const AddressSpace& space, const GuestInstruction& instruction) {
-  SeenInstruction sighting{instruction.operation, instruction.size, instruction.kind == Kind::kString};
-  const std::optional<Decoded> decoded = decode_again(space, instruction.address);
-  if (!decoded || (!instruction.operation.loads && !instruction.operation.stores)) {
-    return sighting;
-  }
-  for (const ZydisDecodedOperand& operand : std::span(decoded->operands.data(), decoded->instruction.operand_count)) {
-    if (operand.type != ZYDIS_OPERAND_TYPE_MEMORY) {
-      continue;
-    }
-    if (operand.mem.type != ZYDIS_MEMOP_TYPE_MEM || sighting.accesses.size() == sighting.accesses.capacity()) {
-      sighting.reaches_other_memory = true;
-      continue;
-    }
-    SeenInstruction::Access access{MemoryPlace(decoded->instruction, operand), static_cast<uint16_t>(operand.size / 8),
-                                   (operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0};
-    // Zydis names the stack pointer as it is after a push.
-    if (access.stores && operand.visibility == ZYDIS_OPERAND_VISIBILITY_HIDDEN &&
-        access.place.base == &Registers::rsp) {
-      access.place.displacement -= access.bytes;
-    }
-    sighting.accesses.push_back(access);
-  }
-  return sighting;
-}
-
 }  // namespace
 
 Translator::Translator(Translations& translations, SpaceCode& code, const AddressSpace& space, Module& module,
@@ -213,7 +187,7 @@ void Translator::add_body(const TranslatedBlock& block) {
   for (const GuestInstruction& instruction : decoded_.instructions) {
     if (block.mode == Mode::kObserved) {
       emitter_.add_pause(instruction, translations_.sightings.size());
-      translations_.sightings.push_back(sighting_of(space_, instruction));
+      translations_.sightings.push_back(sighting_of(instruction, decode_again(space_, instruction.address)));
     }
     if (!instruction.ends_block()) {
       emitter_.add_instruction(block, instruction);

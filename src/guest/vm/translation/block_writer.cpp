@@ -29,14 +29,19 @@ using Kind = GuestInstruction::Kind;
 constexpr uint8_t kRax = 0, kRcx = 1;
 constexpr uint16_t kRaxKept = 1 << kRax, kBothKept = kRaxKept | 1 << kRcx;
 constexpr uint32_t kCodeStart = offsetof(simclock_translations, code);
-constexpr uint64_t kDispatcher = SIMCLOCK_TRANSLATIONS_AT + kCodeStart;
+constexpr uint32_t kRoomForADispatcher = 256;
 constexpr size_t kJumpBytes = 5;
 constexpr int kPageBits = std::countr_zero<unsigned>(SIMCLOCK_PAGE_BYTES);
 constexpr size_t kMostInstructionsAtOnce = kMostBlocksAtOnce * machine::BlockPrice::kLongest;
 constexpr size_t kMostBytesForAnInstruction = 256, kMostSitesForAnInstruction = 8;
 
+static_assert(SIMCLOCK_LONGEST_BLOCK == machine::BlockPrice::kLongest);
+
+uint32_t place_of_dispatcher(bool is_observed) { return kCodeStart + (is_observed ? kRoomForADispatcher : 0); }
+
 x86::Mem variable(size_t offset, uint32_t size = 8) { return x86::ptr_rel(SIMCLOCK_TRANSLATIONS_AT + offset, size); }
 x86::Mem work_left() { return variable(offsetof(simclock_variables, work_left)); }
+x86::Mem next_sighting() { return variable(offsetof(simclock_variables, next_sighting)); }
 x86::Mem page_address() { return variable(offsetof(simclock_variables, page)); }
 x86::Mem kept(uint8_t number) { return variable(offsetof(simclock_variables, kept) + number * sizeof(uint64_t)); }
 
@@ -76,6 +81,13 @@ class CodeWriter : public x86::Assembler, asmjit::ErrorHandler {
     bind(zero);
   }
 
+  // It changes rcx.
+  void jump_if_rcx_is_negative(const Label& target) {
+    bswap(rcx);
+    movzx(ecx, x86::cl);
+    jump_unless_rcx_is_zero(target);
+  }
+
   // Returns what is left to add to the register, for the address of that offset.
   int32_t load_page(uint8_t number, uint64_t offset) {
     mov(x86::gpq(number), page_address());
@@ -101,7 +113,7 @@ class CodeWriter : public x86::Assembler, asmjit::ErrorHandler {
 };
 
 // Goes to the translation of the address in rax, whose own value has been kept.
-void write_dispatcher(CodeWriter& a) {
+void write_dispatcher(CodeWriter& a, bool is_observed) {
   const x86::Mem target = variable(offsetof(simclock_variables, target));
   const x86::Mem next = variable(offsetof(simclock_variables, next));
   const Label miss = a.newLabel();
@@ -118,7 +130,7 @@ void write_dispatcher(CodeWriter& a) {
   a.rorx(rax, rax, 64 - kPageBits);
   a.mov(page_address(), rax);
   a.mov(rax, target);
-  a.mov(ecx, x86::ptr(rcx, rax, 2));
+  a.mov(ecx, x86::ptr(rcx, rax, 2, is_observed ? PageEntries::extent * sizeof(uint32_t) : 0));
   a.short_().jecxz(rcx, miss);
   a.lea(rax, variable(0));
   a.lea(rax, x86::ptr(rax, rcx));
@@ -133,8 +145,9 @@ void write_dispatcher(CodeWriter& a) {
 // Some blocks of one page. Each pays as it begins, and a thread that stops within one gets back what it has not run.
 class Batch {
  public:
-  Batch(CodeWriter& code, const simclock_code_page& page, const PageBlocks& blocks, PageEntries entries)
-      : a(code), page_(page), blocks_(blocks), entries_(entries) {
+  Batch(CodeWriter& code, const simclock_code_page& page, const PageBlocks& blocks, PageEntries entries,
+        ObservedInstructions& observed)
+      : a(code), page_(page), blocks_(blocks), entries_(entries), observed_(observed) {
     for (const auto& [offset, block] : blocks) {
       starts_[offset] = a.newLabel();
     }
@@ -170,6 +183,9 @@ class Batch {
   }
 
   void add_block(uint64_t offset, const PageBlock& block) {
+    if (page_.is_observed != 0) {
+      add_check_for_room(offset);
+    }
     if (block.end > SIMCLOCK_PAGE_BYTES) {
       add_edge_check(offset);
     }
@@ -192,11 +208,54 @@ class Batch {
     }
     add_payment(offset, price.total(), machine::translation::ignores_flags(block.instructions));
     for (size_t index = 0; index < earned.size(); ++index) {
+      if (page_.is_observed != 0) {
+        add_sighting(block.instructions[index]);
+      }
       add_instruction(block.instructions[index], price.total() - earned[index]);
     }
     if (!block.instructions.back().ends_block()) {
       add_last_jump(block.end);
     }
+  }
+
+  void jump_to_dispatcher() { a.jmp(Imm(SIMCLOCK_TRANSLATIONS_AT + place_of_dispatcher(page_.is_observed != 0))); }
+
+  void add_check_for_room(uint64_t offset) {
+    const Label has_room = a.newLabel();
+    a.keep(kRcx);
+    a.mov(rcx, next_sighting());
+    a.jump_if_rcx_is_negative(has_room);
+    a.trap(SIMCLOCK_SITE_STOP, offset, 0, 1 << kRcx);
+    a.bind(has_room);
+    a.restore(kRcx);
+  }
+
+  void add_sighting(const GuestInstruction& instruction) {
+    constexpr int32_t kSize = sizeof(simclock_sighting);
+    constexpr int32_t kOrigin =
+        offsetof(simclock_translations, sightings) + SIMCLOCK_MAX_SIGHTINGS * sizeof(simclock_sighting);
+    const auto field = [](size_t offset, uint32_t size) { return x86::ptr(rax, static_cast<int32_t>(offset), size); };
+    const auto [number, has_addresses] = observed_.add(instruction);
+    a.keep(kRax);
+    a.keep(kRcx);
+    a.mov(rcx, next_sighting());
+    a.lea(rax, variable(kOrigin));
+    a.lea(rax, x86::ptr(rax, rcx));
+    a.lea(rcx, x86::ptr(rcx, kSize));
+    a.mov(next_sighting(), rcx);
+    a.mov(rcx, page_address());
+    a.mov(field(offsetof(simclock_sighting, page), 8), rcx);
+    a.mov(field(offsetof(simclock_sighting, offset), 4), instruction.address);
+    a.mov(field(offsetof(simclock_sighting, instruction), 4), number);
+    for (unsigned left = has_addresses ? instruction.registers : 0; left != 0; left &= left - 1) {
+      const auto index = static_cast<uint8_t>(std::countr_zero(left));
+      if (index <= kRcx) {
+        a.mov(rcx, kept(index));
+      }
+      a.mov(field(index * sizeof(uint64_t), 8), x86::gpq(std::max(index, kRcx)));
+    }
+    a.restore(kRax);
+    a.restore(kRcx);
   }
 
   // Only pages that may be run are in the directory.
@@ -255,9 +314,7 @@ class Batch {
     a.mov(rcx, work_left());
     a.lea(rcx, x86::ptr(rcx, static_cast<int32_t>(-price)));
     a.mov(work_left(), rcx);
-    a.bswap(rcx);
-    a.movzx(ecx, x86::cl);
-    a.jump_unless_rcx_is_zero(trap_later(SIMCLOCK_SITE_STOP, offset, price, 1 << kRcx));
+    a.jump_if_rcx_is_negative(trap_later(SIMCLOCK_SITE_STOP, offset, price, 1 << kRcx));
     a.restore(kRcx);
   }
 
@@ -354,9 +411,11 @@ class Batch {
   // Subtracts rcx, with it and rax kept.
   void pay_rcx() {
     a.not_(rcx);
-    a.mov(rax, work_left());
-    a.lea(rax, x86::ptr(rax, rcx, 0, 1));
-    a.mov(work_left(), rax);
+    for (const x86::Mem& count : {work_left(), variable(offsetof(simclock_variables, string_credit))}) {
+      a.mov(rax, count);
+      a.lea(rax, x86::ptr(rax, rcx, 0, 1));
+      a.mov(count, rax);
+    }
   }
 
   // It pays for its whole length first, since how far it has come at a fault is up to the host's CPU.
@@ -416,7 +475,7 @@ class Batch {
     }
     a.keep(kRax);
     a.load_address(kRax, offset);
-    a.jmp(Imm(kDispatcher));
+    jump_to_dispatcher();
   }
 
   void add_last_jump(uint64_t offset) {
@@ -473,13 +532,14 @@ class Batch {
       a.keep(kRcx);
       push_return_address(branch, kRcx, unearned, kBothKept);
     }
-    a.jmp(Imm(kDispatcher));
+    jump_to_dispatcher();
   }
 
   CodeWriter& a;
   const simclock_code_page& page_;
   const PageBlocks& blocks_;
   PageEntries entries_;
+  ObservedInstructions& observed_;
   std::map<uint64_t, Label> starts_;
   std::optional<uint64_t> following_;  // The block that is written next.
   std::vector<Trap> traps_;
@@ -489,9 +549,11 @@ class Batch {
 
 void BlockWriter::start_afresh() {
   memory_.site_count = 0;
-  CodeWriter code(memory_, kCodeStart);
-  write_dispatcher(code);
-  end_ = code.here();
+  for (const bool is_observed : {false, true}) {
+    CodeWriter code(memory_, place_of_dispatcher(is_observed));
+    write_dispatcher(code, is_observed);
+    end_ = code.here();
+  }
 }
 
 bool BlockWriter::has_room() const {
@@ -502,7 +564,7 @@ bool BlockWriter::has_room() const {
 // Other blocks jump straight to an entry, so an old one stays, and leads to the latest.
 void BlockWriter::write(const simclock_code_page& page, const PageBlocks& blocks, PageEntries entries) {
   CodeWriter code(memory_, end_);
-  for (const auto& [offset, place] : Batch(code, page, blocks, entries).write()) {
+  for (const auto& [offset, place] : Batch(code, page, blocks, entries, observed_).write()) {
     if (entries[offset] == 0) {
       entries[offset] = place;
     } else {

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "guest/vm/translation/page_blocks.h"
+#include "guest/vm/translation/sightings.h"
 
 namespace simclock::vm {
 
@@ -11,7 +12,7 @@ using PageEntries = std::span<uint32_t, SIMCLOCK_PAGE_BYTES>;
 // Adds machine code, and the sites that explain it, to a VM's translations.
 class BlockWriter {
  public:
-  explicit BlockWriter(simclock_translations& memory) : memory_(memory) {}
+  BlockWriter(simclock_translations& memory, ObservedInstructions& observed) : memory_(memory), observed_(observed) {}
 
   // Drops all code, and writes what every translation uses.
   void start_afresh();
@@ -21,6 +22,7 @@ class BlockWriter {
 
  private:
   simclock_translations& memory_;
+  ObservedInstructions& observed_;
   uint32_t end_ = 0;  // Of the code.
 };
 

@@ -74,7 +74,8 @@ PageBlocks find_blocks(const simclock_code_page& page, const std::function<bool(
   std::deque<uint64_t> offsets;
   add_successors(*first, offsets);
   PageBlocks blocks{{page.entry, std::move(*first)}};
-  for (; !offsets.empty() && blocks.size() < kMostBlocksAtOnce; offsets.pop_front()) {
+  const size_t most = page.is_observed != 0 ? kMostObservedBlocksAtOnce : kMostBlocksAtOnce;
+  for (; !offsets.empty() && blocks.size() < most; offsets.pop_front()) {
     const uint64_t offset = offsets.front();
     if (offset >= SIMCLOCK_PAGE_BYTES || blocks.contains(offset) || is_translated(offset)) {
       continue;

@@ -19,6 +19,7 @@ struct PageBlock {
 using PageBlocks = std::map<uint64_t, PageBlock>;
 
 inline constexpr size_t kMostBlocksAtOnce = 128;
+inline constexpr size_t kMostObservedBlocksAtOnce = 24;  // They are much larger, and seldom run.
 
 // The block at the page's entry, and some of the untranslated ones in the page that it leads to, since each return
 // for more costs as much as many of them. There are none if the first needs a next page that is missing.

@@ -1,9 +1,8 @@
 #include "guest/vm/translation/translator.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <unistd.h>
-
-#include <cstring>
 
 #include "base/error.h"
 #include "base/hash.h"
@@ -25,7 +24,9 @@ simclock_translations& map_translations(const FileDescriptor& file) {
 }  // namespace
 
 Translator::Translator()
-    : file_(memfd_create("vm-translations", MFD_CLOEXEC)), memory_(map_translations(file_)), writer_(memory_) {
+    : file_(memfd_create("vm-translations", MFD_CLOEXEC)),
+      memory_(map_translations(file_)),
+      writer_(memory_, observed_) {
   writer_.start_afresh();
 }
 
@@ -37,7 +38,7 @@ uint64_t Translator::translate(const simclock_code_page& page) {
   }
   const uint64_t key = page.frame != 0 ? page.frame : hash64({page.bytes, SIMCLOCK_PAGE_BYTES});
   const uint32_t number = page_numbers_.try_emplace(key, page_numbers_.size()).first->second;
-  const PageEntries entries(memory_.entries[number]);
+  const PageEntries entries(memory_.entries[number][page.is_observed]);
   if (entries[page.entry] == 0 || page.is_stale != 0) {
     const PageBlocks blocks = find_blocks(page, [&](uint64_t offset) { return entries[offset] != 0; });
     if (blocks.empty()) {
@@ -48,8 +49,18 @@ uint64_t Translator::translate(const simclock_code_page& page) {
   return number;
 }
 
+void Translator::show_sightings(size_t wanted, size_t count, machine::InstructionObserver& observer) const {
+  const auto room = std::span(memory_.sightings).subspan(SIMCLOCK_MAX_SIGHTINGS - wanted);
+  observed_.show(room.first(std::min(count, room.size())), observer);
+}
+
 void Translator::clear() {
-  std::memset(memory_.entries, 0, page_numbers_.size() * sizeof memory_.entries[0]);
+  observed_ = {};
+  // A store to each would take memory for the many that were never used.
+  const size_t start = offsetof(simclock_translations, entries);
+  if (fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, start, sizeof memory_.entries) != 0) {
+    throw_errno("drop a VM's translated code");
+  }
   page_numbers_.clear();
   writer_.start_afresh();
   ++memory_.clearings;

@@ -28,6 +28,20 @@ static void give_init_its_orders(struct time_travel_event* event) {
 
 static struct time_travel_event order = {.fn = give_init_its_orders};
 
+static bool holds_programs;
+static DECLARE_WAIT_QUEUE_HEAD(held_programs);
+
+static void release_programs(struct time_travel_event* event) { wake_up_all(&held_programs); }
+
+static struct time_travel_event release = {.fn = release_programs};
+
+// An order takes effect at its instant, or at the end of a pause, and the scheduler may not choose init first.
+void simclock_wait_for_orders(void) {
+  if (!is_global_init(current)) {
+    wait_event_killable(held_programs, !holds_programs);
+  }
+}
+
 void simclock_end_grant(void) { free_until = 0; }
 
 // A short grant can take minutes of real time, and a silent VM is called stuck. No guest can tell where grants end.
@@ -51,7 +65,11 @@ u64 simclock_advance(u64 target) {
   }
   answer = simclock_ask(SIMCLOCK_ADVANCE, target, NULL, 0);
   free_until = answer->reply.free_until;
-  simclock_cycle_ps = answer->reply.cycle_ps;
+  simclock_prices = answer->reply.prices;
+  if (holds_programs && !answer->reply.holds_programs) {
+    time_travel_add_event_rel(&release, answer->reply.time - time_travel_now());
+  }
+  holds_programs = answer->reply.holds_programs;
   if (answer->reply.kind == SIMCLOCK_PACKET) {
     simclock_nic_receive(answer->reply.time, answer->payload, answer->size);
   } else if (answer->reply.kind == SIMCLOCK_ORDER) {

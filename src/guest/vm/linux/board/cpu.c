@@ -46,6 +46,7 @@ void simclock_random(void* to, size_t size) {
 void simclock_charge_system_call(void) {
   ++simclock_system_calls;
   time_travel_ndelay(SYSTEM_CALL_NS);
+  simclock_wait_for_orders();
 }
 
 // The kernel may loop until another task has run, such as one that was killed for its memory. Only a tick lets it.

@@ -21,17 +21,29 @@ static bool has_died_of_signal(const struct task_struct* task) {
 }
 
 // A message with no text keeps another process's output from being read as the rest of a dead one's line.
-static void write_text(struct stream* stream, const char* text, size_t size) {
-  struct task_struct* last = stream->line_writer;
-
-  stream->line_writer = text[size - 1] == '\n' ? NULL : get_task_struct(current);
-  if (last) {
-    if (!same_thread_group(last, current) && has_died_of_signal(last)) {
-      simclock_tell(stream->kind, time_travel_now(), text, 0);
-    }
-    put_task_struct(last);
+static void break_off_line(struct stream* stream) {
+  if (stream->line_writer && has_died_of_signal(stream->line_writer)) {
+    simclock_tell(stream->kind, time_travel_now(), "", 0);
+    put_task_struct(stream->line_writer);
+    stream->line_writer = NULL;
   }
+}
+
+static void write_text(struct stream* stream, const char* text, size_t size) {
+  if (stream->line_writer && !same_thread_group(stream->line_writer, current)) {
+    break_off_line(stream);
+  }
+  if (stream->line_writer) {
+    put_task_struct(stream->line_writer);
+  }
+  stream->line_writer = text[size - 1] == '\n' ? NULL : get_task_struct(current);
   simclock_tell(stream->kind, time_travel_now(), text, size);
+}
+
+// A process that dies closes its files, and nobody may write after it.
+static int close_stream(struct file* file, fl_owner_t owner) {
+  break_off_line(container_of(file->private_data, struct stream, device));
+  return 0;
 }
 
 static ssize_t write_stream(struct kiocb* call, struct iov_iter* from) {
@@ -59,7 +71,7 @@ static ssize_t write_stream(struct kiocb* call, struct iov_iter* from) {
 }
 
 static const struct file_operations operations = {
-    .open = stream_open, .write_iter = write_stream, .splice_write = iter_file_splice_write};
+    .open = stream_open, .flush = close_stream, .write_iter = write_stream, .splice_write = iter_file_splice_write};
 
 #define STREAM(label, permissions, request) \
   {                                         \

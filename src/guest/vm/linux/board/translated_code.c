@@ -67,7 +67,7 @@ static bool watch_for_changes(unsigned long address) {
   return !shmem_file(area->vm_file) && !inode_is_open_for_write(area->vm_file->f_mapping->host);
 }
 
-static unsigned long translate(struct page* page, unsigned long address, bool is_stale) {
+static unsigned long translate(struct page* page, unsigned long address, bool is_stale, bool is_observed) {
   static struct simclock_code_page code;
   struct page* next = runnable_page_at(address + PAGE_SIZE);
   const u32 clearings = simclock_translations->clearings;
@@ -76,6 +76,7 @@ static unsigned long translate(struct page* page, unsigned long address, bool is
   code.frame = watch_for_changes(address) ? 0 : page_to_pfn(page) + 1;
   code.entry = offset_in_page(address);
   code.is_stale = is_stale;
+  code.is_observed = is_observed;
   code.size = next ? sizeof(code.bytes) : PAGE_SIZE;
   memcpy(code.bytes, page_address(page), PAGE_SIZE);
   if (next) {
@@ -89,7 +90,7 @@ static unsigned long translate(struct page* page, unsigned long address, bool is
   return number;
 }
 
-unsigned long simclock_translation_of(unsigned long address, bool is_stale) {
+unsigned long simclock_translation_of(unsigned long address, bool is_stale, bool is_observed) {
   struct xarray* pages = current->mm->context.code_pages;
   struct page* page = runnable_page_at(address);
   const u32* entries;
@@ -102,18 +103,18 @@ unsigned long simclock_translation_of(unsigned long address, bool is_stale) {
   }
   known = xa_load(pages, address / PAGE_SIZE);
   number = xa_to_value(known);
-  if (!known || is_stale || !simclock_translations->entries[number][offset_in_page(address)]) {
-    number = translate(page, address, is_stale);
+  if (!known || is_stale || !simclock_translations->entries[number][is_observed][offset_in_page(address)]) {
+    number = translate(page, address, is_stale, is_observed);
     if (number == SIMCLOCK_MAX_CODE_PAGES) {
       return 0;
     }
     // Waiting for memory would let the page go. Without a note, the next jump to it only comes here again.
     if (!xa_is_err(xa_store(pages, address / PAGE_SIZE, xa_mk_value(number), GFP_ATOMIC | __GFP_NOWARN))) {
-      entries = simclock_translations->entries[number];
+      entries = simclock_translations->entries[number][0];
       set_directory(current->mm, address / PAGE_SIZE, (u64)entries - (address & PAGE_MASK) * sizeof(*entries));
     }
   }
-  return SIMCLOCK_TRANSLATIONS_AT + simclock_translations->entries[number][offset_in_page(address)];
+  return SIMCLOCK_TRANSLATIONS_AT + simclock_translations->entries[number][is_observed][offset_in_page(address)];
 }
 
 static void map_on_host(unsigned long at, size_t size, long protection, long flags, long descriptor) {
@@ -124,11 +125,12 @@ static void map_on_host(unsigned long at, size_t size, long protection, long fla
 
 // Programs inherit these from the kernel's process.
 static int __init map_translations(void) {
+  BUILD_BUG_ON(offsetof(struct simclock_translations, site_count) != SIMCLOCK_WRITABLE_BYTES);
   BUILD_BUG_ON(SIMCLOCK_TRANSLATIONS_AT + sizeof(struct simclock_translations) > SIMCLOCK_DIRECTORY_AT);
   map_on_host(SIMCLOCK_TRANSLATIONS_AT, sizeof(struct simclock_translations), PROT_READ | PROT_EXEC, MAP_SHARED,
               SIMCLOCK_TRANSLATIONS_FD);
   map_on_host(SIMCLOCK_DIRECTORY_AT, SIMCLOCK_DIRECTORY_BYTES, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1);
-  if (syscall(__NR_mprotect, SIMCLOCK_TRANSLATIONS_AT, PAGE_SIZE, PROT_READ | PROT_WRITE) != 0) {
+  if (syscall(__NR_mprotect, SIMCLOCK_TRANSLATIONS_AT, (long)SIMCLOCK_WRITABLE_BYTES, PROT_READ | PROT_WRITE) != 0) {
     simclock_host_failed("map a VM's translated code (see vm.max_map_count)", 0);
   }
   return 0;

@@ -15,11 +15,18 @@ enum {
   SIMCLOCK_MAX_CODE_PAGES = 1 << 13,
   SIMCLOCK_MAX_SITES = 1 << 22,
   SIMCLOCK_MAX_CODE_BYTES = 96 << 20,
+  SIMCLOCK_MAX_SIGHTINGS = 512,  // A thread stops at the first block after so many.
+  SIMCLOCK_LONGEST_BLOCK = 64,
+  SIMCLOCK_WRITABLE_BYTES = 21 * SIMCLOCK_PAGE_BYTES,
+  SIMCLOCK_WORK_PER_CYCLE = 8,
+  SIMCLOCK_NO_CORRECTION = 1024,  // As a factor.
 };
 
-// The running thread's. Work is in eighths of a cycle.
+// The running thread's.
 struct simclock_variables {
   __s64 work_left;
+  __s64 string_credit;   // Less than 0, by as much of the work as was for the lengths of strings.
+  __s64 next_sighting;   // In bytes, from number SIMCLOCK_MAX_SIGHTINGS.
   __u64 page;            // The address of the page of code that it is in.
   __u64 target;          // Of its last jump to another page.
   __u64 next;            // The translation of that.
@@ -29,6 +36,14 @@ struct simclock_variables {
   __u64 chance;          // What `rdrand` gives. The thread stops after each.
   __u64 zero;
   __u64 kept[16];  // Registers that a translation has borrowed, by the CPU's numbers.
+};
+
+// Each page has a second, observed translation, which notes one of these before each instruction.
+struct simclock_sighting {
+  __u64 registers[16];  // Only those of its addresses are set.
+  __u64 page;
+  __u32 offset;
+  __u32 instruction;  // The worker's number for it.
 };
 
 enum simclock_site_kind {
@@ -53,13 +68,17 @@ struct simclock_site {
 // Translated code is named by its distance from the start of this.
 struct simclock_translations {
   union {
-    struct simclock_variables variables;  // All that programs can write to.
-    __u8 first_page[SIMCLOCK_PAGE_BYTES];
+    struct {
+      struct simclock_variables variables;
+      struct simclock_sighting sightings[SIMCLOCK_MAX_SIGHTINGS + SIMCLOCK_LONGEST_BLOCK];
+    };
+    __u8 writable[SIMCLOCK_WRITABLE_BYTES];  // All that programs can write to.
   };
   __u32 site_count;
   __u32 clearings;  // How often all translations have been dropped.
   struct simclock_site sites[SIMCLOCK_MAX_SITES];
-  __u32 entries[SIMCLOCK_MAX_CODE_PAGES][SIMCLOCK_PAGE_BYTES];  // For each byte of a page, its translation or 0.
+  // For each byte of a page, its translation or 0: first the plain ones, and then the observed.
+  __u32 entries[SIMCLOCK_MAX_CODE_PAGES][2][SIMCLOCK_PAGE_BYTES];
   __u8 code[SIMCLOCK_MAX_CODE_BYTES];
 };
 
@@ -71,7 +90,24 @@ struct simclock_translations {
 struct simclock_code_page {
   __u64 frame;  // 0 if the page cannot change while it is mapped. Otherwise a number that stands for its memory.
   __u16 entry;
-  __u16 is_stale;  // What `entry` has no longer matches the page.
-  __u32 size;      // It includes the start of the next page, if the program has that.
+  __u8 is_observed;
+  __u8 is_stale;  // What `entry` has no longer matches the page.
+  __u32 size;     // It includes the start of the next page, if the program has that.
   __u8 bytes[SIMCLOCK_PAGE_BYTES + SIMCLOCK_LONGEST_INSTRUCTION];
+};
+
+// What a thread has done since its last allowance. Places are where it went on.
+struct simclock_spell {
+  __s64 work_before_call;  // Before its last system call.
+  __u64 call_place;        // 0 if it made none.
+  __s64 work;              // After that.
+  __u64 place;
+  __u32 sightings;
+  __u32 is_budget_spent;
+};
+
+struct simclock_allowance {
+  __s64 factor;     // It corrects the prices of blocks for what only the thread's data can tell.
+  __s64 budget;     // The work after which the thread stops.
+  __s64 sightings;  // With 0 it is not observed.
 };

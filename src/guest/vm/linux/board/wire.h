@@ -25,6 +25,8 @@ enum simclock_request_kind {
   // The payload is a simclock_code_page. The reply's `time` is the page's place in `entries`, or is
   // SIMCLOCK_MAX_CODE_PAGES if the instruction needs the next page.
   SIMCLOCK_TRANSLATE,
+  SIMCLOCK_PRICE,         // For the thread that `time` stands for: a simclock_spell, answered by a simclock_allowance.
+  SIMCLOCK_THREAD_ENDED,  // That thread has. There is no reply.
 
   // For these the payload is a path. The reply's `time` is a negated errno if it failed.
   SIMCLOCK_FILE_STATUS,  // The reply's payload is a simclock_file_status.
@@ -72,9 +74,18 @@ enum simclock_reply_kind {
   SIMCLOCK_IO_ERROR,  // The disk's request fails.
 };
 
+// In picoseconds. While they are 0, programs run in place, for free.
+struct simclock_prices {
+  __u64 cycle;
+  __u64 byte_copied;
+  __u64 cold_byte_copied;
+  __u64 warm_copy_bytes;  // A call's further bytes are cold.
+};
+
 struct simclock_reply {
   __u64 kind;
-  __u64 time;        // Where the clock now stands. It is later than was asked only after a pause.
-  __u64 free_until;  // The clock may move to any earlier instant without asking.
-  __u64 cycle_ps;    // What programs pay for a cycle from now on. With 0 they run in place, for free.
+  __u64 time;                     // Where the clock now stands. It is later than was asked only after a pause.
+  __u64 free_until;               // The clock may move to any earlier instant without asking.
+  __u64 holds_programs;           // Init has orders to obey first.
+  struct simclock_prices prices;  // From now on.
 };

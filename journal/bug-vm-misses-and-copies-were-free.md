@@ -1,0 +1,26 @@
+# A VM's cache misses and its kernel's copies were free
+
+**Showed as:** `xz` took 245 ms in a VM and 639 ms as a process guest, a loop in Python took 83 ms against 49, and a read of 16 MiB took 500 ns.
+
+**Found by:** the tests of [a VM's translations](bug-vm-computes-for-free.md), which had both as expected failures.
+
+**Cause:** a VM paid only its blocks' fixed prices, and one price for each call.
+
+**Fix:** the worker keeps a process guest's `Sampler` for each of a VM's threads.
+
+- The kernel asks it for a factor and a budget whenever a budget is spent, about every 10 µs of computing. It does not ask at each call.
+- For a sample, the thread runs in a second translation of each page, which notes each instruction and the registers of its addresses. The
+  worker shows those to the sampler before another thread can run.
+- A string's registers are left out, since after a fault they are up to the host's CPU. No factor applies to its length.
+- The kernel counts the bytes that it copies to and from a program, and the call pays for them as it returns.
+
+Those two programs now take 640 ms and 48 ms.
+
+**Tests:** `test_a_vm_pays_for_cache_misses` and `test_a_vm_pays_for_what_its_kernel_copies`.
+
+**Still open:** packets, switches and the rest of the kernel's work are not priced. `test_a_vm_pays_for_its_packets` is expected to fail.
+
+**Failed tries:** none. Sampling by single steps was not tried: at the 30 µs a step that was measured before, it would take 25 times as long as the work.
+
+**Cost:** a thread stops five times as often. On a very busy machine, programs that only compute took from a third more to four times the real
+time, and `pgbench` half as much again. The timings and digest of every VM without `cpu: free` change.

@@ -1,0 +1,16 @@
+# After a pause, a VM's program went on before the clock's step
+
+**Showed as:** a VM was paused, and its clock was stepped by an hour in that time. A program then read the old time once, and so believed that it
+still held its lease. One that was sent `SIGKILL` during the pause still printed after it.
+
+**Found by:** a tester of guests, with random schedules of kills, pauses and steps.
+
+**Cause:** init carries out steps and signals. At the end of a pause the program's overdue timer fires in the same instant, and the scheduler could
+choose the program first. A program could also have been paused in the middle of a call.
+
+**Fix:** while init has an order to obey, no other task begins a call or goes back to its own code. A task that was killed meanwhile does not
+make the call that it had come for.
+
+**Test:** `test_what_came_during_a_pause_takes_effect_before_a_program_goes_on`.
+
+**Failed tries and cost:** none failed. Each step or signal holds a VM's programs for the few calls that init makes.

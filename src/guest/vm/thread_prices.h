@@ -1,0 +1,34 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "guest/machine/pricing/sampler.h"
+#include "guest/vm/linux/board/wire.h"
+#include "guest/vm/translation/translator.h"
+#include "scenario/profile.h"
+
+namespace simclock::vm {
+
+// Corrects the prices of a VM's threads for their misses, with the samplers that a process guest's threads have.
+class ThreadPrices {
+ public:
+  explicit ThreadPrices(const scenario::Profile& profile);
+
+  [[nodiscard]] const simclock_prices& fixed() const { return fixed_; }
+  // Answers SIMCLOCK_PRICE.
+  simclock_allowance allow(uint64_t thread, const simclock_spell& spell, const Translator& translator, Instant now);
+  void forget(uint64_t thread) { threads_.erase(thread); }
+
+ private:
+  struct Thread {
+    machine::Sampler sampler;
+    int64_t sightings = 0;  // Of its last allowance.
+  };
+
+  simclock_prices fixed_;
+  machine::MissPrices misses_;
+  machine::Work longest_burst_;
+  std::unordered_map<uint64_t, Thread> threads_;
+};
+
+}  // namespace simclock::vm
