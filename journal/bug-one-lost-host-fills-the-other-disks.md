@@ -45,3 +45,9 @@ undisturbed digest and two copies, and passed `verify`. No sound host was left o
 from the first kill on its plans cut sites, at a slowdown of 40 to 100 on a busy machine. With disks of 6,000 MiB, the plan after the same kill kept
 sites whole, at a slowdown of about 5, and put 1,490 MiB on one host. In ten smaller runs, after a kill or a pause, one of a pack's
 remaining holders was killed and wiped as soon as a copy of that pack was removed. All ten completed with the right digest.
+
+**Tries at breaking:** `examples/corvid/store.yaml` with 25 groups, 8 MB in each and 50 requests a second from each client: 150 guests on eight agents in their own
+namespaces. The fabrics' links had 250 µs of latency, because with their own the busy machine ran the spread plan 100 times slower than real time. Each disk had
+1,695 MiB, twice the mean that an undisturbed run used at 12 s, and they were 44% full at the first fault. Under load, one agent was killed at 9 s, another was wiped at
+11 s, a third was paused for 20 s at 13 s, and two were cut off for 20 s at 15 s. The fullest disk that was sampled was at 86%. The run ended with the undisturbed digest,
+four recoveries, eight members, two copies and no warning, and passed `verify`. It was run once, and not at the example's full size.

@@ -17,3 +17,6 @@ fix the clock went from 2 s to the end of a 5 s run, and to 11,400 s and more in
 **Cost.** Two round trips for each interval with work. A guest that only wakes every 100 ms for 600 s, with `--hosts 3`, took 0.4 s before and 9 s after, in three
 runs each on a heavily loaded machine: 1.4 ms an interval.
 A paused coordinator, or a slow sync on a host without guests, now holds the clock too. Runs on one host, or with guests on every host, need no permits.
+
+**Tries at breaking:** twelve seeded runs on three to five agents, one or two of them with guests, busy or idle. Each met five faults: short and long pauses, killed
+agents, workers and coordinators, and cuts. The clock never moved during a member's pause, none hung, and all had the right digest.

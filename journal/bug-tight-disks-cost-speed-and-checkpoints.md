@@ -20,3 +20,7 @@ A plan that fills a host up to 90% now stays in the choice if it is predicted to
 
 **Cost.** A move repeats the run from the last checkpoint that fitted, and the planner will accept a plan that is up to five times slower for the room.
 Guests that go on growing in a tight plan cost another recovery. Groups that fit on no host are still parted.
+
+**Tries at breaking:** six mixes of two to four disks, of 40 MiB to 4 GiB, with guests that grow. All had the right digest, with at most one move each. One move
+gained nothing, since no plan had room for a checkpoint of the guests at their full size. By reading: a checkpoint that was dropped as the workers finished could
+repeat the run for nothing, so that moves no guest now; this has no test. Looping the tests showed [a race with removals](bug-removed-file-still-took-its-room.md).

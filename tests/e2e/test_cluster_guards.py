@@ -1,5 +1,6 @@
 """Mishaps round a run that must cost it little or nothing."""
 
+import contextlib
 import json
 import os
 import re
@@ -154,6 +155,45 @@ def test_a_silent_host_without_guests_stops_the_clock_at_once(simclock, make_rig
     rig.unpause(2)
     assert run.wait().summary["recoveries"] == []
     assert run.digest == simclock.run(scenario, hosts=runners).digest
+
+
+@pytest.mark.parametrize("returns_at", ["a checkpoint", "a recovery"])
+def test_a_host_whose_workers_keep_dying_does_not_end_the_run_by_returning(simclock, make_rig, returns_at):
+    rig = make_rig(5)
+    scenario = {"duration": "4s", "guests": {"a": {**TICKERS["a"], "count": 5, "host": "{{index}}"}}}
+    killed_workers = []
+
+    def until(condition, what):
+        wait_for(lambda: run.status is not None or condition(), what)
+        assert run.status is None, run.said
+
+    def new_workers():
+        with contextlib.suppress(OSError):
+            names = {pid: Path(f"/proc/{pid}/comm").read_text() for pid in rig.workers(0) if pid not in killed_workers}
+            return [pid for pid, name in names.items() if name == "simclock-worker\n"]
+
+    def kill_worker():
+        until(lambda: run.progress[-1]["checkpoint_ns"] == gate.nanoseconds, "the checkpoint")
+        killed_workers.append(wait_for(new_workers, "a worker")[0])
+        os.kill(killed_workers[-1], signal.SIGKILL)
+
+    with simclock.held_at(3) as gate:
+        run = rig.start(scenario, checkpoint_every="1h", host_timeout="1h")
+        until(lambda: any(line["saved_until_ns"] == 3e9 for line in run.progress), "the gate")
+        run.process.kill()
+        run.wait(status=None)
+        # All that follows is a repeat, so nothing more is shown.
+        gate.move_to(10**9)
+        run = rig.resume(run.dir, checkpoint_every="100ms")
+        for _ in range(3):
+            kill_worker()
+        until(lambda: "host0 is back" in run.said, "its return")
+        if returns_at == "a checkpoint":
+            gate.move_to(2 * 10**9)
+        else:
+            rig.kill_agent(4)
+        kill_worker()
+    assert run.wait().digest == simclock.run(scenario, hosts=5).digest
 
 
 def test_collect_waits_for_a_silent_host_once_and_not_for_each_file(make_rig):

@@ -85,6 +85,7 @@ class Leader {
   // Ends the run instead, if too many have been lost since it last got anywhere.
   void remove_host(HostId host, const std::string& cause, Duration rest);
   void recover(const std::string& lost, const std::string& cause, WallTime since);
+  [[nodiscard]] Standing standing() const;
   [[nodiscard]] bool keeps_failing(RetryPolicy::Fault fault);
   void compare_histories(const Ledger& ledger, const std::map<HostId, Vote>& votes);
   [[nodiscard]] Duration time_to_suspect() const;

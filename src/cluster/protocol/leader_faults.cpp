@@ -22,9 +22,9 @@ constexpr const char* kResumeAdvice = "; if lost hosts come back, `simclock resu
 
 }  // namespace
 
-bool Leader::keeps_failing(RetryPolicy::Fault fault) {
-  return !retries_.allows(fault, driver_ ? driver_->proposal().ledger.shown_until : kStart);
-}
+Standing Leader::standing() const { return driver_ ? driver_->proposal().ledger.standing() : Standing{}; }
+
+bool Leader::keeps_failing(RetryPolicy::Fault fault) { return !retries_.allows(fault, standing()); }
 
 void Leader::on_trouble(HostId host, const Trouble& trouble) {
   const std::string cause = fmt::format("{}: {}", host_name(host), trouble.reason);
@@ -66,16 +66,20 @@ void Leader::on_trouble(HostId host, const Trouble& trouble) {
       if (driver_ && driver_->is_cramped()) {
         return;
       }
+      if (retries_.is_blamed_for_deaths(host, standing()) && roster_.connected().size() > 2) {
+        return suspend(host, trouble.reason);
+      }
       if (keeps_failing(RetryPolicy::Fault::kWorkerDeath)) {
         return end({Verdict::Kind::kFailed, "workers keep dying, last on " + cause});
       }
       // The last try is without the host, in case the fault is its own.
       if (retries_.is_last_try(RetryPolicy::Fault::kWorkerDeath) && roster_.connected().size() > 2) {
+        retries_.blame_for_deaths(host);
         return suspend(host, trouble.reason);
       }
       return recover(host_name(host), cause, now_);
     case Trouble::Kind::kPeer:
-      if (!retries_.allows_cut(host, trouble.peer, driver_ ? driver_->proposal().ledger.shown_until : kStart)) {
+      if (!retries_.allows_cut(host, trouble.peer, standing())) {
         // A host that is no member is only ever called for a file that no member has.
         const bool for_last_copy = driver_ && !driver_->team().members.contains(trouble.peer);
         return end({Verdict::Kind::kFailed,

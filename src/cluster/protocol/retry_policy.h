@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "cluster/protocol/backoff.h"
@@ -17,17 +18,17 @@ class RetryPolicy {
   // A host that is needed must be called as soon as it may be back, however often it has gone.
   static constexpr Duration kRestAfterLoss = 250ms;
 
-  // Counts the fault. Those from before `shown_until` last moved are forgotten.
-  bool allows(Fault fault, Instant shown_until) {
-    forget_before(shown_until);
+  // Counts the fault. Those from before the run last got further are forgotten.
+  bool allows(Fault fault, const Standing& standing) {
+    forget_before(standing);
     return ++counts_[fault] < limit_of(fault);
   }
 
   // A split shows one pair of hosts at a time, so a cut counts only if it has been found before.
-  bool allows_cut(HostId one, HostId other, Instant shown_until) {
-    forget_before(shown_until);
+  bool allows_cut(HostId one, HostId other, const Standing& standing) {
+    forget_before(standing);
     const bool is_news = cuts_.size() < kMostPairs && cuts_.insert(std::minmax(one, other)).second;
-    return is_news || allows(Fault::kCut, shown_until);
+    return is_news || allows(Fault::kCut, standing);
   }
 
   [[nodiscard]] const std::set<std::pair<HostId, HostId>>& cuts() const { return cuts_; }
@@ -35,6 +36,13 @@ class RetryPolicy {
   // Whether one more would end the run.
   [[nodiscard]] bool is_last_try(Fault fault) const {
     return counts_.contains(fault) && counts_.at(fault) + 1 == limit_of(fault);
+  }
+
+  // The last try was to be without this host. If it is back too soon, its workers' deaths prove nothing new.
+  void blame_for_deaths(HostId host) { blamed_ = host; }
+  bool is_blamed_for_deaths(HostId host, const Standing& standing) {
+    forget_before(standing);
+    return blamed_ == host;
   }
 
   // A host that has just failed in a way that it reports itself is likely to do so again.
@@ -45,9 +53,12 @@ class RetryPolicy {
  private:
   static constexpr size_t kMostPairs = 256;
 
-  void forget_before(Instant shown_until) {
-    if (shown_until > counted_since_) {
-      counted_since_ = shown_until;
+  // While lost work is repeated, only the checkpoint moves.
+  void forget_before(const Standing& standing) {
+    if (standing.shown_until > shown_until_ || standing.checkpoint.at > checkpoint_at_) {
+      shown_until_ = std::max(shown_until_, standing.shown_until);
+      checkpoint_at_ = std::max(checkpoint_at_, standing.checkpoint.at);
+      blamed_.reset();
       counts_.clear();
       cuts_.clear();
     }
@@ -57,7 +68,9 @@ class RetryPolicy {
     return fault == Fault::kWorkerDeath ? 4 : fault == Fault::kCut ? 16 : 64;
   }
 
-  Instant counted_since_;
+  Instant shown_until_;
+  Instant checkpoint_at_;
+  std::optional<HostId> blamed_;
   std::map<Fault, uint32_t> counts_;
   std::set<std::pair<HostId, HostId>> cuts_;
   std::map<HostId, Backoff> troubles_;
