@@ -14,3 +14,6 @@ a second name had replaced that name and left the file alone, so it had passed o
 
 **Cost.** Each backup costs a copy and a reading of each growing log, in time and room. A write that is under way as the link is made
 still reaches the backup.
+
+**Tries at breaking:** by a review of the fix, model-run. `cp -al` of a whole results folder, again and again throughout a run on three hosts with a
+checkpoint every 200 ms, caused no recovery, and the run verified. It could keep [ledgers out of the logs](bug-logs-useless-without-a-vote.md).

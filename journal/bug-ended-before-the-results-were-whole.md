@@ -13,3 +13,6 @@
 **Tests.** `test_a_shadow_run_has_not_ended_before` and `test_a_run_has_not_ended_before_its_metrics`, in tests/e2e/test_folders_in_use.py.
 
 **Cost.** None. Part of a capture can still lie in the folder of a run that has not ended.
+
+**Nearby.** If the sync after a manifest's rename failed, the summary stayed behind the records, and `verify` failed the folder. It now follows what
+the manifest shows: `test_the_summary_keeps_up_with_a_manifest`.

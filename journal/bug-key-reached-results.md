@@ -32,3 +32,13 @@ under any name and without the mark beside it, so its mode, 1700, marks it too. 
 system has them. A user's own folder with that mode is hidden as well, and a listing now looks at each folder in it. Each run's
 own folder has the mode too. `test_an_earlier_releases_key_is_known_inside_a_file` and
 `test_a_bind_mount_shows_no_runs` show both.
+
+**Tries at breaking:** by a review of the fix, model-run. Keys from `openssl rand -hex 16`, `-base64 32` or `uuidgen` were known only at a
+file's start. The search now takes any one word of their characters that has a digit and neither repeats nor counts:
+`test_a_random_key_from_another_tool`. It hashes more stretches of each file, and only for clusters with such a key.
+
+**What no search can do.** A phrase may be in any file by chance, and the bytes do not say whether it got there as the key. The C library
+holds `No such file or directory` and the alphabet, so to search for such a key would close it to every guest:
+`test_a_key_that_the_c_library_holds` shows that this does not happen. Nor can a search know every encoding: any bytes are the key's under some
+pad, and a guest that has the pad can turn them back. Trying gzip and base64 would only move that line. Both cases have a test that is expected
+to fail. Use `keygen`, and keep archives of the key where the agent's user cannot read them.

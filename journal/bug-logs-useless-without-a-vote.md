@@ -28,3 +28,15 @@ neither. The last ledger in a log is not synced, nor copied before the end, so i
 **Tries at breaking it,** before logs held ledgers. Twelve mixes of lost votes with rolled-back folders or spares, on three hosts. The run's own folder
 never lost anything. A fresh one got the whole run, or an error where both copies of a log were gone. Where every vote was
 lost and every spare rolled back, it got the earlier part as an interrupted run, since nothing else knew of more.
+
+**Tries at breaking:** by a review of the ledgers in logs, model-run, with every `vote` and `ledger` removed on one to three hosts. After a kill or
+Ctrl-C nothing was lost. Two things broke it.
+
+- A new epoch cuts the old logs back to what is committed, which took their last ledgers. After a `resume` that had recorded nothing yet, `collect` found
+  0.6 s of 1 s, or on one host nothing. Until an epoch has logs of its own, every copy of the old ones now ends with its ledger:
+  `test_a_resume_that_has_recorded_nothing`.
+- A log with a second name got no ledger, not even the one for the end. It is now copied first: `PutsTheLedgersOfALinkedLogIntoItsOwnCopy`.
+
+**Still open,** the first two with a test that is expected to fail. A copy of a growing log gets a ledger only with the records that follow it. Logs from before
+0.4.0 have none. The last one is not synced, and `resume --as-new-run` has none under its new id until it records. Closing these needs a round of
+copies and syncs before each announcement. One more file of ledgers beside `vote` and `ledger` was not taken, since it would be lost with them.

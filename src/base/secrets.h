@@ -18,15 +18,16 @@ struct SecretMark {
 
   uint64_t length = 0;
   uint64_t hash = 0;
-  // As earlier releases made them. Any other secret without the prefix may well occur in a library by chance.
-  uint64_t is_random_digits = 0;
+  // As earlier releases, `openssl rand` and `uuidgen` make them. Any other secret without the prefix may well occur in
+  // a library by chance.
+  uint64_t is_random_token = 0;
 };
 
 // A key that simclock makes is this and then so many hexadecimal digits, so that it is known whoever's it is.
 inline constexpr std::string_view kKeyPrefix = "simclock-key-";
 inline constexpr size_t kKeyDigits = 51;
 
-// Looks for such a key anywhere in a file, whose bytes are given in order, and for `own` if that is random digits.
+// Looks for such a key anywhere in a file, whose bytes are given in order, and for `own` if that is a random token.
 class KeyFinder {
  public:
   explicit KeyFinder(const SecretMark& own) : own_(own) {}

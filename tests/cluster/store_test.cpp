@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "cluster/store/file_store.h"
+#include "cluster/store/live_log.h"
 #include "cluster/store/log_format.h"
+#include "cluster/store/logged_ledger.h"
 #include "cluster/store/setup.h"
 #include "cluster/store/vote_file.h"
 #include "records/segment.h"
@@ -92,6 +94,26 @@ TEST_F(FileStoreTest, DropsOnlyRecordsThatCanNeverBeCommitted) {
        .logs_by_epoch = {{1, kStart, {stored(cut, "ab"), stored(shared, "ab")}}, {3, kStart, {stored(live, "a")}}}});
   EXPECT_EQ(store.inventory(), (Inventory{{cut, 2}, {shared, 4}, {live, 4}, {later, 4}}));
   EXPECT_TRUE(store.holds(stored(cut, "ab")));
+}
+
+TEST_F(FileStoreTest, PutsTheLedgersOfALinkedLogIntoItsOwnCopy) {
+  const std::string name = log_name({1, 7}, 0);
+  LiveLog log(store, name);
+  log.begin();
+  Ledger ledger{.version = {{1, 7}, 1},
+                .electorates = {{{0, 1}}},
+                .shown_until = at_ns(100),
+                .logs_by_epoch = {{1, kStart, {log.append_and_sync({{0, Bytes(9)}})}}}};
+  for (const char* backup : {"in mid-run", "at the end"}) {
+    std::filesystem::create_hard_link(folder.path / name, folder.path / backup);
+    const std::string before = read_file(folder.path / backup);
+    log.note(ledger);
+    end_logs_with(store, ledger);
+    EXPECT_EQ(newest_logged_ledger(folder.path).value_or(Ledger{}).version, ledger.version) << backup;
+    EXPECT_EQ(read_file(folder.path / backup), before);
+    ++ledger.version.sequence;
+    ledger.outcome.emplace();
+  }
 }
 
 TEST_F(FileStoreTest, RefusesNamesOutsideItsFolder) {

@@ -1,6 +1,7 @@
 """What becomes of a results folder that is moved, added to, or given the wrong hosts, and of one whose end is cut short."""
 
 import errno
+import fcntl
 import json
 import os
 import shutil
@@ -142,3 +143,19 @@ def test_a_studys_table_has_every_digit_of_a_metric(simclock):
         {"duration": "1s", "guests": {"g": {"run": "echo v=1893456001.001362"}}, "metrics": metrics}, seeds="1"
     )
     assert rows_of(study)[0]["v"] == "1893456001.001362"
+
+
+def test_the_summary_keeps_up_with_a_manifest_whose_last_sync_fails(simclock):
+    fault = DiskFault(simclock)
+    with simclock.held_at(1) as gate:
+        words = ["run", simclock.scenario_file(talkers()), "--hosts", "2", "--cores", "1", "--out", "out"]
+        run = Run(simclock, simclock.folder / "out", [*words, "--checkpoint-every", "1h"], fault.wrapper)
+        wait_for(lambda: any(line["saved_until_ns"] == 1e9 for line in run.progress), "the gate")
+        # Output is written between the two syncs of records/, and a lease holds the writer there.
+        with (run.dir / "guests/g0/stdout").open() as output:
+            fcntl.fcntl(output, fcntl.F_SETSIG, signal.SIGURG)
+            fcntl.fcntl(output, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+            gate.move_to(2 * 10**9)
+            wait_for(lambda: fcntl.fcntl(output, fcntl.F_GETLEASE) == fcntl.F_UNLCK, "more output")
+            fault.begin("sync", "*/out/records", errno.EIO)
+        run.wait(1).verify()

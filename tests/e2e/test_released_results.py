@@ -83,6 +83,14 @@ def test_what_was_left_on_the_hosts_can_be_collected(simclock, release, run):
     assert before["digest"] in simclock("verify", folder).stdout
 
 
+@pytest.mark.xfail(strict=True, reason="logs from before 0.4.0 do not say what was saved")
+def test_their_logs_outlive_every_vote(simclock, tmp_path):
+    folder = shutil.copytree(RELEASED / "format-1-agents-3/uncollected/ended", tmp_path / "ended")
+    for vote in folder.glob("agents/*/runs/*/vote"):
+        vote.unlink()
+    simclock("collect", folder)
+
+
 def test_a_large_file_that_was_left_on_a_host_can_be_collected(simclock, tmp_path):
     """Only host1's copy is kept."""
     folder = shutil.copytree(RELEASED / "format-1-agents-3/uncollected/large-file", tmp_path / "large-file")

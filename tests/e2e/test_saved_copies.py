@@ -100,6 +100,46 @@ def test_logs_alone_give_all_that_was_saved_and_nothing_more(simclock, make_rig,
     assert all(outputs[-1].startswith(output) for output in outputs) and outputs[0]
 
 
+def collected_from_logs_alone(rig, run, hosts):
+    for host in rig.hosts:
+        rig.kill_agent(host)
+    for host in hosts:
+        for name in ["vote", "ledger"]:
+            (folder_of(rig, host, run) / name).unlink()
+        rig.start_agent(host)
+    return rig.collect(rig.tool.fresh_path("results"), run=run.summary["run"]).wait().summary
+
+
+def killed_at_the_gate(rig, scenario):
+    run = rig.start(scenario, checkpoint_every="1h", host_timeout="1h")
+    wait_for(lambda: any(line["saved_until_ns"] == 1e9 for line in run.progress), "the gate")
+    run.process.kill()
+    return run.wait(None)
+
+
+def test_a_resume_that_has_recorded_nothing_leaves_the_last_ledger_in_the_logs(simclock, make_rig):
+    rig = make_rig(2)
+    with simclock.held_at(1) as gate:
+        run = killed_at_the_gate(rig, talkers())
+        logs = {log: log.read_bytes() for host in rig.hosts for log in folder_of(rig, host, run).glob(f"records/*{host}.log")}
+        gate.move_to(0)
+        resumed = rig.resume(run.dir)
+        wait_for(lambda: all(log.read_bytes() != before for log, before in logs.items()), "the old logs to be cut")
+        resumed.process.kill()
+        resumed.wait(None)
+    assert collected_from_logs_alone(rig, run, rig.hosts)["saved_until_ns"] == 1e9
+
+
+@pytest.mark.xfail(strict=True, reason="a log's copy gets a ledger only with the records that follow it")
+def test_the_copy_of_a_log_alone_gives_all_that_was_saved(simclock, make_rig):
+    rig = make_rig(2)
+    scenario = talkers()
+    del scenario["guests"]["g1"]
+    with simclock.held_at(1):
+        run = killed_at_the_gate(rig, scenario)
+    assert collected_from_logs_alone(rig, run, [1])["saved_until_ns"] == 1e9
+
+
 def test_the_logs_of_a_finished_run_say_how_it_ended(simclock, make_rig):
     rig = make_rig(2)
     run = rig.start({"duration": "1s", "guests": {"a": {"run": "sh -c 'echo kept >own; exit 3'"}}}).wait(1)

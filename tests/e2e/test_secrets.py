@@ -1,5 +1,7 @@
 """The cluster's key and the agents' data reach neither guests, nor results, nor other users."""
 
+import base64
+import gzip
 import os
 import shutil
 import struct
@@ -95,6 +97,43 @@ def test_an_earlier_releases_key_is_known_inside_a_file(simclock, project, befor
     guest["files"] = {"sent": str(project / "notes")}
     refused = simclock.run({"duration": "1s", "guests": {"a": guest}}, 2, cluster=cluster)
     assert "holds the cluster's key" in refused.said
+
+
+def is_read_by_a_guest(simclock, project, contents):
+    (project / "notes").write_bytes(contents)
+    scenario = {"duration": "1s", "guests": {"a": {"run": f"cp {project}/notes .", "expect": "any"}}}
+    return "Permission denied" not in simclock.run(scenario, cluster=start_cluster(simclock, project)).stderr("a")
+
+
+@pytest.mark.parametrize("before", [8, (1 << 16) - 15])
+@pytest.mark.parametrize(
+    "key",
+    [b"9f3c1e7ab2d04856c1aa90be37f2d615", b"3f1c9a7e-52bd-4e08-a6c1-d09b7f24e835", base64.b64encode(bytes(range(7, 250, 3)))],
+    ids=["hex", "uuid", "base64"],
+)
+def test_a_random_key_from_another_tool_is_known_inside_a_file(simclock, project, key, before):
+    (project / "key").write_bytes(key + b"\n")
+    assert not is_read_by_a_guest(simclock, project, b"x" * before + key + b"x")
+
+
+@pytest.mark.xfail(strict=True, reason="a phrase may be in any library, so it is known only at a file's start")
+def test_a_key_that_was_thought_up_is_known_inside_a_file(simclock, project):
+    (project / "key").write_text("a phrase that was thought up\n")
+    assert not is_read_by_a_guest(simclock, project, b"rack 2: a phrase that was thought up\n")
+
+
+@pytest.mark.parametrize("key", ["abcdefghijklmnopqrstuvwxyz", "0123456789abcdefghijklmnopqrstuvwxyz", "No such file or directory"])
+def test_a_key_that_the_c_library_holds_does_not_close_it(simclock, project, key):
+    assert key.encode() in Path("/usr/lib/x86_64-linux-gnu/libc.so.6").read_bytes()
+    (project / "key").write_text(key)
+    assert is_read_by_a_guest(simclock, project, b"")
+
+
+@pytest.mark.xfail(strict=True, reason="no search finds a key in every form that a guest could turn back")
+@pytest.mark.parametrize("encode", [gzip.compress, base64.b64encode], ids=["gzip", "base64"])
+def test_a_key_is_known_once_it_is_encoded(simclock, project, encode):
+    simclock("keygen", project / "key")
+    assert not is_read_by_a_guest(simclock, project, encode((project / "key").read_bytes() * 9))
 
 
 def test_a_key_that_is_a_plain_pattern_closes_no_other_file(simclock, project):

@@ -182,7 +182,7 @@ void HostedRun::commit(Work& work, const Commit& order) {
   if (work.runner) {
     work.runner->acknowledge(order.ledger);
   }
-  end_logs_with(store_.folder(), order.ledger);
+  end_logs_with(store_, order.ledger);
   work.assignment.tell(Accepted{order.ledger.version.sequence});
 }
 

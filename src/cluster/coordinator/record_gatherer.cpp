@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/file_descriptor.h"
+#include "base/on_exit.h"
 #include "base/parallel.h"
 #include "cluster/protocol/election.h"
 #include "cluster/store/log_format.h"
@@ -231,6 +232,13 @@ Shown RecordGatherer::publish(const Ledger& ledger) {
   found_blocks_.forget_before(ledger.checkpoint.at);
   note_takeovers(ledger);
   writer_.note_two_copies_until(ledger.saved_until);
+  // The last sync may fail when the manifest shows more already.
+  const OnExit keep_up([this] {
+    if (!finished_ && writer_.shown_until() > shown_.until) {
+      shown_.until = writer_.shown_until();
+      shown_.totals = writer_.totals();
+    }
+  });
   if (!ledger.outcome) {
     shown_.until = writer_.publish(ledger.shown_until);
   } else if (!finished_) {

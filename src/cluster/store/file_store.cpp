@@ -12,6 +12,7 @@
 #include "base/file_descriptor.h"
 #include "base/parallel.h"
 #include "cluster/protocol/election.h"
+#include "cluster/store/logged_ledger.h"
 
 namespace simclock::cluster {
 namespace {
@@ -273,12 +274,11 @@ void FileStore::prune(const Pruning& pruning) {
 }
 
 // What was checked of the file stays checked, or every recovery would read the last epoch's logs twice.
-void FileStore::cut_back(const std::string& name, uint64_t length) {
+void FileStore::cut_back(const std::string& name, uint64_t length, ByteView ending) {
   const std::scoped_lock lock(mutex_);
   const auto checked = checked_.find(name);
   const bool was_as_checked = checked != checked_.end() && checked->second.stamp == stamp_of(folder_ / name);
-  std::error_code ignored;
-  fs::resize_file(folder_ / name, length, ignored);
+  end_log_at(folder_ / name, length, ending);
   if (was_as_checked && checked->second.prefix.length() <= length) {
     checked->second.stamp = stamp_of(folder_ / name).value_or(FileStamp{});
   }
@@ -295,6 +295,10 @@ void FileStore::drop_abandoned_records(const Ledger& ledger) try {
       committed[log.name] = std::numeric_limits<uint64_t>::max();
     }
   }
+  // The cut takes the last ledgers from the logs, and until this epoch has logs no others hold one.
+  const bool has_no_logs_yet =
+      !ledger.outcome && !ledger.logs_by_epoch.empty() && ledger.logs_by_epoch.back().logs.empty();
+  const Bytes ending = has_no_logs_yet ? ledger_frame(folder_, ledger) : Bytes{};
   const std::string first_live = fs::path(kLogsFolder) / ledger.version.epoch.name();
   std::error_code ignored;
   for (const fs::path& path : list_folder(folder_ / kLogsFolder)) {
@@ -304,9 +308,10 @@ void FileStore::drop_abandoned_records(const Ledger& ledger) try {
     }
     if (!committed.contains(name)) {
       fs::remove(path, ignored);
-    } else if (stamp_of(path).value_or(FileStamp{}).size > committed[name] && fs::hard_link_count(path, ignored) == 1) {
+    } else if (const FileStamp found = stamp_of(path).value_or(FileStamp{});
+               found.names == 1 && (ending.empty() ? found.size > committed[name] : found.size >= committed[name])) {
       // A log with a second name is shared with an adopted run, which may have committed more of it.
-      cut_back(name, committed[name]);
+      cut_back(name, committed[name], ending);
     }
   }
 } catch (const std::system_error&) {

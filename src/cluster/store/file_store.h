@@ -78,7 +78,7 @@ class FileStore {
   StreamHash recall(const std::string& name, uint64_t length);
   bool remember_if_sound(const StoredFile& file, const StreamHash& checksum);
   void disown(const std::string& name);
-  void cut_back(const std::string& name, uint64_t length);
+  void cut_back(const std::string& name, uint64_t length, ByteView ending);
   void make_folders_for(const std::string& name) const;
 
   std::filesystem::path folder_;

@@ -28,14 +28,25 @@ void LiveLog::reclaim() {
   const bool is_same_file = found && as_left_ && found->inode == as_left_->inode && found->size == checksum_.length();
   if (is_same_file) {
     store_.detach(name_);
-    as_left_ = stamp_of(path_);
   }
+  // Until the end, `file_` may lead to the backup's file.
+  as_left_.reset();
+  const auto detached = stamp_of(path_);
   if (!is_same_file || !store_.holds(written())) {
-    as_left_.reset();
     throw std::runtime_error(path_.string() + " was removed or changed");
   }
   const DiskWait waiting(path_);
   file_ = FileDescriptor::open(path_, O_WRONLY | O_APPEND);
+  as_left_ = detached;
+}
+
+bool LiveLog::try_to_reclaim() try {
+  if (as_left_ && !is_as_left()) {
+    reclaim();
+  }
+  return as_left_.has_value();
+} catch (const std::runtime_error&) {
+  return false;  // The next append meets the same, and says so.
 }
 
 void LiveLog::write(const Frame& frame) {
@@ -68,7 +79,7 @@ StoredFile LiveLog::append_and_sync(const std::vector<Frame>& frames) {
 
 void LiveLog::note(const Ledger& ledger) {
   const std::scoped_lock lock(mutex_);
-  if (!ledger.outcome && ledger.proves_its_standing() && ledger.standing() != noted_ && is_as_left()) {
+  if (!ledger.outcome && ledger.proves_its_standing() && ledger.standing() != noted_ && try_to_reclaim()) {
     write({kLedgerFrame, encode_logged_ledger(store_.folder(), ledger)});
     noted_ = ledger.standing();
   }

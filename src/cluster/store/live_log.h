@@ -31,6 +31,8 @@ class LiveLog {
   [[nodiscard]] StoredFile written() const { return {name_, checksum_.length(), checksum_.value()}; }
   [[nodiscard]] bool is_as_left() const;
   void reclaim();
+  // Returns whether the log may be written.
+  bool try_to_reclaim();
   void write(const Frame& frame);
 
   FileStore& store_;

@@ -67,21 +67,38 @@ Bytes encode_logged_ledger(const fs::path& run_folder, const Ledger& ledger) {
   return {sealed.begin(), sealed.end()};
 }
 
-void end_logs_with(const fs::path& run_folder, const Ledger& ledger) try {
+Bytes ledger_frame(const fs::path& run_folder, const Ledger& ledger) {
+  const Bytes contents = encode_logged_ledger(run_folder, ledger);
+  Bytes frame;
+  append(frame, bytes_of(LogFrame::of(kLedgerFrame, contents.size())));
+  append(frame, contents);
+  return frame;
+}
+
+void end_log_at(const fs::path& log, uint64_t length, ByteView ending) {
+  const DiskWait waiting(log);
+  try {
+    const auto file = FileDescriptor::open(log, O_WRONLY);
+    file.seek(length);
+    file.write_all(ending);
+    length += ending.size();
+  } catch (const std::system_error&) {
+    // On a full disk, the cut is all the more wanted.
+  }
+  std::error_code ignored;
+  fs::resize_file(log, length, ignored);
+}
+
+void end_logs_with(const FileStore& store, const Ledger& ledger) try {
   if (!ledger.outcome || !ledger.proves_its_standing() || ledger.logs_by_epoch.empty()) {
     return;
   }
-  const Bytes contents = encode_logged_ledger(run_folder, ledger);
-  const LogFrame frame = LogFrame::of(kLedgerFrame, contents.size());
+  const Bytes ending = ledger_frame(store.folder(), ledger);
   for (const StoredFile& log : ledger.logs_by_epoch.back().logs) {
-    const fs::path path = path_inside(run_folder, log.name);
-    if (const auto stamp = stamp_of(path); stamp && stamp->size >= log.length && stamp->names == 1) {
-      const DiskWait waiting(path);
-      const auto file = FileDescriptor::open(path, O_WRONLY);
-      file.seek(log.length);
-      file.write_all(bytes_of(frame));
-      file.write_all(contents);
-      fs::resize_file(path, log.length + sizeof frame + contents.size());
+    const fs::path path = path_inside(store.folder(), log.name);
+    if (const auto stamp = stamp_of(path); stamp && stamp->size >= log.length) {
+      store.detach(log.name);
+      end_log_at(path, log.length, ending);
     }
   }
 } catch (const std::system_error&) {

@@ -8,15 +8,22 @@
 
 #include "base/bytes.h"
 #include "cluster/protocol/ledger.h"
+#include "cluster/store/file_store.h"
 
 namespace simclock::cluster {
 
 // The contents of a kLedgerFrame, for a log in this run's folder.
 Bytes encode_logged_ledger(const std::filesystem::path& run_folder, const Ledger& ledger);
 
+// The same with its LogFrame before it.
+Bytes ledger_frame(const std::filesystem::path& run_folder, const Ledger& ledger);
+
+// Cuts a log that will never grow again to `length`, and puts `ending` after that if it can.
+void end_log_at(const std::filesystem::path& log, uint64_t length, ByteView ending);
+
 // If the ledger proves that the run has ended, it becomes the end of each copy of its last logs that is here, so
 // that they stay alike. No promise rests on that, so it is not synced, and a failure is passed over.
-void end_logs_with(const std::filesystem::path& run_folder, const Ledger& ledger);
+void end_logs_with(const FileStore& store, const Ledger& ledger);
 
 // The newest sound one of this run, in any log of its folder.
 std::optional<Ledger> newest_logged_ledger(const std::filesystem::path& run_folder);
