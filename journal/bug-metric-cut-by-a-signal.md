@@ -24,7 +24,8 @@ split sound lines, such as one that ends with the output of `yes | head -1`. Wha
 - A VM's line was not broken off at a kill. That half of the change was never committed, so four cases of tests/e2e/test_broken_lines.py failed.
 - In a process guest, `kill $!; echo` ended the line before the victim had the core to die on. A write now first looks at whether the
   line's writer is doomed: `test_a_line_is_broken_off_as_soon_as_its_writer_is_doomed`.
-- A VM broke a line off only at the next write, so a stump that nothing followed was read as whole.
+- A VM broke a line off only at the next write, so a stump that nothing followed was read as whole. It now does so as the dying
+  process closes the stream: the case `true` of `test_a_metric_joins_no_stump`.
 
 A VM's program that is sent a signal which dumps core is alive until it runs, so what others print before that still joins its line. Threads,
 `/dev/stdout` and empty writes changed nothing. With kills in a pause and on the last nanosecond, digests and logs were the same on one and two

@@ -119,6 +119,15 @@ void detach_from_hard_links(const std::filesystem::path& path) {
   sync_path(std::filesystem::absolute(path).parent_path());
 }
 
+FileDescriptor take_turn_at(const std::filesystem::path& path) {
+  auto turn = FileDescriptor::open(path, O_RDONLY);
+  // The other may be copying or reading large files.
+  if (!lock_within(turn, 1h)) {
+    throw std::runtime_error("another command keeps " + path.string() + " locked");
+  }
+  return turn;
+}
+
 void sync_path(const std::filesystem::path& path) {
   const DiskWait waiting(path);
   if (fsync(FileDescriptor::open(path, O_RDONLY).get()) != 0) {

@@ -64,6 +64,10 @@ void write_file_durably(const std::filesystem::path& path, ByteView contents);
 // what they have. A file that is missing stays so.
 void detach_from_hard_links(const std::filesystem::path& path);
 
+// Waits for an exclusive flock on a file or folder, which lasts as long as the result. Throws std::runtime_error if
+// another process keeps it for an hour.
+FileDescriptor take_turn_at(const std::filesystem::path& path);
+
 // Flushes a file's contents, or a folder's entries, to disk.
 void sync_path(const std::filesystem::path& path);
 

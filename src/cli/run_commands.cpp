@@ -192,12 +192,12 @@ void add_resume(CLI::App& app) {
   options->timings.add_to(command);
   command.add_flag("--as-new-run", options->as_new_run, "Go on without a majority of the hosts, under a new run id");
   command.callback([options, &command] {
-    if (const auto study = study::Study::read(without_dots(options->existing.results))) {
+    if (study::Study::read(without_dots(options->existing.results))) {
       if (command.parse_order().size() > 1) {
         throw InputError(
             "a study goes on with the flags that it began with; give these to `resume` for one of its runs");
       }
-      return resume_study(*study, options->existing.results, catch_interrupts());
+      return resume_study(options->existing.results, catch_interrupts());
     }
     refuse_links(options->existing.results);
     const cluster::Resumption resumption{options->existing.run, options->as_new_run,

@@ -116,6 +116,23 @@ bool is_kept_by_study(const fs::path& results) try {
   return false;  // A scenario may be called study.json too.
 }
 
+// Undoes a command that was refused, unless one of the runs that it added has begun.
+void take_back(Study study, const std::optional<Study>& earlier, const fs::path& folder) {
+  study.points.erase(study.points.begin(), study.points.begin() + (earlier ? std::ssize(earlier->points) : 0));
+  if (study.has_begun_in(folder)) {
+    return;
+  }
+  for (const Point& point : study.points) {
+    fs::remove(study::log_of(folder / study.name_of(point)));
+    fs::remove(study::cluster_file_of(folder / study.name_of(point)));
+  }
+  if (earlier) {
+    return earlier->write(folder);
+  }
+  fs::remove(folder / study::kInputsFile);
+  fs::remove(folder / study::kStudyFile);
+}
+
 void run_and_tabulate(const Study& study, const std::vector<Point>& points, const fs::path& folder,
                       const std::function<int()>& interrupts) {
   const HeldFolder held(folder);
@@ -238,6 +255,8 @@ void start_study(PlannedStudy planned, const fs::path& folder, const std::functi
     throw InputError(fmt::format("{} already holds a run; choose another --out", folder.string()));
   }
   const std::vector<Point> points = study.points;
+  const HeldFolder held(folder);
+  const std::optional<Study> earlier = Study::read(folder);
   study.join(folder);
   refuse_linked_runs(study, folder);
   require_known_inputs(study, folder);
@@ -252,14 +271,21 @@ void start_study(PlannedStudy planned, const fs::path& folder, const std::functi
                     folder.string(), changed->string()));
   }
   study.write(folder);
-  run_and_tabulate(study, points, folder, interrupts);
+  try {
+    run_and_tabulate(study, points, folder, interrupts);
+  } catch (const InputError&) {
+    take_back(study, earlier, held.path());
+    throw;
+  }
 }
 
-void resume_study(const Study& study, const fs::path& folder, const std::function<int()>& interrupts) {
+void resume_study(const fs::path& folder, const std::function<int()>& interrupts) {
+  // Until then another command may be adding runs.
+  const FileDescriptor lock = lock_study(folder);
+  const Study study = Study::read(folder).value_or(Study{});
   if (study.build != this_build()) {
     throw InputError("this is a different build of simclock from the one that began the study");
   }
-  const FileDescriptor lock = lock_study(folder);
   refuse_linked_runs(study, folder);
   require_known_inputs(study, folder);
   if (const auto changed = study::InputBook(folder, study.scenario_file).find_changed(study.cluster_file.empty())) {

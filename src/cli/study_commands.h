@@ -39,8 +39,7 @@ PlannedStudy plan_study(const CLI::App& run_command, const ScenarioOptions& opti
 // Both throw CommandFailed unless every run that they were about completed.
 // `interrupts` is how often the user has asked to stop.
 void start_study(PlannedStudy planned, const std::filesystem::path& folder, const std::function<int()>& interrupts);
-void resume_study(const study::Study& study, const std::filesystem::path& folder,
-                  const std::function<int()>& interrupts);
+void resume_study(const std::filesystem::path& folder, const std::function<int()>& interrupts);
 
 // For a run that no study has started. Throws InputError if `results` is a study's folder, or that of one of its runs.
 void keep_out_of_studies(const std::filesystem::path& results);

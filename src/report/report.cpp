@@ -1,6 +1,7 @@
 #include "report/report.h"
 
 #include <tbb/parallel_invoke.h>
+#include "base/file_descriptor.h"
 
 #include <nlohmann/json.hpp>
 
@@ -86,6 +87,8 @@ Json optional_document(const std::filesystem::path& path) {
 
 std::filesystem::path write_report(const std::filesystem::path& results) {
   SavedRun run(results);
+  // Two reports would each rename the other's unfinished files.
+  const FileDescriptor turn = take_turn_at(records::records_folder(results));
   const records::Audit audit = records::audit(run);
   Json data{{"run", run_facts(run, audit.totals)},
             {"summary", optional_document(results / "summary.json")},

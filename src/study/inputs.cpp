@@ -24,8 +24,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Another run may hold the lock while it copies large files.
-constexpr Duration kTimeToAwaitOtherRuns = 1h;
 constexpr std::array kPartsWithPaths{&Inputs::files, &Inputs::of_hosts, &Inputs::sightings, &Inputs::meanings};
 
 // JSON holds only UTF-8, and a file's name may be any bytes.
@@ -109,11 +107,7 @@ Inputs InputBook::read() const try {
 }
 
 std::optional<fs::path> InputBook::enter(const Inputs& inputs) const {
-  const FileDescriptor turn =
-      fs::exists(folder_ / kStudyFile) ? FileDescriptor::open(folder_ / kStudyFile, O_RDONLY) : FileDescriptor();
-  if (turn && !lock_within(turn, kTimeToAwaitOtherRuns)) {
-    throw std::runtime_error(fmt::format("another run keeps {} locked", (folder_ / kStudyFile).string()));
-  }
+  const FileDescriptor turn = fs::exists(folder_ / kStudyFile) ? take_turn_at(folder_ / kStudyFile) : FileDescriptor();
   Inputs known = read();
   bool has_grown = known.traits.empty() && !inputs.traits.empty();
   if (has_grown) {

@@ -194,6 +194,12 @@ class StudyRunner {
     return command;
   }
 
+  // If it has gone, only a new run with relative paths misses it, and names them.
+  [[nodiscard]] std::string working_folder() const {
+    std::error_code gone;
+    return fs::is_directory(study_.working_folder, gone) ? study_.working_folder : "/";
+  }
+
   void interrupt() {
     is_stopping_ = true;
     waiting_.clear();
@@ -253,7 +259,7 @@ class StudyRunner {
     const pid_t pid = start_child({.arguments = command_for(warms != nullptr ? *warms->first : point, results, *lane),
                                    .descriptors = {STDIN_FILENO, log.get(), log.get()},
                                    .cpus = lane->cpus,
-                                   .folder = study_.working_folder});
+                                   .folder = working_folder()});
     launches_.push_back({&point, std::move(lane), pid, warms, log_begins});
     return true;
   }

@@ -156,6 +156,8 @@ std::string aligned(const StudyTable& table) {
 }
 
 fs::path write_tables(const Study& study, const StudyTable& table, const fs::path& folder) {
+  // Two commands would each rename the other's unfinished files.
+  const FileDescriptor turn = take_turn_at(folder / kStudyFile);
   std::string runs;
   append_csv(runs, table.heading);
   for (const StudyTable::Row& row : table.rows) {

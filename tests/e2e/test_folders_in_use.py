@@ -1,5 +1,6 @@
 """What becomes of a results folder that is moved, added to, or given the wrong hosts, and of one whose end is cut short."""
 
+import copy
 import errno
 import fcntl
 import json
@@ -10,11 +11,12 @@ import subprocess
 
 import pytest
 
+from checker.evidence import read_progress
 from disk_faults import DiskFault
 from harness import Run, signal_family, wait_for
 from test_cluster_guards import killed
 from test_disk_errors import await_saved, talkers
-from test_keeping_files import SHADOW
+from test_keeping_files import HELLO, SHADOW
 from test_secrets import start_cluster
 from test_studies import rows_of
 from test_whole_figures import shell
@@ -159,3 +161,83 @@ def test_the_summary_keeps_up_with_a_manifest_whose_last_sync_fails(simclock):
             wait_for(lambda: fcntl.fcntl(output, fcntl.F_GETLEASE) == fcntl.F_UNLCK, "more output")
             fault.begin("sync", "*/out/records", errno.EIO)
         run.wait(1).verify()
+
+
+def test_a_shadow_host_may_have_the_name_of_a_group(simclock):
+    host = {"quantity": 2, "network_node_id": 0, "processes": [{"path": "/usr/bin/ping", "args": "-c 1 relay2"}]}
+    configuration = {
+        "general": {"stop_time": "2s"},
+        "network": {"graph": {"type": "1_gbit_switch"}},
+        "host_option_defaults": {"pcap_enabled": True},
+        "hosts": {"relay": host, "relay1": copy.deepcopy(host)},
+    }
+    run = simclock.run(configuration)
+    sizes = [(run.dir / "hosts" / name / "eth0.pcap").stat().st_size for name in ["relay1", "relay11", "relay2"]]
+    assert sizes[0] == sizes[1] < sizes[2]
+
+
+def test_a_refused_command_leaves_a_study_as_it_was(simclock, make_rig):
+    rig = make_rig(1)
+    rig.kill_agent(0)
+    out, refused = simclock.folder / "study", {"placement": None, "seeds": "2..3"}
+    scenario = simclock.scenario_file(HELLO)
+    rig.command("run", scenario, out, out=out, set="duration=2s", **refused).wait(2)
+    assert os.listdir(out) == []
+    before = contents_of(simclock.run(scenario, out=out, seeds="1").dir)
+    rig.command("run", scenario, out, out=out, **refused).wait(2)
+    assert contents_of(out) == before
+
+
+def test_a_study_outlives_the_folder_that_it_was_started_from(simclock):
+    (simclock.folder / "gone").mkdir()
+    with simclock.held_at(1):
+        out = simclock.folder / "study"
+        words = ["run", simclock.scenario_file(talkers()), "--hosts", "2", "--cores", "1", "--seeds", "1", "--out", out]
+        study = Run(simclock, out, words, ["env", "--chdir=gone"])
+        wait_for(lambda: any(line["saved_until_ns"] for line in read_progress(out / "seed-1")), "saved records")
+        study.process.send_signal(signal.SIGINT)
+        study.wait(1)
+    (simclock.folder / "gone").rmdir()
+    simclock("resume", out)
+
+
+@pytest.mark.parametrize("seeds, file", [(None, "report.html"), ("1", "runs.csv")])
+def test_two_reports_take_turns(simclock, seeds, file):
+    run = simclock.run(HELLO, seeds=seeds)
+    fault = DiskFault(simclock).begin("write", f"*/{file}.partial")
+    first = Run(simclock, run.dir, ["report", run.dir], fault.wrapper)
+    wait_for(lambda: fault.has_struck, "the first to write")
+    watch = DiskFault(simclock).begin("open", run.dir / ("study.json" if seeds else "records"), errno.EIO, times=0)
+    second = Run(simclock, run.dir, ["report", run.dir], watch.wrapper)
+    wait_for(lambda: len(watch.calls) > (1 if seeds else 0) or second.status is not None, "the second to want its turn")
+    fault.end()
+    first.wait()
+    second.wait()
+
+
+def test_collect_keeps_a_crashs_backtrace(simclock):
+    run = simclock.run({"duration": "1s", "guests": {"g": shell("kill -SEGV $$")}}, 1)
+    reason = run.summary["reason"]
+    simclock("collect", run.dir)
+    assert "crashed here" in reason and run.summary["reason"] == reason
+
+
+def test_damage_to_the_tapes_origins_is_no_second_history(simclock):
+    run = simclock.run(HELLO)
+    file = run.dir / "records/origins.json"
+    file.write_text(file.read_text().replace('"000001-', '"000003-'))
+    simclock("collect", run.dir)
+
+
+def test_a_keygen_that_fails_leaves_no_file(simclock):
+    fault = DiskFault(simclock).begin("write", "*/key", errno.ENOSPC)
+    Run(simclock, None, ["keygen", "key"], fault.wrapper).process.wait()
+    assert fault.has_struck
+    simclock("keygen", "key")
+
+
+@pytest.mark.xfail(strict=True, reason="the records do not say what the metrics are")
+def test_verify_fails_a_summary_whose_metric_was_changed(simclock):
+    run = simclock.run({"duration": "1s", "guests": {"g": {"run": "echo v=5"}}, "metrics": {"v": {"match": "v=(.*)"}}})
+    (run.dir / "summary.json").write_text(json.dumps({**run.summary, "metrics": {"v": 6}}))
+    simclock("verify", run.dir, status=1)

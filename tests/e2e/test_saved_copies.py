@@ -121,7 +121,11 @@ def test_a_resume_that_has_recorded_nothing_leaves_the_last_ledger_in_the_logs(s
     rig = make_rig(2)
     with simclock.held_at(1) as gate:
         run = killed_at_the_gate(rig, talkers())
-        logs = {log: log.read_bytes() for host in rig.hosts for log in folder_of(rig, host, run).glob(f"records/*{host}.log")}
+        logs = {
+            log: log.read_bytes()
+            for host in rig.hosts
+            for log in folder_of(rig, host, run).glob(f"records/*{host}.log")
+        }
         gate.move_to(0)
         resumed = rig.resume(run.dir)
         wait_for(lambda: all(log.read_bytes() != before for log, before in logs.items()), "the old logs to be cut")

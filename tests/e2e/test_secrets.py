@@ -108,7 +108,11 @@ def is_read_by_a_guest(simclock, project, contents):
 @pytest.mark.parametrize("before", [8, (1 << 16) - 15])
 @pytest.mark.parametrize(
     "key",
-    [b"9f3c1e7ab2d04856c1aa90be37f2d615", b"3f1c9a7e-52bd-4e08-a6c1-d09b7f24e835", base64.b64encode(bytes(range(7, 250, 3)))],
+    [
+        b"9f3c1e7ab2d04856c1aa90be37f2d615",
+        b"3f1c9a7e-52bd-4e08-a6c1-d09b7f24e835",
+        base64.b64encode(bytes(range(7, 250, 3))),
+    ],
     ids=["hex", "uuid", "base64"],
 )
 def test_a_random_key_from_another_tool_is_known_inside_a_file(simclock, project, key, before):
@@ -122,7 +126,9 @@ def test_a_key_that_was_thought_up_is_known_inside_a_file(simclock, project):
     assert not is_read_by_a_guest(simclock, project, b"rack 2: a phrase that was thought up\n")
 
 
-@pytest.mark.parametrize("key", ["abcdefghijklmnopqrstuvwxyz", "0123456789abcdefghijklmnopqrstuvwxyz", "No such file or directory"])
+@pytest.mark.parametrize(
+    "key", ["abcdefghijklmnopqrstuvwxyz", "0123456789abcdefghijklmnopqrstuvwxyz", "No such file or directory"]
+)
 def test_a_key_that_the_c_library_holds_does_not_close_it(simclock, project, key):
     assert key.encode() in Path("/usr/lib/x86_64-linux-gnu/libc.so.6").read_bytes()
     (project / "key").write_text(key)

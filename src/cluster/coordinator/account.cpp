@@ -109,7 +109,11 @@ void describe_outcome(Summary& summary, const Outcome& outcome, const scenario::
   std::ranges::sort(failures);
   failures.insert(failures.end(), summary.missing_files.begin(), summary.missing_files.end());
   summary.status = failures.empty() ? "completed" : "failed";
-  summary.reason = list_some(failures, "; ");
+  // A coordinator may have added backtraces, on lines of their own.
+  if (const std::string reason = list_some(failures, "; ");
+      !summary.ended || !summary.reason.starts_with(reason + '\n')) {
+    summary.reason = reason;
+  }
   summary.ended = true;
   summary.tcp = {};
   std::set<GuestId>& finished = summary.finished_guests.emplace();

@@ -301,7 +301,12 @@ Summary start_run(const Invocation& invocation, const std::string& id, const sce
     Summary summary = start_in(folder, invocation, id, scenario, settings, local_hosts);
     tidy_local_hosts(folder, summary);
     return summary;
-  } catch (const InputError&) {
+  } catch (const InputError& error) {
+    // Whatever is to blame, a run that has shown anything was not refused.
+    if (fs::exists(records::manifest_path(folder.path())) &&
+        records::read_manifest(folder.path()).saved_until > kStart) {
+      throw std::runtime_error(error.what());
+    }
     folder.remove_run();
     throw;
   }

@@ -11,12 +11,19 @@ std::string epoch_name_in(const StoredFile& log) {
   return name.substr(0, name.rfind('-'));
 }
 
+std::string checksum_of(const std::map<uint32_t, std::string>& names) {
+  return fmt::format("{:016x}", hash64(as_view(records::Json(names).dump())));
+}
+
 }  // namespace
 
 TapeOrigins::TapeOrigins(const std::filesystem::path& results) : results_(results) {
   try {
     names_ = records::read_json_file(file(), std::nullopt, [](const records::Json& json) {
-      return json.at("epochs").get<std::map<uint32_t, std::string>>();
+      auto names = json.at("epochs").get<std::map<uint32_t, std::string>>();
+      // Releases up to 0.3.0 wrote none.
+      records::require(json.value("checksum", checksum_of(names)) == checksum_of(names), "its checksum is wrong");
+      return names;
     });
   } catch (const records::DamagedRecords&) {
     // Each tape's chain of checksums still refuses another's segments.
@@ -32,7 +39,7 @@ bool TapeOrigins::agree_with(uint32_t epoch, const StoredFile& log) const {
 
 void TapeOrigins::note(uint32_t epoch, const StoredFile& log) {
   if (const std::string name = epoch_name_in(log); std::exchange(names_[epoch], name) != name) {
-    records::write_json_file(file(), {{"epochs", names_}}, write_file_durably);
+    records::write_json_file(file(), {{"epochs", names_}, {"checksum", checksum_of(names_)}}, write_file_durably);
   }
 }
 

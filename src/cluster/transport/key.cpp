@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <openssl/sha.h>
 #include <sys/random.h>
+#include <unistd.h>
 
 #include <boost/algorithm/string/trim.hpp>
 
@@ -45,11 +46,16 @@ std::string generate_key_text() {
 }
 
 void create_key_file(const std::filesystem::path& file) {
+  FileDescriptor made;
   try {
-    FileDescriptor::open(file, O_WRONLY | O_CREAT | O_EXCL, 0600).write_all(as_view(generate_key_text()));
+    made = FileDescriptor::open(file, O_WRONLY | O_CREAT | O_EXCL, 0600);
+    made.write_all(as_view(generate_key_text()));
     sync_path(file);
     sync_path(std::filesystem::absolute(file).parent_path());
   } catch (const std::system_error& error) {
+    if (made) {
+      unlink(file.c_str());
+    }
     throw InputError(fmt::format("cannot make the key file {}: {}", file.string(), error.code().message()));
   }
 }

@@ -44,11 +44,13 @@ void link_guest(const scenario::Guest& guest, const fs::path& ours, const fs::pa
   }
 }
 
-void write_capture(const SavedRun& run, const std::string& guest, const fs::path& file) {
+void write_capture(const SavedRun& run, GuestId guest, const fs::path& file) {
   // It may be a link to a file of the guest's own.
   fs::remove(file);
   DescriptorSink out(FileDescriptor::open(file, O_WRONLY | O_CREAT | O_EXCL));
-  write_pcap(run, {.guests = run.select_guests({guest})}, out);
+  Filter filter{.guests = std::vector<bool>(run.guest_count())};
+  filter.guests[guest] = true;
+  write_pcap(run, filter, out);
 }
 
 }  // namespace
@@ -70,7 +72,7 @@ void add_shadow_layout(const scenario::Scenario& scenario, const fs::path& resul
     const fs::path theirs = results / "hosts" / guest.name;
     link_guest(guest, results / "guests" / guest.name, theirs);
     if (guest.captured) {
-      write_capture(run ? *run : run.emplace(results), guest.name, theirs / "eth0.pcap");
+      write_capture(run ? *run : run.emplace(results), &guest - scenario.guests.data(), theirs / "eth0.pcap");
     }
   }
   sync_trees({results / "hosts"});
