@@ -142,3 +142,20 @@ def test_a_private_writable_mapping_pays_for_the_pages_that_are_read(simclock):
         report(timed(lambda: mmap.mmap(fd, 0, access=mmap.ACCESS_COPY)[:: 16 * MB]))
     """
     assert figures_of(simclock, script, disk=VOLUME)[0] < 0.02
+
+
+@pytest.mark.parametrize("folder", ["/tmp", "/dev/shm"])
+def test_looking_at_pages_that_are_not_ready_changes_nothing(simclock, folder):
+    script = f"""
+        fd = new("{folder}/store", 1)
+        os.ftruncate(fd, 2 * MB)
+        view = mmap.mmap(fd, 0, mmap.MAP_PRIVATE)
+        time.sleep(2)
+        def pass_unread(offset):
+            path, bad_flags = ctypes.byref(ctypes.c_char.from_buffer(view, offset)), -1
+            ctypes.CDLL(None).unlinkat(fd, path, bad_flags)
+        report(timed(pass_unread, 0), timed(pass_unread, MB), os.fstatvfs(fd).f_bfree)
+    """
+    plain = simclock.run(scenario_of(script))
+    assert simclock.run(scenario_of(script), strace="a").stdout("a") == plain.stdout("a")
+    assert simclock.run(scenario_of(script, core_at="1s")).stdout("a") == plain.stdout("a")

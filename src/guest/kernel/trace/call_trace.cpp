@@ -7,6 +7,7 @@
 
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/signals/signals.h"
+#include "guest/machine/address_space.h"
 
 namespace simclock::kernel {
 namespace {
@@ -139,13 +140,21 @@ SyscallResult attempt_traced(Thread& thread, const SyscallTable& table, SyscallH
                              const SyscallArguments& arguments) {
   // The arguments are read first, since an exec takes them with it.
   const SyscallSignature signature = table.signature(number);
-  const std::string call = show_call(number, signature, arguments, 0);
+  // The thread must not wait for the pages that are read only to be shown.
+  const auto show = [&](size_t bytes_moved) {
+    std::vector<machine::Loan>& borrowed = thread.process().memory->borrowed;
+    std::vector<machine::Loan> by_the_call = std::exchange(borrowed, {});
+    std::string text = show_call(number, signature, arguments, bytes_moved);
+    borrowed = std::move(by_the_call);
+    return text;
+  };
+  const std::string call = show(0);
   const SyscallResult result = handler(thread, arguments);
   if (thread.step != Step::kCall) {
     trace_line(thread, call + (thread.step == Step::kLoad ? " = 0" : " = ?"));
   } else if (!result.blocked()) {
     const size_t moved = std::max<int64_t>(result.value(), 0);
-    trace_line(thread, show_call(number, signature, arguments, moved) + " = " + show_result(result.value()));
+    trace_line(thread, show(moved) + " = " + show_result(result.value()));
   } else if (!thread.call.retried) {
     trace_line(thread, call + " waits");
   }
