@@ -29,8 +29,12 @@ room for more mappings, and a measured guest is not charged the time of these fa
 
 A program that keeps storing to more separate runs of pages than about a third of `vm.max_map_count` faults at most stores.
 
-**Open.** A load from a hole in memory takes no room, where Linux's does. Nor does a store through a mapping that is or was
-executable, since the watches on generated code open its pages. `test_these_uses_of_a_hole_in_memory_take_room` is expected to fail.
+**Loads.** In memory, a load from a hole, a private store and `MAP_POPULATE` now take room too: `conformance.files.loads_take_room`, which also
+passed on a VM's Linux. The first try took a call's room in the middle of its copy, so `--strace` and core files would have taken some too.
+It is now taken after the call, which therefore reads zeros from a full mount's hole where Linux gives `EFAULT`.
+
+**Open.** A mapping in memory that is or was executable takes no room, since the watches on generated code open its pages. That case of
+`test_these_uses_of_a_hole_in_memory_take_room` is expected to fail.
 
 **Tries at breaking.** 114 runs each made 2,500 random steps against a model of the file: stores, calls that use mapped buffers, syncs of
 all kinds, holes, truncations, `mremap`, `mprotect` and forks, with as little as 28 MiB of memory. No byte was wrong, a `kill` left just what

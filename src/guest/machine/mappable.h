@@ -45,6 +45,8 @@ class Mappable {
   virtual void before_store(uint64_t /*offset*/, uint64_t /*length*/) {}
   // For stores to whole pages that may not be ready. Gives how many of the bytes lie in the file and have room.
   virtual uint64_t take_room(uint64_t /*offset*/, uint64_t length) { return length; }
+  // The same for any other use of them, which takes room only in a mount in memory.
+  virtual uint64_t fill_holes(uint64_t /*offset*/, uint64_t length) { return length; }
 };
 
 }  // namespace simclock::machine

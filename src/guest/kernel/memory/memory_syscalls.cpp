@@ -51,7 +51,7 @@ Status choose_backing(Thread& thread, int descriptor, machine::MapRequest& reque
     File* file = TRY(thread.descriptors().get(descriptor));
     request.file = TRY(file->mappable(request.protection, shared));
     auto* regular = dynamic_cast<RegularFile*>(file->node());
-    if (on_disk(*file) != nullptr && !regular->is_installed() && (request.flags & MAP_DENYWRITE) == 0) {
+    if (regular != nullptr && !regular->is_installed() && (request.flags & MAP_DENYWRITE) == 0) {
       regular->read_on_demand(*request.file);
     }
     request.may_write =
@@ -77,6 +77,7 @@ SyscallResult after_growth(Thread& thread, SyscallResult result, Range opened = 
 // A file's pages become the process's own wherever a private mapping may write to them, as they would at a store.
 void populate_pages(Thread& thread, Range range) {
   memory_of(thread).populate(range);
+  fill_holes(thread, range);
   for (const machine::Region& region : memory_of(thread).regions().overlapping(range)) {
     const bool copies = region.file && !region.shared && (region.protection & PROT_WRITE) != 0;
     for (Range rest = copies ? region.range.within(range) : Range{}; !rest.empty(); rest.start += kPageSize) {
@@ -120,7 +121,7 @@ SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int pr
   const uint64_t start = TRY(memory_of(thread).map(request));
   const Range writable = writable_pages(start, length, protection);
   if ((flags & (MAP_POPULATE | MAP_LOCKED)) != 0) {
-    populate_pages(thread, writable);
+    populate_pages(thread, {start, machine::page_ceil(start + length)});
   }
   return after_growth(thread, static_cast<int64_t>(start), writable);
 }

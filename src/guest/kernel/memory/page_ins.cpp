@@ -1,5 +1,7 @@
 #include "guest/kernel/memory/page_ins.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -71,6 +73,8 @@ bool wait_for_page(Thread& thread, uint64_t address, bool is_store) {
     answered = make_dirty(thread, page);
     // Spares the host a second fault, whose time a measured guest would be charged.
     memory.lift_guard(address, machine::PageAccess::kStore);
+  } else if (region.file->fill_holes(region.over(page).offset, page.size()) == 0) {
+    return false;
   }
   sleep_until(thread, answered);
   return true;
@@ -79,6 +83,7 @@ bool wait_for_page(Thread& thread, uint64_t address, bool is_store) {
 void wait_for_borrowed_pages(Thread& thread) {
   Instant answered = Instant::min();
   for (const auto [range, access] : std::exchange(thread.process().memory->borrowed, {})) {
+    fill_holes(thread, range);
     answered = std::max(answered, fetch(thread, range).at);
     if (access == machine::PageAccess::kStore) {
       answered = std::max(answered, make_dirty(thread, range));
@@ -86,6 +91,15 @@ void wait_for_borrowed_pages(Thread& thread) {
   }
   if (thread.step == Step::kRun && thread.runnable()) {
     sleep_until(thread, answered);
+  }
+}
+
+void fill_holes(Thread& thread, Range range) {
+  for (const machine::Region& region : thread.process().memory->regions().overlapping(range)) {
+    if (region.file && region.protection != PROT_NONE) {
+      const Range part = region.offsets_of(region.range.within(range));
+      region.file->fill_holes(part.start, part.size());
+    }
   }
 }
 

@@ -7,12 +7,14 @@
 
 namespace simclock::kernel {
 
-// For an access of the thread's own, which it makes again when it wakes. False if the disk fails to read the page, or a
-// store has no room.
+// For an access of the thread's own, which it makes again when it wakes. False if the disk fails to read the page, or
+// it has no room.
 bool wait_for_page(Thread& thread, uint64_t address, bool is_store);
 // After an attempt at a call that has used such pages. If the call is over, the thread waits for them before it
 // returns.
 void wait_for_borrowed_pages(Thread& thread);
+// Gives room to the pages of mounts in memory, as far as there is any.
+void fill_holes(Thread& thread, machine::Range range);
 
 // MADV_RANDOM and its opposites. They hold for the whole of what one mmap has mapped.
 void expect_random_use(Thread& thread, machine::Range range, bool is_random);

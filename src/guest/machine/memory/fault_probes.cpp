@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "guest/machine/memory/host_memory.h"
+#include "guest/machine/memory/store_watch.h"
 
 namespace simclock::machine {
 namespace {
@@ -44,7 +45,9 @@ void FaultProbes::guard(const Region& region, Range part) const {
     return;
   }
   for (auto probe = pages_.lower_bound(part.start); probe != pages_.end() && probe->first < part.end; ++probe) {
-    host_memory::protect({probe->first, probe->first + kPageSize}, (region.protection & ~PROT_WRITE) | PROT_READ);
+    if (!region.shared || !StoreWatch::awaits_page(region, probe->first, PageAccess::kLoad)) {
+      host_memory::protect({probe->first, probe->first + kPageSize}, (region.protection & ~PROT_WRITE) | PROT_READ);
+    }
   }
 }
 

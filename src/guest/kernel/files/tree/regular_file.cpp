@@ -86,14 +86,16 @@ class RegularFile::Mapping final : public machine::Mappable {
   // it.
   void before_store(uint64_t offset, uint64_t length) override { file_->before_change(offset, offset + length); }
   uint64_t take_room(uint64_t offset, uint64_t length) override { return file_->take_room(offset, length); }
+  uint64_t fill_holes(uint64_t offset, uint64_t length) override { return file_->fill_holes(offset, length); }
 
-  [[nodiscard]] bool watches_loads() const override { return reads.has_value(); }
+  [[nodiscard]] bool watches_loads() const override { return reads || watches_holes; }
   [[nodiscard]] bool is_at_hand(uint64_t offset, uint64_t length) const override {
-    return reads->is_at_hand(offset, length);
+    return reads ? reads->is_at_hand(offset, length) : file_->memory_pages()->holds(offset, length);
   }
-  [[nodiscard]] uint64_t losses() const override { return reads->pages().disk().losses_of_mapped; }
+  [[nodiscard]] uint64_t losses() const override { return file_->volume().disk().losses_of_mapped; }
 
   std::optional<MappedReads> reads;
+  bool watches_holes = false;
 
  private:
   [[nodiscard]] const HostPath* original() const { return file_->contents_.original(); }
@@ -328,9 +330,23 @@ bool RegularFile::is_ready_for_stores(uint64_t offset, uint64_t length) {
   return pages()->disk().cache.dirty().contains(pages()->touched_by(offset, length));
 }
 
-uint64_t RegularFile::take_room(uint64_t offset, uint64_t length) {
+uint64_t RegularFile::room_within(uint64_t offset, uint64_t length) {
   const uint64_t end = machine::page_ceil(size());
-  const uint64_t taken = offset < end ? room_for(offset, std::min(length, end - offset)) : 0;
+  return offset < end ? room_for(offset, std::min(length, end - offset)) : 0;
+}
+
+uint64_t RegularFile::fill_holes(uint64_t offset, uint64_t length) {
+  MemoryPages* held = memory_pages();
+  if (held == nullptr) {
+    return length;
+  }
+  const uint64_t taken = room_within(offset, length);
+  held->allocate(offset, taken);
+  return taken;
+}
+
+uint64_t RegularFile::take_room(uint64_t offset, uint64_t length) {
+  const uint64_t taken = room_within(offset, length);
   if (taken == 0) {
     return 0;
   }
@@ -352,6 +368,10 @@ void RegularFile::after_change() {
 void RegularFile::discard(uint64_t offset, uint64_t length) {
   if (MemoryPages* held = memory_pages()) {
     held->discard(offset, length);
+    if (mappings_ > 0) {
+      ++volume().disk().losses_of_mapped;
+      volume().kernel().machine().watch_stores_again();
+    }
   } else if (FilePages* own = pages()) {
     preserve_room(offset, length);
     const uint64_t cached = own->disk().cache.count();
@@ -403,7 +423,11 @@ RegularFile* RegularFile::behind(machine::Mappable& mapping) {
 }
 
 void RegularFile::read_on_demand(machine::Mappable& mapping) {
-  dynamic_cast<Mapping&>(mapping).reads.emplace(*pages());
+  auto& own = dynamic_cast<Mapping&>(mapping);
+  if (pages() != nullptr) {
+    own.reads.emplace(*pages());
+  }
+  own.watches_holes = memory_pages() != nullptr;
 }
 
 MappedReads* RegularFile::reads_of(machine::Mappable& mapping) {

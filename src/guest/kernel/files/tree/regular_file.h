@@ -51,9 +51,9 @@ class RegularFile final
 
   // The file that was mapped; null if it is something else.
   static RegularFile* behind(machine::Mappable& mapping);
-  // From now on that mapping of this file, which must be on the disk, waits for each page as it is used.
+  // From now on that mapping of this file waits for each page of the disk as it is used, or takes room in memory.
   void read_on_demand(machine::Mappable& mapping);
-  // Null unless it does.
+  // Null unless it waits.
   static MappedReads* reads_of(machine::Mappable& mapping);
 
   // Null unless it is on the disk.
@@ -97,6 +97,9 @@ class RegularFile final
   // See Mappable.
   bool is_ready_for_stores(uint64_t offset, uint64_t length);
   uint64_t take_room(uint64_t offset, uint64_t length);
+  uint64_t fill_holes(uint64_t offset, uint64_t length);
+  // For whole pages. Those past the end have none.
+  uint64_t room_within(uint64_t offset, uint64_t length);
   void after_change();
   void preserve_room(uint64_t offset, uint64_t length);
   void discard(uint64_t offset, uint64_t length);
