@@ -11,7 +11,8 @@
 **Causes.** The folder replaced the one that had been made for the file. Populating only counted the pages. And `bind` first let go
 of the connection, to give its port back.
 
-**Fixes.** A folder now goes before the entries inside it, for both kinds of guest. Populating and `mlock` store to each such page. A
+**Fixes.** A folder now goes before the entries inside it, for both kinds of guest, and an entry inside a plain file is refused.
+Populating and `mlock` store to each such page. A
 connection with unread bytes stays.
 
 **Tests.** `test_a_given_file_goes_into_a_given_folder_in_either_order` in `test_files.py`, `conformance.files.populating_copies`, and

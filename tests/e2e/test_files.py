@@ -136,3 +136,11 @@ def test_a_given_file_goes_into_a_given_folder_in_either_order(simclock, order):
     files = dict([("conf/c", "mine"), ("conf/b", "mine"), ("conf", "conf")][::order])
     run = simclock.run({"duration": "1s", "guests": {"a": {"files": files, "run": "cat conf/a conf/b conf/c"}}})
     assert run.stdout("a").split() == ["conf/a", "mine", "mine"]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_given_file_cannot_go_into_another(simclock, order):
+    (simclock.folder / "mine").touch()
+    files = dict([("conf/b", "mine"), ("conf", "mine")][::order])
+    run = simclock.run({"duration": "1s", "guests": {"a": {"files": files, "run": "ls"}}}, status=2)
+    assert "'conf/b' cannot go into 'conf', which is not a folder" in run.said

@@ -38,6 +38,10 @@ void refuse_accidental_group(const Field& group, const Field& guests) {
   }
 }
 
+bool is_inside(const GuestFile& file, const GuestFile& folder) {
+  return file.name.starts_with(folder.name) && file.name[folder.name.size()] == '/';
+}
+
 // A map from names to sources, or a list of sources that keep their own names.
 std::vector<GuestFile> read_files(const Field& guest, Bundle& bundle) {
   const auto field = guest.find("files");
@@ -60,9 +64,15 @@ std::vector<GuestFile> read_files(const Field& guest, Bundle& bundle) {
       entry.fail(fmt::format("duplicate name: two files would be called '{}'", name.string()));
     }
     files.push_back({name.string(), entry.blame([&] { return bundle.add(source); })});
+    const GuestFile added = files.back();
+    for (const GuestFile& other : files) {
+      const auto& [outer, inner] = is_inside(added, other) ? std::tie(other, added) : std::tie(added, other);
+      if (is_inside(inner, outer) && !fs::is_directory(bundle.source_of_bundled(outer.bundled))) {
+        entry.fail(fmt::format("'{}' cannot go into '{}', which is not a folder", inner.name, outer.name));
+      }
+    }
     // A folder must be in place before what goes into it.
-    std::stable_partition(files.begin(), files.end(),
-                          [&](const GuestFile& file) { return !file.name.starts_with((name / "").string()); });
+    std::stable_partition(files.begin(), files.end(), [&](const GuestFile& file) { return !is_inside(file, added); });
   }
   return files;
 }
