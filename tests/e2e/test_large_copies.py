@@ -93,8 +93,6 @@ int main(int count, char** words) {
 }
 """
 
-NO_LATENCY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a string waits for no first line")
-
 
 # Milliseconds for a GiB, by the MiB in a pass: the least of eight native runs on the built-in profile's machine.
 @pytest.mark.parametrize(
@@ -105,7 +103,7 @@ NO_LATENCY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a str
         ("search", {4: 13, 128: 37}),
         ("copy_in_small_parts", {4: 24, 128: 80}),
         ("copy_in_strings", {4: 24, 128: 70}),
-        pytest.param("copy_scattered_pages", {128: 92}, marks=NO_LATENCY),
+        ("copy_scattered_pages", {128: 92}),
     ],
 )
 def test_a_pass_through_memory_in_each_request_takes_about_its_native_time(simclock, work, native):

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 
 #include "guest/machine/layout.h"
@@ -14,23 +16,37 @@ class StringModel {
  public:
   // Of bringing them all to the core.
   Work price_of(Range bytes, const MissPrices& prices) {
-    Work price = 0;
     // A piece counts for the string that holds its start, so that neighbours do not find it held.
-    for (uint64_t piece = (bytes.start + kPieceBytes - 1) / kPieceBytes; piece * kPieceBytes < bytes.end; ++piece) {
-      const bool misses_second = second_.lacks(piece);
-      const bool misses_last = last_.displaces(piece);
-      price += prices.line_streamed_from(!misses_second ? CacheLevel::kSecond
-                                         : !misses_last ? CacheLevel::kLast
-                                                        : CacheLevel::kMemory);
+    const uint64_t first = (bytes.start + kPieceBytes - 1) / kPieceBytes;
+    const uint64_t end = (bytes.end + kPieceBytes - 1) / kPieceBytes;
+    if (first == end) {
+      return 0;
     }
-    return price * static_cast<Work>(kPieceBytes / kLineBytes);
+    const bool is_foreseen = std::ranges::find(latest_ends_, first) != latest_ends_.end();
+    std::shift_left(latest_ends_.begin(), latest_ends_.end(), 1);
+    latest_ends_.back() = end;
+    Work price = 0;
+    for (uint64_t piece = first; piece < end; ++piece) {
+      const CacheLevel source = source_of(piece);
+      price += prices.line_streamed_from(source) * static_cast<Work>(kPieceBytes / kLineBytes);
+      price += piece == first && source == CacheLevel::kMemory && !is_foreseen ? prices.memory : 0;
+    }
+    return price;
   }
 
  private:
   static constexpr uint64_t kPieceBytes = 8 * kKiB;
 
+  CacheLevel source_of(uint64_t piece) {
+    const bool misses_second = second_.lacks(piece);
+    const bool misses_last = last_.displaces(piece);
+    return !misses_second ? CacheLevel::kSecond : !misses_last ? CacheLevel::kLast : CacheLevel::kMemory;
+  }
+
   Pieces<kMiB / kPieceBytes> second_;
   Pieces<32 * kMiB / kPieceBytes> last_;
+  // The prefetcher has run on from these. A string that begins elsewhere waits for its first line.
+  std::array<uint64_t, 4> latest_ends_{};
 };
 
 }  // namespace simclock::machine
