@@ -22,3 +22,6 @@ longer shares them with its forks.
 
 **Tries at breaking it.** An isolated process that moved 65,630 read-only pages side by side ended its worker each time, and the run failed. Without `isolate` that many
 passed. That was before the restore in place.
+
+**Tries at breaking:** 70,000 such moves, beside a forked child, generated code, a protected page and a thread that stored to shared memory and to a mapped file between syncs, kept every
+byte. They gave one result in every variation, under `modelled` and `free`.

@@ -17,3 +17,6 @@ It serves for calls, `rdtsc`, the other telltales and faults. The three now take
 
 **Cost.** Each such trap takes twice the real time. Entering the thread is then left out once too often, which is about 100 ns for each
 call that traps. A clock read is still charged 60 to 200 ns, and the faults of fetching generated code are still charged.
+
+**Tries at breaking:** a tester of the guest machine found that `int $4` lost its signal, since that comes after its instruction. Only true faults are taken again now
+(`test_timing_a_trap_does_not_lose_its_signal`).

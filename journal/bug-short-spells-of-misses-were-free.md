@@ -25,3 +25,8 @@ Over 24 variants of the first case, batches after the first came to 3.9 ms or mo
 
 **Still open.** Loops of over 64 instructions, or with a `rep` string, and spells of under about 25 rounds, are left to the samples.
 `test_short_spells_of_misses_in_a_long_loop_take_time` is an expected failure.
+
+**Tries at breaking:** 20 random guests with walks, copies, clock reads, signals, forks and threads had no run with another result, under random grants, isolation, stepping and restores. Four
+of them gave one digest on one host, on three and across a host's crash, and the same output beside a new neighbour, on a busy machine. The tests of prices passed with 12 other seeds
+and environments. A walk after six copies of 64 MiB costs its full time from about 30,000 steps; shorter ones came to between nothing and 0.7 of it. A
+[loop with a call](bug-misses-beside-a-call-were-free.md) broke it.

@@ -13,3 +13,5 @@ that, the next came on top of it before its handler had begun, and so on.
 **Rejected.** Blocking the alarm in its handler would spare the stack, but such a host would then run nothing but handlers.
 
 **Cost.** One more system call for each alarm, which is not charged to the guest.
+
+**Tries at breaking:** its test passed 40 times in a row, with up to 490 threads waiting for 32 cores. A reading found no way for a ring to outlive its burst.

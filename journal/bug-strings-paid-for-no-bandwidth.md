@@ -7,20 +7,20 @@
 **Cause.** Samples seldom hold a string, so no correction applies to one.
 
 **Fix.** A copy or fill of 4 KiB or more leaves the translations, and its addresses go through a model of the caches that sees all of the
-thread's such strings. Milliseconds for a GiB, natively on a busy machine and as a guest:
+thread's such strings. One that starts in memory, and not where another ended, waits for its first line. Milliseconds for a GiB, natively on a busy machine and as a guest:
 
 | Size of each buffer | Copies of 16 KiB | Fills of 16 KiB | Copies of 8 KiB from random places to one |
 | --- | --- | --- | --- |
 | 128 KiB | 12; 14 | 11; 14 | 14; 15 |
 | 1 MiB | 22; 27 | 11; 14 | 16; 16 |
 | 8 MiB | 28; 29 | 12; 14 | 21; 19 |
-| 128 MiB | 77; 70 | 62; 35 | 148; 37 |
+| 128 MiB | 77; 70 | 62; 35 | 148; 54 |
 
-**Test.** The case `copy_in_strings` of `test_large_copies.py`, and `tests/conformance/machine/long_strings.c`.
+**Test.** The cases `copy_in_strings` and `copy_scattered_pages` of `test_large_copies.py`, and `tests/conformance/machine/long_strings.c`.
 
 **Tries and wrong guesses.** A limit of 8 KiB missed copies of that size, whose ends the C library moves by itself.
 
 **Cost.** Two exits from translated code for each such string, and 8 KB for each thread that has one. Modelled digests change.
 
-**Still open.** The last row's fills and scattered copies were all 15 to 17 ms, and are still too cheap: nothing is charged for writing lines back, or for
-a stream's start. `test_large_copies.py` has an expected failure for the second.
+The last row was all 15 to 17 ms. Nothing is charged for writing lines back, so its fills are still only 0.56 of native. Scattered copies are 0.7 of the
+least of eight native runs, which ranged from 92 to 199 ms.

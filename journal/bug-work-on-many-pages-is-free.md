@@ -22,3 +22,4 @@ charged for a whole stretch. Reading shared memory is still free.
 
 **Tries at breaking it.** The probes gave one result in every variation under random forks, kills, stores and reads into probed pages, and as a process
 passed 18,000 mappings. So did Redis in `BGSAVE` and PostgreSQL, with 64 MiB of memory and three kills, under `isolate` and across a host's crash.
+100,000 stores at random in 8 GiB of shared memory, which could have made the doubling limit a stall, were charged 141 ms in all and at most 0.43 ms for one, in every variation.

@@ -9,3 +9,5 @@ out the cores. The agent reports what its own cores do, so one that was given on
 **Test.** `tests/e2e/test_two_kinds_of_core.py`, in which a preloaded `cos` differs on one core. No real CPU of two kinds was tried.
 
 **Cost.** Cores that differ from the first go unused. The probe takes samples, so it can miss a rare difference.
+
+**Tries at breaking:** only a reading, and 20 runs of its tests on a busy machine. Neither found a fault.

@@ -57,3 +57,16 @@ def test_a_first_touch_is_charged_by_its_price_only_if_no_burst_held_it(simclock
         return simclock.run({"duration": "60s", "guests": {"a": guest}}).summary["virtual_seconds"]
 
     assert seconds_with(by_call=0) < 2 and 9 < seconds_with(by_call=1) < 12
+
+
+@pytest.mark.parametrize("instruction", ["int $4", "int3", "int $5", "hlt", "ud2", "movb $0, 0"])
+def test_timing_a_trap_does_not_lose_its_signal(simclock, instruction):
+    source = f"""#include <signal.h>
+        static void on_signal(int number) {{ printf("%d", number); fflush(stdout); _exit(0); }}
+        int main(void) {{
+          for (int number = SIGILL; number <= SIGSEGV; ++number) signal(number, on_signal);
+          asm volatile("{instruction}");
+        }}"""
+    guests = {cpu: {"run": compile_c(simclock, START + source), "cpu": cpu} for cpu in ("measured", "free")}
+    run = simclock.run({"duration": "60s", "guests": guests})
+    assert run.stdout("measured") == run.stdout("free") != ""

@@ -76,6 +76,37 @@ def test_spells_of_misses_between_calls_cost_what_they_do_in_one_run(simclock, o
     assert 1 / 1.5 < (both - computing) / walking < 1.5
 
 
+@pytest.mark.parametrize("misses", [5, 10])
+def test_misses_in_a_short_loop_with_a_call_take_time(simclock, misses):
+    source = (
+        f"enum {{ kMisses = {misses} }};"
+        + RING
+        + """int main(void) {
+      make_ring();
+      for (int batch = 0; batch < 4; ++batch) TIME(for (int round = 0; round < 400000; ++round) { getppid(); walk(kMisses); });
+      TIME(for (int round = 0; round < 400000; ++round) getppid());
+      TIME(walk(400000 * kMisses));
+    }"""
+    )
+    *_, both, calling, walking = times_of(simclock, source)
+    assert 1 / 1.5 < (both - calling) / walking < 1.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="calls bring the next sample no nearer")
+def test_a_short_loop_with_a_call_is_charged_for_its_misses_from_the_start(simclock):
+    source = (
+        RING
+        + """int main(void) {
+      make_ring();
+      for (int batch = 0; batch < 10; ++batch) {
+        for (volatile int step = 0; step < 30000000; ++step) {}
+        TIME(for (int round = 0; round < 10000; ++round) { getppid(); walk(5); });
+      }
+    }"""
+    )
+    assert min(times_of(simclock, source)) > 10000 * 5 * 90e-9
+
+
 def test_a_walk_after_large_copies_takes_time(simclock):
     source = (
         RING

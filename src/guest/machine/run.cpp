@@ -76,10 +76,13 @@ std::optional<uint64_t> site_of_trap(const Registers& registers, Exit exit) {
   if (caught.signal == SIGSYS && caught.address == registers.rip) {
     return registers.rip - sizeof kSyscallInstruction;
   }
-  // A fetch may lead to translations, which do the program's own work.
-  const bool is_fetch = caught.trap == kPageTrap && caught.access() == PageAccess::kFetch;
-  return caught.signal == SIGILL || (caught.signal == SIGSEGV && !is_fetch) ? std::optional(registers.rip)
-                                                                            : std::nullopt;
+  // Others, such as `int $4`, come after their instruction. A fetch may lead to translations, which do the program's
+  // work.
+  const bool is_fault =
+      caught.signal == SIGILL ||
+      (caught.signal == SIGSEGV &&
+       (caught.trap == kProtectionTrap || (caught.trap == kPageTrap && caught.access() != PageAccess::kFetch)));
+  return is_fault ? std::optional(registers.rip) : std::nullopt;
 }
 
 // Nothing means that the thread spins.

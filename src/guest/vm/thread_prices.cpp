@@ -26,8 +26,7 @@ ThreadPrices::ThreadPrices(const scenario::Profile& profile)
              .byte_copied = static_cast<uint64_t>(profile.byte_copied.count()),
              .cold_byte_copied = static_cast<uint64_t>(profile.cold_byte_copied.count()),
              .warm_copy_bytes = scenario::Profile::kWarmCopyBytes},
-      misses_{work_of(profile.branch_miss, profile), work_of(profile.cache_miss, profile),
-              work_of(profile.memory_miss, profile)},
+      misses_(kernel::miss_prices(profile)),
       longest_burst_(work_of(kernel::ModelledComputing::kLongestBurst, profile)) {}
 
 simclock_allowance ThreadPrices::allow(uint64_t thread, const simclock_spell& spell, const Translator& translator,

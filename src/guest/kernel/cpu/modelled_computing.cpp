@@ -27,11 +27,6 @@ uint64_t ns_per_work(const Kernel& kernel, uint32_t speed_thousandths) {
   return std::max<uint64_t>(cycle * Speed::kUsual / divisor, 2);
 }
 
-machine::MissPrices miss_prices(const scenario::Profile& profile) {
-  const auto work_of = [&](scenario::Picoseconds time) { return time * machine::kWorkPerCycle / profile.cycle; };
-  return {work_of(profile.branch_miss), work_of(profile.cache_miss), work_of(profile.memory_miss)};
-}
-
 // Where work becomes time. A clock read does the same sum.
 Duration time_since_last_read(machine::ClockPage& clock, Work work) {
   const __uint128_t time = static_cast<__uint128_t>(work) * clock.ns_per_work + clock.fraction;
@@ -40,6 +35,11 @@ Duration time_since_last_read(machine::ClockPage& clock, Work work) {
 }
 
 }  // namespace
+
+machine::MissPrices miss_prices(const scenario::Profile& profile) {
+  const auto work_of = [&](scenario::Picoseconds time) { return time * machine::kWorkPerCycle / profile.cycle; };
+  return {work_of(profile.branch_miss), work_of(profile.cache_miss), work_of(profile.memory_miss)};
+}
 
 ModelledComputing::ModelledComputing(Kernel& kernel)
     : kernel_(kernel),

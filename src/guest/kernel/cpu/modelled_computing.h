@@ -9,6 +9,8 @@
 
 namespace simclock::kernel {
 
+machine::MissPrices miss_prices(const scenario::Profile& profile);
+
 // `cpu: modelled`: code takes the time that its instructions are priced at.
 //
 // A burst's writes are all there at its start, and a signal waits for its end, so it has a budget. That follows from

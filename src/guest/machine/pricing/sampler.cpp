@@ -143,6 +143,12 @@ void Sampler::undo_drop() {
   is_on_trial_ = false;
 }
 
+// A loop with a call in it is no tight loop. Spot checks could not time it, so the sample has to stand for it.
+void Sampler::end_loops_in_sample() {
+  samples_->first_loop.end();
+  samples_->dear_loop.end();
+}
+
 void Sampler::check(uint64_t place) {
   Samples& samples = *samples_;
   charge_for_loop_at(place);

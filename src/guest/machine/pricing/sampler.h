@@ -32,6 +32,8 @@ class Sampler {
         was_interrupted && (is_timing_loop_ || (until_check_ <= 0 && until_stop_ > 0 && observer_ == nullptr));
     if (is_timing_loop_) [[unlikely]] {
       finish_timing_loop(was_interrupted);
+    } else if (observer_ != nullptr && !was_interrupted) [[unlikely]] {
+      end_loops_in_sample();
     }
     if (!is_for_check) {
       note_stop(slot, place, was_interrupted, now);
@@ -103,6 +105,7 @@ class Sampler {
     }
   }
   void undo_drop();
+  void end_loops_in_sample();
   void attend(const Slot& slot, uint64_t place, Instant now, Change change);
   void check(uint64_t place);
   void charge_for_loop_at(uint64_t place);
