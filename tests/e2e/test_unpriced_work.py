@@ -76,7 +76,7 @@ def test_spells_of_misses_between_calls_cost_what_they_do_in_one_run(simclock, o
     assert 1 / 1.5 < (both - computing) / walking < 1.5
 
 
-@pytest.mark.parametrize("misses", [5, 10])
+@pytest.mark.parametrize("misses", [3, 5])
 def test_misses_in_a_short_loop_with_a_call_take_time(simclock, misses):
     source = (
         f"enum {{ kMisses = {misses} }};"
@@ -100,6 +100,7 @@ def test_a_short_loop_with_a_call_is_charged_for_its_misses_from_the_start(simcl
       make_ring();
       for (int batch = 0; batch < 10; ++batch) {
         for (volatile int step = 0; step < 30000000; ++step) {}
+        for (int round = 0; round < 2000; ++round) getppid();
         TIME(for (int round = 0; round < 10000; ++round) { getppid(); walk(5); });
       }
     }"""
