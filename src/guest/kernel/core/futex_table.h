@@ -20,13 +20,16 @@ struct FutexKey {
   bool operator==(const FutexKey&) const = default;
 };
 
+// A wake-up; to be handed a priority-inheritance lock; or to be moved to the queue for one.
+enum class FutexWish : uint8_t { kWake, kLock, kMove };
+
 struct FutexWaiter : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
   explicit FutexWaiter(Thread& owner) : thread(owner) {}
 
   Thread& thread;
   FutexKey key;
   uint32_t bitset = 0;
-  bool wants_lock = false;  // It waits to be handed a priority-inheritance lock.
+  FutexWish wish = FutexWish::kWake;
 };
 
 // Threads that wait on futexes, oldest first.

@@ -80,11 +80,11 @@ Result<Futex> Futex::at(Thread& thread, UserPtr<uint32_t> word, bool is_private)
   return Futex(thread, word, {.space = &space, .offset = word.address, .is_private = is_private});
 }
 
-void Futex::enqueue(uint32_t bitset, bool wants_lock) const {
+void Futex::enqueue(uint32_t bitset, FutexWish wish) const {
   FutexWaiter& waiter = thread_->futex;
   waiter.key = key_;
   waiter.bitset = bitset;
-  waiter.wants_lock = wants_lock;
+  waiter.wish = wish;
   bucket().push_back(waiter);
 }
 
@@ -93,7 +93,7 @@ int Futex::wake(int limit, uint32_t bitset) const {
   int woken = 0;
   for (auto next = waiters.begin(); next != waiters.end() && woken < limit;) {
     FutexWaiter& waiter = *next++;
-    if (waiter.key == key_ && (waiter.bitset & bitset) != 0 && !waiter.wants_lock) {
+    if (waiter.key == key_ && (waiter.bitset & bitset) != 0 && waiter.wish == FutexWish::kWake) {
       waiter.unlink();
       waiter.thread.wake();
       ++woken;
@@ -108,7 +108,7 @@ int Futex::requeue(const Futex& target, int limit) const {
   int moved = 0;
   for (auto next = waiters.begin(); next != waiters.end() && moved < limit;) {
     FutexWaiter& waiter = *next++;
-    if (waiter.key == key_ && !waiter.wants_lock) {
+    if (waiter.key == key_ && waiter.wish == FutexWish::kWake) {
       waiter.unlink();
       waiter.key = target.key_;
       moving.push_back(waiter);
@@ -119,11 +119,35 @@ int Futex::requeue(const Futex& target, int limit) const {
   return moved;
 }
 
+FutexWaiter* Futex::first_with(FutexWish wish) const {
+  const auto first = std::ranges::find_if(
+      bucket(), [&](const FutexWaiter& waiter) { return waiter.key == key_ && waiter.wish == wish; });
+  return first != bucket().end() ? &*first : nullptr;
+}
+
+Result<int> Futex::requeue_to_lock(const Futex& lock, int64_t limit) const {
+  if (key_ == lock.key_ || first_with(FutexWish::kWake) != nullptr || first_with(FutexWish::kLock) != nullptr) {
+    return Errno{EINVAL};
+  }
+  const uint32_t value = TRY(lock.word_.read());
+  const bool is_free = (value & FUTEX_TID_MASK) == 0;
+  int moved = 0;
+  for (FutexWaiter* waiter = nullptr; moved < limit && (waiter = first_with(FutexWish::kMove)) != nullptr; ++moved) {
+    TRY(lock.word_.write(value | FUTEX_WAITERS));
+    waiter->unlink();
+    waiter->key = lock.key_;
+    waiter->wish = FutexWish::kLock;
+    lock.bucket().push_back(*waiter);
+  }
+  if (is_free && moved > 0) {
+    TRY(lock.hand_over(value & FUTEX_OWNER_DIED));
+  }
+  return moved;
+}
+
 Status Futex::hand_over(uint32_t flags) const {
-  FutexTable::Bucket& waiters = bucket();
-  const auto wants_it = [&](const FutexWaiter& waiter) { return waiter.key == key_ && waiter.wants_lock; };
-  const auto heir = std::ranges::find_if(waiters, wants_it);
-  if (heir == waiters.end()) {
+  FutexWaiter* const heir = first_with(FutexWish::kLock);
+  if (heir == nullptr) {
     return word_.write(flags);
   }
   TRY(word_.write(heir->thread.tid() | FUTEX_WAITERS | flags));

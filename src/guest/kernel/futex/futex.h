@@ -15,10 +15,12 @@ class Futex {
   [[nodiscard]] UserPtr<uint32_t> word() const { return word_; }
 
   // Puts the thread on the queue. Whoever wakes it takes it off.
-  void enqueue(uint32_t bitset, bool wants_lock) const;
+  void enqueue(uint32_t bitset, FutexWish wish) const;
   // Each returns how many waiters it woke or moved.
   int wake(int limit, uint32_t bitset = ~uint32_t{0}) const;  // NOLINT(modernize-use-nodiscard)
   [[nodiscard]] int requeue(const Futex& target, int limit) const;
+  // For those that wish to be moved. If the lock is free, the first of them gets it.
+  [[nodiscard]] Result<int> requeue_to_lock(const Futex& lock, int64_t limit) const;
 
   // Makes the first thread that waits for this priority-inheritance lock its owner, or else leaves the lock free.
   // `flags` stay set in the word.
@@ -27,6 +29,8 @@ class Futex {
  private:
   Futex(Thread& thread, UserPtr<uint32_t> word, const FutexKey& key) : thread_(&thread), word_(word), key_(key) {}
   [[nodiscard]] FutexTable::Bucket& bucket() const { return thread_->kernel().futexes().bucket(key_); }
+  // Null if there is none.
+  [[nodiscard]] FutexWaiter* first_with(FutexWish wish) const;
 
   Thread* thread_;
   UserPtr<uint32_t> word_;

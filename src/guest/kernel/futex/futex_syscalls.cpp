@@ -1,8 +1,6 @@
 #include <linux/futex.h>
 #include <sys/syscall.h>
 
-#include <climits>
-
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/futex/futex.h"
 #include "guest/kernel/syscall_groups.h"
@@ -10,12 +8,8 @@
 namespace simclock::kernel {
 namespace {
 
-// The call's stages. The low bit says that it has queued the thread.
+// The call's stage while the thread is on a queue, and once a waker has taken it off.
 constexpr uint32_t kQueued = 1;
-constexpr uint32_t kLockingAfterRequeue = 2;
-
-bool is_queued(const Thread& thread) { return (thread.call.stage & kQueued) != 0; }
-bool is_locking_after_requeue(const Thread& thread) { return (thread.call.stage & kLockingAfterRequeue) != 0; }
 
 // Waits for the thread to be taken off its futex's queue.
 SyscallResult await_wake(Thread& thread, OnSignal on_signal) {
@@ -32,16 +26,24 @@ SyscallResult await_wake(Thread& thread, OnSignal on_signal) {
   return thread.block(on_signal);
 }
 
-SyscallResult wait(Thread& thread, const Futex& futex, uint32_t expected, uint32_t bitset) {
+SyscallResult wait(Thread& thread, const Futex& futex, uint32_t expected, uint32_t bitset,
+                   FutexWish wish = FutexWish::kWake) {
   if (bitset == 0) {
     return Errno{EINVAL};
   }
   if (TRY(futex.word().read()) != expected) {
     return Errno{EAGAIN};
   }
-  futex.enqueue(bitset, false);
-  thread.call.stage |= kQueued;
-  return await_wake(thread, thread.call.deadline == kNever ? OnSignal::kRestart : OnSignal::kInterrupt);
+  futex.enqueue(bitset, wish);
+  thread.call.stage = kQueued;
+  const OnSignal usual = thread.call.deadline == kNever ? OnSignal::kRestart : OnSignal::kInterrupt;
+  return await_wake(thread, wish == FutexWish::kMove ? OnSignal::kAlwaysRestart : usual);
+}
+
+// A signal makes it wait afresh, unless it has been moved: then the wake-up is used up, and it ends without the lock.
+SyscallResult wait_to_be_moved(Thread& thread, const Futex& futex, uint32_t expected) {
+  const bool was_moved = thread.call.retried && thread.futex.wish == FutexWish::kLock;
+  return was_moved ? Errno{EAGAIN} : wait(thread, futex, expected, FUTEX_BITSET_MATCH_ANY, FutexWish::kMove);
 }
 
 SyscallResult lock(Thread& thread, const Futex& futex, bool may_wait) {
@@ -60,8 +62,8 @@ SyscallResult lock(Thread& thread, const Futex& futex, bool may_wait) {
     return Errno{EAGAIN};
   }
   TRY(futex.word().write(value | FUTEX_WAITERS));
-  futex.enqueue(FUTEX_BITSET_MATCH_ANY, true);
-  thread.call.stage |= kQueued;
+  futex.enqueue(FUTEX_BITSET_MATCH_ANY, FutexWish::kLock);
+  thread.call.stage = kQueued;
   return await_wake(thread, OnSignal::kAlwaysRestart);
 }
 
@@ -76,6 +78,13 @@ SyscallResult requeue(const Futex& futex, const Futex& target, int wakes, int mo
   }
   const int woken = futex.wake(wakes);
   return woken + futex.requeue(target, moves);
+}
+
+SyscallResult requeue_to_lock(const Futex& futex, const Futex& lock, int wakes, int moves) {
+  if (wakes != 1 || moves < 0) {
+    return Errno{EINVAL};
+  }
+  return TRY(futex.requeue_to_lock(lock, int64_t{moves} + 1));
 }
 
 Result<uint32_t> apply_operation(uint32_t encoded, uint32_t value) {
@@ -118,10 +127,9 @@ SyscallResult use_two_futexes(Thread& thread, int command, const Futex& first, u
     case FUTEX_WAKE_OP:
       return wake_and_operate(first, at_least_one(value), second, at_least_one(value2), value3);
     case FUTEX_WAIT_REQUEUE_PI:
-      return is_locking_after_requeue(thread) ? lock(thread, second, true)
-                                              : wait(thread, first, value, FUTEX_BITSET_MATCH_ANY);
+      return wait_to_be_moved(thread, first, value);
     case FUTEX_CMP_REQUEUE_PI:
-      return first.wake(static_cast<int>(std::min<uint64_t>(static_cast<uint32_t>(value2) + uint64_t{1}, INT_MAX)));
+      return requeue_to_lock(first, second, static_cast<int>(value), static_cast<int>(value2));
     default:
       return requeue(first, second, static_cast<int>(value), static_cast<int>(value2));
   }
@@ -154,14 +162,12 @@ SyscallResult sys_futex(Thread& thread, UserPtr<uint32_t> word, int operation, u
     return Errno{ENOSYS};
   }
   // A thread that is on a queue no longer needs the word, which may have been unmapped.
-  if (is_queued(thread)) {
+  if (thread.call.stage == kQueued) {
     const SyscallResult waited = await_wake(thread, thread.on_signal());
-    if (command != FUTEX_WAIT_REQUEUE_PI || is_locking_after_requeue(thread) || waited.blocked() ||
-        waited.value() != 0) {
+    // What a signal does to a wait to be moved is decided below.
+    if (command != FUTEX_WAIT_REQUEUE_PI || thread.call.stage == kQueued) {
       return waited;
     }
-    // The waiter moves itself to the lock, which no program can tell from being moved by its waker.
-    thread.call.stage = kLockingAfterRequeue;
   }
   const Futex futex = TRY(Futex::at(thread, word, is_private));
   switch (command) {
@@ -218,7 +224,7 @@ SyscallResult sys_set_tid_address(Thread& thread, UserPtr<int32_t> address) {
 void leave_futex_queue(Thread& thread) {
   if (thread.futex.is_linked()) {
     thread.futex.unlink();
-    thread.call.stage &= ~kQueued;
+    thread.call.stage = 0;
   }
 }
 

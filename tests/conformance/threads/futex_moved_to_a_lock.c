@@ -1,0 +1,105 @@
+// Waiters that are moved to a priority-inheritance lock, as its condition variables do, and signals before and after.
+#include <linux/futex.h>
+#include <pthread.h>
+#include <stdatomic.h>
+#include <sys/syscall.h>
+
+#include "check.h"
+
+static int condition, lock;
+static atomic_int signals;
+
+static void on_signal(int signal) {
+  (void)signal;
+  ++signals;
+}
+
+static long futex(int* word, int command, int value, long count) {
+  return syscall(SYS_futex, word, command | FUTEX_PRIVATE_FLAG, value, count, &lock, 0);
+}
+
+static int holder(void) { return lock & FUTEX_TID_MASK; }
+
+// Gives its errno, or 0 if it got the lock. It keeps that for as long as `go_on` points to 0.
+static void* await_move(void* go_on) {
+  if (futex(&condition, FUTEX_WAIT_REQUEUE_PI, 0, 0) != 0) {
+    return (void*)(long)errno;  // NOLINT(performance-no-int-to-ptr)
+  }
+  CHECK_EQ(holder(), gettid());
+  while (go_on != NULL && *(atomic_int*)go_on == 0) {
+    sleep_ms(1);
+  }
+  CHECK_EQ(futex(&lock, FUTEX_UNLOCK_PI, 0, 0), 0);
+  return NULL;
+}
+
+static pthread_t start_waiter(atomic_int* go_on) {
+  pthread_t thread;
+  CHECK_EQ(pthread_create(&thread, NULL, await_move, go_on), 0);
+  return thread;
+}
+
+static long result_of(pthread_t thread) {
+  void* result = NULL;
+  CHECK_EQ(pthread_join(thread, &result), 0);
+  return (long)result;
+}
+
+// A waiter may not have got there yet.
+static void move(long count) {
+  for (int tries = 0; count > 0; ++tries) {
+    CHECK(tries < 20000);
+    sleep_ms(1);
+    const long moved = futex(&condition, FUTEX_CMP_REQUEUE_PI, 1, count - 1);
+    CHECK(moved >= 0);
+    count -= moved;
+  }
+}
+
+static void check_signals(void) {
+  CHECK_EQ(sigaction(SIGUSR1, &(struct sigaction){.sa_handler = on_signal}, NULL), 0);
+  CHECK_EQ(futex(&lock, FUTEX_LOCK_PI, 0, 0), 0);
+  const pthread_t waiter = start_waiter(NULL);
+  sleep_ms(5);
+  pthread_kill(waiter, SIGUSR1);
+  while (signals == 0) {
+    sleep_ms(1);
+  }
+  move(1);
+  pthread_kill(waiter, SIGUSR1);
+  CHECK_EQ(result_of(waiter), EAGAIN);
+  CHECK_EQ(futex(&lock, FUTEX_UNLOCK_PI, 0, 0), 0);
+}
+
+static void check_a_free_lock_is_taken_at_once(void) {
+  atomic_int go_on = 0;
+  const pthread_t waiters[] = {start_waiter(&go_on), start_waiter(&go_on), start_waiter(&go_on)};
+  move(3);
+  CHECK(holder() != 0);
+  CHECK_ERRNO(futex(&lock, FUTEX_TRYLOCK_PI, 0, 0), EAGAIN);
+  go_on = 1;
+  for (int index = 0; index < 3; ++index) {
+    CHECK_EQ(result_of(waiters[index]), 0);
+  }
+  CHECK_EQ(lock, 0);
+}
+
+static void check_a_held_lock_is_handed_on(void) {
+  atomic_int go_on = 0;
+  CHECK_EQ(futex(&lock, FUTEX_LOCK_PI, 0, 0), 0);
+  const pthread_t waiter = start_waiter(&go_on);
+  move(1);
+  CHECK_EQ((uint32_t)lock, gettid() | FUTEX_WAITERS);
+  CHECK_EQ(futex(&lock, FUTEX_UNLOCK_PI, 0, 0), 0);
+  CHECK(holder() != 0 && holder() != gettid());
+  go_on = 1;
+  CHECK_EQ(result_of(waiter), 0);
+}
+
+int main(void) {
+  CHECK_ERRNO(futex(&condition, FUTEX_CMP_REQUEUE_PI, 2, 0), EINVAL);
+  CHECK_ERRNO(futex(&lock, FUTEX_CMP_REQUEUE_PI, 1, 0), EINVAL);
+  check_signals();
+  check_a_free_lock_is_taken_at_once();
+  check_a_held_lock_is_handed_on();
+}
