@@ -71,6 +71,7 @@ class Process {
   std::shared_ptr<machine::AddressSpace> memory;
   std::shared_ptr<DescriptorTable> descriptors;
   CpuTime cpu_time;
+  int last_tid_given_a_core = 0;
   bool stopped = false;            // By SIGSTOP or its like.
   uint32_t sliced_calls_left = 0;  // Unless 0, it is sliced: see FreeComputing.
   PageAccount pages;

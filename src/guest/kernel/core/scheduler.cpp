@@ -305,6 +305,7 @@ void Scheduler::give(Core& core, RunQueueEntry& entry, Instant now, Instant read
     waking = Duration{random_.below((2 * waking + costs_.context_switch).count())};
   }
   catch_up(core, now);
+  entry.thread.process().last_tid_given_a_core = entry.thread.tid();
   if (entry.state == State::kQueued) {
     queue_.erase(queue_.iterator_to(entry));
   }

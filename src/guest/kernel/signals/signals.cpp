@@ -24,8 +24,11 @@ void apply_job_control(Process& process, int signal) {
   }
 }
 
-// As on Linux, the main thread is asked first.
-Thread* choose_taker(Process& process, int signal) {
+// As on Linux, the main thread is asked before the rest.
+Thread* choose_taker(Process& process, int signal, Thread* asked_first) {
+  if (asked_first != nullptr && !blocks(*asked_first, signal)) {
+    return asked_first;
+  }
   for (Thread* thread : process.threads()) {
     if (!blocks(*thread, signal)) {
       return thread;
@@ -82,9 +85,9 @@ Disposition disposition_of(const Process& process, int signal) {
   return (signal_bit(signal) & kStopSignals) != 0 ? Disposition::kStop : Disposition::kTerminate;
 }
 
-void send_signal(Process& process, const siginfo_t& info) {
+void send_signal(Process& process, const siginfo_t& info, Thread* asked_first) {
   if (!process.zombie() && post(*process.threads().front(), process.signals.pending, info)) {
-    if (Thread* taker = choose_taker(process, info.si_signo)) {
+    if (Thread* taker = choose_taker(process, info.si_signo, asked_first)) {
       alert(*taker, info.si_signo);
     }
   }

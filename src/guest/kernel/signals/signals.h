@@ -27,7 +27,8 @@ siginfo_t make_readiness_info(int signal, int reason, int descriptor);
 // What SIGCHLD and waitid say of a child with this wait status.
 siginfo_t make_child_info(const Process& child, int status);
 
-void send_signal(Process& process, const siginfo_t& info);
+// One of its threads may be `asked_first` to take it.
+void send_signal(Process& process, const siginfo_t& info, Thread* asked_first = nullptr);
 void send_signal(Thread& thread, const siginfo_t& info);
 // For a fault: if the thread blocks or ignores the signal, the process dies of it.
 void force_signal(Thread& thread, const siginfo_t& info);

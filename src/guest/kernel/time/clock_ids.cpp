@@ -15,7 +15,6 @@ constexpr int kKindMask = 3;
 constexpr int kUserTime = 1;
 constexpr int kSchedulerTime = 2;
 
-constexpr bool is_cpu_clock(int clock) { return clock < 0; }
 constexpr int owner_of(int clock) { return ~(clock >> 3); }
 constexpr int cpu_clock(int owner, bool per_thread) {
   return static_cast<int>(~static_cast<unsigned>(owner) << 3) | (per_thread ? kPerThread : 0) | kSchedulerTime;

@@ -10,6 +10,8 @@ namespace simclock::kernel {
 class Kernel;
 class Thread;
 
+constexpr bool is_cpu_clock(int clock) { return clock < 0; }
+
 // Checks a clock id, and turns "my own CPU time" into an id that names the thread or process. The functions below take
 // what this returns.
 Result<int> resolve_clock(Thread& caller, int clock);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <climits>
+#include <iterator>
+#include <vector>
 
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/signals/signals.h"
@@ -12,6 +14,18 @@ namespace {
 
 // While nobody takes a timer's signal its expiries are only counted, so a short interval need not cost an event each.
 constexpr Duration kUnheededWait = 1ms;
+
+// Profilers count on a CPU timer's signal going to the threads that use the time. Those that share a core get it in
+// turn, since an exact timer could meet the same one's slice every time. Null if the last to run has ended.
+Thread* running_thread(Process& process, uint64_t turn) {
+  std::vector<Thread*> running;
+  std::ranges::copy_if(process.threads(), std::back_inserter(running), &Thread::runnable);
+  if (!running.empty()) {
+    return running[turn % running.size()];
+  }
+  const auto last = std::ranges::find(process.threads(), process.last_tid_given_a_core, &Thread::tid);
+  return last != process.threads().end() ? *last : nullptr;
+}
 
 }  // namespace
 
@@ -81,7 +95,7 @@ void SignalTimer::send() {
     return;
   }
   if (tid_ == 0) {
-    send_signal(process_, signal_);
+    send_signal(process_, signal_, is_cpu_clock(clock_) ? running_thread(process_, signals_sent_++) : nullptr);
   } else if (Thread* thread = process_.kernel().processes().find_thread(tid_)) {
     send_signal(*thread, signal_);
   }

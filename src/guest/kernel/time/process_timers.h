@@ -45,6 +45,7 @@ class SignalTimer final : private Timer {
   siginfo_t signal_;
   std::optional<Duration> expiry_;  // A reading of the clock.
   Duration interval_{};
+  uint64_t signals_sent_ = 0;
   int64_t overrun_ = 0;
   int last_overrun_ = 0;
 };
