@@ -238,3 +238,33 @@ def test_a_change_of_drift_bends_the_clocks_and_the_waits_with_them(simclock):
     run = simclock.run({"duration": "20s", "guests": {"a": python(script)}, "events": events})
     true_time, *_, own_time = simclock("logs", run.dir).stdout.split()
     assert (float(true_time), float(own_time)) == approx((5.2, 5), abs=0.005)
+
+
+@pytest.mark.parametrize("at_first, later", [("10%", "10%"), ("-10%", "-10%"), ("0ppm", "-10%"), ("-10%", "10%")])
+def test_tcps_timers_follow_the_guests_drift(simclock, at_first, later):
+    """Each connection fails after a known span of the guest's time. The drift changes during all of them."""
+    script = """
+        from socket import IPPROTO_TCP, SO_KEEPALIVE, SOL_SOCKET, TCP_KEEPCNT, TCP_KEEPIDLE, TCP_KEEPINTVL
+        until(0.5)
+        opened = time.monotonic()
+        idle, opening = socket.create_connection(("b", 7)), socket.socket()
+        for name, value in (TCP_KEEPIDLE, 20), (TCP_KEEPINTVL, 1), (TCP_KEEPCNT, 2):
+            idle.setsockopt(IPPROTO_TCP, name, value)
+        idle.setsockopt(SOL_SOCKET, SO_KEEPALIVE, 1)
+        opening.setsockopt(IPPROTO_TCP, socket.TCP_SYNCNT, 2)
+        until(1.5)
+        began = time.monotonic()
+        assert opening.connect_ex(("b", 7)) == errno.ETIMEDOUT
+        print(time.monotonic() - began)
+        try:
+            idle.recv(1)
+        except TimeoutError:
+            print(time.monotonic() - opened)
+    """
+    guests = {
+        "a": python(script, clock={"drift": at_first}),
+        "b": python("server = socket.create_server(('', 7)); until(9)"),
+    }
+    events = [{"at": "1s", "kill": "b"}, {"at": "3s", "guest": "a", "set": {"clock": {"drift": later}}}]
+    run = simclock.run({"duration": "40s", "guests": guests, "events": events})
+    assert [float(span) for span in run.stdout("a").split()] == approx([7, 22], abs=0.005)

@@ -59,6 +59,9 @@ class Kernel {
   // The guest's own clocks, with their offset and drift.
   [[nodiscard]] Duration realtime() const { return clocks_.elapsed(now_) + clocks_.realtime_offset; }
   [[nodiscard]] Duration monotonic() const { return clocks_.elapsed(now_) + clocks_.monotonic_offset; }
+  // The same time counted from the run's start, for parts that keep their own deadlines, and the way back from it.
+  [[nodiscard]] Instant own_now() const { return Instant{clocks_.elapsed(now_)}; }
+  [[nodiscard]] Instant true_instant(Instant own) const { return clocks_.when_elapsed(own.time_since_epoch()); }
   // When a span of the guest's own time will have passed.
   [[nodiscard]] Instant after(Duration span) const {
     return span <= 0ns ? now_ : clocks_.when_elapsed(clocks_.elapsed(now_) + std::min(span, kForever));

@@ -77,7 +77,7 @@ void NetworkStack::receive(ByteView packet) {
 }
 
 void NetworkStack::receive_fragment(const IpPacket& fragment) {
-  if (const std::optional<Bytes> whole = parts_->reassembler.add(parts_->kernel.now(), fragment)) {
+  if (const std::optional<Bytes> whole = parts_->reassembler.add(parts_->kernel.own_now(), fragment)) {
     IpHeader header = fragment.header;
     header.more_fragments = false;
     header.fragment_offset = 0;

@@ -33,7 +33,7 @@ void add_socket(Reply& reply, const Process& asker, const SocketSummary& socket,
   }
   const auto wants = [extensions](int attribute) { return (extensions >> (attribute - 1) & 1) != 0; };
   if (wants(INET_DIAG_INFO)) {
-    reply.attribute(INET_DIAG_INFO, socket.connection->info(asker.kernel().now()));
+    reply.attribute(INET_DIAG_INFO, socket.connection->info(asker.kernel().own_now()));
   }
   if (wants(INET_DIAG_CONG)) {
     reply.attribute(INET_DIAG_CONG, tcp::name_of(socket.connection->options().congestion));

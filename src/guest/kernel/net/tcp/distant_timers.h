@@ -1,5 +1,6 @@
 #pragma once
 
+#include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/timer.h"
 
 namespace simclock::kernel {
@@ -8,9 +9,9 @@ namespace simclock::kernel {
 // out of the kernel's queue, where each near timer would have to push its way through them.
 class DistantTimers final : private Timer {
  public:
-  explicit DistantTimers(TimerQueue& kernel_queue) : Timer(kernel_queue) {}
+  explicit DistantTimers(Kernel& kernel) : Timer(kernel.timers()), kernel_(kernel) {}
 
-  // Timers are made on this queue, and set through set_no_later_than.
+  // Timers are made on this queue, and set through set_no_later_than, in the guest's own time.
   TimerQueue& queue() { return distant_; }
 
   void set_no_later_than(Timer& timer, Instant due) {
@@ -30,9 +31,10 @@ class DistantTimers final : private Timer {
 
   void arm() {
     armed_for_ = distant_.next_deadline();
-    set(armed_for_);
+    set(kernel_.true_instant(armed_for_));
   }
 
+  Kernel& kernel_;
   TimerQueue distant_;
   Instant armed_for_ = kNever;  // The timer that was due then may have been cancelled since.
 };

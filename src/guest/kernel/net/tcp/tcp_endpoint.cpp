@@ -112,8 +112,8 @@ void TcpEndpoint::set_alarms() {
   if (due > protocol_.now() + kNearFuture) {
     near_alarm_.cancel();
     protocol_.distant_timers().set_no_later_than(distant_alarm_, due);
-  } else if (due != near_alarm_.deadline()) {
-    near_alarm_.set(due);
+  } else if (const Instant truly_due = protocol_.kernel().true_instant(due); truly_due != near_alarm_.deadline()) {
+    near_alarm_.set(truly_due);
   }
 }
 

@@ -26,7 +26,7 @@ bool defers(const TcpSocket& listener, const tcp::Connection& connection, const 
 }  // namespace
 
 TcpProtocol::TcpProtocol(Kernel& kernel, IpLayer& ip)
-    : kernel_(kernel), ip_(ip), distant_timers_(kernel.timers()), secret_(kernel.random().next()) {}
+    : kernel_(kernel), ip_(ip), distant_timers_(kernel), secret_(kernel.random().next()) {}
 
 TcpProtocol::~TcpProtocol() = default;
 

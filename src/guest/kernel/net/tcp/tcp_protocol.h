@@ -37,7 +37,8 @@ class TcpProtocol final : public PortTable {
   DistantTimers& distant_timers() { return distant_timers_; }
   IpLayer& ip() { return ip_; }
   TcpMemory& memory() { return memory_; }
-  [[nodiscard]] Instant now() const { return kernel_.now(); }
+  // Connections go by the guest's own time, which may drift.
+  [[nodiscard]] Instant now() const { return kernel_.own_now(); }
   [[nodiscard]] tcp::Congestion congestion_for(const OptionStore& options) const;
   void emit(const Flow& flow, const tcp::Segment& segment, IpMarks marks = {});
   void count(tcp::Incident incident) { ++(incident == tcp::Incident::kTimeout ? timeouts_ : retransmits_); }

@@ -49,9 +49,9 @@ void TcpSocket::detach(bool reset) {
   if (const EndpointPtr endpoint = std::move(endpoint_)) {
     endpoint->socket = nullptr;
     if (reset) {
-      endpoint->connection().abort(kernel_.now());
+      endpoint->connection().abort(protocol().now());
     } else {
-      endpoint->connection().close(kernel_.now());
+      endpoint->connection().close(protocol().now());
     }
     endpoint->settle();
   }
@@ -60,7 +60,7 @@ void TcpSocket::detach(bool reset) {
 void TcpSocket::stop_listening() {
   if (const std::unique_ptr<Listener> listener = std::move(listener_)) {
     for (const EndpointPtr& endpoint : listener->queue) {
-      endpoint->connection().abort(kernel_.now());
+      endpoint->connection().abort(protocol().now());
       endpoint->settle();
     }
   }
@@ -187,7 +187,7 @@ Status TcpSocket::shutdown(bool receiving, bool sending) {
     connection().shutdown_receive();
   }
   if (sending) {
-    connection().shutdown_send(kernel_.now());
+    connection().shutdown_send(protocol().now());
   }
   endpoint_->settle();
   waiters.notify();
@@ -226,10 +226,10 @@ Result<size_t> TcpSocket::send(Thread& thread, UserBuffer& buffer, const Outgoin
   if (lacks_memory) [[unlikely]] {
     endpoint_->await_memory();
   }
-  const Result<size_t> sent = connection().send(kernel_.now(), source, size, more);
+  const Result<size_t> sent = connection().send(protocol().now(), source, size, more);
   // The rest of a short segment cannot be written until that has been acknowledged.
   if (sent && endpoint_->memory_to_send() == 0) [[unlikely]] {
-    connection().push(kernel_.now());
+    connection().push(protocol().now());
   }
   endpoint_->settle();
   return lacks_memory && sent && *sent == 0 ? Errno{EAGAIN} : sent;
@@ -249,8 +249,9 @@ Result<size_t> TcpSocket::receive(UserBuffer& buffer, Incoming& message) {
     return Errno{EAGAIN};
   }
   BufferSink sink(buffer, message.has(MSG_TRUNC));
-  const Result<size_t> received = message.has(MSG_PEEK) ? connection().peek(sink, buffer.remaining())
-                                                        : connection().receive(kernel_.now(), sink, buffer.remaining());
+  const Result<size_t> received = message.has(MSG_PEEK)
+                                      ? connection().peek(sink, buffer.remaining())
+                                      : connection().receive(protocol().now(), sink, buffer.remaining());
   endpoint_->settle();
   if (received && message.controls != nullptr) {
     add_controls(*message.controls);
@@ -267,7 +268,7 @@ bool TcpSocket::awaits_low_water(const UserBuffer& buffer, const Incoming& messa
 
 void TcpSocket::add_controls(ControlWriter& controls) {
   if (endpoint_->data_came_at != kStart) {
-    add_timestamp(kernel_.clocks().elapsed(endpoint_->data_came_at) + kernel_.clocks().realtime_offset, controls);
+    add_timestamp(endpoint_->data_came_at.time_since_epoch() + kernel_.clocks().realtime_offset, controls);
   }
   // For TCP_INQ the end of the stream counts as a byte, so that the program reads on and finds it.
   if (options_.has(option::kReportUnread)) {
@@ -283,7 +284,7 @@ Duration TcpSocket::linger() {
     return {};
   }
   waiters.notify(kFileGone);
-  connection().shutdown_send(kernel_.now());
+  connection().shutdown_send(protocol().now());
   endpoint_->settle();
   return connection().is_flushing() ? patience : 0s;
 }

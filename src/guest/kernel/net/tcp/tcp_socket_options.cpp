@@ -24,7 +24,7 @@ Status TcpSocket::set_option(int level, int name, ByteView value) {
   if (level == SOL_TCP && name == TCP_QUICKACK) {
     const bool quick = TRY(option_value<int>(value)) != 0;
     if (endpoint_) {
-      connection().set_quick_ack(kernel_.now(), quick);
+      connection().set_quick_ack(protocol().now(), quick);
     }
   } else if (level == SOL_TCP && name == TCP_CONGESTION) {
     if (value.empty()) {
@@ -73,7 +73,7 @@ Result<Bytes> TcpSocket::get_option(int level, int name) {
 
 Bytes TcpSocket::info() const {
   if (endpoint_) {
-    return connection().info(kernel_.now());
+    return connection().info(protocol().now());
   }
   return listener_ ? tcp::idle_info(TCP_LISTEN, queued(), backlog()) : tcp::idle_info(TCP_CLOSE);
 }
