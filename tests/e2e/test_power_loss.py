@@ -198,3 +198,33 @@ def test_a_tree_that_is_shuffled_after_a_sync_comes_back_whole(simclock, seed):
     """
     [left] = after_a_kill(simclock, describe + before, describe + "\n        print(describe())")
     assert left == live_glob(simclock.folder, "results*/guests/a/stderr")[0].read_text()
+
+
+@pytest.mark.parametrize(
+    "at_first, event, left",
+    [
+        ({}, {"at": "2s", "set": {"disk": {"writeback": "3s"}}}, "new"),
+        ({}, {"at": "2s", "set": {"disk": {"writeback": "5s"}}}, "old"),
+        ({"writeback": "30s"}, {"at": "2s", "set": {"disk": {"writeback": "1s"}}}, "new"),
+        ({"writeback": "3s"}, {"at": "2s", "set": {"disk": {"writeback": "30s"}}}, "old"),
+        ({}, {"at": "0s", "set": {"disk": {"writeback": "3s"}}, "for": "2s"}, "old"),
+    ],
+    ids=["begun", "begun too late", "shortened", "lengthened", "ended"],
+)
+def test_a_change_of_writeback_holds_for_earlier_writes(simclock, at_first, event, left):
+    before = "os.pwrite(synced('file', b'old'), b'new', 0)"
+    events = [{"guest": "a", **event}]
+    assert after_a_kill(simclock, before, "print(open('file').read())", events, disk=at_first) == [left]
+
+
+def test_dev_and_run_come_back_as_they_were_at_the_start(simclock):
+    look = "ls -lAd /dev /run; ls -lAR /dev /run"
+    change = (
+        "echo kept >/dev/file; mkdir /dev/folder; mkfifo /dev/pts/fifo; rm /dev/zero; echo x >/dev/zero;"
+        "chmod 600 /dev/null; chmod 700 /dev/shm /dev/mqueue /run; mv /dev/pts /dev/other; sync"
+    )
+    script = f"{look}; script -qec tty /dev/null; echo end; {change}; sleep 2"
+    guests = {"a": {"run": ["sh", "-ec", script], "user": "root"}}
+    run = simclock.run({"duration": "5s", "guests": guests, "events": [{"at": "1s", "kill": "a", "for": "1s"}]})
+    first, second, _ = run.stdout("a").split("end\n")
+    assert first == second

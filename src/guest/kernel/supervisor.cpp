@@ -71,6 +71,7 @@ void Supervisor::follow_settings() {
   const scenario::GuestSettings settings = timeline_.settings(guest::world().scenario(), kernel_.id());
   kernel_.set_clock_error(settings.clock);
   kernel_.files().volume().disk().change(settings.disk);
+  kernel_.files().volume().write_back().schedule();
   kernel_.network().ip().change_uplink(settings.uplink);
   cpu_.follow(settings.speed_thousandths);
 }

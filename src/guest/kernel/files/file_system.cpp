@@ -91,7 +91,7 @@ Result<uint64_t> FileSystem::find_socket_node(Process& process, std::string_view
 
 void FileSystem::lose_power() {
   volume_->lose_unsynced_changes();
-  layout_->empty_memory_mounts();
+  layout_->renew_memory_mounts();
 }
 
 void FileSystem::save(ByteSink& image) { volume_->scratch().save(image); }

@@ -93,15 +93,11 @@ void put_bundled_file(const std::shared_ptr<StoredDirectory>& working_folder, co
 
 }  // namespace
 
-TreeLayout::TreeLayout(Volume& volume) {
+TreeLayout::TreeLayout(Volume& volume) : volume_(volume) {
   put_folder_at<EtcDirectory>(volume, "/etc", {});
   put_folder_at<ProcDirectory>(volume, "/proc", {Mount::kProc, 0555});
   put_folder_at<TableDirectory>(volume, "/sys", {Mount::kSys, 0555}, sys_table());
-  null_device_ = *put_folder_at<DeviceDirectory>(volume, "/dev", {Mount::kDevices})->entry("null");
-  put_folder_at(volume, "/dev/pts", {Mount::kDevices});
-  memory_mounts_ = {put_folder_at(volume, "/dev/mqueue", {Mount::kDevices, kSharedFolder}),
-                    put_folder_at(volume, "/dev/shm", {Mount::kSharedMemory, kSharedFolder}),
-                    put_folder_at<RunDirectory>(volume, "/run", {Mount::kRun})};
+  renew_memory_mounts();
   put_folder_at(volume, "/tmp", {.permissions = kSharedFolder});
   put_folder_at(volume, "/var/tmp", {.permissions = kSharedFolder});
   put_folder_at<HostDirectory>(volume, scenario::kBundleMount, {}, HostPath::bundle());
@@ -111,10 +107,18 @@ TreeLayout::TreeLayout(Volume& volume) {
   }
 }
 
-void TreeLayout::empty_memory_mounts() {
+void TreeLayout::renew_memory_mounts() {
   for (const auto& folder : memory_mounts_) {
-    folder->clear();
+    if (folder) {
+      folder->clear();
+    }
   }
+  const auto devices = put_folder_at<DeviceDirectory>(volume_, "/dev", {Mount::kDevices});
+  null_device_ = *devices->entry("null");
+  put_folder(*devices, "pts", {Mount::kDevices});
+  put_folder(*devices, "mqueue", {Mount::kDevices, kSharedFolder});
+  put_folder(*devices, "shm", {Mount::kSharedMemory, kSharedFolder});
+  memory_mounts_ = {devices, put_folder_at<RunDirectory>(volume_, "/run", {Mount::kRun})};
 }
 
 }  // namespace simclock::kernel

@@ -14,12 +14,14 @@ class TreeLayout {
 
   [[nodiscard]] const std::shared_ptr<StoredDirectory>& working_folder() const { return working_folder_; }
   std::shared_ptr<File> open_null_device(Process& process) { return *null_device_->open(process, O_RDONLY); }
-  void empty_memory_mounts();
+  // /dev and /run, with all below them, become as they were at the start.
+  void renew_memory_mounts();
 
  private:
+  Volume& volume_;
   std::shared_ptr<StoredDirectory> working_folder_;
   std::shared_ptr<Node> null_device_;
-  std::array<std::shared_ptr<StoredDirectory>, 3> memory_mounts_;
+  std::array<std::shared_ptr<StoredDirectory>, 2> memory_mounts_;
 };
 
 }  // namespace simclock::kernel

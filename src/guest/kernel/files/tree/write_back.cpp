@@ -14,20 +14,26 @@ WriteBack::WriteBack(Volume& volume) : Timer(volume.kernel().timers()), volume_(
 WriteBack::~WriteBack() = default;
 
 void WriteBack::note_change() {
+  if (!oldest_change_) {
+    oldest_change_ = volume_.kernel().monotonic();
+    schedule();
+  }
+}
+
+void WriteBack::schedule() {
   // What is tried again and again, with a short delay and a disk that takes no time, must still let time pass.
   constexpr Duration kLeastDelay = 1ms;
-  if (const Duration delay = volume_.disk().settings().writeback; delay != kForever && due_ == kNever) {
-    due_ = volume_.kernel().after(std::max(delay, kLeastDelay));
-    if (!sync_) {
-      set(due_);
-    }
+  if (sync_ || !oldest_change_) {
+    return;
   }
+  const Duration delay = std::max(volume_.disk().settings().writeback, kLeastDelay);
+  set(delay == kForever ? kNever : volume_.kernel().when_clock_reads(CLOCK_MONOTONIC, *oldest_change_ + delay));
 }
 
 void WriteBack::on_expiry() {
   const Instant now = volume_.kernel().now();
   if (!sync_) {
-    due_ = kNever;
+    oldest_change_.reset();
     sync_ = volume_.begin_sync_of_all();
     work_ = Disk::sync_of_all();
     if (volume_.has_writable_mappings()) {
@@ -43,12 +49,12 @@ void WriteBack::on_expiry() {
     sync_->finish();
   }
   sync_.reset();
-  set(std::max(now, due_));
+  schedule();
 }
 
 void WriteBack::lose_power() {
   cancel();
-  due_ = kNever;
+  oldest_change_.reset();
   sync_.reset();
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "guest/kernel/core/timer.h"
 #include "guest/kernel/files/disk/disk_work.h"
@@ -17,14 +18,16 @@ class WriteBack final : private Timer {
   ~WriteBack() override;
 
   void note_change();
+  // Call this when the setting may have changed. A new delay holds for earlier changes too.
+  void schedule();
   void lose_power();
 
  private:
   void on_expiry() override;
 
   Volume& volume_;
-  Instant due_ = kNever;
-  std::unique_ptr<PendingSync> sync_;  // While one is under way, with its work.
+  std::optional<Duration> oldest_change_;  // By CLOCK_MONOTONIC, of those since the last sync of ours began.
+  std::unique_ptr<PendingSync> sync_;      // While one is under way, with its work.
   DiskWork work_;
 };
 
