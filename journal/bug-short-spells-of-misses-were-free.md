@@ -30,3 +30,5 @@ Over 24 variants of the first case, batches after the first came to 3.9 ms or mo
 of them gave one digest on one host, on three and across a host's crash, and the same output beside a new neighbour, on a busy machine. The tests of prices passed with 12 other seeds
 and environments. A walk after six copies of 64 MiB costs its full time from about 30,000 steps; shorter ones came to between nothing and 0.7 of it. A
 [loop with a call](bug-misses-beside-a-call-were-free.md) broke it.
+Of the 25 programs in `docs/accuracy.md`, these prices and those of streams and strings together moved the scattered loads from 0.47 of native to 0.65, and none of the
+others by more than a sixth. The ratios there are the earlier ones, scaled by the guests' times then and now, since the machine was not quiet.
