@@ -27,3 +27,7 @@ alone may still prove one commit more than was announced, and than the other pro
 **Tries at breaking it,** before the third ledger. What remained was older than the second ledger. With 0.3.0's protocol, the coordinator and one host were
 killed while that host synced its vote, and the run was resumed on the other. It said 8.9 s were saved, and `collect` from the first
 found 4.5 s; two more tries went alike. The second ledger moves that gap from a commit's first round to its second.
+
+**Tries at breaking:** the third ledger, by a review of the fix, model-run. Sixteen runs on two hosts, or three and then two, with syncs of 15 ms. The coordinator
+and the second host were killed at random, in either order, and the run was resumed on the first, in its folder or a new one. The saved point never
+went back, and `collect` from either host alone reached it. Its tests passed 20 times of 20 on a busy machine.

@@ -25,3 +25,6 @@ folder is removed.
 that listed the first two, which are their own, went on, as did `python3 -c`, `bash -l` and Redis. One that listed the parent
 was stopped, and so was Python with its script there, since it lists that folder. The refusal is kept: one more file there changed
 the digest of a Python run. The manual says how to avoid it.
+
+**Tries at breaking:** listings against look-ups, by a review of the fix, model-run, each in both orders. A link that became a file, a folder listed through a link,
+a new folder above the file asked for, and a name that is not UTF-8 were all noticed. Hidden folders, FIFOs, dangling links, `/` and `/var/log` raised no false alarm.

@@ -236,8 +236,13 @@ def test_a_keygen_that_fails_leaves_no_file(simclock):
     simclock("keygen", "key")
 
 
-@pytest.mark.xfail(strict=True, reason="the records do not say what the metrics are")
 def test_verify_fails_a_summary_whose_metric_was_changed(simclock):
-    run = simclock.run({"duration": "1s", "guests": {"g": {"run": "echo v=5"}}, "metrics": {"v": {"match": "v=(.*)"}}})
-    (run.dir / "summary.json").write_text(json.dumps({**run.summary, "metrics": {"v": 6}}))
+    metrics = {"v": {"match": "v=(.*)"}, "none": {"match": "w=(.*)"}}
+    run = simclock.run({"duration": "1s", "guests": {"g": {"run": "echo v=5"}}, "metrics": metrics})
+    for figure, status in [(5, 0), (6, 1), (None, 1)]:
+        (run.dir / "summary.json").write_text(json.dumps({**run.summary, "metrics": {"v": figure, "none": None}}))
+        simclock("verify", run.dir, status=status)
+    (run.dir / "records/metrics.json").write_text("{")
     simclock("verify", run.dir, status=1)
+    simclock("collect", run.dir)
+    run.verify()

@@ -7,6 +7,7 @@
 
 #include "records/analysis/metrics.h"
 #include "records/analysis/past_events.h"
+#include "records/analysis/summary.h"
 
 namespace simclock::cluster {
 namespace {
@@ -133,6 +134,7 @@ void describe_metrics(Summary& summary, const scenario::Scenario& scenario, cons
     return;
   }
   const records::Measurements measurements = records::measure(scenario.metrics, results, *summary.finished_guests);
+  records::keep_metrics(results, measurements.figures);
   for (const auto& [name, value] : measurements.figures) {
     summary.metrics[name] = {value};
   }

@@ -8,6 +8,21 @@
 #include "records/store/manifest.h"
 
 namespace simclock::records {
+namespace {
+
+std::filesystem::path metrics_path(const std::filesystem::path& results) {
+  return records_folder(results) / "metrics.json";
+}
+
+// A tool that rewrites the summary may leave out a figure's ".0".
+std::string text_of_metrics(Json figures) {
+  for (Json& figure : figures) {
+    figure = figure.is_number() ? Json(figure.get<double>()) : figure;
+  }
+  return figures.dump();
+}
+
+}  // namespace
 
 RecordsSummary read_summary(const std::filesystem::path& results) {
   const auto path = results / "summary.json";
@@ -25,10 +40,27 @@ RecordsSummary read_summary(const std::filesystem::path& results) {
                         Duration{lateness.at("min").get<int64_t>()},
                         Duration{lateness.at("max").get<int64_t>()}};
     }
+    if (json.value("ended", false)) {
+      summary.metrics = text_of_metrics(json.value("metrics", Json::object()));
+    }
     return summary;
   } catch (const std::exception& error) {
     throw DamagedRecords(fmt::format("{}: {}", path.string(), error.what()));
   }
+}
+
+void keep_metrics(const std::filesystem::path& results, const std::map<std::string, double>& figures) {
+  if (!figures.empty()) {
+    write_json_file(metrics_path(results), {{"metrics", figures}}, write_file_durably);
+  }
+}
+
+std::optional<std::string> kept_metrics(const std::filesystem::path& results) {
+  if (!std::filesystem::exists(metrics_path(results))) {
+    return std::nullopt;
+  }
+  return read_json_file(metrics_path(results), std::nullopt,
+                        [](const Json& json) { return text_of_metrics(json.at("metrics")); });
 }
 
 void require_all_that_was_shown(const std::filesystem::path& results, const RecordsManifest& manifest) {

@@ -3,6 +3,8 @@
 // What readers need of summary.json, which the coordinator writes.
 
 #include <filesystem>
+#include <map>
+#include <optional>
 #include <string>
 
 #include "records/store/manifest.h"
@@ -15,10 +17,16 @@ struct RecordsSummary {
   Instant saved_until;
   Totals totals;  // Not read while the run is going on.
   Instant shown_until;
+  std::optional<std::string> metrics;  // As JSON, once the run has ended.
 };
 
 // Throws DamagedRecords.
 RecordsSummary read_summary(const std::filesystem::path& results);
+
+// records/metrics.json: the figures as they were taken, so that the summary can be held against them. NaN is null.
+void keep_metrics(const std::filesystem::path& results, const std::map<std::string, double>& figures);
+// As in RecordsSummary. Nothing if none were kept, as by releases up to 0.3.0. Throws DamagedRecords.
+std::optional<std::string> kept_metrics(const std::filesystem::path& results);
 
 // The tapes cannot say how much of an unfinished run was shown, so a manifest with no checksum is held to the summary.
 // Throws DamagedRecords if it stops sooner.
