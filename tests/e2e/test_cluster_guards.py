@@ -196,6 +196,20 @@ def test_a_host_whose_workers_keep_dying_does_not_end_the_run_by_returning(simcl
     assert run.wait().digest == simclock.run(scenario, hosts=5).digest
 
 
+def test_a_worker_that_computes_while_packets_pour_in_is_not_taken_for_a_cut(make_rig):
+    """The 80 ms for which it need not look at them take it several timeouts."""
+    flood = "sleep 1; dd if=/dev/zero bs=1400 count=30000 >/dev/udp/busy/9"
+    spin = "sleep 1; exec awk 'BEGIN { for (;;) x++ }'"
+    guests = {
+        "sender": {"at": "a", "host": 0, "cpu": "free", "run": ["bash", "-c", flood], "expect": "any"},
+        "busy": {"at": "b", "host": 1, "cpu": {"speed": 50}, "run": ["sh", "-c", spin], "expect": "running"},
+    }
+    network = {"routers": ["a", "b"], "links": [{"between": ["a", "b"], "latency": "80ms"}]}
+    run = make_rig(2).start({"duration": "1.1s", "network": network, "guests": guests}, host_timeout="2s").wait()
+    assert run.summary["packets"]["sent"] >= 30000
+    assert "timed out" not in str(run.summary["recoveries"])
+
+
 def test_collect_waits_for_a_silent_host_once_and_not_for_each_file(make_rig):
     rig = make_rig(3)
     tables = rig.tool.folder / "tables"

@@ -39,6 +39,8 @@ RelayThread::RelayThread(const HostJob& job, Exchange& exchange, const FileDescr
                if (stopping_) {
                  throw Stopping{};
                }
+               // A worker may compute for long. If a link's window closed meanwhile, its host would see a cut.
+               poll_links(0);
              }),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       may_spin_(exchange.relay_has_core() && !job.cpus.empty() &&
@@ -76,6 +78,7 @@ void RelayThread::run() {
   for (const auto& [host, link] : links_) {
     serve(host, EPOLLIN);
   }
+  hear_inbox();
   Desk& desk = exchange_.desk(exchange_.relay());
   const Relay::Send send = [this](uint32_t host, ByteView message) { this->send(host, message); };
   for (uint32_t seen = desk.calls.load(); !stopping_; seen = desk.calls.load()) {
@@ -108,6 +111,29 @@ void RelayThread::send(uint32_t host, ByteView message) {
 }
 
 bool RelayThread::serve_links(int timeout_ms) {
+  const bool heard = poll_links(timeout_ms);
+  if (heard) {
+    hear_inbox();
+    relay_.consider_skipping();
+  }
+  return heard;
+}
+
+void RelayThread::hear_inbox() {
+  while (!inbox_.empty()) {
+    const Letter letter = std::move(inbox_.front());
+    inbox_.pop_front();
+    try {
+      relay_.hear(letter.host, letter.message);
+    } catch (const std::exception& error) {
+      give_up(letter.host, error);
+      // Their clocks would vouch for packets that are lost.
+      std::erase_if(inbox_, [&](const Letter& later) { return later.host == letter.host; });
+    }
+  }
+}
+
+bool RelayThread::poll_links(int timeout_ms) {
   std::array<epoll_event, 64> events{};
   const int count = std::max(epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms), 0);
   exchange_.desk(exchange_.relay()).asleep.store(false);
@@ -118,9 +144,6 @@ bool RelayThread::serve_links(int timeout_ms) {
       heard = true;
     }
   }
-  if (heard) {
-    relay_.consider_skipping();
-  }
   return heard;
 }
 
@@ -130,10 +153,15 @@ void RelayThread::serve(uint32_t host, uint32_t events) {
     if ((events & EPOLLOUT) != 0 && link.flush()) {
       watch(EPOLL_CTL_MOD, host, EPOLLIN);
     }
-    link.receive([&](ByteView message) { relay_.hear(host, message); });
+    link.receive([&](ByteView message) { inbox_.push_back({host, Bytes(message.begin(), message.end())}); });
   } catch (const std::exception& error) {
+    give_up(host, error);
+  }
+}
+
+void RelayThread::give_up(uint32_t host, const std::exception& error) {
+  if (broken_.insert(host).second) {
     watch(EPOLL_CTL_DEL, host, 0);
-    broken_.insert(host);
     on_event_(Broken{Broken::Cause::kPeerLink, error.what(), host});
   }
 }

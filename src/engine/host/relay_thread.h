@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <map>
 #include <set>
 #include <thread>
@@ -25,11 +26,19 @@ class RelayThread {
 
  private:
   struct Stopping {};
+  struct Letter {
+    uint32_t host = 0;
+    Bytes message;
+  };
 
   void run();
   void watch(int operation, uint32_t host, uint32_t events);
   void send(uint32_t host, ByteView message);
+  void give_up(uint32_t host, const std::exception& error);
+  // These two only send what is left to send, and put what has come in the inbox.
   void serve(uint32_t host, uint32_t events);
+  bool poll_links(int timeout_ms);
+  void hear_inbox();
   // Returns whether anything came.
   bool serve_links(int timeout_ms);
 
@@ -42,6 +51,7 @@ class RelayThread {
   FileDescriptor epoll_;
   bool may_spin_;
   std::set<uint32_t> broken_;
+  std::deque<Letter> inbox_;  // No host can send more than its lookahead lets it.
   std::atomic<bool> stopping_{false};
   std::atomic<uint64_t> messages_sent_{0};
   std::atomic<pid_t> thread_id_{0};
