@@ -59,7 +59,8 @@ Reporter::Reporter(ResultsFolder& folder, const scenario::Scenario& scenario, Su
   summary_.status = "running";
   summary_.reason.clear();
   summary_.hosts = hosts_.size();
-  summary_.copies = std::min<size_t>(hosts_.size(), 2);
+  const bool shows_single_copy = summary_.copies == 1 && summary_.virtual_seconds > 0;
+  summary_.copies = shows_single_copy ? 1 : std::min<size_t>(hosts_.size(), 2);
   describe_scenario(summary_, scenario_);
   write_summary_in_background();
   folder_.reserve_space();
@@ -136,7 +137,7 @@ void Reporter::on_heartbeat(HostId host, const Heartbeat& heartbeat, bool stalle
 
 void Reporter::on_shown(const Ledger& ledger, const Shown& shown) {
   describe_shown(summary_, shown);
-  summary_.copies = std::min<size_t>(ledger.members().size(), 2);
+  summary_.copies = ledger.copies();
   summary_.checkpoint_ns = ledger.outcome ? summary_.checkpoint_ns : to_ns(ledger.checkpoint.at);
   outcome_ = ledger.outcome;
   summary_is_stale_ = !outcome_;

@@ -159,6 +159,8 @@ struct Ledger {
 
   [[nodiscard]] std::vector<StoredFile> logs() const;
   [[nodiscard]] Hosts members() const;
+  // Of all that is shown. A host that has just returned to a lone one does not have it yet.
+  [[nodiscard]] uint32_t copies() const { return members().size() > 1 && saved_until >= shown_until ? 2 : 1; }
   [[nodiscard]] Standing standing() const { return {shown_until, saved_until, checkpoint}; }
   // Whether any one copy of it shows that its standing was committed.
   [[nodiscard]] bool proves_its_standing() const;
