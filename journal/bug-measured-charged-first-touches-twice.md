@@ -12,3 +12,6 @@ since no burst held their faults. It now takes 1,600 to 2,200 ns.
 **Test.** `test_a_first_touch_is_charged_by_its_price_only_if_no_burst_held_it`.
 
 **Cost.** Two more host calls for each measured burst. A fault on a file's page can excuse a page that a call touches before the next count.
+
+**Tries at breaking:** by a review of the fix, model-run. First touches took 1,600 to 1,750 ns a page, for 3,670 before. Stores after a fork, to
+shared memory and to a mapped file were within about a quarter of what they had been.

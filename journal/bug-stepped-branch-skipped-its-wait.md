@@ -22,3 +22,6 @@ The wait of `xsave` and `fxsave` at first never ended: a review found that its o
 never made dirty, and a store must wait for that too. Each fault that the worker raises now names its kind of access.
 It also waited for 832 bytes whatever was asked for, so an `xsave` without AVX at the very end of a file got `SIGBUS`. That is mended and tested too. Holes in `/dev/shm`, areas across
 two pages, and unaligned, read-only and private ones gave Linux's results.
+
+A later review stored 120 areas of `xsave` and `fxsave` into and across cold pages of shared and private mappings, under all three models. None hung,
+and each kept its register.

@@ -24,3 +24,7 @@ thread's such strings. One that starts in memory, and not where another ended, w
 
 The last row was all 15 to 17 ms. Nothing is charged for writing lines back, so its fills are still only 0.56 of native. Scattered copies are 0.7 of the
 least of eight native runs, which ranged from 92 to 199 ms.
+
+**Tries at breaking:** by a review of the fix, model-run. 6,000 drawn strings, of lengths around each limit, ran both ways over five kinds of mapping,
+with faults, forks and a timer. Every CPU model gave Linux's registers and memory, and 3,000 of them took the same time in every variation, restores
+included.

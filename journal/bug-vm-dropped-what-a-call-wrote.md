@@ -14,3 +14,6 @@ No test has shown that last case.
 **Tests:** `test_what_a_call_writes_to_a_lazily_freed_page_is_kept`, and `memory/protection` in `test_vm_memory.py`.
 
 **Failed tries and cost:** none.
+
+**Tries at breaking:** by a review of the fix, model-run. After `MADV_FREE`, a page was written by a futex operation, a direct read and a plain store,
+and then paged out. Each write was kept, under both CPU models. Calls on write-only and inaccessible pages gave Linux's answers.

@@ -24,3 +24,7 @@ Those two programs now take 640 ms and 48 ms.
 
 **Cost:** a thread stops five times as often. On a very busy machine, programs that only compute took from a third more to four times the real
 time, and `pgbench` half as much again. The timings and digest of every VM without `cpu: free` change.
+
+**Tries at breaking:** by a review of the fix, model-run. Chains of misses and of multiplications cost what they do in a process guest. Redis, etcd
+and Node in VMs kept one digest across placements, a paused agent, a killed one and a `resume`, and PostgreSQL kept all 699 commits across a `kill`.
+But long `rep` strings cost a quarter of a process guest's price, and a `memset` of 128 MiB held off a signal for 1.6 ms.

@@ -12,3 +12,6 @@ handler wiped the note, so the rest was charged again.
 **Test:** `test_a_string_that_signals_interrupt_is_paid_for_once`.
 
 **Failed tries and cost:** none.
+
+**Tries at breaking:** by a review of the fix, model-run. It broke when the handler had a string of its own that faulted, since a thread remembered
+only one. Filling 32 MiB under a 200 µs timer then took 1,481 ms, for 4.6 ms with a handler that touched no new page.

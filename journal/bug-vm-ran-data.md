@@ -13,3 +13,8 @@ instruction across two pages first looks for the second in the directory, which 
 **Tests:** `test_vm_memory.py`, under both CPU models.
 
 **Failed tries and cost:** none failed. An instruction across two pages takes a few more of the host's.
+
+**Tries at breaking:** by a review of the fix, model-run. Instructions across a page's edge, with the next page closed, unmapped or dropped, faulted
+as on Linux, and `READ_IMPLIES_EXEC` worked. Ten threads rewrote code through five kinds of mapping under a 97 µs timer, and every answer was right.
+Node, Go, Java with three collectors, Valgrind and `gcc` gave their native answers. But code that had run was still run after `truncate` had cut into
+its page.

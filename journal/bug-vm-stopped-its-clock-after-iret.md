@@ -11,3 +11,5 @@
 **Test:** `test_a_program_still_pays_after_iret`.
 
 **Failed tries and cost:** none.
+
+**Tries at breaking:** by a review of the fix, model-run. 20,000 `iretq`s under a 30 µs timer each gave the carry flag of their frame.

@@ -14,3 +14,7 @@ make the call that it had come for.
 **Test:** `test_what_came_during_a_pause_takes_effect_before_a_program_goes_on`.
 
 **Failed tries and cost:** none failed. Each step or signal holds a VM's programs for the few calls that init makes.
+
+**Tries at breaking:** by a review of the fix, model-run. Up to 15,000 signal events came while a flood of packets and a slow disk exhausted a VM's
+memory, and no program stayed held. But a program that was computing as the pause began made one more call before a `SIGSTOP` or `SIGABRT` that had
+come during it.
