@@ -26,6 +26,8 @@ namespace fs = std::filesystem;
 
 // Hosts are heard from twenty times in this, and the coordinator looks every 10 ms.
 constexpr Duration kShortestHostTimeout = 100ms;
+// Some waits are hundreds of timeouts, and must not overflow.
+constexpr Duration kLongestHostTimeout = 1000h;
 
 const WallTime kCommandBegan = WallClock::now();
 std::atomic<int> interrupts = 0;
@@ -60,6 +62,9 @@ struct Timings {
     settings.stuck_timeout = stuck_timeout > 0s ? stuck_timeout : settings.stuck_timeout;
     if (settings.host_timeout < kShortestHostTimeout) {
       throw InputError("--host-timeout must be at least " + scenario::format_duration(kShortestHostTimeout));
+    }
+    if (settings.host_timeout > kLongestHostTimeout) {
+      throw InputError("--host-timeout must be at most " + scenario::format_duration(kLongestHostTimeout));
     }
   }
 };

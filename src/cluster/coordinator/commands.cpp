@@ -222,7 +222,7 @@ void describe_collected(Summary& summary, const Ledger& ledger, const scenario::
   if (summary.recoveries.empty()) {
     describe_recoveries(summary, ledger.recoveries);
   }
-  summary.copies = std::min<size_t>(ledger.members().size(), 2);
+  summary.copies = ledger.copies();
   if (ledger.outcome && whole) {
     describe_outcome(summary, *ledger.outcome, scenario);
   } else if (summary.status == "running") {
