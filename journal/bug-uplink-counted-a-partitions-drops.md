@@ -13,3 +13,7 @@ was put back afterwards. The same held for `no_route`.
 **Test:** `test_an_uplink_counts_no_drop_that_the_trace_gives_to_a_partition`.
 
 **Failed tries and cost:** none.
+
+**Tries at breaking:** one broke it. The 20 packets were now in neither `drops` nor `packets`, so the uplink showed 80 of the 100 that the trace
+and `hops` said had joined it. They now count as its packets, like the partition's other 80, and the test checks that sum too. In 24 drawn
+GML and GraphML networks with loss, partitions and uplinks that go down, every link's drops matched the trace, and every delay the least path.

@@ -156,4 +156,6 @@ def test_an_uplink_counts_no_drop_that_the_trace_gives_to_a_partition(simclock):
     trace = run.trace()
     assert sum(packet["fate"] == "partition" for packet in trace) > 20
     traced = sum(packet["dropped_on"].startswith("a>") for packet in trace)
-    assert sum(row["drops"] for row in run.trace(format="links") if row["from"] == "a") == traced > 0
+    uplink = [row for row in run.trace(format="links") if row["from"] == "a"]
+    assert sum(row["drops"] for row in uplink) == traced > 0
+    assert sum(row["packets"] for row in uplink) == sum(packet["src"] == "a" for packet in trace) - traced

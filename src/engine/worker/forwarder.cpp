@@ -308,7 +308,10 @@ void Forwarder::note_trouble(network::Port::Outcome outcome, uint32_t local, Tra
   }
   if (outcome.fate != Fate::kDelivered) {
     // Having no way to go counts before being lost on the uplink, in the link's figures as in the trace.
-    if (!packet.dropped()) {
+    if (packet.dropped()) {
+      ++ports_[local].packets;
+      ports_[local].bytes += packet.size;
+    } else {
       ++troubles_[local].drops;
       packet.fate = outcome.fate;
     }
