@@ -16,3 +16,8 @@ the same edges. The warning is gone, with the case that it excused.
 
 **Failed tries and cost:** the reader of `network.json` refused the negative `route_penalty_ns` that this needs, and now takes it.
 Digests of such graphs change. There is no other cost.
+
+**Tries at breaking:** 90 drawn graphs, sparse or complete, directed or not, with empty nodes and latencies from 1 ns to 400 ms, on one to
+three hosts. Every delay was Shadow's, and `verify`, `hops` and `report` worked. The changed test is right and as strict: Shadow's
+`compute_shortest_paths` gives a node its self-loop whatever its edges. Reading that code showed
+[another bug](bug-shadow-ties-ignored-loss.md), in ties between nodes.

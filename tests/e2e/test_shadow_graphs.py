@@ -10,10 +10,10 @@ DATAGRAMS = 8  # Each has its own port, and so its own choice among equal routes
 SLACK_NS = 20_000  # For the time on the hosts' own links.
 
 
-def gml(latencies_ns):
+def gml(latencies_ns, losses):
     nodes = [f'node [ id {node} host_bandwidth_up "1 Gbit" host_bandwidth_down "1 Gbit" ]' for node in NODES]
     edges = [
-        f'edge [ source {a} target {b} latency "{latency} ns" packet_loss {0.0 if a == b else 0.2} ]'
+        f'edge [ source {a} target {b} latency "{latency} ns" packet_loss {losses.get((a, b), 0.0)} ]'
         for (a, b), latency in latencies_ns.items()
     ]
     return f"graph [ directed 0 {' '.join(nodes + edges)} ]"
@@ -26,6 +26,18 @@ def between_nodes(latencies_ns, shortest):
     return delays
 
 
+def all_to_all(simclock, graph, node_of, shortest=True):
+    script = f"for to in {' '.join([*node_of] * DATAGRAMS)}; do echo >/dev/udp/$to/9; sleep 0.001; done"
+    process = {"path": "bash", "args": ["-c", script]}
+    return simclock.run(
+        {
+            "general": {"stop_time": 2},
+            "network": {"use_shortest_path": shortest, "graph": {"type": "gml", "inline": graph}},
+            "hosts": {name: {"network_node_id": node, "processes": [process]} for name, node in node_of.items()},
+        }
+    )
+
+
 @pytest.mark.parametrize("shortest", [True, False], ids=["shortest paths", "own edges"])
 @pytest.mark.parametrize("seed", range(4))
 def test_each_pair_of_hosts_gets_shadows_delay_and_a_loop_loses_nothing(simclock, seed, shortest):
@@ -33,15 +45,8 @@ def test_each_pair_of_hosts_gets_shadows_delay_and_a_loop_loses_nothing(simclock
     pairs = itertools.combinations_with_replacement(NODES, 2)
     latencies_ns = {pair: chance.choice([1, 2_000_000, 5_000_000, 10_000_000, 10_000_000]) for pair in pairs}
     node_of = {f"h{node}x{each}": node for node in NODES for each in range(chance.choice([1, 2, 3]))}
-    script = f"for to in {' '.join([*node_of] * DATAGRAMS)}; do echo >/dev/udp/$to/9; sleep 0.001; done"
-    process = {"path": "bash", "args": ["-c", script]}
-    run = simclock.run(
-        {
-            "general": {"stop_time": 2},
-            "network": {"use_shortest_path": shortest, "graph": {"type": "gml", "inline": gml(latencies_ns)}},
-            "hosts": {name: {"network_node_id": node, "processes": [process]} for name, node in node_of.items()},
-        }
-    )
+    losses = {pair: 0.2 for pair in itertools.combinations(NODES, 2)}
+    run = all_to_all(simclock, gml(latencies_ns, losses), node_of, shortest)
 
     delays = between_nodes(latencies_ns, shortest)
     datagrams = [packet for packet in run.trace() if packet["protocol"] == "udp"]
@@ -52,3 +57,21 @@ def test_each_pair_of_hosts_gets_shadows_delay_and_a_loop_loses_nothing(simclock
             assert 0 <= packet["arrival_ns"] - packet["sent_ns"] - delays[ends] < SLACK_NS, packet
         else:
             assert ends[0] != ends[1], packet
+
+
+@pytest.mark.parametrize(
+    "direct_ns, losses, taken",
+    [
+        (10_000_000, {(0, 3): 0.5}, "1"),
+        (10_000_000, {(0, 1): 0.001}, "direct"),
+        (10_000_000, {(0, 3): 0.003, (0, 1): 0.002, (1, 3): 0.002}, "direct"),
+        (10_000_000, {(0, 3): 0.003, (0, 1): 0.001, (1, 3): 0.001}, "1"),
+        (9_999_999, {(0, 3): 0.5}, "direct"),
+        (10_000_001, {(0, 1): 0.1, (1, 3): 0.1}, "1"),
+    ],
+)
+def test_of_equally_short_paths_the_one_that_loses_least_is_taken(simclock, direct_ns, losses, taken):
+    latencies_ns = {(0, 3): direct_ns, (0, 1): 4_000_000, (1, 3): 6_000_000, (1, 2): 1000, (0, 0): 5, (3, 3): 5}
+    run = all_to_all(simclock, gml(latencies_ns, losses), {"a0": 0, "a1": 0, "b0": 3, "b1": 3})
+    ends = {row[end] for row in run.trace(format="links") for end in ("from", "to")}
+    assert ("node1" in ends, "edge0" in ends) == (taken == "1", taken == "direct")

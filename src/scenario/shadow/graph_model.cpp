@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "scenario/limits.h"
 #include "scenario/network/imported_fabric.h"
@@ -27,12 +28,50 @@ LinkSpec part_of(LinkSpec whole, Duration latency) {
   return whole;
 }
 
+// Penalties by which the quickest path wins, and of equally quick ones that which loses least, as in Shadow.
+class PathRanking {
+ public:
+  explicit PathRanking(size_t nodes) : nodes_(static_cast<int64_t>(nodes)) {}
+
+  // Every edge is noted before the first penalty is asked for.
+  void note(const LinkSpec& edge) {
+    grain_ns_ = std::gcd(grain_ns_, edge.latency.count());
+    longest_ = std::max(longest_, edge.latency);
+    heaviest_ = std::max(heaviest_, weight_of(edge));
+  }
+
+  // It is even, so that two halves add up to it.
+  [[nodiscard]] Duration penalty(const LinkSpec& edge) const {
+    // Scaling all costs changes no shortest path, and makes half of the shortest edge dearer than half a loop.
+    constexpr int64_t kLeastScale = 4;
+    if (heaviest_ == 0) {
+      return kLeastScale * edge.latency;
+    }
+    // Paths' latencies differ by whole grains. Scaled up, one grain has room for the losses of any path.
+    const int64_t scale = std::max(kLeastScale, kMaxDuration / longest_ / nodes_ / 2 * 2);
+    const int64_t half_room = grain_ns_ * scale / nodes_ / 2;
+    return scale * edge.latency + 2ns * std::llround(std::ceil(weight_of(edge) / heaviest_ * half_room));
+  }
+
+ private:
+  // Weights add up along a path, where chances of getting through multiply.
+  static double weight_of(const LinkSpec& edge) {
+    constexpr double kOfTotalLoss = 20;
+    return std::min(-std::log1p(-edge.loss), kOfTotalLoss);
+  }
+
+  int64_t nodes_;
+  int64_t grain_ns_ = 0;
+  Duration longest_ = 1ns;
+  double heaviest_ = 0;
+};
+
 // A self-loop delays only hosts that share its node, which no one router can do. So each such host has a router of its
 // own, joined to the others by the two halves of the loop and to the middle of each of the node's edges.
 class GraphModel {
  public:
   GraphModel(const Graph& graph, const std::vector<size_t>& node_of_host, bool direct, Topology& topology)
-      : graph_(graph), direct_(direct), topology_(topology), nodes_(graph.node_ids.size()) {
+      : graph_(graph), direct_(direct), topology_(topology), nodes_(graph.node_ids.size()), ranking_(nodes_.size()) {
     for (const size_t node : node_of_host) {
       ++nodes_[node].hosts;
     }
@@ -51,6 +90,7 @@ class GraphModel {
     for (size_t node = 0; node < nodes_.size(); ++node) {
       add_node(node, edges.empty());
     }
+    std::ranges::for_each(edges, [&](size_t edge) { ranking_.note(link_of(edge)); });
     std::ranges::for_each(edges, [&](size_t edge) { add_edge(edge); });
   }
 
@@ -70,12 +110,7 @@ class GraphModel {
     [[nodiscard]] Duration half_loop() const { return routers.size() > 1 && loop ? loop->latency / 2 : Duration{}; }
   };
 
-  [[nodiscard]] LinkSpec link_of(size_t edge) const {
-    LinkSpec link = unlimited_link(read_edge(graph_, edge, settings_));
-    // Scaling all costs changes no shortest path, and makes half of the shortest edge dearer than half a loop.
-    link.route_penalty = direct_ ? kMaxLatency : 4 * link.latency;
-    return link;
-  }
+  [[nodiscard]] LinkSpec link_of(size_t edge) const { return unlimited_link(read_edge(graph_, edge, settings_)); }
 
   void add_node(size_t number, bool has_no_edges) {
     Node& node = nodes_[number];
@@ -105,7 +140,8 @@ class GraphModel {
   void add_edge(size_t edge) {
     const Node& source = nodes_[graph_.edges[edge].source];
     const Node& target = nodes_[graph_.edges[edge].target];
-    const LinkSpec whole = link_of(edge);
+    LinkSpec whole = link_of(edge);
+    whole.route_penalty = direct_ ? kMaxLatency : ranking_.penalty(whole);
     if (source.routers.size() == 1 || target.routers.size() == 1) {
       const bool source_is_single = source.routers.size() == 1;
       join(source_is_single ? target : source, (source_is_single ? source : target).routers.front(), whole);
@@ -131,6 +167,7 @@ class GraphModel {
   Topology& topology_;
   const ImportSettings settings_{.latency_unit = "s", .bandwidth_unit = "bps"};
   std::vector<Node> nodes_;
+  PathRanking ranking_;
 };
 
 }  // namespace
