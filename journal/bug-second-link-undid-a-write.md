@@ -13,3 +13,6 @@ folder of the link that was last used.
 **Test.** `test_files.py`: `test_a_given_file_with_a_second_link_keeps_its_changes`.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking:** twelve seeded runs of 300 links, writes, renames of files and folders, removals and changes of mode among given files,
+between walks of the host's files. Contents, link counts, errors and the results' files all matched Linux's. They had no `kill`.

@@ -13,3 +13,7 @@ unseen: in memory, or if some page is dirty already. A sync of the last page wip
 **Test.** `conformance.files.stores_and_metadata`, which also passed on a VM's Linux.
 
 **Cost.** None. Unlike Linux's, a first store to a page that `write` has just made dirty sets no time.
+
+**Tries at breaking:** none broke it. In 1,500 seeded steps, each after a sync, the times moved just when the contents changed: by stores, a
+child's stores, `read` into a mapping, private and populated mappings, and after dropping the pages; in own and given files, with and
+without `disk.writeback`.

@@ -1,4 +1,5 @@
 // A CPU timer's signal goes to the threads that use the time, and leaves a sleeping main thread alone.
+// also-on-cores: 3
 #include <pthread.h>
 #include <stdatomic.h>
 #include <sys/time.h>
