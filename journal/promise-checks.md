@@ -6,7 +6,7 @@ A second checker, which is not in this repository and shares no code with `tests
 undisturbed, and then on agents that each have their own process, network and small disk, while it hurts them. What guests sent
 and got back, and all that the results folder showed, is recorded and then judged.
 
-There were four checks, each of 200 trials of these kinds, with no breach left out.
+There were five checks, each of 200 trials of these kinds, with no breach left out.
 
 | trials of each | kind of fault |
 | --- | --- |
@@ -142,6 +142,50 @@ Two results follow the manual, but not the list's short words. Children that wri
 | P85, P86 | 84 tries at damaging the files of `records/`; an edit of linked files; a Shadow configuration, with and without shortest paths |
 | The service | The package was unpacked, not installed, and `systemd-analyze verify` passed its unit. Three agents ran its command as users of their own, with a read-only root, a linked data folder and no set-id modes. Three examples, one with VMs, had the digests of local runs. systemd itself did not run. |
 
+## The fifth check
+It was of commit 80d2b951, with seeds 5001 to 5200, at a load of about 20 to 660. The trials did 859 faults, and 35 had VM guests.
+
+**1 of 200 trials broke a promise.** No trial lost saved records within the promises, gave another digest, or hung. Five runs could not
+go on once several of their disks had been rolled back, which P22 allows.
+
+| promise | seed | breach | cause |
+| --- | --- | --- | --- |
+| P19 | 5006 | A host went on alone, and another came back. The summary then had `copies` 2, with figures up to 4.1 s and 3.1 s saved. | `copies` was the number of members, though the new one's copies did not count yet. A script forced it twice in two tries. |
+
+The checker had the mend for seed 1046, and judged as before. Seed 5015 first ended in an error, and caused the highest load: it drew a VM
+with a `disk.writeback` of 300 ms, which is now refused, and the checker started that run again without end. It no longer draws that, and the
+seed then passed. Seeds 5181 and 5182 ran twice, passed twice, and count once. There was time to plant 16 of the 21 violations. All 16 were
+noticed, but P19's was again called a breach of P20.
+
+### Broken promises, found by hand
+Each was repeated on real agents, and passed without its trigger. None gave a wrong result. They were open at that commit, worst first.
+
+| promise | what was done | what came back |
+| --- | --- | --- |
+| P18, P33 | No fault. 150 guests kept their worker busy for over a host timeout, while another host sent one of them 40 MB. | `lost its link`, and a sound host was left out. Of two hosts, nothing was saved. The relay stopped reading, and TCP gave up on the closed window. |
+| P25 | A big host's workers were killed whenever they started, beside two slower spares | `workers keep dying`. The host was taken back before the others had repeated the lost work. |
+| P66, P25 | Of three hosts one is lost, and the spare lacks a program that guests' shells have started, or has another version of a script | The spare is given guests. The run fails, and so does each `resume`. |
+| P35 | A dead host is replaced, and later listed again before its replacement, while another is lost | `no majority`, though two of the three members answer. Another order works. |
+| P17 | `--host-timeout 1200d` | It is accepted, and the run fails as `it does not vote`. |
+
+P65's breach of the fourth check was seen again, in one try: the `reason` for a sent file that is lost everywhere is `no majority`.
+
+### What held
+
+| promises | how they were tried |
+| --- | --- |
+| P43 | Where new runs went showed that a booking ends at once with its command, and between 10 and 33 s after a cut |
+| P58 | 24 drawn runs of 0.3.0, ended, hurt or stopped, were collected from all hosts and without one. One trace differed, by the [mended fates](bug-packets-of-a-paused-guest.md) of five packets that a paused guest kept. |
+| P64 | A rehearsal with room, and none without; 1 Gbit/s of full trace through a link of 100 Mbit/s to the coordinator, and to a host without guests |
+| P65, P66 | A sent file that is gone or changed, with a new host, a wiped one and `--as-new-run`; a coordinator and an agent of another build |
+| P72 | 69 answers about `epoll`, pipes and `eventfd` were Linux's. Four senders shared a full uplink evenly, with no drop. |
+| P82 | With calls and flags from after Linux 5.11 refused by a filter, three examples kept their digests. A lack of Syscall User Dispatch was named. |
+| P11, P24 | 103 scenarios of the end-to-end tests and eight examples kept their results through restores, and so did 64 drawn networks with sparse traffic. Three more of each of the last two stopped, as documented, at four killed workers, and nine networks were too slow to finish. |
+| P34 to P38 | 59 drawn series of stops, backups and resumes on changing hosts. Five met the breach of P35, and all ended with the right output. |
+
+Not tried: a real older kernel, or an older CPU (P82); what 0.1.0 and 0.2.0 left (P58); and any other promise that the list marks **no** or
+**part**, beyond the part that the trials cover.
+
 ## What was added to our own checker
 `tests/e2e/test_promises_under_strain.py` has kinds of fault that those trials lack. Each of its ten tests passed with 20 seeds.
 
@@ -159,9 +203,8 @@ The tests of late orders first failed 4 times in 40, because the rig took a coor
 may run on without their coordinator until they miss it, so the rig counts only hosts.
 
 ## What this does not cover
-- The promises that the list marks **no** or **part** had only the tries above. These had none: bookings (P43), earlier releases' records (P58),
-  a rehearsal without room (P64), `epoll` and pipes (P72), and older kernels and CPUs (P82).
-- Commits after ec5080de. Corvid was not run again after 0660b894.
+- The promises that the list marks **no** or **part** had only the tries above. Real older kernels and CPUs (P82) had none.
+- Commits after 80d2b951, which include mends of what the fifth check found. Corvid was not run again after 0660b894.
 - Real machines. Hosts shared one kernel and one CPU, the trials' disks were in memory, and power cuts were modelled from their syncs.
 - Large runs, but for those two of Corvid, and a real shortage of memory.
 - Rare races. A seed fixes the faults but not their instants, so a seed that passes again proves little by itself.
