@@ -11,10 +11,11 @@
 - The kernel asks it for a factor and a budget whenever a budget is spent, about every 10 µs of computing. It does not ask at each call.
 - For a sample, the thread runs in a second translation of each page, which notes each instruction and the registers of its addresses. The
   worker shows those to the sampler before another thread can run.
+- Bursts that a sampler wants much shorter than usual are made up to four times as long. That halved the stops of a Redis script, and moved its rate by 0.5%.
 - A string's registers are left out, since after a fault they are up to the host's CPU. No factor applies to its length.
 - The kernel counts the bytes that it copies to and from a program, and the call pays for them as it returns.
 
-Those two programs now take 640 ms and 48 ms.
+Those two programs now take 668 ms and 48 ms.
 
 **Tests:** `test_a_vm_pays_for_cache_misses` and `test_a_vm_pays_for_what_its_kernel_copies`.
 
@@ -22,9 +23,11 @@ Those two programs now take 640 ms and 48 ms.
 
 **Failed tries:** none. Sampling by single steps was not tried: at the 30 µs a step that was measured before, it would take 25 times as long as the work.
 
-**Cost:** a thread stops five times as often. On a very busy machine, programs that only compute took from a third more to four times the real
+**Cost:** a thread stops at least five times as often. On a very busy machine, programs that only compute took from a third more to four times the real
 time, and `pgbench` half as much again. The timings and digest of every VM without `cpu: free` change.
 
 **Tries at breaking:** by a review of the fix, model-run. Chains of misses and of multiplications cost what they do in a process guest. Redis, etcd
 and Node in VMs kept one digest across placements, a paused agent, a killed one and a `resume`, and PostgreSQL kept all 699 commits across a `kill`.
-But long `rep` strings cost a quarter of a process guest's price, and a `memset` of 128 MiB held off a signal for 1.6 ms.
+But long `rep` strings cost a quarter of a process guest's price, and a `memset` of 128 MiB [held off a signal](bug-vm-long-string-held-off-signals.md) for 1.6 ms.
+Its author's own tries: Redis, etcd, Go and node had the digest of an undisturbed run after hundreds of pauses of their host, and on four hosts with a crash.
+The process guests' conformance programs for misses pass in a VM.

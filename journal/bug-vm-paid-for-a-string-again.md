@@ -15,3 +15,6 @@ handler wiped the note, so the rest was charged again.
 
 **Tries at breaking:** by a review of the fix, model-run. It broke when the handler had a string of its own that faulted, since a thread remembered
 only one. Filling 32 MiB under a 200 µs timer then took 1,481 ms, for 4.6 ms with a handler that touched no new page.
+
+**Tries at breaking:** a tester gave the handler a string of its own that faults, which took the note's place. Filling 32 MiB then took 1,481 ms against 4.6.
+Now that strings [run in pieces](bug-vm-long-string-held-off-signals.md), only the rest of one piece is paid again, and it takes 5.3 ms.

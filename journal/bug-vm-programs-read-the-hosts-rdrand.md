@@ -18,3 +18,6 @@ the guests' CPU lacks, such as `xbegin`, is an invalid instruction.
 the components that the host has, if it is asked for them all.
 
 **Failed tries and cost:** none was tried for `cpu: free`: translating its code would take the speed that it is chosen for. No cost.
+
+**Tries at breaking:** by a review of the fix, model-run. Node, Go and Java gave one digest in two runs each. `xsave` and `fxsave` still tell of the host: 2,432 bytes
+with AVX-512, and its MXCSR mask. `test_xsave_tells_nothing_of_the_host` is expected to fail. [`rdtsc` with a prefix](bug-vm-faulted-on-a-prefixed-rdtsc.md) was a `SIGSEGV`.

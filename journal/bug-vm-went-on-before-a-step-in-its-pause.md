@@ -18,3 +18,7 @@ make the call that it had come for.
 **Tries at breaking:** by a review of the fix, model-run. Up to 15,000 signal events came while a flood of packets and a slow disk exhausted a VM's
 memory, and no program stayed held. But a program that was computing as the pause began made one more call before a `SIGSTOP` or `SIGABRT` that had
 come during it.
+
+**Tries at breaking, and still open:** a tester found that a thread that has run ahead to a call, and is paying for its computing when the pause comes, still
+makes that one call before a `SIGSTOP`, a signal that dumps core, or one that it handles. `test_a_program_that_was_stopped_in_a_pause_makes_no_more_calls` is
+expected to fail. Going back over the call if an order came meanwhile should mend it, and was not tried.

@@ -7,7 +7,7 @@ import pytest
 
 from harness import wait_for
 from small_programs import compile_c
-from vm_harness import PROGRAMS, python, vm
+from vm_harness import PROGRAMS, check_conformance, python, vm
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 
@@ -134,6 +134,62 @@ def test_a_string_that_signals_interrupt_is_paid_for_once(simclock):
     programs = [compile_c(simclock, INTERRUPTED_FILL, f"-DPERIOD={microseconds}") for microseconds in (0, 50)]
     alone, interrupted = (float(output_of(simclock, running(program))) for program in programs)
     assert interrupted == pytest.approx(alone, rel=0.1)
+
+
+LONG_FILL = """
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <time.h>
+#include <unistd.h>
+static double began, signalled;
+static double now(void) {
+  struct timespec time;
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec + time.tv_nsec / 1e9;
+}
+static void note(int number) { signalled = now(); }
+static void fill(char* to, long size, char byte) { asm volatile("rep stosb" : "+D"(to), "+c"(size) : "a"(byte) : "memory"); }
+int main(void) {
+  const long size = (40 << 20) + 5;
+  char* memory = calloc(size + 1, 1);
+  fill(memory, size, 1);
+  signal(SIGALRM, note);
+  ualarm(100, 0);
+  began = now();
+  fill(memory, size, 2);
+  const double ended = now();
+  printf("%f %f", signalled - began, ended - began);
+  for (long at = 0; at < size; at += 4093) if (memory[at] != 2) return 1;
+  return memory[size - 1] != 2 || memory[size] != 0;
+}
+"""
+
+
+def test_a_long_string_lets_signals_in_and_goes_at_the_speed_of_memory(simclock):
+    signalled, ended = map(float, output_of(simclock, running(compile_c(simclock, LONG_FILL))).split())
+    assert signalled == pytest.approx(100e-6, abs=50e-6)
+    assert ended == pytest.approx(((24 << 20) / 4 + (16 << 20) / 16) * 210e-12, rel=0.05)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a VM's strings pay by their length alone")
+def test_a_vm_pays_for_strings_whose_data_is_in_memory(simclock):
+    script = """
+import ctypes
+room = (ctypes.c_char * (48 << 20))()
+for turn in range(2):
+    began = time.monotonic()
+    for at in range(0, len(room), 1 << 17):
+        ctypes.memset(ctypes.addressof(room) + at, 1, 1 << 17)
+print(time.monotonic() - began)
+"""
+    in_vm, in_process = (float(output_of(simclock, python(script, kind))) for kind in ("vm", "process"))
+    assert in_vm == pytest.approx(in_process, rel=0.2)
+
+
+@pytest.mark.parametrize("name", ["machine/long_strings", "time/cache_misses_take_time"])
+def test_a_vm_computes_as_a_process_guest_does(simclock, name):
+    check_conformance(simclock, name)
 
 
 def test_a_program_still_pays_after_iret(simclock):

@@ -1,5 +1,7 @@
 """Instructions with which a VM's program could read its host."""
 
+from pathlib import Path
+
 import pytest
 
 from small_programs import compile_c
@@ -38,3 +40,13 @@ def test_rdrand_follows_the_seed(simclock):
 @pytest.mark.parametrize("name", ["generated_telltales", "segment_limit"])
 def test_a_vm_gets_the_answers_of_a_process_guest(simclock, name):
     check_conformance(simclock, f"machine/{name}")
+
+
+@pytest.mark.xfail(
+    not {"avx512f", "mpx", "ospke"}.isdisjoint(Path("/proc/cpuinfo").read_text().split()),
+    strict=True,
+    raises=AssertionError,
+    reason="`xsave` stores all the registers that the host has",
+)
+def test_xsave_tells_nothing_of_the_host(simclock):
+    check_conformance(simclock, "machine/unasked_instructions")

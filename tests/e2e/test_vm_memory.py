@@ -74,6 +74,30 @@ int main(void) {
     assert run_c(simclock, source, cpu=cpu, expect="SIGSEGV") == "ran\n"
 
 
+def test_code_that_is_cut_off_its_file_no_longer_runs(simclock):
+    source = r"""
+#include <fcntl.h>
+#include <stdio.h>
+#include <sys/mman.h>
+#include <unistd.h>
+int main(void) {
+  const int file = creat("code", 0644);
+  write(file, "\x31\xc0\xc3", 3);  // xor eax, eax; ret
+  close(file);
+  int (*code)(void) = mmap(NULL, 4096, PROT_READ | PROT_EXEC, MAP_PRIVATE, open("code", O_RDONLY), 0);
+  dprintf(1, "%d", code());
+  truncate("code", 2);
+  code();
+}
+"""
+    assert run_c(simclock, source, "-w", expect="SIGSEGV") == "0"
+
+
+@on_both_cpus
+def test_a_prefix_does_not_hide_an_instruction_that_the_kernel_answers(simclock, cpu):
+    run_c(simclock, 'int main(void) { asm volatile(".byte 0x66, 0x48; rdtsc" ::: "rax", "rdx"); }', cpu=cpu)
+
+
 TRAPS = r"""
 #include <setjmp.h>
 #include <signal.h>

@@ -213,3 +213,22 @@ def test_what_came_during_a_pause_takes_effect_before_a_program_goes_on(simclock
     ]
     run = simclock.run({"duration": "2s", "guests": {"stepped": guest, "killed": guest}, "events": events})
     assert (run.stdout("stepped"), run.stdout("killed")) == ("7201", "")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a thread that has run ahead to a call still makes it")
+def test_a_program_that_was_stopped_in_a_pause_makes_no_more_calls(simclock):
+    source = """
+#include <unistd.h>
+int main(void) {
+  for (;; write(1, "acted\\n", 6)) for (volatile int turn = 0; turn < 3000; ++turn) continue;
+}
+"""
+    guests = {
+        f"box{number}": {"kind": "vm", "run": compile_c(simclock, source), "expect": "running"} for number in range(4)
+    }
+    events = [{"at": f"{3000 + 7 * number}us", "pause": name, "for": "1s"} for number, name in enumerate(guests)]
+    events += [{"at": "500ms", "signal": name, "with": "SIGSTOP"} for name in guests]
+    stopped, paused = (
+        simclock.run({"duration": end, "guests": guests, "events": events}) for end in ("1100ms", "600ms")
+    )
+    assert [stopped.stdout(name) for name in guests] == [paused.stdout(name) for name in guests]

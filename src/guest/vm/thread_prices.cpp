@@ -2,6 +2,7 @@
 
 #include "guest/kernel/cpu/modelled_computing.h"
 #include "guest/machine/layout.h"
+#include "guest/machine/pricing/dear_loops.h"
 
 namespace simclock::vm {
 namespace {
@@ -14,6 +15,15 @@ static_assert(kAnySlot.vdso().start >> SIMCLOCK_ADDRESS_BITS != 0);
 
 // Most timings of a loop find at once that there is none.
 constexpr int64_t kFirstSightings = 96;
+
+// After each loop that is new to it, a sampler wants up to 32 times as many stops, and a VM's are slow.
+constexpr machine::Work kStretchOfShortBursts = 4;
+
+machine::Work budget_of(const machine::Sampler& sampler, machine::Work longest_burst) {
+  const machine::Work wanted = std::max<machine::Work>(sampler.price_within(longest_burst), 1);
+  const machine::Work usual = machine::DearLoops::kBetweenChecks * machine::kNoCorrection / sampler.factor();
+  return sampler.observer() != nullptr ? wanted : std::max(wanted, std::min(kStretchOfShortBursts * wanted, usual));
+}
 
 machine::Work work_of(scenario::Picoseconds time, const scenario::Profile& profile) {
   return time * machine::kWorkPerCycle / profile.cycle;
@@ -46,9 +56,7 @@ simclock_allowance ThreadPrices::allow(uint64_t thread, const simclock_spell& sp
   }
   const bool observes = sampler.observer() != nullptr && sampler.observer()->wants_more();
   sightings = !observes ? 0 : sightings == 0 ? kFirstSightings : int64_t{SIMCLOCK_MAX_SIGHTINGS};
-  return {.factor = sampler.factor(),
-          .budget = std::max<machine::Work>(sampler.price_within(longest_burst_), 1),
-          .sightings = sightings};
+  return {.factor = sampler.factor(), .budget = budget_of(sampler, longest_burst_), .sightings = sightings};
 }
 
 }  // namespace simclock::vm

@@ -31,9 +31,11 @@ constexpr uint16_t kRaxKept = 1 << kRax, kBothKept = kRaxKept | 1 << kRcx;
 constexpr uint32_t kCodeStart = offsetof(simclock_translations, code);
 constexpr uint32_t kRoomForADispatcher = 256;
 constexpr size_t kJumpBytes = 5;
+constexpr uint64_t kPieceBytes = 256 << 10;  // Of a string that copies or fills.
+constexpr uint64_t kCachedStringBytes = 16 << 20;
 constexpr int kPageBits = std::countr_zero<unsigned>(SIMCLOCK_PAGE_BYTES);
 constexpr size_t kMostInstructionsAtOnce = kMostBlocksAtOnce * machine::BlockPrice::kLongest;
-constexpr size_t kMostBytesForAnInstruction = 256, kMostSitesForAnInstruction = 8;
+constexpr size_t kMostBytesForAnInstruction = 512, kMostSitesForAnInstruction = 8;
 
 static_assert(SIMCLOCK_LONGEST_BLOCK == machine::BlockPrice::kLongest);
 
@@ -42,6 +44,7 @@ uint32_t place_of_dispatcher(bool is_observed) { return kCodeStart + (is_observe
 x86::Mem variable(size_t offset, uint32_t size = 8) { return x86::ptr_rel(SIMCLOCK_TRANSLATIONS_AT + offset, size); }
 x86::Mem work_left() { return variable(offsetof(simclock_variables, work_left)); }
 x86::Mem next_sighting() { return variable(offsetof(simclock_variables, next_sighting)); }
+x86::Mem string_rest() { return variable(offsetof(simclock_variables, string_rest)); }
 x86::Mem page_address() { return variable(offsetof(simclock_variables, page)); }
 x86::Mem kept(uint8_t number) { return variable(offsetof(simclock_variables, kept) + number * sizeof(uint64_t)); }
 
@@ -418,13 +421,57 @@ class Batch {
     }
   }
 
-  // It pays for its whole length first, since how far it has come at a fault is up to the host's CPU.
+  // With rax and rcx kept. Where pieces end follows from the count that is left, so a fault does not move them.
+  void cut_off_piece(int piece_bits) {
+    const Label is_not_empty = a.newLabel(), is_long = a.newLabel(), done = a.newLabel();
+    a.jump_unless_rcx_is_zero(is_not_empty);
+    a.jmp(done);
+    a.bind(is_not_empty);
+    a.lea(rcx, x86::ptr(rcx, -1));
+    a.mov(eax, piece_bits);
+    a.shrx(rcx, rcx, rax);
+    a.jump_unless_rcx_is_zero(is_long);
+    a.jmp(done);
+    a.bind(is_long);
+    a.shlx(rcx, rcx, rax);
+    a.mov(string_rest(), rcx);
+    a.not_(rcx);
+    a.mov(rax, kept(kRcx));
+    a.lea(rcx, x86::ptr(rax, rcx, 0, 1));
+    a.mov(kept(kRcx), rcx);
+    a.bind(done);
+  }
+
+  // The thread stops between pieces. Far from its end, a string goes past the caches.
+  void stop_after_piece(const GuestInstruction& instruction, Work unearned) {
+    const Label has_more = a.newLabel(), is_cached = a.newLabel(), done = a.newLabel();
+    a.mov(rcx, string_rest());
+    a.jump_unless_rcx_is_zero(has_more);
+    a.jmp(done);
+    a.bind(has_more);
+    a.mov(string_rest(), 0);
+    a.keep(kRax);
+    a.keep(kRcx);
+    a.mov(eax, std::countr_zero(kCachedStringBytes / instruction.copied_bytes));
+    a.shrx(rcx, rcx, rax);
+    a.short_().jecxz(rcx, is_cached);
+    a.mov(ecx, kPieceBytes * machine::kWorkPerStreamedByte - machine::price_of_copied_string(kPieceBytes));
+    pay_rcx();
+    a.bind(is_cached);
+    a.trap(SIMCLOCK_SITE_STOP, instruction.address, unearned, kBothKept);
+    a.bind(done);
+  }
+
+  // A piece pays for its whole length first, since how far it has come at a fault is up to the host's CPU.
   void add_copied_string(const GuestInstruction& instruction, Work unearned) {
     static_assert(machine::price_of_copied_string(2) == 1);
     const x86::Mem is_paid = variable(offsetof(simclock_variables, is_string_paid));
     const Label paid = a.newLabel();
     a.keep(kRax);
     a.keep(kRcx);
+    if (!instruction.pointer.narrow) {
+      cut_off_piece(std::countr_zero(kPieceBytes / instruction.copied_bytes));
+    }
     a.mov(rcx, is_paid);
     a.mov(is_paid, 0);
     a.jump_unless_rcx_is_zero(paid);
@@ -440,6 +487,9 @@ class Batch {
     a.restore(kRcx);
     a.note(instruction.address, unearned, 0, SIMCLOCK_SITE_STRING);
     a.embed(instruction.code.data(), instruction.size);
+    if (!instruction.pointer.narrow) {
+      stop_after_piece(instruction, unearned);
+    }
   }
 
   void add_compared_string(const GuestInstruction& instruction, Work unearned) {

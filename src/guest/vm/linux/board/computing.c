@@ -80,6 +80,7 @@ static void recover_registers(struct uml_pt_regs* registers, const struct simclo
       registers->gp[register_places[number]] = variables->kept[number];
     }
   }
+  UPT_CX(registers) += variables->string_rest;
   UPT_IP(registers) = site->kind == SIMCLOCK_SITE_MISS ? variables->target : variables->page + site->offset;
 }
 

@@ -109,15 +109,27 @@ static void read_model(struct uml_pt_regs* registers) {
   UPT_DX(registers) = values[3];
 }
 
+static bool is_ignored_prefix(u8 byte) {
+  return (byte & 0xf0) == 0x40 || (byte != 0 && strchr("\x26\x2e\x36\x3e\x64\x65\x66\x67\xf2\xf3", byte));
+}
+
 static bool step_over(struct uml_pt_regs* registers, const char* instruction) {
   const size_t size = strlen(instruction);
-  char code[4];
+  u8 code[4];
 
-  if (copy_from_user(code, (void __user*)UPT_IP(registers), size) || memcmp(code, instruction, size)) {
-    return false;
+  for (size_t prefixes = 0; prefixes + size <= SIMCLOCK_LONGEST_INSTRUCTION; ++prefixes) {
+    if (copy_from_user(code, (void __user*)UPT_IP(registers) + prefixes, size)) {
+      return false;
+    }
+    if (memcmp(code, instruction, size) == 0) {
+      UPT_IP(registers) += prefixes + size;
+      return true;
+    }
+    if (!is_ignored_prefix(code[0])) {
+      return false;
+    }
   }
-  UPT_IP(registers) += size;
-  return true;
+  return false;
 }
 
 // Run by the CPU, it would leave the translations. Programs have only the one flat 64-bit mode.

@@ -32,6 +32,7 @@ struct simclock_variables {
   __u64 next;            // The translation of that.
   __u64 is_string_paid;  // The next `rep` string was charged in full before a fault interrupted it.
   __u64 string_length;
+  __u64 string_rest;     // What rcx lacks while a piece of a long string runs.
   __u64 may_cross_edge;  // The next page may be run, although the directory may not say so.
   __u64 chance;          // What `rdrand` gives. The thread stops after each.
   __u64 zero;
