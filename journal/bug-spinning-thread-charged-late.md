@@ -15,7 +15,9 @@ nanosecond, so that the number of steps does not show.
 `cpu: free` on two cores they were charged 0.33 s once. All repeated across restores. That shortfall did not come again: threads and
 processes, started together or apart, stopped and continued in turn, on six seeds, always came to 0.400 s. But under `free` the shares were uneven:
 0.1, 0.1 and 0.2 s, since a resting thread kept to one core. Now they pool their cores, if each may use them all
-(`test_free_spinners_share_their_cores_evenly`). If one of them is pinned, all still keep to their own.
+(`test_free_spinners_share_their_cores_by_weight`). If one of them is pinned, all still keep to their own.
 
 A review of that fix, model-run, got even shares for three and five spinners, and the right ones for one that began late. But under `free` a spinner
-at nice 19 got as much as the others, where `modelled` gave it 2%.
+at nice 19 got as much as the others, where `modelled` gave it 2%. They now share by weight, up to a whole core each.
+
+**Still open.** Under `free`, a thread that runs takes its core from resting ones: beside two of them on two cores, it gets 400 ms of 800, and not 267. That has no test.

@@ -188,10 +188,12 @@ def test_postgresql_scans_within_the_stated_bound_of_its_native_time(simclock):
     assert native_ms / 1.7 < sum(took[52:]) / 50 < native_ms * 1.7
 
 
-def test_free_spinners_share_their_cores_evenly(simclock):
+@pytest.mark.parametrize("nice, seconds", [(0, [0.4 / 3] * 3), (19, [0.0029, 0.1985, 0.1985])])
+def test_free_spinners_share_their_cores_by_weight(simclock, nice, seconds):
     source = """
     static volatile int done;
-    static void* spin(void* unused) {
+    static void* spin(void* is_first) {
+      if (is_first) nice(NICE);
       while (!done) {}
       struct timespec used;
       clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
@@ -199,12 +201,13 @@ def test_free_spinners_share_their_cores_evenly(simclock):
     }
     int main(void) {
       pthread_t threads[3];
-      for (int each = 0; each < 3; ++each) pthread_create(threads + each, 0, spin, 0);
+      for (int each = 0; each < 3; ++each) pthread_create(threads + each, 0, spin, (void*)(long)!each);
       usleep(200000);
       done = 1;
       for (int each = 0; each < 3; ++each) pthread_join(threads[each], 0);
     }"""
-    assert list(times_of(simclock, source, cpu={"model": "free", "cores": 2})) == pytest.approx([0.4 / 3] * 3, rel=0.1)
+    used = times_of(simclock, source.replace("NICE", str(nice)), cpu={"model": "free", "cores": 2})
+    assert sorted(used) == pytest.approx(seconds, rel=0.1)
 
 
 # Nanoseconds for a round, on the built-in profile's machine.

@@ -14,6 +14,8 @@ constexpr std::array<int32_t, 40> kWeights{88761, 71755, 56483, 46273, 36291, 29
 constexpr int kNiceBias = 20;
 constexpr int32_t kIdleWeight = 3;
 
+}  // namespace
+
 int32_t weight_of(const SchedulingSettings& settings) {
   if (settings.policy == SCHED_IDLE) {
     return kIdleWeight;
@@ -21,8 +23,6 @@ int32_t weight_of(const SchedulingSettings& settings) {
   // Like Linux's throttling, this leaves others a little.
   return settings.priority > 0 ? kWeights.front() : kWeights.at(settings.nice + kNiceBias);
 }
-
-}  // namespace
 
 SchedulingSettings SchedulingSettings::for_child() const {
   if (!reset_on_fork) {

@@ -23,6 +23,8 @@ struct SchedulingSettings {
   [[nodiscard]] SchedulingSettings for_child() const;
 };
 
+int32_t weight_of(const SchedulingSettings& settings);
+
 // CPU time divided by the thread's weight, with 16 bits of fraction. Whoever has had the least is next.
 using VirtualRuntime = __int128_t;
 

@@ -1,6 +1,7 @@
 #include "guest/kernel/cpu/resting_threads.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace simclock::kernel {
 namespace {
@@ -10,6 +11,37 @@ Duration idle_time(const Core& core, Instant now) {
   const Duration owed = core.current != nullptr ? core.current->owed.total() : 0ns;
   return core.idle_until(now) - std::clamp(now - core.reached, 0ns, owed);
 }
+
+// Shares out some cores by weight, except that no thread can use more than one.
+class Shares {
+ public:
+  template <class Spins>
+  Shares(const Spins& spins, int64_t cores) : cores_left_(cores) {
+    for (const SpinRecord& spin : spins) {
+      weight_left_ += weight_of(spin.thread.scheduling());
+    }
+    for (int64_t before = 0; before != cores_left_;) {
+      before = cores_left_;
+      Shares next = *this;
+      next.cores_left_ = cores;
+      next.weight_left_ = 0;
+      for (const SpinRecord& spin : spins) {
+        const int64_t weight = weight_of(spin.thread.scheduling());
+        const bool fills_a_core = weight * cores_left_ > weight_left_;
+        next.cores_left_ -= fills_a_core ? 1 : 0;
+        next.weight_left_ += fills_a_core ? 0 : weight;
+      }
+      *this = next;
+    }
+  }
+
+  [[nodiscard]] int64_t parts_of(int64_t weight) const { return std::min(weight * cores_left_, weight_left_); }
+
+ private:
+  // Beside those that have a whole core each.
+  int64_t cores_left_;
+  int64_t weight_left_ = 0;
+};
 
 }  // namespace
 
@@ -48,27 +80,35 @@ bool RestingThreads::may_change_places() const {
   return (taken & ~open_to_all) == 0;
 }
 
-// Those that share a pool of cores get its nanoseconds in turn.
+// Those that share a pool of cores get its nanoseconds in turn, by their weights.
 void RestingThreads::charge_all() {
   Scheduler& scheduler = kernel_.scheduler();
   const bool is_one_pool = may_change_places();
   const auto pool_of = [&](size_t core) { return is_one_pool ? 0 : core; };
   const Counts on_core = count_by_core();
   const Counts given_before = given_ns_;
-  Counts members{};
+  int64_t pooled_cores = 0;
   for (size_t core = 0; core < scheduler.cores().size(); ++core) {
     if (on_core[core] > 0) {
       const Duration idle = std::max(idle_time(scheduler.cores()[core], kernel_.now()) - left_idle_[core], 0ns);
       scheduler.note_spin(core, idle);
       given_ns_[pool_of(core)] += idle.count();
-      members[pool_of(core)] += on_core[core];
+      ++pooled_cores;
     }
+  }
+  const Shares shares(resting_, is_one_pool ? pooled_cores : 1);
+  const auto parts_of = [&](const SpinRecord& spin) { return shares.parts_of(weight_of(spin.thread.scheduling())); };
+  Counts all_parts{};
+  for (const SpinRecord& spin : resting_) {
+    all_parts[pool_of(spin.core)] += parts_of(spin);
   }
   Counts places{};
   for (SpinRecord& spin : resting_) {
     const size_t pool = pool_of(spin.core);
-    const int64_t place = places[pool]++;
-    const Duration share{(given_ns_[pool] + place) / members[pool] - (given_before[pool] + place) / members[pool]};
+    const int64_t parts = parts_of(spin);
+    const int64_t place = std::exchange(places[pool], places[pool] + parts);
+    const auto due_of = [&](__int128 given) { return static_cast<int64_t>((given * parts + place) / all_parts[pool]); };
+    const Duration share{due_of(given_ns_[pool]) - due_of(given_before[pool])};
     spin.thread.cpu_time.user += share;
     spin.thread.process().cpu_time.user += share;
   }
