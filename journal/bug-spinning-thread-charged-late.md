@@ -20,4 +20,5 @@ processes, started together or apart, stopped and continued in turn, on six seed
 A review of that fix, model-run, got even shares for three and five spinners, and the right ones for one that began late. But under `free` a spinner
 at nice 19 got as much as the others, where `modelled` gave it 2%. They now share by weight, up to a whole core each.
 
-**Still open.** Under `free`, a thread that runs takes its core from resting ones: beside two of them on two cores, it gets 400 ms of 800, and not 267. That has no test.
+**Still open.** Under `free`, a thread that runs takes its core from resting ones: beside two of them on two cores, it gets 400 ms of 800, and not 267.
+`test_free_spinners_share_a_core_with_one_that_makes_calls` is an expected failure.

@@ -228,3 +228,24 @@ def test_fences_and_flushes_take_about_their_native_times(simclock):
     source = f"#include <emmintrin.h>\nint line[16]; volatile int* cell = line; int main(void) {{ {loops} }}"
     ratios = {work: took * 1e4 / FENCES[work] for work, took in zip(FENCES, times_of(simclock, source), strict=True)}
     assert all(1 / 1.7 < ratio < 1.7 for ratio in ratios.values()), ratios
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="resting threads get only the time that is left idle")
+def test_free_spinners_share_a_core_with_one_that_makes_calls(simclock):
+    source = """
+    static volatile int done;
+    static void* spin(void* makes_calls) {
+      while (makes_calls && !done) getppid();
+      while (!done) {}
+      struct timespec used;
+      clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+      printf("%f\\n", used.tv_sec + used.tv_nsec * 1e-9);
+    }
+    int main(void) {
+      pthread_t threads[3];
+      for (long each = 0; each < 3; ++each) pthread_create(threads + each, 0, spin, (void*)(each / 2));
+      usleep(6000);
+      done = 1;
+      for (int each = 0; each < 3; ++each) pthread_join(threads[each], 0);
+    }"""
+    assert list(times_of(simclock, source, cpu={"model": "free", "cores": 2})) == pytest.approx([0.004] * 3, rel=0.1)
