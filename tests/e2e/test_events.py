@@ -240,6 +240,30 @@ def test_a_change_of_drift_bends_the_clocks_and_the_waits_with_them(simclock):
     assert (float(true_time), float(own_time)) == approx((5.2, 5), abs=0.005)
 
 
+def test_a_change_of_drift_leaves_the_disk_and_the_link_their_times(simclock):
+    written = "import mmap; fd = os.open('file', os.O_RDWR | os.O_CREAT); os.write(fd, bytes(4096)); "
+    cold = written + "os.fsync(fd); os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED); until(0.5); "
+    send = "s = socket.socket(type=socket.SOCK_DGRAM); [s.sendto(bytes(1400), ('sync', 9)) for _ in range(3)]"
+    guests = {
+        "sync": python(written + "os.fsync(fd); print()", disk={"fsync": "10s"}),
+        "read": python(cold + "os.pread(fd, 1, 0); print()"),
+        "map": python(cold + "mmap.mmap(fd, 0)[0]; print()"),
+        "send": python(send + "; print()", access={"bandwidth": "1Kbps", "queue": "1 packets"}),
+    }
+
+    def times_printed(drift):
+        events = [
+            {"at": "400ms", "guest": ["read", "map"], "set": {"disk": {"latency": "10s"}}},
+            {"at": "1s", "guest": list(guests), "set": {"clock": {"drift": drift}}},
+        ]
+        run = simclock.run({"duration": "60s", "guests": guests, "events": events})
+        return {name: float(simclock("logs", run.dir, name).stdout.split()[0]) for name in guests}
+
+    steady = times_printed("0ppm")
+    assert min(steady.values()) > 5
+    assert times_printed("-10%") == approx(steady, abs=0.001)
+
+
 @pytest.mark.parametrize("at_first, later", [("10%", "10%"), ("-10%", "-10%"), ("0ppm", "-10%"), ("-10%", "10%")])
 def test_tcps_timers_follow_the_guests_drift(simclock, at_first, later):
     """Each connection fails after a known span of the guest's time. The drift changes during all of them."""

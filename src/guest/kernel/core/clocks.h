@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "guest/kernel/core/timer.h"
 #include "guest/machine/user_memory.h"
 
 namespace simclock::kernel {
@@ -38,6 +39,7 @@ struct Clocks {
 
 // Whether the clock counts from 1970.
 bool is_realtime_clock(int clock);
+inline TimeBase base_of(int clock) { return is_realtime_clock(clock) ? TimeBase::kRealtime : TimeBase::kMonotonic; }
 // A step of CLOCK_REALTIME does not shorten a wait for a span of time.
 inline int clock_to_count_on(int clock, bool absolute) {
   return !absolute && is_realtime_clock(clock) ? CLOCK_MONOTONIC : clock;

@@ -57,16 +57,16 @@ void Kernel::set_clock_error(const scenario::ClockError& error) {
   if (step == 0ns && clocks_.drift_ppb == before.drift_ppb) {
     return;
   }
-  const auto moved = [&](Instant deadline, bool follows_realtime) {
-    if (deadline <= now_ || deadline >= kNever) {
+  const auto moved = [&](Instant deadline, TimeBase base) {
+    if (base == TimeBase::kTrue || deadline <= now_ || deadline >= kNever) {
       return deadline;
     }
-    return std::max(now_, clocks_.when_elapsed(before.elapsed(deadline) - (follows_realtime ? step : 0ns)));
+    return std::max(now_, clocks_.when_elapsed(before.elapsed(deadline) - (base == TimeBase::kRealtime ? step : 0ns)));
   };
   timers_.retime(moved);
   for (Process* process : processes_->all()) {
     for (Thread* thread : process->threads()) {
-      thread->call.deadline = moved(thread->call.deadline, thread->call.deadline_follows_realtime);
+      thread->call.deadline = moved(thread->call.deadline, thread->call.deadline_base);
     }
   }
   if (step != 0ns) {

@@ -37,7 +37,7 @@ void Thread::trace_footprint(Footprint& footprint) const {
 }
 
 void Thread::sleep() {
-  alarm_.follow_realtime(call.deadline_follows_realtime);
+  alarm_.follow(call.deadline_base);
   if (alarm_.deadline() != call.deadline) {
     alarm_.set(call.deadline);
   }

@@ -48,9 +48,9 @@ enum class OnStop : uint8_t {
 struct CallState {
   bool retried = false;
   OnStop on_stop = OnStop::kWaitOn;
-  bool was_stopped = false;                  // Since its last attempt, and the call has yet to end for that.
-  Instant deadline = kNever;                 // Set it on the first attempt: the thread is woken then.
-  bool deadline_follows_realtime = false;    // As for a Timer.
+  bool was_stopped = false;   // Since its last attempt, and the call has yet to end for that.
+  Instant deadline = kNever;  // Set it on the first attempt: the thread is woken then.
+  TimeBase deadline_base{};
   int64_t progress = 0;                      // If a signal ends the call and this is positive, it is the result.
   uint32_t stage = 0;                        // The handler's own.
   std::shared_ptr<File> file;                // Holds the file open while the call waits, as Linux does.

@@ -34,11 +34,11 @@ void TimerQueue::fire_next() {
   timer.on_expiry();
 }
 
-void TimerQueue::retime(const std::function<Instant(Instant, bool)>& moved) {
+void TimerQueue::retime(const std::function<Instant(Instant, TimeBase)>& moved) {
   std::vector<Entry> entries = heap_;
   std::sort(entries.begin(), entries.end());
   for (const Entry& entry : entries) {
-    entry.timer->set(moved(entry.deadline, entry.timer->follows_realtime_));
+    entry.timer->set(moved(entry.deadline, entry.timer->base_));
   }
 }
 

@@ -11,11 +11,15 @@ namespace simclock::kernel {
 
 class TimerQueue;
 
+// What a deadline stands for. A change of drift moves those that are readings of the guest's clocks, and a step of
+// CLOCK_REALTIME brings that clock's nearer. The disk and the links keep true time.
+enum class TimeBase : uint8_t { kMonotonic, kRealtime, kTrue };
+
 // Fires at its own instant of true virtual time. Timers due together fire in the order in which they were set.
 // Destroying one cancels it.
 class Timer {
  public:
-  explicit Timer(TimerQueue& queue) : queue_(queue) {}
+  explicit Timer(TimerQueue& queue, TimeBase base = TimeBase::kMonotonic) : queue_(queue), base_(base) {}
   Timer(const Timer&) = delete;
   Timer& operator=(const Timer&) = delete;
   virtual ~Timer() { cancel(); }
@@ -28,8 +32,7 @@ class Timer {
     }
   }
   [[nodiscard]] Instant deadline() const { return deadline_; }
-  // Whether the deadline stands for a reading of CLOCK_REALTIME, so that a step of that clock brings it nearer.
-  void follow_realtime(bool follows) { follows_realtime_ = follows; }
+  void follow(TimeBase base) { base_ = base; }
 
  private:
   friend class TimerQueue;
@@ -39,7 +42,7 @@ class Timer {
   TimerQueue& queue_;
   Instant deadline_ = kNever;
   uint32_t handle_ = 0;  // While it is set.
-  bool follows_realtime_ = false;
+  TimeBase base_;
 };
 
 class TimerQueue {
@@ -47,7 +50,7 @@ class TimerQueue {
   [[nodiscard]] Instant next_deadline() const { return next_deadline_; }
   void fire_next();
   // Gives each timer a new deadline.
-  void retime(const std::function<Instant(Instant deadline, bool follows_realtime)>& moved);
+  void retime(const std::function<Instant(Instant deadline, TimeBase base)>& moved);
   void trace_footprint(Footprint& footprint) const;
 
  private:

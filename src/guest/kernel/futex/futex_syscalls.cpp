@@ -143,7 +143,7 @@ Status set_deadline(Thread& thread, int operation, UserPtr<timespec> timeout) {
     const Duration time = TRY(read_duration(timeout));
     const bool realtime = (operation & FUTEX_CLOCK_REALTIME) != 0 || command == FUTEX_LOCK_PI;
     Kernel& kernel = thread.kernel();
-    thread.call.deadline_follows_realtime = realtime && command != FUTEX_WAIT;
+    thread.call.deadline_base = realtime && command != FUTEX_WAIT ? TimeBase::kRealtime : TimeBase::kMonotonic;
     thread.call.deadline = command == FUTEX_WAIT
                                ? kernel.after(time)
                                : kernel.when_clock_reads(realtime ? CLOCK_REALTIME : CLOCK_MONOTONIC, time);

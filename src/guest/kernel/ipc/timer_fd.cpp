@@ -16,7 +16,7 @@ Duration TimerFd::reading() const { return is_realtime_clock(clock_) ? kernel_.r
 
 void TimerFd::arm(Duration value, Duration interval, bool absolute, bool cancels_on_step) {
   clock_ = clock_to_count_on(named_clock_, absolute);
-  follow_realtime(is_realtime_clock(clock_));
+  follow(base_of(clock_));
   was_cancelled_ = false;
   unlink();
   if (cancels_on_step && is_realtime_clock(clock_)) {

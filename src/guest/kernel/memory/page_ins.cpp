@@ -52,6 +52,7 @@ void sleep_until(Thread& thread, Instant answered) {
   if (answered > thread.kernel().now()) {
     thread.step = Step::kPagedIn;
     thread.call.deadline = answered;
+    thread.call.deadline_base = TimeBase::kTrue;
     thread.sleep();
   }
 }

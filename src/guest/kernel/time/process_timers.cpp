@@ -51,7 +51,7 @@ SignalTimer::Setting SignalTimer::setting() const {
 
 void SignalTimer::start(const Setting& setting, bool absolute) {
   clock_ = clock_to_count_on(named_clock_, absolute);
-  follow_realtime(is_realtime_clock(clock_));
+  follow(base_of(clock_));
   const Result<Duration> reading = read_clock(process_.kernel(), clock_);
   expiry_.reset();
   interval_ = {};

@@ -61,7 +61,7 @@ SyscallResult sys_clock_nanosleep(Thread& thread, int clock_id, int flags, UserP
   }
   const bool absolute = (flags & TIMER_ABSTIME) != 0;
   const int clock = clock_to_count_on(TRY(resolve_clock_for_waiting(thread, clock_id)), absolute);
-  thread.call.deadline_follows_realtime = is_realtime_clock(clock);
+  thread.call.deadline_base = base_of(clock);
   const Duration reading = TRY(read_clock(thread.kernel(), clock));
   if (!thread.call.retried) {
     const Duration asked = TRY(read_duration(request));

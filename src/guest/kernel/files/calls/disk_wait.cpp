@@ -45,7 +45,9 @@ bool waits_for_disk(Thread& thread, GuestDiskWait wait, DiskStage stage) {
     return false;
   }
   CallState& call = thread.call;
-  wait.call_deadline = std::exchange(call.deadline, next);
+  const Instant put_aside = std::exchange(call.deadline, next);
+  wait.call_deadline = put_aside == kNever ? kNever : Instant{thread.kernel().clocks().elapsed(put_aside)};
+  call.deadline_base = TimeBase::kTrue;
   call.disk_wait = std::make_shared<GuestDiskWait>(std::move(wait));
   call.stage = stage;
   return true;
@@ -59,7 +61,8 @@ bool go_on_at_disk(Thread& thread) {
   if (!thread.deadline_passed() || call.disk_wait->work.failed) {
     return true;
   }
-  call.deadline = std::exchange(call.disk_wait, nullptr)->call_deadline;
+  call.deadline = thread.kernel().true_instant(std::exchange(call.disk_wait, nullptr)->call_deadline);
+  call.deadline_base = TimeBase::kMonotonic;
   return false;
 }
 

@@ -16,7 +16,7 @@ enum DiskStage : uint32_t { kNotAtDisk, kFetched, kStored };
 struct GuestDiskWait {
   DiskWork work;
   std::shared_ptr<PendingSync> sync;  // Nothing of it is safe until the work is done.
-  Instant call_deadline = kNever;
+  Instant call_deadline = kNever;     // In the guest's own time, whose drift may change meanwhile.
 
   // The work of fsync, or of a sync of some whole pages.
   static GuestDiskWait for_sync(Node& node, uint64_t offset = 0, uint64_t length = RegularFile::kLargestSize);

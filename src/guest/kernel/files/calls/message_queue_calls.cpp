@@ -100,7 +100,7 @@ SyscallResult wait_for_change(Thread& thread, int fd, OpenQueue& file, UserPtr<t
     return Errno{EAGAIN};
   }
   if (deadline && !thread.call.retried) {
-    thread.call.deadline_follows_realtime = true;
+    thread.call.deadline_base = TimeBase::kRealtime;
     thread.call.deadline = thread.kernel().when_clock_reads(CLOCK_REALTIME, TRY(read_duration(deadline)));
   }
   if (thread.deadline_passed()) {

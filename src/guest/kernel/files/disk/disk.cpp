@@ -67,7 +67,7 @@ Instant Disk::InFlight::last_answer_for(Pages pages) const {
 }
 
 Disk::Disk(Kernel& kernel)
-    : Timer(kernel.timers()),
+    : Timer(kernel.timers(), TimeBase::kTrue),
       cache(cache_capacity(total_memory(kernel), 0)),
       kernel_(kernel),
       queue_(kernel.spec().disk, Random(guest::world().scenario().seed, "disk " + kernel.spec().name)) {

@@ -9,7 +9,8 @@
 
 namespace simclock::kernel {
 
-WriteBack::WriteBack(Volume& volume) : Timer(volume.kernel().timers()), volume_(volume) {}
+// A sync keeps the disk's time. The wait before it is scheduled again at every change of settings.
+WriteBack::WriteBack(Volume& volume) : Timer(volume.kernel().timers(), TimeBase::kTrue), volume_(volume) {}
 
 WriteBack::~WriteBack() = default;
 

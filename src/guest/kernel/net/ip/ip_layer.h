@@ -93,7 +93,7 @@ class IpLayer {
 
   template <void (IpLayer::*Action)()>
   struct Alarm final : Timer {
-    explicit Alarm(IpLayer& owner) : Timer(owner.kernel_.timers()), layer(owner) {}
+    explicit Alarm(IpLayer& owner) : Timer(owner.kernel_.timers(), TimeBase::kTrue), layer(owner) {}
     void on_expiry() override { (layer.*Action)(); }
     IpLayer& layer;
   };
