@@ -69,6 +69,9 @@ static void copy_in_parts(long size, long part) {
 }
 static void copy_in_small_parts(long size) { copy_in_parts(size, 1 << 10); }
 static void copy_in_strings(long size) { copy_in_parts(size, 16 << 10); }
+static void fill_in_strings(long size) {
+  for (long at = 0; at < size; at += 16 << 10) memset(to + at, 1, 16 << 10);
+}
 static void copy_scattered_pages(long size) {
   for (long page = 0; page < size >> 13; ++page) memcpy(to, from + (page * 7919 << 13) % size, 8200 + sink * 0);
 }
@@ -104,6 +107,7 @@ int main(int count, char** words) {
         ("copy_in_small_parts", {4: 24, 128: 80}),
         ("copy_in_strings", {4: 24, 128: 70}),
         ("copy_scattered_pages", {128: 92}),
+        ("fill_in_strings", {4: 11, 16: 14, 128: 62}),
     ],
 )
 def test_a_pass_through_memory_in_each_request_takes_about_its_native_time(simclock, work, native):

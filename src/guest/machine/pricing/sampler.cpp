@@ -130,11 +130,11 @@ struct Sampler::Samples final : InstructionObserver {
 Sampler::Sampler() = default;
 Sampler::~Sampler() = default;
 
-Work Sampler::price_of_streaming(Range bytes) {
+Work Sampler::price_of_streaming(Range source, Range destination) {
   if (!strings_) {
     strings_ = std::make_unique<StringModel>();
   }
-  return strings_->price_of(bytes, *prices_);
+  return strings_->price_of(source, destination, *prices_);
 }
 
 void Sampler::undo_drop() {

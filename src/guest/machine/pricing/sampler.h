@@ -48,7 +48,7 @@ class Sampler {
   // It changes only in `begin_burst`.
   [[nodiscard]] int32_t factor() const { return factor_; }
   // Within a burst: the time that the lines of a long string take to come. It is corrected work.
-  Work price_of_streaming(Range bytes);
+  Work price_of_streaming(Range source, Range destination);
   // For all work that is run.
   void note_work(Work priced) {
     const Work scaled = priced * factor_ + remainder_;

@@ -14,8 +14,18 @@ namespace simclock::machine {
 // one, and nothing else.
 class StringModel {
  public:
+  // A fill has no source.
+  Work price_of(Range source, Range destination, const MissPrices& prices) {
+    const Work loading = price_of_stream(source, 1, prices);
+    // Memory is slower for one stream of stores than for each of a copy's two: a fill takes nearly as long as a copy.
+    return loading + price_of_stream(destination, source.empty() ? 2 : 1, prices);
+  }
+
+ private:
+  static constexpr uint64_t kPieceBytes = 8 * kKiB;
+
   // Of bringing them all to the core.
-  Work price_of(Range bytes, const MissPrices& prices) {
+  Work price_of_stream(Range bytes, Work turns_at_memory, const MissPrices& prices) {
     // A piece counts for the string that holds its start, so that neighbours do not find it held.
     const uint64_t first = (bytes.start + kPieceBytes - 1) / kPieceBytes;
     const uint64_t end = (bytes.end + kPieceBytes - 1) / kPieceBytes;
@@ -28,14 +38,12 @@ class StringModel {
     Work price = 0;
     for (uint64_t piece = first; piece < end; ++piece) {
       const CacheLevel source = source_of(piece);
-      price += prices.line_streamed_from(source) * static_cast<Work>(kPieceBytes / kLineBytes);
+      const Work turns = source == CacheLevel::kMemory ? turns_at_memory : 1;
+      price += turns * prices.line_streamed_from(source) * static_cast<Work>(kPieceBytes / kLineBytes);
       price += piece == first && source == CacheLevel::kMemory && !is_foreseen ? prices.memory : 0;
     }
     return price;
   }
-
- private:
-  static constexpr uint64_t kPieceBytes = 8 * kKiB;
 
   CacheLevel source_of(uint64_t piece) {
     const bool misses_second = second_.lacks(piece);

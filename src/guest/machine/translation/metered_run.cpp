@@ -195,8 +195,8 @@ Work MeteredRun::price_of_copying(const Piece& piece, uint64_t width) {
   }
   // A register that the string does not use has not moved, and the others may have gone either way.
   const auto between = [](uint64_t one, uint64_t other) { return Range{std::min(one, other), std::max(one, other)}; };
-  const Work loading = sampler_->price_of_streaming(between(piece.source, registers_.rsi));
-  return std::max(usual, loading + sampler_->price_of_streaming(between(piece.destination, registers_.rdi)));
+  return std::max(usual, sampler_->price_of_streaming(between(piece.source, registers_.rsi),
+                                                      between(piece.destination, registers_.rdi)));
 }
 
 MeteredRun::Next MeteredRun::arrive(std::optional<Lookup> missed) {
