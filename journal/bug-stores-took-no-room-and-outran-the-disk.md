@@ -31,7 +31,7 @@ A program that keeps storing to more separate runs of pages than about a third o
 
 **Loads.** In memory, a load from a hole, a private store and `MAP_POPULATE` now take room too: `conformance.files.loads_take_room`, which also
 passed on a VM's Linux. The first try took a call's room in the middle of its copy, so `--strace` and core files would have taken some too.
-It is now taken after the call, which therefore reads zeros from a full mount's hole where Linux gives `EFAULT`.
+The second took it after the call, which [then read holes that had no room](bug-calls-read-holes-that-had-no-room.md).
 
 **Open.** A mapping in memory that is or was executable takes no room, since the watches on generated code open its pages. That case of
 `test_these_uses_of_a_hole_in_memory_take_room` is expected to fail.

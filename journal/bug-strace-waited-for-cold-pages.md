@@ -6,8 +6,10 @@
 
 **Cause.** A thread waits for all the pages that the kernel has borrowed during its call, and showing the arguments borrowed some.
 
-**Fix.** What the trace borrows is forgotten.
+**Fix.** Only what the call itself borrows is noted.
 
 **Test.** `test_cold_mappings.py`: `test_looking_at_pages_that_are_not_ready_changes_nothing`.
 
 **Failed tries and cost.** None.
+
+**Tries at breaking:** none broke it. Traced, PostgreSQL, etcd, ZooKeeper, Java and a program that copies between cold mappings kept their digests.

@@ -185,14 +185,20 @@ bool AddressSpace::awaits_page(uint64_t address, PageAccess access) const {
 Range AddressSpace::borrow(uint64_t address, Range range, PageAccess access) {
   const Region& region = *regions_.find(address);
   Range part = region.range.within({page_floor(range.start), page_ceil(range.end)});
+  const bool serves_call = Machine::current().serves_call;
   if (region.shared && access == PageAccess::kStore) {
     part.end = part.start + region.file->take_room(region.over(part).offset, part.size());
+  } else if (serves_call) {
+    part.end = part.start + region.file->fill_holes(region.over(part).offset, part.size());
   }
   if (!part.contains(address)) {
     return {};
   }
   store_watch_.let_through(region, part, access);
   probes.guard(region, part);
+  if (!serves_call) {
+    return part;
+  }
   if (Loan* last = borrowed.empty() ? nullptr : &borrowed.back();
       last != nullptr && last->access == access && last->range.start <= part.start && part.start <= last->range.end) {
     last->range.end = std::max(last->range.end, part.end);

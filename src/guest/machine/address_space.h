@@ -134,7 +134,7 @@ class AddressSpace {
 
   ProgramLayout layout;
   TouchedPages touched;
-  std::vector<Loan> borrowed;  // Since the kernel last emptied it. See `borrow`.
+  std::vector<Loan> borrowed;  // By the call that is being served. See `borrow`.
   FaultProbes probes;  // Only a metered guest has any. The real time that another takes includes the host's faults.
   uint64_t largest_commitment = kGuestRamBytes;  // The most that one request may ask for.
 
@@ -147,7 +147,7 @@ class AddressSpace {
   // given room, or to count as dirty.
   [[nodiscard]] bool awaits_page(uint64_t address, PageAccess access) const;
   // The kernel cannot wait in the middle of a copy. So it borrows the part of the range that is in that address's
-  // region, and must give it back before the guest runs. It gets nothing if there is no room for a store there.
+  // region, and must give it back before the guest runs. It gets nothing if there is no room for that page.
   Range borrow(uint64_t address, Range range, PageAccess access);
   void give_back(Range part) const;
   // The host is letting stores through there, and they may change code that another mapping runs.

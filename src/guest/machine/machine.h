@@ -212,6 +212,9 @@ class Machine {
   [[nodiscard]] bool may_borrow() const { return hosts_.may_borrow(); }
   [[nodiscard]] size_t host_process_count() const { return hosts_.child_count(); }
 
+  // Only a call's own copies take room for a file's pages and wait for them. A look at its memory must change nothing.
+  bool serves_call = false;
+
  private:
   Machine(Slot slot, const Options& options, ClockPage& clock);
 

@@ -36,6 +36,21 @@ static void check_view(int pool, int protection, int flags) {
   CHECK_EQ(munmap((char*)view, kSize + kPage), 0);
 }
 
+// There is room for all its pages but one.
+static void check_calls(int pool, int flags) {
+  const int copy = open_or_fail("/tmp/copy", O_RDWR | O_CREAT);
+  char* view = mmap(NULL, kSize, PROT_READ, flags, pool, 0);
+  CHECK_EQ(madvise(view, 3 * kPage, MADV_POPULATE_READ), 0);
+  CHECK_EQ(free_pages(), kPages - 4);
+  CHECK(write(copy, view, kSize) < kSize);
+  CHECK_EQ(free_pages(), 0);
+  CHECK_EQ(write(copy, view + kSize - 2 * kPage, kPage), kPage);
+  CHECK_ERRNO(write(copy, view + kSize - kPage, kPage), EFAULT);
+  CHECK_ERRNO(access(view + kSize - kPage, F_OK), EFAULT);
+  CHECK_EQ(fallocate(pool, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kSize), 0);
+  CHECK_EQ(munmap(view, kSize), 0);
+}
+
 int main(void) {
   CHECK_EQ(chdir("/dev/shm"), 0);
   const int pool = open_or_fail("pool", O_RDWR | O_CREAT), filler = open_or_fail("filler", O_RDWR | O_CREAT);
@@ -44,4 +59,6 @@ int main(void) {
   check_view(pool, PROT_READ, MAP_SHARED);
   check_view(pool, PROT_READ | PROT_WRITE, MAP_SHARED);
   check_view(pool, PROT_READ | PROT_WRITE, MAP_PRIVATE);
+  check_calls(pool, MAP_SHARED);
+  check_calls(pool, MAP_PRIVATE);
 }

@@ -23,7 +23,10 @@ int main(void) {
   CHECK_EQ(mlock(locked + kPage, kPage), 0);
   const char* copied = map(PROT_READ | PROT_WRITE, MAP_POPULATE);
   const char* readable = map(PROT_READ, MAP_POPULATE);
+  const char* unhurried = map(PROT_READ | PROT_WRITE, MAP_POPULATE | MAP_NONBLOCK);
+  CHECK_ERRNO(madvise(map(PROT_READ, 0), kPage, MADV_POPULATE_WRITE), EINVAL);
+  CHECK_ERRNO(madvise(map(PROT_NONE, 0), kPage, MADV_POPULATE_READ), EINVAL);
   fill('b');
-  CHECK(copied[0] == 'a' && copied[kSize - 1] == 'a' && readable[0] == 'b');
+  CHECK(copied[0] == 'a' && copied[kSize - 1] == 'a' && readable[0] == 'b' && unhurried[0] == 'b');
   CHECK(locked[0] == 'b' && locked[kPage] == 'a' && locked[2 * kPage] == 'b');
 }

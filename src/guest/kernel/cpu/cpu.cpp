@@ -295,8 +295,10 @@ void Cpu::attempt_call(Thread& thread) {
   thread.drop_waits();
   thread.bring_credentials();
   thread.process().memory->borrowed.clear();
+  kernel_.machine().serves_call = true;
   const SyscallResult result =
       traced_ ? attempt_traced(thread, syscalls, handler, registers.rax, arguments) : handler(thread, arguments);
+  kernel_.machine().serves_call = false;
   if (thread.step != Step::kCall) [[unlikely]] {
     thread.end_call();
   } else if (!result.blocked()) {

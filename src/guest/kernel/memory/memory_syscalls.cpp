@@ -89,10 +89,14 @@ void populate_pages(Thread& thread, Range range) {
   }
 }
 
+bool populates(int flags) {
+  return (flags & MAP_LOCKED) != 0 || (flags & (MAP_POPULATE | MAP_NONBLOCK)) == MAP_POPULATE;
+}
+
 // The use of a library and of code cannot be watched.
 bool reads_file_at_once(int protection, int flags) {
   return (flags & MAP_ANONYMOUS) == 0 && protection != PROT_NONE &&
-         ((protection & PROT_EXEC) != 0 || (flags & (MAP_POPULATE | MAP_LOCKED | MAP_DENYWRITE)) != 0);
+         ((protection & PROT_EXEC) != 0 || (flags & MAP_DENYWRITE) != 0 || populates(flags));
 }
 
 SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int protection, int flags, int descriptor,
@@ -120,7 +124,7 @@ SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int pr
   TRY(choose_backing(thread, descriptor, request));
   const uint64_t start = TRY(memory_of(thread).map(request));
   const Range writable = writable_pages(start, length, protection);
-  if ((flags & (MAP_POPULATE | MAP_LOCKED)) != 0) {
+  if (populates(flags)) {
     populate_pages(thread, {start, machine::page_ceil(start + length)});
   }
   return after_growth(thread, static_cast<int64_t>(start), writable);
@@ -172,6 +176,11 @@ Status populate(Thread& thread, Range range) {
   return {};
 }
 
+Status require_protection(Thread& thread, Range range, int needed) {
+  const auto allows = [needed](const machine::Region& region) { return (region.protection & needed) != 0; };
+  return std::ranges::all_of(memory_of(thread).regions().overlapping(range), allows) ? Status{} : Errno{EINVAL};
+}
+
 // The file hears of it as it would from fallocate, so that it gives the room back and its journal has the hole.
 Status punch_hole(Thread& thread, Range range) {
   TRY(memory_of(thread).punch_hole(range));
@@ -196,9 +205,13 @@ SyscallResult sys_madvise(Thread& thread, uint64_t address, uint64_t length, int
     case kMadviseDontNeedLocked:
       return discard(thread, range);
     case MADV_POPULATE_WRITE:
+      TRY(require_protection(thread, range, PROT_WRITE));
       return populate(thread, range);
-    case MADV_WILLNEED:
     case MADV_POPULATE_READ:
+      TRY(require_protection(thread, range, PROT_READ));
+      fill_holes(thread, range);
+      [[fallthrough]];
+    case MADV_WILLNEED:
       fetch_mapped_pages(thread, range);
       return require_mapped(thread, range);
     case MADV_NORMAL:

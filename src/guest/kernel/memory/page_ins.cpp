@@ -84,7 +84,6 @@ bool wait_for_page(Thread& thread, uint64_t address, bool is_store) {
 void wait_for_borrowed_pages(Thread& thread) {
   Instant answered = Instant::min();
   for (const auto [range, access] : std::exchange(thread.process().memory->borrowed, {})) {
-    fill_holes(thread, range);
     answered = std::max(answered, fetch(thread, range).at);
     if (access == machine::PageAccess::kStore) {
       answered = std::max(answered, make_dirty(thread, range));

@@ -7,7 +7,7 @@
 
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/signals/signals.h"
-#include "guest/machine/address_space.h"
+#include "guest/machine/machine.h"
 
 namespace simclock::kernel {
 namespace {
@@ -140,12 +140,10 @@ SyscallResult attempt_traced(Thread& thread, const SyscallTable& table, SyscallH
                              const SyscallArguments& arguments) {
   // The arguments are read first, since an exec takes them with it.
   const SyscallSignature signature = table.signature(number);
-  // The thread must not wait for the pages that are read only to be shown.
   const auto show = [&](size_t bytes_moved) {
-    std::vector<machine::Loan>& borrowed = thread.process().memory->borrowed;
-    std::vector<machine::Loan> by_the_call = std::exchange(borrowed, {});
+    thread.kernel().machine().serves_call = false;
     std::string text = show_call(number, signature, arguments, bytes_moved);
-    borrowed = std::move(by_the_call);
+    thread.kernel().machine().serves_call = true;
     return text;
   };
   const std::string call = show(0);
