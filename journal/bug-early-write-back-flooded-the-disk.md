@@ -18,3 +18,5 @@ waiting flags wait for those.
 scattered pages and waiting for them took 0.33 s on both. But Linux spends that time in the call that starts them, as its queue
 is short. So now that call waits until at most 128 started requests are left: `test_starting_many_scattered_writes_takes_time`.
 The first try only submitted the surplus, so a thousand calls of one page each still took no time.
+
+A review of that (model-run) had four threads start writes at random among each other's truncations, holes and syncs. No call hung.

@@ -16,7 +16,10 @@ It serves for calls, `rdtsc`, the other telltales and faults. The three now take
 **Tries and wrong guesses.** We meant to fault `/dev/shm`'s pages in outside the burst, blaming the host's file. The trap was the whole excess.
 
 **Cost.** Each such trap takes twice the real time. Entering the thread is then left out once too often, which is about 100 ns for each
-call that traps. A clock read is still charged 60 to 200 ns, and the faults of fetching generated code are still charged.
+call that traps. A clock read is still charged 60 to 200 ns (`test_a_clock_read_costs_about_its_price` is an expected failure), and the faults of fetching generated code are still charged.
 
 **Tries at breaking:** a tester of the guest machine found that `int $4` lost its signal, since that comes after its instruction. Only true faults are taken again now
 (`test_timing_a_trap_does_not_lose_its_signal`).
+
+A second review found that the test had no lower bound: leaving a trap out too often would have passed. It now also puts computing between the traps,
+and takes the median of what they add to it. That came to 135 to 175 ns on a host with four times as many busy threads as cores.

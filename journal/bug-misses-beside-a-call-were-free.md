@@ -16,3 +16,5 @@ timings end at a call, so they found no loop to charge.
 **Still open.** Such a loop is nearly free until the next regular sample, and its price before correction is so low that this can take a million rounds. Counting calls towards
 the next sample would tilt samples to the code after calls, and was not tried. `test_a_short_loop_with_a_call_is_charged_for_its_misses_from_the_start` is an expected failure.
 With a clock read in place of the call, the misses come to between 0.6 of their time and all of it.
+
+**Tries at breaking:** none broke it. Only its digests were tried, with [the real servers and runtimes](bug-strings-paid-for-no-bandwidth.md) of a review (model-run).

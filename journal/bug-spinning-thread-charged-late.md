@@ -22,3 +22,6 @@ at nice 19 got as much as the others, where `modelled` gave it 2%. They now shar
 
 **Still open.** Under `free`, a thread that runs takes its core from resting ones: beside two of them on two cores, it gets 400 ms of 800, and not 267.
 `test_free_spinners_share_a_core_with_one_that_makes_calls` is an expected failure.
+
+A review of the weights (model-run) changed the nice values and policies of three and five resting spinners on three cores, eight times. The shares were
+right and added up each time, and repeated across cut grants and restores.

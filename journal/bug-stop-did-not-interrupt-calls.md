@@ -17,3 +17,6 @@ one more attempt, since its semaphore may have been taken for it.
 thousands of stops among `msync`, `fsync` and cold reads all agreed. Two calls did not, and are now mended and in the same test. A
 lingering `close` waited on, where Linux's returns. And `epoll_pwait` lost its own mask at the stop, so a signal that came meanwhile
 was not handled as it returned.
+
+A review of that (model-run) stopped `epoll_pwait` in seven more ways: past its timeout, with data, with handled, ignored and fatal signals, and twice. The
+results, masks and pending signals were Linux's.

@@ -19,4 +19,5 @@ connection with unread bytes stays.
 `a_bind_that_fails_leaves_the_unread_bytes` in `test_sockets_beside_linux.py`.
 
 **Cost.** Populated pages now take the host's memory, as they take Linux's. Until its bytes have been read, such a socket gives
-`EINVAL` to any `bind`, where Linux may allow one.
+`EINVAL` to any `bind`, where Linux may allow one. `test_a_socket_whose_connection_has_ended_can_be_bound_before_it_is_read` is an expected
+failure; no fix was tried.

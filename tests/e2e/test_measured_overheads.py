@@ -7,27 +7,40 @@ from small_programs import compile_c
 START = """
 #include <fcntl.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <sys/mman.h>
 #include <time.h>
 #include <unistd.h>
 #include <x86intrin.h>
 """
-# It prints the least of many short batches in nanoseconds, which a busy host hardly moves.
+# It prints the nanoseconds of WORK twice. First the least of many short batches, which a busy host hardly moves. Then
+# what it adds to some computing: the median over pairs of batches, which follow each other too closely for load to part.
 BATCHES = """
+enum { kBatches = 2001, kRounds = 10 };
 static long now(void) {
   struct timespec time;
   clock_gettime(CLOCK_MONOTONIC, &time);
   return time.tv_sec * 1000000000 + time.tv_nsec;
 }
-int main(void) {
-  long least = 1L << 60;
-  for (int batch = 0; batch < 2000; ++batch) {
-    const long began = now();
-    for (int round = 0; round < 10; ++round) WORK;
-    const long took = now() - began;
-    least = took < least ? took : least;
+static __attribute__((noinline)) void compute(void) {
+  for (long step = 0, product = 3; step < 2000; ++step) asm volatile("imul %0, %0" : "+r"(product));
+}
+static long time_batch(int works, int computes) {
+  const long began = now();
+  for (int round = 0; round < kRounds; ++round) {
+    if (works) WORK;
+    if (computes) compute();
   }
-  printf("%ld", least / 10);
+  return (now() - began) / kRounds;
+}
+static int compare(const void* one, const void* other) { return *(long*)one - *(long*)other; }
+int main(void) {
+  static long alone[kBatches], added[kBatches];
+  for (int batch = 0; batch < kBatches; ++batch) alone[batch] = time_batch(1, 0);
+  for (int batch = 0; batch < kBatches; ++batch) added[batch] = time_batch(1, 1) - time_batch(0, 1);
+  qsort(alone, kBatches, sizeof(long), compare);
+  qsort(added, kBatches, sizeof(long), compare);
+  printf("%ld %ld", alone[0], added[kBatches / 2]);
 }
 """
 TOUCHES = """
@@ -40,12 +53,23 @@ int main(void) {
 """
 
 
+def costs_of(simclock, work, **settings):
+    guest = {"run": compile_c(simclock, START + BATCHES, f"-DWORK={work}"), "cpu": "measured"}
+    return map(int, simclock.run({"duration": "60s", "guests": {"a": guest}, **settings}).stdout("a").split())
+
+
 @pytest.mark.parametrize("work, price", [("getppid()", 156), ("__rdtsc()", 25)])
 def test_a_trap_costs_little_more_than_its_price(simclock, work, price):
-    guest = {"run": compile_c(simclock, START + BATCHES, f"-DWORK={work}"), "cpu": "measured"}
-    run = simclock.run({"duration": "60s", "rewrite_calls": False, "guests": {"a": guest}})
-    # The host's trap takes a microsecond or more.
-    assert int(run.stdout("a")) < price + 400
+    alone, added = costs_of(simclock, work, rewrite_calls=False)
+    # The host's trap takes a microsecond or more. To leave it out once too often would take that from the computing.
+    assert price <= alone < price + 400
+    assert added > price - 400
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="leaving a thread varies by more than a read takes")
+def test_a_clock_read_costs_about_its_price(simclock):
+    _, added = costs_of(simclock, "now()")
+    assert added == pytest.approx(25, abs=15)
 
 
 def test_a_first_touch_is_charged_by_its_price_only_if_no_burst_held_it(simclock):

@@ -105,6 +105,26 @@ def test_it_is_as_on_linux(simclock, name, kind):
     assert run_script(simclock, SCRIPTS[name], kind=kind, memory="128MiB").stdout("box") == "True\n"
 
 
+KEPT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the connection that holds the bytes holds its port"
+)
+
+
+@pytest.mark.parametrize("kind", ["vm", pytest.param("process", marks=KEPT)])
+def test_a_socket_whose_connection_has_ended_can_be_bound_before_it_is_read(simclock, kind):
+    script = """
+listener = socket.create_server(("127.0.0.1", 8080))
+client, server = socket.create_connection(("127.0.0.1", 8080)), listener.accept()[0]
+server.send(b"data")
+server.close()
+time.sleep(0.1)
+client.shutdown(socket.SHUT_WR)
+time.sleep(0.1)
+print(error_of(lambda: client.bind(("127.0.0.1", 8081))), client.recv(9))
+"""
+    assert run_script(simclock, script, kind=kind).stdout("box") == "None b'data'\n"
+
+
 def test_no_low_water_mark_waits_for_a_delayed_acknowledgement(simclock):
     script = "print(max(seconds_with(mark, piece) for mark in (5000, 300_000) for piece in (3000, 1 << 16)))"
     assert float(run_script(simclock, STALLED + script, memory="128MiB", cpu="free").stdout("box")) < 0.04
